@@ -1,0 +1,147 @@
+// Package catalog is the replicated state machine of nodes, shard placement, epochs, parts and pins.
+// It performs no I/O and reads no clock.
+//
+// Invariants:
+//   - A sealed Epoch never changes, and cuts never decrease from one epoch to the next.
+//   - Under any readable epoch, each row belongs to exactly one entry of the Plan.
+//   - A copy becomes garbage only when no readable epoch sees its part, or when the part has other copies.
+//   - Every *Node, *Shard, *Epoch and *Part that the package returns is immutable; an update replaces it.
+package catalog
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Roles is a set of node roles.
+type Roles uint8
+
+// The roles.
+const (
+	RoleCatalog Roles = 1 << iota
+	RoleHot
+	RoleWarm
+)
+
+// Node is a member of the cluster.
+type Node struct {
+	model.Peer
+	Name     string // A node that registers with the same name replaces this one.
+	URL      string
+	Zone     string
+	Roles    Roles
+	Draining bool // Its replicas and copies are being moved to other nodes.
+	Up       bool // It sent a heartbeat recently.
+	Lost     bool // It has been down for the replacement delay, so its replicas and copies are being replaced.
+	Disk     DiskUsage
+}
+
+// IsEligible reports whether the node may receive new replicas or copies for role.
+func (n *Node) IsEligible(role Roles) bool { return n.Up && !n.Draining && n.Roles&role != 0 }
+
+// DiskUsage is the capacity and occupancy of a node's data directory.
+type DiskUsage struct {
+	CapacityBytes int64
+	UsedBytes     int64
+	// Pressure is true while pinned parts fill the disk and cannot be moved. New pins are refused meanwhile.
+	Pressure bool
+}
+
+// Shard is the placement and flush progress of one shard.
+type Shard struct {
+	ID             model.ShardID
+	InitialMembers []model.Peer   // The membership with which the Raft group is created.
+	DesiredNodes   []model.NodeID // The membership toward which the leader reconfigures. The first is the preferred leader.
+	Voters         []model.NodeID // As last reported by the leader.
+	Leader         model.NodeID   // As last reported; a hint.
+	FlushedIndex   uint64         // The entries up to this index are in committed parts.
+}
+
+// Epoch is a sealed cut of all shard logs. Slices are indexed by shard.
+type Epoch struct {
+	Number       model.EpochNumber
+	CatalogIndex uint64 // Index of the command that sealed it.
+	SealedAt     int64  // Wall time, Unix nanoseconds.
+	Cuts         []uint64
+	ReportedAt   []int64 // Wall time of the shard's last report, Unix nanoseconds.
+	// OldestUnflushed is a lower bound of the record times in the shard's unflushed entries up to the cut,
+	// or math.MaxInt64 if they have no records.
+	OldestUnflushed []int64
+	LeaseTime       time.Duration // Reading of the lease clock at the seal.
+}
+
+// PartKind determines when a part is visible. The values are stored on disk.
+type PartKind uint8
+
+// The part kinds.
+const (
+	// Flushed holds the rows of Part.Log and the shard's coverage section. Rows carry their log index.
+	Flushed PartKind = iota
+	// Rewritten holds rows of one tenant from any shards.
+	Rewritten
+	// BatchIndex holds batch digests of shard Part.Log.Shard. It belongs to no epoch and is deleted when it ends.
+	BatchIndex
+)
+
+// Location is one stored copy of a part.
+type Location struct {
+	Copy model.CopyID
+	Tier model.Tier
+	Node model.NodeID // Zero in the cold tier.
+}
+
+// Part is a manifest entry.
+type Part struct {
+	ID        model.PartID // Assigned by the command that commits the part.
+	Kind      PartKind
+	Level     uint8          // 0 for a flush; the mover defines higher levels.
+	Log       model.LogRange // Flushed: the source entries. BatchIndex: the shard and the newest entry covered.
+	Times     model.TimeRange
+	Segments  []model.Segment
+	SizeBytes int64
+	TailBytes int64  // Length of the suffix that a reader fetches to open the file with one request.
+	Checksum  uint64 // XXH3 of the file.
+	Locations []Location
+
+	BeginEpoch model.EpochNumber // Assigned at commit.
+	EndEpoch   model.EpochNumber // Exclusive. Zero while the part is live.
+	CreatedAt  time.Duration     // Reading of the lease clock at commit.
+}
+
+// Snapshot is a readable epoch of one tenant.
+type Snapshot struct {
+	ID        string
+	Tenant    string
+	Epoch     *Epoch
+	ExpiresAt int64 // Wall time, Unix nanoseconds.
+}
+
+// Selector restricts a Plan to the parts that can hold matching rows.
+type Selector struct {
+	Tenant   string
+	Signals  []model.Signal // Empty selects all.
+	Times    model.TimeRange
+	Services []string // Sorted. Empty selects all.
+}
+
+// PlannedPart is a part, and the rows of it that an epoch includes.
+type PlannedPart struct {
+	*Part
+	// MaxLogIndex is the epoch's cut if that lies inside a flushed part: rows with a greater log index are
+	// excluded. It is zero if all rows are included.
+	MaxLogIndex uint64
+}
+
+// Plan lists where the rows of an epoch are. The same epoch yields the same rows, but not always the same Plan:
+// a log range becomes flushed parts, and locations change.
+type Plan struct {
+	Parts     []PlannedPart // Sorted by ID.
+	LogRanges []model.LogRange
+}
+
+// Garbage is a copy that no reader can need.
+type Garbage struct {
+	Location
+	CondemnedAt time.Duration // Reading of the lease clock.
+}

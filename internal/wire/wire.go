@@ -1,0 +1,43 @@
+// Package wire has the two encodings of internal messages and files: CBOR for structures, and varints with
+// length prefixes for hot paths.
+package wire
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+var (
+	encodeMode = mustCreateMode(cbor.EncOptions{Sort: cbor.SortBytewiseLexical, NaNConvert: cbor.NaNConvertNone}.EncMode())
+	decodeMode = mustCreateMode(cbor.DecOptions{
+		UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, MaxNestedLevels: 256,
+	}.DecMode())
+)
+
+func mustCreateMode[Mode any](mode Mode, err error) Mode {
+	if err != nil {
+		panic(err)
+	}
+	return mode
+}
+
+// Marshal returns the deterministic CBOR encoding of value. It panics if the type has no CBOR encoding.
+func Marshal(value any) []byte {
+	encoded, err := encodeMode.Marshal(value)
+	if err != nil {
+		panic(fmt.Errorf("encode %T: %w", value, err))
+	}
+	return encoded
+}
+
+// Unmarshal decodes CBOR into destination, ignoring unknown fields. It does not retain encoded.
+func Unmarshal(encoded []byte, destination any) error {
+	if err := decodeMode.Unmarshal(encoded, destination); err != nil {
+		return model.Errorf(model.CodeCorrupt, "decode %T: %v", destination, err)
+	}
+	return nil
+}
