@@ -1,0 +1,111 @@
+// Package objsim is an S3 server that imitates slow, eventually consistent object storage. It keeps objects on disk,
+// creates buckets on first use and does not authenticate requests.
+package objsim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"golang.org/x/time/rate"
+)
+
+// Faults configures how the server misbehaves. The zero value is a fast, strongly consistent server.
+type Faults struct {
+	// Latency is the mean delay before the first byte of a response.
+	Latency time.Duration `yaml:"latency"`
+	// TailLatency replaces Latency for one request in a hundred.
+	TailLatency time.Duration `yaml:"tail_latency"`
+	// VisibilityDelay is the time that a write or a delete takes to settle. Listings take twice as long.
+	VisibilityDelay time.Duration `yaml:"visibility_delay"`
+	// ErrorRate is the fraction of requests that get 503 SlowDown or a truncated body.
+	ErrorRate float64 `yaml:"error_rate"`
+	// BandwidthBytesPerSecond limits the sum of all request and response bodies. Zero is unlimited.
+	BandwidthBytesPerSecond int64 `yaml:"bandwidth_bytes_per_second"`
+}
+
+// DefaultFaults is the default of the object_store_sim configuration section.
+var DefaultFaults = Faults{
+	Latency:                 40 * time.Millisecond,
+	TailLatency:             500 * time.Millisecond,
+	VisibilityDelay:         5 * time.Second,
+	ErrorRate:               0.01,
+	BandwidthBytesPerSecond: 1 << 30,
+}
+
+// Options configures Run.
+type Options struct {
+	Address   string // The host:port to listen on.
+	Directory string
+	Faults    Faults
+}
+
+// Server is the simulator as an http.Handler. GET /ready answers 200 without injected faults.
+type Server struct {
+	backend   *diskBackend
+	s3        http.Handler
+	faults    atomic.Pointer[Faults]
+	bandwidth *rate.Limiter
+}
+
+// NewServer returns a Server that stores its objects in directory.
+func NewServer(directory string, faults Faults) (*Server, error) {
+	server := &Server{bandwidth: rate.NewLimiter(rate.Inf, transferChunkBytes)}
+	server.SetFaults(faults)
+	backend, err := openDiskBackend(directory, func() time.Duration { return server.faults.Load().VisibilityDelay })
+	if err != nil {
+		return nil, fmt.Errorf("open directory=%s: %w", directory, err)
+	}
+	server.backend = backend
+	server.s3 = gofakes3.New(backend, gofakes3.WithAutoBucket(true), gofakes3.WithoutVersioning(),
+		gofakes3.WithTimeSkewLimit(0)).Server()
+	return server, nil
+}
+
+// SetFaults changes the faults of subsequent requests.
+func (s *Server) SetFaults(faults Faults) {
+	s.faults.Store(&faults)
+	if faults.BandwidthBytesPerSecond > 0 {
+		s.bandwidth.SetLimit(rate.Limit(faults.BandwidthBytesPerSecond))
+		s.bandwidth.SetBurst(max(transferChunkBytes, int(faults.BandwidthBytesPerSecond/50)))
+	} else {
+		s.bandwidth.SetLimit(rate.Inf)
+	}
+}
+
+// Run serves S3 requests until ctx is canceled, and then returns nil.
+func Run(ctx context.Context, options Options) error {
+	server, err := NewServer(options.Directory, options.Faults)
+	if err != nil {
+		return err
+	}
+	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", options.Address)
+	if err != nil {
+		return fmt.Errorf("listen on address=%s: %w", options.Address, err)
+	}
+	slog.Info("object store simulator is listening", "address", listener.Addr().String(), "directory", options.Directory)
+	httpServer := &http.Server{Handler: server, ReadHeaderTimeout: time.Minute}
+	served := make(chan error, 1)
+	go func() { served <- httpServer.Serve(listener) }()
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-served:
+			return err
+		case <-ticker.C:
+			server.backend.removeSettledDeletes()
+		case <-ctx.Done():
+			if err := httpServer.Close(); !errors.Is(err, net.ErrClosed) {
+				return err
+			}
+			return nil
+		}
+	}
+}
