@@ -9,6 +9,8 @@
 package catalog
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -35,6 +37,8 @@ type Node struct {
 	Up       bool // It sent a heartbeat recently.
 	Lost     bool // It has been down for the replacement delay, so its replicas and copies are being replaced.
 	Disk     DiskUsage
+	// MaxSemanticsVersion is the highest decoder and query semantics version that the node supports.
+	MaxSemanticsVersion uint32
 }
 
 // IsEligible reports whether the node may receive new replicas or copies for role.
@@ -69,6 +73,8 @@ type Epoch struct {
 	// or math.MaxInt64 if they have no records.
 	OldestUnflushed []int64
 	LeaseTime       time.Duration // Reading of the lease clock at the seal.
+	// SemanticsVersion is the highest decoder and query semantics version that every node supports.
+	SemanticsVersion uint32
 }
 
 // PartKind determines when a part is visible. The values are stored on disk.
@@ -82,6 +88,8 @@ const (
 	Rewritten
 	// BatchIndex holds batch digests of shard Part.Log.Shard. It belongs to no epoch and is deleted when it ends.
 	BatchIndex
+	// Manifest lists cold Rewritten parts of one tenant and day, which have no entry of their own in the State.
+	Manifest
 )
 
 // Location is one stored copy of a part.
@@ -103,10 +111,22 @@ type Part struct {
 	TailBytes int64  // Length of the suffix that a reader fetches to open the file with one request.
 	Checksum  uint64 // XXH3 of the file.
 	Locations []Location
+	Listed    TierUsage `cbor:",omitzero"` // Manifest: the totals of the listed parts.
 
 	BeginEpoch model.EpochNumber // Assigned at commit.
 	EndEpoch   model.EpochNumber // Exclusive. Zero while the part is live.
 	CreatedAt  time.Duration     // Reading of the lease clock at commit.
+}
+
+// IsLive reports whether the next epoch will include the part.
+func (p *Part) IsLive() bool { return p.EndEpoch == 0 }
+
+// GetTier returns the lowest tier that has a copy, or the hot tier if no copy remains.
+func (p *Part) GetTier() model.Tier {
+	if len(p.Locations) == 0 {
+		return model.Hot
+	}
+	return slices.MinFunc(p.Locations, func(a, b Location) int { return cmp.Compare(a.Tier, b.Tier) }).Tier
 }
 
 // Snapshot is a readable epoch of one tenant.
@@ -138,10 +158,13 @@ type PlannedPart struct {
 type Plan struct {
 	Parts     []PlannedPart // Sorted by ID.
 	LogRanges []model.LogRange
+	Manifests []*Part // Manifest files that list further parts. Empty once they have been expanded into Parts.
 }
 
 // Garbage is a copy that no reader can need.
 type Garbage struct {
 	Location
 	CondemnedAt time.Duration // Reading of the lease clock.
+	// Manifest is set if the copy is an expired manifest file, whose listed parts must be deleted before it.
+	Manifest *Part
 }

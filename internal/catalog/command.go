@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// FormatVersion is the version of the encodings of Command and of the State.
+const FormatVersion = 1
+
+// SemanticsVersion is the highest decoder and query semantics version that this binary supports.
+const SemanticsVersion = 1
+
+// Command is one entry of the catalog log. Exactly one of the pointer fields is set.
+// A command that fails leaves the state unchanged.
+type Command struct {
+	Version uint32
+	// RequestID, if nonzero, makes a retry return the first result instead of applying the command again.
+	RequestID uint64 `cbor:",omitempty"`
+
+	Initialize     *InitializeCommand     `cbor:",omitempty"`
+	RegisterNode   *Node                  `cbor:",omitempty"`
+	DrainNode      *DrainNodeCommand      `cbor:",omitempty"`
+	RemoveNode     *RemoveNodeCommand     `cbor:",omitempty"`
+	Place          *PlaceCommand          `cbor:",omitempty"`
+	Seal           *SealCommand           `cbor:",omitempty"`
+	Reserve        *ReserveCommand        `cbor:",omitempty"`
+	Flush          *FlushCommand          `cbor:",omitempty"`
+	Rewrite        *RewriteCommand        `cbor:",omitempty"`
+	Relocate       *RelocateCommand       `cbor:",omitempty"`
+	Archive        *ArchiveCommand        `cbor:",omitempty"`
+	Import         *ImportCommand         `cbor:",omitempty"`
+	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`
+	Pin            *PinCommand            `cbor:",omitempty"`
+	Release        *ReleaseCommand        `cbor:",omitempty"`
+}
+
+// Result is the outcome of a Command.
+type Result struct {
+	Index     uint64       // Index of the entry that applied the command.
+	Error     *model.Error `cbor:",omitempty"`
+	Locations []Location   `cbor:",omitempty"` // Reserve: the locations with their copy IDs.
+}
+
+// Cluster holds the settings that are fixed at cluster creation.
+type Cluster struct {
+	ID               uint64
+	Secret           []byte // Authenticates snapshot IDs.
+	ShardCount       int
+	InitialNodeCount int // Shards are created once this many nodes have registered.
+}
+
+// InitializeCommand creates the cluster.
+type InitializeCommand struct {
+	Cluster  Cluster
+	WallTime int64
+}
+
+// DrainNodeCommand starts or cancels the draining of a node.
+type DrainNodeCommand struct {
+	Name     string
+	Draining bool
+}
+
+// RemoveNodeCommand removes a node that holds no shard replica and no part's only copy.
+type RemoveNodeCommand struct {
+	Name string
+}
+
+// PlaceCommand sets the desired nodes of shards. The first PlaceCommand lists, and creates, all shards.
+type PlaceCommand struct {
+	DesiredNodes map[model.ShardID][]model.NodeID
+}
+
+// ShardReport is the progress of a shard, as its leader saw it.
+type ShardReport struct {
+	Shard           model.ShardID
+	AppliedIndex    uint64
+	OldestUnflushed int64 // See Epoch.OldestUnflushed.
+	// The heartbeat sets the remaining fields.
+	ReportedAt int64
+	Term       uint64
+	Leader     model.NodeID
+	Voters     []model.NodeID
+}
+
+// NodeStatus is the liveness and disk usage of a node.
+type NodeStatus struct {
+	ID   model.NodeID
+	Up   bool
+	Lost bool
+	Disk DiskUsage
+}
+
+// SealCommand seals the next epoch and advances the replicated clocks.
+type SealCommand struct {
+	WallTime int64
+	Elapsed  time.Duration // Monotonic time since the same leader proposed the previous seal.
+	Shards   []ShardReport
+	Nodes    []NodeStatus
+}
+
+// ReserveCommand assigns copy IDs to locations that are about to be written.
+type ReserveCommand struct {
+	Locations []Location
+}
+
+// FlushCommand commits the part that holds a log range. Every location must be reserved.
+type FlushCommand struct {
+	Log          model.LogRange
+	Part         *Part
+	BatchIndexes []Part
+}
+
+// RewriteCommand replaces live parts from the next epoch on. Without outputs, it deletes their rows.
+type RewriteCommand struct {
+	Inputs  []model.PartID
+	Outputs []Part
+}
+
+// RelocateCommand adds reserved copies to a part and removes others.
+type RelocateCommand struct {
+	Part   model.PartID
+	Add    []Location
+	Remove []model.CopyID
+}
+
+// ArchiveCommand replaces the entries of cold parts by the entry of a manifest file that lists them.
+type ArchiveCommand struct {
+	Inputs   []Part // As listed in the file.
+	Manifest Part
+}
+
+// ImportCommand adds cold parts of a backup, which keep their part and copy IDs.
+type ImportCommand struct {
+	Parts []Part
+}
+
+// ConfirmDeletedCommand removes deleted copies from the garbage list.
+type ConfirmDeletedCommand struct {
+	Copies []model.CopyID
+}
+
+// PinCommand pins the newest epoch. The index of its entry identifies the pin.
+type PinCommand struct {
+	Tenant   string
+	WallTime int64
+	Lease    time.Duration
+	MaxPins  int
+}
+
+// ReleaseCommand releases a pin.
+type ReleaseCommand struct {
+	Pin uint64
+}

@@ -1,0 +1,166 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// RecentEpochLifetime is how long an epoch stays readable without a pin.
+	RecentEpochLifetime = 2 * time.Minute
+	// ReservationLifetime is how long a reserved copy can be committed.
+	ReservationLifetime = 10 * time.Minute
+	// collectionPeriod is the number of epochs between scans for parts that no epoch sees.
+	collectionPeriod = 4
+	// retentionGainDivisor limits the retention clock to 110% of the monotonic rate.
+	retentionGainDivisor = 10
+)
+
+func (c *contents) sealEpoch(command *SealCommand) {
+	elapsed := max(command.Elapsed, 0)
+	c.LeaseTime += elapsed
+	c.RetentionTime += min(max(command.WallTime-c.RetentionTime, 0), int64(elapsed+elapsed/retentionGainDivisor))
+	for _, status := range command.Nodes {
+		if node := c.nodes[status.ID]; node != nil {
+			updated := *node
+			updated.Up, updated.Lost, updated.Disk = status.Up, status.Lost, status.Disk
+			c.nodes[status.ID] = &updated
+		}
+	}
+	if len(c.shards) == 0 {
+		return
+	}
+	epoch := c.newEpoch(command.WallTime)
+	for _, report := range command.Shards {
+		// A report below the cut comes from a deposed leader or predates a flush.
+		if int(report.Shard) < len(c.shards) && report.AppliedIndex >= epoch.Cuts[report.Shard] {
+			c.applyShardReport(epoch, report)
+		}
+	}
+	c.epochs = append(c.epochs, epoch)
+	c.expirePins()
+	c.epochs = slices.DeleteFunc(c.epochs, func(candidate *Epoch) bool {
+		return c.LeaseTime-candidate.LeaseTime > RecentEpochLifetime && c.epochPins[candidate.Number] == 0
+	})
+	if epoch.Number%collectionPeriod == 0 {
+		c.collectGarbage()
+	}
+}
+
+// newEpoch returns the successor of the newest epoch, with each cut raised to the flushed index.
+func (c *contents) newEpoch(wallTime int64) *Epoch {
+	shardCount := len(c.shards)
+	epoch := &Epoch{
+		Number: c.getNextEpochNumber(), CatalogIndex: c.Index, SealedAt: wallTime, LeaseTime: c.LeaseTime,
+		Cuts: make([]uint64, shardCount), ReportedAt: make([]int64, shardCount), OldestUnflushed: make([]int64, shardCount),
+		SemanticsVersion: math.MaxUint32,
+	}
+	if previous := c.getNewestEpoch(); previous != nil {
+		copy(epoch.Cuts, previous.Cuts)
+		copy(epoch.ReportedAt, previous.ReportedAt)
+		copy(epoch.OldestUnflushed, previous.OldestUnflushed)
+	}
+	for _, node := range c.nodes {
+		epoch.SemanticsVersion = min(epoch.SemanticsVersion, node.MaxSemanticsVersion)
+	}
+	for index, shard := range c.shards {
+		if shard.FlushedIndex >= epoch.Cuts[index] {
+			epoch.Cuts[index], epoch.OldestUnflushed[index] = shard.FlushedIndex, math.MaxInt64
+		}
+	}
+	return epoch
+}
+
+func (c *contents) applyShardReport(epoch *Epoch, report ShardReport) {
+	epoch.Cuts[report.Shard] = report.AppliedIndex
+	epoch.ReportedAt[report.Shard] = report.ReportedAt
+	epoch.OldestUnflushed[report.Shard] = report.OldestUnflushed
+	if shard := c.shards[report.Shard]; shard.Leader != report.Leader || !slices.Equal(shard.Voters, report.Voters) {
+		updated := *shard
+		updated.Leader, updated.Voters = report.Leader, report.Voters
+		c.shards[report.Shard] = &updated
+	}
+}
+
+func (c *contents) getNewestEpoch() *Epoch {
+	if len(c.epochs) == 0 {
+		return nil
+	}
+	return c.epochs[len(c.epochs)-1]
+}
+
+func (c *contents) getNextEpochNumber() model.EpochNumber {
+	if newest := c.getNewestEpoch(); newest != nil {
+		return newest.Number + 1
+	}
+	return 1
+}
+
+func searchEpochs(epochs []*Epoch, number model.EpochNumber) (int, bool) {
+	return slices.BinarySearchFunc(epochs, number, func(epoch *Epoch, number model.EpochNumber) int {
+		return cmp.Compare(epoch.Number, number)
+	})
+}
+
+func (c *contents) getEpoch(number model.EpochNumber) *Epoch {
+	if index, found := searchEpochs(c.epochs, number); found {
+		return c.epochs[index]
+	}
+	return nil
+}
+
+// isNeededByAny reports whether one of the ascending epochs reads the rows or the coverage section of an ended part.
+func isNeededByAny(epochs []*Epoch, part *Part) bool {
+	index, _ := searchEpochs(epochs, part.EndEpoch)
+	if index == 0 {
+		return false
+	}
+	newest := epochs[index-1]
+	if part.Kind == Flushed {
+		// An epoch whose cut equals Log.After reads no row, but reads the stream table at that index.
+		return newest.Cuts[part.Log.Shard] >= part.Log.After
+	}
+	return newest.Number >= part.BeginEpoch
+}
+
+func (c *contents) collectGarbage() {
+	for _, part := range c.parts.ended {
+		if !isNeededByAny(c.epochs, part) {
+			c.deletePart(part)
+		}
+	}
+	for id, entry := range c.reservations {
+		if c.LeaseTime-entry.ReservedAt > ReservationLifetime {
+			delete(c.reservations, id)
+			c.condemnCopy(entry.Location, nil)
+		}
+	}
+}
+
+// GetNewestEpoch returns the newest sealed epoch, or nil before the first.
+func (s *State) GetNewestEpoch() *Epoch {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.getNewestEpoch()
+}
+
+// GetEpoch returns the epoch with the given number, or nil if it is not readable.
+func (s *State) GetEpoch(number model.EpochNumber) *Epoch {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.getEpoch(number)
+}
+
+// GetOldestEpoch returns the oldest readable epoch, or nil before the first.
+func (s *State) GetOldestEpoch() *Epoch {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if len(s.epochs) == 0 {
+		return nil
+	}
+	return s.epochs[0]
+}

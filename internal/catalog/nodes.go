@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// RetirementReason is why a node ID is no longer a member.
+type RetirementReason uint8
+
+// The retirement reasons. The values are stored on disk.
+const (
+	NotRetired RetirementReason = iota
+	Replaced                    // Another data directory registered with the same name.
+	Removed                     // An operator removed the node.
+)
+
+func (c *contents) findNodeByName(name string) (*Node, error) {
+	for _, node := range c.nodes {
+		if node.Name == name {
+			return node, nil
+		}
+	}
+	return nil, model.Errorf(model.CodeNotFound, "no node has name=%q", name)
+}
+
+func (c *contents) registerNode(node Node) error {
+	if c.retiredNodes[node.ID] != NotRetired {
+		return model.Errorf(model.CodeGone, "node id=%s was replaced or removed", node.ID)
+	}
+	if epoch := c.getNewestEpoch(); epoch != nil && node.MaxSemanticsVersion < epoch.SemanticsVersion {
+		return model.Errorf(model.CodeInvalidArgument, "node name=%q supports semantics version=%d, but the cluster uses version=%d",
+			node.Name, node.MaxSemanticsVersion, epoch.SemanticsVersion)
+	}
+	if predecessor, err := c.findNodeByName(node.Name); err == nil && predecessor.ID != node.ID {
+		if predecessor.Up && predecessor.Address != node.Address {
+			return model.Errorf(model.CodeUnavailable, "name=%q belongs to a running node at address=%s", node.Name, predecessor.Address)
+		}
+		c.retireNode(predecessor.ID, Replaced)
+	}
+	node.Up, node.Lost = true, false
+	if previous := c.nodes[node.ID]; previous != nil {
+		node.Draining = previous.Draining
+	}
+	c.nodes[node.ID] = &node
+	return nil
+}
+
+// retireNode forgets a node and its copies. A part that loses its last copy stays in the manifest, so that
+// reads of it fail instead of omitting its rows.
+func (c *contents) retireNode(id model.NodeID, reason RetirementReason) {
+	delete(c.nodes, id)
+	c.retiredNodes[id] = reason
+	isOnNode := func(location Location) bool { return location.Node == id }
+	for _, part := range c.parts.byID {
+		if slices.ContainsFunc(part.Locations, isOnNode) {
+			updated := *part
+			updated.Locations = slices.DeleteFunc(slices.Clone(part.Locations), isOnNode)
+			c.parts.replace(&updated)
+		}
+	}
+	maps.DeleteFunc(c.reservations, func(_ model.CopyID, entry reservation) bool { return isOnNode(entry.Location) })
+	maps.DeleteFunc(c.garbage, func(_ model.CopyID, entry Garbage) bool { return isOnNode(entry.Location) })
+}
+
+func (c *contents) drainNode(command *DrainNodeCommand) error {
+	node, err := c.findNodeByName(command.Name)
+	if err != nil {
+		return err
+	}
+	updated := *node
+	updated.Draining = command.Draining
+	c.nodes[node.ID] = &updated
+	return nil
+}
+
+func (c *contents) removeNode(command *RemoveNodeCommand) error {
+	node, err := c.findNodeByName(command.Name)
+	if err != nil {
+		return err
+	}
+	shardCount, partCount := 0, 0
+	for _, shard := range c.shards {
+		if slices.Contains(shard.Voters, node.ID) || slices.Contains(shard.DesiredNodes, node.ID) {
+			shardCount++
+		}
+	}
+	for _, part := range c.parts.byID {
+		if slices.ContainsFunc(part.Locations, func(location Location) bool { return location.Node == node.ID }) &&
+			!isReplicated(part, func(id model.NodeID) bool { return id != node.ID }) {
+			partCount++
+		}
+	}
+	if shardCount > 0 || partCount > 0 {
+		return model.Errorf(model.CodeConflict, "node name=%q still holds %d shard replicas and %d required part copies; drain it first",
+			node.Name, shardCount, partCount)
+	}
+	c.retireNode(node.ID, Removed)
+	return nil
+}
+
+func (c *contents) placeShards(command *PlaceCommand) error {
+	isCreation := len(c.shards) == 0
+	if isCreation && len(command.DesiredNodes) != c.Cluster.ShardCount {
+		return model.Errorf(model.CodeInvalidArgument, "the first placement has %d shards, expected %d", len(command.DesiredNodes), c.Cluster.ShardCount)
+	}
+	for id, nodes := range command.DesiredNodes {
+		if int(id) >= c.Cluster.ShardCount || (isCreation && slices.ContainsFunc(nodes, func(node model.NodeID) bool { return c.nodes[node] == nil })) {
+			return model.Errorf(model.CodeConflict, "the placement names an unknown shard or node")
+		}
+	}
+	if isCreation {
+		c.shards = make([]*Shard, c.Cluster.ShardCount)
+	}
+	for id, nodes := range command.DesiredNodes {
+		shard := Shard{ID: id}
+		if isCreation {
+			for _, node := range nodes {
+				shard.InitialMembers = append(shard.InitialMembers, c.nodes[node].Peer)
+			}
+		} else {
+			shard = *c.shards[id]
+		}
+		shard.DesiredNodes = nodes
+		c.shards[id] = &shard
+	}
+	return nil
+}
+
+// GetNode returns the member with the given ID, or nil.
+func (s *State) GetNode(id model.NodeID) *Node {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.nodes[id]
+}
+
+// GetRetirementReason returns why id is no longer a member, or NotRetired.
+func (s *State) GetRetirementReason(id model.NodeID) RetirementReason {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.retiredNodes[id]
+}
+
+// ListNodes returns the members, sorted by name.
+func (s *State) ListNodes() []*Node {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.SortedFunc(maps.Values(s.nodes), func(a, b *Node) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// GetShardCount returns the number of shards, which is zero until they are created.
+func (s *State) GetShardCount() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.shards)
+}
+
+// GetShard returns the shard with the given ID, or nil.
+func (s *State) GetShard(id model.ShardID) *Shard {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if int(id) >= len(s.shards) {
+		return nil
+	}
+	return s.shards[id]
+}
+
+// ListShards returns the shards, indexed by ID.
+func (s *State) ListShards() []*Shard {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Clone(s.shards)
+}

@@ -1,0 +1,247 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+type reservation struct {
+	Location   Location
+	ReservedAt time.Duration
+}
+
+func (c *contents) reserveCopies(command *ReserveCommand) ([]Location, error) {
+	for _, location := range command.Locations {
+		if location.Tier != model.Cold && c.nodes[location.Node] == nil {
+			return nil, model.Errorf(model.CodeConflict, "node id=%s is not a member", location.Node)
+		}
+	}
+	for index := range command.Locations {
+		command.Locations[index].Copy = c.NextCopyID
+		c.reservations[c.NextCopyID] = reservation{Location: command.Locations[index], ReservedAt: c.LeaseTime}
+		c.NextCopyID++
+	}
+	return command.Locations, nil
+}
+
+// validateReserved refuses the late commit of a stalled writer, whose copies may already be deleted.
+func (c *contents) validateReserved(locations []Location) error {
+	for _, location := range locations {
+		if entry, found := c.reservations[location.Copy]; !found || entry.Location != location {
+			return model.Errorf(model.CodeConflict, "copy=%d is not reserved on node=%s in tier=%s", location.Copy, location.Node, location.Tier)
+		}
+	}
+	return nil
+}
+
+// isReplicated reports whether part has an object, or copies on two nodes for which isUsable is true.
+func isReplicated(part *Part, isUsable func(model.NodeID) bool) bool {
+	var firstNode model.NodeID
+	for _, location := range part.Locations {
+		switch {
+		case location.Tier == model.Cold:
+			return true
+		case !isUsable(location.Node):
+		case firstNode == 0:
+			firstNode = location.Node
+		case firstNode != location.Node:
+			return true
+		}
+	}
+	return false
+}
+
+func (c *contents) isMember(id model.NodeID) bool { return c.nodes[id] != nil }
+
+func (c *contents) validateOutputs(outputs ...Part) error {
+	for index := range outputs {
+		if !isReplicated(&outputs[index], c.isMember) {
+			return model.Errorf(model.CodeConflict, "a new part needs an object or copies on two nodes, but has locations=%v", outputs[index].Locations)
+		}
+		if err := c.validateReserved(outputs[index].Locations); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *contents) addPart(part Part, kind PartKind, beginEpoch model.EpochNumber) {
+	part.ID, part.Kind, part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.NextPartID, kind, beginEpoch, 0, c.LeaseTime
+	c.NextPartID++
+	for _, segment := range part.Segments {
+		part.Times = part.Times.Union(segment.Times)
+	}
+	for _, location := range part.Locations {
+		delete(c.reservations, location.Copy)
+	}
+	c.parts.replace(&part)
+}
+
+func (c *contents) deletePart(part *Part) {
+	c.parts.remove(part)
+	var manifest *Part
+	if part.Kind == Manifest {
+		manifest = part
+	}
+	for _, location := range part.Locations {
+		c.condemnCopy(location, manifest)
+	}
+}
+
+func (c *contents) condemnCopy(location Location, manifest *Part) {
+	c.garbage[location.Copy] = Garbage{Location: location, CondemnedAt: c.LeaseTime, Manifest: manifest}
+}
+
+func (c *contents) commitFlush(command *FlushCommand) error {
+	log := command.Log
+	if int(log.Shard) >= len(c.shards) || log.Through <= log.After || command.Part == nil {
+		return model.Errorf(model.CodeInvalidArgument, "a flush needs a part and a nonempty range of an existing shard, but has log=%+v", log)
+	}
+	shard := *c.shards[log.Shard]
+	if log.After != shard.FlushedIndex {
+		return model.Errorf(model.CodeConflict, "the flush of shard=%d starts after index=%d, but flushed_index=%d", log.Shard, log.After, shard.FlushedIndex)
+	}
+	if err := c.validateOutputs(append([]Part{*command.Part}, command.BatchIndexes...)...); err != nil {
+		return err
+	}
+	shard.FlushedIndex = log.Through
+	c.shards[log.Shard] = &shard
+	command.Part.Log = log
+	c.addPart(*command.Part, Flushed, c.getNextEpochNumber())
+	for _, batchIndex := range command.BatchIndexes {
+		batchIndex.Log = log
+		c.addPart(batchIndex, BatchIndex, c.getNextEpochNumber())
+	}
+	return nil
+}
+
+func (c *contents) getLiveParts(ids []model.PartID) ([]Part, error) {
+	if len(ids) == 0 || len(slices.Compact(slices.Sorted(slices.Values(ids)))) != len(ids) {
+		return nil, model.Errorf(model.CodeInvalidArgument, "inputs=%v is empty or repeats a part", ids)
+	}
+	parts := make([]Part, len(ids))
+	for index, id := range ids {
+		part := c.parts.byID[id]
+		if part == nil || !part.IsLive() {
+			return nil, model.Errorf(model.CodeConflict, "part=%d is not live", id)
+		}
+		parts[index] = *part
+	}
+	return parts, nil
+}
+
+func countRows(parts ...Part) (rowCount int64) {
+	for _, part := range parts {
+		for _, segment := range part.Segments {
+			rowCount += segment.RowCount
+		}
+	}
+	return rowCount
+}
+
+func (c *contents) commitRewrite(command *RewriteCommand) error {
+	inputs, err := c.getLiveParts(command.Inputs)
+	if err != nil {
+		return err
+	}
+	if err := c.validateOutputs(command.Outputs...); err != nil {
+		return err
+	}
+	if len(command.Outputs) > 0 && countRows(inputs...) != countRows(command.Outputs...) {
+		return model.Errorf(model.CodeInvalidArgument, "the rewrite has %d input rows and %d output rows", countRows(inputs...), countRows(command.Outputs...))
+	}
+	outputKind, nextEpoch := Rewritten, c.getNextEpochNumber()
+	for _, input := range inputs {
+		if input.Kind == BatchIndex {
+			outputKind = BatchIndex
+			c.deletePart(&input)
+			continue
+		}
+		input.EndEpoch = nextEpoch
+		c.parts.replace(&input)
+	}
+	for _, output := range command.Outputs {
+		c.addPart(output, outputKind, nextEpoch)
+	}
+	return nil
+}
+
+// relocatePart never removes a part's last copy. It permits one copy to remain, because a corrupt copy
+// must be removable before its replacement exists.
+func (c *contents) relocatePart(command *RelocateCommand) error {
+	part := c.parts.byID[command.Part]
+	if part == nil {
+		return model.Errorf(model.CodeConflict, "part=%d does not exist", command.Part)
+	}
+	if err := c.validateReserved(command.Add); err != nil {
+		return err
+	}
+	var kept, removed []Location
+	for _, location := range part.Locations {
+		if slices.Contains(command.Remove, location.Copy) {
+			removed = append(removed, location)
+		} else {
+			kept = append(kept, location)
+		}
+	}
+	if len(removed) != len(command.Remove) || len(kept)+len(command.Add) == 0 {
+		return model.Errorf(model.CodeConflict, "cannot remove copies=%v from part=%d with locations=%v", command.Remove, part.ID, part.Locations)
+	}
+	updated := *part
+	updated.Locations = slices.Concat(kept, command.Add)
+	c.parts.replace(&updated)
+	for _, location := range command.Add {
+		delete(c.reservations, location.Copy)
+	}
+	for _, location := range removed {
+		c.condemnCopy(location, nil)
+	}
+	return nil
+}
+
+// IsArchivable reports whether part can move into a manifest file: it is live, has only an object, and every
+// readable epoch includes it, so that the move changes no epoch's rows.
+func IsArchivable(part *Part, oldestEpoch *Epoch) bool {
+	return part.Kind == Rewritten && part.IsLive() && part.GetTier() == model.Cold && oldestEpoch != nil && part.BeginEpoch <= oldestEpoch.Number
+}
+
+func (c *contents) archiveParts(command *ArchiveCommand) error {
+	ids := make([]model.PartID, len(command.Inputs))
+	for index, input := range command.Inputs {
+		ids[index] = input.ID
+	}
+	inputs, err := c.getLiveParts(ids)
+	if err != nil {
+		return err
+	}
+	for index, input := range inputs {
+		if len(c.epochs) == 0 || !IsArchivable(&input, c.epochs[0]) || !slices.Equal(input.Locations, command.Inputs[index].Locations) {
+			return model.Errorf(model.CodeConflict, "part=%d has changed or cannot be archived", input.ID)
+		}
+	}
+	if err := c.validateOutputs(command.Manifest); err != nil {
+		return err
+	}
+	for _, input := range inputs {
+		c.parts.remove(&input)
+	}
+	c.addPart(command.Manifest, Manifest, 0)
+	return nil
+}
+
+func (c *contents) importParts(command *ImportCommand) error {
+	for _, part := range command.Parts {
+		if part.GetTier() != model.Cold || (part.Kind != Rewritten && part.Kind != Manifest) || part.ID >= c.NextPartID {
+			return model.Errorf(model.CodeInvalidArgument, "part=%d is not a cold, rewritten part of an earlier cluster", part.ID)
+		}
+	}
+	for _, part := range command.Parts {
+		if c.parts.byID[part.ID] == nil {
+			part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.getNextEpochNumber(), 0, c.LeaseTime
+			c.parts.replace(&part)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package catalog
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// retainedResultCount bounds the results that are kept to answer retries.
+const retainedResultCount = 1 << 14
+
+// State is the catalog. It is safe for concurrent use.
+type State struct {
+	mutex sync.RWMutex
+	contents
+}
+
+type contents struct {
+	scalars
+	nodes        map[model.NodeID]*Node
+	retiredNodes map[model.NodeID]RetirementReason
+	shards       []*Shard
+	epochs       []*Epoch // The readable epochs, ascending.
+	pins         map[uint64]pin
+	reservations map[model.CopyID]reservation
+	garbage      map[model.CopyID]Garbage
+	results      map[uint64]Result
+	resultOrder  []uint64 // Request IDs, oldest first.
+
+	parts      partIndex
+	epochPins  map[model.EpochNumber]int
+	tenantPins map[string]int
+}
+
+type scalars struct {
+	Index         uint64
+	Cluster       Cluster
+	LeaseTime     time.Duration
+	RetentionTime int64
+	NextPartID    model.PartID
+	NextCopyID    model.CopyID
+}
+
+// NewState returns the state before the first command.
+func NewState() *State { return &State{contents: newContents()} }
+
+func newContents() contents {
+	return contents{
+		nodes:        map[model.NodeID]*Node{},
+		retiredNodes: map[model.NodeID]RetirementReason{},
+		pins:         map[uint64]pin{},
+		reservations: map[model.CopyID]reservation{},
+		garbage:      map[model.CopyID]Garbage{},
+		results:      map[uint64]Result{},
+		parts:        newPartIndex(),
+		epochPins:    map[model.EpochNumber]int{},
+		tenantPins:   map[string]int{},
+	}
+}
+
+// EncodeCommand returns the log entry of command.
+func EncodeCommand(command Command) []byte {
+	command.Version = FormatVersion
+	return wire.Marshal(command)
+}
+
+// Apply applies the log entry at index. An empty entry only advances the index.
+// It panics on an entry that it cannot decode, because skipping it would make replicas diverge.
+func (s *State) Apply(index uint64, entry []byte) Result {
+	var command Command
+	if len(entry) > 0 {
+		if err := wire.Unmarshal(entry, &command); err != nil || command.Version != FormatVersion {
+			panic(fmt.Errorf("catalog entry index=%d has version=%d, expected %d: %w", index, command.Version, FormatVersion, err))
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.Index = index
+	if previous, found := s.results[command.RequestID]; found {
+		return previous
+	}
+	result := Result{Index: index}
+	if err := s.applyCommand(&command, &result); err != nil {
+		result.Error = model.AsError(err)
+	}
+	if command.RequestID != 0 {
+		s.retainResult(command.RequestID, result)
+	}
+	return result
+}
+
+func (c *contents) applyCommand(command *Command, result *Result) (err error) {
+	switch {
+	case command.Version == 0:
+	case command.Initialize != nil:
+		err = c.initialize(command.Initialize)
+	case c.Cluster.ID == 0:
+		err = model.Errorf(model.CodeUnavailable, "the cluster is not initialized")
+	case command.RegisterNode != nil:
+		err = c.registerNode(*command.RegisterNode)
+	case command.DrainNode != nil:
+		err = c.drainNode(command.DrainNode)
+	case command.RemoveNode != nil:
+		err = c.removeNode(command.RemoveNode)
+	case command.Place != nil:
+		err = c.placeShards(command.Place)
+	case command.Seal != nil:
+		c.sealEpoch(command.Seal)
+	case command.Reserve != nil:
+		result.Locations, err = c.reserveCopies(command.Reserve)
+	case command.Flush != nil:
+		err = c.commitFlush(command.Flush)
+	case command.Rewrite != nil:
+		err = c.commitRewrite(command.Rewrite)
+	case command.Relocate != nil:
+		err = c.relocatePart(command.Relocate)
+	case command.Archive != nil:
+		err = c.archiveParts(command.Archive)
+	case command.Import != nil:
+		err = c.importParts(command.Import)
+	case command.ConfirmDeleted != nil:
+		for _, id := range command.ConfirmDeleted.Copies {
+			delete(c.garbage, id)
+		}
+	case command.Pin != nil:
+		err = c.pinEpoch(command.Pin)
+	case command.Release != nil:
+		err = c.releasePin(command.Release.Pin)
+	}
+	return err
+}
+
+func (c *contents) initialize(command *InitializeCommand) error {
+	if c.Cluster.ID != 0 {
+		return model.Errorf(model.CodeConflict, "cluster id=%016x is already initialized", c.Cluster.ID)
+	}
+	c.Cluster, c.RetentionTime = command.Cluster, command.WallTime
+	// IDs start at the creation time in microseconds, so a cluster that is restored into the bucket of an
+	// earlier one does not reuse its object names.
+	firstID := uint64(max(1, command.WallTime/int64(time.Microsecond)))
+	c.NextPartID, c.NextCopyID = model.PartID(firstID), model.CopyID(firstID)
+	return nil
+}
+
+func (c *contents) retainResult(requestID uint64, result Result) {
+	c.results[requestID] = result
+	c.resultOrder = append(c.resultOrder, requestID)
+	if len(c.resultOrder) > retainedResultCount {
+		delete(c.results, c.resultOrder[0])
+		c.resultOrder = c.resultOrder[1:]
+	}
+}
+
+func (s *State) getScalars() scalars {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.scalars
+}
+
+// GetIndex returns the index of the last applied entry.
+func (s *State) GetIndex() uint64 { return s.getScalars().Index }
+
+// GetCluster returns the cluster settings. Their ID is zero before initialization.
+func (s *State) GetCluster() Cluster { return s.getScalars().Cluster }
+
+// GetLeaseTime returns the lease clock: the monotonic time for which the catalog has had a leader.
+func (s *State) GetLeaseTime() time.Duration { return s.getScalars().LeaseTime }
+
+// GetRetentionTime returns the retention clock in Unix nanoseconds. It follows wall time at a bounded rate,
+// so a wrong clock cannot expire data much earlier than a correct one.
+func (s *State) GetRetentionTime() int64 { return s.getScalars().RetentionTime }
+
+// GetNextCopyID returns an ID above that of every copy reserved so far.
+func (s *State) GetNextCopyID() model.CopyID { return s.getScalars().NextCopyID }

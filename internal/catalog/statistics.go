@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// ReplicaCount is the number of voters of each Raft group.
+const ReplicaCount = 3
+
+// TierUsage counts one copy of each part.
+type TierUsage struct {
+	Bytes int64 `json:"bytes"`
+	Files int   `json:"files"`
+}
+
+// Statistics summarizes the manifest.
+type Statistics struct {
+	Tiers           [model.TierCount]TierUsage // The live parts with rows.
+	BatchIndexes    TierUsage
+	PinnedOnlyBytes int64 // Superseded parts that a pinned epoch needs.
+	SupersededBytes int64 // All superseded parts that are not yet garbage.
+	PinCount        int
+	UnderReplicated int // Shards and parts with too few copies on nodes that are up.
+}
+
+// ComputeStatistics scans the manifest.
+func (s *State) ComputeStatistics() Statistics {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	statistics := Statistics{PinCount: len(s.pins)}
+	pinnedEpochs := slices.DeleteFunc(slices.Clone(s.epochs), func(epoch *Epoch) bool { return s.epochPins[epoch.Number] == 0 })
+	isUp := func(id model.NodeID) bool { return s.nodes[id] != nil && s.nodes[id].Up }
+	for _, part := range s.parts.byID {
+		if !isReplicated(part, isUp) {
+			statistics.UnderReplicated++
+		}
+		switch {
+		case part.Kind == BatchIndex:
+			statistics.BatchIndexes.add(part)
+		case part.IsLive():
+			statistics.Tiers[part.GetTier()].add(part)
+		default:
+			statistics.SupersededBytes += part.SizeBytes
+			if isNeededByAny(pinnedEpochs, part) {
+				statistics.PinnedOnlyBytes += part.SizeBytes
+			}
+		}
+	}
+	for _, shard := range s.shards {
+		if len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool { return !isUp(id) })) < ReplicaCount {
+			statistics.UnderReplicated++
+		}
+	}
+	return statistics
+}
+
+func (u *TierUsage) add(part *Part) {
+	u.Bytes += part.SizeBytes + part.Listed.Bytes
+	u.Files += 1 + part.Listed.Files
+}
