@@ -1,0 +1,155 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+type callResult struct {
+	response []byte
+	err      error
+}
+
+// clientConnection is the dialing end. It queues frames while it dials.
+type clientConnection struct {
+	*connection
+	transport       *Transport
+	peer            model.Peer
+	failureTime     atomic.Pointer[time.Time]
+	isAwaitingBytes atomic.Bool // A message was sent after the last received bytes.
+	silentTickCount int         // Owned by runKeepalives.
+
+	callMutex  sync.Mutex
+	lastCallID uint64
+	calls      map[uint64]chan callResult
+}
+
+func newClientConnection(transport *Transport, peer model.Peer) *clientConnection {
+	return &clientConnection{
+		connection: newConnection(transport.ctx), transport: transport, peer: peer, calls: map[uint64]chan callResult{},
+	}
+}
+
+func (c *clientConnection) hasFailedFor(duration time.Duration) bool {
+	failureTime := c.failureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) >= duration
+}
+
+func (c *clientConnection) close(cause error) {
+	c.failureTime.CompareAndSwap(nil, new(time.Now()))
+	c.fail(model.Errorf(model.CodeUnavailable, "connection to node=%s address=%s: %v", c.peer.ID, c.peer.Address, cause))
+}
+
+func (c *clientConnection) run() {
+	socket, err := new(net.Dialer).DialContext(c.ctx, "tcp", c.peer.Address)
+	if err != nil {
+		c.close(err)
+		return
+	}
+	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
+	stream := socket
+	if config := c.transport.options.TLS; config != nil {
+		if config = config.Clone(); config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(c.peer.Address)
+		}
+		stream = tls.Client(socket, config)
+	}
+	hello := Hello{Version: wireVersion, ClusterID: c.transport.clusterID.Load(), From: c.transport.Self(), To: c.peer.ID}
+	if _, err = stream.Write(appendFrame(nil, frameHeader{kind: frameHello}, wire.Marshal(hello))); err == nil {
+		_, err = ReadHello(stream)
+	}
+	if err != nil {
+		c.close(err)
+		return
+	}
+	c.hasReceivedBytes.Store(true)
+	c.transport.goroutines.Go(func() { c.close(c.flushQueue(stream)) })
+	c.close(c.readResponses(stream))
+}
+
+func (c *clientConnection) readResponses(stream net.Conn) error {
+	reader := bufio.NewReaderSize(activityReader{stream, &c.hasReceivedBytes}, readBufferBytes)
+	for {
+		header, payload, err := readFrame(reader, MaxPayloadBytes)
+		if err != nil {
+			return err
+		}
+		switch header.kind {
+		case frameResponse:
+			c.completeCall(header.callID, callResult{response: payload})
+		case frameError:
+			c.completeCall(header.callID, callResult{err: decodeError(payload)})
+		case frameKeepalive:
+		default:
+			return fmt.Errorf("unexpected frame kind=%d from a server", header.kind)
+		}
+	}
+}
+
+// completeCall delivers the first result of a call and ignores later ones.
+func (c *clientConnection) completeCall(callID uint64, result callResult) {
+	c.callMutex.Lock()
+	defer c.callMutex.Unlock()
+	if results, exists := c.calls[callID]; exists {
+		delete(c.calls, callID)
+		results <- result
+	}
+}
+
+func (c *clientConnection) call(ctx context.Context, method string, request []byte) ([]byte, error) {
+	header := frameHeader{kind: frameRequest, method: method}
+	if deadline, exists := ctx.Deadline(); exists {
+		header.timeout = max(time.Until(deadline), 1)
+	}
+	results := make(chan callResult, 1)
+	c.callMutex.Lock()
+	c.lastCallID++
+	header.callID = c.lastCallID
+	c.calls[header.callID] = results
+	c.callMutex.Unlock()
+
+	err := c.writeFrame(ctx, header, request)
+	if err == nil {
+		select {
+		case result := <-results:
+			return result.response, result.err
+		case <-c.ctx.Done():
+			err = context.Cause(c.ctx)
+		case <-ctx.Done():
+			err = ctx.Err()
+			c.isAwaitingBytes.Store(true)
+			// If the queue is full, the handler runs to its deadline and its response is ignored.
+			_ = c.tryWriteFrame(frameHeader{kind: frameCancel, callID: header.callID})
+		}
+	}
+	c.completeCall(header.callID, callResult{err: err})
+	result := <-results
+	return result.response, result.err
+}
+
+// checkTimeout closes the connection if the server owes a response or keepalive and has sent nothing for PeerTimeout.
+func (c *clientConnection) checkTimeout() {
+	if c.hasReceivedBytes.Swap(false) {
+		c.silentTickCount = 0
+		c.isAwaitingBytes.Store(false)
+		return
+	}
+	c.callMutex.Lock()
+	hasCalls := len(c.calls) > 0
+	c.callMutex.Unlock()
+	if !hasCalls && !c.isAwaitingBytes.Load() {
+		return
+	}
+	if c.silentTickCount++; c.silentTickCount >= keepaliveTicksPerTimeout {
+		c.close(fmt.Errorf("no response within peer_timeout=%s", c.transport.options.PeerTimeout))
+	}
+}

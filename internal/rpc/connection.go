@@ -1,0 +1,127 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// maxQueuedBytes stops the queueing of frames. The queue can exceed it by one frame.
+	maxQueuedBytes       = 32 << 20
+	maxPooledBufferBytes = 8 << 20
+	readBufferBytes      = 8 << 10
+)
+
+// bufferPool holds write buffers, so that an idle connection has none.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// connection is the state that both ends share: a write queue, and the cause of failure in ctx.
+type connection struct {
+	ctx              context.Context
+	fail             context.CancelCauseFunc
+	hasReceivedBytes atomic.Bool // Since the last keepalive tick.
+	framesQueued     chan struct{}
+
+	queueMutex   sync.Mutex
+	queue        *[]byte       // Nil if empty.
+	queueDrained chan struct{} // Non-nil while a writer waits for space.
+}
+
+func newConnection(parent context.Context) *connection {
+	c := &connection{framesQueued: make(chan struct{}, 1)}
+	c.ctx, c.fail = context.WithCancelCause(parent)
+	return c
+}
+
+// queueFrame copies a frame to the queue. If the queue is full, it returns a channel that closes when it drains.
+func (c *connection) queueFrame(header frameHeader, segments [][]byte) (<-chan struct{}, error) {
+	payloadBytes, err := validateFrame(header, segments)
+	if err != nil {
+		return nil, err
+	}
+	if c.ctx.Err() != nil {
+		return nil, context.Cause(c.ctx)
+	}
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	if c.queue == nil {
+		c.queue = bufferPool.Get().(*[]byte)
+		c.framesQueued <- struct{}{}
+	}
+	if len(*c.queue) >= maxQueuedBytes {
+		if c.queueDrained == nil {
+			c.queueDrained = make(chan struct{})
+		}
+		return c.queueDrained, nil
+	}
+	*c.queue = appendFrame(slices.Grow(*c.queue, frameHeaderBytes+len(header.method)+payloadBytes), header, segments...)
+	return nil, nil
+}
+
+// tryWriteFrame queues a frame, or fails if the queue is full.
+func (c *connection) tryWriteFrame(header frameHeader, segments ...[]byte) error {
+	drained, err := c.queueFrame(header, segments)
+	if drained != nil {
+		return model.Errorf(model.CodeUnavailable, "send queue exceeds max_queued_bytes=%d", maxQueuedBytes)
+	}
+	return err
+}
+
+// writeFrame queues a frame, waiting while the queue is full.
+func (c *connection) writeFrame(ctx context.Context, header frameHeader, segments ...[]byte) error {
+	for {
+		drained, err := c.queueFrame(header, segments)
+		if drained == nil {
+			return err
+		}
+		select {
+		case <-drained:
+		case <-c.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// flushQueue writes all queued frames with one system call at a time, until the connection fails.
+func (c *connection) flushQueue(socket net.Conn) error {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		case <-c.framesQueued:
+		}
+		c.queueMutex.Lock()
+		buffer := c.queue
+		if c.queueDrained != nil {
+			close(c.queueDrained)
+		}
+		c.queue, c.queueDrained = nil, nil
+		c.queueMutex.Unlock()
+		if _, err := socket.Write(*buffer); err != nil {
+			return err
+		}
+		if cap(*buffer) <= maxPooledBufferBytes {
+			*buffer = (*buffer)[:0]
+			bufferPool.Put(buffer)
+		}
+	}
+}
+
+// activityReader records every read, so that a large frame on a slow link does not look like silence.
+type activityReader struct {
+	reader           io.Reader
+	hasReceivedBytes *atomic.Bool
+}
+
+func (r activityReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.reader.Read(buffer)
+	r.hasReceivedBytes.Store(true)
+	return byteCount, err
+}

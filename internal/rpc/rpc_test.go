@@ -1,0 +1,154 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func createListener(t *testing.T) net.Listener {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// startEchoNode returns a transport that serves the method "echo".
+func startEchoNode(t *testing.T, id model.NodeID, options Options) *Transport {
+	t.Helper()
+	options.Self.ID, options.Listener = id, createListener(t)
+	transport := NewTransport(options)
+	t.Cleanup(func() { _ = transport.Close() })
+	transport.Handle("echo", func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) { return request, nil })
+	return transport
+}
+
+func TestConcurrentCallsReceiveTheirOwnResponses(t *testing.T) {
+	options := Options{PeerTimeout: time.Minute}
+	client, server := startEchoNode(t, 1, options), startEchoNode(t, 2, options)
+	var callers sync.WaitGroup
+	for index := range 100 {
+		callers.Go(func() {
+			request := bytes.Repeat([]byte{byte(index)}, index*20_000) // The total exceeds maxQueuedBytes.
+			response, err := client.Call(t.Context(), server.Self(), Bulk, "echo", request)
+			if err != nil || !bytes.Equal(response, request) {
+				t.Errorf("call %d: response_bytes=%d error=%v, expected the request", index, len(response), err)
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestErrorCrossesIntact(t *testing.T) {
+	client, server := startEchoNode(t, 1, Options{}), startEchoNode(t, 2, Options{})
+	expected := model.Error{
+		Code: model.CodeNotLeader, Message: "text", RetryAfter: time.Second, ExpectedSequence: 7, Leader: client.Self(),
+	}
+	Register(server, "fail", func(context.Context, int) (int, error) { return 0, &expected })
+	for _, caller := range []*Transport{client, server} {
+		_, err := Invoke[int, int](t.Context(), caller, server.Self(), Control, "fail", 1)
+		if err == nil || *model.AsError(err) != expected {
+			t.Errorf("error=%#v, expected %#v", err, expected)
+		}
+	}
+}
+
+func TestCallIsRefused(t *testing.T) {
+	tlsServer := httptest.NewTLSServer(nil)
+	tlsServer.Close()
+	testCases := []struct {
+		name           string
+		client, server Options
+		expectedID     model.NodeID
+		method         string
+	}{
+		{"replaced node", Options{}, Options{}, 3, "echo"},
+		{"other cluster", Options{ClusterID: 1}, Options{ClusterID: 2}, 2, "echo"},
+		{"unknown method", Options{}, Options{}, 2, "missing"},
+		{"in-flight limit", Options{}, Options{MaxInFlightBytes: 1}, 2, "echo"},
+		{"client without TLS", Options{}, Options{TLS: &tls.Config{Certificates: tlsServer.TLS.Certificates}}, 2, "echo"},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			client, server := startEchoNode(t, 1, testCase.client), startEchoNode(t, 2, testCase.server)
+			to := model.Peer{ID: testCase.expectedID, Address: server.Self().Address}
+			if _, err := client.Call(t.Context(), to, Control, testCase.method, nil); !model.HasCode(err, model.CodeUnavailable) {
+				t.Errorf("error=%v, expected code %s", err, model.CodeUnavailable)
+			}
+		})
+	}
+}
+
+func TestCancellationAndDeadlineReachHandler(t *testing.T) {
+	client, server := startEchoNode(t, 1, Options{}), startEchoNode(t, 2, Options{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	hadDeadline := make(chan bool)
+	Register(server, "block", func(ctx context.Context, _ int) (int, error) {
+		cancel()
+		<-ctx.Done()
+		_, exists := ctx.Deadline()
+		hadDeadline <- exists
+		return 0, nil
+	})
+	if _, err := Invoke[int, int](ctx, client, server.Self(), Control, "block", 1); !errors.Is(err, context.Canceled) {
+		t.Errorf("error=%v, expected %v", err, context.Canceled)
+	}
+	if !<-hadDeadline {
+		t.Error("the context of the handler has no deadline")
+	}
+}
+
+func TestSilentPeerTimesOutButSlowHandlerDoesNot(t *testing.T) {
+	options := Options{PeerTimeout: 600 * time.Millisecond}
+	client, server := startEchoNode(t, 1, options), startEchoNode(t, 2, options)
+	silent := model.Peer{ID: 3, Address: createListener(t).Addr().String()}
+	if _, err := client.Call(t.Context(), silent, Control, "echo", nil); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("silent peer: error=%v, expected code %s", err, model.CodeUnavailable)
+	}
+	Register(server, "sleep", func(_ context.Context, duration time.Duration) (bool, error) {
+		time.Sleep(duration)
+		return true, nil
+	})
+	if _, err := Invoke[time.Duration, bool](t.Context(), client, server.Self(), Control, "sleep", 3*options.PeerTimeout); err != nil {
+		t.Errorf("slow handler: %v", err)
+	}
+}
+
+func TestMessagesArriveInOrder(t *testing.T) {
+	client, server := startEchoNode(t, 1, Options{}), startEchoNode(t, 2, Options{})
+	const messageCount = 1000
+	received := make(chan string, messageCount)
+	server.HandleMessage("event", func(from model.Peer, message []byte) { received <- fmt.Sprint(from.ID, string(message)) })
+	for index := range messageCount {
+		if err := client.Send(server.Self(), Log, "event", []byte("#"), fmt.Append(nil, index)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for index := range messageCount {
+		if actual, expected := <-received, fmt.Sprint(client.Self().ID, "#", index); actual != expected {
+			t.Fatalf("message=%q, expected %q", actual, expected)
+		}
+	}
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add(appendFrame(nil, frameHeader{kind: frameRequest, callID: 1, timeout: time.Second, method: "echo"}, []byte("payload")))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		header, payload, err := readFrame(bytes.NewReader(encoded), maxHelloBytes)
+		if err == nil && !bytes.HasPrefix(encoded, appendFrame(nil, header, payload)) {
+			t.Errorf("frame %+v does not encode to its input", header)
+		}
+	})
+}

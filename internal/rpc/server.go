@@ -1,0 +1,159 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// callOverheadBytes is charged to MaxInFlightBytes for the goroutine of each call.
+	callOverheadBytes = 8 << 10
+)
+
+// serverConnection is the accepting end.
+type serverConnection struct {
+	*connection
+	transport *Transport
+	peer      model.Peer
+
+	callMutex sync.Mutex
+	calls     map[uint64]context.CancelFunc
+}
+
+func (t *Transport) serveConnection(socket net.Conn) {
+	server := &serverConnection{connection: newConnection(t.ctx), transport: t, calls: map[uint64]context.CancelFunc{}}
+	context.AfterFunc(server.ctx, func() { _ = socket.Close() })
+	stream := socket
+	if t.options.TLS != nil {
+		stream = tls.Server(socket, t.options.TLS)
+	}
+	if err := server.performHandshake(stream); err != nil {
+		t.options.Logger.Debug("refused RPC connection", "remote_address", socket.RemoteAddr(), "error", err)
+		server.fail(err)
+		return
+	}
+	t.mutex.Lock()
+	t.servers[server] = struct{}{}
+	t.mutex.Unlock()
+	t.goroutines.Go(func() { server.fail(server.flushQueue(stream)) })
+	server.fail(server.readRequests(stream))
+	t.mutex.Lock()
+	delete(t.servers, server)
+	t.mutex.Unlock()
+}
+
+func (s *serverConnection) performHandshake(stream net.Conn) error {
+	timer := time.AfterFunc(handshakeTimeout, func() { s.fail(context.DeadlineExceeded) })
+	defer timer.Stop()
+	remote, err := ReadHello(stream)
+	if err != nil {
+		return err
+	}
+	s.peer = remote.From
+	local := Hello{Version: wireVersion, ClusterID: s.transport.clusterID.Load(), From: s.transport.Self(), To: remote.From.ID}
+	if err := validateHello(local, remote); err != nil {
+		_, _ = stream.Write(appendFrame(nil, frameHeader{kind: frameError}, encodeError(err)))
+		return err
+	}
+	_, err = stream.Write(appendFrame(nil, frameHeader{kind: frameHello}, wire.Marshal(local)))
+	return err
+}
+
+func validateHello(local, remote Hello) error {
+	switch {
+	case remote.Version != local.Version:
+		return fmt.Errorf("peer has wire_version=%d, expected %d", local.Version, remote.Version)
+	case remote.ClusterID != 0 && local.ClusterID != 0 && remote.ClusterID != local.ClusterID:
+		return fmt.Errorf("peer has cluster_id=%016x, expected %016x", local.ClusterID, remote.ClusterID)
+	case remote.To != 0 && remote.To != local.From.ID:
+		return fmt.Errorf("peer has node=%s, expected %s", local.From.ID, remote.To)
+	}
+	return nil
+}
+
+func (s *serverConnection) readRequests(stream net.Conn) error {
+	reader := bufio.NewReaderSize(activityReader{stream, &s.hasReceivedBytes}, readBufferBytes)
+	for {
+		header, payload, err := readFrame(reader, MaxPayloadBytes)
+		if err != nil {
+			return err
+		}
+		switch header.kind {
+		case frameMessage:
+			s.transport.dispatchMessage(s.peer, header.method, payload)
+		case frameRequest:
+			s.startCall(header, payload)
+		case frameCancel:
+			s.cancelCall(header.callID)
+		default:
+			return fmt.Errorf("unexpected frame kind=%d from a client", header.kind)
+		}
+	}
+}
+
+func (s *serverConnection) startCall(header frameHeader, request []byte) {
+	t, chargedBytes := s.transport, int64(len(request)+callOverheadBytes)
+	if inFlightBytes := t.inFlightBytes.Add(chargedBytes); inFlightBytes > t.options.MaxInFlightBytes {
+		t.inFlightBytes.Add(-chargedBytes)
+		s.writeResult(header.callID, nil, model.Errorf(model.CodeUnavailable,
+			"node=%s has in_flight_bytes=%d, above the limit of %d", t.Self().ID, inFlightBytes, t.options.MaxInFlightBytes))
+		return
+	}
+	ctx, cancel := createCallContext(s.ctx, header.timeout)
+	s.callMutex.Lock()
+	s.calls[header.callID] = cancel
+	s.callMutex.Unlock()
+	t.goroutines.Go(func() {
+		defer t.inFlightBytes.Add(-chargedBytes)
+		defer s.cancelCall(header.callID)
+		response, err := t.dispatchCall(ctx, s.peer, header.method, request)
+		s.writeResult(header.callID, response, err)
+	})
+}
+
+func createCallContext(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout > 0 {
+		return context.WithTimeout(parent, timeout)
+	}
+	return context.WithCancel(parent)
+}
+
+func (s *serverConnection) writeResult(callID uint64, response []byte, err error) {
+	if err == nil {
+		err = s.writeFrame(s.ctx, frameHeader{kind: frameResponse, callID: callID}, response)
+	}
+	if err != nil {
+		// This write fails only if the connection has failed, which also fails the call.
+		_ = s.writeFrame(s.ctx, frameHeader{kind: frameError, callID: callID}, encodeError(err))
+	}
+}
+
+func (s *serverConnection) cancelCall(callID uint64) {
+	s.callMutex.Lock()
+	cancel := s.calls[callID]
+	delete(s.calls, callID)
+	s.callMutex.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
+
+// sendKeepalive answers received bytes and running calls, so that the client needs no ping and an idle connection
+// carries nothing.
+func (s *serverConnection) sendKeepalive() {
+	s.callMutex.Lock()
+	hasCalls := len(s.calls) > 0
+	s.callMutex.Unlock()
+	if s.hasReceivedBytes.Swap(false) || hasCalls {
+		_ = s.tryWriteFrame(frameHeader{kind: frameKeepalive}) // A full queue already has bytes for the client.
+	}
+}

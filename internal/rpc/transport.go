@@ -1,0 +1,260 @@
+// Package rpc is the transport between nodes: framed, multiplexed TCP with one connection per peer and Lane.
+//
+// Invariants:
+//   - A request reaches only a node with the expected NodeID and cluster ID.
+//   - The requests and messages of one connection arrive in order and at most once.
+//   - A call to a dead, paused or partitioned peer fails after Options.PeerTimeout.
+//
+// docs/formats/rpc.md describes the wire format.
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Lane selects a connection to a peer, so that large transfers do not delay small ones.
+type Lane uint8
+
+// The lanes.
+const (
+	Control Lane = iota // Heartbeats, votes and catalog commands.
+	Log                 // Log replication and forwarded batches.
+	Bulk                // Files, snapshots and queries.
+)
+
+const (
+	defaultPeerTimeout      = 1500 * time.Millisecond
+	defaultMaxInFlightBytes = 1 << 30
+	// keepaliveTicksPerTimeout divides PeerTimeout. Timeouts count ticks, not elapsed time, so that a pause of
+	// the local process does not close healthy connections.
+	keepaliveTicksPerTimeout = 6
+	// redialInterval is the time after a connection failure during which Send fails without dialing.
+	redialInterval = 100 * time.Millisecond
+)
+
+// Handler answers one call. It owns request, and must not modify the response after returning it.
+// ctx ends when the caller cancels, times out or disconnects.
+type Handler func(ctx context.Context, from model.Peer, request []byte) ([]byte, error)
+
+// MessageHandler receives one-way messages in order. It owns message and must not block.
+type MessageHandler func(from model.Peer, message []byte)
+
+// Options configures a Transport.
+type Options struct {
+	Self             model.Peer    // An empty Address selects the address of Listener.
+	Listener         net.Listener  // The Transport closes it.
+	ClusterID        uint64        // Zero, until SetClusterID, matches every cluster.
+	TLS              *tls.Config   // Used for both directions. Nil disables TLS.
+	PeerTimeout      time.Duration // Default 1.5 s.
+	MaxInFlightBytes int64         // Limit on the requests of running handlers. Default 1 GiB.
+	Logger           *slog.Logger
+}
+
+type connectionKey struct {
+	peer model.Peer
+	lane Lane
+}
+
+// Transport makes and serves calls. Its methods are safe for concurrent use.
+type Transport struct {
+	options       Options
+	clusterID     atomic.Uint64
+	inFlightBytes atomic.Int64
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+
+	mutex           sync.RWMutex
+	handlers        map[string]Handler
+	messageHandlers map[string]MessageHandler
+	clients         map[connectionKey]*clientConnection
+	servers         map[*serverConnection]struct{}
+}
+
+// NewTransport starts serving on options.Listener. A call to a method without a handler fails with
+// CodeUnavailable, so handlers can be registered later.
+func NewTransport(options Options) *Transport {
+	if options.Self.Address == "" {
+		options.Self.Address = options.Listener.Addr().String()
+	}
+	if options.PeerTimeout == 0 {
+		options.PeerTimeout = defaultPeerTimeout
+	}
+	if options.MaxInFlightBytes == 0 {
+		options.MaxInFlightBytes = defaultMaxInFlightBytes
+	}
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	t := &Transport{
+		options:         options,
+		handlers:        map[string]Handler{},
+		messageHandlers: map[string]MessageHandler{},
+		clients:         map[connectionKey]*clientConnection{},
+		servers:         map[*serverConnection]struct{}{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.clusterID.Store(options.ClusterID)
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.runKeepalives)
+	return t
+}
+
+// Self returns the identity and advertised address of this node.
+func (t *Transport) Self() model.Peer { return t.options.Self }
+
+// SetClusterID makes new connections fail unless the peer has the same cluster ID, or none yet.
+func (t *Transport) SetClusterID(clusterID uint64) { t.clusterID.Store(clusterID) }
+
+// Handle registers the handler of calls to method.
+func (t *Transport) Handle(method string, handler Handler) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.handlers[method] = handler
+}
+
+// HandleMessage registers the receiver of Send for method.
+func (t *Transport) HandleMessage(method string, handler MessageHandler) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.messageHandlers[method] = handler
+}
+
+// Call runs method on a peer and returns its response. A zero to.ID accepts any node at to.Address.
+// A handler's error arrives as a *model.Error; a transport failure is CodeUnavailable, and the handler may have run.
+// A remote call does not retain request. A call to Self passes request to the handler without copying it.
+func (t *Transport) Call(ctx context.Context, to model.Peer, lane Lane, method string, request []byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if t.isSelf(to) {
+		return t.dispatchCall(ctx, t.Self(), method, request)
+	}
+	client, err := t.getClient(connectionKey{to, lane}, 0)
+	if err != nil {
+		return nil, err
+	}
+	return client.call(ctx, method, request)
+}
+
+// Send queues the concatenation of segments for the MessageHandler of method. It neither blocks nor retains
+// segments. The message is lost if the connection fails.
+func (t *Transport) Send(to model.Peer, lane Lane, method string, segments ...[]byte) error {
+	if t.isSelf(to) {
+		t.dispatchMessage(t.Self(), method, slices.Concat(segments...))
+		return nil
+	}
+	client, err := t.getClient(connectionKey{to, lane}, redialInterval)
+	if err != nil {
+		return err
+	}
+	client.isAwaitingBytes.Store(true)
+	return client.tryWriteFrame(frameHeader{kind: frameMessage, method: method}, segments...)
+}
+
+// Close closes every connection, cancels the running handlers and waits for them.
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	err := t.options.Listener.Close()
+	t.goroutines.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+func (t *Transport) isSelf(peer model.Peer) bool {
+	return peer.ID == t.Self().ID || (peer.ID == 0 && peer.Address == t.Self().Address)
+}
+
+func (t *Transport) dispatchCall(ctx context.Context, from model.Peer, method string, request []byte) ([]byte, error) {
+	t.mutex.RLock()
+	handler := t.handlers[method]
+	t.mutex.RUnlock()
+	if handler == nil {
+		return nil, model.Errorf(model.CodeUnavailable, "node=%s has no handler for method=%q", t.Self().ID, method)
+	}
+	return handler(ctx, from, request)
+}
+
+func (t *Transport) dispatchMessage(from model.Peer, method string, message []byte) {
+	t.mutex.RLock()
+	handler := t.messageHandlers[method]
+	t.mutex.RUnlock()
+	if handler != nil {
+		handler(from, message)
+	}
+}
+
+// getClient returns the connection for key. It replaces a connection that failed at least minFailureAge ago.
+func (t *Transport) getClient(key connectionKey, minFailureAge time.Duration) (*clientConnection, error) {
+	t.mutex.RLock()
+	client := t.clients[key]
+	t.mutex.RUnlock()
+	if client != nil && !client.hasFailedFor(minFailureAge) {
+		return client, nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return nil, model.Errorf(model.CodeUnavailable, "transport of node=%s is closed", t.Self().ID)
+	}
+	if client = t.clients[key]; client == nil || client.hasFailedFor(minFailureAge) {
+		client = newClientConnection(t, key.peer)
+		t.clients[key] = client
+		t.goroutines.Go(client.run)
+	}
+	return client, nil
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		socket, err := t.options.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			t.options.Logger.Warn("accept RPC connection", "error", err)
+			time.Sleep(redialInterval)
+			continue
+		}
+		t.goroutines.Go(func() { t.serveConnection(socket) })
+	}
+}
+
+func (t *Transport) runKeepalives() {
+	ticker := time.NewTicker(t.options.PeerTimeout / keepaliveTicksPerTimeout)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		t.mutex.Lock()
+		maps.DeleteFunc(t.clients, func(_ connectionKey, client *clientConnection) bool {
+			return client.hasFailedFor(redialInterval)
+		})
+		clients, servers := slices.Collect(maps.Values(t.clients)), slices.Collect(maps.Keys(t.servers))
+		t.mutex.Unlock()
+		for _, server := range servers {
+			server.sendKeepalive()
+		}
+		for _, client := range clients {
+			client.checkTimeout()
+		}
+	}
+}
