@@ -1,0 +1,182 @@
+// Package auth authenticates clients by API key and builds the TLS configurations of a node.
+package auth
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Scope is a permission of an API key.
+type Scope string
+
+// The scopes. ScopeAdmin applies to the whole cluster and grants no access to any tenant's records.
+const (
+	ScopePublic Scope = ""
+	ScopeIngest Scope = "ingest"
+	ScopeRead   Scope = "read"
+	ScopeAdmin  Scope = "admin"
+)
+
+// DefaultTenant is the tenant of a request that names none on a cluster without keys.
+const DefaultTenant = "default"
+
+const (
+	maxTenantBytes = 150
+	reloadInterval = time.Second
+)
+
+// ValidateTenant rejects names with control characters, which are reserved for internal tenants.
+func ValidateTenant(tenant string) error {
+	if tenant == "" || len(tenant) > maxTenantBytes || !utf8.ValidString(tenant) || strings.ContainsFunc(tenant, unicode.IsControl) {
+		return model.Errorf(model.CodeInvalidArgument, "tenant=%.200q must be 1 to %d bytes of UTF-8 without control characters", tenant, maxTenantBytes)
+	}
+	return nil
+}
+
+// Key is one entry of a keys file.
+type Key struct {
+	Name   string  `yaml:"name,omitempty"`
+	Tenant string  `yaml:"tenant"`
+	Scopes []Scope `yaml:"scopes,flow"`
+	SHA256 string  `yaml:"sha256"` // Hex digest of the secret.
+}
+
+func (k *Key) validate() error {
+	if digest, err := hex.DecodeString(k.SHA256); err != nil || len(digest) != sha256.Size {
+		return errors.New("sha256 must be 64 hexadecimal digits")
+	}
+	isUnknown := func(scope Scope) bool { return scope != ScopeIngest && scope != ScopeRead && scope != ScopeAdmin }
+	if len(k.Scopes) == 0 || slices.ContainsFunc(k.Scopes, isUnknown) {
+		return fmt.Errorf("scopes=%v must list one or more of ingest, read, admin", k.Scopes)
+	}
+	return ValidateTenant(k.Tenant)
+}
+
+// hashSecret needs no salt or key stretching, because a secret has 128 random bits.
+func hashSecret(secret string) string {
+	digest := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(digest[:])
+}
+
+// CreateKey appends a new key to the keys file at path and returns its secret, which is not stored.
+func CreateKey(path, name, tenant string, scopes []Scope) (string, error) {
+	secret := "esk_" + rand.Text()
+	key := Key{Name: name, Tenant: tenant, Scopes: scopes, SHA256: hashSecret(secret)}
+	if err := key.validate(); err != nil {
+		return "", err
+	}
+	keys, err := readKeys(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return "", err
+	}
+	encoded, err := yaml.Marshal(append(keys, key))
+	if err != nil {
+		return "", err
+	}
+	return secret, renameio.WriteFile(path, encoded, 0o600)
+}
+
+func readKeys(path string) ([]Key, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read keys_file: %w", err)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
+	decoder.KnownFields(true)
+	var keys []Key
+	if err := decoder.Decode(&keys); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("keys_file=%s: %w", path, err)
+	}
+	for index := range keys {
+		keys[index].SHA256 = strings.ToLower(keys[index].SHA256)
+		if err := keys[index].validate(); err != nil {
+			return nil, fmt.Errorf("keys_file=%s, entry %d: %w", path, index+1, err)
+		}
+	}
+	return keys, nil
+}
+
+// Keyring holds the keys of a keys file and follows changes to it. A nil *Keyring accepts every request.
+type Keyring struct {
+	path        string
+	keys        atomic.Pointer[map[string]Key] // By digest.
+	reloadMutex sync.Mutex
+	loadedAt    time.Time
+}
+
+// OpenKeyring reads the keys file at path. It returns nil for an empty path.
+func OpenKeyring(path string) (*Keyring, error) {
+	if path == "" {
+		return nil, nil
+	}
+	keyring := &Keyring{path: path}
+	return keyring, keyring.loadKeys()
+}
+
+func (k *Keyring) loadKeys() error {
+	k.loadedAt = time.Now()
+	keys, err := readKeys(k.path)
+	if err != nil {
+		return err
+	}
+	byDigest := make(map[string]Key, len(keys))
+	for _, key := range keys {
+		byDigest[key.SHA256] = key
+	}
+	k.keys.Store(&byDigest)
+	return nil
+}
+
+func (k *Keyring) reloadIfDue() {
+	if !k.reloadMutex.TryLock() {
+		return
+	}
+	defer k.reloadMutex.Unlock()
+	if time.Since(k.loadedAt) >= reloadInterval {
+		if err := k.loadKeys(); err != nil {
+			slog.Error("the keys file is invalid, so the previous keys remain in effect", "error", err)
+		}
+	}
+}
+
+// Authenticate returns the tenant of a request, given its secret and its X-Scope-OrgID header.
+func (k *Keyring) Authenticate(secret, requestedTenant string, scope Scope) (string, error) {
+	if k == nil {
+		if requestedTenant == "" {
+			return DefaultTenant, nil
+		}
+		return requestedTenant, ValidateTenant(requestedTenant)
+	}
+	k.reloadIfDue()
+	key, found := (*k.keys.Load())[hashSecret(secret)]
+	switch {
+	case secret == "":
+		return "", model.Errorf(model.CodeUnauthenticated, `the request has no "Authorization: Bearer" API key`)
+	case !found:
+		return "", model.Errorf(model.CodeUnauthenticated, "the API key is unknown or revoked")
+	case !slices.Contains(key.Scopes, scope):
+		return "", model.Errorf(model.CodePermissionDenied, "the API key has scopes=%v, but the request needs scope=%s", key.Scopes, scope)
+	case requestedTenant != "" && requestedTenant != key.Tenant:
+		return "", model.Errorf(model.CodePermissionDenied, "the API key does not belong to X-Scope-OrgID=%.200q", requestedTenant)
+	}
+	return key.Tenant, nil
+}

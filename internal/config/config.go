@@ -1,0 +1,159 @@
+// Package config parses and validates the YAML configuration file.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/epochstore/epochstore/internal/auth"
+)
+
+// Config is the configuration file. docs/configuration.md describes each key.
+type Config struct {
+	Tiers          Tiers             `yaml:"tiers"`
+	Snapshots      Snapshots         `yaml:"snapshots"`
+	Tenants        map[string]Tenant `yaml:"tenants"`
+	Node           Node              `yaml:"node"`
+	Cluster        Cluster           `yaml:"cluster"`
+	Security       Security          `yaml:"security"`
+	ObjectStore    ObjectStore       `yaml:"object_store"`
+	ObjectStoreSim ObjectStoreSim    `yaml:"object_store_sim"`
+}
+
+// Tiers holds the event-time ages at which data leaves each tier.
+type Tiers struct {
+	Hot       time.Duration `yaml:"hot"`
+	Warm      time.Duration `yaml:"warm"`
+	Retention time.Duration `yaml:"retention"`
+}
+
+// Snapshots configures pins.
+type Snapshots struct {
+	Lease time.Duration `yaml:"lease"`
+}
+
+// Tenant holds the limits of one tenant. A zero selects the built-in default.
+type Tenant struct {
+	IngestBytesPerSecond ByteCount     `yaml:"ingest_bytes_per_second"`
+	Retention            time.Duration `yaml:"retention"`
+	MaxSnapshots         int           `yaml:"max_snapshots"`
+	MaxSeries            int           `yaml:"max_series"`
+	MaxAttributes        int           `yaml:"max_attributes"`
+	MaxNestingDepth      int           `yaml:"max_nesting_depth"`
+}
+
+// Node holds the resource budgets of each node. A zero is derived from the machine.
+type Node struct {
+	MemoryBytes       ByteCount `yaml:"memory_bytes"`
+	DiskCapacityBytes ByteCount `yaml:"disk_capacity_bytes"`
+}
+
+// Cluster holds the timing of flushes and repairs.
+type Cluster struct {
+	FlushInterval    time.Duration `yaml:"flush_interval"`
+	ReplacementDelay time.Duration `yaml:"replacement_delay"`
+}
+
+// Security configures API keys and TLS.
+type Security struct {
+	KeysFile             string    `yaml:"keys_file"`
+	AllowUnauthenticated bool      `yaml:"allow_unauthenticated"`
+	TLS                  KeyPair   `yaml:"tls"`
+	NodeTLS              MutualTLS `yaml:"node_tls"`
+}
+
+// KeyPair names a PEM certificate and its private key.
+type KeyPair struct {
+	CertificateFile string `yaml:"certificate_file"`
+	KeyFile         string `yaml:"key_file"`
+}
+
+// MutualTLS names a node's key pair and the authority that signs the certificates of all nodes.
+type MutualTLS struct {
+	KeyPair `yaml:",inline"`
+	CAFile  string `yaml:"ca_file"`
+}
+
+// ObjectStore is the S3 bucket of the cold tier.
+type ObjectStore struct {
+	URLs            []string `yaml:"urls"`
+	Bucket          string   `yaml:"bucket"`
+	Region          string   `yaml:"region"`
+	AccessKeyID     string   `yaml:"access_key_id"`
+	SecretAccessKey string   `yaml:"secret_access_key"`
+	UseInstanceRole bool     `yaml:"use_instance_role"`
+}
+
+// ObjectStoreSim holds the faults of the object store simulator.
+type ObjectStoreSim struct {
+	Latency         time.Duration `yaml:"latency"`
+	TailLatency     time.Duration `yaml:"tail_latency"`
+	VisibilityDelay time.Duration `yaml:"visibility_delay"`
+	ErrorRate       float64       `yaml:"error_rate"`
+	BytesPerSecond  ByteCount     `yaml:"bytes_per_second"`
+}
+
+const defaultMaxSnapshots = 20_000
+
+// Default returns the configuration of an empty file.
+func Default() Config {
+	return Config{
+		Tiers:       Tiers{Hot: 6 * time.Hour, Warm: 336 * time.Hour, Retention: 9504 * time.Hour},
+		Snapshots:   Snapshots{Lease: 2 * time.Hour},
+		Cluster:     Cluster{FlushInterval: 30 * time.Second, ReplacementDelay: 30 * time.Second},
+		ObjectStore: ObjectStore{Bucket: "epochstore", Region: "us-east-1"},
+		ObjectStoreSim: ObjectStoreSim{
+			Latency: 40 * time.Millisecond, TailLatency: 500 * time.Millisecond, VisibilityDelay: 5 * time.Second, ErrorRate: 0.01,
+			BytesPerSecond: 1 << 30,
+		},
+	}
+}
+
+// Load reads the file at path. An empty path yields Default.
+func Load(path string) (Config, error) {
+	if path == "" {
+		return Default(), nil
+	}
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("read config file: %w", err)
+	}
+	configuration, err := Parse(encoded)
+	if err != nil {
+		return Config{}, fmt.Errorf("config file %s: %w", path, err)
+	}
+	return configuration, nil
+}
+
+// Parse decodes and validates the content of a configuration file.
+func Parse(encoded []byte) (Config, error) {
+	configuration := Default()
+	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&configuration); err != nil && !errors.Is(err, io.EOF) {
+		return Config{}, explainDecodeError(err)
+	}
+	var secondDocument any
+	if err := decoder.Decode(&secondDocument); !errors.Is(err, io.EOF) && (err != nil || secondDocument != nil) {
+		return Config{}, errors.New(`the file has more than one YAML document; remove the "---" between them`)
+	}
+	return configuration, configuration.validate()
+}
+
+// GetTenant returns the limits of a tenant, with its retention and snapshot quota resolved.
+func (c *Config) GetTenant(name string) Tenant {
+	tenant, found := c.Tenants[name]
+	if !found {
+		tenant = c.Tenants[auth.DefaultTenant]
+	}
+	tenant.Retention = cmp.Or(tenant.Retention, c.Tiers.Retention)
+	tenant.MaxSnapshots = cmp.Or(tenant.MaxSnapshots, defaultMaxSnapshots)
+	return tenant
+}
