@@ -28,7 +28,10 @@ const (
 	IntList             // Ints and ListEnds.
 )
 
-// Column names of every signal. Time and origin are dense; other columns can be sparse or absent.
+// Column names of every signal. A ColumnExtra value is a valid encoding of the record's OTLP message, such as Span or
+// ExponentialHistogramDataPoint, so proto.Unmarshal reads it.
+//
+// Time and origin are dense; other columns can be sparse or absent.
 // An absent intrinsic value is the OTLP default, zero or empty.
 const (
 	ColumnTime     = "time"      // Int, Unix nanoseconds. The end time of a span.
@@ -50,6 +53,7 @@ const (
 	ColumnName           = "name"            // String, the span name.
 	ColumnKind           = "kind"            // Int, OTLP SpanKind.
 	ColumnStatus         = "status"          // Int, OTLP StatusCode.
+	ColumnStatusMessage  = "status_message"  // String.
 	ColumnDuration       = "duration_ns"     // Int, end time minus start time.
 	ColumnBody           = "body"            // Any type except IntList.
 	ColumnTemplate       = "template"        // String, the stateless template of the body.

@@ -1,0 +1,125 @@
+package block
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// MetricKind is the OTLP type of a metric. The values are stored on disk.
+type MetricKind uint8
+
+// The metric kinds, with the columns that each uses.
+const (
+	Gauge                MetricKind = iota // ColumnValue.
+	Sum                                    // ColumnValue.
+	Histogram                              // ColumnCount, ColumnSum, ColumnMin, ColumnMax and ColumnBuckets.
+	ExponentialHistogram                   // As Histogram, but the buckets are in ColumnExtra.
+	Summary                                // ColumnCount and ColumnSum. The quantiles are in ColumnExtra.
+)
+
+// Temporality is OTLP's AggregationTemporality.
+type Temporality uint8
+
+// The temporalities.
+const (
+	UnspecifiedTemporality Temporality = iota
+	Delta
+	Cumulative
+)
+
+// FlagNoRecordedValue is the bit of ColumnFlags that makes a metric point a staleness marker.
+const FlagNoRecordedValue = 1
+
+// SeriesAttributeField is the protobuf field number of the attributes in an encoded Series.
+const SeriesAttributeField = 1
+
+// Series is the parsed form of a ColumnSeries value. A time series is an Origin and a Series.
+type Series struct {
+	Name        string
+	Unit        string
+	Description string
+	Kind        MetricKind
+	Temporality Temporality
+	Monotonic   bool
+	RemoteWrite bool        // The name and attribute keys are Prometheus names, which PromQL does not translate.
+	Extra       []byte      // The other fields of the OTLP Metric message, such as metadata.
+	Bounds      []float64   // The explicit bounds of a Histogram.
+	Attributes  []Attribute // Sorted by key.
+}
+
+// Descriptor is the fields of a Series that the points of one metric share.
+type Descriptor struct {
+	Name, Unit, Description, Extra []byte
+
+	Kind        MetricKind
+	Temporality Temporality
+	Monotonic   bool
+	RemoteWrite bool
+}
+
+const (
+	seriesFlagMonotonic = 1 << iota
+	seriesFlagRemoteWrite
+)
+
+// AppendEncoded appends the first part of an encoded Series. The remainder is the length-prefixed bounds as
+// little-endian doubles, and then KeyValue fields with number SeriesAttributeField, sorted by key.
+func (d *Descriptor) AppendEncoded(buffer []byte) []byte {
+	var flags byte
+	if d.Monotonic {
+		flags |= seriesFlagMonotonic
+	}
+	if d.RemoteWrite {
+		flags |= seriesFlagRemoteWrite
+	}
+	buffer = append(wire.AppendBytes(buffer, d.Name), byte(d.Kind), byte(d.Temporality), flags)
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, d.Unit), d.Description), d.Extra)
+}
+
+// Encode returns the ColumnSeries value of s.
+func (s *Series) Encode() []byte {
+	descriptor := Descriptor{
+		Name: []byte(s.Name), Unit: []byte(s.Unit), Description: []byte(s.Description), Extra: s.Extra,
+		Kind: s.Kind, Temporality: s.Temporality, Monotonic: s.Monotonic, RemoteWrite: s.RemoteWrite,
+	}
+	buffer := binary.AppendUvarint(descriptor.AppendEncoded(nil), uint64(8*len(s.Bounds)))
+	for _, bound := range s.Bounds {
+		buffer = binary.LittleEndian.AppendUint64(buffer, math.Float64bits(bound))
+	}
+	attributes := slices.Clone(s.Attributes)
+	sortAttributes(attributes)
+	for _, attribute := range attributes {
+		buffer = AppendKeyValue(buffer, SeriesAttributeField, attribute.Key, attribute.Value)
+	}
+	return buffer
+}
+
+// GetSeriesName returns the name of an encoded Series without parsing the rest. The result aliases encoded.
+func GetSeriesName(encoded []byte) []byte {
+	reader := wire.NewReader(encoded)
+	return reader.ReadBytes()
+}
+
+var seriesCache = NewParseCache(64<<20, parseSeries)
+
+// ParseSeries returns the immutable parsed form of encoded from a process-wide cache. It does not retain encoded.
+// Fields after a malformed one are empty.
+func ParseSeries(encoded []byte) *Series { return seriesCache.Get(encoded) }
+
+func parseSeries(encoded []byte) *Series {
+	reader := wire.NewReader(encoded)
+	series := &Series{Name: reader.ReadString()}
+	if header := reader.ReadFixed(3); header != nil {
+		series.Kind, series.Temporality = min(MetricKind(header[0]), Summary), Temporality(header[1])
+		series.Monotonic, series.RemoteWrite = header[2]&seriesFlagMonotonic != 0, header[2]&seriesFlagRemoteWrite != 0
+	}
+	series.Unit, series.Description, series.Extra = reader.ReadString(), reader.ReadString(), reader.ReadBytes()
+	for bounds := reader.ReadBytes(); len(bounds) >= 8; bounds = bounds[8:] {
+		series.Bounds = append(series.Bounds, math.Float64frombits(binary.LittleEndian.Uint64(bounds)))
+	}
+	series.Attributes = ParseAttributes(reader.Remaining(), SeriesAttributeField)
+	return series
+}

@@ -1,0 +1,168 @@
+package otlp
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func (e Encoding) String() string { return [...]string{"identity", "gzip", "zstd", "snappy"}[e] }
+
+// ParseEncoding returns the Encoding of a Content-Encoding header.
+func ParseEncoding(header string) (Encoding, error) {
+	switch strings.ToLower(strings.TrimSpace(header)) {
+	case "", "identity", "none":
+		return EncodingIdentity, nil
+	case "gzip", "x-gzip":
+		return EncodingGzip, nil
+	case "zstd":
+		return EncodingZstd, nil
+	case "snappy":
+		return EncodingSnappy, nil
+	default:
+		return 0, model.Errorf(model.CodeUnsupportedMediaType,
+			"Content-Encoding=%q is not one of identity, gzip, zstd, snappy", header)
+	}
+}
+
+var errLimitExceeded = errors.New("decompressed size exceeds the limit")
+
+// Decompress returns the decompressed body. It overwrites buffer, which can be nil, and allocates only if buffer is too
+// small. For EncodingIdentity the result is body itself. A result above limitBytes is a CodeTooLarge error.
+func Decompress(buffer []byte, encoding Encoding, body []byte, limitBytes int) ([]byte, error) {
+	var err error
+	switch {
+	case encoding > EncodingSnappy:
+		return nil, model.Errorf(model.CodeUnsupportedMediaType, "unknown encoding=%d", encoding)
+	case encoding == EncodingIdentity || len(body) == 0:
+		buffer = body
+	case encoding == EncodingGzip:
+		buffer, err = decompressGzip(buffer[:0], body, limitBytes)
+	case encoding == EncodingZstd:
+		buffer, err = decompressZstd(buffer[:0], body, limitBytes)
+	default:
+		buffer, err = decompressSnappy(buffer[:0], body, limitBytes)
+	}
+	switch {
+	case errors.Is(err, errLimitExceeded) || len(buffer) > limitBytes:
+		return nil, model.Errorf(model.CodeTooLarge, "decompressed request body exceeds limit_bytes=%d", limitBytes)
+	case err != nil:
+		return nil, model.Errorf(model.CodeInvalidArgument, "request body of size_bytes=%d is not valid %s: %v",
+			len(body), encoding, err)
+	default:
+		return buffer, nil
+	}
+}
+
+// EstimateDecompressedSize returns the decompressed size that body declares, or len(body) if it declares none.
+// The sender controls the result, so it is a hint and not a bound.
+func EstimateDecompressedSize(encoding Encoding, body []byte) int {
+	var declared uint64
+	switch encoding {
+	case EncodingGzip:
+		if len(body) >= 4 {
+			declared = uint64(binary.LittleEndian.Uint32(body[len(body)-4:]))
+		}
+	case EncodingZstd:
+		var header zstd.Header
+		if header.Decode(body) == nil {
+			declared = header.FrameContentSize
+		}
+	case EncodingSnappy:
+		declared, _ = binary.Uvarint(body)
+	case EncodingIdentity:
+	}
+	return max(len(body), int(min(declared, MaxPayloadBytes+1)))
+}
+
+// maxPreallocationRatio bounds the buffer that a declared size can allocate before any data has been decompressed.
+const maxPreallocationRatio = 32
+
+type gzipState struct {
+	input  bytes.Reader
+	reader gzip.Reader
+}
+
+var gzipPool = sync.Pool{New: func() any { return new(gzipState) }}
+
+func decompressGzip(buffer, body []byte, limitBytes int) ([]byte, error) {
+	state := gzipPool.Get().(*gzipState)
+	defer gzipPool.Put(state)
+	defer state.input.Reset(nil)
+	state.input.Reset(body)
+	if err := state.reader.Reset(&state.input); err != nil {
+		return nil, err
+	}
+	sizeHint := min(EstimateDecompressedSize(EncodingGzip, body), maxPreallocationRatio*len(body), limitBytes)
+	return readLimited(slices.Grow(buffer, sizeHint+1), &state.reader, limitBytes)
+}
+
+// readLimited appends at most limitBytes+1 bytes of reader to buffer.
+func readLimited(buffer []byte, reader io.Reader, limitBytes int) ([]byte, error) {
+	for len(buffer) <= limitBytes {
+		if len(buffer) == cap(buffer) {
+			buffer = append(make([]byte, 0, min(2*len(buffer)+4096, limitBytes+1)), buffer...)
+		}
+		count, err := reader.Read(buffer[len(buffer):min(cap(buffer), limitBytes+1)])
+		buffer = buffer[:len(buffer)+count]
+		if errors.Is(err, io.EOF) {
+			return buffer, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, errLimitExceeded
+}
+
+var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true),
+		zstd.WithDecoderMaxMemory(1<<31), zstd.WithDecoderMaxWindow(1<<31))
+})
+
+// decompressZstd decodes into a buffer of bounded capacity, and retries with a larger one if that is too small.
+func decompressZstd(buffer, body []byte, limitBytes int) ([]byte, error) {
+	decoder, err := zstdDecoder()
+	if err != nil {
+		return nil, err
+	}
+	capacity := EstimateDecompressedSize(EncodingZstd, body)
+	if capacity > limitBytes {
+		return nil, errLimitExceeded
+	} else if capacity == len(body) {
+		capacity = 8*len(body) + 4096
+	}
+	for ; ; capacity = 4 * cap(buffer) {
+		// The decoder's fast path writes up to 16 bytes past the end of the output.
+		buffer = slices.Grow(buffer, min(capacity, limitBytes)+16)
+		result, err := decoder.DecodeAll(body, buffer)
+		if !errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+			return result, err
+		} else if cap(buffer) >= limitBytes {
+			return nil, errLimitExceeded
+		}
+	}
+}
+
+func decompressSnappy(buffer, body []byte, limitBytes int) ([]byte, error) {
+	size, err := snappy.DecodedLen(body)
+	switch {
+	case err != nil:
+		return nil, err
+	case size > limitBytes:
+		return nil, errLimitExceeded
+	case size > maxPreallocationRatio*len(body): // The format cannot expand more than 22 times.
+		return nil, snappy.ErrCorrupt
+	default:
+		return snappy.Decode(slices.Grow(buffer, size)[:size], body)
+	}
+}

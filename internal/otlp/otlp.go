@@ -1,0 +1,98 @@
+// Package otlp decodes OTLP and Prometheus remote write requests into column blocks, and encodes blocks as OTLP.
+//
+// Invariants:
+//   - Decode is a pure function of the payload and its Options, so every replica derives the same rows.
+//   - A record is stored with all of its fields, or is rejected and counted.
+package otlp
+
+import (
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Version is the newest decoder version. It changes whenever a payload would decode to different rows.
+const Version = 1
+
+// MaxPayloadBytes is the limit on the size of a decompressed request.
+const MaxPayloadBytes = 64 << 20
+
+// Format is the protobuf schema of a payload. The values are stored on disk.
+type Format uint8
+
+// The formats.
+const (
+	FormatOTLP Format = iota
+	FormatRemoteWrite1
+	FormatRemoteWrite2
+)
+
+// Encoding is the compression of a request body. The values are stored on disk.
+type Encoding uint8
+
+// The encodings.
+const (
+	EncodingIdentity Encoding = iota
+	EncodingGzip
+	EncodingZstd
+	EncodingSnappy // The block format.
+)
+
+// Limits bounds each record. A record that exceeds a limit is rejected. A zero field selects its default.
+type Limits struct {
+	MaxAttributeCount int // Per record, resource or scope.
+	MaxNestingDepth   int // Of arrays and maps in one value.
+}
+
+// Options are the inputs of Decode other than the payload. A log entry must record all of them.
+type Options struct {
+	Format      Format
+	Signal      model.Signal
+	Tenant      string
+	Source      string
+	ReceiveTime int64 // Unix nanoseconds. The time of a log record without a timestamp.
+	MinTime     int64 // Unix nanoseconds, inclusive. Earlier records are rejected.
+	MaxTime     int64 // Unix nanoseconds, inclusive. Later records are rejected. Zero selects no limit.
+	Limits      Limits
+	Version     int // Zero selects the newest.
+}
+
+// Batch is a decoded request. It does not alias the payload.
+type Batch struct {
+	Block    *block.Block    // The valid records, in request order, without block.ColumnLogIndex.
+	Services []string        // Sorted and distinct: of the valid records, and of resources without records.
+	Times    model.TimeRange // Of the valid records.
+
+	// NewestSentTime is the greatest record time in the payload, rejected records included, or 0 if it has none.
+	// It depends on the payload alone.
+	NewestSentTime int64
+	// HasSubsecondTime reports whether any record time in the payload is not a whole second.
+	HasSubsecondTime bool
+
+	RejectedCount   int64
+	RejectedMessage string // The reason for the first rejection.
+
+	// The numbers of valid remote write float samples, native histograms and exemplars.
+	SampleCount, HistogramCount, ExemplarCount int64
+}
+
+// Release returns the batch's buffers to a pool. Neither b nor b.Block can be used afterwards, but b.Services and
+// b.RejectedMessage stay valid if they were read before. Calling Release is optional.
+func (b *Batch) Release() {}
+
+// Decode converts an uncompressed protobuf payload to columns. A malformed payload is a CodeInvalidArgument error.
+// It is safe for concurrent use.
+func Decode(payload []byte, options Options) (*Batch, error) {
+	return nil, model.Errorf(model.CodeUnavailable, "not implemented")
+}
+
+// DeriveSource returns the host or instance that all resources of payload share, or "" if they differ or have none.
+// It does not read the records.
+func DeriveSource(format Format, payload []byte) string { return "" }
+
+// ConvertJSON returns the protobuf encoding of an OTLP JSON request.
+func ConvertJSON(signal model.Signal, json []byte) ([]byte, error) {
+	return nil, model.Errorf(model.CodeUnavailable, "not implemented")
+}
+
+// Encode returns the rows of source as an OTLP export request.
+func Encode(source *block.Block) []byte { return nil }
