@@ -1,0 +1,122 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+)
+
+func startSimulator(t *testing.T, faults objsim.Faults) (*objsim.Server, string) {
+	t.Helper()
+	simulator, err := objsim.NewServer(t.TempDir(), faults)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(simulator)
+	t.Cleanup(server.Close)
+	return simulator, server.URL
+}
+
+func createClient(t *testing.T, options Options) *Client {
+	t.Helper()
+	options.AccessKeyID, options.SecretAccessKey = "test", "test-secret"
+	client, err := New(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client
+}
+
+func listKeys(t *testing.T, client *Client, prefix string) (keys []string) {
+	t.Helper()
+	if err := client.List(t.Context(), prefix, func(object Object) { keys = append(keys, object.Key) }); err != nil {
+		t.Fatal(err)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func TestRoundTripThroughFaultsOnTwoEndpoints(t *testing.T) {
+	faults := objsim.Faults{Latency: time.Millisecond, TailLatency: 100 * time.Millisecond, VisibilityDelay: 200 * time.Millisecond, ErrorRate: 0.3}
+	firstSimulator, firstURL := startSimulator(t, faults)
+	secondSimulator, secondURL := startSimulator(t, faults)
+	client := createClient(t, Options{URL: firstURL + "/bucket/prefix," + secondURL})
+	var group errgroup.Group
+	var expectedKeys []string
+	for index := range 40 {
+		key := fmt.Sprintf("parts/%02d", index)
+		expectedKeys = append(expectedKeys, key)
+		group.Go(func() error {
+			data := make([]byte, 1000+index*20_000)
+			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(data)
+			if err := client.Put(t.Context(), key, data); err != nil {
+				return err
+			}
+			actual, err := client.ReadRange(t.Context(), key, 7, int64(len(data)-20))
+			if err == nil && !bytes.Equal(actual, data[7:len(data)-13]) {
+				return fmt.Errorf("key=%s: the range differs from what was written", key)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	firstSimulator.SetFaults(objsim.Faults{ErrorRate: 0.3})
+	secondSimulator.SetFaults(objsim.Faults{ErrorRate: 0.3})
+	if err := client.Delete(t.Context(), expectedKeys[0]); err != nil {
+		t.Fatal(err)
+	}
+	if keys := listKeys(t, client, "parts/"); !slices.Equal(keys, expectedKeys[1:]) {
+		t.Errorf("listed keys=%v, expected %v", keys, expectedKeys[1:])
+	}
+	if count := len(listKeys(t, createClient(t, Options{URL: secondURL}), "")); count == 0 || count == 39 {
+		t.Errorf("the second endpoint holds object_count=%d of 39, expected a share", count)
+	}
+}
+
+func TestErrorsAreClassified(t *testing.T) {
+	_, url := startSimulator(t, objsim.Faults{})
+	client := createClient(t, Options{URL: url, RetryTimeout: 50 * time.Millisecond})
+	if _, err := client.ReadRange(t.Context(), "absent", 0, 1); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("read of an absent object returned %v, expected CodeUnavailable", err)
+	}
+	if err := client.Put(t.Context(), "key", []byte("data")); err != nil {
+		t.Fatal(err)
+	}
+	if err := client.Verify(t.Context(), "key", 4, xxh3.HashString("else")); !model.HasCode(err, model.CodeCorrupt) {
+		t.Errorf("verification with another checksum returned %v, expected CodeCorrupt", err)
+	}
+	if _, err := New(Options{URL: "127.0.0.1:9000"}); !model.HasCode(err, model.CodeInvalidArgument) {
+		t.Errorf("URL without a scheme returned %v, expected CodeInvalidArgument", err)
+	}
+}
+
+func TestHedgeBypassesStalledAndFailedAttempts(t *testing.T) {
+	data, err := Hedge(t.Context(), 3, time.Millisecond, func(ctx context.Context, index int) ([]byte, error) {
+		switch index {
+		case 0:
+			<-ctx.Done()
+			return nil, ctx.Err()
+		case 1:
+			return nil, errors.New("injected failure")
+		default:
+			return []byte("third"), nil
+		}
+	})
+	if err != nil || string(data) != "third" {
+		t.Errorf("Hedge returned data=%q, error=%v, expected the third attempt's result", data, err)
+	}
+}
