@@ -80,7 +80,6 @@ type ShardReport struct {
 	OldestUnflushed int64 // See Epoch.OldestUnflushed.
 	// The heartbeat sets the remaining fields.
 	ReportedAt int64
-	Term       uint64
 	Leader     model.NodeID
 	Voters     []model.NodeID
 }

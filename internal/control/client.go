@@ -1,0 +1,169 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+// Options configures a Client.
+type Options struct {
+	Transport *rpc.Transport
+	// Node describes this node. Its Peer is taken from Transport.
+	Node catalog.Node
+	// ClusterID is the cluster that the data directory belongs to, or zero.
+	ClusterID uint64
+	// SeedAddresses are RPC addresses through which the node finds the catalog.
+	SeedAddresses []string
+	// SaveMembership durably records the cluster ID and the addresses of the catalog nodes. Optional.
+	SaveMembership func(clusterID uint64, addresses []string) error
+	// ReportShards returns Shard, AppliedIndex and OldestUnflushed of the shards that this node leads. Optional.
+	ReportShards func() []ShardReport
+	// ReportDisk returns the usage of the data directory. Optional.
+	ReportDisk func() catalog.DiskUsage
+	// GetMaxPins returns the pin quota of a tenant. Nil means no limit.
+	GetMaxPins func(tenant string) int
+	// ExpandManifests replaces plan.Manifests by the selected parts that they list. Optional without manifest files.
+	ExpandManifests  func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error
+	Lease            time.Duration // Default 2 h.
+	ReplacementDelay time.Duration // Silence after which a node's replicas and copies are replaced. Default 30 s.
+	Logger           *slog.Logger
+}
+
+// Client is a node's access to the catalog. It is safe for concurrent use.
+type Client struct {
+	options      Options
+	state        *catalog.State
+	changed      broadcast
+	replica      atomic.Pointer[replica]
+	leaderHint   atomic.Pointer[model.Peer]
+	registration atomic.Uint64 // Catalog index at which this process registered, or zero.
+}
+
+// NewClient registers the RPC handlers. The client is idle until Run.
+func NewClient(options Options) *Client {
+	options.Node.Peer, options.Node.MaxSemanticsVersion = options.Transport.Self(), catalog.SemanticsVersion
+	options.Lease = cmp.Or(options.Lease, 2*time.Hour)
+	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, 30*time.Second)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	client := &Client{options: options, state: catalog.NewState()}
+	client.leaderHint.Store(&model.Peer{})
+	client.registerHandlers()
+	return client
+}
+
+// State returns the local copy of the catalog, which can lag behind the leader.
+func (c *Client) State() *catalog.State { return c.state }
+
+// Self returns this node.
+func (c *Client) Self() model.Peer { return c.options.Node.Peer }
+
+// Changed returns a channel that closes at the next change of State.
+func (c *Client) Changed() <-chan struct{} { return c.changed.getChannel() }
+
+// IsRegistered reports whether State includes this process's registration, and so is no older than the process.
+func (c *Client) IsRegistered() bool { return c.registration.Load() != 0 }
+
+func (c *Client) getClusterID() uint64 { return cmp.Or(c.options.ClusterID, c.state.GetCluster().ID) }
+
+// WaitForIndex waits until State has applied index.
+func (c *Client) WaitForIndex(ctx context.Context, index uint64) error {
+	return c.waitUntil(ctx, "this node has not caught up with the catalog", func() bool { return c.state.GetIndex() >= index })
+}
+
+func (c *Client) waitUntil(ctx context.Context, failureMessage string, isSatisfied func() bool) error {
+	if isSatisfied() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if err := c.changed.waitUntil(ctx, isSatisfied); err != nil {
+		return fmt.Errorf("%s: %w", failureMessage, err)
+	}
+	return nil
+}
+
+// Sync waits until State has what the leader had applied at the time of the call.
+func (c *Client) Sync(ctx context.Context) error {
+	index, err := invokeLeader[struct{}, uint64](ctx, c, rpc.Control, methodGetIndex, struct{}{})
+	if err != nil {
+		return err
+	}
+	return c.WaitForIndex(ctx, index)
+}
+
+// BuildPlan returns the parts and log ranges of the selected rows of epoch, including the parts in manifest files.
+func (c *Client) BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error) {
+	if err := c.WaitForIndex(ctx, epoch.CatalogIndex); err != nil {
+		return catalog.Plan{}, err
+	}
+	plan, err := c.state.BuildPlan(epoch, selector)
+	if err == nil && len(plan.Manifests) > 0 {
+		err = c.options.ExpandManifests(ctx, &plan, selector)
+	}
+	return plan, err
+}
+
+// chooseTarget returns the node to ask for the leader: the local replica's leader, the last hint, or any known node.
+func (c *Client) chooseTarget(failed model.Peer) model.Peer {
+	if local := c.replica.Load(); local != nil {
+		if peer := local.group.Status().Leader; peer.ID != 0 && peer != failed {
+			return peer
+		}
+	}
+	if hint := *c.leaderHint.Load(); hint.Address != "" && hint != failed {
+		return hint
+	}
+	candidates := []model.Peer{c.Self()}
+	for _, node := range c.state.ListNodes() {
+		if node.Roles&catalog.RoleCatalog != 0 {
+			candidates = append(candidates, node.Peer)
+		}
+	}
+	for _, address := range c.options.SeedAddresses {
+		if !slices.ContainsFunc(candidates, func(peer model.Peer) bool { return peer.Address == address }) || rand.IntN(4) == 0 {
+			candidates = append(candidates, model.Peer{Address: address})
+		}
+	}
+	return candidates[rand.IntN(len(candidates))]
+}
+
+// invokeLeader calls an idempotent method on the catalog leader, and retries until operationTimeout.
+func invokeLeader[Request, Response any](ctx context.Context, c *Client, lane rpc.Lane, method string, request Request) (Response, error) {
+	deadline := time.Now().Add(operationTimeout)
+	var failed model.Peer
+	for isRedirect := false; ; {
+		target := c.chooseTarget(failed)
+		response, err := rpc.Invoke[Request, Response](ctx, c.options.Transport, target, lane, method, request)
+		if err == nil {
+			c.leaderHint.Store(&target)
+			return response, nil
+		}
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			// The message alone is kept: a leader hint of the catalog must not reach a caller that routes to shards.
+			return response, errors.New("the catalog is unavailable: " + err.Error())
+		}
+		failed = target
+		hint := model.AsError(err).Leader
+		if current := c.leaderHint.Load(); hint.ID != 0 || *current == target {
+			c.leaderHint.CompareAndSwap(current, &hint)
+		}
+		// One redirect is followed at once. A second in a row means that an election is in progress.
+		if isRedirect = hint.ID != 0 && !isRedirect; !isRedirect {
+			select {
+			case <-time.After(retryInterval):
+			case <-ctx.Done():
+			}
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+// submit commits command exactly once and waits until State has applied it, also if the catalog refused it.
+// After CodeUnavailable the command may still commit.
+func (c *Client) submit(ctx context.Context, command catalog.Command) (catalog.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	command.RequestID = rand.Uint64() | 1
+	result, err := invokeLeader[[]byte, catalog.Result](ctx, c, rpc.Control, methodPropose, catalog.EncodeCommand(command))
+	if err == nil {
+		err = c.WaitForIndex(ctx, result.Index)
+	}
+	if err == nil && result.Error != nil {
+		err = result.Error
+	}
+	return result, err
+}
+
+func (c *Client) commit(ctx context.Context, command catalog.Command) error {
+	_, err := c.submit(ctx, command)
+	return err
+}
+
+// ReserveCopies returns locations with copy IDs. Each must be committed within catalog.ReservationLifetime,
+// or it becomes garbage.
+func (c *Client) ReserveCopies(ctx context.Context, locations []catalog.Location) ([]catalog.Location, error) {
+	result, err := c.submit(ctx, catalog.Command{Reserve: &catalog.ReserveCommand{Locations: locations}})
+	return result.Locations, err
+}
+
+// CommitFlush adds a flushed part. It returns CodeConflict unless command.Log.After is the shard's flushed index.
+func (c *Client) CommitFlush(ctx context.Context, command catalog.FlushCommand) error {
+	return c.commit(ctx, catalog.Command{Flush: &command})
+}
+
+// CommitRewrite replaces inputs by outputs from the next epoch on. It returns CodeConflict if an input is not live.
+func (c *Client) CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error {
+	return c.commit(ctx, catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: inputs, Outputs: outputs}})
+}
+
+// Relocate adds reserved copies to a part, and turns the copies in remove into garbage.
+func (c *Client) Relocate(ctx context.Context, part model.PartID, add []catalog.Location, remove []model.CopyID) error {
+	return c.commit(ctx, catalog.Command{Relocate: &catalog.RelocateCommand{Part: part, Add: add, Remove: remove}})
+}
+
+// CommitArchive replaces the entries of cold parts by the entry of the manifest file that lists them.
+func (c *Client) CommitArchive(ctx context.Context, inputs []catalog.Part, manifest catalog.Part) error {
+	return c.commit(ctx, catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: inputs, Manifest: manifest}})
+}
+
+// ImportParts adds cold parts of an earlier cluster. It skips parts that are already present.
+func (c *Client) ImportParts(ctx context.Context, parts []catalog.Part) error {
+	return c.commit(ctx, catalog.Command{Import: &catalog.ImportCommand{Parts: parts}})
+}
+
+// ConfirmDeleted removes deleted copies from the garbage list.
+func (c *Client) ConfirmDeleted(ctx context.Context, copies []model.CopyID) error {
+	return c.commit(ctx, catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: copies}})
+}
+
+// SetDraining starts or cancels the move of a node's replicas and copies to other nodes.
+func (c *Client) SetDraining(ctx context.Context, name string, isDraining bool) error {
+	return c.commit(ctx, catalog.Command{DrainNode: &catalog.DrainNodeCommand{Name: name, Draining: isDraining}})
+}
+
+// RemoveNode removes a drained or lost node from the cluster.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	return c.commit(ctx, catalog.Command{RemoveNode: &catalog.RemoveNodeCommand{Name: name}})
+}

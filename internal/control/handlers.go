@@ -1,0 +1,65 @@
+package control
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+func (c *Client) registerHandlers() {
+	transport := c.options.Transport
+	rpc.Register(transport, methodPropose, func(ctx context.Context, entry []byte) (catalog.Result, error) {
+		local, err := c.getLocalLeader()
+		if err != nil {
+			return catalog.Result{}, err
+		}
+		return local.replica.propose(ctx, entry)
+	})
+	rpc.Register(transport, methodHeartbeat, func(_ context.Context, received heartbeat) (struct{}, error) {
+		local, err := c.getLocalLeader()
+		if err == nil {
+			local.receiveHeartbeat(received)
+		}
+		return struct{}{}, err
+	})
+	rpc.Register(transport, methodGetIndex, func(context.Context, struct{}) (uint64, error) {
+		local, err := c.getLocalLeader()
+		if err != nil {
+			return 0, err
+		}
+		return local.replica.state.GetIndex(), nil
+	})
+	rpc.Register(transport, methodFollow, c.serveFeed)
+	rpc.Register(transport, methodWaitForIndex, func(ctx context.Context, index uint64) (struct{}, error) {
+		return struct{}{}, c.WaitForIndex(ctx, index)
+	})
+	rpc.Register(transport, methodGetClusterID, func(context.Context, struct{}) (uint64, error) { return c.getClusterID(), nil })
+}
+
+// getLocalLeader returns the leader if it is on this node, and otherwise CodeNotLeader with the best hint.
+func (c *Client) getLocalLeader() (*leader, error) {
+	hint := *c.leaderHint.Load()
+	if local := c.replica.Load(); local != nil {
+		if current := local.leader.Load(); current != nil {
+			return current, nil
+		}
+		hint = local.group.Status().Leader
+	}
+	return nil, &model.Error{Code: model.CodeNotLeader, Message: "the catalog has no reachable leader", Leader: hint}
+}
+
+func (c *Client) serveFeed(ctx context.Context, after uint64) (feedResponse, error) {
+	local, err := c.getLocalLeader()
+	if err != nil {
+		return feedResponse{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, followTimeout)
+	defer cancel()
+	// The timeout yields an empty response, after which the follower asks again.
+	_ = local.replica.applied.waitUntil(ctx, func() bool {
+		return local.replica.state.GetIndex() > after || local.replica.leader.Load() != local
+	})
+	return local.replica.readFeed(after), nil
+}

@@ -1,0 +1,179 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/placement"
+)
+
+const (
+	// rebalanceMoveLimit is the number of healthy shard replicas that move at a time.
+	rebalanceMoveLimit = 2
+	// diskReportDivisor suppresses changes of disk usage below 1/200 of the capacity.
+	diskReportDivisor = 200
+)
+
+// leader seals epochs and places replicas during one leadership term. Its state is rebuilt from heartbeats.
+type leader struct {
+	replica   *replica
+	stop      context.CancelFunc
+	electedAt time.Time
+	sealedAt  time.Time
+	// catalogMembers is the membership toward which the catalog's own group is being reconfigured.
+	catalogMembers []model.NodeID
+
+	mutex      sync.Mutex
+	heartbeats map[model.NodeID]receivedHeartbeat
+	reports    map[model.ShardID]ShardReport // Received since the last seal.
+}
+
+type receivedHeartbeat struct {
+	receivedAt time.Time
+	disk       catalog.DiskUsage
+}
+
+func newLeader(replica *replica, stop context.CancelFunc) *leader {
+	now := time.Now()
+	return &leader{
+		replica: replica, stop: stop, electedAt: now, sealedAt: now,
+		heartbeats: map[model.NodeID]receivedHeartbeat{}, reports: map[model.ShardID]ShardReport{},
+	}
+}
+
+func (l *leader) run(ctx context.Context) {
+	runPeriodically(ctx, sealInterval, func() {
+		if l.replica.state.GetCluster().ID == 0 {
+			return
+		}
+		l.propose(ctx, catalog.Command{Seal: l.buildSeal()})
+		nodes := l.replica.state.ListNodes()
+		if catalogVoterCount := l.placeCatalog(nodes); catalogVoterCount >= catalog.ReplicaCount || l.replica.state.GetShardCount() > 0 {
+			l.placeShards(ctx, nodes)
+		}
+	})
+}
+
+func (l *leader) propose(ctx context.Context, command catalog.Command) {
+	if _, err := l.replica.propose(ctx, catalog.EncodeCommand(command)); err != nil && ctx.Err() == nil {
+		l.replica.client.options.Logger.Warn("a catalog proposal failed", "error", err)
+	}
+}
+
+func (l *leader) receiveHeartbeat(received heartbeat) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.heartbeats[received.Node] = receivedHeartbeat{receivedAt: time.Now(), disk: received.Disk}
+	for _, report := range received.Shards {
+		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
+			l.reports[report.Shard] = report
+		}
+	}
+}
+
+func (l *leader) buildSeal() *catalog.SealCommand {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	seal := &catalog.SealCommand{WallTime: now.UnixNano(), Elapsed: now.Sub(l.sealedAt), Shards: slices.Collect(maps.Values(l.reports))}
+	l.sealedAt = now
+	clear(l.reports)
+	for _, node := range l.replica.state.ListNodes() {
+		status := l.computeStatus(node, now)
+		usageChange := max(status.Disk.UsedBytes-node.Disk.UsedBytes, node.Disk.UsedBytes-status.Disk.UsedBytes)
+		if status.Up != node.Up || status.Lost != node.Lost || status.Disk.Pressure != node.Disk.Pressure ||
+			status.Disk.CapacityBytes != node.Disk.CapacityBytes || usageChange > status.Disk.CapacityBytes/diskReportDivisor {
+			seal.Nodes = append(seal.Nodes, status)
+		}
+	}
+	return seal
+}
+
+func (l *leader) computeStatus(node *catalog.Node, now time.Time) catalog.NodeStatus {
+	replacementDelay := l.replica.client.options.ReplacementDelay
+	if last, found := l.heartbeats[node.ID]; found {
+		silence := now.Sub(last.receivedAt)
+		return catalog.NodeStatus{ID: node.ID, Up: silence < livenessTimeout, Lost: silence > max(replacementDelay, livenessTimeout), Disk: last.disk}
+	}
+	if node.Up {
+		// The node has the full timeout to find this leader, or to send its first heartbeat.
+		l.heartbeats[node.ID] = receivedHeartbeat{receivedAt: now, disk: node.Disk}
+	}
+	return catalog.NodeStatus{ID: node.ID, Up: node.Up, Lost: node.Lost || (!node.Up && now.Sub(l.electedAt) > replacementDelay), Disk: node.Disk}
+}
+
+// placeCatalog reconfigures the catalog's own group and returns its number of voters.
+func (l *leader) placeCatalog(nodes []*catalog.Node) int {
+	status := l.replica.group.Status()
+	if l.replica.state.GetNode(status.Leader.ID) == nil {
+		return 0 // The first node has not registered yet.
+	}
+	if l.catalogMembers == nil {
+		// An interrupted reconfiguration can leave one voter too many, so eligible voters sort first.
+		voters := listPeerIDs(status.Voters)
+		isEligible := func(id model.NodeID) bool {
+			node := l.replica.state.GetNode(id)
+			return node != nil && node.IsEligible(catalog.RoleCatalog)
+		}
+		eligible := slices.DeleteFunc(slices.Clone(voters), func(id model.NodeID) bool { return !isEligible(id) })
+		l.catalogMembers = slices.Concat(eligible, slices.DeleteFunc(voters, isEligible))[:min(len(voters), catalog.ReplicaCount)]
+	}
+	moveLimit := 0
+	if haveSameNodes(listPeerIDs(status.Voters), l.catalogMembers) {
+		moveLimit = 1
+	}
+	l.catalogMembers = placement.PlaceGroups(nodes, catalog.RoleCatalog, [][]model.NodeID{l.catalogMembers}, moveLimit)[0]
+	l.replica.group.Reconfigure(listPeers(l.replica.state, l.catalogMembers))
+	return len(status.Voters)
+}
+
+func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node) {
+	cluster, shards := l.replica.state.GetCluster(), l.replica.state.ListShards()
+	current, moveLimit := make([][]model.NodeID, cluster.ShardCount), rebalanceMoveLimit
+	for index, shard := range shards {
+		current[index] = shard.DesiredNodes
+		if !haveSameNodes(shard.Voters, shard.DesiredNodes) {
+			moveLimit--
+		}
+	}
+	changes := map[model.ShardID][]model.NodeID{}
+	for index, desired := range placement.PlaceGroups(nodes, catalog.RoleHot, current, moveLimit) {
+		if len(shards) == 0 && (len(nodes) < cluster.InitialNodeCount || len(desired) < catalog.ReplicaCount) {
+			return
+		}
+		if !slices.Equal(desired, current[index]) {
+			changes[model.ShardID(index)] = desired
+		}
+	}
+	if len(changes) > 0 {
+		l.propose(ctx, catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: changes}})
+	}
+}
+
+func haveSameNodes(a, b []model.NodeID) bool {
+	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+}
+
+func listPeerIDs(peers []model.Peer) []model.NodeID {
+	ids := make([]model.NodeID, len(peers))
+	for index, peer := range peers {
+		ids[index] = peer.ID
+	}
+	return ids
+}
+
+// listPeers omits the IDs that are no longer members.
+func listPeers(state *catalog.State, ids []model.NodeID) []model.Peer {
+	var peers []model.Peer
+	for _, id := range ids {
+		if node := state.GetNode(id); node != nil {
+			peers = append(peers, node.Peer)
+		}
+	}
+	return peers
+}

@@ -1,0 +1,218 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	// leaderTransferDelay is how long the preferred leader of a shard must be healthy before it takes over.
+	leaderTransferDelay = 5 * time.Second
+	maxShardCount       = 4096
+)
+
+var (
+	// ErrReplaced means that another data directory has taken this node's name, so this one is an old copy.
+	ErrReplaced = errors.New("this data directory was replaced by a newer one with the same node name")
+	// ErrRemoved means that an operator removed this node.
+	ErrRemoved = errors.New("this node was removed from the cluster; start it with an empty data directory to add it again")
+)
+
+// Run joins the cluster and keeps this node a member, until ctx ends or the node is retired.
+func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return c.followFeed(ctx) })
+	tasks.Go(func() error {
+		if err := c.register(ctx); err != nil {
+			return err
+		}
+		tasks.Go(func() error {
+			runPeriodically(ctx, heartbeatInterval, func() { c.sendHeartbeat(ctx, host) })
+			return nil
+		})
+		reconciler := reconciler{client: c, host: host, transferableSince: map[model.ShardID]time.Time{}}
+		runPeriodically(ctx, heartbeatInterval, reconciler.reconcile)
+		return nil
+	})
+	return tasks.Wait()
+}
+
+// Initialize creates a new cluster with this node as its first member.
+// It fails if this node or a reachable seed already belongs to a cluster.
+func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCount, nodeCount int) error {
+	if shardCount < 1 || shardCount > maxShardCount || nodeCount < catalog.ReplicaCount {
+		return model.Errorf(model.CodeInvalidArgument, "shard_count=%d must be 1 to %d, and node_count=%d must be at least %d",
+			shardCount, maxShardCount, nodeCount, catalog.ReplicaCount)
+	}
+	if c.options.Node.Roles&catalog.RoleCatalog == 0 {
+		return model.Errorf(model.CodeInvalidArgument, "node name=%q lacks the catalog role, so it cannot create the cluster", c.options.Node.Name)
+	}
+	for _, address := range append([]string{c.Self().Address}, c.options.SeedAddresses...) {
+		id, err := rpc.Invoke[struct{}, uint64](ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control, methodGetClusterID, struct{}{})
+		if err == nil && id != 0 {
+			return model.Errorf(model.CodeConflict, "the node at address=%s already belongs to cluster id=%016x", address, id)
+		}
+	}
+	if err := host.CreateGroup(CatalogGroup, []model.Peer{c.Self()}); err != nil {
+		return err
+	}
+	random := make([]byte, 40)
+	_, _ = rand.Read(random) // It never fails.
+	cluster := catalog.Cluster{ID: binary.LittleEndian.Uint64(random) | 1, Secret: random[8:], ShardCount: shardCount, InitialNodeCount: nodeCount}
+	return c.commit(ctx, catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: cluster, WallTime: time.Now().UnixNano()}})
+}
+
+func (c *Client) followFeed(ctx context.Context) error {
+	for ctx.Err() == nil {
+		after, lane := c.state.GetIndex(), rpc.Control
+		if after == 0 {
+			lane = rpc.Bulk
+		}
+		response, err := invokeLeader[uint64, feedResponse](ctx, c, lane, methodFollow, after)
+		if err != nil {
+			if ctx.Err() == nil {
+				c.options.Logger.Warn("waiting for the catalog", "seed_addresses", c.options.SeedAddresses, "error", err)
+			}
+			continue
+		}
+		if response.Checkpoint != nil {
+			if err := c.state.Restore(response.Checkpoint); err != nil {
+				return err
+			}
+		}
+		for offset, entry := range response.Entries {
+			c.state.Apply(after+1+uint64(offset), entry)
+		}
+		c.changed.notify()
+		switch c.state.GetRetirementReason(c.Self().ID) {
+		case catalog.Replaced:
+			return ErrReplaced
+		case catalog.Removed:
+			return ErrRemoved
+		}
+	}
+	return nil
+}
+
+func (c *Client) register(ctx context.Context) error {
+	if c.changed.waitUntil(ctx, func() bool { return c.state.GetCluster().ID != 0 }) != nil {
+		return nil
+	}
+	clusterID := c.state.GetCluster().ID
+	if c.getClusterID() != clusterID {
+		return fmt.Errorf("the data directory belongs to cluster id=%016x, but the seeds belong to id=%016x", c.options.ClusterID, clusterID)
+	}
+	c.options.Transport.SetClusterID(clusterID)
+	if c.options.ClusterID == 0 {
+		if err := c.saveMembership(nil); err != nil {
+			return err
+		}
+	}
+	for ctx.Err() == nil {
+		result, err := c.submit(ctx, catalog.Command{RegisterNode: &c.options.Node})
+		if err == nil {
+			c.registration.Store(result.Index)
+			c.changed.notify()
+			return nil
+		}
+		if model.HasCode(err, model.CodeInvalidArgument) {
+			return err
+		}
+		c.options.Logger.Warn("the node could not register", "error", err)
+		select {
+		case <-time.After(sealInterval):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (c *Client) saveMembership(addresses []string) error {
+	if c.options.SaveMembership == nil {
+		return nil
+	}
+	return c.options.SaveMembership(c.getClusterID(), addresses)
+}
+
+func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
+	message := heartbeat{Node: c.Self().ID}
+	if c.options.ReportDisk != nil {
+		message.Disk = c.options.ReportDisk()
+	}
+	if c.options.ReportShards != nil {
+		// The time is read first, so that each report includes every batch acknowledged before it.
+		reportedAt := time.Now().UnixNano()
+		for _, report := range c.options.ReportShards() {
+			if group := host.GetGroup(GetShardGroup(report.Shard)); group != nil {
+				report.ReportedAt, report.Leader, report.Voters = reportedAt, message.Node, listPeerIDs(group.Status().Voters)
+				message.Shards = append(message.Shards, report)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_, _ = invokeLeader[heartbeat, struct{}](ctx, c, rpc.Control, methodHeartbeat, message) // The next heartbeat supersedes a lost one.
+}
+
+// reconciler applies the catalog's placement to the local replicas.
+type reconciler struct {
+	client            *Client
+	host              *consensus.Host
+	transferableSince map[model.ShardID]time.Time
+	savedAddresses    []string
+}
+
+func (r *reconciler) reconcile() {
+	for _, shard := range r.client.state.ListShards() {
+		r.reconcileShard(shard)
+	}
+	var addresses []string
+	for _, node := range r.client.state.ListNodes() {
+		if node.Roles&catalog.RoleCatalog != 0 {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	if !slices.Equal(addresses, r.savedAddresses) && r.client.saveMembership(addresses) == nil {
+		r.savedAddresses = addresses
+	}
+}
+
+func (r *reconciler) reconcileShard(shard *catalog.Shard) {
+	self, state := r.client.Self().ID, r.client.state
+	group := r.host.GetGroup(GetShardGroup(shard.ID))
+	if group == nil {
+		if slices.Contains(shard.DesiredNodes, self) && slices.Contains(listPeerIDs(shard.InitialMembers), self) {
+			if err := r.host.CreateGroup(GetShardGroup(shard.ID), shard.InitialMembers); err != nil {
+				r.client.options.Logger.Warn("the shard replica could not be created", "shard", shard.ID, "error", err)
+			}
+		}
+		return
+	}
+	status, desired := group.Status(), listPeers(state, shard.DesiredNodes)
+	if status.IsLeader && len(desired) == len(shard.DesiredNodes) {
+		group.Reconfigure(desired)
+	}
+	preferred := state.GetNode(shard.DesiredNodes[0])
+	since, isWaiting := r.transferableSince[shard.ID]
+	switch {
+	case !status.IsLeader || preferred == nil || preferred.ID == self || !preferred.Up:
+		delete(r.transferableSince, shard.ID)
+	case !isWaiting:
+		r.transferableSince[shard.ID] = time.Now()
+	case time.Since(since) > leaderTransferDelay && slices.Contains(status.CaughtUp, preferred.ID):
+		delete(r.transferableSince, shard.ID)
+		group.TransferLeadership(preferred.ID)
+	}
+}

@@ -1,0 +1,110 @@
+package control
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+// releaseBroadcastTimeout bounds the wait for other nodes to learn of a release.
+const releaseBroadcastTimeout = 500 * time.Millisecond
+
+// WaitForCommits waits until the newest epoch includes every position.
+func (c *Client) WaitForCommits(ctx context.Context, positions []model.LogPosition) error {
+	if err := c.waitForRegistration(ctx); err != nil {
+		return err
+	}
+	for _, position := range positions {
+		if shardCount := c.state.GetCluster().ShardCount; int(position.Shard) >= shardCount {
+			return model.Errorf(model.CodeInvalidArgument, "commit token=%s names shard=%d, but the cluster has %d shards",
+				model.FormatCommitToken(position), position.Shard, shardCount)
+		}
+	}
+	return c.waitUntil(ctx, "no epoch includes the commit tokens yet", func() bool {
+		epoch := c.state.GetNewestEpoch()
+		return epoch != nil && !slices.ContainsFunc(positions, func(position model.LogPosition) bool { return epoch.Cuts[position.Shard] < position.Index })
+	})
+}
+
+func (c *Client) waitForRegistration(ctx context.Context) error {
+	return c.waitUntil(ctx, "this node has not joined the cluster", c.IsRegistered)
+}
+
+// Pin leases the newest epoch, once that includes commitTokens.
+func (c *Client) Pin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (catalog.Snapshot, error) {
+	if err := c.WaitForCommits(ctx, commitTokens); err != nil {
+		return catalog.Snapshot{}, err
+	}
+	command := catalog.PinCommand{Tenant: tenant, WallTime: time.Now().UnixNano(), Lease: c.options.Lease, MaxPins: math.MaxInt}
+	if c.options.GetMaxPins != nil {
+		command.MaxPins = c.options.GetMaxPins(tenant)
+	}
+	result, err := c.submit(ctx, catalog.Command{Pin: &command})
+	if err != nil {
+		return catalog.Snapshot{}, err
+	}
+	return c.state.GetSnapshot(tenant, catalog.SnapshotReference{CatalogIndex: result.Index})
+}
+
+// Release ends a pin. When it returns, every reachable node answers CodeGone for id.
+func (c *Client) Release(ctx context.Context, tenant, id string) error {
+	reference, err := c.parseSnapshotID(ctx, tenant, id)
+	if err != nil {
+		return err
+	}
+	if reference.UnpinnedEpoch != 0 {
+		return model.Errorf(model.CodeInvalidArgument, "snapshot=%s is the epoch of a read without a snapshot, and holds no pin", id)
+	}
+	result, err := c.submit(ctx, catalog.Command{Release: &catalog.ReleaseCommand{Pin: reference.CatalogIndex}})
+	if err == nil {
+		c.Propagate(ctx, result.Index)
+	}
+	return err
+}
+
+// Propagate waits briefly until every node that is up has applied index.
+func (c *Client) Propagate(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, releaseBroadcastTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, node := range c.state.ListNodes() {
+		if node.Up {
+			// An unreachable node learns of the change when it reaches the feed.
+			calls.Go(func() {
+				_, _ = rpc.Invoke[uint64, struct{}](ctx, c.options.Transport, node.Peer, rpc.Control, methodWaitForIndex, index)
+			})
+		}
+	}
+	calls.Wait()
+}
+
+func (c *Client) parseSnapshotID(ctx context.Context, tenant, id string) (catalog.SnapshotReference, error) {
+	if err := c.waitForRegistration(ctx); err != nil {
+		return catalog.SnapshotReference{}, err
+	}
+	return c.state.ParseSnapshotID(tenant, id)
+}
+
+// ResolveSnapshot returns the snapshot with the given ID, or an unpinned snapshot of the newest epoch for an empty ID.
+func (c *Client) ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error) {
+	if id == "" {
+		if err := c.waitForRegistration(ctx); err != nil {
+			return catalog.Snapshot{}, err
+		}
+		return c.state.GetNewestSnapshot(tenant)
+	}
+	reference, err := c.parseSnapshotID(ctx, tenant, id)
+	if err == nil {
+		err = c.WaitForIndex(ctx, reference.CatalogIndex)
+	}
+	if err != nil {
+		return catalog.Snapshot{}, err
+	}
+	return c.state.GetSnapshot(tenant, reference)
+}
