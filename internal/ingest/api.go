@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 )
 
 // InternalTenantPrefix starts the names of the tenants that the store writes itself. They have no tenant limits.
@@ -37,4 +38,29 @@ type Result struct {
 	Position        model.LogPosition // The commit token.
 	RejectedCount   int64
 	RejectedMessage string
+	// The numbers of stored remote write float samples, native histograms and exemplars.
+	SampleCount, HistogramCount, ExemplarCount int64
+}
+
+// Request is one batch as its sender submitted it.
+type Request struct {
+	Tenant   string
+	Signal   model.Signal
+	Format   otlp.Format
+	IsJSON   bool // Body is OTLP JSON.
+	Encoding otlp.Encoding
+	Body     []byte // Not retained after Write returns.
+
+	Source       string // Empty derives it from the payload.
+	Session      string
+	Sequence     uint64 // Zero if the sender has no counter.
+	BatchID      string
+	Watermark    int64 // Unix nanoseconds. Valid if HasWatermark.
+	HasWatermark bool
+	Closed       bool
+}
+
+// Write stores a batch and returns once it is durable on two nodes.
+func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
+	return Result{}, errNotImplemented
 }
