@@ -26,6 +26,7 @@ type Command struct {
 	Place          *PlaceCommand          `cbor:",omitempty"`
 	Seal           *SealCommand           `cbor:",omitempty"`
 	Reserve        *ReserveCommand        `cbor:",omitempty"`
+	Abandon        *AbandonCommand        `cbor:",omitempty"`
 	Flush          *FlushCommand          `cbor:",omitempty"`
 	Rewrite        *RewriteCommand        `cbor:",omitempty"`
 	Relocate       *RelocateCommand       `cbor:",omitempty"`
@@ -103,6 +104,11 @@ type SealCommand struct {
 // ReserveCommand assigns copy IDs to locations that are about to be written.
 type ReserveCommand struct {
 	Locations []Location
+}
+
+// AbandonCommand turns reserved copies into garbage. It ignores copies that are already committed.
+type AbandonCommand struct {
+	Copies []model.CopyID
 }
 
 // FlushCommand commits the part that holds a log range. Every location must be reserved.

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -42,7 +41,7 @@ func (c *Checkpoint) GetIndex() uint64 { return c.Scalars.Index }
 
 // Encode returns the input of State.Restore. Equal states have equal encodings.
 func (c *Checkpoint) Encode() []byte {
-	slices.SortFunc(c.Parts, func(a, b *Part) int { return cmp.Compare(a.ID, b.ID) })
+	sortByID(c.Parts)
 	return wire.Marshal(c)
 }
 

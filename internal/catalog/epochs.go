@@ -135,8 +135,7 @@ func (c *contents) collectGarbage() {
 	}
 	for id, entry := range c.reservations {
 		if c.LeaseTime-entry.ReservedAt > ReservationLifetime {
-			delete(c.reservations, id)
-			c.condemnCopy(entry.Location, nil)
+			c.abandonCopy(id)
 		}
 	}
 }

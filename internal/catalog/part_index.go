@@ -14,6 +14,7 @@ const timeBucketNanos = int64(10 * time.Minute)
 type partIndex struct {
 	byID         map[model.PartID]*Part
 	ended        map[model.PartID]*Part
+	local        map[model.PartID]*Part // Parts that do not have exactly one copy, in the cold tier.
 	copies       map[model.CopyID]struct{}
 	byTime       map[int64]*timeBucket // Parts with rows, by the bucket of their oldest record.
 	flushed      map[model.ShardID]partList
@@ -48,7 +49,8 @@ func (l partList) remove(part *Part) partList {
 
 func newPartIndex() partIndex {
 	return partIndex{
-		byID: map[model.PartID]*Part{}, ended: map[model.PartID]*Part{}, copies: map[model.CopyID]struct{}{},
+		byID: map[model.PartID]*Part{}, local: map[model.PartID]*Part{},
+		ended: map[model.PartID]*Part{}, copies: map[model.CopyID]struct{}{},
 		byTime: map[int64]*timeBucket{}, flushed: map[model.ShardID]partList{}, batchIndexes: map[model.ShardID]partList{},
 	}
 }
@@ -59,6 +61,9 @@ func (x *partIndex) replace(part *Part) {
 	x.byID[part.ID] = part
 	if !part.IsLive() {
 		x.ended[part.ID] = part
+	}
+	if len(part.Locations) != 1 || part.Locations[0].Tier != model.Cold {
+		x.local[part.ID] = part
 	}
 	for _, location := range part.Locations {
 		x.copies[location.Copy] = struct{}{}
@@ -74,6 +79,7 @@ func (x *partIndex) remove(part *Part) {
 }
 
 func (x *partIndex) forgetCopies(id model.PartID) {
+	delete(x.local, id)
 	if part := x.byID[id]; part != nil {
 		for _, location := range part.Locations {
 			delete(x.copies, location.Copy)

@@ -26,6 +26,13 @@ func (c *contents) reserveCopies(command *ReserveCommand) ([]Location, error) {
 	return command.Locations, nil
 }
 
+func (c *contents) abandonCopy(id model.CopyID) {
+	if entry, found := c.reservations[id]; found {
+		delete(c.reservations, id)
+		c.condemnCopy(entry.Location, nil)
+	}
+}
+
 // validateReserved refuses the late commit of a stalled writer, whose copies may already be deleted.
 func (c *contents) validateReserved(locations []Location) error {
 	for _, location := range locations {

@@ -112,9 +112,27 @@ func (s *State) GetPart(id model.PartID) *Part {
 // ListParts returns the live and the retained parts for which isSelected is true, sorted by ID.
 func (s *State) ListParts(isSelected func(*Part) bool) []*Part {
 	s.mutex.RLock()
-	parts := slices.AppendSeq(make([]*Part, 0, len(s.parts.byID)), maps.Values(s.parts.byID))
+	parts := slices.Collect(maps.Values(s.parts.byID))
 	s.mutex.RUnlock()
-	parts = slices.DeleteFunc(parts, func(part *Part) bool { return !isSelected(part) })
+	return sortByID(slices.DeleteFunc(parts, func(part *Part) bool { return !isSelected(part) }))
+}
+
+// ListLocalParts returns the live and the retained parts that are not only in the cold tier, sorted by ID.
+func (s *State) ListLocalParts() []*Part {
+	s.mutex.RLock()
+	parts := slices.Collect(maps.Values(s.parts.local))
+	s.mutex.RUnlock()
+	return sortByID(parts)
+}
+
+// ListPartsOnNode returns the live and the retained parts with a copy on a node, sorted by ID.
+func (s *State) ListPartsOnNode(id model.NodeID) []*Part {
+	return slices.DeleteFunc(s.ListLocalParts(), func(part *Part) bool {
+		return !slices.ContainsFunc(part.Locations, func(location Location) bool { return location.Node == id })
+	})
+}
+
+func sortByID(parts []*Part) []*Part {
 	slices.SortFunc(parts, func(a, b *Part) int { return cmp.Compare(a.ID, b.ID) })
 	return parts
 }

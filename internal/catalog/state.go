@@ -111,6 +111,10 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		c.sealEpoch(command.Seal)
 	case command.Reserve != nil:
 		result.Locations, err = c.reserveCopies(command.Reserve)
+	case command.Abandon != nil:
+		for _, id := range command.Abandon.Copies {
+			c.abandonCopy(id)
+		}
 	case command.Flush != nil:
 		err = c.commitFlush(command.Flush)
 	case command.Rewrite != nil:
@@ -172,6 +176,3 @@ func (s *State) GetLeaseTime() time.Duration { return s.getScalars().LeaseTime }
 // GetRetentionTime returns the retention clock in Unix nanoseconds. It follows wall time at a bounded rate,
 // so a wrong clock cannot expire data much earlier than a correct one.
 func (s *State) GetRetentionTime() int64 { return s.getScalars().RetentionTime }
-
-// GetNextCopyID returns an ID above that of every copy reserved so far.
-func (s *State) GetNextCopyID() model.CopyID { return s.getScalars().NextCopyID }

@@ -13,6 +13,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/objstore"
 )
 
 // Config is the configuration file. docs/configuration.md describes each key.
@@ -23,8 +25,8 @@ type Config struct {
 	Node           Node              `yaml:"node"`
 	Cluster        Cluster           `yaml:"cluster"`
 	Security       Security          `yaml:"security"`
-	ObjectStore    ObjectStore       `yaml:"object_store"`
-	ObjectStoreSim ObjectStoreSim    `yaml:"object_store_sim"`
+	ObjectStore    objstore.Options  `yaml:"object_store"`
+	ObjectStoreSim objsim.Faults     `yaml:"object_store_sim"`
 }
 
 // Tiers holds the event-time ages at which data leaves each tier.
@@ -32,6 +34,10 @@ type Tiers struct {
 	Hot       time.Duration `yaml:"hot"`
 	Warm      time.Duration `yaml:"warm"`
 	Retention time.Duration `yaml:"retention"`
+	// A zero in the remaining fields selects the mover's default.
+	MergeDelay              time.Duration `yaml:"merge_delay"`
+	ScrubInterval           time.Duration `yaml:"scrub_interval"`
+	RebalanceBytesPerSecond ByteCount     `yaml:"rebalance_bytes_per_second"`
 }
 
 // Snapshots configures pins.
@@ -81,38 +87,15 @@ type MutualTLS struct {
 	CAFile  string `yaml:"ca_file"`
 }
 
-// ObjectStore is the S3 bucket of the cold tier.
-type ObjectStore struct {
-	URLs            []string `yaml:"urls"`
-	Bucket          string   `yaml:"bucket"`
-	Region          string   `yaml:"region"`
-	AccessKeyID     string   `yaml:"access_key_id"`
-	SecretAccessKey string   `yaml:"secret_access_key"`
-	UseInstanceRole bool     `yaml:"use_instance_role"`
-}
-
-// ObjectStoreSim holds the faults of the object store simulator.
-type ObjectStoreSim struct {
-	Latency         time.Duration `yaml:"latency"`
-	TailLatency     time.Duration `yaml:"tail_latency"`
-	VisibilityDelay time.Duration `yaml:"visibility_delay"`
-	ErrorRate       float64       `yaml:"error_rate"`
-	BytesPerSecond  ByteCount     `yaml:"bytes_per_second"`
-}
-
 const defaultMaxSnapshots = 20_000
 
 // Default returns the configuration of an empty file.
 func Default() Config {
 	return Config{
-		Tiers:       Tiers{Hot: 6 * time.Hour, Warm: 336 * time.Hour, Retention: 9504 * time.Hour},
-		Snapshots:   Snapshots{Lease: 2 * time.Hour},
-		Cluster:     Cluster{FlushInterval: 30 * time.Second, ReplacementDelay: 30 * time.Second},
-		ObjectStore: ObjectStore{Bucket: "epochstore", Region: "us-east-1"},
-		ObjectStoreSim: ObjectStoreSim{
-			Latency: 40 * time.Millisecond, TailLatency: 500 * time.Millisecond, VisibilityDelay: 5 * time.Second, ErrorRate: 0.01,
-			BytesPerSecond: 1 << 30,
-		},
+		Tiers:          Tiers{Hot: 6 * time.Hour, Warm: 336 * time.Hour, Retention: 9504 * time.Hour},
+		Snapshots:      Snapshots{Lease: 2 * time.Hour},
+		Cluster:        Cluster{FlushInterval: 30 * time.Second, ReplacementDelay: 30 * time.Second},
+		ObjectStoreSim: objsim.DefaultFaults,
 	}
 }
 

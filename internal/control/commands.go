@@ -37,6 +37,11 @@ func (c *Client) ReserveCopies(ctx context.Context, locations []catalog.Location
 	return result.Locations, err
 }
 
+// AbandonCopies turns reserved copies into garbage, except those that are already committed.
+func (c *Client) AbandonCopies(ctx context.Context, copies []model.CopyID) error {
+	return c.commit(ctx, catalog.Command{Abandon: &catalog.AbandonCommand{Copies: copies}})
+}
+
 // CommitFlush adds a flushed part. It returns CodeConflict unless command.Log.After is the shard's flushed index.
 func (c *Client) CommitFlush(ctx context.Context, command catalog.FlushCommand) error {
 	return c.commit(ctx, catalog.Command{Flush: &command})
