@@ -16,16 +16,6 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// Roles is a set of node roles.
-type Roles uint8
-
-// The roles.
-const (
-	RoleCatalog Roles = 1 << iota
-	RoleHot
-	RoleWarm
-)
-
 // Node is a member of the cluster.
 type Node struct {
 	model.Peer

@@ -1,0 +1,150 @@
+package clusterapi
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const defaultShardsPerNode = 2
+
+type statusResponse struct {
+	Epoch           model.EpochNumber            `json:"epoch"`
+	SealedAt        model.Time                   `json:"sealed_at"`
+	Nodes           []nodeStatus                 `json:"nodes"`
+	Shards          []shardStatus                `json:"shards"`
+	Tiers           map[string]catalog.TierUsage `json:"tiers"`
+	BatchIndexes    catalog.TierUsage            `json:"batch_indexes"`
+	PinnedOnlyBytes int64                        `json:"pinned_only_bytes"`
+	SupersededBytes int64                        `json:"superseded_bytes"`
+	Snapshots       int                          `json:"snapshots"`
+	UnderReplicated int                          `json:"under_replicated"`
+}
+
+type nodeStatus struct {
+	Name              string   `json:"name"`
+	Up                bool     `json:"up"`
+	ID                string   `json:"id"`
+	URL               string   `json:"url"`
+	Zone              string   `json:"zone"`
+	Roles             []string `json:"roles"`
+	Draining          bool     `json:"draining"`
+	Replicas          int      `json:"replicas"`
+	Leaders           int      `json:"leaders"`
+	PartCopies        int      `json:"part_copies"`
+	DiskUsedBytes     int64    `json:"disk_used_bytes"`
+	DiskCapacityBytes int64    `json:"disk_capacity_bytes"`
+	DiskPressure      bool     `json:"disk_pressure"`
+}
+
+type shardStatus struct {
+	ID           model.ShardID `json:"id"`
+	Leader       string        `json:"leader"`
+	Voters       []string      `json:"voters"`
+	Cut          uint64        `json:"cut"`
+	FlushedIndex uint64        `json:"flushed_index"`
+	ReportedAt   model.Time    `json:"reported_at"`
+}
+
+func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) error {
+	// A node that cannot reach the catalog must not report its last known state as the cluster's.
+	if err := h.Control.Sync(request.Context()); err != nil {
+		return err
+	}
+	state := h.Control.State()
+	statistics := state.ComputeStatistics()
+	response := statusResponse{
+		Nodes: listNodeStatuses(state), Shards: []shardStatus{}, Tiers: map[string]catalog.TierUsage{}, BatchIndexes: statistics.BatchIndexes,
+		PinnedOnlyBytes: statistics.PinnedOnlyBytes, SupersededBytes: statistics.SupersededBytes,
+		Snapshots: statistics.PinCount, UnderReplicated: statistics.UnderReplicated,
+	}
+	for tier, usage := range statistics.Tiers {
+		response.Tiers[model.Tier(tier).String()] = usage
+	}
+	if epoch := state.GetNewestEpoch(); epoch != nil {
+		response.Epoch, response.SealedAt, response.Shards = epoch.Number, model.Time(epoch.SealedAt), listShardStatuses(state, epoch)
+	}
+	return api.WriteJSON(writer, http.StatusOK, response)
+}
+
+func listNodeStatuses(state *catalog.State) []nodeStatus {
+	copyCounts := map[model.NodeID]int{}
+	for _, part := range state.ListLocalParts() {
+		for _, location := range part.Locations {
+			copyCounts[location.Node]++
+		}
+	}
+	statuses, shards := []nodeStatus{}, state.ListShards()
+	for _, node := range state.ListNodes() {
+		status := nodeStatus{
+			Name: node.Name, Up: node.Up, ID: node.ID.String(), URL: node.URL, Zone: node.Zone, Roles: node.Roles.ListNames(), Draining: node.Draining,
+			PartCopies: copyCounts[node.ID], DiskUsedBytes: node.Disk.UsedBytes, DiskCapacityBytes: node.Disk.CapacityBytes, DiskPressure: node.Disk.Pressure,
+		}
+		for _, shard := range shards {
+			if slices.Contains(shard.Voters, node.ID) {
+				status.Replicas++
+			}
+			if shard.Leader == node.ID {
+				status.Leaders++
+			}
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func listShardStatuses(state *catalog.State, epoch *catalog.Epoch) []shardStatus {
+	var statuses []shardStatus
+	for _, shard := range state.ListShards() {
+		status := shardStatus{
+			ID: shard.ID, Voters: []string{}, Cut: epoch.Cuts[shard.ID], FlushedIndex: shard.FlushedIndex, ReportedAt: model.Time(epoch.ReportedAt[shard.ID]),
+		}
+		for _, id := range shard.Voters {
+			if node := state.GetNode(id); node != nil {
+				status.Voters = append(status.Voters, node.Name)
+			}
+		}
+		if node := state.GetNode(shard.Leader); node != nil {
+			status.Leader = node.Name
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (h handlers) getReadiness(writer http.ResponseWriter, _ *http.Request) error {
+	return writeEmptyResult(writer, h.CheckReady())
+}
+
+type initializeRequest struct {
+	ShardCount int `json:"shard_count"`
+	NodeCount  int `json:"node_count"`
+}
+
+func (h handlers) initializeCluster(writer http.ResponseWriter, request *http.Request) error {
+	var body initializeRequest
+	if err := api.DecodeJSON(request, &body); err != nil {
+		return err
+	}
+	nodeCount := cmp.Or(body.NodeCount, catalog.ReplicaCount)
+	return writeEmptyResult(writer, h.Initialize(request.Context(), cmp.Or(body.ShardCount, defaultShardsPerNode*nodeCount), nodeCount))
+}
+
+func (h handlers) compact(writer http.ResponseWriter, request *http.Request) error {
+	if err := h.Compact(request.Context()); err != nil {
+		return model.Errorf(model.CodeUnavailable, "compact: %v", err)
+	}
+	return writeEmptyResult(writer, nil)
+}
+
+func (h handlers) setDraining(writer http.ResponseWriter, request *http.Request) error {
+	return writeEmptyResult(writer, h.Control.SetDraining(request.Context(), request.PathValue("name"), request.Method == http.MethodPost))
+}
+
+func (h handlers) removeNode(writer http.ResponseWriter, request *http.Request) error {
+	return writeEmptyResult(writer, h.Control.RemoveNode(request.Context(), request.PathValue("name")))
+}

@@ -1,0 +1,92 @@
+// Package clusterapi serves the snapshot and administration endpoints.
+package clusterapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Dependencies are the parts of a node that the endpoints use.
+type Dependencies struct {
+	Control    *control.Client
+	Initialize func(ctx context.Context, shardCount, nodeCount int) error
+	// Compact flushes, merges and relocates everything acknowledged before the call.
+	Compact func(context.Context) error
+	// CheckReady returns the reason why the node is not ready, or nil.
+	CheckReady func() error
+}
+
+type handlers struct{ Dependencies }
+
+// Register adds the endpoints to router.
+func Register(router *api.Router, dependencies Dependencies) {
+	h := handlers{dependencies}
+	router.Handle("POST /api/v1/snapshots", api.ScopeRead, api.WriteError, h.createSnapshot)
+	router.Handle("GET /api/v1/snapshots/{id}", api.ScopeRead, api.WriteError, h.getSnapshot)
+	router.Handle("DELETE /api/v1/snapshots/{id}", api.ScopeRead, api.WriteError, h.releaseSnapshot)
+	router.Handle("GET /ready", api.ScopePublic, api.WriteError, h.getReadiness)
+	router.Handle("GET /api/v1/admin/status", api.ScopeAdmin, api.WriteError, h.getStatus)
+	router.Handle("POST /api/v1/admin/init", api.ScopeAdmin, api.WriteError, h.initializeCluster)
+	router.Handle("POST /api/v1/admin/compact", api.ScopeAdmin, api.WriteError, h.compact)
+	router.Handle("POST /api/v1/admin/nodes/{name}/drain", api.ScopeAdmin, api.WriteError, h.setDraining)
+	router.Handle("DELETE /api/v1/admin/nodes/{name}/drain", api.ScopeAdmin, api.WriteError, h.setDraining)
+	router.Handle("DELETE /api/v1/admin/nodes/{name}", api.ScopeAdmin, api.WriteError, h.removeNode)
+}
+
+type snapshotRequest struct {
+	CommitTokens []string `json:"commit_tokens"`
+}
+
+type snapshotResponse struct {
+	ID        string            `json:"id"`
+	Epoch     model.EpochNumber `json:"epoch"`
+	SealedAt  model.Time        `json:"sealed_at"`
+	ExpiresAt model.Time        `json:"expires_at"`
+}
+
+func writeSnapshot(writer http.ResponseWriter, snapshot catalog.Snapshot) error {
+	return api.WriteJSON(writer, http.StatusOK, snapshotResponse{
+		ID: snapshot.ID, Epoch: snapshot.Epoch.Number, SealedAt: model.Time(snapshot.Epoch.SealedAt), ExpiresAt: model.Time(snapshot.ExpiresAt),
+	})
+}
+
+func (h handlers) createSnapshot(writer http.ResponseWriter, request *http.Request) error {
+	var body snapshotRequest
+	err := api.DecodeJSON(request, &body)
+	positions := make([]model.LogPosition, len(body.CommitTokens))
+	for index := 0; index < len(positions) && err == nil; index++ {
+		positions[index], err = model.ParseCommitToken(body.CommitTokens[index])
+	}
+	if err != nil {
+		return err
+	}
+	snapshot, err := h.Control.Pin(request.Context(), api.GetTenant(request), positions)
+	if err != nil {
+		return err
+	}
+	return writeSnapshot(writer, snapshot)
+}
+
+func (h handlers) getSnapshot(writer http.ResponseWriter, request *http.Request) error {
+	snapshot, err := h.Control.ResolveSnapshot(request.Context(), api.GetTenant(request), request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return writeSnapshot(writer, snapshot)
+}
+
+func (h handlers) releaseSnapshot(writer http.ResponseWriter, request *http.Request) error {
+	return writeEmptyResult(writer, h.Control.Release(request.Context(), api.GetTenant(request), request.PathValue("id")))
+}
+
+func writeEmptyResult(writer http.ResponseWriter, err error) error {
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(writer, http.StatusOK, struct{}{})
+}

@@ -1,0 +1,143 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// The entries of a data directory. docs/formats/data-directory.md describes them.
+const (
+	identityFileName     = "identity.json"
+	raftDirectoryName    = "raft"
+	partsDirectoryName   = "parts"
+	retiredDirectoryName = "retired"
+	identityVersion      = 1
+)
+
+// identity is created with the data directory and is valid only together with its Raft state.
+type identity struct {
+	Version          int          `json:"version"`
+	Name             string       `json:"name"`
+	NodeID           model.NodeID `json:"node_id,string"`
+	ClusterID        uint64       `json:"cluster_id,string"`
+	CatalogAddresses []string     `json:"catalog_addresses"`
+	Checksum         uint64       `json:"checksum,string"`
+}
+
+func (i identity) computeChecksum() uint64 {
+	i.Checksum = 0
+	return xxh3.Hash(wire.Marshal(i))
+}
+
+// dataDirectory is the locked data directory of a node.
+type dataDirectory struct {
+	path     string
+	handle   *os.File
+	identity identity
+}
+
+func openDataDirectory(path, name string, logger *slog.Logger) (_ *dataDirectory, err error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	directory := &dataDirectory{path: path}
+	if directory.handle, err = os.Open(path); err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(directory.handle.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		err = fmt.Errorf("another process uses data directory %s: %w", path, err)
+	} else {
+		err = directory.loadIdentity(name, logger)
+	}
+	if err != nil {
+		return nil, errors.Join(err, directory.handle.Close())
+	}
+	return directory, nil
+}
+
+func (d *dataDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
+
+func (d *dataDirectory) loadIdentity(name string, logger *slog.Logger) error {
+	encoded, err := os.ReadFile(d.getPath(identityFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	isParsed := json.Unmarshal(encoded, &d.identity) == nil
+	_, raftErr := os.Stat(d.getPath(raftDirectoryName))
+	switch {
+	case isParsed && d.identity.Version > identityVersion:
+		return fmt.Errorf("data directory %s has format version=%d, but this release reads version=%d", d.path, d.identity.Version, identityVersion)
+	case !isParsed || d.identity.Checksum != d.identity.computeChecksum() || errors.Is(raftErr, fs.ErrNotExist):
+		if len(encoded) > 0 {
+			logger.Error("the identity file is corrupt or the Raft state is missing, so the node joins as a new one", "data_directory", d.path)
+		}
+		d.identity = identity{Name: name}
+		return d.replaceIdentity()
+	case d.identity.Name != name:
+		return fmt.Errorf("data directory %s belongs to node name=%q, not name=%q", d.path, d.identity.Name, name)
+	}
+	return nil
+}
+
+// replaceIdentity sets aside the state of the present identity, if any, and creates a new one.
+// The identity file goes first, so that a crash cannot pair it with incomplete state.
+func (d *dataDirectory) replaceIdentity() error {
+	retiredPath := filepath.Join(d.getPath(retiredDirectoryName), time.Now().UTC().Format("20060102T150405.000000000"))
+	for _, name := range []string{identityFileName, raftDirectoryName, partsDirectoryName} {
+		if _, err := os.Lstat(d.getPath(name)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := os.MkdirAll(retiredPath, 0o700); err != nil {
+			return err
+		}
+		if err := errors.Join(os.Rename(d.getPath(name), filepath.Join(retiredPath, name)), d.handle.Sync()); err != nil {
+			return err
+		}
+	}
+	if err := os.Mkdir(d.getPath(raftDirectoryName), 0o700); err != nil {
+		return err
+	}
+	d.identity.Version, d.identity.NodeID = identityVersion, model.NodeID(rand.Uint64()|1)
+	return d.saveIdentity()
+}
+
+func (d *dataDirectory) saveMembership(clusterID uint64, catalogAddresses []string) error {
+	d.identity.ClusterID, d.identity.CatalogAddresses = clusterID, catalogAddresses
+	return d.saveIdentity()
+}
+
+func (d *dataDirectory) saveIdentity() error {
+	d.identity.Checksum = d.identity.computeChecksum()
+	encoded, err := json.MarshalIndent(d.identity, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(d.getPath(identityFileName), encoded, 0o600, renameio.WithTempDir(d.path)); err != nil {
+		return err
+	}
+	return d.handle.Sync()
+}
+
+// hasRetiredState reports whether the state of an earlier identity is still on disk.
+func (d *dataDirectory) hasRetiredState() bool {
+	_, err := os.Stat(d.getPath(retiredDirectoryName))
+	return err == nil
+}
+
+func (d *dataDirectory) deleteRetiredState() error {
+	return os.RemoveAll(d.getPath(retiredDirectoryName))
+}

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func (n *node) registerMetrics() {
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.CollectorFunc(n.collectCatalogMetrics))
+}
+
+func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
+	emit := func(name, help string, value float64, labels prometheus.Labels) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("epochstore_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	state := n.control.State()
+	statistics := state.ComputeStatistics()
+	for tier, usage := range statistics.Tiers {
+		labels := prometheus.Labels{"tier": model.Tier(tier).String()}
+		emit("tier_bytes", "Size of one copy of each live part.", float64(usage.Bytes), labels)
+		emit("tier_files", "Number of live parts.", float64(usage.Files), labels)
+	}
+	emit("pinned_only_bytes", "Size of the superseded parts that pins retain.", float64(statistics.PinnedOnlyBytes), nil)
+	emit("snapshots", "Number of pins.", float64(statistics.PinCount), nil)
+	emit("under_replicated", "Shards and parts with too few copies on nodes that are up.", float64(statistics.UnderReplicated), nil)
+	downCount := 0
+	for _, member := range state.ListNodes() {
+		if !member.Up {
+			downCount++
+		}
+	}
+	emit("nodes_down", "Members without a recent heartbeat.", float64(downCount), nil)
+	disk := n.store.GetDiskUsage()
+	emit("disk_used_bytes", "Occupancy of the data directory's disk.", float64(disk.UsedBytes), nil)
+	emit("disk_capacity_bytes", "Capacity of the data directory's disk.", float64(disk.CapacityBytes), nil)
+	var epochNumber model.EpochNumber
+	var epochAge, reportAge time.Duration
+	if epoch := state.GetNewestEpoch(); epoch != nil {
+		epochNumber, epochAge = epoch.Number, time.Since(time.Unix(0, epoch.SealedAt))
+		reportAge = time.Since(time.Unix(0, slices.Min(epoch.ReportedAt)))
+	}
+	emit("epoch", "Number of the newest epoch that this node knows.", float64(epochNumber), nil)
+	emit("epoch_age_seconds", "Time since the newest epoch was sealed.", epochAge.Seconds(), nil)
+	emit("oldest_shard_report_age_seconds", "Upper bound of the age of acknowledged data that the newest epoch lacks.", reportAge.Seconds(), nil)
+}

@@ -1,0 +1,221 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	handoverTimeout = 3 * time.Second
+	drainTimeout    = 5 * time.Second
+)
+
+// node is the components of one identity, from start to shutdown.
+type node struct {
+	options   Options
+	directory *dataDirectory
+	registry  *prometheus.Registry
+	listeners listeners
+	transport *rpc.Transport
+	control   *control.Client
+	host      *consensus.Host
+	services
+
+	isCaughtUp atomic.Bool
+	isStopping atomic.Bool
+}
+
+func serve(ctx context.Context, options Options, directory *dataDirectory) error {
+	n := &node{options: options, directory: directory, registry: prometheus.NewRegistry()}
+	defer n.listeners.close()
+	if err := n.listeners.open(options); err != nil {
+		return err
+	}
+	if err := n.createTransport(); err != nil {
+		return err
+	}
+	defer n.transport.Close()
+	if err := n.createControl(); err != nil {
+		return err
+	}
+	if err := n.createServices(); err != nil {
+		return err
+	}
+	if err := n.openHost(); err != nil {
+		return err
+	}
+	defer n.host.Close()
+	servers, err := n.createServers()
+	if err != nil {
+		return err
+	}
+	n.registerMetrics()
+	n.host.Start()
+	options.Logger.Info("the node has started", "node_id", n.control.Self().ID, "http_address", n.listeners.http.Addr().String())
+	return n.runTasks(ctx, servers)
+}
+
+// runTasks keeps the background tasks running during a graceful shutdown, because requests in flight need them.
+func (n *node) runTasks(ctx context.Context, servers *servers) error {
+	backgroundContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopTasks()
+	tasks, backgroundContext := errgroup.WithContext(backgroundContext)
+	tasks.Go(func() error { return n.control.Run(backgroundContext, n.host) })
+	tasks.Go(func() error { return n.runServices(backgroundContext) })
+	tasks.Go(func() error { return n.deleteRetiredState(backgroundContext) })
+	servers.start(tasks, n.listeners)
+	tasks.Go(func() error {
+		defer stopTasks()
+		defer servers.close()
+		select {
+		case err := <-n.host.Fatal():
+			return fmt.Errorf("%w: %w", errLogFailed, err)
+		case <-backgroundContext.Done():
+		case <-ctx.Done():
+			n.shutDown(backgroundContext, servers)
+		}
+		return nil
+	})
+	return ignoreError(tasks.Wait(), context.Canceled)
+}
+
+func (n *node) shutDown(ctx context.Context, servers *servers) {
+	n.isStopping.Store(true)
+	drainContext, cancelDrain := context.WithTimeout(ctx, drainTimeout)
+	defer cancelDrain()
+	servers.drain(drainContext)
+	handoverContext, cancelHandover := context.WithTimeout(ctx, handoverTimeout)
+	defer cancelHandover()
+	n.host.TransferAllLeadership(handoverContext)
+	n.options.Logger.Info("the node has handed over its leaderships and stops")
+}
+
+// getAdvertisedAddress returns the address at which other machines reach listener.
+func (n *node) getAdvertisedAddress(listener net.Listener) string {
+	host, advertisedPort, err := net.SplitHostPort(n.options.AdvertiseHost)
+	if err != nil {
+		host = n.options.AdvertiseHost
+	}
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	if listener == n.listeners.rpc && advertisedPort != "" {
+		port = advertisedPort
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func (n *node) createTransport() error {
+	files := n.options.Config.Security.NodeTLS
+	mutualTLS, err := auth.LoadMutualTLS(files.CertificateFile, files.KeyFile, files.CAFile)
+	if err != nil {
+		return err
+	}
+	n.transport = rpc.NewTransport(rpc.Options{
+		Self:     model.Peer{ID: n.directory.identity.NodeID, Address: n.getAdvertisedAddress(n.listeners.rpc)},
+		Listener: n.listeners.rpc, ClusterID: n.directory.identity.ClusterID, TLS: mutualTLS, Logger: n.options.Logger,
+	})
+	return nil
+}
+
+func (n *node) createControl() error {
+	roles, err := catalog.ParseRoles(n.options.Roles)
+	if err != nil {
+		return err
+	}
+	configuration, scheme := &n.options.Config, "http://"
+	if configuration.Security.TLS.CertificateFile != "" {
+		scheme = "https://"
+	}
+	n.control = control.NewClient(control.Options{
+		Transport: n.transport, ClusterID: n.directory.identity.ClusterID, SaveMembership: n.directory.saveMembership,
+		Node:          catalog.Node{Name: n.options.Name, URL: scheme + n.getAdvertisedAddress(n.listeners.http), Zone: n.options.Zone, Roles: roles},
+		SeedAddresses: slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
+		ReportShards:  func() []control.ShardReport { return nil },
+		ReportDisk:    func() catalog.DiskUsage { return n.store.GetDiskUsage() },
+		GetMaxPins:    func(tenant string) int { return configuration.GetTenant(tenant).MaxSnapshots },
+		Lease:         configuration.Snapshots.Lease, ReplacementDelay: configuration.Cluster.ReplacementDelay, Logger: n.options.Logger,
+	})
+	return nil
+}
+
+func (n *node) openHost() (err error) {
+	n.host, err = consensus.Open(consensus.Options{
+		Directory: n.directory.getPath(raftDirectoryName), Transport: n.transport, Logger: n.options.Logger, Registerer: n.registry,
+		NewStateMachine: func(group *consensus.Group) consensus.StateMachine {
+			if group.ID() == control.CatalogGroup {
+				return n.control.NewStateMachine(group)
+			}
+			return n.shards.NewStateMachine(group)
+		},
+		ResolveAddress: func(id model.NodeID) string {
+			if member := n.control.State().GetNode(id); member != nil {
+				return member.Address
+			}
+			return ""
+		},
+	})
+	return err
+}
+
+// deleteRetiredState deletes the state of earlier identities once the cluster has all its copies without it.
+func (n *node) deleteRetiredState(ctx context.Context) error {
+	for n.directory.hasRetiredState() && ctx.Err() == nil {
+		if n.checkReady() == nil && n.control.State().ComputeStatistics().UnderReplicated == 0 {
+			if err := n.directory.deleteRetiredState(); err != nil {
+				n.options.Logger.Warn("the retired state could not be deleted", "error", err)
+			}
+		}
+		select {
+		case <-time.After(10 * time.Second):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// checkReady returns why the node should not receive requests yet, or nil.
+func (n *node) checkReady() error {
+	switch {
+	case n.isStopping.Load():
+		return errors.New("the node is shutting down")
+	case n.isCaughtUp.Load():
+		return nil
+	case !n.control.IsRegistered():
+		return errors.New("the node has not joined a cluster; check --join, or create one with `epochstore admin init`")
+	}
+	state := n.control.State()
+	epoch := state.GetNewestEpoch()
+	if epoch == nil {
+		return fmt.Errorf("the cluster needs %d nodes, of which %d with the catalog role and %d with the hot role, and has %d nodes",
+			state.GetCluster().InitialNodeCount, catalog.ReplicaCount, catalog.ReplicaCount, len(state.ListNodes()))
+	}
+	for _, shard := range state.ListShards() {
+		if shard.Leader == 0 {
+			return fmt.Errorf("shard=%d has not elected a leader", shard.ID)
+		}
+		if slices.Contains(shard.DesiredNodes, n.control.Self().ID) {
+			if group := n.host.GetGroup(control.GetShardGroup(shard.ID)); group == nil || group.Status().AppliedIndex < epoch.Cuts[shard.ID] {
+				return fmt.Errorf("the replica of shard=%d has not reached index=%d", shard.ID, epoch.Cuts[shard.ID])
+			}
+		}
+	}
+	if !n.isReconciled() {
+		return errors.New("the part files on disk have not been compared with the catalog")
+	}
+	n.isCaughtUp.Store(true)
+	return nil
+}

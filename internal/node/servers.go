@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/api/clusterapi"
+	"github.com/epochstore/epochstore/internal/auth"
+)
+
+const (
+	readHeaderTimeout = 30 * time.Second
+	// idleTimeout exceeds that of common clients, so that they close an idle connection first.
+	idleTimeout    = 10 * time.Minute
+	maxHeaderBytes = 256 << 10
+)
+
+type listeners struct {
+	http net.Listener
+	grpc net.Listener // Nil if disabled.
+	rpc  net.Listener
+}
+
+func (l *listeners) open(options Options) (err error) {
+	if l.http, err = net.Listen("tcp", options.HTTPAddress); err != nil {
+		return fmt.Errorf("http address: %w", err)
+	}
+	if l.rpc, err = net.Listen("tcp", options.RPCAddress); err != nil {
+		return fmt.Errorf("rpc address: %w", err)
+	}
+	if options.GRPCAddress != "" {
+		if l.grpc, err = net.Listen("tcp", options.GRPCAddress); err != nil {
+			return fmt.Errorf("grpc address: %w", err)
+		}
+	}
+	return nil
+}
+
+func (l *listeners) close() {
+	for _, listener := range []net.Listener{l.http, l.grpc, l.rpc} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}
+
+// servers are the client-facing servers of a node.
+type servers struct {
+	router *api.Router
+	http   *http.Server
+	grpc   *grpc.Server
+}
+
+func (n *node) createServers() (*servers, error) {
+	security := n.options.Config.Security
+	keyring, err := auth.OpenKeyring(security.KeysFile)
+	if err != nil {
+		return nil, err
+	}
+	serverTLS, err := auth.LoadServerTLS(security.TLS.CertificateFile, security.TLS.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	router := api.NewRouter(api.Options{
+		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: keyring, Registerer: n.registry,
+		LoopbackOnly: keyring == nil && !security.AllowUnauthenticated,
+	})
+	n.registerAdministration(router)
+	var grpcOptions []grpc.ServerOption
+	if serverTLS != nil {
+		grpcOptions = append(grpcOptions, grpc.Creds(credentials.NewTLS(serverTLS)))
+	}
+	return &servers{
+		router: router,
+		grpc:   n.registerInterfaces(router, grpcOptions),
+		http: &http.Server{
+			Handler: router, TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+			ErrorLog: slog.NewLogLogger(n.options.Logger.Handler(), slog.LevelWarn),
+		},
+	}, nil
+}
+
+func (n *node) registerAdministration(router *api.Router) {
+	clusterapi.Register(router, clusterapi.Dependencies{
+		Control: n.control, Compact: n.compact, CheckReady: n.checkReady,
+		Initialize: func(ctx context.Context, shardCount, nodeCount int) error {
+			return n.control.Initialize(ctx, n.host, shardCount, nodeCount)
+		},
+	})
+	handle := func(pattern string, handler http.HandlerFunc) {
+		router.Handle(pattern, api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
+			handler(writer, request)
+			return nil
+		})
+	}
+	handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP)
+	handle("GET /debug/pprof/", pprof.Index)
+	handle("GET /debug/pprof/profile", pprof.Profile)
+	handle("GET /debug/pprof/trace", pprof.Trace)
+}
+
+func (s *servers) start(tasks *errgroup.Group, listeners listeners) {
+	tasks.Go(func() (err error) {
+		if s.http.TLSConfig != nil {
+			err = s.http.ServeTLS(listeners.http, "", "")
+		} else {
+			err = s.http.Serve(listeners.http)
+		}
+		return ignoreError(err, http.ErrServerClosed)
+	})
+	if listeners.grpc != nil {
+		tasks.Go(func() error { return ignoreError(s.grpc.Serve(listeners.grpc), grpc.ErrServerStopped) })
+	}
+}
+
+// drain refuses new requests and waits for those in flight, or until ctx ends.
+func (s *servers) drain(ctx context.Context) {
+	defer context.AfterFunc(ctx, s.close)()
+	var draining sync.WaitGroup
+	draining.Go(s.grpc.GracefulStop)
+	_ = s.http.Shutdown(ctx) // The only error is the end of ctx, which closes the servers.
+	draining.Wait()
+}
+
+func (s *servers) close() {
+	s.http.Close()
+	s.grpc.Stop()
+}
+
+func ignoreError(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}
