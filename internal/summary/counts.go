@@ -49,6 +49,15 @@ type SpanCounts struct {
 	DurationMicros uint64
 }
 
+// NewSpanCounts returns the counts of one span.
+func NewSpanCounts(durationNanos int64, isError bool) SpanCounts {
+	span := SpanCounts{Count: 1, LevelSum: uint64(GetLevel(durationNanos)), DurationMicros: uint64(durationNanos / 1000)}
+	if isError {
+		span.ErrorCount = 1
+	}
+	return span
+}
+
 // Add adds other to c.
 func (c *SpanCounts) Add(other *SpanCounts) {
 	c.Count += other.Count
@@ -178,10 +187,6 @@ func (c *MetricCounts) GetSum() float64 {
 }
 
 func (c *MetricCounts) add(other *MetricCounts) {
-	if c.Count == 0 {
-		*c = *other
-		return
-	}
 	c.Count += other.Count
 	c.Identity += other.Identity
 	c.OffsetMillis += other.OffsetMillis
