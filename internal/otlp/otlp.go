@@ -37,6 +37,12 @@ const (
 	EncodingSnappy // The block format.
 )
 
+// The defaults of Limits.
+const (
+	DefaultMaxAttributeCount = 1024
+	DefaultMaxNestingDepth   = 32
+)
+
 // Limits bounds each record. A record that exceeds a limit is rejected. A zero field selects its default.
 type Limits struct {
 	MaxAttributeCount int // Per record, resource or scope.
@@ -73,26 +79,6 @@ type Batch struct {
 
 	// The numbers of valid remote write float samples, native histograms and exemplars.
 	SampleCount, HistogramCount, ExemplarCount int64
+
+	decoder *decoder
 }
-
-// Release returns the batch's buffers to a pool. Neither b nor b.Block can be used afterwards, but b.Services and
-// b.RejectedMessage stay valid if they were read before. Calling Release is optional.
-func (b *Batch) Release() {}
-
-// Decode converts an uncompressed protobuf payload to columns. A malformed payload is a CodeInvalidArgument error.
-// It is safe for concurrent use.
-func Decode(payload []byte, options Options) (*Batch, error) {
-	return nil, model.Errorf(model.CodeUnavailable, "not implemented")
-}
-
-// DeriveSource returns the host or instance that all resources of payload share, or "" if they differ or have none.
-// It does not read the records.
-func DeriveSource(format Format, payload []byte) string { return "" }
-
-// ConvertJSON returns the protobuf encoding of an OTLP JSON request.
-func ConvertJSON(signal model.Signal, json []byte) ([]byte, error) {
-	return nil, model.Errorf(model.CodeUnavailable, "not implemented")
-}
-
-// Encode returns the rows of source as an OTLP export request.
-func Encode(source *block.Block) []byte { return nil }

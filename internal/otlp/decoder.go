@@ -1,0 +1,393 @@
+package otlp
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// Bounds on one batch. Without them a small payload can decode to an arbitrarily large block, because each series
+// repeats its metric's description, each origin repeats its resource, and an empty log record takes two bytes.
+const (
+	maxDecodedBytes      = 512 << 20
+	maxExpansionRatio    = 64
+	minDecodedLimitBytes = 4 << 20
+	rowOverheadBytes     = 64
+	maxAttributeKeyCount = 16384
+)
+
+// A decoder that exceeds one of these is not reused.
+const (
+	maxPooledBytes    = 8 << 20
+	maxPooledKeyCount = 1024
+)
+
+// minPlausibleTime, in March 1973, separates Unix nanoseconds from times in a coarser unit.
+const minPlausibleTime = 1e17
+
+// decoder holds the state and the reusable buffers of one Decode call.
+// A record is parsed and validated completely before its first value is written.
+type decoder struct {
+	options Options
+	batch   Batch
+	block   block.Block
+	columns *columnSet
+
+	err            error // The whole payload is invalid.
+	isRejected     bool  // The current record, or a message that contains it, is invalid.
+	rejection      string
+	remainingBytes int // Of the limit on the decoded size.
+
+	origin     []byte // The encoded origin of the current scope.
+	originCode uint32
+	hasOrigin  bool // originCode is valid.
+
+	attributes []attribute // Of the current record.
+	extra      []byte      // Of the current record.
+	scratch    []byte
+
+	metric      metricState
+	remoteWrite remoteWriteState
+}
+
+// scalar is a block.Value that cannot be a list, and is smaller.
+type scalar struct {
+	bytes     []byte
+	bits      int64
+	valueType block.Type
+}
+
+func (s *scalar) toValue() block.Value {
+	return block.Value{Type: s.valueType, Int: s.bits, Bytes: s.bytes}
+}
+
+type attribute struct {
+	key       []byte
+	value     scalar
+	canonical []byte // The KeyValue message, if it is known to be in canonical form.
+}
+
+var decoderPool = sync.Pool{New: func() any { return &decoder{columns: newColumnSet()} }}
+
+// Decode converts an uncompressed protobuf payload to columns. A malformed payload is a CodeInvalidArgument error, and
+// one that exceeds the bounds on a batch is a CodeTooLarge error. It is safe for concurrent use.
+func Decode(payload []byte, options Options) (*Batch, error) {
+	if options.Version > Version {
+		return nil, model.Errorf(model.CodeUnavailable, "decoder version=%d exceeds supported_version=%d", options.Version, Version)
+	}
+	options.MaxTime = min(cmp.Or(options.MaxTime, math.MaxInt64), math.MaxInt64-1)
+	options.Limits.MaxAttributeCount = cmp.Or(options.Limits.MaxAttributeCount, DefaultMaxAttributeCount)
+	options.Limits.MaxNestingDepth = cmp.Or(options.Limits.MaxNestingDepth, DefaultMaxNestingDepth)
+
+	d := decoderPool.Get().(*decoder)
+	d.options, d.isRejected = options, false
+	d.batch = Batch{Block: &d.block, decoder: d}
+	d.remainingBytes = min(maxDecodedBytes, minDecodedLimitBytes+maxExpansionRatio*len(payload))
+	switch {
+	case options.Format == FormatOTLP && options.Signal < model.SignalCount:
+		d.decodeRequest(payload)
+	case options.Format == FormatRemoteWrite1 && options.Signal == model.Metrics:
+		d.decodeRemoteWrite1(payload)
+	case options.Format == FormatRemoteWrite2 && options.Signal == model.Metrics:
+		d.decodeRemoteWrite2(payload)
+	default:
+		d.fail(model.CodeInvalidArgument, "format=%d is not valid for signal=%d", options.Format, options.Signal)
+	}
+	if d.err != nil {
+		return nil, d.err // The decoder's columns can be inconsistent, so it is not reused.
+	}
+	d.block.Tenant, d.block.Signal = options.Tenant, options.Signal
+	d.columns.fillBlock(&d.block)
+	if times := d.columns.time.Ints; len(times) > 0 {
+		d.batch.Times = model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1}
+	}
+	slices.Sort(d.batch.Services)
+	d.batch.Services = slices.Compact(d.batch.Services)
+	return &d.batch, nil
+}
+
+// Release returns the batch's buffers to a pool. Neither b nor b.Block can be used afterwards, but b.Services and
+// b.RejectedMessage stay valid if they were read before. Calling Release is optional.
+func (b *Batch) Release() {
+	d := b.decoder
+	if d == nil {
+		return
+	}
+	b.decoder = nil
+	if d.columns.reset() <= maxPooledBytes && len(d.columns.attributes) <= maxPooledKeyCount {
+		decoderPool.Put(d)
+	}
+}
+
+func (d *decoder) fail(code model.Code, format string, arguments ...any) {
+	if d.err == nil {
+		d.err = model.Errorf(code, format, arguments...)
+	}
+}
+
+func (d *decoder) failSyntax(messageName string) {
+	if d.err == nil {
+		d.fail(model.CodeInvalidArgument, "the protobuf payload has a truncated or malformed %s message", messageName)
+	}
+}
+
+func (d *decoder) checkSyntax(message *wire.Message, messageName string) {
+	if message.IsMalformed() {
+		d.failSyntax(messageName)
+	}
+}
+
+// reject marks the current record, or all records of the current resource, scope or metric, as invalid.
+func (d *decoder) reject(format string, arguments ...any) {
+	if !d.isRejected && d.batch.RejectedCount == 0 {
+		d.rejection = fmt.Sprintf(format, arguments...)
+	}
+	d.isRejected = true
+}
+
+// chargeBytes counts sizeBytes against the limit on the decoded size.
+func (d *decoder) chargeBytes(sizeBytes int) {
+	if d.remainingBytes -= sizeBytes; d.remainingBytes < 0 {
+		d.fail(model.CodeTooLarge, "the decoded batch exceeds %d times its payload size or %d bytes; send smaller batches",
+			maxExpansionRatio, maxDecodedBytes)
+	}
+}
+
+func (d *decoder) checkAttributeCount(messageName string, count int) {
+	if count > d.options.Limits.MaxAttributeCount {
+		d.reject("a %s has more attributes than max_attribute_count=%d", messageName, d.options.Limits.MaxAttributeCount)
+	}
+}
+
+// recordSentTime accounts for a record time that is in the payload.
+func (d *decoder) recordSentTime(timeNanos int64) {
+	d.batch.NewestSentTime = max(d.batch.NewestSentTime, timeNanos)
+	if !d.batch.HasSubsecondTime {
+		d.batch.HasSubsecondTime = timeNanos%int64(time.Second) != 0
+	}
+}
+
+// checkTime rejects the record if its time is out of bounds.
+func (d *decoder) checkTime(fieldName string, timeNanos int64) {
+	switch {
+	case d.isRejected || (timeNanos >= d.options.MinTime && timeNanos <= d.options.MaxTime):
+	case timeNanos == 0:
+		d.reject("%s=0: the record has no timestamp", fieldName)
+	case timeNanos > 0 && timeNanos < minPlausibleTime && timeNanos < d.options.MinTime:
+		d.reject("%s=%d is %s: expected Unix nanoseconds, not seconds, milliseconds or microseconds",
+			fieldName, timeNanos, model.Time(timeNanos))
+	case timeNanos > 0 && timeNanos < d.options.MinTime:
+		d.reject("%s=%d is %s, before the start of retention at %s",
+			fieldName, timeNanos, model.Time(timeNanos), model.Time(d.options.MinTime))
+	default:
+		d.reject("%s=%d is after the latest accepted time %s: check the sender's clock",
+			fieldName, uint64(timeNanos), model.Time(d.options.MaxTime))
+	}
+}
+
+// beginRow starts the row of a parsed record and returns true, or counts the record as rejected.
+func (d *decoder) beginRow(timeNanos int64) bool {
+	if d.isRejected {
+		if d.batch.RejectedCount++; d.batch.RejectedCount == 1 {
+			d.batch.RejectedMessage = d.rejection
+		}
+		return false
+	}
+	if !d.hasOrigin {
+		d.chargeBytes(len(d.origin))
+		d.originCode, d.hasOrigin = d.columns.origin.Dictionary.Append(d.origin), true
+		d.addService(d.origin)
+	}
+	d.chargeBytes(rowOverheadBytes)
+	d.columns.time.appendInt(timeNanos)
+	d.columns.origin.appendCode(d.originCode)
+	return true
+}
+
+// endRow writes the extra fields of the record and advances to the next row.
+func (d *decoder) endRow() {
+	d.columns.extra.appendNonemptyBytes(d.extra)
+	d.columns.row++
+}
+
+func (d *decoder) addService(origin []byte) {
+	service, services := block.GetOriginService(origin), d.batch.Services
+	if len(services) == 0 || services[len(services)-1] != string(service) {
+		d.batch.Services = append(services, string(service))
+	}
+}
+
+// The three signals share the field numbers of their resource and scope groups.
+const (
+	tagGroup     = 1<<3 | wire.Delimited // In a request: a resource group.
+	tagHeader    = 1<<3 | wire.Delimited // In a group: the Resource or InstrumentationScope.
+	tagChild     = 2<<3 | wire.Delimited // In a group: a scope group, or a span, log record or metric.
+	tagSchemaURL = 3<<3 | wire.Delimited
+)
+
+func (d *decoder) decodeRequest(payload []byte) {
+	request := wire.NewMessage(payload)
+	for d.err == nil && request.Next() {
+		switch {
+		case request.Tag == tagGroup:
+			d.decodeResourceGroup(request.Bytes())
+		case request.Tag>>3 == tagGroup>>3:
+			d.failSyntax("export request")
+		}
+	}
+	d.checkSyntax(&request, "export request")
+}
+
+// parseGroupHeader returns the Resource or InstrumentationScope and the schema URL of a group.
+func parseGroupHeader(group []byte) (header, schemaURL []byte, isMalformed bool) {
+	message := wire.NewMessage(group)
+	for message.Next() {
+		switch message.Tag {
+		case tagHeader:
+			if header == nil {
+				header = message.Bytes()
+			} else {
+				header = append(header, message.Bytes()...) // Protobuf merges repetitions. Bytes has no spare capacity.
+			}
+		case tagSchemaURL:
+			schemaURL = message.Bytes()
+		case tagChild:
+		default:
+			isMalformed = isMalformed || message.Tag>>3 <= tagSchemaURL>>3
+		}
+	}
+	return header, schemaURL, isMalformed || message.IsMalformed()
+}
+
+func (d *decoder) decodeResourceGroup(group []byte) {
+	resource, schemaURL, isMalformed := parseGroupHeader(group)
+	if isMalformed {
+		d.failSyntax("resource group")
+	}
+	d.isRejected = false
+	d.validateMessage(resourceSchema, resource, 0)
+	if d.origin = d.origin[:0]; !d.isRejected {
+		d.origin = block.AppendOriginResource(d.origin, d.options.Source, resource, schemaURL)
+	}
+	isRejected, resourceSize, recordCount := d.isRejected, len(d.origin), d.countRecords()
+	for message := wire.NewMessage(group); d.err == nil && message.Next(); {
+		if message.Tag == tagChild {
+			d.isRejected, d.origin = isRejected, d.origin[:resourceSize]
+			d.decodeScopeGroup(message.Bytes())
+		}
+	}
+	if !isRejected && len(resource) > 0 && recordCount == d.countRecords() {
+		d.addService(d.origin)
+	}
+}
+
+func (d *decoder) countRecords() int64 { return int64(d.columns.row) + d.batch.RejectedCount }
+
+func (d *decoder) decodeScopeGroup(group []byte) {
+	scope, schemaURL, isMalformed := parseGroupHeader(group)
+	if isMalformed {
+		d.failSyntax("scope group")
+	}
+	d.validateMessage(scopeSchema, scope, 0)
+	d.origin, d.hasOrigin = block.AppendOriginScope(d.origin, scope, schemaURL), false
+	isRejected := d.isRejected
+	for message := wire.NewMessage(group); d.err == nil && message.Next(); {
+		if message.Tag != tagChild {
+			continue
+		}
+		d.isRejected, d.attributes, d.extra = isRejected, d.attributes[:0], d.extra[:0]
+		switch d.options.Signal {
+		case model.Metrics:
+			d.decodeMetric(message.Bytes())
+		case model.Traces:
+			d.decodeSpan(message.Bytes())
+		case model.Logs:
+			d.decodeLogRecord(message.Bytes())
+		}
+	}
+}
+
+// parseAttribute adds a KeyValue message to d.attributes.
+func (d *decoder) parseAttribute(pair []byte) {
+	if len(d.attributes) > d.options.Limits.MaxAttributeCount {
+		return // The caller's checkAttributeCount rejects the record.
+	}
+	d.attributes = slices.Grow(d.attributes, 1)[:len(d.attributes)+1]
+	parsed := &d.attributes[len(d.attributes)-1]
+	if isStringPair(pair) {
+		keyEnd := 2 + int(pair[1])
+		parsed.key, parsed.canonical = pair[2:keyEnd], pair
+		parsed.value.valueType, parsed.value.bytes = block.String, pair[keyEnd+4:]
+		return
+	}
+	parsed.key, parsed.value, parsed.canonical = nil, scalar{valueType: block.Nested}, nil
+	message := wire.NewMessage(pair)
+	for message.Next() {
+		switch message.Tag {
+		case 1<<3 | wire.Delimited:
+			parsed.key = message.Bytes()
+		case 2<<3 | wire.Delimited:
+			d.parseValue(message.Bytes(), &parsed.value)
+		}
+	}
+	d.checkSyntax(&message, "KeyValue")
+}
+
+// parseValue validates an AnyValue message and stores it in destination.
+func (d *decoder) parseValue(encoded []byte, destination *scalar) {
+	message := wire.NewMessage(encoded)
+	if message.Next() && len(message.Raw()) == len(encoded) {
+		switch message.Tag {
+		case block.TagStringValue:
+			destination.valueType, destination.bytes = block.String, message.Bytes()
+			return
+		case block.TagIntValue:
+			destination.valueType, destination.bits = block.Int, int64(message.Scalar)
+			return
+		}
+	}
+	d.validateMessage(anyValueSchema, encoded, 0)
+	value := block.ParseAnyValue(encoded)
+	*destination = scalar{valueType: value.Type, bits: value.Int, bytes: value.Bytes}
+}
+
+// writeAttributes writes d.attributes to their columns. A repeated key goes to the extra fields, as fieldNumber.
+func (d *decoder) writeAttributes(fieldNumber int) {
+	for index := range d.attributes {
+		parsed := &d.attributes[index]
+		if !d.columns.appendAttribute(parsed.key, &parsed.value) {
+			d.extra = block.AppendKeyValue(d.extra, fieldNumber, parsed.key, parsed.value.toValue())
+		}
+	}
+	if d.columns.attributeKeyCount > maxAttributeKeyCount {
+		d.fail(model.CodeTooLarge, "the batch has more than %d distinct attribute keys", maxAttributeKeyCount)
+	}
+}
+
+// DeriveSource returns the host or instance that all resources of payload share, or "" if they differ or have none.
+// It does not read the records. A remote write sender relays many hosts, so it has no derived source.
+func DeriveSource(format Format, payload []byte) string {
+	if format != FormatOTLP {
+		return ""
+	}
+	var source []byte
+	for request := wire.NewMessage(payload); request.Next(); {
+		if request.Tag != tagGroup {
+			continue
+		}
+		resource, _, _ := parseGroupHeader(request.Bytes())
+		host := block.ParseIdentity(resource).Host
+		if len(host) == 0 || (source != nil && string(source) != string(host)) {
+			return ""
+		}
+		source = host
+	}
+	return string(source)
+}

@@ -1,0 +1,120 @@
+package otlp
+
+import (
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/logtemplate"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// The field numbers of LogRecord.
+const (
+	logTime           = 1
+	logSeverityNumber = 2
+	logSeverityText   = 3
+	logBody           = 5
+	logAttributes     = 6
+	logFlags          = 8
+	logTraceID        = 9
+	logSpanID         = 10
+	logObservedTime   = 11
+)
+
+func (d *decoder) decodeLogRecord(record []byte) {
+	var traceID, spanID, severityText []byte
+	var sentTime, observedTime, severityNumber, flags int64
+	var body scalar
+	hasBody := false
+	message := wire.NewMessage(record)
+	for message.Next() {
+		switch message.Tag {
+		case logAttributes<<3 | wire.Delimited:
+			d.parseAttribute(message.Bytes())
+		case logTime<<3 | wire.Fixed64:
+			sentTime = int64(message.Scalar)
+		case logObservedTime<<3 | wire.Fixed64:
+			observedTime = int64(message.Scalar)
+		case logSeverityNumber<<3 | wire.Varint:
+			severityNumber = int64(int32(message.Scalar))
+		case logSeverityText<<3 | wire.Delimited:
+			severityText = message.Bytes()
+		case logBody<<3 | wire.Delimited:
+			d.parseValue(message.Bytes(), &body)
+			hasBody = body.valueType != block.Nested || len(body.bytes) > 0
+		case logFlags<<3 | wire.Fixed32:
+			flags = int64(message.Scalar)
+		case logTraceID<<3 | wire.Delimited:
+			traceID = message.Bytes()
+		case logSpanID<<3 | wire.Delimited:
+			spanID = message.Bytes()
+		default:
+			d.extra = append(d.extra, message.Raw()...)
+		}
+	}
+	d.checkSyntax(&message, "LogRecord")
+	d.checkAttributeCount("LogRecord", len(d.attributes))
+	timeNanos := d.selectLogTime(sentTime, observedTime)
+	if !d.beginRow(timeNanos) {
+		return
+	}
+	columns := d.columns
+	d.writeOrdinal()
+	if observedTime != 0 {
+		columns.observed.appendInt(observedTime - timeNanos)
+	}
+	columns.severityNumber.appendNonzeroInt(severityNumber)
+	columns.severityText.appendNonemptyBytes(severityText)
+	columns.flags.appendNonzeroInt(flags)
+	// OTLP defines a log record with an invalid ID as valid and unrelated to any trace.
+	if writeTraceID(columns.traceID, traceID); len(traceID) != 0 && len(traceID) != traceIDSize {
+		d.extra = wire.AppendDelimitedField(d.extra, logTraceID, traceID)
+	}
+	if writeSpanID(columns.spanID, spanID); len(spanID) != 0 && len(spanID) != spanIDSize {
+		d.extra = wire.AppendDelimitedField(d.extra, logSpanID, spanID)
+	}
+	if hasBody {
+		d.writeBody(&body)
+	}
+	d.writeAttributes(logAttributes)
+	d.endRow()
+}
+
+// selectLogTime returns the first nonzero of the sent, observed and receive times, and checks it.
+func (d *decoder) selectLogTime(sentTime, observedTime int64) int64 {
+	d.batch.HasSubsecondTime = d.batch.HasSubsecondTime || observedTime%1e9 != 0
+	if sentTime != 0 {
+		d.recordSentTime(sentTime)
+		d.checkTime("time_unix_nano", sentTime)
+		return sentTime
+	}
+	d.extra = wire.AppendFixed64Field(d.extra, logTime, 0) // Overrides the time column when the record is encoded.
+	if observedTime != 0 {
+		d.recordSentTime(observedTime)
+		d.checkTime("observed_time_unix_nano", observedTime)
+		return observedTime
+	}
+	return d.options.ReceiveTime
+}
+
+func (d *decoder) writeOrdinal() {
+	times, ordinal, row := d.columns.time.Ints, d.columns.ordinal, d.columns.row
+	if row == 0 || times[row] != times[row-1] {
+		return
+	}
+	var previous int64
+	if last := len(ordinal.Rows) - 1; last >= 0 && ordinal.Rows[last] == row-1 {
+		previous = ordinal.Ints[last]
+	}
+	ordinal.appendInt(previous + 1)
+}
+
+func (d *decoder) writeBody(body *scalar) {
+	d.columns.appendValue(d.columns.body, body)
+	text := body.bytes
+	if body.valueType != block.String && body.valueType != block.Bytes {
+		d.scratch = body.toValue().AppendText(d.scratch[:0])
+		text = d.scratch
+	}
+	template := d.columns.template
+	template.Dictionary.Data = logtemplate.Append(template.Dictionary.Data, text)
+	template.appendCode(template.commitEntry())
+}

@@ -1,0 +1,138 @@
+package otlp
+
+import (
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
+	metricspb "go.opentelemetry.io/proto/otlp/metrics/v1"
+	resourcepb "go.opentelemetry.io/proto/otlp/resource/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// messageSchema is a protobuf message descriptor in a form that is cheap to consult per field.
+type messageSchema struct {
+	name           string
+	fields         []*fieldSchema
+	fieldsByNumber []*fieldSchema
+}
+
+type fieldSchema struct {
+	name       string // As in the .proto file.
+	jsonName   string
+	number     int
+	kind       protoreflect.Kind
+	isRepeated bool
+	keepsZero  bool // The field is optional or in a oneof, so a zero value differs from an absent one.
+	message    *messageSchema
+	enum       protoreflect.EnumValueDescriptors
+}
+
+var (
+	schemasByName = map[protoreflect.FullName]*messageSchema{} // Written only during package initialization.
+
+	requestSchemas = [model.SignalCount]*messageSchema{
+		model.Metrics: getSchema(&metricspb.MetricsData{}),
+		model.Traces:  getSchema(&tracepb.TracesData{}),
+		model.Logs:    getSchema(&logspb.LogsData{}),
+	}
+	anyValueSchema = getSchema(&commonpb.AnyValue{})
+	keyValueSchema = getSchema(&commonpb.KeyValue{})
+	mapSchema      = getSchema(&commonpb.KeyValueList{})
+	arraySchema    = getSchema(&commonpb.ArrayValue{})
+	scopeSchema    = getSchema(&commonpb.InstrumentationScope{})
+	resourceSchema = getSchema(&resourcepb.Resource{})
+	spanSchema     = getSchema(&tracepb.Span{})
+	metricSchema   = getSchema(&metricspb.Metric{})
+
+	numberPointSchema      = getSchema(&metricspb.NumberDataPoint{})
+	histogramPointSchema   = getSchema(&metricspb.HistogramDataPoint{})
+	exponentialPointSchema = getSchema(&metricspb.ExponentialHistogramDataPoint{})
+	summaryPointSchema     = getSchema(&metricspb.SummaryDataPoint{})
+)
+
+func getSchema(message proto.Message) *messageSchema {
+	return buildSchema(message.ProtoReflect().Descriptor())
+}
+
+func buildSchema(descriptor protoreflect.MessageDescriptor) *messageSchema {
+	if schema := schemasByName[descriptor.FullName()]; schema != nil {
+		return schema
+	}
+	schema := &messageSchema{name: string(descriptor.Name())}
+	schemasByName[descriptor.FullName()] = schema
+	for index := range descriptor.Fields().Len() {
+		source := descriptor.Fields().Get(index)
+		field := &fieldSchema{
+			name: string(source.Name()), jsonName: source.JSONName(), number: int(source.Number()), kind: source.Kind(),
+			isRepeated: source.IsList(), keepsZero: source.HasPresence(),
+		}
+		if source.Message() != nil {
+			field.message = buildSchema(source.Message())
+		}
+		if source.Enum() != nil {
+			field.enum = source.Enum().Values()
+		}
+		for len(schema.fieldsByNumber) <= field.number {
+			schema.fieldsByNumber = append(schema.fieldsByNumber, nil)
+		}
+		schema.fields, schema.fieldsByNumber[field.number] = append(schema.fields, field), field
+	}
+	return schema
+}
+
+// validateMessage checks the syntax of encoded and all messages in it, and applies the limits.
+// depth is the number of arrays and maps that contain it.
+func (d *decoder) validateMessage(schema *messageSchema, encoded []byte, depth int) {
+	if schema == mapSchema || schema == arraySchema {
+		if depth++; depth > d.options.Limits.MaxNestingDepth {
+			d.reject("a value's nesting depth exceeds max_nesting_depth=%d", d.options.Limits.MaxNestingDepth)
+			return
+		}
+	}
+	attributeCount := 0
+	message := wire.NewMessage(encoded)
+	for message.Next() {
+		if d.validateField(schema, &message, depth) == keyValueSchema && depth == 0 {
+			attributeCount++
+		}
+	}
+	d.checkAttributeCount(schema.name, attributeCount)
+	d.checkSyntax(&message, schema.name)
+}
+
+// validateField validates the current field of message, and returns its schema if it is a known message.
+func (d *decoder) validateField(schema *messageSchema, message *wire.Message, depth int) *messageSchema {
+	number := message.Tag >> 3
+	if message.Tag&7 != wire.Delimited || number >= uint64(len(schema.fieldsByNumber)) || schema.fieldsByNumber[number] == nil {
+		return nil
+	}
+	field := schema.fieldsByNumber[number]
+	switch {
+	case field.message == keyValueSchema && isStringPair(message.Bytes()):
+	case field.message != nil:
+		d.validateMessage(field.message, message.Bytes(), depth)
+	case field.isRepeated && field.kind == protoreflect.Uint64Kind:
+		reader := wire.NewReader(message.Bytes())
+		for len(reader.Remaining()) > 0 {
+			reader.ReadUvarint()
+		}
+		if reader.Err() != nil {
+			d.failSyntax(schema.name)
+		}
+	}
+	return field.message
+}
+
+// isStringPair reports whether pair is the canonical encoding of a KeyValue with a string value and one-byte lengths.
+func isStringPair(pair []byte) bool {
+	if len(pair) < 6 || len(pair) >= 0x80 || pair[0] != 1<<3|wire.Delimited || int(pair[1])+6 > len(pair) {
+		return false
+	}
+	value := pair[2+int(pair[1]):]
+	return value[0] == 2<<3|wire.Delimited && int(value[1]) == len(value)-2 &&
+		value[2] == 1<<3|wire.Delimited && int(value[3]) == len(value)-4
+}
