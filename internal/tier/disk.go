@@ -1,0 +1,204 @@
+package tier
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	copySuffix      = ".part"
+	temporarySuffix = ".tmp"
+	// maxReservedBytes is the free space of the file system that is left to the write-ahead log.
+	maxReservedBytes = 1 << 30
+)
+
+// disk is the directory of this node's copies. A copy is written under a temporary name and renamed once it is
+// verified and synced, so a file with copySuffix was complete when it was written.
+type disk struct {
+	directory  string
+	limitBytes int64
+
+	mutex     sync.Mutex
+	sizes     map[model.CopyID]int64 // Includes copies that are being written, at their full size.
+	usedBytes int64
+}
+
+func openDisk(directory string, limitBytes int64) (*disk, error) {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	d := &disk{directory: directory, limitBytes: limitBytes, sizes: map[model.CopyID]int64{}}
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), temporarySuffix) {
+			if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil {
+				return nil, err
+			}
+		}
+		name, isCopy := strings.CutSuffix(entry.Name(), copySuffix)
+		id, parseErr := strconv.ParseUint(name, 16, 64)
+		if info, err := entry.Info(); err == nil && isCopy && parseErr == nil {
+			d.sizes[model.CopyID(id)] = info.Size()
+			d.usedBytes += info.Size()
+		}
+	}
+	return d, syncDirectory(filepath.Dir(directory))
+}
+
+func (d *disk) getPath(id model.CopyID, suffix string) string {
+	return filepath.Join(d.directory, fmt.Sprintf("%016x%s", uint64(id), suffix))
+}
+
+// getUsage returns the size of the copies, and the size that they can reach.
+func (d *disk) getUsage() (usedBytes, capacityBytes int64) {
+	var freeBytes int64
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(d.directory, &fileSystem) == nil {
+		blockBytes := uint64(fileSystem.Bsize)
+		freeBytes = max(0, int64(fileSystem.Bavail*blockBytes)-min(maxReservedBytes, int64(fileSystem.Blocks*blockBytes/10)))
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	capacityBytes = d.usedBytes + freeBytes
+	if d.limitBytes > 0 {
+		capacityBytes = min(capacityBytes, d.limitBytes)
+	}
+	return d.usedBytes, max(capacityBytes, 1)
+}
+
+// allocate accounts for a copy that is about to be written, or fails if the disk would be full.
+func (d *disk) allocate(id model.CopyID, sizeBytes int64) error {
+	_, capacityBytes := d.getUsage()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	addedBytes := sizeBytes - d.sizes[id]
+	if addedBytes > 0 && float64(d.usedBytes+addedBytes) > fullFraction*float64(capacityBytes) {
+		return model.Errorf(model.CodeUnavailable, "disk is full: size_bytes=%d, used_bytes=%d, capacity_bytes=%d", sizeBytes, d.usedBytes, capacityBytes)
+	}
+	d.sizes[id] = sizeBytes
+	d.usedBytes += addedBytes
+	return nil
+}
+
+func (d *disk) listCopies() []model.CopyID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Keys(d.sizes))
+}
+
+// writeChunk writes the bytes of a copy at offset. Chunks arrive in order; the last one completes the copy.
+func (d *disk) writeChunk(target copyIdentity, offset int64, chunk []byte) (err error) {
+	flags := os.O_WRONLY
+	if offset == 0 {
+		if err := d.allocate(target.Copy, target.SizeBytes); err != nil {
+			return err
+		}
+		flags |= os.O_CREATE | os.O_TRUNC
+	}
+	path := d.getPath(target.Copy, temporarySuffix)
+	file, err := os.OpenFile(path, flags, 0o640)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err = errors.Join(err, file.Close()); err != nil {
+			_ = os.Remove(path)
+		}
+	}()
+	if _, err := file.WriteAt(chunk, offset); err != nil || offset+int64(len(chunk)) < target.SizeBytes {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := verifyFile(path, target); err != nil {
+		return err
+	}
+	if err := os.Rename(path, d.getPath(target.Copy, copySuffix)); err != nil {
+		return err
+	}
+	return syncDirectory(d.directory)
+}
+
+// link makes target a hard link to an existing copy, and verifies it.
+func (d *disk) link(source model.CopyID, target copyIdentity) error {
+	if err := d.allocate(target.Copy, target.SizeBytes); err != nil {
+		return err
+	}
+	if err := os.Link(d.getPath(source, copySuffix), d.getPath(target.Copy, copySuffix)); err != nil {
+		return err
+	}
+	return errors.Join(d.verify(target), syncDirectory(d.directory))
+}
+
+func (d *disk) readRange(id model.CopyID, offset, length int64) ([]byte, error) {
+	file, err := os.Open(d.getPath(id, copySuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	data := make([]byte, length)
+	if _, err := file.ReadAt(data, offset); err != nil {
+		return nil, fmt.Errorf("read length=%d at offset=%d of %s: %w", length, offset, file.Name(), err)
+	}
+	return data, nil
+}
+
+func (d *disk) verify(expected copyIdentity) error {
+	return verifyFile(d.getPath(expected.Copy, copySuffix), expected)
+}
+
+// remove deletes a copy, complete or not. Removing an absent copy succeeds.
+func (d *disk) remove(id model.CopyID) error {
+	for _, suffix := range []string{temporarySuffix, copySuffix} {
+		if err := os.Remove(d.getPath(id, suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.usedBytes -= d.sizes[id]
+	delete(d.sizes, id)
+	return nil
+}
+
+func verifyFile(path string, expected copyIdentity) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	hasher := xxh3.New()
+	// The wrapper hides File.WriteTo, which would ignore the buffer.
+	sizeBytes, err := io.CopyBuffer(hasher, struct{ io.Reader }{file}, make([]byte, min(expected.SizeBytes+1, 256<<10)))
+	if err == nil && (sizeBytes != expected.SizeBytes || hasher.Sum64() != expected.Checksum) {
+		return model.Errorf(model.CodeCorrupt, "file %s has size_bytes=%d and checksum=%016x, expected %d and %016x",
+			path, sizeBytes, hasher.Sum64(), expected.SizeBytes, expected.Checksum)
+	}
+	return err
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

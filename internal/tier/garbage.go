@@ -1,0 +1,102 @@
+package tier
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// garbageDelayPolls is the number of poll intervals for which a condemned copy stays, so that reads in flight
+	// finish. A read that is later still fails over to the part's current copies.
+	garbageDelayPolls = 4
+	maxDeleteBatch    = 1024
+	deleteConcurrency = 16
+)
+
+// deleteGarbage calls remove for the selected garbage, and confirms the copies for which it succeeds.
+func (m *Mover) deleteGarbage(ctx context.Context, isSelected func(catalog.Garbage) bool, remove func(catalog.Garbage) error) error {
+	state := m.store.catalog.State()
+	latestCondemnation := state.GetLeaseTime() - garbageDelayPolls*m.options.PollInterval
+	selected := slices.DeleteFunc(state.ListGarbage(), func(garbage catalog.Garbage) bool {
+		return garbage.CondemnedAt > latestCondemnation || !isSelected(garbage)
+	})
+	for batch := range slices.Chunk(selected, maxDeleteBatch) {
+		var mutex sync.Mutex
+		var deletedIDs []model.CopyID
+		var group errgroup.Group
+		group.SetLimit(deleteConcurrency)
+		for _, garbage := range batch {
+			group.Go(func() error {
+				if err := remove(garbage); err != nil {
+					return err
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				deletedIDs = append(deletedIDs, garbage.Copy)
+				return nil
+			})
+		}
+		err := group.Wait()
+		if len(deletedIDs) > 0 {
+			m.store.metrics.deletedCopies.Add(float64(len(deletedIDs)))
+			err = errors.Join(err, m.store.catalog.ConfirmDeleted(ctx, deletedIDs))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteGarbageFiles deletes this node's garbage. The planner also confirms the garbage of lost nodes, which delete
+// those files as orphans if they return.
+func (m *Mover) deleteGarbageFiles(ctx context.Context) error {
+	isPlanner := m.isPlanner()
+	return m.deleteGarbage(ctx, func(garbage catalog.Garbage) bool {
+		if garbage.Tier == model.Cold {
+			return false
+		}
+		node := m.store.catalog.State().GetNode(garbage.Node)
+		return m.store.isLocal(garbage.Location) || (isPlanner && (node == nil || node.Lost))
+	}, func(garbage catalog.Garbage) error {
+		return m.store.disk.remove(garbage.Copy)
+	})
+}
+
+func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
+	if m.store.objects == nil || !m.isPlanner() {
+		return nil
+	}
+	return m.deleteGarbage(ctx, func(garbage catalog.Garbage) bool {
+		return garbage.Tier == model.Cold && garbage.Manifest == nil
+	}, func(garbage catalog.Garbage) error {
+		return m.store.objects.Delete(ctx, GetObjectKey(garbage.Copy))
+	})
+}
+
+// deleteOrphanFiles deletes the files that the catalog does not know: those written after their reservation expired,
+// and those condemned while this node was lost.
+func (m *Mover) deleteOrphanFiles(ctx context.Context) error {
+	// Each listed copy was reserved before the listing, so the catalog knows it after Sync unless it is an orphan.
+	ids := m.store.disk.listCopies()
+	if err := m.store.catalog.Sync(ctx); err != nil {
+		return err
+	}
+	state := m.store.catalog.State()
+	for _, id := range ids {
+		if !state.IsCopyKnown(id) {
+			if err := m.store.disk.remove(id); err != nil {
+				return err
+			}
+			m.store.metrics.deletedCopies.Inc()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package tier
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+type metrics struct {
+	readBytes         [model.TierCount]prometheus.Counter
+	rewrittenBytes    *prometheus.CounterVec
+	rewrittenRawBytes *prometheus.CounterVec
+	movedBytes        *prometheus.CounterVec
+	backlogBytes      *prometheus.GaugeVec
+	failedJobs        *prometheus.CounterVec
+	damagedCopies     prometheus.Counter
+	restoredCopies    prometheus.Counter
+	deletedCopies     prometheus.Counter
+	scrubbedBytes     prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
+	const prefix = "epochstore_tier_"
+	factory := promauto.With(registerer)
+	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
+	}
+	newGauge := func(name, help string, getValue func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	newGauge("disk_used_bytes", "Size of the copies on this node.", func() int64 { return store.GetDiskUsage().UsedBytes })
+	newGauge("disk_capacity_bytes", "Size that the copies on this node can reach.", func() int64 { return store.GetDiskUsage().CapacityBytes })
+	result := &metrics{
+		rewrittenBytes:    newCounters("rewritten_bytes_total", "Compressed size of the outputs of committed rewrites.", "input"),
+		rewrittenRawBytes: newCounters("rewritten_raw_bytes_total", "Decoded size of the outputs of committed rewrites.", "input"),
+		movedBytes:        newCounters("moved_bytes_total", "Size of the parts whose copies were relocated.", "reason"),
+		backlogBytes: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: prefix + "backlog_bytes", Help: "Size of the parts that await or undergo a job. Only the planner node reports it.",
+		}, []string{"reason"}),
+		failedJobs:     newCounters("failed_jobs_total", "Jobs that failed and will be planned again.", "reason"),
+		damagedCopies:  newCounters("damaged_copies_total", "Copies found missing, unreadable or corrupt.").WithLabelValues(),
+		restoredCopies: newCounters("restored_copies_total", "Damaged copies rewritten from another copy.").WithLabelValues(),
+		deletedCopies:  newCounters("deleted_copies_total", "Garbage and orphan copies deleted.").WithLabelValues(),
+		scrubbedBytes:  newCounters("scrubbed_bytes_total", "Bytes verified by the scrubber.").WithLabelValues(),
+	}
+	readBytes := newCounters("read_bytes_total", "Bytes of parts read by this node, including cached cold ranges.", "tier")
+	for tier := range result.readBytes {
+		result.readBytes[tier] = readBytes.WithLabelValues(model.Tier(tier).String())
+	}
+	return result
+}

@@ -1,0 +1,63 @@
+package tier
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const moveMethod = "tier.move"
+
+// move replaces the locations of Part by Kept and new copies at Targets. A node that holds a copy executes it.
+type move struct {
+	Part    *catalog.Part
+	Kept    []catalog.Location
+	Targets []catalog.Location // Without copy IDs.
+}
+
+func (m *move) listRemoved() []catalog.Location {
+	return slices.DeleteFunc(slices.Clone(m.Part.Locations), func(location catalog.Location) bool { return slices.Contains(m.Kept, location) })
+}
+
+// runMove verifies the kept copies, writes the new ones, and swaps the locations with one catalog command.
+func (m *Mover) runMove(ctx context.Context, request move) (struct{}, error) {
+	entry, budget := request.Part, m.diskMoveBudget
+	if request.Targets[0].Tier == model.Cold {
+		budget = m.coldMoveBudget
+	}
+	release, err := budget.acquire(ctx, entry.SizeBytes)
+	if err != nil {
+		return struct{}{}, err
+	}
+	defer release()
+	for _, location := range request.Kept {
+		if err := m.store.verifyCopy(ctx, entry, location); err != nil {
+			return struct{}{}, err
+		}
+	}
+	readFile := sync.OnceValues(func() ([]byte, error) { return m.store.ReadFile(ctx, entry) })
+	written, _, err := m.store.createCopies(ctx, request.Targets, func(target catalog.Location) error {
+		// A node that keeps a part in its next tier needs only a new name for the file.
+		if existing, found := findLocation(entry.Locations, target.Node); found && target.Tier != model.Cold {
+			link := linkRequest{Source: existing.Copy, Target: identifyCopy(entry, target)}
+			if _, err := invokeNode[linkRequest, struct{}](ctx, m.store, target.Node, linkMethod, link); err == nil {
+				return nil
+			}
+		}
+		data, err := readFile()
+		if err != nil {
+			return err
+		}
+		return m.store.writeCopy(ctx, target, data, entry.Checksum)
+	})
+	if err == nil {
+		err = m.store.catalog.Relocate(ctx, entry.ID, written, listCopyIDs(request.listRemoved()))
+	}
+	if err != nil {
+		m.store.Abandon(ctx, written)
+	}
+	return struct{}{}, err
+}

@@ -1,0 +1,126 @@
+package tier
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+// MoverOptions configures a Mover. All nodes need the same values. A zero selects the default.
+type MoverOptions struct {
+	HotAge          time.Duration            // Event-time age at which a part leaves the hot tier. Default 6 h.
+	WarmAge         time.Duration            // Event-time age at which a part leaves the warm tier. Default 14 days.
+	Retention       time.Duration            // Default 396 days.
+	TenantRetention map[string]time.Duration // Overrides Retention.
+	// MergeDelay is how long flushed parts accumulate before they are merged. The default is half of HotAge,
+	// within 2 s to 1 min.
+	MergeDelay              time.Duration
+	TargetPartBytes         int64         // Size at which a rewrite ends an output. Default 128 MiB.
+	RewriteConcurrency      int           // Merges at once on this node. Default: one per 4 cores, within 1 to 4.
+	RebalanceBytesPerSecond int64         // Cluster-wide limit on draining and rebalancing. Default 64 MiB/s.
+	ScrubBytesPerSecond     int64         // Per node. Default 8 MiB/s.
+	ScrubInterval           time.Duration // Pause between passes over a node's copies. Default 1 min.
+	PollInterval            time.Duration // Period of planning and of garbage deletion. Default 500 ms.
+	// GetTime returns the wall time for tier ages. Default time.Now.
+	GetTime func() time.Time
+}
+
+// Mover runs on every node. One node, the planner, derives jobs from the catalog and assigns them; all nodes execute
+// jobs and maintain their own disks. The catalog validates each result, so two planners at once only waste work.
+type Mover struct {
+	store   *Store
+	options MoverOptions
+	planner *planner
+
+	mergeSlots *semaphore.Weighted
+	// Separate budgets keep an object store outage from stalling repairs and rewrites.
+	outputBudget, diskMoveBudget, coldMoveBudget *byteBudget
+	coldRetryTime                                atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
+	overloadedSince                              time.Time                 // Since when the disk is above pressureFraction.
+}
+
+// NewMover registers the Mover's RPC methods.
+func NewMover(store *Store, options MoverOptions) *Mover {
+	options.HotAge = cmp.Or(options.HotAge, 6*time.Hour)
+	options.WarmAge = cmp.Or(options.WarmAge, 14*24*time.Hour)
+	options.Retention = cmp.Or(options.Retention, 396*24*time.Hour)
+	options.MergeDelay = cmp.Or(options.MergeDelay, min(max(options.HotAge/2, 2*time.Second), time.Minute))
+	options.TargetPartBytes = cmp.Or(options.TargetPartBytes, 128<<20)
+	options.RewriteConcurrency = cmp.Or(options.RewriteConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 4))
+	options.RebalanceBytesPerSecond = cmp.Or(options.RebalanceBytesPerSecond, 64<<20)
+	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 8<<20)
+	options.ScrubInterval = cmp.Or(options.ScrubInterval, time.Minute)
+	options.PollInterval = cmp.Or(options.PollInterval, 500*time.Millisecond)
+	if options.GetTime == nil {
+		options.GetTime = time.Now
+	}
+	mover := &Mover{
+		store:          store,
+		options:        options,
+		mergeSlots:     semaphore.NewWeighted(int64(options.RewriteConcurrency)),
+		outputBudget:   newByteBudget(256 << 20),
+		diskMoveBudget: newByteBudget(256 << 20),
+		coldMoveBudget: newByteBudget(512 << 20),
+	}
+	mover.planner = newPlanner(mover)
+	rpc.Register(store.transport, mergeMethod, mover.runMergeTask)
+	rpc.Register(store.transport, moveMethod, mover.runMove)
+	rpc.Register(store.transport, compactMethod, mover.planner.compact)
+	return mover
+}
+
+// Run plans jobs and maintains this node's disk until ctx is canceled. Call it once the catalog has caught up.
+func (m *Mover) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { m.planner.run(ctx) })
+	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "delete garbage files", m.deleteGarbageFiles) })
+	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "delete garbage objects", m.deleteGarbageObjects) })
+	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "restore damaged copies", m.restoreSuspectCopies) })
+	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "update pin pressure", m.updatePressure) })
+	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "delete orphan files", m.deleteOrphanFiles) })
+	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "scrub", m.scrubCopies) })
+	group.Wait()
+}
+
+// repeat calls step with a pause of interval in between, or of maxRetryDelay after consecutive failures.
+func (m *Mover) repeat(ctx context.Context, interval time.Duration, description string, step func(context.Context) error) {
+	for delay := interval; sleep(ctx, delay) == nil; {
+		if err := step(ctx); err == nil {
+			delay = interval
+		} else if ctx.Err() == nil {
+			delay = max(interval, min(2*delay, maxRetryDelay))
+			m.store.logger.Warn("cannot "+description, "error", err)
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// byteBudget limits the bytes in memory at once. A request above the limit runs alone.
+type byteBudget struct {
+	limitBytes int64
+	semaphore  *semaphore.Weighted
+}
+
+func newByteBudget(limitBytes int64) *byteBudget {
+	return &byteBudget{limitBytes: limitBytes, semaphore: semaphore.NewWeighted(limitBytes)}
+}
+
+func (b *byteBudget) acquire(ctx context.Context, sizeBytes int64) (release func(), err error) {
+	sizeBytes = min(sizeBytes, b.limitBytes)
+	return func() { b.semaphore.Release(sizeBytes) }, b.semaphore.Acquire(ctx, sizeBytes)
+}

@@ -1,0 +1,119 @@
+package tier
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Thresholds, as fractions of a disk's capacity.
+const (
+	spareFraction        = 0.50 // A disk takes copies from fuller disks only up to this load.
+	evictionEndFraction  = 0.55
+	evictionFraction     = 0.65 // Above it, copies move elsewhere until the load is evictionEndFraction.
+	pressureFraction     = 0.85 // Above it, with superseded parts on the disk, rewrites pause and new pins are refused.
+	fullFraction         = 0.95 // A disk refuses writes beyond it.
+	minSupersededPortion = 0.05 // Fewer superseded bytes than this do not count as pin pressure.
+)
+
+// placement chooses the nodes for new copies.
+type placement struct {
+	nodes     []*catalog.Node // The hot and warm nodes.
+	nodesByID map[model.NodeID]*catalog.Node
+	usedBytes map[model.NodeID]int64
+}
+
+// placementRequest describes a part that needs copyCount copies in a tier.
+type placementRequest struct {
+	tier      model.Tier
+	sizeBytes int64
+	kept      []catalog.Location // The copies that it has already.
+	preferred []model.NodeID
+	excluded  []model.NodeID
+	maxLoad   float64 // The load that a chosen node may reach.
+	// requiresRole forbids the fallback to nodes without the tier's role.
+	requiresRole bool
+}
+
+func newPlacement(nodes []*catalog.Node) *placement {
+	result := &placement{nodesByID: map[model.NodeID]*catalog.Node{}, usedBytes: map[model.NodeID]int64{}}
+	for _, node := range nodes {
+		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 {
+			result.nodes = append(result.nodes, node)
+		}
+		result.nodesByID[node.ID], result.usedBytes[node.ID] = node, node.Disk.UsedBytes
+	}
+	return result
+}
+
+func getRole(tier model.Tier) catalog.Roles {
+	if tier == model.Hot {
+		return catalog.RoleHot
+	}
+	return catalog.RoleWarm
+}
+
+// getLoad returns the used fraction of a node's disk after adding addedBytes. It is 0 before the node's first report.
+func (p *placement) getLoad(node *catalog.Node, addedBytes int64) float64 {
+	if node.Disk.CapacityBytes == 0 {
+		return 0
+	}
+	return float64(p.usedBytes[node.ID]+addedBytes) / float64(node.Disk.CapacityBytes)
+}
+
+// getFitness ranks a node for a copy beside others: first by having the tier's role, then by being in another zone.
+func (p *placement) getFitness(node *catalog.Node, tier model.Tier, others []catalog.Location) (fitness int) {
+	if node.Roles&getRole(tier) != 0 {
+		fitness += 2
+	}
+	sharesZone := slices.ContainsFunc(others, func(other catalog.Location) bool {
+		holder := p.nodesByID[other.Node]
+		return holder != nil && holder.Zone == node.Zone
+	})
+	if !sharesZone {
+		fitness++
+	}
+	return fitness
+}
+
+// chooseLocations returns the locations that complete request.kept, or nil if too few nodes qualify.
+func (p *placement) chooseLocations(request placementRequest) []catalog.Location {
+	locations := slices.Clone(request.kept)
+	for len(locations) < copyCount {
+		node := p.chooseNode(request, locations)
+		if node == nil {
+			return nil
+		}
+		locations = append(locations, catalog.Location{Tier: request.tier, Node: node.ID})
+	}
+	return locations[len(request.kept):]
+}
+
+// chooseNode ranks by fitness, by staying below evictionFraction and by preference. It breaks ties at random,
+// in proportion to free space.
+func (p *placement) chooseNode(request placementRequest, others []catalog.Location) (best *catalog.Node) {
+	var bestRank int
+	var bestWeight float64
+	for _, node := range p.nodes {
+		load := p.getLoad(node, request.sizeBytes)
+		_, holdsCopy := findLocation(others, node.ID)
+		if !node.Up || node.Draining || holdsCopy || load > request.maxLoad || slices.Contains(request.excluded, node.ID) ||
+			(request.requiresRole && node.Roles&getRole(request.tier) == 0) {
+			continue
+		}
+		rank := 4 * p.getFitness(node, request.tier, others)
+		if load <= evictionFraction {
+			rank += 2
+		}
+		if slices.Contains(request.preferred, node.ID) {
+			rank++
+		}
+		weight := (1 - load) * float64(max(node.Disk.CapacityBytes, 1)) / rand.ExpFloat64()
+		if best == nil || rank > bestRank || (rank == bestRank && weight > bestWeight) {
+			best, bestRank, bestWeight = node, rank, weight
+		}
+	}
+	return best
+}

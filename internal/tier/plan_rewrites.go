@@ -1,0 +1,159 @@
+package tier
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// maxRewriteInputs bounds the memory of a merge, which holds one decoded block per input.
+	maxRewriteInputs = 128
+	maxTasksPerJob   = 16
+	// mergeFanIn is the number of small parts of one level that are merged while their window is still growing.
+	mergeFanIn      = 16
+	maxExpiredBatch = 4096
+)
+
+// getTaskBytes returns the input size of one merge task. A larger rewrite is split over several nodes.
+func (m *Mover) getTaskBytes() int64 { return 2 * m.options.TargetPartBytes }
+
+// isSmall reports whether a rewritten part is worth merging again. Any other part is never rewritten.
+func (m *Mover) isSmall(entry *catalog.Part) bool {
+	return entry.Kind == catalog.Rewritten && len(entry.Segments) == 1 && entry.SizeBytes < m.options.TargetPartBytes/4
+}
+
+// mergeGroup identifies the small parts that can become one part.
+type mergeGroup struct {
+	tenant string
+	signal model.Signal
+	window model.TimeRange
+}
+
+func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
+	groups := map[mergeGroup][]*catalog.Part{}
+	for _, entry := range p.parts {
+		if entry.IsLive() && p.isSmall(entry) {
+			group := mergeGroup{entry.Segments[0].Tenant, entry.Segments[0].Signal, p.policy.getWindow(entry.Times.Start)}
+			groups[group] = append(groups[group], entry)
+		}
+	}
+	return groups
+}
+
+func (p *pass) planRewrites() {
+	retentionTimeNanos := p.store.catalog.State().GetRetentionTime()
+	var flushed, expired []*catalog.Part
+	for _, entry := range p.parts {
+		switch {
+		case !entry.IsLive():
+		case entry.Kind == catalog.Flushed:
+			flushed = append(flushed, entry)
+		case p.isExpired(entry, retentionTimeNanos):
+			expired = append(expired, entry)
+		}
+	}
+	p.backlogBytes[reasonFlushed], p.backlogBytes[reasonRetention] = sumSizes(flushed), sumSizes(expired)
+	p.planRetention(expired)
+	// A rewrite adds its outputs while pins keep its inputs.
+	if slices.ContainsFunc(p.placement.nodes, func(node *catalog.Node) bool { return node.Up && node.Disk.Pressure }) {
+		return
+	}
+	p.planFlushedMerges(p.selectRewritable(flushed))
+	for group, parts := range p.groupSmallParts() {
+		if len(parts) > 1 {
+			p.planSmallMerges(group.window, p.selectRewritable(parts))
+		}
+	}
+}
+
+// selectRewritable filters parts in place, and sorts the result by ID.
+func (p *pass) selectRewritable(parts []*catalog.Part) []*catalog.Part {
+	parts = slices.DeleteFunc(parts, func(entry *catalog.Part) bool {
+		return !p.isAvailable(partKey{id: entry.ID}) || (entry.GetTier() != model.Cold && p.findReadableNode(entry) == nil)
+	})
+	sortByID(parts)
+	return parts
+}
+
+func (p *pass) planRetention(expired []*catalog.Part) {
+	expired = slices.DeleteFunc(expired, func(entry *catalog.Part) bool { return !p.isAvailable(partKey{id: entry.ID}) })
+	for inputs := range slices.Chunk(expired, maxExpiredBatch) {
+		client := p.store.catalog
+		p.startJob(&job{jobClass: jobClass{reason: reasonRetention}, inputs: inputs}, func(ctx context.Context) error {
+			return client.CommitRewrite(ctx, listPartIDs(inputs), nil)
+		})
+	}
+}
+
+// takeInputs returns the longest prefix of parts within the limits of one rewrite. Each failure of the first part
+// halves the count, so an unreadable part ends up alone and does not block the others.
+func (p *pass) takeInputs(parts []*catalog.Part, maxBytes int64) []*catalog.Part {
+	maxCount := max(maxRewriteInputs>>p.failures[partKey{id: parts[0].ID}].count, 1)
+	count, sizeBytes := 1, parts[0].SizeBytes
+	for ; count < min(maxCount, len(parts)) && sizeBytes+parts[count].SizeBytes <= maxBytes; count++ {
+		sizeBytes += parts[count].SizeBytes
+	}
+	return parts[:count:count]
+}
+
+// planFlushedMerges merges the flushed parts of all shards once the oldest has waited for MergeDelay or a job is full.
+func (p *pass) planFlushedMerges(flushed []*catalog.Part) {
+	for len(flushed) > 0 && p.hasCapacity(jobClass{reason: reasonFlushed}) {
+		inputs := p.takeInputs(flushed, maxTasksPerJob*p.getTaskBytes())
+		if len(inputs) == len(flushed) && p.leaseTime-inputs[0].CreatedAt < p.options.MergeDelay && !p.isForced(inputs[0], phaseFlushed) {
+			return
+		}
+		p.startRewrite(reasonFlushed, inputs)
+		flushed = flushed[len(inputs):]
+	}
+}
+
+// planSmallMerges merges small parts of one window when that yields a large part, when the window has stopped growing,
+// or when mergeFanIn parts have the same level. A row is thus rewritten again only for a large gain in part size.
+func (p *pass) planSmallMerges(window model.TimeRange, parts []*catalog.Part) {
+	if len(parts) < 2 {
+		return
+	}
+	quietPeriod := max(p.options.MergeDelay*2, time.Duration(window.End-window.Start)/windowsPerAge)
+	isSettled := window.End <= p.policy.NowNanos && p.leaseTime-parts[len(parts)-1].CreatedAt >= quietPeriod
+	isDue := func(parts []*catalog.Part) bool {
+		return len(parts) > 1 && (isSettled || p.isForced(parts[0], phaseSmall) || sumSizes(parts) >= p.options.TargetPartBytes/2)
+	}
+	for isDue(parts) {
+		inputs := p.takeInputs(parts, p.options.TargetPartBytes*3/4)
+		p.mergeSmallParts(inputs)
+		parts = parts[len(inputs):]
+	}
+	partsByLevel := map[uint8][]*catalog.Part{}
+	for _, entry := range parts {
+		partsByLevel[entry.Level] = append(partsByLevel[entry.Level], entry)
+	}
+	for _, levelParts := range partsByLevel {
+		if len(levelParts) >= mergeFanIn {
+			p.mergeSmallParts(p.takeInputs(levelParts, p.options.TargetPartBytes))
+		}
+	}
+}
+
+func (p *pass) mergeSmallParts(inputs []*catalog.Part) {
+	if len(inputs) == 1 {
+		// Repeated failures have isolated this part. Forgetting them lets the next pass try a merge again.
+		delete(p.failures, partKey{id: inputs[0].ID})
+		return
+	}
+	p.backlogBytes[reasonSmall] += sumSizes(inputs)
+	if p.hasCapacity(jobClass{reason: reasonSmall}) {
+		p.startRewrite(reasonSmall, inputs)
+	}
+}
+
+func (p *pass) startRewrite(cause reason, inputs []*catalog.Part) {
+	owner, policy := p.planner, p.policy
+	p.startJob(&job{jobClass: jobClass{reason: cause}, inputs: inputs}, func(ctx context.Context) error {
+		return owner.rewriteParts(ctx, cause, inputs, policy)
+	})
+}

@@ -1,0 +1,253 @@
+package tier
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	maxRetryDelay = 30 * time.Second
+	// A pass is followed by a pause of at least this multiple of its duration, which bounds the cost of a large manifest.
+	pausePerPassDuration = 20
+	// maxJobsPerNode limits the running jobs of one class. Most of them wait for the object store or for a byteBudget.
+	maxJobsPerNode = 32
+)
+
+// reason is why a job runs. It is a metric label.
+type reason string
+
+const (
+	reasonFlushed   reason = "flushed"     // Merge flushed parts across shards.
+	reasonSmall     reason = "small_parts" // Merge the small parts of a time window.
+	reasonRetention reason = "retention"
+	reasonAge       reason = "age"
+	reasonRepair    reason = "repair"
+	reasonEviction  reason = "eviction"
+	reasonDrain     reason = "drain"
+	reasonRebalance reason = "rebalance"
+)
+
+var reasons = []reason{reasonFlushed, reasonSmall, reasonRetention, reasonAge, reasonRepair, reasonEviction, reasonDrain, reasonRebalance}
+
+// jobClass groups the jobs that share a concurrency limit.
+type jobClass struct {
+	reason reason
+	isCold bool // It writes objects.
+}
+
+// job is a rewrite or a move. A part is in at most one of each at a time.
+type job struct {
+	jobClass
+	inputs []*catalog.Part
+	move   *move // Nil for a rewrite.
+}
+
+func (j *job) getKey(entry *catalog.Part) partKey { return partKey{entry.ID, j.move != nil} }
+
+// partKey is a part as the input of a move or of a rewrite.
+type partKey struct {
+	id     model.PartID
+	isMove bool
+}
+
+// failure delays the next job of a part.
+type failure struct {
+	count     int
+	retryTime time.Time
+}
+
+// planner derives jobs from the catalog. Its state is only an optimization: a new planner starts without any.
+type planner struct {
+	*Mover
+	rebalanceLimiter *rate.Limiter
+	wakeups          chan struct{}
+	jobGroup         sync.WaitGroup
+
+	mutex        sync.Mutex
+	running      map[partKey]*job
+	runningJobs  map[jobClass]int
+	runningBytes map[jobClass]int64
+	workerBytes  map[model.NodeID]int64 // The size of the merge tasks assigned to each node.
+	failures     map[partKey]failure
+	compactions  map[*compaction]struct{}
+	lastError    error
+}
+
+func newPlanner(mover *Mover) *planner {
+	bytesPerSecond := mover.options.RebalanceBytesPerSecond
+	return &planner{
+		Mover:            mover,
+		rebalanceLimiter: rate.NewLimiter(rate.Limit(bytesPerSecond), int(bytesPerSecond)),
+		wakeups:          make(chan struct{}, 1),
+		running:          map[partKey]*job{},
+		runningJobs:      map[jobClass]int{},
+		runningBytes:     map[jobClass]int64{},
+		workerBytes:      map[model.NodeID]int64{},
+		failures:         map[partKey]failure{},
+		compactions:      map[*compaction]struct{}{},
+	}
+}
+
+// getPlannerID returns the lowest ID of the nodes that are up, or 0.
+func (m *Mover) getPlannerID() (id model.NodeID) {
+	for _, node := range m.store.catalog.State().ListNodes() {
+		if node.Up && (id == 0 || node.ID < id) {
+			id = node.ID
+		}
+	}
+	return id
+}
+
+func (m *Mover) isPlanner() bool { return m.getPlannerID() == m.store.nodeID }
+
+func (p *planner) run(ctx context.Context) {
+	defer p.jobGroup.Wait()
+	for {
+		start := time.Now()
+		if p.isPlanner() {
+			p.runPass(ctx)
+		} else {
+			p.store.metrics.backlogBytes.Reset()
+		}
+		if sleep(ctx, max(pausePerPassDuration*time.Since(start), p.options.PollInterval/20)) != nil {
+			return
+		}
+		select {
+		case <-p.wakeups:
+		case <-time.After(p.options.PollInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *planner) wakeUp() {
+	select {
+	case p.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// pass is one round of planning over a consistent view of the manifest. It holds planner.mutex.
+type pass struct {
+	*planner
+	ctx          context.Context
+	parts        []*catalog.Part
+	placement    *placement
+	policy       agePolicy
+	leaseTime    time.Duration
+	startTime    time.Time
+	backlogBytes map[reason]int64
+}
+
+func (p *planner) runPass(ctx context.Context) {
+	// A job leaves p.running only after its commit is in the local state, so reading the state under the mutex
+	// cannot plan a finished job again.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := p.store.catalog.State()
+	current := &pass{
+		planner: p, ctx: ctx, parts: state.ListParts(func(*catalog.Part) bool { return true }),
+		placement: newPlacement(state.ListNodes()), policy: p.getAgePolicy(), leaseTime: state.GetLeaseTime(),
+		startTime: time.Now(), backlogBytes: map[reason]int64{},
+	}
+	maps.DeleteFunc(p.failures, func(key partKey, _ failure) bool { return state.GetPart(key.id) == nil })
+	current.planRewrites()
+	current.planMoves()
+	current.advanceCompactions()
+	for _, reason := range reasons {
+		p.store.metrics.backlogBytes.WithLabelValues(string(reason)).Set(float64(current.backlogBytes[reason]))
+	}
+}
+
+// isAvailable reports whether a job of the key's type can start on its part.
+func (p *pass) isAvailable(key partKey) bool {
+	return p.running[key] == nil && !p.failures[key].retryTime.After(p.startTime)
+}
+
+// hasCapacity reports whether another job of a class can start.
+func (p *pass) hasCapacity(class jobClass) bool {
+	nodeCount := len(p.placement.nodes)
+	return p.runningJobs[class] < maxJobsPerNode*nodeCount && p.runningBytes[class] < 2*p.getTaskBytes()*int64(nodeCount)
+}
+
+// findReadableNode returns a node that is up and holds a copy, or nil.
+func (p *pass) findReadableNode(entry *catalog.Part) *catalog.Node {
+	for _, location := range entry.Locations {
+		if node := p.placement.nodesByID[location.Node]; node != nil && node.Up {
+			return node
+		}
+	}
+	return nil
+}
+
+// startJob runs execute on a new goroutine.
+func (p *pass) startJob(started *job, execute func(context.Context) error) {
+	sizeBytes := sumSizes(started.inputs)
+	p.runningJobs[started.jobClass]++
+	p.runningBytes[started.jobClass] += sizeBytes
+	for _, entry := range started.inputs {
+		p.running[started.getKey(entry)] = started
+	}
+	owner, ctx := p.planner, p.ctx // The goroutine must not retain p.parts.
+	p.jobGroup.Go(func() {
+		// A job that outlives its reservations cannot commit.
+		jobContext, cancel := context.WithTimeout(ctx, catalog.ReservationLifetime)
+		defer cancel()
+		err := execute(jobContext)
+		if err != nil && ctx.Err() == nil {
+			owner.store.metrics.failedJobs.WithLabelValues(string(started.reason)).Inc()
+			owner.store.logger.Warn("a mover job failed", "reason", started.reason, "first_part", started.inputs[0].ID,
+				"part_count", len(started.inputs), "error", err)
+		}
+		owner.finishJob(started, sizeBytes, err)
+	})
+}
+
+func (p *planner) finishJob(finished *job, sizeBytes int64, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.runningJobs[finished.jobClass]--
+	p.runningBytes[finished.jobClass] -= sizeBytes
+	now := time.Now()
+	for _, entry := range finished.inputs {
+		key := finished.getKey(entry)
+		delete(p.running, key)
+		if err == nil {
+			delete(p.failures, key)
+		} else {
+			count := min(p.failures[key].count+1, 16)
+			p.failures[key] = failure{count: count, retryTime: now.Add(min(p.options.PollInterval<<count, maxRetryDelay))}
+		}
+	}
+	p.lastError = cmp.Or(err, p.lastError)
+	p.wakeUp()
+}
+
+func sumSizes(parts []*catalog.Part) (sizeBytes int64) {
+	for _, entry := range parts {
+		sizeBytes += entry.SizeBytes
+	}
+	return sizeBytes
+}
+
+func listPartIDs(parts []*catalog.Part) []model.PartID {
+	ids := make([]model.PartID, len(parts))
+	for index, entry := range parts {
+		ids[index] = entry.ID
+	}
+	return ids
+}
+
+func sortByID(parts []*catalog.Part) {
+	slices.SortFunc(parts, func(left, right *catalog.Part) int { return cmp.Compare(left.ID, right.ID) })
+}

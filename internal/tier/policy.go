@@ -1,0 +1,83 @@
+package tier
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// windowDurations are the lengths of time windows. Each divides the next, so windows are nested.
+var windowDurations = [...]time.Duration{time.Minute, 10 * time.Minute, time.Hour, 6 * time.Hour, 24 * time.Hour}
+
+// windowsPerAge is the minimum ratio of a window's age to its length. A part moves and expires by its newest record,
+// so its oldest record is late by at most the inverse of this ratio.
+const windowsPerAge = 4
+
+// agePolicy maps event times to tiers and time windows at one moment.
+type agePolicy struct {
+	NowNanos    int64
+	HotAge      time.Duration
+	WarmAge     time.Duration
+	ShortestAge time.Duration // The minimum of HotAge and all retention periods.
+	LastTier    model.Tier    // Warm without an object store.
+}
+
+// getTier returns the tier for the newest timestamp in times.
+func (p agePolicy) getTier(times model.TimeRange) model.Tier {
+	switch {
+	case times.IsEmpty() || times.End > p.NowNanos-int64(p.HotAge):
+		return model.Hot
+	case times.End > p.NowNanos-int64(p.WarmAge):
+		return model.Warm
+	default:
+		return p.LastTier
+	}
+}
+
+// getWindow returns the time window that contains timeNanos. No rewritten part spans two windows.
+func (p agePolicy) getWindow(timeNanos int64) (window model.TimeRange) {
+	for index, duration := range windowDurations {
+		start := model.FloorTime(timeNanos, int64(duration))
+		candidate := model.TimeRange{Start: start, End: start + int64(duration)}
+		minAge := windowsPerAge * duration
+		if index > 0 && minAge > p.ShortestAge && candidate.End > p.NowNanos-int64(minAge) {
+			break
+		}
+		window = candidate
+	}
+	return window
+}
+
+func (m *Mover) getAgePolicy() agePolicy {
+	policy := agePolicy{
+		NowNanos: m.options.GetTime().UnixNano(), HotAge: m.options.HotAge, WarmAge: m.options.WarmAge,
+		ShortestAge: min(m.options.HotAge, m.options.Retention), LastTier: model.Cold,
+	}
+	for _, retention := range m.options.TenantRetention {
+		policy.ShortestAge = min(policy.ShortestAge, retention)
+	}
+	if m.store.objects == nil {
+		policy.LastTier = model.Warm
+	}
+	return policy
+}
+
+// isExpired reports whether all rows of a part are past retention at retentionTimeNanos. A batch index covers the
+// batches of every tenant, so it has the longest retention.
+func (m *Mover) isExpired(entry *catalog.Part, retentionTimeNanos int64) bool {
+	retention := m.options.Retention
+	switch {
+	case entry.Kind == catalog.Flushed || entry.Times.IsEmpty():
+		return false
+	case entry.Kind == catalog.BatchIndex || len(entry.Segments) == 0:
+		for _, tenantRetention := range m.options.TenantRetention {
+			retention = max(retention, tenantRetention)
+		}
+	default:
+		if tenantRetention, found := m.options.TenantRetention[entry.Segments[0].Tenant]; found {
+			retention = tenantRetention
+		}
+	}
+	return entry.Times.End <= retentionTimeNanos-int64(retention)
+}

@@ -1,0 +1,198 @@
+package tier
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/part"
+)
+
+const (
+	// A read from another node is repeated on the next copy after hedgeDelay plus its transfer time at hedgeBytesPerSecond.
+	hedgeDelay          = 200 * time.Millisecond
+	hedgeBytesPerSecond = 16 << 20
+	// An object up to wholeObjectBytes is fetched with one request, because its transfer is shorter than a round trip.
+	wholeObjectBytes = 1 << 20
+	syncTimeout      = 2 * time.Second
+)
+
+// ReadStatistics counts the bytes that a request reads. Cached cold ranges count as cold.
+type ReadStatistics struct {
+	Bytes [model.TierCount]atomic.Int64
+}
+
+type statisticsKey struct{}
+
+// WithReadStatistics returns a context under which the Store and its readers add to statistics.
+func WithReadStatistics(ctx context.Context, statistics *ReadStatistics) context.Context {
+	return context.WithValue(ctx, statisticsKey{}, statistics)
+}
+
+// GetReadStatistics returns the argument of WithReadStatistics, or nil.
+func GetReadStatistics(ctx context.Context) *ReadStatistics {
+	statistics, _ := ctx.Value(statisticsKey{}).(*ReadStatistics)
+	return statistics
+}
+
+// coldRange is the key of a cached byte range.
+type coldRange struct {
+	part           model.PartID
+	offset, length int64
+}
+
+// partSource reads a part from its current locations. It implements part.RepairingSource.
+type partSource struct {
+	store *Store
+	entry *catalog.Part // Its locations apply only while the local catalog does not have the part.
+	// cachesColdRanges is false for a read that will not be repeated.
+	cachesColdRanges bool
+}
+
+// OpenPart returns a reader that follows the part's copies as they move. It reads the local copy, another node's or
+// the object, fails over between them, and has corrupt copies repaired. Part indexes are cached.
+func (s *Store) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
+	return s.openSource(ctx, &partSource{store: s, entry: entry, cachesColdRanges: true})
+}
+
+func (s *Store) openSource(ctx context.Context, source *partSource) (*part.Reader, error) {
+	reader, err := s.readers.GetOrCompute(ctx, source.entry.ID, func(ctx context.Context) (*part.Reader, int64, error) {
+		reader, err := part.Open(ctx, source, source.entry.SizeBytes, source.entry.TailBytes)
+		if err != nil {
+			return nil, 0, fmt.Errorf("open part=%d: %w", source.entry.ID, err)
+		}
+		return reader, reader.GetMemoryBytes(), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reader.WithSource(source), nil
+}
+
+// ReadFile returns the contents of a part, verified against its checksum. The result is not cached.
+func (s *Store) ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error) {
+	source := &partSource{store: s, entry: entry}
+	for range copyCount + 1 {
+		data, err := source.ReadRange(ctx, 0, entry.SizeBytes)
+		if err != nil || xxh3.Hash(data) == entry.Checksum {
+			return data, err
+		}
+		source.ReportCorruption(ctx, 0, entry.SizeBytes)
+	}
+	return nil, model.Errorf(model.CodeCorrupt, "no copy of part=%d has checksum=%016x", entry.ID, entry.Checksum)
+}
+
+func (p *partSource) getLocations() []catalog.Location {
+	return cmp.Or(p.store.catalog.State().GetPart(p.entry.ID), p.entry).Locations
+}
+
+// ReadRange implements part.Source. When every copy fails, it repeats the read if the part has moved meanwhile.
+func (p *partSource) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
+	if offset < 0 || length < 0 || offset+length > p.entry.SizeBytes {
+		return nil, model.Errorf(model.CodeCorrupt, "offset=%d and length=%d exceed size_bytes=%d of part=%d", offset, length, p.entry.SizeBytes, p.entry.ID)
+	}
+	for locations := p.getLocations(); ; {
+		data, err := p.readAnyCopy(ctx, locations, offset, length)
+		if err == nil {
+			return data, nil
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		syncContext, cancel := context.WithTimeout(ctx, syncTimeout)
+		_ = p.store.catalog.Sync(syncContext) // On failure, the local state is the best one available.
+		cancel()
+		previous := locations
+		if locations = p.getLocations(); slices.Equal(previous, locations) {
+			return nil, model.Errorf(model.CodeUnavailable, "no copy of part=%d is readable: %v", p.entry.ID, err)
+		}
+	}
+}
+
+func (p *partSource) readAnyCopy(ctx context.Context, locations []catalog.Location, offset, length int64) ([]byte, error) {
+	if local, found := findLocation(locations, p.store.nodeID); found {
+		if data, err := p.readLocation(ctx, local, offset, length); err == nil {
+			return data, nil
+		}
+	}
+	switch len(locations) {
+	case 0:
+		return nil, model.Errorf(model.CodeUnavailable, "the part has no copies")
+	case 1:
+		return p.readLocation(ctx, locations[0], offset, length)
+	}
+	ordered := slices.Clone(locations)
+	slices.SortStableFunc(ordered, func(left, right catalog.Location) int { return p.getReadCost(left) - p.getReadCost(right) })
+	delay := hedgeDelay + time.Duration(length)*(time.Second/hedgeBytesPerSecond)
+	return objstore.Hedge(ctx, len(ordered), delay, func(ctx context.Context, index int) ([]byte, error) {
+		return p.readLocation(ctx, ordered[index], offset, length)
+	})
+}
+
+// getReadCost orders the copies: this node's zone, other zones, and last the nodes that are down.
+func (p *partSource) getReadCost(location catalog.Location) int {
+	state := p.store.catalog.State()
+	holder, self := state.GetNode(location.Node), state.GetNode(p.store.nodeID)
+	switch {
+	case holder == nil || !holder.Up:
+		return 2
+	case self == nil || holder.Zone != self.Zone:
+		return 1
+	default:
+		return 0
+	}
+}
+
+func (p *partSource) readLocation(ctx context.Context, location catalog.Location, offset, length int64) (data []byte, err error) {
+	if location.Tier == model.Cold && p.cachesColdRanges {
+		key := p.getColdRange(offset, length)
+		data, err = p.store.coldRanges.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+			data, err := p.store.readCopy(ctx, location, key.offset, key.length)
+			return data, key.length, err
+		})
+		if err == nil {
+			data = data[offset-key.offset:][:length:length]
+		}
+	} else {
+		data, err = p.store.readCopy(ctx, location, offset, length)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.store.metrics.readBytes[location.Tier].Add(float64(length))
+	if statistics := GetReadStatistics(ctx); statistics != nil {
+		statistics.Bytes[location.Tier].Add(length)
+	}
+	return data, nil
+}
+
+func (p *partSource) getColdRange(offset, length int64) coldRange {
+	if p.entry.SizeBytes <= wholeObjectBytes {
+		offset, length = 0, p.entry.SizeBytes
+	}
+	return coldRange{part: p.entry.ID, offset: offset, length: length}
+}
+
+// ReportCorruption implements part.RepairingSource. Each holder verifies its copy, and refuses reads of a damaged one
+// until it is restored, so the repeated read reaches an intact copy.
+func (p *partSource) ReportCorruption(ctx context.Context, offset, length int64) (retry bool) {
+	p.store.logger.Warn("a read failed its checksum", "part", p.entry.ID, "offset", offset, "length", length)
+	p.store.coldRanges.Remove(p.getColdRange(offset, length))
+	var group sync.WaitGroup
+	for _, location := range p.getLocations() {
+		if location.Tier != model.Cold {
+			group.Go(func() { _ = p.store.verifyCopy(ctx, p.entry, location) })
+		}
+	}
+	group.Wait()
+	return ctx.Err() == nil
+}

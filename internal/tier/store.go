@@ -1,0 +1,189 @@
+package tier
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const abandonTimeout = 2 * time.Second
+
+var errNoObjectStore = model.Errorf(model.CodeUnavailable, "this node has no object store configured")
+
+// Store writes and reads the copies of parts anywhere in the cluster, and serves this node's copies to other nodes.
+// It is safe for concurrent use.
+type Store struct {
+	nodeID    model.NodeID
+	catalog   Catalog
+	transport *rpc.Transport
+	objects   *objstore.Client
+	disk      *disk
+	logger    *slog.Logger
+	metrics   *metrics
+
+	readers    *cache.Cache[model.PartID, *part.Reader]
+	coldRanges *cache.Cache[coldRange, []byte]
+
+	verifications singleflight.Group
+	suspectCopies sync.Map // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
+	damagedCopies sync.Map // The CopyIDs of local copies that failed verification.
+	hasPressure   atomic.Bool
+}
+
+// OpenStore scans options.Directory and registers the Store's RPC methods. It does not call options.Catalog.
+func OpenStore(options Options) (*Store, error) {
+	directory, err := openDisk(options.Directory, options.CapacityBytes)
+	if err != nil {
+		return nil, fmt.Errorf("open part directory=%s: %w", options.Directory, err)
+	}
+	cacheBytes := cmp.Or(options.CacheBytes, 512<<20)
+	store := &Store{
+		nodeID:     options.Transport.Self().ID,
+		catalog:    options.Catalog,
+		transport:  options.Transport,
+		objects:    options.Objects,
+		disk:       directory,
+		logger:     cmp.Or(options.Logger, slog.Default()),
+		readers:    cache.New[model.PartID, *part.Reader](cacheBytes / 2),
+		coldRanges: cache.New[coldRange, []byte](cacheBytes / 2),
+	}
+	store.metrics = newMetrics(options.Registerer, store)
+	store.registerHandlers()
+	return store, nil
+}
+
+// GetDiskUsage returns the size of this node's copies, the size that they can reach, and the pin pressure.
+func (s *Store) GetDiskUsage() catalog.DiskUsage {
+	usedBytes, capacityBytes := s.disk.getUsage()
+	return catalog.DiskUsage{CapacityBytes: capacityBytes, UsedBytes: usedBytes, Pressure: s.hasPressure.Load()}
+}
+
+// ClearCaches empties the caches of part indexes and cold byte ranges.
+func (s *Store) ClearCaches() {
+	s.readers.Clear()
+	s.coldRanges.Clear()
+}
+
+// PutPart stores an encoded part like Put, and returns its manifest entry.
+func (s *Store) PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
+	locations, err := s.put(ctx, file.Data, file.Checksum, tier)
+	return catalog.Part{
+		Times: file.Times, Segments: file.Segments, SizeBytes: int64(len(file.Data)), TailBytes: file.TailBytes,
+		Checksum: file.Checksum, Locations: locations,
+	}, err
+}
+
+// Put reserves and writes durable, verified copies of data: one object for the cold tier, and otherwise two files on
+// different nodes and, if possible, in different zones. If two disks cannot take the data, it becomes an object.
+// The caller must commit the locations within catalog.ReservationLifetime, or should Abandon them.
+func (s *Store) Put(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error) {
+	return s.put(ctx, data, xxh3.Hash(data), tier)
+}
+
+func (s *Store) put(ctx context.Context, data []byte, checksum uint64, tier model.Tier) ([]catalog.Location, error) {
+	if tier != model.Cold {
+		locations, err := s.putOnDisks(ctx, data, checksum, tier)
+		if err == nil || s.objects == nil || ctx.Err() != nil {
+			return locations, err
+		}
+		s.logger.Warn("storing a part in the cold tier instead", "tier", tier, "error", err)
+	}
+	written, _, err := s.createCopies(ctx, []catalog.Location{{Tier: model.Cold}}, func(location catalog.Location) error {
+		return s.writeCopy(ctx, location, data, checksum)
+	})
+	return written, err
+}
+
+// putOnDisks replaces each node that fails by another one.
+func (s *Store) putOnDisks(ctx context.Context, data []byte, checksum uint64, tier model.Tier) ([]catalog.Location, error) {
+	placement := newPlacement(s.catalog.State().ListNodes())
+	request := placementRequest{tier: tier, sizeBytes: int64(len(data)), preferred: []model.NodeID{s.nodeID}, maxLoad: fullFraction}
+	var failures error
+	for len(request.kept) < copyCount {
+		targets := placement.chooseLocations(request)
+		if targets == nil {
+			s.Abandon(ctx, request.kept)
+			return nil, errors.Join(model.Errorf(model.CodeUnavailable, "fewer than %d nodes can store size_bytes=%d", copyCount, len(data)), failures)
+		}
+		written, failed, err := s.createCopies(ctx, targets, func(location catalog.Location) error {
+			return s.writeCopy(ctx, location, data, checksum)
+		})
+		request.kept, failures = append(request.kept, written...), errors.Join(failures, err)
+		for _, location := range failed {
+			request.excluded = append(request.excluded, location.Node)
+		}
+	}
+	return request.kept, nil
+}
+
+// createCopies reserves the targets and calls write for each, concurrently. It abandons those that fail.
+func (s *Store) createCopies(
+	ctx context.Context, targets []catalog.Location, write func(catalog.Location) error,
+) (written, failed []catalog.Location, err error) {
+	reserved, err := s.catalog.ReserveCopies(ctx, slices.Clone(targets))
+	if err != nil {
+		return nil, targets, fmt.Errorf("reserve copies: %w", err)
+	}
+	failures := make([]error, len(reserved))
+	var group sync.WaitGroup
+	for index, location := range reserved {
+		group.Go(func() { failures[index] = write(location) })
+	}
+	group.Wait()
+	for index, location := range reserved {
+		if failures[index] == nil {
+			written = append(written, location)
+		} else {
+			failed = append(failed, location)
+		}
+	}
+	s.Abandon(ctx, failed)
+	return written, failed, errors.Join(failures...)
+}
+
+// Abandon frees those of the locations that are not committed, so it is safe after a commit with an unknown outcome.
+// If it fails, the reservations expire.
+func (s *Store) Abandon(ctx context.Context, locations []catalog.Location) {
+	if len(locations) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
+	defer cancel()
+	if err := s.catalog.AbandonCopies(ctx, listCopyIDs(locations)); err != nil {
+		s.logger.Debug("cannot abandon copies", "error", err)
+	}
+}
+
+func listCopyIDs(locations []catalog.Location) []model.CopyID {
+	ids := make([]model.CopyID, len(locations))
+	for index, location := range locations {
+		ids[index] = location.Copy
+	}
+	return ids
+}
+
+// findLocation returns the first of the locations that is on a node.
+func findLocation(locations []catalog.Location, node model.NodeID) (catalog.Location, bool) {
+	for _, location := range locations {
+		if location.Node == node {
+			return location, true
+		}
+	}
+	return catalog.Location{}, false
+}

@@ -1,0 +1,48 @@
+// Package tier stores the copies of parts on disks and in the object store (Store), and rewrites, moves, repairs and
+// deletes them (Mover). docs/tiers.md describes the policies.
+//
+// Invariants:
+//   - A copy is reserved in the catalog before it is written, and committed only once it is durable and verified.
+//   - An intact copy is removed from a part only when all remaining copies have just been verified.
+//   - A file or object is deleted only when the catalog has condemned it or no longer knows it.
+package tier
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+// copyCount is the number of copies of a hot or warm part.
+const copyCount = 2
+
+// Catalog is the subset of *control.Client that this package uses. Commands return once they are applied to State.
+type Catalog interface {
+	State() *catalog.State
+	Sync(ctx context.Context) error
+	ReserveCopies(ctx context.Context, locations []catalog.Location) ([]catalog.Location, error)
+	AbandonCopies(ctx context.Context, copies []model.CopyID) error
+	CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error
+	Relocate(ctx context.Context, part model.PartID, add []catalog.Location, remove []model.CopyID) error
+	ConfirmDeleted(ctx context.Context, copies []model.CopyID) error
+}
+
+// Options configures a Store.
+type Options struct {
+	Directory string // Holds this node's copies and nothing else.
+	Catalog   Catalog
+	Transport *rpc.Transport
+	Objects   *objstore.Client // Nil disables the cold tier.
+	// CapacityBytes limits the size of Directory. The free space of the file system always limits it too.
+	CapacityBytes int64
+	// CacheBytes limits the caches of part indexes and of cold byte ranges, together. The default is 512 MiB.
+	CacheBytes int64
+	Registerer prometheus.Registerer // Nil disables self-metrics.
+	Logger     *slog.Logger
+}
