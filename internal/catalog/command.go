@@ -142,7 +142,8 @@ type ImportCommand struct {
 	Parts []Part
 }
 
-// ConfirmDeletedCommand removes deleted copies from the garbage list.
+// ConfirmDeletedCommand removes deleted copies from the garbage list. For a manifest file, it confirms the
+// deletion of the listed parts, and the file itself becomes ordinary garbage.
 type ConfirmDeletedCommand struct {
 	Copies []model.CopyID
 }

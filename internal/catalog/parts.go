@@ -101,6 +101,16 @@ func (c *contents) condemnCopy(location Location, manifest *Part) {
 	c.garbage[location.Copy] = Garbage{Location: location, CondemnedAt: c.LeaseTime, Manifest: manifest}
 }
 
+func (c *contents) confirmDeleted(copies []model.CopyID) {
+	for _, id := range copies {
+		if garbage := c.garbage[id]; garbage.Manifest != nil {
+			c.condemnCopy(garbage.Location, nil)
+		} else {
+			delete(c.garbage, id)
+		}
+	}
+}
+
 func (c *contents) commitFlush(command *FlushCommand) error {
 	log := command.Log
 	if int(log.Shard) >= len(c.shards) || log.Through <= log.After || command.Part == nil {

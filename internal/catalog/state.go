@@ -126,9 +126,7 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 	case command.Import != nil:
 		err = c.importParts(command.Import)
 	case command.ConfirmDeleted != nil:
-		for _, id := range command.ConfirmDeleted.Copies {
-			delete(c.garbage, id)
-		}
+		c.confirmDeleted(command.ConfirmDeleted.Copies)
 	case command.Pin != nil:
 		err = c.pinEpoch(command.Pin)
 	case command.Release != nil:

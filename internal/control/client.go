@@ -74,6 +74,13 @@ func (c *Client) Changed() <-chan struct{} { return c.changed.getChannel() }
 // IsRegistered reports whether State includes this process's registration, and so is no older than the process.
 func (c *Client) IsRegistered() bool { return c.registration.Load() != 0 }
 
+// IsLeader reports whether this node believes that it leads the catalog. It suits the choice of one node for a
+// task that is safe to run twice.
+func (c *Client) IsLeader() bool {
+	_, err := c.getLocalLeader()
+	return err == nil
+}
+
 func (c *Client) getClusterID() uint64 { return cmp.Or(c.options.ClusterID, c.state.GetCluster().ID) }
 
 // WaitForIndex waits until State has applied index.

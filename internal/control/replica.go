@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 )
@@ -29,6 +31,7 @@ type replica struct {
 	tasks   sync.WaitGroup
 
 	checkpointIndex uint64
+	encodings       singleflight.Group
 
 	feedMutex sync.Mutex
 	feedAfter uint64 // feed[0] has index feedAfter+1.
@@ -101,7 +104,9 @@ func (r *replica) readFeed(after uint64) feedResponse {
 	r.feedMutex.Lock()
 	if after == 0 || after < r.feedAfter {
 		r.feedMutex.Unlock()
-		return feedResponse{Checkpoint: r.state.CreateCheckpoint().Encode()}
+		// Followers that start together share one encoding, and receive what it lacks as entries.
+		encoded, _, _ := r.encodings.Do("", func() (any, error) { return r.state.CreateCheckpoint().Encode(), nil })
+		return feedResponse{Checkpoint: encoded.([]byte)}
 	}
 	defer r.feedMutex.Unlock()
 	return feedResponse{Entries: slices.Clone(r.feed[min(after-r.feedAfter, uint64(len(r.feed))):])}

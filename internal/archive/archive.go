@@ -1,0 +1,163 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	passInterval = time.Minute
+	// settleDelay is how long after the end of a day, and after a part's commit, the mover can still merge the part.
+	settleDelay        = 6 * time.Hour
+	minPartCount       = 64
+	requestConcurrency = 16
+	defaultCacheBytes  = 64 << 20
+)
+
+// Catalog is the part of control.Client that an Archive uses.
+type Catalog interface {
+	State() *catalog.State
+	IsLeader() bool
+	CommitArchive(ctx context.Context, inputs []catalog.Part, manifest catalog.Part) error
+	ConfirmDeleted(ctx context.Context, copies []model.CopyID) error
+}
+
+// Store is the part of tier.Store that an Archive uses.
+type Store interface {
+	Put(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error)
+	ReadFile(ctx context.Context, part *catalog.Part) ([]byte, error)
+	DeleteObject(ctx context.Context, id model.CopyID) error
+}
+
+// Options configures an Archive.
+type Options struct {
+	Catalog    Catalog
+	Store      Store
+	CacheBytes int64 // Limit on decoded manifest files. Default 64 MiB.
+	Logger     *slog.Logger
+}
+
+// Archive writes, reads and deletes manifest files.
+type Archive struct {
+	options Options
+	decoded *cache.Cache[model.PartID, []catalog.Part]
+}
+
+// New returns an Archive.
+func New(options Options) *Archive {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	return &Archive{options: options, decoded: cache.New[model.PartID, []catalog.Part](cmp.Or(options.CacheBytes, defaultCacheBytes))}
+}
+
+// Run archives parts and deletes expired manifest files while this node leads the catalog, until ctx ends.
+func (a *Archive) Run(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(passInterval):
+		case <-ctx.Done():
+			return
+		}
+		if !a.options.Catalog.IsLeader() {
+			continue
+		}
+		if err := cmp.Or(a.archiveParts(ctx), a.deleteExpiredParts(ctx)); err != nil && ctx.Err() == nil {
+			a.options.Logger.Warn("the archive pass failed", "error", err)
+		}
+	}
+}
+
+func (a *Archive) archiveParts(ctx context.Context) error {
+	state := a.options.Catalog.State()
+	oldestEpoch, leaseTime := state.GetOldestEpoch(), state.GetLeaseTime()
+	newestDay := model.FloorTime(state.GetRetentionTime()-int64(settleDelay), dayNanos)
+	candidates := state.ListParts(func(part *catalog.Part) bool {
+		return catalog.IsArchivable(part, oldestEpoch) && len(part.Segments) > 0 && part.Times.End <= newestDay && leaseTime-part.CreatedAt > settleDelay
+	})
+	for _, parts := range groupParts(candidates, minPartCount) {
+		data, manifest := encodeManifest(parts), describeManifest(parts)
+		locations, err := a.options.Store.Put(ctx, data, model.Cold)
+		if err != nil {
+			return err
+		}
+		manifest.SizeBytes, manifest.Checksum, manifest.Locations = int64(len(data)), xxh3.Hash(data), locations
+		if err := a.options.Catalog.CommitArchive(ctx, parts, manifest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteExpiredParts deletes the objects that expired manifest files list. The confirmation then turns each
+// file into ordinary garbage, so an interrupted deletion can always read the list again.
+func (a *Archive) deleteExpiredParts(ctx context.Context) error {
+	for _, garbage := range a.options.Catalog.State().ListGarbage() {
+		if garbage.Manifest == nil {
+			continue
+		}
+		parts, err := a.ListParts(ctx, garbage.Manifest)
+		if err != nil {
+			return err
+		}
+		var deletions errgroup.Group
+		deletions.SetLimit(requestConcurrency)
+		for _, part := range parts {
+			for _, location := range part.Locations {
+				deletions.Go(func() error { return a.options.Store.DeleteObject(ctx, location.Copy) })
+			}
+		}
+		if err := deletions.Wait(); err != nil {
+			return err
+		}
+		if err := a.options.Catalog.ConfirmDeleted(ctx, []model.CopyID{garbage.Copy}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListParts returns the parts that a manifest file lists. The caller must not modify them.
+func (a *Archive) ListParts(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
+	return a.decoded.GetOrCompute(ctx, manifest.ID, func(ctx context.Context) ([]catalog.Part, int64, error) {
+		data, err := a.options.Store.ReadFile(ctx, manifest)
+		if err != nil {
+			return nil, 0, err
+		}
+		return decodeManifest(data)
+	})
+}
+
+// ExpandManifests replaces plan.Manifests by those of their parts that match selector.
+func (a *Archive) ExpandManifests(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(requestConcurrency)
+	selected := make([][]catalog.PlannedPart, len(plan.Manifests))
+	for index, manifest := range plan.Manifests {
+		reads.Go(func() error {
+			parts, err := a.ListParts(ctx, manifest)
+			for partIndex := range parts {
+				if part := &parts[partIndex]; selector.Matches(part) {
+					selected[index] = append(selected[index], catalog.PlannedPart{Part: part})
+				}
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for _, parts := range selected {
+		plan.Parts = append(plan.Parts, parts...)
+	}
+	plan.Manifests = nil
+	plan.SortParts()
+	return nil
+}

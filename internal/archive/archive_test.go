@@ -1,0 +1,219 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"reflect"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	testTenant = "tenant"
+	testNow    = 20_000 * dayNanos
+)
+
+// memoryCluster implements Catalog and Store on a local catalog.State and a map.
+type memoryCluster struct {
+	state   *catalog.State
+	mutex   sync.Mutex
+	objects map[model.CopyID][]byte
+}
+
+func newMemoryCluster(t testing.TB, shardCount int) *memoryCluster {
+	m := &memoryCluster{state: catalog.NewState(), objects: map[model.CopyID][]byte{}}
+	m.mustApply(t, catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: shardCount}, WallTime: testNow}})
+	place := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
+	for shard := range model.ShardID(shardCount) {
+		place.DesiredNodes[shard] = nil
+	}
+	m.mustApply(t, catalog.Command{Place: &place})
+	return m
+}
+
+func (m *memoryCluster) apply(command catalog.Command) (catalog.Result, error) {
+	result := m.state.Apply(m.state.GetIndex()+1, catalog.EncodeCommand(command))
+	if result.Error != nil {
+		return result, result.Error
+	}
+	return result, nil
+}
+
+func (m *memoryCluster) mustApply(t testing.TB, command catalog.Command) {
+	requireSuccess(t, m.commit(command))
+}
+
+func (m *memoryCluster) commit(command catalog.Command) error {
+	_, err := m.apply(command)
+	return err
+}
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (m *memoryCluster) advance(t testing.TB, elapsed time.Duration) {
+	for range 4 {
+		m.mustApply(t, catalog.Command{Seal: &catalog.SealCommand{WallTime: testNow, Elapsed: elapsed / 4}})
+	}
+}
+
+func (m *memoryCluster) State() *catalog.State { return m.state }
+
+func (m *memoryCluster) IsLeader() bool { return true }
+
+func (m *memoryCluster) CommitArchive(_ context.Context, inputs []catalog.Part, manifest catalog.Part) error {
+	return m.commit(catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: inputs, Manifest: manifest}})
+}
+
+func (m *memoryCluster) ConfirmDeleted(_ context.Context, copies []model.CopyID) error {
+	return m.commit(catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: copies}})
+}
+
+func (m *memoryCluster) Put(_ context.Context, data []byte, tier model.Tier) ([]catalog.Location, error) {
+	result, err := m.apply(catalog.Command{Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: tier}}}})
+	m.objects[result.Locations[0].Copy] = data
+	return result.Locations, err
+}
+
+func (m *memoryCluster) ReadFile(_ context.Context, part *catalog.Part) ([]byte, error) {
+	return m.objects[part.Locations[0].Copy], nil
+}
+
+func (m *memoryCluster) DeleteObject(_ context.Context, id model.CopyID) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.objects, id)
+	return nil
+}
+
+// importDay adds partCount cold parts that divide the day that starts ageDays ago by time, signal and service.
+func (m *memoryCluster) importDay(t testing.TB, ageDays, partCount int) {
+	const intervalCount = 144
+	parts := make([]catalog.Part, partCount)
+	for index := range parts {
+		id := uint64(ageDays*1_000_000 + index)
+		start := testNow - int64(ageDays)*dayNanos + int64(index%intervalCount)*dayNanos/intervalCount
+		times := model.TimeRange{Start: start, End: start + dayNanos/intervalCount}
+		service := fmt.Sprintf("service-%04d", index/intervalCount/model.SignalCount)
+		parts[index] = catalog.Part{
+			ID: model.PartID(id), Kind: catalog.Rewritten, Times: times, SizeBytes: 128 << 20, TailBytes: 1 << 16, Checksum: id * 0x9e3779b97f4a7c15,
+			Locations: []catalog.Location{{Copy: model.CopyID(id), Tier: model.Cold}},
+			Segments: []model.Segment{{
+				Tenant: testTenant, Signal: model.Signal(index / intervalCount % model.SignalCount), Times: times,
+				FirstService: service, LastService: service + "z", RowCount: 1 << 22, RawBytes: 1 << 30,
+			}},
+		}
+	}
+	m.mustApply(t, catalog.Command{Import: &catalog.ImportCommand{Parts: parts}})
+}
+
+func listPlannedParts(t testing.TB, archive *Archive, epoch *catalog.Epoch, selector catalog.Selector) []catalog.PlannedPart {
+	plan, err := archive.options.Catalog.State().BuildPlan(epoch, selector)
+	requireSuccess(t, err)
+	requireSuccess(t, archive.ExpandManifests(t.Context(), &plan, selector))
+	return plan.Parts
+}
+
+func TestArchivingChangesNoPlanAndPinsOutrankRetention(t *testing.T) {
+	cluster := newMemoryCluster(t, 1)
+	archive := New(Options{Catalog: cluster, Store: cluster})
+	cluster.importDay(t, 30, 3000)
+	cluster.importDay(t, 31, minPartCount-1)
+	for _, part := range cluster.state.ListParts((*catalog.Part).IsLive) {
+		cluster.objects[part.Locations[0].Copy] = nil
+	}
+	cluster.advance(t, 4*settleDelay)
+	cluster.mustApply(t, catalog.Command{Pin: &catalog.PinCommand{Tenant: testTenant, Lease: 2 * time.Hour, MaxPins: 1}})
+	epoch, statistics := cluster.state.GetNewestEpoch(), cluster.state.ComputeStatistics()
+	selector := catalog.Selector{Tenant: testTenant, Times: model.AllTime, Signals: []model.Signal{model.Logs}, Services: []string{"service-0000"}}
+	expected := listPlannedParts(t, archive, epoch, selector)
+
+	requireSuccess(t, archive.archiveParts(t.Context()))
+	manifests := cluster.state.ListParts(func(part *catalog.Part) bool { return part.Kind == catalog.Manifest })
+	if entryCount := len(cluster.state.ListParts((*catalog.Part).IsLive)); len(manifests) != 2 || entryCount != 2+minPartCount-1 {
+		t.Fatalf("the catalog has %d manifests and %d entries", len(manifests), entryCount)
+	}
+	if fileCount := cluster.state.ComputeStatistics().Tiers[model.Cold].Files; fileCount != statistics.Tiers[model.Cold].Files+2 {
+		t.Errorf("the cold tier has %d files, expected the listed parts and the manifests", fileCount)
+	}
+	cluster.mustApply(t, catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{manifests[0].ID, manifests[1].ID}}})
+	cluster.advance(t, time.Hour)
+	requireSuccess(t, archive.deleteExpiredParts(t.Context()))
+	if actual := listPlannedParts(t, archive, epoch, selector); len(expected) != 144 || !reflect.DeepEqual(actual, expected) || len(cluster.objects) != 3000+minPartCount+1 {
+		t.Fatalf("the pinned epoch plans %d parts, expected %d, and %d objects exist", len(actual), len(expected), len(cluster.objects))
+	}
+
+	cluster.advance(t, 4*time.Hour)
+	requireSuccess(t, archive.deleteExpiredParts(t.Context()))
+	garbage := cluster.state.ListGarbage()
+	if len(cluster.objects) != 2+minPartCount-1 || len(garbage) != 2 || garbage[0].Manifest != nil {
+		t.Errorf("%d objects and garbage=%+v remain, expected the two manifest files as ordinary garbage", len(cluster.objects), garbage)
+	}
+}
+
+// BenchmarkFullRetention reports the catalog's operations with the entries of 13 months at 96 MB/s in 128 MiB
+// parts, of which 15 days are not archived, and a pin on every epoch of 2 hours. Run it with -benchtime 1x.
+func BenchmarkFullRetention(b *testing.B) {
+	const shardCount, retentionDays, unarchivedDays, partsPerDay, epochCount, epochsPerFlush = 96, 396, 15, 61_800, 14_400, 60
+	cluster := newMemoryCluster(b, shardCount)
+	archive := New(Options{Catalog: cluster, Store: cluster})
+	for ageDays := retentionDays; ageDays > 0; ageDays-- {
+		cluster.importDay(b, ageDays, partsPerDay)
+		if cluster.advance(b, 4*settleDelay); ageDays > unarchivedDays {
+			requireSuccess(b, archive.archiveParts(b.Context()))
+		}
+	}
+	worst := map[string]time.Duration{}
+	measure := func(name string, operation func()) {
+		startTime := time.Now()
+		operation()
+		worst[name] = max(worst[name], time.Since(startTime))
+	}
+	for number := range epochCount {
+		seal := catalog.SealCommand{WallTime: testNow, Elapsed: 500 * time.Millisecond}
+		for shard := range model.ShardID(shardCount) {
+			seal.Shards = append(seal.Shards, catalog.ShardReport{Shard: shard, AppliedIndex: uint64(number + 1)})
+			if (number+int(shard))%epochsPerFlush == 0 {
+				cluster.flushAndSupersede(b, shard, uint64(number+1))
+			}
+		}
+		measure("seal", func() { cluster.mustApply(b, catalog.Command{Seal: &seal}) })
+		measure("pin", func() {
+			cluster.mustApply(b, catalog.Command{Pin: &catalog.PinCommand{Tenant: testTenant, Lease: 2 * time.Hour, MaxPins: math.MaxInt}})
+		})
+	}
+	for ageDays := retentionDays; ageDays > 0; ageDays-- {
+		start := testNow - int64(ageDays)*dayNanos + int64(ageDays)*int64(3*time.Minute)
+		selector := catalog.Selector{Tenant: testTenant, Times: model.TimeRange{Start: start, End: start + int64(15*time.Minute)}}
+		measure("plan", func() {
+			if len(listPlannedParts(b, archive, cluster.state.GetNewestEpoch(), selector)) == 0 {
+				b.Fatalf("the plan for age_days=%d is empty", ageDays)
+			}
+		})
+	}
+	var encoded []byte
+	measure("checkpoint", func() { encoded = cluster.state.CreateCheckpoint().Encode() })
+	measure("restore", func() { requireSuccess(b, catalog.NewState().Restore(encoded)) })
+	for name, duration := range worst {
+		b.ReportMetric(float64(duration.Microseconds())/1000, "worst-"+name+"-ms")
+	}
+	b.ReportMetric(float64(len(encoded))/1e6, "checkpoint-MB")
+	b.ReportMetric(float64(len(cluster.state.ListParts(func(*catalog.Part) bool { return true }))), "entries")
+}
+
+func (m *memoryCluster) flushAndSupersede(t testing.TB, shard model.ShardID, through uint64) {
+	locations, err := m.Put(t.Context(), nil, model.Cold)
+	requireSuccess(t, err)
+	log := model.LogRange{Shard: shard, After: m.state.GetShard(shard).FlushedIndex, Through: through}
+	m.mustApply(t, catalog.Command{Flush: &catalog.FlushCommand{Log: log, Part: &catalog.Part{Locations: locations}}})
+	m.mustApply(t, catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{m.state.FindCoveragePart(shard, log.After).ID}}})
+}

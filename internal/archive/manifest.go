@@ -1,0 +1,99 @@
+// Package archive moves the catalog entries of old cold parts into manifest files in the object store, which
+// keeps the catalog's size independent of the retention period.
+package archive
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	manifestVersion = 1
+	// maxListedParts bounds the time to decode one manifest file during planning.
+	maxListedParts = 2048
+	dayNanos       = int64(24 * time.Hour)
+)
+
+// Neither constructor can fail without options.
+var (
+	compressor, _   = zstd.NewWriter(nil)
+	decompressor, _ = zstd.NewReader(nil)
+)
+
+type manifestFile struct {
+	Version uint32
+	Parts   []catalog.Part
+}
+
+func encodeManifest(parts []catalog.Part) []byte {
+	return compressor.EncodeAll(wire.Marshal(manifestFile{Version: manifestVersion, Parts: parts}), nil)
+}
+
+// decodeManifest returns the listed parts and an estimate of their size in memory.
+func decodeManifest(data []byte) ([]catalog.Part, int64, error) {
+	encoded, err := decompressor.DecodeAll(data, nil)
+	if err != nil {
+		return nil, 0, model.Errorf(model.CodeCorrupt, "decompress manifest file: %v", err)
+	}
+	var file manifestFile
+	if err := wire.Unmarshal(encoded, &file); err != nil {
+		return nil, 0, err
+	}
+	if file.Version != manifestVersion {
+		return nil, 0, model.Errorf(model.CodeCorrupt, "manifest file has version=%d, expected %d", file.Version, manifestVersion)
+	}
+	return file.Parts, 2 * int64(len(encoded)), nil
+}
+
+// describeManifest returns the catalog entry of a manifest file, with one segment per signal that covers its parts.
+func describeManifest(parts []catalog.Part) catalog.Part {
+	var manifest catalog.Part
+	for _, part := range parts {
+		manifest.Listed.Bytes += part.SizeBytes
+		manifest.Listed.Files++
+		for _, segment := range part.Segments {
+			index := slices.IndexFunc(manifest.Segments, func(merged model.Segment) bool {
+				return merged.Tenant == segment.Tenant && merged.Signal == segment.Signal
+			})
+			if index < 0 {
+				manifest.Segments = append(manifest.Segments, segment)
+				continue
+			}
+			merged := &manifest.Segments[index]
+			merged.Times = merged.Times.Union(segment.Times)
+			merged.FirstService, merged.LastService = min(merged.FirstService, segment.FirstService), max(merged.LastService, segment.LastService)
+			merged.RowCount += segment.RowCount
+			merged.RawBytes += segment.RawBytes
+		}
+	}
+	return manifest
+}
+
+// groupParts divides parts into the contents of manifest files: consecutive times of one tenant and day.
+// It omits the days with fewer than minPartCount parts.
+func groupParts(parts []*catalog.Part, minPartCount int) [][]catalog.Part {
+	compareDays := func(a, b *catalog.Part) int {
+		return cmp.Or(cmp.Compare(a.Segments[0].Tenant, b.Segments[0].Tenant), cmp.Compare(a.Times.Start/dayNanos, b.Times.Start/dayNanos))
+	}
+	slices.SortStableFunc(parts, func(a, b *catalog.Part) int {
+		return cmp.Or(compareDays(a, b), cmp.Compare(a.Times.Start, b.Times.Start))
+	})
+	var groups [][]catalog.Part
+	for len(parts) > 0 {
+		var day []catalog.Part
+		for first := parts[0]; len(parts) > 0 && compareDays(first, parts[0]) == 0; parts = parts[1:] {
+			day = append(day, *parts[0])
+		}
+		if len(day) >= minPartCount {
+			groups = slices.AppendSeq(groups, slices.Chunk(day, maxListedParts))
+		}
+	}
+	return groups
+}
