@@ -77,7 +77,7 @@ func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
 	return m.deleteGarbage(ctx, func(garbage catalog.Garbage) bool {
 		return garbage.Tier == model.Cold && garbage.Manifest == nil
 	}, func(garbage catalog.Garbage) error {
-		return m.store.objects.Delete(ctx, GetObjectKey(garbage.Copy))
+		return m.store.DeleteObject(ctx, garbage.Copy)
 	})
 }
 

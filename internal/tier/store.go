@@ -170,6 +170,14 @@ func (s *Store) Abandon(ctx context.Context, locations []catalog.Location) {
 	}
 }
 
+// DeleteObject deletes a cold copy that the catalog has condemned. Deleting an absent object succeeds.
+func (s *Store) DeleteObject(ctx context.Context, id model.CopyID) error {
+	if s.objects == nil {
+		return errNoObjectStore
+	}
+	return s.objects.Delete(ctx, GetObjectKey(id))
+}
+
 func listCopyIDs(locations []catalog.Location) []model.CopyID {
 	ids := make([]model.CopyID, len(locations))
 	for index, location := range locations {
