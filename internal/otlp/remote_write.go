@@ -1,8 +1,496 @@
 package otlp
 
-import "github.com/epochstore/epochstore/internal/model"
+import (
+	"bytes"
+	"math"
+	"slices"
+	"unicode/utf8"
 
-type remoteWriteState struct{}
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/wire"
+)
 
-func (d *decoder) decodeRemoteWrite1([]byte) { d.fail(model.CodeUnavailable, "not implemented") }
-func (d *decoder) decodeRemoteWrite2([]byte) { d.fail(model.CodeUnavailable, "not implemented") }
+// MetadataSeriesName is the name of the series that store a remote write 1.0 request with only metadata. Such a series
+// has the attribute MetadataFamilyLabel, and the family's type, unit and description.
+const (
+	MetadataSeriesName  = "remote_write_metadata"
+	MetadataFamilyLabel = "metric_family"
+)
+
+// PrometheusTypeKey is the key in a metric's OTLP metadata that holds its Prometheus type.
+const PrometheusTypeKey = "prometheus.type"
+
+// StaleNaN is the bits of Prometheus's staleness marker.
+const StaleNaN = 0x7ff0000000000002
+
+// The values of remote write's MetricType.
+var prometheusTypeNames = []string{"unknown", "counter", "gauge", "histogram", "gaugehistogram", "summary", "info", "stateset"}
+
+const (
+	typeUnknown   = 0
+	typeCounter   = 1
+	typeHistogram = 3
+	typeSummary   = 5
+)
+
+// The tags of the remote write messages. A suffix names the only version that has the tag.
+const (
+	tagTimeSeries1 = 1<<3 | wire.Delimited
+	tagMetadata1   = 3<<3 | wire.Delimited
+	tagSymbol2     = 4<<3 | wire.Delimited
+	tagTimeSeries2 = 5<<3 | wire.Delimited
+
+	tagLabels          = 1<<3 | wire.Delimited // In a TimeSeries or an Exemplar.
+	tagUnpackedLabels2 = 1<<3 | wire.Varint
+	tagSample          = 2<<3 | wire.Delimited
+	tagExemplar1       = 3<<3 | wire.Delimited
+	tagHistogram1      = 4<<3 | wire.Delimited
+	tagHistogram2      = 3<<3 | wire.Delimited
+	tagExemplar2       = 4<<3 | wire.Delimited
+	tagMetadata2       = 5<<3 | wire.Delimited
+)
+
+// maxSymbolCount bounds the memory of a symbol table, which takes 12 times the size of a payload of empty symbols.
+const maxSymbolCount = 4 << 20
+
+type familyMetadata struct {
+	metricType uint64
+	help, unit []byte
+}
+
+type remoteWriteState struct {
+	symbols     [][]byte
+	families    map[string]familyMetadata
+	originCodes map[string]uint32 // By encoded job and instance.
+	originKey   []byte
+	references  []uint64
+
+	// Of the current TimeSeries.
+	metadata     familyMetadata
+	seriesCode   uint32
+	hasSeries    bool // seriesCode is valid.
+	exemplars    []exemplar
+	exemplarData []byte
+}
+
+// exemplar is an OTLP Exemplar message that ends at an offset in exemplarData.
+type exemplar struct {
+	end       int
+	timeNanos int64
+}
+
+func (s *remoteWriteState) reset() {
+	if s.originCodes == nil {
+		s.originCodes, s.families = map[string]uint32{}, map[string]familyMetadata{}
+	}
+	clear(s.originCodes)
+	clear(s.families)
+	clear(s.symbols)
+	s.symbols, s.originKey = s.symbols[:0], s.originKey[:0]
+}
+
+func (d *decoder) decodeRemoteWrite1(payload []byte) {
+	defer d.remoteWrite.reset()
+	d.remoteWrite.reset()
+	hasTimeSeries := false
+	request := wire.NewMessage(payload)
+	for d.err == nil && request.Next() {
+		switch request.Tag {
+		case tagTimeSeries1:
+			hasTimeSeries = true
+		case tagMetadata1:
+			name, metadata := d.parseMetadata1(request.Bytes())
+			d.chargeBytes(2 * rowOverheadBytes)
+			d.remoteWrite.families[string(name)] = metadata
+		case tagSymbol2, tagTimeSeries2:
+			d.failRemoteWriteVersion("1.0", "2.0")
+		}
+	}
+	d.checkSyntax(&request, "WriteRequest")
+	for request = wire.NewMessage(payload); d.err == nil && request.Next(); {
+		if request.Tag == tagTimeSeries1 {
+			d.decodeTimeSeries(request.Bytes(), tagHistogram1, tagExemplar1)
+		} else if request.Tag == tagMetadata1 && !hasTimeSeries {
+			d.writeMetadataRow(d.parseMetadata1(request.Bytes()))
+		}
+	}
+}
+
+func (d *decoder) decodeRemoteWrite2(payload []byte) {
+	state := &d.remoteWrite
+	defer state.reset()
+	state.reset()
+	request := wire.NewMessage(payload)
+	for d.err == nil && request.Next() {
+		switch request.Tag {
+		case tagSymbol2:
+			if state.symbols = append(state.symbols, request.Bytes()); len(state.symbols) > maxSymbolCount {
+				d.chargeBytes(maxDecodedBytes + 1)
+			}
+		case tagTimeSeries1, tagMetadata1:
+			d.failRemoteWriteVersion("2.0", "1.0")
+		}
+	}
+	d.checkSyntax(&request, "Request")
+	for request = wire.NewMessage(payload); d.err == nil && request.Next(); {
+		if request.Tag == tagTimeSeries2 {
+			d.decodeTimeSeries(request.Bytes(), tagHistogram2, tagExemplar2)
+		}
+	}
+}
+
+func (d *decoder) failRemoteWriteVersion(declared, actual string) {
+	d.failSyntax("remote write " + declared + " (it has fields of version " + actual + ")")
+}
+
+func (d *decoder) parseMetadata1(encoded []byte) (familyName []byte, metadata familyMetadata) {
+	message := wire.NewMessage(encoded)
+	for message.Next() {
+		switch message.Tag {
+		case 1<<3 | wire.Varint:
+			metadata.metricType = message.Scalar
+		case 2<<3 | wire.Delimited:
+			familyName = message.Bytes()
+		case 4<<3 | wire.Delimited:
+			metadata.help = message.Bytes()
+		case 5<<3 | wire.Delimited:
+			metadata.unit = message.Bytes()
+		}
+	}
+	d.checkSyntax(&message, "MetricMetadata")
+	return familyName, metadata
+}
+
+func (d *decoder) parseMetadata2(encoded []byte) (metadata familyMetadata) {
+	message := wire.NewMessage(encoded)
+	for message.Next() {
+		switch message.Tag {
+		case 1<<3 | wire.Varint:
+			metadata.metricType = message.Scalar
+		case 3<<3 | wire.Varint:
+			metadata.help = d.getSymbol(message.Scalar)
+		case 4<<3 | wire.Varint:
+			metadata.unit = d.getSymbol(message.Scalar)
+		}
+	}
+	d.checkSyntax(&message, "Metadata")
+	return metadata
+}
+
+func (d *decoder) getSymbol(reference uint64) []byte {
+	if reference >= uint64(len(d.remoteWrite.symbols)) {
+		d.reject("symbol reference=%d is not below symbol_count=%d", reference, len(d.remoteWrite.symbols))
+		return nil
+	}
+	symbol := d.remoteWrite.symbols[reference]
+	d.chargeBytes(len(symbol) / 8) // Bounds the time spent on repeated references to one long symbol.
+	return symbol
+}
+
+// parseLabels sets d.attributes to the sorted labels of a TimeSeries or an Exemplar, without empty ones.
+func (d *decoder) parseLabels(encoded []byte) {
+	d.attributes = d.attributes[:0]
+	references := d.remoteWrite.references[:0]
+	maxReferenceCount := 2*d.options.Limits.MaxAttributeCount + 2
+	for message := wire.NewMessage(encoded); message.Next(); {
+		switch {
+		case message.Tag == tagLabels && d.options.Format == FormatRemoteWrite1:
+			d.addLabel(d.parseLabel1(message.Bytes()))
+		case message.Tag == tagLabels:
+			reader := wire.NewReader(message.Bytes())
+			for len(reader.Remaining()) > 0 && len(references) < maxReferenceCount {
+				references = append(references, reader.ReadUvarint())
+			}
+			if reader.Err() != nil {
+				d.failSyntax("labels_refs")
+			}
+		case message.Tag == tagUnpackedLabels2 && len(references) < maxReferenceCount:
+			references = append(references, message.Scalar)
+		}
+	}
+	d.remoteWrite.references = references
+	if d.checkAttributeCount("time series", len(references)/2); len(references)%2 != 0 {
+		d.reject("labels_refs has odd length=%d", len(references))
+	}
+	for ; len(references) >= 2 && d.err == nil; references = references[2:] {
+		d.addLabel(d.getSymbol(references[0]), d.getSymbol(references[1]))
+	}
+	d.checkAttributeCount("time series", len(d.attributes))
+	d.sortAttributes()
+	for index := 1; index < len(d.attributes); index++ {
+		if bytes.Equal(d.attributes[index-1].key, d.attributes[index].key) {
+			d.reject("label name=%.200q is repeated", d.attributes[index].key)
+		}
+	}
+}
+
+func (d *decoder) parseLabel1(label []byte) (name, value []byte) {
+	message := wire.NewMessage(label)
+	for message.Next() {
+		switch message.Tag {
+		case 1<<3 | wire.Delimited:
+			name = message.Bytes()
+		case 2<<3 | wire.Delimited:
+			value = message.Bytes()
+		}
+	}
+	d.checkSyntax(&message, "Label")
+	return name, value
+}
+
+func (d *decoder) addLabel(name, value []byte) {
+	if len(name) == 0 || !utf8.Valid(name) || !utf8.Valid(value) {
+		d.reject("label name=%.200q with value=%.200q has an empty name or invalid UTF-8", name, value)
+	}
+	if len(value) > 0 && len(d.attributes) <= d.options.Limits.MaxAttributeCount {
+		d.attributes = append(d.attributes, attribute{key: name, value: scalar{valueType: block.String, bytes: value}})
+	}
+}
+
+// takeLabel removes a label from d.attributes and returns its value.
+func (d *decoder) takeLabel(name string) []byte {
+	for index := range d.attributes {
+		if string(d.attributes[index].key) == name {
+			value := d.attributes[index].value.bytes
+			d.attributes = slices.Delete(d.attributes, index, index+1)
+			return value
+		}
+	}
+	return nil
+}
+
+func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint64) {
+	state := &d.remoteWrite
+	d.isRejected, state.hasSeries, state.metadata = false, false, familyMetadata{}
+	state.exemplars, state.exemplarData = state.exemplars[:0], state.exemplarData[:0]
+	message := wire.NewMessage(series)
+	for d.err == nil && message.Next() {
+		if message.Tag == tagExemplar {
+			d.parseExemplar(message.Bytes())
+		} else if message.Tag == tagMetadata2 && d.options.Format == FormatRemoteWrite2 {
+			state.metadata = d.parseMetadata2(message.Bytes())
+		}
+	}
+	d.checkSyntax(&message, "TimeSeries")
+	d.parseLabels(series)
+	name := d.takeLabel("__name__")
+	if len(name) == 0 {
+		d.reject("a time series has no __name__ label")
+	}
+	if len(state.families) > 0 {
+		state.metadata = state.findFamily(name)
+	}
+	d.metric.descriptor = block.Descriptor{Name: name}
+	d.selectOrigin(d.takeLabel("job"), d.takeLabel("instance"))
+
+	isRejected := d.isRejected
+	for message = wire.NewMessage(series); d.err == nil && message.Next(); {
+		d.isRejected, d.extra = isRejected, d.extra[:0]
+		switch message.Tag {
+		case tagSample:
+			d.decodeSample(message.Bytes())
+		case tagHistogram:
+			d.decodeNativeHistogram(message.Bytes())
+		}
+	}
+	// Exemplars that no stored sample took get rows without a value.
+	exemplars, data, start := state.exemplars, state.exemplarData, 0
+	state.exemplars = nil
+	for _, exemplar := range exemplars {
+		d.isRejected, d.extra = isRejected, d.extra[:0]
+		if d.err == nil && d.beginSample(selectSampleKind(name, state.metadata.metricType), exemplar.timeNanos, 0, false) {
+			d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[block.Gauge].exemplars), data[start:exemplar.end])
+			d.batch.ExemplarCount++
+			d.endRow()
+		}
+		start = exemplar.end
+	}
+	state.exemplars = exemplars[:0]
+}
+
+func (s *remoteWriteState) findFamily(name []byte) familyMetadata {
+	for _, suffix := range []string{"", "_total", "_bucket", "_count", "_sum"} {
+		if metadata, found := s.families[string(bytes.TrimSuffix(name, []byte(suffix)))]; found {
+			return metadata
+		}
+	}
+	return familyMetadata{}
+}
+
+// selectOrigin makes job and instance the service.name and service.instance.id of the following rows.
+func (d *decoder) selectOrigin(job, instance []byte) {
+	state := &d.remoteWrite
+	d.scratch = append(wire.AppendBytes(d.scratch[:0], job), instance...)
+	if d.hasOrigin && bytes.Equal(d.scratch, state.originKey) {
+		return
+	}
+	state.originKey = append(state.originKey[:0], d.scratch...)
+	if d.originCode, d.hasOrigin = state.originCodes[string(state.originKey)]; d.hasOrigin {
+		return
+	}
+	resource := d.scratch[:0]
+	if len(job) > 0 {
+		resource = block.AppendKeyValue(resource, 1, "service.name", block.Value{Type: block.String, Bytes: job})
+	}
+	if len(instance) > 0 {
+		resource = block.AppendKeyValue(resource, 1, "service.instance.id", block.Value{Type: block.String, Bytes: instance})
+	}
+	d.origin = block.AppendOriginScope(block.AppendOriginResource(d.origin[:0], d.options.Source, resource, nil), nil, nil)
+	d.scratch = resource
+}
+
+// selectSampleKind returns Sum for a float series that is a counter by its type or, without one, by its name.
+func selectSampleKind(name []byte, metricType uint64) block.MetricKind {
+	suffix := string(name[max(0, bytes.LastIndexByte(name, '_')):])
+	isHistogramPart := suffix == "_bucket" || suffix == "_count" || suffix == "_sum"
+	if metricType == typeCounter || (metricType == typeUnknown && suffix == "_total") ||
+		(isHistogramPart && (metricType == typeUnknown || metricType == typeHistogram || metricType == typeSummary)) {
+		return block.Sum
+	}
+	return block.Gauge
+}
+
+// convertMillis returns nanoseconds, or an extreme value that checkTime rejects.
+func convertMillis(timeMillis int64) int64 {
+	if timeMillis > math.MaxInt64/1_000_000 || timeMillis < math.MinInt64/1_000_000 {
+		return math.MaxInt64
+	}
+	return timeMillis * 1_000_000
+}
+
+func (d *decoder) decodeSample(sample []byte) {
+	var timeMillis, startMillis int64
+	value := scalar{valueType: block.Float}
+	message := wire.NewMessage(sample)
+	for message.Next() {
+		switch message.Tag {
+		case 1<<3 | wire.Fixed64:
+			value.bits = int64(message.Scalar)
+		case 2<<3 | wire.Varint:
+			timeMillis = int64(message.Scalar)
+		case 3<<3 | wire.Varint:
+			startMillis = int64(message.Scalar)
+		}
+	}
+	d.checkSyntax(&message, "Sample")
+	kind := selectSampleKind(d.metric.descriptor.Name, d.remoteWrite.metadata.metricType)
+	if d.beginSample(kind, convertMillis(timeMillis), convertMillis(startMillis), value.bits == StaleNaN) {
+		d.columns.appendValue(d.columns.value, &value)
+		d.batch.SampleCount++
+		d.endRow()
+	}
+}
+
+// beginSample is beginPoint for remote write. The first stored row of a TimeSeries takes its exemplars.
+func (d *decoder) beginSample(kind block.MetricKind, timeNanos, startNanos int64, isStale bool) bool {
+	state := &d.remoteWrite
+	d.recordSentTime(timeNanos)
+	if timeNanos < d.options.MinTime || timeNanos > d.options.MaxTime {
+		d.rejectSampleTime(timeNanos)
+	}
+	if !d.beginSeriesRow(kind, timeNanos) {
+		return false
+	}
+	d.columns.startTime.appendNonzeroInt(startNanos)
+	if isStale {
+		d.columns.flags.appendInt(block.FlagNoRecordedValue)
+	}
+	start := 0
+	for _, exemplar := range state.exemplars {
+		d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[kind].exemplars), state.exemplarData[start:exemplar.end])
+		start = exemplar.end
+		d.batch.ExemplarCount++
+	}
+	state.exemplars = state.exemplars[:0]
+	return true
+}
+
+func (d *decoder) rejectSampleTime(timeNanos int64) {
+	d.reject("metric=%.200q has timestamp=%d, expected Unix milliseconds from %d (the start of retention) to %d",
+		d.metric.descriptor.Name, timeNanos/1e6, d.options.MinTime/1e6, d.options.MaxTime/1e6)
+}
+
+func (d *decoder) beginSeriesRow(kind block.MetricKind, timeNanos int64) bool {
+	state, descriptor := &d.remoteWrite, &d.metric.descriptor
+	isNewOrigin := !d.hasOrigin
+	if !d.beginRow(timeNanos) {
+		return false
+	}
+	if isNewOrigin {
+		state.originCodes[string(state.originKey)] = d.originCode
+	}
+	if !state.hasSeries || descriptor.Kind != kind {
+		*descriptor = block.Descriptor{
+			Name: descriptor.Name, Unit: state.metadata.unit, Description: state.metadata.help,
+			Kind: kind, Monotonic: kind == block.Sum, RemoteWrite: true,
+		}
+		if kind != block.Gauge {
+			descriptor.Temporality = block.Cumulative
+		}
+		if metricType := state.metadata.metricType; metricType != typeUnknown && metricType < uint64(len(prometheusTypeNames)) {
+			descriptor.Extra = prometheusTypeFields[metricType]
+		}
+		d.metric.encoded = descriptor.AppendEncoded(d.metric.encoded[:0])
+		state.seriesCode, state.hasSeries = d.addSeries(nil), true
+	}
+	d.columns.series.appendCode(state.seriesCode)
+	return true
+}
+
+// prometheusTypeFields has, for each MetricType, the metadata field of an OTLP Metric that names it.
+var prometheusTypeFields = func() (fields [][]byte) {
+	for _, name := range prometheusTypeNames {
+		fields = append(fields, block.AppendKeyValue(nil, metricMetadata, PrometheusTypeKey, block.NewString(name)))
+	}
+	return fields
+}()
+
+// GetPrometheusType returns the Prometheus type in the metadata of series, or "".
+func GetPrometheusType(series *block.Series) string {
+	value, _ := block.FindAttribute(block.ParseAttributes(series.Extra, metricMetadata), PrometheusTypeKey)
+	return string(value.Bytes)
+}
+
+func (d *decoder) writeMetadataRow(familyName []byte, metadata familyMetadata) {
+	d.isRejected, d.attributes, d.extra = false, d.attributes[:0], d.extra[:0]
+	d.remoteWrite.metadata, d.remoteWrite.hasSeries = metadata, false
+	d.metric.descriptor = block.Descriptor{Name: []byte(MetadataSeriesName)}
+	d.addLabel([]byte(MetadataFamilyLabel), familyName)
+	d.selectOrigin(nil, nil)
+	if d.beginSeriesRow(block.Gauge, d.options.ReceiveTime) {
+		d.endRow()
+	}
+}
+
+// The field numbers of OTLP's Exemplar.
+const (
+	exemplarTime       = 2
+	exemplarDouble     = 3
+	exemplarAttributes = 7
+)
+
+// parseExemplar converts a remote write Exemplar to OTLP. Its labels, trace_id included, become attributes.
+func (d *decoder) parseExemplar(encoded []byte) {
+	state := &d.remoteWrite
+	var timeNanos int64
+	var valueBits uint64
+	message := wire.NewMessage(encoded)
+	for message.Next() {
+		switch message.Tag {
+		case 2<<3 | wire.Fixed64:
+			valueBits = message.Scalar
+		case 3<<3 | wire.Varint:
+			timeNanos = convertMillis(int64(message.Scalar))
+		}
+	}
+	d.checkSyntax(&message, "Exemplar")
+	d.parseLabels(encoded)
+	data := wire.AppendFixed64Field(wire.AppendFixed64Field(state.exemplarData, exemplarTime, uint64(timeNanos)), exemplarDouble, valueBits)
+	for index := 0; index < len(d.attributes) && d.err == nil; index++ {
+		label := &d.attributes[index]
+		d.chargeBytes(len(label.key) + len(label.value.bytes))
+		data = block.AppendKeyValue(data, exemplarAttributes, label.key, label.value.toValue())
+	}
+	d.chargeBytes(rowOverheadBytes)
+	state.exemplarData, state.exemplars = data, append(state.exemplars, exemplar{end: len(data), timeNanos: timeNanos})
+}

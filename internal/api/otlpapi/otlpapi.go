@@ -1,0 +1,177 @@
+// Package otlpapi serves the ingest protocols: OTLP/HTTP, OTLP/gRPC and Prometheus remote write.
+// All three admit a request before they read its body, and pass the body on still compressed.
+package otlpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+const (
+	// bodyReadTimeout bounds how long a slow sender holds its admitted memory.
+	bodyReadTimeout = time.Minute
+	// discardTimeout bounds how long the body of a refused request is read and discarded.
+	discardTimeout = 5 * time.Second
+
+	initialBodyBytes   = 32 << 10
+	maxPooledBodyBytes = 1 << 20
+)
+
+// Ticket is the memory reserved for one request.
+type Ticket interface {
+	Grow(byteCount int64) error
+	Release()
+}
+
+// Ingester stores batches. *ingest.Service implements it.
+type Ingester[T Ticket] interface {
+	Admit(ctx context.Context, tenant string, signal model.Signal, contentLength int64) (T, error)
+	Write(ctx context.Context, request ingest.Request) (ingest.Result, error)
+}
+
+type handler struct {
+	admit func(ctx context.Context, tenant string, signal model.Signal, contentLength int64) (Ticket, error)
+	write func(ctx context.Context, request ingest.Request) (ingest.Result, error)
+}
+
+// Register adds the routes of all ingest protocols. The gRPC routes need an HTTP/2 server, such as NewGRPCServer's.
+func Register[T Ticket](router *api.Router, ingester Ingester[T]) {
+	h := &handler{
+		admit: func(ctx context.Context, tenant string, signal model.Signal, contentLength int64) (Ticket, error) {
+			return ingester.Admit(ctx, tenant, signal, contentLength)
+		},
+		write: ingester.Write,
+	}
+	for _, signal := range model.Signals {
+		router.Handle("POST /v1/"+signal.String(), api.ScopeIngest, writeHTTPError, func(writer http.ResponseWriter, request *http.Request) error {
+			return h.serveHTTP(writer, request, signal)
+		})
+		router.Handle("POST "+grpcPaths[signal], api.ScopeIngest, writeGRPCError, func(writer http.ResponseWriter, request *http.Request) error {
+			return h.serveGRPC(writer, request, signal)
+		})
+	}
+	router.Handle("POST /prometheus/api/v1/write", api.ScopeIngest, writeRemoteWriteError, h.serveRemoteWrite)
+}
+
+var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// storeBatch admits, reads and writes a batch, and sets the response headers of an acknowledgement.
+// bodySize is the number of bytes to read from the request, or -1 to read all.
+func (h *handler) storeBatch(writer http.ResponseWriter, request *http.Request, batch ingest.Request, bodySize int64) (ingest.Result, error) {
+	batch.Tenant = api.GetTenant(request)
+	if err := parseBatchHeaders(request.Header, &batch); err != nil {
+		return ingest.Result{}, err
+	}
+	if bodySize > otlp.MaxPayloadBytes {
+		return ingest.Result{}, model.Errorf(model.CodeTooLarge, "request size_bytes=%d exceeds limit_bytes=%d", bodySize, otlp.MaxPayloadBytes)
+	}
+	ticket, err := h.admit(request.Context(), batch.Tenant, batch.Signal, max(bodySize, 0))
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	defer ticket.Release()
+
+	buffer := bodyPool.Get().(*[]byte)
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout)) // Fails only if the server has no deadlines.
+	if batch.Body, err = readBody((*buffer)[:0], request.Body, bodySize, ticket); err != nil {
+		return ingest.Result{}, err
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	result, err := h.write(request.Context(), batch)
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	if cap(batch.Body) <= maxPooledBodyBytes {
+		*buffer = batch.Body
+		bodyPool.Put(buffer)
+	}
+
+	header, status := writer.Header(), "stored"
+	if result.Duplicate {
+		status = "duplicate"
+	}
+	header["X-Batch-Status"] = []string{status}
+	header["X-Batch-Sequence"] = []string{strconv.FormatUint(result.Sequence, 10)}
+	header["X-Commit-Token"] = []string{model.FormatCommitToken(result.Position)}
+	return result, nil
+}
+
+func parseBatchHeaders(header http.Header, batch *ingest.Request) error {
+	batch.Source, batch.Session, batch.BatchID = header.Get("X-Source-Id"), header.Get("X-Source-Session"), header.Get("X-Batch-Id")
+	var err error
+	if text := header.Get("X-Batch-Sequence"); text != "" {
+		if batch.Sequence, err = strconv.ParseUint(text, 10, 63); err != nil || batch.Sequence == 0 {
+			return model.Errorf(model.CodeInvalidArgument, "X-Batch-Sequence=%.80q is not a positive integer below 2^63", text)
+		}
+	}
+	if text := header.Get("X-Watermark"); text != "" {
+		watermark, err := model.ParseTime(text[:min(len(text), 80)])
+		if err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "X-Watermark: %v", err)
+		}
+		batch.Watermark, batch.HasWatermark = int64(watermark), true
+	}
+	if text := header.Get("X-Source-Closed"); text != "" {
+		if batch.Closed, err = strconv.ParseBool(text); err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "X-Source-Closed=%.80q is neither true nor false", text)
+		}
+	}
+	return nil
+}
+
+// readBody reads size bytes, or all of body if size is -1. In that case it reserves memory in ticket as it reads.
+func readBody(buffer []byte, body io.Reader, size int64, ticket Ticket) ([]byte, error) {
+	if size >= 0 {
+		buffer = slices.Grow(buffer, int(size))[:size]
+		if count, err := io.ReadFull(body, buffer); err != nil {
+			return nil, classifyReadError(err, count)
+		}
+		return buffer, nil
+	}
+	for reservedBytes := 0; len(buffer) <= otlp.MaxPayloadBytes; {
+		if len(buffer) == reservedBytes {
+			increment := min(max(reservedBytes, initialBodyBytes), otlp.MaxPayloadBytes+1-reservedBytes)
+			if err := ticket.Grow(int64(increment)); err != nil {
+				return nil, err
+			}
+			buffer, reservedBytes = slices.Grow(buffer, increment), reservedBytes+increment
+		}
+		count, err := body.Read(buffer[len(buffer):reservedBytes])
+		if buffer = buffer[:len(buffer)+count]; errors.Is(err, io.EOF) {
+			return buffer, nil
+		} else if err != nil {
+			return nil, classifyReadError(err, len(buffer))
+		}
+	}
+	return nil, model.Errorf(model.CodeTooLarge, "request body exceeds limit_bytes=%d", otlp.MaxPayloadBytes)
+}
+
+func classifyReadError(err error, receivedBytes int) error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return model.Errorf(model.CodeUnavailable, "request body is incomplete after timeout=%s, with received_bytes=%d", bodyReadTimeout, receivedBytes)
+	}
+	return model.Errorf(model.CodeInvalidArgument, "request body is truncated after received_bytes=%d: %v", receivedBytes, err)
+}
+
+// discardBody reads the rest of a refused HTTP/1 request. Otherwise the server closes the connection, and a sender
+// that is still writing sees a connection reset instead of the status.
+func discardBody(writer http.ResponseWriter, request *http.Request) {
+	if request.ProtoMajor == 1 && !strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(discardTimeout))
+		_, _ = io.CopyN(io.Discard, request.Body, 4*otlp.MaxPayloadBytes) // The response does not depend on the outcome.
+	}
+}
