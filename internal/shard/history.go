@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -136,4 +137,12 @@ func readStream(reader *wire.Reader) *Stream {
 			ServiceProgress{Name: reader.ReadString(), FirstTime: reader.ReadVarint(), Watermark: reader.ReadVarint()})
 	}
 	return stream
+}
+
+// TrimThrough returns the history for a receiver that has the table at index. It is h if that precedes h.Base.
+func (h History) TrimThrough(index uint64) History {
+	if index < h.Base.Index {
+		return h
+	}
+	return History{Headers: selectHeaders(h.Headers, index, math.MaxUint64)}
 }

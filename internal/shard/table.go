@@ -116,16 +116,26 @@ func (t *Table) spill(receiveTime int64) []*Stream {
 	return spilled
 }
 
-// apply adds a batch and returns the new state of its stream, or nil if the batch is not the next in sequence.
+// getNextSequence returns the sequence number that the stream of header accepts next.
+func (t *Table) getNextSequence(header *Header) uint64 {
+	if stream := t.Streams[header.Stream]; stream != nil {
+		return stream.Sequence + 1
+	}
+	return header.BaseSequence + 1
+}
+
+func (t *Table) isNext(header *Header) bool {
+	return header.Sequence == 0 || header.Sequence == t.getNextSequence(header)
+}
+
+// apply adds the next batch of a stream and returns the new state of the stream.
 func (t *Table) apply(header *Header) *Stream {
 	stream := Stream{Key: header.Stream, FirstIndex: header.Index, Sequence: header.BaseSequence}
 	if previous := t.Streams[header.Stream]; previous != nil {
 		stream = *previous
 		stream.receiveIntervals.add(header.ReceiveTime - previous.ReceiveTime)
 	}
-	if stream.Sequence++; header.Sequence != 0 && header.Sequence != stream.Sequence {
-		return nil
-	}
+	stream.Sequence++
 	stream.LateCount += header.LateCount
 	stream.IsClosed, stream.IsShared = header.IsClosed, header.IsShared
 	stream.ReceiveTime = header.ReceiveTime
@@ -149,6 +159,13 @@ func (h *Header) getWatermark() int64 {
 	default:
 		return min(h.Times.End-1, h.ReceiveTime)
 	}
+}
+
+func (h *Header) getOldestRecordTime() int64 {
+	if h.Times.IsEmpty() {
+		return math.MaxInt64
+	}
+	return h.Times.Start
 }
 
 func (s *Stream) advanceWatermark(header *Header) {

@@ -1,0 +1,281 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// gapTimeout is the time for which a batch waits for its predecessors, which can be in concurrent requests.
+	gapTimeout = time.Second
+	// opaqueIDWindow is the time for which the reuse of an opaque batch ID is detected: 10 minutes, plus clock skew.
+	opaqueIDWindow = 15 * time.Minute
+)
+
+// Receipt describes an acknowledged batch.
+type Receipt struct {
+	IsDuplicate bool
+	Sequence    uint64
+	Position    model.LogPosition // At or after the entry of the batch.
+}
+
+// attempt is the state of one call of append.
+type attempt struct {
+	*replica
+	batch   *Batch
+	header  *Header
+	encoded []byte
+	// answers holds the results from the batch index files, which cover the log through answersIndex.
+	answers      map[indexQuery]uint64
+	answersIndex uint64
+	unanswered   []indexQuery
+	gapTimer     <-chan time.Time
+}
+
+// decision is the outcome of one check of a batch. With all fields zero, the batch is new and next in sequence.
+type decision struct {
+	duplicateSequence uint64
+	mustWait          bool  // For an in-flight batch with the same ID, or for a predecessor if err is set.
+	err               error // The refusal, at the end of the wait if mustWait is set.
+}
+
+// append deduplicates and commits a batch.
+func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
+	a := attempt{replica: r, batch: batch, header: batch.entry.header, encoded: batch.entry.encodeBody()}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for r.leader != nil {
+		if a.answersIndex != r.base.Index {
+			a.answers, a.answersIndex = nil, r.base.Index
+		}
+		a.unanswered = a.unanswered[:0]
+		outcome := a.decideLocked()
+		var err error
+		switch {
+		case len(a.unanswered) > 0:
+			r.runUnlocked(func() { err = a.readAnswers(ctx) })
+		case outcome.mustWait:
+			err = a.waitLocked(ctx, outcome.err)
+		case outcome.err != nil:
+			err = outcome.err
+		case outcome.duplicateSequence != 0:
+			position := model.LogPosition{Shard: r.shard, Index: r.table.Index}
+			return Receipt{IsDuplicate: true, Sequence: outcome.duplicateSequence, Position: position}, nil
+		default:
+			return a.commitLocked()
+		}
+		if err != nil {
+			return Receipt{}, err
+		}
+	}
+	return Receipt{}, r.newNotLeaderError()
+}
+
+func (r *replica) runUnlocked(run func()) {
+	r.mutex.Unlock()
+	defer r.mutex.Lock()
+	run()
+}
+
+func (r *replica) newNotLeaderError() error {
+	return &model.Error{Code: model.CodeNotLeader, Message: fmt.Sprintf("this node does not lead shard=%d", r.shard), Leader: r.log.Status().Leader}
+}
+
+func newGapError(header *Header, expectedSequence uint64) error {
+	if header.Sequence == 0 || header.Sequence == expectedSequence {
+		return model.Errorf(model.CodeUnavailable, "the shard changed its leader while the batch was proposed")
+	}
+	return &model.Error{
+		Code: model.CodeUnavailable, ExpectedSequence: expectedSequence,
+		Message: fmt.Sprintf("batch has sequence=%d, but source=%q session=%q signal=%s expects sequence=%d",
+			header.Sequence, header.Stream.Source, header.Stream.Session, header.Stream.Signal, expectedSequence),
+	}
+}
+
+// decideLocked checks the batch against the applied and the in-flight batches. The decision is void if it leaves
+// queries in a.unanswered.
+func (a *attempt) decideLocked() decision {
+	stream := a.table.Streams[a.header.Stream]
+	switch {
+	case stream != nil:
+		a.header.BaseSequence = stream.Sequence
+	case a.table.spilledIndexTime != 0:
+		a.header.BaseSequence = a.findLocked(hashStreamKey(a.header.Stream), getInstant(untimed))
+	}
+	var outcome decision
+	if a.header.Sequence != 0 {
+		outcome = a.decideBySequenceLocked()
+	} else {
+		outcome = a.decideByKeyLocked()
+	}
+	tenant, limit := a.header.Stream.Tenant, a.manager.options.MaxStreamsPerTenant
+	if outcome == (decision{}) && stream == nil && a.leader.streamCounts[tenant] >= limit {
+		outcome.err = model.Errorf(model.CodeRateLimited,
+			"tenant=%q has reached max_streams=%d in shard=%d; reuse the source IDs and sessions of its senders", tenant, limit, a.shard)
+	}
+	return outcome
+}
+
+func (a *attempt) decideBySequenceLocked() decision {
+	header := a.header
+	if header.Sequence <= header.BaseSequence {
+		if a.findContentLocked() != 0 {
+			return decision{duplicateSequence: header.Sequence}
+		}
+		return decision{err: model.Errorf(model.CodeConflict, "sequence=%d of source=%q session=%q signal=%s was used for a different payload",
+			header.Sequence, header.Stream.Source, header.Stream.Session, header.Stream.Signal)}
+	}
+	expectedSequence := header.BaseSequence + 1
+	for _, other := range a.leader.listInFlight(a.batch) {
+		if other.entry.header.Stream == header.Stream {
+			expectedSequence++
+		}
+	}
+	if header.Sequence > expectedSequence {
+		return decision{mustWait: true, err: newGapError(header, expectedSequence)}
+	}
+	return decision{mustWait: header.Sequence < expectedSequence}
+}
+
+func (a *attempt) decideByKeyLocked() decision {
+	logEntry := &a.batch.entry
+	if logEntry.contentKey == (recordKey{}) {
+		return decision{}
+	}
+	hasID := logEntry.idKey != recordKey{}
+	for _, other := range a.leader.listInFlight(a.batch) {
+		if other.entry.contentKey == logEntry.contentKey || (hasID && other.entry.idKey == logEntry.idKey) {
+			return decision{mustWait: true}
+		}
+	}
+	isIDUsed := hasID && a.findLocked(logEntry.idKey, a.getRecentTimes()) != 0
+	// In the common case the batch is newer than all others of its source, so it cannot be a retry.
+	if !isIDUsed && a.header.IndexTime > max(a.leader.maxIndexTimes[getSourceKey(a.header.Stream)], a.table.spilledIndexTime) {
+		return decision{}
+	}
+	if isIDUsed {
+		if sequence := a.findContentLocked(); sequence != 0 {
+			return decision{duplicateSequence: sequence}
+		}
+		return decision{err: model.Errorf(model.CodeConflict, "batch_id=%q of source=%q signal=%s was used for a different payload",
+			a.batch.batchID, a.header.Stream.Source, a.header.Stream.Signal)}
+	}
+	return decision{duplicateSequence: a.findLocked(logEntry.contentKey, getInstant(a.header.IndexTime))}
+}
+
+// findContentLocked looks for the payload of a batch whose ID is known to be used.
+func (a *attempt) findContentLocked() uint64 {
+	key := a.batch.entry.contentKey
+	sequence := a.findLocked(key, getInstant(a.header.IndexTime))
+	if sequence == 0 && len(a.unanswered) == 0 && a.batch.Records.NewestSentTime <= untimed {
+		// The index time came from the watermark, which a sender can change or add in a retry.
+		return max(a.findLocked(key, a.getRecentTimes()), a.findLocked(key, getInstant(untimed)))
+	}
+	return sequence
+}
+
+func (a *attempt) getRecentTimes() model.TimeRange {
+	return model.TimeRange{Start: max(a.header.ReceiveTime-int64(opaqueIDWindow), untimed+1), End: math.MaxInt64}
+}
+
+// findLocked returns the sequence number of key, or zero. If that takes the index files, it adds an unanswered query.
+func (a *attempt) findLocked(key recordKey, times model.TimeRange) uint64 {
+	if sequence, found := a.leader.sequences[key]; found || a.base.Index == 0 {
+		return sequence
+	}
+	query := indexQuery{key, times}
+	sequence, isAnswered := a.answers[query]
+	if !isAnswered {
+		a.unanswered = append(a.unanswered, query)
+	}
+	return sequence
+}
+
+func (a *attempt) readAnswers(ctx context.Context) (err error) {
+	if a.answers == nil {
+		a.answers = map[indexQuery]uint64{}
+	}
+	for _, query := range a.unanswered {
+		if a.answers[query], err = a.manager.batchIndex.findSequence(ctx, a.shard, a.answersIndex, query); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitLocked waits until the in-flight batches of the source change. If gapError is not nil, it is the result once
+// gapTimeout has passed since the first such wait.
+func (a *attempt) waitLocked(ctx context.Context, gapError error) (err error) {
+	var changed <-chan struct{}
+	var timeout <-chan time.Time
+	if gapError != nil {
+		if a.gapTimer == nil {
+			a.gapTimer = time.After(a.manager.gapTimeout)
+		}
+		timeout = a.gapTimer
+	}
+	leader := a.leader
+	leader.updatePending(a.batch, func(pending *pendingBatches) {
+		pending.waiterCount++
+		changed = getNotification(&pending.changed)
+	})
+	a.runUnlocked(func() {
+		select {
+		case <-changed:
+		case <-timeout:
+			err = gapError
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	})
+	leader.updatePending(a.batch, func(pending *pendingBatches) { pending.waiterCount-- })
+	return err
+}
+
+// commitLocked proposes the batch and waits for its outcome. The request's context does not end the wait, because a
+// retry must find the batch in flight until it applies or the term ends.
+func (a *attempt) commitLocked() (Receipt, error) {
+	leader := a.leader
+	a.batch.entry.term, a.header.LateCount = leader.term, a.countLateRecordsLocked()
+	proposed, err := a.log.propose(a.batch.entry.appendTrailer(a.encoded), a.batch)
+	if err != nil {
+		return Receipt{}, err
+	}
+	leader.addInFlight(a.batch)
+	var result any
+	a.runUnlocked(func() { result, err = proposed.Wait(context.Background()) })
+	if err != nil {
+		leader.removeInFlight(a.batch)
+		return Receipt{}, err
+	}
+	if refusal, isRefused := result.(error); isRefused {
+		return Receipt{}, refusal
+	}
+	return result.(Receipt), nil
+}
+
+// countLateRecordsLocked counts the records before the watermark that the stream has once its in-flight batches apply.
+func (a *attempt) countLateRecordsLocked() (lateCount uint64) {
+	var projected Stream
+	if stream := a.table.Streams[a.header.Stream]; stream != nil {
+		projected.Watermark, projected.IsDeclared = stream.Watermark, stream.IsDeclared
+	}
+	for _, other := range a.leader.listInFlight(a.batch) {
+		if other.entry.header.Stream == a.header.Stream {
+			projected.advanceWatermark(other.entry.header)
+		}
+	}
+	if a.header.getOldestRecordTime() >= projected.Watermark {
+		return 0
+	}
+	for _, recordTime := range a.batch.Records.Block.GetTimes() {
+		if recordTime < projected.Watermark {
+			lateCount++
+		}
+	}
+	return lateCount
+}

@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// Metadata is what a sender states about a batch, apart from its payload.
+type Metadata struct {
+	Stream     model.StreamKey
+	Sequence   uint64 // Zero if the sender has no counter.
+	BatchID    string // Ignored if Sequence is set.
+	Watermark  int64  // Valid if IsDeclared.
+	IsDeclared bool
+	IsClosed   bool
+	IsShared   bool // See Header.IsShared.
+}
+
+// Batch is a decoded batch that is ready for Manager.Append.
+type Batch struct {
+	Records *otlp.Batch
+	batchID string
+	entry   entry
+}
+
+// DecodeBatch decodes decompressed, which is the content of payload.Body, and derives the header and the
+// deduplication keys. It sets the tenant, source and signal of payload.Options from metadata.
+func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Batch, error) {
+	stream := metadata.Stream
+	payload.Options.Tenant, payload.Options.Source, payload.Options.Signal = stream.Tenant, stream.Source, stream.Signal
+	records, err := otlp.Decode(decompressed, payload.Options)
+	if err != nil {
+		return nil, err
+	}
+	header := &Header{
+		Stream: stream, Sequence: metadata.Sequence, ReceiveTime: payload.Options.ReceiveTime, Watermark: metadata.Watermark,
+		IsDeclared: metadata.IsDeclared, IsClosed: metadata.IsClosed, IsShared: metadata.IsShared,
+		IndexTime: max(records.NewestSentTime, untimed), Services: records.Services,
+	}
+	if records.Block.RowCount == 0 {
+		payload.Body = nil
+	} else {
+		header.Times = records.Times
+		header.PrecedingTime = findNewestTime(records.Block.GetTimes(), records.Times.End-int64(minRecordInterval))
+	}
+	batch := &Batch{Records: records, batchID: metadata.BatchID, entry: entry{header: header, payload: payload}}
+	batch.deriveKeys(xxh3.Hash128(decompressed))
+	return batch, nil
+}
+
+// findNewestTime returns the greatest of times that is below end, or zero.
+func findNewestTime(times []int64, end int64) (newest int64) {
+	for _, recordTime := range times {
+		if recordTime < end {
+			newest = max(newest, recordTime)
+		}
+	}
+	return newest
+}
+
+// The domains keep the hashes of different kinds of record apart. The values affect the keys stored on disk.
+const (
+	domainSequence = iota
+	domainOpaqueID
+	domainContent
+	domainStream
+)
+
+func (b *Batch) deriveKeys(digest xxh3.Uint128) {
+	header := b.entry.header
+	digestBytes := digest.Bytes()
+	var scratch [256]byte
+	source := getSourceKey(header.Stream)
+	switch {
+	case header.Sequence != 0:
+		identity := binary.AppendUvarint(appendStreamKey(append(scratch[:0], domainSequence), &header.Stream), header.Sequence)
+		b.entry.contentKey = hashRecordKey(append(identity, digestBytes[:]...))
+	case b.batchID != "":
+		identity := wire.AppendBytes(appendStreamKey(append(scratch[:0], domainOpaqueID), &source), b.batchID)
+		b.entry.idKey, b.entry.contentKey = hashRecordKey(identity), hashRecordKey(append(identity, digestBytes[:]...))
+	case header.Times.IsEmpty() || (source.Signal == model.Logs && !b.Records.HasSubsecondTime):
+		return // An equal payload can be a legitimate repeat.
+	default:
+		b.entry.contentKey = hashRecordKey(append(appendStreamKey(append(scratch[:0], domainContent), &source), digestBytes[:]...))
+		return
+	}
+	// An exact retry of a heartbeat repeats its watermark, so heartbeats need not accumulate in the untimed files.
+	if header.IndexTime == untimed && header.IsDeclared {
+		header.IndexTime = max(header.Watermark, untimed)
+	}
+}
+
+// getSourceKey returns the scope of the batch IDs that are not sequence numbers.
+func getSourceKey(stream model.StreamKey) model.StreamKey {
+	stream.Session = ""
+	return stream
+}
+
+func hashStreamKey(stream model.StreamKey) recordKey {
+	return hashRecordKey(appendStreamKey([]byte{domainStream}, &stream))
+}
+
+func hashRecordKey(identity []byte) recordKey {
+	hash := xxh3.Hash128(identity).Bytes()
+	return recordKey(hash[:recordKeyBytes])
+}

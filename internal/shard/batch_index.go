@@ -1,0 +1,181 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	mergeFanIn          = 8
+	maxMergedIndexBytes = 8 << 20
+	mergePartition      = 24 * time.Hour // Files merge only if their newest times lie in one such partition.
+	// partitionIdleTime is the time without a new file after which the remaining files of a partition merge.
+	partitionIdleTime = time.Hour
+)
+
+// batchIndex reads and writes the batch index files of all shards. The catalog lists the files.
+type batchIndex struct {
+	catalog Catalog
+	store   FileStore
+	files   *cache.Cache[uint64, indexFile] // By checksum, which is known before the catalog assigns an ID.
+}
+
+// indexQuery is the search for a key in the files that can have a record with an index time in times.
+type indexQuery struct {
+	key   recordKey
+	times model.TimeRange
+}
+
+// findSequence returns the highest sequence number of the query's key among the entries up to at least
+// flushedIndex, or zero.
+func (b *batchIndex) findSequence(ctx context.Context, shard model.ShardID, flushedIndex uint64, query indexQuery) (uint64, error) {
+	// A replica that was restored from a Raft snapshot can be ahead of this node's copy of the catalog.
+	if getFlushedIndex(b.catalog, shard) < flushedIndex {
+		if err := b.catalog.Sync(ctx); err != nil {
+			return 0, err
+		}
+		if known := getFlushedIndex(b.catalog, shard); known < flushedIndex {
+			return 0, model.Errorf(model.CodeUnavailable, "the catalog has flushed_index=%d for shard=%d, expected %d", known, shard, flushedIndex)
+		}
+	}
+	var sequence uint64
+	for _, entry := range b.catalog.State().ListBatchIndexes(shard, query.times) {
+		if (entry.Times.Start == untimed) != (query.times.Start == untimed) {
+			continue
+		}
+		file, err := b.readFile(ctx, entry)
+		if err != nil {
+			return 0, err
+		}
+		sequence = max(sequence, file.findSequence(query.key))
+	}
+	return sequence, nil
+}
+
+func (b *batchIndex) readFile(ctx context.Context, entry *catalog.Part) (indexFile, error) {
+	file, err := b.files.GetOrCompute(ctx, entry.Checksum, func(ctx context.Context) (indexFile, int64, error) {
+		data, err := b.store.ReadFile(ctx, entry)
+		if err != nil {
+			return nil, 0, err
+		}
+		file, err := parseIndexFile(data)
+		return file, getCachedSize(file), err
+	})
+	if err != nil {
+		// No failure of the index is the sender's fault, so every one must be retryable.
+		return nil, model.Errorf(model.CodeUnavailable, "read batch index part=%d: %v", entry.ID, err)
+	}
+	return file, nil
+}
+
+func getCachedSize(file indexFile) int64 {
+	const entryOverheadBytes = 128
+	return int64(cap(file)) + entryOverheadBytes
+}
+
+// writeFile stores and caches a file, and returns its manifest entry for the caller to commit.
+func (b *batchIndex) writeFile(ctx context.Context, file timedIndexFile) (catalog.Part, error) {
+	locations, err := b.store.Put(ctx, file.data, model.Hot)
+	if err != nil {
+		return catalog.Part{}, fmt.Errorf("write batch index: %w", err)
+	}
+	entry := catalog.Part{Times: file.times, SizeBytes: int64(len(file.data)), Checksum: xxh3.Hash(file.data), Locations: locations}
+	b.files.Put(entry.Checksum, file.data, getCachedSize(file.data))
+	return entry, nil
+}
+
+// mergeFiles performs the merges that are due for shard.
+func (b *batchIndex) mergeFiles(ctx context.Context, shard model.ShardID) error {
+	state := b.catalog.State()
+	for _, inputs := range planIndexMerges(state.ListBatchIndexes(shard, model.AllTime), state.GetLeaseTime()) {
+		if err := b.mergeGroup(ctx, inputs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *batchIndex) mergeGroup(ctx context.Context, inputs []*catalog.Part) error {
+	var (
+		files []indexFile
+		ids   []model.PartID
+		times model.TimeRange
+		level uint8
+		log   = inputs[0].Log
+	)
+	for _, input := range inputs {
+		file, err := b.readFile(ctx, input)
+		if err != nil {
+			return err
+		}
+		files, ids, times, level = append(files, file), append(ids, input.ID), times.Union(input.Times), max(level, input.Level)
+		log.After, log.Through = min(log.After, input.Log.After), max(log.Through, input.Log.Through)
+	}
+	output, err := b.writeFile(ctx, timedIndexFile{data: mergeIndexFiles(files), times: times})
+	if err != nil {
+		return err
+	}
+	output.Log, output.Level = log, level+1
+	if err := b.catalog.CommitRewrite(ctx, ids, []catalog.Part{output}); err != nil {
+		return err
+	}
+	for _, input := range inputs {
+		b.files.Remove(input.Checksum)
+	}
+	return nil
+}
+
+// planIndexMerges returns disjoint groups of files to merge: mergeFanIn files of one level in an active partition,
+// and the smallest files of any level in an idle one.
+func planIndexMerges(files []*catalog.Part, leaseTime time.Duration) [][]*catalog.Part {
+	type partitionKey struct {
+		start     int64
+		isUntimed bool
+	}
+	partitions := map[partitionKey][]*catalog.Part{}
+	for _, file := range files {
+		key := partitionKey{model.FloorTime(file.Times.End, int64(mergePartition)), file.Times.Start == untimed}
+		partitions[key] = append(partitions[key], file)
+	}
+	var merges [][]*catalog.Part
+	for _, partition := range partitions {
+		isIdle := !slices.ContainsFunc(partition, func(file *catalog.Part) bool { return leaseTime-file.CreatedAt < partitionIdleTime })
+		if isIdle {
+			if inputs := selectSmallestFiles(partition); len(inputs) > 1 {
+				merges = append(merges, inputs)
+			}
+			continue
+		}
+		byLevel := map[uint8][]*catalog.Part{}
+		for _, file := range partition {
+			byLevel[file.Level] = append(byLevel[file.Level], file)
+		}
+		for _, level := range byLevel {
+			if inputs := selectSmallestFiles(level); len(inputs) >= mergeFanIn {
+				merges = append(merges, inputs)
+			}
+		}
+	}
+	return merges
+}
+
+// selectSmallestFiles sorts files by size and returns the longest prefix that fits in maxMergedIndexBytes.
+func selectSmallestFiles(files []*catalog.Part) []*catalog.Part {
+	slices.SortStableFunc(files, func(a, b *catalog.Part) int { return cmp.Compare(a.SizeBytes, b.SizeBytes) })
+	var sizeBytes int64
+	for index, file := range files {
+		if sizeBytes += file.SizeBytes; sizeBytes > maxMergedIndexBytes {
+			return files[:index]
+		}
+	}
+	return files
+}

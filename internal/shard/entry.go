@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const entryFormatVersion = 1
+
+// entry is the content of a log entry. docs/formats/log-entry.md describes its encoding.
+type entry struct {
+	// term is the term in which the leader checked the batch for duplicates. In any other term the entry has no effect.
+	term       uint64
+	header     *Header
+	contentKey recordKey // Zero if the batch is applied each time.
+	idKey      recordKey // Zero without an opaque batch ID.
+	payload    Payload
+}
+
+// Payload is a request body as sent, and the options with which every replica decodes it.
+type Payload struct {
+	Body     []byte
+	Encoding otlp.Encoding
+	Options  otlp.Options
+}
+
+// maxPooledBufferBytes keeps an occasional large request from occupying the pool.
+const maxPooledBufferBytes = 4 << 20
+
+var decompressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Decompress calls visit with the decompressed body, which is valid only during the call.
+func (p *Payload) Decompress(visit func(decompressed []byte) error) error {
+	buffer := decompressionBuffers.Get().(*[]byte)
+	defer decompressionBuffers.Put(buffer)
+	decompressed, err := otlp.Decompress(*buffer, p.Encoding, p.Body, otlp.MaxPayloadBytes)
+	if err != nil {
+		return err
+	}
+	if p.Encoding != otlp.EncodingIdentity && len(decompressed) > 0 && cap(decompressed) <= maxPooledBufferBytes {
+		*buffer = decompressed
+	}
+	return visit(decompressed)
+}
+
+func (p *Payload) decode() (batch *otlp.Batch, err error) {
+	err = p.Decompress(func(decompressed []byte) error {
+		batch, err = otlp.Decode(decompressed, p.Options)
+		return err
+	})
+	return batch, err
+}
+
+// encodeBody returns the first part of the encoding, with capacity for appendTrailer. The body comes first so that
+// it is copied before the leader takes the lock under which it completes the header.
+func (e *entry) encodeBody() []byte {
+	const usualTrailerBytes = 256
+	encoded := make([]byte, 0, len(e.payload.Body)+usualTrailerBytes)
+	return wire.AppendBytes(append(encoded, entryFormatVersion), e.payload.Body)
+}
+
+func (e *entry) appendTrailer(encoded []byte) []byte {
+	encoded = appendHeader(binary.AppendUvarint(encoded, e.term), e.header)
+	encoded = append(append(encoded, e.contentKey[:]...), e.idKey[:]...)
+	options := &e.payload.Options
+	for _, value := range [...]int64{
+		int64(e.payload.Encoding), int64(options.Format), int64(options.Version), options.MinTime, options.MaxTime,
+		int64(options.Limits.MaxAttributeCount), int64(options.Limits.MaxNestingDepth),
+	} {
+		encoded = binary.AppendVarint(encoded, value)
+	}
+	return encoded
+}
+
+// decodeEntry returns an entry whose body aliases encoded.
+func decodeEntry(encoded []byte) (entry, error) {
+	reader := wire.NewReader(encoded)
+	if version := reader.ReadUvarint(); version != entryFormatVersion {
+		return entry{}, model.Errorf(model.CodeCorrupt, "log entry has format version=%d, expected %d", version, entryFormatVersion)
+	}
+	decoded := entry{payload: Payload{Body: reader.ReadBytes()}}
+	decoded.term, decoded.header = reader.ReadUvarint(), readHeader(&reader)
+	copy(decoded.contentKey[:], reader.ReadFixed(recordKeyBytes))
+	copy(decoded.idKey[:], reader.ReadFixed(recordKeyBytes))
+	decoded.payload.Encoding = otlp.Encoding(reader.ReadVarint())
+	stream := &decoded.header.Stream
+	decoded.payload.Options = otlp.Options{
+		Tenant: stream.Tenant, Source: stream.Source, Signal: stream.Signal, ReceiveTime: decoded.header.ReceiveTime,
+		Format: otlp.Format(reader.ReadVarint()), Version: int(reader.ReadVarint()),
+		MinTime: reader.ReadVarint(), MaxTime: reader.ReadVarint(),
+		Limits: otlp.Limits{MaxAttributeCount: int(reader.ReadVarint()), MaxNestingDepth: int(reader.ReadVarint())},
+	}
+	return decoded, reader.Err()
+}

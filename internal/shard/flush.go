@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+)
+
+// flushTimeout bounds one flush, so that a stalled peer cannot block the later ones.
+const flushTimeout = 2 * time.Minute
+
+// flush commits the applied entries that are not yet flushed as one part, if any of them had an effect.
+// It is safe on a deposed leader: applied entries are committed, and the catalog accepts one flush per range.
+func (r *replica) flush(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	if err := r.flushing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.flushing.Release(1)
+	if err := r.manager.flushSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.manager.flushSlots.Release(1)
+
+	startedAt := time.Now()
+	logRange := model.LogRange{Shard: r.shard, After: getFlushedIndex(r.manager.options.Catalog, r.shard), Through: r.memtable.seal()}
+	history, records, err := r.getFlushInput(ctx, logRange)
+	if err != nil || len(history.Headers) == 0 {
+		return err
+	}
+	command := catalog.FlushCommand{Log: logRange}
+	indexFiles := buildIndexFiles(records)
+	command.BatchIndexes = make([]catalog.Part, len(indexFiles))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, file := range indexFiles {
+		group.Go(func() (err error) {
+			command.BatchIndexes[index], err = r.manager.batchIndex.writeFile(groupContext, file)
+			return err
+		})
+	}
+	group.Go(func() (err error) {
+		command.Part, err = r.writePart(groupContext, logRange, history)
+		return err
+	})
+	if err = group.Wait(); err == nil {
+		err = r.manager.options.Catalog.CommitFlush(ctx, command)
+	}
+	if err != nil {
+		return fmt.Errorf("flush shard=%d after index=%d through index=%d: %w", r.shard, logRange.After, logRange.Through, err)
+	}
+	r.manager.metrics.flushSeconds.Observe(time.Since(startedAt).Seconds())
+	r.manager.metrics.flushedBytes.Add(float64(command.Part.SizeBytes))
+	return nil
+}
+
+// getFlushInput returns the history and the index records of logRange.
+func (r *replica) getFlushInput(ctx context.Context, logRange model.LogRange) (History, []indexRecord, error) {
+	if err := r.waitForApply(ctx, logRange.Through); err != nil || logRange.Through <= logRange.After {
+		return History{}, nil, err
+	}
+	r.mutex.Lock()
+	base, headers, records := r.base, r.headers, r.records
+	r.mutex.Unlock()
+	if logRange.After < base.Index {
+		return History{}, nil, newMovedError(logRange.After, base.Index)
+	}
+	history := History{Base: base.Advance(headers, logRange.After), Headers: selectHeaders(headers, logRange.After, logRange.Through)}
+	return history, records[countRecordsThrough(records, logRange.After):countRecordsThrough(records, logRange.Through)], nil
+}
+
+func (r *replica) writePart(ctx context.Context, logRange model.LogRange, history History) (*catalog.Part, error) {
+	ranges, err := r.memtable.read(ctx, logRange.After, logRange.Through, nil)
+	if err != nil {
+		return nil, err
+	}
+	blocks := make([]*block.Block, len(ranges))
+	for index, rows := range ranges {
+		blocks[index] = rows.Block.Slice(rows.FirstRow, rows.EndRow)
+	}
+	file, err := part.Encode(blocks, part.Options{Sections: map[string][]byte{CoverageSection: history.Encode()}})
+	if err != nil {
+		return nil, err
+	}
+	locations, err := r.manager.options.Store.Put(ctx, file.Data, model.Hot)
+	if err != nil {
+		return nil, err
+	}
+	return &catalog.Part{
+		Times: file.Times, Segments: file.Segments, SizeBytes: int64(len(file.Data)), TailBytes: file.TailBytes,
+		Checksum: file.Checksum, Locations: locations,
+	}, nil
+}

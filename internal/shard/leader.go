@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// leaderState is what a leader needs, beyond the replicated state, to deduplicate in one term. replica.mutex guards it.
+type leaderState struct {
+	term      uint64
+	sequences map[recordKey]uint64 // Of replica.records.
+	// maxIndexTimes has, by source key, the highest index time of any batch. A batch above it is new.
+	maxIndexTimes map[model.StreamKey]int64
+	streamCounts  map[string]int                      // By tenant.
+	pending       map[model.StreamKey]*pendingBatches // By source key.
+}
+
+// pendingBatches is the batches of one source and signal that are proposed but not applied, and those waiting to be.
+type pendingBatches struct {
+	inFlight    []*Batch
+	waiterCount int
+	changed     chan struct{} // If not nil, closes when inFlight changes.
+}
+
+func newLeaderState(term uint64, table *Table, records []indexRecord) *leaderState {
+	leader := &leaderState{term: term, pending: map[model.StreamKey]*pendingBatches{}}
+	leader.indexStreams(table)
+	leader.indexRecords(records)
+	return leader
+}
+
+func (l *leaderState) indexStreams(table *Table) {
+	l.maxIndexTimes, l.streamCounts = map[model.StreamKey]int64{}, map[string]int{}
+	for _, stream := range table.Streams {
+		l.addStream(stream, true)
+	}
+}
+
+func (l *leaderState) addStream(stream *Stream, isNew bool) {
+	source := getSourceKey(stream.Key)
+	l.maxIndexTimes[source] = max(l.maxIndexTimes[source], stream.maxIndexTime)
+	if isNew {
+		l.streamCounts[source.Tenant]++
+	}
+}
+
+func (l *leaderState) indexRecords(records []indexRecord) {
+	l.sequences = make(map[recordKey]uint64, len(records))
+	for _, record := range records {
+		l.sequences[record.key] = record.sequence
+	}
+}
+
+func (l *leaderState) listInFlight(batch *Batch) []*Batch {
+	if pending := l.pending[getSourceKey(batch.entry.header.Stream)]; pending != nil {
+		return pending.inFlight
+	}
+	return nil
+}
+
+// updatePending calls update with the pending batches of the source of batch, which exist only while they are used.
+func (l *leaderState) updatePending(batch *Batch, update func(*pendingBatches)) {
+	source := getSourceKey(batch.entry.header.Stream)
+	pending := l.pending[source]
+	if pending == nil {
+		pending = &pendingBatches{}
+		l.pending[source] = pending
+	}
+	if update(pending); len(pending.inFlight) == 0 && pending.waiterCount == 0 {
+		delete(l.pending, source)
+	}
+}
+
+func (l *leaderState) addInFlight(batch *Batch) {
+	l.updatePending(batch, func(pending *pendingBatches) {
+		pending.inFlight = append(pending.inFlight, batch)
+		notifyWaiters(&pending.changed)
+	})
+}
+
+func (l *leaderState) removeInFlight(batch *Batch) {
+	l.updatePending(batch, func(pending *pendingBatches) {
+		pending.inFlight = slices.DeleteFunc(pending.inFlight, func(other *Batch) bool { return other == batch })
+		notifyWaiters(&pending.changed)
+	})
+}
+
+// resign wakes every waiting batch.
+func (l *leaderState) resign() {
+	for _, pending := range l.pending {
+		notifyWaiters(&pending.changed)
+	}
+}

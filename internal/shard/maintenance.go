@@ -1,0 +1,169 @@
+package shard
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maintenanceInterval = 100 * time.Millisecond
+	flushRetryDelay     = time.Second
+	// releaseDelay keeps flushed rows in memory for the queries that were planned before the flush committed.
+	releaseDelay = 2 * time.Second
+
+	spillInterval = time.Minute
+	// A stream leaves the table after streamIdleTime without a batch, or after crowdedIdleTime while a tenant has
+	// more than half of its stream limit.
+	streamIdleTime  = 24 * time.Hour
+	crowdedIdleTime = 20 * time.Minute
+)
+
+// Backlog is the memory that the memtables of a node occupy. It is immutable.
+type Backlog struct {
+	LimitBytes    int64
+	TotalBytes    int64
+	BytesByTenant map[string]int64
+}
+
+// schedule is the timers of a replica. Only Run uses them, except for isFlushing.
+type schedule struct {
+	flushAt      time.Time // Zero while nothing is unflushed.
+	spillAt      time.Time
+	releaseAt    time.Time
+	releaseIndex uint64 // The flushed index to release at releaseAt.
+	isFlushing   atomic.Bool
+}
+
+// Run flushes the shards that this node leads and releases flushed entries on all replicas, until ctx ends.
+func (m *Manager) Run(ctx context.Context) {
+	var flushes sync.WaitGroup
+	defer flushes.Wait()
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			for _, r := range m.maintainReplicas(now) {
+				r.schedule.flushAt = time.Time{}
+				r.schedule.isFlushing.Store(true)
+				flushes.Go(func() { m.runFlush(ctx, r) })
+			}
+		}
+	}
+}
+
+// maintainReplicas releases flushed entries, publishes the backlog, and returns the replicas that are due to flush.
+func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
+	backlog := &Backlog{LimitBytes: m.options.MemtableBytes, BytesByTenant: map[string]int64{}}
+	isUnderPressure := m.GetBacklog().TotalBytes > backlog.LimitBytes/2
+	var largest *replica
+	var largestBytes, idleBytes int64
+	for _, r := range m.listReplicas() {
+		flushedIndex := getFlushedIndex(m.options.Catalog, r.shard)
+		r.releaseIfDue(now, flushedIndex, isUnderPressure)
+		r.spillIfDue(now)
+		unflushedBytes := r.memtable.measure(flushedIndex, backlog.BytesByTenant)
+		switch {
+		case r.schedule.isFlushing.Load() || !r.isFlushNeeded(now, flushedIndex):
+		case unflushedBytes >= m.options.FlushBytes || !now.Before(r.schedule.flushAt):
+			due = append(due, r)
+		default:
+			if idleBytes += unflushedBytes; unflushedBytes > largestBytes {
+				largest, largestBytes = r, unflushedBytes
+			}
+		}
+	}
+	// The rows that no flush has taken may fill a third of the limit. The rest is for those that are being flushed.
+	if idleBytes > backlog.LimitBytes/3 {
+		due = append(due, largest)
+	}
+	for _, sizeBytes := range backlog.BytesByTenant {
+		backlog.TotalBytes += sizeBytes
+	}
+	m.backlog.Store(backlog)
+	return due
+}
+
+func (m *Manager) runFlush(ctx context.Context, r *replica) {
+	defer r.schedule.isFlushing.Store(false)
+	err := r.flush(ctx)
+	if err == nil {
+		err = m.batchIndex.mergeFiles(ctx, r.shard)
+	}
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	m.metrics.flushFailures.Inc()
+	m.options.Logger.Warn("flush failed", "shard", r.shard, "error", err)
+	select {
+	case <-ctx.Done():
+	case <-time.After(flushRetryDelay):
+	}
+}
+
+// isFlushNeeded reports whether the replica leads and has unflushed batches. It sets the deadline of their flush,
+// with jitter that staggers the shards. A follower keeps a deadline too, so that elections cannot postpone it.
+func (r *replica) isFlushNeeded(now time.Time, flushedIndex uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.headers) == 0 || r.headers[len(r.headers)-1].Index <= flushedIndex {
+		r.schedule.flushAt = time.Time{}
+		return false
+	}
+	if r.schedule.flushAt.IsZero() {
+		interval := r.manager.options.FlushInterval
+		r.schedule.flushAt = now.Add(interval*3/4 + rand.N(interval/2+1))
+	}
+	return r.leader != nil
+}
+
+func (r *replica) releaseIfDue(now time.Time, flushedIndex uint64, isUnderPressure bool) {
+	r.mutex.Lock()
+	baseIndex, appliedIndex := r.base.Index, r.table.Index
+	r.mutex.Unlock()
+	schedule := &r.schedule
+	if schedule.releaseIndex <= baseIndex && flushedIndex > baseIndex {
+		schedule.releaseIndex, schedule.releaseAt = flushedIndex, now.Add(releaseDelay)
+		schedule.flushAt = time.Time{}
+	}
+	if baseIndex < schedule.releaseIndex && schedule.releaseIndex <= appliedIndex && (isUnderPressure || !now.Before(schedule.releaseAt)) {
+		r.release(schedule.releaseIndex)
+	}
+}
+
+func (r *replica) spillIfDue(now time.Time) {
+	if now.Before(r.schedule.spillAt) {
+		return
+	}
+	r.schedule.spillAt = now.Add(spillInterval)
+	// The replicated clock keeps a jump of this node's clock from removing active streams.
+	currentTime := min(now.UnixNano(), r.manager.options.Catalog.State().GetRetentionTime())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader == nil {
+		return
+	}
+	idleTime := streamIdleTime
+	for _, streamCount := range r.leader.streamCounts {
+		if streamCount > r.manager.options.MaxStreamsPerTenant/2 {
+			idleTime = crowdedIdleTime
+		}
+	}
+	r.proposeSpillLocked(currentTime - int64(idleTime))
+}
+
+// proposeSpillLocked proposes to spill the streams whose last batch was received before receiveTime, if there are any.
+func (r *replica) proposeSpillLocked(receiveTime int64) {
+	for _, stream := range r.table.Streams {
+		if stream.ReceiveTime < receiveTime {
+			spill := entry{term: r.leader.term, header: &Header{SpillBefore: receiveTime}}
+			_, _ = r.log.propose(spill.appendTrailer(spill.encodeBody()), nil) // The next check repeats a lost proposal.
+			return
+		}
+	}
+}

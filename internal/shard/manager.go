@@ -1,0 +1,207 @@
+// Package shard is the replicated state machine of a commit log: streams, deduplication, memtables and flushes.
+//
+// Invariants:
+//   - Each batch applies once, and the batches of a stream apply in sequence without gaps.
+//   - The Table at a log index is a function of the entries up to that index.
+//   - A replica releases an entry only after the catalog has committed its flush.
+//   - The deduplication record of every applied batch is in the replica's memory or in a committed batch index file.
+package shard
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+// Catalog is the part of control.Client that shards use.
+type Catalog interface {
+	State() *catalog.State
+	Sync(ctx context.Context) error
+	CommitFlush(ctx context.Context, command catalog.FlushCommand) error
+	CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error
+}
+
+// FileStore is the part of tier.Store that shards use.
+type FileStore interface {
+	Put(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error)
+	ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error)
+}
+
+// Options configures a Manager.
+type Options struct {
+	Transport *rpc.Transport
+	Catalog   Catalog
+	Store     FileStore
+
+	FlushInterval       time.Duration // Mean age of the oldest batch at a flush. Default 30 s.
+	FlushBytes          int64         // Memtable size at which a shard flushes. Default 64 MiB.
+	MemtableBytes       int64         // Limit on the column data of all memtables. Default 512 MiB.
+	IndexCacheBytes     int64         // Limit on cached batch index files. Default 64 MiB.
+	MaxStreamsPerTenant int           // In the table of one shard. Default 200,000.
+	Logger              *slog.Logger
+	Registerer          prometheus.Registerer
+}
+
+// Manager owns the shard replicas of one node. It is safe for concurrent use.
+type Manager struct {
+	options    Options
+	gapTimeout time.Duration
+	batchIndex batchIndex
+	flushSlots *semaphore.Weighted // Leaves processors for acknowledgements and queries.
+	backlog    atomic.Pointer[Backlog]
+	metrics    metrics
+
+	mutex       sync.RWMutex
+	replicas    map[model.ShardID]*replica
+	leaderHints map[model.ShardID]model.Peer // The last node that answered as the leader.
+}
+
+// NewManager registers the RPC handlers. Nothing is flushed until Run.
+func NewManager(options Options) *Manager {
+	options.FlushInterval = cmp.Or(options.FlushInterval, 30*time.Second)
+	options.FlushBytes = cmp.Or(options.FlushBytes, 64<<20)
+	options.MemtableBytes = cmp.Or(options.MemtableBytes, 512<<20)
+	options.MaxStreamsPerTenant = cmp.Or(options.MaxStreamsPerTenant, 200_000)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	m := &Manager{
+		options: options, gapTimeout: gapTimeout, flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		batchIndex: batchIndex{options.Catalog, options.Store, cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20))},
+		replicas:   map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
+	}
+	m.backlog.Store(&Backlog{LimitBytes: options.MemtableBytes})
+	m.metrics = newMetrics(m)
+	rpc.Register(options.Transport, flushMethod, m.handleFlush)
+	return m
+}
+
+// NewStateMachine returns the state machine of the local replica of a shard's group.
+func (m *Manager) NewStateMachine(group *consensus.Group) consensus.StateMachine {
+	return m.addReplica(model.ShardID(group.ID()-control.GetShardGroup(0)), raftLog{group})
+}
+
+func (m *Manager) addReplica(shard model.ShardID, log replicatedLog) *replica {
+	r := newReplica(m, shard, log)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.replicas[shard] = r
+	return r
+}
+
+func (m *Manager) removeReplica(r *replica) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.replicas[r.shard] == r {
+		delete(m.replicas, r.shard)
+	}
+}
+
+// getReplica returns the local replica of shard, or an error with the given code.
+func (m *Manager) getReplica(shard model.ShardID, code model.Code) (*replica, error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if r := m.replicas[shard]; r != nil {
+		return r, nil
+	}
+	return nil, model.Errorf(code, "this node has no replica of shard=%d", shard)
+}
+
+func (m *Manager) listReplicas() []*replica {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.SortedFunc(maps.Values(m.replicas), func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
+}
+
+func getFlushedIndex(source Catalog, shard model.ShardID) uint64 {
+	if entry := source.State().GetShard(shard); entry != nil {
+		return entry.FlushedIndex
+	}
+	return 0
+}
+
+// GetBacklog returns a recent measurement of the memtables.
+func (m *Manager) GetBacklog() *Backlog { return m.backlog.Load() }
+
+// ReportShards returns the progress of the shards that this node leads.
+func (m *Manager) ReportShards() []catalog.ShardReport {
+	var reports []catalog.ShardReport
+	for _, r := range m.listReplicas() {
+		r.mutex.Lock()
+		if r.leader != nil {
+			reports = append(reports, catalog.ShardReport{Shard: r.shard, AppliedIndex: r.table.Index, OldestUnflushed: r.oldestRecordTime})
+		}
+		r.mutex.Unlock()
+	}
+	return reports
+}
+
+// getLeadingReplica returns the local replica of shard, or CodeNotLeader unless that leads.
+func (m *Manager) getLeadingReplica(shard model.ShardID) (*replica, error) {
+	r, err := m.getReplica(shard, model.CodeNotLeader)
+	if err != nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader == nil {
+		return nil, r.newNotLeaderError()
+	}
+	return r, nil
+}
+
+// Append commits the batch that decode returns, unless it is a duplicate. decode is called only if this node leads
+// shard. The batch's records must not be released after an error, because the batch can still apply.
+func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func() (*Batch, error)) (Receipt, error) {
+	r, err := m.getLeadingReplica(shard)
+	if err != nil {
+		return Receipt{}, err
+	}
+	batch, err := decode()
+	if err != nil {
+		return Receipt{}, err
+	}
+	return r.append(ctx, batch)
+}
+
+// ReadLog returns the rows of tenant and signal in logRange from the local replica, after waiting for it to apply
+// the range. The error is CodeMoved if the range was flushed and released, and CodeUnavailable if the node has no
+// replica that is caught up.
+func (m *Manager) ReadLog(ctx context.Context, logRange model.LogRange, tenant string, signal model.Signal) ([]Rows, error) {
+	r, err := m.getAppliedReplica(ctx, logRange.Shard, logRange.Through)
+	if err != nil {
+		return nil, err
+	}
+	return r.memtable.read(ctx, logRange.After, logRange.Through, &builderKey{tenant, signal})
+}
+
+// ReadHistory returns from the local replica a history that ends at position, with the errors of ReadLog.
+func (m *Manager) ReadHistory(ctx context.Context, position model.LogPosition) (History, error) {
+	r, err := m.getAppliedReplica(ctx, position.Shard, position.Index)
+	if err != nil {
+		return History{}, err
+	}
+	return r.getHistory(position.Index)
+}
+
+func (m *Manager) getAppliedReplica(ctx context.Context, shard model.ShardID, index uint64) (*replica, error) {
+	r, err := m.getReplica(shard, model.CodeUnavailable)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.waitForApply(ctx, index)
+}

@@ -1,0 +1,275 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// applyTimeout bounds the wait of a read for a replica that is behind, so that the caller can try another.
+const applyTimeout = 2 * time.Second
+
+// replicatedLog is the part of a Raft group that a replica uses. The model test implements it with injected faults.
+type replicatedLog interface {
+	propose(data []byte, local any) (proposal, error)
+	ReadEntries(after, through uint64, visit func(index uint64, data []byte) error) error
+	Compact(index uint64, snapshot []byte)
+	Status() consensus.Status
+}
+
+type proposal interface {
+	Wait(context.Context) (any, error)
+}
+
+type raftLog struct{ *consensus.Group }
+
+func (l raftLog) propose(data []byte, local any) (proposal, error) { return l.Propose(data, local) }
+
+// replica is the local state machine of one shard.
+type replica struct {
+	manager  *Manager
+	shard    model.ShardID
+	log      replicatedLog
+	memtable memtable
+	flushing *semaphore.Weighted // Held during a flush.
+	schedule schedule
+
+	// applying is held while the applied or the base index changes. It is taken before mutex and memtable.mutex.
+	applying sync.Mutex
+
+	mutex    sync.Mutex
+	isClosed bool
+	base     *Table        // At the index through which the log is flushed and released. Immutable.
+	table    *Table        // At the applied index.
+	headers  []*Header     // Of the effective entries after base. Elements are never overwritten.
+	records  []indexRecord // Of the entries after base, in log order. Elements are never overwritten.
+	// oldestRecordTime is the minimum over headers, or math.MaxInt64.
+	oldestRecordTime int64
+	applied          chan struct{} // If not nil, closes at the next apply.
+	leader           *leaderState  // Nil unless this replica leads and has applied all earlier terms.
+}
+
+func newReplica(manager *Manager, shard model.ShardID, log replicatedLog) *replica {
+	r := &replica{manager: manager, shard: shard, log: log, memtable: memtable{log: log}, flushing: semaphore.NewWeighted(1)}
+	r.reset(NewTable())
+	return r
+}
+
+func (r *replica) reset(base *Table) {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	r.memtable.reset(base.Index)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.base, r.table = base, base.Advance(nil, base.Index)
+	r.headers, r.records, r.oldestRecordTime = nil, nil, math.MaxInt64
+	notifyWaiters(&r.applied)
+}
+
+// notifyWaiters closes and clears a channel that getNotification created.
+func notifyWaiters(channel *chan struct{}) {
+	if *channel != nil {
+		close(*channel)
+		*channel = nil
+	}
+}
+
+func getNotification(channel *chan struct{}) <-chan struct{} {
+	if *channel == nil {
+		*channel = make(chan struct{})
+	}
+	return *channel
+}
+
+// Restore implements consensus.StateMachine.
+func (r *replica) Restore(index uint64, snapshot []byte) {
+	history, err := DecodeHistory(snapshot)
+	if err != nil || history.Base == nil {
+		// The log has verified the checksum, so another version wrote the snapshot. Continuing would lose data.
+		panic(fmt.Errorf("restore shard=%d at index=%d: unsupported snapshot: %w", r.shard, index, err))
+	}
+	r.reset(history.Base)
+}
+
+// OnLeadershipChange implements consensus.StateMachine.
+func (r *replica) OnLeadershipChange(isLeader bool, term uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader != nil {
+		r.leader.resign()
+		r.leader = nil
+	}
+	if isLeader {
+		r.leader = newLeaderState(term, r.table, r.records)
+	}
+}
+
+// Close implements consensus.StateMachine.
+func (r *replica) Close() {
+	r.OnLeadershipChange(false, 0)
+	r.manager.removeReplica(r)
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed = true
+}
+
+// Apply implements consensus.StateMachine. The result for a batch is a Receipt or an error.
+func (r *replica) Apply(index, term uint64, data []byte, local any) any {
+	var logEntry entry
+	var decoded *block.Block
+	batch, isLocal := local.(*Batch)
+	if isLocal {
+		logEntry, decoded = batch.entry, batch.Records.Block
+	} else if data != nil {
+		var err error
+		if logEntry, err = decodeEntry(data); err != nil {
+			panic(fmt.Errorf("apply shard=%d index=%d: %w", r.shard, index, err)) // See Restore.
+		}
+	}
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	header := logEntry.header
+	// Only the holder of r.applying changes the table, so the decision holds while the rows are copied without r.mutex.
+	isEffective := header != nil && logEntry.term == term && r.table.isNext(header)
+	r.memtable.add(index, isEffective && !header.Times.IsEmpty(), decoded)
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.table.Index = index
+	notifyWaiters(&r.applied)
+	if isLocal && r.leader != nil {
+		r.leader.removeInFlight(batch)
+	}
+	switch {
+	case header == nil:
+		return nil
+	case !isEffective:
+		return newGapError(header, r.table.getNextSequence(header))
+	}
+	header.Index = index
+	r.headers = append(r.headers, header)
+	if header.SpillBefore != 0 {
+		r.spillLocked(header)
+		return nil
+	}
+	return r.addBatchLocked(&logEntry)
+}
+
+func (r *replica) addBatchLocked(logEntry *entry) Receipt {
+	header := logEntry.header
+	stream := r.table.apply(header)
+	if r.leader != nil {
+		r.leader.addStream(stream, stream.FirstIndex == header.Index)
+	}
+	r.oldestRecordTime = min(r.oldestRecordTime, header.getOldestRecordTime())
+	record := indexRecord{sequence: stream.Sequence, logIndex: header.Index, time: header.ReceiveTime}
+	if record.key = logEntry.idKey; record.key != (recordKey{}) {
+		r.addRecordLocked(record)
+	}
+	if record.key = logEntry.contentKey; record.key != (recordKey{}) {
+		if record.isUntimed = header.IndexTime == untimed; !record.isUntimed {
+			record.time = header.IndexTime
+		}
+		r.addRecordLocked(record)
+	}
+	return Receipt{Sequence: stream.Sequence, Position: model.LogPosition{Shard: r.shard, Index: header.Index}}
+}
+
+// spillLocked moves the sequence numbers of idle streams from the table to the batch index.
+func (r *replica) spillLocked(header *Header) {
+	for _, stream := range r.table.spill(header.SpillBefore) {
+		r.addRecordLocked(indexRecord{
+			key: hashStreamKey(stream.Key), sequence: stream.Sequence, logIndex: header.Index, time: header.SpillBefore, isUntimed: true,
+		})
+	}
+	if r.leader != nil {
+		r.leader.indexStreams(r.table)
+	}
+}
+
+func (r *replica) addRecordLocked(record indexRecord) {
+	r.records = append(r.records, record)
+	if r.leader != nil {
+		r.leader.sequences[record.key] = record.sequence
+	}
+}
+
+func countRecordsThrough(records []indexRecord, through uint64) int {
+	return sort.Search(len(records), func(index int) bool { return records[index].logIndex > through })
+}
+
+// release discards the memory and the log of the applied entries up to flushedIndex, whose flush has committed.
+func (r *replica) release(flushedIndex uint64) {
+	history, err := r.getHistory(flushedIndex)
+	if err != nil {
+		return // A Raft snapshot has replaced the state with a newer one.
+	}
+	base := history.Base.Advance(history.Headers, flushedIndex)
+	snapshot := History{Base: base}.Encode()
+
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	if r.isClosed || r.base.Index >= flushedIndex {
+		return
+	}
+	r.memtable.release(flushedIndex)
+	r.log.Compact(flushedIndex, snapshot)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.base = base
+	r.headers = slices.Clone(selectHeaders(r.headers, flushedIndex, math.MaxUint64))
+	r.records = slices.Clone(r.records[countRecordsThrough(r.records, flushedIndex):])
+	r.oldestRecordTime = math.MaxInt64
+	for _, header := range r.headers {
+		r.oldestRecordTime = min(r.oldestRecordTime, header.getOldestRecordTime())
+	}
+	if r.leader != nil {
+		r.leader.indexRecords(r.records)
+	}
+}
+
+// getHistory returns the history from the base table through an applied index.
+func (r *replica) getHistory(through uint64) (History, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if through < r.base.Index {
+		return History{}, newMovedError(through, r.base.Index)
+	}
+	return History{Base: r.base, Headers: selectHeaders(r.headers, r.base.Index, through)}, nil
+}
+
+func (r *replica) waitForApply(ctx context.Context, index uint64) error {
+	var timeout <-chan time.Time
+	for {
+		r.mutex.Lock()
+		appliedIndex := r.table.Index
+		if appliedIndex >= index {
+			r.mutex.Unlock()
+			return nil
+		}
+		applied := getNotification(&r.applied)
+		r.mutex.Unlock()
+		if timeout == nil {
+			timeout = time.After(applyTimeout)
+		}
+		select {
+		case <-applied:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timeout:
+			return model.Errorf(model.CodeUnavailable, "the replica of shard=%d has applied_index=%d, expected %d", r.shard, appliedIndex, index)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	flushMethod = "shard.flush"
+	// failoverTimeout is the time for which a call looks for a leader. It covers an election, and leaves time for the
+	// refusal within the 5 s attempt of a stock OpenTelemetry Collector.
+	failoverTimeout = 3500 * time.Millisecond
+	minRetryDelay   = 5 * time.Millisecond
+	maxRetryDelay   = 100 * time.Millisecond
+	// slowFailureTime separates the timeout of a silent node from a refusal. The call avoids such a node from then on,
+	// so that it finds the new leader instead of waiting for a second timeout.
+	slowFailureTime = 500 * time.Millisecond
+)
+
+// CallLeader runs call for the presumed leader of shard, and for other nodes while the error is CodeNotLeader.
+// call returns CodeNotLeader for every failure that it may repeat. The last such failure becomes CodeUnavailable.
+func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func(leader model.Peer) error) error {
+	deadline := time.Now().Add(failoverTimeout)
+	var silent, tried []model.NodeID
+	err := model.Errorf(model.CodeNotLeader, "no replica is known")
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		tried = append(tried[:0], silent...)
+		for target := m.chooseTarget(shard, model.Peer{}, tried); target.ID != 0 && time.Now().Before(deadline); {
+			startedAt := time.Now()
+			if err = call(target); !model.HasCode(err, model.CodeNotLeader) {
+				if len(tried) > 0 {
+					m.setLeaderHint(shard, target)
+				}
+				return err
+			}
+			if tried = append(tried, target.ID); time.Since(startedAt) > slowFailureTime {
+				silent = append(silent[:0], target.ID)
+			}
+			target = m.chooseTarget(shard, model.AsError(err).Leader, tried)
+		}
+		if time.Now().After(deadline) {
+			return model.Errorf(model.CodeUnavailable, "shard=%d has no reachable leader: %v", shard, err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay/2 + rand.N(delay)):
+		}
+	}
+}
+
+func (m *Manager) setLeaderHint(shard model.ShardID, leader model.Peer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.leaderHints[shard] = leader
+}
+
+// chooseTarget returns the likeliest leader of shard that is not in tried, or zero. redirect can be zero.
+func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, tried []model.NodeID) model.Peer {
+	isCandidate := func(id model.NodeID) bool { return id != 0 && !slices.Contains(tried, id) }
+	if isCandidate(redirect.ID) {
+		return redirect
+	}
+	m.mutex.RLock()
+	local, hint := m.replicas[shard], m.leaderHints[shard]
+	m.mutex.RUnlock()
+	if local != nil {
+		if leader := local.log.Status().Leader; isCandidate(leader.ID) {
+			return leader
+		}
+	}
+	state := m.options.Catalog.State()
+	entry := state.GetShard(shard)
+	if entry == nil {
+		return model.Peer{}
+	}
+	for _, ids := range [...][]model.NodeID{{hint.ID, entry.Leader}, entry.Voters, entry.DesiredNodes} {
+		for _, id := range ids {
+			// A node that the catalog marks as down is still called if another replica redirects to it.
+			if node := state.GetNode(id); node != nil && node.Up && isCandidate(id) {
+				return node.Peer
+			}
+		}
+	}
+	return model.Peer{}
+}
+
+// FlushAll returns once every batch that the cluster acknowledged before the call is in a committed part.
+func (m *Manager) FlushAll(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, entry := range m.options.Catalog.State().ListShards() {
+		group.Go(func() error {
+			return m.CallLeader(groupContext, entry.ID, func(leader model.Peer) error {
+				_, err := rpc.Invoke[model.ShardID, struct{}](groupContext, m.options.Transport, leader, rpc.Control, flushMethod, entry.ID)
+				return AllowRetry(err)
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return model.Errorf(model.CodeUnavailable, "flush all shards: %v", err)
+	}
+	return m.options.Catalog.Sync(ctx)
+}
+
+// AllowRetry gives err the code on which CallLeader repeats a call, unless err is nil or already has it.
+func AllowRetry(err error) error {
+	if err == nil || model.HasCode(err, model.CodeNotLeader) {
+		return err
+	}
+	return model.Errorf(model.CodeNotLeader, "%v", err)
+}
+
+func (m *Manager) handleFlush(ctx context.Context, shard model.ShardID) (struct{}, error) {
+	r, err := m.getLeadingReplica(shard)
+	if err != nil {
+		return struct{}{}, err
+	}
+	// An entry without effect commits only under the current leader, which has then applied every acknowledged batch.
+	barrier := entry{header: &Header{}} // No term is zero.
+	proposed, err := r.log.propose(barrier.appendTrailer(barrier.encodeBody()), nil)
+	if err == nil {
+		_, err = proposed.Wait(ctx)
+	}
+	if err != nil {
+		return struct{}{}, fmt.Errorf("confirm the leadership of shard=%d: %w", shard, err)
+	}
+	return struct{}{}, r.flush(ctx)
+}
