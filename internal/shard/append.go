@@ -64,7 +64,8 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 			err = outcome.err
 		case outcome.duplicateSequence != 0:
 			position := model.LogPosition{Shard: r.shard, Index: r.table.Index}
-			return Receipt{IsDuplicate: true, Sequence: outcome.duplicateSequence, Position: position}, nil
+			isRetry := batch.entry.contentKey != recordKey{} // Otherwise only the forwarding was repeated.
+			return Receipt{IsDuplicate: isRetry, Sequence: outcome.duplicateSequence, Position: position}, nil
 		default:
 			return a.commitLocked()
 		}
@@ -143,28 +144,30 @@ func (a *attempt) decideBySequenceLocked() decision {
 
 func (a *attempt) decideByKeyLocked() decision {
 	logEntry := &a.batch.entry
-	if logEntry.contentKey == (recordKey{}) {
-		return decision{}
-	}
-	hasID := logEntry.idKey != recordKey{}
+	hasContentKey, hasID := logEntry.contentKey != recordKey{}, logEntry.idKey != recordKey{}
 	for _, other := range a.leader.listInFlight(a.batch) {
-		if other.entry.contentKey == logEntry.contentKey || (hasID && other.entry.idKey == logEntry.idKey) {
+		if (hasContentKey && other.entry.contentKey == logEntry.contentKey) || (hasID && other.entry.idKey == logEntry.idKey) {
 			return decision{mustWait: true}
 		}
 	}
-	isIDUsed := hasID && a.findLocked(logEntry.idKey, a.getRecentTimes()) != 0
-	// In the common case the batch is newer than all others of its source, so it cannot be a retry.
-	if !isIDUsed && a.header.IndexTime > max(a.leader.maxIndexTimes[getSourceKey(a.header.Stream)], a.table.spilledIndexTime) {
-		return decision{}
+	var idSequence uint64
+	if hasID {
+		idSequence = a.findLocked(logEntry.idKey, a.getRecentTimes())
 	}
-	if isIDUsed {
+	switch {
+	case !hasContentKey:
+		return decision{duplicateSequence: idSequence}
+	case idSequence != 0:
 		if sequence := a.findContentLocked(); sequence != 0 {
 			return decision{duplicateSequence: sequence}
 		}
 		return decision{err: model.Errorf(model.CodeConflict, "batch_id=%q of source=%q signal=%s was used for a different payload",
 			a.batch.batchID, a.header.Stream.Source, a.header.Stream.Signal)}
+	case a.header.IndexTime > max(a.leader.maxIndexTimes[getSourceKey(a.header.Stream)], a.table.spilledIndexTime):
+		return decision{} // The common case: the batch is newer than all others of its source, so it is not a retry.
+	default:
+		return decision{duplicateSequence: a.findLocked(logEntry.contentKey, getInstant(a.header.IndexTime))}
 	}
-	return decision{duplicateSequence: a.findLocked(logEntry.contentKey, getInstant(a.header.IndexTime))}
 }
 
 // findContentLocked looks for the payload of a batch whose ID is known to be used.

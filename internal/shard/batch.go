@@ -19,6 +19,9 @@ type Metadata struct {
 	IsDeclared bool
 	IsClosed   bool
 	IsShared   bool // See Header.IsShared.
+	// DeliveryID is random for each client request. It keeps a node that repeats the forwarding of a request from
+	// duplicating a batch that has no other ID.
+	DeliveryID uint64
 }
 
 // Batch is a decoded batch that is ready for Manager.Append.
@@ -49,7 +52,7 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 		header.PrecedingTime = findNewestTime(records.Block.GetTimes(), records.Times.End-int64(minRecordInterval))
 	}
 	batch := &Batch{Records: records, batchID: metadata.BatchID, entry: entry{header: header, payload: payload}}
-	batch.deriveKeys(xxh3.Hash128(decompressed))
+	batch.deriveKeys(xxh3.Hash128(decompressed), metadata.DeliveryID)
 	return batch, nil
 }
 
@@ -69,9 +72,10 @@ const (
 	domainOpaqueID
 	domainContent
 	domainStream
+	domainDelivery
 )
 
-func (b *Batch) deriveKeys(digest xxh3.Uint128) {
+func (b *Batch) deriveKeys(digest xxh3.Uint128, deliveryID uint64) {
 	header := b.entry.header
 	digestBytes := digest.Bytes()
 	var scratch [256]byte
@@ -83,8 +87,11 @@ func (b *Batch) deriveKeys(digest xxh3.Uint128) {
 	case b.batchID != "":
 		identity := wire.AppendBytes(appendStreamKey(append(scratch[:0], domainOpaqueID), &source), b.batchID)
 		b.entry.idKey, b.entry.contentKey = hashRecordKey(identity), hashRecordKey(append(identity, digestBytes[:]...))
-	case header.Times.IsEmpty() || (source.Signal == model.Logs && !b.Records.HasSubsecondTime):
-		return // An equal payload can be a legitimate repeat.
+	case header.Times.IsEmpty():
+		return
+	case source.Signal == model.Logs && !b.Records.HasSubsecondTime: // An equal payload can be a legitimate repeat.
+		b.entry.idKey = hashRecordKey(binary.AppendUvarint(appendStreamKey(append(scratch[:0], domainDelivery), &source), deliveryID))
+		return
 	default:
 		b.entry.contentKey = hashRecordKey(append(appendStreamKey(append(scratch[:0], domainContent), &source), digestBytes[:]...))
 		return

@@ -16,8 +16,8 @@ type entry struct {
 	// term is the term in which the leader checked the batch for duplicates. In any other term the entry has no effect.
 	term       uint64
 	header     *Header
-	contentKey recordKey // Zero if the batch is applied each time.
-	idKey      recordKey // Zero without an opaque batch ID.
+	contentKey recordKey // Of the batch ID and the payload. Zero if the batch is applied each time.
+	idKey      recordKey // Of the opaque batch ID or, without contentKey, of the delivery ID. Can be zero.
 	payload    Payload
 }
 

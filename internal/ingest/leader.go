@@ -1,0 +1,131 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+const (
+	// maxClockSkew is the time by which a record or a watermark may lie in the future.
+	maxClockSkew = time.Hour
+	// A node stops accepting batches when less than a twentieth of its disk, and less than maxDiskReserveBytes, is free.
+	// Flushes and rewrites need that space to free the log.
+	diskReserveDivisor  = 20
+	maxDiskReserveBytes = 512 << 20
+)
+
+// append decodes and commits a batch, if this node leads its shard.
+func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, error) {
+	stream := &routed.Metadata.Stream
+	ticket := s.decoding.newTicket(stream.Tenant, stream.Signal)
+	defer ticket.Release()
+	var batch *shard.Batch
+	receipt, err := s.options.Shards.Append(ctx, routed.Shard, func() (_ *shard.Batch, err error) {
+		batch, err = s.decode(ctx, ticket, routed)
+		return batch, err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	records := batch.Records
+	defer records.Release()
+	if !receipt.IsDuplicate {
+		s.metrics.countRecords(stream.Signal, records)
+	}
+	return Result{
+		Duplicate: receipt.IsDuplicate, Sequence: receipt.Sequence, Position: receipt.Position,
+		RejectedCount: records.RejectedCount, RejectedMessage: records.RejectedMessage,
+		SampleCount: records.SampleCount, HistogramCount: records.HistogramCount, ExemplarCount: records.ExemplarCount,
+	}, nil
+}
+
+func (s *Service) decode(ctx context.Context, ticket *Ticket, routed *routedBatch) (batch *shard.Batch, err error) {
+	stream := &routed.Metadata.Stream
+	var disk catalog.DiskUsage
+	if node := s.options.Catalog.GetNode(s.options.Transport.Self().ID); node != nil {
+		disk = node.Disk
+	}
+	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), disk); err != nil {
+		return nil, err
+	}
+	payload := shard.Payload{Body: routed.body, Encoding: routed.Encoding, Options: s.getDecodeOptions(stream.Tenant, routed.Format)}
+	if routed.Metadata.IsDeclared && routed.Metadata.Watermark > payload.Options.MaxTime {
+		return nil, model.Errorf(model.CodeInvalidArgument, "X-Watermark=%s is more than %s after the server time %s; check the sender's clock",
+			model.Time(routed.Metadata.Watermark), maxClockSkew, model.Time(payload.Options.ReceiveTime))
+	}
+	err = s.decompress(ctx, ticket, routed, func(decompressed []byte) error {
+		if err := s.rates.consume(stream.Tenant, stream.Signal, cmp.Or(routed.JSONBytes, int64(len(decompressed)))); err != nil {
+			return err
+		}
+		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressed)))
+		batch, err = shard.DecodeBatch(&routed.Metadata, payload, decompressed)
+		return err
+	})
+	return batch, err
+}
+
+// getDecodeOptions takes each bound of the record times from the more permissive of this node's clock and the
+// replicated one, so that a clock jump rejects no valid record.
+func (s *Service) getDecodeOptions(tenantName string, format otlp.Format) otlp.Options {
+	tenant := s.getTenant(tenantName)
+	now, replicatedTime := time.Now().UnixNano(), s.options.Catalog.GetRetentionTime()
+	options := otlp.Options{
+		Format: format, Version: otlp.Version, ReceiveTime: now, MaxTime: max(now, replicatedTime) + int64(maxClockSkew),
+		Limits: otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
+	}
+	if tenant.Retention > 0 {
+		options.MinTime = max(min(now, replicatedTime)-int64(tenant.Retention), 0)
+	}
+	return options
+}
+
+// decompress reserves the memory for decoding the batch, waits for a processor, and calls visit with the payload.
+func (s *Service) decompress(ctx context.Context, ticket *Ticket, batch *routedBatch, visit func(decompressed []byte) error) error {
+	// The body exists as received and as a log entry. The decoded columns are about as large as the payload.
+	estimatedBytes := int64(otlp.EstimateDecompressedSize(batch.Encoding, batch.body))
+	if err := ticket.Grow(2*int64(len(batch.body)) + estimatedBytes + requestOverheadBytes); err != nil {
+		return err
+	}
+	tenant := batch.Metadata.Stream.Tenant
+	if err := s.processors.acquire(ctx, tenant); err != nil {
+		return err
+	}
+	defer s.processors.release(tenant)
+	payload := shard.Payload{Body: batch.body, Encoding: batch.Encoding}
+	return payload.Decompress(func(decompressed []byte) error {
+		if excessBytes := int64(len(decompressed)) - estimatedBytes; excessBytes > 0 {
+			if err := ticket.Grow(excessBytes); err != nil {
+				return err
+			}
+		}
+		return visit(decompressed)
+	})
+}
+
+// checkBackpressure refuses the largest writers first as the memtables or the disk fill, and every tenant at the limit.
+func checkBackpressure(tenant string, backlog *shard.Backlog, disk catalog.DiskUsage) error {
+	tenantBytes := backlog.BytesByTenant[tenant]
+	freeDiskBytes, reserveBytes := disk.CapacityBytes-disk.UsedBytes, min(disk.CapacityBytes/diskReserveDivisor, maxDiskReserveBytes)
+	switch {
+	case disk.CapacityBytes > 0 && freeDiskBytes < reserveBytes:
+		return model.Errorf(model.CodeUnavailable, "the shard leader's disk has free_bytes=%d, below reserve_bytes=%d", freeDiskBytes, reserveBytes)
+	case backlog.TotalBytes >= backlog.LimitBytes && tenantBytes < backlog.LimitBytes/4:
+		return model.Errorf(model.CodeUnavailable, "the shard leader has unflushed_bytes=%d, above limit_bytes=%d", backlog.TotalBytes, backlog.LimitBytes)
+	case isInternal(tenant):
+		return nil
+	case backlog.TotalBytes >= backlog.LimitBytes*3/4 && tenantBytes >= backlog.LimitBytes-backlog.TotalBytes:
+		return model.Errorf(model.CodeRateLimited, "tenant=%q writes faster than the shard leader flushes: unflushed_bytes=%d of limit_bytes=%d",
+			tenant, tenantBytes, backlog.LimitBytes)
+	case disk.CapacityBytes > 0 && freeDiskBytes < 2*reserveBytes && tenantBytes > max(backlog.TotalBytes/2, freeDiskBytes-reserveBytes):
+		return model.Errorf(model.CodeRateLimited, "tenant=%q has unflushed_bytes=%d, and the shard leader's disk has only free_bytes=%d",
+			tenant, tenantBytes, freeDiskBytes)
+	default:
+		return nil
+	}
+}

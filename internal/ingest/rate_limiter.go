@@ -1,0 +1,179 @@
+package ingest
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	usageMethod = "ingest.usage"
+
+	burstSeconds = 5
+	// A node reports a tenant's usage once that is reportSeconds of its rate, or after reportDelay.
+	reportSeconds = 0.02
+	reportDelay   = 50 * time.Millisecond
+	// signalReserveSeconds is the part of the burst that a tenant's dominant signal leaves to the others.
+	signalReserveSeconds = 1
+	// usageDecaySeconds is the time constant of the usage that identifies the dominant signal.
+	usageDecaySeconds = 30
+	// minPruneCount is the number of buckets below which idle ones are kept.
+	minPruneCount = 1024
+)
+
+// usageReport is the bytes that one node has accepted for a tenant since its previous report.
+type usageReport struct {
+	Tenant string
+	Bytes  signalBytes
+}
+
+// rateLimiter enforces cluster-wide byte rates. Every node has a replica of each tenant's token bucket, and subtracts
+// what the others report. The whole rate is thus available on any one node, and no request waits for an RPC. What
+// nodes accept between reports becomes debt, which delays later batches.
+type rateLimiter struct {
+	getRate   func(tenant string) int64 // Bytes per second, or zero for no limit.
+	broadcast func(usageReport)
+	now       func() time.Time
+
+	mutex      sync.Mutex
+	buckets    map[string]*tokenBucket
+	pruneCount int // The number of buckets at which the idle ones are deleted.
+}
+
+type tokenBucket struct {
+	rate        float64
+	tokens      float64 // Negative while in debt.
+	updatedAt   time.Time
+	recentBytes [model.SignalCount]float64
+	unreported  signalBytes
+	hasTimer    bool
+}
+
+func newRateLimiter(getRate func(tenant string) int64, broadcast func(usageReport)) *rateLimiter {
+	return &rateLimiter{getRate: getRate, broadcast: broadcast, now: time.Now, buckets: map[string]*tokenBucket{}, pruneCount: minPruneCount}
+}
+
+// update calls visit with the refilled bucket of tenant, unless the tenant has no limit.
+func (l *rateLimiter) update(tenant string, visit func(*tokenBucket) error) error {
+	rate := float64(l.getRate(tenant))
+	if rate == 0 {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.now()
+	bucket := l.buckets[tenant]
+	if bucket == nil {
+		if len(l.buckets) >= l.pruneCount {
+			maps.DeleteFunc(l.buckets, func(_ string, other *tokenBucket) bool {
+				other.refill(now)
+				return other.isFull() && !other.hasTimer
+			})
+			l.pruneCount = max(2*len(l.buckets), minPruneCount)
+		}
+		bucket = &tokenBucket{tokens: rate * burstSeconds, updatedAt: now}
+		l.buckets[tenant] = bucket
+	}
+	bucket.rate = rate
+	bucket.refill(now)
+	return visit(bucket)
+}
+
+// check returns the refusal that consume would return for at least byteCount bytes.
+func (l *rateLimiter) check(tenant string, signal model.Signal, byteCount int64) error {
+	return l.update(tenant, func(bucket *tokenBucket) error { return bucket.check(tenant, signal, byteCount) })
+}
+
+// consume takes byteCount tokens, or returns a CodeRateLimited error.
+func (l *rateLimiter) consume(tenant string, signal model.Signal, byteCount int64) error {
+	return l.update(tenant, func(bucket *tokenBucket) error {
+		if err := bucket.check(tenant, signal, byteCount); err != nil {
+			return err
+		}
+		bucket.subtract(signal, byteCount)
+		bucket.unreported[signal] += byteCount
+		if float64(bucket.unreported.sum()) >= bucket.rate*reportSeconds {
+			l.reportLocked(tenant, bucket)
+		} else if !bucket.hasTimer {
+			bucket.hasTimer = true
+			time.AfterFunc(reportDelay, func() {
+				l.mutex.Lock()
+				defer l.mutex.Unlock()
+				bucket.hasTimer = false
+				l.reportLocked(tenant, bucket)
+			})
+		}
+		return nil
+	})
+}
+
+func (l *rateLimiter) reportLocked(tenant string, bucket *tokenBucket) {
+	if bucket.unreported.sum() > 0 {
+		l.broadcast(usageReport{Tenant: tenant, Bytes: bucket.unreported})
+		bucket.unreported = signalBytes{}
+	}
+}
+
+// addReport subtracts the usage of another node.
+func (l *rateLimiter) addReport(report usageReport) {
+	_ = l.update(report.Tenant, func(bucket *tokenBucket) error {
+		for _, signal := range model.Signals {
+			bucket.subtract(signal, report.Bytes[signal])
+		}
+		return nil
+	})
+}
+
+func (b *tokenBucket) isFull() bool { return b.tokens >= b.rate*burstSeconds }
+
+func (b *tokenBucket) refill(now time.Time) {
+	elapsedSeconds := now.Sub(b.updatedAt).Seconds()
+	b.tokens, b.updatedAt = min(b.tokens+elapsedSeconds*b.rate, b.rate*burstSeconds), now
+	decay := math.Exp(-elapsedSeconds / usageDecaySeconds)
+	for signal := range b.recentBytes {
+		b.recentBytes[signal] *= decay
+	}
+}
+
+func (b *tokenBucket) subtract(signal model.Signal, byteCount int64) {
+	b.tokens -= float64(byteCount)
+	b.recentBytes[signal] += float64(byteCount)
+}
+
+// check admits a batch that is larger than the burst when the bucket is full, because it could never pass otherwise.
+func (b *tokenBucket) check(tenant string, signal model.Signal, byteCount int64) error {
+	neededTokens := float64(byteCount)
+	otherBytes := max(b.recentBytes[(signal+1)%model.SignalCount], b.recentBytes[(signal+2)%model.SignalCount])
+	if otherBytes >= 1 && b.recentBytes[signal] > otherBytes {
+		neededTokens += b.rate * signalReserveSeconds
+	}
+	if neededTokens = min(neededTokens, b.rate*burstSeconds); b.tokens >= neededTokens {
+		return nil
+	}
+	return &model.Error{
+		Code: model.CodeRateLimited, RetryAfter: time.Duration(min((neededTokens-b.tokens)/b.rate, time.Hour.Seconds()) * float64(time.Second)),
+		Message: fmt.Sprintf("tenant=%q exceeds ingest_bytes_per_second=%.0f with a batch of signal=%s", tenant, b.rate, signal),
+	}
+}
+
+func (s *Service) broadcastUsage(report usageReport) {
+	encoded := wire.Marshal(report)
+	for _, node := range s.options.Catalog.ListNodes() {
+		if node.Up && node.ID != s.options.Transport.Self().ID {
+			_ = s.options.Transport.Send(node.Peer, rpc.Control, usageMethod, encoded) // A lost report only raises the rate briefly.
+		}
+	}
+}
+
+func (s *Service) handleUsage(_ model.Peer, message []byte) {
+	var report usageReport
+	if wire.Unmarshal(message, &report) == nil {
+		s.rates.addReport(report)
+	}
+}

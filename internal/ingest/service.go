@@ -1,0 +1,145 @@
+// Package ingest admits batches and routes them to the leader of their shard.
+//
+// Invariants:
+//   - Every batch of a tenant and source goes to the same shard.
+//   - A refusal with any code other than CodeUnavailable means that nothing was stored.
+//   - The memory of requests in flight is bounded, and one tenant can occupy at most half of what others leave.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// InternalTenantPrefix starts the names of the tenants that the store writes itself. They have no tenant limits.
+const InternalTenantPrefix = "\x00"
+
+// requestOverheadBytes is the charge for the goroutine and the connection buffers of a request.
+const requestOverheadBytes = 16 << 10
+
+// Request is one batch as its sender submitted it.
+type Request struct {
+	Tenant   string
+	Signal   model.Signal
+	Format   otlp.Format
+	IsJSON   bool // Body is OTLP JSON.
+	Encoding otlp.Encoding
+	Body     []byte // Not retained after Write returns.
+
+	Source       string // Empty derives it from the payload.
+	Session      string
+	Sequence     uint64 // Zero if the sender has no counter.
+	BatchID      string
+	Watermark    int64 // Unix nanoseconds. Valid if HasWatermark.
+	HasWatermark bool
+	Closed       bool
+}
+
+// Result describes an acknowledged batch.
+type Result struct {
+	Duplicate       bool
+	Sequence        uint64
+	Position        model.LogPosition // The commit token.
+	RejectedCount   int64
+	RejectedMessage string
+	// The numbers of stored remote write float samples, native histograms and exemplars.
+	SampleCount, HistogramCount, ExemplarCount int64
+}
+
+// Options configures a Service.
+type Options struct {
+	Transport *rpc.Transport
+	Catalog   *catalog.State
+	Shards    *shard.Manager
+	// GetTenant returns the limits of a tenant. Nil selects the default configuration.
+	GetTenant func(name string) config.Tenant
+	// InFlightBytes limits the memory of unacknowledged requests. Default 512 MiB.
+	InFlightBytes int64
+	Registerer    prometheus.Registerer
+}
+
+// Service is the ingest path of one node. It is safe for concurrent use.
+type Service struct {
+	options Options
+	// A request holds receiving memory on the node that its sender chose, and decoding memory wherever it is
+	// decompressed. With one budget, received requests could leave none for their own decoding.
+	receiving, decoding *memoryBudget
+	processors          *fairQueue
+	rates               *rateLimiter
+	metrics             *metrics
+}
+
+// NewService registers the RPC handlers.
+func NewService(options Options) *Service {
+	if options.GetTenant == nil {
+		options.GetTenant = new(config.Default()).GetTenant
+	}
+	inFlightBytes := cmp.Or(options.InFlightBytes, 512<<20)
+	s := &Service{
+		options: options, receiving: newMemoryBudget(inFlightBytes / 3), decoding: newMemoryBudget(inFlightBytes * 2 / 3),
+		processors: newFairQueue(max(2, runtime.GOMAXPROCS(0))),
+	}
+	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) }, s.broadcastUsage)
+	s.metrics = newMetrics(s)
+	options.Transport.Handle(appendMethod, s.handleAppend)
+	options.Transport.HandleMessage(usageMethod, s.handleUsage)
+	return s
+}
+
+func isInternal(tenant string) bool { return strings.HasPrefix(tenant, InternalTenantPrefix) }
+
+func (s *Service) getTenant(name string) config.Tenant {
+	if isInternal(name) {
+		return config.Tenant{}
+	}
+	return s.options.GetTenant(name)
+}
+
+// Admit reserves memory for a request body of contentLength bytes, or 0 if the length is unknown.
+// The error is CodeRateLimited or CodeUnavailable. The caller releases the ticket after Write.
+func (s *Service) Admit(_ context.Context, tenant string, signal model.Signal, contentLength int64) (*Ticket, error) {
+	contentLength = max(contentLength, 0)
+	ticket := s.receiving.newTicket(tenant, signal)
+	err := s.rates.check(tenant, signal, contentLength)
+	if err == nil {
+		err = ticket.Grow(contentLength + requestOverheadBytes)
+	}
+	if err != nil {
+		return nil, s.refuse(signal, err)
+	}
+	return ticket, nil
+}
+
+// Write stores a batch and returns once it is durable on two nodes.
+func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
+	startedAt := time.Now()
+	batch, err := s.route(ctx, &request)
+	if err != nil {
+		return Result{}, s.refuse(request.Signal, err)
+	}
+	result, err := s.deliver(ctx, batch)
+	if err != nil {
+		return Result{}, s.refuse(request.Signal, err)
+	}
+	s.metrics.observeAcknowledgement(request.Signal, result.Duplicate, startedAt)
+	return result, nil
+}
+
+// refuse counts a refusal and returns it as a *model.Error.
+func (s *Service) refuse(signal model.Signal, err error) error {
+	refusal := model.AsError(err)
+	s.metrics.refusals.WithLabelValues(signal.String(), string(refusal.Code)).Inc()
+	return refusal
+}
