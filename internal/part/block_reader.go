@@ -1,0 +1,125 @@
+package part
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/part/logbody"
+)
+
+// findColumns returns the range of info.Columns that has the given name.
+func findColumns(info *BlockInfo, name string) (first, end int) {
+	first, _ = slices.BinarySearchFunc(info.Columns, name, func(column ColumnInfo, name string) int {
+		return strings.Compare(column.Name, name)
+	})
+	for end = first; end < len(info.Columns) && info.Columns[end].Name == name; {
+		end++
+	}
+	return first, end
+}
+
+// findBodyColumn returns the column of String bodies, or nil.
+func findBodyColumn(info *BlockInfo) *ColumnInfo {
+	for index, end := findColumns(info, block.ColumnBody); index < end; index++ {
+		if info.Columns[index].layout == layoutTemplates {
+			return &info.Columns[index]
+		}
+	}
+	return nil
+}
+
+// selectColumns returns the ascending indexes of the named columns, or of all if names is nil.
+func selectColumns(info *BlockInfo, names []string) []uint32 {
+	if names == nil {
+		return block.GetRowSequence(len(info.Columns))
+	}
+	var indexes []uint32
+	for _, name := range names {
+		for index, end := findColumns(info, name); index < end; index++ {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+// ReadBlock returns all rows of a block, with the named columns (nil selects all). Absent names are ignored.
+func (r *Reader) ReadBlock(ctx context.Context, blockIndex int, columnNames []string) (*block.Block, error) {
+	return r.ReadRows(ctx, blockIndex, columnNames, block.GetRowSequence(r.blocks[blockIndex].RowCount))
+}
+
+// ReadRows is ReadBlock for the given distinct, ascending rows: row i of the result is rows[i] of the block.
+// It rebuilds only those log bodies, which are by far the most expensive column.
+func (r *Reader) ReadRows(ctx context.Context, blockIndex int, columnNames []string, rows []uint32) (*block.Block, error) {
+	info := &r.blocks[blockIndex]
+	result := &block.Block{Tenant: info.Tenant, Signal: info.Signal}
+	if len(rows) == 0 {
+		return result, nil
+	}
+	indexes := selectColumns(info, columnNames)
+	extents := make([]extent, len(indexes))
+	for position, index := range indexes {
+		extents[position] = info.Columns[index].chunk
+	}
+	chunks, err := r.readExtents(ctx, extents)
+	if err != nil {
+		return nil, err
+	}
+	decoder := columnDecoders.Get().(*columnDecoder)
+	defer columnDecoders.Put(decoder)
+	result.RowCount, result.Columns = info.RowCount, make([]block.Column, len(indexes))
+	var bodies *logbody.Bodies
+	for position, index := range indexes {
+		column, decoded := &info.Columns[index], &result.Columns[position]
+		if column.layout == layoutTemplates {
+			// Until the rows are selected, the codes are indexes into bodies.
+			*decoded = block.Column{Name: block.ColumnBody, Type: block.String, Codes: block.GetRowSequence(column.ValueCount)}
+			decoded.Rows, bodies, err = decoder.openBodies(column, chunks[position], info.RowCount)
+		} else {
+			*decoded, err = decoder.decodeColumn(column, chunks[position], info.RowCount)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("decode column=%q of block=%d: %w", column.Name, blockIndex, err)
+		}
+	}
+	if firstRow := int(rows[0]); int(rows[len(rows)-1]) == firstRow+len(rows)-1 {
+		result = result.Slice(firstRow, firstRow+len(rows))
+	} else {
+		result = result.Take(rows)
+	}
+	if column := result.FindColumn(block.ColumnBody, block.String); column != nil && bodies != nil {
+		if column.Dictionary, err = bodies.Rebuild(column.Codes); err != nil {
+			return nil, fmt.Errorf("rebuild the bodies of block=%d: %w", blockIndex, err)
+		}
+		column.Codes = block.GetRowSequence(len(column.Codes))
+	}
+	return result, nil
+}
+
+// SearchBodies returns exactly the ascending rows of a block whose body is a String that contains substring
+// (case-sensitive). It matches templates and variables, without rebuilding the bodies.
+func (r *Reader) SearchBodies(ctx context.Context, blockIndex int, substring []byte) ([]uint32, error) {
+	info := &r.blocks[blockIndex]
+	column := findBodyColumn(info)
+	if column == nil {
+		return []uint32{}, nil
+	}
+	chunks, err := r.readExtents(ctx, []extent{column.chunk})
+	if err != nil {
+		return nil, err
+	}
+	rows, bodies, err := new(columnDecoder).openBodies(column, chunks[0], info.RowCount)
+	if err != nil {
+		return nil, fmt.Errorf("decode the bodies of block=%d: %w", blockIndex, err)
+	}
+	matches, err := bodies.Search(substring)
+	if rows != nil {
+		for position, valueIndex := range matches {
+			matches[position] = rows[valueIndex]
+		}
+	}
+	return matches, err
+}

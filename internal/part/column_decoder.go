@@ -1,0 +1,138 @@
+package part
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/logbody"
+	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// columnDecoder reverses columnEncoder. Its results alias neither its buffers nor its input.
+type columnDecoder struct {
+	pages   [2][]byte
+	codes   []uint32
+	numbers []int64
+}
+
+var columnDecoders = sync.Pool{New: func() any { return new(columnDecoder) }}
+
+// openChunk returns the rows of a column, its dictionary page, and a reader at the start of its values.
+func (d *columnDecoder) openChunk(info *ColumnInfo, chunk []byte, rowCount int) (rows []uint32, entries, values wire.Reader, err error) {
+	var pages [2][]byte
+	for index, sizes := range info.pages {
+		pages[index], chunk = chunk[sizes.headerBytes:][:sizes.storedBytes], chunk[sizes.headerBytes+sizes.storedBytes:]
+		if info.isCompressed && sizes.headerBytes > 0 {
+			if d.pages[index], err = pack.Decompress(d.pages[index], pages[index], sizes.rawBytes); err != nil {
+				return nil, entries, values, err
+			}
+			pages[index] = d.pages[index]
+		}
+	}
+	entries, values = wire.NewReader(pages[0]), wire.NewReader(pages[1])
+	if !info.layout.isPacked() {
+		rows = pack.ReadPresence(&values, info.ValueCount, rowCount)
+		return rows, entries, values, values.Err()
+	}
+	pack.ReadPresence(&values, 1, rowCount)
+	values.ReadFixed(4) // The length of the binary value.
+	presence := wire.NewReader(pack.ReadCompressed(&values))
+	rows = pack.ReadPresence(&presence, info.ValueCount, rowCount)
+	return rows, entries, values, presence.Err()
+}
+
+// decodeColumn decodes any column except one of layoutTemplates.
+func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount int) (block.Column, error) {
+	rows, entries, values, err := d.openChunk(info, chunk, rowCount)
+	column := block.Column{Name: info.Name, Type: info.Type, Rows: rows}
+	if err != nil {
+		return column, err
+	}
+	switch hasDictionary := info.Type.HasDictionary(); {
+	case info.layout == layoutFrames && !hasDictionary:
+		err = decodeFrames(&column, &values, info.ValueCount)
+	case info.layout == layoutDictionary && hasDictionary:
+		column.Codes = readCodes(&values, make([]uint32, info.ValueCount), info.entryCount)
+		column.Dictionary = readEntries(&entries, info.entryCount)
+	case info.layout == layoutDelta && hasDictionary:
+		column.Codes, column.Dictionary = block.GetRowSequence(info.ValueCount), d.readByteStrings(&values, info.ValueCount)
+	case !info.layout.isPacked() && !hasDictionary && info.Type != block.IntList:
+		column.Ints = d.readNumbers(info, &entries, &values)
+	default:
+		err = model.Errorf(model.CodeCorrupt, "layout=%d is invalid for type=%d", info.layout, info.Type)
+	}
+	return column, cmp.Or(err, entries.Err(), values.Err())
+}
+
+func readCodes(reader *wire.Reader, codes []uint32, entryCount int) []uint32 {
+	pack.ReadHybrid(reader, codes, int(min(reader.ReadUvarint(), 32)), entryCount)
+	return codes
+}
+
+func readEntries(reader *wire.Reader, entryCount int) block.Dictionary {
+	entries := block.Dictionary{
+		Data: make([]byte, 0, max(0, len(reader.Remaining())-4*entryCount)),
+		Ends: make([]uint32, 0, entryCount),
+	}
+	for range entryCount {
+		if prefix := reader.ReadFixed(4); prefix != nil {
+			entries.Append(reader.ReadFixed(int(binary.LittleEndian.Uint32(prefix))))
+		}
+	}
+	return entries
+}
+
+func (d *columnDecoder) readByteStrings(reader *wire.Reader, valueCount int) block.Dictionary {
+	d.numbers = pack.Resize(d.numbers, valueCount)
+	pack.ReadDeltas(reader, d.numbers)
+	ends := make([]uint32, valueCount)
+	end := 0
+	for index, length := range d.numbers {
+		end += int(uint32(length))
+		ends[index] = uint32(end)
+	}
+	return block.Dictionary{Data: bytes.Clone(reader.ReadFixed(end)), Ends: ends}
+}
+
+func readPlainNumbers(reader *wire.Reader, values []int64) {
+	if data := reader.ReadFixed(8 * len(values)); data != nil {
+		for index := range values {
+			values[index] = int64(binary.LittleEndian.Uint64(data[8*index:]))
+		}
+	}
+}
+
+func (d *columnDecoder) readNumbers(info *ColumnInfo, entries, values *wire.Reader) []int64 {
+	result := make([]int64, info.ValueCount)
+	switch info.layout {
+	case layoutPlain:
+		readPlainNumbers(values, result)
+	case layoutDelta:
+		pack.ReadDeltas(values, result)
+	default:
+		d.numbers = pack.Resize(d.numbers, info.entryCount)
+		readPlainNumbers(entries, d.numbers)
+		d.codes = readCodes(values, pack.Resize(d.codes, info.ValueCount), info.entryCount)
+		if values.Err() == nil {
+			for index, code := range d.codes {
+				result[index] = d.numbers[code]
+			}
+		}
+	}
+	return result
+}
+
+// openBodies returns the rows and the bodies of a column of layoutTemplates. The bodies alias chunk.
+func (d *columnDecoder) openBodies(info *ColumnInfo, chunk []byte, rowCount int) ([]uint32, *logbody.Bodies, error) {
+	rows, _, values, err := d.openChunk(info, chunk, rowCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	bodies, err := logbody.Parse(&values, info.ValueCount)
+	return rows, bodies, err
+}

@@ -1,0 +1,212 @@
+package part
+
+import (
+	"encoding/binary"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/part/logbody"
+	"github.com/epochstore/epochstore/internal/part/pack"
+)
+
+const (
+	maxNumberEntries = 2048
+	// numberSampleSize is the number of values after which a numeric column of nearly all distinct values gets no dictionary.
+	numberSampleSize = 256
+)
+
+// columnEncoder writes Parquet column chunks of one data page each. It reuses its buffers.
+type columnEncoder struct {
+	pages       [2][]byte // Uncompressed: the dictionary page and the data page.
+	stored      [2][]byte
+	codes       []uint32
+	codeMap     []uint32 // By source code: the interned code plus 1. Zero between calls.
+	interner    pack.Interner
+	numbers     []int64
+	numberSlots [2 * maxNumberEntries]uint16
+	frames      pack.FrameWriter
+	bodies      logbody.Encoder
+}
+
+// startPages empties the pages, and writes the definition levels.
+func (e *columnEncoder) startPages(column *block.Column, rowCount int) {
+	rows := column.Rows
+	if column.Len() == rowCount {
+		rows = nil
+	}
+	e.pages[0], e.pages[1] = e.pages[0][:0], pack.AppendPresence(e.pages[1][:0], rows, rowCount)
+}
+
+// appendChunk appends e.pages, compressed if that is worthwhile, and records their sizes in info.
+func (e *columnEncoder) appendChunk(data []byte, info *ColumnInfo, rowCount int) []byte {
+	firstPage := 1
+	if info.layout == layoutDictionary {
+		firstPage = 0
+	}
+	stored := e.pages
+	info.isCompressed = false
+	if rawBytes := len(e.pages[0]) + len(e.pages[1]); !info.layout.isPacked() && pack.IsWorthCompressing(rawBytes) {
+		e.stored[0] = e.stored[0][:0]
+		for index := firstPage; index < len(e.pages); index++ {
+			e.stored[index] = pack.Compress(e.stored[index][:0], e.pages[index])
+		}
+		// A smaller gain does not pay for decompression.
+		if info.isCompressed = len(e.stored[0])+len(e.stored[1]) < rawBytes-rawBytes/50; info.isCompressed {
+			stored = e.stored
+		}
+	}
+	start := len(data)
+	for index := firstPage; index < len(stored); index++ {
+		sizes, headerStart := page{storedBytes: len(stored[index]), rawBytes: len(e.pages[index])}, len(data)
+		if index == 0 {
+			data = appendPageHeader(data, format.DictionaryPage, sizes, info.entryCount, format.Plain)
+		} else {
+			data = appendPageHeader(data, format.DataPage, sizes, rowCount, getParquetEncoding(info))
+		}
+		sizes.headerBytes = len(data) - headerStart
+		data, info.pages[index] = append(data, stored[index]...), sizes
+	}
+	info.chunk = extent{int64(start), int64(len(data) - start), computeChecksum(data[start:])}
+	return data
+}
+
+func appendPlainNumbers(buffer []byte, values []int64) []byte {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, 8*len(values))[:start+8*len(values)]
+	for index, value := range values {
+		binary.LittleEndian.PutUint64(buffer[start+8*index:], uint64(value))
+	}
+	return buffer
+}
+
+func appendPlainBytes[Bytes string | []byte](buffer []byte, value Bytes) []byte {
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(value))), value...)
+}
+
+func (e *columnEncoder) encodeCodes(info *ColumnInfo, entryCount int) {
+	width := pack.GetCodeWidth(entryCount)
+	e.pages[1] = pack.AppendHybrid(append(e.pages[1], byte(width)), e.codes, width)
+	info.layout, info.entryCount = layoutDictionary, entryCount
+}
+
+// encodeNumbers fills the pages of an Int, Float or Bool column.
+func (e *columnEncoder) encodeNumbers(info *ColumnInfo, values []int64) {
+	const maxDeltaRange = 1 << 56 // Wider values are identifiers, whose repeats zstd finds only in whole bytes.
+	switch {
+	case e.internNumbers(values):
+		e.pages[0] = appendPlainNumbers(e.pages[0], e.numbers)
+		e.encodeCodes(info, len(e.numbers))
+	case info.Type != block.Float && uint64(info.Max-info.Min) < maxDeltaRange:
+		info.layout, e.pages[1] = layoutDelta, pack.AppendDeltas(e.pages[1], values)
+	default:
+		info.layout, e.pages[1] = layoutPlain, appendPlainNumbers(e.pages[1], values)
+	}
+}
+
+// internNumbers sets e.numbers and e.codes, unless values has too many distinct values for a dictionary.
+func (e *columnEncoder) internNumbers(values []int64) bool {
+	const slotCount, oddMultiplier = len(e.numberSlots), 0x9e3779b97f4a7c15
+	clear(e.numberSlots[:])
+	numbers, codes := e.numbers[:0], pack.Resize(e.codes, len(values))
+	defer func() { e.numbers, e.codes = numbers, codes }()
+	maxEntryCount := min(maxNumberEntries, len(values)/8)
+	for index, value := range values {
+		position := uint64(value) * oddMultiplier >> 40 % uint64(slotCount)
+		for e.numberSlots[position] != 0 && numbers[e.numberSlots[position]-1] != value {
+			position = (position + 1) % uint64(slotCount)
+		}
+		if e.numberSlots[position] == 0 {
+			if len(numbers) == maxEntryCount || len(numbers) >= numberSampleSize && 8*len(numbers) > 7*index {
+				return false
+			}
+			numbers = append(numbers, value)
+			e.numberSlots[position] = uint16(len(numbers))
+		}
+		codes[index] = uint32(e.numberSlots[position] - 1)
+	}
+	return true
+}
+
+// internValues sets e.interner to the distinct values of column, and e.codes to the code of each value in it.
+func (e *columnEncoder) internValues(column *block.Column) {
+	e.interner.Reset()
+	if len(e.codeMap) < column.Dictionary.Len() {
+		e.codeMap = make([]uint32, column.Dictionary.Len())
+	}
+	codes, codeMap := pack.Resize(e.codes, len(column.Codes)), e.codeMap
+	for index, code := range column.Codes {
+		if codeMap[code] == 0 {
+			codeMap[code] = e.interner.Intern(column.Dictionary.Get(code)) + 1
+		}
+		codes[index] = codeMap[code] - 1
+	}
+	if column.Dictionary.Len() < 8*len(codes) {
+		clear(codeMap[:column.Dictionary.Len()])
+	} else {
+		for _, code := range column.Codes {
+			codeMap[code] = 0
+		}
+	}
+	e.codes = codes
+}
+
+// hasInvalidText reports whether any value of the last internValues is not UTF-8.
+func (e *columnEncoder) hasInvalidText() bool {
+	entries := &e.interner.Dictionary
+	return !utf8.Valid(entries.Data) || slices.ContainsFunc(entries.Ends, func(end uint32) bool {
+		return int(end) < len(entries.Data) && !utf8.RuneStart(entries.Data[end])
+	})
+}
+
+// encodeByteStrings fills the pages of a String, Bytes or Nested column.
+func (e *columnEncoder) encodeByteStrings(info *ColumnInfo, column *block.Column) {
+	e.internValues(column)
+	entries := &e.interner.Dictionary
+	if info.Name != block.ColumnTraceID && 2*entries.Len() <= len(e.codes) {
+		for code := range uint32(entries.Len()) {
+			e.pages[0] = appendPlainBytes(e.pages[0], entries.Get(code))
+		}
+		e.encodeCodes(info, entries.Len())
+		return
+	}
+	e.numbers = pack.Resize(e.numbers, len(e.codes))
+	for index, code := range e.codes {
+		e.numbers[index] = int64(len(entries.Get(code)))
+	}
+	info.layout, e.pages[1] = layoutDelta, pack.AppendDeltas(e.pages[1], e.numbers)
+	for _, code := range e.codes {
+		e.pages[1] = append(e.pages[1], entries.Get(code)...)
+	}
+}
+
+// encodePacked fills the data page with one binary value in the first row: the rows of the column, then what
+// appendValues appends.
+func (e *columnEncoder) encodePacked(column *block.Column, rowCount int, appendValues func([]byte) []byte) {
+	e.startPages(column, rowCount)
+	e.stored[0] = pack.AppendCompressed(e.stored[0][:0], e.pages[1])
+	data := pack.AppendPresence(e.pages[1][:0], []uint32{0}, rowCount)
+	start := len(data) + 4
+	data = appendValues(append(append(data, 0, 0, 0, 0), e.stored[0]...))
+	binary.LittleEndian.PutUint32(data[start-4:], uint32(len(data)-start))
+	e.pages[1] = data
+}
+
+// encodeBodies fills the pages of a String body column. templates, which can be nil, groups similar bodies.
+func (e *columnEncoder) encodeBodies(info *ColumnInfo, column, templates *block.Column, rowCount int) {
+	hintCount := 1
+	if templates != nil && templates.Len() == rowCount {
+		e.internValues(templates)
+		for index, row := range column.Rows {
+			e.codes[index] = e.codes[row]
+		}
+		hintCount = e.interner.Dictionary.Len()
+	} else {
+		e.codes = pack.Resize(e.codes, rowCount)
+		clear(e.codes)
+	}
+	info.layout = layoutTemplates
+	e.encodePacked(column, rowCount, func(data []byte) []byte { return e.bodies.Append(data, column, e.codes, hintCount) })
+}

@@ -1,0 +1,148 @@
+package part
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// cursor reads the selected rows of one merge input as runs: consecutive rows of a block that have one origin.
+type cursor struct {
+	reader  *Reader
+	options *MergeOptions
+	// oldestTimes has, by block, the time of the oldest selected row that has not been read, or math.MaxInt64.
+	oldestTimes []int64
+	times       model.TimeRange // The current partition.
+	nextBlock   int
+
+	// The current run. block is nil after the last one.
+	block            *block.Block
+	firstRow, endRow int
+	key              Key
+	origin, series   []byte
+	timeNanos        int64
+}
+
+func newCursor(reader *Reader, options *MergeOptions) *cursor {
+	c := &cursor{reader: reader, options: options, oldestTimes: make([]int64, len(reader.blocks))}
+	for index := range reader.blocks {
+		c.oldestTimes[index] = math.MaxInt64
+		for _, rows := range c.selectServices(&reader.blocks[index]) {
+			c.oldestTimes[index] = min(c.oldestTimes[index], rows.Times.Start)
+		}
+	}
+	return c
+}
+
+func (c *cursor) selectServices(info *BlockInfo) []ServiceRows {
+	return slices.DeleteFunc(slices.Clone(info.Services), func(rows ServiceRows) bool {
+		return !c.options.containsKey(Key{info.Tenant, info.Signal, rows.Service})
+	})
+}
+
+func (c *cursor) getOldestTime() int64 {
+	if len(c.oldestTimes) == 0 {
+		return math.MaxInt64
+	}
+	return slices.Min(c.oldestTimes)
+}
+
+// start moves to the first run of a partition. Partitions must ascend.
+func (c *cursor) start(ctx context.Context, times model.TimeRange) error {
+	c.times, c.nextBlock, c.block = times, 0, nil
+	return c.advance(ctx)
+}
+
+// advance moves to the next run.
+func (c *cursor) advance(ctx context.Context) error {
+	for c.block == nil || c.endRow == c.block.RowCount {
+		c.block, c.endRow = nil, 0
+		if c.nextBlock == len(c.oldestTimes) {
+			return nil
+		}
+		if c.nextBlock++; c.oldestTimes[c.nextBlock-1] < c.times.End {
+			if err := c.readBlock(ctx, c.nextBlock-1); err != nil {
+				return err
+			}
+		}
+	}
+	origins := c.block.FindColumn(block.ColumnOrigin, block.Bytes)
+	c.firstRow, c.origin = c.endRow, origins.GetBytes(c.endRow)
+	for c.endRow < c.block.RowCount && origins.Codes[c.endRow] == origins.Codes[c.firstRow] {
+		c.endRow++
+	}
+	c.key = Key{c.block.Tenant, c.block.Signal, string(block.GetOriginService(c.origin))}
+	c.series = c.block.FindColumn(block.ColumnSeries, block.Bytes).GetRowBytes(c.firstRow)
+	c.timeNanos = c.block.GetTimes()[c.firstRow]
+	return nil
+}
+
+func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
+	info := &c.reader.blocks[blockIndex]
+	rows, err := c.selectRows(ctx, blockIndex)
+	if err != nil || len(rows) == 0 {
+		return err
+	}
+	names := make([]string, 0, len(info.Columns))
+	for index := range info.Columns {
+		if name := info.Columns[index].Name; name != block.ColumnLogIndex {
+			names = append(names, name)
+		}
+	}
+	if c.block, err = c.reader.ReadRows(ctx, blockIndex, names, rows); err != nil {
+		return err
+	}
+	return checkKeyColumns(c.block, model.CodeCorrupt)
+}
+
+// selectRows returns the rows of a block that are in the key range and the partition, and updates its oldest time.
+func (c *cursor) selectRows(ctx context.Context, blockIndex int) ([]uint32, error) {
+	info := &c.reader.blocks[blockIndex]
+	services := c.selectServices(info)
+	rows := block.GetRowSequence(services[len(services)-1].EndRow)[services[0].FirstRow:]
+	c.oldestTimes[blockIndex] = math.MaxInt64
+	if info.Times.Intersect(c.times) == info.Times {
+		return rows, nil
+	}
+	source, err := c.reader.ReadBlock(ctx, blockIndex, []string{block.ColumnTime})
+	if err != nil {
+		return nil, err
+	}
+	times := source.GetTimes()
+	if len(times) != info.RowCount {
+		return nil, model.Errorf(model.CodeCorrupt, "block=%d has %d times for row_count=%d", blockIndex, len(times), info.RowCount)
+	}
+	var selected []uint32
+	for _, row := range rows {
+		if timeNanos := times[row]; timeNanos >= c.times.End {
+			c.oldestTimes[blockIndex] = min(c.oldestTimes[blockIndex], timeNanos)
+		} else if timeNanos >= c.times.Start {
+			selected = append(selected, row)
+		}
+	}
+	return selected, nil
+}
+
+// cursorQueue is a heap of cursors by the first row of their runs.
+type cursorQueue []*cursor
+
+func (q cursorQueue) Len() int      { return len(q) }
+func (q cursorQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *cursorQueue) Push(c any)   { *q = append(*q, c.(*cursor)) }
+
+func (q *cursorQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+func (q cursorQueue) Less(i, j int) bool {
+	a, b := q[i], q[j]
+	return cmp.Or(a.key.Compare(b.key), bytes.Compare(a.origin, b.origin), bytes.Compare(a.series, b.series),
+		cmp.Compare(a.timeNanos, b.timeNanos)) < 0
+}

@@ -1,0 +1,176 @@
+package part
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/logbody"
+)
+
+// Each block has a blocked Bloom filter of each kind. The file stores them cut by hash range into pages, and a page
+// holds that range of every block, so that one lookup in the whole part is one small read.
+const (
+	traceFilter = iota
+	tokenFilter
+	filterCount
+)
+
+const (
+	filterLineBytes = 64
+	// minFilterPageBytes and minPageLinesPerBlock bound the index entries and the repeated lines of small pages.
+	minFilterPageBytes   = 8 << 10
+	minPageLinesPerBlock = 32
+)
+
+// filterSettings give false positive rates per block of about 0.5% for trace IDs and 3% for tokens.
+var filterSettings = [filterCount]struct{ bitsPerKey, probeCount int }{traceFilter: {12, 7}, tokenFilter: {8, 5}}
+
+// mixBits is the finalizer of SplitMix64.
+func mixBits(key uint64) uint64 {
+	key = (key ^ key>>30) * 0xbf58476d1ce4e5b9
+	key = (key ^ key>>27) * 0x94d049bb133111eb
+	return key ^ key>>31
+}
+
+// scaleHash maps hash to [0, count) monotonically.
+func scaleHash(hash uint64, count int) int {
+	high, _ := bits.Mul64(hash, uint64(count))
+	return int(high)
+}
+
+func getTraceKey(traceID []byte) uint64 { return xxh3.Hash(traceID) }
+
+func buildFilter(filter int, keys []uint64) []byte {
+	settings := filterSettings[filter]
+	lineCount := (len(keys)*settings.bitsPerKey + 8*filterLineBytes - 1) / (8 * filterLineBytes)
+	lines := make([]byte, lineCount*filterLineBytes)
+	for _, key := range keys {
+		hash := mixBits(key)
+		line := (*[filterLineBytes]byte)(lines[scaleHash(hash, lineCount)*filterLineBytes:])
+		for probes, count := mixBits(hash), 0; count < settings.probeCount; probes, count = probes>>9, count+1 {
+			line[probes>>3%filterLineBytes] |= 1 << (probes & 7)
+		}
+	}
+	return lines
+}
+
+func buildTraceFilter(traceIDs *block.Dictionary) []byte {
+	keys := make([]uint64, traceIDs.Len())
+	for code := range keys {
+		keys[code] = getTraceKey(traceIDs.Get(uint32(code)))
+	}
+	return buildFilter(traceFilter, keys)
+}
+
+func isInLine(filter int, line []byte, hash uint64) bool {
+	for probes, count := mixBits(hash), 0; count < filterSettings[filter].probeCount; probes, count = probes>>9, count+1 {
+		if line[probes>>3%filterLineBytes]&(1<<(probes&7)) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// getPageLines returns the lines of one block's filter that the hashes of a page can select.
+func getPageLines(pageIndex, pageCount, lineCount int) (firstLine, endLine int) {
+	return pageIndex * lineCount / pageCount, ((pageIndex+1)*lineCount + pageCount - 1) / pageCount
+}
+
+// appendFilterPages stores the filters of one kind, which are listed by block.
+func (w *writer) appendFilterPages(filters [][]byte) []extent {
+	totalBytes, filledCount := 0, 0
+	for _, lines := range filters {
+		totalBytes += len(lines)
+		filledCount += min(1, len(lines))
+	}
+	if totalBytes == 0 {
+		return nil
+	}
+	pages := make([]extent, max(1, totalBytes/max(minFilterPageBytes, filledCount*minPageLinesPerBlock*filterLineBytes)))
+	for pageIndex := range pages {
+		start := len(w.data)
+		for _, lines := range filters {
+			firstLine, endLine := getPageLines(pageIndex, len(pages), len(lines)/filterLineBytes)
+			w.data = append(w.data, lines[firstLine*filterLineBytes:endLine*filterLineBytes]...)
+		}
+		pages[pageIndex] = w.getExtent(start)
+	}
+	return pages
+}
+
+// probeFilter returns, by block index, whether the block's filter can have key.
+func (r *Reader) probeFilter(ctx context.Context, filter int, key uint64) ([]bool, error) {
+	mayContain := make([]bool, len(r.blocks))
+	pages := r.filterPages[filter]
+	if len(pages) == 0 {
+		return mayContain, nil
+	}
+	hash := mixBits(key)
+	pageIndex := scaleHash(hash, len(pages))
+	data, err := r.readExtents(ctx, pages[pageIndex:pageIndex+1])
+	if err != nil {
+		return nil, err
+	}
+	lines := data[0]
+	for blockIndex := range r.blocks {
+		lineCount := r.blocks[blockIndex].filterLineCounts[filter]
+		firstLine, endLine := getPageLines(pageIndex, len(pages), lineCount)
+		if (endLine-firstLine)*filterLineBytes > len(lines) {
+			return nil, model.Errorf(model.CodeCorrupt, "filter page=%d lacks the lines of block=%d", pageIndex, blockIndex)
+		}
+		mayContain[blockIndex] = lineCount > 0 && isInLine(filter, lines[(scaleHash(hash, lineCount)-firstLine)*filterLineBytes:], hash)
+		lines = lines[(endLine-firstLine)*filterLineBytes:]
+	}
+	return mayContain, nil
+}
+
+// MayContainTraceID returns, by block index, whether the block can have a row with traceID. It takes one small read.
+func (r *Reader) MayContainTraceID(ctx context.Context, traceID []byte) ([]bool, error) {
+	return r.probeFilter(ctx, traceFilter, getTraceKey(traceID))
+}
+
+// MayContainSubstring returns, by block index, whether the block can have a String body that contains substring.
+// It accepts any substring, but excludes a block with bodies only if substring has a long token, such as an identifier.
+func (r *Reader) MayContainSubstring(ctx context.Context, substring []byte) ([]bool, error) {
+	const maxProbeCount = 3
+	keys := logbody.GetSearchKeys(substring)
+	mayContain := make([]bool, len(r.blocks))
+	for index := range r.blocks {
+		mayContain[index] = findBodyColumn(&r.blocks[index]) != nil
+	}
+	// intersect applies a key to the blocks that have no token longer than maxTokenLength.
+	intersect := func(key uint64, maxTokenLength int) error {
+		var hasKey []bool
+		for index := range r.blocks {
+			if !mayContain[index] || r.blocks[index].maxTokenLength > maxTokenLength {
+				continue
+			}
+			if hasKey == nil {
+				var err error
+				if hasKey, err = r.probeFilter(ctx, tokenFilter, key); err != nil {
+					return err
+				}
+			}
+			mayContain[index] = hasKey[index]
+		}
+		return nil
+	}
+	slices.Reverse(keys.Delimited) // An identifier usually follows its field name.
+	for _, key := range keys.Delimited[:min(len(keys.Delimited), maxProbeCount)] {
+		if err := intersect(key, math.MaxInt); err != nil {
+			return nil, err
+		}
+	}
+	if keys.LeadingLength > 0 {
+		if err := intersect(keys.Leading, keys.LeadingLength); err != nil {
+			return nil, err
+		}
+	}
+	return mayContain, nil
+}

@@ -1,0 +1,106 @@
+// Package part reads and writes parts: immutable Parquet files with an index, filters and summaries of their own.
+// docs/formats/part.md describes the format.
+//
+// Invariants:
+//   - A part returns exactly the values that it was given, with their types and bits.
+//   - No byte is decoded before its checksum has been verified. Any violation is a CodeCorrupt error.
+//   - Blocks are sorted by tenant, signal and service. The rows of one service can continue in the next block.
+package part
+
+import (
+	"hash/crc32"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// formatVersion is the newest format that this package reads, and the one that it writes.
+const formatVersion = 1
+
+// BlockInfo describes a block. Its rows are sorted by service, origin, series (metrics) and time.
+type BlockInfo struct {
+	Tenant    string
+	Signal    model.Signal
+	RowCount  int
+	SizeBytes int64 // Of the stored columns.
+	Times     model.TimeRange
+	Services  []ServiceRows // Sorted by service.
+	Columns   []ColumnInfo  // Sorted by name, then type.
+
+	filterLineCounts [filterCount]int
+	maxTokenLength   int
+}
+
+// ServiceRows is the rows [FirstRow, EndRow) of a block that belong to one service.
+type ServiceRows struct {
+	Service  string
+	FirstRow int
+	EndRow   int
+	Times    model.TimeRange
+}
+
+// ColumnInfo describes a column of a block.
+type ColumnInfo struct {
+	Name       string
+	Type       block.Type
+	ValueCount int
+	Min, Max   int64 // Inclusive bounds of the values of an Int or Bool column.
+
+	layout       layout
+	isCompressed bool
+	entryCount   int // Of the dictionary page.
+	chunk        extent
+	pages        [2]page // The dictionary page, which can be absent, and the data page.
+}
+
+// layout is the encoding of a column chunk. The values are stored on disk.
+type layout uint8
+
+const (
+	layoutPlain      layout = iota // Parquet's PLAIN, for numbers.
+	layoutDelta                    // DELTA_BINARY_PACKED, or DELTA_LENGTH_BYTE_ARRAY for byte strings.
+	layoutDictionary               // RLE_DICTIONARY.
+	layoutFrames                   // One Parquet value that holds frames of numbers or lists.
+	layoutTemplates                // One Parquet value that holds log bodies.
+)
+
+// isPacked reports whether Parquet sees the whole column as one binary value.
+func (l layout) isPacked() bool { return l >= layoutFrames }
+
+// page is the sizes of a Parquet page.
+type page struct {
+	headerBytes int
+	storedBytes int
+	rawBytes    int
+}
+
+// extent is a checksummed range of the file.
+type extent struct {
+	offset    int64
+	sizeBytes int64
+	checksum  uint32
+}
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+
+type summaryInfo struct {
+	tenant  string
+	service string
+	signal  model.Signal
+	extent
+}
+
+type sectionInfo struct {
+	name string
+	extent
+}
+
+// index is what a Reader keeps in memory.
+type index struct {
+	blocks      []BlockInfo
+	summaries   []summaryInfo // Sorted by tenant, service and signal.
+	sections    []sectionInfo
+	filterPages [filterCount][]extent
+}

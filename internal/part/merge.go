@@ -1,0 +1,151 @@
+package part
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"math"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	defaultTargetBytes = 64 << 20
+	// A merge sorts and writes its pending rows when they reach one of these sizes: the first at the end of an origin,
+	// so that its series stay whole, and the second anywhere.
+	targetPendingBytes = 16 << 20
+	maxPendingBytes    = 64 << 20
+)
+
+// Key is a position in the order of the rows of a part.
+type Key struct {
+	Tenant  string
+	Signal  model.Signal
+	Service string
+}
+
+// Compare returns -1, 0 or 1 as k is before, equal to or after other.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(cmp.Compare(k.Tenant, other.Tenant), cmp.Compare(k.Signal, other.Signal), cmp.Compare(k.Service, other.Service))
+}
+
+// MergeOptions configures Merge.
+type MergeOptions struct {
+	// From and To restrict the merge to the keys in [From, To). A zero To selects no upper bound.
+	From, To Key
+	// GetTimePartition returns the time partition that contains timeNanos. Nil selects one partition.
+	GetTimePartition func(timeNanos int64) model.TimeRange
+	// TargetBytes is the size from which an output ends. Zero selects 64 MiB.
+	TargetBytes int64
+}
+
+func (o *MergeOptions) containsKey(key Key) bool {
+	return key.Compare(o.From) >= 0 && (o.To == Key{} || key.Compare(o.To) < 0)
+}
+
+// Merge rewrites the rows of inputs, without log indexes and sections, as parts of one tenant, signal and time
+// partition each, and passes each to emit, which can retain it. It holds one decoded block per input, 64 MiB of
+// pending rows and one output in memory. It reads a block once for each partition in which the block has rows.
+func Merge(ctx context.Context, inputs []*Reader, options MergeOptions, emit func(File) error) error {
+	options.TargetBytes = cmp.Or(options.TargetBytes, defaultTargetBytes)
+	cursors := make([]*cursor, len(inputs))
+	for index, input := range inputs {
+		cursors[index] = newCursor(input, &options)
+	}
+	m := merger{targetBytes: options.TargetBytes, emit: emit}
+	for {
+		start := int64(math.MaxInt64)
+		for _, current := range cursors {
+			start = min(start, current.getOldestTime())
+		}
+		if start == math.MaxInt64 {
+			return nil
+		}
+		partition := model.AllTime
+		if options.GetTimePartition != nil {
+			if partition = options.GetTimePartition(start); !partition.Contains(start) {
+				return model.Errorf(model.CodeInvalidArgument, "partition=%v does not contain time=%d", partition, start)
+			}
+		}
+		// Every earlier row has been written, even if the partitions overlap.
+		if err := m.mergePartition(ctx, cursors, model.TimeRange{Start: start, End: partition.End}); err != nil {
+			return err
+		}
+	}
+}
+
+// merger collects runs of rows in order, and writes them as blocks and files.
+type merger struct {
+	targetBytes int64
+	emit        func(File) error
+	pending     *block.Builder
+	key         Key    // Of the last run.
+	origin      []byte // Of the last run.
+	output      *writer
+}
+
+func (m *merger) mergePartition(ctx context.Context, cursors []*cursor, times model.TimeRange) error {
+	var queue cursorQueue
+	for _, current := range cursors {
+		if err := current.start(ctx, times); err != nil {
+			return err
+		}
+		if current.block != nil {
+			queue = append(queue, current)
+		}
+	}
+	for heap.Init(&queue); len(queue) > 0; {
+		current := queue[0]
+		if err := m.addRun(current); err != nil {
+			return err
+		}
+		if err := current.advance(ctx); err != nil {
+			return err
+		}
+		if current.block == nil {
+			heap.Pop(&queue)
+		} else {
+			heap.Fix(&queue, 0)
+		}
+	}
+	return m.writePending(true)
+}
+
+func (m *merger) addRun(run *cursor) error {
+	if m.pending != nil {
+		isNewSegment := run.key.Tenant != m.key.Tenant || run.key.Signal != m.key.Signal
+		sizeBytes := m.pending.SizeBytes()
+		if isNewSegment || sizeBytes >= maxPendingBytes ||
+			run.key != m.key && m.pending.RowCount() >= minBlockRows[m.key.Signal] ||
+			sizeBytes >= targetPendingBytes && (m.key.Signal != model.Metrics || string(run.origin) != string(m.origin)) {
+			if err := m.writePending(isNewSegment); err != nil {
+				return err
+			}
+		}
+	}
+	if m.pending == nil {
+		m.pending = block.NewBuilder(run.key.Tenant, run.key.Signal)
+	}
+	m.key, m.origin = run.key, run.origin
+	m.pending.AppendBlock(run.block.Slice(run.firstRow, run.endRow))
+	return nil
+}
+
+func (m *merger) writePending(isLast bool) error {
+	if m.pending == nil {
+		return nil
+	}
+	if m.output == nil {
+		m.output = newWriter()
+	}
+	m.output.appendSorted(m.pending.Snapshot().Sort())
+	m.pending = nil
+	if !isLast && int64(len(m.output.data)) < m.targetBytes {
+		return nil
+	}
+	file := m.output.finish(nil)
+	m.output.release()
+	m.output = nil
+	return m.emit(file)
+}

@@ -1,0 +1,219 @@
+package part
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	// maxGapBytes is the longest unused range that is read in order to save a request.
+	maxGapBytes        = 32 << 10
+	maxConcurrentReads = 8
+)
+
+// Source supplies the bytes of a part. It must be safe for concurrent use.
+type Source interface {
+	// ReadRange returns length bytes for which verify returned nil. On an error from verify it can try another copy.
+	// verify is a pure function. The Reader neither modifies nor retains the bytes.
+	ReadRange(ctx context.Context, offset, length int64, verify func([]byte) error) ([]byte, error)
+}
+
+// MemorySource is a part in memory.
+type MemorySource []byte
+
+// ReadRange implements Source.
+func (s MemorySource) ReadRange(ctx context.Context, offset, length int64, verify func([]byte) error) ([]byte, error) {
+	if offset < 0 || length < 0 || offset > int64(len(s))-length {
+		return nil, model.Errorf(model.CodeCorrupt, "offset=%d and length=%d exceed size_bytes=%d", offset, length, len(s))
+	}
+	data := s[offset : offset+length]
+	return data, cmp.Or(ctx.Err(), verify(data))
+}
+
+// Reader reads one part. It is safe for concurrent use.
+type Reader struct {
+	*index
+	source Source
+}
+
+// Open reads the index of a part with one read of tailBytes. If tailBytes is 0, it takes two reads.
+func Open(ctx context.Context, source Source, sizeBytes, tailBytes int64) (*Reader, error) {
+	readSuffix := func(length int64, verify func([]byte) error) ([]byte, error) {
+		if length < 0 || length > sizeBytes {
+			return nil, model.Errorf(model.CodeCorrupt, "tail_bytes=%d exceeds size_bytes=%d", length, sizeBytes)
+		}
+		return source.ReadRange(ctx, sizeBytes-length, length, verify)
+	}
+	if tailBytes == 0 {
+		trailer, err := readSuffix(int64(trailerBytes), func(data []byte) error { _, err := getTailBytes(data); return err })
+		if err != nil {
+			return nil, err
+		}
+		if tailBytes, err = getTailBytes(trailer); err != nil {
+			return nil, err
+		}
+	}
+	tail, err := readSuffix(tailBytes, func(data []byte) error { _, _, err := parseTail(data); return err })
+	if err != nil {
+		return nil, err
+	}
+	encodedIndex, version, err := parseTail(tail)
+	if err != nil {
+		return nil, err
+	}
+	if version != formatVersion { // Not CodeCorrupt: the copy is intact, and a newer binary can read it.
+		return nil, model.Errorf(model.CodeUnavailable, "part has format version=%d, expected %d", version, formatVersion)
+	}
+	decoded, err := decodeIndex(encodedIndex, sizeBytes)
+	if err != nil {
+		return nil, fmt.Errorf("decode part index: %w", err)
+	}
+	return &Reader{decoded, source}, nil
+}
+
+// WithSource returns a Reader that shares the index of r and reads from source.
+func (r *Reader) WithSource(source Source) *Reader { return &Reader{r.index, source} }
+
+// GetMemoryBytes returns the approximate heap size of the index.
+func (r *Reader) GetMemoryBytes() int64 { return r.getMemoryBytes() }
+
+// ListBlocks returns the blocks in file order. The caller must not modify them.
+func (r *Reader) ListBlocks() []BlockInfo { return r.blocks }
+
+// ListServices returns the sorted services that have rows of tenant and signal.
+func (r *Reader) ListServices(tenant string, signal model.Signal) []string {
+	var services []string
+	for index := range r.summaries {
+		if info := &r.summaries[index]; info.signal == signal && info.tenant == tenant {
+			services = append(services, info.service)
+		}
+	}
+	return services
+}
+
+// readExtents returns the verified bytes of each extent. It reads nearby extents together, and others concurrently.
+func (r *Reader) readExtents(ctx context.Context, extents []extent) ([][]byte, error) {
+	order := make([]int, len(extents))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(extents[a].offset, extents[b].offset) })
+	results := make([][]byte, len(extents))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for len(order) > 0 {
+		count, start := 0, extents[order[0]].offset
+		end := start
+		for ; count < len(order) && extents[order[count]].offset <= end+maxGapBytes; count++ {
+			end = max(end, extents[order[count]].offset+extents[order[count]].sizeBytes)
+		}
+		members := order[:count]
+		read := func() error { return r.readRange(ctx, start, end-start, extents, members, results) }
+		if order = order[count:]; len(order) == 0 {
+			err := read()
+			return results, cmp.Or(group.Wait(), err)
+		}
+		group.Go(read)
+	}
+	return results, nil
+}
+
+// readRange reads one range, and sets results[member] to the bytes of extents[member] for each of members.
+func (r *Reader) readRange(ctx context.Context, offset, length int64, extents []extent, members []int, results [][]byte) error {
+	data, err := r.source.ReadRange(ctx, offset, length, func(data []byte) error {
+		if int64(len(data)) != length {
+			return model.Errorf(model.CodeCorrupt, "read %d bytes of the part at offset=%d, expected %d", len(data), offset, length)
+		}
+		for _, member := range members {
+			if expected := extents[member]; computeChecksum(data[expected.offset-offset:][:expected.sizeBytes]) != expected.checksum {
+				return model.Errorf(model.CodeCorrupt, "part range at offset=%d with length=%d fails its checksum", expected.offset, expected.sizeBytes)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, member := range members {
+		results[member] = data[extents[member].offset-offset:][:extents[member].sizeBytes]
+	}
+	return nil
+}
+
+// readValues returns the contents of extents that pack.AppendCompressed wrote.
+func (r *Reader) readValues(ctx context.Context, extents []extent) ([][]byte, error) {
+	values, err := r.readExtents(ctx, extents)
+	if err != nil {
+		return nil, err
+	}
+	for index, stored := range values {
+		reader := wire.NewReader(stored)
+		if values[index] = pack.ReadCompressed(&reader); reader.Err() != nil {
+			return nil, reader.Err()
+		}
+		if len(values[index]) < len(stored) { // It was not compressed, so it aliases the bytes of the Source.
+			values[index] = slices.Clone(values[index])
+		}
+	}
+	return values, nil
+}
+
+// EncodedSummary is the summary of all rows of one service and signal in a part, for summary.Decode.
+type EncodedSummary struct {
+	Service string
+	Signal  model.Signal
+	Data    []byte
+}
+
+// ReadSummaries returns the summaries of the services (nil selects all) for every signal, sorted by service, then
+// signal. The summaries of one service take one read.
+func (r *Reader) ReadSummaries(ctx context.Context, tenant string, services []string) ([]EncodedSummary, error) {
+	var summaries []EncodedSummary
+	var extents []extent
+	addSummaries := func(firstService string, isSelected func(service string) bool) {
+		first, _ := slices.BinarySearchFunc(r.summaries, firstService, func(info summaryInfo, service string) int {
+			return cmp.Or(cmp.Compare(info.tenant, tenant), cmp.Compare(info.service, service))
+		})
+		for _, info := range r.summaries[first:] {
+			if info.tenant != tenant || !isSelected(info.service) {
+				break
+			}
+			summaries, extents = append(summaries, EncodedSummary{Service: info.service, Signal: info.signal}), append(extents, info.extent)
+		}
+	}
+	if services == nil {
+		addSummaries("", func(string) bool { return true })
+	}
+	for _, selected := range slices.Compact(slices.Sorted(slices.Values(services))) {
+		addSummaries(selected, func(service string) bool { return service == selected })
+	}
+	values, err := r.readValues(ctx, extents)
+	if err != nil {
+		return nil, err
+	}
+	for index := range summaries {
+		summaries[index].Data = values[index]
+	}
+	return summaries, nil
+}
+
+// ReadSection returns a value of Options.Sections, or CodeNotFound.
+func (r *Reader) ReadSection(ctx context.Context, name string) ([]byte, error) {
+	index := slices.IndexFunc(r.sections, func(info sectionInfo) bool { return info.name == name })
+	if index < 0 {
+		return nil, model.Errorf(model.CodeNotFound, "part has no section=%q", name)
+	}
+	values, err := r.readValues(ctx, []extent{r.sections[index].extent})
+	if err != nil {
+		return nil, err
+	}
+	return values[0], nil
+}

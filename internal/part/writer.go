@@ -1,0 +1,248 @@
+package part
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+var columnEncoders = sync.Pool{New: func() any { return new(columnEncoder) }}
+
+// writer builds one file in memory.
+type writer struct {
+	index
+	data       []byte
+	encoder    *columnEncoder
+	schema     parquetSchema
+	segments   []model.Segment
+	filters    [filterCount][][]byte // By block.
+	seriesEnds []uint32              // Of the current block.
+
+	pendingSummaries []*summary.Summary // Of the last entry of summaries.
+	encodedSummaries []byte             // Until finish, the extents of summaries refer to this.
+}
+
+func newWriter() *writer {
+	return &writer{
+		data:    []byte(parquetMagic),
+		encoder: columnEncoders.Get().(*columnEncoder),
+		schema:  parquetSchema{columns: map[schemaKey]*schemaColumn{}},
+	}
+}
+
+func (w *writer) release() { columnEncoders.Put(w.encoder) }
+
+// getExtent returns the extent from start to the end of the data.
+func (w *writer) getExtent(start int) extent {
+	return extent{int64(start), int64(len(w.data) - start), computeChecksum(w.data[start:])}
+}
+
+// appendSorted appends the rows of a sorted block, whose services must not precede those appended before.
+func (w *writer) appendSorted(source *block.Block) {
+	w.addSummaries(source)
+	for _, cut := range cutBlocks(source) {
+		w.appendBlock(source.Slice(cut.firstRow, cut.endRow), cut.rawBytes)
+	}
+}
+
+// getColumnRank orders the columns in the file, so that those that aggregations read are adjacent.
+func getColumnRank(name string) int {
+	switch {
+	case name == block.ColumnBody || name == block.ColumnExtra:
+		return 3
+	case strings.HasPrefix(name, block.AttributePrefix):
+		return 2
+	case name == block.ColumnTraceID || name == block.ColumnSpanID || name == block.ColumnParentSpanID || name == block.ColumnObservedDelay:
+		return 1
+	default:
+		return 0
+	}
+}
+
+func (w *writer) appendBlock(source *block.Block, rawBytes int64) {
+	info := BlockInfo{
+		Tenant: source.Tenant, Signal: source.Signal, RowCount: source.RowCount,
+		Services: findServiceRows(source), Columns: make([]ColumnInfo, len(source.Columns)),
+	}
+	for index := range info.Services {
+		rows := &info.Services[index]
+		first, last := findBounds(source.GetTimes()[rows.FirstRow:rows.EndRow])
+		rows.Times = model.TimeRange{Start: first, End: last + 1}
+		info.Times = info.Times.Union(rows.Times)
+	}
+	w.appendLabels(&info)
+	w.seriesEnds = findSeriesEnds(source, w.seriesEnds[:0])
+	order := slices.Clone(block.GetRowSequence(len(source.Columns)))
+	slices.SortStableFunc(order, func(a, b uint32) int {
+		return getColumnRank(source.Columns[a].Name) - getColumnRank(source.Columns[b].Name)
+	})
+	var filters [filterCount][]byte
+	for _, index := range order {
+		column := &source.Columns[index]
+		if column.Len() == 0 {
+			continue
+		}
+		info.Columns[index] = w.appendColumn(source, column)
+		switch {
+		case info.Columns[index].layout == layoutTemplates:
+			tokens := &w.encoder.bodies.Tokens
+			filters[tokenFilter], info.maxTokenLength = buildFilter(tokenFilter, tokens.Keys), tokens.MaxLength
+		case column.Name == block.ColumnTraceID && column.Type == block.Bytes:
+			filters[traceFilter] = buildTraceFilter(&w.encoder.interner.Dictionary)
+		}
+	}
+	for filter, lines := range filters {
+		w.filters[filter], info.filterLineCounts[filter] = append(w.filters[filter], lines), len(lines)/filterLineBytes
+	}
+	info.Columns = slices.DeleteFunc(info.Columns, func(column ColumnInfo) bool { return column.ValueCount == 0 })
+	w.blocks = append(w.blocks, info)
+	w.extendSegments(&info, rawBytes)
+}
+
+func findBounds(values []int64) (minValue, maxValue int64) {
+	minValue, maxValue = values[0], values[0]
+	for _, value := range values {
+		minValue, maxValue = min(minValue, value), max(maxValue, value)
+	}
+	return minValue, maxValue
+}
+
+func (w *writer) appendColumn(source *block.Block, column *block.Column) ColumnInfo {
+	e, rowCount := w.encoder, source.RowCount
+	info := ColumnInfo{Name: column.Name, Type: column.Type, ValueCount: column.Len()}
+	if column.Type == block.Int || column.Type == block.Bool {
+		info.Min, info.Max = findBounds(column.Ints)
+	}
+	hasInvalidText := false
+	switch isSample := source.Signal == model.Metrics && column.Name != block.ColumnLogIndex; {
+	case column.Name == block.ColumnBody && column.Type == block.String:
+		e.encodeBodies(&info, column, source.FindColumn(block.ColumnTemplate, block.String), rowCount)
+	case column.Type.HasDictionary():
+		e.startPages(column, rowCount)
+		e.encodeByteStrings(&info, column)
+		hasInvalidText = column.Type == block.String && e.hasInvalidText()
+	case isSample && column.Type == block.Int && (column.Name == block.ColumnTime || column.Name == block.ColumnStartTime):
+		w.encodeSampleTimes(&info, column, rowCount)
+	case isSample || column.Type == block.IntList:
+		e.encodeFrames(&info, column, w.seriesEnds, rowCount)
+	default:
+		e.startPages(column, rowCount)
+		e.encodeNumbers(&info, column.Ints)
+	}
+	w.data = e.appendChunk(w.data, &info, rowCount)
+	w.schema.addColumn(&info, hasInvalidText)
+	return info
+}
+
+// encodeSampleTimes stores the times plainly if the series of an origin share them, because zstd then removes
+// nearly all. Otherwise each series gets frames.
+func (w *writer) encodeSampleTimes(info *ColumnInfo, column *block.Column, rowCount int) {
+	var previous []int64
+	repeatedCount := 0
+	visitSeries(column, w.seriesEnds, func(first, end int) {
+		if slices.Equal(previous, column.Ints[first:end]) {
+			repeatedCount += end - first
+		}
+		previous = column.Ints[first:end]
+	})
+	const minFrameValues = 8 // Shorter frames are no smaller than plain values.
+	if e := w.encoder; 2*repeatedCount < info.ValueCount && rowCount >= minFrameValues*len(w.seriesEnds) {
+		e.encodeFrames(info, column, w.seriesEnds, rowCount)
+	} else {
+		e.startPages(column, rowCount)
+		info.layout, e.pages[1] = layoutPlain, appendPlainNumbers(e.pages[1], column.Ints)
+	}
+}
+
+// appendLabels appends the columns with which other Parquet readers tell tenants, signals and services apart.
+func (w *writer) appendLabels(info *BlockInfo) {
+	e := w.encoder
+	var labels []ColumnInfo
+	appendLabel := func(name string, runs ...ServiceRows) {
+		label := ColumnInfo{Name: name, Type: block.String, ValueCount: info.RowCount, layout: layoutDictionary, entryCount: len(runs)}
+		width, hasInvalidText := pack.GetCodeWidth(len(runs)), false
+		e.pages[0], e.pages[1] = e.pages[0][:0], append(pack.AppendPresence(e.pages[1][:0], nil, info.RowCount), byte(width))
+		for code, run := range runs {
+			e.pages[0] = appendPlainBytes(e.pages[0], run.Service)
+			e.pages[1] = pack.AppendRun(e.pages[1], uint32(code), run.EndRow-run.FirstRow, width)
+			hasInvalidText = hasInvalidText || !utf8.ValidString(run.Service)
+		}
+		w.data = e.appendChunk(w.data, &label, info.RowCount)
+		w.schema.addColumn(&label, hasInvalidText)
+		labels = append(labels, label)
+	}
+	appendLabel("tenant", ServiceRows{Service: info.Tenant, EndRow: info.RowCount})
+	appendLabel("signal", ServiceRows{Service: info.Signal.String(), EndRow: info.RowCount})
+	appendLabel("service", info.Services...)
+	w.schema.labels = append(w.schema.labels, labels)
+}
+
+func (w *writer) extendSegments(info *BlockInfo, rawBytes int64) {
+	if count := len(w.segments); count == 0 || w.segments[count-1].Tenant != info.Tenant || w.segments[count-1].Signal != info.Signal {
+		w.segments = append(w.segments, model.Segment{Tenant: info.Tenant, Signal: info.Signal, FirstService: info.Services[0].Service})
+	}
+	segment := &w.segments[len(w.segments)-1]
+	segment.Times, segment.LastService = segment.Times.Union(info.Times), info.Services[len(info.Services)-1].Service
+	segment.RowCount += int64(info.RowCount)
+	segment.RawBytes += rawBytes
+}
+
+// addSummaries summarizes the services of source. Only the last one stays decoded, because it can continue.
+func (w *writer) addSummaries(source *block.Block) {
+	for _, built := range summary.Build(source, 0, source.RowCount) {
+		info := summaryInfo{tenant: source.Tenant, service: built.Service, signal: source.Signal}
+		if len(w.summaries) == 0 || w.summaries[len(w.summaries)-1] != info {
+			w.encodePendingSummaries()
+			w.summaries = append(w.summaries, info)
+		}
+		w.pendingSummaries = append(w.pendingSummaries, built.Summary)
+	}
+}
+
+func (w *writer) encodePendingSummaries() {
+	if len(w.pendingSummaries) == 0 {
+		return
+	}
+	start := len(w.encodedSummaries)
+	w.encoder.pages[1] = summary.Merge(w.pendingSummaries...).AppendEncoded(w.encoder.pages[1][:0])
+	w.encodedSummaries, w.pendingSummaries = pack.AppendCompressed(w.encodedSummaries, w.encoder.pages[1]), nil
+	w.summaries[len(w.summaries)-1].extent = extent{offset: int64(start), sizeBytes: int64(len(w.encodedSummaries) - start)}
+}
+
+// finish appends the filters, summaries, sections and footer.
+func (w *writer) finish(sections map[string][]byte) File {
+	for filter := range w.filterPages {
+		w.filterPages[filter] = w.appendFilterPages(w.filters[filter])
+	}
+	w.encodePendingSummaries()
+	slices.SortStableFunc(w.summaries, func(a, b summaryInfo) int {
+		return cmp.Or(cmp.Compare(a.tenant, b.tenant), cmp.Compare(a.service, b.service))
+	})
+	for index := range w.summaries {
+		start, info := len(w.data), &w.summaries[index]
+		w.data = append(w.data, w.encodedSummaries[info.offset:][:info.sizeBytes]...)
+		info.extent = w.getExtent(start)
+	}
+	for _, name := range slices.Sorted(maps.Keys(sections)) {
+		start := len(w.data)
+		w.data = pack.AppendCompressed(w.data, sections[name])
+		w.sections = append(w.sections, sectionInfo{name, w.getExtent(start)})
+	}
+	footer := w.appendFooter()
+	data, tailBytes := appendTail(w.data, footer, w.encode())
+	file := File{Data: data, Segments: w.segments, TailBytes: int64(tailBytes), Checksum: xxh3.Hash(data)}
+	for _, segment := range w.segments {
+		file.Times = file.Times.Union(segment.Times)
+	}
+	return file
+}
