@@ -23,7 +23,7 @@ type cursor struct {
 	// The current run. block is nil after the last one.
 	block            *block.Block
 	firstRow, endRow int
-	key              Key
+	key              rowKey
 	origin, series   []byte
 	timeNanos        int64
 }
@@ -41,7 +41,7 @@ func newCursor(reader *Reader, options *MergeOptions) *cursor {
 
 func (c *cursor) selectServices(info *BlockInfo) []ServiceRows {
 	return slices.DeleteFunc(slices.Clone(info.Services), func(rows ServiceRows) bool {
-		return !c.options.containsKey(Key{info.Tenant, info.Signal, rows.Service})
+		return c.options.Select != nil && !c.options.Select(info.Tenant, info.Signal, rows.Service)
 	})
 }
 
@@ -76,7 +76,7 @@ func (c *cursor) advance(ctx context.Context) error {
 	for c.endRow < c.block.RowCount && origins.Codes[c.endRow] == origins.Codes[c.firstRow] {
 		c.endRow++
 	}
-	c.key = Key{c.block.Tenant, c.block.Signal, string(block.GetOriginService(c.origin))}
+	c.key = rowKey{c.block.Tenant, c.block.Signal, string(block.GetOriginService(c.origin))}
 	c.series = c.block.FindColumn(block.ColumnSeries, block.Bytes).GetRowBytes(c.firstRow)
 	c.timeNanos = c.block.GetTimes()[c.firstRow]
 	return nil
@@ -100,11 +100,13 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	return checkKeyColumns(c.block, model.CodeCorrupt)
 }
 
-// selectRows returns the rows of a block that are in the key range and the partition, and updates its oldest time.
+// selectRows returns the rows of a block that are selected and in the partition, and updates its oldest time.
 func (c *cursor) selectRows(ctx context.Context, blockIndex int) ([]uint32, error) {
 	info := &c.reader.blocks[blockIndex]
-	services := c.selectServices(info)
-	rows := block.GetRowSequence(services[len(services)-1].EndRow)[services[0].FirstRow:]
+	var rows []uint32
+	for _, service := range c.selectServices(info) {
+		rows = append(rows, block.GetRowSequence(service.EndRow)[service.FirstRow:]...)
+	}
 	c.oldestTimes[blockIndex] = math.MaxInt64
 	if info.Times.Intersect(c.times) == info.Times {
 		return rows, nil
@@ -143,6 +145,6 @@ func (q *cursorQueue) Pop() any {
 
 func (q cursorQueue) Less(i, j int) bool {
 	a, b := q[i], q[j]
-	return cmp.Or(a.key.Compare(b.key), bytes.Compare(a.origin, b.origin), bytes.Compare(a.series, b.series),
+	return cmp.Or(a.key.compare(b.key), bytes.Compare(a.origin, b.origin), bytes.Compare(a.series, b.series),
 		cmp.Compare(a.timeNanos, b.timeNanos)) < 0
 }

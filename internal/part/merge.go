@@ -18,30 +18,26 @@ const (
 	maxPendingBytes    = 64 << 20
 )
 
-// Key is a position in the order of the rows of a part.
-type Key struct {
-	Tenant  string
-	Signal  model.Signal
-	Service string
+// rowKey is a position in the order of the rows of a part.
+type rowKey struct {
+	tenant  string
+	signal  model.Signal
+	service string
 }
 
-// Compare returns -1, 0 or 1 as k is before, equal to or after other.
-func (k Key) Compare(other Key) int {
-	return cmp.Or(cmp.Compare(k.Tenant, other.Tenant), cmp.Compare(k.Signal, other.Signal), cmp.Compare(k.Service, other.Service))
+func (k rowKey) compare(other rowKey) int {
+	return cmp.Or(cmp.Compare(k.tenant, other.tenant), cmp.Compare(k.signal, other.signal), cmp.Compare(k.service, other.service))
 }
 
 // MergeOptions configures Merge.
 type MergeOptions struct {
-	// From and To restrict the merge to the keys in [From, To). A zero To selects no upper bound.
-	From, To Key
-	// GetTimePartition returns the time partition that contains timeNanos. Nil selects one partition.
-	GetTimePartition func(timeNanos int64) model.TimeRange
+	// Select restricts the merge to the rows for which it is true. Blocks without such rows are not read.
+	// Nil selects all.
+	Select func(tenant string, signal model.Signal, service string) bool
+	// GetPartition returns the time partition that contains timeNanos. Nil selects one partition.
+	GetPartition func(timeNanos int64) model.TimeRange
 	// TargetBytes is the size from which an output ends. Zero selects 64 MiB.
 	TargetBytes int64
-}
-
-func (o *MergeOptions) containsKey(key Key) bool {
-	return key.Compare(o.From) >= 0 && (o.To == Key{} || key.Compare(o.To) < 0)
 }
 
 // Merge rewrites the rows of inputs, without log indexes and sections, as parts of one tenant, signal and time
@@ -63,8 +59,8 @@ func Merge(ctx context.Context, inputs []*Reader, options MergeOptions, emit fun
 			return nil
 		}
 		partition := model.AllTime
-		if options.GetTimePartition != nil {
-			if partition = options.GetTimePartition(start); !partition.Contains(start) {
+		if options.GetPartition != nil {
+			if partition = options.GetPartition(start); !partition.Contains(start) {
 				return model.Errorf(model.CodeInvalidArgument, "partition=%v does not contain time=%d", partition, start)
 			}
 		}
@@ -80,7 +76,7 @@ type merger struct {
 	targetBytes int64
 	emit        func(File) error
 	pending     *block.Builder
-	key         Key    // Of the last run.
+	key         rowKey // Of the last run.
 	origin      []byte // Of the last run.
 	output      *writer
 }
@@ -114,18 +110,18 @@ func (m *merger) mergePartition(ctx context.Context, cursors []*cursor, times mo
 
 func (m *merger) addRun(run *cursor) error {
 	if m.pending != nil {
-		isNewSegment := run.key.Tenant != m.key.Tenant || run.key.Signal != m.key.Signal
+		isNewSegment := run.key.tenant != m.key.tenant || run.key.signal != m.key.signal
 		sizeBytes := m.pending.SizeBytes()
 		if isNewSegment || sizeBytes >= maxPendingBytes ||
-			run.key != m.key && m.pending.RowCount() >= minBlockRows[m.key.Signal] ||
-			sizeBytes >= targetPendingBytes && (m.key.Signal != model.Metrics || string(run.origin) != string(m.origin)) {
+			run.key != m.key && m.pending.RowCount() >= minBlockRows[m.key.signal] ||
+			sizeBytes >= targetPendingBytes && (m.key.signal != model.Metrics || string(run.origin) != string(m.origin)) {
 			if err := m.writePending(isNewSegment); err != nil {
 				return err
 			}
 		}
 	}
 	if m.pending == nil {
-		m.pending = block.NewBuilder(run.key.Tenant, run.key.Signal)
+		m.pending = block.NewBuilder(run.key.tenant, run.key.signal)
 	}
 	m.key, m.origin = run.key, run.origin
 	m.pending.AppendBlock(run.block.Slice(run.firstRow, run.endRow))

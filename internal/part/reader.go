@@ -17,25 +17,51 @@ const (
 	// maxGapBytes is the longest unused range that is read in order to save a request.
 	maxGapBytes        = 32 << 10
 	maxConcurrentReads = 8
+	maxRereadCount     = 3
 )
 
 // Source supplies the bytes of a part. It must be safe for concurrent use.
 type Source interface {
-	// ReadRange returns length bytes for which verify returned nil. On an error from verify it can try another copy.
-	// verify is a pure function. The Reader neither modifies nor retains the bytes.
-	ReadRange(ctx context.Context, offset, length int64, verify func([]byte) error) ([]byte, error)
+	// ReadRange returns exactly length bytes. The Reader neither modifies nor retains them.
+	ReadRange(ctx context.Context, offset, length int64) ([]byte, error)
+}
+
+// RepairingSource is a Source with several copies or a cache.
+type RepairingSource interface {
+	Source
+	// ReportCorruption states that the result of ReadRange(ctx, offset, length) failed its checksum.
+	// If it returns true, the Reader reads the range again, at most maxRereadCount times.
+	ReportCorruption(ctx context.Context, offset, length int64) (retry bool)
 }
 
 // MemorySource is a part in memory.
 type MemorySource []byte
 
 // ReadRange implements Source.
-func (s MemorySource) ReadRange(ctx context.Context, offset, length int64, verify func([]byte) error) ([]byte, error) {
+func (s MemorySource) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
 	if offset < 0 || length < 0 || offset > int64(len(s))-length {
 		return nil, model.Errorf(model.CodeCorrupt, "offset=%d and length=%d exceed size_bytes=%d", offset, length, len(s))
 	}
-	data := s[offset : offset+length]
-	return data, cmp.Or(ctx.Err(), verify(data))
+	return s[offset : offset+length], ctx.Err()
+}
+
+// readVerified returns a range of source for which verify returned nil.
+func readVerified(ctx context.Context, source Source, offset, length int64, verify func([]byte) error) ([]byte, error) {
+	for rereadCount := 0; ; rereadCount++ {
+		data, err := source.ReadRange(ctx, offset, length)
+		if err != nil {
+			return nil, err
+		}
+		if int64(len(data)) != length {
+			err = model.Errorf(model.CodeCorrupt, "read %d bytes of the part at offset=%d, expected %d", len(data), offset, length)
+		} else if err = verify(data); err == nil {
+			return data, nil
+		}
+		repairing, canRepair := source.(RepairingSource)
+		if !canRepair || !repairing.ReportCorruption(ctx, offset, length) || rereadCount == maxRereadCount {
+			return nil, err
+		}
+	}
 }
 
 // Reader reads one part. It is safe for concurrent use.
@@ -50,7 +76,7 @@ func Open(ctx context.Context, source Source, sizeBytes, tailBytes int64) (*Read
 		if length < 0 || length > sizeBytes {
 			return nil, model.Errorf(model.CodeCorrupt, "tail_bytes=%d exceeds size_bytes=%d", length, sizeBytes)
 		}
-		return source.ReadRange(ctx, sizeBytes-length, length, verify)
+		return readVerified(ctx, source, sizeBytes-length, length, verify)
 	}
 	if tailBytes == 0 {
 		trailer, err := readSuffix(int64(trailerBytes), func(data []byte) error { _, err := getTailBytes(data); return err })
@@ -128,10 +154,7 @@ func (r *Reader) readExtents(ctx context.Context, extents []extent) ([][]byte, e
 
 // readRange reads one range, and sets results[member] to the bytes of extents[member] for each of members.
 func (r *Reader) readRange(ctx context.Context, offset, length int64, extents []extent, members []int, results [][]byte) error {
-	data, err := r.source.ReadRange(ctx, offset, length, func(data []byte) error {
-		if int64(len(data)) != length {
-			return model.Errorf(model.CodeCorrupt, "read %d bytes of the part at offset=%d, expected %d", len(data), offset, length)
-		}
+	data, err := readVerified(ctx, r.source, offset, length, func(data []byte) error {
 		for _, member := range members {
 			if expected := extents[member]; computeChecksum(data[expected.offset-offset:][:expected.sizeBytes]) != expected.checksum {
 				return model.Errorf(model.CodeCorrupt, "part range at offset=%d with length=%d fails its checksum", expected.offset, expected.sizeBytes)

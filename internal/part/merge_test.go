@@ -1,0 +1,93 @@
+package part
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func mergeFiles(t failer, options MergeOptions, inputs ...File) []File {
+	t.Helper()
+	var readers []*Reader
+	for _, input := range inputs {
+		readers = append(readers, openFile(t, input))
+	}
+	var outputs []File
+	checkNoError(t, Merge(t.Context(), readers, options, func(output File) error {
+		outputs = append(outputs, output)
+		return nil
+	}))
+	return outputs
+}
+
+func TestMergeKeepsSelectedRows(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		partitionNanos := int64(rapid.SampledFrom([]time.Duration{100 * time.Second, 24 * time.Hour}).Draw(t, "partition"))
+		excludedService := rapid.SampledFrom([]string{"", "b", "ledger"}).Draw(t, "excluded_service")
+		options := MergeOptions{
+			Select: func(_ string, _ model.Signal, service string) bool { return service != excludedService },
+			GetPartition: func(timeNanos int64) model.TimeRange {
+				start := model.FloorTime(timeNanos, partitionNanos)
+				return model.TimeRange{Start: start, End: start + partitionNanos}
+			},
+		}
+		var inputs []File
+		var expected []*block.Block
+		for range rapid.IntRange(0, 3).Draw(t, "input_count") {
+			blocks := drawBlocks(t)
+			for index, source := range blocks {
+				expected = append(expected, source.Take(slices.DeleteFunc(slices.Clone(block.GetRowSequence(source.RowCount)), func(row uint32) bool {
+					return source.GetOrigin(int(row)).Service == excludedService
+				})))
+				builder := block.NewBuilder(source.Tenant, source.Signal)
+				builder.AppendBatch(source, uint64(index+1))
+				blocks[index] = builder.Snapshot()
+			}
+			inputs = append(inputs, encodeBlocks(t, blocks...))
+		}
+		outputs := mergeFiles(t, options, inputs...)
+		checkEqual(t, "rows", formatRowSet(expected), formatRowSet(readBlocks(t, outputs...)))
+		for _, output := range outputs {
+			checkFile(t, output)
+			if len(output.Segments) != 1 || output.Times.End > options.GetPartition(output.Times.Start).End {
+				t.Fatalf("an output has segments=%v, expected one within a partition", output.Segments)
+			}
+		}
+	})
+}
+
+func TestMergeEndsOutputsAtTargetBytes(t *testing.T) {
+	g := newGenerator(1)
+	g.serviceCount = 3
+	source := repeatBlock(g.drawBlock("tenant", model.Traces, 1000), 9)
+	input := encodeBlocks(t, source)
+	outputs := mergeFiles(t, MergeOptions{TargetBytes: 1}, input, input)
+	if len(outputs) != g.serviceCount {
+		t.Errorf("output_count=%d, expected one for each of %d services", len(outputs), g.serviceCount)
+	}
+	checkEqual(t, "rows", formatRowSet([]*block.Block{source, source}), formatRowSet(readBlocks(t, outputs...)))
+}
+
+func TestMergeReadsNoExcludedBlock(t *testing.T) {
+	file := encodeBlocks(t, newGenerator(1).drawBlock("tenant", model.Logs, 100))
+	source := &countingSource{MemorySource: file.Data}
+	options := MergeOptions{Select: func(string, model.Signal, string) bool { return false }}
+	err := Merge(t.Context(), []*Reader{openFile(t, file).WithSource(source)}, options, func(File) error { return errors.New("unexpected output") })
+	if checkNoError(t, err); source.readCount.Load() != 0 {
+		t.Errorf("read_count=%d, expected 0", source.readCount.Load())
+	}
+}
+
+func TestMergeReturnsTheErrorOfEmit(t *testing.T) {
+	expected := errors.New("disk full")
+	reader := openFile(t, encodeBlocks(t, newGenerator(1).drawBlock("tenant", model.Logs, 100)))
+	if err := Merge(t.Context(), []*Reader{reader}, MergeOptions{}, func(File) error { return expected }); !errors.Is(err, expected) {
+		t.Errorf("Merge returned error=%v, expected %v", err, expected)
+	}
+}
