@@ -9,6 +9,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"time"
@@ -26,8 +27,12 @@ import (
 // InternalTenantPrefix starts the names of the tenants that the store writes itself. They have no tenant limits.
 const InternalTenantPrefix = "\x00"
 
-// requestOverheadBytes is the charge for the goroutine and the connection buffers of a request.
-const requestOverheadBytes = 16 << 10
+const (
+	// requestOverheadBytes is the charge for the goroutine and the connection buffers of a request.
+	requestOverheadBytes = 16 << 10
+	minRetryAfter        = 250 * time.Millisecond
+	retryJitter          = 1500 * time.Millisecond
+)
 
 // Request is one batch as its sender submitted it.
 type Request struct {
@@ -137,9 +142,12 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	return result, nil
 }
 
-// refuse counts a refusal and returns it as a *model.Error.
+// refuse counts a refusal and returns it as a *model.Error. Jitter spreads the retries of senders that were refused together.
 func (s *Service) refuse(signal model.Signal, err error) error {
 	refusal := model.AsError(err)
+	if refusal.IsRetryable() {
+		refusal.RetryAfter = max(refusal.RetryAfter, minRetryAfter) + rand.N(retryJitter)
+	}
 	s.metrics.refusals.WithLabelValues(signal.String(), string(refusal.Code)).Inc()
 	return refusal
 }

@@ -126,6 +126,7 @@ func (b *batchIndex) mergeGroup(ctx context.Context, inputs []*catalog.Part) err
 	}
 	output.Log, output.Level = log, level+1
 	if err := b.catalog.CommitRewrite(ctx, ids, []catalog.Part{output}); err != nil {
+		b.store.Abandon(ctx, output.Locations)
 		return err
 	}
 	for _, input := range inputs {

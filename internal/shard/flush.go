@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,7 +37,7 @@ func (r *replica) flush(ctx context.Context) error {
 	if err != nil || len(history.Headers) == 0 {
 		return err
 	}
-	command := catalog.FlushCommand{Log: logRange}
+	command := catalog.FlushCommand{Log: logRange, Part: &catalog.Part{}}
 	indexFiles := buildIndexFiles(records)
 	command.BatchIndexes = make([]catalog.Part, len(indexFiles))
 	group, groupContext := errgroup.WithContext(ctx)
@@ -47,13 +48,18 @@ func (r *replica) flush(ctx context.Context) error {
 		})
 	}
 	group.Go(func() (err error) {
-		command.Part, err = r.writePart(groupContext, logRange, history)
+		*command.Part, err = r.writePart(groupContext, logRange, history)
 		return err
 	})
 	if err = group.Wait(); err == nil {
 		err = r.manager.options.Catalog.CommitFlush(ctx, command)
 	}
 	if err != nil {
+		locations := command.Part.Locations
+		for _, file := range command.BatchIndexes {
+			locations = slices.Concat(locations, file.Locations)
+		}
+		r.manager.options.Store.Abandon(ctx, locations)
 		return fmt.Errorf("flush shard=%d after index=%d through index=%d: %w", r.shard, logRange.After, logRange.Through, err)
 	}
 	r.manager.metrics.flushSeconds.Observe(time.Since(startedAt).Seconds())
@@ -76,10 +82,10 @@ func (r *replica) getFlushInput(ctx context.Context, logRange model.LogRange) (H
 	return history, records[countRecordsThrough(records, logRange.After):countRecordsThrough(records, logRange.Through)], nil
 }
 
-func (r *replica) writePart(ctx context.Context, logRange model.LogRange, history History) (*catalog.Part, error) {
+func (r *replica) writePart(ctx context.Context, logRange model.LogRange, history History) (catalog.Part, error) {
 	ranges, err := r.memtable.read(ctx, logRange.After, logRange.Through, nil)
 	if err != nil {
-		return nil, err
+		return catalog.Part{}, err
 	}
 	blocks := make([]*block.Block, len(ranges))
 	for index, rows := range ranges {
@@ -87,14 +93,7 @@ func (r *replica) writePart(ctx context.Context, logRange model.LogRange, histor
 	}
 	file, err := part.Encode(blocks, part.Options{Sections: map[string][]byte{CoverageSection: history.Encode()}})
 	if err != nil {
-		return nil, err
+		return catalog.Part{}, err
 	}
-	locations, err := r.manager.options.Store.Put(ctx, file.Data, model.Hot)
-	if err != nil {
-		return nil, err
-	}
-	return &catalog.Part{
-		Times: file.Times, Segments: file.Segments, SizeBytes: int64(len(file.Data)), TailBytes: file.TailBytes,
-		Checksum: file.Checksum, Locations: locations,
-	}, nil
+	return r.manager.options.Store.PutPart(ctx, file, model.Hot)
 }

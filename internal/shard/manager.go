@@ -26,6 +26,7 @@ import (
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -40,6 +41,8 @@ type Catalog interface {
 // FileStore is the part of tier.Store that shards use.
 type FileStore interface {
 	Put(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error)
+	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
+	Abandon(ctx context.Context, locations []catalog.Location)
 	ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error)
 }
 

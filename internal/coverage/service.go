@@ -1,0 +1,215 @@
+// Package coverage reports the progress of sources, and the completeness of time windows, under a snapshot.
+// Every result is a function of the snapshot's epoch: of the stream table at each shard's cut, and of the times of
+// the seal and of the shards' last reports. docs/ingest.md states the rules.
+package coverage
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	historyMethod = "coverage.history"
+	// maxReadAttempts bounds the reads of one table, whose log range can become a part while it is read.
+	maxReadAttempts = 3
+	// viewBytesPerStream is the memory of a stream, its table entry and its index entries.
+	viewBytesPerStream = 512
+)
+
+// PartOpener is the part of tier.Store that the Service uses.
+type PartOpener interface {
+	OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error)
+}
+
+// Options configures a Service.
+type Options struct {
+	Transport  *rpc.Transport
+	Catalog    shard.Catalog
+	Shards     *shard.Manager
+	Store      PartOpener
+	CacheBytes int64 // Limit on cached stream tables. Default 256 MiB, which holds three epochs of 180,000 streams.
+}
+
+// Service answers coverage requests on any node. It is safe for concurrent use.
+type Service struct {
+	options Options
+	views   *cache.Cache[model.LogPosition, *shardView]
+
+	mutex sync.Mutex
+	// newestTables has the table with the highest index that was read of each shard. A later one is derived from
+	// it and the batch headers in between, which are far fewer than the streams.
+	newestTables map[model.ShardID]*shard.Table
+}
+
+// NewService registers the RPC handler.
+func NewService(options Options) *Service {
+	s := &Service{
+		options: options, views: cache.New[model.LogPosition, *shardView](cmp.Or(options.CacheBytes, 256<<20)),
+		newestTables: map[model.ShardID]*shard.Table{},
+	}
+	options.Transport.Handle(historyMethod, s.handleHistory)
+	return s
+}
+
+// getViews returns the streams of the snapshot's tenant, indexed by shard.
+func (s *Service) getViews(ctx context.Context, snapshot catalog.Snapshot) ([]tenantView, error) {
+	views := make([]tenantView, len(snapshot.Epoch.Cuts))
+	var group errgroup.Group
+	for index, cut := range snapshot.Epoch.Cuts {
+		position := model.LogPosition{Shard: model.ShardID(index), Index: cut}
+		if view, found := s.views.Get(position); found {
+			views[index] = view.tenants[snapshot.Tenant]
+			continue
+		}
+		group.Go(func() error {
+			view, err := s.views.GetOrCompute(ctx, position, func(ctx context.Context) (*shardView, int64, error) {
+				table, err := s.readTable(ctx, snapshot.Epoch, position)
+				if err != nil {
+					return nil, 0, err
+				}
+				return newShardView(table), int64(len(table.Streams)+1) * viewBytesPerStream, nil
+			})
+			if err == nil {
+				views[index] = view.tenants[snapshot.Tenant]
+			}
+			return err
+		})
+	}
+	return views, group.Wait()
+}
+
+// readTable returns the stream table at position, from the flushed part that contains it or else from a replica.
+func (s *Service) readTable(ctx context.Context, epoch *catalog.Epoch, position model.LogPosition) (table *shard.Table, err error) {
+	if position.Index == 0 {
+		return shard.NewTable(), nil
+	}
+	state := s.options.Catalog.State()
+	for range maxReadAttempts {
+		if entry := state.FindCoveragePart(position.Shard, position.Index); entry != nil {
+			table, err = s.readFlushedTable(ctx, entry, position.Index)
+		} else {
+			table, err = s.readReplicatedTable(ctx, position)
+		}
+		if !model.HasCode(err, model.CodeMoved) {
+			break
+		}
+		if err := s.options.Catalog.Sync(ctx); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case err == nil:
+		return table, nil
+	case state.GetEpoch(epoch.Number) == nil:
+		return nil, model.Errorf(model.CodeGone, "epoch=%d is no longer readable", epoch.Number)
+	default:
+		return nil, model.Errorf(model.CodeUnavailable, "read the streams of shard=%d at index=%d: %v", position.Shard, position.Index, err)
+	}
+}
+
+func (s *Service) readFlushedTable(ctx context.Context, entry *catalog.Part, index uint64) (*shard.Table, error) {
+	reader, err := s.options.Store.OpenPart(ctx, entry)
+	if err != nil {
+		return nil, err
+	}
+	section, err := reader.ReadSection(ctx, shard.CoverageSection)
+	if err != nil {
+		return nil, err
+	}
+	return decodeTable(section, nil, index)
+}
+
+// decodeTable returns the table at index from an encoded history. known is the base of a history that has none.
+func decodeTable(encoded []byte, known *shard.Table, index uint64) (*shard.Table, error) {
+	history, err := shard.DecodeHistory(encoded)
+	if err != nil {
+		return nil, err
+	}
+	base := cmp.Or(history.Base, known)
+	if base == nil {
+		return nil, model.Errorf(model.CodeCorrupt, "the stream history through index=%d has no base table", index)
+	}
+	return base.Advance(history.Headers, index), nil
+}
+
+type historyRequest struct {
+	Position   model.LogPosition
+	KnownIndex uint64 // The caller has the table at this index.
+}
+
+func (s *Service) readReplicatedTable(ctx context.Context, position model.LogPosition) (*shard.Table, error) {
+	s.mutex.Lock()
+	known := s.newestTables[position.Shard]
+	s.mutex.Unlock()
+	if known == nil || known.Index > position.Index {
+		known = shard.NewTable()
+	}
+	request := wire.Marshal(historyRequest{Position: position, KnownIndex: known.Index})
+	err := model.Errorf(model.CodeUnavailable, "no replica is known")
+	for _, peer := range s.listReplicas(position.Shard) {
+		var response []byte
+		if response, err = s.options.Transport.Call(ctx, peer, rpc.Bulk, historyMethod, request); model.HasCode(err, model.CodeMoved) {
+			break
+		} else if err != nil {
+			continue
+		}
+		table, err := decodeTable(response, known, position.Index)
+		if err == nil {
+			s.rememberTable(position.Shard, table)
+		}
+		return table, err
+	}
+	return nil, err
+}
+
+func (s *Service) rememberTable(id model.ShardID, table *shard.Table) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if newest := s.newestTables[id]; newest == nil || newest.Index < table.Index {
+		s.newestTables[id] = table
+	}
+}
+
+// listReplicas returns the nodes that can have a replica of a shard: those that are up first, and the leader first among them.
+func (s *Service) listReplicas(id model.ShardID) []model.Peer {
+	state := s.options.Catalog.State()
+	entry := state.GetShard(id)
+	if entry == nil {
+		return nil
+	}
+	var up, down []model.Peer
+	for _, nodeID := range slices.Concat([]model.NodeID{entry.Leader}, entry.Voters, entry.DesiredNodes) {
+		switch node := state.GetNode(nodeID); {
+		case node == nil || slices.Contains(up, node.Peer) || slices.Contains(down, node.Peer):
+		case node.Up:
+			up = append(up, node.Peer)
+		default:
+			down = append(down, node.Peer)
+		}
+	}
+	return append(up, down...)
+}
+
+func (s *Service) handleHistory(ctx context.Context, _ model.Peer, encoded []byte) ([]byte, error) {
+	var request historyRequest
+	if err := wire.Unmarshal(encoded, &request); err != nil {
+		return nil, err
+	}
+	history, err := s.options.Shards.ReadHistory(ctx, request.Position)
+	if err != nil {
+		return nil, err
+	}
+	return history.TrimThrough(request.KnownIndex).Encode(), nil
+}
