@@ -36,8 +36,9 @@ type node struct {
 	host      *consensus.Host
 	services
 
-	isCaughtUp atomic.Bool
-	isStopping atomic.Bool
+	isReconciled atomic.Bool
+	isCaughtUp   atomic.Bool
+	isStopping   atomic.Bool
 }
 
 func serve(ctx context.Context, options Options, directory *dataDirectory) error {
@@ -71,14 +72,17 @@ func serve(ctx context.Context, options Options, directory *dataDirectory) error
 }
 
 // runTasks keeps the background tasks running during a graceful shutdown, because requests in flight need them.
-func (n *node) runTasks(ctx context.Context, servers *servers) error {
+func (n *node) runTasks(ctx context.Context, servers servers) error {
 	backgroundContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopTasks()
 	tasks, backgroundContext := errgroup.WithContext(backgroundContext)
 	tasks.Go(func() error { return n.control.Run(backgroundContext, n.host) })
-	tasks.Go(func() error { return n.runServices(backgroundContext) })
+	tasks.Go(func() error {
+		n.runServices(backgroundContext)
+		return nil
+	})
 	tasks.Go(func() error { return n.deleteRetiredState(backgroundContext) })
-	servers.start(tasks, n.listeners)
+	servers.start(tasks)
 	tasks.Go(func() error {
 		defer stopTasks()
 		defer servers.close()
@@ -94,7 +98,7 @@ func (n *node) runTasks(ctx context.Context, servers *servers) error {
 	return ignoreError(tasks.Wait(), context.Canceled)
 }
 
-func (n *node) shutDown(ctx context.Context, servers *servers) {
+func (n *node) shutDown(ctx context.Context, servers servers) {
 	n.isStopping.Store(true)
 	drainContext, cancelDrain := context.WithTimeout(ctx, drainTimeout)
 	defer cancelDrain()
@@ -146,8 +150,11 @@ func (n *node) createControl() error {
 		SeedAddresses: slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
 		ReportShards:  func() []control.ShardReport { return nil },
 		ReportDisk:    func() catalog.DiskUsage { return n.store.GetDiskUsage() },
-		GetMaxPins:    func(tenant string) int { return configuration.GetTenant(tenant).MaxSnapshots },
-		Lease:         configuration.Snapshots.Lease, ReplacementDelay: configuration.Cluster.ReplacementDelay, Logger: n.options.Logger,
+		ExpandManifests: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
+			return n.archive.ExpandManifests(ctx, plan, selector)
+		},
+		GetMaxPins: func(tenant string) int { return configuration.GetTenant(tenant).MaxSnapshots },
+		Lease:      configuration.Snapshots.Lease, ReplacementDelay: configuration.Cluster.ReplacementDelay, Logger: n.options.Logger,
 	})
 	return nil
 }
@@ -213,7 +220,7 @@ func (n *node) checkReady() error {
 			}
 		}
 	}
-	if !n.isReconciled() {
+	if !n.isReconciled.Load() {
 		return errors.New("the part files on disk have not been compared with the catalog")
 	}
 	n.isCaughtUp.Store(true)

@@ -13,11 +13,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/clusterapi"
+	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/auth"
 )
 
@@ -57,14 +56,10 @@ func (l *listeners) close() {
 	}
 }
 
-// servers are the client-facing servers of a node.
-type servers struct {
-	router *api.Router
-	http   *http.Server
-	grpc   *grpc.Server
-}
+// servers maps each client-facing listener to its server.
+type servers map[net.Listener]*http.Server
 
-func (n *node) createServers() (*servers, error) {
+func (n *node) createServers() (servers, error) {
 	security := n.options.Config.Security
 	keyring, err := auth.OpenKeyring(security.KeysFile)
 	if err != nil {
@@ -79,18 +74,15 @@ func (n *node) createServers() (*servers, error) {
 		LoopbackOnly: keyring == nil && !security.AllowUnauthenticated,
 	})
 	n.registerAdministration(router)
-	var grpcOptions []grpc.ServerOption
-	if serverTLS != nil {
-		grpcOptions = append(grpcOptions, grpc.Creds(credentials.NewTLS(serverTLS)))
+	n.registerInterfaces(router)
+	created := servers{n.listeners.http: {
+		Handler: router, TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(n.options.Logger.Handler(), slog.LevelWarn),
+	}}
+	if n.listeners.grpc != nil {
+		created[n.listeners.grpc] = otlpapi.NewGRPCServer(router, serverTLS.Clone())
 	}
-	return &servers{
-		router: router,
-		grpc:   n.registerInterfaces(router, grpcOptions),
-		http: &http.Server{
-			Handler: router, TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-			ErrorLog: slog.NewLogLogger(n.options.Logger.Handler(), slog.LevelWarn),
-		},
-	}, nil
+	return created, nil
 }
 
 func (n *node) registerAdministration(router *api.Router) {
@@ -112,32 +104,30 @@ func (n *node) registerAdministration(router *api.Router) {
 	handle("GET /debug/pprof/trace", pprof.Trace)
 }
 
-func (s *servers) start(tasks *errgroup.Group, listeners listeners) {
-	tasks.Go(func() (err error) {
-		if s.http.TLSConfig != nil {
-			err = s.http.ServeTLS(listeners.http, "", "")
-		} else {
-			err = s.http.Serve(listeners.http)
-		}
-		return ignoreError(err, http.ErrServerClosed)
-	})
-	if listeners.grpc != nil {
-		tasks.Go(func() error { return ignoreError(s.grpc.Serve(listeners.grpc), grpc.ErrServerStopped) })
+func (s servers) start(tasks *errgroup.Group) {
+	for listener, server := range s {
+		tasks.Go(func() error {
+			if server.TLSConfig != nil {
+				return ignoreError(server.ServeTLS(listener, "", ""), http.ErrServerClosed)
+			}
+			return ignoreError(server.Serve(listener), http.ErrServerClosed)
+		})
 	}
 }
 
 // drain refuses new requests and waits for those in flight, or until ctx ends.
-func (s *servers) drain(ctx context.Context) {
-	defer context.AfterFunc(ctx, s.close)()
+func (s servers) drain(ctx context.Context) {
 	var draining sync.WaitGroup
-	draining.Go(s.grpc.GracefulStop)
-	_ = s.http.Shutdown(ctx) // The only error is the end of ctx, which closes the servers.
+	for _, server := range s {
+		draining.Go(func() { _ = server.Shutdown(ctx) }) // The only error is the end of ctx.
+	}
 	draining.Wait()
 }
 
-func (s *servers) close() {
-	s.http.Close()
-	s.grpc.Stop()
+func (s servers) close() {
+	for _, server := range s {
+		server.Close()
+	}
 }
 
 func ignoreError(err, expected error) error {

@@ -2,32 +2,130 @@ package node
 
 import (
 	"context"
-
-	"google.golang.org/grpc"
+	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/api"
-	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/api/coverageapi"
+	"github.com/epochstore/epochstore/internal/api/otlpapi"
+	"github.com/epochstore/epochstore/internal/archive"
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/ui"
 )
 
-type pendingStore struct{}
-
-func (pendingStore) GetDiskUsage() catalog.DiskUsage { return catalog.DiskUsage{} }
+// The shares of the node's memory budget, in percent. The rest is for the catalog, Raft, merges and garbage.
+const (
+	inFlightPercent      = 8
+	memtablePercent      = 12
+	partCachePercent     = 10
+	coverageCachePercent = 3
+	manifestCachePercent = 1
+)
 
 // services are the data plane of a node.
 type services struct {
-	store  pendingStore
-	shards *shard.Manager
+	store    *tier.Store
+	mover    *tier.Mover
+	archive  *archive.Archive
+	shards   *shard.Manager
+	ingest   *ingest.Service
+	coverage *coverage.Service
 }
 
-func (n *node) createServices() error { return nil }
+func (n *node) getMemoryShare(percent int64) int64 { return n.options.MemoryBytes / 100 * percent }
 
-func (n *node) runServices(context.Context) error { return nil }
+func (n *node) createServices() error {
+	if err := n.createStorage(); err != nil {
+		return err
+	}
+	configuration, logger := &n.options.Config, n.options.Logger
+	n.shards = shard.NewManager(shard.Options{
+		Transport: n.transport, Catalog: n.control, Store: n.store, Logger: logger, Registerer: n.registry,
+		FlushInterval: configuration.Cluster.FlushInterval, MemtableBytes: n.getMemoryShare(memtablePercent),
+	})
+	n.ingest = ingest.NewService(ingest.Options{
+		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
+		GetTenant: configuration.GetTenant, InFlightBytes: n.getMemoryShare(inFlightPercent),
+	})
+	n.coverage = coverage.NewService(coverage.Options{
+		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store, CacheBytes: n.getMemoryShare(coverageCachePercent),
+	})
+	return nil
+}
 
-func (n *node) isReconciled() bool { return true }
+func (n *node) createStorage() (err error) {
+	configuration := &n.options.Config
+	var objects *objstore.Client
+	if configuration.ObjectStore.URL != "" {
+		if objects, err = objstore.New(configuration.ObjectStore); err != nil {
+			return err
+		}
+	}
+	n.store, err = tier.OpenStore(tier.Options{
+		Directory: n.directory.getPath(partsDirectoryName), Catalog: n.control, Transport: n.transport, Objects: objects,
+		CapacityBytes: int64(configuration.Node.DiskCapacityBytes), CacheBytes: n.getMemoryShare(partCachePercent),
+		Registerer: n.registry, Logger: n.options.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	tiers, tenantRetention := configuration.Tiers, map[string]time.Duration{}
+	for name := range configuration.Tenants {
+		tenantRetention[name] = configuration.GetTenant(name).Retention
+	}
+	n.mover = tier.NewMover(n.store, tier.MoverOptions{
+		// A configured age of zero skips the tier, whereas a zero option selects the default.
+		HotAge: max(tiers.Hot, 1), WarmAge: max(tiers.Warm, 1),
+		Retention: configuration.GetTenant(auth.DefaultTenant).Retention, TenantRetention: tenantRetention,
+		MergeDelay: tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval, RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond),
+	})
+	n.archive = archive.New(archive.Options{Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent), Logger: n.options.Logger})
+	return nil
+}
 
-func (n *node) compact(ctx context.Context) error { return n.shards.FlushAll(ctx) }
+func (n *node) registerInterfaces(router *api.Router) {
+	otlpapi.Register(router, n.ingest)
+	coverageapi.Register(router, n.coverage)
+	ui.Register(router)
+}
 
-func (n *node) registerInterfaces(_ *api.Router, options []grpc.ServerOption) *grpc.Server {
-	return grpc.NewServer(options...)
+// runServices starts the background work once the local catalog is current, and returns when ctx ends.
+func (n *node) runServices(ctx context.Context) {
+	for !n.control.IsRegistered() {
+		select {
+		case <-n.control.Changed():
+		case <-ctx.Done():
+			return
+		}
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { n.shards.Run(ctx) })
+	tasks.Go(func() { n.archive.Run(ctx) })
+	for ctx.Err() == nil {
+		err := n.mover.Reconcile(ctx)
+		if err == nil {
+			n.isReconciled.Store(true)
+			n.mover.Run(ctx)
+			return
+		}
+		n.options.Logger.Warn("the part files could not be compared with the catalog", "error", err)
+		time.Sleep(reopenDelay)
+	}
+}
+
+func (n *node) compact(ctx context.Context) error {
+	if err := n.shards.FlushAll(ctx); err != nil {
+		return err
+	}
+	if err := n.mover.Compact(ctx); err != nil {
+		return err
+	}
+	n.control.Propagate(ctx, n.control.State().GetIndex())
+	return nil
 }
