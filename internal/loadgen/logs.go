@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
@@ -90,17 +91,17 @@ func (c *logCatalog) getErrorTemplate(failed *span) *logTemplate {
 
 func (e *encoder) appendLogRecord(buffer []byte, line logLine) []byte {
 	template := line.template
-	buffer, recordOffset := beginMessage(buffer, 2)
-	buffer = appendFixed64Field(buffer, 1, uint64(line.timeNanos))
-	buffer = appendBytesField(appendVarintField(buffer, 2, uint64(template.severity)), 3, template.severityText)
+	buffer, recordOffset := wire.BeginDelimitedField(buffer, 2)
+	buffer = wire.AppendFixed64Field(buffer, 1, uint64(line.timeNanos))
+	buffer = wire.AppendDelimitedField(wire.AppendVarintField(buffer, 2, uint64(template.severity)), 3, template.severityText)
 
 	body := e.text[:0]
 	for index, field := range template.fields {
 		body = field.appendValue(append(body, template.literals[index]...), e.random)
 	}
 	body = append(body, template.literals[len(template.fields)]...)
-	buffer, bodyOffset := beginMessage(buffer, 5)
-	buffer = endMessage(appendBytesField(buffer, 1, body), bodyOffset)
+	buffer, bodyOffset := wire.BeginDelimitedField(buffer, 5)
+	buffer = wire.EndDelimitedField(wire.AppendDelimitedField(buffer, 1, body), bodyOffset)
 
 	e.text = strconv.AppendInt(append(body[:0], "worker-"...), e.Int64N(32), 10)
 	buffer = appendStringAttribute(append(buffer, template.attributes...), logAttributesField, "thread.name", e.text)
@@ -113,6 +114,6 @@ func (e *encoder) appendLogRecord(buffer []byte, line logLine) []byte {
 			buffer = appendIDField(appendIDField(buffer, 9, line.span.traceID[:]...), 10, line.span.spanID)
 		}
 	}
-	buffer = appendFixed64Field(buffer, 11, uint64(line.timeNanos+5000+e.Int64N(40000)))
-	return endMessage(buffer, recordOffset)
+	buffer = wire.AppendFixed64Field(buffer, 11, uint64(line.timeNanos+5000+e.Int64N(40000)))
+	return wire.EndDelimitedField(buffer, recordOffset)
 }

@@ -1,10 +1,11 @@
 package loadgen
 
 import (
+	"encoding/binary"
 	"math"
 	"strconv"
 
-	"google.golang.org/protobuf/encoding/protowire"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // metricConventionCount is the number of naming conventions: OpenTelemetry and Prometheus.
@@ -175,7 +176,7 @@ func (l *metricLayout) addMetric(r *random, definition metricDefinition, convent
 	var points []byte
 	for _, attributeValue := range attributeValues {
 		point := encodeEmptyPoint(definition, attributeValue)
-		points = appendBytesField(points, 1, point)
+		points = wire.AppendDelimitedField(points, 1, point)
 		series := seriesLayout{offset: len(points) - len(point), kind: definition.kind, level: definition.level}
 		if definition.kind != constantGauge {
 			series.level *= r.drawUniform(0.7, 1.3)
@@ -183,18 +184,18 @@ func (l *metricLayout) addMetric(r *random, definition metricDefinition, convent
 		l.series = append(l.series, series)
 	}
 	const cumulativeTemporality = 2
-	dataField := protowire.Number(5)
+	dataField := 5
 	switch {
 	case definition.kind == histogram:
-		dataField, points = 9, appendVarintField(points, 2, cumulativeTemporality)
+		dataField, points = 9, wire.AppendVarintField(points, 2, cumulativeTemporality)
 	case definition.kind.isCumulative():
-		dataField, points = 7, appendVarintField(appendVarintField(points, 2, cumulativeTemporality), 3, 1)
+		dataField, points = 7, wire.AppendVarintField(wire.AppendVarintField(points, 2, cumulativeTemporality), 3, 1)
 	}
-	metric := appendBytesField(nil, 1, definition.names[convention])
+	metric := wire.AppendDelimitedField(nil, 1, definition.names[convention])
 	if definition.unit != "" {
-		metric = appendBytesField(metric, 3, definition.unit)
+		metric = wire.AppendDelimitedField(metric, 3, definition.unit)
 	}
-	l.template = appendBytesField(l.template, 2, appendBytesField(metric, dataField, points))
+	l.template = wire.AppendDelimitedField(l.template, 2, wire.AppendDelimitedField(metric, dataField, points))
 	for index := firstSeries; index < len(l.series); index++ {
 		l.series[index].offset += len(l.template) - len(points)
 	}
@@ -203,23 +204,23 @@ func (l *metricLayout) addMetric(r *random, definition metricDefinition, convent
 func encodeEmptyPoint(definition metricDefinition, attributeValue string) []byte {
 	var point []byte
 	if definition.kind.isCumulative() {
-		point = appendFixed64Field(point, 2, 0)
+		point = wire.AppendFixed64Field(point, 2, 0)
 	}
-	point = appendFixed64Field(point, 3, 0)
-	attributesField := protowire.Number(numberPointAttributesField)
+	point = wire.AppendFixed64Field(point, 3, 0)
+	attributesField := numberPointAttributesField
 	switch {
 	case definition.kind == histogram:
 		attributesField = histogramPointAttributesField
-		point = appendFixed64Field(appendFixed64Field(point, 4, 0), 5, 0)
+		point = wire.AppendFixed64Field(wire.AppendFixed64Field(point, 4, 0), 5, 0)
 		var bounds []byte
 		for _, bound := range histogramBounds {
-			bounds = protowire.AppendFixed64(bounds, math.Float64bits(bound))
+			bounds = binary.LittleEndian.AppendUint64(bounds, math.Float64bits(bound))
 		}
-		point = appendBytesField(appendBytesField(point, 6, make([]byte, 8*bucketCount)), 7, bounds)
+		point = wire.AppendDelimitedField(wire.AppendDelimitedField(point, 6, make([]byte, 8*bucketCount)), 7, bounds)
 	case definition.kind.isInteger():
-		point = appendFixed64Field(point, 6, 0)
+		point = wire.AppendFixed64Field(point, 6, 0)
 	default:
-		point = appendFixed64Field(point, 4, 0)
+		point = wire.AppendFixed64Field(point, 4, 0)
 	}
 	if definition.attributeKey != "" {
 		point = appendStringAttribute(point, attributesField, definition.attributeKey, attributeValue)

@@ -3,6 +3,8 @@ package loadgen
 import (
 	"strconv"
 	"strings"
+
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // OTLP enumeration values.
@@ -29,7 +31,7 @@ func (e *encoder) encodeSpans(state *hostState, spans []span) int {
 }
 
 func (e *encoder) appendSpan(buffer []byte, current *span) []byte {
-	buffer, offset := beginMessage(buffer, 2)
+	buffer, offset := wire.BeginDelimitedField(buffer, 2)
 	buffer = appendIDField(buffer, 1, current.traceID[:]...)
 	buffer = appendIDField(buffer, 2, current.spanID)
 	if current.parentID != 0 {
@@ -39,9 +41,9 @@ func (e *encoder) appendSpan(buffer []byte, current *span) []byte {
 	if current.call != nil {
 		name, kind, attributes, served = current.call.name, spanKindClient, current.call.attributes, current.call.target
 	}
-	buffer = appendVarintField(appendBytesField(buffer, 5, name), 6, uint64(kind))
-	buffer = appendFixed64Field(buffer, 7, uint64(current.startNanos))
-	buffer = appendFixed64Field(buffer, 8, uint64(current.endNanos))
+	buffer = wire.AppendVarintField(wire.AppendDelimitedField(buffer, 5, name), 6, uint64(kind))
+	buffer = wire.AppendFixed64Field(buffer, 7, uint64(current.startNanos))
+	buffer = wire.AppendFixed64Field(buffer, 8, uint64(current.endNanos))
 	buffer = append(buffer, attributes...)
 	if served != nil && current.outcome != outcomeConnectionRefused {
 		buffer = appendStatusCodeAttribute(buffer, served.service.isGRPC, current.outcome)
@@ -54,7 +56,7 @@ func (e *encoder) appendSpan(buffer []byte, current *span) []byte {
 	if current.outcome != outcomeSuccess {
 		buffer = e.appendSpanError(buffer, current)
 	}
-	return endMessage(buffer, offset)
+	return wire.EndDelimitedField(buffer, offset)
 }
 
 func appendStatusCodeAttribute(buffer []byte, isGRPC bool, result outcome) []byte {
@@ -98,11 +100,11 @@ func (e *encoder) appendSpanError(buffer []byte, failed *span) []byte {
 	e.text = append(strconv.AppendInt(e.text, (failed.endNanos-failed.startNanos)/1e6, 10), " ms"...)
 	buffer = appendStringAttribute(buffer, spanAttributesField, "error.type", errorType)
 
-	buffer, offset := beginMessage(buffer, 11)
-	buffer = appendBytesField(appendFixed64Field(buffer, 1, uint64(failed.endNanos)), 2, "exception")
+	buffer, offset := wire.BeginDelimitedField(buffer, 11)
+	buffer = wire.AppendDelimitedField(wire.AppendFixed64Field(buffer, 1, uint64(failed.endNanos)), 2, "exception")
 	buffer = appendStringAttribute(buffer, eventAttributesField, "exception.type", errorType)
-	buffer = endMessage(appendStringAttribute(buffer, eventAttributesField, "exception.message", e.text), offset)
+	buffer = wire.EndDelimitedField(appendStringAttribute(buffer, eventAttributesField, "exception.message", e.text), offset)
 
-	buffer, offset = beginMessage(buffer, 15)
-	return endMessage(appendVarintField(appendBytesField(buffer, 2, e.text), 3, statusCodeError), offset)
+	buffer, offset = wire.BeginDelimitedField(buffer, 15)
+	return wire.EndDelimitedField(wire.AppendVarintField(wire.AppendDelimitedField(buffer, 2, e.text), 3, statusCodeError), offset)
 }
