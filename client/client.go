@@ -1,0 +1,201 @@
+// Package client is the Go client of epochstore: ingest with sequencing and watermarks, snapshots, queries,
+// investigations and administration.
+//
+// Every call retries transient failures with jittered exponential backoff and fails over between the configured nodes,
+// until its context ends or Options.RetryTimeout passes. A Client is safe for concurrent use.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	defaultMaxConnectionsPerNode = 256
+	defaultIngestTimeout         = 15 * time.Second
+	defaultMaxBackoff            = 5 * time.Second
+	initialBackoff               = 50 * time.Millisecond
+	dialTimeout                  = 2 * time.Second
+	transportBufferBytes         = 16 << 10
+)
+
+// Options configures a Client. Only URLs is required.
+type Options struct {
+	URLs      []string // Base URLs of nodes, such as "https://node-1:4318". Any node serves the whole API.
+	APIKey    string
+	Tenant    string // Selects the tenant on a cluster without API keys.
+	TLSConfig *tls.Config
+	// RetryTimeout is the time after which a call starts no further attempt. Zero retries until the context ends.
+	// A negative value disables retries.
+	RetryTimeout          time.Duration
+	IngestTimeout         time.Duration // Of one attempt to send a batch. Default: 15 s.
+	MaxBackoff            time.Duration // Default: 5 s.
+	MaxConnectionsPerNode int           // Default: 256.
+	// OnRetry, if set, is called with the error of each attempt that is retried.
+	OnRetry func(error)
+}
+
+// Client is a connection pool to one cluster.
+type Client struct {
+	options     Options
+	httpClient  *http.Client
+	nodes       []*node
+	nextNode    atomic.Uint64
+	baseHeaders http.Header
+}
+
+// New returns a Client. It opens no connection.
+func New(options Options) (*Client, error) {
+	if len(options.URLs) == 0 {
+		return nil, errors.New("no node URL is given")
+	}
+	options.IngestTimeout = cmp.Or(options.IngestTimeout, defaultIngestTimeout)
+	options.MaxBackoff = cmp.Or(options.MaxBackoff, defaultMaxBackoff)
+	maxConnections := cmp.Or(options.MaxConnectionsPerNode, defaultMaxConnectionsPerNode)
+	c := &Client{options: options, baseHeaders: http.Header{}}
+	c.httpClient = &http.Client{Transport: &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     options.TLSConfig,
+		TLSHandshakeTimeout: 5 * dialTimeout,
+		MaxConnsPerHost:     maxConnections,
+		MaxIdleConnsPerHost: maxConnections,
+		IdleConnTimeout:     time.Minute,
+		WriteBufferSize:     transportBufferBytes,
+	}}
+	for _, text := range options.URLs {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return nil, fmt.Errorf("url=%q is not of the form http://host:port or https://host:port", text)
+		}
+		c.nodes = append(c.nodes, &node{url: strings.TrimSuffix(text, "/")})
+	}
+	c.nextNode.Store(rand.Uint64N(uint64(len(c.nodes))))
+	if options.APIKey != "" {
+		c.baseHeaders.Set("Authorization", "Bearer "+options.APIKey)
+	}
+	if options.Tenant != "" {
+		c.baseHeaders.Set("X-Scope-OrgID", options.Tenant)
+	}
+	return c, validateHeaderValues(options.APIKey, options.Tenant)
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// Response is a successful HTTP response.
+type Response struct {
+	Header http.Header // Has the timings and scan statistics of a read.
+	Body   []byte
+}
+
+// Call sends a request to a JSON endpoint. A non-nil request is the JSON body, and a non-nil result receives the
+// decoded response; numbers in untyped fields become json.Number.
+func (c *Client) Call(ctx context.Context, method, path string, request, result any) (Response, error) {
+	var body []byte
+	if request != nil {
+		var err error
+		if body, err = json.Marshal(request); err != nil {
+			return Response{}, fmt.Errorf("encode the request to %s: %w", path, err)
+		}
+	}
+	response, err := c.sendWithRetries(ctx, httpRequest{method, path, http.Header{"Content-Type": {"application/json"}}, body, 0})
+	if err != nil || result == nil {
+		return response, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(response.Body))
+	decoder.UseNumber()
+	if err := decoder.Decode(result); err != nil {
+		return response, fmt.Errorf("decode the response of %s: %w", path, err)
+	}
+	return response, nil
+}
+
+type httpRequest struct {
+	method         string
+	path           string
+	header         http.Header
+	body           []byte
+	attemptTimeout time.Duration // Zero is unlimited.
+}
+
+func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Response, error) {
+	maps.Copy(request.header, c.baseHeaders)
+	startTime := time.Now()
+	nodeIndex := int(c.nextNode.Add(1) % uint64(len(c.nodes)))
+	for attemptCount := 1; ; attemptCount++ {
+		nodeIndex = c.selectNode(nodeIndex)
+		response, err := c.sendOnce(ctx, c.nodes[nodeIndex], request)
+		if err == nil || !isRetryable(err) || ctx.Err() != nil {
+			return response, err
+		}
+		delay := c.computeRetryDelay(err, attemptCount)
+		if c.options.RetryTimeout != 0 && time.Since(startTime)+delay > c.options.RetryTimeout {
+			return Response{}, err
+		}
+		if c.options.OnRetry != nil {
+			c.options.OnRetry(err)
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return Response{}, fmt.Errorf("%w; the last attempt failed: %w", context.Cause(ctx), err)
+		}
+		nodeIndex++
+	}
+}
+
+// computeRetryDelay returns a backoff with jitter. A 503 may concern only the node that sent it, so its Retry-After
+// applies once every node has been tried.
+func (c *Client) computeRetryDelay(err error, attemptCount int) time.Duration {
+	backoff := min(c.options.MaxBackoff, initialBackoff<<min(attemptCount/len(c.nodes), 20))
+	delay := backoff/2 + rand.N(backoff/2+1)
+	if refusal, ok := errors.AsType[*Error](err); ok && (refusal.StatusCode == http.StatusTooManyRequests || attemptCount >= len(c.nodes)) {
+		delay = max(delay, refusal.RetryAfter+rand.N(refusal.RetryAfter/4+1))
+	}
+	return delay
+}
+
+func (c *Client) sendOnce(ctx context.Context, target *node, request httpRequest) (Response, error) {
+	attemptContext := ctx
+	if request.attemptTimeout > 0 {
+		var cancel context.CancelFunc
+		attemptContext, cancel = context.WithTimeout(ctx, request.attemptTimeout)
+		defer cancel()
+	}
+	outgoing, err := http.NewRequestWithContext(attemptContext, request.method, target.url+request.path, bytes.NewReader(request.body))
+	if err != nil {
+		return Response{}, newArgumentError("path=%q: %v", request.path, err)
+	}
+	outgoing.Header = request.header
+	var body []byte
+	incoming, err := c.httpClient.Do(outgoing)
+	if err == nil {
+		defer incoming.Body.Close()
+		body, err = io.ReadAll(incoming.Body)
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			target.isDown.Store(true)
+		}
+		return Response{}, err
+	}
+	if incoming.StatusCode/100 != 2 {
+		return Response{}, parseError(incoming, body)
+	}
+	return Response{Header: incoming.Header, Body: body}, nil
+}

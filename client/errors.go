@@ -1,0 +1,90 @@
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const maxErrorMessageBytes = 1024
+
+// Error is a response with a status other than 2xx, or an argument that cannot be sent.
+type Error struct {
+	StatusCode int
+	Code       string // The API's error code. Empty for an ingest error.
+	Message    string
+	RetryAfter time.Duration
+	// ExpectedSequence is nonzero if the batch was refused because an earlier batch of its stream is missing.
+	ExpectedSequence uint64
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode) }
+
+// HasStatus reports whether err wraps an *Error with the given HTTP status.
+func HasStatus(err error, statusCode int) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.StatusCode == statusCode
+}
+
+func newArgumentError(format string, arguments ...any) error {
+	return &Error{StatusCode: http.StatusBadRequest, Code: "invalid_argument", Message: fmt.Sprintf(format, arguments...)}
+}
+
+// validateHeaderValues refuses what net/http would refuse with an error that cannot be told from a network failure.
+func validateHeaderValues(values ...string) error {
+	for _, value := range values {
+		if index := strings.IndexFunc(value, unicode.IsControl); index >= 0 {
+			return newArgumentError("a key, tenant, source, session or batch ID has the control character %q", value[index])
+		}
+	}
+	return nil
+}
+
+// isRetryable reports whether the same request can succeed later. A sequence gap cannot close by itself, because a
+// stream has one batch in flight.
+func isRetryable(err error) bool {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		switch refusal.StatusCode {
+		case http.StatusTooManyRequests, http.StatusRequestTimeout, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+			return refusal.ExpectedSequence == 0
+		default:
+			return false
+		}
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch)
+}
+
+// parseError understands the native error body and OTLP's Status message in both encodings.
+func parseError(response *http.Response, body []byte) *Error {
+	result := &Error{StatusCode: response.StatusCode}
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+		result.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	result.ExpectedSequence, _ = strconv.ParseUint(response.Header.Get("X-Expected-Sequence"), 10, 64)
+	var decoded struct {
+		Message string
+		Error   struct{ Code, Message string }
+	}
+	var status statuspb.Status
+	switch {
+	case response.Header.Get("Content-Type") == contentTypeProtobuf && proto.Unmarshal(body, &status) == nil:
+		result.Message = status.GetMessage()
+	case json.Unmarshal(body, &decoded) == nil:
+		result.Code, result.Message = decoded.Error.Code, cmp.Or(decoded.Error.Message, decoded.Message)
+	default:
+		result.Message = strings.TrimSpace(string(body[:min(len(body), maxErrorMessageBytes)]))
+	}
+	result.Message = cmp.Or(result.Message, http.StatusText(response.StatusCode))
+	return result
+}

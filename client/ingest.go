@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	collectorlogs "go.opentelemetry.io/proto/otlp/collector/logs/v1"
+	"google.golang.org/protobuf/proto"
+)
+
+const contentTypeProtobuf = "application/x-protobuf"
+
+// Signal is a kind of telemetry.
+type Signal string
+
+// The signals.
+const (
+	Metrics Signal = "metrics"
+	Traces  Signal = "traces"
+	Logs    Signal = "logs"
+)
+
+// Payload is the content of a batch. The zero value with a Watermark is a heartbeat.
+type Payload struct {
+	Body     []byte // An OTLP export request in protobuf.
+	Encoding string // The compression of Body: "", "gzip" or "zstd".
+	// Watermark states that every record of the stream with an earlier time is in this batch or an earlier one.
+	// If it is zero, the store estimates it.
+	Watermark time.Time
+	Closed    bool // Marks the last batch of the stream.
+}
+
+// StreamKey identifies a sequence of batches within a tenant.
+type StreamKey struct {
+	Signal  Signal
+	Source  string // If empty, the store derives it from the resource attributes.
+	Session string // A sender that loses its sequence counter must use a new session.
+}
+
+// Batch is a Payload with its identity. With neither Sequence nor ID, the store identifies it by a hash of the payload.
+type Batch struct {
+	StreamKey
+	Payload
+	Sequence uint64 // 1, 2, 3, ... within the stream.
+	ID       string // An opaque alternative to Sequence.
+}
+
+// Acknowledgement confirms that a batch is durable on at least two machines.
+type Acknowledgement struct {
+	Sequence        uint64
+	IsDuplicate     bool   // An earlier attempt stored the batch.
+	CommitToken     string // For CreateSnapshot.
+	RejectedCount   int64  // The invalid records, which were not stored.
+	RejectedMessage string
+}
+
+// NewSession returns a random session name.
+func NewSession() string { return rand.Text()[:12] }
+
+// SendBatch stores a batch. If it returns an error other than a 4xx *Error, the batch may have been stored; sending the
+// same batch again is safe.
+func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, error) {
+	if err := validateHeaderValues(batch.Source, batch.Session, batch.ID, batch.Encoding); err != nil {
+		return Acknowledgement{}, err
+	}
+	header := http.Header{"Content-Type": {contentTypeProtobuf}}
+	setHeader := func(name, value string, isPresent bool) {
+		if isPresent {
+			header[name] = []string{value}
+		}
+	}
+	setHeader("Content-Encoding", batch.Encoding, batch.Encoding != "" && len(batch.Body) > 0)
+	setHeader("X-Source-Id", batch.Source, batch.Source != "")
+	setHeader("X-Source-Session", batch.Session, batch.Session != "")
+	setHeader("X-Batch-Id", batch.ID, batch.ID != "")
+	setHeader("X-Batch-Sequence", strconv.FormatUint(batch.Sequence, 10), batch.Sequence != 0)
+	setHeader("X-Watermark", strconv.FormatInt(batch.Watermark.UnixNano(), 10), !batch.Watermark.IsZero())
+	setHeader("X-Source-Closed", "true", batch.Closed)
+	response, err := c.sendWithRetries(ctx, httpRequest{http.MethodPost, "/v1/" + string(batch.Signal), header, batch.Body, c.options.IngestTimeout})
+	if err != nil {
+		return Acknowledgement{}, err
+	}
+	result := Acknowledgement{
+		IsDuplicate: response.Header.Get("X-Batch-Status") == "duplicate",
+		CommitToken: response.Header.Get("X-Commit-Token"),
+	}
+	result.Sequence, _ = strconv.ParseUint(response.Header.Get("X-Batch-Sequence"), 10, 64)
+	// The responses of the three signals have the same wire format.
+	var decoded collectorlogs.ExportLogsServiceResponse
+	if proto.Unmarshal(response.Body, &decoded) == nil {
+		result.RejectedCount = decoded.GetPartialSuccess().GetRejectedLogRecords()
+		result.RejectedMessage = decoded.GetPartialSuccess().GetErrorMessage()
+	}
+	return result, nil
+}
+
+// Stream numbers the batches of one source and signal, and sends them one at a time. It is safe for concurrent use.
+type Stream struct {
+	client *Client
+	key    StreamKey
+
+	mutex        sync.Mutex
+	lastSequence uint64
+	watermark    time.Time
+}
+
+// NewStream returns a stream that starts at sequence 1. key.Session must not have been used for the same source and
+// signal before; see NewSession.
+func (c *Client) NewStream(key StreamKey) *Stream { return &Stream{client: c, key: key} }
+
+// Send stores payload as the next batch. A watermark below the previous one is raised to it.
+//
+// The sequence advances only on success. After an error other than a 4xx *Error, the batch may have been stored, so
+// the next call must pass the same payload; a different one may be refused with status 409.
+func (s *Stream) Send(ctx context.Context, payload Payload) (Acknowledgement, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if payload.Watermark.Before(s.watermark) {
+		payload.Watermark = s.watermark
+	}
+	acknowledgement, err := s.client.SendBatch(ctx, Batch{StreamKey: s.key, Payload: payload, Sequence: s.lastSequence + 1})
+	if err == nil {
+		s.lastSequence, s.watermark = s.lastSequence+1, payload.Watermark
+	}
+	return acknowledgement, err
+}

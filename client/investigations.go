@@ -1,0 +1,127 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// The verdicts of an investigation.
+const (
+	VerdictCauseFound   = "cause_found"
+	VerdictNoAnomaly    = "no_anomaly"
+	VerdictInconclusive = "inconclusive"
+)
+
+// Window is the time range [Start, End).
+type Window struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
+
+// InvestigationRequest starts an investigation. Every field is optional.
+type InvestigationRequest struct {
+	Service        string `json:"service,omitempty"`         // Where the symptom was seen. Empty searches the tenant.
+	Current        Window `json:"current,omitzero"`          // Default: from the detected onset to the newest data.
+	Baseline       Window `json:"baseline,omitzero"`         // Default: the time before Current.
+	BaselineOffset string `json:"baseline_offset,omitempty"` // A Go duration by which the baseline precedes Current.
+	Snapshot       string `json:"snapshot,omitempty"`        // Default: a new pin.
+	MaxWait        string `json:"max_wait,omitempty"`        // How long to wait for the sources to cover Current.
+}
+
+// Investigation is the result of an investigation. Response.Body has all of its fields.
+type Investigation struct {
+	Response `json:"-"`
+	ID       string           `json:"id"`
+	Snapshot string           `json:"snapshot"`
+	Service  string           `json:"service"`
+	Current  Window           `json:"current"`
+	Baseline Window           `json:"baseline"`
+	Verdict  string           `json:"verdict"`
+	Summary  string           `json:"summary"`
+	Coverage []WindowCoverage `json:"coverage"`
+	Causes   []Cause          `json:"causes"`
+	RuledOut []RuledOut       `json:"ruled_out"`
+	Gaps     []string         `json:"gaps"` // What could not be seen.
+}
+
+// WindowCoverage tells whether the sources of a service and signal have covered the windows.
+type WindowCoverage struct {
+	Service        string    `json:"service"`
+	Signal         Signal    `json:"signal"`
+	Complete       bool      `json:"complete"`
+	CoveredThrough time.Time `json:"covered_through"`
+	LaggingSources []string  `json:"lagging_sources"`
+}
+
+// Cause is one ranked explanation.
+type Cause struct {
+	Rank       int            `json:"rank"`
+	Service    string         `json:"service"`
+	Kind       string         `json:"kind"`
+	Attributes map[string]any `json:"attributes"`
+	Onset      time.Time      `json:"onset"`
+	Score      float64        `json:"score"`
+	Summary    string         `json:"summary"`
+	Path       []string       `json:"path"` // The services from the symptom to the cause.
+	Figures    []Figure       `json:"figures"`
+	Evidence   []Evidence     `json:"evidence"`
+}
+
+// Figure compares one measurement between the windows.
+type Figure struct {
+	Signal   Signal  `json:"signal"`
+	Name     string  `json:"name"`
+	Unit     string  `json:"unit"`
+	Baseline float64 `json:"baseline"`
+	Current  float64 `json:"current"`
+}
+
+// Evidence is a query and the rows that it returns.
+type Evidence struct {
+	Signal  Signal            `json:"signal"`
+	Summary string            `json:"summary"`
+	Query   json.RawMessage   `json:"query"`
+	Rows    []json.RawMessage `json:"rows"`
+}
+
+// RuledOut is a candidate that is not a cause.
+type RuledOut struct {
+	Service string `json:"service"`
+	Kind    string `json:"kind"`
+	Reason  string `json:"reason"`
+}
+
+// Investigate runs an investigation and returns its result. A pin that it makes lasts until it is released or expires.
+func (c *Client) Investigate(ctx context.Context, request InvestigationRequest) (result Investigation, err error) {
+	result.Response, err = c.Call(ctx, http.MethodPost, "/api/v1/investigations", request, &result)
+	return result, err
+}
+
+// GetInvestigation returns a stored result.
+func (c *Client) GetInvestigation(ctx context.Context, id string) (result Investigation, err error) {
+	result.Response, err = c.Call(ctx, http.MethodGet, "/api/v1/investigations/"+url.PathEscape(id), nil, &result)
+	return result, err
+}
+
+// VerifyEvidence runs the query of evidence, and returns an error unless it returns exactly the recorded rows.
+func (c *Client) VerifyEvidence(ctx context.Context, evidence Evidence) error {
+	var result QueryResult
+	if _, err := c.Call(ctx, http.MethodPost, "/api/v1/query", evidence.Query, &result); err != nil {
+		return err
+	}
+	// Encoding normalizes white space and HTML escapes.
+	expected, err := json.Marshal(evidence.Rows)
+	if err != nil {
+		return err
+	}
+	actual, err := json.Marshal(result.Rows)
+	if err == nil && !bytes.Equal(actual, expected) {
+		err = fmt.Errorf("query=%s returned rows=%.500s, expected %.500s", evidence.Query, actual, expected)
+	}
+	return err
+}

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Snapshot is a leased pin on one epoch. Every read under it returns the same result until ExpiresAt.
+type Snapshot struct {
+	ID        string    `json:"id"`
+	Epoch     uint64    `json:"epoch"`
+	SealedAt  time.Time `json:"sealed_at"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// StreamCoverage is the progress of one stream in a snapshot, which holds exactly its batches 1 to Sequence.
+type StreamCoverage struct {
+	Source           string    `json:"source"`
+	Session          string    `json:"session"`
+	Signal           Signal    `json:"signal"`
+	Services         []string  `json:"services"`
+	Sequence         uint64    `json:"sequence"`
+	Watermark        time.Time `json:"watermark"`
+	WatermarkKind    string    `json:"watermark_kind"` // "declared" or "estimated".
+	NewestRecordTime time.Time `json:"newest_record_time"`
+	State            string    `json:"state"` // "current", "lagging", "stale" or "closed".
+	LateRecords      int64     `json:"late_records"`
+}
+
+// CoverageFilter selects streams. An empty field matches all.
+type CoverageFilter struct {
+	Service string
+	Signal  Signal
+	Source  string
+}
+
+func formatSnapshotPath(id string) string { return "/api/v1/snapshots/" + url.PathEscape(id) }
+
+// CreateSnapshot pins the newest epoch, after waiting until it includes the batches of commitTokens.
+func (c *Client) CreateSnapshot(ctx context.Context, commitTokens ...string) (snapshot Snapshot, err error) {
+	request := struct {
+		CommitTokens []string `json:"commit_tokens,omitempty"`
+	}{commitTokens}
+	_, err = c.Call(ctx, http.MethodPost, "/api/v1/snapshots", request, &snapshot)
+	return snapshot, err
+}
+
+// GetSnapshot returns a snapshot. The error has status 410 after its release or expiry.
+func (c *Client) GetSnapshot(ctx context.Context, id string) (snapshot Snapshot, err error) {
+	_, err = c.Call(ctx, http.MethodGet, formatSnapshotPath(id), nil, &snapshot)
+	return snapshot, err
+}
+
+// ReleaseSnapshot ends the lease of a snapshot. Releasing it again is not an error.
+func (c *Client) ReleaseSnapshot(ctx context.Context, id string) error {
+	_, err := c.Call(ctx, http.MethodDelete, formatSnapshotPath(id), nil, nil)
+	if HasStatus(err, http.StatusGone) {
+		return nil
+	}
+	return err
+}
+
+// ListCoverage returns all pages of the streams of a snapshot that match filter.
+func (c *Client) ListCoverage(ctx context.Context, snapshotID string, filter CoverageFilter) ([]StreamCoverage, error) {
+	parameters := url.Values{}
+	for name, value := range map[string]string{"service": filter.Service, "signal": string(filter.Signal), "source": filter.Source} {
+		if value != "" {
+			parameters.Set(name, value)
+		}
+	}
+	streams := []StreamCoverage{}
+	for {
+		var page struct {
+			Streams    []StreamCoverage `json:"streams"`
+			NextCursor string           `json:"next_cursor"`
+		}
+		if _, err := c.Call(ctx, http.MethodGet, formatSnapshotPath(snapshotID)+"/coverage?"+parameters.Encode(), nil, &page); err != nil {
+			return nil, err
+		}
+		if streams = append(streams, page.Streams...); page.NextCursor == "" {
+			return streams, nil
+		}
+		parameters.Set("cursor", page.NextCursor)
+	}
+}
