@@ -1,0 +1,59 @@
+// Package cli defines the commands of the epochstore binary. Results go to standard output; progress and errors go to
+// standard error.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Run executes a command line and returns the exit code. SIGINT or SIGTERM cancels the command's context.
+func Run(arguments []string, output, errorOutput io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root := &cobra.Command{
+		Use:           "epochstore",
+		Short:         "A store for metrics, traces and logs that traces anomalies to evidence-backed causes",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		root.Version = info.Main.Version
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
+	})
+	root.AddCommand(
+		newDevCommand(), newServerCommand(), newObjectStoreCommand(),
+	)
+	root.SetArgs(arguments)
+	root.SetOut(output)
+	root.SetErr(errorOutput)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(errorOutput, "epochstore:", err)
+		return 1
+	}
+	return 0
+}
+
+// requireFlags marks flags of command as required.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// ignoreAfterInterrupt returns nil if a signal has canceled ctx, which is the normal way to end a long-running command.
+func ignoreAfterInterrupt(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+)
+
+// printTable prints rows in aligned columns.
+func printTable(output io.Writer, rows [][]string) {
+	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		cells := make([]string, len(row))
+		for index, cell := range row {
+			cells[index] = escapeControlCharacters(cell)
+		}
+		fmt.Fprintln(writer, strings.Join(cells, "\t"))
+	}
+	writer.Flush()
+}
+
+// escapeControlCharacters keeps ingested text on one line and stops it from sending commands to the terminal.
+func escapeControlCharacters(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if unicode.IsControl(character) {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return escaped.String()
+}

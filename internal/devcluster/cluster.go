@@ -1,0 +1,273 @@
+// Package devcluster runs a cluster of node processes and an object store simulator on loopback.
+// It never restarts a process by itself.
+package devcluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/epochstore/epochstore/client"
+)
+
+// The defaults of `epochstore dev`.
+const (
+	DefaultNodeCount = 5
+	DefaultBasePort  = 4318
+)
+
+const (
+	descriptionFileName    = "cluster.json"
+	settingsFileName       = "dev.json"
+	settingsVersion        = 1
+	startTimeout           = 2 * time.Minute
+	pollInterval           = 100 * time.Millisecond
+	nodeStopTimeout        = 10 * time.Second
+	objectStoreStopTimeout = 2 * time.Second
+)
+
+// Options configures Start. Only Directory is required.
+type Options struct {
+	Directory  string
+	Executable string // The epochstore binary. Default: this process's.
+	NodeCount  int    // 3 to 100. Default: that of the existing cluster, or DefaultNodeCount.
+	ShardCount int    // Applies to a new cluster. Default: the server's.
+	// BasePort is the first node's HTTP port. Default: that of the existing cluster, or a free range of ports.
+	BasePort      int
+	ConfigFile    string
+	APIKey        string   // An admin key; required if the configuration has a keys file.
+	Environment   []string // Added to the environment of each process.
+	CommandPrefix []string // Precedes each node's command, such as {"taskset", "-c", "0-15"}.
+	// OnExit, if set, is called when a process exits without a call of Kill or Stop.
+	OnExit func(process *Process, err error)
+}
+
+// Cluster is a running cluster. Its JSON form is cluster.json.
+type Cluster struct {
+	Nodes       []*Process `json:"nodes"`
+	ObjectStore *Process   `json:"object_store"`
+
+	options         Options
+	portReservation io.Closer // Nil unless the ports were chosen here.
+}
+
+// settings is what a resumed cluster must keep.
+type settings struct {
+	Version       int  `json:"version"`
+	NodeCount     int  `json:"node_count"`
+	BasePort      int  `json:"base_port"`
+	IsInitialized bool `json:"is_initialized"`
+}
+
+// Exists reports whether directory holds a cluster that Start would resume.
+func Exists(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, settingsFileName))
+	return err == nil
+}
+
+// Start creates or resumes the cluster in options.Directory. It returns, and writes cluster.json, once the cluster
+// accepts writes. ctx applies to the start only; the caller must call Stop.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	cluster := &Cluster{options: options}
+	if err := cluster.start(ctx); err != nil {
+		cluster.Stop()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	if err := c.resolvePaths(); err != nil {
+		return err
+	}
+	current, err := c.resolveSettings()
+	if err != nil {
+		return err
+	}
+	if err := c.defineProcesses(current); err != nil {
+		return err
+	}
+	if err := os.Remove(filepath.Join(c.options.Directory, descriptionFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := c.writeJSONFile(settingsFileName, current); err != nil {
+		return err
+	}
+	for _, process := range c.listProcesses() {
+		if err := process.Start(); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if !current.IsInitialized {
+		if err := c.initialize(ctx); err != nil {
+			return err
+		}
+		current.IsInitialized = true
+		if err := c.writeJSONFile(settingsFileName, current); err != nil {
+			return err
+		}
+	}
+	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	return c.writeJSONFile(descriptionFileName, c)
+}
+
+func (c *Cluster) resolvePaths() (err error) {
+	if c.options.Directory == "" {
+		return errors.New("the data directory is not set")
+	}
+	if c.options.Executable == "" {
+		if c.options.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	for _, path := range []*string{&c.options.Directory, &c.options.Executable, &c.options.ConfigFile} {
+		if *path != "" {
+			if *path, err = filepath.Abs(*path); err != nil {
+				return err
+			}
+		}
+	}
+	return os.MkdirAll(c.options.Directory, 0o755)
+}
+
+func (c *Cluster) resolveSettings() (settings, error) {
+	current := settings{Version: settingsVersion, NodeCount: cmp.Or(c.options.NodeCount, DefaultNodeCount), BasePort: c.options.BasePort}
+	path := filepath.Join(c.options.Directory, settingsFileName)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = nil; current.BasePort == 0 {
+			current.BasePort, c.portReservation, err = reservePorts()
+		}
+		return current, err
+	}
+	if err == nil {
+		err = json.Unmarshal(encoded, &current)
+	}
+	switch {
+	case err != nil:
+		return current, fmt.Errorf("read %s: %w", path, err)
+	case current.Version != settingsVersion:
+		return current, fmt.Errorf("%s has version=%d, expected %d", path, current.Version, settingsVersion)
+	case cmp.Or(c.options.NodeCount, current.NodeCount) != current.NodeCount || cmp.Or(c.options.BasePort, current.BasePort) != current.BasePort:
+		return current, fmt.Errorf("the cluster in %s has nodes=%d and base_port=%d, which cannot change; omit those flags or use another directory",
+			c.options.Directory, current.NodeCount, current.BasePort)
+	}
+	return current, nil
+}
+
+func (c *Cluster) writeJSONFile(name string, value any) error {
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(c.options.Directory, name), append(encoded, '\n'), 0o644)
+}
+
+func (c *Cluster) listProcesses() []*Process { return append([]*Process{c.ObjectStore}, c.Nodes...) }
+
+// ListURLs returns the URL of each node.
+func (c *Cluster) ListURLs() []string {
+	urls := make([]string, len(c.Nodes))
+	for index, node := range c.Nodes {
+		urls[index] = node.URL
+	}
+	return urls
+}
+
+// ReadURLs returns the node URLs of the cluster.json in directory.
+func ReadURLs(directory string) ([]string, error) {
+	encoded, err := os.ReadFile(filepath.Join(directory, descriptionFileName))
+	if err != nil {
+		return nil, err
+	}
+	var cluster Cluster
+	if err := json.Unmarshal(encoded, &cluster); err != nil {
+		return nil, fmt.Errorf("%s in %s: %w", descriptionFileName, directory, err)
+	}
+	return cluster.ListURLs(), nil
+}
+
+// pollProcess calls attempt with a client of target until it succeeds, ctx ends or any process exits.
+func (c *Cluster) pollProcess(ctx context.Context, target *Process, attempt func(*client.Client) error) error {
+	connection, err := client.New(client.Options{URLs: []string{target.URL}, APIKey: c.options.APIKey, RetryTimeout: -1, TLSConfig: target.tlsConfig})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	for {
+		err := attempt(connection)
+		if err == nil {
+			return nil
+		}
+		if client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden) || client.HasStatus(err, http.StatusBadRequest) {
+			return fmt.Errorf("%s: %w", target.Name, err)
+		}
+		for _, process := range c.listProcesses() {
+			if !process.IsRunning() {
+				return fmt.Errorf("%s has exited; the end of %s:\n%s", process.Name, process.LogFile, process.ReadLogTail())
+			}
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("wait for %s (log: %s): %w; the last attempt failed: %w", target.Name, target.LogFile, context.Cause(ctx), err)
+		}
+	}
+}
+
+func (c *Cluster) initialize(ctx context.Context) error {
+	return c.pollProcess(ctx, c.Nodes[0], func(connection *client.Client) error {
+		err := connection.InitializeCluster(ctx, c.options.ShardCount, len(c.Nodes))
+		if client.HasStatus(err, http.StatusConflict) { // An earlier attempt succeeded.
+			return nil
+		}
+		return err
+	})
+}
+
+// WaitUntilReady returns once every process is ready and every shard has a leader. All processes must be running.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	for _, process := range c.listProcesses() {
+		if err := c.pollProcess(ctx, process, func(connection *client.Client) error { return connection.CheckReady(ctx) }); err != nil {
+			return err
+		}
+	}
+	return c.pollProcess(ctx, c.Nodes[0], func(connection *client.Client) error {
+		status, err := connection.GetStatus(ctx)
+		if err == nil && (len(status.Shards) == 0 || slices.ContainsFunc(status.Shards, func(s client.ShardStatus) bool { return s.Leader == "" })) {
+			return errors.New("a shard has no leader")
+		}
+		return err
+	})
+}
+
+// Stop ends the nodes and then the object store, within 15 s. The directory stays.
+func (c *Cluster) Stop() {
+	var group sync.WaitGroup
+	for _, node := range c.Nodes {
+		group.Go(func() { node.Stop(nodeStopTimeout) })
+	}
+	group.Wait()
+	if c.ObjectStore != nil {
+		c.ObjectStore.Stop(objectStoreStopTimeout)
+	}
+	if c.portReservation != nil {
+		c.portReservation.Close()
+	}
+}

@@ -1,0 +1,65 @@
+// Package devclustertest starts multi-process clusters for tests.
+package devclustertest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/devcluster"
+)
+
+var executable string
+
+// RunTests builds the epochstore binary, runs the tests and returns their exit code. TestMain must call it.
+func RunTests(m *testing.M) int {
+	directory, err := os.MkdirTemp("", "epochstore-test-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		executable, err = devcluster.BuildExecutable(directory)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	return m.Run()
+}
+
+// GetExecutable returns the path of the binary that RunTests built.
+func GetExecutable() string { return executable }
+
+// Start starts a cluster with the given YAML configuration on free ports, and returns it with a client of all nodes.
+// options.Directory defaults to a temporary directory. An unrequested exit of a process fails the test. The cluster
+// is killed when the test ends, and a failed test prints the end of each log.
+func Start(t testing.TB, options devcluster.Options, configuration string) (*devcluster.Cluster, *client.Client) {
+	t.Helper()
+	options.Executable, options.ConfigFile = executable, filepath.Join(t.TempDir(), "config.yaml")
+	if err := os.WriteFile(options.ConfigFile, []byte(configuration), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	options.OnExit = func(process *devcluster.Process, err error) { t.Errorf("%s exited: %v", process.Name, err) }
+	cluster, err := devcluster.Start(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		for _, node := range cluster.Nodes {
+			if t.Failed() {
+				t.Logf("the end of the log of %s:\n%s", node.Name, node.ReadLogTail())
+			}
+			node.Kill()
+		}
+		cluster.Stop()
+	})
+	connection, err := client.New(client.Options{URLs: cluster.ListURLs(), APIKey: options.APIKey})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(connection.Close)
+	return cluster, connection
+}

@@ -1,0 +1,142 @@
+package devcluster
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/node"
+)
+
+const (
+	minNodeCount          = 3
+	maxNodeCount          = 100
+	maxNodeCountWithGRPC  = 66 // Larger clusters have only two ports per node in the range.
+	objectStorePortOffset = 199
+	maxJoinAddressCount   = 5
+
+	// Free ranges are taken from below the ephemeral ports, which outgoing connections could occupy during a restart.
+	firstFreeBasePort = 20_001
+	freeRangeSize     = 202
+	freeRangeCount    = 60
+)
+
+func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+// reservePorts returns a base port that no other Start has chosen. It listens on the port after the range as a lock.
+func reservePorts() (int, io.Closer, error) {
+	for _, index := range rand.Perm(freeRangeCount) {
+		basePort := firstFreeBasePort + index*freeRangeSize
+		lock, err := net.Listen("tcp", formatAddress(basePort+objectStorePortOffset+1))
+		if err != nil {
+			continue
+		}
+		var addresses []string
+		for port := basePort - 1; port <= basePort+objectStorePortOffset; port++ {
+			addresses = append(addresses, formatAddress(port))
+		}
+		if checkAddressesAreFree(addresses) == nil {
+			return basePort, lock, nil
+		}
+		lock.Close()
+	}
+	return 0, nil, fmt.Errorf("no range of %d ports from port=%d is free", freeRangeSize, firstFreeBasePort)
+}
+
+// ErrPortInUse means that another process listens on a port that the cluster needs.
+var ErrPortInUse = errors.New("a port is not available")
+
+func checkAddressesAreFree(addresses []string) error {
+	for _, address := range addresses {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("%w; stop the process that uses it or choose another base port: %w", ErrPortInUse, err)
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+// defineProcesses assigns ports, roles and command lines. Every node is catalog and hot, so that the loss of one leaves
+// spares, and the last two fifths (at least two) are also warm.
+func (c *Cluster) defineProcesses(current settings) error {
+	if current.NodeCount < minNodeCount || current.NodeCount > maxNodeCount {
+		return fmt.Errorf("nodes=%d is not in [%d, %d]", current.NodeCount, minNodeCount, maxNodeCount)
+	}
+	if current.BasePort < 2 || current.BasePort > math.MaxUint16-objectStorePortOffset {
+		return fmt.Errorf("base_port=%d is not in [2, %d]", current.BasePort, math.MaxUint16-objectStorePortOffset)
+	}
+	memoryBytes, err := node.GetDefaultMemoryBytes()
+	if err != nil {
+		return err
+	}
+	scheme, tlsConfig, err := c.loadClientTLS()
+	if err != nil {
+		return err
+	}
+	hasGRPC := current.NodeCount <= maxNodeCountWithGRPC
+	portStride, rpcPortOffset := 2, -1
+	if hasGRPC {
+		portStride, rpcPortOffset = 3, 1
+	}
+	getAddress := func(nodeIndex, offset int) string {
+		return formatAddress(current.BasePort + nodeIndex*portStride + offset)
+	}
+	var joinAddresses []string
+	for index := range min(current.NodeCount, maxJoinAddressCount) {
+		joinAddresses = append(joinAddresses, getAddress(index, rpcPortOffset))
+	}
+	addresses := []string{getAddress(0, objectStorePortOffset)}
+	c.ObjectStore = c.newProcess("object-store", "http://"+addresses[0], nil, "objstore-sim", "--address", addresses[0])
+	for index := range current.NodeCount {
+		name, roles, grpcAddress := fmt.Sprintf("node-%d", index+1), []string{"catalog", "hot"}, ""
+		if index >= current.NodeCount-max(2, 2*current.NodeCount/5) {
+			roles = append(roles, "warm")
+		}
+		addresses = append(addresses, getAddress(index, 0), getAddress(index, rpcPortOffset))
+		if hasGRPC {
+			grpcAddress = getAddress(index, -1)
+			addresses = append(addresses, grpcAddress)
+		}
+		process := c.newProcess(name, scheme+"://"+getAddress(index, 0), c.options.CommandPrefix, "server",
+			"--name", name, "--http-address", getAddress(index, 0), "--grpc-address", grpcAddress,
+			"--rpc-address", getAddress(index, rpcPortOffset), "--join", strings.Join(joinAddresses, ","),
+			"--roles", strings.Join(roles, ","), "--object-store-url", c.ObjectStore.URL,
+			"--memory-bytes", strconv.FormatInt(memoryBytes/int64(current.NodeCount), 10))
+		process.Roles, process.GRPCAddress, process.RPCAddress, process.tlsConfig = roles, grpcAddress, getAddress(index, rpcPortOffset), tlsConfig
+		c.Nodes = append(c.Nodes, process)
+	}
+	return checkAddressesAreFree(addresses)
+}
+
+// loadClientTLS validates the configuration file, and returns how to connect to the nodes that use it.
+func (c *Cluster) loadClientTLS() (scheme string, tlsConfig *tls.Config, err error) {
+	configuration, err := config.Load(c.options.ConfigFile)
+	if certificateFile := configuration.Security.TLS.CertificateFile; err == nil && certificateFile != "" {
+		tlsConfig, err = client.LoadTLSConfig(certificateFile)
+		return "https", tlsConfig, err
+	}
+	return "http", nil, err
+}
+
+func (c *Cluster) newProcess(name, url string, prefix []string, arguments ...string) *Process {
+	dataDirectory := filepath.Join(c.options.Directory, name)
+	argv := slices.Concat(prefix, []string{c.options.Executable}, arguments, []string{"--data-dir", dataDirectory})
+	if c.options.ConfigFile != "" {
+		argv = append(argv, "--config", c.options.ConfigFile)
+	}
+	return &Process{
+		Name: name, URL: url, DataDirectory: dataDirectory, LogFile: dataDirectory + ".log", Argv: argv,
+		Environment: c.options.Environment, OnExit: c.options.OnExit,
+	}
+}
