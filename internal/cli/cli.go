@@ -31,7 +31,8 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
 	root.AddCommand(
-		newDevCommand(), newServerCommand(), newObjectStoreCommand(),
+		newDevCommand(), newDemoCommand(), newServerCommand(), newObjectStoreCommand(), newLoadgenCommand(),
+		newInvestigateCommand(), newQueryCommand(), newSnapshotCommand(), newAdminCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(output)
@@ -56,4 +57,12 @@ func ignoreAfterInterrupt(ctx context.Context, err error) error {
 		return nil
 	}
 	return err
+}
+
+// newGroupCommand returns a command that has only subcommands. An unknown subcommand is an error.
+func newGroupCommand(name, description string) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
 }

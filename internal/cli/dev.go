@@ -11,8 +11,6 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster"
 )
 
-const apiKeyVariable = "EPOCHSTORE_API_KEY"
-
 func registerClusterFlags(command *cobra.Command, options *devcluster.Options) {
 	flags := command.Flags()
 	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("number of nodes, 3 to 100 (default %d)", devcluster.DefaultNodeCount))

@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 	"unicode"
+
+	"github.com/dustin/go-humanize"
 )
 
 // printTable prints rows in aligned columns.
@@ -34,3 +38,14 @@ func escapeControlCharacters(text string) string {
 	}
 	return escaped.String()
 }
+
+func printJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339) }
+
+func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/auth"
+)
+
+func newAdminCommand() *cobra.Command {
+	flags := &connectionFlags{}
+	admin := newGroupCommand("admin", "Create, inspect and change a cluster")
+	flags.registerInteractive(admin)
+	admin.AddCommand(newInitCommand(flags), newDrainCommand(flags), newCreateKeyCommand(flags), &cobra.Command{
+		Use: "status", Short: "Show nodes, tiers, pins and replication", Args: cobra.NoArgs,
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
+			status, err := connection.GetStatus(command.Context())
+			return flags.printResult(command, json.RawMessage(status.Body), err, func() { printStatus(command.OutOrStdout(), status) })
+		}),
+	}, &cobra.Command{
+		Use: "compact", Short: "Flush, merge and move all acknowledged data to the tier for its age", Args: cobra.NoArgs,
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
+			return flags.printConfirmation(command, connection.Compact(command.Context()), "Compaction is complete.")
+		}),
+	}, &cobra.Command{
+		Use: "remove NODE", Short: "Remove a drained or lost node", Args: cobra.ExactArgs(1),
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
+			return flags.printConfirmation(command, connection.RemoveNode(command.Context(), arguments[0]), "Removed "+arguments[0]+".")
+		}),
+	})
+	return admin
+}
+
+func newInitCommand(flags *connectionFlags) *cobra.Command {
+	var shardCount, nodeCount int
+	command := &cobra.Command{
+		Use: "init", Short: "Create a cluster, once, through one of its catalog nodes", Args: cobra.NoArgs,
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
+			err := connection.InitializeCluster(command.Context(), shardCount, nodeCount)
+			return flags.printConfirmation(command, err, "Created the cluster. It accepts writes once its nodes have joined.")
+		}),
+	}
+	command.Flags().IntVar(&shardCount, "shards", 0, "number of shards, about one per core of the hot nodes; permanent (default: 2 per node)")
+	command.Flags().IntVar(&nodeCount, "nodes", 0, "number of nodes to wait for before the shards are placed (default 3)")
+	return command
+}
+
+func newDrainCommand(flags *connectionFlags) *cobra.Command {
+	var isCanceled bool
+	command := &cobra.Command{
+		Use: "drain NODE", Short: "Start moving all replicas and parts off a node", Args: cobra.ExactArgs(1),
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
+			message := "Draining " + arguments[0] + `. Remove it once "admin status" shows no replicas and no parts on it.`
+			if isCanceled {
+				message = "Stopped draining " + arguments[0] + "."
+			}
+			return flags.printConfirmation(command, connection.SetDraining(command.Context(), arguments[0], !isCanceled), message)
+		}),
+	}
+	command.Flags().BoolVar(&isCanceled, "cancel", false, "stop draining")
+	return command
+}
+
+func newCreateKeyCommand(flags *connectionFlags) *cobra.Command {
+	var keysFile, name string
+	var scopeNames []string
+	command := &cobra.Command{
+		Use: "create-key", Short: "Add an API key of --tenant to a local keys file and print its secret", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var scopes []auth.Scope
+			for _, scopeName := range scopeNames {
+				scopes = append(scopes, auth.Scope(scopeName))
+			}
+			secret, err := auth.CreateKey(keysFile, name, cmp.Or(flags.options.Tenant, auth.DefaultTenant), scopes)
+			return flags.printResult(command, map[string]string{"key": secret}, err, func() { command.Println(secret) })
+		},
+	}
+	command.Flags().StringVar(&keysFile, "keys-file", "", "the file that security.keys_file names (required)")
+	command.Flags().StringVar(&name, "name", "", "a label for the key")
+	command.Flags().StringSliceVar(&scopeNames, "scopes", nil, "any of ingest, read, admin (required)")
+	requireFlags(command, "keys-file", "scopes")
+	return command
+}
+
+func printStatus(output io.Writer, status client.Status) {
+	fmt.Fprintf(output, "Epoch %d, sealed at %s. Shards: %d. Under-replicated: %d. Snapshots: %d, which alone keep %s.\n\n",
+		status.Epoch, formatTime(status.SealedAt), len(status.Shards), status.UnderReplicated, status.Snapshots, formatBytes(status.PinnedOnlyBytes))
+	rows := [][]string{{"NODE", "STATE", "ROLES", "ZONE", "REPLICAS", "LEADERS", "PARTS", "DISK", "URL"}}
+	for _, node := range status.Nodes {
+		state := "down"
+		if node.Up {
+			state = "up"
+		}
+		if node.Draining {
+			state += ",draining"
+		}
+		rows = append(rows, []string{
+			node.Name, state, strings.Join(node.Roles, ","), node.Zone, fmt.Sprint(node.Replicas), fmt.Sprint(node.Leaders),
+			fmt.Sprint(node.PartCopies), formatBytes(node.DiskUsedBytes), node.URL,
+		})
+	}
+	printTable(output, rows)
+	rows = [][]string{{"TIER", "FILES", "BYTES"}}
+	for _, tier := range []string{"hot", "warm", "cold"} {
+		rows = append(rows, []string{tier, fmt.Sprint(status.Tiers[tier].Files), formatBytes(status.Tiers[tier].Bytes)})
+	}
+	fmt.Fprintln(output)
+	printTable(output, rows)
+}

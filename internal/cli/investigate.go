@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/client"
+)
+
+const maxListedItems = 5
+
+func newInvestigateCommand() *cobra.Command {
+	flags := &connectionFlags{}
+	var request client.InvestigationRequest
+	var baselineOffset, maxWait time.Duration
+	var storedID string
+	command := &cobra.Command{
+		Use:   "investigate [SERVICE]",
+		Short: "Find the causes of an anomaly",
+		Long: "Compare a current window with a baseline window and rank the causes of the difference.\n" +
+			"SERVICE is where the symptom was seen; without it the whole tenant is searched.\n" +
+			"Without --start, the store finds the onset and chooses the windows.",
+		Example: "  epochstore investigate checkout\n  epochstore investigate checkout --start -15m --baseline-offset 7d",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) (err error) {
+			request.Service = cmp.Or(append(arguments, request.Service)...)
+			request.BaselineOffset, request.MaxWait = formatOptionalDuration(baselineOffset), formatOptionalDuration(maxWait)
+			var result client.Investigation
+			if storedID != "" {
+				result, err = connection.GetInvestigation(command.Context(), storedID)
+			} else if err = completeWindows(&request); err == nil {
+				result, err = connection.Investigate(command.Context(), request)
+			}
+			return flags.printResult(command, json.RawMessage(result.Body), err, func() { printInvestigation(command.OutOrStdout(), result) })
+		}),
+	}
+	flags.registerInteractive(command)
+	command.Flags().StringVar(&request.Service, "service", "", "the same as the SERVICE argument")
+	command.Flags().Var(timeFlag{&request.Current.Start}, "start", "start of the current window, such as -15m or 2027-01-07T10:00:00Z")
+	command.Flags().Var(timeFlag{&request.Current.End}, "end", "end of the current window (default: now)")
+	command.Flags().Var(timeFlag{&request.Baseline.Start}, "baseline-start", "start of the baseline (default: directly before the current window)")
+	command.Flags().Var(timeFlag{&request.Baseline.End}, "baseline-end", "end of the baseline (default: the length of the current window later)")
+	command.Flags().Var(durationFlag{&baselineOffset}, "baseline-offset", "use the current window moved back by this, such as 7d")
+	command.Flags().Var(durationFlag{&maxWait}, "max-wait", "wait up to this long for all sources to cover the current window")
+	command.Flags().StringVar(&request.Snapshot, "snapshot", "", "snapshot ID (default: a new snapshot)")
+	command.Flags().StringVar(&storedID, "id", "", "print this stored investigation instead of running one")
+	command.MarkFlagsMutuallyExclusive("baseline-start", "baseline-offset")
+	return command
+}
+
+// completeWindows supplies the end of each window that has only a start.
+func completeWindows(request *client.InvestigationRequest) error {
+	current, baseline := &request.Current, &request.Baseline
+	if (current.Start.IsZero() && !current.End.IsZero()) || (baseline.Start.IsZero() && !baseline.End.IsZero()) {
+		return errors.New("--end needs --start, and --baseline-end needs --baseline-start")
+	}
+	length := defaultWindow
+	if !current.Start.IsZero() {
+		current.End = cmp.Or(current.End, commandStartTime)
+		length = current.End.Sub(current.Start)
+	}
+	if !baseline.Start.IsZero() {
+		baseline.End = cmp.Or(baseline.End, baseline.Start.Add(length))
+	}
+	return nil
+}
+
+func printInvestigation(output io.Writer, result client.Investigation) {
+	printLine := func(format string, arguments ...any) {
+		fmt.Fprintln(output, escapeControlCharacters(fmt.Sprintf(format, arguments...)))
+	}
+	printLine("Verdict:  %s", result.Verdict)
+	printLine("Summary:  %s", result.Summary)
+	printLine("Current:  %s to %s", formatTime(result.Current.Start), formatTime(result.Current.End))
+	printLine("Baseline: %s to %s", formatTime(result.Baseline.Start), formatTime(result.Baseline.End))
+	printLine("Snapshot: %s", result.Snapshot)
+	printLine("ID:       %s", result.ID)
+	for _, cause := range result.Causes {
+		printLine("")
+		printLine("%d. %s in %s%s (score %.2f, since %s)", cause.Rank, cause.Kind, cause.Service, formatAttributes(cause.Attributes), cause.Score, formatTime(cause.Onset))
+		printLine("   %s", cause.Summary)
+		if len(cause.Path) > 1 {
+			printLine("   Path: %s", strings.Join(cause.Path, " -> "))
+		}
+		for _, figure := range cause.Figures {
+			printLine("   %s: %.4g -> %.4g %s", figure.Name, figure.Baseline, figure.Current, figure.Unit)
+		}
+		printLine("   Evidence:")
+		for _, evidence := range cause.Evidence {
+			printLine("     %-7s  %s (rows: %d)", evidence.Signal, evidence.Summary, len(evidence.Rows))
+		}
+	}
+	printSection := func(title string, items []string) {
+		if len(items) > 0 {
+			fmt.Fprintf(output, "\n%s:\n", title)
+		}
+		for _, item := range abbreviateList(items) {
+			printLine("  %s", item)
+		}
+	}
+	var ruledOut, incomplete []string
+	for _, candidate := range result.RuledOut {
+		ruledOut = append(ruledOut, fmt.Sprintf("%s (%s): %s", candidate.Service, candidate.Kind, candidate.Reason))
+	}
+	for _, coverage := range result.Coverage {
+		if !coverage.Complete {
+			incomplete = append(incomplete, fmt.Sprintf("%s of %s: covered through %s; lagging: %s",
+				coverage.Signal, coverage.Service, formatTime(coverage.CoveredThrough), strings.Join(abbreviateList(coverage.LaggingSources), ", ")))
+		}
+	}
+	printSection("Ruled out", ruledOut)
+	printSection("Incomplete coverage", incomplete)
+	printSection("Not seen", result.Gaps)
+}
+
+func abbreviateList(items []string) []string {
+	if len(items) <= maxListedItems {
+		return items
+	}
+	return append(items[:maxListedItems:maxListedItems], fmt.Sprintf("and %d more", len(items)-maxListedItems))
+}
+
+// formatAttributes returns " key=value" for each attribute, in key order.
+func formatAttributes[Value any](attributes map[string]Value) string {
+	var text strings.Builder
+	for _, key := range slices.Sorted(maps.Keys(attributes)) {
+		fmt.Fprintf(&text, " %s=%v", key, attributes[key])
+	}
+	return text.String()
+}

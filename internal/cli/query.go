@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const defaultWindow = 15 * time.Minute
+
+var (
+	filterPattern    = regexp.MustCompile(`(?s)^([^\s=!<>~]+)(?:\s*(=~|!=|<=|>=|=|<|>)\s*(.*)|\s+(in|contains|regex)\s+(.*)|\s+(exists))$`)
+	aggregatePattern = regexp.MustCompile(`^(?:(count|sum|min|max|avg)|p(\d{1,2}(?:\.\d+)?))(?:\((.*)\))?$`)
+
+	defaultColumns = map[client.Signal][]string{
+		client.Logs:    {"time", "service", "host", "severity", "body"},
+		client.Traces:  {"time", "service", "host", "kind", "name", "status", "duration_ns", "trace_id"},
+		client.Metrics: {"time", "service", "host", "name", "value", "count", "sum"},
+	}
+)
+
+func newQueryCommand() *cobra.Command {
+	flags := &connectionFlags{}
+	request := client.QueryRequest{End: commandStartTime}
+	var filters, aggregates []string
+	var step time.Duration
+	command := &cobra.Command{
+		Use:   "query logs|traces|metrics",
+		Short: "List or aggregate records",
+		Example: `  epochstore query logs --start -5m --filter severity=error --filter 'body contains timeout'
+  epochstore query traces --filter service=checkout --group-by name --aggregate count --aggregate 'p99(duration_ns)' --step 1m`,
+		Args: cobra.ExactArgs(1),
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) (err error) {
+			if _, err := model.ParseSignal(arguments[0]); err != nil {
+				return err
+			}
+			request.Signal, request.Step = client.Signal(arguments[0]), formatOptionalDuration(step)
+			request.Start = cmp.Or(request.Start, request.End.Add(-defaultWindow))
+			if len(aggregates) == 0 && (len(request.GroupBy) > 0 || step != 0) {
+				aggregates = []string{"count"}
+			}
+			if request.Filter, err = parseEach(filters, parseFilter); err != nil {
+				return err
+			}
+			if request.Aggregates, err = parseEach(aggregates, parseAggregate); err != nil {
+				return err
+			}
+			result, err := connection.Query(command.Context(), request)
+			return flags.printResult(command, json.RawMessage(result.Body), err, func() {
+				printRows(command.OutOrStdout(), request, aggregates, result.Rows)
+				if result.NextCursor != "" {
+					command.PrintErrf("More rows match. Raise --limit, or continue with: --start %s --end %s --cursor %s\n",
+						request.Start.Format(time.RFC3339Nano), request.End.Format(time.RFC3339Nano), result.NextCursor)
+				}
+			})
+		}),
+	}
+	flags.registerInteractive(command)
+	command.Flags().Var(timeFlag{&request.Start}, "start", "such as -15m, -7d or 2027-01-07T10:00:00Z (default: 15 minutes before --end)")
+	command.Flags().Var(timeFlag{&request.End}, "end", "exclusive (default: now)")
+	command.Flags().StringArrayVarP(&filters, "filter", "f", nil, "FIELD OP VALUE, where OP is =, !=, <, <=, >, >=, =~, in, contains or exists; repeatable")
+	command.Flags().StringSliceVarP(&request.GroupBy, "group-by", "g", nil, "fields to group by")
+	command.Flags().StringArrayVarP(&aggregates, "aggregate", "a", nil, "count, sum(F), min(F), max(F), avg(F) or a percentile such as p99(F); repeatable")
+	command.Flags().Var(durationFlag{&step}, "step", "also group by time intervals of this length")
+	command.Flags().StringSliceVar(&request.Fields, "fields", nil, "record fields to print")
+	command.Flags().StringVar(&request.Order, "order", "", "asc (default) or desc")
+	command.Flags().IntVar(&request.Limit, "limit", 100, "maximum number of rows")
+	command.Flags().StringVar(&request.Cursor, "cursor", "", "continue after an earlier page")
+	command.Flags().StringVar(&request.Snapshot, "snapshot", "", "snapshot ID (default: the newest epoch)")
+	return command
+}
+
+func parseEach[T any](texts []string, parse func(string) (T, error)) (results []T, err error) {
+	results = make([]T, len(texts))
+	for index := 0; index < len(texts) && err == nil; index++ {
+		results[index], err = parse(texts[index])
+	}
+	return results, err
+}
+
+func parseFilter(text string) (client.Filter, error) {
+	groups := filterPattern.FindStringSubmatch(strings.TrimSpace(text))
+	if groups == nil {
+		return client.Filter{}, fmt.Errorf("--filter=%q is not of the form service=checkout, 'body contains text' or 'attr.key exists'", text)
+	}
+	filter, value := client.Filter{Field: groups[1], Op: cmp.Or(groups[2], groups[4], groups[6])}, groups[3]+groups[5]
+	switch filter.Op {
+	case "exists":
+	case "=~", "regex":
+		filter.Op, filter.Value = "regex", value
+	case "contains":
+		filter.Value = value
+	case "in":
+		var values []any
+		for element := range strings.SplitSeq(value, ",") {
+			values = append(values, parseFilterValue(filter.Field, strings.TrimSpace(element)))
+		}
+		filter.Value = values
+	default:
+		filter.Value = parseFilterValue(filter.Field, value)
+	}
+	return filter, nil
+}
+
+// parseFilterValue returns a number or a boolean where the field can hold one, unless text is in double quotes.
+func parseFilterValue(field, text string) any {
+	isTyped := strings.Contains(field, ".") || slices.Contains([]string{"duration_ns", "value", "count", "sum"}, field)
+	if duration, err := time.ParseDuration(text); err == nil && field == "duration_ns" {
+		return duration.Nanoseconds()
+	}
+	var decoded any
+	if json.Unmarshal([]byte(text), &decoded) == nil {
+		switch decoded.(type) {
+		case string:
+			return decoded
+		case float64, bool:
+			if isTyped {
+				return json.RawMessage(text)
+			}
+		}
+	}
+	return text
+}
+
+func parseAggregate(text string) (client.Aggregate, error) {
+	groups := aggregatePattern.FindStringSubmatch(text)
+	if groups == nil {
+		return client.Aggregate{}, fmt.Errorf("--aggregate=%q is not of the form count, sum(FIELD), min(FIELD), max(FIELD), avg(FIELD) or p99(FIELD)", text)
+	}
+	if groups[1] != "" {
+		return client.Aggregate{Op: groups[1], Field: groups[3]}, nil
+	}
+	quantile, err := strconv.ParseFloat(groups[2]+"e-2", 64)
+	return client.Aggregate{Op: "quantile", Field: groups[3], Q: &quantile}, err
+}
+
+// printRows prints the rows of request as a table. aggregateNames has one heading per aggregate.
+func printRows(output io.Writer, request client.QueryRequest, aggregateNames []string, encodedRows []json.RawMessage) {
+	columns := defaultColumns[request.Signal]
+	switch {
+	case request.Step != "":
+		columns = slices.Concat([]string{"time"}, request.GroupBy, aggregateNames)
+	case len(aggregateNames) > 0:
+		columns = slices.Concat(request.GroupBy, aggregateNames)
+	case len(request.Fields) > 0:
+		columns = request.Fields
+	}
+	table := [][]string{columns}
+	for _, encoded := range encodedRows {
+		fields := flattenRow(encoded, aggregateNames)
+		cells := make([]string, len(columns))
+		for index, column := range columns {
+			// A string is printed without its quotes, and any other value as JSON.
+			if json.Unmarshal(fields[column], &cells[index]) != nil {
+				cells[index] = string(fields[column])
+			}
+		}
+		table = append(table, cells)
+	}
+	printTable(output, table)
+}
+
+// flattenRow returns the fields of a record, or the time, group and named values of an aggregate row.
+func flattenRow(encoded json.RawMessage, aggregateNames []string) map[string]json.RawMessage {
+	var fields map[string]json.RawMessage
+	var aggregateRow struct {
+		Group  map[string]json.RawMessage
+		Values []json.RawMessage
+	}
+	if json.Unmarshal(encoded, &fields) == nil && json.Unmarshal(encoded, &aggregateRow) == nil && len(aggregateRow.Values) == len(aggregateNames) {
+		maps.Copy(fields, aggregateRow.Group)
+		for index, name := range aggregateNames {
+			fields[name] = aggregateRow.Values[index]
+		}
+	}
+	return fields
+}

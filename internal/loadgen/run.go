@@ -1,0 +1,202 @@
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	defaultMaxBacklogBytes = 256 << 20
+	// batchOverheadBytes is charged to the backlog for each batch, so that heartbeats are bounded too.
+	batchOverheadBytes = 256
+)
+
+// RunOptions configures a Runner. GenerateOptions.BeforeTick is set by the Runner.
+type RunOptions struct {
+	GenerateOptions
+	Client             client.Options
+	Session            string // Default: random.
+	DisableCompression bool   // Batches are otherwise compressed with zstd.
+	// MaxBacklogBytes limits the batches that are generated but not acknowledged. At the limit, generation waits.
+	// Default: 256 MiB.
+	MaxBacklogBytes int64
+	// FreshnessInterval is the time between freshness probes. Zero disables them.
+	FreshnessInterval time.Duration
+	// OnAcknowledged, if set, is called concurrently for each acknowledged batch, without its payload.
+	OnAcknowledged func(batch *Batch, latency time.Duration)
+}
+
+// Runner sends a fleet's telemetry to a cluster. A batch is sent at its SendTime, so the part of the time range that
+// lies in the past is backfilled at full speed and the rest is live.
+type Runner struct {
+	fleet      *Fleet
+	options    RunOptions
+	client     *client.Client
+	compressor *zstd.Encoder
+	backlog    *semaphore.Weighted
+	streams    [][model.SignalCount]streamQueue // By source index.
+	statistics statistics
+	stopped    context.Context
+	stop       context.CancelFunc
+	// probeRequests is ready to receive while the freshness prober is waiting for a batch.
+	probeRequests chan freshnessProbe
+}
+
+// streamQueue holds the unacknowledged batches of one stream. It has a sending goroutine exactly while it is not empty.
+type streamQueue struct {
+	mutex   sync.Mutex
+	batches []*Batch
+}
+
+// NewRunner returns a Runner that can run once.
+func NewRunner(fleet *Fleet, options RunOptions) (*Runner, error) {
+	options.Session = cmp.Or(options.Session, client.NewSession())
+	options.MaxBacklogBytes = cmp.Or(options.MaxBacklogBytes, defaultMaxBacklogBytes)
+	r := &Runner{
+		fleet: fleet, options: options, backlog: semaphore.NewWeighted(options.MaxBacklogBytes),
+		streams: make([][model.SignalCount]streamQueue, len(fleet.hosts)), probeRequests: make(chan freshnessProbe),
+	}
+	r.stopped, r.stop = context.WithCancel(context.Background())
+	r.statistics.report.Start, r.statistics.report.End = model.Time(options.Times.Start), model.Time(options.Times.Start)
+	r.statistics.commitIndexes = map[model.ShardID]uint64{}
+	options.Client.OnRetry = r.statistics.recordRetry
+	var err error
+	if r.client, err = client.New(options.Client); err != nil {
+		return nil, err
+	}
+	r.compressor, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
+	return r, err
+}
+
+// Stop ends the time range at the current simulated time. Run then returns once the backlog is acknowledged.
+func (r *Runner) Stop() { r.stop() }
+
+// Run returns once every batch is acknowledged. It fails on a permanent refusal or a rejected record, and when ctx ends.
+func (r *Runner) Run(ctx context.Context) error {
+	defer r.client.Close()
+	senders, ctx := errgroup.WithContext(ctx)
+	probeContext, stopProbes := context.WithCancel(ctx)
+	defer stopProbes()
+	if r.options.FreshnessInterval > 0 {
+		senders.Go(func() error { return r.probeFreshness(probeContext) })
+	}
+	options := r.options.GenerateOptions
+	options.BeforeTick = func(endNanos int64) bool {
+		r.statistics.recordProgress(endNanos - tickInterval)
+		return sleepUntil(r.stopped, endNanos) == nil
+	}
+	senders.Go(func() error {
+		defer stopProbes()
+		endNanos, err := r.fleet.Generate(ctx, options, func(batch *Batch) error { return r.enqueueBatch(ctx, senders, *batch) })
+		r.statistics.recordProgress(endNanos)
+		return err
+	})
+	defer context.AfterFunc(ctx, r.stop)()
+	return senders.Wait()
+}
+
+func sleepUntil(ctx context.Context, timeNanos int64) error {
+	if delay := time.Until(time.Unix(0, timeNanos)); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (r *Runner) getBacklogCharge(batch *Batch) int64 {
+	return min(r.options.MaxBacklogBytes, int64(len(batch.Payload))+batchOverheadBytes)
+}
+
+func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batch Batch) error {
+	if payload := batch.Payload; r.options.DisableCompression || len(payload) == 0 {
+		batch.Payload = append([]byte(nil), payload...)
+	} else {
+		batch.Payload = r.compressor.EncodeAll(payload, make([]byte, 0, len(payload)/4))
+	}
+	if err := r.backlog.Acquire(ctx, r.getBacklogCharge(&batch)); err != nil {
+		return err
+	}
+	r.statistics.recordEnqueued(&batch)
+	queue := &r.streams[batch.SourceIndex][batch.Signal]
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.batches = append(queue.batches, &batch); len(queue.batches) == 1 {
+		senders.Go(func() error { return r.drainQueue(ctx, queue, &batch) })
+	}
+	return nil
+}
+
+func (r *Runner) drainQueue(ctx context.Context, queue *streamQueue, batch *Batch) error {
+	for batch != nil {
+		if err := r.sendBatch(ctx, batch); err != nil {
+			return fmt.Errorf("send source=%s signal=%s sequence=%d: %w", batch.Source, batch.Signal, batch.Sequence, err)
+		}
+		queue.mutex.Lock()
+		if queue.batches, batch = queue.batches[1:], nil; len(queue.batches) > 0 {
+			batch = queue.batches[0]
+		}
+		queue.mutex.Unlock()
+	}
+	return nil
+}
+
+func (r *Runner) sendBatch(ctx context.Context, batch *Batch) error {
+	if err := sleepUntil(ctx, batch.SendTime); err != nil {
+		return err
+	}
+	request := client.Batch{
+		StreamKey: client.StreamKey{Signal: client.Signal(batch.Signal.String()), Source: batch.Source, Session: r.options.Session},
+		Payload:   client.Payload{Body: batch.Payload, Watermark: time.Unix(0, batch.Watermark), Closed: batch.Closed},
+		Sequence:  batch.Sequence,
+	}
+	if !r.options.DisableCompression {
+		request.Encoding = "zstd"
+	}
+	startTime := time.Now()
+	acknowledgement, err := r.client.SendBatch(ctx, request)
+	if err != nil {
+		return err
+	}
+	if acknowledgement.RejectedCount > 0 {
+		return fmt.Errorf("the store rejected record_count=%d: %s", acknowledgement.RejectedCount, acknowledgement.RejectedMessage)
+	}
+	latency := time.Since(startTime)
+	r.statistics.recordAcknowledged(batch, acknowledgement, latency)
+	r.backlog.Release(r.getBacklogCharge(batch))
+	request.Body, batch.Payload = nil, nil
+	select {
+	case r.probeRequests <- freshnessProbe{request, acknowledgement.CommitToken, startTime.Add(latency)}:
+	default:
+	}
+	if r.options.OnAcknowledged != nil {
+		r.options.OnAcknowledged(batch, latency)
+	}
+	return nil
+}
+
+// WaitUntilLive returns once the backfill is over: generation has reached the present, and the backlog is less than one
+// flush interval of batches. Run must be in progress.
+func (r *Runner) WaitUntilLive(ctx context.Context) error {
+	const pollInterval = 50 * time.Millisecond
+	for {
+		report, now := r.GetReport(), time.Now()
+		if now.UnixNano()-int64(report.End) < int64(time.Second) && report.BacklogBatches < int64(len(r.streams)) {
+			return nil
+		}
+		if err := sleepUntil(ctx, now.Add(pollInterval).UnixNano()); err != nil {
+			return err
+		}
+	}
+}
