@@ -83,7 +83,7 @@ func (a *Archive) archiveParts(ctx context.Context) error {
 		return catalog.IsArchivable(part, oldestEpoch) && len(part.Segments) > 0 && part.Times.End <= newestDay && leaseTime-part.CreatedAt > settleDelay
 	})
 	for _, parts := range groupParts(candidates, minPartCount) {
-		data, manifest := encodeManifest(parts), describeManifest(parts)
+		data, manifest := EncodeManifest(parts), describeManifest(parts)
 		locations, err := a.options.Store.Put(ctx, data, model.Cold)
 		if err != nil {
 			return err
@@ -131,7 +131,7 @@ func (a *Archive) ListParts(ctx context.Context, manifest *catalog.Part) ([]cata
 		if err != nil {
 			return nil, 0, err
 		}
-		return decodeManifest(data)
+		return DecodeManifest(data)
 	})
 }
 

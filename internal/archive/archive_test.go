@@ -113,7 +113,7 @@ func (m *memoryCluster) importDay(t testing.TB, ageDays, partCount int) {
 			}},
 		}
 	}
-	m.mustApply(t, catalog.Command{Import: &catalog.ImportCommand{Parts: parts}})
+	m.mustApply(t, catalog.Command{Import: &catalog.ImportCommand{SourceCluster: uint64(1 + ageDays), Parts: parts}})
 }
 
 func listPlannedParts(t testing.TB, archive *Archive, epoch *catalog.Epoch, selector catalog.Selector) []catalog.PlannedPart {

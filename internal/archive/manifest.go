@@ -32,12 +32,13 @@ type manifestFile struct {
 	Parts   []catalog.Part
 }
 
-func encodeManifest(parts []catalog.Part) []byte {
+// EncodeManifest returns the manifest file that lists parts.
+func EncodeManifest(parts []catalog.Part) []byte {
 	return compressor.EncodeAll(wire.Marshal(manifestFile{Version: manifestVersion, Parts: parts}), nil)
 }
 
-// decodeManifest returns the listed parts and an estimate of their size in memory.
-func decodeManifest(data []byte) ([]catalog.Part, int64, error) {
+// DecodeManifest returns the listed parts and an estimate of their size in memory.
+func DecodeManifest(data []byte) ([]catalog.Part, int64, error) {
 	encoded, err := decompressor.DecodeAll(data, nil)
 	if err != nil {
 		return nil, 0, model.Errorf(model.CodeCorrupt, "decompress manifest file: %v", err)

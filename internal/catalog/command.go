@@ -139,7 +139,9 @@ type ArchiveCommand struct {
 
 // ImportCommand adds cold parts of a backup, which keep their part and copy IDs.
 type ImportCommand struct {
-	Parts []Part
+	// SourceCluster is imported at most once, because a repeat after a merge would duplicate rows.
+	SourceCluster uint64
+	Parts         []Part
 }
 
 // ConfirmDeletedCommand removes deleted copies from the garbage list. For a manifest file, it confirms the

@@ -249,11 +249,15 @@ func (c *contents) archiveParts(command *ArchiveCommand) error {
 }
 
 func (c *contents) importParts(command *ImportCommand) error {
+	if command.SourceCluster == c.Cluster.ID || slices.Contains(c.ImportedClusters, command.SourceCluster) {
+		return model.Errorf(model.CodeConflict, "this cluster already has the data of cluster id=%016x", command.SourceCluster)
+	}
 	for _, part := range command.Parts {
 		if part.GetTier() != model.Cold || (part.Kind != Rewritten && part.Kind != Manifest) || part.ID >= c.NextPartID {
 			return model.Errorf(model.CodeInvalidArgument, "part=%d is not a cold, rewritten part of an earlier cluster", part.ID)
 		}
 	}
+	c.ImportedClusters = append(slices.Clip(c.ImportedClusters), command.SourceCluster)
 	for _, part := range command.Parts {
 		if c.parts.byID[part.ID] == nil {
 			part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.getNextEpochNumber(), 0, c.LeaseTime

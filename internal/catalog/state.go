@@ -36,12 +36,13 @@ type contents struct {
 }
 
 type scalars struct {
-	Index         uint64
-	Cluster       Cluster
-	LeaseTime     time.Duration
-	RetentionTime int64
-	NextPartID    model.PartID
-	NextCopyID    model.CopyID
+	Index            uint64
+	Cluster          Cluster
+	LeaseTime        time.Duration
+	RetentionTime    int64
+	NextPartID       model.PartID
+	NextCopyID       model.CopyID
+	ImportedClusters []uint64
 }
 
 // NewState returns the state before the first command.

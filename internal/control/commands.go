@@ -62,9 +62,9 @@ func (c *Client) CommitArchive(ctx context.Context, inputs []catalog.Part, manif
 	return c.commit(ctx, catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: inputs, Manifest: manifest}})
 }
 
-// ImportParts adds cold parts of an earlier cluster. It skips parts that are already present.
-func (c *Client) ImportParts(ctx context.Context, parts []catalog.Part) error {
-	return c.commit(ctx, catalog.Command{Import: &catalog.ImportCommand{Parts: parts}})
+// ImportParts adds cold parts of an earlier cluster. It returns CodeConflict if sourceCluster was imported before.
+func (c *Client) ImportParts(ctx context.Context, sourceCluster uint64, parts []catalog.Part) error {
+	return c.commit(ctx, catalog.Command{Import: &catalog.ImportCommand{SourceCluster: sourceCluster, Parts: parts}})
 }
 
 // ConfirmDeleted removes deleted copies from the garbage list.
