@@ -1,0 +1,212 @@
+package tier
+
+import (
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+)
+
+// createRewrittenParts leaves partCount live hot parts that never merge with each other, and no other copies.
+func (c *testCluster) createRewrittenParts(partCount int) {
+	for index := range partCount {
+		c.flush(0, c.buildBlock("a", time.Duration(index)*day, 100))
+	}
+	c.compact()
+	c.waitUntilOnlyLiveCopiesRemain()
+}
+
+// longHotAge keeps the parts of createRewrittenParts hot.
+var longHotAge = MoverOptions{HotAge: 100 * day, WarmAge: 200 * day}
+
+func isAbsentFrom(node *testNode) func(*catalog.Part) bool {
+	return func(entry *catalog.Part) bool {
+		_, found := findLocation(entry.Locations, node.store.nodeID)
+		return !found && len(entry.Locations) == copyCount
+	}
+}
+
+func TestOpenReaderFollowsPartThroughAllTiers(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, append(repeatNode(2, nodeConfig{roles: catalog.RoleHot}), repeatNode(2, nodeConfig{roles: hotAndWarm})...)...)
+	c.createRewrittenParts(1)
+	entry := c.listLiveParts()[0]
+	reader, err := c.nodes[1].store.OpenPart(t.Context(), entry)
+	requireSuccess(t, err)
+	var isDone atomic.Bool
+	var group sync.WaitGroup
+	var statistics ReadStatistics
+	group.Go(func() {
+		for ctx := WithReadStatistics(t.Context(), &statistics); !isDone.Load(); time.Sleep(time.Millisecond) {
+			if _, err := reader.ReadBlock(ctx, 0, nil); err != nil {
+				t.Errorf("read failed during a move: %v", err)
+			}
+		}
+	})
+	defer group.Wait()
+	defer isDone.Store(true)
+	for tier, elapsed := range []time.Duration{0, 6 * time.Hour, 14 * day} {
+		c.advanceTime(elapsed)
+		c.waitUntil("the reader reads the next tier", func() bool { return statistics.Bytes[tier].Load() > 0 })
+		c.waitUntilOnlyLiveCopiesRemain()
+		c.verifyNewestRows(c.nodes[0])
+	}
+}
+
+func TestCopiesOfLostNodeAreReplacedAndDeletedWhenItReturns(t *testing.T) {
+	c := newTestCluster(t, longHotAge, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(20)
+	planner := c.nodes[0]
+	planner.stop()
+	// The catalog does not know yet, so reads and writes must fail over by themselves.
+	c.verifyNewestRows(c.nodes[1])
+	for range 10 {
+		_, err := c.tryFlush(c.nodes[1].store, 1, c.buildBlock("a", 0, 10))
+		requireSuccess(t, err)
+	}
+	c.setLiveness(planner, false, true)
+	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(planner))
+	c.waitUntil("the garbage of the lost node is confirmed", func() bool { return len(c.state.ListGarbage()) == 0 })
+	c.startNode(planner, nodeConfig{roles: hotAndWarm})
+	c.waitUntilOnlyLiveCopiesRemain()
+	c.verifyNewestRows(planner)
+}
+
+func TestReconcileReportsMissingCopies(t *testing.T) {
+	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(10)
+	restarted := c.getNode(c.listLiveParts()[0].Locations[0].Node)
+	missing := restarted.listLocalCopies()
+	restarted.stop()
+	requireSuccess(t, os.RemoveAll(restarted.directory))
+	c.startNode(restarted, nodeConfig{roles: hotAndWarm})
+	for _, local := range missing {
+		if slices.Contains(c.state.GetPart(local.entry.ID).Locations, local.location) {
+			t.Errorf("the catalog still has the missing location=%+v", local.location)
+		}
+	}
+	c.waitForAllParts("every part has two intact copies", func(entry *catalog.Part) bool { return c.hasIntactCopies(entry.ID) })
+	c.verifyNewestRows(restarted)
+}
+
+func TestDamagedCopyIsRestored(t *testing.T) {
+	damages := map[string]func(*testCluster, catalog.Location){
+		"corrupt":   (*testCluster).corruptCopy,
+		"deleted":   func(c *testCluster, location catalog.Location) { requireSuccess(c.t, os.Remove(c.getCopyPath(location))) },
+		"truncated": func(c *testCluster, location catalog.Location) { requireSuccess(c.t, os.Truncate(c.getCopyPath(location), 100)) },
+	}
+	for name, damage := range damages {
+		for detector, scrubInterval := range map[string]time.Duration{"read": time.Hour, "scrub": testPollInterval} {
+			t.Run(name+" found by "+detector, func(t *testing.T) {
+				c := newTestCluster(t, MoverOptions{ScrubInterval: scrubInterval}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+				c.createRewrittenParts(1)
+				entry := c.listLiveParts()[0]
+				for _, location := range entry.Locations {
+					damage(c, location)
+					for _, node := range c.nodes {
+						if node.store.ClearCaches(); detector == "read" {
+							c.verifyNewestRows(node)
+						}
+					}
+					c.waitUntil("the copy is restored", func() bool {
+						_, isDamaged := c.getNode(location.Node).store.damagedCopies.Load(location.Copy)
+						return c.hasIntactCopies(entry.ID) && !isDamaged
+					})
+				}
+			})
+		}
+	}
+}
+
+func TestDrainingKeepsTheOnlyIntactCopyUntilTheOtherIsRestored(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{ScrubInterval: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(1)
+	entry := c.listLiveParts()[0]
+	c.corruptCopy(entry.Locations[0])
+	draining := c.getNode(entry.Locations[1].Node)
+	c.mustCommit(catalog.Command{DrainNode: &catalog.DrainNodeCommand{Name: draining.store.nodeID.String(), Draining: true}})
+	c.waitForAllParts("no copy is on the draining node", isAbsentFrom(draining))
+	if !c.hasIntactCopies(entry.ID) {
+		t.Error("the draining node's copy was dropped while the other one was corrupt")
+	}
+	c.waitUntilOnlyLiveCopiesRemain()
+}
+
+func TestRebalancingUsesNewNodesAndZones(t *testing.T) {
+	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: catalog.RoleHot, zone: "first", capacityBytes: 1 << 26})...)
+	const partCount = 40
+	c.createRewrittenParts(partCount)
+	c.advanceTime(time.Hour)
+	added := c.addNode(nodeConfig{roles: catalog.RoleHot, zone: "first", capacityBytes: 1 << 26})
+	c.waitUntil("the new node has most of its share", func() bool { return len(added.listLocalCopies()) >= partCount*copyCount/4*2/3 })
+	remote := c.addNode(nodeConfig{roles: catalog.RoleHot, zone: "second", capacityBytes: 1 << 26})
+	c.waitUntil("every part has a copy in the second zone", func() bool { return len(remote.listLocalCopies()) == partCount })
+	flushed := c.flush(0, c.buildBlock("a", 0, 1))
+	if _, found := findLocation(flushed.Locations, remote.store.nodeID); !found {
+		t.Errorf("a new part has locations=%v, expected one in each zone", flushed.Locations)
+	}
+	c.verifyNewestRows(added)
+}
+
+func TestPinsOnSmallDisks(t *testing.T) {
+	const capacityBytes = 200 << 10
+	c := newTestCluster(t, MoverOptions{MergeDelay: time.Millisecond}, repeatNode(3, nodeConfig{roles: hotAndWarm, capacityBytes: capacityBytes})...)
+	pinnedRows := map[*catalog.Epoch][]string{}
+	flushAndPin := func() error {
+		_, err := c.tryFlush(c.nodes[0].store, 0, c.buildBlock("a", 0, 1000))
+		pinnedRows[c.pin(time.Hour)] = slices.Clone(c.expectedRows)
+		for _, node := range c.nodes {
+			if usage := node.store.GetDiskUsage(); usage.UsedBytes >= capacityBytes {
+				t.Fatalf("a disk is full: %+v", usage)
+			}
+		}
+		return err
+	}
+	isPinRefused := func() bool {
+		return model.HasCode(c.commit(catalog.Command{Pin: &catalog.PinCommand{Tenant: "a", Lease: time.Hour, MaxPins: 1 << 20}}), model.CodeRateLimited)
+	}
+	for c.state.ComputeStatistics().PinnedOnlyBytes < 2*capacityBytes {
+		requireSuccess(t, flushAndPin())
+		c.waitForAllParts("the flushed part is merged", func(entry *catalog.Part) bool { return entry.Kind != catalog.Flushed || !entry.IsLive() })
+	}
+
+	c.simulator.SetFaults(objsim.Faults{ErrorRate: 1})
+	c.waitUntil("pins are refused", func() bool {
+		if flushAndPin() == nil {
+			time.Sleep(2 * testPollInterval) // Lets the rewrite supersede the part.
+		}
+		return isPinRefused()
+	})
+	c.simulator.SetFaults(testFaults)
+	c.waitUntil("pins are granted again", func() bool { return !isPinRefused() })
+	for epoch, rows := range pinnedRows {
+		if c.state.GetEpoch(epoch.Number) != nil {
+			c.verifyRows(c.nodes[epoch.Number%3], epoch, rows)
+		}
+	}
+	c.advanceTime(time.Hour)
+	c.waitUntilOnlyLiveCopiesRemain()
+	c.verifyNewestRows(c.nodes[0])
+}
+
+func TestAbandonedAndUnknownFilesAreDeleted(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{ScrubInterval: testPollInterval}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	store := c.nodes[0].store
+	data := make([]byte, 2*chunkBytes+1)
+	for _, tier := range []model.Tier{model.Hot, model.Cold} {
+		_, err := store.Put(t.Context(), data, tier)
+		requireSuccess(t, err)
+	}
+	requireSuccess(t, store.disk.writeChunk(copyIdentity{Copy: 1, SizeBytes: 10}, 0, []byte("half")))
+	c.waitUntil("the unknown file is deleted", func() bool { return c.countStoredCopies() == copyCount+1 })
+	c.advanceTime(catalog.ReservationLifetime)
+	c.waitUntilOnlyLiveCopiesRemain()
+	if usage := store.GetDiskUsage(); usage.UsedBytes != 0 {
+		t.Errorf("used_bytes=%d, expected 0", usage.UsedBytes)
+	}
+}
