@@ -310,7 +310,9 @@ func (c *testCluster) verifyNewestRows(node *testNode) {
 	c.verifyRows(node, c.state.GetNewestEpoch(), c.expectedRows)
 }
 
-func (c *testCluster) listLiveParts() []*catalog.Part { return c.state.ListParts((*catalog.Part).IsLive) }
+func (c *testCluster) listLiveParts() []*catalog.Part {
+	return c.state.ListParts((*catalog.Part).IsLive)
+}
 
 func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {
 	c.t.Helper()

@@ -75,10 +75,24 @@ func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
 		return nil
 	}
 	return m.deleteGarbage(ctx, func(garbage catalog.Garbage) bool {
-		return garbage.Tier == model.Cold && garbage.Manifest == nil
+		isBackedUp := m.options.WriteBackup == nil || int64(garbage.CondemnedAt) < m.backupLeaseTime.Load()
+		return garbage.Tier == model.Cold && garbage.Manifest == nil && isBackedUp
 	}, func(garbage catalog.Garbage) error {
 		return m.store.DeleteObject(ctx, garbage.Copy)
 	})
+}
+
+func (m *Mover) writeBackup(ctx context.Context) error {
+	if m.options.WriteBackup == nil || !m.isPlanner() {
+		return nil
+	}
+	leaseTime := m.store.catalog.State().GetLeaseTime()
+	if err := m.options.WriteBackup(ctx); err != nil {
+		return err
+	}
+	m.backupLeaseTime.Store(int64(leaseTime))
+	m.store.metrics.backups.Inc()
+	return nil
 }
 
 // deleteOrphanFiles deletes the files that the catalog does not know: those written after their reservation expired,

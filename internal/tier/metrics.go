@@ -18,6 +18,7 @@ type metrics struct {
 	restoredCopies    prometheus.Counter
 	deletedCopies     prometheus.Counter
 	scrubbedBytes     prometheus.Counter
+	backups           prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
@@ -42,6 +43,7 @@ func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
 		damagedCopies:  newCounters("damaged_copies_total", "Copies found missing, unreadable or corrupt.").WithLabelValues(),
 		restoredCopies: newCounters("restored_copies_total", "Damaged copies rewritten from another copy.").WithLabelValues(),
 		deletedCopies:  newCounters("deleted_copies_total", "Garbage and orphan copies deleted.").WithLabelValues(),
+		backups:        newCounters("backups_total", "Times that the catalog backup was brought up to date.").WithLabelValues(),
 		scrubbedBytes:  newCounters("scrubbed_bytes_total", "Bytes verified by the scrubber.").WithLabelValues(),
 	}
 	readBytes := newCounters("read_bytes_total", "Bytes of parts read by this node, including cached cold ranges.", "tier")

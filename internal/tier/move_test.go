@@ -1,6 +1,8 @@
 package tier
 
 import (
+	"context"
+	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -96,9 +98,13 @@ func TestReconcileReportsMissingCopies(t *testing.T) {
 
 func TestDamagedCopyIsRestored(t *testing.T) {
 	damages := map[string]func(*testCluster, catalog.Location){
-		"corrupt":   (*testCluster).corruptCopy,
-		"deleted":   func(c *testCluster, location catalog.Location) { requireSuccess(c.t, os.Remove(c.getCopyPath(location))) },
-		"truncated": func(c *testCluster, location catalog.Location) { requireSuccess(c.t, os.Truncate(c.getCopyPath(location), 100)) },
+		"corrupt": (*testCluster).corruptCopy,
+		"deleted": func(c *testCluster, location catalog.Location) {
+			requireSuccess(c.t, os.Remove(c.getCopyPath(location)))
+		},
+		"truncated": func(c *testCluster, location catalog.Location) {
+			requireSuccess(c.t, os.Truncate(c.getCopyPath(location), 100))
+		},
 	}
 	for name, damage := range damages {
 		for detector, scrubInterval := range map[string]time.Duration{"read": time.Hour, "scrub": testPollInterval} {
@@ -209,4 +215,28 @@ func TestAbandonedAndUnknownFilesAreDeleted(t *testing.T) {
 	if usage := store.GetDiskUsage(); usage.UsedBytes != 0 {
 		t.Errorf("used_bytes=%d, expected 0", usage.UsedBytes)
 	}
+}
+
+func TestObjectsAreDeletedOnlyAfterBackup(t *testing.T) {
+	var canBackUp atomic.Bool
+	var failureCount atomic.Int64
+	options := MoverOptions{BackupInterval: testPollInterval, WriteBackup: func(context.Context) error {
+		if canBackUp.Load() {
+			return nil
+		}
+		failureCount.Add(1)
+		return errors.New("injected failure")
+	}}
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, tier := range []model.Tier{model.Cold, model.Hot} {
+		locations, err := c.nodes[0].store.Put(t.Context(), []byte("data"), tier)
+		requireSuccess(t, err)
+		c.nodes[0].store.Abandon(t.Context(), locations)
+	}
+	c.waitUntil("the files are deleted", func() bool { return c.countStoredCopies() <= 1 && failureCount.Load() > 4 })
+	if garbage := c.state.ListGarbage(); c.countStoredCopies() != 1 {
+		t.Fatalf("the object was deleted without a backup; garbage=%+v", garbage)
+	}
+	canBackUp.Store(true)
+	c.waitUntilOnlyLiveCopiesRemain()
 }

@@ -28,6 +28,10 @@ type MoverOptions struct {
 	ScrubBytesPerSecond     int64         // Per node. Default 8 MiB/s.
 	ScrubInterval           time.Duration // Pause between passes over a node's copies. Default 1 min.
 	PollInterval            time.Duration // Period of planning and of garbage deletion. Default 500 ms.
+	// WriteBackup, if set, is called on the planner every BackupInterval (default 30 s). An object is then deleted only
+	// after a successful call that began after its condemnation, so the newest backup never lists a deleted object.
+	WriteBackup    func(context.Context) error
+	BackupInterval time.Duration
 	// GetTime returns the wall time for tier ages. Default time.Now.
 	GetTime func() time.Time
 }
@@ -43,6 +47,7 @@ type Mover struct {
 	// Separate budgets keep an object store outage from stalling repairs and rewrites.
 	outputBudget, diskMoveBudget, coldMoveBudget *byteBudget
 	coldRetryTime                                atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
+	backupLeaseTime                              atomic.Int64              // The lease time at the start of this node's last backup.
 	overloadedSince                              time.Time                 // Since when the disk is above pressureFraction.
 }
 
@@ -58,6 +63,7 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 8<<20)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, time.Minute)
 	options.PollInterval = cmp.Or(options.PollInterval, 500*time.Millisecond)
+	options.BackupInterval = cmp.Or(options.BackupInterval, 30*time.Second)
 	if options.GetTime == nil {
 		options.GetTime = time.Now
 	}
@@ -86,6 +92,7 @@ func (m *Mover) Run(ctx context.Context) {
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "update pin pressure", m.updatePressure) })
 	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "delete orphan files", m.deleteOrphanFiles) })
 	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "scrub", m.scrubCopies) })
+	group.Go(func() { m.repeat(ctx, m.options.BackupInterval, "back up the catalog", m.writeBackup) })
 	group.Wait()
 }
 
