@@ -1,0 +1,34 @@
+// Package backupapi serves the endpoints that write and restore catalog backups.
+package backupapi
+
+import (
+	"net/http"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/backup"
+)
+
+type restoreRequest struct {
+	ClusterID string `json:"cluster_id"`
+}
+
+// Register adds the endpoints to router.
+func Register(router *api.Router, service *backup.Service) {
+	router.Handle("POST /api/v1/admin/backup", api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
+		if err := service.Write(request.Context()); err != nil {
+			return err
+		}
+		return api.WriteJSON(writer, http.StatusOK, struct{}{})
+	})
+	router.Handle("POST /api/v1/admin/restore", api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
+		var body restoreRequest
+		if err := api.DecodeJSON(request, &body); err != nil {
+			return err
+		}
+		summary, err := service.Restore(request.Context(), body.ClusterID)
+		if err != nil {
+			return err
+		}
+		return api.WriteJSON(writer, http.StatusOK, summary)
+	})
+}

@@ -1,0 +1,192 @@
+// Package backup copies the catalog's entries of cold parts to the object store, and restores them into a new cluster
+// on the same bucket. The restored cluster adopts the objects in place.
+//
+// Invariant: every object that the newest backup lists exists, because the mover deletes an object only after a
+// backup that is newer than its condemnation.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/archive"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+)
+
+const (
+	keyPrefix = "backups/"
+	// keyFormat holds the cluster ID, the catalog index and the checksum of the file.
+	keyFormat = keyPrefix + "%016x/%016x-%016x"
+)
+
+// Catalog is the subset of *control.Client that a Service uses.
+type Catalog interface {
+	State() *catalog.State
+	Sync(ctx context.Context) error
+	ImportParts(ctx context.Context, sourceCluster uint64, parts []catalog.Part) error
+}
+
+// Service writes and restores backups. It is safe for concurrent use.
+type Service struct {
+	catalog Catalog
+	objects *objstore.Client
+
+	mutex sync.Mutex // Serializes Write.
+	// lastWritten is the last backup that this node wrote, or zero.
+	lastWritten file
+}
+
+// Summary describes a restored backup.
+type Summary struct {
+	ClusterID string `json:"cluster_id"`
+	Files     int    `json:"files"`
+	Bytes     int64  `json:"bytes"`
+}
+
+// file is one backup in the object store.
+type file struct {
+	clusterID, catalogIndex, checksum uint64
+	sizeBytes                         int64
+}
+
+func (f file) getKey() string { return fmt.Sprintf(keyFormat, f.clusterID, f.catalogIndex, f.checksum) }
+
+// New returns a Service.
+func New(catalog Catalog, objects *objstore.Client) *Service {
+	return &Service{catalog: catalog, objects: objects}
+}
+
+// listFiles returns the backups with the given key prefix, from the oldest to the newest of each cluster.
+func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, err error) {
+	err = s.objects.List(ctx, prefix, func(object objstore.Object) {
+		listed := file{sizeBytes: object.SizeBytes}
+		if _, err := fmt.Sscanf(object.Key, keyFormat, &listed.clusterID, &listed.catalogIndex, &listed.checksum); err == nil {
+			files = append(files, listed)
+		}
+	})
+	slices.SortFunc(files, func(left, right file) int {
+		return cmp.Or(cmp.Compare(left.clusterID, right.clusterID), cmp.Compare(left.catalogIndex, right.catalogIndex))
+	})
+	return files, err
+}
+
+func (s *Service) deleteFiles(ctx context.Context, files []file) error {
+	for _, outdated := range files {
+		if err := s.objects.Delete(ctx, outdated.getKey()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Write returns once the newest backup lists the cold parts that were live at some time during the call.
+func (s *Service) Write(ctx context.Context) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.catalog.Sync(ctx); err != nil {
+		return err
+	}
+	state := s.catalog.State()
+	current := file{clusterID: state.GetCluster().ID, catalogIndex: state.GetIndex()}
+	var parts []catalog.Part
+	for _, entry := range state.ListParts(isRestorable) {
+		parts = append(parts, *entry)
+	}
+	slices.SortFunc(parts, func(left, right catalog.Part) int { return cmp.Compare(left.ID, right.ID) })
+	data := archive.EncodeManifest(parts)
+	current.checksum = xxh3.Hash(data)
+
+	listed, err := s.listFiles(ctx, fmt.Sprintf("%s%016x/", keyPrefix, current.clusterID))
+	if err != nil {
+		return err
+	}
+	// A listing can omit the newest backup, and this node's last backup is not the newest if another node wrote one since.
+	newest := s.lastWritten
+	if len(listed) > 0 && listed[len(listed)-1].catalogIndex > newest.catalogIndex {
+		newest = listed[len(listed)-1]
+	}
+	if newest.checksum != current.checksum && (len(parts) > 0 || newest != file{}) {
+		if err := s.objects.Put(ctx, current.getKey(), data); err != nil {
+			return err
+		}
+		s.lastWritten = current
+	}
+	// The newest listed backup stays, so that a restore finds one while the listing omits the new one.
+	return s.deleteFiles(ctx, listed[:max(len(listed)-1, 0)])
+}
+
+func isRestorable(entry *catalog.Part) bool {
+	return entry.IsLive() && entry.GetTier() == model.Cold && (entry.Kind == catalog.Rewritten || entry.Kind == catalog.Manifest)
+}
+
+// Restore adds the parts in the newest backup of an earlier cluster, which must never run again. An empty clusterID
+// selects the only other cluster that has a backup. Restoring the same cluster twice fails with CodeConflict.
+func (s *Service) Restore(ctx context.Context, clusterID string) (Summary, error) {
+	files, err := s.selectFiles(ctx, clusterID)
+	if err != nil {
+		return Summary{}, err
+	}
+	newest := files[len(files)-1]
+	data, err := s.objects.ReadRange(ctx, newest.getKey(), 0, newest.sizeBytes)
+	if err != nil {
+		return Summary{}, err
+	}
+	if checksum := xxh3.Hash(data); checksum != newest.checksum {
+		return Summary{}, model.Errorf(model.CodeCorrupt, "backup key=%s has checksum=%016x", newest.getKey(), checksum)
+	}
+	parts, _, err := archive.DecodeManifest(data)
+	if err != nil {
+		return Summary{}, err
+	}
+	// After a conflict, the steps below finish an interrupted restore.
+	importErr := s.catalog.ImportParts(ctx, newest.clusterID, parts)
+	if importErr != nil && !model.HasCode(importErr, model.CodeConflict) {
+		return Summary{}, importErr
+	}
+	// This cluster now merges and deletes the objects, so the earlier cluster's backups become invalid.
+	if err := s.Write(ctx); err != nil {
+		return Summary{}, err
+	}
+	if err := s.deleteFiles(ctx, files); err != nil {
+		return Summary{}, err
+	}
+	summary := Summary{ClusterID: formatClusterID(newest.clusterID)}
+	for _, entry := range parts {
+		summary.Files += 1 + entry.Listed.Files
+		summary.Bytes += entry.SizeBytes + entry.Listed.Bytes
+	}
+	return summary, importErr
+}
+
+func formatClusterID(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+// selectFiles returns the backups of the cluster to restore, from the oldest to the newest.
+func (s *Service) selectFiles(ctx context.Context, clusterID string) ([]file, error) {
+	files, err := s.listFiles(ctx, keyPrefix)
+	if err != nil {
+		return nil, err
+	}
+	ownID := s.catalog.State().GetCluster().ID
+	files = slices.DeleteFunc(files, func(listed file) bool { return listed.clusterID == ownID })
+	var availableIDs []string
+	for _, listed := range files {
+		availableIDs = append(availableIDs, formatClusterID(listed.clusterID))
+	}
+	availableIDs = slices.Compact(availableIDs)
+	if clusterID == "" && len(availableIDs) > 1 {
+		return nil, model.Errorf(model.CodeInvalidArgument, "cluster_id is required; the bucket has backups of %s", strings.Join(availableIDs, ", "))
+	}
+	files = slices.DeleteFunc(files, func(listed file) bool { return clusterID != "" && formatClusterID(listed.clusterID) != clusterID })
+	if len(files) == 0 {
+		return nil, model.Errorf(model.CodeNotFound, "no backup matches cluster_id=%q; other clusters with backups: [%s]", clusterID, strings.Join(availableIDs, ", "))
+	}
+	return files, nil
+}
