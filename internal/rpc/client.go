@@ -46,7 +46,11 @@ func (c *clientConnection) hasFailedFor(duration time.Duration) bool {
 
 func (c *clientConnection) close(cause error) {
 	c.failureTime.CompareAndSwap(nil, new(time.Now()))
-	c.fail(model.Errorf(model.CodeUnavailable, "connection to node=%s address=%s: %v", c.peer.ID, c.peer.Address, cause))
+	err := model.Errorf(model.CodeUnavailable, "connection to node=%s address=%s: %v", c.peer.ID, c.peer.Address, cause)
+	if model.HasCode(cause, model.CodeGone) {
+		err = fmt.Errorf("%w: %w", ErrNodeReplaced, err)
+	}
+	c.fail(err)
 }
 
 func (c *clientConnection) run() {

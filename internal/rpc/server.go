@@ -75,7 +75,7 @@ func validateHello(local, remote Hello) error {
 	case remote.ClusterID != 0 && local.ClusterID != 0 && remote.ClusterID != local.ClusterID:
 		return fmt.Errorf("peer has cluster_id=%016x, expected %016x", local.ClusterID, remote.ClusterID)
 	case remote.To != 0 && remote.To != local.From.ID:
-		return fmt.Errorf("peer has node=%s, expected %s", local.From.ID, remote.To)
+		return model.Errorf(model.CodeGone, "peer has node=%s, expected %s", local.From.ID, remote.To)
 	}
 	return nil
 }

@@ -43,6 +43,9 @@ const (
 	redialInterval = 100 * time.Millisecond
 )
 
+// ErrNodeReplaced accompanies CodeUnavailable when a node with another ID answers at the address of a peer.
+var ErrNodeReplaced = errors.New("another node has the address")
+
 // Handler answers one call. It owns request, and must not modify the response after returning it.
 // ctx ends when the caller cancels, times out or disconnects.
 type Handler func(ctx context.Context, from model.Peer, request []byte) ([]byte, error)

@@ -1,0 +1,241 @@
+// Package consensus hosts all Raft groups of a node on one write-ahead log and one transport.
+//
+// One goroutine, the loop, owns the Raft state of every replica. It never waits for a write, a peer or a state
+// machine. Each replica has one more goroutine, which calls its StateMachine.
+//
+// Invariants:
+//   - An entry is applied only when it is committed and durable on this node.
+//   - A vote or an append is acknowledged only when it is durable.
+//   - A restarted replica acknowledges nothing until it has queried the other voters (rejoin.go).
+//   - A node whose log is behind what a peer has seen stops with ErrStaleDisk (witness.go).
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/wal"
+)
+
+// GroupID identifies a Raft group.
+type GroupID uint32
+
+const (
+	defaultElectionTimeout = time.Second
+	defaultSilenceTimeout  = 30 * time.Second
+	electionTicks          = 20
+	heartbeatTicks         = 2
+)
+
+// ErrStaleDisk means that the Raft state on disk is old or corrupt. The node must discard its identity and
+// Options.Directory, and join as a new node.
+var ErrStaleDisk = errors.New("the Raft state on disk is stale or corrupt")
+
+var errHostClosed = model.Errorf(model.CodeUnavailable, "the Raft host is closed")
+
+// Options configures a Host.
+type Options struct {
+	Directory  string
+	FileSystem wal.FileSystem // Replaces Directory if not nil.
+	Transport  *rpc.Transport
+	// NewStateMachine is called once for each replica, before its first Restore or Apply.
+	NewStateMachine func(*Group) StateMachine
+	// ResolveAddress returns the current address of a node, or "" to use the last known one. Optional.
+	ResolveAddress  func(model.NodeID) string
+	ElectionTimeout time.Duration // Default 1 s. An election starts after 1 to 1.5 times this.
+	SilenceTimeout  time.Duration // How long a restarted replica waits for a silent member. Default 30 s.
+	SegmentBytes    int64         // Size of a log segment. Default 64 MiB.
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
+}
+
+// Host is the replicas of one node. Its methods are safe for concurrent use.
+type Host struct {
+	options       Options
+	log           *wal.Log
+	witness       *witness
+	metrics       *metrics
+	inbox         inbox
+	ctx           context.Context
+	cancel        context.CancelCauseFunc
+	fatal         chan error
+	goroutines    sync.WaitGroup
+	proposedBytes atomic.Int64 // Proposed and not yet applied, in all groups.
+	isDiskStalled atomic.Bool
+	snapshotSlots chan struct{} // Limits the snapshots that are in memory for sending.
+
+	groupMutex sync.RWMutex
+	groups     map[GroupID]*Group
+
+	loopState
+}
+
+// Open reads the log in options.Directory. It returns ErrStaleDisk if the log is corrupt.
+func Open(options Options) (_ *Host, err error) {
+	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, defaultElectionTimeout)
+	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.FileSystem == nil {
+		if options.FileSystem, err = wal.OpenDirectory(options.Directory); err != nil {
+			return nil, err
+		}
+	}
+	h := &Host{
+		options: options, fatal: make(chan error, 1), groups: map[GroupID]*Group{}, loopState: newLoopState(),
+		inbox: inbox{wakeup: make(chan struct{}, 1)}, snapshotSlots: make(chan struct{}, maxConcurrentSnapshotSends),
+	}
+	h.ctx, h.cancel = context.WithCancelCause(context.Background())
+	h.metrics = newMetrics(h)
+	if err := h.recoverFromDisk(); err != nil {
+		return nil, classifyDiskError(err)
+	}
+	h.metrics.register(options.Registerer)
+	return h, nil
+}
+
+func classifyDiskError(err error) error {
+	if errors.Is(err, wal.ErrCorrupt) || model.HasCode(err, model.CodeCorrupt) {
+		return fmt.Errorf("%w: %w", ErrStaleDisk, err)
+	}
+	return err
+}
+
+// Start starts the replicas on disk and the handling of messages. It returns once their state machines exist.
+func (h *Host) Start() {
+	for _, store := range h.stores {
+		if !store.state.IsRemoved {
+			h.startReplica(store)
+		}
+	}
+	groups := h.ListGroups()
+	transport := h.options.Transport
+	transport.HandleMessage(methodMessages, h.handleEnvelope)
+	transport.Handle(methodSnapshot, h.handleSnapshot)
+	rpc.Register(transport, methodQuery, h.handleQuery)
+	rpc.Register(transport, methodVerify, h.handleVerify)
+	h.goroutines.Go(h.runLoop)
+	for _, group := range groups {
+		<-group.applier.started
+	}
+}
+
+// CreateGroup creates the local replica of a new group, after Start. initialMembers must be the same list on every
+// member; the first is the preferred leader. CreateGroup does nothing if this node has or ever had a replica of the
+// group, or is not in initialMembers.
+func (h *Host) CreateGroup(id GroupID, initialMembers []model.Peer) error {
+	index := slices.IndexFunc(initialMembers, func(peer model.Peer) bool { return peer.ID == h.options.Transport.Self().ID })
+	if index < 0 {
+		return nil
+	}
+	group, err := callOnLoop(h.ctx, h, func() *Group {
+		if h.stores[id] != nil {
+			return nil
+		}
+		store := h.createStore(replicaState{Group: id, ReplicaID: uint64(index + 1), Term: bootstrapTerm})
+		store.appendEntries(createBootstrapEntries(initialMembers), uint64(len(initialMembers)))
+		return h.startReplica(store).group
+	})
+	if group != nil {
+		<-group.applier.started
+	}
+	return err
+}
+
+// GetGroup returns the local replica of a group, or nil.
+func (h *Host) GetGroup(id GroupID) *Group {
+	h.groupMutex.RLock()
+	defer h.groupMutex.RUnlock()
+	return h.groups[id]
+}
+
+// ListGroups returns the local replicas in ascending order of ID.
+func (h *Host) ListGroups() []*Group {
+	h.groupMutex.RLock()
+	defer h.groupMutex.RUnlock()
+	return slices.SortedFunc(maps.Values(h.groups), func(a, b *Group) int { return cmp.Compare(a.ID(), b.ID()) })
+}
+
+// Fatal delivers the error that stopped the host: ErrStaleDisk, a failed fsync or a failed read.
+func (h *Host) Fatal() <-chan error { return h.fatal }
+
+func (h *Host) fail(err error) {
+	if h.ctx.Err() == nil {
+		select {
+		case h.fatal <- classifyDiskError(err):
+		default:
+		}
+	}
+	h.cancel(model.Errorf(model.CodeUnavailable, "the Raft host has stopped: %v", err))
+}
+
+// TransferAllLeadership moves every leadership to another voter before a graceful shutdown, and stops this node from
+// campaigning. It returns when that is done, when ctx ends or after ElectionTimeout.
+func (h *Host) TransferAllLeadership(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, h.options.ElectionTimeout)
+	defer cancel()
+	groups, _ := callOnLoop(ctx, h, func() (transferring []*Group) {
+		h.isShuttingDown = true
+		for _, replica := range h.replicas {
+			if replica.leaderTerm != 0 && replica.yieldLeadership(nil) {
+				transferring = append(transferring, replica.group)
+			}
+		}
+		return transferring
+	})
+	for _, group := range groups {
+		for slices.Contains([]model.NodeID{0, h.options.Transport.Self().ID}, group.Status().Leader.ID) {
+			if !sleep(ctx, h.getTickInterval()/4) {
+				return
+			}
+		}
+	}
+}
+
+// Close stops every replica and closes the log.
+func (h *Host) Close() error {
+	h.inbox.mutex.Lock()
+	h.cancel(errHostClosed)
+	h.inbox.mutex.Unlock()
+	h.goroutines.Wait()
+	return h.log.Close()
+}
+
+// startTask runs task in a goroutine that Close waits for, unless the host has stopped.
+func (h *Host) startTask(task func()) {
+	h.inbox.mutex.Lock()
+	defer h.inbox.mutex.Unlock()
+	if h.ctx.Err() == nil {
+		h.goroutines.Go(task)
+	}
+}
+
+func (h *Host) getTickInterval() time.Duration { return h.options.ElectionTimeout / electionTicks }
+
+func (h *Host) resolvePeer(peer model.Peer) model.Peer {
+	if h.options.ResolveAddress != nil && peer.ID != 0 {
+		peer.Address = cmp.Or(h.options.ResolveAddress(peer.ID), peer.Address)
+	}
+	return peer
+}
+
+// sleep reports false if ctx ended before duration elapsed.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

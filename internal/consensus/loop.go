@@ -1,0 +1,232 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wal"
+)
+
+const (
+	maxInboxBytes = 128 << 20
+	// maxUnsyncedBytes is the write backlog above which followers drop appends, which leaders then send again.
+	maxUnsyncedBytes = 128 << 20
+	// diskStallTicks is how long a write may take before this node gives up its leaderships.
+	diskStallTicks = 5 * electionTicks
+)
+
+// inbox is the work that other goroutines hand to the loop.
+type inbox struct {
+	wakeup chan struct{}
+
+	mutex        sync.Mutex
+	tasks        []func()
+	messageBytes int
+}
+
+func (i *inbox) wakeLoop() {
+	select {
+	case i.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// postLazily queues task for the next iteration of the loop, at most one tick later.
+func (i *inbox) postLazily(task func()) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.tasks = append(i.tasks, task)
+}
+
+func (i *inbox) post(task func()) {
+	i.postLazily(task)
+	i.wakeLoop()
+}
+
+// postMessages is post for a task that retains sizeBytes of messages. It drops the task if the inbox is full.
+func (i *inbox) postMessages(task func(), sizeBytes int) {
+	i.mutex.Lock()
+	if i.messageBytes < maxInboxBytes {
+		i.tasks, i.messageBytes = append(i.tasks, task), i.messageBytes+sizeBytes
+	}
+	i.mutex.Unlock()
+	i.wakeLoop()
+}
+
+// swapTasks returns the queued tasks and reuses the storage of completed.
+func (i *inbox) swapTasks(completed []func()) []func() {
+	clear(completed)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	tasks := i.tasks
+	i.tasks, i.messageBytes = completed[:0], 0
+	return tasks
+}
+
+// callOnLoop returns the result of running task on the loop.
+func callOnLoop[Result any](ctx context.Context, h *Host, task func() Result) (result Result, err error) {
+	results := make(chan Result, 1)
+	h.inbox.post(func() { results <- task() })
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-h.ctx.Done():
+		err = context.Cause(h.ctx)
+	}
+	return result, err
+}
+
+// pendingWrite is what must wait until the log is durable through position.
+type pendingWrite struct {
+	position  wal.Position
+	replica   *replica
+	responses []*pb.Message
+	onDurable func() // Optional. It runs before the responses are delivered.
+}
+
+// loopState is the fields of a Host that only the loop uses.
+type loopState struct {
+	stores           map[GroupID]*logStore // Includes removed replicas.
+	replicas         map[GroupID]*replica
+	lastAppliers     map[GroupID]*applier
+	dirtyReplicas    []*replica
+	pendingWrites    []pendingWrite // In ascending order of position.
+	outboxes         map[outboxKey]*outbox
+	filledOutboxes   []*outbox
+	logStatus        wal.Status // As of the start of the iteration.
+	appendedPosition wal.Position
+	tickCount        int
+	stalledTickCount int
+	isCopyingForward bool
+	isShuttingDown   bool
+}
+
+func newLoopState() loopState {
+	return loopState{
+		stores: map[GroupID]*logStore{}, replicas: map[GroupID]*replica{}, lastAppliers: map[GroupID]*applier{},
+		outboxes: map[outboxKey]*outbox{},
+	}
+}
+
+func (h *Host) runLoop() {
+	defer func() {
+		// Raft panics when its storage returns an error. That storage has already stopped the host.
+		if h.ctx.Err() != nil {
+			_ = recover()
+		}
+		for _, replica := range h.replicas {
+			replica.stop()
+		}
+	}()
+	ticker := time.NewTicker(h.getTickInterval()) // It drops ticks, so a pause of this process starts no election.
+	defer ticker.Stop()
+	var tasks []func()
+	for isTickDue := false; h.ctx.Err() == nil; {
+		h.completeWrites()
+		tasks = h.inbox.swapTasks(tasks)
+		for _, task := range tasks {
+			task()
+		}
+		if isTickDue {
+			h.tick()
+		}
+		h.processDirtyReplicas()
+		if h.appendedPosition > h.logStatus.Durable {
+			h.log.Flush()
+		}
+		h.flushOutboxes()
+		select {
+		case <-h.inbox.wakeup:
+			isTickDue = false
+		case <-ticker.C:
+			isTickDue = true
+		case <-h.ctx.Done():
+		}
+	}
+}
+
+func (h *Host) tick() {
+	h.tickCount++
+	if h.logStatus.Durable < h.logStatus.End {
+		h.stalledTickCount++
+	}
+	h.isDiskStalled.Store(h.logStatus.WriteError != nil || h.stalledTickCount > diskStallTicks)
+	for _, replica := range h.replicas {
+		replica.tick()
+	}
+	if h.isDiskStalled.Load() {
+		return
+	}
+	if h.tickCount%electionTicks == 0 && h.witness.hasUnsavedStamps() {
+		h.saveHostRecord()
+	}
+	if h.tickCount%electionTicks == 0 || h.isCopyingForward {
+		h.reclaimSegments()
+	}
+}
+
+func (h *Host) appendRecord(segments ...[]byte) wal.Location {
+	location := h.log.Append(segments...)
+	h.appendedPosition = location.End()
+	return location
+}
+
+func (h *Host) completeWrites() {
+	status := h.log.GetStatus()
+	if status.Durable != h.logStatus.Durable {
+		h.stalledTickCount = 0
+	}
+	h.logStatus = status
+	for len(h.pendingWrites) > 0 && h.pendingWrites[0].position <= status.Durable {
+		write := h.pendingWrites[0]
+		h.pendingWrites[0], h.pendingWrites = pendingWrite{}, h.pendingWrites[1:]
+		h.witness.durablePosition.Store(uint64(write.position))
+		if write.onDurable != nil {
+			write.onDurable()
+		}
+		if write.replica != nil {
+			write.replica.deliverResponses(write.responses)
+		}
+	}
+}
+
+// runWhenDurable runs task on the loop once all records appended so far are durable.
+func (h *Host) runWhenDurable(task func()) {
+	h.pendingWrites = append(h.pendingWrites, pendingWrite{position: h.appendedPosition, onDurable: task})
+}
+
+func (h *Host) processDirtyReplicas() {
+	for _, replica := range h.dirtyReplicas {
+		replica.processReady()
+		replica.isDirty = false
+	}
+	clear(h.dirtyReplicas)
+	h.dirtyReplicas = h.dirtyReplicas[:0]
+}
+
+// routeMessage passes a message to its replica. A leader's first message creates a replica.
+func (h *Host) routeMessage(from model.Peer, groupID GroupID, message *pb.Message) {
+	store := h.stores[groupID]
+	if store == nil || store.state.ReplicaID < message.GetTo() {
+		if !isFromLeader(message) {
+			return
+		}
+		if match := getHeartbeatMatch(message); match > 0 {
+			h.fail(fmt.Errorf("%w: group=%d has no replica=%d, which acknowledged index=%d", ErrStaleDisk, groupID, message.GetTo(), match))
+			return
+		}
+		if previous := h.replicas[groupID]; previous != nil {
+			previous.remove(membership{})
+		}
+		h.startReplica(h.createStore(replicaState{Group: groupID, ReplicaID: message.GetTo(), Contact: from}))
+	}
+	if replica := h.replicas[groupID]; replica != nil && replica.store.state.ReplicaID == message.GetTo() {
+		replica.receiveMessage(from, message)
+	}
+}

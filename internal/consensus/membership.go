@@ -1,0 +1,219 @@
+package consensus
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	bootstrapTerm = 1
+	// minVoterCount keeps every committed entry on two nodes.
+	minVoterCount     = 2
+	commitSampleTicks = electionTicks / 2
+)
+
+type member struct {
+	ReplicaID uint64
+	Peer      model.Peer
+	IsLearner bool
+}
+
+// membership is the complete configuration after one entry. Replica IDs ascend and are never reused.
+type membership struct {
+	Index         uint64
+	Term          uint64
+	LastReplicaID uint64
+	Members       []member
+}
+
+func (m membership) hasRemoved(replicaID uint64) bool {
+	return replicaID <= m.LastReplicaID && !slices.ContainsFunc(m.Members, func(other member) bool { return other.ReplicaID == replicaID })
+}
+
+func (m membership) listReplicaIDs(isLearner bool) (ids []uint64) {
+	for _, member := range m.Members {
+		if member.IsLearner == isLearner {
+			ids = append(ids, member.ReplicaID)
+		}
+	}
+	return ids
+}
+
+func (m membership) listPeers(isLearner bool) (peers []model.Peer) {
+	for _, member := range m.Members {
+		if member.IsLearner == isLearner {
+			peers = append(peers, member.Peer)
+		}
+	}
+	return peers
+}
+
+func (m membership) createConfState() *pb.ConfState {
+	return pb.EnsureConfState(&pb.ConfState{Voters: m.listReplicaIDs(false), Learners: m.listReplicaIDs(true)})
+}
+
+// createChange returns the change that adds, promotes or removes target, and the resulting membership.
+func (m membership) createChange(changeType pb.ConfChangeType, target member) (*pb.ConfChange, membership) {
+	m.Members = slices.DeleteFunc(slices.Clone(m.Members), func(other member) bool { return other.ReplicaID == target.ReplicaID })
+	if changeType != pb.ConfChangeRemoveNode {
+		target.IsLearner = changeType == pb.ConfChangeAddLearnerNode
+		m.Members = append(m.Members, target)
+	}
+	m.LastReplicaID = max(m.LastReplicaID, target.ReplicaID)
+	return &pb.ConfChange{Type: &changeType, NodeId: &target.ReplicaID, Context: wire.Marshal(m)}, m
+}
+
+// createBootstrapEntries returns the first entries of a group, which every initial member writes identically.
+func createBootstrapEntries(peers []model.Peer) []*pb.Entry {
+	var current membership
+	entries := make([]*pb.Entry, len(peers))
+	for offset, peer := range peers {
+		var change *pb.ConfChange
+		index := uint64(offset + 1)
+		change, current = current.createChange(pb.ConfChangeAddNode, member{ReplicaID: index, Peer: peer})
+		data, _ := proto.Marshal(change) // A ConfChange has no field that can be invalid.
+		entries[offset] = newEntry(entryID{Term: bootstrapTerm, Index: index}, pb.EntryConfChange, data)
+	}
+	return entries
+}
+
+// mustDecodeMembershipEntry panics on malformed data, which has passed a checksum and so is a bug.
+func mustDecodeMembershipEntry(entry *pb.Entry) (*pb.ConfChange, membership) {
+	var change pb.ConfChange
+	var changed membership
+	err := proto.Unmarshal(entry.GetData(), &change)
+	if err == nil {
+		err = wire.Unmarshal(change.GetContext(), &changed)
+	}
+	if err != nil {
+		panic(fmt.Errorf("decode the membership at index=%d: %w", entry.GetIndex(), err))
+	}
+	changed.Index, changed.Term = entry.GetIndex(), entry.GetTerm()
+	return &change, changed
+}
+
+func containsNode(peers []model.Peer, id model.NodeID) bool {
+	return slices.ContainsFunc(peers, func(peer model.Peer) bool { return peer.ID == id })
+}
+
+func (r *replica) setMembership(changed membership) {
+	r.membership = changed
+	for _, member := range changed.Members {
+		if remote := r.getRemote(member.ReplicaID); remote.peer.ID == 0 {
+			remote.peer = member.Peer
+		}
+	}
+	r.getRemote(r.store.state.ReplicaID).peer = r.host.options.Transport.Self()
+	for replicaID := range r.remotes {
+		if changed.hasRemoved(replicaID) {
+			delete(r.remotes, replicaID)
+		}
+	}
+	r.group.updateStatus(func(status *Status) {
+		status.Voters, status.Learners = changed.listPeers(false), changed.listPeers(true)
+	})
+}
+
+// listCaughtUpNodes returns the leader and the members that respond and have the entries committed a second ago.
+func (r *replica) listCaughtUpNodes() (nodes []model.NodeID) {
+	requiredIndex := max(r.recentCommits[0], r.membership.Index)
+	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		remote := r.getRemote(replicaID)
+		isResponding := remote.lastHeardTick > 0 && r.host.tickCount-remote.lastHeardTick < electionTicks/2
+		if replicaID == r.store.state.ReplicaID ||
+			(isResponding && progress.State == tracker.StateReplicate && progress.Match >= requiredIndex) {
+			nodes = append(nodes, remote.peer.ID)
+		}
+	})
+	return nodes
+}
+
+func (r *replica) tickLeader() {
+	h, status := r.host, r.node.BasicStatus()
+	if status.RaftState != raft.StateLeader {
+		return
+	}
+	if h.tickCount%commitSampleTicks == 0 {
+		r.recentCommits = [2]uint64{r.recentCommits[1], status.GetCommit()}
+	}
+	caughtUp := r.listCaughtUpNodes()
+	r.group.updateStatus(func(published *Status) { published.CaughtUp = caughtUp })
+	r.stepProposals()
+	switch {
+	case status.LeadTransferee != raft.None:
+	case h.isShuttingDown || h.isDiskStalled.Load():
+		r.yieldLeadership(nil)
+	case len(r.desiredVoters) > 0 && r.store.getLatestMembership().Index <= status.Applied && r.group.Status().IsLeader:
+		r.advanceMembership(caughtUp)
+	}
+}
+
+// yieldLeadership starts a transfer to a random caught-up voter among targets, or among all if targets is nil.
+func (r *replica) yieldLeadership(targets []model.Peer) (isStarted bool) {
+	caughtUp := r.listCaughtUpNodes()
+	candidates := slices.DeleteFunc(slices.Clone(r.membership.Members), func(candidate member) bool {
+		return candidate.IsLearner || candidate.ReplicaID == r.store.state.ReplicaID ||
+			!slices.Contains(caughtUp, candidate.Peer.ID) || (targets != nil && !containsNode(targets, candidate.Peer.ID))
+	})
+	if len(candidates) > 0 {
+		r.stepProposals()
+		r.node.TransferLeader(candidates[rand.IntN(len(candidates))].ReplicaID)
+		r.markDirty()
+	}
+	return len(candidates) > 0
+}
+
+func (r *replica) advanceMembership(caughtUp []model.NodeID) {
+	changeType, target, exists := planMembershipChange(r.membership, r.desiredVoters, caughtUp, r.store.state.ReplicaID)
+	switch {
+	case !exists:
+	case target.ReplicaID == r.store.state.ReplicaID:
+		r.yieldLeadership(r.desiredVoters)
+	default:
+		change, _ := r.membership.createChange(changeType, target)
+		r.logger.Info("the leader proposes a membership change", "change", changeType, "node", target.Peer.ID, "replica", target.ReplicaID)
+		_ = r.node.ProposeConfChange(change) // The next tick repeats a dropped proposal.
+	}
+}
+
+// planMembershipChange returns the next step from current toward the desired voters. The number of voters never
+// falls below that of desired, and a caught-up voter leaves only when all other voters are caught up.
+func planMembershipChange(
+	current membership, desired []model.Peer, caughtUp []model.NodeID, leaderID uint64,
+) (_ pb.ConfChangeType, target member, exists bool) {
+	voters := current.listPeers(false)
+	hasSurplusVoter := len(voters) > max(len(desired), minVoterCount)
+	areVotersCaughtUp := !slices.ContainsFunc(voters, func(voter model.Peer) bool { return !slices.Contains(caughtUp, voter.ID) })
+	for _, member := range current.Members {
+		isDesired, isCaughtUp := containsNode(desired, member.Peer.ID), slices.Contains(caughtUp, member.Peer.ID)
+		if isDesired || (!member.IsLearner && (!hasSurplusVoter || (isCaughtUp && !areVotersCaughtUp))) {
+			continue
+		}
+		if target, exists = member, true; member.ReplicaID != leaderID {
+			break
+		}
+	}
+	if exists {
+		return pb.ConfChangeRemoveNode, target, true
+	}
+	for _, member := range current.Members {
+		if member.IsLearner && slices.Contains(caughtUp, member.Peer.ID) {
+			return pb.ConfChangeAddNode, member, true
+		}
+	}
+	for _, peer := range desired {
+		if !containsNode(voters, peer.ID) && !containsNode(current.listPeers(true), peer.ID) {
+			return pb.ConfChangeAddLearnerNode, member{ReplicaID: current.LastReplicaID + 1, Peer: peer}, true
+		}
+	}
+	return 0, member{}, false
+}

@@ -1,0 +1,165 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/wal"
+)
+
+const (
+	methodVerify = "consensus.verify"
+	// maxRememberedBoots limits the history. An older stamp cannot be checked and is accepted.
+	maxRememberedBoots = 32
+)
+
+// boot is one run of a Host on its directory.
+type boot struct {
+	Number uint64
+	ID     uint64 // Random, so that it differs between two runs that started from copies of one disk.
+	Start  wal.Position
+}
+
+// stamp is a position of its log that a node has made durable. A position alone would not do: a node that was rolled
+// back keeps writing and passes it again.
+type stamp struct {
+	BootNumber uint64
+	BootID     uint64
+	Position   wal.Position
+}
+
+// hostRecord is the durable state of a witness.
+type hostRecord struct {
+	Boots  []boot
+	Stamps map[model.NodeID]stamp
+}
+
+// witness remembers the newest stamp of each peer, and checks the stamps that peers remember of this node.
+type witness struct {
+	boots           []boot // Immutable. The last is the current one.
+	startTime       time.Time
+	durablePosition atomic.Uint64 // Zero until the current boot is durable.
+	verifications   singleflight.Group
+
+	mutex          sync.Mutex
+	stamps         map[model.NodeID]stamp
+	lastHeardTimes map[model.NodeID]time.Time
+	hasChanged     bool
+}
+
+func newWitness(record hostRecord, start wal.Position) *witness {
+	current := boot{Number: 1, ID: rand.Uint64(), Start: start}
+	if len(record.Boots) > 0 {
+		current.Number = record.Boots[len(record.Boots)-1].Number + 1
+	}
+	if record.Stamps == nil {
+		record.Stamps = map[model.NodeID]stamp{}
+	}
+	return &witness{
+		boots:  append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
+		stamps: record.Stamps, startTime: time.Now(), lastHeardTimes: map[model.NodeID]time.Time{},
+	}
+}
+
+func (w *witness) getStamp() stamp {
+	current := w.boots[len(w.boots)-1]
+	return stamp{BootNumber: current.Number, BootID: current.ID, Position: wal.Position(w.durablePosition.Load())}
+}
+
+// containsStamp reports whether the history of this disk includes a stamp that a peer remembers.
+func (w *witness) containsStamp(remembered stamp) bool {
+	if remembered.BootNumber < w.boots[0].Number {
+		return true
+	}
+	index := remembered.BootNumber - w.boots[0].Number
+	return index < uint64(len(w.boots)) && w.boots[index].ID == remembered.BootID &&
+		(index+1 == uint64(len(w.boots)) || remembered.Position <= w.boots[index+1].Start)
+}
+
+// recordStamp reports false if the stamp is from a boot of the peer that is not verified.
+func (w *witness) recordStamp(node model.NodeID, received stamp) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	remembered, exists := w.stamps[node]
+	if exists && remembered.BootID != received.BootID {
+		return false
+	}
+	if received.Position > remembered.Position {
+		w.stamps[node], w.hasChanged = received, true
+	}
+	w.lastHeardTimes[node] = time.Now()
+	return true
+}
+
+// getSilenceDuration returns the time since the last message of a node, or since this boot.
+func (w *witness) getSilenceDuration(node model.NodeID) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return min(time.Since(w.startTime), time.Since(w.lastHeardTimes[node]))
+}
+
+func (w *witness) hasUnsavedStamps() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.hasChanged
+}
+
+func (w *witness) encodeRecord() []byte {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.hasChanged = false
+	return encodeRecord(recordHost, hostRecord{Boots: w.boots, Stamps: w.stamps})
+}
+
+// startVerification asks a restarted peer to check its disk against the remembered stamp, and replaces that stamp if
+// the check passes. Until then the messages of the peer are dropped.
+func (h *Host) startVerification(peer model.Peer) <-chan singleflight.Result {
+	w := h.witness
+	return w.verifications.DoChan(peer.ID.String(), func() (any, error) {
+		w.mutex.Lock()
+		remembered := w.stamps[peer.ID]
+		w.mutex.Unlock()
+		current, err := rpc.Invoke[stamp, stamp](h.ctx, h.options.Transport, peer, rpc.Control, methodVerify, remembered)
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if err == nil && current.BootID != remembered.BootID {
+			w.stamps[peer.ID], w.hasChanged = current, true
+		}
+		return nil, err
+	})
+}
+
+// verifyPeer returns nil once the boot of received is verified.
+func (h *Host) verifyPeer(ctx context.Context, peer model.Peer, received stamp) error {
+	if h.witness.recordStamp(peer.ID, received) {
+		return nil
+	}
+	select {
+	case <-h.startVerification(peer):
+	case <-ctx.Done():
+	}
+	if !h.witness.recordStamp(peer.ID, received) {
+		return model.Errorf(model.CodeUnavailable, "boot_number=%d of node=%s is not verified", received.BootNumber, peer.ID)
+	}
+	return nil
+}
+
+func (h *Host) handleVerify(_ context.Context, remembered stamp) (stamp, error) {
+	if !h.witness.containsStamp(remembered) {
+		h.fail(fmt.Errorf("%w: a peer has seen position=%d of boot_number=%d, which this disk does not have",
+			ErrStaleDisk, remembered.Position, remembered.BootNumber))
+	}
+	current := h.witness.getStamp()
+	if current.Position == 0 && h.ctx.Err() == nil {
+		return stamp{}, model.Errorf(model.CodeUnavailable, "boot_number=%d is not durable yet", current.BootNumber)
+	}
+	return current, context.Cause(h.ctx)
+}

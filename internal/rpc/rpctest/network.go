@@ -1,0 +1,119 @@
+package rpctest
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+type link struct{ from, to string }
+
+// Network is a set of loopback proxies that can cut the links between nodes. Each node advertises the address of its
+// proxy, which identifies the caller by the advertised address in its handshake.
+type Network struct {
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex    sync.Mutex
+	cutLinks map[link]chan struct{} // Each channel closes when its link heals.
+}
+
+// NewNetwork returns a Network without nodes.
+func NewNetwork() *Network {
+	n := &Network{cutLinks: map[link]chan struct{}{}}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	return n
+}
+
+// AddProxy returns the address of a new proxy. It calls getTarget for the node's listening address on each connection.
+func (n *Network) AddProxy(getTarget func() string) (string, error) {
+	listener, err := new(net.ListenConfig).Listen(n.ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	n.goroutines.Go(func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			n.goroutines.Go(func() { n.forwardConnection(caller, listener.Addr().String(), getTarget()) })
+		}
+	})
+	return listener.Addr().String(), nil
+}
+
+// Cut stalls the connections that one proxy address dials to another, without closing them, as a firewall that drops
+// packets does. The connections in the opposite direction keep working. Stalled bytes arrive after Heal.
+func (n *Network) Cut(from, to string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.cutLinks[link{from, to}] == nil {
+		n.cutLinks[link{from, to}] = make(chan struct{})
+	}
+}
+
+// Heal restores every link.
+func (n *Network) Heal() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, healed := range n.cutLinks {
+		close(healed)
+	}
+	clear(n.cutLinks)
+}
+
+// Close closes every proxy and connection.
+func (n *Network) Close() {
+	n.cancel()
+	n.goroutines.Wait()
+}
+
+func (n *Network) waitForLink(ctx context.Context, path link) {
+	n.mutex.Lock()
+	healed := n.cutLinks[path]
+	n.mutex.Unlock()
+	if healed != nil {
+		select {
+		case <-healed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *Network) forwardConnection(caller net.Conn, proxyAddress, target string) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = caller.Close() })
+	var handshake bytes.Buffer
+	hello, err := rpc.ReadHello(io.TeeReader(caller, &handshake))
+	if err != nil {
+		return
+	}
+	path := link{from: hello.From.Address, to: proxyAddress}
+	n.waitForLink(ctx, path)
+	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = callee.Close() })
+	copyBytes := func(destination io.Writer, source io.Reader) {
+		defer cancel()
+		buffer := make([]byte, 32<<10)
+		for {
+			byteCount, readErr := source.Read(buffer)
+			n.waitForLink(ctx, path)
+			if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
+				return
+			}
+		}
+	}
+	n.goroutines.Go(func() { copyBytes(caller, callee) })
+	copyBytes(callee, io.MultiReader(&handshake, caller))
+}

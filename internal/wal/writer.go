@@ -1,0 +1,157 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	writeRetryInterval     = 100 * time.Millisecond
+	maxSpareSegments       = 8
+	maxRetainedBufferBytes = 8 << 20
+)
+
+var (
+	errSyncFailed = errors.New("fsync of the write-ahead log failed")
+	errClosed     = errors.New("the write-ahead log is closed")
+)
+
+func (l *Log) runWriter() {
+	for {
+		select {
+		case <-l.closing:
+			return
+		case <-l.flushRequested:
+		}
+		if err := l.writePendingBatch(); err != nil {
+			if !errors.Is(err, errClosed) {
+				l.options.OnFailure(err)
+			}
+			return
+		}
+	}
+}
+
+// sealPendingBatch moves the pending batch to l.writing and returns its header. It reports false if there is none.
+func (l *Log) sealPendingBatch() (batchHeader, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	sealed := l.pending
+	if len(sealed.data) == 0 {
+		return batchHeader{}, false
+	}
+	header := batchHeader{
+		version: formatVersion, logID: l.logID, position: sealed.position, oldest: l.oldest,
+		bodyBytes: uint32(len(sealed.data) - batchHeaderBytes), bodyChecksum: sealed.checksum,
+	}
+	header.encode(sealed.data)
+	sealed.data = append(sealed.data, make([]byte, header.getSizeBytes()-len(sealed.data))...)
+	l.writing, l.pending = sealed, batch{position: sealed.getEnd(), data: l.writing.data}
+	return header, true
+}
+
+func (l *Log) writePendingBatch() error {
+	header, exists := l.sealPendingBatch()
+	if !exists {
+		return nil
+	}
+	startTime := time.Now()
+	if err := l.writeWithRetry(l.writing); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.durable, l.writeError = l.writing.getEnd(), nil
+	if l.writing.data = l.writing.data[:0]; cap(l.writing.data) > maxRetainedBufferBytes {
+		l.writing.data = nil
+	}
+	l.mutex.Unlock()
+	l.options.OnBatchDurable(header.getSizeBytes(), time.Since(startTime))
+	l.retireSegments(header.oldest)
+	return nil
+}
+
+func (l *Log) writeWithRetry(sealed batch) error {
+	for isRetry := false; ; isRetry = true {
+		err := l.writeBatch(sealed, isRetry)
+		if err == nil || errors.Is(err, errSyncFailed) {
+			return err
+		}
+		if !isRetry {
+			l.options.Logger.Error("write to the write-ahead log failed; retrying until it succeeds", "error", err)
+		}
+		l.mutex.Lock()
+		l.writeError = err
+		l.mutex.Unlock()
+		select {
+		case <-l.closing:
+			return errClosed
+		case <-time.After(writeRetryInterval):
+		}
+	}
+}
+
+func (l *Log) writeBatch(sealed batch, isRetry bool) error {
+	current := l.segments[len(l.segments)-1]
+	offset := int64(sealed.position - current.start)
+	// A spare segment needs no allocation, so it accepts writes on a full disk.
+	if offset >= l.options.SegmentBytes || (isRetry && offset > 0 && len(l.spareNames) > 0) {
+		if err := l.startSegment(sealed.position); err != nil {
+			return err
+		}
+		current, offset = l.segments[len(l.segments)-1], 0
+	}
+	if _, err := current.file.WriteAt(sealed.data, offset); err != nil {
+		return err
+	}
+	return wrapSyncError(current.file.Sync())
+}
+
+func wrapSyncError(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", errSyncFailed, err)
+	}
+	return nil
+}
+
+// startSegment reuses a spare file if there is one, because fdatasync of an overwrite writes no metadata.
+func (l *Log) startSegment(start Position) error {
+	fileSystem, name := l.options.FileSystem, formatSegmentName(start)
+	if len(l.spareNames) > 0 {
+		spareName := l.spareNames[0]
+		l.spareNames = l.spareNames[1:]
+		if err := fileSystem.Rename(spareName, name); err != nil {
+			return err
+		}
+	}
+	file, err := fileSystem.OpenFile(name)
+	if err != nil {
+		return err
+	}
+	l.segmentMutex.Lock()
+	l.segments = append(l.segments, segment{start: start, file: file})
+	l.segmentMutex.Unlock()
+	return wrapSyncError(fileSystem.SyncDirectory())
+}
+
+func (l *Log) retireSegments(oldest Position) {
+	for l.segments[0].start < oldest {
+		retired := l.segments[0]
+		l.segmentMutex.Lock()
+		l.segments = slices.Delete(l.segments, 0, 1)
+		l.segmentMutex.Unlock()
+		_ = retired.file.Close() // Its contents are no longer needed.
+		l.spareNames = append(l.spareNames, formatSegmentName(retired.start))
+	}
+	for len(l.spareNames) > min(maxSpareSegments, len(l.segments)) {
+		name := l.spareNames[0]
+		l.spareNames = l.spareNames[1:]
+		// Unlinking a large file takes milliseconds, which must not delay the next batch.
+		l.writer.Go(func() {
+			if err := l.options.FileSystem.Remove(name); err != nil {
+				l.options.Logger.Warn("remove released segment", "name", name, "error", err)
+			}
+		})
+	}
+}
