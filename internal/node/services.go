@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/api/backupapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/backup"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/objstore"
@@ -32,6 +34,7 @@ type services struct {
 	store    *tier.Store
 	mover    *tier.Mover
 	archive  *archive.Archive
+	backups  *backup.Service // Nil without an object store.
 	shards   *shard.Manager
 	ingest   *ingest.Service
 	coverage *coverage.Service
@@ -61,10 +64,13 @@ func (n *node) createServices() error {
 func (n *node) createStorage() (err error) {
 	configuration := &n.options.Config
 	var objects *objstore.Client
+	var writeBackup func(context.Context) error
 	if configuration.ObjectStore.URL != "" {
 		if objects, err = objstore.New(configuration.ObjectStore); err != nil {
 			return err
 		}
+		n.backups = backup.New(n.control, objects)
+		writeBackup = n.backups.Write
 	}
 	n.store, err = tier.OpenStore(tier.Options{
 		Directory: n.directory.getPath(partsDirectoryName), Catalog: n.control, Transport: n.transport, Objects: objects,
@@ -81,7 +87,7 @@ func (n *node) createStorage() (err error) {
 	n.mover = tier.NewMover(n.store, tier.MoverOptions{
 		// A configured age of zero skips the tier, whereas a zero option selects the default.
 		HotAge: max(tiers.Hot, 1), WarmAge: max(tiers.Warm, 1),
-		Retention: configuration.GetTenant(auth.DefaultTenant).Retention, TenantRetention: tenantRetention,
+		Retention: configuration.GetTenant(auth.DefaultTenant).Retention, TenantRetention: tenantRetention, WriteBackup: writeBackup,
 		MergeDelay: tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval, RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond),
 	})
 	n.archive = archive.New(archive.Options{Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent), Logger: n.options.Logger})
@@ -91,6 +97,9 @@ func (n *node) createStorage() (err error) {
 func (n *node) registerInterfaces(router *api.Router) {
 	otlpapi.Register(router, n.ingest)
 	coverageapi.Register(router, n.coverage)
+	if n.backups != nil {
+		backupapi.Register(router, n.backups)
+	}
 	ui.Register(router)
 }
 
