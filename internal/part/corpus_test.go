@@ -1,0 +1,188 @@
+package part
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+var (
+	corpusDirectory = flag.String("corpus", "", "directory with the metrics.otlp, traces.otlp and logs.otlp that the benchmarks read")
+	shardCount      = flag.Int("shards", 8, "number of shards among which the benchmarks divide the sources")
+	flushInterval   = flag.Duration("flush", 30*time.Second, "time that one flushed part covers")
+)
+
+// corpus is the memtables that a cluster would flush for one signal.
+type corpus struct {
+	memtables   []*block.Block
+	recordCount int // A histogram point counts once for each bucket, its sum and its count.
+}
+
+func loadCorpus(b *testing.B, signal model.Signal) corpus {
+	if *corpusDirectory == "" {
+		b.Skip("the -corpus flag is not set")
+	}
+	file, err := os.Open(filepath.Join(*corpusDirectory, signal.String()+".otlp"))
+	checkNoError(b, err)
+	defer file.Close()
+	var result corpus
+	builders := map[int64]*block.Builder{}
+	input := bufio.NewReader(file)
+	for logIndex := uint64(1); ; logIndex++ {
+		var header struct {
+			PayloadBytes, RecordCount uint32
+			SendTime                  int64
+			SourceBytes               uint16
+		}
+		if err := binary.Read(input, binary.LittleEndian, &header); errors.Is(err, io.EOF) {
+			break
+		}
+		frame := make([]byte, int(header.SourceBytes)+int(header.PayloadBytes))
+		_, err := io.ReadFull(input, frame)
+		checkNoError(b, err)
+		source := string(frame[:header.SourceBytes])
+		batch, err := otlp.Decode(frame[header.SourceBytes:], otlp.Options{Signal: signal, Tenant: "tenant", Source: source})
+		checkNoError(b, err)
+		key := model.FloorTime(header.SendTime, int64(*flushInterval)) + int64(xxh3.HashString(source)%uint64(*shardCount))
+		if builders[key] == nil {
+			builders[key] = block.NewBuilder("tenant", signal)
+		}
+		builders[key].AppendBatch(batch.Block, logIndex)
+		batch.Release()
+		result.recordCount += int(header.RecordCount)
+	}
+	for _, key := range slices.Sorted(maps.Keys(builders)) {
+		result.memtables = append(result.memtables, builders[key].Snapshot())
+	}
+	return result
+}
+
+func (c corpus) flush(b *testing.B) []File {
+	var files []File
+	for _, memtable := range c.memtables {
+		files = append(files, encodeBlocks(b, memtable))
+	}
+	return files
+}
+
+func getProcessTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// measureCPU reports the least process CPU time, including garbage collection, of the iterations of run.
+func measureCPU(b *testing.B, recordCount int, run func()) {
+	var times []time.Duration
+	for b.Loop() {
+		start := getProcessTime()
+		run()
+		times = append(times, getProcessTime()-start)
+	}
+	b.ReportMetric(float64(slices.Min(times))/float64(recordCount), "cpu-ns/record")
+}
+
+// reportSizes reports the bytes per record, and with -v their division among columns.
+func reportSizes(b *testing.B, files []File, recordCount int) {
+	sizes, totalBytes := map[string]int64{}, 0
+	for _, file := range files {
+		totalBytes += len(file.Data)
+		sizes["(index)"] += file.TailBytes
+		reader := openFile(b, file)
+		for _, info := range reader.blocks {
+			for _, column := range info.Columns {
+				sizes[column.Name] += column.chunk.sizeBytes
+			}
+		}
+		for _, filterPage := range slices.Concat(reader.filterPages[:]...) {
+			sizes["(filters)"] += filterPage.sizeBytes
+		}
+		for _, info := range reader.summaries {
+			sizes["(summaries)"] += info.sizeBytes
+		}
+	}
+	b.ReportMetric(float64(totalBytes)/float64(recordCount), "bytes/record")
+	if testing.Verbose() {
+		line, footerBytes := "", int64(totalBytes)
+		for _, name := range slices.SortedFunc(maps.Keys(sizes), func(x, y string) int { return cmp.Compare(sizes[y], sizes[x]) }) {
+			line, footerBytes = line+fmt.Sprintf("%s=%.3f ", name, float64(sizes[name])/float64(recordCount)), footerBytes-sizes[name]
+		}
+		b.Logf("%s(footer)=%.3f", line, float64(footerBytes)/float64(recordCount))
+	}
+}
+
+// BenchmarkCorpus measures flush, merge and reads per record. See docs/formats/part.md for its command.
+func BenchmarkCorpus(b *testing.B) {
+	for _, signal := range model.Signals {
+		b.Run(signal.String(), func(b *testing.B) {
+			input := loadCorpus(b, signal)
+			flushed := input.flush(b)
+			merged := mergeFiles(b, MergeOptions{}, flushed...)
+			b.Run("flush", func(b *testing.B) {
+				measureCPU(b, input.recordCount, func() { input.flush(b) })
+				reportSizes(b, flushed, input.recordCount)
+			})
+			b.Run("merge", func(b *testing.B) {
+				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, flushed...) })
+				reportSizes(b, merged, input.recordCount)
+			})
+			benchmarkReads(b, signal, merged)
+		})
+	}
+}
+
+func benchmarkReads(b *testing.B, signal model.Signal, files []File) {
+	run := func(name string, read func(reader *Reader, blockIndex int) error) {
+		b.Run(name, func(b *testing.B) {
+			var readers []*Reader
+			rowCount := 0
+			for _, file := range files {
+				readers, rowCount = append(readers, openFile(b, file)), rowCount+int(file.Segments[0].RowCount)
+			}
+			measureCPU(b, rowCount, func() {
+				for _, reader := range readers {
+					for blockIndex := range reader.blocks {
+						checkNoError(b, read(reader, blockIndex))
+					}
+				}
+			})
+		})
+	}
+	fewColumns := [model.SignalCount][]string{
+		model.Metrics: {block.ColumnTime, block.ColumnOrigin, block.ColumnSeries, block.ColumnValue},
+		model.Traces:  {block.ColumnTime, block.ColumnOrigin, block.ColumnName, block.ColumnDuration},
+		model.Logs:    {block.ColumnTime, block.ColumnOrigin, block.ColumnSeverityNumber, block.ColumnTemplate},
+	}[signal]
+	for _, names := range [][]string{fewColumns, nil} {
+		run(fmt.Sprintf("read_columns=%d", len(names)), func(reader *Reader, blockIndex int) error {
+			_, err := reader.ReadBlock(b.Context(), blockIndex, names)
+			return err
+		})
+	}
+	if signal != model.Logs {
+		return
+	}
+	for _, substring := range []string{"connection reset", "8a533bf9-bd12-4608-a8eb-606890982448", "pay_0123456789abcd", "31415926"} {
+		run("search="+substring, func(reader *Reader, blockIndex int) error {
+			_, err := reader.SearchBodies(b.Context(), blockIndex, []byte(substring))
+			return err
+		})
+	}
+}
