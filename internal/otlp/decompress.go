@@ -124,33 +124,39 @@ func readLimited(buffer []byte, reader io.Reader, limitBytes int) ([]byte, error
 	return nil, errLimitExceeded
 }
 
+// maxZstdWindowBytes is the default limit of the reference decoder.
+const maxZstdWindowBytes = 128 << 20
+
 var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true),
-		zstd.WithDecoderMaxMemory(1<<31), zstd.WithDecoderMaxWindow(1<<31))
+		zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
 })
 
-// decompressZstd decodes into a buffer of bounded capacity, and retries with a larger one if that is too small.
+// decompressZstd first decodes in place into a buffer of the expected size. That cannot tell a small buffer from a
+// corrupt body, so after any error it decodes again as a stream.
 func decompressZstd(buffer, body []byte, limitBytes int) ([]byte, error) {
 	decoder, err := zstdDecoder()
 	if err != nil {
 		return nil, err
 	}
-	capacity := EstimateDecompressedSize(EncodingZstd, body)
-	if capacity > limitBytes {
+	sizeHint := EstimateDecompressedSize(EncodingZstd, body)
+	if sizeHint == len(body) {
+		sizeHint = 12*len(body) + 4096
+	}
+	// The decoder's fast path writes up to 16 bytes past the end of the output.
+	buffer = slices.Grow(buffer, min(sizeHint, maxPreallocationRatio*len(body)+4096, limitBytes)+16)
+	if result, err := decoder.DecodeAll(body, buffer); err == nil {
+		return result, nil
+	}
+	stream, err := zstd.NewReader(bytes.NewReader(body), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	if buffer, err = readLimited(buffer, stream, limitBytes); errors.Is(err, zstd.ErrDecoderSizeExceeded) || errors.Is(err, zstd.ErrWindowSizeExceeded) {
 		return nil, errLimitExceeded
-	} else if capacity == len(body) {
-		capacity = 8*len(body) + 4096
 	}
-	for ; ; capacity = 4 * cap(buffer) {
-		// The decoder's fast path writes up to 16 bytes past the end of the output.
-		buffer = slices.Grow(buffer, min(capacity, limitBytes)+16)
-		result, err := decoder.DecodeAll(body, buffer)
-		if !errors.Is(err, zstd.ErrDecoderSizeExceeded) {
-			return result, err
-		} else if cap(buffer) >= limitBytes {
-			return nil, errLimitExceeded
-		}
-	}
+	return buffer, err
 }
 
 func decompressSnappy(buffer, body []byte, limitBytes int) ([]byte, error) {

@@ -1,0 +1,135 @@
+package block_test
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// drawRows returns rows with dense, sparse and very sparse columns of every type.
+func drawRows(t *rapid.T) []blocktest.Row {
+	values := []any{1, -2.5, true, "", "text", []byte{0}, nil, []any{1}, []int64{}, []int64{3, 4}}
+	rows := make([]blocktest.Row, rapid.IntRange(1, 200).Draw(t, "row count"))
+	for index := range rows {
+		rows[index] = blocktest.Row{
+			"time": rapid.IntRange(0, 5).Draw(t, "time"), "service": rapid.SampledFrom([]string{"b", "aa", "c"}).Draw(t, "service"),
+			"name": rapid.SampledFrom([]string{"x", "y"}).Draw(t, "name"), "index": index,
+			"mixed": rapid.SampledFrom(values).Draw(t, "value"), "rare" + strconv.Itoa(index%50): index,
+		}
+	}
+	return rows
+}
+
+func expectRows(t *rapid.T, operation string, actual *block.Block, expected []blocktest.Row) {
+	if err := actual.Validate(); err != nil {
+		t.Fatalf("%s: %v", operation, err)
+	}
+	expectedLines := blocktest.FormatRows(blocktest.Build("tenant", model.Metrics, expected...))
+	if actualLines := blocktest.FormatRows(actual); !slices.Equal(actualLines, expectedLines) {
+		t.Fatalf("%s = %q, expected %q", operation, actualLines, expectedLines)
+	}
+}
+
+func TestOperationsMatchTheSameOperationsOnRows(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rows := drawRows(t)
+		source := blocktest.Build("tenant", model.Metrics, rows...)
+		first := rapid.IntRange(0, len(rows)).Draw(t, "first row")
+		end := rapid.IntRange(first, len(rows)).Draw(t, "end row")
+		expectRows(t, "Slice", source.Slice(first, end), rows[first:end])
+		expectRows(t, "Concatenate", block.Concatenate(source.Slice(0, first), source.Slice(first, end), source.Slice(end, len(rows))), rows)
+
+		selected := rapid.Permutation(block.GetRowSequence(len(rows))).Draw(t, "rows")[:end]
+		var selectedRows []blocktest.Row
+		for _, row := range selected {
+			selectedRows = append(selectedRows, rows[row])
+		}
+		expectRows(t, "Take", source.Take(selected), selectedRows)
+		decoded, err := block.Decode(source.Take(selected).AppendEncoded(nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectRows(t, "Decode", decoded, selectedRows)
+
+		slices.SortStableFunc(rows, func(a, b blocktest.Row) int {
+			return cmp.Or(strings.Compare(a["service"].(string), b["service"].(string)),
+				strings.Compare(a["name"].(string), b["name"].(string)), cmp.Compare(a["time"].(int), b["time"].(int)))
+		})
+		expectRows(t, "Sort", source.Sort(), rows)
+	})
+}
+
+func TestSnapshotIsUnchangedByConcurrentAppends(t *testing.T) {
+	builder := block.NewBuilder("tenant", model.Logs)
+	var readers sync.WaitGroup
+	for index := range 200 {
+		row := blocktest.Row{"time": index, "body": strconv.Itoa(index), "attr.key" + strconv.Itoa(index%3): "value"}
+		builder.AppendBatch(blocktest.Build("tenant", model.Logs, row), uint64(index))
+		snapshot := builder.Snapshot()
+		expected := blocktest.FormatRows(snapshot)
+		readers.Go(func() {
+			if actual := blocktest.FormatRows(snapshot); len(actual) != index+1 || !slices.Equal(actual, expected) {
+				t.Errorf("snapshot after %d rows changed", index+1)
+			}
+		})
+	}
+	readers.Wait()
+	snapshot := builder.Snapshot()
+	if originCount := snapshot.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary.Len(); originCount != 1 {
+		t.Errorf("origin dictionary has %d entries, expected 1", originCount)
+	}
+	if builder.SizeBytes() < snapshot.SizeBytes()/2 || builder.SizeBytes() > snapshot.SizeBytes() {
+		t.Errorf("Builder.SizeBytes() = %d, expected about %d", builder.SizeBytes(), snapshot.SizeBytes())
+	}
+}
+
+func TestFindAttributeAndText(t *testing.T) {
+	nested := map[string]any{"a.b": 1, "a": map[string]any{"b": 2, "c": []any{"x", math.NaN(), nil, []byte{255}, 1e21}}}
+	attributes := []block.Attribute{{Key: "k", Value: blocktest.NewValue(nested)}}
+	for path, expected := range map[string]string{
+		"k.a.b": "1", "k.a.c": `["x","NaN",null,"/w==",1e+21]`, "k.a": `{"b":2,"c":["x","NaN",null,"/w==",1e+21]}`, "k.a.d": "", "kxa": "",
+	} {
+		if value, found := block.FindAttribute(attributes, path); found != (expected != "") || (found && value.String() != expected) {
+			t.Errorf("FindAttribute(%q) = %q, %t, expected %q", path, value, found, expected)
+		}
+	}
+}
+
+func TestParseCacheEvictsOnlyUnusedEntries(t *testing.T) {
+	parseCounts := map[string]int{}
+	cache := block.NewParseCache(1<<20, func(encoded []byte) int {
+		parseCounts[string(encoded)]++
+		return len(encoded)
+	})
+	cache.Get([]byte("unused"))
+	for index := range 20000 {
+		cache.Get([]byte(strconv.Itoa(index)))
+		cache.Get([]byte("used"))
+	}
+	if cache.Get([]byte("unused")) != 6 || parseCounts["unused"] != 2 || parseCounts["used"] != 1 {
+		t.Errorf("parsed the unused entry %d times and the used one %d times, expected 2 and 1", parseCounts["unused"], parseCounts["used"])
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(blocktest.Build("tenant", model.Metrics, blocktest.Row{"buckets": []int64{1}, "name": "m"}, blocktest.Row{"value": 1}).AppendEncoded(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		decoded, err := block.Decode(encoded)
+		if err != nil || decoded.RowCount > 1000 {
+			return
+		}
+		if again, err := block.Decode(decoded.AppendEncoded(nil)); err != nil || !slices.Equal(blocktest.FormatRows(again), blocktest.FormatRows(decoded)) {
+			t.Errorf("the block changed when it was encoded again: %v", err)
+		}
+	})
+}
