@@ -22,7 +22,7 @@ import (
 const (
 	testElectionTimeout = 300 * time.Millisecond
 	testGroup           = GroupID(1)
-	waitTimeout         = 60 * time.Second
+	waitTimeout         = 30 * time.Second
 )
 
 // listMachine is a StateMachine whose state is the list of its entries. It reports any divergence from the entries
@@ -204,7 +204,22 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
 	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
+			c.logReplicas()
 			c.t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+func (c *testCluster) logReplicas() {
+	for _, node := range c.nodes {
+		if host := node.host.Load(); host != nil {
+			lines, err := callOnLoop(c.t.Context(), host, func() (lines string) {
+				for id, replica := range host.replicas {
+					lines += fmt.Sprintf("\ngroup=%d raft=%s rejoin=%+v", id, replica.node.Status(), replica.rejoin)
+				}
+				return lines
+			})
+			c.t.Logf("node=%s error=%v%s", node.peer.ID, err, lines)
 		}
 	}
 }

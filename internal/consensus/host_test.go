@@ -132,6 +132,18 @@ func TestReconfigureReplacesEveryVoter(t *testing.T) {
 	c.waitForEntry(testGroup, "after", c.nodes[:3]...)
 }
 
+func TestLearnerAcceptsSnapshotThatPredatesIt(t *testing.T) {
+	c := startCluster(t, 4, time.Hour)
+	index := c.commit(testGroup, "compacted")
+	c.waitForEntry(testGroup, "compacted", c.nodes[:3]...)
+	for _, node := range c.nodes[:3] {
+		node.getMachine(testGroup).compact()
+		c.waitUntil("the log is compacted", func() bool { return node.getGroup(testGroup).Status().SnapshotIndex >= index })
+	}
+	c.reconfigure(testGroup, c.nodes[1:]...)
+	c.waitForEntry(testGroup, "compacted", c.nodes[3])
+}
+
 func TestReplicaRemovedWhileStoppedLearnsItsRemoval(t *testing.T) {
 	c := startCluster(t, 4, time.Hour)
 	c.commit(testGroup, "before")

@@ -214,11 +214,16 @@ func (h *Host) handleSnapshot(ctx context.Context, from model.Peer, request []by
 	if snapshot.metadata.FileID, err = h.writeSnapshotFile(snapshot.data); err != nil {
 		return nil, err
 	}
+	raftSnapshot := snapshot.metadata.createRaftSnapshot()
+	if header.To > snapshot.metadata.Membership.LastReplicaID {
+		// Raft refuses a snapshot that predates the replica. The entry that adds this learner follows and changes nothing.
+		raftSnapshot.Metadata.ConfState.Learners = append(raftSnapshot.Metadata.ConfState.Learners, header.To)
+	}
 	_, err = callOnLoop(ctx, h, func() struct{} {
 		if replica := h.replicas[header.Group]; replica != nil {
 			replica.incomingSnapshot = snapshot
 			h.routeMessage(from, header.Group, &pb.Message{
-				Type: pb.MsgSnap.Enum(), From: &header.From, To: &header.To, Term: &header.Term, Snapshot: snapshot.metadata.createRaftSnapshot(),
+				Type: pb.MsgSnap.Enum(), From: &header.From, To: &header.To, Term: &header.Term, Snapshot: raftSnapshot,
 			})
 			replica.processReady()
 			replica.incomingSnapshot = nil
