@@ -70,6 +70,14 @@ func (c *Cache[Key, Value]) Get(key Key) (value Value, found bool) {
 	return value, found
 }
 
+// Contains reports whether key is cached, without counting as a use.
+func (c *Cache[Key, Value]) Contains(key Key) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, found := c.entries[key]
+	return found
+}
+
 // Put stores value, evicting the least recently used entries. A value above the limit is not stored.
 func (c *Cache[Key, Value]) Put(key Key, value Value, sizeBytes int64) {
 	c.mutex.Lock()

@@ -1,21 +1,164 @@
 // Package query executes filters, aggregates, record listings and summary reads under a snapshot.
 //
+// The node that receives a request is its coordinator. It divides the plan into units (parts and log ranges), sends
+// one task to each node that holds some, and merges the partial results.
+//
 // Invariants:
 //   - A result is a function of the request and the snapshot's rows. It does not depend on how the rows are divided
 //     into parts, blocks and log ranges, on the node that reads them, or on the contents of a cache.
-//   - Each part and log range of a plan contributes exactly once, or the request fails.
+//   - Each unit of a plan contributes exactly once, or the request fails.
+//   - A cache key names the tenant and the exact rows that its value was computed from, so no entry is ever stale.
 package query
 
 import (
+	"cmp"
 	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/summary"
 )
 
+// Catalog is the part of control.Client that queries use.
+type Catalog interface {
+	BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error)
+	State() *catalog.State
+	Sync(ctx context.Context) error
+}
+
+// LogReader is the part of shard.Manager that queries use.
+type LogReader interface {
+	ReadLog(ctx context.Context, logRange model.LogRange, tenant string, signal model.Signal) ([]shard.Rows, error)
+}
+
+// PartOpener is the part of tier.Store that queries use.
+type PartOpener interface {
+	OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error)
+}
+
+// Options configures an Engine.
+type Options struct {
+	Transport *rpc.Transport
+	Catalog   Catalog
+	Logs      LogReader
+	Parts     PartOpener
+
+	CacheBytes       int64                 // For all caches together. Default 1 GiB.
+	MemoryBytes      int64                 // For the intermediate results of all running queries. Default 2 GiB.
+	QueryMemoryBytes int64                 // For those of one query on this node. Default half of MemoryBytes.
+	Concurrency      int                   // The number of blocks scanned at once. Default three quarters of GOMAXPROCS.
+	HedgeDelay       time.Duration         // The wait before a slow node's task is also sent to another copy. Default 1 s.
+	RetryTimeout     time.Duration         // How long a task that fails on every copy is retried. Default 10 s.
+	Registerer       prometheus.Registerer // Optional.
+}
+
 // Engine coordinates queries and executes the tasks of other nodes' queries. It is safe for concurrent use.
-type Engine struct{}
+type Engine struct {
+	options   Options
+	placement *placement
+	scheduler *scheduler
+	// coldScheduler admits more blocks than there are cores, because they mostly wait for the object store.
+	coldScheduler *scheduler
+	memory        memoryPool
+	hedgeSlots    chan struct{}
+	selectors     sync.Map // Of string to func([]byte) (Selector, error).
+	metrics       metrics
+
+	results         *cache.Cache[resultKey, []byte] // Encoded partial results.
+	columns         *cache.Cache[columnKey, []block.Column]
+	minuteSummaries *cache.Cache[minuteSummaryKey, *summary.Summary]
+	partSummaries   *cache.Cache[partSummaryKey, *summary.Summary]
+	logSummaries    *cache.Cache[logSummaryKey, []summary.ServiceSummary]
+	logCheckpoints  *cache.Cache[logSummaryKey, []uint64]
+	minuteHashes    *cache.Cache[minuteKey, unitsHash]
+}
+
+// NewEngine returns an Engine and registers its RPC handler.
+func NewEngine(options Options) *Engine {
+	const maxHedgeCount, minColdConcurrency = 8, 48
+	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<30)
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, 2<<30)
+	options.QueryMemoryBytes = cmp.Or(options.QueryMemoryBytes, options.MemoryBytes/2)
+	options.Concurrency = cmp.Or(options.Concurrency, max(runtime.GOMAXPROCS(0)*3/4, 1))
+	options.HedgeDelay = cmp.Or(options.HedgeDelay, time.Second)
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, 10*time.Second)
+	percent := options.CacheBytes / 100
+	e := &Engine{
+		options:       options,
+		placement:     newPlacement(options.Catalog),
+		scheduler:     newScheduler(options.Concurrency),
+		coldScheduler: newScheduler(max(2*options.Concurrency, minColdConcurrency)),
+		memory:        memoryPool{limitBytes: options.MemoryBytes, queryLimitBytes: options.QueryMemoryBytes},
+		hedgeSlots:    make(chan struct{}, maxHedgeCount),
+
+		results:         cache.New[resultKey, []byte](12 * percent),
+		columns:         cache.New[columnKey, []block.Column](30 * percent),
+		minuteSummaries: cache.New[minuteSummaryKey, *summary.Summary](35 * percent),
+		partSummaries:   cache.New[partSummaryKey, *summary.Summary](11 * percent),
+		logSummaries:    cache.New[logSummaryKey, []summary.ServiceSummary](10 * percent),
+		logCheckpoints:  cache.New[logSummaryKey, []uint64](percent),
+		minuteHashes:    cache.New[minuteKey, unitsHash](percent),
+	}
+	e.registerMetrics()
+	if options.Transport != nil {
+		options.Transport.Handle(taskMethod, e.handleTask)
+	}
+	return e
+}
+
+// Execute returns one page of the result of request.
+func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request Request) (*Result, error) {
+	requestShape, err := convertRequest(&request)
+	if err != nil {
+		return nil, err
+	}
+	compiled, err := e.compileProgram(requestShape)
+	if err != nil {
+		return nil, err
+	}
+	times, requested := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, newPage(&request)
+	next := cursor{snapshotID: snapshot.ID, requestHash: hashRequest(compiled, times, requested.Descending)}
+	if request.Cursor != "" {
+		previous, err := decodeCursor(request.Cursor)
+		switch {
+		case err != nil:
+			return nil, err
+		case previous.snapshotID != next.snapshotID:
+			return nil, model.Errorf(model.CodeInvalidArgument, "cursor belongs to snapshot=%q, not snapshot=%q", previous.snapshotID, snapshot.ID)
+		case previous.requestHash != next.requestHash:
+			return nil, model.Errorf(model.CodeInvalidArgument, "cursor belongs to another request: only limit may change between pages")
+		case compiled.aggregation == nil && len(previous.afterKey) < kernel.MinRecordKeyBytes:
+			return nil, errInvalidCursor(request.Cursor)
+		}
+		requested.AfterKey, requested.SkipCount = previous.afterKey, previous.skipCount
+	}
+	c := e.newCoordinator(snapshot, compiled)
+	defer c.memory.releaseAll()
+	result := &Result{Snapshot: snapshot.ID}
+	if compiled.aggregation != nil {
+		result.Rows, next.afterKey, err = c.listGroups(ctx, times, requested)
+	} else {
+		result.Rows, next.afterKey, next.skipCount, err = c.listRecords(ctx, times, requested)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if next.afterKey != nil {
+		result.NextCursor = next.encode()
+	}
+	return result, nil
+}
 
 // Selector restricts a Scan by origin and series on the nodes that hold the data. Each function is optional and
 // safe for concurrent use. A row must pass all three.
@@ -25,30 +168,15 @@ type Selector struct {
 	MatchPair   func(encodedOrigin, encodedSeries []byte) bool
 }
 
-var errNotImplemented = model.Errorf(model.CodeUnavailable, "query engine is not implemented")
-
-// NewMemoryEngine returns an Engine over blocks. Of a snapshot it uses only ID and Tenant.
-func NewMemoryEngine(blocks []*block.Block) *Engine { return &Engine{} }
-
-// Execute returns one page of the result of request.
-func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request Request) (*Result, error) {
-	return nil, errNotImplemented
-}
-
-// Scan calls visit, from one goroutine at a time and in no particular order, with blocks that together hold each
-// selected row once. visit may retain the blocks.
-func (e *Engine) Scan(ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(*block.Block) error) error {
-	return errNotImplemented
-}
-
 // RegisterSelector makes compile available as ScanRequest.Selector. Every node registers the same names at startup.
-func (e *Engine) RegisterSelector(name string, compile func(argument []byte) (Selector, error)) {}
-
-// ListServices returns the sorted names of the services that have a row in a minute that overlaps times.
-func (e *Engine) ListServices(ctx context.Context, snapshot catalog.Snapshot, times model.TimeRange) ([]string, error) {
-	return nil, errNotImplemented
+func (e *Engine) RegisterSelector(name string, compile func(argument []byte) (Selector, error)) {
+	e.selectors.Store(name, compile)
 }
 
-// ListHomeNodes returns the nodes that are up, in the order of preference for caching the summaries of service.
-// Any node gives the same answers. A memory engine returns one zero Peer.
-func (e *Engine) ListHomeNodes(tenant, service string) []model.Peer { return []model.Peer{{}} }
+func (e *Engine) compileSelector(name string, argument []byte) (Selector, error) {
+	compile, found := e.selectors.Load(name)
+	if !found {
+		return Selector{}, model.Errorf(model.CodeUnavailable, "selector=%q is not registered on this node", name)
+	}
+	return compile.(func([]byte) (Selector, error))(argument)
+}

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
 // The limits of Request.Limit.
@@ -16,26 +17,26 @@ const (
 
 // The values of Filter.Op.
 const (
-	OpEqual          = "="
-	OpNotEqual       = "!=" // Also matches rows without the field.
-	OpLess           = "<"
-	OpLessOrEqual    = "<="
-	OpGreater        = ">"
-	OpGreaterOrEqual = ">="
-	OpIn             = "in"
-	OpContains       = "contains"
-	OpRegex          = "regex"  // RE2, unanchored.
-	OpExists         = "exists" // Value is absent, true or false.
+	OpEqual          = kernel.OpEqual
+	OpNotEqual       = kernel.OpNotEqual // Also matches rows without the field.
+	OpLess           = kernel.OpLess
+	OpLessOrEqual    = kernel.OpLessOrEqual
+	OpGreater        = kernel.OpGreater
+	OpGreaterOrEqual = kernel.OpGreaterOrEqual
+	OpIn             = kernel.OpIn
+	OpContains       = kernel.OpContains
+	OpRegex          = kernel.OpRegex  // RE2, unanchored.
+	OpExists         = kernel.OpExists // Value is absent, true or false.
 )
 
 // The values of Aggregate.Op.
 const (
-	OpCount    = "count"
-	OpSum      = "sum"
-	OpMin      = "min"
-	OpMax      = "max"
-	OpAvg      = "avg"
-	OpQuantile = "quantile"
+	OpCount    = kernel.OpCount
+	OpSum      = kernel.OpSum
+	OpMin      = kernel.OpMin
+	OpMax      = kernel.OpMax
+	OpAvg      = kernel.OpAvg
+	OpQuantile = kernel.OpQuantile
 )
 
 // The values of Request.Order.
@@ -101,23 +102,8 @@ type Result struct {
 	NextCursor string `json:"next_cursor"`
 }
 
-// Row is one record or group. Its JSON form is the JSON field; the other fields are conveniences for callers
-// in this process, and are not set by UnmarshalJSON.
-type Row struct {
-	JSON   json.RawMessage
-	Time   model.Time // The time of the record, or the start of the step.
-	Group  []any      // By index into GroupBy: nil, string, int64, float64, bool, or json.RawMessage for an array or map.
-	Values []float64  // By index into Aggregates. NaN stands for null.
-}
-
-// MarshalJSON implements json.Marshaler.
-func (r Row) MarshalJSON() ([]byte, error) { return r.JSON, nil }
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (r *Row) UnmarshalJSON(encoded []byte) error {
-	*r = Row{JSON: bytes.Clone(encoded)}
-	return nil
-}
+// Row is one record or group.
+type Row = kernel.Row
 
 // ScanRequest selects rows for Engine.Scan.
 type ScanRequest struct {

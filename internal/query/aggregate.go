@@ -1,0 +1,231 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/summary"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// resultKey identifies a partial result: that of one computation over the rows of some units in a time range.
+type resultKey struct {
+	kind        taskKind
+	tenant      string
+	computation xxh3.Uint128
+	times       model.TimeRange
+	units       unitsHash
+	// isWorker separates the keys of tasks from those of their coordinators, which wait for them.
+	isWorker bool
+}
+
+// maxSplitMinutes is the longest window whose aggregates are cached by minute.
+const maxSplitMinutes = 180
+
+// splitByMinute returns the intersections of times with the minutes that it overlaps.
+func splitByMinute(times model.TimeRange) []model.TimeRange {
+	var ranges []model.TimeRange
+	for start := times.Start; start < times.End; start = ranges[len(ranges)-1].End {
+		end := times.End
+		if remainingNanos := summary.MinuteNanos - (start%summary.MinuteNanos+summary.MinuteNanos)%summary.MinuteNanos; uint64(end-start) > uint64(remainingNanos) {
+			end = start + remainingNanos
+		}
+		ranges = append(ranges, model.TimeRange{Start: start, End: end})
+	}
+	return ranges
+}
+
+// listGroups returns a page of an aggregate query. A query about particular services is computed and cached by
+// minute, so that the overlapping windows of concurrent investigations share their scans.
+func (c *coordinator) listGroups(ctx context.Context, times model.TimeRange, requested page) (rows []Row, nextKey []byte, err error) {
+	units, err := c.planUnits(ctx, c.program.buildSelector(c.tenant, times))
+	if err != nil {
+		return nil, nil, err
+	}
+	ranges := []model.TimeRange{times}
+	if len(c.program.services) > 0 && uint64(times.End-times.Start) <= uint64(maxSplitMinutes*summary.MinuteNanos) {
+		ranges = splitByMinute(times)
+	}
+	keys := make([]resultKey, len(ranges))
+	for index, hash := range hashUnits(units, ranges) {
+		keys[index] = resultKey{kind: taskAggregate, tenant: c.tenant, computation: c.program.hash, times: ranges[index], units: hash}
+	}
+	partials, err := c.engine.results.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[[]byte], error) {
+		return c.fetchPartials(ctx, units, pickElements(ranges, indexes))
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	table := newAccountedTable(c.program, []model.TimeRange{times}, c.memory)
+	for _, partial := range partials {
+		if err := table.merge(0, partial); err != nil {
+			return nil, nil, err
+		}
+	}
+	rows, nextKey = table.ListRows(requested.AfterKey, requested.Limit, requested.Descending)
+	return rows, nextKey, nil
+}
+
+// fetchPartials returns the partial result of each range.
+func (c *coordinator) fetchPartials(ctx context.Context, units []unit, ranges []model.TimeRange) ([]cache.Sized[[]byte], error) {
+	responses, err := c.dispatch(ctx, task{Kind: taskAggregate, Units: selectUnits(units, ranges), Ranges: ranges})
+	if err != nil {
+		return nil, err
+	}
+	pieces := make([][][]byte, len(ranges))
+	for _, received := range responses {
+		reader := wire.NewReader(received.payload)
+		for index := range ranges {
+			pieces[index] = append(pieces[index], reader.ReadBytes())
+		}
+		if err := reader.Err(); err != nil {
+			return nil, err
+		}
+	}
+	if len(ranges) == 1 {
+		return attachSizes([][]byte{slices.Concat(pieces[0]...)}), nil // The caller merges it next.
+	}
+	partials, err := mergePartials(c.program, ranges, pieces, c.memory)
+	return attachSizes(partials), err
+}
+
+func attachSizes(values [][]byte) []cache.Sized[[]byte] {
+	sized := make([]cache.Sized[[]byte], len(values))
+	for index, value := range values {
+		sized[index] = cache.Sized[[]byte]{Value: value, SizeBytes: int64(cap(value))}
+	}
+	return sized
+}
+
+// mergePartials returns, for each range, one partial result that combines its pieces.
+func mergePartials(p *program, ranges []model.TimeRange, pieces [][][]byte, memory *memoryAccount) ([][]byte, error) {
+	partials := make([][]byte, len(ranges))
+	table := newAccountedTable(p, ranges, memory)
+	defer table.release()
+	for rangeIndex := range ranges {
+		if len(pieces[rangeIndex]) == 1 {
+			partials[rangeIndex] = pieces[rangeIndex][0]
+			continue
+		}
+		for _, piece := range pieces[rangeIndex] {
+			if err := table.merge(rangeIndex, piece); err != nil {
+				return nil, err
+			}
+		}
+	}
+	table.AppendPartials(partials)
+	return partials, nil
+}
+
+// accountedTable is a table whose size counts against a memory account.
+type accountedTable struct {
+	*kernel.Table
+	memory        *memoryAccount
+	reservedBytes int64
+}
+
+func newAccountedTable(p *program, ranges []model.TimeRange, memory *memoryAccount) *accountedTable {
+	return &accountedTable{Table: kernel.NewTable(p.aggregation, ranges), memory: memory}
+}
+
+func (t *accountedTable) updateReservation() error {
+	addedBytes := t.GetSizeBytes() - t.reservedBytes
+	t.reservedBytes += addedBytes
+	return t.memory.reserve(addedBytes)
+}
+
+func (t *accountedTable) merge(rangeIndex int, partial []byte) error {
+	if err := t.MergePartial(rangeIndex, partial); err != nil {
+		return err
+	}
+	return t.updateReservation()
+}
+
+func (t *accountedTable) release() { t.memory.release(t.reservedBytes) }
+
+// aggregate answers taskAggregate with one length-prefixed partial result per range.
+func (w *worker) aggregate(ctx context.Context) ([]byte, error) {
+	var mutex sync.Mutex
+	pieces := make([][][]byte, len(w.Ranges))
+	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
+		u := &w.Units[unitIndex]
+		first, end := findOverlappingRanges(w.Ranges, u.Times)
+		partials, err := w.getUnitPartials(ctx, u, w.Ranges[first:end])
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index, partial := range partials {
+			if err == nil && len(partial) > 0 {
+				pieces[first+index], err = append(pieces[first+index], partial), w.memory.reserve(int64(len(partial)))
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var payload []byte
+	err = w.engine.scheduler.run(ctx, w.Tenant, func() error {
+		partials, err := mergePartials(w.program, w.Ranges, pieces, w.memory)
+		for _, partial := range partials {
+			payload = wire.AppendBytes(payload, partial)
+		}
+		return err
+	})
+	return payload, err
+}
+
+// getUnitPartials returns the partial result of u for each range. A range is clipped to the unit in its cache key,
+// so that all windows which contain the unit share one entry.
+func (w *worker) getUnitPartials(ctx context.Context, u *unit, ranges []model.TimeRange) ([][]byte, error) {
+	keys := make([]resultKey, len(ranges))
+	for index := range ranges {
+		keys[index] = resultKey{
+			kind: taskAggregate, tenant: w.Tenant, computation: w.program.hash, times: ranges[index].Intersect(u.Times), isWorker: true,
+		}
+		keys[index].units.add(u)
+	}
+	return w.engine.results.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[[]byte], error) {
+		partials, err := w.aggregateUnit(ctx, u, pickElements(ranges, indexes))
+		return attachSizes(partials), err
+	})
+}
+
+func (w *worker) aggregateUnit(ctx context.Context, u *unit, ranges []model.TimeRange) ([][]byte, error) {
+	chunks, err := w.listChunks(ctx, u, w.program, ranges)
+	if err != nil {
+		return nil, err
+	}
+	idleTables := make(chan *accountedTable, len(chunks))
+	columns := w.program.aggregation.ListColumns()
+	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+		source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, ranges, columns)
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		var table *accountedTable
+		select {
+		case table = <-idleTables:
+		default:
+			table = newAccountedTable(w.program, ranges, w.memory)
+		}
+		defer func() { idleTables <- table }()
+		table.Add(evaluator, source, rows)
+		return table.updateReservation()
+	})
+	if err != nil {
+		return nil, err
+	}
+	close(idleTables)
+	partials := make([][]byte, len(ranges))
+	for table := range idleTables {
+		table.AppendPartials(partials)
+		table.release()
+	}
+	return partials, nil
+}

@@ -1,0 +1,237 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+// memtableChunkRows bounds the time for which a memtable scan holds a scheduler slot.
+const memtableChunkRows = 1 << 16
+
+// chunk is the granule of scheduling: some rows of a memtable or of one block of a part.
+type chunk struct {
+	unitIndex int
+	rowRanges []rowRange
+	times     model.TimeRange // Contains the time of every row.
+
+	memtable *block.Block // Nil for a part.
+
+	*openedPart
+	blockIndex int
+	// mask, unless it is zero, excludes the rows whose log index is outside it.
+	mask model.LogRange
+}
+
+type rowRange struct{ first, end int }
+
+type openedPart struct {
+	id     model.PartID
+	reader *part.Reader
+	isCold bool
+}
+
+func (c *chunk) getInfo() *part.BlockInfo { return &c.reader.ListBlocks()[c.blockIndex] }
+
+// listAllChunks returns the chunks of every unit of the task that can have selected rows, in unit order.
+func (w *worker) listAllChunks(ctx context.Context) ([]chunk, error) {
+	chunksByUnit := make([][]chunk, len(w.Units))
+	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) (err error) {
+		chunksByUnit[unitIndex], err = w.listChunks(ctx, &w.Units[unitIndex], w.program, w.Ranges)
+		for index := range chunksByUnit[unitIndex] {
+			chunksByUnit[unitIndex][index].unitIndex = unitIndex
+		}
+		return err
+	})
+	return slices.Concat(chunksByUnit...), err
+}
+
+// listChunks returns the chunks of u that can have rows which p selects in ranges.
+func (w *worker) listChunks(ctx context.Context, u *unit, p *program, ranges []model.TimeRange) ([]chunk, error) {
+	if u.Part != 0 {
+		opened, err := w.openUnit(ctx, u)
+		if err != nil {
+			return nil, err
+		}
+		return w.listPartChunks(ctx, opened, u, p, ranges)
+	}
+	w.statistics.add(CounterLogRanges, 1)
+	memtables, err := w.engine.options.Logs.ReadLog(ctx, u.Log, w.Tenant, p.Signal)
+	if err != nil {
+		return w.listFlushedChunks(ctx, u, p, ranges, err)
+	}
+	var chunks []chunk
+	for _, rows := range memtables {
+		for first := rows.FirstRow; first < rows.EndRow; first += memtableChunkRows {
+			rowRanges := []rowRange{{first, min(first+memtableChunkRows, rows.EndRow)}}
+			chunks = append(chunks, chunk{rowRanges: rowRanges, times: u.Times, memtable: rows.Block})
+		}
+	}
+	return chunks, nil
+}
+
+// listFlushedChunks reads a log range that ReadLog failed on from the parts that were flushed since the plan.
+// Every epoch that includes the range keeps those parts alive.
+func (w *worker) listFlushedChunks(ctx context.Context, u *unit, p *program, ranges []model.TimeRange, readErr error) ([]chunk, error) {
+	if model.HasCode(readErr, model.CodeMoved) {
+		if err := w.engine.options.Catalog.Sync(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var chunks []chunk
+	for remaining := *u; remaining.Log.After < remaining.Log.Through; {
+		entry := w.engine.options.Catalog.State().FindCoveragePart(u.Log.Shard, remaining.Log.After)
+		if entry == nil && remaining.Log.After == u.Log.After {
+			return nil, readErr
+		}
+		if entry == nil {
+			unflushed, err := w.listChunks(ctx, &remaining, p, ranges)
+			return append(chunks, unflushed...), err
+		}
+		opened, err := w.openEntry(ctx, entry)
+		if err != nil {
+			return nil, err
+		}
+		flushed, err := w.listPartChunks(ctx, opened, &remaining, p, ranges)
+		if err != nil {
+			return nil, err
+		}
+		chunks, remaining.Log.After = append(chunks, flushed...), entry.Log.Through
+	}
+	return chunks, nil
+}
+
+func (w *worker) openUnit(ctx context.Context, u *unit) (*openedPart, error) {
+	source := w.engine.options.Catalog
+	entry := u.findEntry(source.State())
+	if entry == nil {
+		// The coordinator's catalog is ahead of this node's.
+		if err := source.Sync(ctx); err != nil {
+			return nil, err
+		}
+		if entry = u.findEntry(source.State()); entry == nil {
+			return nil, model.Errorf(model.CodeMoved, "%s is no longer in the catalog", u)
+		}
+	}
+	return w.openEntry(ctx, entry)
+}
+
+func (w *worker) openEntry(ctx context.Context, entry *catalog.Part) (*openedPart, error) {
+	w.statistics.add(CounterParts, 1)
+	reader, err := w.engine.options.Parts.OpenPart(ctx, entry)
+	hasDiskCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool { return !isCold(location) })
+	return &openedPart{id: entry.ID, reader: reader, isCold: !hasDiskCopy}, err
+}
+
+// listPartChunks prunes the blocks of a part by its index and filters.
+func (w *worker) listPartChunks(ctx context.Context, opened *openedPart, u *unit, p *program, ranges []model.TimeRange) ([]chunk, error) {
+	var chunks []chunk
+	blocks := opened.reader.ListBlocks()
+	for blockIndex := range blocks {
+		info := &blocks[blockIndex]
+		if info.Tenant != w.Tenant || info.Signal != p.Signal || (len(u.Blocks) > 0 && !slices.Contains(u.Blocks, blockIndex)) ||
+			!overlapsAny(ranges, info.Times) || !p.mayMatchBlock(info) {
+			continue
+		}
+		added := chunk{openedPart: opened, blockIndex: blockIndex, mask: u.Log}
+		for _, rows := range info.Services {
+			if overlapsAny(ranges, rows.Times) && p.matchService(rows.Service) {
+				added.rowRanges, added.times = append(added.rowRanges, rowRange{rows.FirstRow, rows.EndRow}), added.times.Union(rows.Times)
+			}
+		}
+		if len(added.rowRanges) > 0 {
+			chunks = append(chunks, added)
+		}
+	}
+	if len(u.Blocks) > 0 {
+		return chunks, nil
+	}
+	return applyPartFilters(ctx, opened.reader, p, chunks)
+}
+
+func (p *program) matchService(service string) bool {
+	if _, found := slices.BinarySearch(p.services, service); !found && len(p.services) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(p.servicePredicates, func(predicate *kernel.Predicate) bool { return !predicate.MatchString(service) })
+}
+
+// mayMatchBlock uses the column statistics of a block.
+func (p *program) mayMatchBlock(info *part.BlockInfo) bool {
+	return !slices.ContainsFunc(p.columnPredicates, func(predicate *kernel.Predicate) bool {
+		if predicate.Field != block.ColumnDuration {
+			return false
+		}
+		columns := findColumnInfos(info, block.ColumnDuration)
+		return len(columns) == 1 && !predicate.MayMatchIntegers(columns[0].Min, columns[0].Max)
+	})
+}
+
+// hasOnlyStringBodies reports whether the part's body filter and search cover every body of the block.
+func hasOnlyStringBodies(info *part.BlockInfo) bool {
+	return !slices.ContainsFunc(findColumnInfos(info, block.ColumnBody), func(column part.ColumnInfo) bool { return column.Type != block.String })
+}
+
+// applyPartFilters removes the chunks that the part's trace ID and token filters exclude.
+func applyPartFilters(ctx context.Context, reader *part.Reader, p *program, chunks []chunk) ([]chunk, error) {
+	const traceIDBytes, maxTraceIDCount = 16, 256
+	for _, predicate := range p.columnPredicates {
+		traceIDs, ok := predicate.GetAcceptedStrings()
+		if predicate.Field != kernel.FieldTraceID || !ok || len(traceIDs) > maxTraceIDCount || len(chunks) == 0 {
+			continue
+		}
+		isCandidate := make([]bool, len(reader.ListBlocks()))
+		for _, traceID := range traceIDs {
+			if len(traceID) != traceIDBytes {
+				continue
+			}
+			mayContain, err := reader.MayContainTraceID(ctx, traceID)
+			if err != nil {
+				return nil, err
+			}
+			for blockIndex := range isCandidate {
+				isCandidate[blockIndex] = isCandidate[blockIndex] || mayContain[blockIndex]
+			}
+		}
+		chunks = slices.DeleteFunc(chunks, func(c chunk) bool { return !isCandidate[c.blockIndex] })
+	}
+	for _, predicate := range p.bodyPredicates {
+		for _, required := range predicate.GetRequiredStrings() {
+			if predicate.Field != kernel.FieldBody || len(chunks) == 0 {
+				break
+			}
+			mayContain, err := reader.MayContainSubstring(ctx, required)
+			if err != nil {
+				return nil, err
+			}
+			chunks = slices.DeleteFunc(chunks, func(c chunk) bool { return !mayContain[c.blockIndex] && hasOnlyStringBodies(c.getInfo()) })
+		}
+	}
+	return chunks, nil
+}
+
+// forEachChunk calls visit for each chunk, roughly in order, from several goroutines that each hold a scheduler slot.
+func (w *worker) forEachChunk(ctx context.Context, chunks []chunk, visit func(context.Context, *kernel.Evaluator, *chunk) error) error {
+	getScheduler := func(c *chunk) *scheduler {
+		if c.openedPart != nil && c.isCold {
+			return w.engine.coldScheduler
+		}
+		return w.engine.scheduler
+	}
+	concurrency := 0
+	for index := range chunks {
+		concurrency = max(concurrency, getScheduler(&chunks[index]).slotCount)
+	}
+	return runInParallel(ctx, len(chunks), concurrency, func(ctx context.Context, index int) error {
+		return getScheduler(&chunks[index]).run(ctx, w.Tenant, func() error {
+			evaluator := kernel.AcquireEvaluator()
+			defer evaluator.Release()
+			return visit(ctx, evaluator, &chunks[index])
+		})
+	})
+}

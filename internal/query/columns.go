@@ -1,0 +1,95 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+)
+
+// columnKey identifies the decoded columns with one name, one per type, of a block of a part.
+type columnKey struct {
+	part       model.PartID
+	blockIndex int
+	name       string
+}
+
+// matchColumnName reports whether name is one of patterns, or has one that ends in "*" as its prefix.
+func matchColumnName(patterns []string, name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		prefix, isPrefix := strings.CutSuffix(pattern, "*")
+		return name == pattern || (isPrefix && strings.HasPrefix(name, prefix))
+	})
+}
+
+// listColumnNames returns the sorted names of the block's columns that match patterns. The result is not nil.
+func listColumnNames(info *part.BlockInfo, patterns []string) []string {
+	names := []string{}
+	for index := range info.Columns {
+		if name := info.Columns[index].Name; matchColumnName(patterns, name) {
+			names = append(names, name)
+		}
+	}
+	return slices.Compact(names)
+}
+
+func findColumnInfos(info *part.BlockInfo, name string) []part.ColumnInfo {
+	first, _ := slices.BinarySearchFunc(info.Columns, name, func(column part.ColumnInfo, name string) int {
+		return strings.Compare(column.Name, name)
+	})
+	end := first
+	for end < len(info.Columns) && info.Columns[end].Name == name {
+		end++
+	}
+	return info.Columns[first:end]
+}
+
+// loadColumns returns all rows of the chunk's block, with at least the columns that match patterns.
+func (w *worker) loadColumns(ctx context.Context, c *chunk, patterns []string) (*block.Block, error) {
+	if c.memtable != nil {
+		return c.memtable, nil
+	}
+	info := c.getInfo()
+	names := listColumnNames(info, patterns)
+	keys := make([]columnKey, len(names))
+	for index, name := range names {
+		keys[index] = columnKey{c.id, c.blockIndex, name}
+	}
+	columns, err := w.engine.columns.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[[]block.Column], error) {
+		decoded, err := c.reader.ReadBlock(ctx, c.blockIndex, pickElements(names, indexes))
+		if err != nil {
+			return nil, err
+		}
+		results := make([]cache.Sized[[]block.Column], len(indexes))
+		for position, index := range indexes {
+			// The clone keeps the entry from retaining the block's other columns.
+			named := block.Block{Columns: slices.Clone(decoded.FindColumns(names[index]))}
+			results[position] = cache.Sized[[]block.Column]{Value: named.Columns, SizeBytes: int64(named.SizeBytes())}
+		}
+		return results, nil
+	})
+	return &block.Block{Tenant: info.Tenant, Signal: info.Signal, RowCount: info.RowCount, Columns: slices.Concat(columns...)}, err
+}
+
+// loadRows returns a block with at least the columns that match patterns, and the rows of it that correspond to the
+// given rows of the chunk. It decodes only those rows if they are few or include bodies.
+func (w *worker) loadRows(ctx context.Context, c *chunk, patterns []string, rows []uint32) (*block.Block, []uint32, error) {
+	const sparseRowDivisor = 64
+	if c.memtable == nil {
+		info := c.getInfo()
+		names := listColumnNames(info, patterns)
+		isCached := func() bool {
+			return !slices.ContainsFunc(names, func(name string) bool { return !w.engine.columns.Contains(columnKey{c.id, c.blockIndex, name}) })
+		}
+		if slices.Contains(names, block.ColumnBody) || (len(rows) < info.RowCount/sparseRowDivisor && !isCached()) {
+			selected, err := c.reader.ReadRows(ctx, c.blockIndex, names, rows)
+			return selected, block.GetRowSequence(len(rows)), err
+		}
+	}
+	loaded, err := w.loadColumns(ctx, c, patterns)
+	return loaded, rows, err
+}

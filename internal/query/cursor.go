@@ -1,0 +1,58 @@
+package query
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const cursorVersion = 1
+
+// cursor is the decoded form of Result.NextCursor.
+type cursor struct {
+	snapshotID  string
+	requestHash uint64
+	afterKey    []byte
+	skipCount   int
+}
+
+func hashRequest(p *program, times model.TimeRange, isDescending bool) uint64 {
+	return xxh3.Hash(wire.Marshal([]any{p.hash.Lo, times.Start, times.End, isDescending}))
+}
+
+func (c cursor) encode() string {
+	buffer := binary.LittleEndian.AppendUint64(wire.AppendBytes([]byte{cursorVersion}, c.snapshotID), c.requestHash)
+	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, c.afterKey), uint64(c.skipCount))
+	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer)))
+}
+
+func decodeCursor(text string) (cursor, error) {
+	const maxSkipCount = 1 << 40
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	reader := wire.NewReader(encoded)
+	version := reader.ReadUvarint()
+	decoded := cursor{snapshotID: reader.ReadString(), requestHash: reader.ReadUint64(), afterKey: reader.ReadBytes()}
+	decoded.skipCount = int(min(reader.ReadUvarint(), maxSkipCount))
+	expectedChecksum := xxh3.Hash(encoded[:len(encoded)-len(reader.Remaining())])
+	if err != nil || version != cursorVersion || reader.ReadUint64() != expectedChecksum || reader.Err() != nil {
+		return cursor{}, errInvalidCursor(text)
+	}
+	return decoded, nil
+}
+
+func errInvalidCursor(text string) error {
+	return model.Errorf(model.CodeInvalidArgument, "cursor=%.64q is not a next_cursor of this API", text)
+}
+
+// GetSnapshotID returns the snapshot that request names in its Snapshot or Cursor field, or "" if it names none.
+func (r *Request) GetSnapshotID() (string, error) {
+	if r.Snapshot != "" || r.Cursor == "" {
+		return r.Snapshot, nil
+	}
+	decoded, err := decodeCursor(r.Cursor)
+	return decoded.snapshotID, err
+}

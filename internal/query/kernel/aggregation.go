@@ -1,0 +1,141 @@
+package kernel
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// The functions of a Measure.
+const (
+	OpCount    = "count"
+	OpSum      = "sum"
+	OpMin      = "min"
+	OpMax      = "max"
+	OpAvg      = "avg"
+	OpQuantile = "quantile"
+)
+
+// MaxWildcardValues is the number of distinct values above which a wildcard group-by omits a field.
+const MaxWildcardValues = 1000
+
+// Measure is one aggregate function.
+type Measure struct {
+	Op         string
+	Field      string
+	Quantile   float64
+	Conditions []Condition
+}
+
+// Grouping describes an aggregate query apart from its rows.
+type Grouping struct {
+	// GroupBy is a list of fields, or of the wildcards "attr.*" and "resource.*". A wildcard yields one group
+	// for each value of each field that it covers.
+	GroupBy   []string
+	StepNanos int64 // Zero if there is no step.
+	Measures  []Measure
+}
+
+// Aggregation is a compiled Grouping. It is safe for concurrent use.
+type Aggregation struct {
+	Grouping
+	signal           model.Signal
+	dimensions       []*field
+	wildcardPrefixes []string
+	measures         []compiledMeasure
+}
+
+type compiledMeasure struct {
+	Measure
+	field      *field // Nil for a count of rows.
+	predicates []*Predicate
+}
+
+// CompileAggregation validates grouping.
+func CompileAggregation(signal model.Signal, grouping Grouping) (*Aggregation, error) {
+	a := &Aggregation{Grouping: grouping, signal: signal}
+	for index, name := range grouping.GroupBy {
+		if slices.Contains(grouping.GroupBy[:index], name) {
+			return nil, model.Errorf(model.CodeInvalidArgument, "group_by has field=%q twice", name)
+		}
+		if name == block.AttributePrefix+"*" || name == resourcePrefix+"*" {
+			a.wildcardPrefixes = append(a.wildcardPrefixes, strings.TrimSuffix(name, "*"))
+			continue
+		}
+		dimension, err := parseField(signal, name)
+		if err != nil {
+			return nil, err
+		}
+		a.dimensions = append(a.dimensions, dimension)
+	}
+	if a.isWildcard() && (len(a.dimensions) > 0 || grouping.StepNanos > 0) {
+		return nil, model.Errorf(model.CodeInvalidArgument, "group_by=%q has a wildcard, which excludes other fields and step", grouping.GroupBy)
+	}
+	for _, measure := range grouping.Measures {
+		compiled, err := compileMeasure(signal, measure)
+		if err != nil {
+			return nil, err
+		}
+		a.measures = append(a.measures, compiled)
+	}
+	return a, nil
+}
+
+func compileMeasure(signal model.Signal, measure Measure) (compiled compiledMeasure, err error) {
+	compiled.Measure = measure
+	switch {
+	case !slices.Contains([]string{OpCount, OpSum, OpMin, OpMax, OpAvg, OpQuantile}, measure.Op):
+		return compiled, model.Errorf(model.CodeInvalidArgument,
+			"aggregate op=%q is not supported: expected count, sum, min, max, avg or quantile", measure.Op)
+	case measure.Field == "" && measure.Op != OpCount:
+		return compiled, model.Errorf(model.CodeInvalidArgument, "aggregate op=%q needs a field", measure.Op)
+	case !(measure.Quantile >= 0 && measure.Quantile <= 1):
+		return compiled, model.Errorf(model.CodeInvalidArgument, "aggregate q=%v is outside [0, 1]", measure.Quantile)
+	case measure.Field != "":
+		if compiled.field, err = parseField(signal, measure.Field); err != nil {
+			return compiled, err
+		}
+	}
+	compiled.predicates, err = CompilePredicates(signal, measure.Conditions)
+	return compiled, err
+}
+
+// CompilePredicates calls CompilePredicate for each condition.
+func CompilePredicates(signal model.Signal, conditions []Condition) ([]*Predicate, error) {
+	predicates := make([]*Predicate, len(conditions))
+	for index, condition := range conditions {
+		var err error
+		if predicates[index], err = CompilePredicate(signal, condition); err != nil {
+			return nil, err
+		}
+	}
+	return predicates, nil
+}
+
+func (a *Aggregation) isWildcard() bool { return len(a.wildcardPrefixes) > 0 }
+
+// ListColumns returns the names of the columns that the aggregation reads. A name that ends in "*" is a prefix.
+func (a *Aggregation) ListColumns() []string {
+	columns := []string{block.ColumnTime}
+	for _, dimension := range a.dimensions {
+		columns = dimension.appendColumns(columns)
+	}
+	for _, prefix := range a.wildcardPrefixes {
+		if list, isEmbedded := findAttributeList(a.signal, prefix); isEmbedded {
+			columns = append(columns, list.column)
+		} else {
+			columns = append(columns, prefix+"*")
+		}
+	}
+	for _, measure := range a.measures {
+		if measure.field != nil {
+			columns = measure.field.appendColumns(columns)
+		}
+		for _, predicate := range measure.predicates {
+			columns = predicate.AppendColumns(columns)
+		}
+	}
+	return columns
+}

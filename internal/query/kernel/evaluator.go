@@ -1,0 +1,206 @@
+package kernel
+
+import (
+	"encoding/base64"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
+
+// Evaluator holds the buffers of one goroutine. Every list of rows that it takes is ascending.
+type Evaluator struct {
+	RowBuffer []uint32 // For the caller's list of selected rows.
+
+	vector       vector
+	arena        []byte   // The derived strings of vector.
+	idsByCode    []uint32 // Zero marks a dictionary code that is not resolved yet.
+	positions    []uint32
+	valueIndexes []uint32
+	matches      []bool
+	numbers      numbers
+	grouping     grouping
+}
+
+// vector is the values of a field at a list of rows: the row at position i has values[ids[i]].
+// values[0] is the field's fallback. values can contain duplicates.
+type vector struct {
+	ids    []uint32
+	values []block.Value
+}
+
+// numbers is the numeric values of a field at a list of rows. positions is not sorted.
+type numbers struct {
+	positions []uint32
+	values    []number
+}
+
+var evaluatorPool = sync.Pool{New: func() any { return new(Evaluator) }}
+
+// AcquireEvaluator returns an Evaluator from a pool. The caller must Release it.
+func AcquireEvaluator() *Evaluator { return evaluatorPool.Get().(*Evaluator) }
+
+// Release returns e to the pool.
+func (e *Evaluator) Release() { evaluatorPool.Put(e) }
+
+// resize returns buffer with the given length and undefined contents.
+func resize[Element any](buffer []Element, length int) []Element {
+	return slices.Grow(buffer[:0], length)[:length]
+}
+
+func resizeAndClear[Element any](buffer []Element, length int) []Element {
+	buffer = resize(buffer, length)
+	clear(buffer)
+	return buffer
+}
+
+// locate returns the positions in rows that have a value in column, and the index of each value.
+func (e *Evaluator) locate(column *block.Column, rows []uint32) (positions, valueIndexes []uint32) {
+	if column.Rows == nil || len(rows) == 0 {
+		return block.GetRowSequence(len(rows)), rows
+	}
+	positions, valueIndexes = e.positions[:0], e.valueIndexes[:0]
+	valueIndex, _ := column.FindValueIndex(int(rows[0]))
+	for position, row := range rows {
+		for valueIndex < len(column.Rows) && column.Rows[valueIndex] < row {
+			valueIndex++
+		}
+		if valueIndex < len(column.Rows) && column.Rows[valueIndex] == row {
+			positions, valueIndexes = append(positions, uint32(position)), append(valueIndexes, uint32(valueIndex))
+		}
+	}
+	e.positions, e.valueIndexes = positions, valueIndexes
+	return positions, valueIndexes
+}
+
+// resolve returns the values of f at rows. The result is valid until the next call.
+func (e *Evaluator) resolve(f *field, source *block.Block, rows []uint32) vector {
+	e.vector.ids, e.vector.values = resizeAndClear(e.vector.ids, len(rows)), append(e.vector.values[:0], f.fallback)
+	e.arena = e.arena[:0]
+	if f.isSpanStart {
+		times, durations := source.GetTimes(), source.FindColumn(block.ColumnDuration, block.Int)
+		for position, row := range rows {
+			e.vector.ids[position] = e.addValue(block.NewInt(times[row]-durations.GetRowInt(int(row))), nil)
+		}
+		return e.vector
+	}
+	for _, fieldLayer := range f.layers {
+		columns := source.FindColumns(fieldLayer.column)
+		for index := range columns {
+			if column := &columns[index]; column.Type.HasDictionary() {
+				e.resolveDictionary(column, fieldLayer.derive, rows)
+			} else if column.Type != block.IntList {
+				e.resolveIntegers(column, fieldLayer.derive, rows)
+			}
+		}
+	}
+	return e.vector
+}
+
+// nullID is the result of addValue for null, which leaves the value of an earlier layer in place.
+const nullID = ^uint32(0)
+
+func (e *Evaluator) addValue(value block.Value, derive deriveFunc) uint32 {
+	if derive != nil {
+		value = derive(value, &e.arena)
+	}
+	if isNull(&value) {
+		return nullID
+	}
+	if value.Type == block.Bytes {
+		start := len(e.arena)
+		e.arena = base64.StdEncoding.AppendEncode(e.arena, value.Bytes)
+		value = newString(e.arena[start:])
+	}
+	e.vector.values = append(e.vector.values, value)
+	return uint32(len(e.vector.values) - 1)
+}
+
+func (e *Evaluator) resolveDictionary(column *block.Column, derive deriveFunc, rows []uint32) {
+	positions, valueIndexes := e.locate(column, rows)
+	// The table is all zeros between calls, so that a few rows of a large dictionary do not pay for clearing it.
+	if len(e.idsByCode) < column.Dictionary.Len() {
+		e.idsByCode = make([]uint32, column.Dictionary.Len()*5/4)
+	}
+	idsByCode, ids, codes := e.idsByCode, e.vector.ids, column.Codes
+	for index, valueIndex := range valueIndexes {
+		code := codes[valueIndex]
+		id := idsByCode[code]
+		if id == 0 {
+			id = e.addValue(block.Value{Type: column.Type, Bytes: column.Dictionary.Get(code)}, derive)
+			idsByCode[code] = id
+		}
+		if id != nullID {
+			ids[positions[index]] = id
+		}
+	}
+	if column.Dictionary.Len() < 8*len(valueIndexes) {
+		clear(idsByCode[:column.Dictionary.Len()])
+		return
+	}
+	for _, valueIndex := range valueIndexes {
+		idsByCode[codes[valueIndex]] = 0
+	}
+}
+
+// hashMultiplier is 2^64 divided by the golden ratio, for multiplicative hashing.
+const hashMultiplier = 0x9e3779b97f4a7c15
+
+func (e *Evaluator) resolveIntegers(column *block.Column, derive deriveFunc, rows []uint32) {
+	var recent [256]struct {
+		stored int64
+		id     uint32
+	}
+	positions, valueIndexes := e.locate(column, rows)
+	for index, valueIndex := range valueIndexes {
+		stored := column.Ints[valueIndex]
+		entry := &recent[uint64(stored)*hashMultiplier>>56]
+		if entry.id == 0 || entry.stored != stored {
+			entry.stored, entry.id = stored, e.addValue(block.Value{Type: column.Type, Int: stored}, derive)
+		}
+		if entry.id != nullID {
+			e.vector.ids[positions[index]] = entry.id
+		}
+	}
+}
+
+// findNumberColumns returns the columns of f if they hold its values as they are, and all of them are numbers.
+func findNumberColumns(f *field, source *block.Block) (columns []block.Column, ok bool) {
+	if f.isSpanStart {
+		return nil, false
+	}
+	for _, fieldLayer := range f.layers {
+		if columns = source.FindColumns(fieldLayer.column); len(columns) > 0 && fieldLayer.derive != nil {
+			return nil, false
+		}
+	}
+	for index := range columns {
+		if !isNumber(columns[index].Type) || (columns[index].Rows != nil && !isNull(&f.fallback)) {
+			return nil, false
+		}
+	}
+	return columns, len(columns) > 0
+}
+
+// resolveNumbers overwrites result with the numeric values of f at rows.
+func (e *Evaluator) resolveNumbers(f *field, source *block.Block, rows []uint32, result *numbers) {
+	result.positions, result.values = result.positions[:0], result.values[:0]
+	columns, isDirect := findNumberColumns(f, source)
+	if !isDirect {
+		resolved := e.resolve(f, source, rows)
+		for position, id := range resolved.ids {
+			if value := &resolved.values[id]; isNumber(value.Type) {
+				result.positions, result.values = append(result.positions, uint32(position)), append(result.values, getNumber(value))
+			}
+		}
+		return
+	}
+	for index := range columns {
+		positions, valueIndexes := e.locate(&columns[index], rows)
+		stored, isFloat, values := columns[index].Ints, columns[index].Type == block.Float, slices.Grow(result.values, len(positions))
+		for _, valueIndex := range valueIndexes {
+			values = append(values, number{stored[valueIndex], isFloat})
+		}
+		result.positions, result.values = append(result.positions, positions...), values
+	}
+}

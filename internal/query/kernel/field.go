@@ -1,0 +1,273 @@
+package kernel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// The field names that other packages treat specially.
+const (
+	FieldTime    = "time"
+	FieldService = "service"
+	FieldBody    = "body"
+	FieldTraceID = "trace_id"
+
+	resourcePrefix = "resource."
+)
+
+// format determines how the literals of a field are parsed and how its values are shown.
+type format uint8
+
+const (
+	formatAny    format = iota
+	formatNumber        // A string literal is parsed as a number.
+	formatTime          // Unix nanoseconds, shown and parsed as RFC 3339.
+	formatLowercase
+)
+
+// field computes one value per row from the columns of a block.
+type field struct {
+	name     string
+	format   format
+	fallback block.Value // The value of a row for which no layer has one.
+	layers   []layer     // A later layer overrides an earlier one where its value is not null.
+	// isSpanStart selects time minus duration instead of the layers, which then only name the columns.
+	isSpanStart bool
+}
+
+// layer is a column and a pure function of its values. A nil derive is the identity.
+type layer struct {
+	column string
+	derive deriveFunc
+}
+
+// deriveFunc can append to arena and return a slice of it.
+type deriveFunc func(stored block.Value, arena *[]byte) block.Value
+
+func newField(name string, valueFormat format, layers ...layer) *field {
+	return &field{name: name, format: valueFormat, fallback: null, layers: layers}
+}
+
+func newColumnField(name string, valueFormat format) *field {
+	return newField(name, valueFormat, layer{column: name})
+}
+
+func (f *field) withFallback(fallback block.Value) *field {
+	f.fallback = fallback
+	return f
+}
+
+func (f *field) appendColumns(columns []string) []string {
+	for _, source := range f.layers {
+		columns = append(columns, source.column)
+	}
+	return columns
+}
+
+// newEnumField returns a field that shows an integer column as names[value], with names[0] where it is absent.
+func newEnumField(name string, names ...string) *field {
+	values := make([]block.Value, len(names))
+	for index := range names {
+		values[index] = block.NewString(names[index])
+	}
+	return newField(name, formatLowercase, layer{name, func(stored block.Value, _ *[]byte) block.Value {
+		if uint64(stored.Int) < uint64(len(values)) {
+			return values[stored.Int]
+		}
+		return newString(stored.AppendText(nil))
+	}}).withFallback(values[0])
+}
+
+// newTextField returns a field whose value is text derived from an encoded origin or series. Empty text is null.
+func newTextField(name, column string, getText func(encoded []byte) []byte) *field {
+	return newField(name, formatAny, layer{column, func(stored block.Value, _ *[]byte) block.Value {
+		if text := getText(stored.Bytes); len(text) > 0 {
+			return newString(text)
+		}
+		return null
+	}})
+}
+
+func deriveHexadecimal(stored block.Value, arena *[]byte) block.Value {
+	var integerBytes [8]byte
+	identifier := stored.Bytes
+	if stored.Type == block.Int && stored.Int != 0 {
+		identifier = binary.BigEndian.AppendUint64(integerBytes[:0], uint64(stored.Int))
+	}
+	if len(identifier) == 0 {
+		return null
+	}
+	start := len(*arena)
+	*arena = hex.AppendEncode(*arena, identifier)
+	return newString((*arena)[start:])
+}
+
+var severityNames = [...][]byte{[]byte("trace"), []byte("debug"), []byte("info"), []byte("warn"), []byte("error"), []byte("fatal")}
+
+func deriveSeverityName(stored block.Value, _ *[]byte) block.Value {
+	const numbersPerName = 4
+	if stored.Int < 1 || stored.Int > int64(numbersPerName*len(severityNames)) {
+		return null
+	}
+	return newString(severityNames[(stored.Int-1)/numbersPerName])
+}
+
+func deriveLowercase(stored block.Value, _ *[]byte) block.Value {
+	if len(stored.Bytes) == 0 {
+		return null
+	}
+	return newString(bytes.ToLower(stored.Bytes))
+}
+
+var sourceField = newTextField("source", block.ColumnOrigin, func(origin []byte) []byte { return []byte(block.ParseOrigin(origin).Source) })
+
+// intrinsicFields lists the fields of each signal other than attributes, in the order of a record.
+var intrinsicFields = func() [model.SignalCount][]*field {
+	common := []*field{
+		newColumnField(FieldTime, formatTime),
+		newTextField(FieldService, block.ColumnOrigin, block.GetOriginService),
+		newTextField("version", block.ColumnOrigin, func(origin []byte) []byte { return block.GetOriginIdentity(origin).Version }),
+		newTextField("host", block.ColumnOrigin, func(origin []byte) []byte { return block.GetOriginIdentity(origin).Host }),
+		sourceField,
+		newTextField("scope", block.ColumnOrigin, func(origin []byte) []byte { return []byte(block.ParseOrigin(origin).ScopeName) }),
+	}
+	newIDField := func(name string) *field { return newField(name, formatLowercase, layer{name, deriveHexadecimal}) }
+	spanStart := newField("start_time", formatTime, layer{column: block.ColumnTime}, layer{column: block.ColumnDuration})
+	spanStart.isSpanStart = true
+	return [model.SignalCount][]*field{
+		model.Logs: slices.Concat(common, []*field{
+			newField("severity", formatLowercase,
+				layer{block.ColumnSeverityNumber, deriveSeverityName}, layer{block.ColumnSeverityText, deriveLowercase}),
+			newColumnField(block.ColumnSeverityNumber, formatNumber).withFallback(block.NewInt(0)),
+			newColumnField(block.ColumnBody, formatAny),
+			newColumnField(block.ColumnTemplate, formatAny),
+			newIDField(block.ColumnTraceID), newIDField(block.ColumnSpanID),
+		}),
+		model.Traces: slices.Concat(common, []*field{
+			newColumnField(block.ColumnName, formatAny).withFallback(newString(nil)),
+			newEnumField(block.ColumnKind, "unspecified", "internal", "server", "client", "producer", "consumer"),
+			newEnumField(block.ColumnStatus, "unset", "ok", "error"),
+			newColumnField(block.ColumnStatusMessage, formatAny),
+			newColumnField(block.ColumnDuration, formatNumber).withFallback(block.NewInt(0)),
+			spanStart,
+			newIDField(block.ColumnTraceID), newIDField(block.ColumnSpanID), newIDField(block.ColumnParentSpanID),
+		}),
+		model.Metrics: slices.Concat(common, []*field{
+			newTextField("name", block.ColumnSeries, block.GetSeriesName),
+			newTextField("type", block.ColumnSeries, func(series []byte) []byte {
+				return []byte([...]string{"gauge", "sum", "histogram", "exponential_histogram", "summary"}[block.ParseSeries(series).Kind])
+			}),
+			newTextField("temporality", block.ColumnSeries, func(series []byte) []byte {
+				return []byte([...]string{"", "delta", "cumulative", ""}[min(block.ParseSeries(series).Temporality, block.Cumulative+1)])
+			}),
+			newTextField("unit", block.ColumnSeries, func(series []byte) []byte { return []byte(block.ParseSeries(series).Unit) }),
+			newColumnField(block.ColumnStartTime, formatTime),
+			newColumnField(block.ColumnValue, formatNumber), newColumnField(block.ColumnCount, formatNumber),
+			newColumnField(block.ColumnSum, formatNumber), newColumnField(block.ColumnMin, formatNumber),
+			newColumnField(block.ColumnMax, formatNumber),
+		}),
+	}
+}()
+
+// attributeList is a column whose values embed attributes.
+type attributeList struct {
+	column string
+	parse  func(encoded []byte) []block.Attribute
+}
+
+// findAttributeList returns the column that embeds the attribute fields with the given prefix. Span and log attributes
+// have none, because each is a column.
+func findAttributeList(signal model.Signal, prefix string) (attributeList, bool) {
+	if prefix == resourcePrefix {
+		return attributeList{block.ColumnOrigin, func(origin []byte) []block.Attribute { return block.ParseOrigin(origin).Attributes }}, true
+	}
+	return attributeList{block.ColumnSeries, func(series []byte) []block.Attribute { return block.ParseSeries(series).Attributes }},
+		signal == model.Metrics
+}
+
+// newAttributeField returns the field prefix+key. If isPath, key can also be a path into a map.
+func newAttributeField(signal model.Signal, prefix, key string, isPath bool) *field {
+	result := newField(prefix+key, formatAny)
+	if list, isEmbedded := findAttributeList(signal, prefix); isEmbedded {
+		result.layers = []layer{{list.column, func(stored block.Value, _ *[]byte) block.Value {
+			attributes := list.parse(stored.Bytes)
+			if value, found := block.FindAttribute(attributes, key); found &&
+				(isPath || slices.ContainsFunc(attributes, func(attribute block.Attribute) bool { return attribute.Key == key })) {
+				return value
+			}
+			return null
+		}}}
+		return result
+	}
+	for index := len(key) - 1; isPath && index >= 0; index-- {
+		if key[index] == '.' {
+			result.layers = append(result.layers, newPathLayer(prefix+key[:index], key[index+1:]))
+		}
+	}
+	result.layers = append(result.layers, layer{column: prefix + key})
+	return result
+}
+
+func newPathLayer(column, path string) layer {
+	return layer{column, func(stored block.Value, _ *[]byte) block.Value {
+		if value, found := stored.FindPath(path); found {
+			return value
+		}
+		return null
+	}}
+}
+
+func parseField(signal model.Signal, name string) (*field, error) {
+	var names []string
+	for _, intrinsic := range intrinsicFields[signal] {
+		if intrinsic.name == name {
+			return intrinsic, nil
+		}
+	}
+	for _, prefix := range []string{block.AttributePrefix, resourcePrefix} {
+		if key, found := strings.CutPrefix(name, prefix); found {
+			return newAttributeField(signal, prefix, key, true), nil
+		}
+	}
+	if path, found := strings.CutPrefix(name, FieldBody+"."); found && signal == model.Logs {
+		return newField(name, formatAny, newPathLayer(block.ColumnBody, path)), nil
+	}
+	for _, intrinsic := range intrinsicFields[signal] {
+		names = append(names, intrinsic.name)
+	}
+	return nil, model.Errorf(model.CodeInvalidArgument, "field=%q is not a field of signal=%s: expected %s, resource.<key> or attr.<key>",
+		name, signal, strings.Join(names, ", "))
+}
+
+// listAttributeFields returns a field for each attribute key with the given prefix that rows can have.
+func (e *Evaluator) listAttributeFields(source *block.Block, rows []uint32, prefix string) []*field {
+	keys := map[string]struct{}{}
+	if list, isEmbedded := findAttributeList(source.Signal, prefix); isEmbedded {
+		for _, encoded := range e.resolve(newRawField(list.column), source, rows).values[1:] {
+			for _, attribute := range list.parse(encoded.Bytes) {
+				keys[attribute.Key] = struct{}{}
+			}
+		}
+	} else {
+		for _, column := range source.GetAttributeColumns() {
+			keys[column.Name[len(prefix):]] = struct{}{}
+		}
+	}
+	var fields []*field
+	for key := range maps.Keys(keys) {
+		fields = append(fields, newAttributeField(source.Signal, prefix, key, false))
+	}
+	return fields
+}
+
+// newRawField returns the field of a Bytes column without the conversion to base64.
+func newRawField(column string) *field {
+	return newField(column, formatAny, layer{column, func(stored block.Value, _ *[]byte) block.Value { return newString(stored.Bytes) }})
+}

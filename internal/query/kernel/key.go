@@ -1,0 +1,174 @@
+package kernel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
+
+// A group key is a concatenation of values, encoded so that the byte order of keys is the order of result rows.
+// Each value starts with one of these tags.
+const (
+	tagNull byte = iota
+	tagFalse
+	tagTrue
+	tagNumber // The float64 in sortable form (8 bytes), its rounding error (2 bytes), and 1 for a float or 0.
+	tagString // The bytes, with 0x00 escaped as 0x00 0xff, and then 0x00 0x00.
+	tagNested // As tagString.
+	tagOmitted
+
+	signBit         = 1 << 63
+	errorOffset     = 1 << 15
+	numberSizeBytes = 11
+)
+
+func appendKeyValue(key []byte, value *block.Value) []byte {
+	switch {
+	case isNull(value):
+		return append(key, tagNull)
+	case value.Type == block.Bool:
+		return append(key, tagFalse+byte(value.Int&1))
+	case isNumber(value.Type):
+		return appendKeyNumber(append(key, tagNumber), getNumber(value).normalize())
+	case value.Type == block.Nested:
+		return appendKeyText(append(key, tagNested), value.Bytes)
+	default:
+		return appendKeyText(append(key, tagString), value.Bytes)
+	}
+}
+
+func appendKeyNumber(key []byte, value number) []byte {
+	sortable := math.Float64bits(value.toFloat())
+	if sortable&signBit != 0 {
+		sortable = ^sortable
+	} else {
+		sortable |= signBit
+	}
+	key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(key, sortable), uint16(value.getRoundingError()+errorOffset))
+	if value.isFloat {
+		return append(key, 1)
+	}
+	return append(key, 0)
+}
+
+func appendKeyText(key, text []byte) []byte {
+	for index := bytes.IndexByte(text, 0); index >= 0; index = bytes.IndexByte(text, 0) {
+		key, text = append(append(key, text[:index]...), 0, 0xff), text[index+1:]
+	}
+	return append(append(key, text...), 0, 0)
+}
+
+// splitKey returns the first encoded value of key and the remainder.
+func splitKey(key []byte) (first, remainder []byte) {
+	end := 1
+	switch {
+	case len(key) == 0:
+		return nil, nil
+	case key[0] == tagNumber:
+		end += numberSizeBytes
+	case key[0] == tagString || key[0] == tagNested:
+		end = bytes.Index(key[1:], []byte{0, 0}) + 3
+	}
+	end = min(end, len(key))
+	return key[:end], key[end:]
+}
+
+// decodeKeyValue decodes the first result of splitKey.
+func decodeKeyValue(encoded []byte) block.Value {
+	switch {
+	case len(encoded) == 1 && (encoded[0] == tagFalse || encoded[0] == tagTrue):
+		return block.NewBool(encoded[0] == tagTrue)
+	case len(encoded) == 1+numberSizeBytes && encoded[0] == tagNumber:
+		return decodeKeyNumber(encoded[1:])
+	case len(encoded) < 3:
+		return null
+	}
+	value := newString(encoded[1 : len(encoded)-2])
+	if bytes.IndexByte(value.Bytes, 0) >= 0 {
+		value.Bytes = bytes.ReplaceAll(value.Bytes, []byte{0, 0xff}, []byte{0})
+	}
+	if encoded[0] == tagNested {
+		value.Type = block.Nested
+	}
+	return value
+}
+
+func decodeKeyNumber(encoded []byte) block.Value {
+	sortable := binary.BigEndian.Uint64(encoded)
+	if sortable&signBit == 0 {
+		sortable = ^sortable
+	} else {
+		sortable &^= signBit
+	}
+	rounded, roundingError := math.Float64frombits(sortable), int64(binary.BigEndian.Uint16(encoded[8:]))-errorOffset
+	switch {
+	case encoded[10] == 1:
+		return block.NewFloat(rounded)
+	case rounded >= 1<<63:
+		return block.NewInt(roundingError + 1 + math.MaxInt64)
+	default:
+		return block.NewInt(int64(rounded) + roundingError)
+	}
+}
+
+// keySet numbers distinct byte strings in insertion order. The zero value is empty.
+type keySet struct {
+	keys  block.Dictionary
+	slots []uint64 // Open addressing: 32 bits of the hash, then the number plus 1. The length is a power of two.
+}
+
+const minSlotCount = 64
+
+func (s *keySet) reset() {
+	s.keys.Data, s.keys.Ends = s.keys.Data[:0], s.keys.Ends[:0]
+	s.slots = resizeAndClear(s.slots, minSlotCount)
+}
+
+// find returns the number of key. If there is none, slot is the argument for insert.
+func (s *keySet) find(key []byte) (number uint32, slot uint64, found bool) {
+	if s.slots == nil {
+		s.reset()
+	}
+	hash, mask := xxh3.Hash(key)>>32, uint64(len(s.slots)-1)
+	for index := hash & mask; ; index = (index + 1) & mask {
+		if s.slots[index] == 0 {
+			return 0, hash<<32 | index, false
+		}
+		if number = uint32(s.slots[index]) - 1; s.slots[index]>>32 == hash && bytes.Equal(s.keys.Get(number), key) {
+			return number, 0, true
+		}
+	}
+}
+
+func (s *keySet) insert(key []byte, slot uint64) uint32 {
+	number := s.keys.Append(key)
+	s.slots[uint32(slot)] = slot>>32<<32 | uint64(number+1)
+	if 2*s.keys.Len() <= len(s.slots) {
+		return number
+	}
+	grown := make([]uint64, 4*len(s.slots))
+	mask := uint64(len(grown) - 1)
+	for _, entry := range s.slots {
+		if entry != 0 {
+			index := entry >> 32 & mask
+			for grown[index] != 0 {
+				index = (index + 1) & mask
+			}
+			grown[index] = entry
+		}
+	}
+	s.slots = grown
+	return number
+}
+
+func (s *keySet) findOrInsert(key []byte) uint32 {
+	number, slot, found := s.find(key)
+	if !found {
+		number = s.insert(key, slot)
+	}
+	return number
+}

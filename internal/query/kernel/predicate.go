@@ -1,0 +1,334 @@
+package kernel
+
+import (
+	"bytes"
+	"encoding/hex"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// The operators of a Condition.
+const (
+	OpEqual          = "="
+	OpNotEqual       = "!="
+	OpLess           = "<"
+	OpLessOrEqual    = "<="
+	OpGreater        = ">"
+	OpGreaterOrEqual = ">="
+	OpIn             = "in"
+	OpContains       = "contains"
+	OpRegex          = "regex"
+	OpExists         = "exists"
+)
+
+// Condition is a filter with typed literals: any number of them for OpIn, and one for the other operators.
+type Condition struct {
+	Field    string
+	Op       string
+	Literals []block.Value
+}
+
+// Predicate is a compiled Condition. It is safe for concurrent use.
+type Predicate struct {
+	Condition
+	field *field
+	// The literals by type. A literal can have several types, such as "9007199254740993".
+	texts    [][]byte // Sorted.
+	numbers  []number // Sorted.
+	booleans []int64
+
+	acceptedOrders  [3]bool // Whether a value below, equal to or above the literal matches.
+	isComparison    bool    // The operator is one of <, <=, > and >=.
+	matchesNull     bool
+	matchText       func([]byte) bool // OpContains and OpRegex.
+	requiredStrings [][]byte
+}
+
+// CompilePredicate validates condition.
+func CompilePredicate(signal model.Signal, condition Condition) (*Predicate, error) {
+	conditionField, err := parseField(signal, condition.Field)
+	if err != nil {
+		return nil, err
+	}
+	p := &Predicate{Condition: condition, field: conditionField}
+	if condition.Op != OpIn && len(condition.Literals) != 1 {
+		return nil, p.newError("needs one value")
+	}
+	switch condition.Op {
+	case OpExists:
+		if condition.Literals[0].Type != block.Bool {
+			return nil, p.newError("takes no value, true or false")
+		}
+		p.matchesNull = condition.Literals[0].Int == 0
+		return p, nil
+	case OpContains, OpRegex:
+		return p, p.compileTextSearch()
+	case OpEqual, OpIn:
+		p.acceptedOrders[1] = true
+	case OpNotEqual:
+		p.acceptedOrders, p.matchesNull = [3]bool{true, false, true}, true
+	case OpLess, OpLessOrEqual:
+		p.acceptedOrders, p.isComparison = [3]bool{true, condition.Op == OpLessOrEqual, false}, true
+	case OpGreater, OpGreaterOrEqual:
+		p.acceptedOrders, p.isComparison = [3]bool{false, condition.Op == OpGreaterOrEqual, true}, true
+	default:
+		return nil, p.newError("is not supported: expected =, !=, <, <=, >, >=, in, contains, regex or exists")
+	}
+	return p, p.compileLiterals()
+}
+
+func (p *Predicate) newError(problem string) error {
+	return model.Errorf(model.CodeInvalidArgument, "filter on field=%q with op=%q %s", p.Field, p.Op, problem)
+}
+
+func (p *Predicate) compileTextSearch() error {
+	literal := p.Literals[0]
+	if literal.Type != block.String {
+		return p.newError("needs a string, not value=" + string(appendJSON(nil, literal)))
+	}
+	if p.Op == OpContains {
+		if p.field.format == formatLowercase {
+			literal.Bytes = bytes.ToLower(literal.Bytes)
+		}
+		p.matchText, p.requiredStrings = func(text []byte) bool { return bytes.Contains(text, literal.Bytes) }, [][]byte{literal.Bytes}
+		return nil
+	}
+	expression, err := regexp.Compile(string(literal.Bytes))
+	if err != nil {
+		return p.newError("has an invalid value: " + err.Error())
+	}
+	p.requiredStrings = listRequiredStrings(expression)
+	p.matchText = func(text []byte) bool {
+		for _, required := range p.requiredStrings {
+			if !bytes.Contains(text, required) {
+				return false
+			}
+		}
+		return expression.Match(text)
+	}
+	return nil
+}
+
+func (p *Predicate) compileLiterals() error {
+	for _, literal := range p.Literals {
+		switch {
+		case isNull(&literal) && p.isComparison:
+			return p.newError("needs a value")
+		case isNull(&literal):
+			p.matchesNull = p.Op != OpNotEqual
+		case literal.Type == block.Bool:
+			p.booleans = append(p.booleans, literal.Int)
+		case isNumber(literal.Type):
+			p.numbers = append(p.numbers, getNumber(&literal))
+		default:
+			if err := p.addStringLiteral(literal.Bytes); err != nil {
+				return err
+			}
+		}
+	}
+	if p.Field == FieldTraceID {
+		p.decodeTraceIDs()
+	}
+	slices.SortFunc(p.texts, bytes.Compare)
+	slices.SortFunc(p.numbers, compareNumbers)
+	if p.Op == OpEqual {
+		p.requiredStrings = p.texts
+	}
+	return nil
+}
+
+// addStringLiteral also adds the number that text stands for in a response, such as an integer beyond 2^53.
+func (p *Predicate) addStringLiteral(text []byte) error {
+	integer, integerErr := strconv.ParseInt(string(text), 10, 64)
+	float, floatErr := strconv.ParseFloat(string(text), 64)
+	switch valueFormat := p.field.format; {
+	case valueFormat == formatTime:
+		parsed, err := model.ParseTime(string(text))
+		if err != nil {
+			return p.newError("has an invalid value: " + err.Error())
+		}
+		p.numbers = append(p.numbers, number{bits: int64(parsed)})
+	case valueFormat == formatLowercase:
+		text = bytes.ToLower(text)
+	case integerErr == nil && (valueFormat == formatNumber || integer > MaxSafeInteger || integer < -MaxSafeInteger):
+		p.numbers = append(p.numbers, number{bits: integer})
+	case floatErr == nil && (valueFormat == formatNumber || slices.Contains([]string{"NaN", "Infinity", "-Infinity"}, string(text))):
+		p.numbers = append(p.numbers, number{int64(math.Float64bits(float)), true})
+	case valueFormat == formatNumber:
+		return p.newError("needs a number, not value=" + strconv.Quote(string(text)))
+	}
+	p.texts = append(p.texts, text)
+	return nil
+}
+
+var rawTraceIDField = newRawField(block.ColumnTraceID)
+
+// decodeTraceIDs makes the predicate compare stored bytes instead of converting every row to hexadecimal.
+func (p *Predicate) decodeTraceIDs() {
+	decoded := make([][]byte, len(p.texts))
+	for index, text := range p.texts {
+		var err error
+		if decoded[index], err = hex.AppendDecode(nil, text); err != nil {
+			return
+		}
+	}
+	p.texts, p.field = decoded, rawTraceIDField
+}
+
+// AppendColumns appends the names of the columns that the predicate reads.
+func (p *Predicate) AppendColumns(columns []string) []string { return p.field.appendColumns(columns) }
+
+// GetAcceptedStrings returns the sorted strings of which a string value must equal one. Trace IDs are 16 bytes.
+func (p *Predicate) GetAcceptedStrings() (accepted [][]byte, ok bool) {
+	isEquality := (p.Op == OpEqual || p.Op == OpIn) && !p.matchesNull
+	return p.texts, isEquality && (p.Field != FieldTraceID || p.field == rawTraceIDField)
+}
+
+// GetRequiredStrings returns strings that every matching String value contains. If there is one, null does not match.
+func (p *Predicate) GetRequiredStrings() [][]byte { return p.requiredStrings }
+
+// MayMatchIntegers reports whether a value in [low, high] can match, if the field is the Int column with its name.
+func (p *Predicate) MayMatchIntegers(low, high int64) bool {
+	if len(p.numbers) == 0 || p.Op == OpNotEqual || p.matchesNull || p.matchValue(&p.field.fallback) {
+		return true
+	}
+	if p.isComparison {
+		return p.matchNumber(number{bits: low}) || p.matchNumber(number{bits: high})
+	}
+	index, _ := slices.BinarySearchFunc(p.numbers, number{bits: low}, compareNumbers)
+	return index < len(p.numbers) && compareNumbers(p.numbers[index], number{bits: high}) <= 0
+}
+
+// MatchString reports whether the predicate accepts a String value.
+func (p *Predicate) MatchString(text string) bool {
+	value := block.NewString(text)
+	return p.matchValue(&value)
+}
+
+func (p *Predicate) matchValue(value *block.Value) bool {
+	switch {
+	case isNull(value):
+		return p.matchesNull
+	case p.Op == OpExists:
+		return !p.matchesNull
+	case value.Type == block.String && p.matchText != nil:
+		return p.matchText(value.Bytes)
+	case value.Type == block.String:
+		return matchOrdered(p, p.texts, value.Bytes, bytes.Compare)
+	case isNumber(value.Type):
+		return p.matchNumber(getNumber(value))
+	case value.Type == block.Bool:
+		return !p.isComparison && p.matchText == nil && slices.Contains(p.booleans, value.Int) != (p.Op == OpNotEqual)
+	case value.Type == block.Bytes:
+		return p.MatchString(value.String())
+	case value.IsArray():
+		for element := range value.Elements() {
+			if p.matchValue(&element) {
+				return true
+			}
+		}
+		return false
+	case p.matchText != nil:
+		return p.matchText(appendJSON(nil, *value))
+	default:
+		return p.Op == OpNotEqual
+	}
+}
+
+func (p *Predicate) matchNumber(value number) bool {
+	switch {
+	case p.Op == OpExists:
+		return !p.matchesNull
+	case p.isComparison && (value.isNaN() || (len(p.numbers) == 1 && p.numbers[0].isNaN())):
+		return false
+	default:
+		return matchOrdered(p, p.numbers, value, compareNumbers)
+	}
+}
+
+// matchOrdered compares value with the sorted literals of its type.
+func matchOrdered[Value any](p *Predicate, literals []Value, value Value, compare func(a, b Value) int) bool {
+	switch len(literals) {
+	case 0:
+		return p.Op == OpNotEqual
+	case 1:
+		return p.acceptedOrders[compare(value, literals[0])+1]
+	default:
+		_, found := slices.BinarySearchFunc(literals, value, compare)
+		return found
+	}
+}
+
+// Filter removes from rows those that p does not match, and returns the shortened slice.
+func (e *Evaluator) Filter(p *Predicate, source *block.Block, rows []uint32) []uint32 {
+	return compact(rows, e.match(p, source, rows))
+}
+
+// compact removes the elements of rows for which isKept is false.
+func compact[Row any](rows []Row, isKept []bool) []Row {
+	keptCount := 0
+	for position, row := range rows {
+		rows[keptCount] = row
+		if isKept[position] {
+			keptCount++
+		}
+	}
+	return rows[:keptCount]
+}
+
+// match returns, by position in rows, whether p matches. The result is valid until the next call.
+func (e *Evaluator) match(p *Predicate, source *block.Block, rows []uint32) []bool {
+	if _, isNumeric := findNumberColumns(p.field, source); isNumeric && !p.matchesNull {
+		e.resolveNumbers(p.field, source, rows, &e.numbers)
+		e.matches = resizeAndClear(e.matches, len(rows))
+		matchNumbers(p, &e.numbers, e.matches)
+		return e.matches
+	}
+	return e.matchVector(e.resolve(p.field, source, rows), p.matchValue)
+}
+
+func matchNumbers(p *Predicate, input *numbers, matches []bool) {
+	if len(p.numbers) != 1 || p.numbers[0].isFloat {
+		for index, value := range input.values {
+			matches[input.positions[index]] = p.matchNumber(value)
+		}
+		return
+	}
+	literal, accepted := p.numbers[0].bits, p.acceptedOrders
+	for index, value := range input.values {
+		isMatch := accepted[1]
+		if value.bits < literal {
+			isMatch = accepted[0]
+		}
+		if value.bits > literal {
+			isMatch = accepted[2]
+		}
+		if value.isFloat {
+			isMatch = p.matchNumber(value)
+		}
+		matches[input.positions[index]] = isMatch
+	}
+}
+
+func (e *Evaluator) matchVector(resolved vector, matchValue func(*block.Value) bool) []bool {
+	e.matches = resize(e.matches, len(resolved.ids)+len(resolved.values))
+	rowMatches, valueMatches := e.matches[:len(resolved.ids)], e.matches[len(resolved.ids):]
+	for id := range resolved.values {
+		valueMatches[id] = matchValue(&resolved.values[id])
+	}
+	for position, id := range resolved.ids {
+		rowMatches[position] = valueMatches[id]
+	}
+	return rowMatches
+}
+
+// FilterEncoded removes from rows those whose value in a dense Bytes column, such as the origin, match rejects.
+func (e *Evaluator) FilterEncoded(column string, match func(encoded []byte) bool, source *block.Block, rows []uint32) []uint32 {
+	resolved := e.resolve(newRawField(column), source, rows)
+	return compact(rows, e.matchVector(resolved, func(value *block.Value) bool { return !isNull(value) && match(value.Bytes) }))
+}

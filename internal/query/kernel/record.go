@@ -1,0 +1,148 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// A record key is the record's time, source, ordinal and a hash of its JSON, encoded so that byte order is record
+// order. Records with equal keys are indistinguishable. Its prefix, without the hash, needs only KeyColumns.
+const contentHashBytes = 16
+
+// KeyColumns lists the columns that BuildKeyPrefixes reads.
+var KeyColumns = []string{block.ColumnTime, block.ColumnOrigin, block.ColumnOrdinal}
+
+// MinRecordKeyBytes is the length of the shortest record key.
+const MinRecordKeyBytes = 8 + 2 + 8 + contentHashBytes
+
+// BuildKeyPrefixes returns the key prefix of each row, by position.
+func (e *Evaluator) BuildKeyPrefixes(source *block.Block, rows []uint32) *block.Dictionary {
+	var prefixes block.Dictionary
+	var prefix []byte
+	times, ordinals := source.GetTimes(), source.FindColumn(block.ColumnOrdinal, block.Int)
+	sources := e.resolve(sourceField, source, rows)
+	for position, row := range rows {
+		prefix = binary.BigEndian.AppendUint64(prefix[:0], uint64(times[row])^signBit)
+		prefix = appendKeyText(prefix, sources.values[sources.ids[position]].Bytes)
+		prefix = binary.BigEndian.AppendUint64(prefix, uint64(ordinals.GetRowInt(int(row))))
+		prefixes.Append(prefix)
+	}
+	return &prefixes
+}
+
+// BuildRecordKey returns the key of a record with the given key prefix and JSON.
+func BuildRecordKey(prefix, encoded []byte) []byte {
+	hash := xxh3.Hash128(encoded).Bytes()
+	return slices.Concat(prefix, hash[:])
+}
+
+// GetKeyPrefix returns the prefix of a record key.
+func GetKeyPrefix(key []byte) []byte { return key[:len(key)-contentHashBytes] }
+
+// GetKeyTime returns the time of a record key.
+func GetKeyTime(key []byte) int64 { return int64(binary.BigEndian.Uint64(key) ^ signBit) }
+
+// Projection selects the fields of records. It is safe for concurrent use.
+type Projection struct {
+	fields     []*field
+	isComplete bool // Records also have all attributes, buckets, events, links and exemplars.
+}
+
+// CompileProjection returns the Projection of time and the named fields, or of whole records if there are no names.
+func CompileProjection(signal model.Signal, names []string) (*Projection, error) {
+	if len(names) == 0 {
+		return &Projection{fields: intrinsicFields[signal], isComplete: true}, nil
+	}
+	p := &Projection{}
+	for _, name := range slices.Concat([]string{FieldTime}, names) {
+		parsed, err := parseField(signal, name)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(p.fields, func(f *field) bool { return f.name == name }) {
+			p.fields = append(p.fields, parsed)
+		}
+	}
+	return p, nil
+}
+
+// ListColumns returns the names of the columns that EncodeRecords reads. A name that ends in "*" is a prefix.
+func (p *Projection) ListColumns() []string {
+	var columns []string
+	for _, projected := range p.fields {
+		columns = projected.appendColumns(columns)
+	}
+	if p.isComplete {
+		columns = append(columns, block.AttributePrefix+"*", block.ColumnBuckets, block.ColumnExtra, block.ColumnFlags)
+	}
+	return columns
+}
+
+// EncodeRecords returns the JSON object of each row, by position. Null fields are omitted.
+func (e *Evaluator) EncodeRecords(p *Projection, source *block.Block, rows []uint32) [][]byte {
+	const initialCapacityBytes = 512
+	records := make([][]byte, len(rows))
+	for position := range records {
+		records[position] = append(make([]byte, 0, initialCapacityBytes), '{')
+	}
+	for _, projected := range p.fields {
+		appendMembers(records, e.resolve(projected, source, rows), projected.appendMember)
+	}
+	if p.isComplete {
+		e.appendAttributes(records, source, rows)
+		for position, row := range rows {
+			records[position] = appendDetails(records[position], source, int(row))
+		}
+	}
+	for position := range records {
+		records[position] = closeContainer(records[position], '}')
+	}
+	return records
+}
+
+// appendMembers appends to each record the members of its value, which it encodes once per distinct value.
+func appendMembers(records [][]byte, resolved vector, appendMember func([]byte, block.Value) []byte) {
+	var members block.Dictionary
+	for id := range resolved.values {
+		if !isNull(&resolved.values[id]) {
+			members.Data = appendMember(members.Data, resolved.values[id])
+		}
+		members.Append(nil)
+	}
+	for position, id := range resolved.ids {
+		records[position] = append(records[position], members.Get(id)...)
+	}
+}
+
+func (e *Evaluator) appendAttributes(records [][]byte, source *block.Block, rows []uint32) {
+	for _, prefix := range []string{resourcePrefix, block.AttributePrefix} {
+		if list, isEmbedded := findAttributeList(source.Signal, prefix); isEmbedded {
+			appendMembers(records, e.resolve(newRawField(list.column), source, rows), func(buffer []byte, encoded block.Value) []byte {
+				return appendAttributeMembers(buffer, prefix, list.parse(encoded.Bytes))
+			})
+		}
+	}
+	columns := source.GetAttributeColumns()
+	for index := range columns {
+		name := append(AppendJSONString(nil, columns[index].Name), ':')
+		positions, valueIndexes := e.locate(&columns[index], rows)
+		for match, position := range positions {
+			records[position] = append(appendJSON(append(records[position], name...), columns[index].GetValue(int(valueIndexes[match]))), ',')
+		}
+	}
+}
+
+// appendAttributeMembers omits an attribute that repeats the key before it.
+func appendAttributeMembers(buffer []byte, prefix string, attributes []block.Attribute) []byte {
+	for index, attribute := range attributes {
+		if index == 0 || attribute.Key != attributes[index-1].Key {
+			buffer = append(appendJSON(append(AppendJSONString(buffer, prefix+attribute.Key), ':'), attribute.Value), ',')
+		}
+	}
+	return buffer
+}

@@ -1,0 +1,44 @@
+package query
+
+import (
+	"context"
+	"math"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// NewMemoryEngine returns an Engine over blocks, without a cluster. Its snapshots need only ID and Tenant.
+func NewMemoryEngine(blocks []*block.Block) *Engine {
+	store := &memoryStore{state: catalog.NewState(), blocks: blocks}
+	return NewEngine(Options{Catalog: store, Logs: store})
+}
+
+// memoryEpoch replaces the nil Epoch of a memory engine's snapshot.
+var memoryEpoch = &catalog.Epoch{OldestUnflushed: []int64{math.MinInt64}}
+
+// memoryStore presents blocks as the one log range of every plan.
+type memoryStore struct {
+	state  *catalog.State
+	blocks []*block.Block
+}
+
+func (s *memoryStore) BuildPlan(context.Context, *catalog.Epoch, catalog.Selector) (catalog.Plan, error) {
+	return catalog.Plan{LogRanges: []model.LogRange{{Through: 1}}}, nil
+}
+
+func (s *memoryStore) State() *catalog.State { return s.state }
+
+func (s *memoryStore) Sync(context.Context) error { return nil }
+
+func (s *memoryStore) ReadLog(_ context.Context, _ model.LogRange, tenant string, signal model.Signal) ([]shard.Rows, error) {
+	var rows []shard.Rows
+	for _, stored := range s.blocks {
+		if stored.Tenant == tenant && stored.Signal == signal {
+			rows = append(rows, shard.Rows{Block: stored, EndRow: stored.RowCount})
+		}
+	}
+	return rows, nil
+}

@@ -1,0 +1,126 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// suspicionDuration is how long a node is avoided after a failed call. The catalog reports a dead node before it ends.
+const suspicionDuration = 3 * time.Second
+
+// placement chooses the node for a unit or service. All nodes choose alike, so that each value is cached once.
+type placement struct {
+	catalog Catalog
+
+	mutex    sync.Mutex
+	failures map[model.NodeID]time.Time
+}
+
+func newPlacement(source Catalog) *placement {
+	return &placement{catalog: source, failures: map[model.NodeID]time.Time{}}
+}
+
+func (p *placement) reportFailure(node model.NodeID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.failures[node] = time.Now()
+}
+
+// candidate is a node that can execute tasks.
+type candidate struct {
+	model.Peer
+	isHealthy bool
+}
+
+// listCandidates returns the nodes that store data, except those in excluded.
+func (p *placement) listCandidates(excluded []model.NodeID) []candidate {
+	nodes := p.catalog.State().ListNodes()
+	candidates := make([]candidate, 0, len(nodes))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for node, failedAt := range p.failures {
+		if time.Since(failedAt) > suspicionDuration {
+			delete(p.failures, node)
+		}
+	}
+	for _, node := range nodes {
+		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !slices.Contains(excluded, node.ID) {
+			_, isSuspected := p.failures[node.ID]
+			candidates = append(candidates, candidate{node.Peer, node.Up && !isSuspected})
+		}
+	}
+	return candidates
+}
+
+// computeScore is the rendezvous hash of key on the node, with a bit above it for each of health and preference.
+func (c candidate) computeScore(key uint64, isPreferred bool) uint64 {
+	score := key ^ uint64(c.ID)*0x9e3779b97f4a7c15
+	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
+	score = (score ^ score>>27) * 0x94d049bb133111eb
+	score = (score ^ score>>31) >> 2
+	if c.isHealthy {
+		score |= 1 << 63
+	}
+	if isPreferred {
+		score |= 1 << 62
+	}
+	return score
+}
+
+// chooseNode returns the best candidate that can read u: a node with a copy, or any node for an object.
+// A shard's leader is preferred, because it alone has the log range decoded.
+func (p *placement) chooseNode(u *unit, candidates []candidate) (chosen model.Peer, found bool) {
+	state := p.catalog.State()
+	var bestScore uint64
+	consider := func(node candidate, key uint64, isPreferred bool) {
+		if score := node.computeScore(key, isPreferred); !found || score > bestScore {
+			chosen, bestScore, found = node.Peer, score, true
+		}
+	}
+	if u.Part == 0 {
+		replicas := state.GetShard(u.Log.Shard)
+		for _, node := range candidates {
+			isReplica := slices.Contains(replicas.Voters, node.ID) || replicas.Leader == node.ID ||
+				(len(replicas.Voters) == 0 && slices.Contains(replicas.DesiredNodes, node.ID))
+			if isReplica || replicas.FlushedIndex >= u.Log.Through {
+				consider(node, uint64(u.Log.Shard), node.ID == replicas.Leader)
+			}
+		}
+		return chosen, found
+	}
+	entry := u.findEntry(state)
+	if entry == nil {
+		return chosen, false
+	}
+	hasObject := slices.ContainsFunc(entry.Locations, isCold)
+	for _, node := range candidates {
+		hasCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool { return location.Node == node.ID })
+		if hasCopy || hasObject {
+			consider(node, uint64(u.Part), hasCopy)
+		}
+	}
+	return chosen, found
+}
+
+// ListHomeNodes returns the nodes in their order of preference for caching the summaries of service. Those that are
+// down come last. Any node gives the same answers. A memory engine returns one zero Peer.
+func (e *Engine) ListHomeNodes(tenant, service string) []model.Peer {
+	candidates := e.placement.listCandidates(nil)
+	if len(candidates) == 0 {
+		return []model.Peer{{}}
+	}
+	key := xxh3.HashStringSeed(service, xxh3.HashString(tenant))
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.computeScore(key, false), a.computeScore(key, false)) })
+	peers := make([]model.Peer, len(candidates))
+	for index := range candidates {
+		peers[index] = candidates[index].Peer
+	}
+	return peers
+}

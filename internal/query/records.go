@@ -1,0 +1,199 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// record is a row and its position in the total order.
+type record struct {
+	key     []byte
+	encoded []byte
+}
+
+func (p *page) compareKeys(a, b []byte) int {
+	if p.Descending {
+		return bytes.Compare(b, a)
+	}
+	return bytes.Compare(a, b)
+}
+
+// newRecordSelection has room for the page and for the records of previous pages that are identical to its first.
+func (p *page) newRecordSelection() *kernel.Selection[record] {
+	return kernel.NewSelection(p.Limit+p.SkipCount, func(a, b record) int { return p.compareKeys(a.key, b.key) })
+}
+
+func encodeRecords(records []record) []byte {
+	sizeBytes := 0
+	for _, r := range records {
+		sizeBytes += len(r.key) + len(r.encoded) + 8
+	}
+	payload := make([]byte, 0, sizeBytes+8*int(counterCount))
+	for _, r := range records {
+		payload = wire.AppendBytes(wire.AppendBytes(payload, r.key), r.encoded)
+	}
+	return payload
+}
+
+func decodeRecords(payload []byte, visit func(record)) error {
+	reader := wire.NewReader(payload)
+	for len(reader.Remaining()) > 0 {
+		if decoded := (record{reader.ReadBytes(), reader.ReadBytes()}); len(decoded.key) >= kernel.MinRecordKeyBytes {
+			visit(decoded)
+		} else {
+			reader.Fail()
+		}
+	}
+	return reader.Err()
+}
+
+// listRecords returns a page of records. If more follow, nextKey and nextSkipCount locate the next page.
+func (c *coordinator) listRecords(
+	ctx context.Context, times model.TimeRange, requested page,
+) (rows []Row, nextKey []byte, nextSkipCount int, err error) {
+	extended := requested
+	extended.Limit++ // One more row shows whether another page follows.
+	if len(requested.AfterKey) > 0 {
+		times = requested.restrictRanks(times, requested.toRank(kernel.GetKeyTime(requested.AfterKey)), math.MaxInt64)
+	}
+	payload, err := c.fetchRecords(ctx, times, extended)
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	rows, nextKey = []Row{}, requested.AfterKey
+	hasMore := false
+	err = decodeRecords(payload, func(r record) {
+		isRepeat := bytes.Equal(r.key, nextKey)
+		if len(rows) == requested.Limit {
+			hasMore = true
+			return
+		}
+		if !isRepeat {
+			nextKey, nextSkipCount = r.key, 0
+		}
+		if nextSkipCount++; nextSkipCount > requested.SkipCount || !bytes.Equal(r.key, requested.AfterKey) {
+			rows = append(rows, Row{JSON: r.encoded, Time: model.Time(kernel.GetKeyTime(r.key))})
+		}
+	})
+	if !hasMore {
+		return rows, nil, 0, err
+	}
+	return rows, nextKey, nextSkipCount, err
+}
+
+// fetchRecords returns the encoded first records at or after requested.AfterKey, in order. They are cached by the
+// times that they span, so that windows which start with the same records share them.
+func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, requested page) ([]byte, error) {
+	units, err := c.planUnits(ctx, c.program.buildSelector(c.tenant, times))
+	if err != nil {
+		return nil, err
+	}
+	if times, units, err = c.narrowToFirstRows(ctx, times, units, requested); err != nil || len(units) == 0 {
+		return nil, err
+	}
+	ranges := []model.TimeRange{times}
+	key := resultKey{
+		kind: taskListRecords, tenant: c.tenant, computation: xxh3.Hash128(append(wire.Marshal(requested), c.program.encoded...)),
+		times: times, units: hashUnits(units, ranges)[0],
+	}
+	return c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+		responses, err := c.dispatch(ctx, task{Kind: taskListRecords, Units: units, Ranges: ranges, Page: requested})
+		selection := requested.newRecordSelection()
+		for _, received := range responses {
+			if err == nil {
+				err = decodeRecords(received.payload, func(r record) { selection.Add(r) })
+			}
+		}
+		payload := encodeRecords(selection.ListSorted())
+		return payload, int64(cap(payload)), err
+	})
+}
+
+// listRecords answers taskListRecords with the first records at or after Page.AfterKey.
+func (w *worker) listRecords(ctx context.Context) ([]byte, error) {
+	chunks, err := w.listAllChunks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	selection := w.Page.newRecordSelection()
+	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+		records, err := w.buildRecords(ctx, evaluator, c)
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		var retainedBytes int64
+		for _, r := range records {
+			if w.isAtOrAfterCursor(r.key, w.Page.AfterKey) && selection.Add(r) {
+				retainedBytes += int64(cap(r.key) + cap(r.encoded))
+			}
+		}
+		return w.memory.reserve(retainedBytes)
+	})
+	return encodeRecords(selection.ListSorted()), err
+}
+
+func (w *worker) isAtOrAfterCursor(key, cursorKey []byte) bool {
+	return len(cursorKey) == 0 || w.Page.compareKeys(key, cursorKey) >= 0
+}
+
+// buildRecords returns the records of a chunk that can be on the page.
+func (w *worker) buildRecords(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]record, error) {
+	_, rows, err := w.selectRows(ctx, evaluator, c, w.program, w.Ranges)
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	if len(rows) > w.Page.Limit {
+		if rows, err = w.keepFirstKeys(ctx, evaluator, c, rows); err != nil || len(rows) == 0 {
+			return nil, err
+		}
+	}
+	source, rows, err := w.loadRows(ctx, c, slices.Concat(kernel.KeyColumns, w.program.projection.ListColumns()), rows)
+	if err != nil {
+		return nil, err
+	}
+	prefixes := evaluator.BuildKeyPrefixes(source, rows)
+	records := make([]record, len(rows))
+	for position, encoded := range evaluator.EncodeRecords(w.program.projection, source, rows) {
+		records[position] = record{kernel.BuildRecordKey(prefixes.Get(uint32(position)), encoded), encoded}
+	}
+	return records, nil
+}
+
+// keepFirstKeys removes the rows whose key prefix places them before the cursor or after the page.
+func (w *worker) keepFirstKeys(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, rows []uint32) ([]uint32, error) {
+	source, err := w.loadColumns(ctx, c, kernel.KeyColumns)
+	if err != nil {
+		return nil, err
+	}
+	var cursorPrefix []byte
+	if len(w.Page.AfterKey) > 0 {
+		cursorPrefix = kernel.GetKeyPrefix(w.Page.AfterKey)
+	}
+	prefixes := evaluator.BuildKeyPrefixes(source, rows)
+	selection := kernel.NewSelection(w.Page.Limit, w.Page.compareKeys)
+	for position := range uint32(len(rows)) {
+		if prefix := prefixes.Get(position); w.isAtOrAfterCursor(prefix, cursorPrefix) && !bytes.Equal(prefix, cursorPrefix) {
+			selection.Add(prefix)
+		}
+	}
+	first, kept := selection.ListSorted(), rows[:0]
+	for position, row := range rows {
+		prefix := prefixes.Get(uint32(position))
+		if w.isAtOrAfterCursor(prefix, cursorPrefix) && (len(first) < w.Page.Limit || w.Page.compareKeys(prefix, first[len(first)-1]) <= 0) {
+			kept = append(kept, row)
+		}
+	}
+	return kept, nil
+}

@@ -1,0 +1,160 @@
+package query
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	// scanResponseBytes is the size at which a node stops reading further blocks and returns them as unread.
+	scanResponseBytes = 16 << 20
+	scanBatchUnits    = 512
+)
+
+// Scan calls visit, from one goroutine at a time and in no particular order, with blocks that together hold each
+// selected row once. visit may retain the blocks.
+func (e *Engine) Scan(ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(*block.Block) error) error {
+	conditions, err := convertFilters(request.Filter)
+	if err != nil {
+		return err
+	}
+	columns := []string{"*"}
+	if request.Columns != nil {
+		columns = slices.Concat(request.Columns, []string{block.ColumnTime, block.ColumnOrigin, block.ColumnSeries})
+	}
+	compiled, err := e.compileProgram(shape{
+		Signal: request.Signal, Conditions: conditions, Columns: columns, Distinct: request.Distinct,
+		Selector: request.Selector, SelectorArgument: request.SelectorArgument,
+	})
+	if err != nil {
+		return err
+	}
+	c := e.newCoordinator(snapshot, compiled)
+	defer c.memory.releaseAll()
+	times := request.Times
+	units, err := c.planUnits(ctx, compiled.buildSelector(snapshot.Tenant, times))
+	if err == nil && request.Limit > 0 {
+		times, units, err = c.narrowToFirstRows(ctx, times, units, page{Limit: request.Limit, Descending: request.Descending})
+	}
+	for err == nil && len(units) > 0 {
+		batch := units[:min(len(units), scanBatchUnits)]
+		var unread []unit
+		unread, err = c.scanBatch(ctx, batch, times, visit)
+		units = append(unread, units[len(batch):]...)
+		c.memory.releaseAll()
+	}
+	return err
+}
+
+// scanBatch returns what remains to be read of units.
+func (c *coordinator) scanBatch(ctx context.Context, units []unit, times model.TimeRange, visit func(*block.Block) error) ([]unit, error) {
+	responses, err := c.dispatch(ctx, task{Kind: taskScan, Units: units, Ranges: []model.TimeRange{times}})
+	if err != nil {
+		return nil, err
+	}
+	var unread []unit
+	for _, received := range responses {
+		reader := wire.NewReader(received.payload)
+		for _, remaining := range received.units {
+			if remaining.Blocks = make([]int, reader.ReadCount()); len(remaining.Blocks) == 0 {
+				continue
+			}
+			for index := range remaining.Blocks {
+				remaining.Blocks[index] = int(reader.ReadUvarint())
+			}
+			if slices.Sort(remaining.Blocks); remaining.Part == 0 {
+				remaining.Blocks = nil
+			}
+			unread = append(unread, remaining)
+		}
+		for len(reader.Remaining()) > 0 {
+			decoded, err := block.Decode(reader.ReadBytes())
+			if err == nil {
+				err = visit(decoded)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if err := reader.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return unread, nil
+}
+
+// scanProgress decides which chunks a scan task reads. It reads a log range whole or not at all, because its chunks
+// differ between replicas.
+type scanProgress struct {
+	mutex        sync.Mutex
+	isStarted    []bool  // By unit.
+	unreadBlocks [][]int // By unit.
+	blocks       [][]byte
+	sizeBytes    int
+}
+
+func (p *scanProgress) claimChunk(c *chunk, isLogRange bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.sizeBytes >= scanResponseBytes && !(isLogRange && p.isStarted[c.unitIndex]) {
+		p.unreadBlocks[c.unitIndex] = append(p.unreadBlocks[c.unitIndex], c.blockIndex)
+		return false
+	}
+	p.isStarted[c.unitIndex] = true
+	return true
+}
+
+func (p *scanProgress) addBlock(encoded []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.blocks, p.sizeBytes = append(p.blocks, encoded), p.sizeBytes+len(encoded)
+}
+
+// scan answers taskScan with the unread blocks of each unit, and then the selected rows of the others.
+func (w *worker) scan(ctx context.Context) ([]byte, error) {
+	chunks, err := w.listAllChunks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	progress := scanProgress{isStarted: make([]bool, len(w.Units)), unreadBlocks: make([][]int, len(w.Units))}
+	isRequested := func(name string) bool {
+		return name != block.ColumnLogIndex && matchColumnName(w.program.Columns, name)
+	}
+	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+		if !progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
+			return nil
+		}
+		source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, w.program.Columns)
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		if source = source.Project(isRequested); len(rows) < source.RowCount {
+			source = source.Take(rows)
+		}
+		encoded := source.AppendEncoded(nil)
+		progress.addBlock(encoded)
+		return w.memory.reserve(2 * int64(len(encoded)))
+	})
+	if err != nil {
+		return nil, err
+	}
+	payload := make([]byte, 0, progress.sizeBytes+binary.MaxVarintLen32*(len(w.Units)+len(chunks))+8*int(counterCount))
+	for _, blockIndexes := range progress.unreadBlocks {
+		payload = binary.AppendUvarint(payload, uint64(len(blockIndexes)))
+		for _, blockIndex := range blockIndexes {
+			payload = binary.AppendUvarint(payload, uint64(blockIndex))
+		}
+	}
+	for _, encoded := range progress.blocks {
+		payload = wire.AppendBytes(payload, encoded)
+	}
+	return payload, nil
+}

@@ -1,0 +1,181 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+// selectRows returns the ascending rows of a chunk that p selects in ranges, and the chunk's block with at least
+// its time column. The rows are in a buffer of evaluator, and valid until its next use here.
+func (w *worker) selectRows(
+	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program, ranges []model.TimeRange,
+) (*block.Block, []uint32, error) {
+	columns := p.filterColumns
+	if c.mask.Through != 0 {
+		columns = append(slices.Clip(columns), block.ColumnLogIndex)
+	}
+	source, err := w.loadColumns(ctx, c, columns)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows := evaluator.RowBuffer[:0]
+	for _, selected := range c.rowRanges {
+		rows = append(rows, block.GetRowSequence(selected.end)[selected.first:]...)
+	}
+	evaluator.RowBuffer = rows
+	w.statistics.add(CounterScannedRows, int64(len(rows)))
+	if first, end := findOverlappingRanges(ranges, c.times); end-first != 1 || ranges[first].Intersect(c.times) != c.times {
+		rows = filterRanges(source.GetTimes(), rows, ranges[first:end])
+	}
+	if c.mask.Through != 0 {
+		entries := model.TimeRange{Start: int64(c.mask.After) + 1, End: int64(c.mask.Through) + 1}
+		rows = filterRanges(source.FindColumn(block.ColumnLogIndex, block.Int).ExpandInts(0, source.RowCount), rows, []model.TimeRange{entries})
+	}
+	if c.memtable != nil {
+		rows = applyPredicates(evaluator, p.servicePredicates, source, rows)
+	}
+	rows = applySelector(evaluator, p, source, applyPredicates(evaluator, p.columnPredicates, source, rows))
+	if c.memtable != nil || len(p.bodyPredicates) == 0 {
+		return source, applyPredicates(evaluator, p.bodyPredicates, source, rows), nil
+	}
+	rows, err = filterPartBodies(ctx, evaluator, c, p.bodyPredicates, rows)
+	return source, rows, err
+}
+
+// filterRanges keeps the rows whose value is in one of the sorted and disjoint ranges.
+func filterRanges(values []int64, rows []uint32, ranges []model.TimeRange) []uint32 {
+	if len(ranges) == 0 {
+		return rows[:0]
+	}
+	start, width := ranges[0].Start, uint64(ranges[len(ranges)-1].End-ranges[0].Start)
+	keptCount := 0
+	for _, row := range rows {
+		rows[keptCount] = row
+		if uint64(values[row]-start) < width {
+			keptCount++
+		}
+	}
+	rows = rows[:keptCount]
+	for index := 1; index < len(ranges); index++ {
+		if gap := (model.TimeRange{Start: ranges[index-1].End, End: ranges[index].Start}); !gap.IsEmpty() {
+			rows = slices.DeleteFunc(rows, func(row uint32) bool { return gap.Contains(values[row]) })
+		}
+	}
+	return rows
+}
+
+func applyPredicates(evaluator *kernel.Evaluator, predicates []*kernel.Predicate, source *block.Block, rows []uint32) []uint32 {
+	for _, predicate := range predicates {
+		if len(rows) > 0 {
+			rows = evaluator.Filter(predicate, source, rows)
+		}
+	}
+	return rows
+}
+
+// applySelector evaluates each function once per distinct argument.
+func applySelector(evaluator *kernel.Evaluator, p *program, source *block.Block, rows []uint32) []uint32 {
+	if p.selector.MatchSeries != nil {
+		rows = evaluator.FilterEncoded(block.ColumnSeries, p.selector.MatchSeries, source, rows)
+	}
+	if p.selector.MatchOrigin != nil {
+		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
+	}
+	if p.selector.MatchPair == nil {
+		return rows
+	}
+	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
+	return filterPairs(source, rows, func(row uint32) bool {
+		return p.selector.MatchPair(origins.GetRowBytes(int(row)), series.GetRowBytes(int(row)))
+	}, true)
+}
+
+// filterPairs calls match with the first row of each (origin, series) pair. It keeps that row if the result is true,
+// and the pair's later rows if keepRepeats is true as well.
+func filterPairs(source *block.Block, rows []uint32, match func(row uint32) bool, keepRepeats bool) []uint32 {
+	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
+	results := map[uint64]bool{}
+	previousPair, previousResult := ^uint64(0), false
+	return slices.DeleteFunc(rows, func(row uint32) bool {
+		pair := uint64(origins.Codes[row]) << 32
+		if series != nil {
+			pair |= uint64(series.Codes[row])
+		}
+		isRepeat := pair == previousPair
+		if !isRepeat {
+			if previousResult, isRepeat = results[pair]; !isRepeat {
+				previousResult = match(row)
+				results[pair] = previousResult
+			}
+			previousPair = pair
+		}
+		return !previousResult || (isRepeat && !keepRepeats)
+	})
+}
+
+// filterPartBodies searches the encoded bodies where it can, and rebuilds only those that remain undecided.
+func filterPartBodies(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, predicates []*kernel.Predicate, rows []uint32) ([]uint32, error) {
+	const minSearchedRowDivisor = 32 // Fewer rows are cheaper to rebuild than to search the whole block.
+	var undecided []*kernel.Predicate
+	for _, predicate := range predicates {
+		required, info := predicate.GetRequiredStrings(), c.getInfo()
+		if predicate.Field != kernel.FieldBody || len(required) == 0 || len(required[0]) == 0 || !hasOnlyStringBodies(info) ||
+			len(rows) <= info.RowCount/minSearchedRowDivisor {
+			undecided = append(undecided, predicate)
+			continue
+		}
+		matches, err := c.reader.SearchBodies(ctx, c.blockIndex, required[0])
+		if err != nil {
+			return nil, err
+		}
+		if rows = intersectRows(rows, matches); predicate.Op != kernel.OpContains {
+			undecided = append(undecided, predicate)
+		}
+	}
+	if len(undecided) == 0 || len(rows) == 0 {
+		return rows, nil
+	}
+	bodies, err := c.reader.ReadRows(ctx, c.blockIndex, []string{block.ColumnBody}, rows)
+	if err != nil {
+		return nil, err
+	}
+	positions := applyPredicates(evaluator, undecided, bodies, slices.Clone(block.GetRowSequence(len(rows))))
+	for index, position := range positions {
+		rows[index] = rows[position]
+	}
+	return rows[:len(positions)], nil
+}
+
+// intersectRows removes from rows those that are not in others. Both are ascending.
+func intersectRows(rows, others []uint32) []uint32 {
+	return slices.DeleteFunc(rows, func(row uint32) bool {
+		for len(others) > 0 && others[0] < row {
+			others = others[1:]
+		}
+		return len(others) == 0 || others[0] != row
+	})
+}
+
+// selectRowsWithColumns is selectRows, but returns a block with at least the columns that match patterns.
+func (w *worker) selectRowsWithColumns(
+	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program, ranges []model.TimeRange, patterns []string,
+) (*block.Block, []uint32, error) {
+	if c.openedPart != nil && c.isCold && !matchColumnName(patterns, block.ColumnBody) {
+		// One round trip to the object store instead of two.
+		if _, err := w.loadColumns(ctx, c, slices.Concat(p.filterColumns, patterns)); err != nil {
+			return nil, nil, err
+		}
+	}
+	source, rows, err := w.selectRows(ctx, evaluator, c, p, ranges)
+	if err != nil || len(rows) == 0 {
+		return nil, nil, err
+	}
+	if p.Distinct {
+		rows = filterPairs(source, rows, func(uint32) bool { return true }, false)
+	}
+	return w.loadRows(ctx, c, patterns, rows)
+}

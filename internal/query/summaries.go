@@ -1,0 +1,225 @@
+package query
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/summary"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// maxSummaryMinutes is the longest window of ReadSummaries: 32 days.
+const maxSummaryMinutes = 32 * 24 * 60
+
+// minuteKey identifies the rows of one minute under an epoch.
+type minuteKey struct {
+	tenant string
+	epoch  model.EpochNumber
+	start  int64
+}
+
+// minuteSummaryKey identifies the summary of a service in one minute. Epochs share it until the minute's units change.
+type minuteSummaryKey struct {
+	tenant  string
+	service string
+	start   int64
+	units   unitsHash
+}
+
+// serviceTimes selects the summary rows of a service in whole minutes.
+type serviceTimes struct {
+	_       struct{} `cbor:",toarray"`
+	Service string
+	Times   model.TimeRange
+}
+
+// alignToMinutes returns the minutes that overlap times.
+func alignToMinutes(times model.TimeRange) model.TimeRange {
+	if times.IsEmpty() {
+		return model.TimeRange{}
+	}
+	return model.TimeRange{
+		Start: model.FloorTime(max(times.Start, math.MinInt64+summary.MinuteNanos), summary.MinuteNanos),
+		End:   model.FloorTime(min(times.End-1, math.MaxInt64-summary.MinuteNanos), summary.MinuteNanos) + summary.MinuteNanos,
+	}
+}
+
+// ReadSummaries returns, for each of services, one summary for each minute that overlaps times, in time order.
+// The summary of a minute without records is empty, not nil. This node caches the summaries, so the callers for a
+// service should run on the first of ListHomeNodes.
+func (e *Engine) ReadSummaries(ctx context.Context, snapshot catalog.Snapshot, services []string, times model.TimeRange) ([][]*summary.Summary, error) {
+	times = alignToMinutes(times)
+	if minuteCount := uint64(times.End-times.Start) / uint64(summary.MinuteNanos); minuteCount > maxSummaryMinutes {
+		return nil, model.Errorf(model.CodeInvalidArgument, "the window has minute_count=%d; the limit is %d", minuteCount, maxSummaryMinutes)
+	}
+	c := e.newCoordinator(snapshot, nil)
+	defer c.memory.releaseAll()
+	minutes := splitByMinute(times)
+	const keyBytes = 96
+	if err := c.memory.reserve(keyBytes * int64(len(services)*len(minutes))); err != nil {
+		return nil, err
+	}
+	hashes, err := c.hashMinutes(ctx, minutes)
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]minuteSummaryKey, 0, len(services)*len(minutes))
+	for _, service := range services {
+		for index, minute := range minutes {
+			keys = append(keys, minuteSummaryKey{c.tenant, service, minute.Start, hashes[index]})
+		}
+	}
+	summaries, err := e.minuteSummaries.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[*summary.Summary], error) {
+		return c.fetchSummaries(ctx, pickElements(keys, indexes))
+	})
+	if err != nil {
+		return nil, err
+	}
+	byService := make([][]*summary.Summary, len(services))
+	for index := range byService {
+		byService[index], summaries = summaries[:len(minutes):len(minutes)], summaries[len(minutes):]
+	}
+	return byService, nil
+}
+
+// hashMinutes returns the hash of the units of each minute, for all services and signals. It plans once per epoch.
+func (c *coordinator) hashMinutes(ctx context.Context, minutes []model.TimeRange) ([]unitsHash, error) {
+	keys := make([]minuteKey, len(minutes))
+	for index, minute := range minutes {
+		keys[index] = minuteKey{c.tenant, c.epoch.Number, minute.Start}
+	}
+	return c.engine.minuteHashes.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[unitsHash], error) {
+		missing := pickElements(minutes, indexes)
+		units, err := c.planUnits(ctx, catalog.Selector{Tenant: c.tenant, Times: missing[0].Union(missing[len(missing)-1])})
+		results := make([]cache.Sized[unitsHash], len(missing))
+		for index, hash := range hashUnits(units, missing) {
+			results[index].Value = hash
+		}
+		return results, err
+	})
+}
+
+// fetchSummaries returns the summary of each key, with one task per node.
+func (c *coordinator) fetchSummaries(ctx context.Context, keys []minuteSummaryKey) ([]cache.Sized[*summary.Summary], error) {
+	// Each run of consecutive minutes of a service is one request. keyIndexes holds its indexes into keys.
+	order := make([]int, len(keys))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return strings.Compare(keys[a].service, keys[b].service) })
+	var requests []serviceTimes
+	var keyIndexes [][]int
+	selector := catalog.Selector{Tenant: c.tenant}
+	for _, index := range order {
+		key, last := keys[index], len(requests)-1
+		if last < 0 || requests[last].Service != key.service || requests[last].Times.End != key.start {
+			requests, keyIndexes, last = append(requests, serviceTimes{Service: key.service}), append(keyIndexes, nil), last+1
+			selector.Services = append(selector.Services, key.service)
+		}
+		requests[last].Times, keyIndexes[last] = requests[last].Times.Union(key.getTimes()), append(keyIndexes[last], index)
+		selector.Times = selector.Times.Union(key.getTimes())
+	}
+	units, err := c.planUnits(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	units = slices.DeleteFunc(units, func(u unit) bool {
+		return !slices.ContainsFunc(requests, func(request serviceTimes) bool { return request.Times.Overlaps(u.Times) })
+	})
+	responses, err := c.dispatch(ctx, task{Kind: taskReadSummaries, Units: units, Services: requests})
+	if err != nil {
+		return nil, err
+	}
+	pieces := make([][][]byte, len(requests))
+	for _, received := range responses {
+		reader := wire.NewReader(received.payload)
+		for index := range requests {
+			if piece := reader.ReadBytes(); len(piece) > 0 {
+				pieces[index] = append(pieces[index], piece)
+			}
+		}
+		if err := reader.Err(); err != nil {
+			return nil, err
+		}
+	}
+	results := make([]cache.Sized[*summary.Summary], len(keys))
+	return results, c.engine.runScheduled(ctx, c.tenant, len(requests), func(requestIndex int) error {
+		decoded, err := decodeSummaries(pieces[requestIndex])
+		slicedPieces := make([]*summary.Summary, len(decoded))
+		for _, index := range keyIndexes[requestIndex] {
+			for position, piece := range decoded {
+				slicedPieces[position] = piece.Slice(keys[index].getTimes())
+			}
+			merged := summary.Merge(slicedPieces...)
+			if slices.Contains(slicedPieces, merged) {
+				merged = merged.Clone()
+			}
+			results[index] = cache.Sized[*summary.Summary]{Value: merged, SizeBytes: merged.SizeBytes()}
+		}
+		return err
+	})
+}
+
+func (k *minuteSummaryKey) getTimes() model.TimeRange {
+	return model.TimeRange{Start: k.start, End: k.start + summary.MinuteNanos}
+}
+
+func decodeSummaries(pieces [][]byte) ([]*summary.Summary, error) {
+	decoded := make([]*summary.Summary, len(pieces))
+	for index, piece := range pieces {
+		var err error
+		if decoded[index], err = summary.Decode(piece); err != nil {
+			return nil, err
+		}
+	}
+	return decoded, nil
+}
+
+// runScheduled calls work with each index in [0, count), in parallel, each time in a scheduler slot.
+func (e *Engine) runScheduled(ctx context.Context, tenant string, count int, work func(index int) error) error {
+	return runInParallel(ctx, count, e.scheduler.slotCount, func(ctx context.Context, index int) error {
+		return e.scheduler.run(ctx, tenant, func() error { return work(index) })
+	})
+}
+
+// ListServices returns the sorted names of the services that have a row in a minute that overlaps times.
+func (e *Engine) ListServices(ctx context.Context, snapshot catalog.Snapshot, times model.TimeRange) ([]string, error) {
+	c := e.newCoordinator(snapshot, nil)
+	defer c.memory.releaseAll()
+	ranges := []model.TimeRange{alignToMinutes(times)}
+	units, err := c.planUnits(ctx, catalog.Selector{Tenant: c.tenant, Times: ranges[0]})
+	if err != nil {
+		return nil, err
+	}
+	key := resultKey{kind: taskListServices, tenant: c.tenant, times: ranges[0], units: hashUnits(units, ranges)[0]}
+	payload, err := e.results.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+		responses, err := c.dispatch(ctx, task{Kind: taskListServices, Units: units, Ranges: ranges})
+		var services []string
+		for _, received := range responses {
+			services = decodeServices(services, received.payload)
+		}
+		slices.Sort(services)
+		payload := encodeServices(slices.Compact(services))
+		return payload, int64(cap(payload)), err
+	})
+	return decodeServices(nil, payload), err
+}
+
+func encodeServices(services []string) (payload []byte) {
+	for _, service := range services {
+		payload = wire.AppendBytes(payload, service)
+	}
+	return payload
+}
+
+func decodeServices(services []string, payload []byte) []string {
+	for reader := wire.NewReader(payload); len(reader.Remaining()) > 0; {
+		services = append(services, reader.ReadString())
+	}
+	return services
+}

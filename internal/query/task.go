@@ -1,0 +1,125 @@
+package query
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// taskMethod includes the version of the task and response formats, which docs/formats/query-tasks.md describes.
+const taskMethod = "query.task.v1"
+
+type taskKind uint8
+
+// The task kinds. The values are sent between nodes.
+const (
+	taskAggregate taskKind = iota
+	taskFindFirstTimes
+	taskListRecords
+	taskScan
+	taskReadSummaries
+	taskListServices
+)
+
+// task is the work of one node for one request.
+type task struct {
+	_        struct{} `cbor:",toarray"`
+	Kind     taskKind
+	Tenant   string
+	Units    []unit
+	Ranges   []model.TimeRange // Sorted and disjoint. Only taskAggregate has more than one.
+	Shape    []byte
+	Page     page
+	Services []serviceTimes // For taskReadSummaries, sorted.
+
+	program *program
+}
+
+// worker is the state of one task on the node that executes it.
+type worker struct {
+	*task
+	engine     *Engine
+	memory     *memoryAccount
+	statistics Statistics
+}
+
+func (e *Engine) handleTask(ctx context.Context, _ model.Peer, request []byte) ([]byte, error) {
+	var work task
+	if err := wire.Unmarshal(request, &work); err != nil {
+		return nil, err
+	}
+	if len(work.Shape) > 0 {
+		var source shape
+		err := wire.Unmarshal(work.Shape, &source)
+		if err == nil {
+			work.program, err = e.compileProgram(source)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return e.runTask(ctx, &work)
+}
+
+// runTask returns the task's payload, followed by its statistics.
+func (e *Engine) runTask(ctx context.Context, work *task) (payload []byte, err error) {
+	w := &worker{task: work, engine: e, memory: e.memory.newAccount()}
+	defer w.memory.releaseAll()
+	var reads tier.ReadStatistics
+	ctx = tier.WithReadStatistics(ctx, &reads)
+	switch work.Kind {
+	case taskAggregate:
+		payload, err = w.aggregate(ctx)
+	case taskFindFirstTimes:
+		payload, err = w.findFirstTimes(ctx)
+	case taskListRecords:
+		payload, err = w.listRecords(ctx)
+	case taskScan:
+		payload, err = w.scan(ctx)
+	case taskReadSummaries:
+		payload, err = w.readSummaries(ctx)
+	case taskListServices:
+		payload, err = w.listServices(ctx)
+	default:
+		err = model.Errorf(model.CodeUnavailable, "task kind=%d is unknown to this node", work.Kind)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for storageTier := range model.Tier(model.TierCount) {
+		w.statistics.add(CounterHotBytes+Counter(storageTier), reads.GetBytes(storageTier))
+	}
+	e.metrics.scannedRows.Add(float64(w.statistics.Get(CounterScannedRows)))
+	return w.statistics.appendTrailer(payload), nil
+}
+
+// maxOpenUnits is the number of units that a task works on at once. Most of them wait for I/O or a scheduler slot.
+const maxOpenUnits = 32
+
+// runInParallel calls work with each index in [0, count), in ascending order from up to concurrency goroutines.
+func runInParallel(ctx context.Context, count, concurrency int, work func(ctx context.Context, index int) error) error {
+	if count == 1 {
+		return work(ctx, 0)
+	}
+	var nextIndex atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(count, concurrency) {
+		group.Go(func() error {
+			for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				if err := work(ctx, index); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

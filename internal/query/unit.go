@@ -1,0 +1,126 @@
+package query
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// unit is a set of rows that one node reads: a part, a prefix of a flushed part, or a log range.
+type unit struct {
+	_    struct{}     `cbor:",toarray"`
+	Part model.PartID // Zero for a log range.
+	// Log is the entries of a log range, or of the prefix of a flushed part. It is zero for a whole part.
+	Log    model.LogRange
+	Times  model.TimeRange // Contains the time of every selected row.
+	Blocks []int           // If not empty, only these ascending blocks of the part belong to the unit.
+	// Archived is the entry of a part that a manifest file lists. The catalog of each node has all other entries.
+	Archived *catalog.Part
+}
+
+func (u *unit) isWholePart() bool { return u.Log.Through == 0 }
+
+// unitsHash identifies the rows of a set of units. It is the sum of a hash of each.
+type unitsHash xxh3.Uint128
+
+// add hashes a part's prefix like the log range that it replaced, because both have the same rows.
+func (h *unitsHash) add(u *unit) {
+	var identity [24]byte
+	if u.isWholePart() {
+		binary.LittleEndian.PutUint64(identity[:], uint64(u.Part))
+	} else {
+		binary.LittleEndian.PutUint64(identity[:], uint64(u.Log.Shard))
+		binary.LittleEndian.PutUint64(identity[8:], u.Log.After)
+		binary.LittleEndian.PutUint64(identity[16:], u.Log.Through)
+	}
+	hash := xxh3.Hash128(identity[:])
+	h.Hi, h.Lo = h.Hi+hash.Hi, h.Lo+hash.Lo
+}
+
+// hashUnits returns, for each of the sorted and disjoint ranges, the hash of the units that overlap it.
+func hashUnits(units []unit, ranges []model.TimeRange) []unitsHash {
+	hashes := make([]unitsHash, len(ranges))
+	for index := range units {
+		first, end := findOverlappingRanges(ranges, units[index].Times)
+		for rangeIndex := first; rangeIndex < end; rangeIndex++ {
+			hashes[rangeIndex].add(&units[index])
+		}
+	}
+	return hashes
+}
+
+// findOverlappingRanges returns the indexes [first, end) of the sorted and disjoint ranges that overlap times.
+func findOverlappingRanges(ranges []model.TimeRange, times model.TimeRange) (first, end int) {
+	first = sort.Search(len(ranges), func(index int) bool { return ranges[index].End > times.Start })
+	end = sort.Search(len(ranges), func(index int) bool { return ranges[index].Start >= times.End })
+	return first, max(first, end)
+}
+
+func overlapsAny(ranges []model.TimeRange, times model.TimeRange) bool {
+	first, end := findOverlappingRanges(ranges, times)
+	return first < end
+}
+
+// selectUnits returns the units that overlap one of the sorted and disjoint ranges.
+func selectUnits(units []unit, ranges []model.TimeRange) []unit {
+	return slices.DeleteFunc(slices.Clone(units), func(u unit) bool { return !overlapsAny(ranges, u.Times) })
+}
+
+// pickElements returns the elements with the given indexes.
+func pickElements[Element any](elements []Element, indexes []int) []Element {
+	picked := make([]Element, len(indexes))
+	for position, index := range indexes {
+		picked[position] = elements[index]
+	}
+	return picked
+}
+
+// planUnits returns the units that hold the selected rows of the snapshot.
+func (c *coordinator) planUnits(ctx context.Context, selector catalog.Selector) ([]unit, error) {
+	if selector.Times.IsEmpty() {
+		return nil, nil
+	}
+	plan, err := c.engine.options.Catalog.BuildPlan(ctx, c.epoch, selector)
+	if err != nil {
+		return nil, err
+	}
+	state := c.engine.options.Catalog.State()
+	units := make([]unit, 0, len(plan.Parts)+len(plan.LogRanges))
+	for _, logRange := range plan.LogRanges {
+		units = append(units, unit{Log: logRange, Times: model.TimeRange{Start: c.epoch.OldestUnflushed[logRange.Shard], End: math.MaxInt64}})
+	}
+	for _, planned := range plan.Parts {
+		added := unit{Part: planned.ID}
+		for _, segment := range planned.Segments {
+			if segment.Tenant == selector.Tenant && (len(selector.Signals) == 0 || slices.Contains(selector.Signals, segment.Signal)) {
+				added.Times = added.Times.Union(segment.Times)
+			}
+		}
+		if planned.MaxLogIndex != 0 {
+			added.Log = model.LogRange{Shard: planned.Log.Shard, After: planned.Log.After, Through: planned.MaxLogIndex}
+		}
+		// Any cold part can move to a manifest file while the query runs.
+		if slices.ContainsFunc(planned.Locations, isCold) || state.GetPart(planned.ID) == nil {
+			added.Archived = planned.Part
+		}
+		units = append(units, added)
+	}
+	return units, nil
+}
+
+func isCold(location catalog.Location) bool { return location.Tier == model.Cold }
+
+// findEntry returns the current manifest entry of the unit's part, or nil if state lacks it.
+func (u *unit) findEntry(state *catalog.State) *catalog.Part {
+	if entry := state.GetPart(u.Part); entry != nil {
+		return entry
+	}
+	return u.Archived
+}
