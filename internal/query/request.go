@@ -70,7 +70,10 @@ func (r *Request) UnmarshalJSON(encoded []byte) error {
 	decoder.UseNumber()
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&decoded); err != nil {
-		return err
+		return model.Errorf(model.CodeInvalidArgument, "the query is not valid JSON of the expected form: %v", err)
+	}
+	if len(bytes.TrimSpace(encoded[decoder.InputOffset():])) > 0 {
+		return model.Errorf(model.CodeInvalidArgument, "the query has data after its JSON object, at offset=%d", decoder.InputOffset())
 	}
 	if decoded.Signal == absentSignal {
 		return model.Errorf(model.CodeInvalidArgument, "signal is required: one of metrics, traces, logs")

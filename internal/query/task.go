@@ -92,7 +92,7 @@ func (e *Engine) runTask(ctx context.Context, work *task) (payload []byte, err e
 		return nil, err
 	}
 	for storageTier := range model.Tier(model.TierCount) {
-		w.statistics.add(CounterHotBytes+Counter(storageTier), reads.GetBytes(storageTier))
+		w.statistics.add(CounterHotBytes+Counter(storageTier), reads.Bytes[storageTier].Load())
 	}
 	e.metrics.scannedRows.Add(float64(w.statistics.Get(CounterScannedRows)))
 	return w.statistics.appendTrailer(payload), nil

@@ -1,0 +1,92 @@
+// Package queryapi serves queries and exports over HTTP.
+package queryapi
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+type handler struct {
+	router *api.Router
+	engine *query.Engine
+}
+
+// Register adds the query and export routes to router.
+func Register(router *api.Router, engine *query.Engine) {
+	h := &handler{router: router, engine: engine}
+	router.Handle("POST /api/v1/query", api.ScopeRead, api.WriteError, h.serveQuery)
+}
+
+// decodeRequest returns the query in the body and its snapshot.
+func (h *handler) decodeRequest(httpRequest *http.Request) (request query.Request, snapshot catalog.Snapshot, err error) {
+	body, err := api.ReadBody(httpRequest)
+	if err != nil {
+		return request, snapshot, err
+	}
+	if err = request.UnmarshalJSON(body); err != nil {
+		return request, snapshot, err
+	}
+	snapshotID, err := request.GetSnapshotID()
+	if err == nil {
+		snapshot, err = h.router.ResolveSnapshot(httpRequest, snapshotID)
+	}
+	return request, snapshot, err
+}
+
+func (h *handler) serveQuery(writer http.ResponseWriter, httpRequest *http.Request) error {
+	startedAt := time.Now()
+	request, snapshot, err := h.decodeRequest(httpRequest)
+	if err != nil {
+		return err
+	}
+	var statistics query.Statistics
+	result, err := h.engine.Execute(query.WithStatistics(httpRequest.Context(), &statistics), snapshot, request)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set(api.SnapshotHeader, snapshot.ID)
+	SetStatisticsHeaders(writer.Header(), &statistics, time.Since(startedAt))
+	api.WriteEncodedJSON(writer, http.StatusOK, encodeResult(result))
+	return nil
+}
+
+// encodeResult equals json.Marshal without its validation of every row, which costs more than producing the rows.
+func encodeResult(result *query.Result) []byte {
+	sizeBytes := len(result.Snapshot) + len(result.NextCursor) + 64
+	for index := range result.Rows {
+		sizeBytes += len(result.Rows[index].JSON) + 1
+	}
+	body := kernel.AppendJSONString(append(make([]byte, 0, sizeBytes), `{"snapshot":`...), result.Snapshot)
+	body = append(body, `,"rows":[`...)
+	for index := range result.Rows {
+		if index > 0 {
+			body = append(body, ',')
+		}
+		body = append(body, result.Rows[index].JSON...)
+	}
+	return append(kernel.AppendJSONString(append(body, `],"next_cursor":`...), result.NextCursor), "}\n"...)
+}
+
+var counterHeaders = map[query.Counter]string{
+	query.CounterHotBytes:    "X-Bytes-Read-Hot",
+	query.CounterWarmBytes:   "X-Bytes-Read-Warm",
+	query.CounterColdBytes:   "X-Bytes-Read-Cold",
+	query.CounterParts:       "X-Parts-Read",
+	query.CounterLogRanges:   "X-Log-Ranges-Read",
+	query.CounterScannedRows: "X-Rows-Scanned",
+	query.CounterRetries:     "X-Task-Retries",
+}
+
+// SetStatisticsHeaders reports the work of a read. The body must not, because it is the same on every node.
+func SetStatisticsHeaders(header http.Header, statistics *query.Statistics, elapsed time.Duration) {
+	header.Set("Server-Timing", "total;dur="+strconv.FormatFloat(elapsed.Seconds()*1000, 'f', 3, 64))
+	for counter, name := range counterHeaders {
+		header.Set(name, strconv.FormatInt(statistics.Get(counter), 10))
+	}
+}
