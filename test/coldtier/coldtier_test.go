@@ -1,0 +1,191 @@
+// Package coldtier tests the cold tier, and the restore of a backup into a new cluster, on real processes against the
+// simulator and against SeaweedFS.
+package coldtier
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/objstore"
+)
+
+const (
+	accessKeyID     = "test-key"
+	secretAccessKey = "test-secret"
+)
+
+func TestMain(m *testing.M) { os.Exit(devclustertest.RunTests(m)) }
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntilSuccess(t *testing.T, timeout time.Duration, attempt func() error) {
+	t.Helper()
+	for start := time.Now(); ; time.Sleep(250 * time.Millisecond) {
+		err := attempt()
+		if err == nil {
+			return
+		}
+		if time.Since(start) > timeout {
+			t.Fatalf("no success within timeout=%s: %v", timeout, err)
+		}
+	}
+}
+
+func TestColdTierOnSimulator(t *testing.T) {
+	faults := objsim.DefaultFaults
+	faults.VisibilityDelay, faults.ErrorRate = 500*time.Millisecond, 0.05
+	simulator, err := objsim.NewServer(t.TempDir(), faults)
+	requireSuccess(t, err)
+	server := httptest.NewServer(simulator)
+	t.Cleanup(server.Close)
+	verifyBackfillAndRestore(t, server.URL+"/telemetry/prefix")
+}
+
+func TestColdTierOnSeaweedFS(t *testing.T) {
+	url := startSeaweedFS(t, "telemetry") + "/telemetry/prefix"
+	connection := verifyBackfillAndRestore(t, url)
+	// The merged objects are deleted once the epochs that list them have expired, which takes minutes.
+	waitUntilSuccess(t, 5*time.Minute, func() error {
+		status, err := connection.GetStatus(t.Context())
+		if objectCount := countPartObjects(t, url); err == nil && objectCount != status.Tiers["cold"].Files {
+			return fmt.Errorf("%d objects exist, expected %d", objectCount, status.Tiers["cold"].Files)
+		}
+		return err
+	})
+}
+
+// verifyBackfillAndRestore returns a client of the restored cluster.
+func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
+	original, connection := startCluster(t, url)
+	start := time.Now().Add(-100 * 24 * time.Hour).Truncate(time.Hour)
+	recordCounts, commitTokens := sendBackfill(t, connection, start)
+	expectedRows := readRows(t, connection, start, commitTokens...)
+	requireSuccess(t, connection.Compact(t.Context()))
+	verifyColdRecords(t, connection, start, recordCounts)
+	if !slices.Equal(readRows(t, connection, start), expectedRows) {
+		t.Error("the rows in the cold tier differ from those before the compaction")
+	}
+	_, err := connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/backup", nil, nil)
+	requireSuccess(t, err)
+	for _, node := range original.Nodes {
+		node.Kill()
+		requireSuccess(t, os.RemoveAll(node.DataDirectory))
+	}
+
+	_, connection = startCluster(t, url)
+	restore := func() error {
+		_, err := connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/restore", struct{}{}, nil)
+		return err
+	}
+	// An earlier backup is the newest one in a listing until the listing has settled.
+	time.Sleep(time.Second)
+	requireSuccess(t, restore())
+	verifyColdRecords(t, connection, start, recordCounts)
+	if !slices.Equal(readRows(t, connection, start), expectedRows) {
+		t.Error("the restored rows differ from the original ones")
+	}
+	if refusal, isRefusal := errors.AsType[*client.Error](restore()); !isRefusal || (refusal.StatusCode != http.StatusConflict && refusal.StatusCode != http.StatusNotFound) {
+		t.Errorf("a second restore returned %v, expected status 409 or 404", refusal)
+	}
+
+	// The new cluster merges adopted objects with its own.
+	addedCounts, _ := sendBackfill(t, connection, start.Add(time.Minute))
+	for signal, count := range addedCounts {
+		recordCounts[signal] += count
+	}
+	requireSuccess(t, connection.Compact(t.Context()))
+	verifyColdRecords(t, connection, start, recordCounts)
+	return connection
+}
+
+// startCluster starts three nodes that use the object store at url instead of the cluster's own simulator.
+func startCluster(t *testing.T, url string) (*devcluster.Cluster, *client.Client) {
+	configuration := fmt.Sprintf("object_store: {access_key_id: %s, secret_access_key: %s}\n", accessKeyID, secretAccessKey)
+	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, configuration)
+	for _, node := range cluster.Nodes {
+		node.Kill()
+		node.Argv[slices.Index(node.Argv, "--object-store-url")+1] = url
+		requireSuccess(t, node.Start())
+	}
+	requireSuccess(t, cluster.WaitUntilReady(t.Context()))
+	return cluster, connection
+}
+
+// sendBackfill sends 30 s of a small fleet's telemetry, and returns the record counts and the commit tokens.
+func sendBackfill(t *testing.T, connection *client.Client, start time.Time) (recordCounts [model.SignalCount]int64, commitTokens []string) {
+	fleet, err := loadgen.NewFleet(loadgen.Config{Seed: 1, ServiceCount: 4, HostCount: 12})
+	requireSuccess(t, err)
+	var mutex sync.Mutex
+	var streams sync.Map
+	session := client.NewSession()
+	times := model.TimeRange{Start: start.UnixNano(), End: start.Add(30 * time.Second).UnixNano()}
+	_, err = fleet.Generate(t.Context(), loadgen.GenerateOptions{Times: times, CloseStreams: true}, func(batch *loadgen.Batch) error {
+		key := client.StreamKey{Signal: client.Signal(batch.Signal.String()), Source: batch.Source, Session: session}
+		stream, _ := streams.LoadOrStore(key, connection.NewStream(key))
+		acknowledgement, err := stream.(*client.Stream).Send(t.Context(), client.Payload{Body: batch.Payload, Watermark: time.Unix(0, batch.Watermark), Closed: batch.Closed})
+		mutex.Lock()
+		defer mutex.Unlock()
+		recordCounts[batch.Signal] += int64(batch.RecordCount)
+		commitTokens = append(commitTokens, acknowledgement.CommitToken)
+		return err
+	})
+	requireSuccess(t, err)
+	return recordCounts, commitTokens
+}
+
+// readRows returns the first records of each signal, in a snapshot that includes the commit tokens.
+func readRows(t *testing.T, connection *client.Client, start time.Time, commitTokens ...string) (rows []string) {
+	snapshot, err := connection.CreateSnapshot(t.Context(), commitTokens...)
+	requireSuccess(t, err)
+	for _, signal := range model.Signals {
+		result, err := connection.Query(t.Context(), client.QueryRequest{
+			Snapshot: snapshot.ID, Signal: client.Signal(signal.String()), Start: start, End: start.Add(time.Hour),
+		})
+		requireSuccess(t, err)
+		for _, row := range result.Rows {
+			rows = append(rows, string(row))
+		}
+	}
+	requireSuccess(t, connection.ReleaseSnapshot(t.Context(), snapshot.ID))
+	return rows
+}
+
+func verifyColdRecords(t *testing.T, connection *client.Client, start time.Time, expectedCounts [model.SignalCount]int64) {
+	t.Helper()
+	status, err := connection.GetStatus(t.Context())
+	requireSuccess(t, err)
+	if status.Tiers["cold"].Files != model.SignalCount || status.Tiers["warm"].Files != 0 {
+		t.Errorf("tiers=%v, expected one cold file per signal", status.Tiers)
+	}
+	for _, signal := range model.Signals {
+		count, err := connection.CountRecords(t.Context(), client.QueryRequest{Signal: client.Signal(signal.String()), Start: start, End: start.Add(time.Hour)})
+		if err != nil || count != expectedCounts[signal] {
+			t.Errorf("signal=%s has count=%d, error=%v, expected %d", signal, count, err, expectedCounts[signal])
+		}
+	}
+}
+
+func countPartObjects(t *testing.T, url string) (objectCount int) {
+	objects, err := objstore.New(objstore.Options{URL: url, AccessKeyID: accessKeyID, SecretAccessKey: secretAccessKey})
+	requireSuccess(t, err)
+	requireSuccess(t, objects.List(t.Context(), "parts/", func(objstore.Object) { objectCount++ }))
+	return objectCount
+}
