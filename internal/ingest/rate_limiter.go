@@ -39,7 +39,6 @@ type usageReport struct {
 type rateLimiter struct {
 	getRate   func(tenant string) int64 // Bytes per second, or zero for no limit.
 	broadcast func(usageReport)
-	now       func() time.Time
 
 	mutex      sync.Mutex
 	buckets    map[string]*tokenBucket
@@ -56,7 +55,7 @@ type tokenBucket struct {
 }
 
 func newRateLimiter(getRate func(tenant string) int64, broadcast func(usageReport)) *rateLimiter {
-	return &rateLimiter{getRate: getRate, broadcast: broadcast, now: time.Now, buckets: map[string]*tokenBucket{}, pruneCount: minPruneCount}
+	return &rateLimiter{getRate: getRate, broadcast: broadcast, buckets: map[string]*tokenBucket{}, pruneCount: minPruneCount}
 }
 
 // update calls visit with the refilled bucket of tenant, unless the tenant has no limit.
@@ -67,7 +66,7 @@ func (l *rateLimiter) update(tenant string, visit func(*tokenBucket) error) erro
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now := l.now()
+	now := time.Now()
 	bucket := l.buckets[tenant]
 	if bucket == nil {
 		if len(l.buckets) >= l.pruneCount {

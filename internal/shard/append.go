@@ -87,9 +87,6 @@ func (r *replica) newNotLeaderError() error {
 }
 
 func newGapError(header *Header, expectedSequence uint64) error {
-	if header.Sequence == 0 || header.Sequence == expectedSequence {
-		return model.Errorf(model.CodeUnavailable, "the shard changed its leader while the batch was proposed")
-	}
 	return &model.Error{
 		Code: model.CodeUnavailable, ExpectedSequence: expectedSequence,
 		Message: fmt.Sprintf("batch has sequence=%d, but source=%q session=%q signal=%s expects sequence=%d",
@@ -104,7 +101,7 @@ func (a *attempt) decideLocked() decision {
 	switch {
 	case stream != nil:
 		a.header.BaseSequence = stream.Sequence
-	case a.table.spilledIndexTime != 0:
+	case a.table.spillIndex != 0:
 		a.header.BaseSequence = a.findLocked(hashStreamKey(a.header.Stream), getInstant(untimed))
 	}
 	var outcome decision
@@ -243,7 +240,7 @@ func (a *attempt) waitLocked(ctx context.Context, gapError error) (err error) {
 // retry must find the batch in flight until it applies or the term ends.
 func (a *attempt) commitLocked() (Receipt, error) {
 	leader := a.leader
-	a.batch.entry.term, a.header.LateCount = leader.term, a.countLateRecordsLocked()
+	a.batch.entry.term, a.batch.entry.checkedIndex, a.header.LateCount = leader.term, a.table.Index, a.countLateRecordsLocked()
 	proposed, err := a.log.propose(a.batch.entry.appendTrailer(a.encoded), a.batch)
 	if err != nil {
 		return Receipt{}, err

@@ -13,12 +13,26 @@ const entryFormatVersion = 1
 
 // entry is the content of a log entry. docs/formats/log-entry.md describes its encoding.
 type entry struct {
-	// term is the term in which the leader checked the batch for duplicates. In any other term the entry has no effect.
-	term       uint64
-	header     *Header
-	contentKey recordKey // Of the batch ID and the payload. Zero if the batch is applied each time.
-	idKey      recordKey // Of the opaque batch ID or, without contentKey, of the delivery ID. Can be zero.
-	payload    Payload
+	// The leader checked the batch in this term, against the state at checkedIndex and its proposals in flight.
+	term, checkedIndex uint64
+	header             *Header
+	contentKey         recordKey // Of the batch ID and the payload. Zero if the batch is applied each time.
+	idKey              recordKey // Of the opaque batch ID or, without contentKey, of the delivery ID. Can be zero.
+	payload            Payload
+}
+
+// isEffective reports whether the leader's check still holds for an entry that commits in term, after table.
+func (e *entry) isEffective(term uint64, table *Table) bool {
+	if e.term != term || e.header.SpillBefore != 0 {
+		return e.term == term
+	}
+	lastSequence := e.header.BaseSequence
+	if stream := table.Streams[e.header.Stream]; stream != nil {
+		lastSequence = stream.Sequence
+	} else if table.spillIndex > e.checkedIndex {
+		return false // The stream can have advanced past BaseSequence before it was spilled.
+	}
+	return e.header.Sequence == 0 || e.header.Sequence == lastSequence+1
 }
 
 // Payload is a request body as sent, and the options with which every replica decodes it.
@@ -64,7 +78,7 @@ func (e *entry) encodeBody() []byte {
 }
 
 func (e *entry) appendTrailer(encoded []byte) []byte {
-	encoded = appendHeader(binary.AppendUvarint(encoded, e.term), e.header)
+	encoded = appendHeader(binary.AppendUvarint(binary.AppendUvarint(encoded, e.term), e.checkedIndex), e.header)
 	encoded = append(append(encoded, e.contentKey[:]...), e.idKey[:]...)
 	options := &e.payload.Options
 	for _, value := range [...]int64{
@@ -83,7 +97,7 @@ func decodeEntry(encoded []byte) (entry, error) {
 		return entry{}, model.Errorf(model.CodeCorrupt, "log entry has format version=%d, expected %d", version, entryFormatVersion)
 	}
 	decoded := entry{payload: Payload{Body: reader.ReadBytes()}}
-	decoded.term, decoded.header = reader.ReadUvarint(), readHeader(&reader)
+	decoded.term, decoded.checkedIndex, decoded.header = reader.ReadUvarint(), reader.ReadUvarint(), readHeader(&reader)
 	copy(decoded.contentKey[:], reader.ReadFixed(recordKeyBytes))
 	copy(decoded.idKey[:], reader.ReadFixed(recordKeyBytes))
 	decoded.payload.Encoding = otlp.Encoding(reader.ReadVarint())

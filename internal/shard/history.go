@@ -83,6 +83,7 @@ func DecodeHistory(encoded []byte) (History, error) {
 
 func appendTable(buffer []byte, table *Table) []byte {
 	buffer = binary.AppendUvarint(buffer, table.Index)
+	buffer = binary.AppendUvarint(buffer, table.spillIndex)
 	buffer = binary.AppendVarint(buffer, table.spilledIndexTime)
 	buffer = binary.AppendUvarint(buffer, uint64(len(table.Streams)))
 	for _, stream := range slices.SortedFunc(maps.Values(table.Streams), CompareStreams) {
@@ -92,7 +93,7 @@ func appendTable(buffer []byte, table *Table) []byte {
 }
 
 func readTable(reader *wire.Reader) *Table {
-	table := &Table{Index: reader.ReadUvarint(), spilledIndexTime: reader.ReadVarint()}
+	table := &Table{Index: reader.ReadUvarint(), spillIndex: reader.ReadUvarint(), spilledIndexTime: reader.ReadVarint()}
 	streamCount := reader.ReadCount()
 	table.Streams = make(map[model.StreamKey]*Stream, streamCount)
 	for range streamCount {

@@ -142,7 +142,7 @@ func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	defer r.applying.Unlock()
 	header := logEntry.header
 	// Only the holder of r.applying changes the table, so the decision holds while the rows are copied without r.mutex.
-	isEffective := header != nil && logEntry.term == term && r.table.isNext(header)
+	isEffective := header != nil && logEntry.isEffective(term, r.table)
 	r.memtable.add(index, isEffective && !header.Times.IsEmpty(), decoded)
 
 	r.mutex.Lock()
@@ -156,7 +156,7 @@ func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	case header == nil:
 		return nil
 	case !isEffective:
-		return newGapError(header, r.table.getNextSequence(header))
+		return model.Errorf(model.CodeNotLeader, "the state of shard=%d changed while the batch was proposed", r.shard)
 	}
 	header.Index = index
 	r.headers = append(r.headers, header)
@@ -189,7 +189,7 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 
 // spillLocked moves the sequence numbers of idle streams from the table to the batch index.
 func (r *replica) spillLocked(header *Header) {
-	for _, stream := range r.table.spill(header.SpillBefore) {
+	for _, stream := range r.table.spill(header) {
 		r.addRecordLocked(indexRecord{
 			key: hashStreamKey(stream.Key), sequence: stream.Sequence, logIndex: header.Index, time: header.SpillBefore, isUntimed: true,
 		})

@@ -81,10 +81,10 @@ func (i *intervals) getUsual() time.Duration {
 
 // Table is the state of the streams of a shard at one log index.
 type Table struct {
-	Index   uint64
-	Streams map[model.StreamKey]*Stream
-	// spilledIndexTime is the highest index time of any spilled stream. It is zero until a stream is spilled.
-	spilledIndexTime int64
+	Index            uint64
+	Streams          map[model.StreamKey]*Stream
+	spillIndex       uint64 // Of the last spill, or zero.
+	spilledIndexTime int64  // The highest index time of any spilled stream.
 }
 
 // NewTable returns the table of an empty log.
@@ -92,10 +92,10 @@ func NewTable() *Table { return &Table{Streams: map[model.StreamKey]*Stream{}} }
 
 // Advance returns the table at index. It applies those of headers that lie in (t.Index, index], and leaves t unchanged.
 func (t *Table) Advance(headers []*Header, index uint64) *Table {
-	next := &Table{Index: index, Streams: maps.Clone(t.Streams), spilledIndexTime: t.spilledIndexTime}
+	next := &Table{Index: index, Streams: maps.Clone(t.Streams), spillIndex: t.spillIndex, spilledIndexTime: t.spilledIndexTime}
 	for _, header := range selectHeaders(headers, t.Index, index) {
 		if header.SpillBefore != 0 {
-			next.spill(header.SpillBefore)
+			next.spill(header)
 		} else {
 			next.apply(header)
 		}
@@ -103,29 +103,18 @@ func (t *Table) Advance(headers []*Header, index uint64) *Table {
 	return next
 }
 
-// spill removes and returns the streams whose last batch was received before receiveTime.
-func (t *Table) spill(receiveTime int64) []*Stream {
+// spill removes and returns the streams whose last batch was received before header.SpillBefore.
+func (t *Table) spill(header *Header) []*Stream {
+	t.spillIndex = header.Index
 	var spilled []*Stream
 	for key, stream := range t.Streams {
-		if stream.ReceiveTime < receiveTime {
+		if stream.ReceiveTime < header.SpillBefore {
 			spilled = append(spilled, stream)
-			t.spilledIndexTime = max(t.spilledIndexTime, stream.maxIndexTime, 1)
+			t.spilledIndexTime = max(t.spilledIndexTime, stream.maxIndexTime)
 			delete(t.Streams, key)
 		}
 	}
 	return spilled
-}
-
-// getNextSequence returns the sequence number that the stream of header accepts next.
-func (t *Table) getNextSequence(header *Header) uint64 {
-	if stream := t.Streams[header.Stream]; stream != nil {
-		return stream.Sequence + 1
-	}
-	return header.BaseSequence + 1
-}
-
-func (t *Table) isNext(header *Header) bool {
-	return header.Sequence == 0 || header.Sequence == t.getNextSequence(header)
 }
 
 // apply adds the next batch of a stream and returns the new state of the stream.

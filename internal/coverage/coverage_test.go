@@ -1,0 +1,185 @@
+package coverage
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// getTime converts the seconds in which the tests state times to Unix nanoseconds.
+func getTime(seconds int) int64 { return int64(1_800_000_000+seconds) * int64(time.Second) }
+
+func getSeconds(timeNanos int64) int64 { return (timeNanos - getTime(0)) / int64(time.Second) }
+
+// sender describes a stream that sends one batch with one record every interval seconds in [first, last].
+type sender struct {
+	source, session, service string
+	signal                   model.Signal
+	first, last, interval    int
+	isDeclared, isClosed     bool
+	isHeartbeat              bool
+	sharedShardCount         int // If set, the batches rotate over the shared sources of this many shards.
+}
+
+func buildViews(senders []sender) []tenantView {
+	headers := make([][]*shard.Header, 4)
+	for _, s := range senders {
+		for number, second := 0, s.first; second <= s.last; number, second = number+1, second+s.interval {
+			header := &shard.Header{
+				Stream: model.StreamKey{Tenant: "tenant", Source: s.source, Session: s.session, Signal: s.signal}, ReceiveTime: getTime(second),
+				Watermark: getTime(second), IsDeclared: s.isDeclared, IsClosed: s.isClosed && second+s.interval > s.last,
+			}
+			if !s.isHeartbeat {
+				header.Times, header.Services = model.TimeRange{Start: getTime(second), End: getTime(second) + 1}, []string{cmp.Or(s.service, "ledger")}
+			}
+			shardIndex := 0
+			if header.IsShared = s.sharedShardCount > 0; header.IsShared {
+				shardIndex = number % s.sharedShardCount
+				header.Stream.Source = fmt.Sprint("shared-", shardIndex)
+			}
+			header.Index = uint64(len(headers[shardIndex]) + 1)
+			headers[shardIndex] = append(headers[shardIndex], header)
+		}
+	}
+	views := make([]tenantView, len(headers))
+	for index := range views {
+		views[index] = newShardView(shard.NewTable().Advance(headers[index], uint64(len(headers[index])))).tenants["tenant"]
+	}
+	return views
+}
+
+func newEpoch(sealedAt, lastShardReportedAt int) *catalog.Epoch {
+	now := getTime(sealedAt)
+	return &catalog.Epoch{SealedAt: now, ReportedAt: []int64{now, now, now, getTime(lastShardReportedAt)}}
+}
+
+func formatCoverage(coverages []Coverage) string {
+	var words []string
+	for _, coverage := range coverages {
+		words = append(words, fmt.Sprintf("%s:%t@%d", coverage.Signal, coverage.Complete, getSeconds(coverage.CoveredThrough)))
+		for _, source := range coverage.Lagging {
+			words = append(words, fmt.Sprintf("lagging(%s@%d)", source.Source, getSeconds(source.Watermark)))
+		}
+		for _, source := range coverage.Ended {
+			words = append(words, fmt.Sprintf("ended(%s@%d)", source.Source, getSeconds(source.Watermark)))
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func TestWindowCompleteness(t *testing.T) {
+	// The window is [1700, 2000), and the epoch is sealed at 2010.
+	declared := func(source string, signal model.Signal, first, last int) sender {
+		return sender{source: source, signal: signal, first: first, last: last, interval: 10, isDeclared: true}
+	}
+	estimated := func(source string, signal model.Signal, last, interval int) sender {
+		return sender{source: source, signal: signal, first: last - 10*interval, last: last, interval: interval}
+	}
+	with := func(s sender, change func(*sender)) sender {
+		change(&s)
+		return s
+	}
+	shared := func(service string, signal model.Signal, last int) sender {
+		return sender{service: service, signal: signal, first: 1000, last: last, interval: 10, sharedShardCount: 4}
+	}
+	metrics, logs := declared("a", model.Metrics, 0, 2000), declared("a", model.Logs, 0, 2000)
+	testCases := []struct {
+		name       string
+		senders    []sender
+		reportedAt int
+		expected   string
+	}{
+		{"watermarks at the end", []sender{metrics, logs}, 2010, "metrics:true@2000 logs:true@2000"},
+		{"logs 40 s behind", []sender{metrics, declared("a", model.Logs, 0, 1960)}, 2010, "metrics:true@2000 logs:false@1960 lagging(a@1960)"},
+		{"another shard is cut off", []sender{logs}, 1990, "logs:false@1990"},
+		{"another service lags", []sender{logs, with(declared("b", model.Logs, 0, 1900), func(s *sender) { s.service = "other" })}, 2010, "logs:true@2000"},
+		{"closed source", []sender{logs, with(declared("b", model.Logs, 0, 1800), func(s *sender) { s.isClosed = true })}, 2010, "logs:true@2000 ended(b@1800)"},
+		{"silent source", []sender{logs, declared("b", model.Logs, 0, 800)}, 2010, "logs:false@800 lagging(b@800)"},
+		{"source silent for over 15 minutes", []sender{logs, declared("b", model.Logs, 0, 790)}, 2010, "logs:true@2000"},
+		{"declared stream of a live source never expires", []sender{metrics, declared("a", model.Logs, 0, 100)}, 2010, "metrics:true@2000 logs:false@100 lagging(a@100)"},
+		{"estimated stream of a live source expires", []sender{metrics, estimated("a", model.Logs, 100, 10)}, 2010, "metrics:true@2000 logs:true@2000"},
+		{"source that starts after the window", []sender{metrics, logs, declared("b", model.Metrics, 2000, 2000)}, 2010, "metrics:true@2000 logs:true@2000"},
+		{"new source without logs", []sender{metrics, logs, declared("b", model.Metrics, 1900, 2000)}, 2010, "metrics:true@2000 logs:false@1900 lagging(b@1900)"},
+		{"source without logs for 2 minutes", []sender{metrics, logs, declared("b", model.Metrics, 1880, 2000)}, 2010, "metrics:true@2000 logs:true@2000"},
+		{
+			"new source with log heartbeats",
+			[]sender{metrics, logs, declared("b", model.Metrics, 1900, 2000), with(declared("b", model.Logs, 1900, 2000), func(s *sender) { s.isHeartbeat = true })},
+			2010, "metrics:true@2000 logs:true@2000",
+		},
+		{"estimated and idle within its cadence", []sender{metrics, estimated("a", model.Logs, 1960, 60)}, 2010, "metrics:true@2000 logs:true@2000"},
+		{"estimated and behind its cadence", []sender{metrics, estimated("a", model.Logs, 1960, 5)}, 2010, "metrics:true@2000 logs:false@1960 lagging(a@1960)"},
+		{
+			"one outage is not a cadence", []sender{metrics, estimated("a", model.Logs, 1000, 5), {source: "a", signal: model.Logs, first: 1955, last: 1960, interval: 5}},
+			2010, "metrics:true@2000 logs:false@1960 lagging(a@1960)",
+		},
+		{"recently superseded session", []sender{with(declared("a", model.Logs, 0, 1900), func(s *sender) { s.session = "old" }), logs}, 2010, "logs:false@1900 lagging(a@1900)"},
+		{"ended session", []sender{with(declared("a", model.Logs, 0, 1890), func(s *sender) { s.session = "old" }), logs}, 2010, "logs:true@2000"},
+		{"shared sources count together", []sender{shared("", model.Logs, 2000)}, 2010, "logs:true@2000"},
+		{
+			"one service lags in the shared sources", []sender{shared("", model.Metrics, 2000), shared("", model.Logs, 1960), shared("other", model.Logs, 2000)},
+			2010, "metrics:true@2000 logs:false@1960 lagging(shared-0@1960)",
+		},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			window := model.TimeRange{Start: getTime(1700), End: getTime(2000)}
+			actual := formatCoverage(computeCoverage(buildViews(testCase.senders), newEpoch(2010, testCase.reportedAt), []string{"ledger"}, window))
+			if actual != testCase.expected {
+				t.Errorf("coverage is %q, expected %q", actual, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestStreamState(t *testing.T) {
+	testCases := []struct {
+		name                 string
+		sender               sender
+		sealedAt, reportedAt int
+		expected             State
+	}{
+		{"recent watermark", sender{interval: 10, isDeclared: true}, 620, 620, StateCurrent},
+		{"watermark over 20 s old", sender{interval: 10, isDeclared: true}, 621, 621, StateLagging},
+		{"no batch for 2 minutes", sender{interval: 10, isDeclared: true}, 720, 720, StateStale},
+		{"shard cut off", sender{interval: 10, isDeclared: true}, 900, 610, StateLagging},
+		{"closed", sender{interval: 10, isClosed: true}, 900, 900, StateClosed},
+		{"estimated within its cadence", sender{interval: 60}, 659, 659, StateCurrent},
+		{"estimated behind its cadence", sender{interval: 5}, 640, 640, StateLagging},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			testCase.sender.last = 600
+			epoch := newEpoch(testCase.sealedAt, testCase.sealedAt)
+			epoch.ReportedAt[0] = getTime(testCase.reportedAt)
+			if actual := listStreams(buildViews([]sender{testCase.sender}), epoch, Filter{})[0].State; actual != testCase.expected {
+				t.Errorf("state=%s, expected %s", actual, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestListStreamsPagesAcrossShards(t *testing.T) {
+	views := buildViews([]sender{
+		{signal: model.Logs, last: 3, interval: 1, sharedShardCount: 4}, {signal: model.Metrics, last: 3, interval: 1, sharedShardCount: 2},
+		{source: "z", service: "other", interval: 1}, {source: "a", interval: 1},
+	})
+	const expected = "a/metrics shared-0/metrics shared-0/logs shared-1/metrics shared-1/logs shared-2/logs shared-3/logs"
+	for limit := 1; limit <= 8; limit++ {
+		var names []string
+		filter := Filter{Service: "ledger", Limit: limit}
+		for page := listStreams(views, newEpoch(0, 0), filter); len(page) > 0; page = listStreams(views, newEpoch(0, 0), filter) {
+			for _, stream := range page {
+				names, filter.After = append(names, stream.Source+"/"+stream.Signal.String()), &model.StreamKey{Source: stream.Source, Signal: stream.Signal}
+			}
+		}
+		if actual := strings.Join(names, " "); actual != expected {
+			t.Errorf("limit=%d lists %q, expected %q", limit, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,207 @@
+package ingest
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+func getCode(err error) model.Code {
+	if err == nil {
+		return ""
+	}
+	return model.AsError(err).Code
+}
+
+// fillBudget reserves 10-byte requests until one is refused.
+func fillBudget(budget *memoryBudget, tenant string, signal model.Signal) (tickets []*Ticket, refusal error) {
+	for {
+		ticket := budget.newTicket(tenant, signal)
+		if err := ticket.Grow(10); err != nil {
+			return tickets, err
+		}
+		tickets = append(tickets, ticket)
+	}
+}
+
+func TestMemoryBudgetLeavesRoomForOtherTenantsAndSignals(t *testing.T) {
+	const limitBytes = 100_000
+	budget := newMemoryBudget(limitBytes)
+	var all []*Ticket
+	for _, tenant := range []string{"a", "b", "c", "d"} {
+		for _, signal := range model.Signals {
+			tickets, refusal := fillBudget(budget, tenant, signal)
+			if len(tickets) < 10 || getCode(refusal) != model.CodeRateLimited {
+				t.Fatalf("tenant=%s signal=%s got %d tickets and error=%v, expected at least 10 and a rate limit", tenant, signal, len(tickets), refusal)
+			}
+			all = append(all, tickets...)
+		}
+	}
+	if usedBytes := budget.getUsedBytes(); usedBytes > limitBytes {
+		t.Errorf("used_bytes=%d exceeds the limit", usedBytes)
+	}
+	for _, ticket := range all {
+		ticket.Release()
+		ticket.Release()
+	}
+	if budget.getUsedBytes() != 0 || len(budget.tenants) != 0 {
+		t.Errorf("after the releases, used_bytes=%d and tenants=%v", budget.getUsedBytes(), budget.tenants)
+	}
+}
+
+func TestRequestAboveTheMemoryLimitRunsAlone(t *testing.T) {
+	budget := newMemoryBudget(100)
+	small, large := budget.newTicket("a", model.Logs), budget.newTicket("b", model.Logs)
+	if err := small.Grow(1); err != nil {
+		t.Fatal(err)
+	}
+	if err := large.Grow(500); getCode(err) != model.CodeUnavailable {
+		t.Errorf("Grow beside another request returned error=%v, expected code=%s", err, model.CodeUnavailable)
+	}
+	small.Release()
+	if err := large.Grow(500); err != nil {
+		t.Errorf("Grow of the only request returned error=%v", err)
+	}
+}
+
+func TestFairQueueServesAQuietTenantFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newFairQueue(4)
+		outcomes := make(chan string, 20)
+		acquire := func(ctx context.Context, tenant string) {
+			go func() { outcomes <- tenant + ":" + string(getCode(queue.acquire(ctx, tenant))) }()
+			synctest.Wait()
+		}
+		expectOutcomes := func(expected string) {
+			t.Helper()
+			synctest.Wait()
+			var actual []string
+			for len(outcomes) > 0 {
+				actual = append(actual, <-outcomes)
+			}
+			if strings.Join(actual, " ") != expected {
+				t.Fatalf("outcomes are %q, expected %q", actual, expected)
+			}
+		}
+		for range 5 {
+			acquire(t.Context(), "busy")
+		}
+		acquire(t.Context(), "quiet")
+		expectOutcomes("busy: busy: busy: quiet:")
+		acquire(t.Context(), "third")
+		queue.release("busy")
+		expectOutcomes("third:")
+		queue.release("quiet")
+		expectOutcomes("busy:")
+		time.Sleep(queueTimeout)
+		expectOutcomes("busy:rate_limited")
+		for _, tenant := range []string{"busy", "busy", "busy", "third"} {
+			queue.release(tenant)
+		}
+		if queue.runningCount != 0 || len(queue.tenants) != 0 {
+			t.Errorf("after the releases, running_count=%d and tenants=%v", queue.runningCount, queue.tenants)
+		}
+	})
+}
+
+const testRate = 1_000_000
+
+// newLimiters returns limiters whose reports arrive after one millisecond.
+func newLimiters(nodeCount int) []*rateLimiter {
+	limiters := make([]*rateLimiter, nodeCount)
+	for sender := range limiters {
+		limiters[sender] = newRateLimiter(func(string) int64 { return testRate }, func(report usageReport) {
+			for receiver, limiter := range limiters {
+				if receiver != sender {
+					time.AfterFunc(time.Millisecond, func() { limiter.addReport(report) })
+				}
+			}
+		})
+	}
+	return limiters
+}
+
+func TestRateIsClusterWide(t *testing.T) {
+	const seconds, batchBytes = 20, 10_000
+	for name, usedNodeCount := range map[string]int{"one node": 1, "all nodes": 5} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				limiters := newLimiters(5)
+				acceptedBytes := 0
+				for attempt := range seconds * 2000 { // 20 times the rate.
+					if limiters[attempt%usedNodeCount].consume("tenant", model.Logs, batchBytes) == nil {
+						acceptedBytes += batchBytes
+					}
+					time.Sleep(time.Second / 2000)
+				}
+				time.Sleep(time.Second)
+				if expected := (seconds + burstSeconds) * testRate; acceptedBytes < expected*99/100 || acceptedBytes > expected*101/100 {
+					t.Errorf("accepted_bytes=%d, expected %d within 1%%", acceptedBytes, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestBurstOfOneSignalLeavesRateForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiters(1)[0]
+		for step := range 10_000 {
+			if step%100 == 0 {
+				if err := limiter.consume("tenant", model.Metrics, 20_000); err != nil {
+					t.Fatalf("metrics at a fifth of the rate were refused at step=%d: %v", step, err)
+				}
+			}
+			_ = limiter.consume("tenant", model.Logs, 15_000)
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestBatchAboveTheBurstIsRepaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiters(1)[0]
+		if err := limiter.consume("tenant", model.Logs, 8*testRate); err != nil {
+			t.Fatal(err)
+		}
+		err := limiter.check("tenant", model.Logs, testRate)
+		if getCode(err) != model.CodeRateLimited || model.AsError(err).RetryAfter != 4*time.Second {
+			t.Fatalf("check returned error=%#v, expected a rate limit with retry_after=4s", err)
+		}
+		time.Sleep(4 * time.Second)
+		if err := limiter.check("tenant", model.Logs, testRate); err != nil {
+			t.Errorf("check after retry_after returned error=%v", err)
+		}
+	})
+}
+
+func TestCheckBackpressure(t *testing.T) {
+	testCases := []struct {
+		name                        string
+		busyBytes, freeDiskBytes    int64
+		expectedBusy, expectedQuiet model.Code
+	}{
+		{"normal", 500, 10_000, "", ""},
+		{"flush backlog", 800, 10_000, model.CodeRateLimited, ""},
+		{"memtables full", 1000, 10_000, model.CodeRateLimited, model.CodeUnavailable},
+		{"disk low", 500, 1300, model.CodeRateLimited, ""},
+		{"disk full", 500, 900, model.CodeUnavailable, model.CodeUnavailable},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			backlog := &shard.Backlog{LimitBytes: 1000, TotalBytes: testCase.busyBytes + 10, BytesByTenant: map[string]int64{"busy": testCase.busyBytes, "quiet": 10}}
+			disk := catalog.DiskUsage{CapacityBytes: 20_000, UsedBytes: 20_000 - testCase.freeDiskBytes}
+			busy, quiet := getCode(checkBackpressure("busy", backlog, disk)), getCode(checkBackpressure("quiet", backlog, disk))
+			if busy != testCase.expectedBusy || quiet != testCase.expectedQuiet {
+				t.Errorf("codes are busy=%q quiet=%q, expected %q and %q", busy, quiet, testCase.expectedBusy, testCase.expectedQuiet)
+			}
+		})
+	}
+}
