@@ -2,10 +2,12 @@ package loadgen
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -79,6 +81,15 @@ func (c Cause) Matches(service, kind string, attributes map[string]string) bool 
 		}
 	}
 	return service == c.Service && kind == c.Kind
+}
+
+// MatchesReported is Matches for a cause that the HTTP API returned.
+func (c Cause) MatchesReported(reported client.Cause) bool {
+	attributes := map[string]string{}
+	for key, value := range reported.Attributes {
+		attributes[key] = fmt.Sprint(value)
+	}
+	return c.Matches(reported.Service, reported.Kind, attributes)
 }
 
 // Release is a rollout that changes no behavior.

@@ -1,0 +1,223 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/spf13/pflag"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/devcluster"
+)
+
+const (
+	pinnedCoreCount = 16
+	retryTimeout    = time.Minute
+	stopTimeout     = 10 * time.Second
+)
+
+// launcher starts the local clusters of one benchmark.
+type launcher struct {
+	options          devcluster.Options
+	workDirectory    string
+	cpuList          string
+	profileDirectory string
+	outputFile       string
+	shouldKeep       bool
+}
+
+func (l *launcher) register(flags *pflag.FlagSet) {
+	defaultCPUList := ""
+	if runtime.NumCPU() > pinnedCoreCount && runtime.GOOS == "linux" {
+		defaultCPUList = fmt.Sprintf("0-%d", pinnedCoreCount-1)
+	}
+	flags.StringVar(&l.workDirectory, "work-dir", os.TempDir(), "parent of the temporary data directory")
+	flags.BoolVar(&l.shouldKeep, "keep", false, "keep the temporary data directory and its logs")
+	flags.StringVar(&l.options.Executable, "executable", "", "epochstore binary to measure (default: build this checkout)")
+	flags.StringVar(&l.options.ConfigFile, "config", "", "YAML configuration file of the nodes")
+	flags.IntVar(&l.options.NodeCount, "nodes", devcluster.DefaultNodeCount, "number of nodes")
+	flags.IntVar(&l.options.ShardCount, "shards", 0, "number of shards (default: 2 per node)")
+	flags.IntVar(&l.options.BasePort, "base-port", 0, "first HTTP port (default: a free range)")
+	flags.StringVar(&l.cpuList, "cpus", defaultCPUList, "CPU list for taskset, shared by all nodes; empty disables pinning")
+	flags.StringVar(&l.profileDirectory, "profile-dir", "", "write a CPU profile of each node here")
+	flags.StringVar(&l.outputFile, "output", "", "also write the results to this JSON file")
+}
+
+// run creates the work directory and the binary, and calls benchmark.
+func (l *launcher) run(benchmark func() error) (err error) {
+	if err := os.MkdirAll(l.workDirectory, 0o755); err != nil {
+		return err
+	}
+	if l.workDirectory, err = os.MkdirTemp(l.workDirectory, "epochstore-bench-"); err != nil {
+		return err
+	}
+	if l.shouldKeep {
+		log.Printf("data and logs are kept in %s", l.workDirectory)
+	} else {
+		defer os.RemoveAll(l.workDirectory)
+	}
+	if l.options.Executable == "" {
+		if l.options.Executable, err = devcluster.BuildExecutable(l.workDirectory); err != nil {
+			return err
+		}
+	}
+	if l.cpuList != "" {
+		taskset, err := exec.LookPath("taskset")
+		if err != nil {
+			return fmt.Errorf(`pin the nodes to cpus=%s (--cpus="" disables this): %w`, l.cpuList, err)
+		}
+		l.options.CommandPrefix = []string{taskset, "-c", l.cpuList}
+	}
+	l.options.OnExit = func(process *devcluster.Process, err error) {
+		log.Printf("%s exited: %v; the end of its log:\n%s", process.Name, err, process.ReadLogTail())
+	}
+	return benchmark()
+}
+
+// localCluster is a running cluster with a client of all its nodes.
+type localCluster struct {
+	*devcluster.Cluster
+	client *client.Client
+}
+
+// withCluster starts or resumes the cluster in directory, calls use and stops the cluster.
+func (l *launcher) withCluster(ctx context.Context, directory string, use func(*localCluster) error) error {
+	options := l.options
+	options.Directory = directory
+	cluster, err := devcluster.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	connection, err := client.New(client.Options{URLs: cluster.ListURLs(), RetryTimeout: retryTimeout})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return use(&localCluster{cluster, connection})
+}
+
+// getCPUSeconds returns the user and system time of the running nodes. It is 0 for a nil cluster or without /proc.
+func (c *localCluster) getCPUSeconds() (seconds float64) {
+	if c == nil {
+		return 0
+	}
+	for _, node := range c.Nodes {
+		if process, err := procfs.NewProc(node.PID); err == nil {
+			if stat, err := process.Stat(); err == nil {
+				seconds += stat.CPUTime()
+			}
+		}
+	}
+	return seconds
+}
+
+// getPeakMemoryBytes returns the highest peak resident set size of any node.
+func (c *localCluster) getPeakMemoryBytes() (peakBytes uint64) {
+	for _, node := range c.Nodes {
+		if process, err := procfs.NewProc(node.PID); err == nil {
+			if status, err := process.NewStatus(); err == nil {
+				peakBytes = max(peakBytes, status.VmHWM)
+			}
+		}
+	}
+	return peakBytes
+}
+
+// restartNodes restarts all nodes at once, which empties every cache except the kernel's page cache.
+func (c *localCluster) restartNodes(ctx context.Context) error {
+	var group sync.WaitGroup
+	for _, node := range c.Nodes {
+		group.Go(func() { node.Stop(stopTimeout) })
+	}
+	group.Wait()
+	return c.startStoppedNodes(ctx)
+}
+
+func (c *localCluster) startStoppedNodes(ctx context.Context) error {
+	for _, node := range c.Nodes {
+		if !node.IsRunning() {
+			if err := node.Start(); err != nil {
+				return err
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*retryTimeout)
+	defer cancel()
+	return c.WaitUntilReady(ctx)
+}
+
+// startProfiles records a CPU profile of each URL if --profile-dir is set. The result waits for the files.
+func (l *launcher) startProfiles(ctx context.Context, options client.Options, name string, duration time.Duration) (wait func()) {
+	var group sync.WaitGroup
+	if l.profileDirectory == "" {
+		return group.Wait
+	}
+	saveProfile := func(options client.Options, path string) error {
+		connection, err := client.New(options)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		response, err := connection.Call(ctx, http.MethodGet, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(1, duration.Seconds())), nil, nil)
+		if err != nil {
+			return err
+		}
+		if err := os.MkdirAll(l.profileDirectory, 0o755); err != nil {
+			return err
+		}
+		return os.WriteFile(path, response.Body, 0o644)
+	}
+	for index, url := range options.URLs {
+		nodeOptions := options
+		nodeOptions.URLs, nodeOptions.RetryTimeout = []string{url}, -1
+		group.Go(func() {
+			if err := saveProfile(nodeOptions, filepath.Join(l.profileDirectory, fmt.Sprintf("%s-node-%d.pprof", name, index+1))); err != nil {
+				log.Printf("no profile of %s: %v", url, err)
+			}
+		})
+	}
+	return group.Wait
+}
+
+// cloneDirectory copies a stopped cluster. Parts and objects are immutable, so they are hard-linked where possible.
+func cloneDirectory(source, destination string) error {
+	return fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		sourcePath, destinationPath := filepath.Join(source, path), filepath.Join(destination, path)
+		if err != nil {
+			return err
+		}
+		if entry.IsDir() {
+			return os.MkdirAll(destinationPath, 0o755)
+		}
+		directories := strings.Split(filepath.Dir(path), "/")
+		if (slices.Contains(directories, "parts") || directories[0] == "object-store") && os.Link(sourcePath, destinationPath) == nil {
+			return nil
+		}
+		content, err := os.ReadFile(sourcePath)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(destinationPath, content, 0o644)
+	})
+}
+
+func formatTiers(status client.Status) string {
+	var parts []string
+	for _, tier := range []string{"hot", "warm", "cold"} {
+		parts = append(parts, fmt.Sprintf("%s %.0f MB in %d files", tier, float64(status.Tiers[tier].Bytes)/1e6, status.Tiers[tier].Files))
+	}
+	return strings.Join(parts, ", ")
+}

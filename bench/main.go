@@ -1,0 +1,60 @@
+// Command bench measures epochstore on real processes and checks every answer. docs/benchmarks.md describes the method.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	log.SetFlags(log.Ltime)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	root := &cobra.Command{Use: "bench", Short: "Benchmarks of epochstore", SilenceUsage: true}
+	root.AddCommand(newInvestigationsCommand(), newLoadCommand(), newIngestCommand(), newSoakCommand())
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// writeJSONFile does nothing for an empty path.
+func writeJSONFile(path string, value any) error {
+	if path == "" {
+		return nil
+	}
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(encoded, '\n'), 0o644)
+}
+
+// formatRuns returns one figure per run, as "a / b / c".
+func formatRuns[Run any](runs []Run, format string, getFigure func(Run) float64) string {
+	text := "-"
+	for index, run := range runs {
+		if figure := fmt.Sprintf(format, getFigure(run)); index == 0 {
+			text = figure
+		} else {
+			text += " / " + figure
+		}
+	}
+	return text
+}
