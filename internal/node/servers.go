@@ -87,7 +87,7 @@ func (n *node) createServers() (servers, error) {
 
 func (n *node) registerAdministration(router *api.Router) {
 	clusterapi.Register(router, clusterapi.Dependencies{
-		Control: n.control, Compact: n.compact, CheckReady: n.checkReady,
+		Control: n.control, Compact: n.compact, CheckReady: n.checkReady, ClearCaches: n.clearCaches,
 		Initialize: func(ctx context.Context, shardCount, nodeCount int) error {
 			return n.control.Initialize(ctx, n.host, shardCount, nodeCount)
 		},

@@ -9,12 +9,14 @@ import (
 	"github.com/epochstore/epochstore/internal/api/backupapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
+	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/backup"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/ui"
@@ -26,6 +28,8 @@ const (
 	memtablePercent      = 12
 	partCachePercent     = 10
 	coverageCachePercent = 3
+	queryCachePercent    = 20
+	queryMemoryPercent   = 20
 	manifestCachePercent = 1
 )
 
@@ -38,6 +42,7 @@ type services struct {
 	shards   *shard.Manager
 	ingest   *ingest.Service
 	coverage *coverage.Service
+	queries  *query.Engine
 }
 
 func (n *node) getMemoryShare(percent int64) int64 { return n.options.MemoryBytes / 100 * percent }
@@ -57,6 +62,10 @@ func (n *node) createServices() error {
 	})
 	n.coverage = coverage.NewService(coverage.Options{
 		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store, CacheBytes: n.getMemoryShare(coverageCachePercent),
+	})
+	n.queries = query.NewEngine(query.Options{
+		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
+		CacheBytes: n.getMemoryShare(queryCachePercent), MemoryBytes: n.getMemoryShare(queryMemoryPercent),
 	})
 	return nil
 }
@@ -97,6 +106,7 @@ func (n *node) createStorage() (err error) {
 func (n *node) registerInterfaces(router *api.Router) {
 	otlpapi.Register(router, n.ingest)
 	coverageapi.Register(router, n.coverage)
+	queryapi.Register(router, n.queries)
 	if n.backups != nil {
 		backupapi.Register(router, n.backups)
 	}
@@ -126,6 +136,11 @@ func (n *node) runServices(ctx context.Context) {
 		n.options.Logger.Warn("the part files could not be compared with the catalog", "error", err)
 		time.Sleep(reopenDelay)
 	}
+}
+
+func (n *node) clearCaches() {
+	n.store.ClearCaches()
+	n.queries.ClearCaches()
 }
 
 func (n *node) compact(ctx context.Context) error {

@@ -141,6 +141,11 @@ func (h handlers) compact(writer http.ResponseWriter, request *http.Request) err
 	return writeEmptyResult(writer, nil)
 }
 
+func (h handlers) clearCaches(writer http.ResponseWriter, _ *http.Request) error {
+	h.ClearCaches()
+	return writeEmptyResult(writer, nil)
+}
+
 func (h handlers) setDraining(writer http.ResponseWriter, request *http.Request) error {
 	return writeEmptyResult(writer, h.Control.SetDraining(request.Context(), request.PathValue("name"), request.Method == http.MethodPost))
 }

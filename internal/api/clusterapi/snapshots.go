@@ -19,6 +19,8 @@ type Dependencies struct {
 	Compact func(context.Context) error
 	// CheckReady returns the reason why the node is not ready, or nil.
 	CheckReady func() error
+	// ClearCaches empties the caches of this node, for measurements.
+	ClearCaches func()
 }
 
 type handlers struct{ Dependencies }
@@ -33,6 +35,7 @@ func Register(router *api.Router, dependencies Dependencies) {
 	router.Handle("GET /api/v1/admin/status", api.ScopeAdmin, api.WriteError, h.getStatus)
 	router.Handle("POST /api/v1/admin/init", api.ScopeAdmin, api.WriteError, h.initializeCluster)
 	router.Handle("POST /api/v1/admin/compact", api.ScopeAdmin, api.WriteError, h.compact)
+	router.Handle("DELETE /api/v1/admin/caches", api.ScopeAdmin, api.WriteError, h.clearCaches)
 	router.Handle("POST /api/v1/admin/nodes/{name}/drain", api.ScopeAdmin, api.WriteError, h.setDraining)
 	router.Handle("DELETE /api/v1/admin/nodes/{name}/drain", api.ScopeAdmin, api.WriteError, h.setDraining)
 	router.Handle("DELETE /api/v1/admin/nodes/{name}", api.ScopeAdmin, api.WriteError, h.removeNode)
