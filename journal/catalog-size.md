@@ -31,4 +31,4 @@ on an empty cache adds one object store request.
 |---|---|---|---|---|---|---|
 | 961,849 | 354 MB | 28 ms | 3.0 ms | 17 ms | 6.1 s | 4.7 s |
 
-The 14 warm days are 96% of the entries. They cannot be archived, because their locations change with repairs.
+The 15 unarchived days are 96% of the entries. Warm parts cannot be archived, because their locations change with repairs.

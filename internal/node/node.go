@@ -148,7 +148,7 @@ func (n *node) createControl() error {
 		Transport: n.transport, ClusterID: n.directory.identity.ClusterID, SaveMembership: n.directory.saveMembership,
 		Node:          catalog.Node{Name: n.options.Name, URL: scheme + n.getAdvertisedAddress(n.listeners.http), Zone: n.options.Zone, Roles: roles},
 		SeedAddresses: slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
-		ReportShards:  func() []control.ShardReport { return nil },
+		ReportShards:  func() []control.ShardReport { return n.shards.ReportShards() },
 		ReportDisk:    func() catalog.DiskUsage { return n.store.GetDiskUsage() },
 		ExpandManifests: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
 			return n.archive.ExpandManifests(ctx, plan, selector)
