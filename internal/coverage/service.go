@@ -213,3 +213,11 @@ func (s *Service) handleHistory(ctx context.Context, _ model.Peer, encoded []byt
 	}
 	return history.TrimThrough(request.KnownIndex).Encode(), nil
 }
+
+// ClearCaches drops the cached stream tables.
+func (s *Service) ClearCaches() {
+	s.views.Clear()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.newestTables)
+}
