@@ -141,6 +141,7 @@ func (n *node) runServices(ctx context.Context) {
 func (n *node) clearCaches() {
 	n.store.ClearCaches()
 	n.queries.ClearCaches()
+	n.coverage.ClearCaches()
 }
 
 func (n *node) compact(ctx context.Context) error {
