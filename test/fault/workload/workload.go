@@ -1,0 +1,138 @@
+// Package workload writes and reads through the public client, and records everything in a history.
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/test/fault/history"
+)
+
+const (
+	auditorCount = 2
+	// attemptTimeout moves a request off a paused node.
+	attemptTimeout = 5 * time.Second
+)
+
+var signals = []client.Signal{client.Metrics, client.Traces, client.Logs}
+
+// Options configures Run. Only URLs is required.
+type Options struct {
+	URLs          []string
+	APIKey        string
+	Tenant        string
+	Seed          uint64
+	SourceCount   int           // Each has one stream per signal. Default 12.
+	BatchInterval time.Duration // Per stream. Default 200 ms.
+	DrainTimeout  time.Duration // For the requests in flight and the final reads. Default 3 minutes.
+}
+
+// Workload is a set of writers and readers.
+type Workload struct {
+	options  Options
+	recorder *history.Recorder
+	runID    string        // Separates the sources of this run from other data of the tenant.
+	times    client.Window // Contains every record of the run.
+	writers  []*writer
+	clients  atomic.Pointer[clients]
+}
+
+type clients struct {
+	cluster *client.Client // Retries on all nodes.
+	urls    []string
+	nodes   []*client.Client // Without retries.
+}
+
+// New returns a Workload that records in recorder.
+func New(options Options, recorder *history.Recorder) (*Workload, error) {
+	options.SourceCount = cmp.Or(options.SourceCount, 12)
+	options.BatchInterval = cmp.Or(options.BatchInterval, 200*time.Millisecond)
+	options.DrainTimeout = cmp.Or(options.DrainTimeout, 3*time.Minute)
+	w := &Workload{options: options, recorder: recorder, runID: fmt.Sprintf("check-%08x", rand.Uint32())}
+	w.times.Start = time.Now().Truncate(time.Minute).Add(-time.Minute)
+	w.times.End = w.times.Start.Add(24 * time.Hour)
+	for index := range options.SourceCount * len(signals) {
+		w.writers = append(w.writers, newWriter(w, index))
+	}
+	return w, w.SetURLs(options.URLs)
+}
+
+// SetURLs changes the nodes of later requests.
+func (w *Workload) SetURLs(urls []string) (err error) {
+	options := client.Options{URLs: urls, APIKey: w.options.APIKey, Tenant: w.options.Tenant, IngestTimeout: attemptTimeout}
+	created := &clients{urls: urls, nodes: make([]*client.Client, len(urls))}
+	if created.cluster, err = client.New(options); err != nil {
+		return err
+	}
+	for index, url := range urls {
+		options.URLs, options.RetryTimeout = []string{url}, -1
+		if created.nodes[index], err = client.New(options); err != nil {
+			return err
+		}
+	}
+	w.clients.Store(created)
+	return nil
+}
+
+// Run writes and reads until ctx ends. It then finishes the requests in flight, reads every pinned snapshot once more,
+// and reads a final snapshot. Errors are events of the history.
+func (w *Workload) Run(ctx context.Context) {
+	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	context.AfterFunc(ctx, func() { time.AfterFunc(w.options.DrainTimeout, cancel) })
+	var tasks sync.WaitGroup
+	for _, writer := range w.writers {
+		tasks.Go(func() {
+			for isRunning := sleep(ctx, rand.N(w.options.BatchInterval)); isRunning; {
+				isRunning = writer.sendNextBatch(requestContext) && sleep(ctx, w.options.BatchInterval)
+			}
+		})
+	}
+	tasks.Go(func() {
+		for sampler := w.newReader(0); sleep(ctx, snapshotInterval); {
+			sampler.sampleFreshness(requestContext)
+		}
+	})
+	for index := range auditorCount {
+		tasks.Go(func() {
+			auditor := w.newReader(index + 1)
+			for sleep(ctx, auditInterval) {
+				auditor.auditRandomSnapshot(requestContext)
+			}
+			auditor.finishAudits(requestContext)
+		})
+	}
+	tasks.Wait()
+	w.newReader(auditorCount + 1).auditFinalSnapshot(requestContext)
+}
+
+func (w *Workload) newRandom(index int) *rand.Rand {
+	return rand.New(rand.NewPCG(w.options.Seed, uint64(index)))
+}
+
+func (w *Workload) recordFailure(start time.Duration, operation string, err error) {
+	w.recorder.Record(history.Event{Start: start, Failure: &history.Failure{Operation: operation, Error: err.Error()}})
+}
+
+// isTransient reports whether the API contract allows err as the answer to a valid request.
+func isTransient(err error) bool {
+	_, isResponse := errors.AsType[*client.Error](err)
+	return !isResponse || client.HasStatus(err, 429) || client.HasStatus(err, 503)
+}
+
+// sleep reports false if ctx ended before duration elapsed.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
