@@ -31,6 +31,8 @@ const (
 type Catalog interface {
 	State() *catalog.State
 	Sync(ctx context.Context) error
+	WaitForIndex(ctx context.Context, index uint64) error
+	Propagate(ctx context.Context, index uint64)
 	ImportParts(ctx context.Context, sourceCluster uint64, parts []catalog.Part) error
 }
 
@@ -151,6 +153,9 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (Summary, error
 	if importErr != nil && !model.HasCode(importErr, model.CodeConflict) {
 		return Summary{}, importErr
 	}
+	if err := s.publishNextEpoch(ctx); err != nil {
+		return Summary{}, err
+	}
 	// This cluster now merges and deletes the objects, so the earlier cluster's backups become invalid.
 	if err := s.Write(ctx); err != nil {
 		return Summary{}, err
@@ -164,6 +169,18 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (Summary, error
 		summary.Bytes += entry.SizeBytes + entry.Listed.Bytes
 	}
 	return summary, importErr
+}
+
+// publishNextEpoch waits for the epoch in which imported parts begin, and until the other nodes have it too.
+func (s *Service) publishNextEpoch(ctx context.Context) error {
+	state := s.catalog.State()
+	for previous := state.GetNewestEpoch(); state.GetNewestEpoch() == previous; {
+		if err := s.catalog.WaitForIndex(ctx, state.GetIndex()+1); err != nil {
+			return err
+		}
+	}
+	s.catalog.Propagate(ctx, state.GetIndex())
+	return nil
 }
 
 func formatClusterID(id uint64) string { return fmt.Sprintf("%016x", id) }
