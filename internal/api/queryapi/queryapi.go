@@ -21,6 +21,7 @@ type handler struct {
 func Register(router *api.Router, engine *query.Engine) {
 	h := &handler{router: router, engine: engine}
 	router.Handle("POST /api/v1/query", api.ScopeRead, api.WriteError, h.serveQuery)
+	router.Handle("POST /api/v1/export", api.ScopeRead, api.WriteError, h.serveExport)
 }
 
 // decodeRequest returns the query in the body and its snapshot.

@@ -225,7 +225,6 @@ func newPathLayer(column, path string) layer {
 }
 
 func parseField(signal model.Signal, name string) (*field, error) {
-	var names []string
 	for _, intrinsic := range intrinsicFields[signal] {
 		if intrinsic.name == name {
 			return intrinsic, nil
@@ -239,11 +238,8 @@ func parseField(signal model.Signal, name string) (*field, error) {
 	if path, found := strings.CutPrefix(name, FieldBody+"."); found && signal == model.Logs {
 		return newField(name, formatAny, newPathLayer(block.ColumnBody, path)), nil
 	}
-	for _, intrinsic := range intrinsicFields[signal] {
-		names = append(names, intrinsic.name)
-	}
 	return nil, model.Errorf(model.CodeInvalidArgument, "field=%q is not a field of signal=%s: expected %s, resource.<key> or attr.<key>",
-		name, signal, strings.Join(names, ", "))
+		name, signal, strings.Join(ListIntrinsicFields(signal), ", "))
 }
 
 // listAttributeFields returns a field for each attribute key with the given prefix that rows can have.
@@ -270,4 +266,13 @@ func (e *Evaluator) listAttributeFields(source *block.Block, rows []uint32, pref
 // newRawField returns the field of a Bytes column without the conversion to base64.
 func newRawField(column string) *field {
 	return newField(column, formatAny, layer{column, func(stored block.Value, _ *[]byte) block.Value { return newString(stored.Bytes) }})
+}
+
+// ListIntrinsicFields returns the names of the fields of signal other than attributes, in the order of a record.
+func ListIntrinsicFields(signal model.Signal) []string {
+	var names []string
+	for _, intrinsic := range intrinsicFields[signal] {
+		names = append(names, intrinsic.name)
+	}
+	return names
 }

@@ -1,0 +1,85 @@
+// Package export writes all pages of a query as JSON lines, CSV or Parquet.
+package export
+
+import (
+	"bufio"
+	"context"
+	"io"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+)
+
+// pageRowCount is the number of rows in memory at once, and the size of a Parquet row group.
+const pageRowCount = 50_000
+
+// Format is a file format.
+type Format struct {
+	Name        string // Also the file name extension.
+	ContentType string
+	newEncoder  func(output io.Writer, columns []column) encoder
+}
+
+type encoder interface {
+	writeRows(rows []query.Row) error
+	finish() error
+}
+
+// ParseFormat returns the format with the given name: jsonl (also for ""), csv or parquet.
+func ParseFormat(name string) (Format, error) {
+	switch name {
+	case "", "jsonl":
+		return Format{"jsonl", "application/jsonl", newLineEncoder}, nil
+	case "csv":
+		return Format{name, "text/csv; charset=utf-8", newCSVEncoder}, nil
+	case "parquet":
+		return Format{name, "application/vnd.apache.parquet", newParquetEncoder}, nil
+	default:
+		return Format{}, model.Errorf(model.CodeInvalidArgument, "format=%q is not one of jsonl, csv, parquet", name)
+	}
+}
+
+// Write writes the result of request. request.Limit limits the total number of rows, unless it is zero.
+// Write calls open, once, only after the first page has succeeded.
+func Write(ctx context.Context, engine *query.Engine, snapshot catalog.Snapshot, request query.Request, format Format, open func() io.Writer) error {
+	var output encoder
+	remainingCount, isLimited := request.Limit, request.Limit != 0
+	for {
+		if request.Limit = pageRowCount; isLimited {
+			request.Limit = min(pageRowCount, remainingCount)
+		}
+		result, err := engine.Execute(ctx, snapshot, request)
+		if err != nil {
+			return err
+		}
+		if output == nil {
+			output = format.newEncoder(open(), listColumns(&request))
+		}
+		if err := output.writeRows(result.Rows); err != nil {
+			return err
+		}
+		if remainingCount -= len(result.Rows); result.NextCursor == "" || (isLimited && remainingCount == 0) {
+			return output.finish()
+		}
+		request.Cursor = result.NextCursor
+	}
+}
+
+type lineEncoder struct{ output *bufio.Writer }
+
+func newLineEncoder(output io.Writer, _ []column) encoder {
+	const bufferBytes = 256 << 10
+	return lineEncoder{bufio.NewWriterSize(output, bufferBytes)}
+}
+
+func (e lineEncoder) writeRows(rows []query.Row) error {
+	for index := range rows {
+		// Flush returns the first error of a write.
+		_, _ = e.output.Write(rows[index].JSON)
+		_ = e.output.WriteByte('\n')
+	}
+	return e.output.Flush()
+}
+
+func (lineEncoder) finish() error { return nil }

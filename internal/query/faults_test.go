@@ -1,0 +1,187 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const loadedBatchCount = 24
+
+var countRequest = Request{Signal: model.Logs, End: math.MaxInt64, Aggregates: []Aggregate{{Op: OpCount}}}
+
+// newLoadedCluster returns a cluster with parts and log ranges that hold rowsPerBatch rows of each batch.
+func newLoadedCluster(t *testing.T, options Options, rowsPerBatch int, newRow func(number int) blocktest.Row) (*testCluster, catalog.Snapshot) {
+	t.Helper()
+	c := newTestCluster(t, rand.New(rand.NewPCG(1, 2)), options)
+	for batch := range loadedBatchCount {
+		var rows []blocktest.Row
+		for number := range rowsPerBatch {
+			rows = append(rows, newRow(batch*rowsPerBatch+number))
+		}
+		shardID := model.ShardID(batch % testShardCount)
+		if c.appendBatch(shardID, blocktest.Build("tenant", model.Logs, rows...)); batch < loadedBatchCount/2 {
+			c.flush(shardID)
+		}
+	}
+	return c, c.seal("tenant")
+}
+
+func newNumberedRow(number int) blocktest.Row {
+	return blocktest.Row{"time": number, "service": "a", "host": fmt.Sprint("h", number%3), "attr.id": number, "attr.parity": number % 2}
+}
+
+func TestStalledNodeIsHedged(t *testing.T) {
+	c, snapshot := newLoadedCluster(t, Options{HedgeDelay: 10 * time.Millisecond}, 1, newNumberedRow)
+	var statistics Statistics
+	for index, stalled := range c.nodes {
+		stalled.isStalled.Store(true)
+		request := countRequest
+		request.Start = model.Time(index)
+		for _, node := range c.nodes {
+			node.engine.ClearCaches()
+		}
+		result, err := c.nodes[0].engine.Execute(WithStatistics(t.Context(), &statistics), snapshot, request)
+		if expected := float64(loadedBatchCount - index); err != nil || result.Rows[0].Values[0] != expected {
+			t.Fatalf("stalled node=%s: result=%+v err=%v, expected count=%v", stalled.id, result, err, expected)
+		}
+		stalled.isStalled.Store(false)
+	}
+	if statistics.Get(CounterRetries) == 0 {
+		t.Error("no task was sent to another copy")
+	}
+}
+
+func TestUnreachableRowsFailTheQuery(t *testing.T) {
+	c, snapshot := newLoadedCluster(t, Options{RetryTimeout: 50 * time.Millisecond}, 1, newNumberedRow)
+	for _, node := range c.nodes[1:] {
+		node.isFailing.Store(true)
+	}
+	if result, err := c.nodes[0].engine.Execute(t.Context(), snapshot, countRequest); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("result=%+v err=%v, expected code=unavailable", result, err)
+	}
+}
+
+func TestCancellationEndsTheQuery(t *testing.T) {
+	c, snapshot := newLoadedCluster(t, Options{}, 1, newNumberedRow)
+	for _, node := range c.nodes {
+		node.isStalled.Store(true)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	c.afterPlan.Store(new(func() { time.AfterFunc(10*time.Millisecond, cancel) }))
+	if _, err := c.nodes[0].engine.Execute(ctx, snapshot, countRequest); err == nil {
+		t.Error("the cancelled query succeeded")
+	}
+}
+
+func TestMemoryBudgets(t *testing.T) {
+	const queryMemoryBytes = 64 << 10
+	c, snapshot := newLoadedCluster(t, Options{MemoryBytes: 1 << 20, QueryMemoryBytes: queryMemoryBytes}, 200, newNumberedRow)
+	engine, request := c.nodes[0].engine, countRequest
+	request.GroupBy = []string{"attr.id"}
+	if _, err := engine.Execute(t.Context(), snapshot, request); err == nil || !strings.Contains(err.Error(), fmt.Sprint("query_memory_bytes=", queryMemoryBytes)) {
+		t.Errorf("large query: err=%v, expected the limit of one query", err)
+	}
+	if _, err := engine.Execute(t.Context(), snapshot, countRequest); err != nil {
+		t.Errorf("small query: %v", err)
+	}
+	other := engine.memory.newAccount()
+	_ = other.reserve(2 << 20)
+	if _, err := engine.Execute(t.Context(), snapshot, countRequest); !model.HasCode(err, model.CodeRateLimited) {
+		t.Errorf("full pool: err=%v, expected code=rate_limited", err)
+	}
+}
+
+func TestWildcardOmitsFieldsWithManyValues(t *testing.T) {
+	c, snapshot := newLoadedCluster(t, Options{}, 50, newNumberedRow)
+	request := countRequest
+	request.GroupBy, request.Filter = []string{"attr.*"}, []Filter{{"service", OpEqual, "a"}}
+	for end, expectedCount := range map[model.Time]int{1000: 1002, 1001: 2} {
+		request.End, request.Limit = end, MaxLimit
+		if result, err := c.nodes[0].engine.Execute(t.Context(), snapshot, request); err != nil || len(result.Rows) != expectedCount {
+			t.Errorf("%d identifiers: err=%v, or row_count is not %d", end, err, expectedCount)
+		}
+	}
+}
+
+func TestScanContinuesAfterAFullResponse(t *testing.T) {
+	c, snapshot := newLoadedCluster(t, Options{Concurrency: 1}, 2, func(number int) blocktest.Row {
+		return blocktest.Row{"time": number, "attr.payload": fmt.Sprint(number, strings.Repeat("x", scanResponseBytes/4))}
+	})
+	var times []int64
+	err := c.nodes[0].engine.Scan(t.Context(), snapshot, ScanRequest{Signal: model.Logs, Times: model.AllTime}, func(scanned *block.Block) error {
+		times = append(times, scanned.GetTimes()...)
+		return nil
+	})
+	if slices.Sort(times); err != nil || len(times) != 2*loadedBatchCount || len(slices.Compact(times)) != 2*loadedBatchCount {
+		t.Errorf("times=%v err=%v, expected each of %d rows once", times, err, 2*loadedBatchCount)
+	}
+}
+
+func TestScanAppliesSelectorAndDistinct(t *testing.T) {
+	c, snapshot := newLoadedCluster(t, Options{}, 30, newNumberedRow)
+	for _, node := range c.nodes {
+		node.engine.RegisterSelector("excluded_host", func(host []byte) (Selector, error) {
+			return Selector{
+				MatchOrigin: func(origin []byte) bool { return !bytes.Equal(block.GetOriginIdentity(origin).Host, host) },
+				MatchPair:   func(origin, _ []byte) bool { return string(block.GetOriginIdentity(origin).Host) != "h2" },
+			}, nil
+		})
+	}
+	request := ScanRequest{Signal: model.Logs, Times: model.AllTime, Columns: []string{}, Selector: "excluded_host", SelectorArgument: []byte("h0"), Distinct: true}
+	errStop := errors.New("stop")
+	err := c.nodes[0].engine.Scan(t.Context(), snapshot, request, func(scanned *block.Block) error {
+		if scanned.RowCount != 1 || scanned.GetOrigin(0).Host != "h1" || len(scanned.Columns) != 2 {
+			t.Errorf("rows=%q, expected the time and origin of one row of host=h1", blocktest.FormatRows(scanned))
+		}
+		return errStop
+	})
+	if !errors.Is(err, errStop) {
+		t.Errorf("err=%v, expected the error of visit", err)
+	}
+}
+
+func TestSchedulerAlternatesTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(1)
+		release := make(chan struct{})
+		cancelled, cancel := context.WithCancel(t.Context())
+		var order []string
+		var group sync.WaitGroup
+		for index, tenant := range []string{"busy", "busy", "busy", "busy", "cancelled", "quiet"} {
+			ctx := t.Context()
+			if tenant == "cancelled" {
+				ctx = cancelled
+			}
+			group.Go(func() {
+				_ = s.run(ctx, tenant, func() error {
+					<-release
+					order = append(order, fmt.Sprint(tenant, index))
+					return nil
+				})
+			})
+			synctest.Wait()
+		}
+		cancel()
+		synctest.Wait()
+		close(release)
+		group.Wait()
+		if expected := []string{"busy0", "busy1", "quiet5", "busy2", "busy3"}; !slices.Equal(order, expected) || s.freeCount != 1 {
+			t.Errorf("order=%v free_count=%d, expected %v and 1", order, s.freeCount, expected)
+		}
+	})
+}

@@ -1,0 +1,175 @@
+package query
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// sealedRows is a snapshot and the rows that it must show.
+type sealedRows struct {
+	snapshot catalog.Snapshot
+	rows     [model.SignalCount][]blocktest.Row
+	blocks   []*block.Block
+}
+
+// TestResultsAreIndependentOfSchedule reads old and new snapshots while batches arrive, logs are flushed, parts are
+// rewritten, leaders move, caches are cleared and nodes fail.
+func TestResultsAreIndependentOfSchedule(t *testing.T) {
+	const seedCount, stepCount = 24, 120
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			c := newTestCluster(t, random, Options{CacheBytes: pickOne[int64](random, 1<<16, 1<<28), HedgeDelay: pickOne(random, time.Microsecond, time.Second)})
+			var current sealedRows
+			var history []sealedRows
+			for step := range int64(stepCount) {
+				shardID := model.ShardID(random.IntN(testShardCount))
+				switch action := random.IntN(20); {
+				case action < 7:
+					tenant, signal := pickOne(random, "tenant", "tenant", "tenant", "other"), pickOne(random, model.Signals[:]...)
+					rows := generateRows(random, signal, pickOne(random, step, step, step/2)*(testSpanNanos/second)/stepCount*second)
+					batch := blocktest.Build(tenant, signal, rows...)
+					if c.appendBatch(shardID, batch); tenant == "tenant" {
+						current.rows[signal], current.blocks = append(current.rows[signal], rows...), append(current.blocks, batch)
+					}
+				case action < 9:
+					c.flush(shardID)
+				case action < 10:
+					c.rewrite()
+				case action < 13 || len(history) == 0:
+					current.snapshot = c.seal("tenant")
+					history = append(history, current)
+				case action < 14:
+					pickOne(random, c.nodes...).engine.ClearCaches()
+				default:
+					failing := pickOne(random, c.nodes...)
+					failing.isFailing.Store(random.IntN(3) == 0)
+					if random.IntN(3) == 0 {
+						c.afterPlan.Store(new(func() { c.flush(shardID) }))
+					}
+					checkSnapshot(t, c, pickOne(random, history[len(history)-1], pickOne(random, history...)))
+					failing.isFailing.Store(false)
+				}
+			}
+		})
+	}
+}
+
+func checkSnapshot(t *testing.T, c *testCluster, sealed sealedRows) {
+	t.Helper()
+	for _, check := range pickOne(c.random, [][]func(*testing.T, *testCluster, sealedRows, Request){
+		{checkQuery, checkScan, checkSummaries}, {checkSummaries, checkQuery}, {checkScan, checkQuery},
+	}...) {
+		check(t, c, sealed, generateRequest(c.random))
+	}
+}
+
+// readAllPages asks a random node for each page.
+func readAllPages(t *testing.T, engines []*Engine, random *rand.Rand, snapshot catalog.Snapshot, request Request) (rows []Row) {
+	t.Helper()
+	for {
+		result, err := pickOne(random, engines...).Execute(t.Context(), snapshot, request)
+		if err != nil {
+			t.Fatalf("request=%+v: %v", request, err)
+		}
+		if rows = append(rows, result.Rows...); result.NextCursor == "" {
+			return rows
+		}
+		if len(result.Rows) != request.Limit {
+			t.Fatalf("request=%+v: a page before the last has row_count=%d", request, len(result.Rows))
+		}
+		request.Cursor, request.Limit = result.NextCursor, request.Limit+random.IntN(request.Limit+1)
+	}
+}
+
+func checkQuery(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
+	t.Helper()
+	var engines []*Engine
+	for _, node := range c.nodes {
+		engines = append(engines, node.engine)
+	}
+	request.Limit = pickOne(c.random, 1, 3, 50, 5000)
+	actual := readAllPages(t, engines, c.random, sealed.snapshot, request)
+	var descriptions []string
+	for _, row := range actual {
+		descriptions = append(descriptions, describeRow(row))
+	}
+	if difference := cmp.Diff(describeReference(sealed.rows[request.Signal], request), descriptions); difference != "" {
+		t.Fatalf("request=%+v differs from the reference (-expected +actual):\n%s", request, difference)
+	}
+	request.Limit = MaxLimit
+	expected := readAllPages(t, []*Engine{NewMemoryEngine(sealed.blocks)}, c.random, memorySnapshot, request)
+	if !slices.EqualFunc(actual, expected, func(a, b Row) bool { return bytes.Equal(a.JSON, b.JSON) }) {
+		t.Fatalf("request=%+v differs from one page of the memory engine (-expected +actual):\n%s", request, cmp.Diff(expected, actual))
+	}
+}
+
+func checkScan(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
+	t.Helper()
+	scan := ScanRequest{
+		Signal: request.Signal, Times: model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, Filter: request.Filter,
+		Limit: pickOne(c.random, 0, 1, 20), Descending: request.Order == OrderDescending,
+	}
+	var actual []string
+	err := pickOne(c.random, c.nodes...).engine.Scan(t.Context(), sealed.snapshot, scan, func(scanned *block.Block) error {
+		actual = append(actual, blocktest.FormatRows(scanned)...)
+		return nil
+	})
+	rows := selectReference(sealed.rows[request.Signal], request)
+	requested := page{Descending: scan.Descending}
+	getRank := func(row blocktest.Row) int64 { return requested.toRank(row["time"].(int64)) }
+	if slices.SortFunc(rows, func(a, b blocktest.Row) int { return int(getRank(a) - getRank(b)) }); scan.Limit > 0 && len(rows) > scan.Limit {
+		lastRank := getRank(rows[scan.Limit-1])
+		rows = slices.DeleteFunc(rows, func(row blocktest.Row) bool { return getRank(row) > lastRank })
+	}
+	expected := blocktest.FormatRows(blocktest.Build("tenant", request.Signal, rows...))
+	slices.Sort(expected)
+	if slices.Sort(actual); err != nil || !slices.Equal(actual, expected) {
+		t.Fatalf("scan=%+v: err=%v row_count=%d, expected %d", scan, err, len(actual), len(expected))
+	}
+}
+
+func checkSummaries(t *testing.T, c *testCluster, sealed sealedRows, _ Request) {
+	t.Helper()
+	start := c.random.Int64N(testSpanNanos)
+	times := model.TimeRange{Start: start, End: start + 1 + c.random.Int64N(testSpanNanos/2)}
+	expected := map[string]*summary.Summary{}
+	for _, batch := range sealed.blocks {
+		for _, built := range summary.Build(batch, 0, batch.RowCount) {
+			if sliced := built.Summary.Slice(times); !sliced.IsEmpty() {
+				expected[built.Service] = summary.Merge(expected[built.Service], sliced)
+			}
+		}
+	}
+	engine := pickOne(c.random, c.nodes...).engine
+	listed, err := engine.ListServices(t.Context(), sealed.snapshot, times)
+	if expectedServices := slices.Sorted(maps.Keys(expected)); err != nil || !slices.Equal(listed, expectedServices) {
+		t.Fatalf("times=%v: services=%q err=%v, expected %q", times, listed, err, expectedServices)
+	}
+	services := pickOne(c.random, []string{"b"}, []string{"c", "absent", "a", "c"})
+	actual, err := engine.ReadSummaries(t.Context(), sealed.snapshot, services, times)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, service := range services {
+		for offset, minute := range splitByMinute(alignToMinutes(times)) {
+			if !bytes.Equal(actual[index][offset].AppendEncoded(nil), summary.Merge(expected[service]).Slice(minute).AppendEncoded(nil)) {
+				t.Fatalf("the summary of service=%s in minute=%v differs from that of the rows", service, minute)
+			}
+		}
+	}
+}
