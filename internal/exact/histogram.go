@@ -99,7 +99,9 @@ func (h *Histogram) Merge(other *Histogram) {
 }
 
 // GetSizeBytes returns the approximate heap memory of the histogram.
-func (h *Histogram) GetSizeBytes() int64 { return int64(4*cap(h.listed) + (8*pageSize+16)*len(h.pages)) }
+func (h *Histogram) GetSizeBytes() int64 {
+	return int64(4*cap(h.listed) + (8*pageSize+16)*len(h.pages))
+}
 
 // GetQuantile returns the value of the bin of the ceil(q*n)-th smallest of the n values, or NaN if there are none.
 func (h *Histogram) GetQuantile(q float64) float64 {

@@ -104,7 +104,7 @@ type scanProgress struct {
 func (p *scanProgress) claimChunk(c *chunk, isLogRange bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.sizeBytes >= scanResponseBytes && !(isLogRange && p.isStarted[c.unitIndex]) {
+	if p.sizeBytes >= scanResponseBytes && (!isLogRange || !p.isStarted[c.unitIndex]) {
 		p.unreadBlocks[c.unitIndex] = append(p.unreadBlocks[c.unitIndex], c.blockIndex)
 		return false
 	}

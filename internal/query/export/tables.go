@@ -54,7 +54,7 @@ type orderedGroup struct {
 func (g orderedGroup) Fields() []parquet.Field { return g.fields }
 
 type parquetEncoder struct {
-	output   *parquet.Writer
+	output   *parquet.GenericWriter[any]
 	splitter *rowSplitter
 }
 
@@ -71,7 +71,7 @@ func newParquetEncoder(output io.Writer, columns []column) encoder {
 	for _, c := range columns {
 		root.fields = append(root.fields, sortedFields[slices.IndexFunc(sortedFields, func(f parquet.Field) bool { return f.Name() == c.name })])
 	}
-	return &parquetEncoder{parquet.NewWriter(output, parquet.NewSchema("row", root), parquet.Compression(&parquet.Zstd)), newRowSplitter(columns)}
+	return &parquetEncoder{parquet.NewGenericWriter[any](output, parquet.NewSchema("row", root), parquet.Compression(&parquet.Zstd)), newRowSplitter(columns)}
 }
 
 func (e *parquetEncoder) writeRows(rows []query.Row) error {

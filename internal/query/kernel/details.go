@@ -101,8 +101,9 @@ func appendMessageMembers(buffer []byte, members []member, encoded []byte) []byt
 			if m.container == "" {
 				buffer = buffer[:valueStart] // The last occurrence wins, as in protobuf.
 			}
-			if extended := m.appendValue(buffer, &message); len(extended) > len(buffer) {
-				buffer = append(extended, ',')
+			previousLength := len(buffer)
+			if buffer = m.appendValue(buffer, &message); len(buffer) > previousLength {
+				buffer = append(buffer, ',')
 			}
 		}
 		if len(buffer) == valueStart {
