@@ -27,6 +27,7 @@ const (
 	OpContains       = kernel.OpContains
 	OpRegex          = kernel.OpRegex  // RE2, unanchored.
 	OpExists         = kernel.OpExists // Value is absent, true or false.
+	OpSample         = kernel.OpSample // Value is the fraction of the distinct strings, such as trace IDs, that match.
 )
 
 // The values of Aggregate.Op.

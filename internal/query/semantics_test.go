@@ -80,6 +80,8 @@ func TestFilters(t *testing.T) {
 		{"severity from its number", "severity", "=", `"warn"`, "2"},
 		{"trace ID", "trace_id", "=", `"30313233343536373839616263646566"`, "1"},
 		{"trace ID prefix comparison", "trace_id", "<", `"4"`, "1"},
+		{"complete sample", "trace_id", "sample", `1`, "1"},
+		{"empty sample", "trace_id", "sample", `0`, ""},
 		{"span ID in upper case", "span_id", "=", `"00000000000000FF"`, "1"},
 		{"time", "time", ">=", `"1970-01-01T00:00:12Z"`, "12 13"},
 		{"service", "service", "regex", `"^a"`, "1 2"},

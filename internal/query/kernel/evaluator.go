@@ -12,14 +12,15 @@ import (
 type Evaluator struct {
 	RowBuffer []uint32 // For the caller's list of selected rows.
 
-	vector       vector
-	arena        []byte   // The derived strings of vector.
-	idsByCode    []uint32 // Zero marks a dictionary code that is not resolved yet.
-	positions    []uint32
-	valueIndexes []uint32
-	matches      []bool
-	numbers      numbers
-	grouping     grouping
+	vector        vector
+	arena         []byte   // The derived strings of vector.
+	idsByCode     []uint32 // Zero marks a dictionary code that is not resolved yet.
+	positions     []uint32
+	valueIndexes  []uint32
+	matches       []bool
+	resultsByCode []uint8
+	numbers       numbers
+	grouping      grouping
 }
 
 // vector is the values of a field at a list of rows: the row at position i has values[ids[i]].

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -24,6 +26,7 @@ const (
 	OpContains       = "contains"
 	OpRegex          = "regex"
 	OpExists         = "exists"
+	OpSample         = "sample"
 )
 
 // Condition is a filter with typed literals: any number of them for OpIn, and one for the other operators.
@@ -45,7 +48,7 @@ type Predicate struct {
 	acceptedOrders  [3]bool // Whether a value below, equal to or above the literal matches.
 	isComparison    bool    // The operator is one of <, <=, > and >=.
 	matchesNull     bool
-	matchText       func([]byte) bool // OpContains and OpRegex.
+	matchText       func([]byte) bool // OpContains, OpRegex and OpSample.
 	requiredStrings [][]byte
 }
 
@@ -68,6 +71,8 @@ func CompilePredicate(signal model.Signal, condition Condition) (*Predicate, err
 		return p, nil
 	case OpContains, OpRegex:
 		return p, p.compileTextSearch()
+	case OpSample:
+		return p, p.compileSample()
 	case OpEqual, OpIn:
 		p.acceptedOrders[1] = true
 	case OpNotEqual:
@@ -77,7 +82,7 @@ func CompilePredicate(signal model.Signal, condition Condition) (*Predicate, err
 	case OpGreater, OpGreaterOrEqual:
 		p.acceptedOrders, p.isComparison = [3]bool{false, condition.Op == OpGreaterOrEqual, true}, true
 	default:
-		return nil, p.newError("is not supported: expected =, !=, <, <=, >, >=, in, contains, regex or exists")
+		return nil, p.newError("is not supported: expected =, !=, <, <=, >, >=, in, contains, regex, exists or sample")
 	}
 	return p, p.compileLiterals()
 }
@@ -111,6 +116,20 @@ func (p *Predicate) compileTextSearch() error {
 		}
 		return expression.Match(text)
 	}
+	return nil
+}
+
+// compileSample selects a fraction of the distinct strings by their hash. A smaller sample is a subset of a larger one.
+func (p *Predicate) compileSample() error {
+	fraction := p.Literals[0].Float()
+	if !isNumber(p.Literals[0].Type) || !(fraction >= 0 && fraction <= 1) {
+		return p.newError("needs a fraction in [0, 1], not value=" + string(appendJSON(nil, p.Literals[0])))
+	}
+	if p.Field == FieldTraceID {
+		p.field = rawTraceIDField
+	}
+	threshold := uint64(fraction * (1 << 63))
+	p.matchText = func(text []byte) bool { return len(text) > 0 && xxh3.Hash(text)>>1 < threshold }
 	return nil
 }
 
@@ -205,9 +224,17 @@ func (p *Predicate) MayMatchIntegers(low, high int64) bool {
 }
 
 // MatchString reports whether the predicate accepts a String value.
-func (p *Predicate) MatchString(text string) bool {
-	value := block.NewString(text)
-	return p.matchValue(&value)
+func (p *Predicate) MatchString(text string) bool { return p.matchBytes([]byte(text)) }
+
+func (p *Predicate) matchBytes(text []byte) bool {
+	switch {
+	case p.matchText != nil:
+		return p.matchText(text)
+	case p.Op == OpExists:
+		return !p.matchesNull
+	default:
+		return matchOrdered(p, p.texts, text, bytes.Compare)
+	}
 }
 
 func (p *Predicate) matchValue(value *block.Value) bool {
@@ -216,10 +243,8 @@ func (p *Predicate) matchValue(value *block.Value) bool {
 		return p.matchesNull
 	case p.Op == OpExists:
 		return !p.matchesNull
-	case value.Type == block.String && p.matchText != nil:
-		return p.matchText(value.Bytes)
 	case value.Type == block.String:
-		return matchOrdered(p, p.texts, value.Bytes, bytes.Compare)
+		return p.matchBytes(value.Bytes)
 	case isNumber(value.Type):
 		return p.matchNumber(getNumber(value))
 	case value.Type == block.Bool:
@@ -262,73 +287,4 @@ func matchOrdered[Value any](p *Predicate, literals []Value, value Value, compar
 		_, found := slices.BinarySearchFunc(literals, value, compare)
 		return found
 	}
-}
-
-// Filter removes from rows those that p does not match, and returns the shortened slice.
-func (e *Evaluator) Filter(p *Predicate, source *block.Block, rows []uint32) []uint32 {
-	return compact(rows, e.match(p, source, rows))
-}
-
-// compact removes the elements of rows for which isKept is false.
-func compact[Row any](rows []Row, isKept []bool) []Row {
-	keptCount := 0
-	for position, row := range rows {
-		rows[keptCount] = row
-		if isKept[position] {
-			keptCount++
-		}
-	}
-	return rows[:keptCount]
-}
-
-// match returns, by position in rows, whether p matches. The result is valid until the next call.
-func (e *Evaluator) match(p *Predicate, source *block.Block, rows []uint32) []bool {
-	if _, isNumeric := findNumberColumns(p.field, source); isNumeric && !p.matchesNull {
-		e.resolveNumbers(p.field, source, rows, &e.numbers)
-		e.matches = resizeAndClear(e.matches, len(rows))
-		matchNumbers(p, &e.numbers, e.matches)
-		return e.matches
-	}
-	return e.matchVector(e.resolve(p.field, source, rows), p.matchValue)
-}
-
-func matchNumbers(p *Predicate, input *numbers, matches []bool) {
-	if len(p.numbers) != 1 || p.numbers[0].isFloat {
-		for index, value := range input.values {
-			matches[input.positions[index]] = p.matchNumber(value)
-		}
-		return
-	}
-	literal, accepted := p.numbers[0].bits, p.acceptedOrders
-	for index, value := range input.values {
-		isMatch := accepted[1]
-		if value.bits < literal {
-			isMatch = accepted[0]
-		}
-		if value.bits > literal {
-			isMatch = accepted[2]
-		}
-		if value.isFloat {
-			isMatch = p.matchNumber(value)
-		}
-		matches[input.positions[index]] = isMatch
-	}
-}
-
-func (e *Evaluator) matchVector(resolved vector, matchValue func(*block.Value) bool) []bool {
-	e.matches = resize(e.matches, len(resolved.ids)+len(resolved.values))
-	rowMatches, valueMatches := e.matches[:len(resolved.ids)], e.matches[len(resolved.ids):]
-	for id := range resolved.values {
-		valueMatches[id] = matchValue(&resolved.values[id])
-	}
-	for position, id := range resolved.ids {
-		rowMatches[position] = valueMatches[id]
-	}
-	return rowMatches
-}
-
-// FilterEncoded removes from rows those whose value in a dense Bytes column, such as the origin, match rejects.
-func (e *Evaluator) FilterEncoded(column string, match func(encoded []byte) bool, source *block.Block, rows []uint32) []uint32 {
-	resolved := e.resolve(newRawField(column), source, rows)
-	return compact(rows, e.matchVector(resolved, func(value *block.Value) bool { return !isNull(value) && match(value.Bytes) }))
 }
