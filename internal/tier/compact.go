@@ -123,8 +123,8 @@ func (p *pass) advanceCompactions() {
 			if len(pending) > 0 {
 				break
 			}
-			for _, entry := range p.parts {
-				current.lastPart = max(current.lastPart, entry.ID)
+			if len(p.parts) > 0 {
+				current.lastPart = p.parts[len(p.parts)-1].ID
 			}
 			if current.phase++; current.phase == phaseDone {
 				close(current.done)
@@ -145,14 +145,14 @@ func (p *pass) listPendingParts(current *compaction) (pending []*catalog.Part) {
 		return pending
 	}
 	retentionTimeNanos := min(p.store.catalog.State().GetRetentionTime(), current.policy.NowNanos)
-	for _, entry := range p.parts {
-		if !entry.IsLive() || entry.ID > current.lastPart {
-			continue
+	return p.selectLiveParts(func(entry *catalog.Part) bool {
+		switch {
+		case entry.ID > current.lastPart:
+			return false
+		case current.phase == phaseFlushed:
+			return entry.Kind == catalog.Flushed
+		default:
+			return p.isExpired(entry, retentionTimeNanos) || p.getRequiredTier(entry, current.policy) != entry.GetTier()
 		}
-		if entry.Kind == catalog.Flushed && current.phase == phaseFlushed ||
-			current.phase == phaseMoves && (p.isExpired(entry, retentionTimeNanos) || p.getRequiredTier(entry, current.policy) != entry.GetTier()) {
-			pending = append(pending, entry)
-		}
-	}
-	return pending
+	})
 }

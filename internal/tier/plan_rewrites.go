@@ -35,29 +35,25 @@ type mergeGroup struct {
 
 func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 	groups := map[mergeGroup][]*catalog.Part{}
-	for _, entry := range p.parts {
-		if entry.IsLive() && p.isSmall(entry) {
-			group := mergeGroup{entry.Segments[0].Tenant, entry.Segments[0].Signal, p.policy.getWindow(entry.Times.Start)}
-			groups[group] = append(groups[group], entry)
-		}
+	for _, entry := range p.selectLiveParts(p.isSmall) {
+		group := mergeGroup{entry.Segments[0].Tenant, entry.Segments[0].Signal, p.policy.getWindow(entry.Times.Start)}
+		groups[group] = append(groups[group], entry)
 	}
 	return groups
 }
 
-func (p *pass) planRewrites() {
-	retentionTimeNanos := p.store.catalog.State().GetRetentionTime()
-	var flushed, expired []*catalog.Part
+func (p *pass) selectLiveParts(isSelected func(*catalog.Part) bool) (selected []*catalog.Part) {
 	for _, entry := range p.parts {
-		switch {
-		case !entry.IsLive():
-		case entry.Kind == catalog.Flushed:
-			flushed = append(flushed, entry)
-		case p.isExpired(entry, retentionTimeNanos):
-			expired = append(expired, entry)
+		if entry.IsLive() && isSelected(entry) {
+			selected = append(selected, entry)
 		}
 	}
-	p.backlogBytes[reasonFlushed], p.backlogBytes[reasonRetention] = sumSizes(flushed), sumSizes(expired)
-	p.planRetention(expired)
+	return selected
+}
+
+func (p *pass) planMerges() {
+	flushed := p.selectLiveParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })
+	p.backlogBytes[reasonFlushed] = sumSizes(flushed)
 	// A rewrite adds its outputs while pins keep its inputs.
 	if slices.ContainsFunc(p.placement.nodes, func(node *catalog.Node) bool { return node.Up && node.Disk.Pressure }) {
 		return
@@ -70,16 +66,17 @@ func (p *pass) planRewrites() {
 	}
 }
 
-// selectRewritable filters parts in place, and sorts the result by ID.
+// selectRewritable filters parts in place.
 func (p *pass) selectRewritable(parts []*catalog.Part) []*catalog.Part {
-	parts = slices.DeleteFunc(parts, func(entry *catalog.Part) bool {
+	return slices.DeleteFunc(parts, func(entry *catalog.Part) bool {
 		return !p.isAvailable(partKey{id: entry.ID}) || (entry.GetTier() != model.Cold && p.findReadableNode(entry) == nil)
 	})
-	sortByID(parts)
-	return parts
 }
 
-func (p *pass) planRetention(expired []*catalog.Part) {
+func (p *pass) planRetention() {
+	retentionTimeNanos := p.store.catalog.State().GetRetentionTime()
+	expired := p.selectLiveParts(func(entry *catalog.Part) bool { return p.isExpired(entry, retentionTimeNanos) })
+	p.backlogBytes[reasonRetention] = sumSizes(expired)
 	expired = slices.DeleteFunc(expired, func(entry *catalog.Part) bool { return !p.isAvailable(partKey{id: entry.ID}) })
 	for inputs := range slices.Chunk(expired, maxExpiredBatch) {
 		client := p.store.catalog

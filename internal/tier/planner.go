@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 
 const (
 	maxRetryDelay = 30 * time.Second
-	// A pass is followed by a pause of at least this multiple of its duration, which bounds the cost of a large manifest.
+	// A complete pass is not repeated within this multiple of its duration, which bounds the cost of a large manifest.
 	pausePerPassDuration = 20
 	// maxJobsPerNode limits the running jobs of one class. Most of them wait for the object store or for a byteBudget.
 	maxJobsPerNode = 32
@@ -111,14 +110,17 @@ func (m *Mover) isPlanner() bool { return m.getPlannerID() == m.store.nodeID }
 
 func (p *planner) run(ctx context.Context) {
 	defer p.jobGroup.Wait()
+	var nextCompleteTime time.Time
 	for {
 		start := time.Now()
-		if p.isPlanner() {
-			p.runPass(ctx)
-		} else {
+		if !p.isPlanner() {
 			p.store.metrics.backlogBytes.Reset()
+		} else if start.Before(nextCompleteTime) {
+			p.runMergePass(ctx)
+		} else if isUrgent := p.runCompletePass(ctx); !isUrgent {
+			nextCompleteTime = time.Now().Add(pausePerPassDuration * time.Since(start))
 		}
-		if sleep(ctx, max(pausePerPassDuration*time.Since(start), p.options.PollInterval/20)) != nil {
+		if sleep(ctx, max(time.Since(start), p.options.PollInterval/20)) != nil {
 			return
 		}
 		select {
@@ -141,7 +143,7 @@ func (p *planner) wakeUp() {
 type pass struct {
 	*planner
 	ctx          context.Context
-	parts        []*catalog.Part
+	parts        []*catalog.Part // Sorted by ID.
 	placement    *placement
 	policy       agePolicy
 	leaseTime    time.Duration
@@ -149,24 +151,39 @@ type pass struct {
 	backlogBytes map[reason]int64
 }
 
-func (p *planner) runPass(ctx context.Context) {
-	// A job leaves p.running only after its commit is in the local state, so reading the state under the mutex
-	// cannot plan a finished job again.
+// newPassLocked reads the selected parts. A job leaves p.running only after its commit is in the local state, so a
+// pass that reads the state under p.mutex cannot plan a finished job again.
+func (p *planner) newPassLocked(ctx context.Context, isSelected func(*catalog.Part) bool) *pass {
+	state := p.store.catalog.State()
+	maps.DeleteFunc(p.failures, func(key partKey, _ failure) bool { return state.GetPart(key.id) == nil })
+	return &pass{
+		planner: p, ctx: ctx, parts: state.ListParts(isSelected), placement: newPlacement(state.ListNodes()), policy: p.getAgePolicy(),
+		leaseTime: state.GetLeaseTime(), startTime: time.Now(), backlogBytes: map[reason]int64{},
+	}
+}
+
+// runMergePass plans only merges, whose inputs are few however large the manifest is.
+func (p *planner) runMergePass(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	state := p.store.catalog.State()
-	current := &pass{
-		planner: p, ctx: ctx, parts: state.ListParts(func(*catalog.Part) bool { return true }),
-		placement: newPlacement(state.ListNodes()), policy: p.getAgePolicy(), leaseTime: state.GetLeaseTime(),
-		startTime: time.Now(), backlogBytes: map[reason]int64{},
-	}
-	maps.DeleteFunc(p.failures, func(key partKey, _ failure) bool { return state.GetPart(key.id) == nil })
-	current.planRewrites()
+	p.newPassLocked(ctx, func(entry *catalog.Part) bool {
+		return entry.IsLive() && (entry.Kind == catalog.Flushed || p.isSmall(entry))
+	}).planMerges()
+}
+
+// runCompletePass plans every kind of job. It reports whether a repair or a compaction waits for the next one.
+func (p *planner) runCompletePass(ctx context.Context) (isUrgent bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current := p.newPassLocked(ctx, func(*catalog.Part) bool { return true })
+	current.planRetention()
+	current.planMerges()
 	current.planMoves()
 	current.advanceCompactions()
 	for _, reason := range reasons {
 		p.store.metrics.backlogBytes.WithLabelValues(string(reason)).Set(float64(current.backlogBytes[reason]))
 	}
+	return len(p.compactions) > 0 || p.runningJobs[jobClass{reason: reasonRepair}] > 0
 }
 
 // isAvailable reports whether a job of the key's type can start on its part.
@@ -246,8 +263,4 @@ func listPartIDs(parts []*catalog.Part) []model.PartID {
 		ids[index] = entry.ID
 	}
 	return ids
-}
-
-func sortByID(parts []*catalog.Part) {
-	slices.SortFunc(parts, func(left, right *catalog.Part) int { return cmp.Compare(left.ID, right.ID) })
 }

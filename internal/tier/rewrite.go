@@ -85,7 +85,7 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 	return nil
 }
 
-// splitRewrite divides the keys of inputs into consecutive ranges of similar decoded size. Inputs without rows need no task.
+// splitRewrite divides the keys of inputs into consecutive ranges of similar size. Inputs without rows need no task.
 func (p *planner) splitRewrite(ctx context.Context, inputs []*catalog.Part, policy agePolicy) ([]mergeTask, error) {
 	inputs = slices.DeleteFunc(slices.Clone(inputs), func(entry *catalog.Part) bool { return len(entry.Segments) == 0 })
 	if len(inputs) == 0 {
@@ -100,7 +100,7 @@ func (p *planner) splitRewrite(ctx context.Context, inputs []*catalog.Part, poli
 	if err != nil {
 		return nil, err
 	}
-	weights, totalWeight := estimateKeyBytes(inputs, readers)
+	weights, totalWeight := estimateKeyBytes(readers)
 	var precedingWeight float64
 	for _, key := range slices.SortedFunc(maps.Keys(weights), compareRowKeys) {
 		if precedingWeight > 0 && precedingWeight+weights[key]/2 > totalWeight*float64(len(tasks))/taskCount {
@@ -112,16 +112,12 @@ func (p *planner) splitRewrite(ctx context.Context, inputs []*catalog.Part, poli
 	return tasks, nil
 }
 
-// estimateKeyBytes returns the decoded size of each key's rows, and their sum.
-func estimateKeyBytes(inputs []*catalog.Part, readers []*part.Reader) (weights map[rowKey]float64, totalWeight float64) {
+// estimateKeyBytes returns the stored size of each key's rows, and their sum.
+func estimateKeyBytes(readers []*part.Reader) (weights map[rowKey]float64, totalWeight float64) {
 	weights = map[rowKey]float64{}
-	for index, reader := range readers {
-		bytesPerRow := map[rowKey]float64{}
-		for _, segment := range inputs[index].Segments {
-			bytesPerRow[rowKey{Tenant: segment.Tenant, Signal: segment.Signal}] = float64(segment.RawBytes) / float64(max(segment.RowCount, 1))
-		}
+	for _, reader := range readers {
 		for _, info := range reader.ListBlocks() {
-			rowBytes := bytesPerRow[rowKey{Tenant: info.Tenant, Signal: info.Signal}]
+			rowBytes := float64(info.SizeBytes) / float64(info.RowCount)
 			for _, rows := range info.Services {
 				weight := rowBytes * float64(rows.EndRow-rows.FirstRow)
 				weights[rowKey{info.Tenant, info.Signal, rows.Service}] += weight

@@ -1,0 +1,69 @@
+package tier
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+)
+
+// BenchmarkPlannerPass measures passes that find nothing to do, over 14 days of 128 MiB parts at 96 MB/s on 24 nodes.
+func BenchmarkPlannerPass(b *testing.B) {
+	const nodeCount, partsPerDay, partBytes = 24, 61_800, 128 << 20
+	c := &testCluster{state: catalog.NewState()}
+	mustApply := func(command catalog.Command) catalog.Result {
+		result, err := c.apply(command)
+		if err != nil {
+			b.Fatal(err)
+		}
+		return result
+	}
+	mustApply(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testStartTime.UnixNano()}})
+	mustApply(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}})
+	for index := range nodeCount {
+		mustApply(catalog.Command{RegisterNode: &catalog.Node{
+			Peer: model.Peer{ID: model.NodeID(index + 1)}, Name: fmt.Sprint(index), Zone: fmt.Sprint(index % 3), Roles: hotAndWarm,
+			Disk: catalog.DiskUsage{CapacityBytes: 1 << 45},
+		}})
+	}
+	for dayIndex := range 14 {
+		var locations []catalog.Location
+		for index := range copyCount * (partsPerDay + 1) {
+			locations = append(locations, catalog.Location{Tier: model.Warm, Node: model.NodeID(index%nodeCount + 1)})
+		}
+		locations = mustApply(catalog.Command{Reserve: &catalog.ReserveCommand{Locations: locations}}).Locations
+		log := model.LogRange{After: uint64(dayIndex), Through: uint64(dayIndex + 1)}
+		mustApply(catalog.Command{Flush: &catalog.FlushCommand{Log: log, Part: &catalog.Part{Locations: locations[:copyCount]}}})
+		outputs := make([]catalog.Part, partsPerDay)
+		for index := range outputs {
+			end := testStartTime.Add(-time.Duration(dayIndex*partsPerDay+index) * (day / partsPerDay)).UnixNano()
+			outputs[index] = catalog.Part{
+				SizeBytes: partBytes, Locations: locations[copyCount*(index+1):][:copyCount],
+				Segments: []model.Segment{{Tenant: "a", Times: model.TimeRange{Start: end - 1, End: end}}},
+			}
+		}
+		mustApply(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{c.state.FindCoveragePart(0, log.After).ID}, Outputs: outputs}})
+	}
+	mustApply(catalog.Command{Seal: &catalog.SealCommand{WallTime: testStartTime.UnixNano(), Elapsed: time.Hour}})
+	store, err := OpenStore(Options{Directory: b.TempDir(), Catalog: c, Transport: rpctest.NewTransport(b, 1)})
+	if err != nil {
+		b.Fatal(err)
+	}
+	planner := NewMover(store, MoverOptions{GetTime: c.getTime}).planner
+	b.Run("complete", func(b *testing.B) {
+		for b.Loop() {
+			planner.runCompletePass(b.Context())
+		}
+	})
+	b.Run("merges", func(b *testing.B) {
+		for b.Loop() {
+			planner.runMergePass(b.Context())
+		}
+	})
+	if len(planner.runningJobs) > 0 {
+		b.Fatalf("the pass started jobs=%v, expected none", planner.runningJobs)
+	}
+}
