@@ -29,12 +29,7 @@ const (
 	distributionSum   = 5
 	histogramBuckets  = 6
 	histogramBounds   = 7
-
-	exponentialScale         = 6
-	exponentialZeroCount     = 7
-	exponentialPositive      = 8
-	exponentialNegative      = 9
-	exponentialZeroThreshold = 14
+	exponentialScale  = 6
 )
 
 // The range of scales of an exponential histogram that OpenTelemetry defines.
@@ -55,6 +50,11 @@ var pointLayouts = [...]pointLayout{
 	block.Histogram:            {schema: histogramPointSchema, data: 9, attributes: 9, flags: 10, exemplars: 8, min: 11, max: 12},
 	block.ExponentialHistogram: {schema: exponentialPointSchema, data: 10, attributes: 1, flags: 10, exemplars: 11, min: 12, max: 13},
 	block.Summary:              {schema: summaryPointSchema, data: 11, attributes: 7, flags: 8},
+}
+
+// GetExemplarTag returns the tag of the exemplars in the block.ColumnExtra of a point. No field has that of a summary.
+func GetExemplarTag(kind block.MetricKind) uint64 {
+	return pointLayouts[kind].exemplars<<3 | wire.Delimited
 }
 
 type metricState struct {

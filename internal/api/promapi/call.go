@@ -1,0 +1,129 @@
+package promapi
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	commonmodel "github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/promquery"
+)
+
+const (
+	successPrefix = `{"status":"success","data":`
+	// maxTimeMillis, in the year 2262, is the last time that nanoseconds can represent.
+	maxTimeMillis      = math.MaxInt64 / 1_000_000
+	maxAnnotationCount = 10
+)
+
+// call is the parameters and the response of one request.
+type call struct {
+	request *http.Request
+	parser  parser.Parser
+	reader  *promquery.Reader
+	// nowMillis is the default time: the seal of the snapshot if the request names one, so that the result is repeatable.
+	nowMillis int64
+	limit     int
+	err       error // The first invalid parameter.
+
+	body            []byte
+	warnings, infos []string
+}
+
+func (c *call) fail(name, reason string) {
+	if c.err == nil {
+		c.err = model.Errorf(model.CodeInvalidArgument, "invalid parameter %q with value %.200q: %s", name, c.request.Form.Get(name), reason)
+	}
+}
+
+// parseTime returns Unix milliseconds. The parameter is Unix seconds, RFC 3339, or the native API's Unix nanoseconds.
+func (c *call) parseTime(name string, defaultMillis int64) int64 {
+	text := c.request.Form.Get(name)
+	if text == "" {
+		return defaultMillis
+	}
+	const minNanos = 1e17
+	if nanos, err := strconv.ParseInt(text, 10, 64); err == nil && nanos >= minNanos {
+		return nanos / 1e6
+	}
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && !math.IsNaN(seconds) {
+		return int64(min(max(math.Round(seconds*1000), -maxTimeMillis), maxTimeMillis))
+	}
+	if parsed, err := time.Parse(time.RFC3339Nano, text); err == nil {
+		return min(max(parsed.UnixMilli(), -maxTimeMillis), maxTimeMillis)
+	}
+	c.fail(name, "it is neither Unix seconds nor RFC 3339")
+	return 0
+}
+
+// parseDuration returns 0 for an absent parameter.
+func (c *call) parseDuration(name string) time.Duration {
+	text := c.request.Form.Get(name)
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && math.Abs(seconds) < maxTimeMillis/1000 {
+		return time.Duration(math.Round(seconds * float64(time.Second)))
+	}
+	duration, err := commonmodel.ParseDuration(text)
+	if err != nil && text != "" {
+		c.fail(name, "it is neither seconds nor a duration such as 5m")
+	}
+	return time.Duration(duration)
+}
+
+// parseCount returns 0, which means no limit, for an absent parameter or for -1.
+func (c *call) parseCount(name string) int {
+	text := c.request.Form.Get(name)
+	count, err := strconv.Atoi(text)
+	if (err != nil && text != "") || count < -1 {
+		c.fail(name, "it is not a non-negative integer")
+	}
+	return max(count, 0)
+}
+
+func (c *call) parseSelection() promquery.Selection {
+	selection := promquery.Selection{Start: c.parseTime("start", -maxTimeMillis), End: c.parseTime("end", maxTimeMillis)}
+	var err error
+	if selection.Selectors, err = c.parser.ParseMetricSelectors(c.request.Form["match[]"]); err != nil {
+		c.fail("match[]", err.Error())
+	}
+	return selection
+}
+
+func (c *call) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if timeout := c.parseDuration("timeout"); timeout > 0 {
+		return context.WithTimeout(ctx, timeout)
+	}
+	return context.WithCancel(ctx)
+}
+
+// truncate returns the first limit elements, or all if limit is 0.
+func truncate[Element any](elements []Element, limit int) []Element {
+	if limit > 0 && len(elements) > limit {
+		return elements[:limit]
+	}
+	return elements
+}
+
+func applyLimit[Element any](c *call, elements []Element) []Element {
+	truncated := truncate(elements, c.limit)
+	if len(truncated) < len(elements) {
+		c.warnings = append(c.warnings, "results truncated due to limit")
+	}
+	return truncated
+}
+
+// finishBody appends the annotations to the data. It sorts them because the engine keeps them in a map.
+func (c *call) finishBody() []byte {
+	for index, annotations := range [][]string{c.warnings, c.infos} {
+		if slices.Sort(annotations); len(annotations) > 0 {
+			c.body = append(c.body, [...]string{`,"warnings":`, `,"infos":`}[index]...)
+			c.body = appendArray(c.body, truncate(annotations, maxAnnotationCount), appendString)
+		}
+	}
+	return append(c.body, "}\n"...)
+}

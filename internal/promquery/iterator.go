@@ -1,0 +1,202 @@
+package promquery
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
+
+type sample struct {
+	time, startTime int64
+	value           float64
+	histogram       *histogram.FloatHistogram // Nil for a float sample.
+}
+
+// Iterator implements storage.Series.
+func (s *storedSeries) Iterator(reused chunkenc.Iterator) chunkenc.Iterator {
+	iterator := resetIterator(reused)
+	samples, isDelta := iterator.samples, true
+	for source := s; source != nil; source = source.next {
+		isDelta = isDelta && source.output.family.series.Temporality == block.Delta
+		s.set.visitRuns(source.stream, func(rows *run) { samples = appendSamples(samples, source.output, rows) })
+	}
+	for index := 1; index < len(samples); index++ {
+		if samples[index-1].time >= samples[index].time {
+			slices.SortFunc(samples, compareSamples)
+			break
+		}
+	}
+	var conflictCount int64
+	if iterator.samples, conflictCount = mergeMilliseconds(samples, isDelta); conflictCount > 0 {
+		s.reader.conflictCount.Add(conflictCount)
+	}
+	if isDelta {
+		chainStartTimes(iterator.samples)
+	} else if s.output.component == componentNativeHistogram || s.next != nil {
+		setCounterResetHints(iterator.samples)
+	}
+	return iterator
+}
+
+// compareSamples is a total order by time, in which the last sample of each millisecond is the one to keep.
+func compareSamples(a, b sample) int {
+	if a.time != b.time {
+		return cmp.Compare(a.time, b.time)
+	}
+	if order := cmp.Compare(a.getPrecedence(), b.getPrecedence()); order != 0 {
+		return order
+	}
+	if a.histogram != nil && !a.histogram.Equals(b.histogram) {
+		return cmp.Or(cmp.Compare(a.histogram.Count, b.histogram.Count), cmp.Compare(a.histogram.Sum, b.histogram.Sum),
+			strings.Compare(a.histogram.TestExpression(), b.histogram.TestExpression()))
+	}
+	if a.histogram != nil && a.histogram.CounterResetHint != b.histogram.CounterResetHint {
+		return cmp.Compare(a.histogram.CounterResetHint, b.histogram.CounterResetHint)
+	}
+	return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(math.Float64bits(b.value), math.Float64bits(a.value)),
+		cmp.Compare(a.startTime, b.startTime))
+}
+
+// getPrecedence ranks a staleness marker below a float, and a float below a histogram.
+func (s *sample) getPrecedence() int {
+	switch {
+	case s.histogram != nil:
+		return 2
+	case value.IsStaleNaN(s.value):
+		return 0
+	default:
+		return 1
+	}
+}
+
+// mergeMilliseconds converts sorted samples to milliseconds and keeps one per millisecond: the sum of deltas, or else
+// the last. It also returns the number of samples that it replaced with a different value.
+func mergeMilliseconds(samples []sample, isDelta bool) (merged []sample, conflictCount int64) {
+	count := 0
+	for _, current := range samples {
+		current.time, current.startTime = floorMillis(current.time), floorMillis(current.startTime)
+		if count == 0 || samples[count-1].time != current.time {
+			samples[count] = current
+			count++
+			continue
+		}
+		previous := &samples[count-1]
+		switch precedence := current.getPrecedence(); {
+		case precedence != previous.getPrecedence():
+			conflictCount++
+		case isDelta && precedence == 1:
+			current.value += previous.value
+		case isDelta && precedence == 2:
+			if sum, _, _, err := current.histogram.Add(previous.histogram); err == nil {
+				current.histogram = sum
+			}
+		case math.Float64bits(current.value) != math.Float64bits(previous.value) || (precedence == 2 && !current.histogram.Equals(previous.histogram)):
+			conflictCount++
+		}
+		*previous = current
+	}
+	return samples[:count], conflictCount
+}
+
+// chainStartTimes makes each delta start no earlier than the previous one ends. PromQL then adds the deltas in rate and
+// increase, whatever start times were sent, and never takes a smaller delta for a counter reset.
+func chainStartTimes(samples []sample) {
+	for index := range samples {
+		current := &samples[index]
+		isValid := current.startTime != 0 && current.startTime < current.time
+		switch {
+		case index > 0 && (!isValid || current.startTime < samples[index-1].time):
+			current.startTime = samples[index-1].time
+		case !isValid && len(samples) > 1:
+			current.startTime = current.time - (samples[1].time - current.time)
+		case !isValid:
+			current.startTime = current.time - 1
+		}
+	}
+}
+
+// setCounterResetHints derives the hints of counter histograms from the stored samples, as Prometheus's own storage does.
+// A sender's "no reset" refers to its previous sample, which need not be the previous one here.
+func setCounterResetHints(samples []sample) {
+	var previous *histogram.FloatHistogram
+	for _, current := range samples {
+		if counter := current.histogram; counter != nil && counter.CounterResetHint != histogram.GaugeType {
+			isReset := counter.CounterResetHint == histogram.CounterReset
+			counter.CounterResetHint = histogram.UnknownCounterReset
+			if !isReset && previous != nil && previous.CounterResetHint != histogram.GaugeType && !counter.DetectReset(previous) {
+				counter.CounterResetHint = histogram.NotCounterReset
+			}
+		}
+		previous = current.histogram
+	}
+}
+
+// unixMillis keeps go vet from taking sampleIterator.Seek for a faulty io.Seeker.
+type unixMillis = int64
+
+// sampleIterator implements chunkenc.Iterator over samples with times in milliseconds.
+type sampleIterator struct {
+	samples []sample
+	index   int
+}
+
+// resetIterator returns an iterator without samples, with the buffer of reused if possible.
+func resetIterator(reused chunkenc.Iterator) *sampleIterator {
+	iterator, isReusable := reused.(*sampleIterator)
+	if !isReusable {
+		iterator = &sampleIterator{}
+	}
+	iterator.samples, iterator.index = iterator.samples[:0], -1
+	return iterator
+}
+
+func (i *sampleIterator) getValueType() chunkenc.ValueType {
+	switch {
+	case i.index >= len(i.samples):
+		return chunkenc.ValNone
+	case i.samples[i.index].histogram != nil:
+		return chunkenc.ValFloatHistogram
+	default:
+		return chunkenc.ValFloat
+	}
+}
+
+func (i *sampleIterator) Next() chunkenc.ValueType {
+	i.index++
+	return i.getValueType()
+}
+
+func (i *sampleIterator) Seek(timeMillis unixMillis) chunkenc.ValueType {
+	for i.index = max(i.index, 0); i.index < len(i.samples) && i.samples[i.index].time < timeMillis; {
+		i.index++
+	}
+	return i.getValueType()
+}
+
+func (i *sampleIterator) At() (int64, float64) {
+	return i.samples[i.index].time, i.samples[i.index].value
+}
+
+func (i *sampleIterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) {
+	panic("AtHistogram was called on an iterator that never returns ValHistogram")
+}
+
+func (i *sampleIterator) AtFloatHistogram(reused *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	current := &i.samples[i.index]
+	if reused == nil {
+		return current.time, current.histogram.Copy()
+	}
+	current.histogram.CopyTo(reused)
+	return current.time, reused
+}
+
+func (i *sampleIterator) AtT() int64  { return i.samples[i.index].time }
+func (i *sampleIterator) AtST() int64 { return i.samples[i.index].startTime }
+func (i *sampleIterator) Err() error  { return nil }

@@ -1,0 +1,183 @@
+// Package promquery presents stored metrics as Prometheus series and evaluates PromQL on them with Prometheus's engine.
+//
+// Invariant: a result is a function of the request and the snapshot's rows. It does not depend on the order in which
+// blocks arrive, on map iteration order or on the number of processors.
+package promquery
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+)
+
+// Prometheus's defaults.
+const (
+	defaultLookbackDelta = 5 * time.Minute
+	defaultSubqueryStep  = time.Minute
+	maxSampleCount       = 50_000_000
+	queryTimeout         = 2 * time.Minute
+)
+
+// Options configures an Engine. A zero field selects its default.
+type Options struct {
+	MaxRequestBytes int64 // Of the data that one request loads. Default 1 GiB.
+	MaxTotalBytes   int64 // Of the data that all requests load. Default 2 GiB.
+	Registerer      prometheus.Registerer
+}
+
+// Engine evaluates the PromQL requests of a node. It is safe for concurrent use.
+type Engine struct {
+	options   Options
+	storage   *query.Engine
+	promql    *promql.Engine
+	parser    parser.Parser
+	memory    *semaphore.Weighted
+	slots     *semaphore.Weighted
+	conflicts prometheus.Counter
+
+	minPartitionSize int // In series.
+}
+
+// NewEngine returns an Engine over source. Every node must create one, because it also registers the filter that other
+// nodes' requests push down.
+func NewEngine(source *query.Engine, options Options) *Engine {
+	source.RegisterSelector(selectorName, compileSelector)
+	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 1<<30)
+	options.MaxTotalBytes = max(cmp.Or(options.MaxTotalBytes, 2<<30), options.MaxRequestBytes)
+	expressionParser := parser.NewParser(parser.Options{EnableExperimentalFunctions: true, EnableBinopFillModifiers: true})
+	return &Engine{
+		options: options, storage: source, parser: expressionParser, minPartitionSize: 256,
+		promql: promql.NewEngine(promql.EngineOpts{
+			MaxSamples: maxSampleCount, Timeout: queryTimeout, LookbackDelta: defaultLookbackDelta, Parser: expressionParser,
+			NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
+			EnableAtModifier:         true, EnableNegativeOffset: true, UseStartTimestamps: true,
+		}),
+		memory: semaphore.NewWeighted(options.MaxTotalBytes), slots: semaphore.NewWeighted(int64(max(8, runtime.GOMAXPROCS(0)))),
+		conflicts: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "epochstore_promql_conflicting_samples_total",
+			Help: "Samples that PromQL ignored for another value of the same series and millisecond.",
+		}),
+	}
+}
+
+// GetParser returns the parser of the PromQL dialect that the engine accepts.
+func (e *Engine) GetParser() parser.Parser { return e.parser }
+
+// Reader serves one request under one snapshot. Its results are valid until Close.
+type Reader struct {
+	engine        *Engine
+	snapshot      catalog.Snapshot
+	reservedBytes atomic.Int64
+	conflictCount atomic.Int64
+
+	mutex   sync.Mutex
+	queries []promql.Query
+}
+
+// NewReader waits until the node has capacity for another request.
+func (e *Engine) NewReader(ctx context.Context, snapshot catalog.Snapshot) (*Reader, error) {
+	if err := e.slots.Acquire(ctx, 1); err != nil {
+		return nil, model.Errorf(model.CodeUnavailable, "wait for a PromQL slot: %v", err)
+	}
+	return &Reader{engine: e, snapshot: snapshot}, nil
+}
+
+// Close releases the reader's memory.
+func (r *Reader) Close() {
+	for _, finished := range r.queries {
+		finished.Close()
+	}
+	r.engine.conflicts.Add(float64(r.GetConflictCount()))
+	r.engine.memory.Release(r.reservedBytes.Load())
+	r.engine.slots.Release(1)
+}
+
+// GetConflictCount returns how many samples were ignored for another value of the same series and millisecond.
+func (r *Reader) GetConflictCount() int64 { return r.conflictCount.Load() }
+
+func (r *Reader) reserveBytes(sizeBytes int) error {
+	if limit := r.engine.options.MaxRequestBytes; r.reservedBytes.Load()+int64(sizeBytes) > limit {
+		return model.Errorf(model.CodeTooLarge, "the request loads more than limit_bytes=%d; select fewer series or a shorter range", limit)
+	}
+	if !r.engine.memory.TryAcquire(int64(sizeBytes)) {
+		return model.Errorf(model.CodeUnavailable, "concurrent PromQL requests hold limit_bytes=%d", r.engine.options.MaxTotalBytes)
+	}
+	r.reservedBytes.Add(int64(sizeBytes))
+	return nil
+}
+
+// countPartitions returns the number of goroutines for work on seriesCount series. It is the same on every machine.
+func (e *Engine) countPartitions(seriesCount int) int {
+	const maxPartitionCount = 16
+	return min(max(1, seriesCount/e.minPartitionSize), maxPartitionCount)
+}
+
+// runPartitions divides [0, count) evenly and processes the partitions concurrently.
+func runPartitions(count, partitionCount int, process func(partition, first, end int)) {
+	var workers sync.WaitGroup
+	for partition := 1; partition < partitionCount; partition++ {
+		workers.Go(func() { process(partition, count*partition/partitionCount, count*(partition+1)/partitionCount) })
+	}
+	process(0, 0, count/partitionCount)
+	workers.Wait()
+}
+
+// queryable implements storage.Queryable and storage.Querier for the PromQL engine, which never lists labels.
+type queryable struct {
+	storage.LabelQuerier
+
+	reader *Reader
+	// loaded has the series of the selectors that need no scan, by their first matcher.
+	loaded map[*labels.Matcher][]storage.Series
+}
+
+func (q *queryable) Querier(_, _ int64) (storage.Querier, error) { return q, nil }
+
+func (q *queryable) Close() error { return nil }
+
+func (q *queryable) Select(ctx context.Context, isSorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	set := &seriesSet{index: -1}
+	var isLoaded bool
+	if len(matchers) > 0 {
+		set.series, isLoaded = q.loaded[matchers[0]]
+	}
+	if !isLoaded {
+		set.load = func() { set.series, set.err = q.reader.loadSeries(ctx, matchers, hints.Start, hints.End, isSorted) }
+	}
+	return set
+}
+
+// seriesSet implements storage.SeriesSet.
+type seriesSet struct {
+	load   func() // Called by the first Next, unless it is nil.
+	series []storage.Series
+	index  int
+	err    error
+}
+
+func (s *seriesSet) Next() bool {
+	if s.index++; s.index == 0 && s.load != nil {
+		s.load()
+	}
+	return s.index < len(s.series)
+}
+
+func (s *seriesSet) At() storage.Series                { return s.series[s.index] }
+func (s *seriesSet) Err() error                        { return s.err }
+func (s *seriesSet) Warnings() annotations.Annotations { return nil }
