@@ -35,7 +35,6 @@ func Encode(blocks []*block.Block, options Options) (File, error) {
 		}
 	}
 	w := newWriter()
-	defer w.release()
 	for len(blocks) > 0 {
 		count := 1
 		for count < len(blocks) && compare(blocks[0], blocks[count]) == 0 {

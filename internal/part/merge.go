@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"context"
 	"math"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -49,7 +50,7 @@ func Merge(ctx context.Context, inputs []*Reader, options MergeOptions, emit fun
 	for index, input := range inputs {
 		cursors[index] = newCursor(input, &options)
 	}
-	m := merger{targetBytes: options.TargetBytes, emit: emit}
+	m := merger{targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics)}
 	for {
 		start := int64(math.MaxInt64)
 		for _, current := range cursors {
@@ -109,7 +110,7 @@ func (m *merger) mergePartition(ctx context.Context, cursors []*cursor, times mo
 }
 
 func (m *merger) addRun(run *cursor) error {
-	if m.pending != nil {
+	if m.pending.RowCount() > 0 {
 		isNewSegment := run.key.tenant != m.key.tenant || run.key.signal != m.key.signal
 		sizeBytes := m.pending.SizeBytes()
 		if isNewSegment || sizeBytes >= maxPendingBytes ||
@@ -120,28 +121,27 @@ func (m *merger) addRun(run *cursor) error {
 			}
 		}
 	}
-	if m.pending == nil {
-		m.pending = block.NewBuilder(run.key.tenant, run.key.signal)
-	}
 	m.key, m.origin = run.key, run.origin
 	m.pending.AppendBlock(run.block.Slice(run.firstRow, run.endRow))
 	return nil
 }
 
 func (m *merger) writePending(isLast bool) error {
-	if m.pending == nil {
+	if m.pending.RowCount() == 0 {
 		return nil
 	}
 	if m.output == nil {
 		m.output = newWriter()
 	}
-	m.output.appendSorted(m.pending.Snapshot().Sort())
-	m.pending = nil
+	snapshot := m.pending.Snapshot()
+	rows := block.Block{Tenant: m.key.tenant, Signal: m.key.signal, RowCount: snapshot.RowCount}
+	rows.Columns = slices.DeleteFunc(slices.Clone(snapshot.Columns), func(column block.Column) bool { return column.Len() == 0 })
+	m.output.appendSorted(rows.Sort())
+	m.pending.Reset()
 	if !isLast && int64(len(m.output.data)) < m.targetBytes {
 		return nil
 	}
 	file := m.output.finish(nil)
-	m.output.release()
 	m.output = nil
 	return m.emit(file)
 }

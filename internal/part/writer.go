@@ -16,13 +16,19 @@ import (
 	"github.com/epochstore/epochstore/internal/summary"
 )
 
-var columnEncoders = sync.Pool{New: func() any { return new(columnEncoder) }}
+// writerBuffers is the memory that a writer passes to the next. Growing a new file buffer costs as much as
+// compressing into it.
+type writerBuffers struct {
+	data    []byte
+	encoder columnEncoder
+}
+
+var writerBufferPool = sync.Pool{New: func() any { return new(writerBuffers) }}
 
 // writer builds one file in memory.
 type writer struct {
 	index
-	data       []byte
-	encoder    *columnEncoder
+	*writerBuffers
 	schema     parquetSchema
 	segments   []model.Segment
 	filters    [filterCount][][]byte // By block.
@@ -33,14 +39,10 @@ type writer struct {
 }
 
 func newWriter() *writer {
-	return &writer{
-		data:    []byte(parquetMagic),
-		encoder: columnEncoders.Get().(*columnEncoder),
-		schema:  parquetSchema{columns: map[schemaKey]*schemaColumn{}},
-	}
+	w := &writer{writerBuffers: writerBufferPool.Get().(*writerBuffers), schema: parquetSchema{columns: map[schemaKey]*schemaColumn{}}}
+	w.data = append(w.data[:0], parquetMagic...)
+	return w
 }
-
-func (w *writer) release() { columnEncoders.Put(w.encoder) }
 
 // getExtent returns the extent from start to the end of the data.
 func (w *writer) getExtent(start int) extent {
@@ -51,6 +53,9 @@ func (w *writer) getExtent(start int) extent {
 func (w *writer) appendSorted(source *block.Block) {
 	w.addSummaries(source)
 	for _, cut := range cutBlocks(source) {
+		if cap(w.data)-len(w.data) < int(cut.rawBytes) {
+			w.data = slices.Grow(slices.Clip(w.data), len(w.data)+int(cut.rawBytes)) // append grows only by a quarter.
+		}
 		w.appendBlock(source.Slice(cut.firstRow, cut.endRow), cut.rawBytes)
 	}
 }
@@ -118,7 +123,7 @@ func findBounds(values []int64) (minValue, maxValue int64) {
 }
 
 func (w *writer) appendColumn(source *block.Block, column *block.Column) ColumnInfo {
-	e, rowCount := w.encoder, source.RowCount
+	e, rowCount := &w.encoder, source.RowCount
 	info := ColumnInfo{Name: column.Name, Type: column.Type, ValueCount: column.Len()}
 	if column.Type == block.Int || column.Type == block.Bool {
 		info.Min, info.Max = findBounds(column.Ints)
@@ -156,7 +161,7 @@ func (w *writer) encodeSampleTimes(info *ColumnInfo, column *block.Column, rowCo
 		previous = column.Ints[first:end]
 	})
 	const minFrameValues = 8 // Shorter frames are no smaller than plain values.
-	if e := w.encoder; 2*repeatedCount < info.ValueCount && rowCount >= minFrameValues*len(w.seriesEnds) {
+	if e := &w.encoder; 2*repeatedCount < info.ValueCount && rowCount >= minFrameValues*len(w.seriesEnds) {
 		e.encodeFrames(info, column, w.seriesEnds, rowCount)
 	} else {
 		e.startPages(column, rowCount)
@@ -166,7 +171,7 @@ func (w *writer) encodeSampleTimes(info *ColumnInfo, column *block.Column, rowCo
 
 // appendLabels appends the columns with which other Parquet readers tell tenants, signals and services apart.
 func (w *writer) appendLabels(info *BlockInfo) {
-	e := w.encoder
+	e := &w.encoder
 	var labels []ColumnInfo
 	appendLabel := func(name string, runs ...ServiceRows) {
 		label := ColumnInfo{Name: name, Type: block.String, ValueCount: info.RowCount, layout: layoutDictionary, entryCount: len(runs)}
@@ -219,7 +224,7 @@ func (w *writer) encodePendingSummaries() {
 	w.summaries[len(w.summaries)-1].extent = extent{offset: int64(start), sizeBytes: int64(len(w.encodedSummaries) - start)}
 }
 
-// finish appends the filters, summaries, sections and footer.
+// finish appends the filters, summaries, sections and footer. The writer is unusable afterwards.
 func (w *writer) finish(sections map[string][]byte) File {
 	for filter := range w.filterPages {
 		w.filterPages[filter] = w.appendFilterPages(w.filters[filter])
@@ -239,8 +244,11 @@ func (w *writer) finish(sections map[string][]byte) File {
 		w.sections = append(w.sections, sectionInfo{name, w.getExtent(start)})
 	}
 	footer := w.appendFooter()
-	data, tailBytes := appendTail(w.data, footer, w.encode())
-	file := File{Data: data, Segments: w.segments, TailBytes: int64(tailBytes), Checksum: xxh3.Hash(data)}
+	var tailBytes int
+	w.data, tailBytes = appendTail(w.data, footer, w.encode())
+	file := File{Data: slices.Clone(w.data), Segments: w.segments, TailBytes: int64(tailBytes), Checksum: xxh3.Hash(w.data)}
+	writerBufferPool.Put(w.writerBuffers)
+	w.writerBuffers = nil
 	for _, segment := range w.segments {
 		file.Times = file.Times.Union(segment.Times)
 	}

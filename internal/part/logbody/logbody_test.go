@@ -1,0 +1,164 @@
+package logbody
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/logtemplate"
+	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+var linesPath = flag.String("lines", "", "file with the log lines that BenchmarkLines encodes")
+
+func buildColumn(lines []string) *block.Column {
+	column := &block.Column{Type: block.String}
+	for _, line := range lines {
+		column.Codes = append(column.Codes, column.Dictionary.Append([]byte(line)))
+	}
+	return column
+}
+
+func parseEncoded(encoded []byte, bodyCount int) (*Bodies, error) {
+	reader := wire.NewReader(encoded)
+	return Parse(&reader, bodyCount)
+}
+
+// wordPatterns reach each kind of slot and its boundaries.
+var wordPatterns = []string{
+	`[0-9]{1,3}`, `[1-9][0-9]{0,6}`, `0[0-9]{2}`, `[0-9]{17,20}`, `[0-9a-f]{4}`, `[0-9a-f]{11}`, `[0-9A-F]{12}`, `id_[0-9a-f]{10}`,
+	`x[0-9]{0,2}`, `GET|POST|ab`, `[a-c_]{1,3}`, `[a-zA-Z0-9_]{7,40}`, `constant`,
+}
+
+// drawLines returns lines from a few statements, so that templates form, widen and conflict.
+func drawLines(t *rapid.T) []string {
+	delimiters := rapid.SampledFrom([]string{" ", "=", ", ", "-", "", "\x00", "\xe0\xa4", "\n\t", `": "`, " ............... "})
+	statements := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *rapid.Generator[string] {
+		patterns := rapid.SliceOfN(rapid.SampledFrom(wordPatterns), 0, 5).Draw(t, "patterns")
+		separators := rapid.SliceOfN(delimiters, len(patterns)+1, len(patterns)+1).Draw(t, "separators")
+		return rapid.Custom(func(t *rapid.T) string {
+			var line strings.Builder
+			for index, pattern := range patterns {
+				line.WriteString(separators[index] + rapid.StringMatching(pattern).Draw(t, "word"))
+			}
+			return line.String() + rapid.SampledFrom(separators[len(patterns):]).Draw(t, "suffix")
+		})
+	}), 1, 3).Draw(t, "statements")
+	return rapid.SliceOfN(rapid.OneOf(statements...), rapid.IntRange(1, 50).Draw(t, "line_count"), 80).Draw(t, "lines")
+}
+
+func TestRebuildAndSearchEqualThePlainText(t *testing.T) {
+	var encoder Encoder
+	rapid.Check(t, func(t *rapid.T) {
+		lines := drawLines(t)
+		hints := rapid.SliceOfN(rapid.SampledFrom([]uint32{0, 0, 0, 1}), len(lines), len(lines)).Draw(t, "hints")
+		bodies, err := parseEncoded(encoder.Append(nil, buildColumn(lines), hints, 2), len(lines))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 40 {
+			substring := rapid.SampledFrom(lines).Draw(t, "line")
+			substring = substring[rapid.IntRange(0, len(substring)).Draw(t, "start"):]
+			substring = substring[:rapid.IntRange(0, len(substring)).Draw(t, "end")] + rapid.SampledFrom([]string{"", "", "", "0", " "}).Draw(t, "suffix")
+			checkSearch(t, bodies, lines, substring, &encoder.Tokens)
+		}
+		rebuilt, err := bodies.Rebuild(block.GetRowSequence(len(lines)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index, line := range lines {
+			if actual := string(rebuilt.Get(uint32(index))); actual != line {
+				t.Fatalf("line=%d is %q, expected %q", index, actual, line)
+			}
+		}
+	})
+}
+
+func checkSearch(t *rapid.T, bodies *Bodies, lines []string, substring string, tokens *Tokens) {
+	var expected []uint32
+	for index, line := range lines {
+		if strings.Contains(line, substring) {
+			expected = append(expected, uint32(index))
+		}
+	}
+	if actual, err := bodies.Search([]byte(substring)); err != nil || !slices.Equal(actual, expected) {
+		t.Fatalf("Search(%q) = %v, error=%v, expected %v", substring, actual, err, expected)
+	}
+	keys := GetSearchKeys([]byte(substring))
+	if keys.LeadingLength > 0 && tokens.MaxLength <= keys.LeadingLength {
+		keys.Delimited = append(keys.Delimited, keys.Leading)
+	}
+	for _, key := range keys.Delimited {
+		if len(expected) > 0 && !slices.Contains(tokens.Keys, key) {
+			t.Fatalf("the tokens lack a key of substring=%q", substring)
+		}
+	}
+}
+
+func TestVariablesTakeTheirBinarySize(t *testing.T) {
+	const lineCount, entropyBytes = 2000, 8 + 2 + 0.25
+	lines := make([]string, lineCount)
+	for index := range lines {
+		hash := uint64(index+1) * 0x9e3779b97f4a7c15
+		lines[index] = fmt.Sprintf("request id=pay_%016x took %d ms on channel %s", hash, hash>>48, []string{"web", "ios", "api", "android"}[hash>>30&3])
+	}
+	encoded := new(Encoder).Append(nil, buildColumn(lines), make([]uint32, lineCount), 1)
+	if lineBytes := float64(len(encoded)) / lineCount; lineBytes > 1.05*entropyBytes {
+		t.Errorf("bytes_per_line=%.2f, expected about %.2f", lineBytes, entropyBytes)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	lines := []string{"a 1 ff00 x", "a 22 0b1c y", "a 333 0b1c x", "b", "a 4 ABCD x"}
+	f.Add(new(Encoder).Append(nil, buildColumn(lines), make([]uint32, len(lines)), 1), []byte("1 f"))
+	f.Fuzz(func(t *testing.T, encoded, substring []byte) {
+		bodies, err := parseEncoded(encoded, len(lines))
+		if err != nil {
+			return
+		}
+		if matches, err := bodies.Search(substring); err == nil && len(matches) > 0 && int(slices.Max(matches)) >= len(lines) {
+			t.Errorf("matches=%v exceed body_count=%d", matches, len(lines))
+		}
+		if rebuilt, err := bodies.Rebuild(block.GetRowSequence(len(lines))); err == nil && rebuilt.Len() != len(lines) {
+			t.Errorf("rebuilt %d bodies, expected %d", rebuilt.Len(), len(lines))
+		}
+	})
+}
+
+// BenchmarkLines compares the encoding of a file of log lines with zstd alone.
+func BenchmarkLines(b *testing.B) {
+	if *linesPath == "" {
+		b.Skip("the -lines flag is not set")
+	}
+	text, err := os.ReadFile(*linesPath)
+	if err != nil {
+		b.Fatal(err)
+	}
+	lines := strings.Split(string(bytes.TrimSpace(text)), "\n")
+	column, hints := buildColumn(lines), make([]uint32, len(lines))
+	var templates pack.Interner
+	for index, line := range lines {
+		hints[index] = templates.Intern(logtemplate.Append(nil, []byte(line)))
+	}
+	var encoder Encoder
+	for name, encode := range map[string]func() []byte{
+		"templates": func() []byte { return encoder.Append(nil, column, hints, templates.Dictionary.Len()) },
+		"zstd":      func() []byte { return pack.Compress(nil, text) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				encode()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(lines)), "ns/line")
+			b.ReportMetric(float64(len(encode()))/float64(len(lines)), "bytes/line")
+		})
+	}
+}
