@@ -91,10 +91,9 @@ func (r *Reader) ReadRows(ctx context.Context, blockIndex int, columnNames []str
 		result = result.Take(rows)
 	}
 	if column := result.FindColumn(block.ColumnBody, block.String); column != nil && bodies != nil {
-		if column.Dictionary, err = bodies.Rebuild(column.Codes); err != nil {
+		if column.Dictionary, column.Codes, err = bodies.Rebuild(column.Codes); err != nil {
 			return nil, fmt.Errorf("rebuild the bodies of block=%d: %w", blockIndex, err)
 		}
-		column.Codes = block.GetRowSequence(len(column.Codes))
 	}
 	return result, nil
 }

@@ -53,8 +53,7 @@ func (e *columnEncoder) appendChunk(data []byte, info *ColumnInfo, rowCount int)
 		for index := firstPage; index < len(e.pages); index++ {
 			e.stored[index] = pack.Compress(e.stored[index][:0], e.pages[index])
 		}
-		// A smaller gain does not pay for decompression.
-		if info.isCompressed = len(e.stored[0])+len(e.stored[1]) < rawBytes-rawBytes/50; info.isCompressed {
+		if info.isCompressed = pack.IsWorthDecompressing(len(e.stored[0])+len(e.stored[1]), rawBytes); info.isCompressed {
 			stored = e.stored
 		}
 	}

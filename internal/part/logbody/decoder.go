@@ -1,7 +1,9 @@
 package logbody
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -14,11 +16,11 @@ type storedTemplate struct {
 	literals  [][]byte
 	slots     []slot
 	bodyCount uint32
-	isLoaded  bool
 }
 
 // Bodies is an encoding whose variables are decoded on demand. It is not safe for concurrent use.
 type Bodies struct {
+	streams         [streamCount]pack.Compressed
 	templates       []storedTemplate
 	templateIndexes []uint32 // By body.
 	ordinals        []uint32 // By body: the number of earlier bodies with the same template.
@@ -27,75 +29,96 @@ type Bodies struct {
 
 // Parse reads the templates of the output of Encoder.Append. The result aliases the input.
 func Parse(reader *wire.Reader, bodyCount int) (*Bodies, error) {
-	var streams [streamCount]wire.Reader
-	for index := range streams[:streamBits] {
-		streams[index] = wire.NewReader(pack.ReadCompressed(reader))
-	}
-	streams[streamBits] = wire.NewReader(reader.ReadBytes())
-	templateCount := min(streams[streamControl].ReadUvarint(), uint64(bodyCount))
-	bodies := &Bodies{
-		templates:       make([]storedTemplate, templateCount),
-		templateIndexes: make([]uint32, bodyCount),
-		ordinals:        make([]uint32, bodyCount),
-		textBytes:       int(min(streams[streamControl].ReadUvarint(), math.MaxUint32)),
-	}
-	for body := range bodyCount {
-		index := streams[streamTemplates].ReadUvarint()
-		if index >= templateCount {
-			return nil, model.Errorf(model.CodeCorrupt, "template=%d exceeds template_count=%d", index, templateCount)
+	b := &Bodies{templateIndexes: make([]uint32, bodyCount), ordinals: make([]uint32, bodyCount)}
+	var readers [streamControl + 1]wire.Reader
+	for index := range b.streams {
+		b.streams[index] = pack.ParseCompressed(reader)
+		if index < len(readers) {
+			data, err := b.streams[index].Load()
+			if err != nil {
+				return nil, err
+			}
+			readers[index] = wire.NewReader(data)
 		}
-		bodies.templateIndexes[body], bodies.ordinals[body] = uint32(index), bodies.templates[index].bodyCount
-		bodies.templates[index].bodyCount++
 	}
-	for index := range bodies.templates {
-		current := &bodies.templates[index]
-		current.slots = make([]slot, streams[streamLiterals].ReadCount())
+	literals, indexes, control := &readers[streamLiterals], &readers[streamTemplates], &readers[streamControl]
+	b.templates = make([]storedTemplate, min(control.ReadUvarint(), uint64(bodyCount)))
+	b.textBytes = int(min(control.ReadUvarint(), math.MaxUint32))
+	for body := range bodyCount {
+		index := indexes.ReadUvarint()
+		if index >= uint64(len(b.templates)) {
+			return nil, model.Errorf(model.CodeCorrupt, "template=%d exceeds template_count=%d", index, len(b.templates))
+		}
+		b.templateIndexes[body], b.ordinals[body] = uint32(index), b.templates[index].bodyCount
+		b.templates[index].bodyCount++
+	}
+	parser := slotParser{control: control, streams: &b.streams}
+	for index := range b.templates {
+		current := &b.templates[index]
+		current.slots = make([]slot, literals.ReadCount())
 		current.literals = make([][]byte, len(current.slots)+1)
 		for position := range current.literals {
-			current.literals[position] = streams[streamLiterals].ReadBytes()
+			remaining := literals.Remaining()
+			literal := literals.ReadBytes()
+			// With its capacity, for appendShort.
+			current.literals[position] = remaining[len(remaining)-len(literals.Remaining())-len(literal):][:len(literal)]
 		}
 		for position := range current.slots {
-			current.slots[position] = readSlot(&streams, int(current.bodyCount))
+			parser.readSlot(&current.slots[position], int(current.bodyCount))
 		}
 	}
-	for index := range streams {
-		if err := streams[index].Err(); err != nil {
-			return nil, err
-		}
-	}
-	return bodies, reader.Err()
+	return b, cmp.Or(reader.Err(), literals.Err(), indexes.Err(), control.Err())
 }
 
-func (t *storedTemplate) load() error {
+// Rebuild returns the text of the bodies with the given ascending indexes: that of indexes[i] is entries.Get(codes[i]).
+// It formats only the variables of those bodies.
+func (b *Bodies) Rebuild(indexes []uint32) (entries block.Dictionary, codes []uint32, err error) {
+	s := scratchPool.Get().(*scratch)
+	defer scratchPool.Put(s)
+	// The entries are grouped by template, so that each slot is decoded by one loop.
+	groupEnds := make([]uint32, len(b.templates)+1)
+	for _, index := range indexes {
+		groupEnds[b.templateIndexes[index]+1]++
+	}
+	for index := range b.templates {
+		groupEnds[index+1] += groupEnds[index]
+	}
+	codes, s.ordinals = make([]uint32, len(indexes)), pack.Resize(s.ordinals, len(indexes))
+	for position, index := range indexes {
+		next := &groupEnds[b.templateIndexes[index]]
+		codes[position], s.ordinals[*next] = *next, b.ordinals[index]
+		*next++
+	}
+	const maxInitialBytes = 16 << 20 // Bounds the allocation that a malformed size causes.
+	entries.Data = make([]byte, 0, min(b.textBytes*len(indexes)/max(1, len(b.ordinals)), maxInitialBytes)+vectorBytes)
+	entries.Ends = make([]uint32, 0, len(indexes))
+	for index := range b.templates {
+		if ordinals := s.ordinals[entries.Len():groupEnds[index]]; len(ordinals) > 0 {
+			if err := b.appendBodies(&entries, &b.templates[index], ordinals, s); err != nil {
+				return block.Dictionary{}, nil, err
+			}
+		}
+	}
+	return entries, codes, nil
+}
+
+func (b *Bodies) appendBodies(entries *block.Dictionary, t *storedTemplate, ordinals []uint32, s *scratch) error {
+	s.words = slices.Grow(s.words[:0], len(t.slots))[:len(t.slots)]
 	for index := range t.slots {
-		if err := t.slots[index].load(); err != nil {
+		if err := t.slots[index].decodeWords(&s.words[index], ordinals, s); err != nil {
 			return err
 		}
 	}
-	t.isLoaded = true
-	return nil
-}
-
-// Rebuild returns the text of the bodies with the given indexes, in that order.
-func (b *Bodies) Rebuild(indexes []uint32) (block.Dictionary, error) {
-	const maxInitialBytes = 16 << 20 // Bounds the allocation that a malformed size causes.
-	estimatedBytes := b.textBytes*len(indexes)/max(1, len(b.ordinals)) + 1
-	text := make([]byte, 0, min(estimatedBytes, maxInitialBytes))
-	ends := make([]uint32, len(indexes))
-	for position, index := range indexes {
-		current, ordinal := &b.templates[b.templateIndexes[index]], int(b.ordinals[index])
-		if !current.isLoaded {
-			if err := current.load(); err != nil {
-				return block.Dictionary{}, err
-			}
+	text := entries.Data
+	for position := range ordinals {
+		for index := range s.words {
+			text = appendShort(appendShort(text, t.literals[index]), s.words[index].get(position))
 		}
-		for slotIndex := range current.slots {
-			text = current.slots[slotIndex].appendValue(append(text, current.literals[slotIndex]...), ordinal)
+		if text = append(text, t.literals[len(t.slots)]...); len(text) > b.textBytes {
+			return model.Errorf(model.CodeCorrupt, "bodies exceed text_bytes=%d", b.textBytes)
 		}
-		if text = append(text, current.literals[len(current.slots)]...); len(text) > b.textBytes {
-			return block.Dictionary{}, model.Errorf(model.CodeCorrupt, "bodies exceed text_bytes=%d", b.textBytes)
-		}
-		ends[position] = uint32(len(text))
+		entries.Ends = append(entries.Ends, uint32(len(text)))
 	}
-	return block.Dictionary{Data: text, Ends: ends}, nil
+	entries.Data = text
+	return nil
 }

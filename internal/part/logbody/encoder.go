@@ -1,6 +1,7 @@
 package logbody
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -23,7 +24,7 @@ const (
 // The kinds of slot. A slot's values share a prefix, and the kind describes the remainders.
 const (
 	kindText       = iota // Each followed by a zero byte.
-	kindDecimal           // Integers, zero-padded to a width.
+	kindDecimal           // Integers, zero-padded to the least length.
 	kindLowerHex          // Of equal length; two digits per byte.
 	kindUpperHex          // As kindLowerHex.
 	kindDictionary        // Codes, and the distinct values as a slot of another kind.
@@ -41,8 +42,7 @@ type Encoder struct {
 
 	miner    miner
 	streams  [streamCount][]byte
-	values   []span
-	distinct []span
+	prefix   []byte
 	integers []int64
 	interner pack.Interner
 	frames   pack.FrameWriter
@@ -55,33 +55,27 @@ func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hi
 	for index := range e.streams {
 		e.streams[index] = e.streams[index][:0]
 	}
-	e.miner.reset(column.Dictionary.Data, hintCount)
+	e.miner.start(column.Dictionary.Data, hintCount)
 	textBytes := 0
 	for index, code := range column.Codes {
-		length, end := len(column.Dictionary.Get(code)), column.Dictionary.Ends[code]
+		length, end := len(column.Dictionary.Get(code)), int(column.Dictionary.Ends[code])
 		textBytes += length
-		e.appendNumber(streamTemplates, int(e.miner.addBody(span{end - uint32(length), end}, hints[index])))
+		e.appendNumber(streamTemplates, int(e.miner.addBody(span{end - length, end}, hints[index])))
 	}
 	e.appendNumber(streamControl, len(e.miner.templates))
 	e.appendNumber(streamControl, textBytes)
 	for index := range e.miner.templates {
 		e.appendTemplate(&e.miner.templates[index])
 	}
-	e.miner.text = nil
+	e.miner.finish()
 	for _, stream := range e.streams[:streamBits] {
 		buffer = pack.AppendCompressed(buffer, stream)
 	}
-	return wire.AppendBytes(buffer, e.streams[streamBits])
+	return pack.AppendUncompressed(buffer, e.streams[streamBits])
 }
 
 func (e *Encoder) appendNumber(stream, number int) {
 	e.streams[stream] = binary.AppendUvarint(e.streams[stream], uint64(number))
-}
-
-// appendPiece appends a slot's share of a stream.
-func (e *Encoder) appendPiece(stream int, piece []byte) {
-	e.appendNumber(streamControl, len(piece))
-	e.streams[stream] = append(e.streams[stream], piece...)
 }
 
 func (e *Encoder) appendLiteral(literal span) {
@@ -93,152 +87,162 @@ func (e *Encoder) appendLiteral(literal span) {
 func (e *Encoder) appendTemplate(t *template) {
 	e.appendNumber(streamLiterals, len(t.slots))
 	literalStart := t.first.start
-	e.values = pack.Resize(e.values, t.bodyCount)
-	for slotIndex, slot := range t.slots {
+	for index := range t.slots {
+		slot := &t.slots[index]
 		e.appendLiteral(span{literalStart, slot.start})
-		literalStart = slot.end
-		for index := range e.values {
-			e.values[index] = t.values[index*len(t.slots)+slotIndex]
-		}
-		if e.hasRepeats(e.values) {
-			e.appendDictionary(e.values)
+		if literalStart = slot.end; e.hasRepeats(&slot.values) {
+			e.appendDictionary(&slot.values)
 		} else {
-			e.appendValues(e.values)
+			e.appendValues(&slot.values)
 		}
 	}
 	e.appendLiteral(span{literalStart, t.first.end})
 }
 
 // hasRepeats reports whether a dictionary is likely to be the smallest form of values.
-func (e *Encoder) hasRepeats(values []span) bool {
+func (e *Encoder) hasRepeats(values *block.Dictionary) bool {
 	const maxShortDecimal = 4 // Such numbers are about as short as their codes.
-	sample := values[:min(len(values), sampleSize)]
-	isShortDecimal := true
-	for index := 0; index < len(sample) && isShortDecimal; index++ {
-		text := e.miner.getText(sample[index])
-		isShortDecimal = len(text) <= maxShortDecimal && getClasses(text)&classDigit != 0
-	}
-	if isShortDecimal {
+	count := min(values.Len(), sampleSize)
+	if sample := values.Data[:values.Ends[count-1]]; len(sample) <= maxShortDecimal*count && getClasses(sample)&classDigit != 0 {
 		return false
 	}
 	e.interner.Reset()
-	for _, value := range sample {
-		e.interner.Intern(e.miner.getText(value))
+	for index := range uint32(count) {
+		e.interner.Intern(values.Get(index))
 	}
-	return e.interner.Dictionary.Len() < len(sample)-len(sample)/16
+	return e.interner.Dictionary.Len() < count-count/16
 }
 
 // appendDictionary stores 0 for a value's first appearance, and its code plus 1 afterwards.
-func (e *Encoder) appendDictionary(values []span) {
+func (e *Encoder) appendDictionary(values *block.Dictionary) {
 	e.interner.Reset()
-	e.distinct = e.distinct[:0]
-	start := len(e.streams[streamCodes])
-	for _, value := range values {
-		code := int(e.interner.Intern(e.miner.getText(value)))
-		if code == len(e.distinct) {
-			e.distinct, code = append(e.distinct, value), -1
+	stream := e.streams[streamCodes]
+	var start, entryCount uint32
+	for _, end := range values.Ends {
+		code := e.interner.Intern(values.Data[start:end]) + 1
+		if start = end; code > entryCount {
+			entryCount, code = code, 0
 		}
-		e.appendNumber(streamCodes, code+1)
+		stream = binary.AppendUvarint(stream, uint64(code))
 	}
 	e.appendNumber(streamControl, kindDictionary)
-	e.appendNumber(streamControl, len(e.streams[streamCodes])-start)
-	e.appendNumber(streamControl, len(e.distinct))
-	e.appendValues(e.distinct)
+	e.setStream(streamCodes, stream)
+	e.appendNumber(streamControl, int(entryCount))
+	e.appendValues(&e.interner.Dictionary)
 }
 
-// getPrefixLength returns the length of the longest common prefix of values that does not end in a hex digit, since
-// those can belong to a number.
-func (e *Encoder) getPrefixLength(values []span) int {
-	prefix := e.miner.getText(values[0])
-	for _, value := range values {
-		text := e.miner.getText(value)
-		for len(prefix) > 0 && (byteClasses[prefix[len(prefix)-1]]&(classLowerHex|classUpperHex) != 0 ||
-			len(text) < len(prefix) || string(text[:len(prefix)]) != string(prefix)) {
+// setStream replaces a stream with an extension of it, and stores the size of that piece.
+func (e *Encoder) setStream(stream int, extended []byte) {
+	e.appendNumber(streamControl, len(extended)-len(e.streams[stream]))
+	e.streams[stream] = extended
+}
+
+// removePrefix removes the longest common prefix of values that does not end in a hex digit, since those can belong to
+// a number. It returns the prefix, which is valid until the next call.
+func (e *Encoder) removePrefix(values *block.Dictionary) []byte {
+	prefix := values.Get(0)
+	for index := uint32(0); int(index) < values.Len() && len(prefix) > 0; index++ {
+		text := values.Get(index)
+		for len(prefix) > 0 && (byteClasses[prefix[len(prefix)-1]]&(classLowerHex|classUpperHex) != 0 || !bytes.HasPrefix(text, prefix)) {
 			prefix = prefix[:len(prefix)-1]
 		}
-		if len(prefix) == 0 {
-			break
-		}
 	}
-	return len(prefix)
+	if e.prefix = append(e.prefix[:0], prefix...); len(prefix) > 0 {
+		start, length := 0, 0
+		for index, end := range values.Ends {
+			length += copy(values.Data[length:], values.Data[start+len(prefix):end])
+			start, values.Ends[index] = int(end), uint32(length)
+		}
+		values.Data = values.Data[:length]
+	}
+	return e.prefix
 }
 
 // appendValues stores values in the most specific kind that fits all of them. It modifies values.
-func (e *Encoder) appendValues(values []span) {
-	prefix := e.miner.getText(values[0])[:e.getPrefixLength(values)]
-	classes, minLength, maxLength, maxPaddedLength := ^uint8(0), len(e.miner.text), 0, 0
-	for index := range values {
-		text := e.miner.getText(values[index])
-		if len(text) >= keyBytes {
-			e.Tokens.addText(text)
-		}
-		values[index].start += uint32(len(prefix))
-		text = text[len(prefix):]
-		classes &= getClasses(text)
-		minLength, maxLength = min(minLength, len(text)), max(maxLength, len(text))
-		if len(text) > 0 && text[0] == '0' {
-			maxPaddedLength = max(maxPaddedLength, len(text))
-		}
+func (e *Encoder) appendValues(values *block.Dictionary) {
+	minLength, maxLength, start := len(values.Data), 0, 0
+	for _, end := range values.Ends {
+		minLength, maxLength, start = min(minLength, int(end)-start), max(maxLength, int(end)-start), int(end)
 	}
-	kind := kindText
-	switch {
-	case minLength == 0:
-	case classes&classDigit != 0 && maxLength <= maxDecimalDigits && maxPaddedLength <= minLength:
-		kind = kindDecimal
-	case classes&classLowerHex != 0 && minLength == maxLength:
-		kind = kindLowerHex
-	case classes&classUpperHex != 0 && minLength == maxLength:
-		kind = kindUpperHex
+	if maxLength >= keyBytes {
+		e.Tokens.addWords(values)
 	}
-	e.appendNumber(streamControl, kind)
-	e.streams[streamControl] = wire.AppendBytes(e.streams[streamControl], prefix)
-	switch kind {
-	case kindText:
-		e.appendText(values)
-	case kindDecimal:
-		e.appendDecimals(values, maxPaddedLength)
+	prefix := e.removePrefix(values)
+	minLength, maxLength = minLength-len(prefix), maxLength-len(prefix)
+	appendHeader := func(kind int) {
+		e.appendNumber(streamControl, kind)
+		e.streams[streamControl] = wire.AppendBytes(e.streams[streamControl], prefix)
+		e.appendNumber(streamControl, minLength)
+		e.appendNumber(streamControl, maxLength)
+	}
+	switch classes := getClasses(values.Data); {
+	case classes&classDigit != 0 && minLength > 0 && maxLength <= maxDecimalDigits && e.parseDecimals(values, minLength):
+		appendHeader(kindDecimal)
+		e.frames.Reset()
+		e.frames.AppendInts(e.integers)
+		e.streams[streamControl] = wire.AppendBytes(e.streams[streamControl], e.frames.Control)
+		e.setStream(streamBits, append(e.streams[streamBits], e.frames.Bits...))
+	case classes&(classLowerHex|classUpperHex) != 0 && minLength == maxLength:
+		if classes&classLowerHex != 0 {
+			appendHeader(kindLowerHex)
+		} else {
+			appendHeader(kindUpperHex)
+		}
+		e.streams[streamHex] = appendNibbles(e.streams[streamHex], values.Data)
 	default:
-		e.appendHex(values, minLength)
+		appendHeader(kindText)
+		stream := e.streams[streamText]
+		for index := range uint32(values.Len()) {
+			stream = append(append(stream, values.Get(index)...), 0)
+		}
+		e.setStream(streamText, stream)
 	}
 }
 
-func (e *Encoder) appendText(values []span) {
-	stream := e.streams[streamText]
-	for _, value := range values {
-		stream = append(append(stream, e.miner.getText(value)...), 0)
+// parseDecimals sets e.integers to values, and reports whether padding them with zeros to minLength restores values.
+func (e *Encoder) parseDecimals(values *block.Dictionary, minLength int) bool {
+	e.integers = pack.Resize(e.integers, values.Len())
+	var start uint32
+	for index, end := range values.Ends {
+		text := values.Data[start:end]
+		if start = end; text[0] == '0' && len(text) > minLength {
+			return false
+		}
+		e.integers[index] = parseDigits(text)
 	}
-	e.appendNumber(streamControl, len(stream)-len(e.streams[streamText]))
-	e.streams[streamText] = stream
+	return true
 }
 
-func (e *Encoder) appendDecimals(values []span, width int) {
-	e.integers = pack.Resize(e.integers, len(values))
-	for index, value := range values {
-		var integer int64
-		for _, digit := range e.miner.getText(value) {
-			integer = integer*10 + int64(digit-'0')
-		}
-		e.integers[index] = integer
+func parseDigits(text []byte) int64 {
+	if len(text) <= 8 && cap(text) >= 8 { // Pairs of digits, then of pairs, then of quadruples are combined in parallel.
+		chunk := binary.LittleEndian.Uint64(text[:8]) << uint(64-8*len(text)) & 0x0f0f0f0f0f0f0f0f
+		chunk = chunk * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
+		chunk = chunk * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
+		return int64(chunk * (10000<<32 + 1) >> 32)
 	}
-	e.frames.Reset()
-	e.frames.AppendInts(e.integers)
-	e.appendNumber(streamControl, width)
-	e.streams[streamControl] = wire.AppendBytes(e.streams[streamControl], e.frames.Control)
-	e.appendPiece(streamBits, e.frames.Bits)
+	var integer int64
+	for _, digit := range text {
+		integer = integer*10 + int64(digit-'0')
+	}
+	return integer
 }
 
-func (e *Encoder) appendHex(values []span, length int) {
-	getNibble := func(digit byte) byte { return digit&15 + 9*(digit>>6) }
-	stream := e.streams[streamHex]
-	for _, value := range values {
-		text := e.miner.getText(value)
-		for ; len(text) >= 2; text = text[2:] {
-			stream = append(stream, getNibble(text[0])<<4|getNibble(text[1]))
+// appendNibbles appends two hex digits per byte, the first in the high half.
+func appendNibbles(buffer, digits []byte) []byte {
+	for len(digits) > 0 {
+		var chunk uint64
+		count := min(len(digits), 8)
+		if count == 8 {
+			chunk = binary.LittleEndian.Uint64(digits)
+		} else {
+			var padded [8]byte
+			copy(padded[:], digits)
+			chunk = binary.LittleEndian.Uint64(padded[:])
 		}
-		if len(text) == 1 {
-			stream = append(stream, getNibble(text[0])<<4)
-		}
+		chunk = chunk&0x0f0f0f0f0f0f0f0f + 9*(chunk>>6&0x0101010101010101) // Letters have bit 6.
+		chunk = (chunk<<4 | chunk>>8) & 0x00ff00ff00ff00ff
+		chunk = (chunk | chunk>>8) & 0x0000ffff0000ffff
+		buffer, digits = binary.LittleEndian.AppendUint32(buffer, uint32(chunk|chunk>>16))[:len(buffer)+(count+1)/2], digits[count:]
 	}
-	e.appendNumber(streamControl, length)
-	e.streams[streamHex] = stream
+	return buffer
 }

@@ -70,12 +70,12 @@ func TestRebuildAndSearchEqualThePlainText(t *testing.T) {
 			substring = substring[:rapid.IntRange(0, len(substring)).Draw(t, "end")] + rapid.SampledFrom([]string{"", "", "", "0", " "}).Draw(t, "suffix")
 			checkSearch(t, bodies, lines, substring, &encoder.Tokens)
 		}
-		rebuilt, err := bodies.Rebuild(block.GetRowSequence(len(lines)))
+		rebuilt, codes, err := bodies.Rebuild(block.GetRowSequence(len(lines)))
 		if err != nil {
 			t.Fatal(err)
 		}
 		for index, line := range lines {
-			if actual := string(rebuilt.Get(uint32(index))); actual != line {
+			if actual := string(rebuilt.Get(codes[index])); actual != line {
 				t.Fatalf("line=%d is %q, expected %q", index, actual, line)
 			}
 		}
@@ -127,7 +127,7 @@ func FuzzParse(f *testing.F) {
 		if matches, err := bodies.Search(substring); err == nil && len(matches) > 0 && int(slices.Max(matches)) >= len(lines) {
 			t.Errorf("matches=%v exceed body_count=%d", matches, len(lines))
 		}
-		if rebuilt, err := bodies.Rebuild(block.GetRowSequence(len(lines))); err == nil && rebuilt.Len() != len(lines) {
+		if rebuilt, _, err := bodies.Rebuild(block.GetRowSequence(len(lines))); err == nil && rebuilt.Len() != len(lines) {
 			t.Errorf("rebuilt %d bodies, expected %d", rebuilt.Len(), len(lines))
 		}
 	})

@@ -1,21 +1,32 @@
 package logbody
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
 )
 
 // span is a range of the miner's text.
-type span struct{ start, end uint32 }
+type span struct{ start, end int }
 
 // template is a first body, and the words of it in which later bodies differed.
 type template struct {
 	first     span
-	slots     []span // The words of first, ascending.
-	values    []span // For each slot, the words of each body; body-major.
+	slots     []minedSlot // Ascending.
 	bodyCount int
 }
+
+// minedSlot has a copy of the slot's word in each body. Encoding from the bodies themselves would miss the CPU cache.
+type minedSlot struct {
+	span   // The word of the first body.
+	values block.Dictionary
+}
+
+// maxRetainedBytes bounds the buffers that a miner keeps for the next block.
+const maxRetainedBytes = 16 << 20
 
 // candidateCount is the number of templates per hint that a body is compared with before it is tokenized.
 const candidateCount = 3
@@ -28,17 +39,29 @@ type miner struct {
 	bySkeleton map[uint64]int32
 	candidates [][candidateCount]int32 // By hint: template indexes plus 1, most recent first.
 	skeleton   []byte
-	slots      []span
-	values     []span
+	slots      []span // Scratch: the words of the first body that correspond to words.
+	words      []span // Scratch: the words of one body.
+	freeValues []block.Dictionary
 }
 
-func (m *miner) reset(text []byte, hintCount int) {
-	m.text, m.templates = text, m.templates[:0]
+func (m *miner) start(text []byte, hintCount int) {
+	m.text, m.bySkeleton = slices.Clip(text), map[uint64]int32{}
 	m.candidates = append(m.candidates[:0], make([][candidateCount]int32, hintCount)...)
-	if m.bySkeleton == nil {
-		m.bySkeleton = map[uint64]int32{}
+}
+
+// finish discards the templates and keeps the buffers of their slots.
+func (m *miner) finish() {
+	for index := range m.templates {
+		for _, slot := range m.templates[index].slots {
+			m.freeValues = append(m.freeValues, block.Dictionary{Data: slot.values.Data[:0], Ends: slot.values.Ends[:0]})
+		}
 	}
-	clear(m.bySkeleton)
+	retainedBytes := 0
+	m.freeValues = slices.DeleteFunc(m.freeValues, func(values block.Dictionary) bool {
+		retainedBytes += cap(values.Data) + 4*cap(values.Ends)
+		return retainedBytes > maxRetainedBytes
+	})
+	m.text, m.templates = nil, nil
 }
 
 func (m *miner) getText(s span) []byte { return m.text[s.start:s.end] }
@@ -56,9 +79,7 @@ func (m *miner) addBody(body span, hint uint32) int32 {
 	if !isKnown || !m.widenTemplate(&m.templates[index], body) {
 		index = int32(len(m.templates))
 		m.bySkeleton[key] = index
-		m.templates = slices.Grow(m.templates, 1)[:index+1]
-		created := &m.templates[index]
-		*created = template{first: body, slots: created.slots[:0], values: created.values[:0], bodyCount: 1}
+		m.templates = append(m.templates, template{first: body, bodyCount: 1})
 	}
 	if !slices.Contains(candidates[:], index+1) {
 		copy(candidates[1:], candidates[:])
@@ -69,27 +90,44 @@ func (m *miner) addBody(body span, hint uint32) int32 {
 
 // matchBody adds body to t if they differ only in the slots of t.
 func (m *miner) matchBody(t *template, body span) bool {
-	text := m.text[:body.end]
-	values := slices.Grow(t.values, len(t.slots))
-	position, literalStart := int(body.start), t.first.start
-	for _, slot := range t.slots {
-		literal := m.text[literalStart:slot.start]
-		wordStart := position + len(literal)
-		if wordStart >= len(text) || string(text[position:wordStart]) != string(literal) {
+	text := m.text
+	words := slices.Grow(m.words[:0], len(t.slots))[:len(t.slots)]
+	m.words = words
+	position, literalStart := body.start, t.first.start
+	for index := range t.slots {
+		slot := &t.slots[index]
+		length := slot.start - literalStart
+		wordStart := position + length
+		if wordStart >= body.end {
 			return false
 		}
-		if position = skipClass(text, wordStart, classWord); position == wordStart {
+		if length <= 8 && max(position, literalStart)+8 <= len(text) {
+			if (binary.LittleEndian.Uint64(text[position:])^binary.LittleEndian.Uint64(text[literalStart:]))<<uint(64-8*length) != 0 {
+				return false
+			}
+		} else if string(text[position:wordStart]) != string(text[literalStart:slot.start]) {
 			return false
 		}
-		values = append(values, span{uint32(wordStart), uint32(position)})
-		literalStart = slot.end
+		if position = min(skipWord(text, wordStart), body.end); position == wordStart {
+			return false
+		}
+		words[index], literalStart = span{wordStart, position}, slot.end
 	}
-	if string(text[position:]) != string(m.text[literalStart:t.first.end]) {
+	if string(text[position:body.end]) != string(text[literalStart:t.first.end]) {
 		return false
 	}
-	t.values = values
-	t.bodyCount++
+	m.appendWords(t)
 	return true
+}
+
+// appendWords adds the body whose slots hold m.words to t.
+func (m *miner) appendWords(t *template) {
+	for index, word := range m.words {
+		values := &t.slots[index].values
+		values.Data = appendShort(values.Data, m.text[word.start:word.end])
+		values.Ends = append(values.Ends, uint32(len(values.Data)))
+	}
+	t.bodyCount++
 }
 
 func (m *miner) hashSkeleton(body span, hint uint32) uint64 {
@@ -112,9 +150,9 @@ func (m *miner) hashSkeleton(body span, hint uint32) uint64 {
 // unchanged, if their skeletons differ.
 func (m *miner) widenTemplate(t *template, body span) bool {
 	first, text := m.text[:t.first.end], m.text[:body.end]
-	m.slots, m.values = m.slots[:0], m.values[:0]
+	m.slots, m.words = m.slots[:0], m.words[:0]
 	oldSlots := t.slots
-	for firstPosition, position := int(t.first.start), int(body.start); ; {
+	for firstPosition, position := t.first.start, body.start; ; {
 		firstStart, start := findClass(first, firstPosition, classWord), findClass(text, position, classWord)
 		if string(first[firstPosition:firstStart]) != string(text[position:start]) || (firstStart == len(first)) != (start == len(text)) {
 			return false
@@ -122,39 +160,38 @@ func (m *miner) widenTemplate(t *template, body span) bool {
 		if start == len(text) {
 			break
 		}
-		firstPosition, position = skipClass(first, firstStart, classWord), skipClass(text, start, classWord)
-		isSlot := len(oldSlots) > 0 && int(oldSlots[0].start) == firstStart
+		firstPosition, position = skipWord(first, firstStart), skipWord(text, start)
+		isSlot := len(oldSlots) > 0 && oldSlots[0].start == firstStart
 		if isSlot {
 			oldSlots = oldSlots[1:]
 		}
 		if isSlot || string(first[firstStart:firstPosition]) != string(text[start:position]) {
-			m.slots = append(m.slots, span{uint32(firstStart), uint32(firstPosition)})
-			m.values = append(m.values, span{uint32(start), uint32(position)})
+			m.slots, m.words = append(m.slots, span{firstStart, firstPosition}), append(m.words, span{start, position})
 		}
 	}
 	if len(m.slots) > len(t.slots) {
-		t.insertSlots(m.slots)
+		m.insertSlots(t)
 	}
-	t.values = append(t.values, m.values...)
-	t.bodyCount++
+	m.appendWords(t)
 	return true
 }
 
-// insertSlots replaces the slots with a superset. In a new slot, every earlier body has the word of the first.
-func (t *template) insertSlots(slots []span) {
-	source := len(t.values)
-	destination := t.bodyCount * len(slots)
-	t.values = slices.Grow(t.values, destination-source)[:destination]
-	for range t.bodyCount {
-		oldIndex := len(t.slots) - 1
-		for _, slot := range slices.Backward(slots) {
-			if oldIndex >= 0 && t.slots[oldIndex] == slot {
-				oldIndex, source = oldIndex-1, source-1
-				slot = t.values[source]
-			}
-			destination--
-			t.values[destination] = slot
+// insertSlots extends the slots of t to m.slots. In a new slot, every earlier body has the word of the first.
+func (m *miner) insertSlots(t *template) {
+	oldSlots := t.slots
+	t.slots = make([]minedSlot, len(m.slots))
+	for index, word := range m.slots {
+		slot := &t.slots[index]
+		if len(oldSlots) > 0 && oldSlots[0].span == word {
+			*slot, oldSlots = oldSlots[0], oldSlots[1:]
+			continue
+		}
+		slot.span = word
+		if last := len(m.freeValues) - 1; last >= 0 {
+			slot.values, m.freeValues = m.freeValues[last], m.freeValues[:last]
+		}
+		for range t.bodyCount {
+			slot.values.Append(m.getText(word))
 		}
 	}
-	t.slots = append(t.slots[:0], slots...)
 }

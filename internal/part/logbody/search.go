@@ -3,6 +3,8 @@ package logbody
 import (
 	"bytes"
 	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
 )
 
 // constraint is what one slot must hold for the substring to appear at one position of a template.
@@ -29,25 +31,25 @@ func (c *constraint) isSatisfiedBy(value []byte) bool {
 // isPossible reports whether the kind and length of the slot permit the word, without decoding any value.
 func (c *constraint) isPossible() bool {
 	stored := c.slot
-	if stored.kind == kindText {
-		return true
-	}
-	class, maxLength := uint8(classDigit), maxDecimalDigits
-	switch stored.kind {
-	case kindLowerHex:
-		class, maxLength = classLowerHex, stored.width
-	case kindUpperHex:
-		class, maxLength = classUpperHex, stored.width
-	}
-	if stored.kind != kindDecimal && !c.isOpenLeft && !c.isOpenEnd && len(c.word) != len(stored.prefix)+maxLength {
+	length := len(c.word) - len(stored.prefix)
+	if length > stored.maxLength || length < stored.minLength && !c.isOpenLeft && !c.isOpenEnd {
 		return false
+	}
+	class := uint8(classDigit)
+	switch stored.kind {
+	case kindText:
+		return true
+	case kindLowerHex:
+		class = classLowerHex
+	case kindUpperHex:
+		class = classUpperHex
 	}
 	// The word up to its last byte that is no digit must lie in the prefix.
 	digitsStart := len(c.word)
 	for digitsStart > 0 && byteClasses[c.word[digitsStart-1]]&class != 0 {
 		digitsStart--
 	}
-	return len(c.word) <= len(stored.prefix)+maxLength && bytes.Contains(stored.prefix, c.word[:digitsStart])
+	return bytes.Contains(stored.prefix, c.word[:digitsStart])
 }
 
 // searcher finds one substring.
@@ -55,13 +57,13 @@ type searcher struct {
 	substring   []byte
 	wordStarts  []int
 	constraints []constraint
-	ordinals    []uint32
-	value       []byte
+	*scratch
 }
 
 // Search returns the ascending indexes of the bodies that contain substring.
 func (b *Bodies) Search(substring []byte) ([]uint32, error) {
-	s := searcher{substring: substring}
+	s := searcher{substring: substring, scratch: scratchPool.Get().(*scratch)}
+	defer scratchPool.Put(s.scratch)
 	for start := findClass(substring, 0, classWord); start < len(substring); {
 		s.wordStarts = append(s.wordStarts, start)
 		start = findClass(substring, skipClass(substring, start, classWord), classWord)
@@ -136,37 +138,42 @@ func (s *searcher) alignSubstring(t *storedTemplate, slotIndex, start int) bool 
 }
 
 func (s *searcher) evaluateConstraints(isMatch []bool) error {
-	ordinals := s.ordinals[:0]
-	for ordinal := range isMatch {
-		ordinals = append(ordinals, uint32(ordinal))
-	}
-	s.ordinals = ordinals
-	for index := 0; index < len(s.constraints) && len(ordinals) > 0; index++ {
-		current := &s.constraints[index]
-		if err := current.slot.load(); err != nil {
+	// The longest word is likely to be the most selective.
+	slices.SortStableFunc(s.constraints, func(a, b constraint) int { return len(b.word) - len(a.word) })
+	s.ordinals = append(s.ordinals[:0], block.GetRowSequence(len(isMatch))...)
+	for index := 0; index < len(s.constraints) && len(s.ordinals) > 0; index++ {
+		if err := s.filterOrdinals(&s.constraints[index]); err != nil {
 			return err
 		}
-		ordinals = s.filterOrdinals(current, ordinals)
 	}
-	for _, ordinal := range ordinals {
+	for _, ordinal := range s.ordinals {
 		isMatch[ordinal] = true
 	}
 	return nil
 }
 
-func (s *searcher) filterOrdinals(c *constraint, ordinals []uint32) []uint32 {
-	if c.slot.codes == nil {
-		return slices.DeleteFunc(ordinals, func(ordinal uint32) bool {
-			s.value = c.slot.appendValue(s.value[:0], int(ordinal))
-			return !c.isSatisfiedBy(s.value)
-		})
+// filterOrdinals removes the bodies that do not satisfy c from s.ordinals.
+func (s *searcher) filterOrdinals(c *constraint) error {
+	s.words = slices.Grow(s.words[:0], 1)[:1]
+	words, selected := &s.words[0], s.ordinals
+	if c.slot.hasDictionary {
+		selected = block.GetRowSequence(c.slot.entryCount)
+	}
+	if err := c.slot.decodeEntries(words, selected, s.scratch); err != nil || !bytes.Contains(words.text, c.word) {
+		s.ordinals = s.ordinals[:0]
+		return err
 	}
 	isSatisfied := make([]bool, c.slot.entryCount)
-	for code := range isSatisfied {
-		isSatisfied[code] = c.isSatisfiedBy(c.slot.entries.Get(uint32(code)))
+	for position, entry := range selected {
+		isSatisfied[entry] = c.isSatisfiedBy(words.get(position))
 	}
-	if !slices.Contains(isSatisfied, true) {
-		return nil
+	codes := block.GetRowSequence(c.slot.valueCount)
+	if c.slot.hasDictionary {
+		if err := c.slot.decodeCodes(s.scratch); err != nil {
+			return err
+		}
+		codes = s.codes
 	}
-	return slices.DeleteFunc(ordinals, func(ordinal uint32) bool { return !isSatisfied[c.slot.codes[ordinal]] })
+	s.ordinals = slices.DeleteFunc(s.ordinals, func(ordinal uint32) bool { return !isSatisfied[codes[ordinal]] })
+	return nil
 }

@@ -2,8 +2,12 @@ package logbody
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -11,148 +15,215 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// slot is the stored values of one slot of a template. Only load decodes them.
+// piece is a slot's range of a stream.
+type piece struct {
+	stream *pack.Compressed
+	span
+}
+
+func (p *piece) load() ([]byte, error) {
+	data, err := p.stream.Load()
+	if err != nil {
+		return nil, err
+	}
+	return data[p.start:p.end], nil
+}
+
+// slot describes the stored values of one slot of a template.
 type slot struct {
-	valueCount   int
-	encodedCodes []byte // Nil unless the slot has a dictionary.
+	valueCount    int
+	hasDictionary bool
+	codes         piece
 
 	// The entries are the distinct values if there is a dictionary, and otherwise all values.
-	entryCount   int
-	kind         int
-	prefix       []byte
-	width        int // The padded length of a decimal, or the length of a hex value.
-	frameControl []byte
-	data         []byte
-
-	isLoaded bool
-	codes    []uint32
-	integers []int64
-	entries  block.Dictionary // Filled for kindText and for a dictionary.
+	entryCount           int
+	kind                 int
+	prefix               []byte
+	minLength, maxLength int // Without the prefix.
+	frameControl         []byte
+	data                 piece
 }
 
-func readSlot(streams *[streamCount]wire.Reader, valueCount int) slot {
-	control := &streams[streamControl]
-	readPiece := func(stream int) []byte { return streams[stream].ReadFixed(int(control.ReadUvarint())) }
-	result := slot{valueCount: valueCount, entryCount: valueCount, kind: int(control.ReadUvarint())}
-	if result.kind == kindDictionary {
-		result.encodedCodes = readPiece(streamCodes)
-		result.entryCount = int(min(control.ReadUvarint(), uint64(valueCount)))
-		result.kind = int(control.ReadUvarint())
+// slotParser reads consecutive slots.
+type slotParser struct {
+	control *wire.Reader
+	streams *[streamCount]pack.Compressed
+	offsets [streamCount]int
+}
+
+func (p *slotParser) readNumber() int { return int(min(p.control.ReadUvarint(), math.MaxUint32)) }
+
+func (p *slotParser) takePiece(stream, sizeBytes int) piece {
+	start := p.offsets[stream]
+	if sizeBytes > p.streams[stream].SizeBytes-start {
+		p.control.Fail()
+		return piece{}
 	}
-	result.prefix = control.ReadBytes()
-	switch result.kind {
-	case kindText:
-		result.data = readPiece(streamText)
-	case kindDecimal:
-		result.width = int(min(control.ReadUvarint(), maxDecimalDigits))
-		result.frameControl = control.ReadBytes()
-		result.data = readPiece(streamBits)
-	case kindLowerHex, kindUpperHex:
-		result.width = int(min(control.ReadUvarint(), 1<<32))
-		result.data = streams[streamHex].ReadFixed((result.width + 1) / 2 * result.entryCount)
+	p.offsets[stream] += sizeBytes
+	return piece{&p.streams[stream], span{start, start + sizeBytes}}
+}
+
+func (p *slotParser) readSlot(s *slot, valueCount int) {
+	s.valueCount, s.entryCount, s.kind = valueCount, valueCount, p.readNumber()
+	if s.hasDictionary = s.kind == kindDictionary; s.hasDictionary {
+		s.codes = p.takePiece(streamCodes, p.readNumber())
+		s.entryCount, s.kind = min(p.readNumber(), valueCount), p.readNumber()
+	}
+	s.prefix, s.minLength, s.maxLength = p.control.ReadBytes(), p.readNumber(), p.readNumber()
+	switch {
+	case s.kind == kindText:
+		s.data = p.takePiece(streamText, p.readNumber())
+	case s.kind == kindDecimal && s.minLength > 0 && s.minLength <= maxDecimalDigits:
+		s.frameControl = p.control.ReadBytes()
+		s.data = p.takePiece(streamBits, p.readNumber())
+	case s.kind == kindLowerHex || s.kind == kindUpperHex:
+		s.data = p.takePiece(streamHex, (s.maxLength*s.entryCount+1)/2)
 	default:
-		control.Fail()
+		p.control.Fail()
 	}
-	return result
 }
 
-// load prepares the slot for appendValue.
-func (s *slot) load() error {
-	if s.isLoaded {
-		return nil
+// words is decoded values of a slot.
+type words struct {
+	text   []byte
+	bounds [][2]uint32
+}
+
+// get returns a word with the capacity of text, for appendShort.
+func (w *words) get(position int) []byte { return w.text[w.bounds[position][0]:w.bounds[position][1]] }
+
+// scratch is the buffers of one Rebuild or Search.
+type scratch struct {
+	words    []words
+	ordinals []uint32
+	codes    []uint32
+	bounds   [][2]uint32
+	integers []int64
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+// decodeWords sets result to the words of the bodies with the given ordinals.
+func (s *slot) decodeWords(result *words, ordinals []uint32, buffers *scratch) error {
+	if !s.hasDictionary {
+		return s.decodeEntries(result, ordinals, buffers)
 	}
-	if s.kind == kindDecimal {
-		s.integers = make([]int64, s.entryCount)
-		frames := pack.FrameReader{Control: wire.NewReader(s.frameControl), Bits: wire.NewReader(s.data)}
-		if frames.Read(s.integers); frames.Err() != nil {
-			return frames.Err()
-		}
+	if err := s.decodeEntries(result, block.GetRowSequence(s.entryCount), buffers); err != nil {
+		return err
 	}
-	if s.kind == kindText || s.encodedCodes != nil {
-		if err := s.loadEntries(); err != nil {
-			return err
-		}
+	if err := s.decodeCodes(buffers); err != nil {
+		return err
 	}
-	if s.encodedCodes != nil {
-		if err := s.loadCodes(); err != nil {
-			return err
-		}
+	bounds := pack.Resize(buffers.bounds, len(ordinals))
+	for position, ordinal := range ordinals {
+		bounds[position] = result.bounds[buffers.codes[ordinal]]
 	}
-	s.isLoaded = true
+	result.bounds, buffers.bounds = bounds, result.bounds
 	return nil
 }
 
-func (s *slot) loadEntries() error {
-	text := make([]byte, 0, 2*len(s.data)+len(s.prefix)*s.entryCount)
-	ends := make([]uint32, s.entryCount)
-	remaining := s.data
-	for index := range ends {
-		if s.kind == kindText {
-			length := bytes.IndexByte(remaining, 0)
-			if length < 0 {
-				return model.Errorf(model.CodeCorrupt, "text slot has %d of entry_count=%d values", index, s.entryCount)
-			}
-			text, remaining = append(append(text, s.prefix...), remaining[:length]...), remaining[length+1:]
-		} else {
-			text = s.appendNumber(text, index)
-		}
-		ends[index] = uint32(len(text))
+// decodeCodes sets buffers.codes to the entry of each value.
+func (s *slot) decodeCodes(buffers *scratch) error {
+	data, err := s.codes.load()
+	if err != nil {
+		return err
 	}
-	s.entries = block.Dictionary{Data: text, Ends: ends}
-	return nil
-}
-
-func (s *slot) loadCodes() error {
-	reader := wire.NewReader(s.encodedCodes)
-	s.codes = make([]uint32, s.valueCount)
+	buffers.codes = pack.Resize(buffers.codes, s.valueCount)
 	var seenCount uint64
-	for index := range s.codes {
-		code := reader.ReadUvarint()
+	for index := range buffers.codes {
+		code, size := binary.Uvarint(data)
 		if code == 0 {
 			seenCount++
 			code = seenCount
 		}
-		if code > uint64(s.entryCount) {
-			return model.Errorf(model.CodeCorrupt, "slot code=%d exceeds entry_count=%d", code, s.entryCount)
+		if size <= 0 || code > uint64(s.entryCount) {
+			return model.Errorf(model.CodeCorrupt, "slot code=%d is truncated or exceeds entry_count=%d", code, s.entryCount)
 		}
-		s.codes[index] = uint32(code - 1)
+		buffers.codes[index], data = uint32(code-1), data[size:]
 	}
-	return reader.Err()
+	return nil
 }
 
-// appendValue appends the word that the slot has in the body with the given index among those of its template.
-func (s *slot) appendValue(buffer []byte, index int) []byte {
-	switch {
-	case s.codes != nil:
-		return append(buffer, s.entries.Get(s.codes[index])...)
-	case s.kind == kindText:
-		return append(buffer, s.entries.Get(uint32(index))...)
-	default:
-		return s.appendNumber(buffer, index)
-	}
-}
-
-func (s *slot) appendNumber(buffer []byte, index int) []byte {
-	if len(s.prefix) > 0 {
-		buffer = append(buffer, s.prefix...)
+// decodeEntries sets result to the entries with the given ascending indexes.
+func (s *slot) decodeEntries(result *words, indexes []uint32, buffers *scratch) error {
+	data, err := s.data.load()
+	if err != nil {
+		return err
 	}
 	if s.kind == kindDecimal {
-		integer := s.integers[index]
-		for digitCount, limit := 1, int64(10); digitCount < s.width; digitCount, limit = digitCount+1, limit*10 {
-			if integer < limit {
-				buffer = append(buffer, '0')
-			}
+		buffers.integers = pack.Resize(buffers.integers, s.entryCount)
+		frames := pack.FrameReader{Control: wire.NewReader(s.frameControl), Bits: wire.NewReader(data)}
+		if frames.Read(buffers.integers); frames.Err() != nil {
+			return frames.Err()
 		}
-		return strconv.AppendInt(buffer, integer, 10)
 	}
-	digits := "0123456789abcdef"
-	if s.kind == kindUpperHex {
-		digits = "0123456789ABCDEF"
+	text, bounds := result.text[:0], pack.Resize(result.bounds, len(indexes))
+	var skippedCount uint32
+	for position, index := range indexes {
+		start := len(text)
+		if len(s.prefix) > 0 {
+			text = append(text, s.prefix...)
+		}
+		switch s.kind {
+		case kindDecimal:
+			text = appendDecimal(text, uint64(buffers.integers[index]), s.minLength)
+		case kindText:
+			var value []byte
+			for ; skippedCount <= index; skippedCount++ {
+				value, data, _ = bytes.Cut(data, []byte{0})
+			}
+			text = append(text, value...)
+		default:
+			text = appendHexDigits(text, data, int(index)*s.maxLength, s.maxLength, s.kind == kindUpperHex)
+		}
+		bounds[position] = [2]uint32{uint32(start), uint32(len(text))}
 	}
-	size, start := (s.width+1)/2, len(buffer)
-	text := slices.Grow(buffer, 2*size)[:start+2*size]
-	for offset, value := range s.data[index*size:][:size] {
-		text[start+2*offset], text[start+2*offset+1] = digits[value>>4&15], digits[value&15]
+	result.text, result.bounds = slices.Grow(text, vectorBytes), bounds
+	return nil
+}
+
+// appendDecimal appends integer, padded with zeros to minLength digits.
+func appendDecimal(buffer []byte, integer uint64, minLength int) []byte {
+	if integer >= 1e8 || minLength > 8 {
+		var storage [20]byte
+		digits := strconv.AppendUint(storage[:0], integer, 10)
+		for range minLength - len(digits) {
+			buffer = append(buffer, '0')
+		}
+		return append(buffer, digits...)
 	}
-	return text[:start+s.width]
+	// Divide into two numbers of 4 digits, then four of 2 digits, then eight digits, in parallel.
+	chunk := integer/10000 | integer%10000<<32
+	quotients := chunk * 10486 >> 20 & 0x0000007f0000007f
+	chunk = quotients | (chunk-100*quotients)<<16
+	quotients = chunk * 103 >> 10 & 0x000f000f000f000f
+	chunk = quotients | (chunk-10*quotients)<<8
+	zeroCount := min(bits.TrailingZeros64(chunk)/8, 8-minLength)
+	return binary.LittleEndian.AppendUint64(buffer, (chunk|0x3030303030303030)>>(8*zeroCount&63))[:len(buffer)+8-zeroCount]
+}
+
+// appendHexDigits appends count of the digits that appendNibbles stored in data, from the one at index first.
+func appendHexDigits(buffer, data []byte, first, count int, isUpper bool) []byte {
+	letterOffset := uint64('a' - '0' - 10)
+	if isUpper {
+		letterOffset = 'A' - '0' - 10
+	}
+	end := len(buffer) + count
+	for ; len(buffer) < end; first += 8 {
+		var chunk uint64
+		if remaining := data[first/2:]; cap(remaining) >= 8 {
+			chunk = binary.BigEndian.Uint64(remaining[:8])
+		} else {
+			var padded [8]byte
+			copy(padded[:], remaining)
+			chunk = binary.BigEndian.Uint64(padded[:])
+		}
+		chunk = chunk << (first & 1 * 4) >> 32
+		chunk = (chunk | chunk<<16) & 0x0000ffff0000ffff
+		chunk = (chunk | chunk<<8) & 0x00ff00ff00ff00ff
+		chunk = (chunk | chunk<<4) & 0x0f0f0f0f0f0f0f0f
+		letters := (chunk + 0x0606060606060606) >> 4 & 0x0101010101010101
+		buffer = binary.BigEndian.AppendUint64(buffer, chunk+0x3030303030303030+letters*letterOffset)
+	}
+	return buffer[:end]
 }

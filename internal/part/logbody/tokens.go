@@ -1,6 +1,11 @@
 package logbody
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
 
 // keyBytes is the length of the shortest indexed token, and of the prefix that identifies a token. A token is a
 // maximal run of ASCII letters and digits. Shorter tokens are too frequent to exclude a block.
@@ -17,14 +22,34 @@ func getKey(token []byte) uint64 {
 	return binary.LittleEndian.Uint64(token) + uint64(binary.LittleEndian.Uint16(token[8:]))*oddMultiplier
 }
 
+func (t *Tokens) addToken(token []byte) {
+	if len(token) >= keyBytes {
+		t.Keys, t.MaxLength = append(t.Keys, getKey(token)), max(t.MaxLength, len(token))
+	}
+}
+
 func (t *Tokens) addText(text []byte) {
 	for start := 0; len(text)-start >= keyBytes; {
 		end := skipClass(text, start, classAlphanumeric)
-		if end-start >= keyBytes {
-			t.Keys = append(t.Keys, getKey(text[start:]))
-			t.MaxLength = max(t.MaxLength, end-start)
-		}
+		t.addToken(text[start:end])
 		start = end + 1
+	}
+}
+
+// addWords is addText for each of words, in which underscores are the only delimiters.
+func (t *Tokens) addWords(words *block.Dictionary) {
+	hasUnderscore := bytes.IndexByte(words.Data, '_') >= 0
+	for index := range uint32(words.Len()) {
+		word := words.Get(index)
+		for hasUnderscore {
+			token, rest, isCut := bytes.Cut(word, []byte{'_'})
+			if !isCut {
+				break
+			}
+			t.addToken(token)
+			word = rest
+		}
+		t.addToken(word)
 	}
 }
 

@@ -7,6 +7,11 @@
 // Invariant: a slot always holds one whole word, so it is never empty and never adjacent to a word byte.
 package logbody
 
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
 // The classes of a byte. The classes of a string are the intersection of those of its bytes.
 const (
 	classWord = 1 << iota
@@ -53,4 +58,35 @@ func findClass(text []byte, position int, class uint8) int {
 		position++
 	}
 	return position
+}
+
+// skipWord is skipClass for classWord. It tests 8 bytes at a time, since the end of a word is an unpredictable branch.
+func skipWord(text []byte, position int) int {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; position+8 <= len(text); position += 8 {
+		chunk := binary.LittleEndian.Uint64(text[position:])
+		ascii := chunk &^ highBits
+		lower := ascii | ones*0x20
+		// Adding 0x80-n sets the high bit of each byte that is at least n.
+		digits := (ascii + ones*(0x80-'0')) &^ (ascii + ones*(0x7f-'9'))
+		letters := (lower + ones*(0x80-'a')) &^ (lower + ones*(0x7f-'z'))
+		underscores := (ascii + ones*(0x80-'_')) &^ (ascii + ones*(0x7f-'_'))
+		if others := (^(digits | letters | underscores) | chunk) & highBits; others != 0 {
+			return position + bits.TrailingZeros64(others)/8
+		}
+	}
+	return skipClass(text, position, classWord)
+}
+
+const vectorBytes = 16
+
+// appendShort is append for text that is usually short. It can overwrite the spare capacity of buffer.
+func appendShort(buffer, text []byte) []byte {
+	length := len(buffer)
+	if len(text) > vectorBytes || cap(text) < vectorBytes || cap(buffer)-length < vectorBytes {
+		return append(buffer, text...)
+	}
+	vector := [vectorBytes]byte(text[:vectorBytes])
+	*(*[vectorBytes]byte)(buffer[length : length+vectorBytes]) = vector
+	return buffer[:length+len(text)]
 }

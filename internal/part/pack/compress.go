@@ -2,6 +2,7 @@ package pack
 
 import (
 	"encoding/binary"
+	"math"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -44,6 +45,9 @@ func Compress(buffer, data []byte) []byte {
 // IsWorthCompressing reports whether data of the given size can gain from Compress.
 func IsWorthCompressing(sizeBytes int) bool { return sizeBytes >= minCompressedBytes }
 
+// IsWorthDecompressing reports whether the gain of a compression pays for reversing it on every read.
+func IsWorthDecompressing(storedBytes, rawBytes int) bool { return storedBytes < rawBytes-rawBytes/50 }
+
 // Decompress returns the sizeBytes bytes of a zstd frame, reusing the capacity of buffer.
 func Decompress(buffer, frame []byte, sizeBytes int) ([]byte, error) {
 	if sizeBytes < 0 || sizeBytes > len(frame)*maxCompressionRatio {
@@ -61,29 +65,63 @@ func Decompress(buffer, frame []byte, sizeBytes int) ([]byte, error) {
 
 // AppendCompressed appends data with its length, compressed if that is smaller.
 func AppendCompressed(buffer, data []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(data)))
-	start := len(buffer)
-	if IsWorthCompressing(len(data)) {
-		buffer = Compress(append(buffer, 1, 0, 0, 0, 0), data)
-		if len(buffer)-start < len(data) {
-			binary.LittleEndian.PutUint32(buffer[start+1:], uint32(len(buffer)-start-5))
-			return buffer
-		}
+	if !IsWorthCompressing(len(data)) {
+		return AppendUncompressed(buffer, data)
 	}
-	return append(append(buffer[:start], 0), data...)
+	extended := append(binary.AppendUvarint(buffer, uint64(len(data))), 1, 0, 0, 0, 0)
+	start := len(extended)
+	if extended = Compress(extended, data); !IsWorthDecompressing(len(extended)-start+4, len(data)) {
+		return AppendUncompressed(extended[:len(buffer)], data)
+	}
+	binary.LittleEndian.PutUint32(extended[start-4:], uint32(len(extended)-start))
+	return extended
+}
+
+// AppendUncompressed is AppendCompressed for data that is known not to compress.
+func AppendUncompressed(buffer, data []byte) []byte {
+	return append(append(binary.AppendUvarint(buffer, uint64(len(data))), 0), data...)
+}
+
+// Compressed is the output of AppendCompressed.
+type Compressed struct {
+	SizeBytes int // Of the data.
+	stored    []byte
+	isFrame   bool
+}
+
+// ParseCompressed reads the output of AppendCompressed without decompressing it.
+func ParseCompressed(reader *wire.Reader) Compressed {
+	result := Compressed{SizeBytes: int(min(reader.ReadUvarint(), math.MaxInt64)), isFrame: reader.ReadUvarint() != 0}
+	storedBytes := result.SizeBytes
+	if result.isFrame {
+		var prefix [4]byte
+		copy(prefix[:], reader.ReadFixed(4))
+		storedBytes = int(binary.LittleEndian.Uint32(prefix[:]))
+	}
+	if result.stored = reader.ReadFixed(storedBytes); reader.Err() != nil {
+		return Compressed{}
+	}
+	return result
+}
+
+// Load returns the data, which can alias the input. It decompresses only once.
+func (c *Compressed) Load() ([]byte, error) {
+	if c.isFrame {
+		data, err := Decompress(nil, c.stored, c.SizeBytes)
+		if err != nil {
+			return nil, err
+		}
+		c.stored, c.isFrame = data, false
+	}
+	return c.stored, nil
 }
 
 // ReadCompressed reverses AppendCompressed. The result can alias the input.
 func ReadCompressed(reader *wire.Reader) []byte {
-	sizeBytes := int(reader.ReadUvarint())
-	if reader.ReadUvarint() == 0 {
-		return reader.ReadFixed(sizeBytes)
+	compressed := ParseCompressed(reader)
+	data, err := compressed.Load()
+	if err != nil {
+		reader.Fail()
 	}
-	if prefix := reader.ReadFixed(4); prefix != nil {
-		if data, err := Decompress(nil, reader.ReadFixed(int(binary.LittleEndian.Uint32(prefix))), sizeBytes); err == nil {
-			return data
-		}
-	}
-	reader.Fail()
-	return nil
+	return data
 }
