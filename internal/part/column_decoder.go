@@ -27,7 +27,7 @@ func (d *columnDecoder) openChunk(info *ColumnInfo, chunk []byte, rowCount int) 
 	var pages [2][]byte
 	for index, sizes := range info.pages {
 		pages[index], chunk = chunk[sizes.headerBytes:][:sizes.storedBytes], chunk[sizes.headerBytes+sizes.storedBytes:]
-		if info.isCompressed && sizes.headerBytes > 0 {
+		if !info.layout.isPacked() && sizes.headerBytes > 0 {
 			if d.pages[index], err = pack.Decompress(d.pages[index], pages[index], sizes.rawBytes); err != nil {
 				return nil, entries, values, err
 			}

@@ -40,22 +40,19 @@ func (e *columnEncoder) startPages(column *block.Column, rowCount int) {
 	e.pages[0], e.pages[1] = e.pages[0][:0], pack.AppendPresence(e.pages[1][:0], rows, rowCount)
 }
 
-// appendChunk appends e.pages, compressed if that is worthwhile, and records their sizes in info.
+// appendChunk appends e.pages and records their sizes in info. Even incompressible pages are zstd frames, because
+// parquet-go applies the codec of a column's first chunk to all.
 func (e *columnEncoder) appendChunk(data []byte, info *ColumnInfo, rowCount int) []byte {
 	firstPage := 1
 	if info.layout == layoutDictionary {
 		firstPage = 0
 	}
 	stored := e.pages
-	info.isCompressed = false
-	if rawBytes := len(e.pages[0]) + len(e.pages[1]); !info.layout.isPacked() && pack.IsWorthCompressing(rawBytes) {
-		e.stored[0] = e.stored[0][:0]
+	if !info.layout.isPacked() {
 		for index := firstPage; index < len(e.pages); index++ {
 			e.stored[index] = pack.Compress(e.stored[index][:0], e.pages[index])
 		}
-		if info.isCompressed = pack.IsWorthDecompressing(len(e.stored[0])+len(e.stored[1]), rawBytes); info.isCompressed {
-			stored = e.stored
-		}
+		stored = e.stored
 	}
 	start := len(data)
 	for index := firstPage; index < len(stored); index++ {

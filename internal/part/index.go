@@ -46,11 +46,10 @@ type ColumnInfo struct {
 	ValueCount int
 	Min, Max   int64 // Inclusive bounds of the values of an Int or Bool column.
 
-	layout       layout
-	isCompressed bool
-	entryCount   int // Of the dictionary page.
-	chunk        extent
-	pages        [2]page // The dictionary page, which can be absent, and the data page.
+	layout     layout
+	entryCount int // Of the dictionary page.
+	chunk      extent
+	pages      [2]page // The dictionary page, which can be absent, and the data page.
 }
 
 // layout is the encoding of a column chunk. The values are stored on disk.
@@ -64,7 +63,7 @@ const (
 	layoutTemplates                // One Parquet value that holds log bodies.
 )
 
-// isPacked reports whether Parquet sees the whole column as one binary value.
+// isPacked reports whether Parquet sees the whole column as one binary value. Its page is not compressed.
 func (l layout) isPacked() bool { return l >= layoutFrames }
 
 // page is the sizes of a Parquet page.

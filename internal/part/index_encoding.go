@@ -1,6 +1,7 @@
 package part
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"unsafe"
@@ -56,12 +57,8 @@ func (e *indexEncoder) appendBlock(info *BlockInfo) {
 	for index := range info.Columns {
 		column := &info.Columns[index]
 		e.appendString(column.Name)
-		flags := int(column.layout) << 1
-		if column.isCompressed {
-			flags |= 1
-		}
 		e.buffer = binary.AppendVarint(e.buffer, column.Min)
-		e.appendNumbers(int(column.Max-column.Min), int(column.Type), flags, column.ValueCount, column.entryCount)
+		e.appendNumbers(int(column.Max-column.Min), int(column.Type), int(column.layout), column.ValueCount, column.entryCount)
 		for _, sizes := range column.pages {
 			e.appendNumbers(sizes.headerBytes, sizes.storedBytes, sizes.rawBytes)
 		}
@@ -154,8 +151,12 @@ func (d *indexDecoder) readBlock(info *BlockInfo) {
 	}
 	info.Columns = make([]ColumnInfo, d.ReadCount())
 	for index := range info.Columns {
-		d.readColumn(&info.Columns[index], info.RowCount)
-		info.SizeBytes += info.Columns[index].chunk.sizeBytes
+		column := &info.Columns[index]
+		d.readColumn(column, info.RowCount)
+		if index > 0 && cmp.Or(cmp.Compare(info.Columns[index-1].Name, column.Name), cmp.Compare(info.Columns[index-1].Type, column.Type)) >= 0 {
+			d.Fail()
+		}
+		info.SizeBytes += column.chunk.sizeBytes
 	}
 }
 
@@ -163,8 +164,7 @@ func (d *indexDecoder) readColumn(column *ColumnInfo, rowCount int) {
 	column.Name, column.Min = d.readString(), d.ReadVarint()
 	column.Max = column.Min + int64(d.ReadUvarint())
 	column.Type = block.Type(d.readNumber(int(block.IntList)))
-	flags := d.readNumber(int(layoutTemplates)<<1 | 1)
-	column.layout, column.isCompressed = layout(flags>>1), flags&1 == 1
+	column.layout = layout(d.readNumber(int(layoutTemplates)))
 	column.ValueCount = d.readNumber(rowCount)
 	column.entryCount = d.readNumber(column.ValueCount)
 	pageBytes := 0
@@ -173,7 +173,8 @@ func (d *indexDecoder) readColumn(column *ColumnInfo, rowCount int) {
 		column.pages[index] = sizes
 		pageBytes += sizes.headerBytes + sizes.storedBytes
 	}
-	if column.chunk = d.readExtent(); int64(pageBytes) != column.chunk.sizeBytes || column.ValueCount == 0 {
+	if column.chunk = d.readExtent(); int64(pageBytes) != column.chunk.sizeBytes || column.ValueCount == 0 ||
+		(column.layout == layoutTemplates) != (column.Name == block.ColumnBody && column.Type == block.String) {
 		d.Fail()
 	}
 }

@@ -164,7 +164,7 @@ func (w *writer) appendFooter() []byte {
 		for index, column := range columns {
 			chunk := stored[column.schemaKey]
 			if chunk == nil {
-				chunk = w.appendNullChunk(info.RowCount)
+				chunk = w.appendNullChunk(info.RowCount, column.isPacked)
 			}
 			group.Columns[index].MetaData = describeChunk(column, chunk, info.RowCount)
 			group.TotalByteSize += group.Columns[index].MetaData.TotalUncompressedSize
@@ -173,9 +173,12 @@ func (w *writer) appendFooter() []byte {
 	return appendThrift(nil, &metadata)
 }
 
-func (w *writer) appendNullChunk(rowCount int) *ColumnInfo {
+func (w *writer) appendNullChunk(rowCount int, isPacked bool) *ColumnInfo {
 	var chunk ColumnInfo
-	w.encoder.pages[0], w.encoder.pages[1] = nil, pack.AppendPresence(w.encoder.pages[1][:0], []uint32{}, rowCount)
+	if isPacked {
+		chunk.layout = layoutFrames
+	}
+	w.encoder.pages[1] = pack.AppendPresence(w.encoder.pages[1][:0], []uint32{}, rowCount)
 	w.data = w.encoder.appendChunk(w.data, &chunk, rowCount)
 	return &chunk
 }
@@ -191,7 +194,7 @@ func describeChunk(column *schemaColumn, chunk *ColumnInfo, rowCount int) format
 		TotalCompressedSize:   chunk.chunk.sizeBytes,
 		DataPageOffset:        chunk.chunk.offset + int64(dictionaryPage.headerBytes+dictionaryPage.storedBytes),
 	}
-	if chunk.isCompressed {
+	if !column.isPacked {
 		metadata.Codec = format.Zstd
 	}
 	if chunk.layout == layoutDictionary {

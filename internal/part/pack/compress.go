@@ -42,12 +42,6 @@ func Compress(buffer, data []byte) []byte {
 	return encoder.EncodeAll(data, buffer)
 }
 
-// IsWorthCompressing reports whether data of the given size can gain from Compress.
-func IsWorthCompressing(sizeBytes int) bool { return sizeBytes >= minCompressedBytes }
-
-// IsWorthDecompressing reports whether the gain of a compression pays for reversing it on every read.
-func IsWorthDecompressing(storedBytes, rawBytes int) bool { return storedBytes < rawBytes-rawBytes/50 }
-
 // Decompress returns the sizeBytes bytes of a zstd frame, reusing the capacity of buffer.
 func Decompress(buffer, frame []byte, sizeBytes int) ([]byte, error) {
 	if sizeBytes < 0 || sizeBytes > len(frame)*maxCompressionRatio {
@@ -63,14 +57,15 @@ func Decompress(buffer, frame []byte, sizeBytes int) ([]byte, error) {
 	return data, nil
 }
 
-// AppendCompressed appends data with its length, compressed if that is smaller.
+// AppendCompressed appends data with its length, compressed if that is worthwhile.
 func AppendCompressed(buffer, data []byte) []byte {
-	if !IsWorthCompressing(len(data)) {
+	if len(data) < minCompressedBytes {
 		return AppendUncompressed(buffer, data)
 	}
 	extended := append(binary.AppendUvarint(buffer, uint64(len(data))), 1, 0, 0, 0, 0)
 	start := len(extended)
-	if extended = Compress(extended, data); !IsWorthDecompressing(len(extended)-start+4, len(data)) {
+	// A gain below 2% does not pay for decompression.
+	if extended = Compress(extended, data); len(extended)-start+4 >= len(data)-len(data)/50 {
 		return AppendUncompressed(extended[:len(buffer)], data)
 	}
 	binary.LittleEndian.PutUint32(extended[start-4:], uint32(len(extended)-start))

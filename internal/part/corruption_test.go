@@ -1,0 +1,163 @@
+package part
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+func encodeSmallFile(t failer) File {
+	g := newGenerator(5)
+	var blocks []*block.Block
+	for _, signal := range model.Signals {
+		blocks = append(blocks, g.drawBlock("tenant", signal, 24))
+	}
+	file, err := Encode(blocks, Options{Sections: map[string][]byte{"section": []byte("value")}})
+	checkNoError(t, err)
+	return file
+}
+
+// readEverything calls every read method, and returns their results or the first error.
+func readEverything(ctx context.Context, reader *Reader) (results []string, err error) {
+	add := func(result any, readErr error) {
+		if results = append(results, fmt.Sprint(result)); err == nil {
+			err = readErr
+		}
+	}
+	for index := range reader.ListBlocks() {
+		decoded, readErr := reader.ReadBlock(ctx, index, nil)
+		if readErr != nil {
+			return nil, readErr
+		}
+		add(decoded.AppendEncoded(nil), nil)
+		add(reader.SearchBodies(ctx, index, []byte("1")))
+	}
+	add(reader.MayContainTraceID(ctx, make([]byte, 16)))
+	add(reader.MayContainSubstring(ctx, []byte("=0123456789abcdef")))
+	add(reader.ReadSummaries(ctx, "tenant", nil))
+	add(reader.ReadSection(ctx, "section"))
+	return results, err
+}
+
+func openAndReadEverything(ctx context.Context, source Source, sizeBytes int, tailBytes int64) ([]string, error) {
+	reader, err := Open(ctx, source, int64(sizeBytes), tailBytes)
+	if err != nil {
+		return nil, err
+	}
+	return readEverything(ctx, reader)
+}
+
+func TestEveryDamagedByteIsDetectedOrUnused(t *testing.T) {
+	file := encodeSmallFile(t)
+	expected, err := openAndReadEverything(t.Context(), MemorySource(file.Data), len(file.Data), file.TailBytes)
+	checkNoError(t, err)
+	detectedCount := 0
+	for offset := range file.Data {
+		damaged := slices.Clone(file.Data)
+		damaged[offset] ^= 1 << (offset % 8)
+		actual, err := openAndReadEverything(t.Context(), MemorySource(damaged), len(damaged), file.TailBytes*int64(offset%2))
+		if model.HasCode(err, model.CodeCorrupt) {
+			detectedCount++
+		} else if err != nil || !slices.Equal(expected, actual) {
+			t.Fatalf("damage at offset=%d changed a result or caused error=%v", offset, err)
+		}
+	}
+	if detectedCount == 0 {
+		t.Fatal("no damage was detected")
+	}
+}
+
+func TestTruncatedFileIsCorrupt(t *testing.T) {
+	file := encodeSmallFile(t)
+	for length := range file.Data {
+		for _, sizeBytes := range []int{length, len(file.Data)} {
+			if _, err := Open(t.Context(), MemorySource(file.Data[:length]), int64(sizeBytes), 0); !model.HasCode(err, model.CodeCorrupt) {
+				t.Fatalf("Open of length=%d with size_bytes=%d returned error=%v, expected corrupt", length, sizeBytes, err)
+			}
+		}
+	}
+}
+
+func TestNewerVersionIsNotCorrupt(t *testing.T) {
+	file := encodeSmallFile(t)
+	tail := file.Data[len(file.Data)-int(file.TailBytes):]
+	checkedBytes := len(tail) - trailerBytes + checkedTrailerBytes
+	binary.LittleEndian.PutUint32(tail[checkedBytes-4:], formatVersion+1)
+	binary.LittleEndian.PutUint32(tail[checkedBytes:], computeChecksum(tail[:checkedBytes]))
+	if _, err := Open(t.Context(), MemorySource(file.Data), int64(len(file.Data)), 0); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("Open returned error=%v, expected unavailable", err)
+	}
+}
+
+// failoverSource returns zeros until it is told of their corruption.
+type failoverSource struct {
+	MemorySource
+	isRepaired, canRepair bool
+}
+
+func (s *failoverSource) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
+	if !s.isRepaired {
+		return make([]byte, length), nil
+	}
+	return s.MemorySource.ReadRange(ctx, offset, length)
+}
+
+func (s *failoverSource) ReportCorruption(context.Context, int64, int64) bool {
+	s.isRepaired = s.canRepair
+	return true
+}
+
+func TestReaderRereadsAfterReportingCorruption(t *testing.T) {
+	file := encodeBlocks(t, blocktest.Build("tenant", model.Logs, blocktest.Row{"body": "text"}))
+	for _, canRepair := range []bool{true, false} {
+		_, err := openFile(t, file).WithSource(&failoverSource{MemorySource: file.Data, canRepair: canRepair}).ReadBlock(t.Context(), 0, nil)
+		if (err == nil) != canRepair || !canRepair && !model.HasCode(err, model.CodeCorrupt) {
+			t.Errorf("can_repair=%t: ReadBlock returned error=%v", canRepair, err)
+		}
+	}
+}
+
+// FuzzReader damages the data and the index, and then corrects the checksums, so that the damage reaches the decoders.
+// A decoder can fail or return other values, but must neither panic nor return an inconsistent block.
+func FuzzReader(f *testing.F) {
+	file := encodeSmallFile(f)
+	indexReader := wire.NewReader(file.Data[len(file.Data)-int(file.TailBytes):])
+	rawIndex := pack.ReadCompressed(&indexReader)
+	for seed := range uint16(300) {
+		f.Add(seed*17, seed%3 == 0, []byte{byte(seed)})
+	}
+	f.Fuzz(func(t *testing.T, offset uint16, isInIndex bool, damage []byte) {
+		data, damagedIndex := bytes.Clone(file.Data), bytes.Clone(rawIndex)
+		if isInIndex {
+			copy(damagedIndex[int(offset)%len(damagedIndex):], damage)
+		} else {
+			copy(data[int(offset)%len(data):], damage)
+		}
+		decoded, err := decodeIndex(pack.AppendUncompressed(nil, damagedIndex), int64(len(data)))
+		if err != nil {
+			return
+		}
+		reader := &Reader{decoded, MemorySource(data)}
+		for blockIndex := range decoded.blocks {
+			for columnIndex := range decoded.blocks[blockIndex].Columns {
+				chunk := &decoded.blocks[blockIndex].Columns[columnIndex].chunk
+				chunk.checksum = computeChecksum(data[chunk.offset:][:chunk.sizeBytes])
+			}
+			if result, err := reader.ReadBlock(t.Context(), blockIndex, nil); err == nil {
+				checkNoError(t, result.Validate())
+			}
+		}
+		if _, err := readEverything(t.Context(), reader); err != nil && !model.HasCode(err, model.CodeCorrupt) && !model.HasCode(err, model.CodeNotFound) {
+			t.Errorf("error=%v is not classified as corrupt", err)
+		}
+	})
+}
