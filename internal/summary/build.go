@@ -184,9 +184,6 @@ func (b *builder) addLogs() {
 	}
 }
 
-// metricKeys maps an encoded Series to its key in Summary.Metrics.
-var metricKeys = block.NewParseCache(32<<20, func(encoded []byte) string { return FormatMetricKey(block.ParseSeries(encoded)) })
-
 func (b *builder) addPoints() {
 	type groupKey struct {
 		series, service uint32
@@ -210,7 +207,7 @@ func (b *builder) addPoints() {
 		}
 		if key := (groupKey{series.Codes[row], at.service.index, at.minute}); last.counts == nil || key != lastKey {
 			if lastKey, last = key, groups[key]; last.counts == nil {
-				metricKey := metricKeys.Get(series.Dictionary.Get(key.series))
+				metricKey := GetMetricKey(series.Dictionary.Get(key.series))
 				last = group{MetricType(metricKey[0]), addRow(&at.service.metrics, metricKey, at.minute)}
 				groups[key] = last
 			}

@@ -157,8 +157,7 @@ func (t MetricType) IsDistribution() bool {
 	return t == DeltaDistribution || t == CumulativeDistribution
 }
 
-// GetMetricType returns the type of series.
-func GetMetricType(series *block.Series) MetricType {
+func getMetricType(series *block.Series) MetricType {
 	isDelta := series.Temporality == block.Delta
 	switch {
 	case series.Kind >= block.Histogram && isDelta:
@@ -193,9 +192,13 @@ type Metric struct {
 	Labels []Label // Sorted by key.
 }
 
-// FormatMetricKey returns the key of series in Summary.Metrics.
-func FormatMetricKey(series *block.Series) string {
-	key := []byte{byte(GetMetricType(series))}
+var metricKeys = block.NewParseCache(32<<20, func(encoded []byte) string { return formatMetricKey(block.ParseSeries(encoded)) })
+
+// GetMetricKey returns the key in Summary.Metrics of an encoded block.Series.
+func GetMetricKey(encodedSeries []byte) string { return metricKeys.Get(encodedSeries) }
+
+func formatMetricKey(series *block.Series) string {
+	key := []byte{byte(getMetricType(series))}
 	key = appendField(appendField(key, []byte(series.Name)), []byte(series.Unit))
 	for _, attribute := range series.Attributes {
 		key = appendField(appendField(key, []byte(attribute.Key)), attribute.Value.AppendText(nil))

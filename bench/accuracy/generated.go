@@ -1,0 +1,194 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	skewDelay = 40 * time.Second
+	// snapshotDelay is the time from the end of the current window to the snapshot, by which every source has flushed.
+	snapshotDelay = 10 * time.Second
+)
+
+// generatedCase is one fleet, one incident and one request, all determined by the scenario and the seed.
+type generatedCase struct {
+	fleet    *loadgen.Fleet
+	incident *loadgen.Incident
+	request  investigate.Request
+	random   *rand.Rand
+	label    string
+}
+
+// fleetSize is the ranges from which a case is drawn.
+type fleetSize struct {
+	serviceCounts, hostsPerService, spansPerService []int
+	windows                                         []time.Duration
+	// hasLateOnset starts half of the faults 30 to 40 s before the end, so that a lagging signal shows almost none of them.
+	hasLateOnset bool
+}
+
+var fleetSizes = map[string]fleetSize{
+	"standard": {[]int{8, 12, 16, 24}, []int{6, 8, 10}, []int{30, 60, 100}, []time.Duration{3 * time.Minute, 5 * time.Minute, 10 * time.Minute}, false},
+	"small":    {[]int{4, 5, 6}, []int{3, 4, 6}, []int{10, 20}, []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute}, false},
+}
+
+func drawElement[Element any](random *rand.Rand, elements []Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+// planCase draws a case. Its data is from the day before day, so that a cluster retains it.
+func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.Time) (*generatedCase, error) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	serviceCount := drawElement(random, size.serviceCounts)
+	config := loadgen.Config{
+		Seed: seed, ServiceCount: serviceCount, HostCount: serviceCount * drawElement(random, size.hostsPerService),
+		SpansPerSecond: float64(serviceCount * drawElement(random, size.spansPerService)), SeriesPerHost: 80,
+	}
+	config.LogsPerSecond = config.SpansPerSecond
+	fleet, err := loadgen.NewFleet(config)
+	if err != nil {
+		return nil, err
+	}
+	length := int64(drawElement(random, size.windows))
+	start := day.Add(-24*time.Hour).UnixNano() + random.Int64N(int64(20*time.Hour/time.Second))*int64(time.Second)
+	onset := start + random.Int64N(length/3)
+	// A leak takes minutes to have an effect.
+	if size.hasLateOnset && random.IntN(2) == 0 && scenario != loadgen.ScenarioMemoryLeak {
+		onset = start + length - int64(skewDelay) + random.Int64N(int64(snapshotDelay))
+	}
+	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{Scenario: scenario, Seed: seed, Onset: model.Time(onset)})
+	if err != nil {
+		return nil, err
+	}
+	request := investigate.Request{
+		Baseline: &investigate.Window{Start: model.Time(start - length), End: model.Time(start)},
+		Current:  &investigate.Window{Start: model.Time(start), End: model.Time(start + length)},
+	}
+	const scopedShare = 0.8
+	if random.Float64() < scopedShare {
+		request.Service = incident.SymptomService
+	}
+	label := fmt.Sprintf("%s seed=%d services=%d spans_per_second=%g window=%s service=%q",
+		scenario, seed, serviceCount, config.SpansPerSecond, time.Duration(length), request.Service)
+	return &generatedCase{fleet, incident, request, random, label}, nil
+}
+
+// load sends the batches that a snapshot just after the current window has, and returns those that lag holds back.
+func (c *generatedCase) load(ctx context.Context, target store, lag loadgen.Lag) (held []loadgen.Batch, err error) {
+	end := int64(c.request.Current.End) + int64(snapshotDelay)
+	options := loadgen.GenerateOptions{
+		Times:     model.TimeRange{Start: int64(c.request.Baseline.Start) - int64(snapshotDelay), End: end},
+		Incidents: []*loadgen.Incident{c.incident}, Lag: lag, WorkerCount: 1,
+	}
+	_, err = c.fleet.Generate(ctx, options, func(batch *loadgen.Batch) error {
+		if batch.SendTime <= end {
+			return target.send(ctx, batch)
+		}
+		held = append(held, *batch)
+		held[len(held)-1].Payload = bytes.Clone(batch.Payload)
+		return nil
+	})
+	return held, err
+}
+
+// findRank returns the rank of the reported cause that has the service, kind and attributes of expected, or 0.
+func findRank(result *investigate.Result, expected loadgen.Cause) int {
+	return 1 + slices.IndexFunc(result.Causes, func(cause investigate.Cause) bool {
+		attributes := map[string]string{}
+		for key, value := range cause.Attributes {
+			attributes[key] = fmt.Sprint(value)
+		}
+		return expected.Matches(cause.Service, string(cause.Kind), attributes)
+	})
+}
+
+func (c *generatedCase) blamesHarmlessRelease(result *investigate.Result) bool {
+	return slices.ContainsFunc(c.incident.HarmlessReleases, func(release loadgen.Release) bool {
+		return findRank(result, loadgen.Cause{Service: release.Service, Kind: "release"}) > 0
+	})
+}
+
+// scoreResult checks result. With two faults, top-1 needs either one first, and top-3 needs both.
+func (c *generatedCase) scoreResult(result *investigate.Result) []check {
+	if len(c.incident.Causes) == 0 {
+		return []check{{"no cause", len(result.Causes) == 0}, {"no_anomaly", result.Verdict == investigate.VerdictNoAnomaly}}
+	}
+	isFirst, areAllListed := false, true
+	for _, expected := range c.incident.Causes {
+		rank := findRank(result, expected)
+		isFirst, areAllListed = isFirst || rank == 1, areAllListed && rank > 0 && rank <= 3
+	}
+	return []check{
+		{"top-1", isFirst}, {"top-3", areAllListed}, {"no extra cause", len(result.Causes) <= len(c.incident.Causes)},
+		{"harmless release passed over", !c.blamesHarmlessRelease(result)},
+	}
+}
+
+func (c *generatedCase) newOutcome(result *investigate.Result, checks []check) outcome {
+	return outcome{group: string(c.incident.Scenario), label: fmt.Sprintf("%s expected=%v", c.label, c.incident.Causes), result: result, checks: checks}
+}
+
+// runComplete investigates once all sources have covered the window.
+func (c *generatedCase) runComplete(ctx context.Context, target store) (outcome, error) {
+	if _, err := c.load(ctx, target, loadgen.Lag{}); err != nil {
+		return outcome{}, err
+	}
+	result, err := target.investigate(ctx, c.request)
+	if err != nil {
+		return outcome{}, err
+	}
+	return c.newOutcome(result, c.scoreResult(result)), nil
+}
+
+// runWithoutWindows lets the engine choose both windows.
+func (c *generatedCase) runWithoutWindows(ctx context.Context, target store) (outcome, error) {
+	if _, err := c.load(ctx, target, loadgen.Lag{}); err != nil {
+		return outcome{}, err
+	}
+	result, err := target.investigate(ctx, investigate.Request{Service: c.incident.SymptomService})
+	if err != nil {
+		return outcome{}, err
+	}
+	checks := c.scoreResult(result)
+	checks = append(checks, check{"onset within 60 s", len(result.Causes) > 0 && time.Duration(result.Causes[0].Onset-c.incident.Onset).Abs() <= time.Minute})
+	return c.newOutcome(result, checks), nil
+}
+
+// runSkewed investigates while one signal of some or all sources is 40 s behind, and again after it has caught up.
+func (c *generatedCase) runSkewed(ctx context.Context, target store) (outcome, error) {
+	lag := loadgen.Lag{Signals: []model.Signal{drawElement(c.random, model.Signals[:])}, Delay: skewDelay, SourceFraction: drawElement(c.random, []float64{0.5, 1})}
+	held, err := c.load(ctx, target, lag)
+	if err != nil {
+		return outcome{}, err
+	}
+	early, err := target.investigate(ctx, c.request)
+	if err != nil {
+		return outcome{}, err
+	}
+	for index := range held {
+		if err := target.send(ctx, &held[index]); err != nil {
+			return outcome{}, err
+		}
+	}
+	late, err := target.investigate(ctx, c.request)
+	if err != nil {
+		return outcome{}, err
+	}
+	skewed := c.newOutcome(late, []check{
+		{"skewed: not no_anomaly", early.Verdict != investigate.VerdictNoAnomaly},
+		{"skewed: gap stated", len(early.Coverage) > 0},
+		{"skewed: harmless release passed over", !c.blamesHarmlessRelease(early)},
+		{"caught up: top-1", c.scoreResult(late)[0].isPassed},
+	})
+	skewed.group = fmt.Sprintf("%s of %.0f%% of sources", lag.Signals[0], 100*lag.SourceFraction)
+	return skewed, nil
+}

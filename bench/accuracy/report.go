@@ -1,0 +1,98 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/investigate"
+)
+
+// check is one named condition on a result.
+type check struct {
+	name     string
+	isPassed bool
+}
+
+// outcome is the checks of one case.
+type outcome struct {
+	group, label string
+	result       *investigate.Result
+	checks       []check
+}
+
+func (o *outcome) listFailures() (names []string) {
+	for _, checked := range o.checks {
+		if !checked.isPassed {
+			names = append(names, checked.name)
+		}
+	}
+	return names
+}
+
+// countPassed counts the outcomes of a group that pass a check, and those that have it. An empty group selects all.
+func countPassed(outcomes []outcome, group, checkName string) (passedCount, totalCount int) {
+	for _, scored := range outcomes {
+		for _, checked := range scored.checks {
+			if checked.name == checkName && (group == "" || scored.group == group) {
+				totalCount++
+				if checked.isPassed {
+					passedCount++
+				}
+			}
+		}
+	}
+	return passedCount, totalCount
+}
+
+// writeFailures lists the cases that fail a check. With isVerbose it adds the whole result of every case.
+func writeFailures(writer io.Writer, outcomes []outcome, isVerbose bool) error {
+	for _, scored := range outcomes {
+		failures := scored.listFailures()
+		if len(failures) == 0 && !isVerbose {
+			continue
+		}
+		fmt.Fprintf(writer, "%s failed=%q verdict=%s\n", scored.label, failures, scored.result.Verdict)
+		for _, cause := range scored.result.Causes {
+			fmt.Fprintf(writer, "    %d. score=%g %s %s: %s\n", cause.Rank, cause.Score, cause.Service, cause.Kind, cause.Summary)
+		}
+		if isVerbose {
+			if err := json.NewEncoder(writer).Encode(scored.result); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// writeTable writes a Markdown table with a row for each group and a column for each check.
+func writeTable(writer io.Writer, outcomes []outcome) {
+	var groups, checkNames []string
+	for _, scored := range outcomes {
+		if !slices.Contains(groups, scored.group) {
+			groups = append(groups, scored.group)
+		}
+		for _, checked := range scored.checks {
+			if !slices.Contains(checkNames, checked.name) {
+				checkNames = append(checkNames, checked.name)
+			}
+		}
+	}
+	fmt.Fprintf(writer, "\n| | %s |\n|---|%s\n", strings.Join(checkNames, " | "), strings.Repeat("---|", len(checkNames)))
+	for _, group := range append(groups, "") {
+		cells := []string{group}
+		if group == "" {
+			cells[0] = "**All**"
+		}
+		for _, name := range checkNames {
+			cell := ""
+			if passedCount, totalCount := countPassed(outcomes, group, name); totalCount > 0 {
+				cell = fmt.Sprintf("%d/%d", passedCount, totalCount)
+			}
+			cells = append(cells, cell)
+		}
+		fmt.Fprintf(writer, "| %s |\n", strings.Join(cells, " | "))
+	}
+}

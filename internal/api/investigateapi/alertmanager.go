@@ -1,0 +1,78 @@
+package investigateapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// maxAlertServices is the most services of one notification that are investigated separately. More are investigated as
+// the whole tenant, since they probably share a cause.
+const maxAlertServices = 8
+
+// serviceLabels lists the alert labels that can name the service, in order of precedence.
+var serviceLabels = []string{"service", "service_name", "service.name", "app", "job"}
+
+// notification is the part of Alertmanager's webhook payload that selects the investigations.
+type notification struct {
+	Alerts []struct {
+		Status string            `json:"status"`
+		Labels map[string]string `json:"labels"`
+	} `json:"alerts"`
+}
+
+// listFiringServices returns the sorted services of the firing alerts. "" stands for the whole tenant.
+func (n *notification) listFiringServices(labels []string) (services []string) {
+	for _, alert := range n.Alerts {
+		if alert.Status == "resolved" {
+			continue
+		}
+		name := ""
+		if index := slices.IndexFunc(labels, func(label string) bool { return alert.Labels[label] != "" }); index >= 0 {
+			name = alert.Labels[labels[index]]
+		}
+		services = append(services, name)
+	}
+	slices.Sort(services)
+	if services = slices.Compact(services); len(services) > maxAlertServices {
+		return []string{""}
+	}
+	return services
+}
+
+// receiveAlerts investigates the service of each firing alert. It answers once the results are stored, so that
+// Alertmanager repeats a notification that failed.
+func (h handlers) receiveAlerts(writer http.ResponseWriter, request *http.Request) error {
+	body, err := api.ReadBody(request)
+	if err != nil {
+		return err
+	}
+	var received notification
+	if err := json.Unmarshal(body, &received); err != nil || received.Alerts == nil {
+		return model.Errorf(model.CodeInvalidArgument, "the body is not an Alertmanager webhook payload with an alerts array")
+	}
+	labels := serviceLabels
+	if label := request.URL.Query().Get("service_label"); label != "" {
+		labels = []string{label}
+	}
+	services := received.listFiringServices(labels)
+	results := make([]json.RawMessage, len(services))
+	group, ctx := errgroup.WithContext(request.Context())
+	for index, name := range services {
+		group.Go(func() (err error) {
+			results[index], err = h.service.Investigate(ctx, api.GetTenant(request),
+				investigate.Request{Service: name, BaselineOffset: request.URL.Query().Get("baseline_offset")})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return api.WriteJSON(writer, http.StatusOK, map[string]any{"investigations": results})
+}

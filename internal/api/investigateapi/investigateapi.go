@@ -1,0 +1,133 @@
+// Package investigateapi serves investigations and the services overview.
+package investigateapi
+
+import (
+	"encoding/json"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/api/queryapi"
+	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+)
+
+const defaultOverviewRange = time.Hour
+
+type handlers struct {
+	router  *api.Router
+	service *investigate.Service
+}
+
+// Register adds the routes to router.
+func Register(router *api.Router, service *investigate.Service) {
+	h := handlers{router, service}
+	router.Handle("POST /api/v1/investigations", api.ScopeRead, api.WriteError, h.createInvestigation)
+	router.Handle("GET /api/v1/investigations", api.ScopeRead, api.WriteError, h.listInvestigations)
+	router.Handle("GET /api/v1/investigations/{id}", api.ScopeRead, api.WriteError, h.getInvestigation)
+	router.Handle("GET /api/v1/investigations/{id}/markdown", api.ScopeRead, api.WriteError, h.exportMarkdown)
+	router.Handle("POST /api/v1/alertmanager", api.ScopeRead, api.WriteError, h.receiveAlerts)
+	router.Handle("GET /api/v1/services", api.ScopeRead, api.WriteError, h.getOverview)
+}
+
+func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.Request) (err error) {
+	var body investigate.Request
+	if err := api.DecodeJSON(request, &body); err != nil {
+		return err
+	}
+	if body.Snapshot, err = api.GetSnapshotID(request, body.Snapshot); err != nil {
+		return err
+	}
+	startTime, statistics := time.Now(), &query.Statistics{}
+	encoded, err := h.service.Investigate(query.WithStatistics(request.Context(), statistics), api.GetTenant(request), body)
+	if err != nil {
+		return err
+	}
+	queryapi.SetStatisticsHeaders(writer.Header(), statistics, time.Since(startTime))
+	api.WriteEncodedJSON(writer, http.StatusOK, encoded)
+	return nil
+}
+
+func (h handlers) getInvestigation(writer http.ResponseWriter, request *http.Request) error {
+	encoded, err := h.service.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	api.WriteEncodedJSON(writer, http.StatusOK, encoded)
+	return nil
+}
+
+func (h handlers) exportMarkdown(writer http.ResponseWriter, request *http.Request) error {
+	encoded, err := h.service.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	var result investigate.Result
+	if err := json.Unmarshal(encoded, &result); err != nil {
+		return model.Errorf(model.CodeCorrupt, "decode investigation id=%q: %v", request.PathValue("id"), err)
+	}
+	writer.Header().Set("Content-Type", "text/markdown; charset=utf-8")
+	_, _ = writer.Write(result.FormatMarkdown()) // A failure means that the client is gone.
+	return nil
+}
+
+// parseTimeParameter returns a query parameter, or defaultTime if it is absent.
+func parseTimeParameter(request *http.Request, name string, defaultTime model.Time) (model.Time, error) {
+	text := request.URL.Query().Get(name)
+	if text == "" {
+		return defaultTime, nil
+	}
+	parsed, err := model.ParseTime(text)
+	if err != nil {
+		return 0, model.Errorf(model.CodeInvalidArgument, "parameter %s: %v", name, err)
+	}
+	return parsed, nil
+}
+
+func (h handlers) listInvestigations(writer http.ResponseWriter, request *http.Request) error {
+	before, err := parseTimeParameter(request, "before", math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	limit := investigate.DefaultListLimit
+	if text := request.URL.Query().Get("limit"); text != "" {
+		if limit, err = strconv.Atoi(text); err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "limit=%q is not an integer", text)
+		}
+	}
+	entries, err := h.service.List(request.Context(), api.GetTenant(request), before, limit)
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(writer, http.StatusOK, map[string]any{"investigations": entries})
+}
+
+func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request) error {
+	snapshot, err := h.router.ResolveSnapshot(request, "")
+	if err != nil {
+		return err
+	}
+	end, err := parseTimeParameter(request, "end", model.Time(snapshot.Epoch.SealedAt))
+	if err != nil {
+		return err
+	}
+	start, err := parseTimeParameter(request, "start", end-model.Time(defaultOverviewRange))
+	if err != nil {
+		return err
+	}
+	var step time.Duration
+	if text := request.URL.Query().Get("step"); text != "" {
+		if step, err = time.ParseDuration(text); err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "step=%q is not a Go duration such as 30s", text)
+		}
+	}
+	times := model.TimeRange{Start: int64(start), End: int64(end)}
+	overview, err := h.service.GetOverview(request.Context(), snapshot, request.URL.Query()["service"], times, int64(step))
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(writer, http.StatusOK, overview)
+}

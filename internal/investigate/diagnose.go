@@ -1,0 +1,325 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+const (
+	maxSuspects = 8
+	maxCauses   = 5
+	// minScoreShare is the share of the best score below which a suspect is dropped.
+	minScoreShare = 0.25
+	// An explanation reads about this many records of each window.
+	sliceSpanCount = 8_000
+	sliceLogCount  = 10_000
+	// onsetToleranceNanos is the uncertainty of an onset.
+	onsetToleranceNanos = 20 * second
+)
+
+// diagnosis is a suspect with the narrowest explanation that its records support.
+type diagnosis struct {
+	*suspect
+	explained   observation
+	slices      windows
+	explanation explanation
+
+	serviceName string // Of the cause. It is the caller's if only some of its calls to the suspect are affected.
+	kind        Kind
+	separator   *separator // Nil if the kind does not rest on a control group.
+	attributes  []attribute
+	score       float64
+	// merged has the other services that show the same fault.
+	merged []string
+}
+
+// diagnoseSuspects explains the best suspects, which are sorted by score.
+func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*suspect) ([]*diagnosis, error) {
+	var diagnoses []*diagnosis
+	for index, found := range suspects {
+		if found.isTraffic || (index < maxSuspects && found.getScore() >= minScoreShare*suspects[0].getScore()) {
+			diagnoses = append(diagnoses, &diagnosis{suspect: found, explained: found.observations[found.primary], score: found.getScore()})
+		}
+	}
+	err := runConcurrently(ctx, len(diagnoses), func(ctx context.Context, index int) (err error) {
+		d := diagnoses[index]
+		d.slices = s.selectSlices(d.explained)
+		// These have no bad records to separate.
+		if changed := d.explained.Type; changed == requestSurge || changed == requestDrop || changed == vanishedTemplate || changed == metricThroughput {
+			return nil
+		}
+		observer := d.explained.observer.Service
+		task := explainTask{
+			Service: observer, Slices: d.slices, Type: d.explained.Type, Subject: d.explained.Subject, Peer: d.explained.Peer,
+			IsOutbound: d.explained.IsOutbound, IsDecrease: d.explained.Current < d.explained.Baseline,
+		}
+		if d.explained.getSignal() == model.Traces && (!task.IsOutbound || task.Peer != "") {
+			task.Subject = ""
+		}
+		if d.explained.getSignal() == model.Traces && !task.IsOutbound {
+			task.DirectCallees = joinNames(s.graph.directCallees[observer])
+		}
+		d.explanation, err = explainStep.runOn(ctx, r, r.getHomeNode(observer), task)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range diagnoses {
+		d.classify(diagnoses)
+	}
+	return diagnoses, nil
+}
+
+// selectSlices returns the parts of the windows whose raw records explain seen. The current slice starts at the onset:
+// there a rollout still has the old version as a control, and investigations with different windows agree on it.
+func (s *scope) selectSlices(seen observation) windows {
+	signal := seen.getSignal()
+	lengthNanos := 5 * minute
+	if signal != model.Metrics {
+		recordCount := float64(sliceSpanCount)
+		if signal == model.Logs {
+			recordCount = sliceLogCount
+		}
+		rate := max(float64(seen.observer.Records[baseline][signal])/getSeconds(s.windows.Baseline),
+			float64(seen.observer.Records[current][signal])/getSeconds(s.windows.Current), 1e-3)
+		// Rounding to a power of two makes similar rates give the same slice.
+		lengthNanos = summary.BucketNanos << int(min(max(math.Round(math.Log2(recordCount/rate/10)), 0), 12))
+	}
+	times := seen.Times
+	if getLength(times) > lengthNanos {
+		// The first seconds of a fault are often partial, and a window that starts after the onset has no common start.
+		switch {
+		case times.Start-s.windows.Current.Start < minute && len(seen.observer.Rollouts) == 0:
+			times = selectSlice(times, lengthNanos)
+		case getLength(times) >= lengthNanos+summary.BucketNanos:
+			times.Start += summary.BucketNanos
+		}
+		times.End = times.Start + lengthNanos
+	}
+	return windows{Baseline: selectSlice(s.windows.Baseline, lengthNanos), Current: times}
+}
+
+func (e *explanation) findSeparator(expected dimension) *separator {
+	for index := range e.Separators {
+		if e.Separators[index].Attribute.isDimension(expected) {
+			return &e.Separators[index]
+		}
+	}
+	return nil
+}
+
+func (s *service) findRollout(version string) *rollout {
+	for index := range s.Rollouts {
+		if s.Rollouts[index].Version == version {
+			return &s.Rollouts[index]
+		}
+	}
+	return nil
+}
+
+// isNearBest reports whether candidate separates almost as well as the best separator.
+func (e *explanation) isNearBest(candidate *separator) bool {
+	const minShare = 0.8
+	return candidate != nil && !slices.ContainsFunc(e.Separators, func(other separator) bool {
+		return !other.Attribute.isDimension(dimensionOperation) && candidate.G < minShare*other.G
+	})
+}
+
+// selectSeparator chooses among separators of similar quality. all has the other diagnoses, which tell a zone from a host.
+func (d *diagnosis) selectSeparator(all []*diagnosis) *separator {
+	found := &d.explanation
+	version, host, zone := found.findSeparator(dimensionVersion), found.findSeparator(dimensionHost), found.findSeparator(dimensionZone)
+	if version != nil && d.explained.observer.findRollout(version.Attribute.Text) != nil {
+		// A release can break one kind of request. It is not the cause if only one of its hosts is affected.
+		const hostAdvantage = 1.5
+		if (host == nil || len(host.Others) > 0 || host.G < hostAdvantage*version.G) && (zone == nil || zone.G < hostAdvantage*version.G) {
+			return version
+		}
+	}
+	if found.isNearBest(zone) && (!found.isNearBest(host) || len(host.Others) > 0 || slices.ContainsFunc(all, func(other *diagnosis) bool {
+		otherZone, otherHost := other.explanation.findSeparator(dimensionZone), other.explanation.findSeparator(dimensionHost)
+		return otherZone != nil && otherZone.Attribute == zone.Attribute && (otherHost == nil || otherHost.Attribute != host.Attribute)
+	})) {
+		return zone
+	}
+	if found.isNearBest(host) && len(host.Others) == 0 {
+		return host
+	}
+	for _, candidate := range [...]*separator{found.findSeparator(dimensionOther), version, host} {
+		if found.isNearBest(candidate) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// findCompleteRollout returns the rollout that explains a fault of every instance: the fault starts with it, and the
+// old version is no longer running to serve as a control.
+func (d *diagnosis) findCompleteRollout() *rollout {
+	observer, onset := d.explained.observer, d.explained.Times.Start
+	candidate := observer.findRollout(d.explanation.SoleVersion)
+	if candidate == nil || observer != d.service || (d.explained.IsOutbound && d.explained.Type != callAmplification) {
+		return nil
+	}
+	// Logs and metrics cannot tell a fault from an inherited one, and the spans that could have not arrived.
+	if d.explained.getSignal() != model.Traces && d.explained.Type != resourceUsage && observer.getCoveredThrough(model.Traces) < onset+onsetToleranceNanos {
+		return nil
+	}
+	tolerance := max(onsetToleranceNanos, candidate.Tolerance)
+	if d.explained.getSignal() == model.Metrics {
+		tolerance = max(tolerance, 30*second)
+	}
+	if onset < candidate.Times.Start-tolerance {
+		return nil
+	}
+	// A leak starts with the process, but takes time to show.
+	const leakNanos = 5 * minute
+	if usage := d.findObservation(resourceUsage); usage.IsGradual && usage.Times.Start < candidate.Times.End+leakNanos {
+		return candidate
+	}
+	if onset >= candidate.Times.End-candidate.Tolerance+tolerance {
+		return nil
+	}
+	return candidate
+}
+
+// findResource returns the exhausted resource that accompanies the suspect's own fault.
+func (d *diagnosis) findResource() anomaly {
+	usage := d.findObservation(resourceUsage)
+	if pool := d.findObservation(concurrencyUsage); !usage.isSignificant() || pool.Strength > 2*usage.Strength {
+		usage.keepStronger(pool)
+	}
+	return usage
+}
+
+// classify sets the kind and the attributes.
+func (d *diagnosis) classify(all []*diagnosis) {
+	observer := d.explained.observer
+	d.serviceName, d.kind = d.name, KindService
+	chosen, complete := d.selectSeparator(all), d.findCompleteRollout()
+	isLocation := chosen != nil && chosen.Attribute.IsResource
+	resource := d.findResource()
+	switch {
+	case complete != nil && !isLocation:
+		d.kind, d.attributes = KindRelease, []attribute{newVersionAttribute(complete.Version)}
+	case d.isTraffic && (chosen == nil || !chosen.Attribute.isDimension(dimensionVersion)):
+		d.kind = KindTraffic
+	case chosen != nil:
+		d.applySeparator(chosen)
+	case d.service == nil:
+		d.kind = KindDependency
+	case resource.isSignificant():
+		d.kind = KindResource
+	case observer != d.service && !d.service.hasSpans(baseline) && !d.service.hasSpans(current) && observer.hasSpans(current):
+		d.kind = KindDependency
+	case observer != d.service && len(d.service.SilentHosts) == 1:
+		d.kind, d.attributes = KindHost, []attribute{newHostAttribute(d.service.SilentHosts[0])}
+	case !d.explained.IsOutbound && d.explanation.findSeparator(dimensionOperation) != nil:
+		d.applySeparator(d.explanation.findSeparator(dimensionOperation))
+	}
+}
+
+func (d *diagnosis) applySeparator(chosen *separator) {
+	observer := d.explained.observer
+	d.separator, d.serviceName, d.kind, d.attributes = chosen, observer.Service, KindAttribute, []attribute{chosen.Attribute}
+	if chosen.Attribute.isDimension(dimensionHost) {
+		d.kind = KindHost
+	} else if chosen.Attribute.isDimension(dimensionVersion) && observer.findRollout(chosen.Attribute.Text) != nil {
+		d.kind = KindRelease
+	} else if !chosen.Attribute.IsResource && d.service != nil {
+		d.serviceName = d.name
+	}
+}
+
+// rankDiagnoses merges the diagnoses of one fault and returns the rest, the best first.
+func (s *scope) rankDiagnoses(diagnoses []*diagnosis) []*diagnosis {
+	diagnoses = mergeSharedAttributes(absorbIntoTraffic(diagnoses))
+	if s.symptom != nil && s.symptom.showsProblem() {
+		for _, d := range diagnoses {
+			// A fault that does not reach the symptom is less likely to be the one that is being investigated.
+			if d.service != s.symptom && d.paths[s.symptom] == nil {
+				d.score *= 0.8
+			}
+		}
+	}
+	slices.SortStableFunc(diagnoses, func(left, right *diagnosis) int { return cmp.Compare(right.score, left.score) })
+	diagnoses = diagnoses[:min(len(diagnoses), maxCauses)]
+	for len(diagnoses) > 0 && diagnoses[len(diagnoses)-1].score < minScoreShare*diagnoses[0].score {
+		diagnoses = diagnoses[:len(diagnoses)-1]
+	}
+	return diagnoses
+}
+
+func (d *diagnosis) absorb(other *diagnosis) {
+	d.score = max(d.score, other.score) * 1.05
+	if other.serviceName != d.serviceName {
+		d.merged = append(d.merged, other.serviceName)
+	}
+	for victim, path := range other.paths {
+		if d.paths[victim] == nil && victim != d.service {
+			d.paths[victim] = path
+		}
+	}
+}
+
+// absorbIntoTraffic attributes the overload of services that receive additional requests to the origin of these requests.
+// Additional requests without any effect are a cause only if they exceed daily variation.
+func absorbIntoTraffic(diagnoses []*diagnosis) []*diagnosis {
+	const minLoadFactor, minHarmlessFactor, maxOnsetDistance = 1.25, 2.4, 90 * second
+	isAbsorbed := map[*diagnosis]bool{}
+	for _, traffic := range diagnoses {
+		if !traffic.isTraffic {
+			continue
+		}
+		descendants, increase := traffic.service.listDescendants(), &traffic.explained
+		hasEffect := false
+		for _, other := range diagnoses {
+			observer, onsetDistance := other.explained.observer, other.explained.Times.Start-increase.Times.Start
+			surge := observer.findSurge()
+			isLoaded := observer == traffic.service || (descendants[observer] && max(observer.Spans.getTrafficRatio(), surge.getRatio()) >= minLoadFactor) ||
+				(other.service != nil && descendants[other.service] && other.service.Spans.getTrafficRatio() >= minLoadFactor)
+			followsIncrease := onsetDistance >= -maxOnsetDistance/3 && (onsetDistance <= maxOnsetDistance || increase.getRatio() >= minHarmlessFactor)
+			if !other.isTraffic && !isAbsorbed[other] && other.attributes == nil && isLoaded && followsIncrease {
+				traffic.absorb(other)
+				traffic.observations = append(traffic.observations, other.observations...)
+				isAbsorbed[other], hasEffect = true, true
+			}
+		}
+		isAbsorbed[traffic] = !hasEffect && increase.getRatio() < minHarmlessFactor
+	}
+	return slices.DeleteFunc(diagnoses, func(d *diagnosis) bool { return isAbsorbed[d] })
+}
+
+// mergeSharedAttributes makes a fault across services, such as a zone's, one cause under the deepest of them.
+func mergeSharedAttributes(diagnoses []*diagnosis) (merged []*diagnosis) {
+	for _, d := range diagnoses {
+		index := slices.IndexFunc(merged, func(other *diagnosis) bool {
+			return d.attributes != nil && slices.Equal(d.attributes, other.attributes) && d.kind == other.kind &&
+				(d.serviceName == other.serviceName || !d.attributes[0].isDimension(dimensionVersion))
+		})
+		switch {
+		case index < 0:
+			merged = append(merged, d)
+		case d.isDeeperThan(merged[index]):
+			d.absorb(merged[index])
+			d.merged, merged[index] = append(d.merged, merged[index].merged...), d
+		default:
+			merged[index].absorb(d)
+		}
+	}
+	return merged
+}
+
+func (d *diagnosis) isDeeperThan(other *diagnosis) bool {
+	own, others := d.explained.observer, other.explained.observer
+	if isBelow, isAbove := others.listDescendants()[own], own.listDescendants()[others]; isBelow != isAbove {
+		return isBelow
+	}
+	return own.depth > others.depth
+}

@@ -1,0 +1,265 @@
+package investigate
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// The smallest changes of logs that count as anomalies.
+const (
+	minProblemLogsPerSecond = 0.03
+	minProblemLogShare      = 0.001 // Of all records of the service.
+	minVanishedShare        = 0.85
+	newTemplateZ            = 4.0
+	// maxTemplates bounds the work for a service whose templates contain unmasked values. Further ones count as one.
+	maxTemplates = 4096
+)
+
+// problemWords mark a log line or a metric as the report of a problem, whatever its severity.
+var problemWords = []string{
+	"error", "fail", "exception", "timeout", "timed out", "refused", "panic", "fatal", "unable", "cannot", "could not",
+	"unavailable", "exhaust", "reject", "declin", "denied", "dropped", "abort", "corrupt", "deadlock", "mismatch", "invalid",
+}
+
+func containsAny(text string, words []string) bool {
+	return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(text, word) })
+}
+
+// templateSeries is the number of log records of one template in each cell.
+type templateSeries struct {
+	summary.Template
+	counts []uint32
+	totals [2]float64 // By window.
+}
+
+// logSeries is the logs of one service.
+type logSeries struct {
+	templates []templateSeries
+	counts    []float64
+	totals    [2]float64 // By window.
+}
+
+func collectTemplates(t *timeline, summaries [2][]*summary.Summary) *logSeries {
+	logs := &logSeries{counts: make([]float64, t.cellCount)}
+	var groups groupIndex
+	getRows := func(s *summary.Summary) []summary.Row[summary.TemplateCounts] { return s.Templates }
+	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.TemplateCounts], cells *[summary.BucketsPerMinute]int) {
+		id, key := row.ID, row.Key
+		if len(groups.ids) >= maxTemplates {
+			if _, isKnown := groups.numbers[id]; !isKnown {
+				id, key = uint64(key[0]), key[:1]
+			}
+		}
+		number, isNew := groups.findGroup(id, key)
+		if isNew {
+			logs.templates = append(logs.templates, templateSeries{Template: summary.ParseTemplate(key), counts: make([]uint32, t.cellCount)})
+		}
+		counts := logs.templates[number].counts
+		for bucket, cellIndex := range cells {
+			if cellIndex >= 0 {
+				counts[cellIndex] += row.Counts[bucket]
+			}
+		}
+	})
+	for number := range logs.templates {
+		template := &logs.templates[number]
+		for index, count := range template.counts {
+			logs.counts[index] += float64(count)
+			template.totals[t.getWindow(index)] += float64(count)
+		}
+		logs.totals[baseline] += template.totals[baseline]
+		logs.totals[current] += template.totals[current]
+	}
+	return logs
+}
+
+// detectLogAnomalies returns the strongest anomaly of each type.
+func (t *timeline) detectLogAnomalies(logs *logSeries, trafficRatio float64, hasRollout bool) []anomaly {
+	if logs.totals[current] == 0 {
+		return nil
+	}
+	exposure := t.computeExposure(func(index int) bool { return logs.counts[index] > 0 })
+	// A service that logs only problems is silent in a healthy baseline.
+	if logs.totals[baseline] < float64(t.baselineCount) {
+		for index := range t.baselineCount {
+			exposure[index] = getSeconds(t.getTimes(index, index+1))
+		}
+	}
+	minRate := max(minProblemLogsPerSecond, minProblemLogShare*t.computeRates(logs.counts, exposure)[baseline])
+	series := make([]cell, t.cellCount)
+	findIncrease := func(counts []uint32, minZ float64) shift {
+		for index, count := range counts {
+			series[index] = cell{exposure[index], float64(count)}
+		}
+		return t.findShift(series, shiftTest{minZ: minZ, minAbsolute: minRate, minRelative: 2.5*trafficRatio - 1})
+	}
+
+	var problem, added, vanished anomaly
+	severeCounts := make([]uint32, t.cellCount)
+	for index := range logs.templates {
+		template := &logs.templates[index]
+		if template.Severity == summary.SeverityError {
+			for cellIndex, count := range template.counts {
+				severeCounts[cellIndex] += count
+			}
+		}
+		found, target := anomaly{}, &problem
+		switch {
+		case template.totals[baseline] == 0:
+			found = t.newAnomaly(problemLogs, findIncrease(template.counts, newTemplateZ))
+		case template.Severity > summary.SeverityInfo:
+			found = t.newAnomaly(problemLogs, findIncrease(template.counts, detailZ))
+		case template.totals[current]*logs.totals[baseline] > 2*template.totals[baseline]*logs.totals[current] && template.reportsProblem():
+			found = t.newAnomaly(problemLogs, findIncrease(template.counts, detailZ))
+		case !hasRollout: // A release can reword or remove any line.
+			found, target = t.detectVanishedTemplate(series, logs, template, exposure), &vanished
+		}
+		if !found.exists() {
+			continue
+		}
+		if found.Type == problemLogs && !template.reportsProblem() {
+			found.Type, target = newTemplate, &added
+		}
+		if template.Severity == summary.SeverityWarning {
+			found.Strength *= 0.8
+		}
+		found.Subject = template.Text
+		target.keepStronger(found)
+	}
+	severe := t.newAnomaly(problemLogs, findIncrease(severeCounts, aggregateZ))
+	if hasRollout && problem.Baseline == 0 && t.isRewording(logs, problem, exposure) {
+		problem = anomaly{}
+	}
+	// Errors whose text varies too much to form one template show only in their total.
+	if !problem.isSignificant() {
+		problem.keepStronger(severe)
+	}
+	return slices.DeleteFunc([]anomaly{problem, added, vanished}, func(found anomaly) bool { return found.Strength < suggestive })
+}
+
+func (s *templateSeries) reportsProblem() bool {
+	return s.Severity > summary.SeverityInfo || containsAny(strings.ToLower(s.Text), problemWords)
+}
+
+// isRewording reports whether a new problem template only replaces others, so that their total is unchanged.
+func (t *timeline) isRewording(logs *logSeries, added anomaly, exposure []float64) bool {
+	var before, during cell
+	for index := range exposure {
+		total := &before
+		if index >= t.baselineCount {
+			if total = &during; !t.getTimes(index, index+1).Overlaps(added.Times) {
+				continue
+			}
+		}
+		total.weight += exposure[index]
+		for number := range logs.templates {
+			if template := &logs.templates[number]; template.Severity > summary.SeverityInfo || template.Text == added.Subject {
+				total.sum += float64(template.counts[index])
+			}
+		}
+	}
+	return during.getMean()-before.getMean() < added.Current/2
+}
+
+// detectVanishedTemplate tests whether a template stopped although the requests that log it continued.
+//
+// Its share of the service's records also falls when one kind of request merely pauses. So the reference is the template
+// that tracks it best in the baseline, which the same requests log, and the share is used only if none tracks it.
+func (t *timeline) detectVanishedTemplate(series []cell, logs *logSeries, template *templateSeries, exposure []float64) anomaly {
+	const minBaselineCount = 8
+	// Most templates are rejected by the newest cells in which minBaselineCount records are expected.
+	var recent cell
+	for index := t.cellCount - 1; index >= t.baselineCount && recent.weight*template.totals[baseline] < minBaselineCount*logs.totals[baseline]; index-- {
+		recent.add(cell{logs.counts[index], float64(template.counts[index])})
+	}
+	if template.totals[baseline] < minBaselineCount || recent.getMean() > (1-minVanishedShare)*template.totals[baseline]/logs.totals[baseline] {
+		return anomaly{}
+	}
+	test := shiftTest{minZ: detailZ, minRelative: minVanishedShare, isDecrease: true}
+	for index, count := range template.counts {
+		series[index] = cell{logs.counts[index], float64(count)}
+	}
+	found := t.findShift(series, test)
+	found.strength = t.rateVanishing(series, found, test)
+	if partner := t.findPartner(logs, template); partner != nil {
+		for index, count := range template.counts {
+			series[index] = cell{float64(partner.counts[index]), float64(count)}
+		}
+		if paired := t.findPairedVanishing(series); paired.strength > found.strength {
+			found = paired
+		}
+	}
+	if found.strength < suggestive {
+		return anomaly{}
+	}
+	vanished := t.newAnomaly(vanishedTemplate, found)
+	var during cell
+	for index := found.first; index < found.end; index++ {
+		during.add(cell{exposure[index], float64(template.counts[index])})
+	}
+	vanished.Baseline, vanished.Current = template.totals[baseline]/sumFloats(exposure[:t.baselineCount]), during.getMean()
+	return vanished
+}
+
+// rateVanishing returns the strength of a complete vanishing from its z-score alone, since a decrease cannot exceed 100%.
+func (t *timeline) rateVanishing(series []cell, found shift, test shiftTest) float64 {
+	if found.strength < significant {
+		return min(found.strength, suggestive)
+	}
+	return t.computeZ(series, sumCells(series[:t.baselineCount]), sumCells(series[found.first:found.end]), test) / test.minZ
+}
+
+// findPartner returns the template whose baseline counts are nearly proportional to those of template and which has
+// the most records in the current window relative to its baseline, or nil.
+func (t *timeline) findPartner(logs *logSeries, template *templateSeries) (best *templateSeries) {
+	// Independent Poisson counts have a dispersion of about 1.
+	const maxDispersion = 0.2
+	for index := range logs.templates {
+		other := &logs.templates[index]
+		ratio := template.totals[baseline] / other.totals[baseline]
+		if other == template || other.totals[current] == 0 || ratio > 4 || ratio < 0.25 {
+			continue
+		}
+		var squares, cellCount float64
+		for cellIndex, count := range other.counts[:t.baselineCount] {
+			if total := float64(count + template.counts[cellIndex]); total > 0 {
+				residual := float64(template.counts[cellIndex]) - ratio*float64(count)
+				squares += residual * residual / (ratio * total)
+				cellCount++
+			}
+		}
+		const minCellCount = 6
+		if cellCount >= minCellCount && squares/cellCount <= maxDispersion &&
+			(best == nil || other.totals[current]/other.totals[baseline] > best.totals[current]/best.totals[baseline]) {
+			best = other
+		}
+	}
+	return best
+}
+
+// findPairedVanishing tests a series whose weights are the counts of a partner template. In the baseline nearly every
+// record of the partner has a counterpart, so each one that lacks it is strong evidence.
+func (t *timeline) findPairedVanishing(series []cell) shift {
+	before := sumCells(series[:t.baselineCount])
+	first, end := findMaxInterval(series, t.baselineCount, before.getMean()*(1-minVanishedShare), -1)
+	during := sumCells(series[first:end])
+	if during.weight == 0 || sumCells(series[end:]).weight > during.weight/4 {
+		return shift{}
+	}
+	var unpaired float64
+	for _, element := range series[:t.baselineCount] {
+		unpaired += max(0, element.weight-element.sum/before.getMean())
+	}
+	g := computeCountG(cell{before.weight, unpaired}, cell{during.weight, during.weight - during.sum/before.getMean()})
+	return shift{first: first, end: end, strength: math.Sqrt(g) / newTemplateZ}
+}
+
+func sumFloats(values []float64) (total float64) {
+	for _, value := range values {
+		total += value
+	}
+	return total
+}

@@ -1,0 +1,297 @@
+package investigate
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// Words in the name or labels of a metric that tell what it measures. A metric without any is still tested, as
+// metricOther or metricThroughput.
+var (
+	latencyWords     = []string{"latency", "duration", "elapsed", "response_time", "responsetime", "response.time", "rtt", "delay"}
+	resourceWords    = []string{"cpu", "memory", "heap", "rss", "disk", "filesystem", "descriptor", "open_fds", "swap", "throttl", "oom", "load_average", "loadavg"}
+	resourceTokens   = []string{"mem", "gc", "fd", "fds"}
+	concurrencyWords = []string{"pool", "connection", "conns", "queue", "backlog", "thread", "goroutine", "pending", "waiter", "waiting", "saturation", "worker"}
+	inFlightWords    = []string{"active_request", "active.request", "requests.active", "inflight", "in_flight", "in.flight", "concurrent"}
+	headroomWords    = []string{"free", "idle", "avail", "remaining"}
+	shareWords       = []string{"utilization", "utilisation", "ratio", "percent", "pct"}
+	// transferWords mark volumes that follow the workload and are rarely its limit.
+	transferWords = []string{"network", "packets", ".io", "_io", "read", "writ", "operations", "alloc", "cache", "gc.count", "collections"}
+	machineWords  = []string{"node.", "node_"}
+	// outcomeWords mark an attribute that describes the result of a request, and so cannot be its cause.
+	outcomeWords = []string{
+		"status", "error", "exception", "outcome", "result", "reason", "success", "fail", "declin", "retr", "attempt", "resend",
+		"timeout", "response", "duration", "latency", "elapsed", "severity",
+	}
+)
+
+// metricTraits is what the name, unit and labels of a metric tell.
+type metricTraits struct {
+	changed       anomalyType
+	isHeadroom    bool // A decrease is the problem.
+	isShare       bool // The value is a fraction or a percentage.
+	isMachineWide bool
+	peer, peerKey string
+}
+
+func classifyMetric(metric summary.Metric) metricTraits {
+	name := strings.ToLower(metric.Name)
+	tokens := strings.FieldsFunc(name, func(character rune) bool { return !unicode.IsLetter(character) })
+	traits := metricTraits{
+		isHeadroom:    containsAny(name, headroomWords),
+		isShare:       metric.Type == summary.Gauge && (metric.Unit == "%" || containsAny(strings.ReplaceAll(name, "ration", ""), shareWords)),
+		isMachineWide: slices.ContainsFunc(machineWords, func(prefix string) bool { return strings.HasPrefix(name, prefix) }),
+	}
+	for _, label := range metric.Labels {
+		traits.isHeadroom = traits.isHeadroom || slices.Contains(headroomWords, strings.ToLower(label.Value))
+	}
+	traits.peer, traits.peerKey = findMetricPeer(metric)
+	isCounter := metric.Type != summary.Gauge && !metric.Type.IsDistribution()
+	isResource := containsAny(name, resourceWords) || slices.ContainsFunc(tokens, func(token string) bool { return slices.Contains(resourceTokens, token) })
+	switch {
+	case containsAny(name, inFlightWords):
+		traits.changed = metricLatency
+	case containsAny(name, concurrencyWords):
+		traits.changed = concurrencyUsage
+	case containsAny(name, problemWords) || hasFailureLabel(metric):
+		traits.changed = metricErrors
+	case isResource && !containsAny(strings.ReplaceAll(name, "thread", ""), transferWords):
+		traits.changed = resourceUsage
+	case containsAny(name, latencyWords) || (metric.Type.IsDistribution() && slices.Contains([]string{"s", "ms", "us", "ns"}, metric.Unit)):
+		traits.changed = metricLatency
+	case isCounter && (strings.Contains(name, "request") || strings.Contains(name, "calls")):
+		traits.changed = metricThroughput
+	default:
+		traits.changed = metricOther
+	}
+	return traits
+}
+
+// hasFailureLabel reports whether a label restricts the metric to failed requests.
+func hasFailureLabel(metric summary.Metric) bool {
+	return slices.ContainsFunc(metric.Labels, func(label summary.Label) bool {
+		key, value := strings.ToLower(label.Key), strings.ToLower(label.Value)
+		if strings.Contains(key, "error") {
+			return !slices.Contains([]string{"", "false", "0", "none"}, value)
+		}
+		isOutcome := key == "code" || containsAny(key, outcomeWords)
+		return isOutcome && ((len(value) == 3 && value[0] == '5') || containsAny(value, problemWords) || (key == "success" && value == "false"))
+	})
+}
+
+func findMetricPeer(metric summary.Metric) (peer, peerKey string) {
+	for _, key := range summary.PeerKeys {
+		// On a server's metric, the address is that of the server itself.
+		if key == "server.address" && !strings.Contains(metric.Name, "client") {
+			continue
+		}
+		for _, label := range metric.Labels {
+			if strings.ReplaceAll(label.Key, "_", ".") == key {
+				return label.Value, label.Key
+			}
+		}
+	}
+	return "", ""
+}
+
+// listPeers returns the sorted peers that the labels name.
+func (m *metricSet) listPeers() (peers []string) {
+	for index := range m.series {
+		if key := m.series[index].key; strings.Contains(key, "\x00peer") || strings.Contains(key, "\x00server") {
+			if peer, _ := findMetricPeer(summary.ParseMetric(key)); peer != "" {
+				peers = append(peers, peer)
+			}
+		}
+	}
+	slices.Sort(peers)
+	return slices.Compact(peers)
+}
+
+// detectAnomalies returns the strongest anomaly of each type and peer.
+func (m *metricSet) detectAnomalies(trafficRatio float64) (anomalies []anomaly) {
+	for index := range m.series {
+		series := &m.series[index]
+		if !m.hasMoved(series.values) && !m.hasMoved(series.peaks) && !m.hasMoved(series.counts) {
+			continue
+		}
+		metric := summary.ParseMetric(series.key)
+		traits := classifyMetric(metric)
+		for _, found := range m.testSeries(series, metric, traits, trafficRatio) {
+			if found.Strength < suggestive {
+				continue
+			}
+			found.Subject, found.Peer, found.PeerKey, found.IsOutbound = series.key, traits.peer, traits.peerKey, traits.peer != ""
+			position := slices.IndexFunc(anomalies, func(other anomaly) bool { return other.Type == found.Type && other.Peer == found.Peer })
+			if position < 0 {
+				anomalies = append(anomalies, found)
+			} else {
+				anomalies[position].keepStronger(found)
+			}
+		}
+	}
+	slices.SortFunc(anomalies, func(left, right anomaly) int {
+		return cmp.Or(cmp.Compare(left.Type, right.Type), cmp.Compare(left.Peer, right.Peer))
+	})
+	return anomalies
+}
+
+// hasMoved is a cheap necessary condition of every test: a current cell lies outside the range of the baseline's cells,
+// and at least 10% from its mean.
+func (t *timeline) hasMoved(series []cell) bool {
+	if series == nil {
+		return false
+	}
+	low, high := math.Inf(1), math.Inf(-1)
+	var total cell
+	for _, element := range series[:t.baselineCount] {
+		if element.weight > 0 {
+			value := element.sum / element.weight
+			low, high = min(low, value), max(high, value)
+			total.add(element)
+		}
+	}
+	const minChange = 0.1
+	mean := total.getMean()
+	low, high = min(low, mean-minChange*math.Abs(mean)), max(high, mean+minChange*math.Abs(mean))
+	return total.weight > 0 && slices.ContainsFunc(series[t.baselineCount:], func(element cell) bool {
+		return element.weight > 0 && (element.sum > high*element.weight || element.sum < low*element.weight)
+	})
+}
+
+// testSeries returns the anomaly of the values, and for a distribution also that of its rate.
+func (t *timeline) testSeries(series *metricSeries, metric summary.Metric, traits metricTraits, trafficRatio float64) (found [2]anomaly) {
+	switch {
+	case !metric.Type.IsDistribution():
+		found[0] = t.testValues(series.values, metric.Type, traits, trafficRatio)
+		if series.peaks != nil && !traits.isHeadroom && !found[0].isSignificant() {
+			peak := t.testValues(series.peaks, metric.Type, traits, trafficRatio)
+			// The maximum over hosts is the noisier statistic.
+			peak.Strength, peak.IsOneHost = 0.7*peak.Strength, true
+			if peak.Current > peak.Baseline {
+				found[0].keepStronger(peak)
+			}
+		}
+	case traits.changed == metricErrors:
+		found[0] = t.testValues(series.counts, summary.DeltaCounter, traits, trafficRatio)
+	default:
+		found[0] = t.testValues(series.values, metric.Type, traits, trafficRatio)
+		if traits.changed == metricLatency {
+			found[1] = t.testValues(series.counts, summary.DeltaCounter, metricTraits{changed: metricThroughput}, trafficRatio)
+		}
+	}
+	for index := range found {
+		if series.isOneHost {
+			found[index].Strength, found[index].IsOneHost = 0.6*found[index].Strength, true
+		}
+		// Every service on a machine shares its load, so that says less about this one.
+		if traits.isMachineWide {
+			found[index].Strength = min(found[index].Strength/2, math.Sqrt(found[index].Strength))
+		}
+	}
+	return found
+}
+
+func (t *timeline) testValues(series []cell, metricType summary.MetricType, traits metricTraits, trafficRatio float64) anomaly {
+	before, after := sumCells(series[:t.baselineCount]), sumCells(series[t.baselineCount:])
+	if before.weight <= 0 || after.weight <= 0 {
+		return anomaly{}
+	}
+	isCounter := metricType != summary.Gauge && !metricType.IsDistribution()
+	level := max(math.Abs(before.getMean()), math.Abs(after.getMean())/100, math.SmallestNonzeroFloat32)
+	// A few cells can agree by chance, so each is assumed to vary by at least 3%.
+	const minDeviation = 0.03
+	cellWeight := before.weight / float64(countPresent(series[:t.baselineCount]))
+	test := shiftTest{variance: cellWeight * (minDeviation * level) * (minDeviation * level), persistence: 0.25, minZ: detailZ}
+	switch traits.changed {
+	case resourceUsage:
+		test.minRelative = 0.4 * trafficRatio
+		if isCounter {
+			test.minRelative = 1.2 * trafficRatio
+		}
+	case concurrencyUsage:
+		test.minRelative, test.minAbsolute = 1.5*trafficRatio, 3
+	case metricErrors:
+		test.minRelative = 2.5*trafficRatio - 1
+	case metricLatency:
+		test.minRelative = 0.6
+	case metricThroughput:
+		test.minRelative = minSurgeFactor - 1
+	default:
+		test.minRelative = 3*trafficRatio - 1
+	}
+	switch {
+	case metricType.IsDistribution():
+		// Single observations vary by about their mean.
+		test.variance, test.persistence = max(test.variance, level*level), 0.05
+	case isCounter && traits.changed != resourceUsage:
+		test.minAbsolute = minProblemLogsPerSecond
+		if traits.changed != metricOther {
+			test.variance = 0
+		} else {
+			test.variance = max(test.variance, after.getMean())
+		}
+	case traits.isShare:
+		scale := 1.0
+		if max(before.getMean(), after.getMean()) > 1.5 {
+			scale = 100
+		}
+		test.minRelative, test.minAbsolute = 0, 0.2*scale*trafficRatio
+		if traits.changed == metricErrors {
+			test.minRelative, test.minAbsolute = 1, 0.02*scale
+		}
+	}
+	increase := t.findShift(series, test)
+	if traits.isHeadroom || (metricType == summary.Gauge && traits.changed == metricOther) {
+		decreaseTest := test
+		decreaseTest.isDecrease, decreaseTest.minRelative = true, min(test.minRelative, 0.6)
+		if decrease := t.findShift(series, decreaseTest); traits.isHeadroom || decrease.strength > increase.strength {
+			increase = decrease
+		}
+	}
+	if increase.strength > 0 && metricType == summary.Gauge && !traits.isShare && t.continuesTrend(series, increase) {
+		return anomaly{}
+	}
+	found := t.newAnomaly(traits.changed, increase)
+	if third := (increase.end - increase.first) / 3; third > 0 && metricType == summary.Gauge {
+		early, late := sumCells(series[increase.first:increase.first+third]), sumCells(series[increase.end-third:increase.end])
+		found.IsGradual = (early.getMean()-increase.baseline)/(late.getMean()-increase.baseline) < 0.7
+	}
+	return found
+}
+
+func countPresent(series []cell) (count int) {
+	for _, element := range series {
+		if element.weight > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// continuesTrend reports whether the baseline is a straight line that predicts at least half of the change, as for an
+// uptime or a filling disk.
+func (t *timeline) continuesTrend(series []cell, found shift) bool {
+	const minCellCount, minSquaredCorrelation = 3, 0.9
+	getMidpoint := func(first, end int) float64 {
+		times := t.getTimes(first, end)
+		return float64(times.Start-t.ranges[baseline].Start)/float64(second) + getSeconds(times)/2
+	}
+	var count, sumX, sumY, sumXX, sumXY, sumYY float64
+	for index, element := range series[:t.baselineCount] {
+		if element.weight > 0 {
+			x, y := getMidpoint(index, index+1), element.getMean()-found.baseline
+			count, sumX, sumY, sumXX, sumXY, sumYY = count+1, sumX+x, sumY+y, sumXX+x*x, sumXY+x*y, sumYY+y*y
+		}
+	}
+	covariance, varianceX, varianceY := sumXY-sumX*sumY/count, sumXX-sumX*sumX/count, sumYY-sumY*sumY/count
+	if count < minCellCount || covariance*covariance <= minSquaredCorrelation*varianceX*varianceY {
+		return false
+	}
+	predicted := covariance / varianceX * (getMidpoint(found.first, found.end) - sumX/count)
+	return predicted/(found.current-found.baseline) >= 0.5
+}

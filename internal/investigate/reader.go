@@ -1,0 +1,143 @@
+package investigate
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// reader reads the data of one snapshot.
+type reader struct {
+	*Engine
+	snapshot catalog.Snapshot
+}
+
+func filterEqual(field string, value any) query.Filter {
+	return query.Filter{Field: field, Op: query.OpEqual, Value: value}
+}
+
+func filterIn(field string, values []string) query.Filter {
+	if len(values) == 1 {
+		return filterEqual(field, values[0])
+	}
+	return query.Filter{Field: field, Op: query.OpIn, Value: values}
+}
+
+// scanBlocks returns the selected rows. Their order and their division into blocks are arbitrary.
+func (r reader) scanBlocks(ctx context.Context, request query.ScanRequest) (blocks []*block.Block, err error) {
+	if request.Times.IsEmpty() {
+		return nil, nil
+	}
+	err = r.queries.Scan(ctx, r.snapshot, request, func(scanned *block.Block) error {
+		if scanned.RowCount > 0 {
+			blocks = append(blocks, scanned)
+		}
+		return nil
+	})
+	return blocks, err
+}
+
+// trimSummaries replaces the minutes that times covers only in part with summaries of exactly the covered spans and
+// logs.
+func (r reader) trimSummaries(ctx context.Context, service string, minutes []*summary.Summary, times model.TimeRange) ([]*summary.Summary, error) {
+	whole := shrinkRange(times, minute)
+	edges := []model.TimeRange{times}
+	var trimmed []*summary.Summary
+	if !whole.IsEmpty() {
+		edges = []model.TimeRange{{Start: times.Start, End: whole.Start}, {Start: whole.End, End: times.End}}
+		for _, stored := range minutes {
+			trimmed = append(trimmed, stored.Slice(whole))
+		}
+	}
+	for _, edge := range edges {
+		for _, signal := range [...]model.Signal{model.Traces, model.Logs} {
+			blocks, err := r.scanBlocks(ctx, query.ScanRequest{
+				Signal: signal, Times: edge, Filter: []query.Filter{filterEqual("service", service)}, Columns: summary.ListColumns(signal),
+			})
+			if err != nil {
+				return nil, err
+			}
+			var pieces []*summary.Summary
+			for _, scanned := range blocks {
+				pieces = append(pieces, summary.Build(scanned, 0, scanned.RowCount)[0].Summary)
+			}
+			trimmed = append(trimmed, summary.Merge(pieces...))
+		}
+	}
+	return trimmed, nil
+}
+
+// recordCounts is a number of records for each signal.
+type recordCounts [model.SignalCount]int64
+
+func (c recordCounts) getTotal() int64 { return c[model.Metrics] + c[model.Traces] + c[model.Logs] }
+
+// countRecords counts all records of minutes.
+func countRecords(minutes []*summary.Summary) (counts recordCounts) {
+	for _, stored := range minutes {
+		for index := range stored.Operations {
+			for _, bucket := range &stored.Operations[index].Counts.Buckets {
+				counts[model.Traces] += int64(bucket.Count)
+			}
+		}
+		for index := range stored.Instances {
+			instance := &stored.Instances[index].Counts
+			counts[model.Metrics] += int64(instance.PointCount)
+			for _, bucket := range &instance.Buckets {
+				counts[model.Logs] += int64(bucket.LogCount)
+			}
+		}
+	}
+	return counts
+}
+
+// groupIndex numbers the groups of a summary table in the order of their first appearance, which is a function of the
+// records because minutes ascend and the rows of a minute are sorted.
+type groupIndex struct {
+	numbers map[uint64]int
+	ids     []uint64
+	keys    []string
+	next    int
+}
+
+// findGroup returns the number of the group of a row, and whether the group is new.
+func (g *groupIndex) findGroup(id uint64, key string) (number int, isNew bool) {
+	// Consecutive minutes mostly have the same groups in the same order.
+	if g.next < len(g.ids) && g.ids[g.next] == id {
+		g.next++
+		return g.next - 1, false
+	}
+	number, found := g.numbers[id]
+	if !found {
+		if g.numbers == nil {
+			g.numbers = map[uint64]int{}
+		}
+		number = len(g.ids)
+		g.numbers[id], g.ids, g.keys = number, append(g.ids, id), append(g.keys, key)
+	}
+	g.next = number + 1
+	return number, !found
+}
+
+// visitBuckets calls visit for each row of one table of the summaries, with the cell of each bucket of its minute.
+func visitBuckets[Counts any](
+	t *timeline, summaries [2][]*summary.Summary, getRows func(*summary.Summary) []summary.Row[Counts],
+	visit func(row *summary.Row[Counts], cells *[summary.BucketsPerMinute]int),
+) {
+	var cells [summary.BucketsPerMinute]int
+	for window, minutes := range summaries {
+		for _, stored := range minutes {
+			rows := getRows(stored)
+			for index := range rows {
+				if index == 0 || rows[index].Minute != rows[index-1].Minute {
+					cells = t.findBucketCells(window, rows[index].Minute)
+				}
+				visit(&rows[index], &cells)
+			}
+		}
+	}
+}

@@ -1,0 +1,315 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// service is one examined service.
+type service struct {
+	screening
+	joined *joinedProfile // Nil unless traces were joined.
+	// entry and edges are the best description available: from joined traces, from summaries or from metrics.
+	entry    spanChanges
+	edges    []*edge
+	callers  []*edge
+	coverage [model.SignalCount]*coverage.Coverage // Nil for a signal that the service has never sent.
+	// parent is the previous service on a shortest path from the symptom, or from a service without callers.
+	parent *service
+	depth  int
+}
+
+// edge is the calls of a service to one target.
+type edge struct {
+	call
+	caller *service
+	callee *service // Nil for an uninstrumented or unknown target.
+	// network is the changes that the callee did not record, if traces were joined.
+	network spanChanges
+	// isDirect marks an edge without outbound spans, whose changes are those of the callee's entry.
+	isDirect bool
+}
+
+// scope is the symptom's service and all that it depends on, or every service of the tenant.
+type scope struct {
+	windows  windows
+	symptom  *service // Nil if the request names none or it has no data.
+	names    serviceNames
+	graph    *callGraph
+	services []*service // Sorted by name.
+	byName   map[string]*service
+	coverage []coverage.Coverage
+	// isTenantWide is also set if the symptom's service has no telemetry that shows its dependencies.
+	isTenantWide bool
+}
+
+func (s *scope) listNames() []string {
+	names := make([]string, len(s.services))
+	for index, member := range s.services {
+		names[index] = member.Service
+	}
+	return names
+}
+
+// isCovered reports whether all sources of a signal have delivered the current window.
+func (s *service) isCovered(signal model.Signal) bool {
+	return s.coverage[signal] == nil || s.coverage[signal].Complete
+}
+
+func (s *service) getCoveredThrough(signal model.Signal) int64 {
+	if s.isCovered(signal) {
+		return math.MaxInt64
+	}
+	return s.coverage[signal].CoveredThrough
+}
+
+func (s *service) hasSpans(window int) bool { return s.Records[window][model.Traces] > 0 }
+
+// getDirectCalleeCoverage returns the time up to which all direct callees of a service have delivered their spans.
+func (s *scope) getDirectCalleeCoverage(name string) int64 {
+	through := int64(math.MaxInt64)
+	for _, calleeName := range s.graph.directCallees[name] {
+		if callee := s.byName[calleeName]; callee != nil {
+			through = min(through, callee.getCoveredThrough(model.Traces))
+		}
+	}
+	return through
+}
+
+// surveyScope screens the services in scope and loads their coverage.
+func (r reader) surveyScope(ctx context.Context, symptom string, compared windows) (*scope, error) {
+	s := &scope{windows: compared, byName: map[string]*service{}, isTenantWide: symptom == ""}
+	var names [2][]string
+	err := runConcurrently(ctx, len(names), func(ctx context.Context, window int) (err error) {
+		names[window], err = r.queries.ListServices(ctx, r.snapshot, compared.list()[window])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(names[:]...))))
+	if s.graph, err = r.probeGraph(ctx, compared, s.names); err != nil {
+		return nil, err
+	}
+	pending := []string(s.names)
+	if !s.isTenantWide {
+		pending = s.predictDependencies(symptom)
+	}
+	for len(pending) > 0 {
+		screenings, err := runOnHomeNodes(ctx, r, screenStep, servicesTask{Services: pending, Windows: compared})
+		if err != nil {
+			return nil, err
+		}
+		for _, screened := range screenings {
+			added := &service{screening: screened}
+			s.services, s.byName[added.Service] = append(s.services, added), added
+		}
+		pending = s.listUnscreened(symptom)
+	}
+	slices.SortFunc(s.services, func(left, right *service) int { return cmp.Compare(left.Service, right.Service) })
+	s.symptom = s.byName[symptom]
+	return s, r.loadCoverage(ctx, s)
+}
+
+// predictDependencies returns the services that the probed graph reaches from symptom. Screening them together saves
+// one round trip for each level of the graph.
+func (s *scope) predictDependencies(symptom string) []string {
+	callees := map[string][]string{}
+	for target, names := range s.graph.callees {
+		callees[target.service] = append(callees[target.service], names...)
+	}
+	reached, isReached := []string{symptom}, map[string]bool{symptom: true}
+	for index := 0; index < len(reached); index++ {
+		for _, callee := range slices.Concat(callees[reached[index]], s.graph.directCallees[reached[index]]) {
+			if !isReached[callee] {
+				reached, isReached[callee] = append(reached, callee), true
+			}
+		}
+	}
+	slices.Sort(reached)
+	return reached
+}
+
+// listUnscreened returns the services in scope that have no screening yet.
+func (s *scope) listUnscreened(symptom string) (pending []string) {
+	if root := s.byName[symptom]; root != nil && !root.hasSpans(baseline) && !root.hasSpans(current) && len(root.MetricPeers) == 0 {
+		s.isTenantWide = root.Records != [2]recordCounts{}
+	}
+	if s.isTenantWide {
+		pending = slices.Clone(s.names)
+	}
+	for _, member := range s.services {
+		pending = append(pending, s.graph.directCallees[member.Service]...)
+		for index := range member.Spans.Calls {
+			made := &member.Spans.Calls[index]
+			pending = append(pending, s.graph.listCallees(s.names, callTarget{member.Service, made.Peer, made.Name})...)
+		}
+		for _, peer := range member.MetricPeers {
+			pending = append(pending, s.names.findService(peer))
+		}
+	}
+	pending = slices.DeleteFunc(pending, func(name string) bool { return name == "" || s.byName[name] != nil })
+	slices.Sort(pending)
+	return slices.Compact(pending)
+}
+
+// listCoverageServices returns the argument of GetWindowCoverage for the scope. It includes the peers without data in
+// either window, since all of their sources can lag.
+func (s *scope) listCoverageServices() []string {
+	if s.isTenantWide {
+		return nil
+	}
+	names := s.listNames()
+	for _, member := range s.services {
+		for index := range member.Spans.Calls {
+			if peer := member.Spans.Calls[index].Peer; peer != "" {
+				names = append(names, peer)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (r reader) loadCoverage(ctx context.Context, s *scope) (err error) {
+	// Coverage of the later window implies that of the earlier one.
+	window := s.windows.Current
+	window.End = max(window.End, s.windows.Baseline.End)
+	if s.coverage, err = r.getCoverage(ctx, r.snapshot, s.listCoverageServices(), window); err != nil {
+		return err
+	}
+	for index := range s.coverage {
+		if member := s.byName[s.coverage[index].Service]; member != nil {
+			member.coverage[s.coverage[index].Signal] = &s.coverage[index]
+		}
+	}
+	return nil
+}
+
+// connectServices sets the entry, edges, callers, parent and depth of each service.
+func (s *scope) connectServices() {
+	for _, member := range s.services {
+		member.entry = member.Spans.Entry
+		if member.needsMetricProfile() {
+			member.entry = member.findMetricChanges("")
+		}
+	}
+	for _, member := range s.services {
+		s.addEdges(member)
+	}
+	var queue []*service
+	isReached := map[*service]bool{}
+	for _, member := range s.services {
+		if member == s.symptom || (s.symptom == nil && len(member.callers) == 0) {
+			queue, isReached[member] = append(queue, member), true
+		}
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		for _, outgoing := range queue[0].edges {
+			if callee := outgoing.callee; callee != nil && !isReached[callee] {
+				callee.parent, callee.depth, isReached[callee] = queue[0], queue[0].depth+1, true
+				queue = append(queue, callee)
+			}
+		}
+	}
+}
+
+// needsMetricProfile reports whether spans are absent, or lag and show nothing yet.
+func (s *service) needsMetricProfile() bool {
+	return !s.hasSpans(current) || !s.hasSpans(baseline) ||
+		(!s.isCovered(model.Traces) && !s.Spans.Entry.Errors.exists() && !s.Spans.Entry.Latency.exists())
+}
+
+// findMetricChanges returns the error and latency anomalies of the metrics that name peer.
+func (s *service) findMetricChanges(peer string) (changes spanChanges) {
+	for _, found := range s.Anomalies {
+		if found.Peer == peer && found.Type == metricErrors {
+			changes.Errors = found
+		} else if found.Peer == peer && found.Type == metricLatency {
+			changes.Latency = found
+		}
+	}
+	return changes
+}
+
+func (s *scope) addEdges(caller *service) {
+	addEdge := func(made call) *edge {
+		added := &edge{call: made, caller: caller, callee: s.byName[made.Callee]}
+		caller.edges = append(caller.edges, added)
+		if added.callee != nil && added.callee != caller {
+			added.callee.callers = append(added.callee.callers, added)
+		}
+		return added
+	}
+	// A sample of joined traces has less statistical power than the summaries, so it replaces their calls only where they
+	// cannot tell the callee.
+	isAmbiguous := func(made *call) bool {
+		return caller.joined != nil && (made.Peer == "" || len(s.graph.callees[callTarget{caller.Service, made.Peer, ""}]) > 1)
+	}
+	for _, made := range caller.Spans.Calls {
+		callees := s.graph.listCallees(s.names, callTarget{caller.Service, made.Peer, made.Name})
+		switch {
+		case isAmbiguous(&made):
+		case len(callees) == 0:
+			addEdge(made)
+		case len(callees) == 1:
+			made.Callee = callees[0]
+			addEdge(made)
+		default:
+			for _, callee := range callees {
+				addEdge(call{Callee: callee}).isDirect = true
+			}
+		}
+	}
+	if caller.joined != nil {
+		for _, made := range caller.joined.own.Calls {
+			if isAmbiguous(&made) {
+				addEdge(made)
+			}
+		}
+		for _, outgoing := range caller.edges {
+			for _, network := range caller.joined.network {
+				if network.Callee == outgoing.Callee && network.Peer == outgoing.Peer {
+					outgoing.network = network.Changes
+				}
+			}
+		}
+	}
+	for _, callee := range s.graph.directCallees[caller.Service] {
+		addEdge(call{Callee: callee}).isDirect = true
+	}
+	for _, outgoing := range caller.edges {
+		if outgoing.isDirect && outgoing.callee != nil {
+			outgoing.Changes = outgoing.callee.entry
+		}
+	}
+	if !caller.needsMetricProfile() {
+		return
+	}
+	for _, peer := range caller.MetricPeers {
+		index := slices.IndexFunc(caller.edges, func(outgoing *edge) bool { return outgoing.Peer == peer })
+		if changes := caller.findMetricChanges(peer); index < 0 {
+			addEdge(call{Peer: peer, Callee: s.names.findService(peer), Changes: changes})
+		} else if existing := &caller.edges[index].Changes; !existing.Errors.exists() && !existing.Latency.exists() {
+			*existing = changes
+		}
+	}
+}
+
+// listDescendants returns the services that s calls, directly or through others.
+func (s *service) listDescendants() map[*service]bool {
+	reached := map[*service]bool{}
+	for queue := []*service{s}; len(queue) > 0; queue = queue[1:] {
+		for _, outgoing := range queue[0].edges {
+			if outgoing.callee != nil && !reached[outgoing.callee] {
+				reached[outgoing.callee], queue = true, append(queue, outgoing.callee)
+			}
+		}
+	}
+	return reached
+}

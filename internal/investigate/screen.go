@@ -1,0 +1,98 @@
+package investigate
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// Windows are normally narrowed to whole summary buckets and metrics to whole minutes. These limits select the
+// cases in which that would lose too much and raw records are cheap enough to read.
+const (
+	shortWindowNanos     = 5 * minute
+	maxTrimmedRecords    = 200_000
+	maxRawPointsPerShort = 400_000
+	maxRawPointsPerLong  = 20_000
+)
+
+// screening is what the summaries of one service show. It is small, so that it can cross the network.
+type screening struct {
+	_ struct{} `cbor:",toarray"`
+
+	Service string
+	Records [2]recordCounts // By window.
+	Spans   spanProfile
+	// Anomalies has the strongest anomalies of logs and metrics, for each type and peer.
+	Anomalies   []anomaly
+	MetricPeers []string // The peers that metric labels name.
+	Rollouts    []rollout
+	// SilentHosts stopped handling requests during the current window, while other hosts continued.
+	SilentHosts []string
+	// HasMetricsStopped reports that the last third of the current window has no metric points, unlike the baseline.
+	HasMetricsStopped bool
+}
+
+// screenServices compares the windows for each service.
+func (r reader) screenServices(ctx context.Context, task servicesTask) ([]screening, error) {
+	services, compared := task.Services, task.Windows
+	var summaries [2][][]*summary.Summary
+	err := runConcurrently(ctx, len(summaries), func(ctx context.Context, window int) (err error) {
+		summaries[window], err = r.queries.ReadSummaries(ctx, r.snapshot, services, compared.list()[window])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	screenings := make([]screening, len(services))
+	return screenings, runConcurrently(ctx, len(services), func(ctx context.Context, index int) (err error) {
+		minutes := [2][]*summary.Summary{summaries[baseline][index], summaries[current][index]}
+		screenings[index], err = r.screenService(ctx, services[index], compared, minutes)
+		return err
+	})
+}
+
+func (r reader) screenService(ctx context.Context, service string, compared windows, minutes [2][]*summary.Summary) (screening, error) {
+	result := screening{Service: service}
+	isShort := compared.getShorterLength() < shortWindowNanos
+	narrowed, trimmed := compared.shrink(summary.BucketNanos), minutes
+	isTrimmed := isShort && (compared.getShorterLength() < minute ||
+		countRecords(minutes[baseline]).getTotal()+countRecords(minutes[current]).getTotal() <= maxTrimmedRecords)
+	if isTrimmed {
+		narrowed = compared
+		for window, times := range compared.list() {
+			var err error
+			if trimmed[window], err = r.trimSummaries(ctx, service, minutes[window], times); err != nil {
+				return result, err
+			}
+		}
+	}
+	t := newTimeline(narrowed, summary.BucketNanos)
+	instances := collectInstances(&t, trimmed)
+	operations := collectOperations(&t, trimmed, isTrimmed)
+	result.Spans = t.profileSpans(operations, instances)
+	result.SilentHosts = t.findSilentHosts(instances)
+	result.Rollouts = findRollouts(&t, instances, minutes)
+	for index := range operations {
+		for window, total := range operations[index].totals {
+			result.Records[window][model.Traces] += int64(total.Count)
+		}
+	}
+	templates := collectTemplates(&t, trimmed)
+	for window, total := range templates.totals {
+		result.Records[window][model.Logs] = int64(total)
+	}
+	result.Anomalies = t.detectLogAnomalies(templates, result.Spans.getTrafficRatio(), len(result.Rollouts) > 0)
+
+	metrics, err := r.loadMetrics(ctx, service, compared, minutes)
+	if err != nil {
+		return result, err
+	}
+	for window, pointCount := range metrics.pointCounts {
+		result.Records[window][model.Metrics] = pointCount
+	}
+	result.HasMetricsStopped = metrics.hasStopped()
+	result.MetricPeers = metrics.listPeers()
+	result.Anomalies = append(result.Anomalies, metrics.detectAnomalies(result.Spans.getTrafficRatio())...)
+	return result, nil
+}

@@ -1,0 +1,149 @@
+package investigate
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	coveragePollInterval = 200 * time.Millisecond
+	releaseTimeout       = 5 * time.Second
+	// maxRunningCount bounds the investigations that one node coordinates, including those that wait for coverage.
+	maxRunningCount = 1024
+)
+
+// Snapshots is the part of control.Client that a Service uses.
+type Snapshots interface {
+	Pin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (catalog.Snapshot, error)
+	Release(ctx context.Context, tenant, id string) error
+	ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
+	WaitForCommits(ctx context.Context, positions []model.LogPosition) error
+}
+
+// ServiceOptions configures a Service.
+type ServiceOptions struct {
+	Engine    *Engine
+	Snapshots Snapshots
+	// Write is ingest.Service.Write.
+	Write      func(ctx context.Context, request ingest.Request) (ingest.Result, error)
+	Registerer prometheus.Registerer // Optional.
+}
+
+// Service pins snapshots, runs investigations and stores their results. It is safe for concurrent use.
+type Service struct {
+	*Engine
+	snapshots Snapshots
+	write     func(ctx context.Context, request ingest.Request) (ingest.Result, error)
+	running   chan struct{}
+	durations *prometheus.HistogramVec
+}
+
+// NewService returns a Service.
+func NewService(options ServiceOptions) *Service {
+	return &Service{
+		Engine: options.Engine, snapshots: options.Snapshots, write: options.Write, running: make(chan struct{}, maxRunningCount),
+		durations: promauto.With(options.Registerer).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "epochstore_investigation_duration_seconds", Help: "Time from the snapshot to the stored result, by verdict.",
+			Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
+		}, []string{"verdict"}),
+	}
+}
+
+// Investigate runs an investigation, stores it durably, and returns the JSON of its Result.
+func (s *Service) Investigate(ctx context.Context, tenant string, request Request) (encoded json.RawMessage, err error) {
+	if err := request.validate(); err != nil {
+		return nil, err
+	}
+	select {
+	case s.running <- struct{}{}:
+		defer func() { <-s.running }()
+	default:
+		return nil, model.Errorf(model.CodeRateLimited, "this node already runs max_running_count=%d investigations", maxRunningCount)
+	}
+	snapshot, err := s.acquireSnapshot(ctx, tenant, request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		// Nobody learns the ID of the pin of a failed investigation. If this release fails too, the lease ends the pin.
+		if err != nil && request.Snapshot == "" {
+			releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+			defer cancel()
+			_ = s.snapshots.Release(releaseContext, tenant, snapshot.ID)
+		}
+	}()
+	startTime := time.Now()
+	result, err := s.Analyze(ctx, snapshot, request)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err = s.storeResult(ctx, tenant, result)
+	s.durations.WithLabelValues(string(result.Verdict)).Observe(time.Since(startTime).Seconds())
+	return encoded, err
+}
+
+func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Request) (catalog.Snapshot, error) {
+	if request.Snapshot != "" {
+		return s.snapshots.ResolveSnapshot(ctx, tenant, request.Snapshot)
+	}
+	if maxWait, _ := parseDuration("", request.MaxWait); maxWait > 0 && request.Current != nil {
+		waitContext, cancel := context.WithTimeout(ctx, min(maxWait, maxWaitLimit))
+		defer cancel()
+		s.waitForCoverage(waitContext, tenant, request)
+	}
+	return s.snapshots.Pin(ctx, tenant, nil)
+}
+
+// waitForCoverage returns once the newest epoch covers the current window for the scope, or when ctx ends.
+// It treats an error as incomplete coverage, because the investigation reports one that persists.
+func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Request) {
+	ticker := time.NewTicker(coveragePollInterval)
+	defer ticker.Stop()
+	var surveyed *scope
+	var lastEpoch model.EpochNumber
+	for {
+		if snapshot, err := s.snapshots.ResolveSnapshot(ctx, tenant, ""); err == nil && snapshot.Epoch.Number != lastEpoch {
+			lastEpoch = snapshot.Epoch.Number
+			r := reader{s.Engine, snapshot}
+			// Data that arrives can add services to the scope, so it is surveyed again once the known part is covered.
+			if surveyed == nil || (r.loadCoverage(ctx, surveyed) == nil && surveyed.isCovered()) {
+				if surveyed = r.trySurvey(ctx, request); surveyed != nil && surveyed.isCovered() {
+					return
+				}
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// trySurvey returns the scope of request, or nil after an error.
+func (r reader) trySurvey(ctx context.Context, request Request) *scope {
+	compared, _, err := r.chooseWindows(ctx, request)
+	if err != nil {
+		return nil
+	}
+	surveyed, err := r.surveyScope(ctx, request.Service, compared)
+	if err != nil {
+		return nil
+	}
+	return surveyed
+}
+
+// isCovered reports whether the scope has sources and all of them have covered the current window.
+func (s *scope) isCovered() bool {
+	return len(s.coverage) > 0 && !slices.ContainsFunc(s.coverage, func(covered coverage.Coverage) bool { return !covered.Complete })
+}

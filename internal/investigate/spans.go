@@ -1,0 +1,447 @@
+package investigate
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// The smallest changes of spans that count as anomalies.
+const (
+	minErrorRatioIncrease = 0.005
+	minLatencyFactor      = 1.35
+	minLatencyNanos       = 1e6
+	minSlowRatioIncrease  = 0.01
+	minSurgeFactor        = 1.8
+	minAmplification      = 1.6
+	minDropShare          = 0.7
+	// minBaselineSpans is the fewest spans of an operation from which its usual latency is estimated.
+	minBaselineSpans = 3
+)
+
+type histogram = [summary.BinCount]uint32
+
+// histogramCell is a histogram of the spans of the cells [first, end).
+type histogramCell struct {
+	first, end int
+	bins       *histogram
+}
+
+// operationSeries is the spans of one operation.
+type operationSeries struct {
+	summary.Operation
+	callee     string // The service that handles an outbound operation, if a join of traces has shown it.
+	cells      []summary.SpanCounts
+	histograms []histogramCell
+	totals     [2]summary.SpanCounts // By window.
+	// The fields below describe the baseline.
+	meanLevel, levelVariance float64
+	slowBin                  int // The first bin of unusually slow spans.
+}
+
+// collectOperations returns the series of each operation. Unless isTrimmed, a histogram of a minute that a window
+// covers only in part includes spans outside the window, and is skipped.
+func collectOperations(t *timeline, summaries [2][]*summary.Summary, isTrimmed bool) (operations []*operationSeries) {
+	var groups groupIndex
+	getRows := func(s *summary.Summary) []summary.Row[summary.OperationCounts] { return s.Operations }
+	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.OperationCounts], cells *[summary.BucketsPerMinute]int) {
+		number, isNew := groups.findGroup(row.ID, row.Key)
+		if isNew {
+			operations = append(operations, &operationSeries{
+				Operation: summary.ParseOperation(row.Key), cells: make([]summary.SpanCounts, t.cellCount),
+				histograms: make([]histogramCell, 0, len(summaries[baseline])+len(summaries[current])),
+			})
+		}
+		operation := operations[number]
+		first, end := t.cellCount, 0
+		for bucket, cellIndex := range cells {
+			if cellIndex >= 0 {
+				operation.cells[cellIndex].Add(&row.Counts.Buckets[bucket])
+				first, end = min(first, cellIndex), cellIndex+1
+			}
+		}
+		if first < end && (isTrimmed || min(cells[0], cells[len(cells)-1]) >= 0) {
+			operation.histograms = append(operation.histograms, histogramCell{first, end, &row.Counts.Histogram})
+		}
+	})
+	for _, operation := range operations {
+		operation.describeBaseline(t)
+	}
+	return operations
+}
+
+func (o *operationSeries) describeBaseline(t *timeline) {
+	for index := range o.cells {
+		o.totals[t.getWindow(index)].Add(&o.cells[index])
+	}
+	o.meanLevel = float64(o.totals[baseline].LevelSum) / float64(max(o.totals[baseline].Count, 1))
+	var bins histogram
+	for _, element := range o.histograms {
+		if element.first < t.baselineCount {
+			for bin, count := range element.bins {
+				bins[bin] += count
+			}
+		}
+	}
+	// The prior keeps the variance of a few spans from being too low.
+	const priorCount, priorVariance = 2, summary.LevelsPerBin * summary.LevelsPerBin
+	var count, squares float64
+	for bin, binCount := range &bins {
+		deviation := float64(summary.GetBinLevel(bin)) + summary.LevelsPerBin/2 - o.meanLevel
+		count += float64(binCount)
+		squares += float64(binCount) * deviation * deviation
+	}
+	o.levelVariance = (squares + priorCount*priorVariance) / (count + priorCount)
+	// A slow span is a whole bin beyond the 98th percentile.
+	const slowShare = 0.02
+	bin, slowerCount := summary.BinCount-1, 0.0
+	for ; bin > 0 && slowerCount+float64(bins[bin]) <= slowShare*count; bin-- {
+		slowerCount += float64(bins[bin])
+	}
+	o.slowBin = max(bin+2, summary.GetBin(summary.GetLevel(2*minLatencyNanos)))
+}
+
+func (o *operationSeries) hasBaseline() bool { return o.totals[baseline].Count >= minBaselineSpans }
+
+// spanChanges is the anomalies of a set of spans.
+type spanChanges struct {
+	_       struct{} `cbor:",toarray"`
+	Errors  anomaly
+	Latency anomaly
+}
+
+// get returns the anomaly of type spanErrors or spanLatency.
+func (c *spanChanges) get(changed anomalyType) *anomaly {
+	if changed == spanErrors {
+		return &c.Errors
+	}
+	return &c.Latency
+}
+
+// call is the outbound spans of a service to one peer. Spans that name no peer form one call for each span name.
+type call struct {
+	_ struct{} `cbor:",toarray"`
+
+	Peer, PeerKey, Name string
+	Callee              string // The instrumented service that handles the call, if it is known.
+	Changes             spanChanges
+	Amplification       anomaly
+	Rates               [2]float64 // Calls per second, by window.
+}
+
+// spanProfile is what the spans of one service show.
+type spanProfile struct {
+	_ struct{} `cbor:",toarray"`
+
+	Entry        spanChanges
+	Surge, Drop  anomaly
+	RequestRates [2]float64 // By window.
+	Calls        []call     // Sorted by peer and name.
+}
+
+// getTrafficRatio returns the factor by which the request rate rose, at least 1.
+func (p *spanProfile) getTrafficRatio() float64 {
+	if p.RequestRates[baseline] == 0 {
+		return 1
+	}
+	return max(1, p.RequestRates[current]/p.RequestRates[baseline], p.Surge.getRatio())
+}
+
+func (t *timeline) profileSpans(operations []*operationSeries, instances []instanceSeries) (profile spanProfile) {
+	var entries, outbound []*operationSeries
+	for _, operation := range operations {
+		if operation.Role == summary.RoleEntry {
+			entries = append(entries, operation)
+		} else if operation.Role == summary.RoleOutbound {
+			outbound = append(outbound, operation)
+		}
+	}
+	all := t.countSpans(operations)
+	exposure := t.computeExposure(func(index int) bool { return all[index] > 0 })
+	requests := t.countSpans(entries)
+	profile.Entry = t.detectSpanChanges(entries, instances)
+	profile.RequestRates = t.computeRates(requests, exposure)
+	profile.Surge, profile.Drop = t.detectTrafficChanges(requests, exposure)
+
+	getName := func(operation *operationSeries) string {
+		if operation.Peer != "" || operation.callee != "" {
+			return ""
+		}
+		return operation.Name
+	}
+	compare := func(left, right *operationSeries) int {
+		return cmp.Or(cmp.Compare(left.callee, right.callee), cmp.Compare(left.Peer, right.Peer), cmp.Compare(getName(left), getName(right)))
+	}
+	slices.SortStableFunc(outbound, compare)
+	for len(outbound) > 0 {
+		length := 1
+		for length < len(outbound) && compare(outbound[0], outbound[length]) == 0 {
+			length++
+		}
+		made := t.profileCall(outbound[:length], requests, exposure)
+		made.Name = getName(outbound[0])
+		profile.Calls, outbound = append(profile.Calls, made), outbound[length:]
+	}
+	return profile
+}
+
+func (t *timeline) profileCall(operations []*operationSeries, requests, exposure []float64) call {
+	counts := t.countSpans(operations)
+	made := call{
+		Peer: operations[0].Peer, PeerKey: operations[0].PeerKey, Callee: operations[0].callee,
+		Changes: t.detectSpanChanges(operations, nil), Rates: t.computeRates(counts, exposure),
+	}
+	test := shiftTest{minZ: detailZ, minRelative: minAmplification - 1, minAbsolute: 0.1}
+	made.Amplification = t.newAnomaly(callAmplification, t.findShift(zipCells(requests, counts), test))
+	made.Amplification.Excess = (made.Amplification.Current - made.Amplification.Baseline) * t.computeRates(requests, exposure)[current]
+	for _, found := range []*anomaly{&made.Changes.Errors, &made.Changes.Latency, &made.Amplification} {
+		if found.exists() {
+			found.Peer, found.PeerKey, found.IsOutbound = made.Peer, made.PeerKey, true
+			if made.Peer == "" && found.Subject == "" {
+				found.Subject = slices.MaxFunc(operations, func(left, right *operationSeries) int {
+					return cmp.Compare(left.totals[current].Count, right.totals[current].Count)
+				}).Name
+			}
+		}
+	}
+	return made
+}
+
+func (t *timeline) countSpans(operations []*operationSeries) []float64 {
+	counts := make([]float64, t.cellCount)
+	for _, operation := range operations {
+		for index := range operation.cells {
+			counts[index] += float64(operation.cells[index].Count)
+		}
+	}
+	return counts
+}
+
+func zipCells(weights, sums []float64) []cell {
+	series := make([]cell, len(weights))
+	for index, weight := range weights {
+		if weight > 0 {
+			series[index] = cell{weight, sums[index]}
+		}
+	}
+	return series
+}
+
+func (t *timeline) computeRates(counts, exposure []float64) [2]float64 {
+	var totals [2]cell
+	for index, count := range counts {
+		totals[t.getWindow(index)].add(cell{exposure[index], count})
+	}
+	return [2]float64{totals[baseline].getMean(), totals[current].getMean()}
+}
+
+// detectTrafficChanges tests the request rate. A drop is measured over the whole current window, including its silent
+// end, so the caller must check it against coverage.
+func (t *timeline) detectTrafficChanges(requests, exposure []float64) (surge, drop anomaly) {
+	series := zipCells(exposure, requests)
+	surge = t.newAnomaly(requestSurge, t.findShift(series, shiftTest{minZ: aggregateZ, minRelative: minSurgeFactor - 1}))
+	for index := t.baselineCount; index < t.cellCount; index++ {
+		series[index] = cell{getSeconds(t.getTimes(index, index+1)), requests[index]}
+	}
+	drop = t.newAnomaly(requestDrop, t.findShift(series, shiftTest{minZ: detailZ, minRelative: minDropShare, isDecrease: true}))
+	return surge, drop
+}
+
+// detectSpanChanges tests the operations together, and each operation and instance alone, because a fault of one is
+// diluted in the total.
+func (t *timeline) detectSpanChanges(operations []*operationSeries, instances []instanceSeries) (changes spanChanges) {
+	if len(operations) == 0 {
+		return changes
+	}
+	series := make([]cell, t.cellCount)
+	changes.Errors = t.detectErrors(series, operations, aggregateZ)
+	changes.Latency = t.detectLatency(series, operations, aggregateZ)
+	// A single operation is reported only if it is clearly stronger, since the total is the more complete description.
+	const preference = 1.5
+	var detail spanChanges
+	for index, operation := range operations {
+		if len(operations) == 1 {
+			break
+		}
+		errors, latency := t.detectErrors(series, operations[index:index+1], detailZ), t.detectLatency(series, operations[index:index+1], detailZ)
+		errors.Subject, latency.Subject = operation.Name, operation.Name
+		detail.Errors.keepStronger(errors)
+		detail.Latency.keepStronger(latency)
+	}
+	if len(instances) > 1 {
+		t.detectInstanceChanges(series, operations, instances, &detail)
+	}
+	for _, changed := range [...]anomalyType{spanErrors, spanLatency} {
+		total, part := changes.get(changed), detail.get(changed)
+		if part.Strength > preference*total.Strength || (part.isSignificant() && !total.isSignificant()) {
+			part.Excess = max(part.Excess, total.Excess)
+			*total = *part
+		}
+	}
+	return changes
+}
+
+func newErrorTest(series []cell, minZ float64) shiftTest {
+	// The ratio must double, except that 10 percentage points always suffice.
+	const sufficientIncrease = 0.1
+	return shiftTest{minZ: minZ, minAbsolute: max(minErrorRatioIncrease, min(sumCells(series).getMean(), sufficientIncrease))}
+}
+
+// detectErrors and the functions below overwrite series.
+func (t *timeline) detectErrors(series []cell, operations []*operationSeries, minZ float64) anomaly {
+	if !slices.ContainsFunc(operations, func(operation *operationSeries) bool { return operation.totals[current].ErrorCount > 0 }) {
+		return anomaly{}
+	}
+	clear(series)
+	for _, operation := range operations {
+		for index := range operation.cells {
+			series[index].add(cell{float64(operation.cells[index].Count), float64(operation.cells[index].ErrorCount)})
+		}
+	}
+	found := t.findShift(series, newErrorTest(series[:t.baselineCount], minZ))
+	return t.describeSpanShift(spanErrors, found, operations)
+}
+
+var minLevelIncrease = summary.LevelsPerOctave * math.Log2(minLatencyFactor)
+
+// detectLatency tests the geometric mean, which a few outliers cannot move, and the share of slow spans, which
+// reveals a fault of a small part of the requests. Both are relative to each operation's own baseline, so a change
+// in the mix of operations has no effect.
+func (t *timeline) detectLatency(series []cell, operations []*operationSeries, minZ float64) anomaly {
+	clear(series)
+	var variance cell
+	for _, operation := range operations {
+		if operation.hasBaseline() {
+			for index := range operation.cells {
+				count := float64(operation.cells[index].Count)
+				series[index].add(cell{count, float64(operation.cells[index].LevelSum) - count*operation.meanLevel})
+			}
+			count := float64(operation.totals[baseline].Count)
+			variance.add(cell{count, count * operation.levelVariance})
+		}
+	}
+	if variance.weight == 0 {
+		return anomaly{}
+	}
+	typical := t.findShift(series, shiftTest{variance: variance.getMean(), minZ: minZ, minAbsolute: minLevelIncrease})
+	found := t.describeSpanShift(spanLatency, typical, operations)
+	if found.Strength >= 2*significant {
+		return found
+	}
+	clear(series)
+	for _, operation := range operations {
+		if operation.hasBaseline() {
+			operation.addSlowSpans(series)
+		}
+	}
+	tail := t.describeSpanShift(spanLatency, t.findShift(series, shiftTest{minZ: minZ, minAbsolute: minSlowRatioIncrease, minRelative: 2}), operations)
+	if found.isSignificant() {
+		// The geometric mean has the finer onset.
+		found.Strength = max(found.Strength, min(tail.Strength, 2*significant))
+		return found
+	}
+	found.keepStronger(tail)
+	return found
+}
+
+// addSlowSpans divides the slow spans of each histogram equally among its cells.
+func (o *operationSeries) addSlowSpans(series []cell) {
+	for _, element := range o.histograms {
+		var spanCount, slowCount uint32
+		for index := element.first; index < element.end; index++ {
+			spanCount += o.cells[index].Count
+		}
+		for _, count := range element.bins[min(o.slowBin, summary.BinCount):] {
+			slowCount += count
+		}
+		for index := element.first; index < element.end; index++ {
+			share := 1 / float64(element.end-element.first)
+			series[index].add(cell{share * float64(spanCount), share * float64(slowCount)})
+		}
+	}
+}
+
+// detectInstanceChanges compares each instance with its own baseline, or with that of the service if it is new.
+func (t *timeline) detectInstanceChanges(series []cell, operations []*operationSeries, instances []instanceSeries, changes *spanChanges) {
+	const minOwnBaseline = 30
+	service := make([]summary.InstanceBucket, t.baselineCount)
+	for _, instance := range instances {
+		for index := range service {
+			service[index].Add(&instance.cells[index])
+		}
+	}
+	var variance, level cell
+	for _, operation := range operations {
+		level.add(cell{float64(operation.totals[baseline].Count), float64(operation.totals[baseline].LevelSum)})
+	}
+	for _, operation := range operations {
+		count, deviation := float64(operation.totals[baseline].Count), operation.meanLevel-level.getMean()
+		variance.add(cell{count, count * (operation.levelVariance + deviation*deviation)})
+	}
+	for _, instance := range instances {
+		var totals [2]summary.InstanceBucket
+		for index := range instance.cells {
+			totals[t.getWindow(index)].Add(&instance.cells[index])
+		}
+		reference := instance.cells[:t.baselineCount]
+		if totals[baseline].RequestCount < minOwnBaseline {
+			reference = service
+		}
+		fill := func(getSum func(*summary.InstanceBucket) float64, before []summary.InstanceBucket) {
+			for index := range series {
+				source := &instance.cells[index]
+				if index < len(before) {
+					source = &before[index]
+				}
+				series[index] = cell{float64(source.RequestCount), getSum(source)}
+			}
+		}
+		if totals[current].RequestErrorCount > 0 {
+			fill(func(bucket *summary.InstanceBucket) float64 { return float64(bucket.RequestErrorCount) }, reference)
+			changes.Errors.keepStronger(t.describeSpanShift(spanErrors, t.findShift(series, newErrorTest(series[:t.baselineCount], detailZ)), operations))
+		}
+		// Hosts differ in speed and in their mix of operations, so one host must change twice as much as the service.
+		fill(func(bucket *summary.InstanceBucket) float64 { return float64(bucket.RequestLevelSum) }, reference)
+		test := shiftTest{variance: max(variance.getMean(), 1), minZ: detailZ, minAbsolute: 2 * minLevelIncrease}
+		changes.Latency.keepStronger(t.describeSpanShift(spanLatency, t.findShift(series, test), operations))
+	}
+}
+
+// describeSpanShift returns the anomaly with the error ratio or the mean duration of operations during found.
+func (t *timeline) describeSpanShift(changed anomalyType, found shift, operations []*operationSeries) anomaly {
+	described := t.newAnomaly(changed, found)
+	if !described.exists() {
+		return described
+	}
+	getSum := func(counts summary.SpanCounts) float64 {
+		if changed == spanErrors {
+			return float64(counts.ErrorCount)
+		}
+		return 1000 * float64(counts.DurationMicros)
+	}
+	var expected, actual cell
+	for _, operation := range operations {
+		if changed == spanLatency && !operation.hasBaseline() {
+			continue
+		}
+		var during summary.SpanCounts
+		for index := found.first; index < found.end; index++ {
+			during.Add(&operation.cells[index])
+		}
+		count := float64(during.Count)
+		expected.add(cell{count, count * getSum(operation.totals[baseline]) / float64(max(operation.totals[baseline].Count, 1))})
+		actual.add(cell{count, getSum(during)})
+	}
+	described.Baseline, described.Current = expected.getMean(), actual.getMean()
+	described.Excess = (actual.sum - expected.sum) / getSeconds(described.Times)
+	// A change far below a millisecond is immaterial, whatever its factor.
+	if changed == spanLatency && described.Current < minLatencyNanos {
+		described.Strength *= described.Current / minLatencyNanos
+	}
+	if described.Excess <= 0 || described.Strength < suggestive {
+		return anomaly{}
+	}
+	return described
+}
