@@ -50,6 +50,8 @@ type Options struct {
 	APIKey        string   // An admin key; required if the configuration has a keys file.
 	Environment   []string // Added to the environment of each process.
 	CommandPrefix []string // Precedes each node's command, such as {"taskset", "-c", "0-15"}.
+	// BeforeStart, if set, may change the processes before their first start.
+	BeforeStart func(*Cluster) error
 	// OnExit, if set, is called when a process exits without a call of Kill or Stop.
 	OnExit func(process *Process, err error)
 }
@@ -98,6 +100,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	if err := c.defineProcesses(current); err != nil {
 		return err
+	}
+	if c.options.BeforeStart != nil {
+		if err := c.options.BeforeStart(c); err != nil {
+			return err
+		}
 	}
 	if err := os.Remove(filepath.Join(c.options.Directory, descriptionFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
