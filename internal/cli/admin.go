@@ -17,7 +17,7 @@ func newAdminCommand() *cobra.Command {
 	flags := &connectionFlags{}
 	admin := newGroupCommand("admin", "Create, inspect and change a cluster")
 	flags.registerInteractive(admin)
-	admin.AddCommand(newInitCommand(flags), newDrainCommand(flags), newCreateKeyCommand(flags), &cobra.Command{
+	admin.AddCommand(newInitCommand(flags), newDrainCommand(flags), newCreateKeyCommand(flags), newRestoreCommand(flags), &cobra.Command{
 		Use: "status", Short: "Show nodes, tiers, pins and replication", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			status, err := connection.GetStatus(command.Context())
@@ -27,6 +27,11 @@ func newAdminCommand() *cobra.Command {
 		Use: "compact", Short: "Flush, merge and move all acknowledged data to the tier for its age", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			return flags.printConfirmation(command, connection.Compact(command.Context()), "Compaction is complete.")
+		}),
+	}, &cobra.Command{
+		Use: "backup", Short: "Write a backup of the catalog to the object store now", Args: cobra.NoArgs,
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
+			return flags.printConfirmation(command, connection.BackUpCatalog(command.Context()), "The backup is written.")
 		}),
 	}, &cobra.Command{
 		Use: "remove NODE", Short: "Remove a drained or lost node", Args: cobra.ExactArgs(1),
@@ -64,6 +69,21 @@ func newDrainCommand(flags *connectionFlags) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&isCanceled, "cancel", false, "stop draining")
+	return command
+}
+
+func newRestoreCommand(flags *connectionFlags) *cobra.Command {
+	var clusterID string
+	command := &cobra.Command{
+		Use: "restore", Short: "Recover the cold data of a lost cluster from its catalog backup", Args: cobra.NoArgs,
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
+			result, err := connection.RestoreCatalog(command.Context(), clusterID)
+			return flags.printResult(command, result, err, func() {
+				command.Printf("Restored %d files (%s) of cluster %s.\n", result.Files, formatBytes(result.Bytes), result.ClusterID)
+			})
+		}),
+	}
+	command.Flags().StringVar(&clusterID, "cluster-id", "", "hexadecimal ID of the lost cluster, if the bucket has backups of several")
 	return command
 }
 

@@ -31,7 +31,7 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
 	root.AddCommand(
-		newDevCommand(), newDemoCommand(), newServerCommand(), newObjectStoreCommand(), newLoadgenCommand(),
+		newDevCommand(), newDemoCommand(), newServerCommand(), newAgentCommand(), newObjectStoreCommand(), newLoadgenCommand(),
 		newInvestigateCommand(), newQueryCommand(), newSnapshotCommand(), newAdminCommand(),
 	)
 	root.SetArgs(arguments)
