@@ -97,15 +97,10 @@ func (m *Mover) writeBackup(ctx context.Context) error {
 
 // deleteOrphanFiles deletes the files that the catalog does not know: those written after their reservation expired,
 // and those condemned while this node was lost.
-func (m *Mover) deleteOrphanFiles(ctx context.Context) error {
-	// Each listed copy was reserved before the listing, so the catalog knows it after Sync unless it is an orphan.
-	ids := m.store.disk.listCopies()
-	if err := m.store.catalog.Sync(ctx); err != nil {
-		return err
-	}
+func (m *Mover) deleteOrphanFiles(context.Context) error {
 	state := m.store.catalog.State()
-	for _, id := range ids {
-		if !state.IsCopyKnown(id) {
+	for _, id := range m.store.disk.listCopies() {
+		if state.IsCopyIssued(id) && !state.IsCopyKnown(id) {
 			if err := m.store.disk.remove(id); err != nil {
 				return err
 			}

@@ -33,6 +33,9 @@ func (m *Mover) listLocalCopies() (copies []localCopy) {
 // files are missing, so that the planner replaces them, and deletes the files that the catalog does not know.
 // Call it before the node reports that it is ready.
 func (m *Mover) Reconcile(ctx context.Context) error {
+	if err := m.store.catalog.Sync(ctx); err != nil {
+		return err
+	}
 	if err := m.deleteOrphanFiles(ctx); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -212,6 +213,15 @@ func TestAbandonedAndUnknownFilesAreDeleted(t *testing.T) {
 	c.waitUntil("the unknown file is deleted", func() bool { return c.countStoredCopies() == copyCount+1 })
 	c.advanceTime(catalog.ReservationLifetime)
 	c.waitUntilOnlyLiveCopiesRemain()
+
+	// The local catalog can lag behind the reservation of a copy that another node writes here.
+	unissued := copyIdentity{Copy: math.MaxUint64, SizeBytes: 10}
+	requireSuccess(t, store.disk.writeChunk(unissued, 0, []byte("half")))
+	requireSuccess(t, c.nodes[0].deleteOrphanFiles(t.Context()))
+	if c.countStoredCopies() != 1 {
+		t.Error("a copy whose reservation has not been applied was deleted")
+	}
+	requireSuccess(t, store.disk.remove(unissued.Copy))
 	if usage := store.GetDiskUsage(); usage.UsedBytes != 0 {
 		t.Errorf("used_bytes=%d, expected 0", usage.UsedBytes)
 	}

@@ -63,6 +63,11 @@ func (p *placement) getLoad(node *catalog.Node, addedBytes int64) float64 {
 	return float64(p.usedBytes[node.ID]+addedBytes) / float64(node.Disk.CapacityBytes)
 }
 
+// getTargetLoad is getLoad for a node that is to receive a copy. Its own report also counts uncommitted copies and garbage.
+func (p *placement) getTargetLoad(node *catalog.Node, sizeBytes int64) float64 {
+	return p.getLoad(node, sizeBytes+max(0, node.Disk.UsedBytes-p.usedBytes[node.ID]))
+}
+
 // getFitness ranks a node for a copy beside others: first by having the tier's role, then by being in another zone.
 func (p *placement) getFitness(node *catalog.Node, tier model.Tier, others []catalog.Location) (fitness int) {
 	if node.Roles&getRole(tier) != 0 {
@@ -97,7 +102,7 @@ func (p *placement) chooseNode(request placementRequest, others []catalog.Locati
 	var bestRank int
 	var bestWeight float64
 	for _, node := range p.nodes {
-		load := p.getLoad(node, request.sizeBytes)
+		load := p.getTargetLoad(node, request.sizeBytes)
 		_, holdsCopy := findLocation(others, node.ID)
 		if !node.Up || node.Draining || holdsCopy || load > request.maxLoad || slices.Contains(request.excluded, node.ID) ||
 			(request.requiresRole && node.Roles&getRole(request.tier) == 0) {

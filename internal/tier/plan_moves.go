@@ -15,6 +15,8 @@ const (
 	batchIndexResidency = 10 * time.Minute
 	// Rebalancing fills a node whose load in a tier is below this fraction of the mean.
 	underloadedFraction = 0.75
+	// A part is not rebalanced if it leaves its tier within minRebalancedResidency.
+	minRebalancedResidency = 10 * time.Minute
 )
 
 var coldTargets = []catalog.Location{{Tier: model.Cold}}
@@ -152,6 +154,8 @@ func (p *pass) chooseEviction(node *catalog.Node, entry *catalog.Part) *move {
 // planRebalancing moves copies to nodes with a better role or zone, and to nodes far below their share of a tier.
 func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 	tierPlacement := &placement{nodesByID: p.placement.nodesByID, usedBytes: map[model.NodeID]int64{}}
+	futurePolicy := p.policy
+	futurePolicy.NowNanos += int64(minRebalancedResidency)
 	var candidates []*catalog.Part
 	for _, entry := range diskParts {
 		if entry.GetTier() == tier && entry.IsLive() && entry.Kind == catalog.Rewritten {
@@ -159,7 +163,7 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 				tierPlacement.usedBytes[location.Node] += entry.SizeBytes
 			}
 			// A young part is likely to be merged soon.
-			if len(entry.Locations) == copyCount && p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay {
+			if len(entry.Locations) == copyCount && p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay && futurePolicy.getTier(entry.Times) <= tier {
 				candidates = append(candidates, entry)
 			}
 		}
@@ -202,7 +206,7 @@ func (p *pass) chooseRebalancing(entry *catalog.Part, tierPlacement *placement, 
 			evensLoads := tierPlacement.getLoad(target, 0) < underloadedFraction*meanLoad && tierPlacement.getLoad(source, 0) > meanLoad &&
 				tierPlacement.getLoad(target, entry.SizeBytes) <= tierPlacement.getLoad(source, -entry.SizeBytes)
 			if _, holdsCopy := findLocation(entry.Locations, target.ID); !holdsCopy && (gain > 0 || (gain == 0 && evensLoads)) &&
-				p.placement.getLoad(target, entry.SizeBytes) <= spareFraction && p.running[partKey{id: entry.ID}] == nil {
+				p.placement.getTargetLoad(target, entry.SizeBytes) <= spareFraction && p.running[partKey{id: entry.ID}] == nil {
 				return &move{Part: entry, Kept: others, Targets: []catalog.Location{{Tier: location.Tier, Node: target.ID}}}
 			}
 		}

@@ -35,8 +35,8 @@ type pinSet struct {
 // TestPinOnEveryEpoch pins every epoch, with disks that cannot hold the pinned parts, and repeats queries and
 // investigations under random pins. No read may fail or change, and no disk may exceed its capacity.
 func TestPinOnEveryEpoch(t *testing.T) {
-	// The pinned parts grow with the hold time. The floor leaves room for the copies that are in transit.
-	capacityBytes := int64(1<<20 + 8<<10*holdFlag.Seconds())
+	// The pins keep about 90 KB per second of the hold time, and two copies of that exceed the five disks.
+	capacityBytes := int64(24_000 * holdFlag.Seconds())
 	configuration := fmt.Sprintf("tiers: {hot: 1h, warm: 2h, merge_delay: 2s}\ncluster: {flush_interval: 2s}\nnode: {disk_capacity_bytes: %d}\n", capacityBytes)
 	h := startHarness(t, configuration, loadgen.Config{Seed: 2, ServiceCount: 4, HostCount: 12, SpansPerSecond: 200, LogsPerSecond: 750, SeriesPerHost: 100})
 	stopLoad := h.startLoad()
