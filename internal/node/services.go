@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/backupapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
+	"github.com/epochstore/epochstore/internal/api/promapi"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/auth"
@@ -16,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tier"
@@ -107,6 +109,7 @@ func (n *node) registerInterfaces(router *api.Router) {
 	otlpapi.Register(router, n.ingest)
 	coverageapi.Register(router, n.coverage)
 	queryapi.Register(router, n.queries)
+	promapi.Register(router, promquery.NewEngine(n.queries, promquery.Options{Registerer: n.registry}))
 	if n.backups != nil {
 		backupapi.Register(router, n.backups)
 	}
