@@ -1,0 +1,109 @@
+//go:build linux
+
+// Package fault injects faults into a cluster of real processes under load, and checks the history of its clients.
+package fault
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/test/fault/history"
+	"github.com/epochstore/epochstore/test/fault/workload"
+)
+
+// seedsPerCycle consecutive seeds together run every fault, with the default of -faults.
+const seedsPerCycle = 4
+
+var (
+	firstSeed  = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
+	seedCount  = flag.Uint64("seeds", seedsPerCycle, "number of seeds of TestRandomFaults")
+	faultCount = flag.Int("faults", (len(faults)+seedsPerCycle-1)/seedsPerCycle, "number of faults in each seed")
+	onlyFaults = flag.String("only", "", "comma-separated names of the faults to use (default: all)")
+	failover   = flag.Bool("failover", false, "run TestFailoverTime, which needs an otherwise idle machine")
+
+	executable string
+)
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "epochstore-fault-build-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		executable, err = buildExecutable(directory)
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+// createSchedule returns the faults of a seed.
+func createSchedule(seed uint64) (schedule []fault) {
+	candidates := slices.DeleteFunc(slices.Clone(faults), func(candidate fault) bool {
+		return *onlyFaults != "" && !slices.Contains(strings.Split(*onlyFaults, ","), candidate.name)
+	})
+	order := rand.New(rand.NewPCG(seed/seedsPerCycle, 1)).Perm(len(candidates))
+	for index := range *faultCount {
+		schedule = append(schedule, candidates[order[(int(seed%seedsPerCycle)**faultCount+index)%len(order)]])
+	}
+	return schedule
+}
+
+// runFault returns when the cluster has recovered from the fault.
+func (c *cluster) runFault(injected fault, nodes []*node) {
+	start, description := c.recorder.GetElapsed(), injected.name+" "+nodes[0].Name
+	c.t.Logf("%.1fs: %s", start.Seconds(), description)
+	injected.inject(c, nodes)
+	c.waitUntilHealthy()
+	c.recorder.Record(history.Event{Start: start, Fault: &history.Fault{Description: description}})
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, workload.Options{Seed: seed})
+			time.Sleep(8 * time.Second) // The first fault finds flushed and merged parts.
+			for _, injected := range createSchedule(seed) {
+				nodes := slices.Clone(c.nodes)
+				c.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+				c.runFault(injected, nodes)
+			}
+			c.checkHistory()
+		})
+	}
+}
+
+// TestFailoverTime kills each node in turn and checks the recovery times of docs/guarantees.md.
+func TestFailoverTime(t *testing.T) {
+	if !*failover {
+		t.Skip("it measures time, so it runs only with -failover")
+	}
+	c := startCluster(t, workload.Options{SourceCount: 60, BatchInterval: 100 * time.Millisecond})
+	time.Sleep(20 * time.Second)
+	for _, member := range c.nodes {
+		c.runFault(fault{"kill", func(c *cluster, nodes []*node) {
+			c.restart(func() { time.Sleep(maxStaleness + 2*time.Second) }, nodes[0])
+		}}, []*node{member})
+		time.Sleep(maxStaleness + 5*time.Second) // Leaderships return to the node.
+	}
+	report := c.checkHistory()
+	for _, target := range []struct {
+		name            string
+		actual, maximum time.Duration
+	}{
+		{"slowest acknowledgement", report.Acknowledgements.GetQuantile(1), 3 * time.Second},
+		{"slowest pinned read", report.Reads.GetQuantile(1), 5 * time.Second},
+		{"highest staleness", report.Staleness.GetQuantile(1), maxStaleness},
+		{"staleness p99 without faults", report.NormalStaleness.GetQuantile(0.99), 2 * time.Second},
+	} {
+		if target.actual > target.maximum {
+			t.Errorf("%s=%s, expected at most %s", target.name, target.actual, target.maximum)
+		}
+	}
+}

@@ -1,0 +1,257 @@
+//go:build linux
+
+package fault
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+)
+
+// fault injects one fault, whose main target is nodes[0], and ends it. nodes is all members in random order.
+type fault struct {
+	name   string
+	inject func(c *cluster, nodes []*node)
+}
+
+var faults = []fault{
+	{"kill", func(c *cluster, nodes []*node) { c.restart(c.holdFault, nodes[0]) }},
+	{"kill_two", func(c *cluster, nodes []*node) { c.restart(c.holdFault, nodes[:2]...) }},
+	{"kill_all", func(c *cluster, nodes []*node) { c.restart(func() {}, nodes...) }},
+	{"kill_all_and_lose_one", injectClusterKillWithLoss},
+	{"rolling_restart", injectRollingRestart},
+	{"pause", injectPause},
+	{"isolate", func(c *cluster, nodes []*node) { c.partition(nodes[:1], nodes[1:], true) }},
+	{"split", func(c *cluster, nodes []*node) { c.partition(nodes[:2], nodes[2:], true) }},
+	{"bridge", func(c *cluster, nodes []*node) { c.partition(nodes[:2], nodes[3:], true) }},
+	{"block_outgoing", func(c *cluster, nodes []*node) { c.partition(nodes[:1], nodes[1:], false) }},
+	{"block_incoming", func(c *cluster, nodes []*node) { c.partition(nodes[1:], nodes[:1], false) }},
+	{"random_links_and_kill", injectRandomLinksAndKill},
+	{"wipe_disk", func(c *cluster, nodes []*node) {
+		c.restart(func() { c.require(os.RemoveAll(nodes[0].DataDirectory)) }, nodes[0])
+	}},
+	{"roll_back_disk", injectRollback},
+	{"corrupt_parts", injectPartCorruption},
+	{"corrupt_log", func(c *cluster, nodes []*node) {
+		c.restart(func() { c.corruptFile(selectElement(c, c.listFiles(nodes[0], "raft", "*.wal"))) }, nodes[0])
+	}},
+	{"tear_log", injectTornLog},
+	{"fail_fsync", injectSyncFailure},
+	{"fill_disk", func(c *cluster, nodes []*node) {
+		c.holdSystemFaults(systemFaults{writeError: syscall.ENOSPC}, nodes[:1+c.random.IntN(len(nodes))])
+	}},
+	{"advance_clock", func(c *cluster, nodes []*node) { injectClockJump(c, nodes, 1) }},
+	{"rewind_clock", func(c *cluster, nodes []*node) { injectClockJump(c, nodes, -1) }},
+	{"kill_object_store", func(c *cluster, _ []*node) {
+		c.objectStore.Kill()
+		c.holdFault()
+		c.require(c.objectStore.Start())
+	}},
+	{"pause_object_store", func(c *cluster, _ []*node) {
+		c.objectStore.SendSignal(syscall.SIGSTOP)
+		c.holdFault()
+		c.objectStore.SendSignal(syscall.SIGCONT)
+	}},
+	{"add_and_drain", injectReplacement},
+}
+
+func selectElement[Element any](c *cluster, elements []Element) Element {
+	return elements[c.random.IntN(len(elements))]
+}
+
+// holdFault waits 1 to 9 s, so a fault may end before an election or after the replacement delay.
+func (c *cluster) holdFault() {
+	time.Sleep(time.Second + time.Duration(c.random.Int64N(int64(8*time.Second))))
+}
+
+// restart kills nodes at the same instant, and calls whileStopped before it starts them.
+func (c *cluster) restart(whileStopped func(), nodes ...*node) {
+	for _, member := range nodes {
+		member.SendSignal(syscall.SIGSTOP)
+	}
+	for _, member := range nodes {
+		member.Kill()
+	}
+	whileStopped()
+	for _, member := range nodes {
+		c.require(member.Start())
+	}
+}
+
+func (c *cluster) partition(callers, callees []*node, isSymmetric bool) {
+	for _, caller := range callers {
+		for _, callee := range callees {
+			if c.network.Cut(caller.proxyAddress, callee.proxyAddress); isSymmetric {
+				c.network.Cut(callee.proxyAddress, caller.proxyAddress)
+			}
+		}
+	}
+	c.holdFault()
+	c.network.Heal()
+}
+
+func (c *cluster) holdSystemFaults(injected systemFaults, nodes []*node) {
+	c.t.Logf("%+v on %d nodes", injected, len(nodes))
+	for _, member := range nodes {
+		c.setSystemFaults(member, injected)
+	}
+	c.holdFault()
+	for _, member := range nodes {
+		c.setSystemFaults(member, systemFaults{})
+	}
+}
+
+func injectClusterKillWithLoss(c *cluster, nodes []*node) {
+	nodes[0].SendSignal(syscall.SIGSTOP)
+	c.restart(nodes[0].Kill, nodes[1:]...)
+	c.addNode(nodes[0])
+	c.removeNode(nodes[0])
+}
+
+func injectRollingRestart(c *cluster, nodes []*node) {
+	for _, member := range nodes {
+		member.Stop(recoveryTimeout)
+		c.require(member.Start())
+		c.waitUntil(member.Name+" is ready", 1, func(ctx context.Context) error {
+			_, err := c.getStatus(ctx, member)
+			return err
+		})
+	}
+}
+
+func injectPause(c *cluster, nodes []*node) {
+	nodes[0].SendSignal(syscall.SIGSTOP)
+	c.holdFault()
+	nodes[0].SendSignal(syscall.SIGCONT)
+}
+
+func injectRandomLinksAndKill(c *cluster, nodes []*node) {
+	for range 2 * len(nodes) {
+		c.network.Cut(selectElement(c, nodes).proxyAddress, selectElement(c, nodes).proxyAddress)
+	}
+	c.restart(c.holdFault, nodes[0])
+	c.holdFault()
+	c.network.Heal()
+}
+
+func injectRollback(c *cluster, nodes []*node) {
+	target := nodes[0]
+	oldCopy := target.DataDirectory + ".copy"
+	c.restart(func() { c.require(os.CopyFS(oldCopy, os.DirFS(target.DataDirectory))) }, target)
+	time.Sleep(selectElement(c, []time.Duration{100 * time.Millisecond, time.Second, 6 * time.Second}))
+	c.restart(func() {
+		c.require(os.RemoveAll(target.DataDirectory))
+		c.require(os.Rename(oldCopy, target.DataDirectory))
+	}, target)
+}
+
+// listFiles returns the matching files in a directory of a node, in lexical order.
+func (c *cluster) listFiles(member *node, directory, pattern string) (paths []string) {
+	_ = filepath.WalkDir(filepath.Join(member.DataDirectory, directory), func(path string, entry fs.DirEntry, err error) error {
+		if isMatch, _ := filepath.Match(pattern, filepath.Base(path)); err == nil && isMatch && !entry.IsDir() {
+			paths = append(paths, path)
+		}
+		return nil // A running node may delete a file during the walk.
+	})
+	return paths
+}
+
+// corruptFile inverts one byte and returns the new contents, or nil if the file is empty or gone.
+func (c *cluster) corruptFile(path string) []byte {
+	fraction := c.random.Float64()
+	contents, _ := os.ReadFile(path)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	if len(contents) == 0 {
+		return nil
+	}
+	offset := int(fraction * float64(len(contents)))
+	contents[offset] ^= 0xff
+	_, err = file.WriteAt(contents[offset:offset+1], int64(offset))
+	c.require(err)
+	return contents
+}
+
+// injectPartCorruption damages every part file of a running node, and waits until all are repaired or deleted.
+func injectPartCorruption(c *cluster, nodes []*node) {
+	damaged := map[string][]byte{}
+	for _, path := range c.listFiles(nodes[0], "parts", "*") {
+		damaged[path] = c.corruptFile(path)
+	}
+	c.t.Logf("corrupted file_count=%d", len(damaged))
+	c.waitUntil("the corrupt files are gone", 1, func(context.Context) error {
+		for path, contents := range damaged {
+			if current, err := os.ReadFile(path); err == nil && contents != nil && bytes.Equal(current, contents) {
+				return fmt.Errorf("file=%s is still corrupt", path)
+			}
+		}
+		return nil
+	})
+}
+
+// injectTornLog leaves either the garbage of an incomplete write, or a last batch that lacks its final sector.
+func injectTornLog(c *cluster, nodes []*node) {
+	c.restart(func() {
+		path := slices.Max(c.listFiles(nodes[0], "raft", "*.wal"))
+		contents, err := os.ReadFile(path)
+		c.require(err)
+		if c.random.IntN(2) == 0 {
+			contents = append(contents, bytes.Repeat([]byte{0xa5}, 700)...)
+		} else {
+			contents = contents[:max(0, len(contents)-512)]
+		}
+		c.require(os.WriteFile(path, contents, 0o600))
+	}, nodes[0])
+}
+
+// injectSyncFailure lets the node exit, and then restarts it as a supervisor would.
+func injectSyncFailure(c *cluster, nodes []*node) {
+	target := nodes[0]
+	target.mayExit.Store(true)
+	c.holdSystemFaults(systemFaults{syncError: syscall.EIO}, nodes[:1])
+	c.waitUntil(target.Name+" is ready", stablePollCount, func(ctx context.Context) error {
+		if !target.IsRunning() {
+			c.require(target.Start())
+		}
+		_, err := c.getStatus(ctx, target)
+		return err
+	})
+	target.mayExit.Store(false)
+}
+
+// injectClockJump exceeds, in turn, the replacement delay, the lease and the retention. It affects one node or all.
+func injectClockJump(c *cluster, nodes []*node, direction time.Duration) {
+	offset := selectElement(c, []time.Duration{time.Minute, 3 * time.Hour, 500 * 24 * time.Hour})
+	c.holdSystemFaults(systemFaults{clockOffset: direction * offset}, selectElement(c, [][]*node{nodes[:1], nodes}))
+}
+
+func injectReplacement(c *cluster, nodes []*node) {
+	target := nodes[0]
+	c.addNode(target)
+	c.waitUntil(target.Name+" is drained", stablePollCount, func(ctx context.Context) error {
+		status, err := c.getStatus(ctx, nodes[1])
+		index := slices.IndexFunc(status.Nodes, func(other client.NodeStatus) bool { return other.Name == target.Name })
+		if err != nil || index < 0 {
+			return fmt.Errorf("no status of %s: %w", target.Name, err)
+		}
+		if !status.Nodes[index].Draining {
+			err = c.callNode(nodes[1], func(connection *client.Client) error { return connection.SetDraining(ctx, target.Name, true) })
+		}
+		if current := status.Nodes[index]; err == nil && (!current.Draining || current.Replicas > 0 || current.PartCopies > 0) {
+			err = fmt.Errorf("it has status %+v", current)
+		}
+		return err
+	})
+	c.removeNode(target)
+}
