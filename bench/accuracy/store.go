@@ -93,7 +93,7 @@ func (m *memoryStore) investigate(ctx context.Context, request investigate.Reque
 		}
 	}
 	queries := query.NewMemoryEngine(blocks)
-	snapshot := catalog.Snapshot{ID: "memory", Tenant: memoryTenant, Epoch: &catalog.Epoch{Number: 1, SealedAt: time.Now().UnixNano()}}
+	snapshot := catalog.Snapshot{ID: "memory", Tenant: memoryTenant, Epoch: &catalog.Epoch{Number: 1, SealedAt: time.Now().UnixNano(), OldestUnflushed: []int64{0}}}
 	result, err := investigate.NewEngine(investigate.EngineOptions{Queries: queries, GetCoverage: m.getCoverage}).Analyze(ctx, snapshot, request)
 	if err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package investigate
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -53,18 +52,11 @@ type spanSet struct {
 }
 
 // sampleTraces returns a filter that selects about share of all traces, or none if share is at least 1.
-// It uses the last byte of the ID, because some generators put a time or zeros in the first ones.
 func sampleTraces(share float64) []query.Filter {
 	if share >= 1 {
 		return nil
 	}
-	const hexDigits = "0123456789abcdef"
-	digitCount, suffix := share*16, ""
-	for digitCount < 2 && len(suffix) < 6 {
-		digitCount, suffix = digitCount*16, suffix+"7"
-	}
-	pattern := fmt.Sprintf("[%s]%s$", hexDigits[:min(max(int(digitCount), 1), 16)], suffix)
-	return []query.Filter{{Field: "trace_id", Op: query.OpRegex, Value: pattern}}
+	return []query.Filter{{Field: "trace_id", Op: query.OpSample, Value: share}}
 }
 
 // scanSpans reads and links spans. extraColumns are read in addition to those that spanSet needs.
