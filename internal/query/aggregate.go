@@ -42,39 +42,43 @@ func splitByMinute(times model.TimeRange) []model.TimeRange {
 }
 
 // listGroups returns a page of an aggregate query. A query about particular services is computed and cached by
-// minute, so that the overlapping windows of concurrent investigations share their scans.
+// minute, so that the overlapping windows of concurrent investigations share their scans. In any other, each node keeps
+// only its own first groups of the page, which include its share of every group on the page.
 func (c *coordinator) listGroups(ctx context.Context, times model.TimeRange, requested page) (rows []Row, nextKey []byte, err error) {
 	units, err := c.planUnits(ctx, c.program.buildSelector(c.tenant, times))
 	if err != nil {
 		return nil, nil, err
 	}
-	ranges := []model.TimeRange{times}
-	if len(c.program.services) > 0 && uint64(times.End-times.Start) <= uint64(maxSplitMinutes*summary.MinuteNanos) {
-		ranges = splitByMinute(times)
+	ranges, retained := []model.TimeRange{times}, requested
+	if c.program.aggregation.IsWildcard() {
+		retained = page{}
 	}
-	keys := make([]resultKey, len(ranges))
+	if len(c.program.services) > 0 && uint64(times.End-times.Start) <= uint64(maxSplitMinutes*summary.MinuteNanos) {
+		ranges, retained = splitByMinute(times), page{}
+	}
+	keys, computation := make([]resultKey, len(ranges)), retained.hashComputation(c.program)
 	for index, hash := range hashUnits(units, ranges) {
-		keys[index] = resultKey{kind: taskAggregate, tenant: c.tenant, computation: c.program.hash, times: ranges[index], units: hash}
+		keys[index] = resultKey{kind: taskAggregate, tenant: c.tenant, computation: computation, times: ranges[index], units: hash}
 	}
 	partials, err := c.engine.results.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[[]byte], error) {
-		return c.fetchPartials(ctx, units, pickElements(ranges, indexes))
+		return c.fetchPartials(ctx, units, pickElements(ranges, indexes), retained)
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	table := newAccountedTable(c.program, []model.TimeRange{times}, c.memory)
+	table := newAccountedTable(c.program, []model.TimeRange{times}, retained, c.memory)
 	for _, partial := range partials {
 		if err := table.merge(0, partial); err != nil {
 			return nil, nil, err
 		}
 	}
-	rows, nextKey = table.ListRows(requested.AfterKey, requested.Limit, requested.Descending)
+	rows, nextKey = table.ListRows(requested.Page)
 	return rows, nextKey, nil
 }
 
 // fetchPartials returns the partial result of each range.
-func (c *coordinator) fetchPartials(ctx context.Context, units []unit, ranges []model.TimeRange) ([]cache.Sized[[]byte], error) {
-	responses, err := c.dispatch(ctx, task{Kind: taskAggregate, Units: selectUnits(units, ranges), Ranges: ranges})
+func (c *coordinator) fetchPartials(ctx context.Context, units []unit, ranges []model.TimeRange, retained page) ([]cache.Sized[[]byte], error) {
+	responses, err := c.dispatch(ctx, task{Kind: taskAggregate, Units: selectUnits(units, ranges), Ranges: ranges, Page: retained})
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +95,7 @@ func (c *coordinator) fetchPartials(ctx context.Context, units []unit, ranges []
 	if len(ranges) == 1 {
 		return attachSizes([][]byte{slices.Concat(pieces[0]...)}), nil // The caller merges it next.
 	}
-	partials, err := mergePartials(c.program, ranges, pieces, c.memory)
+	partials, err := mergePartials(c.program, ranges, retained, pieces, c.memory)
 	return attachSizes(partials), err
 }
 
@@ -104,9 +108,9 @@ func attachSizes(values [][]byte) []cache.Sized[[]byte] {
 }
 
 // mergePartials returns, for each range, one partial result that combines its pieces.
-func mergePartials(p *program, ranges []model.TimeRange, pieces [][][]byte, memory *memoryAccount) ([][]byte, error) {
+func mergePartials(p *program, ranges []model.TimeRange, retained page, pieces [][][]byte, memory *memoryAccount) ([][]byte, error) {
 	partials := make([][]byte, len(ranges))
-	table := newAccountedTable(p, ranges, memory)
+	table := newAccountedTable(p, ranges, retained, memory)
 	defer table.release()
 	for rangeIndex := range ranges {
 		if len(pieces[rangeIndex]) == 1 {
@@ -130,8 +134,8 @@ type accountedTable struct {
 	reservedBytes int64
 }
 
-func newAccountedTable(p *program, ranges []model.TimeRange, memory *memoryAccount) *accountedTable {
-	return &accountedTable{Table: kernel.NewTable(p.aggregation, ranges), memory: memory}
+func newAccountedTable(p *program, ranges []model.TimeRange, retained page, memory *memoryAccount) *accountedTable {
+	return &accountedTable{Table: kernel.NewTable(p.aggregation, ranges, retained.Page), memory: memory}
 }
 
 func (t *accountedTable) updateReservation() error {
@@ -171,7 +175,7 @@ func (w *worker) aggregate(ctx context.Context) ([]byte, error) {
 	}
 	var payload []byte
 	err = w.engine.scheduler.run(ctx, w.Tenant, func() error {
-		partials, err := mergePartials(w.program, w.Ranges, pieces, w.memory)
+		partials, err := mergePartials(w.program, w.Ranges, w.Page, pieces, w.memory)
 		for _, partial := range partials {
 			payload = wire.AppendBytes(payload, partial)
 		}
@@ -183,10 +187,10 @@ func (w *worker) aggregate(ctx context.Context) ([]byte, error) {
 // getUnitPartials returns the partial result of u for each range. A range is clipped to the unit in its cache key,
 // so that all windows which contain the unit share one entry.
 func (w *worker) getUnitPartials(ctx context.Context, u *unit, ranges []model.TimeRange) ([][]byte, error) {
-	keys := make([]resultKey, len(ranges))
+	keys, computation := make([]resultKey, len(ranges)), w.Page.hashComputation(w.program)
 	for index := range ranges {
 		keys[index] = resultKey{
-			kind: taskAggregate, tenant: w.Tenant, computation: w.program.hash, times: ranges[index].Intersect(u.Times), isWorker: true,
+			kind: taskAggregate, tenant: w.Tenant, computation: computation, times: ranges[index].Intersect(u.Times), isWorker: true,
 		}
 		keys[index].units.add(u)
 	}
@@ -212,7 +216,7 @@ func (w *worker) aggregateUnit(ctx context.Context, u *unit, ranges []model.Time
 		select {
 		case table = <-idleTables:
 		default:
-			table = newAccountedTable(w.program, ranges, w.memory)
+			table = newAccountedTable(w.program, ranges, w.Page, w.memory)
 		}
 		defer func() { idleTables <- table }()
 		table.Add(evaluator, source, rows)

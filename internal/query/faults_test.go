@@ -185,3 +185,18 @@ func TestSchedulerAlternatesTenants(t *testing.T) {
 		}
 	})
 }
+
+func TestPagesOfManyGroupsHaveCompleteCounts(t *testing.T) {
+	const rowsPerBatch, groupCount = 2000, 6000
+	c, snapshot := newLoadedCluster(t, Options{}, rowsPerBatch, func(number int) blocktest.Row {
+		return blocktest.Row{"time": number, "attr.id": number * 7 % groupCount}
+	})
+	request := countRequest
+	request.GroupBy, request.Limit, request.Order = []string{"attr.id"}, 20, OrderDescending
+	rows := readAllPages(t, []*Engine{c.nodes[0].engine}, c.random, snapshot, request)
+	for index, row := range rows {
+		if expected := int64(groupCount - 1 - index); len(rows) != groupCount || row.Group[0] != expected || row.Values[0] != loadedBatchCount*rowsPerBatch/groupCount {
+			t.Fatalf("row %d of %d is %s, expected group=%d with all of its rows", index, len(rows), row.JSON, expected)
+		}
+	}
+}

@@ -40,26 +40,18 @@ func (p *page) restrictRanks(times model.TimeRange, first, last int64) model.Tim
 }
 
 // firstRanks retains the lowest ranks that it is given.
-type firstRanks struct {
-	limit     int
-	selection *kernel.Selection[int64]
-	last      int64 // No row with a greater rank is among the first limit.
+type firstRanks struct{ *kernel.Selection[int64] }
+
+func newFirstRanks(limit int) firstRanks {
+	return firstRanks{kernel.NewSelection(limit, cmp.Compare[int64])}
 }
 
-func newFirstRanks(limit int) *firstRanks {
-	return &firstRanks{limit: limit, selection: kernel.NewSelection(limit, cmp.Compare[int64]), last: math.MaxInt64}
-}
-
-func (f *firstRanks) add(ranks []int64) {
-	for _, rank := range ranks {
-		f.selection.Add(rank)
+// getLast returns a rank that none of the first rows exceeds. It is exact after List.
+func (f firstRanks) getLast() int64 {
+	if last, found := f.GetBound(); found {
+		return last
 	}
-	if len(ranks) == 0 {
-		return
-	}
-	if sorted := f.selection.ListSorted(); len(sorted) == f.limit {
-		f.last = sorted[f.limit-1]
-	}
+	return math.MaxInt64
 }
 
 // blockMatch is a chunk that has a selected row.
@@ -88,11 +80,9 @@ func (c *coordinator) narrowToFirstRows(ctx context.Context, times model.TimeRan
 		}
 		for _, received := range responses {
 			reader := wire.NewReader(received.payload)
-			receivedRanks := make([]int64, reader.ReadCount())
-			for index := range receivedRanks {
-				receivedRanks[index] = int64(reader.ReadUint64())
+			for range reader.ReadCount() {
+				ranks.Add(int64(reader.ReadUint64()))
 			}
-			ranks.add(receivedRanks)
 			for len(reader.Remaining()) > 0 {
 				matches = append(matches, blockMatch{len(matchedUnits) + int(reader.ReadUvarint()), int(reader.ReadUvarint()), reader.ReadVarint()})
 			}
@@ -101,12 +91,13 @@ func (c *coordinator) narrowToFirstRows(ctx context.Context, times model.TimeRan
 			}
 			matchedUnits = append(matchedUnits, received.units...)
 		}
-		times = requested.restrictRanks(times, math.MinInt64, ranks.last)
+		ranks.List()
+		times = requested.restrictRanks(times, math.MinInt64, ranks.getLast())
 		units = selectUnits(units[len(batch):], []model.TimeRange{times})
 	}
-	firstRank := ranks.last
+	firstRank := ranks.getLast()
 	for _, match := range matches {
-		if match.firstRank <= ranks.last {
+		if match.firstRank <= ranks.getLast() {
 			firstRank = min(firstRank, match.firstRank)
 			matchedUnits[match.unitIndex].Blocks = append(matchedUnits[match.unitIndex].Blocks, match.blockIndex)
 		}
@@ -117,7 +108,7 @@ func (c *coordinator) narrowToFirstRows(ctx context.Context, times model.TimeRan
 			matchedUnits[index].Blocks = nil // The chunks of a log range differ between replicas.
 		}
 	}
-	return requested.restrictRanks(times, firstRank, ranks.last), matchedUnits, nil
+	return requested.restrictRanks(times, firstRank, ranks.getLast()), matchedUnits, nil
 }
 
 // findFirstTimes answers taskFindFirstTimes with the lowest Page.Limit ranks and the chunks that can hold those rows.
@@ -132,7 +123,7 @@ func (w *worker) findFirstTimes(ctx context.Context) ([]byte, error) {
 	ranks := newFirstRanks(w.Page.Limit)
 	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
 		mutex.Lock()
-		times := w.Page.restrictRanks(w.Ranges[0], math.MinInt64, ranks.last)
+		times := w.Page.restrictRanks(w.Ranges[0], math.MinInt64, ranks.getLast())
 		mutex.Unlock()
 		if !times.Overlaps(c.times) {
 			return nil
@@ -145,16 +136,17 @@ func (w *worker) findFirstTimes(ctx context.Context) ([]byte, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		matches = append(matches, blockMatch{c.unitIndex, c.blockIndex, firstRank})
-		ranks.add(chunkRanks)
+		for _, rank := range chunkRanks {
+			ranks.Add(rank)
+		}
 		return nil
 	})
-	sorted := ranks.selection.ListSorted()
-	payload := binary.AppendUvarint(nil, uint64(len(sorted)))
-	for _, rank := range sorted {
+	payload := binary.AppendUvarint(nil, uint64(len(ranks.List())))
+	for _, rank := range ranks.List() {
 		payload = binary.LittleEndian.AppendUint64(payload, uint64(rank))
 	}
 	for _, match := range matches {
-		if match.firstRank <= ranks.last {
+		if match.firstRank <= ranks.getLast() {
 			payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(match.unitIndex)), uint64(match.blockIndex))
 			payload = binary.AppendVarint(payload, match.firstRank)
 		}
@@ -164,7 +156,7 @@ func (w *worker) findFirstTimes(ctx context.Context) ([]byte, error) {
 
 // selectFirstRanks returns the lowest rank of rows, and the lowest p.Limit ranks that count toward the limit.
 func (p *page) selectFirstRanks(times []int64, rows []uint32) (firstRank int64, counted []int64) {
-	selection := kernel.NewSelection(p.Limit, cmp.Compare[int64])
+	selection := newFirstRanks(p.Limit)
 	firstRank = math.MaxInt64
 	for position := range rows {
 		// Times mostly ascend with rows. In the order of the listing, most rows are rejected by one comparison.
@@ -177,5 +169,5 @@ func (p *page) selectFirstRanks(times []int64, rows []uint32) (firstRank int64, 
 			selection.Add(p.toRank(timeNanos))
 		}
 	}
-	return firstRank, selection.ListSorted()
+	return firstRank, selection.List()
 }

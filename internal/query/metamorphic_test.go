@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/summary"
 )
 
@@ -130,7 +131,7 @@ func checkScan(t *testing.T, c *testCluster, sealed sealedRows, request Request)
 		return nil
 	})
 	rows := selectReference(sealed.rows[request.Signal], request)
-	requested := page{Descending: scan.Descending}
+	requested := page{Page: kernel.Page{Descending: scan.Descending}}
 	getRank := func(row blocktest.Row) int64 { return requested.toRank(row["time"].(int64)) }
 	if slices.SortFunc(rows, func(a, b blocktest.Row) int { return int(getRank(a) - getRank(b)) }); scan.Limit > 0 && len(rows) > scan.Limit {
 		lastRank := getRank(rows[scan.Limit-1])

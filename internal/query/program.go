@@ -218,12 +218,18 @@ func convertLiteral(value any) (literal block.Value, ok bool) {
 
 // page is the position and size of the requested rows within the whole result.
 type page struct {
-	Limit      int
-	Descending bool
-	AfterKey   []byte // The group or record key of the last row of the previous page.
-	SkipCount  int    // The number of records with AfterKey on previous pages.
+	kernel.Page
+	SkipCount int // The number of records with AfterKey on previous pages.
 }
 
 func newPage(request *Request) page {
-	return page{Limit: cmp.Or(request.Limit, DefaultLimit), Descending: request.Order == OrderDescending}
+	return page{Page: kernel.Page{Limit: cmp.Or(request.Limit, DefaultLimit), Descending: request.Order == OrderDescending}}
+}
+
+// hashComputation identifies the rows of the page within the result of compiled.
+func (p *page) hashComputation(compiled *program) xxh3.Uint128 {
+	if p.Limit == 0 {
+		return compiled.hash
+	}
+	return xxh3.Hash128(append(wire.Marshal(p), compiled.encoded...))
 }

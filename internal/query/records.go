@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -20,16 +18,9 @@ type record struct {
 	encoded []byte
 }
 
-func (p *page) compareKeys(a, b []byte) int {
-	if p.Descending {
-		return bytes.Compare(b, a)
-	}
-	return bytes.Compare(a, b)
-}
-
 // newRecordSelection has room for the page and for the records of previous pages that are identical to its first.
 func (p *page) newRecordSelection() *kernel.Selection[record] {
-	return kernel.NewSelection(p.Limit+p.SkipCount, func(a, b record) int { return p.compareKeys(a.key, b.key) })
+	return kernel.NewSelection(p.Limit+p.SkipCount, func(a, b record) int { return p.CompareKeys(a.key, b.key) })
 }
 
 func encodeRecords(records []record) []byte {
@@ -102,7 +93,7 @@ func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, r
 	}
 	ranges := []model.TimeRange{times}
 	key := resultKey{
-		kind: taskListRecords, tenant: c.tenant, computation: xxh3.Hash128(append(wire.Marshal(requested), c.program.encoded...)),
+		kind: taskListRecords, tenant: c.tenant, computation: requested.hashComputation(c.program),
 		times: times, units: hashUnits(units, ranges)[0],
 	}
 	return c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
@@ -141,11 +132,11 @@ func (w *worker) listRecords(ctx context.Context) ([]byte, error) {
 		}
 		return w.memory.reserve(retainedBytes)
 	})
-	return encodeRecords(selection.ListSorted()), err
+	return encodeRecords(selection.List()), err
 }
 
 func (w *worker) isAtOrAfterCursor(key, cursorKey []byte) bool {
-	return len(cursorKey) == 0 || w.Page.compareKeys(key, cursorKey) >= 0
+	return len(cursorKey) == 0 || w.Page.CompareKeys(key, cursorKey) >= 0
 }
 
 // buildRecords returns the records of a chunk that can be on the page.
@@ -182,7 +173,7 @@ func (w *worker) keepFirstKeys(ctx context.Context, evaluator *kernel.Evaluator,
 		cursorPrefix = kernel.GetKeyPrefix(w.Page.AfterKey)
 	}
 	prefixes := evaluator.BuildKeyPrefixes(source, rows)
-	selection := kernel.NewSelection(w.Page.Limit, w.Page.compareKeys)
+	selection := kernel.NewSelection(w.Page.Limit, w.Page.CompareKeys)
 	for position := range uint32(len(rows)) {
 		if prefix := prefixes.Get(position); w.isAtOrAfterCursor(prefix, cursorPrefix) && !bytes.Equal(prefix, cursorPrefix) {
 			selection.Add(prefix)
@@ -191,7 +182,7 @@ func (w *worker) keepFirstKeys(ctx context.Context, evaluator *kernel.Evaluator,
 	first, kept := selection.ListSorted(), rows[:0]
 	for position, row := range rows {
 		prefix := prefixes.Get(uint32(position))
-		if w.isAtOrAfterCursor(prefix, cursorPrefix) && (len(first) < w.Page.Limit || w.Page.compareKeys(prefix, first[len(first)-1]) <= 0) {
+		if w.isAtOrAfterCursor(prefix, cursorPrefix) && (len(first) < w.Page.Limit || w.Page.CompareKeys(prefix, first[len(first)-1]) <= 0) {
 			kept = append(kept, row)
 		}
 	}

@@ -42,7 +42,7 @@ func (e *Engine) Scan(ctx context.Context, snapshot catalog.Snapshot, request Sc
 	times := request.Times
 	units, err := c.planUnits(ctx, compiled.buildSelector(snapshot.Tenant, times))
 	if err == nil && request.Limit > 0 {
-		times, units, err = c.narrowToFirstRows(ctx, times, units, page{Limit: request.Limit, Descending: request.Descending})
+		times, units, err = c.narrowToFirstRows(ctx, times, units, page{Page: kernel.Page{Limit: request.Limit, Descending: request.Descending}})
 	}
 	for err == nil && len(units) > 0 {
 		batch := units[:min(len(units), scanBatchUnits)]

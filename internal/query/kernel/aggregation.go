@@ -70,7 +70,7 @@ func CompileAggregation(signal model.Signal, grouping Grouping) (*Aggregation, e
 		}
 		a.dimensions = append(a.dimensions, dimension)
 	}
-	if a.isWildcard() && (len(a.dimensions) > 0 || grouping.StepNanos > 0) {
+	if a.IsWildcard() && (len(a.dimensions) > 0 || grouping.StepNanos > 0) {
 		return nil, model.Errorf(model.CodeInvalidArgument, "group_by=%q has a wildcard, which excludes other fields and step", grouping.GroupBy)
 	}
 	for _, measure := range grouping.Measures {
@@ -114,7 +114,8 @@ func CompilePredicates(signal model.Signal, conditions []Condition) ([]*Predicat
 	return predicates, nil
 }
 
-func (a *Aggregation) isWildcard() bool { return len(a.wildcardPrefixes) > 0 }
+// IsWildcard reports whether GroupBy lists wildcards.
+func (a *Aggregation) IsWildcard() bool { return len(a.wildcardPrefixes) > 0 }
 
 // ListColumns returns the names of the columns that the aggregation reads. A name that ends in "*" is a prefix.
 func (a *Aggregation) ListColumns() []string {

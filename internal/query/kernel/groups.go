@@ -29,30 +29,19 @@ func (r *Row) UnmarshalJSON(encoded []byte) error {
 	return nil
 }
 
-// ListRows returns the first limit groups that follow afterKey, or that start the result if it is empty.
-// If more groups follow, nextKey is the key of the last one returned. The table must have one range.
-func (t *Table) ListRows(afterKey []byte, limit int, isDescending bool) (rows []Row, nextKey []byte) {
+// ListRows returns the groups on page. If more groups follow, nextKey is the key of the last one returned.
+// The table must have one range.
+func (t *Table) ListRows(page Page) (rows []Row, nextKey []byte) {
 	if len(t.aggregation.GroupBy) == 0 && t.aggregation.StepNanos == 0 {
 		// As in SQL, an aggregate without groups has one row even if there are no records.
 		t.groups.findOrInsert([]byte{0})
 		for index := range t.accumulators {
-			t.accumulators[index].grow(1)
+			t.accumulators[index].grow(t.groups.keys.Len())
 		}
 	}
-	compareKeys := bytes.Compare
-	if isDescending {
-		compareKeys = func(a, b []byte) int { return bytes.Compare(b, a) }
-	}
-	keys := &t.groups.keys
-	first := NewSelection(limit+1, func(a, b uint32) int { return compareKeys(keys.Get(a), keys.Get(b)) })
-	for group := range uint32(keys.Len()) {
-		if isResult, _ := t.classifyGroup(keys.Get(group)); isResult && (len(afterKey) == 0 || compareKeys(keys.Get(group), afterKey) > 0) {
-			first.Add(group)
-		}
-	}
-	groups := first.ListSorted()
-	if len(groups) > limit {
-		groups, nextKey = groups[:limit], keys.Get(groups[limit-1])
+	groups := t.selectGroups(&page, page.Limit+1).ListSorted()
+	if len(groups) > page.Limit {
+		groups, nextKey = groups[:page.Limit], t.groups.keys.Get(groups[page.Limit-1])
 	}
 	rows = make([]Row, len(groups))
 	values := make([]float64, len(groups)*len(t.accumulators))
@@ -76,7 +65,7 @@ func (t *Table) appendGroupJSON(buffer []byte, group uint32, row *Row) []byte {
 	dimensions := t.aggregation.dimensions
 	row.Group = make([]any, 0, max(len(dimensions), 2*min(len(t.aggregation.wildcardPrefixes), 1)))
 	var encoded []byte
-	if t.aggregation.isWildcard() {
+	if t.aggregation.IsWildcard() {
 		encoded, key = splitKey(key)
 		dimensions = []*field{{name: decodeKeyValue(encoded).String()}}
 		row.Group = append(row.Group, dimensions[0].name)

@@ -28,6 +28,30 @@ type Table struct {
 	wildcardFields keySet
 	valueCounts    []int
 	key            []byte
+
+	page     Page
+	boundKey []byte // If not nil, Page.Limit groups precede this key, so no later group is on the page.
+	// discardedGroup, unless zero, is 1 plus the group of the rows that cannot be on the page. Its key is empty.
+	discardedGroup uint32
+}
+
+// Page is a position and a size within the rows of a result.
+type Page struct {
+	Limit      int // Zero selects all rows.
+	Descending bool
+	AfterKey   []byte // The group or record key of the last row of the previous page.
+}
+
+// CompareKeys compares group or record keys in the order of the result.
+func (p *Page) CompareKeys(a, b []byte) int {
+	if p.Descending {
+		return bytes.Compare(b, a)
+	}
+	return bytes.Compare(a, b)
+}
+
+func (p *Page) isAfterCursor(key []byte) bool {
+	return len(p.AfterKey) == 0 || p.CompareKeys(key, p.AfterKey) > 0
 }
 
 // grouping holds the buffers of Table.Add.
@@ -46,9 +70,10 @@ type recentPair struct {
 	id   uint32
 }
 
-// NewTable returns an empty Table for at most MaxRangeCount sorted, disjoint ranges.
-func NewTable(aggregation *Aggregation, ranges []model.TimeRange) *Table {
-	t := &Table{aggregation: aggregation, ranges: ranges}
+// NewTable returns an empty Table for at most MaxRangeCount sorted, disjoint ranges. The table can omit the groups that
+// are not on page, nor the first after it. Unless page is zero, there must be one range and no wildcard.
+func NewTable(aggregation *Aggregation, ranges []model.TimeRange, page Page) *Table {
+	t := &Table{aggregation: aggregation, ranges: ranges, page: page}
 	for index := range aggregation.measures {
 		t.accumulators = append(t.accumulators, accumulator{compiledMeasure: &aggregation.measures[index]})
 	}
@@ -66,6 +91,7 @@ func (t *Table) GetSizeBytes() int64 {
 
 // Add aggregates rows of source. The time of each must be in one of the table's ranges.
 func (t *Table) Add(e *Evaluator, source *block.Block, rows []uint32) {
+	defer t.discardLaterGroups()
 	g := &e.grouping
 	for len(g.inputs) < len(t.accumulators) {
 		g.inputs = append(g.inputs, numbers{})
@@ -132,6 +158,13 @@ func (t *Table) assignTimes(g *grouping, times []int64, rows []uint32, intern fu
 		model.TimeRange
 		id uint32
 	}
+	if len(t.ranges) == 1 && t.aggregation.StepNanos == 0 && len(rows) > 0 {
+		id := intern(append(g.key[:0], 0))
+		for position := range g.ids[0] {
+			g.ids[0][position] = id
+		}
+		return
+	}
 	var recent [64]interval
 	current, ids, step := &recent[0], g.ids[0], t.aggregation.StepNanos
 	for position, row := range rows {
@@ -184,11 +217,17 @@ func (t *Table) accumulate(inputs []numbers, groups []uint32) {
 // findOrAddGroup returns the group of key. The values of a wildcard field beyond the limit share one group, whose
 // value is tagOmitted.
 func (t *Table) findOrAddGroup(key []byte) uint32 {
+	if (t.boundKey != nil && t.page.CompareKeys(key, t.boundKey) > 0) || !t.page.isAfterCursor(key) {
+		if t.discardedGroup == 0 {
+			t.discardedGroup = t.groups.findOrInsert(nil) + 1
+		}
+		return t.discardedGroup - 1
+	}
 	group, slot, found := t.groups.find(key)
 	if found {
 		return group
 	}
-	if t.aggregation.isWildcard() {
+	if t.aggregation.IsWildcard() {
 		fieldIndex, value := t.findWildcardField(key)
 		switch {
 		case bytes.Equal(value, []byte{tagNull}):
@@ -212,28 +251,65 @@ func (t *Table) findWildcardField(key []byte) (fieldIndex uint32, value []byte) 
 
 // classifyGroup reports whether a group belongs in a result, and whether it belongs in a partial result.
 func (t *Table) classifyGroup(key []byte) (isResult, isPartial bool) {
-	if !t.aggregation.isWildcard() {
-		return true, true
+	if !t.aggregation.IsWildcard() {
+		return len(key) > 0, len(key) > 0
 	}
 	fieldIndex, value := t.findWildcardField(key)
 	isResult = t.valueCounts[fieldIndex] <= MaxWildcardValues && !bytes.Equal(value, []byte{tagNull})
 	return isResult, isResult || bytes.Equal(value, []byte{tagOmitted})
 }
 
+// selectGroups returns the first limit groups of the result that follow page.AfterKey.
+func (t *Table) selectGroups(page *Page, limit int) *Selection[uint32] {
+	keys := &t.groups.keys
+	first := NewSelection(limit, func(a, b uint32) int { return page.CompareKeys(keys.Get(a), keys.Get(b)) })
+	for group := range uint32(keys.Len()) {
+		if isResult, _ := t.classifyGroup(keys.Get(group)); isResult && page.isAfterCursor(keys.Get(group)) {
+			first.Add(group)
+		}
+	}
+	return first
+}
+
+// discardLaterGroups keeps the size of the table proportional to that of its page.
+func (t *Table) discardLaterGroups() {
+	const minDiscardedCount = 1024
+	if t.page.Limit == 0 || t.groups.keys.Len() < 3*t.page.Limit+minDiscardedCount {
+		return
+	}
+	first := t.selectGroups(&t.page, t.page.Limit+1)
+	var partial []byte
+	for _, group := range first.List() {
+		partial = t.appendGroup(partial, group)
+	}
+	lastGroup, _ := first.GetBound()
+	boundKey := bytes.Clone(t.groups.keys.Get(lastGroup))
+	*t = *NewTable(t.aggregation, t.ranges, t.page)
+	t.boundKey = boundKey
+	_ = t.MergePartial(0, partial) // It is well-formed.
+}
+
 // AppendPartials appends the groups of each range to the element of partials with its index.
 // A concatenation of partial results is a partial result.
 func (t *Table) AppendPartials(partials [][]byte) {
-	for group := range uint32(t.groups.keys.Len()) {
-		key := t.groups.keys.Get(group)
-		if _, isPartial := t.classifyGroup(key); !isPartial {
-			continue
-		}
-		partial := wire.AppendBytes(partials[key[0]], key[1:])
-		for index := range t.accumulators {
-			partial = t.accumulators[index].appendEncoded(partial, group)
-		}
-		partials[key[0]] = partial
+	groups := block.GetRowSequence(t.groups.keys.Len())
+	if t.page.Limit > 0 && len(groups) > t.page.Limit+1 {
+		groups = t.selectGroups(&t.page, t.page.Limit+1).List()
 	}
+	for _, group := range groups {
+		key := t.groups.keys.Get(group)
+		if _, isPartial := t.classifyGroup(key); isPartial {
+			partials[key[0]] = t.appendGroup(partials[key[0]], group)
+		}
+	}
+}
+
+func (t *Table) appendGroup(partial []byte, group uint32) []byte {
+	partial = wire.AppendBytes(partial, t.groups.keys.Get(group)[1:])
+	for index := range t.accumulators {
+		partial = t.accumulators[index].appendEncoded(partial, group)
+	}
+	return partial
 }
 
 // MergePartial adds the groups of a partial result to the range with the given index.
@@ -249,5 +325,6 @@ func (t *Table) MergePartial(rangeIndex int, partial []byte) error {
 			t.accumulators[index].mergeEncoded(&reader, group)
 		}
 	}
+	t.discardLaterGroups()
 	return reader.Err()
 }
