@@ -2,7 +2,9 @@ package tier
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,15 +35,31 @@ func identifyCopy(entry *catalog.Part, location catalog.Location) copyIdentity {
 	return copyIdentity{Copy: location.Copy, SizeBytes: entry.SizeBytes, Checksum: entry.Checksum}
 }
 
-type readRequest struct {
-	Copy           model.CopyID
-	Offset, Length int64
+// chunkHeader precedes the bytes of a write, and is the whole request of a read. It has a fixed binary layout, because
+// CBOR would copy each chunk twice more.
+type chunkHeader struct {
+	Copy      model.CopyID
+	SizeBytes int64 // Write: of the whole copy. Read: of the range.
+	Checksum  uint64
+	Offset    int64
 }
 
-type writeRequest struct {
-	Target copyIdentity
-	Offset int64
-	Chunk  []byte
+const chunkHeaderBytes = 32
+
+type chunkBuffer [chunkHeaderBytes + chunkBytes]byte
+
+var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
+
+func (h chunkHeader) appendEncoded(buffer []byte) []byte {
+	buffer, _ = binary.Append(buffer, binary.LittleEndian, h) // It fails only for a type of variable size.
+	return buffer
+}
+
+func decodeChunk(request []byte) (header chunkHeader, chunk []byte, err error) {
+	if _, err := binary.Decode(request, binary.LittleEndian, &header); err != nil || header.Offset < 0 || header.SizeBytes < 0 {
+		return header, nil, model.Errorf(model.CodeInvalidArgument, "chunk header=%+v of a request with length=%d is invalid", header, len(request))
+	}
+	return header, request[chunkHeaderBytes:], nil
 }
 
 type linkRequest struct {
@@ -57,14 +75,22 @@ func GetObjectKey(id model.CopyID) string {
 }
 
 func (s *Store) registerHandlers() {
-	rpc.Register(s.transport, readMethod, func(_ context.Context, request readRequest) ([]byte, error) {
-		if request.Offset < 0 || request.Length < 0 || request.Length > chunkBytes {
-			return nil, model.Errorf(model.CodeInvalidArgument, "offset=%d or length=%d is out of range", request.Offset, request.Length)
+	s.transport.Handle(readMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
+		header, _, err := decodeChunk(request)
+		if err != nil {
+			return nil, err
 		}
-		return s.readLocalCopy(request.Copy, request.Offset, request.Length)
+		if header.SizeBytes > chunkBytes {
+			return nil, model.Errorf(model.CodeInvalidArgument, "read length=%d exceeds %d", header.SizeBytes, chunkBytes)
+		}
+		return s.readLocalCopy(header.Copy, header.Offset, header.SizeBytes)
 	})
-	rpc.Register(s.transport, writeMethod, func(_ context.Context, request writeRequest) (struct{}, error) {
-		return struct{}{}, s.disk.writeChunk(request.Target, request.Offset, request.Chunk)
+	s.transport.Handle(writeMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
+		header, chunk, err := decodeChunk(request)
+		if err != nil {
+			return nil, err
+		}
+		return nil, s.disk.writeChunk(copyIdentity{header.Copy, header.SizeBytes, header.Checksum}, header.Offset, chunk)
 	})
 	rpc.Register(s.transport, linkMethod, func(_ context.Context, request linkRequest) (struct{}, error) {
 		return struct{}{}, s.disk.link(request.Source, request.Target)
@@ -74,18 +100,28 @@ func (s *Store) registerHandlers() {
 	})
 }
 
-// invokeNode calls a method on a member of the cluster.
-func invokeNode[Request, Response any](ctx context.Context, s *Store, id model.NodeID, method string, request Request) (Response, error) {
+// callNode resolves a member of the cluster for call, and adds its name to the error.
+func callNode[Response any](s *Store, id model.NodeID, method string, call func(model.Peer) (Response, error)) (response Response, err error) {
 	node := s.catalog.State().GetNode(id)
 	if node == nil {
-		var zero Response
-		return zero, model.Errorf(model.CodeUnavailable, "node id=%s is not a member", id)
+		return response, model.Errorf(model.CodeUnavailable, "node id=%s is not a member", id)
 	}
-	response, err := rpc.Invoke[Request, Response](ctx, s.transport, node.Peer, rpc.Bulk, method, request)
-	if err != nil {
+	if response, err = call(node.Peer); err != nil {
 		err = fmt.Errorf("%s on node=%s: %w", method, node.Name, err)
 	}
 	return response, err
+}
+
+// invokeNode calls a CBOR method on a member of the cluster.
+func invokeNode[Request, Response any](ctx context.Context, s *Store, id model.NodeID, method string, request Request) (Response, error) {
+	return callNode(s, id, method, func(peer model.Peer) (Response, error) {
+		return rpc.Invoke[Request, Response](ctx, s.transport, peer, rpc.Bulk, method, request)
+	})
+}
+
+// transferChunk calls readMethod or writeMethod on another node.
+func (s *Store) transferChunk(ctx context.Context, id model.NodeID, method string, request []byte) ([]byte, error) {
+	return callNode(s, id, method, func(peer model.Peer) ([]byte, error) { return s.transport.Call(ctx, peer, rpc.Bulk, method, request) })
 }
 
 func (s *Store) isLocal(location catalog.Location) bool { return location.Node == s.nodeID }
@@ -100,7 +136,7 @@ func (s *Store) readCopy(ctx context.Context, location catalog.Location, offset,
 	case s.isLocal(location):
 		return s.readLocalCopy(location.Copy, offset, length)
 	case length <= chunkBytes:
-		return invokeNode[readRequest, []byte](ctx, s, location.Node, readMethod, readRequest{location.Copy, offset, length})
+		return s.transferChunk(ctx, location.Node, readMethod, chunkHeader{Copy: location.Copy, SizeBytes: length, Offset: offset}.appendEncoded(nil))
 	}
 	data := make([]byte, 0, length)
 	for done := int64(0); done < length; done += chunkBytes {
@@ -124,9 +160,12 @@ func (s *Store) writeCopy(ctx context.Context, location catalog.Location, data [
 	case s.isLocal(location):
 		return s.disk.writeChunk(target, 0, data)
 	}
+	buffer := chunkBuffers.Get().(*chunkBuffer)
+	defer chunkBuffers.Put(buffer)
 	for offset := 0; offset == 0 || offset < len(data); offset += chunkBytes {
-		request := writeRequest{Target: target, Offset: int64(offset), Chunk: data[offset:min(offset+chunkBytes, len(data))]}
-		if _, err := invokeNode[writeRequest, struct{}](ctx, s, location.Node, writeMethod, request); err != nil {
+		header := chunkHeader{Copy: target.Copy, SizeBytes: target.SizeBytes, Checksum: checksum, Offset: int64(offset)}
+		request := append(header.appendEncoded(buffer[:0]), data[offset:min(offset+chunkBytes, len(data))]...)
+		if _, err := s.transferChunk(ctx, location.Node, writeMethod, request); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -59,7 +60,7 @@ func openDisk(directory string, limitBytes int64) (*disk, error) {
 			d.usedBytes += info.Size()
 		}
 	}
-	return d, syncDirectory(filepath.Dir(directory))
+	return d, fileutil.SyncDirectory(filepath.Dir(directory))
 }
 
 func (d *disk) getPath(id model.CopyID, suffix string) string {
@@ -134,7 +135,7 @@ func (d *disk) writeChunk(target copyIdentity, offset int64, chunk []byte) (err 
 	if err := os.Rename(path, d.getPath(target.Copy, copySuffix)); err != nil {
 		return err
 	}
-	return syncDirectory(d.directory)
+	return fileutil.SyncDirectory(d.directory)
 }
 
 // link makes target a hard link to an existing copy, and verifies it.
@@ -145,7 +146,7 @@ func (d *disk) link(source model.CopyID, target copyIdentity) error {
 	if err := os.Link(d.getPath(source, copySuffix), d.getPath(target.Copy, copySuffix)); err != nil {
 		return err
 	}
-	return errors.Join(d.verify(target), syncDirectory(d.directory))
+	return errors.Join(d.verify(target), fileutil.SyncDirectory(d.directory))
 }
 
 func (d *disk) readRange(id model.CopyID, offset, length int64) ([]byte, error) {
@@ -186,19 +187,13 @@ func verifyFile(path string, expected copyIdentity) error {
 	}
 	defer func() { _ = file.Close() }()
 	hasher := xxh3.New()
+	buffer := chunkBuffers.Get().(*chunkBuffer)
+	defer chunkBuffers.Put(buffer)
 	// The wrapper hides File.WriteTo, which would ignore the buffer.
-	sizeBytes, err := io.CopyBuffer(hasher, struct{ io.Reader }{file}, make([]byte, min(expected.SizeBytes+1, 256<<10)))
+	sizeBytes, err := io.CopyBuffer(hasher, struct{ io.Reader }{file}, buffer[:])
 	if err == nil && (sizeBytes != expected.SizeBytes || hasher.Sum64() != expected.Checksum) {
 		return model.Errorf(model.CodeCorrupt, "file %s has size_bytes=%d and checksum=%016x, expected %d and %016x",
 			path, sizeBytes, hasher.Sum64(), expected.SizeBytes, expected.Checksum)
 	}
 	return err
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

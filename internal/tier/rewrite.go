@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	mergeMethod     = "tier.merge"
-	openConcurrency = 16
+	mergeMethod         = "tier.merge"
+	openConcurrency     = 16
+	maxParallelismSplit = 8
 	// coldRetryDelay is how long rewrites write to disks after the object store has failed.
 	coldRetryDelay = time.Minute
 )
@@ -92,7 +93,7 @@ func (p *planner) splitRewrite(ctx context.Context, inputs []*catalog.Part, poli
 		return nil, nil
 	}
 	tasks := []mergeTask{{Inputs: inputs, Policy: policy}}
-	taskCount := math.Ceil(float64(sumSizes(inputs)) / float64(p.getTaskBytes()))
+	taskCount := p.computeTaskCount(inputs, policy)
 	if taskCount == 1 {
 		return tasks, nil
 	}
@@ -103,13 +104,28 @@ func (p *planner) splitRewrite(ctx context.Context, inputs []*catalog.Part, poli
 	weights, totalWeight := estimateKeyBytes(readers)
 	var precedingWeight float64
 	for _, key := range slices.SortedFunc(maps.Keys(weights), compareRowKeys) {
-		if precedingWeight > 0 && precedingWeight+weights[key]/2 > totalWeight*float64(len(tasks))/taskCount {
+		if precedingWeight > 0 && precedingWeight+weights[key]/2 > totalWeight*float64(len(tasks))/float64(taskCount) {
 			tasks[len(tasks)-1].To = &key
 			tasks = append(tasks, mergeTask{Inputs: inputs, From: key, Policy: policy})
 		}
 		precedingWeight += weights[key]
 	}
 	return tasks, nil
+}
+
+// computeTaskCount limits each task to getTaskBytes. It also splits a smaller rewrite for parallelism, provided that
+// its rows lie in one window, so that the outputs are still too large to be merged again.
+func (p *planner) computeTaskCount(inputs []*catalog.Part, policy agePolicy) int64 {
+	var times model.TimeRange
+	for _, entry := range inputs {
+		times = times.Union(entry.Times)
+	}
+	sizeBytes := sumSizes(inputs)
+	taskCount := (sizeBytes + p.getTaskBytes() - 1) / p.getTaskBytes()
+	if times.End <= policy.getWindow(times.Start).End {
+		taskCount = max(taskCount, min(sizeBytes/(p.options.TargetPartBytes*3/8), maxParallelismSplit))
+	}
+	return taskCount
 }
 
 // estimateKeyBytes returns the stored size of each key's rows, and their sum.
