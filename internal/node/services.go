@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/backupapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
+	"github.com/epochstore/epochstore/internal/api/investigateapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/api/promapi"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
@@ -16,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/backup"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
@@ -32,19 +34,21 @@ const (
 	coverageCachePercent = 3
 	queryCachePercent    = 20
 	queryMemoryPercent   = 20
+	findingCachePercent  = 5
 	manifestCachePercent = 1
 )
 
 // services are the data plane of a node.
 type services struct {
-	store    *tier.Store
-	mover    *tier.Mover
-	archive  *archive.Archive
-	backups  *backup.Service // Nil without an object store.
-	shards   *shard.Manager
-	ingest   *ingest.Service
-	coverage *coverage.Service
-	queries  *query.Engine
+	store          *tier.Store
+	mover          *tier.Mover
+	archive        *archive.Archive
+	backups        *backup.Service // Nil without an object store.
+	shards         *shard.Manager
+	ingest         *ingest.Service
+	coverage       *coverage.Service
+	queries        *query.Engine
+	investigations *investigate.Service
 }
 
 func (n *node) getMemoryShare(percent int64) int64 { return n.options.MemoryBytes / 100 * percent }
@@ -68,6 +72,13 @@ func (n *node) createServices() error {
 	n.queries = query.NewEngine(query.Options{
 		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
 		CacheBytes: n.getMemoryShare(queryCachePercent), MemoryBytes: n.getMemoryShare(queryMemoryPercent),
+	})
+	n.investigations = investigate.NewService(investigate.ServiceOptions{
+		Snapshots: n.control, Write: n.ingest.Write, Registerer: n.registry,
+		Engine: investigate.NewEngine(investigate.EngineOptions{
+			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage, Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
+			CacheBytes: n.getMemoryShare(findingCachePercent),
+		}),
 	})
 	return nil
 }
@@ -110,6 +121,7 @@ func (n *node) registerInterfaces(router *api.Router) {
 	coverageapi.Register(router, n.coverage)
 	queryapi.Register(router, n.queries)
 	promapi.Register(router, promquery.NewEngine(n.queries, promquery.Options{Registerer: n.registry}))
+	investigateapi.Register(router, n.investigations)
 	if n.backups != nil {
 		backupapi.Register(router, n.backups)
 	}
@@ -144,6 +156,7 @@ func (n *node) runServices(ctx context.Context) {
 func (n *node) clearCaches() {
 	n.store.ClearCaches()
 	n.queries.ClearCaches()
+	n.investigations.ClearCaches()
 	n.coverage.ClearCaches()
 }
 
