@@ -161,11 +161,13 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 }
 
 // Selector restricts a Scan by origin and series on the nodes that hold the data. Each function is optional and
-// safe for concurrent use. A row must pass all three.
+// safe for concurrent use. A row must pass all three matches.
 type Selector struct {
 	MatchOrigin func(encodedOrigin []byte) bool
 	MatchSeries func(encodedSeries []byte) bool
 	MatchPair   func(encodedOrigin, encodedSeries []byte) bool
+	// Reduce, for ScanReduced, converts some of the selected rows to a partial result.
+	Reduce func(rows *block.Block) ([]byte, error)
 }
 
 // RegisterSelector makes compile available as ScanRequest.Selector. Every node registers the same names at startup.

@@ -122,8 +122,8 @@ type ScanRequest struct {
 	SelectorArgument []byte
 	// Distinct permits omitting all but one row of each (origin, series) pair, for label listings.
 	Distinct bool
-	// Limit, if positive, permits omitting all but the Limit oldest rows, or the newest if Descending. Rows that tie
-	// with the last of these in time are all delivered. The caller still sorts and truncates.
+	// Limit, if positive, selects the Limit oldest rows, or the newest if Descending, and all that tie with the last
+	// of these in time. The result is thus every selected row of a prefix of Times. The caller still sorts it.
 	Limit      int
 	Descending bool
 }

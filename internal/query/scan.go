@@ -22,6 +22,18 @@ const (
 // Scan calls visit, from one goroutine at a time and in no particular order, with blocks that together hold each
 // selected row once. visit may retain the blocks.
 func (e *Engine) Scan(ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(*block.Block) error) error {
+	return e.ScanReduced(ctx, snapshot, request, func(encoded []byte) error {
+		decoded, err := block.Decode(encoded)
+		if err != nil {
+			return err
+		}
+		return visit(decoded)
+	})
+}
+
+// ScanReduced is Scan, but the nodes that hold the rows pass each block to the Reduce function of request.Selector,
+// and visit receives the results that are not empty. Without that function, it receives encoded blocks.
+func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(partial []byte) error) error {
 	conditions, err := convertFilters(request.Filter)
 	if err != nil {
 		return err
@@ -55,7 +67,7 @@ func (e *Engine) Scan(ctx context.Context, snapshot catalog.Snapshot, request Sc
 }
 
 // scanBatch returns what remains to be read of units.
-func (c *coordinator) scanBatch(ctx context.Context, units []unit, times model.TimeRange, visit func(*block.Block) error) ([]unit, error) {
+func (c *coordinator) scanBatch(ctx context.Context, units []unit, times model.TimeRange, visit func([]byte) error) ([]unit, error) {
 	responses, err := c.dispatch(ctx, task{Kind: taskScan, Units: units, Ranges: []model.TimeRange{times}})
 	if err != nil {
 		return nil, err
@@ -76,12 +88,10 @@ func (c *coordinator) scanBatch(ctx context.Context, units []unit, times model.T
 			unread = append(unread, remaining)
 		}
 		for len(reader.Remaining()) > 0 {
-			decoded, err := block.Decode(reader.ReadBytes())
-			if err == nil {
-				err = visit(decoded)
-			}
-			if err != nil {
-				return nil, err
+			if partial := reader.ReadBytes(); len(partial) > 0 {
+				if err := visit(partial); err != nil {
+					return nil, err
+				}
 			}
 		}
 		if err := reader.Err(); err != nil {
@@ -139,7 +149,12 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 		if source = source.Project(isRequested); len(rows) < source.RowCount {
 			source = source.Take(rows)
 		}
-		encoded := source.AppendEncoded(nil)
+		var encoded []byte
+		if reduce := w.program.selector.Reduce; reduce == nil {
+			encoded = source.AppendEncoded(nil)
+		} else if encoded, err = reduce(source); err != nil {
+			return err
+		}
 		progress.addBlock(encoded)
 		return w.memory.reserve(2 * int64(len(encoded)))
 	})
