@@ -76,6 +76,8 @@ func TestFilters(t *testing.T) {
 		{"does not exist", "attr.n", "exists", `false`, "13"},
 		{"contains", "body", "contains", `"id"`, "1 2 11"},
 		{"regex", "body", "regex", `"^paid \\d+"`, "1"},
+		{"regex on the text of a number", "attr.http.status", "regex", `"^5..$"`, "12"},
+		{"regex on the text of a boolean", "attr.ok", "regex", `"^true$"`, "12"},
 		{"severity text", "severity", "=", `"Error"`, "1"},
 		{"severity from its number", "severity", "=", `"warn"`, "2"},
 		{"trace ID", "trace_id", "=", `"30313233343536373839616263646566"`, "1"},

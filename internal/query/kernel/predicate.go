@@ -247,8 +247,8 @@ func (p *Predicate) matchValue(value *block.Value) bool {
 		return p.matchBytes(value.Bytes)
 	case isNumber(value.Type):
 		return p.matchNumber(getNumber(value))
-	case value.Type == block.Bool:
-		return !p.isComparison && p.matchText == nil && slices.Contains(p.booleans, value.Int) != (p.Op == OpNotEqual)
+	case value.Type == block.Bool && p.matchText == nil:
+		return !p.isComparison && slices.Contains(p.booleans, value.Int) != (p.Op == OpNotEqual)
 	case value.Type == block.Bytes:
 		return p.MatchString(value.String())
 	case value.IsArray():
@@ -269,6 +269,8 @@ func (p *Predicate) matchNumber(value number) bool {
 	switch {
 	case p.Op == OpExists:
 		return !p.matchesNull
+	case p.matchText != nil:
+		return p.matchText(value.toValue().AppendText(nil))
 	case p.isComparison && (value.isNaN() || (len(p.numbers) == 1 && p.numbers[0].isNaN())):
 		return false
 	default:
