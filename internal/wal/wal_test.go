@@ -185,7 +185,9 @@ func TestFullDiskResumes(t *testing.T) {
 	l := openLog(t, disk)
 	disk.SetErrors(syscall.ENOSPC, nil)
 	l.appendRecord(3000)
-	l.waitUntil(func(status wal.Status) bool { return errors.Is(status.WriteError, syscall.ENOSPC) && status.Durable == 0 })
+	l.waitUntil(func(status wal.Status) bool {
+		return errors.Is(status.WriteError, syscall.ENOSPC) && status.Durable == 0
+	})
 	l.appendRecord(3000)
 	disk.SetErrors(nil, nil)
 	l.waitUntilDurable()

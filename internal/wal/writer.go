@@ -11,7 +11,11 @@ const (
 	writeRetryInterval     = 100 * time.Millisecond
 	maxSpareSegments       = 8
 	maxRetainedBufferBytes = 8 << 20
+
+	minBatchesPerPreallocation = 8
 )
+
+var zeros [512 << 10]byte
 
 var (
 	errSyncFailed = errors.New("fsync of the write-ahead log failed")
@@ -105,7 +109,21 @@ func (l *Log) writeBatch(sealed batch, isRetry bool) error {
 	if _, err := current.file.WriteAt(sealed.data, offset); err != nil {
 		return err
 	}
+	l.preallocate(current.file, offset+int64(len(sealed.data)), len(sealed.data))
 	return wrapSyncError(current.file.Sync())
+}
+
+// preallocate writes zeros after a small batch that extended the file, so that the next batches are overwrites, whose
+// fdatasync writes no metadata. A large batch would save less than the zeros cost. See journal/write-ahead-log.md.
+func (l *Log) preallocate(file File, endOffset int64, batchBytes int) {
+	if endOffset <= l.allocatedBytes {
+		return
+	}
+	l.allocatedBytes, _ = file.GetSize()
+	if endOffset >= l.allocatedBytes && endOffset < l.options.SegmentBytes && batchBytes <= len(zeros)/minBatchesPerPreallocation {
+		byteCount, _ := file.WriteAt(zeros[:min(int64(len(zeros)), l.options.SegmentBytes-endOffset)], endOffset) // It is optional.
+		l.allocatedBytes = endOffset + int64(byteCount)
+	}
 }
 
 func wrapSyncError(err error) error {
@@ -132,6 +150,7 @@ func (l *Log) startSegment(start Position) error {
 	l.segmentMutex.Lock()
 	l.segments = append(l.segments, segment{start: start, file: file})
 	l.segmentMutex.Unlock()
+	l.allocatedBytes = 0
 	return wrapSyncError(fileSystem.SyncDirectory())
 }
 

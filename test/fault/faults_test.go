@@ -99,7 +99,7 @@ func (c *cluster) partition(callers, callees []*node, isSymmetric bool) {
 }
 
 func (c *cluster) holdSystemFaults(injected systemFaults, nodes []*node) {
-	c.t.Logf("%+v on %d nodes", injected, len(nodes))
+	c.t.Logf("clock_offset=%s sync_errno=%d write_errno=%d node_count=%d", injected.clockOffset, injected.syncError, injected.writeError, len(nodes))
 	for _, member := range nodes {
 		c.setSystemFaults(member, injected)
 	}
@@ -176,7 +176,7 @@ func (c *cluster) corruptFile(path string) []byte {
 	if len(contents) == 0 {
 		return nil
 	}
-	offset := int(fraction * float64(len(contents)))
+	offset := int(fraction * float64(len(bytes.TrimRight(contents, "\x00")))) // Not in preallocated zeros.
 	contents[offset] ^= 0xff
 	_, err = file.WriteAt(contents[offset:offset+1], int64(offset))
 	c.require(err)
@@ -206,10 +206,12 @@ func injectTornLog(c *cluster, nodes []*node) {
 		path := slices.Max(c.listFiles(nodes[0], "raft", "*.wal"))
 		contents, err := os.ReadFile(path)
 		c.require(err)
+		const sectorBytes = 512
+		sectorCount := (len(bytes.TrimRight(contents, "\x00")) + sectorBytes - 1) / sectorBytes // Without preallocated zeros.
 		if c.random.IntN(2) == 0 {
-			contents = append(contents, bytes.Repeat([]byte{0xa5}, 700)...)
+			contents = append(contents[:sectorCount*sectorBytes], bytes.Repeat([]byte{0xa5}, 700)...)
 		} else {
-			contents = contents[:max(0, len(contents)-512)]
+			contents = contents[:max(0, sectorCount-1)*sectorBytes]
 		}
 		c.require(os.WriteFile(path, contents, 0o600))
 	}, nodes[0])
