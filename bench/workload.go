@@ -125,10 +125,14 @@ func runWithLog(ctx context.Context, runner *loadgen.Runner) error {
 	logContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
+		var retryCount int64
 		for sleep(logContext, progressInterval) == nil {
 			report := runner.GetReport()
-			log.Printf("  load: generated %s; backlog %d batches; %d retries %s",
-				time.Duration(report.End-report.Start).Round(time.Second), report.BacklogBatches, report.Retries, report.LastRetryError)
+			log.Printf("  load: generated %s; backlog %d batches", time.Duration(report.End-report.Start).Round(time.Second), report.BacklogBatches)
+			if report.Retries > retryCount {
+				log.Printf("  load: %d retries; the last: %s", report.Retries-retryCount, report.LastRetryError)
+			}
+			retryCount = report.Retries
 		}
 	}()
 	return runner.Run(ctx)

@@ -159,7 +159,7 @@ func (c *Cluster) resolveSettings() (settings, error) {
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = nil; current.BasePort == 0 {
-			current.BasePort, c.portReservation, err = reservePorts()
+			current.BasePort, c.portReservation, err = ReservePorts()
 		}
 		return current, err
 	}

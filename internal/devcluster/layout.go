@@ -33,8 +33,9 @@ const (
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-// reservePorts returns a base port that no other Start has chosen. It listens on the port after the range as a lock.
-func reservePorts() (int, io.Closer, error) {
+// ReservePorts returns a base port whose range is free and that no other caller gets until the result is closed.
+// It listens on the port after the range as a lock.
+func ReservePorts() (int, io.Closer, error) {
 	for _, index := range rand.Perm(freeRangeCount) {
 		basePort := firstFreeBasePort + index*freeRangeSize
 		lock, err := net.Listen("tcp", formatAddress(basePort+objectStorePortOffset+1))

@@ -79,13 +79,13 @@ func (e *encoder) flushHost(state *hostState, job flushJob) error {
 		return nil
 	}
 	isRunning := crash == nil && !times.IsEmpty()
-	e.reseed(e.fleet.config.Seed, purposeFlush, uint64(state.index), uint64(job.endNanos))
 	slices.SortFunc(job.spans, func(a, b span) int {
 		return cmp.Or(cmp.Compare(a.endNanos, b.endNanos), cmp.Compare(a.spanID, b.spanID))
 	})
 	state.metrics.recordSpans(job.spans)
 	isMetricsFlush := job.endNanos%metricInterval == state.metricOffset
 	for _, signal := range model.Signals {
+		e.reseed(e.fleet.config.Seed, purposeFlush, uint64(state.index), uint64(job.endNanos), uint64(signal))
 		e.payload = e.payload[:0]
 		recordCount := 0
 		switch {

@@ -117,6 +117,9 @@ func (s *simulator) drawFaultEffects(owner *host, current *span, peerName string
 			current.outcome = outcomeConnectionRefused
 			return 0
 		}
+		if active.addedLatencyNanos == 0 && active.errorProbability == 0 {
+			continue
+		}
 		// A leak has little effect until the resource is almost exhausted.
 		addedNanos += int64(s.drawLognormal(active.addedLatencyNanos*intensity*intensity, 0.4))
 		if s.drawBool(active.errorProbability * intensity) {

@@ -1,0 +1,204 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+func startServer(t *testing.T, handler http.HandlerFunc) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func newTestClient(t *testing.T, options Options) *Client {
+	t.Helper()
+	options.MaxBackoff = time.Millisecond
+	c, err := New(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestStreamKeepsSequenceAcrossRetriesAndRefusals(t *testing.T) {
+	var mutex sync.Mutex
+	var attempts []string
+	statuses := []int{503, 429, 200, 400, 200}
+	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		body, _ := io.ReadAll(request.Body)
+		header := request.Header
+		writer.WriteHeader(statuses[len(attempts)])
+		attempts = append(attempts, strings.Join([]string{
+			request.URL.Path, header.Get("Authorization"), header.Get("X-Source-Id"), header.Get("X-Source-Session"),
+			header.Get("X-Batch-Sequence"), header.Get("X-Watermark"), header.Get("X-Source-Closed"), string(body),
+		}, "|"))
+	})
+	stream := newTestClient(t, Options{URLs: []string{url}, APIKey: "key"}).NewStream(StreamKey{Logs, "host", "a"})
+	if _, err := stream.Send(t.Context(), Payload{Body: []byte("first"), Watermark: time.Unix(0, 20)}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := stream.Send(t.Context(), Payload{Body: []byte("invalid"), Watermark: time.Unix(0, 30)}); !HasStatus(err, 400) {
+		t.Fatalf("error=%v, expected status 400", err)
+	}
+	if _, err := stream.Send(t.Context(), Payload{Watermark: time.Unix(0, 10), Closed: true}); err != nil {
+		t.Fatal(err)
+	}
+	const prefix = "/v1/logs|Bearer key|host|a|"
+	expected := []string{prefix + "1|20||first", prefix + "1|20||first", prefix + "1|20||first", prefix + "2|30||invalid", prefix + "2|20|true|"}
+	if difference := cmp.Diff(expected, attempts); difference != "" {
+		t.Error(difference)
+	}
+}
+
+func TestUnresponsiveNodeIsAvoidedUntilItIsReady(t *testing.T) {
+	var batchCount atomic.Int64
+	resumed := make(chan struct{})
+	pausedURL := startServer(t, func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			batchCount.Add(1)
+		}
+		select {
+		case <-resumed:
+		case <-request.Context().Done():
+		}
+	})
+	healthyURL := startServer(t, func(http.ResponseWriter, *http.Request) {})
+	c := newTestClient(t, Options{URLs: []string{pausedURL, healthyURL}, IngestTimeout: time.Second})
+	sendBatch := func() {
+		if _, err := c.SendBatch(t.Context(), Batch{StreamKey: StreamKey{Signal: Logs}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 20 {
+		sendBatch()
+	}
+	if batchCount.Load() != 1 {
+		t.Errorf("the paused node received batch_count=%d, expected 1", batchCount.Load())
+	}
+	close(resumed)
+	for batchCount.Load() == 1 {
+		sendBatch()
+	}
+}
+
+func TestErrorResponses(t *testing.T) {
+	protobufBody, _ := proto.Marshal(&statuspb.Status{Message: "gap"})
+	testCases := []struct {
+		name     string
+		header   http.Header
+		body     string
+		expected Error
+	}{
+		{"native", nil, `{"error": {"code": "gone", "message": "released"}}`, Error{StatusCode: 410, Code: "gone", Message: "released"}},
+		{"OTLP JSON", nil, `{"code": 3, "message": "malformed"}`, Error{StatusCode: 400, Message: "malformed"}},
+		{"plain text", nil, "denied by proxy\n", Error{StatusCode: 403, Message: "denied by proxy"}},
+		{
+			"sequence gap", http.Header{"Content-Type": {contentTypeProtobuf}, "X-Expected-Sequence": {"4"}, "Retry-After": {"2"}},
+			string(protobufBody), Error{StatusCode: 503, Message: "gap", RetryAfter: 2 * time.Second, ExpectedSequence: 4},
+		},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			url := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+				for name, values := range testCase.header {
+					writer.Header()[name] = values
+				}
+				writer.WriteHeader(testCase.expected.StatusCode)
+				fmt.Fprint(writer, testCase.body)
+			})
+			err := newTestClient(t, Options{URLs: []string{url}}).CheckReady(t.Context())
+			if actual, ok := errors.AsType[*Error](err); !ok || *actual != testCase.expected {
+				t.Errorf("error=%#v, expected %#v", err, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestRetryAfterAppliesToRateLimitsAndAfterAllNodesFailed(t *testing.T) {
+	c := newTestClient(t, Options{URLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}})
+	for _, testCase := range []struct {
+		statusCode, attemptCount int
+		expectedToWait           bool
+	}{{429, 1, true}, {503, 1, false}, {503, 2, true}} {
+		delay := c.computeRetryDelay(&Error{StatusCode: testCase.statusCode, RetryAfter: time.Second}, testCase.attemptCount)
+		if (delay >= time.Second) != testCase.expectedToWait {
+			t.Errorf("%+v: delay=%s", testCase, delay)
+		}
+	}
+}
+
+func TestCancellationReportsLastFailure(t *testing.T) {
+	url := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Retry-After", "60")
+		http.Error(writer, "no quorum", http.StatusServiceUnavailable)
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := newTestClient(t, Options{URLs: []string{url}, OnRetry: func(error) { cancel() }}).CheckReady(ctx)
+	if !errors.Is(err, context.Canceled) || !HasStatus(err, 503) {
+		t.Errorf("error=%v, expected cancellation and status 503", err)
+	}
+}
+
+func TestListCoverageFollowsCursor(t *testing.T) {
+	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		pages := map[string]string{
+			"service=a+b":          `{"streams": [{"source": "1"}], "next_cursor": "c"}`,
+			"cursor=c&service=a+b": `{"streams": [{"source": "2"}], "next_cursor": ""}`,
+		}
+		fmt.Fprint(writer, pages[request.URL.RawQuery])
+	})
+	streams, err := newTestClient(t, Options{URLs: []string{url}}).ListCoverage(t.Context(), "id", CoverageFilter{Service: "a b"})
+	if difference := cmp.Diff([]StreamCoverage{{Source: "1"}, {Source: "2"}}, streams); err != nil || difference != "" {
+		t.Error(err, difference)
+	}
+}
+
+func TestTLSTrustsOnlyTheGivenAuthority(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer server.Close()
+	err := newTestClient(t, Options{URLs: []string{server.URL}}).CheckReady(t.Context())
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); !ok {
+		t.Errorf("error=%v, expected a verification error without retries", err)
+	}
+	path := filepath.Join(t.TempDir(), "ca.pem")
+	if err := os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	tlsConfig, err := LoadTLSConfig(path)
+	if err == nil {
+		err = newTestClient(t, Options{URLs: []string{server.URL}, TLSConfig: tlsConfig}).CheckReady(t.Context())
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNewRefusesInvalidOptions(t *testing.T) {
+	for _, options := range []Options{{}, {URLs: []string{"node-1:4318"}}, {URLs: []string{"http://127.0.0.1:1"}, APIKey: "key\n"}} {
+		if _, err := New(options); err == nil {
+			t.Errorf("New(%+v) succeeded", options)
+		}
+	}
+}
