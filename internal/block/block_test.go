@@ -24,7 +24,7 @@ func drawRows(t *rapid.T) []blocktest.Row {
 		rows[index] = blocktest.Row{
 			"time": rapid.IntRange(0, 5).Draw(t, "time"), "service": rapid.SampledFrom([]string{"b", "aa", "c"}).Draw(t, "service"),
 			"name": rapid.SampledFrom([]string{"x", "y"}).Draw(t, "name"), "index": index,
-			"mixed": rapid.SampledFrom(values).Draw(t, "value"), "rare" + strconv.Itoa(index%50): index,
+			"body": rapid.SampledFrom(values).Draw(t, "value"), "rare" + strconv.Itoa(index%50): index,
 		}
 	}
 	return rows
@@ -48,6 +48,12 @@ func TestOperationsMatchTheSameOperationsOnRows(t *testing.T) {
 		end := rapid.IntRange(first, len(rows)).Draw(t, "end row")
 		expectRows(t, "Slice", source.Slice(first, end), rows[first:end])
 		expectRows(t, "Concatenate", block.Concatenate(source.Slice(0, first), source.Slice(first, end), source.Slice(end, len(rows))), rows)
+		builder := block.NewBuilder("tenant", model.Metrics)
+		builder.AppendBlock(source.Slice(first, end))
+		builder = block.NewBuilderLike(builder, 1.1)
+		builder.AppendBlock(source.Slice(0, first))
+		builder.AppendRows(source, block.GetRowSequence(len(rows))[first:])
+		expectRows(t, "NewBuilderLike", builder.Snapshot(), rows)
 
 		selected := rapid.Permutation(block.GetRowSequence(len(rows))).Draw(t, "rows")[:end]
 		var selectedRows []blocktest.Row

@@ -3,6 +3,7 @@ package block
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -22,14 +23,27 @@ type Builder struct {
 	snapshot  *Block           // Nil after an append.
 	codeMap   []uint32         // Scratch: for each source code, the destination code plus one.
 	indexes   []int64          // Scratch: the values of ColumnLogIndex.
+
+	capacities map[columnKey]columnCapacity // Of columns that do not exist yet.
+}
+
+type columnKey struct {
+	name       string
+	columnType Type
+}
+
+type columnCapacity struct {
+	rows, ints, codes, listEnds, entries, dataBytes int
+	interning                                       internMode
 }
 
 // columnBuilder only appends to its slices, so a snapshot can share them.
 type columnBuilder struct {
 	Column // Rows is nil while the values belong to the first Len() rows.
 
-	interning internMode
-	slots     []uint64 // Open addressing: the high 32 bits of the hash, then the code plus one.
+	rowCapacity int // The initial capacity of Rows.
+	interning   internMode
+	slots       []uint64 // Open addressing: the high 32 bits of the hash, then the code plus one.
 }
 
 type internMode uint8
@@ -50,6 +64,24 @@ func NewBuilder(tenant string, signal model.Signal) *Builder {
 	return &Builder{tenant: tenant, signal: signal}
 }
 
+// NewBuilderLike returns an empty Builder for the tenant and signal of previous. Each of its columns starts with scale
+// times the size that it has in previous, which avoids the copies and garbage of growing. It does not retain previous.
+func NewBuilderLike(previous *Builder, scale float64) *Builder {
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	applyScale := func(length int) int { return int(float64(length) * scale) }
+	result := NewBuilder(previous.tenant, previous.signal)
+	result.capacities = make(map[columnKey]columnCapacity, len(previous.columns))
+	for _, column := range previous.columns {
+		result.capacities[columnKey{column.Name, column.Type}] = columnCapacity{
+			rows: applyScale(len(column.Rows)), ints: applyScale(len(column.Ints)), codes: applyScale(len(column.Codes)),
+			listEnds: applyScale(len(column.ListEnds)), entries: applyScale(column.Dictionary.Len()),
+			dataBytes: applyScale(len(column.Dictionary.Data)), interning: column.interning,
+		}
+	}
+	return result
+}
+
 // RowCount returns the number of rows appended.
 func (b *Builder) RowCount() int {
 	b.mutex.Lock()
@@ -57,7 +89,7 @@ func (b *Builder) RowCount() int {
 	return b.rowCount
 }
 
-// SizeBytes returns the size of the column data. Allocated capacity is at most twice that.
+// SizeBytes returns the size of the column data. Growth allocates at most about twice that.
 func (b *Builder) SizeBytes() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -105,7 +137,7 @@ func (b *Builder) appendColumn(source *Column, position int) int {
 			return CompareColumns(&column.Column, source)
 		})
 		if position += offset; !found {
-			b.columns = slices.Insert(b.columns, position, newColumnBuilder(source.Name, source.Type))
+			b.columns = slices.Insert(b.columns, position, newColumnBuilder(source, b.capacities[columnKey{source.Name, source.Type}]))
 			b.sizeBytes += len(source.Name)
 		}
 	}
@@ -130,13 +162,20 @@ func (b *Builder) appendColumn(source *Column, position int) int {
 	return position + 1
 }
 
-func newColumnBuilder(name string, columnType Type) *columnBuilder {
-	column := &columnBuilder{Column: Column{Name: name, Type: columnType}}
-	switch name {
+func newColumnBuilder(source *Column, capacity columnCapacity) *columnBuilder {
+	column := &columnBuilder{rowCapacity: capacity.rows, Column: Column{
+		Name: source.Name, Type: source.Type, Ints: grow[int64](nil, capacity.ints), Codes: grow[uint32](nil, capacity.codes),
+		ListEnds:   grow[uint32](nil, capacity.listEnds),
+		Dictionary: Dictionary{Data: grow[byte](nil, capacity.dataBytes), Ends: grow[uint32](nil, capacity.entries)},
+	}}
+	switch source.Name {
 	case ColumnOrigin, ColumnSeries, ColumnTemplate, ColumnName:
 		column.interning = internAlways
-	case ColumnTraceID:
+	case ColumnTraceID, ColumnBody:
 		column.interning = internNever
+	}
+	if column.interning != internNever && capacity.interning != internNever && capacity.entries > 0 {
+		column.slots = make([]uint64, 1<<bits.Len(uint(2*capacity.entries)))
 	}
 	return column
 }
@@ -147,7 +186,7 @@ func (c *columnBuilder) appendRowNumbers(source *Column, firstRow int) {
 		if c.Len() == firstRow && sourceRows == nil {
 			return
 		}
-		c.Rows = GetRowSequence(c.Len()) // Has no spare capacity, so grow copies it.
+		c.Rows = append(make([]uint32, 0, max(c.rowCapacity, c.Len()+source.Len())), GetRowSequence(c.Len())...)
 	}
 	if sourceRows == nil {
 		sourceRows = GetRowSequence(source.Len())
@@ -161,7 +200,9 @@ func (c *columnBuilder) appendRowNumbers(source *Column, firstRow int) {
 
 func (b *Builder) appendCodes(column *columnBuilder, source *Column) {
 	codes := grow(column.Codes, len(source.Codes))
-	if entryCount := source.Dictionary.Len(); entryCount > 16*len(source.Codes) {
+	if entryCount := source.Dictionary.Len(); column.interning == internNever && isEveryEntryReferenced(source) {
+		codes = column.appendDictionary(codes, source)
+	} else if entryCount > 16*len(source.Codes) {
 		for _, code := range source.Codes {
 			codes = append(codes, column.addEntry(source.Dictionary.Get(code)))
 		}
@@ -181,6 +222,32 @@ func (b *Builder) appendCodes(column *columnBuilder, source *Column) {
 	if column.interning == internIfRepetitive && entryCount >= internSampleSize && 2*entryCount > len(codes) {
 		column.interning, column.slots = internNever, nil
 	}
+}
+
+// isEveryEntryReferenced recognizes a dictionary that is in the order of first use, as a decoder writes it.
+func isEveryEntryReferenced(column *Column) bool {
+	var nextCode uint32
+	for _, code := range column.Codes {
+		if code == nextCode {
+			nextCode++
+		}
+	}
+	return int(nextCode) == column.Dictionary.Len()
+}
+
+// appendDictionary copies the whole dictionary of source and appends its translated codes.
+func (c *columnBuilder) appendDictionary(codes []uint32, source *Column) []uint32 {
+	firstCode, dataOffset := uint32(c.Dictionary.Len()), uint32(len(c.Dictionary.Data))
+	for _, code := range source.Codes {
+		codes = append(codes, firstCode+code)
+	}
+	ends := grow(c.Dictionary.Ends, source.Dictionary.Len())
+	for _, end := range source.Dictionary.Ends {
+		ends = append(ends, dataOffset+end)
+	}
+	data := source.Dictionary.Data[:ends[len(ends)-1]-dataOffset]
+	c.Dictionary = Dictionary{Data: append(grow(c.Dictionary.Data, len(data)), data...), Ends: ends}
+	return codes
 }
 
 // addEntry returns the code of entry, and appends it to the dictionary if necessary.

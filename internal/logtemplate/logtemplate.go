@@ -4,7 +4,10 @@
 // are stored, so a change to the rules needs a new otlp.Version.
 package logtemplate
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Placeholder stands for one or more adjacent variable words.
 const Placeholder = "<*>"
@@ -88,10 +91,24 @@ var (
 func splitKeys(keys string) [][]byte { return bytes.Fields([]byte(keys)) }
 
 func findJSONFields(body []byte) (message, errorText []byte) {
-	if message = findJSONString(body, jsonMessageKeys); bytes.Contains(body, []byte(`err`)) {
+	if message = findJSONString(body, jsonMessageKeys); containsErr(body) {
 		errorText = findJSONString(body, jsonErrorKeys)
 	}
 	return message, errorText
+}
+
+// containsErr reports whether text contains "err". It tests 8 positions at once, because bytes.Contains is slow for a
+// pattern whose first byte is frequent.
+func containsErr(text []byte) bool {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; len(text) >= 10; text = text[8:] {
+		differences := (binary.LittleEndian.Uint64(text) ^ 'e'*lowBits) |
+			(binary.LittleEndian.Uint64(text[1:]) ^ 'r'*lowBits) | (binary.LittleEndian.Uint64(text[2:]) ^ 'r'*lowBits)
+		if (differences-lowBits)&^differences&highBits != 0 {
+			return true
+		}
+	}
+	return bytes.Contains(text, []byte("err"))
 }
 
 // findJSONString returns the string value of the first of keys, at any depth, or nil. Each key ends with its quote.
@@ -168,7 +185,7 @@ func findLogfmtFields(line []byte) (message, errorText []byte) {
 	}
 	// In free text, only a quoted value is taken to be the message: "Response(status=1, msg=OK)" is not logfmt.
 	startsWithPair := bytes.IndexByte(line[:firstEquals], ' ') < 0
-	if message = findLogfmtValue(line, logfmtMessageKeys, startsWithPair); message != nil && bytes.Contains(line, []byte(`err`)) {
+	if message = findLogfmtValue(line, logfmtMessageKeys, startsWithPair); message != nil && containsErr(line) {
 		errorText = findLogfmtValue(line, logfmtErrorKeys, true)
 	}
 	return message, errorText

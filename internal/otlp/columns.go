@@ -2,17 +2,29 @@ package otlp
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 )
 
-// columnWriter is a reusable column of the batch being decoded. Its Rows is always filled.
+// columnWriter is a reusable column of the batch being decoded.
 type columnWriter struct {
-	block.Column
+	block.Column // Rows is empty while the values belong to the first Len() rows.
 
 	set *columnSet
+	// denseRow is the row whose value needs no bookkeeping: Len() while that is positive and Rows is empty.
+	denseRow uint32
+	// recentCodes maps a hash of a value to the code that last had it, possibly in an earlier batch.
+	recentCodes *[recentCodeCount]uint32
 }
+
+const (
+	recentCodeBits  = 6
+	recentCodeCount = 1 << recentCodeBits
+	noRow           = math.MaxUint32
+)
 
 // columnSet holds the columns of a decoder. Columns and their buffers are kept from one batch to the next.
 type columnSet struct {
@@ -65,12 +77,30 @@ func newColumnSet() *columnSet {
 }
 
 func (s *columnSet) newColumn(name string, columnType block.Type) *columnWriter {
-	return &columnWriter{Column: block.Column{Name: name, Type: columnType}, set: s}
+	column := &columnWriter{Column: block.Column{Name: name, Type: columnType}, set: s, denseRow: noRow}
+	if columnType.HasDictionary() {
+		column.recentCodes = new([recentCodeCount]uint32)
+	}
+	return column
 }
 
+// appendRow precedes the append of each value.
 func (c *columnWriter) appendRow() {
+	if c.denseRow == c.set.row {
+		c.denseRow++
+	} else {
+		c.appendSparseRow()
+	}
+}
+
+func (c *columnWriter) appendSparseRow() {
 	if len(c.Rows) == 0 {
-		c.set.used = append(c.set.used, c)
+		if c.denseRow != noRow {
+			c.Rows, c.denseRow = append(c.Rows, block.GetRowSequence(int(c.denseRow))...), noRow
+		} else if c.set.used = append(c.set.used, c); c.set.row == 0 {
+			c.denseRow = 1
+			return
+		}
 	}
 	c.Rows = append(c.Rows, c.set.row)
 }
@@ -91,13 +121,21 @@ func (c *columnWriter) appendCode(code uint32) {
 	c.Codes = append(c.Codes, code)
 }
 
-// appendBytes reuses only the last dictionary entry. The memtable removes the other repetitions.
+// appendBytes finds most repetitions within the batch, while they are in the processor's cache. The memtable, whose
+// dictionaries are not, then looks up each of them once.
 func (c *columnWriter) appendBytes(value []byte) {
-	code := uint32(c.Dictionary.Len() - 1)
-	if c.Dictionary.Len() == 0 || !bytes.Equal(c.Dictionary.Get(code), value) {
-		code = c.Dictionary.Append(value)
+	hash := uint64(len(value))
+	if len(value) >= 8 {
+		hash += binary.LittleEndian.Uint64(value[len(value)-8:]) ^ binary.LittleEndian.Uint64(value[(len(value)-8)/4:])<<1
+	} else if len(value) > 0 {
+		hash += uint64(value[0])<<8 + uint64(value[len(value)-1])<<16
 	}
-	c.appendCode(code)
+	recent := &c.recentCodes[hash*0x9e3779b97f4a7c15>>(64-recentCodeBits)]
+	if int(*recent) >= c.Dictionary.Len() || !bytes.Equal(c.Dictionary.Get(*recent), value) {
+		*recent = c.Dictionary.Append(value)
+	}
+	c.appendRow()
+	c.Codes = append(c.Codes, *recent)
 }
 
 func (c *columnWriter) appendNonemptyBytes(value []byte) {
@@ -150,8 +188,10 @@ func (s *columnSet) fillBlock(destination *block.Block) {
 	destination.RowCount, destination.Columns = int(s.row), destination.Columns[:0]
 	for _, column := range s.used {
 		destination.Columns = append(destination.Columns, column.Column)
-		if len(column.Rows) == int(s.row) {
-			destination.Columns[len(destination.Columns)-1].Rows = nil
+		if added := &destination.Columns[len(destination.Columns)-1]; column.denseRow == s.row {
+			added.Rows = nil
+		} else if column.denseRow != noRow {
+			added.Rows = block.GetRowSequence(int(column.denseRow))
 		}
 	}
 }
@@ -160,6 +200,7 @@ func (s *columnSet) fillBlock(destination *block.Block) {
 func (s *columnSet) reset() (sizeBytes int) {
 	for _, column := range s.used {
 		sizeBytes += column.SizeBytes()
+		column.denseRow = noRow
 		column.Rows, column.Ints, column.Codes, column.ListEnds = column.Rows[:0], column.Ints[:0], column.Codes[:0], column.ListEnds[:0]
 		column.Dictionary = block.Dictionary{Data: column.Dictionary.Data[:0], Ends: column.Dictionary.Ends[:0]}
 	}

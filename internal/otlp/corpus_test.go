@@ -43,10 +43,13 @@ func benchmarkDecode(b *testing.B, signal model.Signal, payloads [][]byte, isApp
 	b.ReportAllocs()
 	var rowCount int
 	var payload []byte
+	var builders [8]*block.Builder
+	for index := range builders {
+		builders[index] = block.NewBuilder("tenant", signal)
+	}
 	for b.Loop() {
-		var builders [8]*block.Builder
 		for index := range builders {
-			builders[index] = block.NewBuilder("tenant", signal)
+			builders[index] = block.NewBuilderLike(builders[index], 1.1)
 		}
 		for index := range payloads {
 			payload = append(payload[:0], payloads[index]...) // As after decompression, the payload is in the cache.

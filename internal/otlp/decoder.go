@@ -51,6 +51,8 @@ type decoder struct {
 
 	attributes []attribute // Of the current record.
 	extra      []byte      // Of the current record.
+	template   []byte      // Of the current log record.
+	ordinal    int64       // Of the last log row.
 	scratch    []byte
 
 	metric      metricState

@@ -96,15 +96,12 @@ func (d *decoder) selectLogTime(sentTime, observedTime int64) int64 {
 }
 
 func (d *decoder) writeOrdinal() {
-	times, ordinal, row := d.columns.time.Ints, d.columns.ordinal, d.columns.row
-	if row == 0 || times[row] != times[row-1] {
-		return
+	if times, row := d.columns.time.Ints, d.columns.row; row == 0 || times[row] != times[row-1] {
+		d.ordinal = 0
+	} else {
+		d.ordinal++
+		d.columns.ordinal.appendInt(d.ordinal)
 	}
-	var previous int64
-	if last := len(ordinal.Rows) - 1; last >= 0 && ordinal.Rows[last] == row-1 {
-		previous = ordinal.Ints[last]
-	}
-	ordinal.appendInt(previous + 1)
 }
 
 func (d *decoder) writeBody(body *scalar) {
@@ -114,7 +111,6 @@ func (d *decoder) writeBody(body *scalar) {
 		d.scratch = body.toValue().AppendText(d.scratch[:0])
 		text = d.scratch
 	}
-	template := d.columns.template
-	template.Dictionary.Data = logtemplate.Append(template.Dictionary.Data, text)
-	template.appendCode(template.commitEntry())
+	d.template = logtemplate.Append(d.template[:0], text)
+	d.columns.template.appendBytes(d.template)
 }

@@ -27,14 +27,33 @@ func (m *Message) Next() bool {
 	return uint(m.end) < uint(len(m.data)) && m.readField()
 }
 
+// readField handles the common encodings: a one-byte tag, and a length or value of at most two bytes.
 func (m *Message) readField() bool {
 	m.start = m.end
 	rest := m.data[m.end:]
-	if len(rest) >= 2 && rest[0]&0x87 == Delimited && rest[0] >= 8 && rest[1] < 0x80 && int(rest[1])+2 <= len(rest) {
-		m.Tag, m.Scalar = uint64(rest[0]), uint64(rest[1])
-		m.end += int(rest[1]) + 2
-		return true
+	if len(rest) < 2 || rest[0]-8 >= 0x80-8 {
+		return m.readAnyField(rest)
 	}
+	value, size := uint64(rest[1]), 2
+	switch wireType := rest[0] & 7; {
+	case wireType == Fixed64 && len(rest) >= 9:
+		value, size = binary.LittleEndian.Uint64(rest[1:]), 9
+	case wireType == Delimited && value < 0x80:
+		size += int(value)
+	case wireType == Delimited && len(rest) > 2 && rest[2] < 0x80:
+		value = value&0x7f | uint64(rest[2])<<7
+		size = 3 + int(value)
+	case wireType != Varint || value >= 0x80:
+		return m.readAnyField(rest)
+	}
+	if size > len(rest) {
+		return m.readAnyField(rest)
+	}
+	m.Tag, m.Scalar, m.end = uint64(rest[0]), value, m.end+size
+	return true
+}
+
+func (m *Message) readAnyField(rest []byte) bool {
 	tag, tagSize := binary.Uvarint(rest)
 	if tagSize <= 0 || tag < 8 || tag >= 1<<32 {
 		m.end = -1
