@@ -62,7 +62,7 @@ func (e *encoder) addSpanLines(state *hostState, catalog *logCatalog, current *s
 	for index := range state.faults {
 		if active := &state.faults[index]; active.times.Contains(current.startNanos) {
 			suppressedTemplate = cmp.Or(suppressedTemplate, active.suppressedTemplate)
-			if e.drawBool(active.requestLogShare) {
+			if active.requestTemplate != nil && e.drawBool(active.requestLogShare) {
 				addLine(active.requestTemplate)
 			}
 		}
