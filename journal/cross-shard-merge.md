@@ -1,0 +1,49 @@
+# Merging across shards in one rewrite
+
+## Problem
+
+At the full load, 96 shards each flush about 35 MB every 30 s, and every service is spread over all of them. Queries need parts that
+hold few services. Each rewrite of a row counts toward ingest CPU, so one should be enough.
+
+One core merges 16 MB/s (below). The load produces 112 MB/s, so one merge of all shards cannot keep up.
+
+## Options
+
+| Option | Rewrites per row | Verdict |
+|---|---|---|
+| Merge groups of 12 flushed parts on one node each, and then merge the groups by service range | 2 | Simple, and twice the CPU. Not built. |
+| **One job over all flushed parts, split by (tenant, signal, service) into tasks on many nodes, with one commit** | 1 | Chosen. |
+
+The expected cost of the split was that neighbouring tasks decode the same blocks. With blocks of 65,536 rows we estimated 1.6 times
+the decoding for logs at 5 tasks, and planned for few, large tasks.
+
+## Measurement
+
+Eight flushed parts of full-load size (282 MB, from `loadgen` at 1/12 scale), in memory, merged by `part.Merge` with the tasks
+run one after another. CPU seconds including garbage collection, two runs each, on a shared AMD EPYC VM.
+
+| Tasks | CPU, s | Output bytes | Files |
+|---|---|---|---|
+| 1 | 17.3, 18.2 | 253,799,531 | 4 |
+| 4 | 20.1, 18.2 | 253,798,311 | 6 |
+| 16 | 17.1, 17.5 | 253,795,040 | 18 |
+| 48 | 17.5, 19.6 | 253,825,903 | 50 |
+
+The estimate was wrong: the split is free within noise, because these parts have 178 blocks each and a task reads only its own rows.
+So the task size is set by the output size alone, and a mid-sized rewrite is split too (up to 8 tasks of at least 48 MiB), which
+an admin compaction needs: 4.5 million log lines had taken 19 s on one core.
+
+One of 16 tasks over 128 inputs (the same eight, repeated) took 13.5 s and had a peak heap of 946 MB above the inputs, garbage
+included. That sets the limit of 128 inputs per job and one merge per 4 cores.
+
+## Later levels
+
+Outputs of 32 MiB or more are final. At the full load that is most bytes, so a row is encoded twice: by the flush and by this merge.
+Smaller outputs are merged within their time window, 16 at a time or as soon as they total 64 MiB.
+
+Fixed windows failed on paper in both directions: one hour cannot separate the tiers when the ages are minutes, and one minute turns
+a sparse backfill of 13 months into 570,000 parts per signal. Windows therefore grow with age, from one minute to one day, and are nested
+so that a part never has to be split later.
+
+A third level that regroups large parts into 15 minutes of fewer services would cut the requests of a cold baseline, for one more
+rewrite of every row. It is not built.
