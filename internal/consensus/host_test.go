@@ -154,6 +154,30 @@ func TestReplicaRemovedWhileStoppedLearnsItsRemoval(t *testing.T) {
 	c.waitUntil("the removed replica stops", func() bool { return c.nodes[0].getGroup(testGroup) == nil })
 }
 
+// The two remaining voters have the entry that removes a fourth, and do not know that it is committed.
+func TestRemovedReplicaTellsTheOthersThatItsRemovalIsCommitted(t *testing.T) {
+	c := startCluster(t, 4, testElectionTimeout)
+	c.reconfigure(testGroup, c.nodes...)
+	c.reconfigure(testGroup, c.nodes[:3]...)
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes[:3]...)
+	c.waitUntil("the removed replica stops", func() bool { return c.nodes[3].getGroup(testGroup) == nil })
+	for _, node := range c.nodes[:3] {
+		node.stop()
+	}
+	for _, node := range c.nodes[:2] {
+		host, err := node.open()
+		if err != nil {
+			t.Fatal(err)
+		}
+		store := host.stores[testGroup]
+		store.state.Commit = store.getLatestMembership().Index - 1
+		host.Start()
+		node.host.Store(host)
+	}
+	c.commit(testGroup, "after")
+}
+
 func TestWipedNodeJoinsAsNewReplica(t *testing.T) {
 	c := startCluster(t, 3, time.Hour)
 	c.commit(testGroup, "before")

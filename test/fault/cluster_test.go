@@ -123,6 +123,17 @@ func (c *cluster) startLoad(options workload.Options) {
 	}
 }
 
+// startFleet adds the load of a simulated fleet in another tenant, until the test ends.
+func (c *cluster) startFleet(scale float64) {
+	fleet := &devcluster.Process{
+		Name: "loadgen", LogFile: filepath.Join(c.directory, "loadgen.log"),
+		Argv: []string{executable, "loadgen", "--url", strings.Join(c.listURLs(), ","), "--tenant", "fleet", "--scale", fmt.Sprint(scale)},
+	}
+	fleet.OnExit = func(_ *devcluster.Process, err error) { c.t.Errorf("loadgen exited: %v\n%s", err, fleet.ReadLogTail()) }
+	c.require(fleet.Start())
+	c.t.Cleanup(fleet.Kill)
+}
+
 func (c *cluster) getHistoryPath() string { return filepath.Join(c.directory, "history.jsonl") }
 
 // checkHistory ends the workload and fails the test on any violation.

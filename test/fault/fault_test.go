@@ -4,6 +4,7 @@
 package fault
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -25,6 +26,7 @@ var (
 	seedCount  = flag.Uint64("seeds", seedsPerCycle, "number of seeds of TestRandomFaults")
 	faultCount = flag.Int("faults", (len(faults)+seedsPerCycle-1)/seedsPerCycle, "number of faults in each seed")
 	onlyFaults = flag.String("only", "", "comma-separated names of the faults to use (default: all)")
+	fleetScale = flag.Float64("scale", 0, "scale of an unchecked `epochstore loadgen` beside the workload (default: none, or 0.01 with -failover)")
 	failover   = flag.Bool("failover", false, "run TestFailoverTime, which needs an otherwise idle machine")
 
 	executable string
@@ -68,6 +70,9 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, workload.Options{Seed: seed})
+			if *fleetScale > 0 {
+				c.startFleet(*fleetScale)
+			}
 			time.Sleep(8 * time.Second) // The first fault finds flushed and merged parts.
 			for _, injected := range createSchedule(seed) {
 				nodes := slices.Clone(c.nodes)
@@ -84,7 +89,8 @@ func TestFailoverTime(t *testing.T) {
 	if !*failover {
 		t.Skip("it measures time, so it runs only with -failover")
 	}
-	c := startCluster(t, workload.Options{SourceCount: 60, BatchInterval: 100 * time.Millisecond})
+	c := startCluster(t, workload.Options{SourceCount: 30})
+	c.startFleet(cmp.Or(*fleetScale, 0.01))
 	time.Sleep(20 * time.Second)
 	for _, member := range c.nodes {
 		c.runFault(fault{"kill", func(c *cluster, nodes []*node) {
