@@ -201,6 +201,11 @@ func (w *worker) getUnitPartials(ctx context.Context, u *unit, ranges []model.Ti
 }
 
 func (w *worker) aggregateUnit(ctx context.Context, u *unit, ranges []model.TimeRange) ([][]byte, error) {
+	if u.isWholePart() && w.program.summaryTable != noTable {
+		if aligned, ok := alignToBuckets(u, ranges, getBucketNanos(w.program.Signal)); ok {
+			return w.aggregateSummaries(ctx, u, aligned)
+		}
+	}
 	chunks, err := w.listChunks(ctx, u, w.program, ranges)
 	if err != nil {
 		return nil, err
@@ -219,7 +224,7 @@ func (w *worker) aggregateUnit(ctx context.Context, u *unit, ranges []model.Time
 			table = newAccountedTable(w.program, ranges, w.Page, w.memory)
 		}
 		defer func() { idleTables <- table }()
-		table.Add(evaluator, source, rows)
+		table.Add(evaluator, source, rows, nil)
 		return table.updateReservation()
 	})
 	if err != nil {

@@ -73,7 +73,7 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 func checkSnapshot(t *testing.T, c *testCluster, sealed sealedRows) {
 	t.Helper()
 	for _, check := range pickOne(c.random, [][]func(*testing.T, *testCluster, sealedRows, Request){
-		{checkQuery, checkScan, checkSummaries}, {checkSummaries, checkQuery}, {checkScan, checkQuery},
+		{checkQuery, checkScan, checkSummaries}, {checkSummaries, checkQuery}, {checkScan, checkQuery}, {checkCounts, checkCounts},
 	}...) {
 		check(t, c, sealed, generateRequest(c.random))
 	}
@@ -112,6 +112,28 @@ func checkQuery(t *testing.T, c *testCluster, sealed sealedRows, request Request
 	if difference := cmp.Diff(describeReference(sealed.rows[request.Signal], request), descriptions); difference != "" {
 		t.Fatalf("request=%+v differs from the reference (-expected +actual):\n%s", request, difference)
 	}
+	compareWithMemoryEngine(t, c, sealed, request, actual)
+}
+
+// checkCounts makes a request that summaries can answer for a part, but not for the memory engine.
+func checkCounts(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
+	t.Helper()
+	request.Limit, request.Step = MaxLimit, pickOne(c.random, "", "20s", "2m")
+	request.Filter = pickOne(c.random, nil, []Filter{{"service", OpEqual, "a"}})
+	request.GroupBy, request.Aggregates = pickOne(c.random, nil, []string{"service"}), []Aggregate{{Op: OpCount}, {Op: OpCount}}
+	switch {
+	case request.Signal == model.Traces:
+		request.Aggregates[1].Filter = []Filter{{"status", pickOne(c.random, OpEqual, OpNotEqual), "error"}}
+	case request.Signal == model.Logs && c.random.IntN(2) == 0:
+		request.GroupBy, request.Filter = append(request.GroupBy, "template"), append(request.Filter, Filter{"template", OpContains, "paid"})
+	default:
+		request.GroupBy, request.Aggregates[1].Filter = append(request.GroupBy, "host"), []Filter{{"host", OpEqual, "h1"}}
+	}
+	compareWithMemoryEngine(t, c, sealed, request, readAllPages(t, []*Engine{c.nodes[0].engine}, c.random, sealed.snapshot, request))
+}
+
+func compareWithMemoryEngine(t *testing.T, c *testCluster, sealed sealedRows, request Request, actual []Row) {
+	t.Helper()
 	request.Limit = MaxLimit
 	expected := readAllPages(t, []*Engine{NewMemoryEngine(sealed.blocks)}, c.random, memorySnapshot, request)
 	if !slices.EqualFunc(actual, expected, func(a, b Row) bool { return bytes.Equal(a.JSON, b.JSON) }) {

@@ -43,6 +43,7 @@ type program struct {
 	selector          Selector
 	aggregation       *kernel.Aggregation
 	projection        *kernel.Projection
+	summaryTable      summaryTable
 
 	filterColumns []string // Time, and what columnPredicates and selector read.
 	services      []string // Sorted. If not empty, no other service matches.
@@ -74,7 +75,11 @@ func (e *Engine) compileProgram(source shape) (*program, error) {
 	} else {
 		p.projection, err = kernel.CompileProjection(source.Signal, source.Fields)
 	}
-	return p, err
+	if err != nil {
+		return nil, err
+	}
+	p.summaryTable = chooseSummaryTable(&source)
+	return p, nil
 }
 
 func (p *program) addPredicate(predicate *kernel.Predicate) {

@@ -45,6 +45,7 @@ func generateRows(random *rand.Rand, signal model.Signal, startNanos int64) []bl
 			row["body"] = fmt.Sprintf("%s order %d", pickOne(random, "paid", "refused"), 1_000_000_000+random.IntN(50))
 			row["trace_id"], row["ordinal"] = generateTraceID(random), random.IntN(2)
 		case model.Traces:
+			row["status"] = random.IntN(3)
 			row["name"], row["duration_ns"], row["trace_id"] = pickOne(random, "GET", "PUT"), random.IntN(1000), generateTraceID(random)
 		default:
 			row["name"], row["value"] = pickOne(random, "cpu", "memory"), random.Float64()

@@ -34,11 +34,14 @@ func (a *accumulator) grow(groupCount int) {
 	}
 }
 
-// add adds input, whose positions index groups. A count needs no values.
+// add adds input, whose positions index groups. The values of a count, if it has any, are weights.
 func (a *accumulator) add(input *numbers, groups []uint32) {
 	switch a.Op {
 	case OpCount:
-		for _, position := range input.positions {
+		for index, weight := range input.values {
+			a.counts[groups[input.positions[index]]] += uint64(weight.bits)
+		}
+		for _, position := range input.positions[len(input.values):] {
 			a.counts[groups[position]]++
 		}
 	case OpSum, OpAvg:

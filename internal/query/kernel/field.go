@@ -85,7 +85,7 @@ func newEnumField(name string, names ...string) *field {
 	}}).withFallback(values[0])
 }
 
-// newTextField returns a field whose value is text derived from an encoded origin or series. Empty text is null.
+// newTextField returns a field whose value is text derived from the entries of a dictionary column. Empty text is null.
 func newTextField(name, column string, getText func(encoded []byte) []byte) *field {
 	return newField(name, formatAny, layer{column, func(stored block.Value, _ *[]byte) block.Value {
 		if text := getText(stored.Bytes); len(text) > 0 {
@@ -147,7 +147,7 @@ var intrinsicFields = func() [model.SignalCount][]*field {
 				layer{block.ColumnSeverityNumber, deriveSeverityName}, layer{block.ColumnSeverityText, deriveLowercase}),
 			newColumnField(block.ColumnSeverityNumber, formatNumber).withFallback(block.NewInt(0)),
 			newColumnField(block.ColumnBody, formatAny),
-			newColumnField(block.ColumnTemplate, formatAny),
+			newTextField(block.ColumnTemplate, block.ColumnTemplate, func(template []byte) []byte { return template }),
 			newIDField(block.ColumnTraceID), newIDField(block.ColumnSpanID),
 		}),
 		model.Traces: slices.Concat(common, []*field{

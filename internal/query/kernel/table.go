@@ -90,7 +90,8 @@ func (t *Table) GetSizeBytes() int64 {
 }
 
 // Add aggregates rows of source. The time of each must be in one of the table's ranges.
-func (t *Table) Add(e *Evaluator, source *block.Block, rows []uint32) {
+// weights, which needs every measure to be a count, is the number of records that each row of source stands for.
+func (t *Table) Add(e *Evaluator, source *block.Block, rows, weights []uint32) {
 	defer t.discardLaterGroups()
 	g := &e.grouping
 	for len(g.inputs) < len(t.accumulators) {
@@ -98,6 +99,9 @@ func (t *Table) Add(e *Evaluator, source *block.Block, rows []uint32) {
 	}
 	for index := range t.accumulators {
 		e.resolveInput(t.accumulators[index].compiledMeasure, source, rows, &g.inputs[index])
+		for position := 0; weights != nil && position < len(g.inputs[index].positions); position++ {
+			g.inputs[index].values = append(g.inputs[index].values, number{bits: int64(weights[rows[g.inputs[index].positions[position]]])})
+		}
 	}
 	g.ids[0], g.ids[1] = resize(g.ids[0], len(rows)), resize(g.ids[1], len(rows))
 	g.prefixes[0].reset()
