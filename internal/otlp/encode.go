@@ -12,17 +12,19 @@ import (
 
 // Encode returns the rows of source, in their order, as an OTLP export request.
 // Consecutive rows with one origin share a resource and a scope, and each point gets its own Metric.
-func Encode(source *block.Block) []byte {
-	var buffer []byte
+func Encode(source *block.Block) []byte { return AppendRows(nil, source, 0, source.RowCount) }
+
+// AppendRows is Encode for rows [firstRow, endRow). Concatenated requests form one request.
+func AppendRows(buffer []byte, source *block.Block, firstRow, endRow int) []byte {
 	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
-	for row := 0; row < source.RowCount; {
+	for row := firstRow; row < endRow; {
 		encodedOrigin := origins.GetRowBytes(row)
 		origin := block.ParseOrigin(encodedOrigin)
 		var resourceStart, scopeStart int
 		buffer, resourceStart = wire.BeginDelimitedField(buffer, tagGroup>>3)
 		buffer, scopeStart = wire.BeginDelimitedField(wire.AppendDelimitedField(buffer, tagHeader>>3, origin.Resource), tagChild>>3)
 		buffer = wire.AppendDelimitedField(buffer, tagHeader>>3, origin.Scope)
-		for ; row < source.RowCount && bytes.Equal(origins.GetRowBytes(row), encodedOrigin); row++ {
+		for ; row < endRow && bytes.Equal(origins.GetRowBytes(row), encodedOrigin); row++ {
 			encoder := rowEncoder{source: source, row: row}
 			var recordStart int
 			encoder.buffer, recordStart = wire.BeginDelimitedField(buffer, tagChild>>3)
