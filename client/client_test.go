@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -121,9 +122,7 @@ func TestErrorResponses(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			url := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
-				for name, values := range testCase.header {
-					writer.Header()[name] = values
-				}
+				maps.Copy(writer.Header(), testCase.header)
 				writer.WriteHeader(testCase.expected.StatusCode)
 				fmt.Fprint(writer, testCase.body)
 			})

@@ -90,7 +90,7 @@ func (f *Fleet) addDomain(r *random, domainIndex, size int) []*service {
 		suffix = fmt.Sprintf("-%d", domainIndex)
 	}
 	entryCount := max(1, size/12)
-	names := append(drawPermutation(r, entryServiceNames)[:entryCount], drawPermutation(r, internalServiceNames)...)
+	names := slices.Concat(drawPermutation(r, entryServiceNames)[:entryCount], drawPermutation(r, internalServiceNames))
 	thirdParties := drawPermutation(r, thirdPartyNames)[:2+size/15]
 	var domain []*service
 	for index := range size {
