@@ -27,6 +27,9 @@ type options struct {
 	day                   time.Time
 }
 
+// fixedDay makes in-process runs reproducible. A cluster needs recent data, which is within its retention.
+var fixedDay = time.Date(2027, time.January, 7, 0, 0, 0, 0, time.UTC)
+
 // caseRunner runs one case on an empty tenant.
 type caseRunner func(ctx context.Context, target store) (outcome, error)
 
@@ -42,7 +45,9 @@ func main() {
 	flag.IntVar(&o.workerCount, "workers", min(runtime.GOMAXPROCS(0), 8), "cases that run at once")
 	isVerbose := flag.Bool("verbose", false, "print every result")
 	flag.Parse()
-	o.day = time.Now().Truncate(24 * time.Hour)
+	if o.day = fixedDay; o.url != "" {
+		o.day = time.Now().Truncate(24 * time.Hour)
+	}
 	outcomes, err := runSuite(context.Background(), o)
 	if err == nil {
 		err = writeFailures(os.Stdout, outcomes, *isVerbose)

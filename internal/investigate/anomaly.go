@@ -17,9 +17,10 @@ const (
 	callAmplification // More calls to a peer for each request.
 	problemLogs       // More records of a template that reports a problem.
 	newTemplate       // A new template that reports no problem.
-	vanishedTemplate
-	resourceUsage    // CPU, memory, disk.
-	concurrencyUsage // Pools and queues, which also fill when a dependency is slow.
+	vanishedTemplate  // Its share of the records fell.
+	skippedTemplate   // It stopped although the requests that log it continued.
+	resourceUsage     // CPU, memory, disk.
+	concurrencyUsage  // Pools and queues, which also fill when a dependency is slow.
 	metricErrors
 	metricLatency
 	metricThroughput
@@ -40,6 +41,7 @@ var anomalyTraits = [anomalyTypeCount]struct {
 	problemLogs:       {model.Logs, 0.8},
 	newTemplate:       {model.Logs, 0.2},
 	vanishedTemplate:  {model.Logs, 0.6},
+	skippedTemplate:   {model.Logs, 0.8},
 	resourceUsage:     {model.Metrics, 0.9},
 	concurrencyUsage:  {model.Metrics, 0.6},
 	metricErrors:      {model.Metrics, 0.7},
@@ -84,6 +86,11 @@ func (a *anomaly) exists() bool { return a.Strength > 0 }
 func (a *anomaly) isSignificant() bool { return a.Strength >= significant }
 
 func (a *anomaly) getSignal() model.Signal { return anomalyTraits[a.Type].signal }
+
+// isAbsence reports whether records stopped, so that there are none to show or to explain.
+func (a *anomaly) isAbsence() bool {
+	return a.Type == requestDrop || a.Type == vanishedTemplate || a.Type == skippedTemplate
+}
 
 // getRatio returns Current/Baseline, or 1 for no change.
 func (a *anomaly) getRatio() float64 {

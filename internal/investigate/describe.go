@@ -220,7 +220,7 @@ func (o observation) toFigure() Figure {
 		figure.Name = "rate of " + spans
 	case callAmplification:
 		figure.Name, figure.Unit = "number of "+spans, unitPerRequest
-	case problemLogs, newTemplate, vanishedTemplate:
+	case problemLogs, newTemplate, vanishedTemplate, skippedTemplate:
 		if figure.Name = fmt.Sprintf("rate of %s logs %q", o.observer.Service, o.Subject); o.Subject == "" {
 			figure.Name = "rate of " + o.observer.Service + " error logs"
 		}

@@ -50,7 +50,7 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 		d := diagnoses[index]
 		d.slices = s.selectSlices(d.explained)
 		// These have no bad records to separate.
-		if changed := d.explained.Type; changed == requestSurge || changed == requestDrop || changed == vanishedTemplate || changed == metricThroughput {
+		if d.explained.isAbsence() || d.explained.Type == requestSurge || d.explained.Type == metricThroughput {
 			return nil
 		}
 		observer := d.explained.observer.Service
@@ -220,8 +220,13 @@ func (d *diagnosis) classify(all []*diagnosis) {
 		d.kind = KindDependency
 	case observer != d.service && len(d.service.SilentHosts) == 1:
 		d.kind, d.attributes = KindHost, []attribute{newHostAttribute(d.service.SilentHosts[0])}
-	case !d.explained.IsOutbound && d.explanation.findSeparator(dimensionOperation) != nil:
-		d.applySeparator(d.explanation.findSeparator(dimensionOperation))
+	case !d.explained.IsOutbound:
+		for index := range d.explanation.Separators {
+			if route := &d.explanation.Separators[index]; slices.Contains(routeKeys, route.Attribute.Key) {
+				d.applySeparator(route)
+				return
+			}
+		}
 	}
 }
 
@@ -240,7 +245,7 @@ func (d *diagnosis) applySeparator(chosen *separator) {
 // rankDiagnoses merges the diagnoses of one fault and returns the rest, the best first.
 func (s *scope) rankDiagnoses(diagnoses []*diagnosis) []*diagnosis {
 	diagnoses = mergeSharedAttributes(absorbIntoTraffic(diagnoses))
-	if s.symptom != nil && s.symptom.showsProblem() {
+	if s.symptom != nil && s.symptom.showsProblem(s.windows.Current) {
 		for _, d := range diagnoses {
 			// A fault that does not reach the symptom is less likely to be the one that is being investigated.
 			if d.service != s.symptom && d.paths[s.symptom] == nil {
@@ -284,8 +289,9 @@ func absorbIntoTraffic(diagnoses []*diagnosis) []*diagnosis {
 			surge := observer.findSurge()
 			isLoaded := observer == traffic.service || (descendants[observer] && max(observer.Spans.getTrafficRatio(), surge.getRatio()) >= minLoadFactor) ||
 				(other.service != nil && descendants[other.service] && other.service.Spans.getTrafficRatio() >= minLoadFactor)
+			isUnspecific := other.attributes == nil || other.attributes[0].isDimension(dimensionOperation)
 			followsIncrease := onsetDistance >= -maxOnsetDistance/3 && (onsetDistance <= maxOnsetDistance || increase.getRatio() >= minHarmlessFactor)
-			if !other.isTraffic && !isAbsorbed[other] && other.attributes == nil && isLoaded && followsIncrease {
+			if !other.isTraffic && !isAbsorbed[other] && isUnspecific && isLoaded && followsIncrease {
 				traffic.absorb(other)
 				traffic.observations = append(traffic.observations, other.observations...)
 				isAbsorbed[other], hasEffect = true, true

@@ -37,14 +37,13 @@ func (s *scope) planEvidence(d *diagnosis, observations []observation, isDetaile
 	var isPlanned [model.SignalCount]bool
 	for index, seen := range observations {
 		signal := seen.getSignal()
-		isAbsence := seen.Type == requestDrop
-		if (isPlanned[signal] && !isAbsence) || (index > 0 && !isDetailed && !seen.isSignificant()) {
+		if (isPlanned[signal] && seen.Type != requestDrop) || (index > 0 && !isDetailed && !seen.isSignificant()) {
 			continue
 		}
 		isPlanned[signal] = true
 		compared := s.selectSlices(seen)
 		switch {
-		case isAbsence || seen.Type == requestSurge || seen.Type == vanishedTemplate:
+		case seen.isAbsence() || seen.Type == requestSurge:
 			p.addRate(seen, compared, s.windows.Current)
 		case signal == model.Traces:
 			p.addSpans(seen, compared)

@@ -30,7 +30,8 @@ type suspect struct {
 	// primary is the index of the observation that is explained. The others support it.
 	primary int
 	// paths has, for each service that inherits the anomaly, the services from there to the suspect.
-	paths map[*service][]*service
+	paths         map[*service][]*service
+	windowSeconds float64
 	// discount lowers the score of a suspect that can be an effect of another.
 	discount float64
 }
@@ -70,7 +71,10 @@ func (s *suspect) getScore() float64 {
 	const supportShare, victimBonus, maxVictims = 0.25, 0.1, 3
 	var byType [anomalyTypeCount]float64
 	for _, seen := range s.observations {
-		byType[seen.Type] = max(byType[seen.Type], seen.getScore())
+		// A change that lasts explains more of the window than a brief one.
+		const lastingShare, lastingSeconds = 0.6, 180
+		persistence := min(1, getSeconds(seen.Times)/min(lastingShare*s.windowSeconds, lastingSeconds))
+		byType[seen.Type] = max(byType[seen.Type], seen.getScore()*(1+persistence)/2)
 	}
 	strongest := slices.Max(byType[:])
 	score := strongest + min(supportShare*(sumFloats(byType[:])-strongest), strongest)
@@ -132,7 +136,7 @@ func (l *localizer) findSuspect(name string, isTraffic bool) *suspect {
 func (l *localizer) addSuspect(name string, isTraffic bool) *suspect {
 	found := l.findSuspect(name, isTraffic)
 	if found == nil {
-		found = &suspect{name: name, service: l.byName[name], isTraffic: isTraffic, paths: map[*service][]*service{}, discount: 1}
+		found = &suspect{name: name, service: l.byName[name], isTraffic: isTraffic, paths: map[*service][]*service{}, discount: 1, windowSeconds: getSeconds(l.windows.Current)}
 		l.suspects = append(l.suspects, found)
 	}
 	return found
@@ -265,6 +269,14 @@ func (l *localizer) followCall(outgoing *edge, changed anomalyType, path []*serv
 		} else if changed == spanErrors && callee.entry.Latency.isSignificant() {
 			l.followEntry(spanLatency, extended)
 			return
+		} else {
+			// Other traffic can dilute the change in the callee's requests below detection, but not in its calls.
+			for _, next := range callee.edges {
+				if getShare(next.Changes.get(changed), &found) >= minCalleeShare {
+					l.followCall(next, changed, extended)
+					isExplained = true
+				}
+			}
 		}
 	}
 	if network := outgoing.network.get(changed); network.isSignificant() && (!isExplained || changed == spanLatency) {
@@ -307,7 +319,7 @@ func (s *service) findSurge() anomaly {
 		return s.Spans.Surge
 	}
 	for _, found := range s.Anomalies {
-		if found.Type == metricThroughput && found.Peer == "" {
+		if found.Type == metricThroughput && !found.IsOutbound {
 			return found
 		}
 	}
@@ -337,25 +349,37 @@ func (l *localizer) examineTraffic(member *service) {
 
 // isPropagated reports whether callers of a faulty service also show anomalies of this type.
 func (t anomalyType) isPropagated() bool {
-	return t == problemLogs || t == metricErrors || t == metricLatency || t == concurrencyUsage
+	return t == problemLogs || t == skippedTemplate || t == metricErrors || t == metricLatency || t == concurrencyUsage
 }
 
-func (s *service) showsProblem() bool {
-	return s.entry.Errors.isSignificant() || s.entry.Latency.isSignificant() || slices.ContainsFunc(s.Anomalies, func(found anomaly) bool {
-		return found.isSignificant() && found.Type.isPropagated()
-	})
+// showsProblem reports whether the service has failures or latency during times, whatever their origin.
+func (s *service) showsProblem(times model.TimeRange) bool {
+	isProblem := func(found anomaly) bool {
+		isConfirmed := found.Type != metricLatency || (s.needsMetricProfile() && (!found.IsOutbound || found.Peer != ""))
+		return found.isSignificant() && found.Times.Overlaps(times) && isConfirmed && (found.getSignal() == model.Traces || found.Type.isPropagated())
+	}
+	return isProblem(s.entry.Errors) || isProblem(s.entry.Latency) || slices.ContainsFunc(s.Anomalies, isProblem)
 }
 
 // findFaultyDependency returns a service with a problem that member calls, or names in the log template of found.
 func (l *localizer) findFaultyDependency(member *service, found anomaly) string {
 	for _, outgoing := range member.edges {
-		if outgoing.callee != nil && outgoing.callee != member && outgoing.callee.showsProblem() {
+		if outgoing.callee != nil && outgoing.callee != member && outgoing.callee.showsProblem(found.Times) {
 			return outgoing.Callee
+		}
+	}
+	// A request that stops halfway in one service also fails or stops halfway in its callers.
+	descendants := member.listDescendants()
+	for _, other := range l.services {
+		if descendants[other] && other != member && slices.ContainsFunc(other.Anomalies, func(skipped anomaly) bool {
+			return skipped.Type == skippedTemplate && skipped.isSignificant() && 2*getLength(skipped.Times.Intersect(found.Times)) >= getLength(found.Times)
+		}) {
+			return other.Service
 		}
 	}
 	if found.Type == problemLogs && len(member.edges) == 0 {
 		for word := range strings.FieldsFuncSeq(found.Subject, func(character rune) bool { return strings.ContainsRune(" :=,'\"()[]/", character) }) {
-			if named := l.byName[word]; named != nil && named != member && (named.showsProblem() || named.HasMetricsStopped) {
+			if named := l.byName[word]; named != nil && named != member && (named.showsProblem(found.Times) || named.HasMetricsStopped) {
 				return word
 			}
 		}
@@ -378,6 +402,13 @@ func (l *localizer) examineLogsAndMetrics(member *service) {
 				continue
 			}
 		}
+		// The spans measure the same latency for each request, and do not confirm the change.
+		if found.Type == metricLatency && !member.needsMetricProfile() {
+			if found.Strength < 2*significant {
+				continue
+			}
+			found.Strength = significant
+		}
 		added := l.addSuspect(member.Service, false)
 		added.addObservation(member, found)
 		// Without a call graph, the service in which the symptom was seen is the likeliest victim.
@@ -395,11 +426,13 @@ func (l *localizer) examineAbsence(member *service) {
 	}
 	var candidates []anomaly
 	for _, found := range member.Anomalies {
-		if found.isSignificant() && !found.IsOutbound && (found.Type == vanishedTemplate || found.Type == metricOther) {
+		if found.isSignificant() && !found.IsOutbound && (found.Type == vanishedTemplate || (found.Type == metricOther && !member.Spans.Drop.exists())) {
 			candidates = append(candidates, found)
 		}
 	}
-	hasQuietCaller := slices.ContainsFunc(member.callers, func(incoming *edge) bool { return incoming.caller.Spans.Drop.exists() })
+	hasQuietCaller := slices.ContainsFunc(member.callers, func(incoming *edge) bool {
+		return incoming.caller.Spans.Drop.exists() || incoming.Rates[current] < minDropShare*incoming.Rates[baseline]
+	})
 	if member.hasCoveredDrop() && !hasQuietCaller {
 		candidates = append(candidates, member.Spans.Drop)
 	}

@@ -38,8 +38,10 @@ type templateSeries struct {
 // logSeries is the logs of one service.
 type logSeries struct {
 	templates []templateSeries
-	counts    []float64
-	totals    [2]float64 // By window.
+	// requests has the number of entry spans of each operation, in the form of a template.
+	requests []templateSeries
+	counts   []float64
+	totals   [2]float64 // By window.
 }
 
 func collectTemplates(t *timeline, summaries [2][]*summary.Summary) *logSeries {
@@ -74,6 +76,23 @@ func collectTemplates(t *timeline, summaries [2][]*summary.Summary) *logSeries {
 		logs.totals[current] += template.totals[current]
 	}
 	return logs
+}
+
+// addRequests makes the entry operations available as partners; see detectVanishedTemplate.
+func (l *logSeries) addRequests(operations []*operationSeries) {
+	for _, operation := range operations {
+		if operation.Role == summary.RoleEntry {
+			requests := templateSeries{counts: make([]uint32, len(operation.cells))}
+			for index := range operation.cells {
+				// Spans say nothing about a cell whose logs have not arrived.
+				if l.counts[index] > 0 {
+					requests.counts[index] = operation.cells[index].Count
+				}
+			}
+			requests.totals = [2]float64{float64(operation.totals[baseline].Count), float64(operation.totals[current].Count)}
+			l.requests = append(l.requests, requests)
+		}
+	}
 }
 
 // detectLogAnomalies returns the strongest anomaly of each type.
@@ -166,8 +185,8 @@ func (t *timeline) isRewording(logs *logSeries, added anomaly, exposure []float6
 
 // detectVanishedTemplate tests whether a template stopped although the requests that log it continued.
 //
-// Its share of the service's records also falls when one kind of request merely pauses. So the reference is the template
-// that tracks it best in the baseline, which the same requests log, and the share is used only if none tracks it.
+// Its share of the service's records also falls when one kind of request merely pauses. So the preferred
+// reference is a partner: another template, or an operation, whose counts track those of the template in the baseline.
 func (t *timeline) detectVanishedTemplate(series []cell, logs *logSeries, template *templateSeries, exposure []float64) anomaly {
 	const minBaselineCount = 8
 	// Most templates are rejected by the newest cells in which minBaselineCount records are expected.
@@ -184,18 +203,19 @@ func (t *timeline) detectVanishedTemplate(series []cell, logs *logSeries, templa
 	}
 	found := t.findShift(series, test)
 	found.strength = t.rateVanishing(series, found, test)
+	changed := vanishedTemplate
 	if partner := t.findPartner(logs, template); partner != nil {
 		for index, count := range template.counts {
 			series[index] = cell{float64(partner.counts[index]), float64(count)}
 		}
-		if paired := t.findPairedVanishing(series); paired.strength > found.strength {
-			found = paired
+		if paired := t.findPairedVanishing(series); paired.strength >= min(found.strength, significant) {
+			found, changed = paired, skippedTemplate
 		}
 	}
 	if found.strength < suggestive {
 		return anomaly{}
 	}
-	vanished := t.newAnomaly(vanishedTemplate, found)
+	vanished := t.newAnomaly(changed, found)
 	var during cell
 	for index := found.first; index < found.end; index++ {
 		during.add(cell{exposure[index], float64(template.counts[index])})
@@ -217,10 +237,11 @@ func (t *timeline) rateVanishing(series []cell, found shift, test shiftTest) flo
 func (t *timeline) findPartner(logs *logSeries, template *templateSeries) (best *templateSeries) {
 	// Independent Poisson counts have a dispersion of about 1.
 	const maxDispersion = 0.2
-	for index := range logs.templates {
-		other := &logs.templates[index]
+	candidates := slices.Concat(logs.templates, logs.requests)
+	for index := range candidates {
+		other := &candidates[index]
 		ratio := template.totals[baseline] / other.totals[baseline]
-		if other == template || other.totals[current] == 0 || ratio > 4 || ratio < 0.25 {
+		if &other.counts[0] == &template.counts[0] || other.totals[current] == 0 || ratio > 4 || ratio < 0.25 {
 			continue
 		}
 		var squares, cellCount float64

@@ -88,13 +88,36 @@ func (r reader) loadMetrics(ctx context.Context, service string, compared window
 	whole := compared.shrink(minute)
 	isShort := compared.getShorterLength() < shortWindowNanos
 	if pointCount == 0 || (whole.getShorterLength() >= 2*minute && pointCount > maxRawPointsPerLong && (!isShort || pointCount > maxRawPointsPerShort)) {
-		return collectMetrics(whole, minutes), nil
+		summarized := collectMetrics(whole, minutes)
+		if summarized.hasKnownIncreases() {
+			return summarized, nil
+		}
+		// Processes start and stop too often, so the end of each window is read instead.
+		totalNanos := float64(getLength(compared.Baseline) + getLength(compared.Current))
+		lengthNanos := max(ceilTime(int64(totalNanos*maxRawPointsPerShort/2/float64(pointCount)), minute), minute)
+		for _, times := range []*model.TimeRange{&compared.Baseline, &compared.Current} {
+			times.Start = max(times.Start, times.End-lengthNanos)
+		}
 	}
 	raw, err := r.scanPoints(ctx, compared, filterEqual("service", service))
 	if err != nil {
 		return nil, err
 	}
 	return raw.aggregate(), nil
+}
+
+// hasKnownIncreases reports whether the summaries give the increases of the cumulative metrics for at least half of each
+// window.
+func (m *metricSet) hasKnownIncreases() bool {
+	var known [2]cell
+	for index := range m.series {
+		if summary.MetricType(m.series[index].key[0]).IsCumulative() {
+			for cellIndex, rate := range m.series[index].getRates() {
+				known[m.getWindow(cellIndex)].add(cell{m.exposure[cellIndex], rate.weight})
+			}
+		}
+	}
+	return 2*known[baseline].sum >= known[baseline].weight && 2*known[current].sum >= known[current].weight
 }
 
 // collectMetrics returns the series of the summaries. whole must consist of whole minutes.

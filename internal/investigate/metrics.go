@@ -30,12 +30,17 @@ var (
 	}
 )
 
+// minObservationCount is the fewest observations whose mean can be an anomaly.
+const minObservationCount = 20
+
 // metricTraits is what the name, unit and labels of a metric tell.
 type metricTraits struct {
 	changed       anomalyType
 	isHeadroom    bool // A decrease is the problem.
 	isShare       bool // The value is a fraction or a percentage.
+	isPercentage  bool
 	isMachineWide bool
+	isClient      bool // It measures the calls that the service makes.
 	peer, peerKey string
 }
 
@@ -45,12 +50,14 @@ func classifyMetric(metric summary.Metric) metricTraits {
 	traits := metricTraits{
 		isHeadroom:    containsAny(name, headroomWords),
 		isShare:       metric.Type == summary.Gauge && (metric.Unit == "%" || containsAny(strings.ReplaceAll(name, "ration", ""), shareWords)),
+		isPercentage:  metric.Unit == "%" || containsAny(name, []string{"percent", "pct"}),
 		isMachineWide: slices.ContainsFunc(machineWords, func(prefix string) bool { return strings.HasPrefix(name, prefix) }),
 	}
 	for _, label := range metric.Labels {
 		traits.isHeadroom = traits.isHeadroom || slices.Contains(headroomWords, strings.ToLower(label.Value))
 	}
 	traits.peer, traits.peerKey = findMetricPeer(metric)
+	traits.isClient = traits.peer != "" || slices.Contains(tokens, "client") || slices.Contains(tokens, "upstream") || slices.Contains(tokens, "outbound")
 	isCounter := metric.Type != summary.Gauge && !metric.Type.IsDistribution()
 	isResource := containsAny(name, resourceWords) || slices.ContainsFunc(tokens, func(token string) bool { return slices.Contains(resourceTokens, token) })
 	switch {
@@ -85,8 +92,12 @@ func hasFailureLabel(metric summary.Metric) bool {
 }
 
 func findMetricPeer(metric summary.Metric) (peer, peerKey string) {
+	// The peer of a server is its caller.
+	if strings.Contains(metric.Name, "server") && !strings.Contains(metric.Name, "client") {
+		return "", ""
+	}
 	for _, key := range summary.PeerKeys {
-		// On a server's metric, the address is that of the server itself.
+		// Unless the metric is a client's, the address can be that of the service itself.
 		if key == "server.address" && !strings.Contains(metric.Name, "client") {
 			continue
 		}
@@ -125,8 +136,17 @@ func (m *metricSet) detectAnomalies(trafficRatio float64) (anomalies []anomaly) 
 			if found.Strength < suggestive {
 				continue
 			}
-			found.Subject, found.Peer, found.PeerKey, found.IsOutbound = series.key, traits.peer, traits.peerKey, traits.peer != ""
-			position := slices.IndexFunc(anomalies, func(other anomaly) bool { return other.Type == found.Type && other.Peer == found.Peer })
+			if found.Type == resourceUsage && !traits.isShare && m.hasShareOf(metric.Name) {
+				found.Strength = min(found.Strength, maxSupporting)
+			}
+			found.Subject = series.key
+			// A client's pool is a resource of the service itself.
+			if found.Type != concurrencyUsage && found.Type != resourceUsage {
+				found.Peer, found.PeerKey, found.IsOutbound = traits.peer, traits.peerKey, traits.isClient
+			}
+			position := slices.IndexFunc(anomalies, func(other anomaly) bool {
+				return other.Type == found.Type && other.Peer == found.Peer && other.IsOutbound == found.IsOutbound
+			})
 			if position < 0 {
 				anomalies = append(anomalies, found)
 			} else {
@@ -134,10 +154,19 @@ func (m *metricSet) detectAnomalies(trafficRatio float64) (anomalies []anomaly) 
 			}
 		}
 	}
-	slices.SortFunc(anomalies, func(left, right anomaly) int {
+	slices.SortStableFunc(anomalies, func(left, right anomaly) int {
 		return cmp.Or(cmp.Compare(left.Type, right.Type), cmp.Compare(left.Peer, right.Peer))
 	})
 	return anomalies
+}
+
+// hasShareOf reports whether the service also measures the resource of a metric as a share of its limit, as
+// "cpu.utilization" does for "cpu.usage". Only the share tells whether the resource is short.
+func (m *metricSet) hasShareOf(name string) bool {
+	prefix := string(byte(summary.Gauge)) + name[:strings.LastIndexAny(name, "._")+1]
+	return len(prefix) > 1 && containsAny(prefix, resourceWords) && slices.ContainsFunc(m.series, func(series metricSeries) bool {
+		return strings.HasPrefix(series.key, prefix) && classifyMetric(summary.ParseMetric(series.key)).isShare
+	})
 }
 
 // hasMoved is a cheap necessary condition of every test: a current cell lies outside the range of the baseline's cells,
@@ -227,7 +256,7 @@ func (t *timeline) testValues(series []cell, metricType summary.MetricType, trai
 	switch {
 	case metricType.IsDistribution():
 		// Single observations vary by about their mean.
-		test.variance, test.persistence = max(test.variance, level*level), 0.05
+		test.variance, test.persistence = max(test.variance, level*max(level, after.getMean())), 0.05
 	case isCounter && traits.changed != resourceUsage:
 		test.minAbsolute = minProblemLogsPerSecond
 		if traits.changed != metricOther {
@@ -237,7 +266,7 @@ func (t *timeline) testValues(series []cell, metricType summary.MetricType, trai
 		}
 	case traits.isShare:
 		scale := 1.0
-		if max(before.getMean(), after.getMean()) > 1.5 {
+		if traits.isPercentage || before.getMean() > 1.5 || after.getMean() > 8 {
 			scale = 100
 		}
 		test.minRelative, test.minAbsolute = 0, 0.2*scale*trafficRatio
@@ -256,12 +285,30 @@ func (t *timeline) testValues(series []cell, metricType summary.MetricType, trai
 	if increase.strength > 0 && metricType == summary.Gauge && !traits.isShare && t.continuesTrend(series, increase) {
 		return anomaly{}
 	}
+	// One or two samples of a gauge can be outliers, unless it is a share, whose scale is known.
+	minSampleCount := min(max(countPresent(series[t.baselineCount:]), 2), 3)
+	if metricType == summary.Gauge && !(traits.isShare && traits.changed == resourceUsage) && countShiftedCells(series, increase, test.getMinChange(increase.baseline)) < minSampleCount {
+		increase.strength = min(increase.strength, maxSupporting)
+	}
+	if metricType.IsDistribution() && sumCells(series[increase.first:increase.end]).weight < minObservationCount {
+		return anomaly{}
+	}
 	found := t.newAnomaly(traits.changed, increase)
 	if third := (increase.end - increase.first) / 3; third > 0 && metricType == summary.Gauge {
 		early, late := sumCells(series[increase.first:increase.first+third]), sumCells(series[increase.end-third:increase.end])
 		found.IsGradual = (early.getMean()-increase.baseline)/(late.getMean()-increase.baseline) < 0.7
 	}
 	return found
+}
+
+// countShiftedCells returns the number of cells of found that differ from the baseline by at least minChange.
+func countShiftedCells(series []cell, found shift, minChange float64) (count int) {
+	for _, element := range series[found.first:found.end] {
+		if element.weight > 0 && math.Copysign(1, found.current-found.baseline)*(element.getMean()-found.baseline) >= minChange {
+			count++
+		}
+	}
+	return count
 }
 
 func countPresent(series []cell) (count int) {

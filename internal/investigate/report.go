@@ -118,7 +118,9 @@ func (s *scope) conclude(result *Result) (Verdict, string) {
 		return VerdictInconclusive, "The windows cannot be compared, because no signal has data in both."
 	case slices.ContainsFunc(s.services, (*service).hasEndedEarly):
 		return VerdictInconclusive, "No cause was found, but sources in scope ended before the end of the window."
-	case slices.ContainsFunc(s.services, (*service).showsProblem):
+	case slices.ContainsFunc(s.services, func(member *service) bool {
+		return member.showsProblem(s.windows.Current) || member.Spans.Drop.isSignificant()
+	}):
 		return VerdictInconclusive, "There is an anomaly, but no cause has evidence in the covered data."
 	default:
 		return VerdictNoAnomaly, fmt.Sprintf("No significant change in the %d services in scope, whose sources have all covered the window.", len(s.services))

@@ -228,9 +228,12 @@ func (s *service) needsMetricProfile() bool {
 // findMetricChanges returns the error and latency anomalies of the metrics that name peer.
 func (s *service) findMetricChanges(peer string) (changes spanChanges) {
 	for _, found := range s.Anomalies {
-		if found.Peer == peer && found.Type == metricErrors {
+		if found.Peer != peer || found.IsOutbound != (peer != "") {
+			continue
+		}
+		if found.Type == metricErrors {
 			changes.Errors = found
-		} else if found.Peer == peer && found.Type == metricLatency {
+		} else if found.Type == metricLatency {
 			changes.Latency = found
 		}
 	}

@@ -82,6 +82,7 @@ func (r reader) screenService(ctx context.Context, service string, compared wind
 	for window, total := range templates.totals {
 		result.Records[window][model.Logs] = int64(total)
 	}
+	templates.addRequests(operations)
 	result.Anomalies = t.detectLogAnomalies(templates, result.Spans.getTrafficRatio(), len(result.Rollouts) > 0)
 
 	metrics, err := r.loadMetrics(ctx, service, compared, minutes)

@@ -39,6 +39,8 @@ const versionKey = "service.version"
 var (
 	hostKeys = []string{"host.name", "host.id", "k8s.node.name", "k8s.pod.name", "service.instance.id", "container.id", "process.pid", "host.ip"}
 	zoneKeys = []string{"cloud.availability_zone", "cloud.region"}
+	// routeKeys name the operation of a request, which is the cause if the other operations are spared.
+	routeKeys = []string{"http.route", "rpc.method", "url.path", "http.target", "operation", "endpoint", "route"}
 	// operationPrefixes start the keys that restate what a span does, or where a log line was written.
 	operationPrefixes = []string{
 		"http.route", "http.target", "http.url", "http.method", "http.request.method", "url.", "rpc.", "db.", "messaging.", "graphql.",

@@ -9,6 +9,8 @@ const (
 	significant = 1.0
 	// suggestive is the strength from which a change can explain or support a significant one.
 	suggestive = 0.5
+	// maxSupporting limits the strength of a change that cannot be a cause by itself.
+	maxSupporting = 0.9
 )
 
 // The z-score thresholds. A service has a few aggregate series and hundreds of detailed ones.
@@ -95,6 +97,8 @@ func (t *timeline) findShift(series []cell, test shiftTest) shift {
 	}
 	after := sumCells(series[first:end])
 	z := t.computeZ(series, before, after, test)
+	// A short interval is the best of many candidates.
+	z = math.Sqrt(z*z - 3*math.Log(sumCells(series[t.baselineCount:]).weight/after.weight))
 	if !(z >= suggestive*test.minZ) {
 		return shift{}
 	}

@@ -86,7 +86,7 @@ func (o *operationSeries) describeBaseline(t *timeline) {
 		}
 	}
 	// The prior keeps the variance of a few spans from being too low.
-	const priorCount, priorVariance = 2, summary.LevelsPerBin * summary.LevelsPerBin
+	const priorCount, priorVariance = 4, 12 * 12
 	var count, squares float64
 	for bin, binCount := range &bins {
 		deviation := float64(summary.GetBinLevel(bin)) + summary.LevelsPerBin/2 - o.meanLevel
@@ -326,6 +326,7 @@ func (t *timeline) detectLatency(series []cell, operations []*operationSeries, m
 		return anomaly{}
 	}
 	typical := t.findShift(series, shiftTest{variance: variance.getMean(), minZ: minZ, minAbsolute: minLevelIncrease})
+	typical.strength = t.limitBySample(series, typical, minZ)
 	found := t.describeSpanShift(spanLatency, typical, operations)
 	if found.Strength >= 2*significant {
 		return found
@@ -344,6 +345,22 @@ func (t *timeline) detectLatency(series []cell, operations []*operationSeries, m
 	}
 	found.keepStronger(tail)
 	return found
+}
+
+// limitBySample returns the strength of a latency change, lowered if it rests on few spans. Durations have heavier tails
+// than the z-score assumes, and one pause of a process slows all spans of a cell together.
+func (t *timeline) limitBySample(series []cell, found shift, minZ float64) float64 {
+	const sufficientSpanCount, minCellCount = 50, 3
+	spanCount := sumCells(series[found.first:found.end]).weight
+	if found.strength == 0 || spanCount >= sufficientSpanCount {
+		return found.strength
+	}
+	if countShiftedCells(series, found, max(minLevelIncrease, found.current/2)) < min(minCellCount, (t.cellCount-t.baselineCount)/2) {
+		return min(found.strength, maxSupporting)
+	}
+	// A rank test gives this z-score if every span is slower than every span of the baseline.
+	rankZ := math.Sqrt(2 * spanCount * math.Log(math.E*(1+sumCells(series[:t.baselineCount]).weight/spanCount)))
+	return min(found.strength, math.Sqrt(found.strength*rankZ/minZ))
 }
 
 // addSlowSpans divides the slow spans of each histogram equally among its cells.
