@@ -13,8 +13,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
+	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -46,25 +46,18 @@ func (i identity) computeChecksum() uint64 {
 // dataDirectory is the locked data directory of a node.
 type dataDirectory struct {
 	path     string
-	handle   *os.File
+	lock     *os.File
 	identity identity
 }
 
-func openDataDirectory(path, name string, logger *slog.Logger) (_ *dataDirectory, err error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, fmt.Errorf("create data directory: %w", err)
-	}
-	directory := &dataDirectory{path: path}
-	if directory.handle, err = os.Open(path); err != nil {
+func openDataDirectory(path, name string, logger *slog.Logger) (*dataDirectory, error) {
+	lock, err := fileutil.LockDirectory(path)
+	if err != nil {
 		return nil, err
 	}
-	if err = unix.Flock(int(directory.handle.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		err = fmt.Errorf("another process uses data directory %s: %w", path, err)
-	} else {
-		err = directory.loadIdentity(name, logger)
-	}
-	if err != nil {
-		return nil, errors.Join(err, directory.handle.Close())
+	directory := &dataDirectory{path: path, lock: lock}
+	if err := directory.loadIdentity(name, logger); err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	return directory, nil
 }
@@ -104,7 +97,7 @@ func (d *dataDirectory) replaceIdentity() error {
 		if err := os.MkdirAll(retiredPath, 0o700); err != nil {
 			return err
 		}
-		if err := errors.Join(os.Rename(d.getPath(name), filepath.Join(retiredPath, name)), d.handle.Sync()); err != nil {
+		if err := errors.Join(os.Rename(d.getPath(name), filepath.Join(retiredPath, name)), fileutil.SyncDirectory(d.path)); err != nil {
 			return err
 		}
 	}
@@ -129,7 +122,7 @@ func (d *dataDirectory) saveIdentity() error {
 	if err := renameio.WriteFile(d.getPath(identityFileName), encoded, 0o600, renameio.WithTempDir(d.path)); err != nil {
 		return err
 	}
-	return d.handle.Sync()
+	return fileutil.SyncDirectory(d.path)
 }
 
 // hasRetiredState reports whether the state of an earlier identity is still on disk.

@@ -38,7 +38,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	defer directory.handle.Close()
+	defer directory.lock.Close()
 	for ctx.Err() == nil {
 		switch err := serve(ctx, options, directory); {
 		case errors.Is(err, consensus.ErrStaleDisk), errors.Is(err, control.ErrReplaced):
