@@ -10,6 +10,9 @@ import (
 )
 
 func (h *handler) serveExport(writer http.ResponseWriter, httpRequest *http.Request) error {
+	if httpRequest.URL.Query().Get("format") == "otlp" {
+		return h.serveOTLPExport(writer, httpRequest)
+	}
 	format, err := export.ParseFormat(httpRequest.URL.Query().Get("format"))
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func ParseFormat(name string) (Format, error) {
 	case "parquet":
 		return Format{name, "application/vnd.apache.parquet", newParquetEncoder}, nil
 	default:
-		return Format{}, model.Errorf(model.CodeInvalidArgument, "format=%q is not one of jsonl, csv, parquet", name)
+		return Format{}, model.Errorf(model.CodeInvalidArgument, "format=%q is not one of jsonl, csv, parquet, otlp", name)
 	}
 }
 
