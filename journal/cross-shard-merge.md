@@ -42,7 +42,7 @@ Outputs of 32 MiB or more are final. At the full load that is most bytes, so a r
 Smaller outputs are merged within their time window, 16 at a time or as soon as they total 64 MiB.
 
 Fixed windows failed on paper in both directions: one hour cannot separate the tiers when the ages are minutes, and one minute turns
-a sparse backfill of 13 months into 570,000 parts per signal. Windows therefore grow with age, from one minute to one day, and are nested
+a sparse backfill of 13 months into 570,000 parts per signal. Windows therefore grow with age, from one minute (5 s for ages of seconds) to one day, and are nested
 so that a part never has to be split later.
 
 A third level that regroups large parts into 15 minutes of fewer services would cut the requests of a cold baseline, for one more

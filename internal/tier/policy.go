@@ -8,7 +8,7 @@ import (
 )
 
 // windowDurations are the lengths of time windows. Each divides the next, so windows are nested.
-var windowDurations = [...]time.Duration{time.Minute, 10 * time.Minute, time.Hour, 6 * time.Hour, 24 * time.Hour}
+var windowDurations = [...]time.Duration{5 * time.Second, 15 * time.Second, time.Minute, 10 * time.Minute, time.Hour, 6 * time.Hour, 24 * time.Hour}
 
 // windowsPerAge is the minimum ratio of a window's age to its length. A part moves and expires by its newest record,
 // so its oldest record is late by at most the inverse of this ratio.
@@ -19,7 +19,7 @@ type agePolicy struct {
 	NowNanos    int64
 	HotAge      time.Duration
 	WarmAge     time.Duration
-	ShortestAge time.Duration // The minimum of HotAge and all retention periods.
+	ShortestAge time.Duration // The minimum of the tier ages and all retention periods.
 	LastTier    model.Tier    // Warm without an object store.
 }
 
@@ -41,7 +41,9 @@ func (p agePolicy) getWindow(timeNanos int64) (window model.TimeRange) {
 		start := model.FloorTime(timeNanos, int64(duration))
 		candidate := model.TimeRange{Start: start, End: start + int64(duration)}
 		minAge := windowsPerAge * duration
-		if index > 0 && minAge > p.ShortestAge && candidate.End > p.NowNanos-int64(minAge) {
+		// Summaries and query caches work in minutes, so only an age below a minute justifies a shorter window.
+		isMinimum := index == 0 || (duration <= time.Minute && p.ShortestAge >= time.Minute)
+		if !isMinimum && minAge > p.ShortestAge && candidate.End > p.NowNanos-int64(minAge) {
 			break
 		}
 		window = candidate
@@ -52,7 +54,13 @@ func (p agePolicy) getWindow(timeNanos int64) (window model.TimeRange) {
 func (m *Mover) getAgePolicy() agePolicy {
 	policy := agePolicy{
 		NowNanos: m.options.GetTime().UnixNano(), HotAge: m.options.HotAge, WarmAge: m.options.WarmAge,
-		ShortestAge: min(m.options.HotAge, m.options.Retention), LastTier: model.Cold,
+		ShortestAge: m.options.Retention, LastTier: model.Cold,
+	}
+	for _, age := range []time.Duration{m.options.HotAge, m.options.WarmAge} {
+		// A shorter age skips its tier, so no window has to resolve it.
+		if age >= time.Second {
+			policy.ShortestAge = min(policy.ShortestAge, age)
+		}
 	}
 	for _, retention := range m.options.TenantRetention {
 		policy.ShortestAge = min(policy.ShortestAge, retention)

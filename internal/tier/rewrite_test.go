@@ -54,6 +54,22 @@ func TestCompactPartitionsByTenantAndAge(t *testing.T) {
 	}
 }
 
+func TestCompactResolvesAgesOfSeconds(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{HotAge: 20 * time.Second, WarmAge: 40 * time.Second}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	policy := c.nodes[0].getAgePolicy()
+	c.flush(0, c.buildBlock("a", time.Second, 10), c.buildBlock("a", 25*time.Second, 10), c.buildBlock("a", 45*time.Second, 10))
+	c.compact()
+	parts := c.listLiveParts()
+	if len(parts) != model.TierCount {
+		t.Fatalf("%d parts are live, expected one per age", len(parts))
+	}
+	for _, entry := range parts {
+		if entry.GetTier() < policy.getTier(entry.Times) {
+			t.Errorf("the part with times=%+v is in tier=%s", entry.Times, entry.GetTier())
+		}
+	}
+}
+
 func TestLargeRewriteIsSplitIntoDisjointServiceRanges(t *testing.T) {
 	c := newTestCluster(t, MoverOptions{TargetPartBytes: 32 << 10}, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
 	var inputs []*catalog.Part
@@ -143,7 +159,7 @@ func TestRetentionIsPerTenantAndPinsOutrankIt(t *testing.T) {
 
 func TestWindowsPartitionTimeAndOnlyGrow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		policy := agePolicy{NowNanos: testStartTime.UnixNano(), ShortestAge: time.Duration(rapid.Int64Range(1, int64(10*day)).Draw(t, "shortest_age"))}
+		policy := agePolicy{NowNanos: testStartTime.UnixNano(), ShortestAge: time.Duration(rapid.Int64Range(int64(time.Second), int64(10*day)).Draw(t, "shortest_age"))}
 		age := rapid.Int64Range(-int64(time.Hour), int64(20*day)).Draw(t, "age")
 		window := policy.getWindow(policy.NowNanos - age)
 		if !window.Contains(policy.NowNanos-age) || policy.getWindow(window.Start) != window || policy.getWindow(window.End-1) != window {
