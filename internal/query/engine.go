@@ -76,6 +76,7 @@ type Engine struct {
 	metrics       metrics
 
 	results         *cache.Cache[resultKey, []byte] // Encoded partial results.
+	scans           *cache.Cache[scanKey, []byte]
 	columns         *cache.Cache[columnKey, []block.Column]
 	minuteSummaries *cache.Cache[minuteSummaryKey, *summary.Summary]
 	partSummaries   *cache.Cache[partSummaryKey, *summary.Summary]
@@ -102,8 +103,9 @@ func NewEngine(options Options) *Engine {
 		memory:        memoryPool{limitBytes: options.MemoryBytes, queryLimitBytes: options.QueryMemoryBytes},
 		hedgeSlots:    make(chan struct{}, maxHedgeCount),
 
-		results:         cache.New[resultKey, []byte](12 * percent),
-		columns:         cache.New[columnKey, []block.Column](30 * percent),
+		results:         cache.New[resultKey, []byte](8 * percent),
+		scans:           cache.New[scanKey, []byte](8 * percent),
+		columns:         cache.New[columnKey, []block.Column](26 * percent),
 		minuteSummaries: cache.New[minuteSummaryKey, *summary.Summary](35 * percent),
 		partSummaries:   cache.New[partSummaryKey, *summary.Summary](11 * percent),
 		logSummaries:    cache.New[logSummaryKey, []summary.ServiceSummary](10 * percent),
@@ -166,7 +168,7 @@ type Selector struct {
 	MatchOrigin func(encodedOrigin []byte) bool
 	MatchSeries func(encodedSeries []byte) bool
 	MatchPair   func(encodedOrigin, encodedSeries []byte) bool
-	// Reduce, for ScanReduced, converts some of the selected rows to a partial result.
+	// Reduce, for ScanReduced, converts some of the selected rows to a partial result, which can be cached.
 	Reduce func(rows *block.Block) ([]byte, error)
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -135,24 +137,12 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	progress := scanProgress{isStarted: make([]bool, len(w.Units)), unreadBlocks: make([][]int, len(w.Units))}
-	isRequested := func(name string) bool {
-		return name != block.ColumnLogIndex && matchColumnName(w.program.Columns, name)
-	}
 	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
 		if !progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
 			return nil
 		}
-		source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, w.program.Columns)
-		if err != nil || len(rows) == 0 {
-			return err
-		}
-		if source = source.Project(isRequested); len(rows) < source.RowCount {
-			source = source.Take(rows)
-		}
-		var encoded []byte
-		if reduce := w.program.selector.Reduce; reduce == nil {
-			encoded = source.AppendEncoded(nil)
-		} else if encoded, err = reduce(source); err != nil {
+		encoded, err := w.getScannedRows(ctx, evaluator, c)
+		if err != nil || len(encoded) == 0 {
 			return err
 		}
 		progress.addBlock(encoded)
@@ -172,4 +162,42 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 		payload = wire.AppendBytes(payload, encoded)
 	}
 	return payload, nil
+}
+
+// scanKey identifies the encoded rows that a program selects from a block of a part.
+type scanKey struct {
+	part       model.PartID
+	blockIndex int
+	mask       model.LogRange
+	program    xxh3.Uint128
+	times      model.TimeRange
+}
+
+// getScannedRows caches the result for a part, because a few seconds of rows cost as much to decode as their whole block.
+func (w *worker) getScannedRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
+	if c.memtable != nil {
+		return w.scanChunk(ctx, evaluator, c)
+	}
+	key := scanKey{c.id, c.blockIndex, c.mask, w.program.hash, w.Ranges[0].Intersect(c.times)}
+	return w.engine.scans.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+		encoded, err := w.scanChunk(ctx, evaluator, c)
+		return encoded, int64(cap(encoded)), err
+	})
+}
+
+func (w *worker) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
+	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, w.program.Columns)
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	source = source.Project(func(name string) bool {
+		return name != block.ColumnLogIndex && matchColumnName(w.program.Columns, name)
+	})
+	if len(rows) < source.RowCount {
+		source = source.Take(rows)
+	}
+	if reduce := w.program.selector.Reduce; reduce != nil {
+		return reduce(source)
+	}
+	return source.AppendEncoded(nil), nil
 }
