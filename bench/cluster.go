@@ -101,7 +101,7 @@ func (l *launcher) withCluster(ctx context.Context, directory string, use func(*
 		return err
 	}
 	defer cluster.Stop()
-	connection, err := client.New(client.Options{URLs: cluster.ListURLs(), RetryTimeout: retryTimeout})
+	connection, err := client.New(client.Options{URLs: cluster.ListURLs(), RetryTimeout: retryTimeout, DisableAffinity: true})
 	if err != nil {
 		return err
 	}

@@ -27,10 +27,11 @@ import (
 const (
 	defaultMaxConnectionsPerNode = 256
 	defaultIngestTimeout         = 15 * time.Second
+	defaultSequenceGapTimeout    = time.Minute
 	defaultMaxBackoff            = 5 * time.Second
 	initialBackoff               = 50 * time.Millisecond
 	dialTimeout                  = 2 * time.Second
-	transportBufferBytes         = 16 << 10
+	transportBufferBytes         = 64 << 10 // Most batches then need one write.
 )
 
 // Options configures a Client. Only URLs is required.
@@ -45,6 +46,12 @@ type Options struct {
 	IngestTimeout         time.Duration // Of one attempt to send a batch. Default: 15 s.
 	MaxBackoff            time.Duration // Default: 5 s.
 	MaxConnectionsPerNode int           // Default: 256.
+	// SequenceGapTimeout is how long every attempt must report a sequence gap before the gap is returned as an error.
+	// A deposed leader can report a gap that does not exist. Default: 1 minute.
+	SequenceGapTimeout time.Duration
+	// DisableAffinity sends batches to the nodes in rotation. By default a source's batches go to the node that the
+	// store prefers for it, which saves forwarding them.
+	DisableAffinity bool
 	// OnRetry, if set, is called with the error of each attempt that is retried.
 	OnRetry func(error)
 }
@@ -56,6 +63,7 @@ type Client struct {
 	nodes       []*node
 	nextNode    atomic.Uint64
 	baseHeaders http.Header
+	affinity    affinityTable
 }
 
 // New returns a Client. It opens no connection.
@@ -65,6 +73,7 @@ func New(options Options) (*Client, error) {
 	}
 	options.IngestTimeout = cmp.Or(options.IngestTimeout, defaultIngestTimeout)
 	options.MaxBackoff = cmp.Or(options.MaxBackoff, defaultMaxBackoff)
+	options.SequenceGapTimeout = cmp.Or(options.SequenceGapTimeout, defaultSequenceGapTimeout)
 	maxConnections := cmp.Or(options.MaxConnectionsPerNode, defaultMaxConnectionsPerNode)
 	c := &Client{options: options, baseHeaders: http.Header{}}
 	c.httpClient = &http.Client{Transport: &http.Transport{
@@ -113,7 +122,7 @@ func (c *Client) Call(ctx context.Context, method, path string, request, result 
 			return Response{}, fmt.Errorf("encode the request to %s: %w", path, err)
 		}
 	}
-	response, err := c.sendWithRetries(ctx, httpRequest{method, path, http.Header{"Content-Type": {"application/json"}}, body, 0})
+	response, err := c.sendWithRetries(ctx, httpRequest{method: method, path: path, header: http.Header{"Content-Type": {"application/json"}}, body: body})
 	if err != nil || result == nil {
 		return response, err
 	}
@@ -131,17 +140,29 @@ type httpRequest struct {
 	header         http.Header
 	body           []byte
 	attemptTimeout time.Duration // Zero is unlimited.
+	source         string        // Of a batch. Empty selects nodes in rotation.
 }
 
 func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Response, error) {
 	maps.Copy(request.header, c.baseHeaders)
 	startTime := time.Now()
-	nodeIndex := int(c.nextNode.Add(1) % uint64(len(c.nodes)))
+	nodeIndex, hasAffinity := c.affinity.getNode(request.source)
+	if !hasAffinity {
+		nodeIndex = int(c.nextNode.Add(1) % uint64(len(c.nodes)))
+	}
+	lastGapFreeTime := startTime
 	for attemptCount := 1; ; attemptCount++ {
 		nodeIndex = c.selectNode(nodeIndex)
 		response, err := c.sendOnce(ctx, c.nodes[nodeIndex], request)
-		if err == nil || !isRetryable(err) || ctx.Err() != nil {
-			return response, err
+		if err == nil {
+			c.updateAffinity(request.source, nodeIndex, response.Header)
+			return response, nil
+		}
+		if !IsSequenceGap(err) {
+			lastGapFreeTime = time.Now()
+		}
+		if !isRetryable(err) || ctx.Err() != nil || (IsSequenceGap(err) && time.Since(lastGapFreeTime) > c.options.SequenceGapTimeout) {
+			return Response{}, err
 		}
 		delay := c.computeRetryDelay(err, attemptCount)
 		if c.options.RetryTimeout != 0 && time.Since(startTime)+delay > c.options.RetryTimeout {

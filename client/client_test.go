@@ -126,7 +126,7 @@ func TestErrorResponses(t *testing.T) {
 				writer.WriteHeader(testCase.expected.StatusCode)
 				fmt.Fprint(writer, testCase.body)
 			})
-			err := newTestClient(t, Options{URLs: []string{url}}).CheckReady(t.Context())
+			err := newTestClient(t, Options{URLs: []string{url}, RetryTimeout: -1}).CheckReady(t.Context())
 			if actual, ok := errors.AsType[*Error](err); !ok || *actual != testCase.expected {
 				t.Errorf("error=%#v, expected %#v", err, testCase.expected)
 			}
@@ -199,5 +199,43 @@ func TestNewRefusesInvalidOptions(t *testing.T) {
 		if _, err := New(options); err == nil {
 			t.Errorf("New(%+v) succeeded", options)
 		}
+	}
+}
+
+func TestTransientSequenceGapIsRetried(t *testing.T) {
+	var attemptCount atomic.Int64
+	url := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if attemptCount.Add(1) < 3 {
+			writer.Header().Set("X-Expected-Sequence", "1")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	batch := Batch{StreamKey: StreamKey{Signal: Logs}, Sequence: 2}
+	if _, err := newTestClient(t, Options{URLs: []string{url}, SequenceGapTimeout: time.Nanosecond}).SendBatch(t.Context(), batch); !IsSequenceGap(err) {
+		t.Errorf("error=%v, expected a sequence gap after the timeout", err)
+	}
+	if _, err := newTestClient(t, Options{URLs: []string{url}}).SendBatch(t.Context(), batch); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSourceFollowsPreferredNodeAmongConfiguredURLs(t *testing.T) {
+	var forwardedCount, unlistedCount atomic.Int64
+	unlistedURL := startServer(t, func(http.ResponseWriter, *http.Request) { unlistedCount.Add(1) })
+	leaderURL := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("X-Preferred-Node-Url", unlistedURL)
+	})
+	followerURL := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		forwardedCount.Add(1)
+		writer.Header().Set("X-Preferred-Node-Url", leaderURL)
+	})
+	c := newTestClient(t, Options{URLs: []string{followerURL, leaderURL}})
+	for index := range 40 {
+		if _, err := c.SendBatch(t.Context(), Batch{StreamKey: StreamKey{Signal: Logs, Source: fmt.Sprint("host-", index%2)}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if forwardedCount.Load() != 1 || unlistedCount.Load() != 0 {
+		t.Errorf("forwarded_count=%d, unlisted_count=%d; expected 1 and 0", forwardedCount.Load(), unlistedCount.Load())
 	}
 }

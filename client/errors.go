@@ -36,6 +36,12 @@ func HasStatus(err error, statusCode int) bool {
 	return ok && refusal.StatusCode == statusCode
 }
 
+// IsSequenceGap reports whether err wraps an *Error with an ExpectedSequence.
+func IsSequenceGap(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.ExpectedSequence != 0
+}
+
 func newArgumentError(format string, arguments ...any) error {
 	return &Error{StatusCode: http.StatusBadRequest, Code: "invalid_argument", Message: fmt.Sprintf(format, arguments...)}
 }
@@ -50,13 +56,12 @@ func validateHeaderValues(values ...string) error {
 	return nil
 }
 
-// isRetryable reports whether the same request can succeed later. A sequence gap cannot close by itself, because a
-// stream has one batch in flight.
+// isRetryable reports whether the same request can succeed later.
 func isRetryable(err error) bool {
 	if refusal, ok := errors.AsType[*Error](err); ok {
 		switch refusal.StatusCode {
 		case http.StatusTooManyRequests, http.StatusRequestTimeout, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-			return refusal.ExpectedSequence == 0
+			return true
 		default:
 			return false
 		}

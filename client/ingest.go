@@ -80,7 +80,10 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 	setHeader("X-Batch-Sequence", strconv.FormatUint(batch.Sequence, 10), batch.Sequence != 0)
 	setHeader("X-Watermark", strconv.FormatInt(batch.Watermark.UnixNano(), 10), !batch.Watermark.IsZero())
 	setHeader("X-Source-Closed", "true", batch.Closed)
-	response, err := c.sendWithRetries(ctx, httpRequest{http.MethodPost, "/v1/" + string(batch.Signal), header, batch.Body, c.options.IngestTimeout})
+	response, err := c.sendWithRetries(ctx, httpRequest{
+		method: http.MethodPost, path: "/v1/" + string(batch.Signal), header: header, body: batch.Body,
+		attemptTimeout: c.options.IngestTimeout, source: batch.Source,
+	})
 	if err != nil {
 		return Acknowledgement{}, err
 	}

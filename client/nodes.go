@@ -3,11 +3,16 @@ package client
 import (
 	"context"
 	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-const probeInterval = time.Second
+const (
+	probeInterval          = time.Second
+	maxAffinitySourceCount = 200_000
+)
 
 // node is one URL. After a connection failure or a timeout it gets no requests until a readiness probe succeeds, so
 // that a paused or partitioned node delays each caller at most once.
@@ -40,4 +45,39 @@ func (c *Client) startProbe(target *node) {
 			target.isDown.Store(false)
 		}
 	}()
+}
+
+// affinityTable maps a source to the index of the node that leads its shard. It is emptied when it is full.
+type affinityTable struct {
+	mutex       sync.RWMutex
+	nodeIndexes map[string]int
+}
+
+func (t *affinityTable) getNode(source string) (nodeIndex int, found bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	nodeIndex, found = t.nodeIndexes[source]
+	return nodeIndex, found
+}
+
+// updateAffinity records the node that acknowledged a batch of source, or the one that it forwarded the batch to.
+// A preferred URL that is not among Options.URLs is ignored, so that the key goes to no other address.
+func (c *Client) updateAffinity(source string, nodeIndex int, header http.Header) {
+	if source == "" || c.options.DisableAffinity {
+		return
+	}
+	if url := header.Get("X-Preferred-Node-Url"); url != "" {
+		if index := slices.IndexFunc(c.nodes, func(candidate *node) bool { return candidate.url == url }); index >= 0 {
+			nodeIndex = index
+		}
+	}
+	if previousIndex, found := c.affinity.getNode(source); found && previousIndex == nodeIndex {
+		return
+	}
+	c.affinity.mutex.Lock()
+	defer c.affinity.mutex.Unlock()
+	if c.affinity.nodeIndexes == nil || len(c.affinity.nodeIndexes) >= maxAffinitySourceCount {
+		c.affinity.nodeIndexes = map[string]int{}
+	}
+	c.affinity.nodeIndexes[source] = nodeIndex
 }

@@ -67,7 +67,7 @@ func newHarness(t *testing.T) *harness {
 	server := httptest.NewServer(h.store)
 	t.Cleanup(server.Close)
 	var err error
-	h.client, err = client.New(client.Options{URLs: []string{server.URL}})
+	h.client, err = client.New(client.Options{URLs: []string{server.URL}, SequenceGapTimeout: time.Nanosecond})
 	h.requireNoError(err)
 	h.reopen()
 	return h

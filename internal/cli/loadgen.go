@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -113,6 +114,9 @@ func (f *loadgenFlags) execute(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	var intervalLatency atomic.Pointer[loadgen.LatencyRecorder]
+	intervalLatency.Store(&loadgen.LatencyRecorder{})
+	options.OnAcknowledged = func(_ *loadgen.Batch, latency time.Duration) { intervalLatency.Load().Record(latency) }
 	runner, err := loadgen.NewRunner(fleet, options)
 	if err != nil {
 		return err
@@ -130,7 +134,7 @@ func (f *loadgenFlags) execute(command *cobra.Command) error {
 		runner.Stop()
 		time.AfterFunc(drainTimeout, func() { cancel(fmt.Errorf("not finished %s after the interrupt", drainTimeout)) })
 	})()
-	err = runWithProgress(func() error { return runner.Run(ctx) }, f.reportInterval, newProgressPrinter(progress, runner))
+	err = runWithProgress(func() error { return runner.Run(ctx) }, f.reportInterval, newProgressPrinter(progress, runner, &intervalLatency))
 	if err == nil && f.shouldVerify {
 		err = runner.VerifyCounts(ctx)
 		result.Verified = err == nil
@@ -153,17 +157,20 @@ func runWithProgress(run func() error, interval time.Duration, printProgress fun
 	}
 }
 
-// newProgressPrinter returns a function that prints the rates since its previous call.
-func newProgressPrinter(output io.Writer, runner *loadgen.Runner) func() {
+// newProgressPrinter returns a function that prints the rates and the acknowledgement latency since its previous call.
+func newProgressPrinter(output io.Writer, runner *loadgen.Runner, latency *atomic.Pointer[loadgen.LatencyRecorder]) func() {
 	previous, previousTime := runner.GetReport(), time.Now()
 	return func() {
 		report, now := runner.GetReport(), time.Now()
 		getRate := func(signal model.Signal) float64 {
 			return float64(report.Signals[signal].Records-previous.Signals[signal].Records) / now.Sub(previousTime).Seconds()
 		}
-		fmt.Fprintf(output, "%s  %.0f points/s, %.0f spans/s, %.0f logs/s; backlog %d batches, %s; ack p99 %.1f ms; freshness p99 %.0f ms",
+		fmt.Fprintf(output, "%s  %.0f points/s, %.0f spans/s, %.0f logs/s; backlog %d batches, %s; ack %s; freshness p99 so far %.0f ms",
 			formatTime(time.Unix(0, int64(report.End))), getRate(model.Metrics), getRate(model.Traces), getRate(model.Logs),
-			report.BacklogBatches, formatBytes(report.BacklogBytes), report.AcknowledgementLatency.P99Milliseconds, report.Freshness.P99Milliseconds)
+			report.BacklogBatches, formatBytes(report.BacklogBytes), latency.Swap(&loadgen.LatencyRecorder{}).Summarize(), report.Freshness.P99Milliseconds)
+		if delay := now.Sub(time.Unix(0, int64(report.End))); delay > time.Second {
+			fmt.Fprintf(output, "; generation is %s behind the clock", delay.Round(time.Second))
+		}
 		if retryCount := report.Retries - previous.Retries; retryCount > 0 {
 			fmt.Fprintf(output, "; %d retries, last: %s", retryCount, report.LastRetryError)
 		}

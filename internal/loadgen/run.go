@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -69,7 +70,7 @@ func NewRunner(fleet *Fleet, options RunOptions) (*Runner, error) {
 	r.stopped, r.stop = context.WithCancel(context.Background())
 	r.statistics.report.Start, r.statistics.report.End = model.Time(options.Times.Start), model.Time(options.Times.Start)
 	r.statistics.commitIndexes = map[model.ShardID]uint64{}
-	options.Client.OnRetry = r.statistics.recordRetry
+	options.Client.OnRetry, options.Client.SequenceGapTimeout = r.statistics.recordRetry, math.MaxInt64
 	var err error
 	if r.client, err = client.New(options.Client); err != nil {
 		return nil, err

@@ -1,0 +1,67 @@
+package loadgen
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestRunnerSendsStreamsInOrderThroughRefusalsWithinBacklogLimit(t *testing.T) {
+	const maxBacklogBytes = 64 << 10
+	var runner *Runner
+	var mutex sync.Mutex
+	requestCount, closedCount, sequences := 0, 0, map[string]int{}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if backlogBytes := runner.GetReport().BacklogBytes; backlogBytes > maxBacklogBytes {
+			t.Errorf("backlog_bytes=%d exceeds the limit", backlogBytes)
+		}
+		if requestCount++; requestCount%7 == 0 {
+			writer.Header().Set("X-Expected-Sequence", "1")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		key := request.Header.Get("X-Source-Id") + request.URL.Path
+		if sequences[key]++; request.Header.Get("X-Batch-Sequence") != strconv.Itoa(sequences[key]) {
+			t.Errorf("%s: sequence=%s, expected %d", key, request.Header.Get("X-Batch-Sequence"), sequences[key])
+		}
+		if request.Header.Get("X-Source-Closed") == "true" {
+			closedCount++
+		}
+	}))
+	defer server.Close()
+	fleet := newTestFleet(t, Config{ServiceCount: 4, SeriesPerHost: 100})
+	options := RunOptions{Client: client.Options{URLs: []string{server.URL}, MaxBackoff: time.Millisecond}, MaxBacklogBytes: maxBacklogBytes}
+	end := time.Now().UnixNano()
+	options.Times, options.CloseStreams = model.TimeRange{Start: end - int64(20*time.Second), End: end}, true
+	mutex.Lock()
+	runner, err := NewRunner(fleet, options)
+	mutex.Unlock()
+	requireNoError(t, err)
+	requireNoError(t, runner.Run(t.Context()))
+
+	var expectedCounts [model.SignalCount]int64
+	for _, batches := range collectBatches(t, fleet, options.GenerateOptions) {
+		for _, batch := range batches {
+			expectedCounts[batch.Signal] += int64(batch.RecordCount)
+		}
+	}
+	report := runner.GetReport()
+	for _, signal := range model.Signals {
+		if report.Signals[signal].Records != expectedCounts[signal] {
+			t.Errorf("%s: acknowledged_count=%d, expected %d", signal, report.Signals[signal].Records, expectedCounts[signal])
+		}
+	}
+	if closedCount != 60*model.SignalCount || report.BacklogBatches != 0 || report.Retries != int64(requestCount/7) {
+		t.Errorf("closed_count=%d, request_count=%d, report=%+v", closedCount, requestCount, report)
+	}
+}
