@@ -33,8 +33,10 @@ type corpus struct {
 }
 
 type corpusRequest struct {
-	source string
-	body   []byte
+	source       string
+	body         []byte
+	payloadBytes int // Decompressed.
+	recordCount  int
 }
 
 // buildCorpus calls produce, which passes each request to add, and waits for the compression.
@@ -48,7 +50,7 @@ func buildCorpus(signal model.Signal, produce func(add func(source string, paylo
 	var compressors errgroup.Group
 	compressors.SetLimit(runtime.GOMAXPROCS(0))
 	err = produce(func(source string, payload []byte, recordCount int) {
-		request := &corpusRequest{source: source}
+		request := &corpusRequest{source: source, payloadBytes: len(payload), recordCount: recordCount}
 		mutex.Lock()
 		c.requests, c.recordCount = append(c.requests, request), c.recordCount+int64(recordCount)
 		mutex.Unlock()
