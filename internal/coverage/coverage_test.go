@@ -49,7 +49,12 @@ func buildViews(senders []sender) []tenantView {
 	}
 	views := make([]tenantView, len(headers))
 	for index := range views {
-		views[index] = newShardView(shard.NewTable().Advance(headers[index], uint64(len(headers[index])))).tenants["tenant"]
+		// Each view derives from the previous one, as in successive epochs.
+		view := newShardView(shard.NewTable(), nil)
+		for _, header := range headers[index] {
+			view = newShardView(view.table.Advance(headers[index], header.Index), view)
+		}
+		views[index] = view.tenants["tenant"]
 	}
 	return views
 }

@@ -48,38 +48,38 @@ type Service struct {
 	views   *cache.Cache[model.LogPosition, *shardView]
 
 	mutex sync.Mutex
-	// newestTables has the table with the highest index that was read of each shard. A later one is derived from
+	// newestViews has the view with the highest index that was read of each shard. A later one is derived from
 	// it and the batch headers in between, which are far fewer than the streams.
-	newestTables map[model.ShardID]*shard.Table
+	newestViews map[model.ShardID]*shardView
 }
 
 // NewService registers the RPC handler.
 func NewService(options Options) *Service {
 	s := &Service{
 		options: options, views: cache.New[model.LogPosition, *shardView](cmp.Or(options.CacheBytes, 256<<20)),
-		newestTables: map[model.ShardID]*shard.Table{},
+		newestViews: map[model.ShardID]*shardView{},
 	}
 	options.Transport.Handle(historyMethod, s.handleHistory)
 	return s
 }
 
-// getViews returns the streams of the snapshot's tenant, indexed by shard.
-func (s *Service) getViews(ctx context.Context, snapshot catalog.Snapshot) ([]tenantView, error) {
+// getViews returns the streams of the snapshot's tenant, indexed by shard. If source is not empty, it reads only the
+// shard of that source.
+func (s *Service) getViews(ctx context.Context, snapshot catalog.Snapshot, source string) ([]tenantView, error) {
 	views := make([]tenantView, len(snapshot.Epoch.Cuts))
 	var group errgroup.Group
 	for index, cut := range snapshot.Epoch.Cuts {
 		position := model.LogPosition{Shard: model.ShardID(index), Index: cut}
+		if source != "" && position.Shard != shard.LocateSource(snapshot.Tenant, source, len(views)) {
+			continue
+		}
 		if view, found := s.views.Get(position); found {
 			views[index] = view.tenants[snapshot.Tenant]
 			continue
 		}
 		group.Go(func() error {
 			view, err := s.views.GetOrCompute(ctx, position, func(ctx context.Context) (*shardView, int64, error) {
-				table, err := s.readTable(ctx, snapshot.Epoch, position)
-				if err != nil {
-					return nil, 0, err
-				}
-				return newShardView(table), int64(len(table.Streams)+1) * viewBytesPerStream, nil
+				return s.readView(ctx, snapshot.Epoch, position)
 			})
 			if err == nil {
 				views[index] = view.tenants[snapshot.Tenant]
@@ -90,17 +90,39 @@ func (s *Service) getViews(ctx context.Context, snapshot catalog.Snapshot) ([]te
 	return views, group.Wait()
 }
 
+func (s *Service) readView(ctx context.Context, epoch *catalog.Epoch, position model.LogPosition) (*shardView, int64, error) {
+	s.mutex.Lock()
+	previous := s.newestViews[position.Shard]
+	s.mutex.Unlock()
+	known := shard.NewTable()
+	if previous != nil && previous.table.Index <= position.Index {
+		known = previous.table
+	}
+	table, err := s.readTable(ctx, epoch, position, known)
+	if err != nil {
+		return nil, 0, err
+	}
+	view := newShardView(table, previous)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if newest := s.newestViews[position.Shard]; newest == nil || newest.table.Index < table.Index {
+		s.newestViews[position.Shard] = view
+	}
+	return view, int64(len(table.Streams)+1) * viewBytesPerStream, nil
+}
+
 // readTable returns the stream table at position, from the flushed part that contains it or else from a replica.
-func (s *Service) readTable(ctx context.Context, epoch *catalog.Epoch, position model.LogPosition) (table *shard.Table, err error) {
-	if position.Index == 0 {
-		return shard.NewTable(), nil
+// known is the table at the same or an earlier index.
+func (s *Service) readTable(ctx context.Context, epoch *catalog.Epoch, position model.LogPosition, known *shard.Table) (table *shard.Table, err error) {
+	if position.Index == known.Index {
+		return known, nil
 	}
 	state := s.options.Catalog.State()
 	for range maxReadAttempts {
 		if entry := state.FindCoveragePart(position.Shard, position.Index); entry != nil {
 			table, err = s.readFlushedTable(ctx, entry, position.Index)
 		} else {
-			table, err = s.readReplicatedTable(ctx, position)
+			table, err = s.readReplicatedTable(ctx, position, known)
 		}
 		if !model.HasCode(err, model.CodeMoved) {
 			break
@@ -149,37 +171,18 @@ type historyRequest struct {
 	KnownIndex uint64 // The caller has the table at this index.
 }
 
-func (s *Service) readReplicatedTable(ctx context.Context, position model.LogPosition) (*shard.Table, error) {
-	s.mutex.Lock()
-	known := s.newestTables[position.Shard]
-	s.mutex.Unlock()
-	if known == nil || known.Index > position.Index {
-		known = shard.NewTable()
-	}
+func (s *Service) readReplicatedTable(ctx context.Context, position model.LogPosition, known *shard.Table) (*shard.Table, error) {
 	request := wire.Marshal(historyRequest{Position: position, KnownIndex: known.Index})
 	err := model.Errorf(model.CodeUnavailable, "no replica is known")
 	for _, peer := range s.listReplicas(position.Shard) {
 		var response []byte
-		if response, err = s.options.Transport.Call(ctx, peer, rpc.Bulk, historyMethod, request); model.HasCode(err, model.CodeMoved) {
+		if response, err = s.options.Transport.Call(ctx, peer, rpc.Bulk, historyMethod, request); err == nil {
+			return decodeTable(response, known, position.Index)
+		} else if model.HasCode(err, model.CodeMoved) {
 			break
-		} else if err != nil {
-			continue
 		}
-		table, err := decodeTable(response, known, position.Index)
-		if err == nil {
-			s.rememberTable(position.Shard, table)
-		}
-		return table, err
 	}
 	return nil, err
-}
-
-func (s *Service) rememberTable(id model.ShardID, table *shard.Table) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if newest := s.newestTables[id]; newest == nil || newest.Index < table.Index {
-		s.newestTables[id] = table
-	}
 }
 
 // listReplicas returns the nodes that can have a replica of a shard: those that are up first, and the leader first among them.
@@ -219,5 +222,5 @@ func (s *Service) ClearCaches() {
 	s.views.Clear()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	clear(s.newestTables)
+	clear(s.newestViews)
 }

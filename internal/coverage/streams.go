@@ -59,7 +59,7 @@ func (f *Filter) matches(stream *shard.Stream) bool {
 
 // ListStreams returns the streams of the snapshot's tenant, sorted by source, session and signal.
 func (s *Service) ListStreams(ctx context.Context, snapshot catalog.Snapshot, filter Filter) ([]Stream, error) {
-	views, err := s.getViews(ctx, snapshot)
+	views, err := s.getViews(ctx, snapshot, filter.Source)
 	if err != nil {
 		return nil, err
 	}

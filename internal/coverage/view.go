@@ -9,19 +9,28 @@ import (
 
 // shardView indexes the stream table of one shard at one cut. It is immutable.
 type shardView struct {
+	table   *shard.Table
 	tenants map[string]tenantView
 }
 
 type tenantView struct {
-	streams          []*shard.Stream // Sorted by key.
-	sourcesByService map[string][]source
+	streams []*shard.Stream // Sorted by key.
+	// sourcesByService has the ranges of streams that belong to the sources of a service. Successive views share it.
+	sourcesByService map[string][]streamRange
 }
+
+type streamRange struct{ start, end int }
 
 // source is the streams of one source, of every session and signal. They are all in one shard.
 type source []*shard.Stream
 
-func newShardView(table *shard.Table) *shardView {
-	view := &shardView{tenants: map[string]tenantView{}}
+// newShardView indexes table. It reuses the index of previous, which can be nil, if no stream or service was added.
+func newShardView(table *shard.Table, previous *shardView) *shardView {
+	view := &shardView{table: table, tenants: map[string]tenantView{}}
+	if previous != nil && view.reuseIndex(previous) {
+		return view
+	}
+	clear(view.tenants)
 	streams := slices.SortedFunc(maps.Values(table.Streams), shard.CompareStreams)
 	for len(streams) > 0 {
 		tenant := streams[0].Key.Tenant
@@ -31,19 +40,38 @@ func newShardView(table *shard.Table) *shardView {
 	return view
 }
 
+func (v *shardView) reuseIndex(previous *shardView) bool {
+	if len(v.table.Streams) != len(previous.table.Streams) {
+		return false
+	}
+	for name, tenant := range previous.tenants {
+		tenant.streams = slices.Clone(tenant.streams)
+		for index, old := range tenant.streams {
+			// The services of a stream only grow, until it is spilled and starts again at a later index.
+			stream := v.table.Streams[old.Key]
+			if stream == nil || stream.FirstIndex != old.FirstIndex || len(stream.Services) != len(old.Services) {
+				return false
+			}
+			tenant.streams[index] = stream
+		}
+		v.tenants[name] = tenant
+	}
+	return true
+}
+
 func newTenantView(streams []*shard.Stream) tenantView {
-	view := tenantView{streams: streams, sourcesByService: map[string][]source{}}
-	for len(streams) > 0 {
-		first := streams[0]
-		count := countLeading(streams, func(stream *shard.Stream) bool { return stream.Key.Source == first.Key.Source })
-		for _, stream := range streams[:count] {
+	view := tenantView{streams: streams, sourcesByService: map[string][]streamRange{}}
+	for source := (streamRange{}); source.end < len(streams); {
+		name := streams[source.end].Key.Source
+		source.start = source.end
+		source.end += countLeading(streams[source.start:], func(stream *shard.Stream) bool { return stream.Key.Source == name })
+		for _, stream := range streams[source.start:source.end] {
 			for _, service := range stream.Services {
-				if sources := view.sourcesByService[service.Name]; len(sources) == 0 || sources[len(sources)-1][0] != first {
-					view.sourcesByService[service.Name] = append(sources, streams[:count])
+				if sources := view.sourcesByService[service.Name]; len(sources) == 0 || sources[len(sources)-1] != source {
+					view.sourcesByService[service.Name] = append(sources, source)
 				}
 			}
 		}
-		streams = streams[count:]
 	}
 	return view
 }

@@ -46,7 +46,7 @@ type Coverage struct {
 func (s *Service) GetWindowCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 ) ([]Coverage, error) {
-	views, err := s.getViews(ctx, snapshot)
+	views, err := s.getViews(ctx, snapshot, "")
 	if err != nil {
 		return nil, err
 	}
@@ -71,8 +71,8 @@ func computeCoverage(views []tenantView, epoch *catalog.Epoch, services []string
 	for _, service := range slices.Sorted(maps.Keys(names)) {
 		check := serviceCheck{service: service, window: window}
 		for index, view := range views {
-			for _, source := range view.sourcesByService[service] {
-				if source[0].IsShared {
+			for _, streams := range view.sourcesByService[service] {
+				if source := source(view.streams[streams.start:streams.end]); source[0].IsShared {
 					check.addSharedSource(source)
 				} else {
 					check.addSource(source, epoch.ReportedAt[index])

@@ -54,7 +54,7 @@ func (s *Service) decode(ctx context.Context, ticket *Ticket, routed *routedBatc
 	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), disk); err != nil {
 		return nil, err
 	}
-	payload := shard.Payload{Body: routed.body, Encoding: routed.Encoding, Options: s.getDecodeOptions(stream.Tenant, routed.Format)}
+	payload := shard.Payload{Body: routed.Body, Encoding: routed.Encoding, Options: s.getDecodeOptions(stream.Tenant, routed.Format)}
 	if routed.Metadata.IsDeclared && routed.Metadata.Watermark > payload.Options.MaxTime {
 		return nil, model.Errorf(model.CodeInvalidArgument, "X-Watermark=%s is more than %s after the server time %s; check the sender's clock",
 			model.Time(routed.Metadata.Watermark), maxClockSkew, model.Time(payload.Options.ReceiveTime))
@@ -88,8 +88,8 @@ func (s *Service) getDecodeOptions(tenantName string, format otlp.Format) otlp.O
 // decompress reserves the memory for decoding the batch, waits for a processor, and calls visit with the payload.
 func (s *Service) decompress(ctx context.Context, ticket *Ticket, batch *routedBatch, visit func(decompressed []byte) error) error {
 	// The body exists as received and as a log entry. The decoded columns are about as large as the payload.
-	estimatedBytes := int64(otlp.EstimateDecompressedSize(batch.Encoding, batch.body))
-	if err := ticket.Grow(2*int64(len(batch.body)) + estimatedBytes + requestOverheadBytes); err != nil {
+	estimatedBytes := int64(otlp.EstimateDecompressedSize(batch.Encoding, batch.Body))
+	if err := ticket.Grow(2*int64(len(batch.Body)) + estimatedBytes + requestOverheadBytes); err != nil {
 		return err
 	}
 	tenant := batch.Metadata.Stream.Tenant
@@ -97,7 +97,7 @@ func (s *Service) decompress(ctx context.Context, ticket *Ticket, batch *routedB
 		return err
 	}
 	defer s.processors.release(tenant)
-	payload := shard.Payload{Body: batch.body, Encoding: batch.Encoding}
+	payload := shard.Payload{Body: batch.Body, Encoding: batch.Encoding}
 	return payload.Decompress(func(decompressed []byte) error {
 		if excessBytes := int64(len(decompressed)) - estimatedBytes; excessBytes > 0 {
 			if err := ticket.Grow(excessBytes); err != nil {

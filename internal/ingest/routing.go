@@ -2,8 +2,6 @@ package ingest
 
 import (
 	"context"
-	"fmt"
-	"math/bits"
 	"math/rand/v2"
 
 	"github.com/klauspost/compress/s2"
@@ -11,31 +9,25 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
-	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
-	appendMethod = "ingest.append"
 	// maxIdentifierBytes limits a source, a session and an opaque batch ID.
 	maxIdentifierBytes = 1024
-
-	// sharedSourcePrefix precedes the shard number in the name of a fixed source for batches that mix hosts.
-	sharedSourcePrefix = "@shared-"
-	// unnamedSource is the source of such batches if they have sequence numbers, which need one stream.
+	// unnamedSource is the source of the batches that mix hosts and have sequence numbers, which need one stream.
 	unnamedSource = "@unnamed"
 )
 
-// routedBatch is a protobuf batch whose source and shard are known. Its exported fields cross the wire as CBOR.
+// routedBatch is a protobuf batch whose source and shard are known.
 type routedBatch struct {
 	Shard    model.ShardID
 	Metadata shard.Metadata
 	Format   otlp.Format
 	Encoding otlp.Encoding
 	// JSONBytes is the decompressed size of the request if that was JSON. It replaces the protobuf size in the rate.
-	JSONBytes int64 `cbor:",omitempty"`
-	body      []byte
+	JSONBytes int64
+	Body      []byte
 }
 
 func validateRequest(request *Request) error {
@@ -54,17 +46,6 @@ func validateRequest(request *Request) error {
 	return nil
 }
 
-// selectShard maps a hash to the shard whose range contains it.
-func selectShard(hash uint64, shardCount int) model.ShardID {
-	index, _ := bits.Mul64(hash, uint64(shardCount))
-	return model.ShardID(index)
-}
-
-// GetSourceShard returns the shard of a named source.
-func GetSourceShard(tenant, source string, shardCount int) model.ShardID {
-	return selectShard(xxh3.HashStringSeed(source, xxh3.HashString(tenant)), shardCount)
-}
-
 // route validates a request and finds its source and shard. It reads the body only if that is JSON or names the source.
 func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, error) {
 	if err := validateRequest(request); err != nil {
@@ -80,7 +61,7 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 			Sequence: request.Sequence, BatchID: request.BatchID, Watermark: request.Watermark, IsDeclared: request.HasWatermark,
 			IsClosed: request.Closed, DeliveryID: rand.Uint64(),
 		},
-		Format: request.Format, Encoding: request.Encoding, body: request.Body,
+		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
 	}
 	if request.IsJSON || request.Source == "" {
 		ticket := s.decoding.newTicket(request.Tenant, request.Signal)
@@ -90,9 +71,7 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 			return nil, err
 		}
 	}
-	if !batch.Metadata.IsShared {
-		batch.Shard = GetSourceShard(request.Tenant, batch.Metadata.Stream.Source, shardCount)
-	}
+	batch.Shard = shard.LocateSource(request.Tenant, batch.Metadata.Stream.Source, shardCount)
 	return batch, nil
 }
 
@@ -104,7 +83,7 @@ func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err 
 		if payload, err = otlp.ConvertJSON(stream.Signal, payload); err != nil {
 			return err
 		}
-		b.Encoding, b.body = otlp.EncodingSnappy, s2.EncodeSnappy(nil, payload)
+		b.Encoding, b.Body = otlp.EncodingSnappy, s2.EncodeSnappy(nil, payload)
 	}
 	if stream.Source != "" {
 		return nil
@@ -119,71 +98,7 @@ func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err 
 		if b.Metadata.BatchID == "" {
 			hash = xxh3.Hash(payload)
 		}
-		b.Shard, b.Metadata.IsShared = selectShard(hash, shardCount), true
-		stream.Source = fmt.Sprint(sharedSourcePrefix, b.Shard)
+		stream.Source, b.Metadata.IsShared = shard.SelectSharedSource(hash, shardCount), true
 	}
 	return nil
-}
-
-// deliver appends the batch on the leader of its shard. Deduplication makes it safe to repeat after an unknown outcome.
-func (s *Service) deliver(ctx context.Context, batch *routedBatch) (result Result, err error) {
-	var encoded []byte
-	attemptCount := 0
-	err = s.options.Shards.CallLeader(ctx, batch.Shard, func(leader model.Peer) (err error) {
-		attemptCount++
-		if leader.ID == s.options.Transport.Self().ID {
-			result, err = s.append(ctx, batch)
-			return err
-		}
-		if encoded == nil {
-			envelope := wire.Marshal(batch)
-			encoded = append(wire.AppendBytes(make([]byte, 0, len(envelope)+len(batch.body)+8), envelope), batch.body...)
-		}
-		result, err = s.forward(ctx, leader, encoded)
-		return err
-	})
-	if attemptCount > 1 && model.HasCode(err, model.CodeRateLimited) {
-		refusal := model.AsError(err)
-		refusal.Code = model.CodeUnavailable // An earlier attempt can have stored the batch.
-		return Result{}, refusal
-	}
-	return result, err
-}
-
-// appendResponse carries the leader's refusal apart from the error of the RPC, which is then always a transport failure.
-type appendResponse struct {
-	Result Result
-	Error  *model.Error `cbor:",omitempty"`
-}
-
-func (s *Service) forward(ctx context.Context, leader model.Peer, encoded []byte) (Result, error) {
-	encodedResponse, err := s.options.Transport.Call(ctx, leader, rpc.Log, appendMethod, encoded)
-	if ctx.Err() != nil {
-		return Result{}, ctx.Err()
-	} else if err != nil {
-		return Result{}, shard.AllowRetry(err)
-	}
-	var response appendResponse
-	if err := wire.Unmarshal(encodedResponse, &response); err != nil {
-		return Result{}, err
-	}
-	if response.Error != nil {
-		return Result{}, response.Error
-	}
-	return response.Result, nil
-}
-
-func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte) ([]byte, error) {
-	reader := wire.NewReader(request)
-	var batch routedBatch
-	err := wire.Unmarshal(reader.ReadBytes(), &batch)
-	if err != nil {
-		return nil, err
-	}
-	batch.body = reader.Remaining()
-	var response appendResponse
-	if response.Result, err = s.append(ctx, &batch); err != nil {
-		response.Error = model.AsError(err)
-	}
-	return wire.Marshal(&response), nil
 }

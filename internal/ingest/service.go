@@ -57,6 +57,7 @@ type Result struct {
 	Duplicate       bool
 	Sequence        uint64
 	Position        model.LogPosition // The commit token.
+	PreferredURL    string            // Of the shard's leader, if this node had to forward the batch.
 	RejectedCount   int64
 	RejectedMessage string
 	// The numbers of stored remote write float samples, native histograms and exemplars.

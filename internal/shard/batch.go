@@ -24,6 +24,22 @@ type Metadata struct {
 	DeliveryID uint64
 }
 
+// AppendEncoded appends the RPC encoding of m.
+func (m *Metadata) AppendEncoded(buffer []byte) []byte {
+	buffer = append(appendStreamKey(buffer, &m.Stream), encodeFlags(m.IsDeclared, m.IsClosed, m.IsShared))
+	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, m.Sequence), m.BatchID)
+	return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, m.Watermark), m.DeliveryID)
+}
+
+// ReadMetadata is the inverse of Metadata.AppendEncoded.
+func ReadMetadata(reader *wire.Reader) Metadata {
+	metadata := Metadata{Stream: readStreamKey(reader)}
+	metadata.IsDeclared, metadata.IsClosed, metadata.IsShared = readFlags(reader)
+	metadata.Sequence, metadata.BatchID = reader.ReadUvarint(), reader.ReadString()
+	metadata.Watermark, metadata.DeliveryID = reader.ReadVarint(), reader.ReadUint64()
+	return metadata
+}
+
 // Batch is a decoded batch that is ready for Manager.Append.
 type Batch struct {
 	Records *otlp.Batch

@@ -3,9 +3,7 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/klauspost/compress/s2"
@@ -40,7 +38,7 @@ func CompareStreamKeys(a, b model.StreamKey) int {
 		cmp.Compare(a.Session, b.Session), cmp.Compare(a.Signal, b.Signal))
 }
 
-// Encode returns the deterministic encoding of the history.
+// Encode returns the encoding of the history.
 func (h History) Encode() []byte {
 	var body []byte
 	if h.Base == nil {
@@ -86,7 +84,7 @@ func appendTable(buffer []byte, table *Table) []byte {
 	buffer = binary.AppendUvarint(buffer, table.spillIndex)
 	buffer = binary.AppendVarint(buffer, table.spilledIndexTime)
 	buffer = binary.AppendUvarint(buffer, uint64(len(table.Streams)))
-	for _, stream := range slices.SortedFunc(maps.Values(table.Streams), CompareStreams) {
+	for _, stream := range table.Streams {
 		buffer = appendStream(buffer, stream)
 	}
 	return buffer

@@ -52,9 +52,17 @@ func newSegment(after uint64) *segment {
 
 func (s *segment) isEmpty() bool { return len(s.builders) == 0 && len(s.undecoded) == 0 }
 
-func (s *segment) getBuilder(rows *block.Block) *block.Builder {
+// getBuilderLocked returns the builder of s for rows. A new one gets the capacity that the preceding segment needed,
+// because growing the columns by doubling would touch twice the memory.
+func (m *memtable) getBuilderLocked(s *segment, rows *block.Block) *block.Builder {
+	const capacityScale = 1.1
 	key := builderKey{rows.Tenant, rows.Signal}
-	if s.builders[key] == nil {
+	if builder := s.builders[key]; builder != nil {
+		return builder
+	}
+	if position := slices.Index(m.segments, s); position > 0 && m.segments[position-1].builders[key] != nil {
+		s.builders[key] = block.NewBuilderLike(m.segments[position-1].builders[key], capacityScale)
+	} else {
 		s.builders[key] = block.NewBuilder(key.tenant, key.signal)
 	}
 	return s.builders[key]
@@ -77,7 +85,7 @@ func (m *memtable) add(index uint64, hasRows bool, decoded *block.Block) {
 			open = m.sealLocked()
 		}
 		if open.isEager = decoded != nil; open.isEager {
-			open.getBuilder(decoded).AppendBatch(decoded, index)
+			m.getBuilderLocked(open, decoded).AppendBatch(decoded, index)
 		} else {
 			open.undecoded = append(open.undecoded, index)
 		}
@@ -205,7 +213,7 @@ func (m *memtable) decodeEntries(ctx context.Context, s *segment, indexes []uint
 		}
 		defer records.Release()
 		m.mutex.Lock()
-		builder := s.getBuilder(records.Block)
+		builder := m.getBuilderLocked(s, records.Block)
 		m.mutex.Unlock()
 		builder.AppendBatch(records.Block, index)
 		m.mutex.Lock()

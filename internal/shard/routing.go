@@ -3,10 +3,14 @@ package shard
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -24,6 +28,30 @@ const (
 	// so that it finds the new leader instead of waiting for a second timeout.
 	slowFailureTime = 500 * time.Millisecond
 )
+
+// sharedSourcePrefix precedes the shard number in the name of a fixed source for batches that mix hosts.
+const sharedSourcePrefix = "@shared-"
+
+// selectShard maps a hash to the shard whose range contains it.
+func selectShard(hash uint64, shardCount int) model.ShardID {
+	index, _ := bits.Mul64(hash, uint64(shardCount))
+	return model.ShardID(index)
+}
+
+// SelectSharedSource returns the shared source for the hash of a batch ID.
+func SelectSharedSource(hash uint64, shardCount int) string {
+	return fmt.Sprint(sharedSourcePrefix, selectShard(hash, shardCount))
+}
+
+// LocateSource returns the shard that has every stream of a source.
+func LocateSource(tenant, source string, shardCount int) model.ShardID {
+	if suffix, isShared := strings.CutPrefix(source, sharedSourcePrefix); isShared {
+		if number, err := strconv.ParseUint(suffix, 10, 32); err == nil && number < uint64(shardCount) {
+			return model.ShardID(number)
+		}
+	}
+	return selectShard(xxh3.HashStringSeed(source, xxh3.HashString(tenant)), shardCount)
+}
 
 // CallLeader runs call for the presumed leader of shard, and for other nodes while the error is CodeNotLeader.
 // call returns CodeNotLeader for every failure that it may repeat. The last such failure becomes CodeUnavailable.

@@ -254,7 +254,7 @@ func TestEntryRecordsEveryDecodeOption(t *testing.T) {
 	}
 }
 
-// FuzzDecodeHistory checks that any history that decodes can be applied, and encodes to a fixed point.
+// FuzzDecodeHistory checks that any history that decodes can be applied, and survives a round trip.
 func FuzzDecodeHistory(f *testing.F) {
 	header := newTestEntry().header
 	header.Index = 1
@@ -266,8 +266,8 @@ func FuzzDecodeHistory(f *testing.F) {
 		}
 		NewTable().Advance(history.Headers, math.MaxUint64)
 		decoded, err := DecodeHistory(history.Encode())
-		if err != nil || string(decoded.Encode()) != string(history.Encode()) {
-			t.Fatalf("the encoding changed in a round trip, error=%v", err)
+		if difference := cmp.Diff(history, decoded, cmp.AllowUnexported(Table{}, Stream{})); err != nil || difference != "" {
+			t.Fatalf("a round trip returned error=%v and difference:\n%s", err, difference)
 		}
 	})
 }

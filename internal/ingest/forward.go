@@ -1,0 +1,130 @@
+package ingest
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	// appendMethod includes the version of its encodings, which docs/formats/log-entry.md describes.
+	appendMethod          = "ingest.append.v1"
+	maxPooledRequestBytes = 1 << 20
+)
+
+// The first byte of a response. A refusal is a response, so that an error of the RPC is always a transport failure.
+const (
+	statusStored = iota
+	statusDuplicate
+	statusRefused
+)
+
+var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// deliver appends the batch on the leader of its shard. Deduplication makes it safe to repeat after an unknown outcome.
+func (s *Service) deliver(ctx context.Context, batch *routedBatch) (result Result, err error) {
+	attemptCount := 0
+	err = s.options.Shards.CallLeader(ctx, batch.Shard, func(leader model.Peer) (err error) {
+		attemptCount++
+		if leader.ID == s.options.Transport.Self().ID {
+			result, err = s.append(ctx, batch)
+		} else {
+			result, err = s.forward(ctx, leader, batch)
+		}
+		return err
+	})
+	if attemptCount > 1 && model.HasCode(err, model.CodeRateLimited) {
+		refusal := model.AsError(err)
+		refusal.Code = model.CodeUnavailable // An earlier attempt can have stored the batch.
+		return Result{}, refusal
+	}
+	return result, err
+}
+
+func (s *Service) forward(ctx context.Context, leader model.Peer, batch *routedBatch) (Result, error) {
+	buffer := requestBuffers.Get().(*[]byte)
+	*buffer = appendRoutedBatch((*buffer)[:0], batch)
+	response, err := s.options.Transport.Call(ctx, leader, rpc.Log, appendMethod, *buffer)
+	if cap(*buffer) <= maxPooledRequestBytes {
+		requestBuffers.Put(buffer)
+	}
+	switch {
+	case err == nil:
+		result, err := decodeResponse(response)
+		if node := s.options.Catalog.GetNode(leader.ID); node != nil {
+			result.PreferredURL = node.URL
+		}
+		return result, err
+	case ctx.Err() != nil:
+		return Result{}, ctx.Err()
+	default:
+		return Result{}, shard.AllowRetry(err)
+	}
+}
+
+func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte) ([]byte, error) {
+	batch, err := decodeRoutedBatch(request)
+	if err != nil {
+		return nil, err
+	}
+	return encodeResponse(s.append(ctx, batch)), nil
+}
+
+func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
+	for _, value := range [...]uint64{uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding), uint64(batch.JSONBytes)} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return append(batch.Metadata.AppendEncoded(buffer), batch.Body...)
+}
+
+// decodeRoutedBatch returns a batch whose body aliases encoded.
+func decodeRoutedBatch(encoded []byte) (*routedBatch, error) {
+	reader := wire.NewReader(encoded)
+	batch := &routedBatch{
+		Shard: model.ShardID(reader.ReadUvarint()), Format: otlp.Format(reader.ReadUvarint()), Encoding: otlp.Encoding(reader.ReadUvarint()),
+		JSONBytes: int64(reader.ReadUvarint()), Metadata: shard.ReadMetadata(&reader), Body: reader.Remaining(),
+	}
+	return batch, reader.Err()
+}
+
+func encodeResponse(result Result, err error) []byte {
+	if err != nil {
+		return append([]byte{statusRefused}, wire.Marshal(model.AsError(err))...)
+	}
+	encoded := append(make([]byte, 0, 32), statusStored)
+	if result.Duplicate {
+		encoded[0] = statusDuplicate
+	}
+	for _, value := range [...]uint64{
+		result.Sequence, uint64(result.Position.Shard), result.Position.Index,
+		uint64(result.RejectedCount), uint64(result.SampleCount), uint64(result.HistogramCount), uint64(result.ExemplarCount),
+	} {
+		encoded = binary.AppendUvarint(encoded, value)
+	}
+	return wire.AppendBytes(encoded, result.RejectedMessage)
+}
+
+func decodeResponse(encoded []byte) (Result, error) {
+	reader := wire.NewReader(encoded)
+	status := reader.ReadUvarint()
+	if status == statusRefused {
+		refusal := &model.Error{}
+		if err := wire.Unmarshal(reader.Remaining(), refusal); err != nil {
+			return Result{}, err
+		}
+		return Result{}, refusal
+	}
+	result := Result{
+		Duplicate: status == statusDuplicate, Sequence: reader.ReadUvarint(),
+		Position:      model.LogPosition{Shard: model.ShardID(reader.ReadUvarint()), Index: reader.ReadUvarint()},
+		RejectedCount: int64(reader.ReadUvarint()), SampleCount: int64(reader.ReadUvarint()),
+		HistogramCount: int64(reader.ReadUvarint()), ExemplarCount: int64(reader.ReadUvarint()), RejectedMessage: reader.ReadString(),
+	}
+	return result, reader.Err()
+}
