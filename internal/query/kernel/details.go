@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -54,6 +55,7 @@ var (
 			{"zero_threshold", 14, appendDoubleField, ""},
 			{"positive_buckets", 8, newMessageAppender(bucketMembers), ""},
 			{"negative_buckets", 9, newMessageAppender(bucketMembers), ""},
+			{"native_buckets", otlp.NativeHistogramField, appendNativeBuckets, "[]"},
 			{"exemplars", 11, newMessageAppender(exemplarMembers), "[]"},
 		},
 		block.Summary: {{"quantiles", 6, newMessageAppender(quantileMembers), "[]"}},
@@ -173,6 +175,25 @@ func appendUnsignedField(buffer []byte, occurrence *wire.Message) []byte {
 			buffer = append(buffer, ',')
 		}
 		buffer, packed = appendUnsignedJSON(buffer, value), packed[size:]
+	}
+	return buffer
+}
+
+// appendNativeBuckets appends the buckets of a remote write histogram, which ingest has validated.
+func appendNativeBuckets(buffer []byte, occurrence *wire.Message) []byte {
+	parsed, err := otlp.ParseNativeHistogram(getDelimited(occurrence))
+	if err != nil || parsed.Validate() != nil {
+		return buffer
+	}
+	start := len(buffer)
+	for iterator := parsed.AllBucketIterator(); iterator.Next(); {
+		if len(buffer) > start {
+			buffer = append(buffer, ',')
+		}
+		bucket := iterator.At()
+		buffer = appendJSON(append(buffer, `{"lower":`...), block.NewFloat(bucket.Lower))
+		buffer = appendJSON(append(buffer, `,"upper":`...), block.NewFloat(bucket.Upper))
+		buffer = append(appendJSON(append(buffer, `,"count":`...), block.NewFloat(bucket.Count)), '}')
 	}
 	return buffer
 }
