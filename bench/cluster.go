@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
@@ -136,16 +137,6 @@ func (c *localCluster) getPeakMemoryBytes() (peakBytes uint64) {
 	return peakBytes
 }
 
-// restartNodes restarts all nodes at once, which empties every cache except the kernel's page cache.
-func (c *localCluster) restartNodes(ctx context.Context) error {
-	var group sync.WaitGroup
-	for _, node := range c.Nodes {
-		group.Go(func() { node.Stop(stopTimeout) })
-	}
-	group.Wait()
-	return c.startStoppedNodes(ctx)
-}
-
 func (c *localCluster) startStoppedNodes(ctx context.Context) error {
 	for _, node := range c.Nodes {
 		if !node.IsRunning() {
@@ -159,18 +150,27 @@ func (c *localCluster) startStoppedNodes(ctx context.Context) error {
 	return c.WaitUntilReady(ctx)
 }
 
+// forEachNode calls use concurrently with a client of each single URL of options.
+func forEachNode(options client.Options, use func(nodeIndex int, connection *client.Client) error) error {
+	var group errgroup.Group
+	for index, url := range options.URLs {
+		nodeOptions := options
+		nodeOptions.URLs, nodeOptions.RetryTimeout = []string{url}, -1
+		group.Go(func() error {
+			connection, err := client.New(nodeOptions)
+			if err != nil {
+				return err
+			}
+			defer connection.Close()
+			return use(index, connection)
+		})
+	}
+	return group.Wait()
+}
+
 // startProfiles records a CPU profile of each URL if --profile-dir is set. The result waits for the files.
 func (l *launcher) startProfiles(ctx context.Context, options client.Options, name string, duration time.Duration) (wait func()) {
-	var group sync.WaitGroup
-	if l.profileDirectory == "" {
-		return group.Wait
-	}
-	saveProfile := func(options client.Options, path string) error {
-		connection, err := client.New(options)
-		if err != nil {
-			return err
-		}
-		defer connection.Close()
+	saveProfile := func(nodeIndex int, connection *client.Client) error {
 		response, err := connection.Call(ctx, http.MethodGet, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(1, duration.Seconds())), nil, nil)
 		if err != nil {
 			return err
@@ -178,14 +178,13 @@ func (l *launcher) startProfiles(ctx context.Context, options client.Options, na
 		if err := os.MkdirAll(l.profileDirectory, 0o755); err != nil {
 			return err
 		}
-		return os.WriteFile(path, response.Body, 0o644)
+		return os.WriteFile(filepath.Join(l.profileDirectory, fmt.Sprintf("%s-node-%d.pprof", name, nodeIndex+1)), response.Body, 0o644)
 	}
-	for index, url := range options.URLs {
-		nodeOptions := options
-		nodeOptions.URLs, nodeOptions.RetryTimeout = []string{url}, -1
+	var group sync.WaitGroup
+	if l.profileDirectory != "" {
 		group.Go(func() {
-			if err := saveProfile(nodeOptions, filepath.Join(l.profileDirectory, fmt.Sprintf("%s-node-%d.pprof", name, index+1))); err != nil {
-				log.Printf("no profile of %s: %v", url, err)
+			if err := forEachNode(options, saveProfile); err != nil {
+				log.Printf("a profile is missing: %v", err)
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -38,6 +39,7 @@ type mainJob struct {
 	hasExternalLoad   bool
 	requestCount      int
 	warmRoundCount    int
+	killCount         int
 	repeatCount       int
 	roundInterval     time.Duration
 	warmup            time.Duration
@@ -59,7 +61,7 @@ type mainJobResults struct {
 	EmptyCaches []round `json:"empty_caches_cold_baselines"`
 	NodeKilled  []round `json:"node_killed"`
 	Alone       []round `json:"alone_empty_caches_hot"`
-	// Acknowledgement covers the measured period without kills and restarts, and RoundAcknowledgement only the batches
+	// Acknowledgement covers the measured period without kills, and RoundAcknowledgement only the batches
 	// that were in flight during a round.
 	Acknowledgement       loadgen.LatencySummary `json:"acknowledgement"`
 	RoundAcknowledgement  loadgen.LatencySummary `json:"acknowledgement_during_rounds"`
@@ -90,7 +92,8 @@ func newInvestigationsCommand() *cobra.Command {
 	flags.BoolVar(&b.hasExternalLoad, "external-load", false, `with --url and --start: "bench load" processes send the data`)
 	flags.IntVar(&b.requestCount, "requests", 200, "investigations per round")
 	flags.IntVar(&b.warmRoundCount, "rounds", 5, "rounds with warm caches")
-	flags.IntVar(&b.repeatCount, "repeats", 3, "runs of each case that restarts or kills nodes")
+	flags.IntVar(&b.repeatCount, "repeats", 3, "rounds of each case with empty caches")
+	flags.IntVar(&b.killCount, "kills", 3, "rounds in which a node is killed")
 	flags.DurationVar(&b.roundInterval, "round-interval", 5*time.Second, "pause between warm rounds")
 	flags.DurationVar(&b.warmup, "warmup", 2*time.Minute, "live ingest between the compaction of the backfill and the first round")
 	return command
@@ -183,7 +186,7 @@ func (b *mainJob) measureUnderLoad(ctx context.Context) (err error) {
 	})
 	err = group.Wait()
 	b.results.Acknowledgement, b.results.RoundAcknowledgement = b.acknowledgements.Summarize(), b.roundAcknowledgements.Summarize()
-	b.printResults()
+	defer b.printResults()
 	if err == nil && b.runner != nil {
 		err = verifyLoad(ctx, b.runner)
 	}
@@ -237,28 +240,35 @@ func (b *mainJob) measureRound(ctx context.Context, name string, rounds *[]round
 	return err
 }
 
-// measure runs the cases. The cluster has served no query before the first one, so its caches are empty.
+// measure runs the cases.
 func (b *mainJob) measure(ctx context.Context) error {
 	defer b.isFaultFree.Store(false)
 	ages := b.load.baselineAges
-	measureEmptyCaches := func() error {
-		return b.measureRound(ctx, "empty caches, cold baselines", &b.results.EmptyCaches, b.requestCount, ages[len(ages)-1:])
+	if err := b.measureEmptyCaches(ctx, "empty", &b.results.EmptyCaches, b.requestCount, ages[len(ages)-1:]); err != nil {
+		return err
 	}
-	measureAlone := func() error { return b.measureRound(ctx, "one alone", &b.results.Alone, 1, ages[:1]) }
-	steps := []func() error{measureEmptyCaches, func() error { return b.measureWarmRounds(ctx) }}
-	if b.cluster != nil {
-		restart := func() error { return b.recoverFromFault(ctx, b.cluster.restartNodes) }
-		for index := range b.repeatCount {
-			steps = append(steps, func() error { return b.measureNodeKill(ctx, index) })
-		}
-		for index := range b.repeatCount {
-			if steps = append(steps, restart, measureAlone); index > 0 {
-				steps = append(steps, restart, measureEmptyCaches)
-			}
-		}
+	if err := b.measureEmptyCaches(ctx, "alone", &b.results.Alone, 1, ages[:1]); err != nil {
+		return err
 	}
-	for _, step := range steps {
-		if err := step(); err != nil {
+	err := b.measureWarmRounds(ctx)
+	for index := 0; index < b.killCount && b.cluster != nil && err == nil; index++ {
+		err = b.measureNodeKill(ctx, index)
+	}
+	return err
+}
+
+// measureEmptyCaches empties the caches of every node before each round. The kernel's page cache stays.
+func (b *mainJob) measureEmptyCaches(ctx context.Context, name string, rounds *[]round, requestCount int, baselineAges []time.Duration) error {
+	for index := range b.repeatCount {
+		if err := forEachNode(b.load.clientOptions, func(_ int, connection *client.Client) error {
+			_, err := connection.Call(ctx, http.MethodDelete, "/api/v1/admin/caches", nil, nil)
+			return err
+		}); err != nil {
+			return fmt.Errorf("empty the caches: %w", err)
+		}
+		waitForProfiles := b.startProfiles(ctx, b.load.clientOptions, fmt.Sprint(name, index+1), b.roundInterval)
+		err := errors.Join(sleep(ctx, time.Second), b.measureRound(ctx, name, rounds, requestCount, baselineAges))
+		if waitForProfiles(); err != nil {
 			return err
 		}
 	}
@@ -302,16 +312,15 @@ func (b *mainJob) measureNodeKill(ctx context.Context, index int) error {
 		return err
 	}
 	b.results.NodeKilled = append(b.results.NodeKilled, current)
-	if err := b.recoverFromFault(ctx, b.cluster.startStoppedNodes); err != nil {
+	if err := b.recoverFromKill(ctx); err != nil {
 		return err
 	}
 	return b.compareAnswers(ctx, current)
 }
 
-// recoverFromFault calls startNodes and waits until the load has caught up.
-func (b *mainJob) recoverFromFault(ctx context.Context, startNodes func(context.Context) error) error {
-	b.isFaultFree.Store(false)
-	if err := startNodes(ctx); err != nil {
+// recoverFromKill restarts the killed node and waits until the load has caught up.
+func (b *mainJob) recoverFromKill(ctx context.Context) error {
+	if err := b.cluster.startStoppedNodes(ctx); err != nil {
 		return err
 	}
 	if err := b.runner.WaitUntilLive(ctx); err != nil {
@@ -335,6 +344,6 @@ func (b *mainJob) printResults() {
 	printRow("The same, empty caches, cold baselines", b.results.EmptyCaches)
 	printRow("The same, while a node is killed", b.results.NodeKilled)
 	printRow("One alone, empty caches, hot data", b.results.Alone)
-	fmt.Printf("\nAcknowledgement without kills and restarts: %s\nOnly batches in flight during a round: %s\nReplayed evidence queries: %d\n",
+	fmt.Printf("\nAcknowledgement without kills: %s\nOnly batches in flight during a round: %s\nReplayed evidence queries: %d\n",
 		b.results.Acknowledgement, b.results.RoundAcknowledgement, b.results.ReplayedEvidenceCount)
 }

@@ -51,7 +51,7 @@ func requireFlags(command *cobra.Command, names ...string) {
 	}
 }
 
-// ignoreAfterInterrupt returns nil if a signal has canceled ctx, which is the normal way to end a long-running command.
+// ignoreAfterInterrupt returns nil if ctx is canceled, which is the normal way to end a long-running command.
 func ignoreAfterInterrupt(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return nil

@@ -149,7 +149,9 @@ func (d *demo) runIncident(ctx context.Context, current, baseline client.Window)
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return runner.Run(ctx) })
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	group.Go(func() error { return ignoreAfterInterrupt(loadContext, runner.Run(loadContext)) })
 	group.Go(func() error {
 		if err := d.runStep("Sending the last 5 minutes, with a bad release 3 minutes ago", func() error { return runner.WaitUntilLive(ctx) }); err != nil {
 			return err
@@ -165,7 +167,7 @@ func (d *demo) runIncident(ctx context.Context, current, baseline client.Window)
 		d.printProgress("Done\n")
 		d.printResult(result, incident)
 		if d.shouldExit {
-			runner.Stop()
+			stopLoad()
 		}
 		return nil
 	})

@@ -17,7 +17,7 @@ import (
 )
 
 // drainTimeout is how long an interrupted run waits for its backlog.
-const drainTimeout = 10 * time.Second
+const drainTimeout = 20 * time.Second
 
 type loadgenFlags struct {
 	connection     connectionFlags

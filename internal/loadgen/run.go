@@ -1,11 +1,13 @@
 package loadgen
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -43,10 +45,10 @@ type Runner struct {
 	fleet      *Fleet
 	options    RunOptions
 	client     *client.Client
-	compressor *zstd.Encoder
 	backlog    *semaphore.Weighted
 	streams    [][model.SignalCount]streamQueue // By source index.
 	statistics statistics
+	isLive     atomic.Bool // Whether generation has had to wait for the clock.
 	stopped    context.Context
 	stop       context.CancelFunc
 	// probeRequests is ready to receive while the freshness prober is waiting for a batch.
@@ -72,11 +74,27 @@ func NewRunner(fleet *Fleet, options RunOptions) (*Runner, error) {
 	r.statistics.commitIndexes = map[model.ShardID]uint64{}
 	options.Client.OnRetry, options.Client.SequenceGapTimeout = r.statistics.recordRetry, math.MaxInt64
 	var err error
-	if r.client, err = client.New(options.Client); err != nil {
-		return nil, err
-	}
-	r.compressor, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
+	r.client, err = client.New(options.Client)
 	return r, err
+}
+
+// compressor is pooled per processor, so that its match table stays in that core's cache.
+type compressor struct {
+	encoder *zstd.Encoder
+	buffer  []byte
+}
+
+var compressorPool = sync.Pool{New: func() any {
+	// NewWriter fails only for invalid options.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+	return &compressor{encoder: encoder}
+}}
+
+func compressPayload(payload []byte) []byte {
+	c := compressorPool.Get().(*compressor)
+	defer compressorPool.Put(c)
+	c.buffer = c.encoder.EncodeAll(payload, c.buffer[:0])
+	return bytes.Clone(c.buffer)
 }
 
 // Stop ends the time range at the current simulated time. Run then returns once the backlog is acknowledged.
@@ -94,6 +112,9 @@ func (r *Runner) Run(ctx context.Context) error {
 	options := r.options.GenerateOptions
 	options.BeforeTick = func(endNanos int64) bool {
 		r.statistics.recordProgress(endNanos - tickInterval)
+		if endNanos > time.Now().UnixNano() {
+			r.isLive.Store(true)
+		}
 		return sleepUntil(r.stopped, endNanos) == nil
 	}
 	senders.Go(func() error {
@@ -122,9 +143,13 @@ func (r *Runner) getBacklogCharge(batch *Batch) int64 {
 
 func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batch Batch) error {
 	if payload := batch.Payload; r.options.DisableCompression || len(payload) == 0 {
-		batch.Payload = append([]byte(nil), payload...)
+		batch.Payload = bytes.Clone(payload)
 	} else {
-		batch.Payload = r.compressor.EncodeAll(payload, make([]byte, 0, len(payload)/4))
+		batch.Payload = compressPayload(payload)
+	}
+	// All streams close at one instant. In a live run that burst would dominate the latency quantiles.
+	if batch.Closed && r.isLive.Load() {
+		batch.SendTime += int64(hashToFraction(uint64(batch.SourceIndex), uint64(batch.Signal)) * float64(flushInterval))
 	}
 	if err := r.backlog.Acquire(ctx, r.getBacklogCharge(&batch)); err != nil {
 		return err
