@@ -107,6 +107,9 @@ func (h *handler) storeBatch(writer http.ResponseWriter, request *http.Request, 
 	header["X-Batch-Status"] = []string{status}
 	header["X-Batch-Sequence"] = []string{strconv.FormatUint(result.Sequence, 10)}
 	header["X-Commit-Token"] = []string{model.FormatCommitToken(result.Position)}
+	if result.PreferredURL != "" {
+		header["X-Preferred-Node-Url"] = []string{result.PreferredURL}
+	}
 	return result, nil
 }
 

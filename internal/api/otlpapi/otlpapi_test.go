@@ -96,6 +96,7 @@ func (i *decodingIngester) Write(_ context.Context, request ingest.Request) (ing
 	return ingest.Result{
 		Duplicate: request.BatchID == "retry", Sequence: request.Sequence, Position: model.LogPosition{Shard: 1, Index: 2},
 		RejectedCount: batch.RejectedCount, RejectedMessage: batch.RejectedMessage, SampleCount: batch.SampleCount,
+		PreferredURL: "http://leader",
 	}, nil
 }
 
@@ -174,6 +175,7 @@ func TestHTTPAcknowledgement(t *testing.T) {
 	})
 	var decoded collectorpb.ExportLogsServiceResponse
 	if received.header.Get("X-Batch-Status") != "stored" || received.header.Get("X-Batch-Sequence") != "5" || received.header.Get("X-Commit-Token") == "" ||
+		received.header.Get("X-Preferred-Node-Url") != "http://leader" ||
 		proto.Unmarshal(received.body, &decoded) != nil || decoded.GetPartialSuccess().GetRejectedLogRecords() != 1 {
 		t.Errorf("protobuf response = %+v", received)
 	}
