@@ -72,7 +72,7 @@ func TestRequestAboveTheMemoryLimitRunsAlone(t *testing.T) {
 
 func TestFairQueueServesAQuietTenantFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := newFairQueue(4)
+		queue := newFairQueue(4, func(string) int { return 3 })
 		outcomes := make(chan string, 20)
 		acquire := func(ctx context.Context, tenant string) {
 			go func() { outcomes <- tenant + ":" + string(getCode(queue.acquire(ctx, tenant))) }()
@@ -99,6 +99,9 @@ func TestFairQueueServesAQuietTenantFirst(t *testing.T) {
 		expectOutcomes("third:")
 		queue.release("quiet")
 		expectOutcomes("busy:")
+		time.Sleep(maxStandingDelay + 1)
+		acquire(t.Context(), "busy")
+		expectOutcomes("busy:rate_limited")
 		time.Sleep(queueTimeout)
 		expectOutcomes("busy:rate_limited")
 		for _, tenant := range []string{"busy", "busy", "busy", "third"} {
@@ -204,4 +207,59 @@ func TestCheckBackpressure(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCongestionWindow(t *testing.T) {
+	const baseLatency = 2 * time.Millisecond
+	testCases := []struct {
+		name           string
+		rateFactor     int
+		latency        time.Duration
+		isShared       bool
+		expectedWindow int
+	}{
+		{"burst without contention", 20, baseLatency, true, maxWindow},
+		{"burst with contention", 20, 20 * time.Millisecond, true, 1},
+		{"burst of the only tenant", 20, 20 * time.Millisecond, false, maxWindow},
+		{"steady load with contention", 1, 20 * time.Millisecond, true, maxWindow},
+		{"steady overload", 1, time.Second, false, minOverloadWindow},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				window := newCongestionWindow()
+				run := func(duration time.Duration, rateFactor int, latency time.Duration) {
+					for range duration / (10 * time.Millisecond) {
+						window.observeCommit("heavy", int64(rateFactor)*50_000, latency, testCase.isShared)
+						window.observeCommit("light", 10_000, latency, testCase.isShared)
+						time.Sleep(10 * time.Millisecond)
+					}
+				}
+				run(time.Minute, 1, baseLatency)
+				run(2*time.Second, testCase.rateFactor, testCase.latency)
+				if heavy, light := window.tenants["heavy"].window, window.tenants["light"].window; heavy != testCase.expectedWindow || light != maxWindow {
+					t.Errorf("windows are heavy=%d light=%d, expected %d and %d", heavy, light, testCase.expectedWindow, maxWindow)
+				}
+				if run(2*time.Second, 1, baseLatency); window.tenants["heavy"].window < maxWindow/8 {
+					t.Errorf("after the congestion, window=%d", window.tenants["heavy"].window)
+				}
+			})
+		})
+	}
+}
+
+func TestActiveTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var active activeTenants
+		for _, step := range []struct {
+			delay                            time.Duration
+			tenant                           string
+			expectedIsNews, expectedIsShared bool
+		}{{0, "a", true, false}, {0, "a", false, false}, {0, "b", true, true}, {0, "c", false, true}, {0, "a", false, true}, {activityTimeout, "a", true, false}} {
+			time.Sleep(step.delay)
+			if isNews, isShared := active.add(step.tenant); isNews != step.expectedIsNews || isShared != step.expectedIsShared {
+				t.Fatalf("step %+v returned is_news=%t is_shared=%t", step, isNews, isShared)
+			}
+		}
+	})
 }

@@ -9,13 +9,19 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// queueTimeout bounds the wait for a processor. The memory budget bounds the length of the queue.
-const queueTimeout = 2 * time.Second
+const (
+	// maxStandingDelay is the age of a tenant's oldest waiter above which new batches are refused without waiting.
+	maxStandingDelay = 500 * time.Millisecond
+	// queueTimeout bounds the wait for a slot. The memory budget bounds the length of the queue.
+	queueTimeout = 2 * time.Second
+)
 
-// fairQueue limits the number of concurrent decodings. A free slot goes to the waiting tenant that holds the fewest,
-// and no tenant holds all of them, so a tenant with little traffic does not wait behind the backlog of another.
+// fairQueue limits concurrency. A free slot goes to the waiting tenant that holds the fewest, and no tenant holds all
+// of them, so a tenant with little traffic does not wait behind the backlog of another.
 type fairQueue struct {
-	slotCount, maxSlotsPerTenant int
+	slotCount int
+	// getLimit returns the number of slots that a tenant may hold. It is called with mutex held.
+	getLimit func(tenant string) int
 
 	mutex        sync.Mutex
 	runningCount int
@@ -26,45 +32,56 @@ type fairQueue struct {
 type tenantQueue struct {
 	runningCount int
 	lastGrant    uint64    // The value of grantCount, which rotates the slots among equal tenants.
-	waiters      list.List // Of chan struct{}, each of which closes when it has a slot.
+	waiters      list.List // Of *waiter.
 }
 
-func newFairQueue(slotCount int) *fairQueue {
-	return &fairQueue{slotCount: slotCount, maxSlotsPerTenant: max(1, slotCount*3/4), tenants: map[string]*tenantQueue{}}
+type waiter struct {
+	queuedAt time.Time
+	granted  chan struct{}
+}
+
+func newFairQueue(slotCount int, getLimit func(tenant string) int) *fairQueue {
+	return &fairQueue{slotCount: slotCount, getLimit: getLimit, tenants: map[string]*tenantQueue{}}
+}
+
+func newOverloadError(tenant string, delay time.Duration) error {
+	return model.Errorf(model.CodeRateLimited, "tenant=%q sends more than its share of the capacity: its batches wait for delay=%s", tenant, delay)
 }
 
 func (q *fairQueue) acquire(ctx context.Context, tenant string) error {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	queue := q.tenants[tenant]
 	if queue == nil {
 		queue = &tenantQueue{}
 		q.tenants[tenant] = queue
 	}
-	if q.runningCount < q.slotCount && queue.runningCount < q.maxSlotsPerTenant {
+	if oldest := queue.waiters.Front(); oldest != nil {
+		if delay := time.Since(oldest.Value.(*waiter).queuedAt); delay > maxStandingDelay {
+			return newOverloadError(tenant, delay.Round(time.Millisecond))
+		}
+	} else if q.runningCount < q.slotCount && queue.runningCount < q.getLimit(tenant) {
 		q.grantLocked(queue)
-		q.mutex.Unlock()
 		return nil
 	}
 	granted := make(chan struct{})
-	waiter := queue.waiters.PushBack(granted)
-	q.mutex.Unlock()
+	element := queue.waiters.PushBack(&waiter{time.Now(), granted})
 
+	q.mutex.Unlock()
 	var err error
 	select {
 	case <-granted:
-		return nil
 	case <-ctx.Done():
 		err = ctx.Err()
 	case <-time.After(queueTimeout):
-		err = model.Errorf(model.CodeRateLimited, "tenant=%q exceeds its share of the node's processors: the batch waited for %s", tenant, queueTimeout)
+		err = newOverloadError(tenant, queueTimeout)
 	}
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	select {
 	case <-granted:
 		return nil
 	default:
-		queue.waiters.Remove(waiter)
+		queue.waiters.Remove(element)
 		q.deleteIfIdleLocked(tenant)
 		return err
 	}
@@ -89,15 +106,18 @@ func (q *fairQueue) release(tenant string) {
 	q.runningCount--
 	q.tenants[tenant].runningCount--
 	q.deleteIfIdleLocked(tenant)
-	var next *tenantQueue
-	for _, queue := range q.tenants {
-		if queue.waiters.Len() > 0 && queue.runningCount < q.maxSlotsPerTenant && (next == nil || queue.precedes(next)) {
-			next = queue
+	for q.runningCount < q.slotCount {
+		var next *tenantQueue
+		for name, queue := range q.tenants {
+			if queue.waiters.Len() > 0 && queue.runningCount < q.getLimit(name) && (next == nil || queue.precedes(next)) {
+				next = queue
+			}
 		}
-	}
-	if next != nil {
+		if next == nil {
+			return
+		}
 		q.grantLocked(next)
-		close(next.waiters.Remove(next.waiters.Front()).(chan struct{}))
+		close(next.waiters.Remove(next.waiters.Front()).(*waiter).granted)
 	}
 }
 

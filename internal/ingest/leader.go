@@ -25,13 +25,34 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 	stream := &routed.Metadata.Stream
 	ticket := s.decoding.newTicket(stream.Tenant, stream.Signal)
 	defer ticket.Release()
+	window, hasSlot := s.getWindow(routed.Shard), false
+	releaseSlot := func() {
+		if hasSlot {
+			hasSlot = false
+			window.queue.release(stream.Tenant)
+		}
+	}
+	defer releaseSlot()
 	var batch *shard.Batch
 	receipt, err := s.options.Shards.Append(ctx, routed.Shard, func() (_ *shard.Batch, err error) {
-		batch, err = s.decode(ctx, ticket, routed)
+		if err := s.admitOnLeader(ctx, ticket, window, routed); err != nil {
+			return nil, err
+		}
+		hasSlot = true
+		if batch, err = s.decode(ctx, ticket, routed); err == nil {
+			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
+		}
 		return batch, err
 	})
 	if err != nil {
 		return Result{}, err
+	}
+	if receipt.CommitLatency > 0 && !isInternal(stream.Tenant) {
+		isNews, isShared := s.activeTenants.add(stream.Tenant)
+		if isNews {
+			s.broadcastUsage(usageReport{Tenant: stream.Tenant})
+		}
+		window.observeCommit(stream.Tenant, ticket.heldBytes, receipt.CommitLatency, isShared)
 	}
 	records := batch.Records
 	defer records.Release()
@@ -45,15 +66,25 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 	}, nil
 }
 
-func (s *Service) decode(ctx context.Context, ticket *Ticket, routed *routedBatch) (batch *shard.Batch, err error) {
+// admitOnLeader returns nil once the batch holds a slot of window.
+func (s *Service) admitOnLeader(ctx context.Context, ticket *Ticket, window *congestionWindow, routed *routedBatch) error {
 	stream := &routed.Metadata.Stream
 	var disk catalog.DiskUsage
 	if node := s.options.Catalog.GetNode(s.options.Transport.Self().ID); node != nil {
 		disk = node.Disk
 	}
 	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), disk); err != nil {
-		return nil, err
+		return err
 	}
+	// The body exists as received and as a log entry.
+	if err := ticket.Grow(2*int64(len(routed.Body)) + requestOverheadBytes); err != nil {
+		return err
+	}
+	return window.queue.acquire(ctx, stream.Tenant)
+}
+
+func (s *Service) decode(ctx context.Context, ticket *Ticket, routed *routedBatch) (batch *shard.Batch, err error) {
+	stream := &routed.Metadata.Stream
 	payload := shard.Payload{Body: routed.Body, Encoding: routed.Encoding, Options: s.getDecodeOptions(stream.Tenant, routed.Format)}
 	if routed.Metadata.IsDeclared && routed.Metadata.Watermark > payload.Options.MaxTime {
 		return nil, model.Errorf(model.CodeInvalidArgument, "X-Watermark=%s is more than %s after the server time %s; check the sender's clock",
@@ -87,9 +118,9 @@ func (s *Service) getDecodeOptions(tenantName string, format otlp.Format) otlp.O
 
 // decompress reserves the memory for decoding the batch, waits for a processor, and calls visit with the payload.
 func (s *Service) decompress(ctx context.Context, ticket *Ticket, batch *routedBatch, visit func(decompressed []byte) error) error {
-	// The body exists as received and as a log entry. The decoded columns are about as large as the payload.
+	// The decoded columns, or the converted JSON, are at most about as large as the payload.
 	estimatedBytes := int64(otlp.EstimateDecompressedSize(batch.Encoding, batch.Body))
-	if err := ticket.Grow(2*int64(len(batch.Body)) + estimatedBytes + requestOverheadBytes); err != nil {
+	if err := ticket.Grow(estimatedBytes); err != nil {
 		return err
 	}
 	tenant := batch.Metadata.Stream.Tenant

@@ -27,7 +27,8 @@ const (
 	minPruneCount = 1024
 )
 
-// usageReport is the bytes that one node has accepted for a tenant since its previous report.
+// usageReport is the bytes that one node has accepted for a tenant since its previous report. Without bytes, it
+// only announces that the tenant is active.
 type usageReport struct {
 	Tenant string
 	Bytes  signalBytes
@@ -173,6 +174,7 @@ func (s *Service) broadcastUsage(report usageReport) {
 func (s *Service) handleUsage(_ model.Peer, message []byte) {
 	var report usageReport
 	if wire.Unmarshal(message, &report) == nil {
+		s.activeTenants.add(report.Tenant)
 		s.rates.addReport(report)
 	}
 }

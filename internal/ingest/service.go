@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,6 +84,8 @@ type Service struct {
 	// decompressed. With one budget, received requests could leave none for their own decoding.
 	receiving, decoding *memoryBudget
 	processors          *fairQueue
+	windows             sync.Map // Of *congestionWindow by model.ShardID.
+	activeTenants       activeTenants
 	rates               *rateLimiter
 	metrics             *metrics
 }
@@ -92,10 +95,10 @@ func NewService(options Options) *Service {
 	if options.GetTenant == nil {
 		options.GetTenant = new(config.Default()).GetTenant
 	}
-	inFlightBytes := cmp.Or(options.InFlightBytes, 512<<20)
+	inFlightBytes, processorCount := cmp.Or(options.InFlightBytes, 512<<20), max(2, runtime.GOMAXPROCS(0))
 	s := &Service{
 		options: options, receiving: newMemoryBudget(inFlightBytes / 3), decoding: newMemoryBudget(inFlightBytes * 2 / 3),
-		processors: newFairQueue(max(2, runtime.GOMAXPROCS(0))),
+		processors: newFairQueue(processorCount, func(string) int { return processorCount * 3 / 4 }),
 	}
 	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) }, s.broadcastUsage)
 	s.metrics = newMetrics(s)

@@ -18,9 +18,10 @@ const (
 
 // Receipt describes an acknowledged batch.
 type Receipt struct {
-	IsDuplicate bool
-	Sequence    uint64
-	Position    model.LogPosition // At or after the entry of the batch.
+	IsDuplicate   bool
+	Sequence      uint64
+	Position      model.LogPosition // At or after the entry of the batch.
+	CommitLatency time.Duration     // From the proposal to its apply. Zero for a duplicate.
 }
 
 // attempt is the state of one call of append.
@@ -34,6 +35,7 @@ type attempt struct {
 	answersIndex uint64
 	unanswered   []indexQuery
 	gapTimer     <-chan time.Time
+	isGapFinal   bool // The wait is over, and the replica has confirmed its leadership since.
 }
 
 // decision is the outcome of one check of a batch. With all fields zero, the batch is new and next in sequence.
@@ -57,9 +59,9 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		var err error
 		switch {
 		case len(a.unanswered) > 0:
-			r.runUnlocked(func() { err = a.readAnswers(ctx) })
-		case outcome.mustWait:
-			err = a.waitLocked(ctx, outcome.err)
+			a.runWait(func() { err = a.readAnswers(ctx) })
+		case outcome.mustWait && (outcome.err == nil || !a.isGapFinal):
+			err = a.waitLocked(ctx, outcome.err != nil)
 		case outcome.err != nil:
 			err = outcome.err
 		case outcome.duplicateSequence != 0:
@@ -80,6 +82,26 @@ func (r *replica) runUnlocked(run func()) {
 	r.mutex.Unlock()
 	defer r.mutex.Lock()
 	run()
+}
+
+func (a *attempt) runWait(wait func()) {
+	a.runUnlocked(func() {
+		if a.batch.BeforeWait != nil {
+			a.batch.BeforeWait()
+		}
+		wait()
+	})
+}
+
+// confirmLeadership commits an entry without effect. The replica has then applied every batch that was acknowledged
+// before the call, which a deposed leader that has not noticed its successor would lack.
+func (r *replica) confirmLeadership(ctx context.Context) error {
+	barrier := entry{header: &Header{}} // No term is zero.
+	proposed, err := r.log.propose(barrier.appendTrailer(barrier.encodeBody()), nil)
+	if err == nil {
+		_, err = proposed.Wait(ctx)
+	}
+	return err
 }
 
 func (r *replica) newNotLeaderError() error {
@@ -207,12 +229,12 @@ func (a *attempt) readAnswers(ctx context.Context) (err error) {
 	return nil
 }
 
-// waitLocked waits until the in-flight batches of the source change. If gapError is not nil, it is the result once
-// gapTimeout has passed since the first such wait.
-func (a *attempt) waitLocked(ctx context.Context, gapError error) (err error) {
+// waitLocked waits until the in-flight batches of the source change, and for a gap at most until gapTimeout has passed
+// since the first such wait.
+func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 	var changed <-chan struct{}
 	var timeout <-chan time.Time
-	if gapError != nil {
+	if isGap {
 		if a.gapTimer == nil {
 			a.gapTimer = time.After(a.manager.gapTimeout)
 		}
@@ -223,11 +245,11 @@ func (a *attempt) waitLocked(ctx context.Context, gapError error) (err error) {
 		pending.waiterCount++
 		changed = getNotification(&pending.changed)
 	})
-	a.runUnlocked(func() {
+	a.runWait(func() {
 		select {
 		case <-changed:
 		case <-timeout:
-			err = gapError
+			a.isGapFinal, err = true, a.confirmLeadership(ctx)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -247,6 +269,7 @@ func (a *attempt) commitLocked() (Receipt, error) {
 	}
 	leader.addInFlight(a.batch)
 	var result any
+	proposedAt := time.Now()
 	a.runUnlocked(func() { result, err = proposed.Wait(context.Background()) })
 	if err != nil {
 		leader.removeInFlight(a.batch)
@@ -255,7 +278,9 @@ func (a *attempt) commitLocked() (Receipt, error) {
 	if refusal, isRefused := result.(error); isRefused {
 		return Receipt{}, refusal
 	}
-	return result.(Receipt), nil
+	receipt := result.(Receipt)
+	receipt.CommitLatency = time.Since(proposedAt)
+	return receipt, nil
 }
 
 // countLateRecordsLocked counts the records before the watermark that the stream has once its in-flight batches apply.

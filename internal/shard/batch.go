@@ -43,8 +43,10 @@ func ReadMetadata(reader *wire.Reader) Metadata {
 // Batch is a decoded batch that is ready for Manager.Append.
 type Batch struct {
 	Records *otlp.Batch
-	batchID string
-	entry   entry
+	// BeforeWait, if set, is called before each wait for another batch or for a file.
+	BeforeWait func()
+	batchID    string
+	entry      entry
 }
 
 // DecodeBatch decodes decompressed, which is the content of payload.Body, and derives the header and the

@@ -151,13 +151,7 @@ func (m *Manager) handleFlush(ctx context.Context, shard model.ShardID) (struct{
 	if err != nil {
 		return struct{}{}, err
 	}
-	// An entry without effect commits only under the current leader, which has then applied every acknowledged batch.
-	barrier := entry{header: &Header{}} // No term is zero.
-	proposed, err := r.log.propose(barrier.appendTrailer(barrier.encodeBody()), nil)
-	if err == nil {
-		_, err = proposed.Wait(ctx)
-	}
-	if err != nil {
+	if err := r.confirmLeadership(ctx); err != nil {
 		return struct{}{}, fmt.Errorf("confirm the leadership of shard=%d: %w", shard, err)
 	}
 	return struct{}{}, r.flush(ctx)

@@ -271,3 +271,12 @@ func FuzzDecodeHistory(f *testing.F) {
 		}
 	})
 }
+
+func TestDeposedLeaderDoesNotReportAGap(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.beforeCommit = func() { cluster.elect(cluster.nodes[1], 0) }
+	_, err := cluster.send(t, newTestBatch(Metadata{Sequence: 2}, "a", 0))
+	if !model.HasCode(err, model.CodeNotLeader) || model.AsError(err).ExpectedSequence != 0 {
+		t.Errorf("Append returned error=%#v, expected code=%s without a sequence", err, model.CodeNotLeader)
+	}
+}

@@ -26,12 +26,13 @@ type storedBatch struct {
 
 type simulation struct {
 	*fakeCluster
-	t        *rapid.T
-	now      int64
-	sent     []testBatch
-	attempts map[*Batch]testBatch
-	stored   []storedBatch
-	depth    int // Of the proposals that wait.
+	t          *rapid.T
+	now        int64
+	sent       []testBatch
+	attempts   map[*Batch]testBatch
+	stored     []storedBatch
+	faultCount int // Of the steps and faults during proposals.
+	depth      int // Of the proposals that wait.
 }
 
 // TestShardMatchesModel runs random batches, retries, elections, lost proposals, restarts, flushes and spills, and
@@ -111,6 +112,7 @@ func (s *simulation) interleave() {
 	s.depth++
 	defer func() { s.depth-- }()
 	for s.depth < 4 && len(s.proposed) > 0 && s.draw(5, "interleave") >= 3 {
+		s.faultCount++
 		switch last := s.proposed[len(s.proposed)-1]; s.draw(8, "fault") {
 		case 6: // Raft drops one proposal and keeps the later ones.
 			first := s.proposed[0]
@@ -206,6 +208,7 @@ func (s *simulation) send(source testBatch) {
 		defer cancel()
 	}
 	wasStored, logLength, hasFault := s.findStored(source) != nil, len(s.log), s.depth > 0 || s.isStoreDown
+	faultCount := s.faultCount
 	receipt, err := s.leader.replica.append(ctx, batch)
 	wasProposed := batch.entry.term != 0
 	stored := s.findStored(source)
@@ -225,11 +228,13 @@ func (s *simulation) send(source testBatch) {
 		}
 	case !model.AsError(err).IsRetryable():
 		s.t.Fatalf("batch %+v got the permanent error=%v", source, err)
-	case !hasFault && !wasProposed:
+	case !hasFault && !wasProposed && model.AsError(err).ExpectedSequence != 0 && s.faultCount == faultCount:
 		expectedSequence := s.getStreams(uint64(len(s.log)), false)[source.Stream].sequence + 1
 		if source.Sequence <= expectedSequence || model.AsError(err).ExpectedSequence != expectedSequence {
 			s.t.Fatalf("batch %+v got error=%v without a fault, expected sequence=%d", source, err, expectedSequence)
 		}
+	case !hasFault && !wasProposed && s.faultCount == faultCount:
+		s.t.Fatalf("batch %+v got error=%v without a fault", source, err)
 	}
 }
 
