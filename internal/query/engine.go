@@ -79,7 +79,6 @@ type Engine struct {
 	scans           *cache.Cache[scanKey, []byte]
 	columns         *cache.Cache[columnKey, []block.Column]
 	minuteSummaries *cache.Cache[minuteSummaryKey, *summary.Summary]
-	partSummaries   *cache.Cache[partSummaryKey, *summary.Summary]
 	logSummaries    *cache.Cache[logSummaryKey, []summary.ServiceSummary]
 	logCheckpoints  *cache.Cache[logSummaryKey, []uint64]
 	minuteHashes    *cache.Cache[minuteKey, unitsHash]
@@ -105,9 +104,8 @@ func NewEngine(options Options) *Engine {
 
 		results:         cache.New[resultKey, []byte](8 * percent),
 		scans:           cache.New[scanKey, []byte](8 * percent),
-		columns:         cache.New[columnKey, []block.Column](26 * percent),
-		minuteSummaries: cache.New[minuteSummaryKey, *summary.Summary](35 * percent),
-		partSummaries:   cache.New[partSummaryKey, *summary.Summary](11 * percent),
+		columns:         cache.New[columnKey, []block.Column](22 * percent),
+		minuteSummaries: cache.New[minuteSummaryKey, *summary.Summary](50 * percent),
 		logSummaries:    cache.New[logSummaryKey, []summary.ServiceSummary](10 * percent),
 		logCheckpoints:  cache.New[logSummaryKey, []uint64](percent),
 		minuteHashes:    cache.New[minuteKey, unitsHash](percent),

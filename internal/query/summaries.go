@@ -2,9 +2,9 @@ package query
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -106,31 +106,23 @@ func (c *coordinator) hashMinutes(ctx context.Context, minutes []model.TimeRange
 
 // fetchSummaries returns the summary of each key, with one task per node.
 func (c *coordinator) fetchSummaries(ctx context.Context, keys []minuteSummaryKey) ([]cache.Sized[*summary.Summary], error) {
-	// Each run of consecutive minutes of a service is one request. keyIndexes holds its indexes into keys.
-	order := make([]int, len(keys))
-	for index := range order {
-		order[index] = index
+	keyIndexes := map[string][]int{}
+	for index, key := range keys {
+		keyIndexes[key.service] = append(keyIndexes[key.service], index)
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return strings.Compare(keys[a].service, keys[b].service) })
-	var requests []serviceTimes
-	var keyIndexes [][]int
-	selector := catalog.Selector{Tenant: c.tenant}
-	for _, index := range order {
-		key, last := keys[index], len(requests)-1
-		if last < 0 || requests[last].Service != key.service || requests[last].Times.End != key.start {
-			requests, keyIndexes, last = append(requests, serviceTimes{Service: key.service}), append(keyIndexes, nil), last+1
-			selector.Services = append(selector.Services, key.service)
+	selector := catalog.Selector{Tenant: c.tenant, Services: slices.Sorted(maps.Keys(keyIndexes))}
+	requests := make([]serviceTimes, len(selector.Services))
+	for requestIndex, service := range selector.Services {
+		requests[requestIndex].Service = service
+		for _, index := range keyIndexes[service] {
+			requests[requestIndex].Times = requests[requestIndex].Times.Union(keys[index].getTimes())
 		}
-		requests[last].Times, keyIndexes[last] = requests[last].Times.Union(key.getTimes()), append(keyIndexes[last], index)
-		selector.Times = selector.Times.Union(key.getTimes())
+		selector.Times = selector.Times.Union(requests[requestIndex].Times)
 	}
 	units, err := c.planUnits(ctx, selector)
 	if err != nil {
 		return nil, err
 	}
-	units = slices.DeleteFunc(units, func(u unit) bool {
-		return !slices.ContainsFunc(requests, func(request serviceTimes) bool { return request.Times.Overlaps(u.Times) })
-	})
 	responses, err := c.dispatch(ctx, task{Kind: taskReadSummaries, Units: units, Services: requests})
 	if err != nil {
 		return nil, err
@@ -138,9 +130,11 @@ func (c *coordinator) fetchSummaries(ctx context.Context, keys []minuteSummaryKe
 	pieces := make([][][]byte, len(requests))
 	for _, received := range responses {
 		reader := wire.NewReader(received.payload)
-		for index := range requests {
-			if piece := reader.ReadBytes(); len(piece) > 0 {
+		for len(reader.Remaining()) > 0 {
+			if index, piece := reader.ReadUvarint(), reader.ReadBytes(); index < uint64(len(pieces)) {
 				pieces[index] = append(pieces[index], piece)
+			} else {
+				reader.Fail()
 			}
 		}
 		if err := reader.Err(); err != nil {
@@ -151,7 +145,7 @@ func (c *coordinator) fetchSummaries(ctx context.Context, keys []minuteSummaryKe
 	return results, c.engine.runScheduled(ctx, c.tenant, len(requests), func(requestIndex int) error {
 		decoded, err := decodeSummaries(pieces[requestIndex])
 		slicedPieces := make([]*summary.Summary, len(decoded))
-		for _, index := range keyIndexes[requestIndex] {
+		for _, index := range keyIndexes[requests[requestIndex].Service] {
 			for position, piece := range decoded {
 				slicedPieces[position] = piece.Slice(keys[index].getTimes())
 			}

@@ -2,122 +2,88 @@ package query
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-type partSummaryKey struct {
-	tenant  string
-	service string
-	part    model.PartID
-}
-
 type logSummaryKey struct {
 	tenant string
 	log    model.LogRange
 }
 
-// readSummaries answers taskReadSummaries with one length-prefixed summary per element of Services.
+// readSummaries answers taskReadSummaries with encoded summaries, each after its index into Services. Those of a part
+// are sent as stored, because the coordinator has to decode and merge them anyway.
 func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 	var mutex sync.Mutex
-	pieces := make([][]*summary.Summary, len(w.Services))
-	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
-		u := &w.Units[unitIndex]
-		var requestIndexes []int
-		var services []string
-		for index, request := range w.Services {
-			if request.Times.Overlaps(u.Times) {
-				requestIndexes, services = append(requestIndexes, index), append(services, request.Service)
-			}
-		}
-		summaries, err := w.readUnitSummaries(ctx, u, services)
+	var payload []byte
+	addPiece := func(index int, encoded []byte) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		for position, unitSummary := range summaries {
-			if index := requestIndexes[position]; !unitSummary.IsEmpty() {
-				pieces[index] = append(pieces[index], unitSummary.Slice(w.Services[index].Times))
+		payload = wire.AppendBytes(binary.AppendUvarint(payload, uint64(index)), encoded)
+		return w.memory.reserve(2 * int64(len(encoded)))
+	}
+	logPieces := make([][]*summary.Summary, len(w.Services))
+	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
+		u := &w.Units[unitIndex]
+		if u.isWholePart() {
+			return w.readPartSummaries(ctx, u, w.Services, addPiece)
+		}
+		all, err := w.getLogSummaries(ctx, u)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, piece := range all {
+			if index, found := findService(w.Services, piece.Service); found {
+				logPieces[index] = append(logPieces[index], piece.Summary.Slice(w.Services[index].Times))
 			}
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
+	if err != nil || !slices.ContainsFunc(logPieces, func(pieces []*summary.Summary) bool { return len(pieces) > 0 }) {
+		return payload, err
 	}
-	encoded := make([][]byte, len(w.Services))
 	err = w.engine.runScheduled(ctx, w.Tenant, len(w.Services), func(index int) error {
-		if merged := summary.Merge(pieces[index]...); !merged.IsEmpty() {
-			encoded[index] = merged.AppendEncoded(nil)
+		if merged := summary.Merge(logPieces[index]...); !merged.IsEmpty() {
+			return addPiece(index, merged.AppendEncoded(nil))
 		}
-		return w.memory.reserve(2 * int64(len(encoded[index])))
+		return nil
 	})
-	var payload []byte
-	for _, piece := range encoded {
-		payload = wire.AppendBytes(payload, piece)
-	}
 	return payload, err
 }
 
-// readUnitSummaries returns the summary of each of the sorted services in u, or nil for a service without rows.
-func (w *worker) readUnitSummaries(ctx context.Context, u *unit, services []string) ([]*summary.Summary, error) {
-	if u.isWholePart() {
-		return w.readPartSummaries(ctx, u, services)
-	}
-	all, err := w.getLogSummaries(ctx, u)
-	if err != nil {
-		return nil, err
-	}
-	summaries := make([]*summary.Summary, len(services))
-	for position, service := range services {
-		index, found := slices.BinarySearchFunc(all, service, func(s summary.ServiceSummary, name string) int { return strings.Compare(s.Service, name) })
-		if found {
-			summaries[position] = all[index].Summary
-		}
-	}
-	return summaries, nil
+func findService(requests []serviceTimes, service string) (index int, found bool) {
+	return slices.BinarySearchFunc(requests, service, func(request serviceTimes, name string) int { return strings.Compare(request.Service, name) })
 }
 
-func (w *worker) readPartSummaries(ctx context.Context, u *unit, services []string) ([]*summary.Summary, error) {
-	keys := make([]partSummaryKey, len(services))
-	for index, service := range services {
-		keys[index] = partSummaryKey{w.Tenant, service, u.Part}
+// readPartSummaries calls visit with each stored summary that can have rows for one of the sorted requests.
+func (w *worker) readPartSummaries(ctx context.Context, u *unit, requests []serviceTimes, visit func(requestIndex int, encoded []byte) error) error {
+	var services []string
+	for _, request := range requests {
+		if request.Times.Overlaps(u.Times) {
+			services = append(services, request.Service)
+		}
 	}
-	return w.engine.partSummaries.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[*summary.Summary], error) {
-		opened, err := w.openUnit(ctx, u)
-		if err != nil {
-			return nil, err
+	if len(services) == 0 {
+		return nil
+	}
+	opened, err := w.openUnit(ctx, u)
+	if err != nil {
+		return err
+	}
+	stored, err := opened.reader.ReadSummaries(ctx, w.Tenant, services)
+	for _, piece := range stored {
+		if index, found := findService(requests, piece.Service); found && err == nil {
+			err = visit(index, piece.Data)
 		}
-		missing := pickElements(services, indexes)
-		stored, err := opened.reader.ReadSummaries(ctx, w.Tenant, missing)
-		if err != nil {
-			return nil, err
-		}
-		results := make([]cache.Sized[*summary.Summary], len(missing))
-		return results, w.engine.scheduler.run(ctx, w.Tenant, func() error {
-			for index, service := range missing {
-				var pieces [][]byte
-				for ; len(stored) > 0 && stored[0].Service == service; stored = stored[1:] {
-					pieces = append(pieces, stored[0].Data)
-				}
-				decoded, err := decodeSummaries(pieces)
-				if err != nil {
-					return err
-				}
-				if len(decoded) > 0 {
-					merged := summary.Merge(decoded...)
-					results[index] = cache.Sized[*summary.Summary]{Value: merged, SizeBytes: merged.SizeBytes()}
-				}
-			}
-			return nil
-		})
-	})
+	}
+	return err
 }
 
 // getLogSummaries returns the summaries of all services in a log range or in the prefix of a flushed part.
@@ -196,35 +162,47 @@ func (w *worker) summarizeRows(ctx context.Context, u *unit, prefix []summary.Se
 // listServices answers taskListServices with length-prefixed names.
 func (w *worker) listServices(ctx context.Context) ([]byte, error) {
 	var mutex sync.Mutex
-	found := map[string]struct{}{}
+	found := map[string]bool{}
+	isFound := func(service string) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return found[service]
+	}
+	addServices := func(services ...string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, service := range services {
+			found[service] = true
+		}
+	}
 	undecided := make([][]string, len(w.Units))
 	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) (err error) {
 		var present []string
 		present, undecided[unitIndex], err = w.listUnitServices(ctx, &w.Units[unitIndex])
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, service := range present {
-			found[service] = struct{}{}
-		}
+		addServices(present...)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	err = runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
-		mutex.Lock()
-		services := slices.DeleteFunc(undecided[unitIndex], func(service string) bool { _, isFound := found[service]; return isFound })
-		mutex.Unlock()
-		slices.Sort(services)
-		summaries, err := w.readPartSummaries(ctx, &w.Units[unitIndex], services)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for index, unitSummary := range summaries {
-			if unitSummary != nil && !unitSummary.Slice(w.Ranges[0]).IsEmpty() {
-				found[services[index]] = struct{}{}
+		var requests []serviceTimes
+		slices.Sort(undecided[unitIndex])
+		for _, service := range slices.Compact(undecided[unitIndex]) {
+			if !isFound(service) {
+				requests = append(requests, serviceTimes{Service: service, Times: w.Ranges[0]})
 			}
 		}
-		return err
+		return w.readPartSummaries(ctx, &w.Units[unitIndex], requests, func(index int, encoded []byte) error {
+			if isFound(requests[index].Service) {
+				return nil
+			}
+			decoded, err := summary.Decode(encoded)
+			if err == nil && !decoded.Slice(w.Ranges[0]).IsEmpty() {
+				addServices(requests[index].Service)
+			}
+			return err
+		})
 	})
 	return encodeServices(slices.Collect(maps.Keys(found))), err
 }
