@@ -35,8 +35,6 @@ type GroupID uint32
 const (
 	defaultElectionTimeout = time.Second
 	defaultSilenceTimeout  = 30 * time.Second
-	electionTicks          = 20
-	heartbeatTicks         = 2
 )
 
 // ErrStaleDisk means that the Raft state on disk is old or corrupt. The node must discard its identity and
@@ -54,7 +52,7 @@ type Options struct {
 	NewStateMachine func(*Group) StateMachine
 	// ResolveAddress returns the current address of a node, or "" to use the last known one. Optional.
 	ResolveAddress  func(model.NodeID) string
-	ElectionTimeout time.Duration // Default 1 s. An election starts after 1 to 1.5 times this.
+	ElectionTimeout time.Duration // Default 1 s. An election starts after 1 to 1.5 times this, or later under overload.
 	SilenceTimeout  time.Duration // How long a restarted replica waits for a silent member. Default 30 s.
 	SegmentBytes    int64         // Size of a log segment. Default 64 MiB.
 	Logger          *slog.Logger

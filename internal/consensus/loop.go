@@ -14,6 +14,8 @@ import (
 
 const (
 	maxInboxBytes = 128 << 20
+	// inboxReserveFactor keeps room for heartbeats and responses: an envelope needs this many times its size free.
+	inboxReserveFactor = 16
 	// maxUnsyncedBytes is the write backlog above which followers drop appends, which leaders then send again.
 	maxUnsyncedBytes = 128 << 20
 	// diskStallTicks is how long a write may take before this node gives up its leaderships.
@@ -51,7 +53,7 @@ func (i *inbox) post(task func()) {
 // postMessages is post for a task that retains sizeBytes of messages. It drops the task if the inbox is full.
 func (i *inbox) postMessages(task func(), sizeBytes int) {
 	i.mutex.Lock()
-	if i.messageBytes < maxInboxBytes {
+	if i.messageBytes+min(sizeBytes*inboxReserveFactor, maxInboxBytes/2) < maxInboxBytes {
 		i.tasks, i.messageBytes = append(i.tasks, task), i.messageBytes+sizeBytes
 	}
 	i.mutex.Unlock()
@@ -95,6 +97,7 @@ type loopState struct {
 	stores           map[GroupID]*logStore // Includes removed replicas.
 	replicas         map[GroupID]*replica
 	lastAppliers     map[GroupID]*applier
+	peerTimings      map[model.NodeID]*peerTiming
 	dirtyReplicas    []*replica
 	pendingWrites    []pendingWrite // In ascending order of position.
 	outboxes         map[outboxKey]*outbox
@@ -110,7 +113,7 @@ type loopState struct {
 func newLoopState() loopState {
 	return loopState{
 		stores: map[GroupID]*logStore{}, replicas: map[GroupID]*replica{}, lastAppliers: map[GroupID]*applier{},
-		outboxes: map[outboxKey]*outbox{},
+		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{},
 	}
 }
 

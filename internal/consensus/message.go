@@ -178,6 +178,7 @@ func (h *Host) handleEnvelope(from model.Peer, encoded []byte) {
 		return
 	}
 	h.inbox.postMessages(func() {
+		h.recordEnvelope(from.ID, sender.BootID)
 		for _, received := range messages {
 			h.routeMessage(from, received.group, &received.message)
 		}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"syscall"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -18,8 +19,6 @@ const (
 	methodQuery = "consensus.query"
 	// rejoinQueryTicks is the retry interval of a restarted replica's queries.
 	rejoinQueryTicks = 4
-	// leaderlessQueryTicks is the interval at which a replica without a leader asks for a newer membership.
-	leaderlessQueryTicks = 2 * electionTicks
 	// syntheticReplicaID is the sender of the messages that this file steps. No replica has it.
 	syntheticReplicaID = math.MaxUint64 / 2
 )
@@ -85,7 +84,7 @@ func (r *replica) tickRejoin() {
 	if r.rejoin.isWaiting && h.tickCount%rejoinQueryTicks == 0 {
 		r.advanceRejoin()
 	}
-	if r.leaderlessTickCount > 0 && r.leaderlessTickCount%leaderlessQueryTicks == 0 {
+	if r.timer.tickCount > 0 && r.timer.tickCount%electionTicks == 0 {
 		for _, peer := range r.listOtherVoters() {
 			r.sendQuery(peer)
 		}
@@ -160,6 +159,9 @@ func (r *replica) receiveQueryResponse(from model.NodeID, response queryResponse
 	delete(state.isQueryInFlight, from)
 	if r.isStopped {
 		return
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrNodeReplaced) {
+		delete(h.peerTimings, from) // The process is gone, not slow.
 	}
 	if err != nil && !errors.Is(err, rpc.ErrNodeReplaced) && h.witness.getSilenceDuration(from) < h.options.SilenceTimeout {
 		return

@@ -14,7 +14,7 @@ import (
 const (
 	maxMessageBytes     = 1 << 20
 	maxInflightMessages = 4096
-	maxInflightBytes    = 8 << 20
+	maxInflightBytes    = 4 << 20
 	maxApplyingBytes    = 8 << 20
 )
 
@@ -35,16 +35,17 @@ type replica struct {
 	remotes    map[uint64]*remoteReplica
 	rejoin     rejoin
 
-	isDirty             bool
-	isStopped           bool
-	leaderlessTickCount int
-	incomingSnapshot    *incomingSnapshot // Set while its MsgSnap is stepped.
+	isDirty          bool
+	isStopped        bool
+	timer            electionTimer
+	incomingSnapshot *incomingSnapshot // Set while its MsgSnap is stepped.
 
 	// These are zero unless Raft is the leader.
-	leaderTerm    uint64
-	proposals     []*Proposal // One for each entry of leaderTerm with user data that is not yet given to the applier.
-	desiredVoters []model.Peer
-	recentCommits [2]uint64 // The commit index at the last two samples, older first.
+	leaderTerm        uint64
+	proposals         []*Proposal // One for each entry of leaderTerm with user data that is not yet given to the applier.
+	desiredVoters     []model.Peer
+	transferStartTick int
+	recentCommits     [2]uint64 // The commit index at the last two samples, older first.
 }
 
 func (h *Host) startReplica(store *logStore) *replica {
@@ -54,7 +55,7 @@ func (h *Host) startReplica(store *logStore) *replica {
 	r.group.commitIndex.Store(store.state.Commit)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: store.state.ReplicaID, Storage: store, Logger: newRaftLogger(r.logger),
-		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		ElectionTick: 2 * maxElectionTicks, HeartbeatTick: heartbeatTicks, // The timeouts of timeouts.go expire first.
 		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
@@ -108,7 +109,7 @@ func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
 				ErrStaleDisk, r.group.id, r.store.getLastIndex(), match))
 			return
 		}
-		r.leaderlessTickCount = 0
+		r.timer = electionTimer{leaderNode: from.ID}
 	}
 	if !r.admitDuringRejoin(from.ID, message) {
 		return
@@ -125,30 +126,15 @@ func (r *replica) canCampaign() bool {
 }
 
 func (r *replica) tick() {
-	r.markDirty()
 	r.tickRejoin()
-	if r.leaderTerm != 0 {
-		r.node.Tick()
-		r.tickLeader()
+	if r.leaderTerm == 0 {
+		r.tickFollower()
 		return
 	}
-	if r.leaderlessTickCount++; r.leaderlessTickCount == electionTicks {
-		_ = r.node.ForgetLeader() // It cannot fail.
-	}
-	if !r.canCampaign() {
-		return
-	}
+	r.markDirty()
 	r.node.Tick()
-	// Raft draws its timeout from [1, 2) times electionTicks. A second tick narrows that to [1, 1.5) and halves the
-	// first retries. Later retries have the full timeout, so that an election also succeeds on slow disks.
-	if electionTicks < r.leaderlessTickCount && r.leaderlessTickCount < 3*electionTicks {
-		r.node.Tick()
-	}
-	isPreferredFirstLeader := r.store.state.Term == bootstrapTerm && r.store.state.ReplicaID == 1
-	isSoleVoter := slices.Equal(r.membership.listReplicaIDs(false), []uint64{r.store.state.ReplicaID})
-	if (isPreferredFirstLeader || isSoleVoter) && r.node.BasicStatus().RaftState != raft.StateCandidate {
-		_ = r.node.Campaign() // It cannot fail.
-	}
+	r.checkLeaderTimeouts()
+	r.tickLeader()
 }
 
 // stepProposals gives the queued proposals to Raft. They stay queued while Raft transfers leadership.
@@ -208,7 +194,7 @@ func (r *replica) updateRole() {
 		r.endLeadership()
 	}
 	if isLeader && r.leaderTerm == 0 {
-		r.leaderTerm, r.leaderlessTickCount = status.GetTerm(), 0
+		r.leaderTerm, r.timer = status.GetTerm(), electionTimer{}
 		r.recentCommits = [2]uint64{status.GetCommit(), status.GetCommit()}
 		r.group.updateStatus(func(*Status) { r.group.leaderTerm = r.leaderTerm })
 		r.host.metrics.elections.Inc()
@@ -235,6 +221,7 @@ func (r *replica) persist(message *pb.Message) {
 	write := pendingWrite{replica: r, responses: message.GetResponses()}
 	if term := message.GetTerm(); term != 0 && (term != store.state.Term || message.GetVote() != store.state.Vote) {
 		store.state.Term, store.state.Vote = term, message.GetVote()
+		r.postponeCampaign()
 		store.saveState()
 	}
 	if message.GetSnapshot() != nil {

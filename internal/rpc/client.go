@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -49,6 +51,9 @@ func (c *clientConnection) close(cause error) {
 	err := model.Errorf(model.CodeUnavailable, "connection to node=%s address=%s: %v", c.peer.ID, c.peer.Address, cause)
 	if model.HasCode(cause, model.CodeGone) {
 		err = fmt.Errorf("%w: %w", ErrNodeReplaced, err)
+	}
+	if errors.Is(cause, syscall.ECONNREFUSED) {
+		err = fmt.Errorf("%w: %w", syscall.ECONNREFUSED, err)
 	}
 	c.fail(err)
 }

@@ -136,6 +136,7 @@ func (t *Transport) HandleMessage(method string, handler MessageHandler) {
 
 // Call runs method on a peer and returns its response. A zero to.ID accepts any node at to.Address.
 // A handler's error arrives as a *model.Error; a transport failure is CodeUnavailable, and the handler may have run.
+// That error also wraps ErrNodeReplaced or syscall.ECONNREFUSED if it applies.
 // A remote call does not retain request. A call to Self passes request to the handler without copying it.
 func (t *Transport) Call(ctx context.Context, to model.Peer, lane Lane, method string, request []byte) ([]byte, error) {
 	if err := ctx.Err(); err != nil {

@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// This file replaces the fixed timeouts of Raft. An overloaded node sends and receives late, and an election adds to its
+// load, so each timeout follows the delays recently seen from the peer. See journal/election-timeouts.md.
+const (
+	electionTicks    = 20 // The timeout of a peer that is not delayed.
+	maxElectionTicks = 10 * electionTicks
+	heartbeatTicks   = 2
+	// timeoutGapFactor is the timeout as a multiple of the recent gaps between the envelopes of a peer.
+	timeoutGapFactor = 3
+	gapMemoryTicks   = 20 * electionTicks
+)
+
+type envelopeGap struct{ endTick, tickCount int }
+
+// peerTiming measures the silences of one boot of a peer.
+type peerTiming struct {
+	bootID        uint64
+	lastHeardTick int
+	longGaps      []envelopeGap // Those that can raise the timeout, oldest first.
+	timeoutTicks  int
+}
+
+// recordEnvelope uses the second longest gap, because one partition or pause says nothing about the next minute.
+func (p *peerTiming) recordEnvelope(tick int) {
+	gapTicks, gapCount := min(tick-p.lastHeardTick, p.timeoutTicks), len(p.longGaps)
+	p.lastHeardTick = tick
+	p.longGaps = slices.DeleteFunc(p.longGaps, func(gap envelopeGap) bool { return tick-gap.endTick > gapMemoryTicks })
+	if gapTicks*timeoutGapFactor > electionTicks {
+		p.longGaps = append(p.longGaps, envelopeGap{endTick: tick, tickCount: gapTicks})
+	} else if len(p.longGaps) == gapCount {
+		return
+	}
+	var longest, secondLongest int
+	for _, gap := range p.longGaps {
+		longest, secondLongest = max(longest, gap.tickCount), max(secondLongest, min(longest, gap.tickCount))
+	}
+	p.timeoutTicks = min(max(secondLongest*timeoutGapFactor, electionTicks), maxElectionTicks)
+}
+
+func (h *Host) recordEnvelope(from model.NodeID, bootID uint64) {
+	timing := h.peerTimings[from]
+	if timing == nil || timing.bootID != bootID {
+		timing = &peerTiming{bootID: bootID, lastHeardTick: h.tickCount, timeoutTicks: electionTicks}
+		h.peerTimings[from] = timing
+	}
+	timing.recordEnvelope(h.tickCount)
+}
+
+func (h *Host) getTimeoutTicks(node model.NodeID) int {
+	if timing := h.peerTimings[node]; timing != nil {
+		return timing.timeoutTicks
+	}
+	return electionTicks
+}
+
+// electionTimer counts ticks since the last message of a leader.
+type electionTimer struct {
+	leaderNode   model.NodeID
+	tickCount    int
+	campaignTick int // Zero until the timeout has passed.
+}
+
+// postponeCampaign gives the current election time to finish. The first retries are short, to resolve a split vote
+// quickly, and later ones are long enough for slow disks.
+func (r *replica) postponeCampaign() {
+	delayTicks := r.host.getTimeoutTicks(r.timer.leaderNode)
+	if r.timer.tickCount < 3*delayTicks {
+		delayTicks /= 2
+	}
+	r.timer.campaignTick = r.timer.tickCount + delayTicks + rand.IntN(delayTicks)
+}
+
+// tickFollower campaigns within half of electionTicks after the timeout of the leader.
+func (r *replica) tickFollower() {
+	timer, state := &r.timer, &r.store.state
+	timer.tickCount++
+	hasTimedOut := timer.tickCount >= r.host.getTimeoutTicks(timer.leaderNode)
+	if hasTimedOut {
+		r.markDirty()
+		_ = r.node.ForgetLeader() // It cannot fail. The replica now answers other candidates.
+		if timer.campaignTick == 0 {
+			timer.campaignTick = timer.tickCount + rand.IntN(electionTicks/2)
+		}
+	}
+	isPreferredFirstLeader := state.Term == bootstrapTerm && state.ReplicaID == 1
+	isSoleVoter := timer.leaderNode == 0 && slices.Equal(r.membership.listReplicaIDs(false), []uint64{state.ReplicaID})
+	isDue := hasTimedOut && timer.tickCount >= timer.campaignTick
+	if (isDue || ((isPreferredFirstLeader || isSoleVoter) && r.node.BasicStatus().RaftState != raft.StateCandidate)) && r.canCampaign() {
+		r.markDirty()
+		r.postponeCampaign()
+		_ = r.node.Campaign() // It cannot fail.
+	}
+}
+
+// checkLeaderTimeouts aborts a slow transfer, and steps down when a majority is silent.
+func (r *replica) checkLeaderTimeouts() {
+	h, selfID := r.host, r.store.state.ReplicaID
+	if r.node.BasicStatus().LeadTransferee != raft.None && h.tickCount-r.transferStartTick > electionTicks {
+		r.node.TransferLeader(selfID)
+	}
+	activeSurplus := 0
+	for _, member := range r.membership.Members {
+		switch {
+		case member.IsLearner:
+		case member.ReplicaID == selfID || h.tickCount-r.getRemote(member.ReplicaID).lastHeardTick <= h.getTimeoutTicks(member.Peer.ID)*3/2:
+			activeSurplus++
+		default:
+			activeSurplus--
+		}
+	}
+	if activeSurplus <= 0 {
+		for range 2 { // The first check marks every follower inactive, and the second steps down.
+			r.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+		}
+	}
+}

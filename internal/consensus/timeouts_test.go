@@ -1,0 +1,30 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestTimeoutFollowsRecentGaps(t *testing.T) {
+	testCases := []struct {
+		name          string
+		gapTicks      []int
+		expectedTicks int
+	}{
+		{"regular heartbeats", []int{2, 2, 3, 6, 6}, electionTicks},
+		{"one partition", []int{2, 200, 2}, electionTicks},
+		{"repeated delays", []int{10, 2, 15, 8}, 30},
+		{"gaps count at most the current timeout", []int{100, 100}, 60},
+		{"sustained overload", []int{90, 90, 90, 90, 90, 90}, maxElectionTicks},
+		{"delays have ended", slices.Concat([]int{15, 15}, slices.Repeat([]int{2}, gapMemoryTicks/2)), electionTicks},
+	}
+	for _, testCase := range testCases {
+		timing := peerTiming{timeoutTicks: electionTicks}
+		for _, gap := range testCase.gapTicks {
+			timing.recordEnvelope(timing.lastHeardTick + gap)
+		}
+		if timing.timeoutTicks != testCase.expectedTicks {
+			t.Errorf("%s: timeout_ticks=%d, expected %d", testCase.name, timing.timeoutTicks, testCase.expectedTicks)
+		}
+	}
+}
