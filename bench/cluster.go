@@ -26,7 +26,6 @@ import (
 const (
 	pinnedCoreCount = 16
 	retryTimeout    = time.Minute
-	stopTimeout     = 10 * time.Second
 )
 
 // launcher starts the local clusters of one benchmark.

@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestDemoNamesInjectedReleaseWithEvidenceFromAllSignals(t *testing.T) {
+	output := runCommand(t, "demo", "--exit", "--base-port", strconv.Itoa(reserveBasePort(t)))
+	injected := regexp.MustCompile(`Injected cause: (release in \S+ service.version=\S+)`).FindStringSubmatch(output)
+	if injected == nil {
+		t.Fatalf("the output has no injected release:\n%s", output)
+	}
+	requireSubstrings(t, output, "Verdict:  cause_found", "1. "+injected[1], "     metrics ", "     traces ", "     logs ", "/#/investigations/")
+}
+
+func waitForDescription(t *testing.T, directory string, previousPID int) (cluster devcluster.Cluster) {
+	waitUntil(t, func() error {
+		encoded, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
+		if err == nil {
+			err = json.Unmarshal(encoded, &cluster)
+		}
+		if err == nil && cluster.ObjectStore.PID == previousPID {
+			return errors.New("cluster.json is from the previous run")
+		}
+		return err
+	})
+	return cluster
+}
+
+func TestDevServesCommandsAndResumes(t *testing.T) {
+	directory, configFile := t.TempDir(), filepath.Join(t.TempDir(), "config.yaml")
+	requireNoError(t, os.WriteFile(configFile, []byte(fastObjectStore), 0o600))
+	dev := startProcess(t, "dev", "--data-dir", directory, "--nodes", "3", "--base-port", strconv.Itoa(reserveBasePort(t)), "--config", configFile)
+	cluster := waitForDescription(t, directory, 0)
+	t.Setenv("EPOCHSTORE_URL", strings.Join(cluster.ListURLs(), ","))
+
+	load := runJSONCommand[struct {
+		loadgen.Report
+		Incident loadgen.Incident
+		Verified bool
+	}](t, "loadgen", "--cluster", directory, "--services", "6", "--series-per-host", "60", "--logs-per-second", "300",
+		"--start", "-8m", "--end", "now", "--incident", "bad_host", "--onset", "-3m", "--verify")
+	if !load.Verified {
+		t.Fatalf("report=%+v is not verified", load)
+	}
+	snapshotID := strings.TrimSpace(runCommand(t, "snapshot", "create"))
+	countLogs := []string{"query", "logs", "--snapshot", snapshotID, "--start", "-1h", "--aggregate", "count"}
+	expectedCount := fmt.Sprintf("count\n%d\n", load.Signals[model.Logs].Records)
+	requireSubstrings(t, runCommand(t, countLogs...), expectedCount)
+	requireSubstrings(t, runCommand(t, "snapshot", "coverage", snapshotID, "--signal", "traces"), "closed", "declared")
+
+	middle := load.Start + (load.End-load.Start)/2
+	result := runJSONCommand[client.Investigation](t, "investigate", load.Incident.SymptomService,
+		"--start", middle.String(), "--end", load.End.String(), "--baseline-start", load.Start.String())
+	if len(result.Causes) == 0 || !load.Incident.Causes[0].MatchesReported(result.Causes[0]) {
+		t.Errorf("verdict=%s (%s), expected cause %v", result.Verdict, result.Summary, load.Incident.Causes[0])
+	}
+	runCommand(t, "admin", "compact")
+	requireSubstrings(t, runCommand(t, "admin", "status"), "node-3  up", "Snapshots: 2")
+
+	dev.Stop(waitTimeout)
+	for _, process := range append(cluster.Nodes, cluster.ObjectStore) {
+		if err := syscall.Kill(process.PID, 0); !errors.Is(err, syscall.ESRCH) {
+			t.Errorf("%s outlived dev", process.Name)
+		}
+	}
+	requireNoError(t, dev.Start())
+	waitForDescription(t, directory, cluster.ObjectStore.PID)
+	requireSubstrings(t, runCommand(t, countLogs...), expectedCount)
+	requireSubstrings(t, runCommand(t, "investigate", "--id", result.ID), result.Summary)
+	runCommand(t, "snapshot", "release", snapshotID)
+}
