@@ -52,7 +52,7 @@ func toAttributeMap(attributes []attribute) map[string]any {
 func (d *diagnosis) selectObservations() []observation {
 	others := slices.Delete(slices.Clone(d.observations), d.primary, d.primary+1)
 	slices.SortStableFunc(others, func(left, right observation) int { return cmp.Compare(right.getScore(), left.getScore()) })
-	selected := []observation{d.explained}
+	selected := slices.Compact([]observation{d.explained, d.separated})
 	for _, needsNewSignal := range [...]bool{true, false} {
 		for _, seen := range others {
 			isCovered := slices.ContainsFunc(selected, func(other observation) bool {
@@ -77,16 +77,22 @@ func (d *diagnosis) getOnset() int64 {
 	return onset
 }
 
-// findPath returns the services from the symptom, or from the outermost victim, to the cause.
-func (s *scope) findPath(d *diagnosis) (names []string) {
-	path := d.paths[s.symptom]
-	if s.symptom == nil {
-		for _, member := range s.services {
-			if len(d.paths[member]) > len(path) {
-				path = d.paths[member]
-			}
+// findLongestPath returns the services along which the fault reached the symptom or, without one, the outermost victim.
+func (s *scope) findLongestPath(d *diagnosis) (path []*service) {
+	if s.symptom != nil {
+		return d.paths[s.symptom]
+	}
+	for _, member := range s.services {
+		if len(d.paths[member]) > len(path) {
+			path = d.paths[member]
 		}
 	}
+	return path
+}
+
+// findPath returns the names on findLongestPath or, if the fault did not propagate, on a shortest path to the cause.
+func (s *scope) findPath(d *diagnosis) (names []string) {
+	path := s.findLongestPath(d)
 	if path == nil {
 		for member := d.explained.observer; member != nil; member = member.parent {
 			path = append(path, member)

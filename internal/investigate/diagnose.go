@@ -25,8 +25,9 @@ const (
 // diagnosis is a suspect with the narrowest explanation that its records support.
 type diagnosis struct {
 	*suspect
-	explained   observation
-	slices      windows
+	explained observation
+	// separated is the observation whose records have the attributes. It is explained, or that of a caller.
+	separated   observation
 	explanation explanation
 
 	serviceName string // Of the cause. It is the caller's if only some of its calls to the suspect are affected.
@@ -43,19 +44,19 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 	var diagnoses []*diagnosis
 	for index, found := range suspects {
 		if found.isTraffic || (index < maxSuspects && found.getScore() >= minScoreShare*suspects[0].getScore()) {
-			diagnoses = append(diagnoses, &diagnosis{suspect: found, explained: found.observations[found.primary], score: found.getScore()})
+			primary := found.observations[found.primary]
+			diagnoses = append(diagnoses, &diagnosis{suspect: found, explained: primary, separated: primary, score: found.getScore()})
 		}
 	}
 	err := runConcurrently(ctx, len(diagnoses), func(ctx context.Context, index int) (err error) {
 		d := diagnoses[index]
-		d.slices = s.selectSlices(d.explained)
 		// These have no bad records to separate.
 		if d.explained.isAbsence() || d.explained.Type == requestSurge || d.explained.Type == metricThroughput {
 			return nil
 		}
 		observer := d.explained.observer.Service
 		task := explainTask{
-			Service: observer, Slices: d.slices, Type: d.explained.Type, Subject: d.explained.Subject, Peer: d.explained.Peer,
+			Service: observer, Slices: s.selectSlices(d.explained), Type: d.explained.Type, Subject: d.explained.Subject, Peer: d.explained.Peer,
 			IsOutbound: d.explained.IsOutbound, IsDecrease: d.explained.Current < d.explained.Baseline,
 		}
 		if d.explained.getSignal() == model.Traces && (!task.IsOutbound || task.Peer != "") {
@@ -73,7 +74,47 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 	for _, d := range diagnoses {
 		d.classify(diagnoses)
 	}
-	return diagnoses, nil
+	return diagnoses, runConcurrently(ctx, min(len(diagnoses), maxCauses), func(ctx context.Context, index int) error {
+		return r.explainInRequests(ctx, s, diagnoses[index])
+	})
+}
+
+// explainInRequests narrows a fault of a part of the requests to an attribute that the explained records lack.
+func (r reader) explainInRequests(ctx context.Context, s *scope, d *diagnosis) error {
+	// The value must raise the share of bad requests. One that merely selects the requests that reach the suspect does not.
+	const minConcentration = 1.5
+	minBadShare := minConcentration * d.explanation.BadShare
+	if (d.kind != KindService && d.kind != KindDependency) || minBadShare == 0 || minBadShare > 1 {
+		return nil
+	}
+	for _, seen := range s.listAffectedRequests(d) {
+		task := explainTask{Service: seen.observer.Service, Slices: s.selectSlices(seen), Type: seen.Type, IncludesCalls: true}
+		found, err := explainStep.runOn(ctx, r, r.getHomeNode(task.Service), task)
+		if err != nil {
+			return err
+		}
+		if chosen := found.findSeparator(dimensionOther); found.isNearBest(chosen) && !chosen.Attribute.IsResource && chosen.BadShare >= minBadShare {
+			d.applySeparator(chosen)
+			d.separated = seen
+			return nil
+		}
+	}
+	return nil
+}
+
+// listAffectedRequests returns the anomalies of the entry spans of the nearest and the outermost caller or, if logs or
+// metrics were explained, of the suspect itself.
+func (s *scope) listAffectedRequests(d *diagnosis) (affected []observation) {
+	changed, members := d.explained.Type, s.findLongestPath(d)
+	if changed != spanErrors && changed != spanLatency {
+		changed, members = spanErrors, []*service{d.explained.observer}
+	}
+	for _, member := range slices.Backward(members) {
+		if entry := *member.entry.get(changed); entry.exists() && entry.Type == changed && (member != d.service || changed != d.explained.Type) {
+			affected = append(affected[:min(len(affected), 1)], observation{entry, member})
+		}
+	}
+	return affected
 }
 
 // selectSlices returns the parts of the windows whose raw records explain seen. The current slice starts at the onset:
@@ -164,26 +205,22 @@ func (d *diagnosis) selectSeparator(all []*diagnosis) *separator {
 func (d *diagnosis) findCompleteRollout() *rollout {
 	observer, onset := d.explained.observer, d.explained.Times.Start
 	candidate := observer.findRollout(d.explanation.SoleVersion)
-	if candidate == nil || observer != d.service || (d.explained.IsOutbound && d.explained.Type != callAmplification) {
+	if candidate == nil || observer != d.service || (d.explained.IsOutbound && d.explained.Type != callAmplification && !d.hasHealthyTarget) {
 		return nil
 	}
 	// Logs and metrics cannot tell a fault from an inherited one, and the spans that could have not arrived.
 	if d.explained.getSignal() != model.Traces && d.explained.Type != resourceUsage && observer.getCoveredThrough(model.Traces) < onset+onsetToleranceNanos {
 		return nil
 	}
-	tolerance := max(onsetToleranceNanos, candidate.Tolerance)
+	var toleranceNanos int64
 	if d.explained.getSignal() == model.Metrics {
-		tolerance = max(tolerance, 30*second)
-	}
-	if onset < candidate.Times.Start-tolerance {
-		return nil
+		toleranceNanos = 30 * second
 	}
 	// A leak starts with the process, but takes time to show.
 	const leakNanos = 5 * minute
-	if usage := d.findObservation(resourceUsage); usage.IsGradual && usage.Times.Start < candidate.Times.End+leakNanos {
-		return candidate
-	}
-	if onset >= candidate.Times.End-candidate.Tolerance+tolerance {
+	usage := d.findObservation(resourceUsage)
+	isLeak := usage.IsGradual && onset >= candidate.Times.Start && usage.Times.Start < candidate.Times.End+leakNanos
+	if !isLeak && !candidate.coincidesWith(onset, toleranceNanos) {
 		return nil
 	}
 	return candidate

@@ -37,7 +37,7 @@ func (s *scope) planEvidence(d *diagnosis, observations []observation, isDetaile
 	var isPlanned [model.SignalCount]bool
 	for index, seen := range observations {
 		signal := seen.getSignal()
-		if (isPlanned[signal] && seen.Type != requestDrop) || (index > 0 && !isDetailed && !seen.isSignificant()) {
+		if (isPlanned[signal] && seen.Type != requestDrop && seen != d.separated) || (index > 0 && !isDetailed && !seen.isSignificant()) {
 			continue
 		}
 		isPlanned[signal] = true
@@ -74,10 +74,10 @@ func (p *evidencePlanner) addComparison(subject string, seen observation, compar
 
 // getGrouping returns the field that separates the affected records of seen from the others, if there is one.
 func (p *evidencePlanner) getGrouping(seen observation) []string {
-	if p.attributes == nil || seen.observer.Service != p.serviceName || (!p.attributes[0].IsResource && seen.getSignal() != p.explained.getSignal()) {
-		return nil
+	if p.attributes != nil && ((p.attributes[0].IsResource && seen.observer.Service == p.serviceName) || (!p.attributes[0].IsResource && seen == p.separated)) {
+		return []string{p.attributes[0].getField()}
 	}
-	return []string{p.attributes[0].getField()}
+	return nil
 }
 
 // addGroupedComparison groups by the separating attribute. If that has many values, the page might not reach the

@@ -20,6 +20,8 @@ type explainTask struct {
 	Subject, Peer string
 	IsOutbound    bool
 	IsDecrease    bool
+	// IncludesCalls counts the errors and the time that entry spans inherit from their calls.
+	IncludesCalls bool
 	// DirectCallees is the callees whose spans are needed to compute the service's own time, separated by "\x00".
 	DirectCallees string
 }
@@ -54,8 +56,10 @@ func (t *explainTask) measureSpan(member *span) (durationNanos int64, isError, i
 		return 0, false, false
 	case t.Type == callAmplification:
 		return 0, member.isCall && operation.Peer == t.Peer && (t.Peer != "" || operation.Name == t.Subject), true
+	case t.IncludesCalls:
+		return member.duration, member.isError, member.isEntry
 	case !t.IsOutbound:
-		return member.ownNanos, member.isError && !member.hasFailedCall, member.isEntry
+		return member.ownNanos, member.isError, member.isEntry && (!member.isError || !member.hasFailedCall)
 	default:
 		return member.duration, member.isError, operation.Role == summary.RoleOutbound && operation.Peer == t.Peer && (t.Peer != "" || operation.Name == t.Subject)
 	}

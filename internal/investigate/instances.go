@@ -71,38 +71,40 @@ type rollout struct {
 	Tolerance int64
 }
 
-// findRollouts returns the rollouts that are running in the current window, in the order of their start.
-func findRollouts(t *timeline, instances []instanceSeries, minutes [2][]*summary.Summary) (rollouts []rollout) {
-	activity := map[summary.Instance][2]model.TimeRange{}
-	tolerance := t.stepNanos
+// coincidesWith reports whether a fault of the new version could have its onset at onsetNanos.
+func (r *rollout) coincidesWith(onsetNanos, minToleranceNanos int64) bool {
+	tolerance := max(onsetToleranceNanos, minToleranceNanos, r.Tolerance)
+	return r.Times.Start-tolerance <= onsetNanos && onsetNanos < r.Times.End-r.Tolerance+tolerance
+}
+
+// appearances has, for each instance and window, the first cell in which the instance sent a record.
+type appearances map[summary.Instance][2]model.TimeRange
+
+// addCell records that instance sent a record in a cell.
+func (a appearances) addCell(t *timeline, instance summary.Instance, cellIndex int) {
+	first, window, times := a[instance], t.getWindow(cellIndex), t.getTimes(cellIndex, cellIndex+1)
+	if first[window].IsEmpty() || times.Start < first[window].Start {
+		first[window] = times
+		a[instance] = first
+	}
+}
+
+func (t *timeline) findAppearances(instances []instanceSeries) appearances {
+	found := appearances{}
 	for _, instance := range instances {
-		var active [2]model.TimeRange
-		for window, bounds := range [][2]int{{0, t.baselineCount}, {t.baselineCount, t.cellCount}} {
-			for index := bounds[0]; index < bounds[1] && active[window].IsEmpty(); index++ {
-				if instance.cells[index] != (summary.InstanceBucket{}) {
-					active[window] = t.getTimes(index, index+1)
-				}
-			}
-		}
-		if active != [2]model.TimeRange{} {
-			activity[instance.Instance] = active
-		}
-	}
-	if len(activity) == 0 {
-		tolerance = minute
-		for window := range minutes {
-			for _, stored := range minutes[window] {
-				for _, row := range stored.Instances {
-					instance := summary.ParseInstance(row.Key)
-					if active := activity[instance]; active[window].IsEmpty() {
-						start := int64(row.Minute) * minute
-						active[window] = t.ranges[window].Intersect(model.TimeRange{Start: start, End: start + minute})
-						activity[instance] = active
-					}
-				}
+		for _, bounds := range [][2]int{{0, t.baselineCount}, {t.baselineCount, t.cellCount}} {
+			isActive := func(bucket summary.InstanceBucket) bool { return bucket != summary.InstanceBucket{} }
+			if offset := slices.IndexFunc(instance.cells[bounds[0]:bounds[1]], isActive); offset >= 0 {
+				found.addCell(t, instance.Instance, bounds[0]+offset)
 			}
 		}
 	}
+	return found
+}
+
+// findRollouts returns the rollouts that are running in the current window, in the order of their start.
+func (t *timeline) findRollouts(activity appearances) (rollouts []rollout) {
+	tolerance := t.stepNanos
 	// versions has, for each window, the range in which the instances of a version first appear.
 	versions := map[string][2]model.TimeRange{}
 	starts := map[string]model.TimeRange{}

@@ -32,6 +32,8 @@ type suspect struct {
 	// paths has, for each service that inherits the anomaly, the services from there to the suspect.
 	paths         map[*service][]*service
 	windowSeconds float64
+	// hasHealthyTarget is set if the suspect's calls to a target changed while those of its other callers did not.
+	hasHealthyTarget bool
 	// discount lowers the score of a suspect that can be an effect of another.
 	discount float64
 }
@@ -159,8 +161,10 @@ func (l *localizer) followService(member *service) {
 		if entry := member.entry.get(changed); entry.isSignificant() && (entry.getSignal() == model.Traces || len(member.edges)+len(member.callers) > 0) {
 			l.followEntry(changed, path)
 		}
-		if member.joined != nil && member.joined.own.Entry.get(changed).isSignificant() {
-			l.blame(member.Service, member, *member.joined.own.Entry.get(changed), path)
+		if member.joined != nil {
+			if own := *member.joined.own.Entry.get(changed); own.isSignificant() && !l.followSilentCallee(own, path) {
+				l.blame(member.Service, member, own, path)
+			}
 		}
 		for _, outgoing := range member.edges {
 			if !outgoing.isDirect && (outgoing.Changes.get(changed).isSignificant() || outgoing.network.get(changed).isSignificant()) {
@@ -287,7 +291,7 @@ func (l *localizer) followCall(outgoing *edge, changed anomalyType, path []*serv
 }
 
 // assignUnexplainedCalls blames the target of each unexplained call, unless the caller is the common factor: it has
-// more affected neighbors than the target, or lacks a resource while the target serves others normally.
+// more affected neighbors than the target, or lacks a resource or was just released while the target serves others normally.
 func (l *localizer) assignUnexplainedCalls() {
 	neighbors := map[string][]string{}
 	for _, made := range l.unexplained {
@@ -305,9 +309,11 @@ func (l *localizer) assignUnexplainedCalls() {
 		lacksResource := slices.ContainsFunc(caller.Anomalies, func(found anomaly) bool {
 			return found.isSignificant() && ((found.Type == resourceUsage && made.callee != nil) || (found.Type == concurrencyUsage && hasHealthyCaller))
 		})
+		isReleased := hasHealthyCaller && slices.ContainsFunc(caller.Rollouts, func(rolled rollout) bool { return rolled.coincidesWith(made.found.Times.Start, 0) })
 		isTargetSilent := made.callee != nil && made.callee.Spans.Drop.isSignificant()
-		if !isTargetSilent && (len(neighbors[caller.Service]) > len(neighbors[target]) || (lacksResource && len(neighbors[target]) == 1)) {
+		if !isTargetSilent && (len(neighbors[caller.Service]) > len(neighbors[target]) || ((lacksResource || isReleased) && len(neighbors[target]) == 1)) {
 			target = caller.Service
+			l.addSuspect(target, false).hasHealthyTarget = hasHealthyCaller
 		}
 		l.blame(target, caller, made.found, made.path)
 	}

@@ -29,6 +29,7 @@ type metricSet struct {
 	series      []metricSeries
 	pointCounts [2]int64  // By window.
 	exposure    []float64 // See scaleExposure.
+	appearances appearances
 }
 
 func (m *metricSet) hasStopped() bool {
@@ -122,12 +123,13 @@ func (m *metricSet) hasKnownIncreases() bool {
 
 // collectMetrics returns the series of the summaries. whole must consist of whole minutes.
 func collectMetrics(whole windows, summaries [2][]*summary.Summary) *metricSet {
-	set := &metricSet{timeline: newTimeline(whole, minute)}
+	set := &metricSet{timeline: newTimeline(whole, minute), appearances: appearances{}}
 	var groups groupIndex
 	var previous []*summary.Row[summary.MetricCounts]
 	exposure := make([]float64, set.cellCount)
 	for window, minutes := range summaries {
 		clear(previous)
+		isSeen := map[uint64]bool{}
 		for _, stored := range minutes {
 			if len(stored.Metrics) == 0 {
 				continue
@@ -139,6 +141,10 @@ func collectMetrics(whole windows, summaries [2][]*summary.Summary) *metricSet {
 					set.pointCounts[window] += int64(pointCount)
 					exposure[cellIndex] += float64(pointCount)
 					hostCount++
+					if id := stored.Instances[index].ID; !isSeen[id] {
+						isSeen[id] = true
+						set.appearances.addCell(&set.timeline, summary.ParseInstance(stored.Instances[index].Key), cellIndex)
+					}
 				}
 			}
 			for index := range stored.Metrics {
@@ -362,7 +368,14 @@ func (m *rawMetrics) computeHostExposures() (exposures map[string][]float64, poi
 // aggregate returns a series for each key, and for each key and host.
 func (m *rawMetrics) aggregate() *metricSet {
 	exposures, pointCounts := m.computeHostExposures()
-	set := &metricSet{timeline: m.timeline, pointCounts: pointCounts, exposure: exposures[""]}
+	set := &metricSet{timeline: m.timeline, pointCounts: pointCounts, exposure: exposures[""], appearances: appearances{}}
+	for _, series := range m.series {
+		for window, points := range series.points {
+			if index := slices.IndexFunc(points, func(point timedPoint) bool { return point.timeNanos >= m.ranges[window].Start }); index >= 0 {
+				set.appearances.addCell(&m.timeline, summary.Instance{Version: series.origin.Version, Host: series.origin.Host}, m.findCell(window, points[index].timeNanos, 1))
+			}
+		}
+	}
 	for members := range splitRuns(m.series, func(series *rawSeries) string { return series.key }) {
 		set.series = append(set.series, m.combine(members, exposures[""]))
 		for onHost := range splitRuns(members, func(series *rawSeries) string { return series.origin.Host }) {

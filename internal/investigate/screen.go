@@ -72,7 +72,7 @@ func (r reader) screenService(ctx context.Context, service string, compared wind
 	operations := collectOperations(&t, trimmed, isTrimmed)
 	result.Spans = t.profileSpans(operations, instances)
 	result.SilentHosts = t.findSilentHosts(instances)
-	result.Rollouts = findRollouts(&t, instances, minutes)
+	result.Rollouts = t.findRollouts(t.findAppearances(instances))
 	for index := range operations {
 		for window, total := range operations[index].totals {
 			result.Records[window][model.Traces] += int64(total.Count)
@@ -91,6 +91,10 @@ func (r reader) screenService(ctx context.Context, service string, compared wind
 	}
 	for window, pointCount := range metrics.pointCounts {
 		result.Records[window][model.Metrics] = pointCount
+	}
+	// A service that logs only problems has no instances in a healthy baseline.
+	if result.Records[baseline][model.Traces] == 0 && len(result.Rollouts) == 0 {
+		result.Rollouts = metrics.findRollouts(metrics.appearances)
 	}
 	result.HasMetricsStopped = metrics.hasStopped()
 	result.MetricPeers = metrics.listPeers()

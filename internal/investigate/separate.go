@@ -13,8 +13,7 @@ import (
 const (
 	minSeparatedShare = 0.7  // Of all excess bad records.
 	maxSparedRatio    = 0.25 // Of the excess rate of the other records to that of the value's.
-	minSeparationZ    = 3.5  // For a version, host or zone, which are a few hypotheses.
-	minAttributeZ     = 4.5  // For the values of other attributes, which are many.
+	minSeparationZ    = 3.3  // For one hypothesis. See getMinZ.
 	maxSeparators     = 8
 	maxHostsInGroup   = 3
 )
@@ -231,6 +230,7 @@ type explanation struct {
 	Separators []separator // The best first.
 	// SoleVersion is the version of practically all records, so that no other version can serve as a control.
 	SoleVersion string
+	BadShare    float64 // Of all records.
 }
 
 // testSeparation returns the separator for the records of group, or false.
@@ -249,13 +249,30 @@ func (p *population) testSeparation(group tallies, minZ float64) (separator, boo
 }
 
 // isOutcome reports whether a value of a record attribute occurs only on bad records, as an error code does.
-func isOutcome(group tallies) bool {
-	const minBadShare = 0.95
-	return float64(group[current].bad) >= minBadShare*float64(group[current].count) && 2*group[baseline].bad >= group[baseline].count
+// A merchant whose requests all fail differs from it by having good records in the baseline.
+func (p *population) isOutcome(group tallies) bool {
+	const minBadShare, maxBaselineShare = 0.8, 0.1
+	expectedCount := float64(group[current].count) * float64(p.total[baseline].count) / float64(p.total[current].count)
+	return float64(group[current].bad) >= minBadShare*float64(group[current].count) &&
+		float64(group[baseline].count-group[baseline].bad) <= maxBaselineShare*expectedCount
+}
+
+// getMinZ returns the threshold for the best of hypothesisCount separations.
+func getMinZ(hypothesisCount float64) float64 {
+	return math.Sqrt(minSeparationZ*minSeparationZ + 2*math.Log(max(hypothesisCount, 1)))
 }
 
 // explain returns the separators of the population.
 func (p *population) explain() (found explanation) {
+	found.BadShare = float64(p.total[current].bad) / float64(max(p.total[current].count, 1))
+	// A value with fewer records cannot reach the threshold, so it is no hypothesis.
+	const minTestedCount = 3
+	testedCount := 0
+	for _, group := range p.values {
+		if group[current].count >= minTestedCount {
+			testedCount++
+		}
+	}
 	var hosts []attribute
 	for value, group := range p.values {
 		if group[current].bad == 0 {
@@ -271,9 +288,9 @@ func (p *population) explain() (found explanation) {
 		}
 		minZ := minSeparationZ
 		if valueDimension > dimensionZone {
-			minZ = minAttributeZ
+			minZ = getMinZ(float64(testedCount))
 		}
-		if separating, isSeparator := p.testSeparation(*group, minZ); isSeparator && (value.IsResource || !isOutcome(*group)) {
+		if separating, isSeparator := p.testSeparation(*group, minZ); isSeparator && (value.IsResource || !p.isOutcome(*group)) {
 			separating.Attribute = value
 			found.Separators = append(found.Separators, separating)
 		}
@@ -311,7 +328,7 @@ func (p *population) findHostGroup(hosts []attribute) (best separator, isSeparat
 		if 2*group[current].count > p.total[current].count || p.values[host].getExcess() < p.values[hosts[0]].getExcess()/3 {
 			break
 		}
-		if separating, isValid := p.testSeparation(group, minAttributeZ+float64(index)/2); isValid && index > 0 && separating.G > best.G {
+		if separating, isValid := p.testSeparation(group, getMinZ(math.Pow(float64(len(hosts)), float64(index+1)))); isValid && index > 0 && separating.G > best.G {
 			best, isSeparator = separating, true
 			best.Attribute, best.Others = hosts[0], slices.Clone(hosts[1:index+1])
 		}
