@@ -49,17 +49,10 @@ type Options struct {
 	Registerer   prometheus.Registerer // Optional.
 }
 
-// Route is a registered pattern and the scope that it requires.
-type Route struct {
-	Pattern string
-	Scope   auth.Scope
-}
-
 // Router is the http.Handler of a node.
 type Router struct {
 	options     Options
 	mux         *http.ServeMux
-	routes      []Route
 	crossOrigin *http.CrossOriginProtection
 	durations   *prometheus.HistogramVec
 	failures    *prometheus.CounterVec
@@ -83,7 +76,6 @@ func NewRouter(options Options) *Router {
 
 // Handle registers handler for an http.ServeMux pattern. Requests without scope get an error from writeError.
 func (r *Router) Handle(pattern string, scope auth.Scope, writeError ErrorWriter, handler Handler) {
-	r.routes = append(r.routes, Route{Pattern: pattern, Scope: scope})
 	duration := r.durations.WithLabelValues(pattern)
 	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		startTime := time.Now()
@@ -98,9 +90,6 @@ func (r *Router) Handle(pattern string, scope auth.Scope, writeError ErrorWriter
 		duration.Observe(time.Since(startTime).Seconds())
 	})
 }
-
-// ListRoutes returns the registered routes in registration order.
-func (r *Router) ListRoutes() []Route { return r.routes }
 
 func (r *Router) authorize(request *http.Request, scope auth.Scope) (string, error) {
 	if r.options.LoopbackOnly && !IsLoopback(request.Host) {

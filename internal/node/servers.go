@@ -75,6 +75,7 @@ func (n *node) createServers() (servers, error) {
 	})
 	n.registerAdministration(router)
 	n.registerInterfaces(router)
+	api.RegisterDescription(router)
 	created := servers{n.listeners.http: {
 		Handler: router, TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(n.options.Logger.Handler(), slog.LevelWarn),

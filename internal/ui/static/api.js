@@ -56,7 +56,7 @@ export function runQuery(query) {
 /** @param {number} start @param {number} end @returns {number} A step in seconds that gives at most 120 points. */
 export function chooseStepSeconds(start, end) {
   const minimum = (end - start) / 120_000;
-  return minimum <= 10 ? 10 : 60 * Math.ceil(minimum / 60);
+  return minimum > 10 ? 60 * Math.ceil(minimum / 60) : 10;
 }
 
 /** @param {TimeWindow} window @param {number} stepSeconds @param {string | null} snapshot @param {string} [service] @returns {Promise<Overview>} */

@@ -22,7 +22,9 @@ function drawChart(svg, { start, end, series, uncoveredFrom, onset }) {
   const right = svg.clientWidth - plot.right;
   const values = series.flatMap(({ points }) => points.map(([, value]) => value ?? 0));
   const low = values.reduce((a, b) => Math.min(a, b), 0);
-  const high = values.reduce((a, b) => Math.max(a, b), 0) || 1;
+  const maximum = values.reduce((a, b) => Math.max(a, b), 0) || 1;
+  const magnitude = 10 ** Math.floor(Math.log10(maximum));
+  const high = magnitude * Math.ceil(maximum / magnitude);
   /** @param {number} time */
   const getX = (time) => plot.left + Math.min(1, Math.max(0, (time - start) / (end - start))) * (right - plot.left);
   /** @param {number} value */

@@ -17,7 +17,7 @@ export function renderCoverage(parameters) {
     createAsyncBox(async () => {
       const snapshot = parameters.get("snapshot") ?? (await fetchNewestSnapshot());
       /** @type {{streams: Stream[] | null, next_cursor: string}} */
-      const page = await fetchJSON(`snapshots/${encodeURIComponent(snapshot)}/coverage${formatParameters({ ...filters, cursor: parameters.get("cursor") })}`);
+      const page = await fetchJSON(`snapshots/${encodeURIComponent(snapshot)}/coverage${formatParameters({ ...filters, limit: "500", cursor: parameters.get("cursor") })}`);
       return [
         createNote(`Snapshot ${snapshot} holds every record that each stream sent before its watermark.`),
         createCard("", createTable(["Source", "Signal", "Services", "State", "Watermark", "Kind", "Sequence", "Late records"], (page.streams ?? []).map((stream) => [

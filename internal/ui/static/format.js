@@ -5,6 +5,11 @@ export function formatNumber(value) {
   return numberFormat.format(value);
 }
 
+/** @param {number} value @param {string} unit @returns {string} */
+export function formatQuantity(value, unit) {
+  return unit === "ratio" ? `${formatNumber(100 * value)}%` : `${formatNumber(value)} ${unit}`.replace(" 1/s", "/s");
+}
+
 /** @param {number} byteCount @returns {string} */
 export function formatBytes(byteCount) {
   const exponent = Math.max(0, Math.floor(Math.log2(byteCount) / 10));
@@ -13,7 +18,7 @@ export function formatBytes(byteCount) {
 
 /** @param {number} time Unix milliseconds. @returns {string} RFC 3339. */
 export function formatTimestamp(time) {
-  return new Date(time).toISOString();
+  return new Date(time).toISOString().replace(".000Z", "Z");
 }
 
 /** @param {string} time RFC 3339. @returns {string} */

@@ -1,7 +1,7 @@
 import { buildLink, runQuery } from "./api.js";
 import { createChart } from "./chart.js";
 import { createAsyncBox, createBadge, createBox, createCard, createElement, createLink, createNote, createTable, createToolbar } from "./dom.js";
-import { formatAttributes, formatNumber, formatTime, formatValue, formatWindow } from "./format.js";
+import { formatNumber, formatTime, formatValue, formatWindow } from "./format.js";
 
 const chartColorCount = 6;
 
@@ -33,13 +33,15 @@ function createAggregateView(query, rows) {
     ...values.map((value) => (typeof value === "number" ? value.toLocaleString("en", { maximumSignificantDigits: Number.isInteger(value) ? 21 : 5 }) : formatValue(value))),
   ]));
   if (!query.step || rows.length === 0) return table;
-  const groups = [...new Set(rows.map(({ group }) => formatAttributes(group)))];
+  /** @param {AggregateRow} row */
+  const getLabel = ({ group }) => Object.values(group ?? {}).map(formatValue).join(" ");
+  const groups = [...new Set(rows.map(getLabel))];
   return [
     createBox("grid", names.map((title, valueIndex) => createChart({
       title, start: Date.parse(query.start), end: Date.parse(query.end),
       series: groups.slice(0, chartColorCount).map((label, index) => ({
         label, style: `series-${index}`,
-        points: rows.filter(({ group }) => formatAttributes(group) === label).map(({ time, values }) =>
+        points: rows.filter((row) => getLabel(row) === label).map(({ time, values }) =>
           [Date.parse(time ?? ""), values[valueIndex] !== null && Number.isFinite(Number(values[valueIndex])) ? Number(values[valueIndex]) : null]),
       })),
     }))),
@@ -63,7 +65,7 @@ function createAlternativeViews({ snapshot, signal, start, end, filter, group_by
   const chart = { ...selection, group_by, aggregates: aggregates ?? [defaultAggregate], step: chartStep };
   return [
     Boolean(aggregates) && createLink(buildLink("query", { query: JSON.stringify({ ...selection, limit: 200 }) }), "Records"),
-    !step && createLink(buildLink("query", { query: JSON.stringify(chart) }), "Chart"),
+    step !== chartStep && createLink(buildLink("query", { query: JSON.stringify(chart) }), "Chart"),
   ];
 }
 

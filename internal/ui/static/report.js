@@ -1,7 +1,7 @@
 import { buildLink, chooseStepSeconds, fetchJSON, fetchOverview, runQuery, sendRequest } from "./api.js";
 import { createChart, listMeasurePoints, measures } from "./chart.js";
 import { createAsyncBox, createBadge, createBox, createCard, createElement, createLink, createNote, createTable, createToolbar } from "./dom.js";
-import { formatAttributes, formatNumber, formatTime, formatWindow } from "./format.js";
+import { formatAttributes, formatNumber, formatQuantity, formatTime, formatWindow } from "./format.js";
 import { createRows } from "./records.js";
 
 /** @param {Investigation} report @param {string} service @param {Cause | undefined} cause @returns {Promise<Filter[] | null>} The filter of the metric to chart. */
@@ -64,7 +64,7 @@ function createEvidence({ signal, summary, query, rows }) {
 function createCause(report, cause) {
   const service = getChartedService(report, cause);
   const figures = (cause.figures ?? []).map(({ signal, name, unit, baseline, current }) =>
-    [createBadge(signal), name, `${formatNumber(baseline)} ${unit}`, createElement("strong", {}, `${formatNumber(current)} ${unit}`)]);
+    [createBadge(signal), name, formatQuantity(baseline, unit), createElement("strong", {}, formatQuantity(current, unit))]);
   return createBox("card cause",
     createBox("toolbar", createElement("h2", {}, `${cause.rank}. ${cause.service}`), createBadge(cause.kind),
       createElement("code", {}, formatAttributes(cause.attributes)), createBox("spacer"),

@@ -1,0 +1,525 @@
+openapi: 3.0.3
+info:
+  title: epochstore
+  version: "1"
+  description: >
+    The native API. Paths under /api/v1/admin/ need a key with the admin scope, and all others the read scope.
+    On a cluster without keys, the header X-Scope-OrgID selects the tenant. Ingest and the Prometheus, Loki and
+    Jaeger APIs follow their own specifications.
+security:
+  - key: []
+paths:
+  /api/v1/snapshots:
+    post:
+      operationId: createSnapshot
+      summary: Pin the newest epoch for one lease
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotRequest'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Snapshot'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/snapshots/{id}:
+    get:
+      operationId: getSnapshot
+      summary: Describe a snapshot
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Snapshot'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: releaseSnapshot
+      summary: Release a snapshot
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/snapshots/{id}/coverage:
+    get:
+      operationId: listStreams
+      summary: List how far each stream has got
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: service, in: query, schema: {type: string}}
+        - {name: signal, in: query, schema: {$ref: '#/components/schemas/Signal'}}
+        - {name: source, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, format: int64}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/StreamPage'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/query:
+    post:
+      operationId: runQuery
+      summary: List or aggregate records
+      parameters:
+        - {$ref: '#/components/parameters/SnapshotParameter'}
+        - {$ref: '#/components/parameters/SnapshotHeader'}
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/QueryResult'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/export:
+    post:
+      operationId: exportQuery
+      summary: Stream all rows of a query
+      parameters:
+        - {$ref: '#/components/parameters/SnapshotParameter'}
+        - {$ref: '#/components/parameters/SnapshotHeader'}
+        - {name: format, in: query, schema: {type: string, enum: [jsonl, csv, parquet]}}
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}}
+      responses:
+        '200': {description: Success., content: {application/x-ndjson: {}, text/csv: {}, application/vnd.apache.parquet: {}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/services:
+    get:
+      operationId: getOverview
+      summary: Get the request and log counts of services over time
+      parameters:
+        - {$ref: '#/components/parameters/SnapshotParameter'}
+        - {$ref: '#/components/parameters/SnapshotHeader'}
+        - {name: start, in: query, schema: {$ref: '#/components/schemas/Time'}}
+        - {name: end, in: query, schema: {$ref: '#/components/schemas/Time'}}
+        - {name: step, in: query, schema: {type: string}}
+        - {name: service, in: query, schema: {type: array, items: {type: string}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Overview'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/investigations:
+    post:
+      operationId: investigate
+      summary: Run and store an investigation
+      parameters:
+        - {$ref: '#/components/parameters/SnapshotParameter'}
+        - {$ref: '#/components/parameters/SnapshotHeader'}
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/InvestigationRequest'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Investigation'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: listInvestigations
+      summary: List stored investigations, newest first
+      parameters:
+        - {name: before, in: query, schema: {$ref: '#/components/schemas/Time'}}
+        - {name: limit, in: query, schema: {type: integer, format: int64}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/InvestigationList'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/investigations/{id}:
+    get:
+      operationId: getInvestigation
+      summary: Get a stored investigation
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Investigation'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/investigations/{id}/markdown:
+    get:
+      operationId: exportInvestigation
+      summary: Get a stored investigation as Markdown
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {text/markdown: {}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/alertmanager:
+    post:
+      operationId: receiveAlerts
+      summary: Investigate the firing alerts of an Alertmanager webhook
+      requestBody: {content: {application/json: {schema: {type: object, additionalProperties: true}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {type: object, additionalProperties: true}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/status:
+    get:
+      operationId: getStatus
+      summary: Describe the cluster
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/init:
+    post:
+      operationId: initializeCluster
+      summary: Create the cluster, once
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/InitRequest'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/compact:
+    post:
+      operationId: compact
+      summary: Flush, merge and relocate everything acknowledged so far
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/caches:
+    delete:
+      operationId: clearCaches
+      summary: Empty the caches of the node that receives the request
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/nodes/{name}/drain:
+    post:
+      operationId: drainNode
+      summary: Move a node's replicas and copies to other nodes
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: cancelDrain
+      summary: Cancel the draining of a node
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/nodes/{name}:
+    delete:
+      operationId: removeNode
+      summary: Remove a drained or lost node
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/backup:
+    post:
+      operationId: backUpCatalog
+      summary: Write the list of cold parts to the object store
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/restore:
+    post:
+      operationId: restoreCatalog
+      summary: Adopt the cold parts of an earlier cluster
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/RestoreRequest'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/RestoreResult'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/openapi.yaml:
+    get:
+      operationId: getDescription
+      summary: Get this description
+      security: []
+      responses:
+        '200': {description: Success., content: {application/yaml: {}}}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  securitySchemes:
+    key: {type: http, scheme: bearer}
+  parameters:
+    SnapshotParameter: {name: snapshot, in: query, schema: {type: string}, description: "Without a snapshot, the newest epoch is read."}
+    SnapshotHeader: {name: X-Snapshot-Id, in: header, schema: {type: string}}
+  responses:
+    Error:
+      description: 429 and 503 are retryable and have Retry-After. 404 is an unknown ID, and 410 an ended snapshot.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
+  schemas:
+    Time: {type: string, description: "RFC 3339. Inputs also accept a decimal string of Unix nanoseconds."}
+    Signal: {type: string, enum: [metrics, traces, logs]}
+    Kind: {type: string, enum: [release, host, attribute, dependency, resource, traffic, service]}
+    Verdict: {type: string, enum: [cause_found, no_anomaly, inconclusive]}
+    Empty:
+      type: object
+      additionalProperties: false
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: '#/components/schemas/ErrorDetails'}
+    ErrorDetails:
+      type: object
+      additionalProperties: false
+      required: [code, message, retryable]
+      properties:
+        code: {type: string}
+        message: {type: string}
+        retryable: {type: boolean}
+    Window:
+      type: object
+      additionalProperties: false
+      required: [start, end]
+      properties:
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+    SnapshotRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        commit_tokens: {type: array, items: {type: string}, description: "X-Commit-Token values of batches that the snapshot must include."}
+    Snapshot:
+      type: object
+      additionalProperties: false
+      required: [id, epoch, sealed_at, expires_at]
+      properties:
+        id: {type: string}
+        epoch: {type: integer, format: int64}
+        sealed_at: {$ref: '#/components/schemas/Time'}
+        expires_at: {$ref: '#/components/schemas/Time'}
+    Stream:
+      type: object
+      additionalProperties: false
+      required: [source, session, signal, services, sequence, watermark, watermark_kind, newest_record_time, state, late_records]
+      properties:
+        source: {type: string}
+        session: {type: string}
+        signal: {$ref: '#/components/schemas/Signal'}
+        services: {type: array, items: {type: string}}
+        sequence: {type: integer, format: int64}
+        watermark: {$ref: '#/components/schemas/Time'}
+        watermark_kind: {type: string, enum: [declared, estimated]}
+        newest_record_time: {$ref: '#/components/schemas/Time'}
+        state: {type: string, enum: [current, lagging, stale, closed]}
+        late_records: {type: integer, format: int64}
+    StreamPage:
+      type: object
+      additionalProperties: false
+      required: [streams, next_cursor]
+      properties:
+        streams: {type: array, items: {$ref: '#/components/schemas/Stream'}}
+        next_cursor: {type: string}
+    Filter:
+      type: object
+      additionalProperties: false
+      required: [field, op]
+      properties:
+        field: {type: string}
+        op: {type: string, enum: ["=", "!=", "<", "<=", ">", ">=", in, contains, regex, exists]}
+        value: {description: "A string, number or boolean; an array for in."}
+    Aggregate:
+      type: object
+      additionalProperties: false
+      required: [op]
+      properties:
+        op: {type: string, enum: [count, sum, min, max, avg, quantile]}
+        field: {type: string}
+        q: {type: number, minimum: 0, maximum: 1}
+        filter: {type: array, items: {$ref: '#/components/schemas/Filter'}, description: "Restricts this aggregate alone."}
+    Query:
+      type: object
+      additionalProperties: false
+      required: [signal]
+      properties:
+        snapshot: {type: string}
+        signal: {$ref: '#/components/schemas/Signal'}
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        filter: {type: array, items: {$ref: '#/components/schemas/Filter'}}
+        group_by: {type: array, items: {type: string}}
+        step: {type: string, description: "A Go duration."}
+        aggregates: {type: array, items: {$ref: '#/components/schemas/Aggregate'}}
+        fields: {type: array, items: {type: string}, description: "Restricts record rows to time and these fields."}
+        order: {type: string, enum: [asc, desc]}
+        limit: {type: integer, format: int64, description: "For a query: 1,000 by default, at most 100,000."}
+        cursor: {type: string}
+    Rows: {type: array, items: {type: object, additionalProperties: true}, description: "Records keyed by field name or, with aggregates, objects with time, group and values."}
+    QueryResult:
+      type: object
+      additionalProperties: false
+      required: [snapshot, rows, next_cursor]
+      properties:
+        snapshot: {type: string}
+        rows: {$ref: '#/components/schemas/Rows'}
+        next_cursor: {type: string}
+    ServiceSeries:
+      type: object
+      additionalProperties: false
+      required: [service, requests, errors, mean_latency_ms, logs, error_logs]
+      properties:
+        service: {type: string}
+        requests: {type: array, items: {type: integer, format: int64}}
+        errors: {type: array, items: {type: integer, format: int64}}
+        mean_latency_ms: {type: array, items: {type: number}}
+        logs: {type: array, items: {type: integer, format: int64}}
+        error_logs: {type: array, items: {type: integer, format: int64}}
+    Overview:
+      type: object
+      additionalProperties: false
+      required: [snapshot, start, step_seconds, services]
+      properties:
+        snapshot: {type: string}
+        start: {$ref: '#/components/schemas/Time'}
+        step_seconds: {type: integer, format: int64}
+        services: {type: array, items: {$ref: '#/components/schemas/ServiceSeries'}}
+    InvestigationRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        service: {type: string, description: "Where the symptom was seen. Without it, the whole tenant is searched."}
+        current: {$ref: '#/components/schemas/Window'}
+        baseline: {$ref: '#/components/schemas/Window'}
+        baseline_offset: {type: string, description: "A Go duration by which the baseline precedes the current window."}
+        snapshot: {type: string}
+        max_wait: {type: string, description: "A Go duration for which to wait for the sources to cover the current window."}
+    Coverage:
+      type: object
+      additionalProperties: false
+      required: [service, signal, complete, covered_through, lagging_sources, lag_seconds]
+      properties:
+        service: {type: string}
+        signal: {$ref: '#/components/schemas/Signal'}
+        complete: {type: boolean}
+        covered_through: {$ref: '#/components/schemas/Time'}
+        lagging_sources: {type: array, items: {type: string}}
+        lag_seconds: {type: number}
+    Figure:
+      type: object
+      additionalProperties: false
+      required: [signal, name, unit, baseline, current]
+      properties:
+        signal: {$ref: '#/components/schemas/Signal'}
+        name: {type: string}
+        unit: {type: string}
+        baseline: {type: number}
+        current: {type: number}
+    Evidence:
+      type: object
+      additionalProperties: false
+      required: [signal, summary, query, rows]
+      properties:
+        signal: {$ref: '#/components/schemas/Signal'}
+        summary: {type: string}
+        query: {$ref: '#/components/schemas/Query'}
+        rows: {$ref: '#/components/schemas/Rows'}
+    Cause:
+      type: object
+      additionalProperties: false
+      required: [rank, service, kind, attributes, onset, score, summary, path, figures, evidence]
+      properties:
+        rank: {type: integer, format: int64}
+        service: {type: string}
+        kind: {$ref: '#/components/schemas/Kind'}
+        attributes: {type: object, additionalProperties: true}
+        onset: {$ref: '#/components/schemas/Time'}
+        score: {type: number}
+        summary: {type: string}
+        path: {type: array, items: {type: string}}
+        figures: {type: array, items: {$ref: '#/components/schemas/Figure'}}
+        evidence: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
+    RuledOut:
+      type: object
+      additionalProperties: false
+      required: [service, kind, reason]
+      properties:
+        service: {type: string}
+        kind: {$ref: '#/components/schemas/Kind'}
+        attributes: {type: object, additionalProperties: true}
+        reason: {type: string}
+    Investigation:
+      type: object
+      additionalProperties: false
+      required: [id, snapshot, current, baseline, verdict, summary, coverage, causes, ruled_out, gaps, scope_service_count]
+      properties:
+        id: {type: string}
+        snapshot: {type: string}
+        service: {type: string}
+        current: {$ref: '#/components/schemas/Window'}
+        baseline: {$ref: '#/components/schemas/Window'}
+        verdict: {$ref: '#/components/schemas/Verdict'}
+        summary: {type: string}
+        coverage: {type: array, items: {$ref: '#/components/schemas/Coverage'}}
+        causes: {type: array, items: {$ref: '#/components/schemas/Cause'}}
+        ruled_out: {type: array, items: {$ref: '#/components/schemas/RuledOut'}}
+        gaps: {type: array, items: {type: string}}
+        scope_service_count: {type: integer, format: int64}
+    InvestigationEntry:
+      type: object
+      additionalProperties: false
+      required: [id, created_at, current, verdict, summary]
+      properties:
+        id: {type: string}
+        created_at: {$ref: '#/components/schemas/Time'}
+        service: {type: string}
+        current: {$ref: '#/components/schemas/Window'}
+        verdict: {$ref: '#/components/schemas/Verdict'}
+        summary: {type: string}
+    InvestigationList:
+      type: object
+      additionalProperties: false
+      required: [investigations]
+      properties:
+        investigations: {type: array, items: {$ref: '#/components/schemas/InvestigationEntry'}}
+    Usage:
+      type: object
+      additionalProperties: false
+      required: [bytes, files]
+      properties:
+        bytes: {type: integer, format: int64}
+        files: {type: integer, format: int64}
+    Tiers:
+      type: object
+      additionalProperties: false
+      required: [hot, warm, cold]
+      properties:
+        hot: {$ref: '#/components/schemas/Usage'}
+        warm: {$ref: '#/components/schemas/Usage'}
+        cold: {$ref: '#/components/schemas/Usage'}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [name, up, id, url, zone, roles, draining, replicas, leaders, part_copies, disk_used_bytes, disk_capacity_bytes, disk_pressure]
+      properties:
+        name: {type: string}
+        up: {type: boolean}
+        id: {type: string}
+        url: {type: string}
+        zone: {type: string}
+        roles: {type: array, items: {type: string, enum: [catalog, hot, warm]}}
+        draining: {type: boolean}
+        replicas: {type: integer, format: int64}
+        leaders: {type: integer, format: int64}
+        part_copies: {type: integer, format: int64}
+        disk_used_bytes: {type: integer, format: int64}
+        disk_capacity_bytes: {type: integer, format: int64}
+        disk_pressure: {type: boolean}
+    Shard:
+      type: object
+      additionalProperties: false
+      required: [id, leader, voters, cut, flushed_index, reported_at]
+      properties:
+        id: {type: integer, format: int64}
+        leader: {type: string}
+        voters: {type: array, items: {type: string}}
+        cut: {type: integer, format: int64}
+        flushed_index: {type: integer, format: int64}
+        reported_at: {$ref: '#/components/schemas/Time'}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [epoch, sealed_at, nodes, shards, tiers, batch_indexes, pinned_only_bytes, superseded_bytes, snapshots, under_replicated]
+      properties:
+        epoch: {type: integer, format: int64}
+        sealed_at: {$ref: '#/components/schemas/Time'}
+        nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
+        shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
+        tiers: {$ref: '#/components/schemas/Tiers'}
+        batch_indexes: {$ref: '#/components/schemas/Usage'}
+        pinned_only_bytes: {type: integer, format: int64, description: "Superseded parts that a pinned epoch needs."}
+        superseded_bytes: {type: integer, format: int64, description: "All superseded parts that are not yet deleted."}
+        snapshots: {type: integer, format: int64}
+        under_replicated: {type: integer, format: int64}
+    InitRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        shard_count: {type: integer, format: int64, description: "Permanent. By default 2 per node."}
+        node_count: {type: integer, format: int64, description: "Nodes to wait for before the shards are placed. By default 3."}
+    RestoreRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        cluster_id: {type: string}
+    RestoreResult:
+      type: object
+      additionalProperties: false
+      required: [cluster_id, files, bytes]
+      properties:
+        cluster_id: {type: string}
+        files: {type: integer, format: int64}
+        bytes: {type: integer, format: int64}
