@@ -35,16 +35,16 @@ var faults = []fault{
 	{"block_outgoing", func(c *cluster, nodes []*node) { c.partition(nodes[:1], nodes[1:], false) }},
 	{"block_incoming", func(c *cluster, nodes []*node) { c.partition(nodes[1:], nodes[:1], false) }},
 	{"random_links_and_kill", injectRandomLinksAndKill},
-	{"wipe_disk", func(c *cluster, nodes []*node) {
-		c.restart(func() { c.require(os.RemoveAll(nodes[0].DataDirectory)) }, nodes[0])
-	}},
-	{"roll_back_disk", injectRollback},
+	{"wipe_disk", injectWipe},
+	{"roll_back_disk", func(c *cluster, nodes []*node) { injectRollback(c, nodes[0], nodes[:1]) }},
 	{"corrupt_parts", injectPartCorruption},
 	{"corrupt_log", func(c *cluster, nodes []*node) {
 		c.restart(func() { c.corruptFile(selectElement(c, c.listFiles(nodes[0], "raft", "*.wal"))) }, nodes[0])
 	}},
 	{"tear_log", injectTornLog},
-	{"fail_fsync", injectSyncFailure},
+	{"fail_fsync", func(c *cluster, nodes []*node) {
+		c.superviseDuring(nodes[0], func() { c.holdSystemFaults(systemFaults{syncError: syscall.EIO}, nodes[:1]) })
+	}},
 	{"fill_disk", func(c *cluster, nodes []*node) {
 		c.holdSystemFaults(systemFaults{writeError: syscall.ENOSPC}, nodes[:1+c.random.IntN(len(nodes))])
 	}},
@@ -61,6 +61,21 @@ var faults = []fault{
 		c.objectStore.SendSignal(syscall.SIGCONT)
 	}},
 	{"add_and_drain", injectReplacement},
+	{"crash_loop_during_compaction", injectCrashLoop},
+	{"restart_with_wrong_clocks", injectRestartWithWrongClocks},
+	{"restart_with_full_disk", func(c *cluster, nodes []*node) {
+		c.superviseDuring(nodes[0], func() {
+			c.restart(func() { c.setSystemFaults(nodes[0], systemFaults{writeError: syscall.ENOSPC}) }, nodes[0])
+			c.holdSystemFaults(systemFaults{writeError: syscall.ENOSPC}, nodes[:1])
+		})
+	}},
+	{"kill_all_and_roll_back_one", func(c *cluster, nodes []*node) { injectRollback(c, nodes[0], nodes) }},
+	{"wipe_disk_without_object_store", func(c *cluster, nodes []*node) {
+		c.objectStore.Kill()
+		injectWipe(c, nodes)
+		c.partition(nodes[1:2], nodes[2:], true)
+		c.require(c.objectStore.Start())
+	}},
 }
 
 func selectElement[Element any](c *cluster, elements []Element) Element {
@@ -142,15 +157,19 @@ func injectRandomLinksAndKill(c *cluster, nodes []*node) {
 	c.network.Heal()
 }
 
-func injectRollback(c *cluster, nodes []*node) {
-	target := nodes[0]
+func injectWipe(c *cluster, nodes []*node) {
+	c.restart(func() { c.require(os.RemoveAll(nodes[0].DataDirectory)) }, nodes[0])
+}
+
+// injectRollback restarts the killed nodes with an old disk for target. Killed peers lose the last second of stamps.
+func injectRollback(c *cluster, target *node, killed []*node) {
 	oldCopy := target.DataDirectory + ".copy"
 	c.restart(func() { c.require(os.CopyFS(oldCopy, os.DirFS(target.DataDirectory))) }, target)
 	time.Sleep(selectElement(c, []time.Duration{100 * time.Millisecond, time.Second, 6 * time.Second}))
 	c.restart(func() {
 		c.require(os.RemoveAll(target.DataDirectory))
 		c.require(os.Rename(oldCopy, target.DataDirectory))
-	}, target)
+	}, killed...)
 }
 
 // listFiles returns the matching files in a directory of a node, in lexical order.
@@ -217,11 +236,10 @@ func injectTornLog(c *cluster, nodes []*node) {
 	}, nodes[0])
 }
 
-// injectSyncFailure lets the node exit, and then restarts it as a supervisor would.
-func injectSyncFailure(c *cluster, nodes []*node) {
-	target := nodes[0]
+// superviseDuring lets target exit during inject, and then restarts it as a supervisor would.
+func (c *cluster) superviseDuring(target *node, inject func()) {
 	target.mayExit.Store(true)
-	c.holdSystemFaults(systemFaults{syncError: syscall.EIO}, nodes[:1])
+	inject()
 	c.waitUntil(target.Name+" is ready", stablePollCount, func(ctx context.Context) error {
 		if !target.IsRunning() {
 			c.require(target.Start())
@@ -232,10 +250,40 @@ func injectSyncFailure(c *cluster, nodes []*node) {
 	target.mayExit.Store(false)
 }
 
-// injectClockJump exceeds, in turn, the replacement delay, the lease and the retention. It affects one node or all.
+// clockOffsets exceed the replacement delay, the lease and the retention.
+var clockOffsets = []time.Duration{time.Minute, 3 * time.Hour, 500 * 24 * time.Hour}
+
+// injectClockJump affects one node or all.
 func injectClockJump(c *cluster, nodes []*node, direction time.Duration) {
-	offset := selectElement(c, []time.Duration{time.Minute, 3 * time.Hour, 500 * 24 * time.Hour})
-	c.holdSystemFaults(systemFaults{clockOffset: direction * offset}, selectElement(c, [][]*node{nodes[:1], nodes}))
+	c.holdSystemFaults(systemFaults{clockOffset: direction * selectElement(c, clockOffsets)}, selectElement(c, [][]*node{nodes[:1], nodes}))
+}
+
+// injectRestartWithWrongClocks leaves no process that has seen the right time.
+func injectRestartWithWrongClocks(c *cluster, nodes []*node) {
+	injected := systemFaults{clockOffset: selectElement(c, []time.Duration{-1, 1}) * selectElement(c, clockOffsets[1:])}
+	c.restart(func() {
+		for _, member := range nodes {
+			c.setSystemFaults(member, injected)
+		}
+	}, nodes...)
+	c.holdFault()
+	c.holdSystemFaults(injected, nodes)
+}
+
+// injectCrashLoop kills nodes in the middle of flushes, merges, moves and their own recovery.
+func injectCrashLoop(c *cluster, nodes []*node) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	go func() {
+		for index := 0; ctx.Err() == nil; index++ {
+			_ = c.callNode(nodes[index%len(nodes)], func(connection *client.Client) error { return connection.Compact(ctx) })
+			time.Sleep(pollInterval)
+		}
+	}()
+	for range 12 {
+		time.Sleep(time.Duration(c.random.Int64N(int64(2 * time.Second))))
+		c.restart(func() {}, selectElement(c, nodes))
+	}
 }
 
 func injectReplacement(c *cluster, nodes []*node) {
