@@ -33,6 +33,8 @@ type applier struct {
 	started chan struct{} // Closed once the state machine exists.
 	stopped chan struct{} // Closed after Close.
 
+	queuedBytes int // Of the entries queued since the last wakeup. Only the loop uses it.
+
 	// Only the goroutine of the applier uses these.
 	machine    StateMachine
 	isLeader   bool
@@ -66,7 +68,7 @@ func startApplier(group *Group, previous *applier, goroutines *sync.WaitGroup) {
 
 // queueEntries applies the entries of a MsgStorageApply. proposals belong to its last entries that have user data.
 func (a *applier) queueEntries(message *pb.Message, proposals []*Proposal, leaderTerm uint64) {
-	a.queue.post(func() {
+	a.queue.postLazily(func() {
 		group, appliedBytes := a.group, 0
 		for _, entry := range message.GetEntries() {
 			var proposal *Proposal
@@ -92,6 +94,20 @@ func (a *applier) queueEntries(message *pb.Message, proposals []*Proposal, leade
 			group.host.inbox.wakeLoop()
 		}
 	})
+	for _, entry := range message.GetEntries() {
+		a.queuedBytes += len(entry.GetData()) + 1
+	}
+	// No acknowledgement waits for the applies of a follower, so they run once per tick.
+	if leaderTerm != 0 || a.group.id == undeferredGroup || a.queuedBytes >= eagerApplyResponseBytes {
+		a.wakeIfQueued()
+	}
+}
+
+func (a *applier) wakeIfQueued() {
+	if a.queuedBytes > 0 {
+		a.queuedBytes = 0
+		a.queue.wakeLoop()
+	}
 }
 
 func (a *applier) beginLeadership(term uint64) {

@@ -108,12 +108,15 @@ type loopState struct {
 	stalledTickCount int
 	isCopyingForward bool
 	isShuttingDown   bool
+
+	deferralTimer      *time.Timer
+	isDeferralTimerSet bool
 }
 
 func newLoopState() loopState {
 	return loopState{
 		stores: map[GroupID]*logStore{}, replicas: map[GroupID]*replica{}, lastAppliers: map[GroupID]*applier{},
-		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{},
+		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{}, deferralTimer: time.NewTimer(deferralDelay),
 	}
 }
 
@@ -149,18 +152,23 @@ func (h *Host) runLoop() {
 			isTickDue = false
 		case <-ticker.C:
 			isTickDue = true
+		case <-h.deferralTimer.C:
+			isTickDue, h.isDeferralTimerSet = false, false
+			h.sendAllDeferred(false)
 		case <-h.ctx.Done():
 		}
 	}
 }
 
 func (h *Host) tick() {
+	h.sendAllDeferred(true)
 	h.tickCount++
 	if h.logStatus.Durable < h.logStatus.End {
 		h.stalledTickCount++
 	}
 	h.isDiskStalled.Store(h.logStatus.WriteError != nil || h.stalledTickCount > diskStallTicks)
 	for _, replica := range h.replicas {
+		replica.group.applier.wakeIfQueued()
 		replica.tick()
 	}
 	if h.isDiskStalled.Load() {

@@ -21,6 +21,7 @@ const (
 // remoteReplica is what a replica knows about another one of its group.
 type remoteReplica struct {
 	peer          model.Peer
+	deferral      deferral
 	lastHeardTick int // Zero if it has sent nothing.
 }
 
@@ -44,6 +45,7 @@ type replica struct {
 	leaderTerm        uint64
 	proposals         []*Proposal // One for each entry of leaderTerm with user data that is not yet given to the applier.
 	desiredVoters     []model.Peer
+	firstFollower     uint64 // See deferral.
 	transferStartTick int
 	recentCommits     [2]uint64 // The commit index at the last two samples, older first.
 }
@@ -102,7 +104,11 @@ func (r *replica) getRemote(replicaID uint64) *remoteReplica {
 
 func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
 	h := r.host
-	*r.getRemote(message.GetFrom()) = remoteReplica{peer: from, lastHeardTick: h.tickCount + 1}
+	remote := r.getRemote(message.GetFrom())
+	remote.peer, remote.lastHeardTick = from, h.tickCount+1
+	if message.GetType() == pb.MsgAppResp {
+		r.recordAppendResponse(message)
+	}
 	if isFromLeader(message) && message.GetTerm() >= r.store.state.Term {
 		if match := getHeartbeatMatch(message); match > r.store.getLastIndex() {
 			h.fail(fmt.Errorf("%w: group=%d has last_index=%d, but acknowledged index=%d",
@@ -173,6 +179,8 @@ func (r *replica) processReady() {
 				r.persist(message)
 			case pb.MsgStorageApply:
 				r.applyEntries(message)
+			case pb.MsgApp:
+				r.sendAppend(message)
 			case pb.MsgSnap:
 				r.sendSnapshot(message)
 			default:
@@ -212,7 +220,10 @@ func (r *replica) endLeadership() {
 	group.leaderTerm, group.queuedProposals, group.status.IsLeader, group.status.CaughtUp = 0, nil, false, nil
 	group.mutex.Unlock()
 	group.applier.queueLeadershipEnd(r.leaderTerm, proposals, err)
-	r.leaderTerm, r.proposals, r.desiredVoters = 0, nil, nil
+	r.leaderTerm, r.proposals, r.desiredVoters, r.firstFollower = 0, nil, nil, 0
+	for _, remote := range r.remotes {
+		remote.deferral = deferral{}
+	}
 }
 
 // persist handles a MsgStorageAppend. A new commit index alone causes no write; the next entry carries it.
