@@ -77,9 +77,9 @@ func (d *diagnosis) getOnset() int64 {
 	return onset
 }
 
-// findLongestPath returns the services along which the fault reached the symptom or, without one, the outermost victim.
+// findLongestPath returns the services along which the fault reached the symptom, or else the outermost victim.
 func (s *scope) findLongestPath(d *diagnosis) (path []*service) {
-	if s.symptom != nil {
+	if d.paths[s.symptom] != nil {
 		return d.paths[s.symptom]
 	}
 	for _, member := range s.services {
@@ -90,14 +90,14 @@ func (s *scope) findLongestPath(d *diagnosis) (path []*service) {
 	return path
 }
 
-// findPath returns the names on findLongestPath or, if the fault did not propagate, on a shortest path to the cause.
+// findPath returns the names on a path from the symptom to the cause that follows the fault as far as it propagated.
 func (s *scope) findPath(d *diagnosis) (names []string) {
-	path := s.findLongestPath(d)
+	path := slices.Clone(s.findLongestPath(d))
 	if path == nil {
-		for member := d.explained.observer; member != nil; member = member.parent {
-			path = append(path, member)
-		}
-		slices.Reverse(path)
+		path = []*service{d.explained.observer}
+	}
+	for path[0].parent != nil {
+		path = slices.Insert(path, 0, path[0].parent)
 	}
 	for _, member := range path {
 		if names = append(names, member.Service); member.Service == d.serviceName {

@@ -121,13 +121,13 @@ func (s *scope) listAffectedRequests(d *diagnosis) (affected []observation) {
 // there a rollout still has the old version as a control, and investigations with different windows agree on it.
 func (s *scope) selectSlices(seen observation) windows {
 	signal := seen.getSignal()
-	lengthNanos := 5 * minute
+	extent, lengthNanos := seen.observer.BaselineExtents[signal], 5*minute
 	if signal != model.Metrics {
 		recordCount := float64(sliceSpanCount)
 		if signal == model.Logs {
 			recordCount = sliceLogCount
 		}
-		rate := max(float64(seen.observer.Records[baseline][signal])/getSeconds(s.windows.Baseline),
+		rate := max(float64(seen.observer.Records[baseline][signal])/max(getSeconds(extent), 1),
 			float64(seen.observer.Records[current][signal])/getSeconds(s.windows.Current), 1e-3)
 		// Rounding to a power of two makes similar rates give the same slice.
 		lengthNanos = summary.BucketNanos << int(min(max(math.Round(math.Log2(recordCount/rate/10)), 0), 12))
@@ -143,7 +143,7 @@ func (s *scope) selectSlices(seen observation) windows {
 		}
 		times.End = times.Start + lengthNanos
 	}
-	return windows{Baseline: selectSlice(s.windows.Baseline, lengthNanos), Current: times}
+	return windows{Baseline: selectSlice(extent, lengthNanos), Current: times}
 }
 
 func (e *explanation) findSeparator(expected dimension) *separator {
@@ -270,11 +270,12 @@ func (d *diagnosis) classify(all []*diagnosis) {
 func (d *diagnosis) applySeparator(chosen *separator) {
 	observer := d.explained.observer
 	d.separator, d.serviceName, d.kind, d.attributes = chosen, observer.Service, KindAttribute, []attribute{chosen.Attribute}
-	if chosen.Attribute.isDimension(dimensionHost) {
+	switch {
+	case chosen.Attribute.isDimension(dimensionHost):
 		d.kind = KindHost
-	} else if chosen.Attribute.isDimension(dimensionVersion) && observer.findRollout(chosen.Attribute.Text) != nil {
+	case chosen.Attribute.isDimension(dimensionVersion) && observer.findRollout(chosen.Attribute.Text) != nil:
 		d.kind = KindRelease
-	} else if !chosen.Attribute.IsResource && d.service != nil {
+	case !chosen.Attribute.IsResource && d.service != nil:
 		d.serviceName = d.name
 	}
 }

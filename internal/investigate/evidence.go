@@ -141,9 +141,10 @@ func (p *evidencePlanner) addSpans(seen observation, compared windows) {
 		Filter: filters, GroupBy: []string{"status"}, Aggregates: []query.Aggregate{countRows, {Op: query.OpAvg, Field: "duration_ns"}},
 	})
 	text, filters := "Example spans.", append(slices.Clip(filters), p.filterAffected(seen)...)
-	if seen.Type == spanErrors {
+	switch seen.Type {
+	case spanErrors:
 		text, filters = "Examples of failed spans.", append(filters, filterEqual("status", "error"))
-	} else if seen.Type == spanLatency {
+	case spanLatency:
 		// A power of two, so that similar investigations run the same query.
 		threshold := summary.GetLevelNanos(float64(summary.GetLevel(int64(seen.Current)) / summary.LevelsPerOctave * summary.LevelsPerOctave))
 		text, filters = "Examples of slow spans.", append(filters, query.Filter{Field: "duration_ns", Op: query.OpGreaterOrEqual, Value: int64(threshold)})

@@ -267,13 +267,14 @@ func (l *localizer) followCall(outgoing *edge, changed anomalyType, path []*serv
 	isExplained := false
 	if callee != nil {
 		extended := append(slices.Clip(path), callee)
-		if getShare(callee.entry.get(changed), &found) >= minCalleeShare {
+		switch {
+		case getShare(callee.entry.get(changed), &found) >= minCalleeShare:
 			l.followEntry(changed, extended)
 			isExplained = true
-		} else if changed == spanErrors && callee.entry.Latency.isSignificant() {
+		case changed == spanErrors && callee.entry.Latency.isSignificant():
 			l.followEntry(spanLatency, extended)
 			return
-		} else {
+		default:
 			// Other traffic can dilute the change in the callee's requests below detection, but not in its calls.
 			for _, next := range callee.edges {
 				if getShare(next.Changes.get(changed), &found) >= minCalleeShare {

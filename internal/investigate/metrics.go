@@ -287,7 +287,10 @@ func (t *timeline) testValues(series []cell, metricType summary.MetricType, trai
 	}
 	// One or two samples of a gauge can be outliers, unless it is a share, whose scale is known.
 	minSampleCount := min(max(countPresent(series[t.baselineCount:]), 2), 3)
-	if metricType == summary.Gauge && !(traits.isShare && traits.changed == resourceUsage) && countShiftedCells(series, increase, test.getMinChange(increase.baseline)) < minSampleCount {
+	if sumCells(series[increase.first:increase.end]).weight >= minObservationCount {
+		minSampleCount = 1
+	}
+	if metricType == summary.Gauge && (!traits.isShare || traits.changed != resourceUsage) && countShiftedCells(series, increase, test.getMinChange(increase.baseline)) < minSampleCount {
 		increase.strength = min(increase.strength, maxSupporting)
 	}
 	if metricType.IsDistribution() && sumCells(series[increase.first:increase.end]).weight < minObservationCount {

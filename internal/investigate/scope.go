@@ -231,9 +231,10 @@ func (s *service) findMetricChanges(peer string) (changes spanChanges) {
 		if found.Peer != peer || found.IsOutbound != (peer != "") {
 			continue
 		}
-		if found.Type == metricErrors {
+		switch found.Type {
+		case metricErrors:
 			changes.Errors = found
-		} else if found.Type == metricLatency {
+		case metricLatency:
 			changes.Latency = found
 		}
 	}

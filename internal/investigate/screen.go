@@ -13,7 +13,7 @@ const (
 	shortWindowNanos     = 5 * minute
 	maxTrimmedRecords    = 200_000
 	maxRawPointsPerShort = 400_000
-	maxRawPointsPerLong  = 20_000
+	maxRawPointsPerLong  = 120_000
 )
 
 // screening is what the summaries of one service show. It is small, so that it can cross the network.
@@ -22,7 +22,9 @@ type screening struct {
 
 	Service string
 	Records [2]recordCounts // By window.
-	Spans   spanProfile
+	// BaselineExtents has, for each signal, the part of the baseline from its first record to its last.
+	BaselineExtents [model.SignalCount]model.TimeRange
+	Spans           spanProfile
 	// Anomalies has the strongest anomalies of logs and metrics, for each type and peer.
 	Anomalies   []anomaly
 	MetricPeers []string // The peers that metric labels name.
@@ -95,6 +97,10 @@ func (r reader) screenService(ctx context.Context, service string, compared wind
 	// A service that logs only problems has no instances in a healthy baseline.
 	if result.Records[baseline][model.Traces] == 0 && len(result.Rollouts) == 0 {
 		result.Rollouts = metrics.findRollouts(metrics.appearances)
+	}
+	result.BaselineExtents = [...]model.TimeRange{
+		model.Metrics: metrics.findBaselineExtent(metrics.exposure), model.Traces: t.findBaselineExtent(t.countSpans(operations)),
+		model.Logs: t.findBaselineExtent(templates.counts),
 	}
 	result.HasMetricsStopped = metrics.hasStopped()
 	result.MetricPeers = metrics.listPeers()

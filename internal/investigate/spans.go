@@ -152,9 +152,10 @@ func (p *spanProfile) getTrafficRatio() float64 {
 func (t *timeline) profileSpans(operations []*operationSeries, instances []instanceSeries) (profile spanProfile) {
 	var entries, outbound []*operationSeries
 	for _, operation := range operations {
-		if operation.Role == summary.RoleEntry {
+		switch operation.Role {
+		case summary.RoleEntry:
 			entries = append(entries, operation)
-		} else if operation.Role == summary.RoleOutbound {
+		case summary.RoleOutbound:
 			outbound = append(outbound, operation)
 		}
 	}

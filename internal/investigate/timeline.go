@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -99,6 +100,16 @@ func (t *timeline) getTimes(first, end int) model.TimeRange {
 	window := t.getWindow(first)
 	origin := model.FloorTime(t.ranges[window].Start, t.stepNanos) - int64(window*t.baselineCount)*t.stepNanos
 	return t.ranges[window].Intersect(model.TimeRange{Start: origin + int64(first)*t.stepNanos, End: origin + int64(end)*t.stepNanos})
+}
+
+// findBaselineExtent returns the baseline from its first to its last cell with records, or all of it if it has none.
+func (t *timeline) findBaselineExtent(counts []float64) (extent model.TimeRange) {
+	for index, count := range counts[:t.baselineCount] {
+		if count > 0 {
+			extent = extent.Union(t.getTimes(index, index+1))
+		}
+	}
+	return cmp.Or(extent, t.ranges[baseline])
 }
 
 // computeExposure returns the seconds of each cell, but 0 before the first and after the last active cell of each
