@@ -43,7 +43,9 @@ func (h *handler) serveOTLPExport(writer http.ResponseWriter, httpRequest *http.
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(records, func(a, b record) int { return cmp.Or(cmp.Compare(a.timeNanos, b.timeNanos), bytes.Compare(a.encoded, b.encoded)) })
+	slices.SortFunc(records, func(a, b record) int {
+		return cmp.Or(cmp.Compare(a.timeNanos, b.timeNanos), bytes.Compare(a.encoded, b.encoded))
+	})
 	body := make([]byte, 0, sizeBytes)
 	for _, sorted := range records {
 		body = append(body, sorted.encoded...)

@@ -1,0 +1,158 @@
+package jaegerapi
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unique"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"github.com/epochstore/epochstore/internal/api/queryapi"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+const (
+	// maxResponseBytes is shared equally among the traces of a response. It counts each span as OTLP with its resource.
+	maxResponseBytes = 128 << 20
+	// traceMargin is how far from a requested time range the other spans of a trace are found.
+	traceMargin = time.Hour
+)
+
+// storedSpan is an OTLP request with one span.
+type storedSpan struct {
+	startNanos int64
+	origin     unique.Handle[string]
+	encoded    []byte
+}
+
+func compareSpans(a, b storedSpan) int {
+	if a.startNanos != b.startNanos {
+		return cmp.Compare(a.startNanos, b.startNanos)
+	}
+	return cmp.Or(bytes.Compare(a.encoded, b.encoded), cmp.Compare(a.origin.Value(), b.origin.Value()))
+}
+
+// trace keeps the spans that start first, within a byte limit. They do not depend on the order of addition.
+type trace struct {
+	id           string // Lowercase hex.
+	spans        []storedSpan
+	spanCount    int // Including the omitted spans.
+	sizeBytes    int
+	limitBytes   int
+	firstOmitted *storedSpan
+}
+
+func (t *trace) addSpan(span storedSpan) {
+	if t.spanCount++; t.firstOmitted != nil && compareSpans(span, *t.firstOmitted) > 0 {
+		return
+	}
+	if t.spans, t.sizeBytes = append(t.spans, span), t.sizeBytes+len(span.encoded); t.sizeBytes > 2*t.limitBytes {
+		t.truncate()
+	}
+}
+
+// truncate sorts the spans, and omits those beyond the limit except the first.
+func (t *trace) truncate() {
+	slices.SortFunc(t.spans, compareSpans)
+	for last := len(t.spans) - 1; last > 0 && t.sizeBytes > t.limitBytes; last-- {
+		t.firstOmitted = new(t.spans[last])
+		t.spans, t.sizeBytes = slices.Delete(t.spans, last, last+1), t.sizeBytes-len(t.firstOmitted.encoded)
+	}
+}
+
+func (t *trace) listWarnings() []string {
+	if len(t.spans) == t.spanCount {
+		return nil
+	}
+	return []string{fmt.Sprintf("The trace is truncated to the first %d of its %d spans. Page through all with POST /api/v1/query and a trace_id filter.",
+		len(t.spans), t.spanCount)}
+}
+
+// decodeSpans returns the spans with one resource and scope for each origin, in the order of their first spans.
+func (t *trace) decodeSpans() (ptrace.Traces, error) {
+	result := ptrace.NewTraces()
+	spansByOrigin := map[unique.Handle[string]]ptrace.SpanSlice{}
+	for _, span := range t.spans {
+		decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(span.encoded)
+		if err != nil {
+			return result, fmt.Errorf("decode a span of trace_id=%s: %w", t.id, err)
+		}
+		spans := decoded.ResourceSpans().At(0).ScopeSpans().At(0).Spans()
+		if earlier, found := spansByOrigin[span.origin]; found {
+			spans.MoveAndAppendTo(earlier)
+		} else {
+			spansByOrigin[span.origin] = spans
+			decoded.ResourceSpans().MoveAndAppendTo(result.ResourceSpans())
+		}
+	}
+	return result, nil
+}
+
+// readTraces returns those of the traces with the given distinct IDs that have a span in or near times, in that order.
+func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.TimeRange) ([]*trace, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	traces, tracesByID := make([]*trace, len(ids)), map[string]*trace{}
+	for index, id := range ids {
+		traces[index] = &trace{id: id, limitBytes: maxResponseBytes / len(ids)}
+		tracesByID[id] = traces[index]
+	}
+	const margin = int64(traceMargin)
+	request := query.ScanRequest{
+		Signal: model.Traces, Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpIn, Value: ids}},
+		Times: model.TimeRange{Start: min(times.Start, times.Start-margin), End: max(times.End, times.End+margin)},
+	}
+	err := h.engine.Scan(read.Context(), read.Snapshot, request, func(source *block.Block) error {
+		traceIDs, origins := source.FindColumn(block.ColumnTraceID, block.Bytes), source.FindColumn(block.ColumnOrigin, block.Bytes)
+		durations := source.FindColumn(block.ColumnDuration, block.Int).ExpandInts(0, source.RowCount)
+		for row, endNanos := range source.GetTimes() {
+			span := storedSpan{endNanos - durations[row], unique.Make(string(origins.GetBytes(row))), otlp.Encode(source.Slice(row, row+1))}
+			tracesByID[hex.EncodeToString(traceIDs.GetRowBytes(row))].addSpan(span)
+		}
+		return nil
+	})
+	for _, current := range traces {
+		current.truncate()
+	}
+	return slices.DeleteFunc(traces, func(current *trace) bool { return current.spanCount == 0 }), err
+}
+
+// findTraces returns the traces with the given IDs. Without time parameters, it searches all tiers.
+func (h *handler) findTraces(read *queryapi.Read, ids ...string) ([]*trace, error) {
+	const idLength = 32
+	times := model.TimeRange{
+		Start: read.ParseTime(findName(read, "start", "start_time", "startTime"), 0),
+		End:   read.ParseTime(findName(read, "end", "end_time", "endTime"), model.AllTime.End),
+	}
+	if len(ids) > maxTraceCount {
+		read.Fail("traceID", fmt.Sprintf("it has more than %d values", maxTraceCount))
+	}
+	if read.Err != nil {
+		return nil, read.Err
+	}
+	var normalized []string
+	for _, id := range ids {
+		padded := strings.Repeat("0", max(0, idLength-len(id))) + strings.ToLower(id) // Jaeger omits leading zeros.
+		if _, err := hex.DecodeString(padded); err != nil || len(padded) != idLength {
+			return nil, model.Errorf(model.CodeInvalidArgument, "trace_id=%.80q is not 1 to %d hexadecimal digits", id, idLength)
+		}
+		if !slices.Contains(normalized, padded) {
+			normalized = append(normalized, padded)
+		}
+	}
+	traces, err := h.readTraces(read, normalized, times)
+	if err == nil && len(traces) == 0 {
+		err = model.Errorf(model.CodeNotFound, "trace not found")
+	}
+	return traces, err
+}

@@ -1,0 +1,187 @@
+package jaegerapi
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/api/queryapi"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+type responseV1 struct {
+	Data   any       `json:"data"`
+	Total  int       `json:"total"`
+	Limit  int       `json:"limit"`
+	Offset int       `json:"offset"`
+	Errors []errorV1 `json:"errors"`
+}
+
+type errorV1 struct {
+	Code    int    `json:"code"`
+	Message string `json:"msg"`
+}
+
+type traceV1 struct {
+	TraceID   string               `json:"traceID"`
+	Spans     []spanV1             `json:"spans"`
+	Processes map[string]processV1 `json:"processes"`
+	Warnings  []string             `json:"warnings"`
+}
+
+type processV1 struct {
+	ServiceName string  `json:"serviceName"`
+	Tags        []tagV1 `json:"tags"`
+}
+
+type spanV1 struct {
+	TraceID        string        `json:"traceID"`
+	SpanID         string        `json:"spanID"`
+	Flags          uint32        `json:"flags,omitempty"`
+	OperationName  string        `json:"operationName"`
+	References     []referenceV1 `json:"references"`
+	StartMicros    int64         `json:"startTime"`
+	DurationMicros int64         `json:"duration"`
+	Tags           []tagV1       `json:"tags"`
+	Logs           []logV1       `json:"logs"`
+	ProcessID      string        `json:"processID"`
+	Warnings       []string      `json:"warnings"`
+}
+
+type referenceV1 struct {
+	Type    string `json:"refType"`
+	TraceID string `json:"traceID"`
+	SpanID  string `json:"spanID"`
+}
+
+type tagV1 struct {
+	Key   string `json:"key"`
+	Type  string `json:"type"`
+	Value any    `json:"value"`
+}
+
+type logV1 struct {
+	TimeMicros int64   `json:"timestamp"`
+	Fields     []tagV1 `json:"fields"`
+}
+
+var searchParametersV1 = searchParameters{
+	service: []string{"service"}, operation: []string{"operation"}, start: []string{"start"}, end: []string{"end"},
+	minDuration: []string{"minDuration"}, maxDuration: []string{"maxDuration"}, limit: []string{"limit"}, tags: []string{"tags"},
+}
+
+func writeErrorV1(writer http.ResponseWriter, _ *http.Request, err error) {
+	writeError(writer, err, responseV1{Errors: []errorV1{{api.GetHTTPStatus(err), err.Error()}}})
+}
+
+func (h *handler) serveOperationNames(read *queryapi.Read) (any, error) {
+	operations, err := h.listOperations(read, read.PathValue("service"), "")
+	names := make([]string, len(operations))
+	for index := range operations {
+		names[index] = operations[index].Name
+	}
+	return slices.Compact(names), err
+}
+
+func (h *handler) serveTraceV1(read *queryapi.Read) (any, error) {
+	return convertTraces(h.findTraces(read, read.PathValue("id")))
+}
+
+func (h *handler) serveSearchV1(read *queryapi.Read) (any, error) {
+	if ids := read.Form["traceID"]; len(ids) > 0 {
+		return convertTraces(h.findTraces(read, ids...))
+	}
+	return convertTraces(h.searchTraces(read, &searchParametersV1))
+}
+
+func convertTraces(traces []*trace, err error) ([]traceV1, error) {
+	converted := make([]traceV1, len(traces))
+	for index := 0; index < len(traces) && err == nil; index++ {
+		converted[index], err = convertTrace(traces[index])
+	}
+	return converted, err
+}
+
+func convertTrace(source *trace) (traceV1, error) {
+	decoded, err := source.decodeSpans()
+	result := traceV1{TraceID: source.id, Processes: map[string]processV1{}, Warnings: source.listWarnings()}
+	for index, resource := range decoded.ResourceSpans().All() {
+		processID, attributes, service := "p"+strconv.Itoa(index+1), resource.Resource().Attributes(), ""
+		if name, found := attributes.Get("service.name"); found {
+			service = name.AsString()
+			attributes.Remove("service.name")
+		}
+		result.Processes[processID] = processV1{cmp.Or(service, block.UnknownService), appendTags([]tagV1{}, attributes)}
+		scope := resource.ScopeSpans().At(0)
+		for _, span := range scope.Spans().All() {
+			result.Spans = append(result.Spans, convertSpan(span, scope.Scope(), processID))
+		}
+	}
+	slices.SortStableFunc(result.Spans, func(a, b spanV1) int { return cmp.Compare(a.StartMicros, b.StartMicros) })
+	if len(result.Spans) > 0 {
+		result.Spans[0].Warnings = result.Warnings // User interfaces show only the warnings of spans.
+	}
+	return result, err
+}
+
+// convertSpan follows OpenTelemetry's mapping to Jaeger.
+func convertSpan(span ptrace.Span, scope pcommon.InstrumentationScope, processID string) spanV1 {
+	const nanosPerMicro, sampledFlag = 1000, 1
+	result := spanV1{
+		TraceID: span.TraceID().String(), SpanID: span.SpanID().String(), Flags: span.Flags() & sampledFlag, OperationName: span.Name(),
+		StartMicros: int64(span.StartTimestamp()) / nanosPerMicro, DurationMicros: max(0, int64(span.EndTimestamp()-span.StartTimestamp())) / nanosPerMicro,
+		References: []referenceV1{}, Tags: appendTags([]tagV1{}, span.Attributes()), Logs: []logV1{}, ProcessID: processID,
+	}
+	for _, field := range [][2]string{
+		{tagKind, formatKind(span.Kind())}, {tagStatusCode, formatStatusCode(span.Status().Code())}, {tagStatusMessage, span.Status().Message()},
+		{tagScopeName, scope.Name()}, {tagScopeVersion, scope.Version()}, {"w3c.tracestate", span.TraceState().AsRaw()},
+	} {
+		if field[1] != "" {
+			result.Tags = append(result.Tags, tagV1{field[0], "string", field[1]})
+		}
+	}
+	if span.Status().Code() == ptrace.StatusCodeError {
+		result.Tags = append(result.Tags, tagV1{tagError, "bool", true})
+	}
+	if !span.ParentSpanID().IsEmpty() {
+		result.References = append(result.References, referenceV1{"CHILD_OF", result.TraceID, span.ParentSpanID().String()})
+	}
+	for _, link := range span.Links().All() {
+		result.References = append(result.References, referenceV1{"FOLLOWS_FROM", link.TraceID().String(), link.SpanID().String()})
+	}
+	for _, event := range span.Events().All() {
+		fields := appendTags([]tagV1{{"event", "string", event.Name()}}, event.Attributes())
+		result.Logs = append(result.Logs, logV1{int64(event.Timestamp()) / nanosPerMicro, fields})
+	}
+	return result
+}
+
+// appendTags uses text for the numbers that JavaScript or JSON cannot represent.
+func appendTags(tags []tagV1, attributes pcommon.Map) []tagV1 {
+	for key, value := range attributes.All() {
+		tag := tagV1{key, "string", value.AsString()}
+		switch value.Type() {
+		case pcommon.ValueTypeBool:
+			tag.Type, tag.Value = "bool", value.Bool()
+		case pcommon.ValueTypeBytes:
+			tag.Type = "binary"
+		case pcommon.ValueTypeInt:
+			if tag.Type = "int64"; value.Int() >= -kernel.MaxSafeInteger && value.Int() <= kernel.MaxSafeInteger {
+				tag.Value = value.Int()
+			}
+		case pcommon.ValueTypeDouble:
+			if math.Abs(value.Double()) <= math.MaxFloat64 {
+				tag.Type, tag.Value = "float64", value.Double()
+			}
+		}
+		tags = append(tags, tag)
+	}
+	return tags
+}

@@ -1,0 +1,80 @@
+package jaegerapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/api/queryapi"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// warningsAttribute is the span attribute in which version 3 carries warnings.
+const warningsAttribute = "@jaeger@warnings"
+
+var searchParametersV3 = searchParameters{
+	service:     []string{"query.service_name", "query.serviceName"},
+	operation:   []string{"query.operation_name", "query.operationName"},
+	start:       []string{"query.start_time_min", "query.startTimeMin"},
+	end:         []string{"query.start_time_max", "query.startTimeMax"},
+	minDuration: []string{"query.duration_min", "query.durationMin"},
+	maxDuration: []string{"query.duration_max", "query.durationMax"},
+	limit:       []string{"query.search_depth", "query.searchDepth", "query.num_traces", "query.numTraces"},
+	tags:        []string{"query.attributes"},
+}
+
+func writeErrorV3(writer http.ResponseWriter, _ *http.Request, err error) {
+	writeError(writer, err, map[string]any{"error": map[string]any{"httpCode": api.GetHTTPStatus(err), "message": err.Error()}})
+}
+
+func (h *handler) serveServicesV3(read *queryapi.Read) ([]byte, error) {
+	services, err := h.listServices(read)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(map[string]any{"services": services})
+}
+
+func (h *handler) serveOperationsV3(read *queryapi.Read) ([]byte, error) {
+	operations, err := h.serveOperations(read)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(map[string]any{"operations": operations})
+}
+
+func (h *handler) serveTraceV3(read *queryapi.Read) ([]byte, error) {
+	return encodeTraces(h.findTraces(read, read.PathValue("id")))
+}
+
+func (h *handler) serveSearchV3(read *queryapi.Read) ([]byte, error) {
+	traces, err := h.searchTraces(read, &searchParametersV3)
+	if err == nil && len(traces) == 0 {
+		err = model.Errorf(model.CodeNotFound, "No traces found") // Clients recognize this text.
+	}
+	return encodeTraces(traces, err)
+}
+
+// encodeTraces returns the traces as OTLP JSON.
+func encodeTraces(traces []*trace, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	result := ptrace.NewTraces()
+	for _, current := range traces {
+		decoded, err := current.decodeSpans()
+		if err != nil {
+			return nil, err
+		}
+		for _, warning := range current.listWarnings() {
+			decoded.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0).Attributes().PutEmptySlice(warningsAttribute).AppendEmpty().SetStr(warning)
+		}
+		decoded.ResourceSpans().MoveAndAppendTo(result.ResourceSpans())
+	}
+	encoded, err := new(ptrace.JSONMarshaler).MarshalTraces(result)
+	return slices.Concat([]byte(`{"result":`), bytes.ToValidUTF8(encoded, []byte("\uFFFD")), []byte{'}'}), err
+}

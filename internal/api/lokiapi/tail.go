@@ -1,0 +1,138 @@
+package lokiapi
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/gorilla/websocket"
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/api/queryapi"
+	"github.com/epochstore/epochstore/internal/logql"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// A tail lists the newest lines in each new epoch and sends those that the previous listing lacked. Unlike a cursor
+// that moves with time, this also finds the lines of a source that lags behind the others.
+const (
+	tailInterval = 500 * time.Millisecond
+	// A line is sent if it is among the newest tailWindowLines, and at most tailWindow old, when it is first listed.
+	tailWindowLines = 2000
+	tailWindow      = 2 * time.Minute
+
+	maxTailCount     = 64 // Per node.
+	maxTailDuration  = time.Hour
+	tailWriteTimeout = 10 * time.Second
+)
+
+type tail struct {
+	engine  *logql.Engine
+	request logql.EntryRequest
+	// The previous listing: the number of lines with each hash, and the time of the newest.
+	counts      map[xxh3.Uint128]int
+	newestNanos int64
+}
+
+// listNewEntries returns the ascending entries that are new in the snapshot of read. If the window was too small to
+// reach those listed before, droppedNanos is the time before which entries can be missing.
+func (t *tail) listNewEntries(ctx context.Context, read *queryapi.Read) (added []logql.Entry, droppedNanos int64, err error) {
+	entries, err := t.engine.ListEntries(ctx, read.Snapshot, t.request)
+	if err != nil {
+		return nil, 0, err
+	}
+	counts := make(map[xxh3.Uint128]int, len(entries))
+	for _, entry := range slices.Backward(entries) {
+		hash := xxh3.Hash128(wire.Marshal(entry))
+		if counts[hash]++; counts[hash] > t.counts[hash] {
+			added = append(added, entry)
+		}
+	}
+	if len(entries) == tailWindowLines && entries[len(entries)-1].TimeNanos > t.newestNanos {
+		droppedNanos = entries[len(entries)-1].TimeNanos
+	}
+	if t.counts = counts; len(entries) > 0 {
+		t.newestNanos = entries[0].TimeNanos
+	}
+	t.request.Times.Start = max(t.request.Times.Start, read.NowNanos-int64(tailWindow))
+	return added, droppedNanos, nil
+}
+
+func (h *handler) serveTail(writer http.ResponseWriter, request *http.Request) error {
+	read, err := queryapi.NewRead(h.router, request)
+	if err != nil {
+		return err
+	}
+	t := &tail{engine: h.engine, request: logql.EntryRequest{
+		Query: read.GetRequired("query"), Limit: tailWindowLines, IsBackward: true,
+		Times: model.TimeRange{Start: read.ParseTime("start", read.NowNanos-int64(defaultQueryRange)), End: math.MaxInt64},
+	}}
+	limit := read.ParseLimit("limit", defaultLimit, math.MaxInt32)
+	if read.Err != nil {
+		return read.Err
+	}
+	select {
+	case h.tailSlots <- struct{}{}:
+		defer func() { <-h.tailSlots }()
+	default:
+		return model.Errorf(model.CodeRateLimited, "this node already serves tail_count=%d tails", maxTailCount)
+	}
+	entries, _, err := t.listNewEntries(request.Context(), read) // Before the upgrade, so that an invalid query gets a 400.
+	if err != nil {
+		return err
+	}
+	// The Upgrader refuses a page of another origin, and answers every failed request itself.
+	if connection, err := new(websocket.Upgrader).Upgrade(writer, request, nil); err == nil {
+		defer connection.Close()
+		message := websocket.FormatCloseMessage(websocket.CloseNormalClosure, "")
+		if err := h.runTail(connection, t, read, entries[max(0, len(entries)-limit):]); err != nil {
+			const maxReasonBytes = 120
+			reason := err.Error()
+			message = websocket.FormatCloseMessage(websocket.CloseInternalServerErr, strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""))
+		}
+		_ = connection.WriteControl(websocket.CloseMessage, message, time.Now().Add(tailWriteTimeout)) // The client can be gone.
+	}
+	return nil
+}
+
+func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Read, entries []logql.Entry) error {
+	ctx, cancel := context.WithTimeout(read.Context(), maxTailDuration)
+	defer cancel()
+	go func() { // Reading answers pings and notices the end of the connection.
+		defer cancel()
+		for err := error(nil); err == nil; {
+			_, _, err = connection.NextReader()
+		}
+	}()
+	request, ticker := read.Request, time.NewTicker(tailInterval)
+	defer ticker.Stop()
+	for droppedNanos := int64(0); ; {
+		if len(entries) > 0 {
+			message := appendStreams([]byte{'{'}, "streams", entries, isCategorized(request))
+			if droppedNanos != 0 {
+				message = append(message, `,"dropped_entries":[{"labels":{},"timestamp":"`+strconv.FormatInt(droppedNanos, 10)+`"}]`...)
+			}
+			_ = connection.SetWriteDeadline(time.Now().Add(tailWriteTimeout)) // It always returns nil.
+			if err := connection.WriteMessage(websocket.TextMessage, append(message, '}')); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		read, err := queryapi.NewRead(h.router, request)
+		if entries = nil; err == nil {
+			entries, droppedNanos, err = t.listNewEntries(ctx, read)
+		}
+		if err != nil && !model.AsError(err).IsRetryable() {
+			return err
+		}
+	}
+}

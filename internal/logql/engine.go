@@ -1,0 +1,193 @@
+// Package logql evaluates LogQL on the query engine. docs/loki.md describes the data model and the supported language.
+//
+// Stream selectors, pipelines and range aggregations run on the nodes that hold the data. Only the first lines of each
+// block, or its partial aggregates, reach the coordinator.
+//
+// Invariant: a result depends only on the query and the rows of the snapshot.
+package logql
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/logql/syntax"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/promquery"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// selectorName includes the version of task and of the partial results.
+const selectorName = "logql.v1"
+
+// Engine evaluates LogQL. It is safe for concurrent use.
+type Engine struct {
+	queries *query.Engine
+	promQL  *promquery.Engine
+}
+
+// NewEngine returns an Engine, and lets queries execute the LogQL tasks of any node.
+func NewEngine(queries *query.Engine, promQL *promquery.Engine) *Engine {
+	queries.RegisterSelector(selectorName, compileTask)
+	return &Engine{queries, promQL}
+}
+
+// task is what the nodes that hold the data compute from the rows of each block: entries, samples, or else streams.
+type task struct {
+	Text    string // A log query, or a range aggregation if Samples is set.
+	Entries *entryTask
+	Samples *sampleTask
+}
+
+// program is a parsed task.
+type program struct {
+	task
+	log         *syntax.LogQuery
+	aggregation *syntax.RangeAggregation
+}
+
+func parseTask(work task) (p *program, err error) {
+	p = &program{task: work}
+	if work.Samples != nil {
+		if p.aggregation, err = syntax.ParseRangeAggregation(work.Text); err != nil {
+			return nil, err
+		}
+		p.log = &p.aggregation.Log
+		return p, nil
+	}
+	parsed, err := syntax.Parse(work.Text)
+	if err != nil {
+		return nil, err
+	}
+	if p.log = parsed.Log; p.log == nil {
+		return nil, model.Errorf(model.CodeInvalidArgument, "query=%.200q is a metric query, but this endpoint needs a log query", work.Text)
+	}
+	return p, nil
+}
+
+// newPipeline returns a pipeline for one goroutine.
+func (p *program) newPipeline() (*pipeline, error) {
+	compiled, err := compilePipeline(p.log)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.Entries != nil:
+		compiled.demand = demand{needsText: true, needsStream: true, needsMetadata: true, needsParsed: true}
+	case p.Samples != nil:
+		p.addSampleDemand(&compiled.demand)
+	default:
+		compiled.demand = demand{}
+	}
+	return compiled, nil
+}
+
+func matchStream(matchers []*labels.Matcher, stream []Label) bool {
+	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(getLabel(stream, matcher.Name)) })
+}
+
+func compileTask(argument []byte) (query.Selector, error) {
+	var work task
+	if err := wire.Unmarshal(argument, &work); err != nil {
+		return query.Selector{}, err
+	}
+	p, err := parseTask(work)
+	if err != nil {
+		return query.Selector{}, err
+	}
+	return query.Selector{
+		MatchOrigin: func(origin []byte) bool { return matchStream(p.log.Matchers, streamLabels.Get(origin)) },
+		Reduce: func(source *block.Block) ([]byte, error) {
+			compiled, err := p.newPipeline()
+			switch {
+			case err != nil:
+				return nil, err
+			case p.Entries != nil:
+				return p.Entries.selectEntries(compiled, source), nil
+			case p.Samples != nil:
+				return p.aggregateSamples(compiled, source)
+			default:
+				return encodeStreams(source), nil
+			}
+		},
+	}, nil
+}
+
+// buildScan returns the scan that executes a task, and whether its pipeline can drop a scanned row.
+func (p *program) buildScan(times model.TimeRange) (request query.ScanRequest, dropsLines bool, err error) {
+	compiled, err := p.newPipeline()
+	if err != nil {
+		return request, false, err
+	}
+	return query.ScanRequest{
+		Signal: model.Logs, Times: times, Filter: compiled.filters, Columns: compiled.demand.listColumns(),
+		Selector: selectorName, SelectorArgument: wire.Marshal(p.task),
+	}, compiled.dropsLines, nil
+}
+
+func appendLabelSet(buffer []byte, set []Label) []byte {
+	for _, label := range set {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, label.Name), label.Value)
+	}
+	return buffer
+}
+
+func parseLabelSet(encoded string) []Label {
+	var set []Label
+	for reader := wire.NewReader([]byte(encoded)); len(reader.Remaining()) > 0; {
+		set = append(set, Label{Name: reader.ReadString(), Value: reader.ReadString()})
+	}
+	return set
+}
+
+func encodeStreams(source *block.Block) []byte {
+	var partial, set []byte
+	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
+	for row := range source.RowCount {
+		set = appendLabelSet(set[:0], streamLabels.Get(origins.GetBytes(row)))
+		partial = wire.AppendBytes(partial, set)
+	}
+	return partial
+}
+
+// ListStreams returns the sorted label sets of the streams that match any of selectors and have a line in times.
+func (e *Engine) ListStreams(ctx context.Context, snapshot catalog.Snapshot, selectors []string, times model.TimeRange) ([][]Label, error) {
+	const maxStreamBytes = 128 << 20
+	encodedSets, sizeBytes := map[string]bool{}, 0
+	for _, selector := range selectors {
+		p, err := parseTask(task{Text: selector})
+		if err != nil {
+			return nil, err
+		}
+		p.log.Stages = nil
+		request, _, err := p.buildScan(times)
+		if err != nil {
+			return nil, err
+		}
+		request.Distinct = true
+		err = e.queries.ScanReduced(ctx, snapshot, request, func(partial []byte) error {
+			reader := wire.NewReader(partial)
+			for len(reader.Remaining()) > 0 {
+				if set := reader.ReadBytes(); !encodedSets[string(set)] {
+					encodedSets[string(set)], sizeBytes = true, sizeBytes+len(set)
+				}
+			}
+			if sizeBytes > maxStreamBytes {
+				return model.Errorf(model.CodeInvalidArgument, "the labels of the streams exceed %d bytes: narrow the selector or the time range", maxStreamBytes)
+			}
+			return reader.Err()
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	streams := make([][]Label, 0, len(encodedSets))
+	for encoded := range encodedSets {
+		streams = append(streams, parseLabelSet(encoded))
+	}
+	slices.SortFunc(streams, CompareLabelSets)
+	return streams, nil
+}

@@ -1,0 +1,138 @@
+package logql
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	minBatchRows   = 2048 // For a pipeline that drops lines.
+	maxResultBytes = 256 << 20
+)
+
+// Entry is a line of the result of a log query.
+type Entry struct {
+	_         struct{} `cbor:",toarray"`
+	TimeNanos int64
+	Line      string
+	Labels    []Label // Sorted by name.
+
+	// Source and Ordinal keep lines with equal times in the order in which they were sent.
+	Source  string
+	Ordinal int64
+}
+
+// CompareEntries is a total order that starts with time.
+func CompareEntries(a, b Entry) int {
+	if a.TimeNanos != b.TimeNanos {
+		return cmp.Compare(a.TimeNanos, b.TimeNanos)
+	}
+	return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Ordinal, b.Ordinal), cmp.Compare(a.Line, b.Line), CompareLabelSets(a.Labels, b.Labels),
+		slices.CompareFunc(a.Labels, b.Labels, func(x, y Label) int { return cmp.Compare(x.Category, y.Category) }))
+}
+
+// entryTask selects the first Limit entries.
+type entryTask struct {
+	Limit      int
+	IsBackward bool
+}
+
+// entryPartial is the result of an entryTask for one block.
+type entryPartial struct {
+	Entries []Entry
+	Rows    query.ScannedRows
+}
+
+func (t *entryTask) orient(order int) int {
+	if t.IsBackward {
+		return -order
+	}
+	return order
+}
+
+func (t *entryTask) keepFirst(entries []Entry) []Entry {
+	slices.SortFunc(entries, func(a, b Entry) int { return t.orient(CompareEntries(a, b)) })
+	return slices.Delete(entries, min(len(entries), t.Limit), len(entries))
+}
+
+func (t *entryTask) selectEntries(compiled *pipeline, source *block.Block) []byte {
+	times, ordinals := source.GetTimes(), source.FindColumn(block.ColumnOrdinal, block.Int)
+	rows := slices.Clone(block.GetRowSequence(source.RowCount))
+	slices.SortFunc(rows, func(a, b uint32) int { return t.orient(cmp.Compare(times[a], times[b])) })
+	reader := newLineReader(source, &compiled.demand)
+	var entries []Entry
+	for _, row := range rows {
+		if len(entries) >= t.Limit && times[row] != entries[len(entries)-1].TimeNanos {
+			break
+		}
+		if current := reader.readLine(int(row)); compiled.process(current) {
+			entries = append(entries, Entry{
+				TimeNanos: current.timeNanos, Line: current.text, Labels: slices.SortedFunc(slices.Values(current.labels), compareLabels),
+				Source: source.GetOrigin(int(row)).Source, Ordinal: ordinals.GetRowInt(int(row)),
+			})
+		}
+	}
+	return wire.Marshal(entryPartial{t.keepFirst(entries), query.DescribeRows(times)})
+}
+
+// EntryRequest is a log query.
+type EntryRequest struct {
+	Query      string
+	Times      model.TimeRange
+	Limit      int // Positive.
+	IsBackward bool
+}
+
+// ListEntries returns the oldest entries of a log query in ascending order, or the newest in descending order.
+func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, request EntryRequest) ([]Entry, error) {
+	selection := &entryTask{Limit: request.Limit, IsBackward: request.IsBackward}
+	p, err := parseTask(task{Text: request.Query, Entries: selection})
+	if err != nil {
+		return nil, err
+	}
+	scan, dropsLines, err := p.buildScan(request.Times)
+	if err != nil {
+		return nil, err
+	}
+	if scan.Limit, scan.Descending = request.Limit, request.IsBackward; dropsLines {
+		scan.Limit = max(minBatchRows, 2*request.Limit)
+	}
+	var entries []Entry
+	addedBytes := 0
+	err = e.queries.ScanInBatches(ctx, snapshot, scan, func(encoded []byte) (query.ScannedRows, error) {
+		var partial entryPartial
+		err := wire.Unmarshal(encoded, &partial)
+		entries, addedBytes = append(entries, partial.Entries...), addedBytes+len(encoded)
+		if err == nil && (len(entries) >= 2*request.Limit || addedBytes >= maxResultBytes) {
+			entries, addedBytes = selection.keepFirst(entries), 0
+			err = checkResultSize(entries)
+		}
+		return partial.Rows, err
+	}, func() bool { return len(entries) >= request.Limit })
+	if err != nil {
+		return nil, err
+	}
+	entries = selection.keepFirst(entries)
+	return entries, checkResultSize(entries)
+}
+
+func checkResultSize(entries []Entry) error {
+	sizeBytes := 0
+	for _, entry := range entries {
+		sizeBytes += len(entry.Line)
+		for _, label := range entry.Labels {
+			sizeBytes += len(label.Name) + len(label.Value)
+		}
+	}
+	if sizeBytes > maxResultBytes {
+		return model.Errorf(model.CodeInvalidArgument, "the lines have size_bytes=%d; the limit is %d: lower the limit parameter", sizeBytes, maxResultBytes)
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package logql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
+
+// demand is the part of each line that a query reads.
+type demand struct {
+	needsText bool
+	// names has the labels that the query mentions.
+	names map[string]bool
+	// The other labels that it needs, by category.
+	needsStream, needsMetadata, needsParsed bool
+}
+
+func (d *demand) isNamed(name string) bool { return d.names[name] }
+
+// addNames also adds the labels that get those names through a collision.
+func (d *demand) addNames(names ...string) {
+	for _, name := range names {
+		for d.names[name] = true; strings.HasSuffix(name, collisionSuffix); d.names[name] = true {
+			name = strings.TrimSuffix(name, collisionSuffix)
+		}
+	}
+}
+
+// listColumns returns the column patterns of a scan.
+func (d *demand) listColumns() []string {
+	if d.needsMetadata {
+		return nil
+	}
+	columns := []string{}
+	if d.needsText {
+		columns = append(columns, block.ColumnBody)
+	}
+	for _, field := range recordFields {
+		if d.isNamed(field.name) {
+			columns = append(columns, field.columns...)
+		}
+	}
+	for name := range d.names {
+		// Any character of a key can have become an underscore.
+		if prefix, _, _ := strings.Cut(name, "_"); name != labelError && name != labelErrorDetails {
+			columns = append(columns, block.AttributePrefix+prefix+"*")
+		}
+	}
+	slices.Sort(columns)
+	return slices.Compact(columns)
+}
+
+// line is the state of one record in a pipeline.
+type line struct {
+	timeNanos int64
+	text      string
+	labels    []Label // Not sorted. It lacks those that the query does not need.
+	value     float64 // Set by unwrap.
+
+	stream []Label
+	demand *demand
+}
+
+func (l *line) getLabel(name string) string { return getLabel(l.labels, name) }
+
+func (l *line) setLabel(name, value string, category Category) {
+	label := Label{Name: name, Value: value, Category: category}
+	if index := findLabel(l.labels, name); index >= 0 {
+		l.labels[index] = label
+	} else {
+		l.labels = append(l.labels, label)
+	}
+}
+
+func (l *line) deleteLabel(name string) {
+	if index := findLabel(l.labels, name); index >= 0 {
+		l.labels = slices.Delete(l.labels, index, index+1)
+	}
+}
+
+// extractLabel sets a label that a parser found.
+func (l *line) extractLabel(name, value string) {
+	if l.demand.needsParsed || l.demand.isNamed(name) {
+		if findLabel(l.stream, name) >= 0 {
+			name += collisionSuffix
+		}
+		l.setLabel(name, value, CategoryParsed)
+	}
+}
+
+// setError keeps the first error of a line.
+func (l *line) setError(kind, details string) {
+	if l.getLabel(labelError) == "" {
+		l.setLabel(labelError, kind, CategoryParsed)
+		l.setLabel(labelErrorDetails, details, CategoryParsed)
+	}
+}
+
+type boundField struct {
+	name     string
+	getValue func(row int) string
+}
+
+type attributeColumn struct {
+	name string
+	*block.Column
+}
+
+// lineReader converts the rows of one block to lines.
+type lineReader struct {
+	line
+	source     *block.Block
+	times      []int64
+	origins    *block.Column
+	fields     []boundField
+	attributes []attributeColumn
+
+	originCode   int
+	neededStream []Label
+}
+
+func newLineReader(source *block.Block, needed *demand) *lineReader {
+	r := &lineReader{
+		line: line{demand: needed}, source: source, times: source.GetTimes(),
+		origins: source.FindColumn(block.ColumnOrigin, block.Bytes), originCode: -1,
+	}
+	for _, field := range recordFields {
+		if needed.needsMetadata || needed.isNamed(field.name) {
+			r.fields = append(r.fields, boundField{field.name, field.bind(source)})
+		}
+	}
+	columns := source.GetAttributeColumns()
+	for index := range columns {
+		name := normalizeName(strings.TrimPrefix(columns[index].Name, block.AttributePrefix))
+		if needed.needsMetadata || needed.isNamed(name) || columns[index].Type == block.Nested {
+			r.attributes = append(r.attributes, attributeColumn{name, &columns[index]})
+		}
+	}
+	return r
+}
+
+// readLine returns a line that is valid until the next call.
+func (r *lineReader) readLine(row int) *line {
+	if code := r.origins.Codes[row]; int(code) != r.originCode {
+		r.originCode, r.stream = int(code), streamLabels.Get(r.origins.Dictionary.Get(code))
+		r.neededStream = slices.DeleteFunc(append(r.neededStream[:0], r.stream...), func(label Label) bool {
+			return !r.demand.needsStream && !r.demand.isNamed(label.Name)
+		})
+	}
+	r.timeNanos, r.labels = r.times[row], append(r.labels[:0], r.neededStream...)
+	if r.demand.needsText {
+		body, found := r.source.FindValue(block.ColumnBody, row)
+		if r.text = ""; found {
+			r.text = body.String()
+		}
+	}
+	for _, field := range r.fields {
+		if value := field.getValue(row); value != "" {
+			r.labels = append(r.labels, Label{Name: field.name, Value: value, Category: CategoryMetadata})
+		}
+	}
+	for _, column := range r.attributes {
+		if valueIndex, found := column.FindValueIndex(row); found {
+			visitAttribute(column.name, column.GetValue(valueIndex), r.addAttribute)
+		}
+	}
+	return &r.line
+}
+
+func (r *lineReader) addAttribute(name, value string) {
+	if !r.demand.needsMetadata && !r.demand.isNamed(name) {
+		return
+	}
+	if isRecordField(name) || name == labelError || findLabel(r.stream, name) >= 0 {
+		name += collisionSuffix
+	}
+	if findLabel(r.labels, name) < 0 {
+		r.labels = append(r.labels, Label{Name: name, Value: value, Category: CategoryMetadata})
+	}
+}

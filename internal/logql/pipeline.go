@@ -1,0 +1,279 @@
+package logql
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/internal/logql/syntax"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+// stage changes a line, and reports whether it is kept.
+type stage func(*line) bool
+
+// pipeline is a compiled log query. It is not safe for concurrent use.
+type pipeline struct {
+	// filters are what the query engine evaluates, with its indexes and without rebuilding bodies. stages is the rest.
+	filters []query.Filter
+	stages  []stage
+	demand  demand
+	// dropsLines reports whether any of stages is a filter.
+	dropsLines bool
+}
+
+func compilePipeline(source *syntax.LogQuery) (*pipeline, error) {
+	p := &pipeline{demand: demand{names: map[string]bool{}}}
+	for _, matcher := range source.Matchers {
+		if values := listAcceptedValues(matcher); matcher.Name == labelService && len(values) > 0 {
+			p.filters = append(p.filters, query.Filter{Field: kernel.FieldService, Op: query.OpIn, Value: values})
+		}
+	}
+	hasStoredText, hasStoredLabels := true, true
+	for _, parsed := range source.Stages {
+		switch typed := parsed.(type) {
+		case *syntax.LineFilter:
+			if err := p.addLineFilter(typed, hasStoredText); err != nil {
+				return nil, err
+			}
+			continue
+		case *syntax.LabelFilter:
+			p.addLabelFilter(typed, hasStoredLabels)
+			continue
+		case *syntax.LineFormat, *syntax.Decolorize, *syntax.Unpack:
+			hasStoredText = false
+		}
+		compiled, err := p.compileTransformation(parsed)
+		if err != nil {
+			return nil, err
+		}
+		p.stages, hasStoredLabels = append(p.stages, compiled), false
+	}
+	return p, nil
+}
+
+func (p *pipeline) process(l *line) bool {
+	for _, current := range p.stages {
+		if !current(l) {
+			return false
+		}
+	}
+	return true
+}
+
+// listAcceptedValues returns the values that matcher accepts, if they are few and not empty.
+func listAcceptedValues(matcher *labels.Matcher) []string {
+	var values []string
+	switch matcher.Type {
+	case labels.MatchEqual:
+		values = []string{matcher.Value}
+	case labels.MatchRegexp:
+		values = slices.Sorted(slices.Values(matcher.SetMatches()))
+	}
+	if slices.Contains(values, "") {
+		return nil
+	}
+	return values
+}
+
+// formatLineRegexp returns one regular expression for the alternatives of filter.
+func formatLineRegexp(filter *syntax.LineFilter) (string, error) {
+	alternatives := slices.Clone(filter.Values)
+	for index, value := range alternatives {
+		switch filter.Kind {
+		case syntax.LineContains:
+			value = regexp.QuoteMeta(value)
+		case syntax.LinePattern:
+			parsed, err := parsePattern(value)
+			if err != nil {
+				return "", err
+			}
+			value = parsed.formatRegexp()
+		}
+		alternatives[index] = value
+	}
+	if len(alternatives) == 1 {
+		return alternatives[0], nil
+	}
+	return "(?:" + strings.Join(alternatives, ")|(?:") + ")", nil
+}
+
+func (p *pipeline) addLineFilter(filter *syntax.LineFilter, hasStoredText bool) error {
+	source, err := formatLineRegexp(filter)
+	if err != nil {
+		return err
+	}
+	isMatch := func(text string) bool {
+		return slices.ContainsFunc(filter.Values, func(value string) bool { return strings.Contains(text, value) })
+	}
+	if filter.Kind != syntax.LineContains {
+		expression, err := regexp.Compile(source)
+		if err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "line filter: %v", err)
+		}
+		isMatch = expression.MatchString
+	}
+	// The query engine never matches an absent body, which is an empty line here.
+	canPushDown := hasStoredText && !filter.IsNegated && !isMatch("")
+	switch {
+	case !filter.IsNegated && filter.Kind != syntax.LinePattern && slices.Contains(filter.Values, ""): // Grafana's default.
+	case canPushDown && filter.Kind == syntax.LineContains && len(filter.Values) == 1:
+		p.filters = append(p.filters, query.Filter{Field: kernel.FieldBody, Op: query.OpContains, Value: filter.Values[0]})
+	case canPushDown && utf8.ValidString(source):
+		p.filters = append(p.filters, query.Filter{Field: kernel.FieldBody, Op: query.OpRegex, Value: source})
+	default:
+		p.stages = append(p.stages, func(l *line) bool { return isMatch(l.text) != filter.IsNegated })
+		p.dropsLines, p.demand.needsText = true, true
+	}
+	return nil
+}
+
+func (p *pipeline) addLabelFilter(filter *syntax.LabelFilter, hasStoredLabels bool) {
+	if matcher := filter.Matcher; hasStoredLabels && matcher != nil && matcher.Name == labelTraceID {
+		if values := listAcceptedValues(matcher); len(values) > 0 { // The stage remains, because the filter ignores case.
+			p.filters = append(p.filters, query.Filter{Field: kernel.FieldTraceID, Op: query.OpIn, Value: values})
+		}
+	}
+	p.stages, p.dropsLines = append(p.stages, p.compileLabelFilter(filter)), true
+}
+
+var comparisons = map[string]func(a, b float64) bool{
+	"=": func(a, b float64) bool { return a == b }, "==": func(a, b float64) bool { return a == b },
+	"!=": func(a, b float64) bool { return a != b }, "<": func(a, b float64) bool { return a < b },
+	"<=": func(a, b float64) bool { return a <= b }, ">": func(a, b float64) bool { return a > b },
+	">=": func(a, b float64) bool { return a >= b },
+}
+
+func (p *pipeline) compileLabelFilter(filter *syntax.LabelFilter) stage {
+	if matcher := filter.Matcher; matcher != nil {
+		p.demand.addNames(matcher.Name)
+		return func(l *line) bool { return matcher.Matches(l.getLabel(matcher.Name)) }
+	}
+	if compare := comparisons[filter.Operator]; compare != nil {
+		p.demand.addNames(filter.Name)
+		return func(l *line) bool {
+			number, isPresent, isValid := parseLabel(l, filter.Name, filter.Unit, "LabelFilterErr")
+			return isPresent && (!isValid || compare(number, filter.Number))
+		}
+	}
+	operands, decisiveResult := make([]stage, len(filter.Operands)), filter.Operator == "or"
+	for index, operand := range filter.Operands {
+		operands[index] = p.compileLabelFilter(operand)
+	}
+	return func(l *line) bool {
+		return slices.ContainsFunc(operands, func(operand stage) bool { return operand(l) == decisiveResult }) == decisiveResult
+	}
+}
+
+// parseLabel sets an error of errorKind if the label is present but not a number in unit.
+func parseLabel(l *line, name string, unit syntax.Unit, errorKind string) (number float64, isPresent, isValid bool) {
+	text := l.getLabel(name)
+	if text == "" {
+		return 0, false, false
+	}
+	number, err := unit.Parse(text)
+	if err != nil {
+		l.setError(errorKind, fmt.Sprintf("label %s=%.100q is not a %s", name, text, [...]string{"number", "duration", "size"}[unit]))
+		return 0, true, false
+	}
+	return number, true, true
+}
+
+var colorPattern = regexp.MustCompile("\x1b\\[[0-9;]*[a-zA-Z]")
+
+// compileTransformation compiles a stage that is not a filter.
+func (p *pipeline) compileTransformation(parsed syntax.Stage) (stage, error) {
+	switch typed := parsed.(type) {
+	case *syntax.LineFormat:
+		compiled, err := compileTemplate(typed.Template, &p.demand)
+		return func(l *line) bool {
+			if text, isValid := compiled.render(l); isValid {
+				l.text = text
+			}
+			return true
+		}, err
+	case *syntax.LabelFormat:
+		return p.compileLabelFormat(typed)
+	case *syntax.LabelSelection:
+		return p.compileLabelSelection(typed), nil
+	case *syntax.Unwrap:
+		p.demand.addNames(typed.Name)
+		return func(l *line) (isPresent bool) {
+			l.value, isPresent, _ = parseLabel(l, typed.Name, typed.Unit, "SampleExtractionErr")
+			return isPresent
+		}, nil
+	default:
+		p.demand.needsText = true
+		return compileParser(parsed)
+	}
+}
+
+func compileParser(parsed syntax.Stage) (stage, error) {
+	switch typed := parsed.(type) {
+	case *syntax.JSONParser:
+		return compileJSONParser(typed)
+	case *syntax.LogfmtParser:
+		return compileLogfmtParser(typed), nil
+	case *syntax.RegexpParser:
+		return compileRegexpParser(typed.Expression), nil
+	case *syntax.PatternParser:
+		compiled, err := parsePattern(typed.Pattern)
+		return compiled.extractCaptures, err
+	case *syntax.Unpack:
+		return withObject(unpackLine), nil
+	default:
+		return func(l *line) bool {
+			l.text = colorPattern.ReplaceAllLiteralString(l.text, "")
+			return true
+		}, nil
+	}
+}
+
+func (p *pipeline) compileLabelFormat(format *syntax.LabelFormat) (stage, error) {
+	templates := make([]*lineTemplate, len(format.Assignments))
+	for index, assignment := range format.Assignments {
+		var err error
+		if assignment.IsName {
+			p.demand.addNames(assignment.Value)
+		} else if templates[index], err = compileTemplate(assignment.Value, &p.demand); err != nil {
+			return nil, err
+		}
+	}
+	return func(l *line) bool {
+		for index, assignment := range format.Assignments {
+			if !assignment.IsName {
+				if value, isValid := templates[index].render(l); isValid {
+					l.setLabel(assignment.Name, value, CategoryParsed)
+				}
+			} else if value := l.getLabel(assignment.Value); value != "" {
+				l.deleteLabel(assignment.Value)
+				l.setLabel(assignment.Name, value, CategoryParsed)
+			}
+		}
+		return true
+	}, nil
+}
+
+func (p *pipeline) compileLabelSelection(selection *syntax.LabelSelection) stage {
+	for _, matcher := range selection.Matchers {
+		p.demand.addNames(matcher.Name)
+	}
+	return func(l *line) bool {
+		l.labels = slices.DeleteFunc(l.labels, func(label Label) bool {
+			isListed := slices.ContainsFunc(selection.Matchers, func(matcher *labels.Matcher) bool {
+				return matcher.Name == label.Name && matcher.Matches(label.Value)
+			})
+			if selection.IsKeep {
+				return !isListed && label.Name != labelError && label.Name != labelErrorDetails
+			}
+			return isListed
+		})
+		return true
+	}
+}

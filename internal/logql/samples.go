@@ -1,0 +1,206 @@
+package logql
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/logql/syntax"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	maxTableBytes = 256 << 20
+	maxPointCount = 10_000_000
+)
+
+// Steps is the evaluation times of a metric query: Count times from StartNanos, IntervalNanos apart.
+type Steps struct {
+	StartNanos    int64
+	IntervalNanos int64 // Positive.
+	Count         int
+}
+
+// GetTime returns the time of a step.
+func (s Steps) GetTime(step int64) int64 { return s.StartNanos + step*s.IntervalNanos }
+
+// sampleTask aggregates lines by series and stepRange.
+type sampleTask struct {
+	Steps    Steps            // Shifted by the offset.
+	Grouping *syntax.Grouping // Nil keeps all labels.
+}
+
+// stepRange is the steps [first, last] whose windows contain a line. A window is (time - range, time].
+type stepRange struct{ first, last int64 }
+
+func (p *program) findSteps(timeNanos int64) stepRange {
+	steps := &p.Samples.Steps
+	findStep := func(timeNanos int64) int64 { // The first step at or after timeNanos.
+		return model.FloorTime(timeNanos-steps.StartNanos+steps.IntervalNanos-1, steps.IntervalNanos) / steps.IntervalNanos
+	}
+	return stepRange{max(0, findStep(timeNanos)), min(int64(steps.Count), findStep(timeNanos+int64(p.aggregation.Range))) - 1}
+}
+
+func (p *program) addSampleDemand(needed *demand) {
+	needed.needsText = needed.needsText || strings.HasPrefix(p.aggregation.Function, "bytes_")
+	if grouping := p.Samples.Grouping; grouping != nil && !grouping.IsWithout {
+		needed.addNames(grouping.Names...)
+	} else {
+		needed.needsStream, needed.needsParsed = true, true
+		needed.addNames(labelLevel)
+	}
+}
+
+// table holds accumulators by encoded label set and stepRange.
+type table struct {
+	reduction reduction
+	series    map[string]map[stepRange]*accumulator
+	sizeBytes int64
+}
+
+func newTable(aggregation *syntax.RangeAggregation) *table {
+	return &table{reduction: getReduction(aggregation), series: map[string]map[stepRange]*accumulator{}}
+}
+
+func (t *table) getAccumulator(labelSet []byte, steps stepRange) *accumulator {
+	const seriesOverheadBytes, accumulatorBytes = 300, 200
+	accumulators := t.series[string(labelSet)]
+	if accumulators == nil {
+		accumulators = map[stepRange]*accumulator{}
+		t.series[string(labelSet)], t.sizeBytes = accumulators, t.sizeBytes+int64(len(labelSet))+seriesOverheadBytes
+	}
+	found := accumulators[steps]
+	if found == nil {
+		found = &accumulator{}
+		accumulators[steps], t.sizeBytes = found, t.sizeBytes+accumulatorBytes
+	}
+	return found
+}
+
+func (t *table) mergePartial(partial []byte) error {
+	reader := wire.NewReader(partial)
+	for len(reader.Remaining()) > 0 {
+		labelSet := reader.ReadBytes()
+		for range reader.ReadCount() {
+			merged := t.getAccumulator(labelSet, stepRange{reader.ReadVarint(), reader.ReadVarint()})
+			t.sizeBytes -= merged.histogram.GetSizeBytes()
+			merged.mergeEncoded(&t.reduction, &reader)
+			t.sizeBytes += merged.histogram.GetSizeBytes()
+		}
+	}
+	if t.sizeBytes > maxTableBytes {
+		return model.Errorf(model.CodeInvalidArgument,
+			"the query has more than %d series, whose steps exceed %d bytes: aggregate with sum by (...) or raise the step", len(t.series)-1, maxTableBytes)
+	}
+	return reader.Err()
+}
+
+// selectSeriesLabels removes the labels that do not identify the series of l, and sorts the others.
+func (p *program) selectSeriesLabels(l *line, unwrapped string) []Label {
+	grouping := p.Samples.Grouping
+	set := slices.DeleteFunc(l.labels, func(label Label) bool {
+		return label.Value == "" || label.Name == unwrapped || grouping != nil && slices.Contains(grouping.Names, label.Name) == grouping.IsWithout
+	})
+	slices.SortFunc(set, compareLabels)
+	return set
+}
+
+func (p *program) aggregateSamples(compiled *pipeline, source *block.Block) ([]byte, error) {
+	var unwrapped string
+	for _, parsed := range p.log.Stages {
+		if unwrap, isUnwrap := parsed.(*syntax.Unwrap); isUnwrap {
+			unwrapped = unwrap.Name
+		}
+	}
+	t, reader := newTable(p.aggregation), newLineReader(source, &compiled.demand)
+	var labelSet []byte
+	for row, timeNanos := range source.GetTimes() {
+		steps := p.findSteps(timeNanos)
+		if steps.first > steps.last {
+			continue
+		}
+		current := reader.readLine(row)
+		if !compiled.process(current) {
+			continue
+		}
+		if kind := current.getLabel(labelError); kind != "" {
+			return nil, model.Errorf(model.CodeInvalidArgument, `pipeline error=%s for a line of service=%s: %s. Add | __error__="" to skip such lines`,
+				kind, getLabel(current.stream, labelService), current.getLabel(labelErrorDetails))
+		}
+		if unwrapped == "" {
+			current.value = float64(len(current.text))
+		}
+		labelSet = appendLabelSet(labelSet[:0], p.selectSeriesLabels(current, unwrapped))
+		t.getAccumulator(labelSet, steps).add(&t.reduction, sample{timeNanos, current.value})
+	}
+	var partial []byte
+	for labelSet, accumulators := range t.series {
+		partial = binary.AppendUvarint(wire.AppendBytes(partial, labelSet), uint64(len(accumulators)))
+		for steps, accumulated := range accumulators {
+			partial = accumulated.appendEncoded(&t.reduction, binary.AppendVarint(binary.AppendVarint(partial, steps.first), steps.last))
+		}
+	}
+	return partial, nil
+}
+
+// evaluateRange returns the series of a range aggregation. The time of a point is the index of its step.
+func (e *Engine) evaluateRange(ctx context.Context, snapshot catalog.Snapshot, aggregation *syntax.RangeAggregation, work sampleTask) (promql.Matrix, error) {
+	work.Steps.StartNanos -= int64(aggregation.Offset)
+	p := &program{task: task{Text: aggregation.Text, Samples: &work}, log: &aggregation.Log, aggregation: aggregation}
+	request, _, err := p.buildScan(model.TimeRange{
+		Start: work.Steps.StartNanos - int64(aggregation.Range) + 1, End: work.Steps.GetTime(int64(work.Steps.Count-1)) + 1,
+	})
+	if err != nil {
+		return nil, err
+	}
+	t := newTable(aggregation)
+	if err := e.queries.ScanReduced(ctx, snapshot, request, t.mergePartial); err != nil {
+		return nil, err
+	}
+	var matrix promql.Matrix
+	pointCount := 0
+	for labelSet, accumulators := range t.series {
+		builder := labels.NewScratchBuilder(0)
+		for _, label := range parseLabelSet(labelSet) {
+			builder.Add(label.Name, label.Value)
+		}
+		points := t.computePoints(ctx, aggregation, accumulators)
+		if pointCount += len(points); pointCount > maxPointCount {
+			return nil, model.Errorf(model.CodeInvalidArgument, "the query has more than %d points: aggregate with sum by (...) or raise the step", maxPointCount)
+		}
+		matrix = append(matrix, promql.Series{Metric: builder.Labels(), Floats: points})
+	}
+	slices.SortFunc(matrix, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	return matrix, ctx.Err()
+}
+
+// computePoints merges the accumulators of each window. Both ends of their step ranges ascend with time.
+func (t *table) computePoints(ctx context.Context, aggregation *syntax.RangeAggregation, accumulators map[stepRange]*accumulator) []promql.FPoint {
+	ranges := slices.SortedFunc(maps.Keys(accumulators), func(a, b stepRange) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last)) })
+	ordered := make([]*accumulator, len(ranges))
+	for index, steps := range ranges {
+		ordered[index] = accumulators[steps]
+	}
+	var points []promql.FPoint
+	for step := int64(0); len(ranges) > 0 && ctx.Err() == nil; step++ {
+		step = max(step, ranges[0].first)
+		var window accumulator
+		for index := 0; index < len(ranges) && ranges[index].first <= step; index++ {
+			window.merge(&t.reduction, ordered[index])
+		}
+		points = append(points, promql.FPoint{T: step, F: window.getResult(&t.reduction, aggregation)})
+		for len(ranges) > 0 && ranges[0].last <= step {
+			ranges, ordered = ranges[1:], ordered[1:]
+		}
+	}
+	return points
+}
