@@ -106,6 +106,7 @@ type loopState struct {
 	appendedPosition wal.Position
 	tickCount        int
 	stalledTickCount int
+	schedulerProbe   *schedulerProbe
 	isCopyingForward bool
 	isShuttingDown   bool
 
@@ -117,6 +118,7 @@ func newLoopState() loopState {
 	return loopState{
 		stores: map[GroupID]*logStore{}, replicas: map[GroupID]*replica{}, lastAppliers: map[GroupID]*applier{},
 		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{}, deferralTimer: time.NewTimer(deferralDelay),
+		schedulerProbe: &schedulerProbe{},
 	}
 }
 
@@ -162,6 +164,15 @@ func (h *Host) runLoop() {
 
 func (h *Host) tick() {
 	h.sendAllDeferred(true)
+	for _, replica := range h.replicas {
+		if replica.leaderTerm != 0 {
+			replica.node.Tick() // It sends the heartbeats.
+			replica.markDirty()
+		}
+	}
+	if h.schedulerProbe.isDelayed() {
+		return
+	}
 	h.tickCount++
 	if h.logStatus.Durable < h.logStatus.End {
 		h.stalledTickCount++

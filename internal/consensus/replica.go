@@ -137,8 +137,6 @@ func (r *replica) tick() {
 		r.tickFollower()
 		return
 	}
-	r.markDirty()
-	r.node.Tick()
 	r.checkLeaderTimeouts()
 	r.tickLeader()
 }

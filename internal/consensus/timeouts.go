@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -19,7 +21,30 @@ const (
 	// timeoutGapFactor is the timeout as a multiple of the recent gaps between the envelopes of a peer.
 	timeoutGapFactor = 3
 	gapMemoryTicks   = 20 * electionTicks
+	// maxTicksPerSchedulerRound makes a timeout outlast the run queue waits of one heartbeat and its response.
+	maxTicksPerSchedulerRound = 3
 )
+
+// schedulerProbe measures the wait in the global run queue of Go. A timer wakes the loop ahead of that queue, while the
+// goroutines that read messages wait in it. Without the probe, a starved node would time out peers whose heartbeats are
+// already in its socket buffers.
+type schedulerProbe struct {
+	isQueued        atomic.Bool
+	queuedTickCount int
+}
+
+// isDelayed is called once per tick, and reports whether that tick must not count toward any timeout.
+func (p *schedulerProbe) isDelayed() bool {
+	if p.isQueued.CompareAndSwap(false, true) {
+		p.queuedTickCount = 0
+		go func() {
+			runtime.Gosched()
+			p.isQueued.Store(false)
+		}()
+	}
+	p.queuedTickCount++
+	return p.queuedTickCount > maxTicksPerSchedulerRound
+}
 
 type envelopeGap struct{ endTick, tickCount int }
 

@@ -28,3 +28,16 @@ func TestTimeoutFollowsRecentGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestTicksDoNotCountWhileTheProbeIsQueued(t *testing.T) {
+	var probe schedulerProbe
+	probe.isQueued.Store(true)
+	for tick := 1; tick <= 2*maxTicksPerSchedulerRound; tick++ {
+		if actual, expected := probe.isDelayed(), tick > maxTicksPerSchedulerRound; actual != expected {
+			t.Errorf("tick=%d: isDelayed=%t, expected %t", tick, actual, expected)
+		}
+	}
+	if probe.isQueued.Store(false); probe.isDelayed() {
+		t.Error("isDelayed=true after the probe has run")
+	}
+}
