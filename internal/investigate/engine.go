@@ -42,6 +42,13 @@ type resultKey struct {
 	task   any
 }
 
+// resultEntryBytes approximates the memory of a resultKey and the fixed part of its result.
+const resultEntryBytes = 512
+
+func (r reader) newResultKey(task any) resultKey {
+	return resultKey{r.snapshot.Tenant, r.snapshot.Epoch.Number, task}
+}
+
 // NewEngine returns an Engine and registers its RPC handlers.
 func NewEngine(options EngineOptions) *Engine {
 	e := &Engine{
@@ -62,10 +69,9 @@ func (e *Engine) ClearCaches() { e.results.Clear() }
 // getCached returns the result of a task, which must be comparable, under the reader's epoch. compute also returns the
 // size of the result.
 func getCached[Value any](ctx context.Context, r reader, task any, compute func(context.Context) (Value, int64, error)) (Value, error) {
-	const entryBytes = 512
-	value, err := r.results.GetOrCompute(ctx, resultKey{r.snapshot.Tenant, r.snapshot.Epoch.Number, task}, func(ctx context.Context) (any, int64, error) {
+	value, err := r.results.GetOrCompute(ctx, r.newResultKey(task), func(ctx context.Context) (any, int64, error) {
 		computed, sizeBytes, err := compute(ctx)
-		return computed, entryBytes + sizeBytes, err
+		return computed, resultEntryBytes + sizeBytes, err
 	})
 	typed, _ := value.(Value)
 	return typed, err

@@ -28,7 +28,7 @@ type servicesTask struct {
 }
 
 var (
-	screenStep   = remoteStep[servicesTask, []screening]{"investigate.screen.1", reader.screenServices}
+	screenStep   = remoteStep[servicesTask, [][]byte]{"investigate.screen.2", reader.screenServices}
 	explainStep  = remoteStep[explainTask, explanation]{"investigate.explain.1", reader.explainAnomaly}
 	overviewStep = remoteStep[servicesTask, []ServiceOverview]{"investigate.overview.1", reader.computeOverviews}
 )
@@ -51,23 +51,22 @@ func (s remoteStep[Task, Outcome]) runOn(ctx context.Context, r reader, node mod
 		if err == nil || ctx.Err() != nil {
 			return outcome, err
 		}
+		if model.AsError(err).Code == model.CodeUnavailable {
+			r.queries.ReportFailure(node.ID)
+		}
 	}
 	return s.run(r, ctx, task)
 }
 
 func (r reader) getHomeNode(service string) model.Peer {
-	if nodes := r.queries.ListHomeNodes(r.snapshot.Tenant, service); len(nodes) > 0 {
-		return nodes[0]
-	}
-	return model.Peer{}
+	return r.queries.FindHomeNodes(r.snapshot.Tenant, []string{service})[0]
 }
 
 // runOnHomeNodes runs step once on each home node of task.Services, and returns one element for each service, in order.
 func runOnHomeNodes[Element any](ctx context.Context, r reader, step remoteStep[servicesTask, []Element], task servicesTask) ([]Element, error) {
 	var nodes []model.Peer
 	positions := map[model.Peer][]int{}
-	for position, name := range task.Services {
-		node := r.getHomeNode(name)
+	for position, node := range r.queries.FindHomeNodes(r.snapshot.Tenant, task.Services) {
 		if positions[node] == nil {
 			nodes = append(nodes, node)
 		}

@@ -101,7 +101,7 @@ func (r reader) surveyScope(ctx context.Context, symptom string, compared window
 		pending = s.predictDependencies(symptom)
 	}
 	for len(pending) > 0 {
-		screenings, err := runOnHomeNodes(ctx, r, screenStep, servicesTask{Services: pending, Windows: compared})
+		screenings, err := r.screenOnHomeNodes(ctx, pending, compared)
 		if err != nil {
 			return nil, err
 		}

@@ -3,14 +3,17 @@ package investigate
 import (
 	"context"
 
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/summary"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // Windows are normally narrowed to whole summary buckets and metrics to whole minutes. These limits select the
 // cases in which that would lose too much and raw records are cheap enough to read.
 const (
 	shortWindowNanos     = 5 * minute
+	longWindowNanos      = 9 * minute
 	maxTrimmedRecords    = 200_000
 	maxRawPointsPerShort = 400_000
 	maxRawPointsPerLong  = 120_000
@@ -35,9 +38,40 @@ type screening struct {
 	HasMetricsStopped bool
 }
 
-// screenServices compares the windows for each service.
-func (r reader) screenServices(ctx context.Context, task servicesTask) ([]screening, error) {
-	services, compared := task.Services, task.Windows
+// screenTask is the cache key of a screening.
+type screenTask struct {
+	service  string
+	compared windows
+}
+
+func (w windows) isLong() bool { return w.getShorterLength() >= longWindowNanos }
+
+// screenServices compares the windows for each service, and returns the encoded screenings. Long windows are narrowed
+// to whole buckets and their baseline to whole minutes, so that concurrent investigations share the results.
+func (r reader) screenServices(ctx context.Context, task servicesTask) ([][]byte, error) {
+	compared := task.Windows
+	if compared.isLong() {
+		compared = windows{Baseline: shrinkRange(compared.Baseline, minute), Current: shrinkRange(compared.Current, summary.BucketNanos)}
+	}
+	keys := make([]resultKey, len(task.Services))
+	for index, service := range task.Services {
+		keys[index] = r.newResultKey(screenTask{service, compared})
+	}
+	cached, err := r.results.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[any], error) {
+		services := make([]string, len(indexes))
+		for position, index := range indexes {
+			services[position] = task.Services[index]
+		}
+		return r.computeScreenings(ctx, services, compared)
+	})
+	screenings := make([][]byte, len(cached))
+	for index, value := range cached {
+		screenings[index], _ = value.([]byte)
+	}
+	return screenings, err
+}
+
+func (r reader) computeScreenings(ctx context.Context, services []string, compared windows) ([]cache.Sized[any], error) {
 	var summaries [2][][]*summary.Summary
 	err := runConcurrently(ctx, len(summaries), func(ctx context.Context, window int) (err error) {
 		summaries[window], err = r.queries.ReadSummaries(ctx, r.snapshot, services, compared.list()[window])
@@ -46,12 +80,24 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([]screen
 	if err != nil {
 		return nil, err
 	}
-	screenings := make([]screening, len(services))
-	return screenings, runConcurrently(ctx, len(services), func(ctx context.Context, index int) (err error) {
+	screenings := make([]cache.Sized[any], len(services))
+	return screenings, runConcurrently(ctx, len(services), func(ctx context.Context, index int) error {
 		minutes := [2][]*summary.Summary{summaries[baseline][index], summaries[current][index]}
-		screenings[index], err = r.screenService(ctx, services[index], compared, minutes)
+		screened, err := r.screenService(ctx, services[index], compared, minutes)
+		encoded := wire.Marshal(&screened)
+		screenings[index] = cache.Sized[any]{Value: encoded, SizeBytes: resultEntryBytes + int64(cap(encoded))}
 		return err
 	})
+}
+
+// screenOnHomeNodes returns the screening of each service.
+func (r reader) screenOnHomeNodes(ctx context.Context, services []string, compared windows) ([]screening, error) {
+	encoded, err := runOnHomeNodes(ctx, r, screenStep, servicesTask{Services: services, Windows: compared})
+	screenings := make([]screening, len(services))
+	for index := 0; err == nil && index < len(services); index++ {
+		err = wire.Unmarshal(encoded[index], &screenings[index])
+	}
+	return screenings, err
 }
 
 func (r reader) screenService(ctx context.Context, service string, compared windows, minutes [2][]*summary.Summary) (screening, error) {

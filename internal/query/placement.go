@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -109,18 +108,22 @@ func (p *placement) chooseNode(u *unit, candidates []candidate) (chosen model.Pe
 	return chosen, found
 }
 
-// ListHomeNodes returns the nodes in their order of preference for caching the summaries of service. Those that are
-// down come last. Any node gives the same answers. A memory engine returns one zero Peer.
-func (e *Engine) ListHomeNodes(tenant, service string) []model.Peer {
-	candidates := e.placement.listCandidates(nil)
-	if len(candidates) == 0 {
-		return []model.Peer{{}}
+// FindHomeNodes returns, for each service, the node that should cache its summaries. Any node gives the same answers.
+// A memory engine returns zero Peers.
+func (e *Engine) FindHomeNodes(tenant string, services []string) []model.Peer {
+	candidates, tenantHash := e.placement.listCandidates(nil), xxh3.HashString(tenant)
+	homes := make([]model.Peer, len(services))
+	for index, service := range services {
+		var bestScore uint64
+		key := xxh3.HashStringSeed(service, tenantHash)
+		for _, node := range candidates {
+			if score := node.computeScore(key, false); score >= bestScore {
+				homes[index], bestScore = node.Peer, score
+			}
+		}
 	}
-	key := xxh3.HashStringSeed(service, xxh3.HashString(tenant))
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.computeScore(key, false), a.computeScore(key, false)) })
-	peers := make([]model.Peer, len(candidates))
-	for index := range candidates {
-		peers[index] = candidates[index].Peer
-	}
-	return peers
+	return homes
 }
+
+// ReportFailure makes FindHomeNodes and the tasks of this node avoid node for a few seconds.
+func (e *Engine) ReportFailure(node model.NodeID) { e.placement.reportFailure(node) }

@@ -51,7 +51,7 @@ func alignToMinutes(times model.TimeRange) model.TimeRange {
 
 // ReadSummaries returns, for each of services, one summary for each minute that overlaps times, in time order.
 // The summary of a minute without records is empty, not nil. This node caches the summaries, so the callers for a
-// service should run on the first of ListHomeNodes.
+// service should run on its node of FindHomeNodes.
 func (e *Engine) ReadSummaries(ctx context.Context, snapshot catalog.Snapshot, services []string, times model.TimeRange) ([][]*summary.Summary, error) {
 	times = alignToMinutes(times)
 	if minuteCount := uint64(times.End-times.Start) / uint64(summary.MinuteNanos); minuteCount > maxSummaryMinutes {
@@ -142,7 +142,7 @@ func (c *coordinator) fetchSummaries(ctx context.Context, keys []minuteSummaryKe
 		}
 	}
 	results := make([]cache.Sized[*summary.Summary], len(keys))
-	return results, c.engine.runScheduled(ctx, c.tenant, len(requests), func(requestIndex int) error {
+	return results, c.engine.runEachScheduled(ctx, c.tenant, len(requests), func(requestIndex int) error {
 		decoded, err := decodeSummaries(pieces[requestIndex])
 		slicedPieces := make([]*summary.Summary, len(decoded))
 		for _, index := range keyIndexes[requests[requestIndex].Service] {
@@ -174,8 +174,17 @@ func decodeSummaries(pieces [][]byte) ([]*summary.Summary, error) {
 	return decoded, nil
 }
 
-// runScheduled calls work with each index in [0, count), in parallel, each time in a scheduler slot.
-func (e *Engine) runScheduled(ctx context.Context, tenant string, count int, work func(index int) error) error {
+// RunScheduled calls work while it holds one of the slots that limit the CPU use of queries on this node.
+// work must not call the Engine.
+func (e *Engine) RunScheduled(ctx context.Context, tenant string, work func()) error {
+	return e.scheduler.run(ctx, tenant, func() error {
+		work()
+		return nil
+	})
+}
+
+// runEachScheduled calls work with each index in [0, count), in parallel, each time in a scheduler slot.
+func (e *Engine) runEachScheduled(ctx context.Context, tenant string, count int, work func(index int) error) error {
 	return runInParallel(ctx, count, e.scheduler.slotCount, func(ctx context.Context, index int) error {
 		return e.scheduler.run(ctx, tenant, func() error { return work(index) })
 	})

@@ -49,7 +49,7 @@ func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 	if err != nil || !slices.ContainsFunc(logPieces, func(pieces []*summary.Summary) bool { return len(pieces) > 0 }) {
 		return payload, err
 	}
-	err = w.engine.runScheduled(ctx, w.Tenant, len(w.Services), func(index int) error {
+	err = w.engine.runEachScheduled(ctx, w.Tenant, len(w.Services), func(index int) error {
 		if merged := summary.Merge(logPieces[index]...); !merged.IsEmpty() {
 			return addPiece(index, merged.AppendEncoded(nil))
 		}
