@@ -78,35 +78,6 @@ func (s *metricSeries) addGauge(cellIndex int, total cell, peak float64) {
 	}
 }
 
-// loadMetrics reads the raw points if they are few or the windows are short, and uses the summaries otherwise.
-func (r reader) loadMetrics(ctx context.Context, service string, compared windows, minutes [2][]*summary.Summary) (*metricSet, error) {
-	var pointCount int64
-	for _, stored := range slices.Concat(minutes[:]...) {
-		for index := range stored.Instances {
-			pointCount += int64(stored.Instances[index].Counts.PointCount)
-		}
-	}
-	whole := compared.shrink(minute)
-	isShort := compared.getShorterLength() < shortWindowNanos
-	if pointCount == 0 || (whole.getShorterLength() >= 2*minute && pointCount > maxRawPointsPerLong && (!isShort || pointCount > maxRawPointsPerShort)) {
-		summarized := collectMetrics(whole, minutes)
-		if summarized.hasKnownIncreases() {
-			return summarized, nil
-		}
-		// Processes start and stop too often, so the end of each window is read instead.
-		totalNanos := float64(getLength(compared.Baseline) + getLength(compared.Current))
-		lengthNanos := max(ceilTime(int64(totalNanos*maxRawPointsPerShort/2/float64(pointCount)), minute), minute)
-		for _, times := range []*model.TimeRange{&compared.Baseline, &compared.Current} {
-			times.Start = max(times.Start, times.End-lengthNanos)
-		}
-	}
-	raw, err := r.scanPoints(ctx, compared, filterEqual("service", service))
-	if err != nil {
-		return nil, err
-	}
-	return raw.aggregate(), nil
-}
-
 // hasKnownIncreases reports whether the summaries give the increases of the cumulative metrics for at least half of each
 // window.
 func (m *metricSet) hasKnownIncreases() bool {

@@ -115,25 +115,10 @@ func (r reader) screenService(ctx context.Context, service string, compared wind
 			}
 		}
 	}
-	t := newTimeline(narrowed, summary.BucketNanos)
-	instances := collectInstances(&t, trimmed)
-	operations := collectOperations(&t, trimmed, isTrimmed)
-	result.Spans = t.profileSpans(operations, instances)
-	result.SilentHosts = t.findSilentHosts(instances)
-	result.Rollouts = t.findRollouts(t.findAppearances(instances))
-	for index := range operations {
-		for window, total := range operations[index].totals {
-			result.Records[window][model.Traces] += int64(total.Count)
-		}
+	if err := r.runScheduled(ctx, func() { result.screenSpansAndLogs(narrowed, trimmed, isTrimmed) }); err != nil {
+		return result, err
 	}
-	templates := collectTemplates(&t, trimmed)
-	for window, total := range templates.totals {
-		result.Records[window][model.Logs] = int64(total)
-	}
-	templates.addRequests(operations)
-	result.Anomalies = t.detectLogAnomalies(templates, result.Spans.getTrafficRatio(), len(result.Rollouts) > 0)
-
-	metrics, err := r.loadMetrics(ctx, service, compared, minutes)
+	metrics, err := r.screenMetrics(ctx, service, compared, minutes, result.Spans.getTrafficRatio())
 	if err != nil {
 		return result, err
 	}
@@ -142,14 +127,37 @@ func (r reader) screenService(ctx context.Context, service string, compared wind
 	}
 	// A service that logs only problems has no instances in a healthy baseline.
 	if result.Records[baseline][model.Traces] == 0 && len(result.Rollouts) == 0 {
-		result.Rollouts = metrics.findRollouts(metrics.appearances)
+		result.Rollouts = metrics.rollouts
 	}
-	result.BaselineExtents = [...]model.TimeRange{
-		model.Metrics: metrics.findBaselineExtent(metrics.exposure), model.Traces: t.findBaselineExtent(t.countSpans(operations)),
-		model.Logs: t.findBaselineExtent(templates.counts),
-	}
-	result.HasMetricsStopped = metrics.hasStopped()
-	result.MetricPeers = metrics.listPeers()
-	result.Anomalies = append(result.Anomalies, metrics.detectAnomalies(result.Spans.getTrafficRatio())...)
+	result.BaselineExtents[model.Metrics] = metrics.baselineExtent
+	result.HasMetricsStopped, result.MetricPeers = metrics.hasStopped, metrics.peers
+	result.Anomalies = append(result.Anomalies, metrics.anomalies...)
 	return result, nil
+}
+
+// runScheduled calls compute within the CPU limit of queries. compute must not query.
+func (r reader) runScheduled(ctx context.Context, compute func()) error {
+	return r.queries.RunScheduled(ctx, r.snapshot.Tenant, compute)
+}
+
+func (s *screening) screenSpansAndLogs(narrowed windows, trimmed [2][]*summary.Summary, isTrimmed bool) {
+	t := newTimeline(narrowed, summary.BucketNanos)
+	instances := collectInstances(&t, trimmed)
+	operations := collectOperations(&t, trimmed, isTrimmed)
+	s.Spans = t.profileSpans(operations, instances)
+	s.SilentHosts = t.findSilentHosts(instances)
+	s.Rollouts = t.findRollouts(t.findAppearances(instances))
+	for index := range operations {
+		for window, total := range operations[index].totals {
+			s.Records[window][model.Traces] += int64(total.Count)
+		}
+	}
+	templates := collectTemplates(&t, trimmed)
+	for window, total := range templates.totals {
+		s.Records[window][model.Logs] = int64(total)
+	}
+	templates.addRequests(operations)
+	s.Anomalies = t.detectLogAnomalies(templates, s.Spans.getTrafficRatio(), len(s.Rollouts) > 0)
+	s.BaselineExtents[model.Traces] = t.findBaselineExtent(t.countSpans(operations))
+	s.BaselineExtents[model.Logs] = t.findBaselineExtent(templates.counts)
 }

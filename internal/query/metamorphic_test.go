@@ -166,7 +166,7 @@ func checkScan(t *testing.T, c *testCluster, sealed sealedRows, request Request)
 	}
 }
 
-func checkSummaries(t *testing.T, c *testCluster, sealed sealedRows, _ Request) {
+func checkSummaries(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
 	t.Helper()
 	start := c.random.Int64N(testSpanNanos)
 	times := model.TimeRange{Start: start, End: start + 1 + c.random.Int64N(testSpanNanos/2)}
@@ -182,6 +182,14 @@ func checkSummaries(t *testing.T, c *testCluster, sealed sealedRows, _ Request) 
 	listed, err := engine.ListServices(t.Context(), sealed.snapshot, times)
 	if expectedServices := slices.Sorted(maps.Keys(expected)); err != nil || !slices.Equal(listed, expectedServices) {
 		t.Fatalf("times=%v: services=%q err=%v, expected %q", times, listed, err, expectedServices)
+	}
+	whole := alignToMinutes(times)
+	signalServices := map[string]bool{}
+	for _, row := range selectReference(sealed.rows[request.Signal], Request{Start: model.Time(whole.Start), End: model.Time(whole.End)}) {
+		signalServices[row["service"].(string)] = true
+	}
+	if listed, err = engine.ListServices(t.Context(), sealed.snapshot, times, request.Signal); !slices.Equal(listed, slices.Sorted(maps.Keys(signalServices))) {
+		t.Fatalf("times=%v signal=%s: services=%q err=%v, expected %v", times, request.Signal, listed, err, signalServices)
 	}
 	services := pickOne(c.random, []string{"b"}, []string{"c", "absent", "a", "c"})
 	actual, err := engine.ReadSummaries(t.Context(), sealed.snapshot, services, times)

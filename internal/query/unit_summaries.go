@@ -198,7 +198,7 @@ func (w *worker) listServices(ctx context.Context) ([]byte, error) {
 				return nil
 			}
 			decoded, err := summary.Decode(encoded)
-			if err == nil && !decoded.Slice(w.Ranges[0]).IsEmpty() {
+			if err == nil && w.hasSelectedRows(decoded) {
 				addServices(requests[index].Service)
 			}
 			return err
@@ -214,7 +214,7 @@ func (w *worker) listUnitServices(ctx context.Context, u *unit) (present, undeci
 	if !u.isWholePart() {
 		summaries, err := w.getLogSummaries(ctx, u)
 		for _, candidate := range summaries {
-			if !candidate.Summary.Slice(times).IsEmpty() {
+			if w.hasSelectedRows(candidate.Summary) {
 				present = append(present, candidate.Service)
 			}
 		}
@@ -228,7 +228,7 @@ func (w *worker) listUnitServices(ctx context.Context, u *unit) (present, undeci
 	for index := range blocks {
 		for _, rows := range blocks[index].Services {
 			switch {
-			case blocks[index].Tenant != w.Tenant || !rows.Times.Overlaps(times):
+			case blocks[index].Tenant != w.Tenant || !w.Signals[blocks[index].Signal] || !rows.Times.Overlaps(times):
 			case times.Contains(rows.Times.Start) || times.Contains(rows.Times.End-1):
 				present = append(present, rows.Service)
 			default:
@@ -237,4 +237,12 @@ func (w *worker) listUnitServices(ctx context.Context, u *unit) (present, undeci
 		}
 	}
 	return present, undecided, nil
+}
+
+// hasSelectedRows reports whether stored summarizes a row in the range and signals of a taskListServices.
+func (w *worker) hasSelectedRows(stored *summary.Summary) bool {
+	sliced := stored.Slice(w.Ranges[0])
+	hasPoints := func(row summary.Row[summary.InstanceCounts]) bool { return row.Counts.PointCount > 0 }
+	return (w.Signals[model.Traces] && len(sliced.Operations) > 0) || (w.Signals[model.Logs] && len(sliced.Templates) > 0) ||
+		(w.Signals[model.Metrics] && slices.ContainsFunc(sliced.Instances, hasPoints))
 }

@@ -1,0 +1,93 @@
+package investigate
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// metricScreening is what the metrics of one service show. It is immutable.
+type metricScreening struct {
+	pointCounts    [2]int64 // By window.
+	baselineExtent model.TimeRange
+	hasStopped     bool
+	peers          []string
+	rollouts       []rollout
+	anomalies      []anomaly
+}
+
+func (m *metricSet) screen(trafficRatio float64) *metricScreening {
+	return &metricScreening{
+		pointCounts: m.pointCounts, baselineExtent: m.findBaselineExtent(m.exposure), hasStopped: m.hasStopped(), peers: m.listPeers(),
+		rollouts: m.findRollouts(m.appearances), anomalies: m.detectAnomalies(trafficRatio),
+	}
+}
+
+// metricTask is the cache key of a metricScreening from summaries, which many requests have in common.
+type metricTask struct {
+	service string
+	whole   windows // The whole minutes of the windows.
+	// isStartPartial tells, by window, that the summaries start one minute before whole.
+	isStartPartial [2]bool
+	trafficStep    int // The logarithm of the traffic ratio, in quarters of an octave.
+}
+
+// screenMetrics reads the raw points if they are few or the windows are short, and uses the summaries otherwise.
+func (r reader) screenMetrics(
+	ctx context.Context, service string, compared windows, minutes [2][]*summary.Summary, trafficRatio float64,
+) (screened *metricScreening, err error) {
+	var pointCount int64
+	for _, stored := range slices.Concat(minutes[:]...) {
+		for index := range stored.Instances {
+			pointCount += int64(stored.Instances[index].Counts.PointCount)
+		}
+	}
+	isShort := compared.getShorterLength() < shortWindowNanos
+	hasWholeMinutes := compared.shrink(minute).getShorterLength() >= 2*minute
+	if pointCount == 0 || (hasWholeMinutes && pointCount > maxRawPointsPerLong && (!isShort || pointCount > maxRawPointsPerShort)) {
+		if screened, err = r.screenMetricSummaries(ctx, service, compared, minutes, trafficRatio); screened != nil || err != nil {
+			return screened, err
+		}
+		// Processes start and stop too often, so the end of each window is read instead.
+		totalNanos := float64(getLength(compared.Baseline) + getLength(compared.Current))
+		lengthNanos := max(ceilTime(int64(totalNanos*maxRawPointsPerShort/2/float64(pointCount)), minute), minute)
+		for _, times := range []*model.TimeRange{&compared.Baseline, &compared.Current} {
+			times.Start = max(times.Start, times.End-lengthNanos)
+		}
+	}
+	raw, err := r.scanPoints(ctx, compared, filterEqual("service", service))
+	if err == nil {
+		err = r.runScheduled(ctx, func() { screened = raw.aggregate().screen(trafficRatio) })
+	}
+	return screened, err
+}
+
+// screenMetricSummaries returns nil if the summaries do not give the increases of the cumulative metrics.
+func (r reader) screenMetricSummaries(
+	ctx context.Context, service string, compared windows, minutes [2][]*summary.Summary, trafficRatio float64,
+) (*metricScreening, error) {
+	const ratioStepsPerOctave, screeningBytes = 4, 1024
+	task := metricTask{service: service, whole: compared.shrink(minute), trafficStep: int(math.Round(ratioStepsPerOctave * math.Log2(min(trafficRatio, math.MaxFloat32))))}
+	for window, times := range compared.list() {
+		// The minute before whole supplies the previous value of each counter. The one after it is not part of the key.
+		if task.isStartPartial[window] = times.Start%minute != 0; times.End%minute != 0 {
+			minutes[window] = minutes[window][:max(len(minutes[window])-1, 0)]
+		}
+	}
+	compute := func(ctx context.Context) (screened *metricScreening, sizeBytes int64, err error) {
+		err = r.runScheduled(ctx, func() {
+			if summarized := collectMetrics(task.whole, minutes); summarized.hasKnownIncreases() {
+				screened = summarized.screen(math.Exp2(float64(task.trafficStep) / ratioStepsPerOctave))
+			}
+		})
+		return screened, screeningBytes, err
+	}
+	if task.whole.getShorterLength() == 0 { // The key would not identify the minutes.
+		screened, _, err := compute(ctx)
+		return screened, err
+	}
+	return getCached(ctx, r, task, compute)
+}
