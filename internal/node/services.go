@@ -9,6 +9,8 @@ import (
 	"github.com/epochstore/epochstore/internal/api/backupapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
 	"github.com/epochstore/epochstore/internal/api/investigateapi"
+	"github.com/epochstore/epochstore/internal/api/jaegerapi"
+	"github.com/epochstore/epochstore/internal/api/lokiapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/api/promapi"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
@@ -18,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
@@ -120,7 +123,10 @@ func (n *node) registerInterfaces(router *api.Router) {
 	otlpapi.Register(router, n.ingest)
 	coverageapi.Register(router, n.coverage)
 	queryapi.Register(router, n.queries)
-	promapi.Register(router, promquery.NewEngine(n.queries, promquery.Options{Registerer: n.registry}))
+	promQL := promquery.NewEngine(n.queries, promquery.Options{Registerer: n.registry})
+	promapi.Register(router, promQL)
+	lokiapi.Register(router, logql.NewEngine(n.queries, promQL))
+	jaegerapi.Register(router, n.queries)
 	investigateapi.Register(router, n.investigations)
 	if n.backups != nil {
 		backupapi.Register(router, n.backups)
