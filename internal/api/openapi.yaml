@@ -69,7 +69,7 @@ paths:
         - {name: format, in: query, schema: {type: string, enum: [jsonl, csv, parquet, otlp]}}
       requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}}
       responses:
-        '200': {description: Success., content: {application/x-ndjson: {}, text/csv: {}, application/vnd.apache.parquet: {}, application/x-protobuf: {}}}
+        '200': {description: Success., content: {application/jsonl: {}, text/csv: {}, application/vnd.apache.parquet: {}, application/x-protobuf: {}}}
         default: {$ref: '#/components/responses/Error'}
   /api/v1/services:
     get:

@@ -1,0 +1,184 @@
+// Package security_test checks every route of a cluster that has API keys, TLS and mutual TLS.
+package security_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"log/slog"
+	"maps"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/objsim"
+)
+
+const (
+	ownerTenant = "owner"
+	otherTenant = "other"
+)
+
+var allScopes = []auth.Scope{auth.ScopeIngest, auth.ScopeRead, auth.ScopeAdmin}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// createKeyPair writes a self-signed certificate for 127.0.0.1, which is also its own authority.
+func createKeyPair(t *testing.T) config.KeyPair {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	requireSuccess(t, err)
+	template := &x509.Certificate{
+		NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, IsCA: true, BasicConstraintsValid: true,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	requireSuccess(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	requireSuccess(t, err)
+	pair := config.KeyPair{CertificateFile: filepath.Join(t.TempDir(), "certificate.pem"), KeyFile: filepath.Join(t.TempDir(), "key.pem")}
+	requireSuccess(t, os.WriteFile(pair.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
+	requireSuccess(t, os.WriteFile(pair.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	return pair
+}
+
+// findFreeAddresses searches below the ephemeral range, from which a connection could take a port before its node does.
+func findFreeAddresses(count int) (addresses []string) {
+	for port := 2000 + mathrand.IntN(2000); len(addresses) < count; port++ {
+		if listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
+			addresses = append(addresses, listener.Addr().String())
+			listener.Close()
+		}
+	}
+	return addresses
+}
+
+type secureCluster struct {
+	t          *testing.T
+	nodes      []node.Options
+	keysFile   string
+	clientTLS  *tls.Config
+	httpClient *http.Client
+	// The keys have all scopes.
+	ownerKey, otherKey string
+}
+
+func (c *secureCluster) createKey(tenant string, scopes ...auth.Scope) string {
+	key, err := auth.CreateKey(c.keysFile, "", tenant, scopes)
+	requireSuccess(c.t, err)
+	return key
+}
+
+func newSecureCluster(t *testing.T) *secureCluster {
+	c := &secureCluster{t: t, keysFile: filepath.Join(t.TempDir(), "keys.yaml")}
+	c.ownerKey, c.otherKey = c.createKey(ownerTenant, allScopes...), c.createKey(otherTenant, allScopes...)
+	return c
+}
+
+// start runs three nodes in this process and returns once they are ready.
+func (c *secureCluster) start() {
+	t, configuration, nodePair := c.t, config.Default(), createKeyPair(c.t)
+	configuration.Security = config.Security{KeysFile: c.keysFile, TLS: createKeyPair(t), NodeTLS: config.MutualTLS{KeyPair: nodePair, CAFile: nodePair.CertificateFile}}
+	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+	requireSuccess(t, err)
+	objectStore := httptest.NewServer(simulator)
+	t.Cleanup(objectStore.Close)
+	configuration.ObjectStore.URL = objectStore.URL
+	c.clientTLS, err = client.LoadTLSConfig(configuration.Security.TLS.CertificateFile)
+	requireSuccess(t, err)
+	c.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: c.clientTLS.Clone(), ForceAttemptHTTP2: true}}
+
+	addresses := findFreeAddresses(9)
+	for index := range 3 {
+		c.nodes = append(c.nodes, node.Options{
+			Name: "node-" + strconv.Itoa(index), DataDirectory: t.TempDir(), Config: configuration, MemoryBytes: 2 << 30,
+			HTTPAddress: addresses[3*index], GRPCAddress: addresses[3*index+1], RPCAddress: addresses[3*index+2],
+			JoinAddresses: []string{addresses[2]}, Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
+		})
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	t.Cleanup(c.httpClient.CloseIdleConnections)
+	for _, options := range c.nodes {
+		running.Go(func() {
+			if err := node.Run(t.Context(), options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for index, options := range c.nodes {
+		store, err := client.New(client.Options{URLs: []string{"https://" + options.HTTPAddress}, APIKey: c.ownerKey, TLSConfig: c.clientTLS.Clone(), MaxBackoff: 200 * time.Millisecond})
+		requireSuccess(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		if index == 0 {
+			requireSuccess(t, store.InitializeCluster(ctx, 3, 3))
+		}
+		_, err = store.Call(ctx, http.MethodGet, "/ready", nil, nil)
+		cancel()
+		store.Close()
+		requireSuccess(t, err)
+	}
+}
+
+// call is a request and, after send, its response.
+type call struct {
+	method, path, body, key string
+	header                  http.Header
+
+	request      *http.Request
+	response     *http.Response
+	responseBody string
+}
+
+func (c *secureCluster) send(sent call) call {
+	c.t.Helper()
+	address, contentType := c.nodes[0].HTTPAddress, "application/json"
+	if strings.HasPrefix(sent.path, grpcPathPrefix) {
+		address, contentType = c.nodes[0].GRPCAddress, "application/grpc"
+	}
+	var err error
+	sent.request, err = http.NewRequestWithContext(c.t.Context(), sent.method, "https://"+address+sent.path, strings.NewReader(sent.body))
+	requireSuccess(c.t, err)
+	maps.Copy(sent.request.Header, sent.header)
+	sent.request.Header.Set("Content-Type", contentType)
+	if sent.key != "" {
+		sent.request.Header.Set("Authorization", "Bearer "+sent.key)
+	}
+	response, err := c.httpClient.Do(sent.request)
+	requireSuccess(c.t, err)
+	defer response.Body.Close()
+	var body bytes.Buffer
+	_, err = io.Copy(&body, response.Body)
+	requireSuccess(c.t, err)
+	sent.response, sent.responseBody = response, body.String()
+	return sent
+}
+
+func (c *secureCluster) expectStatus(sent call, expected int) call {
+	c.t.Helper()
+	if sent = c.send(sent); sent.response.StatusCode != expected {
+		c.t.Errorf("%s %s returned %d %.300s, expected %d", sent.method, sent.path, sent.response.StatusCode, sent.responseBody, expected)
+	}
+	return sent
+}
