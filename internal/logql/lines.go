@@ -64,8 +64,9 @@ type line struct {
 
 func (l *line) getLabel(name string) string { return getLabel(l.labels, name) }
 
-func (l *line) setLabel(name, value string, category Category) {
-	label := Label{Name: name, Value: value, Category: category}
+// setLabel sets a parsed label.
+func (l *line) setLabel(name, value string) {
+	label := Label{Name: name, Value: value, Category: CategoryParsed}
 	if index := findLabel(l.labels, name); index >= 0 {
 		l.labels[index] = label
 	} else {
@@ -85,15 +86,15 @@ func (l *line) extractLabel(name, value string) {
 		if findLabel(l.stream, name) >= 0 {
 			name += collisionSuffix
 		}
-		l.setLabel(name, value, CategoryParsed)
+		l.setLabel(name, value)
 	}
 }
 
 // setError keeps the first error of a line.
 func (l *line) setError(kind, details string) {
 	if l.getLabel(labelError) == "" {
-		l.setLabel(labelError, kind, CategoryParsed)
-		l.setLabel(labelErrorDetails, details, CategoryParsed)
+		l.setLabel(labelError, kind)
+		l.setLabel(labelErrorDetails, details)
 	}
 }
 

@@ -249,11 +249,11 @@ func (p *pipeline) compileLabelFormat(format *syntax.LabelFormat) (stage, error)
 		for index, assignment := range format.Assignments {
 			if !assignment.IsName {
 				if value, isValid := templates[index].render(l); isValid {
-					l.setLabel(assignment.Name, value, CategoryParsed)
+					l.setLabel(assignment.Name, value)
 				}
 			} else if value := l.getLabel(assignment.Value); value != "" {
 				l.deleteLabel(assignment.Value)
-				l.setLabel(assignment.Name, value, CategoryParsed)
+				l.setLabel(assignment.Name, value)
 			}
 		}
 		return true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/logbody"
@@ -54,48 +55,72 @@ func (r *Reader) ReadBlock(ctx context.Context, blockIndex int, columnNames []st
 // ReadRows is ReadBlock for the given distinct, ascending rows: row i of the result is rows[i] of the block.
 // It rebuilds only those log bodies, which are by far the most expensive column.
 func (r *Reader) ReadRows(ctx context.Context, blockIndex int, columnNames []string, rows []uint32) (*block.Block, error) {
-	info := &r.blocks[blockIndex]
-	result := &block.Block{Tenant: info.Tenant, Signal: info.Signal}
-	if len(rows) == 0 {
-		return result, nil
+	const minSharedRowDivisor = 8 // A smaller selection is copied, so that the memory of the whole block is reused.
+	info, memory := &r.blocks[blockIndex], new(arena)
+	isCopied := len(rows) < info.RowCount/minSharedRowDivisor
+	if isCopied {
+		memory = arenaPool.Get().(*arena)
+		defer arenaPool.Put(memory)
+		defer memory.reset()
 	}
-	indexes := selectColumns(info, columnNames)
-	extents := make([]extent, len(indexes))
-	for position, index := range indexes {
-		extents[position] = info.Columns[index].chunk
-	}
-	chunks, err := r.readExtents(ctx, extents)
+	result, bodies, err := r.decodeRows(ctx, blockIndex, selectColumns(info, columnNames), rows, memory)
 	if err != nil {
 		return nil, err
 	}
-	decoder := columnDecoders.Get().(*columnDecoder)
-	defer columnDecoders.Put(decoder)
-	result.RowCount, result.Columns = info.RowCount, make([]block.Column, len(indexes))
-	var bodies *logbody.Bodies
-	for position, index := range indexes {
-		column, decoded := &info.Columns[index], &result.Columns[position]
-		if column.layout == layoutTemplates {
-			// Until the rows are selected, the codes are indexes into bodies.
-			*decoded = block.Column{Name: block.ColumnBody, Type: block.String, Codes: block.GetRowSequence(column.ValueCount)}
-			decoded.Rows, bodies, err = decoder.openBodies(column, chunks[position], info.RowCount)
-		} else {
-			*decoded, err = decoder.decodeColumn(column, chunks[position], info.RowCount)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("decode column=%q of block=%d: %w", column.Name, blockIndex, err)
-		}
-	}
-	if firstRow := int(rows[0]); int(rows[len(rows)-1]) == firstRow+len(rows)-1 {
-		result = result.Slice(firstRow, firstRow+len(rows))
-	} else {
-		result = result.Take(rows)
-	}
-	if column := result.FindColumn(block.ColumnBody, block.String); column != nil && bodies != nil {
+	if column := result.FindColumn(block.ColumnBody, block.String); column != nil {
 		if column.Dictionary, column.Codes, err = bodies.Rebuild(column.Codes); err != nil {
 			return nil, fmt.Errorf("rebuild the bodies of block=%d: %w", blockIndex, err)
 		}
 	}
+	if isCopied {
+		result = block.Concatenate(result)
+	}
 	return result, nil
+}
+
+var arenaPool = sync.Pool{New: func() any { return new(arena) }}
+
+// decodeRows is ReadRows, except that the codes of the column of String bodies are indexes into bodies.
+func (r *Reader) decodeRows(
+	ctx context.Context, blockIndex int, columnIndexes, rows []uint32, memory *arena,
+) (result *block.Block, bodies *logbody.Bodies, err error) {
+	info := &r.blocks[blockIndex]
+	result = &block.Block{Tenant: info.Tenant, Signal: info.Signal}
+	if len(rows) == 0 {
+		return result, nil, nil
+	}
+	chunks, err := r.readChunks(ctx, info, columnIndexes)
+	if err != nil {
+		return nil, nil, err
+	}
+	decoder := columnDecoders.Get().(*columnDecoder)
+	defer columnDecoders.Put(decoder)
+	decoder.memory = memory
+	result.RowCount, result.Columns = info.RowCount, make([]block.Column, len(columnIndexes))
+	for position, index := range columnIndexes {
+		column, decoded := &info.Columns[index], &result.Columns[position]
+		if column.layout == layoutTemplates {
+			*decoded = block.Column{Name: block.ColumnBody, Type: block.String, Codes: block.GetRowSequence(column.ValueCount)}
+			decoded.Rows, bodies, err = decoder.openBodies(column, chunks[position], info.RowCount)
+		} else {
+			*decoded, err = decoder.decodeColumn(column, chunks[position], info.RowCount, rows)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("decode column=%q of block=%d: %w", column.Name, blockIndex, err)
+		}
+	}
+	if firstRow := int(rows[0]); int(rows[len(rows)-1]) == firstRow+len(rows)-1 {
+		return result.Slice(firstRow, firstRow+len(rows)), bodies, nil
+	}
+	return result.Take(rows), bodies, nil
+}
+
+func (r *Reader) readChunks(ctx context.Context, info *BlockInfo, columnIndexes []uint32) ([][]byte, error) {
+	extents := make([]extent, len(columnIndexes))
+	for position, index := range columnIndexes {
+		extents[position] = info.Columns[index].chunk
+	}
+	return r.readExtents(ctx, extents)
 }
 
 // SearchBodies returns exactly the ascending rows of a block whose body is a String that contains substring
@@ -110,7 +135,7 @@ func (r *Reader) SearchBodies(ctx context.Context, blockIndex int, substring []b
 	if err != nil {
 		return nil, err
 	}
-	rows, bodies, err := new(columnDecoder).openBodies(column, chunks[0], info.RowCount)
+	rows, bodies, err := (&columnDecoder{memory: new(arena)}).openBodies(column, chunks[0], info.RowCount)
 	if err != nil {
 		return nil, fmt.Errorf("decode the bodies of block=%d: %w", blockIndex, err)
 	}

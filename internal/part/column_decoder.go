@@ -1,9 +1,9 @@
 package part
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -13,11 +13,13 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// columnDecoder reverses columnEncoder. Its results alias neither its buffers nor its input.
+// columnDecoder reverses columnEncoder. Its results are in memory, and alias neither its buffers nor its input.
 type columnDecoder struct {
-	pages   [2][]byte
-	codes   []uint32
-	numbers []int64
+	pages    [2][]byte
+	codes    []uint32
+	numbers  []int64
+	elements []int64
+	memory   *arena
 }
 
 var columnDecoders = sync.Pool{New: func() any { return new(columnDecoder) }}
@@ -36,29 +38,33 @@ func (d *columnDecoder) openChunk(info *ColumnInfo, chunk []byte, rowCount int) 
 	}
 	entries, values = wire.NewReader(pages[0]), wire.NewReader(pages[1])
 	if !info.layout.isPacked() {
-		rows = pack.ReadPresence(&values, info.ValueCount, rowCount)
+		rows = pack.ReadPresence(&values, info.ValueCount, rowCount, d.memory.indexes.take)
 		return rows, entries, values, values.Err()
 	}
-	pack.ReadPresence(&values, 1, rowCount)
+	pack.ReadPresence(&values, 1, rowCount, d.memory.indexes.take)
 	values.ReadFixed(4) // The length of the binary value.
 	presence := wire.NewReader(pack.ReadCompressed(&values))
-	rows = pack.ReadPresence(&presence, info.ValueCount, rowCount)
+	rows = pack.ReadPresence(&presence, info.ValueCount, rowCount, d.memory.indexes.take)
 	return rows, entries, values, presence.Err()
 }
 
-// decodeColumn decodes any column except one of layoutTemplates.
-func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount int) (block.Column, error) {
+// decodeColumn decodes any column except one of layoutTemplates. It returns no values if none is in selectedRows.
+func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount int, selectedRows []uint32) (block.Column, error) {
 	rows, entries, values, err := d.openChunk(info, chunk, rowCount)
 	column := block.Column{Name: info.Name, Type: info.Type, Rows: rows}
 	if err != nil {
 		return column, err
 	}
+	if rows != nil && !slices.ContainsFunc(selectedRows, func(row uint32) bool { _, found := slices.BinarySearch(rows, row); return found }) {
+		column.Rows = []uint32{}
+		return column, nil
+	}
 	switch hasDictionary := info.Type.HasDictionary(); {
 	case info.layout == layoutFrames && !hasDictionary:
-		err = decodeFrames(&column, &values, info.ValueCount)
+		err = d.decodeFrames(&column, &values, info.ValueCount)
 	case info.layout == layoutDictionary && hasDictionary:
-		column.Codes = readCodes(&values, make([]uint32, info.ValueCount), info.entryCount)
-		column.Dictionary = readEntries(&entries, info.entryCount)
+		column.Codes = readCodes(&values, d.memory.indexes.take(info.ValueCount), info.entryCount)
+		column.Dictionary = d.readEntries(&entries, info.entryCount)
 	case info.layout == layoutDelta && hasDictionary:
 		column.Codes, column.Dictionary = block.GetRowSequence(info.ValueCount), d.readByteStrings(&values, info.ValueCount)
 	case !info.layout.isPacked() && !hasDictionary && info.Type != block.IntList:
@@ -74,10 +80,10 @@ func readCodes(reader *wire.Reader, codes []uint32, entryCount int) []uint32 {
 	return codes
 }
 
-func readEntries(reader *wire.Reader, entryCount int) block.Dictionary {
+func (d *columnDecoder) readEntries(reader *wire.Reader, entryCount int) block.Dictionary {
 	entries := block.Dictionary{
-		Data: make([]byte, 0, max(0, len(reader.Remaining())-4*entryCount)),
-		Ends: make([]uint32, 0, entryCount),
+		Data: d.memory.bytes.take(max(0, len(reader.Remaining())-4*entryCount))[:0],
+		Ends: d.memory.indexes.take(entryCount)[:0],
 	}
 	for range entryCount {
 		if prefix := reader.ReadFixed(4); prefix != nil {
@@ -90,13 +96,14 @@ func readEntries(reader *wire.Reader, entryCount int) block.Dictionary {
 func (d *columnDecoder) readByteStrings(reader *wire.Reader, valueCount int) block.Dictionary {
 	d.numbers = pack.Resize(d.numbers, valueCount)
 	pack.ReadDeltas(reader, d.numbers)
-	ends := make([]uint32, valueCount)
+	ends := d.memory.indexes.take(valueCount)
 	end := 0
 	for index, length := range d.numbers {
 		end += int(uint32(length))
 		ends[index] = uint32(end)
 	}
-	return block.Dictionary{Data: bytes.Clone(reader.ReadFixed(end)), Ends: ends}
+	data := reader.ReadFixed(end)
+	return block.Dictionary{Data: append(d.memory.bytes.take(len(data))[:0], data...), Ends: ends}
 }
 
 func readPlainNumbers(reader *wire.Reader, values []int64) {
@@ -108,7 +115,7 @@ func readPlainNumbers(reader *wire.Reader, values []int64) {
 }
 
 func (d *columnDecoder) readNumbers(info *ColumnInfo, entries, values *wire.Reader) []int64 {
-	result := make([]int64, info.ValueCount)
+	result := d.memory.integers.take(info.ValueCount)
 	switch info.layout {
 	case layoutPlain:
 		readPlainNumbers(values, result)

@@ -29,6 +29,7 @@ type columnEncoder struct {
 	numberSlots [2 * maxNumberEntries]uint16
 	frames      pack.FrameWriter
 	bodies      logbody.Encoder
+	references  []logbody.Reference
 }
 
 // startPages empties the pages, and writes the definition levels.
@@ -190,19 +191,33 @@ func (e *columnEncoder) encodePacked(column *block.Column, rowCount int, appendV
 	e.pages[1] = data
 }
 
-// encodeBodies fills the pages of a String body column. templates, which can be nil, groups similar bodies.
-func (e *columnEncoder) encodeBodies(info *ColumnInfo, column, templates *block.Column, rowCount int) {
+// encodeBodies fills the pages of a String body column, or of a columnBodyReference into sources.
+func (e *columnEncoder) encodeBodies(info *ColumnInfo, source *block.Block, column *block.Column, sources bodySources) (err error) {
 	hintCount := 1
-	if templates != nil && templates.Len() == rowCount {
-		e.internValues(templates)
-		for index, row := range column.Rows {
-			e.codes[index] = e.codes[row]
-		}
+	if templates := source.FindColumn(block.ColumnTemplate, block.String); templates != nil && templates.Len() >= column.Len() {
+		e.internValues(templates) // Their codes are the hints.
 		hintCount = e.interner.Dictionary.Len()
+		for index := 0; templates.Len() > column.Len() && index < column.Len(); index++ {
+			templateIndex, _ := templates.FindValueIndex(column.GetRow(index))
+			e.codes[index] = e.codes[min(templateIndex, len(e.codes)-1)]
+		}
 	} else {
-		e.codes = pack.Resize(e.codes, rowCount)
+		e.codes = pack.Resize(e.codes, column.Len())
 		clear(e.codes)
 	}
-	info.layout = layoutTemplates
-	e.encodePacked(column, rowCount, func(data []byte) []byte { return e.bodies.Append(data, column, e.codes, hintCount) })
+	*info = ColumnInfo{Name: block.ColumnBody, Type: block.String, ValueCount: column.Len(), layout: layoutTemplates}
+	e.encodePacked(column, source.RowCount, func(data []byte) []byte {
+		if column.Name == block.ColumnBody {
+			return e.bodies.Append(data, column, e.codes, hintCount)
+		}
+		e.references = pack.Resize(e.references, column.Len())
+		defer clear(e.references)
+		sources.visitReferences(column, func(valueIndex int, reference logbody.Reference) { e.references[valueIndex] = reference })
+		var extended []byte
+		if extended, err = e.bodies.AppendMerged(data, e.references, e.codes, hintCount); err != nil {
+			return data
+		}
+		return extended
+	})
+	return err
 }

@@ -91,6 +91,7 @@ func getProcessTime() time.Duration {
 // measureCPU reports the least process CPU time, including garbage collection, of the iterations of run.
 func measureCPU(b *testing.B, recordCount int, run func()) {
 	var times []time.Duration
+	b.ReportAllocs()
 	for b.Loop() {
 		start := getProcessTime()
 		run()
@@ -176,6 +177,10 @@ func benchmarkReads(b *testing.B, signal model.Signal, files []File) {
 			return err
 		})
 	}
+	run("read_rows=2", func(reader *Reader, blockIndex int) error {
+		_, err := reader.ReadRows(b.Context(), blockIndex, nil, []uint32{0, uint32(reader.blocks[blockIndex].RowCount - 1)})
+		return err
+	})
 	if signal != model.Logs {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/logbody"
 )
 
 // cursor reads the selected rows of one merge input as runs: consecutive rows of a block that have one origin.
@@ -19,6 +20,10 @@ type cursor struct {
 	oldestTimes []int64
 	times       model.TimeRange // The current partition.
 	nextBlock   int
+	memory      arena           // Of block.
+	bodies      *logbody.Bodies // Of block.
+	// bodiesID identifies bodies in the merge. It starts as the index of the input, and grows by inputCount.
+	bodiesID, inputCount uint32
 
 	// The current run. block is nil after the last one.
 	block            *block.Block
@@ -88,14 +93,21 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	if err != nil || len(rows) == 0 {
 		return err
 	}
-	names := make([]string, 0, len(info.Columns))
-	for index := range info.Columns {
-		if name := info.Columns[index].Name; name != block.ColumnLogIndex {
-			names = append(names, name)
-		}
-	}
-	if c.block, err = c.reader.ReadRows(ctx, blockIndex, names, rows); err != nil {
+	columnIndexes := slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
+		return info.Columns[index].Name == block.ColumnLogIndex
+	})
+	c.memory.reset()
+	if c.block, c.bodies, err = c.reader.decodeRows(ctx, blockIndex, columnIndexes, rows, &c.memory); err != nil {
 		return err
+	}
+	if column := c.block.FindColumn(block.ColumnBody, block.String); column != nil {
+		c.bodiesID += c.inputCount
+		references := c.memory.integers.take(len(column.Codes))
+		for position, bodyIndex := range column.Codes {
+			references[position] = int64(c.bodiesID)<<32 | int64(bodyIndex)
+		}
+		*column = block.Column{Name: columnBodyReference, Type: block.Int, Rows: column.Rows, Ints: references}
+		c.block.SortColumns()
 	}
 	return checkKeyColumns(c.block, model.CodeCorrupt)
 }

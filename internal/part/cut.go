@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/logbody"
 )
 
 // A block is the unit of decoding, so its size bounds both the memory of a merge per input and the cost of reading
@@ -37,7 +38,7 @@ func findServiceRows(source *block.Block) []ServiceRows {
 }
 
 // measureRows returns the approximate decoded size of the rows before each row, and then that of all rows.
-func measureRows(source *block.Block) []int64 {
+func measureRows(source *block.Block, bodies bodySources) []int64 {
 	offsets := make([]int64, source.RowCount+1)
 	sizes := offsets[1:]
 	var denseBytes int64
@@ -48,6 +49,10 @@ func measureRows(source *block.Block) []int64 {
 		isShared := column.Name == block.ColumnOrigin || column.Name == block.ColumnSeries ||
 			column.Name != block.ColumnBody && len(column.Dictionary.Data) <= maxSharedBytes
 		switch {
+		case column.Name == columnBodyReference:
+			bodies.visitReferences(column, func(valueIndex int, reference logbody.Reference) {
+				sizes[column.GetRow(valueIndex)] += 8 + int64(reference.Source.GetMeanBytes())
+			})
 		case column.Type == block.IntList:
 			for valueIndex := range column.ListEnds {
 				sizes[column.GetRow(valueIndex)] += 8 + 8*int64(len(column.GetList(valueIndex)))
@@ -76,8 +81,8 @@ type blockCut struct {
 }
 
 // cutBlocks divides a sorted block. Small services share a block, and a large one gets blocks of about equal size.
-func cutBlocks(source *block.Block) []blockCut {
-	offsets := measureRows(source)
+func cutBlocks(source *block.Block, bodies bodySources) []blockCut {
+	offsets := measureRows(source, bodies)
 	var cuts []blockCut
 	firstRow := 0
 	cutAt := func(endRow int) {

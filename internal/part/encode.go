@@ -44,7 +44,9 @@ func Encode(blocks []*block.Block, options Options) (File, error) {
 		if count > 1 {
 			source = block.Concatenate(blocks[:count]...)
 		}
-		w.appendSorted(source.Sort())
+		if err := w.appendSorted(source.Sort(), nil); err != nil {
+			return File{}, err
+		}
 		blocks = blocks[count:]
 	}
 	return w.finish(options.Sections), nil

@@ -8,6 +8,7 @@
 package part
 
 import (
+	"cmp"
 	"hash/crc32"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -50,6 +51,10 @@ type ColumnInfo struct {
 	entryCount int // Of the dictionary page.
 	chunk      extent
 	pages      [2]page // The dictionary page, which can be absent, and the data page.
+}
+
+func compareColumns(a, b ColumnInfo) int {
+	return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Type, b.Type))
 }
 
 // layout is the encoding of a column chunk. The values are stored on disk.

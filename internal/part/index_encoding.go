@@ -1,7 +1,6 @@
 package part
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"unsafe"
@@ -153,7 +152,7 @@ func (d *indexDecoder) readBlock(info *BlockInfo) {
 	for index := range info.Columns {
 		column := &info.Columns[index]
 		d.readColumn(column, info.RowCount)
-		if index > 0 && cmp.Or(cmp.Compare(info.Columns[index-1].Name, column.Name), cmp.Compare(info.Columns[index-1].Type, column.Type)) >= 0 {
+		if index > 0 && compareColumns(info.Columns[index-1], *column) >= 0 {
 			d.Fail()
 		}
 		info.SizeBytes += column.chunk.sizeBytes

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/logbody"
 )
 
 const (
@@ -18,6 +19,23 @@ const (
 	targetPendingBytes = 16 << 20
 	maxPendingBytes    = 64 << 20
 )
+
+// columnBodyReference replaces the String bodies during a merge, so that they keep their templates and are never
+// rebuilt. A value is a key of bodySources in its high half, and the index of a body in its low half.
+const columnBodyReference = "body.reference"
+
+type bodySources map[uint32]*logbody.Bodies
+
+// visitReferences calls visit with each value of a columnBodyReference.
+func (s bodySources) visitReferences(column *block.Column, visit func(valueIndex int, reference logbody.Reference)) {
+	var source *logbody.Bodies
+	for valueIndex, value := range column.Ints {
+		if valueIndex == 0 || value>>32 != column.Ints[valueIndex-1]>>32 {
+			source = s[uint32(value>>32)]
+		}
+		visit(valueIndex, logbody.Reference{Source: source, Index: uint32(value)})
+	}
+}
 
 // rowKey is a position in the order of the rows of a part.
 type rowKey struct {
@@ -49,8 +67,9 @@ func Merge(ctx context.Context, inputs []*Reader, options MergeOptions, emit fun
 	cursors := make([]*cursor, len(inputs))
 	for index, input := range inputs {
 		cursors[index] = newCursor(input, &options)
+		cursors[index].bodiesID, cursors[index].inputCount = uint32(index), uint32(len(inputs))
 	}
-	m := merger{targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics)}
+	m := merger{targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics), bodies: bodySources{}}
 	for {
 		start := int64(math.MaxInt64)
 		for _, current := range cursors {
@@ -77,6 +96,8 @@ type merger struct {
 	targetBytes int64
 	emit        func(File) error
 	pending     *block.Builder
+	bodies      bodySources // Of pending.
+	bodyBytes   int
 	key         rowKey // Of the last run.
 	origin      []byte // Of the last run.
 	output      *writer
@@ -112,7 +133,7 @@ func (m *merger) mergePartition(ctx context.Context, cursors []*cursor, times mo
 func (m *merger) addRun(run *cursor) error {
 	if m.pending.RowCount() > 0 {
 		isNewSegment := run.key.tenant != m.key.tenant || run.key.signal != m.key.signal
-		sizeBytes := m.pending.SizeBytes()
+		sizeBytes := m.pending.SizeBytes() + m.bodyBytes
 		if isNewSegment || sizeBytes >= maxPendingBytes ||
 			run.key != m.key && m.pending.RowCount() >= minBlockRows[m.key.signal] ||
 			sizeBytes >= targetPendingBytes && (m.key.signal != model.Metrics || string(run.origin) != string(m.origin)) {
@@ -121,7 +142,10 @@ func (m *merger) addRun(run *cursor) error {
 			}
 		}
 	}
-	m.key, m.origin = run.key, run.origin
+	if run.bodies != nil {
+		m.bodies[run.bodiesID], m.bodyBytes = run.bodies, m.bodyBytes+(run.endRow-run.firstRow)*run.bodies.GetMeanBytes()
+	}
+	m.key, m.origin = run.key, append(m.origin[:0], run.origin...)
 	m.pending.AppendBlock(run.block.Slice(run.firstRow, run.endRow))
 	return nil
 }
@@ -136,8 +160,11 @@ func (m *merger) writePending(isLast bool) error {
 	snapshot := m.pending.Snapshot()
 	rows := block.Block{Tenant: m.key.tenant, Signal: m.key.signal, RowCount: snapshot.RowCount}
 	rows.Columns = slices.DeleteFunc(slices.Clone(snapshot.Columns), func(column block.Column) bool { return column.Len() == 0 })
-	m.output.appendSorted(rows.Sort())
+	if err := m.output.appendSorted(rows.Sort(), m.bodies); err != nil {
+		return err
+	}
 	m.pending.Reset()
+	m.bodies, m.bodyBytes = bodySources{}, 0
 	if !isLast && int64(len(m.output.data)) < m.targetBytes {
 		return nil
 	}

@@ -2,6 +2,7 @@ package part
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/pack"
@@ -81,33 +82,34 @@ func (e *columnEncoder) appendLists(column *block.Column, first, end int) {
 	}
 }
 
-func decodeFrames(column *block.Column, reader *wire.Reader, valueCount int) error {
+func (d *columnDecoder) decodeFrames(column *block.Column, reader *wire.Reader, valueCount int) error {
 	frames := pack.FrameReader{Control: wire.NewReader(pack.ReadCompressed(reader)), Bits: wire.NewReader(reader.ReadBytes())}
 	if column.Type != block.IntList {
-		column.Ints = make([]int64, valueCount)
+		column.Ints = d.memory.integers.take(valueCount)
 		frames.Read(column.Ints)
 		return frames.Err()
 	}
-	column.ListEnds = make([]uint32, 0, valueCount)
-	var sequence []int64
+	column.ListEnds = d.memory.indexes.take(valueCount)[:0]
+	elements := d.elements[:0]
 	for len(column.ListEnds) < valueCount && frames.Err() == nil {
 		listCount, length := int(uint32(frames.Control.ReadUvarint())), frames.Control.ReadCount()
-		start := len(column.Ints)
+		start := len(elements)
 		if listCount == 0 || listCount > valueCount-len(column.ListEnds) || start+listCount*length > maxListElements {
 			frames.Control.Fail()
 			break
 		}
-		column.Ints = append(column.Ints, make([]int64, listCount*length)...)
-		sequence = pack.Resize(sequence, listCount)
+		elements = slices.Grow(elements, listCount*length)[:start+listCount*length]
+		d.numbers = pack.Resize(d.numbers, listCount)
 		for position := range length {
-			frames.Read(sequence)
-			for index, value := range sequence {
-				column.Ints[start+index*length+position] = value
+			frames.Read(d.numbers)
+			for index, value := range d.numbers {
+				elements[start+index*length+position] = value
 			}
 		}
 		for index := range listCount {
 			column.ListEnds = append(column.ListEnds, uint32(start+(index+1)*length))
 		}
 	}
+	column.Ints, d.elements = append(d.memory.integers.take(len(elements))[:0], elements...), elements
 	return frames.Err()
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
@@ -23,7 +22,11 @@ type writerBuffers struct {
 	encoder columnEncoder
 }
 
-var writerBufferPool = sync.Pool{New: func() any { return new(writerBuffers) }}
+// freeWriterBuffers is not a sync.Pool, which the collections between two flushes would empty.
+var freeWriterBuffers = make(chan *writerBuffers, 4)
+
+// maxRetainedFileBytes bounds the file buffer of a free writerBuffers.
+const maxRetainedFileBytes = 64 << 20
 
 // writer builds one file in memory.
 type writer struct {
@@ -39,7 +42,12 @@ type writer struct {
 }
 
 func newWriter() *writer {
-	w := &writer{writerBuffers: writerBufferPool.Get().(*writerBuffers), schema: parquetSchema{columns: map[schemaKey]*schemaColumn{}}}
+	w := &writer{schema: parquetSchema{columns: map[schemaKey]*schemaColumn{}}}
+	select {
+	case w.writerBuffers = <-freeWriterBuffers:
+	default:
+		w.writerBuffers = new(writerBuffers)
+	}
 	w.data = append(w.data[:0], parquetMagic...)
 	return w
 }
@@ -50,20 +58,23 @@ func (w *writer) getExtent(start int) extent {
 }
 
 // appendSorted appends the rows of a sorted block, whose services must not precede those appended before.
-func (w *writer) appendSorted(source *block.Block) {
+func (w *writer) appendSorted(source *block.Block, bodies bodySources) error {
 	w.addSummaries(source)
-	for _, cut := range cutBlocks(source) {
-		if cap(w.data)-len(w.data) < int(cut.rawBytes) {
-			w.data = slices.Grow(slices.Clip(w.data), len(w.data)+int(cut.rawBytes)) // append grows only by a quarter.
+	for _, cut := range cutBlocks(source, bodies) {
+		if cap(w.data)-len(w.data) < int(cut.rawBytes/2) {
+			w.data = slices.Grow(slices.Clip(w.data), len(w.data)+int(cut.rawBytes/2)) // append grows only by a quarter.
 		}
-		w.appendBlock(source.Slice(cut.firstRow, cut.endRow), cut.rawBytes)
+		if err := w.appendBlock(source.Slice(cut.firstRow, cut.endRow), bodies, cut.rawBytes); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // getColumnRank orders the columns in the file, so that those that aggregations read are adjacent.
 func getColumnRank(name string) int {
 	switch {
-	case name == block.ColumnBody || name == block.ColumnExtra:
+	case name == block.ColumnBody || name == columnBodyReference || name == block.ColumnExtra:
 		return 3
 	case strings.HasPrefix(name, block.AttributePrefix):
 		return 2
@@ -74,7 +85,7 @@ func getColumnRank(name string) int {
 	}
 }
 
-func (w *writer) appendBlock(source *block.Block, rawBytes int64) {
+func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes int64) (err error) {
 	info := BlockInfo{
 		Tenant: source.Tenant, Signal: source.Signal, RowCount: source.RowCount,
 		Services: findServiceRows(source), Columns: make([]ColumnInfo, len(source.Columns)),
@@ -97,7 +108,9 @@ func (w *writer) appendBlock(source *block.Block, rawBytes int64) {
 		if column.Len() == 0 {
 			continue
 		}
-		info.Columns[index] = w.appendColumn(source, column)
+		if info.Columns[index], err = w.appendColumn(source, column, bodies); err != nil {
+			return err
+		}
 		switch {
 		case info.Columns[index].layout == layoutTemplates:
 			tokens := &w.encoder.bodies.Tokens
@@ -110,8 +123,10 @@ func (w *writer) appendBlock(source *block.Block, rawBytes int64) {
 		w.filters[filter], info.filterLineCounts[filter] = append(w.filters[filter], lines), len(lines)/filterLineBytes
 	}
 	info.Columns = slices.DeleteFunc(info.Columns, func(column ColumnInfo) bool { return column.ValueCount == 0 })
+	slices.SortFunc(info.Columns, compareColumns)
 	w.blocks = append(w.blocks, info)
 	w.extendSegments(&info, rawBytes)
+	return nil
 }
 
 func findBounds(values []int64) (minValue, maxValue int64) {
@@ -122,7 +137,7 @@ func findBounds(values []int64) (minValue, maxValue int64) {
 	return minValue, maxValue
 }
 
-func (w *writer) appendColumn(source *block.Block, column *block.Column) ColumnInfo {
+func (w *writer) appendColumn(source *block.Block, column *block.Column, bodies bodySources) (ColumnInfo, error) {
 	e, rowCount := &w.encoder, source.RowCount
 	info := ColumnInfo{Name: column.Name, Type: column.Type, ValueCount: column.Len()}
 	if column.Type == block.Int || column.Type == block.Bool {
@@ -130,8 +145,10 @@ func (w *writer) appendColumn(source *block.Block, column *block.Column) ColumnI
 	}
 	hasInvalidText := false
 	switch isSample := source.Signal == model.Metrics && column.Name != block.ColumnLogIndex; {
-	case column.Name == block.ColumnBody && column.Type == block.String:
-		e.encodeBodies(&info, column, source.FindColumn(block.ColumnTemplate, block.String), rowCount)
+	case column.Name == block.ColumnBody && column.Type == block.String, column.Name == columnBodyReference:
+		if err := e.encodeBodies(&info, source, column, bodies); err != nil {
+			return info, err
+		}
 	case column.Type.HasDictionary():
 		e.startPages(column, rowCount)
 		e.encodeByteStrings(&info, column)
@@ -146,7 +163,7 @@ func (w *writer) appendColumn(source *block.Block, column *block.Column) ColumnI
 	}
 	w.data = e.appendChunk(w.data, &info, rowCount)
 	w.schema.addColumn(&info, hasInvalidText)
-	return info
+	return info, nil
 }
 
 // encodeSampleTimes stores the times plainly if the series of an origin share them, because zstd then removes
@@ -246,8 +263,14 @@ func (w *writer) finish(sections map[string][]byte) File {
 	footer := w.appendFooter()
 	var tailBytes int
 	w.data, tailBytes = appendTail(w.data, footer, w.encode())
-	file := File{Data: slices.Clone(w.data), Segments: w.segments, TailBytes: int64(tailBytes), Checksum: xxh3.Hash(w.data)}
-	writerBufferPool.Put(w.writerBuffers)
+	file := File{Data: w.data, Segments: w.segments, TailBytes: int64(tailBytes), Checksum: xxh3.Hash(w.data)}
+	if cap(w.data) <= maxRetainedFileBytes {
+		file.Data = slices.Clone(w.data)
+		select {
+		case freeWriterBuffers <- w.writerBuffers:
+		default:
+		}
+	}
 	w.writerBuffers = nil
 	for _, segment := range w.segments {
 		file.Times = file.Times.Union(segment.Times)

@@ -18,6 +18,13 @@ type storedTemplate struct {
 	bodyCount uint32
 }
 
+// isWholeWord reports whether a slot is adjacent to neither a word byte nor another slot.
+func (t *storedTemplate) isWholeWord(slotIndex int) bool {
+	before, after := t.literals[slotIndex], t.literals[slotIndex+1]
+	return (len(before) == 0 && slotIndex == 0 || len(before) > 0 && byteClasses[before[len(before)-1]]&classWord == 0) &&
+		(len(after) == 0 || byteClasses[after[0]]&classWord == 0)
+}
+
 // Bodies is an encoding whose variables are decoded on demand. It is not safe for concurrent use.
 type Bodies struct {
 	streams         [streamCount]pack.Compressed
@@ -65,10 +72,16 @@ func Parse(reader *wire.Reader, bodyCount int) (*Bodies, error) {
 		}
 		for position := range current.slots {
 			parser.readSlot(&current.slots[position], int(current.bodyCount))
+			if !current.isWholeWord(position) {
+				control.Fail()
+			}
 		}
 	}
 	return b, cmp.Or(reader.Err(), literals.Err(), indexes.Err(), control.Err())
 }
+
+// GetMeanBytes returns the mean length of the bodies, rounded up.
+func (b *Bodies) GetMeanBytes() int { return b.textBytes/max(1, len(b.ordinals)) + 1 }
 
 // Rebuild returns the text of the bodies with the given ascending indexes: that of indexes[i] is entries.Get(codes[i]).
 // It formats only the variables of those bodies.

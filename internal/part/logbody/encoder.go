@@ -3,6 +3,7 @@ package logbody
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/pack"
@@ -40,34 +41,44 @@ const (
 type Encoder struct {
 	Tokens Tokens // Of the bodies of the last Append.
 
-	miner    miner
-	streams  [streamCount][]byte
-	prefix   []byte
-	integers []int64
-	interner pack.Interner
-	frames   pack.FrameWriter
+	miner     miner
+	merger    merger
+	textBytes int
+	streams   [streamCount][]byte
+	prefix    []byte
+	integers  []int64
+	interner  pack.Interner
+	frames    pack.FrameWriter
 }
 
 // Append appends the encoding of the values of a String column. Bodies from different log statements should have
 // different hints, each below hintCount; hints affect only size and speed.
 func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hintCount int) []byte {
-	e.Tokens = Tokens{Keys: e.Tokens.Keys[:0]}
+	e.reset()
+	e.miner.start(column.Dictionary.Data, hintCount)
+	defer e.miner.finish()
+	for index, code := range column.Codes {
+		end := int(column.Dictionary.Ends[code])
+		e.appendNumber(streamTemplates, int(e.miner.addBody(span{end - len(column.Dictionary.Get(code)), end}, hints[index])))
+	}
+	for index := range e.miner.templates {
+		mined := &e.miner.templates[index]
+		_ = e.appendTemplate(mined, mined.bodyCount, func(slot *minedSlot) (*block.Dictionary, error) { return &slot.values, nil })
+	}
+	return e.appendStreams(buffer)
+}
+
+func (e *Encoder) reset() {
+	e.Tokens, e.textBytes = Tokens{Keys: e.Tokens.Keys[:0]}, 0
 	for index := range e.streams {
 		e.streams[index] = e.streams[index][:0]
 	}
-	e.miner.start(column.Dictionary.Data, hintCount)
-	textBytes := 0
-	for index, code := range column.Codes {
-		length, end := len(column.Dictionary.Get(code)), int(column.Dictionary.Ends[code])
-		textBytes += length
-		e.appendNumber(streamTemplates, int(e.miner.addBody(span{end - length, end}, hints[index])))
-	}
-	e.appendNumber(streamControl, len(e.miner.templates))
-	e.appendNumber(streamControl, textBytes)
-	for index := range e.miner.templates {
-		e.appendTemplate(&e.miner.templates[index])
-	}
-	e.miner.finish()
+}
+
+func (e *Encoder) appendStreams(buffer []byte) []byte {
+	var totals []byte
+	totals = binary.AppendUvarint(binary.AppendUvarint(totals, uint64(len(e.miner.templates))), uint64(e.textBytes))
+	e.streams[streamControl] = slices.Insert(e.streams[streamControl], 0, totals...)
 	for _, stream := range e.streams[:streamBits] {
 		buffer = pack.AppendCompressed(buffer, stream)
 	}
@@ -78,25 +89,30 @@ func (e *Encoder) appendNumber(stream, number int) {
 	e.streams[stream] = binary.AppendUvarint(e.streams[stream], uint64(number))
 }
 
-func (e *Encoder) appendLiteral(literal span) {
-	text := e.miner.getText(literal)
-	e.Tokens.addText(text)
-	e.streams[streamLiterals] = wire.AppendBytes(e.streams[streamLiterals], text)
-}
-
-func (e *Encoder) appendTemplate(t *template) {
+// appendTemplate fails only if getValues does.
+func (e *Encoder) appendTemplate(t *template, bodyCount int, getValues func(*minedSlot) (*block.Dictionary, error)) error {
+	appendLiteral := func(literal span) {
+		text := e.miner.getText(literal)
+		e.Tokens.addText(text)
+		e.streams[streamLiterals], e.textBytes = wire.AppendBytes(e.streams[streamLiterals], text), e.textBytes+bodyCount*len(text)
+	}
 	e.appendNumber(streamLiterals, len(t.slots))
 	literalStart := t.first.start
 	for index := range t.slots {
 		slot := &t.slots[index]
-		e.appendLiteral(span{literalStart, slot.start})
-		if literalStart = slot.end; e.hasRepeats(&slot.values) {
-			e.appendDictionary(&slot.values)
+		appendLiteral(span{literalStart, slot.start})
+		values, err := getValues(slot)
+		if err != nil {
+			return err
+		}
+		if literalStart, e.textBytes = slot.end, e.textBytes+len(values.Data); e.hasRepeats(values) {
+			e.appendDictionary(values)
 		} else {
-			e.appendValues(&slot.values)
+			e.appendValues(values)
 		}
 	}
-	e.appendLiteral(span{literalStart, t.first.end})
+	appendLiteral(span{literalStart, t.first.end})
+	return nil
 }
 
 // hasRepeats reports whether a dictionary is likely to be the smallest form of values.

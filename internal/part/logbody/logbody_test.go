@@ -60,25 +60,61 @@ func TestRebuildAndSearchEqualThePlainText(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		lines := drawLines(t)
 		hints := rapid.SliceOfN(rapid.SampledFrom([]uint32{0, 0, 0, 1}), len(lines), len(lines)).Draw(t, "hints")
-		bodies, err := parseEncoded(encoder.Append(nil, buildColumn(lines), hints, 2), len(lines))
-		if err != nil {
-			t.Fatal(err)
+		checkEncoding(t, encoder.Append(nil, buildColumn(lines), hints, 2), lines, &encoder.Tokens)
+	})
+}
+
+func checkEncoding(t *rapid.T, encoded []byte, lines []string, tokens *Tokens) {
+	bodies, err := parseEncoded(encoded, len(lines))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 40 {
+		substring := rapid.SampledFrom(lines).Draw(t, "line")
+		substring = substring[rapid.IntRange(0, len(substring)).Draw(t, "start"):]
+		substring = substring[:rapid.IntRange(0, len(substring)).Draw(t, "end")] + rapid.SampledFrom([]string{"", "", "", "0", " "}).Draw(t, "suffix")
+		checkSearch(t, bodies, lines, substring, tokens)
+	}
+	rebuilt, codes, err := bodies.Rebuild(block.GetRowSequence(len(lines)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, line := range lines {
+		if actual := string(rebuilt.Get(codes[index])); actual != line {
+			t.Fatalf("line=%d is %q, expected %q", index, actual, line)
 		}
-		for range 40 {
-			substring := rapid.SampledFrom(lines).Draw(t, "line")
-			substring = substring[rapid.IntRange(0, len(substring)).Draw(t, "start"):]
-			substring = substring[:rapid.IntRange(0, len(substring)).Draw(t, "end")] + rapid.SampledFrom([]string{"", "", "", "0", " "}).Draw(t, "suffix")
-			checkSearch(t, bodies, lines, substring, &encoder.Tokens)
-		}
-		rebuilt, codes, err := bodies.Rebuild(block.GetRowSequence(len(lines)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		for index, line := range lines {
-			if actual := string(rebuilt.Get(codes[index])); actual != line {
-				t.Fatalf("line=%d is %q, expected %q", index, actual, line)
+	}
+}
+
+func TestMergeKeepsTheReferencedBodies(t *testing.T) {
+	var encoder Encoder
+	rapid.Check(t, func(t *rapid.T) {
+		lines := drawLines(t)
+		sourceOfLine := rapid.SliceOfN(rapid.IntRange(0, 3), len(lines), len(lines)).Draw(t, "sources")
+		references := make([]Reference, len(lines))
+		for source := range 4 {
+			var sourceLines []string
+			for index, line := range lines {
+				if sourceOfLine[index] == source {
+					references[index].Index, sourceLines = uint32(len(sourceLines)), append(sourceLines, line)
+				}
+			}
+			bodies, err := parseEncoded(encoder.Append(nil, buildColumn(sourceLines), make([]uint32, len(lines)), 1), len(sourceLines))
+			if err != nil {
+				t.Fatal(err)
+			}
+			for index := range lines {
+				if sourceOfLine[index] == source {
+					references[index].Source = bodies
+				}
 			}
 		}
+		first := rapid.IntRange(0, len(lines)-1).Draw(t, "first_line")
+		encoded, err := encoder.AppendMerged(nil, references[first:], make([]uint32, len(lines)), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkEncoding(t, encoded, lines[first:], &encoder.Tokens)
 	})
 }
 
@@ -126,6 +162,9 @@ func FuzzParse(f *testing.F) {
 		}
 		if matches, err := bodies.Search(substring); err == nil && len(matches) > 0 && int(slices.Max(matches)) >= len(lines) {
 			t.Errorf("matches=%v exceed body_count=%d", matches, len(lines))
+		}
+		if merged, err := new(Encoder).AppendMerged(nil, []Reference{{bodies, 0}, {bodies, 2}}, []uint32{0, 0}, 1); err == nil && len(merged) == 0 {
+			t.Error("the merged encoding is empty")
 		}
 		if rebuilt, _, err := bodies.Rebuild(block.GetRowSequence(len(lines))); err == nil && rebuilt.Len() != len(lines) {
 			t.Errorf("rebuilt %d bodies, expected %d", rebuilt.Len(), len(lines))

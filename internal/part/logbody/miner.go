@@ -153,7 +153,7 @@ func (m *miner) widenTemplate(t *template, body span) bool {
 	m.slots, m.words = m.slots[:0], m.words[:0]
 	oldSlots := t.slots
 	for firstPosition, position := t.first.start, body.start; ; {
-		firstStart, start := findClass(first, firstPosition, classWord), findClass(text, position, classWord)
+		firstStart, start := findWord(first, firstPosition), findWord(text, position)
 		if string(first[firstPosition:firstStart]) != string(text[position:start]) || (firstStart == len(first)) != (start == len(text)) {
 			return false
 		}

@@ -64,9 +64,9 @@ type searcher struct {
 func (b *Bodies) Search(substring []byte) ([]uint32, error) {
 	s := searcher{substring: substring, scratch: scratchPool.Get().(*scratch)}
 	defer scratchPool.Put(s.scratch)
-	for start := findClass(substring, 0, classWord); start < len(substring); {
+	for start := findWord(substring, 0); start < len(substring); {
 		s.wordStarts = append(s.wordStarts, start)
-		start = findClass(substring, skipClass(substring, start, classWord), classWord)
+		start = findWord(substring, skipWord(substring, start))
 	}
 	isMatch := make([]bool, len(b.ordinals)) // By template, then ordinal.
 	offsets := make([]uint32, len(b.templates))
@@ -119,7 +119,7 @@ func (s *searcher) searchTemplate(t *storedTemplate, isMatch []bool) error {
 func (s *searcher) alignSubstring(t *storedTemplate, slotIndex, start int) bool {
 	s.constraints = s.constraints[:0]
 	for ; slotIndex < len(t.slots); slotIndex++ {
-		end := skipClass(s.substring, start, classWord)
+		end := skipWord(s.substring, start)
 		added := constraint{&t.slots[slotIndex], s.substring[start:end], start == 0, end == len(s.substring)}
 		if end == start || !added.isPossible() {
 			return false

@@ -52,9 +52,9 @@ func skipClass(text []byte, position int, class uint8) int {
 	return position
 }
 
-// findClass returns the first position from position on whose byte is in class, or len(text).
-func findClass(text []byte, position int, class uint8) int {
-	for position < len(text) && byteClasses[text[position]]&class == 0 {
+// findWord returns the first position from position on that has a word byte, or len(text).
+func findWord(text []byte, position int) int {
+	for position < len(text) && byteClasses[text[position]]&classWord == 0 {
 		position++
 	}
 	return position

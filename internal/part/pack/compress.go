@@ -14,6 +14,8 @@ import (
 const (
 	// minCompressedBytes is the size below which the frame overhead of zstd exceeds its likely gain.
 	minCompressedBytes = 48
+	// windowBytes is small because each new encoder allocates it, and the hash table reaches no further.
+	windowBytes = 256 << 10
 	// maxCompressionRatio is that of a zstd block of 128 KiB of one repeated byte, stored in 4 bytes.
 	maxCompressionRatio = 1 << 15
 )
@@ -21,7 +23,7 @@ const (
 var (
 	zstdEncoders = sync.Pool{New: func() any {
 		return mustCreate(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true)))
+			zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true)))
 	}}
 	zstdDecoders = sync.Pool{New: func() any {
 		return mustCreate(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)))

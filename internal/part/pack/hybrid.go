@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -147,8 +148,8 @@ func appendSparsePresence(buffer []byte, rows []uint32, rowCount int) []byte {
 	return buffer
 }
 
-// ReadPresence reverses AppendPresence for a column of valueCount values.
-func ReadPresence(reader *wire.Reader, valueCount, rowCount int) []uint32 {
+// ReadPresence reverses AppendPresence for a column of valueCount values. Unless that is dense, it calls allocate.
+func ReadPresence(reader *wire.Reader, valueCount, rowCount int, allocate func(length int) []uint32) []uint32 {
 	prefix := reader.ReadFixed(4)
 	if prefix == nil {
 		return nil
@@ -157,7 +158,7 @@ func ReadPresence(reader *wire.Reader, valueCount, rowCount int) []uint32 {
 	if valueCount == rowCount {
 		return nil
 	}
-	rows := make([]uint32, 0, valueCount)
+	rows := allocate(valueCount)[:0]
 	for row := 0; row < rowCount && levels.Err() == nil; {
 		header := levels.ReadUvarint()
 		count := int(min(header>>1, uint64(rowCount-row)))
@@ -171,9 +172,7 @@ func ReadPresence(reader *wire.Reader, valueCount, rowCount int) []uint32 {
 			continue
 		}
 		if level := levels.ReadFixed(1); level != nil && level[0] == 1 {
-			for offset := range count {
-				rows = append(rows, uint32(row+offset))
-			}
+			rows = append(rows, block.GetRowSequence(row + count)[row:]...)
 		}
 		row += count
 	}

@@ -69,7 +69,7 @@ func TestPresenceAgreesWithParquetGo(t *testing.T) {
 		}
 		encoded := AppendPresence(nil, rows, len(levels))
 		reader := wire.NewReader(encoded)
-		actualRows := ReadPresence(&reader, len(rows), len(levels))
+		actualRows := ReadPresence(&reader, len(rows), len(levels), func(length int) []uint32 { return make([]uint32, length) })
 		checkDecoded(t, "ReadPresence", rows, actualRows, reader.Err())
 		actualLevels, err := (&rle.Encoding{BitWidth: 1}).DecodeLevels(nil, encoded[4:])
 		checkDecoded(t, "parquet-go", levels, actualLevels[:len(levels)], err)

@@ -1,0 +1,36 @@
+package part
+
+// slab hands out slices of one buffer until it is reset.
+type slab[Element any] struct {
+	buffer    []Element
+	usedCount int // Including what did not fit.
+}
+
+// take returns a slice whose contents are unspecified.
+func (s *slab[Element]) take(length int) []Element {
+	if s.usedCount += length; s.usedCount > len(s.buffer) {
+		return make([]Element, length)
+	}
+	return s.buffer[s.usedCount-length : s.usedCount : s.usedCount]
+}
+
+func (s *slab[Element]) reset() {
+	if s.usedCount > len(s.buffer) {
+		s.buffer = make([]Element, s.usedCount+s.usedCount/4)
+	}
+	s.usedCount = 0
+}
+
+// arena is the memory of decoded columns. One that is never reset allocates each slice separately.
+type arena struct {
+	integers slab[int64]
+	indexes  slab[uint32]
+	bytes    slab[byte]
+}
+
+// reset invalidates everything that was decoded into the arena.
+func (a *arena) reset() {
+	a.integers.reset()
+	a.indexes.reset()
+	a.bytes.reset()
+}
