@@ -75,7 +75,7 @@ type planner struct {
 	running      map[partKey]*job
 	runningJobs  map[jobClass]int
 	runningBytes map[jobClass]int64
-	workerBytes  map[model.NodeID]int64 // The size of the merge tasks assigned to each node.
+	workerLoads  map[model.NodeID]workerLoad
 	failures     map[partKey]failure
 	compactions  map[*compaction]struct{}
 	lastError    error
@@ -90,7 +90,7 @@ func newPlanner(mover *Mover) *planner {
 		running:          map[partKey]*job{},
 		runningJobs:      map[jobClass]int{},
 		runningBytes:     map[jobClass]int64{},
-		workerBytes:      map[model.NodeID]int64{},
+		workerLoads:      map[model.NodeID]workerLoad{},
 		failures:         map[partKey]failure{},
 		compactions:      map[*compaction]struct{}{},
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -153,11 +152,7 @@ func (p *planner) dispatchTask(ctx context.Context, task mergeTask, sizeBytes in
 			break
 		}
 		outputs, err = invokeNode[mergeTask, []catalog.Part](ctx, p.store, worker, mergeMethod, task)
-		p.mutex.Lock()
-		if p.workerBytes[worker] -= sizeBytes; p.workerBytes[worker] == 0 {
-			delete(p.workerBytes, worker)
-		}
-		p.mutex.Unlock()
+		p.releaseWorker(worker, sizeBytes)
 		if err == nil || ctx.Err() != nil {
 			break
 		}
@@ -165,20 +160,36 @@ func (p *planner) dispatchTask(ctx context.Context, task mergeTask, sizeBytes in
 	return outputs, err
 }
 
-func (p *planner) assignWorker(excluded model.NodeID, sizeBytes int64) (worker model.NodeID) {
-	nodes := p.store.catalog.State().ListNodes()
+// workerLoad is the size of the merge tasks of one node.
+type workerLoad struct {
+	runningBytes, totalBytes int64
+}
+
+// assignWorker returns the node with the least running work, and among those the one that has had the least, or 0.
+func (p *planner) assignWorker(excluded model.NodeID, sizeBytes int64) model.NodeID {
+	nodes := slices.DeleteFunc(p.store.catalog.State().ListNodes(), func(node *catalog.Node) bool {
+		return !node.IsEligible(catalog.RoleHot|catalog.RoleWarm) || node.ID == excluded
+	})
+	if len(nodes) == 0 {
+		return 0
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, index := range rand.Perm(len(nodes)) {
-		node := nodes[index]
-		if node.IsEligible(catalog.RoleHot|catalog.RoleWarm) && node.ID != excluded && (worker == 0 || p.workerBytes[node.ID] < p.workerBytes[worker]) {
-			worker = node.ID
-		}
-	}
-	if worker != 0 {
-		p.workerBytes[worker] += sizeBytes
-	}
+	worker := slices.MinFunc(nodes, func(left, right *catalog.Node) int {
+		leftLoad, rightLoad := p.workerLoads[left.ID], p.workerLoads[right.ID]
+		return cmp.Or(cmp.Compare(leftLoad.runningBytes, rightLoad.runningBytes), cmp.Compare(leftLoad.totalBytes, rightLoad.totalBytes))
+	}).ID
+	load := p.workerLoads[worker]
+	p.workerLoads[worker] = workerLoad{runningBytes: load.runningBytes + sizeBytes, totalBytes: load.totalBytes + sizeBytes}
 	return worker
+}
+
+func (p *planner) releaseWorker(worker model.NodeID, sizeBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	load := p.workerLoads[worker]
+	load.runningBytes -= sizeBytes
+	p.workerLoads[worker] = load
 }
 
 func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part) ([]*part.Reader, error) {

@@ -95,6 +95,27 @@ func TestLargeRewriteIsSplitIntoDisjointServiceRanges(t *testing.T) {
 	c.verifyNewestRows(c.nodes[3])
 }
 
+func TestMergeTasksAreSpreadEvenly(t *testing.T) {
+	const nodeCount, tasksPerJob, jobCount = 6, 4, 9
+	c := newTestCluster(t, MoverOptions{}, repeatNode(nodeCount, nodeConfig{roles: hotAndWarm})...)
+	planner, taskCounts := c.nodes[0].planner, map[model.NodeID]int{}
+	for range jobCount {
+		workers := map[model.NodeID]bool{}
+		for range tasksPerJob {
+			workers[planner.assignWorker(0, 100)] = true
+		}
+		for worker := range workers {
+			planner.releaseWorker(worker, 100)
+			taskCounts[worker]++
+		}
+	}
+	for _, node := range c.nodes {
+		if count := taskCounts[node.store.nodeID]; count != tasksPerJob*jobCount/nodeCount {
+			t.Fatalf("task_counts=%v, expected the same count on each node", taskCounts)
+		}
+	}
+}
+
 func TestBackgroundMergesBoundPartCountAndLevels(t *testing.T) {
 	c := newTestCluster(t, MoverOptions{MergeDelay: time.Millisecond}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	for round := range 3 * mergeFanIn {
