@@ -60,6 +60,10 @@ func TestOperationsMatchTheSameOperationsOnRows(t *testing.T) {
 		for _, row := range selected {
 			selectedRows = append(selectedRows, rows[row])
 		}
+		if rapid.Bool().Draw(t, "ascending") {
+			slices.Sort(selected)
+			slices.SortFunc(selectedRows, func(a, b blocktest.Row) int { return a["index"].(int) - b["index"].(int) })
+		}
 		expectRows(t, "Take", source.Take(selected), selectedRows)
 		decoded, err := block.Decode(source.Take(selected).AppendEncoded(nil))
 		if err != nil {
@@ -111,19 +115,26 @@ func TestFindAttributeAndText(t *testing.T) {
 	}
 }
 
-func TestParseCacheEvictsOnlyUnusedEntries(t *testing.T) {
-	parseCounts := map[string]int{}
-	cache := block.NewParseCache(1<<20, func(encoded []byte) int {
-		parseCounts[string(encoded)]++
-		return len(encoded)
+func TestParseCacheKeepsEntriesWithinItsLimit(t *testing.T) {
+	parseCount := 0
+	cache := block.NewParseCache(1<<20, func(encoded []byte) string {
+		parseCount++
+		return string(encoded)
 	})
-	cache.Get([]byte("unused"))
-	for index := range 20000 {
-		cache.Get([]byte(strconv.Itoa(index)))
-		cache.Get([]byte("used"))
+	countMisses := func(keyCount, keySize int) int {
+		parseCount = 0
+		for index := range keyCount {
+			if key := strings.Repeat("k", keySize) + strconv.Itoa(index); cache.Get([]byte(key)) != key {
+				t.Fatalf("Get(%q) returned another entry", key)
+			}
+		}
+		return parseCount
 	}
-	if cache.Get([]byte("unused")) != 6 || parseCounts["unused"] != 2 || parseCounts["used"] != 1 {
-		t.Errorf("parsed the unused entry %d times and the used one %d times, expected 2 and 1", parseCounts["unused"], parseCounts["used"])
+	if first, second := countMisses(100, 10), countMisses(100, 10); first != 100 || second != 0 {
+		t.Errorf("100 small keys missed %d and then %d times, expected 100 and 0", first, second)
+	}
+	if _, second := countMisses(500, 10_000), countMisses(500, 10_000); second < 400 {
+		t.Errorf("5 MB of keys missed only %d times in a cache of 1 MiB", second)
 	}
 }
 

@@ -20,9 +20,15 @@ func (b *Block) AppendEncoded(buffer []byte) []byte {
 		column := &b.Columns[index]
 		buffer = append(wire.AppendBytes(buffer, column.Name), byte(column.Type))
 		buffer = appendDeltas(buffer, column.Rows)
-		if column.Type.HasDictionary() {
+		switch {
+		case column.Type.HasDictionary():
 			buffer = appendDictionaryValues(buffer, column)
-		} else {
+		case column.Type == Float:
+			buffer = binary.AppendUvarint(slices.Grow(buffer, 8*len(column.Ints)+binary.MaxVarintLen64), uint64(len(column.Ints)))
+			for _, bits := range column.Ints {
+				buffer = binary.LittleEndian.AppendUint64(buffer, uint64(bits))
+			}
+		default:
 			buffer = appendDeltas(appendDeltas(buffer, column.Ints), column.ListEnds)
 		}
 	}
@@ -63,7 +69,7 @@ func appendDictionaryValues(buffer []byte, column *Column) []byte {
 }
 
 func appendDeltas[Integer int64 | uint32](buffer []byte, values []Integer) []byte {
-	buffer = binary.AppendUvarint(slices.Grow(buffer, len(values)), uint64(len(values)))
+	buffer = binary.AppendUvarint(grow(buffer, 3*len(values)), uint64(len(values)))
 	var previous int64
 	for _, value := range values {
 		buffer = binary.AppendVarint(buffer, int64(value)-previous)
@@ -79,10 +85,17 @@ func readDeltas[Integer int64 | uint32](reader *wire.Reader) []Integer {
 	}
 	values := make([]Integer, count)
 	var previous int64
+	input, offset := reader.Remaining(), 0
 	for index := range values {
-		previous += reader.ReadVarint()
+		zigzag, size := binary.Uvarint(input[offset:])
+		if size <= 0 {
+			reader.Fail()
+			return nil
+		}
+		previous, offset = previous+(int64(zigzag>>1)^-int64(zigzag&1)), offset+size
 		values[index] = Integer(previous)
 	}
+	reader.ReadFixed(offset)
 	return values
 }
 
@@ -95,10 +108,17 @@ func Decode(encoded []byte) (*Block, error) {
 	result := &Block{Tenant: reader.ReadString(), Signal: model.Signal(reader.ReadUvarint()), RowCount: int(uint32(reader.ReadUvarint()))}
 	for columnCount := reader.ReadCount(); columnCount > 0 && reader.Err() == nil; columnCount-- {
 		column := Column{Name: reader.ReadString(), Type: Type(reader.ReadUvarint()), Rows: readDeltas[uint32](&reader)}
-		if column.Type.HasDictionary() {
+		switch {
+		case column.Type.HasDictionary():
 			column.Codes = readDeltas[uint32](&reader)
 			column.Dictionary = Dictionary{Ends: readDeltas[uint32](&reader), Data: reader.ReadBytes()}
-		} else {
+		case column.Type == Float:
+			floats := reader.ReadFixed(8 * reader.ReadCount())
+			column.Ints = make([]int64, len(floats)/8)
+			for index := range column.Ints {
+				column.Ints[index] = int64(binary.LittleEndian.Uint64(floats[8*index:]))
+			}
+		default:
 			column.Ints, column.ListEnds = readDeltas[int64](&reader), readDeltas[uint32](&reader)
 		}
 		if column.Len() > 0 {

@@ -60,7 +60,7 @@ func subtractOffset(values []uint32, offset uint32) []uint32 {
 // columns.
 func (b *Block) Take(rows []uint32) *Block {
 	result := &Block{Tenant: b.Tenant, Signal: b.Signal, RowCount: len(rows), Columns: make([]Column, 0, len(b.Columns))}
-	selector := rowSelector{rows: rows, sourceRowCount: b.RowCount}
+	selector := rowSelector{rows: rows, sourceRowCount: b.RowCount, isAscending: slices.IsSorted(rows)}
 	for index := range b.Columns {
 		source := &b.Columns[index]
 		valueIndexes, resultRows := selector.selectValues(source)
@@ -93,6 +93,18 @@ func (b *Block) Take(rows []uint32) *Block {
 	return result
 }
 
+// TakeRunStarts returns the rows of a block of metrics whose origin or series code differs from the previous row's, and a
+// block with the origin and series of those rows.
+func (b *Block) TakeRunStarts() (firstRows *Block, starts []uint32) {
+	origins, series := b.FindColumn(ColumnOrigin, Bytes).Codes, b.FindColumn(ColumnSeries, Bytes).Codes
+	for row := range series {
+		if row == 0 || series[row] != series[row-1] || origins[row] != origins[row-1] {
+			starts = append(starts, uint32(row))
+		}
+	}
+	return b.Project(func(name string) bool { return name == ColumnOrigin || name == ColumnSeries }).Take(starts), starts
+}
+
 func gather[Element any](values []Element, indexes []uint32) []Element {
 	result := make([]Element, len(indexes))
 	for position, index := range indexes {
@@ -105,6 +117,7 @@ func gather[Element any](values []Element, indexes []uint32) []Element {
 type rowSelector struct {
 	rows           []uint32
 	sourceRowCount int
+	isAscending    bool
 
 	resultRowOf  []uint32 // For each source row, the result row plus one.
 	valueIndexOf []uint32 // For each result row, the value index plus one. Zero between calls.
@@ -115,13 +128,44 @@ type rowSelector struct {
 // sparseRatio is the size ratio above which a binary search or a sort is cheaper than a pass over the larger input.
 const sparseRatio = 32
 
+// intersectRows is selectValues for ascending rows.
+func (s *rowSelector) intersectRows(columnRows []uint32) (valueIndexes, resultRows []uint32) {
+	valueIndexes, resultRows = s.valueIndexes, s.resultRows
+	for valueIndex, resultRow := 0, 0; valueIndex < len(columnRows) && resultRow < len(s.rows); {
+		switch row := s.rows[resultRow]; {
+		case columnRows[valueIndex] == row:
+			valueIndexes, resultRows = append(valueIndexes, uint32(valueIndex)), append(resultRows, uint32(resultRow))
+			valueIndex, resultRow = valueIndex+1, resultRow+1
+		case columnRows[valueIndex] < row:
+			valueIndex += countRowsBefore(columnRows[valueIndex:], row)
+		default:
+			resultRow += countRowsBefore(s.rows[resultRow:], columnRows[valueIndex])
+		}
+	}
+	return valueIndexes, resultRows
+}
+
+// countRowsBefore is an exponential search in ascending rows, the first of which is before row.
+func countRowsBefore(rows []uint32, row uint32) int {
+	end := 1
+	for end < len(rows) && rows[end] < row {
+		end *= 2
+	}
+	offset, _ := slices.BinarySearch(rows[end/2:min(end, len(rows))], row)
+	return end/2 + offset
+}
+
 // selectValues returns the selected value indexes of column and the ascending result row of each.
 // The results are valid until the next call.
 func (s *rowSelector) selectValues(column *Column) (valueIndexes, resultRows []uint32) {
 	if column.Rows == nil {
 		return s.rows, nil
 	}
-	s.valueIndexes, s.resultRows = s.valueIndexes[:0], s.resultRows[:0]
+	capacity := min(len(s.rows), len(column.Rows))
+	s.valueIndexes, s.resultRows = slices.Grow(s.valueIndexes[:0], capacity), slices.Grow(s.resultRows[:0], capacity)
+	if s.isAscending {
+		return s.intersectRows(column.Rows)
+	}
 	if len(s.rows)*sparseRatio < s.sourceRowCount {
 		for resultRow, row := range s.rows {
 			if valueIndex, found := slices.BinarySearch(column.Rows, row); found {

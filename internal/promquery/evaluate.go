@@ -114,6 +114,9 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 	var orderedInput *parser.Expr // The child whose order can affect the result.
 	switch node := (*expression).(type) {
 	case *parser.AggregateExpr:
+		if isReplaced, err := e.evaluateSumOfRates(ctx, expression, steps); isReplaced || err != nil {
+			return err
+		}
 		if children = append(children, &node.Expr); node.Param != nil {
 			children = append(children, &node.Param)
 		}
@@ -236,18 +239,27 @@ func findPartitionableSelector(call *parser.Call) (selector *parser.VectorSelect
 	return selector
 }
 
-func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parser.Expr, selector *parser.VectorSelector, steps Steps) error {
-	call := (*expression).(*parser.Call)
+// loadRange returns the series of the selector of a partitionable call, and keeps them for the engine.
+func (e *evaluation) loadRange(ctx context.Context, call *parser.Call, selector *parser.VectorSelector, steps Steps) ([]storage.Series, error) {
+	if series, isLoaded := e.loaded[selector.LabelMatchers[0]]; isLoaded {
+		return series, nil
+	}
 	startMillis, endMillis := promql.FindMinMaxTime(&parser.EvalStmt{
 		Expr: call, Start: time.UnixMilli(steps.Start), End: time.UnixMilli(steps.End), LookbackDelta: e.lookbackDelta,
 	})
 	series, err := e.reader.loadSeries(ctx, selector.LabelMatchers, startMillis, endMillis, false)
+	e.loaded[selector.LabelMatchers[0]] = series
+	return series, err
+}
+
+func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parser.Expr, selector *parser.VectorSelector, steps Steps) error {
+	call := (*expression).(*parser.Call)
+	series, err := e.loadRange(ctx, call, selector, steps)
 	if err != nil {
 		return err
 	}
 	key, partitionCount := selector.LabelMatchers[0], e.reader.engine.countPartitions(len(series))
 	if partitionCount == 1 || int64(len(series))*steps.count() > maxSampleCount { // Only one engine can enforce the limit.
-		e.loaded[key] = series
 		return nil
 	}
 	results := make([]*promql.Result, partitionCount)

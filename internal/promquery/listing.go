@@ -8,12 +8,14 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -25,84 +27,113 @@ type Selection struct {
 	Selectors  [][]*labels.Matcher // Empty selects all series.
 }
 
-// visitSelection calls visit with each selected series, possibly more than once.
-func (r *Reader) visitSelection(ctx context.Context, selection Selection, visit func(*output, *target)) error {
-	selectors := selection.Selectors
-	if len(selectors) == 0 {
-		selectors = [][]*labels.Matcher{nil}
+// newScanRequests returns a request for one row of each series of each selector. It widens the range to a grid of at
+// least a minute and a quarter of its length, so that the cached results of parts serve a moving range.
+func (s Selection) newScanRequests(argument selectorArgument) (selectors []*selector, requests []query.ScanRequest) {
+	step := time.Minute.Milliseconds()
+	for 4*step < s.End-s.Start {
+		step *= 2
 	}
-	for _, matchers := range selectors {
+	if len(s.Selectors) == 0 {
+		s.Selectors = [][]*labels.Matcher{nil}
+	}
+	for _, matchers := range s.Selectors {
 		matching := newSelector(matchers)
-		request := matching.newScanRequest(selection.Start, selection.End, block.ColumnExtra)
+		request := matching.newScanRequest(model.FloorTime(s.Start, step), model.FloorTime(s.End, step)+step-1, argument, block.ColumnExtra)
 		request.Distinct = true
-		set, err := r.scanStreams(ctx, matching, request)
-		if err != nil {
-			return err
-		}
-		for index := range set.streams {
-			source := &set.streams[index]
-			set.visitOutputs(source, matching, func(o *output) { visit(o, source.target) })
-		}
+		selectors, requests = append(selectors, matching), append(requests, request)
 	}
-	return nil
+	return selectors, requests
 }
 
 // ListSeries returns the sorted label sets of the selected series.
 func (r *Reader) ListSeries(ctx context.Context, selection Selection) ([]labels.Labels, error) {
 	var result []labels.Labels
-	var reserveErr error
-	builder := labels.NewScratchBuilder(0)
-	err := r.visitSelection(ctx, selection, func(o *output, origin *target) {
-		if reserveErr == nil {
-			result = append(result, o.buildLabels(origin, &builder))
-			reserveErr = r.reserveBytes(bytesPerSeries)
+	selectors, requests := selection.newScanRequests(selectorArgument{})
+	for index, matching := range selectors {
+		set, err := r.scanStreams(ctx, matching, requests[index])
+		if err != nil {
+			return nil, err
 		}
-	})
+		selected, err := r.buildSeries(set, matching, false)
+		if err != nil {
+			return nil, err
+		}
+		for _, series := range selected {
+			result = append(result, series.Labels())
+		}
+	}
 	slices.SortFunc(result, labels.Compare)
-	return slices.CompactFunc(result, labels.Equal), cmp.Or(err, reserveErr)
+	return slices.CompactFunc(result, labels.Equal), nil
 }
 
 // ListLabelNames returns the sorted label names of the selected series.
 func (r *Reader) ListLabelNames(ctx context.Context, selection Selection) ([]string, error) {
-	names := map[string]struct{}{}
-	visited := map[*labels.Label]struct{}{} // The first element of each list of labels that has been added.
-	err := r.visitSelection(ctx, selection, func(o *output, origin *target) {
-		if len(names) == 0 {
-			names[nameLabel] = struct{}{}
-		}
-		if o.label.Name != "" {
-			names[o.label.Name] = struct{}{}
-		}
-		for _, source := range o.listLabelSources(origin) {
-			if len(source) == 0 {
-				continue
-			}
-			if _, isVisited := visited[&source[0]]; !isVisited {
-				visited[&source[0]] = struct{}{}
-				for _, label := range source {
-					names[label.Name] = struct{}{}
-				}
-			}
-		}
-	})
-	return slices.Sorted(maps.Keys(names)), err
+	return r.mergeLabels(ctx, selection, selectorArgument{Reduction: reduceToLabelNames})
 }
 
 // ListLabelValues returns the sorted values of a label of the selected series.
 func (r *Reader) ListLabelValues(ctx context.Context, selection Selection, name string) ([]string, error) {
-	values := map[string]struct{}{}
-	var previous string
-	hasTargetInfo := false
-	err := r.visitSelection(ctx, selection, func(o *output, origin *target) {
-		hasTargetInfo = hasTargetInfo || !o.family.series.RemoteWrite
-		if value := o.getLabel(origin, name); value != "" && value != previous {
-			values[value], previous = struct{}{}, value
+	return r.mergeLabels(ctx, selection, selectorArgument{Reduction: reduceToLabelValues, LabelName: name})
+}
+
+func (r *Reader) mergeLabels(ctx context.Context, selection Selection, argument selectorArgument) ([]string, error) {
+	const entryOverheadBytes = 64
+	merged := map[string]struct{}{}
+	_, requests := selection.newScanRequests(argument)
+	for _, request := range requests {
+		err := r.engine.storage.ScanReduced(ctx, r.snapshot, request, func(partial []byte) error {
+			reader, addedBytes := wire.NewReader(partial), 0
+			for len(reader.Remaining()) > 0 {
+				text := reader.ReadBytes()
+				if _, found := merged[string(text)]; !found {
+					merged[string(text)], addedBytes = struct{}{}, addedBytes+len(text)+entryOverheadBytes
+				}
+			}
+			return cmp.Or(reader.Err(), r.reserveBytes(addedBytes))
+		})
+		if err != nil {
+			return nil, err
 		}
-	})
-	if hasTargetInfo && name == nameLabel && len(selection.Selectors) == 0 {
-		values[targetInfo] = struct{}{}
 	}
-	return slices.Sorted(maps.Keys(values)), err
+	return slices.Sorted(maps.Keys(merged)), nil
+}
+
+// listLabels returns the distinct label names, or values of labelName, of the matching series of rows.
+func (s *selector) listLabels(rows *block.Block, mode reduction, labelName string) (encoded []byte) {
+	grouper := newStreamGrouper(s)
+	grouper.addRuns(rows, block.GetRowSequence(rows.RowCount))
+	isListed, previous := map[string]bool{}, ""
+	addText := func(text string) {
+		if text != previous && text != "" && !isListed[text] {
+			isListed[text], encoded = true, wire.AppendBytes(encoded, text)
+		}
+		previous = text
+	}
+	isVisited := map[*labels.Label]bool{} // By the first element of each list of labels.
+	for index := range grouper.streams {
+		source := &grouper.streams[index]
+		if labelName == nameLabel && len(s.matchers) == 0 && !source.family.series.RemoteWrite {
+			addText(targetInfo)
+		}
+		grouper.visitOutputs(source, s, func(o *output) {
+			if mode == reduceToLabelValues {
+				addText(o.getLabel(source.target, labelName))
+				return
+			}
+			addText(nameLabel)
+			addText(o.label.Name)
+			for _, list := range o.listLabelSources(source.target) {
+				if len(list) > 0 && !isVisited[&list[0]] {
+					isVisited[&list[0]] = true
+					for _, label := range list {
+						addText(label.Name)
+					}
+				}
+			}
+		})
+	}
+	return encoded
 }
 
 // Metadata describes a metric family.
@@ -114,9 +145,8 @@ type Metadata struct {
 
 // ListMetadata returns the sorted, distinct metadata of each metric family with a point in the inclusive range.
 func (r *Reader) ListMetadata(ctx context.Context, startMillis, endMillis int64) (map[string][]Metadata, error) {
-	matching := newSelector(nil)
-	request := matching.newScanRequest(startMillis, endMillis)
-	set, err := r.scanStreams(ctx, matching, query.ScanRequest{Signal: request.Signal, Times: request.Times, Columns: request.Columns, Distinct: true})
+	selectors, requests := Selection{Start: startMillis, End: endMillis}.newScanRequests(selectorArgument{})
+	set, err := r.scanStreams(ctx, selectors[0], requests[0])
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +201,8 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 	builder := labels.NewScratchBuilder(0)
 	for _, matchers := range selection.Selectors {
 		matching := newSelector(matchers)
-		request := matching.newScanRequest(selection.Start, min(selection.End, math.MaxInt64-exemplarDelayMillis)+exemplarDelayMillis, block.ColumnExtra)
+		request := matching.newScanRequest(selection.Start, min(selection.End, math.MaxInt64-exemplarDelayMillis)+exemplarDelayMillis,
+			selectorArgument{}, block.ColumnExtra)
 		set, err := r.scanStreams(ctx, matching, request)
 		if err != nil {
 			return nil, err

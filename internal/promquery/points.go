@@ -3,6 +3,7 @@ package promquery
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
@@ -28,16 +29,6 @@ func newPointColumns(source *block.Block) *pointColumns {
 		counts: source.FindColumn(block.ColumnCount, block.Int), sums: source.FindColumn(block.ColumnSum, block.Float),
 		buckets: source.FindColumn(block.ColumnBuckets, block.IntList), extra: source.FindColumn(block.ColumnExtra, block.Bytes),
 	}
-}
-
-// getSizeBytes returns the size of the columns whose values have no fixed size.
-func (p *pointColumns) getSizeBytes() (sizeBytes int) {
-	for _, column := range []*block.Column{p.buckets, p.extra} {
-		if column != nil {
-			sizeBytes += column.SizeBytes()
-		}
-	}
-	return sizeBytes
 }
 
 // cursor finds the values of ascending rows of a column in constant time.
@@ -81,8 +72,7 @@ func appendSamples(samples []sample, o *output, rows *run) []sample {
 	points, series := rows.points, o.family.series
 	var flags, startTimes, values, others cursor
 	flags = newCursor(points.flags, rows.firstRow)
-	// As in Prometheus's default configuration, the start times of cumulative OTLP points do not affect rates.
-	if series.RemoteWrite || series.Temporality == block.Delta {
+	if o.family.usesStartTimes() {
 		startTimes = newCursor(points.startTimes, rows.firstRow)
 	}
 	switch o.component {
@@ -95,6 +85,11 @@ func appendSamples(samples []sample, o *output, rows *run) []sample {
 	case componentBucket:
 		values = newCursor(points.buckets, rows.firstRow)
 	case componentQuantile, componentNativeHistogram, componentTargetInfo:
+	}
+	if flags.column == nil && startTimes.column == nil {
+		if extended, isAppended := appendPlainSamples(samples, o, rows, &values, &others); isAppended {
+			return extended
+		}
 	}
 	for row := rows.firstRow; row < rows.endRow; row++ {
 		added := sample{time: points.times[row], startTime: startTimes.getInt(row)}
@@ -109,10 +104,7 @@ func appendSamples(samples []sample, o *output, rows *run) []sample {
 		case index >= 0 && o.component == componentCount:
 			added.value = float64(uint64(values.column.Ints[index]))
 		case index >= 0:
-			counts := values.column.GetList(index)
-			for _, count := range counts[:min(o.bucketIndex+1, len(counts))] {
-				added.value += float64(uint64(count))
-			}
+			added.value = o.sumBuckets(values.column.GetList(index))
 		case o.component == componentValue:
 			added.value, hasValue = float64(others.getInt(row)), others.find(row) >= 0
 		case o.component == componentQuantile:
@@ -133,6 +125,50 @@ func appendSamples(samples []sample, o *output, rows *run) []sample {
 		}
 	}
 	return samples
+}
+
+// appendPlainSamples is appendSamples for the common case: no flags or start times, and one column with every value.
+func appendPlainSamples(samples []sample, o *output, rows *run, values, others *cursor) (extended []sample, isAppended bool) {
+	times := rows.points.times[rows.firstRow:rows.endRow]
+	if !values.hasAllRows(rows) {
+		if values = others; !values.hasAllRows(rows) {
+			return samples, false
+		}
+	}
+	extended = slices.Grow(samples, len(times))[:len(samples)+len(times)]
+	for offset, timeNanos := range times {
+		added := &extended[len(samples)+offset]
+		added.time, added.startTime = timeNanos, 0
+		switch index := values.index + offset; {
+		case values.column.Type == block.Float:
+			added.value = math.Float64frombits(uint64(values.column.Ints[index]))
+		case o.component == componentValue:
+			added.value = float64(values.column.Ints[index])
+		case o.component == componentCount:
+			added.value = float64(uint64(values.column.Ints[index]))
+		default:
+			added.value = o.sumBuckets(values.column.GetList(index))
+		}
+		if added.histogram != nil {
+			added.histogram = nil
+		}
+	}
+	return extended, true
+}
+
+// hasAllRows reports whether each of rows has a value. c must be at their first row.
+func (c *cursor) hasAllRows(rows *run) bool {
+	last := c.index + int(rows.endRow-rows.firstRow) - 1
+	return c.column != nil && (c.column.Rows == nil || (last < len(c.column.Rows) && c.column.Rows[last] == rows.endRow-1))
+}
+
+// sumBuckets returns the cumulative count of the bucket of o.
+func (o *output) sumBuckets(counts []int64) float64 {
+	var sum uint64
+	for _, count := range counts[:min(o.bucketIndex+1, len(counts))] {
+		sum += uint64(count)
+	}
+	return float64(sum)
 }
 
 // visitQuantiles visits the quantile_values in the extra fields of a SummaryDataPoint.

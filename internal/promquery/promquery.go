@@ -34,6 +34,9 @@ const (
 	queryTimeout         = 2 * time.Minute
 )
 
+// maxPartitionCount bounds the goroutines of one request.
+const maxPartitionCount = 16
+
 // Options configures an Engine. A zero field selects its default.
 type Options struct {
 	MaxRequestBytes int64 // Of the data that one request loads. Default 1 GiB.
@@ -124,7 +127,6 @@ func (r *Reader) reserveBytes(sizeBytes int) error {
 
 // countPartitions returns the number of goroutines for work on seriesCount series. It is the same on every machine.
 func (e *Engine) countPartitions(seriesCount int) int {
-	const maxPartitionCount = 16
 	return min(max(1, seriesCount/e.minPartitionSize), maxPartitionCount)
 }
 

@@ -23,6 +23,23 @@ type selector struct {
 	isTargetInfo bool
 }
 
+// reduction is what the nodes with the data return.
+type reduction uint8
+
+const (
+	reduceToRuns        reduction = iota // See encodeRuns.
+	reduceToSampleRuns                   // The same, without the columns that the selected series' samples do not need.
+	reduceToLabelNames                   // Length-prefixed strings.
+	reduceToLabelValues                  // Length-prefixed strings.
+)
+
+// selectorArgument is the argument of compileSelector.
+type selectorArgument struct {
+	Matchers  []encodedMatcher
+	Reduction reduction
+	LabelName string // With reduceToLabelValues.
+}
+
 type encodedMatcher struct {
 	Type        labels.MatchType
 	Name, Value string
@@ -87,6 +104,9 @@ func (s *selector) canMatch(o *output, origin *target) bool {
 }
 
 func (s *selector) canMatchFamily(candidate *family, origin *target) bool {
+	if len(s.matchers) == 0 {
+		return true // Also for remote write metadata, which has no outputs.
+	}
 	for index := range candidate.outputs {
 		if s.canMatch(&candidate.outputs[index], origin) {
 			return true
@@ -105,13 +125,13 @@ func (s *selector) canMatchTarget(origin *target) bool {
 }
 
 // compileSelector returns the filters that the nodes with the data apply. They can select more than the matchers do.
-func compileSelector(argument []byte) (query.Selector, error) {
-	var encoded []encodedMatcher
-	if err := wire.Unmarshal(argument, &encoded); err != nil {
+func compileSelector(encoded []byte) (query.Selector, error) {
+	var argument selectorArgument
+	if err := wire.Unmarshal(encoded, &argument); err != nil {
 		return query.Selector{}, err
 	}
-	matchers := make([]*labels.Matcher, len(encoded))
-	for index, matcher := range encoded {
+	matchers := make([]*labels.Matcher, len(argument.Matchers))
+	for index, matcher := range argument.Matchers {
 		var err error
 		if matchers[index], err = labels.NewMatcher(matcher.Type, matcher.Name, matcher.Value); err != nil {
 			return query.Selector{}, model.Errorf(model.CodeInvalidArgument, "matcher of label=%q: %v", matcher.Name, err)
@@ -119,6 +139,12 @@ func compileSelector(argument []byte) (query.Selector, error) {
 	}
 	s := newSelector(matchers)
 	result := query.Selector{MatchSeries: func(series []byte) bool { return s.canMatchFamily(s.getFamily(series), nil) }}
+	result.Reduce = func(rows *block.Block) ([]byte, error) {
+		if argument.Reduction == reduceToLabelNames || argument.Reduction == reduceToLabelValues {
+			return s.listLabels(rows, argument.Reduction, argument.LabelName), nil
+		}
+		return s.encodeRuns(rows, argument.Reduction), nil
+	}
 	for _, matcher := range matchers {
 		if matcher.Name == jobLabel || matcher.Name == instanceLabel {
 			result.MatchOrigin = func(origin []byte) bool { return s.canMatchTarget(targetCache.Get(origin)) }
@@ -132,14 +158,13 @@ func compileSelector(argument []byte) (query.Selector, error) {
 }
 
 // newScanRequest returns a request for the rows that can match in the inclusive range of milliseconds.
-func (s *selector) newScanRequest(startMillis, endMillis int64, columns ...string) query.ScanRequest {
-	encoded := make([]encodedMatcher, len(s.matchers))
-	for index, matcher := range s.matchers {
-		encoded[index] = encodedMatcher{matcher.Type, matcher.Name, matcher.Value}
+func (s *selector) newScanRequest(startMillis, endMillis int64, argument selectorArgument, columns ...string) query.ScanRequest {
+	for _, matcher := range s.matchers {
+		argument.Matchers = append(argument.Matchers, encodedMatcher{matcher.Type, matcher.Name, matcher.Value})
 	}
 	request := query.ScanRequest{
 		Signal: model.Metrics, Times: convertTimeRange(startMillis, endMillis), Columns: append(columns, block.ColumnTime),
-		Selector: selectorName, SelectorArgument: wire.Marshal(encoded),
+		Selector: selectorName, SelectorArgument: wire.Marshal(argument),
 	}
 	// The job is the service after an optional namespace and slash, or a point attribute of a resource without a service.
 	const maxSlashCount = 8

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/otlp"
@@ -35,6 +36,8 @@ type target struct {
 	identity []labels.Label // job and instance, which override point attributes.
 	promoted []labels.Label // Point attributes override these.
 	resource []labels.Label // All resource attributes.
+
+	identityHash, promotedHash uint64
 }
 
 var targetCache = block.NewParseCache(translationCacheBytes, translateOrigin)
@@ -57,10 +60,28 @@ func translateOrigin(encoded []byte) *target {
 	promoted := slices.DeleteFunc(slices.Clone(origin.Attributes), func(attribute block.Attribute) bool {
 		return !slices.Contains(promotedKeys, attribute.Key)
 	})
-	return &target{
+	result := &target{
 		identity: slices.DeleteFunc([]labels.Label{{Name: instanceLabel, Value: instance}, {Name: jobLabel, Value: job}}, isEmptyLabel),
 		promoted: translateAttributes(promoted, false), resource: translateAttributes(origin.Attributes, false),
 	}
+	result.identityHash, result.promotedHash = hashLabels(result.identity...), hashLabels(result.promoted...)
+	return result
+}
+
+// hashLabels returns the sum of the hashes of the labels with a value, so that the hashes of disjoint lists add up.
+// Only le affects the low bits, so the buckets of a histogram, which read the same rows, are adjacent in hash order.
+func hashLabels(list ...labels.Label) (sum uint64) {
+	for _, label := range list {
+		const bucketBits = 20
+		switch hash := xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name)); {
+		case isEmptyLabel(label):
+		case label.Name == labels.BucketLabel:
+			sum += hash >> (64 - bucketBits)
+		default:
+			sum += hash << bucketBits
+		}
+	}
+	return sum
 }
 
 func toValidUTF8(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
@@ -123,6 +144,7 @@ type output struct {
 	bucketIndex int          // With componentBucket.
 	quantile    float64      // With componentQuantile.
 	label       labels.Label // le or quantile, if any. The quantile has no value until the points have been read.
+	hash        uint64       // Of the name, label and point attributes. Zero if these can overlap with other labels.
 }
 
 // family is the Prometheus form of a block.Series.
@@ -143,7 +165,24 @@ var (
 )
 
 func translateSeries(encoded []byte) *family {
-	series := block.ParseSeries(encoded)
+	result := newFamily(block.ParseSeries(encoded))
+	for index := range result.outputs {
+		o := &result.outputs[index]
+		canOverlap := slices.ContainsFunc(result.labels, func(label labels.Label) bool {
+			return label.Name == nameLabel || label.Name == o.label.Name || isTargetLabel(label.Name)
+		})
+		if !canOverlap && o.component != componentQuantile {
+			o.hash = hashLabels(result.labels...) + hashLabels(labels.Label{Name: nameLabel, Value: o.name}, o.label)
+		}
+	}
+	return result
+}
+
+func isTargetLabel(name string) bool {
+	return name == jobLabel || name == instanceLabel || slices.Contains(promotedLabels, name)
+}
+
+func newFamily(series *block.Series) *family {
 	result := &family{series: series, name: translateMetricName(series), labels: translateAttributes(series.Attributes, series.RemoteWrite)}
 	addOutput := func(added output, suffix string) {
 		added.family, added.name = result, result.name+suffix
@@ -178,6 +217,11 @@ func translateSeries(encoded []byte) *family {
 }
 
 func (f *family) isMetadata() bool { return f.series.RemoteWrite && f.name == otlp.MetadataSeriesName }
+
+// usesStartTimes is false for cumulative OTLP points, as in Prometheus's default configuration.
+func (f *family) usesStartTimes() bool {
+	return f.series.RemoteWrite || f.series.Temporality == block.Delta
+}
 
 func formatLabelNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
 
@@ -238,6 +282,19 @@ func (o *output) getLabel(origin *target, name string) string {
 		}
 	}
 	return ""
+}
+
+// hashLabels returns the hashLabels of the series of o and origin, usually without building them.
+func (o *output) hashLabels(origin *target) (sum uint64) {
+	switch {
+	case o.hash == 0:
+		o.buildLabels(origin, new(labels.NewScratchBuilder(0))).Range(func(label labels.Label) { sum += hashLabels(label) })
+		return sum
+	case o.family.series.RemoteWrite:
+		return o.hash + origin.identityHash
+	default:
+		return o.hash + origin.identityHash + origin.promotedHash
+	}
 }
 
 // buildLabels returns the labels of the series of o and origin. It overwrites builder.

@@ -184,7 +184,7 @@ func TestEndpoints(t *testing.T) {
 		{"series", []string{"match[]", "up", "match[]", `{job="node"}`}, `[` + up + `]`},
 		{"labels", []string{"match[]", "pause"}, `["__name__","host_name","instance","job","quantile","service_name","service_namespace"]`},
 		{"label/job/values", nil, `["node","shop/checkout"]`},
-		{"label/job/values", []string{"end", "129"}, `["shop/checkout"]`},
+		{"label/job/values", []string{"start", "100", "end", "115"}, `["shop/checkout"]`},
 		{"label/U__a_2e_b/values", nil, `["c"]`},
 		{"label/__name__/values", []string{"limit", "2"}, `["conflicting","gone"],"warnings":["results truncated due to limit"]`},
 		{"metadata", []string{"metric", "up"}, `{"up":[{"type":"gauge","help":"Up.","unit":""}]}`},
