@@ -72,7 +72,7 @@ func (h *handler) listServices(read *queryapi.Read) ([]string, error) {
 	if read.Err != nil {
 		return nil, read.Err
 	}
-	services, err := h.engine.ListServices(read.Context(), read.Snapshot, times)
+	services, err := h.engine.ListServices(read.Context(), read.Snapshot, times, model.Traces)
 	return append([]string{}, services...), err
 }
 
