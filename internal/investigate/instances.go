@@ -21,7 +21,7 @@ func collectInstances(t *timeline, summaries [2][]*summary.Summary) (instances [
 	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.InstanceCounts], cells *[summary.BucketsPerMinute]int) {
 		number, isNew := groups.findGroup(row.ID, row.Key)
 		if isNew {
-			instances = append(instances, instanceSeries{summary.ParseInstance(row.Key), make([]summary.InstanceBucket, t.cellCount)})
+			instances = append(instances, instanceSeries{summary.ParseInstance(row.Key), t.workspace.instanceBuckets.allocate(t.cellCount)})
 		}
 		for bucket, cellIndex := range cells {
 			if cellIndex >= 0 {

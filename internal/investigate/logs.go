@@ -57,7 +57,7 @@ func collectTemplates(t *timeline, summaries [2][]*summary.Summary) *logSeries {
 		}
 		number, isNew := groups.findGroup(id, key)
 		if isNew {
-			logs.templates = append(logs.templates, templateSeries{Template: summary.ParseTemplate(key), counts: make([]uint32, t.cellCount)})
+			logs.templates = append(logs.templates, templateSeries{Template: summary.ParseTemplate(key), counts: t.workspace.counts.allocate(t.cellCount)})
 		}
 		counts := logs.templates[number].counts
 		for bucket, cellIndex := range cells {

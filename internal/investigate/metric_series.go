@@ -21,6 +21,7 @@ type metricSeries struct {
 	// peaks has the maximum of a gauge over all hosts, and counts has the rate of observations of a distribution.
 	peaks, counts []cell
 	isOneHost     bool
+	metricType    summary.MetricType
 }
 
 // metricSet is the metrics of one service.
@@ -37,14 +38,14 @@ func (m *metricSet) hasStopped() bool {
 	return m.pointCounts[baseline] > 0 && sumFloats(recent) == 0
 }
 
-func newMetricSeries(key string, cellCount int) metricSeries {
-	series := metricSeries{key: key}
-	metricType := summary.MetricType(key[0])
+func (t *timeline) newMetricSeries(key string) metricSeries {
+	series, cellCount := metricSeries{key: key, metricType: summary.MetricType(key[0])}, t.cellCount
+	metricType := series.metricType
 	if metricType != summary.Gauge && !metricType.IsDistribution() {
-		series.values = make([]cell, cellCount)
+		series.values = t.workspace.cells.allocate(cellCount)
 		return series
 	}
-	cells := make([]cell, 2*cellCount)
+	cells := t.workspace.cells.allocate(2 * cellCount)
 	if series.values = cells[:cellCount]; metricType == summary.Gauge {
 		series.peaks = cells[cellCount:]
 	} else {
@@ -83,7 +84,7 @@ func (s *metricSeries) addGauge(cellIndex int, total cell, peak float64) {
 func (m *metricSet) hasKnownIncreases() bool {
 	var known [2]cell
 	for index := range m.series {
-		if summary.MetricType(m.series[index].key[0]).IsCumulative() {
+		if m.series[index].metricType.IsCumulative() {
 			for cellIndex, rate := range m.series[index].getRates() {
 				known[m.getWindow(cellIndex)].add(cell{m.exposure[cellIndex], rate.weight})
 			}
@@ -93,8 +94,9 @@ func (m *metricSet) hasKnownIncreases() bool {
 }
 
 // collectMetrics returns the series of the summaries. whole must consist of whole minutes.
-func collectMetrics(whole windows, summaries [2][]*summary.Summary) *metricSet {
+func collectMetrics(whole windows, summaries [2][]*summary.Summary, buffers *workspace) *metricSet {
 	set := &metricSet{timeline: newTimeline(whole, minute), appearances: appearances{}}
+	set.workspace = buffers
 	var groups groupIndex
 	var previous []*summary.Row[summary.MetricCounts]
 	exposure := make([]float64, set.cellCount)
@@ -122,7 +124,7 @@ func collectMetrics(whole windows, summaries [2][]*summary.Summary) *metricSet {
 				row := &stored.Metrics[index]
 				number, isNew := groups.findGroup(row.ID, row.Key)
 				if isNew {
-					set.series, previous = append(set.series, newMetricSeries(row.Key, set.cellCount)), append(previous, nil)
+					set.series, previous = append(set.series, set.newMetricSeries(row.Key)), append(previous, nil)
 				}
 				if cellIndex >= 0 {
 					set.series[number].addMinute(cellIndex, row, previous[number], hostCount, float64(minute)/float64(set.stepNanos))
@@ -142,7 +144,7 @@ func collectMetrics(whole windows, summaries [2][]*summary.Summary) *metricSet {
 // subtracts cellShare from the weight of the rate; see applyExposure.
 func (s *metricSeries) addMinute(cellIndex int, row, previous *summary.Row[summary.MetricCounts], hostCount, cellShare float64) {
 	counts := &row.Counts
-	switch metricType := summary.MetricType(s.key[0]); {
+	switch metricType := s.metricType; {
 	case metricType == summary.Gauge:
 		s.addGauge(cellIndex, cell{float64(counts.Count), counts.GetSum()}, float64(counts.Max))
 	case !metricType.IsCumulative():
@@ -263,7 +265,7 @@ func (r reader) scanPoints(ctx context.Context, compared windows, filters ...que
 
 // combine returns one series for members, which have the same key. exposure is in seconds.
 func (m *rawMetrics) combine(members []*rawSeries, exposure []float64) metricSeries {
-	combined := newMetricSeries(members[0].key, m.cellCount)
+	combined := m.newMetricSeries(members[0].key)
 	metricType := summary.MetricType(combined.key[0])
 	known := make([]cell, m.cellCount) // The share of the points whose increase is known.
 	for _, member := range members {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/summary"
 )
 
@@ -43,6 +44,19 @@ type metricTraits struct {
 	isClient      bool // It measures the calls that the service makes.
 	peer, peerKey string
 }
+
+// describedMetric is the parsed form of a key of summary.Metrics.
+type describedMetric struct {
+	summary.Metric
+	traits metricTraits
+}
+
+var describedMetrics = block.NewParseCache(32<<20, func(key []byte) *describedMetric {
+	metric := summary.ParseMetric(string(key))
+	return &describedMetric{metric, classifyMetric(metric)}
+})
+
+func describeMetricKey(key string) *describedMetric { return describedMetrics.Get([]byte(key)) }
 
 func classifyMetric(metric summary.Metric) metricTraits {
 	name := strings.ToLower(metric.Name)
@@ -114,7 +128,7 @@ func findMetricPeer(metric summary.Metric) (peer, peerKey string) {
 func (m *metricSet) listPeers() (peers []string) {
 	for index := range m.series {
 		if key := m.series[index].key; strings.Contains(key, "\x00peer") || strings.Contains(key, "\x00server") {
-			if peer, _ := findMetricPeer(summary.ParseMetric(key)); peer != "" {
+			if peer := describeMetricKey(key).traits.peer; peer != "" {
 				peers = append(peers, peer)
 			}
 		}
@@ -130,8 +144,8 @@ func (m *metricSet) detectAnomalies(trafficRatio float64) (anomalies []anomaly) 
 		if !m.hasMoved(series.values) && !m.hasMoved(series.peaks) && !m.hasMoved(series.counts) {
 			continue
 		}
-		metric := summary.ParseMetric(series.key)
-		traits := classifyMetric(metric)
+		described := describeMetricKey(series.key)
+		metric, traits := described.Metric, described.traits
 		for _, found := range m.testSeries(series, metric, traits, trafficRatio) {
 			if found.Strength < suggestive {
 				continue
@@ -165,7 +179,7 @@ func (m *metricSet) detectAnomalies(trafficRatio float64) (anomalies []anomaly) 
 func (m *metricSet) hasShareOf(name string) bool {
 	prefix := string(byte(summary.Gauge)) + name[:strings.LastIndexAny(name, "._")+1]
 	return len(prefix) > 1 && containsAny(prefix, resourceWords) && slices.ContainsFunc(m.series, func(series metricSeries) bool {
-		return strings.HasPrefix(series.key, prefix) && classifyMetric(summary.ParseMetric(series.key)).isShare
+		return strings.HasPrefix(series.key, prefix) && describeMetricKey(series.key).traits.isShare
 	})
 }
 

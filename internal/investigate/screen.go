@@ -142,6 +142,8 @@ func (r reader) runScheduled(ctx context.Context, compute func()) error {
 
 func (s *screening) screenSpansAndLogs(narrowed windows, trimmed [2][]*summary.Summary, isTrimmed bool) {
 	t := newTimeline(narrowed, summary.BucketNanos)
+	t.workspace = acquireWorkspace()
+	defer t.workspace.release()
 	instances := collectInstances(&t, trimmed)
 	operations := collectOperations(&t, trimmed, isTrimmed)
 	s.Spans = t.profileSpans(operations, instances)

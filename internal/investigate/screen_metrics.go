@@ -79,7 +79,9 @@ func (r reader) screenMetricSummaries(
 	}
 	compute := func(ctx context.Context) (screened *metricScreening, sizeBytes int64, err error) {
 		err = r.runScheduled(ctx, func() {
-			if summarized := collectMetrics(task.whole, minutes); summarized.hasKnownIncreases() {
+			buffers := acquireWorkspace()
+			defer buffers.release()
+			if summarized := collectMetrics(task.whole, minutes, buffers); summarized.hasKnownIncreases() {
 				screened = summarized.screen(math.Exp2(float64(task.trafficStep) / ratioStepsPerOctave))
 			}
 		})

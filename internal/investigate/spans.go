@@ -50,7 +50,7 @@ func collectOperations(t *timeline, summaries [2][]*summary.Summary, isTrimmed b
 		number, isNew := groups.findGroup(row.ID, row.Key)
 		if isNew {
 			operations = append(operations, &operationSeries{
-				Operation: summary.ParseOperation(row.Key), cells: make([]summary.SpanCounts, t.cellCount),
+				Operation: summary.ParseOperation(row.Key), cells: t.workspace.spanCounts.allocate(t.cellCount),
 				histograms: make([]histogramCell, 0, len(summaries[baseline])+len(summaries[current])),
 			})
 		}

@@ -57,11 +57,12 @@ type timeline struct {
 	stepNanos     int64
 	baselineCount int
 	cellCount     int
+	workspace     *workspace // Allocates the series.
 }
 
 func newTimeline(compared windows, minStepNanos int64) timeline {
 	longest := max(getLength(compared.Baseline), getLength(compared.Current))
-	t := timeline{ranges: compared.list(), stepNanos: max(minStepNanos, ceilTime(longest/maxCellsPerWindow, minStepNanos))}
+	t := timeline{workspace: new(workspace), ranges: compared.list(), stepNanos: max(minStepNanos, ceilTime(longest/maxCellsPerWindow, minStepNanos))}
 	countCells := func(times model.TimeRange) int {
 		return int((ceilTime(times.End, t.stepNanos) - model.FloorTime(times.Start, t.stepNanos)) / t.stepNanos)
 	}

@@ -145,17 +145,14 @@ func (c *coordinator) fetchSummaries(ctx context.Context, keys []minuteSummaryKe
 	}
 	results := make([]cache.Sized[*summary.Summary], len(keys))
 	return results, c.engine.runEachScheduled(ctx, c.tenant, len(requests), func(requestIndex int) error {
-		decoded, err := decodeSummaries(pieces[requestIndex])
-		slicedPieces := make([]*summary.Summary, len(decoded))
-		for _, index := range keyIndexes[requests[requestIndex].Service] {
-			for position, piece := range decoded {
-				slicedPieces[position] = piece.Slice(keys[index].getTimes())
-			}
-			merged := summary.Merge(slicedPieces...)
-			if slices.Contains(slicedPieces, merged) {
-				merged = merged.Clone()
-			}
-			results[index] = cache.Sized[*summary.Summary]{Value: merged, SizeBytes: merged.SizeBytes()}
+		indexes := keyIndexes[requests[requestIndex].Service]
+		minutes := make([]int32, len(indexes))
+		for position, index := range indexes {
+			minutes[position] = summary.GetMinute(keys[index].start)
+		}
+		decoded, err := summary.DecodeMinutes(pieces[requestIndex], minutes)
+		for position, index := range indexes {
+			results[index] = cache.Sized[*summary.Summary]{Value: decoded[position], SizeBytes: decoded[position].SizeBytes()}
 		}
 		return err
 	})
@@ -163,17 +160,6 @@ func (c *coordinator) fetchSummaries(ctx context.Context, keys []minuteSummaryKe
 
 func (k *minuteSummaryKey) getTimes() model.TimeRange {
 	return model.TimeRange{Start: k.start, End: k.start + summary.MinuteNanos}
-}
-
-func decodeSummaries(pieces [][]byte) ([]*summary.Summary, error) {
-	decoded := make([]*summary.Summary, len(pieces))
-	for index, piece := range pieces {
-		var err error
-		if decoded[index], err = summary.Decode(piece); err != nil {
-			return nil, err
-		}
-	}
-	return decoded, nil
 }
 
 // RunScheduled calls work while it holds one of the slots that limit the CPU use of queries on this node.

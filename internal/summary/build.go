@@ -36,7 +36,7 @@ func Build(source *block.Block, firstRow, endRow int) []ServiceSummary {
 	b := builder{
 		source: source, firstRow: firstRow, endRow: endRow,
 		times: source.GetTimes(), origins: source.FindColumn(block.ColumnOrigin, block.Bytes),
-		services: map[string]*serviceBuilder{}, positions: map[[2]uint32]*position{},
+		services: map[string]*serviceBuilder{},
 	}
 	switch source.Signal {
 	case model.Traces:
@@ -49,10 +49,10 @@ func Build(source *block.Block, firstRow, endRow int) []ServiceSummary {
 	summaries := make([]ServiceSummary, 0, len(b.services))
 	for name, service := range b.services {
 		summaries = append(summaries, ServiceSummary{name, &Summary{
-			Operations: collectRows[OperationCounts](service.operations),
-			Templates:  collectRows[TemplateCounts](service.templates),
-			Metrics:    collectRows[MetricCounts](service.metrics),
-			Instances:  collectRows[InstanceCounts](service.instances),
+			Operations: collectRows[OperationCounts](service.operations.references),
+			Templates:  collectRows[TemplateCounts](service.templates.references),
+			Metrics:    collectRows[MetricCounts](service.metrics.references),
+			Instances:  collectRows[InstanceCounts](service.instances.references),
 		}})
 	}
 	slices.SortFunc(summaries, func(left, right ServiceSummary) int { return cmp.Compare(left.Service, right.Service) })
@@ -65,18 +65,25 @@ type builder struct {
 	times            []int64
 	origins          *block.Column
 	services         map[string]*serviceBuilder
-	positions        map[[2]uint32]*position // By origin code and minute.
+	positions        codeMap[position] // By origin code and minute.
 	last             *position
 	key              []byte
 }
 
 // serviceBuilder collects the rows of one service. A key and minute can have several, which collectRows adds.
 type serviceBuilder struct {
-	index      uint32
-	operations []rowReference[OperationCounts]
-	templates  []rowReference[TemplateCounts]
-	metrics    []rowReference[MetricCounts]
-	instances  []rowReference[InstanceCounts]
+	minutes    map[int32]*minuteGroups
+	operations rowList[OperationCounts]
+	templates  rowList[TemplateCounts]
+	metrics    rowList[MetricCounts]
+	instances  rowList[InstanceCounts]
+}
+
+// minuteGroups finds the rows of one service and minute by the dictionary codes of their keys.
+type minuteGroups struct {
+	operations map[OperationCode]*Row[OperationCounts]
+	templates  codeMap[Row[TemplateCounts]]
+	metrics    codeMap[Row[MetricCounts]]
 }
 
 // position is what the records of one origin and minute share.
@@ -86,13 +93,25 @@ type position struct {
 	minute     int32
 	startNanos int64
 	service    *serviceBuilder
+	groups     *minuteGroups
 	instance   *InstanceCounts
 }
 
-func addRow[Counts any](references *[]rowReference[Counts], key string, minute int32) *Counts {
-	row := &Row[Counts]{ID: xxh3.HashString(key), Key: key, Minute: minute}
-	*references = append(*references, rowReference[Counts]{row.ID, minute, row})
-	return &row.Counts
+// rowList allocates rows in batches.
+type rowList[Counts any] struct {
+	references []rowReference[Counts]
+	free       []Row[Counts]
+}
+
+func (l *rowList[Counts]) addRow(key string, minute int32) *Row[Counts] {
+	const minBatchSize, maxBatchSize = 4, 256
+	if len(l.free) == 0 {
+		l.free = make([]Row[Counts], min(max(len(l.references), minBatchSize), maxBatchSize))
+	}
+	row := &l.free[0]
+	row.ID, row.Key, row.Minute = xxh3.HashString(key), key, minute
+	l.references, l.free = append(l.references, rowReference[Counts]{row.ID, minute, row}), l.free[1:]
+	return row
 }
 
 // locateRow returns the position of row and its offset in the minute.
@@ -105,58 +124,50 @@ func (b *builder) locateRow(row int) (found *position, offsetNanos int64) {
 }
 
 func (b *builder) findPosition(originCode uint32, minute int32) *position {
-	if found := b.positions[[2]uint32{originCode, uint32(minute)}]; found != nil {
-		return found
+	slot := b.positions.findSlot(uint64(originCode)<<32 | uint64(uint32(minute)))
+	if *slot != nil {
+		return *slot
 	}
 	encoded := b.origins.Dictionary.Get(originCode)
-	origin := block.ParseOrigin(encoded)
-	service := b.services[origin.Service]
+	identity := block.GetOriginIdentity(encoded)
+	service := b.services[string(identity.Service)]
 	if service == nil {
-		service = &serviceBuilder{index: uint32(len(b.services))}
-		b.services[origin.Service] = service
+		service = &serviceBuilder{minutes: map[int32]*minuteGroups{}}
+		b.services[string(identity.Service)] = service
 	}
-	b.key = append(appendField(b.key[:0], []byte(origin.Version)), origin.Host...)
-	created := &position{
+	if service.minutes[minute] == nil {
+		service.minutes[minute] = &minuteGroups{operations: map[OperationCode]*Row[OperationCounts]{}}
+	}
+	b.key = append(appendField(b.key[:0], identity.Version), identity.Host...)
+	*slot = &position{
 		originCode: originCode, originHash: xxh3.Hash(encoded), minute: minute, startNanos: int64(minute) * MinuteNanos,
-		service: service, instance: addRow(&service.instances, string(b.key), minute),
+		service: service, groups: service.minutes[minute], instance: &service.instances.addRow(string(b.key), minute).Counts,
 	}
-	b.positions[[2]uint32{originCode, uint32(minute)}] = created
-	return created
+	return *slot
 }
 
 func (b *builder) addSpans() {
-	type groupKey struct {
-		operation OperationCode
-		service   uint32
-		minute    int32
-	}
-	groups := map[groupKey]*OperationCounts{}
 	reader := NewSpanReader(b.source, b.firstRow, b.endRow)
 	for row := b.firstRow; row < b.endRow; row++ {
 		at, offsetNanos := b.locateRow(row)
-		key := groupKey{reader.ReadOperation(row), at.service.index, at.minute}
-		group := groups[key]
+		operation := reader.ReadOperation(row)
+		group := at.groups.operations[operation]
 		if group == nil {
-			b.key = reader.AppendKey(b.key[:0], key.operation)
-			group = addRow(&at.service.operations, string(b.key), at.minute)
-			groups[key] = group
+			b.key = reader.AppendKey(b.key[:0], operation)
+			group = at.service.operations.addRow(string(b.key), at.minute)
+			at.groups.operations[operation] = group
 		}
 		span := NewSpanCounts(reader.GetDuration(row), reader.IsError(row))
 		bucket := offsetNanos / BucketNanos
-		group.Buckets[bucket].Add(&span)
-		group.Histogram[GetBin(int(span.LevelSum))]++
-		if key.operation.GetRole() == RoleEntry {
+		group.Counts.Buckets[bucket].Add(&span)
+		group.Counts.Histogram[GetBin(int(span.LevelSum))]++
+		if operation.GetRole() == RoleEntry {
 			at.instance.Buckets[bucket].Add(&InstanceBucket{RequestCount: 1, RequestErrorCount: span.ErrorCount, RequestLevelSum: span.LevelSum})
 		}
 	}
 }
 
 func (b *builder) addLogs() {
-	type groupKey struct {
-		template, severity, service uint32
-		minute                      int32
-	}
-	groups := map[groupKey]*TemplateCounts{}
 	templates := newCodeCursor(b.source, block.ColumnTemplate, b.firstRow)
 	severityTexts := newCodeCursor(b.source, block.ColumnSeverityText, b.firstRow)
 	severityNumbers := b.source.FindColumn(block.ColumnSeverityNumber, block.Int).ExpandInts(b.firstRow, b.endRow)
@@ -167,16 +178,14 @@ func (b *builder) addLogs() {
 		if severityNumber == 0 {
 			severityText = severityTexts.getBytes(severityTexts.readCode(row))
 		}
-		severity := GetSeverity(severityNumber, severityText)
-		key := groupKey{templates.readCode(row), uint32(severity), at.service.index, at.minute}
-		group := groups[key]
-		if group == nil {
-			b.key = append(append(b.key[:0], byte(severity)), templates.getBytes(key.template)...)
-			group = addRow(&at.service.templates, string(b.key), at.minute)
-			groups[key] = group
+		severity, template := GetSeverity(severityNumber, severityText), templates.readCode(row)
+		group := at.groups.templates.findSlot(uint64(template)<<2 | uint64(severity))
+		if *group == nil {
+			b.key = append(append(b.key[:0], byte(severity)), templates.getBytes(template)...)
+			*group = at.service.templates.addRow(string(b.key), at.minute)
 		}
 		bucket := offsetNanos / BucketNanos
-		group[bucket]++
+		(*group).Counts[bucket]++
 		at.instance.Buckets[bucket].LogCount++
 		if severity == SeverityError {
 			at.instance.Buckets[bucket].ErrorLogCount++
@@ -185,19 +194,14 @@ func (b *builder) addLogs() {
 }
 
 func (b *builder) addPoints() {
-	type groupKey struct {
-		series, service uint32
-		minute          int32
-	}
-	type group struct {
+	// seriesKey has the type beside the key, whose bytes are rarely in the processor's cache.
+	type seriesKey struct {
 		metricType MetricType
-		counts     *MetricCounts
+		text       string
 	}
-	groups := map[groupKey]group{}
+	var keys codeMap[seriesKey]
 	series := b.source.FindColumn(block.ColumnSeries, block.Bytes)
 	reader := NewPointReader(b.source, b.firstRow, b.endRow)
-	var lastKey groupKey
-	var last group
 	for row := b.firstRow; row < b.endRow; row++ {
 		at, offsetNanos := b.locateRow(row)
 		at.instance.PointCount++
@@ -205,13 +209,15 @@ func (b *builder) addPoints() {
 		if !isValid {
 			continue
 		}
-		if key := (groupKey{series.Codes[row], at.service.index, at.minute}); last.counts == nil || key != lastKey {
-			if lastKey, last = key, groups[key]; last.counts == nil {
-				metricKey := GetMetricKey(series.Dictionary.Get(key.series))
-				last = group{MetricType(metricKey[0]), addRow(&at.service.metrics, metricKey, at.minute)}
-				groups[key] = last
-			}
+		code := series.Codes[row]
+		key, group := keys.findSlot(uint64(code)), at.groups.metrics.findSlot(uint64(code))
+		if *key == nil {
+			text := GetMetricKey(series.Dictionary.Get(code))
+			*key = &seriesKey{MetricType(text[0]), text}
 		}
-		last.counts.addPoint(last.metricType, point, offsetNanos, at.originHash)
+		if *group == nil {
+			*group = at.service.metrics.addRow((*key).text, at.minute)
+		}
+		(*group).Counts.addPoint((*key).metricType, point, offsetNanos, at.originHash)
 	}
 }

@@ -3,7 +3,10 @@ package summary
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
+	"sort"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,22 +28,44 @@ func (s *Summary) AppendEncoded(buffer []byte) []byte {
 
 // Decode parses the output of AppendEncoded. It does not retain encoded.
 func Decode(encoded []byte) (*Summary, error) {
-	reader := wire.NewReader(encoded)
-	if version := reader.ReadUvarint(); version != formatVersion {
-		return nil, model.Errorf(model.CodeCorrupt, "summary format_version=%d is not the supported version %d", version, formatVersion)
-	}
 	decoded := &Summary{}
-	decoded.Operations.decode(&reader)
-	decoded.Templates.decode(&reader)
-	decoded.Metrics.decode(&reader)
-	decoded.Instances.decode(&reader)
-	if len(reader.Remaining()) > 0 {
-		reader.Fail()
+	return decoded, decodeSummaries([][]byte{encoded}, nil, []*Summary{decoded})
+}
+
+// DecodeMinutes returns the Merge of the encoded pieces separately for each of minutes, which is ascending and not empty.
+// The results share nothing but their keys.
+func DecodeMinutes(pieces [][]byte, minutes []int32) ([]*Summary, error) {
+	summaries := make([]*Summary, len(minutes))
+	for index := range summaries {
+		summaries[index] = &Summary{}
 	}
-	if err := reader.Err(); err != nil {
-		return nil, err
+	return summaries, decodeSummaries(pieces, minutes, summaries)
+}
+
+// decodeSummaries fills one element of summaries for each of minutes, or one for all minutes if that is nil.
+func decodeSummaries(pieces [][]byte, minutes []int32, summaries []*Summary) error {
+	readers := make([]wire.Reader, len(pieces))
+	for index, piece := range pieces {
+		readers[index] = wire.NewReader(piece)
+		if version := readers[index].ReadUvarint(); version != formatVersion {
+			return model.Errorf(model.CodeCorrupt, "summary format_version=%d is not the supported version %d", version, formatVersion)
+		}
 	}
-	return decoded, nil
+	buffers := decodeBuffersPool.Get().(*decodeBuffers)
+	defer decodeBuffersPool.Put(buffers)
+	buffers.operations.decodeTables(readers, minutes, func(index int) *Table[OperationCounts, *OperationCounts] { return &summaries[index].Operations })
+	buffers.templates.decodeTables(readers, minutes, func(index int) *Table[TemplateCounts, *TemplateCounts] { return &summaries[index].Templates })
+	buffers.metrics.decodeTables(readers, minutes, func(index int) *Table[MetricCounts, *MetricCounts] { return &summaries[index].Metrics })
+	buffers.instances.decodeTables(readers, minutes, func(index int) *Table[InstanceCounts, *InstanceCounts] { return &summaries[index].Instances })
+	for index := range readers {
+		if len(readers[index].Remaining()) > 0 {
+			readers[index].Fail()
+		}
+		if err := readers[index].Err(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // appendEncoded writes the rows grouped by key, in key order, so that a key is written once and shares a prefix
@@ -79,28 +104,88 @@ func (t Table[Counts, Pointer]) appendEncoded(buffer []byte) []byte {
 	return buffer
 }
 
-func (t *Table[Counts, Pointer]) decode(reader *wire.Reader) {
-	rows := make([]Row[Counts], reader.ReadCount())
-	var zero Counts
-	var keyBytes []byte
+type decodeBuffers struct {
+	operations tableDecoder[OperationCounts, *OperationCounts]
+	templates  tableDecoder[TemplateCounts, *TemplateCounts]
+	metrics    tableDecoder[MetricCounts, *MetricCounts]
+	instances  tableDecoder[InstanceCounts, *InstanceCounts]
+}
+
+var decodeBuffersPool = sync.Pool{New: func() any { return new(decodeBuffers) }}
+
+// tableDecoder holds the rows of several encoded tables before they are merged.
+type tableDecoder[Counts any, Pointer counts[Counts]] struct {
+	rows       []Row[Counts]
+	references []rowReference[Counts]
+	keys       map[uint64]string // By ID.
+	keyBytes   []byte
+	// counts holds the row being decoded and the one before it, in either order, and then the zero value.
+	counts [3]Counts
+}
+
+// decodeTables reads one table from each reader, and merges them as decodeSummaries describes.
+func (d *tableDecoder[Counts, Pointer]) decodeTables(readers []wire.Reader, minutes []int32, getTable func(index int) *Table[Counts, Pointer]) {
+	if clear(d.keys); d.keys == nil {
+		d.keys = map[uint64]string{}
+	}
+	firstMinute, lastMinute := int32(math.MinInt32), int32(math.MaxInt32)
+	if minutes != nil {
+		firstMinute, lastMinute = minutes[0], minutes[len(minutes)-1]
+	}
+	d.rows = d.rows[:0]
+	for index := range readers {
+		d.readRows(&readers[index], firstMinute, lastMinute)
+	}
+	if d.references = appendReferences(d.references[:0], d.rows); len(d.rows) == 0 {
+		return
+	}
+	sorted := sortReferences(d.references)
+	if minutes == nil {
+		*getTable(0) = mergeSortedRows[Counts, Pointer](sorted)
+	}
+	for index, minute := range minutes {
+		first := sort.Search(len(sorted), func(index int) bool { return sorted[index].minute >= minute })
+		end := sort.Search(len(sorted), func(index int) bool { return sorted[index].minute > minute })
+		*getTable(index) = mergeSortedRows[Counts, Pointer](sorted[first:end])
+	}
+}
+
+// readRows appends the rows of one table whose minute is in [firstMinute, lastMinute].
+func (d *tableDecoder[Counts, Pointer]) readRows(reader *wire.Reader, firstMinute, lastMinute int32) {
 	var minute int32
-	for remaining := rows; len(remaining) > 0; {
+	d.keyBytes = d.keyBytes[:0]
+	for remainingCount := reader.ReadCount(); remainingCount > 0; {
 		prefixLength, suffix, rowCount := reader.ReadUvarint(), reader.ReadBytes(), reader.ReadCount()
-		if prefixLength > uint64(len(keyBytes)) || rowCount == 0 || rowCount > len(remaining) {
+		if prefixLength > uint64(len(d.keyBytes)) || rowCount == 0 || rowCount > remainingCount {
 			reader.Fail()
 			return
 		}
-		keyBytes = append(keyBytes[:prefixLength], suffix...)
-		id, key := xxh3.Hash(keyBytes), string(keyBytes)
-		previous := &zero
+		d.keyBytes = append(d.keyBytes[:prefixLength], suffix...)
+		var id uint64
+		var key string
+		previous := &d.counts[2]
 		for index := range rowCount {
-			row := &remaining[index]
-			minute += int32(reader.ReadVarint())
-			row.ID, row.Key, row.Minute = id, key, minute
-			Pointer(&row.Counts).decode(reader, previous)
-			previous = &row.Counts
+			current := &d.counts[index%2]
+			minute, *current = minute+int32(reader.ReadVarint()), d.counts[2]
+			Pointer(current).decode(reader, previous)
+			if previous = current; minute < firstMinute || minute > lastMinute {
+				continue
+			}
+			if key == "" {
+				id, key = d.internKey()
+			}
+			d.rows = append(d.rows, Row[Counts]{id, key, minute, *current})
 		}
-		remaining = remaining[rowCount:]
+		remainingCount -= rowCount
 	}
-	*t = collectRows[Counts, Pointer](appendReferences(make([]rowReference[Counts], 0, len(rows)), rows))
+}
+
+func (d *tableDecoder[Counts, Pointer]) internKey() (id uint64, key string) {
+	id = xxh3.Hash(d.keyBytes)
+	key, found := d.keys[id]
+	if !found {
+		key = string(d.keyBytes)
+		d.keys[id] = key
+	}
+	return id, key
 }

@@ -67,17 +67,6 @@ func (s *Summary) Slice(times model.TimeRange) *Summary {
 	}
 }
 
-// Clone returns a copy that shares no memory with s. A cache stores the Clone of a Slice, which would
-// otherwise retain every minute of its origin.
-func (s *Summary) Clone() *Summary {
-	return &Summary{
-		Operations: s.Operations.clone(),
-		Templates:  s.Templates.clone(),
-		Metrics:    s.Metrics.clone(),
-		Instances:  s.Instances.clone(),
-	}
-}
-
 // SizeBytes estimates the memory that s occupies.
 func (s *Summary) SizeBytes() int64 {
 	const headerBytes = 96

@@ -71,7 +71,7 @@ func TestSummaryIsIndependentOfOrderAndDivisionAndSurvivesEncoding(t *testing.T)
 	}
 	var minutes []*Summary
 	for offset := time.Duration(0); offset < 3*time.Minute; offset += time.Minute {
-		minutes = append(minutes, expected.Slice(model.TimeRange{Start: getTestTime(offset) + 1, End: getTestTime(offset + time.Minute)}).Clone())
+		minutes = append(minutes, expected.Slice(model.TimeRange{Start: getTestTime(offset) + 1, End: getTestTime(offset + time.Minute)}))
 	}
 	if !reflect.DeepEqual(Merge(minutes...), expected) {
 		t.Error("the merged minutes differ from the summary")

@@ -2,9 +2,9 @@ package summary
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sort"
-	"strings"
 	"unsafe"
 
 	"github.com/epochstore/epochstore/internal/wire"
@@ -34,23 +34,6 @@ func (t Table[Counts, Pointer]) slice(firstMinute, endMinute int32) Table[Counts
 	start := sort.Search(len(t), func(index int) bool { return t[index].Minute >= firstMinute })
 	end := sort.Search(len(t), func(index int) bool { return t[index].Minute >= endMinute })
 	return t[start:end:end]
-}
-
-func (t Table[Counts, Pointer]) clone() Table[Counts, Pointer] {
-	cloned := slices.Clone(t)
-	cloned.copyKeys()
-	return cloned
-}
-
-// copyKeys moves the keys into one new allocation.
-func (t Table[Counts, Pointer]) copyKeys() {
-	var keys strings.Builder
-	keys.Grow(t.countKeyBytes())
-	for index := range t {
-		start := keys.Len()
-		keys.WriteString(t[index].Key)
-		t[index].Key = keys.String()[start:]
-	}
 }
 
 func (t Table[Counts, Pointer]) countKeyBytes() int {
@@ -84,12 +67,57 @@ func collectRows[Counts any, Pointer counts[Counts]](references []rowReference[C
 	if len(references) == 0 {
 		return nil
 	}
-	slices.SortFunc(references, func(left, right rowReference[Counts]) int {
-		if left.minute != right.minute {
-			return cmp.Compare(left.minute, right.minute)
+	return mergeSortedRows[Counts, Pointer](sortReferences(references))
+}
+
+func compareReferences[Counts any](left, right rowReference[Counts]) int {
+	if left.minute != right.minute {
+		return cmp.Compare(left.minute, right.minute)
+	}
+	return cmp.Compare(left.id, right.id)
+}
+
+// sortReferences returns references, which is not empty, in the order of a Table. IDs are uniform hashes, so a
+// counting sort by the minute and the leading bits of the ID leaves about one distinct row in each bucket.
+func sortReferences[Counts any](references []rowReference[Counts]) []rowReference[Counts] {
+	const minBucketedCount = 24
+	firstMinute, lastMinute := references[0].minute, references[0].minute
+	for index := range references {
+		firstMinute, lastMinute = min(firstMinute, references[index].minute), max(lastMinute, references[index].minute)
+	}
+	minuteCount := int(lastMinute) - int(firstMinute) + 1
+	if len(references) < max(minBucketedCount, minuteCount) {
+		slices.SortFunc(references, compareReferences)
+		return references
+	}
+	idBits := bits.Len(uint(len(references) / minuteCount))
+	getBucket := func(reference *rowReference[Counts]) int {
+		return int(reference.minute-firstMinute)<<idBits | int(reference.id>>(64-idBits))
+	}
+	offsets := make([]int32, minuteCount<<idBits+1)
+	for index := range references {
+		offsets[getBucket(&references[index])+1]++
+	}
+	for bucket := 1; bucket < len(offsets); bucket++ {
+		offsets[bucket] += offsets[bucket-1]
+	}
+	sorted := make([]rowReference[Counts], len(references))
+	for index := range references {
+		bucket := getBucket(&references[index])
+		sorted[offsets[bucket]] = references[index]
+		offsets[bucket]++
+	}
+	var start int32
+	for _, end := range offsets[:len(offsets)-1] {
+		if end-start > 1 {
+			slices.SortFunc(sorted[start:end], compareReferences)
 		}
-		return cmp.Compare(left.id, right.id)
-	})
+		start = end
+	}
+	return sorted
+}
+
+func mergeSortedRows[Counts any, Pointer counts[Counts]](references []rowReference[Counts]) Table[Counts, Pointer] {
 	isRepeat := func(index int) bool {
 		return index > 0 && references[index].id == references[index-1].id && references[index].minute == references[index-1].minute
 	}
