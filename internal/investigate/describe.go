@@ -31,6 +31,9 @@ func (r reader) describeCauses(ctx context.Context, s *scope, diagnoses []*diagn
 			causes[index].Figures = append(causes[index].Figures, seen.toFigure())
 		}
 		causes[index].Evidence, err = r.collectEvidence(ctx, s.planEvidence(d, observations, index == 0))
+		if err == nil && len(causes[index].Evidence) == 0 {
+			causes[index].Evidence, err = r.collectEvidence(ctx, s.planRecordCounts(d))
+		}
 		return err
 	})
 	causes = slices.DeleteFunc(causes, func(cause Cause) bool { return len(cause.Evidence) == 0 })

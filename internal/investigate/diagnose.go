@@ -15,6 +15,8 @@ const (
 	maxCauses   = 5
 	// minScoreShare is the share of the best score below which a suspect is dropped.
 	minScoreShare = 0.25
+	// minResourceStrength is the strength from which a resource explains a fault that is significant by itself.
+	minResourceStrength = 0.7
 	// An explanation reads about this many records of each window.
 	sliceSpanCount = 8_000
 	sliceLogCount  = 10_000
@@ -251,7 +253,7 @@ func (d *diagnosis) classify(all []*diagnosis) {
 		d.applySeparator(chosen)
 	case d.service == nil:
 		d.kind = KindDependency
-	case resource.isSignificant():
+	case resource.Strength >= minResourceStrength:
 		d.kind = KindResource
 	case observer != d.service && !d.service.hasSpans(baseline) && !d.service.hasSpans(current) && observer.hasSpans(current):
 		d.kind = KindDependency
@@ -288,6 +290,10 @@ func (s *scope) rankDiagnoses(diagnoses []*diagnosis) []*diagnosis {
 			// A fault that does not reach the symptom is less likely to be the one that is being investigated.
 			if d.service != s.symptom && d.paths[s.symptom] == nil {
 				d.score *= 0.8
+			}
+			// Without a call graph, an unspecific fault of the symptom's service is probably inherited.
+			if d.service == s.symptom && s.isTenantWide && d.kind == KindService {
+				d.score *= 0.6
 			}
 		}
 	}

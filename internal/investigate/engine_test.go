@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
@@ -99,6 +101,9 @@ var scenarios = []scenario{
 	{"harmless traffic increase", testFleet{surgeFactor: 1.6}, ""},
 	{"failing canary", testFleet{getVersion: rollOut("inventory", 1, 0), applyFault: failWhen(isNewVersion)}, "inventory release map[service.version:v2]"},
 	{"slow release on all hosts", testFleet{getVersion: rollOut("cart", hostsPerService, 0), applyFault: delayWhen(isNewVersion)}, "cart release map[service.version:v2]"},
+	{"canary that spreads", testFleet{applyFault: failWhen(isNewVersion), getVersion: func(service string, hostIndex int, sinceOnset time.Duration) string {
+		return max(rollOut("tax", 1, -time.Hour)(service, hostIndex, sinceOnset), rollOut("tax", hostsPerService, 0)(service, hostIndex, sinceOnset))
+	}}, "tax release map[service.version:v2]"},
 	{"leaking release", testFleet{getVersion: rollOut("inventory", hostsPerService, 0), getGauges: leakMemory}, "inventory release map[service.version:v2]"},
 	{"release of a victim", testFleet{getVersion: rollOut("cart", hostsPerService, 0), applyFault: failWhen(isService("inventory"))}, "inventory service map[]"},
 	{"release of the caller of a slow dependency", testFleet{getVersion: rollOut("inventory", hostsPerService, 0), applyFault: delayWhen(isService("redis"))}, "redis dependency map[]"},
@@ -183,7 +188,7 @@ func TestAnalyzeNamesTheCauseFromOneSignal(t *testing.T) {
 				testCase := findScenario(name)
 				fleet := testCase.fleet
 				fleet.seed, fleet.instrumentation, fleet.window, fleet.signals = testSeed, peerNames, testWindow, []model.Signal{signal}
-				result := fleet.analyze(t, fleet.newRequest("storefront"))
+				result := fleet.analyze(t, fleet.newRequest(""))
 				// Without a call graph, victims can follow the cause.
 				result.Causes = result.Causes[:min(len(result.Causes), 1)]
 				checkCauses(t, result, testCase.expected)
@@ -243,6 +248,16 @@ func TestAnalyzeIsInconclusiveWithoutData(t *testing.T) {
 		if result := fleet.analyze(t, request); result.Verdict != VerdictInconclusive {
 			t.Errorf("%s: verdict=%s (%s), expected %s", name, result.Verdict, result.Summary, VerdictInconclusive)
 		}
+	}
+}
+
+func TestAnalyzeDoesNotTakeLostSpansForAnOutage(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: time.Minute}
+	fleet.generateRows()
+	fleet.rows[model.Traces] = slices.DeleteFunc(fleet.rows[model.Traces], func(row blocktest.Row) bool { return row["time"].(int64) >= fleet.getOnset() })
+	result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("storefront"))
+	if err != nil || result.Verdict != VerdictInconclusive || !slices.Contains(result.Gaps, "cart has no traces in the current window.") {
+		t.Errorf("err=%v result=%+v, expected verdict=%s and a gap", err, result, VerdictInconclusive)
 	}
 }
 

@@ -205,6 +205,14 @@ func (p *evidencePlanner) addMetric(seen observation, compared windows) {
 	p.addGroupedComparison(subject+" of "+formatMetric(metric), seen, compared, request)
 }
 
+// planRecordCounts returns a query that has rows whenever the service that shows the anomaly has records in the baseline or
+// the current window.
+func (s *scope) planRecordCounts(d *diagnosis) []evidencePlan {
+	p := &evidencePlanner{diagnosis: d}
+	p.addComparison("Record count", d.explained, s.windows, query.Request{GroupBy: []string{"version"}, Aggregates: []query.Aggregate{countRows}})
+	return p.plans
+}
+
 // collectEvidence runs the plans and returns those that have rows.
 func (r reader) collectEvidence(ctx context.Context, plans []evidencePlan) ([]Evidence, error) {
 	evidence := make([]Evidence, len(plans))

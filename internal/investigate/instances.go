@@ -62,7 +62,7 @@ func (t *timeline) findSilentHosts(instances []instanceSeries) (silent []string)
 	return silent
 }
 
-// rollout is a version that started after the beginning of the baseline.
+// rollout is a version that started late in the baseline or after it, or a canary that spread to more hosts.
 type rollout struct {
 	Version string
 	// Times extends from the version's first record to the first record of the last host that it reached.
@@ -104,22 +104,33 @@ func (t *timeline) findAppearances(instances []instanceSeries) appearances {
 
 // findRollouts returns the rollouts that are running in the current window, in the order of their start.
 func (t *timeline) findRollouts(activity appearances) (rollouts []rollout) {
-	tolerance := t.stepNanos
-	// versions has, for each window, the range in which the instances of a version first appear.
-	versions := map[string][2]model.TimeRange{}
-	starts := map[string]model.TimeRange{}
+	type versionActivity struct {
+		// existing and added are the ranges in which instances first appear in the baseline, and only in the current window.
+		existing, added           model.TimeRange
+		existingCount, addedCount int
+		isRunning                 bool
+	}
+	versions := map[string]versionActivity{}
 	var baselineActivity model.TimeRange
-	for instance, active := range activity {
-		starts[instance.Version] = starts[instance.Version].Union(cmp.Or(active[baseline], active[current]))
+	baselineCount := 0
+	for instance, first := range activity {
 		version := versions[instance.Version]
-		versions[instance.Version] = [2]model.TimeRange{version[baseline].Union(active[baseline]), version[current].Union(active[current])}
-		baselineActivity = baselineActivity.Union(active[baseline])
+		if first[baseline].IsEmpty() {
+			version.added, version.addedCount = version.added.Union(first[current]), version.addedCount+1
+		} else {
+			version.existing, version.existingCount = version.existing.Union(first[baseline]), version.existingCount+1
+			baselineActivity, baselineCount = baselineActivity.Union(first[baseline]), baselineCount+1
+		}
+		version.isRunning = version.isRunning || !first[current].IsEmpty()
+		versions[instance.Version] = version
 	}
 	for _, name := range slices.Sorted(maps.Keys(versions)) {
-		version := versions[name]
-		isLateInBaseline := version[baseline].Start >= baselineActivity.Start+max(2*tolerance, getLength(t.ranges[baseline])/3)
-		if name != "" && !version[current].IsEmpty() && !baselineActivity.IsEmpty() && (version[baseline].IsEmpty() || isLateInBaseline) {
-			rollouts = append(rollouts, rollout{name, starts[name], tolerance})
+		switch version := versions[name]; {
+		case name == "" || !version.isRunning || baselineCount == 0:
+		case version.existing.Start >= baselineActivity.Start+max(2*t.stepNanos, getLength(t.ranges[baseline])/3):
+			rollouts = append(rollouts, rollout{name, version.existing.Union(version.added), t.stepNanos})
+		case 2*version.existingCount < baselineCount && version.addedCount > version.existingCount:
+			rollouts = append(rollouts, rollout{name, version.added, t.stepNanos})
 		}
 	}
 	slices.SortStableFunc(rollouts, func(left, right rollout) int { return cmp.Compare(left.Times.Start, right.Times.Start) })

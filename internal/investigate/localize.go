@@ -418,8 +418,7 @@ func (l *localizer) examineLogsAndMetrics(member *service) {
 		}
 		added := l.addSuspect(member.Service, false)
 		added.addObservation(member, found)
-		// Without a call graph, the service in which the symptom was seen is the likeliest victim.
-		if l.victims[member] != "" || (member == l.symptom && l.isTenantWide) {
+		if l.victims[member] != "" {
 			added.discount = 0.6
 		}
 	}
@@ -463,7 +462,17 @@ func (l *localizer) examineAbsence(member *service) {
 // hasCoveredDrop reports whether the requests stopped at a time that all sources have covered and none had ended.
 func (s *service) hasCoveredDrop() bool {
 	traces := s.coverage[model.Traces]
-	return s.Spans.Drop.isSignificant() && (traces == nil || (traces.Complete && len(traces.Ended) == 0))
+	return s.Spans.Drop.isSignificant() && (traces == nil || (traces.Complete && len(traces.Ended) == 0)) && !s.hasLostOnlySpans()
+}
+
+// hasLostOnlySpans reports whether all spans stopped while the other signals continued, which is what a failure of the
+// tracing pipeline looks like.
+func (s *service) hasLostOnlySpans() bool {
+	hasMetrics, hasLogs := s.Records[baseline][model.Metrics] > 0, s.Records[baseline][model.Logs] > 0
+	// The logs have fallen if their number for each span is at most twice that of the baseline. A few remain after a stop.
+	logsPerSpan := float64(s.Records[baseline][model.Logs]) / float64(max(s.Records[baseline][model.Traces], 1))
+	haveLogsFallen := float64(s.Records[current][model.Logs]) <= 2*logsPerSpan*float64(s.Records[current][model.Traces])+float64(s.Records[baseline][model.Logs])/10
+	return s.Spans.Drop.Current == 0 && ((hasLogs && !haveLogsFallen) || (!hasLogs && hasMetrics && !s.HasMetricsStopped))
 }
 
 // addSupport selects the primary observation of found and adds the other anomalies of its service.

@@ -236,7 +236,7 @@ func (t *timeline) rateVanishing(series []cell, found shift, test shiftTest) flo
 // the most records in the current window relative to its baseline, or nil.
 func (t *timeline) findPartner(logs *logSeries, template *templateSeries) (best *templateSeries) {
 	// Independent Poisson counts have a dispersion of about 1.
-	const maxDispersion = 0.2
+	const maxDispersion, maxChance = 0.2, 0.02
 	candidates := slices.Concat(logs.templates, logs.requests)
 	for index := range candidates {
 		other := &candidates[index]
@@ -252,8 +252,11 @@ func (t *timeline) findPartner(logs *logSeries, template *templateSeries) (best 
 				cellCount++
 			}
 		}
-		const minCellCount = 6
-		if cellCount >= minCellCount && squares/cellCount <= maxDispersion &&
+		// chance is the Chernoff bound on the probability that any independent candidate has so low a dispersion.
+		const minCellCount, minDispersion = 5, 0.01
+		dispersion := max(squares/(cellCount-1), minDispersion)
+		chance := float64(len(candidates)) * math.Pow(dispersion*math.Exp(1-dispersion), (cellCount-1)/2)
+		if cellCount >= minCellCount && dispersion <= maxDispersion && chance <= maxChance &&
 			(best == nil || other.totals[current]/other.totals[baseline] > best.totals[current]/best.totals[baseline]) {
 			best = other
 		}

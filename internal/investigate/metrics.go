@@ -257,7 +257,7 @@ func (t *timeline) testValues(series []cell, metricType summary.MetricType, trai
 			test.minRelative = 1.2 * trafficRatio
 		}
 	case concurrencyUsage:
-		test.minRelative, test.minAbsolute = 1.5*trafficRatio, 3
+		test.minRelative, test.minAbsolute = trafficRatio, 3
 	case metricErrors:
 		test.minRelative = 2.5*trafficRatio - 1
 	case metricLatency:

@@ -50,8 +50,8 @@ func (s *scope) listGaps() (gaps []string) {
 				gaps = append(gaps, fmt.Sprintf("%s has no %s in the baseline.", member.Service, signal))
 			}
 		}
-		if member.hasEndedEarly() {
-			gaps = append(gaps, fmt.Sprintf("The sources of %s ended at about %s.", member.Service, formatClock(member.Spans.Drop.Times.Start)))
+		if member.hasEndedEarly() && member.hasSpans(current) {
+			gaps = append(gaps, fmt.Sprintf("The traces of %s end at about %s.", member.Service, formatClock(member.Spans.Drop.Times.Start)))
 		}
 	}
 	if len(gaps) > maxGaps {
@@ -60,7 +60,7 @@ func (s *scope) listGaps() (gaps []string) {
 	return gaps
 }
 
-// hasEndedEarly reports whether the requests stopped together with the streams that would report them.
+// hasEndedEarly reports whether the spans stopped without evidence that the requests did.
 func (s *service) hasEndedEarly() bool {
 	return s.Spans.Drop.isSignificant() && s.isCovered(model.Traces) && !s.hasCoveredDrop()
 }
@@ -117,7 +117,7 @@ func (s *scope) conclude(result *Result) (Verdict, string) {
 	case !s.hasDataInBothWindows():
 		return VerdictInconclusive, "The windows cannot be compared, because no signal has data in both."
 	case slices.ContainsFunc(s.services, (*service).hasEndedEarly):
-		return VerdictInconclusive, "No cause was found, but sources in scope ended before the end of the window."
+		return VerdictInconclusive, "No cause was found, but traces in scope end before the end of the window."
 	case slices.ContainsFunc(s.services, func(member *service) bool {
 		return member.showsProblem(s.windows.Current) || member.Spans.Drop.isSignificant()
 	}):

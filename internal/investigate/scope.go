@@ -44,7 +44,7 @@ type scope struct {
 	services []*service // Sorted by name.
 	byName   map[string]*service
 	coverage []coverage.Coverage
-	// isTenantWide is also set if the symptom's service has no telemetry that shows its dependencies.
+	// isTenantWide is also set if the symptom's service has a problem but no telemetry that shows its dependencies.
 	isTenantWide bool
 }
 
@@ -138,7 +138,7 @@ func (s *scope) predictDependencies(symptom string) []string {
 // listUnscreened returns the services in scope that have no screening yet.
 func (s *scope) listUnscreened(symptom string) (pending []string) {
 	if root := s.byName[symptom]; root != nil && !root.hasSpans(baseline) && !root.hasSpans(current) && len(root.MetricPeers) == 0 {
-		s.isTenantWide = root.Records != [2]recordCounts{}
+		s.isTenantWide = slices.ContainsFunc(root.Anomalies, func(found anomaly) bool { return found.Type.isPropagated() })
 	}
 	if s.isTenantWide {
 		pending = slices.Clone(s.names)
@@ -193,8 +193,14 @@ func (r reader) loadCoverage(ctx context.Context, s *scope) (err error) {
 
 // connectServices sets the entry, edges, callers, parent and depth of each service.
 func (s *scope) connectServices() {
+	// A small scope has fewer series that can reach the threshold by chance, so a large rise of errors needs fewer spans.
+	const seriesPerService, minSquaredZ = 3, 6.6
+	promotion := max(1, aggregateZ/math.Sqrt(minSquaredZ+2*math.Log(seriesPerService*float64(len(s.services)))))
 	for _, member := range s.services {
 		member.entry = member.Spans.Entry
+		if errors := &member.entry.Errors; errors.Current-errors.Baseline >= max(0.05, 2*errors.Baseline) {
+			errors.Strength *= promotion
+		}
 		if member.needsMetricProfile() {
 			member.entry = member.findMetricChanges("")
 		}
