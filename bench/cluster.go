@@ -25,6 +25,7 @@ import (
 
 const (
 	pinnedCoreCount = 16
+	stopTimeout     = time.Minute
 	retryTimeout    = time.Minute
 )
 
@@ -101,7 +102,7 @@ func (l *launcher) withCluster(ctx context.Context, directory string, use func(*
 		return err
 	}
 	defer cluster.Stop()
-	connection, err := client.New(client.Options{URLs: cluster.ListURLs(), RetryTimeout: retryTimeout, DisableAffinity: true})
+	connection, err := client.New(client.Options{URLs: cluster.ListURLs(), RetryTimeout: retryTimeout})
 	if err != nil {
 		return err
 	}
@@ -109,13 +110,18 @@ func (l *launcher) withCluster(ctx context.Context, directory string, use func(*
 	return use(&localCluster{cluster, connection})
 }
 
-// getCPUSeconds returns the user and system time of the running nodes. It is 0 for a nil cluster or without /proc.
-func (c *localCluster) getCPUSeconds() (seconds float64) {
+// getCPUSeconds returns the user and system time of the running nodes, or 0 for a nil cluster.
+func (c *localCluster) getCPUSeconds() float64 {
 	if c == nil {
 		return 0
 	}
-	for _, node := range c.Nodes {
-		if process, err := procfs.NewProc(node.PID); err == nil {
+	return getCPUSeconds(c.Nodes...)
+}
+
+// getCPUSeconds returns the user and system time of the running processes, or 0 on a system without /proc.
+func getCPUSeconds(processes ...*devcluster.Process) (seconds float64) {
+	for _, child := range processes {
+		if process, err := procfs.NewProc(child.PID); err == nil {
 			if stat, err := process.Stat(); err == nil {
 				seconds += stat.CPUTime()
 			}
@@ -125,15 +131,27 @@ func (c *localCluster) getCPUSeconds() (seconds float64) {
 }
 
 // getPeakMemoryBytes returns the highest peak resident set size of any node.
-func (c *localCluster) getPeakMemoryBytes() (peakBytes uint64) {
-	for _, node := range c.Nodes {
-		if process, err := procfs.NewProc(node.PID); err == nil {
+func (c *localCluster) getPeakMemoryBytes() uint64 { return getPeakMemoryBytes(c.Nodes...) }
+
+func getPeakMemoryBytes(processes ...*devcluster.Process) (peakBytes uint64) {
+	for _, child := range processes {
+		if process, err := procfs.NewProc(child.PID); err == nil {
 			if status, err := process.NewStatus(); err == nil {
 				peakBytes = max(peakBytes, status.VmHWM)
 			}
 		}
 	}
 	return peakBytes
+}
+
+// restart stops all nodes and starts them again.
+func (c *localCluster) restart(ctx context.Context) error {
+	var group sync.WaitGroup
+	for _, node := range c.Nodes {
+		group.Go(func() { node.Stop(stopTimeout) })
+	}
+	group.Wait()
+	return c.startStoppedNodes(ctx)
 }
 
 func (c *localCluster) startStoppedNodes(ctx context.Context) error {

@@ -97,12 +97,16 @@ func readCorpus(directory string, signal model.Signal) (*corpus, error) {
 
 // generateCorpus returns the last duration of the default fleet.
 func generateCorpus(ctx context.Context, seed uint64, duration time.Duration, signal model.Signal) (*corpus, error) {
+	end := time.Now().Truncate(time.Minute)
+	return generateCorpusRange(ctx, seed, end.Add(-duration), end, signal)
+}
+
+func generateCorpusRange(ctx context.Context, seed uint64, start, end time.Time, signal model.Signal) (*corpus, error) {
 	fleet, err := loadgen.NewFleet(loadgen.Config{Seed: seed})
 	if err != nil {
 		return nil, err
 	}
-	endNanos := time.Now().Truncate(time.Minute).UnixNano()
-	options := loadgen.GenerateOptions{Times: model.TimeRange{Start: endNanos - int64(duration), End: endNanos}, ConstantRate: true}
+	options := loadgen.GenerateOptions{Times: model.TimeRange{Start: start.UnixNano(), End: end.UnixNano()}, ConstantRate: true}
 	return buildCorpus(signal, func(add func(string, []byte, int)) error {
 		_, err := fleet.Generate(ctx, options, func(batch *loadgen.Batch) error {
 			if batch.Signal == signal && batch.RecordCount > 0 {

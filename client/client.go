@@ -49,9 +49,6 @@ type Options struct {
 	// SequenceGapTimeout is how long every attempt must report a sequence gap before the gap is returned as an error.
 	// A deposed leader can report a gap that does not exist. Default: 1 minute.
 	SequenceGapTimeout time.Duration
-	// DisableAffinity sends batches to the nodes in rotation. By default a source's batches go to the node that the
-	// store prefers for it, which saves forwarding them.
-	DisableAffinity bool
 	// OnRetry, if set, is called with the error of each attempt that is retried.
 	OnRetry func(error)
 }

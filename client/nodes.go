@@ -63,7 +63,7 @@ func (t *affinityTable) getNode(source string) (nodeIndex int, found bool) {
 // updateAffinity records the node that acknowledged a batch of source, or the one that it forwarded the batch to.
 // A preferred URL that is not among Options.URLs is ignored, so that the key goes to no other address.
 func (c *Client) updateAffinity(source string, nodeIndex int, header http.Header) {
-	if source == "" || c.options.DisableAffinity {
+	if source == "" {
 		return
 	}
 	if url := header.Get("X-Preferred-Node-Url"); url != "" {
