@@ -22,8 +22,14 @@ func (w *worker) selectRows(
 	if err != nil {
 		return nil, nil, err
 	}
+	rowRanges, selectsRuns := c.rowRanges, p.selectsRuns(c, source)
+	if selectsRuns {
+		if rowRanges, err = w.selectRuns(ctx, evaluator, c, p, source); err != nil {
+			return nil, nil, err
+		}
+	}
 	rows := evaluator.RowBuffer[:0]
-	for _, selected := range c.rowRanges {
+	for _, selected := range rowRanges {
 		rows = append(rows, block.GetRowSequence(selected.end)[selected.first:]...)
 	}
 	evaluator.RowBuffer = rows
@@ -38,7 +44,9 @@ func (w *worker) selectRows(
 	if c.memtable != nil {
 		rows = applyPredicates(evaluator, p.servicePredicates, source, rows)
 	}
-	rows = applySelector(evaluator, p, source, applyPredicates(evaluator, p.columnPredicates, source, rows))
+	if rows = applyPredicates(evaluator, p.columnPredicates, source, rows); !selectsRuns {
+		rows = applySelector(evaluator, p, source, rows)
+	}
 	if c.memtable != nil || len(p.bodyPredicates) == 0 {
 		return source, applyPredicates(evaluator, p.bodyPredicates, source, rows), nil
 	}
