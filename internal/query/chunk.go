@@ -11,8 +11,12 @@ import (
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
-// memtableChunkRows bounds the time for which a memtable scan holds a scheduler slot.
-const memtableChunkRows = 1 << 16
+// These bound the time for which work on a memtable holds a scheduler slot. A summary gets larger chunks, because it
+// creates every group again in each.
+const (
+	memtableChunkRows = 1 << 16
+	summaryChunkRows  = 1 << 18
+)
 
 // chunk is the granule of scheduling: some rows of a memtable or of one block of a part.
 type chunk struct {
@@ -66,9 +70,13 @@ func (w *worker) listChunks(ctx context.Context, u *unit, p *program, ranges []m
 		return w.listFlushedChunks(ctx, u, p, ranges, err)
 	}
 	var chunks []chunk
+	chunkRows := memtableChunkRows
+	if w.program == nil {
+		chunkRows = summaryChunkRows
+	}
 	for _, rows := range memtables {
-		for first := rows.FirstRow; first < rows.EndRow; first += memtableChunkRows {
-			rowRanges := []rowRange{{first, min(first+memtableChunkRows, rows.EndRow)}}
+		for first := rows.FirstRow; first < rows.EndRow; first += chunkRows {
+			rowRanges := []rowRange{{first, min(first+chunkRows, rows.EndRow)}}
 			chunks = append(chunks, chunk{rowRanges: rowRanges, times: u.Times, memtable: rows.Block})
 		}
 	}
