@@ -19,6 +19,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 const (
@@ -34,6 +35,7 @@ const (
 // mainJob measures concurrent investigations under live ingest.
 type mainJob struct {
 	launcher
+	peers             peerExecutables
 	load              workload
 	preparedDirectory string
 	hasExternalLoad   bool
@@ -61,6 +63,8 @@ type mainJobResults struct {
 	EmptyCaches []round `json:"empty_caches_cold_baselines"`
 	NodeKilled  []round `json:"node_killed"`
 	Alone       []round `json:"alone_empty_caches_hot"`
+	Peers       []round `json:"peers,omitempty"`
+	PeersAlone  []round `json:"peers_alone,omitempty"`
 	// Acknowledgement covers the measured period without kills, and RoundAcknowledgement only the batches
 	// that were in flight during a round.
 	Acknowledgement       loadgen.LatencySummary `json:"acknowledgement"`
@@ -79,15 +83,21 @@ func newInvestigationsCommand() *cobra.Command {
 			if err := b.load.plan(); err != nil {
 				return err
 			}
-			if len(b.load.clientOptions.URLs) > 0 {
-				return b.runOnExistingCluster(command.Context())
+			err := b.execute(command.Context())
+			b.printResults()
+			if err == nil && b.results.WrongCount > 0 {
+				err = fmt.Errorf("%d answers differ from the ground truth", b.results.WrongCount)
 			}
-			return b.run(func() error { return b.runOnLocalCluster(command.Context()) })
+			return errors.Join(err, writeJSONFile(b.outputFile, b.results))
 		},
 	}
 	flags := command.Flags()
 	b.register(flags)
 	b.load.register(flags)
+	b.peers.register(flags)
+	command.MarkFlagsRequiredTogether("victoria-metrics", "victoria-traces", "victoria-logs")
+	command.MarkFlagsMutuallyExclusive("victoria-metrics", "url")
+	command.MarkFlagsMutuallyExclusive("victoria-metrics", "scale")
 	flags.StringVar(&b.preparedDirectory, "prepared-dir", "", "keep the compacted baselines here, and reuse them if they exist")
 	flags.BoolVar(&b.hasExternalLoad, "external-load", false, `with --url and --start: "bench load" processes send the data`)
 	flags.IntVar(&b.requestCount, "requests", 200, "investigations per round")
@@ -97,6 +107,18 @@ func newInvestigationsCommand() *cobra.Command {
 	flags.DurationVar(&b.roundInterval, "round-interval", 5*time.Second, "pause between warm rounds")
 	flags.DurationVar(&b.warmup, "warmup", 2*time.Minute, "live ingest between the compaction of the backfill and the first round")
 	return command
+}
+
+func (b *mainJob) execute(ctx context.Context) error {
+	if len(b.load.clientOptions.URLs) > 0 {
+		return b.runOnExistingCluster(ctx)
+	}
+	return b.run(func() error {
+		if err := b.runOnLocalCluster(ctx); err != nil || b.peers[model.Metrics] == "" {
+			return err
+		}
+		return b.measurePeers(ctx)
+	})
 }
 
 func (b *mainJob) runOnExistingCluster(ctx context.Context) error {
@@ -186,14 +208,10 @@ func (b *mainJob) measureUnderLoad(ctx context.Context) (err error) {
 	})
 	err = group.Wait()
 	b.results.Acknowledgement, b.results.RoundAcknowledgement = b.acknowledgements.Summarize(), b.roundAcknowledgements.Summarize()
-	defer b.printResults()
 	if err == nil && b.runner != nil {
 		err = verifyLoad(ctx, b.runner)
 	}
-	if err == nil && b.results.WrongCount > 0 {
-		err = fmt.Errorf("%d answers differ from the ground truth", b.results.WrongCount)
-	}
-	return errors.Join(err, writeJSONFile(b.outputFile, b.results))
+	return err
 }
 
 func (b *mainJob) recordAcknowledgement(_ *loadgen.Batch, latency time.Duration) {
@@ -344,6 +362,10 @@ func (b *mainJob) printResults() {
 	printRow("The same, empty caches, cold baselines", b.results.EmptyCaches)
 	printRow("The same, while a node is killed", b.results.NodeKilled)
 	printRow("One alone, empty caches, hot data", b.results.Alone)
+	if len(b.results.Peers) > 0 {
+		printRow("Peers, all at once, 5-minute windows, no ingest", b.results.Peers)
+		printRow("Peers, one alone", b.results.PeersAlone)
+	}
 	fmt.Printf("\nAcknowledgement without kills: %s\nOnly batches in flight during a round: %s\nReplayed evidence queries: %d\n",
 		b.results.Acknowledgement, b.results.RoundAcknowledgement, b.results.ReplayedEvidenceCount)
 }

@@ -20,7 +20,7 @@ const (
 	// peerWindow is a third of the main job's window, which the peers could not finish in a practical time.
 	peerWindow       = 5 * time.Minute
 	peerShiftSeconds = 15
-	gaugeNamePattern = `.*(utilization|usage|limit|used|ratio|lag|max|state|open|size|active|waiters|connections|tasks|pending|bytes).*`
+	gaugeNamePattern = `.*(utilization|usage|limit|used|ratio|lag|max|state|open|size|active|waiters|connections|bytes|connection_count|tasks|messages|requests)`
 )
 
 // peerJob approximates an investigation on the peers by the aggregations that it needs. It ranks nothing.
@@ -118,7 +118,7 @@ func (j *peerJob) investigate(ctx context.Context, scope []string) error {
 			})
 		}
 		for _, format := range []string{
-			`avg(avg_over_time({__name__=~%q, __name__!~".*_total", service_name=~%q}[5m]) keep_metric_names) by (__name__, service_name)`,
+			`avg(avg_over_time({__name__=~%q, service_name=~%q}[5m]) keep_metric_names) by (__name__, service_name)`,
 			`sum(rate({__name__!~%q, service_name=~%q}[5m]) keep_metric_names) by (__name__, service_name, le)`,
 		} {
 			send(model.Metrics, "/api/v1/query", url.Values{"query": {fmt.Sprintf(format, gaugeNamePattern, services)}, "time": {fmt.Sprint(end.Unix())}})

@@ -113,6 +113,14 @@ func (p *peer) runUntilIdle(ctx context.Context, path string) error {
 
 func (p *peer) flush(ctx context.Context) error { return p.runUntilIdle(ctx, "/internal/force_flush") }
 
+// load sends input and compacts it.
+func (p *peer) load(ctx context.Context, input *corpus) error {
+	if _, err := replayCorpus(ctx, input, protocolProtobuf, []string{p.getIngestURL(protocolProtobuf)}, defaultConnectionCount); err != nil {
+		return err
+	}
+	return p.compact(ctx)
+}
+
 // compact writes all data to disk and merges it.
 func (p *peer) compact(ctx context.Context) error {
 	if err := p.restart(ctx); err != nil {

@@ -58,10 +58,14 @@ var (
 	countElements = newSummarizer(func(r struct{ Data []any }) int { return len(r.Data) })
 	countSeries   = newSummarizer(func(r struct {
 		Data struct{ Result []emptyObject }
-	}) int { return len(r.Data.Result) })
+	}) int {
+		return len(r.Data.Result)
+	})
 	countSpans = newSummarizer(func(r struct {
 		Data [1]struct{ Spans []emptyObject }
-	}) int { return len(r.Data[0].Spans) })
+	}) int {
+		return len(r.Data[0].Spans)
+	})
 	getOwnCount  = newSummarizer(func(r struct{ Rows [1]struct{ Values [1]int } }) int { return r.Rows[0].Values[0] })
 	getPeerCount = newSummarizer(func(r struct {
 		Count int `json:"count,string"`
@@ -123,6 +127,8 @@ func (b *readCaseBuilder) listLogCases(sample []byte) ([]readCase, error) {
 		parameters := url.Values{"query": {query}, "start": {b.start.Format(time.RFC3339)}, "end": {b.end.Format(time.RFC3339)}}
 		return read{http.MethodGet, "/select/logsql/query?" + parameters.Encode(), nil, summarize}
 	}
+	peerNewest := newPeer("*", countLines)
+	peerNewest.path += "&limit=100" // Selects the newest records.
 	filterBody := func(operator, value string) []client.Filter {
 		return []client.Filter{{Field: "body", Op: operator, Value: value}}
 	}
@@ -136,7 +142,7 @@ func (b *readCaseBuilder) listLogCases(sample []byte) ([]readCase, error) {
 			"Logs: count of a regular expression", newQuery(client.QueryRequest{Filter: filterBody("regex", pattern), Aggregates: count}, getOwnCount),
 			newPeer("~"+strconv.Quote(pattern)+" | stats count() as count", getPeerCount),
 		},
-		{"Logs: newest 100", newQuery(client.QueryRequest{Order: "desc", Limit: 100}, countRows), newPeer("* | sort by (_time) desc limit 100", countLines)},
+		{"Logs: newest 100", newQuery(client.QueryRequest{Order: "desc", Limit: 100}, countRows), peerNewest},
 		{
 			"Logs: count by merchant", newQuery(client.QueryRequest{GroupBy: []string{"attr." + merchantKey}, Aggregates: count, Limit: 100_000}, countRows),
 			newPeer(fmt.Sprintf("* | stats by (%q) count()", merchantKey), countLines),

@@ -110,18 +110,15 @@ func (b *readsBenchmark) measureSignal(ctx context.Context, signalName string, d
 	if err != nil {
 		return err
 	}
-	load := func(urls []string, compact func(context.Context) error) error {
-		if _, err := replayCorpus(ctx, input, protocolProtobuf, urls, defaultConnectionCount); err != nil {
-			return err
-		}
-		return compact(ctx)
-	}
 	directory := filepath.Join(b.workDirectory, fmt.Sprint(signal, "-", duration))
 	if !b.shouldKeep {
 		defer os.RemoveAll(directory)
 	}
 	return b.withCluster(ctx, directory, func(cluster *localCluster) error {
-		if err := load(cluster.listIngestURLs(protocolProtobuf, signal), cluster.client.Compact); err != nil {
+		if _, err := replayCorpus(ctx, input, protocolProtobuf, cluster.listIngestURLs(protocolProtobuf, signal), defaultConnectionCount); err != nil {
+			return err
+		}
+		if err := cluster.client.Compact(ctx); err != nil {
 			return err
 		}
 		builder.client = cluster.client
@@ -130,7 +127,7 @@ func (b *readsBenchmark) measureSignal(ctx context.Context, signalName string, d
 			return b.measureCases(ctx, builder, signal, own, nil)
 		}
 		return b.withPeer(ctx, b.peers[signal], signal, func(server *peer) error {
-			if err := load([]string{server.getIngestURL(protocolProtobuf)}, server.compact); err != nil {
+			if err := server.load(ctx, input); err != nil {
 				return err
 			}
 			return b.measureCases(ctx, builder, signal, own, &readTarget{server.client, []*devcluster.Process{server.Process}, server.restart})

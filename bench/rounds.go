@@ -92,29 +92,38 @@ type round struct {
 	results  []client.Investigation
 }
 
+type roundLatencies struct{ all, scoped, fleetWide loadgen.LatencyRecorder }
+
+func (l *roundLatencies) record(request client.InvestigationRequest, latency time.Duration) {
+	l.all.Record(latency)
+	if request.Service == "" {
+		l.fleetWide.Record(latency)
+	} else {
+		l.scoped.Record(latency)
+	}
+}
+
+func (l *roundLatencies) summarize(target *round) {
+	target.All, target.Scoped, target.FleetWide = l.all.Summarize(), l.scoped.Summarize(), l.fleetWide.Summarize()
+}
+
 // runRound starts all requests at once, calls afterStart, and checks the answers. Failed requests are an error.
 func (b *mainJob) runRound(ctx context.Context, name string, requests []client.InvestigationRequest, afterStart func()) (round, error) {
 	current := round{requests: requests, results: make([]client.Investigation, len(requests))}
-	var all, scoped, fleetWide loadgen.LatencyRecorder
+	var latencies roundLatencies
 	var group sync.WaitGroup
 	errs, startCPUSeconds, startTime := make([]error, len(requests)), b.cluster.getCPUSeconds(), time.Now()
 	b.roundEndNanos.Store(roundInProgress)
 	for index, request := range requests {
 		group.Go(func() {
 			current.results[index], errs[index] = b.client.Investigate(ctx, request)
-			latency := time.Since(startTime)
-			all.Record(latency)
-			if request.Service == "" {
-				fleetWide.Record(latency)
-			} else {
-				scoped.Record(latency)
-			}
+			latencies.record(request, time.Since(startTime))
 		})
 	}
 	afterStart()
 	group.Wait()
 	b.roundEndNanos.Store(time.Now().UnixNano())
-	current.All, current.Scoped, current.FleetWide = all.Summarize(), scoped.Summarize(), fleetWide.Summarize()
+	latencies.summarize(&current)
 	current.CPUSeconds = max(0, b.cluster.getCPUSeconds()-startCPUSeconds)
 	if errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil }); len(errs) > 0 {
 		return current, fmt.Errorf("%s: %d requests failed: %w", name, len(errs), errors.Join(errs[:min(len(errs), maxLoggedProblems)]...))
