@@ -56,10 +56,8 @@ func Append(buffer, body []byte) []byte {
 }
 
 func cutLine(text []byte) []byte {
-	if end := bytes.IndexByte(text, '\n'); end >= 0 {
-		return text[:end]
-	}
-	return text
+	line, _, _ := bytes.Cut(text, []byte("\n"))
+	return line
 }
 
 // cutQuoted splits text, which follows an opening quote, at the closing quote. Escapes stay as they are.
@@ -179,12 +177,12 @@ func appendJSONKeys(buffer, body []byte) []byte {
 
 // findLogfmtFields returns a nil message if line has no logfmt message field.
 func findLogfmtFields(line []byte) (message, errorText []byte) {
-	firstEquals := bytes.IndexByte(line, '=')
-	if firstEquals < 0 {
+	firstKey, _, hasPair := bytes.Cut(line, []byte("="))
+	if !hasPair {
 		return nil, nil
 	}
 	// In free text, only a quoted value is taken to be the message: "Response(status=1, msg=OK)" is not logfmt.
-	startsWithPair := bytes.IndexByte(line[:firstEquals], ' ') < 0
+	startsWithPair := bytes.IndexByte(firstKey, ' ') < 0
 	if message = findLogfmtValue(line, logfmtMessageKeys, startsWithPair); message != nil && containsErr(line) {
 		errorText = findLogfmtValue(line, logfmtErrorKeys, true)
 	}

@@ -107,7 +107,10 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 	}
 	d.block.Tenant, d.block.Signal = options.Tenant, options.Signal
 	d.columns.fillBlock(&d.block)
-	if times := d.columns.time.Ints; len(times) > 0 {
+	if len(options.RefusedRows) > 0 {
+		d.removeRefusedRows()
+	}
+	if times := d.block.GetTimes(); len(times) > 0 {
 		d.batch.Times = model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1}
 	}
 	slices.Sort(d.batch.Services)
@@ -222,7 +225,7 @@ func (d *decoder) endRow() {
 func (d *decoder) addService(origin []byte) {
 	service, services := block.GetOriginService(origin), d.batch.Services
 	if len(services) == 0 || services[len(services)-1] != string(service) {
-		d.batch.Services = append(services, string(service))
+		d.batch.Services = append(d.batch.Services, string(service))
 	}
 }
 

@@ -165,7 +165,7 @@ func (c *jsonConverter) readNumber(field *fieldSchema) (bits uint64, wireType in
 	} else {
 		text = c.readLiteral("a number")
 	}
-	isValid := false
+	var isValid bool
 	switch field.kind {
 	case protoreflect.BoolKind:
 		if isValid = string(text) == "false"; string(text) == "true" {
@@ -173,7 +173,7 @@ func (c *jsonConverter) readNumber(field *fieldSchema) (bits uint64, wireType in
 		}
 	case protoreflect.DoubleKind:
 		value, err := strconv.ParseFloat(string(text), 64)
-		bits, wireType, isValid = math.Float64bits(value), wire.Fixed64, err == nil
+		bits, isValid = math.Float64bits(value), err == nil
 	case protoreflect.EnumKind:
 		if bits, isValid = parseInteger(text, math.MinInt32, math.MaxInt32); !isValid {
 			if value := field.enum.ByName(protoreflect.Name(text)); value != nil {
@@ -192,10 +192,13 @@ func (c *jsonConverter) readNumber(field *fieldSchema) (bits uint64, wireType in
 	default:
 		bits, isValid = parseInteger(text, 0, math.MaxUint64)
 	}
-	if field.kind == protoreflect.Fixed64Kind || field.kind == protoreflect.Sfixed64Kind {
+	switch field.kind {
+	case protoreflect.DoubleKind, protoreflect.Fixed64Kind, protoreflect.Sfixed64Kind:
 		wireType = wire.Fixed64
-	} else if field.kind == protoreflect.Fixed32Kind {
+	case protoreflect.Fixed32Kind:
 		wireType = wire.Fixed32
+	default:
+		wireType = wire.Varint
 	}
 	if !isValid {
 		c.fail("%s=%.80q is not a valid %s", field.jsonName, text, field.kind)

@@ -95,10 +95,11 @@ func (s *jsonScanner) readString(expected string) []byte {
 	rest := s.input[s.offset:]
 	const shortLength = 16 // Below this a loop is faster than two calls of bytes.IndexByte.
 	for index, next := range rest[:min(len(rest), shortLength)] {
-		if next == '"' {
+		switch next {
+		case '"':
 			s.offset += index + 1
 			return rest[:index]
-		} else if next == '\\' {
+		case '\\':
 			return s.readEscapedString()
 		}
 	}

@@ -60,6 +60,8 @@ type Options struct {
 	MaxTime     int64 // Unix nanoseconds, inclusive. Later records are rejected. Zero selects no limit.
 	Limits      Limits
 	Version     int // Zero selects the newest.
+	// RefusedRows are ascending rows that the leader removed from the decoded block. They count as rejected.
+	RefusedRows []uint32
 }
 
 // Batch is a decoded request. It does not alias the payload.

@@ -104,6 +104,15 @@ func TestRemoteWriteRejectsOnlyInvalidSeries(t *testing.T) {
 	}
 }
 
+func TestRefusedRowsLeaveTheBlockAndTheCounts(t *testing.T) {
+	all := mustSucceed(otlp.Decode(newRemoteWrite2(), otlp.Options{Format: otlp.FormatRemoteWrite2}))
+	batch := mustSucceed(otlp.Decode(newRemoteWrite2(), otlp.Options{Format: otlp.FormatRemoteWrite2, RefusedRows: []uint32{0, 2}}))
+	if !cmp.Equal(blocktest.FormatRows(batch.Block), blocktest.FormatRows(all.Block.Take([]uint32{1, 3}))) ||
+		batch.RejectedCount != 2 || batch.SampleCount != 1 || batch.HistogramCount != 0 || batch.ExemplarCount != 1 {
+		t.Errorf("batch = %+v, expected rows 1 and 3, with one sample and one exemplar", batch)
+	}
+}
+
 func TestRemoteWriteRefusesTheOtherVersion(t *testing.T) {
 	for format, payload := range map[otlp.Format][]byte{otlp.FormatRemoteWrite1: newRemoteWrite2(), otlp.FormatRemoteWrite2: newRemoteWrite1()} {
 		if _, err := otlp.Decode(payload, otlp.Options{Format: format}); !model.HasCode(err, model.CodeInvalidArgument) {

@@ -91,7 +91,7 @@ func isEmptyLabel(label labels.Label) bool { return label.Value == "" }
 func compareLabelNames(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) }
 
 func translateKey(key string) string {
-	namer := otlptranslator.LabelNamer{UnderscoreLabelSanitization: true, PreserveMultipleUnderscores: true}
+	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true}
 	name, err := namer.Build(key)
 	if err != nil { // The key has no letter or digit.
 		return "key" + strings.Repeat("_", len(key))

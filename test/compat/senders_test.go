@@ -202,7 +202,9 @@ func TestStockSendersLoseAndDuplicateNothing(t *testing.T) {
 		connection := mustSucceed(client.New(client.Options{URLs: cluster.ListURLs(), Tenant: tenant}))
 		defer connection.Close()
 		if strings.HasPrefix(tenant, "remote-write") {
-			waitUntil(t, func() error { return compareWithPrometheus(t, connection, prometheusURL, otherNode.URL, tenant, endTime) })
+			waitUntil(t, func() error {
+				return compareWithPrometheus(t, connection, prometheusURL, otherNode.URL, tenant, endTime)
+			})
 			continue
 		}
 		for _, signal := range model.Signals {
