@@ -77,8 +77,34 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 		d.classify(diagnoses)
 	}
 	return diagnoses, runConcurrently(ctx, min(len(diagnoses), maxCauses), func(ctx context.Context, index int) error {
+		if err := r.findRecentResource(ctx, s, diagnoses[index]); err != nil {
+			return err
+		}
 		return r.explainInRequests(ctx, s, diagnoses[index])
 	})
+}
+
+// findRecentResource screens the end of a long window again for a fault that has just started. Summaries have metrics only
+// for whole minutes, so the first screening can have missed an exhausted resource.
+func (r reader) findRecentResource(ctx context.Context, s *scope, d *diagnosis) error {
+	const recentNanos = 2 * minute
+	recent := model.TimeRange{Start: d.explained.Times.Start, End: s.windows.Current.End}
+	if d.kind != KindService || d.service == nil || getLength(recent) > recentNanos || getLength(s.windows.Current) <= recentNanos ||
+		d.service.Records[current][model.Metrics] == 0 {
+		return nil
+	}
+	compared := windows{Baseline: selectSlice(d.service.BaselineExtents[model.Metrics], recentNanos), Current: recent}
+	screenings, err := r.screenOnHomeNodes(ctx, []string{d.name}, compared)
+	if err != nil {
+		return err
+	}
+	for _, found := range screenings[0].Anomalies {
+		if found.isSignificant() && (found.Type == resourceUsage || found.Type == concurrencyUsage) {
+			d.addObservation(d.service, found)
+			d.kind = KindResource
+		}
+	}
+	return nil
 }
 
 // explainInRequests narrows a fault of a part of the requests to an attribute that the explained records lack.
