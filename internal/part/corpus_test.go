@@ -144,6 +144,10 @@ func BenchmarkCorpus(b *testing.B) {
 				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, flushed...) })
 				reportSizes(b, merged, input.recordCount)
 			})
+			b.Run("second_merge", func(b *testing.B) {
+				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, merged...) })
+				reportSizes(b, mergeFiles(b, MergeOptions{}, merged...), input.recordCount)
+			})
 			benchmarkReads(b, signal, merged)
 		})
 	}

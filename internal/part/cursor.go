@@ -25,12 +25,15 @@ type cursor struct {
 	// bodiesID identifies bodies in the merge. It starts as the index of the input, and grows by inputCount.
 	bodiesID, inputCount uint32
 
-	// The current run. block is nil after the last one.
-	block            *block.Block
-	firstRow, endRow int
-	key              rowKey
-	origin, series   []byte
-	timeNanos        int64
+	filters [][filterCount][]byte // Of reader. Nil until a block is copied.
+
+	// The current run: rows of block, or the whole block before nextBlock if isCopy.
+	isCopy, isFinished bool
+	block              *block.Block
+	firstRow, endRow   int
+	key                rowKey
+	origin, series     []byte
+	timeNanos          int64
 }
 
 func newCursor(reader *Reader, options *MergeOptions) *cursor {
@@ -59,21 +62,28 @@ func (c *cursor) getOldestTime() int64 {
 
 // start moves to the first run of a partition. Partitions must ascend.
 func (c *cursor) start(ctx context.Context, times model.TimeRange) error {
-	c.times, c.nextBlock, c.block = times, 0, nil
+	c.times, c.nextBlock, c.block, c.isFinished = times, 0, nil, false
 	return c.advance(ctx)
 }
 
 // advance moves to the next run.
 func (c *cursor) advance(ctx context.Context) error {
-	for c.block == nil || c.endRow == c.block.RowCount {
-		c.block, c.endRow = nil, 0
-		if c.nextBlock == len(c.oldestTimes) {
+	for c.isCopy = false; c.block == nil || c.endRow == c.block.RowCount; {
+		c.block, c.bodies, c.endRow = nil, nil, 0
+		if c.isFinished = c.nextBlock == len(c.oldestTimes); c.isFinished {
 			return nil
 		}
-		if c.nextBlock++; c.oldestTimes[c.nextBlock-1] < c.times.End {
-			if err := c.readBlock(ctx, c.nextBlock-1); err != nil {
-				return err
-			}
+		blockIndex, info := c.nextBlock, &c.reader.blocks[c.nextBlock]
+		if c.nextBlock++; c.oldestTimes[blockIndex] >= c.times.End {
+			continue
+		}
+		if c.isCopy = isWorthCopying(info) && info.Times.Intersect(c.times) == info.Times; c.isCopy {
+			c.key, c.origin, c.series = rowKey{info.Tenant, info.Signal, info.Services[0].Service}, nil, nil
+			c.timeNanos, c.oldestTimes[blockIndex] = info.Times.Start, math.MaxInt64
+			return nil
+		}
+		if err := c.readBlock(ctx, blockIndex); err != nil {
+			return err
 		}
 	}
 	origins := c.block.FindColumn(block.ColumnOrigin, block.Bytes)
@@ -89,6 +99,7 @@ func (c *cursor) advance(ctx context.Context) error {
 
 func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	info := &c.reader.blocks[blockIndex]
+	c.memory.reset()
 	rows, err := c.selectRows(ctx, blockIndex)
 	if err != nil || len(rows) == 0 {
 		return err
@@ -96,7 +107,6 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	columnIndexes := slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
 		return info.Columns[index].Name == block.ColumnLogIndex
 	})
-	c.memory.reset()
 	if c.block, c.bodies, err = c.reader.decodeRows(ctx, blockIndex, columnIndexes, rows, &c.memory); err != nil {
 		return err
 	}
@@ -115,7 +125,7 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 // selectRows returns the rows of a block that are selected and in the partition, and updates its oldest time.
 func (c *cursor) selectRows(ctx context.Context, blockIndex int) ([]uint32, error) {
 	info := &c.reader.blocks[blockIndex]
-	var rows []uint32
+	rows := c.memory.indexes.take(info.RowCount)[:0]
 	for _, service := range c.selectServices(info) {
 		rows = append(rows, block.GetRowSequence(service.EndRow)[service.FirstRow:]...)
 	}
@@ -131,7 +141,7 @@ func (c *cursor) selectRows(ctx context.Context, blockIndex int) ([]uint32, erro
 	if len(times) != info.RowCount {
 		return nil, model.Errorf(model.CodeCorrupt, "block=%d has %d times for row_count=%d", blockIndex, len(times), info.RowCount)
 	}
-	var selected []uint32
+	selected := rows[:0]
 	for _, row := range rows {
 		if timeNanos := times[row]; timeNanos >= c.times.End {
 			c.oldestTimes[blockIndex] = min(c.oldestTimes[blockIndex], timeNanos)

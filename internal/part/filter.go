@@ -117,17 +117,44 @@ func (r *Reader) probeFilter(ctx context.Context, filter int, key uint64) ([]boo
 	if err != nil {
 		return nil, err
 	}
-	lines := data[0]
+	err = r.visitFilterPage(filter, pageIndex, data[0], func(blockIndex, firstLine int, lines []byte) {
+		line := scaleHash(hash, r.blocks[blockIndex].filterLineCounts[filter]) - firstLine
+		mayContain[blockIndex] = isInLine(filter, lines[line*filterLineBytes:], hash)
+	})
+	return mayContain, err
+}
+
+// visitFilterPage calls visit with the lines that a page has of each block with a filter.
+func (r *Reader) visitFilterPage(filter, pageIndex int, data []byte, visit func(blockIndex, firstLine int, lines []byte)) error {
 	for blockIndex := range r.blocks {
-		lineCount := r.blocks[blockIndex].filterLineCounts[filter]
-		firstLine, endLine := getPageLines(pageIndex, len(pages), lineCount)
-		if (endLine-firstLine)*filterLineBytes > len(lines) {
-			return nil, model.Errorf(model.CodeCorrupt, "filter page=%d lacks the lines of block=%d", pageIndex, blockIndex)
+		firstLine, endLine := getPageLines(pageIndex, len(r.filterPages[filter]), r.blocks[blockIndex].filterLineCounts[filter])
+		sizeBytes := (endLine - firstLine) * filterLineBytes
+		if sizeBytes > len(data) {
+			return model.Errorf(model.CodeCorrupt, "filter page=%d lacks the lines of block=%d", pageIndex, blockIndex)
 		}
-		mayContain[blockIndex] = lineCount > 0 && isInLine(filter, lines[(scaleHash(hash, lineCount)-firstLine)*filterLineBytes:], hash)
-		lines = lines[(endLine-firstLine)*filterLineBytes:]
+		if sizeBytes > 0 {
+			visit(blockIndex, firstLine, data[:sizeBytes])
+		}
+		data = data[sizeBytes:]
 	}
-	return mayContain, nil
+	return nil
+}
+
+// readFilters returns the whole filters of each block.
+func (r *Reader) readFilters(ctx context.Context) ([][filterCount][]byte, error) {
+	filters := make([][filterCount][]byte, len(r.blocks))
+	for filter, extents := range r.filterPages {
+		pages, err := r.readExtents(ctx, extents)
+		for pageIndex := 0; err == nil && pageIndex < len(pages); pageIndex++ {
+			err = r.visitFilterPage(filter, pageIndex, pages[pageIndex], func(blockIndex, firstLine int, lines []byte) {
+				filters[blockIndex][filter] = append(filters[blockIndex][filter][:firstLine*filterLineBytes], lines...)
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return filters, nil
 }
 
 // MayContainTraceID returns, by block index, whether the block can have a row with traceID. It takes one small read.

@@ -47,10 +47,11 @@ type ColumnInfo struct {
 	ValueCount int
 	Min, Max   int64 // Inclusive bounds of the values of an Int or Bool column.
 
-	layout     layout
-	entryCount int // Of the dictionary page.
-	chunk      extent
-	pages      [2]page // The dictionary page, which can be absent, and the data page.
+	layout         layout
+	hasInvalidText bool // A String value is not UTF-8.
+	entryCount     int  // Of the dictionary page.
+	chunk          extent
+	pages          [2]page // The dictionary page, which can be absent, and the data page.
 }
 
 func compareColumns(a, b ColumnInfo) int {

@@ -11,6 +11,9 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
+// invalidTextFlag is stored in one number with the layout of a column.
+const invalidTextFlag = 8
+
 // indexEncoder writes each string once, and each offset and time relative to the previous one.
 type indexEncoder struct {
 	buffer      []byte
@@ -56,8 +59,12 @@ func (e *indexEncoder) appendBlock(info *BlockInfo) {
 	for index := range info.Columns {
 		column := &info.Columns[index]
 		e.appendString(column.Name)
+		flags := int(column.layout)
+		if column.hasInvalidText {
+			flags |= invalidTextFlag
+		}
 		e.buffer = binary.AppendVarint(e.buffer, column.Min)
-		e.appendNumbers(int(column.Max-column.Min), int(column.Type), int(column.layout), column.ValueCount, column.entryCount)
+		e.appendNumbers(int(column.Max-column.Min), int(column.Type), flags, column.ValueCount, column.entryCount)
 		for _, sizes := range column.pages {
 			e.appendNumbers(sizes.headerBytes, sizes.storedBytes, sizes.rawBytes)
 		}
@@ -163,7 +170,8 @@ func (d *indexDecoder) readColumn(column *ColumnInfo, rowCount int) {
 	column.Name, column.Min = d.readString(), d.ReadVarint()
 	column.Max = column.Min + int64(d.ReadUvarint())
 	column.Type = block.Type(d.readNumber(int(block.IntList)))
-	column.layout = layout(d.readNumber(int(layoutTemplates)))
+	flags := d.readNumber(invalidTextFlag | int(layoutTemplates))
+	column.layout, column.hasInvalidText = min(layout(flags&^invalidTextFlag), layoutTemplates), flags&invalidTextFlag != 0
 	column.ValueCount = d.readNumber(rowCount)
 	column.entryCount = d.readNumber(column.ValueCount)
 	pageBytes := 0

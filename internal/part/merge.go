@@ -61,7 +61,8 @@ type MergeOptions struct {
 
 // Merge rewrites the rows of inputs, without log indexes and sections, as parts of one tenant, signal and time
 // partition each, and passes each to emit, which can retain it. It holds one decoded block per input, 64 MiB of
-// pending rows and one output in memory. It reads a block once for each partition in which the block has rows.
+// pending rows and one output in memory. It copies large blocks of logs and spans without decoding them, and reads any other
+// block once for each partition in which the block has rows.
 func Merge(ctx context.Context, inputs []*Reader, options MergeOptions, emit func(File) error) error {
 	options.TargetBytes = cmp.Or(options.TargetBytes, defaultTargetBytes)
 	cursors := make([]*cursor, len(inputs))
@@ -98,6 +99,7 @@ type merger struct {
 	pending     *block.Builder
 	bodies      bodySources // Of pending.
 	bodyBytes   int
+	firstKey    rowKey // Of pending.
 	key         rowKey // Of the last run.
 	origin      []byte // Of the last run.
 	output      *writer
@@ -109,63 +111,95 @@ func (m *merger) mergePartition(ctx context.Context, cursors []*cursor, times mo
 		if err := current.start(ctx, times); err != nil {
 			return err
 		}
-		if current.block != nil {
+		if !current.isFinished {
 			queue = append(queue, current)
 		}
 	}
 	for heap.Init(&queue); len(queue) > 0; {
 		current := queue[0]
-		if err := m.addRun(current); err != nil {
+		if err := m.addRun(ctx, current); err != nil {
 			return err
 		}
 		if err := current.advance(ctx); err != nil {
 			return err
 		}
-		if current.block == nil {
+		if current.isFinished {
 			heap.Pop(&queue)
 		} else {
 			heap.Fix(&queue, 0)
 		}
 	}
-	return m.writePending(true)
+	if err := m.writePending(); err != nil {
+		return err
+	}
+	return m.emitOutput(0)
 }
 
-func (m *merger) addRun(run *cursor) error {
-	if m.pending.RowCount() > 0 {
-		isNewSegment := run.key.tenant != m.key.tenant || run.key.signal != m.key.signal
-		sizeBytes := m.pending.SizeBytes() + m.bodyBytes
-		if isNewSegment || sizeBytes >= maxPendingBytes ||
-			run.key != m.key && m.pending.RowCount() >= minBlockRows[m.key.signal] ||
-			sizeBytes >= targetPendingBytes && (m.key.signal != model.Metrics || string(run.origin) != string(m.origin)) {
-			if err := m.writePending(isNewSegment); err != nil {
-				return err
-			}
+// isPendingComplete reports whether the pending rows are written before run is added.
+func (m *merger) isPendingComplete(run *cursor) bool {
+	sizeBytes := m.pending.SizeBytes() + m.bodyBytes
+	switch {
+	case run.isCopy: // Only the rows of its own service can follow it.
+		return m.firstKey != run.key
+	case run.key != m.key && m.pending.RowCount() >= minBlockRows[m.key.signal]:
+		return true
+	case m.key.signal == model.Metrics && string(run.origin) == string(m.origin):
+		return sizeBytes >= maxPendingBytes
+	default:
+		return sizeBytes >= targetPendingBytes
+	}
+}
+
+func (m *merger) addRun(ctx context.Context, run *cursor) error {
+	minOutputBytes := m.targetBytes
+	if run.key.tenant != m.key.tenant || run.key.signal != m.key.signal {
+		minOutputBytes = 0
+	}
+	if minOutputBytes == 0 || m.isPendingComplete(run) {
+		if err := m.writePending(); err != nil {
+			return err
 		}
+	}
+	if err := m.emitOutput(minOutputBytes); err != nil {
+		return err
+	}
+	m.key, m.origin = run.key, append(m.origin[:0], run.origin...)
+	if run.isCopy {
+		return m.getOutput().copyBlock(ctx, run)
+	}
+	if m.pending.RowCount() == 0 {
+		m.firstKey = run.key
 	}
 	if run.bodies != nil {
 		m.bodies[run.bodiesID], m.bodyBytes = run.bodies, m.bodyBytes+(run.endRow-run.firstRow)*run.bodies.GetMeanBytes()
 	}
-	m.key, m.origin = run.key, append(m.origin[:0], run.origin...)
 	m.pending.AppendBlock(run.block.Slice(run.firstRow, run.endRow))
 	return nil
 }
 
-func (m *merger) writePending(isLast bool) error {
-	if m.pending.RowCount() == 0 {
-		return nil
-	}
+func (m *merger) getOutput() *writer {
 	if m.output == nil {
 		m.output = newWriter()
+	}
+	return m.output
+}
+
+func (m *merger) writePending() error {
+	if m.pending.RowCount() == 0 {
+		return nil
 	}
 	snapshot := m.pending.Snapshot()
 	rows := block.Block{Tenant: m.key.tenant, Signal: m.key.signal, RowCount: snapshot.RowCount}
 	rows.Columns = slices.DeleteFunc(slices.Clone(snapshot.Columns), func(column block.Column) bool { return column.Len() == 0 })
-	if err := m.output.appendSorted(rows.Sort(), m.bodies); err != nil {
-		return err
-	}
+	err := m.getOutput().appendSorted(rows.Sort(), m.bodies)
 	m.pending.Reset()
 	m.bodies, m.bodyBytes = bodySources{}, 0
-	if !isLast && int64(len(m.output.data)) < m.targetBytes {
+	return err
+}
+
+// emitOutput ends the output if it has at least minBytes.
+func (m *merger) emitOutput(minBytes int64) error {
+	if m.output == nil || int64(len(m.output.data)) < minBytes {
 		return nil
 	}
 	file := m.output.finish(nil)

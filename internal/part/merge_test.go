@@ -91,3 +91,34 @@ func TestMergeReturnsTheErrorOfEmit(t *testing.T) {
 		t.Errorf("Merge returned error=%v, expected %v", err, expected)
 	}
 }
+
+func TestMergeCopiesLargeBlocks(t *testing.T) {
+	for _, signal := range []model.Signal{model.Traces, model.Logs} {
+		t.Run(signal.String(), func(t *testing.T) {
+			g := newGenerator(1)
+			g.serviceCount = 5
+			small := g.drawBlock("tenant", signal, 300)
+			g.serviceCount = 1
+			large := repeatBlock(g.drawBlock("tenant", signal, 1024), minCopiedRows[signal]/1024)
+			largeFile := encodeBlocks(t, large)
+			for _, targetBytes := range []int64{0, 1} {
+				outputs := mergeFiles(t, MergeOptions{TargetBytes: targetBytes}, largeFile, encodeBlocks(t, small), largeFile)
+				checkEqual(t, "rows", formatRowSet([]*block.Block{large, small, large}), formatRowSet(readBlocks(t, outputs...)))
+				copyCount := 0
+				for _, output := range outputs {
+					checkFile(t, output)
+					for _, info := range openFile(t, output).ListBlocks() {
+						if info.SizeBytes == openFile(t, largeFile).ListBlocks()[0].SizeBytes {
+							copyCount++
+						}
+					}
+				}
+				if copyCount != 2 {
+					t.Errorf("target_bytes=%d: copy_count=%d, expected 2", targetBytes, copyCount)
+				}
+			}
+			output := mergeFiles(t, MergeOptions{}, largeFile)[0]
+			checkEqual(t, "bytes of a file of copied blocks", largeFile.Data, output.Data)
+		})
+	}
+}

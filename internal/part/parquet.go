@@ -99,13 +99,13 @@ type parquetSchema struct {
 	labels  [][]ColumnInfo // By block: the tenant, signal and service columns, which only other tools read.
 }
 
-func (s *parquetSchema) addColumn(column *ColumnInfo, hasInvalidText bool) {
+func (s *parquetSchema) addColumn(column *ColumnInfo) {
 	key := getSchemaKey(column)
 	if s.columns[key] == nil {
 		s.columns[key] = &schemaColumn{schemaKey: key}
 	}
 	s.columns[key].valueCount += column.ValueCount
-	s.columns[key].hasInvalidText = s.columns[key].hasInvalidText || hasInvalidText
+	s.columns[key].hasInvalidText = s.columns[key].hasInvalidText || column.hasInvalidText
 }
 
 var typeNames = [...]string{"int", "float", "bool", "string", "bytes", "nested", "list"}

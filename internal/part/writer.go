@@ -61,9 +61,7 @@ func (w *writer) getExtent(start int) extent {
 func (w *writer) appendSorted(source *block.Block, bodies bodySources) error {
 	w.addSummaries(source)
 	for _, cut := range cutBlocks(source, bodies) {
-		if cap(w.data)-len(w.data) < int(cut.rawBytes/2) {
-			w.data = slices.Grow(slices.Clip(w.data), len(w.data)+int(cut.rawBytes/2)) // append grows only by a quarter.
-		}
+		w.reserveBytes(cut.rawBytes / 4)
 		if err := w.appendBlock(source.Slice(cut.firstRow, cut.endRow), bodies, cut.rawBytes); err != nil {
 			return err
 		}
@@ -119,14 +117,26 @@ func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes i
 			filters[traceFilter] = buildTraceFilter(&w.encoder.interner.Dictionary)
 		}
 	}
+	info.Columns = slices.DeleteFunc(info.Columns, func(column ColumnInfo) bool { return column.ValueCount == 0 })
+	slices.SortFunc(info.Columns, compareColumns)
+	w.addBlock(info, filters, rawBytes)
+	return nil
+}
+
+// addBlock records a block whose chunks have been appended.
+func (w *writer) addBlock(info BlockInfo, filters [filterCount][]byte, rawBytes int64) {
 	for filter, lines := range filters {
 		w.filters[filter], info.filterLineCounts[filter] = append(w.filters[filter], lines), len(lines)/filterLineBytes
 	}
-	info.Columns = slices.DeleteFunc(info.Columns, func(column ColumnInfo) bool { return column.ValueCount == 0 })
-	slices.SortFunc(info.Columns, compareColumns)
 	w.blocks = append(w.blocks, info)
 	w.extendSegments(&info, rawBytes)
-	return nil
+}
+
+// reserveBytes doubles the file buffer where append would grow it by a quarter.
+func (w *writer) reserveBytes(sizeBytes int64) {
+	if cap(w.data)-len(w.data) < int(sizeBytes) {
+		w.data = slices.Grow(slices.Clip(w.data), len(w.data)+int(sizeBytes))
+	}
 }
 
 func findBounds(values []int64) (minValue, maxValue int64) {
@@ -143,7 +153,6 @@ func (w *writer) appendColumn(source *block.Block, column *block.Column, bodies 
 	if column.Type == block.Int || column.Type == block.Bool {
 		info.Min, info.Max = findBounds(column.Ints)
 	}
-	hasInvalidText := false
 	switch isSample := source.Signal == model.Metrics && column.Name != block.ColumnLogIndex; {
 	case column.Name == block.ColumnBody && column.Type == block.String, column.Name == columnBodyReference:
 		if err := e.encodeBodies(&info, source, column, bodies); err != nil {
@@ -152,7 +161,7 @@ func (w *writer) appendColumn(source *block.Block, column *block.Column, bodies 
 	case column.Type.HasDictionary():
 		e.startPages(column, rowCount)
 		e.encodeByteStrings(&info, column)
-		hasInvalidText = column.Type == block.String && e.hasInvalidText()
+		info.hasInvalidText = column.Type == block.String && e.hasInvalidText()
 	case isSample && column.Type == block.Int && (column.Name == block.ColumnTime || column.Name == block.ColumnStartTime):
 		w.encodeSampleTimes(&info, column, rowCount)
 	case isSample || column.Type == block.IntList:
@@ -162,7 +171,7 @@ func (w *writer) appendColumn(source *block.Block, column *block.Column, bodies 
 		e.encodeNumbers(&info, column.Ints)
 	}
 	w.data = e.appendChunk(w.data, &info, rowCount)
-	w.schema.addColumn(&info, hasInvalidText)
+	w.schema.addColumn(&info)
 	return info, nil
 }
 
@@ -192,15 +201,15 @@ func (w *writer) appendLabels(info *BlockInfo) {
 	var labels []ColumnInfo
 	appendLabel := func(name string, runs ...ServiceRows) {
 		label := ColumnInfo{Name: name, Type: block.String, ValueCount: info.RowCount, layout: layoutDictionary, entryCount: len(runs)}
-		width, hasInvalidText := pack.GetCodeWidth(len(runs)), false
+		width := pack.GetCodeWidth(len(runs))
 		e.pages[0], e.pages[1] = e.pages[0][:0], append(pack.AppendPresence(e.pages[1][:0], nil, info.RowCount), byte(width))
 		for code, run := range runs {
 			e.pages[0] = appendPlainBytes(e.pages[0], run.Service)
 			e.pages[1] = pack.AppendRun(e.pages[1], uint32(code), run.EndRow-run.FirstRow, width)
-			hasInvalidText = hasInvalidText || !utf8.ValidString(run.Service)
+			label.hasInvalidText = label.hasInvalidText || !utf8.ValidString(run.Service)
 		}
 		w.data = e.appendChunk(w.data, &label, info.RowCount)
-		w.schema.addColumn(&label, hasInvalidText)
+		w.schema.addColumn(&label)
 		labels = append(labels, label)
 	}
 	appendLabel("tenant", ServiceRows{Service: info.Tenant, EndRow: info.RowCount})

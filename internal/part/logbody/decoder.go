@@ -118,6 +118,7 @@ func (b *Bodies) Rebuild(indexes []uint32) (entries block.Dictionary, codes []ui
 func (b *Bodies) appendBodies(entries *block.Dictionary, t *storedTemplate, ordinals []uint32, s *scratch) error {
 	s.words = slices.Grow(s.words[:0], len(t.slots))[:len(t.slots)]
 	for index := range t.slots {
+		s.words[index].text = s.words[index].text[:0]
 		if err := t.slots[index].decodeWords(&s.words[index], ordinals, s); err != nil {
 			return err
 		}

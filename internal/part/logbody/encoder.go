@@ -63,7 +63,7 @@ func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hi
 	}
 	for index := range e.miner.templates {
 		mined := &e.miner.templates[index]
-		_ = e.appendTemplate(mined, mined.bodyCount, func(slot *minedSlot) (*block.Dictionary, error) { return &slot.values, nil })
+		e.appendTemplate(mined, mined.bodyCount, func(slotIndex int) *block.Dictionary { return &mined.slots[slotIndex].values })
 	}
 	return e.appendStreams(buffer)
 }
@@ -89,8 +89,7 @@ func (e *Encoder) appendNumber(stream, number int) {
 	e.streams[stream] = binary.AppendUvarint(e.streams[stream], uint64(number))
 }
 
-// appendTemplate fails only if getValues does.
-func (e *Encoder) appendTemplate(t *template, bodyCount int, getValues func(*minedSlot) (*block.Dictionary, error)) error {
+func (e *Encoder) appendTemplate(t *template, bodyCount int, getValues func(slotIndex int) *block.Dictionary) {
 	appendLiteral := func(literal span) {
 		text := e.miner.getText(literal)
 		e.Tokens.addText(text)
@@ -101,10 +100,7 @@ func (e *Encoder) appendTemplate(t *template, bodyCount int, getValues func(*min
 	for index := range t.slots {
 		slot := &t.slots[index]
 		appendLiteral(span{literalStart, slot.start})
-		values, err := getValues(slot)
-		if err != nil {
-			return err
-		}
+		values := getValues(index)
 		if literalStart, e.textBytes = slot.end, e.textBytes+len(values.Data); e.hasRepeats(values) {
 			e.appendDictionary(values)
 		} else {
@@ -112,7 +108,6 @@ func (e *Encoder) appendTemplate(t *template, bodyCount int, getValues func(*min
 		}
 	}
 	appendLiteral(span{literalStart, t.first.end})
-	return nil
 }
 
 // hasRepeats reports whether a dictionary is likely to be the smallest form of values.

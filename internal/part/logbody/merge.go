@@ -23,7 +23,6 @@ type group struct {
 
 	templateIndex int32  // Of the miner.
 	example       uint32 // The index of the first of the group's two examples among the bodies of that template.
-	nextSlot      int    // Of stored.
 }
 
 // merger encodes bodies from their templates and variables, without rebuilding their text. It mines only two examples
@@ -34,9 +33,8 @@ type merger struct {
 	groupOf   []uint32 // By reference.
 	ordinals  []uint32 // By member: the index of the body among those of its source template.
 	positions []uint32 // By member: the index of the body among those of its merged template.
+	slots     []words  // Of the current merged template, with bounds by position.
 	decoded   words
-	bounds    [][2]uint32 // By position: a range of text.
-	text      []byte
 	values    block.Dictionary
 	scratch   scratch
 }
@@ -89,35 +87,48 @@ func (m *merger) mineExamples(target *miner, hintCount int) {
 	}
 }
 
-// collectSlot returns the words that one slot of a merged template has in each of its bodyCount bodies.
-func (m *merger) collectSlot(mined *minedSlot, groups []*group, bodyCount int) (*block.Dictionary, error) {
-	m.text, m.bounds = m.text[:0], pack.Resize(m.bounds, bodyCount)
+// decodeGroups sets m.slots to the words of a merged template. It reads a group at a time, as the sources store them.
+func (m *merger) decodeGroups(mined *template, groups []*group, bodyCount int) error {
+	m.slots = slices.Grow(m.slots[:0], len(mined.slots))[:len(mined.slots)]
+	for index := range m.slots {
+		m.slots[index] = words{m.slots[index].text[:0], pack.Resize(m.slots[index].bounds, bodyCount)}
+	}
+	decoded := &m.decoded
 	for _, current := range groups {
-		positions, start := m.positions[current.firstMember:][:current.memberCount], uint32(len(m.text))
-		word := mined.values.Get(current.example)
-		if bytes.Equal(word, mined.values.Get(current.example+1)) { // The source has it in a literal.
-			m.text = append(m.text, word...)
-			for _, position := range positions {
-				m.bounds[position] = [2]uint32{start, uint32(len(m.text))}
+		positions, ordinals := m.positions[current.firstMember:][:current.memberCount], m.ordinals[current.firstMember:][:current.memberCount]
+		storedSlots := current.stored.slots
+		for index := range m.slots {
+			merged, examples := &m.slots[index], &mined.slots[index].values
+			if word := examples.Get(current.example); bytes.Equal(word, examples.Get(current.example+1)) { // The source has it in a literal.
+				merged.text = append(merged.text, word...)
+				for _, position := range positions {
+					merged.bounds[position] = [2]uint32{uint32(len(merged.text) - len(word)), uint32(len(merged.text))}
+				}
+				continue
 			}
-			continue
-		}
-		ordinals := m.ordinals[current.firstMember:][:current.memberCount]
-		if err := current.stored.slots[current.nextSlot].decodeWords(&m.decoded, ordinals, &m.scratch); err != nil {
-			return nil, err
-		}
-		m.text, current.nextSlot = append(m.text, m.decoded.text...), current.nextSlot+1
-		for member, position := range positions {
-			m.bounds[position] = [2]uint32{start + m.decoded.bounds[member][0], start + m.decoded.bounds[member][1]}
+			decoded.text = merged.text
+			if err := storedSlots[0].decodeWords(decoded, ordinals, &m.scratch); err != nil {
+				return err
+			}
+			merged.text, storedSlots = decoded.text, storedSlots[1:]
+			for member, position := range positions {
+				merged.bounds[position] = decoded.bounds[member]
+			}
 		}
 	}
-	text, data, ends := slices.Grow(m.text, vectorBytes), m.values.Data[:0], pack.Resize(m.values.Ends, bodyCount)
-	for position, bounds := range m.bounds {
-		data = appendShort(data, text[bounds[0]:bounds[1]])
+	return nil
+}
+
+// orderWords returns the words of one of m.slots in the order of their bodies.
+func (m *merger) orderWords(slotIndex int) *block.Dictionary {
+	merged := &m.slots[slotIndex]
+	data, ends := m.values.Data[:0], pack.Resize(m.values.Ends, len(merged.bounds))
+	for position := range merged.bounds {
+		data = appendShort(data, merged.get(position))
 		ends[position] = uint32(len(data))
 	}
-	m.text, m.values = text, block.Dictionary{Data: data, Ends: ends}
-	return &m.values, nil
+	m.values = block.Dictionary{Data: data, Ends: ends}
+	return &m.values
 }
 
 // AppendMerged is Append for bodies of earlier encodings. The references to one source must ascend.
@@ -146,12 +157,11 @@ func (e *Encoder) AppendMerged(buffer []byte, references []Reference, hints []ui
 		e.appendNumber(streamTemplates, int(current.templateIndex))
 	}
 	for index := range e.miner.templates {
-		err := e.appendTemplate(&e.miner.templates[index], bodyCounts[index], func(mined *minedSlot) (*block.Dictionary, error) {
-			return m.collectSlot(mined, groupsByTemplate[index], bodyCounts[index])
-		})
-		if err != nil {
+		mined := &e.miner.templates[index]
+		if err := m.decodeGroups(mined, groupsByTemplate[index], bodyCounts[index]); err != nil {
 			return nil, err
 		}
+		e.appendTemplate(mined, bodyCounts[index], m.orderWords)
 	}
 	return e.appendStreams(buffer), nil
 }

@@ -156,7 +156,7 @@ func (s *searcher) evaluateConstraints(isMatch []bool) error {
 func (s *searcher) filterOrdinals(c *constraint) error {
 	s.words = slices.Grow(s.words[:0], 1)[:1]
 	words, selected := &s.words[0], s.ordinals
-	if c.slot.hasDictionary {
+	if words.text = words.text[:0]; c.slot.hasDictionary {
 		selected = block.GetRowSequence(c.slot.entryCount)
 	}
 	if err := c.slot.decodeEntries(words, selected, s.scratch); err != nil || !bytes.Contains(words.text, c.word) {

@@ -17,8 +17,8 @@ import (
 
 // piece is a slot's range of a stream.
 type piece struct {
-	stream *pack.Compressed
-	span
+	stream     *pack.Compressed
+	start, end uint32
 }
 
 func (p *piece) load() ([]byte, error) {
@@ -55,12 +55,12 @@ func (p *slotParser) readNumber() int { return int(min(p.control.ReadUvarint(), 
 
 func (p *slotParser) takePiece(stream, sizeBytes int) piece {
 	start := p.offsets[stream]
-	if sizeBytes > p.streams[stream].SizeBytes-start {
+	if sizeBytes > min(p.streams[stream].SizeBytes, math.MaxUint32)-start {
 		p.control.Fail()
 		return piece{}
 	}
 	p.offsets[stream] += sizeBytes
-	return piece{&p.streams[stream], span{start, start + sizeBytes}}
+	return piece{&p.streams[stream], uint32(start), uint32(start + sizeBytes)}
 }
 
 func (p *slotParser) readSlot(s *slot, valueCount int) {
@@ -103,7 +103,7 @@ type scratch struct {
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
-// decodeWords sets result to the words of the bodies with the given ordinals.
+// decodeWords appends to result.text, and sets result.bounds to the words of the bodies with the given ascending ordinals.
 func (s *slot) decodeWords(result *words, ordinals []uint32, buffers *scratch) error {
 	if !s.hasDictionary {
 		return s.decodeEntries(result, ordinals, buffers)
@@ -144,7 +144,7 @@ func (s *slot) decodeCodes(buffers *scratch) error {
 	return nil
 }
 
-// decodeEntries sets result to the entries with the given ascending indexes.
+// decodeEntries is decodeWords for indexes of entries.
 func (s *slot) decodeEntries(result *words, indexes []uint32, buffers *scratch) error {
 	data, err := s.data.load()
 	if err != nil {
@@ -157,12 +157,12 @@ func (s *slot) decodeEntries(result *words, indexes []uint32, buffers *scratch) 
 			return frames.Err()
 		}
 	}
-	text, bounds := result.text[:0], pack.Resize(result.bounds, len(indexes))
+	text, bounds := result.text, pack.Resize(result.bounds, len(indexes))
 	var skippedCount uint32
 	for position, index := range indexes {
 		start := len(text)
 		if len(s.prefix) > 0 {
-			text = append(text, s.prefix...)
+			text = appendShort(text, s.prefix)
 		}
 		switch s.kind {
 		case kindDecimal:
@@ -178,7 +178,10 @@ func (s *slot) decodeEntries(result *words, indexes []uint32, buffers *scratch) 
 		}
 		bounds[position] = [2]uint32{uint32(start), uint32(len(text))}
 	}
-	result.text, result.bounds = slices.Grow(text, vectorBytes), bounds
+	if cap(text)-len(text) < vectorBytes {
+		text = slices.Grow(text, len(text)+vectorBytes)
+	}
+	result.text, result.bounds = text, bounds
 	return nil
 }
 

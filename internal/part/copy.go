@@ -1,0 +1,80 @@
+package part
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// A block of one service that has either of these sizes would shrink by about 1% or less in a larger one.
+var minCopiedRows = [model.SignalCount]int{model.Traces: 24 << 10, model.Logs: 12 << 10}
+
+const minCopiedBytes = 1 << 20 // Stored.
+
+// isWorthCopying reports whether a merge keeps a block as it is. Metrics always gain from longer series.
+func isWorthCopying(info *BlockInfo) bool {
+	first, end := findColumns(info, block.ColumnLogIndex)
+	return info.Signal != model.Metrics && len(info.Services) == 1 && first == end && (info.RowCount >= minCopiedRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
+}
+
+// copyBlock appends the stored columns and filters of the current block of run. It decodes only what summaries need.
+func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
+	if run.filters == nil {
+		if run.filters, err = run.reader.readFilters(ctx); err != nil {
+			return err
+		}
+	}
+	blockIndex := run.nextBlock - 1
+	info := run.reader.blocks[blockIndex]
+	order := slices.Clone(selectColumns(&info, nil))
+	slices.SortFunc(order, func(a, b uint32) int { return int(info.Columns[a].chunk.offset - info.Columns[b].chunk.offset) })
+	chunks, err := run.reader.readChunks(ctx, &info, order)
+	if err != nil {
+		return err
+	}
+	w.reserveBytes(info.SizeBytes)
+	w.appendLabels(&info)
+	info.Columns = slices.Clone(info.Columns)
+	var rawBytes int64
+	for position, index := range order {
+		column := &info.Columns[index]
+		column.chunk.offset, w.data = int64(len(w.data)), append(w.data, chunks[position]...)
+		w.schema.addColumn(column)
+		columnBytes, err := estimateRawBytes(column, chunks[position], info.RowCount)
+		if err != nil {
+			return err
+		}
+		rawBytes += columnBytes
+	}
+	w.addBlock(info, run.filters[blockIndex], rawBytes)
+
+	run.memory.reset()
+	copied := &Reader{&w.index, MemorySource(w.data)}
+	columns := selectColumns(&info, summary.ListColumns(info.Signal))
+	decoded, _, err := copied.decodeRows(ctx, len(w.blocks)-1, columns, block.GetRowSequence(info.RowCount), &run.memory)
+	if err == nil {
+		err = checkKeyColumns(decoded, model.CodeCorrupt)
+	}
+	if err == nil {
+		w.addSummaries(decoded)
+	}
+	return err
+}
+
+// estimateRawBytes approximates what measureRows counts for a column.
+func estimateRawBytes(column *ColumnInfo, chunk []byte, rowCount int) (int64, error) {
+	sizeBytes := 8 * column.ValueCount
+	if column.layout == layoutTemplates {
+		_, bodies, err := (&columnDecoder{memory: new(arena)}).openBodies(column, chunk, rowCount)
+		if err != nil {
+			return 0, err
+		}
+		sizeBytes += column.ValueCount * bodies.GetMeanBytes()
+	} else if column.layout == layoutDelta && column.Type.HasDictionary() {
+		sizeBytes += column.pages[1].rawBytes
+	}
+	return int64(sizeBytes), nil
+}
