@@ -1,4 +1,4 @@
-package otlp
+package otlp_test
 
 import (
 	"encoding/binary"
@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/otlp/otlptest"
 )
 
@@ -53,7 +54,7 @@ func benchmarkDecode(b *testing.B, signal model.Signal, payloads [][]byte, isApp
 		}
 		for index := range payloads {
 			payload = append(payload[:0], payloads[index]...) // As after decompression, the payload is in the cache.
-			batch, err := Decode(payload, Options{Signal: signal})
+			batch, err := otlp.Decode(payload, otlp.Options{Signal: signal})
 			if err != nil || batch.RejectedCount > 0 {
 				b.Fatalf("Decode() = %+v, %v", batch, err)
 			}
@@ -97,4 +98,24 @@ func BenchmarkCorpus(b *testing.B) {
 		}
 		benchmarkDecode(b, model.Metrics, payloads, true)
 	})
+}
+
+// BenchmarkCorpusJSON converts the first requests of each signal, as the Collector writes them in JSON.
+func BenchmarkCorpusJSON(b *testing.B) {
+	for _, signal := range model.Signals {
+		b.Run(signal.String(), func(b *testing.B) {
+			var bodies [][]byte
+			var sizeBytes int64
+			for _, payload := range readCorpus(b, signal)[:200] {
+				json, _ := convertWithCollector(signal, payload)
+				bodies, sizeBytes = append(bodies, json), sizeBytes+int64(len(json))
+			}
+			b.SetBytes(sizeBytes)
+			for b.Loop() {
+				for _, body := range bodies {
+					mustSucceed(otlp.ConvertJSON(signal, body))
+				}
+			}
+		})
+	}
 }
