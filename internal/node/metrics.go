@@ -36,9 +36,6 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 		}
 	}
 	emit("nodes_down", "Members without a recent heartbeat.", float64(downCount), nil)
-	disk := n.store.GetDiskUsage()
-	emit("disk_used_bytes", "Occupancy of the data directory's disk.", float64(disk.UsedBytes), nil)
-	emit("disk_capacity_bytes", "Capacity of the data directory's disk.", float64(disk.CapacityBytes), nil)
 	var epochNumber model.EpochNumber
 	var epochAge, reportAge time.Duration
 	if epoch := state.GetNewestEpoch(); epoch != nil {

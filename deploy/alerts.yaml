@@ -1,0 +1,48 @@
+# Prometheus alert rules. docs/runbook.md has the action for each.
+groups:
+  - name: epochstore
+    rules:
+      - alert: EpochstoreNodeDown
+        expr: max(epochstore_nodes_down) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes send no heartbeats."}
+      - alert: EpochstoreUnderReplicated
+        expr: max(epochstore_under_replicated) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} shards and parts lack a copy."}
+      - alert: EpochstoreEpochStalled
+        expr: epochstore_epoch_age_seconds > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} receives no new epochs."}
+      - alert: EpochstoreShardStale
+        expr: min(epochstore_oldest_shard_report_age_seconds) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A shard has not reported for {{ $value | humanizeDuration }}."}
+      - alert: EpochstoreIngestRefused
+        expr: sum by (code) (rate(epochstore_ingest_refusals_total[5m])) > 0.01 * scalar(sum(rate(epochstore_ingest_batches_total[5m])))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of the batches are refused with code {{ $labels.code }}."}
+      - alert: EpochstoreFlushFailing
+        expr: rate(epochstore_shard_flush_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Flushes fail on {{ $labels.instance }}."}
+      - alert: EpochstoreMoverBacklog
+        expr: min_over_time(sum(epochstore_tier_backlog_bytes)[30m:1m]) > 600 * sum(rate(epochstore_shard_flushed_bytes_total[30m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The mover's backlog has exceeded 10 minutes of ingest for half an hour."}
+      - alert: EpochstoreDiskFull
+        expr: epochstore_tier_disk_used_bytes > 0.85 * epochstore_tier_disk_capacity_bytes
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Part files fill over 85% of the capacity of {{ $labels.instance }}."}
+      - alert: EpochstoreDamagedCopies
+        expr: increase(epochstore_tier_damaged_copies_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found a damaged part file."}
