@@ -54,8 +54,7 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 		}
 		window.observeCommit(stream.Tenant, ticket.heldBytes, receipt.CommitLatency, isShared)
 	}
-	records := batch.Records
-	defer records.Release()
+	records := &batch.Counts
 	if !receipt.IsDuplicate {
 		s.metrics.countRecords(stream.Signal, records)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 type metrics struct {
@@ -59,7 +59,7 @@ func (m *metrics) observeAcknowledgement(signal model.Signal, isDuplicate bool, 
 	}
 }
 
-func (m *metrics) countRecords(signal model.Signal, records *otlp.Batch) {
-	m.bySignal[signal].storedRecords.Add(float64(records.Block.RowCount))
+func (m *metrics) countRecords(signal model.Signal, records *shard.Counts) {
+	m.bySignal[signal].storedRecords.Add(float64(records.RecordCount))
 	m.bySignal[signal].rejectedRecords.Add(float64(records.RejectedCount))
 }

@@ -193,7 +193,7 @@ func (a *attempt) decideByKeyLocked() decision {
 func (a *attempt) findContentLocked() uint64 {
 	key := a.batch.entry.contentKey
 	sequence := a.findLocked(key, getInstant(a.header.IndexTime))
-	if sequence == 0 && len(a.unanswered) == 0 && a.batch.Records.NewestSentTime <= untimed {
+	if sequence == 0 && len(a.unanswered) == 0 && a.batch.records.NewestSentTime <= untimed {
 		// The index time came from the watermark, which a sender can change or add in a retry.
 		return max(a.findLocked(key, a.getRecentTimes()), a.findLocked(key, getInstant(untimed)))
 	}
@@ -297,7 +297,7 @@ func (a *attempt) countLateRecordsLocked() (lateCount uint64) {
 	if a.header.getOldestRecordTime() >= projected.Watermark {
 		return 0
 	}
-	for _, recordTime := range a.batch.Records.Block.GetTimes() {
+	for _, recordTime := range a.batch.records.Block.GetTimes() {
 		if recordTime < projected.Watermark {
 			lateCount++
 		}

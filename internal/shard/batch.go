@@ -40,13 +40,23 @@ func ReadMetadata(reader *wire.Reader) Metadata {
 	return metadata
 }
 
+// Counts describes the records of a batch, as the fields of otlp.Batch do.
+type Counts struct {
+	RecordCount, RejectedCount                 int64
+	RejectedMessage                            string
+	SampleCount, HistogramCount, ExemplarCount int64
+}
+
 // Batch is a decoded batch that is ready for Manager.Append.
 type Batch struct {
-	Records *otlp.Batch
+	Counts Counts
 	// BeforeWait, if set, is called before each wait for another batch or for a file.
 	BeforeWait func()
-	batchID    string
-	entry      entry
+
+	records   *otlp.Batch // Belongs to the memtable once the batch applies.
+	sizeBytes int64
+	batchID   string
+	entry     entry
 }
 
 // DecodeBatch decodes decompressed, which is the content of payload.Body, and derives the header and the
@@ -69,7 +79,13 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 		header.Times = records.Times
 		header.PrecedingTime = findNewestTime(records.Block.GetTimes(), records.Times.End-int64(minRecordInterval))
 	}
-	batch := &Batch{Records: records, batchID: metadata.BatchID, entry: entry{header: header, payload: payload}}
+	batch := &Batch{
+		Counts: Counts{
+			RecordCount: int64(records.Block.RowCount), RejectedCount: records.RejectedCount, RejectedMessage: records.RejectedMessage,
+			SampleCount: records.SampleCount, HistogramCount: records.HistogramCount, ExemplarCount: records.ExemplarCount,
+		},
+		records: records, sizeBytes: int64(records.Block.SizeBytes()), batchID: metadata.BatchID, entry: entry{header: header, payload: payload},
+	}
 	batch.deriveKeys(xxh3.Hash128(decompressed), metadata.DeliveryID)
 	return batch, nil
 }
@@ -107,7 +123,7 @@ func (b *Batch) deriveKeys(digest xxh3.Uint128, deliveryID uint64) {
 		b.entry.idKey, b.entry.contentKey = hashRecordKey(identity), hashRecordKey(append(identity, digestBytes[:]...))
 	case header.Times.IsEmpty():
 		return
-	case source.Signal == model.Logs && !b.Records.HasSubsecondTime: // An equal payload can be a legitimate repeat.
+	case source.Signal == model.Logs && !b.records.HasSubsecondTime: // An equal payload can be a legitimate repeat.
 		b.entry.idKey = hashRecordKey(binary.AppendUvarint(appendStreamKey(append(scratch[:0], domainDelivery), &source), deliveryID))
 		return
 	default:

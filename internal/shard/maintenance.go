@@ -28,19 +28,21 @@ type Backlog struct {
 	BytesByTenant map[string]int64
 }
 
-// schedule is the timers of a replica. Only Run uses them, except for isFlushing.
+// schedule is the timers of a replica. Only Run uses them, except for the atomic fields.
 type schedule struct {
-	flushAt      time.Time // Zero while nothing is unflushed.
-	spillAt      time.Time
-	releaseAt    time.Time
-	releaseIndex uint64 // The flushed index to release at releaseAt.
-	isFlushing   atomic.Bool
+	flushAt                time.Time // Zero while nothing is unflushed.
+	spillAt                time.Time
+	releaseAt              time.Time
+	releaseIndex           uint64 // The flushed index to release at releaseAt.
+	buildIndex             uint64 // The last queued entry of a leader, or zero.
+	isFlushing, isBuilding atomic.Bool
 }
 
-// Run flushes the shards that this node leads and releases flushed entries on all replicas, until ctx ends.
+// Run builds and flushes the memtables of the shards that this node leads, and releases flushed entries on all
+// replicas, until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
-	var flushes sync.WaitGroup
-	defer flushes.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
@@ -51,7 +53,16 @@ func (m *Manager) Run(ctx context.Context) {
 			for _, r := range m.maintainReplicas(now) {
 				r.schedule.flushAt = time.Time{}
 				r.schedule.isFlushing.Store(true)
-				flushes.Go(func() { m.runFlush(ctx, r) })
+				tasks.Go(func() { m.runFlush(ctx, r) })
+			}
+			for _, r := range m.listReplicas() {
+				if through := r.schedule.buildIndex; through != 0 && r.schedule.isBuilding.CompareAndSwap(false, true) {
+					tasks.Go(func() {
+						defer r.schedule.isBuilding.Store(false)
+						// A read or the flush repeats a failed build, and reports the error.
+						_ = r.memtable.build(ctx, getFlushedIndex(m.options.Catalog, r.shard), through)
+					})
+				}
 			}
 		}
 	}
@@ -67,9 +78,12 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 		flushedIndex := getFlushedIndex(m.options.Catalog, r.shard)
 		r.releaseIfDue(now, flushedIndex, isUnderPressure)
 		r.spillIfDue(now)
-		unflushedBytes := r.memtable.measure(flushedIndex, backlog.BytesByTenant)
-		switch {
-		case r.schedule.isFlushing.Load() || !r.isFlushNeeded(now, flushedIndex):
+		usage, isNeeded := r.memtable.measure(flushedIndex, backlog.BytesByTenant), r.isFlushNeeded(now, flushedIndex)
+		if r.schedule.buildIndex = 0; isNeeded {
+			r.schedule.buildIndex = usage.lastQueued
+		}
+		switch unflushedBytes := usage.unflushedBytes; {
+		case r.schedule.isFlushing.Load() || !isNeeded:
 		case unflushedBytes >= m.options.FlushBytes || !now.Before(r.schedule.flushAt):
 			due = append(due, r)
 		default:

@@ -168,7 +168,7 @@ func (m *Manager) getLeadingReplica(shard model.ShardID) (*replica, error) {
 }
 
 // Append commits the batch that decode returns, unless it is a duplicate. decode is called only if this node leads
-// shard. The batch's records must not be released after an error, because the batch can still apply.
+// shard.
 func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func() (*Batch, error)) (Receipt, error) {
 	r, err := m.getLeadingReplica(shard)
 	if err != nil {
@@ -178,7 +178,11 @@ func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func()
 	if err != nil {
 		return Receipt{}, err
 	}
-	return r.append(ctx, batch)
+	receipt, err := r.append(ctx, batch)
+	if batch.entry.term == 0 { // It was not proposed.
+		batch.records.Release()
+	}
+	return receipt, err
 }
 
 // ReadLog returns the rows of tenant and signal in logRange from the local replica, after waiting for it to apply

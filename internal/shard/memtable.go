@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 )
 
 // Rows is the rows [FirstRow, EndRow) of an immutable memtable block, in log order.
@@ -27,8 +29,9 @@ type builderKey struct {
 
 // memtable holds the rows of the applied entries that are not yet released, as consecutive segments.
 //
-// A leader appends the rows that it decoded before proposing. Any other entry is decoded from the log when it is
-// first read. The two kinds never share a segment, so a new leader accepts writes without decoding its backlog.
+// An apply only queues its entry, so no acknowledgement waits for a copy of rows or for the growth of a column. A read
+// first builds the entries that it needs into columns. So does a leader, periodically. A follower has no decoded
+// records, and reads the entries from the log.
 type memtable struct {
 	log replicatedLog
 
@@ -40,32 +43,27 @@ type memtable struct {
 type segment struct {
 	after, through uint64
 	builders       map[builderKey]*block.Builder
-	// undecoded lists, in order, the entries with rows that builders lacks. It excludes entries that had no effect.
-	undecoded []uint64
-	isEager   bool                // Its rows were appended at apply.
-	decoding  *semaphore.Weighted // Held while entries are decoded into builders.
+	builtBytes     map[builderKey]int64 // The sizes of builders, whose own locks are held while they grow.
+	queued         []queuedEntry        // The effective entries with rows that builders lacks, in log order.
+	building       *semaphore.Weighted  // Held while queued entries move to builders.
+}
+
+type queuedEntry struct {
+	index     uint64
+	records   *otlp.Batch // Nil if this replica has not decoded the entry.
+	tenant    string
+	sizeBytes int64 // Of records.
 }
 
 func newSegment(after uint64) *segment {
-	return &segment{after: after, through: after, builders: map[builderKey]*block.Builder{}, decoding: semaphore.NewWeighted(1)}
+	return &segment{
+		after: after, through: after, builders: map[builderKey]*block.Builder{}, builtBytes: map[builderKey]int64{}, building: semaphore.NewWeighted(1),
+	}
 }
 
-func (s *segment) isEmpty() bool { return len(s.builders) == 0 && len(s.undecoded) == 0 }
-
-// getBuilderLocked returns the builder of s for rows. A new one gets the capacity that the preceding segment needed,
-// because growing the columns by doubling would touch twice the memory.
-func (m *memtable) getBuilderLocked(s *segment, rows *block.Block) *block.Builder {
-	const capacityScale = 1.1
-	key := builderKey{rows.Tenant, rows.Signal}
-	if builder := s.builders[key]; builder != nil {
-		return builder
-	}
-	if position := slices.Index(m.segments, s); position > 0 && m.segments[position-1].builders[key] != nil {
-		s.builders[key] = block.NewBuilderLike(m.segments[position-1].builders[key], capacityScale)
-	} else {
-		s.builders[key] = block.NewBuilder(key.tenant, key.signal)
-	}
-	return s.builders[key]
+// countQueued returns the number of queued entries up to through.
+func (s *segment) countQueued(through uint64) int {
+	return sort.Search(len(s.queued), func(position int) bool { return s.queued[position].index > through })
 }
 
 // reset discards all rows. The next entry has index after+1.
@@ -75,38 +73,29 @@ func (m *memtable) reset(after uint64) {
 	m.segments = []*segment{newSegment(after)}
 }
 
-// add records the entry at index. decoded is nil if this replica has not decoded it.
-func (m *memtable) add(index uint64, hasRows bool, decoded *block.Block) {
+// add records the next entry. The memtable releases its records.
+func (m *memtable) add(applied queuedEntry, hasRows bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	open := m.segments[len(m.segments)-1]
-	if hasRows {
-		if open.isEager != (decoded != nil) && !open.isEmpty() {
-			open = m.sealLocked()
-		}
-		if open.isEager = decoded != nil; open.isEager {
-			m.getBuilderLocked(open, decoded).AppendBatch(decoded, index)
-		} else {
-			open.undecoded = append(open.undecoded, index)
-		}
+	if open.through = applied.index; hasRows {
+		open.queued = append(open.queued, applied)
 	}
-	open.through = index
 }
 
 // seal starts a new segment, so that the existing rows can be released together, and returns the last index.
 func (m *memtable) seal() uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.sealLocked().after
+	return m.sealLocked()
 }
 
-func (m *memtable) sealLocked() *segment {
+func (m *memtable) sealLocked() uint64 {
 	open := m.segments[len(m.segments)-1]
 	if open.through > open.after {
-		open = newSegment(open.through)
-		m.segments = append(m.segments, open)
+		m.segments = append(m.segments, newSegment(open.through))
 	}
-	return open
+	return open.through
 }
 
 // release drops the rows of the entries up to through, which must be applied.
@@ -114,46 +103,42 @@ func (m *memtable) release(through uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if open := m.segments[len(m.segments)-1]; open.after < through && (len(open.builders) > 0 || open.through == through) {
-		m.sealLocked() // Its decoded rows go with the next release at the latest.
+		m.sealLocked() // Its rows go with the next release at the latest.
 	}
 	for len(m.segments) > 1 && m.segments[0].through <= through {
 		m.segments = slices.Delete(m.segments, 0, 1)
 	}
 	if first := m.segments[0]; first.after < through {
-		first.after = through
-		first.undecoded = first.undecoded[countThrough(first.undecoded, through):]
+		first.after, first.queued = through, first.queued[first.countQueued(through):]
 	}
 }
 
-// countThrough returns the number of the ascending, possibly repeated, indexes that are at most through.
-func countThrough[Index int64 | uint64](indexes []Index, through uint64) int {
-	count, _ := slices.BinarySearch(indexes, Index(through+1))
-	return count
+func (m *memtable) listSegments(after, through uint64) []*segment {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(m.segments), func(s *segment) bool { return s.through <= after || s.after >= through })
 }
 
 // read returns the rows of the applied entries (after, through] for one key, or for all if key is nil.
 func (m *memtable) read(ctx context.Context, after, through uint64, key *builderKey) ([]Rows, error) {
-	m.mutex.Lock()
-	segments := slices.DeleteFunc(slices.Clone(m.segments), func(s *segment) bool { return s.through <= after || s.after >= through })
-	m.mutex.Unlock()
 	var result []Rows
-	for _, segment := range segments {
-		builders, err := m.decodeSegment(ctx, segment, through, key)
-		if err != nil {
+	for _, segment := range m.listSegments(after, through) {
+		if err := m.buildSegment(ctx, segment, through); err != nil {
 			return nil, err
 		}
-		for _, builder := range builders {
+		for _, builder := range m.listBuilders(segment, key) {
 			snapshot := builder.Snapshot()
 			if snapshot.RowCount == 0 {
-				continue // A concurrent read is about to append its first batch, which lies beyond through.
+				continue // Its first batch, which lies beyond through, is about to be appended.
 			}
 			indexes := snapshot.FindColumn(block.ColumnLogIndex, block.Int).Ints
-			if rows := (Rows{snapshot, countThrough(indexes, after), countThrough(indexes, through)}); rows.FirstRow < rows.EndRow {
-				result = append(result, rows)
+			firstRow, _ := slices.BinarySearch(indexes, int64(after+1))
+			if endRow, _ := slices.BinarySearch(indexes, int64(through+1)); firstRow < endRow {
+				result = append(result, Rows{snapshot, firstRow, endRow})
 			}
 		}
 	}
-	// The check comes last, because a concurrent release can drop entries that were not yet decoded.
+	// The check comes last, because a concurrent release can drop queued entries.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if first := m.segments[0].after; after < first {
@@ -166,75 +151,137 @@ func newMovedError(index, releasedIndex uint64) error {
 	return model.Errorf(model.CodeMoved, "the log after index=%d is requested, but it is flushed through index=%d", index, releasedIndex)
 }
 
-// decodeSegment decodes the entries of s up to through, and returns the builders for key, or all if key is nil.
-func (m *memtable) decodeSegment(ctx context.Context, s *segment, through uint64, key *builderKey) ([]*block.Builder, error) {
-	if len(m.listUndecoded(s, through)) > 0 {
-		if err := s.decoding.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer s.decoding.Release(1)
-		if err := m.decodeEntries(ctx, s, m.listUndecoded(s, through)); err != nil {
-			return nil, err
-		}
-	}
+func (m *memtable) listBuilders(s *segment, key *builderKey) []*block.Builder {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if key == nil {
-		return slices.Collect(maps.Values(s.builders)), nil
+		return slices.Collect(maps.Values(s.builders))
 	}
 	if builder := s.builders[*key]; builder != nil {
-		return []*block.Builder{builder}, nil
+		return []*block.Builder{builder}
 	}
-	return nil, nil
+	return nil
 }
 
-func (m *memtable) listUndecoded(s *segment, through uint64) []uint64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return s.undecoded[:countThrough(s.undecoded, through)]
+// build moves the queued entries (after, through] into columns.
+func (m *memtable) build(ctx context.Context, after, through uint64) error {
+	for _, segment := range m.listSegments(after, through) {
+		if err := m.buildSegment(ctx, segment, through); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (m *memtable) decodeEntries(ctx context.Context, s *segment, indexes []uint64) error {
-	if len(indexes) == 0 {
+func (m *memtable) buildSegment(ctx context.Context, s *segment, through uint64) error {
+	if _, found := m.peekQueued(s, through); !found {
 		return nil
 	}
-	return m.log.ReadEntries(indexes[0]-1, indexes[len(indexes)-1], func(index uint64, data []byte) error {
-		if index != indexes[0] {
-			return nil
+	if err := s.building.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.building.Release(1)
+	for next, found := m.peekQueued(s, through); found; next, found = m.peekQueued(s, through) {
+		if next.records == nil {
+			var err error
+			if next.records, err = m.decodeLogEntry(ctx, next.index); err != nil {
+				return err
+			}
 		}
-		indexes = indexes[1:]
+		key := builderKey{next.records.Block.Tenant, next.records.Block.Signal}
+		builder := m.getBuilder(s, key)
+		builder.AppendBatch(next.records.Block, next.index)
+		next.records.Release()
+		sizeBytes := int64(builder.SizeBytes())
+		m.mutex.Lock()
+		s.builtBytes[key] = sizeBytes
+		if s.countQueued(next.index) > 0 { // Unless a release has dropped it.
+			s.queued[0], s.queued = queuedEntry{}, s.queued[1:]
+		}
+		m.mutex.Unlock()
+	}
+	return nil
+}
+
+func (m *memtable) peekQueued(s *segment, through uint64) (next queuedEntry, found bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(s.queued) == 0 || s.queued[0].index > through {
+		return queuedEntry{}, false
+	}
+	return s.queued[0], true
+}
+
+func (m *memtable) decodeLogEntry(ctx context.Context, index uint64) (records *otlp.Batch, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	err = m.log.ReadEntries(index-1, index, func(_ uint64, data []byte) error {
 		logEntry, err := decodeEntry(data)
 		if err != nil {
 			return fmt.Errorf("read log entry index=%d: %w", index, err)
 		}
-		records, err := logEntry.payload.decode()
-		if err != nil {
+		if records, err = logEntry.payload.decode(); err != nil {
 			return model.Errorf(model.CodeCorrupt, "decode log entry index=%d: %v", index, err)
 		}
-		defer records.Release()
-		m.mutex.Lock()
-		builder := m.getBuilderLocked(s, records.Block)
-		m.mutex.Unlock()
-		builder.AppendBatch(records.Block, index)
-		m.mutex.Lock()
-		s.undecoded = s.undecoded[countThrough(s.undecoded, index):]
-		m.mutex.Unlock()
-		return ctx.Err()
+		return nil
 	})
+	return records, err
 }
 
-// measure adds the size of the rows to bytesByTenant, and returns the size of the segments that end after flushedIndex.
-func (m *memtable) measure(flushedIndex uint64, bytesByTenant map[string]int64) (unflushedBytes int64) {
+// getBuilder returns the builder of s for key. A new one gets the capacity that the preceding segment needed,
+// because growing the columns by doubling would touch twice the memory. The caller holds s.building.
+func (m *memtable) getBuilder(s *segment, key builderKey) *block.Builder {
+	const capacityScale = 1.1
+	var previous *block.Builder
+	m.mutex.Lock()
+	builder := s.builders[key]
+	if position := slices.Index(m.segments, s); builder == nil && position > 0 {
+		previous = m.segments[position-1].builders[key]
+	}
+	m.mutex.Unlock()
+	switch {
+	case builder != nil:
+		return builder
+	case previous != nil:
+		builder = block.NewBuilderLike(previous, capacityScale)
+	default:
+		builder = block.NewBuilder(key.tenant, key.signal)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, segment := range m.segments {
-		for key, builder := range segment.builders {
-			sizeBytes := int64(builder.SizeBytes())
-			bytesByTenant[key.tenant] += sizeBytes
-			if segment.through > flushedIndex {
-				unflushedBytes += sizeBytes
+	s.builders[key] = builder
+	return builder
+}
+
+// memtableUsage describes the entries of a memtable after the flushed index.
+type memtableUsage struct {
+	unflushedBytes int64
+	lastQueued     uint64 // The index of the last queued entry, or zero.
+}
+
+// measure adds the size of all rows to bytesByTenant.
+func (m *memtable) measure(flushedIndex uint64, bytesByTenant map[string]int64) (usage memtableUsage) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.segments {
+		var segmentBytes int64
+		for _, queued := range s.queued {
+			if queued.records != nil {
+				bytesByTenant[queued.tenant] += queued.sizeBytes
+				segmentBytes += queued.sizeBytes
 			}
 		}
+		for key, sizeBytes := range s.builtBytes {
+			bytesByTenant[key.tenant] += sizeBytes
+			segmentBytes += sizeBytes
+		}
+		if s.through <= flushedIndex {
+			continue
+		}
+		if usage.unflushedBytes += segmentBytes; len(s.queued) > 0 {
+			usage.lastQueued = s.queued[len(s.queued)-1].index
+		}
 	}
-	return unflushedBytes
+	return usage
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -44,10 +43,7 @@ type replica struct {
 	flushing *semaphore.Weighted // Held during a flush.
 	schedule schedule
 
-	// applying is held while the applied or the base index changes. It is taken before mutex and memtable.mutex.
-	applying sync.Mutex
-
-	mutex    sync.Mutex
+	mutex    sync.Mutex // Taken before memtable.mutex.
 	isClosed bool
 	base     *Table        // At the index through which the log is flushed and released. Immutable.
 	table    *Table        // At the applied index.
@@ -66,11 +62,9 @@ func newReplica(manager *Manager, shard model.ShardID, log replicatedLog) *repli
 }
 
 func (r *replica) reset(base *Table) {
-	r.applying.Lock()
-	defer r.applying.Unlock()
-	r.memtable.reset(base.Index)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.memtable.reset(base.Index)
 	r.base, r.table = base, base.Advance(nil, base.Index)
 	r.headers, r.records, r.oldestRecordTime = nil, nil, math.MaxInt64
 	notifyWaiters(&r.applied)
@@ -118,8 +112,6 @@ func (r *replica) OnLeadershipChange(isLeader bool, term uint64) {
 func (r *replica) Close() {
 	r.OnLeadershipChange(false, 0)
 	r.manager.removeReplica(r)
-	r.applying.Lock()
-	defer r.applying.Unlock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed = true
@@ -128,25 +120,22 @@ func (r *replica) Close() {
 // Apply implements consensus.StateMachine. The result for a batch is a Receipt or an error.
 func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	var logEntry entry
-	var decoded *block.Block
+	applied := queuedEntry{index: index}
 	batch, isLocal := local.(*Batch)
 	if isLocal {
-		logEntry, decoded = batch.entry, batch.Records.Block
+		logEntry = batch.entry
+		applied.records, applied.tenant, applied.sizeBytes = batch.records, logEntry.header.Stream.Tenant, batch.sizeBytes
 	} else if data != nil {
 		var err error
 		if logEntry, err = decodeEntry(data); err != nil {
 			panic(fmt.Errorf("apply shard=%d index=%d: %w", r.shard, index, err)) // See Restore.
 		}
 	}
-	r.applying.Lock()
-	defer r.applying.Unlock()
-	header := logEntry.header
-	// Only the holder of r.applying changes the table, so the decision holds while the rows are copied without r.mutex.
-	isEffective := header != nil && logEntry.isEffective(term, r.table)
-	r.memtable.add(index, isEffective && !header.Times.IsEmpty(), decoded)
-
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	header := logEntry.header
+	isEffective := header != nil && logEntry.isEffective(term, r.table)
+	r.memtable.add(applied, isEffective && !header.Times.IsEmpty())
 	r.table.Index = index
 	notifyWaiters(&r.applied)
 	if isLocal && r.leader != nil {
@@ -219,15 +208,13 @@ func (r *replica) release(flushedIndex uint64) {
 	base := history.Base.Advance(history.Headers, flushedIndex)
 	snapshot := History{Base: base}.Encode()
 
-	r.applying.Lock()
-	defer r.applying.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.isClosed || r.base.Index >= flushedIndex {
 		return
 	}
 	r.memtable.release(flushedIndex)
 	r.log.Compact(flushedIndex, snapshot)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	r.base = base
 	r.headers = slices.Clone(selectHeaders(r.headers, flushedIndex, math.MaxUint64))
 	r.records = slices.Clone(r.records[countRecordsThrough(r.records, flushedIndex):])
