@@ -24,6 +24,7 @@ func (a *arena[Element]) allocate(length int) []Element {
 // workspace holds the series of one screening: about 700 KB, whose fresh pages would cost more than the statistics.
 type workspace struct {
 	cells           arena[cell]
+	metricSeries    arena[metricSeries]
 	counts          arena[uint32]
 	spanCounts      arena[summary.SpanCounts]
 	instanceBuckets arena[summary.InstanceBucket]
@@ -35,7 +36,7 @@ func acquireWorkspace() *workspace { return workspaces.Get().(*workspace) }
 
 // release invalidates every slice of w.
 func (w *workspace) release() {
-	w.cells.buffer, w.counts.buffer = w.cells.buffer[:0], w.counts.buffer[:0]
+	w.cells.buffer, w.counts.buffer, w.metricSeries.buffer = w.cells.buffer[:0], w.counts.buffer[:0], w.metricSeries.buffer[:0]
 	w.spanCounts.buffer, w.instanceBuckets.buffer = w.spanCounts.buffer[:0], w.instanceBuckets.buffer[:0]
 	workspaces.Put(w)
 }

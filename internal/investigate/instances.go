@@ -19,7 +19,7 @@ func collectInstances(t *timeline, summaries [2][]*summary.Summary) (instances [
 	var groups groupIndex
 	getRows := func(s *summary.Summary) []summary.Row[summary.InstanceCounts] { return s.Instances }
 	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.InstanceCounts], cells *[summary.BucketsPerMinute]int) {
-		number, isNew := groups.findGroup(row.ID, row.Key)
+		number, isNew := groups.findGroup(row.ID)
 		if isNew {
 			instances = append(instances, instanceSeries{summary.ParseInstance(row.Key), t.workspace.instanceBuckets.allocate(t.cellCount)})
 		}

@@ -51,11 +51,11 @@ func collectTemplates(t *timeline, summaries [2][]*summary.Summary) *logSeries {
 	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.TemplateCounts], cells *[summary.BucketsPerMinute]int) {
 		id, key := row.ID, row.Key
 		if len(groups.ids) >= maxTemplates {
-			if _, isKnown := groups.numbers[id]; !isKnown {
+			if _, isKnown := groups.searchGroup(id); !isKnown {
 				id, key = uint64(key[0]), key[:1]
 			}
 		}
-		number, isNew := groups.findGroup(id, key)
+		number, isNew := groups.findGroup(id)
 		if isNew {
 			logs.templates = append(logs.templates, templateSeries{Template: summary.ParseTemplate(key), counts: t.workspace.counts.allocate(t.cellCount)})
 		}

@@ -98,7 +98,13 @@ func collectMetrics(whole windows, summaries [2][]*summary.Summary, buffers *wor
 	set := &metricSet{timeline: newTimeline(whole, minute), appearances: appearances{}}
 	set.workspace = buffers
 	var groups groupIndex
-	var previous []*summary.Row[summary.MetricCounts]
+	var rowCount int
+	for _, stored := range slices.Concat(summaries[:]...) {
+		rowCount = max(rowCount, len(stored.Metrics))
+	}
+	set.series, groups.ids = buffers.metricSeries.allocate(rowCount)[:0], make([]uint64, 0, rowCount)
+	previous := make([]*summary.Row[summary.MetricCounts], 0, rowCount)
+	cellShare := float64(minute) / float64(set.stepNanos)
 	exposure := make([]float64, set.cellCount)
 	for window, minutes := range summaries {
 		clear(previous)
@@ -122,12 +128,12 @@ func collectMetrics(whole windows, summaries [2][]*summary.Summary, buffers *wor
 			}
 			for index := range stored.Metrics {
 				row := &stored.Metrics[index]
-				number, isNew := groups.findGroup(row.ID, row.Key)
+				number, isNew := groups.findGroup(row.ID)
 				if isNew {
 					set.series, previous = append(set.series, set.newMetricSeries(row.Key)), append(previous, nil)
 				}
 				if cellIndex >= 0 {
-					set.series[number].addMinute(cellIndex, row, previous[number], hostCount, float64(minute)/float64(set.stepNanos))
+					set.series[number].addMinute(cellIndex, row, previous[number], hostCount, cellShare)
 				}
 				previous[number] = row
 			}
@@ -155,8 +161,8 @@ func (s *metricSeries) addMinute(cellIndex int, row, previous *summary.Row[summa
 	default:
 		// The difference counts each event once for each point that its series has in a minute.
 		pointCount := float64(counts.Count)
-		elapsedMinutes := 1 + float64(counts.OffsetMillis-previous.Counts.OffsetMillis)/pointCount/60_000
-		scale := 1 / (max(1, pointCount/hostCount) * max(elapsedMinutes, 0.1))
+		elapsedPointMinutes := pointCount + float64(counts.OffsetMillis-previous.Counts.OffsetMillis)*(1.0/60_000)
+		scale := pointCount * hostCount / (max(hostCount, pointCount) * max(elapsedPointMinutes, 0.1*pointCount))
 		s.addIncrease(cellIndex, scale*(counts.GetSum()-previous.Counts.GetSum()), scale*float64(counts.Observations-previous.Counts.Observations))
 	}
 }

@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"context"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -98,29 +99,44 @@ func countRecords(minutes []*summary.Summary) (counts recordCounts) {
 // groupIndex numbers the groups of a summary table in the order of their first appearance, which is a function of the
 // records because minutes ascend and the rows of a minute are sorted.
 type groupIndex struct {
-	numbers map[uint64]int
-	ids     []uint64
-	keys    []string
-	next    int
+	ids         []uint64
+	sortedCount int            // The length of the ascending prefix of ids, which is at least the first minute.
+	numbers     map[uint64]int // Of the remaining ids.
+	next        int
 }
 
 // findGroup returns the number of the group of a row, and whether the group is new.
-func (g *groupIndex) findGroup(id uint64, key string) (number int, isNew bool) {
+func (g *groupIndex) findGroup(id uint64) (number int, isNew bool) {
 	// Consecutive minutes mostly have the same groups in the same order.
-	if g.next < len(g.ids) && g.ids[g.next] == id {
+	if number = g.next; number < len(g.ids) && g.ids[number] == id {
 		g.next++
-		return g.next - 1, false
+		return number, false
 	}
-	number, found := g.numbers[id]
-	if !found {
-		if g.numbers == nil {
-			g.numbers = map[uint64]int{}
-		}
-		number = len(g.ids)
-		g.numbers[id], g.ids, g.keys = number, append(g.ids, id), append(g.keys, key)
+	return g.findOrAddGroup(id)
+}
+
+func (g *groupIndex) findOrAddGroup(id uint64) (number int, isNew bool) {
+	number = len(g.ids)
+	if g.sortedCount == number && (number == 0 || id > g.ids[number-1]) {
+		g.ids, g.sortedCount = append(g.ids, id), number+1
+		return number, true
 	}
-	g.next = number + 1
-	return number, !found
+	if known, found := g.searchGroup(id); found {
+		g.next = known + 1
+		return known, false
+	}
+	if g.numbers == nil {
+		g.numbers = map[uint64]int{}
+	}
+	g.numbers[id], g.ids = number, append(g.ids, id)
+	return number, true
+}
+
+func (g *groupIndex) searchGroup(id uint64) (number int, found bool) {
+	if number, found = slices.BinarySearch(g.ids[:g.sortedCount], id); !found {
+		number, found = g.numbers[id]
+	}
+	return number, found
 }
 
 // visitBuckets calls visit for each row of one table of the summaries, with the cell of each bucket of its minute.

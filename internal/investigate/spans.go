@@ -47,7 +47,7 @@ func collectOperations(t *timeline, summaries [2][]*summary.Summary, isTrimmed b
 	var groups groupIndex
 	getRows := func(s *summary.Summary) []summary.Row[summary.OperationCounts] { return s.Operations }
 	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.OperationCounts], cells *[summary.BucketsPerMinute]int) {
-		number, isNew := groups.findGroup(row.ID, row.Key)
+		number, isNew := groups.findGroup(row.ID)
 		if isNew {
 			operations = append(operations, &operationSeries{
 				Operation: summary.ParseOperation(row.Key), cells: t.workspace.spanCounts.allocate(t.cellCount),
@@ -374,9 +374,10 @@ func (o *operationSeries) addSlowSpans(series []cell) {
 		for _, count := range element.bins[min(o.slowBin, summary.BinCount):] {
 			slowCount += count
 		}
+		share := 1 / float64(element.end-element.first)
+		added := cell{share * float64(spanCount), share * float64(slowCount)}
 		for index := element.first; index < element.end; index++ {
-			share := 1 / float64(element.end-element.first)
-			series[index].add(cell{share * float64(spanCount), share * float64(slowCount)})
+			series[index].add(added)
 		}
 	}
 }
