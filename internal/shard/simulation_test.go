@@ -207,7 +207,7 @@ func (s *simulation) send(source testBatch) {
 		ctx, cancel = context.WithTimeout(ctx, 2*time.Millisecond)
 		defer cancel()
 	}
-	wasStored, logLength, hasFault := s.findStored(source) != nil, len(s.log), s.depth > 0 || s.isStoreDown
+	logLength, hasFault := len(s.log), s.depth > 0 || s.isStoreDown
 	faultCount := s.faultCount
 	receipt, err := s.leader.replica.append(ctx, batch)
 	wasProposed := batch.entry.term != 0
@@ -219,7 +219,7 @@ func (s *simulation) send(source testBatch) {
 			s.t.Fatalf("batch %+v was acknowledged but not stored", source)
 		}
 	case err == nil:
-		if !isSameBatch || receipt.Sequence != stored.sequence || receipt.Position.Index < stored.index || (receipt.IsDuplicate && !wasStored) {
+		if !isSameBatch || receipt.Sequence != stored.sequence || receipt.Position.Index < stored.index || (receipt.IsDuplicate && wasProposed) {
 			s.t.Fatalf("batch %+v got receipt=%+v, but the model has %+v", source, receipt, stored)
 		}
 	case model.HasCode(err, model.CodeConflict):
