@@ -171,9 +171,11 @@ const (
 
 // roundFigure keeps 3 significant digits.
 func roundFigure(value float64) float64 {
-	if math.IsNaN(value) || math.IsInf(value, 0) {
+	if math.IsNaN(value) {
 		return 0
 	}
+	const maxMagnitude = 1e300 // JSON has no infinity.
+	value = min(max(value, -maxMagnitude), maxMagnitude)
 	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', 3, 64), 64)
 	return rounded
 }

@@ -19,9 +19,9 @@ func collectInstances(t *timeline, summaries [2][]*summary.Summary) (instances [
 	var groups groupIndex
 	getRows := func(s *summary.Summary) []summary.Row[summary.InstanceCounts] { return s.Instances }
 	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.InstanceCounts], cells *[summary.BucketsPerMinute]int) {
-		number, isNew := groups.findGroup(row.ID)
+		number, key, isNew := groups.findOrFoldGroup(row.ID, row.Key, 0)
 		if isNew {
-			instances = append(instances, instanceSeries{summary.ParseInstance(row.Key), t.workspace.instanceBuckets.allocate(t.cellCount)})
+			instances = append(instances, instanceSeries{summary.ParseInstance(key), t.workspace.instanceBuckets.allocate(t.cellCount)})
 		}
 		for bucket, cellIndex := range cells {
 			if cellIndex >= 0 {

@@ -76,7 +76,9 @@ func (r reader) joinTraces(ctx context.Context, s *scope) error {
 	s.graph = graph
 
 	j := joiner{timeline: newTimeline(s.windows, summary.BucketNanos), scope: s, series: map[seriesKey]*operationSeries{}}
-	unifyOperations(sets)
+	if unifyOperations(sets) > maxGroups {
+		return nil
+	}
 	j.computeFloors(sets[baseline])
 	for window, set := range sets {
 		for index := range set.spans {
@@ -87,8 +89,8 @@ func (r reader) joinTraces(ctx context.Context, s *scope) error {
 	return nil
 }
 
-// unifyOperations makes equal operations of both sets share one pointer.
-func unifyOperations(sets [2]*spanSet) {
+// unifyOperations makes equal operations of both sets share one pointer, and returns their number.
+func unifyOperations(sets [2]*spanSet) int {
 	byValue, byPointer := map[serviceOperation]*serviceOperation{}, map[*serviceOperation]*serviceOperation{}
 	for _, set := range sets {
 		for index := range set.spans {
@@ -100,6 +102,7 @@ func unifyOperations(sets [2]*spanSet) {
 			set.spans[index].operation = byPointer[operation]
 		}
 	}
+	return len(byValue)
 }
 
 func (j *joiner) computeFloors(set *spanSet) {

@@ -14,8 +14,6 @@ const (
 	minProblemLogShare      = 0.001 // Of all records of the service.
 	minVanishedShare        = 0.85
 	newTemplateZ            = 4.0
-	// maxTemplates bounds the work for a service whose templates contain unmasked values. Further ones count as one.
-	maxTemplates = 4096
 )
 
 // problemWords mark a log line or a metric as the report of a problem, whatever its severity.
@@ -49,13 +47,7 @@ func collectTemplates(t *timeline, summaries [2][]*summary.Summary) *logSeries {
 	var groups groupIndex
 	getRows := func(s *summary.Summary) []summary.Row[summary.TemplateCounts] { return s.Templates }
 	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.TemplateCounts], cells *[summary.BucketsPerMinute]int) {
-		id, key := row.ID, row.Key
-		if len(groups.ids) >= maxTemplates {
-			if _, isKnown := groups.searchGroup(id); !isKnown {
-				id, key = uint64(key[0]), key[:1]
-			}
-		}
-		number, isNew := groups.findGroup(id)
+		number, key, isNew := groups.findOrFoldGroup(row.ID, row.Key, 1)
 		if isNew {
 			logs.templates = append(logs.templates, templateSeries{Template: summary.ParseTemplate(key), counts: t.workspace.counts.allocate(t.cellCount)})
 		}

@@ -31,6 +31,7 @@ type metricSet struct {
 	pointCounts [2]int64  // By window.
 	exposure    []float64 // See scaleExposure.
 	appearances appearances
+	isTruncated bool // Series beyond maxGroups were dropped.
 }
 
 func (m *metricSet) hasStopped() bool {
@@ -128,6 +129,10 @@ func collectMetrics(whole windows, summaries [2][]*summary.Summary, buffers *wor
 			}
 			for index := range stored.Metrics {
 				row := &stored.Metrics[index]
+				if !groups.hasRoomFor(row.ID) {
+					set.isTruncated = true
+					continue
+				}
 				number, isNew := groups.findGroup(row.ID)
 				if isNew {
 					set.series, previous = append(set.series, set.newMetricSeries(row.Key)), append(previous, nil)
@@ -356,9 +361,12 @@ func (m *rawMetrics) aggregate() *metricSet {
 		}
 	}
 	for members := range splitRuns(m.series, func(series *rawSeries) string { return series.key }) {
+		if set.isTruncated = len(set.series) == maxGroups && len(m.series) > maxGroups; set.isTruncated {
+			break
+		}
 		set.series = append(set.series, m.combine(members, exposures[""]))
 		for onHost := range splitRuns(members, func(series *rawSeries) string { return series.origin.Host }) {
-			if host := onHost[0].origin.Host; len(onHost) < len(members) && host != "" {
+			if host := onHost[0].origin.Host; len(onHost) < len(members) && host != "" && len(m.series) <= maxGroups {
 				combined := m.combine(onHost, exposures[host])
 				combined.isOneHost, combined.peaks = true, nil
 				set.series = append(set.series, combined)

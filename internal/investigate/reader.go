@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -137,6 +139,29 @@ func (g *groupIndex) searchGroup(id uint64) (number int, found bool) {
 		number, found = g.numbers[id]
 	}
 	return number, found
+}
+
+// maxGroups bounds the series of one table of one service, whose names or labels can contain unmasked identifiers.
+const maxGroups = 8192
+
+// hasRoomFor reports whether the group exists or can be added.
+func (g *groupIndex) hasRoomFor(id uint64) bool {
+	if len(g.ids) < maxGroups {
+		return true
+	}
+	_, found := g.searchGroup(id)
+	return found
+}
+
+// findOrFoldGroup is findGroup, except that beyond maxGroups all keys with the same first prefixLength bytes form one
+// group. It also returns the key of the group.
+func (g *groupIndex) findOrFoldGroup(id uint64, key string, prefixLength int) (number int, groupKey string, isNew bool) {
+	if !g.hasRoomFor(id) {
+		key = key[:prefixLength]
+		id = xxh3.HashString(key)
+	}
+	number, isNew = g.findGroup(id)
+	return number, key, isNew
 }
 
 // visitBuckets calls visit for each row of one table of the summaries, with the cell of each bucket of its minute.

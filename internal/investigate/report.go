@@ -50,6 +50,9 @@ func (s *scope) listGaps() (gaps []string) {
 				gaps = append(gaps, fmt.Sprintf("%s has no %s in the baseline.", member.Service, signal))
 			}
 		}
+		if member.HasSkippedMetrics {
+			gaps = append(gaps, fmt.Sprintf("Only %d of the metric series of %s were examined.", maxGroups, member.Service))
+		}
 		if member.hasEndedEarly() && member.hasSpans(current) {
 			gaps = append(gaps, fmt.Sprintf("The traces of %s end at about %s.", member.Service, formatClock(member.Spans.Drop.Times.Start)))
 		}

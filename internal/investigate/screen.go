@@ -36,6 +36,8 @@ type screening struct {
 	SilentHosts []string
 	// HasMetricsStopped reports that the last third of the current window has no metric points, unlike the baseline.
 	HasMetricsStopped bool
+	// HasSkippedMetrics reports that the service has more than maxGroups metric series.
+	HasSkippedMetrics bool
 }
 
 // screenTask is the cache key of a screening.
@@ -130,7 +132,7 @@ func (r reader) screenService(ctx context.Context, service string, compared wind
 		result.Rollouts = metrics.rollouts
 	}
 	result.BaselineExtents[model.Metrics] = metrics.baselineExtent
-	result.HasMetricsStopped, result.MetricPeers = metrics.hasStopped, metrics.peers
+	result.HasMetricsStopped, result.HasSkippedMetrics, result.MetricPeers = metrics.hasStopped, metrics.isTruncated, metrics.peers
 	result.Anomalies = append(result.Anomalies, metrics.anomalies...)
 	return result, nil
 }

@@ -14,6 +14,7 @@ type metricScreening struct {
 	pointCounts    [2]int64 // By window.
 	baselineExtent model.TimeRange
 	hasStopped     bool
+	isTruncated    bool
 	peers          []string
 	rollouts       []rollout
 	anomalies      []anomaly
@@ -21,7 +22,7 @@ type metricScreening struct {
 
 func (m *metricSet) screen(trafficRatio float64) *metricScreening {
 	return &metricScreening{
-		pointCounts: m.pointCounts, baselineExtent: m.findBaselineExtent(m.exposure), hasStopped: m.hasStopped(), peers: m.listPeers(),
+		pointCounts: m.pointCounts, baselineExtent: m.findBaselineExtent(m.exposure), hasStopped: m.hasStopped(), isTruncated: m.isTruncated, peers: m.listPeers(),
 		rollouts: m.findRollouts(m.appearances), anomalies: m.detectAnomalies(trafficRatio),
 	}
 }

@@ -47,10 +47,10 @@ func collectOperations(t *timeline, summaries [2][]*summary.Summary, isTrimmed b
 	var groups groupIndex
 	getRows := func(s *summary.Summary) []summary.Row[summary.OperationCounts] { return s.Operations }
 	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.OperationCounts], cells *[summary.BucketsPerMinute]int) {
-		number, isNew := groups.findGroup(row.ID)
+		number, key, isNew := groups.findOrFoldGroup(row.ID, row.Key, 1)
 		if isNew {
 			operations = append(operations, &operationSeries{
-				Operation: summary.ParseOperation(row.Key), cells: t.workspace.spanCounts.allocate(t.cellCount),
+				Operation: summary.ParseOperation(key), cells: t.workspace.spanCounts.allocate(t.cellCount),
 				histograms: make([]histogramCell, 0, len(summaries[baseline])+len(summaries[current])),
 			})
 		}
