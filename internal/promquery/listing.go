@@ -27,7 +27,7 @@ type Selection struct {
 	Selectors  [][]*labels.Matcher // Empty selects all series.
 }
 
-// newScanRequests returns a request for one row of each series of each selector. It widens the range to a grid of at
+// newScanRequests returns a request for each selector. It widens the range to a grid of at
 // least a minute and a quarter of its length, so that the cached results of parts serve a moving range.
 func (s Selection) newScanRequests(argument selectorArgument) (selectors []*selector, requests []query.ScanRequest) {
 	step := time.Minute.Milliseconds()
@@ -40,7 +40,6 @@ func (s Selection) newScanRequests(argument selectorArgument) (selectors []*sele
 	for _, matchers := range s.Selectors {
 		matching := newSelector(matchers)
 		request := matching.newScanRequest(model.FloorTime(s.Start, step), model.FloorTime(s.End, step)+step-1, argument, block.ColumnExtra)
-		request.Distinct = true
 		selectors, requests = append(selectors, matching), append(requests, request)
 	}
 	return selectors, requests
@@ -49,7 +48,7 @@ func (s Selection) newScanRequests(argument selectorArgument) (selectors []*sele
 // ListSeries returns the sorted label sets of the selected series.
 func (r *Reader) ListSeries(ctx context.Context, selection Selection) ([]labels.Labels, error) {
 	var result []labels.Labels
-	selectors, requests := selection.newScanRequests(selectorArgument{})
+	selectors, requests := selection.newScanRequests(selectorArgument{Reduction: reduceToDistinctRuns})
 	for index, matching := range selectors {
 		set, err := r.scanStreams(ctx, matching, requests[index])
 		if err != nil {
@@ -99,6 +98,56 @@ func (r *Reader) mergeLabels(ctx context.Context, selection Selection, argument 
 	return slices.Sorted(maps.Keys(merged)), nil
 }
 
+// The properties of an origin or a series that decide which labels of its partner in a pair take effect.
+const (
+	classHasLabel = 1 << iota
+	classRemoteWrite
+	classMetadata
+	classSummary
+	classKnown = 1 << 7
+)
+
+// selectListedRows returns rows that have the same listing as all of rows. Those are the first of each run, and every
+// summary point, because each can have other quantiles. Without matchers, the labels of an origin and of a series are
+// listed after one pair with each class of partner.
+func (s *selector) selectListedRows(rows *block.Block, argument selectorArgument) (selected []uint32) {
+	origins, series := rows.FindColumn(block.ColumnOrigin, block.Bytes), rows.FindColumn(block.ColumnSeries, block.Bytes)
+	type entry struct {
+		class          uint8
+		partnerClasses uint16 // A bit for each.
+	}
+	originEntries, seriesEntries := make([]entry, origins.Dictionary.Len()), make([]entry, series.Dictionary.Len())
+	needsEveryPair := len(s.matchers) > 0 || argument.Reduction == reduceToDistinctRuns
+	for row, seriesCode := range series.Codes {
+		originCode := origins.Codes[row]
+		originEntry, seriesEntry := &originEntries[originCode], &seriesEntries[seriesCode]
+		if originEntry.class == 0 {
+			originEntry.class = classKnown | selectClass(findLabel(targetCache.Get(origins.GetBytes(row)).identity, argument.LabelName) != "", classHasLabel)
+		}
+		if seriesEntry.class == 0 {
+			found := s.getFamily(series.GetBytes(row))
+			seriesEntry.class = classKnown | selectClass(findLabel(found.labels, argument.LabelName) != "", classHasLabel) |
+				selectClass(found.series.RemoteWrite, classRemoteWrite) | selectClass(found.isMetadata(), classMetadata) |
+				selectClass(found.series.Kind == block.Summary, classSummary)
+		}
+		originBit, seriesBit := uint16(1)<<(originEntry.class&^classKnown), uint16(1)<<(seriesEntry.class&^classKnown)
+		if seriesEntry.class&classSummary != 0 || originEntry.partnerClasses&seriesBit == 0 || seriesEntry.partnerClasses&originBit == 0 ||
+			(needsEveryPair && (seriesCode != series.Codes[row-1] || originCode != origins.Codes[row-1])) {
+			originEntry.partnerClasses |= seriesBit
+			seriesEntry.partnerClasses |= originBit
+			selected = append(selected, uint32(row))
+		}
+	}
+	return selected
+}
+
+func selectClass(isPresent bool, class uint8) uint8 {
+	if isPresent {
+		return class
+	}
+	return 0
+}
+
 // listLabels returns the distinct label names, or values of labelName, of the matching series of rows.
 func (s *selector) listLabels(rows *block.Block, mode reduction, labelName string) (encoded []byte) {
 	grouper := newStreamGrouper(s)
@@ -145,7 +194,7 @@ type Metadata struct {
 
 // ListMetadata returns the sorted, distinct metadata of each metric family with a point in the inclusive range.
 func (r *Reader) ListMetadata(ctx context.Context, startMillis, endMillis int64) (map[string][]Metadata, error) {
-	selectors, requests := Selection{Start: startMillis, End: endMillis}.newScanRequests(selectorArgument{})
+	selectors, requests := Selection{Start: startMillis, End: endMillis}.newScanRequests(selectorArgument{Reduction: reduceToDistinctRuns})
 	set, err := r.scanStreams(ctx, selectors[0], requests[0])
 	if err != nil {
 		return nil, err

@@ -27,10 +27,11 @@ type selector struct {
 type reduction uint8
 
 const (
-	reduceToRuns        reduction = iota // See encodeRuns.
-	reduceToSampleRuns                   // The same, without the columns that the selected series' samples do not need.
-	reduceToLabelNames                   // Length-prefixed strings.
-	reduceToLabelValues                  // Length-prefixed strings.
+	reduceToRuns         reduction = iota // See encodeRuns.
+	reduceToSampleRuns                    // The same, without the columns that the selected series' samples do not need.
+	reduceToDistinctRuns                  // The same, with only the rows of selectListedRows.
+	reduceToLabelNames                    // Length-prefixed strings.
+	reduceToLabelValues                   // Length-prefixed strings.
 )
 
 // selectorArgument is the argument of compileSelector.
@@ -140,10 +141,14 @@ func compileSelector(encoded []byte) (query.Selector, error) {
 	s := newSelector(matchers)
 	result := query.Selector{MatchSeries: func(series []byte) bool { return s.canMatchFamily(s.getFamily(series), nil) }}
 	result.Reduce = func(rows *block.Block) ([]byte, error) {
-		if argument.Reduction == reduceToLabelNames || argument.Reduction == reduceToLabelValues {
-			return s.listLabels(rows, argument.Reduction, argument.LabelName), nil
+		switch argument.Reduction {
+		case reduceToLabelNames, reduceToLabelValues:
+			return s.listLabels(rows.Take(s.selectListedRows(rows, argument)), argument.Reduction, argument.LabelName), nil
+		case reduceToDistinctRuns:
+			return s.encodeRuns(rows.Take(s.selectListedRows(rows, argument)), reduceToSampleRuns), nil
+		default:
+			return s.encodeRuns(rows, argument.Reduction), nil
 		}
-		return s.encodeRuns(rows, argument.Reduction), nil
 	}
 	for _, matcher := range matchers {
 		if matcher.Name == jobLabel || matcher.Name == instanceLabel {

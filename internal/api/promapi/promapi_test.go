@@ -94,7 +94,7 @@ func newExampleRouter() *api.Router {
 			"bucketCounts":[4,4,2],"exemplars":[{T129,"asDouble":7,"traceId":"0102030405060708090a0b0c0d0e0f10"}]}]}},
 		{"name":"wait","histogram":{"aggregationTemporality":1,"dataPoints":[{T130,"count":9,"explicitBounds":[5],"bucketCounts":[8,1]},
 			{T140,"count":3,"explicitBounds":[5],"bucketCounts":[1,2]}]}},
-		{"name":"pause","summary":{"dataPoints":[{T130,"count":3,"sum":4,"quantileValues":[{"value":1},{"quantile":0.99,"value":2}]}]}},
+		{"name":"pause","summary":{"dataPoints":[{T125,"flags":1},{T130,"count":3,"sum":4,"quantileValues":[{"value":1},{"quantile":0.99,"value":2}]}]}},
 		{"name":"size","exponentialHistogram":{"aggregationTemporality":2,"dataPoints":[{T130,"count":7,"sum":9,"zeroCount":1,"zeroThreshold":0.5,
 			"positive":{"offset":1,"bucketCounts":[2,0,3]},"negative":{"bucketCounts":[1]}}]}}`),
 		decodeMetrics("b", `{"name":"size","exponentialHistogram":{"aggregationTemporality":2,"dataPoints":[
@@ -185,6 +185,8 @@ func TestEndpoints(t *testing.T) {
 		{"labels", []string{"match[]", "pause"}, `["__name__","host_name","instance","job","quantile","service_name","service_namespace"]`},
 		{"label/job/values", nil, `["node","shop/checkout"]`},
 		{"label/job/values", []string{"start", "100", "end", "115"}, `["shop/checkout"]`},
+		{"label/host_name/values", nil, `["a","b","own"]`},
+		{"label/quantile/values", nil, `["0","0.99"]`},
 		{"label/U__a_2e_b/values", nil, `["c"]`},
 		{"label/__name__/values", []string{"limit", "2"}, `["conflicting","gone"],"warnings":["results truncated due to limit"]`},
 		{"metadata", []string{"metric", "up"}, `{"up":[{"type":"gauge","help":"Up.","unit":""}]}`},
