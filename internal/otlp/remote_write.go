@@ -195,7 +195,7 @@ func (d *decoder) parseLabels(encoded []byte) {
 	for message := wire.NewMessage(encoded); message.Next(); {
 		switch {
 		case message.Tag == tagLabels && d.options.Format == FormatRemoteWrite1:
-			d.addLabel(d.parseLabel1(message.Bytes()))
+			d.parseLabel1(message.Bytes())
 		case message.Tag == tagLabels:
 			reader := wire.NewReader(message.Bytes())
 			for len(reader.Remaining()) > 0 && len(references) < maxReferenceCount {
@@ -224,7 +224,16 @@ func (d *decoder) parseLabels(encoded []byte) {
 	}
 }
 
-func (d *decoder) parseLabel1(label []byte) (name, value []byte) {
+func (d *decoder) parseLabel1(label []byte) {
+	// In the canonical encoding with one-byte lengths, the tags and lengths are ASCII, so one check covers both strings.
+	if len(label) > 4 && len(label) < 0x80 && label[0] == 1<<3|wire.Delimited && label[1] > 0 && int(label[1])+4 < len(label) {
+		name, rest := label[2:2+label[1]], label[2+label[1]:]
+		if rest[0] == 2<<3|wire.Delimited && int(rest[1]) == len(rest)-2 && utf8.Valid(label) {
+			d.addValidLabel(name, rest[2:])
+			return
+		}
+	}
+	var name, value []byte
 	message := wire.NewMessage(label)
 	for message.Next() {
 		switch message.Tag {
@@ -235,15 +244,21 @@ func (d *decoder) parseLabel1(label []byte) (name, value []byte) {
 		}
 	}
 	d.checkSyntax(&message, "Label")
-	return name, value
+	d.addLabel(name, value)
 }
 
 func (d *decoder) addLabel(name, value []byte) {
 	if len(name) == 0 || !utf8.Valid(name) || !utf8.Valid(value) {
 		d.reject("label name=%.200q with value=%.200q has an empty name or invalid UTF-8", name, value)
 	}
+	d.addValidLabel(name, value)
+}
+
+func (d *decoder) addValidLabel(name, value []byte) {
 	if len(value) > 0 && len(d.attributes) <= d.options.Limits.MaxAttributeCount {
-		d.attributes = append(d.attributes, attribute{key: name, value: scalar{valueType: block.String, bytes: value}})
+		d.attributes = slices.Grow(d.attributes, 1)[:len(d.attributes)+1]
+		label := &d.attributes[len(d.attributes)-1]
+		label.key, label.value.valueType, label.value.bytes, label.canonical = name, block.String, value, nil
 	}
 }
 
