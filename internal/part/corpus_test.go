@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,7 @@ var (
 	corpusDirectory = flag.String("corpus", "", "directory with the metrics.otlp, traces.otlp and logs.otlp that the benchmarks read")
 	shardCount      = flag.Int("shards", 8, "number of shards among which the benchmarks divide the sources")
 	flushInterval   = flag.Duration("flush", 30*time.Second, "time that one flushed part covers")
+	churnInterval   = flag.Duration("churn", 0, "if positive, the interval at which a tenth of the series of each host are replaced; it also shuffles each batch")
 )
 
 // corpus is the memtables that a cluster would flush for one signal.
@@ -64,13 +66,35 @@ func loadCorpus(b *testing.B, signal model.Signal) corpus {
 		if builders[key] == nil {
 			builders[key] = block.NewBuilder("tenant", signal)
 		}
-		builders[key].AppendBatch(batch.Block, logIndex)
+		rows := batch.Block
+		if *churnInterval > 0 && signal == model.Metrics {
+			rows = churnSeries(rows, fmt.Sprint(source, header.SendTime/int64(*churnInterval)), logIndex)
+		}
+		builders[key].AppendBatch(rows, logIndex)
 		batch.Release()
 		result.recordCount += int(header.RecordCount)
 	}
 	for _, key := range slices.Sorted(maps.Keys(builders)) {
 		result.memtables = append(result.memtables, builders[key].Snapshot())
 	}
+	return result
+}
+
+// churnSeries returns the rows in random order, with an ID of generation as an attribute of a tenth of the series.
+func churnSeries(source *block.Block, generation string, seed uint64) *block.Block {
+	order := slices.Clone(block.GetRowSequence(source.RowCount))
+	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	result := source.Take(order)
+	column := result.FindColumn(block.ColumnSeries, block.Bytes)
+	var churned block.Dictionary
+	for index := range column.Codes {
+		series := slices.Clone(column.GetBytes(index))
+		if xxh3.Hash(series)%10 == 0 {
+			series = block.AppendKeyValue(series, block.SeriesAttributeField, "worker.id", block.NewString(fmt.Sprintf("%016x", xxh3.HashString(generation))))
+		}
+		column.Codes[index] = churned.Append(series)
+	}
+	column.Dictionary = churned
 	return result
 }
 
@@ -129,7 +153,7 @@ func reportSizes(b *testing.B, files []File, recordCount int) {
 	}
 }
 
-// BenchmarkCorpus measures flush, merge and reads per record. See docs/formats/part.md for its command.
+// BenchmarkCorpus measures flush, merge and reads per record. journal/part-layout.md has its command.
 func BenchmarkCorpus(b *testing.B) {
 	for _, signal := range model.Signals {
 		b.Run(signal.String(), func(b *testing.B) {

@@ -51,27 +51,39 @@ func unpackBits[Value Integer](values []Value, packed []byte, width int) {
 		clear(values)
 		return
 	}
+	if width == 8 {
+		for index, value := range packed[:len(values)] {
+			values[index] = Value(value)
+		}
+		return
+	}
 	mask := ^uint64(0) >> (64 - width)
 	wordCount := 0 // The number of values that one unaligned 8-byte load can read.
 	if width <= 57 && len(packed) >= 8 {
 		wordCount = min(len(values), (len(packed)-8)*8/width+1)
 	}
-	bit := 0
+	var bit uint
 	for index := range values[:wordCount] {
-		values[index] = Value(binary.LittleEndian.Uint64(packed[bit>>3:]) >> (bit & 7) & mask)
-		bit += width
+		offset := bit >> 3
+		values[index] = Value(binary.LittleEndian.Uint64(packed[offset:offset+8:offset+8]) >> (bit & 7) & mask)
+		bit += uint(width)
 	}
 	for index := wordCount; index < len(values); index++ {
 		var window [9]byte
 		copy(window[:], packed[bit>>3:])
 		value := binary.LittleEndian.Uint64(window[:])>>(bit&7) | uint64(window[8])<<(64-bit&7)
 		values[index] = Value(value & mask)
-		bit += width
+		bit += uint(width)
 	}
 }
 
+// fill doubles a filled prefix, because copy is vectorized and a loop is not.
 func fill[Value any](values []Value, value Value) {
-	for index := range values {
+	filledCount := min(len(values), 16)
+	for index := range values[:filledCount] {
 		values[index] = value
+	}
+	for filledCount < len(values) {
+		filledCount += copy(values[filledCount:], values[:filledCount])
 	}
 }
