@@ -110,6 +110,7 @@ func (d *columnDecoder) decodeFrames(column *block.Column, reader *wire.Reader, 
 			column.ListEnds = append(column.ListEnds, uint32(start+(index+1)*length))
 		}
 	}
-	column.Ints, d.elements = append(d.memory.integers.take(len(elements))[:0], elements...), elements
+	column.Ints, d.elements = d.memory.integers.take(len(elements)), elements
+	copy(column.Ints, elements)
 	return frames.Err()
 }
