@@ -94,7 +94,7 @@ func (s *Service) decode(ctx context.Context, ticket *Ticket, routed *routedBatc
 			return err
 		}
 		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressed)))
-		batch, err = shard.DecodeBatch(&routed.Metadata, payload, decompressed)
+		batch, err = s.decodeWithinSeriesLimit(&routed.Metadata, payload, decompressed)
 		return err
 	})
 	return batch, err

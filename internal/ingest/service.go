@@ -87,6 +87,7 @@ type Service struct {
 	windows             sync.Map // Of *congestionWindow by model.ShardID.
 	activeTenants       activeTenants
 	rates               *rateLimiter
+	series              *seriesLimiter
 	metrics             *metrics
 }
 
@@ -101,6 +102,7 @@ func NewService(options Options) *Service {
 		processors: newFairQueue(processorCount, func(string) int { return processorCount * 3 / 4 }),
 	}
 	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) }, s.broadcastUsage)
+	s.startSeriesLimiter()
 	s.metrics = newMetrics(s)
 	options.Transport.Handle(appendMethod, s.handleAppend)
 	options.Transport.HandleMessage(usageMethod, s.handleUsage)

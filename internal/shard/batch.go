@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -89,6 +90,12 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 	batch.deriveKeys(xxh3.Hash128(decompressed), metadata.DeliveryID)
 	return batch, nil
 }
+
+// GetBlock returns the valid records. It must not be called once the batch is appended or discarded.
+func (b *Batch) GetBlock() *block.Block { return b.records.Block }
+
+// Discard releases the memory of a batch that is not appended.
+func (b *Batch) Discard() { b.records.Release() }
 
 // findNewestTime returns the greatest of times that is below end, or zero.
 func findNewestTime(times []int64, end int64) (newest int64) {

@@ -87,6 +87,9 @@ func (e *entry) appendTrailer(encoded []byte) []byte {
 	} {
 		encoded = binary.AppendVarint(encoded, value)
 	}
+	for _, row := range options.RefusedRows {
+		encoded = binary.AppendUvarint(encoded, uint64(row))
+	}
 	return encoded
 }
 
@@ -107,6 +110,9 @@ func decodeEntry(encoded []byte) (entry, error) {
 		Format: otlp.Format(reader.ReadVarint()), Version: int(reader.ReadVarint()),
 		MinTime: reader.ReadVarint(), MaxTime: reader.ReadVarint(),
 		Limits: otlp.Limits{MaxAttributeCount: int(reader.ReadVarint()), MaxNestingDepth: int(reader.ReadVarint())},
+	}
+	for options := &decoded.payload.Options; len(reader.Remaining()) > 0; {
+		options.RefusedRows = append(options.RefusedRows, uint32(reader.ReadUvarint()))
 	}
 	return decoded, reader.Err()
 }

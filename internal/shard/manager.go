@@ -180,7 +180,7 @@ func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func()
 	}
 	receipt, err := r.append(ctx, batch)
 	if batch.entry.term == 0 { // It was not proposed.
-		batch.records.Release()
+		batch.Discard()
 	}
 	return receipt, err
 }

@@ -1,0 +1,203 @@
+package ingest
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	// A series is active until it has had no point for seriesIdleTimeout, plus at most two seriesRefreshIntervals.
+	seriesIdleTimeout     = 15 * time.Minute
+	seriesRefreshInterval = 5 * time.Minute
+	seriesFetchTimeout    = 2 * time.Second
+
+	// A report is a length-prefixed tenant and then little-endian series hashes. A fetch returns only the hashes.
+	seriesReportMethod = "ingest.series.report"
+	seriesFetchMethod  = "ingest.series.fetch"
+)
+
+// seriesLimiter bounds the active series of the tenants that have a limit. Every node has a replica of each such tenant's
+// set of series hashes and reports what it adds, because any shard can receive any series. No request waits for a
+// report, so concurrent requests on different nodes can exceed the limit by what they admit in one round trip.
+type seriesLimiter struct {
+	getLimit  func(tenant string) int
+	broadcast func(report []byte)
+	fetch     func(tenant string) []byte // From another node.
+
+	mutex     sync.Mutex
+	tenants   map[string]*seriesSet
+	createdAt time.Time
+	sweptAt   time.Duration // Since createdAt.
+}
+
+type seriesSet struct {
+	fetchOnce  sync.Once
+	reportedAt map[uint64]time.Duration // By series hash, since createdAt.
+}
+
+func newSeriesLimiter(getLimit func(string) int, broadcast func([]byte), fetch func(string) []byte) *seriesLimiter {
+	return &seriesLimiter{getLimit: getLimit, broadcast: broadcast, fetch: fetch, tenants: map[string]*seriesSet{}, createdAt: time.Now()}
+}
+
+// update calls visit with the active series of tenant.
+func (l *seriesLimiter) update(tenant string, visit func(set *seriesSet, now time.Duration)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Since(l.createdAt)
+	if now-l.sweptAt >= seriesRefreshInterval {
+		l.sweptAt = now
+		maps.DeleteFunc(l.tenants, func(_ string, set *seriesSet) bool {
+			maps.DeleteFunc(set.reportedAt, func(_ uint64, reportedAt time.Duration) bool {
+				return now-reportedAt >= seriesIdleTimeout+seriesRefreshInterval
+			})
+			return len(set.reportedAt) == 0
+		})
+	}
+	if l.tenants[tenant] == nil {
+		l.tenants[tenant] = &seriesSet{reportedAt: map[uint64]time.Duration{}}
+	}
+	visit(l.tenants[tenant], now)
+}
+
+// addHashes adds series that another node has admitted. Twice the limit bounds the set even after a partition.
+func (l *seriesLimiter) addHashes(tenant string, hashes []byte) {
+	maxCount := 2 * l.getLimit(tenant)
+	l.update(tenant, func(set *seriesSet, now time.Duration) {
+		for ; len(hashes) >= 8; hashes = hashes[8:] {
+			hash := binary.LittleEndian.Uint64(hashes)
+			if _, isActive := set.reportedAt[hash]; isActive || len(set.reportedAt) < maxCount {
+				set.reportedAt[hash] = now
+			}
+		}
+	})
+}
+
+func (l *seriesLimiter) addReport(report []byte) {
+	reader := wire.NewReader(report)
+	tenant := reader.ReadString()
+	l.addHashes(tenant, reader.Remaining())
+}
+
+func (l *seriesLimiter) listHashes(tenant string) (hashes []byte) {
+	l.update(tenant, func(set *seriesSet, _ time.Duration) {
+		for hash := range set.reportedAt {
+			hashes = binary.LittleEndian.AppendUint64(hashes, hash)
+		}
+	})
+	return hashes
+}
+
+// admit activates the series of points that fit the limit, and returns the rows of the others with the reason.
+func (l *seriesLimiter) admit(points *block.Block) (refusedRows []uint32, reason string) {
+	if points.Signal != model.Metrics || points.RowCount == 0 {
+		return nil, ""
+	}
+	tenant, limit := points.Tenant, l.getLimit(points.Tenant)
+	if limit == 0 {
+		return nil, ""
+	}
+	// A restarted node would otherwise give the places of active series to new ones.
+	var current *seriesSet
+	l.update(tenant, func(set *seriesSet, _ time.Duration) { current = set })
+	current.fetchOnce.Do(func() { l.addHashes(tenant, l.fetch(tenant)) })
+
+	hashes, report := hashSeries(points), wire.AppendBytes(nil, tenant)
+	emptyReportSize, activeCount := len(report), 0
+	l.update(tenant, func(set *seriesSet, now time.Duration) {
+		for row, hash := range hashes {
+			switch reportedAt, isActive := set.reportedAt[hash]; {
+			case !isActive && len(set.reportedAt) >= limit:
+				refusedRows = append(refusedRows, uint32(row))
+			case !isActive || now-reportedAt >= seriesRefreshInterval:
+				set.reportedAt[hash], report = now, binary.LittleEndian.AppendUint64(report, hash)
+			}
+		}
+		activeCount = len(set.reportedAt)
+	})
+	if len(report) > emptyReportSize {
+		l.broadcast(report)
+	}
+	if len(refusedRows) > 0 {
+		reason = fmt.Sprintf("metric=%.200q has a new series, and tenant=%q has active_series=%d with max_series=%d",
+			points.GetSeries(int(refusedRows[0])).Name, tenant, activeCount, limit)
+	}
+	return refusedRows, reason
+}
+
+// hashSeries returns a hash of the resource, scope and series of each row. It omits the source, which varies between the
+// batches of a relay.
+func hashSeries(points *block.Block) []uint64 {
+	origins, series := points.FindColumn(block.ColumnOrigin, block.Bytes), points.FindColumn(block.ColumnSeries, block.Bytes)
+	originHashes := make([]uint64, origins.Dictionary.Len())
+	for code := range originHashes {
+		origin := block.ParseOrigin(origins.Dictionary.Get(uint32(code)))
+		originHashes[code] = xxh3.HashSeed(origin.Scope, xxh3.Hash(origin.Resource))
+	}
+	hashes := make([]uint64, points.RowCount)
+	for row := range hashes {
+		hashes[row] = xxh3.HashSeed(series.GetBytes(row), originHashes[origins.Codes[row]])
+	}
+	return hashes
+}
+
+func (s *Service) startSeriesLimiter() {
+	transport := s.options.Transport
+	listPeers := func() (peers []model.Peer) {
+		for _, node := range s.options.Catalog.ListNodes() {
+			if node.Up && node.ID != transport.Self().ID {
+				peers = append(peers, node.Peer)
+			}
+		}
+		return peers
+	}
+	broadcast := func(report []byte) {
+		for _, peer := range listPeers() {
+			_ = transport.Send(peer, rpc.Bulk, seriesReportMethod, report) // The next refresh repeats a lost report.
+		}
+	}
+	fetch := func(tenant string) []byte {
+		ctx, cancel := context.WithTimeout(context.Background(), seriesFetchTimeout)
+		defer cancel()
+		for _, peer := range listPeers() {
+			if hashes, err := transport.Call(ctx, peer, rpc.Bulk, seriesFetchMethod, []byte(tenant)); err == nil && len(hashes) > 0 {
+				return hashes
+			}
+		}
+		return nil
+	}
+	s.series = newSeriesLimiter(func(tenant string) int { return s.getTenant(tenant).MaxSeries }, broadcast, fetch)
+	transport.HandleMessage(seriesReportMethod, func(_ model.Peer, report []byte) { s.series.addReport(report) })
+	transport.Handle(seriesFetchMethod, func(_ context.Context, _ model.Peer, tenant []byte) ([]byte, error) {
+		return s.series.listHashes(string(tenant)), nil
+	})
+}
+
+// decodeWithinSeriesLimit is shard.DecodeBatch without the points of the series that exceed the tenant's limit.
+// The log entry lists those rows, so that every replica removes the same ones.
+func (s *Service) decodeWithinSeriesLimit(metadata *shard.Metadata, payload shard.Payload, decompressed []byte) (*shard.Batch, error) {
+	batch, err := shard.DecodeBatch(metadata, payload, decompressed)
+	if err != nil {
+		return nil, err
+	}
+	var reason string
+	if payload.Options.RefusedRows, reason = s.series.admit(batch.GetBlock()); len(payload.Options.RefusedRows) == 0 {
+		return batch, nil
+	}
+	batch.Discard()
+	if batch, err = shard.DecodeBatch(metadata, payload, decompressed); err == nil {
+		batch.Counts.RejectedMessage = reason
+	}
+	return batch, err
+}
