@@ -27,7 +27,8 @@ type sender struct {
 	sharedShardCount         int // If set, the batches rotate over the shared sources of this many shards.
 }
 
-func buildViews(senders []sender) []tenantView {
+// listHeaders returns the logs of four shards.
+func listHeaders(senders []sender) [][]*shard.Header {
 	headers := make([][]*shard.Header, 4)
 	for _, s := range senders {
 		for number, second := 0, s.first; second <= s.last; number, second = number+1, second+s.interval {
@@ -47,6 +48,11 @@ func buildViews(senders []sender) []tenantView {
 			headers[shardIndex] = append(headers[shardIndex], header)
 		}
 	}
+	return headers
+}
+
+func buildViews(senders []sender) []tenantView {
+	headers := listHeaders(senders)
 	views := make([]tenantView, len(headers))
 	for index := range views {
 		// Each view derives from the previous one, as in successive epochs.
@@ -186,5 +192,22 @@ func TestListStreamsPagesAcrossShards(t *testing.T) {
 		if actual := strings.Join(names, " "); actual != expected {
 			t.Errorf("limit=%d lists %q, expected %q", limit, actual, expected)
 		}
+	}
+}
+
+// BenchmarkWindowCoverage checks every service of a fleet of 4,000 services with 15 hosts each.
+func BenchmarkWindowCoverage(b *testing.B) {
+	var senders []sender
+	for host := range 60_000 {
+		for _, signal := range model.Signals {
+			senders = append(senders, sender{
+				source: fmt.Sprint("host-", host), service: fmt.Sprint("service-", host%4000), signal: signal, last: 2000, interval: 2000, isDeclared: true,
+			})
+		}
+	}
+	headers := listHeaders(senders)[0]
+	views := []tenantView{newShardView(shard.NewTable().Advance(headers, uint64(len(headers))), nil).tenants["tenant"]}
+	for b.Loop() {
+		computeCoverage(views, newEpoch(2010, 2010), nil, model.TimeRange{Start: getTime(1700), End: getTime(2000)})
 	}
 }

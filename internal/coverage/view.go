@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -14,12 +15,28 @@ type shardView struct {
 }
 
 type tenantView struct {
-	streams []*shard.Stream // Sorted by key.
-	// sourcesByService has the ranges of streams that belong to the sources of a service. Successive views share it.
-	sourcesByService map[string][]streamRange
+	streams    []*shard.Stream          // Sorted by key.
+	watermarks []int64                  // Of streams. Most sources are past a window, which this shows without a pointer dereference.
+	services   map[string]*serviceIndex // Successive views share it.
 }
 
-type streamRange struct{ start, end int }
+// signalSet has one bit for each model.Signal.
+type signalSet uint8
+
+func (s signalSet) contains(signal model.Signal) bool { return s&(1<<signal) != 0 }
+
+// serviceIndex lists the sources that have carried a service, and the signals on which any of them did.
+type serviceIndex struct {
+	signals signalSet
+	sources []sourceRange
+}
+
+// sourceRange locates a source in tenantView.streams.
+type sourceRange struct {
+	start, end int
+	signals    signalSet // Of its streams.
+	isShared   bool
+}
 
 // source is the streams of one source, of every session and signal. They are all in one shard.
 type source []*shard.Stream
@@ -45,14 +62,14 @@ func (v *shardView) reuseIndex(previous *shardView) bool {
 		return false
 	}
 	for name, tenant := range previous.tenants {
-		tenant.streams = slices.Clone(tenant.streams)
+		tenant.streams, tenant.watermarks = slices.Clone(tenant.streams), make([]int64, len(tenant.streams))
 		for index, old := range tenant.streams {
 			// The services of a stream only grow, until it is spilled and starts again at a later index.
 			stream := v.table.Streams[old.Key]
-			if stream == nil || stream.FirstIndex != old.FirstIndex || len(stream.Services) != len(old.Services) {
+			if stream == nil || stream.FirstIndex != old.FirstIndex || stream.IsShared != old.IsShared || len(stream.Services) != len(old.Services) {
 				return false
 			}
-			tenant.streams[index] = stream
+			tenant.streams[index], tenant.watermarks[index] = stream, stream.Watermark
 		}
 		v.tenants[name] = tenant
 	}
@@ -60,20 +77,35 @@ func (v *shardView) reuseIndex(previous *shardView) bool {
 }
 
 func newTenantView(streams []*shard.Stream) tenantView {
-	view := tenantView{streams: streams, sourcesByService: map[string][]streamRange{}}
-	for source := (streamRange{}); source.end < len(streams); {
-		name := streams[source.end].Key.Source
-		source.start = source.end
-		source.end += countLeading(streams[source.start:], func(stream *shard.Stream) bool { return stream.Key.Source == name })
-		for _, stream := range streams[source.start:source.end] {
+	view := tenantView{streams: streams, services: map[string]*serviceIndex{}}
+	for start := 0; start < len(streams); {
+		first := streams[start]
+		source := sourceRange{start: start, isShared: first.IsShared}
+		source.end = start + countLeading(streams[start:], func(stream *shard.Stream) bool { return stream.Key.Source == first.Key.Source })
+		for _, stream := range streams[start:source.end] {
+			source.signals |= 1 << stream.Key.Signal
+			view.watermarks = append(view.watermarks, stream.Watermark)
+		}
+		for _, stream := range streams[start:source.end] {
 			for _, service := range stream.Services {
-				if sources := view.sourcesByService[service.Name]; len(sources) == 0 || sources[len(sources)-1] != source {
-					view.sourcesByService[service.Name] = append(sources, source)
-				}
+				view.addSource(service.Name, stream.Key.Signal, source)
 			}
 		}
+		start = source.end
 	}
 	return view
+}
+
+func (v *tenantView) addSource(service string, signal model.Signal, source sourceRange) {
+	index := v.services[service]
+	if index == nil {
+		index = &serviceIndex{}
+		v.services[service] = index
+	}
+	index.signals |= 1 << signal
+	if count := len(index.sources); count == 0 || index.sources[count-1] != source {
+		index.sources = append(index.sources, source)
+	}
 }
 
 func countLeading(streams []*shard.Stream, matches func(*shard.Stream) bool) int {

@@ -54,44 +54,56 @@ func (s *Service) GetWindowCoverage(
 }
 
 func computeCoverage(views []tenantView, epoch *catalog.Epoch, services []string, window model.TimeRange) []Coverage {
-	names := map[string]struct{}{}
-	for _, service := range services {
-		names[service] = struct{}{}
+	checks := map[string]*serviceCheck{}
+	addShard := func(service string, shardID int, index *serviceIndex) {
+		check := checks[service]
+		if check == nil {
+			check = &serviceCheck{service: service, window: window}
+			checks[service] = check
+		}
+		check.signals |= index.signals
+		check.shards = append(check.shards, shardSources{shardID, index.sources})
 	}
+	services = slices.Compact(slices.Sorted(slices.Values(services)))
 	oldestReport := int64(math.MaxInt64)
-	for index, view := range views {
-		oldestReport = min(oldestReport, epoch.ReportedAt[index])
+	for shardID, view := range views {
+		oldestReport = min(oldestReport, epoch.ReportedAt[shardID])
 		if len(services) == 0 {
-			for service := range view.sourcesByService {
-				names[service] = struct{}{}
+			for service, index := range view.services {
+				addShard(service, shardID, index)
+			}
+		}
+		for _, service := range services {
+			if index := view.services[service]; index != nil {
+				addShard(service, shardID, index)
 			}
 		}
 	}
 	var result []Coverage
-	for _, service := range slices.Sorted(maps.Keys(names)) {
-		check := serviceCheck{service: service, window: window}
-		for index, view := range views {
-			for _, streams := range view.sourcesByService[service] {
-				if source := source(view.streams[streams.start:streams.end]); source[0].IsShared {
-					check.addSharedSource(source)
-				} else {
-					check.addSource(source, epoch.ReportedAt[index])
-				}
-			}
+	for _, service := range slices.Sorted(maps.Keys(checks)) {
+		check := checks[service]
+		for _, entry := range check.shards {
+			check.addSources(&views[entry.shardID], entry.sources, epoch.ReportedAt[entry.shardID])
 		}
 		result = check.appendCoverage(result, oldestReport)
 	}
 	return result
 }
 
+type shardSources struct {
+	shardID int
+	sources []sourceRange
+}
+
 // serviceCheck accumulates the coverage of one service.
 type serviceCheck struct {
-	service   string
-	window    model.TimeRange
-	hasSignal [model.SignalCount]bool
-	lagging   [model.SignalCount][]SourceProgress
-	ended     [model.SignalCount][]SourceProgress
-	shared    [model.SignalCount][]streamProgress
+	service string
+	window  model.TimeRange
+	signals signalSet
+	shards  []shardSources
+	lagging [model.SignalCount][]SourceProgress
+	ended   [model.SignalCount][]SourceProgress
+	shared  [model.SignalCount][]streamProgress
 }
 
 // streamProgress is what the completeness rules need of one stream.
@@ -114,12 +126,22 @@ func (c *serviceCheck) getProgress(stream *shard.Stream) streamProgress {
 		if stream.IsShared {
 			progress.Watermark = service.Watermark
 		}
-		c.hasSignal[progress.signal] = true
 	}
 	if progress.Watermark < c.window.End {
 		progress.idleTolerance = getIdleTolerance(stream)
 	}
 	return progress
+}
+
+func (c *serviceCheck) addSources(view *tenantView, sources []sourceRange, reportedAt int64) {
+	for _, source := range sources {
+		switch streams := view.streams[source.start:source.end]; {
+		case source.isShared:
+			c.addSharedSource(streams)
+		case c.signals&^source.signals != 0 || slices.Min(view.watermarks[source.start:source.end]) < c.window.End:
+			c.addSource(streams, reportedAt)
+		}
+	}
 }
 
 func (c *serviceCheck) addSource(source source, reportedAt int64) {
@@ -240,7 +262,7 @@ func (c *serviceCheck) appendCoverage(result []Coverage, oldestReport int64) []C
 	c.checkSharedSources()
 	compareSources := func(a, b SourceProgress) int { return cmp.Compare(a.Source, b.Source) }
 	for _, signal := range model.Signals {
-		if !c.hasSignal[signal] {
+		if !c.signals.contains(signal) {
 			continue
 		}
 		coverage := Coverage{
