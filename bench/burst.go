@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// burstLimitFactor is the configured limit of the bursting tenant, as a multiple of its normal rate.
-	burstLimitFactor = 2
 	maxBurstInFlight = 4096
 	pacingInterval   = time.Millisecond
 )
@@ -28,6 +26,7 @@ const (
 type burstBenchmark struct {
 	launcher
 	factor        float64
+	limitFactors  []float64
 	phaseDuration time.Duration
 	repeatCount   int
 
@@ -62,6 +61,7 @@ func newBurstCommand() *cobra.Command {
 	flags := command.Flags()
 	b.register(flags)
 	flags.Float64Var(&b.factor, "factor", 20, "rate of the bursting tenant, as a multiple of the 1/100 load")
+	flags.Float64SliceVar(&b.limitFactors, "limits", []float64{0, 2}, "its configured limits to measure, as multiples of the 1/100 load; 0 is none")
 	flags.DurationVar(&b.phaseDuration, "duration", 20*time.Second, "length of the normal phase and of the burst")
 	flags.IntVar(&b.repeatCount, "repeats", 3, "runs per configuration")
 	return command
@@ -79,7 +79,7 @@ func (b *burstBenchmark) measureRuns(ctx context.Context) (err error) {
 	fmt.Println("| Limit | Quiet p99 before, ms | Quiet p99 during, ms | Quiet refused | Burst stored, x normal | Burst 429 | Burst 503 | Not sent | Peak RSS, MiB |")
 	fmt.Println("|---|---|---|---|---|---|---|---|---|")
 	for range b.repeatCount {
-		for _, limitFactor := range []float64{0, burstLimitFactor} {
+		for _, limitFactor := range b.limitFactors {
 			directory := filepath.Join(b.workDirectory, "cluster")
 			err = b.writeConfiguration(fmt.Sprintf("tenants: {bursting: {ingest_bytes_per_second: %.0f}}", limitFactor*b.bytesPerSecond))
 			if err == nil {
