@@ -109,14 +109,13 @@ func (g *callGraph) isNamedByPeers(names serviceNames) bool {
 	})
 }
 
-// probeGraph joins a sample of the tenant's traces. It adds a sample of the baseline if attributes do not name every
-// edge, because a service that has crashed is missing from current traces.
-func (r reader) probeGraph(ctx context.Context, compared windows, names serviceNames) (*callGraph, error) {
-	recent, err := r.probeWindow(ctx, compared.Current)
-	if err != nil || recent.isNamedByPeers(names) {
-		return recent, err
+// completeGraph adds a sample of the baseline to the graph of the current window if attributes do not name every edge,
+// because a service that has crashed is missing from current traces.
+func (r reader) completeGraph(ctx context.Context, recent *callGraph, baselineTimes model.TimeRange, names serviceNames) (*callGraph, error) {
+	if recent.isNamedByPeers(names) {
+		return recent, nil
 	}
-	earlier, err := r.probeWindow(ctx, compared.Baseline)
+	earlier, err := r.probeWindow(ctx, baselineTimes)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +125,7 @@ func (r reader) probeGraph(ctx context.Context, compared windows, names serviceN
 	return graph, nil
 }
 
-// probeWindow joins one bucket of a busy tenant, and more of a quiet one.
+// probeWindow joins a sample of the traces of one bucket of a busy tenant, and more of a quiet one.
 func (r reader) probeWindow(ctx context.Context, times model.TimeRange) (*callGraph, error) {
 	slice := selectSlice(times, summary.BucketNanos)
 	probed, err := r.probeSlice(ctx, slice)

@@ -85,7 +85,12 @@ func (s *scope) getDirectCalleeCoverage(name string) int64 {
 func (r reader) surveyScope(ctx context.Context, symptom string, compared windows) (*scope, error) {
 	s := &scope{windows: compared, byName: map[string]*service{}, isTenantWide: symptom == ""}
 	var names [2][]string
-	err := runConcurrently(ctx, len(names), func(ctx context.Context, window int) (err error) {
+	var recent *callGraph
+	err := runConcurrently(ctx, len(names)+1, func(ctx context.Context, window int) (err error) {
+		if window == len(names) {
+			recent, err = r.probeWindow(ctx, compared.Current)
+			return err
+		}
 		names[window], err = r.queries.ListServices(ctx, r.snapshot, compared.list()[window])
 		return err
 	})
@@ -93,7 +98,7 @@ func (r reader) surveyScope(ctx context.Context, symptom string, compared window
 		return nil, err
 	}
 	s.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(names[:]...))))
-	if s.graph, err = r.probeGraph(ctx, compared, s.names); err != nil {
+	if s.graph, err = r.completeGraph(ctx, recent, compared.Baseline, s.names); err != nil {
 		return nil, err
 	}
 	pending := []string(s.names)
