@@ -127,7 +127,9 @@ func (r reader) completeGraph(ctx context.Context, recent *callGraph, baselineTi
 
 // probeWindow joins a sample of the traces of one bucket of a busy tenant, and more of a quiet one.
 func (r reader) probeWindow(ctx context.Context, times model.TimeRange) (*callGraph, error) {
-	slice := selectSlice(times, summary.BucketNanos)
+	// The newest rows are in memtables and small parts. A slice of a merged part costs as much as all of its minutes.
+	newest := model.TimeRange{Start: max(times.Start, times.End-minute-summary.BucketNanos), End: times.End}
+	slice := selectSlice(newest, summary.BucketNanos)
 	probed, err := r.probeSlice(ctx, slice)
 	if err == nil && probed.spanCount < maxProbeSpans/4 && slice != times {
 		length := getLength(times)
