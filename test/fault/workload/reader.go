@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -134,7 +135,7 @@ func (r *reader) readQuery(ctx context.Context, name string, request client.Quer
 		services = append(services, r.workload.getServiceName(index))
 	}
 	request.Filter = []client.Filter{{Field: "service", Op: "in", Value: services}}
-	request.Start, request.End = r.workload.times.Start, r.workload.times.End
+	request.Start, request.End = r.workload.startTime.Add(-time.Minute), r.workload.startTime.Add(24*time.Hour)
 	read := &history.Read{Snapshot: request.Snapshot, Request: name + "/" + string(request.Signal)}
 	r.recordRead(ctx, read, func(ctx context.Context, node *client.Client) ([]byte, error) {
 		response, err := node.Call(ctx, http.MethodPost, "/api/v1/query", request, nil)
@@ -184,8 +185,23 @@ func (r *reader) auditSignal(ctx context.Context, id string, signal client.Signa
 	r.readQuery(ctx, "records", client.QueryRequest{Snapshot: id, Signal: signal, Order: "desc", Limit: 200}, nil)
 }
 
+// readInvestigation compares two early windows of the run. Only the ID of the result may differ between calls.
+func (r *reader) readInvestigation(ctx context.Context, id string) {
+	start := r.workload.startTime
+	request := client.InvestigationRequest{
+		Snapshot: id, Service: r.workload.getServiceName(0),
+		Baseline: client.Window{Start: start, End: start.Add(20 * time.Second)},
+		Current:  client.Window{Start: start.Add(20 * time.Second), End: start.Add(time.Minute)},
+	}
+	r.recordRead(ctx, &history.Read{Snapshot: id, Request: "investigation"}, func(ctx context.Context, node *client.Client) ([]byte, error) {
+		result, err := node.Investigate(ctx, request)
+		return bytes.ReplaceAll(result.Body, []byte(result.ID), nil), err
+	})
+}
+
 func (r *reader) auditSnapshot(ctx context.Context, id string) {
 	r.readCoverage(ctx, id)
+	r.readInvestigation(ctx, id)
 	for _, signal := range signals {
 		r.auditSignal(ctx, id, signal)
 	}

@@ -36,12 +36,13 @@ type Options struct {
 
 // Workload is a set of writers and readers.
 type Workload struct {
-	options  Options
-	recorder *history.Recorder
-	runID    string        // Separates the sources of this run from other data of the tenant.
-	times    client.Window // Contains every record of the run.
-	writers  []*writer
-	clients  atomic.Pointer[clients]
+	options   Options
+	recorder  *history.Recorder
+	runID     string // Separates the sources of this run from other data of the tenant.
+	startTime time.Time
+	writers   []*writer
+	clients   atomic.Pointer[clients]
+	tasks     sync.WaitGroup
 }
 
 type clients struct {
@@ -56,8 +57,7 @@ func New(options Options, recorder *history.Recorder) (*Workload, error) {
 	options.BatchInterval = cmp.Or(options.BatchInterval, 200*time.Millisecond)
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, 3*time.Minute)
 	w := &Workload{options: options, recorder: recorder, runID: fmt.Sprintf("check-%08x", rand.Uint32())}
-	w.times.Start = time.Now().Truncate(time.Minute).Add(-time.Minute)
-	w.times.End = w.times.Start.Add(24 * time.Hour)
+	w.startTime = time.Now()
 	for index := range options.SourceCount * len(signals) {
 		w.writers = append(w.writers, newWriter(w, index))
 	}
@@ -87,7 +87,7 @@ func (w *Workload) Run(ctx context.Context) {
 	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	context.AfterFunc(ctx, func() { time.AfterFunc(w.options.DrainTimeout, cancel) })
-	var tasks sync.WaitGroup
+	tasks := &w.tasks
 	for _, writer := range w.writers {
 		tasks.Go(func() {
 			for isRunning := sleep(ctx, rand.N(w.options.BatchInterval)); isRunning; {

@@ -22,7 +22,9 @@ const (
 	serviceCount = 4
 	// One batch in repeatInterval is followed by an exact copy of a random earlier one.
 	repeatInterval = 20
-	checksumLimit  = 1 << 20
+	// One batch in raceInterval is sent twice at once, as by a sender whose timeout fired too early.
+	raceInterval  = 10
+	checksumLimit = 1 << 20
 )
 
 // identityMode is how a stream identifies its batches.
@@ -74,6 +76,15 @@ func (w *writer) sendNextBatch(ctx context.Context) bool {
 	}
 	w.watermarks = append(w.watermarks, watermark)
 	sequence := uint64(len(w.watermarks))
+	if w.random.IntN(raceInterval) == 0 {
+		batch, _ := w.createBatch(sequence)
+		w.workload.tasks.Go(func() {
+			start := w.workload.recorder.GetElapsed()
+			if _, err := w.workload.clients.Load().cluster.SendBatch(ctx, batch); err != nil {
+				w.workload.recordFailure(start, fmt.Sprintf("send a concurrent copy of stream=%s sequence=%d", w.stream, sequence), err)
+			}
+		})
+	}
 	return w.sendBatch(ctx, sequence, false) &&
 		(w.random.IntN(repeatInterval) > 0 || w.sendBatch(ctx, 1+w.random.Uint64N(sequence), true))
 }
