@@ -212,22 +212,24 @@ func TestCheckBackpressure(t *testing.T) {
 func TestCongestionWindow(t *testing.T) {
 	const baseLatency = 2 * time.Millisecond
 	testCases := []struct {
-		name           string
-		rateFactor     int
-		latency        time.Duration
-		isShared       bool
-		expectedWindow int
+		name                       string
+		rateFactor                 int
+		latency                    time.Duration
+		isShared, isProcessorBound bool
+		expectedWindow             int
 	}{
-		{"burst without contention", 20, baseLatency, true, maxWindow},
-		{"burst with contention", 20, 20 * time.Millisecond, true, 1},
-		{"burst of the only tenant", 20, 20 * time.Millisecond, false, maxWindow},
-		{"steady load with contention", 1, 20 * time.Millisecond, true, maxWindow},
-		{"steady overload", 1, time.Second, false, minOverloadWindow},
+		{"burst without contention", 20, baseLatency, true, false, maxWindow},
+		{"burst with contention", 20, 20 * time.Millisecond, true, false, 1},
+		{"burst of the only tenant", 20, time.Second, false, true, maxWindow},
+		{"steady load with contention", 1, 20 * time.Millisecond, true, true, maxWindow},
+		{"steady load on a slow disk", 1, time.Second, true, false, maxWindow},
+		{"steady overload", 1, time.Second, true, true, minOverloadWindow},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				window := newCongestionWindow()
+				window.isProcessorBound = func() bool { return testCase.isProcessorBound }
 				run := func(duration time.Duration, rateFactor int, latency time.Duration) {
 					for range duration / (10 * time.Millisecond) {
 						window.observeCommit("heavy", int64(rateFactor)*50_000, latency, testCase.isShared)

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"math"
+	"runtime"
+	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
 
@@ -12,9 +14,10 @@ const (
 	controlInterval = 50 * time.Millisecond
 	// baseLatencyPeriod is half the time for which the lowest commit latency is remembered.
 	baseLatencyPeriod = 15 * time.Second
-	maxWindow         = 256
+	maxWindow         = 512
 
-	// A shard is overloaded when most commits take overloadDelay longer than twice its lowest latency.
+	// A shard is overloaded when most commits take overloadDelay longer than twice its lowest latency while
+	// goroutines wait for a processor. If a disk is slow instead, more batches per fsync are what keeps the rate up.
 	overloadDelay     = 100 * time.Millisecond
 	minOverloadWindow = 8
 	// It is contended when a tenth of them take contentionDelay longer.
@@ -30,11 +33,12 @@ const (
 // congestionWindow limits each tenant's batches between decoding and commit in one shard, so that excess load waits in
 // the queue of its own tenant and not in those of the processors, connections and disks, which all tenants share.
 //
-// The commit latency is the signal, because it crosses all of those queues on two nodes. Under overload the window of
-// the heaviest tenant shrinks. Under mere contention it shrinks only while that tenant bursts and another is active,
-// so that a steady load is never throttled to protect latency. journal/admission.md has the measurements.
+// The commit latency is the signal, because it crosses all of those queues on two nodes. The window of the heaviest
+// tenant shrinks only while another tenant is active: under overload, and under mere contention if the tenant bursts.
+// A steady load is thus never throttled to protect latency. journal/admission.md has the measurements.
 type congestionWindow struct {
-	queue *fairQueue
+	queue            *fairQueue
+	isProcessorBound func() bool
 
 	// queue.mutex guards the remaining fields.
 	tenants       map[string]*tenantUsage
@@ -57,7 +61,8 @@ type tenantUsage struct {
 func newCongestionWindow() *congestionWindow {
 	now := time.Now()
 	w := &congestionWindow{
-		tenants: map[string]*tenantUsage{}, intervalStart: now, periodStart: now, lowestLatencies: [2]time.Duration{time.Hour, time.Hour},
+		isProcessorBound: hasRunnableBacklog, tenants: map[string]*tenantUsage{}, intervalStart: now, periodStart: now,
+		lowestLatencies: [2]time.Duration{time.Hour, time.Hour},
 	}
 	w.queue = newFairQueue(math.MaxInt, func(tenant string) int {
 		if usage := w.tenants[tenant]; usage != nil {
@@ -66,6 +71,12 @@ func newCongestionWindow() *congestionWindow {
 		return maxWindow
 	})
 	return w
+}
+
+func hasRunnableBacklog() bool {
+	samples := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	runtimemetrics.Read(samples)
+	return samples[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
 }
 
 // observeCommit records a committed batch of sizeBytes. isShared reports whether another tenant is active.
@@ -113,7 +124,7 @@ func (w *congestionWindow) adjustLocked(now time.Time, isShared bool) {
 		switch {
 		case usage == heaviest && isShared && isBursting && 10*w.contendedCount > w.commitCount:
 			usage.window = max(smallerWindow, 1)
-		case usage == heaviest && 2*w.overloadedCount > w.commitCount:
+		case usage == heaviest && isShared && 2*w.overloadedCount > w.commitCount && w.isProcessorBound():
 			usage.window = max(smallerWindow, minOverloadWindow)
 		case usage == heaviest && isShared && isBursting:
 			usage.window = min(usage.window+1, maxWindow)

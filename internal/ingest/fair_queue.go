@@ -45,7 +45,8 @@ func newFairQueue(slotCount int, getLimit func(tenant string) int) *fairQueue {
 }
 
 func newOverloadError(tenant string, delay time.Duration) error {
-	return model.Errorf(model.CodeRateLimited, "tenant=%q sends more than its share of the capacity: its batches wait for delay=%s", tenant, delay)
+	return model.Errorf(model.CodeRateLimited,
+		"tenant=%q sends batches faster than they are committed: its queue has delay=%s", tenant, delay)
 }
 
 func (q *fairQueue) acquire(ctx context.Context, tenant string) error {
