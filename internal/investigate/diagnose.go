@@ -310,6 +310,10 @@ func (d *diagnosis) applySeparator(chosen *separator) {
 
 // rankDiagnoses merges the diagnoses of one fault and returns the rest, the best first.
 func (s *scope) rankDiagnoses(diagnoses []*diagnosis) []*diagnosis {
+	// Errors that can be timeouts are a cause only if a control group shows that they are not.
+	diagnoses = slices.DeleteFunc(diagnoses, func(d *diagnosis) bool {
+		return d.separator == nil && d.service != nil && d.service.mayHaveTimedOut(&d.explained.anomaly)
+	})
 	diagnoses = mergeSharedAttributes(absorbIntoTraffic(diagnoses))
 	if s.symptom != nil && s.symptom.showsProblem(s.windows.Current) {
 		for _, d := range diagnoses {

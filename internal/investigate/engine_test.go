@@ -140,6 +140,14 @@ var scenarios = []scenario{
 		}
 	}}, "tax service map[]"},
 	{"metrics only", testFleet{getGauges: changeGauge("tax", "approval_ratio", func(time.Duration) float64 { return 0.55 })}, "tax service map[]"},
+	{"timeouts of a released caller", testFleet{getVersion: rollOut("inventory", hostsPerService, 0), applyFault: func(request *testRequest, random *rand.Rand) {
+		failWhen(isService("inventory"))(request, random)
+		delayWhen(isService("redis"))(request, random)
+	}}, "redis dependency map[]"},
+	{"failing canary that calls a slow dependency", testFleet{getVersion: rollOut("inventory", 2, 0), applyFault: func(request *testRequest, random *rand.Rand) {
+		failWhen(isNewVersion)(request, random)
+		delayWhen(isService("redis"))(request, random)
+	}}, "inventory release map[service.version:v2]; redis dependency map[]"},
 	{"two faults", testFleet{getVersion: rollOut("cart", 2, 0), applyFault: func(request *testRequest, random *rand.Rand) {
 		failWhen(isNewVersion)(request, random)
 		delayWhen(isService("rates-api"))(request, random)

@@ -10,9 +10,10 @@ import (
 
 // The shares of a service's excess errors or time that decide who is responsible.
 const (
-	minContribution = 0.25 // From which a call is followed.
-	maxInherited    = 0.55 // Below which the service is responsible itself.
-	minCalleeShare  = 0.35 // Of a call's excess, from which the callee's entry explains it.
+	minContribution   = 0.25 // From which a call is followed.
+	maxInherited      = 0.55 // Below which the service is responsible itself.
+	minRemainderShare = 0.05 // Below which a change of the remainder can be an error of the subtraction.
+	minCalleeShare    = 0.35 // Of a call's excess, from which the callee's entry explains it.
 )
 
 // observation is an anomaly and the service whose telemetry shows it.
@@ -205,15 +206,42 @@ func (l *localizer) followEntry(changed anomalyType, path []*service) {
 		own := member.joined.own.Entry.get(changed)
 		isOwn = own.isSignificant() || (own.exists() && isOwn) || inherited < minContribution
 	}
-	// A request also fails when a slow call exceeds its deadline.
-	if changed == spanErrors && isOwn && member.entry.Latency.isSignificant() && !member.hasOwnLatency() &&
-		slices.ContainsFunc(member.edges, func(outgoing *edge) bool { return startsNear(&outgoing.Changes.Latency, &entry) }) {
-		isOwn = false
+	if member.joined == nil && entry.getSignal() == model.Traces && !slices.ContainsFunc(member.edges, func(outgoing *edge) bool { return outgoing.isDirect }) {
+		remainder := member.Spans.Remainder.get(changed)
+		if !isOwn && remainder.isSignificant() && remainder.Current-remainder.Baseline >= minRemainderShare*(entry.Current-entry.Baseline) {
+			isOwn, entry, inherited = true, *remainder, 0
+		} else if isOwn && changed == spanErrors && !remainder.exists() && l.followFailingCallees(entry, path) {
+			isOwn = false
+		}
 	}
-	if isOwn && !l.followSilentCallee(entry, path) {
-		entry.Strength *= 1 - min(inherited, maxInherited)
-		l.blame(member.Service, member, entry, path)
+	if !isOwn || l.followSilentCallee(entry, path) {
+		return
 	}
+	entry.Strength *= 1 - min(inherited, maxInherited)
+	l.blame(member.Service, member, entry, path)
+}
+
+// mayHaveTimedOut reports whether the service's own errors started together with a much slower call, so that its requests
+// can be exceeding their deadline.
+func (s *service) mayHaveTimedOut(errors *anomaly) bool {
+	const minSlowdown = 2
+	return errors.Type == spanErrors && !errors.IsOutbound && s.entry.Latency.getRatio() >= minSlowdown && !s.hasOwnLatency() &&
+		slices.ContainsFunc(s.edges, func(outgoing *edge) bool { return startsNear(&outgoing.Changes.Latency, errors) })
+}
+
+// followFailingCallees follows the callees whose requests fail during entry although the calls to them show no
+// significant change, and reports whether there is one.
+func (l *localizer) followFailingCallees(entry anomaly, path []*service) (isFound bool) {
+	member := path[len(path)-1]
+	for _, outgoing := range member.edges {
+		if callee := outgoing.callee; callee != nil && !slices.Contains(path, callee) && callee.entry.Errors.exists() && l.remaining > 0 &&
+			outgoing.Rates[current]*(callee.entry.Errors.Current-callee.entry.Errors.Baseline) >= minContribution*entry.Excess {
+			l.remaining--
+			l.victims[member], isFound = cmp.Or(l.victims[member], callee.Service), true
+			l.followEntry(spanErrors, append(slices.Clip(path), callee))
+		}
+	}
+	return isFound
 }
 
 func startsNear(left, right *anomaly) bool {
@@ -348,10 +376,17 @@ func (l *localizer) examineTraffic(member *service) {
 	for _, outgoing := range member.edges {
 		// One more call for each failed call is the reaction to a fault, not a fault.
 		const retriesPerFailure = 1.2
-		if found := outgoing.Amplification; found.isSignificant() && found.Excess > retriesPerFailure*outgoing.Changes.Errors.Excess {
+		if found := outgoing.Amplification; found.isSignificant() && !member.hasLostRequests() && found.Excess > retriesPerFailure*outgoing.Changes.Errors.Excess {
 			l.addSuspect(member.Service, true).addObservation(member, found)
 		}
 	}
+}
+
+// hasLostRequests reports whether the request rate fell. The remaining requests then have another mix of operations, which
+// changes the calls and the logs of the average request.
+func (s *service) hasLostRequests() bool {
+	const maxRemainingShare = 0.7
+	return s.Spans.Drop.exists() || s.Spans.RequestRates[current] < maxRemainingShare*s.Spans.RequestRates[baseline]
 }
 
 // isPropagated reports whether callers of a faulty service also show anomalies of this type.
@@ -403,7 +438,13 @@ func (l *localizer) examineLogsAndMetrics(member *service) {
 		if !found.isSignificant() || found.IsOutbound || (found.Type != resourceUsage && !found.Type.isPropagated()) {
 			continue
 		}
-		if found.Type.isPropagated() {
+		if found.Type == skippedTemplate && l.hasLostRequestsToAFault(member) {
+			continue
+		}
+		// A failure that a callee causes would also show in the spans.
+		hasErrorFreeSpans := !member.needsMetricProfile() && !member.entry.Errors.exists() &&
+			!slices.ContainsFunc(member.edges, func(outgoing *edge) bool { return outgoing.Changes.Errors.exists() })
+		if found.Type.isPropagated() && (found.Type != metricErrors || !hasErrorFreeSpans) {
 			if source := cmp.Or(l.victims[member], l.findFaultyDependency(member, found)); source != "" {
 				l.victims[member] = source
 				continue
@@ -427,7 +468,7 @@ func (l *localizer) examineLogsAndMetrics(member *service) {
 // examineAbsence adds a suspect for the weakest kinds of evidence: requests or a log template that stopped, and a
 // metric of unknown meaning. Any fault upstream or downstream can have these effects.
 func (l *localizer) examineAbsence(member *service) {
-	if l.findSuspect(member.Service, false) != nil {
+	if l.findSuspect(member.Service, false) != nil || l.hasLostRequestsToAFault(member) {
 		return
 	}
 	var candidates []anomaly
@@ -457,6 +498,13 @@ func (l *localizer) examineAbsence(member *service) {
 	if isRelated {
 		added.discount = 0.5
 	}
+}
+
+// hasLostRequestsToAFault reports whether member gets fewer requests while failures elsewhere end requests early.
+func (l *localizer) hasLostRequestsToAFault(member *service) bool {
+	return member.hasLostRequests() && slices.ContainsFunc(l.suspects, func(other *suspect) bool {
+		return slices.ContainsFunc(other.observations, func(seen observation) bool { return seen.Type == spanErrors })
+	})
 }
 
 // hasCoveredDrop reports whether the requests stopped at a time that all sources have covered and none had ended.
@@ -489,6 +537,10 @@ func (l *localizer) addSupport(found *suspect) {
 		}
 	}
 	if found.service == nil || found.isTraffic {
+		return
+	}
+	if primary := found.observations[found.primary]; primary.Type == spanLatency && primary.getRatio() < minLatencyFactor && l.hasLostRequestsToAFault(found.service) {
+		found.discount = minScoreShare
 		return
 	}
 	for _, other := range found.service.Anomalies {

@@ -77,25 +77,24 @@ func (r reader) trimSummaries(ctx context.Context, service string, minutes []*su
 // recordCounts is a number of records for each signal.
 type recordCounts [model.SignalCount]int64
 
-func (c recordCounts) getTotal() int64 { return c[model.Metrics] + c[model.Traces] + c[model.Logs] }
-
-// countRecords counts all records of minutes.
-func countRecords(minutes []*summary.Summary) (counts recordCounts) {
-	for _, stored := range minutes {
-		for index := range stored.Operations {
-			for _, bucket := range &stored.Operations[index].Counts.Buckets {
-				counts[model.Traces] += int64(bucket.Count)
+// hasFewRecords reports whether the summaries have at most maxTrimmedRecords requests, log records and metric points.
+func hasFewRecords(summaries [2][]*summary.Summary) bool {
+	var recordCount int64
+	for _, minutes := range summaries {
+		for _, stored := range minutes {
+			for index := range stored.Instances {
+				instance := &stored.Instances[index].Counts
+				recordCount += int64(instance.PointCount)
+				for _, bucket := range &instance.Buckets {
+					recordCount += int64(bucket.RequestCount) + int64(bucket.LogCount)
+				}
 			}
-		}
-		for index := range stored.Instances {
-			instance := &stored.Instances[index].Counts
-			counts[model.Metrics] += int64(instance.PointCount)
-			for _, bucket := range &instance.Buckets {
-				counts[model.Logs] += int64(bucket.LogCount)
+			if recordCount > maxTrimmedRecords {
+				return false
 			}
 		}
 	}
-	return counts
+	return true
 }
 
 // groupIndex numbers the groups of a summary table in the order of their first appearance, which is a function of the

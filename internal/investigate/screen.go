@@ -104,10 +104,8 @@ func (r reader) screenOnHomeNodes(ctx context.Context, services []string, compar
 
 func (r reader) screenService(ctx context.Context, service string, compared windows, minutes [2][]*summary.Summary) (screening, error) {
 	result := screening{Service: service}
-	isShort := compared.getShorterLength() < shortWindowNanos
 	narrowed, trimmed := compared.shrink(summary.BucketNanos), minutes
-	isTrimmed := isShort && (compared.getShorterLength() < minute ||
-		countRecords(minutes[baseline]).getTotal()+countRecords(minutes[current]).getTotal() <= maxTrimmedRecords)
+	isTrimmed := compared.getShorterLength() < minute || hasFewRecords(minutes)
 	if isTrimmed {
 		narrowed = compared
 		for window, times := range compared.list() {

@@ -135,7 +135,9 @@ type call struct {
 type spanProfile struct {
 	_ struct{} `cbor:",toarray"`
 
-	Entry        spanChanges
+	Entry spanChanges
+	// Remainder has the changes of the errors and the time of the requests less those of the outbound spans.
+	Remainder    spanChanges
 	Surge, Drop  anomaly
 	RequestRates [2]float64 // By window.
 	Calls        []call     // Sorted by peer and name.
@@ -163,6 +165,9 @@ func (t *timeline) profileSpans(operations []*operationSeries, instances []insta
 	exposure := t.computeExposure(func(index int) bool { return all[index] > 0 })
 	requests := t.countSpans(entries)
 	profile.Entry = t.detectSpanChanges(entries, instances)
+	if len(outbound) > 0 && (profile.Entry.Errors.exists() || profile.Entry.Latency.exists()) {
+		profile.Remainder = t.detectRemainderChanges(entries, outbound)
+	}
 	profile.RequestRates = t.computeRates(requests, exposure)
 	profile.Surge, profile.Drop = t.detectTrafficChanges(requests, exposure)
 
@@ -186,6 +191,34 @@ func (t *timeline) profileSpans(operations []*operationSeries, instances []insta
 		profile.Calls, outbound = append(profile.Calls, made), outbound[length:]
 	}
 	return profile
+}
+
+// detectRemainderChanges finds a fault of the service that a larger one of a callee hides. Parallel calls and tolerated
+// failures lower the remainder, so they can hide a change but not feign one.
+func (t *timeline) detectRemainderChanges(entries, outbound []*operationSeries) spanChanges {
+	errors, durations := make([]cell, t.cellCount), make([]cell, t.cellCount)
+	var usual cell
+	for _, operation := range entries {
+		usual.add(cell{float64(operation.totals[baseline].Count), 1000 * float64(operation.totals[baseline].DurationMicros)})
+		for index, counts := range operation.cells {
+			errors[index].add(cell{float64(counts.Count), float64(counts.ErrorCount)})
+			durations[index].add(cell{float64(counts.Count), 1000 * float64(counts.DurationMicros)})
+		}
+	}
+	for _, operation := range outbound {
+		for index, counts := range operation.cells {
+			errors[index].sum = max(0, errors[index].sum-float64(counts.ErrorCount))
+			durations[index].sum = max(0, durations[index].sum-1000*float64(counts.DurationMicros))
+		}
+	}
+	level := max(usual.getMean(), minLatencyNanos)
+	latencyTest := shiftTest{variance: level * level, minZ: detailZ, minAbsolute: (minLatencyFactor - 1) * level}
+	changes := spanChanges{
+		Errors:  t.newAnomaly(spanErrors, t.findShift(errors, newErrorTest(errors[:t.baselineCount], aggregateZ))),
+		Latency: t.newAnomaly(spanLatency, t.findShift(durations, latencyTest)),
+	}
+	changes.Latency.IsExclusive = true
+	return changes
 }
 
 func (t *timeline) profileCall(operations []*operationSeries, requests, exposure []float64) call {
