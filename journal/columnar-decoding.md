@@ -53,6 +53,10 @@ eight memtables understate; that gain is not measured.
 JSON converts at 231–303 MB/s. Remote write 1.0 with five labels decoded at 828 ns per sample, half of it in labels, before
 short labels got a fast path.
 
+Whole cluster, one run of `go run ./bench ingest --signals metrics --duration 3m` on a busy machine, in CPU-s per million samples: protobuf
+2.78 (VictoriaMetrics 6.43), JSON 3.84, gRPC 3.84, and remote write 4.21 (4.52). Remote write is the weakest, since every sample repeats its
+labels, and each is sorted, checked and hashed again.
+
 ## Bugs that tests found
 
 The zstd decoder's `WithDecodeAllCapLimit` reports a buffer that is too small as a corrupt block when the frame declares no size, as a

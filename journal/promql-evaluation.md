@@ -45,5 +45,7 @@ values 0.15 and 0.94. Listing one pair per class of origin and series came just 
 ## What remains
 
 **Only fleet-wide quantiles reach twice the peer's speed.** There is no inverted index, so a selector without `job` checks every series of
-every block in range (20 ms of CPU for 216,000), and with empty caches it first decodes their origin, series and time columns. The next step
-is a list of metric names and runs in the part's index. `service_name` cannot prune as `job` does, because a point attribute overrides it.
+every block in range (20 ms of CPU for 216,000), and with empty caches it first expands their origin and series columns to one code per
+row. Allocating and clearing those arrays was about 40% of a first query's CPU. Skipping the time column of blocks without a match took that
+query from 630 / 630 / 640 to 530 / 490 / 510 ms of CPU. The next step is a list of metric names and runs in the part's index.
+`service_name` cannot prune as `job` does, because a point attribute overrides it.
