@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -84,18 +85,34 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-// TestFailoverTime kills each node in turn and checks the recovery times of docs/guarantees.md.
+// TestFailoverTime ends each node in turn and checks the recovery times of docs/guarantees.md.
 func TestFailoverTime(t *testing.T) {
 	if !*failover {
 		t.Skip("it measures time, so it runs only with -failover")
 	}
+	const outage = maxStaleness + 2*time.Second
+	for _, injected := range []fault{
+		{"killed_process", func(c *cluster, nodes []*node) { c.restart(func() { time.Sleep(outage) }, nodes[0]) }},
+		// A dead machine closes no connection. The clients avoid it, so that their own timeout is not measured.
+		{"silent_machine", func(c *cluster, nodes []*node) {
+			c.require(c.workload.SetURLs(slices.DeleteFunc(c.listURLs(), func(url string) bool { return url == nodes[0].URL })))
+			time.Sleep(2 * time.Second)
+			nodes[0].SendSignal(syscall.SIGSTOP)
+			time.Sleep(outage)
+			c.restart(func() {}, nodes[0])
+			c.require(c.workload.SetURLs(c.listURLs()))
+		}},
+	} {
+		t.Run(injected.name, func(t *testing.T) { checkFailoverTime(t, injected) })
+	}
+}
+
+func checkFailoverTime(t *testing.T, injected fault) {
 	c := startCluster(t, workload.Options{SourceCount: 30})
 	c.startFleet(cmp.Or(*fleetScale, 0.01))
 	time.Sleep(20 * time.Second)
 	for _, member := range c.nodes {
-		c.runFault(fault{"kill", func(c *cluster, nodes []*node) {
-			c.restart(func() { time.Sleep(maxStaleness + 2*time.Second) }, nodes[0])
-		}}, []*node{member})
+		c.runFault(injected, []*node{member})
 		time.Sleep(maxStaleness + 5*time.Second) // Leaderships return to the node.
 	}
 	report := c.checkHistory()
