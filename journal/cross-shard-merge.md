@@ -36,6 +36,23 @@ an admin compaction needs: 4.5 million log lines had taken 19 s on one core.
 One of 16 tasks over 128 inputs (the same eight, repeated) took 13.5 s and had a peak heap of 946 MB above the inputs, garbage
 included. That sets the limit of 128 inputs per job and one merge per 4 cores.
 
+## Inputs that span several windows
+
+A merge reads a block once for each time window in which it has rows. The 100-node run showed it: 2.2 GB read from the hot tier,
+queries included, for 0.2 GB of backfill merged into one-minute windows. A task now keeps the remote ranges of such inputs in memory.
+
+Twelve nodes, `tiers: {hot: 4m, warm: 8m}`, 150 s of backfill from 20 services, then an admin compaction that writes 78 MB. Bytes
+fetched, local reads included, per byte written, in alternating runs:
+
+| Before | After |
+|---|---|
+| 4.08, 3.07, 4.07 | 1.31, 1.27, 1.19 |
+
+The repeated decoding remains. With the default ages, windows are an hour long and few inputs span two.
+
+Ties between idle nodes were first broken at random. They now go to the node that has merged the least, so consecutive jobs of 16 tasks
+rotate over 24 nodes. The effect on latency is not measured.
+
 ## Later levels
 
 Outputs of 32 MiB or more are final. At the full load that is most bytes, so a row is encoded twice: by the flush and by this merge.

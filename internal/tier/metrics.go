@@ -46,7 +46,7 @@ func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
 		backups:        newCounters("backups_total", "Times that the catalog backup was brought up to date.").WithLabelValues(),
 		scrubbedBytes:  newCounters("scrubbed_bytes_total", "Bytes verified by the scrubber.").WithLabelValues(),
 	}
-	readBytes := newCounters("read_bytes_total", "Bytes of parts read by this node, including cached cold ranges.", "tier")
+	readBytes := newCounters("read_bytes_total", "Bytes of parts that this node has fetched from disks and objects.", "tier")
 	for tier := range result.readBytes {
 		result.readBytes[tier] = readBytes.WithLabelValues(model.Tier(tier).String())
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
@@ -21,9 +22,9 @@ const (
 	// A read from another node is repeated on the next copy after hedgeDelay plus its transfer time at hedgeBytesPerSecond.
 	hedgeDelay          = 200 * time.Millisecond
 	hedgeBytesPerSecond = 16 << 20
-	// An object up to wholeObjectBytes is fetched with one request, because its transfer is shorter than a round trip.
-	wholeObjectBytes = 1 << 20
-	syncTimeout      = 2 * time.Second
+	// A cached part of up to wholePartBytes is fetched with one request, because its transfer is shorter than a round trip.
+	wholePartBytes = 1 << 20
+	syncTimeout    = 2 * time.Second
 )
 
 // ReadStatistics counts the bytes that a request reads. Cached cold ranges count as cold.
@@ -44,24 +45,27 @@ func GetReadStatistics(ctx context.Context) *ReadStatistics {
 	return statistics
 }
 
-// coldRange is the key of a cached byte range.
-type coldRange struct {
+// byteRange is the key of a rangeCache.
+type byteRange struct {
 	part           model.PartID
 	offset, length int64
 }
+
+type rangeCache = cache.Cache[byteRange, []byte]
 
 // partSource reads a part from its current locations. It implements part.RepairingSource.
 type partSource struct {
 	store *Store
 	entry *catalog.Part // Its locations apply only while the local catalog does not have the part.
-	// cachesColdRanges is false for a read that will not be repeated.
-	cachesColdRanges bool
+	// ranges, if set, caches what is read from the object store and, with cachesRemoteFiles, from other nodes.
+	ranges            *rangeCache
+	cachesRemoteFiles bool
 }
 
 // OpenPart returns a reader that follows the part's copies as they move. It reads the local copy, another node's or
 // the object, fails over between them, and has corrupt copies repaired. Part indexes are cached.
 func (s *Store) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
-	return s.openSource(ctx, &partSource{store: s, entry: entry, cachesColdRanges: true})
+	return s.openSource(ctx, &partSource{store: s, entry: entry, ranges: s.coldRanges})
 }
 
 func (s *Store) openSource(ctx context.Context, source *partSource) (*part.Reader, error) {
@@ -70,7 +74,8 @@ func (s *Store) openSource(ctx context.Context, source *partSource) (*part.Reade
 		if err != nil {
 			return nil, 0, fmt.Errorf("open part=%d: %w", source.entry.ID, err)
 		}
-		return reader, reader.GetMemoryBytes(), nil
+		// Without its source, the cached reader does not retain the source's rangeCache.
+		return reader.WithSource(nil), reader.GetMemoryBytes(), nil
 	})
 	if err != nil {
 		return nil, err
@@ -91,16 +96,38 @@ func (s *Store) ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, erro
 	return nil, model.Errorf(model.CodeCorrupt, "no copy of part=%d has checksum=%016x", entry.ID, entry.Checksum)
 }
 
-func (p *partSource) getLocations() []catalog.Location {
-	return cmp.Or(p.store.catalog.State().GetPart(p.entry.ID), p.entry).Locations
+func (p *partSource) getCurrentEntry() *catalog.Part {
+	return cmp.Or(p.store.catalog.State().GetPart(p.entry.ID), p.entry)
 }
 
-// ReadRange implements part.Source. When every copy fails, it repeats the read if the part has moved meanwhile.
-func (p *partSource) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
+// ReadRange implements part.Source.
+func (p *partSource) ReadRange(ctx context.Context, offset, length int64) (data []byte, err error) {
 	if offset < 0 || length < 0 || offset+length > p.entry.SizeBytes {
 		return nil, model.Errorf(model.CodeCorrupt, "offset=%d and length=%d exceed size_bytes=%d of part=%d", offset, length, p.entry.SizeBytes, p.entry.ID)
 	}
-	for locations := p.getLocations(); ; {
+	current := p.getCurrentEntry()
+	_, isLocal := findLocation(current.Locations, p.store.nodeID)
+	if p.ranges != nil && !isLocal && (p.cachesRemoteFiles || current.GetTier() == model.Cold) {
+		key := p.getCachedRange(offset, length)
+		data, err = p.ranges.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+			data, err := p.fetchRange(ctx, current.Locations, key.offset, key.length)
+			return data, key.length, err
+		})
+		if err == nil {
+			data = data[offset-key.offset:][:length:length]
+		}
+	} else {
+		data, err = p.fetchRange(ctx, current.Locations, offset, length)
+	}
+	if statistics := GetReadStatistics(ctx); statistics != nil {
+		statistics.Bytes[current.GetTier()].Add(int64(len(data)))
+	}
+	return data, err
+}
+
+// fetchRange repeats a read that fails on every copy if the part has moved meanwhile.
+func (p *partSource) fetchRange(ctx context.Context, locations []catalog.Location, offset, length int64) ([]byte, error) {
+	for {
 		data, err := p.readAnyCopy(ctx, locations, offset, length)
 		if err == nil {
 			return data, nil
@@ -112,7 +139,7 @@ func (p *partSource) ReadRange(ctx context.Context, offset, length int64) ([]byt
 		_ = p.store.catalog.Sync(syncContext) // On failure, the local state is the best one available.
 		cancel()
 		previous := locations
-		if locations = p.getLocations(); slices.Equal(previous, locations) {
+		if locations = p.getCurrentEntry().Locations; slices.Equal(previous, locations) {
 			return nil, model.Errorf(model.CodeUnavailable, "no copy of part=%d is readable: %v", p.entry.ID, err)
 		}
 	}
@@ -120,7 +147,7 @@ func (p *partSource) ReadRange(ctx context.Context, offset, length int64) ([]byt
 
 func (p *partSource) readAnyCopy(ctx context.Context, locations []catalog.Location, offset, length int64) ([]byte, error) {
 	if local, found := findLocation(locations, p.store.nodeID); found {
-		if data, err := p.readLocation(ctx, local, offset, length); err == nil {
+		if data, err := p.store.fetchCopy(ctx, local, offset, length); err == nil {
 			return data, nil
 		}
 	}
@@ -128,13 +155,13 @@ func (p *partSource) readAnyCopy(ctx context.Context, locations []catalog.Locati
 	case 0:
 		return nil, model.Errorf(model.CodeUnavailable, "the part has no copies")
 	case 1:
-		return p.readLocation(ctx, locations[0], offset, length)
+		return p.store.fetchCopy(ctx, locations[0], offset, length)
 	}
 	ordered := slices.Clone(locations)
 	slices.SortStableFunc(ordered, func(left, right catalog.Location) int { return p.getReadCost(left) - p.getReadCost(right) })
 	delay := hedgeDelay + time.Duration(length)*(time.Second/hedgeBytesPerSecond)
 	return objstore.Hedge(ctx, len(ordered), delay, func(ctx context.Context, index int) ([]byte, error) {
-		return p.readLocation(ctx, ordered[index], offset, length)
+		return p.store.fetchCopy(ctx, ordered[index], offset, length)
 	})
 }
 
@@ -152,43 +179,29 @@ func (p *partSource) getReadCost(location catalog.Location) int {
 	}
 }
 
-func (p *partSource) readLocation(ctx context.Context, location catalog.Location, offset, length int64) (data []byte, err error) {
-	if location.Tier == model.Cold && p.cachesColdRanges {
-		key := p.getColdRange(offset, length)
-		data, err = p.store.coldRanges.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
-			data, err := p.store.readCopy(ctx, location, key.offset, key.length)
-			return data, key.length, err
-		})
-		if err == nil {
-			data = data[offset-key.offset:][:length:length]
-		}
-	} else {
-		data, err = p.store.readCopy(ctx, location, offset, length)
-	}
-	if err != nil {
-		return nil, err
-	}
-	p.store.metrics.readBytes[location.Tier].Add(float64(length))
-	if statistics := GetReadStatistics(ctx); statistics != nil {
-		statistics.Bytes[location.Tier].Add(length)
-	}
-	return data, nil
+// fetchCopy is readCopy with accounting.
+func (s *Store) fetchCopy(ctx context.Context, location catalog.Location, offset, length int64) ([]byte, error) {
+	data, err := s.readCopy(ctx, location, offset, length)
+	s.metrics.readBytes[location.Tier].Add(float64(len(data)))
+	return data, err
 }
 
-func (p *partSource) getColdRange(offset, length int64) coldRange {
-	if p.entry.SizeBytes <= wholeObjectBytes {
+func (p *partSource) getCachedRange(offset, length int64) byteRange {
+	if p.entry.SizeBytes <= wholePartBytes {
 		offset, length = 0, p.entry.SizeBytes
 	}
-	return coldRange{part: p.entry.ID, offset: offset, length: length}
+	return byteRange{part: p.entry.ID, offset: offset, length: length}
 }
 
 // ReportCorruption implements part.RepairingSource. Each holder verifies its copy, and refuses reads of a damaged one
 // until it is restored, so the repeated read reaches an intact copy.
 func (p *partSource) ReportCorruption(ctx context.Context, offset, length int64) (retry bool) {
 	p.store.logger.Warn("a read failed its checksum", "part", p.entry.ID, "offset", offset, "length", length)
-	p.store.coldRanges.Remove(p.getColdRange(offset, length))
+	if p.ranges != nil {
+		p.ranges.Remove(p.getCachedRange(offset, length))
+	}
 	var group sync.WaitGroup
-	for _, location := range p.getLocations() {
+	for _, location := range p.getCurrentEntry().Locations {
 		if location.Tier != model.Cold {
 			group.Go(func() { _ = p.store.verifyCopy(ctx, p.entry, location) })
 		}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
@@ -96,7 +97,7 @@ func (p *planner) splitRewrite(ctx context.Context, inputs []*catalog.Part, poli
 	if taskCount == 1 {
 		return tasks, nil
 	}
-	readers, err := p.openInputs(ctx, inputs)
+	readers, err := p.openInputs(ctx, inputs, policy)
 	if err != nil {
 		return nil, err
 	}
@@ -192,13 +193,18 @@ func (p *planner) releaseWorker(worker model.NodeID, sizeBytes int64) {
 	p.workerLoads[worker] = load
 }
 
-func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part) ([]*part.Reader, error) {
+// openInputs caches the remote reads of an input that spans several windows, because a merge reads it once per window.
+func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part, policy agePolicy) ([]*part.Reader, error) {
+	ranges := cache.New[byteRange, []byte](m.getTaskBytes() * 5 / 4)
 	readers := make([]*part.Reader, len(inputs))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(openConcurrency)
 	for index, entry := range inputs {
 		group.Go(func() (err error) {
-			source := &partSource{store: m.store, entry: entry, cachesColdRanges: entry.SizeBytes <= wholeObjectBytes}
+			source := &partSource{store: m.store, entry: entry}
+			if entry.Times.End > policy.getWindow(entry.Times.Start).End || (entry.GetTier() == model.Cold && entry.SizeBytes <= wholePartBytes) {
+				source.ranges, source.cachesRemoteFiles = ranges, true
+			}
 			readers[index], err = m.store.openSource(ctx, source)
 			return err
 		})
@@ -208,7 +214,7 @@ func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part) ([]*part
 
 // runMergeTask stores outputs while it merges the next ones, and frees its merge slot before it waits for the last.
 func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []catalog.Part, err error) {
-	readers, err := m.openInputs(ctx, task.Inputs)
+	readers, err := m.openInputs(ctx, task.Inputs, task.Policy)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ type Store struct {
 	metrics   *metrics
 
 	readers    *cache.Cache[model.PartID, *part.Reader]
-	coldRanges *cache.Cache[coldRange, []byte]
+	coldRanges *rangeCache
 
 	verifications singleflight.Group
 	suspectCopies sync.Map // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
@@ -61,7 +61,7 @@ func OpenStore(options Options) (*Store, error) {
 		disk:       directory,
 		logger:     cmp.Or(options.Logger, slog.Default()),
 		readers:    cache.New[model.PartID, *part.Reader](cacheBytes / 2),
-		coldRanges: cache.New[coldRange, []byte](cacheBytes / 2),
+		coldRanges: cache.New[byteRange, []byte](cacheBytes / 2),
 	}
 	store.metrics = newMetrics(options.Registerer, store)
 	store.registerHandlers()
