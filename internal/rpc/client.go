@@ -28,16 +28,44 @@ type clientConnection struct {
 	peer            model.Peer
 	failureTime     atomic.Pointer[time.Time]
 	isAwaitingBytes atomic.Bool // A message was sent after the last received bytes.
-	silentTickCount int         // Owned by runKeepalives.
+	hasTimedOut     atomic.Bool
+	// handshakeDeadline is set if the previous connection timed out. From then until the handshake, calls fail at once.
+	handshakeDeadline time.Time
+	handshakeDone     chan struct{}
+	silentTickCount   int // Owned by checkTimeouts.
 
 	callMutex  sync.Mutex
 	lastCallID uint64
 	calls      map[uint64]chan callResult
 }
 
-func newClientConnection(transport *Transport, peer model.Peer) *clientConnection {
-	return &clientConnection{
-		connection: newConnection(transport.ctx), transport: transport, peer: peer, calls: map[uint64]chan callResult{},
+// newClientConnection returns the successor of previous, which can be nil.
+func newClientConnection(transport *Transport, peer model.Peer, previous *clientConnection) *clientConnection {
+	c := &clientConnection{
+		connection: newConnection(transport.ctx), transport: transport, peer: peer,
+		calls: map[uint64]chan callResult{}, handshakeDone: make(chan struct{}),
+	}
+	if previous != nil && previous.hasTimedOut.Load() {
+		c.handshakeDeadline = time.Now().Add(transport.getKeepaliveInterval())
+		c.isAwaitingBytes.Store(true)
+	}
+	return c
+}
+
+// waitForSilentPeer keeps each call to a dead machine from waiting for another PeerTimeout.
+func (c *clientConnection) waitForSilentPeer() error {
+	select {
+	case <-c.handshakeDone:
+		return nil
+	default:
+	}
+	select {
+	case <-c.handshakeDone:
+		return nil
+	case <-c.ctx.Done():
+		return context.Cause(c.ctx)
+	case <-time.After(time.Until(c.handshakeDeadline)):
+		return model.Errorf(model.CodeUnavailable, "node=%s address=%s has not responded since its last timeout", c.peer.ID, c.peer.Address)
 	}
 }
 
@@ -81,6 +109,7 @@ func (c *clientConnection) run() {
 		return
 	}
 	c.hasReceivedBytes.Store(true)
+	close(c.handshakeDone)
 	c.transport.goroutines.Go(func() { c.close(c.flushQueue(stream)) })
 	c.close(c.readResponses(stream))
 }
@@ -115,6 +144,11 @@ func (c *clientConnection) completeCall(callID uint64, result callResult) {
 }
 
 func (c *clientConnection) call(ctx context.Context, method string, request []byte) ([]byte, error) {
+	if !c.handshakeDeadline.IsZero() {
+		if err := c.waitForSilentPeer(); err != nil {
+			return nil, err
+		}
+	}
 	header := frameHeader{kind: frameRequest, method: method}
 	if deadline, exists := ctx.Deadline(); exists {
 		header.timeout = max(time.Until(deadline), 1)
@@ -159,6 +193,7 @@ func (c *clientConnection) checkTimeout() {
 		return
 	}
 	if c.silentTickCount++; c.silentTickCount >= keepaliveTicksPerTimeout {
+		c.hasTimedOut.Store(true)
 		c.close(fmt.Errorf("no response within peer_timeout=%s", c.transport.options.PeerTimeout))
 	}
 }

@@ -3,7 +3,7 @@
 // Invariants:
 //   - A request reaches only a node with the expected NodeID and cluster ID.
 //   - The requests and messages of one connection arrive in order and at most once.
-//   - A call to a dead, paused or partitioned peer fails after Options.PeerTimeout.
+//   - A call to a dead, paused or partitioned peer fails after Options.PeerTimeout, and later calls fail sooner.
 //
 // docs/formats/rpc.md describes the wire format.
 package rpc
@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -110,7 +111,8 @@ func NewTransport(options Options) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.clusterID.Store(options.ClusterID)
 	t.goroutines.Go(t.acceptConnections)
-	t.goroutines.Go(t.runKeepalives)
+	t.goroutines.Go(func() { t.runEachInterval(t.sendKeepalives) })
+	t.goroutines.Go(func() { t.runEachInterval(t.checkTimeouts) })
 	return t
 }
 
@@ -217,7 +219,7 @@ func (t *Transport) getClient(key connectionKey, minFailureAge time.Duration) (*
 		return nil, model.Errorf(model.CodeUnavailable, "transport of node=%s is closed", t.Self().ID)
 	}
 	if client = t.clients[key]; client == nil || client.hasFailedFor(minFailureAge) {
-		client = newClientConnection(t, key.peer)
+		client = newClientConnection(t, key.peer, client)
 		t.clients[key] = client
 		t.goroutines.Go(client.run)
 	}
@@ -239,25 +241,43 @@ func (t *Transport) acceptConnections() {
 	}
 }
 
-func (t *Transport) runKeepalives() {
-	ticker := time.NewTicker(t.options.PeerTimeout / keepaliveTicksPerTimeout)
+func (t *Transport) getKeepaliveInterval() time.Duration {
+	return t.options.PeerTimeout / keepaliveTicksPerTimeout
+}
+
+func (t *Transport) runEachInterval(task func()) {
+	ticker := time.NewTicker(t.getKeepaliveInterval())
 	defer ticker.Stop()
 	for {
 		select {
 		case <-t.ctx.Done():
 			return
 		case <-ticker.C:
+			task()
 		}
-		t.mutex.Lock()
-		maps.DeleteFunc(t.clients, func(_ connectionKey, client *clientConnection) bool {
-			return client.hasFailedFor(redialInterval)
-		})
-		clients, servers := slices.Collect(maps.Values(t.clients)), slices.Collect(maps.Keys(t.servers))
-		t.mutex.Unlock()
-		for _, server := range servers {
-			server.sendKeepalive()
-		}
-		for _, client := range clients {
+	}
+}
+
+func (t *Transport) sendKeepalives() {
+	t.mutex.RLock()
+	servers := slices.Collect(maps.Keys(t.servers))
+	t.mutex.RUnlock()
+	for _, server := range servers {
+		server.sendKeepalive()
+	}
+}
+
+func (t *Transport) checkTimeouts() {
+	// A timer wakes this goroutine ahead of the run queue. Under overload, the readers in that queue must go first.
+	runtime.Gosched()
+	t.mutex.Lock()
+	maps.DeleteFunc(t.clients, func(_ connectionKey, client *clientConnection) bool {
+		return client.hasFailedFor(t.options.PeerTimeout)
+	})
+	clients := slices.Collect(maps.Values(t.clients))
+	t.mutex.Unlock()
+	for _, client := range clients {
+		if client.ctx.Err() == nil {
 			client.checkTimeout()
 		}
 	}

@@ -137,7 +137,7 @@ func (c *cluster) startFleet(scale float64) {
 func (c *cluster) getHistoryPath() string { return filepath.Join(c.directory, "history.jsonl") }
 
 // checkHistory ends the workload and fails the test on any violation.
-func (c *cluster) checkHistory() history.Report {
+func (c *cluster) checkHistory() ([]history.Event, history.Report) {
 	c.stopLoad()
 	c.require(c.recorder.Close())
 	events, err := history.ReadFile(c.getHistoryPath())
@@ -146,7 +146,7 @@ func (c *cluster) checkHistory() history.Report {
 	if c.t.Log(report); len(report.Violations) > 0 {
 		c.t.Fail()
 	}
-	return report
+	return events, report
 }
 
 func (c *cluster) require(err error) {

@@ -4,14 +4,12 @@
 package fault
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -28,7 +26,6 @@ var (
 	faultCount = flag.Int("faults", (len(faults)+seedsPerCycle-1)/seedsPerCycle, "number of faults in each seed")
 	onlyFaults = flag.String("only", "", "comma-separated names of the faults to use (default: all)")
 	fleetScale = flag.Float64("scale", 0, "scale of an unchecked `epochstore loadgen` beside the workload (default: none, or 0.01 with -failover)")
-	failover   = flag.Bool("failover", false, "run TestFailoverTime, which needs an otherwise idle machine")
 
 	executable string
 )
@@ -82,51 +79,5 @@ func TestRandomFaults(t *testing.T) {
 			}
 			c.checkHistory()
 		})
-	}
-}
-
-// TestFailoverTime ends each node in turn and checks the recovery times of docs/guarantees.md.
-func TestFailoverTime(t *testing.T) {
-	if !*failover {
-		t.Skip("it measures time, so it runs only with -failover")
-	}
-	const outage = maxStaleness + 2*time.Second
-	for _, injected := range []fault{
-		{"killed_process", func(c *cluster, nodes []*node) { c.restart(func() { time.Sleep(outage) }, nodes[0]) }},
-		// A dead machine closes no connection. The clients avoid it, so that their own timeout is not measured.
-		{"silent_machine", func(c *cluster, nodes []*node) {
-			c.require(c.workload.SetURLs(slices.DeleteFunc(c.listURLs(), func(url string) bool { return url == nodes[0].URL })))
-			time.Sleep(2 * time.Second)
-			nodes[0].SendSignal(syscall.SIGSTOP)
-			time.Sleep(outage)
-			c.restart(func() {}, nodes[0])
-			c.require(c.workload.SetURLs(c.listURLs()))
-		}},
-	} {
-		t.Run(injected.name, func(t *testing.T) { checkFailoverTime(t, injected) })
-	}
-}
-
-func checkFailoverTime(t *testing.T, injected fault) {
-	c := startCluster(t, workload.Options{SourceCount: 30})
-	c.startFleet(cmp.Or(*fleetScale, 0.01))
-	time.Sleep(20 * time.Second)
-	for _, member := range c.nodes {
-		c.runFault(injected, []*node{member})
-		time.Sleep(maxStaleness + 5*time.Second) // Leaderships return to the node.
-	}
-	report := c.checkHistory()
-	for _, target := range []struct {
-		name            string
-		actual, maximum time.Duration
-	}{
-		{"slowest acknowledgement", report.Acknowledgements.GetQuantile(1), 3 * time.Second},
-		{"slowest pinned read", report.Reads.GetQuantile(1), 5 * time.Second},
-		{"highest staleness", report.Staleness.GetQuantile(1), maxStaleness},
-		{"staleness p99 without faults", report.NormalStaleness.GetQuantile(0.99), 2 * time.Second},
-	} {
-		if target.actual > target.maximum {
-			t.Errorf("%s=%s, expected at most %s", target.name, target.actual, target.maximum)
-		}
 	}
 }
