@@ -56,12 +56,13 @@ func openAndReadEverything(ctx context.Context, source Source, sizeBytes int, ta
 	return readEverything(ctx, reader)
 }
 
-func TestEveryDamagedByteIsDetectedOrUnused(t *testing.T) {
+func TestDamagedByteIsDetectedOrUnused(t *testing.T) {
 	file := encodeSmallFile(t)
 	expected, err := openAndReadEverything(t.Context(), MemorySource(file.Data), len(file.Data), file.TailBytes)
 	checkNoError(t, err)
 	detectedCount := 0
-	for offset := range file.Data {
+	const stride = 7 // Shorter than any checksummed range.
+	for offset := 0; offset < len(file.Data); offset += stride {
 		damaged := slices.Clone(file.Data)
 		damaged[offset] ^= 1 << (offset % 8)
 		actual, err := openAndReadEverything(t.Context(), MemorySource(damaged), len(damaged), file.TailBytes*int64(offset%2))

@@ -9,7 +9,7 @@ import (
 )
 
 // A block is the unit of decoding, so its size bounds both the memory of a merge per input and the cost of reading
-// one small service. journal/part-block-size.md has the measurements behind these limits.
+// one small service. journal/part-layout.md has the measurements behind these limits.
 const (
 	maxBlockRows  = 1 << 16
 	maxBlockBytes = 8 << 20 // Decoded. One row can exceed it.

@@ -37,6 +37,8 @@ type writer struct {
 	filters    [filterCount][][]byte // By block.
 	seriesEnds []uint32              // Of the current block.
 
+	hasOversizedBlock bool // The buffers of the encoder have grown too large to keep.
+
 	pendingSummaries []*summary.Summary // Of the last entry of summaries.
 	encodedSummaries []byte             // Until finish, the extents of summaries refer to this.
 }
@@ -128,7 +130,7 @@ func (w *writer) addBlock(info BlockInfo, filters [filterCount][]byte, rawBytes 
 	for filter, lines := range filters {
 		w.filters[filter], info.filterLineCounts[filter] = append(w.filters[filter], lines), len(lines)/filterLineBytes
 	}
-	w.blocks = append(w.blocks, info)
+	w.blocks, w.hasOversizedBlock = append(w.blocks, info), w.hasOversizedBlock || rawBytes > 2*maxBlockBytes
 	w.extendSegments(&info, rawBytes)
 }
 
@@ -273,7 +275,7 @@ func (w *writer) finish(sections map[string][]byte) File {
 	var tailBytes int
 	w.data, tailBytes = appendTail(w.data, footer, w.encode())
 	file := File{Data: w.data, Segments: w.segments, TailBytes: int64(tailBytes), Checksum: xxh3.Hash(w.data)}
-	if cap(w.data) <= maxRetainedFileBytes {
+	if cap(w.data) <= maxRetainedFileBytes && !w.hasOversizedBlock {
 		file.Data = slices.Clone(w.data)
 		select {
 		case freeWriterBuffers <- w.writerBuffers:

@@ -2,6 +2,7 @@ package logbody
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -48,16 +49,17 @@ func Parse(reader *wire.Reader, bodyCount int) (*Bodies, error) {
 			readers[index] = wire.NewReader(data)
 		}
 	}
-	literals, indexes, control := &readers[streamLiterals], &readers[streamTemplates], &readers[streamControl]
+	literals, indexes, control := &readers[streamLiterals], readers[streamTemplates].Remaining(), &readers[streamControl]
 	b.templates = make([]storedTemplate, min(control.ReadUvarint(), uint64(bodyCount)))
 	b.textBytes = int(min(control.ReadUvarint(), math.MaxUint32))
 	for body := range bodyCount {
-		index := indexes.ReadUvarint()
-		if index >= uint64(len(b.templates)) {
+		index, size := binary.Uvarint(indexes)
+		if size <= 0 || index >= uint64(len(b.templates)) {
 			return nil, model.Errorf(model.CodeCorrupt, "template=%d exceeds template_count=%d", index, len(b.templates))
 		}
-		b.templateIndexes[body], b.ordinals[body] = uint32(index), b.templates[index].bodyCount
-		b.templates[index].bodyCount++
+		current := &b.templates[index]
+		b.templateIndexes[body], b.ordinals[body], indexes = uint32(index), current.bodyCount, indexes[size:]
+		current.bodyCount++
 	}
 	parser := slotParser{control: control, streams: &b.streams}
 	for index := range b.templates {
@@ -77,7 +79,7 @@ func Parse(reader *wire.Reader, bodyCount int) (*Bodies, error) {
 			}
 		}
 	}
-	return b, cmp.Or(reader.Err(), literals.Err(), indexes.Err(), control.Err())
+	return b, cmp.Or(reader.Err(), literals.Err(), control.Err())
 }
 
 // GetMeanBytes returns the mean length of the bodies, rounded up.

@@ -44,6 +44,7 @@ type Encoder struct {
 	miner     miner
 	merger    merger
 	textBytes int
+	slotWords []block.Dictionary
 	streams   [streamCount][]byte
 	prefix    []byte
 	integers  []int64
@@ -59,13 +60,31 @@ func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hi
 	defer e.miner.finish()
 	for index, code := range column.Codes {
 		end := int(column.Dictionary.Ends[code])
-		e.appendNumber(streamTemplates, int(e.miner.addBody(span{end - len(column.Dictionary.Get(code)), end}, hints[index])))
+		e.appendNumber(streamTemplates, int(e.miner.addBody(newSpan(end-len(column.Dictionary.Get(code)), end), hints[index])))
 	}
 	for index := range e.miner.templates {
 		mined := &e.miner.templates[index]
-		e.appendTemplate(mined, mined.bodyCount, func(slotIndex int) *block.Dictionary { return &mined.slots[slotIndex].values })
+		e.collectWords(mined)
+		e.appendTemplate(mined, mined.bodyCount, func(slotIndex int) *block.Dictionary { return &e.slotWords[slotIndex] })
 	}
 	return e.appendStreams(buffer)
+}
+
+// collectWords sets e.slotWords to the words of t. It reads each body once, and writes buffers that every template
+// reuses: both a pass per slot and a buffer per template and slot would miss the CPU cache.
+func (e *Encoder) collectWords(t *template) {
+	e.slotWords = slices.Grow(e.slotWords[:0], len(t.slots))[:len(t.slots)]
+	for index := range e.slotWords {
+		values := &e.slotWords[index]
+		values.Data, values.Ends = values.Data[:0], pack.Resize(values.Ends, t.bodyCount)
+	}
+	for bodyIndex := range t.bodyCount {
+		for index, word := range t.words[bodyIndex*len(t.slots):][:len(t.slots)] {
+			values := &e.slotWords[index]
+			values.Data = appendShort(values.Data, e.miner.getText(word))
+			values.Ends[bodyIndex] = uint32(len(values.Data))
+		}
+	}
 }
 
 func (e *Encoder) reset() {
@@ -76,6 +95,10 @@ func (e *Encoder) reset() {
 }
 
 func (e *Encoder) appendStreams(buffer []byte) []byte {
+	const maxRetainedSlots = 256
+	if max(cap(e.slotWords), cap(e.merger.slots)) > maxRetainedSlots {
+		e.slotWords, e.merger.slots = nil, nil
+	}
 	var totals []byte
 	totals = binary.AppendUvarint(binary.AppendUvarint(totals, uint64(len(e.miner.templates))), uint64(e.textBytes))
 	e.streams[streamControl] = slices.Insert(e.streams[streamControl], 0, totals...)
@@ -97,8 +120,7 @@ func (e *Encoder) appendTemplate(t *template, bodyCount int, getValues func(slot
 	}
 	e.appendNumber(streamLiterals, len(t.slots))
 	literalStart := t.first.start
-	for index := range t.slots {
-		slot := &t.slots[index]
+	for index, slot := range t.slots {
 		appendLiteral(span{literalStart, slot.start})
 		values := getValues(index)
 		if literalStart, e.textBytes = slot.end, e.textBytes+len(values.Data); e.hasRepeats(values) {

@@ -21,8 +21,8 @@ type group struct {
 	// The group's bodies are [firstMember, firstMember+memberCount) of merger.ordinals and merger.positions.
 	firstMember, memberCount int
 
-	templateIndex int32  // Of the miner.
-	example       uint32 // The index of the first of the group's two examples among the bodies of that template.
+	templateIndex int32 // Of the miner.
+	example       int   // The index of the first of the group's two examples among the bodies of that template.
 }
 
 // merger encodes bodies from their templates and variables, without rebuilding their text. It mines only two examples
@@ -72,7 +72,7 @@ func (m *merger) mineExamples(target *miner, hintCount int) {
 				m.examples = append(append(m.examples, literal...), word)
 			}
 			m.examples = m.examples[:len(m.examples)-1]
-			spans = append(spans, span{start, len(m.examples)})
+			spans = append(spans, newSpan(start, len(m.examples)))
 		}
 	}
 	target.start(m.examples, hintCount)
@@ -80,7 +80,7 @@ func (m *merger) mineExamples(target *miner, hintCount int) {
 		current := &m.groups[index]
 		current.templateIndex = target.addBody(spans[2*index], current.hint)
 		mined := &target.templates[current.templateIndex]
-		current.example = uint32(mined.bodyCount - 1)
+		current.example = mined.bodyCount - 1
 		if !target.matchBody(mined, spans[2*index+1]) {
 			target.widenTemplate(mined, spans[2*index+1]) // The examples have one skeleton, so this succeeds.
 		}
@@ -98,8 +98,8 @@ func (m *merger) decodeGroups(mined *template, groups []*group, bodyCount int) e
 		positions, ordinals := m.positions[current.firstMember:][:current.memberCount], m.ordinals[current.firstMember:][:current.memberCount]
 		storedSlots := current.stored.slots
 		for index := range m.slots {
-			merged, examples := &m.slots[index], &mined.slots[index].values
-			if word := examples.Get(current.example); bytes.Equal(word, examples.Get(current.example+1)) { // The source has it in a literal.
+			merged, first, second := &m.slots[index], mined.getWord(current.example, index), mined.getWord(current.example+1, index)
+			if word := m.examples[first.start:first.end]; bytes.Equal(word, m.examples[second.start:second.end]) { // The source has it in a literal.
 				merged.text = append(merged.text, word...)
 				for _, position := range positions {
 					merged.bounds[position] = [2]uint32{uint32(len(merged.text) - len(word)), uint32(len(merged.text))}

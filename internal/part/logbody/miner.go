@@ -5,28 +5,27 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/epochstore/epochstore/internal/block"
 )
 
 // span is a range of the miner's text.
-type span struct{ start, end int }
+type span struct{ start, end uint32 }
+
+func newSpan(start, end int) span { return span{uint32(start), uint32(end)} }
 
 // template is a first body, and the words of it in which later bodies differed.
 type template struct {
 	first     span
-	slots     []minedSlot // Ascending.
+	slots     []span // The words of first, ascending.
+	words     []span // For each body, its word in each slot.
 	bodyCount int
 }
 
-// minedSlot has a copy of the slot's word in each body. Encoding from the bodies themselves would miss the CPU cache.
-type minedSlot struct {
-	span   // The word of the first body.
-	values block.Dictionary
+func (t *template) getWord(bodyIndex, slotIndex int) span {
+	return t.words[bodyIndex*len(t.slots)+slotIndex]
 }
 
-// maxRetainedBytes bounds the buffers that a miner keeps for the next block.
-const maxRetainedBytes = 16 << 20
+// maxRetainedSpans bounds the buffers that a miner keeps for the next block.
+const maxRetainedSpans = 2 << 20
 
 // candidateCount is the number of templates per hint that a body is compared with before it is tokenized.
 const candidateCount = 3
@@ -41,7 +40,6 @@ type miner struct {
 	skeleton   []byte
 	slots      []span // Scratch: the words of the first body that correspond to words.
 	words      []span // Scratch: the words of one body.
-	freeValues []block.Dictionary
 }
 
 func (m *miner) start(text []byte, hintCount int) {
@@ -49,19 +47,16 @@ func (m *miner) start(text []byte, hintCount int) {
 	m.candidates = append(m.candidates[:0], make([][candidateCount]int32, hintCount)...)
 }
 
-// finish discards the templates and keeps the buffers of their slots.
+// finish discards the templates and keeps their buffers.
 func (m *miner) finish() {
-	for index := range m.templates {
-		for _, slot := range m.templates[index].slots {
-			m.freeValues = append(m.freeValues, block.Dictionary{Data: slot.values.Data[:0], Ends: slot.values.Ends[:0]})
-		}
+	const spansPerTemplate = 8 // The size of a template itself.
+	spanCount := 0
+	for _, retained := range m.templates[:cap(m.templates)] {
+		spanCount += spansPerTemplate + cap(retained.slots) + cap(retained.words)
 	}
-	retainedBytes := 0
-	m.freeValues = slices.DeleteFunc(m.freeValues, func(values block.Dictionary) bool {
-		retainedBytes += cap(values.Data) + 4*cap(values.Ends)
-		return retainedBytes > maxRetainedBytes
-	})
-	m.text, m.templates = nil, nil
+	if m.text, m.templates = nil, m.templates[:0]; spanCount > maxRetainedSpans {
+		m.templates = nil
+	}
 }
 
 func (m *miner) getText(s span) []byte { return m.text[s.start:s.end] }
@@ -79,7 +74,8 @@ func (m *miner) addBody(body span, hint uint32) int32 {
 	if !isKnown || !m.widenTemplate(&m.templates[index], body) {
 		index = int32(len(m.templates))
 		m.bySkeleton[key] = index
-		m.templates = append(m.templates, template{first: body, bodyCount: 1})
+		m.templates = slices.Grow(m.templates, 1)[:index+1]
+		m.templates[index] = template{first: body, slots: m.templates[index].slots[:0], words: m.templates[index].words[:0], bodyCount: 1}
 	}
 	if !slices.Contains(candidates[:], index+1) {
 		copy(candidates[1:], candidates[:])
@@ -90,15 +86,13 @@ func (m *miner) addBody(body span, hint uint32) int32 {
 
 // matchBody adds body to t if they differ only in the slots of t.
 func (m *miner) matchBody(t *template, body span) bool {
-	text := m.text
-	words := slices.Grow(m.words[:0], len(t.slots))[:len(t.slots)]
-	m.words = words
-	position, literalStart := body.start, t.first.start
-	for index := range t.slots {
-		slot := &t.slots[index]
-		length := slot.start - literalStart
+	t.words = slices.Grow(t.words, len(t.slots))
+	text, words := m.text, t.words[len(t.words):][:len(t.slots)]
+	position, end, literalStart := int(body.start), int(body.end), int(t.first.start)
+	for index, slot := range t.slots {
+		length := int(slot.start) - literalStart
 		wordStart := position + length
-		if wordStart >= body.end {
+		if wordStart >= end {
 			return false
 		}
 		if length <= 8 && max(position, literalStart)+8 <= len(text) {
@@ -108,26 +102,16 @@ func (m *miner) matchBody(t *template, body span) bool {
 		} else if string(text[position:wordStart]) != string(text[literalStart:slot.start]) {
 			return false
 		}
-		if position = min(skipWord(text, wordStart), body.end); position == wordStart {
+		if position = min(skipWord(text, wordStart), end); position == wordStart {
 			return false
 		}
-		words[index], literalStart = span{wordStart, position}, slot.end
+		words[index], literalStart = newSpan(wordStart, position), int(slot.end)
 	}
-	if string(text[position:body.end]) != string(text[literalStart:t.first.end]) {
+	if string(text[position:end]) != string(text[literalStart:t.first.end]) {
 		return false
 	}
-	m.appendWords(t)
+	t.words, t.bodyCount = t.words[:len(t.words)+len(words)], t.bodyCount+1
 	return true
-}
-
-// appendWords adds the body whose slots hold m.words to t.
-func (m *miner) appendWords(t *template) {
-	for index, word := range m.words {
-		values := &t.slots[index].values
-		values.Data = appendShort(values.Data, m.text[word.start:word.end])
-		values.Ends = append(values.Ends, uint32(len(values.Data)))
-	}
-	t.bodyCount++
 }
 
 func (m *miner) hashSkeleton(body span, hint uint32) uint64 {
@@ -152,7 +136,7 @@ func (m *miner) widenTemplate(t *template, body span) bool {
 	first, text := m.text[:t.first.end], m.text[:body.end]
 	m.slots, m.words = m.slots[:0], m.words[:0]
 	oldSlots := t.slots
-	for firstPosition, position := t.first.start, body.start; ; {
+	for firstPosition, position := int(t.first.start), int(body.start); ; {
 		firstStart, start := findWord(first, firstPosition), findWord(text, position)
 		if string(first[firstPosition:firstStart]) != string(text[position:start]) || (firstStart == len(first)) != (start == len(text)) {
 			return false
@@ -161,37 +145,35 @@ func (m *miner) widenTemplate(t *template, body span) bool {
 			break
 		}
 		firstPosition, position = skipWord(first, firstStart), skipWord(text, start)
-		isSlot := len(oldSlots) > 0 && oldSlots[0].start == firstStart
+		isSlot := len(oldSlots) > 0 && int(oldSlots[0].start) == firstStart
 		if isSlot {
 			oldSlots = oldSlots[1:]
 		}
 		if isSlot || string(first[firstStart:firstPosition]) != string(text[start:position]) {
-			m.slots, m.words = append(m.slots, span{firstStart, firstPosition}), append(m.words, span{start, position})
+			m.slots, m.words = append(m.slots, newSpan(firstStart, firstPosition)), append(m.words, newSpan(start, position))
 		}
 	}
 	if len(m.slots) > len(t.slots) {
-		m.insertSlots(t)
+		t.insertSlots(m.slots)
 	}
-	m.appendWords(t)
+	t.words, t.bodyCount = append(t.words, m.words...), t.bodyCount+1
 	return true
 }
 
-// insertSlots extends the slots of t to m.slots. In a new slot, every earlier body has the word of the first.
-func (m *miner) insertSlots(t *template) {
-	oldSlots := t.slots
-	t.slots = make([]minedSlot, len(m.slots))
-	for index, word := range m.slots {
-		slot := &t.slots[index]
-		if len(oldSlots) > 0 && oldSlots[0].span == word {
-			*slot, oldSlots = oldSlots[0], oldSlots[1:]
-			continue
-		}
-		slot.span = word
-		if last := len(m.freeValues) - 1; last >= 0 {
-			slot.values, m.freeValues = m.freeValues[last], m.freeValues[:last]
-		}
-		for range t.bodyCount {
-			slot.values.Append(m.getText(word))
+// insertSlots replaces the slots with a superset. In a new slot, every earlier body has the word of the first.
+func (t *template) insertSlots(slots []span) {
+	source, destination := len(t.words), t.bodyCount*len(slots)
+	t.words = slices.Grow(t.words, destination-source)[:destination]
+	for range t.bodyCount {
+		oldIndex := len(t.slots) - 1
+		for _, word := range slices.Backward(slots) {
+			if oldIndex >= 0 && t.slots[oldIndex] == word {
+				oldIndex, source = oldIndex-1, source-1
+				word = t.words[source]
+			}
+			destination--
+			t.words[destination] = word
 		}
 	}
+	t.slots = append(t.slots[:0], slots...)
 }
