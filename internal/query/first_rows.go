@@ -63,8 +63,28 @@ type blockMatch struct {
 
 // narrowToFirstRows returns the times and units that hold the first requested.Limit selected rows, and those that tie
 // with the last in time. Rows at the time of requested.AfterKey are included without being counted.
-// It examines the units in time order, in batches of growing size, until the rest cannot contribute.
 func (c *coordinator) narrowToFirstRows(ctx context.Context, times model.TimeRange, units []unit, requested page) (model.TimeRange, []unit, error) {
+	var narrowed struct {
+		Times model.TimeRange
+		Units []unit
+	}
+	key := resultKey{
+		kind: taskFindFirstTimes, tenant: c.tenant, computation: requested.hashComputation(c.program), times: times,
+		units: hashUnits(units, []model.TimeRange{times})[0],
+	}
+	encoded, err := c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) (encoded []byte, sizeBytes int64, err error) {
+		narrowed.Times, narrowed.Units, err = c.findFirstRows(ctx, times, units, requested)
+		encoded, narrowed.Units = wire.Marshal(&narrowed), nil
+		return encoded, int64(cap(encoded)), err
+	})
+	if err == nil {
+		err = wire.Unmarshal(encoded, &narrowed)
+	}
+	return narrowed.Times, narrowed.Units, err
+}
+
+// findFirstRows examines the units in time order, in batches of growing size, until the rest cannot contribute.
+func (c *coordinator) findFirstRows(ctx context.Context, times model.TimeRange, units []unit, requested page) (model.TimeRange, []unit, error) {
 	const initialBatchSize, batchGrowthFactor = 24, 8
 	slices.SortStableFunc(units, func(a, b unit) int {
 		return cmp.Compare(requested.getFirstRank(a.Times), requested.getFirstRank(b.Times))
