@@ -211,7 +211,7 @@ func (w *worker) aggregateUnit(ctx context.Context, u *unit, ranges []model.Time
 		return nil, err
 	}
 	idleTables := make(chan *accountedTable, len(chunks))
-	columns := w.program.aggregation.ListColumns()
+	columns := w.program.aggregation.ListColumns(len(ranges))
 	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
 		source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, ranges, columns)
 		if err != nil || len(rows) == 0 {

@@ -45,12 +45,12 @@ type program struct {
 	projection        *kernel.Projection
 	summaryTable      summaryTable
 
-	filterColumns []string // Time, and what columnPredicates and selector read.
+	filterColumns []string // What columnPredicates and selector read.
 	services      []string // Sorted. If not empty, no other service matches.
 }
 
 func (e *Engine) compileProgram(source shape) (*program, error) {
-	p := &program{shape: source, encoded: wire.Marshal(source), filterColumns: []string{block.ColumnTime}}
+	p := &program{shape: source, encoded: wire.Marshal(source)}
 	p.hash = xxh3.Hash128(p.encoded)
 	if source.Signal >= model.SignalCount {
 		return nil, model.Errorf(model.CodeInvalidArgument, "signal=%d is not one of metrics, traces, logs", source.Signal)

@@ -56,34 +56,31 @@ func (c *coordinator) listRecords(
 	if len(requested.AfterKey) > 0 {
 		times = requested.restrictRanks(times, requested.toRank(kernel.GetKeyTime(requested.AfterKey)), math.MaxInt64)
 	}
-	payload, err := c.fetchRecords(ctx, times, extended)
+	records, err := c.fetchRecords(ctx, times, extended)
 	if err != nil {
 		return nil, nil, 0, err
 	}
-	rows, nextKey = []Row{}, requested.AfterKey
-	hasMore := false
-	err = decodeRecords(payload, func(r record) {
-		isRepeat := bytes.Equal(r.key, nextKey)
+	rows, nextKey = make([]Row, 0, len(records)), requested.AfterKey
+	for _, r := range records {
 		if len(rows) == requested.Limit {
-			hasMore = true
-			return
+			return rows, nextKey, nextSkipCount, nil
 		}
-		if !isRepeat {
+		if !bytes.Equal(r.key, nextKey) {
 			nextKey, nextSkipCount = r.key, 0
 		}
 		if nextSkipCount++; nextSkipCount > requested.SkipCount || !bytes.Equal(r.key, requested.AfterKey) {
 			rows = append(rows, Row{JSON: r.encoded, Time: model.Time(kernel.GetKeyTime(r.key))})
 		}
-	})
-	if !hasMore {
-		return rows, nil, 0, err
 	}
-	return rows, nextKey, nextSkipCount, err
+	return rows, nil, 0, nil
 }
 
-// fetchRecords returns the encoded first records at or after requested.AfterKey, in order. They are cached by the
-// times that they span, so that windows which start with the same records share them.
-func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, requested page) ([]byte, error) {
+// maxCachedRecords keeps the pages of an export from evicting all other results.
+const maxCachedRecords = 10_000
+
+// fetchRecords returns the first records at or after requested.AfterKey, in order. They are cached by the times that
+// they span, so that windows which start with the same records share them.
+func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, requested page) (records []record, err error) {
 	units, err := c.planUnits(ctx, c.program.buildSelector(c.tenant, times))
 	if err != nil {
 		return nil, err
@@ -91,22 +88,33 @@ func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, r
 	if times, units, err = c.narrowToFirstRows(ctx, times, units, requested); err != nil || len(units) == 0 {
 		return nil, err
 	}
-	ranges := []model.TimeRange{times}
-	key := resultKey{
-		kind: taskListRecords, tenant: c.tenant, computation: requested.hashComputation(c.program),
-		times: times, units: hashUnits(units, ranges)[0],
+	work := task{Kind: taskListRecords, Units: units, Ranges: []model.TimeRange{times}, Page: requested}
+	if requested.Limit > maxCachedRecords {
+		return c.mergeRecords(ctx, work)
 	}
-	return c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
-		responses, err := c.dispatch(ctx, task{Kind: taskListRecords, Units: units, Ranges: ranges, Page: requested})
-		selection := requested.newRecordSelection()
-		for _, received := range responses {
-			if err == nil {
-				err = decodeRecords(received.payload, func(r record) { selection.Add(r) })
-			}
-		}
-		payload := encodeRecords(selection.ListSorted())
+	key := resultKey{
+		kind: taskListRecords, tenant: c.tenant, computation: requested.hashComputation(c.program), times: times, units: hashUnits(units, work.Ranges)[0],
+	}
+	payload, err := c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+		merged, err := c.mergeRecords(ctx, work)
+		payload := encodeRecords(merged)
 		return payload, int64(cap(payload)), err
 	})
+	if err == nil {
+		err = decodeRecords(payload, func(r record) { records = append(records, r) })
+	}
+	return records, err
+}
+
+func (c *coordinator) mergeRecords(ctx context.Context, work task) ([]record, error) {
+	responses, err := c.dispatch(ctx, work)
+	selection := work.Page.newRecordSelection()
+	for _, received := range responses {
+		if err == nil {
+			err = decodeRecords(received.payload, func(r record) { selection.Add(r) })
+		}
+	}
+	return selection.ListSorted(), err
 }
 
 // listRecords answers taskListRecords with the first records at or after Page.AfterKey.

@@ -10,15 +10,11 @@ import (
 )
 
 // selectRows returns the ascending rows of a chunk that p selects in ranges, and the chunk's block with at least
-// its time column. The rows are in a buffer of evaluator, and valid until its next use here.
+// the columns of listFilterColumns. The rows are in a buffer of evaluator, and valid until its next use here.
 func (w *worker) selectRows(
 	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program, ranges []model.TimeRange,
 ) (*block.Block, []uint32, error) {
-	columns := p.filterColumns
-	if c.mask.Through != 0 {
-		columns = append(slices.Clip(columns), block.ColumnLogIndex)
-	}
-	source, err := w.loadColumns(ctx, c, columns)
+	source, err := w.loadColumns(ctx, c, w.listFilterColumns(c, p, ranges))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -34,7 +30,7 @@ func (w *worker) selectRows(
 	}
 	evaluator.RowBuffer = rows
 	w.statistics.add(CounterScannedRows, int64(len(rows)))
-	if first, end := findOverlappingRanges(ranges, c.times); end-first != 1 || ranges[first].Intersect(c.times) != c.times {
+	if first, end := findOverlappingRanges(ranges, c.times); !c.isInOneRange(ranges) {
 		rows = filterRanges(source.GetTimes(), rows, ranges[first:end])
 	}
 	if c.mask.Through != 0 {
@@ -52,6 +48,23 @@ func (w *worker) selectRows(
 	}
 	rows, err = filterPartBodies(ctx, evaluator, c, p.bodyPredicates, rows)
 	return source, rows, err
+}
+
+func (c *chunk) isInOneRange(ranges []model.TimeRange) bool {
+	first, end := findOverlappingRanges(ranges, c.times)
+	return end-first == 1 && ranges[first].Intersect(c.times) == c.times
+}
+
+// listFilterColumns omits time where it can, because decoding it costs as much as a simple aggregate.
+func (w *worker) listFilterColumns(c *chunk, p *program, ranges []model.TimeRange) []string {
+	columns := slices.Clip(p.filterColumns)
+	if w.Kind == taskFindFirstTimes || !c.isInOneRange(ranges) {
+		columns = append(columns, block.ColumnTime)
+	}
+	if c.mask.Through != 0 {
+		columns = append(columns, block.ColumnLogIndex)
+	}
+	return columns
 }
 
 // filterRanges keeps the rows whose value is in one of the sorted and disjoint ranges.
@@ -174,7 +187,7 @@ func (w *worker) selectRowsWithColumns(
 ) (*block.Block, []uint32, error) {
 	if c.openedPart != nil && c.isCold && !matchColumnName(patterns, block.ColumnBody) {
 		// One round trip to the object store instead of two.
-		if _, err := w.loadColumns(ctx, c, slices.Concat(p.filterColumns, patterns)); err != nil {
+		if _, err := w.loadColumns(ctx, c, slices.Concat(w.listFilterColumns(c, p, ranges), patterns)); err != nil {
 			return nil, nil, err
 		}
 	}

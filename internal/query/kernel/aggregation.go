@@ -117,9 +117,11 @@ func CompilePredicates(signal model.Signal, conditions []Condition) ([]*Predicat
 // IsWildcard reports whether GroupBy lists wildcards.
 func (a *Aggregation) IsWildcard() bool { return len(a.wildcardPrefixes) > 0 }
 
-// ListColumns returns the names of the columns that the aggregation reads. A name that ends in "*" is a prefix.
-func (a *Aggregation) ListColumns() []string {
-	columns := []string{block.ColumnTime}
+// ListColumns returns the names of the columns that a Table with rangeCount ranges reads. A name that ends in "*" is a prefix.
+func (a *Aggregation) ListColumns(rangeCount int) (columns []string) {
+	if a.StepNanos > 0 || rangeCount > 1 {
+		columns = append(columns, block.ColumnTime)
+	}
 	for _, dimension := range a.dimensions {
 		columns = dimension.appendColumns(columns)
 	}

@@ -20,6 +20,8 @@ type Evaluator struct {
 	matches       []bool
 	resultsByCode []uint8
 	numbers       numbers
+	records       [][]byte
+	members       block.Dictionary
 	grouping      grouping
 }
 

@@ -85,13 +85,25 @@ func (p *Projection) ListColumns() []string {
 
 // EncodeRecords returns the JSON object of each row, by position. Null fields are omitted.
 func (e *Evaluator) EncodeRecords(p *Projection, source *block.Block, rows []uint32) [][]byte {
-	const initialCapacityBytes = 512
-	records := make([][]byte, len(rows))
+	const batchRowCount = 256 // The records of a batch grow column by column, in reused buffers.
+	records := make([][]byte, 0, len(rows))
+	for batch := range slices.Chunk(rows, batchRowCount) {
+		e.records = resize(e.records, len(batch))
+		e.encodeBatch(p, source, batch, e.records)
+		joined := slices.Concat(e.records...)
+		for _, record := range e.records {
+			records, joined = append(records, joined[:len(record):len(record)]), joined[len(record):]
+		}
+	}
+	return records
+}
+
+func (e *Evaluator) encodeBatch(p *Projection, source *block.Block, rows []uint32, records [][]byte) {
 	for position := range records {
-		records[position] = append(make([]byte, 0, initialCapacityBytes), '{')
+		records[position] = append(records[position][:0], '{')
 	}
 	for _, projected := range p.fields {
-		appendMembers(records, e.resolve(projected, source, rows), projected.appendMember)
+		e.appendMembers(records, e.resolve(projected, source, rows), projected.appendMember)
 	}
 	if p.isComplete {
 		e.appendAttributes(records, source, rows)
@@ -102,12 +114,12 @@ func (e *Evaluator) EncodeRecords(p *Projection, source *block.Block, rows []uin
 	for position := range records {
 		records[position] = closeContainer(records[position], '}')
 	}
-	return records
 }
 
 // appendMembers appends to each record the members of its value, which it encodes once per distinct value.
-func appendMembers(records [][]byte, resolved vector, appendMember func([]byte, block.Value) []byte) {
-	var members block.Dictionary
+func (e *Evaluator) appendMembers(records [][]byte, resolved vector, appendMember func([]byte, block.Value) []byte) {
+	members := &e.members
+	members.Data, members.Ends = members.Data[:0], members.Ends[:0]
 	for id := range resolved.values {
 		if !isNull(&resolved.values[id]) {
 			members.Data = appendMember(members.Data, resolved.values[id])
@@ -122,7 +134,7 @@ func appendMembers(records [][]byte, resolved vector, appendMember func([]byte, 
 func (e *Evaluator) appendAttributes(records [][]byte, source *block.Block, rows []uint32) {
 	for _, prefix := range []string{resourcePrefix, block.AttributePrefix} {
 		if list, isEmbedded := findAttributeList(source.Signal, prefix); isEmbedded {
-			appendMembers(records, e.resolve(newRawField(list.column), source, rows), func(buffer []byte, encoded block.Value) []byte {
+			e.appendMembers(records, e.resolve(newRawField(list.column), source, rows), func(buffer []byte, encoded block.Value) []byte {
 				return appendAttributeMembers(buffer, prefix, list.parse(encoded.Bytes))
 			})
 		}
