@@ -69,7 +69,9 @@ func (r reader) computeOverviews(ctx context.Context, task servicesTask) (overvi
 			return nil, err
 		}
 		for index, name := range services {
+			t.workspace = acquireWorkspace()
 			overviews = append(overviews, computeOverview(&t, name, [2][]*summary.Summary{current: summaries[index]}))
+			t.workspace.release()
 		}
 	}
 	return overviews, nil
