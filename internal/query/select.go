@@ -10,19 +10,20 @@ import (
 )
 
 // selectRows returns the ascending rows of a chunk that p selects in ranges, and the chunk's block with at least
-// the columns of listFilterColumns. The rows are in a buffer of evaluator, and valid until its next use here.
+// the columns of listFilterColumns if there are rows. The rows are in a buffer of evaluator, and valid until its next use here.
 func (w *worker) selectRows(
 	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program, ranges []model.TimeRange,
 ) (*block.Block, []uint32, error) {
+	rowRanges, selectsRuns := c.rowRanges, p.selectsRuns(c)
+	if selectsRuns {
+		var err error
+		if rowRanges, err = w.selectRuns(ctx, evaluator, c, p); err != nil || len(rowRanges) == 0 {
+			return nil, nil, err
+		}
+	}
 	source, err := w.loadColumns(ctx, c, w.listFilterColumns(c, p, ranges))
 	if err != nil {
 		return nil, nil, err
-	}
-	rowRanges, selectsRuns := c.rowRanges, p.selectsRuns(c, source)
-	if selectsRuns {
-		if rowRanges, err = w.selectRuns(ctx, evaluator, c, p, source); err != nil {
-			return nil, nil, err
-		}
 	}
 	rows := evaluator.RowBuffer[:0]
 	for _, selected := range rowRanges {
