@@ -5,6 +5,8 @@ import (
 	"iter"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/query"
 )
 
 // maxConcurrentSteps bounds the goroutines of one step of one investigation.
@@ -18,7 +20,10 @@ func runConcurrently(ctx context.Context, count int, run func(ctx context.Contex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSteps)
 	for index := range count {
-		group.Go(func() error { return run(ctx, index) })
+		group.Go(func() (err error) {
+			defer query.RecoverPanic(&err)
+			return run(ctx, index)
+		})
 	}
 	return group.Wait()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -35,6 +36,7 @@ var (
 
 func (s remoteStep[Task, Outcome]) register(e *Engine) {
 	rpc.Register(e.transport, s.method, func(ctx context.Context, request remoteRequest[Task]) (outcome Outcome, err error) {
+		defer query.RecoverPanic(&err)
 		snapshot, err := e.resolveSnapshot(ctx, request.Tenant, request.Snapshot)
 		if err != nil {
 			return outcome, err

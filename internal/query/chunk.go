@@ -238,8 +238,9 @@ func (w *worker) forEachChunk(ctx context.Context, chunks []chunk, visit func(co
 	return runInParallel(ctx, len(chunks), concurrency, func(ctx context.Context, index int) error {
 		return getScheduler(&chunks[index]).run(ctx, w.Tenant, func() error {
 			evaluator := kernel.AcquireEvaluator()
-			defer evaluator.Release()
-			return visit(ctx, evaluator, &chunks[index])
+			err := visit(ctx, evaluator, &chunks[index])
+			evaluator.Release() // Not deferred: a panic can leave its buffers inconsistent.
+			return err
 		})
 	})
 }

@@ -200,3 +200,38 @@ func TestPagesOfManyGroupsHaveCompleteCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestPanicInATaskFailsOnlyItsQuery(t *testing.T) {
+	c, snapshot := newLoadedCluster(t, Options{RetryTimeout: time.Nanosecond}, 1, newNumberedRow)
+	for _, node := range c.nodes {
+		node.engine.RegisterSelector("faulty", func([]byte) (Selector, error) {
+			return Selector{MatchOrigin: func([]byte) bool { panic("injected panic") }}, nil
+		})
+	}
+	engine, request := c.nodes[0].engine, ScanRequest{Signal: model.Logs, Times: model.AllTime, Selector: "faulty"}
+	if err := engine.Scan(t.Context(), snapshot, request, nil); err == nil || !strings.Contains(err.Error(), "injected panic") {
+		t.Errorf("err=%v, expected the cause of the panic", err)
+	}
+	if result, err := engine.Execute(t.Context(), snapshot, countRequest); err != nil || result.Rows[0].Values[0] != loadedBatchCount {
+		t.Errorf("result=%+v err=%v, expected count=%d", result, err, loadedBatchCount)
+	}
+}
+
+func TestHomeNodesAgreeAndMoveOnlyOffAFailedNode(t *testing.T) {
+	c, _ := newLoadedCluster(t, Options{}, 1, newNumberedRow)
+	var services []string
+	for number := range 100 {
+		services = append(services, fmt.Sprint("service-", number))
+	}
+	failed := c.nodes[2].id
+	c.nodes[1].engine.ReportFailure(failed)
+	after, before := c.nodes[1].engine.FindHomeNodes("tenant", services), c.nodes[0].engine.FindHomeNodes("tenant", services)
+	for index, service := range services {
+		if after[index].ID == failed || (before[index].ID != failed && after[index] != before[index]) {
+			t.Errorf("service=%s moved from node=%s to node=%s after the failure of node=%s", service, before[index].ID, after[index].ID, failed)
+		}
+	}
+	if slices.Equal(before, after) {
+		t.Errorf("node=%s is the home of no service", failed)
+	}
+}

@@ -107,10 +107,10 @@ func (w *worker) aggregateSummaries(ctx context.Context, u *unit, ranges []model
 				return err
 			}
 			evaluator := kernel.AcquireEvaluator()
-			defer evaluator.Release()
 			source, weights := convertSummary(p, encoded.Service, decoded.Slice(ranges[0].Union(ranges[len(ranges)-1])))
 			rows := filterRanges(source.GetTimes(), slices.Clone(block.GetRowSequence(source.RowCount)), ranges)
 			table.Add(evaluator, source, applyPredicates(evaluator, p.columnPredicates, source, rows), weights)
+			evaluator.Release()
 			return table.updateReservation()
 		})
 		if err != nil {

@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"log/slog"
+	"runtime/debug"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -71,6 +73,7 @@ func (e *Engine) handleTask(ctx context.Context, _ model.Peer, request []byte) (
 func (e *Engine) runTask(ctx context.Context, work *task) (payload []byte, err error) {
 	w := &worker{task: work, engine: e, memory: e.memory.newAccount()}
 	defer w.memory.releaseAll()
+	defer RecoverPanic(&err)
 	var reads tier.ReadStatistics
 	ctx = tier.WithReadStatistics(ctx, &reads)
 	switch work.Kind {
@@ -99,6 +102,15 @@ func (e *Engine) runTask(ctx context.Context, work *task) (payload []byte, err e
 	return w.statistics.appendTrailer(payload), nil
 }
 
+// RecoverPanic, when deferred, turns a panic into an error. A read changes no state, and without this a request that
+// triggers a bug would stop each node that it fails over to.
+func RecoverPanic(err *error) {
+	if cause := recover(); cause != nil {
+		slog.Error("a read panicked", "cause", cause, "stack", string(debug.Stack()))
+		*err = model.Errorf(model.CodeUnavailable, "internal error, whose stack is in the node's log: %v", cause)
+	}
+}
+
 // maxOpenUnits is the number of units that a task works on at once. Most of them wait for I/O or a scheduler slot.
 const maxOpenUnits = 32
 
@@ -110,7 +122,8 @@ func runInParallel(ctx context.Context, count, concurrency int, work func(ctx co
 	var nextIndex atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(count, concurrency) {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer RecoverPanic(&err)
 			for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
 				if err := ctx.Err(); err != nil {
 					return err
