@@ -22,7 +22,8 @@ part, which the epoch keeps alive.
 
 **Failover is one recursive function:** call the best node for a set of units; on failure or after 1 s, call the others for the
 same set; accept one of the two. Exactly-once follows from that, with no bookkeeping per unit. Hedges are limited to 8 per
-coordinator, because under overload everything is slow and a follower has to decode the log to answer.
+coordinator, and are skipped while its own queries wait for CPU, because under overload everything is slow. A log range waits 4 s,
+because a follower has to decode the log to answer.
 
 **Listings take two phases.** The first finds the time of the last row from the filter and time columns. The second reads
 whole rows only up to that time. In one phase, every node would rebuild its own 100 bodies for a page of 100.

@@ -127,9 +127,12 @@ func (c *coordinator) callWithFailover(ctx context.Context, node model.Peer, wor
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hedged := make(chan []response, 1) // Receives nil if the hedge fails or is not sent.
-	hedgeTimer := time.AfterFunc(c.engine.options.HedgeDelay, func() {
+	hedgeTimer := time.AfterFunc(c.getHedgeDelay(work.Units), func() {
 		var responses []response
 		defer func() { hedged <- responses }()
+		if c.engine.scheduler.hasWaiters() {
+			return // This node is overloaded, so the others probably are too.
+		}
 		select {
 		case c.engine.hedgeSlots <- struct{}{}:
 			defer func() { <-c.engine.hedgeSlots }()
@@ -158,6 +161,15 @@ func (c *coordinator) callWithFailover(ctx context.Context, node model.Peer, wor
 		return nil, model.Errorf(model.CodeUnavailable, "node=%s: %v; %v", node.Address, err, othersErr)
 	}
 	return responses, othersErr
+}
+
+// getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.
+func (c *coordinator) getHedgeDelay(units []unit) time.Duration {
+	const logRangeFactor = 4
+	if slices.ContainsFunc(units, func(u unit) bool { return u.Part == 0 }) {
+		return logRangeFactor * c.engine.options.HedgeDelay
+	}
+	return c.engine.options.HedgeDelay
 }
 
 func (c *coordinator) callNode(ctx context.Context, node model.Peer, work task) ([]response, error) {

@@ -48,6 +48,12 @@ func (s *scheduler) run(ctx context.Context, tenant string, work func() error) e
 	return work()
 }
 
+func (s *scheduler) hasWaiters() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.queues) > 0
+}
+
 // enqueue returns nil if it took a free slot.
 func (s *scheduler) enqueue(tenant string) chan struct{} {
 	s.mutex.Lock()
