@@ -46,7 +46,8 @@ func validateRequest(request *Request) error {
 	return nil
 }
 
-// route validates a request and finds its source and shard. It reads the body only if that is JSON or names the source.
+// route validates a request and finds its source and shard. It reads the body only if that is JSON,
+// is not compressed, or names the source.
 func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, error) {
 	if err := validateRequest(request); err != nil {
 		return nil, err
@@ -63,7 +64,7 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
 	}
-	if request.IsJSON || request.Source == "" {
+	if request.IsJSON || request.Source == "" || batch.isCompressible() {
 		ticket := s.decoding.newTicket(request.Tenant, request.Signal)
 		defer ticket.Release()
 		err := s.decompress(ctx, ticket, batch, func(payload []byte) error { return batch.inspect(payload, request.IsJSON, shardCount) })
@@ -75,7 +76,13 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 	return batch, nil
 }
 
-// inspect converts a JSON payload and derives a missing source.
+// isCompressible reports whether compression costs less than the plain body would in three logs and their connections.
+func (b *routedBatch) isCompressible() bool {
+	const minCompressedBytes = 2 << 10
+	return b.Encoding == otlp.EncodingIdentity && len(b.Body) >= minCompressedBytes
+}
+
+// inspect converts a JSON payload, compresses a plain one, and derives a missing source.
 func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err error) {
 	stream := &b.Metadata.Stream
 	if isJSON {
@@ -83,6 +90,9 @@ func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err 
 		if payload, err = otlp.ConvertJSON(stream.Signal, payload); err != nil {
 			return err
 		}
+		b.Encoding, b.Body = otlp.EncodingIdentity, payload
+	}
+	if b.isCompressible() {
 		b.Encoding, b.Body = otlp.EncodingSnappy, s2.EncodeSnappy(nil, payload)
 	}
 	if stream.Source != "" {
