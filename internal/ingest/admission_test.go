@@ -232,8 +232,8 @@ func TestCongestionWindow(t *testing.T) {
 				window.isProcessorBound = func() bool { return testCase.isProcessorBound }
 				run := func(duration time.Duration, rateFactor int, latency time.Duration) {
 					for range duration / (10 * time.Millisecond) {
-						window.observeCommit("heavy", int64(rateFactor)*50_000, latency, testCase.isShared)
-						window.observeCommit("light", 10_000, latency, testCase.isShared)
+						window.observeCommit("heavy", int64(rateFactor)*50_000, shard.Receipt{CommitLatency: latency, Term: 1}, testCase.isShared)
+						window.observeCommit("light", 10_000, shard.Receipt{CommitLatency: latency, Term: 1}, testCase.isShared)
 						time.Sleep(10 * time.Millisecond)
 					}
 				}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 const (
@@ -41,6 +42,7 @@ type congestionWindow struct {
 	isProcessorBound func() bool
 
 	// queue.mutex guards the remaining fields.
+	term          uint64
 	tenants       map[string]*tenantUsage
 	intervalStart time.Time
 	// The commits of the current interval.
@@ -59,11 +61,7 @@ type tenantUsage struct {
 }
 
 func newCongestionWindow() *congestionWindow {
-	now := time.Now()
-	w := &congestionWindow{
-		isProcessorBound: hasRunnableBacklog, tenants: map[string]*tenantUsage{}, intervalStart: now, periodStart: now,
-		lowestLatencies: [2]time.Duration{time.Hour, time.Hour},
-	}
+	w := &congestionWindow{isProcessorBound: hasRunnableBacklog}
 	w.queue = newFairQueue(math.MaxInt, func(tenant string) int {
 		if usage := w.tenants[tenant]; usage != nil {
 			return usage.window
@@ -80,10 +78,15 @@ func hasRunnableBacklog() bool {
 }
 
 // observeCommit records a committed batch of sizeBytes. isShared reports whether another tenant is active.
-func (w *congestionWindow) observeCommit(tenant string, sizeBytes int64, latency time.Duration, isShared bool) {
+func (w *congestionWindow) observeCommit(tenant string, sizeBytes int64, receipt shard.Receipt, isShared bool) {
 	w.queue.mutex.Lock()
 	defer w.queue.mutex.Unlock()
-	if now := time.Now(); now.Sub(w.intervalStart) >= controlInterval {
+	now, latency := time.Now(), receipt.CommitLatency
+	if receipt.Term != w.term {
+		// The time in which another node led the shard would make the normal load look like a burst.
+		w.term, w.tenants, w.establishedSeconds = receipt.Term, map[string]*tenantUsage{}, 0
+		w.intervalStart, w.periodStart, w.lowestLatencies = now, now, [2]time.Duration{latency, latency}
+	} else if now.Sub(w.intervalStart) >= controlInterval {
 		w.adjustLocked(now, isShared)
 	}
 	usage := w.tenants[tenant]
@@ -144,10 +147,10 @@ func (w *congestionWindow) adjustLocked(now time.Time, isShared bool) {
 	}
 }
 
-func (s *Service) getWindow(shard model.ShardID) *congestionWindow {
-	window, found := s.windows.Load(shard)
+func (s *Service) getWindow(id model.ShardID) *congestionWindow {
+	window, found := s.windows.Load(id)
 	if !found {
-		window, _ = s.windows.LoadOrStore(shard, newCongestionWindow())
+		window, _ = s.windows.LoadOrStore(id, newCongestionWindow())
 	}
 	return window.(*congestionWindow)
 }

@@ -52,7 +52,7 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 		if isNews {
 			s.broadcastUsage(usageReport{Tenant: stream.Tenant})
 		}
-		window.observeCommit(stream.Tenant, ticket.heldBytes, receipt.CommitLatency, isShared)
+		window.observeCommit(stream.Tenant, ticket.heldBytes, receipt, isShared)
 	}
 	records := &batch.Counts
 	if !receipt.IsDuplicate {

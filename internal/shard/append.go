@@ -22,6 +22,7 @@ type Receipt struct {
 	Sequence      uint64
 	Position      model.LogPosition // At or after the entry of the batch.
 	CommitLatency time.Duration     // From the proposal to its apply. Zero for a duplicate.
+	Term          uint64            // Of the leader that proposed it. Zero for a duplicate.
 }
 
 // attempt is the state of one call of append.
@@ -279,7 +280,7 @@ func (a *attempt) commitLocked() (Receipt, error) {
 		return Receipt{}, refusal
 	}
 	receipt := result.(Receipt)
-	receipt.CommitLatency = time.Since(proposedAt)
+	receipt.CommitLatency, receipt.Term = time.Since(proposedAt), leader.term
 	return receipt, nil
 }
 

@@ -21,7 +21,7 @@ const (
 	crowdedIdleTime = 20 * time.Minute
 )
 
-// Backlog is the memory that the memtables of a node occupy. It is immutable.
+// Backlog is the memory that the unflushed batches of a node occupy. It is immutable.
 type Backlog struct {
 	LimitBytes    int64
 	TotalBytes    int64
@@ -78,6 +78,7 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 		flushedIndex := getFlushedIndex(m.options.Catalog, r.shard)
 		r.releaseIfDue(now, flushedIndex, isUnderPressure)
 		r.spillIfDue(now)
+		backlog.TotalBytes += r.measureHistory()
 		usage, isNeeded := r.memtable.measure(flushedIndex, backlog.BytesByTenant), r.isFlushNeeded(now, flushedIndex)
 		if r.schedule.buildIndex = 0; isNeeded {
 			r.schedule.buildIndex = usage.lastQueued
@@ -101,6 +102,14 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 	}
 	m.backlog.Store(backlog)
 	return due
+}
+
+// measureHistory returns the approximate size of the headers and index records, which even empty batches add.
+func (r *replica) measureHistory() int64 {
+	const bytesPerBatch = 400
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return int64(len(r.headers)) * bytesPerBatch
 }
 
 func (m *Manager) runFlush(ctx context.Context, r *replica) {

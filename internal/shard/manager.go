@@ -70,9 +70,11 @@ type Manager struct {
 	backlog    atomic.Pointer[Backlog]
 	metrics    metrics
 
-	mutex       sync.RWMutex
-	replicas    map[model.ShardID]*replica
-	leaderHints map[model.ShardID]model.Peer // The last node that answered as the leader.
+	mutex        sync.RWMutex
+	replicas     map[model.ShardID]*replica
+	leaderHints  map[model.ShardID]model.Peer // The last node that answered as the leader.
+	avoidedNode  model.NodeID                 // The last node whose call timed out.
+	avoidedUntil time.Time
 }
 
 // NewManager registers the RPC handlers. Nothing is flushed until Run.

@@ -27,6 +27,8 @@ const (
 	// slowFailureTime separates the timeout of a silent node from a refusal. The call avoids such a node from then on,
 	// so that it finds the new leader instead of waiting for a second timeout.
 	slowFailureTime = 500 * time.Millisecond
+	// avoidanceTime is the time for which other calls reach such a node only if a replica names it as the leader.
+	avoidanceTime = 2 * time.Second
 )
 
 // sharedSourcePrefix precedes the shard number in the name of a fixed source for batches that mix hosts.
@@ -71,6 +73,7 @@ func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func
 			}
 			if tried = append(tried, target.ID); time.Since(startedAt) > slowFailureTime {
 				silent = append(silent[:0], target.ID)
+				m.avoidNode(target.ID)
 			}
 			target = m.chooseTarget(shard, model.AsError(err).Leader, tried)
 		}
@@ -91,6 +94,12 @@ func (m *Manager) setLeaderHint(shard model.ShardID, leader model.Peer) {
 	m.leaderHints[shard] = leader
 }
 
+func (m *Manager) avoidNode(id model.NodeID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.avoidedNode, m.avoidedUntil = id, time.Now().Add(avoidanceTime)
+}
+
 // chooseTarget returns the likeliest leader of shard that is not in tried, or zero. redirect can be zero.
 func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, tried []model.NodeID) model.Peer {
 	isCandidate := func(id model.NodeID) bool { return id != 0 && !slices.Contains(tried, id) }
@@ -98,7 +107,10 @@ func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, tried [
 		return redirect
 	}
 	m.mutex.RLock()
-	local, hint := m.replicas[shard], m.leaderHints[shard]
+	local, hint, avoided := m.replicas[shard], m.leaderHints[shard], m.avoidedNode
+	if time.Now().After(m.avoidedUntil) {
+		avoided = 0
+	}
 	m.mutex.RUnlock()
 	if local != nil {
 		if leader := local.log.Status().Leader; isCandidate(leader.ID) {
@@ -113,7 +125,7 @@ func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, tried [
 	for _, ids := range [...][]model.NodeID{{hint.ID, entry.Leader}, entry.Voters, entry.DesiredNodes} {
 		for _, id := range ids {
 			// A node that the catalog marks as down is still called if another replica redirects to it.
-			if node := state.GetNode(id); node != nil && node.Up && isCandidate(id) {
+			if node := state.GetNode(id); node != nil && node.Up && id != avoided && isCandidate(id) {
 				return node.Peer
 			}
 		}

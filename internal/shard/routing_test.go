@@ -1,0 +1,65 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+)
+
+// newRoutingManager returns the Manager of a node without a replica. Its catalog prefers node 1 as the leader.
+func newRoutingManager(t *testing.T) *Manager {
+	cluster := newTestCluster(t)
+	cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{Nodes: []catalog.NodeStatus{{ID: 1, Up: true}, {ID: 2, Up: true}, {ID: 3, Up: true}}}})
+	cluster.leader.followCatalog()
+	return NewManager(Options{Transport: rpctest.NewTransport(t, 4), Catalog: cluster.leader})
+}
+
+func TestCallLeaderWaitsOnceForASilentLeader(t *testing.T) {
+	const rpcTimeout, electionTime = 1500 * time.Millisecond, 1800 * time.Millisecond
+	manager := newRoutingManager(t)
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		call := func(target model.Peer) error {
+			refusal := &model.Error{Code: model.CodeNotLeader}
+			switch isElected := time.Since(startedAt) >= electionTime; {
+			case target.ID == 1:
+				time.Sleep(rpcTimeout)
+			case isElected && target.ID == 3:
+				return nil
+			case isElected:
+				refusal.Leader.ID = 3
+			}
+			return refusal
+		}
+		expectPromptSuccess := func() {
+			if err := manager.CallLeader(t.Context(), 0, call); err != nil || time.Since(startedAt) > electionTime+2*maxRetryDelay {
+				t.Errorf("CallLeader returned error=%v after %s, expected success soon after %s", err, time.Since(startedAt), electionTime)
+			}
+		}
+		time.AfterFunc(rpcTimeout+time.Millisecond, expectPromptSuccess)
+		expectPromptSuccess()
+		time.Sleep(time.Minute)
+		var targets []model.NodeID
+		if err := manager.CallLeader(t.Context(), 0, func(target model.Peer) error {
+			targets = append(targets, target.ID)
+			return call(target)
+		}); err != nil || !slices.Equal(targets, []model.NodeID{3}) {
+			t.Errorf("a later call went to nodes=%v with error=%v, expected only node 3", targets, err)
+		}
+	})
+}
+
+func TestCallLeaderWithoutALeaderIsUnavailable(t *testing.T) {
+	manager := newRoutingManager(t)
+	synctest.Test(t, func(t *testing.T) {
+		err := manager.CallLeader(t.Context(), 0, func(model.Peer) error { return model.Errorf(model.CodeNotLeader, "no leader") })
+		if !model.HasCode(err, model.CodeUnavailable) {
+			t.Errorf("CallLeader returned error=%v, expected code=%s", err, model.CodeUnavailable)
+		}
+	})
+}
