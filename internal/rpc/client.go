@@ -29,7 +29,7 @@ type clientConnection struct {
 	failureTime     atomic.Pointer[time.Time]
 	isAwaitingBytes atomic.Bool // A message was sent after the last received bytes.
 	hasTimedOut     atomic.Bool
-	// handshakeDeadline is set if the previous connection timed out. From then until the handshake, calls fail at once.
+	// handshakeDeadline is set if a recent connection to the peer timed out. From then until the handshake, calls fail at once.
 	handshakeDeadline time.Time
 	handshakeDone     chan struct{}
 	silentTickCount   int // Owned by checkTimeouts.
@@ -39,13 +39,12 @@ type clientConnection struct {
 	calls      map[uint64]chan callResult
 }
 
-// newClientConnection returns the successor of previous, which can be nil.
-func newClientConnection(transport *Transport, peer model.Peer, previous *clientConnection) *clientConnection {
+func newClientConnection(transport *Transport, peer model.Peer, isPeerSilent bool) *clientConnection {
 	c := &clientConnection{
 		connection: newConnection(transport.ctx), transport: transport, peer: peer,
 		calls: map[uint64]chan callResult{}, handshakeDone: make(chan struct{}),
 	}
-	if previous != nil && previous.hasTimedOut.Load() {
+	if isPeerSilent {
 		c.handshakeDeadline = time.Now().Add(transport.getKeepaliveInterval())
 		c.isAwaitingBytes.Store(true)
 	}
@@ -179,21 +178,20 @@ func (c *clientConnection) call(ctx context.Context, method string, request []by
 	return result.response, result.err
 }
 
-// checkTimeout closes the connection if the server owes a response or keepalive and has sent nothing for PeerTimeout.
-func (c *clientConnection) checkTimeout() {
-	if c.hasReceivedBytes.Swap(false) {
-		c.silentTickCount = 0
-		c.isAwaitingBytes.Store(false)
-		return
-	}
+// countSilentTick counts the consecutive ticks in which the server owed a response or keepalive and sent nothing.
+func (c *clientConnection) countSilentTick() {
 	c.callMutex.Lock()
 	hasCalls := len(c.calls) > 0
 	c.callMutex.Unlock()
-	if !hasCalls && !c.isAwaitingBytes.Load() {
-		return
+	if c.hasReceivedBytes.Swap(false) {
+		c.silentTickCount = 0
+		c.isAwaitingBytes.Store(false)
+	} else if hasCalls || c.isAwaitingBytes.Load() {
+		c.silentTickCount++
 	}
-	if c.silentTickCount++; c.silentTickCount >= keepaliveTicksPerTimeout {
-		c.hasTimedOut.Store(true)
-		c.close(fmt.Errorf("no response within peer_timeout=%s", c.transport.options.PeerTimeout))
-	}
+}
+
+func (c *clientConnection) closeAfterTimeout() {
+	c.hasTimedOut.Store(true)
+	c.close(fmt.Errorf("no response within peer_timeout=%s", c.transport.options.PeerTimeout))
 }

@@ -118,7 +118,7 @@ func TestSilentPeerTimesOutButSlowHandlerDoesNot(t *testing.T) {
 	if _, err := client.Call(t.Context(), silent, Control, "echo", nil); !model.HasCode(err, model.CodeUnavailable) {
 		t.Errorf("silent peer: error=%v, expected code %s", err, model.CodeUnavailable)
 	}
-	if _, err := client.Call(t.Context(), silent, Control, "echo", nil); err == nil || !strings.Contains(err.Error(), "since its last timeout") {
+	if _, err := client.Call(t.Context(), silent, Bulk, "echo", nil); err == nil || !strings.Contains(err.Error(), "since its last timeout") {
 		t.Errorf("second call to the silent peer: error=%v, expected a failure without a second timeout", err)
 	}
 	Register(server, "sleep", func(_ context.Context, duration time.Duration) (bool, error) {

@@ -219,7 +219,11 @@ func (t *Transport) getClient(key connectionKey, minFailureAge time.Duration) (*
 		return nil, model.Errorf(model.CodeUnavailable, "transport of node=%s is closed", t.Self().ID)
 	}
 	if client = t.clients[key]; client == nil || client.hasFailedFor(minFailureAge) {
-		client = newClientConnection(t, key.peer, client)
+		isPeerSilent := slices.ContainsFunc([]Lane{Control, Log, Bulk}, func(lane Lane) bool {
+			other := t.clients[connectionKey{key.peer, lane}]
+			return other != nil && other.hasTimedOut.Load()
+		})
+		client = newClientConnection(t, key.peer, isPeerSilent)
 		t.clients[key] = client
 		t.goroutines.Go(client.run)
 	}
@@ -276,9 +280,17 @@ func (t *Transport) checkTimeouts() {
 	})
 	clients := slices.Collect(maps.Values(t.clients))
 	t.mutex.Unlock()
+	clients = slices.DeleteFunc(clients, func(client *clientConnection) bool { return client.ctx.Err() != nil })
+	isSilent := map[model.Peer]bool{}
 	for _, client := range clients {
-		if client.ctx.Err() == nil {
-			client.checkTimeout()
+		if client.countSilentTick(); client.silentTickCount >= keepaliveTicksPerTimeout {
+			isSilent[client.peer] = true
+		}
+	}
+	// A timeout also ends the calls that have only begun to wait on another lane of the same peer.
+	for _, client := range clients {
+		if isSilent[client.peer] && client.silentTickCount > 0 {
+			client.closeAfterTimeout()
 		}
 	}
 }
