@@ -113,6 +113,7 @@ func NewEngine(options Options) *Engine {
 	e.registerMetrics()
 	if options.Transport != nil {
 		options.Transport.Handle(taskMethod, e.handleTask)
+		options.Transport.Handle(servicesMethod, e.handleServicesRequest)
 	}
 	return e
 }

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -176,49 +174,4 @@ func (e *Engine) runEachScheduled(ctx context.Context, tenant string, count int,
 	return runInParallel(ctx, count, e.scheduler.slotCount, func(ctx context.Context, index int) error {
 		return e.scheduler.run(ctx, tenant, func() error { return work(index) })
 	})
-}
-
-// ListServices returns the sorted names of the services that have a row in a minute that overlaps times.
-// Without signals, it considers all.
-func (e *Engine) ListServices(ctx context.Context, snapshot catalog.Snapshot, times model.TimeRange, signals ...model.Signal) ([]string, error) {
-	if len(signals) == 0 {
-		signals = model.Signals[:]
-	}
-	var selected [model.SignalCount]bool
-	for _, signal := range signals {
-		selected[signal] = true
-	}
-	c := e.newCoordinator(snapshot, nil)
-	defer c.memory.releaseAll()
-	ranges := []model.TimeRange{alignToMinutes(times)}
-	units, err := c.planUnits(ctx, catalog.Selector{Tenant: c.tenant, Signals: signals, Times: ranges[0]})
-	if err != nil {
-		return nil, err
-	}
-	key := resultKey{kind: taskListServices, tenant: c.tenant, computation: xxh3.Hash128(wire.Marshal(selected)), times: ranges[0], units: hashUnits(units, ranges)[0]}
-	payload, err := e.results.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
-		responses, err := c.dispatch(ctx, task{Kind: taskListServices, Units: units, Ranges: ranges, Signals: selected})
-		var services []string
-		for _, received := range responses {
-			services = decodeServices(services, received.payload)
-		}
-		slices.Sort(services)
-		payload := encodeServices(slices.Compact(services))
-		return payload, int64(cap(payload)), err
-	})
-	return decodeServices(nil, payload), err
-}
-
-func encodeServices(services []string) (payload []byte) {
-	for _, service := range services {
-		payload = wire.AppendBytes(payload, service)
-	}
-	return payload
-}
-
-func decodeServices(services []string, payload []byte) []string {
-	for reader := wire.NewReader(payload); len(reader.Remaining()) > 0; {
-		services = append(services, reader.ReadString())
-	}
-	return services
 }

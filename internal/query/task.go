@@ -37,7 +37,7 @@ type task struct {
 	Ranges   []model.TimeRange // Sorted and disjoint. Only taskAggregate has more than one.
 	Shape    []byte
 	Page     page
-	Services []serviceTimes          // For taskReadSummaries, sorted.
+	Services []serviceTimes          // For taskReadSummaries and taskListServices, sorted.
 	Signals  [model.SignalCount]bool // For taskListServices.
 
 	program *program
