@@ -10,7 +10,7 @@ import (
 )
 
 // maxConcurrentSteps bounds the goroutines of one step of one investigation.
-const maxConcurrentSteps = 16
+const maxConcurrentSteps = 32
 
 // runConcurrently calls run for each index below count and returns the first error.
 func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {

@@ -94,7 +94,7 @@ func (r reader) findRecentResource(ctx context.Context, s *scope, d *diagnosis) 
 		return nil
 	}
 	compared := windows{Baseline: selectSlice(d.service.BaselineExtents[model.Metrics], recentNanos), Current: recent}
-	screenings, err := r.screenOnHomeNodes(ctx, []string{d.name}, compared)
+	screenings, err := r.screenOnHomeNodes(ctx, []string{d.name}, compared, getFleetSize(1))
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,11 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-const defaultCacheBytes = 64 << 20
+const (
+	defaultCacheBytes = 64 << 20
+	// maxLargeSurveys bounds the surveys of all services of a large fleet that one node coordinates at once.
+	maxLargeSurveys = 2
+)
 
 // EngineOptions configures an Engine.
 type EngineOptions struct {
@@ -32,7 +36,9 @@ type Engine struct {
 	getCoverage     func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error)
 	transport       *rpc.Transport
 	resolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
-	results         *cache.Cache[resultKey, any]
+	// largeSurveys has an element for each running survey of a whole large fleet.
+	largeSurveys chan struct{}
+	results      *cache.Cache[resultKey, any]
 }
 
 // resultKey identifies an intermediate result. The type of task tells which step computed it.
@@ -53,7 +59,8 @@ func (r reader) newResultKey(task any) resultKey {
 func NewEngine(options EngineOptions) *Engine {
 	e := &Engine{
 		queries: options.Queries, getCoverage: options.GetCoverage, transport: options.Transport, resolveSnapshot: options.ResolveSnapshot,
-		results: cache.New[resultKey, any](cmp.Or(options.CacheBytes, defaultCacheBytes)),
+		largeSurveys: make(chan struct{}, maxLargeSurveys),
+		results:      cache.New[resultKey, any](cmp.Or(options.CacheBytes, defaultCacheBytes)),
 	}
 	if e.transport != nil {
 		screenStep.register(e)
@@ -94,8 +101,14 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 	if err := r.joinTraces(ctx, surveyed); err != nil {
 		return nil, err
 	}
-	surveyed.connectServices()
-	suspects, victims := surveyed.localize()
+	var suspects []*suspect
+	var victims map[*service]string
+	if err := r.runCoordinating(ctx, surveyed.size, func() {
+		surveyed.connectServices()
+		suspects, victims = surveyed.localize()
+	}); err != nil {
+		return nil, err
+	}
 	diagnoses, err := r.diagnoseSuspects(ctx, surveyed, suspects)
 	if err != nil {
 		return nil, err

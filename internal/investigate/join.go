@@ -13,8 +13,9 @@ import (
 // Joining spans gives each request's own time exactly, which subtracting the totals of summaries cannot when there are
 // few requests. These limits select the investigations that can afford it.
 const (
-	maxJoinedSpansPerLong = 20_000
-	maxJoinedSpans        = 250_000
+	maxJoinedSpansPerLong   = 20_000
+	maxScannedSpansPerShort = 1_000_000
+	maxJoinedSpans          = 250_000
 )
 
 // joinedProfile is what joined traces show about one service.
@@ -57,7 +58,11 @@ func (r reader) joinTraces(ctx context.Context, s *scope) error {
 	for _, service := range s.services {
 		spanCount += service.Records[baseline][model.Traces] + service.Records[current][model.Traces]
 	}
-	if spanCount == 0 || (spanCount > maxJoinedSpansPerLong && s.windows.getShorterLength() >= shortWindowNanos) {
+	limit := int64(maxJoinedSpansPerLong)
+	if s.windows.getShorterLength() < shortWindowNanos {
+		limit = max(limit, s.size.divide(maxScannedSpansPerShort))
+	}
+	if spanCount == 0 || spanCount > limit {
 		return nil
 	}
 	filters := append(sampleTraces(maxJoinedSpans/float64(spanCount)), filterIn("service", s.listNames()))

@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -53,6 +54,12 @@ func (s *scope) localize() ([]*suspect, map[*service]string) {
 	for _, found := range l.suspects {
 		l.addSupport(found)
 	}
+	// The thresholds suit a few dozen services. More of them have more series that reach a threshold by chance.
+	const usualServiceCount = 64
+	minStrength := math.Sqrt(1 + 2*math.Log(max(1, float64(len(s.services))/usualServiceCount))/(aggregateZ*aggregateZ))
+	l.suspects = slices.DeleteFunc(l.suspects, func(found *suspect) bool {
+		return len(found.paths) == 0 && !slices.ContainsFunc(found.observations, func(seen observation) bool { return seen.Strength >= minStrength })
+	})
 	slices.SortStableFunc(l.suspects, func(left, right *suspect) int { return cmp.Compare(right.getScore(), left.getScore()) })
 	return l.suspects, l.victims
 }

@@ -77,8 +77,8 @@ func (r reader) trimSummaries(ctx context.Context, service string, minutes []*su
 // recordCounts is a number of records for each signal.
 type recordCounts [model.SignalCount]int64
 
-// hasFewRecords reports whether the summaries have at most maxTrimmedRecords requests, log records and metric points.
-func hasFewRecords(summaries [2][]*summary.Summary) bool {
+// hasAtMostRecords reports whether the summaries have at most limit requests, log records and metric points.
+func hasAtMostRecords(summaries [2][]*summary.Summary, limit int64) bool {
 	var recordCount int64
 	for _, minutes := range summaries {
 		for _, stored := range minutes {
@@ -89,7 +89,7 @@ func hasFewRecords(summaries [2][]*summary.Summary) bool {
 					recordCount += int64(bucket.RequestCount) + int64(bucket.LogCount)
 				}
 			}
-			if recordCount > maxTrimmedRecords {
+			if recordCount > limit {
 				return false
 			}
 		}

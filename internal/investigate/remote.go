@@ -22,14 +22,15 @@ type remoteRequest[Task any] struct {
 
 // servicesTask is the task of a step for several services of one home node.
 type servicesTask struct {
-	Services []string
-	Windows  windows
+	Services  []string
+	Windows   windows
+	FleetSize fleetSize
 	// StepNanos is the resolution of an overview, whose range is Windows.Current.
 	StepNanos int64
 }
 
 var (
-	screenStep   = remoteStep[servicesTask, [][]byte]{"investigate.screen.2", reader.screenServices}
+	screenStep   = remoteStep[servicesTask, [][]byte]{"investigate.screen.3", reader.screenServices}
 	explainStep  = remoteStep[explainTask, explanation]{"investigate.explain.1", reader.explainAnomaly}
 	overviewStep = remoteStep[servicesTask, []ServiceOverview]{"investigate.overview.1", reader.computeOverviews}
 )
@@ -45,19 +46,31 @@ func (s remoteStep[Task, Outcome]) register(e *Engine) {
 	})
 }
 
+// invoke runs the step on node. It also reports whether another node might succeed after an error. That is not so
+// under overload, which the empty caches of another node would worsen.
+func (s remoteStep[Task, Outcome]) invoke(ctx context.Context, r reader, node model.Peer, task Task) (outcome Outcome, canFailOver bool, err error) {
+	if r.transport == nil || node.ID == r.transport.Self().ID || r.snapshot.ID == "" {
+		outcome, err = s.run(r, ctx, task)
+		return outcome, false, err
+	}
+	request := remoteRequest[Task]{r.snapshot.Tenant, r.snapshot.ID, task}
+	outcome, err = rpc.Invoke[remoteRequest[Task], Outcome](ctx, r.transport, node, rpc.Bulk, s.method, request)
+	if err == nil || ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited) {
+		return outcome, false, err
+	}
+	if model.AsError(err).Code == model.CodeUnavailable {
+		r.queries.ReportFailure(node.ID)
+	}
+	return outcome, true, err
+}
+
 // runOn runs the step on node, or locally if that fails.
 func (s remoteStep[Task, Outcome]) runOn(ctx context.Context, r reader, node model.Peer, task Task) (Outcome, error) {
-	if r.transport != nil && node.ID != r.transport.Self().ID && r.snapshot.ID != "" {
-		request := remoteRequest[Task]{r.snapshot.Tenant, r.snapshot.ID, task}
-		outcome, err := rpc.Invoke[remoteRequest[Task], Outcome](ctx, r.transport, node, rpc.Bulk, s.method, request)
-		if err == nil || ctx.Err() != nil {
-			return outcome, err
-		}
-		if model.AsError(err).Code == model.CodeUnavailable {
-			r.queries.ReportFailure(node.ID)
-		}
+	outcome, canFailOver, err := s.invoke(ctx, r, node, task)
+	if canFailOver {
+		return s.run(r, ctx, task)
 	}
-	return s.run(r, ctx, task)
+	return outcome, err
 }
 
 func (r reader) getHomeNode(service string) model.Peer {
@@ -66,6 +79,15 @@ func (r reader) getHomeNode(service string) model.Peer {
 
 // runOnHomeNodes runs step once on each home node of task.Services, and returns one element for each service, in order.
 func runOnHomeNodes[Element any](ctx context.Context, r reader, step remoteStep[servicesTask, []Element], task servicesTask) ([]Element, error) {
+	const failoverCount = 2
+	return dispatchServices(ctx, r, step, task, failoverCount)
+}
+
+// dispatchServices sends the services of a failed node to their next home nodes, where all coordinators share the results.
+// After failoverCount failures it runs them locally.
+func dispatchServices[Element any](
+	ctx context.Context, r reader, step remoteStep[servicesTask, []Element], task servicesTask, failoverCount int,
+) ([]Element, error) {
 	var nodes []model.Peer
 	positions := map[model.Peer][]int{}
 	for position, node := range r.queries.FindHomeNodes(r.snapshot.Tenant, task.Services) {
@@ -81,7 +103,12 @@ func runOnHomeNodes[Element any](ctx context.Context, r reader, step remoteStep[
 		for _, position := range positions[nodes[index]] {
 			nodeTask.Services = append(nodeTask.Services, task.Services[position])
 		}
-		outcome, err := step.runOn(ctx, r, nodes[index], nodeTask)
+		outcome, canFailOver, err := step.invoke(ctx, r, nodes[index], nodeTask)
+		if canFailOver && failoverCount > 0 {
+			outcome, err = dispatchServices(ctx, r, step, nodeTask, failoverCount-1)
+		} else if canFailOver {
+			outcome, err = step.run(r, ctx, nodeTask)
+		}
 		for offset, element := range outcome {
 			elements[positions[nodes[index]][offset]] = element
 		}

@@ -40,6 +40,7 @@ type scope struct {
 	windows  windows
 	symptom  *service // Nil if the request names none or it has no data.
 	names    serviceNames
+	size     fleetSize
 	graph    *callGraph
 	services []*service // Sorted by name.
 	byName   map[string]*service
@@ -85,12 +86,7 @@ func (s *scope) getDirectCalleeCoverage(name string) int64 {
 func (r reader) surveyScope(ctx context.Context, symptom string, compared windows) (*scope, error) {
 	s := &scope{windows: compared, byName: map[string]*service{}, isTenantWide: symptom == ""}
 	var names [2][]string
-	var recent *callGraph
-	err := runConcurrently(ctx, len(names)+1, func(ctx context.Context, window int) (err error) {
-		if window == len(names) {
-			recent, err = r.probeWindow(ctx, compared.Current)
-			return err
-		}
+	err := runConcurrently(ctx, len(names), func(ctx context.Context, window int) (err error) {
 		names[window], err = r.queries.ListServices(ctx, r.snapshot, compared.list()[window])
 		return err
 	})
@@ -98,17 +94,52 @@ func (r reader) surveyScope(ctx context.Context, symptom string, compared window
 		return nil, err
 	}
 	s.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(names[:]...))))
-	if s.graph, err = r.completeGraph(ctx, recent, compared.Baseline, s.names); err != nil {
-		return nil, err
+	s.size, s.graph = getFleetSize(len(s.names)), newCallGraph()
+	if s.size.isLarge() && s.isTenantWide {
+		select {
+		case r.largeSurveys <- struct{}{}:
+			defer func() { <-r.largeSurveys }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
-	pending := []string(s.names)
+	// A probe reads from every part, and a sample of a large fleet has few of its edges. So there the peer attributes come
+	// first, and a probe follows only if they are missing.
+	if s.size.isLarge() {
+		if err := r.screenScope(ctx, s, symptom); err != nil {
+			return nil, err
+		}
+	}
+	if !s.size.isLarge() || s.lacksPeerNames() {
+		recent, err := r.probeWindow(ctx, compared.Current)
+		if err == nil {
+			s.graph, err = r.completeGraph(ctx, recent, compared.Baseline, s.names)
+		}
+		if err == nil {
+			err = r.screenScope(ctx, s, symptom)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(s.services, func(left, right *service) int { return cmp.Compare(left.Service, right.Service) })
+	s.symptom = s.byName[symptom]
+	return s, r.loadCoverage(ctx, s)
+}
+
+// screenScope screens the services that are reachable by the known edges and have no screening yet.
+func (r reader) screenScope(ctx context.Context, s *scope, symptom string) error {
+	pending := slices.Clone([]string(s.names))
 	if !s.isTenantWide {
 		pending = s.predictDependencies(symptom)
 	}
+	if pending = slices.DeleteFunc(pending, func(name string) bool { return s.byName[name] != nil }); len(pending) == 0 {
+		pending = s.listUnscreened(symptom)
+	}
 	for len(pending) > 0 {
-		screenings, err := r.screenOnHomeNodes(ctx, pending, compared)
+		screenings, err := r.screenOnHomeNodes(ctx, pending, s.windows, s.size)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, screened := range screenings {
 			added := &service{screening: screened}
@@ -116,9 +147,21 @@ func (r reader) surveyScope(ctx context.Context, symptom string, compared window
 		}
 		pending = s.listUnscreened(symptom)
 	}
-	slices.SortFunc(s.services, func(left, right *service) int { return cmp.Compare(left.Service, right.Service) })
-	s.symptom = s.byName[symptom]
-	return s, r.loadCoverage(ctx, s)
+	return nil
+}
+
+// lacksPeerNames reports whether a call in scope names no peer, or an anomalous service has spans but no outbound ones
+// anywhere in scope, as in a fleet that records only server spans.
+func (s *scope) lacksPeerNames() bool {
+	hasCalls, hasAnomaly := false, false
+	for _, member := range s.services {
+		if slices.ContainsFunc(member.Spans.Calls, func(made call) bool { return made.Peer == "" }) {
+			return true
+		}
+		hasCalls = hasCalls || len(member.Spans.Calls) > 0
+		hasAnomaly = hasAnomaly || member.Spans.Entry.Errors.isSignificant() || member.Spans.Entry.Latency.isSignificant()
+	}
+	return hasAnomaly && !hasCalls
 }
 
 // predictDependencies returns the services that the probed graph reaches from symptom. Screening them together saves

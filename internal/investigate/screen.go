@@ -2,6 +2,8 @@ package investigate
 
 import (
 	"context"
+	"errors"
+	"math/bits"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
@@ -18,6 +20,20 @@ const (
 	maxRawPointsPerShort = 400_000
 	maxRawPointsPerLong  = 120_000
 )
+
+// fleetSize is the number of services of a tenant in units of 32, rounded up to a power of two. It divides the limits on
+// raw records, so that their total does not grow with the fleet.
+type fleetSize int64
+
+func getFleetSize(serviceCount int) fleetSize {
+	const unitCount = 32
+	return 1 << bits.Len(uint(max(serviceCount-1, 0)/unitCount))
+}
+
+// isLarge reports whether the limits apply without exception, even where summaries leave little of a window.
+func (f fleetSize) isLarge() bool { return f > 4 }
+
+func (f fleetSize) divide(limit int64) int64 { return limit / int64(f) }
 
 // screening is what the summaries of one service show. It is small, so that it can cross the network.
 type screening struct {
@@ -44,6 +60,7 @@ type screening struct {
 type screenTask struct {
 	service  string
 	compared windows
+	size     fleetSize
 }
 
 func (w windows) isLong() bool { return w.getShorterLength() >= longWindowNanos }
@@ -54,17 +71,19 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([][]byte
 	compared := task.Windows
 	if compared.isLong() {
 		compared = windows{Baseline: shrinkRange(compared.Baseline, minute), Current: shrinkRange(compared.Current, summary.BucketNanos)}
+	} else if task.FleetSize.isLarge() && compared.getShorterLength() >= minute {
+		compared = compared.shrink(summary.BucketNanos)
 	}
 	keys := make([]resultKey, len(task.Services))
 	for index, service := range task.Services {
-		keys[index] = r.newResultKey(screenTask{service, compared})
+		keys[index] = r.newResultKey(screenTask{service, compared, task.FleetSize})
 	}
 	cached, err := r.results.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[any], error) {
 		services := make([]string, len(indexes))
 		for position, index := range indexes {
 			services[position] = task.Services[index]
 		}
-		return r.computeScreenings(ctx, services, compared)
+		return r.computeScreenings(ctx, services, compared, task.FleetSize)
 	})
 	screenings := make([][]byte, len(cached))
 	for index, value := range cached {
@@ -73,7 +92,7 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([][]byte
 	return screenings, err
 }
 
-func (r reader) computeScreenings(ctx context.Context, services []string, compared windows) ([]cache.Sized[any], error) {
+func (r reader) computeScreenings(ctx context.Context, services []string, compared windows, size fleetSize) ([]cache.Sized[any], error) {
 	var summaries [2][][]*summary.Summary
 	err := runConcurrently(ctx, len(summaries), func(ctx context.Context, window int) (err error) {
 		summaries[window], err = r.queries.ReadSummaries(ctx, r.snapshot, services, compared.list()[window])
@@ -85,7 +104,7 @@ func (r reader) computeScreenings(ctx context.Context, services []string, compar
 	screenings := make([]cache.Sized[any], len(services))
 	return screenings, runConcurrently(ctx, len(services), func(ctx context.Context, index int) error {
 		minutes := [2][]*summary.Summary{summaries[baseline][index], summaries[current][index]}
-		screened, err := r.screenService(ctx, services[index], compared, minutes)
+		screened, err := r.screenService(ctx, screenTask{services[index], compared, size}, minutes)
 		encoded := wire.Marshal(&screened)
 		screenings[index] = cache.Sized[any]{Value: encoded, SizeBytes: resultEntryBytes + int64(cap(encoded))}
 		return err
@@ -93,19 +112,25 @@ func (r reader) computeScreenings(ctx context.Context, services []string, compar
 }
 
 // screenOnHomeNodes returns the screening of each service.
-func (r reader) screenOnHomeNodes(ctx context.Context, services []string, compared windows) ([]screening, error) {
-	encoded, err := runOnHomeNodes(ctx, r, screenStep, servicesTask{Services: services, Windows: compared})
-	screenings := make([]screening, len(services))
-	for index := 0; err == nil && index < len(services); index++ {
-		err = wire.Unmarshal(encoded[index], &screenings[index])
+func (r reader) screenOnHomeNodes(ctx context.Context, services []string, compared windows, size fleetSize) ([]screening, error) {
+	encoded, err := runOnHomeNodes(ctx, r, screenStep, servicesTask{Services: services, Windows: compared, FleetSize: size})
+	if err != nil {
+		return nil, err
 	}
-	return screenings, err
+	screenings := make([]screening, len(services))
+	scheduleErr := r.runCoordinating(ctx, size, func() {
+		for index := 0; err == nil && index < len(services); index++ {
+			err = wire.Unmarshal(encoded[index], &screenings[index])
+		}
+	})
+	return screenings, errors.Join(err, scheduleErr)
 }
 
-func (r reader) screenService(ctx context.Context, service string, compared windows, minutes [2][]*summary.Summary) (screening, error) {
+func (r reader) screenService(ctx context.Context, task screenTask, minutes [2][]*summary.Summary) (screening, error) {
+	service, compared := task.service, task.compared
 	result := screening{Service: service}
 	narrowed, trimmed := compared.shrink(summary.BucketNanos), minutes
-	isTrimmed := compared.getShorterLength() < minute || hasFewRecords(minutes)
+	isTrimmed := (compared.getShorterLength() < minute && !task.size.isLarge()) || hasAtMostRecords(minutes, task.size.divide(maxTrimmedRecords))
 	if isTrimmed {
 		narrowed = compared
 		for window, times := range compared.list() {
@@ -118,7 +143,7 @@ func (r reader) screenService(ctx context.Context, service string, compared wind
 	if err := r.runScheduled(ctx, func() { result.screenSpansAndLogs(narrowed, trimmed, isTrimmed) }); err != nil {
 		return result, err
 	}
-	metrics, err := r.screenMetrics(ctx, service, compared, minutes, result.Spans.getTrafficRatio())
+	metrics, err := r.screenMetrics(ctx, task, minutes, result.Spans.getTrafficRatio())
 	if err != nil {
 		return result, err
 	}
@@ -138,6 +163,15 @@ func (r reader) screenService(ctx context.Context, service string, compared wind
 // runScheduled calls compute within the CPU limit of queries. compute must not query.
 func (r reader) runScheduled(ctx context.Context, compute func()) error {
 	return r.queries.RunScheduled(ctx, r.snapshot.Tenant, compute)
+}
+
+// runCoordinating calls compute, whose cost follows the size of the scope. Only a large fleet needs the CPU limit for it.
+func (r reader) runCoordinating(ctx context.Context, size fleetSize, compute func()) error {
+	if size.isLarge() {
+		return r.runScheduled(ctx, compute)
+	}
+	compute()
+	return nil
 }
 
 func (s *screening) screenSpansAndLogs(narrowed windows, trimmed [2][]*summary.Summary, isTrimmed bool) {

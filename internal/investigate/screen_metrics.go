@@ -11,13 +11,14 @@ import (
 
 // metricScreening is what the metrics of one service show. It is immutable.
 type metricScreening struct {
-	pointCounts    [2]int64 // By window.
-	baselineExtent model.TimeRange
-	hasStopped     bool
-	isTruncated    bool
-	peers          []string
-	rollouts       []rollout
-	anomalies      []anomaly
+	pointCounts       [2]int64 // By window.
+	baselineExtent    model.TimeRange
+	hasStopped        bool
+	isTruncated       bool
+	hasKnownIncreases bool // Set only from summaries.
+	peers             []string
+	rollouts          []rollout
+	anomalies         []anomaly
 }
 
 func (m *metricSet) screen(trafficRatio float64) *metricScreening {
@@ -38,18 +39,22 @@ type metricTask struct {
 
 // screenMetrics reads the raw points if they are few or the windows are short, and uses the summaries otherwise.
 func (r reader) screenMetrics(
-	ctx context.Context, service string, compared windows, minutes [2][]*summary.Summary, trafficRatio float64,
+	ctx context.Context, task screenTask, minutes [2][]*summary.Summary, trafficRatio float64,
 ) (screened *metricScreening, err error) {
+	service, compared := task.service, task.compared
 	var pointCount int64
 	for _, stored := range slices.Concat(minutes[:]...) {
 		for index := range stored.Instances {
 			pointCount += int64(stored.Instances[index].Counts.PointCount)
 		}
 	}
-	isShort := compared.getShorterLength() < shortWindowNanos
+	limit := task.size.divide(maxRawPointsPerLong)
+	if compared.getShorterLength() < shortWindowNanos {
+		limit = task.size.divide(maxRawPointsPerShort)
+	}
 	hasWholeMinutes := compared.shrink(minute).getShorterLength() >= 2*minute
-	if pointCount == 0 || (hasWholeMinutes && pointCount > maxRawPointsPerLong && (!isShort || pointCount > maxRawPointsPerShort)) {
-		if screened, err = r.screenMetricSummaries(ctx, service, compared, minutes, trafficRatio); screened != nil || err != nil {
+	if pointCount == 0 || (pointCount > limit && (hasWholeMinutes || task.size.isLarge())) {
+		if screened, err = r.screenMetricSummaries(ctx, service, compared, minutes, trafficRatio); err != nil || screened.hasKnownIncreases || task.size.isLarge() {
 			return screened, err
 		}
 		// Processes start and stop too often, so the end of each window is read instead.
@@ -66,7 +71,6 @@ func (r reader) screenMetrics(
 	return screened, err
 }
 
-// screenMetricSummaries returns nil if the summaries do not give the increases of the cumulative metrics.
 func (r reader) screenMetricSummaries(
 	ctx context.Context, service string, compared windows, minutes [2][]*summary.Summary, trafficRatio float64,
 ) (*metricScreening, error) {
@@ -82,9 +86,9 @@ func (r reader) screenMetricSummaries(
 		err = r.runScheduled(ctx, func() {
 			buffers := acquireWorkspace()
 			defer buffers.release()
-			if summarized := collectMetrics(task.whole, minutes, buffers); summarized.hasKnownIncreases() {
-				screened = summarized.screen(math.Exp2(float64(task.trafficStep) / ratioStepsPerOctave))
-			}
+			summarized := collectMetrics(task.whole, minutes, buffers)
+			screened = summarized.screen(math.Exp2(float64(task.trafficStep) / ratioStepsPerOctave))
+			screened.hasKnownIncreases = summarized.hasKnownIncreases()
 		})
 		return screened, screeningBytes, err
 	}
