@@ -25,6 +25,7 @@ func TestEquivalentSpellingsParseAlike(t *testing.T) {
 func TestInvalidFileNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"tiers: {hott: 1h}":                                 `line 1: unknown key "hott"`,
+		"snapshots:\n  lease:\u00a01h":                      "with an ordinary space after each colon",
 		"tiers: {warm: 14d}":                                "`14d` into a duration with a unit",
 		"tiers: {hot: 3600}":                                "`3600` into a duration with a unit",
 		"tiers: {hot: 2h, warm: 1h}":                        "tiers.warm=1h0m0s must be at least",

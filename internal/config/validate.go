@@ -36,11 +36,15 @@ func (b *ByteCount) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
-var unknownFieldPattern = regexp.MustCompile(`field (\S+) not found in type \S+`)
+var (
+	unknownFieldPattern = regexp.MustCompile(`field (\S+) not found in type \S+`)
+	sectionTypePattern  = regexp.MustCompile(`into (map\[string\])?(config|objsim|objstore)\.\w+`)
+)
 
 // explainDecodeError replaces the Go type names in the messages of the YAML decoder.
 func explainDecodeError(err error) error {
 	message := unknownFieldPattern.ReplaceAllString(err.Error(), `unknown key "$1"`)
+	message = sectionTypePattern.ReplaceAllString(message, `into a section of "key: value" entries, with an ordinary space after each colon`)
 	return errors.New(strings.ReplaceAll(message, "time.Duration", "a duration with a unit of ms, s, m or h, such as 336h"))
 }
 

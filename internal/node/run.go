@@ -15,7 +15,9 @@ import (
 const (
 	// garbageCollectionPercent trades memory, which the memory limit bounds, for fewer collections.
 	garbageCollectionPercent = 300
-	reopenDelay              = time.Second
+	// runtimeMemoryPercent leaves part of the budget for the binary's pages and for overshoot of the soft limit.
+	runtimeMemoryPercent = 90
+	reopenDelay          = time.Second
 )
 
 // errLogFailed wraps an I/O error of the write-ahead log, after which the node reopens its data directory.
@@ -32,7 +34,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
-		debug.SetMemoryLimit(options.MemoryBytes)
+		debug.SetMemoryLimit(options.MemoryBytes / 100 * runtimeMemoryPercent)
 	}
 	directory, err := openDataDirectory(options.DataDirectory, options.Name, options.Logger)
 	if err != nil {
