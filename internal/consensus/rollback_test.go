@@ -87,14 +87,14 @@ func TestRolledBackReplicaWaitsForUnreachableMember(t *testing.T) {
 func TestRolledBackReplicaSupportsNoCandidateBehindReportedLog(t *testing.T) {
 	c := startCluster(t, 3, time.Hour)
 	leader, rolledBack, lagging := commitThenRollBack(c)
-	c.waitUntil("the leader has stepped down", func() bool { return !leader.getGroup(testGroup).Status().IsLeader })
-	leader.host.Load().TransferAllLeadership(t.Context()) // It answers queries and does not campaign.
-	lagging.stop()                                        // It loses the stalled appends.
-	c.network.Heal()
+	leader.stop()
+	lagging.stop()
+	c.network.Heal() // The stalled appends are lost.
 	c.cutBothWays(leader, lagging)
-	lagging.cluster.silenceTimeout = testElectionTimeout
+	leader.start() // It answers queries, and cannot campaign while it waits for the lagging replica.
+	c.silenceTimeout = testElectionTimeout
 	lagging.start()
-	lagging.cluster.silenceTimeout = time.Hour
+	c.silenceTimeout = time.Hour
 	forgetStamps(leader, lagging)
 	rolledBack.start()
 	host := rolledBack.host.Load()
@@ -103,9 +103,7 @@ func TestRolledBackReplicaSupportsNoCandidateBehindReportedLog(t *testing.T) {
 		return !isWaiting
 	})
 	c.expectNoCommit()
-	leader.stop()
 	c.network.Heal()
-	leader.start()
 	c.waitForEntry(testGroup, "acknowledged", leader, lagging)
 }
 

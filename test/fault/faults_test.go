@@ -7,6 +7,8 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -202,21 +204,44 @@ func (c *cluster) corruptFile(path string) []byte {
 	return contents
 }
 
-// injectPartCorruption damages every part file of a running node, and waits until all are repaired or deleted.
+// injectPartCorruption damages every part file of a running node. Each must be repaired or deleted, unless the catalog
+// does not reference it: a crash leaves uncommitted outputs on disk until their reservation expires.
 func injectPartCorruption(c *cluster, nodes []*node) {
-	damaged := map[string][]byte{}
-	for _, path := range c.listFiles(nodes[0], "parts", "*") {
+	const repairIdleTime = 20 * time.Second // Four scrub intervals.
+	target, damaged := nodes[0], map[string][]byte{}
+	for _, path := range c.listFiles(target, "parts", "*") {
 		damaged[path] = c.corruptFile(path)
 	}
 	c.t.Logf("corrupted file_count=%d", len(damaged))
-	c.waitUntil("the corrupt files are gone", 1, func(context.Context) error {
+	for lastRepair := time.Now(); len(damaged) > 0 && time.Since(lastRepair) < repairIdleTime; time.Sleep(pollInterval) {
 		for path, contents := range damaged {
-			if current, err := os.ReadFile(path); err == nil && contents != nil && bytes.Equal(current, contents) {
-				return fmt.Errorf("file=%s is still corrupt", path)
+			if current, err := os.ReadFile(path); err != nil || contents == nil || !bytes.Equal(current, contents) {
+				delete(damaged, path)
+				lastRepair = time.Now()
 			}
 		}
-		return nil
-	})
+	}
+	if len(damaged) > 0 {
+		c.checkFilesAreUnreferenced(target, slices.Sorted(maps.Keys(damaged)))
+	}
+}
+
+// checkFilesAreUnreferenced restarts a node without the files. It counts each referenced one as damaged before it is ready.
+func (c *cluster) checkFilesAreUnreferenced(target *node, paths []string) {
+	c.t.Logf("unrepaired file_count=%d", len(paths))
+	c.restart(func() {
+		for _, path := range paths {
+			c.require(os.RemoveAll(path))
+		}
+	}, target)
+	c.waitUntilHealthy()
+	c.require(c.callNode(target, func(connection *client.Client) error {
+		response, err := connection.Call(c.t.Context(), http.MethodGet, "/metrics", nil, nil)
+		if err == nil && !bytes.Contains(response.Body, []byte("\nepochstore_tier_damaged_copies_total 0\n")) {
+			err = fmt.Errorf("the catalog references a corrupt file that was not repaired, among paths=%v", paths)
+		}
+		return err
+	}))
 }
 
 // injectTornLog leaves either the garbage of an incomplete write, or a last batch that lacks its final sector.
