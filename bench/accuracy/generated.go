@@ -38,6 +38,7 @@ type fleetSize struct {
 
 var fleetSizes = map[string]fleetSize{
 	"standard": {[]int{8, 12, 16, 24}, []int{6, 8, 10}, []int{30, 60, 100}, []time.Duration{3 * time.Minute, 5 * time.Minute, 10 * time.Minute}, false},
+	"large":    {[]int{150, 300}, []int{6}, []int{30}, []time.Duration{3 * time.Minute, 5 * time.Minute}, false},
 	"small":    {[]int{4, 5, 6}, []int{3, 4, 6}, []int{10, 20}, []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute}, false},
 }
 

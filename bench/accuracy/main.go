@@ -36,7 +36,7 @@ type caseRunner func(ctx context.Context, target store) (outcome, error)
 func main() {
 	var o options
 	flag.StringVar(&o.suite, "suite", "incidents", "incidents, controls, skew, onset (no windows given) or recorded")
-	flag.StringVar(&o.size, "size", "standard", "size of the generated fleets: standard or small")
+	flag.StringVar(&o.size, "size", "standard", "size of the generated fleets: small, standard or large")
 	flag.StringVar(&o.scenario, "scenario", "", "run only this scenario, or the recordings that match this pattern")
 	flag.StringVar(&o.recordings, "recordings", "", "directory with cases/*/case.json, for -suite recorded")
 	flag.StringVar(&o.url, "url", "", "URL of a cluster without API keys; default: run the engine in this process")
@@ -106,7 +106,7 @@ func listRecordedCases(o options) (runners []caseRunner, err error) {
 func listGeneratedCases(o options) (runners []caseRunner, err error) {
 	size, isKnown := fleetSizes[o.size]
 	if !isKnown {
-		return nil, fmt.Errorf("-size=%q is not standard or small", o.size)
+		return nil, fmt.Errorf("-size=%q is not small, standard or large", o.size)
 	}
 	scenarios, run := loadgen.FaultScenarios, (*generatedCase).runComplete
 	switch o.suite {

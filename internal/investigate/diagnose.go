@@ -89,7 +89,7 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 func (r reader) findRecentResource(ctx context.Context, s *scope, d *diagnosis) error {
 	const recentNanos = 2 * minute
 	recent := model.TimeRange{Start: d.explained.Times.Start, End: s.windows.Current.End}
-	if d.kind != KindService || d.service == nil || getLength(recent) > recentNanos || getLength(s.windows.Current) <= recentNanos ||
+	if d.kind != KindService || d.service == nil || getLength(recent) > recentNanos || (getLength(s.windows.Current) <= recentNanos && s.size == 1) ||
 		d.service.Records[current][model.Metrics] == 0 {
 		return nil
 	}

@@ -184,6 +184,27 @@ func TestAnalyzeNamesTheCauseInLongWindows(t *testing.T) {
 	}
 }
 
+// A large fleet is screened from summaries alone, and its traces are probed only if attributes do not name the callees.
+func TestAnalyzeNamesTheCauseInALargeFleet(t *testing.T) {
+	for _, recorded := range []instrumentation{peerAddresses, anonymousCalls, serverSpans} {
+		t.Run(string(recorded), func(t *testing.T) {
+			t.Parallel()
+			testCase := findScenario("release of a victim")
+			fleet := testCase.fleet
+			fleet.instrumentation, fleet.window = recorded, 3*time.Minute
+			fleet.generateRows()
+			for index := range 1000 {
+				fleet.rows[model.Logs] = append(fleet.rows[model.Logs], blocktest.Row{"time": testStart, "service": fmt.Sprint("idle-", index), "body": "started"})
+			}
+			result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("storefront"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			checkCauses(t, result, testCase.expected)
+		})
+	}
+}
+
 func TestAnalyzeNamesTheCauseFromOneSignal(t *testing.T) {
 	for signal, names := range map[model.Signal][]string{
 		model.Traces:  {"no fault", "failing canary", "release of a victim", "host", "surge"},

@@ -20,6 +20,8 @@ const (
 	releaseTimeout       = 5 * time.Second
 	// maxRunningCount bounds the investigations that one node coordinates, including those that wait for coverage.
 	maxRunningCount = 1024
+	// maxActiveCount bounds those of them that read data. The others wait.
+	maxActiveCount = 64
 )
 
 // Snapshots is the part of control.Client that a Service uses.
@@ -45,13 +47,14 @@ type Service struct {
 	snapshots Snapshots
 	write     func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 	running   chan struct{}
+	active    chan struct{}
 	durations *prometheus.HistogramVec
 }
 
 // NewService returns a Service.
 func NewService(options ServiceOptions) *Service {
 	return &Service{
-		Engine: options.Engine, snapshots: options.Snapshots, write: options.Write, running: make(chan struct{}, maxRunningCount),
+		Engine: options.Engine, snapshots: options.Snapshots, write: options.Write, running: make(chan struct{}, maxRunningCount), active: make(chan struct{}, maxActiveCount),
 		durations: promauto.With(options.Registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "epochstore_investigation_duration_seconds", Help: "Time from the snapshot to the stored result, by verdict.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
@@ -83,13 +86,23 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 		}
 	}()
 	startTime := time.Now()
-	result, err := s.Analyze(ctx, snapshot, request)
+	result, err := s.analyzeInTurn(ctx, snapshot, request)
 	if err != nil {
 		return nil, err
 	}
 	encoded, err = s.storeResult(ctx, tenant, result)
 	s.durations.WithLabelValues(string(result.Verdict)).Observe(time.Since(startTime).Seconds())
 	return encoded, err
+}
+
+func (s *Service) analyzeInTurn(ctx context.Context, snapshot catalog.Snapshot, request Request) (*Result, error) {
+	select {
+	case s.active <- struct{}{}:
+		defer func() { <-s.active }()
+		return s.Analyze(ctx, snapshot, request)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Request) (catalog.Snapshot, error) {
