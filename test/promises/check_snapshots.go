@@ -1,0 +1,182 @@
+package main
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+)
+
+// checkSnapshots checks each snapshot's coverage against what was sent, and against the other snapshots.
+func (c *checker) checkSnapshots() {
+	var pins, auditedPins []*event
+	for _, pin := range c.events {
+		if pin.Kind != kindPin || pin.Status != http.StatusOK {
+			continue
+		}
+		if index := slices.IndexFunc(pins, func(earlier *event) bool { return earlier.End < pin.Start && earlier.Epoch > pin.Epoch }); index >= 0 {
+			c.addViolation(violationRegression, pin, "epoch=%d follows epoch=%d", pin.Epoch, pins[index].Epoch)
+		}
+		pins = append(pins, pin)
+		if read := c.coverage[pin.Snapshot]; read != nil {
+			auditedPins = append(auditedPins, pin)
+			c.checkCoverage(pin, read.Coverage)
+		}
+	}
+	c.counts["snapshots audited"] = len(auditedPins)
+	slices.SortStableFunc(auditedPins, func(a, b *event) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	for index := 1; index < len(auditedPins); index++ {
+		earlier, later := auditedPins[index-1], auditedPins[index]
+		for name := range c.batches {
+			before, after := c.coverage[earlier.Snapshot].Coverage[name], c.coverage[later.Snapshot].Coverage[name]
+			if after.Sequence < before.Sequence || after.Watermark < before.Watermark || earlier.Epoch == later.Epoch && before != after {
+				c.addViolation(violationRegression, later, "stream=%s has coverage=%+v in epoch=%d and coverage=%+v in epoch=%d", name, before, earlier.Epoch, after, later.Epoch)
+			}
+		}
+	}
+}
+
+func (c *checker) checkCoverage(pin *event, coverage map[string]streamCoverage) {
+	for name, listed := range coverage {
+		batches := c.batches[name]
+		if listed.Sequence < 1 || listed.Sequence >= int64(len(batches)) || batches[listed.Sequence].generatedAt > pin.End {
+			c.addViolation(violationCoverage, pin, "stream=%s has sequence=%d, which was not yet sent", name, listed.Sequence)
+			continue
+		}
+		last := batches[listed.Sequence]
+		lastWithRecords := batches[findBatchOfSerial(batches, last.LastSerial)]
+		expected := streamCoverage{last.Index, last.Watermark, last.IsDeclared, lastWithRecords.getRecordTime(last.LastSerial), 0}
+		if !last.IsDeclared { // An estimate may be lower than the newest record time.
+			expected.Watermark = min(listed.Watermark, expected.NewestRecordTime)
+		}
+		if listed != expected {
+			c.addViolation(violationCoverage, pin, "stream=%s has coverage=%+v, expected %+v", name, listed, expected)
+		}
+	}
+	for _, required := range pin.TokenBatches {
+		c.counts["commit tokens checked"]++
+		if sequence := coverage[required.Stream].Sequence; sequence < required.Index {
+			c.addViolation(violationCommitToken, pin, "stream=%s has sequence=%d, below its token's index=%d", required.Stream, sequence, required.Index)
+		}
+	}
+	for name := range c.batches {
+		c.checkFreshness(pin, name, coverage[name].Sequence)
+	}
+}
+
+// checkFreshness checks that request, which saw batches 1 to sequence of a stream, missed no old acknowledgement.
+func (c *checker) checkFreshness(request *event, streamName string, sequence int64) {
+	batches := c.batches[streamName]
+	if sequence+1 >= int64(len(batches)) || !batches[sequence+1].isAcknowledgedBefore(request.Start) {
+		return
+	}
+	acknowledgedAt := batches[sequence+1].acknowledgedAt
+	staleness := time.Duration(request.Start - acknowledgedAt)
+	c.overallStaleness = max(c.overallStaleness, staleness)
+	// A fault excuses a delay only until the cluster has operated normally for the whole limit.
+	if !c.isNormalOperation(request.Start-int64(freshnessLimit), request.End) {
+		return
+	}
+	c.normalStaleness = max(c.normalStaleness, staleness)
+	if staleness > freshnessLimit {
+		c.addViolation(violationStale, request, "stream=%s lacks index=%d, acknowledged %v earlier", streamName, sequence+1, staleness)
+	}
+}
+
+// findBatchOfSerial returns the index of the first batch that ends at or after serial, or len(batches).
+func findBatchOfSerial(batches []*sentBatch, serial int64) int {
+	return sort.Search(len(batches), func(index int) bool { return batches[index].LastSerial >= serial })
+}
+
+// computeTotals returns what observed must have of a stream in a snapshot with its batches 1 to sequence.
+func computeTotals(batches []*sentBatch, sequence int64, observed *observation) totals {
+	lastSerial := batches[sequence].LastSerial
+	skippedCount := int64(sort.Search(int(lastSerial), func(index int) bool {
+		serial := int64(index) + 1
+		return batches[findBatchOfSerial(batches, serial)].getRecordTime(serial) >= observed.From
+	}))
+	if observed.BatchIndex > sequence {
+		return totals{}
+	}
+	if observed.BatchIndex > 0 {
+		skippedCount, lastSerial = batches[observed.BatchIndex-1].LastSerial, batches[observed.BatchIndex].LastSerial
+	}
+	return totals{lastSerial - skippedCount, (lastSerial*(lastSerial+1) - skippedCount*(skippedCount+1)) / 2}
+}
+
+// checkObservations checks that each read returned exactly the batches that its snapshot's coverage lists.
+// A read without a snapshot must return whole batches from the first on.
+func (c *checker) checkObservations() {
+	for _, read := range c.events {
+		coverageRead := c.coverage[read.Snapshot]
+		if read.Investigation != nil && coverageRead != nil {
+			c.checkInvestigation(read, coverageRead.Coverage)
+		}
+		if !read.hasObservation() || read.Snapshot != "" && coverageRead == nil {
+			continue
+		}
+		for name := range read.Observation.Totals {
+			if c.batches[name] == nil {
+				c.addViolation(violationPrefix, read, "stream=%s was never sent", name)
+			}
+		}
+		for name, batches := range c.batches {
+			if !strings.HasSuffix(name, read.Observation.Suffix) {
+				continue
+			}
+			actual := read.Observation.Totals[name]
+			sequence := int64(findBatchOfSerial(batches, actual.Count+1) - 1)
+			if read.Snapshot == "" {
+				c.checkFreshness(read, name, sequence)
+			} else if sequence = coverageRead.Coverage[name].Sequence; sequence < 0 || sequence >= int64(len(batches)) {
+				continue // checkCoverage reports it.
+			}
+			c.counts["stream prefixes compared"]++
+			if expected := computeTotals(batches, sequence, read.Observation); actual != expected {
+				c.addViolation(violationPrefix, read, "stream=%s sequence=%d has totals=%+v, expected %+v", name, sequence, actual, expected)
+			}
+		}
+	}
+}
+
+// checkInvestigation checks that the result names every stream whose declared watermark precedes the window's end.
+func (c *checker) checkInvestigation(read *event, coverage map[string]streamCoverage) {
+	result := read.Investigation
+	c.counts["verdict "+result.Verdict]++
+	for name, listed := range coverage {
+		batches := c.batches[name]
+		if batches == nil || batches[1].Service != result.Service || !listed.IsDeclared {
+			continue
+		}
+		isLagging := listed.Watermark < result.WindowEnd
+		if isLagging != slices.Contains(result.LaggingStreams, name) || isLagging && result.Verdict == "no_anomaly" {
+			c.addViolation(violationHiddenLag, read, "stream=%s has watermark=%s, but the result is %+v", name, formatTime(listed.Watermark), *result)
+		}
+	}
+}
+
+// checkFinalSnapshot checks that every batch was acknowledged in the end, and that the final snapshot was read and has them all.
+func (c *checker) checkFinalSnapshot() {
+	index := slices.IndexFunc(c.events, func(current *event) bool { return current.Kind == kindFinal })
+	if index < 0 || c.coverage[c.events[index].Snapshot] == nil {
+		c.addViolation(violationAvailability, &event{Kind: kindFinal}, "the final snapshot or its coverage was unavailable")
+		return
+	}
+	final := c.events[index]
+	for name, batches := range c.batches {
+		last, sequence := batches[len(batches)-1], c.coverage[final.Snapshot].Coverage[name].Sequence
+		if last.acknowledgedAt == 0 {
+			c.addViolation(violationAvailability, final, "stream=%s index=%d was never acknowledged", name, last.Index)
+		}
+		if slices.ContainsFunc(batches, func(sent *sentBatch) bool { return sent.acknowledgedAt != 0 && sent.Index > sequence }) {
+			c.addViolation(violationLoss, final, "stream=%s ends at sequence=%d, before an acknowledged batch", name, sequence)
+		}
+		if !slices.ContainsFunc(c.events[index:], func(read *event) bool {
+			return read.Snapshot == final.Snapshot && read.API == apiTotals && read.hasObservation() && strings.HasSuffix(name, read.Observation.Suffix)
+		}) {
+			c.addViolation(violationAvailability, final, "the records of stream=%s were unavailable", name)
+		}
+	}
+}

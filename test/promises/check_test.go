@@ -1,0 +1,146 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	testStream = "host-000/logs"
+	second     = int64(time.Second)
+)
+
+// testHistory has the events of a history by name.
+type testHistory map[string]*event
+
+// buildValidHistory returns a history in which batch 1 has serials 1 to 2 and batch 2 has serials 3 to 5.
+// Snapshot "early" has batch 1, and snapshot "final" has both.
+func buildValidHistory() testHistory {
+	batches := []batch{{}, {testStream, "checkout", 1, 2, 2, 1 * second, true}, {testStream, "checkout", 2, 3, 5, 4 * second, true}}
+	listCoverage := func(sequence int64) map[string]streamCoverage {
+		last := batches[sequence]
+		return map[string]streamCoverage{testStream: {sequence, last.Watermark, true, last.getRecordTime(last.LastSerial), 0}}
+	}
+	buildObservation := func(count, serialSum int64) *observation {
+		return &observation{Suffix: "/logs", Totals: map[string]totals{testStream: {count, serialSum}}}
+	}
+	history := testHistory{}
+	add := func(name string, startSeconds int64, status int, added event) {
+		added.Start, added.End, added.Status = startSeconds*second, startSeconds*second+second/2, status
+		history[name] = &added
+	}
+	add("batch 1", 1, 0, event{Kind: kindBatch, Batch: batches[1]})
+	add("write 1", 2, 200, event{Kind: kindWrite, Batch: batches[1], BatchStatus: "stored", Sequence: 1})
+	add("early pin", 3, 200, event{Kind: kindPin, Snapshot: "early", Epoch: 1, ExpiresAt: 100 * second, TokenBatches: batches[1:2]})
+	add("batch 2", 4, 0, event{Kind: kindBatch, Batch: batches[2]})
+	add("write 2", 5, 200, event{Kind: kindWrite, Batch: batches[2], BatchStatus: "stored", Sequence: 2})
+	add("retry", 6, 200, event{Kind: kindWrite, Batch: batches[1], BatchStatus: "duplicate", Sequence: 1})
+	add("conflict", 7, 409, event{Kind: kindConflict, Batch: batches[1]})
+	add("early coverage", 8, 200, event{Kind: kindRead, API: apiCoverage, Snapshot: "early", Coverage: listCoverage(1)})
+	add("early totals", 9, 200, event{Kind: kindRead, API: apiTotals, Snapshot: "early", Digest: "a", Observation: buildObservation(2, 3)})
+	add("repeated totals", 10, 200, event{Kind: kindRead, API: apiTotals, Snapshot: "early", Digest: "a", Observation: buildObservation(2, 3)})
+	add("absent trace", 11, 404, event{Kind: kindRead, API: apiJaegerTrace, Snapshot: "early", Observation: &observation{Suffix: testStream, BatchIndex: 2}})
+	add("investigation", 12, 200, event{Kind: kindRead, Snapshot: "early", Investigation: &investigationSummary{"checkout", 3 * second, "inconclusive", []string{testStream}}})
+	add("evidence", 13, 200, event{Kind: kindRead, API: "evidence", Snapshot: "early", Digest: "b", ExpectedDigest: "b"})
+	add("unknown ID", 14, 404, event{Kind: kindUnknown})
+	add("release", 15, 204, event{Kind: kindRelease, Snapshot: "early"})
+	add("released read", 16, 410, event{Kind: kindRead, API: "steps", Snapshot: "early"})
+	add("unpinned totals", 30, 200, event{Kind: kindRead, API: apiTotals, Observation: buildObservation(5, 15)})
+	add("final pin", 31, 200, event{Kind: kindPin, Snapshot: "final", Epoch: 2, ExpiresAt: 100 * second})
+	add("final", 32, 0, event{Kind: kindFinal, Snapshot: "final"})
+	add("final coverage", 33, 200, event{Kind: kindRead, API: apiCoverage, Snapshot: "final", Coverage: listCoverage(2)})
+	add("final totals", 34, 200, event{Kind: kindRead, API: apiTotals, Snapshot: "final", Observation: buildObservation(5, 15)})
+	add("expired read", 110, 410, event{Kind: kindRead, API: "steps", Snapshot: "final"})
+	return history
+}
+
+func (h testHistory) setTotals(name string, count, serialSum int64) {
+	h[name].Observation.Totals[testStream] = totals{count, serialSum}
+}
+
+func (h testHistory) editCoverage(name string, edit func(*streamCoverage)) {
+	listed := h[name].Coverage[testStream]
+	edit(&listed)
+	h[name].Coverage[testStream] = listed
+}
+
+func TestCheckHistory(t *testing.T) {
+	omitSecondBatch := func(h testHistory) {
+		h["final coverage"].Coverage = h["early coverage"].Coverage
+		h.setTotals("final totals", 2, 3)
+	}
+	testCases := []struct {
+		name         string
+		modify       func(testHistory)
+		expectedKind violationKind // Empty for a valid history.
+	}{
+		{"valid history", func(testHistory) {}, ""},
+		{"retryable statuses", func(h testHistory) { h["retry"].Status, h["conflict"].Status, h["evidence"].Status = 429, 503, 0 }, ""},
+		{"500 on a write", func(h testHistory) { h["retry"].Status = 500 }, violationStatus},
+		{"409 on an exact retry", func(h testHistory) { h["retry"].Status = 409 }, violationStatus},
+		{"404 on a pinned read", func(h testHistory) { h["evidence"].Status = 404 }, violationStatus},
+		{"200 on an unknown ID", func(h testHistory) { h["unknown ID"].Status = 200 }, violationStatus},
+		{"malformed response", func(h testHistory) { h["retry"].Malformed = "no token" }, violationMalformed},
+		{"retry stored again", func(h testHistory) { h["retry"].BatchStatus = "stored" }, violationDuplicate},
+		{"retry with another sequence", func(h testHistory) { h["retry"].Sequence = 3 }, violationDuplicate},
+		{"changed payload accepted", func(h testHistory) { h["conflict"].Status = 200 }, violationConflict},
+		{"acknowledged batch absent at the end", omitSecondBatch, violationLoss},
+		{"acknowledged batch expected again", func(h testHistory) { h["retry"].Status, h["retry"].ExpectedSequence = 503, 1 }, violationLoss},
+		{"duplicated batch", func(h testHistory) { h.setTotals("final totals", 7, 18) }, violationPrefix},
+		{"partial batch", func(h testHistory) { h.setTotals("final totals", 4, 10) }, violationPrefix},
+		{"record replaced by a duplicate", func(h testHistory) { h.setTotals("final totals", 5, 14) }, violationPrefix},
+		{"records beyond the coverage", func(h testHistory) { h.setTotals("early totals", 5, 15) }, violationPrefix},
+		{"partial batch without a snapshot", func(h testHistory) { h.setTotals("unpinned totals", 3, 6) }, violationPrefix},
+		{"records of another tenant", func(h testHistory) { h["final totals"].Observation.Totals["other/logs"] = totals{1, 1} }, violationPrefix},
+		{"covered trace not found", func(h testHistory) { h["absent trace"].Observation.BatchIndex = 1 }, violationPrefix},
+		{"wrong watermark", func(h testHistory) { h.editCoverage("early coverage", func(c *streamCoverage) { c.Watermark++ }) }, violationCoverage},
+		{"late records", func(h testHistory) { h.editCoverage("early coverage", func(c *streamCoverage) { c.LateRecords++ }) }, violationCoverage},
+		{"batch sent after the pin", func(h testHistory) { h["early coverage"].Coverage = h["final coverage"].Coverage }, violationCoverage},
+		{"epoch decreases", func(h testHistory) { h["early pin"].Epoch = 3 }, violationRegression},
+		{"stream disappears", func(h testHistory) { h["final coverage"].Coverage = nil }, violationRegression},
+		{"commit token ignored", func(h testHistory) { h["early coverage"].Coverage = nil }, violationCommitToken},
+		{"body changes", func(h testHistory) { h["repeated totals"].Digest = "c" }, violationChangedRead},
+		{"evidence differs", func(h testHistory) { h["evidence"].Digest = "c" }, violationChangedRead},
+		{"lease cut short", func(h testHistory) { h["evidence"].Status = 410 }, violationLease},
+		{"readable after release", func(h testHistory) { h["released read"].Status = 200 }, violationLease},
+		{"readable after expiry", func(h testHistory) { h["expired read"].Status = 200 }, violationLease},
+		{"stale snapshot", omitSecondBatch, violationStale},
+		{"stale read without a snapshot", func(h testHistory) { h.setTotals("unpinned totals", 2, 3) }, violationStale},
+		{"stale read during a fault", func(h testHistory) {
+			h.setTotals("unpinned totals", 2, 3)
+			h["fault"] = &event{Kind: kindPin, Start: 25 * second, End: 26 * second, Status: http.StatusServiceUnavailable}
+		}, ""},
+		{"lagging source omitted", func(h testHistory) { h["investigation"].Investigation.LaggingStreams = nil }, violationHiddenLag},
+		{"no_anomaly despite lag", func(h testHistory) { h["investigation"].Investigation.Verdict = "no_anomaly" }, violationHiddenLag},
+		{"batch never acknowledged", func(h testHistory) { h["write 2"].Status = 503 }, violationAvailability},
+		{"final read fails", func(h testHistory) { h["final totals"].Status = 503 }, violationAvailability},
+		{"no final snapshot", func(h testHistory) { delete(h, "final") }, violationAvailability},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			history, path := buildValidHistory(), t.TempDir()+"/history.jsonl"
+			testCase.modify(history)
+			file, err := createRecorder(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, recorded := range history {
+				file.appendEvent(recorded)
+			}
+			if err := file.close(); err != nil {
+				t.Fatal(err)
+			}
+			events, err := readHistory(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			violations := checkHistory(events).violations
+			hasExpectedKind := slices.ContainsFunc(violations, func(found violation) bool { return found.kind == testCase.expectedKind })
+			if !hasExpectedKind && (testCase.expectedKind != "" || len(violations) > 0) {
+				t.Errorf("violations=%v, expected kind=%q", violations, testCase.expectedKind)
+			}
+		})
+	}
+}

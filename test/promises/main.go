@@ -1,0 +1,93 @@
+// Command promises checks a running cluster against its documented promises.
+//
+// It sends and reads telemetry through the public HTTP API, records every
+// request with its response, and then checks that history. It shares no code
+// with the store, its client library or its fault suite. The exit status is 1
+// after a violation and 2 after any other error.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+const maximumPrintedViolations = 8
+
+type options struct {
+	urls           []string
+	duration       time.Duration
+	settleTimeout  time.Duration
+	historyPath    string
+	tenant         string
+	sourceCount    int
+	readerCount    int
+	batchInterval  time.Duration
+	maximumRecords int
+}
+
+func main() {
+	var settings options
+	urls := flag.String("urls", "", "comma-separated node URLs; without it, -history is read and checked")
+	flag.DurationVar(&settings.duration, "duration", 5*time.Minute, "duration of the load")
+	flag.DurationVar(&settings.settleTimeout, "settle-timeout", 3*time.Minute, "time after the load within which the final writes and reads must succeed")
+	flag.StringVar(&settings.historyPath, "history", "history.jsonl", "history file")
+	flag.StringVar(&settings.tenant, "tenant", fmt.Sprintf("promises-%d", time.Now().UnixMilli()), "an unused tenant")
+	flag.IntVar(&settings.sourceCount, "sources", 24, "number of sources, each with a stream per signal")
+	flag.IntVar(&settings.readerCount, "readers", 8, "number of concurrent readers")
+	flag.DurationVar(&settings.batchInterval, "interval", 250*time.Millisecond, "mean interval between the batches of a stream")
+	flag.IntVar(&settings.maximumRecords, "records", 40, "maximum number of records in a batch")
+	flag.Parse()
+	settings.urls = strings.FieldsFunc(*urls, func(character rune) bool { return character == ',' })
+
+	result, err := runCheck(settings)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "promises:", err)
+		os.Exit(2)
+	}
+	printReport(result)
+	if len(result.violations) > 0 {
+		os.Exit(1)
+	}
+}
+
+func runCheck(settings options) (*report, error) {
+	if settings.sourceCount < 1 || settings.maximumRecords < 1 || settings.batchInterval <= 0 {
+		return nil, errors.New("-sources, -records and -interval must be positive")
+	}
+	if len(settings.urls) > 0 {
+		history, err := createRecorder(settings.historyPath)
+		if err != nil {
+			return nil, err
+		}
+		newWorkload(settings, history).run()
+		if err := history.close(); err != nil {
+			return nil, err
+		}
+	}
+	events, err := readHistory(settings.historyPath)
+	if err != nil {
+		return nil, err
+	}
+	return checkHistory(events), nil
+}
+
+func printReport(result *report) {
+	for _, name := range slices.Sorted(maps.Keys(result.counts)) {
+		fmt.Printf("%-44s %d\n", name, result.counts[name])
+	}
+	fmt.Printf("maximum staleness: %v in normal operation, %v overall\n",
+		result.normalStaleness.Round(time.Millisecond), result.overallStaleness.Round(time.Millisecond))
+	countByKind := map[violationKind]int{}
+	for _, found := range result.violations {
+		if countByKind[found.kind]++; countByKind[found.kind] <= maximumPrintedViolations {
+			fmt.Printf("VIOLATION %s: %s\n", found.kind, found.message)
+		}
+	}
+	fmt.Printf("violations: %d %v\n", len(result.violations), countByKind)
+}

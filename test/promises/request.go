@@ -1,0 +1,147 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	writeTimeout = 6 * time.Second
+	readTimeout  = 20 * time.Second
+	// failedURLDelay is the time for which a URL is avoided after a request without a response.
+	failedURLDelay = 2 * time.Second
+)
+
+// request is an HTTP request, with the event that records it.
+type request struct {
+	event
+	method, path string
+	header       map[string]string
+	body         []byte
+	// parse adds the content of a 200 response to the event.
+	parse func(recorded *event, header http.Header, body []byte) error
+}
+
+func computeDigest(content []byte) string {
+	hash := sha256.Sum256(content)
+	return hex.EncodeToString(hash[:8])
+}
+
+func isRetryable(status int) bool {
+	return status == 0 || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
+}
+
+func pickRandom[T any](values []T) T {
+	return values[rand.IntN(len(values))]
+}
+
+func (w *workload) pickURL() string {
+	url := pickRandom(w.urls)
+	for range len(w.urls) {
+		if failedAt, hasFailed := w.failureTimes.Load(url); !hasFailed || time.Since(failedAt.(time.Time)) > failedURLDelay {
+			break
+		}
+		url = pickRandom(w.urls)
+	}
+	return url
+}
+
+// getTime returns Unix nanoseconds that follow the monotonic clock.
+func (w *workload) getTime() int64 {
+	return w.startTime.UnixNano() + int64(time.Since(w.startTime))
+}
+
+// send makes one attempt, at sent.URL or else at a random node, and records it.
+func (w *workload) send(sent request) *event {
+	recorded := &sent.event
+	if recorded.URL == "" {
+		recorded.URL = w.pickURL()
+	}
+	recorded.Start = w.getTime()
+	status, header, body, err := w.fetchResponse(sent)
+	recorded.End, recorded.Status = w.getTime(), status
+	switch {
+	case err != nil:
+		recorded.Error = err.Error()
+		w.failureTimes.Store(recorded.URL, time.Now())
+	case status >= http.StatusMultipleChoices:
+		recorded.Error = strings.ToValidUTF8(string(body[:min(len(body), 400)]), "")
+		recorded.ExpectedSequence = parseInteger(header.Get("X-Expected-Sequence"))
+		err = validateError(sent.path, status, header, body)
+	case sent.parse != nil:
+		recorded.Digest = computeDigest(body)
+		err = sent.parse(recorded, header, body)
+	}
+	if err != nil && status != 0 {
+		recorded.Malformed = err.Error()
+	}
+	w.history.appendEvent(recorded)
+	return recorded
+}
+
+// sendWithRetries repeats a request on random nodes until its status is final or the settle timeout ends.
+func (w *workload) sendWithRetries(sent request) *event {
+	for {
+		recorded := w.send(sent)
+		if !isRetryable(recorded.Status) || time.Now().After(w.settleDeadline) {
+			return recorded
+		}
+		time.Sleep(50*time.Millisecond + rand.N(300*time.Millisecond))
+	}
+}
+
+func (w *workload) fetchResponse(sent request) (status int, header http.Header, body []byte, err error) {
+	httpRequest, err := http.NewRequest(sent.method, sent.URL+sent.path, bytes.NewReader(sent.body))
+	if err != nil {
+		return 0, nil, nil, err
+	}
+	httpRequest.Header.Set("X-Scope-OrgID", w.tenant)
+	httpRequest.Header.Set("Content-Type", "application/json")
+	for name, value := range sent.header {
+		httpRequest.Header.Set(name, value)
+	}
+	client := http.Client{Transport: w.transport, Timeout: readTimeout}
+	if sent.Kind == kindWrite || sent.Kind == kindConflict {
+		client.Timeout = writeTimeout
+	}
+	response, err := client.Do(httpRequest)
+	if err != nil {
+		return 0, nil, nil, err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return 0, nil, nil, err
+	}
+	return response.StatusCode, response.Header, body, nil
+}
+
+func validateError(path string, status int, header http.Header, body []byte) error {
+	isNative := strings.HasPrefix(path, "/api/v1/")
+	if isRetryable(status) && header.Get("Retry-After") == "" && (isNative || strings.HasPrefix(path, "/v1/")) {
+		return fmt.Errorf("status=%d lacks Retry-After", status)
+	}
+	if !isNative {
+		return nil
+	}
+	var response struct {
+		Error struct {
+			Code, Message string
+			Retryable     bool
+		}
+	}
+	if err := json.Unmarshal(body, &response); err != nil {
+		return err
+	}
+	if response.Error.Code == "" || response.Error.Message == "" || response.Error.Retryable != isRetryable(status) {
+		return fmt.Errorf("status=%d has error=%+v", status, response.Error)
+	}
+	return nil
+}
