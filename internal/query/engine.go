@@ -79,6 +79,7 @@ type Engine struct {
 	scans           *cache.Cache[scanKey, []byte]
 	columns         *cache.Cache[columnKey, []block.Column]
 	minuteSummaries *cache.Cache[minuteSummaryKey, *summary.Summary]
+	coldSummaries   *cache.Cache[partKey, []part.EncodedSummary]
 	logSummaries    *cache.Cache[logSummaryKey, []summary.ServiceSummary]
 	logCheckpoints  *cache.Cache[logSummaryKey, []uint64]
 	minuteHashes    *cache.Cache[minuteKey, unitsHash]
@@ -104,8 +105,9 @@ func NewEngine(options Options) *Engine {
 
 		results:         cache.New[resultKey, []byte](8 * percent),
 		scans:           cache.New[scanKey, []byte](8 * percent),
-		columns:         cache.New[columnKey, []block.Column](22 * percent),
-		minuteSummaries: cache.New[minuteSummaryKey, *summary.Summary](50 * percent),
+		columns:         cache.New[columnKey, []block.Column](17 * percent),
+		minuteSummaries: cache.New[minuteSummaryKey, *summary.Summary](45 * percent),
+		coldSummaries:   cache.New[partKey, []part.EncodedSummary](10 * percent),
 		logSummaries:    cache.New[logSummaryKey, []summary.ServiceSummary](10 * percent),
 		logCheckpoints:  cache.New[logSummaryKey, []uint64](percent),
 		minuteHashes:    cache.New[minuteKey, unitsHash](percent),

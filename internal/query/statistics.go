@@ -86,7 +86,7 @@ type anyCache interface {
 func (e *Engine) listCaches() map[string]anyCache {
 	return map[string]anyCache{
 		"results": e.results, "scans": e.scans, "columns": e.columns, "minute_summaries": e.minuteSummaries,
-		"log_summaries": e.logSummaries, "log_checkpoints": e.logCheckpoints, "minute_hashes": e.minuteHashes,
+		"cold_summaries": e.coldSummaries, "log_summaries": e.logSummaries, "log_checkpoints": e.logCheckpoints, "minute_hashes": e.minuteHashes,
 	}
 }
 

@@ -91,7 +91,7 @@ func (w *worker) aggregateSummaries(ctx context.Context, u *unit, ranges []model
 	if len(services) == 0 {
 		return partials, nil
 	}
-	stored, err := opened.reader.ReadSummaries(ctx, w.Tenant, services)
+	stored, err := w.readStoredSummaries(ctx, opened, services)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -77,13 +78,42 @@ func (w *worker) readPartSummaries(ctx context.Context, u *unit, requests []serv
 	if err != nil {
 		return err
 	}
-	stored, err := opened.reader.ReadSummaries(ctx, w.Tenant, services)
+	stored, err := w.readStoredSummaries(ctx, opened, services)
 	for _, piece := range stored {
-		if index, found := findService(requests, piece.Service); found && err == nil {
+		if index, _ := findService(requests, piece.Service); err == nil {
 			err = visit(index, piece.Data)
 		}
 	}
 	return err
+}
+
+type partKey struct {
+	tenant string
+	part   model.PartID
+}
+
+// readStoredSummaries returns the summaries of the sorted services in a part. From an object it reads and caches those of
+// all services with one request, because each home node asks for a different, scattered subset.
+func (w *worker) readStoredSummaries(ctx context.Context, opened *openedPart, services []string) ([]part.EncodedSummary, error) {
+	if !opened.isCold {
+		return opened.reader.ReadSummaries(ctx, w.Tenant, services)
+	}
+	all, err := w.engine.coldSummaries.GetOrCompute(ctx, partKey{w.Tenant, opened.id}, func(ctx context.Context) ([]part.EncodedSummary, int64, error) {
+		const entryBytes = 64
+		all, err := opened.reader.ReadSummaries(ctx, w.Tenant, nil)
+		var sizeBytes int64
+		for _, piece := range all {
+			sizeBytes += entryBytes + int64(cap(piece.Data))
+		}
+		return all, sizeBytes, err
+	})
+	var selected []part.EncodedSummary
+	for _, piece := range all {
+		if _, found := slices.BinarySearch(services, piece.Service); found {
+			selected = append(selected, piece)
+		}
+	}
+	return selected, err
 }
 
 // getLogSummaries returns the summaries of all services in a log range or in the prefix of a flushed part.
