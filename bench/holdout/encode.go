@@ -52,14 +52,10 @@ func encodeBatch(signal string, records []record) ([]byte, error) {
 
 // groupByResource groups records by host and version, in order of first appearance.
 func groupByResource(records []record) [][]record {
-	type resourceKey struct {
-		host       *host
-		isUpgraded bool
-	}
 	var groups [][]record
-	indexes := map[resourceKey]int{}
+	indexes := map[identity]int{}
 	for _, r := range records {
-		key := resourceKey{r.host, r.host.isUpgraded(r.time)}
+		key := r.identity
 		if _, exists := indexes[key]; !exists {
 			indexes[key] = len(groups)
 			groups = append(groups, nil)
@@ -76,12 +72,8 @@ func putAttributes(attributes pcommon.Map, keysAndValues []string) {
 }
 
 func fillResource(resource pcommon.Resource, r record) {
-	version := r.host.service.version
-	if r.host.isUpgraded(r.time) {
-		version = r.host.service.nextVersion
-	}
 	putAttributes(resource.Attributes(), []string{
-		"service.name", r.host.service.name, "service.version", version, "host.name", r.host.name, "cloud.availability_zone", r.host.zone,
+		"service.name", r.host.service.name, "service.version", r.identity.version, "host.name", r.identity.name, "cloud.availability_zone", r.host.zone,
 	})
 }
 

@@ -44,6 +44,7 @@ type host struct {
 	name, zone    string
 	service       *service
 	latencyFactor float64
+	clockOffset   time.Duration
 	// upgradeTime is when the host starts its service's nextVersion; zero means never.
 	upgradeTime time.Time
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,7 @@ var (
 	firstSeed       = flag.Uint64("seed", 1, "first seed")
 	caseCount       = flag.Int("cases", 10, "cases per scenario")
 	scenarioPattern = flag.String("scenarios", "", "regular expression that selects scenarios")
+	variationRate   = flag.Float64("variation-rate", 0, "probability of each variation in variations.go")
 	concurrency     = flag.Int("concurrency", 8, "cases in flight")
 	reusedRun       = flag.Int64("reuse-run", 0, "investigate the data of this earlier run instead of sending data")
 	outputDirectory = flag.String("output-directory", "", "directory for the JSON result of each case")
@@ -52,7 +54,7 @@ func runScenarios() error {
 		for caseIndex := range *caseCount {
 			group.Go(func() (err error) {
 				seed := *firstSeed + uint64(caseIndex)
-				c := buildIncident(s, seed, time.Unix(run, 0).UTC())
+				c := buildIncident(s, seed, *variationRate, time.Unix(run, 0).UTC())
 				c.tenant = fmt.Sprintf("%s-%d-%d", s.name, seed, run)
 				outcomes[scenarioIndex][caseIndex], err = runCase(c)
 				return err
@@ -107,18 +109,19 @@ func sendAndInvestigate(client tenantClient, c *incident, streams []*stream, isD
 }
 
 func printMiss(c *incident, result *investigation, o outcome) {
-	text := fmt.Sprintf("MISS %s rate=%.0f window=%s onset=%.0fs offset=%s headers=%s single_source=%t client_spans=%t peers=%t metrics=%t logs=%t late=%s\n  expected=%v",
+	text := &strings.Builder{}
+	fmt.Fprintf(text, "MISS %s rate=%.0f window=%s onset=%.0fs offset=%s headers=%s single_source=%t client_spans=%t peers=%t metrics=%t logs=%t late=%s variations=%v\n  expected=%v",
 		c.tenant, c.requestRate, c.current.End.Sub(c.current.Start), c.onset.Sub(c.current.Start).Seconds(), c.current.Start.Sub(c.baseline.Start),
-		c.headerMode, c.isSingleSource, c.hasClientSpans, c.hasPeerAttributes, c.hasMetrics, c.hasLogs, c.lateSignal, c.expected)
+		c.headerMode, c.isSingleSource, c.hasClientSpans, c.hasPeerAttributes, c.hasMetrics, c.hasLogs, c.lateSignal, c.variations, c.expected)
 	for _, f := range c.faults {
-		text += fmt.Sprintf(" (error_rate=%.2f latency=%s resource=%s)", f.errorRate, f.addedLatency.Round(time.Millisecond), f.resource)
+		fmt.Fprintf(text, " (error_rate=%.2f latency=%s resource=%s)", f.errorRate, f.addedLatency.Round(time.Millisecond), f.resource)
 	}
-	text += "\n  verdict=" + result.Verdict
+	text.WriteString("\n  verdict=" + result.Verdict)
 	for _, actual := range result.Causes[:min(3, len(result.Causes))] {
-		text += fmt.Sprintf(" | %s %s %v %.2f", actual.Service, actual.Kind, actual.Attributes, actual.Score)
+		fmt.Fprintf(text, " | %s %s %v %.2f", actual.Service, actual.Kind, actual.Attributes, actual.Score)
 	}
 	for _, violation := range o.violations {
-		text += "\n  VIOLATION " + violation
+		text.WriteString("\n  VIOLATION " + violation)
 	}
 	fmt.Println(text)
 }
@@ -128,7 +131,7 @@ func printOutcomes(outcomes [][]outcome) {
 	var incidents, controls []outcome
 	for index, s := range scenarios {
 		printRow(s.name, outcomes[index])
-		if len(buildIncident(s, 0, time.Now()).expected) == 0 {
+		if len(buildIncident(s, 0, 0, time.Now()).expected) == 0 {
 			controls = append(controls, outcomes[index]...)
 		} else {
 			incidents = append(incidents, outcomes[index]...)

@@ -51,6 +51,7 @@ type incident struct {
 	lateSignal                     string
 	isOnlyTargetLate               bool
 	expected                       []expectedCause
+	variations                     []variation
 }
 
 type scenario struct {
@@ -86,11 +87,12 @@ var scenarios = []scenario{
 const maxWindowRequests = 3000
 
 // buildIncident derives a case from s and seed. Its current window ends shortly before anchor.
-func buildIncident(s scenario, seed uint64, anchor time.Time) *incident {
+func buildIncident(s scenario, seed uint64, variationRate float64, anchor time.Time) *incident {
 	hash := fnv.New64a()
 	hash.Write([]byte(s.name))
 	random := rand.New(rand.NewPCG(seed, hash.Sum64()))
 	c := &incident{fleet: buildFleet(random), random: random, scenario: s.name, surgeFactor: 1, baselineRateRatio: 1}
+	c.variations = drawVariations(rand.New(rand.NewPCG(hash.Sum64(), seed)), variationRate)
 	c.requestRate = drawLogUniform(random, 2, 100)
 	length := time.Duration(drawLogUniform(random, 30, min(600, maxWindowRequests/c.requestRate))) * time.Second
 	end := anchor.Add(-trailingMargin - time.Duration(random.IntN(60_000))*time.Millisecond)
@@ -107,7 +109,9 @@ func buildIncident(s scenario, seed uint64, anchor time.Time) *incident {
 	if random.Float64() < 0.8 {
 		c.symptomService = c.services[0].name
 	}
+	c.varyFleet()
 	s.configure(c)
+	c.varyFaults()
 	return c
 }
 
@@ -154,7 +158,11 @@ func (c *incident) addHarmlessRelease(s *service) {
 }
 
 func (c *incident) addHostFault(s *service) {
-	c.growHosts(c.random, s, len(c.zones)*2)
+	if c.hasVariation(fewHosts) {
+		c.growHosts(c.random, s, 2)
+	} else {
+		c.growHosts(c.random, s, len(c.zones)*2)
+	}
 	f := c.drawSymptom(s)
 	f.host = pickElement(c.random, s.hosts)
 	c.addFault(f, map[string]string{"host.name": f.host.name}, "host")

@@ -28,6 +28,7 @@ var (
 type record struct {
 	time       time.Time
 	host       *host
+	identity   identity
 	text       string // span name, log body or metric name
 	attributes []string
 
@@ -94,10 +95,32 @@ func simulateIncident(c *incident) map[string][]record {
 			}
 		}
 	}
-	s.sortRecords("logs")
-	s.sortRecords("metrics")
+	for _, signal := range signals {
+		s.finishRecords(signal)
+	}
 	return s.records
 }
+
+// finishRecords applies the variations that change only how records are reported, and sorts them.
+func (s *simulation) finishRecords(signal string) {
+	for index := range s.records[signal] {
+		r := &s.records[signal][index]
+		r.identity = s.getIdentity(r.host, r.time)
+		r.time, r.start = r.time.Add(r.host.clockOffset), r.start.Add(r.host.clockOffset)
+		if s.hasVariation(noSpanKinds) {
+			r.kind = ptrace.SpanKindUnspecified
+		}
+	}
+	// Estimated watermarks cannot pass the end of a window that no record follows.
+	if s.hasVariation(exactWindows) && s.headerMode != "none" {
+		s.records[signal] = slices.DeleteFunc(s.records[signal], func(r record) bool {
+			return !s.baseline.containsTime(r.time) && !s.current.containsTime(r.time)
+		})
+	}
+	s.sortRecords(signal)
+}
+
+func (w window) containsTime(at time.Time) bool { return !at.Before(w.Start) && at.Before(w.End) }
 
 func (s *simulation) sortRecords(signal string) {
 	slices.SortStableFunc(s.records[signal], func(a, b record) int { return a.time.Compare(b.time) })
@@ -157,16 +180,26 @@ func (s *simulation) serveRequest(callee *service, r request, parentID pcommon.S
 	}
 	span := s.startSpan(h, r, parentID, ptrace.SpanKindServer, callee.name+"/"+r.operation, at)
 	span.attributes = []string{s.domain.attributeKey, r.attributeValue, "caller.ref", fmt.Sprintf("u%d", s.random.IntN(5000))}
-	at = at.Add(s.drawLatency(scaleDuration(callee.latency, h.latencyFactor*float64(len(r.operation))/6), callee.latencySigma, f))
-	for _, c := range callee.calls {
-		if span.isFailed || s.random.Float64() >= c.probability {
-			continue
-		}
-		if at, span.isFailed = s.executeCall(h, c, r, span.spanID, at); span.isFailed {
-			s.addLog(h, at, r, plog.SeverityNumberError, fmt.Sprintf("giving up on %s: downstream answered badly after %d ms", r.operation, at.Sub(span.start).Milliseconds()))
-		}
+	if s.hasVariation(entryAttribute) && callee != s.services[0] && callee != s.target {
+		span.attributes = span.attributes[2:]
 	}
-	if !span.isFailed && s.random.Float64() < callee.errorRate {
+	at = at.Add(s.drawLatency(scaleDuration(callee.latency, h.latencyFactor*float64(len(r.operation))/6), callee.latencySigma, f))
+	if s.hasVariation(internalSpans) {
+		inner := s.startSpan(h, r, span.spanID, ptrace.SpanKindInternal, "Controller.run", span.start)
+		inner.time, inner.isFailed = s.executeCalls(h, r, inner.spanID, at)
+		at, span.isFailed = inner.time, inner.isFailed
+		s.records["traces"] = append(s.records["traces"], inner)
+	} else {
+		at, span.isFailed = s.executeCalls(h, r, span.spanID, at)
+	}
+	if span.isFailed {
+		s.addLog(h, at, r, plog.SeverityNumberError, fmt.Sprintf("giving up on %s: downstream answered badly after %d ms", r.operation, at.Sub(span.start).Milliseconds()))
+	}
+	errorRate := callee.errorRate
+	if s.hasVariation(chronicOutliers) && callee == s.target && r.attributeValue == s.domain.attributeValues[0] {
+		errorRate = 0.1
+	}
+	if !span.isFailed && s.random.Float64() < errorRate {
 		span.isFailed = true
 		s.addLog(h, at, r, plog.SeverityNumberError, fmt.Sprintf("stale revision %d rejected", s.random.IntN(9000)))
 	}
@@ -175,6 +208,8 @@ func (s *simulation) serveRequest(callee *service, r request, parentID pcommon.S
 		s.addLog(h, at, r, plog.SeverityNumberError, fmt.Sprintf("could not finish job %x: unexpected state", s.random.Uint32()))
 	}
 	switch draw := s.random.Float64(); {
+	case draw < f.logRate && s.hasVariation(warningLogs):
+		s.addLog(h, at, r, plog.SeverityNumberWarn, fmt.Sprintf("serving defaults for entry %d", s.random.IntN(1e6)))
 	case draw < f.logRate:
 		s.addLog(h, at, r, plog.SeverityNumberError, fmt.Sprintf("audit entry %d discarded, checksum differs", s.random.IntN(1e6)))
 	case draw > 0.99:
@@ -189,6 +224,28 @@ func (s *simulation) serveRequest(callee *service, r request, parentID pcommon.S
 	return at, span.isFailed
 }
 
+// executeCalls simulates the calls of one request to h until one fails.
+func (s *simulation) executeCalls(h *host, r request, parentID pcommon.SpanID, start time.Time) (end time.Time, isFailed bool) {
+	end = start
+	for _, c := range h.service.calls {
+		if (isFailed && !s.hasVariation(parallelCalls)) || s.random.Float64() >= c.probability {
+			continue
+		}
+		if !s.hasVariation(parallelCalls) {
+			start = end
+		}
+		callEnd, isCallFailed := s.executeCall(h, c, r, parentID, start)
+		for attempt := 1; isCallFailed && attempt < 3 && s.hasVariation(retriedCalls) && c.callee == s.target && s.hasClientSpans; attempt++ {
+			callEnd, isCallFailed = s.executeCall(h, c, r, parentID, callEnd.Add(2*time.Millisecond))
+		}
+		if callEnd.After(end) {
+			end = callEnd
+		}
+		isFailed = isFailed || (isCallFailed && (!s.hasVariation(toleratedErrors) || !s.hasClientSpans))
+	}
+	return end, isFailed
+}
+
 // executeCall simulates c from h. A call to a dependency always has a client span.
 func (s *simulation) executeCall(h *host, c call, r request, parentID pcommon.SpanID, at time.Time) (time.Time, bool) {
 	if c.callee != nil && !s.hasClientSpans {
@@ -198,6 +255,9 @@ func (s *simulation) executeCall(h *host, c call, r request, parentID pcommon.Sp
 	if c.callee == nil {
 		f := s.findFault(h, c.dependency, r.attributeValue, at)
 		span.attributes = []string{c.dependency.attributeKey, c.dependency.name}
+		if s.hasVariation(databasePeers) && c.dependency.attributeKey != "db.system" {
+			span.attributes = append([]string{"db.system", "mysql", "server.address", "10.2.0.7"}, span.attributes...)
+		}
 		span.time, span.isFailed = at.Add(s.drawLatency(c.dependency.latency, 0.4, f)), s.random.Float64() < f.errorRate
 	} else {
 		if s.hasPeerAttributes {
@@ -205,6 +265,9 @@ func (s *simulation) executeCall(h *host, c call, r request, parentID pcommon.Sp
 		}
 		span.time, span.isFailed = s.serveRequest(c.callee, r, span.spanID, at.Add(200*time.Microsecond))
 		span.time = span.time.Add(200 * time.Microsecond)
+		if deadline := s.getDeadline(c); deadline > 0 && span.time.Sub(at) > deadline {
+			span.time, span.isFailed = at.Add(deadline), true
+		}
 	}
 	s.records["traces"] = append(s.records["traces"], span)
 	return span.time, span.isFailed
@@ -222,6 +285,7 @@ func (s *simulation) scrapeHost(h *host, spans []record, interval time.Duration)
 				start, successCount, failureCount, durationSum, cpuSeconds = h.upgradeTime, 0, 0, 0, 0
 				clear(buckets)
 			}
+			previousSum := durationSum
 			for ; len(spans) > 0 && spans[0].time.Before(at); spans = spans[1:] {
 				seconds := spans[0].time.Sub(spans[0].start).Seconds()
 				index, _ := slices.BinarySearch(histogramBounds, seconds)
@@ -241,6 +305,11 @@ func (s *simulation) scrapeHost(h *host, spans []record, interval time.Duration)
 			cpu := min(1, h.service.cpu*(0.5+0.5*load)*drawUniform(s.random, 0.8, 1.2))
 			memory := h.service.memoryMebibytes * h.latencyFactor * drawUniform(s.random, 0.93, 1.07)
 			pool, backlog := min(50, math.Round(load*drawUniform(s.random, 2, 9))), float64(s.random.IntN(12))
+			if s.hasVariation(victimPools) {
+				// By Little's law, the mean number of requests in flight is their total duration per second.
+				usual := s.requestRate * h.service.getTypicalLatency().Seconds() / float64(len(h.service.hosts))
+				pool = min(50, math.Round(2+5*(durationSum-previousSum)/interval.Seconds()/max(usual, 0.01)))
+			}
 			progress := at.Sub(s.onset).Seconds() / s.current.End.Sub(s.onset).Seconds()
 			switch f.resource {
 			case "cpu":
