@@ -14,6 +14,8 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"golang.org/x/time/rate"
+
+	"github.com/epochstore/epochstore/internal/fileutil"
 )
 
 // Faults configures how the server misbehaves. The zero value is a fast, strongly consistent server.
@@ -85,7 +87,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", options.Address)
+	listener, err := fileutil.ListenTCP(options.Address)
 	if err != nil {
 		return fmt.Errorf("listen on address=%s: %w", options.Address, err)
 	}
