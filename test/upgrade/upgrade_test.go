@@ -1,0 +1,178 @@
+// Package upgrade_test opens the data directories that released versions wrote.
+//
+// Each release adds a fixture, and no fixture is ever rewritten:
+//
+//	go test ./test/upgrade -run TestWriteFixture -release 0.1.0
+package upgrade_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+var release = flag.String("release", "", "write testdata/RELEASE.tar.gz")
+
+const (
+	// configuration puts the years 2001, 2010 and 2026 in the cold, warm and hot tier, and keeps the pin.
+	configuration = `
+tiers: {hot: 100000h, warm: 200000h, retention: 900000h, merge_delay: 1h}
+snapshots: {lease: 900000h}
+cluster: {flush_interval: 1h}
+object_store_sim: {latency: 0s, tail_latency: 0s, visibility_delay: 0s, error_rate: 0}`
+	expectationsFileName = "expectations.json"
+	// basePort is fixed, because the Raft logs hold the addresses of the nodes. No other test uses its range.
+	basePort = 9601
+)
+
+// expectations is what the cluster of a fixture had acknowledged and returned.
+type expectations struct {
+	Batches []client.Batch
+	Reads   []read
+}
+
+type read struct {
+	Method, Path string
+	Request      json.RawMessage `json:",omitempty"`
+	Response     []byte
+}
+
+func TestMain(m *testing.M) { os.Exit(devclustertest.RunTests(m)) }
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runTar(t *testing.T, arguments ...string) {
+	if output, err := exec.CommandContext(t.Context(), "tar", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("tar %v: %v: %s", arguments, err, output)
+	}
+}
+
+func (r read) send(t *testing.T, store *client.Client) []byte {
+	var request any
+	if r.Request != nil {
+		request = r.Request
+	}
+	response, err := store.Call(t.Context(), r.Method, r.Path, request, nil)
+	requireSuccess(t, err)
+	return response.Body
+}
+
+func TestFixturesOpenWhole(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.tar.gz")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no fixture was found, error=%v", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { checkFixture(t, path) })
+	}
+}
+
+func checkFixture(t *testing.T, path string) {
+	directory := t.TempDir()
+	runTar(t, "-xzf", path, "-C", directory)
+	encoded, err := os.ReadFile(filepath.Join(directory, expectationsFileName))
+	requireSuccess(t, err)
+	var expected expectations
+	requireSuccess(t, json.Unmarshal(encoded, &expected))
+	_, store := devclustertest.Start(t, devcluster.Options{Directory: directory}, configuration)
+
+	checkReads := func() {
+		for _, stored := range expected.Reads {
+			if actual := stored.send(t, store); !bytes.Equal(actual, stored.Response) {
+				t.Errorf("%s %s %s returned %.300s, expected %.300s", stored.Method, stored.Path, stored.Request, actual, stored.Response)
+			}
+		}
+	}
+	checkReads()
+	for _, batch := range expected.Batches {
+		if acknowledgement, err := store.SendBatch(t.Context(), batch); err != nil || !acknowledgement.IsDuplicate {
+			t.Fatalf("the retry of stream=%+v sequence=%d returned %+v, error=%v", batch.StreamKey, batch.Sequence, acknowledgement, err)
+		}
+	}
+	requireSuccess(t, store.Compact(t.Context()))
+	checkReads()
+	if retired, _ := filepath.Glob(filepath.Join(directory, "*", "retired")); len(retired) > 0 {
+		t.Errorf("nodes discarded their data: %v", retired)
+	}
+}
+
+// sendRange sends 10 s of a small fleet, starting in the given year.
+func (e *expectations) sendRange(t *testing.T, store *client.Client, year int, session string) (commitTokens []string) {
+	fleet, err := loadgen.NewFleet(loadgen.Config{Seed: 1, ServiceCount: 4, HostCount: 12, SpansPerSecond: 10, LogsPerSecond: 10, SeriesPerHost: 1})
+	requireSuccess(t, err)
+	start := time.Date(year, time.March, 2, 0, 0, 0, 0, time.UTC)
+	sequences := map[client.StreamKey]uint64{}
+	options := loadgen.GenerateOptions{Times: model.TimeRange{Start: start.UnixNano(), End: start.Add(10 * time.Second).UnixNano()}, WorkerCount: 1}
+	_, err = fleet.Generate(t.Context(), options, func(generated *loadgen.Batch) error {
+		key := client.StreamKey{Source: generated.Source, Session: session, Signal: client.Signal(generated.Signal.String())}
+		sequences[key]++
+		batch := client.Batch{StreamKey: key, Sequence: sequences[key], Payload: client.Payload{Body: slices.Clone(generated.Payload)}}
+		acknowledgement, err := store.SendBatch(t.Context(), batch)
+		e.Batches, commitTokens = append(e.Batches, batch), append(commitTokens, acknowledgement.CommitToken)
+		return err
+	})
+	requireSuccess(t, err)
+	return commitTokens
+}
+
+// TestWriteFixture stores rows in each tier and in the log, a pin and an investigation.
+func TestWriteFixture(t *testing.T) {
+	if *release == "" {
+		t.Skip("needs -release")
+	}
+	directory := t.TempDir()
+	cluster, store := devclustertest.Start(t, devcluster.Options{Directory: directory, NodeCount: 3, ShardCount: 2, BasePort: basePort}, configuration)
+	var expected expectations
+	for _, year := range []int{2001, 2010, 2026} {
+		expected.sendRange(t, store, year, fmt.Sprint(year))
+	}
+	requireSuccess(t, store.Compact(t.Context()))
+	investigation, err := store.Investigate(t.Context(), client.InvestigationRequest{})
+	requireSuccess(t, err)
+	snapshot, err := store.CreateSnapshot(t.Context(), expected.sendRange(t, store, 2025, "unflushed")...)
+	requireSuccess(t, err)
+	status, err := store.GetStatus(t.Context())
+	if err != nil || status.Tiers["hot"].Files == 0 || status.Tiers["warm"].Files == 0 || status.Tiers["cold"].Files == 0 {
+		t.Fatalf("a tier is empty: %+v, error=%v", status.Tiers, err)
+	}
+
+	expected.Reads = []read{
+		{Method: http.MethodGet, Path: "/api/v1/snapshots/" + snapshot.ID + "/coverage"},
+		{Method: http.MethodGet, Path: "/api/v1/investigations/" + investigation.ID},
+	}
+	for _, signal := range model.Signals {
+		for path, fields := range map[string]string{
+			"/api/v1/export?format=otlp": "", "/api/v1/query": `, "group_by": ["service"], "step": "1m", "aggregates": [{"op": "count"}]`,
+		} {
+			request := fmt.Appendf(nil, `{"snapshot": %q, "signal": "%s"%s}`, snapshot.ID, signal, fields)
+			expected.Reads = append(expected.Reads, read{Method: http.MethodPost, Path: path, Request: request})
+		}
+	}
+	for index, stored := range expected.Reads {
+		expected.Reads[index].Response = stored.send(t, store)
+	}
+	cluster.Stop()
+	encoded, err := json.Marshal(expected)
+	requireSuccess(t, err)
+	requireSuccess(t, os.WriteFile(filepath.Join(directory, expectationsFileName), encoded, 0o600))
+	runTar(t, "-czf", filepath.Join("testdata", *release+".tar.gz"), "--sparse", "--owner=0", "--group=0", "--exclude=*.log", "--exclude=cluster.json", "-C", directory, ".")
+}
