@@ -76,7 +76,17 @@ func (e *Engine) ClearCaches() { e.results.Clear() }
 // getCached returns the result of a task, which must be comparable, under the reader's epoch. compute also returns the
 // size of the result.
 func getCached[Value any](ctx context.Context, r reader, task any, compute func(context.Context) (Value, int64, error)) (Value, error) {
-	value, err := r.results.GetOrCompute(ctx, r.newResultKey(task), func(ctx context.Context) (any, int64, error) {
+	return getCachedByKey(ctx, r, r.newResultKey(task), compute)
+}
+
+// getCachedAcrossEpochs is getCached for a task that includes the number of records that its result depends on.
+// A later epoch only adds records, until retention removes them, so equal numbers mean the same records.
+func getCachedAcrossEpochs[Value any](ctx context.Context, r reader, task any, compute func(context.Context) (Value, int64, error)) (Value, error) {
+	return getCachedByKey(ctx, r, resultKey{tenant: r.snapshot.Tenant, task: task}, compute)
+}
+
+func getCachedByKey[Value any](ctx context.Context, r reader, key resultKey, compute func(context.Context) (Value, int64, error)) (Value, error) {
+	value, err := r.results.GetOrCompute(ctx, key, func(ctx context.Context) (any, int64, error) {
 		computed, sizeBytes, err := compute(ctx)
 		return computed, resultEntryBytes + sizeBytes, err
 	})

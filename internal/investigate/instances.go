@@ -18,7 +18,10 @@ type instanceSeries struct {
 func collectInstances(t *timeline, summaries [2][]*summary.Summary) (instances []instanceSeries) {
 	var groups groupIndex
 	getRows := func(s *summary.Summary) []summary.Row[summary.InstanceCounts] { return s.Instances }
-	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.InstanceCounts], cells *[summary.BucketsPerMinute]int) {
+	hasRecords := func(counts *summary.InstanceCounts, bucket int) bool {
+		return counts.Buckets[bucket].RequestCount > 0 || counts.Buckets[bucket].LogCount > 0
+	}
+	visitBuckets(t, summaries, getRows, hasRecords, func(row *summary.Row[summary.InstanceCounts], cells *[summary.BucketsPerMinute]int) {
 		number, key, isNew := groups.findOrFoldGroup(row.ID, row.Key, 0)
 		if isNew {
 			instances = append(instances, instanceSeries{summary.ParseInstance(key), t.workspace.instanceBuckets.allocate(t.cellCount)})

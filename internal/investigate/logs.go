@@ -46,7 +46,10 @@ func collectTemplates(t *timeline, summaries [2][]*summary.Summary) *logSeries {
 	logs := &logSeries{counts: make([]float64, t.cellCount)}
 	var groups groupIndex
 	getRows := func(s *summary.Summary) []summary.Row[summary.TemplateCounts] { return s.Templates }
-	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.TemplateCounts], cells *[summary.BucketsPerMinute]int) {
+	hasRecords := func(counts *summary.TemplateCounts, bucket int) bool {
+		return counts[bucket] > 0
+	}
+	visitBuckets(t, summaries, getRows, hasRecords, func(row *summary.Row[summary.TemplateCounts], cells *[summary.BucketsPerMinute]int) {
 		number, key, isNew := groups.findOrFoldGroup(row.ID, row.Key, 1)
 		if isNew {
 			logs.templates = append(logs.templates, templateSeries{Template: summary.ParseTemplate(key), counts: t.workspace.counts.allocate(t.cellCount)})

@@ -164,9 +164,10 @@ func (g *groupIndex) findOrFoldGroup(id uint64, key string, prefixLength int) (n
 }
 
 // visitBuckets calls visit for each row of one table of the summaries, with the cell of each bucket of its minute.
+// It skips the rows without a record in the windows, so that records outside them cannot affect a result.
 func visitBuckets[Counts any](
 	t *timeline, summaries [2][]*summary.Summary, getRows func(*summary.Summary) []summary.Row[Counts],
-	visit func(row *summary.Row[Counts], cells *[summary.BucketsPerMinute]int),
+	hasRecords func(counts *Counts, bucket int) bool, visit func(row *summary.Row[Counts], cells *[summary.BucketsPerMinute]int),
 ) {
 	var cells [summary.BucketsPerMinute]int
 	for window, minutes := range summaries {
@@ -176,7 +177,12 @@ func visitBuckets[Counts any](
 				if index == 0 || rows[index].Minute != rows[index-1].Minute {
 					cells = t.findBucketCells(window, rows[index].Minute)
 				}
-				visit(&rows[index], &cells)
+				for bucket, cellIndex := range &cells {
+					if cellIndex >= 0 && hasRecords(&rows[index].Counts, bucket) {
+						visit(&rows[index], &cells)
+						break
+					}
+				}
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
@@ -127,20 +128,8 @@ func (r reader) screenOnHomeNodes(ctx context.Context, services []string, compar
 }
 
 func (r reader) screenService(ctx context.Context, task screenTask, minutes [2][]*summary.Summary) (screening, error) {
-	service, compared := task.service, task.compared
-	result := screening{Service: service}
-	narrowed, trimmed := compared.shrink(summary.BucketNanos), minutes
-	isTrimmed := (compared.getShorterLength() < minute && !task.size.isLarge()) || hasAtMostRecords(minutes, task.size.divide(maxTrimmedRecords))
-	if isTrimmed {
-		narrowed = compared
-		for window, times := range compared.list() {
-			var err error
-			if trimmed[window], err = r.trimSummaries(ctx, service, minutes[window], times); err != nil {
-				return result, err
-			}
-		}
-	}
-	if err := r.runScheduled(ctx, func() { result.screenSpansAndLogs(narrowed, trimmed, isTrimmed) }); err != nil {
+	result, err := r.getSpansAndLogs(ctx, task, minutes)
+	if err != nil {
 		return result, err
 	}
 	metrics, err := r.screenMetrics(ctx, task, minutes, result.Spans.getTrafficRatio())
@@ -156,8 +145,53 @@ func (r reader) screenService(ctx context.Context, task screenTask, minutes [2][
 	}
 	result.BaselineExtents[model.Metrics] = metrics.baselineExtent
 	result.HasMetricsStopped, result.HasSkippedMetrics, result.MetricPeers = metrics.hasStopped, metrics.isTruncated, metrics.peers
-	result.Anomalies = append(result.Anomalies, metrics.anomalies...)
+	result.Anomalies = slices.Concat(result.Anomalies, metrics.anomalies)
 	return result, nil
+}
+
+// bucketsTask is the cache key of the part of a screening that spans and logs in whole buckets show.
+type bucketsTask struct {
+	service      string
+	narrowed     windows
+	recordCounts [2]int64 // By window.
+}
+
+// getSpansAndLogs returns a screening without metrics. Its slices are shared.
+func (r reader) getSpansAndLogs(ctx context.Context, task screenTask, minutes [2][]*summary.Summary) (result screening, err error) {
+	result.Service = task.service
+	if (task.compared.getShorterLength() < minute && !task.size.isLarge()) || hasAtMostRecords(minutes, task.size.divide(maxTrimmedRecords)) {
+		for window, times := range task.compared.list() {
+			if minutes[window], err = r.trimSummaries(ctx, task.service, minutes[window], times); err != nil {
+				return result, err
+			}
+		}
+		err = r.runScheduled(ctx, func() { result.screenSpansAndLogs(task.compared, minutes, true) })
+		return result, err
+	}
+	shared := bucketsTask{service: task.service, narrowed: task.compared.shrink(summary.BucketNanos)}
+	for window, times := range shared.narrowed.list() {
+		shared.recordCounts[window] = countSpansAndLogs(minutes[window], times)
+	}
+	return getCachedAcrossEpochs(ctx, r, shared, func(ctx context.Context) (screening, int64, error) {
+		const screeningBytes, callBytes = 1024, 512
+		err := r.runScheduled(ctx, func() { result.screenSpansAndLogs(shared.narrowed, minutes, false) })
+		return result, screeningBytes + callBytes*int64(cap(result.Spans.Calls)), err
+	})
+}
+
+// countSpansAndLogs counts the records of minutes in times, which consists of whole buckets.
+func countSpansAndLogs(minutes []*summary.Summary, times model.TimeRange) (recordCount int64) {
+	for _, stored := range minutes {
+		if stored.IsEmpty() {
+			continue
+		}
+		for bucket, count := range stored.CountBuckets() {
+			if times.Contains(int64(stored.Instances[0].Minute)*minute + int64(bucket)*summary.BucketNanos) {
+				recordCount += count
+			}
+		}
+	}
+	return recordCount
 }
 
 // runScheduled calls compute within the CPU limit of queries. compute must not query.

@@ -3,7 +3,6 @@ package investigate
 import (
 	"context"
 	"math"
-	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/summary"
@@ -34,7 +33,17 @@ type metricTask struct {
 	whole   windows // The whole minutes of the windows.
 	// isStartPartial tells, by window, that the summaries start one minute before whole.
 	isStartPartial [2]bool
-	trafficStep    int // The logarithm of the traffic ratio, in quarters of an octave.
+	pointCounts    [2]int64 // By window, in the summaries.
+	trafficStep    int      // The logarithm of the traffic ratio, in quarters of an octave.
+}
+
+func countPoints(minutes []*summary.Summary) (pointCount int64) {
+	for _, stored := range minutes {
+		for index := range stored.Instances {
+			pointCount += int64(stored.Instances[index].Counts.PointCount)
+		}
+	}
+	return pointCount
 }
 
 // screenMetrics reads the raw points if they are few or the windows are short, and uses the summaries otherwise.
@@ -42,12 +51,7 @@ func (r reader) screenMetrics(
 	ctx context.Context, task screenTask, minutes [2][]*summary.Summary, trafficRatio float64,
 ) (screened *metricScreening, err error) {
 	service, compared := task.service, task.compared
-	var pointCount int64
-	for _, stored := range slices.Concat(minutes[:]...) {
-		for index := range stored.Instances {
-			pointCount += int64(stored.Instances[index].Counts.PointCount)
-		}
-	}
+	pointCount := countPoints(minutes[baseline]) + countPoints(minutes[current])
 	limit := task.size.divide(maxRawPointsPerLong)
 	if compared.getShorterLength() < shortWindowNanos {
 		limit = task.size.divide(maxRawPointsPerShort)
@@ -81,6 +85,7 @@ func (r reader) screenMetricSummaries(
 		if task.isStartPartial[window] = times.Start%minute != 0; times.End%minute != 0 {
 			minutes[window] = minutes[window][:max(len(minutes[window])-1, 0)]
 		}
+		task.pointCounts[window] = countPoints(minutes[window])
 	}
 	compute := func(ctx context.Context) (screened *metricScreening, sizeBytes int64, err error) {
 		err = r.runScheduled(ctx, func() {
@@ -96,5 +101,5 @@ func (r reader) screenMetricSummaries(
 		screened, _, err := compute(ctx)
 		return screened, err
 	}
-	return getCached(ctx, r, task, compute)
+	return getCachedAcrossEpochs(ctx, r, task, compute)
 }

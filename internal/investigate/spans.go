@@ -46,7 +46,10 @@ type operationSeries struct {
 func collectOperations(t *timeline, summaries [2][]*summary.Summary, isTrimmed bool) (operations []*operationSeries) {
 	var groups groupIndex
 	getRows := func(s *summary.Summary) []summary.Row[summary.OperationCounts] { return s.Operations }
-	visitBuckets(t, summaries, getRows, func(row *summary.Row[summary.OperationCounts], cells *[summary.BucketsPerMinute]int) {
+	hasRecords := func(counts *summary.OperationCounts, bucket int) bool {
+		return counts.Buckets[bucket].Count > 0
+	}
+	visitBuckets(t, summaries, getRows, hasRecords, func(row *summary.Row[summary.OperationCounts], cells *[summary.BucketsPerMinute]int) {
 		number, key, isNew := groups.findOrFoldGroup(row.ID, row.Key, 1)
 		if isNew {
 			operations = append(operations, &operationSeries{

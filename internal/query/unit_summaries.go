@@ -24,11 +24,12 @@ type logSummaryKey struct {
 // are sent as stored, because the coordinator has to decode and merge them anyway.
 func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 	var mutex sync.Mutex
-	var payload []byte
+	var indexes []int
+	var pieces [][]byte
 	addPiece := func(index int, encoded []byte) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		payload = wire.AppendBytes(binary.AppendUvarint(payload, uint64(index)), encoded)
+		indexes, pieces = append(indexes, index), append(pieces, encoded)
 		return w.memory.reserve(2 * int64(len(encoded)))
 	}
 	logPieces := make([][]*summary.Summary, len(w.Services))
@@ -47,16 +48,26 @@ func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 		}
 		return err
 	})
-	if err != nil || !slices.ContainsFunc(logPieces, func(pieces []*summary.Summary) bool { return len(pieces) > 0 }) {
-		return payload, err
+	if err == nil && slices.ContainsFunc(logPieces, func(pieces []*summary.Summary) bool { return len(pieces) > 0 }) {
+		err = w.engine.runEachScheduled(ctx, w.Tenant, len(w.Services), func(index int) error {
+			if merged := summary.Merge(logPieces[index]...); !merged.IsEmpty() {
+				return addPiece(index, merged.AppendEncoded(nil))
+			}
+			return nil
+		})
 	}
-	err = w.engine.runEachScheduled(ctx, w.Tenant, len(w.Services), func(index int) error {
-		if merged := summary.Merge(logPieces[index]...); !merged.IsEmpty() {
-			return addPiece(index, merged.AppendEncoded(nil))
-		}
-		return nil
-	})
-	return payload, err
+	if err != nil {
+		return nil, err
+	}
+	sizeBytes := 8 * int(counterCount)
+	for _, piece := range pieces {
+		sizeBytes += 2*binary.MaxVarintLen32 + len(piece)
+	}
+	payload := make([]byte, 0, sizeBytes)
+	for position, piece := range pieces {
+		payload = wire.AppendBytes(binary.AppendUvarint(payload, uint64(indexes[position])), piece)
+	}
+	return payload, nil
 }
 
 func findService(requests []serviceTimes, service string) (index int, found bool) {

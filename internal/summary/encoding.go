@@ -39,7 +39,11 @@ func DecodeMinutes(pieces [][]byte, minutes []int32) ([]*Summary, error) {
 	for index := range summaries {
 		summaries[index] = &Summary{}
 	}
-	return summaries, decodeSummaries(pieces, minutes, summaries)
+	err := decodeSummaries(pieces, minutes, summaries)
+	for _, decoded := range summaries {
+		decoded.bucketCounts = new(decoded.CountBuckets())
+	}
+	return summaries, err
 }
 
 // decodeSummaries fills one element of summaries for each of minutes, or one for all minutes if that is nil.

@@ -27,6 +27,8 @@ type Summary struct {
 	Templates  Table[TemplateCounts, *TemplateCounts]   // Keys are parsed by ParseTemplate.
 	Metrics    Table[MetricCounts, *MetricCounts]       // Keys are parsed by ParseMetric.
 	Instances  Table[InstanceCounts, *InstanceCounts]   // Keys are parsed by ParseInstance.
+
+	bucketCounts *[BucketsPerMinute]int64 // The result of CountBuckets, if it is known.
 }
 
 // ServiceSummary is the Summary of a named service.
@@ -65,6 +67,23 @@ func (s *Summary) Slice(times model.TimeRange) *Summary {
 		Metrics:    s.Metrics.slice(first, end),
 		Instances:  s.Instances.slice(first, end),
 	}
+}
+
+// CountBuckets returns the number of spans and log records in each bucket, summed over the minutes.
+// It takes constant time for a result of DecodeMinutes.
+func (s *Summary) CountBuckets() (counts [BucketsPerMinute]int64) {
+	if s.bucketCounts != nil {
+		return *s.bucketCounts
+	}
+	for bucket := range counts {
+		for index := range s.Operations {
+			counts[bucket] += int64(s.Operations[index].Counts.Buckets[bucket].Count)
+		}
+		for index := range s.Instances {
+			counts[bucket] += int64(s.Instances[index].Counts.Buckets[bucket].LogCount)
+		}
+	}
+	return counts
 }
 
 // SizeBytes estimates the memory that s occupies.
