@@ -17,3 +17,17 @@ func TestListenTCPWaitsForThePredecessor(t *testing.T) {
 	}
 	successor.Close()
 }
+
+func TestLockDirectoryWaitsForThePredecessor(t *testing.T) {
+	path := t.TempDir()
+	predecessor, err := LockDirectory(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(100*time.Millisecond, func() { predecessor.Close() })
+	successor, err := LockDirectory(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	successor.Close()
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/clusterapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/fileutil"
 )
 
 const (
@@ -34,14 +35,14 @@ type listeners struct {
 }
 
 func (l *listeners) open(options Options) (err error) {
-	if l.http, err = net.Listen("tcp", options.HTTPAddress); err != nil {
+	if l.http, err = fileutil.ListenTCP(options.HTTPAddress); err != nil {
 		return fmt.Errorf("http address: %w", err)
 	}
-	if l.rpc, err = net.Listen("tcp", options.RPCAddress); err != nil {
+	if l.rpc, err = fileutil.ListenTCP(options.RPCAddress); err != nil {
 		return fmt.Errorf("rpc address: %w", err)
 	}
 	if options.GRPCAddress != "" {
-		if l.grpc, err = net.Listen("tcp", options.GRPCAddress); err != nil {
+		if l.grpc, err = fileutil.ListenTCP(options.GRPCAddress); err != nil {
 			return fmt.Errorf("grpc address: %w", err)
 		}
 	}
