@@ -70,10 +70,12 @@ type Engine struct {
 	scheduler *scheduler
 	// coldScheduler admits more blocks than there are cores, because they mostly wait for the object store.
 	coldScheduler *scheduler
-	memory        memoryPool
-	hedgeSlots    chan struct{}
-	selectors     sync.Map // Of string to func([]byte) (Selector, error).
-	metrics       metrics
+	// coldSummaryScheduler admits fewer, because each read is followed by megabytes of decompression.
+	coldSummaryScheduler *scheduler
+	memory               memoryPool
+	hedgeSlots           chan struct{}
+	selectors            sync.Map // Of string to func([]byte) (Selector, error).
+	metrics              metrics
 
 	results         *cache.Cache[resultKey, []byte] // Encoded partial results.
 	scans           *cache.Cache[scanKey, []byte]
@@ -87,7 +89,7 @@ type Engine struct {
 
 // NewEngine returns an Engine and registers its RPC handler.
 func NewEngine(options Options) *Engine {
-	const maxHedgeCount, minColdConcurrency = 8, 48
+	const maxHedgeCount, minColdConcurrency, minColdSummaryConcurrency = 8, 48, 8
 	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<30)
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, 2<<30)
 	options.QueryMemoryBytes = cmp.Or(options.QueryMemoryBytes, options.MemoryBytes/2)
@@ -96,19 +98,20 @@ func NewEngine(options Options) *Engine {
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, 10*time.Second)
 	percent := options.CacheBytes / 100
 	e := &Engine{
-		options:       options,
-		placement:     newPlacement(options.Catalog),
-		scheduler:     newScheduler(options.Concurrency),
-		coldScheduler: newScheduler(max(2*options.Concurrency, minColdConcurrency)),
-		memory:        memoryPool{limitBytes: options.MemoryBytes, queryLimitBytes: options.QueryMemoryBytes},
-		hedgeSlots:    make(chan struct{}, maxHedgeCount),
+		options:              options,
+		placement:            newPlacement(options.Catalog),
+		scheduler:            newScheduler(options.Concurrency),
+		coldScheduler:        newScheduler(max(2*options.Concurrency, minColdConcurrency)),
+		coldSummaryScheduler: newScheduler(max(options.Concurrency, minColdSummaryConcurrency)),
+		memory:               memoryPool{limitBytes: options.MemoryBytes, queryLimitBytes: options.QueryMemoryBytes},
+		hedgeSlots:           make(chan struct{}, maxHedgeCount),
 
-		results:         cache.New[resultKey, []byte](8 * percent),
-		scans:           cache.New[scanKey, []byte](8 * percent),
-		columns:         cache.New[columnKey, []block.Column](17 * percent),
-		minuteSummaries: cache.New[minuteSummaryKey, *summary.Summary](45 * percent),
-		coldSummaries:   cache.New[partKey, []part.EncodedSummary](10 * percent),
-		logSummaries:    cache.New[logSummaryKey, []summary.ServiceSummary](10 * percent),
+		results:         cache.New[resultKey, []byte](5 * percent),
+		scans:           cache.New[scanKey, []byte](5 * percent),
+		columns:         cache.New[columnKey, []block.Column](8 * percent),
+		minuteSummaries: cache.New[minuteSummaryKey, *summary.Summary](38 * percent),
+		coldSummaries:   cache.New[partKey, []part.EncodedSummary](22 * percent),
+		logSummaries:    cache.New[logSummaryKey, []summary.ServiceSummary](20 * percent),
 		logCheckpoints:  cache.New[logSummaryKey, []uint64](percent),
 		minuteHashes:    cache.New[minuteKey, unitsHash](percent),
 	}

@@ -106,12 +106,19 @@ type partKey struct {
 // readStoredSummaries returns the summaries of the sorted services in a part. From an object it reads and caches those of
 // all services with one request, because each home node asks for a different, scattered subset.
 func (w *worker) readStoredSummaries(ctx context.Context, opened *openedPart, services []string) ([]part.EncodedSummary, error) {
+	read := func(ctx context.Context, limiter *scheduler, services []string) (stored []part.EncodedSummary, err error) {
+		err = limiter.run(ctx, w.Tenant, func() (err error) {
+			stored, err = opened.reader.ReadSummaries(ctx, w.Tenant, services)
+			return err
+		})
+		return stored, err
+	}
 	if !opened.isCold {
-		return opened.reader.ReadSummaries(ctx, w.Tenant, services)
+		return read(ctx, w.engine.scheduler, services)
 	}
 	all, err := w.engine.coldSummaries.GetOrCompute(ctx, partKey{w.Tenant, opened.id}, func(ctx context.Context) ([]part.EncodedSummary, int64, error) {
 		const entryBytes = 64
-		all, err := opened.reader.ReadSummaries(ctx, w.Tenant, nil)
+		all, err := read(ctx, w.engine.coldSummaryScheduler, nil)
 		var sizeBytes int64
 		for _, piece := range all {
 			sizeBytes += entryBytes + int64(cap(piece.Data))
@@ -193,7 +200,7 @@ func (w *worker) summarizeRows(ctx context.Context, u *unit, prefix []summary.Se
 	err = w.engine.scheduler.run(ctx, w.Tenant, func() error {
 		for _, service := range slices.Sorted(maps.Keys(pieces)) {
 			merged = append(merged, summary.ServiceSummary{Service: service, Summary: summary.Merge(pieces[service]...)})
-			sizeBytes += merged[len(merged)-1].Summary.SizeBytes()
+			sizeBytes += merged[len(merged)-1].Summary.GetBuiltSizeBytes()
 		}
 		return nil
 	})

@@ -92,6 +92,9 @@ func (s *Summary) SizeBytes() int64 {
 	return headerBytes + s.Operations.sizeBytes() + s.Templates.sizeBytes() + s.Metrics.sizeBytes() + s.Instances.sizeBytes()
 }
 
+// GetBuiltSizeBytes is SizeBytes for results of Build and their merges, whose metric keys belong to a process-wide cache.
+func (s *Summary) GetBuiltSizeBytes() int64 { return s.SizeBytes() - int64(s.Metrics.countKeyBytes()) }
+
 // GetMinute returns the number of whole minutes from the Unix epoch to timeNanos, rounded down.
 func GetMinute(timeNanos int64) int32 {
 	minute := timeNanos / MinuteNanos
