@@ -37,7 +37,7 @@ type Options struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	endpoints    []endpoint
+	endpoints    []*endpoint
 	retryTimeout time.Duration
 	latency      latencyEstimator
 }
@@ -46,6 +46,7 @@ type endpoint struct {
 	core   *minio.Core
 	bucket string
 	prefix string // Empty, or ends with a slash.
+	outage outageDetector
 }
 
 // Object is an entry of a listing.
@@ -84,7 +85,7 @@ func New(options Options) (*Client, error) {
 		if prefix != "" {
 			prefix += "/"
 		}
-		client.endpoints = append(client.endpoints, endpoint{core: core, bucket: cmp.Or(bucket, "epochstore"), prefix: prefix})
+		client.endpoints = append(client.endpoints, &endpoint{core: core, bucket: cmp.Or(bucket, "epochstore"), prefix: prefix})
 	}
 	return client, nil
 }
@@ -101,13 +102,13 @@ func (o *Options) getCredentials() *credentials.Credentials {
 }
 
 func (c *Client) getEndpoint(key string) *endpoint {
-	return &c.endpoints[xxh3.HashString(key)%uint64(len(c.endpoints))]
+	return c.endpoints[xxh3.HashString(key)%uint64(len(c.endpoints))]
 }
 
 // Put writes an object, and returns once it has been read back with the same contents.
 func (c *Client) Put(ctx context.Context, key string, data []byte) error {
 	target, size := c.getEndpoint(key), int64(len(data))
-	err := c.retry(ctx, "put", key, size, func(ctx context.Context) error {
+	err := c.retry(ctx, target, "put", key, size, func(ctx context.Context) error {
 		// The read-back below checks the contents, at a fraction of the CPU time of SHA-256.
 		_, err := target.core.PutObject(ctx, target.bucket, target.prefix+key, bytes.NewReader(data), size, "", "",
 			minio.PutObjectOptions{DisableContentSha256: true})
@@ -122,7 +123,7 @@ func (c *Client) Put(ctx context.Context, key string, data []byte) error {
 // Verify reads a whole object, and returns CodeCorrupt if its XXH3 checksum differs from expectedChecksum.
 func (c *Client) Verify(ctx context.Context, key string, sizeBytes int64, expectedChecksum uint64) error {
 	target, hasher := c.getEndpoint(key), xxh3.New()
-	err := c.retry(ctx, "verify", key, sizeBytes, func(ctx context.Context) error {
+	err := c.retry(ctx, target, "verify", key, sizeBytes, func(ctx context.Context) error {
 		body, _, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, minio.GetObjectOptions{})
 		if err != nil {
 			return err
@@ -148,7 +149,7 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset, length int64
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, model.Errorf(model.CodeInvalidArgument, "read key=%s offset=%d length=%d: %v", key, offset, length, err)
 	}
-	err = c.retry(ctx, "read", key, length, func(ctx context.Context) (err error) {
+	err = c.retry(ctx, target, readOperation, key, length, func(ctx context.Context) (err error) {
 		data, err = Hedge(ctx, maxHedgedRequests, c.latency.getHedgeDelay(length), func(ctx context.Context, _ int) ([]byte, error) {
 			start := time.Now()
 			body, _, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, options)
@@ -169,7 +170,7 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset, length int64
 // Delete removes an object. Deleting an absent object succeeds.
 func (c *Client) Delete(ctx context.Context, key string) error {
 	target := c.getEndpoint(key)
-	return c.retry(ctx, "delete", key, 0, func(ctx context.Context) error {
+	return c.retry(ctx, target, "delete", key, 0, func(ctx context.Context) error {
 		err := target.core.RemoveObject(ctx, target.bucket, target.prefix+key, minio.RemoveObjectOptions{})
 		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 			return nil
@@ -183,7 +184,7 @@ func (c *Client) List(ctx context.Context, prefix string, visit func(Object)) er
 	for _, target := range c.endpoints {
 		options := minio.ListObjectsOptions{Prefix: target.prefix + prefix, Recursive: true, MaxKeys: listPageSize}
 		for isComplete := false; !isComplete; {
-			err := c.retry(ctx, "list", prefix, 0, func(ctx context.Context) error {
+			err := c.retry(ctx, target, "list", prefix, 0, func(ctx context.Context) error {
 				objectCount := 0
 				for info := range target.core.ListObjectsIter(ctx, target.bucket, options) {
 					if info.Err != nil {

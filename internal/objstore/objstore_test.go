@@ -120,3 +120,43 @@ func TestHedgeBypassesStalledAndFailedAttempts(t *testing.T) {
 		t.Errorf("Hedge returned data=%q, error=%v, expected the third attempt's result", data, err)
 	}
 }
+
+func TestReadsFailDuringAnOutageAndResumeAfterIt(t *testing.T) {
+	simulator, url := startSimulator(t, objsim.Faults{})
+	client := createClient(t, Options{URL: url, RetryTimeout: time.Hour})
+	if err := client.Put(t.Context(), "key", []byte("contents")); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, faults := range []objsim.Faults{{ErrorRate: 1}, {Latency: time.Hour, TailLatency: time.Hour}} {
+		simulator.SetFaults(faults)
+		if _, err := client.ReadRange(ctx, "key", 0, 8); err == nil || ctx.Err() != nil {
+			t.Fatalf("with faults=%+v, error=%v, expected a failure before the deadline", faults, err)
+		}
+	}
+	simulator.SetFaults(objsim.Faults{})
+	if _, err := client.ReadRange(ctx, "key", 0, 8); err != nil {
+		t.Fatalf("after the outage, error=%v", err)
+	}
+}
+
+func TestOutageDetector(t *testing.T) {
+	var detector outageDetector
+	start := time.Now()
+	expectActive := func(elapsed time.Duration, expected bool) {
+		t.Helper()
+		if actual := detector.isActive(start.Add(elapsed)); actual != expected {
+			t.Errorf("after elapsed=%v, isActive=%t, expected %t", elapsed, actual, expected)
+		}
+	}
+	expectActive(0, false)
+	detector.observe(start, false)
+	detector.observe(start.Add(outageDelay), false)
+	expectActive(outageDelay, false)
+	expectActive(outageDelay+1, true)
+	expectActive(outageExpiry+1, false)
+	detector.observe(start, true)
+	detector.observe(start, false) // One stalled request does not outweigh a later success.
+	expectActive(outageDelay+1, false)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,20 +24,38 @@ const (
 	initialLatency      = 50 * time.Millisecond
 	initialBackoff      = 20 * time.Millisecond
 	maxBackoff          = 500 * time.Millisecond
+	// An endpoint has an outage once all its requests have failed for outageDelay. A client waits for a read, so during
+	// an outage a read gets one attempt, of outageAttemptTimeout plus the transfer time.
+	outageDelay          = 3 * time.Second
+	outageAttemptTimeout = time.Second
+	// An outage is forgotten after outageExpiry, so that reads also resume from a store that has become slow.
+	outageExpiry  = 30 * time.Second
+	readOperation = "read"
 )
 
 // retry calls attempt with jittered exponential backoff until it succeeds, access is denied or the retry timeout passes.
-func (c *Client) retry(ctx context.Context, operation, key string, sizeBytes int64, attempt func(context.Context) error) error {
+// A read also ends during an outage of target.
+func (c *Client) retry(ctx context.Context, target *endpoint, operation, key string, sizeBytes int64, attempt func(context.Context) error) error {
 	start := time.Now()
-	attemptTimeout := baseAttemptTimeout + time.Duration(sizeBytes)*(time.Second/minBytesPerSecond)
+	mustFailFast := func() bool { return operation == readOperation && target.outage.isActive(time.Now()) }
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		attemptStart, attemptTimeout := time.Now(), baseAttemptTimeout
+		if mustFailFast() {
+			attemptTimeout = outageAttemptTimeout
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout+time.Duration(sizeBytes)*(time.Second/minBytesPerSecond))
 		err := attempt(attemptContext)
 		cancel()
+		if err != nil && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		status := minio.ToErrorResponse(err).StatusCode
+		// 404 is the answer of a working store about an object that is not yet visible.
+		target.outage.observe(attemptStart, err == nil || status == http.StatusNotFound)
 		if err == nil {
 			return nil
 		}
-		if minio.ToErrorResponse(err).StatusCode == http.StatusForbidden || time.Since(start) > c.retryTimeout {
+		if status == http.StatusForbidden || time.Since(start) > c.retryTimeout || mustFailFast() {
 			return model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed: %v", operation, key, err)
 		}
 		select {
@@ -45,6 +64,31 @@ func (c *Client) retry(ctx context.Context, operation, key string, sizeBytes int
 			return ctx.Err()
 		}
 	}
+}
+
+// outageDetector tracks for how long all requests to an endpoint have failed.
+type outageDetector struct {
+	mutex        sync.Mutex
+	lastSuccess  time.Time
+	failingSince time.Time // Zero after a success.
+}
+
+func (d *outageDetector) observe(attemptStart time.Time, hasSucceeded bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch {
+	case hasSucceeded:
+		d.lastSuccess, d.failingSince = time.Now(), time.Time{}
+	case attemptStart.After(d.lastSuccess) && attemptStart.Sub(d.failingSince) > outageExpiry:
+		d.failingSince = attemptStart
+	}
+}
+
+func (d *outageDetector) isActive(now time.Time) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	duration := now.Sub(d.failingSince)
+	return duration > outageDelay && duration <= outageExpiry
 }
 
 // Hedge returns the first successful result of attempt(0) to attempt(attemptCount-1), or the last error. It starts the
