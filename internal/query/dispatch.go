@@ -82,6 +82,11 @@ func (c *coordinator) callNodes(ctx context.Context, work task, excluded []model
 	if c.engine.options.Transport == nil {
 		return c.callNode(ctx, model.Peer{}, work)
 	}
+	// Any node can read an object, but after this many failures the object store is the likely cause.
+	const maxNodesPerAttempt = 3
+	if len(excluded) >= maxNodesPerAttempt {
+		return nil, model.Errorf(model.CodeUnavailable, "node_count=%d could not read %s", len(excluded), &work.Units[0])
+	}
 	candidates := c.engine.placement.listCandidates(excluded)
 	unitsByNode := map[model.Peer][]unit{}
 	for index := range work.Units {
@@ -126,41 +131,52 @@ func (c *coordinator) callWithFailover(ctx context.Context, node model.Peer, wor
 	}
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hedged := make(chan []response, 1) // Receives nil if the hedge fails or is not sent.
+	var hedgeResponses []response
+	var hedgeErr error
+	isHedgeSent := make(chan bool, 1) // Receives once the hedge has ended or is declined.
 	hedgeTimer := time.AfterFunc(c.getHedgeDelay(work.Units), func() {
-		var responses []response
-		defer func() { hedged <- responses }()
-		if c.engine.scheduler.hasWaiters() {
-			return // This node is overloaded, so the others probably are too.
+		if !c.engine.tryAcquireHedgeSlot() {
+			isHedgeSent <- false
+			return
 		}
-		select {
-		case c.engine.hedgeSlots <- struct{}{}:
-			defer func() { <-c.engine.hedgeSlots }()
-			if received, err := callOthers(callContext); err == nil {
-				responses = received
-				cancel()
-			}
-		default: // Many slow tasks mean overload, which hedges would increase.
+		hedgeResponses, hedgeErr = callOthers(callContext)
+		<-c.engine.hedgeSlots
+		if isHedgeSent <- true; hedgeErr == nil {
+			cancel()
 		}
 	})
 	responses, err := c.callNode(callContext, node, work)
-	isHedged := !hedgeTimer.Stop()
+	hasTimerFired := !hedgeTimer.Stop()
 	if err == nil || !shouldTryAgain(ctx, err) {
 		return responses, err
 	}
-	if callContext.Err() == nil {
+	// An outage of the object store must not move all other work away from the nodes that report it.
+	if callContext.Err() == nil && !slices.ContainsFunc(work.Units, func(u unit) bool { return u.Archived != nil }) {
 		c.engine.placement.reportFailure(node.ID)
 	}
-	if isHedged {
-		if responses = <-hedged; responses != nil {
-			return responses, nil
-		}
+	var othersErr error
+	if hasTimerFired && <-isHedgeSent {
+		responses, othersErr = hedgeResponses, hedgeErr
+	} else {
+		responses, othersErr = callOthers(ctx)
 	}
-	responses, othersErr := callOthers(ctx)
 	if othersErr != nil && shouldTryAgain(ctx, othersErr) {
 		return nil, model.Errorf(model.CodeUnavailable, "node=%s: %v; %v", node.Address, err, othersErr)
 	}
 	return responses, othersErr
+}
+
+// tryAcquireHedgeSlot fails on signs of overload, which a hedge would increase: local waiters, or many slow tasks.
+func (e *Engine) tryAcquireHedgeSlot() bool {
+	if e.scheduler.hasWaiters() {
+		return false
+	}
+	select {
+	case e.hedgeSlots <- struct{}{}:
+		return true
+	default:
+		return false
+	}
 }
 
 // slowHedgeFactor multiplies Options.HedgeDelay for work that is expensive to repeat.
