@@ -15,6 +15,9 @@ import (
 // pressureDelayPolls is the number of poll intervals that eviction gets to relieve a disk before pins are refused.
 const pressureDelayPolls = 16
 
+// startVerificationTimeout bounds the delay of readiness by checksums. The scrubber verifies the remaining files.
+const startVerificationTimeout = 2 * time.Second
+
 // localCopy is a copy that the catalog places on this node.
 type localCopy struct {
 	entry    *catalog.Part
@@ -30,7 +33,7 @@ func (m *Mover) listLocalCopies() (copies []localCopy) {
 }
 
 // Reconcile makes the catalog agree with this node's disk, which may be an old image: it removes the locations whose
-// files are missing, so that the planner replaces them, and deletes the files that the catalog does not know.
+// files are missing or corrupt, so that the planner replaces them, and deletes the files that the catalog does not know.
 // Call it before the node reports that it is ready.
 func (m *Mover) Reconcile(ctx context.Context) error {
 	if err := m.store.catalog.Sync(ctx); err != nil {
@@ -43,16 +46,24 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 	expectedCopies := m.listLocalCopies()
 	presentIDs := m.store.disk.listCopies()
 	slices.Sort(presentIDs)
-	for _, expected := range expectedCopies {
-		if _, isPresent := slices.BinarySearch(presentIDs, expected.location.Copy); isPresent {
+	var verificationTime time.Duration
+	for _, index := range rand.Perm(len(expectedCopies)) {
+		expected := expectedCopies[index]
+		_, isIntact := slices.BinarySearch(presentIDs, expected.location.Copy)
+		if isIntact && verificationTime < startVerificationTimeout {
+			start := time.Now()
+			isIntact = !model.HasCode(m.store.verifyLocalCopy(identifyCopy(expected.entry, expected.location)), model.CodeCorrupt)
+			verificationTime += time.Since(start)
+		}
+		if isIntact {
 			continue
 		}
-		m.store.logger.Warn("a copy is missing from the disk", "part", expected.entry.ID, "copy", expected.location.Copy)
+		m.store.logger.Warn("a copy is missing or corrupt", "part", expected.entry.ID, "copy", expected.location.Copy)
 		m.store.metrics.damagedCopies.Inc()
 		// A conflict means that the part has changed meanwhile, or that this was its last copy.
 		err := m.store.catalog.Relocate(ctx, expected.entry.ID, nil, []model.CopyID{expected.location.Copy})
 		if err != nil && !model.HasCode(err, model.CodeConflict) {
-			return fmt.Errorf("remove missing copy=%d of part=%d: %w", expected.location.Copy, expected.entry.ID, err)
+			return fmt.Errorf("remove damaged copy=%d of part=%d: %w", expected.location.Copy, expected.entry.ID, err)
 		}
 	}
 	return nil

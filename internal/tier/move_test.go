@@ -80,21 +80,33 @@ func TestCopiesOfLostNodeAreReplacedAndDeletedWhenItReturns(t *testing.T) {
 	c.verifyNewestRows(planner)
 }
 
-func TestReconcileReportsMissingCopies(t *testing.T) {
-	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	c.createRewrittenParts(10)
-	restarted := c.getNode(c.listLiveParts()[0].Locations[0].Node)
-	missing := restarted.listLocalCopies()
-	restarted.stop()
-	requireSuccess(t, os.RemoveAll(restarted.directory))
-	c.startNode(restarted, nodeConfig{roles: hotAndWarm})
-	for _, local := range missing {
-		if slices.Contains(c.state.GetPart(local.entry.ID).Locations, local.location) {
-			t.Errorf("the catalog still has the missing location=%+v", local.location)
-		}
+func TestReconcileReportsMissingAndCorruptCopies(t *testing.T) {
+	damages := map[string]func(*testCluster, catalog.Location){
+		"corrupt": (*testCluster).corruptCopy,
+		"missing": func(c *testCluster, location catalog.Location) {
+			requireSuccess(c.t, os.Remove(c.getCopyPath(location)))
+		},
 	}
-	c.waitForAllParts("every part has two intact copies", func(entry *catalog.Part) bool { return c.hasIntactCopies(entry.ID) })
-	c.verifyNewestRows(restarted)
+	for name, damage := range damages {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+			c.createRewrittenParts(10)
+			restarted := c.getNode(c.listLiveParts()[0].Locations[0].Node)
+			restarted.stop()
+			damaged := restarted.listLocalCopies()
+			for _, local := range damaged {
+				damage(c, local.location)
+			}
+			c.startNode(restarted, nodeConfig{roles: hotAndWarm})
+			for _, local := range damaged {
+				if slices.Contains(c.state.GetPart(local.entry.ID).Locations, local.location) {
+					t.Errorf("the catalog still has the damaged location=%+v", local.location)
+				}
+			}
+			c.waitForAllParts("every part has two intact copies", func(entry *catalog.Part) bool { return c.hasIntactCopies(entry.ID) })
+			c.verifyNewestRows(restarted)
+		})
+	}
 }
 
 func TestDamagedCopyIsRestored(t *testing.T) {

@@ -91,7 +91,11 @@ func (m *Mover) Run(ctx context.Context) {
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "restore damaged copies", m.restoreSuspectCopies) })
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "update pin pressure", m.updatePressure) })
 	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "delete orphan files", m.deleteOrphanFiles) })
-	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "scrub", m.scrubCopies) })
+	group.Go(func() {
+		// The first pass starts at once, or a node that restarts often would never scrub. It fails only when ctx ends.
+		_ = m.scrubCopies(ctx)
+		m.repeat(ctx, m.options.ScrubInterval, "scrub", m.scrubCopies)
+	})
 	group.Go(func() { m.repeat(ctx, m.options.BackupInterval, "back up the catalog", m.writeBackup) })
 	group.Wait()
 }
