@@ -30,6 +30,8 @@ const (
 
 const (
 	freshnessLimit = 10 * time.Second
+	// outageLimit is how long a pinned read may fail on every attempt. Each injected fault must be shorter.
+	outageLimit = time.Minute
 	// clockTolerance bounds the difference between the checker's clock and the cluster's.
 	clockTolerance = time.Second
 	// maximumExpiryDelay is how long a snapshot may outlast expires_at in normal operation.
@@ -188,6 +190,9 @@ func (c *checker) checkReadStatuses() {
 	}
 	for _, current := range c.events {
 		expected, pin := expectedStatuses[current.Kind], c.pins[current.Snapshot]
+		if current.Kind == kindRead && isRetryable(current.Status) && current.RetryingSince != 0 && current.Start-current.RetryingSince > int64(outageLimit) {
+			c.addViolation(violationAvailability, current, "request=%s has failed since %s", current.Request, formatTime(current.RetryingSince))
+		}
 		if expected == nil || isRetryable(current.Status) {
 			continue
 		}

@@ -116,6 +116,7 @@ func TestCheckHistory(t *testing.T) {
 		{"no_anomaly despite lag", func(h testHistory) { h["investigation"].Investigation.Verdict = "no_anomaly" }, violationHiddenLag},
 		{"batch never acknowledged", func(h testHistory) { h["write 2"].Status = 503 }, violationAvailability},
 		{"final read fails", func(h testHistory) { h["final totals"].Status = 503 }, violationAvailability},
+		{"pinned read keeps failing", func(h testHistory) { h["expired read"].Status, h["expired read"].RetryingSince = 503, 40*second }, violationAvailability},
 		{"no final snapshot", func(h testHistory) { delete(h, "final") }, violationAvailability},
 	}
 	for _, testCase := range testCases {

@@ -31,6 +31,8 @@ type event struct {
 	// Status is 0 if no complete response arrived.
 	Status int    `json:"status,omitempty"`
 	Error  string `json:"error,omitempty"`
+	// RetryingSince is the Start of the first attempt, if this is a retry after a failure.
+	RetryingSince int64 `json:"retrying_since,omitempty"`
 	// Malformed describes a response that breaks the contract by itself.
 	Malformed string `json:"malformed,omitempty"`
 

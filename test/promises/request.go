@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -94,6 +95,7 @@ func (w *workload) sendWithRetries(sent request) *event {
 		if !isRetryable(recorded.Status) || time.Now().After(w.settleDeadline) {
 			return recorded
 		}
+		sent.RetryingSince = cmp.Or(sent.RetryingSince, recorded.Start)
 		time.Sleep(50*time.Millisecond + rand.N(300*time.Millisecond))
 	}
 }

@@ -178,10 +178,10 @@ func (w *workload) repeatRandomRead() {
 	if rand.IntN(3) > 0 {
 		index -= index % 8
 	}
-	pickRandom(w.listReads())(w.send, snapshots[index])
+	pickRandom(w.listReads())(w.sendWithRetries, snapshots[index])
 }
 
-// auditFinalState reads a snapshot of all writes, and then it and a sample of the earlier ones from every node.
+// auditFinalState reads a snapshot of all writes and every kept one, and then a sample of them from every node.
 func (w *workload) auditFinalState() {
 	final := w.createSnapshot(w.sendWithRetries, w.streams)
 	if final == nil {
@@ -194,6 +194,10 @@ func (w *workload) auditFinalState() {
 		sampled = append(sampled, w.snapshots[index*len(w.snapshots)/finalSnapshotCount])
 	}
 	var workers sync.WaitGroup
+	for _, pinned := range w.snapshots {
+		workers.Go(func() { w.auditSnapshot(w.sendWithRetries, pinned) })
+	}
+	workers.Wait()
 	for _, url := range w.urls {
 		for _, pinned := range sampled {
 			workers.Go(func() {
