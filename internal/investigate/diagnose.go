@@ -31,6 +31,8 @@ type diagnosis struct {
 	// separated is the observation whose records have the attributes. It is explained, or that of a caller.
 	separated   observation
 	explanation explanation
+	// isRolloutUnrelated is set if the only running version differs from the baseline's but did not start with the fault.
+	isRolloutUnrelated bool
 
 	serviceName string // Of the cause. It is the caller's if only some of its calls to the suspect are affected.
 	kind        Kind
@@ -67,8 +69,10 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 		if d.explained.getSignal() == model.Traces && !task.IsOutbound {
 			task.DirectCallees = joinNames(s.graph.directCallees[observer])
 		}
-		d.explanation, err = explainStep.runOn(ctx, r, r.getHomeNode(observer), task)
-		return err
+		if d.explanation, err = explainStep.runOn(ctx, r, r.getHomeNode(observer), task); err != nil {
+			return err
+		}
+		return r.checkRolloutHistory(ctx, s, d)
 	})
 	if err != nil {
 		return nil, err
@@ -233,22 +237,20 @@ func (d *diagnosis) selectSeparator(all []*diagnosis) *separator {
 func (d *diagnosis) findCompleteRollout() *rollout {
 	observer, onset := d.explained.observer, d.explained.Times.Start
 	candidate := observer.findRollout(d.explanation.SoleVersion)
-	if candidate == nil || observer != d.service || (d.explained.IsOutbound && d.explained.Type != callAmplification && !d.hasHealthyTarget) {
+	if candidate == nil || d.isRolloutUnrelated || observer != d.service || (d.explained.IsOutbound && d.explained.Type != callAmplification && !d.hasHealthyTarget) {
 		return nil
 	}
-	// Logs and metrics cannot tell a fault from an inherited one, and the spans that could have not arrived.
-	if d.explained.getSignal() != model.Traces && d.explained.Type != resourceUsage && observer.getCoveredThrough(model.Traces) < onset+onsetToleranceNanos {
+	// Logs and metrics cannot tell a fault from an inherited one, and the spans that could have not arrived. The sources of
+	// replaced hosts also lag, but then the spans continue at their usual rate.
+	lacksSpans := observer.getCoveredThrough(model.Traces) < onset+onsetToleranceNanos && (observer.Spans.Drop.exists() || !observer.hasSpans(current))
+	if d.explained.getSignal() != model.Traces && d.explained.Type != resourceUsage && lacksSpans {
 		return nil
-	}
-	var toleranceNanos int64
-	if d.explained.getSignal() == model.Metrics {
-		toleranceNanos = 30 * second
 	}
 	// A leak starts with the process, but takes time to show.
 	const leakNanos = 5 * minute
 	usage := d.findObservation(resourceUsage)
 	isLeak := usage.IsGradual && onset >= candidate.Times.Start && usage.Times.Start < candidate.Times.End+leakNanos
-	if !isLeak && !candidate.coincidesWith(onset, toleranceNanos) {
+	if !isLeak && !candidate.coincidesWith(onset, getRolloutTolerance(d.explained.getSignal())) {
 		return nil
 	}
 	return candidate
@@ -286,13 +288,21 @@ func (d *diagnosis) classify(all []*diagnosis) {
 	case observer != d.service && len(d.service.SilentHosts) == 1:
 		d.kind, d.attributes = KindHost, []attribute{newHostAttribute(d.service.SilentHosts[0])}
 	case !d.explained.IsOutbound:
-		for index := range d.explanation.Separators {
-			if route := &d.explanation.Separators[index]; slices.Contains(routeKeys, route.Attribute.Key) {
-				d.applySeparator(route)
-				return
-			}
+		if operation := d.explanation.findOperationSeparator(); operation != nil {
+			d.applySeparator(operation)
 		}
 	}
+}
+
+// findOperationSeparator returns the route that is affected while the others are spared, or else the best separator whose
+// key describes the operation.
+func (e *explanation) findOperationSeparator() *separator {
+	for index := range e.Separators {
+		if slices.Contains(routeKeys, e.Separators[index].Attribute.Key) {
+			return &e.Separators[index]
+		}
+	}
+	return e.findSeparator(dimensionOperation)
 }
 
 func (d *diagnosis) applySeparator(chosen *separator) {

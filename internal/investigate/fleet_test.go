@@ -64,6 +64,14 @@ type testFleet struct {
 	surgeFactor float64
 	// lagging holds back the last 40 s of a signal of the named services.
 	lagging map[model.Signal][]string
+	// baselineGap is the time between the windows. The faults of getVersion and applyFault start at its end.
+	baselineGap time.Duration
+	// hostMillis is the time that a host always adds.
+	hostMillis map[string]float64
+	// retryCount is the number of times that a failed call is repeated.
+	retryCount int
+	// hasOneCallName gives all anonymous calls the same span name.
+	hasOneCallName bool
 
 	random *rand.Rand
 	rows   [model.SignalCount][]blocktest.Row
@@ -79,12 +87,12 @@ const (
 // testStart is not a multiple of any bucket.
 var testStart = time.Date(2027, time.January, 5, 10, 0, 7, 0, time.UTC).UnixNano()
 
-func (f *testFleet) getOnset() int64 { return testStart + int64(f.window) }
+func (f *testFleet) getOnset() int64 { return testStart + int64(f.window+f.baselineGap) }
 
 func (f *testFleet) getEnd() int64 { return f.getOnset() + int64(f.window) }
 
 func (f *testFleet) newRequest(service string) Request {
-	return Request{Service: service, Baseline: &Window{model.Time(testStart), model.Time(f.getOnset())}, Current: &Window{model.Time(f.getOnset()), model.Time(f.getEnd())}}
+	return Request{Service: service, Baseline: &Window{model.Time(testStart), model.Time(testStart + int64(f.window))}, Current: &Window{model.Time(f.getOnset()), model.Time(f.getEnd())}}
 }
 
 func (f *testFleet) describeHost(service string, hostIndex int, timeNanos int64) testRequest {
@@ -132,7 +140,7 @@ func (f *testFleet) handleRequest(service, country string, trace []byte, parentI
 	if request.isRefused {
 		return startNanos + f.drawNanos(1), true
 	}
-	id, nowNanos, isError := f.random.Int64(), startNanos+f.drawNanos(8)+f.drawNanos(request.addedMillis), request.isError
+	id, nowNanos, isError := f.random.Int64(), startNanos+f.drawNanos(8)+f.drawNanos(request.addedMillis+f.hostMillis[request.host]), request.isError
 	if !slices.Contains(testServices, service) {
 		return nowNanos, isError
 	}
@@ -143,12 +151,16 @@ func (f *testFleet) handleRequest(service, country string, trace []byte, parentI
 			row["attr.peer.service"] = callee
 		case f.instrumentation == peerAddresses:
 			row["attr.server.address"] = callee + ".prod.svc.cluster.local"
+		case f.instrumentation == anonymousCalls && f.hasOneCallName:
 		case f.instrumentation == anonymousCalls:
 			row["name"] = "call " + callee
 		default:
 			callID = id
 		}
 		endNanos, isCallError := f.handleRequest(callee, country, trace, callID, nowNanos+f.drawNanos(0.3))
+		for retry := 0; isCallError && retry < f.retryCount; retry++ {
+			endNanos, isCallError = f.handleRequest(callee, country, trace, callID, endNanos)
+		}
 		if callID != id {
 			f.addSpan(request, trace, callID, id, nowNanos, endNanos, isCallError, row)
 		}

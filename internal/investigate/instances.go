@@ -35,6 +35,28 @@ func collectInstances(t *timeline, summaries [2][]*summary.Summary) (instances [
 	return instances
 }
 
+// computeHostOffsets returns, for each host with enough requests in the baseline, how far their mean level exceeds
+// serviceLevel (at least 0), and the largest of these offsets.
+func (t *timeline) computeHostOffsets(instances []instanceSeries, serviceLevel float64) (offsets map[string]float64, maxOffset float64) {
+	const minRequestCount = 5
+	levels := map[string]cell{}
+	for _, instance := range instances {
+		level := levels[instance.Host]
+		for _, bucket := range instance.cells[:t.baselineCount] {
+			level.add(cell{float64(bucket.RequestCount), float64(bucket.RequestLevelSum)})
+		}
+		levels[instance.Host] = level
+	}
+	offsets = map[string]float64{}
+	for host, level := range levels {
+		if level.weight >= minRequestCount {
+			offsets[host] = max(0, level.getMean()-serviceLevel)
+			maxOffset = max(maxOffset, offsets[host])
+		}
+	}
+	return offsets, maxOffset
+}
+
 // findSilentHosts returns the hosts that stopped handling requests although others continued, sorted by name.
 func (t *timeline) findSilentHosts(instances []instanceSeries) (silent []string) {
 	const minMissedRequests = 20

@@ -142,7 +142,7 @@ func (l *localizer) followEntry(changed anomalyType, path []*service) {
 	isOwn := inherited < maxInherited
 	if member.joined != nil && entry.getSignal() == model.Traces {
 		own := member.joined.own.Entry.get(changed)
-		isOwn = own.isSignificant() || (own.exists() && isOwn) || inherited < minContribution
+		isOwn = own.isSignificant() || (own.exists() && isOwn) || (inherited < minContribution && (changed == spanErrors || !member.isRetrying()))
 	}
 	if member.joined == nil && entry.getSignal() == model.Traces && !slices.ContainsFunc(member.edges, func(outgoing *edge) bool { return outgoing.isDirect }) {
 		remainder := member.Spans.Remainder.get(changed)
@@ -157,6 +157,14 @@ func (l *localizer) followEntry(changed anomalyType, path []*service) {
 	}
 	entry.Strength *= 1 - min(inherited, maxInherited)
 	l.blame(member.Service, member, entry, path)
+}
+
+// isRetrying reports whether the service makes more calls to a target that fails, which takes time although no call is slower.
+func (s *service) isRetrying() bool {
+	return slices.ContainsFunc(s.edges, func(outgoing *edge) bool {
+		return outgoing.Changes.Errors.isSignificant() &&
+			(outgoing.Amplification.exists() || (outgoing.isDirect && outgoing.callee != nil && outgoing.callee.Spans.Surge.exists()))
+	})
 }
 
 // mayHaveTimedOut reports whether the service's own errors started together with a much slower call, so that its requests

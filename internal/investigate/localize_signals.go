@@ -23,6 +23,9 @@ func (s *service) findSurge() anomaly {
 	return anomaly{}
 }
 
+// retriesPerFailure is the most additional calls for each failed call that are the reaction to a fault, not a fault.
+const retriesPerFailure = 1.2
+
 // examineTraffic adds a suspect if additional requests or calls originate at member.
 func (l *localizer) examineTraffic(member *service) {
 	if slices.ContainsFunc(member.callers, func(incoming *edge) bool {
@@ -32,12 +35,19 @@ func (l *localizer) examineTraffic(member *service) {
 		return
 	}
 	if surge := member.findSurge(); surge.isSignificant() {
-		l.addSuspect(member.Service, true).addObservation(member, surge)
+		// Callers without outbound spans show their retries only here.
+		errors := &member.Spans.Entry.Errors
+		isRetried := len(member.callers) > 0 && surge.Current-surge.Baseline <= retriesPerFailure*surge.Current*(errors.Current-errors.Baseline)
+		if !isRetried {
+			l.addSuspect(member.Service, true).addObservation(member, surge)
+		}
 		return
 	}
 	for _, outgoing := range member.edges {
-		// One more call for each failed call is the reaction to a fault, not a fault.
-		const retriesPerFailure = 1.2
+		// These calls are not additional ones. The spans of their callee are missing.
+		if outgoing.callee == nil && len(l.graph.callees[callTarget{member.Service, outgoing.Peer, outgoing.Name}]) > 0 {
+			continue
+		}
 		if found := outgoing.Amplification; found.isSignificant() && !member.hasLostRequests() && found.Excess > retriesPerFailure*outgoing.Changes.Errors.Excess {
 			l.addSuspect(member.Service, true).addObservation(member, found)
 		}

@@ -43,7 +43,7 @@ var (
 	// operationPrefixes start the keys that restate what a span does, or where a log line was written.
 	operationPrefixes = []string{
 		"http.route", "http.target", "http.url", "http.method", "http.request.method", "url.", "rpc.", "db.", "messaging.", "graphql.",
-		"code.", "peer.", "server.", "net.", "network.", "operation", "endpoint", "route", "method", "component", "log", "thread", "event.", "otel.",
+		"code.", "peer.", "server.", "net.", "network.", "operation", "endpoint", "route", "method", "component", "log.", "log_", "logger", "thread", "event.", "otel.",
 	}
 )
 

@@ -435,13 +435,23 @@ func (t *timeline) detectInstanceChanges(series []cell, operations []*operationS
 		count, deviation := float64(operation.totals[baseline].Count), operation.meanLevel-level.getMean()
 		variance.add(cell{count, count * (operation.levelVariance + deviation*deviation)})
 	}
+	var hostOffsets map[string]float64 // Computed on first use, since most instances have their own baseline.
+	var maxOffset float64
 	for _, instance := range instances {
 		var totals [2]summary.InstanceBucket
 		for index := range instance.cells {
 			totals[t.getWindow(index)].Add(&instance.cells[index])
 		}
-		reference := instance.cells[:t.baselineCount]
+		reference, offset := instance.cells[:t.baselineCount], 0.0
 		if totals[baseline].RequestCount < minOwnBaseline {
+			// A host that was always slow stays so with a new version, and a new host can be like the slowest one.
+			if hostOffsets == nil {
+				hostOffsets, maxOffset = t.computeHostOffsets(instances, level.getMean())
+			}
+			var isKnownHost bool
+			if offset, isKnownHost = hostOffsets[instance.Host]; !isKnownHost {
+				offset = maxOffset
+			}
 			reference = service
 		}
 		fill := func(getSum func(*summary.InstanceBucket) float64, before []summary.InstanceBucket) {
@@ -459,7 +469,7 @@ func (t *timeline) detectInstanceChanges(series []cell, operations []*operationS
 		}
 		// Hosts differ in speed and in their mix of operations, so one host must change twice as much as the service.
 		fill(func(bucket *summary.InstanceBucket) float64 { return float64(bucket.RequestLevelSum) }, reference)
-		test := shiftTest{variance: max(variance.getMean(), 1), minZ: detailZ, minAbsolute: 2 * minLevelIncrease}
+		test := shiftTest{variance: max(variance.getMean(), 1), minZ: detailZ, minAbsolute: 2*minLevelIncrease + offset}
 		changes.Latency.keepStronger(t.describeSpanShift(spanLatency, t.findShift(series, test), operations))
 	}
 }

@@ -1,0 +1,140 @@
+package investigate
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// analyzeWith investigates the rows that f already has, with engine.
+func (f *testFleet) analyzeWith(t *testing.T, engine *Engine) *Result {
+	t.Helper()
+	result, err := engine.Analyze(t.Context(), f.getSnapshot(), f.newRequest("storefront"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestAnalyzeDatesARolloutBetweenTheWindows(t *testing.T) {
+	const gap = 4 * time.Minute
+	rollOutAll := func(_ string, _ int, sinceOnset time.Duration) string {
+		return rollOut("", 1, -gap/2)("", 0, sinceOnset)
+	}
+	for _, testCase := range []struct {
+		name       string
+		getVersion func(string, int, time.Duration) string
+		isGapEmpty bool
+		expected   string
+	}{
+		{"the version ran healthily before the window", rollOut("cart", hostsPerService, -gap), false, "cart service map[]"},
+		{"the version starts with the window", rollOut("cart", hostsPerService, 0), false, "cart release map[service.version:v2]"},
+		{"only the faulty service has a new version", rollOut("cart", hostsPerService, -gap/2), true, "cart release map[service.version:v2]"},
+		{"every service has a new version", rollOutAll, true, "cart service map[]"},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			fleet := testFleet{instrumentation: peerNames, window: testWindow, baselineGap: gap, getVersion: testCase.getVersion, applyFault: failWhen(isService("cart"))}
+			fleet.generateRows()
+			for signal, rows := range fleet.rows {
+				fleet.rows[signal] = slices.DeleteFunc(rows, func(row blocktest.Row) bool {
+					beforeOnset := time.Duration(fleet.getOnset() - row["time"].(int64))
+					return testCase.isGapEmpty && beforeOnset > 0 && beforeOnset <= gap
+				})
+			}
+			checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), testCase.expected)
+		})
+	}
+}
+
+func TestAnalyzeDoesNotBlameAReleaseOnAHostThatWasAlwaysSlow(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: testWindow, hostMillis: map[string]float64{"inventory-0": 80}, getVersion: rollOut("inventory", 1, 0)}
+	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "")
+}
+
+func TestAnalyzeNamesACrashedCalleeOfCallsThatShareOneName(t *testing.T) {
+	fleet := testFleet{instrumentation: anonymousCalls, hasOneCallName: true, window: testWindow, signals: []model.Signal{model.Traces}}
+	fleet.applyFault = func(request *testRequest, _ *rand.Rand) { request.isRefused = request.service == "tax" }
+	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "tax service map[]")
+}
+
+func TestAnalyzeDoesNotTakeCallsToALaggingCalleeForTraffic(t *testing.T) {
+	fleet := testFleet{instrumentation: anonymousCalls, hasOneCallName: true, window: testWindow, lagging: map[model.Signal][]string{model.Traces: {"tax"}}}
+	if result := fleet.analyze(t, fleet.newRequest("storefront")); result.Verdict != VerdictInconclusive {
+		t.Errorf("verdict=%s causes=%q, expected verdict=%s", result.Verdict, formatCauses(result), VerdictInconclusive)
+	}
+}
+
+func TestAnalyzeDoesNotTakeRetriesWithoutClientSpansForTraffic(t *testing.T) {
+	fleet := testFleet{instrumentation: serverSpans, window: 2 * testWindow, retryCount: 4, applyFault: func(request *testRequest, random *rand.Rand) {
+		request.isError = request.service == "tax" && random.Float64() < 0.7
+	}}
+	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "tax service map[]")
+}
+
+func TestAnalyzeBlamesAReleaseInLogsWhileTheSourcesOfReplacedHostsLag(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0), applyFault: func(request *testRequest, _ *rand.Rand) {
+		if isNewVersion(request) {
+			request.logLine = "audit record lost"
+		}
+	}}
+	fleet.generateRows()
+	engine := fleet.newEngine(math.MaxInt32)
+	engine.getCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error) {
+		lagging := []coverage.SourceProgress{{Source: "terminated", Watermark: fleet.getOnset()}}
+		return []coverage.Coverage{{Service: "tax", Signal: model.Traces, CoveredThrough: fleet.getOnset(), Lagging: lagging}}, nil
+	}
+	checkCauses(t, fleet.analyzeWith(t, engine), "tax release map[service.version:v2]")
+}
+
+func TestGaugeShiftInShortWindowsAWeekApart(t *testing.T) {
+	const length, week = 40 * second, 7 * 24 * 60 * minute
+	start := model.FloorTime(testStart, minute)
+	cells := newTimeline(windows{model.TimeRange{Start: start, End: start + length}, model.TimeRange{Start: start + week, End: start + week + length}}, summary.BucketNanos)
+	for _, testCase := range []struct {
+		name      string
+		values    []float64
+		isAnomaly bool
+	}{
+		{"a baseline that is in line by chance", []float64{700, 704, 709, 712, 1500, 1800, 2100, 2400}, true},
+		{"an uptime after a restart", []float64{700, 710, 720, 730, 5000, 5010, 5020, 5030}, false},
+		{"a rise in the last two cells", []float64{700, 690, 710, 700, 700, 705, 1400, 2100}, true},
+		{"a rise in two cells that has ended", []float64{700, 690, 710, 700, 700, 1400, 2100, 705}, false},
+	} {
+		var series []cell
+		for _, value := range testCase.values {
+			series = append(series, cell{3, 3 * value})
+		}
+		if found := cells.testValues(series, summary.Gauge, metricTraits{changed: resourceUsage}, 1); found.isSignificant() != testCase.isAnomaly {
+			t.Errorf("%s: strength=%g, expected is_anomaly=%t", testCase.name, found.Strength, testCase.isAnomaly)
+		}
+	}
+}
+
+func TestAnalyzeNamesAnAttributeWhoseKeyResemblesAnOperation(t *testing.T) {
+	for _, key := range []string{"login.provider", "event.type", "network.carrier.name"} {
+		t.Run(key, func(t *testing.T) {
+			t.Parallel()
+			fleet := findScenario("attribute").fleet
+			fleet.instrumentation, fleet.window = peerNames, testWindow
+			fleet.generateRows()
+			for _, row := range fleet.rows[model.Traces] {
+				if country, exists := row["attr.country"]; exists {
+					row["attr."+key] = country
+					delete(row, "attr.country")
+				}
+			}
+			checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), strings.Replace(findScenario("attribute").expected, "country", key, 1))
+		})
+	}
+}
