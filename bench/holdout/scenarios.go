@@ -268,6 +268,12 @@ func (c *incident) addNonReleaseFault() {
 
 func (c *incident) addFaultAndHarmlessRelease() {
 	c.addNonReleaseFault()
+	if c.hasVariation(targetCanary) && c.faults[0].host == nil {
+		c.growHosts(c.random, c.target, 2)
+		c.harmlessRelease = c.target
+		c.scheduleRollout(c.target, len(c.target.hosts)/2)
+		return
+	}
 	if c.faults[0].dependency != nil {
 		c.addHarmlessRelease(c.target)
 		return

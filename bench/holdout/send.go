@@ -102,9 +102,11 @@ func buildStreams(c *incident, records map[string][]record) []*stream {
 		for _, r := range records[signal] {
 			source := c.getSourceID(r.host)
 			if bySource[source] == nil {
-				isLate := signal == c.lateSignal && (!c.isOnlyTargetLate || r.host.service == c.target)
-				bySource[source] = &stream{source: source, signal: signal, isLate: isLate, cutTimes: cutTimes}
+				bySource[source] = &stream{source: source, signal: signal, cutTimes: cutTimes}
 				streams = append(streams, bySource[source])
+			}
+			if signal == c.lateSignal && (!c.isOnlyTargetLate || r.host.service == c.target) {
+				bySource[source].isLate = true
 			}
 			bySource[source].records = append(bySource[source].records, r)
 		}

@@ -89,6 +89,10 @@ func simulateIncident(c *incident) map[string][]record {
 		for _, h := range service.hosts {
 			if !h.upgradeTime.IsZero() {
 				s.addLog(h, h.upgradeTime, request{}, plog.SeverityNumberInfo, "booted build "+service.nextVersion+", accepting connections")
+				if c.hasVariation(startupWarnings) {
+					s.addLog(h, h.upgradeTime, request{}, plog.SeverityNumberWarn, "option legacy_codec is obsolete and was ignored")
+					s.addLog(h, h.upgradeTime.Add(time.Second), request{}, plog.SeverityNumberWarn, "cache snapshot not found, starting cold")
+				}
 			}
 			if c.hasMetrics {
 				s.scrapeHost(h, spansByHost[h], interval)
@@ -117,6 +121,9 @@ func (s *simulation) finishRecords(signal string) {
 			return !s.baseline.containsTime(r.time) && !s.current.containsTime(r.time)
 		})
 	}
+	s.records[signal] = slices.DeleteFunc(s.records[signal], func(r record) bool {
+		return signal == "traces" && (s.hasVariation(noTraces) || (s.hasVariation(sampledTraces) && r.traceID[0]%4 != 0))
+	})
 	s.sortRecords(signal)
 }
 
@@ -132,7 +139,7 @@ func (c *incident) getLoadFactor(at time.Time) float64 {
 	if at.Before(c.current.Start.Add(-leadingMargin)) {
 		return factor * c.baselineRateRatio
 	}
-	if !at.Before(c.onset) {
+	if !at.Before(c.onset) && !c.isFaultOver(at) {
 		return factor * c.surgeFactor
 	}
 	return factor
@@ -141,7 +148,7 @@ func (c *incident) getLoadFactor(at time.Time) float64 {
 // findFault returns the fault that applies to h, or to its call of d, or the zero fault.
 func (c *incident) findFault(h *host, d *dependency, attributeValue string, at time.Time) fault {
 	for _, f := range c.faults {
-		isMatch := !at.Before(c.onset) && f.dependency == d && (d != nil || f.service == nil || f.service == h.service) &&
+		isMatch := !at.Before(c.onset) && !c.isFaultOver(at) && f.dependency == d && (d != nil || f.service == nil || f.service == h.service) &&
 			(f.host == nil || f.host == h) && (f.zone == "" || f.zone == h.zone) &&
 			(f.attributeValue == "" || f.attributeValue == attributeValue) && (!f.isUpgradedOnly || h.isUpgraded(at))
 		if isMatch {
@@ -183,7 +190,7 @@ func (s *simulation) serveRequest(callee *service, r request, parentID pcommon.S
 	if s.hasVariation(entryAttribute) && callee != s.services[0] && callee != s.target {
 		span.attributes = span.attributes[2:]
 	}
-	at = at.Add(s.drawLatency(scaleDuration(callee.latency, h.latencyFactor*float64(len(r.operation))/6), callee.latencySigma, f))
+	at = at.Add(s.drawLatency(scaleDuration(callee.latency, h.latencyFactor*float64(len(r.operation))/6), callee.latencySigma, f) + s.getExtraLatency(h, at))
 	if s.hasVariation(internalSpans) {
 		inner := s.startSpan(h, r, span.spanID, ptrace.SpanKindInternal, "Controller.run", span.start)
 		inner.time, inner.isFailed = s.executeCalls(h, r, inner.spanID, at)
@@ -276,7 +283,7 @@ func (s *simulation) executeCall(h *host, c call, r request, parentID pcommon.Sp
 // scrapeHost adds the metric points of h. Its counters follow spans and reset on an upgrade.
 func (s *simulation) scrapeHost(h *host, spans []record, interval time.Duration) {
 	names := s.metricNames
-	var successCount, failureCount, durationSum, cpuSeconds float64
+	var successCount, failureCount, durationSum, cpuSeconds, backlogDrift float64
 	buckets := make([]uint64, len(histogramBounds)+1)
 	start := s.baseline.Start.Add(-time.Hour)
 	for _, segment := range s.listSegments() {
@@ -309,6 +316,13 @@ func (s *simulation) scrapeHost(h *host, spans []record, interval time.Duration)
 				// By Little's law, the mean number of requests in flight is their total duration per second.
 				usual := s.requestRate * h.service.getTypicalLatency().Seconds() / float64(len(h.service.hosts))
 				pool = min(50, math.Round(2+5*(durationSum-previousSum)/interval.Seconds()/max(usual, 0.01)))
+			}
+			if s.hasVariation(driftingGauges) {
+				_, phase := math.Modf(at.Sub(s.baseline.Start).Seconds()/(45*h.latencyFactor) + 10*h.latencyFactor)
+				memory *= 0.7 + 0.6*phase
+				decay := math.Exp(-interval.Seconds() / 30)
+				backlogDrift = decay*backlogDrift + 6*math.Sqrt(1-decay*decay)*s.random.NormFloat64()
+				backlog = max(0, math.Round(backlog+10+backlogDrift))
 			}
 			progress := at.Sub(s.onset).Seconds() / s.current.End.Sub(s.onset).Seconds()
 			switch f.resource {

@@ -33,12 +33,22 @@ const (
 	warningLogs       variation = "warning_logs"       // the log fault has severity warn
 	symptomAtCaller   variation = "symptom_at_caller"  // the investigation starts at the target's caller
 	earlierDeployment variation = "earlier_deployment" // the target was released harmlessly well before the onset
+	sharedHosts       variation = "shared_hosts"       // services share machines, and a host fault affects all services of one
+	dailyPeak         variation = "daily_peak"         // a non-adjacent baseline has half or twice the traffic
+	processPauses     variation = "process_pauses"     // each host pauses for 300 ms about every 20 s
+	driftingGauges    variation = "drifting_gauges"    // memory is a sawtooth and the backlog a random walk
+	startupWarnings   variation = "startup_warnings"   // a new version logs warnings and is slower for its first 3 s
+	targetCanary      variation = "target_canary"      // the harmless release is a canary of the faulty service
+	transientFault    variation = "transient_fault"    // the fault ends before the window does
+	sampledTraces     variation = "sampled_traces"     // a quarter of the traces is kept
+	noTraces          variation = "no_traces"          // only logs and metrics are sent
 )
 
 var variations = []variation{
 	weakSymptom, earlyOnset, olderBaseline, replacedHosts, exactWindows, toleratedErrors, parallelCalls, retriedCalls, callDeadlines,
 	entryAttribute, manyValues, chronicOutliers, clockSkew, noSpanKinds, databasePeers, victimPools, fewHosts, noisyNeighbor,
-	internalSpans, warningLogs, symptomAtCaller, earlierDeployment,
+	internalSpans, warningLogs, symptomAtCaller, earlierDeployment, sharedHosts, dailyPeak, processPauses, driftingGauges,
+	startupWarnings, targetCanary, transientFault, sampledTraces, noTraces,
 }
 
 func drawVariations(random *rand.Rand, probability float64) []variation {
@@ -49,12 +59,67 @@ func (c *incident) hasVariation(v variation) bool { return slices.Contains(c.var
 
 func (c *incident) hasAdjacentWindows() bool { return c.baseline.End.Equal(c.current.Start) }
 
+// hasManyRequests reports whether the fault has enough requests to stay detectable when a variation dilutes it.
+func (c *incident) hasManyRequests() bool {
+	return c.requestRate*c.current.End.Sub(c.onset).Seconds() > 1000
+}
+
+// shareHosts puts the n-th host of every service on the n-th machine. The fault of the host scenario spreads to the machine.
+func (c *incident) shareHosts() {
+	machines := map[string]string{}
+	for _, s := range c.services {
+		for index, h := range s.hosts {
+			machines[h.name] = fmt.Sprint("metal-", index)
+			h.name = machines[h.name]
+		}
+	}
+	for _, expected := range c.expected {
+		if name, exists := expected.Attributes["host.name"]; exists {
+			expected.Attributes["host.name"] = machines[name]
+		}
+	}
+	if c.scenario != "host" {
+		return
+	}
+	original := c.faults[0]
+	c.expected[0].Services = nil
+	isAffected := func(s *service) bool { return len(s.hosts) > slices.Index(c.target.hosts, original.host) }
+	for _, s := range c.services {
+		if !isAffected(s) {
+			continue
+		}
+		spread := original
+		spread.service, spread.host = s, s.hosts[slices.Index(c.target.hosts, original.host)]
+		c.faults = append(c.faults, spread)
+		if !slices.ContainsFunc(c.services, func(other *service) bool { return isAffected(other) && s.isCallerOf(other) }) {
+			c.expected[0].Services = append(c.expected[0].Services, s.name)
+		}
+	}
+}
+
+// getExtraLatency returns the time that a request to h waits for a pause or a cold start.
+func (c *incident) getExtraLatency(h *host, at time.Time) (latency time.Duration) {
+	const pause, warmUp = 300 * time.Millisecond, 3 * time.Second
+	if period := scaleDuration(20*time.Second, h.latencyFactor); c.hasVariation(processPauses) {
+		latency = max(0, pause-time.Duration(at.UnixNano())%period)
+	}
+	if c.hasVariation(startupWarnings) && h.isUpgraded(at) && at.Sub(h.upgradeTime) < warmUp {
+		latency += h.service.latency
+	}
+	return latency
+}
+
+// isFaultOver reports whether a transient fault has ended.
+func (c *incident) isFaultOver(at time.Time) bool {
+	return c.hasVariation(transientFault) && c.current.End.Sub(at) < c.current.End.Sub(c.current.Start)/4
+}
+
 // varyFleet applies the variations that a scenario builds on.
 func (c *incident) varyFleet() {
 	if c.hasVariation(earlyOnset) && !c.hasAdjacentWindows() {
 		c.onset = c.current.Start.Add(-time.Minute)
 	}
-	if c.hasVariation(manyValues) && c.requestRate*c.current.End.Sub(c.onset).Seconds() > 1000 {
+	if c.hasVariation(manyValues) && c.hasManyRequests() {
 		c.domain.attributeValues = nil
 		for index := range 20 {
 			c.domain.attributeValues = append(c.domain.attributeValues, fmt.Sprint("acct-", 7000+index))
@@ -63,6 +128,18 @@ func (c *incident) varyFleet() {
 	if c.hasVariation(symptomAtCaller) {
 		c.symptomService = c.target.parent.name
 	}
+	if c.hasVariation(dailyPeak) && !c.hasAdjacentWindows() && c.scenario != "traffic" {
+		c.baselineRateRatio = pickElement(c.random, []float64{0.5, 2})
+	}
+	// Without spans nothing records the attribute, the dependencies or the calls.
+	isVisibleWithoutSpans := slices.Contains([]string{"canary_release", "host", "cpu", "memory", "logs_only", "metrics_only", "control", "control_release"}, c.scenario)
+	c.variations = slices.DeleteFunc(c.variations, func(v variation) bool {
+		return (v == noTraces && !isVisibleWithoutSpans) || (v == sampledTraces && !c.hasManyRequests()) ||
+			(v == transientFault && (!c.hasManyRequests() || c.scenario == "late_signal"))
+	})
+	if c.hasVariation(noTraces) {
+		c.hasMetrics, c.symptomService = true, ""
+	}
 }
 
 // varyFaults applies the variations that depend on the scenario.
@@ -70,7 +147,10 @@ func (c *incident) varyFaults() {
 	if c.hasVariation(symptomAtCaller) && slices.Contains([]string{"zone", "traffic", "two_faults", "late_signal"}, c.scenario) {
 		c.symptomService = c.services[0].name
 	}
-	if c.hasVariation(weakSymptom) && c.requestRate*c.current.End.Sub(c.onset).Seconds() > 1000 {
+	if c.hasVariation(sharedHosts) {
+		c.shareHosts()
+	}
+	if c.hasVariation(weakSymptom) && c.hasManyRequests() {
 		for index := range c.faults {
 			f := &c.faults[index]
 			f.errorRate, f.addedLatency, f.logRate = f.errorRate/3, f.addedLatency/3, f.logRate/3
