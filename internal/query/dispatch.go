@@ -179,13 +179,11 @@ func (e *Engine) tryAcquireHedgeSlot() bool {
 	}
 }
 
-// slowHedgeFactor multiplies Options.HedgeDelay for work that is expensive to repeat.
-const slowHedgeFactor = 4
-
 // getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.
 func (c *coordinator) getHedgeDelay(units []unit) time.Duration {
+	const logRangeFactor = 4
 	if slices.ContainsFunc(units, func(u unit) bool { return u.Part == 0 }) {
-		return slowHedgeFactor * c.engine.options.HedgeDelay
+		return logRangeFactor * c.engine.options.HedgeDelay
 	}
 	return c.engine.options.HedgeDelay
 }

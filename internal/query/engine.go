@@ -70,12 +70,12 @@ type Engine struct {
 	scheduler *scheduler
 	// coldScheduler admits more blocks than there are cores, because they mostly wait for the object store.
 	coldScheduler *scheduler
-	// coldSummaryScheduler admits fewer, because each read is followed by megabytes of decompression.
-	coldSummaryScheduler *scheduler
-	memory               memoryPool
-	hedgeSlots           chan struct{}
-	selectors            sync.Map // Of string to func([]byte) (Selector, error).
-	metrics              metrics
+	// summaryScheduler admits reads of stored summaries, which wait for I/O and then decompress up to megabytes.
+	summaryScheduler *scheduler
+	memory           memoryPool
+	hedgeSlots       chan struct{}
+	selectors        sync.Map // Of string to func([]byte) (Selector, error).
+	metrics          metrics
 
 	results         *cache.Cache[resultKey, []byte] // Encoded partial results.
 	scans           *cache.Cache[scanKey, []byte]
@@ -89,7 +89,7 @@ type Engine struct {
 
 // NewEngine returns an Engine and registers its RPC handler.
 func NewEngine(options Options) *Engine {
-	const maxHedgeCount, minColdConcurrency, minColdSummaryConcurrency = 8, 48, 8
+	const maxHedgeCount, minColdConcurrency, minSummaryConcurrency = 8, 48, 8
 	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<30)
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, 2<<30)
 	options.QueryMemoryBytes = cmp.Or(options.QueryMemoryBytes, options.MemoryBytes/2)
@@ -98,13 +98,13 @@ func NewEngine(options Options) *Engine {
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, 10*time.Second)
 	percent := options.CacheBytes / 100
 	e := &Engine{
-		options:              options,
-		placement:            newPlacement(options.Catalog),
-		scheduler:            newScheduler(options.Concurrency),
-		coldScheduler:        newScheduler(max(2*options.Concurrency, minColdConcurrency)),
-		coldSummaryScheduler: newScheduler(max(options.Concurrency, minColdSummaryConcurrency)),
-		memory:               memoryPool{limitBytes: options.MemoryBytes, queryLimitBytes: options.QueryMemoryBytes},
-		hedgeSlots:           make(chan struct{}, maxHedgeCount),
+		options:          options,
+		placement:        newPlacement(options.Catalog),
+		scheduler:        newScheduler(options.Concurrency),
+		coldScheduler:    newScheduler(max(2*options.Concurrency, minColdConcurrency)),
+		summaryScheduler: newScheduler(max(options.Concurrency, minSummaryConcurrency)),
+		memory:           memoryPool{limitBytes: options.MemoryBytes, queryLimitBytes: options.QueryMemoryBytes},
+		hedgeSlots:       make(chan struct{}, maxHedgeCount),
 
 		results:         cache.New[resultKey, []byte](5 * percent),
 		scans:           cache.New[scanKey, []byte](5 * percent),

@@ -44,7 +44,7 @@ func (e *Engine) ListServices(ctx context.Context, snapshot catalog.Snapshot, ti
 		transport, home := e.options.Transport, e.FindHomeNodes(c.tenant, []string{model.Time(request.Times.Start).String()})[0]
 		isRemote := transport != nil && home.ID != 0 && home.ID != transport.Self().ID
 		if isRemote {
-			payload, err = c.callServicesHome(ctx, home, encodedRequest)
+			payload, err = transport.Call(ctx, home, rpc.Bulk, servicesMethod, encodedRequest)
 		}
 		if !isRemote || (err != nil && ctx.Err() == nil) {
 			payload, err = c.getServices(ctx, request)
@@ -53,12 +53,6 @@ func (e *Engine) ListServices(ctx context.Context, snapshot catalog.Snapshot, ti
 	})
 	reader := wire.NewReader(payload)
 	return readServices(&reader), err
-}
-
-func (c *coordinator) callServicesHome(ctx context.Context, home model.Peer, encodedRequest []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, slowHedgeFactor*c.engine.options.HedgeDelay)
-	defer cancel()
-	return c.engine.options.Transport.Call(ctx, home, rpc.Bulk, servicesMethod, encodedRequest)
 }
 
 func (e *Engine) handleServicesRequest(ctx context.Context, _ model.Peer, encoded []byte) (payload []byte, err error) {

@@ -106,19 +106,22 @@ type partKey struct {
 // readStoredSummaries returns the summaries of the sorted services in a part. From an object it reads and caches those of
 // all services with one request, because each home node asks for a different, scattered subset.
 func (w *worker) readStoredSummaries(ctx context.Context, opened *openedPart, services []string) ([]part.EncodedSummary, error) {
-	read := func(ctx context.Context, limiter *scheduler, services []string) (stored []part.EncodedSummary, err error) {
-		err = limiter.run(ctx, w.Tenant, func() (err error) {
+	read := func(ctx context.Context, services []string) (stored []part.EncodedSummary, err error) {
+		err = w.engine.summaryScheduler.run(ctx, w.Tenant, func() (err error) {
 			stored, err = opened.reader.ReadSummaries(ctx, w.Tenant, services)
 			return err
 		})
 		return stored, err
 	}
+	if !slices.ContainsFunc(services, func(service string) bool { return opened.reader.HasService(w.Tenant, service) }) {
+		return nil, nil
+	}
 	if !opened.isCold {
-		return read(ctx, w.engine.scheduler, services)
+		return read(ctx, services)
 	}
 	all, err := w.engine.coldSummaries.GetOrCompute(ctx, partKey{w.Tenant, opened.id}, func(ctx context.Context) ([]part.EncodedSummary, int64, error) {
 		const entryBytes = 64
-		all, err := read(ctx, w.engine.coldSummaryScheduler, nil)
+		all, err := read(ctx, nil)
 		var sizeBytes int64
 		for _, piece := range all {
 			sizeBytes += entryBytes + int64(cap(piece.Data))
