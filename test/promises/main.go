@@ -60,6 +60,10 @@ func runCheck(settings options) (*report, error) {
 	if settings.sourceCount < 1 || settings.maximumRecords < 1 || settings.batchInterval <= 0 {
 		return nil, errors.New("-sources, -records and -interval must be positive")
 	}
+	// Records are 1 ms apart, so larger batches would run ahead of the clock.
+	if time.Duration(settings.maximumRecords)*time.Millisecond > settings.batchInterval*3/2 {
+		return nil, fmt.Errorf("records=%d exceeds 1.5 per millisecond of interval=%v", settings.maximumRecords, settings.batchInterval)
+	}
 	if len(settings.urls) > 0 {
 		history, err := createRecorder(settings.historyPath)
 		if err != nil {
