@@ -138,3 +138,48 @@ func TestAnalyzeNamesAnAttributeWhoseKeyResemblesAnOperation(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeTellsASurgeFromTheDailyVariationOfADistantBaseline(t *testing.T) {
+	const gap = 3 * time.Minute
+	for surgeLead, expected := range map[time.Duration]string{gap: "redis dependency map[]", 0: "storefront traffic map[]"} {
+		fleet := testFleet{instrumentation: peerNames, window: testWindow, baselineGap: gap, surgeFactor: 2, surgeLead: surgeLead, applyFault: delayWhen(isService("redis"))}
+		checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), expected)
+	}
+}
+
+func TestAnalyzeNamesACrashedCalleeWithoutClientSpansOrMetrics(t *testing.T) {
+	fleet := testFleet{instrumentation: serverSpans, window: testWindow, signals: []model.Signal{model.Traces, model.Logs}}
+	fleet.applyFault = func(request *testRequest, _ *rand.Rand) { request.isRefused = request.service == "inventory" }
+	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "inventory service map[]")
+}
+
+func TestSelectCrashedCalleePrefersStoppedMetricsAndThenTheFirstCall(t *testing.T) {
+	caller := &service{callOffsets: map[string]cell{"first": {1, 10}, "second": {1, 20}}}
+	first, second := &service{screening: screening{Service: "first"}}, &service{screening: screening{Service: "second"}}
+	for _, expected := range []*service{first, second} {
+		second.HasMetricsStopped = expected == second
+		if actual := caller.selectCrashedCallee([]*service{second, first}); actual != expected {
+			t.Errorf("callee=%s, expected %s", actual.Service, expected.Service)
+		}
+	}
+}
+
+func TestAnalyzeDoesNotBlameAReleaseForWarningsAtStartup(t *testing.T) {
+	for duration, expected := range map[time.Duration]string{2 * time.Second: "", testWindow: "tax release map[service.version:v2]"} {
+		fleet := testFleet{instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0)}
+		fleet.generateRows()
+		const recordCount = 40
+		for index := range recordCount {
+			timeNanos := fleet.getOnset() + int64(index)*int64(duration)/recordCount
+			fleet.addRow(model.Logs, fleet.describeHost("tax", index%hostsPerService, timeNanos), timeNanos, blocktest.Row{"severity_text": "WARN", "body": "cache is cold"})
+		}
+		checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), expected)
+	}
+}
+
+func TestFindSurgeIgnoresTheThroughputOfOneHost(t *testing.T) {
+	member := &service{screening: screening{Anomalies: []anomaly{{Type: metricThroughput, Strength: 2, IsOneHost: true}}}}
+	if surge := member.findSurge(); surge.exists() {
+		t.Errorf("surge=%+v, expected none", surge)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	minScoreShare = 0.25
 	// minResourceStrength is the strength from which a resource explains a fault that is significant by itself.
 	minResourceStrength = 0.7
+	// minHarmlessFactor is the increase of traffic from which it is a cause even without an effect.
+	minHarmlessFactor = 2.4
 	// An explanation reads about this many records of each window.
 	sliceSpanCount = 8_000
 	sliceLogCount  = 10_000
@@ -33,6 +35,8 @@ type diagnosis struct {
 	explanation explanation
 	// isRolloutUnrelated is set if the only running version differs from the baseline's but did not start with the fault.
 	isRolloutUnrelated bool
+	// isDailyVariation is set for additional traffic that only differs from that of a distant baseline.
+	isDailyVariation bool
 
 	serviceName string // Of the cause. It is the caller's if only some of its calls to the suspect are affected.
 	kind        Kind
@@ -55,8 +59,11 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 	err := runConcurrently(ctx, len(diagnoses), func(ctx context.Context, index int) (err error) {
 		d := diagnoses[index]
 		// These have no bad records to separate.
-		if d.explained.isAbsence() || d.explained.Type == requestSurge || d.explained.Type == metricThroughput {
+		if d.explained.isAbsence() {
 			return nil
+		}
+		if d.explained.Type == requestSurge || d.explained.Type == metricThroughput {
+			return r.checkSurgeHistory(ctx, s, d)
 		}
 		observer := d.explained.observer.Service
 		task := explainTask{
@@ -324,6 +331,7 @@ func (s *scope) rankDiagnoses(diagnoses []*diagnosis) []*diagnosis {
 	diagnoses = slices.DeleteFunc(diagnoses, func(d *diagnosis) bool {
 		return d.separator == nil && d.service != nil && d.service.mayHaveTimedOut(&d.explained.anomaly)
 	})
+	diagnoses = slices.DeleteFunc(diagnoses, func(d *diagnosis) bool { return d.isDailyVariation })
 	diagnoses = mergeSharedAttributes(absorbIntoTraffic(diagnoses))
 	if s.symptom != nil && s.symptom.showsProblem(s.windows.Current) {
 		for _, d := range diagnoses {
@@ -360,7 +368,7 @@ func (d *diagnosis) absorb(other *diagnosis) {
 // absorbIntoTraffic attributes the overload of services that receive additional requests to the origin of these requests.
 // Additional requests without any effect are a cause only if they exceed daily variation.
 func absorbIntoTraffic(diagnoses []*diagnosis) []*diagnosis {
-	const minLoadFactor, minHarmlessFactor, maxOnsetDistance = 1.25, 2.4, 90 * second
+	const minLoadFactor, maxOnsetDistance = 1.25, 90 * second
 	isAbsorbed := map[*diagnosis]bool{}
 	for _, traffic := range diagnoses {
 		if !traffic.isTraffic {

@@ -62,6 +62,7 @@ type testFleet struct {
 	// getGauges overrides the gauges of a host. It returns nil for a process that has stopped.
 	getGauges   func(service string, hostIndex int, sinceOnset time.Duration, gauges map[string]float64) map[string]float64
 	surgeFactor float64
+	surgeLead   time.Duration // The time by which the surge precedes the onset.
 	// lagging holds back the last 40 s of a signal of the named services.
 	lagging map[model.Signal][]string
 	// baselineGap is the time between the windows. The faults of getVersion and applyFault start at its end.
@@ -221,7 +222,7 @@ func (f *testFleet) generateRows() {
 	f.random, f.counts, f.rows = rand.New(rand.NewPCG(f.seed, 0)), map[[2]string]*[3]float64{}, [model.SignalCount][]blocktest.Row{}
 	for timeNanos := testStart; timeNanos < f.getEnd(); timeNanos += second {
 		requestCount := requestsPerSecond
-		if timeNanos >= f.getOnset() && f.surgeFactor > 0 {
+		if timeNanos >= f.getOnset()-int64(f.surgeLead) && f.surgeFactor > 0 {
 			requestCount = int(f.surgeFactor * requestsPerSecond)
 		}
 		for range requestCount {

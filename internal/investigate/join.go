@@ -50,8 +50,6 @@ type joiner struct {
 	// floors has, for each operation, a duration that is added before the logarithm, so that a large factor on a negligible
 	// part of a request is no change.
 	floors map[*serviceOperation]int64
-	// callOffsets has, for each caller and callee, the time from the start of a request to the start of the call in the baseline.
-	callOffsets map[[2]string]cell
 }
 
 // joinTraces sets the joinedProfile of each service, if the scope is small enough.
@@ -87,7 +85,7 @@ func (r reader) joinTraces(ctx context.Context, s *scope) error {
 		return nil
 	}
 	j.computeFloors(sets[baseline])
-	j.computeCallOffsets(sets[baseline])
+	s.computeCallOffsets(sets[baseline])
 	for window, set := range sets {
 		for index := range set.spans {
 			j.addSpan(window, &set.spans[index])
@@ -127,49 +125,6 @@ func (j *joiner) computeFloors(set *spanSet) {
 	}
 }
 
-func (j *joiner) computeCallOffsets(set *spanSet) {
-	j.callOffsets = map[[2]string]cell{}
-	for index := range set.spans {
-		made := &set.spans[index]
-		if made.handler == nil || made.operation.Peer != "" {
-			continue
-		}
-		if caller := made.findCaller(); caller != nil {
-			// Whole microseconds keep the sum exact, and so independent of the order of the spans.
-			const maxOffsetMicros = 1 << 32
-			offsetMicros := min(max((made.endNanos-made.duration-(caller.endNanos-caller.duration))/1000, 0), maxOffsetMicros)
-			key := [2]string{made.operation.service, made.handler.operation.service}
-			offset := j.callOffsets[key]
-			offset.add(cell{1, float64(offsetMicros)})
-			j.callOffsets[key] = offset
-		}
-	}
-}
-
-// findSilentCallee returns the one of callees that most probably did not answer a failed call, or "". A failed call also
-// silences the callees that would have been called after it, so of several it prefers one whose metrics stopped too, and
-// then the one that is called first.
-func (j *joiner) findSilentCallee(made *span, callees []string) string {
-	var best *service
-	getOffset := func(callee *service) float64 {
-		return j.callOffsets[[2]string{made.operation.service, callee.Service}].getMean()
-	}
-	for _, name := range callees {
-		callee := j.scope.byName[name]
-		if callee == nil || !callee.Spans.Drop.isSignificant() || made.endNanos < callee.Spans.Drop.Times.Start-onsetToleranceNanos {
-			continue
-		}
-		if best == nil || (callee.HasMetricsStopped && !best.HasMetricsStopped) ||
-			(callee.HasMetricsStopped == best.HasMetricsStopped && getOffset(callee) < getOffset(best)) {
-			best = callee
-		}
-	}
-	if best == nil {
-		return ""
-	}
-	return best.Service
-}
-
 func (j *joiner) addSpan(window int, added *span) {
 	cellIndex := j.findCell(window, added.endNanos, 1)
 	// The calls of a span that started before the window, or whose callee lags, are missing from the join.
@@ -186,7 +141,7 @@ func (j *joiner) addSpan(window int, added *span) {
 	} else if callees := j.scope.graph.listCallees(j.scope.names, getCallTarget(added.operation)); len(callees) == 1 {
 		key.callee = callees[0]
 	} else if added.isError && window == current {
-		key.callee = j.findSilentCallee(added, callees)
+		key.callee = j.scope.findUnansweringCallee(added, callees)
 	}
 	j.addMeasurement(key, cellIndex, added.duration, added.isError)
 	if handler := added.handler; handler != nil {

@@ -203,28 +203,6 @@ func (s *service) hasOwnLatency() bool {
 	return inherited < maxInherited || (s.joined != nil && s.joined.own.Entry.Latency.isSignificant())
 }
 
-// followSilentCallee handles a caller without outbound spans whose callee's spans are missing during entry, and reports
-// whether there is one. A callee that stopped every signal is blamed. If only its traces lag, nobody is.
-func (l *localizer) followSilentCallee(entry anomaly, path []*service) bool {
-	member := path[len(path)-1]
-	for _, outgoing := range member.edges {
-		callee := outgoing.callee
-		if !outgoing.isDirect || callee == nil || (!callee.Spans.Drop.isSignificant() && callee.isCovered(model.Traces)) {
-			continue
-		}
-		hasOnlyLaggingTraces := !callee.isCovered(model.Traces) && callee.coverage[model.Metrics] == nil && callee.coverage[model.Logs] == nil
-		if entry.Type == spanErrors && startsNear(&callee.Spans.Drop, &entry) && (callee.HasMetricsStopped || hasOnlyLaggingTraces) {
-			l.victims[member] = cmp.Or(l.victims[member], callee.Service)
-			l.blame(callee.Service, member, entry, path)
-			return true
-		}
-		if callee.getCoveredThrough(model.Traces) < entry.Times.Start+getLength(entry.Times)/2 {
-			return true
-		}
-	}
-	return false
-}
-
 func (e *edge) getTargetName() string { return cmp.Or(e.Callee, e.Peer) }
 
 // followCall finds who is responsible for the errors or the latency of outgoing.

@@ -16,7 +16,7 @@ func (s *service) findSurge() anomaly {
 		return s.Spans.Surge
 	}
 	for _, found := range s.Anomalies {
-		if found.Type == metricThroughput && !found.IsOutbound {
+		if found.Type == metricThroughput && !found.IsOutbound && !found.IsOneHost {
 			return found
 		}
 	}

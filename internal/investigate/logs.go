@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/summary"
 )
 
@@ -91,7 +92,7 @@ func (l *logSeries) addRequests(operations []*operationSeries) {
 }
 
 // detectLogAnomalies returns the strongest anomaly of each type.
-func (t *timeline) detectLogAnomalies(logs *logSeries, trafficRatio float64, hasRollout bool) []anomaly {
+func (t *timeline) detectLogAnomalies(logs *logSeries, trafficRatio float64, rollouts []rollout) []anomaly {
 	if logs.totals[current] == 0 {
 		return nil
 	}
@@ -128,13 +129,13 @@ func (t *timeline) detectLogAnomalies(logs *logSeries, trafficRatio float64, has
 			found = t.newAnomaly(problemLogs, findIncrease(template.counts, detailZ))
 		case template.totals[current]*logs.totals[baseline] > 2*template.totals[baseline]*logs.totals[current] && template.reportsProblem():
 			found = t.newAnomaly(problemLogs, findIncrease(template.counts, detailZ))
-		case !hasRollout: // A release can reword or remove any line.
+		case len(rollouts) == 0: // A release can reword or remove any line.
 			found, target = t.detectVanishedTemplate(series, logs, template, exposure), &vanished
 		}
 		if !found.exists() {
 			continue
 		}
-		if found.Type == problemLogs && !template.reportsProblem() {
+		if found.Type == problemLogs && (!template.reportsProblem() || t.isStartupMessage(logs, template, rollouts)) {
 			found.Type, target = newTemplate, &added
 		}
 		if template.Severity == summary.SeverityWarning {
@@ -144,7 +145,7 @@ func (t *timeline) detectLogAnomalies(logs *logSeries, trafficRatio float64, has
 		target.keepStronger(found)
 	}
 	severe := t.newAnomaly(problemLogs, findIncrease(severeCounts, aggregateZ))
-	if hasRollout && problem.Baseline == 0 && t.isRewording(logs, problem, exposure) {
+	if len(rollouts) > 0 && problem.Baseline == 0 && t.isRewording(logs, problem, exposure) {
 		problem = anomaly{}
 	}
 	// Errors whose text varies too much to form one template show only in their total.
@@ -156,6 +157,28 @@ func (t *timeline) detectLogAnomalies(logs *logSeries, trafficRatio float64, has
 
 func (s *templateSeries) reportsProblem() bool {
 	return s.Severity > summary.SeverityInfo || containsAny(strings.ToLower(s.Text), problemWords)
+}
+
+// isStartupMessage reports whether a new template below the severity error stopped with the last of rollouts, while the
+// other logs continued.
+func (t *timeline) isStartupMessage(logs *logSeries, template *templateSeries, rollouts []rollout) bool {
+	if len(rollouts) == 0 || template.totals[baseline] > 0 || template.Severity >= summary.SeverityError {
+		return false
+	}
+	var rolloutTimes model.TimeRange
+	for _, rolled := range rollouts {
+		rolloutTimes = rolloutTimes.Union(rolled.Times)
+	}
+	rolloutTimes.End += t.stepNanos
+	hasLaterLogs := false
+	for index := t.baselineCount; index < t.cellCount; index++ {
+		times := t.getTimes(index, index+1)
+		if template.counts[index] > 0 && !times.Overlaps(rolloutTimes) {
+			return false
+		}
+		hasLaterLogs = hasLaterLogs || (times.Start >= rolloutTimes.End && logs.counts[index] > 0)
+	}
+	return hasLaterLogs
 }
 
 // isRewording reports whether a new problem template only replaces others, so that their total is unchanged.

@@ -14,6 +14,8 @@ import (
 type service struct {
 	screening
 	joined *joinedProfile // Nil unless traces were joined.
+	// callOffsets has, by callee, the microseconds from the start of a request to the call in the joined baseline.
+	callOffsets map[string]cell
 	// entry and edges are the best description available: from joined traces, from summaries or from metrics.
 	entry    spanChanges
 	edges    []*edge

@@ -227,7 +227,7 @@ func (s *screening) screenSpansAndLogs(narrowed windows, trimmed [2][]*summary.S
 		s.Records[window][model.Logs] = int64(total)
 	}
 	templates.addRequests(operations)
-	s.Anomalies = t.detectLogAnomalies(templates, s.Spans.getTrafficRatio(), len(s.Rollouts) > 0)
+	s.Anomalies = t.detectLogAnomalies(templates, s.Spans.getTrafficRatio(), s.Rollouts)
 	s.BaselineExtents[model.Traces] = t.findBaselineExtent(t.countSpans(operations))
 	s.BaselineExtents[model.Logs] = t.findBaselineExtent(templates.counts)
 }
