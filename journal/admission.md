@@ -42,7 +42,13 @@ other got only 200 and 429, and the stored counts were exact in every run.
 | None | The same, flush at 16 MiB | 3.3 / 3.5 / 3.2 | 13 / 38 / 11 | 20x |
 | None | The same, paced writeback of parts | 3.5 / 3.0 / 3.2 | 37 / 20 / 39 | 20x |
 | None | The same, a stricter window and `GOGC` 100 | 4.0 / 3.7 / 3.4 | 39 / 31 / 73 | 15x |
+| None | `d78942a` | 5.2 / 3.3 / 3.2 | 192 / 26 / 15 | 9.9x / 20x / 19.9x |
+| None | The same, data in tmpfs | 2.6 / 2.8 / 2.6 | 6.6 / 28 / 9.0 | 20x |
 
-**With a limit the 2x target holds. Without one it is missed.** The cluster absorbs the whole burst, and the window shows no gain in
+**With a limit the 2x target holds. Without one it is missed.** The cluster usually absorbs the whole burst, and the window shows no gain in
 that case; the 1,088 ms run had a busy host. Throttling harder does not help either, which suggests a few stalls of tens of milliseconds
-instead of a standing queue. Their source is not identified. Both tenants share one benchmark process, which may contribute.
+instead of a standing queue. Their source is not identified: tmpfs lowers the p99 in two runs of three, so the disk is at most part of it.
+Both tenants share one benchmark process, which may contribute.
+
+The retry storm at `d78942a` drains 180,000 batches in 8.3 / 6.2 / 5.1 s, with 31,000 to 46,000 retried attempts and no duplicate. A node
+peaks at 915 to 934 MiB of a 1,024 MiB budget. The sources share 15,000 connections, because of the limit on open files.

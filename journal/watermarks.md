@@ -49,3 +49,10 @@ one behind the same gateway, so shared streams keep one per service.
 
 A source that is silent on all signals expires by event time alone. A source that is over 15 minutes behind on every signal, but still
 sending, is therefore not counted either.
+
+## Open
+
+- In a full-scale run the completeness check was still 15% of a round of investigations, about 300 ms per fleet-wide request, mostly
+  in the lookup of the service in each stream. The shortcut above helps only sources that are past the window on every signal.
+- Without headers, about 4 of 18 fault-free controls were inconclusive, because sparse logs sent in a few large batches end before the
+  window does. One batch that mixes hosts also leaves a shared stream that lags for 15 minutes.
