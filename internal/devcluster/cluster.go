@@ -94,11 +94,12 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.resolvePaths(); err != nil {
 		return err
 	}
+	isResuming := Exists(c.options.Directory)
 	current, err := c.resolveSettings()
 	if err != nil {
 		return err
 	}
-	if err := c.defineProcesses(current); err != nil {
+	if err := c.defineProcesses(current, isResuming); err != nil {
 		return err
 	}
 	if c.options.BeforeStart != nil {

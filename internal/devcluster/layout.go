@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/node"
 )
 
@@ -46,7 +47,7 @@ func ReservePorts() (int, io.Closer, error) {
 		for port := basePort - 1; port <= basePort+objectStorePortOffset; port++ {
 			addresses = append(addresses, formatAddress(port))
 		}
-		if checkAddressesAreFree(addresses) == nil {
+		if checkAddressesAreFree(addresses, false) == nil {
 			return basePort, lock, nil
 		}
 		lock.Close()
@@ -57,9 +58,13 @@ func ReservePorts() (int, io.Closer, error) {
 // ErrPortInUse means that another process listens on a port that the cluster needs.
 var ErrPortInUse = errors.New("a port is not available")
 
-func checkAddressesAreFree(addresses []string) error {
+// checkAddressesAreFree waits, if isResuming, for the killed processes of the previous run to release their ports.
+func checkAddressesAreFree(addresses []string, isResuming bool) error {
 	for _, address := range addresses {
 		listener, err := net.Listen("tcp", address)
+		if err != nil && isResuming {
+			listener, err = fileutil.ListenTCP(address)
+		}
 		if err != nil {
 			return fmt.Errorf("%w; stop the process that uses it or choose another base port: %w", ErrPortInUse, err)
 		}
@@ -70,7 +75,7 @@ func checkAddressesAreFree(addresses []string) error {
 
 // defineProcesses assigns ports, roles and command lines. Every node is catalog and hot, so that the loss of one leaves
 // spares, and the last two fifths (at least two) are also warm.
-func (c *Cluster) defineProcesses(current settings) error {
+func (c *Cluster) defineProcesses(current settings, isResuming bool) error {
 	if current.NodeCount < minNodeCount || current.NodeCount > maxNodeCount {
 		return fmt.Errorf("nodes=%d is not in [%d, %d]", current.NodeCount, minNodeCount, maxNodeCount)
 	}
@@ -117,7 +122,7 @@ func (c *Cluster) defineProcesses(current settings) error {
 		process.Roles, process.GRPCAddress, process.RPCAddress, process.tlsConfig = roles, grpcAddress, getAddress(index, rpcPortOffset), tlsConfig
 		c.Nodes = append(c.Nodes, process)
 	}
-	return checkAddressesAreFree(addresses)
+	return checkAddressesAreFree(addresses, isResuming)
 }
 
 // loadClientTLS validates the configuration file, and returns how to connect to the nodes that use it.
