@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/summary"
 )
 
@@ -181,5 +182,29 @@ func TestFindSurgeIgnoresTheThroughputOfOneHost(t *testing.T) {
 	member := &service{screening: screening{Anomalies: []anomaly{{Type: metricThroughput, Strength: 2, IsOneHost: true}}}}
 	if surge := member.findSurge(); surge.exists() {
 		t.Errorf("surge=%+v, expected none", surge)
+	}
+}
+
+func TestAnalyzeJoinsTheCountersOfSharedSources(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: 2 * testWindow, signals: []model.Signal{model.Metrics}}
+	fleet.generateRows()
+	const shardCount = 4
+	for _, row := range fleet.rows[model.Metrics] {
+		timeNanos := row["time"].(int64)
+		row["source"] = shard.SelectSharedSource(uint64(max(timeNanos-fleet.getOnset(), 0)/(5*second))*(math.MaxUint64/shardCount+1), shardCount)
+	}
+	checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), "")
+}
+
+func TestAnalyzeNeedsASymptomToBlameASmallPool(t *testing.T) {
+	getGauges := func(service string, _ int, sinceOnset time.Duration, gauges map[string]float64) map[string]float64 {
+		if gauges["pool_active"] = 2; service == "tax" && sinceOnset >= 0 {
+			gauges["pool_active"] = 8
+		}
+		return gauges
+	}
+	for expected, applyFault := range map[string]faultFunction{"": nil, "tax resource map[]": delayWhen(isService("tax"))} {
+		fleet := testFleet{instrumentation: peerNames, window: testWindow, getGauges: getGauges, applyFault: applyFault}
+		checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), expected)
 	}
 }

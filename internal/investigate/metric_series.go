@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/summary"
 )
 
@@ -220,6 +221,17 @@ type rawMetrics struct {
 // counterLookbackNanos is how long before a window a cumulative point can be and still precede the window's first.
 const counterLookbackNanos = 65 * second
 
+// removeSharedSource returns an encoded origin without its source if that is a shared one. The batches of one series are
+// spread over all shared sources, and differences within only one of them would count each increase several times.
+func removeSharedSource(encoded []byte) []byte {
+	origin := block.ParseOrigin(encoded)
+	if !shard.IsSharedSource(origin.Source) {
+		return encoded
+	}
+	resource := block.AppendOriginResource(nil, "", origin.Resource, []byte(origin.ResourceSchemaURL))
+	return block.AppendOriginScope(resource, origin.Scope, []byte(origin.ScopeSchemaURL))
+}
+
 func (r reader) scanPoints(ctx context.Context, compared windows, filters ...query.Filter) (*rawMetrics, error) {
 	raw := &rawMetrics{timeline: newTimeline(compared, summary.BucketNanos)}
 	byIdentity := map[[2]string]*rawSeries{}
@@ -239,7 +251,7 @@ func (r reader) scanPoints(ctx context.Context, compared windows, filters ...que
 				codes := [2]uint32{origins.Codes[row], series.Codes[row]}
 				target := byCodes[codes]
 				if target == nil {
-					encodedOrigin, encodedSeries := origins.GetBytes(row), series.GetBytes(row)
+					encodedOrigin, encodedSeries := removeSharedSource(origins.GetBytes(row)), series.GetBytes(row)
 					if target = byIdentity[[2]string{string(encodedOrigin), string(encodedSeries)}]; target == nil {
 						target = &rawSeries{encodedOrigin: encodedOrigin, origin: block.ParseOrigin(encodedOrigin), series: block.ParseSeries(encodedSeries)}
 						target.key = summary.GetMetricKey(encodedSeries)

@@ -34,6 +34,9 @@ var (
 // minObservationCount is the fewest observations whose mean can be an anomaly.
 const minObservationCount = 20
 
+// minPoolIncrease is the smallest increase of a pool or a queue that is an anomaly by itself.
+const minPoolIncrease = 10
+
 // metricTraits is what the name, unit and labels of a metric tell.
 type metricTraits struct {
 	changed       anomalyType
@@ -308,6 +311,10 @@ func (t *timeline) testValues(series []cell, metricType summary.MetricType, trai
 		minSampleCount = 2
 	}
 	if metricType == summary.Gauge && (!traits.isShare || traits.changed != resourceUsage) && countShiftedCells(series, increase, test.getMinChange(increase.baseline)) < minSampleCount {
+		increase.strength = min(increase.strength, maxSupporting)
+	}
+	// Small pools and queues double by chance and with the load. That can explain a fault, but is none.
+	if traits.changed == concurrencyUsage && !traits.isShare && increase.current-increase.baseline < minPoolIncrease && !traits.isHeadroom && metricType == summary.Gauge {
 		increase.strength = min(increase.strength, maxSupporting)
 	}
 	if metricType.IsDistribution() && sumCells(series[increase.first:increase.end]).weight < minObservationCount {
