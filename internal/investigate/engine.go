@@ -3,6 +3,8 @@ package investigate
 import (
 	"cmp"
 	"context"
+	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/cache"
@@ -17,6 +19,7 @@ const (
 	defaultCacheBytes = 64 << 20
 	// maxLargeSurveys bounds the surveys of all services of a large fleet that one node coordinates at once.
 	maxLargeSurveys = 2
+	minRawReads     = 3
 )
 
 // EngineOptions configures an Engine.
@@ -38,6 +41,7 @@ type Engine struct {
 	resolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
 	// largeSurveys has an element for each running survey of a whole large fleet.
 	largeSurveys chan struct{}
+	rawReads     chan struct{} // See acquireRawRead.
 	results      *cache.Cache[resultKey, any]
 }
 
@@ -60,6 +64,7 @@ func NewEngine(options EngineOptions) *Engine {
 	e := &Engine{
 		queries: options.Queries, getCoverage: options.GetCoverage, transport: options.Transport, resolveSnapshot: options.ResolveSnapshot,
 		largeSurveys: make(chan struct{}, maxLargeSurveys),
+		rawReads:     make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, minRawReads)),
 		results:      cache.New[resultKey, any](cmp.Or(options.CacheBytes, defaultCacheBytes)),
 	}
 	if e.transport != nil {
@@ -131,7 +136,10 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 	result := &Result{
 		Snapshot: snapshot.ID, Service: request.Service, Current: toWindow(compared.Current), Baseline: toWindow(compared.Baseline),
 		Causes: causes, Coverage: surveyed.listIncompleteCoverage(), ScopeServiceCount: len(surveyed.services),
-		RuledOut: surveyed.listRuledOut(diagnoses, victims), Gaps: append(notes, surveyed.listGaps()...),
+		RuledOut: surveyed.listRuledOut(diagnoses, victims), Gaps: slices.Concat(notes, surveyed.listSkippedMetrics(), surveyed.listGaps()),
+	}
+	if result.Gaps == nil {
+		result.Gaps = []string{}
 	}
 	result.Verdict, result.Summary = surveyed.conclude(result)
 	return result, nil

@@ -65,9 +65,14 @@ func (r reader) joinTraces(ctx context.Context, s *scope) error {
 	if spanCount == 0 || spanCount > limit {
 		return nil
 	}
+	release, err := r.acquireRawRead(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	filters := append(sampleTraces(maxJoinedSpans/float64(spanCount)), filterIn("service", s.listNames()))
 	var sets [2]*spanSet
-	err := runConcurrently(ctx, len(sets), func(ctx context.Context, window int) (err error) {
+	err = runConcurrently(ctx, len(sets), func(ctx context.Context, window int) (err error) {
 		sets[window], err = r.scanSpans(ctx, s.windows.list()[window], filters)
 		return err
 	})

@@ -88,7 +88,12 @@ func (s *scope) getDirectCalleeCoverage(name string) int64 {
 func (r reader) surveyScope(ctx context.Context, symptom string, compared windows) (*scope, error) {
 	s := &scope{windows: compared, byName: map[string]*service{}, isTenantWide: symptom == ""}
 	var names [2][]string
-	err := runConcurrently(ctx, len(names), func(ctx context.Context, window int) (err error) {
+	var isBusy bool
+	err := runConcurrently(ctx, len(names)+1, func(ctx context.Context, window int) (err error) {
+		if window == len(names) {
+			isBusy, err = r.isBusy(ctx, compared)
+			return err
+		}
 		names[window], err = r.queries.ListServices(ctx, r.snapshot, compared.list()[window])
 		return err
 	})
@@ -104,6 +109,9 @@ func (r reader) surveyScope(ctx context.Context, symptom string, compared window
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+	}
+	if isBusy {
+		s.size = max(s.size, busySize)
 	}
 	// A probe reads from every part, and a sample of a large fleet has few of its edges. So there the peer attributes come
 	// first, and a probe follows only if they are missing.

@@ -160,6 +160,11 @@ type bucketsTask struct {
 func (r reader) getSpansAndLogs(ctx context.Context, task screenTask, minutes [2][]*summary.Summary) (result screening, err error) {
 	result.Service = task.service
 	if (task.compared.getShorterLength() < minute && !task.size.isLarge()) || hasAtMostRecords(minutes, task.size.divide(maxTrimmedRecords)) {
+		release, err := r.acquireRawRead(ctx)
+		if err != nil {
+			return result, err
+		}
+		defer release()
 		for window, times := range task.compared.list() {
 			if minutes[window], err = r.trimSummaries(ctx, task.service, minutes[window], times); err != nil {
 				return result, err

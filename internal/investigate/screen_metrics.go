@@ -68,6 +68,11 @@ func (r reader) screenMetrics(
 			times.Start = max(times.Start, times.End-lengthNanos)
 		}
 	}
+	release, err := r.acquireRawRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	raw, err := r.scanPoints(ctx, compared, filterEqual("service", service))
 	if err == nil {
 		err = r.runScheduled(ctx, func() { screened = raw.aggregate().screen(trafficRatio) })

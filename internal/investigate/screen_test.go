@@ -2,12 +2,16 @@ package investigate
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/summary"
 )
 
@@ -41,6 +45,31 @@ func TestScreeningsOfEarlierEpochsDoNotChangeAResult(t *testing.T) {
 		}
 		if end == fleet.getEnd() && cmp.Equal(screenings[0], screenings[1]) {
 			t.Error("the late records changed no screening")
+		}
+	}
+}
+
+func TestOnlyShortWindowsOfABusyTenantAvoidRawRecords(t *testing.T) {
+	start := ceilTime(testStart, minute)
+	spans := block.NewBuilder(testTenant, model.Traces)
+	oneSecond := blocktest.Build(testTenant, model.Traces, slices.Repeat([]blocktest.Row{{"time": start, "service": "cart"}}, busyRecordsPerSecond)...)
+	for range minute / second {
+		spans.AppendBlock(oneSecond)
+	}
+	r := reader{NewEngine(EngineOptions{Queries: query.NewMemoryEngine([]*block.Block{spans.Snapshot()})}), new(testFleet).getSnapshot()}
+	testCases := []struct {
+		name             string
+		endNanos, length int64
+		expected         bool
+	}{
+		{"short window", start + minute + second, 2 * minute, true},
+		{"long window", start + minute + second, 5 * minute, false},
+		{"after the traffic", start + 2*minute, 2 * minute, false},
+	}
+	for _, testCase := range testCases {
+		compared := windows{getPrecedingRange(start-10*minute, testCase.length), getPrecedingRange(testCase.endNanos, testCase.length)}
+		if actual, err := r.isBusy(t.Context(), compared); err != nil || actual != testCase.expected {
+			t.Errorf("%s: is_busy=%t err=%v, expected %t", testCase.name, actual, err, testCase.expected)
 		}
 	}
 }
