@@ -45,8 +45,49 @@ four warm rounds, per round. `docs/performance.md` has the figures from a quiet 
 - "Empty caches" first meant restarting the nodes. The first query then spent 6 CPU-seconds, with every replica's unflushed log
   still to decode, which measures a restart and not a cache.
 
-## At 4,000 services
+## Short windows
 
-This is an estimate, not a measurement. Forty fleet-wide requests have about 23 different window pairs and 9 different metric
-steps, so screening costs 4,000 × (23 × 0.45 + 9 × 0.72) ms, or 67 CPU-seconds. That is the largest item. Rounding the end of the
-current window to 30 s would halve its first term, and was rejected because it hides the newest data.
+Windows under 5 minutes read raw metric points and joined traces, within limits per service that suited the small fleets of the
+accuracy suites. Nobody had run them 200 at once.
+
+| 200 at once, 2-minute windows, 1/100 scale | p99 | CPU-s | Correct |
+|---|---|---|---|
+| Raw records per service | 67 s; leaders lost, acknowledgement p99 13 s | 477 | 179 |
+| Summaries only from 12,000 records a second; raw reads bounded per node (load average 130) | 0.7 to 1.4 s | 3.6 to 4.8 | 200 |
+
+The rule depends on the tenant's data, not on the node's load, because a result must be a function of the snapshot. Its cost:
+a busy tenant's metrics are not compared in a window with fewer than two whole minutes, which the result states as a gap. The
+accuracy suites are unchanged, but their fleets are below that rate, so they do not test it. Sharing raw scans on a 10 s grid was
+estimated at 54 CPU-seconds and not built.
+
+## At 4,000 services: the target of 2 s is missed
+
+24 nodes of 4 cores on separate machines, 200 requests at once, a fifth of them fleet-wide. These runs measured time only: the
+windows were chosen for the data at hand, and the answers were not checked against the injected causes.
+
+| Version | Ingest | Windows | Slowest request |
+|---|---|---|---|
+| Raw limits per service; every coordinator lists services and probes the graph | Full | 3 min, empty caches | Over 3 min |
+| Limits divided by fleet size; one listing per cluster; summaries read by range | None | 10 min, cold, empty caches | Over 40 s |
+| One request for all summaries of a cold part | None | 10 min, cold, empty caches; then warm | 10.1 s; 2.6 and 2.9 s |
+| Screenings shared between epochs | Full, catching up | 10 min, cold, empty caches | 36.7 s |
+| Cold summary cache enlarged | Full | 135 s, live, empty caches and warm | Over 40 s |
+| No timeout on the shared listing; summary reads outside the CPU slots | Full | 135 s, live, one snapshot | 31.8 s |
+
+In the last run one scoped request alone took 4 to 6 s, and a round of five with one fleet-wide request 17 to 30 s. Its disks were
+nearly full, and ingest fell behind during the round.
+
+- **Ranged reads of objects were a request storm.** Each of 24 home nodes wants a scattered subset of each part's services. One node
+  had over 2,500 goroutines dialing.
+- **Two safeguards made it worse.** A 4 s timeout on the shared service listing made all 24 coordinators compute it. Putting summary
+  reads under the CPU limit, to protect ingest, let disk waits hold all three slots, with 36,000 waiters in the cluster.
+- **The estimate was wrong about the bottleneck.** It predicted screening, 67 CPU-seconds a round, and without ingest screening was
+  indeed 62% of 4.3 CPU-seconds per node. With ingest, a node was 41% idle with 10 MB in its send queues. A shard has about one host
+  of each service, so the summaries of unflushed and unmerged data are per host and repeat 500 metric keys each. Every new epoch
+  invalidates the last two minutes, and all of that is sent to the home nodes again. Each coordinator also fetches every shard's
+  stream table. Separate virtual machines here spend about a core on tunnelling, so real hardware would do better.
+- Summary responses are now compressed with S2: 3.8 MB of per-host summaries become 1.5 MB in 6 to 10 ms (zstd: 1.1 MB in 28 to
+  30 ms). This was not measured on the cluster. The gain of sharing screenings between epochs was not isolated either.
+
+What should close the gap, in order: send only the rows since the home node's previous epoch; leave out the metrics of the open
+minute, which the screening never uses; let one node compute the coverage of an epoch for all.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -195,6 +196,9 @@ func (c *coordinator) callNode(ctx context.Context, node model.Peer, work task) 
 		encoded, err = c.engine.runTask(ctx, &work)
 	} else {
 		encoded, err = transport.Call(ctx, node, rpc.Bulk, taskMethod, wire.Marshal(&work))
+		if err == nil && work.isCompressed() {
+			encoded, err = s2.Decode(nil, encoded)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -43,6 +44,9 @@ type task struct {
 	program *program
 }
 
+// isCompressed reports whether the response crosses the network compressed. Summaries repeat their keys for each host.
+func (t *task) isCompressed() bool { return t.Kind == taskReadSummaries }
+
 // worker is the state of one task on the node that executes it.
 type worker struct {
 	*task
@@ -66,7 +70,11 @@ func (e *Engine) handleTask(ctx context.Context, _ model.Peer, request []byte) (
 			return nil, err
 		}
 	}
-	return e.runTask(ctx, &work)
+	response, err := e.runTask(ctx, &work)
+	if err == nil && work.isCompressed() {
+		response = s2.Encode(nil, response)
+	}
+	return response, err
 }
 
 // runTask returns the task's payload, followed by its statistics.
