@@ -60,6 +60,10 @@ a busy tenant's metrics are not compared in a window with fewer than two whole m
 accuracy suites are unchanged, but their fleets are below that rate, so they do not test it. Sharing raw scans on a 10 s grid was
 estimated at 54 CPU-seconds and not built.
 
+With 1-minute windows a round takes 5 to 8 CPU-seconds, but only 171 to 189 of 200 answers match the benchmark's ground truth.
+Some of its windows end before the injected onset, so that a miss is no error; others name a cause that was not injected, from
+latency changes of 7 to 80%. The two kinds were not counted separately, and the earlier version was not run with such windows.
+
 ## At 4,000 services: the target of 2 s is missed
 
 24 nodes of 4 cores on separate machines, 200 requests at once, a fifth of them fleet-wide. These runs measured time only: the
