@@ -208,3 +208,11 @@ func TestAnalyzeNeedsASymptomToBlameASmallPool(t *testing.T) {
 		checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), expected)
 	}
 }
+
+func TestAnalyzeDoesNotTakeCallsBeforeADependencyFailsForAControlGroup(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0), applyFault: failWhen(isService("rates-api"))}
+	request := fleet.newRequest("storefront")
+	request.Baseline.End -= model.Time(10 * second)
+	request.Current.Start = request.Baseline.End
+	checkCauses(t, fleet.analyze(t, request), "rates-api dependency map[]")
+}

@@ -215,6 +215,11 @@ func (e *explanation) isNearBest(candidate *separator) bool {
 func (d *diagnosis) selectSeparator(all []*diagnosis) *separator {
 	found := &d.explanation
 	version, host, zone := found.findSeparator(dimensionVersion), found.findSeparator(dimensionHost), found.findSeparator(dimensionZone)
+	// Once a version makes most calls to a dependency, those of the old one can all precede the fault and are no control.
+	const maxCanaryShare = 0.6
+	if version != nil && d.service == nil && found.BadShare-version.OtherBadShare > maxCanaryShare*(version.BadShare-version.OtherBadShare) {
+		version = nil
+	}
 	if version != nil && d.explained.observer.findRollout(version.Attribute.Text) != nil {
 		// A release can break one kind of request. It is not the cause if only one of its hosts is affected.
 		const hostAdvantage = 1.5
