@@ -66,6 +66,7 @@ Each step was scored on the stored data that showed the miss. Each has a test in
 | 14 | Calls that precede a dependency's fault are no control group for a release. | The harmless release at seed 5008 |
 
 `bench/accuracy` did not move: recordings 34 and 35 of 36 and small fleets 196 of 209 (seed 250000), before the first change and after the last.
+Its standard-size and onset figures in the docs were measured after change 11.
 
 ## Failures and what remains
 
