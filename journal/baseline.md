@@ -49,7 +49,11 @@ per record, and that was the wrong model for batches this small.
 
 ## What the measurement got wrong first
 
-- An early run at a load average of 150 did not finish its first round in 80 s, and shard leaders changed repeatedly. That says
-  little about latency, but it exposed the false sequence gap in [client-retries.md](client-retries.md).
+- An early run at a load average of 150 did not finish its first round in 80 s, and shard leaders changed repeatedly. That
+  exposed the false sequence gap in [client-retries.md](client-retries.md).
 - A round lasts about 200 ms, during which only about 60 batches arrive. An acknowledgement p99 over the whole period can
   hide what those batches see, so the benchmark prints both.
+- Only 15-minute windows were measured at first. The early run above used 2-minute windows to save time, and its failure was
+  put down to the machine's load. It was the window: a later run on commit d370356 had a p99 of 67 s and cost 477 CPU-s, with
+  47% of the profile in the raw scan of metric points that short windows selected. With summaries instead (commit 11d2f08), the
+  same case costs 4.7 to 5.5 CPU-s, with a p99 of 388 to 428 ms on a less loaded machine.
