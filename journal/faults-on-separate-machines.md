@@ -36,3 +36,12 @@ The maxima are from the power loss with a destroyed machine, where restarted rep
 
 A single fault delayed acknowledgements by about 2 s. A client that was itself cut off from a node waited for its own 15 s
 timeout before it tried another.
+
+## The independent checker
+
+`test/promises`, which shares no code with the first checker, ran for 7 minutes on the same machines at commit abfc363, beside the 1/100 load. Data
+was hot for 20 s and warm until 60 s, and leases lasted 150 s. The faults were two power losses of one machine, one of all machines, a partition,
+a one-way partition, a pause and a destroyed machine.
+
+It found no violation in 79,012 stored batches, 15,236 recognized retries, 517 audited snapshots and 180,578 compared stream prefixes. Staleness was at most
+0.69 s in normal operation and 13.2 s under faults. The load was counted exactly once.

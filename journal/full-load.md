@@ -18,7 +18,7 @@ These changes landed between the first two runs, so their gains at this scale ar
 - Election timers stop while the Go run queue is delayed (`election-timeouts.md`).
 
 The stalls of the second run came with refusals by the fairness window although there was one tenant. The window now shrinks only for another
-tenant's sake. The third run had 9,121 refusals in 20 minutes; one of six generators alone had seen about 6,500 in the 2 minutes of the second.
+tenant's sake. The third run had 9,121 refusals in 20 minutes; one of six generators alone had seen about 6,800 retries in the 2 minutes of the second.
 
 **A wrong guess.** A constant acknowledgement p99 of 320 ms at half load looked like TCP retransmission. It was most likely the generator, which closed all
 its streams in one burst and showed 552 ms against a server that did nothing.
@@ -39,4 +39,4 @@ sends each flush's summaries to the home nodes once, when it is written, and kee
 
 - Investigations with all sources present and warm caches, and the fleet-wide requests separately. A generator machine was lost before the rounds.
 - Investigation latency while a machine is destroyed.
-- The record count of the lost generator's sixth of the sources.
+- The span and log counts of the lost generator's sixth of the sources.
