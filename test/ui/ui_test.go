@@ -87,11 +87,18 @@ func (b *browser) open(view string) {
 // expectView waits until the page has loaded and has an element that matches selector and contains text.
 func (b *browser) expectView(screenshotName, selector, text string) {
 	b.t.Helper()
-	runAction(b, chromedp.PollFunction[bool](`(selector, text) => !document.querySelector(".loading") &&
-		[...document.querySelectorAll(selector)].some((element) => element.textContent.includes(text))`,
-		chromedp.WithPollingArgs(selector, text), chromedp.WithPollingTimeout(stepTimeout)))
+	condition := fmt.Sprintf(`!document.querySelector(".loading") &&
+		[...document.querySelectorAll(%q)].some((element) => element.textContent.includes(%q))`, selector, text)
+	// chromedp.Poll is not used, because it can address the execution context of the previous document.
+	for deadline := time.Now().Add(stepTimeout); !runAction(b, chromedp.Evaluate[bool](condition)); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("no element with selector=%q has text=%q:\n%s", selector, text, runAction(b, chromedp.Evaluate[string]("document.body.innerText")))
+		}
+	}
 	if !strings.Contains(selector, ".error") {
-		runAction(b, chromedp.Poll[bool](`!document.querySelector(".state.error")`, chromedp.WithPollingTimeout(time.Second)))
+		if message := runAction(b, chromedp.Evaluate[string](`document.querySelector(".state.error")?.textContent ?? ""`)); message != "" {
+			b.t.Fatalf("the view shows error=%q", message)
+		}
 	}
 	if *screenshotDirectory != "" {
 		image := runAction(b, chromedp.FullScreenshot(100))
