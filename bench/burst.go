@@ -3,24 +3,29 @@ package main
 import (
 	"context"
 	"fmt"
-	"net/http"
+	"log"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
+// The indexes of burstTenants.
 const (
-	maxBurstInFlight = 4096
-	pacingInterval   = time.Millisecond
+	quietIndex = iota
+	burstingIndex
 )
+
+var burstTenants = [...]string{quietIndex: "quiet", burstingIndex: "bursting"}
+
+// phaseResults has the result of each of burstTenants.
+type phaseResults [len(burstTenants)]senderResult
 
 // burstBenchmark runs two tenants at the 1/100 load, and multiplies the rate of one.
 type burstBenchmark struct {
@@ -29,23 +34,9 @@ type burstBenchmark struct {
 	limitFactors  []float64
 	phaseDuration time.Duration
 	repeatCount   int
+	senderCPUList string
 
-	corpora        [model.SignalCount]*corpus
-	bytesPerSecond float64 // Decompressed, of one tenant at the normal rate.
-}
-
-// tenantLoad sends a corpus at a fixed rate, whatever the responses. It never retries.
-type tenantLoad struct {
-	connection *client.Client
-	sentCounts [model.SignalCount]int
-	// A batch with an unknown outcome counts only toward maxRowCounts.
-	minRowCounts, maxRowCounts [model.SignalCount]atomic.Int64
-}
-
-type loadOutcome struct {
-	latencies                                        loadgen.LatencyRecorder // Of the acknowledged batches.
-	storedBytes                                      atomic.Int64
-	rateLimitedCount, unavailableCount, skippedCount atomic.Int64
+	senders [len(burstTenants)]*senderProcess
 }
 
 func newBurstCommand() *cobra.Command {
@@ -60,6 +51,10 @@ func newBurstCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	b.register(flags)
+	if b.cpuList != "" {
+		b.senderCPUList = fmt.Sprintf("%d-%d", pinnedCoreCount, runtime.NumCPU()-1)
+	}
+	flags.StringVar(&b.senderCPUList, "sender-cpus", b.senderCPUList, "CPU list for taskset, shared by both senders; empty disables pinning")
 	flags.Float64Var(&b.factor, "factor", 20, "rate of the bursting tenant, as a multiple of the 1/100 load")
 	flags.Float64SliceVar(&b.limitFactors, "limits", []float64{0, 2}, "its configured limits to measure, as multiples of the 1/100 load; 0 is none")
 	flags.DurationVar(&b.phaseDuration, "duration", 20*time.Second, "length of the normal phase and of the burst")
@@ -68,20 +63,22 @@ func newBurstCommand() *cobra.Command {
 }
 
 func (b *burstBenchmark) measureRuns(ctx context.Context) (err error) {
-	for _, signal := range model.Signals {
-		if b.corpora[signal], err = generateCorpus(ctx, 1, overloadCorpusDuration, signal); err != nil {
+	for index := range b.senders {
+		if b.senders[index], err = startSender(ctx, b.senderCPUList); err != nil {
 			return err
 		}
-		for _, request := range b.corpora[signal].requests {
-			b.bytesPerSecond += float64(request.payloadBytes) / overloadCorpusDuration.Seconds()
-		}
+		defer b.senders[index].stop()
 	}
-	fmt.Println("| Limit | Quiet p99 before, ms | Quiet p99 during, ms | Quiet refused | Burst stored, x normal | Burst 429 | Burst 503 | Not sent | Peak RSS, MiB |")
-	fmt.Println("|---|---|---|---|---|---|---|---|---|")
+	empty, err := b.runPhase(senderJob{}) // It waits for the corpora, and returns their rate.
+	if err != nil {
+		return err
+	}
+	fmt.Println("| Limit | Quiet p50 / p99 before, ms | During, ms | Quiet refused | Burst stored, x normal | Burst 429 | Burst 503 | Not sent | Cores | Peak RSS, MiB |")
+	fmt.Println("|---|---|---|---|---|---|---|---|---|---|")
 	for range b.repeatCount {
 		for _, limitFactor := range b.limitFactors {
 			directory := filepath.Join(b.workDirectory, "cluster")
-			err = b.writeConfiguration(fmt.Sprintf("tenants: {bursting: {ingest_bytes_per_second: %.0f}}", limitFactor*b.bytesPerSecond))
+			err = b.writeConfiguration(fmt.Sprintf("tenants: {bursting: {ingest_bytes_per_second: %.0f}}", limitFactor*empty[burstingIndex].BytesPerSecond))
 			if err == nil {
 				err = b.withCluster(ctx, directory, func(cluster *localCluster) error { return b.measureRun(ctx, cluster, limitFactor) })
 			}
@@ -96,89 +93,64 @@ func (b *burstBenchmark) measureRuns(ctx context.Context) (err error) {
 	return nil
 }
 
+// runPhase runs job for the bursting tenant, and at factor 1 for the quiet one.
+func (b *burstBenchmark) runPhase(job senderJob) (results phaseResults, err error) {
+	var group errgroup.Group
+	for index, tenant := range burstTenants {
+		tenantJob := job
+		if tenantJob.Tenant = tenant; index == quietIndex {
+			tenantJob.Factor = 1
+		}
+		group.Go(func() (err error) {
+			results[index], err = b.senders[index].runJob(tenantJob)
+			return err
+		})
+	}
+	err = group.Wait()
+	return results, err
+}
+
 func (b *burstBenchmark) measureRun(ctx context.Context, cluster *localCluster, limitFactor float64) error {
-	var loads [2]tenantLoad
-	for index, tenant := range []string{"quiet", "bursting"} {
-		connection, err := client.New(client.Options{URLs: cluster.ListURLs(), Tenant: tenant, RetryTimeout: -1, MaxConnectionsPerNode: maxBurstInFlight})
-		if err != nil {
-			return err
-		}
-		defer connection.Close()
-		loads[index].connection = connection
+	before, err := b.runPhase(senderJob{URLs: cluster.ListURLs(), Factor: 1, Duration: b.phaseDuration})
+	if err != nil {
+		return err
 	}
-	var quiet, bursting [2]loadOutcome // Before and during the burst.
-	for phase, factor := range []float64{1, b.factor} {
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return b.sendLoad(ctx, &loads[0], 1, &quiet[phase]) })
-		group.Go(func() error { return b.sendLoad(ctx, &loads[1], factor, &bursting[phase]) })
-		if err := group.Wait(); err != nil {
-			return err
-		}
+	defer b.startProfiles(ctx, client.Options{URLs: cluster.ListURLs()}, "burst", b.phaseDuration)()
+	startCPUSeconds := cluster.getCPUSeconds()
+	during, err := b.runPhase(senderJob{Factor: b.factor, Duration: b.phaseDuration})
+	if err != nil {
+		return err
 	}
-	limit, during := "none", &bursting[1]
+	limit, quiet, bursting := "none", &during[quietIndex], &during[burstingIndex]
 	if limitFactor > 0 {
 		limit = fmt.Sprint(limitFactor, "x")
 	}
-	refusedCount := quiet[1].rateLimitedCount.Load() + quiet[1].unavailableCount.Load()
-	fmt.Printf("| %s | %.1f | %.1f | %d | %.1f | %d | %d | %d | %d |\n", limit,
-		quiet[0].latencies.Summarize().P99Milliseconds, quiet[1].latencies.Summarize().P99Milliseconds, refusedCount,
-		float64(during.storedBytes.Load())/b.phaseDuration.Seconds()/b.bytesPerSecond,
-		during.rateLimitedCount.Load(), during.unavailableCount.Load(), during.skippedCount.Load(), cluster.getPeakMemoryBytes()>>20)
-	for index := range loads {
-		connection, err := client.New(client.Options{URLs: cluster.ListURLs(), Tenant: []string{"quiet", "bursting"}[index], RetryTimeout: retryTimeout})
-		for _, signal := range model.Signals {
-			if load := &loads[index]; err == nil {
-				err = verifyRecordCount(ctx, connection, client.Signal(signal.String()), load.minRowCounts[signal].Load(), load.maxRowCounts[signal].Load())
-			}
+	log.Printf("the quiet tenant's highest latency in each second of the burst, ms: %.0f", quiet.SecondMaxMilliseconds)
+	fmt.Printf("| %s | %.1f / %.1f | %.1f / %.1f | %d | %.1f | %d | %d | %d | %.1f | %d |\n", limit,
+		before[quietIndex].Latency.P50Milliseconds, before[quietIndex].Latency.P99Milliseconds,
+		quiet.Latency.P50Milliseconds, quiet.Latency.P99Milliseconds, quiet.RateLimitedCount+quiet.UnavailableCount,
+		float64(bursting.StoredBytes)/b.phaseDuration.Seconds()/bursting.BytesPerSecond,
+		bursting.RateLimitedCount, bursting.UnavailableCount, bursting.SkippedCount,
+		(cluster.getCPUSeconds()-startCPUSeconds)/b.phaseDuration.Seconds(), cluster.getPeakMemoryBytes()>>20)
+	for index, tenant := range burstTenants {
+		if err := verifyTenantCounts(ctx, cluster, tenant, &before[index], &during[index]); err != nil {
+			return fmt.Errorf("tenant=%q: %w", tenant, err)
 		}
-		if err != nil {
-			return err
-		}
-		connection.Close()
 	}
 	return nil
 }
 
-// sendLoad sends factor times the normal rate for one phase. It skips a batch while maxBurstInFlight are unanswered.
-func (b *burstBenchmark) sendLoad(ctx context.Context, load *tenantLoad, factor float64, outcome *loadOutcome) error {
-	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(maxBurstInFlight)
-	startTime, startCounts := time.Now(), load.sentCounts
-	for elapsed := time.Duration(0); elapsed < b.phaseDuration && sleep(ctx, pacingInterval) == nil; elapsed = time.Since(startTime) {
-		for signal, input := range b.corpora {
-			dueCount := startCounts[signal] + int(factor*float64(len(input.requests))*elapsed.Seconds()/overloadCorpusDuration.Seconds())
-			for ; load.sentCounts[signal] < dueCount; load.sentCounts[signal]++ {
-				number := load.sentCounts[signal]
-				request := input.requests[number%len(input.requests)]
-				if !requests.TryGo(func() error { return load.sendBatch(ctx, model.Signal(signal), number, request, outcome) }) {
-					outcome.skippedCount.Add(1)
-				}
-			}
-		}
-	}
-	return requests.Wait()
-}
-
-// sendBatch returns an error for any response other than an acknowledgement or a retryable refusal.
-func (l *tenantLoad) sendBatch(ctx context.Context, signal model.Signal, number int, request *corpusRequest, outcome *loadOutcome) error {
-	startTime := time.Now()
-	_, err := l.connection.SendBatch(ctx, client.Batch{
-		StreamKey: client.StreamKey{Signal: client.Signal(signal.String()), Source: request.source},
-		Payload:   client.Payload{Body: request.body, Encoding: "zstd"}, ID: fmt.Sprint(number),
-	})
-	switch {
-	case err == nil:
-		outcome.latencies.Record(time.Since(startTime))
-		outcome.storedBytes.Add(int64(request.payloadBytes))
-		l.minRowCounts[signal].Add(int64(request.recordCount))
-	case client.HasStatus(err, http.StatusTooManyRequests):
-		outcome.rateLimitedCount.Add(1)
-		return nil
-	case client.HasStatus(err, http.StatusServiceUnavailable):
-		outcome.unavailableCount.Add(1)
-	default:
+func verifyTenantCounts(ctx context.Context, cluster *localCluster, tenant string, before, during *senderResult) error {
+	connection, err := client.New(client.Options{URLs: cluster.ListURLs(), Tenant: tenant, RetryTimeout: retryTimeout})
+	if err != nil {
 		return err
 	}
-	l.maxRowCounts[signal].Add(int64(request.recordCount))
+	defer connection.Close()
+	for _, signal := range model.Signals {
+		minCount, maxCount := before.MinRowCounts[signal]+during.MinRowCounts[signal], before.MaxRowCounts[signal]+during.MaxRowCounts[signal]
+		if err := verifyRecordCount(ctx, connection, client.Signal(signal.String()), minCount, maxCount); err != nil {
+			return err
+		}
+	}
 	return nil
 }
