@@ -194,20 +194,3 @@ func TestListStreamsPagesAcrossShards(t *testing.T) {
 		}
 	}
 }
-
-// BenchmarkWindowCoverage checks every service of a fleet of 4,000 services with 15 hosts each.
-func BenchmarkWindowCoverage(b *testing.B) {
-	var senders []sender
-	for host := range 60_000 {
-		for _, signal := range model.Signals {
-			senders = append(senders, sender{
-				source: fmt.Sprint("host-", host), service: fmt.Sprint("service-", host%4000), signal: signal, last: 2000, interval: 2000, isDeclared: true,
-			})
-		}
-	}
-	headers := listHeaders(senders)[0]
-	views := []tenantView{newShardView(shard.NewTable().Advance(headers, uint64(len(headers))), nil).tenants["tenant"]}
-	for b.Loop() {
-		computeCoverage(views, newEpoch(2010, 2010), nil, model.TimeRange{Start: getTime(1700), End: getTime(2000)})
-	}
-}

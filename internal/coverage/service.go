@@ -33,11 +33,22 @@ type PartOpener interface {
 	OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error)
 }
 
+// HistoryReader is the part of shard.Manager that the Service uses.
+type HistoryReader interface {
+	ReadHistory(ctx context.Context, position model.LogPosition) (shard.History, error)
+}
+
+// Catalog is the part of control.Client that the Service uses.
+type Catalog interface {
+	State() *catalog.State
+	Sync(ctx context.Context) error
+}
+
 // Options configures a Service.
 type Options struct {
 	Transport  *rpc.Transport
-	Catalog    shard.Catalog
-	Shards     *shard.Manager
+	Catalog    Catalog
+	Shards     HistoryReader
 	Store      PartOpener
 	CacheBytes int64 // Limit on cached stream tables. Default 256 MiB, which holds three epochs of 180,000 streams.
 }

@@ -1,0 +1,102 @@
+package coverage
+
+import (
+	"context"
+	"net"
+	"sort"
+	"sync/atomic"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// testCluster is one Service per node, connected over loopback. Every node has a replica of every log.
+type testCluster struct {
+	t                testing.TB
+	state            *catalog.State
+	logs             []shard.History
+	services         []*Service
+	transferredBytes atomic.Int64
+}
+
+func newTestCluster(t testing.TB, nodeCount int, logs []shard.History) *testCluster {
+	t.Helper()
+	c := &testCluster{t: t, state: catalog.NewState(), logs: logs}
+	c.apply(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: len(logs)}}})
+	for index := range nodeCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		transport := rpc.NewTransport(rpc.Options{Self: model.Peer{ID: model.NodeID(index + 1)}, Listener: countingListener{listener, &c.transferredBytes}})
+		t.Cleanup(func() { _ = transport.Close() })
+		c.services = append(c.services, NewService(Options{Transport: transport, Catalog: c, Shards: c}))
+		c.apply(catalog.Command{RegisterNode: &catalog.Node{
+			Peer: transport.Self(), Name: transport.Self().ID.String(), Roles: catalog.RoleHot, MaxSemanticsVersion: catalog.SemanticsVersion,
+		}})
+	}
+	placement := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
+	for index := range logs {
+		placement.DesiredNodes[model.ShardID(index)] = []model.NodeID{model.NodeID(index%nodeCount + 1), model.NodeID((index+1)%nodeCount + 1)}
+	}
+	c.apply(catalog.Command{Place: &placement})
+	return c
+}
+
+func (c *testCluster) apply(command catalog.Command) {
+	if result := c.state.Apply(c.state.GetIndex()+1, catalog.EncodeCommand(command)); result.Error != nil {
+		c.t.Fatalf("command=%+v: %v", command, result.Error)
+	}
+}
+
+// sealEpoch returns a snapshot of the batches that were received up to wallTime.
+func (c *testCluster) sealEpoch(wallTime int64) catalog.Snapshot {
+	command := catalog.SealCommand{WallTime: wallTime}
+	for index, log := range c.logs {
+		count := sort.Search(len(log.Headers), func(index int) bool { return log.Headers[index].ReceiveTime > wallTime })
+		command.Shards = append(command.Shards,
+			catalog.ShardReport{Shard: model.ShardID(index), AppliedIndex: log.Base.Index + uint64(count), ReportedAt: wallTime})
+	}
+	c.apply(catalog.Command{Seal: &command})
+	return catalog.Snapshot{Tenant: "tenant", Epoch: c.state.GetNewestEpoch()}
+}
+
+func (c *testCluster) State() *catalog.State { return c.state }
+
+func (c *testCluster) Sync(context.Context) error { return nil }
+
+func (c *testCluster) ReadHistory(_ context.Context, position model.LogPosition) (shard.History, error) {
+	log := c.logs[position.Shard]
+	return shard.History{Base: log.Base, Headers: log.Headers[:position.Index-log.Base.Index]}, nil
+}
+
+// countingListener adds the bytes of both directions of its connections to byteCount.
+type countingListener struct {
+	net.Listener
+	byteCount *atomic.Int64
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return countingConnection{connection, l.byteCount}, err
+}
+
+type countingConnection struct {
+	net.Conn
+	byteCount *atomic.Int64
+}
+
+func (c countingConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.byteCount.Add(int64(count))
+	return count, err
+}
+
+func (c countingConnection) Write(buffer []byte) (int, error) {
+	count, err := c.Conn.Write(buffer)
+	c.byteCount.Add(int64(count))
+	return count, err
+}
