@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -31,7 +32,9 @@ func newTestCluster(t testing.TB, nodeCount int, logs []shard.History) *testClus
 		if err != nil {
 			t.Fatal(err)
 		}
-		transport := rpc.NewTransport(rpc.Options{Self: model.Peer{ID: model.NodeID(index + 1)}, Listener: countingListener{listener, &c.transferredBytes}})
+		transport := rpc.NewTransport(rpc.Options{
+			Self: model.Peer{ID: model.NodeID(index + 1)}, Listener: countingListener{listener, &c.transferredBytes}, PeerTimeout: time.Minute,
+		})
 		t.Cleanup(func() { _ = transport.Close() })
 		c.services = append(c.services, NewService(Options{Transport: transport, Catalog: c, Shards: c}))
 		c.apply(catalog.Command{RegisterNode: &catalog.Node{

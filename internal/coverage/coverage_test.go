@@ -51,23 +51,38 @@ func listHeaders(senders []sender) [][]*shard.Header {
 	return headers
 }
 
-func buildViews(senders []sender) []tenantView {
-	headers := listHeaders(senders)
-	views := make([]tenantView, len(headers))
-	for index := range views {
-		// Each view derives from the previous one, as in successive epochs.
-		view := newShardView(shard.NewTable(), nil)
-		for _, header := range headers[index] {
-			view = newShardView(view.table.Advance(headers[index], header.Index), view)
-		}
-		views[index] = view.tenants["tenant"]
+// newSenderCluster returns three nodes and a snapshot of all batches of senders. The last shard reported at
+// lastShardReportedAt, and the others at sealedAt.
+func newSenderCluster(t *testing.T, senders []sender, sealedAt, lastShardReportedAt int) (*testCluster, catalog.Snapshot) {
+	t.Helper()
+	now := getTime(sealedAt)
+	epoch := &catalog.Epoch{SealedAt: now, ReportedAt: []int64{now, now, now, getTime(lastShardReportedAt)}}
+	var logs []shard.History
+	for _, headers := range listHeaders(senders) {
+		logs, epoch.Cuts = append(logs, shard.History{Base: shard.NewTable(), Headers: headers}), append(epoch.Cuts, uint64(len(headers)))
 	}
-	return views
+	return newTestCluster(t, 3, logs), catalog.Snapshot{Tenant: "tenant", Epoch: epoch}
 }
 
-func newEpoch(sealedAt, lastShardReportedAt int) *catalog.Epoch {
-	now := getTime(sealedAt)
-	return &catalog.Epoch{SealedAt: now, ReportedAt: []int64{now, now, now, getTime(lastShardReportedAt)}}
+func listStreams(t *testing.T, service *Service, snapshot catalog.Snapshot, filter Filter) []Stream {
+	t.Helper()
+	streams, err := service.ListStreams(t.Context(), snapshot, filter)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return streams
+}
+
+// testWindow is the window of all completeness tests. Their epochs are sealed at 2010.
+var testWindow = model.TimeRange{Start: getTime(1700), End: getTime(2000)}
+
+func getWindowCoverage(t *testing.T, service *Service, snapshot catalog.Snapshot, services ...string) string {
+	t.Helper()
+	coverages, err := service.GetWindowCoverage(t.Context(), snapshot, services, testWindow)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return formatCoverage(coverages)
 }
 
 func formatCoverage(coverages []Coverage) string {
@@ -85,7 +100,6 @@ func formatCoverage(coverages []Coverage) string {
 }
 
 func TestWindowCompleteness(t *testing.T) {
-	// The window is [1700, 2000), and the epoch is sealed at 2010.
 	declared := func(source string, signal model.Signal, first, last int) sender {
 		return sender{source: source, signal: signal, first: first, last: last, interval: 10, isDeclared: true}
 	}
@@ -139,13 +153,43 @@ func TestWindowCompleteness(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			window := model.TimeRange{Start: getTime(1700), End: getTime(2000)}
-			actual := formatCoverage(computeCoverage(buildViews(testCase.senders), newEpoch(2010, testCase.reportedAt), []string{"ledger"}, window))
-			if actual != testCase.expected {
+			cluster, snapshot := newSenderCluster(t, testCase.senders, 2010, testCase.reportedAt)
+			if actual := getWindowCoverage(t, cluster.services[1], snapshot, "ledger"); actual != testCase.expected {
 				t.Errorf("coverage is %q, expected %q", actual, testCase.expected)
 			}
 		})
 	}
+}
+
+func TestCoverageDependsOnlyOnEpoch(t *testing.T) {
+	senders := []sender{
+		{source: "a", signal: model.Logs, last: 1960, interval: 10, isDeclared: true},
+		{source: "b", service: "other", signal: model.Metrics, last: 1800, interval: 10, isDeclared: true, isClosed: true},
+		{signal: model.Metrics, first: 1000, last: 1900, interval: 10, sharedShardCount: 4},
+	}
+	const expected = "metrics:false@1900 lagging(shared-2@1900) logs:false@1960 lagging(a@1960) metrics:true@2000 ended(b@1800)"
+	cluster, snapshot := newSenderCluster(t, senders, 2010, 2010)
+	// Each view derives from that of an earlier cut.
+	for cut := range snapshot.Epoch.Cuts[0] {
+		earlier := *snapshot.Epoch
+		earlier.Cuts = []uint64{cut, 0, 0, 0}
+		getWindowCoverage(t, cluster.services[0], catalog.Snapshot{Tenant: "tenant", Epoch: &earlier})
+	}
+	checkCoordinators := func(services []*Service) {
+		t.Helper()
+		for index, service := range services {
+			for _, selection := range [][]string{nil, {"other", "unknown", "ledger", "other"}} {
+				if actual := getWindowCoverage(t, service, snapshot, selection...); actual != expected {
+					t.Errorf("node=%d services=%q: coverage is %q, expected %q", index, selection, actual, expected)
+				}
+			}
+		}
+	}
+	checkCoordinators(cluster.services)
+	if err := cluster.services[0].options.Transport.Close(); err != nil {
+		t.Fatal(err)
+	}
+	checkCoordinators(cluster.services[1:])
 }
 
 func TestStreamState(t *testing.T) {
@@ -166,9 +210,9 @@ func TestStreamState(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			testCase.sender.last = 600
-			epoch := newEpoch(testCase.sealedAt, testCase.sealedAt)
-			epoch.ReportedAt[0] = getTime(testCase.reportedAt)
-			if actual := listStreams(buildViews([]sender{testCase.sender}), epoch, Filter{})[0].State; actual != testCase.expected {
+			cluster, snapshot := newSenderCluster(t, []sender{testCase.sender}, testCase.sealedAt, testCase.sealedAt)
+			snapshot.Epoch.ReportedAt[0] = getTime(testCase.reportedAt)
+			if actual := listStreams(t, cluster.services[1], snapshot, Filter{})[0].State; actual != testCase.expected {
 				t.Errorf("state=%s, expected %s", actual, testCase.expected)
 			}
 		})
@@ -176,15 +220,16 @@ func TestStreamState(t *testing.T) {
 }
 
 func TestListStreamsPagesAcrossShards(t *testing.T) {
-	views := buildViews([]sender{
+	cluster, snapshot := newSenderCluster(t, []sender{
 		{signal: model.Logs, last: 3, interval: 1, sharedShardCount: 4}, {signal: model.Metrics, last: 3, interval: 1, sharedShardCount: 2},
 		{source: "z", service: "other", interval: 1}, {source: "a", interval: 1},
-	})
+	}, 0, 0)
+	service := cluster.services[0]
 	const expected = "a/metrics shared-0/metrics shared-0/logs shared-1/metrics shared-1/logs shared-2/logs shared-3/logs"
 	for limit := 1; limit <= 8; limit++ {
 		var names []string
 		filter := Filter{Service: "ledger", Limit: limit}
-		for page := listStreams(views, newEpoch(0, 0), filter); len(page) > 0; page = listStreams(views, newEpoch(0, 0), filter) {
+		for page := listStreams(t, service, snapshot, filter); len(page) > 0; page = listStreams(t, service, snapshot, filter) {
 			for _, stream := range page {
 				names, filter.After = append(names, stream.Source+"/"+stream.Signal.String()), &model.StreamKey{Source: stream.Source, Signal: stream.Signal}
 			}

@@ -24,6 +24,7 @@ const (
 	historyMethod = "coverage.history"
 	// maxReadAttempts bounds the reads of one table, whose log range can become a part while it is read.
 	maxReadAttempts = 3
+	maxRecentCuts   = 8
 	// viewBytesPerStream is the memory of a stream, its table entry and its index entries.
 	viewBytesPerStream = 512
 )
@@ -59,41 +60,37 @@ type Service struct {
 	views   *cache.Cache[model.LogPosition, *shardView]
 
 	mutex sync.Mutex
-	// newestViews has the view with the highest index that was read of each shard. A later one is derived from
-	// it and the batch headers in between, which are far fewer than the streams.
-	newestViews map[model.ShardID]*shardView
+	// recentCuts has the highest indexes, in ascending order, at which each shard was read. A view is derived from
+	// the nearest earlier one in the cache and the batch headers in between, which are far fewer than the streams.
+	recentCuts map[model.ShardID][]uint64
 }
 
-// NewService registers the RPC handler.
+// NewService registers the RPC handlers.
 func NewService(options Options) *Service {
 	s := &Service{
 		options: options, views: cache.New[model.LogPosition, *shardView](cmp.Or(options.CacheBytes, 256<<20)),
-		newestViews: map[model.ShardID]*shardView{},
+		recentCuts: map[model.ShardID][]uint64{},
 	}
 	options.Transport.Handle(historyMethod, s.handleHistory)
+	options.Transport.Handle(checkMethod, s.handleCheck)
 	return s
 }
 
-// getViews returns the streams of the snapshot's tenant, indexed by shard. If source is not empty, it reads only the
-// shard of that source.
-func (s *Service) getViews(ctx context.Context, snapshot catalog.Snapshot, source string) ([]tenantView, error) {
-	views := make([]tenantView, len(snapshot.Epoch.Cuts))
+// getViews returns the streams of tenant at each of positions, which are cuts of epoch.
+func (s *Service) getViews(ctx context.Context, tenant string, epoch model.EpochNumber, positions []model.LogPosition) ([]tenantView, error) {
+	views := make([]tenantView, len(positions))
 	var group errgroup.Group
-	for index, cut := range snapshot.Epoch.Cuts {
-		position := model.LogPosition{Shard: model.ShardID(index), Index: cut}
-		if source != "" && position.Shard != shard.LocateSource(snapshot.Tenant, source, len(views)) {
-			continue
-		}
+	for index, position := range positions {
 		if view, found := s.views.Get(position); found {
-			views[index] = view.tenants[snapshot.Tenant]
+			views[index] = view.tenants[tenant]
 			continue
 		}
 		group.Go(func() error {
 			view, err := s.views.GetOrCompute(ctx, position, func(ctx context.Context) (*shardView, int64, error) {
-				return s.readView(ctx, snapshot.Epoch, position)
+				return s.readView(ctx, epoch, position)
 			})
 			if err == nil {
-				views[index] = view.tenants[snapshot.Tenant]
+				views[index] = view.tenants[tenant]
 			}
 			return err
 		})
@@ -101,12 +98,9 @@ func (s *Service) getViews(ctx context.Context, snapshot catalog.Snapshot, sourc
 	return views, group.Wait()
 }
 
-func (s *Service) readView(ctx context.Context, epoch *catalog.Epoch, position model.LogPosition) (*shardView, int64, error) {
-	s.mutex.Lock()
-	previous := s.newestViews[position.Shard]
-	s.mutex.Unlock()
-	known := shard.NewTable()
-	if previous != nil && previous.table.Index <= position.Index {
+func (s *Service) readView(ctx context.Context, epoch model.EpochNumber, position model.LogPosition) (*shardView, int64, error) {
+	previous, known := s.findPrecedingView(position), shard.NewTable()
+	if previous != nil {
 		known = previous.table
 	}
 	table, err := s.readTable(ctx, epoch, position, known)
@@ -116,15 +110,32 @@ func (s *Service) readView(ctx context.Context, epoch *catalog.Epoch, position m
 	view := newShardView(table, previous)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if newest := s.newestViews[position.Shard]; newest == nil || newest.table.Index < table.Index {
-		s.newestViews[position.Shard] = view
+	cuts := s.recentCuts[position.Shard]
+	if index, found := slices.BinarySearch(cuts, position.Index); !found {
+		cuts = slices.Insert(cuts, index, position.Index)
+		s.recentCuts[position.Shard] = cuts[max(len(cuts)-maxRecentCuts, 0):]
 	}
 	return view, int64(len(table.Streams)+1) * viewBytesPerStream, nil
 }
 
+// findPrecedingView returns the cached view of the shard with the highest recent cut up to position, or nil.
+func (s *Service) findPrecedingView(position model.LogPosition) *shardView {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, cut := range slices.Backward(s.recentCuts[position.Shard]) {
+		if cut > position.Index {
+			continue
+		}
+		if view, found := s.views.Get(model.LogPosition{Shard: position.Shard, Index: cut}); found {
+			return view
+		}
+	}
+	return nil
+}
+
 // readTable returns the stream table at position, from the flushed part that contains it or else from a replica.
 // known is the table at the same or an earlier index.
-func (s *Service) readTable(ctx context.Context, epoch *catalog.Epoch, position model.LogPosition, known *shard.Table) (table *shard.Table, err error) {
+func (s *Service) readTable(ctx context.Context, epoch model.EpochNumber, position model.LogPosition, known *shard.Table) (table *shard.Table, err error) {
 	if position.Index == known.Index {
 		return known, nil
 	}
@@ -145,8 +156,8 @@ func (s *Service) readTable(ctx context.Context, epoch *catalog.Epoch, position 
 	switch {
 	case err == nil:
 		return table, nil
-	case state.GetEpoch(epoch.Number) == nil:
-		return nil, model.Errorf(model.CodeGone, "epoch=%d is no longer readable", epoch.Number)
+	case state.GetEpoch(epoch) == nil:
+		return nil, model.Errorf(model.CodeGone, "epoch=%d is no longer readable", epoch)
 	default:
 		return nil, model.Errorf(model.CodeUnavailable, "read the streams of shard=%d at index=%d: %v", position.Shard, position.Index, err)
 	}
@@ -161,20 +172,14 @@ func (s *Service) readFlushedTable(ctx context.Context, entry *catalog.Part, ind
 	if err != nil {
 		return nil, err
 	}
-	return decodeTable(section, nil, index)
-}
-
-// decodeTable returns the table at index from an encoded history. known is the base of a history that has none.
-func decodeTable(encoded []byte, known *shard.Table, index uint64) (*shard.Table, error) {
-	history, err := shard.DecodeHistory(encoded)
+	history, err := shard.DecodeHistory(section)
 	if err != nil {
 		return nil, err
 	}
-	base := cmp.Or(history.Base, known)
-	if base == nil {
-		return nil, model.Errorf(model.CodeCorrupt, "the stream history through index=%d has no base table", index)
+	if history.Base == nil {
+		return nil, model.Errorf(model.CodeCorrupt, "the stream history of part=%v has no base table", entry.ID)
 	}
-	return base.Advance(history.Headers, index), nil
+	return history.Base.Advance(history.Headers, index), nil
 }
 
 type historyRequest struct {
@@ -183,17 +188,35 @@ type historyRequest struct {
 }
 
 func (s *Service) readReplicatedTable(ctx context.Context, position model.LogPosition, known *shard.Table) (*shard.Table, error) {
-	request := wire.Marshal(historyRequest{Position: position, KnownIndex: known.Index})
 	err := model.Errorf(model.CodeUnavailable, "no replica is known")
 	for _, peer := range s.listReplicas(position.Shard) {
-		var response []byte
-		if response, err = s.options.Transport.Call(ctx, peer, rpc.Bulk, historyMethod, request); err == nil {
-			return decodeTable(response, known, position.Index)
+		var history shard.History
+		if history, err = s.readHistory(ctx, peer, historyRequest{Position: position, KnownIndex: known.Index}); err == nil {
+			return cmp.Or(history.Base, known).Advance(history.Headers, position.Index), nil
 		} else if model.HasCode(err, model.CodeMoved) {
 			break
 		}
 	}
 	return nil, err
+}
+
+func (s *Service) readHistory(ctx context.Context, peer model.Peer, request historyRequest) (shard.History, error) {
+	if peer.ID == s.options.Transport.Self().ID {
+		return s.readLocalHistory(ctx, request)
+	}
+	response, err := s.options.Transport.Call(ctx, peer, rpc.Bulk, historyMethod, wire.Marshal(request))
+	if err != nil {
+		return shard.History{}, err
+	}
+	return shard.DecodeHistory(response)
+}
+
+func (s *Service) readLocalHistory(ctx context.Context, request historyRequest) (shard.History, error) {
+	history, err := s.options.Shards.ReadHistory(ctx, request.Position)
+	if err != nil {
+		return shard.History{}, err
+	}
+	return history.TrimThrough(request.KnownIndex), nil
 }
 
 // listReplicas returns the nodes that can have a replica of a shard: those that are up first, and the leader first among them.
@@ -221,17 +244,12 @@ func (s *Service) handleHistory(ctx context.Context, _ model.Peer, encoded []byt
 	if err := wire.Unmarshal(encoded, &request); err != nil {
 		return nil, err
 	}
-	history, err := s.options.Shards.ReadHistory(ctx, request.Position)
+	history, err := s.readLocalHistory(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	return history.TrimThrough(request.KnownIndex).Encode(), nil
+	return history.Encode(), nil
 }
 
 // ClearCaches drops the cached stream tables.
-func (s *Service) ClearCaches() {
-	s.views.Clear()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	clear(s.newestViews)
-}
+func (s *Service) ClearCaches() { s.views.Clear() }

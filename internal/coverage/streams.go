@@ -59,14 +59,17 @@ func (f *Filter) matches(stream *shard.Stream) bool {
 
 // ListStreams returns the streams of the snapshot's tenant, sorted by source, session and signal.
 func (s *Service) ListStreams(ctx context.Context, snapshot catalog.Snapshot, filter Filter) ([]Stream, error) {
-	views, err := s.getViews(ctx, snapshot, filter.Source)
+	epoch := snapshot.Epoch
+	var positions []model.LogPosition
+	for index, cut := range epoch.Cuts {
+		if id := model.ShardID(index); filter.Source == "" || id == shard.LocateSource(snapshot.Tenant, filter.Source, len(epoch.Cuts)) {
+			positions = append(positions, model.LogPosition{Shard: id, Index: cut})
+		}
+	}
+	views, err := s.getViews(ctx, snapshot.Tenant, epoch.Number, positions)
 	if err != nil {
 		return nil, err
 	}
-	return listStreams(views, snapshot.Epoch, filter), nil
-}
-
-func listStreams(views []tenantView, epoch *catalog.Epoch, filter Filter) []Stream {
 	type match struct {
 		stream     *shard.Stream
 		reportedAt int64
@@ -79,7 +82,7 @@ func listStreams(views []tenantView, epoch *catalog.Epoch, filter Filter) []Stre
 				break
 			}
 			if filter.matches(stream) {
-				matches = append(matches, match{stream, epoch.ReportedAt[index]})
+				matches = append(matches, match{stream, epoch.ReportedAt[positions[index].Shard]})
 			}
 		}
 	}
@@ -91,7 +94,7 @@ func listStreams(views []tenantView, epoch *catalog.Epoch, filter Filter) []Stre
 	for index, match := range matches {
 		streams[index] = describeStream(match.stream, epoch.SealedAt, match.reportedAt)
 	}
-	return streams
+	return streams, nil
 }
 
 func skipThrough(streams []*shard.Stream, after *model.StreamKey) []*shard.Stream {

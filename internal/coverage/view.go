@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -22,6 +23,8 @@ type tenantView struct {
 
 // signalSet has one bit for each model.Signal.
 type signalSet uint8
+
+const allSignals signalSet = 1<<model.SignalCount - 1
 
 func (s signalSet) contains(signal model.Signal) bool { return s&(1<<signal) != 0 }
 
@@ -105,6 +108,20 @@ func (v *tenantView) addSource(service string, signal model.Signal, source sourc
 	index.signals |= 1 << signal
 	if count := len(index.sources); count == 0 || index.sources[count-1] != source {
 		index.sources = append(index.sources, source)
+	}
+}
+
+// selectServices iterates over those of services that the view has, or over all if services is empty.
+func (v *tenantView) selectServices(services []string) iter.Seq2[string, *serviceIndex] {
+	if len(services) == 0 {
+		return maps.All(v.services)
+	}
+	return func(yield func(string, *serviceIndex) bool) {
+		for _, service := range services {
+			if index := v.services[service]; index != nil && !yield(service, index) {
+				return
+			}
+		}
 	}
 }
 

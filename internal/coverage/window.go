@@ -1,24 +1,22 @@
 package coverage
 
 import (
-	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
-	"time"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const (
-	// expiryTime is the distance from its last watermark at which a silent source stops counting.
-	expiryTime = 15 * time.Minute
-	// signalGraceTime is the progress on other signals after which a source is no longer expected on a signal.
-	signalGraceTime = 2 * time.Minute
-)
+const checkMethod = "coverage.check"
+
+var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // SourceProgress is the time up to which a source has delivered one signal.
 type SourceProgress struct {
@@ -41,241 +39,131 @@ type Coverage struct {
 	Ended []SourceProgress
 }
 
+// checkRequest asks a node for the findings of some shards.
+type checkRequest struct {
+	Tenant   string
+	Epoch    model.EpochNumber
+	Window   model.TimeRange
+	Services []byte // From encodeServices.
+	Shards   []shardCut
+}
+
+// shardCut is the state of one shard in an epoch.
+type shardCut struct {
+	Position   model.LogPosition
+	ReportedAt int64
+}
+
 // GetWindowCoverage returns the coverage of window for each signal that each of services has ever sent, sorted by
 // service and signal. Empty services selects every service of the tenant.
+//
+// Each shard is checked on a node that has its stream table, so only findings cross the network.
 func (s *Service) GetWindowCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 ) ([]Coverage, error) {
-	views, err := s.getViews(ctx, snapshot, "")
+	epoch := snapshot.Epoch
+	request := checkRequest{Tenant: snapshot.Tenant, Epoch: epoch.Number, Window: window, Services: encodeServices(services)}
+	for index, cut := range epoch.Cuts {
+		request.Shards = append(request.Shards, shardCut{model.LogPosition{Shard: model.ShardID(index), Index: cut}, epoch.ReportedAt[index]})
+	}
+	responses, err := s.collectFindings(ctx, request, nil)
 	if err != nil {
 		return nil, err
 	}
-	return computeCoverage(views, snapshot.Epoch, services, window), nil
+	return mergeFindings(responses, window, slices.Min(epoch.ReportedAt))
 }
 
-func computeCoverage(views []tenantView, epoch *catalog.Epoch, services []string, window model.TimeRange) []Coverage {
+// collectFindings returns results of handleCheck that together have each shard of request once. A shard goes to its
+// first replica that is not in failedPeers, so that all coordinators select the same node and each table is indexed
+// once. Without such a replica, this node checks the shard.
+func (s *Service) collectFindings(ctx context.Context, request checkRequest, failedPeers []model.Peer) ([][]byte, error) {
+	self := s.options.Transport.Self()
+	shardsByPeer := map[model.Peer][]shardCut{}
+	for _, cut := range request.Shards {
+		candidates := append(s.listReplicas(cut.Position.Shard), self)
+		peer := candidates[slices.IndexFunc(candidates, func(peer model.Peer) bool { return !slices.Contains(failedPeers, peer) })]
+		shardsByPeer[peer] = append(shardsByPeer[peer], cut)
+	}
+	responses := make([][][]byte, len(shardsByPeer))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, peer := range slices.Collect(maps.Keys(shardsByPeer)) {
+		peerRequest := request
+		peerRequest.Shards = shardsByPeer[peer]
+		group.Go(func() error {
+			response, err := s.options.Transport.Call(ctx, peer, rpc.Bulk, checkMethod, wire.Marshal(peerRequest))
+			responses[index] = [][]byte{response}
+			// This node has already tried every copy of the table.
+			if err != nil && ctx.Err() == nil && peer.ID != self.ID {
+				responses[index], err = s.collectFindings(ctx, peerRequest, append(slices.Clip(failedPeers), peer))
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(responses...), nil
+}
+
+// handleCheck returns the encoded findings of the shards of a checkRequest.
+func (s *Service) handleCheck(ctx context.Context, _ model.Peer, encoded []byte) ([]byte, error) {
+	var request checkRequest
+	if err := wire.Unmarshal(encoded, &request); err != nil {
+		return nil, err
+	}
+	services, err := decodeServices(request.Services)
+	if err != nil {
+		return nil, err
+	}
+	positions := make([]model.LogPosition, len(request.Shards))
+	for index, cut := range request.Shards {
+		positions[index] = cut.Position
+	}
+	views, err := s.getViews(ctx, request.Tenant, request.Epoch, positions)
+	if err != nil {
+		return nil, err
+	}
+	buffer := bodyBuffers.Get().(*[]byte)
+	defer bodyBuffers.Put(buffer)
+	body := (*buffer)[:0]
+	check := serviceCheck{window: request.Window}
+	for viewIndex := range views {
+		view := &views[viewIndex]
+		for service, index := range view.selectServices(services) {
+			check.service = service
+			check.addSources(view, index, request.Shards[viewIndex].ReportedAt)
+			body = appendFindings(wire.AppendBytes(body, service), &check.findings, request.Window.End)
+			check.reset()
+		}
+	}
+	*buffer = body
+	return compressMessage(body), nil
+}
+
+// mergeFindings returns the coverage from the responses of handleCheck, in any order.
+func mergeFindings(responses [][]byte, window model.TimeRange, oldestReport int64) ([]Coverage, error) {
 	checks := map[string]*serviceCheck{}
-	addShard := func(service string, shardID int, index *serviceIndex) {
-		check := checks[service]
-		if check == nil {
-			check = &serviceCheck{service: service, window: window}
-			checks[service] = check
+	for _, response := range responses {
+		reader, err := newMessageReader(response)
+		if err != nil {
+			return nil, err
 		}
-		check.signals |= index.signals
-		check.shards = append(check.shards, shardSources{shardID, index.sources})
-	}
-	services = slices.Compact(slices.Sorted(slices.Values(services)))
-	oldestReport := int64(math.MaxInt64)
-	for shardID, view := range views {
-		oldestReport = min(oldestReport, epoch.ReportedAt[shardID])
-		if len(services) == 0 {
-			for service, index := range view.services {
-				addShard(service, shardID, index)
+		for reader.hasMore() {
+			service := reader.readSubstring()
+			check := checks[service]
+			if check == nil {
+				check = &serviceCheck{service: service, window: window}
+				checks[service] = check
 			}
+			reader.addFindings(&check.findings, window.End)
 		}
-		for _, service := range services {
-			if index := view.services[service]; index != nil {
-				addShard(service, shardID, index)
-			}
+		if err := reader.Err(); err != nil {
+			return nil, err
 		}
 	}
-	var result []Coverage
+	result := make([]Coverage, 0, len(checks)*model.SignalCount)
 	for _, service := range slices.Sorted(maps.Keys(checks)) {
-		check := checks[service]
-		for _, entry := range check.shards {
-			check.addSources(&views[entry.shardID], entry.sources, epoch.ReportedAt[entry.shardID])
-		}
-		result = check.appendCoverage(result, oldestReport)
+		result = checks[service].appendCoverage(result, oldestReport)
 	}
-	return result
-}
-
-type shardSources struct {
-	shardID int
-	sources []sourceRange
-}
-
-// serviceCheck accumulates the coverage of one service.
-type serviceCheck struct {
-	service string
-	window  model.TimeRange
-	signals signalSet
-	shards  []shardSources
-	lagging [model.SignalCount][]SourceProgress
-	ended   [model.SignalCount][]SourceProgress
-	shared  [model.SignalCount][]streamProgress
-}
-
-// streamProgress is what the completeness rules need of one stream.
-type streamProgress struct {
-	SourceProgress
-	signal         model.Signal
-	carriesService bool
-	firstTime      int64 // Of the service, if carriesService.
-	hasEnded       bool
-	isDeclared     bool
-	idleTolerance  time.Duration
-}
-
-func (c *serviceCheck) getProgress(stream *shard.Stream) streamProgress {
-	progress := streamProgress{
-		SourceProgress: SourceProgress{stream.Key.Source, stream.Watermark}, signal: stream.Key.Signal, isDeclared: stream.IsDeclared,
-	}
-	if service := stream.FindService(c.service); service != nil {
-		progress.carriesService, progress.firstTime = true, service.FirstTime
-		if stream.IsShared {
-			progress.Watermark = service.Watermark
-		}
-	}
-	if progress.Watermark < c.window.End {
-		progress.idleTolerance = getIdleTolerance(stream)
-	}
-	return progress
-}
-
-func (c *serviceCheck) addSources(view *tenantView, sources []sourceRange, reportedAt int64) {
-	for _, source := range sources {
-		switch streams := view.streams[source.start:source.end]; {
-		case source.isShared:
-			c.addSharedSource(streams)
-		case c.signals&^source.signals != 0 || slices.Min(view.watermarks[source.start:source.end]) < c.window.End:
-			c.addSource(streams, reportedAt)
-		}
-	}
-}
-
-func (c *serviceCheck) addSource(source source, reportedAt int64) {
-	streams := make([]streamProgress, 0, 2*model.SignalCount)
-	for _, stream := range source {
-		progress := c.getProgress(stream)
-		progress.hasEnded = source.hasEnded(stream, reportedAt)
-		streams = append(streams, progress)
-	}
-	c.checkSource(streams)
-}
-
-func (c *serviceCheck) addSharedSource(source source) {
-	for _, stream := range source {
-		if progress := c.getProgress(stream); progress.carriesService {
-			c.shared[progress.signal] = append(c.shared[progress.signal], progress)
-		}
-	}
-}
-
-// checkSharedSources treats the tenant's shared sources as one, because each holds arbitrary batches of the same senders.
-func (c *serviceCheck) checkSharedSources() {
-	var streams []streamProgress
-	for _, parts := range c.shared {
-		if len(parts) == 0 {
-			continue
-		}
-		merged := slices.MaxFunc(parts, func(a, b streamProgress) int { return cmp.Compare(a.Watermark, b.Watermark) })
-		for _, part := range parts {
-			merged.firstTime = min(merged.firstTime, part.firstTime)
-			// One of N shards sees N times the senders' interval. The newest batches of two shards show the interval itself.
-			if interval := time.Duration(merged.Watermark - part.Watermark); interval >= time.Second {
-				merged.idleTolerance = min(cmp.Or(merged.idleTolerance, expiryTime), cadenceTolerance*min(interval, expiryTime))
-			}
-		}
-		streams = append(streams, merged)
-	}
-	if len(streams) > 0 {
-		c.checkSource(streams)
-	}
-}
-
-// checkSource applies the completeness rules to the streams of one source.
-func (c *serviceCheck) checkSource(streams []streamProgress) {
-	var newestWatermark int64
-	firstTime, isOpen := int64(math.MaxInt64), false
-	for _, stream := range streams {
-		newestWatermark = max(newestWatermark, stream.Watermark)
-		if stream.carriesService {
-			firstTime, isOpen = min(firstTime, stream.firstTime), isOpen || !stream.hasEnded
-		}
-	}
-	if firstTime >= c.window.End || c.hasExpired(max(newestWatermark, firstTime)) {
-		return
-	}
-	isNew := isOpen && newestWatermark-firstTime < int64(signalGraceTime)
-	for _, signal := range model.Signals {
-		if !c.checkSignal(streams, signal, newestWatermark) && isNew {
-			c.expectSignal(streams, signal, firstTime)
-		}
-	}
-}
-
-func (c *serviceCheck) hasExpired(watermark int64) bool {
-	return c.window.Start > watermark && c.window.Start-watermark > int64(expiryTime)
-}
-
-// checkSignal reports whether any stream of the signal has carried the service.
-func (c *serviceCheck) checkSignal(streams []streamProgress, signal model.Signal, newestWatermark int64) (isCarried bool) {
-	var lagging, ended *SourceProgress
-	isContinued := false // A session of the source goes on past the window.
-	for index := range streams {
-		stream := &streams[index]
-		if stream.signal != signal || !stream.carriesService {
-			continue
-		}
-		isCarried = true
-		isIdle := time.Duration(newestWatermark-stream.Watermark) <= stream.idleTolerance
-		switch {
-		case stream.firstTime >= c.window.End:
-		case stream.Watermark >= c.window.End:
-			isContinued = true
-		case stream.hasEnded:
-			if ended == nil || stream.Watermark > ended.Watermark {
-				ended = &stream.SourceProgress
-			}
-		case isIdle && newestWatermark >= c.window.End:
-			isContinued = true
-		case !stream.isDeclared && c.hasExpired(stream.Watermark):
-		case lagging == nil || stream.Watermark < lagging.Watermark:
-			lagging = &stream.SourceProgress
-		}
-	}
-	if lagging != nil {
-		c.lagging[signal] = append(c.lagging[signal], *lagging)
-	} else if ended != nil && !isContinued && c.window.Contains(ended.Watermark) {
-		c.ended[signal] = append(c.ended[signal], *ended)
-	}
-	return isCarried
-}
-
-// expectSignal records a new source as lagging on a signal that it has not sent, unless heartbeats cover the window.
-func (c *serviceCheck) expectSignal(streams []streamProgress, signal model.Signal, firstTime int64) {
-	progress := SourceProgress{Source: streams[0].Source, Watermark: firstTime}
-	for _, stream := range streams {
-		if stream.signal != signal {
-			continue
-		}
-		if stream.hasEnded || stream.Watermark >= c.window.End {
-			return
-		}
-		progress.Watermark = max(progress.Watermark, stream.Watermark)
-	}
-	c.lagging[signal] = append(c.lagging[signal], progress)
-}
-
-func (c *serviceCheck) appendCoverage(result []Coverage, oldestReport int64) []Coverage {
-	c.checkSharedSources()
-	compareSources := func(a, b SourceProgress) int { return cmp.Compare(a.Source, b.Source) }
-	for _, signal := range model.Signals {
-		if !c.signals.contains(signal) {
-			continue
-		}
-		coverage := Coverage{
-			Service: c.service, Signal: signal, CoveredThrough: min(c.window.End, oldestReport), Lagging: c.lagging[signal], Ended: c.ended[signal],
-		}
-		slices.SortStableFunc(coverage.Lagging, compareSources)
-		slices.SortStableFunc(coverage.Ended, compareSources)
-		coverage.Complete = len(coverage.Lagging) == 0 && oldestReport >= c.window.End
-		if len(coverage.Lagging) > 0 {
-			lowest := slices.MinFunc(coverage.Lagging, func(a, b SourceProgress) int { return cmp.Compare(a.Watermark, b.Watermark) })
-			coverage.CoveredThrough = lowest.Watermark
-		}
-		result = append(result, coverage)
-	}
-	return result
+	return result, nil
 }

@@ -93,9 +93,19 @@ func NewTable() *Table { return &Table{Streams: map[model.StreamKey]*Stream{}} }
 // Advance returns the table at index. It applies those of headers that lie in (t.Index, index], and leaves t unchanged.
 func (t *Table) Advance(headers []*Header, index uint64) *Table {
 	next := &Table{Index: index, Streams: maps.Clone(t.Streams), spillIndex: t.spillIndex, spilledIndexTime: t.spilledIndexTime}
-	for _, header := range selectHeaders(headers, t.Index, index) {
+	headers = selectHeaders(headers, t.Index, index)
+	// With more headers than streams, one copy of each stream costs less than one for each header.
+	ownsStreams := len(headers) > len(t.Streams)
+	if ownsStreams {
+		for key, stream := range t.Streams {
+			next.Streams[key] = new(*stream)
+		}
+	}
+	for _, header := range headers {
 		if header.SpillBefore != 0 {
 			next.spill(header)
+		} else if stream := next.Streams[header.Stream]; ownsStreams && stream != nil {
+			stream.addBatch(header)
 		} else {
 			next.apply(header)
 		}
@@ -122,19 +132,26 @@ func (t *Table) apply(header *Header) *Stream {
 	stream := Stream{Key: header.Stream, FirstIndex: header.Index, Sequence: header.BaseSequence}
 	if previous := t.Streams[header.Stream]; previous != nil {
 		stream = *previous
-		stream.receiveIntervals.add(header.ReceiveTime - previous.ReceiveTime)
 	}
-	stream.Sequence++
-	stream.LateCount += header.LateCount
-	stream.IsClosed, stream.IsShared = header.IsClosed, header.IsShared
-	stream.ReceiveTime = header.ReceiveTime
-	stream.maxIndexTime = max(stream.maxIndexTime, header.IndexTime)
-	stream.advanceWatermark(header)
-	if !header.Times.IsEmpty() {
-		stream.addRecords(header)
-	}
+	stream.addBatch(header)
 	t.Streams[stream.Key] = &stream
 	return &stream
+}
+
+// addBatch modifies s, which no reader may have yet.
+func (s *Stream) addBatch(header *Header) {
+	if header.Index != s.FirstIndex {
+		s.receiveIntervals.add(header.ReceiveTime - s.ReceiveTime)
+	}
+	s.Sequence++
+	s.LateCount += header.LateCount
+	s.IsClosed, s.IsShared = header.IsClosed, header.IsShared
+	s.ReceiveTime = header.ReceiveTime
+	s.maxIndexTime = max(s.maxIndexTime, header.IndexTime)
+	s.advanceWatermark(header)
+	if !header.Times.IsEmpty() {
+		s.addRecords(header)
+	}
 }
 
 // getWatermark returns the declared watermark of the batch, or else the estimate. The estimate is the newest record

@@ -1,0 +1,206 @@
+package coverage
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+const (
+	// expiryTime is the distance from its last watermark at which a silent source stops counting.
+	expiryTime = 15 * time.Minute
+	// signalGraceTime is the progress on other signals after which a source is no longer expected on a signal.
+	signalGraceTime = 2 * time.Minute
+)
+
+// serviceCheck applies the completeness rules to the sources of one service.
+type serviceCheck struct {
+	service string
+	window  model.TimeRange
+	findings
+}
+
+// streamProgress is what the completeness rules need of one stream.
+type streamProgress struct {
+	SourceProgress
+	signal         model.Signal
+	carriesService bool
+	firstTime      int64 // Of the service, if carriesService.
+	hasEnded       bool
+	isDeclared     bool
+	idleTolerance  time.Duration
+}
+
+func (c *serviceCheck) getProgress(stream *shard.Stream) streamProgress {
+	progress := streamProgress{
+		SourceProgress: SourceProgress{stream.Key.Source, stream.Watermark}, signal: stream.Key.Signal, isDeclared: stream.IsDeclared,
+	}
+	if service := stream.FindService(c.service); service != nil {
+		progress.carriesService, progress.firstTime = true, service.FirstTime
+		if stream.IsShared {
+			progress.Watermark = service.Watermark
+		}
+	}
+	if progress.Watermark < c.window.End {
+		progress.idleTolerance = getIdleTolerance(stream)
+	}
+	return progress
+}
+
+// addSources adds the findings of one shard.
+func (c *serviceCheck) addSources(view *tenantView, index *serviceIndex, reportedAt int64) {
+	c.signals |= index.signals
+	for _, source := range index.sources {
+		switch streams := view.streams[source.start:source.end]; {
+		case source.isShared:
+			c.addSharedSource(streams)
+		case source.signals != allSignals || slices.Min(view.watermarks[source.start:source.end]) < c.window.End:
+			c.addSource(streams, reportedAt)
+		}
+	}
+}
+
+func (c *serviceCheck) addSource(source source, reportedAt int64) {
+	streams := make([]streamProgress, 0, 2*model.SignalCount)
+	for _, stream := range source {
+		progress := c.getProgress(stream)
+		progress.hasEnded = source.hasEnded(stream, reportedAt)
+		streams = append(streams, progress)
+	}
+	c.checkSource(streams)
+}
+
+func (c *serviceCheck) addSharedSource(source source) {
+	for _, stream := range source {
+		if progress := c.getProgress(stream); progress.carriesService {
+			c.shared[progress.signal] = append(c.shared[progress.signal], progress)
+		}
+	}
+}
+
+// checkSharedSources treats the tenant's shared sources as one, because each holds arbitrary batches of the same senders.
+func (c *serviceCheck) checkSharedSources() {
+	var streams []streamProgress
+	for _, parts := range c.shared {
+		if len(parts) == 0 {
+			continue
+		}
+		merged := slices.MaxFunc(parts, func(a, b streamProgress) int {
+			return cmp.Or(cmp.Compare(a.Watermark, b.Watermark), cmp.Compare(b.Source, a.Source))
+		})
+		for _, part := range parts {
+			merged.firstTime = min(merged.firstTime, part.firstTime)
+			// One of N shards sees N times the senders' interval. The newest batches of two shards show the interval itself.
+			if interval := time.Duration(merged.Watermark - part.Watermark); interval >= time.Second {
+				merged.idleTolerance = min(cmp.Or(merged.idleTolerance, expiryTime), cadenceTolerance*min(interval, expiryTime))
+			}
+		}
+		streams = append(streams, merged)
+	}
+	if len(streams) > 0 {
+		c.checkSource(streams)
+	}
+}
+
+// checkSource applies the completeness rules to the streams of one source.
+func (c *serviceCheck) checkSource(streams []streamProgress) {
+	var newestWatermark int64
+	firstTime, isOpen := int64(math.MaxInt64), false
+	for _, stream := range streams {
+		newestWatermark = max(newestWatermark, stream.Watermark)
+		if stream.carriesService {
+			firstTime, isOpen = min(firstTime, stream.firstTime), isOpen || !stream.hasEnded
+		}
+	}
+	if firstTime >= c.window.End || c.hasExpired(max(newestWatermark, firstTime)) {
+		return
+	}
+	isNew := isOpen && newestWatermark-firstTime < int64(signalGraceTime)
+	for _, signal := range model.Signals {
+		if !c.checkSignal(streams, signal, newestWatermark) && isNew {
+			c.expectSignal(streams, signal, firstTime)
+		}
+	}
+}
+
+func (c *serviceCheck) hasExpired(watermark int64) bool {
+	return c.window.Start > watermark && c.window.Start-watermark > int64(expiryTime)
+}
+
+// checkSignal reports whether any stream of the signal has carried the service.
+func (c *serviceCheck) checkSignal(streams []streamProgress, signal model.Signal, newestWatermark int64) (isCarried bool) {
+	var lagging, ended *SourceProgress
+	isContinued := false // A session of the source goes on past the window.
+	for index := range streams {
+		stream := &streams[index]
+		if stream.signal != signal || !stream.carriesService {
+			continue
+		}
+		isCarried = true
+		isIdle := time.Duration(newestWatermark-stream.Watermark) <= stream.idleTolerance
+		switch {
+		case stream.firstTime >= c.window.End:
+		case stream.Watermark >= c.window.End:
+			isContinued = true
+		case stream.hasEnded:
+			if ended == nil || stream.Watermark > ended.Watermark {
+				ended = &stream.SourceProgress
+			}
+		case isIdle && newestWatermark >= c.window.End:
+			isContinued = true
+		case !stream.isDeclared && c.hasExpired(stream.Watermark):
+		case lagging == nil || stream.Watermark < lagging.Watermark:
+			lagging = &stream.SourceProgress
+		}
+	}
+	if lagging != nil {
+		c.lagging[signal] = append(c.lagging[signal], *lagging)
+	} else if ended != nil && !isContinued && c.window.Contains(ended.Watermark) {
+		c.ended[signal] = append(c.ended[signal], *ended)
+	}
+	return isCarried
+}
+
+// expectSignal records a new source as lagging on a signal that it has not sent, unless heartbeats cover the window.
+func (c *serviceCheck) expectSignal(streams []streamProgress, signal model.Signal, firstTime int64) {
+	progress := SourceProgress{Source: streams[0].Source, Watermark: firstTime}
+	for _, stream := range streams {
+		if stream.signal != signal {
+			continue
+		}
+		if stream.hasEnded || stream.Watermark >= c.window.End {
+			return
+		}
+		progress.Watermark = max(progress.Watermark, stream.Watermark)
+	}
+	c.lagging[signal] = append(c.lagging[signal], progress)
+}
+
+// appendCoverage appends the coverage of each signal, once the check has the findings of all shards.
+func (c *serviceCheck) appendCoverage(result []Coverage, oldestReport int64) []Coverage {
+	c.checkSharedSources()
+	compareSources := func(a, b SourceProgress) int {
+		return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Watermark, b.Watermark))
+	}
+	for _, signal := range model.Signals {
+		if !c.signals.contains(signal) {
+			continue
+		}
+		coverage := Coverage{
+			Service: c.service, Signal: signal, CoveredThrough: min(c.window.End, oldestReport), Lagging: c.lagging[signal], Ended: c.ended[signal],
+		}
+		slices.SortFunc(coverage.Lagging, compareSources)
+		slices.SortFunc(coverage.Ended, compareSources)
+		coverage.Complete = len(coverage.Lagging) == 0 && oldestReport >= c.window.End
+		if len(coverage.Lagging) > 0 {
+			lowest := slices.MinFunc(coverage.Lagging, func(a, b SourceProgress) int { return cmp.Compare(a.Watermark, b.Watermark) })
+			coverage.CoveredThrough = lowest.Watermark
+		}
+		result = append(result, coverage)
+	}
+	return result
+}
