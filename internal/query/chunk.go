@@ -1,14 +1,17 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 // These bound the time for which work on a memtable holds a scheduler slot. A summary gets larger chunks, because it
@@ -38,6 +41,16 @@ type openedPart struct {
 	id     model.PartID
 	reader *part.Reader
 	isCold bool
+}
+
+// addRows adds rows that follow those of c.
+func (c *chunk) addRows(added rowRange, times model.TimeRange) {
+	if last := len(c.rowRanges) - 1; last >= 0 && c.rowRanges[last].end == added.first {
+		c.rowRanges[last].end = added.end
+	} else {
+		c.rowRanges = append(c.rowRanges, added)
+	}
+	c.times = c.times.Union(times)
 }
 
 func (c *chunk) getInfo() *part.BlockInfo { return &c.reader.ListBlocks()[c.blockIndex] }
@@ -75,12 +88,27 @@ func (w *worker) listChunks(ctx context.Context, u *unit, p *program, ranges []m
 		chunkRows = summaryChunkRows
 	}
 	for _, rows := range memtables {
-		for first := rows.FirstRow; first < rows.EndRow; first += chunkRows {
-			rowRanges := []rowRange{{first, min(first+chunkRows, rows.EndRow)}}
-			chunks = append(chunks, chunk{rowRanges: rowRanges, times: u.Times, memtable: rows.Block})
-		}
+		chunks = appendMemtableChunks(chunks, rows, p.services, ranges, chunkRows)
 	}
 	return chunks, nil
+}
+
+// appendMemtableChunks groups the runs of rows that have one of services and overlap ranges into chunks of about
+// chunkRows rows. No services select all. Adjacent runs form one row range.
+func appendMemtableChunks(chunks []chunk, rows shard.Rows, services []string, ranges []model.TimeRange, chunkRows int) []chunk {
+	rowCount := chunkRows
+	for _, run := range rows.Services.ListRuns(rows.Block, services) {
+		added := rowRange{max(int(run.FirstRow), rows.FirstRow), min(int(run.EndRow), rows.EndRow)}
+		if added.first >= added.end || !overlapsAny(ranges, run.Times) {
+			continue
+		}
+		if rowCount >= chunkRows {
+			chunks, rowCount = append(chunks, chunk{memtable: rows.Block}), 0
+		}
+		chunks[len(chunks)-1].addRows(added, run.Times)
+		rowCount += added.end - added.first
+	}
+	return chunks
 }
 
 // listFlushedChunks reads a log range that ReadLog failed on from the parts that were flushed since the plan.
@@ -140,16 +168,16 @@ func (w *worker) openEntry(ctx context.Context, entry *catalog.Part) (*openedPar
 func (w *worker) listPartChunks(ctx context.Context, opened *openedPart, u *unit, p *program, ranges []model.TimeRange) ([]chunk, error) {
 	var chunks []chunk
 	blocks := opened.reader.ListBlocks()
-	for blockIndex := range blocks {
+	first, end := findBlocks(blocks, w.Tenant, p.Signal, p.services)
+	for blockIndex := first; blockIndex < end; blockIndex++ {
 		info := &blocks[blockIndex]
-		if info.Tenant != w.Tenant || info.Signal != p.Signal || (len(u.Blocks) > 0 && !slices.Contains(u.Blocks, blockIndex)) ||
-			!overlapsAny(ranges, info.Times) || !p.mayMatchBlock(info) {
+		if _, isListed := slices.BinarySearch(u.Blocks, blockIndex); (len(u.Blocks) > 0 && !isListed) || !overlapsAny(ranges, info.Times) || !p.mayMatchBlock(info) {
 			continue
 		}
 		added := chunk{openedPart: opened, blockIndex: blockIndex, mask: u.Log}
 		for _, rows := range info.Services {
 			if overlapsAny(ranges, rows.Times) && p.matchService(rows.Service) {
-				added.rowRanges, added.times = append(added.rowRanges, rowRange{rows.FirstRow, rows.EndRow}), added.times.Union(rows.Times)
+				added.addRows(rowRange{rows.FirstRow, rows.EndRow}, rows.Times)
 			}
 		}
 		if len(added.rowRanges) > 0 {
@@ -160,6 +188,23 @@ func (w *worker) listPartChunks(ctx context.Context, opened *openedPart, u *unit
 		return chunks, nil
 	}
 	return applyPartFilters(ctx, opened.reader, p, chunks)
+}
+
+// findBlocks returns the range of the blocks of a part that have the tenant, the signal and, unless services is empty,
+// a service between the first and the last of the sorted services.
+func findBlocks(blocks []part.BlockInfo, tenant string, signal model.Signal, services []string) (first, end int) {
+	compareKey := func(info *part.BlockInfo) int {
+		return cmp.Or(cmp.Compare(info.Tenant, tenant), cmp.Compare(info.Signal, signal))
+	}
+	first = sort.Search(len(blocks), func(index int) bool {
+		order, stored := compareKey(&blocks[index]), blocks[index].Services
+		return order > 0 || order == 0 && (len(services) == 0 || stored[len(stored)-1].Service >= services[0])
+	})
+	end = sort.Search(len(blocks), func(index int) bool {
+		order := compareKey(&blocks[index])
+		return order > 0 || order == 0 && len(services) > 0 && blocks[index].Services[0].Service > services[len(services)-1]
+	})
+	return first, end
 }
 
 func (p *program) matchService(service string) bool {

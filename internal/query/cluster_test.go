@@ -234,5 +234,5 @@ func (n *testNode) ReadLog(ctx context.Context, logRange model.LogRange, tenant 
 	if !slices.Contains(listTestReplicas(logRange.Shard), n.id) {
 		return nil, model.Errorf(model.CodeUnavailable, "node=%s has no replica of shard=%d", n.id, logRange.Shard)
 	}
-	return (&memoryStore{blocks: n.buildMemtables(logRange)}).ReadLog(ctx, logRange, tenant, signal)
+	return newMemoryStore(n.buildMemtables(logRange)).ReadLog(ctx, logRange, tenant, signal)
 }

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -12,7 +13,7 @@ import (
 
 // NewMemoryEngine returns an Engine over blocks, without a cluster. Its snapshots need only ID and Tenant.
 func NewMemoryEngine(blocks []*block.Block) *Engine {
-	store := &memoryStore{state: catalog.NewState(), blocks: blocks}
+	store := newMemoryStore(blocks)
 	return NewEngine(Options{Catalog: store, Logs: store})
 }
 
@@ -21,8 +22,16 @@ var memoryEpoch = &catalog.Epoch{OldestUnflushed: []int64{math.MinInt64}}
 
 // memoryStore presents blocks as the one log range of every plan.
 type memoryStore struct {
-	state  *catalog.State
-	blocks []*block.Block
+	state *catalog.State
+	rows  []shard.Rows
+}
+
+func newMemoryStore(blocks []*block.Block) *memoryStore {
+	s := &memoryStore{state: catalog.NewState()}
+	for _, stored := range blocks {
+		s.rows = append(s.rows, shard.Rows{Block: stored, EndRow: stored.RowCount, Services: new(block.ServiceIndex)})
+	}
+	return s
 }
 
 func (s *memoryStore) BuildPlan(context.Context, *catalog.Epoch, catalog.Selector) (catalog.Plan, error) {
@@ -34,11 +43,5 @@ func (s *memoryStore) State() *catalog.State { return s.state }
 func (s *memoryStore) Sync(context.Context) error { return nil }
 
 func (s *memoryStore) ReadLog(_ context.Context, _ model.LogRange, tenant string, signal model.Signal) ([]shard.Rows, error) {
-	var rows []shard.Rows
-	for _, stored := range s.blocks {
-		if stored.Tenant == tenant && stored.Signal == signal {
-			rows = append(rows, shard.Rows{Block: stored, EndRow: stored.RowCount})
-		}
-	}
-	return rows, nil
+	return slices.DeleteFunc(slices.Clone(s.rows), func(rows shard.Rows) bool { return rows.Block.Tenant != tenant || rows.Block.Signal != signal }), nil
 }

@@ -46,7 +46,7 @@ type program struct {
 	summaryTable      summaryTable
 
 	filterColumns []string // What columnPredicates and selector read.
-	services      []string // Sorted. If not empty, no other service matches.
+	services      []string // Sorted and distinct. If not empty, no other service matches.
 }
 
 func (e *Engine) compileProgram(source shape) (*program, error) {
@@ -91,6 +91,7 @@ func (p *program) addPredicate(predicate *kernel.Predicate) {
 			for _, service := range accepted {
 				p.services = append(p.services, string(service))
 			}
+			p.services = slices.Compact(p.services)
 		}
 	case slices.Contains(columns, block.ColumnBody):
 		p.bodyPredicates = append(p.bodyPredicates, predicate)

@@ -20,6 +20,13 @@ type Rows struct {
 	Block    *block.Block
 	FirstRow int
 	EndRow   int
+	Services *block.ServiceIndex // Of Block.
+}
+
+// indexedBuilder is the rows of one tenant and signal in a segment.
+type indexedBuilder struct {
+	*block.Builder
+	services block.ServiceIndex
 }
 
 type builderKey struct {
@@ -42,7 +49,7 @@ type memtable struct {
 // segment holds the rows of the entries (after, through]. memtable.mutex guards its fields.
 type segment struct {
 	after, through uint64
-	builders       map[builderKey]*block.Builder
+	builders       map[builderKey]*indexedBuilder
 	builtBytes     map[builderKey]int64 // The sizes of builders, whose own locks are held while they grow.
 	queued         []queuedEntry        // The effective entries with rows that builders lacks, in log order.
 	building       *semaphore.Weighted  // Held while queued entries move to builders.
@@ -57,7 +64,7 @@ type queuedEntry struct {
 
 func newSegment(after uint64) *segment {
 	return &segment{
-		after: after, through: after, builders: map[builderKey]*block.Builder{}, builtBytes: map[builderKey]int64{}, building: semaphore.NewWeighted(1),
+		after: after, through: after, builders: map[builderKey]*indexedBuilder{}, builtBytes: map[builderKey]int64{}, building: semaphore.NewWeighted(1),
 	}
 }
 
@@ -134,7 +141,7 @@ func (m *memtable) read(ctx context.Context, after, through uint64, key *builder
 			indexes := snapshot.FindColumn(block.ColumnLogIndex, block.Int).Ints
 			firstRow, _ := slices.BinarySearch(indexes, int64(after+1))
 			if endRow, _ := slices.BinarySearch(indexes, int64(through+1)); firstRow < endRow {
-				result = append(result, Rows{snapshot, firstRow, endRow})
+				result = append(result, Rows{snapshot, firstRow, endRow, &builder.services})
 			}
 		}
 	}
@@ -151,14 +158,14 @@ func newMovedError(index, releasedIndex uint64) error {
 	return model.Errorf(model.CodeMoved, "the log after index=%d is requested, but it is flushed through index=%d", index, releasedIndex)
 }
 
-func (m *memtable) listBuilders(s *segment, key *builderKey) []*block.Builder {
+func (m *memtable) listBuilders(s *segment, key *builderKey) []*indexedBuilder {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if key == nil {
 		return slices.Collect(maps.Values(s.builders))
 	}
 	if builder := s.builders[*key]; builder != nil {
-		return []*block.Builder{builder}
+		return []*indexedBuilder{builder}
 	}
 	return nil
 }
@@ -231,9 +238,9 @@ func (m *memtable) decodeLogEntry(ctx context.Context, index uint64) (records *o
 
 // getBuilder returns the builder of s for key. A new one gets the capacity that the preceding segment needed,
 // because growing the columns by doubling would touch twice the memory. The caller holds s.building.
-func (m *memtable) getBuilder(s *segment, key builderKey) *block.Builder {
+func (m *memtable) getBuilder(s *segment, key builderKey) *indexedBuilder {
 	const capacityScale = 1.1
-	var previous *block.Builder
+	var previous *indexedBuilder
 	m.mutex.Lock()
 	builder := s.builders[key]
 	if position := slices.Index(m.segments, s); builder == nil && position > 0 {
@@ -244,9 +251,9 @@ func (m *memtable) getBuilder(s *segment, key builderKey) *block.Builder {
 	case builder != nil:
 		return builder
 	case previous != nil:
-		builder = block.NewBuilderLike(previous, capacityScale)
+		builder = &indexedBuilder{Builder: block.NewBuilderLike(previous.Builder, capacityScale)}
 	default:
-		builder = block.NewBuilder(key.tenant, key.signal)
+		builder = &indexedBuilder{Builder: block.NewBuilder(key.tenant, key.signal)}
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

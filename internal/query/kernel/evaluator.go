@@ -62,18 +62,8 @@ func (e *Evaluator) locate(column *block.Column, rows []uint32) (positions, valu
 	if column.Rows == nil || len(rows) == 0 {
 		return block.GetRowSequence(len(rows)), rows
 	}
-	positions, valueIndexes = e.positions[:0], e.valueIndexes[:0]
-	valueIndex, _ := column.FindValueIndex(int(rows[0]))
-	for position, row := range rows {
-		for valueIndex < len(column.Rows) && column.Rows[valueIndex] < row {
-			valueIndex++
-		}
-		if valueIndex < len(column.Rows) && column.Rows[valueIndex] == row {
-			positions, valueIndexes = append(positions, uint32(position)), append(valueIndexes, uint32(valueIndex))
-		}
-	}
-	e.positions, e.valueIndexes = positions, valueIndexes
-	return positions, valueIndexes
+	e.valueIndexes, e.positions = column.LocateRows(rows, e.valueIndexes[:0], e.positions[:0])
+	return e.positions, e.valueIndexes
 }
 
 // resolve returns the values of f at rows. The result is valid until the next call.

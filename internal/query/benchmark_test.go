@@ -1,0 +1,138 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+// shardStore is 30 s of one of the 96 shards of the full load, as a memtable or as its flushed part.
+type shardStore struct {
+	*memoryStore
+	times    model.TimeRange
+	services []string
+	entry    *catalog.Part // Nil for the memtable.
+	reader   *part.Reader
+}
+
+func (s *shardStore) BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error) {
+	if s.entry == nil {
+		return s.memoryStore.BuildPlan(ctx, epoch, selector)
+	}
+	return catalog.Plan{Parts: []catalog.PlannedPart{{Part: s.entry}}}, nil
+}
+
+func (s *shardStore) OpenPart(context.Context, *catalog.Part) (*part.Reader, error) { return s.reader, nil }
+
+func generateShard(b *testing.B) (memtable, flushed *shardStore) {
+	b.Helper()
+	const shardCount = 96
+	fleet, err := loadgen.NewFleet(loadgen.Config{Seed: 1, Scale: 1})
+	if err != nil {
+		b.Fatal(err)
+	}
+	start := time.Date(2027, 1, 7, 10, 0, 0, 0, time.UTC).UnixNano()
+	options := loadgen.GenerateOptions{
+		Times: model.TimeRange{Start: start, End: start + 30*second}, Partition: loadgen.Partition{Count: shardCount}, ConstantRate: true, WorkerCount: 2,
+	}
+	var mutex sync.Mutex
+	var logIndex uint64
+	services := map[string]bool{}
+	builders := map[model.Signal]*block.Builder{}
+	_, err = fleet.Generate(b.Context(), options, func(batch *loadgen.Batch) error {
+		decoded, err := otlp.Decode(batch.Payload, otlp.Options{Signal: batch.Signal, Tenant: "tenant", Source: batch.Source, MaxTime: math.MaxInt64})
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if builders[batch.Signal] == nil {
+			builders[batch.Signal] = block.NewBuilder("tenant", batch.Signal)
+		}
+		logIndex, services[batch.Service] = logIndex+1, true
+		builders[batch.Signal].AppendBatch(decoded.Block, logIndex)
+		return nil
+	})
+	if err != nil {
+		b.Fatal(err)
+	}
+	var blocks []*block.Block
+	for _, builder := range builders {
+		blocks = append(blocks, builder.Snapshot())
+	}
+	memtable = &shardStore{memoryStore: newMemoryStore(blocks), times: options.Times, services: slices.Sorted(maps.Keys(services))}
+	file, err := part.Encode(blocks, part.Options{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	flushed = new(*memtable)
+	flushed.entry = &catalog.Part{ID: 1, Segments: file.Segments, Locations: []catalog.Location{{Node: 1}}}
+	if flushed.reader, err = part.Open(b.Context(), part.MemorySource(file.Data), int64(len(file.Data)), file.TailBytes); err != nil {
+		b.Fatal(err)
+	}
+	return memtable, flushed
+}
+
+// BenchmarkOneService runs the reads of an investigation on one shard, for each of its services in turn, with empty caches.
+func BenchmarkOneService(b *testing.B) {
+	memtable, flushed := generateShard(b)
+	execute := func(request Request) func(*Engine, model.TimeRange, []Filter) error {
+		return func(engine *Engine, times model.TimeRange, filters []Filter) error {
+			filtered := request
+			filtered.Start, filtered.End, filtered.Filter = model.Time(times.Start), model.Time(times.End), append(filters, request.Filter...)
+			_, err := engine.Execute(b.Context(), memorySnapshot, filtered)
+			return err
+		}
+	}
+	scan := func(signal model.Signal) func(*Engine, model.TimeRange, []Filter) error {
+		columns := append(summary.ListColumns(signal), block.ColumnTraceID, block.ColumnSpanID, block.AttributePrefix+"*")
+		return func(engine *Engine, times model.TimeRange, filters []Filter) error {
+			request := ScanRequest{Signal: signal, Times: times, Filter: filters, Columns: columns}
+			return engine.Scan(b.Context(), memorySnapshot, request, func(*block.Block) error { return nil })
+		}
+	}
+	meanDuration := Request{Signal: model.Traces, GroupBy: []string{"status"}, Aggregates: []Aggregate{{Op: OpAvg, Field: "duration_ns"}}}
+	reads := []struct {
+		name     string
+		isAbsent bool // The shard has no host of the service, like 85% of the shards.
+		run      func(*Engine, model.TimeRange, []Filter) error
+	}{
+		{name: "scan_spans", run: scan(model.Traces)},
+		{name: "scan_logs", run: scan(model.Logs)},
+		{name: "aggregate_spans", run: execute(meanDuration)},
+		{name: "aggregate_logs", run: execute(Request{Signal: model.Logs, GroupBy: []string{"severity"}, Aggregates: []Aggregate{{Op: OpCount}}})},
+		{name: "aggregate_points", run: execute(Request{
+			Signal: model.Metrics, Filter: []Filter{{"name", OpContains, "cpu"}}, Aggregates: []Aggregate{{Op: OpMax, Field: "value"}},
+		})},
+		{name: "list_logs", run: execute(Request{Signal: model.Logs, Limit: 5})},
+		{name: "absent_service", isAbsent: true, run: execute(meanDuration)},
+	}
+	for _, store := range []*shardStore{memtable, flushed} {
+		for _, read := range reads {
+			b.Run(map[*shardStore]string{memtable: "memtable/", flushed: "flushed/"}[store]+read.name, func(b *testing.B) {
+				engine := NewEngine(Options{Catalog: store, Logs: store, Parts: store, CacheBytes: 1, Concurrency: 1})
+				for index := 0; b.Loop(); index++ {
+					service := store.services[index*7%len(store.services)]
+					if read.isAbsent {
+						service += "-absent"
+					}
+					if err := read.run(engine, store.times, []Filter{{"service", OpEqual, service}}); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+	}
+}
