@@ -35,31 +35,96 @@ func collectInstances(t *timeline, summaries [2][]*summary.Summary) (instances [
 	return instances
 }
 
-// computeHostOffsets returns, for each host with enough requests in the baseline, how far their mean level exceeds
-// serviceLevel (at least 0), and the largest of these offsets.
-func (t *timeline) computeHostOffsets(instances []instanceSeries, serviceLevel float64) (offsets map[string]float64, maxOffset float64) {
+// fillRequestSeries sets errors and levels to the error ratio and the mean level of the requests of buckets.
+func fillRequestSeries(errors, levels []cell, buckets []summary.InstanceBucket) (requestCount uint64, hasErrors bool) {
+	var errorCount uint64
+	errors, levels = errors[:len(buckets)], levels[:len(buckets)]
+	for index := range buckets {
+		bucket := &buckets[index]
+		weight := float64(bucket.RequestCount)
+		errors[index], levels[index] = cell{weight, float64(bucket.RequestErrorCount)}, cell{weight, float64(int64(bucket.RequestLevelSum))}
+		requestCount, errorCount = requestCount+uint64(bucket.RequestCount), errorCount+uint64(bucket.RequestErrorCount)
+	}
+	return requestCount, errorCount > 0
+}
+
+// detectInstanceChanges compares each instance with its own baseline, or with that of the service if it is new.
+func (t *timeline) detectInstanceChanges(operations []*operationSeries, instances []instanceSeries, changes *spanChanges) {
+	const minOwnBaseline = 30
+	var variance, level cell
+	for _, operation := range operations {
+		level.add(cell{float64(operation.totals[baseline].Count), float64(operation.totals[baseline].LevelSum)})
+	}
+	for _, operation := range operations {
+		count, deviation := float64(operation.totals[baseline].Count), operation.meanLevel-level.getMean()
+		variance.add(cell{count, count * (operation.levelVariance + deviation*deviation)})
+	}
+	var shared *sharedBaseline // Computed on first use, since most instances have their own baseline.
+	errors, levels := t.workspace.cells.allocate(t.cellCount), t.workspace.cells.allocate(t.cellCount)
+	for _, instance := range instances {
+		// Hosts differ in speed and in their mix of operations, so one host must change twice as much as the service.
+		latencyTest := shiftTest{variance: max(variance.getMean(), 1), minZ: detailZ, minAbsolute: 2 * minLevelIncrease}
+		if requestCount, _ := fillRequestSeries(errors, levels, instance.cells[:t.baselineCount]); requestCount < minOwnBaseline {
+			if shared == nil {
+				shared = t.computeSharedBaseline(instances, level.getMean())
+			}
+			fillRequestSeries(errors, levels, shared.cells)
+			latencyTest.minAbsolute += shared.getOffset(instance.Host)
+		}
+		if _, hasErrors := fillRequestSeries(errors[t.baselineCount:], levels[t.baselineCount:], instance.cells[t.baselineCount:]); hasErrors {
+			changes.Errors.keepStronger(t.describeSpanShift(spanErrors, t.findShift(errors, newErrorTest(errors[:t.baselineCount], detailZ)), operations))
+		}
+		changes.Latency.keepStronger(t.describeSpanShift(spanLatency, t.findShift(levels, latencyTest), operations))
+	}
+}
+
+// sharedBaseline is the baseline of all instances of a service together.
+type sharedBaseline struct {
+	cells []summary.InstanceBucket
+	// hostOffsets has, for each host with enough requests, how far their mean level exceeds that of the service, at least 0.
+	hostOffsets map[string]float64
+	maxOffset   float64
+}
+
+func (t *timeline) computeSharedBaseline(instances []instanceSeries, serviceLevel float64) *sharedBaseline {
 	const minRequestCount = 5
+	shared := &sharedBaseline{cells: t.workspace.instanceBuckets.allocate(t.baselineCount), hostOffsets: map[string]float64{}}
 	levels := map[string]cell{}
 	for _, instance := range instances {
 		level := levels[instance.Host]
-		for _, bucket := range instance.cells[:t.baselineCount] {
+		for index := range shared.cells {
+			bucket := &instance.cells[index]
+			shared.cells[index].Add(bucket)
 			level.add(cell{float64(bucket.RequestCount), float64(bucket.RequestLevelSum)})
 		}
 		levels[instance.Host] = level
 	}
-	offsets = map[string]float64{}
 	for host, level := range levels {
 		if level.weight >= minRequestCount {
-			offsets[host] = max(0, level.getMean()-serviceLevel)
-			maxOffset = max(maxOffset, offsets[host])
+			shared.hostOffsets[host] = max(0, level.getMean()-serviceLevel)
+			shared.maxOffset = max(shared.maxOffset, shared.hostOffsets[host])
 		}
 	}
-	return offsets, maxOffset
+	return shared
+}
+
+// getOffset returns the levels by which a new instance on host can be slower than the service without a fault. A host that
+// was always slow stays so with a new version, and a new host can be like the slowest one.
+func (b *sharedBaseline) getOffset(host string) float64 {
+	if offset, isKnown := b.hostOffsets[host]; isKnown {
+		return offset
+	}
+	return b.maxOffset
 }
 
 // findSilentHosts returns the hosts that stopped handling requests although others continued, sorted by name.
 func (t *timeline) findSilentHosts(instances []instanceSeries) (silent []string) {
 	const minMissedRequests = 20
+	if !slices.ContainsFunc(instances, func(instance instanceSeries) bool {
+		return len(instance.cells) > 0 && instance.cells[len(instance.cells)-1].RequestCount == 0
+	}) {
+		return nil
+	}
 	type activity struct{ baselineCount, end int }
 	hosts := map[string]activity{}
 	requests := make([]cell, t.cellCount)

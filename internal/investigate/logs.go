@@ -64,14 +64,23 @@ func collectTemplates(t *timeline, summaries [2][]*summary.Summary) *logSeries {
 	})
 	for number := range logs.templates {
 		template := &logs.templates[number]
-		for index, count := range template.counts {
-			logs.counts[index] += float64(count)
-			template.totals[t.getWindow(index)] += float64(count)
-		}
+		template.totals[baseline] = addCounts(logs.counts, template.counts[:t.baselineCount])
+		template.totals[current] = addCounts(logs.counts[t.baselineCount:], template.counts[t.baselineCount:])
 		logs.totals[baseline] += template.totals[baseline]
 		logs.totals[current] += template.totals[current]
 	}
 	return logs
+}
+
+// addCounts adds each of counts to its element of sums, and returns their total.
+func addCounts(sums []float64, counts []uint32) float64 {
+	var total int64
+	sums = sums[:len(counts)]
+	for index, count := range counts {
+		sums[index] += float64(count)
+		total += int64(count)
+	}
+	return float64(total)
 }
 
 // addRequests makes the entry operations available as partners; see detectVanishedTemplate.
@@ -104,7 +113,7 @@ func (t *timeline) detectLogAnomalies(logs *logSeries, trafficRatio float64, rol
 		}
 	}
 	minRate := max(minProblemLogsPerSecond, minProblemLogShare*t.computeRates(logs.counts, exposure)[baseline])
-	series := make([]cell, t.cellCount)
+	series := t.workspace.cells.allocate(t.cellCount)
 	findIncrease := func(counts []uint32, minZ float64) shift {
 		for index, count := range counts {
 			series[index] = cell{exposure[index], float64(count)}
@@ -113,7 +122,7 @@ func (t *timeline) detectLogAnomalies(logs *logSeries, trafficRatio float64, rol
 	}
 
 	var problem, added, vanished anomaly
-	severeCounts := make([]uint32, t.cellCount)
+	severeCounts := t.workspace.counts.allocate(t.cellCount)
 	for index := range logs.templates {
 		template := &logs.templates[index]
 		if template.Severity == summary.SeverityError {

@@ -31,6 +31,15 @@ var (
 	}
 )
 
+// The smallest changes of a metric that count as anomalies. hasMoved relies on them being the smallest.
+const (
+	minResourceIncrease = 0.4 // Relative to the baseline.
+	minShareIncrease    = 0.2 // Of a share in [0, 1].
+)
+
+// peakDiscount multiplies the strength of a gauge's maximum over hosts, which is noisier than its mean.
+const peakDiscount = 0.7
+
 // minObservationCount is the fewest observations whose mean can be an anomaly.
 const minObservationCount = 20
 
@@ -127,10 +136,23 @@ func findMetricPeer(metric summary.Metric) (peer, peerKey string) {
 	return "", ""
 }
 
+// mayNamePeer is a necessary condition for findMetricPeer that does not parse key.
+func mayNamePeer(key string) bool {
+	for {
+		index := strings.IndexByte(key, 0)
+		if index < 0 {
+			return false
+		}
+		if key = key[index+1:]; strings.HasPrefix(key, "peer") || strings.HasPrefix(key, "server") {
+			return true
+		}
+	}
+}
+
 // listPeers returns the sorted peers that the labels name.
 func (m *metricSet) listPeers() (peers []string) {
 	for index := range m.series {
-		if key := m.series[index].key; strings.Contains(key, "\x00peer") || strings.Contains(key, "\x00server") {
+		if key := m.series[index].key; mayNamePeer(key) {
 			if peer := describeMetricKey(key).traits.peer; peer != "" {
 				peers = append(peers, peer)
 			}
@@ -144,7 +166,7 @@ func (m *metricSet) listPeers() (peers []string) {
 func (m *metricSet) detectAnomalies(trafficRatio float64) (anomalies []anomaly) {
 	for index := range m.series {
 		series := &m.series[index]
-		if !m.hasMoved(series.values) && !m.hasMoved(series.peaks) && !m.hasMoved(series.counts) {
+		if !m.hasMoved(series.values, 1) && !m.hasMoved(series.peaks, peakDiscount) && !m.hasMoved(series.counts, 1) {
 			continue
 		}
 		described := describeMetricKey(series.key)
@@ -187,26 +209,41 @@ func (m *metricSet) hasShareOf(name string) bool {
 }
 
 // hasMoved is a cheap necessary condition of every test: a current cell lies outside the range of the baseline's cells,
-// and at least 10% from its mean.
-func (t *timeline) hasMoved(series []cell) bool {
+// and far enough from its mean to be suggestive once its strength is multiplied by discount.
+func (t *timeline) hasMoved(series []cell, discount float64) bool {
 	if series == nil {
 		return false
 	}
-	low, high := math.Inf(1), math.Inf(-1)
-	var total cell
+	before := sumCells(series[:t.baselineCount])
+	if before.weight <= 0 {
+		return false
+	}
+	// The series may be a share, which is tested for an absolute change. Below 10% of its mean it is ignored.
+	const minShareRelative = 0.1
+	mean := before.getMean()
+	change := min(minResourceIncrease*math.Abs(mean), minShareIncrease*getShareScale(mean, 0)) * suggestive / discount
+	change = max(change, minShareRelative*math.Abs(mean))
+	low, high := mean-change, mean+change
+	isOutside := func(element cell) bool {
+		return element.weight > 0 && (element.sum > high*element.weight || element.sum < low*element.weight)
+	}
+	if !slices.ContainsFunc(series[t.baselineCount:], isOutside) {
+		return false
+	}
 	for _, element := range series[:t.baselineCount] {
-		if element.weight > 0 {
-			value := element.sum / element.weight
-			low, high = min(low, value), max(high, value)
-			total.add(element)
+		if isOutside(element) {
+			low, high = min(low, element.getMean()), max(high, element.getMean())
 		}
 	}
-	const minChange = 0.1
-	mean := total.getMean()
-	low, high = min(low, mean-minChange*math.Abs(mean)), max(high, mean+minChange*math.Abs(mean))
-	return total.weight > 0 && slices.ContainsFunc(series[t.baselineCount:], func(element cell) bool {
-		return element.weight > 0 && (element.sum > high*element.weight || element.sum < low*element.weight)
-	})
+	return slices.ContainsFunc(series[t.baselineCount:], isOutside)
+}
+
+// getShareScale returns 100 if a share with these means must be a percentage, and otherwise 1.
+func getShareScale(baselineMean, currentMean float64) float64 {
+	if baselineMean > 1.5 || currentMean > 8 {
+		return 100
+	}
+	return 1
 }
 
 // testSeries returns the anomaly of the values, and for a distribution also that of its rate.
@@ -216,8 +253,7 @@ func (t *timeline) testSeries(series *metricSeries, metric summary.Metric, trait
 		found[0] = t.testValues(series.values, metric.Type, traits, trafficRatio)
 		if series.peaks != nil && !traits.isHeadroom && !found[0].isSignificant() {
 			peak := t.testValues(series.peaks, metric.Type, traits, trafficRatio)
-			// The maximum over hosts is the noisier statistic.
-			peak.Strength, peak.IsOneHost = 0.7*peak.Strength, true
+			peak.Strength, peak.IsOneHost = peakDiscount*peak.Strength, true
 			if peak.Current > peak.Baseline {
 				found[0].keepStronger(peak)
 			}
@@ -255,7 +291,7 @@ func (t *timeline) testValues(series []cell, metricType summary.MetricType, trai
 	test := shiftTest{variance: cellWeight * (minDeviation * level) * (minDeviation * level), persistence: 0.25, minZ: detailZ}
 	switch traits.changed {
 	case resourceUsage:
-		test.minRelative = 0.4 * trafficRatio
+		test.minRelative = minResourceIncrease * trafficRatio
 		if isCounter {
 			test.minRelative = 1.2 * trafficRatio
 		}
@@ -282,11 +318,11 @@ func (t *timeline) testValues(series []cell, metricType summary.MetricType, trai
 			test.variance = max(test.variance, after.getMean())
 		}
 	case traits.isShare:
-		scale := 1.0
-		if traits.isPercentage || before.getMean() > 1.5 || after.getMean() > 8 {
+		scale := getShareScale(before.getMean(), after.getMean())
+		if traits.isPercentage {
 			scale = 100
 		}
-		test.minRelative, test.minAbsolute = 0, 0.2*scale*trafficRatio
+		test.minRelative, test.minAbsolute = 0, minShareIncrease*scale*trafficRatio
 		if traits.changed == metricErrors {
 			test.minRelative, test.minAbsolute = 1, 0.02*scale
 		}

@@ -37,11 +37,12 @@ func (c *cell) add(other cell) {
 	c.sum += other.sum
 }
 
-func sumCells(cells []cell) (total cell) {
+func sumCells(cells []cell) cell {
+	var weight, sum float64
 	for _, addend := range cells {
-		total.add(addend)
+		weight, sum = weight+addend.weight, sum+addend.sum
 	}
-	return total
+	return cell{weight, sum}
 }
 
 // shiftTest describes a change of a series that counts as an anomaly.
@@ -96,10 +97,13 @@ func (t *timeline) findShift(series []cell, test shiftTest) shift {
 		first, end = findMaxInterval(series, t.baselineCount, mean+sign*larger, sign)
 	}
 	after := sumCells(series[first:end])
-	z := t.computeZ(series, before, after, test)
 	// A short interval is the best of many candidates.
-	z = math.Sqrt(z*z - 3*math.Log(sumCells(series[t.baselineCount:]).weight/after.weight))
-	if !(z >= suggestive*test.minZ) {
+	penalty, minZ := 3*math.Log(sumCells(series[t.baselineCount:]).weight/after.weight), suggestive*test.minZ
+	if test.computeMaxSquaredZ(before, after)-penalty < minZ*minZ {
+		return shift{}
+	}
+	z := t.computeZ(series, before, after, test)
+	if z = math.Sqrt(z*z - penalty); !(z >= minZ) {
 		return shift{}
 	}
 	reference := findExtremeMean(series[:t.baselineCount], end-first, sign)
@@ -144,6 +148,16 @@ func findExtremeMean(series []cell, length int, sign float64) float64 {
 	return extreme
 }
 
+// computeMaxSquaredZ returns an upper bound on the square of computeZ that needs no pass over the series.
+func (t *shiftTest) computeMaxSquaredZ(before, after cell) float64 {
+	if t.variance == 0 {
+		return computeCountG(before, after)
+	}
+	change := after.getMean() - before.getMean()
+	return change * change / (t.variance * (1/before.weight + 1/after.weight))
+}
+
+// computeZ returns the z-score of after against before, which is the total of the baseline of series.
 func (t *timeline) computeZ(series []cell, before, after cell, test shiftTest) float64 {
 	mean := before.getMean()
 	var squares, cellCount float64

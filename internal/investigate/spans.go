@@ -75,10 +75,18 @@ func collectOperations(t *timeline, summaries [2][]*summary.Summary, isTrimmed b
 	return operations
 }
 
-func (o *operationSeries) describeBaseline(t *timeline) {
-	for index := range o.cells {
-		o.totals[t.getWindow(index)].Add(&o.cells[index])
+func sumSpanCounts(cells []summary.SpanCounts) summary.SpanCounts {
+	var count, errorCount uint32
+	var levelSum, durationMicros uint64
+	for index := range cells {
+		addend := &cells[index]
+		count, errorCount, levelSum, durationMicros = count+addend.Count, errorCount+addend.ErrorCount, levelSum+addend.LevelSum, durationMicros+addend.DurationMicros
 	}
+	return summary.SpanCounts{Count: count, ErrorCount: errorCount, LevelSum: levelSum, DurationMicros: durationMicros}
+}
+
+func (o *operationSeries) describeBaseline(t *timeline) {
+	o.totals = [2]summary.SpanCounts{sumSpanCounts(o.cells[:t.baselineCount]), sumSpanCounts(o.cells[t.baselineCount:])}
 	o.meanLevel = float64(o.totals[baseline].LevelSum) / float64(max(o.totals[baseline].Count, 1))
 	var bins histogram
 	for _, element := range o.histograms {
@@ -199,7 +207,7 @@ func (t *timeline) profileSpans(operations []*operationSeries, instances []insta
 // detectRemainderChanges finds a fault of the service that a larger one of a callee hides. Parallel calls and tolerated
 // failures lower the remainder, so they can hide a change but not feign one.
 func (t *timeline) detectRemainderChanges(entries, outbound []*operationSeries) spanChanges {
-	errors, durations := make([]cell, t.cellCount), make([]cell, t.cellCount)
+	errors, durations := t.workspace.cells.allocate(t.cellCount), t.workspace.cells.allocate(t.cellCount)
 	var usual cell
 	for _, operation := range entries {
 		usual.add(cell{float64(operation.totals[baseline].Count), 1000 * float64(operation.totals[baseline].DurationMicros)})
@@ -231,8 +239,10 @@ func (t *timeline) profileCall(operations []*operationSeries, requests, exposure
 		Changes: t.detectSpanChanges(operations, nil), Rates: t.computeRates(counts, exposure),
 	}
 	test := shiftTest{minZ: detailZ, minRelative: minAmplification - 1, minAbsolute: 0.1}
-	made.Amplification = t.newAnomaly(callAmplification, t.findShift(zipCells(requests, counts), test))
-	made.Amplification.Excess = (made.Amplification.Current - made.Amplification.Baseline) * t.computeRates(requests, exposure)[current]
+	made.Amplification = t.newAnomaly(callAmplification, t.findShift(t.zipCells(requests, counts), test))
+	if found := &made.Amplification; found.exists() {
+		found.Excess = (found.Current - found.Baseline) * t.computeRates(requests, exposure)[current]
+	}
 	for _, found := range []*anomaly{&made.Changes.Errors, &made.Changes.Latency, &made.Amplification} {
 		if found.exists() {
 			found.Peer, found.PeerKey, found.IsOutbound = made.Peer, made.PeerKey, true
@@ -256,8 +266,8 @@ func (t *timeline) countSpans(operations []*operationSeries) []float64 {
 	return counts
 }
 
-func zipCells(weights, sums []float64) []cell {
-	series := make([]cell, len(weights))
+func (t *timeline) zipCells(weights, sums []float64) []cell {
+	series := t.workspace.cells.allocate(len(weights))
 	for index, weight := range weights {
 		if weight > 0 {
 			series[index] = cell{weight, sums[index]}
@@ -267,17 +277,16 @@ func zipCells(weights, sums []float64) []cell {
 }
 
 func (t *timeline) computeRates(counts, exposure []float64) [2]float64 {
-	var totals [2]cell
-	for index, count := range counts {
-		totals[t.getWindow(index)].add(cell{exposure[index], count})
+	return [2]float64{
+		cell{sumFloats(exposure[:t.baselineCount]), sumFloats(counts[:t.baselineCount])}.getMean(),
+		cell{sumFloats(exposure[t.baselineCount:]), sumFloats(counts[t.baselineCount:])}.getMean(),
 	}
-	return [2]float64{totals[baseline].getMean(), totals[current].getMean()}
 }
 
 // detectTrafficChanges tests the request rate. A drop is measured over the whole current window, including its silent
 // end, so the caller must check it against coverage.
 func (t *timeline) detectTrafficChanges(requests, exposure []float64) (surge, drop anomaly) {
-	series := zipCells(exposure, requests)
+	series := t.zipCells(exposure, requests)
 	surge = t.newAnomaly(requestSurge, t.findShift(series, shiftTest{minZ: aggregateZ, minRelative: minSurgeFactor - 1}))
 	for index := t.baselineCount; index < t.cellCount; index++ {
 		series[index] = cell{getSeconds(t.getTimes(index, index+1)), requests[index]}
@@ -292,7 +301,7 @@ func (t *timeline) detectSpanChanges(operations []*operationSeries, instances []
 	if len(operations) == 0 {
 		return changes
 	}
-	series := make([]cell, t.cellCount)
+	series := t.workspace.cells.allocate(t.cellCount)
 	changes.Errors = t.detectErrors(series, operations, aggregateZ)
 	changes.Latency = t.detectLatency(series, operations, aggregateZ)
 	// A single operation is reported only if it is clearly stronger, since the total is the more complete description.
@@ -308,7 +317,7 @@ func (t *timeline) detectSpanChanges(operations []*operationSeries, instances []
 		detail.Latency.keepStronger(latency)
 	}
 	if len(instances) > 1 {
-		t.detectInstanceChanges(series, operations, instances, &detail)
+		t.detectInstanceChanges(operations, instances, &detail)
 	}
 	for _, changed := range [...]anomalyType{spanErrors, spanLatency} {
 		total, part := changes.get(changed), detail.get(changed)
@@ -353,7 +362,7 @@ func (t *timeline) detectLatency(series []cell, operations []*operationSeries, m
 		if operation.hasBaseline() {
 			for index := range operation.cells {
 				count := float64(operation.cells[index].Count)
-				series[index].add(cell{count, float64(operation.cells[index].LevelSum) - count*operation.meanLevel})
+				series[index].add(cell{count, float64(int64(operation.cells[index].LevelSum)) - count*operation.meanLevel})
 			}
 			count := float64(operation.totals[baseline].Count)
 			variance.add(cell{count, count * operation.levelVariance})
@@ -418,62 +427,6 @@ func (o *operationSeries) addSlowSpans(series []cell) {
 	}
 }
 
-// detectInstanceChanges compares each instance with its own baseline, or with that of the service if it is new.
-func (t *timeline) detectInstanceChanges(series []cell, operations []*operationSeries, instances []instanceSeries, changes *spanChanges) {
-	const minOwnBaseline = 30
-	service := make([]summary.InstanceBucket, t.baselineCount)
-	for _, instance := range instances {
-		for index := range service {
-			service[index].Add(&instance.cells[index])
-		}
-	}
-	var variance, level cell
-	for _, operation := range operations {
-		level.add(cell{float64(operation.totals[baseline].Count), float64(operation.totals[baseline].LevelSum)})
-	}
-	for _, operation := range operations {
-		count, deviation := float64(operation.totals[baseline].Count), operation.meanLevel-level.getMean()
-		variance.add(cell{count, count * (operation.levelVariance + deviation*deviation)})
-	}
-	var hostOffsets map[string]float64 // Computed on first use, since most instances have their own baseline.
-	var maxOffset float64
-	for _, instance := range instances {
-		var totals [2]summary.InstanceBucket
-		for index := range instance.cells {
-			totals[t.getWindow(index)].Add(&instance.cells[index])
-		}
-		reference, offset := instance.cells[:t.baselineCount], 0.0
-		if totals[baseline].RequestCount < minOwnBaseline {
-			// A host that was always slow stays so with a new version, and a new host can be like the slowest one.
-			if hostOffsets == nil {
-				hostOffsets, maxOffset = t.computeHostOffsets(instances, level.getMean())
-			}
-			var isKnownHost bool
-			if offset, isKnownHost = hostOffsets[instance.Host]; !isKnownHost {
-				offset = maxOffset
-			}
-			reference = service
-		}
-		fill := func(getSum func(*summary.InstanceBucket) float64, before []summary.InstanceBucket) {
-			for index := range series {
-				source := &instance.cells[index]
-				if index < len(before) {
-					source = &before[index]
-				}
-				series[index] = cell{float64(source.RequestCount), getSum(source)}
-			}
-		}
-		if totals[current].RequestErrorCount > 0 {
-			fill(func(bucket *summary.InstanceBucket) float64 { return float64(bucket.RequestErrorCount) }, reference)
-			changes.Errors.keepStronger(t.describeSpanShift(spanErrors, t.findShift(series, newErrorTest(series[:t.baselineCount], detailZ)), operations))
-		}
-		// Hosts differ in speed and in their mix of operations, so one host must change twice as much as the service.
-		fill(func(bucket *summary.InstanceBucket) float64 { return float64(bucket.RequestLevelSum) }, reference)
-		test := shiftTest{variance: max(variance.getMean(), 1), minZ: detailZ, minAbsolute: 2*minLevelIncrease + offset}
-		changes.Latency.keepStronger(t.describeSpanShift(spanLatency, t.findShift(series, test), operations))
-	}
-}
-
 // describeSpanShift returns the anomaly with the error ratio or the mean duration of operations during found.
 func (t *timeline) describeSpanShift(changed anomalyType, found shift, operations []*operationSeries) anomaly {
 	described := t.newAnomaly(changed, found)
@@ -491,10 +444,7 @@ func (t *timeline) describeSpanShift(changed anomalyType, found shift, operation
 		if changed == spanLatency && !operation.hasBaseline() {
 			continue
 		}
-		var during summary.SpanCounts
-		for index := found.first; index < found.end; index++ {
-			during.Add(&operation.cells[index])
-		}
+		during := sumSpanCounts(operation.cells[found.first:found.end])
 		count := float64(during.Count)
 		expected.add(cell{count, count * getSum(operation.totals[baseline]) / float64(max(operation.totals[baseline].Count, 1))})
 		actual.add(cell{count, getSum(during)})
