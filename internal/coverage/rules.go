@@ -51,15 +51,44 @@ func (c *serviceCheck) getProgress(stream *shard.Stream) streamProgress {
 	return progress
 }
 
+// hasEnded reports whether a stream of the source is closed, or belongs to a superseded session that is silent.
+func (s source) hasEnded(stream *shard.Stream, reportedAt int64) bool {
+	if stream.IsClosed {
+		return true
+	}
+	return reportedAt-stream.ReceiveTime >= int64(silenceTimeout) && slices.ContainsFunc(s, func(other *shard.Stream) bool {
+		return other.Key.Session != stream.Key.Session && other.FirstIndex > stream.FirstIndex
+	})
+}
+
+// getCoveredThrough returns a time such that the source adds no finding to a window of service that ends by then.
+func (s source) getCoveredThrough(service string) int64 {
+	var signals signalSet
+	lowest, newest := int64(math.MaxInt64), int64(0)
+	for _, stream := range s {
+		signals, lowest, newest = signals|1<<stream.Key.Signal, min(lowest, stream.Watermark), max(newest, stream.Watermark)
+	}
+	isPastGraceTime := func(stream *shard.Stream) bool {
+		progress := stream.FindService(service)
+		return progress != nil && newest-progress.FirstTime >= int64(signalGraceTime)
+	}
+	if s[0].IsShared || (signals != allSignals && !slices.ContainsFunc(s, isPastGraceTime)) {
+		return math.MinInt64
+	}
+	return lowest
+}
+
 // addSources adds the findings of one shard.
-func (c *serviceCheck) addSources(view *tenantView, index *serviceIndex, reportedAt int64) {
-	c.signals |= index.signals
-	for _, source := range index.sources {
-		switch streams := view.streams[source.start:source.end]; {
-		case source.isShared:
-			c.addSharedSource(streams)
-		case source.signals != allSignals || slices.Min(view.watermarks[source.start:source.end]) < c.window.End:
-			c.addSource(streams, reportedAt)
+func (c *serviceCheck) addSources(view *tenantView, service serviceIndex, reportedAt int64) {
+	c.signals |= service.signals
+	for index := service.start; index < service.end; index++ {
+		if view.coveredThrough[index] >= c.window.End {
+			continue
+		}
+		if source := view.getSource(index); source[0].IsShared {
+			c.addSharedSource(source)
+		} else {
+			c.addSource(source, reportedAt)
 		}
 	}
 }

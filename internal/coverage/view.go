@@ -1,9 +1,11 @@
 package coverage
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -15,10 +17,13 @@ type shardView struct {
 	tenants map[string]tenantView
 }
 
+// tenantView is laid out for sequential reads. Most sources are past a window, which it shows without reading a stream.
 type tenantView struct {
-	streams    []*shard.Stream          // Sorted by key.
-	watermarks []int64                  // Of streams. Most sources are past a window, which this shows without a pointer dereference.
-	services   map[string]*serviceIndex // Successive views share it.
+	streams  []*shard.Stream // Sorted by key.
+	services []serviceIndex  // Sorted by name. Successive views share it.
+	sources  []sourceRange   // Grouped by service. Successive views share it.
+	// coveredThrough has, for each of sources, a time up to which it adds no finding to any window of its service.
+	coveredThrough []int64
 }
 
 // signalSet has one bit for each model.Signal.
@@ -28,18 +33,15 @@ const allSignals signalSet = 1<<model.SignalCount - 1
 
 func (s signalSet) contains(signal model.Signal) bool { return s&(1<<signal) != 0 }
 
-// serviceIndex lists the sources that have carried a service, and the signals on which any of them did.
+// serviceIndex locates in tenantView.sources those that have carried a service.
 type serviceIndex struct {
-	signals signalSet
-	sources []sourceRange
+	name       string
+	start, end int32
+	signals    signalSet // On which any of them carried it.
 }
 
 // sourceRange locates a source in tenantView.streams.
-type sourceRange struct {
-	start, end int
-	signals    signalSet // Of its streams.
-	isShared   bool
-}
+type sourceRange struct{ start, end int32 }
 
 // source is the streams of one source, of every session and signal. They are all in one shard.
 type source []*shard.Stream
@@ -65,61 +67,86 @@ func (v *shardView) reuseIndex(previous *shardView) bool {
 		return false
 	}
 	for name, tenant := range previous.tenants {
-		tenant.streams, tenant.watermarks = slices.Clone(tenant.streams), make([]int64, len(tenant.streams))
+		tenant.streams = slices.Clone(tenant.streams)
 		for index, old := range tenant.streams {
 			// The services of a stream only grow, until it is spilled and starts again at a later index.
 			stream := v.table.Streams[old.Key]
-			if stream == nil || stream.FirstIndex != old.FirstIndex || stream.IsShared != old.IsShared || len(stream.Services) != len(old.Services) {
+			if stream == nil || stream.FirstIndex != old.FirstIndex || len(stream.Services) != len(old.Services) {
 				return false
 			}
-			tenant.streams[index], tenant.watermarks[index] = stream, stream.Watermark
+			tenant.streams[index] = stream
 		}
+		tenant.computeCoveredThrough()
 		v.tenants[name] = tenant
 	}
 	return true
 }
 
 func newTenantView(streams []*shard.Stream) tenantView {
-	view := tenantView{streams: streams, services: map[string]*serviceIndex{}}
+	type carrier struct {
+		service string
+		source  sourceRange
+		signal  model.Signal
+	}
+	carriers := make([]carrier, 0, len(streams))
 	for start := 0; start < len(streams); {
-		first := streams[start]
-		source := sourceRange{start: start, isShared: first.IsShared}
-		source.end = start + countLeading(streams[start:], func(stream *shard.Stream) bool { return stream.Key.Source == first.Key.Source })
-		for _, stream := range streams[start:source.end] {
-			source.signals |= 1 << stream.Key.Signal
-			view.watermarks = append(view.watermarks, stream.Watermark)
-		}
-		for _, stream := range streams[start:source.end] {
+		name := streams[start].Key.Source
+		end := start + countLeading(streams[start:], func(stream *shard.Stream) bool { return stream.Key.Source == name })
+		for _, stream := range streams[start:end] {
 			for _, service := range stream.Services {
-				view.addSource(service.Name, stream.Key.Signal, source)
+				carriers = append(carriers, carrier{service.Name, sourceRange{int32(start), int32(end)}, stream.Key.Signal})
 			}
 		}
-		start = source.end
+		start = end
 	}
+	slices.SortFunc(carriers, func(a, b carrier) int {
+		return cmp.Or(strings.Compare(a.service, b.service), cmp.Compare(a.source.start, b.source.start))
+	})
+	view := tenantView{streams: streams}
+	for index, current := range carriers {
+		isNewService := index == 0 || current.service != carriers[index-1].service
+		if isNewService {
+			// The copies of the names are adjacent in memory.
+			view.services = append(view.services, serviceIndex{name: strings.Clone(current.service), start: int32(len(view.sources))})
+		}
+		if isNewService || current.source != carriers[index-1].source {
+			view.sources = append(view.sources, current.source)
+		}
+		service := &view.services[len(view.services)-1]
+		service.end, service.signals = int32(len(view.sources)), service.signals|1<<current.signal
+	}
+	view.computeCoveredThrough()
 	return view
 }
 
-func (v *tenantView) addSource(service string, signal model.Signal, source sourceRange) {
-	index := v.services[service]
-	if index == nil {
-		index = &serviceIndex{}
-		v.services[service] = index
-	}
-	index.signals |= 1 << signal
-	if count := len(index.sources); count == 0 || index.sources[count-1] != source {
-		index.sources = append(index.sources, source)
+func (v *tenantView) computeCoveredThrough() {
+	v.coveredThrough = make([]int64, len(v.sources))
+	for _, service := range v.services {
+		for index := service.start; index < service.end; index++ {
+			v.coveredThrough[index] = v.getSource(index).getCoveredThrough(service.name)
+		}
 	}
 }
 
-// selectServices iterates over those of services that the view has, or over all if services is empty.
-func (v *tenantView) selectServices(services []string) iter.Seq2[string, *serviceIndex] {
-	if len(services) == 0 {
-		return maps.All(v.services)
+func (v *tenantView) getSource(index int32) source {
+	return v.streams[v.sources[index].start:v.sources[index].end]
+}
+
+// selectServices iterates over the services with one of the sorted names, or over all if names is empty.
+func (v *tenantView) selectServices(names []string) iter.Seq[serviceIndex] {
+	if len(names) == 0 {
+		return slices.Values(v.services)
 	}
-	return func(yield func(string, *serviceIndex) bool) {
-		for _, service := range services {
-			if index := v.services[service]; index != nil && !yield(service, index) {
+	return func(yield func(serviceIndex) bool) {
+		for services := v.services; len(names) > 0 && len(services) > 0; {
+			order := strings.Compare(names[0], services[0].name)
+			if order == 0 && !yield(services[0]) {
 				return
+			}
+			if order <= 0 {
+				names = names[1:]
+			} else {
+				services = services[1:]
 			}
 		}
 	}
@@ -131,14 +158,4 @@ func countLeading(streams []*shard.Stream, matches func(*shard.Stream) bool) int
 		count++
 	}
 	return count
-}
-
-// hasEnded reports whether a stream of the source is closed, or belongs to a superseded session that is silent.
-func (s source) hasEnded(stream *shard.Stream, reportedAt int64) bool {
-	if stream.IsClosed {
-		return true
-	}
-	return reportedAt-stream.ReceiveTime >= int64(silenceTimeout) && slices.ContainsFunc(s, func(other *shard.Stream) bool {
-		return other.Key.Session != stream.Key.Session && other.FirstIndex > stream.FirstIndex
-	})
 }

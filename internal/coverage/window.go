@@ -129,10 +129,10 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, encoded []byte)
 	check := serviceCheck{window: request.Window}
 	for viewIndex := range views {
 		view := &views[viewIndex]
-		for service, index := range view.selectServices(services) {
-			check.service = service
-			check.addSources(view, index, request.Shards[viewIndex].ReportedAt)
-			body = appendFindings(wire.AppendBytes(body, service), &check.findings, request.Window.End)
+		for service := range view.selectServices(services) {
+			check.service = service.name
+			check.addSources(view, service, request.Shards[viewIndex].ReportedAt)
+			body = appendFindings(wire.AppendBytes(body, service.name), &check.findings, request.Window.End)
 			check.reset()
 		}
 	}

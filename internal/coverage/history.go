@@ -1,0 +1,135 @@
+package coverage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	historyMethod = "coverage.history"
+	// maxReadAttempts bounds the reads of one table, whose log range can become a part while it is read.
+	maxReadAttempts = 3
+)
+
+// readHistory returns a history with a base that reaches position, from the flushed part that contains it or else from a
+// replica. known is the table at the same or an earlier index.
+func (s *Service) readHistory(
+	ctx context.Context, epoch model.EpochNumber, position model.LogPosition, known *shard.Table,
+) (history shard.History, err error) {
+	if position.Index == known.Index {
+		return shard.History{Base: known}, nil
+	}
+	state := s.options.Catalog.State()
+	for range maxReadAttempts {
+		if entry := state.FindCoveragePart(position.Shard, position.Index); entry != nil {
+			history, err = s.readFlushedHistory(ctx, entry)
+		} else {
+			history, err = s.readReplicatedHistory(ctx, historyRequest{Position: position, KnownIndex: known.Index})
+		}
+		if !model.HasCode(err, model.CodeMoved) {
+			break
+		}
+		if err := s.options.Catalog.Sync(ctx); err != nil {
+			return shard.History{}, err
+		}
+	}
+	switch {
+	case err == nil:
+		if history.Base == nil || history.Base.Index < known.Index {
+			history.Base = known
+		}
+		return history, nil
+	case state.GetEpoch(epoch) == nil:
+		return shard.History{}, model.Errorf(model.CodeGone, "epoch=%d is no longer readable", epoch)
+	default:
+		return shard.History{}, model.Errorf(model.CodeUnavailable, "read the streams of shard=%d at index=%d: %v", position.Shard, position.Index, err)
+	}
+}
+
+func (s *Service) readFlushedHistory(ctx context.Context, entry *catalog.Part) (shard.History, error) {
+	reader, err := s.options.Store.OpenPart(ctx, entry)
+	if err != nil {
+		return shard.History{}, err
+	}
+	section, err := reader.ReadSection(ctx, shard.CoverageSection)
+	if err != nil {
+		return shard.History{}, err
+	}
+	history, err := shard.DecodeHistory(section)
+	if err == nil && history.Base == nil {
+		return shard.History{}, model.Errorf(model.CodeCorrupt, "the stream history of part=%v has no base table", entry.ID)
+	}
+	return history, err
+}
+
+type historyRequest struct {
+	Position   model.LogPosition
+	KnownIndex uint64 // The caller has the table at this index.
+}
+
+func (s *Service) readReplicatedHistory(ctx context.Context, request historyRequest) (history shard.History, err error) {
+	err = model.Errorf(model.CodeUnavailable, "no replica is known")
+	for _, peer := range s.listReplicas(request.Position.Shard) {
+		if history, err = s.readPeerHistory(ctx, peer, request); err == nil || model.HasCode(err, model.CodeMoved) {
+			break
+		}
+	}
+	return history, err
+}
+
+func (s *Service) readPeerHistory(ctx context.Context, peer model.Peer, request historyRequest) (shard.History, error) {
+	if peer.ID == s.options.Transport.Self().ID {
+		return s.readLocalHistory(ctx, request)
+	}
+	response, err := s.options.Transport.Call(ctx, peer, rpc.Bulk, historyMethod, wire.Marshal(request))
+	if err != nil {
+		return shard.History{}, err
+	}
+	return shard.DecodeHistory(response)
+}
+
+func (s *Service) readLocalHistory(ctx context.Context, request historyRequest) (shard.History, error) {
+	history, err := s.options.Shards.ReadHistory(ctx, request.Position)
+	if err != nil {
+		return shard.History{}, err
+	}
+	return history.TrimThrough(request.KnownIndex), nil
+}
+
+// listReplicas returns the nodes that can have a replica of a shard: those that are up first, and the leader first among them.
+func (s *Service) listReplicas(id model.ShardID) []model.Peer {
+	state := s.options.Catalog.State()
+	entry := state.GetShard(id)
+	if entry == nil {
+		return nil
+	}
+	var up, down []model.Peer
+	for _, nodeID := range slices.Concat([]model.NodeID{entry.Leader}, entry.Voters, entry.DesiredNodes) {
+		switch node := state.GetNode(nodeID); {
+		case node == nil || slices.Contains(up, node.Peer) || slices.Contains(down, node.Peer):
+		case node.Up:
+			up = append(up, node.Peer)
+		default:
+			down = append(down, node.Peer)
+		}
+	}
+	return append(up, down...)
+}
+
+func (s *Service) handleHistory(ctx context.Context, _ model.Peer, encoded []byte) ([]byte, error) {
+	var request historyRequest
+	if err := wire.Unmarshal(encoded, &request); err != nil {
+		return nil, err
+	}
+	history, err := s.readLocalHistory(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return history.Encode(), nil
+}
