@@ -113,11 +113,11 @@ func (p *pipeline) addLineFilter(filter *syntax.LineFilter, hasStoredText bool) 
 		return slices.ContainsFunc(filter.Values, func(value string) bool { return strings.Contains(text, value) })
 	}
 	if filter.Kind != syntax.LineContains {
-		expression, err := regexp.Compile(source)
+		expression, err := kernel.CompileRegex(source)
 		if err != nil {
 			return model.Errorf(model.CodeInvalidArgument, "line filter: %v", err)
 		}
-		isMatch = expression.MatchString
+		isMatch = func(text string) bool { return expression.Match([]byte(text)) }
 	}
 	// The query engine never matches an absent body, which is an empty line here.
 	canPushDown := hasStoredText && !filter.IsNegated && !isMatch("")

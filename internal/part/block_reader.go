@@ -123,27 +123,31 @@ func (r *Reader) readChunks(ctx context.Context, info *BlockInfo, columnIndexes 
 	return r.readExtents(ctx, extents)
 }
 
-// SearchBodies returns exactly the ascending rows of a block whose body is a String that contains substring
-// (case-sensitive). It matches templates and variables, without rebuilding the bodies.
-func (r *Reader) SearchBodies(ctx context.Context, blockIndex int, substring []byte) ([]uint32, error) {
+// FilterBodies removes from the ascending rows of a block those without a String body, and those whose body filter
+// removes from its ascending indexes. It returns the shortened slice.
+func (r *Reader) FilterBodies(
+	ctx context.Context, blockIndex int, rows []uint32, filter func(bodies *logbody.Bodies, indexes []uint32) ([]uint32, error),
+) ([]uint32, error) {
 	info := &r.blocks[blockIndex]
 	column := findBodyColumn(info)
 	if column == nil {
-		return []uint32{}, nil
+		return rows[:0], nil
 	}
 	chunks, err := r.readExtents(ctx, []extent{column.chunk})
 	if err != nil {
 		return nil, err
 	}
-	rows, bodies, err := (&columnDecoder{memory: new(arena)}).openBodies(column, chunks[0], info.RowCount)
+	bodyRows, bodies, err := (&columnDecoder{memory: new(arena)}).openBodies(column, chunks[0], info.RowCount)
 	if err != nil {
 		return nil, fmt.Errorf("decode the bodies of block=%d: %w", blockIndex, err)
 	}
-	matches, err := bodies.Search(substring)
-	if rows != nil {
-		for position, valueIndex := range matches {
-			matches[position] = rows[valueIndex]
-		}
+	if bodyRows == nil {
+		return filter(bodies, rows)
 	}
-	return matches, err
+	indexes, _ := (&block.Column{Rows: bodyRows}).LocateRows(rows, nil, nil)
+	indexes, err = filter(bodies, indexes)
+	for position, index := range indexes {
+		rows[position] = bodyRows[index]
+	}
+	return rows[:len(indexes)], err
 }

@@ -214,7 +214,7 @@ func benchmarkReads(b *testing.B, signal model.Signal, files []File) {
 	}
 	for _, substring := range []string{"connection reset", "8a533bf9-bd12-4608-a8eb-606890982448", "pay_0123456789abcd", "31415926"} {
 		run("search="+substring, func(reader *Reader, blockIndex int) error {
-			_, err := reader.SearchBodies(b.Context(), blockIndex, []byte(substring))
+			_, err := searchBodies(b.Context(), reader, blockIndex, []byte(substring))
 			return err
 		})
 	}

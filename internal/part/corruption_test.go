@@ -39,7 +39,7 @@ func readEverything(ctx context.Context, reader *Reader) (results []string, err 
 			return nil, readErr
 		}
 		add(decoded.AppendEncoded(nil), nil)
-		add(reader.SearchBodies(ctx, index, []byte("1")))
+		add(searchBodies(ctx, reader, index, []byte("1")))
 	}
 	add(reader.MayContainTraceID(ctx, make([]byte, 16)))
 	add(reader.MayContainSubstring(ctx, []byte("=0123456789abcdef")))

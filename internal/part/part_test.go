@@ -160,7 +160,7 @@ func TestSearchBodiesEqualsScan(t *testing.T) {
 					expected = append(expected, uint32(row))
 				}
 			}
-			actual, err := reader.SearchBodies(t.Context(), 0, substring)
+			actual, err := searchBodies(t.Context(), reader, 0, substring)
 			checkNoError(t, err)
 			checkEqual(t, fmt.Sprintf("rows with substring=%q", substring), expected, actual)
 			mayContain, err := reader.MayContainSubstring(t.Context(), substring)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/logbody"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
@@ -139,27 +140,27 @@ func filterPairs(source *block.Block, rows []uint32, match func(row uint32) bool
 	})
 }
 
-// filterPartBodies searches the encoded bodies where it can, and rebuilds only those that remain undecided.
+// filterPartBodies evaluates predicates on the encoded bodies where it can, and rebuilds only those that remain undecided.
 func filterPartBodies(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, predicates []*kernel.Predicate, rows []uint32) ([]uint32, error) {
-	const minSearchedRowDivisor = 32 // Fewer rows are cheaper to rebuild than to search the whole block.
-	var undecided []*kernel.Predicate
+	var searched, undecided []*kernel.Predicate
 	for _, predicate := range predicates {
-		required, info := predicate.GetRequiredStrings(), c.getInfo()
-		if predicate.Field != kernel.FieldBody || len(required) == 0 || len(required[0]) == 0 || !hasOnlyStringBodies(info) ||
-			len(rows) <= info.RowCount/minSearchedRowDivisor {
-			undecided = append(undecided, predicate)
-			continue
+		isDecided := predicate.Op == kernel.OpContains || predicate.GetAutomaton() != nil
+		isSearched := predicate.Field == kernel.FieldBody && hasOnlyStringBodies(c.getInfo()) && (isDecided || len(predicate.GetRequiredStrings()) > 0)
+		if isSearched {
+			searched = append(searched, predicate)
 		}
-		matches, err := c.reader.SearchBodies(ctx, c.blockIndex, required[0])
-		if err != nil {
-			return nil, err
-		}
-		if rows = intersectRows(rows, matches); predicate.Op != kernel.OpContains {
+		if !isSearched || !isDecided {
 			undecided = append(undecided, predicate)
 		}
 	}
-	if len(undecided) == 0 || len(rows) == 0 {
-		return rows, nil
+	var err error
+	if len(searched) > 0 && len(rows) > 0 {
+		rows, err = c.reader.FilterBodies(ctx, c.blockIndex, rows, func(bodies *logbody.Bodies, indexes []uint32) ([]uint32, error) {
+			return searchBodies(bodies, searched, indexes)
+		})
+	}
+	if err != nil || len(undecided) == 0 || len(rows) == 0 {
+		return rows, err
 	}
 	bodies, err := c.reader.ReadRows(ctx, c.blockIndex, []string{block.ColumnBody}, rows)
 	if err != nil {
@@ -172,14 +173,19 @@ func filterPartBodies(ctx context.Context, evaluator *kernel.Evaluator, c *chunk
 	return rows[:len(positions)], nil
 }
 
-// intersectRows removes from rows those that are not in others. Both are ascending.
-func intersectRows(rows, others []uint32) []uint32 {
-	return slices.DeleteFunc(rows, func(row uint32) bool {
-		for len(others) > 0 && others[0] < row {
-			others = others[1:]
+// searchBodies keeps the bodies that, for each predicate, match its automaton or else contain its longest required string.
+func searchBodies(bodies *logbody.Bodies, predicates []*kernel.Predicate, indexes []uint32) (_ []uint32, err error) {
+	for _, predicate := range predicates {
+		if automaton := predicate.GetAutomaton(); automaton != nil {
+			indexes, err = bodies.Match(automaton, indexes)
+		} else {
+			indexes, err = bodies.Search(predicate.GetRequiredStrings()[0], indexes)
 		}
-		return len(others) == 0 || others[0] != row
-	})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return indexes, nil
 }
 
 // selectRowsWithColumns is selectRows, but returns a block with at least the columns that match patterns.

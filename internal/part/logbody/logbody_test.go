@@ -125,7 +125,7 @@ func checkSearch(t *rapid.T, bodies *Bodies, lines []string, substring string, t
 			expected = append(expected, uint32(index))
 		}
 	}
-	if actual, err := bodies.Search([]byte(substring)); err != nil || !slices.Equal(actual, expected) {
+	if actual, err := bodies.Search([]byte(substring), listIndexes(len(lines))); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("Search(%q) = %v, error=%v, expected %v", substring, actual, err, expected)
 	}
 	keys := GetSearchKeys([]byte(substring))
@@ -160,7 +160,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if matches, err := bodies.Search(substring); err == nil && len(matches) > 0 && int(slices.Max(matches)) >= len(lines) {
+		if matches, err := bodies.Search(substring, listIndexes(len(lines))); err == nil && len(matches) > 0 && int(slices.Max(matches)) >= len(lines) {
 			t.Errorf("matches=%v exceed body_count=%d", matches, len(lines))
 		}
 		if merged, err := new(Encoder).AppendMerged(nil, []Reference{{bodies, 0}, {bodies, 2}}, []uint32{0, 0}, 1); err == nil && len(merged) == 0 {

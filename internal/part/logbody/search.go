@@ -60,34 +60,47 @@ type searcher struct {
 	*scratch
 }
 
-// Search returns the ascending indexes of the bodies that contain substring.
-func (b *Bodies) Search(substring []byte) ([]uint32, error) {
+// Search removes from the ascending indexes the bodies that do not contain substring, and returns the shortened slice.
+func (b *Bodies) Search(substring []byte, indexes []uint32) ([]uint32, error) {
 	s := searcher{substring: substring, scratch: scratchPool.Get().(*scratch)}
 	defer scratchPool.Put(s.scratch)
 	for start := findWord(substring, 0); start < len(substring); {
 		s.wordStarts = append(s.wordStarts, start)
 		start = findWord(substring, skipWord(substring, start))
 	}
+	return b.filterByTemplate(indexes, s.searchTemplate)
+}
+
+// filterByTemplate calls match for each template of the given bodies, and keeps those whose ordinal it sets in isMatch.
+func (b *Bodies) filterByTemplate(indexes []uint32, match func(t *storedTemplate, isMatch []bool) error) ([]uint32, error) {
+	isSelected := slices.Repeat([]bool{len(indexes) == len(b.ordinals)}, len(b.templates))
+	if len(indexes) < len(b.ordinals) {
+		for _, index := range indexes {
+			isSelected[b.templateIndexes[index]] = true
+		}
+	}
 	isMatch := make([]bool, len(b.ordinals)) // By template, then ordinal.
 	offsets := make([]uint32, len(b.templates))
 	var offset uint32
 	for index := range b.templates {
 		current := &b.templates[index]
-		if err := s.searchTemplate(current, isMatch[offset:offset+current.bodyCount]); err != nil {
-			return nil, err
-		}
-		offsets[index] = offset
-		offset += current.bodyCount
-	}
-	matches := []uint32{}
-	if slices.Contains(isMatch, true) {
-		for body, ordinal := range b.ordinals {
-			if isMatch[offsets[b.templateIndexes[body]]+ordinal] {
-				matches = append(matches, uint32(body))
+		if offsets[index] = offset; isSelected[index] {
+			if err := match(current, isMatch[offset:offset+current.bodyCount]); err != nil {
+				return nil, err
 			}
 		}
+		offset += current.bodyCount
 	}
-	return matches, nil
+	if !slices.Contains(isMatch, true) {
+		return indexes[:0], nil
+	}
+	keptCount := 0
+	for _, index := range indexes {
+		if indexes[keptCount] = index; isMatch[offsets[b.templateIndexes[index]]+b.ordinals[index]] {
+			keptCount++
+		}
+	}
+	return indexes[:keptCount], nil
 }
 
 // searchTemplate sets isMatch for each body of t that contains the substring. An occurrence either lies in one

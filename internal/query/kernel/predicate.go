@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"encoding/hex"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/dfa"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -50,6 +50,7 @@ type Predicate struct {
 	matchesNull     bool
 	matchText       func([]byte) bool // OpContains, OpRegex and OpSample.
 	requiredStrings [][]byte
+	regex           *Regex
 }
 
 // CompilePredicate validates condition.
@@ -103,19 +104,11 @@ func (p *Predicate) compileTextSearch() error {
 		p.matchText, p.requiredStrings = func(text []byte) bool { return bytes.Contains(text, literal.Bytes) }, [][]byte{literal.Bytes}
 		return nil
 	}
-	expression, err := regexp.Compile(string(literal.Bytes))
+	expression, err := CompileRegex(string(literal.Bytes))
 	if err != nil {
 		return p.newError("has an invalid value: " + err.Error())
 	}
-	p.requiredStrings = listRequiredStrings(expression)
-	p.matchText = func(text []byte) bool {
-		for _, required := range p.requiredStrings {
-			if !bytes.Contains(text, required) {
-				return false
-			}
-		}
-		return expression.Match(text)
-	}
+	p.regex, p.matchText, p.requiredStrings = expression, expression.Match, expression.requiredStrings
 	return nil
 }
 
@@ -210,6 +203,14 @@ func (p *Predicate) GetAcceptedStrings() (accepted [][]byte, ok bool) {
 
 // GetRequiredStrings returns strings that every matching String value contains. If there is one, null does not match.
 func (p *Predicate) GetRequiredStrings() [][]byte { return p.requiredStrings }
+
+// GetAutomaton returns the automaton of an OpRegex predicate, or nil if it has none.
+func (p *Predicate) GetAutomaton() *dfa.Automaton {
+	if p.regex == nil {
+		return nil
+	}
+	return p.regex.getAutomaton()
+}
 
 // MayMatchIntegers reports whether a value in [low, high] can match, if the field is the Int column with its name.
 func (p *Predicate) MayMatchIntegers(low, high int64) bool {

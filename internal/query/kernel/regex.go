@@ -1,21 +1,46 @@
 package kernel
 
 import (
+	"bytes"
 	"regexp"
 	"regexp/syntax"
 	"slices"
+	"sync"
 	"unicode/utf8"
+
+	"github.com/epochstore/epochstore/internal/dfa"
 )
 
-// listRequiredStrings returns literals that every match of expression contains, longest first.
-func listRequiredStrings(expression *regexp.Regexp) [][]byte {
-	parsed, err := syntax.Parse(expression.String(), syntax.Perl)
+// Regex decides whether text contains a match of an RE2 expression. It is safe for concurrent use.
+type Regex struct {
+	requiredStrings [][]byte              // Literals that every match contains, longest first.
+	getAutomaton    func() *dfa.Automaton // Returns nil if the automaton would be too large.
+	fallback        *regexp.Regexp
+}
+
+// CompileRegex validates pattern.
+func CompileRegex(pattern string) (*Regex, error) {
+	parsed, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	required := appendRequiredStrings(nil, parsed)
-	slices.SortStableFunc(required, func(a, b []byte) int { return len(b) - len(a) })
-	return required
+	r := &Regex{requiredStrings: appendRequiredStrings(nil, parsed), getAutomaton: sync.OnceValue(func() *dfa.Automaton { return dfa.Compile(parsed) })}
+	slices.SortStableFunc(r.requiredStrings, func(a, b []byte) int { return len(b) - len(a) })
+	r.fallback, err = regexp.Compile(pattern)
+	return r, err
+}
+
+// Match reports whether text contains a match.
+func (r *Regex) Match(text []byte) bool {
+	for _, required := range r.requiredStrings {
+		if !bytes.Contains(text, required) {
+			return false
+		}
+	}
+	if automaton := r.getAutomaton(); automaton != nil {
+		return automaton.Match(text)
+	}
+	return r.fallback.Match(text)
 }
 
 func appendRequiredStrings(required [][]byte, node *syntax.Regexp) [][]byte {
