@@ -126,19 +126,22 @@ func (r reader) explainInRequests(ctx context.Context, s *scope, d *diagnosis) e
 	if (d.kind != KindService && d.kind != KindDependency) || minBadShare == 0 || minBadShare > 1 {
 		return nil
 	}
-	for _, seen := range s.listAffectedRequests(d) {
+	affected := s.listAffectedRequests(d)
+	explanations := make([]explanation, len(affected))
+	err := runConcurrently(ctx, len(affected), func(ctx context.Context, index int) (err error) {
+		seen := affected[index]
 		task := explainTask{Service: seen.observer.Service, Slices: s.selectSlices(seen), Type: seen.Type, IncludesCalls: true}
-		found, err := explainStep.runOn(ctx, r, r.getHomeNode(task.Service), task)
-		if err != nil {
-			return err
-		}
+		explanations[index], err = explainStep.runOn(ctx, r, r.getHomeNode(task.Service), task)
+		return err
+	})
+	for index, found := range explanations {
 		if chosen := found.findSeparator(dimensionOther); found.isNearBest(chosen) && !chosen.Attribute.IsResource && chosen.BadShare >= minBadShare {
 			d.applySeparator(chosen)
-			d.separated = seen
-			return nil
+			d.separated = affected[index]
+			break
 		}
 	}
-	return nil
+	return err
 }
 
 // listAffectedRequests returns the anomalies of the entry spans of the nearest and the outermost caller or, if logs or

@@ -70,6 +70,7 @@ func NewEngine(options EngineOptions) *Engine {
 	if e.transport != nil {
 		screenStep.register(e)
 		explainStep.register(e)
+		evidenceStep.register(e)
 		overviewStep.register(e)
 	}
 	return e

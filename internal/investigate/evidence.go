@@ -1,8 +1,6 @@
 package investigate
 
 import (
-	"context"
-	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -21,6 +19,7 @@ const (
 // evidencePlan is a query and the sentence that says what it shows.
 type evidencePlan struct {
 	summary string
+	service string // The only service whose records request selects.
 	request query.Request
 }
 
@@ -62,7 +61,7 @@ func (p *evidencePlanner) addPlan(text string, seen observation, times model.Tim
 	if request.Limit == 0 {
 		request.Limit = maxEvidenceRows
 	}
-	p.plans = append(p.plans, evidencePlan{text, request})
+	p.plans = append(p.plans, evidencePlan{text, seen.observer.Service, request})
 }
 
 // addComparison adds request for the current slice and for the baseline slice.
@@ -211,42 +210,4 @@ func (s *scope) planRecordCounts(d *diagnosis) []evidencePlan {
 	p := &evidencePlanner{diagnosis: d}
 	p.addComparison("Record count", d.explained, s.windows, query.Request{GroupBy: []string{"version"}, Aggregates: []query.Aggregate{countRows}})
 	return p.plans
-}
-
-// collectEvidence runs the plans and returns those that have rows.
-func (r reader) collectEvidence(ctx context.Context, plans []evidencePlan) ([]Evidence, error) {
-	evidence := make([]Evidence, len(plans))
-	err := runConcurrently(ctx, len(plans), func(ctx context.Context, index int) error {
-		request := plans[index].request
-		// The request is executed as decoded from its JSON, as a replay does.
-		encoded, err := json.Marshal(request)
-		if err != nil {
-			return err
-		}
-		rows, err := r.executeEncoded(ctx, string(encoded))
-		if err != nil {
-			return err
-		}
-		request.Snapshot = r.snapshot.ID
-		encoded, err = json.Marshal(request)
-		evidence[index] = Evidence{Signal: request.Signal, Summary: plans[index].summary, Query: encoded, Rows: rows}
-		return err
-	})
-	return slices.DeleteFunc(evidence, func(element Evidence) bool { return element.Rows == nil }), err
-}
-
-// executeEncoded returns the rows of a query as a JSON array, or nil if it has none.
-func (r reader) executeEncoded(ctx context.Context, encodedRequest string) (json.RawMessage, error) {
-	return getCached(ctx, r, encodedRequest, func(ctx context.Context) (json.RawMessage, int64, error) {
-		var request query.Request
-		if err := json.Unmarshal([]byte(encodedRequest), &request); err != nil {
-			return nil, 0, err
-		}
-		result, err := r.queries.Execute(ctx, r.snapshot, request)
-		if err != nil || len(result.Rows) == 0 {
-			return nil, 0, err
-		}
-		rows, err := json.Marshal(result.Rows)
-		return rows, int64(len(rows) + len(encodedRequest)), err
-	})
 }

@@ -28,10 +28,11 @@ type explainTask struct {
 
 // explainAnomaly finds the attribute values that separate the affected records from the others.
 func (r reader) explainAnomaly(ctx context.Context, task explainTask) (explanation, error) {
-	return getCached(ctx, r, task, func(ctx context.Context) (explanation, int64, error) {
+	signal := anomalyTraits[task.Type].signal
+	compute := func(ctx context.Context) (explanation, int64, error) {
 		records := &population{values: map[attribute]*tallies{}}
 		var err error
-		switch anomalyTraits[task.Type].signal {
+		switch signal {
 		case model.Traces:
 			err = r.tallySpans(ctx, task, records)
 		case model.Logs:
@@ -45,7 +46,18 @@ func (r reader) explainAnomaly(ctx context.Context, task explainTask) (explanati
 		const bytesPerSeparator = 256
 		found := records.explain()
 		return found, bytesPerSeparator * int64(len(found.Separators)), nil
-	})
+	}
+	if task.DirectCallees != "" {
+		return getCached(ctx, r, task, compute)
+	}
+	var scanned [2]recordSlice
+	for window, times := range task.Slices.list() {
+		if signal == model.Metrics {
+			times.Start -= counterLookbackNanos
+		}
+		scanned[window] = recordSlice{task.Service, signal, times}
+	}
+	return getCachedBySlices(ctx, r, task, scanned, compute)
 }
 
 // measureSpan returns the duration and the error of a span that the task is about, and whether it is about it.
