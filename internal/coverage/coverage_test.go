@@ -23,6 +23,8 @@ type sender struct {
 	signal                   model.Signal
 	first, last, interval    int
 	isDeclared, isClosed     bool
+	delay                    int  // From a record's time to its receive time.
+	isBackfill               bool // All batches are received at first+delay.
 	isHeartbeat              bool
 	sharedShardCount         int // If set, the batches rotate over the shared sources of this many shards.
 }
@@ -33,8 +35,11 @@ func listHeaders(senders []sender) [][]*shard.Header {
 	for _, s := range senders {
 		for number, second := 0, s.first; second <= s.last; number, second = number+1, second+s.interval {
 			header := &shard.Header{
-				Stream: model.StreamKey{Tenant: "tenant", Source: s.source, Session: s.session, Signal: s.signal}, ReceiveTime: getTime(second),
+				Stream: model.StreamKey{Tenant: "tenant", Source: s.source, Session: s.session, Signal: s.signal}, ReceiveTime: getTime(second + s.delay),
 				Watermark: getTime(second), IsDeclared: s.isDeclared, IsClosed: s.isClosed && second+s.interval > s.last,
+			}
+			if s.isBackfill {
+				header.ReceiveTime = getTime(s.first + s.delay)
 			}
 			if !s.isHeartbeat {
 				header.Times, header.Services = model.TimeRange{Start: getTime(second), End: getTime(second) + 1}, []string{cmp.Or(s.service, "ledger")}
@@ -110,6 +115,10 @@ func TestWindowCompleteness(t *testing.T) {
 		change(&s)
 		return s
 	}
+	delayed := func(s sender, delay int) sender { return with(s, func(s *sender) { s.delay = delay }) }
+	irregular := func(last int) []sender { // Intervals of 8 s, then of 2 s.
+		return []sender{estimated("a", model.Logs, last-6, 8), {source: "a", signal: model.Logs, first: last - 4, last: last, interval: 2}}
+	}
 	shared := func(service string, signal model.Signal, last int) sender {
 		return sender{service: service, signal: signal, first: 1000, last: last, interval: 10, sharedShardCount: 4}
 	}
@@ -127,6 +136,9 @@ func TestWindowCompleteness(t *testing.T) {
 		{"closed source", []sender{logs, with(declared("b", model.Logs, 0, 1800), func(s *sender) { s.isClosed = true })}, 2010, "logs:true@2000 ended(b@1800)"},
 		{"silent source", []sender{logs, declared("b", model.Logs, 0, 800)}, 2010, "logs:false@800 lagging(b@800)"},
 		{"source silent for over 15 minutes", []sender{logs, declared("b", model.Logs, 0, 790)}, 2010, "logs:true@2000"},
+		{"source that sends 20 minutes behind", []sender{logs, delayed(declared("b", model.Logs, 0, 700), 1300)}, 2010, "logs:false@700 lagging(b@700)"},
+		{"source that stopped 20 minutes behind", []sender{logs, delayed(declared("b", model.Logs, 0, 700), 1190)}, 2010, "logs:true@2000"},
+		{"backfill of an old source", []sender{logs, with(delayed(declared("b", model.Logs, 0, 700), 2005), func(s *sender) { s.isBackfill = true })}, 2010, "logs:true@2000"},
 		{"declared stream of a live source never expires", []sender{metrics, declared("a", model.Logs, 0, 100)}, 2010, "metrics:true@2000 logs:false@100 lagging(a@100)"},
 		{"estimated stream of a live source expires", []sender{metrics, estimated("a", model.Logs, 100, 10)}, 2010, "metrics:true@2000 logs:true@2000"},
 		{"source that starts after the window", []sender{metrics, logs, declared("b", model.Metrics, 2000, 2000)}, 2010, "metrics:true@2000 logs:true@2000"},
@@ -138,6 +150,9 @@ func TestWindowCompleteness(t *testing.T) {
 			2010, "metrics:true@2000 logs:true@2000",
 		},
 		{"estimated and idle within its cadence", []sender{metrics, estimated("a", model.Logs, 1960, 60)}, 2010, "metrics:true@2000 logs:true@2000"},
+		{"irregular and idle", append(irregular(1975), metrics), 2010, "metrics:true@2000 logs:true@2000"},
+		{"regular and idle for as long", []sender{metrics, estimated("a", model.Logs, 1975, 8)}, 2010, "metrics:true@2000 logs:false@1975 lagging(a@1975)"},
+		{"irregular and 40 s behind", append(irregular(1960), metrics), 2010, "metrics:true@2000 logs:false@1960 lagging(a@1960)"},
 		{"estimated and behind its cadence", []sender{metrics, estimated("a", model.Logs, 1960, 5)}, 2010, "metrics:true@2000 logs:false@1960 lagging(a@1960)"},
 		{
 			"one outage is not a cadence", []sender{metrics, estimated("a", model.Logs, 1000, 5), {source: "a", signal: model.Logs, first: 1955, last: 1960, interval: 5}},

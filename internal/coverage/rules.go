@@ -13,6 +13,8 @@ import (
 const (
 	// expiryTime is the distance from its last watermark at which a silent source stops counting.
 	expiryTime = 15 * time.Minute
+	// minSendingTime separates a source that keeps sending old records from the backfill of one that no longer exists.
+	minSendingTime = 30 * time.Second
 	// signalGraceTime is the progress on other signals after which a source is no longer expected on a signal.
 	signalGraceTime = 2 * time.Minute
 )
@@ -31,6 +33,7 @@ type streamProgress struct {
 	carriesService bool
 	firstTime      int64 // Of the service, if carriesService.
 	hasEnded       bool
+	isSending      bool // It declares watermarks, has sent for minSendingTime, and is not silent.
 	isDeclared     bool
 	idleTolerance  time.Duration
 }
@@ -51,12 +54,16 @@ func (c *serviceCheck) getProgress(stream *shard.Stream) streamProgress {
 	return progress
 }
 
+func isSilent(stream *shard.Stream, reportedAt int64) bool {
+	return reportedAt-stream.ReceiveTime >= int64(silenceTimeout)
+}
+
 // hasEnded reports whether a stream of the source is closed, or belongs to a superseded session that is silent.
 func (s source) hasEnded(stream *shard.Stream, reportedAt int64) bool {
 	if stream.IsClosed {
 		return true
 	}
-	return reportedAt-stream.ReceiveTime >= int64(silenceTimeout) && slices.ContainsFunc(s, func(other *shard.Stream) bool {
+	return isSilent(stream, reportedAt) && slices.ContainsFunc(s, func(other *shard.Stream) bool {
 		return other.Key.Session != stream.Key.Session && other.FirstIndex > stream.FirstIndex
 	})
 }
@@ -98,6 +105,8 @@ func (c *serviceCheck) addSource(source source, reportedAt int64) {
 	for _, stream := range source {
 		progress := c.getProgress(stream)
 		progress.hasEnded = source.hasEnded(stream, reportedAt)
+		progress.isSending = stream.IsDeclared && !stream.IsClosed && !isSilent(stream, reportedAt) &&
+			stream.ReceiveTime-stream.FirstReceiveTime >= int64(minSendingTime)
 		streams = append(streams, progress)
 	}
 	c.checkSource(streams)
@@ -138,14 +147,14 @@ func (c *serviceCheck) checkSharedSources() {
 // checkSource applies the completeness rules to the streams of one source.
 func (c *serviceCheck) checkSource(streams []streamProgress) {
 	var newestWatermark int64
-	firstTime, isOpen := int64(math.MaxInt64), false
+	firstTime, isOpen, isSending := int64(math.MaxInt64), false, false
 	for _, stream := range streams {
-		newestWatermark = max(newestWatermark, stream.Watermark)
+		newestWatermark, isSending = max(newestWatermark, stream.Watermark), isSending || stream.isSending
 		if stream.carriesService {
 			firstTime, isOpen = min(firstTime, stream.firstTime), isOpen || !stream.hasEnded
 		}
 	}
-	if firstTime >= c.window.End || c.hasExpired(max(newestWatermark, firstTime)) {
+	if firstTime >= c.window.End || (!isSending && c.hasExpired(max(newestWatermark, firstTime))) {
 		return
 	}
 	isNew := isOpen && newestWatermark-firstTime < int64(signalGraceTime)

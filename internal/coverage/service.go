@@ -23,8 +23,6 @@ const (
 	maxRecentCuts = 8
 	// checkpointInterval is in log entries. A shard at full load has 150 in an epoch.
 	checkpointInterval = 1024
-	// viewBytesPerStream is the memory of a stream, its table entry and its index entries.
-	viewBytesPerStream = 512
 )
 
 // PartOpener is the part of tier.Store that the Service uses.
@@ -105,21 +103,25 @@ func (s *Service) readView(ctx context.Context, epoch model.EpochNumber, positio
 	if err != nil {
 		return nil, 0, err
 	}
-	advance := func(index uint64) (*shardView, int64, error) {
+	advance := func(index uint64) *shardView {
 		view := newShardView(history.Base.Advance(history.Headers, index), previous)
 		s.addRecentCut(position.Shard, index)
-		return view, int64(len(view.table.Streams)+1) * viewBytesPerStream, nil
+		return view
 	}
 	// Concurrent reads of nearby cuts share a long replay, because they round down to the same checkpoint.
 	checkpoint := model.LogPosition{Shard: position.Shard, Index: position.Index - position.Index%checkpointInterval}
 	if checkpoint.Index >= history.Base.Index+checkpointInterval && checkpoint != position {
-		previous, err = s.views.GetOrCompute(ctx, checkpoint, func(context.Context) (*shardView, int64, error) { return advance(checkpoint.Index) })
+		previous, err = s.views.GetOrCompute(ctx, checkpoint, func(context.Context) (*shardView, int64, error) {
+			view := advance(checkpoint.Index)
+			return view, view.getSizeBytes(), nil
+		})
 		if err != nil {
 			return nil, 0, err
 		}
 		history.Base = previous.table
 	}
-	return advance(position.Index)
+	view := advance(position.Index)
+	return view, view.getSizeBytes(), nil
 }
 
 func (s *Service) addRecentCut(id model.ShardID, cut uint64) {

@@ -15,6 +15,11 @@ const (
 	lagThreshold   = 20 * time.Second
 	// cadenceTolerance is the multiple of its usual cadence for which an estimated stream can be idle.
 	cadenceTolerance = 2
+	// spreadTolerance is the multiple of the spread of its intervals that is added. With random arrivals, twice the
+	// cadence alone is exceeded 7% of the time.
+	spreadTolerance = 4
+	// maxSpreadTolerance bounds that sum, so that irregular intervals do not hide a longer delay.
+	maxSpreadTolerance = 30 * time.Second
 )
 
 // State is the condition of a stream at the seal of an epoch.
@@ -153,5 +158,10 @@ func getIdleTolerance(stream *shard.Stream) time.Duration {
 	if stream.IsDeclared {
 		return 0
 	}
-	return min(cadenceTolerance*stream.GetCadence(), expiryTime)
+	var tolerance time.Duration
+	for _, cadence := range stream.ListCadences() {
+		regular := cadenceTolerance * cadence.Usual
+		tolerance = max(tolerance, regular, min(regular+spreadTolerance*(cadence.Usual-cadence.Shortest), maxSpreadTolerance))
+	}
+	return min(tolerance, expiryTime)
 }

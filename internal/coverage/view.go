@@ -11,6 +11,13 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
+const (
+	// bytesPerStream is the memory of a stream and its table entry.
+	bytesPerStream = 448
+	// bytesPerServiceSource is the memory of one service of one source, in its streams and in the index.
+	bytesPerServiceSource = 192
+)
+
 // shardView indexes the stream table of one shard at one cut. It is immutable.
 type shardView struct {
 	table   *shard.Table
@@ -60,6 +67,14 @@ func newShardView(table *shard.Table, previous *shardView) *shardView {
 		view.tenants[tenant], streams = newTenantView(streams[:count]), streams[count:]
 	}
 	return view
+}
+
+func (v *shardView) getSizeBytes() int64 {
+	sizeBytes := int64(len(v.table.Streams)+1) * bytesPerStream
+	for _, tenant := range v.tenants {
+		sizeBytes += int64(len(tenant.sources)) * bytesPerServiceSource
+	}
+	return sizeBytes
 }
 
 func (v *shardView) reuseIndex(previous *shardView) bool {

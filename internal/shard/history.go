@@ -15,7 +15,11 @@ import (
 // CoverageSection is the name of the section of a flushed part that holds an encoded History.
 const CoverageSection = "coverage"
 
-const historyFormatVersion = 1
+const (
+	historyFormatVersion = 2
+	// minHistoryFormatVersion lacks Stream.FirstReceiveTime.
+	minHistoryFormatVersion = 1
+)
 
 // History yields the stream table at each index of a log range. docs/formats/coverage.md describes its encoding.
 type History struct {
@@ -57,8 +61,8 @@ func (h History) Encode() []byte {
 
 // DecodeHistory is the inverse of History.Encode. The container of encoded supplies the checksum.
 func DecodeHistory(encoded []byte) (History, error) {
-	if len(encoded) == 0 || encoded[0] != historyFormatVersion {
-		return History{}, model.Errorf(model.CodeCorrupt, "stream history does not have format version=%d", historyFormatVersion)
+	if len(encoded) == 0 || encoded[0] < minHistoryFormatVersion || encoded[0] > historyFormatVersion {
+		return History{}, model.Errorf(model.CodeCorrupt, "stream history does not have a format version from %d to %d", minHistoryFormatVersion, historyFormatVersion)
 	}
 	body, err := s2.Decode(nil, encoded[1:])
 	if err != nil {
@@ -67,7 +71,7 @@ func DecodeHistory(encoded []byte) (History, error) {
 	var history History
 	reader := wire.NewReader(body)
 	if reader.ReadUvarint() != 0 {
-		history.Base = readTable(&reader)
+		history.Base = readTable(&reader, encoded[0])
 	}
 	var index uint64
 	for range reader.ReadCount() {
@@ -90,12 +94,12 @@ func appendTable(buffer []byte, table *Table) []byte {
 	return buffer
 }
 
-func readTable(reader *wire.Reader) *Table {
+func readTable(reader *wire.Reader, version byte) *Table {
 	table := &Table{Index: reader.ReadUvarint(), spillIndex: reader.ReadUvarint(), spilledIndexTime: reader.ReadVarint()}
 	streamCount := reader.ReadCount()
 	table.Streams = make(map[model.StreamKey]*Stream, streamCount)
 	for range streamCount {
-		stream := readStream(reader)
+		stream := readStream(reader, version)
 		table.Streams[stream.Key] = stream
 	}
 	return table
@@ -107,7 +111,7 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 	for _, value := range [...]uint64{stream.FirstIndex, stream.Sequence, stream.LateCount} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	for _, value := range [...]int64{stream.Watermark, stream.NewestRecordTime, stream.ReceiveTime, stream.maxIndexTime} {
+	for _, value := range [...]int64{stream.Watermark, stream.NewestRecordTime, stream.ReceiveTime, stream.maxIndexTime, stream.ReceiveTime - stream.FirstReceiveTime} {
 		buffer = binary.AppendVarint(buffer, value)
 	}
 	for index := range len(intervals{}) {
@@ -122,12 +126,15 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 	return buffer
 }
 
-func readStream(reader *wire.Reader) *Stream {
+func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
 	stream.IsDeclared, stream.IsClosed, stream.IsShared = readFlags(reader)
 	stream.FirstIndex, stream.Sequence, stream.LateCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	stream.Watermark, stream.NewestRecordTime = reader.ReadVarint(), reader.ReadVarint()
 	stream.ReceiveTime, stream.maxIndexTime = reader.ReadVarint(), reader.ReadVarint()
+	if stream.FirstReceiveTime = stream.ReceiveTime; version > minHistoryFormatVersion {
+		stream.FirstReceiveTime -= reader.ReadVarint()
+	}
 	for index := range len(intervals{}) {
 		stream.recordIntervals[index], stream.receiveIntervals[index] = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -25,6 +26,7 @@ type Stream struct {
 
 	Watermark        int64             // Zero if unknown.
 	NewestRecordTime int64             // Zero if the stream has no records.
+	FirstReceiveTime int64             // Of its first batch.
 	ReceiveTime      int64             // Of the last batch.
 	Services         []ServiceProgress // Sorted by name.
 
@@ -48,9 +50,15 @@ func (s *Stream) FindService(name string) *ServiceProgress {
 	return nil
 }
 
-// GetCadence returns the usual interval between the records or batches of the stream, whichever is longer.
-func (s *Stream) GetCadence() time.Duration {
-	return max(s.recordIntervals.getUsual(), s.receiveIntervals.getUsual())
+// Cadence describes the recent intervals between the records or the batches of a stream.
+type Cadence struct {
+	Usual    time.Duration // The second longest, so that one outage does not count, or the only one.
+	Shortest time.Duration
+}
+
+// ListCadences returns the cadence of the records and that of the batches.
+func (s *Stream) ListCadences() [2]Cadence {
+	return [...]Cadence{s.recordIntervals.getCadence(), s.receiveIntervals.getCadence()}
 }
 
 func searchService(services []ServiceProgress, name string) (int, bool) {
@@ -67,16 +75,14 @@ func (i *intervals) add(nanos int64) {
 	i[0] = uint32(min(max(nanos/int64(time.Millisecond), 1), math.MaxUint32))
 }
 
-// getUsual returns the second longest sample, so that one outage does not count, or the only one.
-func (i *intervals) getUsual() time.Duration {
-	var longest, second uint32
+func (i *intervals) getCadence() Cadence {
+	var longest, second, shortest uint32
 	for _, sample := range i {
-		longest, second = max(longest, sample), max(second, min(longest, sample))
+		if sample != 0 {
+			longest, second, shortest = max(longest, sample), max(second, min(longest, sample)), min(cmp.Or(shortest, sample), sample)
+		}
 	}
-	if second == 0 {
-		second = longest
-	}
-	return time.Duration(second) * time.Millisecond
+	return Cadence{Usual: time.Duration(cmp.Or(second, longest)) * time.Millisecond, Shortest: time.Duration(shortest) * time.Millisecond}
 }
 
 // Table is the state of the streams of a shard at one log index.
@@ -129,7 +135,7 @@ func (t *Table) spill(header *Header) []*Stream {
 
 // apply adds the next batch of a stream and returns the new state of the stream.
 func (t *Table) apply(header *Header) *Stream {
-	stream := Stream{Key: header.Stream, FirstIndex: header.Index, Sequence: header.BaseSequence}
+	stream := Stream{Key: header.Stream, FirstIndex: header.Index, FirstReceiveTime: header.ReceiveTime, Sequence: header.BaseSequence}
 	if previous := t.Streams[header.Stream]; previous != nil {
 		stream = *previous
 	}
