@@ -57,7 +57,7 @@ func (g *requestGenerator) drawRequests(count int, baselineAges []time.Duration)
 	return requests
 }
 
-// checkAnswer requires that the first cause is an injected one in the request's scope, or no_anomaly if there is none.
+// checkAnswer requires that the first causes are the injected ones in the request's scope, or no_anomaly if there is none.
 func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, result client.Investigation) error {
 	scope := g.fleet.ListScope(request.Service)
 	for _, service := range g.services {
@@ -74,10 +74,16 @@ func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, resu
 	if len(expected) == 0 && result.Verdict == client.VerdictNoAnomaly {
 		return nil
 	}
-	if len(result.Causes) > 0 && slices.ContainsFunc(expected, func(cause loadgen.Cause) bool { return cause.MatchesReported(result.Causes[0]) }) {
+	leading := result.Causes[:min(len(result.Causes), len(expected))]
+	isMissing := func(cause loadgen.Cause) bool { return !slices.ContainsFunc(leading, cause.MatchesReported) }
+	if len(expected) > 0 && !slices.ContainsFunc(expected, isMissing) {
 		return nil
 	}
-	return fmt.Errorf("service=%q: verdict=%s (%s), expected causes=%v", request.Service, result.Verdict, result.Summary, expected)
+	var reported []string
+	for _, cause := range result.Causes {
+		reported = append(reported, cause.Summary)
+	}
+	return fmt.Errorf("service=%q: verdict=%s (%s), causes=%q, expected %v", request.Service, result.Verdict, result.Summary, reported, expected)
 }
 
 // round is the measurements of requests that started at once.
@@ -136,7 +142,8 @@ func (b *mainJob) runRound(ctx context.Context, name string, requests []client.I
 		}
 	}
 	b.results.WrongCount += len(requests) - current.CorrectCount
-	log.Printf("%s: %s; %.2f CPU-s; %d correct", name, current.All, current.CPUSeconds, current.CorrectCount)
+	log.Printf("%s: %s; p99 scoped %.0f ms, fleet-wide %.0f ms; %.2f CPU-s; %d correct",
+		name, current.All, current.Scoped.P99Milliseconds, current.FleetWide.P99Milliseconds, current.CPUSeconds, current.CorrectCount)
 	return current, nil
 }
 

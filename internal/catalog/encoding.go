@@ -65,6 +65,7 @@ func (s *State) Restore(encoded []byte) error {
 	for id, entry := range checkpoint.Pins {
 		restored.addPin(id, entry)
 	}
+	restored.removals.firstEpoch = restored.getNextEpochNumber()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.contents = restored

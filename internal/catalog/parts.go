@@ -176,6 +176,9 @@ func (c *contents) commitRewrite(command *RewriteCommand) error {
 			c.deletePart(&input)
 			continue
 		}
+		if len(command.Outputs) == 0 {
+			c.removals.addExpiry(&input)
+		}
 		input.EndEpoch = nextEpoch
 		c.parts.replace(&input)
 	}
@@ -258,6 +261,7 @@ func (c *contents) importParts(command *ImportCommand) error {
 		}
 	}
 	c.ImportedClusters = append(slices.Clip(c.ImportedClusters), command.SourceCluster)
+	c.removals.firstEpoch = c.getNextEpochNumber()
 	for _, part := range command.Parts {
 		if c.parts.byID[part.ID] == nil {
 			part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.getNextEpochNumber(), 0, c.LeaseTime

@@ -33,6 +33,7 @@ type contents struct {
 	parts      partIndex
 	epochPins  map[model.EpochNumber]int
 	tenantPins map[string]int
+	removals   removalRecord
 }
 
 type scalars struct {

@@ -190,7 +190,7 @@ func countSpansAndLogs(minutes []*summary.Summary, times model.TimeRange) (recor
 		if stored.IsEmpty() {
 			continue
 		}
-		for bucket, count := range stored.CountBuckets() {
+		for bucket, count := range stored.CountRecords().Buckets {
 			if times.Contains(int64(stored.Instances[0].Minute)*minute + int64(bucket)*summary.BucketNanos) {
 				recordCount += count
 			}

@@ -39,9 +39,7 @@ type metricTask struct {
 
 func countPoints(minutes []*summary.Summary) (pointCount int64) {
 	for _, stored := range minutes {
-		for index := range stored.Instances {
-			pointCount += int64(stored.Instances[index].Counts.PointCount)
-		}
+		pointCount += stored.CountRecords().PointCount
 	}
 	return pointCount
 }

@@ -41,6 +41,11 @@ const (
 	manifestCachePercent = 1
 )
 
+const (
+	flushesPerMemtableBudget = 10
+	minFlushBytes            = 64 << 20
+)
+
 // services are the data plane of a node.
 type services struct {
 	store          *tier.Store
@@ -64,6 +69,8 @@ func (n *node) createServices() error {
 	n.shards = shard.NewManager(shard.Options{
 		Transport: n.transport, Catalog: n.control, Store: n.store, Logger: logger, Registerer: n.registry,
 		FlushInterval: configuration.Cluster.FlushInterval, MemtableBytes: n.getMemoryShare(memtablePercent),
+		// A flush repeats the identity and the summary of each series, so fewer and larger ones cost less.
+		FlushBytes: max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
 	})
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
@@ -147,6 +154,7 @@ func (n *node) runServices(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { n.shards.Run(ctx) })
 	tasks.Go(func() { n.archive.Run(ctx) })
+	tasks.Go(func() { n.queries.FollowFlushes(ctx) })
 	for ctx.Err() == nil {
 		err := n.mover.Reconcile(ctx)
 		if err == nil {

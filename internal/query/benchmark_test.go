@@ -34,7 +34,9 @@ func (s *shardStore) BuildPlan(ctx context.Context, epoch *catalog.Epoch, select
 	return catalog.Plan{Parts: []catalog.PlannedPart{{Part: s.entry}}}, nil
 }
 
-func (s *shardStore) OpenPart(context.Context, *catalog.Part) (*part.Reader, error) { return s.reader, nil }
+func (s *shardStore) OpenPart(context.Context, *catalog.Part) (*part.Reader, error) {
+	return s.reader, nil
+}
 
 func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 	b.Helper()

@@ -26,10 +26,11 @@ const (
 
 // testCluster is engines on real sockets over a real catalog state, with logs and parts in memory.
 type testCluster struct {
-	t      *testing.T
-	random *rand.Rand
-	state  *catalog.State
-	nodes  []*testNode
+	t        *testing.T
+	random   *rand.Rand
+	state    *catalog.State
+	nodes    []*testNode
+	wallTime int64 // Of the next seal.
 	// afterPlan, if set, runs once between the next plan and its execution.
 	afterPlan atomic.Pointer[func()]
 
@@ -88,7 +89,7 @@ func (c *testCluster) appendBatch(shardID model.ShardID, batch *block.Block) {
 
 // seal returns a snapshot of all appended batches.
 func (c *testCluster) seal(tenant string) catalog.Snapshot {
-	var command catalog.SealCommand
+	command := catalog.SealCommand{WallTime: c.wallTime}
 	for shardID := range model.ShardID(testShardCount) {
 		replicas := listTestReplicas(shardID)
 		report := catalog.ShardReport{
@@ -200,6 +201,10 @@ func (c *testCluster) BuildPlan(_ context.Context, epoch *catalog.Epoch, selecto
 		(*afterPlan)()
 	}
 	return plan, err
+}
+
+func (c *testCluster) GetFlushBoundary(epoch *catalog.Epoch) (*catalog.FlushBoundary, error) {
+	return c.state.GetFlushBoundary(epoch)
 }
 
 func (c *testCluster) State() *catalog.State { return c.state }

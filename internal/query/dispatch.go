@@ -27,9 +27,10 @@ type coordinator struct {
 }
 
 func (e *Engine) newCoordinator(snapshot catalog.Snapshot, compiled *program) *coordinator {
-	return &coordinator{
-		engine: e, tenant: snapshot.Tenant, epoch: cmp.Or(snapshot.Epoch, memoryEpoch), program: compiled, memory: e.memory.newAccount(),
+	if e.options.Transport == nil {
+		snapshot.Epoch = memoryEpoch
 	}
+	return &coordinator{engine: e, tenant: snapshot.Tenant, epoch: snapshot.Epoch, program: compiled, memory: e.memory.newAccount()}
 }
 
 // response is the result of a task for some of its units.

@@ -33,6 +33,7 @@ import (
 // Catalog is the part of control.Client that queries use.
 type Catalog interface {
 	BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error)
+	GetFlushBoundary(epoch *catalog.Epoch) (*catalog.FlushBoundary, error)
 	State() *catalog.State
 	Sync(ctx context.Context) error
 }
@@ -76,15 +77,18 @@ type Engine struct {
 	hedgeSlots       chan struct{}
 	selectors        sync.Map // Of string to func([]byte) (Selector, error).
 	metrics          metrics
+	follower         *follower
 
 	results         *cache.Cache[resultKey, []byte] // Encoded partial results.
 	scans           *cache.Cache[scanKey, []byte]
 	columns         *cache.Cache[columnKey, []block.Column]
-	minuteSummaries *cache.Cache[minuteSummaryKey, *summary.Summary]
+	minuteVersions  *cache.Cache[minuteVersionsKey, []minuteVersion]
+	storedFetches   *cache.Cache[serviceMinute, *summary.Summary] // Stores nothing: it joins concurrent fetches.
+	mergedSummaries *cache.Cache[mergedSummaryKey, *summary.Summary]
 	coldSummaries   *cache.Cache[partKey, []part.EncodedSummary]
 	logSummaries    *cache.Cache[logSummaryKey, []summary.ServiceSummary]
 	logCheckpoints  *cache.Cache[logSummaryKey, []uint64]
-	minuteHashes    *cache.Cache[minuteKey, unitsHash]
+	minutePlans     *cache.Cache[minuteKey, minutePlan]
 }
 
 // NewEngine returns an Engine and registers its RPC handler.
@@ -109,12 +113,15 @@ func NewEngine(options Options) *Engine {
 		results:         cache.New[resultKey, []byte](5 * percent),
 		scans:           cache.New[scanKey, []byte](5 * percent),
 		columns:         cache.New[columnKey, []block.Column](8 * percent),
-		minuteSummaries: cache.New[minuteSummaryKey, *summary.Summary](38 * percent),
-		coldSummaries:   cache.New[partKey, []part.EncodedSummary](22 * percent),
-		logSummaries:    cache.New[logSummaryKey, []summary.ServiceSummary](20 * percent),
+		minuteVersions:  cache.New[minuteVersionsKey, []minuteVersion](42 * percent),
+		storedFetches:   cache.New[serviceMinute, *summary.Summary](0),
+		mergedSummaries: cache.New[mergedSummaryKey, *summary.Summary](8 * percent),
+		coldSummaries:   cache.New[partKey, []part.EncodedSummary](18 * percent),
+		logSummaries:    cache.New[logSummaryKey, []summary.ServiceSummary](12 * percent),
 		logCheckpoints:  cache.New[logSummaryKey, []uint64](percent),
-		minuteHashes:    cache.New[minuteKey, unitsHash](percent),
+		minutePlans:     cache.New[minuteKey, minutePlan](percent),
 	}
+	e.follower = newFollower(e, 14*percent)
 	e.registerMetrics()
 	if options.Transport != nil {
 		options.Transport.Handle(taskMethod, e.handleTask)

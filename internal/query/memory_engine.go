@@ -17,8 +17,8 @@ func NewMemoryEngine(blocks []*block.Block) *Engine {
 	return NewEngine(Options{Catalog: store, Logs: store})
 }
 
-// memoryEpoch replaces the nil Epoch of a memory engine's snapshot.
-var memoryEpoch = &catalog.Epoch{OldestUnflushed: []int64{math.MinInt64}}
+// memoryEpoch replaces the Epoch of a memory engine's snapshot.
+var memoryEpoch = &catalog.Epoch{Cuts: []uint64{1}, OldestUnflushed: []int64{math.MinInt64}}
 
 // memoryStore presents blocks as the one log range of every plan.
 type memoryStore struct {
@@ -36,6 +36,10 @@ func newMemoryStore(blocks []*block.Block) *memoryStore {
 
 func (s *memoryStore) BuildPlan(context.Context, *catalog.Epoch, catalog.Selector) (catalog.Plan, error) {
 	return catalog.Plan{LogRanges: []model.LogRange{{Through: 1}}}, nil
+}
+
+func (s *memoryStore) GetFlushBoundary(*catalog.Epoch) (*catalog.FlushBoundary, error) {
+	return &catalog.FlushBoundary{Indexes: []uint64{0}}, nil
 }
 
 func (s *memoryStore) State() *catalog.State { return s.state }

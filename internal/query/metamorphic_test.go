@@ -198,7 +198,11 @@ func checkSummaries(t *testing.T, c *testCluster, sealed sealedRows, request Req
 	}
 	for index, service := range services {
 		for offset, minute := range splitByMinute(alignToMinutes(times)) {
-			if !bytes.Equal(actual[index][offset].AppendEncoded(nil), summary.Merge(expected[service]).Slice(minute).AppendEncoded(nil)) {
+			sliced := summary.Merge(expected[service]).Slice(minute)
+			if minute.End > times.End {
+				sliced = sliced.WithoutMetrics()
+			}
+			if !bytes.Equal(actual[index][offset].AppendEncoded(nil), sliced.AppendEncoded(nil)) {
 				t.Fatalf("the summary of service=%s in minute=%v differs from that of the rows", service, minute)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -99,6 +100,38 @@ func (s *scheduler) release() {
 	if len(queue.waiters) > 0 {
 		s.queues = append(s.queues, queue)
 	}
+}
+
+// RunScheduled calls work while it holds one of the slots that limit the CPU use of queries on this node.
+// work must not call the Engine.
+func (e *Engine) RunScheduled(ctx context.Context, tenant string, work func()) error {
+	return e.scheduler.run(ctx, tenant, func() error {
+		work()
+		return nil
+	})
+}
+
+// runEachScheduled calls work with each index in [0, count), in parallel and in scheduler slots. A slot is kept for up to
+// maxTurnDuration, because a wait for each small item would make the whole as slow as count times the queue.
+func (e *Engine) runEachScheduled(ctx context.Context, tenant string, count int, work func(index int) error) error {
+	const maxTurnDuration = 5 * time.Millisecond
+	var nextIndex atomic.Int64
+	workerCount := min(count, e.scheduler.slotCount)
+	return runInParallel(ctx, workerCount, workerCount, func(ctx context.Context, _ int) (err error) {
+		for err == nil && nextIndex.Load() < int64(count) {
+			err = e.scheduler.run(ctx, tenant, func() (err error) {
+				for start := time.Now(); err == nil && time.Since(start) < maxTurnDuration; {
+					index := int(nextIndex.Add(1) - 1)
+					if index >= count {
+						break
+					}
+					err = work(index)
+				}
+				return err
+			})
+		}
+		return err
+	})
 }
 
 // memoryPool limits the intermediate results of the queries on one node.

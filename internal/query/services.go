@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -191,13 +192,13 @@ func (w *worker) listServices(ctx context.Context) ([]byte, error) {
 // listUnitServices calls add for each service of u that has, or can have, a row in the task's range.
 func (w *worker) listUnitServices(ctx context.Context, u *unit, add func(service string, isDecided bool)) error {
 	if !u.isWholePart() {
-		summaries, err := w.getLogSummaries(ctx, u)
-		for _, candidate := range summaries {
-			if w.hasSelectedRows(candidate.Summary) {
-				add(candidate.Service, true)
+		return w.visitLogSummaries(ctx, u, math.MinInt64, func(summaries []summary.ServiceSummary) {
+			for _, candidate := range summaries {
+				if w.hasSelectedRows(candidate.Summary) {
+					add(candidate.Service, true)
+				}
 			}
-		}
-		return err
+		})
 	}
 	opened, err := w.openUnit(ctx, u)
 	if err != nil {

@@ -87,11 +87,15 @@ func (w *worker) aggregateSummaries(ctx context.Context, u *unit, ranges []model
 		return nil, err
 	}
 	p, partials := w.program, make([][]byte, len(ranges))
-	services := slices.DeleteFunc(slices.Clone(opened.reader.ListServices(w.Tenant, p.Signal)), func(service string) bool { return !p.matchService(service) })
+	services := p.services
+	if len(services) == 0 {
+		services = opened.reader.ListServices(w.Tenant, p.Signal)
+	}
+	services = slices.DeleteFunc(slices.Clone(services), func(service string) bool { return !p.matchService(service) })
 	if len(services) == 0 {
 		return partials, nil
 	}
-	stored, err := w.readStoredSummaries(ctx, opened, services)
+	stored, err := w.readEncodedSummaries(ctx, opened, services)
 	if err != nil {
 		return nil, err
 	}

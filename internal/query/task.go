@@ -15,7 +15,7 @@ import (
 )
 
 // taskMethod includes the version of the task and response formats, which docs/formats/query-tasks.md describes.
-const taskMethod = "query.task.v1"
+const taskMethod = "query.task.v2"
 
 type taskKind uint8
 
@@ -40,6 +40,8 @@ type task struct {
 	Page     page
 	Services []serviceTimes          // For taskReadSummaries and taskListServices, sorted.
 	Signals  [model.SignalCount]bool // For taskListServices.
+	// MetricsEnd, for taskReadSummaries, is the minute from which the summaries of log ranges have no Metrics table.
+	MetricsEnd int64
 
 	program *program
 }

@@ -3,22 +3,15 @@ package query
 import (
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
-
-type logSummaryKey struct {
-	tenant string
-	log    model.LogRange
-}
 
 // readSummaries answers taskReadSummaries with encoded summaries, each after its index into Services. Those of a part
 // are sent as stored, because the coordinator has to decode and merge them anyway.
@@ -38,15 +31,15 @@ func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 		if u.isWholePart() {
 			return w.readPartSummaries(ctx, u, w.Services, addPiece)
 		}
-		all, err := w.getLogSummaries(ctx, u)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, piece := range all {
-			if index, found := findService(w.Services, piece.Service); found {
-				logPieces[index] = append(logPieces[index], piece.Summary.Slice(w.Services[index].Times))
+		return w.visitLogSummaries(ctx, u, w.MetricsEnd, func(summaries []summary.ServiceSummary) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, piece := range summaries {
+				if index, found := findService(w.Services, piece.Service); found {
+					logPieces[index] = append(logPieces[index], piece.Summary.Slice(w.Services[index].Times))
+				}
 			}
-		}
-		return err
+		})
 	})
 	if err == nil && slices.ContainsFunc(logPieces, func(pieces []*summary.Summary) bool { return len(pieces) > 0 }) {
 		err = w.engine.runEachScheduled(ctx, w.Tenant, len(w.Services), func(index int) error {
@@ -89,7 +82,7 @@ func (w *worker) readPartSummaries(ctx context.Context, u *unit, requests []serv
 	if err != nil {
 		return err
 	}
-	stored, err := w.readStoredSummaries(ctx, opened, services)
+	stored, err := w.readEncodedSummaries(ctx, opened, services)
 	for _, piece := range stored {
 		if index, _ := findService(requests, piece.Service); err == nil {
 			err = visit(index, piece.Data)
@@ -103,11 +96,15 @@ type partKey struct {
 	part   model.PartID
 }
 
-// readStoredSummaries returns the summaries of the sorted services in a part. From an object it reads and caches those of
+// readEncodedSummaries returns the summaries of the sorted services in a part. From an object it reads and caches those of
 // all services with one request, because each home node asks for a different, scattered subset.
-func (w *worker) readStoredSummaries(ctx context.Context, opened *openedPart, services []string) ([]part.EncodedSummary, error) {
+func (w *worker) readEncodedSummaries(ctx context.Context, opened *openedPart, services []string) ([]part.EncodedSummary, error) {
+	limiter := w.engine.summaryScheduler
+	if opened.isCold {
+		limiter = w.engine.coldScheduler
+	}
 	read := func(ctx context.Context, services []string) (stored []part.EncodedSummary, err error) {
-		err = w.engine.summaryScheduler.run(ctx, w.Tenant, func() (err error) {
+		err = limiter.run(ctx, w.Tenant, func() (err error) {
 			stored, err = opened.reader.ReadSummaries(ctx, w.Tenant, services)
 			return err
 		})
@@ -135,77 +132,4 @@ func (w *worker) readStoredSummaries(ctx context.Context, opened *openedPart, se
 		}
 	}
 	return selected, err
-}
-
-// getLogSummaries returns the summaries of all services in a log range or in the prefix of a flushed part.
-// Each epoch extends the range, so it summarizes only the entries that follow the longest cached prefix.
-func (w *worker) getLogSummaries(ctx context.Context, u *unit) ([]summary.ServiceSummary, error) {
-	const maxCheckpointCount = 4
-	engine := w.engine
-	return engine.logSummaries.GetOrCompute(ctx, logSummaryKey{w.Tenant, u.Log}, func(ctx context.Context) ([]summary.ServiceSummary, int64, error) {
-		// The checkpoints are the ends of the newest cached ranges with the same start. They are only a hint.
-		checkpointsKey := logSummaryKey{w.Tenant, model.LogRange{Shard: u.Log.Shard, After: u.Log.After}}
-		checkpoints, _ := engine.logCheckpoints.Get(checkpointsKey)
-		updated := append(slices.Clone(checkpoints), u.Log.Through)
-		slices.Sort(updated)
-		engine.logCheckpoints.Put(checkpointsKey, updated[max(len(updated)-maxCheckpointCount, 0):], 8*maxCheckpointCount)
-
-		var prefix []summary.ServiceSummary
-		suffix := *u
-		if index, _ := slices.BinarySearch(checkpoints, u.Log.Through); index > 0 {
-			prefixUnit := *u
-			prefixUnit.Log.Through, suffix.Log.After = checkpoints[index-1], checkpoints[index-1]
-			var err error
-			if prefix, err = w.getLogSummaries(ctx, &prefixUnit); err != nil {
-				return nil, 0, err
-			}
-		}
-		return w.summarizeRows(ctx, &suffix, prefix)
-	})
-}
-
-// summarizeRows returns the summaries of the rows of u merged with prefix, and their size.
-func (w *worker) summarizeRows(ctx context.Context, u *unit, prefix []summary.ServiceSummary) ([]summary.ServiceSummary, int64, error) {
-	var mutex sync.Mutex
-	pieces := map[string][]*summary.Summary{}
-	addPieces := func(summaries []summary.ServiceSummary) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, piece := range summaries {
-			pieces[piece.Service] = append(pieces[piece.Service], piece.Summary)
-		}
-	}
-	addPieces(prefix)
-	err := runInParallel(ctx, model.SignalCount, model.SignalCount, func(ctx context.Context, signalIndex int) error {
-		allRows, allTimes := &program{shape: shape{Signal: model.Signals[signalIndex]}}, []model.TimeRange{model.AllTime}
-		chunks, err := w.listChunks(ctx, u, allRows, allTimes)
-		if err != nil {
-			return err
-		}
-		return w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
-			if c.memtable != nil {
-				addPieces(summary.Build(c.memtable, c.rowRanges[0].first, c.rowRanges[0].end))
-				return nil
-			}
-			columns := summary.ListColumns(allRows.Signal)
-			source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, allRows, allTimes, columns)
-			if err == nil && len(rows) > 0 {
-				addPieces(summary.Build(source.Take(rows), 0, len(rows)))
-			}
-			return err
-		})
-	})
-	if err != nil {
-		return nil, 0, err
-	}
-	var merged []summary.ServiceSummary
-	var sizeBytes int64
-	err = w.engine.scheduler.run(ctx, w.Tenant, func() error {
-		for _, service := range slices.Sorted(maps.Keys(pieces)) {
-			merged = append(merged, summary.ServiceSummary{Service: service, Summary: summary.Merge(pieces[service]...)})
-			sizeBytes += merged[len(merged)-1].Summary.GetBuiltSizeBytes()
-		}
-		return nil
-	})
-	return merged, sizeBytes, err
 }

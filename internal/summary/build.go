@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -30,6 +31,12 @@ func ListColumns(signal model.Signal) []string {
 // Build returns the summaries of rows [firstRow, endRow) of source, sorted by service. The rows can be in any order.
 // Its cost does not depend on the rows outside that range.
 func Build(source *block.Block, firstRow, endRow int) []ServiceSummary {
+	return BuildWithMetricsBefore(source, firstRow, endRow, math.MaxInt64)
+}
+
+// BuildWithMetricsBefore is Build, except that Metrics omits the points from metricsEndNanos on. Instances counts them,
+// which costs a small fraction as much.
+func BuildWithMetricsBefore(source *block.Block, firstRow, endRow int, metricsEndNanos int64) []ServiceSummary {
 	if firstRow >= endRow {
 		return nil
 	}
@@ -44,7 +51,7 @@ func Build(source *block.Block, firstRow, endRow int) []ServiceSummary {
 	case model.Logs:
 		b.addLogs()
 	case model.Metrics:
-		b.addPoints()
+		b.addPoints(metricsEndNanos)
 	}
 	summaries := make([]ServiceSummary, 0, len(b.services))
 	for name, service := range b.services {
@@ -193,7 +200,7 @@ func (b *builder) addLogs() {
 	}
 }
 
-func (b *builder) addPoints() {
+func (b *builder) addPoints(endNanos int64) {
 	// seriesKey has the type beside the key, whose bytes are rarely in the processor's cache.
 	type seriesKey struct {
 		metricType MetricType
@@ -201,10 +208,15 @@ func (b *builder) addPoints() {
 	}
 	var keys codeMap[seriesKey]
 	series := b.source.FindColumn(block.ColumnSeries, block.Bytes)
-	reader := NewPointReader(b.source, b.firstRow, b.endRow)
+	var reader *PointReader
 	for row := b.firstRow; row < b.endRow; row++ {
 		at, offsetNanos := b.locateRow(row)
-		at.instance.PointCount++
+		if at.instance.PointCount++; b.times[row] >= endNanos && endNanos != math.MaxInt64 {
+			continue
+		}
+		if reader == nil {
+			reader = NewPointReader(b.source, row, b.endRow)
+		}
 		point, isValid := reader.ReadPoint(row)
 		if !isValid {
 			continue

@@ -41,7 +41,7 @@ func DecodeMinutes(pieces [][]byte, minutes []int32) ([]*Summary, error) {
 	}
 	err := decodeSummaries(pieces, minutes, summaries)
 	for _, decoded := range summaries {
-		decoded.bucketCounts = new(decoded.CountBuckets())
+		decoded.totals = new(decoded.CountRecords())
 	}
 	return summaries, err
 }
@@ -121,7 +121,6 @@ var decodeBuffersPool = sync.Pool{New: func() any { return new(decodeBuffers) }}
 type tableDecoder[Counts any, Pointer counts[Counts]] struct {
 	rows       []Row[Counts]
 	references []rowReference[Counts]
-	keys       map[uint64]string // By ID.
 	keyBytes   []byte
 	// counts holds the row being decoded and the one before it, in either order, and then the zero value.
 	counts [3]Counts
@@ -129,9 +128,6 @@ type tableDecoder[Counts any, Pointer counts[Counts]] struct {
 
 // decodeTables reads one table from each reader, and merges them as decodeSummaries describes.
 func (d *tableDecoder[Counts, Pointer]) decodeTables(readers []wire.Reader, minutes []int32, getTable func(index int) *Table[Counts, Pointer]) {
-	if clear(d.keys); d.keys == nil {
-		d.keys = map[uint64]string{}
-	}
 	firstMinute, lastMinute := int32(math.MinInt32), int32(math.MaxInt32)
 	if minutes != nil {
 		firstMinute, lastMinute = minutes[0], minutes[len(minutes)-1]
@@ -176,20 +172,11 @@ func (d *tableDecoder[Counts, Pointer]) readRows(reader *wire.Reader, firstMinut
 				continue
 			}
 			if key == "" {
-				id, key = d.internKey()
+				id = xxh3.Hash(d.keyBytes)
+				key = internedKeys.intern(id, d.keyBytes)
 			}
 			d.rows = append(d.rows, Row[Counts]{id, key, minute, *current})
 		}
 		remainingCount -= rowCount
 	}
-}
-
-func (d *tableDecoder[Counts, Pointer]) internKey() (id uint64, key string) {
-	id = xxh3.Hash(d.keyBytes)
-	key, found := d.keys[id]
-	if !found {
-		key = string(d.keyBytes)
-		d.keys[id] = key
-	}
-	return id, key
 }

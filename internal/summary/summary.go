@@ -28,7 +28,13 @@ type Summary struct {
 	Metrics    Table[MetricCounts, *MetricCounts]       // Keys are parsed by ParseMetric.
 	Instances  Table[InstanceCounts, *InstanceCounts]   // Keys are parsed by ParseInstance.
 
-	bucketCounts *[BucketsPerMinute]int64 // The result of CountBuckets, if it is known.
+	totals *Totals // The result of CountRecords, if it is known.
+}
+
+// Totals is the number of records of a Summary, summed over its minutes.
+type Totals struct {
+	Buckets    [BucketsPerMinute]int64 // Spans and log records.
+	PointCount int64
 }
 
 // ServiceSummary is the Summary of a named service.
@@ -38,18 +44,20 @@ type ServiceSummary struct {
 }
 
 // Merge returns the Summary of the union of the records of inputs. Nil inputs are skipped.
-// The result can be one of the inputs.
+// The result can be one of the inputs, or share tables with them.
 func Merge(inputs ...*Summary) *Summary {
 	inputs = slices.DeleteFunc(slices.Clone(inputs), (*Summary).IsEmpty)
 	if len(inputs) == 1 {
 		return inputs[0]
 	}
-	return &Summary{
+	merged := &Summary{
 		Operations: mergeTables(inputs, func(s *Summary) Table[OperationCounts, *OperationCounts] { return s.Operations }),
 		Templates:  mergeTables(inputs, func(s *Summary) Table[TemplateCounts, *TemplateCounts] { return s.Templates }),
 		Metrics:    mergeTables(inputs, func(s *Summary) Table[MetricCounts, *MetricCounts] { return s.Metrics }),
 		Instances:  mergeTables(inputs, func(s *Summary) Table[InstanceCounts, *InstanceCounts] { return s.Instances }),
 	}
+	merged.totals = new(merged.CountRecords())
+	return merged
 }
 
 // IsEmpty reports whether s is nil or summarizes no record.
@@ -69,31 +77,50 @@ func (s *Summary) Slice(times model.TimeRange) *Summary {
 	}
 }
 
-// CountBuckets returns the number of spans and log records in each bucket, summed over the minutes.
-// It takes constant time for a result of DecodeMinutes.
-func (s *Summary) CountBuckets() (counts [BucketsPerMinute]int64) {
-	if s.bucketCounts != nil {
-		return *s.bucketCounts
+// WithoutMetrics returns s with an empty Metrics table.
+func (s *Summary) WithoutMetrics() *Summary {
+	if len(s.Metrics) == 0 {
+		return s
 	}
-	for bucket := range counts {
-		for index := range s.Operations {
-			counts[bucket] += int64(s.Operations[index].Counts.Buckets[bucket].Count)
-		}
-		for index := range s.Instances {
-			counts[bucket] += int64(s.Instances[index].Counts.Buckets[bucket].LogCount)
-		}
-	}
-	return counts
+	reduced := *s
+	reduced.Metrics = nil
+	return &reduced
 }
 
-// SizeBytes estimates the memory that s occupies.
+// CountRecords takes constant time for a result of DecodeMinutes or Merge.
+func (s *Summary) CountRecords() (totals Totals) {
+	if s.totals != nil {
+		return *s.totals
+	}
+	for index := range s.Operations {
+		for bucket := range totals.Buckets {
+			totals.Buckets[bucket] += int64(s.Operations[index].Counts.Buckets[bucket].Count)
+		}
+	}
+	for index := range s.Instances {
+		counts := &s.Instances[index].Counts
+		totals.PointCount += int64(counts.PointCount)
+		for bucket := range totals.Buckets {
+			totals.Buckets[bucket] += int64(counts.Buckets[bucket].LogCount)
+		}
+	}
+	return totals
+}
+
+// SizeBytes estimates the memory that s occupies, without the keys that the process-wide table holds.
 func (s *Summary) SizeBytes() int64 {
-	const headerBytes = 96
-	return headerBytes + s.Operations.sizeBytes() + s.Templates.sizeBytes() + s.Metrics.sizeBytes() + s.Instances.sizeBytes()
+	return s.getRowBytes() + s.Operations.countKeyBytes() + s.Templates.countKeyBytes() + s.Metrics.countKeyBytes() + s.Instances.countKeyBytes()
 }
 
 // GetBuiltSizeBytes is SizeBytes for results of Build and their merges, whose metric keys belong to a process-wide cache.
-func (s *Summary) GetBuiltSizeBytes() int64 { return s.SizeBytes() - int64(s.Metrics.countKeyBytes()) }
+func (s *Summary) GetBuiltSizeBytes() int64 {
+	return s.getRowBytes() + s.Operations.countKeyBytes() + s.Templates.countKeyBytes() + s.Instances.countKeyBytes()
+}
+
+func (s *Summary) getRowBytes() int64 {
+	const headerBytes = 176
+	return headerBytes + s.Operations.getRowBytes() + s.Templates.getRowBytes() + s.Metrics.getRowBytes() + s.Instances.getRowBytes()
+}
 
 // GetMinute returns the number of whole minutes from the Unix epoch to timeNanos, rounded down.
 func GetMinute(timeNanos int64) int32 {

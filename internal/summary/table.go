@@ -36,16 +36,18 @@ func (t Table[Counts, Pointer]) slice(firstMinute, endMinute int32) Table[Counts
 	return t[start:end:end]
 }
 
-func (t Table[Counts, Pointer]) countKeyBytes() int {
-	total := 0
+// countKeyBytes returns the size of the keys that internedKeys lacks.
+func (t Table[Counts, Pointer]) countKeyBytes() (total int64) {
 	for index := range t {
-		total += len(t[index].Key)
+		if !internedKeys.contains(t[index].ID) {
+			total += int64(len(t[index].Key))
+		}
 	}
 	return total
 }
 
-func (t Table[Counts, Pointer]) sizeBytes() int64 {
-	return int64(len(t))*int64(unsafe.Sizeof(Row[Counts]{})) + int64(t.countKeyBytes())
+func (t Table[Counts, Pointer]) getRowBytes() int64 {
+	return int64(cap(t)) * int64(unsafe.Sizeof(Row[Counts]{}))
 }
 
 // rowReference is the sort key of a row, which is too large to move during a sort.
@@ -139,13 +141,60 @@ func mergeSortedRows[Counts any, Pointer counts[Counts]](references []rowReferen
 }
 
 func mergeTables[Counts any, Pointer counts[Counts]](inputs []*Summary, getTable func(*Summary) Table[Counts, Pointer]) Table[Counts, Pointer] {
-	rowCount := 0
+	var buffer [4]Table[Counts, Pointer]
+	tables, rowCount := buffer[:0], 0
 	for _, input := range inputs {
-		rowCount += len(getTable(input))
+		if table := getTable(input); len(table) > 0 {
+			tables, rowCount = append(tables, table), rowCount+len(table)
+		}
+	}
+	switch len(tables) {
+	case 1:
+		return tables[0]
+	case 2:
+		return mergeTwoTables(tables[0], tables[1])
 	}
 	references := make([]rowReference[Counts], 0, rowCount)
-	for _, input := range inputs {
-		references = appendReferences(references, getTable(input))
+	for _, table := range tables {
+		references = appendReferences(references, table)
 	}
 	return collectRows[Counts, Pointer](references)
+}
+
+func compareRows[Counts any](left, right *Row[Counts]) int {
+	if left.Minute != right.Minute {
+		return cmp.Compare(left.Minute, right.Minute)
+	}
+	return cmp.Compare(left.ID, right.ID)
+}
+
+// mergeTwoTables needs no sort. It counts the rows first, because the result is cached and must have no spare capacity.
+func mergeTwoTables[Counts any, Pointer counts[Counts]](left, right Table[Counts, Pointer]) Table[Counts, Pointer] {
+	rowCount := len(left) + len(right)
+	for leftIndex, rightIndex := 0, 0; leftIndex < len(left) && rightIndex < len(right); {
+		order := compareRows(&left[leftIndex], &right[rightIndex])
+		if order <= 0 {
+			leftIndex++
+		}
+		if order >= 0 {
+			rightIndex++
+		}
+		if order == 0 {
+			rowCount--
+		}
+	}
+	merged := make(Table[Counts, Pointer], 0, rowCount)
+	for len(left) > 0 && len(right) > 0 {
+		switch order := compareRows(&left[0], &right[0]); {
+		case order < 0:
+			merged, left = append(merged, left[0]), left[1:]
+		case order > 0:
+			merged, right = append(merged, right[0]), right[1:]
+		default:
+			merged = append(merged, left[0])
+			Pointer(&merged[len(merged)-1].Counts).add(&right[0].Counts)
+			left, right = left[1:], right[1:]
+		}
+	}
+	return append(append(merged, left...), right...)
 }
