@@ -59,7 +59,7 @@ func (m *memoryStore) send(_ context.Context, batch *loadgen.Batch) error {
 	if m.builders[batch.Signal] == nil {
 		m.builders[batch.Signal] = block.NewBuilder(memoryTenant, batch.Signal)
 	}
-	m.builders[batch.Signal].AppendBlock(decoded.Block)
+	m.builders[batch.Signal].AppendRecords(decoded.Records, 0)
 	if batch.Sequence > 0 {
 		m.watermarks[streamKey{batch.Service, batch.Signal, batch.Source}] = batch.Watermark
 	}

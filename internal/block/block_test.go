@@ -52,7 +52,7 @@ func TestOperationsMatchTheSameOperationsOnRows(t *testing.T) {
 		builder.AppendBlock(source.Slice(first, end))
 		builder = block.NewBuilderLike(builder, 1.1)
 		builder.AppendBlock(source.Slice(0, first))
-		builder.AppendRows(source, block.GetRowSequence(len(rows))[first:])
+		builder.AppendRange(source, first, len(rows))
 		expectRows(t, "NewBuilderLike", builder.Snapshot(), rows)
 
 		selected := rapid.Permutation(block.GetRowSequence(len(rows))).Draw(t, "rows")[:end]
@@ -84,7 +84,7 @@ func TestSnapshotIsUnchangedByConcurrentAppends(t *testing.T) {
 	var readers sync.WaitGroup
 	for index := range 200 {
 		row := blocktest.Row{"time": index, "body": strconv.Itoa(index), "attr.key" + strconv.Itoa(index%3): "value"}
-		builder.AppendBatch(blocktest.Build("tenant", model.Logs, row), uint64(index))
+		builder.AppendBlock(blocktest.AddLogIndex(blocktest.Build("tenant", model.Logs, row), uint64(index)))
 		snapshot := builder.Snapshot()
 		expected := blocktest.FormatRows(snapshot)
 		readers.Go(func() {

@@ -1,30 +1,33 @@
 package block
 
 import (
-	"bytes"
-	"hash/maphash"
-	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// Builder concatenates blocks of one tenant and signal. It copies its input, and stores equal dictionary entries once
-// unless a column has mostly distinct values. Origins, series, templates and span names are always stored once.
-// It is safe for concurrent use.
+// Builder concatenates rows of one tenant and signal. It copies its input, and stores most repeated dictionary entries
+// once. Origins, series, templates and span names are always stored once. It is safe for concurrent use.
 type Builder struct {
-	mutex     sync.Mutex
-	tenant    string
-	signal    model.Signal
-	rowCount  int
-	sizeBytes int
-	columns   []*columnBuilder // In the order of Block.Columns.
-	snapshot  *Block           // Nil after an append.
-	codeMap   []uint32         // Scratch: for each source code, the destination code plus one.
-	indexes   []int64          // Scratch: the values of ColumnLogIndex.
+	mutex        sync.Mutex
+	tenant       string
+	signal       model.Signal
+	rowCount     int
+	sizeBytes    int
+	columns      []*columnBuilder // In the order of Block.Columns, unless hasNewColumns.
+	columnsByKey map[columnKey]*columnBuilder
+	capacities   map[columnKey]columnCapacity // Of columns that do not exist yet.
+	snapshot     *Block                       // Nil after an append.
 
-	capacities map[columnKey]columnCapacity // Of columns that do not exist yet.
+	hasNewColumns bool
+
+	// Scratch buffers.
+	codeMap  []uint32 // For each source code, the destination code plus one.
+	indexes  []int64  // The values of ColumnLogIndex.
+	name     []byte
+	targets  []*columnBuilder
+	prepared []*columnBuilder
 }
 
 type columnKey struct {
@@ -32,36 +35,9 @@ type columnKey struct {
 	columnType Type
 }
 
-type columnCapacity struct {
-	rows, ints, codes, listEnds, entries, dataBytes int
-	interning                                       internMode
-}
-
-// columnBuilder only appends to its slices, so a snapshot can share them.
-type columnBuilder struct {
-	Column // Rows is nil while the values belong to the first Len() rows.
-
-	rowCapacity int // The initial capacity of Rows.
-	interning   internMode
-	slots       []uint64 // Open addressing: the high 32 bits of the hash, then the code plus one.
-}
-
-type internMode uint8
-
-const (
-	internIfRepetitive internMode = iota
-	internAlways
-	internNever
-)
-
-// internSampleSize is the dictionary size from which a column with mostly distinct values is no longer interned.
-const internSampleSize = 8192
-
-var internSeed = maphash.MakeSeed()
-
 // NewBuilder returns an empty Builder.
 func NewBuilder(tenant string, signal model.Signal) *Builder {
-	return &Builder{tenant: tenant, signal: signal}
+	return &Builder{tenant: tenant, signal: signal, columnsByKey: map[columnKey]*columnBuilder{}}
 }
 
 // NewBuilderLike returns an empty Builder for the tenant and signal of previous. Each of its columns starts with scale
@@ -72,11 +48,11 @@ func NewBuilderLike(previous *Builder, scale float64) *Builder {
 	applyScale := func(length int) int { return int(float64(length) * scale) }
 	result := NewBuilder(previous.tenant, previous.signal)
 	result.capacities = make(map[columnKey]columnCapacity, len(previous.columns))
-	for _, column := range previous.columns {
-		result.capacities[columnKey{column.Name, column.Type}] = columnCapacity{
+	for key, column := range previous.columnsByKey {
+		result.capacities[key] = columnCapacity{
 			rows: applyScale(len(column.Rows)), ints: applyScale(len(column.Ints)), codes: applyScale(len(column.Codes)),
 			listEnds: applyScale(len(column.ListEnds)), entries: applyScale(column.Dictionary.Len()),
-			dataBytes: applyScale(len(column.Dictionary.Data)), interning: column.interning,
+			dataBytes: applyScale(len(column.Dictionary.Data)),
 		}
 	}
 	return result
@@ -97,212 +73,82 @@ func (b *Builder) SizeBytes() int {
 }
 
 // AppendBlock appends all rows of source.
-func (b *Builder) AppendBlock(source *Block) {
+func (b *Builder) AppendBlock(source *Block) { b.AppendRange(source, 0, source.RowCount) }
+
+// AppendRange appends rows [firstRow, endRow) of source.
+func (b *Builder) AppendRange(source *Block, firstRow, endRow int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.appendBlockLocked(source)
-}
-
-// AppendRows appends the given distinct rows of source, in the given order.
-func (b *Builder) AppendRows(source *Block, rows []uint32) { b.AppendBlock(source.Take(rows)) }
-
-// AppendBatch appends all rows of source, which has no ColumnLogIndex, and sets that column to logIndex.
-func (b *Builder) AppendBatch(source *Block, logIndex uint64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.indexes = slices.Grow(b.indexes[:0], source.RowCount)[:source.RowCount]
-	for row := range b.indexes {
-		b.indexes[row] = int64(logIndex)
-	}
-	b.appendColumn(&Column{Name: ColumnLogIndex, Type: Int, Ints: b.indexes}, 0)
-	b.appendBlockLocked(source)
-}
-
-func (b *Builder) appendBlockLocked(source *Block) {
-	position := 0
 	for index := range source.Columns {
-		position = b.appendColumn(&source.Columns[index], position)
+		column := &source.Columns[index]
+		first, _ := column.FindValueIndex(firstRow)
+		end, _ := column.FindValueIndex(endRow)
+		b.appendColumn(column, first, end, firstRow)
 	}
-	b.rowCount += source.RowCount
-	b.snapshot = nil
+	b.rowCount, b.snapshot = b.rowCount+endRow-firstRow, nil
 }
 
-// appendColumn appends source to its column, which is at or after position, and returns the position after it.
-func (b *Builder) appendColumn(source *Column, position int) int {
-	if source.Len() == 0 {
-		return position
-	}
-	if position >= len(b.columns) || b.columns[position].Type != source.Type || b.columns[position].Name != source.Name {
-		offset, found := slices.BinarySearchFunc(b.columns[position:], source, func(column *columnBuilder, source *Column) int {
-			return CompareColumns(&column.Column, source)
-		})
-		if position += offset; !found {
-			b.columns = slices.Insert(b.columns, position, newColumnBuilder(source, b.capacities[columnKey{source.Name, source.Type}]))
-			b.sizeBytes += len(source.Name)
-		}
-	}
-	column := b.columns[position]
-	b.sizeBytes -= column.SizeBytes()
-	column.appendRowNumbers(source, b.rowCount)
-	switch {
-	case source.Type.HasDictionary():
-		b.appendCodes(column, source)
-	case source.Type == IntList:
-		base := uint32(len(column.Ints))
-		column.ListEnds = grow(column.ListEnds, len(source.ListEnds))
-		for _, end := range source.ListEnds {
-			column.ListEnds = append(column.ListEnds, base+end)
-		}
-		elements := source.Ints[:source.ListEnds[len(source.ListEnds)-1]]
-		column.Ints = append(grow(column.Ints, len(elements)), elements...)
-	default:
-		column.Ints = append(grow(column.Ints, len(source.Ints)), source.Ints...)
-	}
-	b.sizeBytes += column.SizeBytes()
-	return position + 1
-}
-
-func newColumnBuilder(source *Column, capacity columnCapacity) *columnBuilder {
-	column := &columnBuilder{rowCapacity: capacity.rows, Column: Column{
-		Name: source.Name, Type: source.Type, Ints: grow[int64](nil, capacity.ints), Codes: grow[uint32](nil, capacity.codes),
-		ListEnds:   grow[uint32](nil, capacity.listEnds),
-		Dictionary: Dictionary{Data: grow[byte](nil, capacity.dataBytes), Ends: grow[uint32](nil, capacity.entries)},
-	}}
-	switch source.Name {
-	case ColumnOrigin, ColumnSeries, ColumnTemplate, ColumnName:
-		column.interning = internAlways
-	case ColumnTraceID, ColumnBody:
-		column.interning = internNever
-	}
-	if column.interning != internNever && capacity.interning != internNever && capacity.entries > 0 {
-		column.slots = make([]uint64, 1<<bits.Len(uint(2*capacity.entries)))
+// getColumn returns a column, which it creates if necessary.
+func (b *Builder) getColumn(name string, columnType Type) *columnBuilder {
+	key := columnKey{name, columnType}
+	column := b.columnsByKey[key]
+	if column == nil {
+		column = newColumnBuilder(key, b.capacities[key])
+		b.columnsByKey[key], b.columns, b.hasNewColumns = column, append(b.columns, column), true
+		b.sizeBytes += column.SizeBytes()
 	}
 	return column
 }
 
-func (c *columnBuilder) appendRowNumbers(source *Column, firstRow int) {
-	sourceRows := source.Rows
-	if c.Rows == nil {
-		if c.Len() == firstRow && sourceRows == nil {
-			return
-		}
-		c.Rows = append(make([]uint32, 0, max(c.rowCapacity, c.Len()+source.Len())), GetRowSequence(c.Len())...)
+// appendColumn appends values [first, end) of source. Its row firstRow becomes the first row after those of b.
+func (b *Builder) appendColumn(source *Column, first, end, firstRow int) {
+	if first == end {
+		return
 	}
-	if sourceRows == nil {
-		sourceRows = GetRowSequence(source.Len())
-	}
-	rows := grow(c.Rows, len(sourceRows))
-	for _, row := range sourceRows {
-		rows = append(rows, uint32(firstRow)+row)
-	}
-	c.Rows = rows
-}
-
-func (b *Builder) appendCodes(column *columnBuilder, source *Column) {
-	codes := grow(column.Codes, len(source.Codes))
-	if entryCount := source.Dictionary.Len(); column.interning == internNever && isEveryEntryReferenced(source) {
-		codes = column.appendDictionary(codes, source)
-	} else if entryCount > 16*len(source.Codes) {
-		for _, code := range source.Codes {
-			codes = append(codes, column.addEntry(source.Dictionary.Get(code)))
-		}
+	column := b.getColumn(source.Name, source.Type)
+	b.sizeBytes -= column.SizeBytes()
+	if source.Rows == nil {
+		column.appendRowNumbers(GetRowSequence(end)[first:], b.rowCount-firstRow)
 	} else {
-		codeMap := slices.Grow(b.codeMap[:0], entryCount)[:entryCount]
-		clear(codeMap)
-		for _, code := range source.Codes {
-			if codeMap[code] == 0 {
-				codeMap[code] = column.addEntry(source.Dictionary.Get(code)) + 1
+		column.appendRowNumbers(source.Rows[first:end], b.rowCount-firstRow)
+	}
+	switch {
+	case source.Type.HasDictionary():
+		b.appendCodes(column, &source.Dictionary, source.Codes[first:end])
+	case source.Type == IntList:
+		start := source.getListStart(first)
+		column.ListEnds = appendShifted(column.ListEnds, source.ListEnds[first:end], uint32(len(column.Ints))-start)
+		elements := source.Ints[start:source.ListEnds[end-1]]
+		column.Ints = append(grow(column.Ints, len(elements)), elements...)
+	default:
+		column.Ints = append(grow(column.Ints, end-first), source.Ints[first:end]...)
+	}
+	b.sizeBytes += column.SizeBytes()
+}
+
+func (b *Builder) appendCodes(column *columnBuilder, dictionary *Dictionary, sourceCodes []uint32) {
+	start := len(column.Codes)
+	column.Codes = grow(column.Codes, len(sourceCodes))[:start+len(sourceCodes)]
+	codes := column.Codes[start:]
+	if dictionary.Len() > 16*len(sourceCodes) { // Clearing a code map would cost more than it saves.
+		for index, code := range sourceCodes {
+			if index > 0 && code == sourceCodes[index-1] {
+				codes[index] = codes[index-1]
+			} else {
+				codes[index] = column.addEntry(dictionary.Get(code))
 			}
-			codes = append(codes, codeMap[code]-1)
 		}
-		b.codeMap = codeMap
+		return
 	}
-	column.Codes = codes
-	entryCount := column.Dictionary.Len()
-	if column.interning == internIfRepetitive && entryCount >= internSampleSize && 2*entryCount > len(codes) {
-		column.interning, column.slots = internNever, nil
-	}
-}
-
-// isEveryEntryReferenced recognizes a dictionary that is in the order of first use, as a decoder writes it.
-func isEveryEntryReferenced(column *Column) bool {
-	var nextCode uint32
-	for _, code := range column.Codes {
-		if code == nextCode {
-			nextCode++
+	codeMap := resize(b.codeMap, dictionary.Len())
+	clear(codeMap)
+	for index, code := range sourceCodes {
+		if codeMap[code] == 0 {
+			codeMap[code] = column.addEntry(dictionary.Get(code)) + 1
 		}
+		codes[index] = codeMap[code] - 1
 	}
-	return int(nextCode) == column.Dictionary.Len()
-}
-
-// appendDictionary copies the whole dictionary of source and appends its translated codes.
-func (c *columnBuilder) appendDictionary(codes []uint32, source *Column) []uint32 {
-	firstCode, dataOffset := uint32(c.Dictionary.Len()), uint32(len(c.Dictionary.Data))
-	for _, code := range source.Codes {
-		codes = append(codes, firstCode+code)
-	}
-	ends := grow(c.Dictionary.Ends, source.Dictionary.Len())
-	for _, end := range source.Dictionary.Ends {
-		ends = append(ends, dataOffset+end)
-	}
-	data := source.Dictionary.Data[:ends[len(ends)-1]-dataOffset]
-	c.Dictionary = Dictionary{Data: append(grow(c.Dictionary.Data, len(data)), data...), Ends: ends}
-	return codes
-}
-
-// addEntry returns the code of entry, and appends it to the dictionary if necessary.
-func (c *columnBuilder) addEntry(entry []byte) uint32 {
-	if c.interning == internNever {
-		return c.appendEntry(entry)
-	}
-	if 2*c.Dictionary.Len() >= len(c.slots) {
-		c.growSlots()
-	}
-	hash := maphash.Bytes(internSeed, entry) >> 32
-	mask := uint64(len(c.slots) - 1)
-	for position := hash & mask; ; position = (position + 1) & mask {
-		slot := c.slots[position]
-		if slot == 0 {
-			code := c.appendEntry(entry)
-			c.slots[position] = hash<<32 | uint64(code+1)
-			return code
-		}
-		if slot>>32 == hash && bytes.Equal(c.Dictionary.Get(uint32(slot)-1), entry) {
-			return uint32(slot) - 1
-		}
-	}
-}
-
-func (c *columnBuilder) appendEntry(entry []byte) uint32 {
-	dictionary := &c.Dictionary
-	if cap(dictionary.Data)-len(dictionary.Data) < len(entry) || cap(dictionary.Ends) == len(dictionary.Ends) {
-		dictionary.Data, dictionary.Ends = grow(dictionary.Data, len(entry)), grow(dictionary.Ends, 1)
-	}
-	return dictionary.Append(entry)
-}
-
-func (c *columnBuilder) growSlots() {
-	slots := make([]uint64, max(8, 2*len(c.slots)))
-	mask := uint64(len(slots) - 1)
-	for _, slot := range c.slots {
-		if slot != 0 {
-			position := slot >> 32 & mask
-			for slots[position] != 0 {
-				position = (position + 1) & mask
-			}
-			slots[position] = slot
-		}
-	}
-	c.slots = slots
-}
-
-// grow returns values with capacity for count more elements. It doubles the capacity, whereas append grows large
-// slices by a quarter and thus copies each element about four times.
-func grow[Element any](values []Element, count int) []Element {
-	if cap(values)-len(values) >= count {
-		return values
-	}
-	return slices.Grow(slices.Clip(values), max(count, len(values)+1))
+	b.codeMap = codeMap
 }
 
 // Snapshot returns the rows appended so far, in time proportional to the number of columns. Later appends do not
@@ -313,19 +159,42 @@ func (b *Builder) Snapshot() *Block {
 	if b.snapshot != nil {
 		return b.snapshot
 	}
-	b.snapshot = &Block{Tenant: b.tenant, Signal: b.signal, RowCount: b.rowCount, Columns: make([]Column, len(b.columns))}
-	for index, column := range b.columns {
+	if b.hasNewColumns {
+		slices.SortFunc(b.columns, func(x, y *columnBuilder) int { return CompareColumns(&x.Column, &y.Column) })
+		b.hasNewColumns = false
+	}
+	b.snapshot = &Block{Tenant: b.tenant, Signal: b.signal, RowCount: b.rowCount, Columns: make([]Column, 0, len(b.columns))}
+	for _, column := range b.columns {
+		if column.Len() == 0 {
+			continue
+		}
 		rows := slices.Clip(column.Rows)
 		if rows == nil && column.Len() < b.rowCount {
 			rows = GetRowSequence(column.Len())
 		}
-		b.snapshot.Columns[index] = Column{
+		b.snapshot.Columns = append(b.snapshot.Columns, Column{
 			Name: column.Name, Type: column.Type, Rows: rows,
 			Ints: slices.Clip(column.Ints), Codes: slices.Clip(column.Codes), ListEnds: slices.Clip(column.ListEnds),
 			Dictionary: Dictionary{Data: slices.Clip(column.Dictionary.Data), Ends: slices.Clip(column.Dictionary.Ends)},
-		}
+		})
 	}
 	return b.snapshot
+}
+
+// Reset removes all rows, and keeps the buffers of the columns that had values. It invalidates all earlier snapshots.
+func (b *Builder) Reset() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.rowCount, b.sizeBytes, b.snapshot = 0, 0, nil
+	b.columns = slices.DeleteFunc(b.columns, func(column *columnBuilder) bool {
+		if column.Len() == 0 {
+			delete(b.columnsByKey, columnKey{column.Name, column.Type})
+			return true
+		}
+		column.reset()
+		b.sizeBytes += column.SizeBytes()
+		return false
+	})
 }
 
 // Concatenate returns a copy of the rows of blocks, without unreferenced dictionary entries. blocks must not be empty

@@ -99,13 +99,18 @@ func (l *seriesLimiter) listHashes(tenant string) (hashes []byte) {
 	return hashes
 }
 
-// admit activates the series of points that fit the limit, and returns the rows of the others with the reason.
-func (l *seriesLimiter) admit(points *block.Block) (refusedRows []uint32, reason string) {
-	if points.Signal != model.Metrics || points.RowCount == 0 {
+// admit activates the series of a batch that fit the limit, and returns the rows of the others with the reason.
+// It calls getPoints only if the tenant has a limit.
+func (l *seriesLimiter) admit(stream model.StreamKey, getPoints func() *block.Block) (refusedRows []uint32, reason string) {
+	if stream.Signal != model.Metrics {
 		return nil, ""
 	}
-	tenant, limit := points.Tenant, l.getLimit(points.Tenant)
+	tenant, limit := stream.Tenant, l.getLimit(stream.Tenant)
 	if limit == 0 {
+		return nil, ""
+	}
+	points := getPoints()
+	if points.RowCount == 0 {
 		return nil, ""
 	}
 	// A restarted node would otherwise give the places of active series to new ones.
@@ -192,7 +197,7 @@ func (s *Service) decodeWithinSeriesLimit(metadata *shard.Metadata, payload shar
 		return nil, err
 	}
 	var reason string
-	if payload.Options.RefusedRows, reason = s.series.admit(batch.GetBlock()); len(payload.Options.RefusedRows) == 0 {
+	if payload.Options.RefusedRows, reason = s.series.admit(metadata.Stream, batch.GetBlock); len(payload.Options.RefusedRows) == 0 {
 		return batch, nil
 	}
 	batch.Discard()

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -27,7 +28,8 @@ func TestSeriesLimitIsClusterWideAndSparesActiveSeries(t *testing.T) {
 			for _, name := range names {
 				rows = append(rows, blocktest.Row{"name": string(name), "host": "host", "source": string(rune('0' + node))})
 			}
-			actual, reason := limiters[node].admit(blocktest.Build(tenant, model.Metrics, rows...))
+			actual, reason := limiters[node].admit(model.StreamKey{Tenant: tenant, Signal: model.Metrics},
+				func() *block.Block { return blocktest.Build(tenant, model.Metrics, rows...) })
 			if !slices.Equal(actual, expected) || strings.Contains(reason, "active_series=3 with max_series=3") != (len(expected) > 0) {
 				t.Errorf("admit(%q) on node %d = %v, %q, expected %v", names, node, actual, reason, expected)
 			}

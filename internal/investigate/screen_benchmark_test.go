@@ -30,7 +30,7 @@ var loadBenchmarkSummaries = sync.OnceValues(func() ([][2][]*summary.Summary, er
 			return err
 		}
 		defer decoded.Release()
-		for _, built := range summary.Build(decoded.Block, 0, decoded.Block.RowCount) {
+		for _, built := range summary.Build(decoded.Records.ToBlock(), 0, decoded.Records.RowCount()) {
 			pieces[built.Service] = append(pieces[built.Service], built.Summary.AppendEncoded(nil))
 		}
 		return nil

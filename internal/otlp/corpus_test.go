@@ -58,8 +58,8 @@ func benchmarkDecode(b *testing.B, signal model.Signal, payloads [][]byte, isApp
 			if err != nil || batch.RejectedCount > 0 {
 				b.Fatalf("Decode() = %+v, %v", batch, err)
 			}
-			if rowCount += batch.Block.RowCount; isAppended {
-				builders[index%len(builders)].AppendBatch(batch.Block, uint64(index))
+			if rowCount += batch.Records.RowCount(); isAppended {
+				builders[index%len(builders)].AppendRecords(batch.Records, uint64(index))
 			}
 			batch.Release()
 		}

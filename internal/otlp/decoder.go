@@ -23,11 +23,8 @@ const (
 	maxAttributeKeyCount = 16384
 )
 
-// A decoder that exceeds one of these is not reused.
-const (
-	maxPooledBytes    = 8 << 20
-	maxPooledKeyCount = 1024
-)
+// maxPooledPayloadBytes bounds the buffers of a reused decoder, and the payload that its attributes can keep alive.
+const maxPooledPayloadBytes = 8 << 20
 
 // minPlausibleTime, in March 1973, separates Unix nanoseconds from times in a coarser unit.
 const minPlausibleTime = 1e17
@@ -37,21 +34,15 @@ const minPlausibleTime = 1e17
 type decoder struct {
 	options Options
 	batch   Batch
-	block   block.Block
-	columns *columnSet
+	rowState
 
 	err            error // The whole payload is invalid.
 	isRejected     bool  // The current record, or a message that contains it, is invalid.
 	rejection      string
 	remainingBytes int // Of the limit on the decoded size.
 
-	origin     []byte // The encoded origin of the current scope.
-	originCode uint32
-	hasOrigin  bool // originCode is valid.
-
 	attributes []attribute // Of the current record.
 	extra      []byte      // Of the current record.
-	template   []byte      // Of the current log record.
 	ordinal    int64       // Of the last log row.
 	scratch    []byte
 
@@ -76,9 +67,9 @@ type attribute struct {
 	canonical []byte // The KeyValue message, if it is known to be in canonical form.
 }
 
-var decoderPool = sync.Pool{New: func() any { return &decoder{columns: newColumnSet()} }}
+var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
-// Decode converts an uncompressed protobuf payload to columns. A malformed payload is a CodeInvalidArgument error, and
+// Decode converts an uncompressed protobuf payload to rows. A malformed payload is a CodeInvalidArgument error, and
 // one that exceeds the bounds on a batch is a CodeTooLarge error. It is safe for concurrent use.
 func Decode(payload []byte, options Options) (*Batch, error) {
 	if options.Version > Version {
@@ -90,7 +81,7 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 
 	d := decoderPool.Get().(*decoder)
 	d.options, d.isRejected = options, false
-	d.batch = Batch{Block: &d.block, decoder: d}
+	d.start(block.NewRecords(options.Tenant, options.Signal, len(payload)))
 	d.remainingBytes = min(maxDecodedBytes, minDecodedLimitBytes+maxExpansionRatio*len(payload))
 	switch {
 	case options.Format == FormatOTLP && options.Signal < model.SignalCount:
@@ -103,31 +94,34 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 		d.fail(model.CodeInvalidArgument, "format=%d is not valid for signal=%d", options.Format, options.Signal)
 	}
 	if d.err != nil {
-		return nil, d.err // The decoder's columns can be inconsistent, so it is not reused.
+		return nil, d.err
 	}
-	d.block.Tenant, d.block.Signal = options.Tenant, options.Signal
-	d.columns.fillBlock(&d.block)
-	if len(options.RefusedRows) > 0 {
-		d.removeRefusedRows()
+	batch := d.finishBatch()
+	if len(payload) <= maxPooledPayloadBytes {
+		decoderPool.Put(d)
 	}
-	if times := d.block.GetTimes(); len(times) > 0 {
-		d.batch.Times = model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1}
-	}
-	slices.Sort(d.batch.Services)
-	d.batch.Services = slices.Compact(d.batch.Services)
-	return &d.batch, nil
+	return batch, nil
 }
 
-// Release returns the batch's buffers to a pool. Neither b nor b.Block can be used afterwards, but b.Services and
-// b.RejectedMessage stay valid if they were read before. Calling Release is optional.
-func (b *Batch) Release() {
-	d := b.decoder
-	if d == nil {
-		return
+// finishBatch returns the result, and removes the decoder's references to it.
+func (d *decoder) finishBatch() *Batch {
+	batch := d.batch
+	batch.Records, d.batch, d.records = d.records, Batch{}, nil
+	batch.RejectedCount += int64(d.refusedCount)
+	batch.SampleCount, batch.HistogramCount, batch.ExemplarCount = d.counts.sampleCount, d.counts.histogramCount, d.counts.exemplarCount
+	if times := batch.Records.Times; len(times) > 0 {
+		batch.Times = model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1}
 	}
-	b.decoder = nil
-	if d.columns.reset() <= maxPooledBytes && len(d.columns.attributes) <= maxPooledKeyCount {
-		decoderPool.Put(d)
+	slices.Sort(batch.Services)
+	batch.Services = slices.Compact(batch.Services)
+	return &batch
+}
+
+// Release returns b.Records to a pool, and sets it to nil. Calling Release is optional.
+func (b *Batch) Release() {
+	if b.Records != nil {
+		b.Records.Release()
+		b.Records = nil
 	}
 }
 
@@ -197,38 +191,6 @@ func (d *decoder) checkTime(fieldName string, timeNanos int64) {
 	}
 }
 
-// beginRow starts the row of a parsed record and returns true, or counts the record as rejected.
-func (d *decoder) beginRow(timeNanos int64) bool {
-	if d.isRejected {
-		if d.batch.RejectedCount++; d.batch.RejectedCount == 1 {
-			d.batch.RejectedMessage = d.rejection
-		}
-		return false
-	}
-	if !d.hasOrigin {
-		d.chargeBytes(len(d.origin))
-		d.originCode, d.hasOrigin = d.columns.origin.Dictionary.Append(d.origin), true
-		d.addService(d.origin)
-	}
-	d.chargeBytes(rowOverheadBytes)
-	d.columns.time.appendInt(timeNanos)
-	d.columns.origin.appendCode(d.originCode)
-	return true
-}
-
-// endRow writes the extra fields of the record and advances to the next row.
-func (d *decoder) endRow() {
-	d.columns.extra.appendNonemptyBytes(d.extra)
-	d.columns.row++
-}
-
-func (d *decoder) addService(origin []byte) {
-	service, services := block.GetOriginService(origin), d.batch.Services
-	if len(services) == 0 || services[len(services)-1] != string(service) {
-		d.batch.Services = append(d.batch.Services, string(service))
-	}
-}
-
 // The three signals share the field numbers of their resource and scope groups.
 const (
 	tagGroup     = 1<<3 | wire.Delimited // In a request: a resource group.
@@ -293,7 +255,7 @@ func (d *decoder) decodeResourceGroup(group []byte) {
 	}
 }
 
-func (d *decoder) countRecords() int64 { return int64(d.columns.row) + d.batch.RejectedCount }
+func (d *decoder) countRecords() int64 { return int64(d.validCount) + d.batch.RejectedCount }
 
 func (d *decoder) decodeScopeGroup(group []byte) {
 	scope, schemaURL, isMalformed := parseGroupHeader(group)
@@ -361,19 +323,6 @@ func (d *decoder) parseValue(encoded []byte, destination *scalar) {
 	d.validateMessage(anyValueSchema, encoded, 0)
 	value := block.ParseAnyValue(encoded)
 	*destination = scalar{valueType: value.Type, bits: value.Int, bytes: value.Bytes}
-}
-
-// writeAttributes writes d.attributes to their columns. A repeated key goes to the extra fields, as fieldNumber.
-func (d *decoder) writeAttributes(fieldNumber int) {
-	for index := range d.attributes {
-		parsed := &d.attributes[index]
-		if !d.columns.appendAttribute(parsed.key, &parsed.value) {
-			d.extra = block.AppendKeyValue(d.extra, fieldNumber, parsed.key, parsed.value.toValue())
-		}
-	}
-	if d.columns.attributeKeyCount > maxAttributeKeyCount {
-		d.fail(model.CodeTooLarge, "the batch has more than %d distinct attribute keys", maxAttributeKeyCount)
-	}
 }
 
 // DeriveSource returns the host or instance that all resources of payload share, or "" if they differ or have none.

@@ -78,8 +78,8 @@ func TestInvalidRecordIsRejectedAndOthersAreStored(t *testing.T) {
 			t.Errorf("%s: rejected %d with %q, expected 1 with %q", testCase.record, batch.RejectedCount, batch.RejectedMessage, testCase.expectedMessage)
 		}
 		expected := decodeRecords(testCase.signal, valid, valid)
-		if !slices.Equal(blocktest.FormatRows(batch.Block), blocktest.FormatRows(expected.Block)) || batch.Times != expected.Times {
-			t.Errorf("%s changed the valid rows to %q", testCase.record, blocktest.FormatRows(batch.Block))
+		if !slices.Equal(blocktest.FormatRows(batch.Records.ToBlock()), blocktest.FormatRows(expected.Records.ToBlock())) || batch.Times != expected.Times {
+			t.Errorf("%s changed the valid rows to %q", testCase.record, blocktest.FormatRows(batch.Records.ToBlock()))
 		}
 	}
 }
@@ -90,17 +90,17 @@ func TestInvalidResourceRejectsOnlyItsRecords(t *testing.T) {
 		{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"idle"}}]}},
 		{"scopeLogs":[{"logRecords":[{}]}]}]}`)))
 	batch := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs, Limits: otlp.Limits{MaxAttributeCount: 1}}))
-	if batch.RejectedCount != 3 || batch.Block.RowCount != 1 || !slices.Equal(batch.Services, []string{"idle", block.UnknownService}) {
+	if batch.RejectedCount != 3 || batch.Records.RowCount() != 1 || !slices.Equal(batch.Services, []string{"idle", block.UnknownService}) {
 		t.Errorf("batch = %+v, expected 3 rejections, 1 row, and the services idle and unknown_service", batch)
 	}
 }
 
 func TestLogTimeFallsBackToObservedThenReceiveTime(t *testing.T) {
 	batch := decodeRecords(model.Logs, `{"observedTimeUnixNano":1.8e18}`, `{}`, `{}`, `{}`)
-	if times := batch.Block.GetTimes(); times[0] != 1.8e18 || times[1] != 1_800_000_050e9 || batch.NewestSentTime != 1.8e18 || batch.HasSubsecondTime {
+	if times := batch.Records.ToBlock().GetTimes(); times[0] != 1.8e18 || times[1] != 1_800_000_050e9 || batch.NewestSentTime != 1.8e18 || batch.HasSubsecondTime {
 		t.Errorf("batch = %+v with times %v", batch, times)
 	}
-	if ordinals := batch.Block.FindColumn(block.ColumnOrdinal, block.Int).ExpandInts(0, 4); !slices.Equal(ordinals, []int64{0, 0, 1, 2}) {
+	if ordinals := batch.Records.ToBlock().FindColumn(block.ColumnOrdinal, block.Int).ExpandInts(0, 4); !slices.Equal(ordinals, []int64{0, 0, 1, 2}) {
 		t.Errorf("ordinals = %v, expected [0 0 1 2]", ordinals)
 	}
 }
@@ -111,7 +111,7 @@ func TestJSONSpellingsAreEquivalent(t *testing.T) {
 	const variant = ` { "future" : [ { "x" : [ -1.5e3 , true , null , "\"]" ] } ] , "trace_id" : "5B8EFFF798038103D269B633813FC60C", "parentSpanId":"",
 		"kind":"SPAN_KIND_SERVER", "name":"\u00e9\ud83d\ude00\/` + "\xff" + `", "status":null, "flags":"0", "start_time_unix_nano":1.8e18,` + "\r\n" + `
 		"endTimeUnixNano":1800000000000000001,"attributes":[{"value":{"bytesValue":"-_8"},"key":"b"},{"key":"n","value":{"int_value":9007199254740993}}]}`
-	expected, actual := decodeRecords(model.Traces, canonical).Block, decodeRecords(model.Traces, variant).Block
+	expected, actual := decodeRecords(model.Traces, canonical).Records.ToBlock(), decodeRecords(model.Traces, variant).Records.ToBlock()
 	if !slices.Equal(blocktest.FormatRows(expected), blocktest.FormatRows(actual)) {
 		t.Errorf("rows = %q, expected %q", blocktest.FormatRows(actual), blocktest.FormatRows(expected))
 	}

@@ -56,19 +56,18 @@ func (d *decoder) decodeLogRecord(record []byte) {
 	if !d.beginRow(timeNanos) {
 		return
 	}
-	columns := d.columns
 	d.writeOrdinal()
 	if observedTime != 0 {
-		columns.observed.appendInt(observedTime - timeNanos)
+		d.writeInt(block.FieldObservedDelay, observedTime-timeNanos)
 	}
-	columns.severityNumber.appendNonzeroInt(severityNumber)
-	columns.severityText.appendNonemptyBytes(severityText)
-	columns.flags.appendNonzeroInt(flags)
+	d.writeNonzeroInt(block.FieldSeverityNumber, severityNumber)
+	d.writeNonemptyBytes(block.FieldSeverityText, block.String, severityText)
+	d.writeNonzeroInt(block.FieldFlags, flags)
 	// OTLP defines a log record with an invalid ID as valid and unrelated to any trace.
-	if writeTraceID(columns.traceID, traceID); len(traceID) != 0 && len(traceID) != traceIDSize {
+	if d.writeTraceID(traceID); len(traceID) != 0 && len(traceID) != traceIDSize {
 		d.extra = wire.AppendDelimitedField(d.extra, logTraceID, traceID)
 	}
-	if writeSpanID(columns.spanID, spanID); len(spanID) != 0 && len(spanID) != spanIDSize {
+	if d.writeSpanID(block.FieldSpanID, spanID); len(spanID) != 0 && len(spanID) != spanIDSize {
 		d.extra = wire.AppendDelimitedField(d.extra, logSpanID, spanID)
 	}
 	if hasBody {
@@ -96,21 +95,22 @@ func (d *decoder) selectLogTime(sentTime, observedTime int64) int64 {
 }
 
 func (d *decoder) writeOrdinal() {
-	if times, row := d.columns.time.Ints, d.columns.row; row == 0 || times[row] != times[row-1] {
+	if times := d.records.Times; len(times) == 1 || times[len(times)-1] != times[len(times)-2] {
 		d.ordinal = 0
 	} else {
 		d.ordinal++
-		d.columns.ordinal.appendInt(d.ordinal)
+		d.writeInt(block.FieldOrdinal, d.ordinal)
 	}
 }
 
 func (d *decoder) writeBody(body *scalar) {
-	d.columns.appendValue(d.columns.body, body)
+	d.writeValue(block.FieldBody, body)
 	text := body.bytes
 	if body.valueType != block.String && body.valueType != block.Bytes {
 		d.scratch = body.toValue().AppendText(d.scratch[:0])
 		text = d.scratch
 	}
-	d.template = logtemplate.Append(d.template[:0], text)
-	d.columns.template.appendBytes(d.template)
+	start := len(d.records.Data)
+	d.records.Data = logtemplate.Append(d.records.Data, text)
+	d.records.AppendRange(block.FieldTemplate, block.String, d.records.GetRange(start))
 }

@@ -66,8 +66,8 @@ func TestEveryFieldSurvivesMemtableFlushAndMerge(t *testing.T) {
 				if batch.RejectedCount > 0 {
 					t.Fatalf("rejected a valid record: %s", batch.RejectedMessage)
 				}
-				memtable.AppendBatch(batch.Block, uint64(index))
-				flushed = append(flushed, openPart(mustSucceed(part.Encode([]*block.Block{batch.Block}, part.Options{}))))
+				memtable.AppendRecords(batch.Records, uint64(index))
+				flushed = append(flushed, openPart(mustSucceed(part.Encode([]*block.Block{batch.Records.ToBlock()}, part.Options{}))))
 				batch.Release()
 			}
 			expected := mustSucceed(otlptest.ListRecords(signal, payloads...))
@@ -107,8 +107,8 @@ func TestJSONStoresTheSameRecordsAsProtobuf(t *testing.T) {
 			json, protobuf := convertWithCollector(signal, otlptest.Marshal(otlptest.GenerateRequest(signal, recordTimes).Draw(t, "request")))
 			expected := mustSucceed(otlptest.ListRecords(signal, protobuf))
 			options := otlp.Options{Signal: signal}
-			expectRecords(t, "the Collector's protobuf", signal, expected, mustSucceed(otlp.Decode(protobuf, options)).Block)
-			expectRecords(t, "JSON", signal, expected, mustSucceed(otlp.Decode(mustSucceed(otlp.ConvertJSON(signal, json)), options)).Block)
+			expectRecords(t, "the Collector's protobuf", signal, expected, mustSucceed(otlp.Decode(protobuf, options)).Records.ToBlock())
+			expectRecords(t, "JSON", signal, expected, mustSucceed(otlp.Decode(mustSucceed(otlp.ConvertJSON(signal, json)), options)).Records.ToBlock())
 		}))
 	}
 }
@@ -133,11 +133,11 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		defer batch.Release()
-		if err := batch.Block.Validate(); err != nil {
+		if err := batch.Records.ToBlock().Validate(); err != nil {
 			t.Fatal(err)
 		}
-		if encoded := otlp.Encode(batch.Block); options.Format == otlp.FormatOTLP && batch.RejectedCount == 0 {
-			expected, actual := blocktest.FormatRows(batch.Block), blocktest.FormatRows(mustSucceed(otlp.Decode(encoded, options)).Block)
+		if encoded := otlp.Encode(batch.Records.ToBlock()); options.Format == otlp.FormatOTLP && batch.RejectedCount == 0 {
+			expected, actual := blocktest.FormatRows(batch.Records.ToBlock()), blocktest.FormatRows(mustSucceed(otlp.Decode(encoded, options)).Records.ToBlock())
 			if !slices.Equal(expected, actual) {
 				t.Fatalf("rows after Encode (-expected +actual):\n%s", cmp.Diff(expected, actual))
 			}

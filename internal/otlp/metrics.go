@@ -162,7 +162,7 @@ func (d *decoder) decodeNumberPoint(point []byte) {
 	}
 	if d.beginPoint(timeNanos, startTime, flags, nil) {
 		if hasValue {
-			d.columns.appendValue(d.columns.value, &value)
+			d.writeValue(block.FieldValue, &value)
 		}
 		d.endRow()
 	}
@@ -211,24 +211,17 @@ func (d *decoder) decodeDistributionPoint(point []byte) {
 	if !d.beginPoint(timeNanos, startTime, flags, state.bounds) {
 		return
 	}
-	columns := d.columns
-	columns.count.appendInt(count)
+	d.writeInt(block.FieldCount, count)
 	if hasSum {
-		columns.sum.appendInt(sum)
+		d.records.AppendNumber(block.FieldSum, block.Float, sum)
 	}
 	if hasMinimum {
-		columns.min.appendInt(minimum)
+		d.records.AppendNumber(block.FieldMin, block.Float, minimum)
 	}
 	if hasMaximum {
-		columns.max.appendInt(maximum)
+		d.records.AppendNumber(block.FieldMax, block.Float, maximum)
 	}
-	if len(state.buckets) > 0 {
-		columns.buckets.appendRow()
-		for buckets := state.buckets; len(buckets) >= 8; buckets = buckets[8:] {
-			columns.buckets.Ints = append(columns.buckets.Ints, int64(binary.LittleEndian.Uint64(buckets)))
-		}
-		columns.buckets.ListEnds = append(columns.buckets.ListEnds, uint32(len(columns.buckets.Ints)))
-	}
+	d.writeNonemptyBytes(block.FieldBuckets, block.IntList, state.buckets)
 	d.endRow()
 }
 
@@ -280,9 +273,9 @@ func (d *decoder) beginPoint(timeNanos, startTime, flags int64, bounds []byte) b
 		return false
 	}
 	d.sortAttributes()
-	d.columns.series.appendCode(d.addSeries(bounds))
-	d.columns.startTime.appendNonzeroInt(startTime)
-	d.columns.flags.appendNonzeroInt(flags)
+	d.records.AppendRange(block.FieldSeries, block.Bytes, d.addSeries(bounds))
+	d.writeNonzeroInt(block.FieldStartTime, startTime)
+	d.writeNonzeroInt(block.FieldFlags, flags)
 	return true
 }
 
@@ -295,10 +288,9 @@ func (d *decoder) sortAttributes() {
 	}
 }
 
-// addSeries adds the series of the current descriptor and the sorted d.attributes to the dictionary.
-func (d *decoder) addSeries(bounds []byte) (code uint32) {
-	column := d.columns.series
-	data := column.Dictionary.Data
+// addSeries adds the series of the current descriptor and the sorted d.attributes to the data of the records.
+func (d *decoder) addSeries(bounds []byte) block.Range {
+	data := d.records.Data
 	start := len(data)
 	data = wire.AppendBytes(append(data, d.metric.encoded...), bounds)
 	for index := range d.attributes {
@@ -308,7 +300,7 @@ func (d *decoder) addSeries(bounds []byte) (code uint32) {
 			data = block.AppendKeyValue(data, block.SeriesAttributeField, parsed.key, parsed.value.toValue())
 		}
 	}
-	column.Dictionary.Data = data
+	d.records.Data = data
 	d.chargeBytes(len(data) - start)
-	return column.commitEntry()
+	return d.records.GetRange(start)
 }

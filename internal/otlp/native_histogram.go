@@ -54,9 +54,9 @@ func (d *decoder) decodeNativeHistogram(encoded []byte) {
 		if parsed.Count > 0 { // False for NaN, whose conversion to an integer depends on the processor.
 			count = int64(min(math.Round(parsed.Count), 1<<62))
 		}
-		d.columns.count.appendInt(count)
-		d.columns.sum.appendInt(int64(math.Float64bits(parsed.Sum)))
-		d.batch.HistogramCount++
+		d.writeInt(block.FieldCount, count)
+		d.records.AppendNumber(block.FieldSum, block.Float, int64(math.Float64bits(parsed.Sum)))
+		d.counts.histogramCount++
 		d.endRow()
 	}
 }

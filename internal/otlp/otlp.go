@@ -1,4 +1,4 @@
-// Package otlp decodes OTLP and Prometheus remote write requests into column blocks, and encodes blocks as OTLP.
+// Package otlp decodes OTLP and Prometheus remote write requests into rows, and encodes blocks as OTLP.
 //
 // Invariants:
 //   - Decode is a pure function of the payload and its Options, so every replica derives the same rows.
@@ -60,13 +60,13 @@ type Options struct {
 	MaxTime     int64 // Unix nanoseconds, inclusive. Later records are rejected. Zero selects no limit.
 	Limits      Limits
 	Version     int // Zero selects the newest.
-	// RefusedRows are ascending rows that the leader removed from the decoded block. They count as rejected.
+	// RefusedRows are ascending rows that the leader removed from the decoded records. They count as rejected.
 	RefusedRows []uint32
 }
 
 // Batch is a decoded request. It does not alias the payload.
 type Batch struct {
-	Block    *block.Block    // The valid records, in request order, without block.ColumnLogIndex.
+	Records  *block.Records  // The valid records, in request order.
 	Services []string        // Sorted and distinct: of the valid records, and of resources without records.
 	Times    model.TimeRange // Of the valid records.
 
@@ -81,6 +81,4 @@ type Batch struct {
 
 	// The numbers of valid remote write float samples, native histograms and exemplars.
 	SampleCount, HistogramCount, ExemplarCount int64
-
-	decoder *decoder
 }

@@ -59,16 +59,16 @@ type familyMetadata struct {
 }
 
 type remoteWriteState struct {
-	symbols     [][]byte
-	families    map[string]familyMetadata
-	originCodes map[string]uint32 // By encoded job and instance.
-	originKey   []byte
-	references  []uint64
+	symbols      [][]byte
+	families     map[string]familyMetadata
+	originRanges map[string]block.Range // By encoded job and instance.
+	originKey    []byte
+	references   []uint64
 
 	// Of the current TimeSeries.
 	metadata     familyMetadata
-	seriesCode   uint32
-	hasSeries    bool // seriesCode is valid.
+	seriesRange  block.Range
+	hasSeries    bool // seriesRange is valid.
 	exemplars    []exemplar
 	exemplarData []byte
 }
@@ -80,10 +80,10 @@ type exemplar struct {
 }
 
 func (s *remoteWriteState) reset() {
-	if s.originCodes == nil {
-		s.originCodes, s.families = map[string]uint32{}, map[string]familyMetadata{}
+	if s.originRanges == nil {
+		s.originRanges, s.families = map[string]block.Range{}, map[string]familyMetadata{}
 	}
-	clear(s.originCodes)
+	clear(s.originRanges)
 	clear(s.families)
 	clear(s.symbols)
 	s.symbols, s.originKey = s.symbols[:0], s.originKey[:0]
@@ -315,7 +315,7 @@ func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint
 		d.isRejected, d.extra = isRejected, d.extra[:0]
 		if d.err == nil && d.beginSample(selectSampleKind(name, state.metadata.metricType), exemplar.timeNanos, 0, false) {
 			d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[block.Gauge].exemplars), data[start:exemplar.end])
-			d.batch.ExemplarCount++
+			d.counts.exemplarCount++
 			d.endRow()
 		}
 		start = exemplar.end
@@ -340,7 +340,7 @@ func (d *decoder) selectOrigin(job, instance []byte) {
 		return
 	}
 	state.originKey = append(state.originKey[:0], d.scratch...)
-	if d.originCode, d.hasOrigin = state.originCodes[string(state.originKey)]; d.hasOrigin {
+	if d.originRange, d.hasOrigin = state.originRanges[string(state.originKey)]; d.hasOrigin {
 		return
 	}
 	resource := d.scratch[:0]
@@ -390,8 +390,8 @@ func (d *decoder) decodeSample(sample []byte) {
 	d.checkSyntax(&message, "Sample")
 	kind := selectSampleKind(d.metric.descriptor.Name, d.remoteWrite.metadata.metricType)
 	if d.beginSample(kind, convertMillis(timeMillis), convertMillis(startMillis), value.bits == StaleNaN) {
-		d.columns.appendValue(d.columns.value, &value)
-		d.batch.SampleCount++
+		d.writeValue(block.FieldValue, &value)
+		d.counts.sampleCount++
 		d.endRow()
 	}
 }
@@ -406,15 +406,15 @@ func (d *decoder) beginSample(kind block.MetricKind, timeNanos, startNanos int64
 	if !d.beginSeriesRow(kind, timeNanos) {
 		return false
 	}
-	d.columns.startTime.appendNonzeroInt(startNanos)
+	d.writeNonzeroInt(block.FieldStartTime, startNanos)
 	if isStale {
-		d.columns.flags.appendInt(block.FlagNoRecordedValue)
+		d.writeInt(block.FieldFlags, block.FlagNoRecordedValue)
 	}
 	start := 0
 	for _, exemplar := range state.exemplars {
 		d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[kind].exemplars), state.exemplarData[start:exemplar.end])
 		start = exemplar.end
-		d.batch.ExemplarCount++
+		d.counts.exemplarCount++
 	}
 	state.exemplars = state.exemplars[:0]
 	return true
@@ -432,7 +432,7 @@ func (d *decoder) beginSeriesRow(kind block.MetricKind, timeNanos int64) bool {
 		return false
 	}
 	if isNewOrigin {
-		state.originCodes[string(state.originKey)] = d.originCode
+		state.originRanges[string(state.originKey)] = d.originRange
 	}
 	if !state.hasSeries || descriptor.Kind != kind {
 		*descriptor = block.Descriptor{
@@ -446,9 +446,9 @@ func (d *decoder) beginSeriesRow(kind block.MetricKind, timeNanos int64) bool {
 			descriptor.Extra = prometheusTypeFields[metricType]
 		}
 		d.metric.encoded = descriptor.AppendEncoded(d.metric.encoded[:0])
-		state.seriesCode, state.hasSeries = d.addSeries(nil), true
+		state.seriesRange, state.hasSeries = d.addSeries(nil), true
 	}
-	d.columns.series.appendCode(state.seriesCode)
+	d.records.AppendRange(block.FieldSeries, block.Bytes, state.seriesRange)
 	return true
 }
 

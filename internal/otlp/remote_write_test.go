@@ -62,9 +62,9 @@ func newRemoteWrite2() []byte {
 
 func TestRemoteWriteVersionsStoreTheSameRows(t *testing.T) {
 	batch := mustSucceed(otlp.Decode(newRemoteWrite1(), otlp.Options{Format: otlp.FormatRemoteWrite1}))
-	rows := batch.Block
+	rows := batch.Records.ToBlock()
 	second := mustSucceed(otlp.Decode(newRemoteWrite2(), otlp.Options{Format: otlp.FormatRemoteWrite2}))
-	if difference := cmp.Diff(blocktest.FormatRows(rows), blocktest.FormatRows(second.Block)); difference != "" {
+	if difference := cmp.Diff(blocktest.FormatRows(rows), blocktest.FormatRows(second.Records.ToBlock())); difference != "" {
 		t.Errorf("rows (-1.0 +2.0):\n%s", difference)
 	}
 	if rows.RowCount != 4 || batch.SampleCount != 2 || batch.HistogramCount != 1 || batch.ExemplarCount != 2 || batch.RejectedCount != 0 {
@@ -97,7 +97,7 @@ func TestRemoteWriteRejectsOnlyInvalidSeries(t *testing.T) {
 	for expectedMessage, invalid := range testCases {
 		request := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{invalid, {Labels: newLabels("__name__", "valid"), Samples: samples}}}
 		batch := mustSucceed(otlp.Decode(mustSucceed(request.Marshal()), otlp.Options{Format: otlp.FormatRemoteWrite1, MinTime: 1e18}))
-		if batch.Block.RowCount != 1 || batch.Block.GetSeries(0).Name != "valid" || batch.RejectedCount != 1 ||
+		if batch.Records.RowCount() != 1 || batch.Records.ToBlock().GetSeries(0).Name != "valid" || batch.RejectedCount != 1 ||
 			!strings.Contains(batch.RejectedMessage, expectedMessage) {
 			t.Errorf("batch = %+v, expected one row and one rejection with %q", batch, expectedMessage)
 		}
@@ -107,7 +107,7 @@ func TestRemoteWriteRejectsOnlyInvalidSeries(t *testing.T) {
 func TestRefusedRowsLeaveTheBlockAndTheCounts(t *testing.T) {
 	all := mustSucceed(otlp.Decode(newRemoteWrite2(), otlp.Options{Format: otlp.FormatRemoteWrite2}))
 	batch := mustSucceed(otlp.Decode(newRemoteWrite2(), otlp.Options{Format: otlp.FormatRemoteWrite2, RefusedRows: []uint32{0, 2}}))
-	if !cmp.Equal(blocktest.FormatRows(batch.Block), blocktest.FormatRows(all.Block.Take([]uint32{1, 3}))) ||
+	if !cmp.Equal(blocktest.FormatRows(batch.Records.ToBlock()), blocktest.FormatRows(all.Records.ToBlock().Take([]uint32{1, 3}))) ||
 		batch.RejectedCount != 2 || batch.SampleCount != 1 || batch.HistogramCount != 0 || batch.ExemplarCount != 1 {
 		t.Errorf("batch = %+v, expected rows 1 and 3, with one sample and one exemplar", batch)
 	}

@@ -3,6 +3,7 @@ package otlp
 import (
 	"encoding/binary"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -80,16 +81,15 @@ func (d *decoder) decodeSpan(span []byte) {
 	if !d.beginRow(endTime) {
 		return
 	}
-	columns := d.columns
-	writeTraceID(columns.traceID, traceID)
-	writeSpanID(columns.spanID, spanID)
-	writeSpanID(columns.parentSpanID, parentSpanID)
-	columns.name.appendBytes(name)
-	columns.kind.appendInt(kind)
-	columns.duration.appendInt(endTime - startTime)
-	columns.status.appendNonzeroInt(code)
-	columns.statusMessage.appendNonemptyBytes(description)
-	columns.flags.appendNonzeroInt(flags)
+	d.writeTraceID(traceID)
+	d.writeSpanID(block.FieldSpanID, spanID)
+	d.writeSpanID(block.FieldParentSpanID, parentSpanID)
+	d.records.AppendBytes(block.FieldName, block.String, name)
+	d.writeInt(block.FieldKind, kind)
+	d.writeInt(block.FieldDuration, endTime-startTime)
+	d.writeNonzeroInt(block.FieldStatus, code)
+	d.writeNonemptyBytes(block.FieldStatusMessage, block.String, description)
+	d.writeNonzeroInt(block.FieldFlags, flags)
 	d.writeAttributes(spanAttributes)
 	d.endRow()
 }
@@ -107,14 +107,14 @@ func (d *decoder) checkIDSize(fieldName string, id []byte, expectedSize int) {
 }
 
 // writeTraceID omits an ID of zeros, which OTLP defines to mean no ID.
-func writeTraceID(column *columnWriter, id []byte) {
+func (d *decoder) writeTraceID(id []byte) {
 	if len(id) == traceIDSize && [traceIDSize]byte(id) != [traceIDSize]byte{} {
-		column.appendBytes(id)
+		d.records.AppendBytes(block.FieldTraceID, block.Bytes, id)
 	}
 }
 
-func writeSpanID(column *columnWriter, id []byte) {
+func (d *decoder) writeSpanID(field block.Field, id []byte) {
 	if len(id) == spanIDSize {
-		column.appendNonzeroInt(int64(binary.BigEndian.Uint64(id)))
+		d.writeNonzeroInt(field, int64(binary.BigEndian.Uint64(id)))
 	}
 }

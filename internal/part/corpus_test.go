@@ -20,6 +20,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
@@ -66,11 +67,11 @@ func loadCorpus(b *testing.B, signal model.Signal) corpus {
 		if builders[key] == nil {
 			builders[key] = block.NewBuilder("tenant", signal)
 		}
-		rows := batch.Block
+		rows := batch.Records.ToBlock()
 		if *churnInterval > 0 && signal == model.Metrics {
 			rows = churnSeries(rows, fmt.Sprint(source, header.SendTime/int64(*churnInterval)), logIndex)
 		}
-		builders[key].AppendBatch(rows, logIndex)
+		builders[key].AppendBlock(blocktest.AddLogIndex(rows, logIndex))
 		batch.Release()
 		result.recordCount += int(header.RecordCount)
 	}

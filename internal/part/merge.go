@@ -5,7 +5,6 @@ import (
 	"container/heap"
 	"context"
 	"math"
-	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -173,7 +172,7 @@ func (m *merger) addRun(ctx context.Context, run *cursor) error {
 	if run.bodies != nil {
 		m.bodies[run.bodiesID], m.bodyBytes = run.bodies, m.bodyBytes+(run.endRow-run.firstRow)*run.bodies.GetMeanBytes()
 	}
-	m.pending.AppendBlock(run.block.Slice(run.firstRow, run.endRow))
+	m.pending.AppendRange(run.block, run.firstRow, run.endRow)
 	return nil
 }
 
@@ -188,9 +187,8 @@ func (m *merger) writePending() error {
 	if m.pending.RowCount() == 0 {
 		return nil
 	}
-	snapshot := m.pending.Snapshot()
-	rows := block.Block{Tenant: m.key.tenant, Signal: m.key.signal, RowCount: snapshot.RowCount}
-	rows.Columns = slices.DeleteFunc(slices.Clone(snapshot.Columns), func(column block.Column) bool { return column.Len() == 0 })
+	rows := *m.pending.Snapshot()
+	rows.Tenant, rows.Signal = m.key.tenant, m.key.signal
 	err := m.getOutput().appendSorted(rows.Sort(), m.bodies)
 	m.pending.Reset()
 	m.bodies, m.bodyBytes = bodySources{}, 0

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -46,7 +47,7 @@ func TestMergeKeepsSelectedRows(t *testing.T) {
 					return source.GetOrigin(int(row)).Service == excludedService
 				})))
 				builder := block.NewBuilder(source.Tenant, source.Signal)
-				builder.AppendBatch(source, uint64(index+1))
+				builder.AppendBlock(blocktest.AddLogIndex(source, uint64(index+1)))
 				blocks[index] = builder.Snapshot()
 			}
 			inputs = append(inputs, encodeBlocks(t, blocks...))

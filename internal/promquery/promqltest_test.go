@@ -75,7 +75,7 @@ func (a remoteWriteAppender) Commit() error {
 	} else if batch.RejectedCount > 0 {
 		return fmt.Errorf("rejected %d samples: %s", batch.RejectedCount, batch.RejectedMessage)
 	}
-	file, err := part.Encode([]*block.Block{batch.Block}, part.Options{})
+	file, err := part.Encode([]*block.Block{batch.Records.ToBlock()}, part.Options{})
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
@@ -120,7 +121,7 @@ func (c *testCluster) buildMemtables(logRange model.LogRange) []*block.Block {
 		if builders[key] == nil {
 			builders[key] = block.NewBuilder(batch.Tenant, batch.Signal)
 		}
-		builders[key].AppendBatch(batch, index)
+		builders[key].AppendBlock(blocktest.AddLogIndex(batch, index))
 	}
 	var memtables []*block.Block
 	for _, builder := range builders {

@@ -298,7 +298,7 @@ func (a *attempt) countLateRecordsLocked() (lateCount uint64) {
 	if a.header.getOldestRecordTime() >= projected.Watermark {
 		return 0
 	}
-	for _, recordTime := range a.batch.records.Block.GetTimes() {
+	for _, recordTime := range a.batch.records.Records.Times {
 		if recordTime < projected.Watermark {
 			lateCount++
 		}

@@ -74,25 +74,25 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 		IsDeclared: metadata.IsDeclared, IsClosed: metadata.IsClosed, IsShared: metadata.IsShared,
 		IndexTime: max(records.NewestSentTime, untimed), Services: records.Services,
 	}
-	if records.Block.RowCount == 0 {
+	if records.Records.RowCount() == 0 {
 		payload.Body = nil
 	} else {
 		header.Times = records.Times
-		header.PrecedingTime = findNewestTime(records.Block.GetTimes(), records.Times.End-int64(minRecordInterval))
+		header.PrecedingTime = findNewestTime(records.Records.Times, records.Times.End-int64(minRecordInterval))
 	}
 	batch := &Batch{
 		Counts: Counts{
-			RecordCount: int64(records.Block.RowCount), RejectedCount: records.RejectedCount, RejectedMessage: records.RejectedMessage,
+			RecordCount: int64(records.Records.RowCount()), RejectedCount: records.RejectedCount, RejectedMessage: records.RejectedMessage,
 			SampleCount: records.SampleCount, HistogramCount: records.HistogramCount, ExemplarCount: records.ExemplarCount,
 		},
-		records: records, sizeBytes: int64(records.Block.SizeBytes()), batchID: metadata.BatchID, entry: entry{header: header, payload: payload},
+		records: records, sizeBytes: int64(records.Records.SizeBytes()), batchID: metadata.BatchID, entry: entry{header: header, payload: payload},
 	}
 	batch.deriveKeys(xxh3.Hash128(decompressed), metadata.DeliveryID)
 	return batch, nil
 }
 
-// GetBlock returns the valid records. It must not be called once the batch is appended or discarded.
-func (b *Batch) GetBlock() *block.Block { return b.records.Block }
+// GetBlock returns a copy of the valid records. It must not be called once the batch is appended or discarded.
+func (b *Batch) GetBlock() *block.Block { return b.records.Records.ToBlock() }
 
 // Discard releases the memory of a batch that is not appended.
 func (b *Batch) Discard() { b.records.Release() }

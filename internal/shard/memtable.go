@@ -195,9 +195,9 @@ func (m *memtable) buildSegment(ctx context.Context, s *segment, through uint64)
 				return err
 			}
 		}
-		key := builderKey{next.records.Block.Tenant, next.records.Block.Signal}
+		key := builderKey{next.records.Records.Tenant, next.records.Records.Signal}
 		builder := m.getBuilder(s, key)
-		builder.AppendBatch(next.records.Block, next.index)
+		builder.AppendRecords(next.records.Records, next.index)
 		next.records.Release()
 		sizeBytes := int64(builder.SizeBytes())
 		m.mutex.Lock()

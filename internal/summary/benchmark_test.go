@@ -26,7 +26,7 @@ func BenchmarkBuild(b *testing.B) {
 	_, err = fleet.Generate(b.Context(), loadgen.GenerateOptions{Times: times, ConstantRate: true, WorkerCount: 1}, func(batch *loadgen.Batch) error {
 		decoded, err := otlp.Decode(batch.Payload, otlp.Options{Signal: batch.Signal, Source: batch.Source})
 		if err == nil {
-			builders[batch.Signal].AppendBlock(decoded.Block)
+			builders[batch.Signal].AppendBlock(decoded.Records.ToBlock())
 			decoded.Release()
 		}
 		return err

@@ -168,7 +168,7 @@ func TestSpanConversion(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	router := newTestRouter(0, testRows, batch.Block)
+	router := newTestRouter(0, testRows, batch.Records.ToBlock())
 	expected := `{"traceID":"` + traceID + `","spans":[{"traceID":"` + traceID + `","spanID":"0000000000000002","flags":1,"operationName":"charge","references":[` +
 		`{"refType":"CHILD_OF","traceID":"` + traceID + `","spanID":"0000000000000001"},` +
 		`{"refType":"FOLLOWS_FROM","traceID":"ff02030405060708090a0b0c0d0e0f10","spanID":"0000000000000009"}],"startTime":1800000000000001,"duration":3,"tags":[` +

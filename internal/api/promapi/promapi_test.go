@@ -69,7 +69,7 @@ func decodeMetrics(host, metrics string) *block.Block {
 	if batch.RejectedCount > 0 {
 		panic(batch.RejectedMessage)
 	}
-	return batch.Block
+	return batch.Records.ToBlock()
 }
 
 func newExampleRouter() *api.Router {
@@ -80,7 +80,7 @@ func newExampleRouter() *api.Router {
 	}}}
 	options := otlp.Options{Format: otlp.FormatRemoteWrite1, Tenant: "default", ReceiveTime: 130e9}
 	return newRouter(promquery.Options{},
-		mustSucceed(otlp.Decode(mustSucceed(metadata.Marshal()), options)).Block, mustSucceed(otlp.Decode(mustSucceed(samples.Marshal()), options)).Block,
+		mustSucceed(otlp.Decode(mustSucceed(metadata.Marshal()), options)).Records.ToBlock(), mustSucceed(otlp.Decode(mustSucceed(samples.Marshal()), options)).Records.ToBlock(),
 		decodeMetrics("a", `
 		{"name":"http.sent","unit":"By","description":"Sent.","sum":{"isMonotonic":true,"aggregationTemporality":2,"dataPoints":[
 			{T130,"asInt":30},{T110,"asInt":10},{T125,"flags":3,"asInt":0},{T120,"asDouble":20}]}},

@@ -172,3 +172,12 @@ func FormatRows(blocks ...*block.Block) []string {
 	}
 	return lines
 }
+
+// AddLogIndex returns the rows of source, which has no block.ColumnLogIndex, with that column set to logIndex.
+func AddLogIndex(source *block.Block, logIndex uint64) *block.Block {
+	result := *source
+	indexes := block.Column{Name: block.ColumnLogIndex, Type: block.Int, Ints: slices.Repeat([]int64{int64(logIndex)}, source.RowCount)}
+	result.Columns = append(slices.Clone(source.Columns), indexes)
+	result.SortColumns()
+	return &result
+}
