@@ -65,7 +65,7 @@ func (t *InternTable) Intern(dictionary *Dictionary, value []byte) uint32 {
 }
 
 // maxRecentSlotCount keeps the table of internRecent in the processor's cache.
-const maxRecentSlotCount = 2048
+const maxRecentSlotCount = 512
 
 // internRecent is Intern with a direct-mapped table of bounded size, so it can append a value that dictionary already has.
 // A table is used with only one of the two.

@@ -64,7 +64,7 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 			builders[batch.Signal] = block.NewBuilder("tenant", batch.Signal)
 		}
 		logIndex, services[batch.Service] = logIndex+1, true
-		builders[batch.Signal].AppendBatch(decoded.Block, logIndex)
+		builders[batch.Signal].AppendRecords(decoded.Records, logIndex)
 		return nil
 	})
 	if err != nil {
