@@ -15,6 +15,7 @@ import (
 
 var (
 	summarizedServices = []string{"a", "b", "c"}
+	firstMinute        = model.TimeRange{End: summary.MinuteNanos}
 	summarizedTimes    = model.TimeRange{End: testSpanNanos}
 )
 
@@ -32,10 +33,10 @@ func (c *testCluster) flushAll() {
 }
 
 // readEncodedMinutes returns the encoding of every summary, and the number of parts that were opened for them.
-func readEncodedMinutes(t *testing.T, engine *Engine, snapshot catalog.Snapshot, services []string) (encoded []byte, partCount int64) {
+func readEncodedMinutes(t *testing.T, engine *Engine, snapshot catalog.Snapshot, services []string, times model.TimeRange) (encoded []byte, partCount int64) {
 	t.Helper()
 	var statistics Statistics
-	summaries, err := engine.ReadSummaries(WithStatistics(t.Context(), &statistics), snapshot, services, summarizedTimes)
+	summaries, err := engine.ReadSummaries(WithStatistics(t.Context(), &statistics), snapshot, services, times)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -73,8 +74,8 @@ func TestUpdatedSummariesEqualFreshOnes(t *testing.T) {
 					snapshot := history[max(len(history)-1-pickOne(random, 0, 0, 0, 1, 7), 0)]
 					services := summarizedServices[random.IntN(2):]
 					c.nodes[1].engine.ClearCaches()
-					expected, _ := readEncodedMinutes(t, c.nodes[1].engine, snapshot, services)
-					if actual, _ := readEncodedMinutes(t, c.nodes[0].engine, snapshot, services); !bytes.Equal(actual, expected) {
+					expected, _ := readEncodedMinutes(t, c.nodes[1].engine, snapshot, services, summarizedTimes)
+					if actual, _ := readEncodedMinutes(t, c.nodes[0].engine, snapshot, services, summarizedTimes); !bytes.Equal(actual, expected) {
 						t.Fatalf("the updated summaries of snapshot=%s differ from fresh ones", snapshot.ID)
 					}
 				}
@@ -87,7 +88,7 @@ func TestEachFlushIsReadOnce(t *testing.T) {
 	c := newTestCluster(t, rand.New(rand.NewPCG(1, 0)), Options{})
 	requirePartCount := func(step string, expected int64) {
 		t.Helper()
-		if _, actual := readEncodedMinutes(t, c.nodes[0].engine, c.seal("tenant"), summarizedServices); actual != expected {
+		if _, actual := readEncodedMinutes(t, c.nodes[0].engine, c.seal("tenant"), summarizedServices, firstMinute); actual != expected {
 			t.Fatalf("%s: part_count=%d, expected %d", step, actual, expected)
 		}
 	}
@@ -120,11 +121,9 @@ func TestFollowerPrefetchesOnlyBusyTenants(t *testing.T) {
 			}
 		}
 		for index, home := range c.nodes[0].engine.FindHomeNodes("tenant", summarizedServices) {
-			var statistics Statistics
-			times := model.TimeRange{End: summary.MinuteNanos}
-			_, err := c.nodes[home.ID-1].engine.ReadSummaries(WithStatistics(t.Context(), &statistics), snapshot, summarizedServices[index:index+1], times)
-			if partCount := statistics.Get(CounterParts); err != nil || (partCount == 0) != isBusy {
-				t.Errorf("is_busy=%t service=%s: part_count=%d err=%v", isBusy, summarizedServices[index], partCount, err)
+			_, partCount := readEncodedMinutes(t, c.nodes[home.ID-1].engine, snapshot, summarizedServices[index:index+1], firstMinute)
+			if (partCount == 0) != isBusy {
+				t.Errorf("is_busy=%t service=%s: part_count=%d", isBusy, summarizedServices[index], partCount)
 			}
 		}
 	}
