@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -103,6 +104,7 @@ func newSenderCommand() *cobra.Command {
 }
 
 func (s *sender) serveJobs(ctx context.Context) (err error) {
+	fileutil.GrowDescriptorTable()
 	for _, signal := range model.Signals {
 		if s.corpora[signal], err = generateCorpus(ctx, 1, overloadCorpusDuration, signal); err != nil {
 			return err

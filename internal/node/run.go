@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/fileutil"
 )
 
 const (
@@ -36,6 +37,7 @@ func Run(ctx context.Context, options Options) error {
 		debug.SetGCPercent(garbageCollectionPercent)
 		debug.SetMemoryLimit(options.MemoryBytes / 100 * runtimeMemoryPercent)
 	}
+	fileutil.GrowDescriptorTable()
 	directory, err := openDataDirectory(options.DataDirectory, options.Name, options.Logger)
 	if err != nil {
 		return err
