@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -174,13 +175,35 @@ func TestBatchAboveTheBurstIsRepaid(t *testing.T) {
 		if err := limiter.consume("tenant", model.Logs, 8*testRate); err != nil {
 			t.Fatal(err)
 		}
-		err := limiter.check("tenant", model.Logs, testRate)
-		if getCode(err) != model.CodeRateLimited || model.AsError(err).RetryAfter != 4*time.Second {
-			t.Fatalf("check returned error=%#v, expected a rate limit with retry_after=4s", err)
+		err := limiter.check("tenant", model.Logs)
+		if getCode(err) != model.CodeRateLimited || model.AsError(err).RetryAfter != 3*time.Second {
+			t.Fatalf("check returned error=%#v, expected a rate limit with retry_after=3s", err)
 		}
-		time.Sleep(4 * time.Second)
-		if err := limiter.check("tenant", model.Logs, testRate); err != nil {
+		time.Sleep(3 * time.Second)
+		if err := limiter.check("tenant", model.Logs); err != nil {
 			t.Errorf("check after retry_after returned error=%v", err)
+		}
+	})
+}
+
+func TestSmallBatchesDoNotStarveABatchAboveTheBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds, smallBytes, largeBytes = 600, 20_000, 8 * testRate
+		limiter, random := newLimiters(1)[0], rand.New(rand.NewPCG(1, 1))
+		var acceptedBytes, largeCount int64
+		for range seconds * 100 { // The small batches alone are twice the rate. A large one is sent once a second.
+			sizeBytes := int64(smallBytes)
+			if random.IntN(100) == 0 {
+				sizeBytes = largeBytes
+			}
+			if limiter.consume("tenant", model.Logs, sizeBytes) == nil {
+				acceptedBytes, largeCount = acceptedBytes+sizeBytes, largeCount+sizeBytes/largeBytes
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		if limit := int64((seconds+burstSeconds)*testRate + largeBytes); largeCount < 20 || acceptedBytes > limit || acceptedBytes < seconds*testRate {
+			t.Errorf("large_count=%d and accepted_bytes=%d, expected at least 20 and %d to %d", largeCount, acceptedBytes, seconds*testRate, limit)
 		}
 	})
 }
@@ -219,7 +242,6 @@ func TestCongestionWindow(t *testing.T) {
 		expectedWindow             int
 	}{
 		{"burst without contention", 20, baseLatency, true, false, maxWindow},
-		{"burst with contention", 20, 20 * time.Millisecond, true, false, 1},
 		{"burst of the only tenant", 20, time.Second, false, true, maxWindow},
 		{"steady load with contention", 1, 20 * time.Millisecond, true, true, maxWindow},
 		{"steady load on a slow disk", 1, time.Second, true, false, maxWindow},

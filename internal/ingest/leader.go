@@ -79,7 +79,7 @@ func (s *Service) admitOnLeader(ctx context.Context, ticket *Ticket, window *con
 	if err := ticket.Grow(2*int64(len(routed.Body)) + requestOverheadBytes); err != nil {
 		return err
 	}
-	return window.queue.acquire(ctx, stream.Tenant)
+	return window.acquire(ctx, stream.Tenant)
 }
 
 func (s *Service) decode(ctx context.Context, ticket *Ticket, routed *routedBatch) (batch *shard.Batch, err error) {

@@ -85,15 +85,15 @@ func (l *rateLimiter) update(tenant string, visit func(*tokenBucket) error) erro
 	return visit(bucket)
 }
 
-// check returns the refusal that consume would return for at least byteCount bytes.
-func (l *rateLimiter) check(tenant string, signal model.Signal, byteCount int64) error {
-	return l.update(tenant, func(bucket *tokenBucket) error { return bucket.check(tenant, signal, byteCount) })
+// check returns the refusal that consume would return.
+func (l *rateLimiter) check(tenant string, signal model.Signal) error {
+	return l.update(tenant, func(bucket *tokenBucket) error { return bucket.check(tenant, signal) })
 }
 
 // consume takes byteCount tokens, or returns a CodeRateLimited error.
 func (l *rateLimiter) consume(tenant string, signal model.Signal, byteCount int64) error {
 	return l.update(tenant, func(bucket *tokenBucket) error {
-		if err := bucket.check(tenant, signal, byteCount); err != nil {
+		if err := bucket.check(tenant, signal); err != nil {
 			return err
 		}
 		bucket.subtract(signal, byteCount)
@@ -146,14 +146,15 @@ func (b *tokenBucket) subtract(signal model.Signal, byteCount int64) {
 	b.recentBytes[signal] += float64(byteCount)
 }
 
-// check admits a batch that is larger than the burst when the bucket is full, because it could never pass otherwise.
-func (b *tokenBucket) check(tenant string, signal model.Signal, byteCount int64) error {
-	neededTokens := float64(byteCount)
+// check admits a batch of any size while the bucket is not in debt. If a batch needed its size in tokens, the smaller
+// batches of a tenant at its limit would take them first, and the batch would be refused forever.
+func (b *tokenBucket) check(tenant string, signal model.Signal) error {
+	var neededTokens float64
 	otherBytes := max(b.recentBytes[(signal+1)%model.SignalCount], b.recentBytes[(signal+2)%model.SignalCount])
 	if otherBytes >= 1 && b.recentBytes[signal] > otherBytes {
-		neededTokens += b.rate * signalReserveSeconds
+		neededTokens = b.rate * signalReserveSeconds
 	}
-	if neededTokens = min(neededTokens, b.rate*burstSeconds); b.tokens >= neededTokens {
+	if b.tokens >= neededTokens {
 		return nil
 	}
 	return &model.Error{

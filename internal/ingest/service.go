@@ -123,7 +123,7 @@ func (s *Service) getTenant(name string) config.Tenant {
 func (s *Service) Admit(_ context.Context, tenant string, signal model.Signal, contentLength int64) (*Ticket, error) {
 	contentLength = max(contentLength, 0)
 	ticket := s.receiving.newTicket(tenant, signal)
-	err := s.rates.check(tenant, signal, contentLength)
+	err := s.rates.check(tenant, signal)
 	if err == nil {
 		err = ticket.Grow(contentLength + requestOverheadBytes)
 	}

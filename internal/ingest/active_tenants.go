@@ -1,0 +1,34 @@
+package ingest
+
+import (
+	"sync"
+	"time"
+)
+
+// activityTimeout is the time for which a tenant counts as active after a batch. It is announced twice in that time.
+const activityTimeout = 10 * time.Second
+
+// activeTenants holds two tenants that recently wrote anywhere in the cluster, which is enough to tell whether a
+// given tenant is alone.
+type activeTenants struct {
+	mutex   sync.Mutex
+	entries [2]struct {
+		name   string
+		seenAt time.Time
+	}
+}
+
+// add records a batch of tenant. It reports whether that is news to the other nodes, and whether another tenant is active.
+func (a *activeTenants) add(tenant string) (isNews, isShared bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	entry, other := &a.entries[0], &a.entries[1]
+	if other.name == tenant || (entry.name != tenant && other.seenAt.Before(entry.seenAt)) {
+		entry, other = other, entry
+	}
+	now := time.Now()
+	if isNews = now.Sub(entry.seenAt) > activityTimeout/2; isNews {
+		entry.name, entry.seenAt = tenant, now
+	}
+	return isNews, now.Sub(other.seenAt) < activityTimeout
+}

@@ -1,0 +1,101 @@
+package ingest
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	normalBatchBytes       = 100_000
+	normalBatchesPerSecond = 50
+	normalLatency          = 2 * time.Millisecond
+)
+
+// simulatedShard has a commit latency that triples while more than capacityFactor times the normal rate is admitted.
+type simulatedShard struct {
+	burstLimiter
+	t              *testing.T
+	isShared       bool
+	capacityFactor float64
+	admittedFactor float64 // Smoothed.
+}
+
+// sendLoad sends the normal rate of a quiet tenant and factor times that of another, and returns the factor admitted.
+func (s *simulatedShard) sendLoad(seconds, factor int) float64 {
+	totalCount := 0
+	for range seconds * normalBatchesPerSecond {
+		commit := commitSample{sizeBytes: normalBatchBytes, latency: normalLatency, term: 1, isShared: s.isShared}
+		if s.admittedFactor > s.capacityFactor {
+			commit.latency *= 3
+		}
+		if err := s.check("quiet"); err != nil {
+			s.t.Fatalf("the quiet tenant got error=%v", err)
+		}
+		s.observeCommit("quiet", commit)
+		admittedCount := 0
+		for range factor {
+			if err := s.check("bursting"); err == nil {
+				s.observeCommit("bursting", commit)
+				admittedCount++
+			} else if getCode(err) != model.CodeRateLimited {
+				s.t.Fatalf("the bursting tenant got error=%v", err)
+			}
+		}
+		totalCount += admittedCount
+		s.admittedFactor += (float64(admittedCount) - s.admittedFactor) / 4
+		time.Sleep(time.Second / normalBatchesPerSecond)
+	}
+	return float64(totalCount) / float64(seconds*normalBatchesPerSecond)
+}
+
+func TestBurstLimiter(t *testing.T) {
+	testCases := []struct {
+		name                     string
+		factor                   int
+		capacityFactor           float64
+		isShared                 bool
+		minExpected, maxExpected float64
+	}{
+		{"burst without contention", 20, 30, true, 20, 20},
+		{"burst of the only tenant", 20, 0, false, 20, 20},
+		{"steady load with contention", 1, 0, true, 1, 1},
+		{"burst with constant contention", 20, 0, true, 2, 3},
+		{"burst above the capacity", 20, 8, true, 4, 8},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				shard := &simulatedShard{t: t, isShared: testCase.isShared, capacityFactor: 30}
+				shard.sendLoad(10, 1)
+				shard.capacityFactor = testCase.capacityFactor
+				if actual := shard.sendLoad(20, testCase.factor); actual < testCase.minExpected || actual > testCase.maxExpected {
+					t.Errorf("admitted_factor=%.1f, expected %.1f to %.1f", actual, testCase.minExpected, testCase.maxExpected)
+				}
+				shard.sendLoad(6*60, testCase.factor)
+				if actual := shard.sendLoad(10, testCase.factor); actual != float64(testCase.factor) {
+					t.Errorf("after 6 minutes, admitted_factor=%.1f, expected all of %d", actual, testCase.factor)
+				}
+			})
+		})
+	}
+}
+
+func TestBurstLimitAdmitsABatchOfAnySize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := &simulatedShard{t: t, isShared: true, capacityFactor: 2}
+		shard.sendLoad(10, 1)
+		shard.sendLoad(2, 20)
+		shard.observeCommit("bursting", commitSample{sizeBytes: 100 << 20, latency: time.Second, term: 1, isShared: true})
+		refusal := shard.check("bursting")
+		if getCode(refusal) != model.CodeRateLimited {
+			t.Fatalf("check after a large batch returned error=%v, expected code=%s", refusal, model.CodeRateLimited)
+		}
+		time.Sleep(model.AsError(refusal).RetryAfter + time.Millisecond)
+		if err := shard.check("bursting"); err != nil {
+			t.Errorf("check after retry_after returned error=%v", err)
+		}
+	})
+}
