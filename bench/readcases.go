@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -19,16 +20,51 @@ import (
 type read struct {
 	method, path string
 	body         any
-	summarize    func(body []byte) (int, error)
+	summarize    func(body []byte) (int, error) // If nil, the figure is the number of lines, and the body is not retained.
 }
 
-func (r read) execute(ctx context.Context, connection *client.Client) (answer int, elapsed time.Duration, err error) {
+func (r read) execute(ctx context.Context, target *readTarget) (answer int, elapsed time.Duration, err error) {
 	startTime := time.Now()
-	response, err := connection.Call(ctx, r.method, r.path, r.body, nil)
+	if r.summarize == nil {
+		answer, err = r.countStreamedLines(ctx, target.url)
+		return answer, time.Since(startTime), err
+	}
+	response, err := target.client.Call(ctx, r.method, r.path, r.body, nil)
 	if elapsed = time.Since(startTime); err == nil {
 		answer, err = r.summarize(response.Body)
 	}
 	return answer, elapsed, err
+}
+
+// countStreamedLines does not buffer the response, because that takes longer than producing a large one.
+func (r read) countStreamedLines(ctx context.Context, baseURL string) (int, error) {
+	body, err := json.Marshal(r.body)
+	if err != nil {
+		return 0, err
+	}
+	request, err := http.NewRequestWithContext(ctx, r.method, baseURL+r.path, bytes.NewReader(body))
+	if err != nil {
+		return 0, err
+	}
+	request.Header.Set("Accept-Encoding", "identity")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return 0, fmt.Errorf("path=%s returned status=%d", r.path, response.StatusCode)
+	}
+	var counter lineCounter
+	_, err = io.CopyBuffer(&counter, response.Body, make([]byte, 1<<20))
+	return int(counter), err
+}
+
+type lineCounter int
+
+func (c *lineCounter) Write(data []byte) (int, error) {
+	*c += lineCounter(bytes.Count(data, []byte("\n")))
+	return len(data), nil
 }
 
 // readCase is one question in the API of each store. peer.path is empty if the peers have no equivalent.
@@ -114,7 +150,7 @@ func (b *readCaseBuilder) listLogCases(sample []byte) ([]readCase, error) {
 	if err != nil {
 		return nil, err
 	}
-	const substring, pattern = "regional cache", `elapsed_ms\W+[1-9]\d\d\.`
+	const substring = "regional cache"
 	token, merchantKey, count := found[0], found[1], []client.Aggregate{{Op: "count"}}
 	newOwn := func(path string, request client.QueryRequest, summarize func([]byte) (int, error)) read {
 		request.Signal, request.Start, request.End = client.Logs, b.start, b.end
@@ -132,24 +168,26 @@ func (b *readCaseBuilder) listLogCases(sample []byte) ([]readCase, error) {
 	filterBody := func(operator, value string) []client.Filter {
 		return []client.Filter{{Field: "body", Op: operator, Value: value}}
 	}
+	newRegexCase := func(name, pattern string) readCase {
+		own := newQuery(client.QueryRequest{Filter: filterBody("regex", pattern), Aggregates: count}, getOwnCount)
+		return readCase{name, own, newPeer("~"+strconv.Quote(pattern)+" | stats count() as count", getPeerCount)}
+	}
 	return []readCase{
 		{"Logs: rare token", newQuery(client.QueryRequest{Filter: filterBody("contains", token)}, countRows), newPeer(strconv.Quote(token), countLines)},
 		{
 			"Logs: count of a common substring", newQuery(client.QueryRequest{Filter: filterBody("contains", substring), Aggregates: count}, getOwnCount),
 			newPeer(strconv.Quote(substring)+" | stats count() as count", getPeerCount),
 		},
-		{
-			"Logs: count of a regular expression", newQuery(client.QueryRequest{Filter: filterBody("regex", pattern), Aggregates: count}, getOwnCount),
-			newPeer("~"+strconv.Quote(pattern)+" | stats count() as count", getPeerCount),
-		},
+		newRegexCase("Logs: count of a regular expression", `elapsed_ms\W+[1-9]\d\d\.`),
+		newRegexCase("Logs: the same without a literal", `(?i)timeout|refused|\b5\d\d\b`),
 		{"Logs: newest 100", newQuery(client.QueryRequest{Order: "desc", Limit: 100}, countRows), peerNewest},
 		{
 			"Logs: count by merchant", newQuery(client.QueryRequest{GroupBy: []string{"attr." + merchantKey}, Aggregates: count, Limit: 100_000}, countRows),
 			newPeer(fmt.Sprintf("* | stats by (%q) count()", merchantKey), countLines),
 		},
 		{
-			"Logs: export one service", newOwn("/api/v1/export?format=jsonl", client.QueryRequest{Filter: []client.Filter{{Field: "service", Op: "=", Value: b.service}}}, countLines),
-			newPeer(fmt.Sprintf("{service.name=%q}", b.service), countLines),
+			"Logs: export one service", newOwn("/api/v1/export?format=jsonl", client.QueryRequest{Filter: []client.Filter{{Field: "service", Op: "=", Value: b.service}}}, nil),
+			newPeer(fmt.Sprintf("{service.name=%q}", b.service), nil),
 		},
 	}, nil
 }

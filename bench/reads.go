@@ -54,6 +54,7 @@ type readTimes struct {
 // readTarget is a store under test.
 type readTarget struct {
 	client    *client.Client
+	url       string // Of one process.
 	processes []*devcluster.Process
 	restart   func(context.Context) error
 }
@@ -122,7 +123,7 @@ func (b *readsBenchmark) measureSignal(ctx context.Context, signalName string, d
 			return err
 		}
 		builder.client = cluster.client
-		own := &readTarget{cluster.client, cluster.Nodes, cluster.restart}
+		own := &readTarget{cluster.client, cluster.Nodes[0].URL, cluster.Nodes, cluster.restart}
 		if b.peers[signal] == "" {
 			return b.measureCases(ctx, builder, signal, own, nil)
 		}
@@ -130,7 +131,7 @@ func (b *readsBenchmark) measureSignal(ctx context.Context, signalName string, d
 			if err := server.load(ctx, input); err != nil {
 				return err
 			}
-			return b.measureCases(ctx, builder, signal, own, &readTarget{server.client, []*devcluster.Process{server.Process}, server.restart})
+			return b.measureCases(ctx, builder, signal, own, &readTarget{server.client, server.URL, []*devcluster.Process{server.Process}, server.restart})
 		})
 	})
 }
@@ -180,7 +181,7 @@ func (t *readTarget) measureRead(ctx context.Context, request read, times, resta
 	restarts.EmptyMilliseconds = append(restarts.EmptyMilliseconds, 1000*time.Since(startTime).Seconds())
 	startCPUSeconds := getCPUSeconds(t.processes...)
 	for index := range 1 + warmRepeatCount {
-		answer, elapsed, err := request.execute(ctx, t.client)
+		answer, elapsed, err := request.execute(ctx, t)
 		if err != nil {
 			return err
 		}
