@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -14,13 +15,19 @@ import (
 
 // record is a row and its position in the total order.
 type record struct {
-	key     []byte
-	encoded []byte
+	timeNanos int64 // That of key, where comparisons find it without a cache miss.
+	key       []byte
+	encoded   []byte
 }
 
 // newRecordSelection has room for the page and for the records of previous pages that are identical to its first.
 func (p *page) newRecordSelection() *kernel.Selection[record] {
-	return kernel.NewSelection(p.Limit+p.SkipCount, func(a, b record) int { return p.CompareKeys(a.key, b.key) })
+	return kernel.NewSelection(p.Limit+p.SkipCount, func(a, b record) int {
+		if a.timeNanos != b.timeNanos {
+			return cmp.Compare(p.toRank(a.timeNanos), p.toRank(b.timeNanos))
+		}
+		return p.CompareKeys(a.key, b.key)
+	})
 }
 
 func encodeRecords(records []record) []byte {
@@ -38,8 +45,8 @@ func encodeRecords(records []record) []byte {
 func decodeRecords(payload []byte, visit func(record)) error {
 	reader := wire.NewReader(payload)
 	for len(reader.Remaining()) > 0 {
-		if decoded := (record{reader.ReadBytes(), reader.ReadBytes()}); len(decoded.key) >= kernel.MinRecordKeyBytes {
-			visit(decoded)
+		if key, encoded := reader.ReadBytes(), reader.ReadBytes(); len(key) >= kernel.MinRecordKeyBytes {
+			visit(record{kernel.GetKeyTime(key), key, encoded})
 		} else {
 			reader.Fail()
 		}
@@ -51,28 +58,36 @@ func decodeRecords(payload []byte, visit func(record)) error {
 func (c *coordinator) listRecords(
 	ctx context.Context, times model.TimeRange, requested page,
 ) (rows []Row, nextKey []byte, nextSkipCount int, err error) {
-	extended := requested
-	extended.Limit++ // One more row shows whether another page follows.
 	if len(requested.AfterKey) > 0 {
 		times = requested.restrictRanks(times, requested.toRank(kernel.GetKeyTime(requested.AfterKey)), math.MaxInt64)
 	}
-	records, err := c.fetchRecords(ctx, times, extended)
-	if err != nil {
-		return nil, nil, 0, err
-	}
-	rows, nextKey = make([]Row, 0, len(records)), requested.AfterKey
+	records, err := c.fetchRecords(ctx, times, requested.extend())
+	rows, nextKey, nextSkipCount = requested.selectRows(records)
+	return rows, nextKey, nextSkipCount, err
+}
+
+// extend returns p with one more row, which shows whether another page follows.
+func (p *page) extend() page {
+	extended := *p
+	extended.Limit++
+	return extended
+}
+
+// selectRows returns the results of listRecords, given the sorted records of p.extend().
+func (p *page) selectRows(records []record) (rows []Row, nextKey []byte, nextSkipCount int) {
+	rows, nextKey = make([]Row, 0, len(records)), p.AfterKey
 	for _, r := range records {
-		if len(rows) == requested.Limit {
-			return rows, nextKey, nextSkipCount, nil
+		if len(rows) == p.Limit {
+			return rows, nextKey, nextSkipCount
 		}
 		if !bytes.Equal(r.key, nextKey) {
 			nextKey, nextSkipCount = r.key, 0
 		}
-		if nextSkipCount++; nextSkipCount > requested.SkipCount || !bytes.Equal(r.key, requested.AfterKey) {
-			rows = append(rows, Row{JSON: r.encoded, Time: model.Time(kernel.GetKeyTime(r.key))})
+		if nextSkipCount++; nextSkipCount > p.SkipCount || !bytes.Equal(r.key, p.AfterKey) {
+			rows = append(rows, Row{JSON: r.encoded, Time: model.Time(r.timeNanos)})
 		}
 	}
-	return rows, nil, 0, nil
+	return rows, nil, 0
 }
 
 // maxCachedRecords keeps the pages of an export from evicting all other results.
@@ -163,9 +178,11 @@ func (w *worker) buildRecords(ctx context.Context, evaluator *kernel.Evaluator, 
 		return nil, err
 	}
 	prefixes := evaluator.BuildKeyPrefixes(source, rows)
-	records := make([]record, len(rows))
+	records, keys := make([]record, len(rows)), make([]byte, 0, len(prefixes.Data)+len(rows)*kernel.ContentHashBytes)
 	for position, encoded := range evaluator.EncodeRecords(w.program.projection, source, rows) {
-		records[position] = record{kernel.BuildRecordKey(prefixes.Get(uint32(position)), encoded), encoded}
+		start := len(keys)
+		keys = kernel.AppendRecordKey(keys, prefixes.Get(uint32(position)), encoded)
+		records[position] = record{kernel.GetKeyTime(keys[start:]), slices.Clip(keys[start:]), encoded}
 	}
 	return records, nil
 }

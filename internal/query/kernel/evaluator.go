@@ -62,6 +62,15 @@ func (e *Evaluator) locate(column *block.Column, rows []uint32) (positions, valu
 	if column.Rows == nil || len(rows) == 0 {
 		return block.GetRowSequence(len(rows)), rows
 	}
+	if firstRow := rows[0]; int(rows[len(rows)-1]-firstRow) == len(rows)-1 {
+		first, _ := column.FindValueIndex(int(firstRow))
+		end, _ := column.FindValueIndex(int(firstRow) + len(rows))
+		e.positions = resize(e.positions, end-first)
+		for index, row := range column.Rows[first:end] {
+			e.positions[index] = row - firstRow
+		}
+		return e.positions, block.GetRowSequence(end)[first:]
+	}
 	e.valueIndexes, e.positions = column.LocateRows(rows, e.valueIndexes[:0], e.positions[:0])
 	return e.positions, e.valueIndexes
 }

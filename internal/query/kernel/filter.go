@@ -28,7 +28,7 @@ func (e *Evaluator) match(p *Predicate, source *block.Block, rows []uint32) []bo
 		return e.matches
 	}
 	if column := findTextColumn(p.field, source); column != nil {
-		return e.matchDictionary(column, rows, p.matchesNull, p.matchBytes)
+		return e.matchDictionary(column, rows, p.matchesNull, p.MatchBytes)
 	}
 	return e.matchVector(e.resolve(p.field, source, rows), p.matchValue)
 }

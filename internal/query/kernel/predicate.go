@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"math"
 	"slices"
@@ -44,6 +45,8 @@ type Predicate struct {
 	texts    [][]byte // Sorted.
 	numbers  []number // Sorted.
 	booleans []int64
+	// textFilter, for several texts, has the getFilterBit of each set. Most other strings then need no search.
+	textFilter *[textFilterBits / 64]uint64
 
 	acceptedOrders  [3]bool // Whether a value below, equal to or above the literal matches.
 	isComparison    bool    // The operator is one of <, <=, > and >=.
@@ -151,7 +154,24 @@ func (p *Predicate) compileLiterals() error {
 	if p.Op == OpEqual {
 		p.requiredStrings = p.texts
 	}
+	if len(p.texts) > 1 {
+		p.textFilter = new([textFilterBits / 64]uint64)
+		for _, text := range p.texts {
+			bit := getFilterBit(text)
+			p.textFilter[bit/64] |= 1 << (bit % 64)
+		}
+	}
 	return nil
+}
+
+const textFilterBits = 1 << 14
+
+// getFilterBit hashes the last bytes of text, in which identifiers differ.
+func getFilterBit(text []byte) uint64 {
+	if len(text) < 8 {
+		return xxh3.Hash(text) % textFilterBits
+	}
+	return binary.LittleEndian.Uint64(text[len(text)-8:]) * hashMultiplier / (1 << 64 / textFilterBits)
 }
 
 // addStringLiteral also adds the number that text stands for in a response, such as an integer beyond 2^53.
@@ -225,17 +245,23 @@ func (p *Predicate) MayMatchIntegers(low, high int64) bool {
 }
 
 // MatchString reports whether the predicate accepts a String value.
-func (p *Predicate) MatchString(text string) bool { return p.matchBytes([]byte(text)) }
+func (p *Predicate) MatchString(text string) bool { return p.MatchBytes([]byte(text)) }
 
-func (p *Predicate) matchBytes(text []byte) bool {
+// MatchBytes is MatchString. For the field trace_id, text is the stored bytes if GetAcceptedStrings succeeds.
+func (p *Predicate) MatchBytes(text []byte) bool {
 	switch {
 	case p.matchText != nil:
 		return p.matchText(text)
 	case p.Op == OpExists:
 		return !p.matchesNull
-	default:
-		return matchOrdered(p, p.texts, text, bytes.Compare)
+	case p.textFilter != nil:
+		if bit := getFilterBit(text); p.textFilter[bit/64]>>(bit%64)&1 == 0 {
+			return false
+		}
+	case p.Op == OpEqual || p.Op == OpIn:
+		return len(p.texts) == 1 && bytes.Equal(text, p.texts[0])
 	}
+	return matchOrdered(p, p.texts, text, bytes.Compare)
 }
 
 func (p *Predicate) matchValue(value *block.Value) bool {
@@ -245,7 +271,7 @@ func (p *Predicate) matchValue(value *block.Value) bool {
 	case p.Op == OpExists:
 		return !p.matchesNull
 	case value.Type == block.String:
-		return p.matchBytes(value.Bytes)
+		return p.MatchBytes(value.Bytes)
 	case isNumber(value.Type):
 		return p.matchNumber(getNumber(value))
 	case value.Type == block.Bool && p.matchText == nil:

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -10,15 +11,17 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
+// ContentHashBytes is the length of the hash that ends a record key.
+//
 // A record key is the record's time, source, ordinal and a hash of its JSON, encoded so that byte order is record
 // order. Records with equal keys are indistinguishable. Its prefix, without the hash, needs only KeyColumns.
-const contentHashBytes = 16
+const ContentHashBytes = 16
 
 // KeyColumns lists the columns that BuildKeyPrefixes reads.
 var KeyColumns = []string{block.ColumnTime, block.ColumnOrigin, block.ColumnOrdinal}
 
 // MinRecordKeyBytes is the length of the shortest record key.
-const MinRecordKeyBytes = 8 + 2 + 8 + contentHashBytes
+const MinRecordKeyBytes = 8 + 2 + 8 + ContentHashBytes
 
 // BuildKeyPrefixes returns the key prefix of each row, by position.
 func (e *Evaluator) BuildKeyPrefixes(source *block.Block, rows []uint32) *block.Dictionary {
@@ -35,14 +38,14 @@ func (e *Evaluator) BuildKeyPrefixes(source *block.Block, rows []uint32) *block.
 	return &prefixes
 }
 
-// BuildRecordKey returns the key of a record with the given key prefix and JSON.
-func BuildRecordKey(prefix, encoded []byte) []byte {
+// AppendRecordKey appends the key of a record with the given key prefix and JSON.
+func AppendRecordKey(buffer, prefix, encoded []byte) []byte {
 	hash := xxh3.Hash128(encoded).Bytes()
-	return slices.Concat(prefix, hash[:])
+	return append(append(buffer, prefix...), hash[:]...)
 }
 
 // GetKeyPrefix returns the prefix of a record key.
-func GetKeyPrefix(key []byte) []byte { return key[:len(key)-contentHashBytes] }
+func GetKeyPrefix(key []byte) []byte { return key[:len(key)-ContentHashBytes] }
 
 // GetKeyTime returns the time of a record key.
 func GetKeyTime(key []byte) int64 { return int64(binary.BigEndian.Uint64(key) ^ signBit) }
@@ -90,7 +93,7 @@ func (e *Evaluator) EncodeRecords(p *Projection, source *block.Block, rows []uin
 	for batch := range slices.Chunk(rows, batchRowCount) {
 		e.records = resize(e.records, len(batch))
 		e.encodeBatch(p, source, batch, e.records)
-		joined := slices.Concat(e.records...)
+		joined := bytes.Join(e.records, nil)
 		for _, record := range e.records {
 			records, joined = append(records, joined[:len(record):len(record)]), joined[len(record):]
 		}

@@ -56,12 +56,13 @@ func (p *Page) isAfterCursor(key []byte) bool {
 
 // grouping holds the buffers of Table.Add.
 type grouping struct {
-	prefixes [2]keySet // The key prefixes of the current dimension and of the one before it.
-	ids      [2][]uint32
-	recent   []recentPair
-	key      []byte
-	inputs   []numbers
-	isKept   []bool
+	prefixes   [2]keySet // The key prefixes of the current dimension and of the one before it.
+	ids        [2][]uint32
+	recent     []recentPair
+	idsByValue []uint32 // Plus 1.
+	key        []byte
+	inputs     []numbers
+	isKept     []bool
 }
 
 // recentPair memoizes the extension of a key prefix by a value.
@@ -196,6 +197,10 @@ func (t *Table) assignTimes(g *grouping, times []int64, rows []uint32, intern fu
 func (g *grouping) extendKeys(infix []byte, resolved vector, intern func(key []byte) uint32) {
 	const maxRecentBits = 14
 	prefixes := &g.prefixes[0].keys
+	if prefixes.Len() == 1 {
+		g.extendOnlyPrefix(infix, resolved, intern)
+		return
+	}
 	recentBits := min(bits.Len(uint(min(prefixes.Len()*len(resolved.values), len(resolved.ids))))+2, maxRecentBits)
 	g.recent = resizeAndClear(g.recent, 1<<recentBits)
 	recent, prefixIDs, ids := g.recent, g.ids[0], g.ids[1]
@@ -208,6 +213,20 @@ func (g *grouping) extendKeys(infix []byte, resolved vector, intern func(key []b
 			entry.pair, entry.id = pair, intern(g.key)
 		}
 		ids[position] = entry.id
+	}
+}
+
+// extendOnlyPrefix is extendKeys where all rows have the same prefix, so that the value alone selects the group.
+func (g *grouping) extendOnlyPrefix(infix []byte, resolved vector, intern func(key []byte) uint32) {
+	g.key = append(append(g.key[:0], g.prefixes[0].keys.Get(0)...), infix...)
+	g.idsByValue = resizeAndClear(g.idsByValue, len(resolved.values))
+	idsByValue, ids, prefixLength := g.idsByValue, g.ids[1], len(g.key)
+	for position, valueID := range resolved.ids {
+		if idsByValue[valueID] == 0 {
+			g.key = appendKeyValue(g.key[:prefixLength], &resolved.values[valueID])
+			idsByValue[valueID] = intern(g.key) + 1
+		}
+		ids[position] = idsByValue[valueID] - 1
 	}
 }
 
