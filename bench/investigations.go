@@ -59,6 +59,7 @@ type mainJob struct {
 }
 
 type mainJobResults struct {
+	First       []round `json:"first"`
 	Warm        []round `json:"warm"`
 	EmptyCaches []round `json:"empty_caches_cold_baselines"`
 	NodeKilled  []round `json:"node_killed"`
@@ -262,13 +263,18 @@ func (b *mainJob) measureRound(ctx context.Context, name string, rounds *[]round
 func (b *mainJob) measure(ctx context.Context) error {
 	defer b.isFaultFree.Store(false)
 	ages := b.load.baselineAges
+	waitForProfiles := b.startProfiles(ctx, b.load.clientOptions, "first", b.roundInterval)
+	err := b.measureRound(ctx, "first", &b.results.First, b.requestCount, ages)
+	if waitForProfiles(); err != nil {
+		return err
+	}
 	if err := b.measureEmptyCaches(ctx, "empty", &b.results.EmptyCaches, b.requestCount, ages[len(ages)-1:]); err != nil {
 		return err
 	}
 	if err := b.measureEmptyCaches(ctx, "alone", &b.results.Alone, 1, ages[:1]); err != nil {
 		return err
 	}
-	err := b.measureWarmRounds(ctx)
+	err = b.measureWarmRounds(ctx)
 	for index := 0; index < b.killCount && b.cluster != nil && err == nil; index++ {
 		err = b.measureNodeKill(ctx, index)
 	}
@@ -359,6 +365,7 @@ func (b *mainJob) printResults() {
 			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.CorrectCount) }))
 	}
 	printRow(fmt.Sprintf("%d at once", b.requestCount), b.results.Warm)
+	printRow("The same, as the cluster's first requests", b.results.First)
 	printRow("The same, empty caches, cold baselines", b.results.EmptyCaches)
 	printRow("The same, while a node is killed", b.results.NodeKilled)
 	printRow("One alone, empty caches, hot data", b.results.Alone)
