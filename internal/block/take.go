@@ -93,18 +93,6 @@ func (b *Block) Take(rows []uint32) *Block {
 	return result
 }
 
-// TakeRunStarts returns the rows of a block of metrics whose origin or series code differs from the previous row's, and a
-// block with the origin and series of those rows.
-func (b *Block) TakeRunStarts() (firstRows *Block, starts []uint32) {
-	origins, series := b.FindColumn(ColumnOrigin, Bytes).Codes, b.FindColumn(ColumnSeries, Bytes).Codes
-	for row := range series {
-		if row == 0 || series[row] != series[row-1] || origins[row] != origins[row-1] {
-			starts = append(starts, uint32(row))
-		}
-	}
-	return b.Project(func(name string) bool { return name == ColumnOrigin || name == ColumnSeries }).Take(starts), starts
-}
-
 func gather[Element any](values []Element, indexes []uint32) []Element {
 	result := make([]Element, len(indexes))
 	for position, index := range indexes {

@@ -26,26 +26,34 @@ var columnDecoders = sync.Pool{New: func() any { return new(columnDecoder) }}
 
 // openChunk returns the rows of a column, its dictionary page, and a reader at the start of its values.
 func (d *columnDecoder) openChunk(info *ColumnInfo, chunk []byte, rowCount int) (rows []uint32, entries, values wire.Reader, err error) {
+	entries, values, err = d.openPages(info, chunk, rowCount, func(presence *wire.Reader) {
+		rows = pack.ReadPresence(presence, info.ValueCount, rowCount, d.memory.indexes.take)
+	})
+	return rows, entries, values, err
+}
+
+// openPages is openChunk, except that readPresence consumes the definition levels.
+func (d *columnDecoder) openPages(info *ColumnInfo, chunk []byte, rowCount int, readPresence func(*wire.Reader)) (entries, values wire.Reader, err error) {
 	var pages [2][]byte
 	for index, sizes := range info.pages {
 		pages[index], chunk = chunk[sizes.headerBytes:][:sizes.storedBytes], chunk[sizes.headerBytes+sizes.storedBytes:]
 		if !info.layout.isPacked() && sizes.headerBytes > 0 {
 			if d.pages[index], err = pack.Decompress(d.pages[index], pages[index], sizes.rawBytes); err != nil {
-				return nil, entries, values, err
+				return entries, values, err
 			}
 			pages[index] = d.pages[index]
 		}
 	}
 	entries, values = wire.NewReader(pages[0]), wire.NewReader(pages[1])
 	if !info.layout.isPacked() {
-		rows = pack.ReadPresence(&values, info.ValueCount, rowCount, d.memory.indexes.take)
-		return rows, entries, values, values.Err()
+		readPresence(&values)
+		return entries, values, values.Err()
 	}
 	pack.ReadPresence(&values, 1, rowCount, d.memory.indexes.take)
 	values.ReadFixed(4) // The length of the binary value.
 	presence := wire.NewReader(pack.ReadCompressed(&values))
-	rows = pack.ReadPresence(&presence, info.ValueCount, rowCount, d.memory.indexes.take)
-	return rows, entries, values, presence.Err()
+	readPresence(&presence)
+	return entries, values, presence.Err()
 }
 
 // decodeColumn decodes any column except one of layoutTemplates. It returns no values if none is in selectedRows.
@@ -61,7 +69,7 @@ func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount in
 	}
 	switch hasDictionary := info.Type.HasDictionary(); {
 	case info.layout == layoutFrames && !hasDictionary:
-		err = d.decodeFrames(&column, &values, info.ValueCount)
+		err = d.decodeFrames(&column, &values, []pack.Range{{End: info.ValueCount}})
 	case info.layout == layoutDictionary && hasDictionary:
 		column.Codes = readCodes(&values, d.memory.indexes.take(info.ValueCount), info.entryCount)
 		column.Dictionary = d.readEntries(&entries, info.entryCount)

@@ -52,7 +52,7 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	w.addBlock(info, run.filters[blockIndex], rawBytes)
 
 	run.memory.reset()
-	copied := &Reader{&w.index, MemorySource(w.data)}
+	copied := &Reader{index: &w.index, source: MemorySource(w.data)}
 	columns := selectColumns(&info, summary.ListColumns(info.Signal))
 	decoded, _, err := copied.decodeRows(ctx, len(w.blocks)-1, columns, block.GetRowSequence(info.RowCount), &run.memory)
 	if err == nil {

@@ -45,6 +45,7 @@ func readEverything(ctx context.Context, reader *Reader) (results []string, err 
 	add(reader.MayContainSubstring(ctx, []byte("=0123456789abcdef")))
 	add(reader.ReadSummaries(ctx, "tenant", nil))
 	add(reader.ReadSection(ctx, "section"))
+	add(reader.ListRuns(ctx, "tenant", func([]byte) Detail { return DetailSeries }))
 	return results, err
 }
 
@@ -147,7 +148,7 @@ func FuzzReader(f *testing.F) {
 		if err != nil {
 			return
 		}
-		reader := &Reader{decoded, MemorySource(data)}
+		reader := &Reader{index: decoded, source: MemorySource(data)}
 		for blockIndex := range decoded.blocks {
 			for columnIndex := range decoded.blocks[blockIndex].Columns {
 				chunk := &decoded.blocks[blockIndex].Columns[columnIndex].chunk

@@ -25,6 +25,7 @@ func checkFile(t failer, file File) {
 	if file.Checksum != xxh3.Hash(file.Data) {
 		t.Fatalf("checksum=%x is not that of the data", file.Checksum)
 	}
+	checkSeriesIndex(t, reader, blocks)
 	summaries := map[rowKey]*summary.Summary{}
 	var previous rowKey
 	var rowCount int64

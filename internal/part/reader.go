@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +33,13 @@ type RepairingSource interface {
 	// ReportCorruption states that the result of ReadRange(ctx, offset, length) failed its checksum.
 	// If it returns true, the Reader reads the range again, at most maxRereadCount times.
 	ReportCorruption(ctx context.Context, offset, length int64) (retry bool)
+}
+
+// LocalSource is a Source that can read a file of this machine into the caller's memory.
+type LocalSource interface {
+	Source
+	// ReadLocalRange fills the result of allocate(length) and returns it. If it returns nil, the Reader calls ReadRange.
+	ReadLocalRange(ctx context.Context, offset, length int64, allocate func(length int) []byte) []byte
 }
 
 // MemorySource is a part in memory.
@@ -67,7 +75,8 @@ func readVerified(ctx context.Context, source Source, offset, length int64, veri
 // Reader reads one part. It is safe for concurrent use.
 type Reader struct {
 	*index
-	source Source
+	source   Source
+	allocate func(length int) []byte // Optional: the memory for reads of a LocalSource. Safe for concurrent use.
 }
 
 // Open reads the index of a part with one read of tailBytes. If tailBytes is 0, it takes two reads.
@@ -102,11 +111,21 @@ func Open(ctx context.Context, source Source, sizeBytes, tailBytes int64) (*Read
 	if err != nil {
 		return nil, fmt.Errorf("decode part index: %w", err)
 	}
-	return &Reader{decoded, source}, nil
+	return &Reader{index: decoded, source: source}, nil
 }
 
 // WithSource returns a Reader that shares the index of r and reads from source.
-func (r *Reader) WithSource(source Source) *Reader { return &Reader{r.index, source} }
+func (r *Reader) WithSource(source Source) *Reader { return &Reader{index: r.index, source: source} }
+
+// withMemory returns a Reader of the same part that reads a LocalSource into memory.
+func (r *Reader) withMemory(memory *slab[byte]) *Reader {
+	var mutex sync.Mutex
+	return &Reader{index: r.index, source: r.source, allocate: func(length int) []byte {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return memory.take(length)
+	}}
+}
 
 // GetMemoryBytes returns the approximate heap size of the index.
 func (r *Reader) GetMemoryBytes() int64 { return r.getMemoryBytes() }
@@ -154,16 +173,23 @@ func (r *Reader) readExtents(ctx context.Context, extents []extent) ([][]byte, e
 
 // readRange reads one range, and sets results[member] to the bytes of extents[member] for each of members.
 func (r *Reader) readRange(ctx context.Context, offset, length int64, extents []extent, members []int, results [][]byte) error {
-	data, err := readVerified(ctx, r.source, offset, length, func(data []byte) error {
+	verify := func(data []byte) error {
 		for _, member := range members {
 			if expected := extents[member]; computeChecksum(data[expected.offset-offset:][:expected.sizeBytes]) != expected.checksum {
 				return model.Errorf(model.CodeCorrupt, "part range at offset=%d with length=%d fails its checksum", expected.offset, expected.sizeBytes)
 			}
 		}
 		return nil
-	})
-	if err != nil {
-		return err
+	}
+	var data []byte
+	if local, isLocal := r.source.(LocalSource); isLocal && r.allocate != nil {
+		data = local.ReadLocalRange(ctx, offset, length, r.allocate)
+	}
+	if data == nil || verify(data) != nil {
+		var err error
+		if data, err = readVerified(ctx, r.source, offset, length, verify); err != nil {
+			return err
+		}
 	}
 	for _, member := range members {
 		results[member] = data[extents[member].offset-offset:][:extents[member].sizeBytes]

@@ -2,16 +2,11 @@ package part
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/pack"
 	"github.com/epochstore/epochstore/internal/wire"
 )
-
-// maxListElements bounds the allocation for the lists of one column. A block of valid input has fewer, because it
-// ends at maxBlockBytes and one row comes from one request.
-const maxListElements = 1 << 26
 
 // findSeriesEnds returns the row after the last sample of each series of a sorted metrics block.
 func findSeriesEnds(source *block.Block, ends []uint32) []uint32 {
@@ -80,37 +75,4 @@ func (e *columnEncoder) appendLists(column *block.Column, first, end int) {
 		}
 		first += listCount
 	}
-}
-
-func (d *columnDecoder) decodeFrames(column *block.Column, reader *wire.Reader, valueCount int) error {
-	frames := pack.FrameReader{Control: wire.NewReader(pack.ReadCompressed(reader)), Bits: wire.NewReader(reader.ReadBytes())}
-	if column.Type != block.IntList {
-		column.Ints = d.memory.integers.take(valueCount)
-		frames.Read(column.Ints)
-		return frames.Err()
-	}
-	column.ListEnds = d.memory.indexes.take(valueCount)[:0]
-	elements := d.elements[:0]
-	for len(column.ListEnds) < valueCount && frames.Err() == nil {
-		listCount, length := int(uint32(frames.Control.ReadUvarint())), frames.Control.ReadCount()
-		start := len(elements)
-		if listCount == 0 || listCount > valueCount-len(column.ListEnds) || start+listCount*length > maxListElements {
-			frames.Control.Fail()
-			break
-		}
-		elements = slices.Grow(elements, listCount*length)[:start+listCount*length]
-		d.numbers = pack.Resize(d.numbers, listCount)
-		for position := range length {
-			frames.Read(d.numbers)
-			for index, value := range d.numbers {
-				elements[start+index*length+position] = value
-			}
-		}
-		for index := range listCount {
-			column.ListEnds = append(column.ListEnds, uint32(start+(index+1)*length))
-		}
-	}
-	column.Ints, d.elements = d.memory.integers.take(len(elements)), elements
-	copy(column.Ints, elements)
-	return frames.Err()
 }

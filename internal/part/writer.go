@@ -37,6 +37,8 @@ type writer struct {
 	filters    [filterCount][][]byte // By block.
 	seriesEnds []uint32              // Of the current block.
 
+	seriesIndexes seriesIndexWriters
+
 	hasOversizedBlock bool // The buffers of the encoder have grown too large to keep.
 
 	pendingSummaries []*summary.Summary // Of the last entry of summaries.
@@ -44,7 +46,7 @@ type writer struct {
 }
 
 func newWriter() *writer {
-	w := &writer{schema: parquetSchema{columns: map[schemaKey]*schemaColumn{}}}
+	w := &writer{schema: parquetSchema{columns: map[schemaKey]*schemaColumn{}}, seriesIndexes: seriesIndexWriters{}}
 	select {
 	case w.writerBuffers = <-freeWriterBuffers:
 	default:
@@ -98,6 +100,7 @@ func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes i
 	}
 	w.appendLabels(&info)
 	w.seriesEnds = findSeriesEnds(source, w.seriesEnds[:0])
+	w.seriesIndexes.addBlock(source, len(w.blocks), w.seriesEnds)
 	order := slices.Clone(block.GetRowSequence(len(source.Columns)))
 	slices.SortStableFunc(order, func(a, b uint32) int {
 		return getColumnRank(source.Columns[a].Name) - getColumnRank(source.Columns[b].Name)
@@ -266,6 +269,7 @@ func (w *writer) finish(sections map[string][]byte) File {
 		w.data = append(w.data, w.encodedSummaries[info.offset:][:info.sizeBytes]...)
 		info.extent = w.getExtent(start)
 	}
+	sections = w.seriesIndexes.addSections(sections)
 	for _, name := range slices.Sorted(maps.Keys(sections)) {
 		start := len(w.data)
 		w.data = pack.AppendCompressed(w.data, sections[name])

@@ -22,10 +22,13 @@ type sample struct {
 // Iterator implements storage.Series.
 func (s *storedSeries) Iterator(reused chunkenc.Iterator) chunkenc.Iterator {
 	iterator := resetIterator(reused)
-	samples, isDelta := iterator.samples, true
-	for source := s; source != nil; source = source.next {
+	samples, isDelta, hasHistograms := iterator.samples, true, false
+	for _, source := range s.chunks {
 		isDelta = isDelta && source.output.family.series.Temporality == block.Delta
-		s.set.visitRuns(source.stream, func(rows *run) { samples = appendSamples(samples, source.output, rows) })
+		hasHistograms = hasHistograms || source.output.component == componentNativeHistogram
+		if samples, iterator.err = iterator.decoder.appendSamples(samples, source); iterator.err != nil {
+			return iterator
+		}
 	}
 	for index := 1; index < len(samples); index++ {
 		if samples[index-1].time >= samples[index].time {
@@ -39,7 +42,7 @@ func (s *storedSeries) Iterator(reused chunkenc.Iterator) chunkenc.Iterator {
 	}
 	if isDelta {
 		chainStartTimes(iterator.samples)
-	} else if s.output.component == componentNativeHistogram || s.next != nil {
+	} else if hasHistograms {
 		setCounterResetHints(iterator.samples)
 	}
 	return iterator
@@ -145,6 +148,8 @@ type unixMillis = int64
 type sampleIterator struct {
 	samples []sample
 	index   int
+	decoder sampleDecoder
+	err     error
 }
 
 // resetIterator returns an iterator without samples, with the buffer of reused if possible.
@@ -153,7 +158,7 @@ func resetIterator(reused chunkenc.Iterator) *sampleIterator {
 	if !isReusable {
 		iterator = &sampleIterator{}
 	}
-	iterator.samples, iterator.index = iterator.samples[:0], -1
+	iterator.samples, iterator.index, iterator.err = iterator.samples[:0], -1, nil
 	return iterator
 }
 
@@ -199,4 +204,4 @@ func (i *sampleIterator) AtFloatHistogram(reused *histogram.FloatHistogram) (int
 
 func (i *sampleIterator) AtT() int64  { return i.samples[i.index].time }
 func (i *sampleIterator) AtST() int64 { return i.samples[i.index].startTime }
-func (i *sampleIterator) Err() error  { return nil }
+func (i *sampleIterator) Err() error  { return i.err }

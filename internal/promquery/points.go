@@ -5,10 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/histogram"
-
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/part/pack"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -29,6 +28,10 @@ func newPointColumns(source *block.Block) *pointColumns {
 		counts: source.FindColumn(block.ColumnCount, block.Int), sums: source.FindColumn(block.ColumnSum, block.Float),
 		buckets: source.FindColumn(block.ColumnBuckets, block.IntList), extra: source.FindColumn(block.ColumnExtra, block.Bytes),
 	}
+}
+
+func (p *pointColumns) getTimes(run block.SeriesRun) []int64 {
+	return p.times[run.FirstRow:][:run.RowCount]
 }
 
 // cursor finds the values of ascending rows of a column in constant time.
@@ -67,108 +70,170 @@ func (c *cursor) getInt(row uint32) int64 {
 	return 0
 }
 
-// appendSamples appends the samples of o in rows. Their times are in nanoseconds.
-func appendSamples(samples []sample, o *output, rows *run) []sample {
-	points, series := rows.points, o.family.series
-	var flags, startTimes, values, others cursor
-	flags = newCursor(points.flags, rows.firstRow)
-	if o.family.usesStartTimes() {
-		startTimes = newCursor(points.startTimes, rows.firstRow)
+// countValues returns how many rows of run have a value. c must be at its first row.
+func (c *cursor) countValues(run block.SeriesRun) int {
+	switch {
+	case c.column == nil:
+		return 0
+	case c.column.Rows == nil:
+		return int(run.RowCount)
+	default:
+		rows := c.column.Rows[c.index:]
+		count, _ := slices.BinarySearch(rows[:min(len(rows), int(run.RowCount))], run.FirstRow+run.RowCount)
+		return count
 	}
+}
+
+// sampleExtractor converts points to the samples of outputs. Its results are valid until its next call.
+type sampleExtractor struct {
+	points *pointColumns
+
+	times, values, startTimes []int64  // Values are IEEE 754 bits. startTimes is empty if all are zero.
+	rows                      []uint32 // Of each sample of a componentNativeHistogram.
+
+	timeBuffer, valueBuffer []int64
+	// bucketSums has, for each row of summedRun, the sum of its first summedBucketCount buckets.
+	bucketSums        []uint64
+	summedRun         block.SeriesRun
+	summedBucketCount int
+}
+
+// extractSamples sets the results to the samples of o in run. The value of a native histogram is its sum.
+func (e *sampleExtractor) extractSamples(o *output, run block.SeriesRun) {
+	var values, others cursor
 	switch o.component {
 	case componentValue:
-		values, others = newCursor(points.floats, rows.firstRow), newCursor(points.ints, rows.firstRow)
+		values, others = newCursor(e.points.floats, run.FirstRow), newCursor(e.points.ints, run.FirstRow)
 	case componentCount:
-		values = newCursor(points.counts, rows.firstRow)
-	case componentSum:
-		values = newCursor(points.sums, rows.firstRow)
+		values = newCursor(e.points.counts, run.FirstRow)
+	case componentSum, componentNativeHistogram:
+		values = newCursor(e.points.sums, run.FirstRow)
 	case componentBucket:
-		values = newCursor(points.buckets, rows.firstRow)
-	case componentQuantile, componentNativeHistogram, componentTargetInfo:
+		values = newCursor(e.points.buckets, run.FirstRow)
+		e.sumBuckets(values, run, o.bucketIndex+1)
+	case componentQuantile, componentTargetInfo:
 	}
-	if flags.column == nil && startTimes.column == nil {
-		if extended, isAppended := appendPlainSamples(samples, o, rows, &values, &others); isAppended {
-			return extended
+	var startTimes cursor
+	if o.family.usesStartTimes() {
+		startTimes = newCursor(e.points.startTimes, run.FirstRow)
+	}
+	flags := newCursor(e.points.flags, run.FirstRow)
+	e.startTimes, e.rows = e.startTimes[:0], e.rows[:0]
+	if flags.countValues(run) == 0 && startTimes.countValues(run) == 0 && o.component != componentNativeHistogram {
+		for _, source := range [...]cursor{values, others} {
+			if source.countValues(run) == int(run.RowCount) {
+				e.convertValues(o, run, source)
+				return
+			}
 		}
 	}
-	for row := rows.firstRow; row < rows.endRow; row++ {
-		added := sample{time: points.times[row], startTime: startTimes.getInt(row)}
+	e.times, e.values = e.timeBuffer[:0], e.valueBuffer[:0]
+	for row := run.FirstRow; row < run.FirstRow+run.RowCount; row++ {
+		var value float64
 		index, hasValue := values.find(row), true
 		switch {
 		case o.component == componentTargetInfo:
-			added.value = 1
+			value = 1
 		case flags.getInt(row)&block.FlagNoRecordedValue != 0:
-			added.value = staleMarker
+			value = staleMarker
 		case index >= 0 && values.column.Type == block.Float:
-			added.value = math.Float64frombits(uint64(values.column.Ints[index]))
+			value = math.Float64frombits(uint64(values.column.Ints[index]))
 		case index >= 0 && o.component == componentCount:
-			added.value = float64(uint64(values.column.Ints[index]))
+			value = float64(uint64(values.column.Ints[index]))
 		case index >= 0:
-			added.value = o.sumBuckets(values.column.GetList(index))
+			value = float64(e.bucketSums[row-run.FirstRow])
 		case o.component == componentValue:
-			added.value, hasValue = float64(others.getInt(row)), others.find(row) >= 0
+			value, hasValue = float64(others.getInt(row)), others.find(row) >= 0
 		case o.component == componentQuantile:
-			hasValue = false
-			visitQuantiles(points.extra.GetRowBytes(int(row)), func(quantile, value float64) {
-				if quantile == o.quantile {
-					added.value, hasValue = value, true
-				}
-			})
-		case o.component == componentNativeHistogram:
-			added.histogram = convertHistogram(points, int(row), series)
-			hasValue = added.histogram != nil
+			value, hasValue = findQuantile(e.points.extra.GetRowBytes(int(row)), o.quantile)
 		default:
-			hasValue = false
+			hasValue = o.component == componentNativeHistogram
 		}
 		if hasValue {
-			samples = append(samples, added)
+			e.times, e.values = append(e.times, e.points.times[row]), append(e.values, int64(math.Float64bits(value)))
+			e.startTimes, e.rows = append(e.startTimes, startTimes.getInt(row)), append(e.rows, row)
 		}
 	}
-	return samples
+	if e.timeBuffer, e.valueBuffer = e.times, e.values; !slices.ContainsFunc(e.startTimes, func(startTime int64) bool { return startTime != 0 }) {
+		e.startTimes = e.startTimes[:0]
+	}
 }
 
-// appendPlainSamples is appendSamples for the common case: no flags or start times, and one column with every value.
-func appendPlainSamples(samples []sample, o *output, rows *run, values, others *cursor) (extended []sample, isAppended bool) {
-	times := rows.points.times[rows.firstRow:rows.endRow]
-	if !values.hasAllRows(rows) {
-		if values = others; !values.hasAllRows(rows) {
-			return samples, false
+// appendHistograms appends, for each extracted sample of a componentNativeHistogram, 0 for a staleness marker, or else
+// 1, the count and the extra fields.
+func (e *sampleExtractor) appendHistograms(frames *pack.FrameWriter) {
+	for _, row := range e.rows {
+		if e.points.flags.GetRowInt(int(row))&block.FlagNoRecordedValue != 0 {
+			frames.Bits = append(frames.Bits, 0)
+			continue
 		}
+		frames.Bits = binary.AppendUvarint(append(frames.Bits, 1), uint64(e.points.counts.GetRowInt(int(row))))
+		frames.Bits = wire.AppendBytes(frames.Bits, e.points.extra.GetRowBytes(int(row)))
 	}
-	extended = slices.Grow(samples, len(times))[:len(samples)+len(times)]
-	for offset, timeNanos := range times {
-		added := &extended[len(samples)+offset]
-		added.time, added.startTime = timeNanos, 0
-		switch index := values.index + offset; {
-		case values.column.Type == block.Float:
-			added.value = math.Float64frombits(uint64(values.column.Ints[index]))
-		case o.component == componentValue:
-			added.value = float64(values.column.Ints[index])
-		case o.component == componentCount:
-			added.value = float64(uint64(values.column.Ints[index]))
-		default:
-			added.value = o.sumBuckets(values.column.GetList(index))
-		}
-		if added.histogram != nil {
-			added.histogram = nil
-		}
-	}
-	return extended, true
 }
 
-// hasAllRows reports whether each of rows has a value. c must be at their first row.
-func (c *cursor) hasAllRows(rows *run) bool {
-	last := c.index + int(rows.endRow-rows.firstRow) - 1
-	return c.column != nil && (c.column.Rows == nil || (last < len(c.column.Rows) && c.column.Rows[last] == rows.endRow-1))
+// convertValues is extractSamples for the common case: no flags or start times, and one column with every value.
+func (e *sampleExtractor) convertValues(o *output, run block.SeriesRun, source cursor) {
+	e.times = e.points.getTimes(run)
+	if source.column.Type == block.Float {
+		e.values = source.column.Ints[source.index:][:run.RowCount]
+		return
+	}
+	e.valueBuffer = pack.Resize(e.valueBuffer, int(run.RowCount))
+	switch e.values = e.valueBuffer; o.component {
+	case componentBucket:
+		convertToFloats[uint64](e.values, e.bucketSums)
+	case componentCount:
+		convertToFloats[uint64](e.values, source.column.Ints[source.index:])
+	default:
+		convertToFloats[int64](e.values, source.column.Ints[source.index:])
+	}
 }
 
-// sumBuckets returns the cumulative count of the bucket of o.
-func (o *output) sumBuckets(counts []int64) float64 {
-	var sum uint64
-	for _, count := range counts[:min(o.bucketIndex+1, len(counts))] {
-		sum += uint64(count)
+// convertToFloats fills floats with the IEEE 754 bits of the integers, which it interprets as Actual.
+func convertToFloats[Actual, Stored int64 | uint64](floats []int64, integers []Stored) {
+	for index, integer := range integers[:len(floats)] {
+		floats[index] = int64(math.Float64bits(float64(Actual(integer))))
 	}
-	return float64(sum)
+}
+
+// sumBuckets updates bucketSums. The outputs of a run come in ascending order, so each bucket is added once.
+func (e *sampleExtractor) sumBuckets(buckets cursor, run block.SeriesRun, bucketCount int) {
+	if run != e.summedRun || bucketCount < e.summedBucketCount {
+		e.bucketSums, e.summedRun, e.summedBucketCount = pack.Resize(e.bucketSums, int(run.RowCount)), run, 0
+		clear(e.bucketSums)
+	}
+	for offset := range e.bucketSums {
+		if index := buckets.find(run.FirstRow + uint32(offset)); index >= 0 {
+			counts := buckets.column.GetList(index)
+			for position := e.summedBucketCount; position < min(bucketCount, len(counts)); position++ {
+				e.bucketSums[offset] += uint64(counts[position])
+			}
+		}
+	}
+	e.summedBucketCount = bucketCount
+}
+
+// listQuantiles returns the sorted quantiles that any summary point of run has.
+func (p *pointColumns) listQuantiles(run block.SeriesRun) (quantiles []float64) {
+	for row := run.FirstRow; row < run.FirstRow+run.RowCount; row++ {
+		visitQuantiles(p.extra.GetRowBytes(int(row)), func(quantile, _ float64) {
+			if !math.IsNaN(quantile) {
+				quantiles = append(quantiles, quantile)
+			}
+		})
+	}
+	slices.Sort(quantiles)
+	return slices.Compact(quantiles)
+}
+
+func findQuantile(extra []byte, quantile float64) (value float64, found bool) {
+	visitQuantiles(extra, func(candidate, candidateValue float64) {
+		if candidate == quantile {
+			value, found = candidateValue, true
+		}
+	})
+	return value, found
 }
 
 // visitQuantiles visits the quantile_values in the extra fields of a SummaryDataPoint.
@@ -188,98 +253,4 @@ func visitQuantiles(extra []byte, visit func(quantile, value float64)) {
 		}
 		visit(quantile, value)
 	}
-}
-
-// The tags of ExponentialHistogramDataPoint and its Buckets.
-const (
-	tagScale         = 6<<3 | wire.Varint
-	tagZeroCount     = 7<<3 | wire.Fixed64
-	tagPositive      = 8<<3 | wire.Delimited
-	tagNegative      = 9<<3 | wire.Delimited
-	tagZeroThreshold = 14<<3 | wire.Fixed64
-
-	tagBucketOffset   = 1<<3 | wire.Varint
-	tagBucketCounts   = 2<<3 | wire.Delimited
-	tagUnpackedBucket = 2<<3 | wire.Varint
-)
-
-// defaultZeroThreshold is Prometheus's for an OTLP histogram.
-const defaultZeroThreshold = 1e-128
-
-// convertHistogram returns the native histogram of an exponential histogram point, or nil if it is malformed.
-func convertHistogram(points *pointColumns, row int, series *block.Series) *histogram.FloatHistogram {
-	result := &histogram.FloatHistogram{
-		Count: float64(uint64(points.counts.GetRowInt(row))), Sum: math.Float64frombits(uint64(points.sums.GetRowInt(row))),
-		ZeroThreshold: defaultZeroThreshold,
-	}
-	var scale int32
-	var positive, negative []byte
-	for message := wire.NewMessage(points.extra.GetRowBytes(row)); message.Next(); {
-		switch message.Tag {
-		case otlp.NativeHistogramField<<3 | wire.Delimited:
-			if series.RemoteWrite {
-				result, _ = otlp.ParseNativeHistogram(message.Bytes()) // The decoder has validated it.
-				return result
-			}
-		case tagScale:
-			scale = decodeSint32(message.Scalar)
-		case tagZeroCount:
-			result.ZeroCount = float64(message.Scalar)
-		case tagZeroThreshold:
-			if threshold := math.Float64frombits(message.Scalar); threshold > 0 {
-				result.ZeroThreshold = threshold
-			}
-		case tagPositive:
-			positive = message.Bytes()
-		case tagNegative:
-			negative = message.Bytes()
-		}
-	}
-	result.Schema = min(max(scale, histogram.ExponentialSchemaMin), histogram.ExponentialSchemaMax)
-	result.PositiveSpans, result.PositiveBuckets = convertBuckets(positive, scale, result.Schema)
-	result.NegativeSpans, result.NegativeBuckets = convertBuckets(negative, scale, result.Schema)
-	return result
-}
-
-func decodeSint32(value uint64) int32 { return int32(uint32(value)>>1) ^ -int32(value&1) }
-
-// convertBuckets converts OTLP Buckets to a schema. A bucket that is wider than the schema's widest keeps its upper bound.
-func convertBuckets(encoded []byte, scale, schema int32) (spans []histogram.Span, counts []float64) {
-	var index, previous int64
-	for message := wire.NewMessage(encoded); message.Next(); {
-		if message.Tag == tagBucketOffset {
-			index = int64(decodeSint32(message.Scalar))
-		}
-	}
-	addBucket := func(count uint64) {
-		// OTLP's bucket i ends at base^(i+1), and Prometheus's at base^i. The limit exceeds the range of a float64.
-		converted := (index>>max(0, scale-schema) + 1) << max(0, schema-scale)
-		converted = min(max(converted, -1<<20), 1<<20)
-		switch index++; {
-		case count == 0:
-			return
-		case len(spans) > 0 && converted == previous:
-			counts[len(counts)-1] += float64(count)
-			return
-		case len(spans) == 0:
-			spans = append(spans, histogram.Span{Offset: int32(converted)})
-		case converted > previous+1:
-			spans = append(spans, histogram.Span{Offset: int32(converted - previous - 1)})
-		}
-		spans[len(spans)-1].Length++
-		counts, previous = append(counts, float64(count)), converted
-	}
-	for message := wire.NewMessage(encoded); message.Next(); {
-		switch message.Tag {
-		case tagUnpackedBucket:
-			addBucket(message.Scalar)
-		case tagBucketCounts:
-			packed := message.Bytes()
-			for count, size := binary.Uvarint(packed); size > 0; count, size = binary.Uvarint(packed) {
-				addBucket(count)
-				packed = packed[size:]
-			}
-		}
-	}
-	return spans, counts
 }

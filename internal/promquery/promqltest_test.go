@@ -19,22 +19,16 @@ import (
 	"github.com/prometheus/prometheus/promql/promqltest"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/otlp"
-	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const testTenant = "tenant"
-
 // remoteWriteStorage implements the methods of storage.Storage that promqltest calls. Each commit is a remote write 2.0
-// request that is decoded, written to a part and read back.
+// request that is decoded and written to a part.
 type remoteWriteStorage struct {
 	storage.Storage
 
-	blocks  []*block.Block
+	store   testStore
 	engine  *Engine
 	symbols writev2.SymbolsTable
 	pending []writev2.TimeSeries
@@ -75,31 +69,15 @@ func (a remoteWriteAppender) Commit() error {
 	} else if batch.RejectedCount > 0 {
 		return fmt.Errorf("rejected %d samples: %s", batch.RejectedCount, batch.RejectedMessage)
 	}
-	file, err := part.Encode([]*block.Block{batch.Records.ToBlock()}, part.Options{})
-	if err != nil {
-		return err
-	}
-	reader, err := part.Open(context.Background(), part.MemorySource(file.Data), int64(len(file.Data)), file.TailBytes)
-	if err != nil {
-		return err
-	}
-	for index := range reader.ListBlocks() {
-		stored, err := reader.ReadBlock(context.Background(), index, nil)
-		if err != nil {
-			return err
-		}
-		a.blocks = append(a.blocks, stored)
-	}
 	a.engine = nil
-	return nil
+	return a.store.addPart(batch.Records.ToBlock(), 0)
 }
 
 func (s *remoteWriteStorage) newReader() *Reader {
 	if s.engine == nil {
-		s.engine = NewEngine(query.NewMemoryEngine(s.blocks), Options{})
-		s.engine.minPartitionSize = 1
+		s.engine = s.store.newEngine()
 	}
-	return &Reader{engine: s.engine, snapshot: catalog.Snapshot{Tenant: testTenant}}
+	return newTestReader(s.engine)
 }
 
 func (s *remoteWriteStorage) Querier(_, _ int64) (storage.Querier, error) {

@@ -1,53 +1,46 @@
 package promquery
 
 import (
-	"math"
+	"math/bits"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// selectorName identifies compileSelector to the query engine. Its suffix is the version of the argument.
-const selectorName = "promql1"
-
-// selector is the label matchers of a series selector.
+// selector is what the nodes with the data execute for a series selector. It is immutable.
 type selector struct {
-	matchers []*labels.Matcher
+	reduction reduction
+	labelName string // With reduceToLabelValues.
+	matchers  []*labels.Matcher
 	// isTargetInfo selects target_info, which has a sample wherever a resource has an OTLP point.
 	isTargetInfo bool
 }
 
-// reduction is what the nodes with the data return.
-type reduction uint8
-
-const (
-	reduceToRuns         reduction = iota // See encodeRuns.
-	reduceToSampleRuns                    // The same, without the columns that the selected series' samples do not need.
-	reduceToDistinctRuns                  // The same, with only the rows of selectListedRows.
-	reduceToLabelNames                    // Length-prefixed strings.
-	reduceToLabelValues                   // Length-prefixed strings.
-)
-
-// selectorArgument is the argument of compileSelector.
-type selectorArgument struct {
-	Matchers  []encodedMatcher
-	Reduction reduction
-	LabelName string // With reduceToLabelValues.
-}
-
-type encodedMatcher struct {
-	Type        labels.MatchType
-	Name, Value string
-}
-
-func newSelector(matchers []*labels.Matcher) *selector {
-	return &selector{matchers: matchers, isTargetInfo: findRequiredValue(matchers, nameLabel) == targetInfo}
+// compileSelector reverses newScanRequests.
+func compileSelector(encoded []byte) (query.Selector, error) {
+	var argument selectorArgument
+	if err := wire.Unmarshal(encoded, &argument); err != nil {
+		return query.Selector{}, err
+	}
+	s := &selector{reduction: argument.Reduction, labelName: argument.LabelName, matchers: make([]*labels.Matcher, len(argument.Matchers))}
+	for index, matcher := range argument.Matchers {
+		var err error
+		if s.matchers[index], err = labels.NewMatcher(matcher.Type, matcher.Name, matcher.Value); err != nil {
+			return query.Selector{}, model.Errorf(model.CodeInvalidArgument, "matcher of label=%q: %v", matcher.Name, err)
+		}
+	}
+	s.isTargetInfo = findRequiredValue(s.matchers, nameLabel) == targetInfo
+	result := query.Selector{Runs: &query.RunSelector{GetDetail: s.getDetail, FilterRuns: s.filterRuns, ListColumns: s.listColumns, Reduce: s.reduceRuns}}
+	if len(s.matchers) > 0 {
+		result.MatchSeries = s.canMatchName
+	}
+	return result, nil
 }
 
 // findRequiredValue returns the value of an equality matcher of name, or "".
@@ -69,133 +62,206 @@ func (s *selector) getFamily(encodedSeries []byte) *family {
 	return result
 }
 
-var (
-	emptyTarget    = &target{}
-	promotedLabels = func() (names []string) {
-		for _, key := range promotedKeys {
-			names = append(names, translateKey(key))
-		}
-		return names
-	}()
-)
-
-// canMatch reports whether the series of o and origin can match. A nil origin stands for any origin.
-// The result is exact if origin is not nil and the quantile of o, if any, is known.
-func (s *selector) canMatch(o *output, origin *target) bool {
-	for _, matcher := range s.matchers {
-		var value string
-		switch {
-		case matcher.Name == o.label.Name && o.label.Value == "":
-			continue
-		case origin != nil:
-			value = o.getLabel(origin, matcher.Name)
-		case matcher.Name == jobLabel || matcher.Name == instanceLabel:
-			continue
-		default:
-			value = o.getLabel(emptyTarget, matcher.Name)
-			if value == "" && (o.component == componentTargetInfo || slices.Contains(promotedLabels, matcher.Name)) {
-				continue
-			}
-		}
-		if !matcher.Matches(value) {
-			return false
-		}
-	}
-	return true
-}
-
-func (s *selector) canMatchFamily(candidate *family, origin *target) bool {
-	if len(s.matchers) == 0 {
-		return true // Also for remote write metadata, which has no outputs.
-	}
-	for index := range candidate.outputs {
-		if s.canMatch(&candidate.outputs[index], origin) {
+// canMatchName translates only the descriptor, which all series of a metric share.
+func (s *selector) canMatchName(encodedSeries []byte) bool {
+	descriptor, _ := block.SplitSeries(encodedSeries)
+	outputs := s.getFamily(descriptor).outputs
+	for index := range outputs {
+		if !slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool {
+			return matcher.Name == nameLabel && !matcher.Matches(outputs[index].name)
+		}) {
 			return true
 		}
 	}
 	return false
 }
 
-func (s *selector) canMatchTarget(origin *target) bool {
+// canMatchOutput applies the matchers that matchTarget does not, except to a quantile that is not yet known.
+func (s *selector) canMatchOutput(o *output) bool {
+	return !slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool {
+		isUnknown := o.family.canTargetHave(matcher.Name) || (matcher.Name == o.label.Name && o.label.Value == "")
+		return !isUnknown && !matcher.Matches(o.getLabel(emptyTarget, matcher.Name))
+	})
+}
+
+// selectedFamily is a family and what a selector makes of it.
+type selectedFamily struct {
+	*family
+
+	matching       []*output         // Those that pass canMatchOutput.
+	targetMatchers []*labels.Matcher // Those whose result can depend on the target.
+	isListed       bool              // A listing has added what does not depend on the target.
+}
+
+func (s *selector) selectFamily(encodedSeries []byte) *selectedFamily {
+	selected := &selectedFamily{family: s.getFamily(encodedSeries)}
+	selected.matching = make([]*output, 0, len(selected.outputs))
+	for index := range selected.outputs {
+		if o := &selected.outputs[index]; s.canMatchOutput(o) {
+			selected.matching = append(selected.matching, o)
+		}
+	}
 	for _, matcher := range s.matchers {
-		if value := findLabel(origin.identity, matcher.Name); value != "" && !matcher.Matches(value) {
+		if selected.canTargetHave(matcher.Name) {
+			selected.targetMatchers = append(selected.targetMatchers, matcher)
+		}
+	}
+	return selected
+}
+
+func (f *selectedFamily) matchTarget(origin *target) bool {
+	for _, matcher := range f.targetMatchers {
+		if !matcher.Matches(f.getSharedLabel(origin, matcher.Name)) {
 			return false
 		}
 	}
 	return true
 }
 
-// compileSelector returns the filters that the nodes with the data apply. They can select more than the matchers do.
-func compileSelector(encoded []byte) (query.Selector, error) {
-	var argument selectorArgument
-	if err := wire.Unmarshal(encoded, &argument); err != nil {
-		return query.Selector{}, err
+// getDetail implements query.RunSelector.
+func (s *selector) getDetail(encodedSeries []byte) part.Detail {
+	if len(s.matchers) > 0 && !s.canMatchName(encodedSeries) {
+		return part.DetailNone
 	}
-	matchers := make([]*labels.Matcher, len(argument.Matchers))
-	for index, matcher := range argument.Matchers {
-		var err error
-		if matchers[index], err = labels.NewMatcher(matcher.Type, matcher.Name, matcher.Value); err != nil {
-			return query.Selector{}, model.Errorf(model.CodeInvalidArgument, "matcher of label=%q: %v", matcher.Name, err)
+	example := s.selectFamily(encodedSeries)
+	variesInSchema := func(name string) bool {
+		return findLabel(example.labels, name) != "" || (name == labels.BucketLabel && example.series.Kind == block.Histogram)
+	}
+	switch {
+	case slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool { return variesInSchema(matcher.Name) }):
+		return part.DetailSeries
+	case s.reduction == reduceToMetadata && example.isMetadata():
+		return part.DetailSeries
+	case len(example.matching) == 0:
+		return part.DetailNone
+	case s.reduction == reduceToLabelNames, s.reduction == reduceToMetadata, s.reduction == reduceToLabelValues && !variesInSchema(s.labelName),
+		s.reduction == reduceToSeries && example.family == targetInfoFamily:
+		return part.DetailSchema
+	default:
+		return part.DetailSeries
+	}
+}
+
+// filterRuns implements query.RunSelector.
+func (s *selector) filterRuns(table *block.RunTable) {
+	if len(s.matchers) == 0 {
+		return
+	}
+	targets, kept := newTargetTable(table), table.Runs[:0]
+	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
+		if len(selected.matching) > 0 && (len(selected.targetMatchers) == 0 || selected.matchTarget(targets.get(run.Resource))) {
+			kept = append(kept, run)
 		}
+	})
+	table.Runs = kept
+}
+
+// listColumns implements query.RunSelector.
+func (s *selector) listColumns(encodedSeries []byte) (names []string, needsPoints bool) {
+	selected := s.selectFamily(encodedSeries)
+	switch {
+	case s.reduction == reduceToExemplars:
+		return []string{block.ColumnExtra}, true
+	case s.reduction != reduceToSamples && s.needsQuantiles(selected):
+		return []string{block.ColumnExtra}, true
+	case s.reduction != reduceToSamples:
+		return nil, false
 	}
-	s := newSelector(matchers)
-	result := query.Selector{MatchSeries: func(series []byte) bool { return s.canMatchFamily(s.getFamily(series), nil) }}
-	result.Reduce = func(rows *block.Block) ([]byte, error) {
-		switch argument.Reduction {
-		case reduceToLabelNames, reduceToLabelValues:
-			return s.listLabels(rows.Take(s.selectListedRows(rows, argument)), argument.Reduction, argument.LabelName), nil
-		case reduceToDistinctRuns:
-			return s.encodeRuns(rows.Take(s.selectListedRows(rows, argument)), reduceToSampleRuns), nil
-		default:
-			return s.encodeRuns(rows, argument.Reduction), nil
-		}
+	for _, o := range selected.matching {
+		names = append(names, componentColumns[o.component]...)
 	}
-	for _, matcher := range matchers {
-		if matcher.Name == jobLabel || matcher.Name == instanceLabel {
-			result.MatchOrigin = func(origin []byte) bool { return s.canMatchTarget(targetCache.Get(origin)) }
-		} else if slices.Contains(promotedLabels, matcher.Name) {
-			result.MatchPair = func(origin, series []byte) bool {
-				return s.canMatchFamily(s.getFamily(series), targetCache.Get(origin))
+	if selected.usesStartTimes() {
+		names = append(names, block.ColumnStartTime)
+	}
+	return names, true
+}
+
+// needsQuantiles reports whether a listing depends on the quantiles that the points of a summary have.
+func (s *selector) needsQuantiles(selected *selectedFamily) bool {
+	switch {
+	case s.reduction == reduceToMetadata || len(selected.matching) == 0 || selected.matching[0].component != componentQuantile:
+		return false
+	case s.reduction == reduceToLabelValues && s.labelName != nameLabel && s.labelName != quantileLabel:
+		return len(selected.matching) == 1 // Otherwise _count or _sum has the same value.
+	default:
+		return true
+	}
+}
+
+var componentColumns = [...][]string{
+	componentValue: {block.ColumnFlags, block.ColumnValue}, componentCount: {block.ColumnFlags, block.ColumnCount},
+	componentSum: {block.ColumnFlags, block.ColumnSum}, componentBucket: {block.ColumnFlags, block.ColumnBuckets},
+	componentQuantile: {block.ColumnFlags, block.ColumnExtra}, componentTargetInfo: nil,
+	componentNativeHistogram: {block.ColumnFlags, block.ColumnCount, block.ColumnSum, block.ColumnExtra},
+}
+
+// reduceRuns implements query.RunSelector.
+func (s *selector) reduceRuns(table *block.RunTable, points *block.Block) []byte {
+	switch s.reduction {
+	case reduceToSamples:
+		return s.encodeSamples(table, points)
+	case reduceToExemplars:
+		return s.encodeExemplars(table, points)
+	case reduceToSeries:
+		return s.encodeSeries(table, points)
+	case reduceToMetadata:
+		return s.encodeMetadata(table)
+	case reduceToLabelNames:
+		return s.encodeLabelNames(table, points)
+	default:
+		return s.encodeLabelValues(table, points)
+	}
+}
+
+// visitRuns calls visit with each run of table and its family.
+func (s *selector) visitRuns(table *block.RunTable, visit func(block.SeriesRun, *selectedFamily)) {
+	families := newCodeCache(&table.Series, len(table.Runs), s.selectFamily)
+	for _, run := range table.Runs {
+		visit(run, families.get(run.Series))
+	}
+}
+
+// listOutputs returns the matching Prometheus series of a run that has passed filterRuns.
+func (s *selector) listOutputs(run block.SeriesRun, selected *selectedFamily, points *pointColumns) []*output {
+	if len(selected.matching) == 0 || selected.matching[0].component != componentQuantile {
+		return selected.matching
+	}
+	var outputs []*output
+	if s.needsQuantiles(selected) {
+		for _, quantile := range points.listQuantiles(run) {
+			if expanded := selected.matching[0].withQuantile(quantile); s.canMatchOutput(expanded) {
+				outputs = append(outputs, expanded)
 			}
 		}
 	}
-	return result, nil
+	return append(outputs, selected.matching[1:]...)
 }
 
-// newScanRequest returns a request for the rows that can match in the inclusive range of milliseconds.
-func (s *selector) newScanRequest(startMillis, endMillis int64, argument selectorArgument, columns ...string) query.ScanRequest {
-	for _, matcher := range s.matchers {
-		argument.Matchers = append(argument.Matchers, encodedMatcher{matcher.Type, matcher.Name, matcher.Value})
-	}
-	request := query.ScanRequest{
-		Signal: model.Metrics, Times: convertTimeRange(startMillis, endMillis), Columns: append(columns, block.ColumnTime),
-		Selector: selectorName, SelectorArgument: wire.Marshal(argument),
-	}
-	// The job is the service after an optional namespace and slash, or a point attribute of a resource without a service.
-	const maxSlashCount = 8
-	if job := findRequiredValue(s.matchers, jobLabel); job != "" && !strings.Contains(job, "\ufffd") && strings.Count(job, "/") <= maxSlashCount {
-		services := []string{block.UnknownService}
-		for found := true; found; _, job, found = strings.Cut(job, "/") {
-			services = append(services, job)
-		}
-		request.Filter = []query.Filter{{Field: "service", Op: query.OpIn, Value: services}}
-	}
-	return request
+// codeCache memoizes a function of the entries of a dictionary. Its size follows the number of lookups, which can be
+// far below that of the entries, so a result can be computed more than once.
+type codeCache[Value any] struct {
+	dictionary *block.Dictionary
+	compute    func(entry []byte) Value
+	slots      []codeSlot[Value]
 }
 
-const nanosPerMilli = 1_000_000
-
-func convertTimeRange(startMillis, endMillis int64) model.TimeRange {
-	const limit = math.MaxInt64/nanosPerMilli - 1
-	return model.TimeRange{
-		Start: min(max(startMillis, -limit), limit) * nanosPerMilli, End: (min(max(endMillis, -limit), limit) + 1) * nanosPerMilli,
-	}
+type codeSlot[Value any] struct {
+	codePlusOne uint32
+	value       Value
 }
 
-func floorMillis(timeNanos int64) int64 {
-	millis := timeNanos / nanosPerMilli
-	if millis*nanosPerMilli > timeNanos {
-		millis--
+func newCodeCache[Value any](dictionary *block.Dictionary, lookupCount int, compute func(entry []byte) Value) codeCache[Value] {
+	return codeCache[Value]{dictionary, compute, make([]codeSlot[Value], 1<<bits.Len(uint(min(dictionary.Len(), 2*lookupCount))))}
+}
+
+func newTargetTable(table *block.RunTable) codeCache[*target] {
+	return newCodeCache(&table.Resources, len(table.Runs), targetCache.Get)
+}
+
+func (c *codeCache[Value]) get(code uint32) Value {
+	slot := &c.slots[int(code)&(len(c.slots)-1)]
+	if slot.codePlusOne != code+1 {
+		slot.codePlusOne, slot.value = code+1, c.compute(c.dictionary.Get(code))
 	}
-	return millis
+	return slot.value
 }

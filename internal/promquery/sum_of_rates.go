@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 	"github.com/prometheus/prometheus/util/kahansum"
 
@@ -102,23 +101,21 @@ const maxPartitionSumCount = 1 << 18
 // addSeries returns false at a native histogram, a start time, too many groups or the end of ctx.
 func (r *sumOfRates) addSeries(ctx context.Context, series []storage.Series) (isSupported bool) {
 	r.groups = map[string]*rateGroup{}
-	var iterator chunkenc.Iterator
+	iterator := &sampleIterator{}
 	var points []promql.FPoint
 	var key []byte
 	helper, window := &promql.EvalNodeHelper{Out: make(promql.Vector, 0, 1)}, make(promql.Matrix, 1)
 	for _, element := range series {
 		stored := element.(*storedSeries)
-		iterator, points = stored.Iterator(iterator), points[:0]
-		for _, current := range iterator.(*sampleIterator).samples {
-			if current.histogram != nil || current.startTime != 0 {
+		var isPlain bool
+		if points, isPlain = iterator.decoder.appendPlainPoints(points[:0], stored); !isPlain {
+			if points, isPlain = appendMergedPoints(points[:0], stored, iterator); !isPlain {
 				return false
-			} else if !value.IsStaleNaN(current.value) {
-				points = append(points, promql.FPoint{T: current.time, F: current.value})
 			}
 		}
 		key = key[:0]
 		for _, name := range r.groupNames {
-			key = wire.AppendBytes(key, stored.output.getLabel(stored.stream.target, name))
+			key = wire.AppendBytes(key, stored.getLabel(name))
 		}
 		group := r.groups[string(key)]
 		if group == nil {
@@ -133,6 +130,19 @@ func (r *sumOfRates) addSeries(ctx context.Context, series []storage.Series) (is
 		}
 	}
 	return true
+}
+
+// appendMergedPoints appends the samples of the Iterator of series, unless one is a histogram or has a start time.
+func appendMergedPoints(points []promql.FPoint, series *storedSeries, iterator *sampleIterator) (extended []promql.FPoint, isPlain bool) {
+	series.Iterator(iterator)
+	for _, current := range iterator.samples {
+		if current.histogram != nil || current.startTime != 0 {
+			return points, false
+		} else if !value.IsStaleNaN(current.value) {
+			points = append(points, promql.FPoint{T: current.time, F: current.value})
+		}
+	}
+	return points, iterator.err == nil
 }
 
 func (r *sumOfRates) addWindows(sums []compensatedSum, points []promql.FPoint, window promql.Matrix, helper *promql.EvalNodeHelper) {

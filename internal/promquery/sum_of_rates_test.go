@@ -35,7 +35,7 @@ func TestSumOfRatesEqualsTheEngine(t *testing.T) {
 			rows = append(rows, row)
 		}
 	}
-	source := &remoteWriteStorage{blocks: []*block.Block{blocktest.Build(testTenant, model.Metrics, rows...)}}
+	source := &remoteWriteStorage{store: testStore{memtables: []*block.Block{blocktest.Build(testTenant, model.Metrics, rows...)}}}
 	engine := &comparingEngine{t: t}
 	for _, text := range []string{
 		"sum(rate(m_total[1m]))", "sum by (code, code, absent) (increase(m_total[45s] offset 20s))", `sum by (host_name) (irate(m_total{code!="3"}[2m] offset -10s))`,

@@ -81,6 +81,7 @@ type Engine struct {
 
 	results         *cache.Cache[resultKey, []byte] // Encoded partial results.
 	scans           *cache.Cache[scanKey, []byte]
+	runSelections   *cache.Cache[runSelectionKey, *runSelection]
 	columns         *cache.Cache[columnKey, []block.Column]
 	minuteVersions  *cache.Cache[minuteVersionsKey, []minuteVersion]
 	storedFetches   *cache.Cache[serviceMinute, *summary.Summary] // Stores nothing: it joins concurrent fetches.
@@ -112,7 +113,8 @@ func NewEngine(options Options) *Engine {
 
 		results:         cache.New[resultKey, []byte](5 * percent),
 		scans:           cache.New[scanKey, []byte](5 * percent),
-		columns:         cache.New[columnKey, []block.Column](8 * percent),
+		runSelections:   cache.New[runSelectionKey, *runSelection](2 * percent),
+		columns:         cache.New[columnKey, []block.Column](6 * percent),
 		minuteVersions:  cache.New[minuteVersionsKey, []minuteVersion](42 * percent),
 		storedFetches:   cache.New[serviceMinute, *summary.Summary](0),
 		mergedSummaries: cache.New[mergedSummaryKey, *summary.Summary](8 * percent),
@@ -174,13 +176,14 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 }
 
 // Selector restricts a Scan by origin and series on the nodes that hold the data. Each function is optional and
-// safe for concurrent use. A row must pass all three matches.
+// safe for concurrent use. A row must pass both matches.
 type Selector struct {
 	MatchOrigin func(encodedOrigin []byte) bool
 	MatchSeries func(encodedSeries []byte) bool
-	MatchPair   func(encodedOrigin, encodedSeries []byte) bool
 	// Reduce, for ScanReduced, converts some of the selected rows to a partial result, which can be cached.
 	Reduce func(rows *block.Block) ([]byte, error)
+	// Runs replaces Reduce in a scan of metrics whose only filter is on the service.
+	Runs *RunSelector
 }
 
 // RegisterSelector makes compile available as ScanRequest.Selector. Every node registers the same names at startup.

@@ -135,14 +135,13 @@ func TestScanContinuesAfterAFullResponse(t *testing.T) {
 func TestScanAppliesSelectorAndDistinct(t *testing.T) {
 	c, snapshot := newLoadedCluster(t, Options{}, 30, newNumberedRow)
 	for _, node := range c.nodes {
-		node.engine.RegisterSelector("excluded_host", func(host []byte) (Selector, error) {
+		node.engine.RegisterSelector("host", func(host []byte) (Selector, error) {
 			return Selector{
-				MatchOrigin: func(origin []byte) bool { return !bytes.Equal(block.GetOriginIdentity(origin).Host, host) },
-				MatchPair:   func(origin, _ []byte) bool { return string(block.GetOriginIdentity(origin).Host) != "h2" },
+				MatchOrigin: func(origin []byte) bool { return bytes.Equal(block.GetOriginIdentity(origin).Host, host) },
 			}, nil
 		})
 	}
-	request := ScanRequest{Signal: model.Logs, Times: model.AllTime, Columns: []string{}, Selector: "excluded_host", SelectorArgument: []byte("h0"), Distinct: true}
+	request := ScanRequest{Signal: model.Logs, Times: model.AllTime, Columns: []string{}, Selector: "host", SelectorArgument: []byte("h1"), Distinct: true}
 	errStop := errors.New("stop")
 	err := c.nodes[0].engine.Scan(t.Context(), snapshot, request, func(scanned *block.Block) error {
 		if scanned.RowCount != 1 || scanned.GetOrigin(0).Host != "h1" || len(scanned.Columns) != 2 {

@@ -137,16 +137,26 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	progress := scanProgress{isStarted: make([]bool, len(w.Units)), unreadBlocks: make([][]int, len(w.Units))}
-	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
-		if !progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
-			return nil
-		}
-		encoded, err := w.getScannedRows(ctx, evaluator, c)
+	addResult := func(encoded []byte, err error) error {
 		if err != nil || len(encoded) == 0 {
 			return err
 		}
 		progress.addBlock(encoded)
 		return w.memory.reserve(2 * int64(len(encoded)))
+	}
+	scanChunk := w.scanChunk
+	if w.program.selector.Runs != nil {
+		runs := &runScan{worker: w, RunSelector: w.program.selector.Runs}
+		if chunks, err = runs.scanIndexes(ctx, chunks, addResult); err != nil {
+			return nil, err
+		}
+		scanChunk = runs.scanChunk
+	}
+	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+		if !progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
+			return nil
+		}
+		return addResult(w.getScanResult(ctx, c, func(ctx context.Context) ([]byte, error) { return scanChunk(ctx, evaluator, c) }))
 	})
 	if err != nil {
 		return nil, err
@@ -173,14 +183,14 @@ type scanKey struct {
 	times      model.TimeRange
 }
 
-// getScannedRows caches the result for a part, because a few seconds of rows cost as much to decode as their whole block.
-func (w *worker) getScannedRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
+// getScanResult caches the result of compute for a part, because a few seconds of rows cost as much to decode as their whole block.
+func (w *worker) getScanResult(ctx context.Context, c *chunk, compute func(context.Context) ([]byte, error)) ([]byte, error) {
 	if c.memtable != nil {
-		return w.scanChunk(ctx, evaluator, c)
+		return compute(ctx)
 	}
 	key := scanKey{c.id, c.blockIndex, c.mask, w.program.hash, w.Ranges[0].Intersect(c.times)}
 	return w.engine.scans.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
-		encoded, err := w.scanChunk(ctx, evaluator, c)
+		encoded, err := compute(ctx)
 		return encoded, int64(cap(encoded)), err
 	})
 }

@@ -15,19 +15,12 @@ import (
 func (w *worker) selectRows(
 	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program, ranges []model.TimeRange,
 ) (*block.Block, []uint32, error) {
-	rowRanges, selectsRuns := c.rowRanges, p.selectsRuns(c)
-	if selectsRuns {
-		var err error
-		if rowRanges, err = w.selectRuns(ctx, evaluator, c, p); err != nil || len(rowRanges) == 0 {
-			return nil, nil, err
-		}
-	}
 	source, err := w.loadColumns(ctx, c, w.listFilterColumns(c, p, ranges))
 	if err != nil {
 		return nil, nil, err
 	}
 	rows := evaluator.RowBuffer[:0]
-	for _, selected := range rowRanges {
+	for _, selected := range c.rowRanges {
 		rows = append(rows, block.GetRowSequence(selected.end)[selected.first:]...)
 	}
 	evaluator.RowBuffer = rows
@@ -35,21 +28,25 @@ func (w *worker) selectRows(
 	if first, end := findOverlappingRanges(ranges, c.times); !c.isInOneRange(ranges) {
 		rows = filterRanges(source.GetTimes(), rows, ranges[first:end])
 	}
-	if c.mask.Through != 0 {
-		entries := model.TimeRange{Start: int64(c.mask.After) + 1, End: int64(c.mask.Through) + 1}
-		rows = filterRanges(source.FindColumn(block.ColumnLogIndex, block.Int).ExpandInts(0, source.RowCount), rows, []model.TimeRange{entries})
-	}
+	rows = c.filterLogIndexes(source, rows)
 	if c.memtable != nil {
 		rows = applyPredicates(evaluator, p.servicePredicates, source, rows)
 	}
-	if rows = applyPredicates(evaluator, p.columnPredicates, source, rows); !selectsRuns {
-		rows = applySelector(evaluator, p, source, rows)
-	}
+	rows = applySelector(evaluator, p, source, applyPredicates(evaluator, p.columnPredicates, source, rows))
 	if c.memtable != nil || len(p.bodyPredicates) == 0 {
 		return source, applyPredicates(evaluator, p.bodyPredicates, source, rows), nil
 	}
 	rows, err = filterPartBodies(ctx, evaluator, c, p.bodyPredicates, rows)
 	return source, rows, err
+}
+
+// filterLogIndexes applies the chunk's mask.
+func (c *chunk) filterLogIndexes(source *block.Block, rows []uint32) []uint32 {
+	if c.mask.Through == 0 {
+		return rows
+	}
+	entries := model.TimeRange{Start: int64(c.mask.After) + 1, End: int64(c.mask.Through) + 1}
+	return filterRanges(source.FindColumn(block.ColumnLogIndex, block.Int).ExpandInts(0, source.RowCount), rows, []model.TimeRange{entries})
 }
 
 func (c *chunk) isInOneRange(ranges []model.TimeRange) bool {
@@ -108,35 +105,24 @@ func applySelector(evaluator *kernel.Evaluator, p *program, source *block.Block,
 	if p.selector.MatchOrigin != nil {
 		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
 	}
-	if p.selector.MatchPair == nil {
-		return rows
-	}
-	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
-	return filterPairs(source, rows, func(row uint32) bool {
-		return p.selector.MatchPair(origins.GetRowBytes(int(row)), series.GetRowBytes(int(row)))
-	}, true)
+	return rows
 }
 
-// filterPairs calls match with the first row of each (origin, series) pair. It keeps that row if the result is true,
-// and the pair's later rows if keepRepeats is true as well.
-func filterPairs(source *block.Block, rows []uint32, match func(row uint32) bool, keepRepeats bool) []uint32 {
+// keepFirstOfEachPair keeps the first row of each (origin, series) pair.
+func keepFirstOfEachPair(source *block.Block, rows []uint32) []uint32 {
 	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
-	results := map[uint64]bool{}
-	previousPair, previousResult := ^uint64(0), false
+	isVisited, previousPair := map[uint64]bool{}, ^uint64(0)
 	return slices.DeleteFunc(rows, func(row uint32) bool {
 		pair := uint64(origins.Codes[row]) << 32
 		if series != nil {
 			pair |= uint64(series.Codes[row])
 		}
-		isRepeat := pair == previousPair
-		if !isRepeat {
-			if previousResult, isRepeat = results[pair]; !isRepeat {
-				previousResult = match(row)
-				results[pair] = previousResult
-			}
-			previousPair = pair
+		if pair == previousPair {
+			return true
 		}
-		return !previousResult || (isRepeat && !keepRepeats)
+		isRepeat := isVisited[pair]
+		isVisited[pair], previousPair = true, pair
+		return isRepeat
 	})
 }
 
@@ -203,7 +189,7 @@ func (w *worker) selectRowsWithColumns(
 		return nil, nil, err
 	}
 	if p.Distinct {
-		rows = filterPairs(source, rows, func(uint32) bool { return true }, false)
+		rows = keepFirstOfEachPair(source, rows)
 	}
 	return w.loadRows(ctx, c, patterns, rows)
 }

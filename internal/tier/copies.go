@@ -83,7 +83,7 @@ func (s *Store) registerHandlers() {
 		if header.SizeBytes > chunkBytes {
 			return nil, model.Errorf(model.CodeInvalidArgument, "read length=%d exceeds %d", header.SizeBytes, chunkBytes)
 		}
-		return s.readLocalCopy(header.Copy, header.Offset, header.SizeBytes)
+		return s.readLocalCopy(header.Copy, header.Offset, make([]byte, header.SizeBytes))
 	})
 	s.transport.Handle(writeMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
 		header, chunk, err := decodeChunk(request)
@@ -134,7 +134,7 @@ func (s *Store) readCopy(ctx context.Context, location catalog.Location, offset,
 	case location.Tier == model.Cold:
 		return s.objects.ReadRange(ctx, GetObjectKey(location.Copy), offset, length)
 	case s.isLocal(location):
-		return s.readLocalCopy(location.Copy, offset, length)
+		return s.readLocalCopy(location.Copy, offset, make([]byte, length))
 	case length <= chunkBytes:
 		return s.transferChunk(ctx, location.Node, readMethod, chunkHeader{Copy: location.Copy, SizeBytes: length, Offset: offset}.appendEncoded(nil))
 	}
@@ -178,12 +178,12 @@ func (s *Store) verifyCopy(ctx context.Context, entry *catalog.Part, location ca
 	return err
 }
 
-// readLocalCopy refuses to read a damaged copy, so that the caller fails over to another one.
-func (s *Store) readLocalCopy(id model.CopyID, offset, length int64) ([]byte, error) {
+// readLocalCopy fills and returns buffer. It refuses to read a damaged copy, so that the caller fails over to another one.
+func (s *Store) readLocalCopy(id model.CopyID, offset int64, buffer []byte) ([]byte, error) {
 	if _, isDamaged := s.damagedCopies.Load(id); isDamaged {
 		return nil, model.Errorf(model.CodeCorrupt, "copy=%d is damaged and awaits repair", id)
 	}
-	data, err := s.disk.readRange(id, offset, length)
+	data, err := s.disk.readRange(id, offset, buffer)
 	if err != nil {
 		s.suspectCopies.Store(id, struct{}{})
 	}

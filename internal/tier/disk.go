@@ -149,15 +149,14 @@ func (d *disk) link(source model.CopyID, target copyIdentity) error {
 	return errors.Join(d.verify(target), fileutil.SyncDirectory(d.directory))
 }
 
-func (d *disk) readRange(id model.CopyID, offset, length int64) ([]byte, error) {
+func (d *disk) readRange(id model.CopyID, offset int64, data []byte) ([]byte, error) {
 	file, err := os.Open(d.getPath(id, copySuffix))
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	data := make([]byte, length)
 	if _, err := file.ReadAt(data, offset); err != nil {
-		return nil, fmt.Errorf("read length=%d at offset=%d of %s: %w", length, offset, file.Name(), err)
+		return nil, fmt.Errorf("read length=%d at offset=%d of %s: %w", len(data), offset, file.Name(), err)
 	}
 	return data, nil
 }

@@ -125,6 +125,20 @@ func (p *partSource) ReadRange(ctx context.Context, offset, length int64) (data 
 	return data, err
 }
 
+// ReadLocalRange implements part.LocalSource.
+func (p *partSource) ReadLocalRange(ctx context.Context, offset, length int64, allocate func(length int) []byte) []byte {
+	local, isLocal := findLocation(p.getCurrentEntry().Locations, p.store.nodeID)
+	if !isLocal {
+		return nil
+	}
+	data, _ := p.store.readLocalCopy(local.Copy, offset, allocate(int(length))) // After a failure, ReadRange tries the other copies.
+	p.store.metrics.readBytes[local.Tier].Add(float64(len(data)))
+	if statistics := GetReadStatistics(ctx); statistics != nil {
+		statistics.Bytes[local.Tier].Add(int64(len(data)))
+	}
+	return data
+}
+
 // fetchRange repeats a read that fails on every copy if the part has moved meanwhile.
 func (p *partSource) fetchRange(ctx context.Context, locations []catalog.Location, offset, length int64) ([]byte, error) {
 	for {

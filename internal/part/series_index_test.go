@@ -1,0 +1,143 @@
+package part
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// checkSeriesIndex compares the runs of each block of metrics, and the values of a random subset of them, with its rows.
+func checkSeriesIndex(t failer, reader *Reader, blocks []*block.Block) {
+	t.Helper()
+	for blockIndex, decoded := range blocks {
+		if decoded.Signal != model.Metrics {
+			continue
+		}
+		for _, detail := range []Detail{DetailSchema, DetailSeries} {
+			table, err := reader.ListRuns(t.Context(), decoded.Tenant, func([]byte) Detail { return detail })
+			checkNoError(t, err)
+			table.Runs = slices.DeleteFunc(table.Runs, func(run block.SeriesRun) bool { return int(run.BlockIndex) != blockIndex })
+			slices.SortFunc(table.Runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
+			checkRunKeys(t, decoded, &table, detail)
+			checkRunValues(t, reader, decoded, table.Runs)
+		}
+	}
+}
+
+func checkRunKeys(t failer, decoded *block.Block, table *block.RunTable, detail Detail) {
+	getKey := func(series []byte) []byte {
+		if detail == DetailSchema {
+			return appendSchemaKey(nil, series)
+		}
+		return series
+	}
+	origins, series, row := decoded.FindColumn(block.ColumnOrigin, block.Bytes), decoded.FindColumn(block.ColumnSeries, block.Bytes), 0
+	for _, run := range table.Runs {
+		for endRow := int(run.FirstRow + run.RowCount); row < endRow; row++ {
+			if row < int(run.FirstRow) || !bytes.Equal(table.Resources.Get(run.Resource), block.GetOriginResource(origins.GetBytes(row))) ||
+				!bytes.Equal(getKey(table.Series.Get(run.Series)), getKey(series.GetBytes(row))) {
+				t.Fatalf("run=%+v with detail=%d does not describe row=%d", run, detail, row)
+			}
+		}
+	}
+	if row != decoded.RowCount {
+		t.Fatalf("the runs end at row=%d, expected %d", row, decoded.RowCount)
+	}
+}
+
+func checkRunValues(t failer, reader *Reader, decoded *block.Block, runs []block.SeriesRun) {
+	random, blockIndex := rand.New(rand.NewPCG(uint64(len(runs)), 0)), int(runs[0].BlockIndex)
+	runs = slices.DeleteFunc(runs, func(block.SeriesRun) bool { return random.IntN(3) > 0 })
+	var rows []uint32
+	for _, run := range runs {
+		rows = append(rows, block.GetRowSequence(int(run.FirstRow + run.RowCount))[run.FirstRow:]...)
+	}
+	checkNoError(t, reader.VisitRuns(t.Context(), blockIndex, nil, runs, func(actual *block.Block) {
+		checkNoError(t, actual.Validate())
+		if !slices.Equal(blocktest.FormatRows(actual), blocktest.FormatRows(decoded.Take(rows))) {
+			t.Fatalf("the values of runs=%v of block=%d differ from those of their rows", runs, blockIndex)
+		}
+	}))
+}
+
+// encodeLongSeries returns a part with several blocks, series of several frames, and columns that some series lack.
+func encodeLongSeries(t testing.TB, hostCount, pointCount int) File {
+	var rows []blocktest.Row
+	for host := range hostCount {
+		for point := range pointCount + host {
+			add := func(row blocktest.Row) {
+				row["host"], row["time"] = fmt.Sprint(host), startNanos+int64(point)*1e10
+				rows = append(rows, row)
+			}
+			for device := range 5 {
+				add(blocktest.Row{"name": "counter", "attr.device": device, "value": point * point * device, "start_time": startNanos})
+			}
+			add(blocktest.Row{"name": "counter", "attr.device": "", "value": float64(point) / 7})
+			add(blocktest.Row{"name": "histogram", "count": point, "buckets": []int64{int64(point), 1, int64(host)}[:1+point/100%3]})
+			if point%7 == 0 {
+				add(blocktest.Row{"name": "mixed", "value": []any{point, 0.5}[point%2], "flags": 1, "extra": []byte{byte(point)}})
+			}
+		}
+	}
+	file, err := Encode([]*block.Block{blocktest.Build("tenant", model.Metrics, rows...)}, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+func TestSeriesIndexOfLongSeries(t *testing.T) {
+	file := encodeLongSeries(t, 31, 300)
+	reader := openFile(t, file)
+	if len(reader.ListBlocks()) < 2 || !reader.HasSeriesIndex("tenant") || reader.HasSeriesIndex("other") {
+		t.Fatalf("block_count=%d, sections=%v; expected several blocks and one index", len(reader.ListBlocks()), reader.sections)
+	}
+	checkSeriesIndex(t, reader, readBlocks(t, file))
+}
+
+// damagedLocalSource has a local copy with wrong bytes, and an intact other copy.
+type damagedLocalSource struct{ MemorySource }
+
+func (damagedLocalSource) ReadLocalRange(_ context.Context, _, length int64, allocate func(length int) []byte) []byte {
+	data := allocate(int(length))
+	clear(data)
+	return data
+}
+
+func TestVisitRunsVerifiesLocalReads(t *testing.T) {
+	file := encodeLongSeries(t, 3, 10)
+	checkSeriesIndex(t, openFile(t, file).WithSource(damagedLocalSource{file.Data}), readBlocks(t, file))
+}
+
+// FuzzSeriesIndex damages an index after its checksum. Its runs can then be wrong, but reading them must not panic.
+func FuzzSeriesIndex(f *testing.F) {
+	file := encodeLongSeries(f, 3, 10)
+	for seed := range uint16(400) {
+		f.Add(seed, []byte{byte(seed * 7)})
+	}
+	f.Fuzz(func(t *testing.T, offset uint16, damage []byte) {
+		reader := openFile(t, file)
+		section, err := reader.ReadSection(t.Context(), seriesIndexPrefix+"tenant")
+		checkNoError(t, err)
+		copy(section[int(offset)%len(section):], damage)
+		decoder := seriesIndexDecoder{blocks: reader.blocks}
+		if err = decoder.decode(section, func([]byte) Detail { return DetailSeries }); err == nil {
+			for _, run := range decoder.Runs {
+				decoder.Resources.Get(run.Resource)
+				decoder.Series.Get(run.Series)
+				err = cmp.Or(err, reader.VisitRuns(t.Context(), int(run.BlockIndex), nil, []block.SeriesRun{run}, func(*block.Block) {}))
+			}
+		}
+		if err != nil && !model.HasCode(err, model.CodeCorrupt) {
+			t.Errorf("error=%v is not classified as corrupt", err)
+		}
+	})
+}

@@ -1,0 +1,150 @@
+package part
+
+import (
+	"encoding/binary"
+	"maps"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// seriesIndexWriters builds the series index of each tenant that has metrics in a part.
+type seriesIndexWriters map[string]*seriesIndexWriter
+
+// addBlock indexes a sorted block, whose series end at the rows seriesEnds. It ignores other signals than metrics.
+func (s seriesIndexWriters) addBlock(source *block.Block, blockIndex int, seriesEnds []uint32) {
+	if source.Signal != model.Metrics {
+		return
+	}
+	if s[source.Tenant] == nil {
+		s[source.Tenant] = &seriesIndexWriter{}
+	}
+	s[source.Tenant].addBlock(source, blockIndex, seriesEnds)
+}
+
+// addSections returns sections together with the encoded indexes.
+func (s seriesIndexWriters) addSections(sections map[string][]byte) map[string][]byte {
+	extended := make(map[string][]byte, len(sections)+len(s))
+	maps.Copy(extended, sections)
+	for tenant, index := range s {
+		extended[seriesIndexPrefix+tenant] = index.encode()
+	}
+	return extended
+}
+
+type seriesIndexWriter struct {
+	resources, series, schemaKeys pack.Interner
+
+	members   []schemaMember  // By code in series.
+	schemas   []*schemaWriter // By code in schemaKeys.
+	origins   []byte          // The encoded entries.
+	keyBuffer []byte
+
+	originCount int
+	lastOrigin  originRows
+}
+
+// schemaMember is the position of a series among those of its schema.
+type schemaMember struct {
+	schema *schemaWriter
+	index  int
+}
+
+type schemaWriter struct {
+	seriesCodes []uint32
+	spans, runs []byte
+
+	lastOriginIndex, lastMemberIndex int
+}
+
+func (w *seriesIndexWriter) addBlock(source *block.Block, blockIndex int, seriesEnds []uint32) {
+	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
+	var open *schemaWriter // The schema of the span that lacks its row count.
+	var spanRow, firstRow uint32
+	for _, endRow := range seriesEnds {
+		member := w.internSeries(series.GetBytes(int(firstRow)))
+		schema, startsOrigin := member.schema, firstRow == 0 || origins.Codes[firstRow] != origins.Codes[firstRow-1]
+		if startsOrigin {
+			resource := w.resources.Intern(block.GetOriginResource(origins.GetBytes(int(firstRow))))
+			w.addOrigin(originRows{resource: resource, blockIndex: uint32(blockIndex), firstRow: firstRow})
+		}
+		if startsOrigin || schema != open {
+			if open != nil {
+				open.spans = binary.AppendUvarint(open.spans, uint64(firstRow-spanRow))
+			}
+			schema.spans = binary.AppendUvarint(schema.spans, uint64(w.originCount-1-schema.lastOriginIndex))
+			schema.spans = binary.AppendUvarint(schema.spans, uint64(firstRow-w.lastOrigin.firstRow))
+			open, spanRow, schema.lastOriginIndex = schema, firstRow, w.originCount-1
+		}
+		schema.runs = binary.AppendUvarint(binary.AppendVarint(schema.runs, int64(member.index-schema.lastMemberIndex)), uint64(endRow-firstRow))
+		schema.lastMemberIndex, firstRow = member.index, endRow
+	}
+	open.spans = binary.AppendUvarint(open.spans, uint64(firstRow-spanRow))
+}
+
+func (w *seriesIndexWriter) addOrigin(added originRows) {
+	w.origins = binary.AppendVarint(w.origins, int64(added.resource)-int64(w.lastOrigin.resource))
+	w.origins = binary.AppendUvarint(w.origins, uint64(added.blockIndex-w.lastOrigin.blockIndex))
+	w.origins = binary.AppendUvarint(w.origins, uint64(added.firstRow))
+	w.originCount, w.lastOrigin = w.originCount+1, added
+}
+
+func (w *seriesIndexWriter) internSeries(encoded []byte) schemaMember {
+	code := w.series.Intern(encoded)
+	if int(code) == len(w.members) {
+		w.keyBuffer = appendSchemaKey(w.keyBuffer[:0], encoded)
+		schemaCode := w.schemaKeys.Intern(w.keyBuffer)
+		if int(schemaCode) == len(w.schemas) {
+			w.schemas = append(w.schemas, &schemaWriter{})
+		}
+		schema := w.schemas[schemaCode]
+		w.members, schema.seriesCodes = append(w.members, schemaMember{schema, len(schema.seriesCodes)}), append(schema.seriesCodes, code)
+	}
+	return w.members[code]
+}
+
+// appendSchemaKey appends the descriptor of an encoded series, and the keys of its attributes whose text is not empty.
+func appendSchemaKey(buffer, series []byte) []byte {
+	descriptor, attributes := block.SplitSeries(series)
+	buffer = append(buffer, descriptor...)
+	for message := wire.NewMessage(attributes); message.Next(); {
+		if message.Tag != block.SeriesAttributeField<<3|wire.Delimited {
+			continue
+		}
+		if key, value := block.ParseKeyValue(message.Bytes()); len(value.Bytes) > 0 || !value.Type.HasDictionary() {
+			buffer = wire.AppendBytes(buffer, key)
+		}
+	}
+	return buffer
+}
+
+// appendEntries appends the entries of dictionary with the given codes: their count, their lengths and their bytes.
+func appendEntries(buffer []byte, dictionary *block.Dictionary, codes []uint32) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(codes)))
+	for _, code := range codes {
+		buffer = binary.AppendUvarint(buffer, uint64(len(dictionary.Get(code))))
+	}
+	for _, code := range codes {
+		buffer = append(buffer, dictionary.Get(code)...)
+	}
+	return buffer
+}
+
+func (w *seriesIndexWriter) encode() []byte {
+	resources, series := &w.resources.Dictionary, &w.series.Dictionary
+	value := appendEntries(nil, resources, block.GetRowSequence(resources.Len()))
+	value = append(binary.AppendUvarint(value, uint64(w.originCount)), w.origins...)
+	encoded := pack.AppendCompressed(nil, value)
+	firstCodes := make([]uint32, len(w.schemas))
+	for index, schema := range w.schemas {
+		firstCodes[index] = schema.seriesCodes[0]
+	}
+	encoded = pack.AppendCompressed(encoded, appendEntries(value[:0], series, firstCodes))
+	for _, schema := range w.schemas {
+		value = append(appendEntries(value[:0], series, schema.seriesCodes[1:]), schema.runs...)
+		encoded = pack.AppendCompressed(pack.AppendCompressed(encoded, schema.spans), value)
+	}
+	return encoded
+}

@@ -1,0 +1,110 @@
+package promquery
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"slices"
+
+	"github.com/prometheus/otlptranslator"
+	"github.com/prometheus/prometheus/model/exemplar"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// exemplarDelayMillis is how long after an exemplar the point that carries it is looked for.
+const exemplarDelayMillis = 5 * 60 * 1000
+
+// ListExemplars returns the exemplars of the selected series in the selection's range, sorted by labels and time.
+func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exemplar.QueryResult, error) {
+	endMillis := min(selection.End, math.MaxInt64-exemplarDelayMillis) + exemplarDelayMillis
+	series, err := r.scanSeries(ctx, newScanRequests(selection.Selectors, selection.Start, endMillis, selectorArgument{Reduction: reduceToExemplars}), true)
+	if err != nil {
+		return nil, err
+	}
+	compareExemplars := func(a, b exemplar.Exemplar) int {
+		return cmp.Or(cmp.Compare(a.Ts, b.Ts), cmp.Compare(math.Float64bits(a.Value), math.Float64bits(b.Value)), labels.Compare(a.Labels, b.Labels))
+	}
+	var results []exemplar.QueryResult
+	for _, element := range series {
+		var exemplars []exemplar.Exemplar
+		for _, source := range element.(*storedSeries).chunks {
+			payload := wire.NewReader(source.payload)
+			for range payload.ReadCount() {
+				if found := convertExemplar(payload.ReadBytes(), source.output.family.series.RemoteWrite); found.Ts >= selection.Start && found.Ts <= selection.End {
+					exemplars = append(exemplars, found)
+				}
+			}
+			if err := payload.Err(); err != nil {
+				return nil, err
+			}
+		}
+		if slices.SortFunc(exemplars, compareExemplars); len(exemplars) > 0 {
+			exemplars = slices.CompactFunc(exemplars, func(a, b exemplar.Exemplar) bool { return compareExemplars(a, b) == 0 })
+			results = append(results, exemplar.QueryResult{SeriesLabels: element.Labels(), Exemplars: exemplars})
+		}
+	}
+	return results, nil
+}
+
+// encodeExemplars returns chunks whose payload is a count and that many Exemplar messages.
+func (s *selector) encodeExemplars(table *block.RunTable, points *block.Block) []byte {
+	writer, extra := newChunkWriter(table), points.FindColumn(block.ColumnExtra, block.Bytes)
+	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
+		byOutput := map[*output][][]byte{}
+		for row := run.FirstRow; row < run.FirstRow+run.RowCount; row++ {
+			for point := wire.NewMessage(extra.GetRowBytes(int(row))); point.Next(); {
+				if point.Tag == otlp.GetExemplarTag(selected.series.Kind) {
+					o := selected.findExemplarOutput(convertExemplar(point.Bytes(), true).Value)
+					byOutput[o] = append(byOutput[o], point.Bytes())
+				}
+			}
+		}
+		for _, o := range selected.matching {
+			if exemplars := byOutput[o]; len(exemplars) > 0 {
+				payload := binary.AppendUvarint(nil, uint64(len(exemplars)))
+				for _, encoded := range exemplars {
+					payload = wire.AppendBytes(payload, encoded)
+				}
+				writer.addChunk(run, o, nil, payload)
+			}
+		}
+	})
+	return writer.finish()
+}
+
+// findExemplarOutput returns the series that shows an exemplar: for a histogram, the bucket that contains its value.
+func (f *family) findExemplarOutput(value float64) *output {
+	for index := range f.outputs {
+		if o := &f.outputs[index]; o.component != componentBucket || value <= f.series.Bounds[o.bucketIndex] {
+			return o
+		}
+	}
+	return nil
+}
+
+func convertExemplar(encoded []byte, keepsKeys bool) exemplar.Exemplar {
+	result := exemplar.Exemplar{HasTs: true}
+	builder := labels.NewBuilder(labels.New(translateAttributes(block.ParseAttributes(encoded, 7), keepsKeys)...))
+	for message := wire.NewMessage(encoded); message.Next(); {
+		switch message.Tag {
+		case 2<<3 | wire.Fixed64:
+			result.Ts = floorMillis(int64(message.Scalar))
+		case 3<<3 | wire.Fixed64:
+			result.Value = math.Float64frombits(message.Scalar)
+		case 6<<3 | wire.Fixed64:
+			result.Value = float64(int64(message.Scalar))
+		case 4<<3 | wire.Delimited:
+			builder.Set(otlptranslator.ExemplarSpanIDKey, hex.EncodeToString(message.Bytes()))
+		case 5<<3 | wire.Delimited:
+			builder.Set(otlptranslator.ExemplarTraceIDKey, hex.EncodeToString(message.Bytes()))
+		}
+	}
+	result.Labels = builder.Labels()
+	return result
+}

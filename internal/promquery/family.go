@@ -1,0 +1,232 @@
+package promquery
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/prometheus/otlptranslator"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+// component is the part of a point that a Prometheus series reads.
+type component uint8
+
+const (
+	componentValue component = iota
+	componentCount
+	componentSum
+	componentBucket
+	componentQuantile
+	componentNativeHistogram
+	componentTargetInfo
+)
+
+// output is one of the Prometheus series of a block.Series, without the labels of its target.
+type output struct {
+	family      *family
+	component   component
+	name        string
+	index       int          // In family.outputs.
+	bucketIndex int          // With componentBucket.
+	quantile    float64      // With componentQuantile.
+	label       labels.Label // le or quantile, if any. The quantile has no value until the points have been read.
+	hash        uint64       // Of the name, label and point attributes. Zero if these can overlap with other labels.
+}
+
+// family is the Prometheus form of a block.Series.
+type family struct {
+	series  *block.Series
+	name    string
+	labels  []labels.Label // The point attributes, sorted by name.
+	outputs []output
+}
+
+var (
+	familyCache      = block.NewParseCache(translationCacheBytes, translateSeries)
+	targetInfoFamily = func() *family {
+		result := &family{series: &block.Series{}, name: targetInfo}
+		result.outputs = []output{{family: result, component: componentTargetInfo, name: targetInfo}}
+		return result
+	}()
+)
+
+func translateSeries(encoded []byte) *family {
+	result := newFamily(block.ParseSeries(encoded))
+	if slices.ContainsFunc(result.labels, func(label labels.Label) bool { return label.Name == nameLabel || result.canTargetHave(label.Name) }) {
+		return result
+	}
+	attributesHash := hashLabels(result.labels...)
+	for index := range result.outputs {
+		if o := &result.outputs[index]; o.component != componentQuantile && findLabel(result.labels, o.label.Name) == "" {
+			o.hash = attributesHash + hashLabels(labels.Label{Name: nameLabel, Value: o.name}, o.label)
+		}
+	}
+	return result
+}
+
+// canTargetHave reports whether a label of the family's series can come from their target.
+func (f *family) canTargetHave(name string) bool {
+	if f == targetInfoFamily {
+		return name != nameLabel
+	}
+	return name == jobLabel || name == instanceLabel || (!f.series.RemoteWrite && slices.Contains(promotedLabels, name))
+}
+
+func newFamily(series *block.Series) *family {
+	result := &family{series: series, name: translateMetricName(series), labels: translateAttributes(series.Attributes, series.RemoteWrite)}
+	addOutput := func(added output, suffix string) {
+		added.family, added.name, added.index = result, result.name+suffix, len(result.outputs)
+		result.outputs = append(result.outputs, added)
+	}
+	switch series.Kind {
+	case block.Gauge, block.Sum:
+		if !result.isMetadata() {
+			addOutput(output{component: componentValue}, "")
+		}
+		return result
+	case block.ExponentialHistogram:
+		addOutput(output{component: componentNativeHistogram}, "")
+		return result
+	case block.Histogram:
+		bucketName := result.name + "_bucket"
+		result.outputs = make([]output, 0, len(series.Bounds)+3)
+		for index, bound := range series.Bounds {
+			if !math.IsInf(bound, 1) {
+				result.outputs = append(result.outputs, output{
+					family: result, component: componentBucket, name: bucketName, index: len(result.outputs), bucketIndex: index,
+					label: labels.Label{Name: labels.BucketLabel, Value: formatLabelNumber(bound)},
+				})
+			}
+		}
+		addOutput(output{component: componentCount, label: labels.Label{Name: labels.BucketLabel, Value: "+Inf"}}, "_bucket")
+	case block.Summary:
+		addOutput(output{component: componentQuantile, label: labels.Label{Name: quantileLabel}}, "")
+	}
+	addOutput(output{component: componentCount}, "_count")
+	addOutput(output{component: componentSum}, "_sum")
+	return result
+}
+
+func (f *family) isMetadata() bool { return f.series.RemoteWrite && f.name == otlp.MetadataSeriesName }
+
+// usesStartTimes is false for cumulative OTLP points, as in Prometheus's default configuration.
+func (f *family) usesStartTimes() bool {
+	return f.series.RemoteWrite || f.series.Temporality == block.Delta
+}
+
+func formatLabelNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
+
+var translatorTypes = [...]otlptranslator.MetricType{
+	block.Gauge: otlptranslator.MetricTypeGauge, block.Sum: otlptranslator.MetricTypeNonMonotonicCounter,
+	block.Histogram: otlptranslator.MetricTypeHistogram, block.Summary: otlptranslator.MetricTypeSummary,
+	block.ExponentialHistogram: otlptranslator.MetricTypeExponentialHistogram,
+}
+
+func translateMetricName(series *block.Series) string {
+	if series.RemoteWrite {
+		return series.Name
+	}
+	metric := otlptranslator.Metric{Name: series.Name, Unit: series.Unit, Type: translatorTypes[series.Kind]}
+	if series.Monotonic {
+		metric.Type = otlptranslator.MetricTypeMonotonicCounter
+	}
+	namer := otlptranslator.MetricNamer{WithMetricSuffixes: true}
+	name, err := namer.Build(metric)
+	if err != nil { // The name has no ASCII letter or digit. PromQL accepts it in quotes.
+		return toValidUTF8(series.Name)
+	}
+	return name
+}
+
+// listLabelSources returns the labels that the series of f and origin share, in order of precedence.
+func (f *family) listLabelSources(origin *target) [3][]labels.Label {
+	switch {
+	case f == targetInfoFamily:
+		return [3][]labels.Label{origin.identity, origin.listResourceLabels()}
+	case f.series.RemoteWrite:
+		return [3][]labels.Label{origin.identity, f.labels}
+	default:
+		return [3][]labels.Label{origin.identity, f.labels, origin.promoted}
+	}
+}
+
+// getSharedLabel returns the value of a label in listLabelSources, or "".
+func (f *family) getSharedLabel(origin *target, name string) string {
+	for _, source := range f.listLabelSources(origin) {
+		if value := findLabel(source, name); value != "" {
+			return value
+		}
+	}
+	return ""
+}
+
+// withQuantile returns the series of one quantile of a componentQuantile.
+func (o *output) withQuantile(quantile float64) *output {
+	expanded := *o
+	expanded.quantile, expanded.label.Value = quantile, formatLabelNumber(quantile)
+	return &expanded
+}
+
+// getLabel returns the value of a label of the series of o and origin, or "".
+func (o *output) getLabel(origin *target, name string) string {
+	switch name {
+	case nameLabel:
+		return o.name
+	case o.label.Name:
+		return o.label.Value
+	default:
+		return o.family.getSharedLabel(origin, name)
+	}
+}
+
+// hashLabels returns the hashLabels of the series of o and origin, usually without building them.
+func (o *output) hashLabels(origin *target) (sum uint64) {
+	switch {
+	case o.hash == 0:
+		o.buildLabels(origin).Range(func(label labels.Label) { sum += hashLabels(label) })
+		return sum
+	case o.family.series.RemoteWrite:
+		return o.hash + origin.identityHash
+	default:
+		return o.hash + origin.identityHash + origin.promotedHash
+	}
+}
+
+var builderPool = sync.Pool{New: func() any { return new(labels.NewScratchBuilder(0)) }}
+
+// buildLabels returns the labels of the series of o and origin.
+func (o *output) buildLabels(origin *target) labels.Labels {
+	builder := builderPool.Get().(*labels.ScratchBuilder)
+	defer builderPool.Put(builder)
+	own := []labels.Label{{Name: nameLabel, Value: o.name}, o.label}
+	if o.label.Value == "" {
+		own = own[:1]
+	}
+	others := o.family.listLabelSources(origin)
+	sources := [...][]labels.Label{own, others[0], others[1], others[2]}
+	builder.Reset()
+	for {
+		var next *labels.Label
+		for index := range sources {
+			switch source := sources[index]; {
+			case len(source) == 0:
+			case next == nil || source[0].Name < next.Name:
+				next = &source[0]
+			}
+		}
+		if next == nil {
+			return builder.Labels()
+		}
+		builder.Add(next.Name, next.Value)
+		for index := range sources {
+			if source := sources[index]; len(source) > 0 && source[0].Name == next.Name {
+				sources[index] = source[1:]
+			}
+		}
+	}
+}

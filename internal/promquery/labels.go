@@ -1,0 +1,108 @@
+package promquery
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/prometheus/otlptranslator"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
+
+const (
+	nameLabel     = "__name__"
+	jobLabel      = "job"
+	instanceLabel = "instance"
+	quantileLabel = "quantile"
+	targetInfo    = otlptranslator.TargetInfoMetricName
+
+	translationCacheBytes = 64 << 20
+)
+
+// hashLabels returns the sum of the hashes of the labels with a value, so that the hashes of disjoint lists add up.
+// Only le affects the low bits, so the buckets of a histogram, which read the same rows, are adjacent in hash order.
+func hashLabels(list ...labels.Label) (sum uint64) {
+	for _, label := range list {
+		const bucketBits = 20
+		switch hash := xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name)); {
+		case isEmptyLabel(label):
+		case label.Name == labels.BucketLabel:
+			sum += hash >> (64 - bucketBits)
+		default:
+			sum += hash << bucketBits
+		}
+	}
+	return sum
+}
+
+func findLabel(list []labels.Label, name string) string {
+	for index := range list {
+		if list[index].Name == name {
+			return list[index].Value
+		}
+	}
+	return ""
+}
+
+func toValidUTF8(text string) string {
+	if utf8.ValidString(text) { // Several times as fast as the check in ToValidUTF8.
+		return text
+	}
+	return strings.ToValidUTF8(text, "\ufffd")
+}
+
+func isEmptyLabel(label labels.Label) bool { return label.Value == "" }
+
+func compareLabelNames(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) }
+
+// formatValue returns the label value of an attribute value, whose bytes it can alias.
+func formatValue(value block.Value) string {
+	if value.Type == block.String {
+		return toValidUTF8(aliasString(value.Bytes))
+	}
+	return toValidUTF8(value.String())
+}
+
+// aliasString returns bytes, which must never change, without a copy.
+func aliasString(bytes []byte) string { return unsafe.String(unsafe.SliceData(bytes), len(bytes)) }
+
+func translateKey(key string) string {
+	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true}
+	name, err := namer.Build(key)
+	if err != nil { // The key has no letter or digit.
+		return "key" + strings.Repeat("_", len(key))
+	}
+	return name
+}
+
+// translateAttributes returns normalized labels, which can alias the values of attributes.
+func translateAttributes(attributes []block.Attribute, keepsKeys bool) []labels.Label {
+	translated := make([]labels.Label, 0, len(attributes))
+	for _, attribute := range attributes {
+		label := labels.Label{Name: attribute.Key, Value: formatValue(attribute.Value)}
+		if !keepsKeys {
+			label.Name = translateKey(label.Name)
+		}
+		translated = append(translated, label)
+	}
+	return normalizeLabels(translated)
+}
+
+// normalizeLabels sorts labels, removes the empty ones and joins the values of equal names with ";".
+func normalizeLabels(translated []labels.Label) []labels.Label {
+	translated = slices.DeleteFunc(translated, isEmptyLabel)
+	slices.SortStableFunc(translated, compareLabelNames)
+	result := translated[:0]
+	for _, label := range translated {
+		if last := len(result) - 1; last >= 0 && result[last].Name == label.Name {
+			result[last].Value += ";" + label.Value
+		} else {
+			result = append(result, label)
+		}
+	}
+	return result
+}

@@ -1,0 +1,163 @@
+package promquery
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// drawSeriesRows returns the points of a random series during some of 10 minutes. Its attributes can override labels
+// of its resource, be empty, or be absent.
+func drawSeriesRows(random *rand.Rand) (rows []blocktest.Row) {
+	template := blocktest.Row{"service": fmt.Sprint("s", random.IntN(3)), "host": fmt.Sprint("h", random.IntN(6)), "resource.pid": random.IntN(2)}
+	for _, key := range []string{"code", "service.name", "job", "le"} {
+		if random.IntN(4) == 0 {
+			template["attr."+key] = []string{"", "1", "s1"}[random.IntN(3)]
+		}
+	}
+	kind, quantile := random.IntN(4), float64(random.IntN(3))/2
+	for seconds, endSeconds := random.IntN(600), random.IntN(900); seconds < min(endSeconds, 600); seconds += 10 {
+		row := maps.Clone(template)
+		row["time"], row["source"] = seconds*1e9, fmt.Sprint("@shared-", random.IntN(2))
+		switch kind {
+		case 0:
+			row["name"], row["kind"], row["monotonic"], row["value"] = "sent", block.Sum, true, seconds
+		case 1:
+			row["name"], row["value"], row["flags"] = "load", random.Float64(), random.IntN(10)/9
+		case 2:
+			row["name"], row["kind"], row["count"], row["sum"] = "latency", block.Histogram, 3*seconds, float64(seconds)/8
+			row["bounds"], row["buckets"] = []float64{1, 2 + quantile}, []int64{int64(seconds), int64(seconds), int64(seconds)}
+		default:
+			if row["name"], row["kind"], row["count"] = "pause", block.Summary, seconds; seconds > 300 {
+				row["extra"] = wire.AppendDelimitedField(nil, 6, wire.AppendFixed64Field(nil, 1, math.Float64bits(quantile)))
+			}
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// listExpectedSeries applies the matchers to the labels of every series of every row in the range of milliseconds.
+func listExpectedSeries(source *block.Block, selection Selection) (result []labels.Labels) {
+	matchers, points := slices.Concat(selection.Selectors...), newPointColumns(source)
+	for row, timeNanos := range points.times {
+		if floorMillis(timeNanos) < selection.Start || floorMillis(timeNanos) > selection.End {
+			continue
+		}
+		var outputs []*output
+		for _, o := range familyCache.Get(source.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row)).outputs {
+			if o.component != componentQuantile {
+				outputs = append(outputs, &o)
+				continue
+			}
+			for _, quantile := range points.listQuantiles(block.SeriesRun{FirstRow: uint32(row), RowCount: 1}) {
+				outputs = append(outputs, o.withQuantile(quantile))
+			}
+		}
+		if findRequiredValue(matchers, nameLabel) == targetInfo {
+			outputs = []*output{&targetInfoFamily.outputs[0]}
+		}
+		for _, o := range outputs {
+			set := o.buildLabels(targetCache.Get(source.GetOrigin(row).Resource))
+			if !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(set.Get(matcher.Name)) }) {
+				result = append(result, set)
+			}
+		}
+	}
+	slices.SortFunc(result, labels.Compare)
+	return slices.CompactFunc(result, labels.Equal)
+}
+
+func checkListings(t *testing.T, reader *Reader, selection Selection, expectedSeries []labels.Labels) {
+	t.Helper()
+	expectedValues := map[string][]string{}
+	for _, set := range expectedSeries {
+		set.Range(func(label labels.Label) { expectedValues[label.Name] = append(expectedValues[label.Name], label.Value) })
+	}
+	if len(selection.Selectors) == 0 && len(expectedSeries) > 0 {
+		expectedValues[nameLabel] = append(expectedValues[nameLabel], targetInfo)
+	}
+	series, err := reader.ListSeries(t.Context(), selection)
+	if err != nil || !slices.EqualFunc(series, expectedSeries, labels.Equal) {
+		t.Errorf("selection=%v: series_count=%d, error=%v; expected %d", selection, len(series), err, len(expectedSeries))
+	}
+	names, err := reader.ListLabelNames(t.Context(), selection)
+	if expected := slices.Sorted(maps.Keys(expectedValues)); err != nil || !slices.Equal(names, expected) {
+		t.Errorf("selection=%v: names=%q, error=%v; expected %q", selection, names, err, expected)
+	}
+	for _, name := range []string{nameLabel, "code", "service_name", "host_name", "job", "le", "quantile", "pid"} {
+		values, err := reader.ListLabelValues(t.Context(), selection, name)
+		if expected := slices.Compact(slices.Sorted(slices.Values(expectedValues[name]))); err != nil || !slices.Equal(values, expected) {
+			t.Errorf("selection=%v: values of %s=%q, error=%v; expected %q", selection, name, values, err, expected)
+		}
+	}
+}
+
+// Each engine keeps its caches, so later ranges also check the keys of cached results.
+func TestMemtablesAndPartsGiveTheSameAnswers(t *testing.T) {
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		var rows []blocktest.Row
+		for range 40 * (seed + 1) {
+			rows = append(rows, drawSeriesRows(random)...)
+		}
+		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		source, third := blocktest.Build(testTenant, model.Metrics, rows...), len(rows)/3
+		flushedRows := slices.Concat(rows[:third], drawSeriesRows(random), drawSeriesRows(random))
+		for index, row := range flushedRows {
+			row["log_index"] = 1 + min(index/third, 1) // The cut is 1.
+		}
+		flushed := blocktest.Build(testTenant, model.Metrics, flushedRows...)
+		inMemory, merged, mixed := &testStore{memtables: []*block.Block{source}}, &testStore{}, &testStore{memtables: []*block.Block{source.Slice(third, 2*third)}}
+		for _, err := range []error{merged.addPart(source, 0), mixed.addPart(flushed, 1), mixed.addPart(source.Slice(2*third, len(rows)), 0)} {
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		compareEngines(t, source, inMemory.newEngine(), merged.newEngine(), mixed.newEngine())
+	}
+}
+
+func compareEngines(t *testing.T, source *block.Block, engines ...*Engine) {
+	for _, text := range []string{
+		"", "sent_total", `{service_name="s1"}`, `load{job="s1",code!="1"}`, `latency_bucket{le=~"2.*",host_name!="h0"}`, `{le="1"}`,
+		`pause{instance="h1"}`, `{quantile="0.5"}`, `target_info{pid="1"}`, `{__name__=~".*_count",code=""}`,
+	} {
+		// The first three ranges are on the grid of listings.
+		for _, selection := range []Selection{{End: 959_999}, {Start: 60_000, End: 239_999}, {Start: 300_000, End: 359_999}, {Start: 123_000, End: 456_000}} {
+			if text != "" {
+				selection.Selectors, _ = engines[0].parser.ParseMetricSelectors([]string{text})
+			}
+			var expectedSamples string
+			expectedSeries := listExpectedSeries(source, selection)
+			for index, engine := range engines {
+				if selection.Start%60_000 == 0 {
+					checkListings(t, newTestReader(engine), selection, expectedSeries)
+				}
+				if text == "" {
+					continue
+				}
+				rangeText := fmt.Sprintf("%s[%dms]", text, selection.End-selection.Start+1)
+				samples, _, err := newTestReader(engine).Evaluate(t.Context(), rangeText, Steps{Start: selection.End, End: selection.End}, 0)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if index == 0 {
+					expectedSamples = samples.String()
+				} else if samples.String() != expectedSamples {
+					t.Errorf("%s at %d ms differs between engine_index=%d and the memtable", rangeText, selection.End, index)
+				}
+			}
+		}
+	}
+}

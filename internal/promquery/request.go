@@ -1,0 +1,87 @@
+package promquery
+
+import (
+	"math"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// selectorName identifies compileSelector to the query engine. Its suffix is the version of the argument and the results.
+const selectorName = "promql2"
+
+// reduction is what the nodes with the data return. The values are sent between nodes.
+type reduction uint8
+
+const (
+	reduceToSamples     reduction = iota // Chunks; see encodeSamples.
+	reduceToExemplars                    // Chunks; see encodeExemplars.
+	reduceToSeries                       // Chunks without times and payloads.
+	reduceToMetadata                     // Length-prefixed strings; see encodeMetadata.
+	reduceToLabelNames                   // Length-prefixed strings.
+	reduceToLabelValues                  // Length-prefixed strings.
+)
+
+// selectorArgument is the argument of compileSelector.
+type selectorArgument struct {
+	Matchers  []encodedMatcher
+	Reduction reduction
+	LabelName string // With reduceToLabelValues.
+}
+
+type encodedMatcher struct {
+	Type        labels.MatchType
+	Name, Value string
+}
+
+// newScanRequests returns, for each selector, a request for the inclusive range of milliseconds.
+func newScanRequests(selectors [][]*labels.Matcher, startMillis, endMillis int64, argument selectorArgument) []query.ScanRequest {
+	requests := make([]query.ScanRequest, len(selectors))
+	for index, matchers := range selectors {
+		argument.Matchers = nil
+		for _, matcher := range matchers {
+			argument.Matchers = append(argument.Matchers, encodedMatcher{matcher.Type, matcher.Name, matcher.Value})
+		}
+		requests[index] = query.ScanRequest{
+			Signal: model.Metrics, Times: convertTimeRange(startMillis, endMillis), Filter: newServiceFilter(findRequiredValue(matchers, jobLabel)),
+			Selector: selectorName, SelectorArgument: wire.Marshal(argument),
+		}
+	}
+	return requests
+}
+
+// newServiceFilter returns a filter for the services whose series can have job, or nil if any can.
+// The job is the service after an optional namespace and slash, or a point attribute of a resource without a service.
+func newServiceFilter(job string) []query.Filter {
+	const maxSlashCount = 8
+	if job == "" || strings.Contains(job, "\ufffd") || strings.Count(job, "/") > maxSlashCount {
+		return nil
+	}
+	services := []string{block.UnknownService}
+	for found := true; found; _, job, found = strings.Cut(job, "/") {
+		services = append(services, job)
+	}
+	return []query.Filter{{Field: "service", Op: query.OpIn, Value: services}}
+}
+
+const nanosPerMilli = 1_000_000
+
+func convertTimeRange(startMillis, endMillis int64) model.TimeRange {
+	const limit = math.MaxInt64/nanosPerMilli - 1
+	return model.TimeRange{
+		Start: min(max(startMillis, -limit), limit) * nanosPerMilli, End: (min(max(endMillis, -limit), limit) + 1) * nanosPerMilli,
+	}
+}
+
+func floorMillis(timeNanos int64) int64 {
+	millis := timeNanos / nanosPerMilli
+	if millis*nanosPerMilli > timeNanos {
+		millis--
+	}
+	return millis
+}
