@@ -72,12 +72,14 @@ type connectionKey struct {
 
 // Transport makes and serves calls. Its methods are safe for concurrent use.
 type Transport struct {
-	options       Options
-	clusterID     atomic.Uint64
-	inFlightBytes atomic.Int64
-	ctx           context.Context
-	cancel        context.CancelFunc
-	goroutines    sync.WaitGroup
+	options         Options
+	clusterID       atomic.Uint64
+	inFlightBytes   atomic.Int64
+	ctx             context.Context
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	workerTasks     chan func()
+	idleWorkerCount atomic.Int32
 
 	mutex           sync.RWMutex
 	handlers        map[string]Handler
@@ -103,6 +105,7 @@ func NewTransport(options Options) *Transport {
 	}
 	t := &Transport{
 		options:         options,
+		workerTasks:     make(chan func()),
 		handlers:        map[string]Handler{},
 		messageHandlers: map[string]MessageHandler{},
 		clients:         map[connectionKey]*clientConnection{},
