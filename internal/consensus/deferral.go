@@ -1,30 +1,36 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 const (
-	// deferralDelay bounds the wait of entries for the second follower, and so the latency that a stalled first
-	// follower adds to a commit.
-	deferralDelay    = 10 * time.Millisecond
-	maxDeferredBytes = 512 << 10
+	// stallCheckInterval is half the latency that a stalled first follower can add to a commit.
+	stallCheckInterval = 5 * time.Millisecond
+	maxDeferredBytes   = 512 << 10
 	// undeferredGroup is the catalog's group, whose followers serve the change feed and must not lag.
 	undeferredGroup GroupID = 0
 )
 
 // deferral is the appends that a leader holds back from one follower. To Raft, that is network delay.
 //
-// A commit needs one of two followers. The leader sends entries at once to the one that last acknowledged first, and
-// in batches to the other, which saves that follower most of its fsyncs. An append without entries only announces
+// A commit needs one of two followers. The leader sends entries at once to the one that last acknowledged first. The
+// other gets them as one append per tick, or sooner if the first one stalls. An append without entries only announces
 // the commit index, so it waits for the next append or tick. journal/replication-cost.md has the measurements.
 type deferral struct {
-	messages  []*pb.Message
+	message   *pb.Message // Consecutive appends, merged. Nil if there is none.
 	sizeBytes int
+	// checkedIndex is the last deferred entry at the previous stall check.
+	checkedIndex uint64
 	// matchIndex is the follower's last acknowledgement in this term, or zero if it last refused an append.
 	matchIndex uint64
+}
+
+func getLastAppendedIndex(message *pb.Message) uint64 {
+	return message.GetIndex() + uint64(len(message.GetEntries()))
 }
 
 // sendAppend sends or defers a MsgApp.
@@ -34,43 +40,72 @@ func (r *replica) sendAppend(message *pb.Message) {
 		return
 	}
 	deferred := &remote.deferral
-	// A newer append has a newer commit index, and fails the same check of the follower's log.
-	if count := len(deferred.messages); count > 0 && len(deferred.messages[count-1].GetEntries()) == 0 {
-		deferred.messages = deferred.messages[:count-1]
+	if previous := deferred.message; previous != nil && previous.GetTerm() == message.GetTerm() && getLastAppendedIndex(previous) == message.GetIndex() {
+		previous.Entries, previous.Commit = append(previous.Entries, message.GetEntries()...), message.Commit
+	} else {
+		r.sendDeferred(deferred)
+		deferred.message, message.Entries = message, slices.Clip(message.GetEntries()) // Raft's log shares the array.
 	}
-	deferred.messages = append(deferred.messages, message)
 	for _, entry := range message.GetEntries() {
-		deferred.sizeBytes += len(entry.GetData()) + 1
+		deferred.sizeBytes += len(entry.GetData()) + entryOverheadBytes
 	}
 	switch {
 	case r.group.id == undeferredGroup || deferred.matchIndex == 0:
 		r.sendDeferred(deferred)
-	case len(message.GetEntries()) == 0:
+	case deferred.sizeBytes == 0:
 	case message.GetTo() == r.firstFollower || len(r.membership.Members) != 3 || deferred.sizeBytes > maxDeferredBytes:
 		r.sendDeferred(deferred)
-	case !r.host.isDeferralTimerSet:
-		r.host.isDeferralTimerSet = true
-		r.host.deferralTimer.Reset(deferralDelay)
+	case len(message.GetEntries()) > 0:
+		r.host.scheduleStallCheck()
 	}
 }
 
 func (r *replica) sendDeferred(deferred *deferral) {
-	for _, message := range deferred.messages {
-		r.sendMessage(message)
+	if deferred.message != nil {
+		r.sendMessage(deferred.message)
 	}
-	clear(deferred.messages)
-	deferred.messages, deferred.sizeBytes = deferred.messages[:0], 0
+	*deferred = deferral{matchIndex: deferred.matchIndex}
 }
 
-// sendAllDeferred sends the deferred entries, and on a tick also the appends without entries.
-func (h *Host) sendAllDeferred(isTick bool) {
+func (r *replica) sendAllDeferred() {
+	for _, remote := range r.remotes {
+		r.sendDeferred(&remote.deferral)
+	}
+}
+
+func (h *Host) scheduleStallCheck() {
+	if !h.isStallCheckScheduled {
+		h.isStallCheckScheduled = true
+		h.stallTimer.Reset(stallCheckInterval)
+	}
+}
+
+// checkStalledFollowers sends the deferred entries that the first follower has not acknowledged since the previous check.
+func (h *Host) checkStalledFollowers() {
+	h.isStallCheckScheduled = false
 	for _, r := range h.replicas {
+		if r.leaderTerm == 0 {
+			continue
+		}
+		acknowledgedIndex := r.getFirstFollowerMatch()
 		for _, remote := range r.remotes {
-			if isTick || remote.deferral.sizeBytes > 0 {
-				r.sendDeferred(&remote.deferral)
+			switch deferred := &remote.deferral; {
+			case deferred.sizeBytes == 0 || getLastAppendedIndex(deferred.message) <= acknowledgedIndex:
+			case deferred.checkedIndex > acknowledgedIndex:
+				r.sendDeferred(deferred)
+			default:
+				deferred.checkedIndex = getLastAppendedIndex(deferred.message)
+				h.scheduleStallCheck()
 			}
 		}
 	}
+}
+
+func (r *replica) getFirstFollowerMatch() uint64 {
+	if first := r.remotes[r.firstFollower]; first != nil {
+		return first.deferral.matchIndex
+	}
+	return 0
 }
 
 // recordAppendResponse makes a follower the first one when it acknowledges more than the current one.
@@ -80,7 +115,10 @@ func (r *replica) recordAppendResponse(message *pb.Message) {
 		return
 	}
 	deferred.matchIndex = message.GetIndex()
-	if first := r.remotes[r.firstFollower]; first == nil || first.deferral.matchIndex < deferred.matchIndex {
+	if r.getFirstFollowerMatch() < deferred.matchIndex {
 		r.firstFollower = message.GetFrom()
+		if deferred.sizeBytes > 0 {
+			r.sendDeferred(deferred)
+		}
 	}
 }

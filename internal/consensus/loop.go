@@ -110,14 +110,14 @@ type loopState struct {
 	isCopyingForward bool
 	isShuttingDown   bool
 
-	deferralTimer      *time.Timer
-	isDeferralTimerSet bool
+	stallTimer            *time.Timer
+	isStallCheckScheduled bool
 }
 
 func newLoopState() loopState {
 	return loopState{
 		stores: map[GroupID]*logStore{}, replicas: map[GroupID]*replica{}, lastAppliers: map[GroupID]*applier{},
-		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{}, deferralTimer: time.NewTimer(deferralDelay),
+		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{}, stallTimer: time.NewTimer(stallCheckInterval),
 		schedulerProbe: &schedulerProbe{},
 	}
 }
@@ -154,18 +154,18 @@ func (h *Host) runLoop() {
 			isTickDue = false
 		case <-ticker.C:
 			isTickDue = true
-		case <-h.deferralTimer.C:
-			isTickDue, h.isDeferralTimerSet = false, false
-			h.sendAllDeferred(false)
+		case <-h.stallTimer.C:
+			isTickDue = false
+			h.inbox.postLazily(h.checkStalledFollowers) // After the acknowledgements that have arrived.
 		case <-h.ctx.Done():
 		}
 	}
 }
 
 func (h *Host) tick() {
-	h.sendAllDeferred(true)
 	for _, replica := range h.replicas {
 		if replica.leaderTerm != 0 {
+			replica.sendAllDeferred()
 			replica.node.Tick() // It sends the heartbeats.
 			replica.markDirty()
 		}

@@ -166,6 +166,7 @@ func (r *replica) yieldLeadership(targets []model.Peer) (isStarted bool) {
 	})
 	if len(candidates) > 0 {
 		r.stepProposals()
+		r.sendAllDeferred()
 		r.transferStartTick = r.host.tickCount
 		r.node.TransferLeader(candidates[rand.IntN(len(candidates))].ReplicaID)
 		r.markDirty()
