@@ -41,66 +41,72 @@ const (
 type Encoder struct {
 	Tokens Tokens // Of the bodies of the last Append.
 
-	miner     miner
-	merger    merger
-	textBytes int
-	slotWords []block.Dictionary
-	streams   [streamCount][]byte
-	prefix    []byte
-	integers  []int64
-	interner  pack.Interner
-	frames    pack.FrameWriter
+	miner         miner
+	merger        merger
+	textBytes     int
+	order         hintOrder
+	values        block.Dictionary // Of the current slot.
+	templateCount int
+	templateOf    []uint32 // By body.
+	streams       [streamCount][]byte
+	prefix        []byte
+	integers      []int64
+	interner      pack.Interner
+	frames        pack.FrameWriter
 }
 
 // Append appends the encoding of the values of a String column. Bodies from different log statements should have
 // different hints, each below hintCount; hints affect only size and speed.
 func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hintCount int) []byte {
-	e.reset()
-	e.miner.start(column.Dictionary.Data, hintCount)
-	defer e.miner.finish()
-	for index, code := range column.Codes {
-		end := int(column.Dictionary.Ends[code])
-		e.appendNumber(streamTemplates, int(e.miner.addBody(newSpan(end-len(column.Dictionary.Get(code)), end), hints[index])))
-	}
-	for index := range e.miner.templates {
-		mined := &e.miner.templates[index]
-		e.collectWords(mined)
-		e.appendTemplate(mined, mined.bodyCount, func(slotIndex int) *block.Dictionary { return &e.slotWords[slotIndex] })
+	e.reset(len(column.Codes))
+	for bodyIndexes := range e.order.listGroups(hints[:len(column.Codes)], hintCount) {
+		m := &e.miner
+		m.reset()
+		for _, index := range bodyIndexes {
+			start := len(m.text)
+			m.text = append(m.text, column.GetBytes(int(index))...)
+			m.endBody(start)
+		}
+		m.padText()
+		for position, body := range m.bodies {
+			e.templateOf[bodyIndexes[position]] = uint32(e.templateCount) + uint32(m.addBody(body))
+		}
+		for index := range m.templates {
+			mined := &m.templates[index]
+			e.appendTemplate(mined, mined.bodyCount, func(slotIndex int) {
+				e.collectWords(m.text, mined.words[slotIndex:], len(mined.slots), mined.bodyCount)
+			})
+		}
 	}
 	return e.appendStreams(buffer)
 }
 
-// collectWords sets e.slotWords to the words of t. It reads each body once, and writes buffers that every template
-// reuses: both a pass per slot and a buffer per template and slot would miss the CPU cache.
-func (e *Encoder) collectWords(t *template) {
-	e.slotWords = slices.Grow(e.slotWords[:0], len(t.slots))[:len(t.slots)]
-	for index := range e.slotWords {
-		values := &e.slotWords[index]
-		values.Data, values.Ends = values.Data[:0], pack.Resize(values.Ends, t.bodyCount)
+// collectWords sets e.values to count words of text, which are every stride-th of words.
+func (e *Encoder) collectWords(text []byte, words []span, stride, count int) {
+	data, ends := e.values.Data[:0], pack.Resize(e.values.Ends, count)
+	for index := range ends {
+		word := words[index*stride]
+		data = appendShort(data, text[word.start:word.end])
+		ends[index] = uint32(len(data))
 	}
-	for bodyIndex := range t.bodyCount {
-		for index, word := range t.words[bodyIndex*len(t.slots):][:len(t.slots)] {
-			values := &e.slotWords[index]
-			values.Data = appendShort(values.Data, e.miner.getText(word))
-			values.Ends[bodyIndex] = uint32(len(values.Data))
-		}
-	}
+	e.values = block.Dictionary{Data: data, Ends: ends}
 }
 
-func (e *Encoder) reset() {
+func (e *Encoder) reset(bodyCount int) {
 	e.Tokens, e.textBytes = Tokens{Keys: e.Tokens.Keys[:0]}, 0
+	e.templateCount, e.templateOf = 0, pack.Resize(e.templateOf, bodyCount)
 	for index := range e.streams {
 		e.streams[index] = e.streams[index][:0]
 	}
 }
 
 func (e *Encoder) appendStreams(buffer []byte) []byte {
-	const maxRetainedSlots = 256
-	if max(cap(e.slotWords), cap(e.merger.slots)) > maxRetainedSlots {
-		e.slotWords, e.merger.slots = nil, nil
+	e.miner.trimBuffers()
+	for _, index := range e.templateOf {
+		e.appendNumber(streamTemplates, int(index))
 	}
 	var totals []byte
-	totals = binary.AppendUvarint(binary.AppendUvarint(totals, uint64(len(e.miner.templates))), uint64(e.textBytes))
+	totals = binary.AppendUvarint(binary.AppendUvarint(totals, uint64(e.templateCount)), uint64(e.textBytes))
 	e.streams[streamControl] = slices.Insert(e.streams[streamControl], 0, totals...)
 	for _, stream := range e.streams[:streamBits] {
 		buffer = pack.AppendCompressed(buffer, stream)
@@ -112,7 +118,9 @@ func (e *Encoder) appendNumber(stream, number int) {
 	e.streams[stream] = binary.AppendUvarint(e.streams[stream], uint64(number))
 }
 
-func (e *Encoder) appendTemplate(t *template, bodyCount int, getValues func(slotIndex int) *block.Dictionary) {
+// appendTemplate stores t with the words that loadValues puts in e.values for each slot.
+func (e *Encoder) appendTemplate(t *template, bodyCount int, loadValues func(slotIndex int)) {
+	e.templateCount++
 	appendLiteral := func(literal span) {
 		text := e.miner.getText(literal)
 		e.Tokens.addText(text)
@@ -122,8 +130,9 @@ func (e *Encoder) appendTemplate(t *template, bodyCount int, getValues func(slot
 	literalStart := t.first.start
 	for index, slot := range t.slots {
 		appendLiteral(span{literalStart, slot.start})
-		values := getValues(index)
-		if literalStart, e.textBytes = slot.end, e.textBytes+len(values.Data); e.hasRepeats(values) {
+		loadValues(index)
+		values := &e.values
+		if literalStart, e.textBytes = slot.end, e.textBytes+len(values.Data); hasRepeats(values) {
 			e.appendDictionary(values)
 		} else {
 			e.appendValues(values)
@@ -133,17 +142,31 @@ func (e *Encoder) appendTemplate(t *template, bodyCount int, getValues func(slot
 }
 
 // hasRepeats reports whether a dictionary is likely to be the smallest form of values.
-func (e *Encoder) hasRepeats(values *block.Dictionary) bool {
+func hasRepeats(values *block.Dictionary) bool {
 	const maxShortDecimal = 4 // Such numbers are about as short as their codes.
 	count := min(values.Len(), sampleSize)
-	if sample := values.Data[:values.Ends[count-1]]; len(sample) <= maxShortDecimal*count && getClasses(sample)&classDigit != 0 {
+	if sample := values.Data[:values.Ends[count-1]]; len(sample) <= maxShortDecimal*count && getWordClasses(sample)&classDigit != 0 {
 		return false
 	}
-	e.interner.Reset()
-	for index := range uint32(count) {
-		e.interner.Intern(values.Get(index))
+	// Values that set the same bit are taken to be equal.
+	var seen [64]uint64
+	var start uint32
+	repeatCount := 0
+	for _, end := range values.Ends[:count] {
+		value := values.Data[start:end]
+		hash := uint64(len(value))
+		if start = end; len(value) >= 8 {
+			hash += load64(value, 0) + load64(value, len(value)-8)<<1
+		} else {
+			for _, character := range value {
+				hash = hash<<8 | uint64(character)
+			}
+		}
+		bit := (hash ^ hash>>29) * 0x9e3779b97f4a7c15 >> 52
+		repeatCount += int(seen[bit/64] >> (bit % 64) & 1)
+		seen[bit/64] |= 1 << (bit % 64)
 	}
-	return e.interner.Dictionary.Len() < count-count/16
+	return repeatCount > count/16
 }
 
 // appendDictionary stores 0 for a value's first appearance, and its code plus 1 afterwards.
@@ -208,7 +231,7 @@ func (e *Encoder) appendValues(values *block.Dictionary) {
 		e.appendNumber(streamControl, minLength)
 		e.appendNumber(streamControl, maxLength)
 	}
-	switch classes := getClasses(values.Data); {
+	switch classes := getWordClasses(values.Data); {
 	case classes&classDigit != 0 && minLength > 0 && maxLength <= maxDecimalDigits && e.parseDecimals(values, minLength):
 		appendHeader(kindDecimal)
 		e.frames.Reset()

@@ -2,6 +2,7 @@ package logbody
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -27,34 +28,47 @@ func (t *template) getWord(bodyIndex, slotIndex int) span {
 // maxRetainedSpans bounds the buffers that a miner keeps for the next block.
 const maxRetainedSpans = 2 << 20
 
-// candidateCount is the number of templates per hint that a body is compared with before it is tokenized.
+// candidateCount is the number of recent templates that a body is compared with before its skeleton is hashed.
 const candidateCount = 3
 
-// miner assigns bodies to templates. Bodies share a template if they have the same hint and the same skeleton,
-// which is what remains of a body without its words.
+// miner assigns the bodies of one hint to templates. Bodies share a template if they have the same skeleton, which is
+// what remains of a body without its words. It works on a copy of the bodies, which stays in the processor's cache
+// until their words are encoded.
 type miner struct {
-	text       []byte
-	templates  []template
-	bySkeleton map[uint64]int32
-	candidates [][candidateCount]int32 // By hint: template indexes plus 1, most recent first.
-	skeleton   []byte
-	slots      []span // Scratch: the words of the first body that correspond to words.
-	words      []span // Scratch: the words of one body.
+	text      []byte // Each body is followed by a zero byte, and the last by vectorBytes of them.
+	bodies    []span
+	templates []template
+
+	candidates [candidateCount]int32 // Template indexes plus 1, most recent first.
+	bySkeleton map[uint64]int32      // Nil while all templates are candidates.
+
+	skeleton []byte
+	slots    []span // Scratch: the words of the first body that correspond to words.
+	words    []span // Scratch: the words of one body.
 }
 
-func (m *miner) start(text []byte, hintCount int) {
-	m.text, m.bySkeleton = slices.Clip(text), map[uint64]int32{}
-	m.candidates = append(m.candidates[:0], make([][candidateCount]int32, hintCount)...)
+// reset discards the bodies and templates, and keeps their buffers.
+func (m *miner) reset() {
+	m.text, m.bodies, m.templates = m.text[:0], m.bodies[:0], m.templates[:0]
+	m.candidates, m.bySkeleton = [candidateCount]int32{}, nil
 }
 
-// finish discards the templates and keeps their buffers.
-func (m *miner) finish() {
+// endBody makes a body of the text from start.
+func (m *miner) endBody(start int) {
+	m.bodies, m.text = append(m.bodies, newSpan(start, len(m.text))), append(m.text, 0)
+}
+
+// padText follows the last endBody. It permits loads of several bytes at any position of a body.
+func (m *miner) padText() { m.text = append(m.text, make([]byte, vectorBytes)...) }
+
+// trimBuffers drops the buffers of the templates if they are too large to keep.
+func (m *miner) trimBuffers() {
 	const spansPerTemplate = 8 // The size of a template itself.
 	spanCount := 0
 	for _, retained := range m.templates[:cap(m.templates)] {
 		spanCount += spansPerTemplate + cap(retained.slots) + cap(retained.words)
 	}
-	if m.text, m.templates = nil, m.templates[:0]; spanCount > maxRetainedSpans {
+	if spanCount > maxRetainedSpans {
 		m.templates = nil
 	}
 }
@@ -62,26 +76,51 @@ func (m *miner) finish() {
 func (m *miner) getText(s span) []byte { return m.text[s.start:s.end] }
 
 // addBody returns the index of the template that body joins.
-func (m *miner) addBody(body span, hint uint32) int32 {
-	candidates := &m.candidates[hint]
-	for _, candidate := range candidates {
+func (m *miner) addBody(body span) int32 {
+	for _, candidate := range m.candidates {
 		if candidate != 0 && m.matchBody(&m.templates[candidate-1], body) {
 			return candidate - 1
 		}
 	}
-	key := m.hashSkeleton(body, hint)
-	index, isKnown := m.bySkeleton[key]
-	if !isKnown || !m.widenTemplate(&m.templates[index], body) {
+	index := m.widenAnyTemplate(body)
+	if index < 0 {
 		index = int32(len(m.templates))
-		m.bySkeleton[key] = index
 		m.templates = slices.Grow(m.templates, 1)[:index+1]
 		m.templates[index] = template{first: body, slots: m.templates[index].slots[:0], words: m.templates[index].words[:0], bodyCount: 1}
 	}
-	if !slices.Contains(candidates[:], index+1) {
-		copy(candidates[1:], candidates[:])
-		candidates[0] = index + 1
+	if !slices.Contains(m.candidates[:], index+1) {
+		copy(m.candidates[1:], m.candidates[:])
+		m.candidates[0] = index + 1
 	}
 	return index
+}
+
+// widenAnyTemplate adds body to the template that has its skeleton, and returns the index of that template, or -1.
+func (m *miner) widenAnyTemplate(body span) int32 {
+	if len(m.templates) <= candidateCount {
+		for index := range m.templates {
+			if m.widenTemplate(&m.templates[index], body) {
+				return int32(index)
+			}
+		}
+		return -1
+	}
+	if m.bySkeleton == nil {
+		m.bySkeleton = map[uint64]int32{}
+		for index := range m.templates {
+			m.bySkeleton[m.hashSkeleton(m.templates[index].first)] = int32(index)
+		}
+	}
+	key := m.hashSkeleton(body)
+	if index, isKnown := m.bySkeleton[key]; isKnown && m.widenTemplate(&m.templates[index], body) {
+		return index
+	}
+	m.bySkeleton[key] = int32(len(m.templates))
+	return -1
+}
+
+func load64(text []byte, position int) uint64 {
+	return binary.LittleEndian.Uint64(text[position : position+8 : position+8])
 }
 
 // matchBody adds body to t if they differ only in the slots of t.
@@ -95,14 +134,25 @@ func (m *miner) matchBody(t *template, body span) bool {
 		if wordStart >= end {
 			return false
 		}
-		if length <= 8 && max(position, literalStart)+8 <= len(text) {
-			if (binary.LittleEndian.Uint64(text[position:])^binary.LittleEndian.Uint64(text[literalStart:]))<<uint(64-8*length) != 0 {
-				return false
+		difference := load64(text, position) ^ load64(text, literalStart)
+		if length <= 8 {
+			difference <<= uint(64 - 8*length)
+		} else {
+			for offset := length - 8; offset > 0; offset -= 8 {
+				difference |= load64(text, position+offset) ^ load64(text, literalStart+offset)
 			}
-		} else if string(text[position:wordStart]) != string(text[literalStart:slot.start]) {
+		}
+		if position = wordStart; difference != 0 {
 			return false
 		}
-		if position = min(skipWord(text, wordStart), end); position == wordStart {
+		for { // This is skipWord, which is not inlined. The zero byte after the body ends the loop.
+			if others := findNonWordBytes(load64(text, position)); others != 0 {
+				position += bits.TrailingZeros64(others) / 8
+				break
+			}
+			position += 8
+		}
+		if position == wordStart {
 			return false
 		}
 		words[index], literalStart = newSpan(wordStart, position), int(slot.end)
@@ -114,7 +164,7 @@ func (m *miner) matchBody(t *template, body span) bool {
 	return true
 }
 
-func (m *miner) hashSkeleton(body span, hint uint32) uint64 {
+func (m *miner) hashSkeleton(body span) uint64 {
 	text := m.getText(body)
 	skeleton := slices.Grow(m.skeleton[:0], len(text)+1)[:len(text)+1]
 	length := 0
@@ -127,31 +177,45 @@ func (m *miner) hashSkeleton(body span, hint uint32) uint64 {
 		wasWord = isWord
 	}
 	m.skeleton = skeleton
-	return xxh3.HashSeed(skeleton[:length], uint64(hint))
+	return xxh3.Hash(skeleton[:length])
+}
+
+// countEqualBytes returns the length of the common prefix of the texts at two positions, at most limit.
+func countEqualBytes(text []byte, first, second, limit int) int {
+	for count := 0; count < limit; count += 8 {
+		if difference := load64(text, first+count) ^ load64(text, second+count); difference != 0 {
+			return min(limit, count+bits.TrailingZeros64(difference)/8)
+		}
+	}
+	return limit
 }
 
 // widenTemplate adds body to t, with a new slot for each further word that differs. It returns false, and leaves t
 // unchanged, if their skeletons differ.
 func (m *miner) widenTemplate(t *template, body span) bool {
-	first, text := m.text[:t.first.end], m.text[:body.end]
+	text, oldSlots := m.text, t.slots
 	m.slots, m.words = m.slots[:0], m.words[:0]
-	oldSlots := t.slots
 	for firstPosition, position := int(t.first.start), int(body.start); ; {
-		firstStart, start := findWord(first, firstPosition), findWord(text, position)
-		if string(first[firstPosition:firstStart]) != string(text[position:start]) || (firstStart == len(first)) != (start == len(text)) {
+		literalEnd := int(t.first.end)
+		if len(oldSlots) > 0 {
+			literalEnd = int(oldSlots[0].start)
+		}
+		count := countEqualBytes(text, firstPosition, position, min(literalEnd-firstPosition, int(body.end)-position))
+		isWholeLiteral := firstPosition+count == literalEnd
+		if isWholeLiteral && len(oldSlots) > 0 {
+			oldSlots = oldSlots[1:]
+		} else if isWholeLiteral && position+count == int(body.end) {
+			break
+		} else {
+			for count > 0 && byteClasses[text[position+count-1]]&classWord != 0 {
+				count--
+			}
+		}
+		firstStart, start := firstPosition+count, position+count
+		if firstPosition, position = skipWord(text, firstStart), skipWord(text, start); firstPosition == firstStart || position == start {
 			return false
 		}
-		if start == len(text) {
-			break
-		}
-		firstPosition, position = skipWord(first, firstStart), skipWord(text, start)
-		isSlot := len(oldSlots) > 0 && int(oldSlots[0].start) == firstStart
-		if isSlot {
-			oldSlots = oldSlots[1:]
-		}
-		if isSlot || string(first[firstStart:firstPosition]) != string(text[start:position]) {
-			m.slots, m.words = append(m.slots, newSpan(firstStart, firstPosition)), append(m.words, newSpan(start, position))
-		}
+		m.slots, m.words = append(m.slots, newSpan(firstStart, firstPosition)), append(m.words, newSpan(start, position))
 	}
 	if len(m.slots) > len(t.slots) {
 		t.insertSlots(m.slots)

@@ -36,8 +36,28 @@ var byteClasses = func() (classes [256]uint8) {
 	return classes
 }()
 
-func getClasses(text []byte) uint8 {
-	classes := ^uint8(0)
+const ones, highBits = 0x0101010101010101, 0x8080808080808080
+
+// getWordClasses returns which of classDigit, classLowerHex and classUpperHex all bytes of text have. They must be word bytes.
+func getWordClasses(text []byte) uint8 {
+	classes := uint8(classDigit | classLowerHex | classUpperHex)
+	var nonDigits, nonLowerHex, nonUpperHex uint64
+	for ; len(text) >= 8; text = text[8:] {
+		chunk := binary.LittleEndian.Uint64(text)
+		// Only digits lack bit 6, and only they and lowercase letters have bit 5.
+		nonDigits |= chunk << 1
+		nonLowerHex |= (chunk + ones*(0x7f-'f')) | ^chunk<<2
+		nonUpperHex |= chunk + ones*(0x7f-'F')
+	}
+	if nonDigits&highBits != 0 {
+		classes &^= classDigit
+	}
+	if nonLowerHex&highBits != 0 {
+		classes &^= classLowerHex
+	}
+	if nonUpperHex&highBits != 0 {
+		classes &^= classUpperHex
+	}
 	for _, value := range text {
 		classes &= byteClasses[value]
 	}
@@ -60,18 +80,21 @@ func findWord(text []byte, position int) int {
 	return position
 }
 
+// findNonWordBytes returns the high bit of each byte of chunk that is not a word byte.
+func findNonWordBytes(chunk uint64) uint64 {
+	ascii := chunk &^ highBits
+	lower := ascii | ones*0x20
+	// Adding 0x80-n sets the high bit of each byte that is at least n.
+	digits := (ascii + ones*(0x80-'0')) &^ (ascii + ones*(0x7f-'9'))
+	letters := (lower + ones*(0x80-'a')) &^ (lower + ones*(0x7f-'z'))
+	notUnderscores := (ascii ^ ones*'_') + ones*0x7f
+	return (notUnderscores&^(digits|letters) | chunk) & highBits
+}
+
 // skipWord is skipClass for classWord. It tests 8 bytes at a time, since the end of a word is an unpredictable branch.
 func skipWord(text []byte, position int) int {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
 	for ; position+8 <= len(text); position += 8 {
-		chunk := binary.LittleEndian.Uint64(text[position:])
-		ascii := chunk &^ highBits
-		lower := ascii | ones*0x20
-		// Adding 0x80-n sets the high bit of each byte that is at least n.
-		digits := (ascii + ones*(0x80-'0')) &^ (ascii + ones*(0x7f-'9'))
-		letters := (lower + ones*(0x80-'a')) &^ (lower + ones*(0x7f-'z'))
-		underscores := (ascii + ones*(0x80-'_')) &^ (ascii + ones*(0x7f-'_'))
-		if others := (^(digits | letters | underscores) | chunk) & highBits; others != 0 {
+		if others := findNonWordBytes(load64(text, position)); others != 0 {
 			return position + bits.TrailingZeros64(others)/8
 		}
 	}

@@ -26,6 +26,8 @@ var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}
 type FrameWriter struct {
 	Control []byte // Frame headers, which compress well.
 	Bits    []byte // Packed offsets, which do not.
+
+	scaled, offsets [frameSize]int64
 }
 
 // Reset empties the buffers and keeps their capacity.
@@ -41,9 +43,8 @@ func (w *FrameWriter) AppendInts(values []int64) {
 // AppendFloats appends one sequence of IEEE 754 bits, as scaled decimals where that is exact.
 func (w *FrameWriter) AppendFloats(values []int64) {
 	for frame := range slices.Chunk(values, frameSize) {
-		var storage [frameSize]int64
-		if digitCount, isExact := scaleFloats(storage[:len(frame)], frame); isExact {
-			w.appendFrame(storage[:len(frame)], byte(digitCount+1))
+		if digitCount, isExact := scaleFloats(w.scaled[:len(frame)], frame); isExact {
+			w.appendFrame(w.scaled[:len(frame)], byte(digitCount+1))
 		} else {
 			w.appendFrame(frame, unscaled)
 		}
@@ -72,7 +73,7 @@ func scaleFloats(scaled, floats []int64) (digitCount int, isExact bool) {
 }
 
 func (w *FrameWriter) appendFrame(values []int64, scale byte) {
-	var storage [frameSize]int64
+	storage := &w.offsets
 	minValue, maxValue := values[0], values[0]
 	minDelta, maxDelta := int64(math.MaxInt64), int64(math.MinInt64)
 	var changedBits int64
