@@ -15,28 +15,31 @@ func CompareOrigins(a, b []byte) int {
 }
 
 // Sort returns the rows of b in part order. The result shares the dictionaries of b.
-func (b *Block) Sort() *Block {
-	order := b.ComputeSortOrder()
+func (b *Block) Sort() *Block { return b.SortWith(heapAllocator) }
+
+// SortWith is Sort with the result and the temporary arrays in memory.
+func (b *Block) SortWith(memory Allocator) *Block {
+	order := b.computeSortOrder(memory)
 	if slices.IsSorted(order) {
 		return b
 	}
-	return b.Take(order)
+	return b.take(order, memory)
 }
 
-// ComputeSortOrder returns the rows of b in part order: by CompareOrigins, encoded series, time, and then row.
-func (b *Block) ComputeSortOrder() []uint32 {
-	order := slices.Clone(GetRowSequence(b.RowCount))
+// computeSortOrder returns the rows of b in part order: by CompareOrigins, encoded series, time, and then row.
+func (b *Block) computeSortOrder(memory Allocator) []uint32 {
+	order := GetRowSequence(b.RowCount) // Shared, and replaced by sortByRank.
 	if b.RowCount == 0 {
 		return order
 	}
-	originRanks, originCount := rankValues(b.FindColumn(ColumnOrigin, Bytes), CompareOrigins)
+	originRanks, originCount := rankValues(b.FindColumn(ColumnOrigin, Bytes), CompareOrigins, memory)
 	seriesRanks := originRanks
 	if series := b.FindColumn(ColumnSeries, Bytes); series != nil {
 		var seriesCount int
-		seriesRanks, seriesCount = rankValues(series, bytes.Compare)
-		order = sortByRank(order, seriesRanks, seriesCount)
+		seriesRanks, seriesCount = rankValues(series, bytes.Compare, memory)
+		order = sortByRank(order, seriesRanks, seriesCount, memory)
 	}
-	order = sortByRank(order, originRanks, originCount)
+	order = sortByRank(order, originRanks, originCount, memory)
 
 	times := b.GetTimes()
 	var keys []timeKey
@@ -77,7 +80,7 @@ func sortByTime(rows []uint32, times []int64, keys []timeKey) []timeKey {
 }
 
 // rankValues returns the rank of each value of a dictionary column. Equal entries have equal ranks.
-func rankValues(column *Column, compare func(a, b []byte) int) (ranks []uint32, rankCount int) {
+func rankValues(column *Column, compare func(a, b []byte) int, memory Allocator) (ranks []uint32, rankCount int) {
 	dictionary := &column.Dictionary
 	codes := slices.Clone(GetRowSequence(dictionary.Len()))
 	slices.SortFunc(codes, func(a, b uint32) int { return compare(dictionary.Get(a), dictionary.Get(b)) })
@@ -88,11 +91,11 @@ func rankValues(column *Column, compare func(a, b []byte) int) (ranks []uint32, 
 		}
 		rankOfCode[code] = uint32(rankCount - 1)
 	}
-	return gather(rankOfCode, column.Codes), rankCount
+	return gatherInto(memory.Indexes(len(column.Codes)), rankOfCode, column.Codes), rankCount
 }
 
 // sortByRank is a stable counting sort of order, a permutation of all rows.
-func sortByRank(order, ranks []uint32, rankCount int) []uint32 {
+func sortByRank(order, ranks []uint32, rankCount int, memory Allocator) []uint32 {
 	offsets := make([]uint32, rankCount+1)
 	for _, rank := range ranks {
 		offsets[rank+1]++
@@ -100,7 +103,7 @@ func sortByRank(order, ranks []uint32, rankCount int) []uint32 {
 	for rank := range rankCount {
 		offsets[rank+1] += offsets[rank]
 	}
-	sorted := make([]uint32, len(order))
+	sorted := memory.Indexes(len(order))
 	for _, row := range order {
 		sorted[offsets[ranks[row]]] = row
 		offsets[ranks[row]]++

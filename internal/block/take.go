@@ -1,6 +1,10 @@
 package block
 
-import "slices"
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
 
 // Project returns the columns of b for which keep is true. The result shares their data.
 func (b *Block) Project(keep func(name string) bool) *Block {
@@ -58,9 +62,11 @@ func subtractOffset(values []uint32, offset uint32) []uint32 {
 
 // Take returns the given distinct rows in the given order. The result shares the dictionaries of b, and omits empty
 // columns.
-func (b *Block) Take(rows []uint32) *Block {
+func (b *Block) Take(rows []uint32) *Block { return b.take(rows, heapAllocator) }
+
+func (b *Block) take(rows []uint32, memory Allocator) *Block {
 	result := &Block{Tenant: b.Tenant, Signal: b.Signal, RowCount: len(rows), Columns: make([]Column, 0, len(b.Columns))}
-	selector := rowSelector{rows: rows, sourceRowCount: b.RowCount, isAscending: slices.IsSorted(rows)}
+	selector := rowSelector{rows: rows, sourceRowCount: b.RowCount, isAscending: slices.IsSorted(rows), memory: memory}
 	for index := range b.Columns {
 		source := &b.Columns[index]
 		valueIndexes, resultRows := selector.selectValues(source)
@@ -69,24 +75,24 @@ func (b *Block) Take(rows []uint32) *Block {
 		}
 		column := Column{Name: source.Name, Type: source.Type, Dictionary: source.Dictionary}
 		if len(valueIndexes) < len(rows) {
-			column.Rows = slices.Clone(resultRows)
+			column.Rows = append(memory.Indexes(len(resultRows))[:0], resultRows...)
 		}
 		switch {
 		case source.Type.HasDictionary():
-			column.Codes = gather(source.Codes, valueIndexes)
+			column.Codes = gatherInto(memory.Indexes(len(valueIndexes)), source.Codes, valueIndexes)
 		case source.Type == IntList:
-			column.ListEnds = make([]uint32, len(valueIndexes))
+			column.ListEnds = memory.Indexes(len(valueIndexes))
 			var elementCount uint32
 			for position, valueIndex := range valueIndexes {
 				elementCount += uint32(len(source.GetList(int(valueIndex))))
 				column.ListEnds[position] = elementCount
 			}
-			column.Ints = make([]int64, 0, elementCount)
+			column.Ints = memory.Ints(int(elementCount))[:0]
 			for _, valueIndex := range valueIndexes {
 				column.Ints = append(column.Ints, source.GetList(int(valueIndex))...)
 			}
 		default:
-			column.Ints = gather(source.Ints, valueIndexes)
+			column.Ints = gatherInto(memory.Ints(len(valueIndexes)), source.Ints, valueIndexes)
 		}
 		result.Columns = append(result.Columns, column)
 	}
@@ -94,7 +100,12 @@ func (b *Block) Take(rows []uint32) *Block {
 }
 
 func gather[Element any](values []Element, indexes []uint32) []Element {
-	result := make([]Element, len(indexes))
+	return gatherInto(make([]Element, len(indexes)), values, indexes)
+}
+
+// gatherInto fills result, which has the length of indexes.
+func gatherInto[Element any](result, values []Element, indexes []uint32) []Element {
+	result = result[:len(indexes)]
 	for position, index := range indexes {
 		result[position] = values[index]
 	}
@@ -106,14 +117,16 @@ type rowSelector struct {
 	rows           []uint32
 	sourceRowCount int
 	isAscending    bool
+	memory         Allocator
 
 	resultRowOf  []uint32 // For each source row, the result row plus one.
-	valueIndexOf []uint32 // For each result row, the value index plus one. Zero between calls.
+	hasValue     []uint64 // A bit for each result row.
+	valueCounts  []uint32 // For each word of hasValue, the bits that are set in the words before it.
 	valueIndexes []uint32
 	resultRows   []uint32
 }
 
-// sparseRatio is the size ratio above which a binary search or a sort is cheaper than a pass over the larger input.
+// sparseRatio is the size ratio above which a binary search is cheaper than a pass over the larger input.
 const sparseRatio = 32
 
 // intersectRows is selectValues for ascending rows.
@@ -150,7 +163,11 @@ func (s *rowSelector) selectValues(column *Column) (valueIndexes, resultRows []u
 		return s.rows, nil
 	}
 	capacity := min(len(s.rows), len(column.Rows))
-	s.valueIndexes, s.resultRows = slices.Grow(s.valueIndexes[:0], capacity), slices.Grow(s.resultRows[:0], capacity)
+	if capacity > cap(s.valueIndexes) {
+		capacity = min(len(s.rows), 2*capacity)
+		s.valueIndexes, s.resultRows = s.memory.Indexes(capacity), s.memory.Indexes(capacity)
+	}
+	s.valueIndexes, s.resultRows = s.valueIndexes[:0], s.resultRows[:0]
 	if s.isAscending {
 		return s.intersectRows(column.Rows)
 	}
@@ -162,31 +179,36 @@ func (s *rowSelector) selectValues(column *Column) (valueIndexes, resultRows []u
 		}
 		return s.valueIndexes, s.resultRows
 	}
+	return s.permuteRows(column.Rows)
+}
+
+// permuteRows is selectValues for rows in any order. A value's position is the number of set bits before its own.
+func (s *rowSelector) permuteRows(columnRows []uint32) (valueIndexes, resultRows []uint32) {
 	if s.resultRowOf == nil {
-		s.resultRowOf, s.valueIndexOf = make([]uint32, s.sourceRowCount), make([]uint32, len(s.rows))
+		s.resultRowOf = s.memory.Indexes(s.sourceRowCount)
+		clear(s.resultRowOf)
 		for resultRow, row := range s.rows {
 			s.resultRowOf[row] = uint32(resultRow) + 1
 		}
+		s.hasValue, s.valueCounts = make([]uint64, len(s.rows)/64+1), make([]uint32, len(s.rows)/64+1)
 	}
-	for valueIndex, row := range column.Rows {
-		if resultRow := s.resultRowOf[row]; resultRow != 0 {
-			s.valueIndexOf[resultRow-1] = uint32(valueIndex) + 1
-			s.resultRows = append(s.resultRows, resultRow-1)
+	resultRowOf, hasValue, valueCounts := s.resultRowOf, s.hasValue, s.valueCounts
+	clear(hasValue)
+	for _, row := range columnRows {
+		if resultRow := resultRowOf[row] - 1; resultRow != math.MaxUint32 {
+			hasValue[resultRow/64] |= 1 << (resultRow % 64)
 		}
 	}
-	if len(s.resultRows)*sparseRatio < len(s.rows) {
-		slices.Sort(s.resultRows)
-	} else {
-		s.resultRows = s.resultRows[:0]
-		for resultRow, valueIndex := range s.valueIndexOf {
-			if valueIndex != 0 {
-				s.resultRows = append(s.resultRows, uint32(resultRow))
-			}
+	valueCount := 0
+	for index, word := range hasValue {
+		valueCounts[index], valueCount = uint32(valueCount), valueCount+bits.OnesCount64(word)
+	}
+	valueIndexes, resultRows = s.valueIndexes[:valueCount], s.resultRows[:valueCount]
+	for valueIndex, row := range columnRows {
+		if resultRow := resultRowOf[row] - 1; resultRow != math.MaxUint32 {
+			position := int(valueCounts[resultRow/64]) + bits.OnesCount64(hasValue[resultRow/64]&(1<<(resultRow%64)-1))
+			valueIndexes[position], resultRows[position] = uint32(valueIndex), resultRow
 		}
 	}
-	for _, resultRow := range s.resultRows {
-		s.valueIndexes = append(s.valueIndexes, s.valueIndexOf[resultRow]-1)
-		s.valueIndexOf[resultRow] = 0
-	}
-	return s.valueIndexes, s.resultRows
+	return valueIndexes, resultRows
 }

@@ -15,6 +15,7 @@ var templateCases = []struct{ name, body, expected string }{
 	{"list of words", "stations: [pune, agra, goa] found", "stations: [<*>] found"},
 	{"padding", "took     5 ms", "took <*> ms"},
 	{"hexadecimal without digits", "object deadbeef missing", "object <*> missing"},
+	{"variables among plain words", "the old deadbeef of  the new user=bob is in region eu1 now", "the old <*> of  the new user=<*> is in region <*> now"},
 	{"base62 without digits", "customer NffrFeUfNVxQ getOrderById", "customer <*> getOrderById"},
 	{"path and address", "GET /users/alice from bob@example.com", "<*> from <*>"},
 	{"capitals", "ERROR TLS handshake for currency INR, retrying", "ERROR TLS handshake for currency <*>, retrying"},
@@ -23,6 +24,7 @@ var templateCases = []struct{ name, body, expected string }{
 	{"syslog date", "Jan  7 10:00:00 gateway sshd[42]: session opened", "<*> gateway sshd[<*>]: session opened"},
 	{"first line only", "\nquery failed\r\n\tat Main.run(Main.java:7)", "query failed"},
 	{"word limit", "a b c d e f g h i j k l m n", "a b c d e f g h i j k l"},
+	{"word limit within 64 bytes", strings.Repeat("ab ", 30), strings.Repeat("ab ", 11) + "ab"},
 	{
 		"long prefix", "10:00:00 INFO a=1 b=2 c=3 d=4 e=5 f=6 g=7 TraceID: 7b SpanID: 5f cache refresh failed",
 		"<*> INFO a=<*> b=<*> c=<*> d=<*> e=<*> f=<*> g=<*> TraceID: <*> SpanID: <*> cache refresh failed",

@@ -2,6 +2,8 @@ package logtemplate
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"unicode/utf8"
 )
 
@@ -56,6 +58,9 @@ func appendMasked(buffer, text []byte, wordLimit int, isEscaped bool) []byte {
 	var copyStart, copyEnd, wordCount, offset int
 	var previousWord []byte // Nil after a variable.
 	followsVariable := false
+	if count, lastStart, end := skipPlainWords(text, wordLimit); count > 0 {
+		wordCount, previousWord, copyEnd, offset = count, text[lastStart:end], end, end
+	}
 	for wordCount < wordLimit {
 		for offset < len(text) && byteClasses[text[offset]] == 0 {
 			offset++
@@ -108,6 +113,40 @@ func appendMasked(buffer, text []byte, wordLimit int, isEscaped bool) []byte {
 		copyEnd--
 	}
 	return appendConstant(buffer, text[copyStart:copyEnd])
+}
+
+// skipPlainWords returns the number of leading words of text, at most wordLimit, that are certainly constant, and the
+// bounds of the last one. These are words of lowercase letters that are followed by a space, of which most messages
+// consist. It classifies 8 bytes at a time, and has no branch per word.
+func skipPlainWords(text []byte, wordLimit int) (count, lastStart, end int) {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	getBits := func(matches uint64) uint64 { return matches & highBits * 0x0002040810204081 >> 56 }
+	var letters, hexLetters, spaces uint64 // A bit for each of the first 64 bytes.
+	for offset := 0; offset < 64 && offset+8 <= len(text); offset += 8 {
+		chunk := binary.LittleEndian.Uint64(text[offset:])
+		ascii := chunk &^ highBits
+		// Adding 0x80-n sets the high bit of each byte that is at least n.
+		fromA := (ascii + ones*(0x80-'a')) &^ chunk
+		letters |= getBits(fromA&^(ascii+ones*(0x7f-'z'))) << offset
+		hexLetters |= getBits(fromA&^(ascii+ones*(0x7f-'f'))) << offset
+		spaces |= getBits(^((ascii ^ ones*' ') + ones*0x7f | chunk)) << offset
+		if (letters|spaces)>>offset != 0xff {
+			break
+		}
+	}
+	hexLetters &= hexLetters >> 1
+	hexLetters &= hexLetters >> 2
+	hexLetters &= hexLetters >> 4 // The starts of 8 hex letters, which can be a variable.
+	irregular := ^(letters | spaces) | hexLetters
+	ends := spaces & (letters << 1) & (irregular&-irregular - 1)
+	for count = bits.OnesCount64(ends); count > wordLimit; count-- {
+		ends &^= 1 << (bits.Len64(ends) - 1)
+	}
+	if count == 0 {
+		return 0, 0, 0
+	}
+	end = bits.Len64(ends) - 1
+	return count, bits.Len64(spaces & (1<<end - 1)), end
 }
 
 // appendConstant appends text with at most one space at each end, because variables are often padded to a width.

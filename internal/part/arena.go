@@ -14,6 +14,8 @@ func (s *slab[Element]) take(length int) []Element {
 	return s.buffer[s.usedCount-length : s.usedCount : s.usedCount]
 }
 
+func (s *slab[Element]) getLength() int { return max(len(s.buffer), s.usedCount) }
+
 func (s *slab[Element]) reset() {
 	if s.usedCount > len(s.buffer) {
 		s.buffer = make([]Element, s.usedCount+s.usedCount/4)
@@ -33,4 +35,9 @@ func (a *arena) reset() {
 	a.integers.reset()
 	a.indexes.reset()
 	a.bytes.reset()
+}
+
+// getSizeBytes returns the size of the buffers, or about that after the next reset if it is greater.
+func (a *arena) getSizeBytes() int {
+	return 8*a.integers.getLength() + 4*a.indexes.getLength() + a.bytes.getLength()
 }

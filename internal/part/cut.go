@@ -38,8 +38,9 @@ func findServiceRows(source *block.Block) []ServiceRows {
 }
 
 // measureRows returns the approximate decoded size of the rows before each row, and then that of all rows.
-func measureRows(source *block.Block, bodies bodySources) []int64 {
-	offsets := make([]int64, source.RowCount+1)
+func measureRows(source *block.Block, bodies bodySources, memory *arena) []int64 {
+	offsets := memory.integers.take(source.RowCount + 1)
+	clear(offsets)
 	sizes := offsets[1:]
 	var denseBytes int64
 	for index := range source.Columns {
@@ -80,9 +81,9 @@ type blockCut struct {
 	rawBytes         int64
 }
 
-// cutBlocks divides a sorted block. Small services share a block, and a large one gets blocks of about equal size.
-func cutBlocks(source *block.Block, bodies bodySources) []blockCut {
-	offsets := measureRows(source, bodies)
+// cutBlocks divides a sorted block with the offsets of measureRows. Small services share a block, and a large one gets
+// blocks of about equal size.
+func cutBlocks(source *block.Block, offsets []int64) []blockCut {
 	var cuts []blockCut
 	firstRow := 0
 	cutAt := func(endRow int) {

@@ -44,7 +44,7 @@ func Encode(blocks []*block.Block, options Options) (File, error) {
 		if count > 1 {
 			source = block.Concatenate(blocks[:count]...)
 		}
-		if err := w.appendSorted(source.Sort(), nil); err != nil {
+		if err := w.appendRows(source, nil); err != nil {
 			return File{}, err
 		}
 		blocks = blocks[count:]

@@ -189,7 +189,7 @@ func (m *merger) writePending() error {
 	}
 	rows := *m.pending.Snapshot()
 	rows.Tenant, rows.Signal = m.key.tenant, m.key.signal
-	err := m.getOutput().appendSorted(rows.Sort(), m.bodies)
+	err := m.getOutput().appendRows(&rows, m.bodies)
 	m.pending.Reset()
 	m.bodies, m.bodyBytes = bodySources{}, 0
 	return err

@@ -31,7 +31,7 @@ func checkFile(t failer, file File) {
 	var rowCount int64
 	for index, decoded := range blocks {
 		info := reader.ListBlocks()[index]
-		if !slices.IsSorted(decoded.ComputeSortOrder()) {
+		if decoded.Sort() != decoded {
 			t.Fatalf("block=%d is not sorted", index)
 		}
 		segmentIndex := slices.IndexFunc(file.Segments, func(s model.Segment) bool { return s.Tenant == info.Tenant && s.Signal == info.Signal })

@@ -20,13 +20,14 @@ import (
 type writerBuffers struct {
 	data    []byte
 	encoder columnEncoder
+	sorted  arena // Of the rows being appended.
 }
 
 // freeWriterBuffers is not a sync.Pool, which the collections between two flushes would empty.
 var freeWriterBuffers = make(chan *writerBuffers, 4)
 
-// maxRetainedFileBytes bounds the file buffer of a free writerBuffers.
-const maxRetainedFileBytes = 64 << 20
+// maxRetainedBytes bounds the file buffer and the arena of a free writerBuffers, each.
+const maxRetainedBytes = 96 << 20
 
 // writer builds one file in memory.
 type writer struct {
@@ -61,10 +62,12 @@ func (w *writer) getExtent(start int) extent {
 	return extent{int64(start), int64(len(w.data) - start), computeChecksum(w.data[start:])}
 }
 
-// appendSorted appends the rows of a sorted block, whose services must not precede those appended before.
-func (w *writer) appendSorted(source *block.Block, bodies bodySources) error {
+// appendRows sorts and appends the rows of source, whose services must not precede those appended before.
+func (w *writer) appendRows(source *block.Block, bodies bodySources) error {
+	w.sorted.reset()
+	source = source.SortWith(block.Allocator{Ints: w.sorted.integers.take, Indexes: w.sorted.indexes.take})
 	w.addSummaries(source)
-	for _, cut := range cutBlocks(source, bodies) {
+	for _, cut := range cutBlocks(source, measureRows(source, bodies, &w.sorted)) {
 		w.reserveBytes(cut.rawBytes / 4)
 		if err := w.appendBlock(source.Slice(cut.firstRow, cut.endRow), bodies, cut.rawBytes); err != nil {
 			return err
@@ -137,10 +140,11 @@ func (w *writer) addBlock(info BlockInfo, filters [filterCount][]byte, rawBytes 
 	w.extendSegments(&info, rawBytes)
 }
 
-// reserveBytes doubles the file buffer where append would grow it by a quarter.
+// reserveBytes grows the file buffer in larger steps than append, yet so that one for a usual part can be retained.
 func (w *writer) reserveBytes(sizeBytes int64) {
 	if cap(w.data)-len(w.data) < int(sizeBytes) {
-		w.data = slices.Grow(slices.Clip(w.data), len(w.data)+int(sizeBytes))
+		const maxStepBytes = 16 << 20
+		w.data = append(make([]byte, 0, len(w.data)+int(sizeBytes)+min(len(w.data), maxStepBytes+len(w.data)/8)), w.data...)
 	}
 }
 
@@ -279,7 +283,7 @@ func (w *writer) finish(sections map[string][]byte) File {
 	var tailBytes int
 	w.data, tailBytes = appendTail(w.data, footer, w.encode())
 	file := File{Data: w.data, Segments: w.segments, TailBytes: int64(tailBytes), Checksum: xxh3.Hash(w.data)}
-	if cap(w.data) <= maxRetainedFileBytes && !w.hasOversizedBlock {
+	if max(cap(w.data), w.sorted.getSizeBytes()) <= maxRetainedBytes && !w.hasOversizedBlock {
 		file.Data = slices.Clone(w.data)
 		select {
 		case freeWriterBuffers <- w.writerBuffers:

@@ -61,13 +61,7 @@ func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hi
 	e.reset(len(column.Codes))
 	for bodyIndexes := range e.order.listGroups(hints[:len(column.Codes)], hintCount) {
 		m := &e.miner
-		m.reset()
-		for _, index := range bodyIndexes {
-			start := len(m.text)
-			m.text = append(m.text, column.GetBytes(int(index))...)
-			m.endBody(start)
-		}
-		m.padText()
+		m.loadBodies(column, bodyIndexes)
 		for position, body := range m.bodies {
 			e.templateOf[bodyIndexes[position]] = uint32(e.templateCount) + uint32(m.addBody(body))
 		}

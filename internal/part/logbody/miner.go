@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
 )
 
 // span is a range of the miner's text.
@@ -42,9 +44,10 @@ type miner struct {
 	candidates [candidateCount]int32 // Template indexes plus 1, most recent first.
 	bySkeleton map[uint64]int32      // Nil while all templates are candidates.
 
-	skeleton []byte
-	slots    []span // Scratch: the words of the first body that correspond to words.
-	words    []span // Scratch: the words of one body.
+	loadedSum byte // Keeps the compiler from removing the loads of loadBodies.
+	skeleton  []byte
+	slots     []span // Scratch: the words of the first body that correspond to words.
+	words     []span // Scratch: the words of one body.
 }
 
 // reset discards the bodies and templates, and keeps their buffers.
@@ -60,6 +63,32 @@ func (m *miner) endBody(start int) {
 
 // padText follows the last endBody. It permits loads of several bytes at any position of a body.
 func (m *miner) padText() { m.text = append(m.text, make([]byte, vectorBytes)...) }
+
+// loadBodies replaces the bodies with the given values of column.
+func (m *miner) loadBodies(column *block.Column, valueIndexes []uint32) {
+	const cacheLineBytes, batchSize = 64, 32
+	m.reset()
+	for indexes := range slices.Chunk(valueIndexes, batchSize) {
+		// The bodies are scattered and not in the cache. Unlike the copies, these loads wait for memory together.
+		var bodies [batchSize][]byte
+		for position, index := range indexes {
+			bodies[position] = column.GetBytes(int(index))
+		}
+		var sum byte
+		for _, body := range bodies[:len(indexes)] {
+			for offset := len(body) - 1; offset >= 0; offset -= cacheLineBytes {
+				sum += body[offset]
+			}
+		}
+		m.loadedSum = sum
+		for _, body := range bodies[:len(indexes)] {
+			start := len(m.text)
+			m.text = append(m.text, body...)
+			m.endBody(start)
+		}
+	}
+	m.padText()
+}
 
 // trimBuffers drops the buffers of the templates if they are too large to keep.
 func (m *miner) trimBuffers() {
