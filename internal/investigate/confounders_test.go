@@ -216,3 +216,13 @@ func TestAnalyzeDoesNotTakeCallsBeforeADependencyFailsForAControlGroup(t *testin
 	request.Current.Start = request.Baseline.End
 	checkCauses(t, fleet.analyze(t, request), "rates-api dependency map[]")
 }
+
+func TestAnalyzeNamesTheZoneOfAHostThatIsAloneInIt(t *testing.T) {
+	fleet := findScenario("host").fleet
+	fleet.instrumentation, fleet.window, fleet.zoneCount = peerNames, testWindow, hostsPerService
+	result := fleet.analyze(t, fleet.newRequest("storefront"))
+	checkCauses(t, result, "tax attribute map[cloud.availability_zone:zone-2]; tax host map[host.name:tax-2]")
+	if first := result.Causes[0]; first.Kind != KindHost || !strings.Contains(first.Summary, "zone-2") {
+		t.Errorf("kind=%s summary=%q, expected a host whose summary names its zone", first.Kind, first.Summary)
+	}
+}

@@ -155,6 +155,11 @@ func (d *diagnosis) formatSummary(observations []observation) string {
 	} else if d.kind == KindRelease && d.separator == nil {
 		sentence += " The fault started with the rollout, which left no older version running."
 	}
+	if zone := d.findEquivalentZone(); zone != nil {
+		sentence += fmt.Sprintf(" No other host of the service has %s=%v, so the fault can also be that zone's.", zone.Attribute.Key, zone.Attribute.getValue())
+	} else if d.alternativeTo != nil {
+		sentence += fmt.Sprintf(" This is an alternative to host %v, the only one of the service in that zone.", d.alternativeTo.attributes[0].getValue())
+	}
 	if len(d.merged) > 0 {
 		sentence += " It also affects " + formatList(slices.Compact(slices.Sorted(slices.Values(d.merged)))) + "."
 	}

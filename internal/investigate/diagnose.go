@@ -37,6 +37,7 @@ type diagnosis struct {
 	isRolloutUnrelated bool
 	// isDailyVariation is set for additional traffic that only differs from that of a distant baseline.
 	isDailyVariation bool
+	isRecurring      bool
 
 	serviceName string // Of the cause. It is the caller's if only some of its calls to the suspect are affected.
 	kind        Kind
@@ -45,6 +46,8 @@ type diagnosis struct {
 	score       float64
 	// merged has the other services that show the same fault.
 	merged []string
+	// alternativeTo is the diagnosis of a host that explains the same records equally well.
+	alternativeTo *diagnosis
 }
 
 // diagnoseSuspects explains the best suspects, which are sorted by score.
@@ -58,6 +61,9 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 	}
 	err := runConcurrently(ctx, len(diagnoses), func(ctx context.Context, index int) (err error) {
 		d := diagnoses[index]
+		if d.isRecurring, err = r.isRecurring(ctx, s, d.suspect); err != nil || d.isRecurring {
+			return err
+		}
 		// These have no bad records to separate.
 		if d.explained.isAbsence() {
 			return nil
@@ -84,6 +90,12 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 	if err != nil {
 		return nil, err
 	}
+	for _, d := range diagnoses {
+		if d.isRecurring {
+			s.dismissed = append(s.dismissed, dismissal{d.suspect, "such changes also occur in the minutes around the baseline"})
+		}
+	}
+	diagnoses = slices.DeleteFunc(diagnoses, func(d *diagnosis) bool { return d.isRecurring })
 	for _, d := range diagnoses {
 		d.classify(diagnoses)
 	}
@@ -358,7 +370,31 @@ func (s *scope) rankDiagnoses(diagnoses []*diagnosis) []*diagnosis {
 	for len(diagnoses) > 0 && diagnoses[len(diagnoses)-1].score < minScoreShare*diagnoses[0].score {
 		diagnoses = diagnoses[:len(diagnoses)-1]
 	}
-	return diagnoses
+	return appendEquivalentZones(diagnoses)
+}
+
+// findEquivalentZone returns the zone whose records are exactly those of the host that is the cause, or nil.
+func (d *diagnosis) findEquivalentZone() *separator {
+	zone := d.explanation.findSeparator(dimensionZone)
+	if d.kind != KindHost || d.separator == nil || zone == nil || len(d.separator.Others) > 0 ||
+		zone.BadShare != d.separator.BadShare || zone.G != d.separator.G {
+		return nil
+	}
+	return zone
+}
+
+// appendEquivalentZones adds the zone of each faulty host that is alone in it. The records cannot tell the two apart. The
+// zone ranks last, because a host fails more often than the part of a zone that runs one service.
+func appendEquivalentZones(ranked []*diagnosis) []*diagnosis {
+	for _, d := range ranked {
+		if zone := d.findEquivalentZone(); zone != nil && len(ranked) < maxCauses {
+			alternative := *d
+			alternative.applySeparator(zone)
+			alternative.alternativeTo, alternative.score = d, min(d.score/2, ranked[len(ranked)-1].score)
+			ranked = append(ranked, &alternative)
+		}
+	}
+	return ranked
 }
 
 func (d *diagnosis) absorb(other *diagnosis) {

@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -73,6 +74,10 @@ type testFleet struct {
 	retryCount int
 	// hasOneCallName gives all anonymous calls the same span name.
 	hasOneCallName bool
+	// applyJob changes requests like applyFault, but also before the onset.
+	applyJob func(request *testRequest, sinceOnset time.Duration)
+	// zoneCount is the number of zones over which the hosts of a service are spread. Zero selects 2.
+	zoneCount int
 
 	random *rand.Rand
 	rows   [model.SignalCount][]blocktest.Row
@@ -98,7 +103,7 @@ func (f *testFleet) newRequest(service string) Request {
 
 func (f *testFleet) describeHost(service string, hostIndex int, timeNanos int64) testRequest {
 	request := testRequest{
-		service: service, host: fmt.Sprint(service, "-", hostIndex), zone: fmt.Sprint("zone-", hostIndex%2), version: "v1", isAfterOnset: timeNanos >= f.getOnset(),
+		service: service, host: fmt.Sprint(service, "-", hostIndex), zone: fmt.Sprint("zone-", hostIndex%cmp.Or(f.zoneCount, 2)), version: "v1", isAfterOnset: timeNanos >= f.getOnset(),
 	}
 	if f.getVersion != nil {
 		request.version = f.getVersion(service, hostIndex, time.Duration(timeNanos-f.getOnset()))
@@ -137,6 +142,9 @@ func (f *testFleet) handleRequest(service, country string, trace []byte, parentI
 	request.country, request.isError = country, f.random.Float64() < 0.002
 	if request.isAfterOnset && f.applyFault != nil {
 		f.applyFault(&request, f.random)
+	}
+	if f.applyJob != nil {
+		f.applyJob(&request, time.Duration(startNanos-f.getOnset()))
 	}
 	if request.isRefused {
 		return startNanos + f.drawNanos(1), true

@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -19,8 +20,9 @@ const (
 // unexplainedCall is a change of a call that its target does not show.
 type unexplainedCall struct {
 	*edge
-	found anomaly
-	path  []*service
+	found           anomaly
+	path            []*service
+	triggerStrength float64
 }
 
 // localizer follows anomalies along the call graph to the suspects.
@@ -28,9 +30,10 @@ type localizer struct {
 	*scope
 	suspects []*suspect
 	// victims has, for each service that inherits an anomaly, the first target that it inherits from.
-	victims     map[*service]string
-	unexplained []unexplainedCall
-	remaining   int // The steps left in the walk from one anomaly, whose number of paths can be exponential.
+	victims         map[*service]string
+	unexplained     []unexplainedCall
+	remaining       int     // The steps left in the walk from one anomaly, whose number of paths can be exponential.
+	triggerStrength float64 // Of that anomaly.
 }
 
 const maxWalkSteps = 256
@@ -54,14 +57,24 @@ func (s *scope) localize() ([]*suspect, map[*service]string) {
 	for _, found := range l.suspects {
 		l.addSupport(found)
 	}
-	// The thresholds suit a few dozen services. More of them have more series that reach a threshold by chance.
-	const usualServiceCount = 64
-	minStrength := math.Sqrt(1 + 2*math.Log(max(1, float64(len(s.services))/usualServiceCount))/(aggregateZ*aggregateZ))
-	l.suspects = slices.DeleteFunc(l.suspects, func(found *suspect) bool {
-		return len(found.paths) == 0 && !slices.ContainsFunc(found.observations, func(seen observation) bool { return seen.Strength >= minStrength })
-	})
 	slices.SortStableFunc(l.suspects, func(left, right *suspect) int { return cmp.Compare(right.getScore(), left.getScore()) })
-	return l.suspects, l.victims
+	var suspects []*suspect
+	for _, found := range l.suspects {
+		if found.getStrength() >= s.getMinStrength() {
+			suspects = append(suspects, found)
+		} else {
+			reason := fmt.Sprintf("among %d services so small a change occurs by chance", len(s.services))
+			s.dismissed = append(s.dismissed, dismissal{found, reason})
+		}
+	}
+	return suspects, l.victims
+}
+
+// getMinStrength returns the strength that a cause needs. The thresholds suit a few dozen services, and more of them have more
+// series that reach one by chance. With normal tails the factor of the logarithm would be 2, but those of durations are heavier.
+func (s *scope) getMinStrength() float64 {
+	const usualServiceCount, tailFactor = 64, 3
+	return math.Sqrt(1 + tailFactor*math.Log(max(1, float64(len(s.services))/usualServiceCount))/(aggregateZ*aggregateZ))
 }
 
 func (l *localizer) findSuspect(name string, isTraffic bool) *suspect {
@@ -90,6 +103,7 @@ func (l *localizer) blame(name string, observer *service, found anomaly, path []
 	blamed := l.addSuspect(name, false)
 	blamed.addObservation(observer, found)
 	blamed.addPath(path)
+	blamed.triggerStrength = max(blamed.triggerStrength, l.triggerStrength)
 }
 
 // followService starts a walk from each significant anomaly of the requests and calls of member.
@@ -98,15 +112,18 @@ func (l *localizer) followService(member *service) {
 	for _, changed := range [...]anomalyType{spanErrors, spanLatency} {
 		l.remaining = maxWalkSteps
 		if entry := member.entry.get(changed); entry.isSignificant() && (entry.getSignal() == model.Traces || len(member.edges)+len(member.callers) > 0) {
+			l.triggerStrength = entry.Strength
 			l.followEntry(changed, path)
 		}
 		if member.joined != nil {
-			if own := *member.joined.own.Entry.get(changed); own.isSignificant() && !l.followSilentCallee(own, path) {
+			own := *member.joined.own.Entry.get(changed)
+			if l.triggerStrength = own.Strength; own.isSignificant() && !l.followSilentCallee(own, path) {
 				l.blame(member.Service, member, own, path)
 			}
 		}
 		for _, outgoing := range member.edges {
-			if !outgoing.isDirect && (outgoing.Changes.get(changed).isSignificant() || outgoing.network.get(changed).isSignificant()) {
+			l.triggerStrength = max(outgoing.Changes.get(changed).Strength, outgoing.network.get(changed).Strength)
+			if !outgoing.isDirect && l.triggerStrength >= significant {
 				l.followCall(outgoing, changed, path)
 			}
 		}
@@ -148,15 +165,29 @@ func (l *localizer) followEntry(changed anomalyType, path []*service) {
 		remainder := member.Spans.Remainder.get(changed)
 		if !isOwn && remainder.isSignificant() && remainder.Current-remainder.Baseline >= minRemainderShare*(entry.Current-entry.Baseline) {
 			isOwn, entry, inherited = true, *remainder, 0
-		} else if isOwn && changed == spanErrors && !remainder.exists() && l.followFailingCallees(entry, path) {
+		} else if isOwn && changed == spanErrors && !remainder.exists() && l.followChangedCallees(entry, path) {
 			isOwn = false
 		}
+	}
+	if isOwn && member.isSlowedByCalls(&entry) {
+		l.followChangedCallees(entry, path)
+		return
 	}
 	if !isOwn || l.followSilentCallee(entry, path) {
 		return
 	}
 	entry.Strength *= 1 - min(inherited, maxInherited)
 	l.blame(member.Service, member, entry, path)
+}
+
+// isSlowedByCalls reports whether a weak rise of the latency of the requests is mostly time spent in calls, although no
+// single call changed enough to be detected.
+func (s *service) isSlowedByCalls(entry *anomaly) bool {
+	if entry.Type != spanLatency || entry.IsExclusive || entry.Strength >= 2*significant || (s.joined != nil && s.joined.own.Entry.Latency.exists()) {
+		return false
+	}
+	return len(s.Spans.Calls) > 0 && s.Spans.OwnLatencyExcess < (1-maxInherited)*entry.Excess && !s.Spans.Remainder.Latency.isSignificant() &&
+		!slices.ContainsFunc(s.edges, func(outgoing *edge) bool { return outgoing.Amplification.exists() })
 }
 
 // isRetrying reports whether the service makes more calls to a target that fails, which takes time although no call is slower.
@@ -175,16 +206,19 @@ func (s *service) mayHaveTimedOut(errors *anomaly) bool {
 		slices.ContainsFunc(s.edges, func(outgoing *edge) bool { return startsNear(&outgoing.Changes.Latency, errors) })
 }
 
-// followFailingCallees follows the callees whose requests fail during entry although the calls to them show no
+// followChangedCallees follows the callees whose requests account for a part of entry although the calls to them show no
 // significant change, and reports whether there is one.
-func (l *localizer) followFailingCallees(entry anomaly, path []*service) (isFound bool) {
+func (l *localizer) followChangedCallees(entry anomaly, path []*service) (isFound bool) {
 	member := path[len(path)-1]
 	for _, outgoing := range member.edges {
-		if callee := outgoing.callee; callee != nil && !slices.Contains(path, callee) && callee.entry.Errors.exists() && l.remaining > 0 &&
-			outgoing.Rates[current]*(callee.entry.Errors.Current-callee.entry.Errors.Baseline) >= minContribution*entry.Excess {
+		callee := outgoing.callee
+		if callee == nil || slices.Contains(path, callee) || l.remaining <= 0 {
+			continue
+		}
+		if change := callee.entry.get(entry.Type); change.exists() && outgoing.Rates[current]*(change.Current-change.Baseline) >= minContribution*entry.Excess {
 			l.remaining--
 			l.victims[member], isFound = cmp.Or(l.victims[member], callee.Service), true
-			l.followEntry(spanErrors, append(slices.Clip(path), callee))
+			l.followEntry(entry.Type, append(slices.Clip(path), callee))
 		}
 	}
 	return isFound
@@ -237,9 +271,9 @@ func (l *localizer) followCall(outgoing *edge, changed anomalyType, path []*serv
 		}
 	}
 	if network := outgoing.network.get(changed); network.isSignificant() && (!isExplained || changed == spanLatency) {
-		l.unexplained = append(l.unexplained, unexplainedCall{outgoing, *network, path})
+		l.unexplained = append(l.unexplained, unexplainedCall{outgoing, *network, path, l.triggerStrength})
 	} else if !isExplained && found.exists() {
-		l.unexplained = append(l.unexplained, unexplainedCall{outgoing, found, path})
+		l.unexplained = append(l.unexplained, unexplainedCall{outgoing, found, path, l.triggerStrength})
 	}
 }
 
@@ -268,6 +302,7 @@ func (l *localizer) assignUnexplainedCalls() {
 			target = caller.Service
 			l.addSuspect(target, false).hasHealthyTarget = hasHealthyCaller
 		}
+		l.triggerStrength = made.triggerStrength
 		l.blame(target, caller, made.found, made.path)
 	}
 }

@@ -66,13 +66,24 @@ func (t anomalyType) isPropagated() bool {
 	return t == problemLogs || t == skippedTemplate || t == metricErrors || t == metricLatency || t == concurrencyUsage
 }
 
-// showsProblem reports whether the service has failures or latency during times, whatever their origin.
-func (s *service) showsProblem(times model.TimeRange) bool {
-	isProblem := func(found anomaly) bool {
+// getProblemStrength returns the strength of the failures or the latency of the service during times, whatever their origin.
+func (s *service) getProblemStrength(times model.TimeRange) (strength float64) {
+	add := func(found *anomaly) {
 		isConfirmed := found.Type != metricLatency || (s.needsMetricProfile() && (!found.IsOutbound || found.Peer != ""))
-		return found.isSignificant() && found.Times.Overlaps(times) && isConfirmed && (found.getSignal() == model.Traces || found.Type.isPropagated())
+		if found.Times.Overlaps(times) && isConfirmed && (found.getSignal() == model.Traces || found.Type.isPropagated()) {
+			strength = max(strength, found.Strength)
+		}
 	}
-	return isProblem(s.entry.Errors) || isProblem(s.entry.Latency) || slices.ContainsFunc(s.Anomalies, isProblem)
+	add(&s.entry.Errors)
+	add(&s.entry.Latency)
+	for index := range s.Anomalies {
+		add(&s.Anomalies[index])
+	}
+	return strength
+}
+
+func (s *service) showsProblem(times model.TimeRange) bool {
+	return s.getProblemStrength(times) >= significant
 }
 
 // findFaultyDependency returns a service with a problem that member calls, or names in the log template of found.
@@ -145,7 +156,9 @@ func (l *localizer) examineAbsence(member *service) {
 	}
 	var candidates []anomaly
 	for _, found := range member.Anomalies {
-		if found.isSignificant() && !found.IsOutbound && (found.Type == vanishedTemplate || (found.Type == metricOther && !member.Spans.Drop.exists())) {
+		// Most series are of unknown meaning, so on some host one of them always moves a little.
+		isUnknownMetric := found.Type == metricOther && !member.Spans.Drop.exists() && (!found.IsOneHost || found.Strength >= 2*significant)
+		if found.isSignificant() && !found.IsOutbound && (found.Type == vanishedTemplate || isUnknownMetric) {
 			candidates = append(candidates, found)
 		}
 	}

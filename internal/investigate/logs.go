@@ -248,6 +248,10 @@ func (t *timeline) detectVanishedTemplate(series []cell, logs *logSeries, templa
 		during.add(cell{exposure[index], float64(template.counts[index])})
 	}
 	vanished.Baseline, vanished.Current = template.totals[baseline]/sumFloats(exposure[:t.baselineCount]), during.getMean()
+	// A template that does not follow the traffic loses its share in a surge, but not its rate.
+	if changed == vanishedTemplate && vanished.Current > (1-minDropShare)*vanished.Baseline {
+		return anomaly{}
+	}
 	return vanished
 }
 

@@ -68,7 +68,7 @@ func (s *service) hasEndedEarly() bool {
 	return s.Spans.Drop.isSignificant() && s.isCovered(model.Traces) && !s.hasCoveredDrop()
 }
 
-// listRuledOut returns the rollouts that are not causes, and the services that only inherit the anomaly.
+// listRuledOut returns the dismissed suspects, the rollouts that are not causes, and the services that only inherit the anomaly.
 func (s *scope) listRuledOut(diagnoses []*diagnosis, victims map[*service]string) []RuledOut {
 	var releases, inherited []RuledOut
 	for _, member := range s.services {
@@ -91,11 +91,18 @@ func (s *scope) listRuledOut(diagnoses []*diagnosis, victims map[*service]string
 			releases = append(releases, RuledOut{member.Service, KindRelease, toAttributeMap(version),
 				fmt.Sprintf("Version %s appeared at %s, but %s.", rolled.Version, formatClock(rolled.Times.Start), reason)})
 		}
-		if index < 0 && victims[member] != "" && len(diagnoses) > 0 {
+		isAffected := !s.showsDismissedChange(member) || slices.ContainsFunc(diagnoses, func(d *diagnosis) bool { return d.paths[member] != nil })
+		if index < 0 && victims[member] != "" && len(diagnoses) > 0 && isAffected {
 			inherited = append(inherited, RuledOut{Service: member.Service, Kind: KindService, Reason: "It inherits its errors or latency from " + victims[member] + "."})
 		}
 	}
-	all := append(append([]RuledOut{}, releases...), inherited...)
+	all := []RuledOut{}
+	for _, found := range s.dismissed {
+		seen := found.observations[found.primary]
+		all = append(all, RuledOut{Service: found.name, Kind: KindService,
+			Reason: fmt.Sprintf("At %s %s, but %s.", formatClock(seen.Times.Start), seen.formatChange(), found.reason)})
+	}
+	all = append(append(all, releases...), inherited...)
 	return all[:min(len(all), maxRuledOut)]
 }
 
@@ -122,7 +129,7 @@ func (s *scope) conclude(result *Result) (Verdict, string) {
 	case slices.ContainsFunc(s.services, (*service).hasEndedEarly):
 		return VerdictInconclusive, "No cause was found, but traces in scope end before the end of the window."
 	case slices.ContainsFunc(s.services, func(member *service) bool {
-		return member.showsProblem(s.windows.Current) || member.Spans.Drop.isSignificant()
+		return max(member.getProblemStrength(s.windows.Current), member.Spans.Drop.Strength) >= s.getMinStrength() && !s.showsDismissedChange(member)
 	}):
 		return VerdictInconclusive, "There is an anomaly, but no cause has evidence in the covered data."
 	default:

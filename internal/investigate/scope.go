@@ -39,14 +39,15 @@ type edge struct {
 
 // scope is the symptom's service and all that it depends on, or every service of the tenant.
 type scope struct {
-	windows  windows
-	symptom  *service // Nil if the request names none or it has no data.
-	names    serviceNames
-	size     fleetSize
-	graph    *callGraph
-	services []*service // Sorted by name.
-	byName   map[string]*service
-	coverage []coverage.Coverage
+	windows   windows
+	symptom   *service // Nil if the request names none or it has no data.
+	names     serviceNames
+	size      fleetSize
+	graph     *callGraph
+	services  []*service // Sorted by name.
+	byName    map[string]*service
+	coverage  []coverage.Coverage
+	dismissed []dismissal
 	// isTenantWide is also set if the symptom's service has a problem but no telemetry that shows its dependencies.
 	isTenantWide bool
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/summary"
 )
 
@@ -148,10 +149,12 @@ type spanProfile struct {
 
 	Entry spanChanges
 	// Remainder has the changes of the errors and the time of the requests less those of the outbound spans.
-	Remainder    spanChanges
-	Surge, Drop  anomaly
-	RequestRates [2]float64 // By window.
-	Calls        []call     // Sorted by peer and name.
+	Remainder spanChanges
+	// OwnLatencyExcess is the part of Entry.Latency.Excess that the outbound spans do not account for, if there are any.
+	OwnLatencyExcess float64
+	Surge, Drop      anomaly
+	RequestRates     [2]float64 // By window.
+	Calls            []call     // Sorted by peer and name.
 }
 
 // getTrafficRatio returns the factor by which the request rate rose, at least 1.
@@ -177,7 +180,7 @@ func (t *timeline) profileSpans(operations []*operationSeries, instances []insta
 	requests := t.countSpans(entries)
 	profile.Entry = t.detectSpanChanges(entries, instances)
 	if len(outbound) > 0 && (profile.Entry.Errors.exists() || profile.Entry.Latency.exists()) {
-		profile.Remainder = t.detectRemainderChanges(entries, outbound)
+		profile.Remainder, profile.OwnLatencyExcess = t.detectRemainderChanges(entries, outbound, profile.Entry.Latency.Times)
 	}
 	profile.RequestRates = t.computeRates(requests, exposure)
 	profile.Surge, profile.Drop = t.detectTrafficChanges(requests, exposure)
@@ -205,8 +208,9 @@ func (t *timeline) profileSpans(operations []*operationSeries, instances []insta
 }
 
 // detectRemainderChanges finds a fault of the service that a larger one of a callee hides. Parallel calls and tolerated
-// failures lower the remainder, so they can hide a change but not feign one.
-func (t *timeline) detectRemainderChanges(entries, outbound []*operationSeries) spanChanges {
+// failures lower the remainder, so they can hide a change but not feign one. It also returns the remainder's additional
+// nanoseconds per second during slowTimes.
+func (t *timeline) detectRemainderChanges(entries, outbound []*operationSeries, slowTimes model.TimeRange) (changes spanChanges, excess float64) {
 	errors, durations := t.workspace.cells.allocate(t.cellCount), t.workspace.cells.allocate(t.cellCount)
 	var usual cell
 	for _, operation := range entries {
@@ -219,17 +223,24 @@ func (t *timeline) detectRemainderChanges(entries, outbound []*operationSeries) 
 	for _, operation := range outbound {
 		for index, counts := range operation.cells {
 			errors[index].sum = max(0, errors[index].sum-float64(counts.ErrorCount))
-			durations[index].sum = max(0, durations[index].sum-1000*float64(counts.DurationMicros))
+			durations[index].sum -= 1000 * float64(counts.DurationMicros)
 		}
+	}
+	if !slowTimes.IsEmpty() {
+		during := sumCells(durations[t.findCell(current, slowTimes.Start, 1) : t.findCell(current, slowTimes.End-1, 1)+1])
+		excess = (during.sum - during.weight*sumCells(durations[:t.baselineCount]).getMean()) / getSeconds(slowTimes)
+	}
+	for index := range durations {
+		durations[index].sum = max(0, durations[index].sum)
 	}
 	level := max(usual.getMean(), minLatencyNanos)
 	latencyTest := shiftTest{variance: level * level, minZ: detailZ, minAbsolute: (minLatencyFactor - 1) * level}
-	changes := spanChanges{
+	changes = spanChanges{
 		Errors:  t.newAnomaly(spanErrors, t.findShift(errors, newErrorTest(errors[:t.baselineCount], aggregateZ))),
 		Latency: t.newAnomaly(spanLatency, t.findShift(durations, latencyTest)),
 	}
 	changes.Latency.IsExclusive = true
-	return changes
+	return changes, excess
 }
 
 func (t *timeline) profileCall(operations []*operationSeries, requests, exposure []float64) call {

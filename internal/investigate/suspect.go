@@ -1,8 +1,6 @@
 package investigate
 
-import (
-	"slices"
-)
+import "slices"
 
 // observation is an anomaly and the service whose telemetry shows it.
 type observation struct {
@@ -23,8 +21,30 @@ type suspect struct {
 	windowSeconds float64
 	// hasHealthyTarget is set if the suspect's calls to a target changed while those of its other callers did not.
 	hasHealthyTarget bool
+	// triggerStrength is the greatest strength of the anomalies from which a walk along calls reached the suspect.
+	triggerStrength float64
 	// discount lowers the score of a suspect that can be an effect of another.
 	discount float64
+}
+
+// dismissal is a suspect whose change is no fault.
+type dismissal struct {
+	*suspect
+	reason string // A clause that follows the description of the change.
+}
+
+// showsDismissedChange reports whether member has or inherits the change of a dismissed suspect.
+func (s *scope) showsDismissedChange(member *service) bool {
+	return slices.ContainsFunc(s.dismissed, func(found dismissal) bool { return found.service == member || found.paths[member] != nil })
+}
+
+// getStrength returns the strength of the strongest anomaly that points to the suspect.
+func (s *suspect) getStrength() float64 {
+	strength := s.triggerStrength
+	for index := range s.observations {
+		strength = max(strength, s.observations[index].Strength)
+	}
+	return strength
 }
 
 func (s *suspect) addObservation(observer *service, found anomaly) {

@@ -1,0 +1,82 @@
+package investigate
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/summary"
+)
+
+var localizedWindows = windows{model.TimeRange{Start: minute, End: 16 * minute}, model.TimeRange{Start: 16 * minute, End: 31 * minute}}
+
+func newLatencyChange(strength, excessMillis float64) spanChanges {
+	return spanChanges{Latency: anomaly{
+		Type: spanLatency, Strength: strength, Times: localizedWindows.Current, Baseline: 10e6, Current: (10 + excessMillis) * 1e6, Excess: excessMillis * 1e6,
+	}}
+}
+
+// localizeProfiles returns the suspects and the verdict without causes of serviceCount services, of which the first have profiles.
+func localizeProfiles(serviceCount int, profiles ...spanProfile) (names []string, _ Verdict) {
+	s := &scope{windows: localizedWindows, byName: map[string]*service{}, graph: newCallGraph()}
+	for index := range serviceCount {
+		member := &service{screening: screening{Service: fmt.Sprintf("s%04d", index)}}
+		member.Records[baseline][model.Traces], member.Records[current][model.Traces] = 1000, 1000
+		if index < len(profiles) {
+			member.Spans = profiles[index]
+		}
+		s.services, s.names, s.byName[member.Service] = append(s.services, member), append(s.names, member.Service), member
+	}
+	s.connectServices()
+	suspects, _ := s.localize()
+	for _, found := range suspects {
+		names = append(names, found.name)
+	}
+	verdict, _ := s.conclude(&Result{})
+	return names, verdict
+}
+
+func TestLocalizeNeedsMoreStrengthAmongThousandsOfServices(t *testing.T) {
+	for _, testCase := range []struct {
+		serviceCount int
+		strength     float64
+		expected     []string
+	}{{40, 1.2, []string{"s0001"}}, {4000, 1.2, nil}, {4000, 1.4, []string{"s0001"}}} {
+		change := newLatencyChange(testCase.strength, 5)
+		caller := spanProfile{Entry: change, Calls: []call{{Peer: "s0001", Changes: change}}}
+		names, verdict := localizeProfiles(testCase.serviceCount, caller, spanProfile{Entry: newLatencyChange(0.8, 5)})
+		if !slices.Equal(names, testCase.expected) || (names == nil && verdict != VerdictNoAnomaly) {
+			t.Errorf("%+v: suspects=%q verdict=%s", testCase, names, verdict)
+		}
+	}
+}
+
+func TestLocalizeDoesNotBlameACallerForTimeSpentInCallsWithoutAnAnomaly(t *testing.T) {
+	for ownExcessMillis, expected := range map[float64]string{1: "s0001", 5: "s0000"} {
+		caller := spanProfile{Entry: newLatencyChange(1.2, 5), OwnLatencyExcess: ownExcessMillis * 1e6, Calls: []call{{Peer: "s0001", Rates: [2]float64{1, 1}}}}
+		if names, _ := localizeProfiles(2, caller, spanProfile{Entry: newLatencyChange(0.8, 4)}); !slices.Equal(names, []string{expected}) {
+			t.Errorf("own_excess_ms=%g: suspects=%q, expected %s", ownExcessMillis, names, expected)
+		}
+	}
+}
+
+func TestATemplateThatKeepsItsRateInASurgeHasNotVanished(t *testing.T) {
+	cells := newTimeline(localizedWindows, summary.BucketNanos)
+	for currentCount, isExpected := range map[uint32]bool{10: false, 0: true} {
+		logs := &logSeries{counts: make([]float64, cells.cellCount)}
+		for _, counts := range [][2]uint32{{10, currentCount}, {100, 2000}} {
+			template := templateSeries{counts: make([]uint32, cells.cellCount)}
+			for index := range template.counts {
+				window := cells.getWindow(index)
+				template.counts[index] = counts[window]
+				count := float64(counts[window])
+				logs.counts[index], logs.totals[window], template.totals[window] = logs.counts[index]+count, logs.totals[window]+count, template.totals[window]+count
+			}
+			logs.templates = append(logs.templates, template)
+		}
+		if found := cells.detectLogAnomalies(logs, 20, nil); (len(found) > 0) != isExpected {
+			t.Errorf("current_count=%d: anomalies=%+v, expected any=%t", currentCount, found, isExpected)
+		}
+	}
+}
