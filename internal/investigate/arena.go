@@ -34,9 +34,14 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 func acquireWorkspace() *workspace { return workspaces.Get().(*workspace) }
 
-// release invalidates every slice of w.
+// release is reset, and returns w to the pool.
 func (w *workspace) release() {
+	w.reset()
+	workspaces.Put(w)
+}
+
+// reset invalidates every slice of w.
+func (w *workspace) reset() {
 	w.cells.buffer, w.counts.buffer, w.metricSeries.buffer = w.cells.buffer[:0], w.counts.buffer[:0], w.metricSeries.buffer[:0]
 	w.spanCounts.buffer, w.instanceBuckets.buffer = w.spanCounts.buffer[:0], w.instanceBuckets.buffer[:0]
-	workspaces.Put(w)
 }

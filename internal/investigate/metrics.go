@@ -218,11 +218,8 @@ func (t *timeline) hasMoved(series []cell, discount float64) bool {
 	if before.weight <= 0 {
 		return false
 	}
-	// The series may be a share, which is tested for an absolute change. Below 10% of its mean it is ignored.
-	const minShareRelative = 0.1
 	mean := before.getMean()
-	change := min(minResourceIncrease*math.Abs(mean), minShareIncrease*getShareScale(mean, 0)) * suggestive / discount
-	change = max(change, minShareRelative*math.Abs(mean))
+	change := getMinMetricChange(mean, discount)
 	low, high := mean-change, mean+change
 	isOutside := func(element cell) bool {
 		return element.weight > 0 && (element.sum > high*element.weight || element.sum < low*element.weight)
@@ -236,6 +233,14 @@ func (t *timeline) hasMoved(series []cell, discount float64) bool {
 		}
 	}
 	return slices.ContainsFunc(series[t.baselineCount:], isOutside)
+}
+
+// getMinMetricChange returns the least distance from a baseline's mean that any test can find suggestive.
+func getMinMetricChange(mean, discount float64) float64 {
+	// The series may be a share, which is tested for an absolute change. Below 10% of its mean it is ignored.
+	const minShareRelative = 0.1
+	change := min(minResourceIncrease*math.Abs(mean), minShareIncrease*getShareScale(mean, 0)) * suggestive / discount
+	return max(change, minShareRelative*math.Abs(mean))
 }
 
 // getShareScale returns 100 if a share with these means must be a percentage, and otherwise 1.

@@ -61,11 +61,28 @@ func BenchmarkScreening(b *testing.B) {
 			new(screening).screenSpansAndLogs(benchmarkWindows, services[index%len(services)], false)
 		}
 	})
-	b.Run("metrics", func(b *testing.B) {
+	t, buffers := newTimeline(benchmarkWindows, minute), acquireWorkspace()
+	described := make([][2]*windowMetrics, len(services))
+	for index, summaries := range services {
+		described[index] = describeWindows(t, summaries)
+	}
+	b.Run("metrics of one window", func(b *testing.B) {
 		for index := 0; b.Loop(); index++ {
-			buffers := acquireWorkspace()
-			collectMetrics(benchmarkWindows, services[index%len(services)], buffers).screen(1)
-			buffers.release()
+			describeWindow(benchmarkWindows.Current, minute, services[index%len(services)][current], buffers)
+			buffers.reset()
 		}
 	})
+	b.Run("metrics of a pair", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			compareWindows(t, described[index%len(services)], buffers).screen(1)
+			buffers.reset()
+		}
+	})
+}
+
+func describeWindows(t timeline, summaries [2][]*summary.Summary) (described [2]*windowMetrics) {
+	for window, whole := range t.ranges {
+		described[window] = describeWindow(whole, t.stepNanos, summaries[window], new(workspace))
+	}
+	return described
 }

@@ -90,19 +90,53 @@ func (r reader) screenMetricSummaries(
 		}
 		task.pointCounts[window] = countPoints(minutes[window])
 	}
-	compute := func(ctx context.Context) (screened *metricScreening, sizeBytes int64, err error) {
-		err = r.runScheduled(ctx, func() {
-			buffers := acquireWorkspace()
-			defer buffers.release()
-			summarized := collectMetrics(task.whole, minutes, buffers)
-			screened = summarized.screen(math.Exp2(float64(task.trafficStep) / ratioStepsPerOctave))
-			screened.hasKnownIncreases = summarized.hasKnownIncreases()
+	t := newTimeline(task.whole, minute)
+	return getCachedIfKeyed(ctx, r, task.whole.getShorterLength() > 0, task, func(ctx context.Context) (screened *metricScreening, sizeBytes int64, err error) {
+		var described [2]*windowMetrics
+		for window, whole := range task.whole.list() {
+			key := windowMetricsTask{service, whole, t.stepNanos, task.isStartPartial[window], task.pointCounts[window]}
+			described[window], err = getCachedIfKeyed(ctx, r, !whole.IsEmpty(), key, func(ctx context.Context) (result *windowMetrics, sizeBytes int64, err error) {
+				err = r.runWithWorkspace(ctx, func(buffers *workspace) {
+					result = describeWindow(whole, t.stepNanos, minutes[window], buffers)
+					sizeBytes = result.getSizeBytes()
+				})
+				return result, sizeBytes, err
+			})
+			if err != nil {
+				return nil, 0, err
+			}
+		}
+		err = r.runWithWorkspace(ctx, func(buffers *workspace) {
+			screened = compareWindows(t, described, buffers).screen(math.Exp2(float64(task.trafficStep) / ratioStepsPerOctave))
+			screened.hasKnownIncreases = described[baseline].hasKnownIncreases && described[current].hasKnownIncreases
 		})
 		return screened, screeningBytes, err
+	})
+}
+
+// windowMetricsTask is the cache key of a windowMetrics. Its fields are those of metricTask, for one window.
+type windowMetricsTask struct {
+	service        string
+	whole          model.TimeRange
+	stepNanos      int64
+	isStartPartial bool
+	pointCount     int64
+}
+
+// getCachedIfKeyed is getCachedAcrossEpochs if isKeyed, and otherwise computes. An empty range does not identify its minutes.
+func getCachedIfKeyed[Value any](ctx context.Context, r reader, isKeyed bool, task any, compute func(context.Context) (Value, int64, error)) (Value, error) {
+	if isKeyed {
+		return getCachedAcrossEpochs(ctx, r, task, compute)
 	}
-	if task.whole.getShorterLength() == 0 { // The key would not identify the minutes.
-		screened, _, err := compute(ctx)
-		return screened, err
-	}
-	return getCachedAcrossEpochs(ctx, r, task, compute)
+	value, _, err := compute(ctx)
+	return value, err
+}
+
+// runWithWorkspace is runScheduled with a workspace, which compute must not retain.
+func (r reader) runWithWorkspace(ctx context.Context, compute func(*workspace)) error {
+	return r.runScheduled(ctx, func() {
+		buffers := acquireWorkspace()
+		defer buffers.release()
+		compute(buffers)
+	})
 }
