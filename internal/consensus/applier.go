@@ -54,13 +54,9 @@ func startApplier(group *Group, previous *applier, goroutines *sync.WaitGroup) {
 		}
 		a.machine = group.host.options.NewStateMachine(group)
 		close(a.started)
-		var tasks []func()
 		for !a.isStopping {
 			<-a.queue.wakeup
-			tasks = a.queue.swapTasks(tasks)
-			for _, task := range tasks {
-				task()
-			}
+			a.queue.runTasks()
 		}
 		a.machine.Close()
 	})
@@ -91,7 +87,7 @@ func (a *applier) queueEntries(message *pb.Message, proposals []*Proposal, leade
 		responses := message.GetResponses()
 		group.host.inbox.postLazily(func() { group.replica.deliverResponses(responses) })
 		if appliedBytes >= eagerApplyResponseBytes {
-			group.host.inbox.wakeLoop()
+			group.host.inbox.wake()
 		}
 	})
 	for _, entry := range message.GetEntries() {
@@ -106,7 +102,7 @@ func (a *applier) queueEntries(message *pb.Message, proposals []*Proposal, leade
 func (a *applier) wakeIfQueued() {
 	if a.queuedBytes > 0 {
 		a.queuedBytes = 0
-		a.queue.wakeLoop()
+		a.queue.wake()
 	}
 }
 

@@ -54,6 +54,7 @@ type Group struct {
 
 // Proposal is an entry that awaits its Apply.
 type Proposal struct {
+	host   *Host
 	data   []byte
 	local  any
 	result any
@@ -61,8 +62,10 @@ type Proposal struct {
 	done   chan struct{}
 }
 
-// Wait returns the result of Apply. After an error the entry may still commit.
+// Wait starts the replication and returns the result of Apply. After an error the entry may still commit.
+// Without a call of Wait, the replication starts within one tick.
 func (p *Proposal) Wait(ctx context.Context) (any, error) {
+	p.host.advanceLoop()
 	select {
 	case <-p.done:
 		return p.result, p.err
@@ -71,9 +74,6 @@ func (p *Proposal) Wait(ctx context.Context) (any, error) {
 	}
 }
 
-// Done closes when Wait has a result.
-func (p *Proposal) Done() <-chan struct{} { return p.done }
-
 // ID returns the ID of the group.
 func (g *Group) ID() GroupID { return g.id }
 
@@ -81,7 +81,7 @@ func (g *Group) ID() GroupID { return g.id }
 // The error is CodeNotLeader, with the leader if known, or CodeUnavailable under backpressure or a full disk.
 // Within one leadership, no accepted proposal is skipped.
 func (g *Group) Propose(data []byte, local any) (*Proposal, error) {
-	proposal := &Proposal{data: data, local: local, done: make(chan struct{})}
+	proposal := &Proposal{host: g.host, data: data, local: local, done: make(chan struct{})}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {
@@ -97,7 +97,7 @@ func (g *Group) Propose(data []byte, local any) (*Proposal, error) {
 	}
 	g.addProposedBytes(len(data) + proposalOverheadBytes)
 	if g.queuedProposals = append(g.queuedProposals, proposal); len(g.queuedProposals) == 1 {
-		g.host.inbox.post(g.replica.stepProposals)
+		g.host.inbox.postLazily(g.replica.stepProposals)
 	}
 	return proposal, nil
 }

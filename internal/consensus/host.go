@@ -1,7 +1,8 @@
 // Package consensus hosts all Raft groups of a node on one write-ahead log and one transport.
 //
-// One goroutine, the loop, owns the Raft state of every replica. It never waits for a write, a peer or a state
-// machine. Each replica has one more goroutine, which calls its StateMachine.
+// One event loop owns the Raft state of every replica. It never waits for a write, a peer or a state machine. Its
+// iterations run one at a time, usually on the goroutine that brings the event: a proposer, the reader of a connection
+// or the writer of the log. Each replica has one goroutine, which calls its StateMachine.
 //
 // Invariants:
 //   - An entry is applied only when it is committed and durable on this node.
@@ -77,6 +78,7 @@ type Host struct {
 	groupMutex sync.RWMutex
 	groups     map[GroupID]*Group
 
+	loopMutex sync.Mutex // Held during an iteration of the loop.
 	loopState
 }
 

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -13,62 +12,11 @@ import (
 )
 
 const (
-	maxInboxBytes = 128 << 20
-	// inboxReserveFactor keeps room for heartbeats and responses: an envelope needs this many times its size free.
-	inboxReserveFactor = 16
 	// maxUnsyncedBytes is the write backlog above which followers drop appends, which leaders then send again.
 	maxUnsyncedBytes = 128 << 20
 	// diskStallTicks is how long a write may take before this node gives up its leaderships.
 	diskStallTicks = 5 * electionTicks
 )
-
-// inbox is the work that other goroutines hand to the loop.
-type inbox struct {
-	wakeup chan struct{}
-
-	mutex        sync.Mutex
-	tasks        []func()
-	messageBytes int
-}
-
-func (i *inbox) wakeLoop() {
-	select {
-	case i.wakeup <- struct{}{}:
-	default:
-	}
-}
-
-// postLazily queues task for the next iteration of the loop, at most one tick later.
-func (i *inbox) postLazily(task func()) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.tasks = append(i.tasks, task)
-}
-
-func (i *inbox) post(task func()) {
-	i.postLazily(task)
-	i.wakeLoop()
-}
-
-// postMessages is post for a task that retains sizeBytes of messages. It drops the task if the inbox is full.
-func (i *inbox) postMessages(task func(), sizeBytes int) {
-	i.mutex.Lock()
-	if i.messageBytes+min(sizeBytes*inboxReserveFactor, maxInboxBytes/2) < maxInboxBytes {
-		i.tasks, i.messageBytes = append(i.tasks, task), i.messageBytes+sizeBytes
-	}
-	i.mutex.Unlock()
-	i.wakeLoop()
-}
-
-// swapTasks returns the queued tasks and reuses the storage of completed.
-func (i *inbox) swapTasks(completed []func()) []func() {
-	clear(completed)
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	tasks := i.tasks
-	i.tasks, i.messageBytes = completed[:0], 0
-	return tasks
-}
 
 // callOnLoop returns the result of running task on the loop.
 func callOnLoop[Result any](ctx context.Context, h *Host, task func() Result) (result Result, err error) {
@@ -104,6 +52,7 @@ type loopState struct {
 	filledOutboxes   []*outbox
 	logStatus        wal.Status // As of the start of the iteration.
 	appendedPosition wal.Position
+	flushedPosition  wal.Position // The appendedPosition of the last Flush.
 	tickCount        int
 	stalledTickCount int
 	schedulerProbe   *schedulerProbe
@@ -122,44 +71,66 @@ func newLoopState() loopState {
 	}
 }
 
+// runLoop runs the iterations that timers start, and those that no other goroutine could run.
 func (h *Host) runLoop() {
 	defer func() {
-		// Raft panics when its storage returns an error. That storage has already stopped the host.
-		if h.ctx.Err() != nil {
-			_ = recover()
-		}
+		h.loopMutex.Lock()
+		defer h.loopMutex.Unlock()
 		for _, replica := range h.replicas {
 			replica.stop()
 		}
 	}()
 	ticker := time.NewTicker(h.getTickInterval()) // It drops ticks, so a pause of this process starts no election.
 	defer ticker.Stop()
-	var tasks []func()
-	for isTickDue := false; h.ctx.Err() == nil; {
-		h.completeWrites()
-		tasks = h.inbox.swapTasks(tasks)
-		for _, task := range tasks {
-			task()
-		}
-		if isTickDue {
-			h.tick()
-		}
-		h.processDirtyReplicas()
-		if h.appendedPosition > h.logStatus.Durable {
-			h.log.Flush()
-		}
-		h.flushOutboxes()
+	for timerTask := (func())(nil); h.ctx.Err() == nil; {
+		h.loopMutex.Lock()
+		h.runIterationLocked(timerTask)
+		h.loopMutex.Unlock()
 		select {
 		case <-h.inbox.wakeup:
-			isTickDue = false
+			timerTask = nil
 		case <-ticker.C:
-			isTickDue = true
+			timerTask = h.tick
 		case <-h.stallTimer.C:
-			isTickDue = false
-			h.inbox.postLazily(h.checkStalledFollowers) // After the acknowledgements that have arrived.
+			timerTask = h.checkStalledFollowers
 		case <-h.ctx.Done():
 		}
 	}
+}
+
+// advanceLoop runs one iteration on the calling goroutine, which saves the wakeup of another thread. If an iteration is
+// running, it leaves the work to runLoop. The caller holds no lock.
+func (h *Host) advanceLoop() {
+	if !h.loopMutex.TryLock() {
+		h.inbox.wake()
+		return
+	}
+	defer h.loopMutex.Unlock()
+	h.runIterationLocked(nil)
+}
+
+// runIterationLocked runs timerTask, if it is not nil, after the messages that have arrived.
+func (h *Host) runIterationLocked(timerTask func()) {
+	if h.ctx.Err() != nil {
+		return
+	}
+	defer func() {
+		// Raft panics when its storage returns an error. That storage has already stopped the host.
+		if h.ctx.Err() != nil {
+			_ = recover()
+		}
+	}()
+	h.completeWrites()
+	h.inbox.runTasks()
+	if timerTask != nil {
+		timerTask()
+	}
+	h.processDirtyReplicas()
+	if h.appendedPosition > h.flushedPosition {
+		h.flushedPosition = h.appendedPosition
+		h.log.Flush()
+	}
+	h.flushOutboxes()
 }
 
 func (h *Host) tick() {

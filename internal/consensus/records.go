@@ -152,9 +152,9 @@ func (h *Host) recoverFromDisk() (err error) {
 	h.log, err = wal.Open(wal.Options{
 		FileSystem: h.options.FileSystem, SegmentBytes: h.options.SegmentBytes, Logger: h.options.Logger, OnFailure: h.fail,
 		OnBatchDurable: func(sizeBytes int, elapsed time.Duration) {
-			h.inbox.wakeLoop()
 			h.metrics.writtenBytes.Add(float64(sizeBytes))
 			h.metrics.syncSeconds.Observe(elapsed.Seconds())
+			h.advanceLoop()
 		},
 	}, replayed.addRecord)
 	if err != nil {
