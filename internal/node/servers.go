@@ -16,6 +16,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/clusterapi"
+	"github.com/epochstore/epochstore/internal/api/httpserver"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/fileutil"
@@ -58,7 +59,7 @@ func (l *listeners) close() {
 }
 
 // servers maps each client-facing listener to its server.
-type servers map[net.Listener]*http.Server
+type servers map[net.Listener]*httpserver.Server
 
 func (n *node) createServers() (servers, error) {
 	security := n.options.Config.Security
@@ -77,12 +78,12 @@ func (n *node) createServers() (servers, error) {
 	n.registerAdministration(router)
 	n.registerInterfaces(router)
 	api.RegisterDescription(router)
-	created := servers{n.listeners.http: {
+	created := servers{n.listeners.http: httpserver.New(&http.Server{
 		Handler: router, TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(n.options.Logger.Handler(), slog.LevelWarn),
-	}}
+	}, otlpapi.ListHTTPPaths()...)}
 	if n.listeners.grpc != nil {
-		created[n.listeners.grpc] = otlpapi.NewGRPCServer(router, serverTLS.Clone())
+		created[n.listeners.grpc] = httpserver.New(otlpapi.NewGRPCServer(router, serverTLS.Clone()))
 	}
 	return created, nil
 }

@@ -47,6 +47,13 @@ type handler struct {
 	write func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 }
 
+const remoteWritePath = "/prometheus/api/v1/write"
+
+var httpPaths = [model.SignalCount]string{model.Metrics: "/v1/metrics", model.Traces: "/v1/traces", model.Logs: "/v1/logs"}
+
+// ListHTTPPaths returns the paths of OTLP/HTTP and remote write.
+func ListHTTPPaths() []string { return append(httpPaths[:], remoteWritePath) }
+
 // Register adds the routes of all ingest protocols. The gRPC routes need an HTTP/2 server, such as NewGRPCServer's.
 func Register[T Ticket](router *api.Router, ingester Ingester[T]) {
 	h := &handler{
@@ -56,14 +63,14 @@ func Register[T Ticket](router *api.Router, ingester Ingester[T]) {
 		write: ingester.Write,
 	}
 	for _, signal := range model.Signals {
-		router.Handle("POST /v1/"+signal.String(), api.ScopeIngest, writeHTTPError, func(writer http.ResponseWriter, request *http.Request) error {
+		router.Handle("POST "+httpPaths[signal], api.ScopeIngest, writeHTTPError, func(writer http.ResponseWriter, request *http.Request) error {
 			return h.serveHTTP(writer, request, signal)
 		})
 		router.Handle("POST "+grpcPaths[signal], api.ScopeIngest, writeGRPCError, func(writer http.ResponseWriter, request *http.Request) error {
 			return h.serveGRPC(writer, request, signal)
 		})
 	}
-	router.Handle("POST /prometheus/api/v1/write", api.ScopeIngest, writeRemoteWriteError, h.serveRemoteWrite)
+	router.Handle("POST "+remoteWritePath, api.ScopeIngest, writeRemoteWriteError, h.serveRemoteWrite)
 }
 
 var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
