@@ -23,6 +23,13 @@ func (s *slab[Element]) reset() {
 	s.usedCount = 0
 }
 
+// reserve is reset, after which length elements fit.
+func (s *slab[Element]) reserve(length int) {
+	if s.usedCount = 0; length > len(s.buffer) {
+		s.buffer = make([]Element, 2*length)
+	}
+}
+
 // arena is the memory of decoded columns. One that is never reset allocates each slice separately.
 type arena struct {
 	integers slab[int64]

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/logbody"
@@ -49,21 +48,11 @@ func selectColumns(info *BlockInfo, names []string) []uint32 {
 
 // ReadBlock returns all rows of a block, with the named columns (nil selects all). Absent names are ignored.
 func (r *Reader) ReadBlock(ctx context.Context, blockIndex int, columnNames []string) (*block.Block, error) {
-	return r.ReadRows(ctx, blockIndex, columnNames, block.GetRowSequence(r.blocks[blockIndex].RowCount))
-}
-
-// ReadRows is ReadBlock for the given distinct, ascending rows: row i of the result is rows[i] of the block.
-// It rebuilds only those log bodies, which are by far the most expensive column.
-func (r *Reader) ReadRows(ctx context.Context, blockIndex int, columnNames []string, rows []uint32) (*block.Block, error) {
-	const minSharedRowDivisor = 8 // A smaller selection is copied, so that the memory of the whole block is reused.
-	info, memory := &r.blocks[blockIndex], new(arena)
-	isCopied := len(rows) < info.RowCount/minSharedRowDivisor
-	if isCopied {
-		memory = arenaPool.Get().(*arena)
-		defer arenaPool.Put(memory)
-		defer memory.reset()
-	}
-	result, bodies, err := r.decodeRows(ctx, blockIndex, selectColumns(info, columnNames), rows, memory)
+	d := rowDecoders.Get().(*rowDecoder)
+	defer rowDecoders.Put(d)
+	info := &r.blocks[blockIndex]
+	columnIndexes := selectColumns(info, columnNames)
+	result, bodies, err := r.withChunkMemory(&d.input, info, columnIndexes).decodeRows(ctx, blockIndex, columnIndexes, block.GetRowSequence(info.RowCount), new(arena))
 	if err != nil {
 		return nil, err
 	}
@@ -72,15 +61,51 @@ func (r *Reader) ReadRows(ctx context.Context, blockIndex int, columnNames []str
 			return nil, fmt.Errorf("rebuild the bodies of block=%d: %w", blockIndex, err)
 		}
 	}
-	if isCopied {
-		result = block.Concatenate(result)
+	return result, nil
+}
+
+// ReadRows is ReadBlock for the given distinct, ascending rows: row i of the result is rows[i] of the block.
+// It decodes only the values of those rows.
+func (r *Reader) ReadRows(ctx context.Context, blockIndex int, columnNames []string, rows []uint32) (*block.Block, error) {
+	info := &r.blocks[blockIndex]
+	result := &block.Block{Tenant: info.Tenant, Signal: info.Signal, RowCount: len(rows)}
+	switch len(rows) {
+	case 0:
+		return result, nil
+	case info.RowCount:
+		return r.ReadBlock(ctx, blockIndex, columnNames)
+	}
+	err := r.visitChunks(ctx, blockIndex, selectColumns(info, columnNames), func(d *rowDecoder, stored *ColumnInfo, chunk []byte) error {
+		column, err := d.takeColumn(stored, chunk, info.RowCount, rows)
+		if column.Len() > 0 {
+			result.Columns = append(result.Columns, column)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return result, nil
 }
 
-var arenaPool = sync.Pool{New: func() any { return new(arena) }}
+// visitChunks calls visit with the chunk of each of the given columns. Its arguments are valid only during the call.
+func (r *Reader) visitChunks(ctx context.Context, blockIndex int, columnIndexes []uint32, visit func(*rowDecoder, *ColumnInfo, []byte) error) error {
+	d := rowDecoders.Get().(*rowDecoder)
+	defer rowDecoders.Put(d)
+	info := &r.blocks[blockIndex]
+	chunks, err := r.withChunkMemory(&d.input, info, columnIndexes).readChunks(ctx, info, columnIndexes)
+	if err != nil {
+		return err
+	}
+	for position, index := range columnIndexes {
+		if err := visit(d, &info.Columns[index], chunks[position]); err != nil {
+			return fmt.Errorf("decode column=%q of block=%d: %w", info.Columns[index].Name, blockIndex, err)
+		}
+	}
+	return nil
+}
 
-// decodeRows is ReadRows, except that the codes of the column of String bodies are indexes into bodies.
+// decodeRows is ReadRows into memory, except that it decodes whole columns, and that the codes of the column of String bodies are indexes into bodies.
 func (r *Reader) decodeRows(
 	ctx context.Context, blockIndex int, columnIndexes, rows []uint32, memory *arena,
 ) (result *block.Block, bodies *logbody.Bodies, err error) {
@@ -128,26 +153,58 @@ func (r *Reader) readChunks(ctx context.Context, info *BlockInfo, columnIndexes 
 func (r *Reader) FilterBodies(
 	ctx context.Context, blockIndex int, rows []uint32, filter func(bodies *logbody.Bodies, indexes []uint32) ([]uint32, error),
 ) ([]uint32, error) {
-	info := &r.blocks[blockIndex]
-	column := findBodyColumn(info)
-	if column == nil {
-		return rows[:0], nil
+	info, keptCount := &r.blocks[blockIndex], 0
+	err := r.visitChunks(ctx, blockIndex, selectTypedColumn(info, block.ColumnBody, block.String), func(d *rowDecoder, stored *ColumnInfo, chunk []byte) error {
+		_, values, err := d.locateValues(stored, chunk, info.RowCount, rows)
+		if err == nil {
+			err = d.bodies.Reset(&values, stored.ValueCount)
+		}
+		if err != nil {
+			return err
+		}
+		d.codes = append(d.codes[:0], d.valueIndexes...)
+		indexes, err := filter(&d.bodies, d.codes)
+		located := 0
+		for position, index := range indexes {
+			for d.valueIndexes[located] != index {
+				located++
+			}
+			rows[position], located = rows[d.positions[located]], located+1
+		}
+		keptCount = len(indexes)
+		return err
+	})
+	return rows[:keptCount], err
+}
+
+// FilterTraceIDs removes from the ascending rows of a block those without a trace ID that match accepts, and returns
+// the shortened slice. It reads the IDs in place, because a copy of them costs more than the comparison.
+func (r *Reader) FilterTraceIDs(ctx context.Context, blockIndex int, rows []uint32, match func(traceID []byte) bool) ([]uint32, error) {
+	info, kept := &r.blocks[blockIndex], rows[:0]
+	err := r.visitChunks(ctx, blockIndex, selectTypedColumn(info, block.ColumnTraceID, block.Bytes), func(d *rowDecoder, stored *ColumnInfo, chunk []byte) error {
+		if stored.layout != layoutDelta {
+			return newLayoutError(stored)
+		}
+		_, values, err := d.locateValues(stored, chunk, info.RowCount, rows)
+		if err != nil {
+			return err
+		}
+		d.visitByteStrings(stored, &values, func(index int, traceID []byte) {
+			if match(traceID) {
+				kept = append(kept, rows[d.positions[index]])
+			}
+		})
+		return values.Err()
+	})
+	return kept, err
+}
+
+// selectTypedColumn returns the index of the column with the given name and type, if there is one.
+func selectTypedColumn(info *BlockInfo, name string, columnType block.Type) []uint32 {
+	for index, end := findColumns(info, name); index < end; index++ {
+		if info.Columns[index].Type == columnType {
+			return []uint32{uint32(index)}
+		}
 	}
-	chunks, err := r.readExtents(ctx, []extent{column.chunk})
-	if err != nil {
-		return nil, err
-	}
-	bodyRows, bodies, err := (&columnDecoder{memory: new(arena)}).openBodies(column, chunks[0], info.RowCount)
-	if err != nil {
-		return nil, fmt.Errorf("decode the bodies of block=%d: %w", blockIndex, err)
-	}
-	if bodyRows == nil {
-		return filter(bodies, rows)
-	}
-	indexes, _ := (&block.Column{Rows: bodyRows}).LocateRows(rows, nil, nil)
-	indexes, err = filter(bodies, indexes)
-	for position, index := range indexes {
-		rows[position] = bodyRows[index]
-	}
-	return rows[:len(indexes)], err
+	return nil
 }

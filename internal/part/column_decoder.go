@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part/logbody"
 	"github.com/epochstore/epochstore/internal/part/pack"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -78,7 +77,7 @@ func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount in
 	case !info.layout.isPacked() && !hasDictionary && info.Type != block.IntList:
 		column.Ints = d.readNumbers(info, &entries, &values)
 	default:
-		err = model.Errorf(model.CodeCorrupt, "layout=%d is invalid for type=%d", info.layout, info.Type)
+		err = newLayoutError(info)
 	}
 	return column, cmp.Or(err, entries.Err(), values.Err())
 }
@@ -94,9 +93,7 @@ func (d *columnDecoder) readEntries(reader *wire.Reader, entryCount int) block.D
 		Ends: d.memory.indexes.take(entryCount)[:0],
 	}
 	for range entryCount {
-		if prefix := reader.ReadFixed(4); prefix != nil {
-			entries.Append(reader.ReadFixed(int(binary.LittleEndian.Uint32(prefix))))
-		}
+		entries.Append(readPlainBytes(reader))
 	}
 	return entries
 }

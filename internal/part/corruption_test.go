@@ -39,6 +39,12 @@ func readEverything(ctx context.Context, reader *Reader) (results []string, err 
 			return nil, readErr
 		}
 		add(decoded.AppendEncoded(nil), nil)
+		lastRow := []uint32{uint32(decoded.RowCount - 1)}
+		if decoded, readErr = reader.ReadRows(ctx, index, nil, lastRow); readErr != nil {
+			return nil, readErr
+		}
+		add(decoded.AppendEncoded(nil), nil)
+		add(reader.FilterTraceIDs(ctx, index, lastRow, func([]byte) bool { return true }))
 		add(searchBodies(ctx, reader, index, []byte("1")))
 	}
 	add(reader.MayContainTraceID(ctx, make([]byte, 16)))

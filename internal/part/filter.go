@@ -104,23 +104,30 @@ func (w *writer) appendFilterPages(filters [][]byte) []extent {
 	return pages
 }
 
-// probeFilter returns, by block index, whether the block's filter can have key.
-func (r *Reader) probeFilter(ctx context.Context, filter int, key uint64) ([]bool, error) {
+// probeFilter returns, by block index, whether the block's filter can have any of keys.
+func (r *Reader) probeFilter(ctx context.Context, filter int, keys ...uint64) ([]bool, error) {
 	mayContain := make([]bool, len(r.blocks))
 	pages := r.filterPages[filter]
 	if len(pages) == 0 {
 		return mayContain, nil
 	}
-	hash := mixBits(key)
-	pageIndex := scaleHash(hash, len(pages))
-	data, err := r.readExtents(ctx, pages[pageIndex:pageIndex+1])
-	if err != nil {
-		return nil, err
+	// Requests for the same page become one.
+	extents, sizeBytes := make([]extent, len(keys)), int64(0)
+	for index, key := range keys {
+		extents[index] = pages[scaleHash(mixBits(key), len(pages))]
+		sizeBytes += extents[index].sizeBytes
 	}
-	err = r.visitFilterPage(filter, pageIndex, data[0], func(blockIndex, firstLine int, lines []byte) {
-		line := scaleHash(hash, r.blocks[blockIndex].filterLineCounts[filter]) - firstLine
-		mayContain[blockIndex] = isInLine(filter, lines[line*filterLineBytes:], hash)
-	})
+	d := rowDecoders.Get().(*rowDecoder)
+	defer rowDecoders.Put(d)
+	d.input.reserve(int(min(sizeBytes, int64(len(pages))*pages[0].sizeBytes)))
+	data, err := r.withMemory(&d.input).readExtents(ctx, extents)
+	for index := 0; err == nil && index < len(keys); index++ {
+		hash := mixBits(keys[index])
+		err = r.visitFilterPage(filter, scaleHash(hash, len(pages)), data[index], func(blockIndex, firstLine int, lines []byte) {
+			line := scaleHash(hash, r.blocks[blockIndex].filterLineCounts[filter]) - firstLine
+			mayContain[blockIndex] = mayContain[blockIndex] || isInLine(filter, lines[line*filterLineBytes:], hash)
+		})
+	}
 	return mayContain, err
 }
 
@@ -157,9 +164,14 @@ func (r *Reader) readFilters(ctx context.Context) ([][filterCount][]byte, error)
 	return filters, nil
 }
 
-// MayContainTraceID returns, by block index, whether the block can have a row with traceID. It takes one small read.
-func (r *Reader) MayContainTraceID(ctx context.Context, traceID []byte) ([]bool, error) {
-	return r.probeFilter(ctx, traceFilter, getTraceKey(traceID))
+// MayContainTraceID returns, by block index, whether the block can have a row with any of traceIDs. It takes at most one
+// small read for each, concurrently.
+func (r *Reader) MayContainTraceID(ctx context.Context, traceIDs ...[]byte) ([]bool, error) {
+	keys := make([]uint64, len(traceIDs))
+	for index, traceID := range traceIDs {
+		keys[index] = getTraceKey(traceID)
+	}
+	return r.probeFilter(ctx, traceFilter, keys...)
 }
 
 // MayContainSubstring returns, by block index, whether the block can have a String body that contains substring.

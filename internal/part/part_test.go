@@ -198,7 +198,7 @@ func TestFiltersExcludeBlocksWithOneSmallRead(t *testing.T) {
 		prefix               string
 		maxFalsePositiveRate float64
 	}{
-		{"trace ID", (*Reader).MayContainTraceID, "", 0.02},
+		{"trace ID", func(r *Reader, ctx context.Context, id []byte) ([]bool, error) { return r.MayContainTraceID(ctx, id) }, "", 0.02},
 		{"delimited token", (*Reader).MayContainSubstring, "id=", 0.06},
 		{"whole token", (*Reader).MayContainSubstring, "", 0.06},
 	}

@@ -53,6 +53,13 @@ func (c *chunk) addRows(added rowRange, times model.TimeRange) {
 	c.times = c.times.Union(times)
 }
 
+func (c *chunk) countRows() (rowCount int) {
+	for _, rows := range c.rowRanges {
+		rowCount += rows.end - rows.first
+	}
+	return rowCount
+}
+
 func (c *chunk) getInfo() *part.BlockInfo { return &c.reader.ListBlocks()[c.blockIndex] }
 
 // listAllChunks returns the chunks of every unit of the task that can have selected rows, in unit order.
@@ -232,24 +239,15 @@ func hasOnlyStringBodies(info *part.BlockInfo) bool {
 
 // applyPartFilters removes the chunks that the part's trace ID and token filters exclude.
 func applyPartFilters(ctx context.Context, reader *part.Reader, p *program, chunks []chunk) ([]chunk, error) {
-	const traceIDBytes, maxTraceIDCount = 16, 256
-	for _, predicate := range p.columnPredicates {
-		traceIDs, ok := predicate.GetAcceptedStrings()
-		if predicate.Field != kernel.FieldTraceID || !ok || len(traceIDs) > maxTraceIDCount || len(chunks) == 0 {
+	const maxTraceIDCount = 256
+	for _, predicate := range p.traceIDPredicates {
+		traceIDs, _ := predicate.GetAcceptedStrings()
+		if len(traceIDs) > maxTraceIDCount || len(chunks) == 0 {
 			continue
 		}
-		isCandidate := make([]bool, len(reader.ListBlocks()))
-		for _, traceID := range traceIDs {
-			if len(traceID) != traceIDBytes {
-				continue
-			}
-			mayContain, err := reader.MayContainTraceID(ctx, traceID)
-			if err != nil {
-				return nil, err
-			}
-			for blockIndex := range isCandidate {
-				isCandidate[blockIndex] = isCandidate[blockIndex] || mayContain[blockIndex]
-			}
+		isCandidate, err := reader.MayContainTraceID(ctx, traceIDs...)
+		if err != nil {
+			return nil, err
 		}
 		chunks = slices.DeleteFunc(chunks, func(c chunk) bool { return !isCandidate[c.blockIndex] })
 	}

@@ -76,16 +76,18 @@ func (w *worker) loadColumns(ctx context.Context, c *chunk, patterns []string) (
 }
 
 // loadRows returns a block with at least the columns that match patterns, and the rows of it that correspond to the
-// given rows of the chunk. It decodes only those rows if they are few or include bodies.
+// given rows of the chunk. It decodes only those rows if they include bodies, are few, or share the block with
+// mostly other services, whose rows would only displace other entries of the cache.
 func (w *worker) loadRows(ctx context.Context, c *chunk, patterns []string, rows []uint32) (*block.Block, []uint32, error) {
-	const sparseRowDivisor = 64
+	const sparseRowDivisor, sharedBlockDivisor = 64, 2
 	if c.memtable == nil {
 		info := c.getInfo()
 		names := listColumnNames(info, patterns)
 		isCached := func() bool {
 			return !slices.ContainsFunc(names, func(name string) bool { return !w.engine.columns.Contains(columnKey{c.id, c.blockIndex, name}) })
 		}
-		if slices.Contains(names, block.ColumnBody) || (len(rows) < info.RowCount/sparseRowDivisor && !isCached()) {
+		isSparse := len(rows) < info.RowCount/sparseRowDivisor || c.countRows() < info.RowCount/sharedBlockDivisor
+		if slices.Contains(names, block.ColumnBody) || (isSparse && !isCached()) {
 			selected, err := c.reader.ReadRows(ctx, c.blockIndex, names, rows)
 			return selected, block.GetRowSequence(len(rows)), err
 		}

@@ -133,6 +133,10 @@ func (c *coordinator) findFirstRows(ctx context.Context, times model.TimeRange, 
 
 // findFirstTimes answers taskFindFirstTimes with the lowest Page.Limit ranks and the chunks that can hold those rows.
 func (w *worker) findFirstTimes(ctx context.Context) ([]byte, error) {
+	return w.getCachedPayload(ctx, w.computeFirstTimes)
+}
+
+func (w *worker) computeFirstTimes(ctx context.Context) ([]byte, error) {
 	chunks, err := w.listAllChunks(ctx)
 	if err != nil {
 		return nil, err

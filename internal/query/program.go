@@ -38,6 +38,7 @@ type program struct {
 	hash    xxh3.Uint128
 
 	servicePredicates []*kernel.Predicate // A part evaluates these on its index.
+	traceIDPredicates []*kernel.Predicate // Lists of accepted IDs, which a part evaluates on its filters and encoded IDs.
 	columnPredicates  []*kernel.Predicate
 	bodyPredicates    []*kernel.Predicate // Evaluated last, because a part has to rebuild each body.
 	selector          Selector
@@ -84,15 +85,18 @@ func (e *Engine) compileProgram(source shape) (*program, error) {
 
 func (p *program) addPredicate(predicate *kernel.Predicate) {
 	columns := predicate.AppendColumns(nil)
+	accepted, isList := predicate.GetAcceptedStrings()
 	switch {
 	case predicate.Field == kernel.FieldService:
 		p.servicePredicates = append(p.servicePredicates, predicate)
-		if accepted, ok := predicate.GetAcceptedStrings(); ok && len(p.services) == 0 {
+		if isList && len(p.services) == 0 {
 			for _, service := range accepted {
 				p.services = append(p.services, string(service))
 			}
 			p.services = slices.Compact(p.services)
 		}
+	case predicate.Field == kernel.FieldTraceID && isList:
+		p.traceIDPredicates = append(p.traceIDPredicates, predicate)
 	case slices.Contains(columns, block.ColumnBody):
 		p.bodyPredicates = append(p.bodyPredicates, predicate)
 	default:

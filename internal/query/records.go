@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -134,6 +136,23 @@ func (c *coordinator) mergeRecords(ctx context.Context, work task) ([]record, er
 
 // listRecords answers taskListRecords with the first records at or after Page.AfterKey.
 func (w *worker) listRecords(ctx context.Context) ([]byte, error) {
+	return w.getCachedPayload(ctx, w.computeRecords)
+}
+
+// getCachedPayload shares the result of a task for a small page among its coordinators. A task names its exact rows.
+func (w *worker) getCachedPayload(ctx context.Context, compute func(context.Context) ([]byte, error)) ([]byte, error) {
+	if w.Page.Limit > maxCachedRecords {
+		return compute(ctx)
+	}
+	key := resultKey{kind: w.Kind, tenant: w.Tenant, computation: xxh3.Hash128(wire.Marshal(w.task)), isWorker: true}
+	payload, err := w.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+		payload, err := compute(ctx)
+		return payload, int64(cap(payload)), err
+	})
+	return slices.Clip(payload), err // The caller appends to it.
+}
+
+func (w *worker) computeRecords(ctx context.Context) ([]byte, error) {
 	chunks, err := w.listAllChunks(ctx)
 	if err != nil {
 		return nil, err

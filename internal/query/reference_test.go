@@ -68,7 +68,8 @@ func generateRequest(random *rand.Rand) Request {
 		{"attr.n", pickOne(random, OpEqual, OpNotEqual, OpLess, OpGreaterOrEqual), 3},
 	}
 	if request.Signal != model.Metrics {
-		filters = append(filters, Filter{"trace_id", OpEqual, fmt.Sprintf("%x", generateTraceID(random))})
+		filters = append(filters, Filter{"trace_id", OpEqual, fmt.Sprintf("%x", generateTraceID(random))},
+			Filter{"trace_id", OpIn, []any{fmt.Sprintf("%x", generateTraceID(random)), fmt.Sprintf("%x", generateTraceID(random))}})
 	}
 	switch request.Signal {
 	case model.Logs:

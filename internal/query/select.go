@@ -15,29 +15,43 @@ import (
 func (w *worker) selectRows(
 	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program, ranges []model.TimeRange,
 ) (*block.Block, []uint32, error) {
+	rows, err := w.listCandidateRows(ctx, evaluator, c, p)
+	if err != nil || len(rows) == 0 {
+		return nil, nil, err
+	}
 	source, err := w.loadColumns(ctx, c, w.listFilterColumns(c, p, ranges))
 	if err != nil {
 		return nil, nil, err
 	}
-	rows := evaluator.RowBuffer[:0]
-	for _, selected := range c.rowRanges {
-		rows = append(rows, block.GetRowSequence(selected.end)[selected.first:]...)
-	}
-	evaluator.RowBuffer = rows
-	w.statistics.add(CounterScannedRows, int64(len(rows)))
 	if first, end := findOverlappingRanges(ranges, c.times); !c.isInOneRange(ranges) {
 		rows = filterRanges(source.GetTimes(), rows, ranges[first:end])
 	}
 	rows = c.filterLogIndexes(source, rows)
-	if c.memtable != nil {
-		rows = applyPredicates(evaluator, p.servicePredicates, source, rows)
-	}
 	rows = applySelector(evaluator, p, source, applyPredicates(evaluator, p.columnPredicates, source, rows))
 	if c.memtable != nil || len(p.bodyPredicates) == 0 {
 		return source, applyPredicates(evaluator, p.bodyPredicates, source, rows), nil
 	}
 	rows, err = filterPartBodies(ctx, evaluator, c, p.bodyPredicates, rows)
 	return source, rows, err
+}
+
+// listCandidateRows returns the rows of a chunk with the services and trace IDs that p selects, in a buffer of evaluator.
+func (w *worker) listCandidateRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program) (rows []uint32, err error) {
+	rows = evaluator.RowBuffer[:0]
+	for _, selected := range c.rowRanges {
+		rows = append(rows, block.GetRowSequence(selected.end)[selected.first:]...)
+	}
+	evaluator.RowBuffer = rows
+	w.statistics.add(CounterScannedRows, int64(len(rows)))
+	if c.memtable != nil {
+		return applyPredicates(evaluator, p.traceIDPredicates, c.memtable, applyPredicates(evaluator, p.servicePredicates, c.memtable, rows)), nil
+	}
+	for _, predicate := range p.traceIDPredicates {
+		if rows, err = c.reader.FilterTraceIDs(ctx, c.blockIndex, rows, predicate.MatchBytes); err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
 }
 
 // filterLogIndexes applies the chunk's mask.

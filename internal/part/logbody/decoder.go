@@ -33,39 +33,50 @@ type Bodies struct {
 	templateIndexes []uint32 // By body.
 	ordinals        []uint32 // By body: the number of earlier bodies with the same template.
 	textBytes       int
+
+	// The memory that Reset reuses for templates.
+	slots    []slot
+	literals [][]byte
 }
 
 // Parse reads the templates of the output of Encoder.Append. The result aliases the input.
 func Parse(reader *wire.Reader, bodyCount int) (*Bodies, error) {
-	b := &Bodies{templateIndexes: make([]uint32, bodyCount), ordinals: make([]uint32, bodyCount)}
+	b := new(Bodies)
+	return b, b.Reset(reader, bodyCount)
+}
+
+// Reset is Parse into the memory of b.
+func (b *Bodies) Reset(reader *wire.Reader, bodyCount int) error {
+	b.templateIndexes, b.ordinals = pack.Resize(b.templateIndexes, bodyCount), pack.Resize(b.ordinals, bodyCount)
 	var readers [streamControl + 1]wire.Reader
 	for index := range b.streams {
-		b.streams[index] = pack.ParseCompressed(reader)
-		if index < len(readers) {
+		if b.streams[index].Reset(reader); index < len(readers) {
 			data, err := b.streams[index].Load()
 			if err != nil {
-				return nil, err
+				return err
 			}
 			readers[index] = wire.NewReader(data)
 		}
 	}
 	literals, indexes, control := &readers[streamLiterals], readers[streamTemplates].Remaining(), &readers[streamControl]
-	b.templates = make([]storedTemplate, min(control.ReadUvarint(), uint64(bodyCount)))
+	b.templates = pack.Resize(b.templates, int(min(control.ReadUvarint(), uint64(bodyCount))))
+	clear(b.templates)
 	b.textBytes = int(min(control.ReadUvarint(), math.MaxUint32))
 	for body := range bodyCount {
 		index, size := binary.Uvarint(indexes)
 		if size <= 0 || index >= uint64(len(b.templates)) {
-			return nil, model.Errorf(model.CodeCorrupt, "template=%d exceeds template_count=%d", index, len(b.templates))
+			return model.Errorf(model.CodeCorrupt, "template=%d exceeds template_count=%d", index, len(b.templates))
 		}
 		current := &b.templates[index]
 		b.templateIndexes[body], b.ordinals[body], indexes = uint32(index), current.bodyCount, indexes[size:]
 		current.bodyCount++
 	}
 	parser := slotParser{control: control, streams: &b.streams}
+	b.slots, b.literals = b.slots[:0], b.literals[:0]
 	for index := range b.templates {
 		current := &b.templates[index]
-		current.slots = make([]slot, literals.ReadCount())
-		current.literals = make([][]byte, len(current.slots)+1)
+		current.slots = extendBuffer(&b.slots, literals.ReadCount())
+		current.literals = extendBuffer(&b.literals, len(current.slots)+1)
 		for position := range current.literals {
 			remaining := literals.Remaining()
 			literal := literals.ReadBytes()
@@ -79,7 +90,19 @@ func Parse(reader *wire.Reader, bodyCount int) (*Bodies, error) {
 			}
 		}
 	}
-	return b, cmp.Or(reader.Err(), literals.Err(), control.Err())
+	return cmp.Or(reader.Err(), literals.Err(), control.Err())
+}
+
+// extendBuffer returns count zero elements after those of buffer. If they do not fit, it starts a larger buffer, and
+// earlier results stay in the old one.
+func extendBuffer[Element any](buffer *[]Element, count int) []Element {
+	if cap(*buffer)-len(*buffer) < count {
+		*buffer = make([]Element, 0, 2*cap(*buffer)+count)
+	}
+	start := len(*buffer)
+	*buffer = (*buffer)[:start+count]
+	clear((*buffer)[start:])
+	return (*buffer)[start : start+count : start+count]
 }
 
 // GetMeanBytes returns the mean length of the bodies, rounded up.
@@ -105,7 +128,7 @@ func (b *Bodies) Rebuild(indexes []uint32) (entries block.Dictionary, codes []ui
 		*next++
 	}
 	const maxInitialBytes = 16 << 20 // Bounds the allocation that a malformed size causes.
-	entries.Data = make([]byte, 0, min(b.textBytes*len(indexes)/max(1, len(b.ordinals)), maxInitialBytes)+vectorBytes)
+	entries.Data = make([]byte, 0, min(b.GetMeanBytes()*len(indexes)*9/8, b.textBytes, maxInitialBytes)+vectorBytes)
 	entries.Ends = make([]uint32, 0, len(indexes))
 	for index := range b.templates {
 		if ordinals := s.ordinals[entries.Len():groupEnds[index]]; len(ordinals) > 0 {

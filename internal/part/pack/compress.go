@@ -84,6 +84,7 @@ type Compressed struct {
 	SizeBytes int // Of the data.
 	stored    []byte
 	isFrame   bool
+	buffer    []byte // For the decompressed data.
 }
 
 // ParseCompressed reads the output of AppendCompressed without decompressing it.
@@ -101,14 +102,21 @@ func ParseCompressed(reader *wire.Reader) Compressed {
 	return result
 }
 
+// Reset is ParseCompressed into the memory of c. It invalidates the result of Load.
+func (c *Compressed) Reset(reader *wire.Reader) {
+	buffer := c.buffer
+	*c = ParseCompressed(reader)
+	c.buffer = buffer
+}
+
 // Load returns the data, which can alias the input. It decompresses only once.
 func (c *Compressed) Load() ([]byte, error) {
 	if c.isFrame {
-		data, err := Decompress(nil, c.stored, c.SizeBytes)
+		data, err := Decompress(c.buffer, c.stored, c.SizeBytes)
 		if err != nil {
 			return nil, err
 		}
-		c.stored, c.isFrame = data, false
+		c.stored, c.buffer, c.isFrame = data, data, false
 	}
 	return c.stored, nil
 }

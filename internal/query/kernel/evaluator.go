@@ -48,7 +48,10 @@ func (e *Evaluator) Release() { evaluatorPool.Put(e) }
 
 // resize returns buffer with the given length and undefined contents.
 func resize[Element any](buffer []Element, length int) []Element {
-	return slices.Grow(buffer[:0], length)[:length]
+	if cap(buffer) < length {
+		return make([]Element, length, 2*length) // Unlike append, this does not touch the spare capacity.
+	}
+	return buffer[:length]
 }
 
 func resizeAndClear[Element any](buffer []Element, length int) []Element {

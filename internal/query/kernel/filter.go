@@ -1,10 +1,46 @@
 package kernel
 
-import "github.com/epochstore/epochstore/internal/block"
+import (
+	"cmp"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
 
 // Filter removes from rows those that p does not match, and returns the shortened slice.
 func (e *Evaluator) Filter(p *Predicate, source *block.Block, rows []uint32) []uint32 {
+	if values, subtrahends := findDenseIntegers(p.field, source); values != nil && len(p.numbers) == 1 && !p.numbers[0].isFloat {
+		return filterIntegers(p, values, subtrahends, rows)
+	}
 	return compact(rows, e.match(p, source, rows))
+}
+
+// findDenseIntegers returns nil unless the value of f in every row is that of values, minus that of subtrahends if there are any.
+func findDenseIntegers(f *field, source *block.Block) (values, subtrahends []int64) {
+	if f.isSpanStart {
+		if durations := source.FindColumn(block.ColumnDuration, block.Int); durations != nil && durations.Rows == nil {
+			return source.GetTimes(), durations.Ints
+		}
+		return nil, nil
+	}
+	if columns, ok := findNumberColumns(f, source); ok && len(columns) == 1 && columns[0].Type == block.Int && columns[0].Rows == nil {
+		return columns[0].Ints, nil
+	}
+	return nil, nil
+}
+
+// filterIntegers is Filter for the results of findDenseIntegers and one integer literal.
+func filterIntegers(p *Predicate, values, subtrahends []int64, rows []uint32) []uint32 {
+	keptCount := 0
+	for _, row := range rows {
+		value := values[row]
+		if subtrahends != nil {
+			value -= subtrahends[row]
+		}
+		if rows[keptCount] = row; p.acceptedOrders[cmp.Compare(value, p.numbers[0].bits)+1] {
+			keptCount++
+		}
+	}
+	return rows[:keptCount]
 }
 
 // compact removes the elements of rows for which isKept is false.
@@ -24,7 +60,9 @@ func (e *Evaluator) match(p *Predicate, source *block.Block, rows []uint32) []bo
 	if _, isNumeric := findNumberColumns(p.field, source); isNumeric && !p.matchesNull {
 		e.resolveNumbers(p.field, source, rows, &e.numbers)
 		e.matches = resizeAndClear(e.matches, len(rows))
-		matchNumbers(p, &e.numbers, e.matches)
+		for index, value := range e.numbers.values {
+			e.matches[e.numbers.positions[index]] = p.matchNumber(value)
+		}
 		return e.matches
 	}
 	if column := findTextColumn(p.field, source); column != nil {
@@ -76,29 +114,6 @@ func (e *Evaluator) matchDictionary(column *block.Column, rows []uint32, matches
 		matches[positions[index]] = results[code] == accepted
 	}
 	return matches
-}
-
-func matchNumbers(p *Predicate, input *numbers, matches []bool) {
-	if len(p.numbers) != 1 || p.numbers[0].isFloat {
-		for index, value := range input.values {
-			matches[input.positions[index]] = p.matchNumber(value)
-		}
-		return
-	}
-	literal, accepted := p.numbers[0].bits, p.acceptedOrders
-	for index, value := range input.values {
-		isMatch := accepted[1]
-		if value.bits < literal {
-			isMatch = accepted[0]
-		}
-		if value.bits > literal {
-			isMatch = accepted[2]
-		}
-		if value.isFloat {
-			isMatch = p.matchNumber(value)
-		}
-		matches[input.positions[index]] = isMatch
-	}
 }
 
 func (e *Evaluator) matchVector(resolved vector, matchValue func(*block.Value) bool) []bool {

@@ -145,12 +145,16 @@ func (s *keySet) find(key []byte) (number uint32, slot uint64, found bool) {
 }
 
 func (s *keySet) insert(key []byte, slot uint64) uint32 {
+	if cap(s.keys.Data)-len(s.keys.Data) < len(key) { // Doubling copies less than append, which grows by a quarter.
+		s.keys.Data = append(make([]byte, 0, 2*cap(s.keys.Data)+len(key)), s.keys.Data...)
+	}
 	number := s.keys.Append(key)
 	s.slots[uint32(slot)] = slot>>32<<32 | uint64(number+1)
 	if 2*s.keys.Len() <= len(s.slots) {
 		return number
 	}
 	grown := make([]uint64, 4*len(s.slots))
+	s.keys.Ends = append(make([]uint32, 0, len(grown)/2+1), s.keys.Ends...)
 	mask := uint64(len(grown) - 1)
 	for _, entry := range s.slots {
 		if entry != 0 {

@@ -1,0 +1,65 @@
+package query
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	c := newTestCluster(t, random, Options{})
+	// Three slices' worth of rows share the first and the last time, many of them identical.
+	for shardID := range model.ShardID(testShardCount) {
+		rows := make([]blocktest.Row, 3*firstSliceRows)
+		for index := range rows {
+			timeNanos := pickOne(random, 0, random.Int64N(testSpanNanos), testSpanNanos)
+			rows[index] = blocktest.Row{"time": timeNanos, "service": pickOne(random, "a", "b"), "body": fmt.Sprint("line ", random.IntN(5000))}
+		}
+		c.appendBatch(shardID, blocktest.Build("tenant", model.Logs, rows...))
+	}
+	c.flush(0)
+	snapshot, engine := c.seal("tenant"), c.nodes[0].engine
+	for name, request := range map[string]Request{
+		"ascending":                 {},
+		"descending with a filter":  {Order: OrderDescending, Filter: []Filter{{"service", OpEqual, "a"}}},
+		"limit among tied rows":     {Limit: 2 * firstSliceRows},
+		"limit in the second slice": {Limit: 4 * firstSliceRows},
+		"no rows":                   {Filter: []Filter{{"service", OpEqual, "absent"}}},
+		"groups":                    {GroupBy: []string{"time"}, Aggregates: []Aggregate{{Op: OpCount}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			request.Signal, request.Start, request.End, request.Fields = model.Logs, math.MinInt64, math.MaxInt64, []string{"body"}
+			if request.Aggregates != nil {
+				request.Fields = nil
+			}
+			var actual []Row
+			callCount := 0
+			err := engine.StreamRows(t.Context(), snapshot, request, func(rows []Row) error {
+				actual, callCount = append(actual, rows...), callCount+1
+				return nil
+			})
+			limit := request.Limit
+			request.Limit = MaxLimit
+			expected := readAllPages(t, []*Engine{engine}, random, snapshot, request)
+			if limit > 0 {
+				expected = expected[:limit]
+			}
+			if err != nil || callCount == 0 || !slices.EqualFunc(actual, expected, func(a, b Row) bool { return bytes.Equal(a.JSON, b.JSON) }) {
+				t.Fatalf("err=%v call_count=%d row_count=%d, expected the %d rows of Execute", err, callCount, len(actual), len(expected))
+			}
+		})
+	}
+	errClosed := errors.New("the client has disconnected")
+	err := engine.StreamRows(t.Context(), snapshot, Request{Signal: model.Logs, End: math.MaxInt64}, func([]Row) error { return errClosed })
+	if !errors.Is(err, errClosed) {
+		t.Errorf("err=%v, expected that of visit", err)
+	}
+}
