@@ -27,11 +27,12 @@ type handler struct{ engine *query.Engine }
 // Register adds the Jaeger routes to router, and lets engine execute the trace searches of any node.
 func Register(router *api.Router, engine *query.Engine) {
 	engine.RegisterSelector(selectorName, compileTagSelector)
+	engine.RegisterSelector(spanSelectorName, func([]byte) (query.Selector, error) { return query.Selector{Reduce: encodeSpans}, nil })
 	h := &handler{engine}
 	for path, serve := range map[string]func(*queryapi.Read) (any, error){
 		"services":                      func(read *queryapi.Read) (any, error) { return h.listServices(read) },
 		"services/{service}/operations": h.serveOperationNames, "operations": func(read *queryapi.Read) (any, error) { return h.serveOperations(read) },
-		"traces": h.serveSearchV1, "traces/{id}": h.serveTraceV1, "dependencies": h.serveDependencies,
+		"dependencies": h.serveDependencies,
 	} {
 		router.Handle("GET /jaeger/api/"+path, api.ScopeRead, writeErrorV1, queryapi.NewReadHandler(router, func(read *queryapi.Read) ([]byte, error) {
 			data, err := serve(read)
@@ -41,6 +42,8 @@ func Register(router *api.Router, engine *query.Engine) {
 			return json.Marshal(responseV1{Data: data})
 		}))
 	}
+	router.Handle("GET /jaeger/api/traces", api.ScopeRead, writeErrorV1, queryapi.NewReadHandler(router, h.serveSearchV1))
+	router.Handle("GET /jaeger/api/traces/{id}", api.ScopeRead, writeErrorV1, queryapi.NewReadHandler(router, h.serveTraceV1))
 	for path, serve := range map[string]func(*queryapi.Read) ([]byte, error){
 		"services": h.serveServicesV3, "operations": h.serveOperationsV3, "traces": h.serveSearchV3, "traces/{id}": h.serveTraceV3,
 	} {

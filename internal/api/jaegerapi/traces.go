@@ -3,13 +3,14 @@ package jaegerapi
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
-	"unique"
 
+	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/epochstore/epochstore/internal/api/queryapi"
@@ -18,9 +19,12 @@ import (
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
+	// spanSelectorName includes the version of the format of encodeSpans.
+	spanSelectorName = "jaeger.spans.v1"
 	// maxResponseBytes is shared equally among the traces of a response. It counts each span as OTLP with its resource.
 	maxResponseBytes = 128 << 20
 	// traceMargin is how far from a requested time range the other spans of a trace are found.
@@ -30,7 +34,7 @@ const (
 // storedSpan is an OTLP request with one span.
 type storedSpan struct {
 	startNanos int64
-	origin     unique.Handle[string]
+	originHash uint64 // A hash of the encoded origin.
 	encoded    []byte
 }
 
@@ -38,7 +42,7 @@ func compareSpans(a, b storedSpan) int {
 	if a.startNanos != b.startNanos {
 		return cmp.Compare(a.startNanos, b.startNanos)
 	}
-	return cmp.Or(bytes.Compare(a.encoded, b.encoded), cmp.Compare(a.origin.Value(), b.origin.Value()))
+	return cmp.Or(bytes.Compare(a.encoded, b.encoded), cmp.Compare(a.originHash, b.originHash))
 }
 
 // trace keeps the spans that start first, within a byte limit. They do not depend on the order of addition.
@@ -80,21 +84,34 @@ func (t *trace) listWarnings() []string {
 // decodeSpans returns the spans with one resource and scope for each origin, in the order of their first spans.
 func (t *trace) decodeSpans() (ptrace.Traces, error) {
 	result := ptrace.NewTraces()
-	spansByOrigin := map[unique.Handle[string]]ptrace.SpanSlice{}
+	spansByOrigin := map[uint64]ptrace.SpanSlice{}
 	for _, span := range t.spans {
 		decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(span.encoded)
 		if err != nil {
 			return result, fmt.Errorf("decode a span of trace_id=%s: %w", t.id, err)
 		}
 		spans := decoded.ResourceSpans().At(0).ScopeSpans().At(0).Spans()
-		if earlier, found := spansByOrigin[span.origin]; found {
+		if earlier, found := spansByOrigin[span.originHash]; found {
 			spans.MoveAndAppendTo(earlier)
 		} else {
-			spansByOrigin[span.origin] = spans
+			spansByOrigin[span.originHash] = spans
 			decoded.ResourceSpans().MoveAndAppendTo(result.ResourceSpans())
 		}
 	}
 	return result, nil
+}
+
+// encodeSpans runs on the nodes that hold the rows. It returns the trace ID and the fields of the storedSpan of each.
+func encodeSpans(source *block.Block) ([]byte, error) {
+	traceIDs, origins := source.FindColumn(block.ColumnTraceID, block.Bytes), source.FindColumn(block.ColumnOrigin, block.Bytes)
+	durations := source.FindColumn(block.ColumnDuration, block.Int).ExpandInts(0, source.RowCount)
+	var partial, encoded []byte
+	for row, endNanos := range source.GetTimes() {
+		partial = binary.AppendVarint(wire.AppendBytes(partial, traceIDs.GetRowBytes(row)), endNanos-durations[row])
+		encoded = otlp.AppendRows(encoded[:0], source, row, row+1)
+		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, xxh3.Hash(origins.GetBytes(row))), encoded)
+	}
+	return partial, nil
 }
 
 // readTraces returns those of the traces with the given distinct IDs that have a span in or near times, in that order.
@@ -109,17 +126,19 @@ func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.Time
 	}
 	const margin = int64(traceMargin)
 	request := query.ScanRequest{
-		Signal: model.Traces, Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpIn, Value: ids}},
+		Signal: model.Traces, Selector: spanSelectorName, Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpIn, Value: ids}},
 		Times: model.TimeRange{Start: min(times.Start, times.Start-margin), End: max(times.End, times.End+margin)},
 	}
-	err := h.engine.Scan(read.Context(), read.Snapshot, request, func(source *block.Block) error {
-		traceIDs, origins := source.FindColumn(block.ColumnTraceID, block.Bytes), source.FindColumn(block.ColumnOrigin, block.Bytes)
-		durations := source.FindColumn(block.ColumnDuration, block.Int).ExpandInts(0, source.RowCount)
-		for row, endNanos := range source.GetTimes() {
-			span := storedSpan{endNanos - durations[row], unique.Make(string(origins.GetBytes(row))), otlp.Encode(source.Slice(row, row+1))}
-			tracesByID[hex.EncodeToString(traceIDs.GetRowBytes(row))].addSpan(span)
+	err := h.engine.ScanReduced(read.Context(), read.Snapshot, request, func(partial []byte) error {
+		reader := wire.NewReader(partial)
+		for len(reader.Remaining()) > 0 {
+			// The clone keeps a truncated trace from retaining the whole response.
+			traceID, span := reader.ReadBytes(), storedSpan{reader.ReadVarint(), reader.ReadUint64(), bytes.Clone(reader.ReadBytes())}
+			if reader.Err() == nil {
+				tracesByID[hex.EncodeToString(traceID)].addSpan(span)
+			}
 		}
-		return nil
+		return reader.Err()
 	})
 	for _, current := range traces {
 		current.truncate()

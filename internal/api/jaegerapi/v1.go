@@ -1,7 +1,9 @@
 package jaegerapi
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"math"
 	"net/http"
 	"slices"
@@ -9,10 +11,12 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
@@ -90,23 +94,42 @@ func (h *handler) serveOperationNames(read *queryapi.Read) (any, error) {
 	return slices.Compact(names), err
 }
 
-func (h *handler) serveTraceV1(read *queryapi.Read) (any, error) {
-	return convertTraces(h.findTraces(read, read.PathValue("id")))
+func (h *handler) serveTraceV1(read *queryapi.Read) ([]byte, error) {
+	return encodeTracesV1(h.findTraces(read, read.PathValue("id")))
 }
 
-func (h *handler) serveSearchV1(read *queryapi.Read) (any, error) {
+func (h *handler) serveSearchV1(read *queryapi.Read) ([]byte, error) {
 	if ids := read.Form["traceID"]; len(ids) > 0 {
-		return convertTraces(h.findTraces(read, ids...))
+		return encodeTracesV1(h.findTraces(read, ids...))
 	}
-	return convertTraces(h.searchTraces(read, &searchParametersV1))
+	return encodeTracesV1(h.searchTraces(read, &searchParametersV1))
 }
 
-func convertTraces(traces []*trace, err error) ([]traceV1, error) {
-	converted := make([]traceV1, len(traces))
-	for index := 0; index < len(traces) && err == nil; index++ {
-		converted[index], err = convertTrace(traces[index])
+// encodeTracesV1 returns the responseV1 of traces. It converts several at once, because that takes longer than finding them.
+func encodeTracesV1(traces []*trace, err error) ([]byte, error) {
+	const maxConcurrency = 4
+	if err != nil {
+		return nil, err
 	}
-	return converted, err
+	encoded := make([][]byte, len(traces))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	for index, current := range traces {
+		group.Go(func() (err error) {
+			defer query.RecoverPanic(&err)
+			converted, err := convertTrace(current)
+			if err == nil {
+				encoded[index], err = json.Marshal(converted)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	envelope, err := json.Marshal(responseV1{Data: []traceV1{}})
+	prefix, suffix, _ := bytes.Cut(envelope, []byte("[]"))
+	return slices.Concat(prefix, []byte("["), bytes.Join(encoded, []byte(",")), []byte("]"), suffix), err
 }
 
 func convertTrace(source *trace) (traceV1, error) {
