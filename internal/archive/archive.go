@@ -83,7 +83,7 @@ func (a *Archive) archiveParts(ctx context.Context) error {
 		return catalog.IsArchivable(part, oldestEpoch) && len(part.Segments) > 0 && part.Times.End <= newestDay && leaseTime-part.CreatedAt > settleDelay
 	})
 	for _, parts := range groupParts(candidates, minPartCount) {
-		data, manifest := EncodeManifest(parts), describeManifest(parts)
+		data, manifest := EncodeManifest(parts), DescribeManifest(parts)
 		locations, err := a.options.Store.Put(ctx, data, model.Cold)
 		if err != nil {
 			return err

@@ -16,8 +16,8 @@ import (
 
 const (
 	manifestVersion = 1
-	// maxListedParts bounds the time to decode one manifest file during planning.
-	maxListedParts = 2048
+	// MaxListedParts bounds the time to decode one manifest file during planning.
+	MaxListedParts = 2048
 	dayNanos       = int64(24 * time.Hour)
 )
 
@@ -53,8 +53,8 @@ func DecodeManifest(data []byte) ([]catalog.Part, int64, error) {
 	return file.Parts, 2 * int64(len(encoded)), nil
 }
 
-// describeManifest returns the catalog entry of a manifest file, with one segment per signal that covers its parts.
-func describeManifest(parts []catalog.Part) catalog.Part {
+// DescribeManifest returns the catalog entry of a manifest file, with one segment per signal that covers its parts.
+func DescribeManifest(parts []catalog.Part) catalog.Part {
 	var manifest catalog.Part
 	for _, part := range parts {
 		manifest.Listed.Bytes += part.SizeBytes
@@ -93,7 +93,7 @@ func groupParts(parts []*catalog.Part, minPartCount int) [][]catalog.Part {
 			day = append(day, *parts[0])
 		}
 		if len(day) >= minPartCount {
-			groups = slices.AppendSeq(groups, slices.Chunk(day, maxListedParts))
+			groups = slices.AppendSeq(groups, slices.Chunk(day, MaxListedParts))
 		}
 	}
 	return groups
