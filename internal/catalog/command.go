@@ -6,7 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// FormatVersion is the version of the encodings of Command and of the State.
+// FormatVersion is the version of the encoding of Command.
 const FormatVersion = 1
 
 // SemanticsVersion is the highest decoder and query semantics version that this binary supports.

@@ -100,36 +100,47 @@ func (c *contents) getNextEpochNumber() model.EpochNumber {
 	return 1
 }
 
-func searchEpochs(epochs []*Epoch, number model.EpochNumber) (int, bool) {
-	return slices.BinarySearchFunc(epochs, number, func(epoch *Epoch, number model.EpochNumber) int {
+func (c *contents) getEpoch(number model.EpochNumber) *Epoch {
+	index, found := slices.BinarySearchFunc(c.epochs, number, func(epoch *Epoch, number model.EpochNumber) int {
 		return cmp.Compare(epoch.Number, number)
 	})
-}
-
-func (c *contents) getEpoch(number model.EpochNumber) *Epoch {
-	if index, found := searchEpochs(c.epochs, number); found {
-		return c.epochs[index]
+	if !found {
+		return nil
 	}
-	return nil
+	return c.epochs[index]
 }
 
-// isNeededByAny reports whether one of the ascending epochs reads the rows or the coverage section of an ended part.
-func isNeededByAny(epochs []*Epoch, part *Part) bool {
-	index, _ := searchEpochs(epochs, part.EndEpoch)
+// epochSet is ascending epochs, with their numbers in one array for repeated searches.
+type epochSet struct {
+	epochs  []*Epoch
+	numbers []model.EpochNumber
+}
+
+func newEpochSet(epochs []*Epoch) epochSet {
+	numbers := make([]model.EpochNumber, len(epochs))
+	for index, epoch := range epochs {
+		numbers[index] = epoch.Number
+	}
+	return epochSet{epochs, numbers}
+}
+
+// needs reports whether one of the epochs reads the rows or the coverage section of an ended part.
+func (s epochSet) needs(part *Part) bool {
+	index, _ := slices.BinarySearch(s.numbers, part.EndEpoch)
 	if index == 0 {
 		return false
 	}
-	newest := epochs[index-1]
 	if part.Kind == Flushed {
 		// An epoch whose cut equals Log.After reads no row, but reads the stream table at that index.
-		return newest.Cuts[part.Log.Shard] >= part.Log.After
+		return s.epochs[index-1].Cuts[part.Log.Shard] >= part.Log.After
 	}
-	return newest.Number >= part.BeginEpoch
+	return s.numbers[index-1] >= part.BeginEpoch
 }
 
 func (c *contents) collectGarbage() {
+	epochs := newEpochSet(c.epochs)
 	for _, part := range c.parts.ended {
-		if !isNeededByAny(c.epochs, part) {
+		if !epochs.needs(part) {
 			c.deletePart(part)
 		}
 	}

@@ -55,7 +55,7 @@ func (c *contents) retireNode(id model.NodeID, reason RetirementReason) {
 	delete(c.nodes, id)
 	c.retiredNodes[id] = reason
 	isOnNode := func(location Location) bool { return location.Node == id }
-	for _, part := range c.parts.byID {
+	for _, part := range c.parts.local.Copy().Scan {
 		if slices.ContainsFunc(part.Locations, isOnNode) {
 			updated := *part
 			updated.Locations = slices.DeleteFunc(slices.Clone(part.Locations), isOnNode)
@@ -88,7 +88,7 @@ func (c *contents) removeNode(command *RemoveNodeCommand) error {
 			shardCount++
 		}
 	}
-	for _, part := range c.parts.byID {
+	for _, part := range c.parts.local.Scan {
 		if slices.ContainsFunc(part.Locations, func(location Location) bool { return location.Node == node.ID }) &&
 			!isReplicated(part, func(id model.NodeID) bool { return id != node.ID }) {
 			partCount++

@@ -2,23 +2,38 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-const timeBucketNanos = int64(10 * time.Minute)
+const (
+	timeBucketNanos = int64(10 * time.Minute)
+	dayNanos        = int64(24 * time.Hour)
+)
+
+// partTree is ordered by ID. Its Copy takes constant time and needs exclusive access; the copy can then be scanned
+// without a lock, so that a scan of a large manifest delays no command.
+type partTree = btree.Map[model.PartID, *Part]
 
 // partIndex holds the parts and the structures that are derived from them.
 type partIndex struct {
-	byID         map[model.PartID]*Part
+	byID         *partTree
 	ended        map[model.PartID]*Part
-	local        map[model.PartID]*Part // Parts that do not have exactly one copy, in the cold tier.
+	local        *partTree // Parts that do not have exactly one copy, in the cold tier.
 	copies       map[model.CopyID]struct{}
-	byTime       map[int64]*timeBucket // Parts with rows, by the bucket of their oldest record.
+	byDay        map[int64]*dayBucket // Parts with rows, by the time of their oldest record.
 	flushed      map[model.ShardID]partList
 	batchIndexes map[model.ShardID]partList
+}
+
+type dayBucket struct {
+	times   model.TimeRange // Contains the times of all parts.
+	buckets map[int64]*timeBucket
 }
 
 type timeBucket struct {
@@ -49,21 +64,44 @@ func (l partList) remove(part *Part) partList {
 
 func newPartIndex() partIndex {
 	return partIndex{
-		byID: map[model.PartID]*Part{}, local: map[model.PartID]*Part{},
+		byID: &partTree{}, local: &partTree{},
 		ended: map[model.PartID]*Part{}, copies: map[model.CopyID]struct{}{},
-		byTime: map[int64]*timeBucket{}, flushed: map[model.ShardID]partList{}, batchIndexes: map[model.ShardID]partList{},
+		byDay: map[int64]*dayBucket{}, flushed: map[model.ShardID]partList{}, batchIndexes: map[model.ShardID]partList{},
+	}
+}
+
+// get returns the part with the given ID, or nil.
+func (x *partIndex) get(id model.PartID) *Part {
+	part, _ := x.byID.Get(id)
+	return part
+}
+
+// selectByTime iterates over the parts with rows that overlap times, and over some others.
+func (x *partIndex) selectByTime(times model.TimeRange) iter.Seq[*Part] {
+	return func(yield func(*Part) bool) {
+		for _, day := range x.byDay {
+			if !day.times.Overlaps(times) {
+				continue
+			}
+			for _, bucket := range day.buckets {
+				if bucket.times.Overlaps(times) && slices.ContainsFunc(bucket.parts, func(part *Part) bool { return !yield(part) }) {
+					return
+				}
+			}
+		}
 	}
 }
 
 // replace inserts part, or replaces the entry with the same ID, kind and times.
 func (x *partIndex) replace(part *Part) {
-	x.forgetCopies(part.ID)
-	x.byID[part.ID] = part
+	if previous, found := x.byID.Set(part.ID, part); found {
+		x.forgetCopies(previous)
+	}
 	if !part.IsLive() {
 		x.ended[part.ID] = part
 	}
 	if len(part.Locations) != 1 || part.Locations[0].Tier != model.Cold {
-		x.local[part.ID] = part
+		x.local.Set(part.ID, part)
 	}
 	for _, location := range part.Locations {
 		x.copies[location.Copy] = struct{}{}
@@ -72,18 +110,17 @@ func (x *partIndex) replace(part *Part) {
 }
 
 func (x *partIndex) remove(part *Part) {
-	x.forgetCopies(part.ID)
-	delete(x.byID, part.ID)
+	if previous, found := x.byID.Delete(part.ID); found {
+		x.forgetCopies(previous)
+	}
 	delete(x.ended, part.ID)
 	x.updateLists(part, partList.remove)
 }
 
-func (x *partIndex) forgetCopies(id model.PartID) {
-	delete(x.local, id)
-	if part := x.byID[id]; part != nil {
-		for _, location := range part.Locations {
-			delete(x.copies, location.Copy)
-		}
+func (x *partIndex) forgetCopies(part *Part) {
+	x.local.Delete(part.ID)
+	for _, location := range part.Locations {
+		delete(x.copies, location.Copy)
 	}
 }
 
@@ -95,14 +132,22 @@ func (x *partIndex) updateLists(part *Part, update func(partList, *Part) partLis
 	if part.Kind == Flushed {
 		x.flushed[part.Log.Shard] = update(x.flushed[part.Log.Shard], part)
 	}
-	key := part.Times.Start / timeBucketNanos
-	bucket := x.byTime[key]
+	dayKey, key := part.Times.Start/dayNanos, part.Times.Start/timeBucketNanos
+	day := x.byDay[dayKey]
+	if day == nil {
+		day = &dayBucket{buckets: map[int64]*timeBucket{}}
+		x.byDay[dayKey] = day
+	}
+	bucket := day.buckets[key]
 	if bucket == nil {
 		bucket = &timeBucket{}
-		x.byTime[key] = bucket
+		day.buckets[key] = bucket
 	}
-	bucket.times, bucket.parts = bucket.times.Union(part.Times), update(bucket.parts, part)
+	day.times, bucket.times, bucket.parts = day.times.Union(part.Times), bucket.times.Union(part.Times), update(bucket.parts, part)
 	if len(bucket.parts) == 0 {
-		delete(x.byTime, key)
+		delete(day.buckets, key)
+	}
+	if len(day.buckets) == 0 {
+		delete(x.byDay, dayKey)
 	}
 }

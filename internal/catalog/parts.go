@@ -140,7 +140,7 @@ func (c *contents) getLiveParts(ids []model.PartID) ([]Part, error) {
 	}
 	parts := make([]Part, len(ids))
 	for index, id := range ids {
-		part := c.parts.byID[id]
+		part := c.parts.get(id)
 		if part == nil || !part.IsLive() {
 			return nil, model.Errorf(model.CodeConflict, "part=%d is not live", id)
 		}
@@ -191,7 +191,7 @@ func (c *contents) commitRewrite(command *RewriteCommand) error {
 // relocatePart never removes a part's last copy. It permits one copy to remain, because a corrupt copy
 // must be removable before its replacement exists.
 func (c *contents) relocatePart(command *RelocateCommand) error {
-	part := c.parts.byID[command.Part]
+	part := c.parts.get(command.Part)
 	if part == nil {
 		return model.Errorf(model.CodeConflict, "part=%d does not exist", command.Part)
 	}
@@ -263,7 +263,7 @@ func (c *contents) importParts(command *ImportCommand) error {
 	c.ImportedClusters = append(slices.Clip(c.ImportedClusters), command.SourceCluster)
 	c.removals.firstEpoch = c.getNextEpochNumber()
 	for _, part := range command.Parts {
-		if c.parts.byID[part.ID] == nil {
+		if c.parts.get(part.ID) == nil {
 			part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.getNextEpochNumber(), 0, c.LeaseTime
 			c.parts.replace(&part)
 		}

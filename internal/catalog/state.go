@@ -74,8 +74,10 @@ func EncodeCommand(command Command) []byte {
 func (s *State) Apply(index uint64, entry []byte) Result {
 	var command Command
 	if len(entry) > 0 {
-		if err := wire.Unmarshal(entry, &command); err != nil || command.Version != FormatVersion {
-			panic(fmt.Errorf("catalog entry index=%d has version=%d, expected %d: %w", index, command.Version, FormatVersion, err))
+		if err := wire.Unmarshal(entry, &command); err != nil {
+			panic(fmt.Errorf("catalog entry index=%d: %w", index, err))
+		} else if command.Version != FormatVersion {
+			panic(fmt.Errorf("catalog entry index=%d has version=%d, expected %d", index, command.Version, FormatVersion))
 		}
 	}
 	s.mutex.Lock()

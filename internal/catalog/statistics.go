@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -25,14 +26,15 @@ type Statistics struct {
 	UnderReplicated int // Shards and parts with too few copies on nodes that are up.
 }
 
-// ComputeStatistics scans the manifest.
+// ComputeStatistics scans a copy of the manifest.
 func (s *State) ComputeStatistics() Statistics {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
 	statistics := Statistics{PinCount: len(s.pins)}
-	pinnedEpochs := slices.DeleteFunc(slices.Clone(s.epochs), func(epoch *Epoch) bool { return s.epochPins[epoch.Number] == 0 })
-	isUp := func(id model.NodeID) bool { return s.nodes[id] != nil && s.nodes[id].Up }
-	for _, part := range s.parts.byID {
+	pinnedEpochs := newEpochSet(slices.DeleteFunc(slices.Clone(s.epochs), func(epoch *Epoch) bool { return s.epochPins[epoch.Number] == 0 }))
+	parts, nodes, shards := s.parts.byID.Copy(), maps.Clone(s.nodes), slices.Clone(s.shards)
+	s.mutex.Unlock()
+	isUp := func(id model.NodeID) bool { return nodes[id] != nil && nodes[id].Up }
+	for _, part := range parts.Scan {
 		if !isReplicated(part, isUp) {
 			statistics.UnderReplicated++
 		}
@@ -43,12 +45,12 @@ func (s *State) ComputeStatistics() Statistics {
 			statistics.Tiers[part.GetTier()].add(part)
 		default:
 			statistics.SupersededBytes += part.SizeBytes
-			if isNeededByAny(pinnedEpochs, part) {
+			if pinnedEpochs.needs(part) {
 				statistics.PinnedOnlyBytes += part.SizeBytes
 			}
 		}
 	}
-	for _, shard := range s.shards {
+	for _, shard := range shards {
 		if len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool { return !isUp(id) })) < ReplicaCount {
 			statistics.UnderReplicated++
 		}

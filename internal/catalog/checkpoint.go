@@ -8,6 +8,8 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
+const checkpointVersion = 2
+
 // Checkpoint is an immutable copy of a State, without derived indexes.
 type Checkpoint struct {
 	Version      uint32
@@ -16,21 +18,24 @@ type Checkpoint struct {
 	RetiredNodes map[model.NodeID]RetirementReason
 	Shards       []*Shard
 	Epochs       []*Epoch
-	Parts        []*Part
+	Parts        []*Part `cbor:",omitempty"` // Version 1.
+	PackedParts  []byte  `cbor:",omitempty"` // Since version 2. Encode sets it.
 	Pins         map[uint64]pin
 	Reservations map[model.CopyID]reservation
 	Garbage      map[model.CopyID]Garbage
 	Results      map[uint64]Result
 	ResultOrder  []uint64
+
+	parts *partTree
 }
 
 // CreateCheckpoint copies the state. It copies only pointers, so that the slow Encode needs no lock.
 func (s *State) CreateCheckpoint() *Checkpoint {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return &Checkpoint{
-		Version: FormatVersion, Scalars: s.scalars, Nodes: maps.Clone(s.nodes), RetiredNodes: maps.Clone(s.retiredNodes),
-		Shards: slices.Clone(s.shards), Epochs: slices.Clone(s.epochs), Parts: slices.Collect(maps.Values(s.parts.byID)),
+		Version: checkpointVersion, Scalars: s.scalars, Nodes: maps.Clone(s.nodes), RetiredNodes: maps.Clone(s.retiredNodes),
+		Shards: slices.Clone(s.shards), Epochs: slices.Clone(s.epochs), parts: s.parts.byID.Copy(),
 		Pins: maps.Clone(s.pins), Reservations: maps.Clone(s.reservations), Garbage: maps.Clone(s.garbage),
 		Results: maps.Clone(s.results), ResultOrder: slices.Clone(s.resultOrder),
 	}
@@ -41,7 +46,7 @@ func (c *Checkpoint) GetIndex() uint64 { return c.Scalars.Index }
 
 // Encode returns the input of State.Restore. Equal states have equal encodings.
 func (c *Checkpoint) Encode() []byte {
-	sortByID(c.Parts)
+	c.PackedParts = packParts(c.parts)
 	return wire.Marshal(c)
 }
 
@@ -55,12 +60,15 @@ func (s *State) Restore(encoded []byte) error {
 	if err := wire.Unmarshal(encoded, &checkpoint); err != nil {
 		return err
 	}
-	if checkpoint.Version != FormatVersion {
-		return model.Errorf(model.CodeCorrupt, "catalog checkpoint has version=%d, expected %d", checkpoint.Version, FormatVersion)
+	if checkpoint.Version < 1 || checkpoint.Version > checkpointVersion {
+		return model.Errorf(model.CodeCorrupt, "catalog checkpoint has version=%d, expected 1 to %d", checkpoint.Version, checkpointVersion)
 	}
 	restored.scalars, restored.shards, restored.epochs, restored.resultOrder = checkpoint.Scalars, checkpoint.Shards, checkpoint.Epochs, checkpoint.ResultOrder
 	for _, part := range checkpoint.Parts {
 		restored.parts.replace(part)
+	}
+	if err := unpackParts(checkpoint.PackedParts, restored.parts.replace); err != nil {
+		return err
 	}
 	for id, entry := range checkpoint.Pins {
 		restored.addPin(id, entry)

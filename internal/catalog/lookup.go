@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// FindCoveragePart returns the flushed part with Log.After <= cut < Log.Through. For the cut of a readable
+// epoch it returns nil only if cut is at least the flushed index, in which case a replica has the stream table.
+func (s *State) FindCoveragePart(shard model.ShardID, cut uint64) *Part {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	parts := s.parts.flushed[shard]
+	index := sort.Search(len(parts), func(index int) bool { return parts[index].Log.Through > cut })
+	if index == len(parts) || parts[index].Log.After > cut {
+		return nil
+	}
+	return parts[index]
+}
+
+// ListBatchIndexes returns the batch index files of shard that overlap times, sorted by ID.
+func (s *State) ListBatchIndexes(shard model.ShardID, times model.TimeRange) []*Part {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var result []*Part
+	for _, part := range s.parts.batchIndexes[shard] {
+		if part.Times.Overlaps(times) {
+			result = append(result, part)
+		}
+	}
+	return result
+}
+
+// GetPart returns the part with the given ID, or nil if it is deleted or listed in a manifest file.
+func (s *State) GetPart(id model.PartID) *Part {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.parts.get(id)
+}
+
+// ListParts returns the live and the retained parts for which isSelected is true, sorted by ID.
+func (s *State) ListParts(isSelected func(*Part) bool) []*Part {
+	s.mutex.Lock()
+	parts := s.parts.byID.Copy()
+	s.mutex.Unlock()
+	return selectParts(parts, isSelected)
+}
+
+func (s *State) copyLocalParts() *partTree {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.parts.local.Copy()
+}
+
+// ListLocalParts returns the live and the retained parts that are not only in the cold tier, sorted by ID.
+func (s *State) ListLocalParts() []*Part { return s.copyLocalParts().Values() }
+
+// ListPartsOnNode returns the live and the retained parts with a copy on a node, sorted by ID.
+func (s *State) ListPartsOnNode(id model.NodeID) []*Part {
+	return selectParts(s.copyLocalParts(), func(part *Part) bool {
+		return slices.ContainsFunc(part.Locations, func(location Location) bool { return location.Node == id })
+	})
+}
+
+func selectParts(parts *partTree, isSelected func(*Part) bool) (selected []*Part) {
+	for _, part := range parts.Scan {
+		if isSelected(part) {
+			selected = append(selected, part)
+		}
+	}
+	return selected
+}
+
+// ListGarbage returns the copies that await deletion, sorted by copy ID.
+func (s *State) ListGarbage() []Garbage {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.SortedFunc(maps.Values(s.garbage), func(a, b Garbage) int { return cmp.Compare(a.Copy, b.Copy) })
+}
+
+// IsCopyKnown reports whether a copy on a node is reserved, in use or garbage, or is newer than this state.
+// The file of any other copy is an orphan. The result does not cover objects that a manifest file lists.
+func (s *State) IsCopyKnown(id model.CopyID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, isUsed := s.parts.copies[id]
+	_, isReserved := s.reservations[id]
+	_, isGarbage := s.garbage[id]
+	return isUsed || isReserved || isGarbage || id >= s.NextCopyID
+}
+
+// IsCopyIssued reports whether the copy ID has been assigned. An issued copy that is not known never becomes known
+// again, so even an outdated State can tell an orphan file from one whose reservation it has yet to apply.
+func (s *State) IsCopyIssued(id model.CopyID) bool { return id < s.getScalars().NextCopyID }

@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// usualPackedPartBytes is the size of a part with one segment and two copies.
+const usualPackedPartBytes = 128
+
+// packParts returns the encoding of docs/formats/catalog.md. Parts are nearly all of a checkpoint, and CBOR with field names
+// takes three times the space and ten times the CPU time.
+func packParts(parts *partTree) []byte {
+	buffer := make([]byte, 0, parts.Len()*usualPackedPartBytes)
+	var previousID model.PartID
+	for id, part := range parts.Scan {
+		buffer, previousID = appendPart(binary.AppendUvarint(buffer, uint64(id-previousID)), part), id
+	}
+	return buffer
+}
+
+// unpackParts calls add for each part, in ID order.
+func unpackParts(packed []byte, add func(*Part)) error {
+	reader := wire.NewReader(packed)
+	names := nameTable{}
+	for id := model.PartID(0); len(reader.Remaining()) > 0; {
+		id += model.PartID(reader.ReadUvarint())
+		if part := readPart(&reader, id, names); reader.Err() == nil {
+			add(part)
+		}
+	}
+	return reader.Err()
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func appendTimes(buffer []byte, times model.TimeRange, baseTime int64) []byte {
+	return binary.AppendVarint(binary.AppendVarint(buffer, times.Start-baseTime), times.End-times.Start)
+}
+
+func readTimes(reader *wire.Reader, baseTime int64) model.TimeRange {
+	start := baseTime + reader.ReadVarint()
+	return model.TimeRange{Start: start, End: start + reader.ReadVarint()}
+}
+
+func appendPart(buffer []byte, part *Part) []byte {
+	buffer = appendUvarints(buffer, uint64(part.Kind), uint64(part.Level), uint64(part.Log.Shard), part.Log.After, part.Log.Through,
+		uint64(part.SizeBytes), uint64(part.TailBytes), uint64(part.Listed.Bytes), uint64(part.Listed.Files),
+		uint64(part.BeginEpoch), uint64(part.EndEpoch), uint64(part.CreatedAt))
+	buffer = appendTimes(binary.LittleEndian.AppendUint64(buffer, part.Checksum), part.Times, 0)
+	buffer = binary.AppendUvarint(buffer, uint64(len(part.Segments)))
+	for index := range part.Segments {
+		segment := &part.Segments[index]
+		buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, segment.Tenant), segment.FirstService), segment.LastService)
+		buffer = appendUvarints(appendTimes(buffer, segment.Times, part.Times.Start), uint64(segment.Signal), uint64(segment.RowCount), uint64(segment.RawBytes))
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(part.Locations)))
+	for _, location := range part.Locations {
+		buffer = appendUvarints(buffer, uint64(location.Copy), uint64(location.Tier), uint64(location.Node))
+	}
+	return buffer
+}
+
+func readPart(reader *wire.Reader, id model.PartID, names nameTable) *Part {
+	part := &Part{
+		ID: id, Kind: PartKind(reader.ReadUvarint()), Level: uint8(reader.ReadUvarint()),
+		Log:       model.LogRange{Shard: model.ShardID(reader.ReadUvarint()), After: reader.ReadUvarint(), Through: reader.ReadUvarint()},
+		SizeBytes: int64(reader.ReadUvarint()), TailBytes: int64(reader.ReadUvarint()),
+		Listed:     TierUsage{Bytes: int64(reader.ReadUvarint()), Files: int(reader.ReadUvarint())},
+		BeginEpoch: model.EpochNumber(reader.ReadUvarint()), EndEpoch: model.EpochNumber(reader.ReadUvarint()), CreatedAt: time.Duration(reader.ReadUvarint()),
+		Checksum: reader.ReadUint64(), Times: readTimes(reader, 0),
+	}
+	for range reader.ReadCount() {
+		part.Segments = append(part.Segments, model.Segment{
+			Tenant: names.readName(reader), FirstService: names.readName(reader), LastService: names.readName(reader),
+			Times: readTimes(reader, part.Times.Start), Signal: model.Signal(reader.ReadUvarint()),
+			RowCount: int64(reader.ReadUvarint()), RawBytes: int64(reader.ReadUvarint()),
+		})
+	}
+	for range reader.ReadCount() {
+		part.Locations = append(part.Locations,
+			Location{Copy: model.CopyID(reader.ReadUvarint()), Tier: model.Tier(reader.ReadUvarint()), Node: model.NodeID(reader.ReadUvarint())})
+	}
+	return part
+}
+
+// nameTable makes equal names share memory.
+type nameTable map[string]string
+
+func (t nameTable) readName(reader *wire.Reader) string {
+	encoded := reader.ReadBytes()
+	name, found := t[string(encoded)]
+	if !found {
+		name = string(encoded)
+		t[name] = name
+	}
+	return name
+}
