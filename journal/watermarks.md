@@ -21,9 +21,7 @@ made coverage 7.5% of all CPU time: each probe read all 96 shards, and each view
 lookup by source reads one shard, a view reuses the previous index unless a stream or service was added, and the encoding does not sort.
 These three were not measured separately.
 
-**The completeness check** looked up the service in every stream. It now skips a source whose watermarks are all past the window,
-from one contiguous array. `BenchmarkWindowCoverage` (4,000 services, 180,000 streams, all complete, on a busy machine):
-47.9 / 45.1 / 47.6 ms before, 8.7 / 8.9 / 9.6 ms after.
+`journal/window-coverage.md` has the cost of the completeness check at full scale.
 
 ## The estimate
 
@@ -47,12 +45,33 @@ that up to two cadences of its records can be missing from a window that is call
 Batches that mix hosts go to one fixed source per shard. One watermark per such stream would let a current service vouch for a lagging
 one behind the same gateway, so shared streams keep one per service.
 
-A source that is silent on all signals expires by event time alone. A source that is over 15 minutes behind on every signal, but still
-sending, is therefore not counted either.
+### Irregular streams
 
-## Open
+Twice the cadence suits periodic senders. Sparse logs arrive at random: with exponential gaps, the chance that a stream has been idle for
+over twice the second longest of eight gaps is 6/90, or 7%, so a healthy fleet with a few dozen such streams is often incomplete. The tolerance
+now grows by four times the spread of the samples, which is zero for a periodic sender. It is capped at 30 s, because a delay of 40 s must still
+show. The gain is small (`bench/holdout`, of which a third of the cases send no headers; one run each):
 
-- In a full-scale run the completeness check was still 15% of a round of investigations, about 300 ms per fleet-wide request, mostly
-  in the lookup of the service in each stream. The shortcut above helps only sources that are past the window on every signal.
-- Without headers, about 4 of 18 fault-free controls were inconclusive, because sparse logs sent in a few large batches end before the
-  window does. One batch that mixes hosts also leaves a shared stream that lags for 15 minutes.
+| Cases | Before | After |
+|---|---|---|
+| `control`, seed 9001: `no_anomaly` of 100 | 97 | 98 |
+| Both controls, seed 7001, variation rate 0.15: `inconclusive` of 100 | 8 | 7 |
+| `late_signal`, seed 9001: correct of 100, violations | 99, 0 | 99, 0 |
+
+We had guessed that sparse logs were the main cause. Of those 8 cases, 3 were. Two had hosts that were replaced without closing, and three
+had batches that mixed hosts and were never followed by another. The API's rules call both kinds incomplete, and from the stream table they cannot be told from a
+host or a gateway that has stalled, so they stay. Crediting a mixed batch to each of its hosts would fix the second kind, but needs the hosts
+in every header and a join across shards; it was not built.
+
+## Expiry
+
+A silent source first expired by event time alone, so one that was over 15 minutes behind on every signal stopped counting while it was
+still sending. That is a wrong answer: the window was complete without its data.
+
+| "Still sends" means | Fault |
+|---|---|
+| A batch in the last 2 minutes | The backfill of a baseline from hosts that no longer exist makes every window incomplete for 2 minutes. |
+| A batch within a multiple of its receive cadence | An agent that drains its spool sends as fast as a backfill, and a snapshot can directly follow either. |
+| A batch in the last 2 minutes, at least 30 s after the stream's first | Chosen. It needs the first receive time in the table: history version 2. |
+
+Estimated streams still expire by event time, as the API states. Otherwise one host with a slow clock would keep its services incomplete for good.
