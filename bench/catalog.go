@@ -80,7 +80,7 @@ func (b *catalogBenchmark) measure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The pins come first, because each of their 32,000 commands waits for the previous one.
+	// The pins come first, because their 32,000 commands cause eight checkpoints.
 	log.Printf("pinning %d epochs", catalogPinnedEpochCount)
 	if err := b.content.pinEpochs(ctx, b.proposer); err != nil {
 		return err
@@ -190,7 +190,7 @@ func (b *catalogBenchmark) listProbes() []catalogProbe {
 			return b.planQuery(ctx, 1+rand.IntN(catalogUnarchivedDays))
 		})},
 		{"Plan, 15 minutes of an archived day", 200 * time.Millisecond, timeOperation(func(ctx context.Context) error {
-			return b.planQuery(ctx, catalogStoredDayPeriod*(1+rand.IntN(catalogRetentionDays/catalogStoredDayPeriod)))
+			return b.planQuery(ctx, catalogFirstArchivedDay+catalogStoredDayPeriod*rand.IntN((catalogRetentionDays-catalogUnarchivedDays)/catalogStoredDayPeriod))
 		})},
 		{"GET /metrics", 3 * time.Second, timeOperation(func(ctx context.Context) error {
 			_, err := b.cluster.client.Call(ctx, http.MethodGet, "/metrics", nil, nil)

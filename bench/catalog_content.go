@@ -24,9 +24,10 @@ import (
 // The catalog of 96 MB/s in 128 MiB parts. The newest days have one entry per part, as the warm tier does.
 const (
 	catalogRetentionDays, catalogUnarchivedDays = 395, 15
+	catalogFirstArchivedDay                     = catalogUnarchivedDays + 1
 	catalogIntervalsPerDay                      = 144
 	catalogPartsPerInterval                     = 429
-	// Manifest files exist in the object store for every catalogStoredDayPeriod-th day. Only those days are queried.
+	// Manifest files exist in the object store for every catalogStoredDayPeriod-th archived day. Only those days are queried.
 	catalogStoredDayPeriod = 20
 	// Two hours of epochs retain the flushes of 96 shards, two a minute each.
 	catalogPinnedEpochCount, catalogSupersededCount = 14_400, 23_040
@@ -117,31 +118,48 @@ func (c *catalogContent) listDayParts(ageDays int) []catalog.Part {
 	return parts
 }
 
-// listDayManifests returns the entries of the manifest files of a day, and stores the files if the day is queried.
-func (c *catalogContent) listDayManifests(ctx context.Context, objects *objstore.Client, ageDays int) (manifests []catalog.Part, _ error) {
+// storeDayManifests writes the manifest files of a day to the object store and returns their entries.
+func (c *catalogContent) storeDayManifests(ctx context.Context, objects *objstore.Client, ageDays int) (manifests []catalog.Part, _ error) {
 	var uploads errgroup.Group
 	for listed := range slices.Chunk(c.listDayParts(ageDays), archive.MaxListedParts) {
-		manifest := archive.DescribeManifest(listed)
+		data, manifest := archive.EncodeManifest(listed), archive.DescribeManifest(listed)
 		manifest.Kind, manifest.Times = catalog.Manifest, listed[0].Times.Union(listed[len(listed)-1].Times)
+		manifest.SizeBytes, manifest.Checksum = int64(len(data)), xxh3.Hash(data)
 		c.addColdCopy(&manifest)
-		if ageDays%catalogStoredDayPeriod == 0 {
-			data := archive.EncodeManifest(listed)
-			manifest.SizeBytes, manifest.Checksum = int64(len(data)), xxh3.Hash(data)
-			uploads.Go(func() error { return objects.Put(ctx, tier.GetObjectKey(manifest.Locations[0].Copy), data) })
-		}
+		uploads.Go(func() error { return objects.Put(ctx, tier.GetObjectKey(manifest.Locations[0].Copy), data) })
 		manifests = append(manifests, manifest)
 	}
 	return manifests, uploads.Wait()
 }
 
+// moveToPreviousDay gives entries new IDs and times that are one day earlier.
+func (c *catalogContent) moveToPreviousDay(entries []catalog.Part) {
+	moveTimes := func(times *model.TimeRange) {
+		times.Start, times.End = times.Start-int64(catalogDay), times.End-int64(catalogDay)
+	}
+	for index := range entries {
+		entry := &entries[index]
+		c.addColdCopy(entry)
+		moveTimes(&entry.Times)
+		for segmentIndex := range entry.Segments {
+			moveTimes(&entry.Segments[segmentIndex].Times)
+		}
+	}
+}
+
 // importRetention adds the entries of the whole retention period, and returns the number of files that they stand for.
 func (c *catalogContent) importRetention(ctx context.Context, proposer *catalogProposer, objects *objstore.Client) (fileCount int, err error) {
-	for ageDays := catalogRetentionDays; ageDays > 0 && err == nil; ageDays-- {
-		var parts []catalog.Part
-		if ageDays <= catalogUnarchivedDays {
+	var parts []catalog.Part
+	for ageDays := 1; ageDays <= catalogRetentionDays && err == nil; ageDays++ {
+		switch {
+		case ageDays <= catalogUnarchivedDays:
 			parts = c.listDayParts(ageDays)
-		} else if parts, err = c.listDayManifests(ctx, objects, ageDays); err != nil {
-			break
+		case (ageDays-catalogFirstArchivedDay)%catalogStoredDayPeriod == 0:
+			if parts, err = c.storeDayManifests(ctx, objects, ageDays); err != nil {
+				return 0, err
+			}
+		default:
+			c.moveToPreviousDay(parts)
 		}
 		for _, part := range parts {
 			fileCount += 1 + part.Listed.Files

@@ -82,7 +82,7 @@ func (a *Archive) archiveParts(ctx context.Context) error {
 	candidates := state.ListParts(func(part *catalog.Part) bool {
 		return catalog.IsArchivable(part, oldestEpoch) && len(part.Segments) > 0 && part.Times.End <= newestDay && leaseTime-part.CreatedAt > settleDelay
 	})
-	for _, parts := range groupParts(candidates, minPartCount) {
+	for _, parts := range groupParts(candidates) {
 		data, manifest := EncodeManifest(parts), DescribeManifest(parts)
 		locations, err := a.options.Store.Put(ctx, data, model.Cold)
 		if err != nil {

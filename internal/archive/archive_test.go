@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"math"
 	"reflect"
 	"sync"
 	"testing"
@@ -25,14 +24,10 @@ type memoryCluster struct {
 	objects map[model.CopyID][]byte
 }
 
-func newMemoryCluster(t testing.TB, shardCount int) *memoryCluster {
+func newMemoryCluster(t *testing.T) *memoryCluster {
 	m := &memoryCluster{state: catalog.NewState(), objects: map[model.CopyID][]byte{}}
-	m.mustApply(t, catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: shardCount}, WallTime: testNow}})
-	place := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
-	for shard := range model.ShardID(shardCount) {
-		place.DesiredNodes[shard] = nil
-	}
-	m.mustApply(t, catalog.Command{Place: &place})
+	m.mustApply(t, catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testNow}})
+	m.mustApply(t, catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}})
 	return m
 }
 
@@ -44,7 +39,7 @@ func (m *memoryCluster) apply(command catalog.Command) (catalog.Result, error) {
 	return result, nil
 }
 
-func (m *memoryCluster) mustApply(t testing.TB, command catalog.Command) {
+func (m *memoryCluster) mustApply(t *testing.T, command catalog.Command) {
 	requireSuccess(t, m.commit(command))
 }
 
@@ -53,14 +48,14 @@ func (m *memoryCluster) commit(command catalog.Command) error {
 	return err
 }
 
-func requireSuccess(t testing.TB, err error) {
+func requireSuccess(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func (m *memoryCluster) advance(t testing.TB, elapsed time.Duration) {
+func (m *memoryCluster) advance(t *testing.T, elapsed time.Duration) {
 	for range 4 {
 		m.mustApply(t, catalog.Command{Seal: &catalog.SealCommand{WallTime: testNow, Elapsed: elapsed / 4}})
 	}
@@ -96,7 +91,7 @@ func (m *memoryCluster) DeleteObject(_ context.Context, id model.CopyID) error {
 }
 
 // importDay adds partCount cold parts that divide the day that starts ageDays ago by time, signal and service.
-func (m *memoryCluster) importDay(t testing.TB, ageDays, partCount int) {
+func (m *memoryCluster) importDay(t *testing.T, ageDays, partCount int) {
 	const intervalCount = 144
 	parts := make([]catalog.Part, partCount)
 	for index := range parts {
@@ -116,7 +111,7 @@ func (m *memoryCluster) importDay(t testing.TB, ageDays, partCount int) {
 	m.mustApply(t, catalog.Command{Import: &catalog.ImportCommand{SourceCluster: uint64(1 + ageDays), Parts: parts}})
 }
 
-func listPlannedParts(t testing.TB, archive *Archive, epoch *catalog.Epoch, selector catalog.Selector) []catalog.PlannedPart {
+func listPlannedParts(t *testing.T, archive *Archive, epoch *catalog.Epoch, selector catalog.Selector) []catalog.PlannedPart {
 	plan, err := archive.options.Catalog.State().BuildPlan(epoch, selector)
 	requireSuccess(t, err)
 	requireSuccess(t, archive.ExpandManifests(t.Context(), &plan, selector))
@@ -124,7 +119,7 @@ func listPlannedParts(t testing.TB, archive *Archive, epoch *catalog.Epoch, sele
 }
 
 func TestArchivingChangesNoPlanAndPinsOutrankRetention(t *testing.T) {
-	cluster := newMemoryCluster(t, 1)
+	cluster := newMemoryCluster(t)
 	archive := New(Options{Catalog: cluster, Store: cluster})
 	cluster.importDay(t, 30, 3000)
 	cluster.importDay(t, 31, minPartCount-1)
@@ -158,62 +153,4 @@ func TestArchivingChangesNoPlanAndPinsOutrankRetention(t *testing.T) {
 	if len(cluster.objects) != 2+minPartCount-1 || len(garbage) != 2 || garbage[0].Manifest != nil {
 		t.Errorf("%d objects and garbage=%+v remain, expected the two manifest files as ordinary garbage", len(cluster.objects), garbage)
 	}
-}
-
-// BenchmarkFullRetention reports the catalog's operations with the entries of 13 months at 96 MB/s in 128 MiB
-// parts, of which 15 days are not archived, and a pin on every epoch of 2 hours. Run it with -benchtime 1x.
-func BenchmarkFullRetention(b *testing.B) {
-	const shardCount, retentionDays, unarchivedDays, partsPerDay, epochCount, epochsPerFlush = 96, 396, 15, 61_800, 14_400, 60
-	cluster := newMemoryCluster(b, shardCount)
-	archive := New(Options{Catalog: cluster, Store: cluster})
-	for ageDays := retentionDays; ageDays > 0; ageDays-- {
-		cluster.importDay(b, ageDays, partsPerDay)
-		if cluster.advance(b, 4*settleDelay); ageDays > unarchivedDays {
-			requireSuccess(b, archive.archiveParts(b.Context()))
-		}
-	}
-	worst := map[string]time.Duration{}
-	measure := func(name string, operation func()) {
-		startTime := time.Now()
-		operation()
-		worst[name] = max(worst[name], time.Since(startTime))
-	}
-	for number := range epochCount {
-		seal := catalog.SealCommand{WallTime: testNow, Elapsed: 500 * time.Millisecond}
-		for shard := range model.ShardID(shardCount) {
-			seal.Shards = append(seal.Shards, catalog.ShardReport{Shard: shard, AppliedIndex: uint64(number + 1)})
-			if (number+int(shard))%epochsPerFlush == 0 {
-				cluster.flushAndSupersede(b, shard, uint64(number+1))
-			}
-		}
-		measure("seal", func() { cluster.mustApply(b, catalog.Command{Seal: &seal}) })
-		measure("pin", func() {
-			cluster.mustApply(b, catalog.Command{Pin: &catalog.PinCommand{Tenant: testTenant, Lease: 2 * time.Hour, MaxPins: math.MaxInt}})
-		})
-	}
-	for ageDays := retentionDays; ageDays > 0; ageDays-- {
-		start := testNow - int64(ageDays)*dayNanos + int64(ageDays)*int64(3*time.Minute)
-		selector := catalog.Selector{Tenant: testTenant, Times: model.TimeRange{Start: start, End: start + int64(15*time.Minute)}}
-		measure("plan", func() {
-			if len(listPlannedParts(b, archive, cluster.state.GetNewestEpoch(), selector)) == 0 {
-				b.Fatalf("the plan for age_days=%d is empty", ageDays)
-			}
-		})
-	}
-	var encoded []byte
-	measure("checkpoint", func() { encoded = cluster.state.CreateCheckpoint().Encode() })
-	measure("restore", func() { requireSuccess(b, catalog.NewState().Restore(encoded)) })
-	for name, duration := range worst {
-		b.ReportMetric(float64(duration.Microseconds())/1000, "worst-"+name+"-ms")
-	}
-	b.ReportMetric(float64(len(encoded))/1e6, "checkpoint-MB")
-	b.ReportMetric(float64(len(cluster.state.ListParts(func(*catalog.Part) bool { return true }))), "entries")
-}
-
-func (m *memoryCluster) flushAndSupersede(t testing.TB, shard model.ShardID, through uint64) {
-	locations, err := m.Put(t.Context(), nil, model.Cold)
-	requireSuccess(t, err)
-	log := model.LogRange{Shard: shard, After: m.state.GetShard(shard).FlushedIndex, Through: through}
-	m.mustApply(t, catalog.Command{Flush: &catalog.FlushCommand{Log: log, Part: &catalog.Part{Locations: locations}}})
-	m.mustApply(t, catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{m.state.FindCoveragePart(shard, log.After).ID}}})
 }

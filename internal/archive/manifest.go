@@ -79,7 +79,7 @@ func DescribeManifest(parts []catalog.Part) catalog.Part {
 
 // groupParts divides parts into the contents of manifest files: consecutive times of one tenant and day.
 // It omits the days with fewer than minPartCount parts.
-func groupParts(parts []*catalog.Part, minPartCount int) [][]catalog.Part {
+func groupParts(parts []*catalog.Part) [][]catalog.Part {
 	compareDays := func(a, b *catalog.Part) int {
 		return cmp.Or(cmp.Compare(a.Segments[0].Tenant, b.Segments[0].Tenant), cmp.Compare(a.Times.Start/dayNanos, b.Times.Start/dayNanos))
 	}
