@@ -61,8 +61,8 @@ type Acknowledgement struct {
 // NewSession returns a random session name.
 func NewSession() string { return rand.Text()[:12] }
 
-// SendBatch stores a batch. If it returns an error other than a 4xx *Error, the batch may have been stored; sending the
-// same batch again is safe.
+// SendBatch stores a batch. After an error the batch may have been stored, also after status 429, which can follow an
+// attempt that timed out. Sending the same batch again is safe.
 func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, error) {
 	if err := validateHeaderValues(batch.Source, batch.Session, batch.ID, batch.Encoding); err != nil {
 		return Acknowledgement{}, err
@@ -117,8 +117,8 @@ func (c *Client) NewStream(key StreamKey) *Stream { return &Stream{client: c, ke
 
 // Send stores payload as the next batch. A watermark below the previous one is raised to it.
 //
-// The sequence advances only on success. After an error other than a 4xx *Error, the batch may have been stored, so
-// the next call must pass the same payload; a different one may be refused with status 409.
+// The sequence advances only on success. Unless the store refused the payload itself with status 400 or 413, a failed
+// batch may have been stored, so the next call must pass the same payload; a different one may be refused with status 409.
 func (s *Stream) Send(ctx context.Context, payload Payload) (Acknowledgement, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -102,7 +102,6 @@ func (s *Service) Write(ctx context.Context) error {
 	for _, entry := range state.ListParts(isRestorable) {
 		parts = append(parts, *entry)
 	}
-	slices.SortFunc(parts, func(left, right catalog.Part) int { return cmp.Compare(left.ID, right.ID) })
 	data := archive.EncodeManifest(parts)
 	current.checksum = xxh3.Hash(data)
 

@@ -18,7 +18,7 @@ func TestParseTime(t *testing.T) {
 	for text, expected := range map[string]string{
 		"now": "2027-01-20T12:00:00Z", "-15m": "2027-01-20T11:45:00Z", "now-1w2d3h": "2027-01-11T09:00:00Z", "+1.5h": "2027-01-20T13:30:00Z",
 		"2027-01-07T15:30:00+05:30": "2027-01-07T10:00:00Z", "1000000000": "1970-01-01T00:00:01Z",
-		"": "", "-": "", "15m": "", "-15": "", "-1d2": "", "yesterday": "", "-99999d99999999h": "",
+		"-0": formatTime(now), "--1h": "", "": "", "-": "", "15m": "", "-15": "", "-1d2": "", "yesterday": "", "-99999d99999999h": "",
 	} {
 		actual, err := parseTime(text, now)
 		if (err != nil) != (expected == "") || (err == nil && formatTime(actual) != expected) {

@@ -14,14 +14,14 @@ var calendarUnitPattern = regexp.MustCompile(`^(?:(\d{1,4})w)?(?:(\d{1,5})d)?(.*
 
 // parseDuration parses a Go duration that may start with weeks and days, such as "1w2d3h".
 func parseDuration(text string) (time.Duration, error) {
-	groups := calendarUnitPattern.FindStringSubmatch(text)
-	if groups == nil || text == "" {
-		return 0, fmt.Errorf("duration=%q is not of the form 15m, 2h30m or 7d", text)
+	hourText := text
+	if groups := calendarUnitPattern.FindStringSubmatch(text); groups != nil && groups[3] != text {
+		weekCount, _ := strconv.Atoi(groups[1])
+		dayCount, _ := strconv.Atoi(groups[2])
+		hourText = fmt.Sprintf("%dh%s", 24*(7*weekCount+dayCount), groups[3])
 	}
-	weekCount, _ := strconv.Atoi(groups[1])
-	dayCount, _ := strconv.Atoi(groups[2])
-	duration, err := time.ParseDuration(fmt.Sprintf("%dh%s", 24*(7*weekCount+dayCount), groups[3]))
-	if err != nil {
+	duration, err := time.ParseDuration(hourText)
+	if err != nil || strings.HasPrefix(text, "-") || strings.HasPrefix(text, "+") {
 		return 0, fmt.Errorf("duration=%q is not of the form 15m, 2h30m or 7d", text)
 	}
 	return duration, nil
