@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/prometheus/prometheus/prompb"
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	metricspb "go.opentelemetry.io/proto/otlp/metrics/v1"
 	"google.golang.org/protobuf/proto"
@@ -98,6 +99,24 @@ func BenchmarkCorpus(b *testing.B) {
 		}
 		benchmarkDecode(b, model.Metrics, payloads, true)
 	})
+}
+
+func BenchmarkRemoteWrite(b *testing.B) {
+	var request prompb.WriteRequest
+	for index := range 500 {
+		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
+			Labels: []prompb.Label{
+				{Name: "__name__", Value: "queue_" + strconv.Itoa(index/10) + "_requests_total"}, {Name: "instance", Value: "checkout-7f9c-0001"},
+				{Name: "job", Value: "checkout"}, {Name: "partition", Value: strconv.Itoa(index % 10)}, {Name: "version", Value: "1.42.0"},
+			},
+			Samples: []prompb.Sample{{Value: float64(index), Timestamp: 1.8e12}},
+		})
+	}
+	payload := mustSucceed(request.Marshal())
+	for b.Loop() {
+		mustSucceed(otlp.Decode(payload, otlp.Options{Format: otlp.FormatRemoteWrite1})).Release()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(request.Timeseries)), "ns/sample")
 }
 
 // BenchmarkCorpusJSON converts the first requests of each signal, as the Collector writes them in JSON.

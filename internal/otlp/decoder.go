@@ -23,7 +23,7 @@ const (
 	maxAttributeKeyCount = 16384
 )
 
-// maxPooledPayloadBytes bounds the buffers of a reused decoder, and the payload that its attributes can keep alive.
+// maxPooledPayloadBytes bounds pooled buffers, and the payload that the attributes of a pooled decoder can keep alive.
 const maxPooledPayloadBytes = 8 << 20
 
 // minPlausibleTime, in March 1973, separates Unix nanoseconds from times in a coarser unit.

@@ -127,18 +127,23 @@ func readLimited(buffer []byte, reader io.Reader, limitBytes int) ([]byte, error
 // maxZstdWindowBytes is the default limit of the reference decoder.
 const maxZstdWindowBytes = 128 << 20
 
-var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true),
-		zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
-})
+// zstdDecoders returns the decoder that this processor used last, whose tables are likely in its cache. One shared
+// zstd.Decoder would rotate through its states.
+var zstdDecoders sync.Pool
 
 // decompressZstd first decodes in place into a buffer of the expected size. That cannot tell a small buffer from a
 // corrupt body, so after any error it decodes again as a stream.
 func decompressZstd(buffer, body []byte, limitBytes int) ([]byte, error) {
-	decoder, err := zstdDecoder()
-	if err != nil {
-		return nil, err
+	decoder, isPooled := zstdDecoders.Get().(*zstd.Decoder)
+	if !isPooled {
+		var err error
+		decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+			zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+		if err != nil {
+			return nil, err
+		}
 	}
+	defer zstdDecoders.Put(decoder)
 	sizeHint := EstimateDecompressedSize(EncodingZstd, body)
 	if sizeHint == len(body) {
 		sizeHint = 12*len(body) + 4096

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/big"
 	"strconv"
+	"sync"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -19,9 +20,11 @@ import (
 // integers as numbers or strings, and enums as numbers or names, and it ignores unknown fields. Several concatenated
 // requests, as in JSON Lines, become one. An error is CodeInvalidArgument.
 func ConvertJSON(signal model.Signal, json []byte) ([]byte, error) {
+	buffer := jsonOutputs.Get().(*[]byte)
+	defer jsonOutputs.Put(buffer)
 	converter := jsonConverter{
 		jsonScanner: jsonScanner{input: bytes.TrimPrefix(json, []byte("\ufeff"))},
-		output:      make([]byte, 0, len(json)/2),
+		output:      (*buffer)[:0],
 		signal:      signal,
 	}
 	for converter.peek(); converter.offset < len(converter.input); converter.peek() {
@@ -35,8 +38,15 @@ func ConvertJSON(signal model.Signal, json []byte) ([]byte, error) {
 		return nil, model.Errorf(model.CodeInvalidArgument, "OTLP JSON for signal=%s has key=%.80q, expected %q",
 			signal, converter.unknownRootKey, requestSchemas[signal].fields[0].jsonName)
 	}
-	return converter.output, nil
+	if cap(converter.output) > maxPooledPayloadBytes {
+		return converter.output, nil
+	}
+	*buffer = converter.output
+	return bytes.Clone(converter.output), nil
 }
+
+// jsonOutputs holds buffers, because the size of a result is between a fifth and all of its input.
+var jsonOutputs = sync.Pool{New: func() any { return new([]byte) }}
 
 type jsonConverter struct {
 	jsonScanner
@@ -52,11 +62,16 @@ func (c *jsonConverter) convertMessage(schema *messageSchema) {
 		return
 	}
 	for more := c.beginContainer('}'); more; more = c.continueContainer('}') {
-		key := c.readKey()
-		switch field := schema.findField(key); {
-		case field == nil:
-			c.skipUnknownField(schema, key)
-		case c.consumeNull():
+		field := c.consumeUsualKey(schema)
+		if field == nil {
+			key := c.readKey()
+			if field = schema.findField(key); field == nil {
+				c.skipUnknownField(schema, key)
+				continue
+			}
+		}
+		switch {
+		case c.peek() == 'n' && c.consumeNull():
 		case !field.isRepeated:
 			c.convertField(field)
 		case !c.consume('['):
@@ -74,6 +89,45 @@ func (c *jsonConverter) convertMessage(schema *messageSchema) {
 			c.output = wire.EndDelimitedField(c.output, start)
 		}
 	}
+}
+
+// consumeUsualKey skips the keyText of a field of schema and returns that field, or returns nil.
+func (c *jsonConverter) consumeUsualKey(schema *messageSchema) *fieldSchema {
+	rest := c.input[c.offset:]
+	if len(rest) < 8 {
+		return nil
+	}
+	word := binary.LittleEndian.Uint64(rest)
+	for _, field := range schema.fields {
+		if length := len(field.keyText); word&field.keyMask == field.keyWord && (length <= 8 || len(rest) >= length && string(rest[:length]) == field.keyText) {
+			c.offset += length
+			return field
+		}
+	}
+	return nil
+}
+
+// convertStringPair converts a KeyValue with a short string value, if it is written without spaces and escapes.
+// Such attributes are more than half of a request.
+func (c *jsonConverter) convertStringPair(fieldNumber int) (isConverted bool) {
+	const beforeKey, beforeValue, afterValue = `{"key":"`, `","value":{"stringValue":"`, `"}}`
+	rest := c.input[c.offset:]
+	if len(rest) < len(beforeKey) || string(rest[:len(beforeKey)]) != beforeKey || c.depth+2 > maxJSONDepth {
+		return false
+	}
+	rest = rest[len(beforeKey):]
+	key := rest[:findQuoteOrBackslash(rest)]
+	if rest = rest[len(key):]; len(key) == 0 || len(rest) < len(beforeValue) || string(rest[:len(beforeValue)]) != beforeValue {
+		return false
+	}
+	rest = rest[len(beforeValue):]
+	text := rest[:findQuoteOrBackslash(rest)]
+	if rest = rest[len(text):]; len(rest) < len(afterValue) || string(rest[:len(afterValue)]) != afterValue || len(key)+len(text) > maxShortPairTextBytes {
+		return false
+	}
+	c.offset = len(c.input) - len(rest) + len(afterValue)
+	c.output = appendShortPair(binary.AppendUvarint(c.output, uint64(fieldNumber<<3|wire.Delimited)), key, text)
+	return true
 }
 
 func (c *jsonConverter) skipUnknownField(schema *messageSchema, key []byte) {
@@ -100,6 +154,9 @@ func (c *jsonConverter) convertField(field *fieldSchema) {
 	var start int
 	switch field.kind {
 	case protoreflect.MessageKind:
+		if field.message == keyValueSchema && c.convertStringPair(field.number) {
+			return
+		}
 		c.output, start = wire.BeginDelimitedField(c.output, field.number)
 		c.convertMessage(field.message)
 		c.output = wire.EndDelimitedField(c.output, start)
@@ -212,8 +269,16 @@ func encodeZigzag(value int64) uint64 { return uint64(value<<1) ^ uint64(value>>
 func parseInteger(text []byte, minimum int64, maximum uint64) (bits uint64, isValid bool) {
 	digits, isNegative := bytes.CutPrefix(text, []byte("-"))
 	magnitude, isPlain := uint64(0), len(digits) > 0 && len(digits) < 20
-	for index := 0; isPlain && index < len(digits); index++ {
-		magnitude, isPlain = magnitude*10+uint64(digits[index]-'0'), digits[index]-'0' <= 9
+	rest := digits
+	for ; isPlain && len(rest) >= 8; rest = rest[8:] { // Pairs of digits, then of pairs, then of quadruples are combined in parallel.
+		chunk := binary.LittleEndian.Uint64(rest) ^ ones*'0'
+		isPlain = (chunk|(chunk+ones*(0x7f-9)))&highBits == 0
+		chunk = chunk * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
+		chunk = chunk * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
+		magnitude = magnitude*1e8 + chunk*(10000<<32+1)>>32
+	}
+	for index := 0; isPlain && index < len(rest); index++ {
+		magnitude, isPlain = magnitude*10+uint64(rest[index]-'0'), rest[index]-'0' <= 9
 	}
 	if !isPlain {
 		// The checks of length and magnitude keep big.Rat from computing a huge power of ten.

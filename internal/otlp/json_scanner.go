@@ -2,7 +2,9 @@ package otlp
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -93,30 +95,35 @@ func (s *jsonScanner) readString(expected string) []byte {
 		return nil
 	}
 	rest := s.input[s.offset:]
-	const shortLength = 16 // Below this a loop is faster than two calls of bytes.IndexByte.
-	for index, next := range rest[:min(len(rest), shortLength)] {
-		switch next {
-		case '"':
-			s.offset += index + 1
-			return rest[:index]
-		case '\\':
-			return s.readEscapedString()
-		}
-	}
-	if end := bytes.IndexByte(rest, '"'); end >= 0 && bytes.IndexByte(rest[:end], '\\') < 0 {
+	if end := findQuoteOrBackslash(rest); end < len(rest) && rest[end] == '"' {
 		s.offset += end + 1
 		return rest[:end]
 	}
 	return s.readEscapedString()
 }
 
+const ones, highBits = 0x0101010101010101, 0x8080808080808080
+
+// findQuoteOrBackslash returns the offset of the first of these in text, or len(text). It tests 8 bytes at a time.
+func findQuoteOrBackslash(text []byte) int {
+	offset := 0
+	for ; offset+8 <= len(text); offset += 8 {
+		chunk := binary.LittleEndian.Uint64(text[offset : offset+8])
+		quotes, backslashes := chunk^ones*'"', chunk^ones*'\\'
+		if matches := ((quotes-ones)&^quotes | (backslashes-ones)&^backslashes) & highBits; matches != 0 {
+			return offset + bits.TrailingZeros64(matches)/8
+		}
+	}
+	for offset < len(text) && text[offset] != '"' && text[offset] != '\\' {
+		offset++
+	}
+	return offset
+}
+
 func (s *jsonScanner) readEscapedString() []byte {
 	s.unescaped = s.unescaped[:0]
 	for s.offset < len(s.input) {
-		end := s.offset
-		for end < len(s.input) && s.input[end] != '"' && s.input[end] != '\\' {
-			end++
-		}
+		end := s.offset + findQuoteOrBackslash(s.input[s.offset:])
 		s.unescaped, s.offset = append(s.unescaped, s.input[s.offset:end]...), end
 		if end < len(s.input) && s.input[end] == '"' {
 			s.offset++

@@ -279,13 +279,19 @@ func (d *decoder) beginPoint(timeNanos, startTime, flags int64, bounds []byte) b
 	return true
 }
 
-func (d *decoder) sortAttributes() {
+// sortAttributes sorts d.attributes by key, and reports whether their keys were already strictly ascending.
+func (d *decoder) sortAttributes() (wasAscending bool) {
 	for index := 1; index < len(d.attributes); index++ {
-		if bytes.Compare(d.attributes[index-1].key, d.attributes[index].key) > 0 {
+		previous, key := d.attributes[index-1].key, d.attributes[index].key
+		if len(previous) > 0 && len(key) > 0 && previous[0] < key[0] {
+			continue
+		}
+		if bytes.Compare(previous, key) >= 0 {
 			slices.SortStableFunc(d.attributes, func(a, b attribute) int { return bytes.Compare(a.key, b.key) })
-			return
+			return false
 		}
 	}
+	return true
 }
 
 // addSeries adds the series of the current descriptor and the sorted d.attributes to the data of the records.
@@ -294,9 +300,13 @@ func (d *decoder) addSeries(bounds []byte) block.Range {
 	start := len(data)
 	data = wire.AppendBytes(append(data, d.metric.encoded...), bounds)
 	for index := range d.attributes {
-		if parsed := &d.attributes[index]; parsed.canonical != nil {
-			data = append(append(data, block.SeriesAttributeField<<3|wire.Delimited, byte(len(parsed.canonical))), parsed.canonical...)
-		} else {
+		const tag = block.SeriesAttributeField<<3 | wire.Delimited
+		switch parsed := &d.attributes[index]; {
+		case parsed.canonical != nil:
+			data = append(append(data, tag, byte(len(parsed.canonical))), parsed.canonical...)
+		case parsed.value.valueType == block.String && len(parsed.key)+len(parsed.value.bytes) <= maxShortPairTextBytes:
+			data = appendShortPair(append(data, tag), parsed.key, parsed.value.bytes)
+		default:
 			data = block.AppendKeyValue(data, block.SeriesAttributeField, parsed.key, parsed.value.toValue())
 		}
 	}

@@ -3,8 +3,6 @@ package otlp
 import (
 	"bytes"
 	"math"
-	"slices"
-	"unicode/utf8"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -59,11 +57,12 @@ type familyMetadata struct {
 }
 
 type remoteWriteState struct {
-	symbols      [][]byte
-	families     map[string]familyMetadata
-	originRanges map[string]block.Range // By encoded job and instance.
-	originKey    []byte
-	references   []uint64
+	symbols       [][]byte
+	families      map[string]familyMetadata
+	originRanges  map[string]block.Range // By encoded job and instance.
+	originKey     []byte                 // Of job and instance.
+	job, instance []byte                 // Of the current origin.
+	references    []uint64
 
 	// Of the current TimeSeries.
 	metadata     familyMetadata
@@ -86,7 +85,7 @@ func (s *remoteWriteState) reset() {
 	clear(s.originRanges)
 	clear(s.families)
 	clear(s.symbols)
-	s.symbols, s.originKey = s.symbols[:0], s.originKey[:0]
+	s.symbols, s.job, s.instance = s.symbols[:0], nil, nil
 }
 
 func (d *decoder) decodeRemoteWrite1(payload []byte) {
@@ -177,118 +176,27 @@ func (d *decoder) parseMetadata2(encoded []byte) (metadata familyMetadata) {
 	return metadata
 }
 
-func (d *decoder) getSymbol(reference uint64) []byte {
-	if reference >= uint64(len(d.remoteWrite.symbols)) {
-		d.reject("symbol reference=%d is not below symbol_count=%d", reference, len(d.remoteWrite.symbols))
-		return nil
-	}
-	symbol := d.remoteWrite.symbols[reference]
-	d.chargeBytes(len(symbol) / 8) // Bounds the time spent on repeated references to one long symbol.
-	return symbol
-}
-
-// parseLabels sets d.attributes to the sorted labels of a TimeSeries or an Exemplar, without empty ones.
-func (d *decoder) parseLabels(encoded []byte) {
-	d.attributes = d.attributes[:0]
-	references := d.remoteWrite.references[:0]
-	maxReferenceCount := 2*d.options.Limits.MaxAttributeCount + 2
-	for message := wire.NewMessage(encoded); message.Next(); {
-		switch {
-		case message.Tag == tagLabels && d.options.Format == FormatRemoteWrite1:
-			d.parseLabel1(message.Bytes())
-		case message.Tag == tagLabels:
-			reader := wire.NewReader(message.Bytes())
-			for len(reader.Remaining()) > 0 && len(references) < maxReferenceCount {
-				references = append(references, reader.ReadUvarint())
-			}
-			if reader.Err() != nil {
-				d.failSyntax("labels_refs")
-			}
-		case message.Tag == tagUnpackedLabels2 && len(references) < maxReferenceCount:
-			references = append(references, message.Scalar)
-		}
-	}
-	d.remoteWrite.references = references
-	if d.checkAttributeCount("time series", len(references)/2); len(references)%2 != 0 {
-		d.reject("labels_refs has odd length=%d", len(references))
-	}
-	for ; len(references) >= 2 && d.err == nil; references = references[2:] {
-		d.addLabel(d.getSymbol(references[0]), d.getSymbol(references[1]))
-	}
-	d.checkAttributeCount("time series", len(d.attributes))
-	d.sortAttributes()
-	for index := 1; index < len(d.attributes); index++ {
-		if bytes.Equal(d.attributes[index-1].key, d.attributes[index].key) {
-			d.reject("label name=%.200q is repeated", d.attributes[index].key)
-		}
-	}
-}
-
-func (d *decoder) parseLabel1(label []byte) {
-	// In the canonical encoding with one-byte lengths, the tags and lengths are ASCII, so one check covers both strings.
-	if len(label) > 4 && len(label) < 0x80 && label[0] == 1<<3|wire.Delimited && label[1] > 0 && int(label[1])+4 < len(label) {
-		name, rest := label[2:2+label[1]], label[2+label[1]:]
-		if rest[0] == 2<<3|wire.Delimited && int(rest[1]) == len(rest)-2 && utf8.Valid(label) {
-			d.addValidLabel(name, rest[2:])
-			return
-		}
-	}
-	var name, value []byte
-	message := wire.NewMessage(label)
-	for message.Next() {
-		switch message.Tag {
-		case 1<<3 | wire.Delimited:
-			name = message.Bytes()
-		case 2<<3 | wire.Delimited:
-			value = message.Bytes()
-		}
-	}
-	d.checkSyntax(&message, "Label")
-	d.addLabel(name, value)
-}
-
-func (d *decoder) addLabel(name, value []byte) {
-	if len(name) == 0 || !utf8.Valid(name) || !utf8.Valid(value) {
-		d.reject("label name=%.200q with value=%.200q has an empty name or invalid UTF-8", name, value)
-	}
-	d.addValidLabel(name, value)
-}
-
-func (d *decoder) addValidLabel(name, value []byte) {
-	if len(value) > 0 && len(d.attributes) <= d.options.Limits.MaxAttributeCount {
-		d.attributes = slices.Grow(d.attributes, 1)[:len(d.attributes)+1]
-		label := &d.attributes[len(d.attributes)-1]
-		label.key, label.value.valueType, label.value.bytes, label.canonical = name, block.String, value, nil
-	}
-}
-
-// takeLabel removes a label from d.attributes and returns its value.
-func (d *decoder) takeLabel(name string) []byte {
-	for index := range d.attributes {
-		if string(d.attributes[index].key) == name {
-			value := d.attributes[index].value.bytes
-			d.attributes = slices.Delete(d.attributes, index, index+1)
-			return value
-		}
-	}
-	return nil
-}
-
 func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint64) {
 	state := &d.remoteWrite
 	d.isRejected, state.hasSeries, state.metadata = false, false, familyMetadata{}
 	state.exemplars, state.exemplarData = state.exemplars[:0], state.exemplarData[:0]
-	message := wire.NewMessage(series)
+	otherFields, isVersion1 := series, d.options.Format == FormatRemoteWrite1
+	if isVersion1 { // Its labels are most of the message, and the other passes skip them.
+		otherFields = d.parseLabels(series)
+	}
+	message := wire.NewMessage(otherFields)
 	for d.err == nil && message.Next() {
 		if message.Tag == tagExemplar {
 			d.parseExemplar(message.Bytes())
-		} else if message.Tag == tagMetadata2 && d.options.Format == FormatRemoteWrite2 {
+		} else if message.Tag == tagMetadata2 && !isVersion1 {
 			state.metadata = d.parseMetadata2(message.Bytes())
 		}
 	}
 	d.checkSyntax(&message, "TimeSeries")
-	d.parseLabels(series)
-	name := d.takeLabel("__name__")
+	if !isVersion1 || len(state.exemplars) > 0 { // The labels of an exemplar replace d.attributes.
+		d.parseLabels(series)
+	}
+	name, job, instance := d.takeIdentityLabels()
 	if len(name) == 0 {
 		d.reject("a time series has no __name__ label")
 	}
@@ -296,10 +204,10 @@ func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint
 		state.metadata = state.findFamily(name)
 	}
 	d.metric.descriptor = block.Descriptor{Name: name}
-	d.selectOrigin(d.takeLabel("job"), d.takeLabel("instance"))
+	d.selectOrigin(job, instance)
 
 	isRejected := d.isRejected
-	for message = wire.NewMessage(series); d.err == nil && message.Next(); {
+	for message = wire.NewMessage(otherFields); d.err == nil && message.Next(); {
 		d.isRejected, d.extra = isRejected, d.extra[:0]
 		switch message.Tag {
 		case tagSample:
@@ -335,11 +243,11 @@ func (s *remoteWriteState) findFamily(name []byte) familyMetadata {
 // selectOrigin makes job and instance the service.name and service.instance.id of the following rows.
 func (d *decoder) selectOrigin(job, instance []byte) {
 	state := &d.remoteWrite
-	d.scratch = append(wire.AppendBytes(d.scratch[:0], job), instance...)
-	if d.hasOrigin && bytes.Equal(d.scratch, state.originKey) {
+	if d.hasOrigin && bytes.Equal(job, state.job) && bytes.Equal(instance, state.instance) {
 		return
 	}
-	state.originKey = append(state.originKey[:0], d.scratch...)
+	state.job, state.instance = job, instance
+	state.originKey = append(wire.AppendBytes(state.originKey[:0], job), instance...)
 	if d.originRange, d.hasOrigin = state.originRanges[string(state.originKey)]; d.hasOrigin {
 		return
 	}

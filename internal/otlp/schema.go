@@ -21,14 +21,16 @@ type messageSchema struct {
 }
 
 type fieldSchema struct {
-	name       string // As in the .proto file.
-	jsonName   string
-	number     int
-	kind       protoreflect.Kind
-	isRepeated bool
-	keepsZero  bool // The field is optional or in a oneof, so a zero value differs from an absent one.
-	message    *messageSchema
-	enum       protoreflect.EnumValueDescriptors
+	name             string // As in the .proto file.
+	jsonName         string
+	keyText          string // The JSON key as encoders write it: quoted, and followed by the colon.
+	keyWord, keyMask uint64 // The first 8 bytes of keyText, and the bits that they occupy.
+	number           int
+	kind             protoreflect.Kind
+	isRepeated       bool
+	keepsZero        bool // The field is optional or in a oneof, so a zero value differs from an absent one.
+	message          *messageSchema
+	enum             protoreflect.EnumValueDescriptors
 }
 
 var (
@@ -69,6 +71,10 @@ func buildSchema(descriptor protoreflect.MessageDescriptor) *messageSchema {
 		field := &fieldSchema{
 			name: string(source.Name()), jsonName: source.JSONName(), number: int(source.Number()), kind: source.Kind(),
 			isRepeated: source.IsList(), keepsZero: source.HasPresence(),
+		}
+		field.keyText = `"` + field.jsonName + `":`
+		for position, character := range []byte(field.keyText[:min(len(field.keyText), 8)]) {
+			field.keyWord, field.keyMask = field.keyWord|uint64(character)<<(8*position), field.keyMask|0xff<<(8*position)
 		}
 		if source.Message() != nil {
 			field.message = buildSchema(source.Message())
@@ -135,4 +141,16 @@ func isStringPair(pair []byte) bool {
 	value := pair[2+int(pair[1]):]
 	return value[0] == 2<<3|wire.Delimited && int(value[1]) == len(value)-2 &&
 		value[2] == 1<<3|wire.Delimited && int(value[3]) == len(value)-4
+}
+
+// The size of the tags and lengths in a KeyValue for which isStringPair is true, and the limit on its key and text.
+const (
+	shortPairOverheadBytes = 6
+	maxShortPairTextBytes  = 0x7f - shortPairOverheadBytes
+)
+
+// appendShortPair appends the length and the encoding of a KeyValue with a string value, within maxShortPairTextBytes.
+func appendShortPair(buffer, key, text []byte) []byte {
+	buffer = append(append(buffer, byte(len(key)+len(text)+shortPairOverheadBytes), 1<<3|wire.Delimited, byte(len(key))), key...)
+	return append(append(buffer, 2<<3|wire.Delimited, byte(len(text)+2), 1<<3|wire.Delimited, byte(len(text))), text...)
 }
