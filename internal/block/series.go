@@ -109,17 +109,29 @@ var seriesCache = NewParseCache(64<<20, parseSeries)
 // Fields after a malformed one are empty.
 func ParseSeries(encoded []byte) *Series { return seriesCache.Get(encoded) }
 
-func parseSeries(encoded []byte) *Series {
+// ParseDescriptor returns the parts of an encoded Series, which alias it: bounds are little-endian doubles, and
+// attributes are KeyValue fields. It does not allocate. Fields after a malformed one are empty.
+func ParseDescriptor(encoded []byte) (descriptor Descriptor, bounds, attributes []byte) {
 	reader := wire.NewReader(encoded)
-	series := &Series{Name: reader.ReadString()}
+	descriptor.Name = reader.ReadBytes()
 	if header := reader.ReadFixed(3); header != nil {
-		series.Kind, series.Temporality = min(MetricKind(header[0]), Summary), Temporality(header[1])
-		series.Monotonic, series.RemoteWrite = header[2]&seriesFlagMonotonic != 0, header[2]&seriesFlagRemoteWrite != 0
+		descriptor.Kind, descriptor.Temporality = min(MetricKind(header[0]), Summary), Temporality(header[1])
+		descriptor.Monotonic, descriptor.RemoteWrite = header[2]&seriesFlagMonotonic != 0, header[2]&seriesFlagRemoteWrite != 0
 	}
-	series.Unit, series.Description, series.Extra = reader.ReadString(), reader.ReadString(), reader.ReadBytes()
-	for bounds := reader.ReadBytes(); len(bounds) >= 8; bounds = bounds[8:] {
+	descriptor.Unit, descriptor.Description, descriptor.Extra = reader.ReadBytes(), reader.ReadBytes(), reader.ReadBytes()
+	bounds = reader.ReadBytes()
+	return descriptor, bounds, reader.Remaining()
+}
+
+func parseSeries(encoded []byte) *Series {
+	descriptor, bounds, attributes := ParseDescriptor(encoded)
+	series := &Series{
+		Name: string(descriptor.Name), Unit: string(descriptor.Unit), Description: string(descriptor.Description), Extra: descriptor.Extra,
+		Kind: descriptor.Kind, Temporality: descriptor.Temporality, Monotonic: descriptor.Monotonic, RemoteWrite: descriptor.RemoteWrite,
+		Attributes: ParseAttributes(attributes, SeriesAttributeField),
+	}
+	for ; len(bounds) >= 8; bounds = bounds[8:] {
 		series.Bounds = append(series.Bounds, math.Float64frombits(binary.LittleEndian.Uint64(bounds)))
 	}
-	series.Attributes = ParseAttributes(reader.Remaining(), SeriesAttributeField)
 	return series
 }

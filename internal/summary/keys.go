@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // separator ends each field of a key but the last.
@@ -157,7 +158,7 @@ func (t MetricType) IsDistribution() bool {
 	return t == DeltaDistribution || t == CumulativeDistribution
 }
 
-func getMetricType(series *block.Series) MetricType {
+func getMetricType(series *block.Descriptor) MetricType {
 	isDelta := series.Temporality == block.Delta
 	switch {
 	case series.Kind >= block.Histogram && isDelta:
@@ -170,7 +171,7 @@ func getMetricType(series *block.Series) MetricType {
 		return CumulativeCounter
 	case series.RemoteWrite:
 		for _, suffix := range [...]string{"_total", "_count", "_sum", "_bucket"} {
-			if strings.HasSuffix(series.Name, suffix) {
+			if bytes.HasSuffix(series.Name, []byte(suffix)) {
 				return CumulativeCounter
 			}
 		}
@@ -192,16 +193,22 @@ type Metric struct {
 	Labels []Label // Sorted by key.
 }
 
-var metricKeys = block.NewParseCache(32<<20, func(encoded []byte) string { return formatMetricKey(block.ParseSeries(encoded)) })
-
-// GetMetricKey returns the key in Summary.Metrics of an encoded block.Series.
-func GetMetricKey(encodedSeries []byte) string { return metricKeys.Get(encodedSeries) }
-
-func formatMetricKey(series *block.Series) string {
-	key := []byte{byte(getMetricType(series))}
-	key = appendField(appendField(key, []byte(series.Name)), []byte(series.Unit))
-	for _, attribute := range series.Attributes {
-		key = appendField(appendField(key, []byte(attribute.Key)), attribute.Value.AppendText(nil))
+// GetMetricKey returns the key in Summary.Metrics of an encoded block.Series. It has no cache, because a fleet can have
+// millions of distinct keys.
+func GetMetricKey(encodedSeries []byte) string {
+	descriptor, _, attributes := block.ParseDescriptor(encodedSeries)
+	var storage [256]byte
+	key := appendField(appendField(append(storage[:0], byte(getMetricType(&descriptor))), descriptor.Name), descriptor.Unit)
+	for message := wire.NewMessage(attributes); message.Next(); {
+		if message.Tag != block.SeriesAttributeField<<3|wire.Delimited {
+			continue
+		}
+		name, value := block.ParseKeyValue(message.Bytes())
+		text := value.Bytes
+		if value.Type != block.String {
+			text = value.AppendText(nil)
+		}
+		key = appendField(appendField(key, name), text)
 	}
 	return string(key)
 }
