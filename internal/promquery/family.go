@@ -44,12 +44,14 @@ type family struct {
 	name    string
 	labels  []labels.Label // The point attributes, sorted by name.
 	outputs []output
+
+	canHaveMetadataLabels bool // Other than the name of an output.
 }
 
 var (
 	familyCache      = block.NewParseCache(translationCacheBytes, translateSeries)
 	targetInfoFamily = func() *family {
-		result := &family{series: &block.Series{}, name: targetInfo}
+		result := &family{series: &block.Series{}, name: targetInfo, canHaveMetadataLabels: true}
 		result.outputs = []output{{family: result, component: componentTargetInfo, name: targetInfo}}
 		return result
 	}()
@@ -57,6 +59,7 @@ var (
 
 func translateSeries(encoded []byte) *family {
 	result := newFamily(block.ParseSeries(encoded))
+	result.canHaveMetadataLabels = slices.ContainsFunc(result.labels, func(label labels.Label) bool { return slices.Contains(metadataLabels, label.Name) })
 	if slices.ContainsFunc(result.labels, func(label labels.Label) bool { return label.Name == nameLabel || result.canTargetHave(label.Name) }) {
 		return result
 	}
@@ -188,7 +191,7 @@ func (o *output) getLabel(origin *target, name string) string {
 func (o *output) hashLabels(origin *target) (sum uint64) {
 	switch {
 	case o.hash == 0:
-		o.buildLabels(origin).Range(func(label labels.Label) { sum += hashLabels(label) })
+		o.visitLabels(origin, func(name, value string) { sum += hashLabels(labels.Label{Name: name, Value: value}) })
 		return sum
 	case o.family.series.RemoteWrite:
 		return o.hash + origin.identityHash
@@ -203,13 +206,19 @@ var builderPool = sync.Pool{New: func() any { return new(labels.NewScratchBuilde
 func (o *output) buildLabels(origin *target) labels.Labels {
 	builder := builderPool.Get().(*labels.ScratchBuilder)
 	defer builderPool.Put(builder)
+	builder.Reset()
+	o.visitLabels(origin, builder.Add)
+	return builder.Labels()
+}
+
+// visitLabels calls visit with the labels of the series of o and origin, in order.
+func (o *output) visitLabels(origin *target, visit func(name, value string)) {
 	own := []labels.Label{{Name: nameLabel, Value: o.name}, o.label}
 	if o.label.Value == "" {
 		own = own[:1]
 	}
 	others := o.family.listLabelSources(origin)
 	sources := [...][]labels.Label{own, others[0], others[1], others[2]}
-	builder.Reset()
 	for {
 		var next *labels.Label
 		for index := range sources {
@@ -220,9 +229,9 @@ func (o *output) buildLabels(origin *target) labels.Labels {
 			}
 		}
 		if next == nil {
-			return builder.Labels()
+			return
 		}
-		builder.Add(next.Name, next.Value)
+		visit(next.Name, next.Value)
 		for index := range sources {
 			if source := sources[index]; len(source) > 0 && source[0].Name == next.Name {
 				sources[index] = source[1:]

@@ -23,17 +23,23 @@ const (
 	translationCacheBytes = 64 << 20
 )
 
+// metadataLabels are the labels that most functions drop.
+var metadataLabels = []string{nameLabel, "__type__", "__unit__"}
+
 // hashLabels returns the sum of the hashes of the labels with a value, so that the hashes of disjoint lists add up.
-// Only le affects the low bits, so the buckets of a histogram, which read the same rows, are adjacent in hash order.
+// The job decides the highest bits and the instance the next. In hash order, the series of an instance, which share their
+// sample times, are thus adjacent, and a partition has few of the groups of an aggregation by service.
 func hashLabels(list ...labels.Label) (sum uint64) {
+	const jobBits, instanceBits = 12, 20
 	for _, label := range list {
-		const bucketBits = 20
 		switch hash := xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name)); {
 		case isEmptyLabel(label):
-		case label.Name == labels.BucketLabel:
-			sum += hash >> (64 - bucketBits)
+		case label.Name == jobLabel:
+			sum += hash
+		case label.Name == instanceLabel:
+			sum += hash >> jobBits
 		default:
-			sum += hash << bucketBits
+			sum += hash >> (jobBits + instanceBits)
 		}
 	}
 	return sum

@@ -1,15 +1,14 @@
 package promquery
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/bits"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/query"
 )
 
@@ -31,10 +30,6 @@ func (s *storedSeries) Labels() labels.Labels {
 		s.labels = s.chunks[0].buildLabels()
 	}
 	return s.labels
-}
-
-func (s *storedSeries) getLabel(name string) string {
-	return s.chunks[0].output.getLabel(s.chunks[0].target, name)
 }
 
 func (c *chunk) buildLabels() labels.Labels { return c.output.buildLabels(c.target) }
@@ -126,27 +121,24 @@ func (r *Reader) groupChunks(chunks []chunk, hashes []uint64) []storage.Series {
 	return series
 }
 
-// sortByHash returns the indexes of hashes in ascending order. Their high bits are uniform, so a counting sort by
-// those leaves only short ranges to compare.
+// sortByHash returns the indexes of hashes in ascending order of their hashes. It is a radix sort.
 func sortByHash(hashes []uint64) []uint32 {
-	shift := 64 - bits.Len(uint(len(hashes)/2))
-	ends, order := make([]uint32, 1<<(64-shift)+1), make([]uint32, len(hashes))
-	for _, hash := range hashes {
-		ends[hash>>shift+1]++
-	}
-	for bucket := 1; bucket < len(ends); bucket++ {
-		ends[bucket] += ends[bucket-1]
-	}
-	for index, hash := range hashes {
-		order[ends[hash>>shift]] = uint32(index)
-		ends[hash>>shift]++
-	}
-	first := uint32(0)
-	for _, end := range ends {
-		if end-first > 1 {
-			slices.SortFunc(order[first:end], func(a, b uint32) int { return cmp.Compare(hashes[a], hashes[b]) })
+	const digitBits = 8
+	order, next := slices.Clone(block.GetRowSequence(len(hashes))), make([]uint32, len(hashes))
+	for shift := 0; shift < 64; shift += digitBits {
+		var offsets [1<<digitBits + 1]uint32
+		for _, hash := range hashes {
+			offsets[int(uint8(hash>>shift))+1]++
 		}
-		first = end
+		for digit := range 1 << digitBits {
+			offsets[digit+1] += offsets[digit]
+		}
+		for _, index := range order {
+			digit := uint8(hashes[index] >> shift)
+			next[offsets[digit]] = index
+			offsets[digit]++
+		}
+		order, next = next, order
 	}
 	return order
 }

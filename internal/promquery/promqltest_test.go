@@ -6,6 +6,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -145,9 +146,23 @@ func (c *comparingEngine) compare(source storage.Queryable, text string, steps S
 	if err == nil {
 		expected = prepared.Exec(ctx)
 	}
-	if summarizeResult(actual) != summarizeResult(expected) {
-		c.t.Errorf("%s at %+v:\n%s\nexpected:\n%s", text, steps, summarizeResult(actual), summarizeResult(expected))
+	actualText, expectedText := summarizeResult(actual), summarizeResult(expected)
+	if averageOperator.MatchString(text) {
+		actualText, expectedText = roundNumbers(actualText), roundNumbers(expectedText)
 	}
+	if actualText != expectedText {
+		c.t.Errorf("%s at %+v:\n%s\nexpected:\n%s", text, steps, actualText, expectedText)
+	}
+}
+
+// The last bit of an average depends on the order of its additions, in the engine too.
+var averageOperator, fraction = regexp.MustCompile(`\bavg\b`), regexp.MustCompile(`\d+\.\d+`)
+
+func roundNumbers(text string) string {
+	return fraction.ReplaceAllStringFunc(text, func(number string) string {
+		parsed, _ := strconv.ParseFloat(number, 64)
+		return strconv.FormatFloat(parsed, 'f', -1, 32)
+	})
 }
 
 // summarizeResult omits the order of series and the text of errors.

@@ -34,9 +34,6 @@ const (
 	queryTimeout         = 2 * time.Minute
 )
 
-// maxPartitionCount bounds the goroutines of one request.
-const maxPartitionCount = 16
-
 // Options configures an Engine. A zero field selects its default.
 type Options struct {
 	MaxRequestBytes int64 // Of the data that one request loads. Default 1 GiB.
@@ -123,21 +120,6 @@ func (r *Reader) reserveBytes(sizeBytes int) error {
 	}
 	r.reservedBytes.Add(int64(sizeBytes))
 	return nil
-}
-
-// countPartitions returns the number of goroutines for work on seriesCount series. It is the same on every machine.
-func (e *Engine) countPartitions(seriesCount int) int {
-	return min(max(1, seriesCount/e.minPartitionSize), maxPartitionCount)
-}
-
-// runPartitions divides [0, count) evenly and processes the partitions concurrently.
-func runPartitions(count, partitionCount int, process func(partition, first, end int)) {
-	var workers sync.WaitGroup
-	for partition := 1; partition < partitionCount; partition++ {
-		workers.Go(func() { process(partition, count*partition/partitionCount, count*(partition+1)/partitionCount) })
-	}
-	process(0, 0, count/partitionCount)
-	workers.Wait()
 }
 
 // queryable implements storage.Queryable and storage.Querier for the PromQL engine, which never lists labels.

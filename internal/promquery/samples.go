@@ -5,9 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/promql"
-
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/pack"
 )
@@ -52,41 +49,38 @@ func (s *selector) encodeSamples(table *block.RunTable, points *block.Block) []b
 
 // sampleDecoder reverses encodeSamples. It reuses its buffers.
 type sampleDecoder struct {
-	decodedTimes       *timeList // Of times and millis.
-	times, millis      []int64
-	isAscending        bool // Strictly, in millis.
-	values, startTimes []int64
+	decodedTimes              *timeList // Of times.
+	times, values, startTimes []int64
 }
 
-// decodeChunk sets the buffers, and returns the frames after the values and start times.
-func (d *sampleDecoder) decodeChunk(source *chunk) (pack.FrameReader, error) {
-	if d.decodedTimes != source.times {
-		frames := openFrames(source.times.frames)
-		d.times, d.millis, d.isAscending = pack.Resize(d.times, source.times.count), pack.Resize(d.millis, source.times.count), true
-		if frames.Read(d.times); frames.Err() != nil {
-			d.decodedTimes = nil
-			return frames, frames.Err()
-		}
-		previous := int64(math.MinInt64)
-		for index, timeNanos := range d.times {
-			millis := floorMillis(timeNanos)
-			d.millis[index], d.isAscending, previous = millis, d.isAscending && millis > previous, millis
-		}
-		d.decodedTimes = source.times
+// decodeTimes sets d.times.
+func (d *sampleDecoder) decodeTimes(source *timeList) error {
+	if d.decodedTimes == source {
+		return nil
 	}
+	frames := openFrames(source.frames)
+	d.times, d.decodedTimes = pack.Resize(d.times, source.count), nil
+	if frames.Read(d.times); frames.Err() == nil {
+		d.decodedTimes = source
+	}
+	return frames.Err()
+}
+
+// decodeValues sets d.values and d.startTimes, and returns the frames after them.
+func (d *sampleDecoder) decodeValues(source *chunk) pack.FrameReader {
 	frames := openFrames(source.payload[min(1, len(source.payload)):])
-	d.values, d.startTimes = pack.Resize(d.values, len(d.times)), d.startTimes[:0]
+	d.values, d.startTimes = pack.Resize(d.values, source.times.count), d.startTimes[:0]
 	if frames.Read(d.values); frames.Err() == nil && source.payload[0] == withStartTimes {
-		d.startTimes = pack.Resize(d.startTimes, len(d.times))
+		d.startTimes = pack.Resize(d.startTimes, source.times.count)
 		frames.Read(d.startTimes)
 	}
-	return frames, frames.Err()
+	return frames
 }
 
 // appendSamples appends the samples of a chunk. Their times are in nanoseconds.
 func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample, error) {
-	frames, err := d.decodeChunk(source)
-	if err != nil {
+	frames := d.decodeValues(source)
+	if err := cmp.Or(frames.Err(), d.decodeTimes(source.times)); err != nil {
 		return samples, err
 	}
 	start := len(samples)
@@ -116,27 +110,6 @@ func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample
 		samples = append(samples, current)
 	}
 	return samples, frames.Err()
-}
-
-// appendPlainPoints is the Iterator of series for the common case: floats without start times, in distinct and
-// ascending milliseconds. It omits staleness markers, and reports false for any other series.
-func (d *sampleDecoder) appendPlainPoints(points []promql.FPoint, series *storedSeries) (extended []promql.FPoint, isPlain bool) {
-	lastMillis := int64(math.MinInt64)
-	for _, source := range series.chunks {
-		if source.output.component == componentNativeHistogram || source.output.family.series.Temporality == block.Delta {
-			return points, false
-		}
-		if _, err := d.decodeChunk(source); err != nil || len(d.startTimes) > 0 || !d.isAscending || d.millis[0] <= lastMillis {
-			return points, false
-		}
-		points, lastMillis = slices.Grow(points, len(d.millis)), d.millis[len(d.millis)-1]
-		for index, bits := range d.values {
-			if uint64(bits) != value.StaleNaN {
-				points = append(points, promql.FPoint{T: d.millis[index], F: math.Float64frombits(uint64(bits))})
-			}
-		}
-	}
-	return points, true
 }
 
 // compareFirstTimes orders the chunks of a series so that its samples are usually sorted.

@@ -1,0 +1,86 @@
+package promquery
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
+
+// floatSamples is the samples of a series without native histograms, in columns. It reuses its buffers.
+type floatSamples struct {
+	keepsStaleMarkers bool
+
+	millis []int64 // Strictly ascending.
+	values []float64
+
+	timeLists []*timeList // If not empty, millis is their concatenation.
+	iterator  sampleIterator
+}
+
+// decodeSeries sets millis and values. It returns false at a native histogram, a malformed chunk, or a start time if
+// rejectsStartTimes is true.
+func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool) bool {
+	if f.concatenateValues(series.chunks) && f.concatenateTimes(series.chunks) {
+		return true
+	}
+	series.Iterator(&f.iterator)
+	f.millis, f.values, f.timeLists = f.millis[:0], f.values[:0], f.timeLists[:0]
+	for _, current := range f.iterator.samples {
+		if current.histogram != nil || (rejectsStartTimes && current.startTime != 0) {
+			return false
+		}
+		if f.keepsStaleMarkers || !value.IsStaleNaN(current.value) {
+			f.millis, f.values = append(f.millis, current.time), append(f.values, current.value)
+		}
+	}
+	return f.iterator.err == nil
+}
+
+// concatenateValues reports whether the chunks have only floats that need no conversion.
+func (f *floatSamples) concatenateValues(chunks []*chunk) bool {
+	decoder := &f.iterator.decoder
+	f.values = f.values[:0]
+	for _, source := range chunks {
+		if source.output.component == componentNativeHistogram || source.output.family.series.Temporality == block.Delta {
+			return false
+		}
+		if frames := decoder.decodeValues(source); frames.Err() != nil || len(decoder.startTimes) > 0 {
+			return false
+		}
+		start := len(f.values)
+		f.values = slices.Grow(f.values, len(decoder.values))[:start+len(decoder.values)]
+		added := f.values[start:][:len(decoder.values)]
+		for index, bits := range decoder.values {
+			if added[index] = math.Float64frombits(uint64(bits)); uint64(bits) == value.StaleNaN {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// concatenateTimes reports whether the samples of the chunks are in distinct and ascending milliseconds.
+func (f *floatSamples) concatenateTimes(chunks []*chunk) bool {
+	if slices.EqualFunc(f.timeLists, chunks, func(times *timeList, source *chunk) bool { return times == source.times }) {
+		return true
+	}
+	decoder, previous := &f.iterator.decoder, int64(math.MinInt64)
+	f.millis, f.timeLists = f.millis[:0], f.timeLists[:0]
+	for _, source := range chunks {
+		if decoder.decodeTimes(source.times) != nil {
+			return false
+		}
+		for _, timeNanos := range decoder.times {
+			millis := floorMillis(timeNanos)
+			if millis <= previous {
+				return false
+			}
+			f.millis, previous = append(f.millis, millis), millis
+		}
+		f.timeLists = append(f.timeLists, source.times)
+	}
+	return true
+}

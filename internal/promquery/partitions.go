@@ -1,0 +1,105 @@
+package promquery
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+)
+
+// maxPartitionCount bounds the goroutines of one request.
+const maxPartitionCount = 16
+
+// countPartitions returns the number of goroutines for work on seriesCount series. It is the same on every machine.
+func (e *Engine) countPartitions(seriesCount int) int {
+	return min(max(1, seriesCount/e.minPartitionSize), maxPartitionCount)
+}
+
+// runPartitions divides [0, count) evenly and processes the partitions concurrently.
+func runPartitions(count, partitionCount int, process func(partition, first, end int)) {
+	var workers sync.WaitGroup
+	for partition := 1; partition < partitionCount; partition++ {
+		workers.Go(func() { process(partition, count*partition/partitionCount, count*(partition+1)/partitionCount) })
+	}
+	process(0, 0, count/partitionCount)
+	workers.Wait()
+}
+
+// findPartitionableSelector returns the selector of a call that maps each series of one metric, in a range, to one
+// result series, or nil for any other call.
+func findPartitionableSelector(call *parser.Call) (selector *parser.VectorSelector) {
+	for _, argument := range call.Args {
+		if invariant, isInvariant := argument.(*parser.StepInvariantExpr); isInvariant {
+			argument = invariant.Expr
+		}
+		switch node := argument.(type) {
+		case *parser.MatrixSelector:
+			selector = node.VectorSelector.(*parser.VectorSelector)
+		case *parser.NumberLiteral:
+		default:
+			return nil
+		}
+	}
+	if selector == nil || call.Func.Name == "absent_over_time" || findRequiredValue(selector.LabelMatchers, nameLabel) == "" {
+		return nil
+	}
+	return selector
+}
+
+// loadRange returns the series of the only selector of expression, and keeps them for the engine.
+func (e *evaluation) loadRange(ctx context.Context, expression parser.Expr, selector *parser.VectorSelector, steps Steps) ([]storage.Series, error) {
+	if series, isLoaded := e.loaded[selector.LabelMatchers[0]]; isLoaded {
+		return series, nil
+	}
+	startMillis, endMillis := promql.FindMinMaxTime(&parser.EvalStmt{
+		Expr: expression, Start: time.UnixMilli(steps.Start), End: time.UnixMilli(steps.End), LookbackDelta: e.lookbackDelta,
+	})
+	series, err := e.reader.loadSeries(ctx, selector.LabelMatchers, startMillis, endMillis, false)
+	e.loaded[selector.LabelMatchers[0]] = series
+	return series, err
+}
+
+func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parser.Expr, selector *parser.VectorSelector, steps Steps) error {
+	call := (*expression).(*parser.Call)
+	series, err := e.loadRange(ctx, call, selector, steps)
+	if err != nil {
+		return err
+	}
+	key, partitionCount := selector.LabelMatchers[0], e.reader.engine.countPartitions(len(series))
+	if partitionCount == 1 || int64(len(series))*steps.count() > maxSampleCount { // Only one engine can enforce the limit.
+		return nil
+	}
+	results := make([]*promql.Result, partitionCount)
+	runPartitions(len(series), partitionCount, func(partition, first, end int) {
+		source := &queryable{reader: e.reader, loaded: map[*labels.Matcher][]storage.Series{key: series[first:end]}}
+		results[partition] = e.execute(ctx, source, cloneExpression(call), steps)
+	})
+	return e.replaceWithResults(expression, steps, results...)
+}
+
+// cloneExpression copies the nodes of a partitionable call that the engine modifies.
+func cloneExpression(expression parser.Expr) parser.Expr {
+	switch node := expression.(type) {
+	case *parser.Call:
+		clone := *node
+		clone.Args = nil
+		for _, argument := range node.Args {
+			clone.Args = append(clone.Args, cloneExpression(argument))
+		}
+		return &clone
+	case *parser.StepInvariantExpr:
+		return &parser.StepInvariantExpr{Expr: cloneExpression(node.Expr)}
+	case *parser.MatrixSelector:
+		clone := *node
+		clone.VectorSelector = cloneExpression(node.VectorSelector)
+		return &clone
+	case *parser.VectorSelector:
+		return new(*node)
+	default:
+		return expression
+	}
+}

@@ -1,0 +1,236 @@
+package promquery
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// Prometheus's engine builds labels and a result for every input series, and passes each sample through several
+// iterators. Most of what dashboards ask is a selector or a function of one range, often under an aggregation. For
+// float samples these are evaluated here instead, one series at a time. See journal/promql-evaluation.md.
+
+// errUnsupported makes the engine evaluate an expression, because of the samples that it has selected.
+var errUnsupported = errors.New("the samples need Prometheus's engine")
+
+// maxStreamedStepCount bounds the buffers of a partition. Only a subquery can have more steps.
+const maxStreamedStepCount = 1 << 16
+
+// streamedFunctions have one argument, a range, and drop the metric name. The value is whether they read start times.
+var streamedFunctions = map[string]bool{
+	"rate": true, "increase": true, "irate": true, "resets": true,
+	"delta": false, "idelta": false, "deriv": false, "changes": false, "avg_over_time": false, "count_over_time": false, "max_over_time": false,
+	"min_over_time": false, "present_over_time": false, "stddev_over_time": false, "stdvar_over_time": false, "sum_over_time": false,
+}
+
+// seriesExpression is an expression that maps each stored series to at most one value per step.
+type seriesExpression struct {
+	selector *parser.VectorSelector
+	call     *parser.Call // Nil for an instant selector.
+	steps    Steps
+	// rangeMillis is the length of a window: the range of call, or the lookback delta.
+	rangeMillis int64
+}
+
+// matchSeriesExpression returns nil unless expression has a supported form.
+func (e *evaluation) matchSeriesExpression(expression parser.Expr, steps Steps) *seriesExpression {
+	matched := &seriesExpression{steps: steps, rangeMillis: e.lookbackDelta.Milliseconds()}
+	switch node := expression.(type) {
+	case *parser.VectorSelector:
+		matched.selector = node
+	case *parser.Call:
+		if _, isStreamed := streamedFunctions[node.Func.Name]; !isStreamed {
+			return nil
+		}
+		if matrix, isMatrix := node.Args[0].(*parser.MatrixSelector); isMatrix {
+			matched.selector, matched.call, matched.rangeMillis = findPartitionableSelector(node), node, matrix.Range.Milliseconds()
+		}
+	}
+	if matched.selector == nil || matched.selector.Timestamp != nil || matched.selector.Anchored || matched.selector.Smoothed || steps.count() > maxStreamedStepCount {
+		return nil
+	}
+	return matched
+}
+
+// streamSeries calls evaluate concurrently with partitions of the series of expression, and returns its results.
+func streamSeries[Result any](
+	ctx context.Context, e *evaluation, expression *seriesExpression, evaluate func(*seriesEvaluator, []storage.Series) (Result, error),
+) ([]Result, error) {
+	var source parser.Expr = expression.selector
+	if expression.call != nil {
+		source = expression.call
+	}
+	series, err := e.loadRange(ctx, source, expression.selector, expression.steps)
+	if err != nil {
+		return nil, err
+	}
+	expression.selector.Offset = expression.selector.OriginalOffset // As the engine sets it before it calls a function.
+	partitionCount := e.reader.engine.countPartitions(len(series))
+	evaluators, results, errs := make([]*seriesEvaluator, partitionCount), make([]Result, partitionCount), make([]error, partitionCount)
+	runPartitions(len(series), partitionCount, func(partition, first, end int) {
+		evaluators[partition] = newSeriesEvaluator(ctx, expression)
+		results[partition], errs[partition] = evaluate(evaluators[partition], series[first:end])
+	})
+	if slices.Contains(errs, errUnsupported) {
+		return nil, errUnsupported
+	}
+	for partition, evaluator := range evaluators {
+		if errs[partition] != nil {
+			return nil, errs[partition]
+		}
+		e.annotations.Merge(evaluator.annotations)
+	}
+	return results, nil
+}
+
+// absentValue marks a step without a value. No function returns it, because staleness markers are not in their input.
+var absentValue = staleMarker
+
+func isAbsent(number float64) bool { return math.Float64bits(number) == value.StaleNaN }
+
+// seriesEvaluator evaluates a seriesExpression on one goroutine. It reuses its buffers.
+type seriesEvaluator struct {
+	*seriesExpression
+
+	isCancelled     func() error
+	readsStartTimes bool
+	annotations     annotations.Annotations
+
+	samples floatSamples
+	windows windowList
+	results []float64 // By step.
+
+	// computeResults sets results from samples and windows.
+	computeResults func()
+	// counterInfo is the annotation of a rate of a metric that is not named like a counter, until it has been added.
+	counterInfo error
+}
+
+func newSeriesEvaluator(ctx context.Context, expression *seriesExpression) *seriesEvaluator {
+	s := &seriesEvaluator{seriesExpression: expression, isCancelled: ctx.Err, results: make([]float64, expression.steps.count())}
+	s.windows = windowList{
+		windows: make([]window, len(s.results)), firstEndMillis: s.steps.Start - s.selector.Offset.Milliseconds(),
+		intervalMillis: s.steps.Interval, rangeMillis: s.rangeMillis,
+	}
+	if s.call == nil {
+		s.samples.keepsStaleMarkers, s.computeResults = true, s.selectLastValues
+		return s
+	}
+	s.readsStartTimes, s.computeResults = streamedFunctions[s.call.Func.Name], s.newFunctionCaller()
+	if s.call.Func.Name == "rate" || s.call.Func.Name == "increase" {
+		matrix, divisor := s.call.Args[0].(*parser.MatrixSelector), 1.0
+		if s.call.Func.Name == "rate" {
+			divisor = matrix.Range.Seconds()
+		}
+		s.computeResults = func() { s.windows.computeRates(s.results, s.samples.values, divisor) }
+		name := findRequiredValue(s.selector.LabelMatchers, nameLabel)
+		if !slices.Contains([]string{"_total", "_count", "_sum", "_bucket"}, name[max(0, strings.LastIndexByte(name, '_')):]) {
+			s.counterInfo = annotations.NewPossibleNonCounterInfo(name, matrix.PositionRange())
+		}
+	}
+	return s
+}
+
+// evaluateSeries sets s.results, and returns element as a stored series.
+func (s *seriesEvaluator) evaluateSeries(element storage.Series) (*storedSeries, error) {
+	series, isStored := element.(*storedSeries)
+	// Series that differ only in the labels that a function drops are an error, which the engine reports.
+	if !isStored || (s.call != nil && series.chunks[0].output.family.canHaveMetadataLabels) || !s.samples.decodeSeries(series, s.readsStartTimes) {
+		return nil, errUnsupported
+	}
+	s.windows.update(s.samples.millis)
+	s.computeResults()
+	if s.counterInfo != nil && slices.ContainsFunc(s.results, func(result float64) bool { return !isAbsent(result) }) {
+		s.annotations.Add(s.counterInfo)
+		s.counterInfo = nil
+	}
+	return series, s.isCancelled()
+}
+
+// selectLastValues evaluates an instant selector. A staleness marker is the absentValue.
+func (s *seriesEvaluator) selectLastValues() {
+	for step, current := range s.windows.windows {
+		if s.results[step] = absentValue; current.first < current.end {
+			s.results[step] = s.samples.values[current.end-1]
+		}
+	}
+}
+
+// newFunctionCaller returns a computeResults that passes each window to the engine's own function.
+func (s *seriesEvaluator) newFunctionCaller() func() {
+	function, helper, input := promql.FunctionCalls[s.call.Func.Name], &promql.EvalNodeHelper{Out: make(promql.Vector, 0, 1)}, make(promql.Matrix, 1)
+	var points []promql.FPoint
+	return func() {
+		points = points[:0]
+		for index, millis := range s.samples.millis {
+			points = append(points, promql.FPoint{T: millis, F: s.samples.values[index]})
+		}
+		for step, current := range s.windows.windows {
+			if s.results[step] = absentValue; current.first == current.end {
+				continue
+			}
+			helper.Ts, input[0].Floats = s.steps.getTime(step), points[current.first:current.end]
+			result, notes := function(nil, input, s.call.Args, helper)
+			if len(notes) > 0 {
+				s.annotations.Merge(notes)
+			}
+			if len(result) > 0 {
+				s.results[step] = result[0].F
+			}
+		}
+	}
+}
+
+// bytesPerPoint is the memory of a promql.FPoint.
+const bytesPerPoint = 16
+
+// buildPoints returns the points of the results that are not absent.
+func buildPoints(results []float64, steps Steps) (points []promql.FPoint) {
+	for step, result := range results {
+		if isAbsent(result) {
+			continue
+		}
+		if points == nil {
+			points = make([]promql.FPoint, 0, len(results)-step)
+		}
+		points = append(points, promql.FPoint{T: steps.getTime(step), F: result})
+	}
+	return points
+}
+
+// streamFunction returns the result of a call, in the order of its input series.
+func (e *evaluation) streamFunction(ctx context.Context, call *parser.Call, steps Steps) (promql.Matrix, error) {
+	expression := e.matchSeriesExpression(call, steps)
+	if expression == nil {
+		return nil, errUnsupported
+	}
+	partitions, err := streamSeries(ctx, e, expression, func(evaluator *seriesEvaluator, inputs []storage.Series) (promql.Matrix, error) {
+		matrix := make(promql.Matrix, 0, len(inputs))
+		for _, element := range inputs {
+			series, err := evaluator.evaluateSeries(element)
+			if err != nil {
+				return nil, err
+			}
+			if points := buildPoints(evaluator.results, steps); len(points) > 0 {
+				if err := e.reader.reserveBytes(cap(points) * bytesPerPoint); err != nil {
+					return nil, storageError{err}
+				}
+				matrix = append(matrix, promql.Series{Metric: series.Labels().DropReserved(schema.IsMetadataLabel), Floats: points})
+			}
+		}
+		return matrix, nil
+	})
+	return slices.Concat(partitions...), err
+}
+
+func compareSeries(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) }

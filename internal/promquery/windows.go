@@ -1,0 +1,108 @@
+package promquery
+
+import (
+	"slices"
+)
+
+// window is the samples [first, end) in the range of one step.
+type window struct{ first, end int32 }
+
+// extrapolation is what the rate of a window needs of the times of its samples, in seconds.
+type extrapolation struct {
+	sampledInterval, durationToStart, durationToEnd float64
+	factor                                          float64 // Of the increase, unless the counter reaches zero within durationToStart.
+}
+
+// windowList is the window of each step of a series. It is kept for the next series with the same sample times.
+type windowList struct {
+	firstEndMillis, intervalMillis, rangeMillis int64
+
+	millis         []int64 // Strictly ascending.
+	windows        []window
+	extrapolations []extrapolation // Empty until computeRates needs them.
+}
+
+func (w *windowList) update(millis []int64) {
+	if slices.Equal(millis, w.millis) {
+		return
+	}
+	w.millis, w.extrapolations = append(w.millis[:0], millis...), w.extrapolations[:0]
+	first, end := 0, 0
+	for step := range w.windows {
+		endMillis := w.getEndMillis(step)
+		for end < len(millis) && millis[end] <= endMillis {
+			end++
+		}
+		for first < end && millis[first] <= endMillis-w.rangeMillis {
+			first++
+		}
+		w.windows[step] = window{int32(first), int32(end)}
+	}
+}
+
+func (w *windowList) getEndMillis(step int) int64 {
+	return w.firstEndMillis + int64(step)*w.intervalMillis
+}
+
+// computeRates is Prometheus's extrapolatedRate for a counter of floats without start times, with the same operations
+// in the same order. divisor is the range in seconds for rate, and 1 for increase.
+func (w *windowList) computeRates(results, values []float64, divisor float64) {
+	if len(w.extrapolations) == 0 {
+		w.computeExtrapolations(divisor)
+	}
+	hasReset := false
+	for index := 1; index < len(values) && !hasReset; index++ {
+		hasReset = values[index] < values[index-1]
+	}
+	extrapolations, results := w.extrapolations[:len(w.windows)], results[:len(w.windows)]
+	for step, current := range w.windows {
+		if current.end-current.first < 2 {
+			results[step] = absentValue
+			continue
+		}
+		firstValue := values[current.first]
+		increase := values[current.end-1] - firstValue
+		for index := current.first + 1; hasReset && index < current.end; index++ {
+			if values[index] < values[index-1] {
+				increase += values[index-1]
+			}
+		}
+		times := &extrapolations[step]
+		factor := times.factor
+		if increase > 0 && firstValue >= 0 {
+			if durationToZero := times.sampledInterval * (firstValue / increase); durationToZero < times.durationToStart {
+				factor = times.computeFactor(durationToZero, divisor)
+			}
+		}
+		results[step] = increase * factor
+	}
+}
+
+func (w *windowList) computeExtrapolations(divisor float64) {
+	w.extrapolations = slices.Grow(w.extrapolations, len(w.windows))[:len(w.windows)]
+	for step, current := range w.windows {
+		if current.end-current.first < 2 {
+			continue
+		}
+		firstMillis, lastMillis, endMillis := w.millis[current.first], w.millis[current.end-1], w.getEndMillis(step)
+		times := extrapolation{
+			sampledInterval: float64(lastMillis-firstMillis) / 1000,
+			durationToStart: float64(firstMillis-(endMillis-w.rangeMillis)) / 1000, durationToEnd: float64(endMillis-lastMillis) / 1000,
+		}
+		// A larger gap means that the series starts or ends within the window.
+		averageInterval := times.sampledInterval / float64(current.end-current.first-1)
+		maxGap := averageInterval * 1.1
+		if times.durationToStart >= maxGap {
+			times.durationToStart = averageInterval / 2
+		}
+		if times.durationToEnd >= maxGap {
+			times.durationToEnd = averageInterval / 2
+		}
+		times.factor = times.computeFactor(times.durationToStart, divisor)
+		w.extrapolations[step] = times
+	}
+}
+
+func (e *extrapolation) computeFactor(durationToStart, divisor float64) float64 {
+	return (e.sampledInterval + durationToStart + e.durationToEnd) / e.sampledInterval / divisor
+}
