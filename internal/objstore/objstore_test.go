@@ -151,12 +151,14 @@ func TestOutageDetector(t *testing.T) {
 		}
 	}
 	expectActive(0, false)
-	detector.observe(start, false)
-	detector.observe(start.Add(outageDelay), false)
+	detector.observe(start, start, false)
+	expectActive(2*outageDelay, false) // One failure and no further request.
+	detector.observe(start.Add(outageDelay), start.Add(outageDelay), false)
 	expectActive(outageDelay, false)
+	detector.observe(start.Add(outageDelay), start.Add(outageDelay+1), false)
 	expectActive(outageDelay+1, true)
 	expectActive(outageExpiry+1, false)
-	detector.observe(start, true)
-	detector.observe(start, false) // One stalled request does not outweigh a later success.
+	detector.observe(start, start.Add(1), true)
+	detector.observe(start, start.Add(outageDelay+1), false) // One stalled request does not outweigh a later success.
 	expectActive(outageDelay+1, false)
 }

@@ -2,6 +2,8 @@ package objstore
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -33,6 +35,9 @@ const (
 	readOperation = "read"
 )
 
+// ErrMissing accompanies CodeUnavailable when the store still has no such key at the retry timeout.
+var ErrMissing = errors.New("the key does not exist")
+
 // retry calls attempt with jittered exponential backoff until it succeeds, access is denied or the retry timeout passes.
 // A read also ends during an outage of target.
 func (c *Client) retry(ctx context.Context, target *endpoint, operation, key string, sizeBytes int64, attempt func(context.Context) error) error {
@@ -51,11 +56,14 @@ func (c *Client) retry(ctx context.Context, target *endpoint, operation, key str
 		}
 		status := minio.ToErrorResponse(err).StatusCode
 		// 404 is the answer of a working store about an object that is not yet visible.
-		target.outage.observe(attemptStart, err == nil || status == http.StatusNotFound)
+		target.outage.observe(attemptStart, time.Now(), err == nil || status == http.StatusNotFound)
 		if err == nil {
 			return nil
 		}
 		if status == http.StatusForbidden || time.Since(start) > c.retryTimeout || mustFailFast() {
+			if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+				return fmt.Errorf("%w: %w", model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed", operation, key), ErrMissing)
+			}
 			return model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed: %v", operation, key, err)
 		}
 		select {
@@ -70,25 +78,27 @@ func (c *Client) retry(ctx context.Context, target *endpoint, operation, key str
 type outageDetector struct {
 	mutex        sync.Mutex
 	lastSuccess  time.Time
+	lastFailure  time.Time
 	failingSince time.Time // Zero after a success.
 }
 
-func (d *outageDetector) observe(attemptStart time.Time, hasSucceeded bool) {
+func (d *outageDetector) observe(attemptStart, attemptEnd time.Time, hasSucceeded bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	switch {
-	case hasSucceeded:
-		d.lastSuccess, d.failingSince = time.Now(), time.Time{}
-	case attemptStart.After(d.lastSuccess) && attemptStart.Sub(d.failingSince) > outageExpiry:
+	if hasSucceeded {
+		d.lastSuccess, d.failingSince = attemptEnd, time.Time{}
+		return
+	}
+	if d.lastFailure = attemptEnd; attemptStart.After(d.lastSuccess) && attemptStart.Sub(d.failingSince) > outageExpiry {
 		d.failingSince = attemptStart
 	}
 }
 
+// isActive measures the outage up to its last failure, because a time without requests is no evidence of one.
 func (d *outageDetector) isActive(now time.Time) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	duration := now.Sub(d.failingSince)
-	return duration > outageDelay && duration <= outageExpiry
+	return d.lastFailure.Sub(d.failingSince) > outageDelay && now.Sub(d.failingSince) <= outageExpiry
 }
 
 // Hedge returns the first successful result of attempt(0) to attempt(attemptCount-1), or the last error. It starts the
