@@ -47,7 +47,9 @@ type Client struct {
 	changed      broadcast
 	replica      atomic.Pointer[replica]
 	leaderHint   atomic.Pointer[model.Peer]
-	registration atomic.Uint64 // Catalog index at which this process registered, or zero.
+	addresses    addressBook
+	feedTime     atomic.Pointer[time.Time] // Of the leader's last answer to followFeed.
+	registration atomic.Uint64             // Catalog index at which this process registered, or zero.
 }
 
 // NewClient registers the RPC handlers. The client is idle until Run.
@@ -57,6 +59,8 @@ func NewClient(options Options) *Client {
 	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	client := &Client{options: options, state: catalog.NewState()}
+	client.addresses.entries = map[model.NodeID]announcement{}
+	client.feedTime.Store(&time.Time{})
 	client.leaderHint.Store(&model.Peer{})
 	client.registerHandlers()
 	return client
@@ -100,7 +104,7 @@ func (c *Client) waitUntil(ctx context.Context, failureMessage string, isSatisfi
 	return nil
 }
 
-// Sync waits until State has what the leader had applied at the time of the call.
+// Sync waits until State has every command that was committed before the call. It needs a quorum of the catalog.
 func (c *Client) Sync(ctx context.Context) error {
 	index, err := invokeLeader[struct{}, uint64](ctx, c, rpc.Control, methodGetIndex, struct{}{})
 	if err != nil {

@@ -24,13 +24,14 @@ func (c *Client) registerHandlers() {
 		}
 		return struct{}{}, err
 	})
-	rpc.Register(transport, methodGetIndex, func(context.Context, struct{}) (uint64, error) {
+	rpc.Register(transport, methodGetIndex, func(ctx context.Context, _ struct{}) (uint64, error) {
 		local, err := c.getLocalLeader()
 		if err != nil {
 			return 0, err
 		}
-		return local.replica.state.GetIndex(), nil
+		return local.confirmIndex(ctx)
 	})
+	rpc.Register(transport, methodAnnounce, c.receiveAnnouncement)
 	rpc.Register(transport, methodFollow, c.serveFeed)
 	rpc.Register(transport, methodWaitForIndex, func(ctx context.Context, index uint64) (struct{}, error) {
 		return struct{}{}, c.WaitForIndex(ctx, index)

@@ -5,7 +5,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -28,6 +31,11 @@ type leader struct {
 	// catalogMembers is the membership toward which the catalog's own group is being reconfigured.
 	catalogMembers []model.NodeID
 
+	// barrierSlot is held while a barrier commits. It guards confirmedBarrier, the number of the last that did.
+	barrierSlot      *semaphore.Weighted
+	barrierCount     atomic.Uint64
+	confirmedBarrier uint64
+
 	mutex      sync.Mutex
 	heartbeats map[model.NodeID]receivedHeartbeat
 	reports    map[model.ShardID]ShardReport // Received since the last seal.
@@ -41,7 +49,7 @@ type receivedHeartbeat struct {
 func newLeader(replica *replica, stop context.CancelFunc) *leader {
 	now := time.Now()
 	return &leader{
-		replica: replica, stop: stop, electedAt: now, sealedAt: now,
+		replica: replica, stop: stop, electedAt: now, sealedAt: now, barrierSlot: semaphore.NewWeighted(1),
 		heartbeats: map[model.NodeID]receivedHeartbeat{}, reports: map[model.ShardID]ShardReport{},
 	}
 }
@@ -63,6 +71,24 @@ func (l *leader) propose(ctx context.Context, command catalog.Command) {
 	if _, err := l.replica.propose(ctx, catalog.EncodeCommand(command)); err != nil && ctx.Err() == nil {
 		l.replica.client.options.Logger.Warn("a catalog proposal failed", "error", err)
 	}
+}
+
+// confirmIndex returns the applied index once a barrier, a command without effect, that was proposed after the call has
+// committed. A deposed leader that has not noticed its successor cannot commit one. Concurrent calls share a barrier.
+func (l *leader) confirmIndex(ctx context.Context) (uint64, error) {
+	precedingCount := l.barrierCount.Load()
+	if err := l.barrierSlot.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer l.barrierSlot.Release(1)
+	if l.confirmedBarrier <= precedingCount {
+		number := l.barrierCount.Add(1)
+		if _, err := l.replica.propose(ctx, catalog.EncodeCommand(catalog.Command{})); err != nil {
+			return 0, err
+		}
+		l.confirmedBarrier = number
+	}
+	return l.replica.state.GetIndex(), nil
 }
 
 func (l *leader) receiveHeartbeat(received heartbeat) {

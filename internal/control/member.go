@@ -35,6 +35,10 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return c.followFeed(ctx) })
 	tasks.Go(func() error {
+		c.announceAddress(ctx)
+		return nil
+	})
+	tasks.Go(func() error {
 		if err := c.register(ctx); err != nil {
 			return err
 		}
@@ -87,6 +91,7 @@ func (c *Client) followFeed(ctx context.Context) error {
 			}
 			continue
 		}
+		c.feedTime.Store(new(time.Now()))
 		if response.Checkpoint != nil {
 			if err := c.state.Restore(response.Checkpoint); err != nil {
 				return err

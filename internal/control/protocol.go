@@ -25,6 +25,7 @@ const (
 	methodHeartbeat    = "catalog.heartbeat"
 	methodGetIndex     = "catalog.get_index"
 	methodWaitForIndex = "catalog.wait_for_index"
+	methodAnnounce     = "catalog.announce"
 	methodGetClusterID = "catalog.get_cluster_id"
 )
 

@@ -168,12 +168,7 @@ func (n *node) openHost() (err error) {
 			}
 			return n.shards.NewStateMachine(group)
 		},
-		ResolveAddress: func(id model.NodeID) string {
-			if member := n.control.State().GetNode(id); member != nil {
-				return member.Address
-			}
-			return ""
-		},
+		ResolveAddress: n.control.ResolveAddress,
 	})
 	return err
 }

@@ -1,0 +1,103 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	announcementInterval = 500 * time.Millisecond
+	// announcementLifetime is short, because an announcement overrides the catalog. It is renewed while it is needed.
+	announcementLifetime = 5 * time.Second
+	announcementTimeout  = 2 * time.Second
+)
+
+// addressBook holds the addresses that nodes have announced through the seeds. The catalog records
+// addresses too, but it cannot elect a leader to update them once those of two of its replicas have changed.
+type addressBook struct {
+	mutex   sync.RWMutex
+	entries map[model.NodeID]announcement
+}
+
+type announcement struct {
+	Peer model.Peer
+	Age  time.Duration // When it was sent.
+
+	announcedAt time.Time
+}
+
+// addAnnouncements keeps the newest announcement of each node.
+func (b *addressBook) addAnnouncements(announcements ...announcement) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	for _, added := range announcements {
+		if added.announcedAt = now.Add(-added.Age); added.announcedAt.After(b.entries[added.Peer.ID].announcedAt) {
+			b.entries[added.Peer.ID] = added
+		}
+	}
+	maps.DeleteFunc(b.entries, func(_ model.NodeID, entry announcement) bool {
+		return now.Sub(entry.announcedAt) > announcementLifetime
+	})
+}
+
+func (b *addressBook) listAnnouncements() (announcements []announcement) {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	for _, entry := range b.entries {
+		entry.Age = time.Since(entry.announcedAt)
+		announcements = append(announcements, entry)
+	}
+	return announcements
+}
+
+// findAddress returns "" if the node has not announced an address recently.
+func (b *addressBook) findAddress(id model.NodeID) string {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	if entry, found := b.entries[id]; found && time.Since(entry.announcedAt) <= announcementLifetime {
+		return entry.Peer.Address
+	}
+	return ""
+}
+
+// ResolveAddress returns the current RPC address of a node, or "" if it is unknown.
+func (c *Client) ResolveAddress(id model.NodeID) string {
+	if address := c.addresses.findAddress(id); address != "" {
+		return address
+	}
+	if node := c.state.GetNode(id); node != nil {
+		return node.Address
+	}
+	return ""
+}
+
+func (c *Client) receiveAnnouncement(_ context.Context, peer model.Peer) ([]announcement, error) {
+	c.addresses.addAnnouncements(announcement{Peer: peer}, announcement{Peer: c.Self()})
+	return c.addresses.listAnnouncements(), nil
+}
+
+// announceAddress exchanges announcements with the seeds while the catalog is unreachable or lacks this node.
+func (c *Client) announceAddress(ctx context.Context) {
+	runPeriodically(ctx, announcementInterval, func() {
+		if c.IsRegistered() && time.Since(*c.feedTime.Load()) < livenessTimeout {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+		defer cancel()
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for _, address := range c.options.SeedAddresses {
+			calls.Go(func() {
+				// An unreachable seed returns none.
+				received, _ := rpc.Invoke[model.Peer, []announcement](ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control, methodAnnounce, c.Self())
+				c.addresses.addAnnouncements(received...)
+			})
+		}
+	})
+}
