@@ -42,7 +42,12 @@ func buildExecutable(directory string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	sourceRoot := filepath.Join(strings.TrimSpace(string(output)), "src")
+	// The go command refuses an overlay of paths in the module cache, which is where a downloaded toolchain lies.
+	goRoot := filepath.Join(directory, "goroot")
+	if err := os.Symlink(strings.TrimSpace(string(output)), goRoot); err != nil {
+		return "", err
+	}
+	sourceRoot := filepath.Join(goRoot, "src")
 	const (
 		failSync  = "if errno := getInjectedSyncError(); errno != 0 { return errno }"
 		failWrite = "if errno := getInjectedWriteError(fd); errno != 0 { return -1, errno }"
@@ -76,7 +81,10 @@ func buildExecutable(directory string) (string, error) {
 	if err := os.WriteFile(overlayPath, overlay, 0o600); err != nil {
 		return "", err
 	}
-	if output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", executable, "../../cmd/epochstore").CombinedOutput(); err != nil {
+	// Without -trimpath, the temporary path of goRoot would be part of the keys of the build cache.
+	build := exec.Command(filepath.Join(goRoot, "bin", "go"), "build", "-trimpath", "-overlay", overlayPath, "-o", executable, "../../cmd/epochstore")
+	build.Env = append(os.Environ(), "GOROOT="+goRoot, "GOTOOLCHAIN=local")
+	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build with overlay=%s: %w\n%s", overlayPath, err, output)
 	}
 	return executable, nil
