@@ -46,3 +46,7 @@ groups:
         expr: increase(epochstore_tier_damaged_copies_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found a damaged part file."}
+      - alert: EpochstoreDamagedObjects
+        expr: increase(epochstore_tier_damaged_objects_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} found a missing or corrupt object. Its log names the key."}

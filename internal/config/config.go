@@ -37,6 +37,7 @@ type Tiers struct {
 	// A zero in the remaining fields selects the mover's default.
 	MergeDelay              time.Duration `yaml:"merge_delay"`
 	ScrubInterval           time.Duration `yaml:"scrub_interval"`
+	ObjectScrubInterval     time.Duration `yaml:"object_scrub_interval"`
 	RebalanceBytesPerSecond ByteCount     `yaml:"rebalance_bytes_per_second"`
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/backup"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate"
@@ -120,6 +121,10 @@ func (n *node) createStorage() (err error) {
 		// A configured age of zero skips the tier, whereas a zero option selects the default.
 		HotAge: max(tiers.Hot, 1), WarmAge: max(tiers.Warm, 1),
 		Retention: configuration.GetTenant(auth.DefaultTenant).Retention, TenantRetention: tenantRetention, WriteBackup: writeBackup,
+		ObjectScrubInterval: tiers.ObjectScrubInterval,
+		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
+			return n.archive.ListParts(ctx, manifest)
+		},
 		MergeDelay: tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval, RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond),
 	})
 	n.archive = archive.New(archive.Options{Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent), Logger: n.options.Logger})

@@ -98,6 +98,13 @@ func (d *disk) allocate(id model.CopyID, sizeBytes int64) error {
 	return nil
 }
 
+// getSize returns 0 for an absent copy.
+func (d *disk) getSize(id model.CopyID) int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sizes[id]
+}
+
 func (d *disk) listCopies() []model.CopyID {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

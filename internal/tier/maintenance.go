@@ -4,19 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
-
-// pressureDelayPolls is the number of poll intervals that eviction gets to relieve a disk before pins are refused.
-const pressureDelayPolls = 16
-
-// startVerificationTimeout bounds the delay of readiness by checksums. The scrubber verifies the remaining files.
-const startVerificationTimeout = 2 * time.Second
 
 // localCopy is a copy that the catalog places on this node.
 type localCopy struct {
@@ -34,7 +30,7 @@ func (m *Mover) listLocalCopies() (copies []localCopy) {
 
 // Reconcile makes the catalog agree with this node's disk, which may be an old image: it removes the locations whose
 // files are missing or corrupt, so that the planner replaces them, and deletes the files that the catalog does not know.
-// Call it before the node reports that it is ready.
+// It leaves the checksums that exceed StartVerificationTimeout to Run. Call it before the node reports that it is ready.
 func (m *Mover) Reconcile(ctx context.Context) error {
 	if err := m.store.catalog.Sync(ctx); err != nil {
 		return err
@@ -42,45 +38,52 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 	if err := m.deleteOrphanFiles(ctx); err != nil {
 		return err
 	}
-	// A copy is written before it is committed, so this order cannot mistake a new copy for a missing one.
 	expectedCopies := m.listLocalCopies()
-	presentIDs := m.store.disk.listCopies()
-	slices.Sort(presentIDs)
+	m.unverifiedCopies = nil
+	m.store.metrics.unverifiedBytes.Set(0)
 	var verificationTime time.Duration
 	for _, index := range rand.Perm(len(expectedCopies)) {
 		expected := expectedCopies[index]
-		_, isIntact := slices.BinarySearch(presentIDs, expected.location.Copy)
-		if isIntact && verificationTime < startVerificationTimeout {
-			start := time.Now()
-			isIntact = !model.HasCode(m.store.verifyLocalCopy(identifyCopy(expected.entry, expected.location)), model.CodeCorrupt)
-			verificationTime += time.Since(start)
-		}
-		if isIntact {
+		// A missing or truncated file is found without a read.
+		if verificationTime >= m.options.StartVerificationTimeout && m.store.disk.getSize(expected.location.Copy) == expected.entry.SizeBytes {
+			m.unverifiedCopies = append(m.unverifiedCopies, expected)
+			m.store.metrics.unverifiedBytes.Add(float64(expected.entry.SizeBytes))
 			continue
 		}
-		m.store.logger.Warn("a copy is missing or corrupt", "part", expected.entry.ID, "copy", expected.location.Copy)
-		m.store.metrics.damagedCopies.Inc()
-		// A conflict means that the part has changed meanwhile, or that this was its last copy.
-		err := m.store.catalog.Relocate(ctx, expected.entry.ID, nil, []model.CopyID{expected.location.Copy})
-		if err != nil && !model.HasCode(err, model.CodeConflict) {
-			return fmt.Errorf("remove damaged copy=%d of part=%d: %w", expected.location.Copy, expected.entry.ID, err)
+		start := time.Now()
+		damage := m.store.verifyLocalCopy(identifyCopy(expected.entry, expected.location))
+		if verificationTime += time.Since(start); damage != nil {
+			if err := m.removeDamagedCopy(ctx, expected, damage); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// scrubCopies verifies each local copy, at a limited rate and in random order, so that restarts do not starve any.
-func (m *Mover) scrubCopies(ctx context.Context) error {
-	copies := m.listLocalCopies()
-	for _, index := range rand.Perm(len(copies)) {
-		entry := copies[index].entry
-		if m.store.catalog.State().IsCopyKnown(copies[index].location.Copy) {
-			_ = m.store.verifyLocalCopy(identifyCopy(entry, copies[index].location)) // A failure queues the repair.
-			m.store.metrics.scrubbedBytes.Add(float64(entry.SizeBytes))
-		}
-		if err := sleep(ctx, time.Duration(float64(entry.SizeBytes)/float64(m.options.ScrubBytesPerSecond)*float64(time.Second))); err != nil {
-			return err
-		}
+// removeDamagedCopy takes a copy out of the catalog, so that under_replicated counts its part and the planner repairs
+// that. It keeps the last copy on a node that is not lost, because nothing could replace the bytes that are intact.
+func (m *Mover) removeDamagedCopy(ctx context.Context, damaged localCopy, damage error) error {
+	state := m.store.catalog.State()
+	entry := state.GetPart(damaged.entry.ID)
+	if entry == nil || !slices.Contains(entry.Locations, damaged.location) {
+		return nil // The copy has been deleted since it was listed.
+	}
+	if !model.HasCode(damage, model.CodeCorrupt) && !errors.Is(damage, fs.ErrNotExist) && !errors.Is(damage, syscall.EIO) {
+		return nil // The file can be intact, as after EMFILE. restoreSuspectCopies verifies it again.
+	}
+	m.store.logger.Warn("a copy is missing or corrupt", "part", entry.ID, "copy", damaged.location.Copy, "damage", damage)
+	m.store.metrics.damagedCopies.Inc()
+	m.hasFoundDamage = true
+	if !slices.ContainsFunc(listOtherLocations(entry, m.store.nodeID), func(other catalog.Location) bool {
+		node := state.GetNode(other.Node)
+		return node != nil && !node.Lost
+	}) {
+		return nil
+	}
+	// A conflict means that the part has changed meanwhile.
+	if err := m.store.catalog.Relocate(ctx, entry.ID, nil, []model.CopyID{damaged.location.Copy}); err != nil && !model.HasCode(err, model.CodeConflict) {
+		return fmt.Errorf("remove damaged copy=%d of part=%d: %w", damaged.location.Copy, entry.ID, err)
 	}
 	return nil
 }
@@ -131,28 +134,5 @@ func (m *Mover) restoreCopy(ctx context.Context, suspect localCopy) error {
 	}
 	m.store.metrics.restoredCopies.Inc()
 	m.store.logger.Warn("restored a damaged copy", "part", suspect.entry.ID, "damage", damage)
-	return nil
-}
-
-// updatePressure reports pin pressure while superseded parts keep the disk nearly full despite eviction.
-func (m *Mover) updatePressure(context.Context) error {
-	usedBytes, capacityBytes := m.store.disk.getUsage()
-	var supersededBytes int64
-	switch {
-	case float64(usedBytes) < pressureFraction*float64(capacityBytes):
-		m.overloadedSince = time.Time{}
-	case m.overloadedSince.IsZero():
-		m.overloadedSince = time.Now()
-	case time.Since(m.overloadedSince) >= pressureDelayPolls*m.options.PollInterval:
-		for _, local := range m.listLocalCopies() {
-			if !local.entry.IsLive() {
-				supersededBytes += local.entry.SizeBytes
-			}
-		}
-	}
-	hasPressure := float64(supersededBytes) > minSupersededPortion*float64(capacityBytes)
-	if m.store.hasPressure.Swap(hasPressure) != hasPressure {
-		m.store.logger.Warn("pin pressure changed", "pressure", hasPressure, "used_bytes", usedBytes, "capacity_bytes", capacityBytes)
-	}
 	return nil
 }

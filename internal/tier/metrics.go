@@ -18,6 +18,8 @@ type metrics struct {
 	restoredCopies    prometheus.Counter
 	deletedCopies     prometheus.Counter
 	scrubbedBytes     prometheus.Counter
+	damagedObjects    prometheus.Counter
+	unverifiedBytes   prometheus.Gauge
 	backups           prometheus.Counter
 }
 
@@ -41,6 +43,10 @@ func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
 		}, []string{"reason"}),
 		failedJobs:     newCounters("failed_jobs_total", "Jobs that failed and will be planned again.", "reason"),
 		damagedCopies:  newCounters("damaged_copies_total", "Copies found missing, unreadable or corrupt.").WithLabelValues(),
+		damagedObjects: newCounters("damaged_objects_total", "Objects found missing or corrupt. They have no other copy.").WithLabelValues(),
+		unverifiedBytes: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "unverified_bytes", Help: "Size of the files that this node has not verified since its start.",
+		}),
 		restoredCopies: newCounters("restored_copies_total", "Damaged copies rewritten from another copy.").WithLabelValues(),
 		deletedCopies:  newCounters("deleted_copies_total", "Garbage and orphan copies deleted.").WithLabelValues(),
 		backups:        newCounters("backups_total", "Times that the catalog backup was brought up to date.").WithLabelValues(),

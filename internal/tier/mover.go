@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -21,17 +22,21 @@ type MoverOptions struct {
 	TenantRetention map[string]time.Duration // Overrides Retention.
 	// MergeDelay is how long flushed parts accumulate before they are merged. The default is half of HotAge,
 	// within 2 s to 1 min.
-	MergeDelay              time.Duration
-	TargetPartBytes         int64         // Size at which a rewrite ends an output. Default 128 MiB.
-	RewriteConcurrency      int           // Merges at once on this node. Default: one per 4 cores, within 1 to 4.
-	RebalanceBytesPerSecond int64         // Cluster-wide limit on draining and rebalancing. Default 64 MiB/s.
-	ScrubBytesPerSecond     int64         // Per node. Default 8 MiB/s.
-	ScrubInterval           time.Duration // Pause between passes over a node's copies. Default 1 min.
-	PollInterval            time.Duration // Period of planning and of garbage deletion. Default 500 ms.
+	MergeDelay               time.Duration
+	TargetPartBytes          int64         // Size at which a rewrite ends an output. Default 128 MiB.
+	RewriteConcurrency       int           // Merges at once on this node. Default: one per 4 cores, within 1 to 4.
+	RebalanceBytesPerSecond  int64         // Cluster-wide limit on draining and rebalancing. Default 64 MiB/s.
+	ScrubBytesPerSecond      int64         // Per node. Default 8 MiB/s.
+	ScrubInterval            time.Duration // Pause between passes over a node's copies. Default 1 min.
+	ObjectScrubInterval      time.Duration // Period in which each object is verified once. Default 30 days.
+	StartVerificationTimeout time.Duration // Limit on the time that Reconcile spends on checksums. Default 2 s.
+	PollInterval             time.Duration // Period of planning and of garbage deletion. Default 500 ms.
 	// WriteBackup, if set, is called on the planner every BackupInterval (default 30 s). An object is then deleted only
 	// after a successful call that began after its condemnation, so the newest backup never lists a deleted object.
 	WriteBackup    func(context.Context) error
 	BackupInterval time.Duration
+	// ListManifestParts returns the parts that a manifest file lists. It is optional without such files.
+	ListManifestParts func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error)
 	// GetTime returns the wall time for tier ages. Default time.Now.
 	GetTime func() time.Time
 }
@@ -49,6 +54,10 @@ type Mover struct {
 	coldRetryTime                                atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
 	backupLeaseTime                              atomic.Int64              // The lease time at the start of this node's last backup.
 	overloadedSince                              time.Time                 // Since when the disk is above pressureFraction.
+
+	// Reconcile and then the scrubber of files use these.
+	unverifiedCopies []localCopy
+	hasFoundDamage   bool
 }
 
 // NewMover registers the Mover's RPC methods.
@@ -62,6 +71,8 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	options.RebalanceBytesPerSecond = cmp.Or(options.RebalanceBytesPerSecond, 64<<20)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 8<<20)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, time.Minute)
+	options.ObjectScrubInterval = cmp.Or(options.ObjectScrubInterval, 30*24*time.Hour)
+	options.StartVerificationTimeout = cmp.Or(options.StartVerificationTimeout, 2*time.Second)
 	options.PollInterval = cmp.Or(options.PollInterval, 500*time.Millisecond)
 	options.BackupInterval = cmp.Or(options.BackupInterval, 30*time.Second)
 	if options.GetTime == nil {
@@ -92,10 +103,10 @@ func (m *Mover) Run(ctx context.Context) {
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "update pin pressure", m.updatePressure) })
 	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "delete orphan files", m.deleteOrphanFiles) })
 	group.Go(func() {
-		// The first pass starts at once, or a node that restarts often would never scrub. It fails only when ctx ends.
-		_ = m.scrubCopies(ctx)
+		m.verifyRemainingCopies(ctx)
 		m.repeat(ctx, m.options.ScrubInterval, "scrub", m.scrubCopies)
 	})
+	group.Go(func() { m.scrubObjects(ctx) })
 	group.Go(func() { m.repeat(ctx, m.options.BackupInterval, "back up the catalog", m.writeBackup) })
 	group.Wait()
 }

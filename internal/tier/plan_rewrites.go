@@ -36,7 +36,8 @@ type mergeGroup struct {
 func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 	groups := map[mergeGroup][]*catalog.Part{}
 	for _, entry := range p.selectLiveParts(p.isSmall) {
-		group := mergeGroup{entry.Segments[0].Tenant, entry.Segments[0].Signal, p.policy.getWindow(entry.Times.Start)}
+		segment := &entry.Segments[0]
+		group := mergeGroup{segment.Tenant, segment.Signal, p.policy.getWindow(p.policy.getShortestAge(segment.Tenant), entry.Times.Start)}
 		groups[group] = append(groups[group], entry)
 	}
 	return groups

@@ -1,6 +1,8 @@
 package tier
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -16,11 +18,13 @@ const windowsPerAge = 4
 
 // agePolicy maps event times to tiers and time windows at one moment.
 type agePolicy struct {
-	NowNanos    int64
-	HotAge      time.Duration
-	WarmAge     time.Duration
-	ShortestAge time.Duration // The minimum of the tier ages and all retention periods.
-	LastTier    model.Tier    // Warm without an object store.
+	NowNanos int64
+	HotAge   time.Duration
+	WarmAge  time.Duration
+	// ShortestAge is the minimum of the tier ages and the retention. TenantShortestAges overrides it.
+	ShortestAge        time.Duration
+	TenantShortestAges map[string]time.Duration
+	LastTier           model.Tier // Warm without an object store.
 }
 
 // getTier returns the tier for the newest timestamp in times.
@@ -35,15 +39,36 @@ func (p agePolicy) getTier(times model.TimeRange) model.Tier {
 	}
 }
 
-// getWindow returns the time window that contains timeNanos. No rewritten part spans two windows.
-func (p agePolicy) getWindow(timeNanos int64) (window model.TimeRange) {
+func (p agePolicy) getShortestAge(tenant string) time.Duration {
+	return cmp.Or(p.TenantShortestAges[tenant], p.ShortestAge)
+}
+
+// spansWindows reports whether the rows of one tenant in parts lie in more than one time window.
+func (p agePolicy) spansWindows(parts ...*catalog.Part) bool {
+	timesByTenant := map[string]model.TimeRange{}
+	for _, entry := range parts {
+		for _, segment := range entry.Segments {
+			timesByTenant[segment.Tenant] = timesByTenant[segment.Tenant].Union(segment.Times)
+		}
+	}
+	for tenant, times := range timesByTenant {
+		if times.End > p.getWindow(p.getShortestAge(tenant), times.Start).End {
+			return true
+		}
+	}
+	return false
+}
+
+// getWindow returns the time window that contains timeNanos for the tenants with shortestAge. No rewritten part spans
+// two windows.
+func (p agePolicy) getWindow(shortestAge time.Duration, timeNanos int64) (window model.TimeRange) {
 	for index, duration := range windowDurations {
 		start := model.FloorTime(timeNanos, int64(duration))
 		candidate := model.TimeRange{Start: start, End: start + int64(duration)}
 		minAge := windowsPerAge * duration
 		// Summaries and query caches work in minutes, so only an age below a minute justifies a shorter window.
-		isMinimum := index == 0 || (duration <= time.Minute && p.ShortestAge >= time.Minute)
-		if !isMinimum && minAge > p.ShortestAge && candidate.End > p.NowNanos-int64(minAge) {
+		isMinimum := index == 0 || (duration <= time.Minute && shortestAge >= time.Minute)
+		if !isMinimum && minAge > shortestAge && candidate.End > p.NowNanos-int64(minAge) {
 			break
 		}
 		window = candidate
@@ -52,18 +77,21 @@ func (p agePolicy) getWindow(timeNanos int64) (window model.TimeRange) {
 }
 
 func (m *Mover) getAgePolicy() agePolicy {
-	policy := agePolicy{
-		NowNanos: m.options.GetTime().UnixNano(), HotAge: m.options.HotAge, WarmAge: m.options.WarmAge,
-		ShortestAge: m.options.Retention, LastTier: model.Cold,
-	}
+	shortestTierAge := time.Duration(math.MaxInt64)
 	for _, age := range []time.Duration{m.options.HotAge, m.options.WarmAge} {
 		// A shorter age skips its tier, so no window has to resolve it.
 		if age >= time.Second {
-			policy.ShortestAge = min(policy.ShortestAge, age)
+			shortestTierAge = min(shortestTierAge, age)
 		}
 	}
-	for _, retention := range m.options.TenantRetention {
-		policy.ShortestAge = min(policy.ShortestAge, retention)
+	policy := agePolicy{
+		NowNanos: m.options.GetTime().UnixNano(), HotAge: m.options.HotAge, WarmAge: m.options.WarmAge, LastTier: model.Cold,
+		ShortestAge: min(shortestTierAge, m.options.Retention), TenantShortestAges: map[string]time.Duration{},
+	}
+	for tenant, retention := range m.options.TenantRetention {
+		if age := min(shortestTierAge, retention); age != policy.ShortestAge {
+			policy.TenantShortestAges[tenant] = age
+		}
 	}
 	if m.store.objects == nil {
 		policy.LastTier = model.Warm

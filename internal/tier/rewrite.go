@@ -3,52 +3,17 @@ package tier
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
-	"math"
 	"slices"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 )
 
-const (
-	mergeMethod         = "tier.merge"
-	openConcurrency     = 16
-	maxParallelismSplit = 8
-	// coldRetryDelay is how long rewrites write to disks after the object store has failed.
-	coldRetryDelay = time.Minute
-)
-
-// rowKey is the prefix of the row order by which a rewrite is split into tasks.
-type rowKey struct {
-	Tenant  string
-	Signal  model.Signal
-	Service string
-}
-
-func compareRowKeys(left, right rowKey) int {
-	return cmp.Or(cmp.Compare(left.Tenant, right.Tenant), cmp.Compare(left.Signal, right.Signal), cmp.Compare(left.Service, right.Service))
-}
-
-// mergeTask asks a node to merge the rows of Inputs with keys in [From, To), and to store the outputs.
-type mergeTask struct {
-	Inputs []*catalog.Part
-	From   rowKey
-	To     *rowKey // Nil is unbounded.
-	Policy agePolicy
-}
-
-func (t *mergeTask) containsKey(tenant string, signal model.Signal, service string) bool {
-	key := rowKey{tenant, signal, service}
-	return compareRowKeys(t.From, key) <= 0 && (t.To == nil || compareRowKeys(key, *t.To) < 0)
-}
+const maxParallelismSplit = 8
 
 // rewriteParts runs the merge tasks of inputs on several nodes, and commits all their outputs with one command.
 func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*catalog.Part, policy agePolicy) error {
@@ -116,13 +81,9 @@ func (p *planner) splitRewrite(ctx context.Context, inputs []*catalog.Part, poli
 // computeTaskCount limits each task to getTaskBytes. It also splits a smaller rewrite for parallelism, provided that
 // its rows lie in one window, so that the outputs are still too large to be merged again.
 func (p *planner) computeTaskCount(inputs []*catalog.Part, policy agePolicy) int64 {
-	var times model.TimeRange
-	for _, entry := range inputs {
-		times = times.Union(entry.Times)
-	}
 	sizeBytes := sumSizes(inputs)
 	taskCount := (sizeBytes + p.getTaskBytes() - 1) / p.getTaskBytes()
-	if times.End <= policy.getWindow(times.Start).End {
+	if !policy.spansWindows(inputs...) {
 		taskCount = max(taskCount, min(sizeBytes/(p.options.TargetPartBytes*3/8), maxParallelismSplit))
 	}
 	return taskCount
@@ -191,85 +152,4 @@ func (p *planner) releaseWorker(worker model.NodeID, sizeBytes int64) {
 	load := p.workerLoads[worker]
 	load.runningBytes -= sizeBytes
 	p.workerLoads[worker] = load
-}
-
-// openInputs caches the remote reads of an input that spans several windows, because a merge reads it once per window.
-func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part, policy agePolicy) ([]*part.Reader, error) {
-	ranges := cache.New[byteRange, []byte](m.getTaskBytes() * 5 / 4)
-	readers := make([]*part.Reader, len(inputs))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(openConcurrency)
-	for index, entry := range inputs {
-		group.Go(func() (err error) {
-			source := &partSource{store: m.store, entry: entry}
-			if entry.Times.End > policy.getWindow(entry.Times.Start).End || (entry.GetTier() == model.Cold && entry.SizeBytes <= wholePartBytes) {
-				source.ranges, source.cachesRemoteFiles = ranges, true
-			}
-			readers[index], err = m.store.openSource(ctx, source)
-			return err
-		})
-	}
-	return readers, group.Wait()
-}
-
-// runMergeTask stores outputs while it merges the next ones, and frees its merge slot before it waits for the last.
-func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []catalog.Part, err error) {
-	readers, err := m.openInputs(ctx, task.Inputs, task.Policy)
-	if err != nil {
-		return nil, err
-	}
-	var inputLevel uint8
-	for _, entry := range task.Inputs {
-		inputLevel = max(inputLevel, entry.Level)
-	}
-	if err := m.mergeSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	var mutex sync.Mutex
-	writes, writeContext := errgroup.WithContext(ctx)
-	writes.SetLimit(2 * maxJobsPerNode)
-	options := part.MergeOptions{Select: task.containsKey, GetPartition: task.Policy.getWindow, TargetBytes: m.options.TargetPartBytes}
-	err = part.Merge(writeContext, readers, options, func(file part.File) error {
-		release, err := m.outputBudget.acquire(writeContext, int64(len(file.Data)))
-		if err != nil {
-			return err
-		}
-		writes.Go(func() error {
-			defer release()
-			output, err := m.storeOutput(writeContext, file, task.Policy.getTier(file.Times))
-			output.Level = min(inputLevel, math.MaxUint8-1) + 1
-			mutex.Lock()
-			defer mutex.Unlock()
-			outputs = append(outputs, output)
-			return err
-		})
-		return nil
-	})
-	m.mergeSlots.Release(1)
-	if err = errors.Join(writes.Wait(), err); err != nil {
-		m.abandonParts(ctx, outputs)
-		return nil, err
-	}
-	return outputs, nil
-}
-
-// storeOutput writes a part to the tier for its age. During an object store outage, it writes to the warm tier instead.
-func (m *Mover) storeOutput(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
-	if retryTime := m.coldRetryTime.Load(); tier == model.Cold && (retryTime == nil || time.Now().After(*retryTime)) {
-		output, err := m.store.PutPart(ctx, file, tier)
-		if err == nil || ctx.Err() != nil {
-			return output, err
-		}
-		m.store.logger.Warn("storing rewritten parts in the warm tier instead", "error", err)
-		m.coldRetryTime.Store(new(time.Now().Add(coldRetryDelay)))
-	}
-	return m.store.PutPart(ctx, file, min(tier, model.Warm))
-}
-
-func (m *Mover) abandonParts(ctx context.Context, parts []catalog.Part) {
-	var locations []catalog.Location
-	for _, entry := range parts {
-		locations = append(locations, entry.Locations...)
-	}
-	m.store.Abandon(ctx, locations)
 }

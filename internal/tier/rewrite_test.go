@@ -70,6 +70,28 @@ func TestCompactResolvesAgesOfSeconds(t *testing.T) {
 	}
 }
 
+func TestShortRetentionShortensOnlyTheWindowsOfItsTenant(t *testing.T) {
+	options := MoverOptions{TenantRetention: map[string]time.Duration{"b": 20 * time.Minute}}
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	var blocks []*block.Block
+	for minutes := range 5 {
+		age := time.Duration(minutes) * time.Minute
+		blocks = append(blocks, c.buildBlock("a", age, 10), c.buildBlock("b", age, 10))
+	}
+	for shard, rows := range blocks {
+		c.flush(model.ShardID(shard%testShardCount), rows)
+	}
+	c.compact()
+	partCounts := map[string]int{}
+	for _, entry := range c.listLiveParts() {
+		partCounts[entry.Segments[0].Tenant]++
+	}
+	if partCounts["a"] != 1 || partCounts["b"] < 4 {
+		t.Errorf("part_counts=%v, expected one for tenant a and one per minute for tenant b", partCounts)
+	}
+	c.verifyNewestRows(c.nodes[0])
+}
+
 func TestLargeRewriteIsSplitIntoDisjointServiceRanges(t *testing.T) {
 	c := newTestCluster(t, MoverOptions{TargetPartBytes: 32 << 10}, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
 	var inputs []*catalog.Part
@@ -182,15 +204,15 @@ func TestWindowsPartitionTimeAndOnlyGrow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		policy := agePolicy{NowNanos: testStartTime.UnixNano(), ShortestAge: time.Duration(rapid.Int64Range(int64(time.Second), int64(10*day)).Draw(t, "shortest_age"))}
 		age := rapid.Int64Range(-int64(time.Hour), int64(20*day)).Draw(t, "age")
-		window := policy.getWindow(policy.NowNanos - age)
-		if !window.Contains(policy.NowNanos-age) || policy.getWindow(window.Start) != window || policy.getWindow(window.End-1) != window {
+		window := policy.getWindow(policy.ShortestAge, policy.NowNanos-age)
+		if !window.Contains(policy.NowNanos-age) || policy.getWindow(policy.ShortestAge, window.Start) != window || policy.getWindow(policy.ShortestAge, window.End-1) != window {
 			t.Fatalf("window=%+v is not a partition", window)
 		}
 		if length := window.End - window.Start; length > max(int64(time.Minute), max(age, int64(policy.ShortestAge))/windowsPerAge) {
 			t.Fatalf("window length=%s is too long for age=%s", time.Duration(length), time.Duration(age))
 		}
 		policy.NowNanos += rapid.Int64Range(0, int64(20*day)).Draw(t, "elapsed")
-		if later := policy.getWindow(window.Start); later.Union(window) != later {
+		if later := policy.getWindow(policy.ShortestAge, window.Start); later.Union(window) != later {
 			t.Fatalf("later window=%+v does not contain window=%+v", later, window)
 		}
 	})
