@@ -31,6 +31,7 @@ type harness struct {
 	cluster   *devcluster.Cluster
 	directory string
 	fleet     *loadgen.Fleet
+	proxy     objectProxy
 	startTime time.Time
 	client    *client.Client   // Retries and fails over.
 	readers   []*client.Client // One per node, without retries, so that every failed read is seen.
@@ -49,7 +50,14 @@ func requireSuccess(t *testing.T, err error) {
 func startHarness(t *testing.T, configuration string, fleetConfig loadgen.Config) *harness {
 	t.Helper()
 	h := &harness{t: t, directory: t.TempDir()}
-	h.cluster, h.client = devclustertest.Start(t, devcluster.Options{Directory: h.directory}, configuration)
+	installProxy := func(cluster *devcluster.Cluster) error {
+		server, err := h.proxy.install(cluster)
+		if err == nil {
+			t.Cleanup(server.Close)
+		}
+		return err
+	}
+	h.cluster, h.client = devclustertest.Start(t, devcluster.Options{Directory: h.directory, BeforeStart: installProxy}, configuration)
 	var err error
 	h.fleet, err = loadgen.NewFleet(fleetConfig)
 	requireSuccess(t, err)
@@ -59,18 +67,18 @@ func startHarness(t *testing.T, configuration string, fleetConfig loadgen.Config
 		h.readers = append(h.readers, reader)
 		t.Logf("node %s: pid=%d url=%s data_dir=%s", node.Name, node.PID, node.URL, node.DataDirectory)
 	}
-	h.startTime = time.Now()
 	return h
 }
 
 // startLoad sends the fleet's telemetry in real time until stop is called.
-func (h *harness) startLoad() (stop func()) {
+func (h *harness) startLoad(incidents ...*loadgen.Incident) (stop func()) {
+	h.startTime = time.Now()
 	var isStopping atomic.Bool
 	var group sync.WaitGroup
 	var streams sync.Map
 	options := loadgen.GenerateOptions{
 		Times:        model.TimeRange{Start: h.startTime.UnixNano(), End: h.startTime.Add(24 * time.Hour).UnixNano()},
-		ConstantRate: true, WorkerCount: 4,
+		ConstantRate: true, WorkerCount: 4, Incidents: incidents,
 		BeforeTick: func(endNanos int64) bool {
 			time.Sleep(time.Until(time.Unix(0, endNanos)))
 			return !isStopping.Load()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 var holdFlag = flag.Duration("hold", 30*time.Second, "how long TestPinOnEveryEpoch holds each pin; the load runs 1.5 times as long")
@@ -34,16 +35,30 @@ type pinSet struct {
 
 // TestPinOnEveryEpoch pins every epoch, with disks that cannot hold the pinned parts, and repeats queries and
 // investigations under random pins. No read may fail or change, and no disk may exceed its capacity.
+// An investigation, an export and a paged query each stay in flight for the whole hold time.
 func TestPinOnEveryEpoch(t *testing.T) {
 	// The pins keep about 90 KB per second of the hold time, and two copies of that exceed the five disks.
 	capacityBytes := int64(24_000 * holdFlag.Seconds())
 	configuration := fmt.Sprintf("tiers: {hot: 1h, warm: 2h, merge_delay: 2s}\ncluster: {flush_interval: 2s}\nnode: {disk_capacity_bytes: %d}\n", capacityBytes)
+	configuration += "object_store: {retry_timeout: 24h}\n" // It lets a hidden object delay a read instead of failing it.
 	h := startHarness(t, configuration, loadgen.Config{Seed: 2, ServiceCount: 4, HostCount: 12, SpansPerSecond: 200, LogsPerSecond: 750, SeriesPerHost: 100})
-	stopLoad := h.startLoad()
+	long := &longReads{harness: h}
+	long.sendColdBaseline(*holdFlag / 4)
+	onset := time.Now().Add(*holdFlag / 4)
+	incident, err := h.fleet.PlanIncident(loadgen.IncidentOptions{Scenario: loadgen.ScenarioBadHost, Onset: model.Time(onset.UnixNano()), AffectsAllSignals: true})
+	requireSuccess(t, err)
+	stopLoad := h.startLoad(incident)
 	set := &pinSet{comparisonCount: map[string]int{}}
 	endTime := time.Now().Add(*holdFlag * 3 / 2)
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() {
+		current := client.Window{Start: onset, End: onset.Add(*holdFlag / 5)}
+		time.Sleep(time.Until(current.End.Add(*holdFlag / 20)))
+		if err := long.compareReads(current, *holdFlag); err != nil {
+			t.Errorf("long reads: %v", err)
+		}
+	})
 	for range readerCount {
 		group.Go(func() {
 			for ; time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
@@ -147,14 +162,19 @@ func (s *pinSet) compareReads(h *harness, pin *heldPin) {
 	}
 }
 
-// investigateSnapshot returns, without its ID, the result of an investigation of the snapshot's newest data.
+// investigateSnapshot investigates the snapshot's newest data.
 func (h *harness) investigateSnapshot(snapshot client.Snapshot) (string, error) {
 	middle := snapshot.SealedAt.Add(-*holdFlag / 2)
-	result, err := h.readers[rand.IntN(len(h.readers))].Investigate(h.t.Context(), client.InvestigationRequest{
+	return h.runInvestigation(client.InvestigationRequest{
 		Snapshot: snapshot.ID,
 		Current:  client.Window{Start: middle, End: snapshot.SealedAt},
 		Baseline: client.Window{Start: middle.Add(-*holdFlag), End: middle},
 	})
+}
+
+// runInvestigation returns the result without its ID.
+func (h *harness) runInvestigation(request client.InvestigationRequest) (string, error) {
+	result, err := h.readers[rand.IntN(len(h.readers))].Investigate(h.t.Context(), request)
 	if err != nil {
 		return "", err
 	}
