@@ -26,6 +26,7 @@ type generatedCase struct {
 	request  investigate.Request
 	random   *rand.Rand
 	label    string
+	history  time.Duration
 }
 
 // fleetSize is the ranges from which a case is drawn.
@@ -34,12 +35,21 @@ type fleetSize struct {
 	windows                                         []time.Duration
 	// hasLateOnset starts half of the faults 30 to 40 s before the end, so that a lagging signal shows almost none of them.
 	hasLateOnset bool
+	// history is the time with data before the baseline, and baselineGap the time without data between the windows.
+	history, baselineGap time.Duration
 }
 
 var fleetSizes = map[string]fleetSize{
-	"standard": {[]int{8, 12, 16, 24}, []int{6, 8, 10}, []int{30, 60, 100}, []time.Duration{3 * time.Minute, 5 * time.Minute, 10 * time.Minute}, false},
-	"large":    {[]int{150, 300}, []int{6}, []int{30}, []time.Duration{3 * time.Minute, 5 * time.Minute}, false},
-	"small":    {[]int{4, 5, 6}, []int{3, 4, 6}, []int{10, 20}, []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute}, false},
+	"standard": {serviceCounts: []int{8, 12, 16, 24}, hostsPerService: []int{6, 8, 10}, spansPerService: []int{30, 60, 100}, windows: listMinutes(3, 5, 10)},
+	"large":    {serviceCounts: []int{150, 300}, hostsPerService: []int{6}, spansPerService: []int{30}, windows: listMinutes(3, 5)},
+	"small":    {serviceCounts: []int{4, 5, 6}, hostsPerService: []int{3, 4, 6}, spansPerService: []int{10, 20}, windows: listMinutes(1, 2, 4)},
+}
+
+func listMinutes(counts ...time.Duration) []time.Duration {
+	for index := range counts {
+		counts[index] *= time.Minute
+	}
+	return counts
 }
 
 func drawElement[Element any](random *rand.Rand, elements []Element) Element {
@@ -70,8 +80,9 @@ func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.T
 	if err != nil {
 		return nil, err
 	}
+	baselineEnd := start - int64(size.baselineGap)
 	request := investigate.Request{
-		Baseline: &investigate.Window{Start: model.Time(start - length), End: model.Time(start)},
+		Baseline: &investigate.Window{Start: model.Time(baselineEnd - length), End: model.Time(baselineEnd)},
 		Current:  &investigate.Window{Start: model.Time(start), End: model.Time(start + length)},
 	}
 	const scopedShare = 0.8
@@ -80,25 +91,37 @@ func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.T
 	}
 	label := fmt.Sprintf("%s seed=%d services=%d spans_per_second=%g window=%s service=%q",
 		scenario, seed, serviceCount, config.SpansPerSecond, time.Duration(length), request.Service)
-	return &generatedCase{fleet, incident, request, random, label}, nil
+	return &generatedCase{fleet, incident, request, random, label, size.history}, nil
 }
 
 // load sends the batches that a snapshot just after the current window has, and returns those that lag holds back.
 func (c *generatedCase) load(ctx context.Context, target store, lag loadgen.Lag) (held []loadgen.Batch, err error) {
 	end := int64(c.request.Current.End) + int64(snapshotDelay)
-	options := loadgen.GenerateOptions{
-		Times:     model.TimeRange{Start: int64(c.request.Baseline.Start) - int64(snapshotDelay), End: end},
-		Incidents: []*loadgen.Incident{c.incident}, Lag: lag, WorkerCount: 1,
+	ranges := []model.TimeRange{
+		{Start: int64(c.request.Baseline.Start) - int64(snapshotDelay+c.history), End: int64(c.request.Baseline.End) + int64(snapshotDelay)},
+		{Start: int64(c.request.Current.Start) - int64(snapshotDelay), End: end},
 	}
-	_, err = c.fleet.Generate(ctx, options, func(batch *loadgen.Batch) error {
-		if batch.SendTime <= end {
-			return target.send(ctx, batch)
+	if ranges[0].Overlaps(ranges[1]) {
+		ranges = []model.TimeRange{ranges[0].Union(ranges[1])}
+	}
+	for _, times := range ranges {
+		options := loadgen.GenerateOptions{Times: times, Incidents: []*loadgen.Incident{c.incident}, Lag: lag, WorkerCount: 1}
+		_, err = c.fleet.Generate(ctx, options, func(batch *loadgen.Batch) error {
+			if times.End < end {
+				batch.Sequence = 0 // Each range numbers its batches from the start, so the earlier one is sent without headers.
+			}
+			if batch.SendTime <= end {
+				return target.send(ctx, batch)
+			}
+			held = append(held, *batch)
+			held[len(held)-1].Payload = bytes.Clone(batch.Payload)
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		held = append(held, *batch)
-		held[len(held)-1].Payload = bytes.Clone(batch.Payload)
-		return nil
-	})
-	return held, err
+	}
+	return held, nil
 }
 
 // findRank returns the rank of the reported cause that has the service, kind and attributes of expected, or 0.

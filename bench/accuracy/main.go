@@ -19,12 +19,13 @@ import (
 )
 
 type options struct {
-	suite, size, scenario string
-	recordings, url       string
-	caseCount             int
-	firstSeed             uint64
-	workerCount           int
-	day                   time.Time
+	suite, size, scenario        string
+	recordings, url              string
+	caseCount                    int
+	firstSeed                    uint64
+	workerCount                  int
+	day                          time.Time
+	window, history, baselineGap time.Duration
 }
 
 // fixedDay makes in-process runs reproducible. A cluster needs recent data, which is within its retention.
@@ -43,6 +44,9 @@ func main() {
 	flag.IntVar(&o.caseCount, "cases", 209, "number of generated cases")
 	flag.Uint64Var(&o.firstSeed, "seed", 1, "seed of the first case; each case has its own seed and topology")
 	flag.IntVar(&o.workerCount, "workers", min(runtime.GOMAXPROCS(0), 8), "cases that run at once")
+	flag.DurationVar(&o.window, "window", 0, "length of the windows; default: drawn by -size")
+	flag.DurationVar(&o.history, "history", 0, "time with data before the baseline")
+	flag.DurationVar(&o.baselineGap, "baseline-gap", 0, "time without data between the windows")
 	isVerbose := flag.Bool("verbose", false, "print every result")
 	flag.Parse()
 	if o.day = fixedDay; o.url != "" {
@@ -107,6 +111,9 @@ func listGeneratedCases(o options) (runners []caseRunner, err error) {
 	size, isKnown := fleetSizes[o.size]
 	if !isKnown {
 		return nil, fmt.Errorf("-size=%q is not small, standard or large", o.size)
+	}
+	if size.history, size.baselineGap = o.history, o.baselineGap; o.window > 0 {
+		size.windows = []time.Duration{o.window}
 	}
 	scenarios, run := loadgen.FaultScenarios, (*generatedCase).runComplete
 	switch o.suite {

@@ -226,3 +226,17 @@ func TestAnalyzeNamesTheZoneOfAHostThatIsAloneInIt(t *testing.T) {
 		t.Errorf("kind=%s summary=%q, expected a host whose summary names its zone", first.Kind, first.Summary)
 	}
 }
+
+func TestAStepOfAGaugeInsideACellIsNotGradual(t *testing.T) {
+	start := model.FloorTime(testStart, minute)
+	cells := newTimeline(windows{model.TimeRange{Start: start, End: start + 40*second}, model.TimeRange{Start: start + 40*second, End: start + 80*second}}, summary.BucketNanos)
+	for expected, values := range map[bool][]float64{false: {700, 690, 710, 700, 700, 1400, 2100, 2100}, true: {700, 690, 710, 700, 700, 1200, 1650, 2100}} {
+		var series []cell
+		for _, value := range values {
+			series = append(series, cell{3, 3 * value})
+		}
+		if found := cells.testValues(series, summary.Gauge, metricTraits{changed: resourceUsage}, 1); !found.exists() || found.IsGradual != expected {
+			t.Errorf("values=%v: anomaly=%+v, expected is_gradual=%t", values, found, expected)
+		}
+	}
+}

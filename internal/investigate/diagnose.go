@@ -244,7 +244,9 @@ func (d *diagnosis) selectSeparator(all []*diagnosis) *separator {
 	}
 	if found.isNearBest(zone) && (!found.isNearBest(host) || len(host.Others) > 0 || slices.ContainsFunc(all, func(other *diagnosis) bool {
 		otherZone, otherHost := other.explanation.findSeparator(dimensionZone), other.explanation.findSeparator(dimensionHost)
-		return otherZone != nil && otherZone.Attribute == zone.Attribute && (otherHost == nil || otherHost.Attribute != host.Attribute)
+		// A canary can happen to run in one zone.
+		isCanary := other.explanation.isNearBest(other.explanation.findSeparator(dimensionVersion))
+		return otherZone != nil && otherZone.Attribute == zone.Attribute && !isCanary && (otherHost == nil || otherHost.Attribute != host.Attribute)
 	})) {
 		return zone
 	}

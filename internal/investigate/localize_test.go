@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/summary"
 )
 
 var localizedWindows = windows{model.TimeRange{Start: minute, End: 16 * minute}, model.TimeRange{Start: 16 * minute, End: 31 * minute}}
@@ -57,26 +56,6 @@ func TestLocalizeDoesNotBlameACallerForTimeSpentInCallsWithoutAnAnomaly(t *testi
 		caller := spanProfile{Entry: newLatencyChange(1.2, 5), OwnLatencyExcess: ownExcessMillis * 1e6, Calls: []call{{Peer: "s0001", Rates: [2]float64{1, 1}}}}
 		if names, _ := localizeProfiles(2, caller, spanProfile{Entry: newLatencyChange(0.8, 4)}); !slices.Equal(names, []string{expected}) {
 			t.Errorf("own_excess_ms=%g: suspects=%q, expected %s", ownExcessMillis, names, expected)
-		}
-	}
-}
-
-func TestATemplateThatKeepsItsRateInASurgeHasNotVanished(t *testing.T) {
-	cells := newTimeline(localizedWindows, summary.BucketNanos)
-	for currentCount, isExpected := range map[uint32]bool{10: false, 0: true} {
-		logs := &logSeries{counts: make([]float64, cells.cellCount)}
-		for _, counts := range [][2]uint32{{10, currentCount}, {100, 2000}} {
-			template := templateSeries{counts: make([]uint32, cells.cellCount)}
-			for index := range template.counts {
-				window := cells.getWindow(index)
-				template.counts[index] = counts[window]
-				count := float64(counts[window])
-				logs.counts[index], logs.totals[window], template.totals[window] = logs.counts[index]+count, logs.totals[window]+count, template.totals[window]+count
-			}
-			logs.templates = append(logs.templates, template)
-		}
-		if found := cells.detectLogAnomalies(logs, 20, nil); (len(found) > 0) != isExpected {
-			t.Errorf("current_count=%d: anomalies=%+v, expected any=%t", currentCount, found, isExpected)
 		}
 	}
 }

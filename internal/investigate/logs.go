@@ -1,7 +1,6 @@
 package investigate
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -13,7 +12,6 @@ import (
 const (
 	minProblemLogsPerSecond = 0.03
 	minProblemLogShare      = 0.001 // Of all records of the service.
-	minVanishedShare        = 0.85
 	newTemplateZ            = 4.0
 )
 
@@ -62,14 +60,19 @@ func collectTemplates(t *timeline, summaries [2][]*summary.Summary) *logSeries {
 			}
 		}
 	})
-	for number := range logs.templates {
-		template := &logs.templates[number]
-		template.totals[baseline] = addCounts(logs.counts, template.counts[:t.baselineCount])
-		template.totals[current] = addCounts(logs.counts[t.baselineCount:], template.counts[t.baselineCount:])
-		logs.totals[baseline] += template.totals[baseline]
-		logs.totals[current] += template.totals[current]
-	}
+	logs.sumTemplates(t)
 	return logs
+}
+
+// sumTemplates sets the totals of each template, and the counts and totals of all.
+func (l *logSeries) sumTemplates(t *timeline) {
+	for number := range l.templates {
+		template := &l.templates[number]
+		template.totals[baseline] = addCounts(l.counts, template.counts[:t.baselineCount])
+		template.totals[current] = addCounts(l.counts[t.baselineCount:], template.counts[t.baselineCount:])
+		l.totals[baseline] += template.totals[baseline]
+		l.totals[current] += template.totals[current]
+	}
 }
 
 // addCounts adds each of counts to its element of sums, and returns their total.
@@ -208,108 +211,6 @@ func (t *timeline) isRewording(logs *logSeries, added anomaly, exposure []float6
 		}
 	}
 	return during.getMean()-before.getMean() < added.Current/2
-}
-
-// detectVanishedTemplate tests whether a template stopped although the requests that log it continued.
-//
-// Its share of the service's records also falls when one kind of request merely pauses. So the preferred
-// reference is a partner: another template, or an operation, whose counts track those of the template in the baseline.
-func (t *timeline) detectVanishedTemplate(series []cell, logs *logSeries, template *templateSeries, exposure []float64) anomaly {
-	const minBaselineCount = 8
-	// Most templates are rejected by the newest cells in which minBaselineCount records are expected.
-	var recent cell
-	for index := t.cellCount - 1; index >= t.baselineCount && recent.weight*template.totals[baseline] < minBaselineCount*logs.totals[baseline]; index-- {
-		recent.add(cell{logs.counts[index], float64(template.counts[index])})
-	}
-	if template.totals[baseline] < minBaselineCount || recent.getMean() > (1-minVanishedShare)*template.totals[baseline]/logs.totals[baseline] {
-		return anomaly{}
-	}
-	test := shiftTest{minZ: detailZ, minRelative: minVanishedShare, isDecrease: true}
-	for index, count := range template.counts {
-		series[index] = cell{logs.counts[index], float64(count)}
-	}
-	found := t.findShift(series, test)
-	found.strength = t.rateVanishing(series, found, test)
-	changed := vanishedTemplate
-	if partner := t.findPartner(logs, template); partner != nil {
-		for index, count := range template.counts {
-			series[index] = cell{float64(partner.counts[index]), float64(count)}
-		}
-		if paired := t.findPairedVanishing(series); paired.strength >= min(found.strength, significant) {
-			found, changed = paired, skippedTemplate
-		}
-	}
-	if found.strength < suggestive {
-		return anomaly{}
-	}
-	vanished := t.newAnomaly(changed, found)
-	var during cell
-	for index := found.first; index < found.end; index++ {
-		during.add(cell{exposure[index], float64(template.counts[index])})
-	}
-	vanished.Baseline, vanished.Current = template.totals[baseline]/sumFloats(exposure[:t.baselineCount]), during.getMean()
-	// A template that does not follow the traffic loses its share in a surge, but not its rate.
-	if changed == vanishedTemplate && vanished.Current > (1-minDropShare)*vanished.Baseline {
-		return anomaly{}
-	}
-	return vanished
-}
-
-// rateVanishing returns the strength of a complete vanishing from its z-score alone, since a decrease cannot exceed 100%.
-func (t *timeline) rateVanishing(series []cell, found shift, test shiftTest) float64 {
-	if found.strength < significant {
-		return min(found.strength, suggestive)
-	}
-	return t.computeZ(series, sumCells(series[:t.baselineCount]), sumCells(series[found.first:found.end]), test) / test.minZ
-}
-
-// findPartner returns the template whose baseline counts are nearly proportional to those of template and which has
-// the most records in the current window relative to its baseline, or nil.
-func (t *timeline) findPartner(logs *logSeries, template *templateSeries) (best *templateSeries) {
-	// Independent Poisson counts have a dispersion of about 1.
-	const maxDispersion, maxChance = 0.2, 0.02
-	candidates := slices.Concat(logs.templates, logs.requests)
-	for index := range candidates {
-		other := &candidates[index]
-		ratio := template.totals[baseline] / other.totals[baseline]
-		if &other.counts[0] == &template.counts[0] || other.totals[current] == 0 || ratio > 4 || ratio < 0.25 {
-			continue
-		}
-		var squares, cellCount float64
-		for cellIndex, count := range other.counts[:t.baselineCount] {
-			if total := float64(count + template.counts[cellIndex]); total > 0 {
-				residual := float64(template.counts[cellIndex]) - ratio*float64(count)
-				squares += residual * residual / (ratio * total)
-				cellCount++
-			}
-		}
-		// chance is the Chernoff bound on the probability that any independent candidate has so low a dispersion.
-		const minCellCount, minDispersion = 5, 0.01
-		dispersion := max(squares/(cellCount-1), minDispersion)
-		chance := float64(len(candidates)) * math.Pow(dispersion*math.Exp(1-dispersion), (cellCount-1)/2)
-		if cellCount >= minCellCount && dispersion <= maxDispersion && chance <= maxChance &&
-			(best == nil || other.totals[current]/other.totals[baseline] > best.totals[current]/best.totals[baseline]) {
-			best = other
-		}
-	}
-	return best
-}
-
-// findPairedVanishing tests a series whose weights are the counts of a partner template. In the baseline nearly every
-// record of the partner has a counterpart, so each one that lacks it is strong evidence.
-func (t *timeline) findPairedVanishing(series []cell) shift {
-	before := sumCells(series[:t.baselineCount])
-	first, end := findMaxInterval(series, t.baselineCount, before.getMean()*(1-minVanishedShare), -1)
-	during := sumCells(series[first:end])
-	if during.weight == 0 || sumCells(series[end:]).weight > during.weight/4 {
-		return shift{}
-	}
-	var unpaired float64
-	for _, element := range series[:t.baselineCount] {
-		unpaired += max(0, element.weight-element.sum/before.getMean())
-	}
-	g := computeCountG(cell{before.weight, unpaired}, cell{during.weight, during.weight - during.sum/before.getMean()})
-	return shift{first: first, end: end, strength: math.Sqrt(g) / newTemplateZ}
 }
 
 func sumFloats(values []float64) (total float64) {

@@ -364,7 +364,11 @@ func (t *timeline) testValues(series []cell, metricType summary.MetricType, trai
 	found := t.newAnomaly(traits.changed, increase)
 	if third := (increase.end - increase.first) / 3; third > 0 && metricType == summary.Gauge {
 		early, late := sumCells(series[increase.first:increase.first+third]), sumCells(series[increase.end-third:increase.end])
-		found.IsGradual = (early.getMean()-increase.baseline)/(late.getMean()-increase.baseline) < 0.7
+		// A step also leaves one cell between the two levels.
+		const maxEarlyShare, finalShare, minRisingCells = 0.7, 0.85, 2
+		change := late.getMean() - increase.baseline
+		risingCount := countPresent(series[increase.first:increase.end]) - countShiftedCells(series, increase, finalShare*math.Abs(change))
+		found.IsGradual = (early.getMean()-increase.baseline)/change < maxEarlyShare && risingCount >= minRisingCells
 	}
 	return found
 }

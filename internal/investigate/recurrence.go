@@ -79,11 +79,11 @@ func (r reader) isRecurring(ctx context.Context, s *scope, found *suspect) (bool
 	if err != nil {
 		return false, err
 	}
-	const maxRemainingShare = 0.7
-	isRemoved := func(seen *observation) bool {
-		return screenings[1][0].getStrength(&seen.anomaly) < min(maxRemainingShare*screenings[0][0].getStrength(&seen.anomaly), significant)
-	}
-	return isRemoved(&strongest) && !slices.ContainsFunc(found.observations, func(seen observation) bool {
+	// Summaries can show much less than the joined traces did, and then chance suffices to remove the anomaly.
+	const minReproducedShare, maxRemainingShare = 0.7, 0.6
+	short, extended := screenings[0][0].getStrength(&strongest.anomaly), screenings[1][0].getStrength(&strongest.anomaly)
+	isRemoved := short >= minReproducedShare*min(strongest.Strength, 2*significant) && extended < min(maxRemainingShare*short, significant)
+	return isRemoved && !slices.ContainsFunc(found.observations, func(seen observation) bool {
 		remains := !s.windows.mayRecur(&seen) || screenings[1][0].getStrength(&seen.anomaly) >= significant
 		return seen.isSignificant() && seen.observer == observer && remains && !isPartlyInherited(&seen)
 	}), nil
