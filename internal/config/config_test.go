@@ -30,6 +30,7 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 		"tiers: {hot: 3600}":                                "`3600` into a duration with a unit",
 		"tiers: {hot: 2h, warm: 1h}":                        "tiers.warm=1h0m0s must be at least",
 		"tiers: {retention: 0s}":                            "tiers.retention=0s",
+		"tiers: {scrub_interval: -1s}":                      "tiers.scrub_interval=-1s",
 		"tiers: {}\n---\nsnapshots: {}":                     "more than one YAML document",
 		"tiers: {}\ntiers: {}":                              `"tiers" already defined`,
 		"tenants: {a: {ingest_bytes_per_second: -1}}":       `"-1" is not a byte count`,

@@ -58,7 +58,9 @@ func (c *Config) validate() error {
 	require(c.Tiers.Hot >= 0, "tiers.hot=%s must not be negative", c.Tiers.Hot)
 	require(c.Tiers.Warm >= c.Tiers.Hot, "tiers.warm=%s must be at least tiers.hot=%s", c.Tiers.Warm, c.Tiers.Hot)
 	require(c.Tiers.Retention > 0, "tiers.retention=%s must be positive", c.Tiers.Retention)
-	require(c.Tiers.ObjectScrubInterval >= 0, "tiers.object_scrub_interval=%s must not be negative", c.Tiers.ObjectScrubInterval)
+	require(min(c.Tiers.MergeDelay, c.Tiers.ScrubInterval, c.Tiers.ObjectScrubInterval) >= 0,
+		"tiers.merge_delay=%s, tiers.scrub_interval=%s and tiers.object_scrub_interval=%s must not be negative",
+		c.Tiers.MergeDelay, c.Tiers.ScrubInterval, c.Tiers.ObjectScrubInterval)
 	require(c.Snapshots.Lease >= time.Second, "snapshots.lease=%s must be at least 1s", c.Snapshots.Lease)
 	require(c.Cluster.FlushInterval > 0, "cluster.flush_interval=%s must be positive", c.Cluster.FlushInterval)
 	require(c.Cluster.ReplacementDelay > 0, "cluster.replacement_delay=%s must be positive", c.Cluster.ReplacementDelay)

@@ -71,6 +71,18 @@ func TestRequestAboveTheMemoryLimitRunsAlone(t *testing.T) {
 	}
 }
 
+func TestRequestAboveItsShareRunsBesideSmallOnes(t *testing.T) {
+	budget := newMemoryBudget(1000)
+	for index, step := range []struct {
+		sizeBytes int64
+		expected  model.Code
+	}{{10, ""}, {500, ""}, {400, model.CodeRateLimited}} {
+		if err := budget.newTicket("a", model.Logs).Grow(step.sizeBytes); getCode(err) != step.expected {
+			t.Errorf("request index=%d returned error=%v, expected code=%q", index, err, step.expected)
+		}
+	}
+}
+
 func TestFairQueueServesAQuietTenantFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := newFairQueue(4, func(string) int { return 3 })

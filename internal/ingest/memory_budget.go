@@ -54,11 +54,11 @@ func (t *Ticket) Grow(byteCount int64) error {
 	signalShare := (tenantShare - (tenantBytes - signalBytes)) * 3 / 4
 	switch {
 	case signalBytes+byteCount <= signalShare:
-	case signalBytes > t.heldBytes:
+	case signalBytes-t.heldBytes > max(signalShare/2, 0):
 		return model.Errorf(model.CodeRateLimited, "tenant=%q signal=%s has in_flight_bytes=%d and needs %d more, above its share of %d",
 			t.tenant, t.signal, signalBytes, byteCount, max(signalShare, 0))
-	// The only request of a signal may exceed the share, and the only request of the node the limit. Otherwise a
-	// request of the maximum size could never succeed.
+	// One request may exceed the share while the others hold at most half of it, and the only request of the node may
+	// exceed the limit. Otherwise a large request beside steady small ones could never succeed.
 	case b.usedBytes+byteCount > b.limitBytes && b.usedBytes > t.heldBytes:
 		return model.Errorf(model.CodeUnavailable, "the node has in_flight_bytes=%d and needs %d more, above limit_bytes=%d",
 			b.usedBytes, byteCount, b.limitBytes)

@@ -165,10 +165,8 @@ func (b *tokenBucket) check(tenant string, signal model.Signal) error {
 
 func (s *Service) broadcastUsage(report usageReport) {
 	encoded := wire.Marshal(report)
-	for _, node := range s.options.Catalog.ListNodes() {
-		if node.Up && node.ID != s.options.Transport.Self().ID {
-			_ = s.options.Transport.Send(node.Peer, rpc.Control, usageMethod, encoded) // A lost report only raises the rate briefly.
-		}
+	for _, peer := range s.listPeers() {
+		_ = s.options.Transport.Send(peer, rpc.Control, usageMethod, encoded) // A lost report only raises the rate briefly.
 	}
 }
 

@@ -113,7 +113,7 @@ func (l *seriesLimiter) admit(stream model.StreamKey, getPoints func() *block.Bl
 	if points.RowCount == 0 {
 		return nil, ""
 	}
-	// A restarted node would otherwise give the places of active series to new ones.
+	// A restarted node would otherwise admit new series in addition to the active ones.
 	var current *seriesSet
 	l.update(tenant, func(set *seriesSet, _ time.Duration) { current = set })
 	current.fetchOnce.Do(func() { l.addHashes(tenant, l.fetch(tenant)) })
@@ -159,23 +159,15 @@ func hashSeries(points *block.Block) []uint64 {
 
 func (s *Service) startSeriesLimiter() {
 	transport := s.options.Transport
-	listPeers := func() (peers []model.Peer) {
-		for _, node := range s.options.Catalog.ListNodes() {
-			if node.Up && node.ID != transport.Self().ID {
-				peers = append(peers, node.Peer)
-			}
-		}
-		return peers
-	}
 	broadcast := func(report []byte) {
-		for _, peer := range listPeers() {
+		for _, peer := range s.listPeers() {
 			_ = transport.Send(peer, rpc.Bulk, seriesReportMethod, report) // The next refresh repeats a lost report.
 		}
 	}
 	fetch := func(tenant string) []byte {
 		ctx, cancel := context.WithTimeout(context.Background(), seriesFetchTimeout)
 		defer cancel()
-		for _, peer := range listPeers() {
+		for _, peer := range s.listPeers() {
 			if hashes, err := transport.Call(ctx, peer, rpc.Bulk, seriesFetchMethod, []byte(tenant)); err == nil && len(hashes) > 0 {
 				return hashes
 			}

@@ -3,7 +3,8 @@
 // Invariants:
 //   - Every batch of a tenant and source goes to the same shard.
 //   - A refusal with any code other than CodeUnavailable means that nothing was stored.
-//   - The memory of requests in flight is bounded, and one tenant can occupy at most half of what others leave.
+//   - The memory of requests in flight is bounded, and one tenant can occupy at most half of what others leave, or one
+//     larger request beside a quarter.
 package ingest
 
 import (
@@ -116,6 +117,16 @@ func (s *Service) getTenant(name string) config.Tenant {
 		return config.Tenant{}
 	}
 	return s.options.GetTenant(name)
+}
+
+// listPeers returns the other nodes that are up.
+func (s *Service) listPeers() (peers []model.Peer) {
+	for _, node := range s.options.Catalog.ListNodes() {
+		if node.Up && node.ID != s.options.Transport.Self().ID {
+			peers = append(peers, node.Peer)
+		}
+	}
+	return peers
 }
 
 // Admit reserves memory for a request body of contentLength bytes, or 0 if the length is unknown.
