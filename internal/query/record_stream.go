@@ -16,18 +16,20 @@ import (
 // A stream of records is divided into slices of time. The end of a slice follows from the filter and time columns alone,
 // so several slices are read at once. Large slices are cheaper, because each decodes every block that spans its times.
 const (
-	firstSliceRows     = 10_000
-	targetSliceBytes   = 64 << 20
-	maxSlicesInFlight  = 3
-	sliceRowsToTieRows = 4 // A slice's first page has room for this fraction of further rows that tie with its last.
+	firstSliceRows    = 10_000
+	targetSliceBytes  = 64 << 20
+	maxSlicesInFlight = 3
 )
 
 // timeSlice is the records of a range of time.
 type timeSlice struct {
-	times     model.TimeRange
-	requested page
-	records   []record      // Of the first page.
-	isRead    chan struct{} // Closed once records is set.
+	times model.TimeRange
+	first page // Of the records that determined times. More can tie with the last.
+
+	isRead     chan struct{} // Closed once the following fields are set.
+	isComplete bool          // Otherwise the slice is too large, and has no records.
+	records    []record
+	buffer     []byte // The memory of records.
 }
 
 // recordStream is the state of one StreamRows call for records.
@@ -40,9 +42,11 @@ type recordStream struct {
 	visit          func([]Row) error
 	// meanRecordBytes is that of the last slice that was read, or 0.
 	meanRecordBytes atomic.Int64
+	freeBuffers     chan []byte
 }
 
-// StreamRows calls visit with consecutive pages of the result of request, which visit may retain. request.Limit limits
+// StreamRows calls visit with consecutive pages of the result of request, which are valid only during the call.
+// request.Limit limits
 // the total number of rows, unless it is zero. Without an error, visit is called at least once.
 func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, request Request, visit func([]Row) error) error {
 	remainingCount := cmp.Or(request.Limit, math.MaxInt)
@@ -55,6 +59,7 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 		return err
 	}
 	s := &recordStream{engine: e, snapshot: snapshot, isDescending: request.Order == OrderDescending, remainingCount: remainingCount, visit: visit}
+	s.freeBuffers = make(chan []byte, maxSlicesInFlight)
 	if s.program, err = e.compileProgram(requestShape); err != nil {
 		return err
 	}
@@ -87,12 +92,16 @@ func (e *Engine) streamPages(ctx context.Context, snapshot catalog.Snapshot, req
 		if err := visit(result.Rows); err != nil || result.NextCursor == "" || remainingCount == 0 {
 			return err
 		}
-		sizeBytes := 0
-		for index := range result.Rows {
-			sizeBytes += len(result.Rows[index].JSON)
-		}
-		request.Cursor, rowCount = result.NextCursor, getSliceRows(sizeBytes/len(result.Rows))
+		request.Cursor, rowCount = result.NextCursor, getSliceRows(computeMeanBytes(result.Rows))
 	}
+}
+
+func computeMeanBytes(rows []Row) int {
+	sizeBytes := 0
+	for index := range rows {
+		sizeBytes += len(rows[index].JSON)
+	}
+	return sizeBytes / len(rows)
 }
 
 func getSliceRows(meanRowBytes int) int {
@@ -106,8 +115,7 @@ func getSliceRows(meanRowBytes int) int {
 func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, times model.TimeRange, remainingCount int, started chan<- *timeSlice) error {
 	for remainingCount > 0 {
 		first := page{Page: kernel.Page{Limit: min(getSliceRows(int(s.meanRecordBytes.Load())), remainingCount), Descending: s.isDescending}}
-		slice := &timeSlice{requested: first, isRead: make(chan struct{})}
-		slice.requested.Limit += first.Limit / sliceRowsToTieRows
+		slice := &timeSlice{first: first, isRead: make(chan struct{})}
 		var units []unit
 		err := s.withCoordinator(func(c *coordinator) (err error) {
 			if units, err = c.planUnits(ctx, s.program.buildSelector(c.tenant, times)); err == nil {
@@ -145,19 +153,34 @@ func (s *recordStream) withCoordinator(step func(*coordinator) error) error {
 
 func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []unit) error {
 	err := s.withCoordinator(func(c *coordinator) (err error) {
-		slice.records, err = c.mergeRecords(ctx, task{Kind: taskListRecords, Units: units, Ranges: []model.TimeRange{slice.times}, Page: slice.requested.extend()})
+		slice.records, slice.isComplete, err = c.readSlice(ctx, slice.times, units, &slice.first, func(sizeBytes int) []byte {
+			slice.buffer = s.acquireBuffer(sizeBytes)
+			return slice.buffer
+		})
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	sizeBytes := 0
-	for index := range slice.records {
-		sizeBytes += len(slice.records[index].encoded)
+	if len(slice.records) > 0 {
+		s.meanRecordBytes.Store(int64(len(slice.buffer) / len(slice.records)))
 	}
-	s.meanRecordBytes.Store(int64(sizeBytes / max(1, len(slice.records))))
 	close(slice.isRead)
 	return nil
+}
+
+// acquireBuffer reuses the memory of an earlier slice, because the first touch of new memory costs more than its contents.
+func (s *recordStream) acquireBuffer(sizeBytes int) []byte {
+	for {
+		select {
+		case buffer := <-s.freeBuffers:
+			if cap(buffer) >= sizeBytes {
+				return buffer[:sizeBytes]
+			}
+		default:
+			return make([]byte, sizeBytes, sizeBytes+sizeBytes/8)
+		}
+	}
 }
 
 func (s *recordStream) visitSlices(ctx context.Context, started <-chan *timeSlice) error {
@@ -179,25 +202,48 @@ func (s *recordStream) visitSlices(ctx context.Context, started <-chan *timeSlic
 	}
 }
 
-// visitSlice reads further pages itself if more rows tie in time than the first page holds.
-func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) (err error) {
+func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 	select {
 	case <-slice.isRead:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	next := slice.requested
-	var rows []Row
-	for rows, next.AfterKey, next.SkipCount = next.selectRows(slice.records); err == nil && s.remainingCount > 0; {
-		rows = rows[:min(len(rows), s.remainingCount)]
-		s.remainingCount -= len(rows)
-		if err = s.visit(rows); err != nil || next.AfterKey == nil || s.remainingCount == 0 {
-			break
-		}
-		err = s.withCoordinator(func(c *coordinator) (err error) {
-			rows, next.AfterKey, next.SkipCount, err = c.listRecords(ctx, slice.times, next)
-			return err
-		})
+	if !slice.isComplete {
+		return s.visitPages(ctx, slice.times, slice.first)
+	}
+	rows, _, _ := (&page{Page: kernel.Page{Limit: s.remainingCount}}).selectRows(slice.records)
+	err := s.visitRows(rows)
+	select {
+	case s.freeBuffers <- slice.buffer:
+	default:
 	}
 	return err
+}
+
+// visitPages reads a slice that is too large, because its rows are larger than the earlier ones or tie in time.
+func (s *recordStream) visitPages(ctx context.Context, times model.TimeRange, next page) error {
+	for s.remainingCount > 0 {
+		var rows []Row
+		err := s.withCoordinator(func(c *coordinator) (err error) {
+			rows, next.AfterKey, next.SkipCount, err = c.listRecords(ctx, times, next)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if err := s.visitRows(rows[:min(len(rows), s.remainingCount)]); err != nil || next.AfterKey == nil {
+			return err
+		}
+		s.meanRecordBytes.Store(int64(computeMeanBytes(rows)))
+		next.Limit = getSliceRows(computeMeanBytes(rows))
+	}
+	return nil
+}
+
+func (s *recordStream) visitRows(rows []Row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	s.remainingCount -= len(rows)
+	return s.visit(rows)
 }

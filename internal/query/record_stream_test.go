@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -43,7 +46,10 @@ func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
 			var actual []Row
 			callCount := 0
 			err := engine.StreamRows(t.Context(), snapshot, request, func(rows []Row) error {
-				actual, callCount = append(actual, rows...), callCount+1
+				for _, row := range rows {
+					actual = append(actual, Row{JSON: bytes.Clone(row.JSON)})
+				}
+				callCount++
 				return nil
 			})
 			limit := request.Limit
@@ -61,5 +67,21 @@ func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
 	err := engine.StreamRows(t.Context(), snapshot, Request{Signal: model.Logs, End: math.MaxInt64}, func([]Row) error { return errClosed })
 	if !errors.Is(err, errClosed) {
 		t.Errorf("err=%v, expected that of visit", err)
+	}
+}
+
+func TestStreamRowsReadsAnOversizedSliceInPages(t *testing.T) {
+	const rowCount = 2*firstSliceRows + 1
+	rows := slices.Repeat([]blocktest.Row{{"time": int64(1), "attr.padding": strings.Repeat("x", maxSliceBytes/rowCount)}}, rowCount)
+	engine := NewMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Logs, append(rows, blocktest.Row{"time": int64(2)})...)})
+	countsByTime := map[model.Time]int{}
+	err := engine.StreamRows(t.Context(), memorySnapshot, Request{Signal: model.Logs, End: math.MaxInt64}, func(rows []Row) error {
+		for _, row := range rows {
+			countsByTime[row.Time]++
+		}
+		return nil
+	})
+	if expected := (map[model.Time]int{1: rowCount, 2: 1}); err != nil || !maps.Equal(countsByTime, expected) {
+		t.Errorf("err=%v counts_by_time=%v, expected %v", err, countsByTime, expected)
 	}
 }

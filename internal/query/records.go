@@ -24,12 +24,18 @@ type record struct {
 
 // newRecordSelection has room for the page and for the records of previous pages that are identical to its first.
 func (p *page) newRecordSelection() *kernel.Selection[record] {
-	return kernel.NewSelection(p.Limit+p.SkipCount, func(a, b record) int {
-		if a.timeNanos != b.timeNanos {
-			return cmp.Compare(p.toRank(a.timeNanos), p.toRank(b.timeNanos))
-		}
-		return p.CompareKeys(a.key, b.key)
-	})
+	return kernel.NewSelection(p.Limit+p.SkipCount, p.compareRecords)
+}
+
+func (p *page) compareRecords(a, b record) int {
+	if a.timeNanos != b.timeNanos {
+		return cmp.Compare(p.toRank(a.timeNanos), p.toRank(b.timeNanos))
+	}
+	return p.CompareKeys(a.key, b.key)
+}
+
+func appendRecord(buffer, key, encoded []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(buffer, key), encoded)
 }
 
 func encodeRecords(records []record) []byte {
@@ -37,9 +43,9 @@ func encodeRecords(records []record) []byte {
 	for _, r := range records {
 		sizeBytes += len(r.key) + len(r.encoded) + 8
 	}
-	payload := make([]byte, 0, sizeBytes+8*int(counterCount))
+	payload := make([]byte, 0, sizeBytes+trailerBytes)
 	for _, r := range records {
-		payload = wire.AppendBytes(wire.AppendBytes(payload, r.key), r.encoded)
+		payload = appendRecord(payload, r.key, r.encoded)
 	}
 	return payload
 }
@@ -63,19 +69,14 @@ func (c *coordinator) listRecords(
 	if len(requested.AfterKey) > 0 {
 		times = requested.restrictRanks(times, requested.toRank(kernel.GetKeyTime(requested.AfterKey)), math.MaxInt64)
 	}
-	records, err := c.fetchRecords(ctx, times, requested.extend())
+	extended := requested
+	extended.Limit++ // One more row shows whether another page follows.
+	records, err := c.fetchRecords(ctx, times, extended)
 	rows, nextKey, nextSkipCount = requested.selectRows(records)
 	return rows, nextKey, nextSkipCount, err
 }
 
-// extend returns p with one more row, which shows whether another page follows.
-func (p *page) extend() page {
-	extended := *p
-	extended.Limit++
-	return extended
-}
-
-// selectRows returns the results of listRecords, given the sorted records of p.extend().
+// selectRows returns the results of listRecords, given the sorted records from the start of p on.
 func (p *page) selectRows(records []record) (rows []Row, nextKey []byte, nextSkipCount int) {
 	rows, nextKey = make([]Row, 0, len(records)), p.AfterKey
 	for _, r := range records {
@@ -91,6 +92,9 @@ func (p *page) selectRows(records []record) (rows []Row, nextKey []byte, nextSki
 	}
 	return rows, nil, 0
 }
+
+// trailerBytes is the spare capacity in which a payload takes its statistics without a copy.
+const trailerBytes = 8 * int(counterCount)
 
 // maxCachedRecords keeps the pages of an export from evicting all other results.
 const maxCachedRecords = 10_000
@@ -192,17 +196,15 @@ func (w *worker) buildRecords(ctx context.Context, evaluator *kernel.Evaluator, 
 			return nil, err
 		}
 	}
-	source, rows, err := w.loadRows(ctx, c, slices.Concat(kernel.KeyColumns, w.program.projection.ListColumns()), rows)
+	source, rows, err := w.loadRows(ctx, c, w.program.projection.ListColumns(), rows)
 	if err != nil {
 		return nil, err
 	}
-	prefixes := evaluator.BuildKeyPrefixes(source, rows)
-	records, keys := make([]record, len(rows)), make([]byte, 0, len(prefixes.Data)+len(rows)*kernel.ContentHashBytes)
-	for position, encoded := range evaluator.EncodeRecords(w.program.projection, source, rows) {
-		start := len(keys)
-		keys = kernel.AppendRecordKey(keys, prefixes.Get(uint32(position)), encoded)
-		records[position] = record{kernel.GetKeyTime(keys[start:]), slices.Clip(keys[start:]), encoded}
-	}
+	records := make([]record, 0, len(rows))
+	evaluator.VisitRecords(w.program.projection, source, rows, func(key, encoded []byte) {
+		joined := append(append(make([]byte, 0, len(key)+len(encoded)), key...), encoded...)
+		records = append(records, record{kernel.GetKeyTime(key), joined[:len(key):len(key)], joined[len(key):]})
+	})
 	return records, nil
 }
 

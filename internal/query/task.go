@@ -27,6 +27,7 @@ const (
 	taskScan
 	taskReadSummaries
 	taskListServices
+	taskReadSlice
 )
 
 // task is the work of one node for one request.
@@ -93,6 +94,8 @@ func (e *Engine) runTask(ctx context.Context, work *task) (payload []byte, err e
 		payload, err = w.findFirstTimes(ctx)
 	case taskListRecords:
 		payload, err = w.listRecords(ctx)
+	case taskReadSlice:
+		payload, err = w.readSlice(ctx)
 	case taskScan:
 		payload, err = w.scan(ctx)
 	case taskReadSummaries:

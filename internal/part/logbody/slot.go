@@ -108,10 +108,16 @@ func (s *slot) decodeWords(result *words, ordinals []uint32, buffers *scratch) e
 	if !s.hasDictionary {
 		return s.decodeEntries(result, ordinals, buffers)
 	}
-	if err := s.decodeEntries(result, block.GetRowSequence(s.entryCount), buffers); err != nil {
+	if err := s.decodeCodes(buffers); err != nil {
 		return err
 	}
-	if err := s.decodeCodes(buffers); err != nil {
+	if s.kind != kindText && len(ordinals) < s.entryCount { // Only text has to be read in ascending order.
+		for position, ordinal := range ordinals {
+			buffers.codes[position] = buffers.codes[ordinal]
+		}
+		return s.decodeEntries(result, buffers.codes[:len(ordinals)], buffers)
+	}
+	if err := s.decodeEntries(result, block.GetRowSequence(s.entryCount), buffers); err != nil {
 		return err
 	}
 	bounds := pack.Resize(buffers.bounds, len(ordinals))

@@ -22,6 +22,7 @@ type Evaluator struct {
 	numbers       numbers
 	records       [][]byte
 	members       block.Dictionary
+	keyPrefixes   block.Dictionary
 	grouping      grouping
 }
 

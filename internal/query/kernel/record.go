@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -11,21 +10,20 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// ContentHashBytes is the length of the hash that ends a record key.
-//
 // A record key is the record's time, source, ordinal and a hash of its JSON, encoded so that byte order is record
 // order. Records with equal keys are indistinguishable. Its prefix, without the hash, needs only KeyColumns.
-const ContentHashBytes = 16
+const contentHashBytes = 16
 
 // KeyColumns lists the columns that BuildKeyPrefixes reads.
 var KeyColumns = []string{block.ColumnTime, block.ColumnOrigin, block.ColumnOrdinal}
 
 // MinRecordKeyBytes is the length of the shortest record key.
-const MinRecordKeyBytes = 8 + 2 + 8 + ContentHashBytes
+const MinRecordKeyBytes = 8 + 2 + 8 + contentHashBytes
 
-// BuildKeyPrefixes returns the key prefix of each row, by position.
+// BuildKeyPrefixes returns the key prefix of each row, by position. The result is valid until the next call.
 func (e *Evaluator) BuildKeyPrefixes(source *block.Block, rows []uint32) *block.Dictionary {
-	var prefixes block.Dictionary
+	prefixes := &e.keyPrefixes
+	prefixes.Data, prefixes.Ends = prefixes.Data[:0], prefixes.Ends[:0]
 	var prefix []byte
 	times, ordinals := source.GetTimes(), source.FindColumn(block.ColumnOrdinal, block.Int)
 	sources := e.resolve(sourceField, source, rows)
@@ -35,17 +33,11 @@ func (e *Evaluator) BuildKeyPrefixes(source *block.Block, rows []uint32) *block.
 		prefix = binary.BigEndian.AppendUint64(prefix, uint64(ordinals.GetRowInt(int(row))))
 		prefixes.Append(prefix)
 	}
-	return &prefixes
-}
-
-// AppendRecordKey appends the key of a record with the given key prefix and JSON.
-func AppendRecordKey(buffer, prefix, encoded []byte) []byte {
-	hash := xxh3.Hash128(encoded).Bytes()
-	return append(append(buffer, prefix...), hash[:]...)
+	return prefixes
 }
 
 // GetKeyPrefix returns the prefix of a record key.
-func GetKeyPrefix(key []byte) []byte { return key[:len(key)-ContentHashBytes] }
+func GetKeyPrefix(key []byte) []byte { return key[:len(key)-contentHashBytes] }
 
 // GetKeyTime returns the time of a record key.
 func GetKeyTime(key []byte) int64 { return int64(binary.BigEndian.Uint64(key) ^ signBit) }
@@ -74,9 +66,9 @@ func CompileProjection(signal model.Signal, names []string) (*Projection, error)
 	return p, nil
 }
 
-// ListColumns returns the names of the columns that EncodeRecords reads. A name that ends in "*" is a prefix.
+// ListColumns returns the names of the columns that VisitRecords reads. A name that ends in "*" is a prefix.
 func (p *Projection) ListColumns() []string {
-	var columns []string
+	columns := slices.Clone(KeyColumns)
 	for _, projected := range p.fields {
 		columns = projected.appendColumns(columns)
 	}
@@ -86,19 +78,21 @@ func (p *Projection) ListColumns() []string {
 	return columns
 }
 
-// EncodeRecords returns the JSON object of each row, by position. Null fields are omitted.
-func (e *Evaluator) EncodeRecords(p *Projection, source *block.Block, rows []uint32) [][]byte {
+// VisitRecords calls visit with the key and the JSON object of each row, which are valid only during the call.
+// Null fields are omitted.
+func (e *Evaluator) VisitRecords(p *Projection, source *block.Block, rows []uint32, visit func(key, encoded []byte)) {
 	const batchRowCount = 256 // The records of a batch grow column by column, in reused buffers.
-	records := make([][]byte, 0, len(rows))
+	var key []byte
 	for batch := range slices.Chunk(rows, batchRowCount) {
 		e.records = resize(e.records, len(batch))
 		e.encodeBatch(p, source, batch, e.records)
-		joined := bytes.Join(e.records, nil)
-		for _, record := range e.records {
-			records, joined = append(records, joined[:len(record):len(record)]), joined[len(record):]
+		prefixes := e.BuildKeyPrefixes(source, batch)
+		for position, encoded := range e.records {
+			hash := xxh3.Hash128(encoded).Bytes()
+			key = append(append(key[:0], prefixes.Get(uint32(position))...), hash[:]...)
+			visit(key, encoded)
 		}
 	}
-	return records
 }
 
 func (e *Evaluator) encodeBatch(p *Projection, source *block.Block, rows []uint32, records [][]byte) {

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"math"
+	"math/bits"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -150,16 +151,31 @@ func closeContainer(buffer []byte, closer byte) []byte {
 	return append(buffer, closer)
 }
 
+// skipPlainBytes returns the first index from index on whose byte is not ASCII that JSON leaves unescaped, or len(text).
+func skipPlainBytes[Text string | []byte](text Text, index int) int {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; index+8 <= len(text); index += 8 {
+		chunk := text[index : index+8]
+		word := uint64(chunk[0]) | uint64(chunk[1])<<8 | uint64(chunk[2])<<16 | uint64(chunk[3])<<24 |
+			uint64(chunk[4])<<32 | uint64(chunk[5])<<40 | uint64(chunk[6])<<48 | uint64(chunk[7])<<56
+		// A subtraction sets the high bit of each byte that is below its operand. Borrows affect only later bytes.
+		if special := (word | (word - ones*' ') | (word ^ ones*'"' - ones) | (word ^ ones*'\\' - ones)) & highBits; special != 0 {
+			return index + bits.TrailingZeros64(special)/8
+		}
+	}
+	for index < len(text) && text[index] >= ' ' && text[index] < utf8.RuneSelf && text[index] != '"' && text[index] != '\\' {
+		index++
+	}
+	return index
+}
+
 // AppendJSONString appends text as a JSON string, with U+FFFD for each byte that is not valid UTF-8.
 func AppendJSONString[Text string | []byte](buffer []byte, text Text) []byte {
 	const hexDigits = "0123456789abcdef"
 	buffer = append(buffer, '"')
 	copiedEnd := 0
-	for index := 0; index < len(text); index++ {
+	for index := skipPlainBytes(text, 0); index < len(text); index = skipPlainBytes(text, index+1) {
 		character := text[index]
-		if character >= ' ' && character < utf8.RuneSelf && character != '"' && character != '\\' {
-			continue
-		}
 		if character >= utf8.RuneSelf {
 			if _, size := utf8.DecodeRuneInString(string(text[index:min(index+utf8.UTFMax, len(text))])); size > 1 {
 				index += size - 1
