@@ -15,7 +15,6 @@ type Builder struct {
 	signal       model.Signal
 	rowCount     int
 	sizeBytes    int
-	peakBytes    int              // The greatest sizeBytes at a Release.
 	columns      []*columnBuilder // In the order of Block.Columns, unless hasNewColumns.
 	columnsByKey map[columnKey]*columnBuilder
 	capacities   map[columnKey]columnCapacity // Of columns that do not exist yet.
@@ -39,6 +38,24 @@ type columnKey struct {
 // NewBuilder returns an empty Builder.
 func NewBuilder(tenant string, signal model.Signal) *Builder {
 	return &Builder{tenant: tenant, signal: signal, columnsByKey: map[columnKey]*columnBuilder{}}
+}
+
+// NewBuilderLike returns an empty Builder for the tenant and signal of previous. Each of its columns starts with scale
+// times the size that it has in previous, which avoids the copies and garbage of growing. It does not retain previous.
+func NewBuilderLike(previous *Builder, scale float64) *Builder {
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	applyScale := func(length int) int { return int(float64(length) * scale) }
+	result := NewBuilder(previous.tenant, previous.signal)
+	result.capacities = make(map[columnKey]columnCapacity, len(previous.columns))
+	for key, column := range previous.columnsByKey {
+		result.capacities[key] = columnCapacity{
+			rows: applyScale(len(column.Rows)), ints: applyScale(len(column.Ints)), codes: applyScale(len(column.Codes)),
+			listEnds: applyScale(len(column.ListEnds)), entries: applyScale(column.Dictionary.Len()),
+			dataBytes: applyScale(len(column.Dictionary.Data)),
+		}
+	}
+	return result
 }
 
 // RowCount returns the number of rows appended.

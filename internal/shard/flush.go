@@ -92,9 +92,6 @@ func (r *replica) writePart(ctx context.Context, logRange model.LogRange, histor
 		blocks[index] = rows.Block.Slice(rows.FirstRow, rows.EndRow)
 	}
 	file, err := part.Encode(blocks, part.Options{Sections: map[string][]byte{CoverageSection: history.Encode()}})
-	for _, rows := range ranges {
-		rows.builder.readerCount.Add(-1)
-	}
 	if err != nil {
 		return catalog.Part{}, err
 	}

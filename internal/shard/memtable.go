@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,17 +21,12 @@ type Rows struct {
 	FirstRow int
 	EndRow   int
 	Services *block.ServiceIndex // Of Block.
-
-	builder *indexedBuilder
 }
 
 // indexedBuilder is the rows of one tenant and signal in a segment.
 type indexedBuilder struct {
 	*block.Builder
 	services block.ServiceIndex
-	// readerCount is the number of reads that can still use a snapshot. Only a flush ends its read, so the memory of
-	// rows that a query has read is left to the garbage collector.
-	readerCount atomic.Int32
 }
 
 type builderKey struct {
@@ -119,26 +113,11 @@ func (m *memtable) release(through uint64) {
 		m.sealLocked() // Its rows go with the next release at the latest.
 	}
 	for len(m.segments) > 1 && m.segments[0].through <= through {
-		m.segments[0].releaseBuilders()
 		m.segments = slices.Delete(m.segments, 0, 1)
 	}
 	if first := m.segments[0]; first.after < through {
 		first.after, first.queued = through, first.queued[first.countQueued(through):]
 	}
-}
-
-// releaseBuilders lets later segments reuse the builders that nothing reads or builds. The caller holds memtable.mutex.
-func (s *segment) releaseBuilders() {
-	if !s.building.TryAcquire(1) {
-		return
-	}
-	defer s.building.Release(1)
-	for _, builder := range s.builders {
-		if builder.readerCount.Load() == 0 {
-			builder.Release()
-		}
-	}
-	s.builders, s.queued = nil, nil
 }
 
 func (m *memtable) listSegments(after, through uint64) []*segment {
@@ -154,7 +133,7 @@ func (m *memtable) read(ctx context.Context, after, through uint64, key *builder
 		if err := m.buildSegment(ctx, segment, through); err != nil {
 			return nil, err
 		}
-		for _, builder := range m.acquireBuilders(segment, key) {
+		for _, builder := range m.listBuilders(segment, key) {
 			snapshot := builder.Snapshot()
 			if snapshot.RowCount == 0 {
 				continue // Its first batch, which lies beyond through, is about to be appended.
@@ -162,7 +141,7 @@ func (m *memtable) read(ctx context.Context, after, through uint64, key *builder
 			indexes := snapshot.FindColumn(block.ColumnLogIndex, block.Int).Ints
 			firstRow, _ := slices.BinarySearch(indexes, int64(after+1))
 			if endRow, _ := slices.BinarySearch(indexes, int64(through+1)); firstRow < endRow {
-				result = append(result, Rows{snapshot, firstRow, endRow, &builder.services, builder})
+				result = append(result, Rows{snapshot, firstRow, endRow, &builder.services})
 			}
 		}
 	}
@@ -179,19 +158,16 @@ func newMovedError(index, releasedIndex uint64) error {
 	return model.Errorf(model.CodeMoved, "the log after index=%d is requested, but it is flushed through index=%d", index, releasedIndex)
 }
 
-// acquireBuilders returns the builders of s for key, or for all keys if it is nil, and counts a reader of each.
-func (m *memtable) acquireBuilders(s *segment, key *builderKey) (builders []*indexedBuilder) {
+func (m *memtable) listBuilders(s *segment, key *builderKey) []*indexedBuilder {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if key == nil {
-		builders = slices.Collect(maps.Values(s.builders))
-	} else if builder := s.builders[*key]; builder != nil {
-		builders = append(builders, builder)
+		return slices.Collect(maps.Values(s.builders))
 	}
-	for _, builder := range builders {
-		builder.readerCount.Add(1)
+	if builder := s.builders[*key]; builder != nil {
+		return []*indexedBuilder{builder}
 	}
-	return builders
+	return nil
 }
 
 // build moves the queued entries (after, through] into columns.
