@@ -4,7 +4,7 @@
 
 The fault suite was written together with the store and uses its client, so both can share a wrong assumption. A model that had written
 none of the store did this check. It wrote `test/promises` from the brief, the client contract and the docs, without reading the fault
-suite's checker or the client. It then fixed some of what it found, so those fixes have no second, independent check.
+suite's checker or the client. It then fixed some of what it found, and another model [reviewed those fixes](start-verification-and-scrubbing.md).
 
 ## Promises
 
@@ -58,7 +58,8 @@ contract says that some element must match.
 One-off scripts, which are not in the repository, checked the rest of the contract: ingest statuses and headers, 16 completeness cases,
 `max_wait`, 300 random log queries against a model before and after compaction, 1,365 requests with invalid or extreme parameters (no
 500), 10,000 pins, coverage pages of 12,004 streams, retention under a pin, `pinned_only_bytes`, compaction with a node down, and the
-rate limit (1.49 MB admitted in 10 s at 100 kB/s with a burst of 5 s). Three behaviors remain:
+rate limit (1.49 MB admitted in 10 s at 100 kB/s with a burst of 5 s). It found three behaviors, of which the last two have since changed
+(see [admission](admission.md); time windows now follow each tenant's own retention):
 
 - A JSON batch is identified by its protobuf form. The same ID with other whitespace or another unknown key is a `duplicate`, not a 409.
 - A batch larger than the tenant's whole burst is admitted when the bucket is full.
