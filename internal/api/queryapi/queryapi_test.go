@@ -37,7 +37,7 @@ func newTestRouter() *api.Router {
 	Register(router, query.NewMemoryEngine([]*block.Block{
 		blocktest.Build("default", model.Metrics,
 			blocktest.Row{"time": time.Second, "service": "a", "name": "say \"x\",\n", "value": 1.5, "attr.tags": []any{"]", 1}},
-			blocktest.Row{"time": 2 * time.Second, "service": "a", "name": "cpu", "value": math.Inf(1)},
+			blocktest.Row{"time": 2 * time.Second, "service": "a", "name": "cpu\t\\", "value": math.Inf(1)},
 		),
 		builder.Snapshot(),
 	}))
@@ -115,7 +115,7 @@ func TestExportParquet(t *testing.T) {
 	router := newTestRouter()
 	file := postRequest(t, router, "/api/v1/export?format=parquet", `{"signal":"metrics"}`, http.StatusOK).Body.Bytes()
 	actual, err := parquet.Read[point](bytes.NewReader(file), int64(len(file)))
-	if expected := []point{{1e9, "say \"x\",\n", 1.5, nil}, {2e9, "cpu", math.Inf(1), nil}}; err != nil || !slices.Equal(actual, expected) {
+	if expected := []point{{1e9, "say \"x\",\n", 1.5, nil}, {2e9, "cpu\t\\", math.Inf(1), nil}}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("rows=%v err=%v, expected %v", actual, err, expected)
 	}
 	file = postRequest(t, router, "/api/v1/export?format=parquet", `{"signal":"traces"}`, http.StatusOK).Body.Bytes()

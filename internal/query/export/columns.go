@@ -2,7 +2,7 @@ package export
 
 import (
 	"bytes"
-	"encoding/json"
+	"encoding/hex"
 	"fmt"
 	"iter"
 	"slices"
@@ -79,10 +79,10 @@ func listColumns(request *query.Request) []column {
 
 // rowSplitter divides the JSON of a row into the JSON of each column.
 type rowSplitter struct {
-	columns   []column
-	indexes   map[string]int // By quoted name.
-	cells     [][]byte
-	remainder []byte
+	columns []column
+	indexes map[string]int // By quoted name.
+	cells   [][]byte
+	text    []byte // The cells that are not slices of a row's JSON.
 }
 
 func newRowSplitter(columns []column) *rowSplitter {
@@ -93,7 +93,8 @@ func newRowSplitter(columns []column) *rowSplitter {
 	return s
 }
 
-// split returns the text of each column, or nil for null. The result is valid until the next call.
+// split returns the text of each column, or nil for null. The list is valid until the next call, and its
+// elements until text is emptied.
 func (s *rowSplitter) split(row *query.Row) [][]byte {
 	if row.Values != nil {
 		s.splitGroup(row)
@@ -101,24 +102,24 @@ func (s *rowSplitter) split(row *query.Row) [][]byte {
 		s.splitRecord(row)
 	}
 	for index, cell := range s.cells {
-		s.cells[index] = decodeText(cell)
+		s.cells[index] = s.decodeText(cell)
 	}
 	return s.cells
 }
 
 func (s *rowSplitter) splitRecord(row *query.Row) {
 	clear(s.cells)
-	s.remainder = s.remainder[:0]
+	start := len(s.text)
 	for name, value := range iterateMembers(row.JSON) {
 		if index, found := s.indexes[string(name)]; found {
 			s.cells[index] = value
 		} else {
-			s.remainder = append(append(append(append(s.remainder, ','), name...), ':'), value...)
+			s.text = append(append(append(append(s.text, ','), name...), ':'), value...)
 		}
 	}
-	if len(s.remainder) > 0 {
-		s.remainder = append(s.remainder, '}')
-		s.remainder[0], s.cells[len(s.cells)-1] = '{', s.remainder
+	if len(s.text) > start {
+		s.text = append(s.text, '}')
+		s.text[start], s.cells[len(s.cells)-1] = '{', s.text[start:]
 	}
 }
 
@@ -168,8 +169,8 @@ func iterateMembers(container []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// decodeText returns the contents of a JSON string, nil for null, and any other value unchanged.
-func decodeText(value []byte) []byte {
+// decodeText returns the contents of a string from kernel.AppendJSONString, nil for null, and any other value unchanged.
+func (s *rowSplitter) decodeText(value []byte) []byte {
 	switch {
 	case len(value) == 0 || string(value) == "null":
 		return nil
@@ -177,11 +178,21 @@ func decodeText(value []byte) []byte {
 		return value
 	case bytes.IndexByte(value, '\\') < 0:
 		return value[1 : len(value)-1]
-	default:
-		var text string
-		if json.Unmarshal(value, &text) != nil {
-			return value
+	}
+	start := len(s.text)
+	for remaining := value[1 : len(value)-1]; ; {
+		plain, escaped, found := bytes.Cut(remaining, []byte{'\\'})
+		if s.text = append(s.text, plain...); !found {
+			return s.text[start:]
 		}
-		return []byte(text)
+		switch remaining = escaped[1:]; escaped[0] {
+		case 'n':
+			s.text = append(s.text, '\n')
+		case 'u': // A control character, \u00XX.
+			s.text, _ = hex.AppendDecode(s.text, remaining[2:4])
+			remaining = remaining[4:]
+		default:
+			s.text = append(s.text, escaped[0])
+		}
 	}
 }

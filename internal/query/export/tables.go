@@ -1,6 +1,8 @@
 package export
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"io"
@@ -8,41 +10,104 @@ import (
 	"strconv"
 
 	"github.com/parquet-go/parquet-go"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
 
+// batchEncoder converts consecutive rows, and holds the result until flush writes it.
+type batchEncoder interface {
+	convert(rows []query.Row) error
+	flush() error
+}
+
+// batchEncoderCount batches are converted at once, because splitting rows into cells costs more than producing them.
+const batchEncoderCount = 4
+
+// encodeBatches writes rows in order. Each encoder converts its next batch while the others write theirs.
+func encodeBatches(rows []query.Row, encoders []batchEncoder) error {
+	const batchRowCount = 1024
+	var group errgroup.Group
+	isWritten := make(chan struct{})
+	close(isWritten)
+	group.SetLimit(len(encoders)) // Batches end in order, so the encoder of a new one is free.
+	var writeErr error            // Guarded by the turn to write.
+	for first := 0; first < len(rows); first += batchRowCount {
+		current, batch := encoders[first/batchRowCount%len(encoders)], rows[first:min(first+batchRowCount, len(rows))]
+		isPreviousWritten, isCurrentWritten := isWritten, make(chan struct{})
+		isWritten = isCurrentWritten
+		group.Go(func() (err error) {
+			defer close(isCurrentWritten)
+			err = convertBatch(current, batch)
+			if <-isPreviousWritten; writeErr == nil && err == nil {
+				err = current.flush()
+			}
+			writeErr = cmp.Or(writeErr, err)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func convertBatch(encoder batchEncoder, rows []query.Row) (err error) {
+	defer query.RecoverPanic(&err)
+	return encoder.convert(rows)
+}
+
 type csvEncoder struct {
-	output   *csv.Writer
-	splitter *rowSplitter
-	fields   []string
+	output  io.Writer
+	header  []string // Nil once it is written.
+	batches []batchEncoder
 }
 
 func newCSVEncoder(output io.Writer, columns []column) encoder {
-	e := &csvEncoder{output: csv.NewWriter(output), splitter: newRowSplitter(columns)}
+	e := &csvEncoder{output: output}
 	for _, c := range columns {
-		e.fields = append(e.fields, c.name)
+		e.header = append(e.header, c.name)
 	}
-	_ = e.output.Write(e.fields) // finish returns the first error of a write.
+	for range batchEncoderCount {
+		e.batches = append(e.batches, &csvBatch{output: output, splitter: newRowSplitter(columns)})
+	}
 	return e
 }
 
 func (e *csvEncoder) writeRows(rows []query.Row) error {
-	for rowIndex := range rows {
-		for index, cell := range e.splitter.split(&rows[rowIndex]) {
-			e.fields[index] = string(cell)
+	if e.header != nil {
+		if err := csv.NewWriter(e.output).WriteAll([][]string{e.header}); err != nil {
+			return err
 		}
-		if err := e.output.Write(e.fields); err != nil {
+		e.header = nil
+	}
+	return encodeBatches(rows, e.batches)
+}
+
+func (*csvEncoder) finish() error { return nil }
+
+type csvBatch struct {
+	output   io.Writer
+	splitter *rowSplitter
+	encoded  bytes.Buffer
+}
+
+func (b *csvBatch) convert(rows []query.Row) error {
+	writer, fields := csv.NewWriter(&b.encoded), make([]string, len(b.splitter.columns))
+	for rowIndex := range rows {
+		b.splitter.text = b.splitter.text[:0]
+		for index, cell := range b.splitter.split(&rows[rowIndex]) {
+			fields[index] = string(cell)
+		}
+		if err := writer.Write(fields); err != nil {
 			return err
 		}
 	}
-	return nil
+	writer.Flush()
+	return writer.Error()
 }
 
-func (e *csvEncoder) finish() error {
-	e.output.Flush()
-	return e.output.Error()
+func (b *csvBatch) flush() error {
+	_, err := b.encoded.WriteTo(b.output)
+	return err
 }
 
 // orderedGroup is a parquet.Group whose fields are not sorted by name.
@@ -54,8 +119,8 @@ type orderedGroup struct {
 func (g orderedGroup) Fields() []parquet.Field { return g.fields }
 
 type parquetEncoder struct {
-	output   *parquet.GenericWriter[any]
-	splitter *rowSplitter
+	output  *parquet.GenericWriter[any]
+	batches []batchEncoder
 }
 
 func newParquetEncoder(output io.Writer, columns []column) encoder {
@@ -71,28 +136,48 @@ func newParquetEncoder(output io.Writer, columns []column) encoder {
 	for _, c := range columns {
 		root.fields = append(root.fields, sortedFields[slices.IndexFunc(sortedFields, func(f parquet.Field) bool { return f.Name() == c.name })])
 	}
-	return &parquetEncoder{parquet.NewGenericWriter[any](output, parquet.NewSchema("row", root), parquet.Compression(&parquet.Zstd)), newRowSplitter(columns)}
+	e := &parquetEncoder{output: parquet.NewGenericWriter[any](output, parquet.NewSchema("row", root), parquet.Compression(&parquet.Zstd))}
+	for range batchEncoderCount {
+		e.batches = append(e.batches, &parquetBatch{output: e.output, splitter: newRowSplitter(columns)})
+	}
+	return e
 }
 
+// writeRows writes one row group.
 func (e *parquetEncoder) writeRows(rows []query.Row) error {
-	values := []parquet.Row{make(parquet.Row, len(e.splitter.columns))}
+	if err := encodeBatches(rows, e.batches); err != nil {
+		return err
+	}
+	return e.output.Flush()
+}
+
+type parquetBatch struct {
+	output   *parquet.GenericWriter[any]
+	splitter *rowSplitter
+	values   []parquet.Value // By row, then column.
+}
+
+func (b *parquetBatch) convert(rows []query.Row) error {
+	b.values, b.splitter.text = b.values[:0], b.splitter.text[:0]
 	for rowIndex := range rows {
-		for index, cell := range e.splitter.split(&rows[rowIndex]) {
-			value, err := convertToParquet(cell, e.splitter.columns[index].valueType)
+		for index, cell := range b.splitter.split(&rows[rowIndex]) {
+			value, err := convertToParquet(cell, b.splitter.columns[index].valueType)
 			if err != nil {
-				return fmt.Errorf("convert value=%q of column=%q: %w", cell, e.splitter.columns[index].name, err)
+				return fmt.Errorf("convert value=%q of column=%q: %w", cell, b.splitter.columns[index].name, err)
 			}
 			definitionLevel := 1
 			if cell == nil {
 				definitionLevel = 0
 			}
-			values[0][index] = value.Level(0, definitionLevel, index)
-		}
-		if _, err := e.output.WriteRows(values); err != nil {
-			return err
+			b.values = append(b.values, value.Level(0, definitionLevel, index))
 		}
 	}
-	return e.output.Flush()
+	return nil
+}
+
+func (b *parquetBatch) flush() error {
+	_, err := b.output.WriteRows(slices.Collect(slices.Chunk(parquet.Row(b.values), len(b.splitter.columns))))
+	return err
 }
 
 func convertToParquet(cell []byte, valueType columnType) (parquet.Value, error) {
