@@ -15,6 +15,7 @@ const (
 	parsedEntryOverheadBytes = 300
 	// An entry is in one of parseCacheWayCount adjacent slots.
 	parseCacheWayCount = 8
+	initialSlotCount   = 4096
 )
 
 // ParseCache memoizes a pure function of a byte string within an estimated byte limit. It is safe for concurrent use.
@@ -24,11 +25,28 @@ const (
 type ParseCache[Parsed any] struct {
 	parse      func(encoded []byte) Parsed
 	limitBytes int
-	slots      []atomic.Pointer[parsedEntry[Parsed]]
+	table      atomic.Pointer[slotTable[Parsed]] // It grows, because the first use of each page of a large one is slow.
 
-	mutex        sync.Mutex // Guards writes to slots, and the following fields.
+	mutex        sync.Mutex // Guards writes to table and its slots, and the following fields.
 	sizeBytes    int
+	addedCount   int
 	evictedIndex int
+}
+
+type slotTable[Parsed any] []atomic.Pointer[parsedEntry[Parsed]]
+
+// find returns the entry of encoded, or else the slot to store it in.
+func (t slotTable[Parsed]) find(hash uint64, encoded []byte) (*parsedEntry[Parsed], *atomic.Pointer[parsedEntry[Parsed]]) {
+	ways := t[hash*parseCacheWayCount&uint64(len(t)-1):][:parseCacheWayCount]
+	destination := &ways[hash>>32%parseCacheWayCount]
+	for index := range ways {
+		if entry := ways[index].Load(); entry == nil {
+			destination = &ways[index]
+		} else if entry.hash == hash && bytes.Equal(entry.encoded, encoded) {
+			return entry, nil
+		}
+	}
+	return nil, destination
 }
 
 type parsedEntry[Parsed any] struct {
@@ -46,21 +64,20 @@ func (e *parsedEntry[Parsed]) getSizeBytes() int {
 
 // NewParseCache returns a cache of parse, which can retain but not modify its argument.
 func NewParseCache[Parsed any](limitBytes int, parse func(encoded []byte) Parsed) *ParseCache[Parsed] {
-	slotCount := parseCacheWayCount << bits.Len(uint(limitBytes/parsedEntryOverheadBytes/parseCacheWayCount/2))
-	return &ParseCache[Parsed]{parse: parse, limitBytes: limitBytes, slots: make([]atomic.Pointer[parsedEntry[Parsed]], slotCount)}
+	c := &ParseCache[Parsed]{parse: parse, limitBytes: limitBytes}
+	c.table.Store(new(make(slotTable[Parsed], min(initialSlotCount, c.getMaxSlotCount()))))
+	return c
+}
+
+func (c *ParseCache[Parsed]) getMaxSlotCount() int {
+	return parseCacheWayCount << bits.Len(uint(c.limitBytes/parsedEntryOverheadBytes/parseCacheWayCount/2))
 }
 
 // Get returns the result of parse for a copy of encoded.
 func (c *ParseCache[Parsed]) Get(encoded []byte) Parsed {
 	hash := xxh3.Hash(encoded)
-	ways := c.slots[hash*parseCacheWayCount&uint64(len(c.slots)-1):][:parseCacheWayCount]
-	destination := &ways[hash>>32%parseCacheWayCount]
-	for index := range ways {
-		if entry := ways[index].Load(); entry == nil {
-			destination = &ways[index]
-		} else if entry.hash == hash && bytes.Equal(entry.encoded, encoded) {
-			return entry.parsed
-		}
+	if entry, _ := c.table.Load().find(hash, encoded); entry != nil {
+		return entry.parsed
 	}
 	added := &parsedEntry[Parsed]{hash: hash, encoded: bytes.Clone(encoded)}
 	added.parsed = c.parse(added.encoded)
@@ -69,10 +86,31 @@ func (c *ParseCache[Parsed]) Get(encoded []byte) Parsed {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	table := *c.table.Load()
+	if c.addedCount++; 4*c.addedCount > len(table) && len(table) < c.getMaxSlotCount() {
+		table = c.growLocked(table)
+	}
+	existing, destination := table.find(hash, encoded)
+	if existing != nil { // Another goroutine has parsed it meanwhile.
+		return existing.parsed
+	}
 	c.sizeBytes += added.getSizeBytes() - destination.Swap(added).getSizeBytes()
 	for c.sizeBytes > c.limitBytes {
-		c.evictedIndex = (c.evictedIndex + 1) % len(c.slots)
-		c.sizeBytes -= c.slots[c.evictedIndex].Swap(nil).getSizeBytes()
+		c.evictedIndex = (c.evictedIndex + 1) % len(table)
+		c.sizeBytes -= table[c.evictedIndex].Swap(nil).getSizeBytes()
 	}
 	return added.parsed
+}
+
+// growLocked doubles the table. That splits each set of ways in two, so every entry finds a free slot.
+func (c *ParseCache[Parsed]) growLocked(table slotTable[Parsed]) slotTable[Parsed] {
+	grown := make(slotTable[Parsed], 2*len(table))
+	for index := range table {
+		if entry := table[index].Load(); entry != nil {
+			_, destination := grown.find(entry.hash, entry.encoded)
+			destination.Store(entry)
+		}
+	}
+	c.table.Store(&grown)
+	return grown
 }

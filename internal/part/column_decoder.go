@@ -67,8 +67,8 @@ func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount in
 		return column, nil
 	}
 	switch hasDictionary := info.Type.HasDictionary(); {
-	case info.layout == layoutFrames && !hasDictionary:
-		err = d.decodeFrames(&column, &values, []pack.Range{{End: info.ValueCount}})
+	case info.layout.hasFrames() && !hasDictionary:
+		err = d.decodeFrames(&column, info.layout, &values, []pack.Range{{End: info.ValueCount}})
 	case info.layout == layoutDictionary && hasDictionary:
 		column.Codes = readCodes(&values, d.memory.indexes.take(info.ValueCount), info.entryCount)
 		column.Dictionary = d.readEntries(&entries, info.entryCount)

@@ -51,7 +51,7 @@ func readEverything(ctx context.Context, reader *Reader) (results []string, err 
 	add(reader.MayContainSubstring(ctx, []byte("=0123456789abcdef")))
 	add(reader.ReadSummaries(ctx, "tenant", nil))
 	add(reader.ReadSection(ctx, "section"))
-	add(reader.ListRuns(ctx, "tenant", func([]byte) Detail { return DetailSeries }))
+	add(reader.ReadSection(ctx, seriesIndexPrefix+"tenant"))
 	return results, err
 }
 

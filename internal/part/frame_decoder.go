@@ -12,15 +12,18 @@ import (
 // ends at maxBlockBytes and one row comes from one request.
 const maxListElements = 1 << 26
 
-// decodeFrames reverses encodeFrames for the ascending valueRanges, each of which consists of whole series.
-func (d *columnDecoder) decodeFrames(column *block.Column, reader *wire.Reader, valueRanges []pack.Range) error {
+// decodeFrames reverses encodeFrames or encodeRepeats for the ascending valueRanges, each of which consists of whole series.
+func (d *columnDecoder) decodeFrames(column *block.Column, stored layout, reader *wire.Reader, valueRanges []pack.Range) error {
 	frames := pack.FrameReader{Control: wire.NewReader(pack.ReadCompressed(reader)), Bits: wire.NewReader(reader.ReadBytes())}
 	valueCount, end := 0, 0
 	for _, selected := range valueRanges {
 		valueCount += selected.End - selected.First
 	}
 	if column.Type != block.IntList {
-		column.Ints = d.memory.integers.take(valueCount)[:0]
+		if column.Ints = d.memory.integers.take(valueCount)[:0]; stored == layoutRepeats {
+			column.Ints = d.appendRepeats(column.Ints, &frames, valueRanges)
+			return frames.Err()
+		}
 		for _, selected := range valueRanges {
 			frames.Skip(selected.First - end)
 			start := len(column.Ints)
@@ -38,6 +41,34 @@ func (d *columnDecoder) decodeFrames(column *block.Column, reader *wire.Reader, 
 	column.Ints = d.memory.integers.take(len(d.elements))
 	copy(column.Ints, d.elements)
 	return frames.Err()
+}
+
+// appendRepeats appends the selected values of a column of layoutRepeats.
+func (d *columnDecoder) appendRepeats(values []int64, frames *pack.FrameReader, valueRanges []pack.Range) []int64 {
+	for first := 0; len(valueRanges) > 0 && frames.Err() == nil; {
+		seriesCount, length := frames.Control.ReadUvarint(), frames.Control.ReadUvarint()
+		if min(seriesCount, length) == 0 || max(seriesCount, length) > maxBlockRows {
+			frames.Control.Fail()
+			break
+		}
+		end := first + int(seriesCount*length)
+		if valueRanges[0].First >= end {
+			frames.Skip(int(length))
+		} else {
+			d.numbers = pack.Resize(d.numbers, int(length))
+			frames.Read(d.numbers)
+		}
+		for ; len(valueRanges) > 0 && valueRanges[0].First < end; valueRanges = valueRanges[1:] {
+			for index, endIndex := max(first, valueRanges[0].First), min(end, valueRanges[0].End); index < endIndex; index += len(d.numbers) {
+				values = append(values, d.numbers[:min(len(d.numbers), endIndex-index)]...)
+			}
+			if valueRanges[0].End > end {
+				break
+			}
+		}
+		first = end
+	}
+	return values
 }
 
 // visitListGroups calls visit, which consumes their frames, for the groups of equally long lists in the next valueCount lists.

@@ -15,8 +15,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// formatVersion is the newest format that this package reads, and the one that it writes.
-const formatVersion = 1
+// formatVersion is the newest format that this package reads, and the one that it writes. It reads all earlier ones.
+const formatVersion = 2
 
 // BlockInfo describes a block. Its rows are sorted by service, origin, series (metrics) and time.
 type BlockInfo struct {
@@ -67,7 +67,11 @@ const (
 	layoutDictionary               // RLE_DICTIONARY.
 	layoutFrames                   // One Parquet value that holds frames of numbers or lists.
 	layoutTemplates                // One Parquet value that holds log bodies.
+	layoutRepeats                  // One Parquet value that holds frames of integers, once for equal consecutive series.
 )
+
+// hasFrames reports whether decodeFrames reads the column.
+func (l layout) hasFrames() bool { return l == layoutFrames || l == layoutRepeats }
 
 // isPacked reports whether Parquet sees the whole column as one binary value. Its page is not compressed.
 func (l layout) isPacked() bool { return l >= layoutFrames }

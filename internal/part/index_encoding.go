@@ -170,8 +170,8 @@ func (d *indexDecoder) readColumn(column *ColumnInfo, rowCount int) {
 	column.Name, column.Min = d.readString(), d.ReadVarint()
 	column.Max = column.Min + int64(d.ReadUvarint())
 	column.Type = block.Type(d.readNumber(int(block.IntList)))
-	flags := d.readNumber(invalidTextFlag | int(layoutTemplates))
-	column.layout, column.hasInvalidText = min(layout(flags&^invalidTextFlag), layoutTemplates), flags&invalidTextFlag != 0
+	flags := d.readNumber(invalidTextFlag | int(layoutRepeats))
+	column.layout, column.hasInvalidText = min(layout(flags&^invalidTextFlag), layoutRepeats), flags&invalidTextFlag != 0
 	column.ValueCount = d.readNumber(rowCount)
 	column.entryCount = d.readNumber(column.ValueCount)
 	pageBytes := 0

@@ -104,8 +104,8 @@ func Open(ctx context.Context, source Source, sizeBytes, tailBytes int64) (*Read
 	if err != nil {
 		return nil, err
 	}
-	if version != formatVersion { // Not CodeCorrupt: the copy is intact, and a newer binary can read it.
-		return nil, model.Errorf(model.CodeUnavailable, "part has format version=%d, expected %d", version, formatVersion)
+	if version == 0 || version > formatVersion { // Not CodeCorrupt: the copy is intact, and a newer binary can read it.
+		return nil, model.Errorf(model.CodeUnavailable, "part has format version=%d, expected 1 to %d", version, formatVersion)
 	}
 	decoded, err := decodeIndex(encodedIndex, sizeBytes)
 	if err != nil {

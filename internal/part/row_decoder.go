@@ -58,7 +58,7 @@ func (d *rowDecoder) locateValues(info *ColumnInfo, chunk []byte, rowCount int, 
 // takeColumn returns a column whose row i is rows[i] of the stored one. It aliases neither d nor chunk.
 func (d *rowDecoder) takeColumn(info *ColumnInfo, chunk []byte, rowCount int, rows []uint32) (block.Column, error) {
 	column := block.Column{Name: info.Name, Type: info.Type}
-	if info.layout == layoutFrames {
+	if info.layout.hasFrames() {
 		d.memory.reset()
 		decoded, err := d.decodeColumn(info, chunk, rowCount, rows)
 		if err != nil {

@@ -54,7 +54,7 @@ type runDecoder struct {
 var runDecoders = sync.Pool{New: func() any { return &runDecoder{columnDecoder: columnDecoder{memory: new(arena)}} }}
 
 func (d *runDecoder) decodeRunColumn(info *ColumnInfo, chunk []byte, rowCount, selectedRowCount int) (block.Column, error) {
-	if info.Type.HasDictionary() || (info.layout != layoutFrames && (info.layout != layoutPlain || info.Type == block.IntList)) {
+	if info.Type.HasDictionary() || (!info.layout.hasFrames() && (info.layout != layoutPlain || info.Type == block.IntList)) {
 		return d.takeRows(info, chunk, rowCount, selectedRowCount)
 	}
 	column := block.Column{Name: info.Name, Type: info.Type}
@@ -68,8 +68,8 @@ func (d *runDecoder) decodeRunColumn(info *ColumnInfo, chunk []byte, rowCount, s
 	if column.Rows = rows; valueCount == 0 {
 		return column, nil
 	}
-	if info.layout == layoutFrames {
-		return column, d.decodeFrames(&column, &values, d.valueRanges)
+	if info.layout.hasFrames() {
+		return column, d.decodeFrames(&column, info.layout, &values, d.valueRanges)
 	}
 	column.Ints = d.memory.integers.take(valueCount)
 	destination, end := column.Ints, 0

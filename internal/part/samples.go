@@ -2,6 +2,7 @@ package part
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/pack"
@@ -52,6 +53,53 @@ func (e *columnEncoder) encodeFrames(info *ColumnInfo, column *block.Column, ser
 		}
 	})
 	info.layout = layoutFrames
+	e.packFrames(column, rowCount)
+}
+
+// encodeRepeats fills the pages of an Int column with the frames of each group of consecutive series with equal values.
+func (e *columnEncoder) encodeRepeats(info *ColumnInfo, column *block.Column, groups []repeatedSeries, rowCount int) {
+	e.frames.Reset()
+	for _, group := range groups {
+		e.frames.Control = binary.AppendUvarint(binary.AppendUvarint(e.frames.Control, uint64(group.seriesCount)), uint64(len(group.values)))
+		e.frames.AppendInts(group.values)
+	}
+	info.layout = layoutRepeats
+	e.packFrames(column, rowCount)
+}
+
+type repeatedSeries struct {
+	values      []int64
+	seriesCount int
+}
+
+// encodeSampleTimes chooses the layout by how many series have the times of the one before them.
+func (e *columnEncoder) encodeSampleTimes(info *ColumnInfo, column *block.Column, seriesEnds []uint32, rowCount int) {
+	var groups []repeatedSeries
+	unrepeatedCount := 0
+	visitSeries(column, seriesEnds, func(first, end int) {
+		if last := len(groups) - 1; last >= 0 && slices.Equal(groups[last].values, column.Ints[first:end]) {
+			groups[last].seriesCount++
+		} else {
+			groups, unrepeatedCount = append(groups, repeatedSeries{column.Ints[first:end], 1}), unrepeatedCount+end-first
+		}
+	})
+	const (
+		minRepetition  = 32 // With less, zstd is smaller, because it also finds partial and distant repeats.
+		minFrameValues = 8  // Shorter frames are no smaller than plain values.
+	)
+	switch {
+	case minRepetition*unrepeatedCount <= info.ValueCount:
+		e.encodeRepeats(info, column, groups, rowCount)
+	case 2*unrepeatedCount > info.ValueCount && rowCount >= minFrameValues*len(seriesEnds):
+		e.encodeFrames(info, column, seriesEnds, rowCount)
+	default:
+		e.startPages(column, rowCount)
+		info.layout, e.pages[1] = layoutPlain, appendPlainNumbers(e.pages[1], column.Ints)
+	}
+}
+
+// packFrames fills the data page with e.frames.
+func (e *columnEncoder) packFrames(column *block.Column, rowCount int) {
 	e.encodePacked(column, rowCount, func(data []byte) []byte {
 		return wire.AppendBytes(pack.AppendCompressed(data, e.frames.Control), e.frames.Bits)
 	})

@@ -3,7 +3,6 @@ package part
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -14,91 +13,154 @@ import (
 // A series index finds the rows of a tenant's metrics without reading a block. It groups the series by schema: the
 // descriptor and the set of attribute keys that have a value. A span is the consecutive runs of one origin and schema.
 
-// seriesIndexPrefix precedes the tenant in the name of the index's section. It includes the version of the encoding.
-const seriesIndexPrefix = "series_index.v1/"
+// seriesIndexPrefix precedes the tenant in the name of the index's section.
+const seriesIndexPrefix = "series_index/"
 
-// Detail is what a caller of ListRuns needs to know about the series of one schema.
+// Detail is what a reader of a SeriesIndex needs to know about the series of one schema.
 type Detail uint8
 
 // The details.
 const (
 	DetailNone   Detail = iota
-	DetailSchema        // One run for each span, under any series of the schema.
-	DetailSeries        // Every run.
+	DetailSchema        // Its first series, with one run for each span.
+	DetailSeries        // Every series and run.
 )
 
 // originRows is the start of the rows of one origin in one block.
 type originRows struct{ resource, blockIndex, firstRow uint32 }
 
-// HasSeriesIndex reports whether ListRuns is available. Release 0.1.0 wrote no series index.
+// Protocols is a set of the protocols that have sent series.
+type Protocols uint8
+
+// The protocols. The values are stored on disk.
+const (
+	ProtocolOTLP Protocols = 1 << iota
+	ProtocolRemoteWrite
+)
+
+// GetProtocol returns the protocol of series.
+func GetProtocol(series *block.Series) Protocols {
+	if series.RemoteWrite {
+		return ProtocolRemoteWrite
+	}
+	return ProtocolOTLP
+}
+
+// HasSeriesIndex reports whether ReadSeriesIndex is available. A part of format version 1 has none.
 func (r *Reader) HasSeriesIndex(tenant string) bool {
 	name := seriesIndexPrefix + tenant
 	return slices.ContainsFunc(r.sections, func(info sectionInfo) bool { return info.name == name })
 }
 
-// ListRuns returns runs of the tenant's metrics, in no particular order. It calls getDetail with one series of each schema.
-func (r *Reader) ListRuns(ctx context.Context, tenant string, getDetail func(series []byte) Detail) (block.RunTable, error) {
-	section, err := r.ReadSection(ctx, seriesIndexPrefix+tenant)
-	if err != nil {
-		return block.RunTable{}, err
-	}
-	decoder := seriesIndexDecoder{blocks: r.blocks}
-	if err := decoder.decode(section, getDetail); err != nil {
-		return block.RunTable{}, fmt.Errorf("decode the series index of tenant=%q: %w", tenant, err)
-	}
-	return decoder.RunTable, nil
+// SeriesIndex is the series index of one tenant. It decompresses a value at its first use, so it is not safe for
+// concurrent use. Each getDetail receives the first series of each schema.
+type SeriesIndex struct {
+	blocks      []BlockInfo
+	origins     pack.Compressed
+	firstSeries block.Dictionary // By schema.
+	schemas     []storedSchema
 }
 
-type seriesIndexDecoder struct {
+type storedSchema struct{ spans, series pack.Compressed }
+
+// ReadSeriesIndex takes one read.
+func (r *Reader) ReadSeriesIndex(ctx context.Context, tenant string) (*SeriesIndex, error) {
+	section, err := r.ReadSection(ctx, seriesIndexPrefix+tenant)
+	if err != nil {
+		return nil, err
+	}
+	return parseSeriesIndex(section, r.blocks)
+}
+
+func parseSeriesIndex(section []byte, blocks []BlockInfo) (*SeriesIndex, error) {
+	reader := wire.NewReader(section)
+	x := &SeriesIndex{blocks: blocks, origins: pack.ParseCompressed(&reader)}
+	directory := wire.NewReader(pack.ReadCompressed(&reader))
+	x.firstSeries = readEntries(&directory)
+	x.schemas = make([]storedSchema, x.firstSeries.Len())
+	for index := range x.schemas {
+		x.schemas[index] = storedSchema{pack.ParseCompressed(&reader), pack.ParseCompressed(&reader)}
+	}
+	return x, cmp.Or(reader.Err(), directory.Err())
+}
+
+func openCompressed(value *pack.Compressed) wire.Reader {
+	data, err := value.Load()
+	reader := wire.NewReader(data)
+	if err != nil {
+		reader.Fail()
+	}
+	return reader
+}
+
+// ListResources returns the distinct OTLP Resource messages, and the protocols of the series of each.
+func (x *SeriesIndex) ListResources() (block.Dictionary, []Protocols, error) {
+	reader := openCompressed(&x.origins)
+	resources := readEntries(&reader)
+	protocols := make([]Protocols, resources.Len())
+	for index, stored := range reader.ReadFixed(resources.Len()) {
+		protocols[index] = Protocols(stored)
+	}
+	return resources, protocols, reader.Err()
+}
+
+// selectedSchema is a schema whose series have been added to a dictionary.
+type selectedSchema struct {
+	*storedSchema
+
+	firstCode uint32
+	detail    Detail
+	runs      wire.Reader // With DetailSeries.
+}
+
+func (x *SeriesIndex) selectSchemas(getDetail func(series []byte) Detail) (series block.Dictionary, schemas []selectedSchema, err error) {
+	for index := range x.schemas {
+		first := x.firstSeries.Get(uint32(index))
+		schema := selectedSchema{storedSchema: &x.schemas[index], detail: getDetail(first)}
+		if schema.detail == DetailNone {
+			continue
+		}
+		if schema.firstCode = series.Append(first); schema.detail == DetailSeries {
+			schema.runs = openCompressed(&schema.series)
+			others := readEntries(&schema.runs)
+			series.Data = slices.Grow(series.Data, len(others.Data))
+			for code := range uint32(others.Len()) {
+				series.Append(others.Get(code))
+			}
+		}
+		schemas, err = append(schemas, schema), cmp.Or(err, schema.runs.Err())
+	}
+	return series, schemas, err
+}
+
+// ListSeries returns the distinct series that getDetail selects.
+func (x *SeriesIndex) ListSeries(getDetail func(series []byte) Detail) (block.Dictionary, error) {
+	series, _, err := x.selectSchemas(getDetail)
+	return series, err
+}
+
+// ListRuns returns the runs that getDetail selects, in no particular order.
+func (x *SeriesIndex) ListRuns(getDetail func(series []byte) Detail) (block.RunTable, error) {
+	series, schemas, err := x.selectSchemas(getDetail)
+	if err != nil || len(schemas) == 0 {
+		return block.RunTable{}, err
+	}
+	decoder, maxRunCount := runListDecoder{RunTable: block.RunTable{Series: series}, blocks: x.blocks}, 0
+	for _, schema := range schemas {
+		maxRunCount += max(min(schema.spans.SizeBytes/minSpanBytes, len(x.blocks)*maxBlockRows), len(schema.runs.Remaining())/minRunBytes)
+	}
+	decoder.Runs, err = make([]block.SeriesRun, 0, maxRunCount), decoder.readOrigins(openCompressed(&x.origins))
+	for index := 0; err == nil && index < len(schemas); index++ {
+		err = decoder.appendRuns(&schemas[index])
+	}
+	return decoder.RunTable, err
+}
+
+type runListDecoder struct {
 	block.RunTable
 
 	blocks  []BlockInfo
 	origins []originRows
-}
-
-// selectedSchema is the decompressed values of a schema. series is empty with DetailSchema.
-type selectedSchema struct {
-	firstSeries   []byte
-	spans, series []byte
-}
-
-func (d *seriesIndexDecoder) decode(section []byte, getDetail func(series []byte) Detail) error {
-	reader := wire.NewReader(section)
-	compressedOrigins, directory := pack.ParseCompressed(&reader), wire.NewReader(pack.ReadCompressed(&reader))
-	firstSeries := readEntries(&directory)
-	var schemas []selectedSchema
-	maxRunCount := 0
-	for code := range uint32(firstSeries.Len()) {
-		schema := selectedSchema{firstSeries: firstSeries.Get(code)}
-		switch getDetail(schema.firstSeries) {
-		case DetailNone:
-			pack.ParseCompressed(&reader)
-			pack.ParseCompressed(&reader)
-			continue
-		case DetailSchema:
-			schema.spans = pack.ReadCompressed(&reader)
-			pack.ParseCompressed(&reader)
-			maxRunCount += len(schema.spans) / minSpanBytes
-		case DetailSeries:
-			schema.spans, schema.series = pack.ReadCompressed(&reader), pack.ReadCompressed(&reader)
-			series := wire.NewReader(schema.series)
-			readEntries(&series)
-			maxRunCount += len(series.Remaining()) / minRunBytes
-		}
-		schemas = append(schemas, schema)
-	}
-	if err := cmp.Or(reader.Err(), directory.Err()); err != nil || len(schemas) == 0 {
-		return err
-	}
-	origins, err := compressedOrigins.Load()
-	if err == nil {
-		err = d.readOrigins(origins)
-	}
-	d.Runs = make([]block.SeriesRun, 0, maxRunCount)
-	for index := 0; err == nil && index < len(schemas); index++ {
-		err = d.appendRuns(&schemas[index])
-	}
-	return err
 }
 
 // The least sizes of an encoded span and run.
@@ -117,9 +179,9 @@ func readEntries(reader *wire.Reader) block.Dictionary {
 	return block.Dictionary{}
 }
 
-func (d *seriesIndexDecoder) readOrigins(encoded []byte) error {
-	reader := wire.NewReader(encoded)
+func (d *runListDecoder) readOrigins(reader wire.Reader) error {
 	d.Resources = readEntries(&reader)
+	reader.ReadFixed(d.Resources.Len()) // Their protocols.
 	d.origins = make([]originRows, reader.ReadCount())
 	var origin originRows
 	for index := range d.origins {
@@ -133,16 +195,8 @@ func (d *seriesIndexDecoder) readOrigins(encoded []byte) error {
 	return reader.Err()
 }
 
-func (d *seriesIndexDecoder) appendRuns(schema *selectedSchema) error {
-	firstCode := d.Series.Append(schema.firstSeries)
-	spans, runs := wire.NewReader(schema.spans), wire.NewReader(schema.series)
-	if len(schema.series) > 0 {
-		others := readEntries(&runs)
-		d.Series.Data = slices.Grow(d.Series.Data, len(others.Data))
-		for code := range uint32(others.Len()) {
-			d.Series.Append(others.Get(code))
-		}
-	}
+func (d *runListDecoder) appendRuns(schema *selectedSchema) error {
+	spans, runs, firstCode := openCompressed(&schema.spans), schema.runs, schema.firstCode
 	var originIndex uint64
 	for seriesCode := firstCode; len(spans.Remaining()) > 0; {
 		if originIndex += spans.ReadUvarint(); originIndex >= uint64(len(d.origins)) {
@@ -156,7 +210,7 @@ func (d *seriesIndexDecoder) appendRuns(schema *selectedSchema) error {
 		case span.RowCount == 0 || int(span.FirstRow)+int(span.RowCount) > d.blocks[span.BlockIndex].RowCount:
 			spans.Fail()
 			continue
-		case len(schema.series) == 0:
+		case schema.detail == DetailSchema:
 			d.Runs = append(d.Runs, span)
 			continue
 		}

@@ -22,7 +22,9 @@ func checkSeriesIndex(t failer, reader *Reader, blocks []*block.Block) {
 			continue
 		}
 		for _, detail := range []Detail{DetailSchema, DetailSeries} {
-			table, err := reader.ListRuns(t.Context(), decoded.Tenant, func([]byte) Detail { return detail })
+			index, err := reader.ReadSeriesIndex(t.Context(), decoded.Tenant)
+			checkNoError(t, err)
+			table, err := index.ListRuns(func([]byte) Detail { return detail })
 			checkNoError(t, err)
 			table.Runs = slices.DeleteFunc(table.Runs, func(run block.SeriesRun) bool { return int(run.BlockIndex) != blockIndex })
 			slices.SortFunc(table.Runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
@@ -69,7 +71,7 @@ func checkRunValues(t failer, reader *Reader, decoded *block.Block, runs []block
 }
 
 // encodeLongSeries returns a part with several blocks, series of several frames, and columns that some series lack.
-func encodeLongSeries(t testing.TB, hostCount, pointCount int) File {
+func encodeLongSeries(t testing.TB, hostCount, deviceCount, pointCount int) File {
 	var rows []blocktest.Row
 	for host := range hostCount {
 		for point := range pointCount + host {
@@ -77,7 +79,7 @@ func encodeLongSeries(t testing.TB, hostCount, pointCount int) File {
 				row["host"], row["time"] = fmt.Sprint(host), startNanos+int64(point)*1e10
 				rows = append(rows, row)
 			}
-			for device := range 5 {
+			for device := range deviceCount {
 				add(blocktest.Row{"name": "counter", "attr.device": device, "value": point * point * device, "start_time": startNanos})
 			}
 			add(blocktest.Row{"name": "counter", "attr.device": "", "value": float64(point) / 7})
@@ -95,12 +97,30 @@ func encodeLongSeries(t testing.TB, hostCount, pointCount int) File {
 }
 
 func TestSeriesIndexOfLongSeries(t *testing.T) {
-	file := encodeLongSeries(t, 31, 300)
-	reader := openFile(t, file)
-	if len(reader.ListBlocks()) < 2 || !reader.HasSeriesIndex("tenant") || reader.HasSeriesIndex("other") {
-		t.Fatalf("block_count=%d, sections=%v; expected several blocks and one index", len(reader.ListBlocks()), reader.sections)
+	for expectedLayout, file := range map[layout]File{layoutPlain: encodeLongSeries(t, 31, 5, 300), layoutRepeats: encodeLongSeries(t, 4, 100, 200)} {
+		reader := openFile(t, file)
+		info := &reader.ListBlocks()[0]
+		timeIndex, _ := findColumns(info, block.ColumnTime)
+		if len(reader.ListBlocks()) < 2 || info.Columns[timeIndex].layout != expectedLayout || reader.HasSeriesIndex("other") {
+			t.Fatalf("block_count=%d, time_column=%+v; expected several blocks and layout=%d", len(reader.ListBlocks()), info.Columns[timeIndex], expectedLayout)
+		}
+		checkSeriesIndex(t, reader, readBlocks(t, file))
 	}
-	checkSeriesIndex(t, reader, readBlocks(t, file))
+}
+
+func TestRepeatedTimesAreLossless(t *testing.T) {
+	var rows []blocktest.Row
+	for series := range 200 {
+		for point := range 130 + series/90 {
+			rows = append(rows, blocktest.Row{"attr.series": fmt.Sprint(1000 + series), "time": startNanos + int64(point*point), "start_time": series / 70})
+		}
+	}
+	source := blocktest.Build("tenant", model.Metrics, rows...)
+	file := encodeBlocks(t, source)
+	checkEqual(t, "rows", formatRowSet([]*block.Block{source}), formatRowSet(readBlocks(t, file)))
+	if !slices.ContainsFunc(openFile(t, file).ListBlocks()[0].Columns, func(column ColumnInfo) bool { return column.layout == layoutRepeats }) {
+		t.Errorf("no column has layout=%d", layoutRepeats)
+	}
 }
 
 // damagedLocalSource has a local copy with wrong bytes, and an intact other copy.
@@ -113,13 +133,13 @@ func (damagedLocalSource) ReadLocalRange(_ context.Context, _, length int64, all
 }
 
 func TestVisitRunsVerifiesLocalReads(t *testing.T) {
-	file := encodeLongSeries(t, 3, 10)
+	file := encodeLongSeries(t, 3, 5, 10)
 	checkSeriesIndex(t, openFile(t, file).WithSource(damagedLocalSource{file.Data}), readBlocks(t, file))
 }
 
 // FuzzSeriesIndex damages an index after its checksum. Its runs can then be wrong, but reading them must not panic.
 func FuzzSeriesIndex(f *testing.F) {
-	file := encodeLongSeries(f, 3, 10)
+	file := encodeLongSeries(f, 3, 40, 4)
 	for seed := range uint16(400) {
 		f.Add(seed, []byte{byte(seed * 7)})
 	}
@@ -128,13 +148,15 @@ func FuzzSeriesIndex(f *testing.F) {
 		section, err := reader.ReadSection(t.Context(), seriesIndexPrefix+"tenant")
 		checkNoError(t, err)
 		copy(section[int(offset)%len(section):], damage)
-		decoder := seriesIndexDecoder{blocks: reader.blocks}
-		if err = decoder.decode(section, func([]byte) Detail { return DetailSeries }); err == nil {
-			for _, run := range decoder.Runs {
-				decoder.Resources.Get(run.Resource)
-				decoder.Series.Get(run.Series)
-				err = cmp.Or(err, reader.VisitRuns(t.Context(), int(run.BlockIndex), nil, []block.SeriesRun{run}, func(*block.Block) {}))
-			}
+		var table block.RunTable
+		index, err := parseSeriesIndex(section, reader.blocks)
+		if err == nil {
+			table, err = index.ListRuns(func([]byte) Detail { return DetailSeries })
+		}
+		for ; err == nil && len(table.Runs) > 0; table.Runs = table.Runs[1:] {
+			table.Resources.Get(table.Runs[0].Resource)
+			table.Series.Get(table.Runs[0].Series)
+			err = reader.VisitRuns(t.Context(), int(table.Runs[0].BlockIndex), nil, table.Runs[:1], func(*block.Block) {})
 		}
 		if err != nil && !model.HasCode(err, model.CodeCorrupt) {
 			t.Errorf("error=%v is not classified as corrupt", err)

@@ -40,6 +40,7 @@ type seriesIndexWriter struct {
 	members   []schemaMember  // By code in series.
 	schemas   []*schemaWriter // By code in schemaKeys.
 	origins   []byte          // The encoded entries.
+	protocols []Protocols     // By code in resources.
 	keyBuffer []byte
 
 	originCount int
@@ -55,6 +56,7 @@ type schemaMember struct {
 type schemaWriter struct {
 	seriesCodes []uint32
 	spans, runs []byte
+	protocol    Protocols
 
 	lastOriginIndex, lastMemberIndex int
 }
@@ -70,6 +72,7 @@ func (w *seriesIndexWriter) addBlock(source *block.Block, blockIndex int, series
 			resource := w.resources.Intern(block.GetOriginResource(origins.GetBytes(int(firstRow))))
 			w.addOrigin(originRows{resource: resource, blockIndex: uint32(blockIndex), firstRow: firstRow})
 		}
+		w.protocols[w.lastOrigin.resource] |= schema.protocol
 		if startsOrigin || schema != open {
 			if open != nil {
 				open.spans = binary.AppendUvarint(open.spans, uint64(firstRow-spanRow))
@@ -88,7 +91,9 @@ func (w *seriesIndexWriter) addOrigin(added originRows) {
 	w.origins = binary.AppendVarint(w.origins, int64(added.resource)-int64(w.lastOrigin.resource))
 	w.origins = binary.AppendUvarint(w.origins, uint64(added.blockIndex-w.lastOrigin.blockIndex))
 	w.origins = binary.AppendUvarint(w.origins, uint64(added.firstRow))
-	w.originCount, w.lastOrigin = w.originCount+1, added
+	if w.originCount, w.lastOrigin = w.originCount+1, added; int(added.resource) == len(w.protocols) {
+		w.protocols = append(w.protocols, 0)
+	}
 }
 
 func (w *seriesIndexWriter) internSeries(encoded []byte) schemaMember {
@@ -97,7 +102,7 @@ func (w *seriesIndexWriter) internSeries(encoded []byte) schemaMember {
 		w.keyBuffer = appendSchemaKey(w.keyBuffer[:0], encoded)
 		schemaCode := w.schemaKeys.Intern(w.keyBuffer)
 		if int(schemaCode) == len(w.schemas) {
-			w.schemas = append(w.schemas, &schemaWriter{})
+			w.schemas = append(w.schemas, &schemaWriter{protocol: GetProtocol(block.ParseSeries(encoded))})
 		}
 		schema := w.schemas[schemaCode]
 		w.members, schema.seriesCodes = append(w.members, schemaMember{schema, len(schema.seriesCodes)}), append(schema.seriesCodes, code)
@@ -135,6 +140,9 @@ func appendEntries(buffer []byte, dictionary *block.Dictionary, codes []uint32) 
 func (w *seriesIndexWriter) encode() []byte {
 	resources, series := &w.resources.Dictionary, &w.series.Dictionary
 	value := appendEntries(nil, resources, block.GetRowSequence(resources.Len()))
+	for _, protocols := range w.protocols {
+		value = append(value, byte(protocols))
+	}
 	value = append(binary.AppendUvarint(value, uint64(w.originCount)), w.origins...)
 	encoded := pack.AppendCompressed(nil, value)
 	firstCodes := make([]uint32, len(w.schemas))

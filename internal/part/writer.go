@@ -172,7 +172,7 @@ func (w *writer) appendColumn(source *block.Block, column *block.Column, bodies 
 		e.encodeByteStrings(&info, column)
 		info.hasInvalidText = column.Type == block.String && e.hasInvalidText()
 	case isSample && column.Type == block.Int && (column.Name == block.ColumnTime || column.Name == block.ColumnStartTime):
-		w.encodeSampleTimes(&info, column, rowCount)
+		e.encodeSampleTimes(&info, column, w.seriesEnds, rowCount)
 	case isSample || column.Type == block.IntList:
 		e.encodeFrames(&info, column, w.seriesEnds, rowCount)
 	default:
@@ -182,26 +182,6 @@ func (w *writer) appendColumn(source *block.Block, column *block.Column, bodies 
 	w.data = e.appendChunk(w.data, &info, rowCount)
 	w.schema.addColumn(&info)
 	return info, nil
-}
-
-// encodeSampleTimes stores the times plainly if the series of an origin share them, because zstd then removes
-// nearly all. Otherwise each series gets frames.
-func (w *writer) encodeSampleTimes(info *ColumnInfo, column *block.Column, rowCount int) {
-	var previous []int64
-	repeatedCount := 0
-	visitSeries(column, w.seriesEnds, func(first, end int) {
-		if slices.Equal(previous, column.Ints[first:end]) {
-			repeatedCount += end - first
-		}
-		previous = column.Ints[first:end]
-	})
-	const minFrameValues = 8 // Shorter frames are no smaller than plain values.
-	if e := &w.encoder; 2*repeatedCount < info.ValueCount && rowCount >= minFrameValues*len(w.seriesEnds) {
-		e.encodeFrames(info, column, w.seriesEnds, rowCount)
-	} else {
-		e.startPages(column, rowCount)
-		info.layout, e.pages[1] = layoutPlain, appendPlainNumbers(e.pages[1], column.Ints)
-	}
 }
 
 // appendLabels appends the columns with which other Parquet readers tell tenants, signals and services apart.

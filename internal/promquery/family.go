@@ -74,10 +74,14 @@ func translateSeries(encoded []byte) *family {
 
 // canTargetHave reports whether a label of the family's series can come from their target.
 func (f *family) canTargetHave(name string) bool {
-	if f == targetInfoFamily {
+	switch {
+	case f == targetInfoFamily:
 		return name != nameLabel
+	case f.series.RemoteWrite:
+		return name == jobLabel || name == instanceLabel
+	default:
+		return isTargetLabel(name)
 	}
-	return name == jobLabel || name == instanceLabel || (!f.series.RemoteWrite && slices.Contains(promotedLabels, name))
 }
 
 func newFamily(series *block.Series) *family {

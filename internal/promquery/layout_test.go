@@ -25,14 +25,17 @@ func drawSeriesRows(random *rand.Rand) (rows []blocktest.Row) {
 			template["attr."+key] = []string{"", "1", "s1"}[random.IntN(3)]
 		}
 	}
-	kind, quantile := random.IntN(4), float64(random.IntN(3))/2
+	kind, quantile := random.IntN(5), float64(random.IntN(3))/2
+	if kind == 4 { // Its resource has no OTLP series, so its host is only an instance.
+		template["host"], template["series"] = "scraped", (&block.Series{Name: "up", RemoteWrite: true}).Encode()
+	}
 	for seconds, endSeconds := random.IntN(600), random.IntN(900); seconds < min(endSeconds, 600); seconds += 10 {
 		row := maps.Clone(template)
 		row["time"], row["source"] = seconds*1e9, fmt.Sprint("@shared-", random.IntN(2))
 		switch kind {
 		case 0:
 			row["name"], row["kind"], row["monotonic"], row["value"] = "sent", block.Sum, true, seconds
-		case 1:
+		case 1, 4:
 			row["name"], row["value"], row["flags"] = "load", random.Float64(), random.IntN(10)/9
 		case 2:
 			row["name"], row["kind"], row["count"], row["sum"] = "latency", block.Histogram, 3*seconds, float64(seconds)/8
@@ -55,7 +58,8 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 			continue
 		}
 		var outputs []*output
-		for _, o := range familyCache.Get(source.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row)).outputs {
+		stored := familyCache.Get(source.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row))
+		for _, o := range stored.outputs {
 			if o.component != componentQuantile {
 				outputs = append(outputs, &o)
 				continue
@@ -64,7 +68,7 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 				outputs = append(outputs, o.withQuantile(quantile))
 			}
 		}
-		if findRequiredValue(matchers, nameLabel) == targetInfo {
+		if findRequiredValue(matchers, nameLabel) == targetInfo && !stored.series.RemoteWrite {
 			outputs = []*output{&targetInfoFamily.outputs[0]}
 		}
 		for _, o := range outputs {
@@ -95,7 +99,7 @@ func checkListings(t *testing.T, reader *Reader, selection Selection, expectedSe
 	if expected := slices.Sorted(maps.Keys(expectedValues)); err != nil || !slices.Equal(names, expected) {
 		t.Errorf("selection=%v: names=%q, error=%v; expected %q", selection, names, err, expected)
 	}
-	for _, name := range []string{nameLabel, "code", "service_name", "host_name", "job", "le", "quantile", "pid"} {
+	for _, name := range []string{nameLabel, "code", "service_name", "host_name", "job", "instance", "le", "quantile", "pid"} {
 		values, err := reader.ListLabelValues(t.Context(), selection, name)
 		if expected := slices.Compact(slices.Sorted(slices.Values(expectedValues[name]))); err != nil || !slices.Equal(values, expected) {
 			t.Errorf("selection=%v: values of %s=%q, error=%v; expected %q", selection, name, values, err, expected)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -120,6 +121,50 @@ func (s *selector) encodeSeries(table *block.RunTable, points *block.Block) []by
 		}
 	})
 	return writer.finish()
+}
+
+// reduceKeys implements query.RunSelector for a listing without matchers. That is the union of what each series and
+// each resource adds, unless a point attribute can hide the listed label of a resource.
+func (s *selector) reduceKeys(index *part.SeriesIndex) ([]byte, func([]byte) part.Detail, error) {
+	canHide := false
+	series, err := index.ListSeries(func(first []byte) part.Detail {
+		selected := s.selectFamily(first)
+		if canHide = canHide || (selected.canTargetHave(s.labelName) && findLabel(selected.labels, s.labelName) != ""); s.needsQuantiles(selected) {
+			return part.DetailNone
+		}
+		return s.getDetail(first)
+	})
+	if err != nil || canHide {
+		return nil, s.getDetail, err
+	}
+	table := block.RunTable{Series: series}
+	var protocols []part.Protocols
+	if s.reduction == reduceToLabelNames || isTargetLabel(s.labelName) {
+		if table.Resources, protocols, err = index.ListResources(); err != nil {
+			return nil, nil, err
+		}
+	}
+	// Each series is paired with an empty resource, and each resource with one series of each of its protocols.
+	emptyResource, pairedProtocols := table.Resources.Append(nil), part.Protocols(0)
+	table.Runs = make([]block.SeriesRun, 0, series.Len()+len(protocols))
+	for code := range uint32(series.Len()) {
+		table.Runs = append(table.Runs, block.SeriesRun{Resource: emptyResource, Series: code})
+		source := s.getFamily(series.Get(code))
+		if protocol := part.GetProtocol(source.series); pairedProtocols&protocol == 0 && len(source.outputs) > 0 {
+			pairedProtocols |= protocol
+			for resource := range protocols {
+				if protocols[resource]&protocol != 0 {
+					table.Runs = append(table.Runs, block.SeriesRun{Resource: uint32(resource), Series: code})
+				}
+			}
+		}
+	}
+	return s.reduceRuns(&table, &block.Block{}), func(first []byte) part.Detail {
+		if s.needsQuantiles(s.selectFamily(first)) {
+			return s.getDetail(first)
+		}
+		return part.DetailNone
+	}, nil
 }
 
 // visitListedRuns calls visitOutput at least once with each output that a run has, and visitRun with each run that has one.

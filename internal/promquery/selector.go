@@ -39,6 +39,8 @@ func compileSelector(encoded []byte) (query.Selector, error) {
 	result := query.Selector{Runs: &query.RunSelector{GetDetail: s.getDetail, FilterRuns: s.filterRuns, ListColumns: s.listColumns, Reduce: s.reduceRuns}}
 	if len(s.matchers) > 0 {
 		result.MatchSeries = s.canMatchName
+	} else if s.reduction == reduceToLabelNames || s.reduction == reduceToLabelValues || s.reduction == reduceToMetadata {
+		result.Runs.ReduceKeys = s.reduceKeys
 	}
 	return result, nil
 }

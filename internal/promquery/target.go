@@ -26,6 +26,11 @@ var promotedLabels = func() (names []string) {
 	return names
 }()
 
+// isTargetLabel reports whether a label of an OTLP series can come from its resource.
+func isTargetLabel(name string) bool {
+	return name == jobLabel || name == instanceLabel || slices.Contains(promotedLabels, name)
+}
+
 // target is the Prometheus form of an OTLP Resource. Each list of labels is sorted by name. The source and the scope
 // of a point have no labels, so a series stays one series when they change.
 type target struct {

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"unsafe"
 
@@ -15,7 +16,7 @@ import (
 )
 
 // RunSelector selects and reduces metrics by run instead of by row. A part finds the runs in its series index, and
-// decodes only their values. Each function is required and safe for concurrent use.
+// decodes only their values. Each function is safe for concurrent use, and all but ReduceKeys are required.
 type RunSelector struct {
 	// GetDetail receives one series of a schema, and decides for all of them.
 	GetDetail func(encodedSeries []byte) part.Detail
@@ -27,6 +28,9 @@ type RunSelector struct {
 	// Reduce converts runs to a partial result, and does not retain its arguments. Each run has a row, and those of a
 	// series that needs points refer to the rows of points, which are in no particular order of time.
 	Reduce func(table *block.RunTable, points *block.Block) []byte
+	// ReduceKeys receives the index of a part whose rows are all in the request. It returns the result that the
+	// resources and series determine without their runs, and the GetDetail for the rest.
+	ReduceKeys func(index *part.SeriesIndex) (partial []byte, getDetail func(encodedSeries []byte) part.Detail, err error)
 }
 
 // runSelection is the selected runs of a part or of a chunk. It is immutable once it is cached.
@@ -36,6 +40,7 @@ type runSelection struct {
 	columns     []string // What Reduce reads of any of the series, with ColumnTime.
 	needsPoints []bool   // By series code.
 	blocks      []blockRuns
+	keysPartial []byte // The result of ReduceKeys.
 }
 
 // blockRuns is the runs of one block of a part.
@@ -45,8 +50,10 @@ type blockRuns struct {
 }
 
 type runSelectionKey struct {
-	part    model.PartID
-	program xxh3.Uint128
+	part        model.PartID
+	program     xxh3.Uint128
+	tenant      string
+	reducesKeys bool
 }
 
 // newSelection filters table, and reports whether any of the remaining runs needs points.
@@ -125,8 +132,12 @@ func (s *runScan) scanIndexes(ctx context.Context, chunks []chunk, addResult fun
 	}
 	err := s.forEachChunk(ctx, wholeParts, func(ctx context.Context, _ *kernel.Evaluator, whole *chunk) (err error) {
 		indexed := s.parts[whole.openedPart]
-		if indexed.selection, err = s.getSelection(ctx, whole.openedPart); err != nil || len(s.Units[whole.unitIndex].Blocks) > 0 {
+		key := runSelectionKey{whole.id, s.program.hash, s.Tenant, s.ReduceKeys != nil && s.selectsAllBlocks(indexed.chunks)}
+		if indexed.selection, err = s.getSelection(ctx, key, whole.reader); err != nil || len(s.Units[whole.unitIndex].Blocks) > 0 {
 			return err // The response that left these blocks unread had the result of the index.
+		}
+		if err := addResult(indexed.selection.keysPartial, nil); err != nil {
+			return err
 		}
 		return addResult(s.getScanResult(ctx, whole, func(context.Context) ([]byte, error) { return s.reduceWithoutPoints(indexed), nil }))
 	})
@@ -143,19 +154,35 @@ func (s *runScan) scanIndexes(ctx context.Context, chunks []chunk, addResult fun
 	}), nil
 }
 
-func (s *runScan) getSelection(ctx context.Context, opened *openedPart) (*runSelection, error) {
-	return s.engine.runSelections.GetOrCompute(ctx, runSelectionKey{opened.id, s.program.hash}, func(ctx context.Context) (*runSelection, int64, error) {
-		table, err := opened.reader.ListRuns(ctx, s.Tenant, s.GetDetail)
+func (s *runScan) getSelection(ctx context.Context, key runSelectionKey, reader *part.Reader) (*runSelection, error) {
+	return s.engine.runSelections.GetOrCompute(ctx, key, func(ctx context.Context) (*runSelection, int64, error) {
+		index, err := reader.ReadSeriesIndex(ctx, s.Tenant)
+		var keysPartial []byte
+		var table block.RunTable
+		getDetail := s.GetDetail
+		if err == nil && key.reducesKeys {
+			keysPartial, getDetail, err = s.ReduceKeys(index)
+		}
+		if err == nil {
+			table, err = index.ListRuns(getDetail)
+		}
 		if err != nil {
-			return nil, 0, err
+			return nil, 0, fmt.Errorf("read the series index of part=%d: %w", key.part, err)
 		}
 		selection, _ := s.newSelection(table)
-		blockCount := len(opened.reader.ListBlocks())
+		blockCount := len(reader.ListBlocks())
 		sizeBytes := len(selection.Runs)*int(unsafe.Sizeof(block.SeriesRun{})) + blockCount*int(unsafe.Sizeof(blockRuns{})) +
-			cap(table.Resources.Data) + cap(table.Series.Data) + 5*(table.Resources.Len()+table.Series.Len())
+			len(table.Resources.Data) + cap(table.Series.Data) + 5*(table.Resources.Len()+table.Series.Len()) + cap(keysPartial)
+		selection.keysPartial = keysPartial
 		selection.groupByBlock(blockCount)
 		return selection, int64(sizeBytes), nil
 	})
+}
+
+// selectsAllBlocks reports whether the chunks of a part have all of the tenant's metrics in it.
+func (s *runScan) selectsAllBlocks(chunks []chunk) bool {
+	first, end := findBlocks(chunks[0].reader.ListBlocks(), s.Tenant, model.Metrics, nil)
+	return len(chunks) == end-first && !slices.ContainsFunc(chunks, func(c chunk) bool { return !s.selectsAllRows(&c) })
 }
 
 // selectsAllRows reports whether every row of the chunk's block is in the time range and under the snapshot.
