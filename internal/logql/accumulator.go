@@ -27,6 +27,14 @@ func compareValues(a, b sample) int {
 	return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(int64(math.Float64bits(a.value)), int64(math.Float64bits(b.value))))
 }
 
+// compareValuesWithNaNLast makes NaN the minimum only if there is no other value, as in PromQL's min.
+func compareValuesWithNaNLast(a, b sample) int {
+	if math.IsNaN(a.value) != math.IsNaN(b.value) {
+		return compareValues(b, a)
+	}
+	return compareValues(a, b)
+}
+
 func compareTimes(a, b sample) int {
 	return cmp.Or(cmp.Compare(a.timeNanos, b.timeNanos), compareValues(a, b))
 }
@@ -36,7 +44,7 @@ func getReduction(aggregation *syntax.RangeAggregation) reduction {
 	case "count_over_time", "absent_over_time":
 		return reduction{}
 	case "min_over_time":
-		return reduction{compare: compareValues}
+		return reduction{compare: compareValuesWithNaNLast}
 	case "max_over_time":
 		return reduction{compare: func(a, b sample) int { return compareValues(b, a) }}
 	case "first_over_time":
