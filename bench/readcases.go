@@ -168,9 +168,10 @@ func (b *readCaseBuilder) listLogCases(sample []byte) ([]readCase, error) {
 	filterBody := func(operator, value string) []client.Filter {
 		return []client.Filter{{Field: "body", Op: operator, Value: value}}
 	}
-	newRegexCase := func(name, pattern string) readCase {
-		own := newQuery(client.QueryRequest{Filter: filterBody("regex", pattern), Aggregates: count}, getOwnCount)
-		return readCase{name, own, newPeer("~"+strconv.Quote(pattern)+" | stats count() as count", getPeerCount)}
+	serviceFilter, peerServiceFilter := []client.Filter{{Field: "service", Op: "=", Value: b.service}}, fmt.Sprintf("{service.name=%q}", b.service)
+	newRegexCase := func(name, pattern string, filters []client.Filter, peerFilter string) readCase {
+		own := newQuery(client.QueryRequest{Filter: append(filterBody("regex", pattern), filters...), Aggregates: count}, getOwnCount)
+		return readCase{name, own, newPeer(peerFilter+" ~"+strconv.Quote(pattern)+" | stats count() as count", getPeerCount)}
 	}
 	return []readCase{
 		{"Logs: rare token", newQuery(client.QueryRequest{Filter: filterBody("contains", token)}, countRows), newPeer(strconv.Quote(token), countLines)},
@@ -178,16 +179,16 @@ func (b *readCaseBuilder) listLogCases(sample []byte) ([]readCase, error) {
 			"Logs: count of a common substring", newQuery(client.QueryRequest{Filter: filterBody("contains", substring), Aggregates: count}, getOwnCount),
 			newPeer(strconv.Quote(substring)+" | stats count() as count", getPeerCount),
 		},
-		newRegexCase("Logs: count of a regular expression", `elapsed_ms\W+[1-9]\d\d\.`),
-		newRegexCase("Logs: the same without a literal", `(?i)timeout|refused|\b5\d\d\b`),
+		newRegexCase("Logs: count of a regular expression", `elapsed_ms\W+[1-9]\d\d\.`, nil, ""),
+		newRegexCase("Logs: regular expression without a literal, one service", `(?i)timeout|refused|\b5\d\d\b`, serviceFilter, peerServiceFilter),
 		{"Logs: newest 100", newQuery(client.QueryRequest{Order: "desc", Limit: 100}, countRows), peerNewest},
 		{
 			"Logs: count by merchant", newQuery(client.QueryRequest{GroupBy: []string{"attr." + merchantKey}, Aggregates: count, Limit: 100_000}, countRows),
 			newPeer(fmt.Sprintf("* | stats by (%q) count()", merchantKey), countLines),
 		},
 		{
-			"Logs: export one service", newOwn("/api/v1/export?format=jsonl", client.QueryRequest{Filter: []client.Filter{{Field: "service", Op: "=", Value: b.service}}}, nil),
-			newPeer(fmt.Sprintf("{service.name=%q}", b.service), nil),
+			"Logs: export one service", newOwn("/api/v1/export?format=jsonl", client.QueryRequest{Filter: serviceFilter}, nil),
+			newPeer(peerServiceFilter, nil),
 		},
 	}, nil
 }

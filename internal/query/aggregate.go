@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/summary"
@@ -160,6 +161,9 @@ func (w *worker) aggregate(ctx context.Context) ([]byte, error) {
 	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
 		u := &w.Units[unitIndex]
 		first, end := findOverlappingRanges(w.Ranges, u.Times)
+		if isExcluded, err := w.lacksServices(ctx, u); isExcluded || err != nil {
+			return err
+		}
 		partials, err := w.getUnitPartials(ctx, u, w.Ranges[first:end])
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -182,6 +186,20 @@ func (w *worker) aggregate(ctx context.Context) ([]byte, error) {
 		return err
 	})
 	return payload, err
+}
+
+// lacksServices reports whether u is a log range or a flush without rows of the program's services in the task's ranges.
+// That holds for most shards, and their indexes show it in less time than caching the empty results takes.
+func (w *worker) lacksServices(ctx context.Context, u *unit) (bool, error) {
+	if len(w.program.services) == 0 {
+		return false, nil
+	}
+	if entry := u.findEntry(w.engine.options.Catalog.State()); u.Part != 0 && (entry == nil || entry.Kind != catalog.Flushed) {
+		return false, nil
+	}
+	uncounted := worker{task: w.task, engine: w.engine, memory: w.memory}
+	chunks, err := uncounted.listChunks(ctx, u, &program{shape: shape{Signal: w.program.Signal}, services: w.program.services}, w.Ranges)
+	return len(chunks) == 0, err
 }
 
 // getUnitPartials returns the partial result of u for each range. A range is clipped to the unit in its cache key,

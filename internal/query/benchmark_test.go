@@ -80,7 +80,7 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 		b.Fatal(err)
 	}
 	flushed = new(*memtable)
-	flushed.entry = &catalog.Part{ID: 1, Segments: file.Segments, Locations: []catalog.Location{{Node: 1}}}
+	flushed.entry = &catalog.Part{ID: 1, Kind: catalog.Flushed, Segments: file.Segments, Locations: []catalog.Location{{Node: 1}}}
 	if flushed.reader, err = part.Open(b.Context(), part.MemorySource(file.Data), int64(len(file.Data)), file.TailBytes); err != nil {
 		b.Fatal(err)
 	}
@@ -93,7 +93,7 @@ func BenchmarkOneService(b *testing.B) {
 	execute := func(request Request) func(*Engine, model.TimeRange, []Filter) error {
 		return func(engine *Engine, times model.TimeRange, filters []Filter) error {
 			filtered := request
-			filtered.Start, filtered.End, filtered.Filter = model.Time(times.Start), model.Time(times.End), append(filters, request.Filter...)
+			filtered.Start, filtered.End, filtered.Filter = model.Time(times.Start), model.Time(times.End), slices.Concat(filters, request.Filter)
 			_, err := engine.Execute(b.Context(), memorySnapshot, filtered)
 			return err
 		}

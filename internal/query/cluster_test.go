@@ -88,8 +88,8 @@ func (c *testCluster) appendBatch(shardID model.ShardID, batch *block.Block) {
 	c.logs[shardID] = append(c.logs[shardID], batch)
 }
 
-// seal returns a snapshot of all appended batches.
-func (c *testCluster) seal(tenant string) catalog.Snapshot {
+// seal returns a snapshot of all appended batches of the tenant "tenant".
+func (c *testCluster) seal() catalog.Snapshot {
 	command := catalog.SealCommand{WallTime: c.wallTime}
 	for shardID := range model.ShardID(testShardCount) {
 		replicas := listTestReplicas(shardID)
@@ -107,7 +107,7 @@ func (c *testCluster) seal(tenant string) catalog.Snapshot {
 	}
 	c.apply(catalog.Command{Seal: &command})
 	epoch := c.state.GetNewestEpoch()
-	return catalog.Snapshot{ID: fmt.Sprint("epoch-", epoch.Number), Tenant: tenant, Epoch: epoch}
+	return catalog.Snapshot{ID: fmt.Sprint("epoch-", epoch.Number), Tenant: "tenant", Epoch: epoch}
 }
 
 // buildMemtables returns one block per tenant and signal.

@@ -38,7 +38,7 @@ func newLoadedCluster(t *testing.T, options Options, rowsPerBatch int, newRow fu
 			c.flush(shardID)
 		}
 	}
-	return c, c.seal("tenant")
+	return c, c.seal()
 }
 
 func newNumberedRow(number int) blocktest.Row {

@@ -52,7 +52,7 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 				case action < 10:
 					c.rewrite()
 				case action < 13 || len(history) == 0:
-					current.snapshot = c.seal("tenant")
+					current.snapshot = c.seal()
 					history = append(history, current)
 				case action < 14:
 					pickOne(random, c.nodes...).engine.ClearCaches()

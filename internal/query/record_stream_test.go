@@ -29,7 +29,7 @@ func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
 		c.appendBatch(shardID, blocktest.Build("tenant", model.Logs, rows...))
 	}
 	c.flush(0)
-	snapshot, engine := c.seal("tenant"), c.nodes[0].engine
+	snapshot, engine := c.seal(), c.nodes[0].engine
 	for name, request := range map[string]Request{
 		"ascending":                 {},
 		"descending with a filter":  {Order: OrderDescending, Filter: []Filter{{"service", OpEqual, "a"}}},

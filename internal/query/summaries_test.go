@@ -54,7 +54,7 @@ func TestUpdatedSummariesEqualFreshOnes(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
 			c := newTestCluster(t, random, Options{})
-			history := []catalog.Snapshot{c.seal("tenant")}
+			history := []catalog.Snapshot{c.seal()}
 			for range stepCount {
 				shardID := model.ShardID(random.IntN(testShardCount))
 				switch action := random.IntN(40); {
@@ -69,7 +69,7 @@ func TestUpdatedSummariesEqualFreshOnes(t *testing.T) {
 						c.apply(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{pickOne(random, live...).ID}}})
 					}
 				case action < 30:
-					history = append(history, c.seal("tenant"))
+					history = append(history, c.seal())
 				default:
 					snapshot := history[max(len(history)-1-pickOne(random, 0, 0, 0, 1, 7), 0)]
 					services := summarizedServices[random.IntN(2):]
@@ -88,7 +88,7 @@ func TestEachFlushIsReadOnce(t *testing.T) {
 	c := newTestCluster(t, rand.New(rand.NewPCG(1, 0)), Options{})
 	requirePartCount := func(step string, expected int64) {
 		t.Helper()
-		if _, actual := readEncodedMinutes(t, c.nodes[0].engine, c.seal("tenant"), summarizedServices, firstMinute); actual != expected {
+		if _, actual := readEncodedMinutes(t, c.nodes[0].engine, c.seal(), summarizedServices, firstMinute); actual != expected {
 			t.Fatalf("%s: part_count=%d, expected %d", step, actual, expected)
 		}
 	}
@@ -111,7 +111,7 @@ func TestFollowerPrefetchesOnlyBusyTenants(t *testing.T) {
 		}
 		c.flushAll()
 		c.wallTime = 2*summary.MinuteNanos - 1
-		snapshot := c.seal("tenant")
+		snapshot := c.seal()
 		for _, node := range c.nodes {
 			if isBusy {
 				node.engine.follower.minRows = 1
