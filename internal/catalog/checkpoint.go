@@ -70,6 +70,9 @@ func (s *State) Restore(encoded []byte) error {
 	if err := unpackParts(checkpoint.PackedParts, restored.parts.replace); err != nil {
 		return err
 	}
+	for _, epoch := range checkpoint.Epochs {
+		restored.unpinnedEpochs[epoch.Number] = epoch.LeaseTime
+	}
 	for id, entry := range checkpoint.Pins {
 		restored.addPin(id, entry)
 	}

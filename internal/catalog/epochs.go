@@ -41,13 +41,21 @@ func (c *contents) sealEpoch(command *SealCommand) {
 			c.applyShardReport(epoch, report)
 		}
 	}
-	c.epochs = append(c.epochs, epoch)
+	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch.LeaseTime
 	c.expirePins()
-	c.epochs = slices.DeleteFunc(c.epochs, func(candidate *Epoch) bool {
-		return c.LeaseTime-candidate.LeaseTime > RecentEpochLifetime && c.epochPins[candidate.Number] == 0
-	})
+	c.expireEpochs()
 	if epoch.Number%collectionPeriod == 0 {
 		c.collectGarbage()
+	}
+}
+
+func (c *contents) expireEpochs() {
+	for number, sealLeaseTime := range c.unpinnedEpochs {
+		if c.LeaseTime-sealLeaseTime > RecentEpochLifetime {
+			index, _ := c.searchEpochs(number)
+			c.epochs = slices.Delete(c.epochs, index, index+1)
+			delete(c.unpinnedEpochs, number)
+		}
 	}
 }
 
@@ -100,14 +108,17 @@ func (c *contents) getNextEpochNumber() model.EpochNumber {
 	return 1
 }
 
-func (c *contents) getEpoch(number model.EpochNumber) *Epoch {
-	index, found := slices.BinarySearchFunc(c.epochs, number, func(epoch *Epoch, number model.EpochNumber) int {
+func (c *contents) searchEpochs(number model.EpochNumber) (int, bool) {
+	return slices.BinarySearchFunc(c.epochs, number, func(epoch *Epoch, number model.EpochNumber) int {
 		return cmp.Compare(epoch.Number, number)
 	})
-	if !found {
-		return nil
+}
+
+func (c *contents) getEpoch(number model.EpochNumber) *Epoch {
+	if index, found := c.searchEpochs(number); found {
+		return c.epochs[index]
 	}
-	return c.epochs[index]
+	return nil
 }
 
 // epochSet is ascending epochs, with their numbers in one array for repeated searches.

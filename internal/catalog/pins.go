@@ -37,6 +37,7 @@ func (c *contents) pinEpoch(command *PinCommand) error {
 func (c *contents) addPin(id uint64, entry pin) {
 	c.pins[id] = entry
 	c.epochPins[entry.Epoch]++
+	delete(c.unpinnedEpochs, entry.Epoch)
 	c.tenantPins[entry.Tenant]++
 }
 
@@ -51,7 +52,9 @@ func (c *contents) releasePin(id uint64) error {
 
 func (c *contents) deletePin(id uint64, entry pin) {
 	delete(c.pins, id)
-	decrementCount(c.epochPins, entry.Epoch)
+	if decrementCount(c.epochPins, entry.Epoch); c.epochPins[entry.Epoch] == 0 {
+		c.unpinnedEpochs[entry.Epoch] = c.getEpoch(entry.Epoch).LeaseTime
+	}
 	decrementCount(c.tenantPins, entry.Tenant)
 }
 

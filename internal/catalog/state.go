@@ -33,7 +33,9 @@ type contents struct {
 	parts      partIndex
 	epochPins  map[model.EpochNumber]int
 	tenantPins map[string]int
-	removals   removalRecord
+	// unpinnedEpochs has the LeaseTime of each readable epoch without a pin, so that a seal visits no pinned one.
+	unpinnedEpochs map[model.EpochNumber]time.Duration
+	removals       removalRecord
 }
 
 type scalars struct {
@@ -51,15 +53,16 @@ func NewState() *State { return &State{contents: newContents()} }
 
 func newContents() contents {
 	return contents{
-		nodes:        map[model.NodeID]*Node{},
-		retiredNodes: map[model.NodeID]RetirementReason{},
-		pins:         map[uint64]pin{},
-		reservations: map[model.CopyID]reservation{},
-		garbage:      map[model.CopyID]Garbage{},
-		results:      map[uint64]Result{},
-		parts:        newPartIndex(),
-		epochPins:    map[model.EpochNumber]int{},
-		tenantPins:   map[string]int{},
+		nodes:          map[model.NodeID]*Node{},
+		retiredNodes:   map[model.NodeID]RetirementReason{},
+		pins:           map[uint64]pin{},
+		reservations:   map[model.CopyID]reservation{},
+		garbage:        map[model.CopyID]Garbage{},
+		results:        map[uint64]Result{},
+		parts:          newPartIndex(),
+		epochPins:      map[model.EpochNumber]int{},
+		unpinnedEpochs: map[model.EpochNumber]time.Duration{},
+		tenantPins:     map[string]int{},
 	}
 }
 
