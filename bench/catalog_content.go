@@ -121,7 +121,11 @@ func (c *catalogContent) listDayParts(ageDays int) []catalog.Part {
 // storeDayManifests writes the manifest files of a day to the object store and returns their entries.
 func (c *catalogContent) storeDayManifests(ctx context.Context, objects *objstore.Client, ageDays int) (manifests []catalog.Part, _ error) {
 	var uploads errgroup.Group
-	for listed := range slices.Chunk(c.listDayParts(ageDays), archive.MaxListedParts) {
+	for chunk := range slices.Chunk(c.listDayParts(ageDays), archive.MaxListedParts) {
+		listed := make([]*catalog.Part, len(chunk))
+		for index := range chunk {
+			listed[index] = &chunk[index]
+		}
 		data, manifest := archive.EncodeManifest(listed), archive.DescribeManifest(listed)
 		manifest.Kind, manifest.Times = catalog.Manifest, listed[0].Times.Union(listed[len(listed)-1].Times)
 		manifest.SizeBytes, manifest.Checksum = int64(len(data)), xxh3.Hash(data)

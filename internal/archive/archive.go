@@ -89,7 +89,11 @@ func (a *Archive) archiveParts(ctx context.Context) error {
 			return err
 		}
 		manifest.SizeBytes, manifest.Checksum, manifest.Locations = int64(len(data)), xxh3.Hash(data), locations
-		if err := a.options.Catalog.CommitArchive(ctx, parts, manifest); err != nil {
+		inputs := make([]catalog.Part, len(parts))
+		for index, part := range parts {
+			inputs[index] = *part
+		}
+		if err := a.options.Catalog.CommitArchive(ctx, inputs, manifest); err != nil {
 			return err
 		}
 	}

@@ -1,15 +1,18 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
@@ -116,6 +119,17 @@ func listPlannedParts(t *testing.T, archive *Archive, epoch *catalog.Epoch, sele
 	requireSuccess(t, err)
 	requireSuccess(t, archive.ExpandManifests(t.Context(), &plan, selector))
 	return plan.Parts
+}
+
+func TestEncodeManifestWritesDeterministicCBOR(t *testing.T) {
+	for _, partCount := range []int{0, 1, 24, 300} {
+		part := catalog.Part{ID: 7, Segments: []model.Segment{{Tenant: testTenant}}}
+		actual, err := decompressor.DecodeAll(EncodeManifest(slices.Repeat([]*catalog.Part{&part}, partCount)), nil)
+		requireSuccess(t, err)
+		if !bytes.Equal(actual, wire.Marshal(manifestFile{Version: manifestVersion, Parts: slices.Repeat([]catalog.Part{part}, partCount)})) {
+			t.Errorf("the file of %d parts is not the encoding of a manifestFile", partCount)
+		}
+	}
 }
 
 func TestArchivingChangesNoPlanAndPinsOutrankRetention(t *testing.T) {

@@ -3,6 +3,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -21,20 +22,30 @@ const (
 	dayNanos       = int64(24 * time.Hour)
 )
 
-// Neither constructor can fail without options.
-var (
-	compressor, _   = zstd.NewWriter(nil)
-	decompressor, _ = zstd.NewReader(nil)
-)
+// The constructor cannot fail without options.
+var decompressor, _ = zstd.NewReader(nil)
 
 type manifestFile struct {
 	Version uint32
 	Parts   []catalog.Part
 }
 
-// EncodeManifest returns the manifest file that lists parts.
-func EncodeManifest(parts []catalog.Part) []byte {
-	return compressor.EncodeAll(wire.Marshal(manifestFile{Version: manifestVersion, Parts: parts}), nil)
+// EncodeManifest returns the manifest file that lists parts. It writes the CBOR of a manifestFile one part at a time,
+// because growing one buffer for a large backup pauses the process.
+func EncodeManifest(parts []*catalog.Part) []byte {
+	const cborMapOfTwo, cborArrayType = 0xa2, 0x80
+	var file bytes.Buffer
+	// These options are valid, and a write to a bytes.Buffer does not fail.
+	compressor, _ := zstd.NewWriter(&file, zstd.WithEncoderConcurrency(1))
+	arrayHead := wire.Marshal(len(parts))
+	arrayHead[0] |= cborArrayType
+	_, _ = compressor.Write(slices.Concat([]byte{cborMapOfTwo}, wire.Marshal("Parts"), arrayHead))
+	for _, part := range parts {
+		_, _ = compressor.Write(wire.Marshal(part))
+	}
+	_, _ = compressor.Write(slices.Concat(wire.Marshal("Version"), wire.Marshal(manifestVersion)))
+	_ = compressor.Close()
+	return file.Bytes()
 }
 
 // DecodeManifest returns the listed parts and an estimate of their size in memory.
@@ -54,7 +65,7 @@ func DecodeManifest(data []byte) ([]catalog.Part, int64, error) {
 }
 
 // DescribeManifest returns the catalog entry of a manifest file, with one segment per signal that covers its parts.
-func DescribeManifest(parts []catalog.Part) catalog.Part {
+func DescribeManifest(parts []*catalog.Part) catalog.Part {
 	var manifest catalog.Part
 	for _, part := range parts {
 		manifest.Listed.Bytes += part.SizeBytes
@@ -79,18 +90,18 @@ func DescribeManifest(parts []catalog.Part) catalog.Part {
 
 // groupParts divides parts into the contents of manifest files: consecutive times of one tenant and day.
 // It omits the days with fewer than minPartCount parts.
-func groupParts(parts []*catalog.Part) [][]catalog.Part {
+func groupParts(parts []*catalog.Part) [][]*catalog.Part {
 	compareDays := func(a, b *catalog.Part) int {
 		return cmp.Or(cmp.Compare(a.Segments[0].Tenant, b.Segments[0].Tenant), cmp.Compare(a.Times.Start/dayNanos, b.Times.Start/dayNanos))
 	}
 	slices.SortStableFunc(parts, func(a, b *catalog.Part) int {
 		return cmp.Or(compareDays(a, b), cmp.Compare(a.Times.Start, b.Times.Start))
 	})
-	var groups [][]catalog.Part
+	var groups [][]*catalog.Part
 	for len(parts) > 0 {
-		var day []catalog.Part
+		var day []*catalog.Part
 		for first := parts[0]; len(parts) > 0 && compareDays(first, parts[0]) == 0; parts = parts[1:] {
-			day = append(day, *parts[0])
+			day = append(day, parts[0])
 		}
 		if len(day) >= minPartCount {
 			groups = slices.AppendSeq(groups, slices.Chunk(day, MaxListedParts))

@@ -98,10 +98,7 @@ func (s *Service) Write(ctx context.Context) error {
 	}
 	state := s.catalog.State()
 	current := file{clusterID: state.GetCluster().ID, catalogIndex: state.GetIndex()}
-	var parts []catalog.Part
-	for _, entry := range state.ListParts(isRestorable) {
-		parts = append(parts, *entry)
-	}
+	parts := state.ListParts(isRestorable)
 	data := archive.EncodeManifest(parts)
 	current.checksum = xxh3.Hash(data)
 
