@@ -16,16 +16,19 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const testLimitBytes = 8 * fileBlockBytes
 
-// mockStore applies the sequence rules of the ingest API. It refuses the body "invalid" permanently.
+// mockStore applies the sequence rules of the ingest API. It refuses the body "invalid" permanently, and
+// acknowledges "rejected" as a duplicate with three rejected records.
 type mockStore struct {
 	mutex    sync.Mutex
 	sessions map[string][]string
@@ -41,6 +44,9 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	switch batches := m.sessions[name]; {
 	case body == "invalid":
 		writer.WriteHeader(http.StatusBadRequest)
+	case body == "rejected":
+		writer.Header().Set("X-Batch-Status", "duplicate")
+		_, _ = writer.Write(wire.AppendDelimitedField(nil, 1, wire.AppendVarintField(nil, 1, 3)))
 	case sequence > len(batches)+1:
 		writer.Header().Set("X-Expected-Sequence", strconv.Itoa(len(batches)+1))
 		writer.WriteHeader(http.StatusServiceUnavailable)
@@ -96,11 +102,13 @@ func (h *harness) appendBodies(bodies ...string) {
 	}
 }
 
-func (h *harness) deliver() {
+func (h *harness) deliver() *sender {
 	isDraining := make(chan struct{})
 	close(isDraining)
 	options := &Options{Source: "host", HeartbeatInterval: time.Hour, Logger: slog.New(slog.DiscardHandler)}
-	newSender(options, h.client, model.Logs, h.spool, prometheus.NewRegistry()).run(h.Context(), isDraining)
+	created := newSender(options, h.client, model.Logs, h.spool, prometheus.NewRegistry())
+	created.run(h.Context(), isDraining)
+	return created
 }
 
 func (h *harness) undoAcknowledgement(index uint64) {
@@ -161,6 +169,14 @@ func TestDeliveryAfterFault(t *testing.T) {
 				t.Errorf("session_count=%d, expected %d", len(h.store.sessions), testCase.expectedSessionCount)
 			}
 		})
+	}
+}
+
+func TestDuplicateAcknowledgementCountsRejectedRecords(t *testing.T) {
+	h := newHarness(t)
+	h.appendBodies("rejected")
+	if count := testutil.ToFloat64(h.deliver().rejectedRecords); count != 3 {
+		t.Errorf("rejected_records=%v, expected 3", count)
 	}
 }
 
