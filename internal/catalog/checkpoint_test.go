@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -60,6 +61,26 @@ func TestCheckpointIgnoresLaterCommands(t *testing.T) {
 	f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{1}}})
 	if !bytes.Equal(checkpoint.Encode(), expected) {
 		t.Error("a command after CreateCheckpoint changed the encoding")
+	}
+}
+
+func TestEpochExpiresAfterItsLastPin(t *testing.T) {
+	f := newFixture(t)
+	pinned, snapshots := f.state.GetNewestEpoch(), []Snapshot{f.pin(time.Hour), f.pin(time.Hour)}
+	f.seal(0)
+	unpinned := f.state.GetNewestEpoch()
+	if err := f.state.Restore(f.state.CreateCheckpoint().Encode()); err != nil {
+		t.Fatal(err)
+	}
+	for _, snapshot := range snapshots {
+		f.seal(RecentEpochLifetime + time.Second)
+		if f.state.GetEpoch(pinned.Number) == nil || f.state.GetEpoch(unpinned.Number) != nil {
+			t.Fatalf("the oldest epoch is %d, expected only the pinned epoch=%d to remain", f.state.GetOldestEpoch().Number, pinned.Number)
+		}
+		f.mustApply(Command{Release: &ReleaseCommand{Pin: f.parseID(snapshot.ID).CatalogIndex}})
+	}
+	if f.seal(0); f.state.GetEpoch(pinned.Number) != nil {
+		t.Errorf("epoch=%d is readable after the release of its last pin", pinned.Number)
 	}
 }
 

@@ -131,6 +131,10 @@ func TestWindowCompleteness(t *testing.T) {
 	}{
 		{"watermarks at the end", []sender{metrics, logs}, 2010, "metrics:true@2000 logs:true@2000"},
 		{"logs 40 s behind", []sender{metrics, declared("a", model.Logs, 0, 1960)}, 2010, "metrics:true@2000 logs:false@1960 lagging(a@1960)"},
+		{
+			"replay through a checkpoint", []sender{{source: "a", signal: model.Logs, first: 1999 - 2*checkpointInterval, last: 1999, interval: 1, isDeclared: true}},
+			2010, "logs:false@1999 lagging(a@1999)",
+		},
 		{"another shard is cut off", []sender{logs}, 1990, "logs:false@1990"},
 		{"another service lags", []sender{logs, with(declared("b", model.Logs, 0, 1900), func(s *sender) { s.service = "other" })}, 2010, "logs:true@2000"},
 		{"closed source", []sender{logs, with(declared("b", model.Logs, 0, 1800), func(s *sender) { s.isClosed = true })}, 2010, "logs:true@2000 ended(b@1800)"},

@@ -47,7 +47,7 @@ type Options struct {
 	Catalog    Catalog
 	Shards     HistoryReader
 	Store      PartOpener
-	CacheBytes int64 // Limit on cached stream tables. Default 256 MiB, which holds three epochs of 180,000 streams.
+	CacheBytes int64 // Limit on cached stream tables. Default 256 MiB. 180,000 streams take 92 MB.
 }
 
 // Service answers coverage requests on any node. It is safe for concurrent use.

@@ -33,7 +33,7 @@ const (
 	settingsFileName       = "dev.json"
 	settingsVersion        = 1
 	startTimeout           = 2 * time.Minute
-	pollInterval           = 100 * time.Millisecond
+	pollInterval           = 20 * time.Millisecond
 	nodeStopTimeout        = 10 * time.Second
 	objectStoreStopTimeout = 2 * time.Second
 )
