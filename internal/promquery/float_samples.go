@@ -9,12 +9,17 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 )
 
+// floatBits is floats as frames decode them, in IEEE 754 bits.
+type floatBits []int64
+
+func (f floatBits) get(index int) float64 { return math.Float64frombits(uint64(f[index])) }
+
 // floatSamples is the samples of a series without native histograms, in columns. It reuses its buffers.
 type floatSamples struct {
 	keepsStaleMarkers bool
 
 	millis []int64 // Strictly ascending.
-	values []float64
+	values floatBits
 
 	timeLists []*timeList // If not empty, millis is their concatenation.
 	iterator  sampleIterator
@@ -33,7 +38,7 @@ func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool
 			return false
 		}
 		if f.keepsStaleMarkers || !value.IsStaleNaN(current.value) {
-			f.millis, f.values = append(f.millis, current.time), append(f.values, current.value)
+			f.millis, f.values = append(f.millis, current.time), append(f.values, int64(math.Float64bits(current.value)))
 		}
 	}
 	return f.iterator.err == nil
@@ -41,22 +46,16 @@ func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool
 
 // concatenateValues reports whether the chunks have only floats that need no conversion.
 func (f *floatSamples) concatenateValues(chunks []*chunk) bool {
-	decoder := &f.iterator.decoder
 	f.values = f.values[:0]
 	for _, source := range chunks {
-		if source.output.component == componentNativeHistogram || source.output.family.series.Temporality == block.Delta {
-			return false
-		}
-		if frames := decoder.decodeValues(source); frames.Err() != nil || len(decoder.startTimes) > 0 {
+		flags, frames := source.openPayload()
+		if flags != 0 || source.output.component == componentNativeHistogram || source.output.family.series.Temporality == block.Delta {
 			return false
 		}
 		start := len(f.values)
-		f.values = slices.Grow(f.values, len(decoder.values))[:start+len(decoder.values)]
-		added := f.values[start:][:len(decoder.values)]
-		for index, bits := range decoder.values {
-			if added[index] = math.Float64frombits(uint64(bits)); uint64(bits) == value.StaleNaN {
-				return false
-			}
+		f.values = slices.Grow(f.values, source.times.count)[:start+source.times.count]
+		if frames.Read(f.values[start:]); frames.Err() != nil {
+			return false
 		}
 	}
 	return true

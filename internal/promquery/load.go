@@ -1,20 +1,19 @@
 package promquery
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/query"
 )
 
 // The memory that a request is charged beyond the encoded chunks.
 const (
-	bytesPerChunk  = 128
+	bytesPerChunk  = 160
 	bytesPerSeries = 512
 )
 
@@ -60,87 +59,124 @@ func (r *Reader) scanSeries(ctx context.Context, requests []query.ScanRequest, i
 			return nil, err
 		}
 	}
-	chunks, hashes, err := r.engine.parsePartials(partials, offsets)
+	chunks, order, err := r.engine.parsePartials(partials, offsets)
 	if err != nil {
 		return nil, err
 	}
-	series := r.groupChunks(chunks, hashes)
+	series := r.groupChunks(chunks, sortByHash(order))
 	if isSortedByLabels || len(series) <= maxLabelOrderedCount {
 		slices.SortFunc(series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	}
 	return series, r.reserveBytes(len(series) * bytesPerSeries)
 }
 
-// parsePartials returns the chunks of partials, and the hashLabels of each.
-func (e *Engine) parsePartials(partials [][]byte, offsets []int) ([]chunk, []uint64, error) {
-	const costDivisor = 8 // Parsing a chunk is about this much cheaper than evaluating a series.
-	chunks, hashes := make([]chunk, offsets[len(partials)]), make([]uint64, offsets[len(partials)])
-	errs := make([]error, e.countPartitions(len(chunks)/costDivisor))
+// hashedChunk is the hashLabels and the index of a chunk.
+type hashedChunk struct {
+	hash  uint64
+	index int
+}
+
+// countChunkPartitions is countPartitions for parsing or grouping, which cost less per chunk than evaluation per series.
+func (e *Engine) countChunkPartitions(chunkCount int) int {
+	const costDivisor = 8
+	return e.countPartitions(chunkCount / costDivisor)
+}
+
+// parsePartials returns the chunks of partials, which start at offsets.
+func (e *Engine) parsePartials(partials [][]byte, offsets []int) ([]chunk, []hashedChunk, error) {
+	chunks, hashed := make([]chunk, offsets[len(partials)]), make([]hashedChunk, offsets[len(partials)])
+	errs := make([]error, e.countChunkPartitions(len(chunks)))
 	runPartitions(len(partials), len(errs), func(partition, first, end int) {
 		var parser chunkParser
-		for index := first; index < end; index++ {
-			if errs[partition] = parser.parseChunks(chunks[offsets[index]:offsets[index+1]], partials[index]); errs[partition] != nil {
+		for partialIndex := first; partialIndex < end; partialIndex++ {
+			firstIndex, endIndex := offsets[partialIndex], offsets[partialIndex+1]
+			if errs[partition] = parser.parseChunks(chunks[firstIndex:endIndex], partials[partialIndex]); errs[partition] != nil {
 				return
 			}
-		}
-		for index := offsets[first]; index < offsets[end]; index++ {
-			hashes[index] = chunks[index].output.hashLabels(chunks[index].target)
+			for index := firstIndex; index < endIndex; index++ {
+				hashed[index] = hashedChunk{chunks[index].output.hashLabels(chunks[index].target), index}
+			}
 		}
 	})
-	return chunks, hashes, errors.Join(errs...)
+	return chunks, hashed, cmp.Or(errs...)
 }
 
-// groupChunks returns the series of chunks, ordered by hash and then by labels.
-func (r *Reader) groupChunks(chunks []chunk, hashes []uint64) []storage.Series {
-	order := sortByHash(hashes)
-	sorted, stored := make([]*chunk, len(chunks)), make([]storedSeries, 0, len(chunks))
-	for position, index := range order {
-		sorted[position] = &chunks[index]
+// sortByHash is a radix sort. It overwrites its argument.
+func sortByHash(order []hashedChunk) []hashedChunk {
+	const digitBits, digitMask = 11, 1<<11 - 1
+	if len(order) < digitMask/4 {
+		slices.SortFunc(order, func(a, b hashedChunk) int { return cmp.Compare(a.hash, b.hash) })
+		return order
 	}
-	addSeries := func(members []*chunk) {
-		if len(members) > 1 {
-			slices.SortFunc(members, compareFirstTimes)
-		}
-		stored = append(stored, storedSeries{reader: r, chunks: members})
-	}
-	for first, end := 0, 1; first < len(order); first, end = end, end+1 {
-		isOneSeries := true
-		for ; end < len(order) && hashes[order[end]] == hashes[order[first]]; end++ {
-			isOneSeries = isOneSeries && sorted[end].target == sorted[first].target && sorted[end].output == sorted[first].output
-		}
-		if isOneSeries {
-			addSeries(sorted[first:end])
-		} else {
-			splitByLabels(sorted[first:end], addSeries)
-		}
-	}
-	series := make([]storage.Series, len(stored))
-	for index := range stored {
-		series[index] = &stored[index]
-	}
-	return series
-}
-
-// sortByHash returns the indexes of hashes in ascending order of their hashes. It is a radix sort.
-func sortByHash(hashes []uint64) []uint32 {
-	const digitBits = 8
-	order, next := slices.Clone(block.GetRowSequence(len(hashes))), make([]uint32, len(hashes))
+	next := make([]hashedChunk, len(order))
 	for shift := 0; shift < 64; shift += digitBits {
-		var offsets [1<<digitBits + 1]uint32
-		for _, hash := range hashes {
-			offsets[int(uint8(hash>>shift))+1]++
+		var offsets [digitMask + 1]uint32
+		for _, current := range order {
+			offsets[current.hash>>(shift&63)&digitMask]++
 		}
-		for digit := range 1 << digitBits {
-			offsets[digit+1] += offsets[digit]
+		total := uint32(0)
+		for digit, count := range &offsets {
+			offsets[digit], total = total, total+count
 		}
-		for _, index := range order {
-			digit := uint8(hashes[index] >> shift)
-			next[offsets[digit]] = index
-			offsets[digit]++
+		for _, current := range order {
+			offset := &offsets[current.hash>>(shift&63)&digitMask]
+			next[*offset] = current
+			*offset++
 		}
 		order, next = next, order
 	}
 	return order
+}
+
+// groupChunks returns the series of chunks, in the given order of hashes and then by labels.
+func (r *Reader) groupChunks(chunks []chunk, order []hashedChunk) []storage.Series {
+	partitions := make([][]storedSeries, r.engine.countChunkPartitions(len(order)))
+	runPartitions(len(order), len(partitions), func(partition, first, end int) {
+		partitions[partition] = r.groupPartition(chunks, order[findNextHash(order, first):findNextHash(order, end)])
+	})
+	seriesCount := 0
+	for _, stored := range partitions {
+		seriesCount += len(stored)
+	}
+	series := make([]storage.Series, 0, seriesCount)
+	for _, stored := range partitions {
+		for index := range stored {
+			series = append(series, &stored[index])
+		}
+	}
+	return series
+}
+
+// findNextHash returns the first position from position on whose hash differs from the one before it.
+func findNextHash(order []hashedChunk, position int) int {
+	for position > 0 && position < len(order) && order[position].hash == order[position-1].hash {
+		position++
+	}
+	return position
+}
+
+func (r *Reader) groupPartition(chunks []chunk, order []hashedChunk) []storedSeries {
+	sorted, hashCount := make([]*chunk, len(order)), 0
+	for position, current := range order {
+		if sorted[position] = &chunks[current.index]; position == 0 || current.hash != order[position-1].hash {
+			hashCount++
+		}
+	}
+	stored := make([]storedSeries, 0, hashCount)
+	addSeries := func(members []*chunk) {
+		slices.SortFunc(members, compareFirstTimes)
+		stored = append(stored, storedSeries{reader: r, chunks: members})
+	}
+	for first := 0; first < len(order); {
+		members := sorted[first:findNextHash(order, first+1)]
+		if slices.ContainsFunc(members[1:], func(other *chunk) bool { return other.target != members[0].target || other.output != members[0].output }) {
+			splitByLabels(members, addSeries)
+		} else {
+			addSeries(members)
+		}
+		first += len(members)
+	}
+	return stored
 }
 
 // splitByLabels reorders chunks, and calls visit with those of each label set in ascending order.

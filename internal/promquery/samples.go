@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/part/pack"
 )
 
-// The first byte of the payload of a chunk of samples.
+// The bits of the first byte of the payload of a chunk of samples.
 const (
-	withoutStartTimes = iota
-	withStartTimes
+	hasStartTimes = 1 << iota
+	hasStaleMarkers
 )
 
 // encodeSamples returns a chunk for each matching Prometheus series of each run. Its frames have the values, then any
@@ -39,8 +40,14 @@ func (s *selector) encodeSamples(table *block.RunTable, points *block.Block) []b
 			if o.component == componentNativeHistogram {
 				extractor.appendHistograms(&frames)
 			}
-			payload = append(payload[:0], byte(min(len(extractor.startTimes), withStartTimes)))
-			payload = appendFrames(payload, &frames)
+			var flags byte
+			if len(extractor.startTimes) > 0 {
+				flags |= hasStartTimes
+			}
+			if slices.Contains(extractor.values, int64(otlp.StaleNaN)) {
+				flags |= hasStaleMarkers
+			}
+			payload = appendFrames(append(payload[:0], flags), &frames)
 			writer.addChunk(run, o, extractor.times, payload)
 		}
 	})
@@ -66,20 +73,22 @@ func (d *sampleDecoder) decodeTimes(source *timeList) error {
 	return frames.Err()
 }
 
-// decodeValues sets d.values and d.startTimes, and returns the frames after them.
-func (d *sampleDecoder) decodeValues(source *chunk) pack.FrameReader {
-	frames := openFrames(source.payload[min(1, len(source.payload)):])
-	d.values, d.startTimes = pack.Resize(d.values, source.times.count), d.startTimes[:0]
-	if frames.Read(d.values); frames.Err() == nil && source.payload[0] == withStartTimes {
-		d.startTimes = pack.Resize(d.startTimes, source.times.count)
-		frames.Read(d.startTimes)
+// openPayload returns the flags and the frames of a chunk of samples.
+func (c *chunk) openPayload() (flags byte, frames pack.FrameReader) {
+	if len(c.payload) == 0 {
+		return 0, frames // Any read fails.
 	}
-	return frames
+	return c.payload[0], openFrames(c.payload[1:])
 }
 
 // appendSamples appends the samples of a chunk. Their times are in nanoseconds.
 func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample, error) {
-	frames := d.decodeValues(source)
+	flags, frames := source.openPayload()
+	d.values, d.startTimes = pack.Resize(d.values, source.times.count), d.startTimes[:0]
+	if frames.Read(d.values); flags&hasStartTimes != 0 {
+		d.startTimes = pack.Resize(d.startTimes, source.times.count)
+		frames.Read(d.startTimes)
+	}
 	if err := cmp.Or(frames.Err(), d.decodeTimes(source.times)); err != nil {
 		return samples, err
 	}

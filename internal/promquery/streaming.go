@@ -161,7 +161,7 @@ func (s *seriesEvaluator) evaluateSeries(element storage.Series) (*storedSeries,
 func (s *seriesEvaluator) selectLastValues() {
 	for step, current := range s.windows.windows {
 		if s.results[step] = absentValue; current.first < current.end {
-			s.results[step] = s.samples.values[current.end-1]
+			s.results[step] = s.samples.values.get(current.end - 1)
 		}
 	}
 }
@@ -173,7 +173,7 @@ func (s *seriesEvaluator) newFunctionCaller() func() {
 	return func() {
 		points = points[:0]
 		for index, millis := range s.samples.millis {
-			points = append(points, promql.FPoint{T: millis, F: s.samples.values[index]})
+			points = append(points, promql.FPoint{T: millis, F: s.samples.values.get(index)})
 		}
 		for step, current := range s.windows.windows {
 			if s.results[step] = absentValue; current.first == current.end {

@@ -5,7 +5,7 @@ import (
 )
 
 // window is the samples [first, end) in the range of one step.
-type window struct{ first, end int32 }
+type window struct{ first, end int }
 
 // extrapolation is what the rate of a window needs of the times of its samples, in seconds.
 type extrapolation struct {
@@ -36,7 +36,7 @@ func (w *windowList) update(millis []int64) {
 		for first < end && millis[first] <= endMillis-w.rangeMillis {
 			first++
 		}
-		w.windows[step] = window{int32(first), int32(end)}
+		w.windows[step] = window{first, end}
 	}
 }
 
@@ -46,13 +46,13 @@ func (w *windowList) getEndMillis(step int) int64 {
 
 // computeRates is Prometheus's extrapolatedRate for a counter of floats without start times, with the same operations
 // in the same order. divisor is the range in seconds for rate, and 1 for increase.
-func (w *windowList) computeRates(results, values []float64, divisor float64) {
+func (w *windowList) computeRates(results []float64, values floatBits, divisor float64) {
 	if len(w.extrapolations) == 0 {
 		w.computeExtrapolations(divisor)
 	}
 	hasReset := false
 	for index := 1; index < len(values) && !hasReset; index++ {
-		hasReset = values[index] < values[index-1]
+		hasReset = values.get(index) < values.get(index-1)
 	}
 	extrapolations, results := w.extrapolations[:len(w.windows)], results[:len(w.windows)]
 	for step, current := range w.windows {
@@ -60,11 +60,11 @@ func (w *windowList) computeRates(results, values []float64, divisor float64) {
 			results[step] = absentValue
 			continue
 		}
-		firstValue := values[current.first]
-		increase := values[current.end-1] - firstValue
+		firstValue := values.get(current.first)
+		increase := values.get(current.end-1) - firstValue
 		for index := current.first + 1; hasReset && index < current.end; index++ {
-			if values[index] < values[index-1] {
-				increase += values[index-1]
+			if values.get(index) < values.get(index-1) {
+				increase += values.get(index - 1)
 			}
 		}
 		times := &extrapolations[step]

@@ -152,7 +152,18 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 		}
 		scanChunk = runs.scanChunk
 	}
-	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+	uncached := chunks[:0]
+	for index := range chunks { // A cached result costs less than starting a goroutine.
+		c := &chunks[index]
+		if encoded, isCached := w.findScanResult(c); !isCached {
+			uncached = append(uncached, *c)
+		} else if progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
+			if err := addResult(encoded, nil); err != nil {
+				return nil, err
+			}
+		}
+	}
+	err = w.forEachChunk(ctx, uncached, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
 		if !progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
 			return nil
 		}
@@ -183,13 +194,23 @@ type scanKey struct {
 	times      model.TimeRange
 }
 
+func (w *worker) getScanKey(c *chunk) scanKey {
+	return scanKey{c.id, c.blockIndex, c.mask, w.program.hash, w.Ranges[0].Intersect(c.times)}
+}
+
+func (w *worker) findScanResult(c *chunk) (encoded []byte, isCached bool) {
+	if c.memtable != nil || !w.engine.scans.Contains(w.getScanKey(c)) { // Get would count a second miss.
+		return nil, false
+	}
+	return w.engine.scans.Get(w.getScanKey(c))
+}
+
 // getScanResult caches the result of compute for a part, because a few seconds of rows cost as much to decode as their whole block.
 func (w *worker) getScanResult(ctx context.Context, c *chunk, compute func(context.Context) ([]byte, error)) ([]byte, error) {
 	if c.memtable != nil {
 		return compute(ctx)
 	}
-	key := scanKey{c.id, c.blockIndex, c.mask, w.program.hash, w.Ranges[0].Intersect(c.times)}
-	return w.engine.scans.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+	return w.engine.scans.GetOrCompute(ctx, w.getScanKey(c), func(ctx context.Context) ([]byte, int64, error) {
 		encoded, err := compute(ctx)
 		return encoded, int64(cap(encoded)), err
 	})

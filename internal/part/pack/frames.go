@@ -155,7 +155,13 @@ func (r *FrameReader) Read(values []int64) {
 				offsets[index] = value
 			}
 		}
-		if scale := header[3]; scale != unscaled {
+		switch scale := header[3]; scale {
+		case unscaled:
+		case 1: // Whole numbers, such as most counters, need no division.
+			for index, scaled := range frame {
+				frame[index] = int64(math.Float64bits(float64(scaled)))
+			}
+		default:
 			power := powersOfTen[scale-1]
 			for index, scaled := range frame {
 				frame[index] = unscaleFloat(scaled, power)
