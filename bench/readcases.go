@@ -232,6 +232,9 @@ func (b *readCaseBuilder) listMetricCases(ctx context.Context) ([]readCase, erro
 		newRangeCase("PromQL rate, all services", `sum by (service_name) (rate(%s[1m]))`, counter),
 		newRangeCase("PromQL quantile, one service", `histogram_quantile(0.99, sum by (le) (rate(%s{service_name=%q}[1m])))`, buckets, b.service),
 		newRangeCase("PromQL quantile, all services", `histogram_quantile(0.99, sum by (service_name, le) (rate(%s[1m])))`, buckets),
+		newRangeCase("PromQL rate, every series of one service", `rate(%s{service_name=%q}[1m])`, counter, b.service),
+		newRangeCase("PromQL maximum, all services", `max by (service_name) (%s)`, counter),
+		newSharedCase("Label values of a point attribute", "/prometheus", "", "/api/v1/label/system_device/values?"+timeRange, countElements),
 		newSharedCase("Label values of host_name", "/prometheus", "", "/api/v1/label/host_name/values?"+timeRange, countElements),
 	}, nil
 }
