@@ -18,28 +18,6 @@ type RunTable struct {
 	Runs      []SeriesRun
 }
 
-// ListRuns returns the runs of the given ascending rows of a block of metrics.
-func (b *Block) ListRuns(rows []uint32) RunTable {
-	origins, series := b.FindColumn(ColumnOrigin, Bytes), b.FindColumn(ColumnSeries, Bytes)
-	table := RunTable{Series: series.Dictionary}
-	resourceCodes := make([]uint32, origins.Dictionary.Len()) // By origin: the code plus one.
-	for position, row := range rows {
-		origin := origins.Codes[row]
-		if position > 0 && rows[position-1] == row-1 && series.Codes[row-1] == series.Codes[row] && origins.Codes[row-1] == origin {
-			table.Runs[len(table.Runs)-1].RowCount++
-			continue
-		}
-		if resourceCodes[origin] == 0 {
-			resourceCodes[origin] = table.Resources.Append(GetOriginResource(origins.Dictionary.Get(origin))) + 1
-		}
-		if table.Runs == nil {
-			table.Runs = make([]SeriesRun, 0, min(len(rows), origins.Dictionary.Len()*series.Dictionary.Len()))
-		}
-		table.Runs = append(table.Runs, SeriesRun{Resource: resourceCodes[origin] - 1, Series: series.Codes[row], FirstRow: row, RowCount: 1})
-	}
-	return table
-}
-
 // GetOriginResource returns the Resource message of an encoded Origin without parsing the rest. The result aliases encoded.
 func GetOriginResource(encoded []byte) []byte {
 	const precedingFieldCount = 4 // Service, version, host and source.
@@ -61,4 +39,19 @@ func SplitSeries(encoded []byte) (descriptor, attributes []byte) {
 	descriptor = encoded[:len(encoded)-len(reader.Remaining())]
 	reader.ReadBytes() // Bounds.
 	return descriptor, reader.Remaining()
+}
+
+// AppendSchemaKey appends the descriptor of an encoded series, and the keys of its attributes whose text is not empty.
+func AppendSchemaKey(buffer, series []byte) []byte {
+	descriptor, attributes := SplitSeries(series)
+	buffer = append(buffer, descriptor...)
+	for message := wire.NewMessage(attributes); message.Next(); {
+		if message.Tag != SeriesAttributeField<<3|wire.Delimited {
+			continue
+		}
+		if key, value := ParseKeyValue(message.Bytes()); len(value.Bytes) > 0 || !value.Type.HasDictionary() {
+			buffer = wire.AppendBytes(buffer, key)
+		}
+	}
+	return buffer
 }

@@ -37,7 +37,7 @@ func checkSeriesIndex(t failer, reader *Reader, blocks []*block.Block) {
 func checkRunKeys(t failer, decoded *block.Block, table *block.RunTable, detail Detail) {
 	getKey := func(series []byte) []byte {
 		if detail == DetailSchema {
-			return appendSchemaKey(nil, series)
+			return block.AppendSchemaKey(nil, series)
 		}
 		return series
 	}

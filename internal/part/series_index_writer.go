@@ -7,7 +7,6 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part/pack"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // seriesIndexWriters builds the series index of each tenant that has metrics in a part.
@@ -99,7 +98,7 @@ func (w *seriesIndexWriter) addOrigin(added originRows) {
 func (w *seriesIndexWriter) internSeries(encoded []byte) schemaMember {
 	code := w.series.Intern(encoded)
 	if int(code) == len(w.members) {
-		w.keyBuffer = appendSchemaKey(w.keyBuffer[:0], encoded)
+		w.keyBuffer = block.AppendSchemaKey(w.keyBuffer[:0], encoded)
 		schemaCode := w.schemaKeys.Intern(w.keyBuffer)
 		if int(schemaCode) == len(w.schemas) {
 			w.schemas = append(w.schemas, &schemaWriter{protocol: GetProtocol(block.ParseSeries(encoded))})
@@ -108,21 +107,6 @@ func (w *seriesIndexWriter) internSeries(encoded []byte) schemaMember {
 		w.members, schema.seriesCodes = append(w.members, schemaMember{schema, len(schema.seriesCodes)}), append(schema.seriesCodes, code)
 	}
 	return w.members[code]
-}
-
-// appendSchemaKey appends the descriptor of an encoded series, and the keys of its attributes whose text is not empty.
-func appendSchemaKey(buffer, series []byte) []byte {
-	descriptor, attributes := block.SplitSeries(series)
-	buffer = append(buffer, descriptor...)
-	for message := wire.NewMessage(attributes); message.Next(); {
-		if message.Tag != block.SeriesAttributeField<<3|wire.Delimited {
-			continue
-		}
-		if key, value := block.ParseKeyValue(message.Bytes()); len(value.Bytes) > 0 || !value.Type.HasDictionary() {
-			buffer = wire.AppendBytes(buffer, key)
-		}
-	}
-	return buffer
 }
 
 // appendEntries appends the entries of dictionary with the given codes: their count, their lengths and their bytes.

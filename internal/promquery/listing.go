@@ -129,7 +129,7 @@ func (s *selector) reduceKeys(index *part.SeriesIndex) ([]byte, func([]byte) par
 	canHide := false
 	series, err := index.ListSeries(func(first []byte) part.Detail {
 		selected := s.selectFamily(first)
-		if canHide = canHide || (selected.canTargetHave(s.labelName) && findLabel(selected.labels, s.labelName) != ""); s.needsQuantiles(selected) {
+		if canHide = canHide || (selected.listsTargetLabel && findLabel(selected.labels, s.labelName) != ""); s.needsQuantiles(selected) {
 			return part.DetailNone
 		}
 		return s.getDetail(first)
@@ -168,7 +168,7 @@ func (s *selector) reduceKeys(index *part.SeriesIndex) ([]byte, func([]byte) par
 }
 
 // visitListedRuns calls visitOutput at least once with each output that a run has, and visitRun with each run that has one.
-func (s *selector) visitListedRuns(table *block.RunTable, points *block.Block, visitOutput func(*output), visitRun func(block.SeriesRun, *family)) {
+func (s *selector) visitListedRuns(table *block.RunTable, points *block.Block, visitOutput func(*output), visitRun func(block.SeriesRun, *selectedFamily)) {
 	columns := newPointColumns(points)
 	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
 		outputs := s.listOutputs(run, selected, columns)
@@ -181,7 +181,7 @@ func (s *selector) visitListedRuns(table *block.RunTable, points *block.Block, v
 				visitOutput(o)
 			}
 		}
-		visitRun(run, selected.family)
+		visitRun(run, selected)
 	})
 }
 
@@ -197,14 +197,14 @@ func (s *selector) encodeLabelNames(table *block.RunTable, points *block.Block) 
 		names.add(nameLabel)
 		names.add(o.label.Name)
 		names.addNames(o.family.labels)
-	}, func(run block.SeriesRun, source *family) {
+	}, func(run block.SeriesRun, source *selectedFamily) {
 		origin := targets.get(run.Resource)
 		isListed := &origin.hasOTLPSeries
 		if source.series.RemoteWrite {
 			isListed = &origin.hasRemoteWriteSeries
 		}
 		if !*isListed {
-			*isListed = !s.isTargetInfo || source == targetInfoFamily // That has every label of the target.
+			*isListed = !s.isTargetInfo || source.family == targetInfoFamily // That has every label of the target.
 			for _, list := range source.listLabelSources(origin.target) {
 				names.addNames(list)
 			}
@@ -221,8 +221,6 @@ func (s *selector) encodeLabelValues(table *block.RunTable, points *block.Block)
 	}
 	var values stringSet
 	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget { return &listedTarget{target: targetCache.Get(resource)} })
-	var previous *family
-	var dependsOnTarget bool
 	s.visitListedRuns(table, points, func(o *output) {
 		if !o.family.canTargetHave(s.labelName) {
 			values.add(o.getLabel(emptyTarget, s.labelName))
@@ -230,11 +228,8 @@ func (s *selector) encodeLabelValues(table *block.RunTable, points *block.Block)
 		if s.labelName == nameLabel && len(s.matchers) == 0 && !o.family.series.RemoteWrite {
 			values.add(targetInfo)
 		}
-	}, func(run block.SeriesRun, source *family) {
-		if source != previous {
-			previous, dependsOnTarget = source, source.canTargetHave(s.labelName)
-		}
-		if !dependsOnTarget {
+	}, func(run block.SeriesRun, source *selectedFamily) {
+		if !source.listsTargetLabel {
 			return
 		}
 		origin := targets.get(run.Resource)

@@ -37,9 +37,7 @@ func compileSelector(encoded []byte) (query.Selector, error) {
 	}
 	s.isTargetInfo = findRequiredValue(s.matchers, nameLabel) == targetInfo
 	result := query.Selector{Runs: &query.RunSelector{GetDetail: s.getDetail, FilterRuns: s.filterRuns, ListColumns: s.listColumns, Reduce: s.reduceRuns}}
-	if len(s.matchers) > 0 {
-		result.MatchSeries = s.canMatchName
-	} else if s.reduction == reduceToLabelNames || s.reduction == reduceToLabelValues || s.reduction == reduceToMetadata {
+	if len(s.matchers) == 0 && (s.reduction == reduceToLabelNames || s.reduction == reduceToLabelValues || s.reduction == reduceToMetadata) {
 		result.Runs.ReduceKeys = s.reduceKeys
 	}
 	return result, nil
@@ -90,14 +88,15 @@ func (s *selector) canMatchOutput(o *output) bool {
 type selectedFamily struct {
 	*family
 
-	matching       []*output         // Those that pass canMatchOutput.
-	targetMatchers []*labels.Matcher // Those whose result can depend on the target.
-	isListed       bool              // A listing has added what does not depend on the target.
+	matching         []*output         // Those that pass canMatchOutput.
+	targetMatchers   []*labels.Matcher // Those whose result can depend on the target.
+	listsTargetLabel bool              // The listed label can come from the target.
+	isListed         bool              // A listing has added what does not depend on the target.
 }
 
 func (s *selector) selectFamily(encodedSeries []byte) *selectedFamily {
 	selected := &selectedFamily{family: s.getFamily(encodedSeries)}
-	selected.matching = make([]*output, 0, len(selected.outputs))
+	selected.matching, selected.listsTargetLabel = make([]*output, 0, len(selected.outputs)), s.labelName != "" && selected.canTargetHave(s.labelName)
 	for index := range selected.outputs {
 		if o := &selected.outputs[index]; s.canMatchOutput(o) {
 			selected.matching = append(selected.matching, o)

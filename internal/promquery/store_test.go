@@ -19,6 +19,7 @@ type testStore struct {
 	query.Catalog // Nil: a scan calls only the methods below.
 
 	memtables []*block.Block
+	services  []block.ServiceIndex // By memtable.
 	parts     []catalog.PlannedPart
 	files     []part.File // By part ID minus one.
 }
@@ -32,6 +33,7 @@ func (s *testStore) addPart(rows *block.Block, maxLogIndex uint64) error {
 }
 
 func (s *testStore) newEngine() *Engine {
+	s.services = make([]block.ServiceIndex, len(s.memtables))
 	engine := NewEngine(query.NewEngine(query.Options{Catalog: s, Logs: s, Parts: s}), Options{})
 	engine.minPartitionSize = 1
 	return engine
@@ -52,8 +54,8 @@ func (s *testStore) State() *catalog.State { return emptyState }
 func (s *testStore) Sync(context.Context) error { return nil }
 
 func (s *testStore) ReadLog(context.Context, model.LogRange, string, model.Signal) (rows []shard.Rows, err error) {
-	for _, memtable := range s.memtables {
-		rows = append(rows, shard.Rows{Block: memtable, EndRow: memtable.RowCount, Services: new(block.ServiceIndex)})
+	for index, memtable := range s.memtables {
+		rows = append(rows, shard.Rows{Block: memtable, EndRow: memtable.RowCount, Services: &s.services[index]})
 	}
 	return rows, nil
 }

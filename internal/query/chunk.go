@@ -14,8 +14,8 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// These bound the time for which work on a memtable holds a scheduler slot. A summary gets larger chunks, because it
-// creates every group again in each.
+// These bound the time for which work on a memtable holds a scheduler slot. Summaries and scans by run get larger
+// chunks, because they create every group, or classify every series, again in each.
 const (
 	memtableChunkRows = 1 << 16
 	summaryChunkRows  = 1 << 18
@@ -91,7 +91,7 @@ func (w *worker) listChunks(ctx context.Context, u *unit, p *program, ranges []m
 	}
 	var chunks []chunk
 	chunkRows := memtableChunkRows
-	if w.program == nil {
+	if w.program == nil || w.program.selector.Runs != nil {
 		chunkRows = summaryChunkRows
 	}
 	for _, rows := range memtables {

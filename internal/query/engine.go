@@ -175,14 +175,13 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	return result, nil
 }
 
-// Selector restricts a Scan by origin and series on the nodes that hold the data. Each function is optional and
-// safe for concurrent use. A row must pass both matches.
+// Selector restricts a Scan by origin on the nodes that hold the data. Each function is optional and
+// safe for concurrent use.
 type Selector struct {
 	MatchOrigin func(encodedOrigin []byte) bool
-	MatchSeries func(encodedSeries []byte) bool
 	// Reduce, for ScanReduced, converts some of the selected rows to a partial result, which can be cached.
 	Reduce func(rows *block.Block) ([]byte, error)
-	// Runs replaces Reduce in a scan of metrics whose only filter is on the service.
+	// Runs replaces both in a scan of metrics. The request's filter then only prunes, and must be on the service.
 	Runs *RunSelector
 }
 

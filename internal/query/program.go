@@ -68,7 +68,7 @@ func (e *Engine) compileProgram(source shape) (*program, error) {
 			return nil, err
 		}
 	}
-	if p.selector.MatchOrigin != nil || p.selector.MatchSeries != nil || source.Distinct {
+	if p.selector.MatchOrigin != nil || source.Distinct {
 		p.filterColumns = append(p.filterColumns, block.ColumnOrigin, block.ColumnSeries)
 	}
 	if source.Grouping != nil {

@@ -248,32 +248,3 @@ func renumberRuns(runs []block.SeriesRun, rows []uint32) []block.SeriesRun {
 	}
 	return kept
 }
-
-// scanRows reduces the runs of a memtable, or of a part without a series index.
-func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
-	source, rows, err := s.selectRows(ctx, evaluator, c, s.program, s.Ranges)
-	if err != nil || len(rows) == 0 {
-		return nil, err
-	}
-	selection, needsPoints := s.newSelection(source.ListRuns(rows))
-	if !needsPoints {
-		return s.Reduce(&selection.RunTable, &block.Block{}), nil
-	}
-	if source, err = s.loadColumns(ctx, c, selection.columns); err != nil {
-		return nil, err
-	}
-	// In log order, nearly every row is a run of its own.
-	slices.SortFunc(selection.Runs, func(a, b block.SeriesRun) int {
-		return cmp.Or(cmp.Compare(uint64(a.Resource)<<32|uint64(a.Series), uint64(b.Resource)<<32|uint64(b.Series)), cmp.Compare(a.FirstRow, b.FirstRow))
-	})
-	joined, rows := selection.Runs[:0], rows[:0]
-	for _, run := range selection.Runs {
-		if last := len(joined) - 1; last < 0 || joined[last].Resource != run.Resource || joined[last].Series != run.Series {
-			joined = append(joined, block.SeriesRun{Resource: run.Resource, Series: run.Series, FirstRow: uint32(len(rows))})
-		}
-		joined[len(joined)-1].RowCount += run.RowCount
-		rows = append(rows, block.GetRowSequence(int(run.FirstRow + run.RowCount))[run.FirstRow:]...)
-	}
-	points := source.Project(func(name string) bool { return slices.Contains(selection.columns, name) }).Take(rows)
-	return s.Reduce(selection.withRuns(joined), points), nil
-}

@@ -27,7 +27,9 @@ func (w *worker) selectRows(
 		rows = filterRanges(source.GetTimes(), rows, ranges[first:end])
 	}
 	rows = c.filterLogIndexes(source, rows)
-	rows = applySelector(evaluator, p, source, applyPredicates(evaluator, p.columnPredicates, source, rows))
+	if rows = applyPredicates(evaluator, p.columnPredicates, source, rows); p.selector.MatchOrigin != nil {
+		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
+	}
 	if c.memtable != nil || len(p.bodyPredicates) == 0 {
 		return source, applyPredicates(evaluator, p.bodyPredicates, source, rows), nil
 	}
@@ -107,17 +109,6 @@ func applyPredicates(evaluator *kernel.Evaluator, predicates []*kernel.Predicate
 		if len(rows) > 0 {
 			rows = evaluator.Filter(predicate, source, rows)
 		}
-	}
-	return rows
-}
-
-// applySelector evaluates each function once per distinct argument.
-func applySelector(evaluator *kernel.Evaluator, p *program, source *block.Block, rows []uint32) []uint32 {
-	if p.selector.MatchSeries != nil {
-		rows = evaluator.FilterEncoded(block.ColumnSeries, p.selector.MatchSeries, source, rows)
-	}
-	if p.selector.MatchOrigin != nil {
-		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
 	}
 	return rows
 }
