@@ -75,7 +75,8 @@ func (b *Block) take(rows []uint32, memory Allocator) *Block {
 		}
 		column := Column{Name: source.Name, Type: source.Type, Dictionary: source.Dictionary}
 		if len(valueIndexes) < len(rows) {
-			column.Rows = append(memory.Indexes(len(resultRows))[:0], resultRows...)
+			column.Rows = memory.Indexes(len(resultRows))
+			copy(column.Rows, resultRows)
 		}
 		switch {
 		case source.Type.HasDictionary():

@@ -9,18 +9,18 @@ import (
 	"github.com/epochstore/epochstore/internal/summary"
 )
 
-// A block of one service that has either of these sizes would shrink by about 1% or less in a larger one.
-var minCopiedRows = [model.SignalCount]int{model.Traces: 24 << 10, model.Logs: 12 << 10}
+// A block of one service that has either of these sizes would shrink by less than 2% in a larger one.
+var minCopiedRows = [model.SignalCount]int{model.Traces: 24 << 10, model.Logs: 8 << 10}
 
 const minCopiedBytes = 1 << 20 // Stored.
 
 // isWorthCopying reports whether a merge keeps a block as it is. Metrics always gain from longer series.
 func isWorthCopying(info *BlockInfo) bool {
-	first, end := findColumns(info, block.ColumnLogIndex)
-	return info.Signal != model.Metrics && len(info.Services) == 1 && first == end && (info.RowCount >= minCopiedRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
+	return info.Signal != model.Metrics && len(info.Services) == 1 && (info.RowCount >= minCopiedRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
 }
 
-// copyBlock appends the stored columns and filters of the current block of run. It decodes only what summaries need.
+// copyBlock appends the stored columns and filters of the current block of run, without its log indexes. It decodes only
+// what summaries need.
 func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	if run.filters == nil {
 		if run.filters, err = run.reader.readFilters(ctx); err != nil {
@@ -29,6 +29,7 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	}
 	blockIndex := run.nextBlock - 1
 	info := run.reader.blocks[blockIndex]
+	info.Columns = slices.DeleteFunc(slices.Clone(info.Columns), func(column ColumnInfo) bool { return column.Name == block.ColumnLogIndex })
 	order := slices.Clone(selectColumns(&info, nil))
 	slices.SortFunc(order, func(a, b uint32) int { return int(info.Columns[a].chunk.offset - info.Columns[b].chunk.offset) })
 	chunks, err := run.reader.readChunks(ctx, &info, order)
@@ -37,7 +38,6 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	}
 	w.reserveBytes(info.SizeBytes)
 	w.appendLabels(&info)
-	info.Columns = slices.Clone(info.Columns)
 	var rawBytes int64
 	for position, index := range order {
 		column := &info.Columns[index]

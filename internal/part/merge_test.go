@@ -46,9 +46,7 @@ func TestMergeKeepsSelectedRows(t *testing.T) {
 				expected = append(expected, source.Take(slices.DeleteFunc(slices.Clone(block.GetRowSequence(source.RowCount)), func(row uint32) bool {
 					return source.GetOrigin(int(row)).Service == excludedService
 				})))
-				builder := block.NewBuilder(source.Tenant, source.Signal)
-				builder.AppendBlock(blocktest.AddLogIndex(source, uint64(index+1)))
-				blocks[index] = builder.Snapshot()
+				blocks[index] = blocktest.AddLogIndex(source, uint64(index+1))
 			}
 			inputs = append(inputs, encodeBlocks(t, blocks...))
 		}
@@ -120,6 +118,9 @@ func TestMergeCopiesLargeBlocks(t *testing.T) {
 			}
 			output := mergeFiles(t, MergeOptions{}, largeFile)[0]
 			checkEqual(t, "bytes of a file of copied blocks", largeFile.Data, output.Data)
+			flushed := encodeBlocks(t, blocktest.AddLogIndex(large, 7))
+			output = mergeFiles(t, MergeOptions{}, flushed, flushed)[0]
+			checkEqual(t, "bytes of copied blocks without their log indexes", mergeFiles(t, MergeOptions{}, largeFile, largeFile)[0].Data, output.Data)
 		})
 	}
 }

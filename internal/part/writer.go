@@ -263,7 +263,10 @@ func (w *writer) finish(sections map[string][]byte) File {
 	var tailBytes int
 	w.data, tailBytes = appendTail(w.data, footer, w.encode())
 	file := File{Data: w.data, Segments: w.segments, TailBytes: int64(tailBytes), Checksum: xxh3.Hash(w.data)}
-	if max(cap(w.data), w.sorted.getSizeBytes()) <= maxRetainedBytes && !w.hasOversizedBlock {
+	if w.sorted.getSizeBytes() > maxRetainedBytes {
+		w.sorted = arena{}
+	}
+	if cap(w.data) <= maxRetainedBytes && !w.hasOversizedBlock {
 		file.Data = slices.Clone(w.data)
 		select {
 		case freeWriterBuffers <- w.writerBuffers:

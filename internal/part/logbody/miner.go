@@ -231,11 +231,12 @@ func (m *miner) widenTemplate(t *template, body span) bool {
 		}
 		count := countEqualBytes(text, firstPosition, position, min(literalEnd-firstPosition, int(body.end)-position))
 		isWholeLiteral := firstPosition+count == literalEnd
+		if isWholeLiteral && len(oldSlots) == 0 && position+count == int(body.end) {
+			break
+		}
 		if isWholeLiteral && len(oldSlots) > 0 {
 			oldSlots = oldSlots[1:]
-		} else if isWholeLiteral && position+count == int(body.end) {
-			break
-		} else {
+		} else { // The word that contains or precedes the difference becomes a slot.
 			for count > 0 && byteClasses[text[position+count-1]]&classWord != 0 {
 				count--
 			}
