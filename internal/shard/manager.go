@@ -54,7 +54,7 @@ type Options struct {
 
 	FlushInterval       time.Duration // Mean age of the oldest batch at a flush. Default 30 s.
 	FlushBytes          int64         // Memtable size at which a shard flushes. Default 64 MiB.
-	MemtableBytes       int64         // Limit on the column data of all memtables. Default 512 MiB.
+	MemtableBytes       int64         // Limit on the column data of all memtables. Default 512 MiB, at most maxMemtableBytes.
 	IndexCacheBytes     int64         // Limit on cached batch index files. Default 64 MiB.
 	MaxStreamsPerTenant int           // In the table of one shard. Default 200,000.
 	Logger              *slog.Logger
@@ -77,11 +77,15 @@ type Manager struct {
 	avoidedUntil time.Time
 }
 
+// maxMemtableBytes keeps the unflushed values of one column, whose offsets have 32 bits, below 4 GiB while flushes fail.
+// The remainder is for batches that were admitted before the backlog reached the limit.
+const maxMemtableBytes = 3 << 30
+
 // NewManager registers the RPC handlers. Nothing is flushed until Run.
 func NewManager(options Options) *Manager {
 	options.FlushInterval = cmp.Or(options.FlushInterval, 30*time.Second)
 	options.FlushBytes = cmp.Or(options.FlushBytes, 64<<20)
-	options.MemtableBytes = cmp.Or(options.MemtableBytes, 512<<20)
+	options.MemtableBytes = min(cmp.Or(options.MemtableBytes, 512<<20), maxMemtableBytes)
 	options.MaxStreamsPerTenant = cmp.Or(options.MaxStreamsPerTenant, 200_000)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	m := &Manager{
