@@ -1,0 +1,95 @@
+package block_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// convertToRecords returns the rows of a block that has only times, origins, bodies, templates and attributes. Each is
+// preceded by a removed row.
+func convertToRecords(source *block.Block) *block.Records {
+	records := block.NewRecords(source.Tenant, source.Signal, source.SizeBytes())
+	fields := map[block.Field]string{block.FieldOrigin: block.ColumnOrigin, block.FieldBody: block.ColumnBody, block.FieldTemplate: block.ColumnTemplate}
+	var keys block.InternTable
+	appendValue := func(field block.Field, value block.Value) {
+		for _, element := range value.List {
+			value.Bytes = binary.LittleEndian.AppendUint64(value.Bytes, uint64(element))
+		}
+		if value.Type <= block.Bool {
+			records.AppendNumber(field, value.Type, value.Int)
+		} else {
+			records.AppendBytes(field, value.Type, value.Bytes)
+		}
+	}
+	for row, timeNanos := range source.GetTimes() {
+		records.BeginRow(-1)
+		appendValue(block.FieldName, block.NewString("removed"))
+		records.RemoveLastRow()
+		records.BeginRow(timeNanos)
+		for field, name := range fields {
+			if value, found := source.FindValue(name, row); found {
+				appendValue(field, value)
+			}
+		}
+		for _, attribute := range source.ListAttributes(row) {
+			_, field := records.InternAttributeKey(&keys, []byte(attribute.Key))
+			appendValue(field, attribute.Value)
+		}
+	}
+	return records
+}
+
+func TestAppendRecordsEqualsAppendBlock(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		actual, expected := block.NewBuilder("tenant", model.Traces), block.NewBuilder("tenant", model.Traces)
+		for logIndex := range rapid.Uint64Range(1, 4).Draw(t, "batch count") {
+			var rows []blocktest.Row
+			for index, row := range drawRows(t) {
+				rows = append(rows, blocktest.Row{
+					"time": row["time"], "service": row["service"], "body": row["body"], "attr.dense": strconv.Itoa(index),
+					"attr." + strconv.Itoa(index%50): row["body"],
+				})
+			}
+			source := blocktest.Build("tenant", model.Traces, rows...)
+			records := convertToRecords(source)
+			actual.AppendRecords(records, logIndex)
+			expected.AppendBlock(blocktest.AddLogIndex(source, logIndex))
+			records.Release()
+		}
+		snapshot := actual.Snapshot()
+		if err := snapshot.Validate(); err != nil {
+			t.Fatal(err)
+		}
+		if actualRows, expectedRows := blocktest.FormatRows(snapshot), blocktest.FormatRows(expected.Snapshot()); !slices.Equal(actualRows, expectedRows) {
+			t.Errorf("rows = %q, expected %q", actualRows, expectedRows)
+		}
+		if sizeBytes := actual.SizeBytes(); sizeBytes < snapshot.SizeBytes()/2 || sizeBytes > snapshot.SizeBytes() {
+			t.Errorf("Builder.SizeBytes() = %d, expected about %d", sizeBytes, snapshot.SizeBytes())
+		}
+	})
+}
+
+func TestInternTableNumbersDistinctValues(t *testing.T) {
+	var table block.InternTable
+	rapid.Check(t, func(t *rapid.T) {
+		var dictionary block.Dictionary
+		table.Reset(0)
+		codes := map[string]uint32{}
+		for _, value := range rapid.SliceOfN(rapid.StringMatching(`a{0,20}[\x00b]{0,3}a{0,2}`), 300, 300).Draw(t, "values") {
+			if _, isKnown := codes[value]; !isKnown {
+				codes[value] = uint32(len(codes))
+			}
+			if code := table.Intern(&dictionary, []byte(value)); code != codes[value] || string(dictionary.Get(code)) != value {
+				t.Fatalf("Intern(%q) = %d, expected %d", value, code, codes[value])
+			}
+		}
+	})
+}
