@@ -65,7 +65,10 @@ type Proposal struct {
 // Wait starts the replication and returns the result of Apply. After an error the entry may still commit.
 // Without a call of Wait, the replication starts within one tick.
 func (p *Proposal) Wait(ctx context.Context) (any, error) {
-	p.host.advanceLoop()
+	// During a write, the entry could only join the next one. The iteration after the write replicates all such entries together.
+	if status := p.host.log.GetStatus(); status.Durable == status.End {
+		p.host.advanceLoop()
+	}
 	select {
 	case <-p.done:
 		return p.result, p.err
