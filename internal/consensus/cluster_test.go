@@ -89,20 +89,28 @@ type testNode struct {
 }
 
 type testCluster struct {
-	t              *testing.T
-	network        *rpctest.Network
-	random         *rand.Rand
-	nodes          []*testNode
-	silenceTimeout time.Duration
-	appliedEntries sync.Map
-	leaderTerms    sync.Map
+	t               *testing.T
+	network         *rpctest.Network
+	random          *rand.Rand
+	nodes           []*testNode
+	electionTimeout time.Duration
+	silenceTimeout  time.Duration
+	appliedEntries  sync.Map
+	leaderTerms     sync.Map
 }
 
 // startCluster starts nodeCount nodes and creates testGroup on the first three.
 func startCluster(t *testing.T, nodeCount int, silenceTimeout time.Duration) *testCluster {
 	t.Helper()
+	return startClusterWithTimeouts(t, nodeCount, testElectionTimeout, silenceTimeout)
+}
+
+func startClusterWithTimeouts(t *testing.T, nodeCount int, electionTimeout, silenceTimeout time.Duration) *testCluster {
+	t.Helper()
 	t.Parallel()
-	c := &testCluster{t: t, network: rpctest.NewNetwork(), random: rand.New(rand.NewPCG(1, 1)), silenceTimeout: silenceTimeout}
+	c := &testCluster{
+		t: t, network: rpctest.NewNetwork(), random: rand.New(rand.NewPCG(1, 1)), electionTimeout: electionTimeout, silenceTimeout: silenceTimeout,
+	}
 	t.Cleanup(c.network.Close)
 	for index := range nodeCount {
 		node := &testNode{cluster: c, disk: waltest.NewFileSystem()}
@@ -140,10 +148,10 @@ func (n *testNode) open() (*Host, error) {
 		return nil, err
 	}
 	n.listenAddress.Store(listener.Addr().String())
-	n.transport = rpc.NewTransport(rpc.Options{Self: n.peer, Listener: listener, PeerTimeout: 2 * testElectionTimeout})
+	n.transport = rpc.NewTransport(rpc.Options{Self: n.peer, Listener: listener, PeerTimeout: 2 * n.cluster.electionTimeout})
 	return Open(Options{
 		FileSystem: n.disk, Transport: n.transport, SegmentBytes: 32 << 10,
-		ElectionTimeout: testElectionTimeout, SilenceTimeout: n.cluster.silenceTimeout,
+		ElectionTimeout: n.cluster.electionTimeout, SilenceTimeout: n.cluster.silenceTimeout,
 		Logger: slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("self", n.peer.ID),
 		NewStateMachine: func(group *Group) StateMachine {
 			machine := &listMachine{cluster: n.cluster, group: group}

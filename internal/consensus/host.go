@@ -122,6 +122,7 @@ func (h *Host) Start() {
 	groups := h.ListGroups()
 	transport := h.options.Transport
 	transport.HandleMessage(methodMessages, h.handleEnvelope)
+	transport.HandleMessage(methodStopping, h.handleStopping)
 	transport.Handle(methodSnapshot, h.handleSnapshot)
 	rpc.Register(transport, methodQuery, h.handleQuery)
 	rpc.Register(transport, methodVerify, h.handleVerify)
@@ -178,29 +179,6 @@ func (h *Host) fail(err error) {
 		}
 	}
 	h.cancel(model.Errorf(model.CodeUnavailable, "the Raft host has stopped: %v", err))
-}
-
-// TransferAllLeadership moves every leadership to another voter before a graceful shutdown, and stops this node from
-// campaigning. It returns when that is done, when ctx ends or after ElectionTimeout.
-func (h *Host) TransferAllLeadership(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, h.options.ElectionTimeout)
-	defer cancel()
-	groups, _ := callOnLoop(ctx, h, func() (transferring []*Group) {
-		h.isShuttingDown = true
-		for _, replica := range h.replicas {
-			if replica.leaderTerm != 0 && replica.yieldLeadership(nil) {
-				transferring = append(transferring, replica.group)
-			}
-		}
-		return transferring
-	})
-	for _, group := range groups {
-		for slices.Contains([]model.NodeID{0, h.options.Transport.Self().ID}, group.Status().Leader.ID) {
-			if !sleep(ctx, h.getTickInterval()/4) {
-				return
-			}
-		}
-	}
 }
 
 // Close stops every replica and closes the log.

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -155,23 +154,6 @@ func (r *replica) tickLeader() {
 	case len(r.desiredVoters) > 0 && r.store.getLatestMembership().Index <= status.Applied && r.group.Status().IsLeader:
 		r.advanceMembership(caughtUp)
 	}
-}
-
-// yieldLeadership starts a transfer to a random caught-up voter among targets, or among all if targets is nil.
-func (r *replica) yieldLeadership(targets []model.Peer) (isStarted bool) {
-	caughtUp := r.listCaughtUpNodes()
-	candidates := slices.DeleteFunc(slices.Clone(r.membership.Members), func(candidate member) bool {
-		return candidate.IsLearner || candidate.ReplicaID == r.store.state.ReplicaID ||
-			!slices.Contains(caughtUp, candidate.Peer.ID) || (targets != nil && !containsNode(targets, candidate.Peer.ID))
-	})
-	if len(candidates) > 0 {
-		r.stepProposals()
-		r.sendAllDeferred()
-		r.transferStartTick = r.host.tickCount
-		r.node.TransferLeader(candidates[rand.IntN(len(candidates))].ReplicaID)
-		r.markDirty()
-	}
-	return len(candidates) > 0
 }
 
 func (r *replica) advanceMembership(caughtUp []model.NodeID) {

@@ -110,6 +110,7 @@ func (r *replica) advanceRejoin() {
 		return
 	}
 	r.rejoin.isWaiting = false
+	r.scheduleEarlyCampaign()
 	for node, reported := range r.rejoin.reportedLogs {
 		r.rejoin.reportedLogs[node] = reportedLog{lastEntry: reported.lastEntry, lastHeardTick: r.host.tickCount}
 	}
@@ -144,6 +145,7 @@ func (h *Host) handleQuery(ctx context.Context, request queryRequest) (queryResp
 	}
 	return callOnLoop(ctx, h, func() queryResponse {
 		if replica := h.replicas[request.Group]; replica != nil {
+			replica.advanceRejoin() // The sender may have just started, and can now answer too.
 			replica.processReady()
 		}
 		store := h.stores[request.Group]

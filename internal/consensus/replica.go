@@ -106,8 +106,12 @@ func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
 	h := r.host
 	remote := r.getRemote(message.GetFrom())
 	remote.peer, remote.lastHeardTick = from, h.tickCount+1
-	if message.GetType() == pb.MsgAppResp {
+	switch message.GetType() {
+	case pb.MsgAppResp:
 		r.recordAppendResponse(message)
+	case pb.MsgVote:
+		r.timer.earlyCampaignTick = 0 // It would disturb this election.
+	default:
 	}
 	if isFromLeader(message) && message.GetTerm() >= r.store.state.Term {
 		if match := getHeartbeatMatch(message); match > r.store.getLastIndex() {

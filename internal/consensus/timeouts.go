@@ -54,6 +54,7 @@ type peerTiming struct {
 	lastHeardTick int
 	longGaps      []envelopeGap // Those that can raise the timeout, oldest first.
 	timeoutTicks  int
+	isStopping    bool // See methodStopping.
 }
 
 // recordEnvelope uses the second longest gap, because one partition or pause says nothing about the next minute.
@@ -94,6 +95,18 @@ type electionTimer struct {
 	leaderNode   model.NodeID
 	tickCount    int
 	campaignTick int // Zero until the timeout has passed.
+	// earlyCampaignTick is the one campaign of a restarted replica that does not wait for the timeout, or zero.
+	earlyCampaignTick int
+}
+
+// scheduleEarlyCampaign lets a group whose voters have all restarted elect a leader at once. The voters campaign in the
+// order of the membership, to avoid a split vote. A voter that has a leader ignores the pre-vote.
+func (r *replica) scheduleEarlyCampaign() {
+	const ticksPerVoter = 3
+	if rank := slices.Index(r.store.getLatestMembership().listReplicaIDs(false), r.store.state.ReplicaID); rank >= 0 && r.timer.leaderNode == 0 {
+		r.timer.earlyCampaignTick = r.timer.tickCount + 1 + rank*ticksPerVoter
+		r.group.applier.wakeIfQueued() // Raft does not campaign before the membership entries are applied.
+	}
 }
 
 // postponeCampaign gives the current election time to finish. The first retries are short, to resolve a split vote
@@ -120,7 +133,7 @@ func (r *replica) tickFollower() {
 	}
 	isPreferredFirstLeader := state.Term == bootstrapTerm && state.ReplicaID == 1
 	isSoleVoter := timer.leaderNode == 0 && slices.Equal(r.membership.listReplicaIDs(false), []uint64{state.ReplicaID})
-	isDue := hasTimedOut && timer.tickCount >= timer.campaignTick
+	isDue := (hasTimedOut && timer.tickCount >= timer.campaignTick) || timer.tickCount == timer.earlyCampaignTick
 	if (isDue || ((isPreferredFirstLeader || isSoleVoter) && r.node.BasicStatus().RaftState != raft.StateCandidate)) && r.canCampaign() {
 		r.markDirty()
 		r.postponeCampaign()

@@ -1,0 +1,101 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// startTicklessCluster returns a cluster whose first node leads, and in which only the test runs ticks.
+func startTicklessCluster(t *testing.T) *testCluster {
+	t.Helper()
+	c := startClusterWithTimeouts(t, 3, 100*time.Hour, 100*time.Hour)
+	for _, node := range c.nodes {
+		c.waitUntil("the replica has its membership", func() bool {
+			return node.checkReplica(func(r *replica) bool {
+				r.group.applier.wakeIfQueued()
+				return r.node.BasicStatus().Applied == 3
+			})
+		})
+	}
+	c.nodes[0].runTick()
+	c.waitForRoles()
+	c.waitUntil("both followers have acknowledged an append", func() bool {
+		return c.nodes[0].checkReplica(func(r *replica) bool {
+			return r.remotes[2].deferral.matchIndex > 0 && r.remotes[3].deferral.matchIndex > 0
+		})
+	})
+	return c
+}
+
+func (n *testNode) checkReplica(check func(*replica) bool) bool {
+	host := n.host.Load()
+	result, _ := callOnLoop(n.cluster.t.Context(), host, func() bool { return check(host.replicas[testGroup]) })
+	return result
+}
+
+func (n *testNode) runTick() {
+	n.checkReplica(func(r *replica) bool {
+		r.host.schedulerProbe.queuedTickCount = 0
+		r.host.tick()
+		return true
+	})
+}
+
+func TestCommitDoesNotWaitForTickWhenEitherFollowerStalls(t *testing.T) {
+	for stalledIndex := 1; stalledIndex <= 2; stalledIndex++ {
+		t.Run(fmt.Sprint("follower ", stalledIndex), func(t *testing.T) {
+			c := startTicklessCluster(t)
+			c.commit(testGroup, "before")
+			c.cutBothWays(c.nodes[0], c.nodes[stalledIndex])
+			c.commit(testGroup, "stalled")
+		})
+	}
+}
+
+func TestDeferredEntriesReachEveryReplicaAfterTicks(t *testing.T) {
+	c := startTicklessCluster(t)
+	var lastIndex uint64
+	for number := range 20 {
+		lastIndex = c.commit(testGroup, fmt.Sprint("entry ", number))
+	}
+	c.nodes[0].runTick()
+	for _, node := range c.nodes {
+		c.waitUntil("the replica has every entry after one tick", func() bool { return node.getGroup(testGroup).Status().CommitIndex >= lastIndex })
+		node.runTick()
+		c.waitForEntry(testGroup, "entry 19", node)
+	}
+}
+
+func TestRestartedGroupElectsBeforeTimeout(t *testing.T) {
+	c := startTicklessCluster(t)
+	c.commit(testGroup, "before")
+	c.nodes[0].runTick()
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	for _, node := range c.nodes {
+		node.start()
+	}
+	for _, node := range c.nodes {
+		c.waitUntil("the replica has rejoined", func() bool {
+			return node.checkReplica(func(r *replica) bool {
+				r.advanceRejoin()
+				return !r.rejoin.isWaiting && r.node.BasicStatus().Applied >= 3
+			})
+		})
+	}
+	c.nodes[0].runTick()
+	c.commit(testGroup, "after")
+}
+
+func TestHandoverDoesNotWaitForStoppingVoters(t *testing.T) {
+	c := startTicklessCluster(t)
+	for _, follower := range c.nodes[1:] {
+		follower.host.Load().TransferAllLeadership(t.Context())
+	}
+	c.waitUntil("the leader knows that no voter can take over", func() bool { return c.nodes[0].checkReplica((*replica).isHandoverOver) })
+	if c.nodes[0].checkReplica(func(r *replica) bool { return r.yieldLeadership(nil) }) {
+		t.Error("the leader started a transfer to a stopping voter")
+	}
+}
