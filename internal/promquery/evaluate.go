@@ -70,8 +70,7 @@ func (e *evaluation) finishQuery(ctx context.Context, prepared promql.Query, sta
 		return nil, classifyError(ctx, err)
 	}
 	if matrix, isEvaluated := e.results[statement.Expr]; isEvaluated && steps.Interval > 0 {
-		slices.SortFunc(matrix, compareSeries)
-		return matrix, nil
+		return promql.Matrix(sortInParallel(e.reader.engine, matrix, compareSeries)), nil
 	}
 	result := prepared.Exec(ctx)
 	if result.Err != nil {

@@ -64,10 +64,13 @@ func (r *Reader) scanSeries(ctx context.Context, requests []query.ScanRequest, i
 		return nil, err
 	}
 	series := r.groupChunks(chunks, sortByHash(order))
-	if isSortedByLabels || len(series) <= maxLabelOrderedCount {
-		slices.SortFunc(series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	if err := r.reserveBytes(len(series) * bytesPerSeries); err != nil {
+		return nil, err
 	}
-	return series, r.reserveBytes(len(series) * bytesPerSeries)
+	if isSortedByLabels || len(series) <= maxLabelOrderedCount {
+		series = sortInParallel(r.engine, series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	}
+	return series, nil
 }
 
 // hashedChunk is the hashLabels and the index of a chunk.

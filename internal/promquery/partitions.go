@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,38 @@ func runPartitions(count, partitionCount int, process func(partition, first, end
 	}
 	process(0, 0, count/partitionCount)
 	workers.Wait()
+}
+
+// sortInParallel sorts partitions of elements concurrently, and merges them. It overwrites elements. No element is
+// passed to compare by two goroutines at once.
+func sortInParallel[Element any](e *Engine, elements []Element, compare func(a, b Element) int) []Element {
+	sorted := make([][]Element, e.countPartitions(len(elements)))
+	runPartitions(len(elements), len(sorted), func(partition, first, end int) {
+		sorted[partition] = elements[first:end]
+		slices.SortFunc(sorted[partition], compare)
+	})
+	for len(sorted) > 1 {
+		merged := make([][]Element, (len(sorted)+1)/2)
+		runPartitions(len(merged), len(merged), func(pair, _, _ int) {
+			if merged[pair] = sorted[2*pair]; 2*pair+1 < len(sorted) {
+				merged[pair] = mergeSorted(sorted[2*pair], sorted[2*pair+1], compare)
+			}
+		})
+		sorted = merged
+	}
+	return sorted[0]
+}
+
+func mergeSorted[Element any](left, right []Element, compare func(a, b Element) int) []Element {
+	merged := make([]Element, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		if compare(left[0], right[0]) <= 0 {
+			merged, left = append(merged, left[0]), left[1:]
+		} else {
+			merged, right = append(merged, right[0]), right[1:]
+		}
+	}
+	return append(append(merged, left...), right...)
 }
 
 // findPartitionableSelector returns the selector of a call that maps each series of one metric, in a range, to one

@@ -2,7 +2,9 @@ package promapi
 
 import (
 	"math"
+	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -28,6 +30,30 @@ func appendList[Element any](buffer []byte, opener byte, elements []Element, app
 
 func appendArray[Element any](buffer []byte, elements []Element, appendElement func([]byte, Element) []byte) []byte {
 	return appendList(buffer, '[', elements, appendElement, ']')
+}
+
+// appendLargeArray is appendArray on several goroutines, for elements that have itemCount points or labels in total.
+func appendLargeArray[Element any](buffer []byte, elements []Element, itemCount int, appendElement func([]byte, Element) []byte) []byte {
+	const minPartitionItems, maxPartitionCount, expectedItemBytes = 4096, 8, 36
+	partitions := make([][]byte, max(1, min(itemCount/minPartitionItems, len(elements), maxPartitionCount)))
+	if len(partitions) == 1 {
+		return appendArray(slices.Grow(buffer, itemCount*expectedItemBytes), elements, appendElement)
+	}
+	var encoders sync.WaitGroup
+	for index := range partitions {
+		encoders.Go(func() {
+			members := elements[len(elements)*index/len(partitions) : len(elements)*(index+1)/len(partitions)]
+			encoded := appendArray(make([]byte, 0, itemCount/len(partitions)*expectedItemBytes), members, appendElement)
+			partitions[index] = encoded[1 : len(encoded)-1]
+		})
+	}
+	encoders.Wait()
+	const suffixBytes = 256 // For the separators and the end of the response.
+	sizeBytes := suffixBytes
+	for _, encoded := range partitions {
+		sizeBytes += len(encoded)
+	}
+	return appendArray(slices.Grow(buffer, sizeBytes), partitions, func(buffer, encoded []byte) []byte { return append(buffer, encoded...) })
 }
 
 func appendLabels(buffer []byte, set labels.Labels) []byte {

@@ -26,6 +26,8 @@ const (
 	prometheusVersion = "3.16.0"
 	// maxStepCount is Prometheus's limit on the steps of a range query.
 	maxStepCount = 11_000
+	// expectedLabelCount is the labels of a series, for estimates of the size of a response.
+	expectedLabelCount = 10
 	// defaultMetadataAge is the default range of /metadata.
 	defaultMetadataAge = 24 * time.Hour
 )
@@ -147,9 +149,11 @@ func (c *call) evaluate(steps promquery.Steps) error {
 	c.body = append(append(append(c.body, `{"resultType":"`...), value.Type()...), `","result":`...)
 	switch typed := value.(type) {
 	case promql.Vector:
-		c.body = appendArray(c.body, applyLimit(c, typed), appendVectorSample)
+		typed = applyLimit(c, typed)
+		c.body = appendLargeArray(c.body, typed, len(typed)*expectedLabelCount, appendVectorSample)
 	case promql.Matrix:
-		c.body = appendArray(c.body, applyLimit(c, typed), appendMatrixSeries)
+		typed = applyLimit(c, typed)
+		c.body = appendLargeArray(c.body, typed, len(typed)*expectedLabelCount+typed.TotalSamples(), appendMatrixSeries)
 	case promql.Scalar:
 		c.body = appendFloatPoint(c.body, promql.FPoint{T: typed.T, F: typed.V})
 	case promql.String:
@@ -168,7 +172,8 @@ func serveSeries(c *call) error {
 		return c.err
 	}
 	series, err := c.reader.ListSeries(c.request.Context(), selection)
-	c.body = appendArray(c.body, applyLimit(c, series), appendLabels)
+	series = applyLimit(c, series)
+	c.body = appendLargeArray(c.body, series, len(series)*expectedLabelCount, appendLabels)
 	return err
 }
 

@@ -280,3 +280,16 @@ func TestResultsDoNotDependOnLayoutOrMapOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeArrayEqualsTheSerialEncoding(t *testing.T) {
+	for _, elementCount := range []int{0, 1, 3, 1000} {
+		elements := make([]string, elementCount)
+		for index := range elements {
+			elements[index] = fmt.Sprint(index)
+		}
+		actual, expected := appendLargeArray([]byte("x"), elements, 100_000, appendString), appendArray([]byte("x"), elements, appendString)
+		if string(actual) != string(expected) {
+			t.Errorf("element_count=%d: %.100s, expected %.100s", elementCount, actual, expected)
+		}
+	}
+}
