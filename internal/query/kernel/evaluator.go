@@ -124,7 +124,11 @@ func (e *Evaluator) addValue(value block.Value, derive deriveFunc) uint32 {
 
 func (e *Evaluator) resolveDictionary(column *block.Column, derive deriveFunc, rows []uint32) {
 	positions, valueIndexes := e.locate(column, rows)
-	idsByCode, ids, codes := e.getCodeTable(column), e.vector.ids, column.Codes
+	// The table is all zeros between calls, so that a few rows of a large dictionary do not pay for clearing it.
+	if len(e.idsByCode) < column.Dictionary.Len() {
+		e.idsByCode = make([]uint32, column.Dictionary.Len()*5/4)
+	}
+	idsByCode, ids, codes := e.idsByCode, e.vector.ids, column.Codes
 	for index, valueIndex := range valueIndexes {
 		code := codes[valueIndex]
 		id := idsByCode[code]
@@ -136,26 +140,12 @@ func (e *Evaluator) resolveDictionary(column *block.Column, derive deriveFunc, r
 			ids[positions[index]] = id
 		}
 	}
-	e.clearCodeTable(column, valueIndexes)
-}
-
-// getCodeTable returns a zero for each code of column. The caller must call clearCodeTable, so that a few rows of a large
-// dictionary do not pay for clearing all of it.
-func (e *Evaluator) getCodeTable(column *block.Column) []uint32 {
-	if len(e.idsByCode) < column.Dictionary.Len() {
-		e.idsByCode = make([]uint32, column.Dictionary.Len()*5/4)
-	}
-	return e.idsByCode
-}
-
-// clearCodeTable resets the elements of the codes of the given values.
-func (e *Evaluator) clearCodeTable(column *block.Column, valueIndexes []uint32) {
 	if column.Dictionary.Len() < 8*len(valueIndexes) {
-		clear(e.idsByCode[:column.Dictionary.Len()])
+		clear(idsByCode[:column.Dictionary.Len()])
 		return
 	}
 	for _, valueIndex := range valueIndexes {
-		e.idsByCode[column.Codes[valueIndex]] = 0
+		idsByCode[codes[valueIndex]] = 0
 	}
 }
 

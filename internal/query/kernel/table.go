@@ -56,14 +56,13 @@ func (p *Page) isAfterCursor(key []byte) bool {
 
 // grouping holds the buffers of Table.Add.
 type grouping struct {
-	prefixes           [2]keySet // The key prefixes of the current dimension and of the one before it.
-	ids                [2][]uint32
-	recent             []recentPair
-	idsByValue         []uint32 // Plus 1.
-	key                []byte
-	inputs             []numbers
-	firstRows, weights []uint32
-	isKept             []bool
+	prefixes   [2]keySet // The key prefixes of the current dimension and of the one before it.
+	ids        [2][]uint32
+	recent     []recentPair
+	idsByValue []uint32 // Plus 1.
+	key        []byte
+	inputs     []numbers
+	isKept     []bool
 }
 
 // recentPair memoizes the extension of a key prefix by a value.
@@ -96,22 +95,13 @@ func (t *Table) GetSizeBytes() int64 {
 func (t *Table) Add(e *Evaluator, source *block.Block, rows, weights []uint32) {
 	defer t.discardLaterGroups()
 	g := &e.grouping
-	if weights != nil {
-		g.weights = resize(g.weights, len(rows))
-		for position, row := range rows {
-			g.weights[position] = weights[row]
-		}
-		weights = g.weights
-	} else if column, isOnly := t.findOnlyColumn(source); isOnly {
-		rows, weights = e.collapseRows(column, rows)
-	}
 	for len(g.inputs) < len(t.accumulators) {
 		g.inputs = append(g.inputs, numbers{})
 	}
 	for index := range t.accumulators {
 		e.resolveInput(t.accumulators[index].compiledMeasure, source, rows, &g.inputs[index])
 		for position := 0; weights != nil && position < len(g.inputs[index].positions); position++ {
-			g.inputs[index].values = append(g.inputs[index].values, number{bits: int64(weights[g.inputs[index].positions[position]])})
+			g.inputs[index].values = append(g.inputs[index].values, number{bits: int64(weights[rows[g.inputs[index].positions[position]]])})
 		}
 	}
 	g.ids[0], g.ids[1] = resize(g.ids[0], len(rows)), resize(g.ids[1], len(rows))
