@@ -87,7 +87,7 @@ func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*susp
 	}
 	for _, d := range diagnoses {
 		if d.isRecurring {
-			s.dismissed = append(s.dismissed, dismissal{d.suspect, "such changes also occur in the minutes around the baseline"})
+			s.dismissed = append(s.dismissed, dismissal{d.suspect, "that is within the variation of the minutes around the baseline"})
 		}
 	}
 	diagnoses = slices.DeleteFunc(diagnoses, func(d *diagnosis) bool { return d.isRecurring })

@@ -52,17 +52,29 @@ type joiner struct {
 	floors map[*serviceOperation]int64
 }
 
+// getJoinLimit returns the most spans of a scope whose traces are joined. Even a few spans of a large tenant are spread over
+// all of its parts, so there only missing peer names justify the scan.
+func (s *scope) getJoinLimit() int64 {
+	limit := s.size.divide(maxJoinedSpansPerLong)
+	switch {
+	case s.lacksPeerNames():
+		limit = maxJoinedSpansPerLong
+	case s.size.isLarge():
+		return 0
+	}
+	if s.windows.getShorterLength() < shortWindowNanos {
+		limit = max(limit, s.size.divide(maxScannedSpansPerShort))
+	}
+	return limit
+}
+
 // joinTraces sets the joinedProfile of each service, if the scope is small enough.
 func (r reader) joinTraces(ctx context.Context, s *scope) error {
 	var spanCount int64
 	for _, service := range s.services {
 		spanCount += service.Records[baseline][model.Traces] + service.Records[current][model.Traces]
 	}
-	limit := int64(maxJoinedSpansPerLong)
-	if s.windows.getShorterLength() < shortWindowNanos {
-		limit = max(limit, s.size.divide(maxScannedSpansPerShort))
-	}
-	if spanCount == 0 || spanCount > limit {
+	if spanCount == 0 || spanCount > s.getJoinLimit() {
 		return nil
 	}
 	release, err := r.acquireRawRead(ctx)

@@ -170,7 +170,9 @@ func (l *localizer) followEntry(changed anomalyType, path []*service) {
 		}
 	}
 	if isOwn && member.isSlowedByCalls(&entry) {
-		l.followChangedCallees(entry, path)
+		if !l.followChangedCallees(entry, path) && entry.Strength < maxChanceStrength {
+			l.dismissVictim(entry, path)
+		}
 		return
 	}
 	if !isOwn || l.followSilentCallee(entry, path) {
@@ -178,6 +180,17 @@ func (l *localizer) followEntry(changed anomalyType, path []*service) {
 	}
 	entry.Strength *= 1 - min(inherited, maxInherited)
 	l.blame(member.Service, member, entry, path)
+}
+
+// dismissVictim records that the latency of the last service of path is time in calls that changed only by chance.
+func (l *localizer) dismissVictim(entry anomaly, path []*service) {
+	member := path[len(path)-1]
+	index := slices.IndexFunc(l.dismissed, func(found dismissal) bool { return found.service == member })
+	if index < 0 {
+		victim := &suspect{name: member.Service, service: member, observations: []observation{{entry, member}}, paths: map[*service][]*service{}}
+		index, l.dismissed = len(l.dismissed), append(l.dismissed, dismissal{victim, "it spent that time in calls, none of which changed significantly"})
+	}
+	l.dismissed[index].addPath(path)
 }
 
 // isSlowedByCalls reports whether a weak rise of the latency of the requests is mostly time spent in calls, although no

@@ -66,12 +66,12 @@ func (t anomalyType) isPropagated() bool {
 	return t == problemLogs || t == skippedTemplate || t == metricErrors || t == metricLatency || t == concurrencyUsage
 }
 
-// getProblemStrength returns the strength of the failures or the latency of the service during times, whatever their origin.
-func (s *service) getProblemStrength(times model.TimeRange) (strength float64) {
+// findProblem returns the strongest anomaly of the failures or the latency of the service during times, whatever their origin.
+func (s *service) findProblem(times model.TimeRange) (strongest anomaly) {
 	add := func(found *anomaly) {
 		isConfirmed := found.Type != metricLatency || (s.needsMetricProfile() && (!found.IsOutbound || found.Peer != ""))
 		if found.Times.Overlaps(times) && isConfirmed && (found.getSignal() == model.Traces || found.Type.isPropagated()) {
-			strength = max(strength, found.Strength)
+			strongest.keepStronger(*found)
 		}
 	}
 	add(&s.entry.Errors)
@@ -79,11 +79,11 @@ func (s *service) getProblemStrength(times model.TimeRange) (strength float64) {
 	for index := range s.Anomalies {
 		add(&s.Anomalies[index])
 	}
-	return strength
+	return strongest
 }
 
 func (s *service) showsProblem(times model.TimeRange) bool {
-	return s.getProblemStrength(times) >= significant
+	return s.findProblem(times).Strength >= significant
 }
 
 // findFaultyDependency returns a service with a problem that member calls, or names in the log template of found.

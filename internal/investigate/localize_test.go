@@ -59,3 +59,22 @@ func TestLocalizeDoesNotBlameACallerForTimeSpentInCallsWithoutAnAnomaly(t *testi
 		}
 	}
 }
+
+func TestLocalizeDismissesOnlyAWeakDelayInCallsThatDidNotChange(t *testing.T) {
+	for strength, expected := range map[float64]Verdict{1.2: VerdictNoAnomaly, 1.8: VerdictInconclusive} {
+		names, verdict := localizeProfiles(2, spanProfile{Entry: newLatencyChange(strength, 5), Calls: []call{{Peer: "s0001"}}})
+		if names != nil || verdict != expected {
+			t.Errorf("strength=%g: suspects=%q verdict=%s, expected none and verdict=%s", strength, names, verdict, expected)
+		}
+	}
+}
+
+func TestOnlyMissingPeerNamesJustifyAJoinInALargeFleet(t *testing.T) {
+	for peer, expected := range map[string]int64{"ledger": 0, "": maxJoinedSpansPerLong} {
+		member := &service{screening: screening{Spans: spanProfile{Calls: []call{{Peer: peer}}}}}
+		s := &scope{windows: localizedWindows, size: getFleetSize(4000), services: []*service{member}}
+		if actual := s.getJoinLimit(); actual != expected {
+			t.Errorf("peer=%q: limit=%d, expected %d", peer, actual, expected)
+		}
+	}
+}

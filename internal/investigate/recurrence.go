@@ -8,8 +8,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// A short baseline can fall between two runs of a periodic job, whose next run then looks like a fault. This file compares
-// such changes with the time around the baseline.
+// A short baseline can fall between two runs of a periodic job, whose next run then looks like a fault, and its few cells
+// can understate the usual variation. This file compares such changes with the time around the baseline.
 
 const (
 	// minSufficientBaselineNanos is the length from which a baseline is not extended.
@@ -34,10 +34,11 @@ func (w windows) extendBaseline() windows {
 	return windows{Baseline: extended.Union(w.Baseline), Current: w.Current}
 }
 
-// mayRecur reports whether seen could be one run of a periodic job. Failed requests are a fault even if they recur.
+// mayRecur reports whether seen could be chance, or one run of a periodic job. Many failed requests are a fault even if they
+// recur.
 func (w windows) mayRecur(seen *observation) bool {
 	isLasting := getLength(seen.Times) >= minLastingNanos && seen.Times.End >= w.Current.End-onsetToleranceNanos
-	return !isLasting && seen.Type != spanErrors && seen.Type != metricErrors
+	return seen.Strength < maxChanceStrength || (!isLasting && seen.Type != spanErrors && seen.Type != metricErrors)
 }
 
 // getStrength returns the strength in s of the strongest anomaly of the same measurement as seen.
@@ -80,9 +81,11 @@ func (r reader) isRecurring(ctx context.Context, s *scope, found *suspect) (bool
 		return false, err
 	}
 	// Summaries can show much less than the joined traces did, and then chance suffices to remove the anomaly.
-	const minReproducedShare, maxRemainingShare = 0.7, 0.6
+	const minReproducedShare, maxRemainingShare, minRecordFactor = 0.7, 0.8, 1.5
 	short, extended := screenings[0][0].getStrength(&strongest.anomaly), screenings[1][0].getStrength(&strongest.anomaly)
-	isRemoved := short >= minReproducedShare*min(strongest.Strength, 2*significant) && extended < min(maxRemainingShare*short, significant)
+	signal := strongest.getSignal()
+	hasMoreRecords := float64(screenings[1][0].Records[baseline][signal]) >= minRecordFactor*float64(screenings[0][0].Records[baseline][signal])
+	isRemoved := hasMoreRecords && short >= minReproducedShare*min(strongest.Strength, 2*significant) && extended < min(maxRemainingShare*short, significant)
 	return isRemoved && !slices.ContainsFunc(found.observations, func(seen observation) bool {
 		remains := !s.windows.mayRecur(&seen) || screenings[1][0].getStrength(&seen.anomaly) >= significant
 		return seen.isSignificant() && seen.observer == observer && remains && !isPartlyInherited(&seen)

@@ -128,11 +128,20 @@ func (s *scope) conclude(result *Result) (Verdict, string) {
 		return VerdictInconclusive, "The windows cannot be compared, because no signal has data in both."
 	case slices.ContainsFunc(s.services, (*service).hasEndedEarly):
 		return VerdictInconclusive, "No cause was found, but traces in scope end before the end of the window."
-	case slices.ContainsFunc(s.services, func(member *service) bool {
-		return max(member.getProblemStrength(s.windows.Current), member.Spans.Drop.Strength) >= s.getMinStrength() && !s.showsDismissedChange(member)
-	}):
-		return VerdictInconclusive, "There is an anomaly, but no cause has evidence in the covered data."
-	default:
-		return VerdictNoAnomaly, fmt.Sprintf("No significant change in the %d services in scope, whose sources have all covered the window.", len(s.services))
 	}
+	if seen := s.findUnexplainedAnomaly(); seen.Strength >= s.getMinStrength() {
+		return VerdictInconclusive, fmt.Sprintf("At %s %s, but no cause has evidence in the covered data.", formatClock(seen.Times.Start), seen.formatChange())
+	}
+	return VerdictNoAnomaly, fmt.Sprintf("No significant change in the %d services in scope, whose sources have all covered the window.", len(s.services))
+}
+
+// findUnexplainedAnomaly returns the strongest problem or drop of requests that no dismissed suspect accounts for.
+func (s *scope) findUnexplainedAnomaly() (strongest observation) {
+	for _, member := range s.services {
+		found := member.findProblem(s.windows.Current)
+		if found.keepStronger(member.Spans.Drop); found.Strength > strongest.Strength && !s.showsDismissedChange(member) {
+			strongest = observation{found, member}
+		}
+	}
+	return strongest
 }

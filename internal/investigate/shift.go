@@ -7,6 +7,8 @@ import "math"
 const (
 	// significant is the strength from which a change is an anomaly by itself.
 	significant = 1.0
+	// maxChanceStrength is the strength that a change can reach by chance, if the few cells of a short baseline happen to agree.
+	maxChanceStrength = 1.5
 	// suggestive is the strength from which a change can explain or support a significant one.
 	suggestive = 0.5
 	// maxSupporting limits the strength of a change that cannot be a cause by itself.
