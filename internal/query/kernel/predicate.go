@@ -104,7 +104,7 @@ func (p *Predicate) compileTextSearch() error {
 		if p.field.format == formatLowercase {
 			literal.Bytes = bytes.ToLower(literal.Bytes)
 		}
-		p.matchText, p.requiredStrings = func(text []byte) bool { return containsSubstring(text, literal.Bytes) }, [][]byte{literal.Bytes}
+		p.matchText, p.requiredStrings = func(text []byte) bool { return bytes.Contains(text, literal.Bytes) }, [][]byte{literal.Bytes}
 		return nil
 	}
 	expression, err := CompileRegex(string(literal.Bytes))
