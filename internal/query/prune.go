@@ -1,0 +1,108 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+// listPartChunks prunes the blocks of a part by its index and filters.
+func (w *worker) listPartChunks(ctx context.Context, opened *openedPart, u *unit, p *program, ranges []model.TimeRange) ([]chunk, error) {
+	var chunks []chunk
+	blocks := opened.reader.ListBlocks()
+	first, end := findBlocks(blocks, w.Tenant, p.Signal, p.services)
+	for blockIndex := first; blockIndex < end; blockIndex++ {
+		info := &blocks[blockIndex]
+		if _, isListed := slices.BinarySearch(u.Blocks, blockIndex); (len(u.Blocks) > 0 && !isListed) || !overlapsAny(ranges, info.Times) || !p.mayMatchBlock(info) {
+			continue
+		}
+		added := chunk{openedPart: opened, blockIndex: blockIndex, mask: u.Log}
+		for _, rows := range info.Services {
+			if overlapsAny(ranges, rows.Times) && p.matchService(rows.Service) {
+				added.addRows(rowRange{rows.FirstRow, rows.EndRow}, rows.Times)
+			}
+		}
+		if len(added.rowRanges) > 0 {
+			chunks = append(chunks, added)
+		}
+	}
+	if len(u.Blocks) > 0 {
+		return chunks, nil
+	}
+	return applyPartFilters(ctx, opened.reader, p, chunks)
+}
+
+// findBlocks returns the range of the blocks of a part that have the tenant, the signal and, unless services is empty,
+// a service between the first and the last of the sorted services.
+func findBlocks(blocks []part.BlockInfo, tenant string, signal model.Signal, services []string) (first, end int) {
+	compareKey := func(info *part.BlockInfo) int {
+		return cmp.Or(cmp.Compare(info.Tenant, tenant), cmp.Compare(info.Signal, signal))
+	}
+	first = sort.Search(len(blocks), func(index int) bool {
+		order, stored := compareKey(&blocks[index]), blocks[index].Services
+		return order > 0 || order == 0 && (len(services) == 0 || stored[len(stored)-1].Service >= services[0])
+	})
+	end = sort.Search(len(blocks), func(index int) bool {
+		order := compareKey(&blocks[index])
+		return order > 0 || order == 0 && len(services) > 0 && blocks[index].Services[0].Service > services[len(services)-1]
+	})
+	return first, end
+}
+
+func (p *program) matchService(service string) bool {
+	if _, found := slices.BinarySearch(p.services, service); !found && len(p.services) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(p.servicePredicates, func(predicate *kernel.Predicate) bool { return !predicate.MatchString(service) })
+}
+
+// mayMatchBlock uses the column statistics of a block.
+func (p *program) mayMatchBlock(info *part.BlockInfo) bool {
+	return !slices.ContainsFunc(p.columnPredicates, func(predicate *kernel.Predicate) bool {
+		if predicate.Field != block.ColumnDuration {
+			return false
+		}
+		columns := findColumnInfos(info, block.ColumnDuration)
+		return len(columns) == 1 && !predicate.MayMatchIntegers(columns[0].Min, columns[0].Max)
+	})
+}
+
+// hasOnlyStringBodies reports whether the part's body filter and search cover every body of the block.
+func hasOnlyStringBodies(info *part.BlockInfo) bool {
+	return !slices.ContainsFunc(findColumnInfos(info, block.ColumnBody), func(column part.ColumnInfo) bool { return column.Type != block.String })
+}
+
+// applyPartFilters removes the chunks that the part's trace ID and token filters exclude.
+func applyPartFilters(ctx context.Context, reader *part.Reader, p *program, chunks []chunk) ([]chunk, error) {
+	const maxTraceIDCount = 256
+	for _, predicate := range p.traceIDPredicates {
+		traceIDs, _ := predicate.GetAcceptedStrings()
+		if len(traceIDs) > maxTraceIDCount || len(chunks) == 0 {
+			continue
+		}
+		isCandidate, err := reader.MayContainTraceID(ctx, traceIDs...)
+		if err != nil {
+			return nil, err
+		}
+		chunks = slices.DeleteFunc(chunks, func(c chunk) bool { return !isCandidate[c.blockIndex] })
+	}
+	for _, predicate := range p.bodyPredicates {
+		for _, required := range predicate.GetRequiredStrings() {
+			if predicate.Field != kernel.FieldBody || len(chunks) == 0 {
+				break
+			}
+			mayContain, err := reader.MayContainSubstring(ctx, required)
+			if err != nil {
+				return nil, err
+			}
+			chunks = slices.DeleteFunc(chunks, func(c chunk) bool { return !mayContain[c.blockIndex] && hasOnlyStringBodies(c.getInfo()) })
+		}
+	}
+	return chunks, nil
+}
