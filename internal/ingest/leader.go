@@ -20,6 +20,9 @@ const (
 	maxDiskReserveBytes = 512 << 20
 )
 
+// errNoReplicatedClock replaces a permanent rejection by a leader that has restarted and has only its own clock.
+var errNoReplicatedClock = model.Errorf(model.CodeUnavailable, "the shard leader cannot check record times before it has loaded the catalog")
+
 // append decodes and commits a batch, if this node leads its shard.
 func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, error) {
 	stream := &routed.Metadata.Stream
@@ -84,8 +87,12 @@ func (s *Service) admitOnLeader(ctx context.Context, ticket *Ticket, window *con
 
 func (s *Service) decode(ctx context.Context, ticket *Ticket, routed *routedBatch) (batch *shard.Batch, err error) {
 	stream := &routed.Metadata.Stream
-	payload := shard.Payload{Body: routed.Body, Encoding: routed.Encoding, Options: s.getDecodeOptions(stream.Tenant, routed.Format)}
+	replicatedTime := s.options.Catalog.GetRetentionTime()
+	payload := shard.Payload{Body: routed.Body, Encoding: routed.Encoding, Options: s.getDecodeOptions(stream.Tenant, routed.Format, replicatedTime)}
 	if routed.Metadata.IsDeclared && routed.Metadata.Watermark > payload.Options.MaxTime {
+		if replicatedTime == 0 {
+			return nil, errNoReplicatedClock
+		}
 		return nil, model.Errorf(model.CodeInvalidArgument, "X-Watermark=%s is more than %s after the server time %s; check the sender's clock",
 			model.Time(routed.Metadata.Watermark), maxClockSkew, model.Time(payload.Options.ReceiveTime))
 	}
@@ -97,14 +104,17 @@ func (s *Service) decode(ctx context.Context, ticket *Ticket, routed *routedBatc
 		batch, err = s.decodeWithinSeriesLimit(&routed.Metadata, payload, decompressed)
 		return err
 	})
+	if err == nil && replicatedTime == 0 && batch.Counts.RejectedCount > 0 {
+		batch.Discard()
+		return nil, errNoReplicatedClock
+	}
 	return batch, err
 }
 
 // getDecodeOptions takes each bound of the record times from the more permissive of this node's clock and the
 // replicated one, so that a clock jump rejects no valid record.
-func (s *Service) getDecodeOptions(tenantName string, format otlp.Format) otlp.Options {
-	tenant := s.getTenant(tenantName)
-	now, replicatedTime := time.Now().UnixNano(), s.options.Catalog.GetRetentionTime()
+func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replicatedTime int64) otlp.Options {
+	tenant, now := s.getTenant(tenantName), time.Now().UnixNano()
 	options := otlp.Options{
 		Format: format, Version: otlp.Version, ReceiveTime: now, MaxTime: max(now, replicatedTime) + int64(maxClockSkew),
 		Limits: otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},

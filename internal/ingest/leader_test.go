@@ -1,0 +1,49 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// A restarted node can lead a shard before it has the catalog, and its own clock can be behind.
+func TestLeaderWithoutCatalogRejectsNothingPermanently(t *testing.T) {
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState()})
+	now, later := time.Now(), time.Now().Add(3*time.Hour)
+	testCases := []struct {
+		name                  string
+		recordTime, watermark time.Time
+		expectedCode          model.Code
+	}{
+		{"current times", now, now, ""},
+		{"later record", later, now, model.CodeUnavailable},
+		{"later watermark", now, later, model.CodeUnavailable},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			logs := plog.NewLogs()
+			logs.ResourceLogs().AppendEmpty().ScopeLogs().AppendEmpty().LogRecords().AppendEmpty().SetTimestamp(pcommon.NewTimestampFromTime(testCase.recordTime))
+			body, err := new(plog.ProtoMarshaler).MarshalLogs(logs)
+			if err != nil {
+				t.Fatal(err)
+			}
+			stream := model.StreamKey{Tenant: "tenant", Source: "host", Signal: model.Logs}
+			ticket := service.decoding.newTicket(stream.Tenant, stream.Signal)
+			defer ticket.Release()
+			_, err = service.decode(t.Context(), ticket, &routedBatch{
+				Metadata: shard.Metadata{Stream: stream, Watermark: testCase.watermark.UnixNano(), IsDeclared: true}, Format: otlp.FormatOTLP, Body: body,
+			})
+			if getCode(err) != testCase.expectedCode {
+				t.Errorf("error=%v, expected code=%q", err, testCase.expectedCode)
+			}
+		})
+	}
+}
