@@ -30,8 +30,8 @@ type ExecutionError struct{ error }
 
 // evaluation evaluates some subexpressions of a query before the rest, and replaces each with a selector of its result.
 // That serves two purposes. Prometheus's engine uses one goroutine, whereas a function of a range can be streamed, or
-// evaluated on partitions of its series. And the engine returns many intermediate results in map order, which would decide the ties of
-// topk and the rounding of sums.
+// evaluated on partitions of its series. And the engine returns many intermediate results in map order, which would
+// decide the ties of topk and the rounding of sums.
 type evaluation struct {
 	queryable
 
@@ -172,15 +172,27 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 			return err
 		}
 	}
-	if call, isCall := (*expression).(*parser.Call); isCall && call.Func.Name == "histogram_quantile" {
-		if matrix, err := e.computeHistogramQuantile(call, steps); err == nil {
-			e.replaceWithMatrix(expression, steps, matrix)
-		}
-	}
+	e.finishCall(expression, steps)
 	if orderedInput == nil || hasStableOrder(*orderedInput, steps) {
 		return nil
 	}
 	return e.replaceWithResults(orderedInput, steps, e.execute(ctx, &e.queryable, *orderedInput, steps))
+}
+
+// finishCall rewrites *expression, if it is a call, after its arguments.
+func (e *evaluation) finishCall(expression *parser.Expr, steps Steps) {
+	call, isCall := (*expression).(*parser.Call)
+	switch {
+	case !isCall:
+	case call.Func.Name == "histogram_quantile":
+		if matrix, err := e.computeHistogramQuantile(call, steps); err == nil {
+			e.replaceWithMatrix(expression, steps, matrix)
+		}
+	case call.Func.Name == "start_timestamp":
+		if _, isEvaluated := e.results[call.Args[0]]; isEvaluated { // The function has a result only for a bare selector.
+			call.Args[0] = &parser.ParenExpr{Expr: call.Args[0], PosRange: call.Args[0].PositionRange()}
+		}
+	}
 }
 
 // getSubquerySteps returns the steps of the expression inside subquery.

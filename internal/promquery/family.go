@@ -80,7 +80,7 @@ func (f *family) canTargetHave(name string) bool {
 	case f.series.RemoteWrite:
 		return name == jobLabel || name == instanceLabel
 	default:
-		return isTargetLabel(name)
+		return slices.Contains(targetLabels, name)
 	}
 }
 

@@ -37,7 +37,8 @@ func (s *storedSeries) Iterator(reused chunkenc.Iterator) chunkenc.Iterator {
 		}
 	}
 	var conflictCount int64
-	if iterator.samples, conflictCount = mergeMilliseconds(samples, isDelta); conflictCount > 0 {
+	if iterator.samples, conflictCount = mergeMilliseconds(samples, isDelta); conflictCount > 0 && !s.hasCountedConflicts {
+		s.hasCountedConflicts = true // An expression that turns out not to be streamed reads a series again.
 		s.reader.conflictCount.Add(conflictCount)
 	}
 	if isDelta {

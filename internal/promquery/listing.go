@@ -139,7 +139,7 @@ func (s *selector) reduceKeys(index *part.SeriesIndex) ([]byte, func([]byte) par
 	}
 	table := block.RunTable{Series: series}
 	var protocols []part.Protocols
-	if s.reduction == reduceToLabelNames || isTargetLabel(s.labelName) {
+	if s.reduction == reduceToLabelNames || slices.Contains(targetLabels, s.labelName) {
 		if table.Resources, protocols, err = index.ListResources(); err != nil {
 			return nil, nil, err
 		}
@@ -192,7 +192,9 @@ func (s *selector) encodeLabelNames(table *block.RunTable, points *block.Block) 
 		hasOTLPSeries, hasRemoteWriteSeries bool
 	}
 	var names stringSet
-	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget { return &listedTarget{target: targetCache.Get(resource)} })
+	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget {
+		return &listedTarget{target: translateResource(resource, targetLabels)}
+	})
 	s.visitListedRuns(table, points, func(o *output) {
 		names.add(nameLabel)
 		names.add(o.label.Name)
@@ -220,7 +222,9 @@ func (s *selector) encodeLabelValues(table *block.RunTable, points *block.Block)
 		lastValue string
 	}
 	var values stringSet
-	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget { return &listedTarget{target: targetCache.Get(resource)} })
+	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget {
+		return &listedTarget{target: translateResource(resource, []string{s.labelName})}
+	})
 	s.visitListedRuns(table, points, func(o *output) {
 		if !o.family.canTargetHave(s.labelName) {
 			values.add(o.getLabel(emptyTarget, s.labelName))

@@ -22,6 +22,8 @@ type storedSeries struct {
 	labels labels.Labels
 	reader *Reader
 	chunks []*chunk // Not empty. Different targets and outputs can have the same labels.
+
+	hasCountedConflicts bool
 }
 
 func (s *storedSeries) Labels() labels.Labels {

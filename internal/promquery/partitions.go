@@ -1,6 +1,7 @@
 package promquery
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
+
+	"github.com/epochstore/epochstore/internal/query"
 )
 
 // maxPartitionCount bounds the goroutines of one request.
@@ -20,14 +23,23 @@ func (e *Engine) countPartitions(seriesCount int) int {
 	return min(max(1, seriesCount/e.minPartitionSize), maxPartitionCount)
 }
 
-// runPartitions divides [0, count) evenly and processes the partitions concurrently.
+// runPartitions divides [0, count) evenly and processes the partitions concurrently. It repeats a panic of any of them
+// on the calling goroutine, where it fails one request instead of the node.
 func runPartitions(count, partitionCount int, process func(partition, first, end int)) {
 	var workers sync.WaitGroup
-	for partition := 1; partition < partitionCount; partition++ {
-		workers.Go(func() { process(partition, count*partition/partitionCount, count*(partition+1)/partitionCount) })
+	errs := make([]error, partitionCount)
+	run := func(partition int) {
+		defer query.RecoverPanic(&errs[partition])
+		process(partition, count*partition/partitionCount, count*(partition+1)/partitionCount)
 	}
-	process(0, 0, count/partitionCount)
+	for partition := 1; partition < partitionCount; partition++ {
+		workers.Go(func() { run(partition) })
+	}
+	run(0)
 	workers.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		panic(err)
+	}
 }
 
 // sortInParallel sorts partitions of elements concurrently, and merges them. It overwrites elements. No element is
@@ -103,7 +115,8 @@ func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parse
 		return err
 	}
 	key, partitionCount := selector.LabelMatchers[0], e.reader.engine.countPartitions(len(series))
-	if partitionCount == 1 || int64(len(series))*steps.count() > maxSampleCount { // Only one engine can enforce the limit.
+	// Only one engine can enforce the limit, or find the series whose results have equal labels.
+	if partitionCount == 1 || int64(len(series))*steps.count() > maxSampleCount || slices.ContainsFunc(series, canHaveMetadataLabels) {
 		return nil
 	}
 	results := make([]*promql.Result, partitionCount)
@@ -112,6 +125,12 @@ func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parse
 		results[partition] = e.execute(ctx, source, cloneExpression(call), steps)
 	})
 	return e.replaceWithResults(expression, steps, results...)
+}
+
+// canHaveMetadataLabels reports whether series can differ from another of its metric only in labels that a function drops.
+func canHaveMetadataLabels(series storage.Series) bool {
+	stored, isStored := series.(*storedSeries)
+	return isStored && stored.chunks[0].output.family.canHaveMetadataLabels
 }
 
 // cloneExpression copies the nodes of a partitionable call that the engine modifies.

@@ -1,7 +1,6 @@
 package promquery
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,9 +14,10 @@ import (
 
 // selector is what the nodes with the data execute for a series selector. It is immutable.
 type selector struct {
-	reduction reduction
-	labelName string // With reduceToLabelValues.
-	matchers  []*labels.Matcher
+	reduction    reduction
+	labelName    string // With reduceToLabelValues.
+	matchers     []*labels.Matcher
+	matchedNames []string // Distinct.
 	// isTargetInfo selects target_info, which has a sample wherever a resource has an OTLP point.
 	isTargetInfo bool
 }
@@ -33,6 +33,9 @@ func compileSelector(encoded []byte) (query.Selector, error) {
 		var err error
 		if s.matchers[index], err = labels.NewMatcher(matcher.Type, matcher.Name, matcher.Value); err != nil {
 			return query.Selector{}, model.Errorf(model.CodeInvalidArgument, "matcher of label=%q: %v", matcher.Name, err)
+		}
+		if !slices.Contains(s.matchedNames, matcher.Name) {
+			s.matchedNames = append(s.matchedNames, matcher.Name)
 		}
 	}
 	s.isTargetInfo = findRequiredValue(s.matchers, nameLabel) == targetInfo
@@ -129,11 +132,11 @@ func (s *selector) getDetail(encodedSeries []byte) part.Detail {
 		return findLabel(example.labels, name) != "" || (name == labels.BucketLabel && example.series.Kind == block.Histogram)
 	}
 	switch {
-	case slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool { return variesInSchema(matcher.Name) }):
+	case slices.ContainsFunc(s.matchedNames, variesInSchema):
 		return part.DetailSeries
 	case s.reduction == reduceToMetadata && example.isMetadata():
 		return part.DetailSeries
-	case len(example.matching) == 0:
+	case len(example.matching) == 0, s.reduction == reduceToExemplars && example.family == targetInfoFamily:
 		return part.DetailNone
 	case s.reduction == reduceToLabelNames, s.reduction == reduceToMetadata, s.reduction == reduceToLabelValues && !variesInSchema(s.labelName),
 		s.reduction == reduceToSeries && example.family == targetInfoFamily:
@@ -148,7 +151,8 @@ func (s *selector) filterRuns(table *block.RunTable) {
 	if len(s.matchers) == 0 {
 		return
 	}
-	targets, kept := newTargetTable(table), table.Runs[:0]
+	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *target { return translateResource(resource, s.matchedNames) })
+	kept := table.Runs[:0]
 	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
 		if len(selected.matching) > 0 && (len(selected.targetMatchers) == 0 || selected.matchTarget(targets.get(run.Resource))) {
 			kept = append(kept, run)
@@ -161,9 +165,7 @@ func (s *selector) filterRuns(table *block.RunTable) {
 func (s *selector) listColumns(encodedSeries []byte) (names []string, needsPoints bool) {
 	selected := s.selectFamily(encodedSeries)
 	switch {
-	case s.reduction == reduceToExemplars:
-		return []string{block.ColumnExtra}, true
-	case s.reduction != reduceToSamples && s.needsQuantiles(selected):
+	case s.reduction == reduceToExemplars, s.reduction != reduceToSamples && s.needsQuantiles(selected):
 		return []string{block.ColumnExtra}, true
 	case s.reduction != reduceToSamples:
 		return nil, false
@@ -236,33 +238,4 @@ func (s *selector) listOutputs(run block.SeriesRun, selected *selectedFamily, po
 		}
 	}
 	return append(outputs, selected.matching[1:]...)
-}
-
-// codeCache memoizes a function of the entries of a dictionary. Its size follows the number of lookups, which can be
-// far below that of the entries, so a result can be computed more than once.
-type codeCache[Value any] struct {
-	dictionary *block.Dictionary
-	compute    func(entry []byte) Value
-	slots      []codeSlot[Value]
-}
-
-type codeSlot[Value any] struct {
-	codePlusOne uint32
-	value       Value
-}
-
-func newCodeCache[Value any](dictionary *block.Dictionary, lookupCount int, compute func(entry []byte) Value) codeCache[Value] {
-	return codeCache[Value]{dictionary, compute, make([]codeSlot[Value], 1<<bits.Len(uint(min(dictionary.Len(), 2*lookupCount))))}
-}
-
-func newTargetTable(table *block.RunTable) codeCache[*target] {
-	return newCodeCache(&table.Resources, len(table.Runs), targetCache.Get)
-}
-
-func (c *codeCache[Value]) get(code uint32) Value {
-	slot := &c.slots[int(code)&(len(c.slots)-1)]
-	if slot.codePlusOne != code+1 {
-		slot.codePlusOne, slot.value = code+1, c.compute(c.dictionary.Get(code))
-	}
-	return slot.value
 }

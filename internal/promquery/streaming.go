@@ -144,8 +144,7 @@ func newSeriesEvaluator(ctx context.Context, expression *seriesExpression) *seri
 // evaluateSeries sets s.results, and returns element as a stored series.
 func (s *seriesEvaluator) evaluateSeries(element storage.Series) (*storedSeries, error) {
 	series, isStored := element.(*storedSeries)
-	// Series that differ only in the labels that a function drops are an error, which the engine reports.
-	if !isStored || (s.call != nil && series.chunks[0].output.family.canHaveMetadataLabels) || !s.samples.decodeSeries(series, s.readsStartTimes) {
+	if !isStored || (s.call != nil && canHaveMetadataLabels(series)) || !s.samples.decodeSeries(series, s.readsStartTimes) {
 		return nil, errUnsupported
 	}
 	s.windows.update(s.samples.millis)

@@ -1,6 +1,7 @@
 package promquery
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -51,4 +52,57 @@ func TestStreamedExpressionsEqualTheEngine(t *testing.T) {
 			engine.compare(source, "max_over_time(("+text+")[1m:7s] offset 3s)", steps)
 		}
 	}
+}
+
+// Each expression either reads the result of a streamed one through its selector, or has samples that only the engine evaluates.
+func TestExpressionsAroundStreamedOnesEqualTheEngine(t *testing.T) {
+	var rows []blocktest.Row
+	for seconds := 100; seconds < 200; seconds += 10 {
+		for host := range 3 {
+			add := func(row blocktest.Row) {
+				row["time"], row["host"] = seconds*1e9, strconv.Itoa(host)
+				rows = append(rows, row)
+			}
+			add(blocktest.Row{"name": "gauge", "value": seconds % 7})
+			add(blocktest.Row{"name": "huge", "value": []float64{math.MaxFloat64, math.MaxFloat64, math.Inf(seconds - 150)}[host]})
+			add(blocktest.Row{"name": "delta", "kind": block.Sum, "monotonic": true, "temporality": block.Delta, "value": seconds % 7})
+			add(blocktest.Row{"series": (&block.Series{Name: "typed", RemoteWrite: true, Attributes: []block.Attribute{
+				{Key: "__type__", Value: block.NewString(strconv.Itoa(seconds % 20))},
+			}}).Encode(), "value": seconds})
+		}
+	}
+	source := &remoteWriteStorage{store: testStore{memtables: []*block.Block{blocktest.Build(testTenant, model.Metrics, rows...)}}}
+	for _, text := range []string{
+		"timestamp(sum(gauge))", "start_timestamp(sum(gauge))", `absent(rate(gauge{instance="9"}[1m]))`, "info(delta(gauge[1m]))", "rate(gauge[1m])",
+		`label_replace(max by (instance) (gauge), "a", "$1", "instance", "(.*)")`, "rate(sum(gauge)[1m:10s] @ 180)", "sum(gauge) - on() min(gauge offset 10s)",
+		`avg(huge{instance!="2"})`, `sum(huge{instance!="0"})`, "sum(rate(delta_total[1m]))", "sum(sum_over_time(delta_total[1m]))", "sum(delta(typed[1m]))",
+		"sum by (__type__) (typed)", "histogram_quantile(0.5, rate(gauge[1m]))", "histogram_quantile(2, sum by (le) (gauge))",
+	} {
+		for _, steps := range []Steps{{Start: 185_000, End: 185_000}, {Start: 90_000, End: 600_000, Interval: 15_000}} {
+			(&comparingEngine{t: t}).compare(source, text, steps)
+		}
+	}
+}
+
+func TestConflictIsCountedOnceWhenStreamingFails(t *testing.T) {
+	row := blocktest.Row{"time": int(1e9), "name": "m", "kind": block.Sum, "temporality": block.Delta, "value": 1}
+	stale := maps.Clone(row)
+	stale["flags"] = block.FlagNoRecordedValue
+	reader := newTestReader((&testStore{memtables: []*block.Block{blocktest.Build(testTenant, model.Metrics, row, stale)}}).newEngine())
+	if _, _, err := reader.Evaluate(t.Context(), "sum(rate(m[1m]))", Steps{Start: 2000, End: 2000}, 0); err != nil || reader.GetConflictCount() != 1 {
+		t.Errorf("conflict_count=%d, error=%v; expected 1", reader.GetConflictCount(), err)
+	}
+}
+
+func TestPanicOfAPartitionReachesTheCaller(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("runPartitions returned, expected a panic")
+		}
+	}()
+	runPartitions(2, 2, func(partition, _, _ int) {
+		if partition == 1 {
+			panic("injected panic")
+		}
+	})
 }

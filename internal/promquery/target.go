@@ -26,10 +26,8 @@ var promotedLabels = func() (names []string) {
 	return names
 }()
 
-// isTargetLabel reports whether a label of an OTLP series can come from its resource.
-func isTargetLabel(name string) bool {
-	return name == jobLabel || name == instanceLabel || slices.Contains(promotedLabels, name)
-}
+// targetLabels are the labels of an OTLP series that can come from its resource.
+var targetLabels = append([]string{jobLabel, instanceLabel}, promotedLabels...)
 
 // target is the Prometheus form of an OTLP Resource. Each list of labels is sorted by name. The source and the scope
 // of a point have no labels, so a series stays one series when they change.
@@ -45,26 +43,45 @@ type target struct {
 }
 
 var (
-	targetCache = block.NewParseCache(translationCacheBytes, translateResource)
+	targetCache = block.NewParseCache(translationCacheBytes, func(resource []byte) *target {
+		result := translateResource(resource, targetLabels)
+		result.identityHash, result.promotedHash = hashLabels(result.identity...), hashLabels(result.promoted...)
+		return result
+	})
 	emptyTarget = &target{}
 )
 
 const resourceAttributesField = 1
 
-// translateResource allocates little, because a request with empty caches calls it for every host.
-func translateResource(resource []byte) *target {
-	const expectedCount = 24
-	attributes, promoted := make([]block.Attribute, 0, expectedCount), make([]labels.Label, 0, expectedCount)
+// translateResource returns a target without hashes, which has those of targetLabels that are in names. It aliases
+// resource. It allocates little, because a selector can call it for every host of a part.
+func translateResource(resource []byte, names []string) *target {
+	const expectedCount = 16
+	attributes, found := make([]block.Attribute, 0, expectedCount), make([]labels.Label, 0, expectedCount)
 	for message := wire.NewMessage(resource); message.Next(); {
-		if message.Tag != resourceAttributesField<<3|wire.Delimited {
-			continue
-		}
-		key, value := block.ParseKeyValue(message.Bytes())
-		attributes = append(attributes, block.Attribute{Key: aliasString(key), Value: value})
-		if index := slices.Index(promotedKeys, aliasString(key)); index >= 0 {
-			promoted = append(promoted, labels.Label{Name: promotedLabels[index], Value: formatValue(value)})
+		if message.Tag == resourceAttributesField<<3|wire.Delimited {
+			key, value := block.ParseKeyValue(message.Bytes())
+			attributes = append(attributes, block.Attribute{Key: aliasString(key), Value: value})
 		}
 	}
+	if slices.Contains(names, instanceLabel) || slices.Contains(names, jobLabel) {
+		found = normalizeLabels(appendIdentity(found, resource, attributes))
+	}
+	identityCount := len(found)
+	for _, name := range names {
+		index := slices.Index(promotedLabels, name)
+		for position := 0; index >= 0 && position < len(attributes); position++ {
+			if attributes[position].Key == promotedKeys[index] {
+				found = append(found, labels.Label{Name: name, Value: formatValue(attributes[position].Value)})
+			}
+		}
+	}
+	all := slices.Concat(found[:identityCount], normalizeLabels(found[identityCount:]))
+	return &target{identity: all[:identityCount], promoted: all[identityCount:], resource: resource}
+}
+
+// appendIdentity appends the instance and the job of a resource, which can be empty.
+func appendIdentity(list []labels.Label, resource []byte, attributes []block.Attribute) []labels.Label {
 	getText := func(key string) string {
 		if value, found := block.FindAttribute(attributes, key); found {
 			return formatValue(value)
@@ -78,11 +95,7 @@ func translateResource(resource []byte) *target {
 	if instance == "" {
 		instance = toValidUTF8(aliasString(block.ParseIdentity(resource).Host)) // Otherwise the series of different hosts would have equal labels.
 	}
-	identity := normalizeLabels([]labels.Label{{Name: instanceLabel, Value: instance}, {Name: jobLabel, Value: job}})
-	all := slices.Concat(identity, normalizeLabels(promoted))
-	result := &target{identity: all[:len(identity)], promoted: all[len(identity):], resource: resource}
-	result.identityHash, result.promotedHash = hashLabels(result.identity...), hashLabels(result.promoted...)
-	return result
+	return append(list, labels.Label{Name: instanceLabel, Value: instance}, labels.Label{Name: jobLabel, Value: job})
 }
 
 // listResourceLabels returns the labels of all resource attributes.

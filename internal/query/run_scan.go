@@ -7,97 +7,14 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
-// RunSelector selects and reduces metrics by run instead of by row. A part finds the runs in its series index, and
-// decodes only their values. Each function is safe for concurrent use, and all but ReduceKeys are required.
-type RunSelector struct {
-	// GetDetail receives one series of a schema, and decides for all of them.
-	GetDetail func(encodedSeries []byte) part.Detail
-	// FilterRuns removes the runs that are not selected.
-	FilterRuns func(table *block.RunTable)
-	// ListColumns returns the columns that Reduce reads for a series, without ColumnTime.
-	// If needsPoints is false, Reduce only needs to know that a run has a row in the time range.
-	ListColumns func(encodedSeries []byte) (names []string, needsPoints bool)
-	// Reduce converts runs to a partial result, and does not retain its arguments. Each run has a row, and those of a
-	// series that needs points refer to the rows of points, which are in no particular order of time.
-	Reduce func(table *block.RunTable, points *block.Block) []byte
-	// ReduceKeys receives the index of a part whose rows are all in the request. It returns the result that the
-	// resources and series determine without their runs, and the GetDetail for the rest.
-	ReduceKeys func(index *part.SeriesIndex) (partial []byte, getDetail func(encodedSeries []byte) part.Detail, err error)
-}
-
-// runSelection is the selected runs of a part or of a chunk. It is immutable once it is cached.
-type runSelection struct {
-	block.RunTable
-
-	columns     []string // What Reduce reads of any of the series, with ColumnTime.
-	needsPoints []bool   // By series code.
-	blocks      []blockRuns
-	keysPartial []byte // The result of ReduceKeys.
-}
-
-// blockRuns is the runs of one block of a part.
-type blockRuns struct {
-	runs        []block.SeriesRun
-	needsPoints bool // For any of them.
-}
-
-type runSelectionKey struct {
-	part        model.PartID
-	program     xxh3.Uint128
-	tenant      string
-	reducesKeys bool
-}
-
-// newSelection filters table, and reports whether any of the remaining runs needs points.
-func (s *RunSelector) newSelection(table block.RunTable) (selection *runSelection, needsPoints bool) {
-	s.FilterRuns(&table)
-	selection = &runSelection{RunTable: table, columns: []string{block.ColumnTime}, needsPoints: make([]bool, table.Series.Len())}
-	isVisited := make([]bool, table.Series.Len())
-	for _, run := range table.Runs {
-		if isVisited[run.Series] {
-			continue
-		}
-		var names []string
-		names, selection.needsPoints[run.Series] = s.ListColumns(table.Series.Get(run.Series))
-		isVisited[run.Series], needsPoints = true, needsPoints || selection.needsPoints[run.Series]
-		for _, name := range names {
-			if !slices.Contains(selection.columns, name) {
-				selection.columns = append(selection.columns, name)
-			}
-		}
-	}
-	return selection, needsPoints
-}
-
-// groupByBlock moves s.Runs to s.blocks.
-func (s *runSelection) groupByBlock(blockCount int) {
-	runCounts, grouped := make([]int, blockCount), make([]block.SeriesRun, len(s.Runs))
-	for _, run := range s.Runs {
-		runCounts[run.BlockIndex]++
-	}
-	s.blocks = make([]blockRuns, blockCount)
-	for index, runCount := range runCounts {
-		s.blocks[index].runs, grouped = grouped[:0:runCount], grouped[runCount:]
-	}
-	for _, run := range s.Runs {
-		group := &s.blocks[run.BlockIndex]
-		group.runs, group.needsPoints = append(group.runs, run), group.needsPoints || s.needsPoints[run.Series]
-	}
-	s.Runs = nil
-}
-
-// withRuns returns a table of runs and the dictionaries of s.
-func (s *runSelection) withRuns(runs []block.SeriesRun) *block.RunTable {
-	return &block.RunTable{Resources: s.Resources, Series: s.Series, Runs: runs}
-}
+// wholePartIndex is the block index of a chunk that stands for the series index of its part.
+const wholePartIndex = -1
 
 // runScan is the state of a scan task whose selector has Runs.
 type runScan struct {
@@ -110,48 +27,60 @@ type runScan struct {
 // indexedPart is the chunks of a part that has a series index.
 type indexedPart struct {
 	chunks    []chunk
-	selection *runSelection
+	selection *runSelection // Nil unless a chunk remains to be read.
 }
 
-// scanIndexes selects the runs of each part that has a series index. It passes the result for the runs that the index
-// alone decides to addResult, and returns the chunks that remain to be read.
-func (s *runScan) scanIndexes(ctx context.Context, chunks []chunk, addResult func([]byte, error) error) ([]chunk, error) {
+// scanIndexes selects the runs of each part that has a series index. It passes the results that the index alone
+// decides to addResult, and returns the chunks that remain to be read.
+func (s *runScan) scanIndexes(ctx context.Context, chunks []chunk, addResult func([]byte, error) error) (remaining []chunk, err error) {
 	s.parts = map[*openedPart]*indexedPart{}
 	var wholeParts []chunk // One for each part, in place of its index.
 	for first, end := 0, 0; first < len(chunks); first = end {
-		whole := chunk{unitIndex: chunks[first].unitIndex, openedPart: chunks[first].openedPart, blockIndex: -1, mask: chunks[first].mask}
-		for ; end < len(chunks) && chunks[end].openedPart == whole.openedPart; end++ {
-			if c := &chunks[end]; c.openedPart != nil {
-				c.times = c.getInfo().Times // The runs are not restricted to rowRanges.
-				whole.times = whole.times.Union(c.times)
-			}
+		whole := chunk{unitIndex: chunks[first].unitIndex, openedPart: chunks[first].openedPart, blockIndex: wholePartIndex, mask: chunks[first].mask}
+		for end < len(chunks) && chunks[end].openedPart == whole.openedPart {
+			end++
 		}
-		if whole.openedPart != nil && whole.reader.HasSeriesIndex(s.Tenant) {
-			s.parts[whole.openedPart], wholeParts = &indexedPart{chunks: chunks[first:end]}, append(wholeParts, whole)
+		if whole.openedPart == nil || !whole.reader.HasSeriesIndex(s.Tenant) {
+			remaining = append(remaining, chunks[first:end]...)
+			continue
 		}
+		for index := first; index < end; index++ {
+			chunks[index].times = chunks[index].getInfo().Times // The runs are not restricted to rowRanges.
+			whole.times = whole.times.Union(chunks[index].times)
+		}
+		s.parts[whole.openedPart], wholeParts = &indexedPart{chunks: chunks[first:end]}, append(wholeParts, whole)
 	}
-	err := s.forEachChunk(ctx, wholeParts, func(ctx context.Context, _ *kernel.Evaluator, whole *chunk) (err error) {
-		indexed := s.parts[whole.openedPart]
-		key := runSelectionKey{whole.id, s.program.hash, s.Tenant, s.ReduceKeys != nil && s.selectsAllBlocks(indexed.chunks)}
-		if indexed.selection, err = s.getSelection(ctx, key, whole.reader); err != nil || len(s.Units[whole.unitIndex].Blocks) > 0 {
-			return err // The response that left these blocks unread had the result of the index.
-		}
-		if err := addResult(indexed.selection.keysPartial, nil); err != nil {
-			return err
-		}
-		return addResult(s.getScanResult(ctx, whole, func(context.Context) ([]byte, error) { return s.reduceWithoutPoints(indexed), nil }))
+	err = s.forEachChunk(ctx, wholeParts, func(ctx context.Context, _ *kernel.Evaluator, whole *chunk) error {
+		return s.scanIndex(ctx, whole, addResult)
 	})
-	if err != nil {
-		return nil, err
+	for _, whole := range wholeParts {
+		remaining = append(remaining, s.parts[whole.openedPart].chunks...)
 	}
-	return slices.DeleteFunc(chunks, func(c chunk) bool {
-		indexed := s.parts[c.openedPart]
-		if indexed == nil {
-			return false
-		}
-		selected := &indexed.selection.blocks[c.blockIndex]
+	return remaining, err
+}
+
+// scanIndex is scanIndexes for one part. It removes the chunks that need not be read from its indexedPart.
+func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]byte, error) error) error {
+	indexed := s.parts[whole.openedPart]
+	key := runSelectionKey{whole.id, s.program.hash, s.Tenant, s.ReduceKeys != nil && s.selectsAllBlocks(indexed.chunks)}
+	selection, err := s.getSelection(ctx, key, whole.reader)
+	if err == nil && len(s.Units[whole.unitIndex].Blocks) == 0 { // Otherwise the response that left the blocks unread had these results.
+		err = cmp.Or(addResult(selection.keysPartial, nil), addResult(s.getScanResult(ctx, whole, func(context.Context) ([]byte, error) {
+			return s.reduceWithoutPoints(indexed.chunks, selection), nil
+		})))
+	}
+	if err != nil {
+		return err
+	}
+	indexed.chunks = slices.DeleteFunc(indexed.chunks, func(c chunk) bool {
+		selected := &selection.blocks[c.blockIndex]
 		return len(selected.runs) == 0 || (!selected.needsPoints && s.selectsAllRows(&c))
-	}), nil
+	})
+	if len(indexed.chunks) == 0 {
+		return nil
+	}
+	indexed.selection = selection
+	return s.memory.reserve(selection.sizeBytes)
 }
 
 func (s *runScan) getSelection(ctx context.Context, key runSelectionKey, reader *part.Reader) (*runSelection, error) {
@@ -173,9 +102,9 @@ func (s *runScan) getSelection(ctx context.Context, key runSelectionKey, reader 
 		blockCount := len(reader.ListBlocks())
 		sizeBytes := len(selection.Runs)*int(unsafe.Sizeof(block.SeriesRun{})) + blockCount*int(unsafe.Sizeof(blockRuns{})) +
 			len(table.Resources.Data) + cap(table.Series.Data) + 5*(table.Resources.Len()+table.Series.Len()) + cap(keysPartial)
-		selection.keysPartial = keysPartial
+		selection.keysPartial, selection.sizeBytes = keysPartial, int64(sizeBytes)
 		selection.groupByBlock(blockCount)
-		return selection, int64(sizeBytes), nil
+		return selection, selection.sizeBytes, nil
 	})
 }
 
@@ -191,18 +120,18 @@ func (s *runScan) selectsAllRows(c *chunk) bool {
 }
 
 // reduceWithoutPoints reduces the runs for which no block has to be read.
-func (s *runScan) reduceWithoutPoints(indexed *indexedPart) []byte {
+func (s *runScan) reduceWithoutPoints(chunks []chunk, selection *runSelection) []byte {
 	var runs []block.SeriesRun
-	for index := range indexed.chunks {
-		if c := &indexed.chunks[index]; s.selectsAllRows(c) {
-			for _, run := range indexed.selection.blocks[c.blockIndex].runs {
-				if !indexed.selection.needsPoints[run.Series] {
+	for index := range chunks {
+		if c := &chunks[index]; s.selectsAllRows(c) {
+			for _, run := range selection.blocks[c.blockIndex].runs {
+				if !selection.needsPoints[run.Series] {
 					runs = append(runs, run)
 				}
 			}
 		}
 	}
-	return s.Reduce(indexed.selection.withRuns(runs), &block.Block{})
+	return s.Reduce(selection.withRuns(runs), &block.Block{})
 }
 
 // scanChunk reduces the runs of a chunk that scanIndexes has left.

@@ -187,15 +187,16 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 
 // scanKey identifies the encoded rows that a program selects from a block of a part.
 type scanKey struct {
+	tenant     string
 	part       model.PartID
-	blockIndex int
+	blockIndex int // Or wholePartIndex.
 	mask       model.LogRange
 	program    xxh3.Uint128
 	times      model.TimeRange
 }
 
 func (w *worker) getScanKey(c *chunk) scanKey {
-	return scanKey{c.id, c.blockIndex, c.mask, w.program.hash, w.Ranges[0].Intersect(c.times)}
+	return scanKey{w.Tenant, c.id, c.blockIndex, c.mask, w.program.hash, w.Ranges[0].Intersect(c.times)}
 }
 
 func (w *worker) findScanResult(c *chunk) (encoded []byte, isCached bool) {

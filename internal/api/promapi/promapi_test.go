@@ -86,7 +86,7 @@ func newExampleRouter() *api.Router {
 			{T130,"asInt":30},{T110,"asInt":10},{T125,"flags":3,"asInt":0},{T120,"asDouble":20}]}},
 		{"name":"orders","sum":{"isMonotonic":true,"aggregationTemporality":1,"dataPoints":[
 			{T110,"asInt":1},{T120,"asInt":9},{T130,"asInt":2},{T140,"asInt":4},{T140,"asInt":4}]}},
-		{"name":"gone","gauge":{"dataPoints":[{T110,"asInt":1},{T120,"flags":1}]}},
+		{"name":"gone","gauge":{"dataPoints":[{T110,"asInt":1,"exemplars":[{T109,"asInt":1}]},{T120,"flags":1}]}},
 		{"name":"conflicting","gauge":{"dataPoints":[{T110,"asInt":2},{T110,"asInt":5},{T110,"asInt":3},{T110,"flags":1},{T120.0001,"asInt":9},{T120.0002,"asInt":1}]}},
 		{"name":"not.a.number","gauge":{"dataPoints":[{T110,"asDouble":"NaN","attributes":[
 			{"key":"a.b","value":{"intValue":1}},{"key":"a_b","value":{"boolValue":true}},{"key":"host.name","value":{"stringValue":"own"}}]}]}},
@@ -183,6 +183,7 @@ func TestEndpoints(t *testing.T) {
 		},
 		{"series", []string{"match[]", "up", "match[]", `{job="node"}`}, `[` + up + `]`},
 		{"labels", []string{"match[]", "pause"}, `["__name__","host_name","instance","job","quantile","service_name","service_namespace"]`},
+		{"query_exemplars", []string{"query", "target_info"}, `[]`},
 		{"label/job/values", nil, `["node","shop/checkout"]`},
 		{"label/job/values", []string{"start", "100", "end", "115"}, `["shop/checkout"]`},
 		{"label/host_name/values", nil, `["a","b","own"]`},
