@@ -67,7 +67,7 @@ func TestTenantsOfOnePartDoNotShareIndexResults(t *testing.T) {
 	for _, tenant := range tenants {
 		c.appendBatch(0, blocktest.Build(tenant, model.Metrics, blocktest.Row{"time": 1, "name": tenant}))
 	}
-	c.flush(0)
+	c.flushAll()
 	snapshot := c.seal()
 	for _, snapshot.Tenant = range tenants {
 		if actual := countRunRows(t, c, snapshot, 0); !maps.Equal(actual, map[string]int{snapshot.Tenant: 1}) {
