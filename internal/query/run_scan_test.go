@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,14 +65,15 @@ func TestRunScanReturnsEachRunOnceAcrossFullResponses(t *testing.T) {
 
 func TestTenantsOfOnePartDoNotShareIndexResults(t *testing.T) {
 	c, tenants := newTestCluster(t, rand.New(rand.NewPCG(1, 2)), Options{}), []string{"first", "second"}
-	for _, tenant := range tenants {
+	const batchCount = 20 // A flush takes a random number of them.
+	for _, tenant := range slices.Repeat(tenants, batchCount) {
 		c.appendBatch(0, blocktest.Build(tenant, model.Metrics, blocktest.Row{"time": 1, "name": tenant}))
 	}
 	c.flushAll()
 	snapshot := c.seal()
 	for _, snapshot.Tenant = range tenants {
-		if actual := countRunRows(t, c, snapshot, 0); !maps.Equal(actual, map[string]int{snapshot.Tenant: 1}) {
-			t.Errorf("tenant=%s has row_counts=%v, expected one row of its own metric", snapshot.Tenant, actual)
+		if actual := countRunRows(t, c, snapshot, 0); !maps.Equal(actual, map[string]int{snapshot.Tenant: batchCount}) {
+			t.Errorf("tenant=%s has row_counts=%v, expected only the rows of its own metric", snapshot.Tenant, actual)
 		}
 	}
 }
