@@ -146,11 +146,11 @@ func (c *clusterStore) send(_ context.Context, batch *loadgen.Batch) error {
 	return nil
 }
 
-// flush sends the pending batches and returns the last commit token of each stream.
+// flush sends the pending batches and returns their commit tokens. Batches without a source can go to different shards.
 func (c *clusterStore) flush(ctx context.Context) ([]string, error) {
 	streams := slices.Collect(maps.Values(c.pending))
 	clear(c.pending)
-	tokens := make([]string, len(streams))
+	tokens := make([][]string, len(streams))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentStreams)
 	for index, batches := range streams {
@@ -160,12 +160,13 @@ func (c *clusterStore) flush(ctx context.Context) ([]string, error) {
 				if err != nil {
 					return err
 				}
-				tokens[index] = acknowledgement.CommitToken
+				tokens[index] = append(tokens[index], acknowledgement.CommitToken)
 			}
 			return nil
 		})
 	}
-	return tokens, group.Wait()
+	err := group.Wait()
+	return slices.Concat(tokens...), err
 }
 
 func (c *clusterStore) investigate(ctx context.Context, request investigate.Request) (*investigate.Result, error) {

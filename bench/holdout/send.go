@@ -70,7 +70,8 @@ type stream struct {
 	records        []record    // unsent, in time order
 	cutTimes       []time.Time // the ends of the unsent batches
 	sequence       int
-	commitToken    string
+	// commitTokens has one token for each batch, because batches without a source can go to different shards.
+	commitTokens []string
 }
 
 func (c *incident) getSourceID(h *host) string {
@@ -142,7 +143,7 @@ func (s *stream) sendBatches(client tenantClient, headerMode string, through tim
 		if err != nil {
 			return err
 		}
-		s.commitToken = responseHeader.Get("X-Commit-Token")
+		s.commitTokens = append(s.commitTokens, responseHeader.Get("X-Commit-Token"))
 	}
 	return nil
 }
@@ -162,9 +163,7 @@ func sendStreams(client tenantClient, c *incident, streams []*stream, isDelayed 
 	err := group.Wait()
 	var commitTokens []string
 	for _, s := range streams {
-		if s.commitToken != "" {
-			commitTokens = append(commitTokens, s.commitToken)
-		}
+		commitTokens = append(commitTokens, s.commitTokens...)
 	}
 	return commitTokens, err
 }

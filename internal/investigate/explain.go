@@ -179,21 +179,21 @@ func (r reader) tallyLogs(ctx context.Context, task explainTask, records *popula
 	if err != nil {
 		return err
 	}
-	var usual cell
+	var usual tally
 	for window := range blocks {
 		matches := make([][]bool, len(blocks[window]))
 		for index, source := range blocks[window] {
-			matches[index] = task.matchLogs(source)
-			for _, isMatch := range matches[index] {
-				if window == baseline {
-					usual.add(cell{1, float64(newTally(isMatch, 0).bad)})
+			if matches[index] = task.matchLogs(source); window == baseline {
+				for _, isMatch := range matches[index] {
+					usual.add(newTally(isMatch, 0))
 				}
 			}
 		}
+		probability := float64(usual.bad) / float64(max(usual.count, 1))
 		for index, source := range blocks[window] {
 			rows := make([]tally, source.RowCount)
 			for row, isMatch := range matches[index] {
-				rows[row] = newTally(isMatch, usual.getMean())
+				rows[row] = newTally(isMatch, probability)
 			}
 			records.addBlock(source, window, rows)
 		}
@@ -260,15 +260,15 @@ func (r reader) tallySeries(ctx context.Context, task explainTask, records *popu
 	var largest cell
 	sign := (&shiftTest{isDecrease: task.IsDecrease}).getSign()
 	extreme := max(sign*slices.Max(changes), sign*slices.Min(changes))
+	if extreme <= 0 {
+		return nil
+	}
 	for _, change := range changes {
 		if sign*change >= extreme/2 {
 			largest.add(cell{1, change})
 		}
 	}
 	for index, member := range members {
-		if extreme <= 0 {
-			break
-		}
 		added := tally{count: seriesWeight, bad: int64(math.Round(seriesWeight * min(max(changes[index]/largest.getMean(), 0), 1)))}
 		records.total[current].add(added)
 		records.addAttributes(member.origin.Attributes, true, current, added)

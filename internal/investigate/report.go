@@ -68,7 +68,7 @@ func (s *service) hasEndedEarly() bool {
 	return s.Spans.Drop.isSignificant() && s.isCovered(model.Traces) && !s.hasCoveredDrop()
 }
 
-// listRuledOut returns the dismissed suspects, the rollouts that are not causes, and the services that only inherit the anomaly.
+// listRuledOut returns the rollouts that are not causes, the dismissed suspects, and the services that only inherit the anomaly.
 func (s *scope) listRuledOut(diagnoses []*diagnosis, victims map[*service]string) []RuledOut {
 	var releases, inherited []RuledOut
 	for _, member := range s.services {
@@ -96,14 +96,22 @@ func (s *scope) listRuledOut(diagnoses []*diagnosis, victims map[*service]string
 			inherited = append(inherited, RuledOut{Service: member.Service, Kind: KindService, Reason: "It inherits its errors or latency from " + victims[member] + "."})
 		}
 	}
-	all := []RuledOut{}
-	for _, found := range s.dismissed {
-		seen := found.observations[found.primary]
-		all = append(all, RuledOut{Service: found.name, Kind: KindService,
-			Reason: fmt.Sprintf("At %s %s, but %s.", formatClock(seen.Times.Start), seen.formatChange(), found.reason)})
-	}
-	all = append(append(all, releases...), inherited...)
+	all := append([]RuledOut{}, slices.Concat(releases, s.listDismissed(), inherited)...)
 	return all[:min(len(all), maxRuledOut)]
+}
+
+func (s *scope) listDismissed() (entries []RuledOut) {
+	for _, found := range s.dismissed {
+		seen, kind := found.observations[found.primary], KindService
+		if found.isTraffic {
+			kind = KindTraffic
+		} else if found.service == nil {
+			kind = KindDependency
+		}
+		reason := fmt.Sprintf("At %s %s, but %s.", formatClock(seen.Times.Start), seen.formatChange(), found.reason)
+		entries = append(entries, RuledOut{Service: found.name, Kind: kind, Reason: reason})
+	}
+	return entries
 }
 
 // hasDataInBothWindows reports whether the symptom's service, or without one any service, has a signal in both windows.
