@@ -23,6 +23,8 @@ const (
 	snapshotSuffix             = ".snapshot"
 	maxConcurrentSnapshotSends = 4
 	snapshotRetryInterval      = time.Second
+	// snapshotSyncBytes bounds the bytes of a snapshot that an fsync of the log can find ahead of it in the disk's queue.
+	snapshotSyncBytes = 4 << 20
 )
 
 // snapshotMetadata describes a snapshot. Its data is a file of its own, so that a large one delays no group commit.
@@ -64,8 +66,12 @@ func (h *Host) writeSnapshotFile(data []byte) (fileID uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	_, err = file.WriteAt(data, 0)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	for offset := 0; offset < len(data) && err == nil; offset += snapshotSyncBytes {
+		if _, err = file.WriteAt(data[offset:min(offset+snapshotSyncBytes, len(data))], int64(offset)); err == nil {
+			err = file.Sync()
+		}
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
 		err = h.options.FileSystem.SyncDirectory()
 	}
 	if err != nil {

@@ -51,7 +51,7 @@ var ErrNodeReplaced = errors.New("another node has the address")
 // ctx ends when the caller cancels, times out or disconnects.
 type Handler func(ctx context.Context, from model.Peer, request []byte) ([]byte, error)
 
-// MessageHandler receives one-way messages in order. It owns message and must not block.
+// MessageHandler receives one-way messages in order. It owns message. The connection is not read while it runs.
 type MessageHandler func(from model.Peer, message []byte)
 
 // Options configures a Transport.

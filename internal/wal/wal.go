@@ -29,7 +29,7 @@ type Options struct {
 	FileSystem FileSystem
 	// SegmentBytes is the size after which a new segment starts. Default 64 MiB.
 	SegmentBytes int64
-	// OnBatchDurable is called by the writer after the durable position advances. It must not block.
+	// OnBatchDurable is called by the writer after the durable position advances. The next write waits for it.
 	OnBatchDurable func(sizeBytes int, elapsed time.Duration)
 	// OnFailure is called once, after a failed fsync. Nothing becomes durable afterwards.
 	OnFailure func(error)
