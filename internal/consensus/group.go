@@ -65,6 +65,10 @@ type Proposal struct {
 // Wait starts the replication and returns the result of Apply. After an error the entry may still commit.
 // Without a call of Wait, the replication starts within one tick.
 func (p *Proposal) Wait(ctx context.Context) (any, error) {
+	// During a write, the entry could only join the next one. The iteration after the write replicates all such entries together.
+	if status := p.host.log.GetStatus(); status.Durable == status.End {
+		p.host.advanceLoop()
+	}
 	select {
 	case <-p.done:
 		return p.result, p.err
@@ -96,7 +100,7 @@ func (g *Group) Propose(data []byte, local any) (*Proposal, error) {
 	}
 	g.addProposedBytes(len(data) + proposalOverheadBytes)
 	if g.queuedProposals = append(g.queuedProposals, proposal); len(g.queuedProposals) == 1 {
-		g.host.scheduleProposals(g)
+		g.host.inbox.postLazily(g.replica.stepProposals)
 	}
 	return proposal, nil
 }

@@ -67,7 +67,6 @@ type Host struct {
 	witness       *witness
 	metrics       *metrics
 	inbox         inbox
-	cycle         commitCycle
 	ctx           context.Context
 	cancel        context.CancelCauseFunc
 	fatal         chan error
