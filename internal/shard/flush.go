@@ -12,10 +12,14 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-// flushTimeout bounds one flush, so that a stalled peer cannot block the later ones.
-const flushTimeout = 2 * time.Minute
+const (
+	flushMethod = "shard.flush"
+	// flushTimeout bounds one flush, so that a stalled peer cannot block the later ones.
+	flushTimeout = 2 * time.Minute
+)
 
 // flush commits the applied entries that are not yet flushed as one part, if any of them had an effect.
 // It is safe on a deposed leader: applied entries are committed, and the catalog accepts one flush per range.
@@ -96,4 +100,32 @@ func (r *replica) writePart(ctx context.Context, logRange model.LogRange, histor
 		return catalog.Part{}, err
 	}
 	return r.manager.options.Store.PutPart(ctx, file, model.Hot)
+}
+
+// FlushAll returns once every batch that the cluster acknowledged before the call is in a committed part.
+func (m *Manager) FlushAll(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, entry := range m.options.Catalog.State().ListShards() {
+		group.Go(func() error {
+			return m.CallLeader(groupContext, entry.ID, func(leader model.Peer) error {
+				_, err := rpc.Invoke[model.ShardID, struct{}](groupContext, m.options.Transport, leader, rpc.Control, flushMethod, entry.ID)
+				return AllowRetry(err)
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return model.Errorf(model.CodeUnavailable, "flush all shards: %v", err)
+	}
+	return m.options.Catalog.Sync(ctx)
+}
+
+func (m *Manager) handleFlush(ctx context.Context, shard model.ShardID) (struct{}, error) {
+	r, err := m.getLeadingReplica(shard)
+	if err != nil {
+		return struct{}{}, err
+	}
+	if err := r.confirmLeadership(ctx); err != nil {
+		return struct{}{}, fmt.Errorf("confirm the leadership of shard=%d: %w", shard, err)
+	}
+	return struct{}{}, r.flush(ctx)
 }

@@ -2,23 +2,14 @@ package shard
 
 import (
 	"context"
-	"fmt"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 const (
-	flushMethod = "shard.flush"
 	// failoverTimeout is the time for which a call looks for a leader. It covers an election, and leaves time for the
 	// refusal within the 5 s attempt of a stock OpenTelemetry Collector.
 	failoverTimeout = 3500 * time.Millisecond
@@ -30,30 +21,6 @@ const (
 	// avoidanceTime is the time for which other calls reach such a node only if a replica names it as the leader.
 	avoidanceTime = 2 * time.Second
 )
-
-// sharedSourcePrefix precedes the shard number in the name of a fixed source for batches that mix hosts.
-const sharedSourcePrefix = "@shared-"
-
-// selectShard maps a hash to the shard whose range contains it.
-func selectShard(hash uint64, shardCount int) model.ShardID {
-	index, _ := bits.Mul64(hash, uint64(shardCount))
-	return model.ShardID(index)
-}
-
-// SelectSharedSource returns the shared source for the hash of a batch ID.
-func SelectSharedSource(hash uint64, shardCount int) string {
-	return fmt.Sprint(sharedSourcePrefix, selectShard(hash, shardCount))
-}
-
-// LocateSource returns the shard that has every stream of a source.
-func LocateSource(tenant, source string, shardCount int) model.ShardID {
-	if suffix, isShared := strings.CutPrefix(source, sharedSourcePrefix); isShared {
-		if number, err := strconv.ParseUint(suffix, 10, 32); err == nil && number < uint64(shardCount) {
-			return model.ShardID(number)
-		}
-	}
-	return selectShard(xxh3.HashStringSeed(source, xxh3.HashString(tenant)), shardCount)
-}
 
 // CallLeader runs call for the presumed leader of shard, and for other nodes while the error is CodeNotLeader.
 // call returns CodeNotLeader for every failure that it may repeat. The last such failure becomes CodeUnavailable.
@@ -133,38 +100,10 @@ func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, tried [
 	return model.Peer{}
 }
 
-// FlushAll returns once every batch that the cluster acknowledged before the call is in a committed part.
-func (m *Manager) FlushAll(ctx context.Context) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	for _, entry := range m.options.Catalog.State().ListShards() {
-		group.Go(func() error {
-			return m.CallLeader(groupContext, entry.ID, func(leader model.Peer) error {
-				_, err := rpc.Invoke[model.ShardID, struct{}](groupContext, m.options.Transport, leader, rpc.Control, flushMethod, entry.ID)
-				return AllowRetry(err)
-			})
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return model.Errorf(model.CodeUnavailable, "flush all shards: %v", err)
-	}
-	return m.options.Catalog.Sync(ctx)
-}
-
 // AllowRetry gives err the code on which CallLeader repeats a call, unless err is nil or already has it.
 func AllowRetry(err error) error {
 	if err == nil || model.HasCode(err, model.CodeNotLeader) {
 		return err
 	}
 	return model.Errorf(model.CodeNotLeader, "%v", err)
-}
-
-func (m *Manager) handleFlush(ctx context.Context, shard model.ShardID) (struct{}, error) {
-	r, err := m.getLeadingReplica(shard)
-	if err != nil {
-		return struct{}{}, err
-	}
-	if err := r.confirmLeadership(ctx); err != nil {
-		return struct{}{}, fmt.Errorf("confirm the leadership of shard=%d: %w", shard, err)
-	}
-	return struct{}{}, r.flush(ctx)
 }
