@@ -39,6 +39,6 @@ Old and new alternately, on 10 minutes of compacted data, five nodes on 16 share
 ## A failure: collapsing rows for counts
 
 A count by one dictionary column needs only one weighted row per distinct code. Commit bbaaa06 did that. The count by merchant took 269 CPU-ms
-in a running cluster, against 271 before, so it was removed. The passes over rows were not the cost: a block of 22,000 lines has about 2,000
-merchants, and looking each up in the group table takes as long as decoding the column. After a restart, the 12 tables per part and
+in a running cluster, against 271 before, so it was removed. The passes over rows were not the cost: looking up each block's distinct
+values in the group table takes nearly as long as decoding the column. After a restart, the up to 12 tables per part and
 the cached columns touch 100 MiB, which doubles the CPU time.
