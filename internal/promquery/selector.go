@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -18,6 +19,8 @@ type selector struct {
 	labelName    string // With reduceToLabelValues.
 	matchers     []*labels.Matcher
 	matchedNames []string // Distinct.
+	// required is an equality matcher of one of promotedLabels, or nil. Most resources fail it after a few bytes.
+	required *labels.Matcher
 	// isTargetInfo selects target_info, which has a sample wherever a resource has an OTLP point.
 	isTargetInfo bool
 }
@@ -33,6 +36,9 @@ func compileSelector(encoded []byte) (query.Selector, error) {
 		var err error
 		if s.matchers[index], err = labels.NewMatcher(matcher.Type, matcher.Name, matcher.Value); err != nil {
 			return query.Selector{}, model.Errorf(model.CodeInvalidArgument, "matcher of label=%q: %v", matcher.Name, err)
+		}
+		if matcher.Type == labels.MatchEqual && matcher.Value != "" && !strings.Contains(matcher.Value, ";") && slices.Contains(promotedLabels, matcher.Name) {
+			s.required = s.matchers[index]
 		}
 		if !slices.Contains(s.matchedNames, matcher.Name) {
 			s.matchedNames = append(s.matchedNames, matcher.Name)
@@ -91,10 +97,11 @@ func (s *selector) canMatchOutput(o *output) bool {
 type selectedFamily struct {
 	*family
 
-	matching         []*output         // Those that pass canMatchOutput.
-	targetMatchers   []*labels.Matcher // Those whose result can depend on the target.
-	listsTargetLabel bool              // The listed label can come from the target.
-	isListed         bool              // A listing has added what does not depend on the target.
+	matching           []*output         // Those that pass canMatchOutput.
+	targetMatchers     []*labels.Matcher // Those whose result can depend on the target.
+	needsRequiredValue bool              // Only the resource can satisfy selector.required.
+	listsTargetLabel   bool              // The listed label can come from the target.
+	isListed           bool              // A listing has added what does not depend on the target.
 }
 
 func (s *selector) selectFamily(encodedSeries []byte) *selectedFamily {
@@ -110,6 +117,7 @@ func (s *selector) selectFamily(encodedSeries []byte) *selectedFamily {
 			selected.targetMatchers = append(selected.targetMatchers, matcher)
 		}
 	}
+	selected.needsRequiredValue = s.required != nil && selected.family != targetInfoFamily && findLabel(selected.labels, s.required.Name) == ""
 	return selected
 }
 
@@ -152,9 +160,15 @@ func (s *selector) filterRuns(table *block.RunTable) {
 		return
 	}
 	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *target { return translateResource(resource, s.matchedNames) })
+	hasRequiredValue := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) bool {
+		return findFirstValue(resource, s.required.Name) == s.required.Value
+	})
 	kept := table.Runs[:0]
 	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
-		if len(selected.matching) > 0 && (len(selected.targetMatchers) == 0 || selected.matchTarget(targets.get(run.Resource))) {
+		switch {
+		case len(selected.matching) == 0:
+		case selected.needsRequiredValue && !hasRequiredValue.get(run.Resource):
+		case len(selected.targetMatchers) == 0 || selected.matchTarget(targets.get(run.Resource)):
 			kept = append(kept, run)
 		}
 	})

@@ -80,6 +80,22 @@ func translateResource(resource []byte, names []string) *target {
 	return &target{identity: all[:identityCount], promoted: all[identityCount:], resource: resource}
 }
 
+// findFirstValue returns the first of the values that are joined in one of promotedLabels, or "".
+func findFirstValue(resource []byte, name string) string {
+	promotedKey := promotedKeys[slices.Index(promotedLabels, name)]
+	for message := wire.NewMessage(resource); message.Next(); {
+		if message.Tag != resourceAttributesField<<3|wire.Delimited {
+			continue
+		}
+		if key, value := block.ParseKeyValue(message.Bytes()); string(key) == promotedKey {
+			if text := formatValue(value); text != "" {
+				return text
+			}
+		}
+	}
+	return ""
+}
+
 // appendIdentity appends the instance and the job of a resource, which can be empty.
 func appendIdentity(list []labels.Label, resource []byte, attributes []block.Attribute) []labels.Label {
 	getText := func(key string) string {
