@@ -69,6 +69,8 @@ type anomaly struct {
 	IsGradual bool
 	// IsExclusive marks a duration without the time of nested spans, and IsOneHost a metric of the worst host alone.
 	IsExclusive, IsOneHost bool
+	// IsTail marks a rise of the share of slow spans. Summaries have that by the minute, so it can start up to a minute after Times.
+	IsTail bool
 }
 
 func (t *timeline) newAnomaly(changed anomalyType, found shift) anomaly {

@@ -187,6 +187,8 @@ func (s *scope) selectSlices(seen observation) windows {
 		switch {
 		case times.Start-s.windows.Current.Start < minute && len(seen.observer.Rollouts) == 0:
 			times = selectSlice(times, lengthNanos)
+		case seen.IsTail:
+			times.Start = min(times.Start+minute, times.End-lengthNanos)
 		case getLength(times) >= lengthNanos+summary.BucketNanos:
 			times.Start += summary.BucketNanos
 		}

@@ -179,7 +179,16 @@ func (l *localizer) followEntry(changed anomalyType, path []*service) {
 		return
 	}
 	entry.Strength *= 1 - min(inherited, maxInherited)
+	// A weak rest beside a call that was followed is within the error of the shares.
+	if inherited >= minContribution && !entry.isSignificant() && !member.showsOwnChange(changed) {
+		return
+	}
 	l.blame(member.Service, member, entry, path)
+}
+
+// showsOwnChange reports whether the errors or the latency of the service changed after those of its calls are subtracted.
+func (s *service) showsOwnChange(changed anomalyType) bool {
+	return s.Spans.Remainder.get(changed).exists() || (s.joined != nil && s.joined.own.Entry.get(changed).exists())
 }
 
 // dismissVictim records that the latency of the last service of path is time in calls that changed only by chance.

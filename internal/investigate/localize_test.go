@@ -78,3 +78,24 @@ func TestOnlyMissingPeerNamesJustifyAJoinInALargeFleet(t *testing.T) {
 		}
 	}
 }
+
+func TestLocalizeDoesNotBlameACallerForAWeakRestOfAnInheritedDelay(t *testing.T) {
+	for strength, expected := range map[float64][]string{1.3: {"s0001"}, 2.5: {"s0001", "s0000"}} {
+		callee := newLatencyChange(4, 2.5)
+		caller := spanProfile{Entry: newLatencyChange(strength, 5), OwnLatencyExcess: 2.5e6, Calls: []call{{Peer: "s0001", Changes: callee}}}
+		if names, _ := localizeProfiles(2, caller, spanProfile{Entry: callee}); !slices.Equal(names, expected) {
+			t.Errorf("strength=%g: suspects=%q, expected %q", strength, names, expected)
+		}
+	}
+}
+
+func TestTheSliceOfATailAnomalyFollowsItsFirstMinute(t *testing.T) {
+	const spansPerSecond = 400
+	member := &service{}
+	member.BaselineExtents[model.Traces], member.Records[current][model.Traces] = localizedWindows.Baseline, spansPerSecond*15*60
+	times := model.TimeRange{Start: 26 * minute, End: 31 * minute}
+	seen := observation{anomaly{Type: spanLatency, Times: times, IsTail: true}, member}
+	if actual := (&scope{windows: localizedWindows}).selectSlices(seen).Current; actual.Start != times.Start+minute {
+		t.Errorf("slice=%v, expected start=%d", actual, times.Start+minute)
+	}
+}

@@ -96,6 +96,7 @@ func (t *timeline) detectLatency(series []cell, operations []*operationSeries, m
 		}
 	}
 	tail := t.describeSpanShift(spanLatency, t.findShift(series, shiftTest{minZ: minZ, minAbsolute: minSlowRatioIncrease, minRelative: 2}), operations)
+	tail.IsTail = tail.exists()
 	if found.isSignificant() {
 		// The geometric mean has the finer onset.
 		found.Strength = max(found.Strength, min(tail.Strength, 2*significant))
