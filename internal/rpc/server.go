@@ -17,7 +17,6 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// callOverheadBytes is charged to MaxInFlightBytes for the goroutine of each call.
 	callOverheadBytes = 8 << 10
-	maxIdleWorkers    = 16
 )
 
 // serverConnection is the accepting end.
@@ -113,39 +112,12 @@ func (s *serverConnection) startCall(header frameHeader, request []byte) {
 	s.callMutex.Lock()
 	s.calls[header.callID] = cancel
 	s.callMutex.Unlock()
-	t.runOnWorker(func() {
+	t.handlerWorkers.Go(func() {
 		defer t.inFlightBytes.Add(-chargedBytes)
 		defer s.cancelCall(header.callID)
 		response, err := t.dispatchCall(ctx, s.peer, header.method, request)
 		s.writeResult(header.callID, response, err)
 	})
-}
-
-// runOnWorker runs task on an idle goroutine or a new one. A reused goroutine does not have to grow its stack again.
-func (t *Transport) runOnWorker(task func()) {
-	select {
-	case t.workerTasks <- task:
-	default:
-		t.goroutines.Go(func() {
-			for next := task; next != nil; next = t.waitForTask() {
-				next()
-			}
-		})
-	}
-}
-
-// waitForTask returns nil if the worker must exit.
-func (t *Transport) waitForTask() func() {
-	defer t.idleWorkerCount.Add(-1)
-	if t.idleWorkerCount.Add(1) > maxIdleWorkers {
-		return nil
-	}
-	select {
-	case task := <-t.workerTasks:
-		return task
-	case <-t.ctx.Done():
-		return nil
-	}
 }
 
 func createCallContext(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/workers"
 )
 
 // Lane selects a connection to a peer, so that large transfers do not delay small ones.
@@ -72,14 +73,13 @@ type connectionKey struct {
 
 // Transport makes and serves calls. Its methods are safe for concurrent use.
 type Transport struct {
-	options         Options
-	clusterID       atomic.Uint64
-	inFlightBytes   atomic.Int64
-	ctx             context.Context
-	cancel          context.CancelFunc
-	goroutines      sync.WaitGroup
-	workerTasks     chan func()
-	idleWorkerCount atomic.Int32
+	options        Options
+	clusterID      atomic.Uint64
+	inFlightBytes  atomic.Int64
+	ctx            context.Context
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
+	handlerWorkers *workers.Pool
 
 	mutex           sync.RWMutex
 	handlers        map[string]Handler
@@ -105,13 +105,13 @@ func NewTransport(options Options) *Transport {
 	}
 	t := &Transport{
 		options:         options,
-		workerTasks:     make(chan func()),
 		handlers:        map[string]Handler{},
 		messageHandlers: map[string]MessageHandler{},
 		clients:         map[connectionKey]*clientConnection{},
 		servers:         map[*serverConnection]struct{}{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.handlerWorkers = workers.NewPool(t.ctx)
 	t.clusterID.Store(options.ClusterID)
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(func() { t.runEachInterval(t.sendKeepalives) })
@@ -179,6 +179,7 @@ func (t *Transport) Close() error {
 	t.mutex.Unlock()
 	err := t.options.Listener.Close()
 	t.goroutines.Wait()
+	t.handlerWorkers.Wait()
 	if errors.Is(err, net.ErrClosed) {
 		return nil
 	}

@@ -35,6 +35,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/api/httpserver"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -114,12 +115,16 @@ func startServers(t *testing.T, keyring *auth.Keyring) (ingester *decodingIngest
 	ingester = &decodingIngester{}
 	router := api.NewRouter(api.Options{Keyring: keyring})
 	Register(router, ingester)
-	httpServer, grpcServer := httptest.NewServer(router), httptest.NewUnstartedServer(nil)
+	httpServer, grpcServer := httptest.NewUnstartedServer(router), httptest.NewUnstartedServer(nil)
 	grpcServer.Config = NewGRPCServer(router, nil)
+	httpSessions, grpcSessions := httpserver.New(httpServer.Config, ListHTTPPaths()...), httpserver.NewUnaryHTTP2(grpcServer.Config)
+	httpServer.Start()
 	grpcServer.Start()
 	connection := mustSucceed(grpc.NewClient("passthrough:///"+grpcServer.Listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	t.Cleanup(func() {
 		connection.Close()
+		httpSessions.Close()
+		grpcSessions.Close()
 		httpServer.Close()
 		grpcServer.Close()
 		if count := ingester.openTicketCount.Load(); count != 0 {

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -15,43 +14,47 @@ import (
 // deadlineTolerance is how much earlier than requested a read may time out. It saves most resets of the socket's timer.
 const deadlineTolerance = 100 * time.Millisecond
 
-// The bits of session.state.
+// The bits of http1Session.state.
 const (
 	stateIdle = 1 << iota // Waiting for the first byte of a request.
 	stateStopping
 )
 
-// session is one connection on the fast path, and the http.ResponseWriter of its current request.
-type session struct {
-	server *Server
-	state  atomic.Uint32
-	socket *prefixedConnection
-	reader *bufio.Reader // Of the session.
-	writer *bufio.Writer
-	parser headParser
+// http1Session is an HTTP/1 connection between two requests that are not simple. For each request, net/http would start
+// a goroutine that watches the connection, reset its deadline several times and allocate both header maps.
+type http1Session struct {
+	response
+	server  *Server
+	state   atomic.Uint32
+	socket  *prefixedConnection
+	reader  *bufio.Reader // Of the session.
+	writer  *bufio.Writer
+	parser  headParser
+	request *http.Request
 
-	// readDeadline is given to the socket only before a read, because a small request is already buffered whole.
-	readDeadline, socketDeadline time.Time
-
-	statusCode     int
-	responseHeader http.Header
-	responseBody   []byte
+	socketDeadline time.Time
 	dateSecond     int64
 	date           string
 }
 
-// run serves first, whose head net/http has read, and the simple requests that follow it.
-func (s *session) run(socket net.Conn, buffers *bufio.ReadWriter, first *http.Request) {
-	s.socket, s.reader, s.writer, s.responseHeader = prependBuffered(buffers.Reader, socket), buffers.Reader, buffers.Writer, http.Header{}
+// newHTTP1Session returns a session that starts with the body of first.
+func newHTTP1Session(server *Server, socket *prefixedConnection, buffers *bufio.ReadWriter, first *http.Request) *http1Session {
+	s := &http1Session{
+		response: response{header: http.Header{}}, server: server, socket: socket, reader: buffers.Reader, writer: buffers.Writer,
+		request: first.WithContext(server.ctx),
+	}
 	s.reader.Reset(s)
-	cancelClosing, isReturned := context.AfterFunc(s.server.ctx, func() { _ = socket.Close() }), false
+	return s
+}
+
+func (s *http1Session) run() {
+	cancelClosing, isReturned := context.AfterFunc(s.server.ctx, func() { _ = s.socket.Close() }), false
 	defer func() {
 		if cancelClosing(); !isReturned {
-			_ = socket.Close()
+			_ = s.socket.Close()
 		}
 	}()
-	body := &io.LimitedReader{R: s.reader}
-	request := first.WithContext(s.server.ctx)
+	body, request := &io.LimitedReader{R: s.reader}, s.request
 	request.Body = io.NopCloser(body)
 	for {
 		body.N, s.readDeadline = request.ContentLength, time.Time{}
@@ -70,15 +73,8 @@ func (s *session) run(socket net.Conn, buffers *bufio.ReadWriter, first *http.Re
 	}
 }
 
-func getDeadline(timeout time.Duration) time.Time {
-	if timeout <= 0 {
-		return time.Time{}
-	}
-	return time.Now().Add(timeout)
-}
-
 // waitForRequest reports false if the connection must close.
-func (s *session) waitForRequest() bool {
+func (s *http1Session) waitForRequest() bool {
 	if !s.state.CompareAndSwap(0, stateIdle) {
 		return false
 	}
@@ -92,14 +88,14 @@ func (s *session) waitForRequest() bool {
 }
 
 // stop closes an idle connection, and makes the current request of a busy one its last.
-func (s *session) stop() {
+func (s *http1Session) stop() {
 	if s.state.Or(stateStopping) == stateIdle {
-		go s.socket.Close() // Closing TLS writes to the peer, which can block.
+		_ = s.socket.Close()
 	}
 }
 
 // Read reads from the socket.
-func (s *session) Read(buffer []byte) (int, error) {
+func (s *http1Session) Read(buffer []byte) (int, error) {
 	if excess := s.readDeadline.Sub(s.socketDeadline); excess < 0 || excess > deadlineTolerance {
 		if err := s.socket.SetReadDeadline(s.readDeadline); err != nil {
 			return 0, err
@@ -109,50 +105,27 @@ func (s *session) Read(buffer []byte) (int, error) {
 	return s.socket.Read(buffer)
 }
 
-// SetReadDeadline is called by http.ResponseController.
-func (s *session) SetReadDeadline(deadline time.Time) error {
-	s.readDeadline = deadline
-	return nil
-}
-
-// Header implements http.ResponseWriter.
-func (s *session) Header() http.Header { return s.responseHeader }
-
-// WriteHeader implements http.ResponseWriter.
-func (s *session) WriteHeader(statusCode int) {
-	if s.statusCode == 0 {
-		s.statusCode = statusCode
-	}
-}
-
-// Write implements http.ResponseWriter.
-func (s *session) Write(data []byte) (int, error) {
-	s.WriteHeader(http.StatusOK)
-	s.responseBody = append(s.responseBody, data...)
-	return len(data), nil
-}
-
-func (s *session) writeResponse(isLast bool) error {
+func (s *http1Session) writeResponse(isLast bool) error {
 	s.WriteHeader(http.StatusOK)
 	if now := time.Now(); now.Unix() != s.dateSecond {
 		s.dateSecond, s.date = now.Unix(), now.UTC().Format(http.TimeFormat)
 	}
 	head := strconv.AppendInt(append(s.writer.AvailableBuffer(), "HTTP/1.1 "...), int64(s.statusCode), 10)
 	head = append(append(append(head, ' '), http.StatusText(s.statusCode)...), "\r\n"...)
-	head = appendField(appendField(head, "Date", s.date), "Content-Length", strconv.Itoa(len(s.responseBody)))
+	head = appendField(appendField(head, "Date", s.date), "Content-Length", strconv.Itoa(len(s.body)))
 	if isLast {
 		head = appendField(head, "Connection", "close")
 	}
-	for name, values := range s.responseHeader {
+	for name, values := range s.header {
 		for _, value := range values {
 			if name != "Content-Length" && !strings.Contains(value, "\r") && !strings.Contains(value, "\n") {
 				head = appendField(head, name, value)
 			}
 		}
 	}
-	_, _ = s.writer.Write(append(append(head, "\r\n"...), s.responseBody...)) // Flush reports the error.
-	clear(s.responseHeader)
-	s.statusCode, s.responseBody = 0, nil
+	_, _ = s.writer.Write(append(append(head, "\r\n"...), s.body...)) // Flush reports the error.
+	clear(s.header)
+	s.statusCode, s.body = 0, nil
 	return s.writer.Flush()
 }
 

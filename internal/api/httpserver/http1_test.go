@@ -24,26 +24,31 @@ const simpleHead = "POST /ingest HTTP/1.1\r\nHost: node\r\nContent-Length: 4\r\n
 // echo answers with the server that called it, the header X-Name and the body.
 func echo(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
-	_, isFast := writer.(*session)
+	_, isFast := writer.(*http1Session)
 	_, _ = fmt.Fprintf(writer, "fast=%t name=%s body=%s", isFast, request.Header.Get("X-Name"), body)
 }
 
 func startServer(t *testing.T, plain *http.Server) (server *Server, address string) {
 	t.Helper()
+	server = New(plain, "/ingest")
+	return server, startListening(t, server)
+}
+
+func startListening(t *testing.T, server *Server) (address string) {
+	t.Helper()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server = New(plain, "/ingest")
 	t.Cleanup(func() { _ = server.Close() })
 	go func() {
-		if plain.TLSConfig != nil {
+		if server.TLSConfig != nil {
 			_ = server.ServeTLS(listener, "", "")
 		} else {
 			_ = server.Serve(listener)
 		}
 	}()
-	return server, listener.Addr().String()
+	return listener.Addr().String()
 }
 
 type testClient struct {
