@@ -14,9 +14,9 @@ var (
 	shortSeeds = [2]uint64{rand.Uint64(), rand.Uint64()}
 )
 
-// HashBytes returns a hash of value that is valid only within this process. Most values have at most 16 bytes, and
+// hashBytes returns a hash of value that is valid only within this process. Most values have at most 16 bytes, and
 // take one multiplication.
-func HashBytes(value []byte) uint32 {
+func hashBytes(value []byte) uint32 {
 	var first, last uint64
 	switch length := len(value); {
 	case length > 16:
@@ -50,7 +50,7 @@ func (t *InternTable) Intern(dictionary *Dictionary, value []byte) uint32 {
 	if 2*dictionary.Len() >= len(t.slots) {
 		t.grow()
 	}
-	hash, mask := uint64(HashBytes(value)), uint64(len(t.slots)-1)
+	hash, mask := uint64(hashBytes(value)), uint64(len(t.slots)-1)
 	for position := hash & mask; ; position = (position + 1) & mask {
 		slot := t.slots[position]
 		if slot == 0 {
@@ -64,17 +64,22 @@ func (t *InternTable) Intern(dictionary *Dictionary, value []byte) uint32 {
 	}
 }
 
-// maxRecentSlotCount keeps the table of internRecent in the processor's cache.
-const maxRecentSlotCount = 512
+// A dictionary of more than maxExactEntryCount entries uses only recentSlotCount slots, which stay in the
+// processor's cache.
+const (
+	maxExactEntryCount = 1000
+	recentSlotCount    = 512
+)
 
-// internRecent is Intern with a direct-mapped table of bounded size, so it can append a value that dictionary already has.
-// A table is used with only one of the two.
+// internRecent is Intern for a small dictionary. For a larger one the table is direct-mapped, so a value can be appended
+// again. A table is used with only one of the two methods between resets.
 func (t *InternTable) internRecent(dictionary *Dictionary, value []byte) uint32 {
-	if len(t.slots) < maxRecentSlotCount && 8*dictionary.Len() >= len(t.slots) {
-		t.grow()
+	if dictionary.Len() <= maxExactEntryCount {
+		return t.Intern(dictionary, value)
 	}
-	hash := uint64(HashBytes(value))
-	slot := &t.slots[hash&uint64(len(t.slots)-1)]
+	// The slots that Intern has left are valid entries, although not all are at their own position.
+	hash := uint64(hashBytes(value))
+	slot := &t.slots[hash%recentSlotCount]
 	if *slot>>32 != hash || *slot == 0 || !bytes.Equal(dictionary.Get(uint32(*slot)-1), value) {
 		*slot = hash<<32 | uint64(dictionary.appendDoubling(value)+1)
 	}

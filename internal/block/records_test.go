@@ -77,6 +77,22 @@ func TestAppendRecordsEqualsAppendBlock(t *testing.T) {
 	})
 }
 
+func TestBuilderKeepsTheValuesOfALargeDictionary(t *testing.T) {
+	rows := make([]blocktest.Row, 6000)
+	for index := range rows {
+		rows[index] = blocktest.Row{"attr.few": strconv.Itoa(index % 500), "attr.many": strconv.Itoa(index % 2500)}
+	}
+	built := blocktest.Build("tenant", model.Traces, rows...)
+	for index, row := range rows {
+		if actual := string(built.FindColumn("attr.many", block.String).GetBytes(index)); actual != row["attr.many"] {
+			t.Fatalf("row=%d has value=%q, expected %q", index, actual, row["attr.many"])
+		}
+	}
+	if entryCount := built.FindColumn("attr.few", block.String).Dictionary.Len(); entryCount != 500 {
+		t.Errorf("entry_count=%d, expected 500", entryCount)
+	}
+}
+
 func TestInternTableNumbersDistinctValues(t *testing.T) {
 	var table block.InternTable
 	rapid.Check(t, func(t *rapid.T) {
