@@ -1,7 +1,6 @@
 package part
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -45,33 +44,6 @@ func selectColumns(info *BlockInfo, names []string) []uint32 {
 	}
 	slices.Sort(indexes)
 	return slices.Compact(indexes)
-}
-
-// GroupColumns divides the distinct names into 1 to maxCount groups of about equal stored size, each adjacent in the file.
-// No group is nil.
-func (info *BlockInfo) GroupColumns(names []string, maxCount int) [][]string {
-	type storedName struct {
-		name              string
-		offset, sizeBytes int64
-	}
-	stored, totalBytes := make([]storedName, len(names)), int64(0)
-	for position, name := range names {
-		stored[position].name = name
-		for index, end := findColumns(info, name); index < end; index++ {
-			chunk := info.Columns[index].chunk
-			stored[position].offset, stored[position].sizeBytes, totalBytes = chunk.offset, stored[position].sizeBytes+chunk.sizeBytes, totalBytes+chunk.sizeBytes
-		}
-	}
-	slices.SortFunc(stored, func(a, b storedName) int { return cmp.Compare(a.offset, b.offset) })
-	groups, earlierBytes := [][]string{{}}, int64(0)
-	for _, next := range stored {
-		// A column belongs to the group in whose share of the bytes its middle lies.
-		if count := len(groups); count < maxCount && earlierBytes > 0 && (earlierBytes+next.sizeBytes/2)*int64(maxCount) > int64(count)*totalBytes {
-			groups = append(groups, nil)
-		}
-		groups[len(groups)-1], earlierBytes = append(groups[len(groups)-1], next.name), earlierBytes+next.sizeBytes
-	}
-	return groups
 }
 
 // ReadBlock returns all rows of a block, with the named columns (nil selects all). Absent names are ignored.

@@ -88,7 +88,7 @@ func (w *worker) loadRows(ctx context.Context, c *chunk, patterns []string, rows
 		}
 		isSparse := len(rows) < info.RowCount/sparseRowDivisor || c.countRows() < info.RowCount/sharedBlockDivisor
 		if slices.Contains(names, block.ColumnBody) || (isSparse && !isCached()) {
-			selected, err := w.readRows(ctx, c, names, rows)
+			selected, err := c.reader.ReadRows(ctx, c.blockIndex, names, rows)
 			return selected, block.GetRowSequence(len(rows)), err
 		}
 	}
