@@ -42,3 +42,9 @@ A count by one dictionary column needs only one weighted row per distinct code. 
 in a running cluster, against 271 before, so it was removed. The passes over rows were not the cost: looking up each block's distinct
 values in the group table takes nearly as long as decoding the column. After a restart, the up to 12 tables per part and
 the cached columns touch 100 MiB, which doubles the CPU time.
+
+## A failure: decoding a block's columns in parallel
+
+A lookup reads about five blocks, so most cores are idle during it. Commit ffc8910 divided the columns of each among up to four free scheduler
+slots. With emptied caches a lookup took 10.4 / 9.6 / 11.4 ms instead of 10.8 / 10.1 / 11.5. After a restart it was no faster and used a
+quarter more CPU time. It was removed. The machine was shared, which can have hidden a gain on idle cores.

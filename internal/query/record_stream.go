@@ -46,8 +46,7 @@ type recordStream struct {
 }
 
 // StreamRows calls visit with consecutive pages of the result of request, which are valid only during the call.
-// request.Limit limits
-// the total number of rows, unless it is zero. Without an error, visit is called at least once.
+// request.Limit limits the total number of rows, unless it is zero. Without an error, visit is called at least once.
 func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, request Request, visit func([]Row) error) error {
 	remainingCount := cmp.Or(request.Limit, math.MaxInt)
 	if len(request.Aggregates) > 0 || request.Cursor != "" || remainingCount <= firstSliceRows {
