@@ -240,3 +240,24 @@ func TestAStepOfAGaugeInsideACellIsNotGradual(t *testing.T) {
 		}
 	}
 }
+
+func TestAnalyzeDoesNotTakeMissedPointsOfACounterForASurge(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: testWindow, signals: []model.Signal{model.Metrics}}
+	fleet.generateRows()
+	missed := model.TimeRange{Start: fleet.getOnset() + 5*second, End: fleet.getOnset() + 40*second}
+	fleet.rows[model.Metrics] = slices.DeleteFunc(fleet.rows[model.Metrics], func(row blocktest.Row) bool { return missed.Contains(row["time"].(int64)) })
+	checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), "")
+}
+
+func TestAFewSpansOfTheBaselineCannotShowALatencyChange(t *testing.T) {
+	cells := newTimeline(localizedWindows, summary.BucketNanos)
+	for baselineCount, expected := range map[int]bool{4: false, 60: true} {
+		series := make([]cell, cells.cellCount)
+		copy(series, slices.Repeat([]cell{{1, 0}}, baselineCount))
+		found := shift{first: cells.cellCount - 7, end: cells.cellCount, current: 60, strength: 2}
+		copy(series[found.first:], slices.Repeat([]cell{{1, 60}}, 7))
+		if strength := cells.limitBySample(series, found, detailZ); (strength >= significant) != expected {
+			t.Errorf("baseline_count=%d: strength=%g, expected is_significant=%t", baselineCount, strength, expected)
+		}
+	}
+}

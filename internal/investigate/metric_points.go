@@ -120,7 +120,7 @@ func (m *rawMetrics) combine(members []*rawSeries, exposure []float64) metricSer
 					continue
 				}
 				known[cellIndex].weight++
-				if metricType.IsCumulative() && !convertToIncrease(&point, points[:index], m.ranges[window].Start-counterLookbackNanos) {
+				if metricType.IsCumulative() && (followsMissedPoints(points, index) || !convertToIncrease(&point, points[:index], m.ranges[window].Start-counterLookbackNanos)) {
 					continue
 				}
 				known[cellIndex].sum++
@@ -135,6 +135,20 @@ func (m *rawMetrics) combine(members []*rawSeries, exposure []float64) metricSer
 	}
 	combined.applyExposure(exposure)
 	return combined
+}
+
+// followsMissedPoints reports whether the interval before points[index] is much longer than those next to it. A rate is
+// divided by the number of points, so the increase of such an interval would look like a surge.
+func followsMissedPoints(points []timedPoint, index int) bool {
+	getInterval := func(end int) int64 {
+		if end < 1 || end >= len(points) {
+			return 0
+		}
+		return points[end].timeNanos - points[end-1].timeNanos
+	}
+	const maxFactor = 1.75 // One missed point doubles the interval.
+	usual := max(getInterval(index-1), getInterval(index+1))
+	return usual > 0 && float64(getInterval(index)) > maxFactor*float64(usual)
 }
 
 // convertToIncrease subtracts the last of earlier from a cumulative point, unless the series was reset between them.

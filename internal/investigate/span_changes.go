@@ -110,15 +110,24 @@ func (t *timeline) detectLatency(series []cell, operations []*operationSeries, m
 // than the z-score assumes, and one pause of a process slows all spans of a cell together.
 func (t *timeline) limitBySample(series []cell, found shift, minZ float64) float64 {
 	const sufficientSpanCount, minCellCount = 50, 3
-	spanCount := sumCells(series[found.first:found.end]).weight
-	if found.strength == 0 || spanCount >= sufficientSpanCount {
+	if found.strength == 0 {
+		return 0
+	}
+	spanCount, baselineCount := sumCells(series[found.first:found.end]).weight, sumCells(series[:t.baselineCount]).weight
+	smaller, larger := min(spanCount, baselineCount), max(spanCount, baselineCount)
+	if smaller >= sufficientSpanCount {
 		return found.strength
 	}
-	if countShiftedCells(series, found, max(minLevelIncrease, found.current/2)) < min(minCellCount, (t.cellCount-t.baselineCount)/2) {
+	if spanCount < sufficientSpanCount && countShiftedCells(series, found, max(minLevelIncrease, found.current/2)) < min(minCellCount, (t.cellCount-t.baselineCount)/2) {
 		return min(found.strength, maxSupporting)
 	}
 	// A rank test gives this z-score if every span is slower than every span of the baseline.
-	rankZ := math.Sqrt(2 * spanCount * math.Log(math.E*(1+sumCells(series[:t.baselineCount]).weight/spanCount)))
+	rankZ := math.Sqrt(2 * smaller * math.Log(math.E*(1+larger/smaller)))
+	// So few spans of the baseline can all have skipped a slow step, and then their variance means nothing.
+	const minVarianceSampleCount = 20
+	if baselineCount < minVarianceSampleCount {
+		return min(found.strength, rankZ/minZ)
+	}
 	return min(found.strength, math.Sqrt(found.strength*rankZ/minZ))
 }
 
