@@ -140,6 +140,9 @@ func reportSizes(b *testing.B, files []File, recordCount int) {
 		for _, filterPage := range slices.Concat(reader.filterPages[:]...) {
 			sizes["(filters)"] += filterPage.sizeBytes
 		}
+		for _, info := range reader.sections {
+			sizes["(sections)"] += info.sizeBytes
+		}
 		for _, info := range reader.summaries {
 			sizes["(summaries)"] += info.sizeBytes
 		}
