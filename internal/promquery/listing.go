@@ -125,9 +125,9 @@ func (s *selector) encodeSeries(table *block.RunTable, points *block.Block) []by
 
 // reduceKeys implements query.RunSelector for a listing without matchers. That is the union of what each series and
 // each resource adds, unless a point attribute can hide the listed label of a resource.
-func (s *selector) reduceKeys(index *part.SeriesIndex) ([]byte, func([]byte) part.Detail, error) {
+func (s *selector) reduceKeys(keys query.SeriesKeys) ([]byte, func([]byte) part.Detail, error) {
 	canHide := false
-	series, err := index.ListSeries(func(first []byte) part.Detail {
+	series, err := keys.ListSeries(func(first []byte) part.Detail {
 		selected := s.selectFamily(first)
 		if canHide = canHide || (selected.listsTargetLabel && findLabel(selected.labels, s.labelName) != ""); s.needsQuantiles(selected) {
 			return part.DetailNone
@@ -140,7 +140,7 @@ func (s *selector) reduceKeys(index *part.SeriesIndex) ([]byte, func([]byte) par
 	table := block.RunTable{Series: series}
 	var protocols []part.Protocols
 	if s.reduction == reduceToLabelNames || slices.Contains(targetLabels, s.labelName) {
-		if table.Resources, protocols, err = index.ListResources(); err != nil {
+		if table.Resources, protocols, err = keys.ListResources(); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -20,6 +20,7 @@ type testStore struct {
 
 	memtables []*block.Block
 	services  []block.ServiceIndex // By memtable.
+	schemas   []block.SchemaIndex  // By memtable.
 	parts     []catalog.PlannedPart
 	files     []part.File // By part ID minus one.
 }
@@ -33,7 +34,7 @@ func (s *testStore) addPart(rows *block.Block, maxLogIndex uint64) error {
 }
 
 func (s *testStore) newEngine() *Engine {
-	s.services = make([]block.ServiceIndex, len(s.memtables))
+	s.services, s.schemas = make([]block.ServiceIndex, len(s.memtables)), make([]block.SchemaIndex, len(s.memtables))
 	engine := NewEngine(query.NewEngine(query.Options{Catalog: s, Logs: s, Parts: s}), Options{})
 	engine.minPartitionSize = 1
 	return engine
@@ -55,7 +56,7 @@ func (s *testStore) Sync(context.Context) error { return nil }
 
 func (s *testStore) ReadLog(context.Context, model.LogRange, string, model.Signal) (rows []shard.Rows, err error) {
 	for index, memtable := range s.memtables {
-		rows = append(rows, shard.Rows{Block: memtable, EndRow: memtable.RowCount, Services: &s.services[index]})
+		rows = append(rows, shard.Rows{Block: memtable, EndRow: memtable.RowCount, Services: &s.services[index], Schemas: &s.schemas[index]})
 	}
 	return rows, nil
 }

@@ -25,7 +25,8 @@ type chunk struct {
 	rowRanges []rowRange
 	times     model.TimeRange // Contains the time of every row.
 
-	memtable *block.Block // Nil for a part.
+	memtable *block.Block       // Nil for a part.
+	schemas  *block.SchemaIndex // Of memtable. Optional.
 
 	*openedPart
 	blockIndex int
@@ -108,7 +109,7 @@ func appendMemtableChunks(chunks []chunk, rows shard.Rows, services []string, ra
 			continue
 		}
 		if rowCount >= chunkRows {
-			chunks, rowCount = append(chunks, chunk{memtable: rows.Block}), 0
+			chunks, rowCount = append(chunks, chunk{memtable: rows.Block, schemas: rows.Schemas}), 0
 		}
 		chunks[len(chunks)-1].addRows(added, run.Times)
 		rowCount += added.end - added.first

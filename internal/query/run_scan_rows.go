@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part"
@@ -11,25 +12,34 @@ import (
 )
 
 // scanRows reduces the runs of a memtable, or of a part without a series index.
-func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
+func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) (partial []byte, err error) {
 	source, err := s.loadColumns(ctx, c, append(s.listFilterColumns(c, s.program, s.Ranges), block.ColumnOrigin, block.ColumnSeries))
 	if err != nil {
 		return nil, err
 	}
-	classifier, rows := newSeriesClassifier(source, s.GetDetail), evaluator.RowBuffer[:0]
-	for _, candidates := range c.rowRanges {
-		s.statistics.add(CounterScannedRows, int64(candidates.end-candidates.first))
-		rows = classifier.appendSelectedRows(rows, candidates)
+	indexed, getDetail := newIndexedRows(source, c), s.GetDetail
+	if s.ReduceKeys != nil && s.selectsAllRows(c) {
+		if partial, getDetail, err = s.ReduceKeys(indexed); err != nil {
+			return nil, err
+		}
 	}
-	if evaluator.RowBuffer = rows; !c.isInOneRange(s.Ranges) {
-		rows = filterRanges(source.GetTimes(), rows, s.Ranges)
+	rows := evaluator.RowBuffer[:0]
+	defer func() { evaluator.RowBuffer = rows }()
+	for _, schema := range indexed.schemas {
+		detail := getDetail(indexed.series.Dictionary.Get(schema.FirstSeries))
+		if detail == part.DetailNone {
+			continue
+		}
+		rows = rows[:0]
+		indexed.visitSpans(schema, func(first, end int) { rows = append(rows, block.GetRowSequence(end)[first:]...) })
+		if s.statistics.add(CounterScannedRows, int64(len(rows))); !c.isInOneRange(s.Ranges) {
+			rows = filterRanges(source.GetTimes(), rows, s.Ranges)
+		}
+		indexed.addRuns(c.filterLogIndexes(source, rows), schema, detail)
 	}
-	if rows = c.filterLogIndexes(source, rows); len(rows) == 0 {
-		return nil, nil
-	}
-	selection, needsPoints := s.newSelection(classifier.listRuns(rows))
+	selection, needsPoints := s.newSelection(indexed.table)
 	if !needsPoints {
-		return s.Reduce(&selection.RunTable, &block.Block{}), nil
+		return append(partial, s.Reduce(&selection.RunTable, &block.Block{})...), nil
 	}
 	if source, err = s.loadColumns(ctx, c, selection.columns); err != nil {
 		return nil, err
@@ -38,7 +48,8 @@ func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *
 	slices.SortFunc(selection.Runs, func(a, b block.SeriesRun) int {
 		return cmp.Or(cmp.Compare(uint64(a.Resource)<<32|uint64(a.Series), uint64(b.Resource)<<32|uint64(b.Series)), cmp.Compare(a.FirstRow, b.FirstRow))
 	})
-	joined, rows := selection.Runs[:0], rows[:0]
+	joined := selection.Runs[:0]
+	rows = rows[:0]
 	for _, run := range selection.Runs {
 		if last := len(joined) - 1; last < 0 || joined[last].Resource != run.Resource || joined[last].Series != run.Series {
 			joined = append(joined, block.SeriesRun{Resource: run.Resource, Series: run.Series, FirstRow: uint32(len(rows))})
@@ -47,90 +58,98 @@ func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *
 		rows = append(rows, block.GetRowSequence(int(run.FirstRow + run.RowCount))[run.FirstRow:]...)
 	}
 	points := source.Project(func(name string) bool { return slices.Contains(selection.columns, name) }).Take(rows)
-	return s.Reduce(selection.withRuns(joined), points), nil
+	return append(partial, s.Reduce(selection.withRuns(joined), points)...), nil
 }
 
-// seriesClassifier applies RunSelector.GetDetail to the series of a block, once for each schema.
-type seriesClassifier struct {
+// indexedRows finds the rows of a chunk by schema. It implements SeriesKeys.
+type indexedRows struct {
 	origins, series *block.Column
-	getDetail       func(encodedSeries []byte) part.Detail
+	schemas         []block.SchemaRows
+	rowRanges       []rowRange
 
-	classes []uint32 // By series code: unknownClass, rejectedClass, or firstCodeClass plus the code that its runs get.
-	schemas map[string]classifiedSchema
-	key     []byte
+	table         block.RunTable // The result of addRuns.
+	resourceCodes []uint32       // By origin: its code in table plus one.
 }
 
-const (
-	unknownClass = iota
-	rejectedClass
-	firstCodeClass
-)
-
-type classifiedSchema struct {
-	detail    part.Detail
-	firstCode uint32
-}
-
-func newSeriesClassifier(source *block.Block, getDetail func(encodedSeries []byte) part.Detail) *seriesClassifier {
-	series := source.FindColumn(block.ColumnSeries, block.Bytes)
-	return &seriesClassifier{
-		origins: source.FindColumn(block.ColumnOrigin, block.Bytes), series: series, getDetail: getDetail,
-		classes: make([]uint32, series.Dictionary.Len()), schemas: map[string]classifiedSchema{},
+func newIndexedRows(source *block.Block, c *chunk) *indexedRows {
+	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
+	return &indexedRows{
+		origins: origins, series: series, schemas: cmp.Or(c.schemas, new(block.SchemaIndex)).ListSchemas(source), rowRanges: c.rowRanges,
+		table: block.RunTable{Series: series.Dictionary}, resourceCodes: make([]uint32, origins.Dictionary.Len()),
 	}
 }
 
-func (c *seriesClassifier) classifySeries(code uint32) uint32 {
-	encoded := c.series.Dictionary.Get(code)
-	c.key = block.AppendSchemaKey(c.key[:0], encoded)
-	schema, found := c.schemas[string(c.key)]
-	if !found {
-		schema = classifiedSchema{c.getDetail(encoded), code}
-		c.schemas[string(c.key)] = schema
-	}
-	switch schema.detail {
-	case part.DetailNone:
-		return rejectedClass
-	case part.DetailSchema:
-		return firstCodeClass + schema.firstCode
-	default:
-		return firstCodeClass + code
+// visitSpans calls visit with the rows of each span of schema that are in the chunk.
+func (x *indexedRows) visitSpans(schema block.SchemaRows, visit func(first, end int)) {
+	spans := schema.Spans
+	for _, selected := range x.rowRanges {
+		spans = spans[sort.Search(len(spans), func(index int) bool { return int(spans[index].EndRow) > selected.first }):]
+		for index := 0; index < len(spans) && int(spans[index].FirstRow) < selected.end; index++ {
+			visit(max(int(spans[index].FirstRow), selected.first), min(int(spans[index].EndRow), selected.end))
+		}
 	}
 }
 
-func (c *seriesClassifier) appendSelectedRows(rows []uint32, candidates rowRange) []uint32 {
-	classes := c.classes
-	for offset, code := range c.series.Codes[candidates.first:candidates.end] {
-		if classes[code] == rejectedClass {
+// addRuns adds the runs of some ascending rows of schema to x.table.
+func (x *indexedRows) addRuns(rows []uint32, schema block.SchemaRows, detail part.Detail) {
+	origins, series, runs := x.origins.Codes, x.series.Codes, x.table.Runs
+	if detail == part.DetailSeries {
+		runs = slices.Grow(runs, len(rows))
+	}
+	for position, row := range rows {
+		if position > 0 && rows[position-1] == row-1 && origins[row-1] == origins[row] && (detail == part.DetailSchema || series[row-1] == series[row]) {
+			runs[len(runs)-1].RowCount++
 			continue
 		}
-		if classes[code] == unknownClass {
-			if classes[code] = c.classifySeries(code); classes[code] == rejectedClass {
-				continue
-			}
+		resource := &x.resourceCodes[origins[row]]
+		if *resource == 0 {
+			*resource = x.table.Resources.Append(block.GetOriginResource(x.origins.GetBytes(int(row)))) + 1
 		}
-		rows = append(rows, uint32(candidates.first+offset))
+		added := block.SeriesRun{Resource: *resource - 1, Series: series[row], FirstRow: row, RowCount: 1}
+		if detail == part.DetailSchema {
+			added.Series = schema.FirstSeries
+		}
+		runs = append(runs, added)
 	}
-	return rows
+	x.table.Runs = runs
 }
 
-// listRuns returns the runs of ascending rows from appendSelectedRows.
-func (c *seriesClassifier) listRuns(rows []uint32) block.RunTable {
-	table := block.RunTable{Series: c.series.Dictionary}
-	originCodes, seriesCodes, classes := c.origins.Codes, c.series.Codes, c.classes
-	resourceCodes := make([]uint32, c.origins.Dictionary.Len()) // By origin: the code plus one.
-	for position := 0; position < len(rows); {
-		firstRow := rows[position]
-		origin, class, endRow := originCodes[firstRow], classes[seriesCodes[firstRow]], firstRow+1
-		for position++; position < len(rows) && rows[position] == endRow && classes[seriesCodes[endRow]] == class && originCodes[endRow] == origin; position++ {
-			endRow++
-		}
-		if resourceCodes[origin] == 0 {
-			resourceCodes[origin] = table.Resources.Append(block.GetOriginResource(c.origins.Dictionary.Get(origin))) + 1
-		}
-		if len(table.Runs) == cap(table.Runs) { // append would grow a large slice by only a quarter.
-			table.Runs = slices.Grow(table.Runs, len(table.Runs))
-		}
-		table.Runs = append(table.Runs, block.SeriesRun{Resource: resourceCodes[origin] - 1, Series: class - firstCodeClass, FirstRow: firstRow, RowCount: endRow - firstRow})
+// ListResources implements SeriesKeys.
+func (x *indexedRows) ListResources() (resources block.Dictionary, protocols []part.Protocols, err error) {
+	byOrigin := make([]part.Protocols, x.origins.Dictionary.Len())
+	for _, schema := range x.schemas {
+		protocol := part.GetProtocol(block.ParseSeries(x.series.Dictionary.Get(schema.FirstSeries)))
+		x.visitSpans(schema, func(first, _ int) { byOrigin[x.origins.Codes[first]] |= protocol })
 	}
-	return table
+	for origin, found := range byOrigin {
+		if found != 0 {
+			resources.Append(block.GetOriginResource(x.origins.Dictionary.Get(uint32(origin))))
+			protocols = append(protocols, found)
+		}
+	}
+	return resources, protocols, nil
+}
+
+// ListSeries implements SeriesKeys.
+func (x *indexedRows) ListSeries(getDetail func(encodedSeries []byte) part.Detail) (series block.Dictionary, err error) {
+	isListed := make([]bool, x.series.Dictionary.Len())
+	for _, schema := range x.schemas {
+		switch getDetail(x.series.Dictionary.Get(schema.FirstSeries)) {
+		case part.DetailNone:
+		case part.DetailSchema:
+			x.visitSpans(schema, func(_, _ int) { isListed[schema.FirstSeries] = true })
+		case part.DetailSeries:
+			x.visitSpans(schema, func(first, end int) {
+				for _, code := range x.series.Codes[first:end] {
+					isListed[code] = true
+				}
+			})
+		}
+	}
+	for code := range isListed {
+		if isListed[code] {
+			series.Append(x.series.Dictionary.Get(uint32(code)))
+		}
+	}
+	return series, nil
 }

@@ -23,9 +23,15 @@ type RunSelector struct {
 	// Reduce converts runs to a partial result, and does not retain its arguments. Each run has a row, and those of a
 	// series that needs points refer to the rows of points, which are in no particular order of time.
 	Reduce func(table *block.RunTable, points *block.Block) []byte
-	// ReduceKeys receives the index of a part whose rows are all in the request. It returns the result that the
-	// resources and series determine without their runs, and the GetDetail for the rest.
-	ReduceKeys func(index *part.SeriesIndex) (partial []byte, getDetail func(encodedSeries []byte) part.Detail, err error)
+	// ReduceKeys receives the keys of rows that are all in the request. It returns the result that these determine
+	// without their runs, and the GetDetail for the rest. The result of Reduce can be appended to its result.
+	ReduceKeys func(keys SeriesKeys) (partial []byte, getDetail func(encodedSeries []byte) part.Detail, err error)
+}
+
+// SeriesKeys is the resources and the series of some rows, without their pairing. A part.SeriesIndex implements it.
+type SeriesKeys interface {
+	ListResources() (block.Dictionary, []part.Protocols, error)
+	ListSeries(getDetail func(encodedSeries []byte) part.Detail) (block.Dictionary, error)
 }
 
 // runSelection is the selected runs of a part or of a chunk. It is immutable once it is cached.

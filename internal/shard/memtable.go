@@ -21,12 +21,14 @@ type Rows struct {
 	FirstRow int
 	EndRow   int
 	Services *block.ServiceIndex // Of Block.
+	Schemas  *block.SchemaIndex  // Of Block, for metrics. Optional.
 }
 
 // indexedBuilder is the rows of one tenant and signal in a segment.
 type indexedBuilder struct {
 	*block.Builder
 	services block.ServiceIndex
+	schemas  block.SchemaIndex
 }
 
 type builderKey struct {
@@ -141,7 +143,7 @@ func (m *memtable) read(ctx context.Context, after, through uint64, key *builder
 			indexes := snapshot.FindColumn(block.ColumnLogIndex, block.Int).Ints
 			firstRow, _ := slices.BinarySearch(indexes, int64(after+1))
 			if endRow, _ := slices.BinarySearch(indexes, int64(through+1)); firstRow < endRow {
-				result = append(result, Rows{snapshot, firstRow, endRow, &builder.services})
+				result = append(result, Rows{snapshot, firstRow, endRow, &builder.services, &builder.schemas})
 			}
 		}
 	}
