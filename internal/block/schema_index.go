@@ -6,7 +6,10 @@ import (
 )
 
 // Span is consecutive rows of metrics with one origin and schema.
-type Span struct{ FirstRow, EndRow uint32 }
+type Span struct {
+	FirstRow, EndRow uint32
+	Origin           uint32 // A code in ColumnOrigin.
+}
 
 // SchemaRows is the rows of the series that have one AppendSchemaKey.
 type SchemaRows struct {
@@ -59,7 +62,7 @@ func (x *SchemaIndex) addRowsLocked(origins, series []uint32) {
 		for endRow < len(series) && indexes[series[endRow]] == index && origins[endRow] == origins[firstRow] {
 			endRow++
 		}
-		x.schemas[index].Spans, firstRow = append(x.schemas[index].Spans, Span{uint32(firstRow), uint32(endRow)}), endRow
+		x.schemas[index].Spans, firstRow = append(x.schemas[index].Spans, Span{uint32(firstRow), uint32(endRow), origins[firstRow]}), endRow
 	}
 	x.rowCount = len(series)
 }

@@ -22,9 +22,9 @@ func TestSchemaIndexServesEarlierAndLaterSnapshots(t *testing.T) {
 		snapshot *block.Block
 		expected string
 	}{
-		{earlier, "[{0 [{0 2}]} {2 [{2 3}]}]"},
-		{later, "[{0 [{0 2} {3 4} {4 5}]} {2 [{2 3}]} {4 [{5 6}]}]"},
-		{earlier, "[{0 [{0 2} {3 4} {4 5}]} {2 [{2 3}]}]"},
+		{earlier, "[{0 [{0 2 0}]} {2 [{2 3 0}]}]"},
+		{later, "[{0 [{0 2 0} {3 4 0} {4 5 1}]} {2 [{2 3 0}]} {4 [{5 6 0}]}]"},
+		{earlier, "[{0 [{0 2 0} {3 4 0} {4 5 1}]} {2 [{2 3 0}]}]"},
 	} {
 		if actual := fmt.Sprint(index.ListSchemas(testCase.snapshot)); actual != testCase.expected {
 			t.Errorf("with row_count=%d, schemas=%s, expected %s", testCase.snapshot.RowCount, actual, testCase.expected)

@@ -31,7 +31,7 @@ func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *
 			continue
 		}
 		rows = rows[:0]
-		indexed.visitSpans(schema, func(first, end int) { rows = append(rows, block.GetRowSequence(end)[first:]...) })
+		indexed.visitSpans(schema, func(first, end int, _ uint32) { rows = append(rows, block.GetRowSequence(end)[first:]...) })
 		if s.statistics.add(CounterScannedRows, int64(len(rows))); !c.isInOneRange(s.Ranges) {
 			rows = filterRanges(source.GetTimes(), rows, s.Ranges)
 		}
@@ -80,12 +80,12 @@ func newIndexedRows(source *block.Block, c *chunk) *indexedRows {
 }
 
 // visitSpans calls visit with the rows of each span of schema that are in the chunk.
-func (x *indexedRows) visitSpans(schema block.SchemaRows, visit func(first, end int)) {
+func (x *indexedRows) visitSpans(schema block.SchemaRows, visit func(first, end int, origin uint32)) {
 	spans := schema.Spans
 	for _, selected := range x.rowRanges {
 		spans = spans[sort.Search(len(spans), func(index int) bool { return int(spans[index].EndRow) > selected.first }):]
 		for index := 0; index < len(spans) && int(spans[index].FirstRow) < selected.end; index++ {
-			visit(max(int(spans[index].FirstRow), selected.first), min(int(spans[index].EndRow), selected.end))
+			visit(max(int(spans[index].FirstRow), selected.first), min(int(spans[index].EndRow), selected.end), spans[index].Origin)
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (x *indexedRows) ListResources() (resources block.Dictionary, protocols []p
 	byOrigin := make([]part.Protocols, x.origins.Dictionary.Len())
 	for _, schema := range x.schemas {
 		protocol := part.GetProtocol(block.ParseSeries(x.series.Dictionary.Get(schema.FirstSeries)))
-		x.visitSpans(schema, func(first, _ int) { byOrigin[x.origins.Codes[first]] |= protocol })
+		x.visitSpans(schema, func(_, _ int, origin uint32) { byOrigin[origin] |= protocol })
 	}
 	for origin, found := range byOrigin {
 		if found != 0 {
@@ -137,9 +137,9 @@ func (x *indexedRows) ListSeries(getDetail func(encodedSeries []byte) part.Detai
 		switch getDetail(x.series.Dictionary.Get(schema.FirstSeries)) {
 		case part.DetailNone:
 		case part.DetailSchema:
-			x.visitSpans(schema, func(_, _ int) { isListed[schema.FirstSeries] = true })
+			x.visitSpans(schema, func(_, _ int, _ uint32) { isListed[schema.FirstSeries] = true })
 		case part.DetailSeries:
-			x.visitSpans(schema, func(first, end int) {
+			x.visitSpans(schema, func(first, end int, _ uint32) {
 				for _, code := range x.series.Codes[first:end] {
 					isListed[code] = true
 				}
