@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -18,7 +20,7 @@ import (
 const (
 	defaultCacheBytes = 64 << 20
 	// maxLargeSurveys bounds the surveys of all services of a large fleet that one node coordinates at once.
-	maxLargeSurveys = 2
+	maxLargeSurveys = 8
 	minRawReads     = 3
 )
 
@@ -30,7 +32,8 @@ type EngineOptions struct {
 	// Transport and ResolveSnapshot let the steps for a service run on its home node. Without them every step is local.
 	Transport       *rpc.Transport
 	ResolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
-	CacheBytes      int64 // Zero selects 64 MiB.
+	CacheBytes      int64                 // Zero selects 64 MiB.
+	Registerer      prometheus.Registerer // Optional.
 }
 
 // Engine computes investigations. It is safe for concurrent use.
@@ -40,9 +43,10 @@ type Engine struct {
 	transport       *rpc.Transport
 	resolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
 	// largeSurveys has an element for each running survey of a whole large fleet.
-	largeSurveys chan struct{}
-	rawReads     chan struct{} // See acquireRawRead.
-	results      *cache.Cache[resultKey, any]
+	largeSurveys  chan struct{}
+	rawReads      chan struct{} // See acquireRawRead.
+	results       *cache.Cache[resultKey, any]
+	stepDurations *prometheus.HistogramVec
 }
 
 // resultKey identifies an intermediate result. The type of task tells which step computed it.
@@ -63,9 +67,10 @@ func (r reader) newResultKey(task any) resultKey {
 func NewEngine(options EngineOptions) *Engine {
 	e := &Engine{
 		queries: options.Queries, getCoverage: options.GetCoverage, transport: options.Transport, resolveSnapshot: options.ResolveSnapshot,
-		largeSurveys: make(chan struct{}, maxLargeSurveys),
-		rawReads:     make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, minRawReads)),
-		results:      cache.New[resultKey, any](cmp.Or(options.CacheBytes, defaultCacheBytes)),
+		largeSurveys:  make(chan struct{}, maxLargeSurveys),
+		rawReads:      make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, minRawReads)),
+		results:       cache.New[resultKey, any](cmp.Or(options.CacheBytes, defaultCacheBytes)),
+		stepDurations: newStepDurations(options.Registerer),
 	}
 	if e.transport != nil {
 		screenStep.register(e)
@@ -117,23 +122,21 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 	if err := r.joinTraces(ctx, surveyed); err != nil {
 		return nil, err
 	}
-	var suspects []*suspect
-	var victims map[*service]string
-	if err := r.runCoordinating(ctx, surveyed.size, func() {
-		surveyed.connectServices()
-		suspects, victims = surveyed.localize()
-	}); err != nil {
-		return nil, err
-	}
+	timer := e.startSteps()
+	surveyed.connectServices()
+	suspects, victims := surveyed.localize()
+	timer.endStep("localize")
 	diagnoses, err := r.diagnoseSuspects(ctx, surveyed, suspects)
 	if err != nil {
 		return nil, err
 	}
+	timer.endStep("explain")
 	diagnoses = surveyed.rankDiagnoses(diagnoses)
 	causes, err := r.describeCauses(ctx, surveyed, diagnoses)
 	if err != nil {
 		return nil, err
 	}
+	timer.endStep("evidence")
 	result := &Result{
 		Snapshot: snapshot.ID, Service: request.Service, Current: toWindow(compared.Current), Baseline: toWindow(compared.Baseline),
 		Causes: causes, Coverage: surveyed.listIncompleteCoverage(), ScopeServiceCount: len(surveyed.services),

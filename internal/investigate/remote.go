@@ -30,7 +30,7 @@ type servicesTask struct {
 }
 
 var (
-	screenStep   = remoteStep[servicesTask, [][]byte]{"investigate.screen.3", reader.screenServices}
+	screenStep   = remoteStep[servicesTask, [][]byte]{"investigate.screen.4", reader.screenServices}
 	explainStep  = remoteStep[explainTask, explanation]{"investigate.explain.1", reader.explainAnomaly}
 	overviewStep = remoteStep[servicesTask, []ServiceOverview]{"investigate.overview.1", reader.computeOverviews}
 )

@@ -88,27 +88,59 @@ func (s *scope) getDirectCalleeCoverage(name string) int64 {
 // surveyScope screens the services in scope and loads their coverage.
 func (r reader) surveyScope(ctx context.Context, symptom string, compared windows) (*scope, error) {
 	s := &scope{windows: compared, byName: map[string]*service{}, isTenantWide: symptom == ""}
-	var names [2][]string
-	var isBusy bool
-	err := runConcurrently(ctx, len(names)+1, func(ctx context.Context, window int) (err error) {
-		if window == len(names) {
-			isBusy, err = r.isBusy(ctx, compared)
-			return err
+	// The coverage of the whole tenant does not depend on the screenings, so it is read beside them.
+	stepCount := 1
+	if s.isTenantWide {
+		stepCount++
+	}
+	err := runConcurrently(ctx, stepCount, func(ctx context.Context, step int) (err error) {
+		if step == 0 {
+			return r.findAndScreenScope(ctx, s, symptom)
 		}
-		names[window], err = r.queries.ListServices(ctx, r.snapshot, compared.list()[window])
+		s.coverage, err = r.getCoverage(ctx, r.snapshot, nil, compared.getCoverageWindow())
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(names[:]...))))
+	slices.SortFunc(s.services, func(left, right *service) int { return cmp.Compare(left.Service, right.Service) })
+	if s.symptom = s.byName[symptom]; symptom == "" {
+		s.assignCoverage()
+		return s, nil
+	}
+	timer := r.startSteps()
+	defer timer.endStep("coverage")
+	return s, r.loadCoverage(ctx, s)
+}
+
+// findAndScreenScope sets the names, size, graph and services of s.
+func (r reader) findAndScreenScope(ctx context.Context, s *scope, symptom string) error {
+	timer := r.startSteps()
+	var names [2][]string
+	var isBusy bool
+	err := runConcurrently(ctx, len(names)+1, func(ctx context.Context, window int) (err error) {
+		if window == len(names) {
+			isBusy, err = r.isBusy(ctx, s.windows)
+			return err
+		}
+		names[window], err = r.queries.ListServices(ctx, r.snapshot, s.windows.list()[window])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if s.names = names[current]; !slices.Equal(names[baseline], names[current]) {
+		s.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(names[:]...))))
+	}
 	s.size, s.graph = getFleetSize(len(s.names)), newCallGraph()
+	timer.endStep("list")
+	defer timer.endStep("screen")
 	if s.size.isLarge() && s.isTenantWide {
 		select {
 		case r.largeSurveys <- struct{}{}:
 			defer func() { <-r.largeSurveys }()
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 	if isBusy {
@@ -117,25 +149,18 @@ func (r reader) surveyScope(ctx context.Context, symptom string, compared window
 	// A probe reads from every part, and a sample of a large fleet has few of its edges. So there the peer attributes come
 	// first, and a probe follows only if they are missing.
 	if s.size.isLarge() {
-		if err := r.screenScope(ctx, s, symptom); err != nil {
-			return nil, err
+		if err := r.screenScope(ctx, s, symptom); err != nil || !s.lacksPeerNames() {
+			return err
 		}
 	}
-	if !s.size.isLarge() || s.lacksPeerNames() {
-		recent, err := r.probeWindow(ctx, compared.Current)
-		if err == nil {
-			s.graph, err = r.completeGraph(ctx, recent, compared.Baseline, s.names)
-		}
-		if err == nil {
-			err = r.screenScope(ctx, s, symptom)
-		}
-		if err != nil {
-			return nil, err
-		}
+	recent, err := r.probeWindow(ctx, s.windows.Current)
+	if err != nil {
+		return err
 	}
-	slices.SortFunc(s.services, func(left, right *service) int { return cmp.Compare(left.Service, right.Service) })
-	s.symptom = s.byName[symptom]
-	return s, r.loadCoverage(ctx, s)
+	if s.graph, err = r.completeGraph(ctx, recent, s.windows.Baseline, s.names); err != nil {
+		return err
+	}
+	return r.screenScope(ctx, s, symptom)
 }
 
 // screenScope screens the services that are reachable by the known edges and have no screening yet.
@@ -200,7 +225,7 @@ func (s *scope) listUnscreened(symptom string) (pending []string) {
 		s.isTenantWide = slices.ContainsFunc(root.Anomalies, func(found anomaly) bool { return found.Type.isPropagated() })
 	}
 	if s.isTenantWide {
-		pending = slices.Clone(s.names)
+		return slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return s.byName[name] != nil })
 	}
 	for _, member := range s.services {
 		pending = append(pending, s.graph.directCallees[member.Service]...)
@@ -235,19 +260,23 @@ func (s *scope) listCoverageServices() []string {
 	return slices.Compact(names)
 }
 
+// getCoverageWindow extends the current window to the end of the baseline. Coverage of the later implies that of the earlier.
+func (w windows) getCoverageWindow() model.TimeRange {
+	return model.TimeRange{Start: w.Current.Start, End: max(w.Current.End, w.Baseline.End)}
+}
+
 func (r reader) loadCoverage(ctx context.Context, s *scope) (err error) {
-	// Coverage of the later window implies that of the earlier one.
-	window := s.windows.Current
-	window.End = max(window.End, s.windows.Baseline.End)
-	if s.coverage, err = r.getCoverage(ctx, r.snapshot, s.listCoverageServices(), window); err != nil {
-		return err
-	}
+	s.coverage, err = r.getCoverage(ctx, r.snapshot, s.listCoverageServices(), s.windows.getCoverageWindow())
+	s.assignCoverage()
+	return err
+}
+
+func (s *scope) assignCoverage() {
 	for index := range s.coverage {
 		if member := s.byName[s.coverage[index].Service]; member != nil {
 			member.coverage[s.coverage[index].Signal] = &s.coverage[index]
 		}
 	}
-	return nil
 }
 
 // connectServices sets the entry, edges, callers, parent and depth of each service.

@@ -2,7 +2,6 @@ package investigate
 
 import (
 	"context"
-	"errors"
 	"math/bits"
 	"slices"
 
@@ -119,12 +118,13 @@ func (r reader) screenOnHomeNodes(ctx context.Context, services []string, compar
 		return nil, err
 	}
 	screenings := make([]screening, len(services))
-	scheduleErr := r.runCoordinating(ctx, size, func() {
-		for index := 0; err == nil && index < len(services); index++ {
+	const batchSize = 256
+	return screenings, runConcurrently(ctx, (len(services)+batchSize-1)/batchSize, func(_ context.Context, batch int) (err error) {
+		for index := batch * batchSize; err == nil && index < min((batch+1)*batchSize, len(services)); index++ {
 			err = wire.Unmarshal(encoded[index], &screenings[index])
 		}
+		return err
 	})
-	return screenings, errors.Join(err, scheduleErr)
 }
 
 func (r reader) screenService(ctx context.Context, task screenTask, minutes [2][]*summary.Summary) (screening, error) {
@@ -202,15 +202,6 @@ func countSpansAndLogs(minutes []*summary.Summary, times model.TimeRange) (recor
 // runScheduled calls compute within the CPU limit of queries. compute must not query.
 func (r reader) runScheduled(ctx context.Context, compute func()) error {
 	return r.queries.RunScheduled(ctx, r.snapshot.Tenant, compute)
-}
-
-// runCoordinating calls compute, whose cost follows the size of the scope. Only a large fleet needs the CPU limit for it.
-func (r reader) runCoordinating(ctx context.Context, size fleetSize, compute func()) error {
-	if size.isLarge() {
-		return r.runScheduled(ctx, compute)
-	}
-	compute()
-	return nil
 }
 
 func (s *screening) screenSpansAndLogs(narrowed windows, trimmed [2][]*summary.Summary, isTrimmed bool) {

@@ -73,10 +73,12 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 	default:
 		return nil, model.Errorf(model.CodeRateLimited, "this node already runs max_running_count=%d investigations", maxRunningCount)
 	}
+	timer := s.startSteps()
 	snapshot, err := s.acquireSnapshot(ctx, tenant, request)
 	if err != nil {
 		return nil, err
 	}
+	timer.endStep("pin")
 	defer func() {
 		// Nobody learns the ID of the pin of a failed investigation. If this release fails too, the lease ends the pin.
 		if err != nil && request.Snapshot == "" {
@@ -90,7 +92,9 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 	if err != nil {
 		return nil, err
 	}
+	timer = s.startSteps()
 	encoded, err = s.storeResult(ctx, tenant, result)
+	timer.endStep("store")
 	s.durations.WithLabelValues(string(result.Verdict)).Observe(time.Since(startTime).Seconds())
 	return encoded, err
 }

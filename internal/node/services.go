@@ -88,7 +88,7 @@ func (n *node) createServices() error {
 		Snapshots: n.control, Write: n.ingest.Write, Registerer: n.registry,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
 			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage, Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
-			CacheBytes: n.getMemoryShare(findingCachePercent),
+			CacheBytes: n.getMemoryShare(findingCachePercent), Registerer: n.registry,
 		}),
 	})
 	return nil

@@ -69,8 +69,12 @@ func checkFile(t failer, file File) {
 		stored, err := reader.ReadSummaries(t.Context(), key.tenant, []string{key.service})
 		checkNoError(t, err)
 		index := slices.IndexFunc(stored, func(s EncodedSummary) bool { return s.Signal == key.signal })
-		if index < 0 || !bytes.Equal(stored[index].Data, expected.AppendEncoded(nil)) || !slices.Contains(reader.ListServices(key.tenant, key.signal), key.service) {
-			t.Fatalf("the summary of key=%v is absent or differs from that of its rows", key)
+		if index < 0 || !slices.Contains(reader.ListServices(key.tenant, key.signal), key.service) {
+			t.Fatalf("the summary of key=%v is absent", key)
+		}
+		actual, err := stored[index].Decode()
+		if checkNoError(t, err); !bytes.Equal(actual.AppendEncoded(nil), expected.AppendEncoded(nil)) {
+			t.Fatalf("the summary of key=%v differs from that of its rows", key)
 		}
 	}
 }

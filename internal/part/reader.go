@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -197,29 +198,21 @@ func (r *Reader) readRange(ctx context.Context, offset, length int64, extents []
 	return nil
 }
 
-// readValues returns the contents of extents that pack.AppendCompressed wrote.
-func (r *Reader) readValues(ctx context.Context, extents []extent) ([][]byte, error) {
-	values, err := r.readExtents(ctx, extents)
-	if err != nil {
-		return nil, err
-	}
-	for index, stored := range values {
-		reader := wire.NewReader(stored)
-		if values[index] = pack.ReadCompressed(&reader); reader.Err() != nil {
-			return nil, reader.Err()
-		}
-		if len(values[index]) < len(stored) { // It was not compressed, so it aliases the bytes of the Source.
-			values[index] = slices.Clone(values[index])
-		}
-	}
-	return values, nil
-}
-
-// EncodedSummary is the summary of all rows of one service and signal in a part, for summary.Decode.
+// EncodedSummary is the summary of all rows of one service and signal in a part.
 type EncodedSummary struct {
 	Service string
 	Signal  model.Signal
-	Data    []byte
+	Data    []byte // The output of pack.AppendCompressed, so that it can cross the network as it is stored.
+}
+
+// Decode decompresses and parses the summary.
+func (s *EncodedSummary) Decode() (*summary.Summary, error) {
+	reader := wire.NewReader(s.Data)
+	encoded := pack.ReadCompressed(&reader)
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	return summary.Decode(encoded)
 }
 
 // ReadSummaries returns the summaries of the services (nil selects all) for every signal, sorted by service, then
@@ -244,12 +237,12 @@ func (r *Reader) ReadSummaries(ctx context.Context, tenant string, services []st
 	for _, selected := range slices.Compact(slices.Sorted(slices.Values(services))) {
 		addSummaries(selected, func(service string) bool { return service == selected })
 	}
-	values, err := r.readValues(ctx, extents)
+	values, err := r.readExtents(ctx, extents)
 	if err != nil {
 		return nil, err
 	}
 	for index := range summaries {
-		summaries[index].Data = values[index]
+		summaries[index].Data = slices.Clone(values[index]) // A caller that keeps it must not retain the Source's buffer.
 	}
 	return summaries, nil
 }
@@ -260,9 +253,14 @@ func (r *Reader) ReadSection(ctx context.Context, name string) ([]byte, error) {
 	if index < 0 {
 		return nil, model.Errorf(model.CodeNotFound, "part has no section=%q", name)
 	}
-	values, err := r.readValues(ctx, []extent{r.sections[index].extent})
+	values, err := r.readExtents(ctx, []extent{r.sections[index].extent})
 	if err != nil {
 		return nil, err
 	}
-	return values[0], nil
+	reader := wire.NewReader(values[0])
+	value := pack.ReadCompressed(&reader)
+	if len(value) < len(values[0]) { // It was not compressed, so it aliases the bytes of the Source.
+		value = slices.Clone(value)
+	}
+	return value, reader.Err()
 }

@@ -136,7 +136,7 @@ func (c *coordinator) callWithFailover(ctx context.Context, node model.Peer, wor
 	var hedgeResponses []response
 	var hedgeErr error
 	isHedgeSent := make(chan bool, 1) // Receives once the hedge has ended or is declined.
-	hedgeTimer := time.AfterFunc(c.getHedgeDelay(work.Units), func() {
+	hedgeTimer := time.AfterFunc(c.getHedgeDelay(&work), func() {
 		if !c.engine.tryAcquireHedgeSlot() {
 			isHedgeSent <- false
 			return
@@ -182,10 +182,11 @@ func (e *Engine) tryAcquireHedgeSlot() bool {
 }
 
 // getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.
-func (c *coordinator) getHedgeDelay(units []unit) time.Duration {
-	const logRangeFactor = 4
-	if slices.ContainsFunc(units, func(u unit) bool { return u.Part == 0 }) {
-		return logRangeFactor * c.engine.options.HedgeDelay
+// So it is for the summaries of many services, which take seconds even on a healthy node.
+func (c *coordinator) getHedgeDelay(work *task) time.Duration {
+	const longDelayFactor, minLargePieceCount = 4, 1000
+	if len(work.Services)*len(work.Units) >= minLargePieceCount || slices.ContainsFunc(work.Units, func(u unit) bool { return u.Part == 0 }) {
+		return longDelayFactor * c.engine.options.HedgeDelay
 	}
 	return c.engine.options.HedgeDelay
 }

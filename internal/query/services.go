@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -168,9 +169,9 @@ func (w *worker) listServices(ctx context.Context) ([]byte, error) {
 		if len(w.Services) == 0 || !u.isWholePart() {
 			return w.listUnitServices(ctx, u, addService)
 		}
-		return w.readPartSummaries(ctx, u, w.Services, func(index int, encoded []byte) error {
+		return w.readPartSummaries(ctx, u, w.Services, func(index int, encoded part.EncodedSummary) error {
 			return w.engine.scheduler.run(ctx, w.Tenant, func() error {
-				decoded, err := summary.Decode(encoded)
+				decoded, err := encoded.Decode()
 				if err == nil && w.hasSelectedRows(decoded) {
 					addService(w.Services[index].Service, true)
 				}

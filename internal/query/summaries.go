@@ -1,16 +1,19 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/pack"
 	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -270,12 +273,32 @@ func (c *coordinator) fetchSummaries(ctx context.Context, work task, keys []serv
 		for position, index := range indexes {
 			minutes[position] = summary.GetMinute(keys[index].start)
 		}
-		decoded, err := summary.DecodeMinutes(pieces[serviceIndex], minutes)
+		decoded, err := decodeMinutes(pieces[serviceIndex], minutes)
+		if err != nil {
+			return err
+		}
 		for position, index := range indexes {
 			if results[index] = decoded[position]; bases != nil {
 				results[index] = summary.Merge(bases[index], decoded[position])
 			}
 		}
-		return err
+		return nil
 	})
+}
+
+var decompressorsPool = sync.Pool{New: func() any { return new([]pack.Compressed) }}
+
+// decodeMinutes is summary.DecodeMinutes for pieces that pack.AppendCompressed wrote. It overwrites pieces.
+func decodeMinutes(pieces [][]byte, minutes []int32) (_ []*summary.Summary, err error) {
+	decompressors := decompressorsPool.Get().(*[]pack.Compressed)
+	defer decompressorsPool.Put(decompressors)
+	*decompressors = append(*decompressors, make([]pack.Compressed, max(len(pieces)-len(*decompressors), 0))...)
+	for index, piece := range pieces {
+		reader := wire.NewReader(piece)
+		(*decompressors)[index].Reset(&reader)
+		if pieces[index], err = (*decompressors)[index].Load(); err != nil || reader.Err() != nil {
+			return nil, cmp.Or(err, reader.Err())
+		}
+	}
+	return summary.DecodeMinutes(pieces, minutes)
 }

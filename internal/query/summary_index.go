@@ -106,7 +106,7 @@ func (w *worker) aggregateSummaries(ctx context.Context, u *unit, ranges []model
 			continue
 		}
 		err := w.engine.scheduler.run(ctx, w.Tenant, func() error {
-			decoded, err := summary.Decode(encoded.Data)
+			decoded, err := encoded.Decode()
 			if err != nil {
 				return err
 			}

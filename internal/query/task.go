@@ -47,8 +47,9 @@ type task struct {
 	program *program
 }
 
-// isCompressed reports whether the response crosses the network compressed. Summaries repeat their keys for each host.
-func (t *task) isCompressed() bool { return t.Kind == taskReadSummaries }
+// isCompressed reports whether the response crosses the network compressed. The summaries of log ranges repeat their
+// keys for each host, and those of parts are compressed already.
+func (t *task) isCompressed() bool { return t.Kind == taskReadSummaries && t.Units[0].Part == 0 }
 
 // worker is the state of one task on the node that executes it.
 type worker struct {

@@ -9,12 +9,13 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/part/pack"
 	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // readSummaries answers taskReadSummaries with encoded summaries, each after its index into Services. Those of a part
-// are sent as stored, because the coordinator has to decode and merge them anyway.
+// are sent as stored and still compressed, because the coordinator has to decode and merge them anyway.
 func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 	var mutex sync.Mutex
 	var indexes []int
@@ -29,7 +30,7 @@ func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
 		u := &w.Units[unitIndex]
 		if u.isWholePart() {
-			return w.readPartSummaries(ctx, u, w.Services, addPiece)
+			return w.readPartSummaries(ctx, u, w.Services, func(index int, encoded part.EncodedSummary) error { return addPiece(index, encoded.Data) })
 		}
 		return w.visitLogSummaries(ctx, u, w.MetricsEnd, func(summaries []summary.ServiceSummary) {
 			mutex.Lock()
@@ -44,7 +45,7 @@ func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 	if err == nil && slices.ContainsFunc(logPieces, func(pieces []*summary.Summary) bool { return len(pieces) > 0 }) {
 		err = w.engine.runEachScheduled(ctx, w.Tenant, len(w.Services), func(index int) error {
 			if merged := summary.Merge(logPieces[index]...); !merged.IsEmpty() {
-				return addPiece(index, merged.AppendEncoded(nil))
+				return addPiece(index, pack.AppendUncompressed(nil, merged.AppendEncoded(nil)))
 			}
 			return nil
 		})
@@ -68,7 +69,7 @@ func findService(requests []serviceTimes, service string) (index int, found bool
 }
 
 // readPartSummaries calls visit with each stored summary that can have rows for one of the sorted requests.
-func (w *worker) readPartSummaries(ctx context.Context, u *unit, requests []serviceTimes, visit func(requestIndex int, encoded []byte) error) error {
+func (w *worker) readPartSummaries(ctx context.Context, u *unit, requests []serviceTimes, visit func(requestIndex int, encoded part.EncodedSummary) error) error {
 	var services []string
 	for _, request := range requests {
 		if request.Times.Overlaps(u.Times) {
@@ -85,7 +86,7 @@ func (w *worker) readPartSummaries(ctx context.Context, u *unit, requests []serv
 	stored, err := w.readEncodedSummaries(ctx, opened, services)
 	for _, piece := range stored {
 		if index, _ := findService(requests, piece.Service); err == nil {
-			err = visit(index, piece.Data)
+			err = visit(index, piece)
 		}
 	}
 	return err

@@ -15,7 +15,7 @@ import (
 const MaxPayloadBytes = 1 << 30
 
 const (
-	wireVersion      = 1
+	wireVersion      = 2
 	frameHeaderBytes = 26
 	maxHelloBytes    = 4096
 )

@@ -222,11 +222,20 @@ func (c *MetricCounts) appendEncoded(buffer []byte, previous *MetricCounts) []by
 
 func (c *MetricCounts) decode(reader *wire.Reader, previous *MetricCounts) {
 	fields := previous.getFields()
-	if mask := reader.ReadFixed(1); mask != nil {
-		for remaining := mask[0]; remaining != 0; remaining &= remaining - 1 {
-			fields[bits.TrailingZeros8(remaining)] += reader.ReadVarint()
+	// This is most of the time of decoding, so it advances the reader only once.
+	encoded, offset := reader.Remaining(), 1
+	if len(encoded) > 0 {
+		for mask := encoded[0]; mask != 0; mask &= mask - 1 {
+			difference, size := binary.Varint(encoded[offset:])
+			if size <= 0 {
+				reader.Fail()
+				return
+			}
+			fields[bits.TrailingZeros8(mask)%metricFieldCount] += difference
+			offset += size
 		}
 	}
+	reader.ReadFixed(offset)
 	*c = MetricCounts{
 		Count: uint32(fields[0]), Identity: uint32(fields[1]), OffsetMillis: fields[2], Observations: fields[3],
 		Min: math.Float32frombits(uint32(fields[4]) << truncatedBits), Max: math.Float32frombits(uint32(fields[5]) << truncatedBits),
