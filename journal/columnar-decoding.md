@@ -61,3 +61,7 @@ labels, and each is sorted, checked and hashed again.
 
 The zstd decoder's `WithDecodeAllCapLimit` reports a buffer that is too small as a corrupt block when the frame declares no size, as a
 streaming encoder's do. Such valid requests got 400. Any error of the in-place attempt now falls back to a bounded stream.
+
+## Later
+
+The decoder now writes rows, and only the memtable has columns. See [record-cpu.md](record-cpu.md).

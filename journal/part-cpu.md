@@ -53,3 +53,4 @@ half, because a flushed template has few bodies, and the work per slot dominates
 
 The first merge is 1.4 to 2.2 times the top of its floor's range, and the profile is flat: zstd, re-interning of dictionaries, and
 per-slot work on small templates. In a flush of metrics, summaries take half of the time or more.
+[record-cpu.md](record-cpu.md) has the later changes.
