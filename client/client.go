@@ -57,6 +57,8 @@ type Options struct {
 type Client struct {
 	options     Options
 	httpClient  *http.Client
+	probeClient *http.Client // Does not wait for a connection of httpClient.
+	createdAt   time.Time
 	nodes       []*node
 	nextNode    atomic.Uint64
 	baseHeaders http.Header
@@ -72,7 +74,7 @@ func New(options Options) (*Client, error) {
 	options.MaxBackoff = cmp.Or(options.MaxBackoff, defaultMaxBackoff)
 	options.SequenceGapTimeout = cmp.Or(options.SequenceGapTimeout, defaultSequenceGapTimeout)
 	maxConnections := cmp.Or(options.MaxConnectionsPerNode, defaultMaxConnectionsPerNode)
-	c := &Client{options: options, baseHeaders: http.Header{}}
+	c := &Client{options: options, baseHeaders: http.Header{}, createdAt: time.Now()}
 	c.httpClient = &http.Client{Transport: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
@@ -82,6 +84,9 @@ func New(options Options) (*Client, error) {
 		MaxIdleConnsPerHost: maxConnections,
 		IdleConnTimeout:     time.Minute,
 		WriteBufferSize:     transportBufferBytes,
+	}}
+	c.probeClient = &http.Client{Timeout: dialTimeout, Transport: &http.Transport{
+		Proxy: http.ProxyFromEnvironment, TLSClientConfig: options.TLSConfig, DisableKeepAlives: true,
 	}}
 	for _, text := range options.URLs {
 		parsed, err := url.Parse(text)
@@ -189,10 +194,13 @@ func (c *Client) computeRetryDelay(err error, attemptCount int) time.Duration {
 }
 
 func (c *Client) sendOnce(ctx context.Context, target *node, request httpRequest) (Response, error) {
-	attemptContext := ctx
+	watchedContext, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	defer time.AfterFunc(maxSilence, func() { c.watchAttempt(watchedContext, target, abandon) }).Stop()
+	attemptContext := watchedContext
 	if request.attemptTimeout > 0 {
 		var cancel context.CancelFunc
-		attemptContext, cancel = context.WithTimeout(ctx, request.attemptTimeout)
+		attemptContext, cancel = context.WithTimeout(watchedContext, request.attemptTimeout)
 		defer cancel()
 	}
 	outgoing, err := http.NewRequestWithContext(attemptContext, request.method, target.url+request.path, bytes.NewReader(request.body))
@@ -203,6 +211,7 @@ func (c *Client) sendOnce(ctx context.Context, target *node, request httpRequest
 	var body []byte
 	incoming, err := c.httpClient.Do(outgoing)
 	if err == nil {
+		c.recordResponse(target)
 		defer incoming.Body.Close()
 		body, err = io.ReadAll(incoming.Body)
 	}

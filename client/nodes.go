@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -20,6 +22,9 @@ type node struct {
 	url            string
 	isDown         atomic.Bool
 	lastProbeNanos atomic.Int64
+	// lastResponseNanos counts from Client.createdAt, so that it is monotonic.
+	lastResponseNanos atomic.Int64
+	livenessProbes    singleflight.Group
 }
 
 // selectNode returns the first node at or after startIndex that is not down, or that of startIndex if all are down.
