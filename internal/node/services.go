@@ -121,7 +121,7 @@ func (n *node) createStorage() (err error) {
 		// A configured age of zero skips the tier, whereas a zero option selects the default.
 		HotAge: max(tiers.Hot, 1), WarmAge: max(tiers.Warm, 1),
 		Retention: configuration.GetTenant(auth.DefaultTenant).Retention, TenantRetention: tenantRetention, WriteBackup: writeBackup,
-		ObjectScrubInterval: tiers.ObjectScrubInterval,
+		ObjectScrubInterval: tiers.ObjectScrubInterval, MemoryBytes: n.options.MemoryBytes,
 		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
 			return n.archive.ListParts(ctx, manifest)
 		},

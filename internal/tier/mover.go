@@ -14,7 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-// MoverOptions configures a Mover. All nodes need the same values. A zero selects the default.
+// MoverOptions configures a Mover. All nodes need the same ages and retention periods. A zero selects the default.
 type MoverOptions struct {
 	HotAge          time.Duration            // Event-time age at which a part leaves the hot tier. Default 6 h.
 	WarmAge         time.Duration            // Event-time age at which a part leaves the warm tier. Default 14 days.
@@ -24,7 +24,8 @@ type MoverOptions struct {
 	// within 2 s to 1 min.
 	MergeDelay               time.Duration
 	TargetPartBytes          int64         // Size at which a rewrite ends an output. Default 128 MiB.
-	RewriteConcurrency       int           // Merges at once on this node. Default: one per 4 cores, within 1 to 4.
+	RewriteConcurrency       int           // Merges at once on this node. Default: see getMergeSlotCount.
+	MemoryBytes              int64         // The memory budget of this node.
 	RebalanceBytesPerSecond  int64         // Cluster-wide limit on draining and rebalancing. Default 64 MiB/s.
 	ScrubBytesPerSecond      int64         // Per node. Default 8 MiB/s.
 	ScrubInterval            time.Duration // Pause between passes over a node's copies. Default 1 min.
@@ -60,6 +61,13 @@ type Mover struct {
 	hasFoundDamage   bool
 }
 
+// getMergeSlotCount returns one slot per 4 processors, or per 2 with 4 GiB of memory for each, within 1 to 4. A merge
+// reads its remote blocks one after another, so it does not keep a processor busy.
+func getMergeSlotCount(processorCount int, memoryBytes int64) int {
+	const memoryBytesPerSlot = 4 << 30
+	return min(max(processorCount/4, min(processorCount/2, int(memoryBytes/memoryBytesPerSlot)), 1), 4)
+}
+
 // NewMover registers the Mover's RPC methods.
 func NewMover(store *Store, options MoverOptions) *Mover {
 	options.HotAge = cmp.Or(options.HotAge, 6*time.Hour)
@@ -67,7 +75,7 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	options.Retention = cmp.Or(options.Retention, 396*24*time.Hour)
 	options.MergeDelay = cmp.Or(options.MergeDelay, min(max(options.HotAge/2, 2*time.Second), time.Minute))
 	options.TargetPartBytes = cmp.Or(options.TargetPartBytes, 128<<20)
-	options.RewriteConcurrency = cmp.Or(options.RewriteConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 4))
+	options.RewriteConcurrency = cmp.Or(options.RewriteConcurrency, getMergeSlotCount(runtime.GOMAXPROCS(0), options.MemoryBytes))
 	options.RebalanceBytesPerSecond = cmp.Or(options.RebalanceBytesPerSecond, 64<<20)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 8<<20)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, time.Minute)

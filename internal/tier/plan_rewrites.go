@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -16,6 +17,8 @@ const (
 	// mergeFanIn is the number of small parts of one level that are merged while their window is still growing.
 	mergeFanIn      = 16
 	maxExpiredBatch = 4096
+	// A flushed part is overdue after this multiple of MergeDelay.
+	overdueMergeDelays = 2
 )
 
 // getTaskBytes returns the input size of one merge task. A larger rewrite is split over several nodes.
@@ -98,14 +101,25 @@ func (p *pass) takeInputs(parts []*catalog.Part, maxBytes int64) []*catalog.Part
 	return parts[:count:count]
 }
 
-// planFlushedMerges merges the flushed parts of all shards once the oldest has waited for MergeDelay or a job is full.
+// planFlushedMerges gives recent and overdue parts separate capacities, so that a backlog, as after a backfill, delays
+// the merge of current data by only the tasks that it has already started.
 func (p *pass) planFlushedMerges(flushed []*catalog.Part) {
-	for len(flushed) > 0 && p.hasCapacity(jobClass{reason: reasonFlushed}) {
-		inputs := p.takeInputs(flushed, maxTasksPerJob*p.getTaskBytes())
+	overdueCount := sort.Search(len(flushed), func(index int) bool {
+		return p.leaseTime-flushed[index].CreatedAt < overdueMergeDelays*p.options.MergeDelay
+	})
+	p.startFlushedMerges(jobClass{reason: reasonFlushed}, flushed[overdueCount:])
+	p.startFlushedMerges(jobClass{reason: reasonFlushed, isOverdue: true}, flushed[:overdueCount])
+}
+
+// startFlushedMerges merges the parts of all shards once the oldest has waited for MergeDelay or a job is full. A job
+// has at most one task per node, because nothing commits before its last task ends.
+func (p *pass) startFlushedMerges(class jobClass, flushed []*catalog.Part) {
+	for len(flushed) > 0 && p.hasCapacity(class) {
+		inputs := p.takeInputs(flushed, int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes())
 		if len(inputs) == len(flushed) && p.leaseTime-inputs[0].CreatedAt < p.options.MergeDelay && !p.isForced(inputs[0], phaseFlushed) {
 			return
 		}
-		p.startRewrite(reasonFlushed, inputs)
+		p.startRewrite(class, inputs)
 		flushed = flushed[len(inputs):]
 	}
 }
@@ -144,14 +158,14 @@ func (p *pass) mergeSmallParts(inputs []*catalog.Part) {
 		return
 	}
 	p.backlogBytes[reasonSmall] += sumSizes(inputs)
-	if p.hasCapacity(jobClass{reason: reasonSmall}) {
-		p.startRewrite(reasonSmall, inputs)
+	if class := (jobClass{reason: reasonSmall}); p.hasCapacity(class) {
+		p.startRewrite(class, inputs)
 	}
 }
 
-func (p *pass) startRewrite(cause reason, inputs []*catalog.Part) {
+func (p *pass) startRewrite(class jobClass, inputs []*catalog.Part) {
 	owner, policy := p.planner, p.policy
-	p.startJob(&job{jobClass: jobClass{reason: cause}, inputs: inputs}, func(ctx context.Context) error {
-		return owner.rewriteParts(ctx, cause, inputs, policy)
+	p.startJob(&job{jobClass: class, inputs: inputs}, func(ctx context.Context) error {
+		return owner.rewriteParts(ctx, class.reason, inputs, policy)
 	})
 }

@@ -39,8 +39,9 @@ var reasons = []reason{reasonFlushed, reasonSmall, reasonRetention, reasonAge, r
 
 // jobClass groups the jobs that share a concurrency limit.
 type jobClass struct {
-	reason reason
-	isCold bool // It writes objects.
+	reason    reason
+	isCold    bool // It writes objects.
+	isOverdue bool // It merges a backlog of flushed parts.
 }
 
 // job is a rewrite or a move. A part is in at most one of each at a time.
@@ -194,7 +195,12 @@ func (p *pass) isAvailable(key partKey) bool {
 // hasCapacity reports whether another job of a class can start.
 func (p *pass) hasCapacity(class jobClass) bool {
 	nodeCount := len(p.placement.nodes)
-	return p.runningJobs[class] < maxJobsPerNode*nodeCount && p.runningBytes[class] < 2*p.getTaskBytes()*int64(nodeCount)
+	bytesPerNode := 2 * p.getTaskBytes()
+	if class.reason == reasonFlushed {
+		// One task beyond the merge slots keeps them busy while a job waits for its last task, its uploads and its commit.
+		bytesPerNode = int64(p.options.RewriteConcurrency+1) * p.getTaskBytes()
+	}
+	return p.runningJobs[class] < maxJobsPerNode*nodeCount && p.runningBytes[class] < bytesPerNode*int64(nodeCount)
 }
 
 // findReadableNode returns a node that is up and holds a copy, or nil.

@@ -93,7 +93,7 @@ func TestShortRetentionShortensOnlyTheWindowsOfItsTenant(t *testing.T) {
 }
 
 func TestLargeRewriteIsSplitIntoDisjointServiceRanges(t *testing.T) {
-	c := newTestCluster(t, MoverOptions{TargetPartBytes: 32 << 10}, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, MoverOptions{TargetPartBytes: 32 << 10}, repeatNode(8, nodeConfig{roles: hotAndWarm})...)
 	var inputs []*catalog.Part
 	for shard := range model.ShardID(testShardCount) {
 		inputs = append(inputs, c.flush(shard, c.buildBlock("a", time.Minute, 8000)))
@@ -115,6 +115,31 @@ func TestLargeRewriteIsSplitIntoDisjointServiceRanges(t *testing.T) {
 		}
 	}
 	c.verifyNewestRows(c.nodes[3])
+}
+
+func TestRecentPartsAreMergedBeforeABacklog(t *testing.T) {
+	const backlogCount = 30
+	options := MoverOptions{TargetPartBytes: 4 << 10, MergeDelay: time.Hour, RewriteConcurrency: 1}
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	planner := c.nodes[0].planner
+	planner.mutex.Lock() // It suspends planning.
+	for range backlogCount {
+		c.flush(0, c.buildBlock("a", time.Minute, 500))
+	}
+	c.advanceTime(overdueMergeDelays * options.MergeDelay)
+	recent := c.flush(0, c.buildBlock("a", time.Minute, 500))
+	c.advanceTime(options.MergeDelay)
+	planner.newPassLocked(t.Context(), (*catalog.Part).IsLive).planMerges()
+	isRecentMerging, mergingCount := planner.running[partKey{id: recent.ID}] != nil, len(planner.running)
+	overdueJobCount := planner.runningJobs[jobClass{reason: reasonFlushed, isOverdue: true}]
+	planner.mutex.Unlock()
+	if !isRecentMerging || mergingCount > backlogCount || overdueJobCount < 2 {
+		t.Errorf("is_recent_merging=%t merging_count=%d overdue_job_count=%d, expected the recent part and overlapping jobs for some of the other %d",
+			isRecentMerging, mergingCount, overdueJobCount, backlogCount)
+	}
+	c.waitForAllParts("every flushed part is merged", func(entry *catalog.Part) bool { return entry.Kind != catalog.Flushed || !entry.IsLive() })
+	c.advanceTime(0)
+	c.verifyNewestRows(c.nodes[1])
 }
 
 func TestMergeTasksAreSpreadEvenly(t *testing.T) {
