@@ -49,7 +49,7 @@ type diagnosis struct {
 func (r reader) diagnoseSuspects(ctx context.Context, s *scope, suspects []*suspect) ([]*diagnosis, error) {
 	var diagnoses []*diagnosis
 	for index, found := range suspects {
-		if found.isTraffic || (index < maxSuspects && found.getScore() >= minScoreShare*suspects[0].getScore()) {
+		if found.isTraffic || (index < maxSuspects && found.getScore() >= getMinScore(suspects[0].getScore())) {
 			primary := found.observations[found.primary]
 			diagnoses = append(diagnoses, &diagnosis{suspect: found, explained: primary, separated: primary, score: found.getScore()})
 		}

@@ -99,3 +99,13 @@ func TestTheSliceOfATailAnomalyFollowsItsFirstMinute(t *testing.T) {
 		t.Errorf("slice=%v, expected start=%d", actual, times.Start+minute)
 	}
 }
+
+func TestASevereFaultDoesNotHideAClearOne(t *testing.T) {
+	var diagnoses []*diagnosis
+	for _, score := range []float64{9, 1.5, 1} {
+		diagnoses = append(diagnoses, &diagnosis{suspect: &suspect{}, score: score})
+	}
+	if ranked := new(scope).rankDiagnoses(diagnoses); len(ranked) != 2 {
+		t.Errorf("cause_count=%d, expected 2", len(ranked))
+	}
+}

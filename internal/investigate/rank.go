@@ -8,6 +8,12 @@ import (
 // minHarmlessFactor is the increase of traffic from which it is a cause even without an effect.
 const minHarmlessFactor = 2.4
 
+// getMinScore returns the score below which a suspect is dropped beside the best one. A severe fault does not hide a clear one.
+func getMinScore(bestScore float64) float64 {
+	const clearScore = 1.4 // A lasting change of one measurement with a strength of about 1.6.
+	return min(minScoreShare*bestScore, clearScore)
+}
+
 // rankDiagnoses merges the diagnoses of one fault and returns the rest, the best first.
 func (s *scope) rankDiagnoses(diagnoses []*diagnosis) []*diagnosis {
 	// Errors that can be timeouts are a cause only if a control group shows that they are not.
@@ -30,7 +36,7 @@ func (s *scope) rankDiagnoses(diagnoses []*diagnosis) []*diagnosis {
 	}
 	slices.SortStableFunc(diagnoses, func(left, right *diagnosis) int { return cmp.Compare(right.score, left.score) })
 	diagnoses = diagnoses[:min(len(diagnoses), maxCauses)]
-	for len(diagnoses) > 0 && diagnoses[len(diagnoses)-1].score < minScoreShare*diagnoses[0].score {
+	for len(diagnoses) > 0 && diagnoses[len(diagnoses)-1].score < getMinScore(diagnoses[0].score) {
 		diagnoses = diagnoses[:len(diagnoses)-1]
 	}
 	return appendEquivalentZones(diagnoses)

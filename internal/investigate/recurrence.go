@@ -34,11 +34,11 @@ func (w windows) extendBaseline() windows {
 	return windows{Baseline: extended.Union(w.Baseline), Current: w.Current}
 }
 
-// mayRecur reports whether seen could be chance, or one run of a periodic job. Many failed requests are a fault even if they
+// mayRecur reports whether seen could be chance, or one run of a periodic job. Failed requests are a fault even if they
 // recur.
 func (w windows) mayRecur(seen *observation) bool {
 	isLasting := getLength(seen.Times) >= minLastingNanos && seen.Times.End >= w.Current.End-onsetToleranceNanos
-	return seen.Strength < maxChanceStrength || (!isLasting && seen.Type != spanErrors && seen.Type != metricErrors)
+	return seen.Type != spanErrors && seen.Type != metricErrors && (seen.Strength < maxChanceStrength || !isLasting)
 }
 
 // getStrength returns the strength in s of the strongest anomaly of the same measurement as seen.
