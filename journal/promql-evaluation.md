@@ -42,10 +42,45 @@ CPU includes each listing's first, uncached request, and column B follows a rest
 average of 63: `rate` of one service 0.47 and 1.30, of all 0.79 and 1.72; quantile of one service 0.62 and 1.68, of all 1.30 and 2.09; label
 values 0.15 and 0.94. Listing one pair per class of origin and series came just before that run; an earlier one had 0.03 and 0.01.
 
-## What remains
+## Streaming, second round
 
-**Only fleet-wide quantiles reach twice the peer's speed.** There is no inverted index, so a selector without `job` checks every series of
-every block in range (20 ms of CPU for 216,000), and with empty caches it first expands their origin and series columns to one code per
-row. Allocating and clearing those arrays was about 40% of a first query's CPU. Skipping the time column of blocks without a match took that
-query from 630 / 630 / 640 to 530 / 490 / 510 ms of CPU. The next step is a list of metric names and runs in the part's index.
-`service_name` cannot prune as `job` does, because a point attribute overrides it.
+With the [series index](series-index.md) in place, the coordinator dominated: 33% of a fleet-wide query was in the engine's rate function and
+the sums around it, and anything but `sum by (rate)` still went through the engine. CPU ms per request in one process, on 10 minutes of
+300,000 series with warm caches, at a load average of about 40:
+
+| Query | Before (8327d30) | After (18e4937) |
+|---|---|---|
+| `sum by (rate)`, one service | 5.2 | 3.1 |
+| `sum by (rate)`, fleet | 81 | 24 |
+| `histogram_quantile`, fleet | 297 | 69 |
+| `rate`, fleet, no aggregation | 282 | 82 |
+| `avg by (avg_over_time)`, fleet | 352 | 84 |
+| `max by (gauge)`, fleet | 139 | 27 |
+| `sum without (rate)`, fleet | 364 | 42 |
+
+Four changes came together, so they have only this joint gain.
+
+- `rate` and `increase` have their own kernel, with the engine's operations in the engine's order. Everything that depends only on the
+  sample times is computed once for the series of a host, which the hash order now keeps adjacent. Other functions still call the engine's.
+- Six aggregations stream, with `by` or `without`, also over a bare selector.
+- `histogram_quantile` parses `le` and groups the buckets once, not at every step.
+- A result that is the whole range query no longer passes through the engine.
+
+Later, one at a time: grouping chunks into series ran on one goroutine and was about a third of the latency of a warm fleet quantile
+(67d15b1; 35 ms before and 22 ms after, on a machine whose load changed meanwhile). Parallel sorting and JSON encoding took a 19 MB response
+from 159 / 151 to 67 / 60 ms, and a listing of 12,600 series from 54 / 59 to 36 / 30 ms (1f2c02b).
+
+**Not built: evaluation on the nodes with the data.** It is exact only where one node has every sample of a series in the range. Parts are
+cut by time, and batches that mix hosts spread a series over all shards, so the coordinator would need a second round to find out.
+
+**Not built: a cache of results.** The peer answers a repeated query of old data in 2 ms from one. An exact key has to name the parts and
+log ranges in range, and for a dashboard that ends now those change with every epoch.
+
+### What went wrong
+
+- `avg` differs from the engine in its last bit when a group spans partitions, because the engine divides the sum and its compensation
+  separately. One partition would be exact but serial. The engine's own last bit depends on the order of its input, so the comparison
+  rounds averages.
+- A test of expressions *around* streamed ones found two differences that the suite's 23,000 queries had not. `start_timestamp(sum(x))`
+  returned zeros, because its argument had become a selector. Series that differ only in `__type__` were summed across partitions, where the
+  engine reports equal label sets. By its code, the first round had the same two faults for the forms that it replaced.
