@@ -21,6 +21,12 @@ func findColumns(info *BlockInfo, name string) (first, end int) {
 	return first, end
 }
 
+// FindColumns returns the columns with the given name, one per type.
+func (b *BlockInfo) FindColumns(name string) []ColumnInfo {
+	first, end := findColumns(b, name)
+	return b.Columns[first:end]
+}
+
 // findBodyColumn returns the column of String bodies, or nil.
 func findBodyColumn(info *BlockInfo) *ColumnInfo {
 	for index, end := findColumns(info, block.ColumnBody); index < end; index++ {

@@ -82,6 +82,16 @@ func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount in
 	return column, cmp.Or(err, entries.Err(), values.Err())
 }
 
+// decodeAndTake decodes a whole column, and returns one whose row i is its row rows[i].
+func (d *columnDecoder) decodeAndTake(info *ColumnInfo, chunk []byte, rowCount int, rows []uint32) (block.Column, error) {
+	decoded, err := d.decodeColumn(info, chunk, rowCount, rows)
+	if err != nil {
+		return decoded, err
+	}
+	taken := (&block.Block{RowCount: rowCount, Columns: []block.Column{decoded}}).Take(rows)
+	return *cmp.Or(taken.FindColumn(info.Name, info.Type), &block.Column{Name: info.Name, Type: info.Type}), nil
+}
+
 func readCodes(reader *wire.Reader, codes []uint32, entryCount int) []uint32 {
 	pack.ReadHybrid(reader, codes, int(min(reader.ReadUvarint(), 32)), entryCount)
 	return codes

@@ -60,12 +60,7 @@ func (d *rowDecoder) takeColumn(info *ColumnInfo, chunk []byte, rowCount int, ro
 	column := block.Column{Name: info.Name, Type: info.Type}
 	if info.layout.hasFrames() {
 		d.memory.reset()
-		decoded, err := d.decodeColumn(info, chunk, rowCount, rows)
-		if err != nil {
-			return column, err
-		}
-		taken := (&block.Block{RowCount: rowCount, Columns: []block.Column{decoded}}).Take(rows)
-		return *cmp.Or(taken.FindColumn(info.Name, info.Type), &column), nil
+		return d.decodeAndTake(info, chunk, rowCount, rows)
 	}
 	entries, values, err := d.locateValues(info, chunk, rowCount, rows)
 	if err != nil || len(d.positions) == 0 {

@@ -1,7 +1,6 @@
 package part
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -120,10 +119,5 @@ func (d *runDecoder) takeRows(info *ColumnInfo, chunk []byte, rowCount, selected
 	for _, selected := range d.rowRanges {
 		rows = append(rows, block.GetRowSequence(selected.End)[selected.First:]...)
 	}
-	column, err := d.decodeColumn(info, chunk, rowCount, rows)
-	if err != nil {
-		return column, err
-	}
-	taken := (&block.Block{RowCount: rowCount, Columns: []block.Column{column}}).Take(rows)
-	return *cmp.Or(taken.FindColumn(info.Name, info.Type), &block.Column{}), nil
+	return d.decodeAndTake(info, chunk, rowCount, rows)
 }

@@ -37,17 +37,6 @@ func listColumnNames(info *part.BlockInfo, patterns []string) []string {
 	return slices.Compact(names)
 }
 
-func findColumnInfos(info *part.BlockInfo, name string) []part.ColumnInfo {
-	first, _ := slices.BinarySearchFunc(info.Columns, name, func(column part.ColumnInfo, name string) int {
-		return strings.Compare(column.Name, name)
-	})
-	end := first
-	for end < len(info.Columns) && info.Columns[end].Name == name {
-		end++
-	}
-	return info.Columns[first:end]
-}
-
 // loadColumns returns all rows of the chunk's block, with at least the columns that match patterns.
 func (w *worker) loadColumns(ctx context.Context, c *chunk, patterns []string) (*block.Block, error) {
 	if c.memtable != nil {

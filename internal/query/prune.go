@@ -68,14 +68,14 @@ func (p *program) mayMatchBlock(info *part.BlockInfo) bool {
 		if predicate.Field != block.ColumnDuration {
 			return false
 		}
-		columns := findColumnInfos(info, block.ColumnDuration)
+		columns := info.FindColumns(block.ColumnDuration)
 		return len(columns) == 1 && !predicate.MayMatchIntegers(columns[0].Min, columns[0].Max)
 	})
 }
 
 // hasOnlyStringBodies reports whether the part's body filter and search cover every body of the block.
 func hasOnlyStringBodies(info *part.BlockInfo) bool {
-	return !slices.ContainsFunc(findColumnInfos(info, block.ColumnBody), func(column part.ColumnInfo) bool { return column.Type != block.String })
+	return !slices.ContainsFunc(info.FindColumns(block.ColumnBody), func(column part.ColumnInfo) bool { return column.Type != block.String })
 }
 
 // applyPartFilters removes the chunks that the part's trace ID and token filters exclude.
