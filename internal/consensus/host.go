@@ -168,7 +168,7 @@ func (h *Host) ListGroups() []*Group {
 	return slices.SortedFunc(maps.Values(h.groups), func(a, b *Group) int { return cmp.Compare(a.ID(), b.ID()) })
 }
 
-// Fatal delivers the error that stopped the host: ErrStaleDisk, a failed fsync or a failed read.
+// Fatal delivers the error that stopped the host: ErrStaleDisk, a failed fsync, a failed read or a panic of the loop.
 func (h *Host) Fatal() <-chan error { return h.fatal }
 
 func (h *Host) fail(err error) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -115,9 +116,10 @@ func (h *Host) runIterationLocked(timerTask func()) {
 		return
 	}
 	defer func() {
-		// Raft panics when its storage returns an error. That storage has already stopped the host.
-		if h.ctx.Err() != nil {
-			_ = recover()
+		// The caller can be an HTTP handler, whose server would recover and leave half an iteration behind. Raft also panics
+		// when its storage returns an error, which has then already stopped the host.
+		if cause := recover(); cause != nil {
+			h.fail(fmt.Errorf("the Raft loop panicked: %v\n%s", cause, debug.Stack()))
 		}
 	}()
 	h.completeWrites()
