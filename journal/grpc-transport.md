@@ -18,7 +18,7 @@ is no measured comparison; memory bounds decided it.
 The cost is that we own the framing and the status trailers, and offer no reflection or health service. grpc-go's client and a real
 Collector are the tests: statuses, `RetryInfo`, metadata, gzip, an 8 MiB message, and a refusal while a 4 MiB body is still being sent.
 
-A node has since replaced net/http's HTTP/2 server under these handlers with a [cheaper one](ingest-serving.md). The agent still uses net/http's.
+net/http's HTTP/2 server under these handlers has since been replaced with a [cheaper one](ingest-serving.md).
 
 ## Found with real senders
 

@@ -83,7 +83,7 @@ func (n *node) createServers() (servers, error) {
 		ErrorLog: slog.NewLogLogger(n.options.Logger.Handler(), slog.LevelWarn),
 	}, otlpapi.ListHTTPPaths()...)}
 	if n.listeners.grpc != nil {
-		created[n.listeners.grpc] = httpserver.NewUnaryHTTP2(otlpapi.NewGRPCServer(router, serverTLS.Clone()))
+		created[n.listeners.grpc] = otlpapi.NewGRPCServer(router, serverTLS)
 	}
 	return created, nil
 }

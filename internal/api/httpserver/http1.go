@@ -60,7 +60,13 @@ func (s *http1Session) run() {
 		body.N, s.readDeadline = request.ContentLength, time.Time{}
 		s.server.handler.ServeHTTP(s, request)
 		isLast := body.N > 0 || s.state.Load()&stateStopping != 0
-		if s.writeResponse(isLast) != nil || isLast || !s.waitForRequest() {
+		if s.writeResponse(isLast) != nil {
+			return
+		}
+		if body.N > 0 && s.socket.CloseWrite() == nil {
+			time.Sleep(closeTimeout) // A close with unread input resets the connection, which could overtake the response.
+		}
+		if isLast || !s.waitForRequest() {
 			return
 		}
 		s.readDeadline = getDeadline(s.server.ReadHeaderTimeout)

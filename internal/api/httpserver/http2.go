@@ -31,8 +31,6 @@ const (
 	maxFrameBytes      = 16384
 
 	writeTimeout = time.Minute
-	// closeTimeout is the time that a client has to read its last responses and close the connection.
-	closeTimeout = time.Second
 )
 
 // NewUnaryHTTP2 replaces the HTTP/2 implementation of server, which must not have started, with and without TLS.

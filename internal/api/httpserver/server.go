@@ -18,7 +18,11 @@ import (
 	"github.com/epochstore/epochstore/internal/workers"
 )
 
-const shutdownPollInterval = 5 * time.Millisecond
+const (
+	shutdownPollInterval = 5 * time.Millisecond
+	// closeTimeout is the time that a client has to read its last responses before the server closes the connection.
+	closeTimeout = time.Second
+)
 
 // session is a connection that this package serves.
 type session interface {

@@ -16,13 +16,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/api/httpserver"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
 
-// The unary gRPC calls are served by net/http, because grpc-go reads and inflates a message before its handler can
-// learn the size. See journal/grpc-transport.md.
+// The unary gRPC calls are served as plain HTTP/2 requests, because grpc-go reads and inflates a message before its
+// handler can learn the size. See journal/grpc-transport.md.
 
 const (
 	mediaTypeGRPC = "application/grpc"
@@ -39,14 +40,9 @@ var grpcPaths = [model.SignalCount]string{
 
 // NewGRPCServer returns an HTTP/2 server of the gRPC routes of router. Start it with Serve if tlsConfig is nil, and
 // otherwise with ServeTLS and empty file names.
-func NewGRPCServer(router *api.Router, tlsConfig *tls.Config) *http.Server {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true) // Only to explain the mistake to an OTLP/HTTP sender.
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return &http.Server{
-		Protocols: protocols, TLSConfig: tlsConfig.Clone(), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Minute, MaxReadFrameSize: 64 << 10},
+func NewGRPCServer(router *api.Router, tlsConfig *tls.Config) *httpserver.Server {
+	return httpserver.NewUnaryHTTP2(&http.Server{
+		TLSConfig: tlsConfig.Clone(), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10,
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			switch {
 			case request.ProtoMajor != 2:
@@ -57,7 +53,7 @@ func NewGRPCServer(router *api.Router, tlsConfig *tls.Config) *http.Server {
 				router.ServeHTTP(writer, request)
 			}
 		}),
-	}
+	})
 }
 
 func (h *handler) serveGRPC(writer http.ResponseWriter, request *http.Request, signal model.Signal) error {
@@ -93,7 +89,7 @@ func (h *handler) serveGRPC(writer http.ResponseWriter, request *http.Request, s
 func setGRPCHeaders(header http.Header) {
 	header.Set("Content-Type", mediaTypeGRPC)
 	header.Set("Grpc-Accept-Encoding", "gzip,zstd")
-	header["Content-Length"], header["Date"] = nil, nil // Suppresses net/http's defaults.
+	header["Content-Length"], header["Date"] = nil, nil // Suppresses net/http's defaults on the HTTP port, which has these routes too.
 }
 
 // writeGRPCError writes a trailers-only response.

@@ -116,8 +116,8 @@ func startServers(t *testing.T, keyring *auth.Keyring) (ingester *decodingIngest
 	router := api.NewRouter(api.Options{Keyring: keyring})
 	Register(router, ingester)
 	httpServer, grpcServer := httptest.NewUnstartedServer(router), httptest.NewUnstartedServer(nil)
-	grpcServer.Config = NewGRPCServer(router, nil)
-	httpSessions, grpcSessions := httpserver.New(httpServer.Config, ListHTTPPaths()...), httpserver.NewUnaryHTTP2(grpcServer.Config)
+	httpSessions, grpcSessions := httpserver.New(httpServer.Config, ListHTTPPaths()...), NewGRPCServer(router, nil)
+	grpcServer.Config = grpcSessions.Server
 	httpServer.Start()
 	grpcServer.Start()
 	connection := mustSucceed(grpc.NewClient("passthrough:///"+grpcServer.Listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
