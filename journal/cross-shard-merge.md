@@ -53,6 +53,29 @@ The repeated decoding remains. With the default ages, windows are an hour long a
 Ties between idle nodes were first broken at random. They now go to the node that has merged the least, so consecutive jobs of 16 tasks
 rotate over 24 nodes. The effect on latency is not measured.
 
+## Draining a backlog
+
+On six nodes at a quarter of the full load, 12 to 15 GB of flushes stayed unmerged for 10 minutes after a backfill, with 30% of the processors idle.
+The code had three limits. They were found by reading it, not by a profile of that cluster.
+
+| Limit | Change |
+|---|---|
+| One merge per 4 cores, which must also do the merges of small parts | One per 2 cores, with 4 GiB of memory for each |
+| One job of 4 GiB exceeded the capacity of six nodes, so jobs ran one at a time, each waiting for its last task, its uploads and its commit | A job has at most one task per node, and the capacity is one task per node beyond the slots |
+| Oldest first, so current data waited for the whole backlog | Parts older than twice the merge delay have their own jobs and capacity |
+
+Plain newest-first order was not built: it mixes current and old rows in one job, whose outputs then split into small parts by window.
+
+Three nodes with `GOMAXPROCS=4` merged 796 MB of flushes in tmpfs, in alternating runs on a machine with a load average near 100:
+
+| Target part size | Before, s | After, s | CPU before, s | CPU after, s |
+|---|---|---|---|---|
+| 32 MiB, so about four tasks per node | 23.6 / 21.9 / 24.1 | 13.1 / 15.2 / 18.5 | 55 to 57 | 58 to 65 |
+| 128 MiB, so about one task per node | 23.6 / 24.8 / 25.4 | 22.7 / 22.1 / 26.5 | 56 to 57 | 56 |
+
+We had guessed that a merge mostly waits for its remote reads. On loopback it keeps about 80% of a core busy. The three changes were not measured
+separately. A task of 256 MiB still takes over 20 s, which adds to the merge delay.
+
 ## Later levels
 
 Outputs of 32 MiB or more are final. At the full load that is most bytes, so a row is encoded twice: by the flush and by this merge.

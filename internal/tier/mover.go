@@ -62,7 +62,7 @@ type Mover struct {
 }
 
 // getMergeSlotCount returns one slot per 4 processors, or per 2 with 4 GiB of memory for each, within 1 to 4. A merge
-// reads its remote blocks one after another, so it does not keep a processor busy.
+// uses at most one processor, so the second slot is what drains a backlog. See journal/cross-shard-merge.md.
 func getMergeSlotCount(processorCount int, memoryBytes int64) int {
 	const memoryBytesPerSlot = 4 << 30
 	return min(max(processorCount/4, min(processorCount/2, int(memoryBytes/memoryBytesPerSlot)), 1), 4)
