@@ -18,6 +18,7 @@ const (
 	violationConflict     violationKind = "conflict_not_refused"
 	violationLoss         violationKind = "lost_batch"
 	violationPrefix       violationKind = "records_differ_from_prefix"
+	violationSummary      violationKind = "summary_differs_from_prefix"
 	violationCoverage     violationKind = "wrong_coverage"
 	violationRegression   violationKind = "snapshot_regressed"
 	violationCommitToken  violationKind = "commit_token_ignored"
@@ -237,6 +238,9 @@ func (c *checker) checkRepeatedReads() {
 			continue
 		}
 		c.counts["repeated reads compared"]++
+		if (read.API == apiInvestigation || read.API == apiFleetInvestigation) && read.URL != first.URL {
+			c.counts[read.API+" compared across nodes"]++
+		}
 		if first.Digest != read.Digest {
 			c.addViolation(violationChangedRead, read, "request=%s differs from the response of url=%s at %s", read.Request, first.URL, formatTime(first.End))
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"net/http"
+	"path"
 	"slices"
 	"sort"
 	"strings"
@@ -23,6 +24,9 @@ func (c *checker) checkSnapshots() {
 		if read := c.coverage[pin.Snapshot]; read != nil {
 			auditedPins = append(auditedPins, pin)
 			c.checkCoverage(pin, read.Coverage)
+			if c.isNormalOperation(pin.Start-int64(freshnessLimit), pin.End) {
+				c.counts["snapshots audited in normal operation"]++
+			}
 		}
 	}
 	c.counts["snapshots audited"] = len(auditedPins)
@@ -90,13 +94,17 @@ func findBatchOfSerial(batches []*sentBatch, serial int64) int {
 	return sort.Search(len(batches), func(index int) bool { return batches[index].LastSerial >= serial })
 }
 
+func countRecordsBefore(batches []*sentBatch, unixNanos int64) int64 {
+	return int64(sort.Search(int(batches[len(batches)-1].LastSerial), func(index int) bool {
+		serial := int64(index) + 1
+		return batches[findBatchOfSerial(batches, serial)].getRecordTime(serial) >= unixNanos
+	}))
+}
+
 // computeTotals returns what observed must have of a stream in a snapshot with its batches 1 to sequence.
 func computeTotals(batches []*sentBatch, sequence int64, observed *observation) totals {
 	lastSerial := batches[sequence].LastSerial
-	skippedCount := int64(sort.Search(int(lastSerial), func(index int) bool {
-		serial := int64(index) + 1
-		return batches[findBatchOfSerial(batches, serial)].getRecordTime(serial) >= observed.From
-	}))
+	skippedCount := countRecordsBefore(batches[:sequence+1], observed.From)
 	if observed.BatchIndex > sequence {
 		return totals{}
 	}
@@ -113,6 +121,9 @@ func (c *checker) checkObservations() {
 		coverageRead := c.coverage[read.Snapshot]
 		if read.Investigation != nil && coverageRead != nil {
 			c.checkInvestigation(read, coverageRead.Coverage)
+		}
+		if read.Overview != nil && coverageRead != nil {
+			c.checkOverview(read, coverageRead.Coverage)
 		}
 		if !read.hasObservation() || read.Snapshot != "" && coverageRead == nil {
 			continue
@@ -137,6 +148,42 @@ func (c *checker) checkObservations() {
 			if expected := computeTotals(batches, sequence, read.Observation); actual != expected {
 				c.addViolation(violationPrefix, read, "stream=%s sequence=%d has totals=%+v, expected %+v", name, sequence, actual, expected)
 			}
+		}
+	}
+}
+
+// checkOverview checks each service's requests and logs in each step against the batches that coverage lists.
+func (c *checker) checkOverview(read *event, coverage map[string]streamCoverage) {
+	type cell struct {
+		Service, Signal string
+		StepIndex       int
+	}
+	expected, actual := map[cell]int64{}, map[cell]int64{}
+	start, stepNanos := read.Overview.Start.UnixNano(), read.Overview.StepSeconds*int64(time.Second)
+	for name, listed := range coverage {
+		batches, signal := c.batches[name], path.Base(name)
+		if signal == "metrics" || listed.Sequence < 1 || listed.Sequence >= int64(len(batches)) {
+			continue
+		}
+		batches = batches[:listed.Sequence+1]
+		for index, from := 0, start; from < read.Overview.End.UnixNano(); index, from = index+1, from+stepNanos {
+			expected[cell{batches[1].Service, signal, index}] += countRecordsBefore(batches, from+stepNanos) - countRecordsBefore(batches, from)
+		}
+	}
+	for _, service := range read.Overview.Services {
+		for signal, counts := range map[string][]int64{"traces": service.Requests, "logs": service.Logs} {
+			for index, count := range counts {
+				key := cell{service.Service, signal, index}
+				actual[key] += count
+				expected[key] += 0 // A cell that no stream has must be 0.
+			}
+		}
+	}
+	c.counts["summary cells compared"] += len(expected)
+	for key, count := range expected {
+		if actual[key] != count {
+			c.addViolation(violationSummary, read, "cell=%+v has count=%d, expected %d, in request=%s", key, actual[key], count, read.Request)
+			return
 		}
 	}
 }

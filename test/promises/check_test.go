@@ -44,6 +44,9 @@ func buildValidHistory() testHistory {
 	add("absent trace", 11, 404, event{Kind: kindRead, API: apiJaegerTrace, Snapshot: "early", Observation: &observation{Suffix: testStream, BatchIndex: 2}})
 	add("investigation", 12, 200, event{Kind: kindRead, Snapshot: "early", Investigation: &investigationSummary{"checkout", 3 * second, "inconclusive", []string{testStream}}})
 	add("evidence", 13, 200, event{Kind: kindRead, API: "evidence", Snapshot: "early", Digest: "b", ExpectedDigest: "b"})
+	add("overview", 13, 200, event{Kind: kindRead, API: "overview", Snapshot: "early", Overview: &overview{
+		Start: time.Unix(0, 0), End: time.Unix(4, 0), StepSeconds: 2, Services: []serviceOverview{{"checkout", []int64{0, 0}, []int64{2, 0}}},
+	}})
 	add("unknown ID", 14, 404, event{Kind: kindUnknown})
 	add("release", 15, 204, event{Kind: kindRelease, Snapshot: "early"})
 	add("released read", 16, 410, event{Kind: kindRead, API: "steps", Snapshot: "early"})
@@ -95,6 +98,9 @@ func TestCheckHistory(t *testing.T) {
 		{"partial batch without a snapshot", func(h testHistory) { h.setTotals("unpinned totals", 3, 6) }, violationPrefix},
 		{"records of another tenant", func(h testHistory) { h["final totals"].Observation.Totals["other/logs"] = totals{1, 1} }, violationPrefix},
 		{"covered trace not found", func(h testHistory) { h["absent trace"].Observation.BatchIndex = 1 }, violationPrefix},
+		{"summary of a later epoch", func(h testHistory) { h["overview"].Overview.Services[0].Logs[1] = 3 }, violationSummary},
+		{"summary of records never sent", func(h testHistory) { h["overview"].Overview.Services[0].Requests[0] = 1 }, violationSummary},
+		{"summary without the service", func(h testHistory) { h["overview"].Overview.Services = nil }, violationSummary},
 		{"wrong watermark", func(h testHistory) { h.editCoverage("early coverage", func(c *streamCoverage) { c.Watermark++ }) }, violationCoverage},
 		{"late records", func(h testHistory) { h.editCoverage("early coverage", func(c *streamCoverage) { c.LateRecords++ }) }, violationCoverage},
 		{"batch sent after the pin", func(h testHistory) { h["early coverage"].Coverage = h["final coverage"].Coverage }, violationCoverage},

@@ -56,6 +56,7 @@ type event struct {
 	Coverage       map[string]streamCoverage `json:"coverage,omitempty"`
 	Observation    *observation              `json:"observation,omitempty"`
 	Investigation  *investigationSummary     `json:"investigation,omitempty"`
+	Overview       *overview                 `json:"overview,omitempty"`
 }
 
 // batch describes the records with the serials (LastSerial-RecordCount, LastSerial]
@@ -95,6 +96,22 @@ type observation struct {
 type totals struct {
 	Count     int64 `json:"count"`
 	SerialSum int64 `json:"serial_sum"`
+}
+
+// overview is a response of /api/v1/services, which the store computes from the summaries that investigations read.
+type overview struct {
+	Start       time.Time         `json:"start"`
+	StepSeconds int64             `json:"step_seconds"`
+	Services    []serviceOverview `json:"services"`
+	// End is the end of the requested range.
+	End time.Time `json:"end"`
+}
+
+// serviceOverview has the counts of each step.
+type serviceOverview struct {
+	Service  string  `json:"service"`
+	Requests []int64 `json:"requests"`
+	Logs     []int64 `json:"logs"`
 }
 
 type investigationSummary struct {

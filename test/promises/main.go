@@ -25,6 +25,7 @@ type options struct {
 	settleTimeout  time.Duration
 	historyPath    string
 	tenant         string
+	fleetTenant    string
 	sourceCount    int
 	readerCount    int
 	batchInterval  time.Duration
@@ -38,6 +39,7 @@ func main() {
 	flag.DurationVar(&settings.settleTimeout, "settle-timeout", 3*time.Minute, "time after the load within which the final writes and reads must succeed")
 	flag.StringVar(&settings.historyPath, "history", "history.jsonl", "history file")
 	flag.StringVar(&settings.tenant, "tenant", fmt.Sprintf("promises-%d", time.Now().UnixMilli()), "an unused tenant")
+	flag.StringVar(&settings.fleetTenant, "fleet-tenant", "", "a tenant that another program loads meanwhile, whose investigations are also repeated")
 	flag.IntVar(&settings.sourceCount, "sources", 24, "number of sources, each with a stream per signal")
 	flag.IntVar(&settings.readerCount, "readers", 8, "number of concurrent readers")
 	flag.DurationVar(&settings.batchInterval, "interval", 250*time.Millisecond, "mean interval between the batches of a stream")

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -12,11 +11,14 @@ import (
 )
 
 const (
-	backfillAge = 20 * 24 * time.Hour
+	backfillAge     = 20 * 24 * time.Hour
+	warmBackfillAge = 8 * time.Hour
 	// Values of event.API that the checker distinguishes.
-	apiCoverage    = "coverage"
-	apiJaegerTrace = "jaeger_trace"
-	apiTotals      = "totals"
+	apiCoverage           = "coverage"
+	apiInvestigation      = "investigation"
+	apiFleetInvestigation = "fleet_investigation"
+	apiJaegerTrace        = "jaeger_trace"
+	apiTotals             = "totals"
 )
 
 type (
@@ -34,7 +36,7 @@ func encodeJSON(value any) []byte {
 
 // listReads returns the reads that are repeated. Each one's requests depend only on the snapshot.
 func (w *workload) listReads() []func(sender, *snapshot) {
-	reads := []func(sender, *snapshot){w.readCoverage, w.readInvestigation, w.readPromQL, w.readLoki, w.readJaeger}
+	reads := []func(sender, *snapshot){w.readCoverage, w.readInvestigation, w.readOverviews, w.readPromQL, w.readLoki, w.readJaeger}
 	for _, signal := range signals {
 		reads = append(reads,
 			func(send sender, pinned *snapshot) { w.readTotals(send, pinned, signal) },
@@ -48,6 +50,9 @@ func buildRead(pinned *snapshot, api, method, path string, body []byte) request 
 	header := map[string]string{}
 	if pinned.ID != "" {
 		header["X-Snapshot-Id"] = pinned.ID
+	}
+	if pinned.tenant != "" {
+		header["X-Scope-OrgID"] = pinned.tenant
 	}
 	return request{
 		event:  event{Kind: kindRead, Snapshot: pinned.ID, API: api, Request: path + " " + string(body)},
@@ -248,63 +253,4 @@ func (w *workload) readJaeger(send sender, pinned *snapshot) {
 		return nil
 	}))
 	send(buildRead(pinned, "jaeger_search", http.MethodGet, "/jaeger/api/traces?service=gateway&limit=5", nil))
-}
-
-// readInvestigation investigates the faulty release, replays the evidence, and keeps a request for the stored result.
-func (w *workload) readInvestigation(send sender, pinned *snapshot) {
-	var result struct {
-		ID, Verdict string
-		Coverage    []struct {
-			Signal         string
-			LaggingSources []string `json:"lagging_sources"`
-		}
-		Causes []struct {
-			Evidence []struct{ Query, Rows json.RawMessage }
-		}
-	}
-	currentStart := w.startTime.Add(releaseDelay - 5*time.Second).UnixNano()
-	currentEnd := max(pinned.SealedAt.Add(-time.Second).UnixNano(), currentStart+int64(10*time.Second))
-	sent := buildRead(pinned, "investigation", http.MethodPost, "/api/v1/investigations", encodeJSON(object{
-		"service": investigatedService, "snapshot": pinned.ID,
-		"baseline": object{"start": formatTime(w.startTime.UnixNano()), "end": formatTime(currentStart)},
-		"current":  object{"start": formatTime(currentStart), "end": formatTime(currentEnd)},
-	}))
-	var storedDigest string
-	sent.parse = func(recorded *event, _ http.Header, body []byte) error {
-		if err := json.Unmarshal(body, &result); err != nil {
-			return err
-		}
-		storedDigest, recorded.Digest = recorded.Digest, computeDigest(bytes.Replace(body, []byte(result.ID), nil, 1))
-		recorded.Investigation = &investigationSummary{Service: investigatedService, WindowEnd: currentEnd, Verdict: result.Verdict}
-		for _, entry := range result.Coverage {
-			for _, source := range entry.LaggingSources {
-				recorded.Investigation.LaggingStreams = append(recorded.Investigation.LaggingStreams, source+"/"+entry.Signal)
-			}
-		}
-		for index, cause := range result.Causes {
-			if len(cause.Evidence) == 0 {
-				return fmt.Errorf("cause index=%d has no evidence", index)
-			}
-		}
-		return nil
-	}
-	if send(sent); storedDigest == "" {
-		return
-	}
-	stored := buildRead(&snapshot{}, "stored_result", http.MethodGet, "/api/v1/investigations/"+result.ID, nil)
-	stored.ExpectedDigest = storedDigest
-	send(stored)
-	w.mutex.Lock()
-	w.storedResults = append(w.storedResults, stored)
-	w.mutex.Unlock()
-	for _, cause := range result.Causes {
-		for _, evidence := range cause.Evidence {
-			replay := buildRead(pinned, "evidence", http.MethodPost, "/api/v1/query", evidence.Query)
-			replay.header, replay.ExpectedDigest = nil, computeDigest(encodeJSON(evidence.Rows)) // The query must name the snapshot itself.
-			send(withParser(replay, func(recorded *event, decoded struct{ Rows json.RawMessage }) error {
-				recorded.Digest = computeDigest(encodeJSON(decoded.Rows)) // Encoding normalizes the escapes of <, > and &.
-				return nil
-			}))
-		}
-	}
 }

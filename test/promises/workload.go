@@ -26,6 +26,8 @@ type snapshot struct {
 	Epoch     int64     `json:"epoch"`
 	SealedAt  time.Time `json:"sealed_at"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// tenant defaults to the workload's own.
+	tenant string
 	// sampledBatch is an acknowledged or pending batch of spans that is looked up by its trace ID.
 	sampledBatch  batch
 	sampledSource string
@@ -39,9 +41,10 @@ type workload struct {
 	streams                                 []*stream
 	failureTimes                            sync.Map // URL to time.Time
 
-	mutex         sync.Mutex
-	snapshots     []*snapshot
-	storedResults []request
+	mutex          sync.Mutex
+	snapshots      []*snapshot
+	fleetSnapshots []*snapshot
+	storedResults  []request
 }
 
 func newWorkload(settings options, history *recorder) *workload {
@@ -62,7 +65,7 @@ func newWorkload(settings options, history *recorder) *workload {
 			case sourceIndex%8 == 3: // Backfill, for the cold tier at its default age.
 				created.lag = backfillAge
 			case sourceIndex%8 == 7: // Backfill, for the warm tier at its default age.
-				created.lag = 8 * time.Hour
+				created.lag = warmBackfillAge
 			case sourceIndex%8 == 0:
 				created.releaseTime = now.Add(releaseDelay).UnixNano()
 			case sourceIndex == 4 && signal == "logs":
@@ -92,8 +95,30 @@ func (w *workload) run() {
 	repeatDuringLoad(pinnerCount, time.Second, w.auditNewSnapshot)
 	repeatDuringLoad(w.readerCount, 50*time.Millisecond, w.repeatRandomRead)
 	repeatDuringLoad(2, 500*time.Millisecond, func() { w.readTotals(w.send, &snapshot{}, pickRandom(signals)) })
+	if w.fleetTenant != "" {
+		repeatDuringLoad(1, 5*time.Second, w.investigateNewFleetSnapshot)
+		repeatDuringLoad(2, time.Second, w.repeatFleetInvestigation)
+	}
 	workers.Wait()
 	w.auditFinalState()
+}
+
+// pinSnapshot records the request as pin. It returns nil if the request fails.
+func pinSnapshot(send sender, pin event, tenant string, commitTokens []string) *snapshot {
+	created := &snapshot{tenant: tenant}
+	recorded := send(request{
+		event: pin, method: http.MethodPost, path: "/api/v1/snapshots",
+		header: map[string]string{"X-Scope-OrgID": tenant}, body: encodeJSON(object{"commit_tokens": commitTokens}),
+		parse: func(recorded *event, _ http.Header, body []byte) error {
+			err := json.Unmarshal(body, created)
+			recorded.Snapshot, recorded.Epoch, recorded.ExpiresAt = created.ID, created.Epoch, created.ExpiresAt.UnixNano()
+			return err
+		},
+	})
+	if recorded.Snapshot == "" {
+		return nil
+	}
+	return created
 }
 
 // createSnapshot returns nil if the request fails.
@@ -106,16 +131,8 @@ func (w *workload) createSnapshot(send sender, tokenStreams []*stream) *snapshot
 			pin.TokenBatches = append(pin.TokenBatches, batch{Stream: target.name, Index: newest.batch.Index})
 		}
 	}
-	created := new(snapshot)
-	recorded := send(request{
-		event: pin, method: http.MethodPost, path: "/api/v1/snapshots", body: encodeJSON(object{"commit_tokens": commitTokens}),
-		parse: func(recorded *event, _ http.Header, body []byte) error {
-			err := json.Unmarshal(body, created)
-			recorded.Snapshot, recorded.Epoch, recorded.ExpiresAt = created.ID, created.Epoch, created.ExpiresAt.UnixNano()
-			return err
-		},
-	})
-	if recorded.Snapshot == "" {
+	created := pinSnapshot(send, pin, w.tenant, commitTokens)
+	if created == nil {
 		return nil
 	}
 	sampled := w.streams[rand.IntN(w.sourceCount)*len(signals)+slices.Index(signals, "traces")]
@@ -159,6 +176,7 @@ func (w *workload) auditSnapshot(send sender, pinned *snapshot) {
 	for _, signal := range signals {
 		w.readTotals(send, pinned, signal)
 	}
+	w.readOverviews(send, pinned)
 }
 
 // repeatRandomRead prefers every eighth snapshot, so that a request recurs over the snapshot's whole lease.
