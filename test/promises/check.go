@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 )
 
@@ -16,6 +17,7 @@ const (
 	violationMalformed    violationKind = "malformed_response"
 	violationDuplicate    violationKind = "retry_not_recognized"
 	violationConflict     violationKind = "conflict_not_refused"
+	violationRefusal      violationKind = "refused_batch_stored"
 	violationLoss         violationKind = "lost_batch"
 	violationPrefix       violationKind = "records_differ_from_prefix"
 	violationSummary      violationKind = "summary_differs_from_prefix"
@@ -55,7 +57,9 @@ type report struct {
 type sentBatch struct {
 	batch
 	generatedAt, acknowledgedAt int64
-	storedCount                 int
+	// unrefusedAt is the start of the first attempt that did not get 429, or 0.
+	unrefusedAt int64
+	storedCount int
 }
 
 type checker struct {
@@ -148,6 +152,9 @@ func (c *checker) checkWrites() {
 		if expected := write.ExpectedSequence; expected > 0 && expected < int64(len(batches)) && batches[expected].isAcknowledgedBefore(write.Start) {
 			c.addViolation(violationLoss, write, "stream=%s expects sequence=%d, which was acknowledged", sent.Stream, expected)
 		}
+		if write.Status != http.StatusTooManyRequests {
+			sent.unrefusedAt = min(cmp.Or(sent.unrefusedAt, write.Start), write.Start)
+		}
 		if write.Status != http.StatusOK {
 			if !isRetryable(write.Status) {
 				c.addViolation(violationStatus, write, "a valid batch of stream=%s index=%d was refused", sent.Stream, sent.Index)
@@ -155,6 +162,9 @@ func (c *checker) checkWrites() {
 			continue
 		}
 		c.counts["write "+write.BatchStatus]++
+		if !strings.HasPrefix(write.URL, "http") {
+			c.counts["write acknowledged over gRPC"]++
+		}
 		if write.BatchStatus == "stored" {
 			sent.storedCount++
 		} else if write.BatchStatus != "duplicate" {

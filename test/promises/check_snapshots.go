@@ -50,6 +50,9 @@ func (c *checker) checkCoverage(pin *event, coverage map[string]streamCoverage) 
 			continue
 		}
 		last := batches[listed.Sequence]
+		if last.unrefusedAt == 0 || last.unrefusedAt > pin.End {
+			c.addViolation(violationRefusal, pin, "stream=%s has sequence=%d, whose every attempt until then got 429", name, listed.Sequence)
+		}
 		lastWithRecords := batches[findBatchOfSerial(batches, last.LastSerial)]
 		expected := streamCoverage{last.Index, last.Watermark, last.IsDeclared, lastWithRecords.getRecordTime(last.LastSerial), 0}
 		if !last.IsDeclared { // An estimate may be lower than the newest record time.

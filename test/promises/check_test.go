@@ -89,6 +89,7 @@ func TestCheckHistory(t *testing.T) {
 		{"retry stored again", func(h testHistory) { h["retry"].BatchStatus = "stored" }, violationDuplicate},
 		{"retry with another sequence", func(h testHistory) { h["retry"].Sequence = 3 }, violationDuplicate},
 		{"changed payload accepted", func(h testHistory) { h["conflict"].Status = 200 }, violationConflict},
+		{"batch stored despite 429", func(h testHistory) { h["write 1"].Status = 429 }, violationRefusal},
 		{"acknowledged batch absent at the end", omitSecondBatch, violationLoss},
 		{"acknowledged batch expected again", func(h testHistory) { h["retry"].Status, h["retry"].ExpectedSequence = 503, 1 }, violationLoss},
 		{"duplicated batch", func(h testHistory) { h.setTotals("final totals", 7, 18) }, violationPrefix},

@@ -225,6 +225,7 @@ def main():
     try:
         cluster.start()
         checker = subprocess.Popen([arguments.promises, "-urls", ",".join(node["url"] for node in cluster.nodes),
+                                    "-grpc-addresses", ",".join(node["grpc_address"] for node in cluster.nodes),
                                     "-records", str(arguments.records),
                                     "-duration", f"{arguments.seconds}s", "-history", cluster.directory / "history.jsonl"])
         deadline, pending_faults = time.monotonic() + arguments.seconds - 10, []

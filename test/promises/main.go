@@ -21,6 +21,7 @@ const maximumPrintedViolations = 8
 
 type options struct {
 	urls           []string
+	grpcAddresses  []string
 	duration       time.Duration
 	settleTimeout  time.Duration
 	historyPath    string
@@ -35,6 +36,7 @@ type options struct {
 func main() {
 	var settings options
 	urls := flag.String("urls", "", "comma-separated node URLs; without it, -history is read and checked")
+	grpcAddresses := flag.String("grpc-addresses", "", "comma-separated OTLP/gRPC addresses, which get a third of the protobuf writes")
 	flag.DurationVar(&settings.duration, "duration", 5*time.Minute, "duration of the load")
 	flag.DurationVar(&settings.settleTimeout, "settle-timeout", 3*time.Minute, "time after the load within which the final writes and reads must succeed")
 	flag.StringVar(&settings.historyPath, "history", "history.jsonl", "history file")
@@ -45,7 +47,8 @@ func main() {
 	flag.DurationVar(&settings.batchInterval, "interval", 250*time.Millisecond, "mean interval between the batches of a stream")
 	flag.IntVar(&settings.maximumRecords, "records", 40, "maximum number of records in a batch")
 	flag.Parse()
-	settings.urls = strings.FieldsFunc(*urls, func(character rune) bool { return character == ',' })
+	isComma := func(character rune) bool { return character == ',' }
+	settings.urls, settings.grpcAddresses = strings.FieldsFunc(*urls, isComma), strings.FieldsFunc(*grpcAddresses, isComma)
 
 	result, err := runCheck(settings)
 	if err != nil {
@@ -67,11 +70,15 @@ func runCheck(settings options) (*report, error) {
 		return nil, fmt.Errorf("records=%d exceeds 1.5 per millisecond of interval=%v", settings.maximumRecords, settings.batchInterval)
 	}
 	if len(settings.urls) > 0 {
+		connections, err := createGRPCConnections(settings.grpcAddresses)
+		if err != nil {
+			return nil, err
+		}
 		history, err := createRecorder(settings.historyPath)
 		if err != nil {
 			return nil, err
 		}
-		newWorkload(settings, history).run()
+		newWorkload(settings, history, connections).run()
 		if err := history.close(); err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"compress/gzip"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -12,6 +13,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 const (
@@ -19,6 +22,8 @@ const (
 	readTimeout  = 20 * time.Second
 	// failedURLDelay is the time for which a URL is avoided after a request without a response.
 	failedURLDelay = 2 * time.Second
+
+	protobufContentType = "application/x-protobuf"
 )
 
 // request is an HTTP request, with the event that records it.
@@ -26,7 +31,8 @@ type request struct {
 	event
 	method, path string
 	header       map[string]string
-	body         []byte
+	// body is compressed when it is sent, as the Content-Encoding in header says.
+	body []byte
 	// parse adds the content of a 200 response to the event.
 	parse func(recorded *event, header http.Header, body []byte) error
 }
@@ -44,13 +50,13 @@ func pickRandom[T any](values []T) T {
 	return values[rand.IntN(len(values))]
 }
 
-func (w *workload) pickURL() string {
-	url := pickRandom(w.urls)
-	for range len(w.urls) {
+func (w *workload) pickURL(urls []string) string {
+	url := pickRandom(urls)
+	for range urls {
 		if failedAt, hasFailed := w.failureTimes.Load(url); !hasFailed || time.Since(failedAt.(time.Time)) > failedURLDelay {
 			break
 		}
-		url = pickRandom(w.urls)
+		url = pickRandom(urls)
 	}
 	return url
 }
@@ -63,11 +69,15 @@ func (w *workload) getTime() int64 {
 // send makes one attempt, at sent.URL or else at a random node, and records it.
 func (w *workload) send(sent request) *event {
 	recorded := &sent.event
+	urls, fetch := w.urls, w.fetchResponse
+	if len(w.grpcAddresses) > 0 && sent.header["Content-Type"] == protobufContentType && rand.IntN(3) == 0 {
+		urls, fetch = w.grpcAddresses, w.fetchGRPCResponse
+	}
 	if recorded.URL == "" {
-		recorded.URL = w.pickURL()
+		recorded.URL = w.pickURL(urls)
 	}
 	recorded.Start = w.getTime()
-	status, header, body, err := w.fetchResponse(sent)
+	status, header, body, err := fetch(sent)
 	recorded.End, recorded.Status = w.getTime(), status
 	switch {
 	case err != nil:
@@ -100,8 +110,25 @@ func (w *workload) sendWithRetries(sent request) *event {
 	}
 }
 
+// NewWriter fails only for invalid options.
+var zstdEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+
+func compressBody(body []byte, encoding string) []byte {
+	switch encoding {
+	case "zstd":
+		return zstdEncoder.EncodeAll(body, nil)
+	case "gzip":
+		var compressed bytes.Buffer
+		writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
+		_, _ = writer.Write(body) // A bytes.Buffer accepts every write.
+		_ = writer.Close()
+		return compressed.Bytes()
+	}
+	return body
+}
+
 func (w *workload) fetchResponse(sent request) (status int, header http.Header, body []byte, err error) {
-	httpRequest, err := http.NewRequest(sent.method, sent.URL+sent.path, bytes.NewReader(sent.body))
+	httpRequest, err := http.NewRequest(sent.method, sent.URL+sent.path, bytes.NewReader(compressBody(sent.body, sent.header["Content-Encoding"])))
 	if err != nil {
 		return 0, nil, nil, err
 	}

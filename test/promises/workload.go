@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 const (
@@ -37,6 +39,7 @@ type workload struct {
 	options
 	history                                 *recorder
 	transport                               *http.Transport
+	grpcConnections                         map[string]*grpc.ClientConn
 	startTime, loadDeadline, settleDeadline time.Time
 	streams                                 []*stream
 	failureTimes                            sync.Map // URL to time.Time
@@ -47,10 +50,10 @@ type workload struct {
 	storedResults  []request
 }
 
-func newWorkload(settings options, history *recorder) *workload {
+func newWorkload(settings options, history *recorder, grpcConnections map[string]*grpc.ClientConn) *workload {
 	now := time.Now()
 	w := &workload{
-		options: settings, history: history, transport: &http.Transport{MaxIdleConnsPerHost: 256},
+		options: settings, history: history, grpcConnections: grpcConnections, transport: &http.Transport{MaxIdleConnsPerHost: 256},
 		startTime: now, loadDeadline: now.Add(settings.duration), settleDeadline: now.Add(settings.duration + settings.settleTimeout),
 	}
 	for sourceIndex := range settings.sourceCount {

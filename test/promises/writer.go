@@ -1,8 +1,6 @@
 package main
 
 import (
-	"bytes"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -77,7 +75,7 @@ func (w *workload) generateBatch(target *stream) batch {
 func (s *stream) buildWrite(kind string, described batch) request {
 	header := map[string]string{"X-Source-Id": s.source}
 	if !s.usesJSON {
-		header["Content-Type"] = "application/x-protobuf"
+		header["Content-Type"] = protobufContentType
 	}
 	if described.IsDeclared {
 		header["X-Watermark"] = formatTime(described.Watermark)
@@ -88,17 +86,12 @@ func (s *stream) buildWrite(kind string, described batch) request {
 	case formOpaqueID:
 		header["X-Batch-Id"] = getTraceID(described).String()
 	}
-	body := s.encodePayload(described)
-	if rand.IntN(4) == 0 {
-		var compressed bytes.Buffer
-		writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
-		_, _ = writer.Write(body) // A bytes.Buffer accepts every write.
-		_ = writer.Close()
-		body, header["Content-Encoding"] = compressed.Bytes(), "gzip"
+	if rand.IntN(3) == 0 {
+		header["Content-Encoding"] = pickRandom([]string{"gzip", "zstd"})
 	}
 	return request{
 		event:  event{Kind: kind, Batch: batch{Stream: s.name, Index: described.Index}},
-		method: http.MethodPost, path: "/v1/" + s.signal, header: header, body: body,
+		method: http.MethodPost, path: "/v1/" + s.signal, header: header, body: s.encodePayload(described),
 		parse: func(recorded *event, header http.Header, body []byte) error {
 			recorded.BatchStatus, recorded.Sequence = header.Get("X-Batch-Status"), parseInteger(header.Get("X-Batch-Sequence"))
 			commitToken := header.Get("X-Commit-Token")
