@@ -68,28 +68,45 @@ func (s source) hasEnded(stream *shard.Stream, reportedAt int64) bool {
 	})
 }
 
-// getCoveredThrough returns a time such that the source adds no finding to a window of service that ends by then.
-func (s source) getCoveredThrough(service string) int64 {
+// coveredTimes describes windows to which a source adds no finding.
+type coveredTimes struct {
+	through int64 // The lowest watermark.
+	// afterClosed extends from past the watermarks of the closed streams to the lowest of the open ones.
+	afterClosed model.TimeRange
+}
+
+func (c *coveredTimes) contains(window model.TimeRange) bool {
+	return window.End <= c.through || (window.Start >= c.afterClosed.Start && window.End <= c.afterClosed.End)
+}
+
+// getCoveredTimes returns the coveredTimes of the source for the windows of service.
+func (s source) getCoveredTimes(service string) coveredTimes {
 	var signals signalSet
-	lowest, newest := int64(math.MaxInt64), int64(0)
+	var newest int64
+	covered := coveredTimes{math.MaxInt64, model.AllTime}
 	for _, stream := range s {
-		signals, lowest, newest = signals|1<<stream.Key.Signal, min(lowest, stream.Watermark), max(newest, stream.Watermark)
+		signals, covered.through, newest = signals|1<<stream.Key.Signal, min(covered.through, stream.Watermark), max(newest, stream.Watermark)
+		if stream.IsClosed {
+			covered.afterClosed.Start = max(covered.afterClosed.Start, min(stream.Watermark, math.MaxInt64-1)+1)
+		} else {
+			covered.afterClosed.End = min(covered.afterClosed.End, stream.Watermark)
+		}
 	}
 	isPastGraceTime := func(stream *shard.Stream) bool {
 		progress := stream.FindService(service)
 		return progress != nil && newest-progress.FirstTime >= int64(signalGraceTime)
 	}
 	if s[0].IsShared || (signals != allSignals && !slices.ContainsFunc(s, isPastGraceTime)) {
-		return math.MinInt64
+		return coveredTimes{math.MinInt64, model.TimeRange{Start: math.MaxInt64, End: math.MinInt64}}
 	}
-	return lowest
+	return covered
 }
 
 // addSources adds the findings of one shard.
 func (c *serviceCheck) addSources(view *tenantView, service serviceIndex, reportedAt int64) {
 	c.signals |= service.signals
 	for index := service.start; index < service.end; index++ {
-		if view.coveredThrough[index] >= c.window.End {
+		if view.covered[index].contains(c.window) {
 			continue
 		}
 		if source := view.getSource(index); source[0].IsShared {

@@ -15,7 +15,7 @@ const (
 	// bytesPerStream is the memory of a stream and its table entry.
 	bytesPerStream = 448
 	// bytesPerServiceSource is the memory of one service of one source, in its streams and in the index.
-	bytesPerServiceSource = 192
+	bytesPerServiceSource = 208
 )
 
 // shardView indexes the stream table of one shard at one cut. It is immutable.
@@ -29,8 +29,7 @@ type tenantView struct {
 	streams  []*shard.Stream // Sorted by key.
 	services []serviceIndex  // Sorted by name. Successive views share it.
 	sources  []sourceRange   // Grouped by service. Successive views share it.
-	// coveredThrough has, for each of sources, a time up to which it adds no finding to any window of its service.
-	coveredThrough []int64
+	covered  []coveredTimes  // For each of sources, and its service.
 }
 
 // signalSet has one bit for each model.Signal.
@@ -91,7 +90,7 @@ func (v *shardView) reuseIndex(previous *shardView) bool {
 			}
 			tenant.streams[index] = stream
 		}
-		tenant.computeCoveredThrough()
+		tenant.computeCoveredTimes()
 		v.tenants[name] = tenant
 	}
 	return true
@@ -130,15 +129,15 @@ func newTenantView(streams []*shard.Stream) tenantView {
 		service := &view.services[len(view.services)-1]
 		service.end, service.signals = int32(len(view.sources)), service.signals|1<<current.signal
 	}
-	view.computeCoveredThrough()
+	view.computeCoveredTimes()
 	return view
 }
 
-func (v *tenantView) computeCoveredThrough() {
-	v.coveredThrough = make([]int64, len(v.sources))
+func (v *tenantView) computeCoveredTimes() {
+	v.covered = make([]coveredTimes, len(v.sources))
 	for _, service := range v.services {
 		for index := service.start; index < service.end; index++ {
-			v.coveredThrough[index] = v.getSource(index).getCoveredThrough(service.name)
+			v.covered[index] = v.getSource(index).getCoveredTimes(service.name)
 		}
 	}
 }
