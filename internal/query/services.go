@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
@@ -192,6 +193,10 @@ func (w *worker) listServices(ctx context.Context) ([]byte, error) {
 
 // listUnitServices calls add for each service of u that has, or can have, a row in the task's range.
 func (w *worker) listUnitServices(ctx context.Context, u *unit, add func(service string, isDecided bool)) error {
+	// The summaries also cover a log range that has been flushed since the plan.
+	if u.Part == 0 && w.listMemtableServices(ctx, u.Log, add) == nil {
+		return nil
+	}
 	if !u.isWholePart() {
 		return w.visitLogSummaries(ctx, u, math.MinInt64, func(summaries []summary.ServiceSummary) {
 			for _, candidate := range summaries {
@@ -214,6 +219,32 @@ func (w *worker) listUnitServices(ctx context.Context, u *unit, add func(service
 		}
 	}
 	return nil
+}
+
+// listMemtableServices calls add for each service that has a row of logRange in the task's range.
+func (w *worker) listMemtableServices(ctx context.Context, logRange model.LogRange, add func(service string, isDecided bool)) error {
+	return runInParallel(ctx, model.SignalCount, model.SignalCount, func(ctx context.Context, signalIndex int) error {
+		signal := model.Signals[signalIndex]
+		if !w.Signals[signal] {
+			return nil
+		}
+		memtables, err := w.engine.options.Logs.ReadLog(ctx, logRange, w.Tenant, signal)
+		if err != nil {
+			return err
+		}
+		for _, rows := range memtables {
+			origins, times := rows.Block.FindColumn(block.ColumnOrigin, block.Bytes), rows.Block.GetTimes()
+			isListed := make([]bool, origins.Dictionary.Len())
+			for _, run := range rows.Services.ListRuns(rows.Block, nil) {
+				first, end := max(int(run.FirstRow), rows.FirstRow), min(int(run.EndRow), rows.EndRow)
+				if first < end && !isListed[origins.Codes[first]] && run.Times.Overlaps(w.Ranges[0]) && slices.ContainsFunc(times[first:end], w.Ranges[0].Contains) {
+					isListed[origins.Codes[first]] = true
+					add(string(block.GetOriginService(origins.GetBytes(first))), true)
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // hasSelectedRows reports whether stored summarizes a row in the range and signals of a taskListServices.
