@@ -28,6 +28,11 @@ func runConcurrently(ctx context.Context, count int, run func(ctx context.Contex
 	return group.Wait()
 }
 
+// runTogether is runConcurrently for different steps.
+func runTogether(ctx context.Context, steps ...func(context.Context) error) error {
+	return runConcurrently(ctx, len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) })
+}
+
 // splitRuns iterates over the maximal runs of elements with equal keys.
 func splitRuns[Element any, Key comparable](elements []Element, getKey func(Element) Key) iter.Seq[[]Element] {
 	return func(yield func([]Element) bool) {

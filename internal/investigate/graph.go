@@ -35,6 +35,11 @@ type callGraph struct {
 
 func newCallGraph() *callGraph { return &callGraph{map[callTarget][]string{}, map[string][]string{}} }
 
+func (g *callGraph) getSizeBytes() int64 {
+	const bytesPerEdge = 256
+	return bytesPerEdge * int64(len(g.callees)+len(g.directCallees))
+}
+
 func insertSorted[Key comparable](lists map[Key][]string, key Key, element string) {
 	if index, found := slices.BinarySearch(lists[key], element); !found {
 		lists[key] = slices.Insert(lists[key], index, element)
@@ -109,13 +114,14 @@ func (g *callGraph) isNamedByPeers(names serviceNames) bool {
 	})
 }
 
-// completeGraph adds a sample of the baseline to the graph of the current window if attributes do not name every edge,
-// because a service that has crashed is missing from current traces.
-func (r reader) completeGraph(ctx context.Context, recent *callGraph, baselineTimes model.TimeRange, names serviceNames) (*callGraph, error) {
-	if recent.isNamedByPeers(names) {
-		return recent, nil
+// probeGraph returns the graph of a sample of the current window. It adds a sample of the baseline if attributes do not
+// name every edge, because a service that has crashed is missing from current traces.
+func (r reader) probeGraph(ctx context.Context, compared windows, names serviceNames) (*callGraph, error) {
+	recent, err := r.probeWindow(ctx, compared.Current)
+	if err != nil || recent.isNamedByPeers(names) {
+		return recent, err
 	}
-	earlier, err := r.probeWindow(ctx, baselineTimes)
+	earlier, err := r.probeWindow(ctx, compared.Baseline)
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +153,12 @@ type probe struct {
 	spanCount float64
 }
 
+// probeTask is the cache key of the graph of a probe.
+type probeTask struct {
+	times     model.TimeRange
+	spanCount float64
+}
+
 func (r reader) probeSlice(ctx context.Context, times model.TimeRange) (probe, error) {
 	return getCached(ctx, r, times, func(ctx context.Context) (probe, int64, error) {
 		counted, err := r.queries.Execute(ctx, r.snapshot, query.Request{
@@ -157,10 +169,15 @@ func (r reader) probeSlice(ctx context.Context, times model.TimeRange) (probe, e
 			return probed, 0, err
 		}
 		probed.spanCount = counted.Rows[0].Values[0]
-		set, err := r.scanSpans(ctx, times, sampleTraces(maxProbeSpans/probed.spanCount))
-		probed.graph.addSpans(set)
-		const bytesPerEdge = 256
-		return probed, bytesPerEdge * int64(len(probed.graph.callees)+len(probed.graph.directCallees)), err
+		probed.graph, err = getCachedAcrossEpochs(ctx, r, probeTask{times, probed.spanCount}, func(ctx context.Context) (*callGraph, int64, error) {
+			set, err := r.scanSpans(ctx, times, sampleTraces(maxProbeSpans/probed.spanCount))
+			probed.graph.addSpans(set)
+			return probed.graph, probed.graph.getSizeBytes(), err
+		})
+		if err != nil {
+			return probe{}, 0, err
+		}
+		return probed, probed.graph.getSizeBytes(), nil
 	})
 }
 
