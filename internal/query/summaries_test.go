@@ -32,6 +32,23 @@ func (c *testCluster) flushAll() {
 	}
 }
 
+// changeRandomly appends a batch, flushes, rewrites or expires a part.
+func (c *testCluster) changeRandomly() {
+	shardID := model.ShardID(c.random.IntN(testShardCount))
+	switch action := c.random.IntN(23); {
+	case action < 12:
+		c.appendRandomBatch(shardID, c.random.Int64N(testSpanNanos/second)*second)
+	case action < 20:
+		c.flush(shardID)
+	case action < 22:
+		c.rewrite()
+	default:
+		if live := c.state.ListParts((*catalog.Part).IsLive); len(live) > 0 {
+			c.apply(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{pickOne(c.random, live...).ID}}})
+		}
+	}
+}
+
 // readEncodedMinutes returns the encoding of every summary, and the number of parts that were opened for them.
 func readEncodedMinutes(t *testing.T, engine *Engine, snapshot catalog.Snapshot, services []string, times model.TimeRange) (encoded []byte, partCount int64) {
 	t.Helper()
@@ -56,18 +73,9 @@ func TestUpdatedSummariesEqualFreshOnes(t *testing.T) {
 			c := newTestCluster(t, random, Options{})
 			history := []catalog.Snapshot{c.seal()}
 			for range stepCount {
-				shardID := model.ShardID(random.IntN(testShardCount))
 				switch action := random.IntN(40); {
-				case action < 12:
-					c.appendRandomBatch(shardID, random.Int64N(testSpanNanos/second)*second)
-				case action < 20:
-					c.flush(shardID)
-				case action < 22:
-					c.rewrite()
 				case action < 23:
-					if live := c.state.ListParts((*catalog.Part).IsLive); len(live) > 0 {
-						c.apply(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{pickOne(random, live...).ID}}})
-					}
+					c.changeRandomly()
 				case action < 30:
 					history = append(history, c.seal())
 				default:
