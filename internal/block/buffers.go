@@ -11,8 +11,8 @@ var heapAllocator = Allocator{
 	Indexes: func(length int) []uint32 { return make([]uint32, length) },
 }
 
-// resize returns a slice of the given length that reuses the capacity of buffer. Its contents are unspecified.
-func resize[Element any](buffer []Element, length int) []Element {
+// Resize returns a slice of the given length that reuses the capacity of buffer. Its contents are unspecified.
+func Resize[Element any](buffer []Element, length int) []Element {
 	if length > cap(buffer) {
 		return make([]Element, length, max(length, 2*cap(buffer)))
 	}

@@ -140,7 +140,7 @@ func (b *Builder) appendCodes(column *columnBuilder, dictionary *Dictionary, sou
 		}
 		return
 	}
-	codeMap := resize(b.codeMap, dictionary.Len())
+	codeMap := Resize(b.codeMap, dictionary.Len())
 	clear(codeMap)
 	for index, code := range sourceCodes {
 		if codeMap[code] == 0 {

@@ -41,7 +41,7 @@ const minSlotCount = 32
 
 // Reset empties the table and keeps its memory. The table will hold entryCount entries without growing.
 func (t *InternTable) Reset(entryCount int) {
-	t.slots = resize(t.slots, max(minSlotCount, 1<<bits.Len(uint(2*entryCount))))
+	t.slots = Resize(t.slots, max(minSlotCount, 1<<bits.Len(uint(2*entryCount))))
 	clear(t.slots)
 }
 
@@ -89,7 +89,7 @@ func (t *InternTable) internRecent(dictionary *Dictionary, value []byte) uint32 
 // grow places a larger table at the start of the same buffer, and the old one after it while rehashing.
 func (t *InternTable) grow() {
 	size := max(minSlotCount, 4*len(t.slots))
-	buffer := resize(t.slots, size+len(t.slots))
+	buffer := Resize(t.slots, size+len(t.slots))
 	old := buffer[size:]
 	copy(old, t.slots)
 	t.slots = buffer[:size]

@@ -163,7 +163,7 @@ func (r *Records) ToBlock() *Block {
 func (b *Builder) AppendRecords(records *Records, logIndex uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.indexes = resize(b.indexes, records.RowCount())
+	b.indexes = Resize(b.indexes, records.RowCount())
 	for row := range b.indexes {
 		b.indexes[row] = int64(logIndex)
 	}
@@ -175,7 +175,7 @@ func (b *Builder) appendRecordsLocked(records *Records) {
 	rowCount := records.RowCount()
 	b.appendColumn(&Column{Name: ColumnTime, Type: Int, Ints: records.Times}, 0, rowCount, 0)
 	// By cell.column. A column is prepared at its first cell.
-	targets := resize(b.targets, (int(firstAttributeField)+records.keys.Len())<<typeBits)
+	targets := Resize(b.targets, (int(firstAttributeField)+records.keys.Len())<<typeBits)
 	clear(targets)
 	b.targets, b.prepared = targets, b.prepared[:0]
 	firstRow, data := uint32(b.rowCount), records.Data

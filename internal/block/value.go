@@ -239,7 +239,7 @@ func (v Value) AppendText(buffer []byte) []byte {
 		for _, element := range v.List {
 			buffer = append(strconv.AppendUint(buffer, uint64(element), 10), ',')
 		}
-		return closeJSONContainer(buffer, ']')
+		return CloseJSONContainer(buffer, ']')
 	}
 	switch {
 	case v.IsArray():
@@ -247,14 +247,14 @@ func (v Value) AppendText(buffer []byte) []byte {
 		for element := range v.Elements() {
 			buffer = append(element.appendJSON(buffer), ',')
 		}
-		return closeJSONContainer(buffer, ']')
+		return CloseJSONContainer(buffer, ']')
 	case v.IsMap():
 		buffer = append(buffer, '{')
 		for key, value := range v.Fields() {
 			buffer = append(Value{Type: String, Bytes: key}.appendJSON(buffer), ':')
 			buffer = append(value.appendJSON(buffer), ',')
 		}
-		return closeJSONContainer(buffer, '}')
+		return CloseJSONContainer(buffer, '}')
 	}
 	return buffer
 }
@@ -272,8 +272,8 @@ func appendFloatText(buffer []byte, value float64) []byte {
 	}
 }
 
-// closeJSONContainer replaces the trailing comma, if any, with closer.
-func closeJSONContainer(buffer []byte, closer byte) []byte {
+// CloseJSONContainer replaces the trailing comma, if any, with closer.
+func CloseJSONContainer(buffer []byte, closer byte) []byte {
 	if buffer[len(buffer)-1] == ',' {
 		buffer = buffer[:len(buffer)-1]
 	}

@@ -35,13 +35,6 @@ func unpackParts(packed []byte, add func(*Part)) error {
 	return reader.Err()
 }
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 func appendTimes(buffer []byte, times model.TimeRange, baseTime int64) []byte {
 	return binary.AppendVarint(binary.AppendVarint(buffer, times.Start-baseTime), times.End-times.Start)
 }
@@ -52,7 +45,7 @@ func readTimes(reader *wire.Reader, baseTime int64) model.TimeRange {
 }
 
 func appendPart(buffer []byte, part *Part) []byte {
-	buffer = appendUvarints(buffer, uint64(part.Kind), uint64(part.Level), uint64(part.Log.Shard), part.Log.After, part.Log.Through,
+	buffer = wire.AppendUvarints(buffer, uint64(part.Kind), uint64(part.Level), uint64(part.Log.Shard), part.Log.After, part.Log.Through,
 		uint64(part.SizeBytes), uint64(part.TailBytes), uint64(part.Listed.Bytes), uint64(part.Listed.Files),
 		uint64(part.BeginEpoch), uint64(part.EndEpoch), uint64(part.CreatedAt))
 	buffer = appendTimes(binary.LittleEndian.AppendUint64(buffer, part.Checksum), part.Times, 0)
@@ -60,11 +53,11 @@ func appendPart(buffer []byte, part *Part) []byte {
 	for index := range part.Segments {
 		segment := &part.Segments[index]
 		buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, segment.Tenant), segment.FirstService), segment.LastService)
-		buffer = appendUvarints(appendTimes(buffer, segment.Times, part.Times.Start), uint64(segment.Signal), uint64(segment.RowCount), uint64(segment.RawBytes))
+		buffer = wire.AppendUvarints(appendTimes(buffer, segment.Times, part.Times.Start), uint64(segment.Signal), uint64(segment.RowCount), uint64(segment.RawBytes))
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(part.Locations)))
 	for _, location := range part.Locations {
-		buffer = appendUvarints(buffer, uint64(location.Copy), uint64(location.Tier), uint64(location.Node))
+		buffer = wire.AppendUvarints(buffer, uint64(location.Copy), uint64(location.Tier), uint64(location.Node))
 	}
 	return buffer
 }

@@ -10,11 +10,8 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// Encode returns the rows of source, in their order, as an OTLP export request.
-// Consecutive rows with one origin share a resource and a scope, and each point gets its own Metric.
-func Encode(source *block.Block) []byte { return AppendRows(nil, source, 0, source.RowCount) }
-
-// AppendRows is Encode for rows [firstRow, endRow). Concatenated requests form one request.
+// AppendRows appends rows [firstRow, endRow) of source, in their order, as an OTLP export request. Consecutive rows with
+// one origin share a resource and a scope, and each point gets its own Metric. Concatenated requests form one request.
 func AppendRows(buffer []byte, source *block.Block, firstRow, endRow int) []byte {
 	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 	for row := firstRow; row < endRow; {

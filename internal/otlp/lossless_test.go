@@ -34,7 +34,7 @@ func expectRecords(t *rapid.T, stage string, signal model.Signal, expected []str
 		if err := source.Validate(); err != nil {
 			t.Fatalf("%s: %v", stage, err)
 		}
-		payloads = append(payloads, otlp.Encode(source))
+		payloads = append(payloads, otlp.AppendRows(nil, source, 0, source.RowCount))
 	}
 	if difference := cmp.Diff(expected, mustSucceed(otlptest.ListRecords(signal, payloads...))); difference != "" {
 		t.Fatalf("records from %s (-expected +actual):\n%s", stage, difference)
@@ -113,7 +113,7 @@ func TestJSONStoresTheSameRecordsAsProtobuf(t *testing.T) {
 	}
 }
 
-// FuzzDecode checks that any payload is refused or gives a valid block, and that OTLP rows survive Encode.
+// FuzzDecode checks that any payload is refused or gives a valid block, and that OTLP rows survive AppendRows.
 func FuzzDecode(f *testing.F) {
 	for _, signal := range model.Signals {
 		for seed := range 8 {
@@ -136,10 +136,10 @@ func FuzzDecode(f *testing.F) {
 		if err := batch.Records.ToBlock().Validate(); err != nil {
 			t.Fatal(err)
 		}
-		if encoded := otlp.Encode(batch.Records.ToBlock()); options.Format == otlp.FormatOTLP && batch.RejectedCount == 0 {
+		if encoded := otlp.AppendRows(nil, batch.Records.ToBlock(), 0, batch.Records.RowCount()); options.Format == otlp.FormatOTLP && batch.RejectedCount == 0 {
 			expected, actual := blocktest.FormatRows(batch.Records.ToBlock()), blocktest.FormatRows(mustSucceed(otlp.Decode(encoded, options)).Records.ToBlock())
 			if !slices.Equal(expected, actual) {
-				t.Fatalf("rows after Encode (-expected +actual):\n%s", cmp.Diff(expected, actual))
+				t.Fatalf("rows after AppendRows (-expected +actual):\n%s", cmp.Diff(expected, actual))
 			}
 		}
 	})

@@ -26,8 +26,8 @@ type resultKey struct {
 	isWorker bool
 }
 
-// maxSplitMinutes is the longest window whose aggregates are cached by minute.
-const maxSplitMinutes = 180
+// maxSplitMinutes is the longest window whose aggregates are cached by minute. It can overlap one more minute.
+const maxSplitMinutes = min(180, kernel.MaxRangeCount-1)
 
 // splitByMinute returns the intersections of times with the minutes that it overlaps.
 func splitByMinute(times model.TimeRange) []model.TimeRange {

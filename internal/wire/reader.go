@@ -6,6 +6,14 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
+// AppendUvarints appends each of values.
+func AppendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
 // AppendBytes appends value with a uvarint length prefix.
 func AppendBytes[Bytes ~string | ~[]byte](buffer []byte, value Bytes) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)

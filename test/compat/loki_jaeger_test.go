@@ -24,7 +24,7 @@ import (
 func sendRows(t *testing.T, connection *client.Client, signal model.Signal, rows ...blocktest.Row) string {
 	return mustSucceed(connection.SendBatch(t.Context(), client.Batch{
 		StreamKey: client.StreamKey{Signal: client.Signal(signal.String())},
-		Payload:   client.Payload{Body: otlp.Encode(blocktest.Build("", signal, rows...))},
+		Payload:   client.Payload{Body: otlp.AppendRows(nil, blocktest.Build("", signal, rows...), 0, len(rows))},
 	})).CommitToken
 }
 

@@ -172,8 +172,8 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-// BenchmarkLines compares the encoding of a file of log lines with zstd alone.
-func BenchmarkLines(b *testing.B) {
+// readLinesFile returns the content and the lines of the -lines file.
+func readLinesFile(b *testing.B) (text []byte, lines []string) {
 	if *linesPath == "" {
 		b.Skip("the -lines flag is not set")
 	}
@@ -181,7 +181,12 @@ func BenchmarkLines(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	lines := strings.Split(string(bytes.TrimSpace(text)), "\n")
+	return text, strings.Split(string(bytes.TrimSpace(text)), "\n")
+}
+
+// BenchmarkLines compares the encoding of a file of log lines with zstd alone.
+func BenchmarkLines(b *testing.B) {
+	text, lines := readLinesFile(b)
 	column, hints := buildColumn(lines), make([]uint32, len(lines))
 	var templates pack.Interner
 	for index, line := range lines {

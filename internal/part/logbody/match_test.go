@@ -1,8 +1,6 @@
 package logbody
 
 import (
-	"bytes"
-	"os"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -49,14 +47,7 @@ func TestMatchEqualsRegexp(t *testing.T) {
 
 // BenchmarkMatch compares the ways to evaluate regular expressions on a file of log lines.
 func BenchmarkMatch(b *testing.B) {
-	if *linesPath == "" {
-		b.Skip("the -lines flag is not set")
-	}
-	text, err := os.ReadFile(*linesPath)
-	if err != nil {
-		b.Fatal(err)
-	}
-	lines := strings.Split(string(bytes.TrimSpace(text)), "\n")
+	_, lines := readLinesFile(b)
 	column := buildColumn(lines)
 	encoded := new(Encoder).Append(nil, column, make([]uint32, len(lines)), 1)
 	parse := func() *Bodies {
@@ -76,7 +67,11 @@ func BenchmarkMatch(b *testing.B) {
 		for name, match := range map[string]func(){
 			"regexp":    func() { matchEach(expression.Match) },
 			"automaton": func() { matchEach(automaton.Match) },
-			"templates": func() { _, err = parse().Match(automaton, listIndexes(len(lines))) },
+			"templates": func() {
+				if _, err := parse().Match(automaton, listIndexes(len(lines))); err != nil {
+					b.Fatal(err)
+				}
+			},
 		} {
 			b.Run(pattern+"/"+name, func(b *testing.B) {
 				for b.Loop() {

@@ -77,7 +77,7 @@ func appendDetails(buffer []byte, source *block.Block, row int) []byte {
 				buffer = append(appendJSON(buffer, block.NewFloat(bound)), ',')
 			}
 			buckets, _ := source.FindValue(block.ColumnBuckets, row)
-			buffer = append(closeContainer(buffer, ']'), `,"buckets":`...)
+			buffer = append(block.CloseJSONContainer(buffer, ']'), `,"buckets":`...)
 			buffer = append(appendJSON(buffer, block.Value{Type: block.IntList, List: buckets.List}), ',')
 		}
 		if source.FindColumn(block.ColumnFlags, block.Int).GetRowInt(row)&block.FlagNoRecordedValue != 0 {
@@ -111,7 +111,7 @@ func appendMessageMembers(buffer []byte, members []member, encoded []byte) []byt
 		if len(buffer) == valueStart {
 			buffer = buffer[:start]
 		} else if m.container != "" {
-			buffer = append(closeContainer(buffer, m.container[1]), ',')
+			buffer = append(block.CloseJSONContainer(buffer, m.container[1]), ',')
 		}
 	}
 	return buffer
@@ -119,7 +119,7 @@ func appendMessageMembers(buffer []byte, members []member, encoded []byte) []byt
 
 func newMessageAppender(members []member) func([]byte, *wire.Message) []byte {
 	return func(buffer []byte, occurrence *wire.Message) []byte {
-		return closeContainer(appendMessageMembers(append(buffer, '{'), members, getDelimited(occurrence)), '}')
+		return block.CloseJSONContainer(appendMessageMembers(append(buffer, '{'), members, getDelimited(occurrence)), '}')
 	}
 }
 

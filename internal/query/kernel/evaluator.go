@@ -47,16 +47,8 @@ func AcquireEvaluator() *Evaluator { return evaluatorPool.Get().(*Evaluator) }
 // Release returns e to the pool.
 func (e *Evaluator) Release() { evaluatorPool.Put(e) }
 
-// resize returns buffer with the given length and undefined contents.
-func resize[Element any](buffer []Element, length int) []Element {
-	if cap(buffer) < length {
-		return make([]Element, length, 2*length) // Unlike append, this does not touch the spare capacity.
-	}
-	return buffer[:length]
-}
-
 func resizeAndClear[Element any](buffer []Element, length int) []Element {
-	buffer = resize(buffer, length)
+	buffer = block.Resize(buffer, length)
 	clear(buffer)
 	return buffer
 }
@@ -69,7 +61,7 @@ func (e *Evaluator) locate(column *block.Column, rows []uint32) (positions, valu
 	if firstRow := rows[0]; int(rows[len(rows)-1]-firstRow) == len(rows)-1 {
 		first, _ := column.FindValueIndex(int(firstRow))
 		end, _ := column.FindValueIndex(int(firstRow) + len(rows))
-		e.positions = resize(e.positions, end-first)
+		e.positions = block.Resize(e.positions, end-first)
 		for index, row := range column.Rows[first:end] {
 			e.positions[index] = row - firstRow
 		}

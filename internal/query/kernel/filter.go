@@ -117,7 +117,7 @@ func (e *Evaluator) matchDictionary(column *block.Column, rows []uint32, matches
 }
 
 func (e *Evaluator) matchVector(resolved vector, matchValue func(*block.Value) bool) []bool {
-	e.matches = resize(e.matches, len(resolved.ids)+len(resolved.values))
+	e.matches = block.Resize(e.matches, len(resolved.ids)+len(resolved.values))
 	rowMatches, valueMatches := e.matches[:len(resolved.ids)], e.matches[len(resolved.ids):]
 	for id := range resolved.values {
 		valueMatches[id] = matchValue(&resolved.values[id])

@@ -76,12 +76,12 @@ func (t *Table) appendGroupJSON(buffer []byte, group uint32, row *Row) []byte {
 		value := decodeKeyValue(encoded)
 		buffer, row.Group = dimension.appendMember(buffer, value), append(row.Group, convertToGo(value))
 	}
-	buffer = append(closeContainer(buffer, '}'), `,"values":[`...)
+	buffer = append(block.CloseJSONContainer(buffer, '}'), `,"values":[`...)
 	for index := range t.accumulators {
 		buffer, row.Values[index] = t.accumulators[index].appendResult(buffer, group)
 		buffer = append(buffer, ',')
 	}
-	return append(closeContainer(buffer, ']'), '}')
+	return append(block.CloseJSONContainer(buffer, ']'), '}')
 }
 
 // appendMember appends the name of f and value as a member of a JSON object, with a trailing comma.

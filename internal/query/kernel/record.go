@@ -84,7 +84,7 @@ func (e *Evaluator) VisitRecords(p *Projection, source *block.Block, rows []uint
 	const batchRowCount = 256 // The records of a batch grow column by column, in reused buffers.
 	var key []byte
 	for batch := range slices.Chunk(rows, batchRowCount) {
-		e.records = resize(e.records, len(batch))
+		e.records = block.Resize(e.records, len(batch))
 		e.encodeBatch(p, source, batch, e.records)
 		prefixes := e.BuildKeyPrefixes(source, batch)
 		for position, encoded := range e.records {
@@ -109,7 +109,7 @@ func (e *Evaluator) encodeBatch(p *Projection, source *block.Block, rows []uint3
 		}
 	}
 	for position := range records {
-		records[position] = closeContainer(records[position], '}')
+		records[position] = block.CloseJSONContainer(records[position], '}')
 	}
 }
 

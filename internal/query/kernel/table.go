@@ -104,7 +104,7 @@ func (t *Table) Add(e *Evaluator, source *block.Block, rows, weights []uint32) {
 			g.inputs[index].values = append(g.inputs[index].values, number{bits: int64(weights[rows[g.inputs[index].positions[position]]])})
 		}
 	}
-	g.ids[0], g.ids[1] = resize(g.ids[0], len(rows)), resize(g.ids[1], len(rows))
+	g.ids[0], g.ids[1] = block.Resize(g.ids[0], len(rows)), block.Resize(g.ids[1], len(rows))
 	g.prefixes[0].reset()
 	if len(t.aggregation.GroupBy) == 0 {
 		t.assignTimes(g, source.GetTimes(), rows, t.findOrAddGroup)
@@ -148,7 +148,7 @@ func (e *Evaluator) resolveInput(measure *compiledMeasure, source *block.Block, 
 		e.resolveNumbers(measure.field, source, rows, input)
 	}
 	for _, predicate := range measure.predicates {
-		matches, isKept := e.match(predicate, source, rows), resize(e.grouping.isKept, len(input.positions))
+		matches, isKept := e.match(predicate, source, rows), block.Resize(e.grouping.isKept, len(input.positions))
 		for index, position := range input.positions {
 			isKept[index] = matches[position]
 		}

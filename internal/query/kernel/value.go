@@ -107,7 +107,7 @@ func appendJSON(buffer []byte, value block.Value) []byte {
 		for _, element := range value.List {
 			buffer = append(appendUnsignedJSON(buffer, uint64(element)), ',')
 		}
-		return closeContainer(buffer, ']')
+		return block.CloseJSONContainer(buffer, ']')
 	default:
 		return appendNestedJSON(buffer, value)
 	}
@@ -120,13 +120,13 @@ func appendNestedJSON(buffer []byte, value block.Value) []byte {
 		for element := range value.Elements() {
 			buffer = append(appendJSON(buffer, element), ',')
 		}
-		return closeContainer(buffer, ']')
+		return block.CloseJSONContainer(buffer, ']')
 	case value.IsMap():
 		buffer = append(buffer, '{')
 		for key, element := range value.Fields() {
 			buffer = append(appendJSON(append(AppendJSONString(buffer, key), ':'), element), ',')
 		}
-		return closeContainer(buffer, '}')
+		return block.CloseJSONContainer(buffer, '}')
 	default:
 		return append(buffer, "null"...)
 	}
@@ -141,14 +141,6 @@ func appendUnsignedJSON(buffer []byte, value uint64) []byte {
 
 func appendTimeJSON(buffer []byte, timeNanos int64) []byte {
 	return append(time.Unix(0, timeNanos).UTC().AppendFormat(append(buffer, '"'), time.RFC3339Nano), '"')
-}
-
-// closeContainer replaces the trailing comma, if any, with closer.
-func closeContainer(buffer []byte, closer byte) []byte {
-	if buffer[len(buffer)-1] == ',' {
-		buffer = buffer[:len(buffer)-1]
-	}
-	return append(buffer, closer)
 }
 
 // skipPlainBytes returns the first index from index on whose byte is not ASCII that JSON leaves unescaped, or len(text).
