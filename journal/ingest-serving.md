@@ -40,7 +40,7 @@ CPU-s per million spans, 5 minutes of the corpus. The two binaries of a pair ran
 
 ## Costs
 
-- We own about 900 lines of protocol code. The tests use net/http's and grpc-go's clients and single frames. curl and Node.js each sent
+- We own about 1,000 lines of protocol code. The tests use net/http's and grpc-go's clients and single frames. curl and Node.js each sent
   5 MB messages once by hand, and the test with a stock Collector passes.
 - An HTTP/1 request is not canceled when its sender disconnects. Every wait on that path has its own timeout.
 - The gRPC port sends no pings of its own. TCP keepalive finds dead clients.

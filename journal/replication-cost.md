@@ -45,5 +45,8 @@ gains nothing on an idle one.
 The cost: the third copy of an entry is up to 10 ms later, a stalled first follower adds up to 10 ms to a commit, and a read on a
 follower can wait up to two ticks for a fresh cut. The catalog's group is exempt.
 
-Not built: writing to the socket from the caller's goroutine. It saves a wakeup per message, but gives up the coalescing that keeps the
-packet count low at full load.
+## Later: one append per tick
+
+The second follower still stepped every append separately, 100 times a second per leader. Consecutive appends are now merged into one, which is
+sent with the tick, or after 5 to 10 ms if the first follower has not acknowledged its entries. The third copy is therefore up to 50 ms
+late. [Ingest CPU](ingest-cpu.md) has the gain of this, and of writing to the socket from the caller's goroutine.
