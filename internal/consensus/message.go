@@ -95,11 +95,11 @@ func (o *outbox) addMessage(group GroupID, m *pb.Message) {
 	if m.GetReject() {
 		reject = 1
 	}
-	o.headers = appendUvarints(o.headers, uint64(group), uint64(m.GetType()), m.GetFrom(), m.GetTo(), m.GetTerm(),
+	o.headers = wire.AppendUvarints(o.headers, uint64(group), uint64(m.GetType()), m.GetFrom(), m.GetTo(), m.GetTerm(),
 		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), reject, m.GetRejectHint())
 	o.headers = binary.AppendUvarint(wire.AppendBytes(o.headers, m.GetContext()), uint64(len(m.GetEntries())))
 	for _, entry := range m.GetEntries() {
-		o.headers = appendUvarints(o.headers, entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.GetData())))
+		o.headers = wire.AppendUvarints(o.headers, entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.GetData())))
 		o.segments = append(o.segments, entry.GetData())
 		o.dataBytes += len(entry.GetData())
 	}
@@ -107,7 +107,7 @@ func (o *outbox) addMessage(group GroupID, m *pb.Message) {
 
 // getSegments returns the encoded envelope.
 func (o *outbox) getSegments(sender stamp) [][]byte {
-	o.segments[0] = appendUvarints(o.segments[0][:0], sender.BootNumber, sender.BootID, uint64(sender.Position), uint64(len(o.headers)))
+	o.segments[0] = wire.AppendUvarints(o.segments[0][:0], sender.BootNumber, sender.BootID, uint64(sender.Position), uint64(len(o.headers)))
 	o.segments[1] = o.headers
 	return o.segments
 }

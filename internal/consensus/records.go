@@ -54,17 +54,10 @@ func newEntry(id entryID, entryType pb.EntryType, data []byte) *pb.Entry {
 	return entry
 }
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 func encodeRecord(kind byte, value any) []byte { return append([]byte{kind}, wire.Marshal(value)...) }
 
 func appendEntryRecordHeader(buffer []byte, group GroupID, commitIndex uint64, entry *pb.Entry) []byte {
-	return appendUvarints(buffer, recordEntry, uint64(group), commitIndex, entry.GetTerm(), entry.GetIndex(), uint64(entry.GetType()))
+	return wire.AppendUvarints(buffer, recordEntry, uint64(group), commitIndex, entry.GetTerm(), entry.GetIndex(), uint64(entry.GetType()))
 }
 
 // decodeEntryRecord returns an entry that aliases record.

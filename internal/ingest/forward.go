@@ -77,9 +77,7 @@ func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte
 }
 
 func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
-	for _, value := range [...]uint64{uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding), uint64(batch.JSONBytes)} {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
+	buffer = wire.AppendUvarints(buffer, uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding), uint64(batch.JSONBytes))
 	return append(batch.Metadata.AppendEncoded(buffer), batch.Body...)
 }
 

@@ -81,9 +81,7 @@ func appendHeader(buffer []byte, header *Header) []byte {
 	}
 	buffer = appendStreamKey(buffer, &header.Stream)
 	buffer = append(buffer, encodeFlags(header.IsDeclared, header.IsClosed, header.IsShared))
-	for _, value := range [...]uint64{header.Sequence, header.BaseSequence, header.LateCount} {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
+	buffer = wire.AppendUvarints(buffer, header.Sequence, header.BaseSequence, header.LateCount)
 	// The times are close to each other, so their differences are short.
 	var previous int64
 	for _, value := range header.listTimes() {

@@ -108,9 +108,7 @@ func readTable(reader *wire.Reader, version byte) *Table {
 func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = appendStreamKey(buffer, &stream.Key)
 	buffer = append(buffer, encodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared))
-	for _, value := range [...]uint64{stream.FirstIndex, stream.Sequence, stream.LateCount} {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
+	buffer = wire.AppendUvarints(buffer, stream.FirstIndex, stream.Sequence, stream.LateCount)
 	for _, value := range [...]int64{stream.Watermark, stream.NewestRecordTime, stream.ReceiveTime, stream.maxIndexTime, stream.ReceiveTime - stream.FirstReceiveTime} {
 		buffer = binary.AppendVarint(buffer, value)
 	}
