@@ -1,6 +1,8 @@
 package summary_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -50,6 +52,34 @@ func BenchmarkBuild(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*sorted.RowCount), "ns/record")
 			b.ReportMetric(float64(len(compressor.EncodeAll(encoded, nil)))/float64(sorted.RowCount), "compressed-B/record")
+		})
+	}
+}
+
+// BenchmarkDecodeMinutes merges the encoded metrics of one service, from one part and from the flushes of each of its hosts.
+func BenchmarkDecodeMinutes(b *testing.B) {
+	const keyCount = 500
+	for _, testCase := range []struct {
+		name                    string
+		pieceCount, minuteCount int
+	}{{"merged", 2, 15}, {"flushes", 40, 1}} {
+		stored := &summary.Summary{}
+		var minutes []int32
+		for minute := range int32(testCase.minuteCount) {
+			minutes = append(minutes, minute)
+			for key := range keyCount {
+				counts := summary.MetricCounts{Count: 6, Identity: uint32(key), OffsetMillis: int64(minute), Observations: int64(key) * int64(minute)}
+				stored.Metrics = append(stored.Metrics, summary.Row[summary.MetricCounts]{ID: uint64(key), Key: fmt.Sprint("http.server.duration.", key), Minute: minute, Counts: counts})
+			}
+		}
+		pieces := slices.Repeat([][]byte{stored.AppendEncoded(nil)}, testCase.pieceCount)
+		b.Run(testCase.name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := summary.DecodeMinutes(pieces, minutes); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(pieces)*len(stored.Metrics)), "ns/row")
 		})
 	}
 }

@@ -3,12 +3,8 @@ package summary
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
-	"sort"
 	"sync"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -116,67 +112,3 @@ type decodeBuffers struct {
 }
 
 var decodeBuffersPool = sync.Pool{New: func() any { return new(decodeBuffers) }}
-
-// tableDecoder holds the rows of several encoded tables before they are merged.
-type tableDecoder[Counts any, Pointer counts[Counts]] struct {
-	rows       []Row[Counts]
-	references []rowReference[Counts]
-	keyBytes   []byte
-	// counts holds the row being decoded and the one before it, in either order, and then the zero value.
-	counts [3]Counts
-}
-
-// decodeTables reads one table from each reader, and merges them as decodeSummaries describes.
-func (d *tableDecoder[Counts, Pointer]) decodeTables(readers []wire.Reader, minutes []int32, getTable func(index int) *Table[Counts, Pointer]) {
-	firstMinute, lastMinute := int32(math.MinInt32), int32(math.MaxInt32)
-	if minutes != nil {
-		firstMinute, lastMinute = minutes[0], minutes[len(minutes)-1]
-	}
-	d.rows = d.rows[:0]
-	for index := range readers {
-		d.readRows(&readers[index], firstMinute, lastMinute)
-	}
-	if d.references = appendReferences(d.references[:0], d.rows); len(d.rows) == 0 {
-		return
-	}
-	sorted := sortReferences(d.references)
-	if minutes == nil {
-		*getTable(0) = mergeSortedRows[Counts, Pointer](sorted)
-	}
-	for index, minute := range minutes {
-		first := sort.Search(len(sorted), func(index int) bool { return sorted[index].minute >= minute })
-		end := sort.Search(len(sorted), func(index int) bool { return sorted[index].minute > minute })
-		*getTable(index) = mergeSortedRows[Counts, Pointer](sorted[first:end])
-	}
-}
-
-// readRows appends the rows of one table whose minute is in [firstMinute, lastMinute].
-func (d *tableDecoder[Counts, Pointer]) readRows(reader *wire.Reader, firstMinute, lastMinute int32) {
-	var minute int32
-	d.keyBytes = d.keyBytes[:0]
-	for remainingCount := reader.ReadCount(); remainingCount > 0; {
-		prefixLength, suffix, rowCount := reader.ReadUvarint(), reader.ReadBytes(), reader.ReadCount()
-		if prefixLength > uint64(len(d.keyBytes)) || rowCount == 0 || rowCount > remainingCount {
-			reader.Fail()
-			return
-		}
-		d.keyBytes = append(d.keyBytes[:prefixLength], suffix...)
-		var id uint64
-		var key string
-		previous := &d.counts[2]
-		for index := range rowCount {
-			current := &d.counts[index%2]
-			minute, *current = minute+int32(reader.ReadVarint()), d.counts[2]
-			Pointer(current).decode(reader, previous)
-			if previous = current; minute < firstMinute || minute > lastMinute {
-				continue
-			}
-			if key == "" {
-				id = xxh3.Hash(d.keyBytes)
-				key = internedKeys.intern(id, d.keyBytes)
-			}
-			d.rows = append(d.rows, Row[Counts]{id, key, minute, *current})
-		}
-		remainingCount -= rowCount
-	}
-}
