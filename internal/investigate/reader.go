@@ -31,17 +31,28 @@ func filterIn(field string, values []string) query.Filter {
 }
 
 // scanBlocks returns the selected rows. Their order and their division into blocks are arbitrary.
-func (r reader) scanBlocks(ctx context.Context, request query.ScanRequest) (blocks []*block.Block, err error) {
+func (r reader) scanBlocks(ctx context.Context, request query.ScanRequest) ([]*block.Block, error) {
 	if request.Times.IsEmpty() {
 		return nil, nil
 	}
-	err = r.queries.Scan(ctx, r.snapshot, request, func(scanned *block.Block) error {
-		if scanned.RowCount > 0 {
-			blocks = append(blocks, scanned)
-		}
+	var encoded [][]byte
+	if err := r.queries.ScanReduced(ctx, r.snapshot, request, func(partial []byte) error {
+		encoded = append(encoded, partial)
 		return nil
-	})
-	return blocks, err
+	}); err != nil {
+		return nil, err
+	}
+	const maxDecoderCount = 4
+	blocks, decoderCount := make([]*block.Block, len(encoded)), min(len(encoded), maxDecoderCount)
+	if err := runConcurrently(ctx, decoderCount, func(_ context.Context, decoder int) (err error) {
+		for index := decoder; err == nil && index < len(encoded); index += decoderCount {
+			blocks[index], err = block.Decode(encoded[index])
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(blocks, func(scanned *block.Block) bool { return scanned.RowCount == 0 }), nil
 }
 
 // trimSummaries replaces the minutes that times covers only in part with summaries of exactly the covered spans and

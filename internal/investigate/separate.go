@@ -159,10 +159,12 @@ type population struct {
 }
 
 func (p *population) addValue(value attribute, window int, added tally) {
-	if p.values[value] == nil {
-		p.values[value] = &tallies{}
+	group := p.values[value]
+	if group == nil {
+		group = &tallies{}
+		p.values[value] = group
 	}
-	p.values[value][window].add(added)
+	group[window].add(added)
 }
 
 func (p *population) addAttributes(attributes []block.Attribute, isResource bool, window int, added tally) {

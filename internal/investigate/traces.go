@@ -3,6 +3,7 @@ package investigate
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/summary"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // serviceOperation is an operation of a named service.
@@ -75,26 +77,31 @@ func newSpanSet(blocks []*block.Block) *spanSet {
 		rowCount += source.RowCount
 	}
 	set := &spanSet{blocks: blocks, spans: make([]span, 0, rowCount)}
-	operations := map[serviceOperation]*serviceOperation{}
+	// By the service and the summary key, so that an operation is parsed once and not for each host.
+	operations := map[string]*serviceOperation{}
+	var key []byte
 	for blockIndex, source := range blocks {
+		spans := summary.NewSpanReader(source, 0, source.RowCount)
+		origins, traceIDs := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnTraceID, block.Bytes)
+		spanIDs := source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount)
 		type codes struct {
 			origin    uint32
 			operation summary.OperationCode
 		}
 		byCodes := map[codes]*serviceOperation{}
-		spans := summary.NewSpanReader(source, 0, source.RowCount)
-		origins, traceIDs := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnTraceID, block.Bytes)
-		spanIDs := source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount)
 		for row, endNanos := range source.GetTimes() {
-			key := codes{origins.Codes[row], spans.ReadOperation(row)}
-			operation := byCodes[key]
+			rowCodes := codes{origins.Codes[row], spans.ReadOperation(row)}
+			operation := byCodes[rowCodes]
 			if operation == nil {
-				parsed := serviceOperation{string(block.GetOriginService(origins.GetBytes(row))), summary.ParseOperation(string(spans.AppendKey(nil, key.operation)))}
-				if operation = operations[parsed]; operation == nil {
-					operation = &parsed
-					operations[parsed] = operation
+				service := block.GetOriginService(origins.GetBytes(row))
+				key = wire.AppendBytes(key[:0], service)
+				serviceEnd := len(key)
+				key = spans.AppendKey(key, rowCodes.operation)
+				if operation = operations[string(key)]; operation == nil {
+					operation = &serviceOperation{string(service), summary.ParseOperation(string(key[serviceEnd:]))}
+					operations[string(key)] = operation
 				}
-				byCodes[key] = operation
+				byCodes[rowCodes] = operation
 			}
 			set.spans = append(set.spans, span{
 				traceHash: xxh3.Hash(traceIDs.GetRowBytes(row)), id: spanIDs[row], parentID: spans.GetParentID(row),
@@ -120,14 +127,33 @@ func compareSpans(left, right *span) int {
 		compareOperations(left.operation, right.operation), cmp.Compare(getErrorCount(left), getErrorCount(right)))
 }
 
-func (s *spanSet) link() {
-	ordered := make([]*span, len(s.spans))
+// listOrdered returns the spans in the order of compareSpans. Trace hashes are uniform, so a counting sort by their
+// leading bits leaves about one trace in each bucket.
+func (s *spanSet) listOrdered() []*span {
+	hashBits := bits.Len(uint(len(s.spans) / 2))
+	offsets, ordered := make([]int32, 1<<hashBits+1), make([]*span, len(s.spans))
 	for index := range s.spans {
-		ordered[index] = &s.spans[index]
+		offsets[s.spans[index].traceHash>>(64-hashBits)+1]++
 	}
-	slices.SortFunc(ordered, compareSpans)
+	for bucket := 1; bucket < len(offsets); bucket++ {
+		offsets[bucket] += offsets[bucket-1]
+	}
+	for index := range s.spans {
+		offset := &offsets[s.spans[index].traceHash>>(64-hashBits)]
+		ordered[*offset] = &s.spans[index]
+		*offset++
+	}
+	var start int32
+	for _, end := range offsets[:len(offsets)-1] {
+		slices.SortFunc(ordered[start:end], compareSpans)
+		start = end
+	}
+	return ordered
+}
+
+func (s *spanSet) link() {
 	var calls []*span
-	for trace := range splitRuns(ordered, func(member *span) uint64 { return member.traceHash }) {
+	for trace := range splitRuns(s.listOrdered(), func(member *span) uint64 { return member.traceHash }) {
 		linkTrace(trace)
 		calls = calls[:0]
 		for _, member := range trace {
