@@ -59,13 +59,14 @@ type mainJob struct {
 }
 
 type mainJobResults struct {
-	First       []round `json:"first"`
-	Warm        []round `json:"warm"`
-	EmptyCaches []round `json:"empty_caches_cold_baselines"`
-	NodeKilled  []round `json:"node_killed"`
-	Alone       []round `json:"alone_empty_caches_hot"`
-	Peers       []round `json:"peers,omitempty"`
-	PeersAlone  []round `json:"peers_alone,omitempty"`
+	First          []round `json:"first"`
+	Warm           []round `json:"warm"`
+	EmptyCaches    []round `json:"empty_caches_cold_baselines"`
+	NodeKilled     []round `json:"node_killed"`
+	Alone          []round `json:"alone_empty_caches_hot"`
+	AloneFleetWide []round `json:"alone_fleet_wide_empty_caches_hot"`
+	Peers          []round `json:"peers,omitempty"`
+	PeersAlone     []round `json:"peers_alone,omitempty"`
 	// Acknowledgement covers the measured period without kills, and RoundAcknowledgement only the batches
 	// that were in flight during a round.
 	Acknowledgement       loadgen.LatencySummary `json:"acknowledgement"`
@@ -249,10 +250,10 @@ func (b *mainJob) waitForFirstWindow(ctx context.Context) error {
 	return err
 }
 
-// measureRound draws and runs one round without faults, and appends it to rounds.
-func (b *mainJob) measureRound(ctx context.Context, name string, rounds *[]round, requestCount int, baselineAges []time.Duration) error {
+// measureRound runs one round without faults, and appends it to rounds.
+func (b *mainJob) measureRound(ctx context.Context, name string, rounds *[]round, requests []client.InvestigationRequest) error {
 	b.isFaultFree.Store(true)
-	current, err := b.runRound(ctx, name, b.requests.drawRequests(requestCount, baselineAges), func() {})
+	current, err := b.runRound(ctx, name, requests, func() {})
 	if err == nil {
 		*rounds = append(*rounds, current)
 	}
@@ -264,14 +265,24 @@ func (b *mainJob) measure(ctx context.Context) error {
 	defer b.isFaultFree.Store(false)
 	ages := b.load.baselineAges
 	waitForProfiles := b.startProfiles(ctx, b.load.clientOptions, "first", b.roundInterval)
-	err := b.measureRound(ctx, "first", &b.results.First, b.requestCount, ages)
+	err := b.measureRound(ctx, "first", &b.results.First, b.requests.drawRequests(b.requestCount, ages))
 	if waitForProfiles(); err != nil {
 		return err
 	}
-	if err := b.measureEmptyCaches(ctx, "empty", &b.results.EmptyCaches, b.requestCount, ages[len(ages)-1:]); err != nil {
+	drawCold := func() []client.InvestigationRequest {
+		return b.requests.drawRequests(b.requestCount, ages[len(ages)-1:])
+	}
+	if err := b.measureEmptyCaches(ctx, "empty", &b.results.EmptyCaches, drawCold); err != nil {
 		return err
 	}
-	if err := b.measureEmptyCaches(ctx, "alone", &b.results.Alone, 1, ages[:1]); err != nil {
+	drawScoped := func() []client.InvestigationRequest { return b.requests.drawRequests(1, ages[:1]) }
+	if err := b.measureEmptyCaches(ctx, "alone", &b.results.Alone, drawScoped); err != nil {
+		return err
+	}
+	drawFleetWide := func() []client.InvestigationRequest {
+		return b.requests.drawRequests(fleetWideInterval, ages[:1])[fleetWideInterval-1:]
+	}
+	if err := b.measureEmptyCaches(ctx, "alone-fleet-wide", &b.results.AloneFleetWide, drawFleetWide); err != nil {
 		return err
 	}
 	err = b.measureWarmRounds(ctx)
@@ -282,7 +293,7 @@ func (b *mainJob) measure(ctx context.Context) error {
 }
 
 // measureEmptyCaches empties the caches of every node before each round. The kernel's page cache stays.
-func (b *mainJob) measureEmptyCaches(ctx context.Context, name string, rounds *[]round, requestCount int, baselineAges []time.Duration) error {
+func (b *mainJob) measureEmptyCaches(ctx context.Context, name string, rounds *[]round, drawRequests func() []client.InvestigationRequest) error {
 	for index := range b.repeatCount {
 		if err := forEachNode(b.load.clientOptions, func(_ int, connection *client.Client) error {
 			_, err := connection.Call(ctx, http.MethodDelete, "/api/v1/admin/caches", nil, nil)
@@ -291,7 +302,7 @@ func (b *mainJob) measureEmptyCaches(ctx context.Context, name string, rounds *[
 			return fmt.Errorf("empty the caches: %w", err)
 		}
 		waitForProfiles := b.startProfiles(ctx, b.load.clientOptions, fmt.Sprint(name, index+1), b.roundInterval)
-		err := errors.Join(sleep(ctx, time.Second), b.measureRound(ctx, name, rounds, requestCount, baselineAges))
+		err := errors.Join(sleep(ctx, time.Second), b.measureRound(ctx, name, rounds, drawRequests()))
 		if waitForProfiles(); err != nil {
 			return err
 		}
@@ -301,7 +312,7 @@ func (b *mainJob) measureEmptyCaches(ctx context.Context, name string, rounds *[
 
 func (b *mainJob) measureWarmRounds(ctx context.Context) error {
 	var fillRounds []round
-	if err := b.measureRound(ctx, "filling the caches", &fillRounds, b.requestCount, b.load.baselineAges); err != nil {
+	if err := b.measureRound(ctx, "filling the caches", &fillRounds, b.requests.drawRequests(b.requestCount, b.load.baselineAges)); err != nil {
 		return err
 	}
 	defer b.startProfiles(ctx, b.load.clientOptions, "warm", time.Duration(b.warmRoundCount)*b.roundInterval+time.Second)()
@@ -309,7 +320,7 @@ func (b *mainJob) measureWarmRounds(ctx context.Context) error {
 		if err := sleep(ctx, b.roundInterval); err != nil {
 			return err
 		}
-		if err := b.measureRound(ctx, "warm caches", &b.results.Warm, b.requestCount, b.load.baselineAges); err != nil {
+		if err := b.measureRound(ctx, "warm caches", &b.results.Warm, b.requests.drawRequests(b.requestCount, b.load.baselineAges)); err != nil {
 			return err
 		}
 	}
@@ -369,6 +380,7 @@ func (b *mainJob) printResults() {
 	printRow("The same, empty caches, cold baselines", b.results.EmptyCaches)
 	printRow("The same, while a node is killed", b.results.NodeKilled)
 	printRow("One alone, empty caches, hot data", b.results.Alone)
+	printRow("The same, fleet-wide", b.results.AloneFleetWide)
 	if len(b.results.Peers) > 0 {
 		printRow("Peers, all at once, 5-minute windows, no ingest", b.results.Peers)
 		printRow("Peers, one alone", b.results.PeersAlone)
