@@ -44,6 +44,10 @@ func (d *diagnosis) selectSeparator(all []*diagnosis) *separator {
 	if version != nil && d.service == nil && found.BadShare-version.OtherBadShare > maxCanaryShare*(version.BadShare-version.OtherBadShare) {
 		version = nil
 	}
+	// During a rollout, the points of the old version can all precede an inherited fault.
+	if d.explained.getSignal() == model.Metrics && d.awaitsSpans() {
+		version = nil
+	}
 	if version != nil && d.explained.observer.findRollout(version.Attribute.Text) != nil {
 		// A release can break one kind of request. It is not the cause if only one of its hosts is affected.
 		const hostAdvantage = 1.5
@@ -70,6 +74,14 @@ func (d *diagnosis) selectSeparator(all []*diagnosis) *separator {
 	return nil
 }
 
+// awaitsSpans reports whether the fault shows in logs or metrics, which cannot tell it from an inherited one, while the spans
+// that could have not arrived. The sources of replaced hosts also lag, but then the spans continue at their usual rate.
+func (d *diagnosis) awaitsSpans() bool {
+	observer := d.explained.observer
+	return d.explained.getSignal() != model.Traces && d.explained.Type != resourceUsage &&
+		!observer.hasSpansOfOnset(&d.explained.anomaly) && (observer.Spans.Drop.exists() || !observer.hasSpans(current))
+}
+
 // findCompleteRollout returns the rollout that explains a fault of every instance: the fault starts with it, and the
 // old version is no longer running to serve as a control.
 func (d *diagnosis) findCompleteRollout() *rollout {
@@ -78,10 +90,7 @@ func (d *diagnosis) findCompleteRollout() *rollout {
 	if candidate == nil || d.isRolloutUnrelated || observer != d.service || (d.explained.IsOutbound && d.explained.Type != callAmplification && !d.hasHealthyTarget) {
 		return nil
 	}
-	// Logs and metrics cannot tell a fault from an inherited one, and the spans that could have not arrived. The sources of
-	// replaced hosts also lag, but then the spans continue at their usual rate.
-	lacksSpans := observer.getCoveredThrough(model.Traces) < onset+onsetToleranceNanos && (observer.Spans.Drop.exists() || !observer.hasSpans(current))
-	if d.explained.getSignal() != model.Traces && d.explained.Type != resourceUsage && lacksSpans {
+	if d.awaitsSpans() {
 		return nil
 	}
 	// A leak starts with the process, but takes time to show.

@@ -261,3 +261,18 @@ func TestAFewSpansOfTheBaselineCannotShowALatencyChange(t *testing.T) {
 		}
 	}
 }
+
+func TestAnalyzeDoesNotBlameTheRolloutOfAVictimWhileAllSpansLag(t *testing.T) {
+	const start = 2*testWindow - time.Duration(lagNanos)
+	fleet := testFleet{
+		instrumentation: peerNames, window: 2 * testWindow, lagging: map[model.Signal][]string{model.Traces: testServices},
+		getVersion: rollOut("cart", hostsPerService, start),
+		applyJob: func(request *testRequest, sinceOnset time.Duration) {
+			request.isError = request.service == "inventory" && sinceOnset >= start
+		},
+	}
+	result := fleet.analyze(t, fleet.newRequest("storefront"))
+	if checkCauses(t, result, "inventory service map[]"); strings.Contains(result.Summary, "stopped") {
+		t.Errorf("summary=%q, expected no claim that the requests stopped", result.Summary)
+	}
+}

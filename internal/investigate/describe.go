@@ -140,7 +140,9 @@ func (d *diagnosis) formatSummary(observations []observation) string {
 	case KindTraffic:
 		subject = "Additional traffic originates at " + d.serviceName
 	case KindService:
-		if subject = d.serviceName + " is faulty"; d.service != nil && d.service.Spans.Drop.isSignificant() {
+		// Spans that lag look like a stop, unless a caller confirms it.
+		hasStopped := d.service != nil && d.service.Spans.Drop.isSignificant() && (d.explained.observer != d.service || d.service.isCovered(model.Traces))
+		if subject = d.serviceName + " is faulty"; hasStopped {
 			subject = d.serviceName + " has stopped handling requests"
 		}
 	}

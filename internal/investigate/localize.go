@@ -157,6 +157,12 @@ func (l *localizer) followEntry(changed anomalyType, path []*service) {
 		}
 	}
 	isOwn := inherited < maxInherited
+	// The spans of the calls have not arrived, so a callee with a problem is the more probable origin.
+	if entry.getSignal() == model.Metrics && inherited == 0 && !member.isCovered(model.Traces) {
+		if source := l.findFaultyDependency(member, entry); source != "" {
+			l.victims[member], isOwn = cmp.Or(l.victims[member], source), false
+		}
+	}
 	if member.joined != nil && entry.getSignal() == model.Traces {
 		own := member.joined.own.Entry.get(changed)
 		isOwn = own.isSignificant() || (own.exists() && isOwn) || (inherited < minContribution && (changed == spanErrors || !member.isRetrying()))

@@ -86,6 +86,11 @@ func (s *service) showsProblem(times model.TimeRange) bool {
 	return s.findProblem(times).Strength >= significant
 }
 
+// hasSpansOfOnset reports whether all sources have delivered the spans of the start of found.
+func (s *service) hasSpansOfOnset(found *anomaly) bool {
+	return s.getCoveredThrough(model.Traces) >= found.Times.Start+onsetToleranceNanos
+}
+
 // findFaultyDependency returns a service with a problem that member calls, or names in the log template of found.
 func (l *localizer) findFaultyDependency(member *service, found anomaly) string {
 	for _, outgoing := range member.edges {
@@ -125,7 +130,8 @@ func (l *localizer) examineLogsAndMetrics(member *service) {
 			continue
 		}
 		// A failure that a callee causes would also show in the spans.
-		hasErrorFreeSpans := !member.needsMetricProfile() && !member.entry.Errors.exists() &&
+		hasErrorFreeSpans := !member.needsMetricProfile() && member.hasSpansOfOnset(&found) &&
+			!member.entry.Errors.exists() &&
 			!slices.ContainsFunc(member.edges, func(outgoing *edge) bool { return outgoing.Changes.Errors.exists() })
 		if found.Type.isPropagated() && (found.Type != metricErrors || !hasErrorFreeSpans) {
 			if source := cmp.Or(l.victims[member], l.findFaultyDependency(member, found)); source != "" {
