@@ -42,6 +42,14 @@ type DiskUsage struct {
 	Pressure bool
 }
 
+// GetReserveBytes returns the space that flushes and rewrites need to free the log: a twentieth of the disk, at most 512 MiB.
+func (d DiskUsage) GetReserveBytes() int64 { return min(d.CapacityBytes/20, 512<<20) }
+
+// IsFull reports whether less than the reserve is free. The node then accepts no batches as a leader.
+func (d DiskUsage) IsFull() bool {
+	return d.CapacityBytes > 0 && d.CapacityBytes-d.UsedBytes < d.GetReserveBytes()
+}
+
 // Shard is the placement and flush progress of one shard.
 type Shard struct {
 	ID             model.ShardID

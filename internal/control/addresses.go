@@ -85,7 +85,7 @@ func (c *Client) receiveAnnouncement(_ context.Context, peer model.Peer) ([]anno
 // announceAddress exchanges announcements with the seeds while the catalog is unreachable or lacks this node.
 func (c *Client) announceAddress(ctx context.Context) {
 	runPeriodically(ctx, announcementInterval, func() {
-		if c.IsRegistered() && time.Since(*c.feedTime.Load()) < livenessTimeout {
+		if c.IsRegistered() && c.isFollowing() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, announcementTimeout)

@@ -48,7 +48,7 @@ type Client struct {
 	replica      atomic.Pointer[replica]
 	leaderHint   atomic.Pointer[model.Peer]
 	addresses    addressBook
-	feedTime     atomic.Pointer[time.Time] // Of the leader's last answer to followFeed.
+	feedTime     atomic.Pointer[time.Time] // Of the last answered request of followFeed. Its answer can have waited through a pause.
 	registration atomic.Uint64             // Catalog index at which this process registered, or zero.
 }
 
@@ -77,6 +77,9 @@ func (c *Client) Changed() <-chan struct{} { return c.changed.getChannel() }
 
 // IsRegistered reports whether State includes this process's registration, and so is no older than the process.
 func (c *Client) IsRegistered() bool { return c.registration.Load() != 0 }
+
+// isFollowing reports whether State has what the leader had at most livenessTimeout ago.
+func (c *Client) isFollowing() bool { return time.Since(*c.feedTime.Load()) < livenessTimeout }
 
 // IsLeader reports whether this node believes that it leads the catalog. It suits the choice of one node for a
 // task that is safe to run twice.

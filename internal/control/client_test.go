@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,8 +18,26 @@ import (
 
 type testNode struct {
 	*Client
-	host *consensus.Host
-	stop func()
+	host       *consensus.Host
+	stop       func()
+	isDiskFull *atomic.Bool
+}
+
+// emptyMachine is the state machine of a shard without data.
+type emptyMachine struct{}
+
+func (emptyMachine) Apply(uint64, uint64, []byte, any) any { return nil }
+func (emptyMachine) Restore(uint64, []byte)                {}
+func (emptyMachine) OnLeadershipChange(bool, uint64)       {}
+func (emptyMachine) Close()                                {}
+
+func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(retryInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting for %s", description)
+		}
+	}
 }
 
 func requireSuccess(t *testing.T, err error) {
@@ -33,9 +52,26 @@ func startCatalog(t *testing.T) (nodes []*testNode) {
 	var seeds []string
 	for index := range catalog.ReplicaCount {
 		transport, logger := rpctest.NewTransport(t, model.NodeID(index+1)), slog.New(slog.DiscardHandler)
-		client := NewClient(Options{Transport: transport, Node: catalog.Node{Name: fmt.Sprint(index), Roles: catalog.RoleCatalog}, SeedAddresses: seeds, Logger: logger})
+		isDiskFull := new(atomic.Bool)
+		client := NewClient(Options{
+			Transport: transport, Node: catalog.Node{Name: fmt.Sprint(index), Roles: catalog.RoleCatalog | catalog.RoleHot}, SeedAddresses: seeds, Logger: logger,
+			// The two states differ by less than the change of usage that a seal records.
+			ReportDisk: func() catalog.DiskUsage {
+				usage := catalog.DiskUsage{CapacityBytes: 1 << 40, UsedBytes: 1<<40 - 1<<30}
+				if isDiskFull.Load() {
+					usage.UsedBytes = usage.CapacityBytes
+				}
+				return usage
+			},
+		})
+		newStateMachine := func(group *consensus.Group) consensus.StateMachine {
+			if group.ID() == CatalogGroup {
+				return client.NewStateMachine(group)
+			}
+			return emptyMachine{}
+		}
 		seeds = append(seeds, client.Self().Address)
-		host, err := consensus.Open(consensus.Options{Directory: t.TempDir(), Transport: transport, NewStateMachine: client.NewStateMachine, Logger: logger})
+		host, err := consensus.Open(consensus.Options{Directory: t.TempDir(), Transport: transport, NewStateMachine: newStateMachine, Logger: logger})
 		requireSuccess(t, err)
 		host.Start()
 		ctx, cancel := context.WithCancel(t.Context())
@@ -48,14 +84,10 @@ func startCatalog(t *testing.T) (nodes []*testNode) {
 			_ = transport.Close()
 		})
 		t.Cleanup(stop)
-		nodes = append(nodes, &testNode{client, host, stop})
+		nodes = append(nodes, &testNode{client, host, stop, isDiskFull})
 	}
 	requireSuccess(t, nodes[0].Initialize(t.Context(), nodes[0].host, 1, len(nodes)))
-	for deadline := time.Now().Add(time.Minute); len(nodes[0].host.GetGroup(CatalogGroup).Status().Voters) < len(nodes); time.Sleep(retryInterval) {
-		if time.Now().After(deadline) {
-			t.Fatal("timeout waiting for three voters")
-		}
-	}
+	waitUntil(t, "three voters", func() bool { return len(nodes[0].host.GetGroup(CatalogGroup).Status().Voters) == len(nodes) })
 	return nodes
 }
 
@@ -88,4 +120,45 @@ func TestSyncNeedsAQuorum(t *testing.T) {
 	if remaining.Sync(ctx) == nil {
 		t.Error("Sync succeeded without a quorum")
 	}
+}
+
+func TestIsolatedNodeRefusesReadsOfItsNewestEpoch(t *testing.T) {
+	t.Parallel()
+	nodes := startCatalog(t)
+	canResolve := func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := nodes[2].ResolveSnapshot(ctx, "tenant", "")
+		return err == nil
+	}
+	waitUntil(t, "the first epoch", canResolve)
+	nodes[0].stop()
+	nodes[1].stop()
+	waitUntil(t, "a refusal", func() bool { return !canResolve() })
+}
+
+func TestLeaderHandsOverWhileItsDiskIsFull(t *testing.T) {
+	t.Parallel()
+	nodes := startCatalog(t)
+	state := nodes[0].State()
+	waitUntil(t, "the placement of the shard", func() bool { return len(state.ListShards()) > 0 })
+	preferred := nodes[state.GetShard(0).DesiredNodes[0]-1]
+	isLeader := func(node *testNode) bool {
+		group := node.host.GetGroup(GetShardGroup(0))
+		return group != nil && group.Status().IsLeader
+	}
+	waitUntil(t, "the preferred leader", func() bool { return isLeader(preferred) })
+
+	preferred.isDiskFull.Store(true)
+	waitUntil(t, "another leader", func() bool {
+		return slices.ContainsFunc(nodes, func(node *testNode) bool { return node != preferred && isLeader(node) }) &&
+			state.GetNode(preferred.Self().ID).Disk.IsFull()
+	})
+	shard := state.GetShard(0)
+	if successor, _ := chooseSuccessor(state, shard, shard.DesiredNodes[1], shard.DesiredNodes); successor != 0 {
+		t.Errorf("the new leader hands over to node=%s, expected none", successor)
+	}
+
+	preferred.isDiskFull.Store(false)
+	waitUntil(t, "the return of the preferred leader", func() bool { return isLeader(preferred) })
 }

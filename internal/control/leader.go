@@ -112,7 +112,7 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 	for _, node := range l.replica.state.ListNodes() {
 		status := l.computeStatus(node, now)
 		usageChange := max(status.Disk.UsedBytes-node.Disk.UsedBytes, node.Disk.UsedBytes-status.Disk.UsedBytes)
-		if status.Up != node.Up || status.Lost != node.Lost || status.Disk.Pressure != node.Disk.Pressure ||
+		if status.Up != node.Up || status.Lost != node.Lost || status.Disk.Pressure != node.Disk.Pressure || status.Disk.IsFull() != node.Disk.IsFull() ||
 			status.Disk.CapacityBytes != node.Disk.CapacityBytes || usageChange > status.Disk.CapacityBytes/diskReportDivisor {
 			seal.Nodes = append(seal.Nodes, status)
 		}

@@ -20,7 +20,9 @@ import (
 const (
 	// leaderTransferDelay is how long the preferred leader of a shard must be healthy before it takes over.
 	leaderTransferDelay = 5 * time.Second
-	maxShardCount       = 4096
+	// fullDiskTransferDelay separates the attempts of a leader that refuses every batch to hand over.
+	fullDiskTransferDelay = 500 * time.Millisecond
+	maxShardCount         = 4096
 )
 
 var (
@@ -80,7 +82,7 @@ func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCoun
 
 func (c *Client) followFeed(ctx context.Context) error {
 	for ctx.Err() == nil {
-		after, lane := c.state.GetIndex(), rpc.Control
+		after, lane, requestedAt := c.state.GetIndex(), rpc.Control, time.Now()
 		if after == 0 {
 			lane = rpc.Bulk
 		}
@@ -91,7 +93,6 @@ func (c *Client) followFeed(ctx context.Context) error {
 			}
 			continue
 		}
-		c.feedTime.Store(new(time.Now()))
 		if response.Checkpoint != nil {
 			if err := c.state.Restore(response.Checkpoint); err != nil {
 				return err
@@ -100,6 +101,7 @@ func (c *Client) followFeed(ctx context.Context) error {
 		for offset, entry := range response.Entries {
 			c.state.Apply(after+1+uint64(offset), entry)
 		}
+		c.feedTime.Store(&requestedAt)
 		c.changed.notify()
 		switch c.state.GetRetirementReason(c.Self().ID) {
 		case catalog.Replaced:
@@ -209,15 +211,33 @@ func (r *reconciler) reconcileShard(shard *catalog.Shard) {
 	if status.IsLeader && len(desired) == len(shard.DesiredNodes) {
 		group.Reconfigure(desired)
 	}
-	preferred := state.GetNode(shard.DesiredNodes[0])
+	successor, delay := chooseSuccessor(state, shard, self, status.CaughtUp)
 	since, isWaiting := r.transferableSince[shard.ID]
 	switch {
-	case !status.IsLeader || preferred == nil || preferred.ID == self || !preferred.Up:
+	case !status.IsLeader || successor == 0:
 		delete(r.transferableSince, shard.ID)
 	case !isWaiting:
 		r.transferableSince[shard.ID] = time.Now()
-	case time.Since(since) > leaderTransferDelay && slices.Contains(status.CaughtUp, preferred.ID):
+	case time.Since(since) > delay && slices.Contains(status.CaughtUp, successor):
 		delete(r.transferableSince, shard.ID)
-		group.TransferLeadership(preferred.ID)
+		group.TransferLeadership(successor)
 	}
+}
+
+// chooseSuccessor returns the node to which leader should hand over the shard and after what delay, or zero.
+func chooseSuccessor(state *catalog.State, shard *catalog.Shard, leader model.NodeID, caughtUp []model.NodeID) (model.NodeID, time.Duration) {
+	canLead := func(id model.NodeID) bool {
+		node := state.GetNode(id)
+		return id != leader && node != nil && node.Up && !node.Disk.IsFull()
+	}
+	if node := state.GetNode(leader); node != nil && node.Disk.IsFull() {
+		for _, id := range shard.DesiredNodes {
+			if canLead(id) && slices.Contains(caughtUp, id) {
+				return id, fullDiskTransferDelay
+			}
+		}
+	} else if preferred := shard.DesiredNodes[0]; canLead(preferred) {
+		return preferred, leaderTransferDelay
+	}
+	return 0, 0
 }

@@ -94,7 +94,11 @@ func (c *Client) parseSnapshotID(ctx context.Context, tenant, id string) (catalo
 // ResolveSnapshot returns the snapshot with the given ID, or an unpinned snapshot of the newest epoch for an empty ID.
 func (c *Client) ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error) {
 	if id == "" {
-		if err := c.waitForRegistration(ctx); err != nil {
+		err := c.waitForRegistration(ctx)
+		if err == nil && !c.isFollowing() { // After a pause or during a partition, the local epochs can be of any age.
+			err = c.Sync(ctx)
+		}
+		if err != nil {
 			return catalog.Snapshot{}, err
 		}
 		return c.state.GetNewestSnapshot(tenant)

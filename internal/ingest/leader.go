@@ -11,14 +11,8 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-const (
-	// maxClockSkew is the time by which a record or a watermark may lie in the future.
-	maxClockSkew = time.Hour
-	// A node stops accepting batches when less than a twentieth of its disk, and less than maxDiskReserveBytes, is free.
-	// Flushes and rewrites need that space to free the log.
-	diskReserveDivisor  = 20
-	maxDiskReserveBytes = 512 << 20
-)
+// maxClockSkew is the time by which a record or a watermark may lie in the future.
+const maxClockSkew = time.Hour
 
 // errNoReplicatedClock replaces a permanent rejection by a leader that has restarted and has only its own clock.
 var errNoReplicatedClock = model.Errorf(model.CodeUnavailable, "the shard leader cannot check record times before it has loaded the catalog")
@@ -151,9 +145,9 @@ func (s *Service) decompress(ctx context.Context, ticket *Ticket, batch *routedB
 // checkBackpressure refuses the largest writers first as the memtables or the disk fill, and every tenant at the limit.
 func checkBackpressure(tenant string, backlog *shard.Backlog, disk catalog.DiskUsage) error {
 	tenantBytes := backlog.BytesByTenant[tenant]
-	freeDiskBytes, reserveBytes := disk.CapacityBytes-disk.UsedBytes, min(disk.CapacityBytes/diskReserveDivisor, maxDiskReserveBytes)
+	freeDiskBytes, reserveBytes := disk.CapacityBytes-disk.UsedBytes, disk.GetReserveBytes()
 	switch {
-	case disk.CapacityBytes > 0 && freeDiskBytes < reserveBytes:
+	case disk.IsFull():
 		return model.Errorf(model.CodeUnavailable, "the shard leader's disk has free_bytes=%d, below reserve_bytes=%d", freeDiskBytes, reserveBytes)
 	case backlog.TotalBytes >= backlog.LimitBytes && tenantBytes < backlog.LimitBytes/4:
 		return model.Errorf(model.CodeUnavailable, "the shard leader has unflushed_bytes=%d, above limit_bytes=%d", backlog.TotalBytes, backlog.LimitBytes)
