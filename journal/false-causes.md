@@ -85,7 +85,8 @@ misses of the earlier engine. One of the other seed is again a shared template, 
 
 Exact early exits (an upper bound on the z-score before the pass that divides, and the smallest effect size before a metric's key is parsed) left
 every screening of 6,400 byte-identical. On a loaded machine spans and logs went from 604 and 626 to 383 and 426 µs per service, and metrics from
-1,087 and 932 to 805 and 783. The guess that the tests dominate was wrong: half of the time collects series from the rows of each minute.
+1,087 and 932 to 805 and 783. With all the new rules, profiled CPU time for spans and logs is 298, 318 and 330 µs against 408, 438 and 415 before,
+in alternate runs. The guess that the tests dominate was wrong: half of the time collects series from the rows of each minute.
 
 CPU-seconds of rounds 2 to 4 of 200 requests, in process, with 4-minute windows, 40 services and a new epoch for each round, in three runs:
 
