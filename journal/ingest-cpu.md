@@ -90,7 +90,7 @@ I had expected most from removing handoffs, and the first three changes gave lit
 the remaining wakeups came from our channels. The rest were the runtime's own. It starts a thread for each goroutine that the network
 poller returns, and each thread that finds work starts another. Those threads then sleep for 3 µs before they steal, and the monitor
 thread for 20 µs. The timer slack lengthens both sleeps, and no thread is woken while a searching one sleeps. Context switches fell from 11.5 to 7.2
-per request at the same throughput and p99. A slack of 250 µs gave 23.0. Warm reads of 3 to 15 ms showed no change beyond their noise.
+per request (one count each, on the shared machine), and the idle machine had the same throughput and p99. A slack of 250 µs gave 23.0. Warm reads of 3 to 15 ms showed no change beyond their noise.
 
 Running the loop on a proposer's goroutine had a cost that review found: net/http recovers from a handler's panic, so a panic in Raft no
 longer ended the process. The loop now stops the host itself.
