@@ -27,6 +27,7 @@ const (
 	violationChangedRead  violationKind = "changed_read"
 	violationLease        violationKind = "wrong_lease"
 	violationStale        violationKind = "stale_snapshot"
+	violationOldEpoch     violationKind = "read_of_old_epoch"
 	violationHiddenLag    violationKind = "unreported_lag"
 	violationAvailability violationKind = "no_recovery"
 )

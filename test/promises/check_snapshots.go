@@ -117,6 +117,17 @@ func computeTotals(batches []*sentBatch, sequence int64, observed *observation) 
 	return totals{lastSerial - skippedCount, (lastSerial*(lastSerial+1) - skippedCount*(skippedCount+1)) / 2}
 }
 
+// findCoverageBefore returns the coverage of the newest audited snapshot that was pinned before unixNanos, or nil.
+func (c *checker) findCoverageBefore(unixNanos int64) (coverage map[string]streamCoverage) {
+	var newestEpoch int64
+	for id, pin := range c.pins {
+		if read := c.coverage[id]; read != nil && pin.End < unixNanos && pin.Epoch > newestEpoch {
+			newestEpoch, coverage = pin.Epoch, read.Coverage
+		}
+	}
+	return coverage
+}
+
 // checkObservations checks that each read returned exactly the batches that its snapshot's coverage lists.
 // A read without a snapshot must return whole batches from the first on.
 func (c *checker) checkObservations() {
@@ -136,6 +147,11 @@ func (c *checker) checkObservations() {
 				c.addViolation(violationPrefix, read, "stream=%s was never sent", name)
 			}
 		}
+		var earlierCoverage map[string]streamCoverage
+		if read.Snapshot == "" {
+			c.counts["reads without a snapshot checked"]++
+			earlierCoverage = c.findCoverageBefore(read.Start - int64(freshnessLimit))
+		}
 		for name, batches := range c.batches {
 			if !strings.HasSuffix(name, read.Observation.Suffix) {
 				continue
@@ -144,6 +160,10 @@ func (c *checker) checkObservations() {
 			sequence := int64(findBatchOfSerial(batches, actual.Count+1) - 1)
 			if read.Snapshot == "" {
 				c.checkFreshness(read, name, sequence)
+				// A fault may delay an epoch, but does not excuse a node that ignores a sealed one.
+				if earlier := earlierCoverage[name].Sequence; sequence < earlier {
+					c.addViolation(violationOldEpoch, read, "stream=%s has sequence=%d, but a snapshot had sequence=%d over %v earlier", name, sequence, earlier, freshnessLimit)
+				}
 			} else if sequence = coverageRead.Coverage[name].Sequence; sequence < 0 || sequence >= int64(len(batches)) {
 				continue // checkCoverage reports it.
 			}

@@ -119,6 +119,10 @@ func TestCheckHistory(t *testing.T) {
 			h.setTotals("unpinned totals", 2, 3)
 			h["fault"] = &event{Kind: kindPin, Start: 25 * second, End: 26 * second, Status: http.StatusServiceUnavailable}
 		}, ""},
+		{"read of an old epoch during a fault", func(h testHistory) {
+			h.setTotals("unpinned totals", 0, 0)
+			h["fault"] = &event{Kind: kindPin, Start: 25 * second, End: 26 * second, Status: http.StatusServiceUnavailable}
+		}, violationOldEpoch},
 		{"lagging source omitted", func(h testHistory) { h["investigation"].Investigation.LaggingStreams = nil }, violationHiddenLag},
 		{"no_anomaly despite lag", func(h testHistory) { h["investigation"].Investigation.Verdict = "no_anomaly" }, violationHiddenLag},
 		{"batch never acknowledged", func(h testHistory) { h["write 2"].Status = 503 }, violationAvailability},
