@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,23 +15,42 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 )
 
+// reserveAdjacentRanges reserves two consecutive ranges of ports until the test ends, and returns the lower base port.
+func reserveAdjacentRanges(t *testing.T) int {
+	const maxRangeSize = 250
+	reservations := map[int]io.Closer{}
+	defer func() {
+		for _, unused := range reservations {
+			unused.Close()
+		}
+	}()
+	for {
+		basePort, reservation, err := devcluster.ReservePorts()
+		requireNoError(t, err)
+		for otherPort, other := range reservations {
+			if max(basePort, otherPort)-min(basePort, otherPort) <= maxRangeSize {
+				delete(reservations, otherPort)
+				t.Cleanup(func() { _ = errors.Join(reservation.Close(), other.Close()) })
+				return min(basePort, otherPort)
+			}
+		}
+		reservations[basePort] = reservation
+	}
+}
+
 // The second run has unused addresses. In the third, a shift of the base port by one node gives nodes each other's addresses.
 func TestClusterRestartsWithAllAddressesChanged(t *testing.T) {
 	t.Parallel()
-	const portsPerNode, maxRangeSize, sourceCount = 3, 250, 12
+	const portsPerNode, sourceCount = 3, 12
 	directory := t.TempDir()
-	var basePorts []int
-	// The shifted ports extend into the next range, so the last two ranges must be adjacent.
-	for len(basePorts) < 3 || basePorts[len(basePorts)-1]-basePorts[len(basePorts)-2] > maxRangeSize {
-		basePort, reservation, err := devcluster.ReservePorts()
-		requireNoError(t, err)
-		defer reservation.Close()
-		basePorts = append(basePorts, basePort)
-	}
+	// The shifted ports extend into the next range, so that one must be reserved too.
+	secondPort := reserveAdjacentRanges(t)
+	firstPort, reservation, err := devcluster.ReservePorts()
+	requireNoError(t, err)
+	defer reservation.Close()
 	var pinned client.Snapshot
 	var pinnedBody []byte
-	secondPort := basePorts[len(basePorts)-2]
-	for run, basePort := range []int{basePorts[0], secondPort, secondPort + portsPerNode} {
+	for run, basePort := range []int{firstPort, secondPort, secondPort + portsPerNode} {
 		if settingsPath := filepath.Join(directory, "dev.json"); run > 0 {
 			settings, err := os.ReadFile(settingsPath)
 			requireNoError(t, err)
