@@ -109,7 +109,7 @@ func (d *columnDecoder) readEntries(reader *wire.Reader, entryCount int) block.D
 }
 
 func (d *columnDecoder) readByteStrings(reader *wire.Reader, valueCount int) block.Dictionary {
-	d.numbers = pack.Resize(d.numbers, valueCount)
+	d.numbers = block.Resize(d.numbers, valueCount)
 	pack.ReadDeltas(reader, d.numbers)
 	ends := d.memory.indexes.take(valueCount)
 	end := 0
@@ -137,9 +137,9 @@ func (d *columnDecoder) readNumbers(info *ColumnInfo, entries, values *wire.Read
 	case layoutDelta:
 		pack.ReadDeltas(values, result)
 	default:
-		d.numbers = pack.Resize(d.numbers, info.entryCount)
+		d.numbers = block.Resize(d.numbers, info.entryCount)
 		readPlainNumbers(entries, d.numbers)
-		d.codes = readCodes(values, pack.Resize(d.codes, info.ValueCount), info.entryCount)
+		d.codes = readCodes(values, block.Resize(d.codes, info.ValueCount), info.entryCount)
 		if values.Err() == nil {
 			for index, code := range d.codes {
 				result[index] = d.numbers[code]

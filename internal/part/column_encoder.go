@@ -107,7 +107,7 @@ func (e *columnEncoder) encodeNumbers(info *ColumnInfo, values []int64) {
 func (e *columnEncoder) internNumbers(values []int64) bool {
 	const slotCount, oddMultiplier = len(e.numberSlots), 0x9e3779b97f4a7c15
 	clear(e.numberSlots[:])
-	numbers, codes := e.numbers[:0], pack.Resize(e.codes, len(values))
+	numbers, codes := e.numbers[:0], block.Resize(e.codes, len(values))
 	defer func() { e.numbers, e.codes = numbers, codes }()
 	maxEntryCount := min(maxNumberEntries, len(values)/8)
 	for index, value := range values {
@@ -133,7 +133,7 @@ func (e *columnEncoder) internValues(column *block.Column) {
 	if len(e.codeMap) < column.Dictionary.Len() {
 		e.codeMap = make([]uint32, column.Dictionary.Len())
 	}
-	codes, codeMap := pack.Resize(e.codes, len(column.Codes)), e.codeMap
+	codes, codeMap := block.Resize(e.codes, len(column.Codes)), e.codeMap
 	for index, code := range column.Codes {
 		if codeMap[code] == 0 {
 			codeMap[code] = e.interner.Intern(column.Dictionary.Get(code)) + 1
@@ -169,7 +169,7 @@ func (e *columnEncoder) encodeByteStrings(info *ColumnInfo, column *block.Column
 		e.encodeCodes(info, entries.Len())
 		return
 	}
-	e.numbers = pack.Resize(e.numbers, len(e.codes))
+	e.numbers = block.Resize(e.numbers, len(e.codes))
 	for index, code := range e.codes {
 		e.numbers[index] = int64(len(entries.Get(code)))
 	}
@@ -202,7 +202,7 @@ func (e *columnEncoder) encodeBodies(info *ColumnInfo, source *block.Block, colu
 			e.codes[index] = e.codes[min(templateIndex, len(e.codes)-1)]
 		}
 	} else {
-		e.codes = pack.Resize(e.codes, column.Len())
+		e.codes = block.Resize(e.codes, column.Len())
 		clear(e.codes)
 	}
 	*info = ColumnInfo{Name: block.ColumnBody, Type: block.String, ValueCount: column.Len(), layout: layoutTemplates}
@@ -210,7 +210,7 @@ func (e *columnEncoder) encodeBodies(info *ColumnInfo, source *block.Block, colu
 		if column.Name == block.ColumnBody {
 			return e.bodies.Append(data, column, e.codes, hintCount)
 		}
-		e.references = pack.Resize(e.references, column.Len())
+		e.references = block.Resize(e.references, column.Len())
 		defer clear(e.references)
 		sources.visitReferences(column, func(valueIndex int, reference logbody.Reference) { e.references[valueIndex] = reference })
 		var extended []byte

@@ -55,7 +55,7 @@ func (d *columnDecoder) appendRepeats(values []int64, frames *pack.FrameReader, 
 		if valueRanges[0].First >= end {
 			frames.Skip(int(length))
 		} else {
-			d.numbers = pack.Resize(d.numbers, int(length))
+			d.numbers = block.Resize(d.numbers, int(length))
 			frames.Read(d.numbers)
 		}
 		for ; len(valueRanges) > 0 && valueRanges[0].First < end; valueRanges = valueRanges[1:] {
@@ -91,7 +91,7 @@ func (d *columnDecoder) appendListGroup(column *block.Column, frames *pack.Frame
 		return
 	}
 	elements := slices.Grow(d.elements, listCount*length)[:start+listCount*length]
-	d.elements, d.numbers = elements, pack.Resize(d.numbers, listCount)
+	d.elements, d.numbers = elements, block.Resize(d.numbers, listCount)
 	for position := range length {
 		frames.Read(d.numbers)
 		for index, value := range d.numbers {

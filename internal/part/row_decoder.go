@@ -49,7 +49,7 @@ func (d *rowDecoder) locateValues(info *ColumnInfo, chunk []byte, rowCount int, 
 			return
 		}
 		for index := range d.indexBuffers {
-			d.indexBuffers[index] = pack.Resize(d.indexBuffers[index], min(len(rows), info.ValueCount))[:0]
+			d.indexBuffers[index] = block.Resize(d.indexBuffers[index], min(len(rows), info.ValueCount))[:0]
 		}
 		d.valueIndexes, d.positions = pack.LocatePresence(presence, info.ValueCount, rows, d.indexBuffers[0], d.indexBuffers[1])
 	})
@@ -106,7 +106,7 @@ func joinEntries(values [][]byte) block.Dictionary {
 
 // gatherCodes returns the stored codes of the selected values, in a buffer of d.
 func (d *rowDecoder) gatherCodes(info *ColumnInfo, values *wire.Reader) []uint32 {
-	d.codes = pack.Resize(d.codes, len(d.valueIndexes))
+	d.codes = block.Resize(d.codes, len(d.valueIndexes))
 	pack.GatherHybrid(values, d.codes, d.valueIndexes, int(min(values.ReadUvarint(), 32)), info.entryCount)
 	return d.codes
 }
@@ -114,7 +114,7 @@ func (d *rowDecoder) gatherCodes(info *ColumnInfo, values *wire.Reader) []uint32
 // takeEntries returns the selected values of a dictionary of byte strings, with only the entries that they use.
 func (d *rowDecoder) takeEntries(info *ColumnInfo, entries, values *wire.Reader) ([]uint32, block.Dictionary) {
 	codes := slices.Clone(d.gatherCodes(info, values))
-	d.codeMap, d.values = pack.Resize(d.codeMap, int(slices.Max(codes))+1), d.values[:0]
+	d.codeMap, d.values = block.Resize(d.codeMap, int(slices.Max(codes))+1), d.values[:0]
 	clear(d.codeMap)
 	for _, code := range codes {
 		d.codeMap[code] = 1
@@ -140,7 +140,7 @@ func readPlainBytes(reader *wire.Reader) []byte {
 
 // visitByteStrings calls visit with each selected value of a column of layoutDelta, and its index in valueIndexes.
 func (d *rowDecoder) visitByteStrings(info *ColumnInfo, values *wire.Reader, visit func(index int, value []byte)) {
-	d.numbers = pack.Resize(d.numbers, info.ValueCount)
+	d.numbers = block.Resize(d.numbers, info.ValueCount)
 	pack.ReadDeltas(values, d.numbers)
 	data, lengths := values.Remaining(), d.numbers
 	var start int
@@ -167,7 +167,7 @@ func (d *rowDecoder) takeNumbers(info *ColumnInfo, entries, values *wire.Reader)
 	case layoutDictionary:
 		indexes, stored = d.gatherCodes(info, values), entries.ReadFixed(8*info.entryCount)
 	default:
-		d.numbers = pack.Resize(d.numbers, info.ValueCount)
+		d.numbers = block.Resize(d.numbers, info.ValueCount)
 		pack.ReadDeltas(values, d.numbers)
 		for position, index := range indexes {
 			result[position] = d.numbers[index]

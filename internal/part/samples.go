@@ -114,7 +114,7 @@ func (e *columnEncoder) appendLists(column *block.Column, first, end int) {
 		}
 		e.frames.Control = binary.AppendUvarint(binary.AppendUvarint(e.frames.Control, uint64(listCount)), uint64(length))
 		elements := column.Ints[int(column.ListEnds[first])-length:]
-		e.numbers = pack.Resize(e.numbers, listCount)
+		e.numbers = block.Resize(e.numbers, listCount)
 		for position := range length {
 			for index := range e.numbers {
 				e.numbers[index] = elements[index*length+position]

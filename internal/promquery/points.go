@@ -179,7 +179,7 @@ func (e *sampleExtractor) convertValues(o *output, run block.SeriesRun, source c
 		e.values = source.column.Ints[source.index:][:run.RowCount]
 		return
 	}
-	e.valueBuffer = pack.Resize(e.valueBuffer, int(run.RowCount))
+	e.valueBuffer = block.Resize(e.valueBuffer, int(run.RowCount))
 	switch e.values = e.valueBuffer; o.component {
 	case componentBucket:
 		convertToFloats[uint64](e.values, e.bucketSums)
@@ -200,7 +200,7 @@ func convertToFloats[Actual, Stored int64 | uint64](floats []int64, integers []S
 // sumBuckets updates bucketSums. The outputs of a run come in ascending order, so each bucket is added once.
 func (e *sampleExtractor) sumBuckets(buckets cursor, run block.SeriesRun, bucketCount int) {
 	if run != e.summedRun || bucketCount < e.summedBucketCount {
-		e.bucketSums, e.summedRun, e.summedBucketCount = pack.Resize(e.bucketSums, int(run.RowCount)), run, 0
+		e.bucketSums, e.summedRun, e.summedBucketCount = block.Resize(e.bucketSums, int(run.RowCount)), run, 0
 		clear(e.bucketSums)
 	}
 	for offset := range e.bucketSums {

@@ -66,7 +66,7 @@ func (d *sampleDecoder) decodeTimes(source *timeList) error {
 		return nil
 	}
 	frames := openFrames(source.frames)
-	d.times, d.decodedTimes = pack.Resize(d.times, source.count), nil
+	d.times, d.decodedTimes = block.Resize(d.times, source.count), nil
 	if frames.Read(d.times); frames.Err() == nil {
 		d.decodedTimes = source
 	}
@@ -84,9 +84,9 @@ func (c *chunk) openPayload() (flags byte, frames pack.FrameReader) {
 // appendSamples appends the samples of a chunk. Their times are in nanoseconds.
 func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample, error) {
 	flags, frames := source.openPayload()
-	d.values, d.startTimes = pack.Resize(d.values, source.times.count), d.startTimes[:0]
+	d.values, d.startTimes = block.Resize(d.values, source.times.count), d.startTimes[:0]
 	if frames.Read(d.values); flags&hasStartTimes != 0 {
-		d.startTimes = pack.Resize(d.startTimes, source.times.count)
+		d.startTimes = block.Resize(d.startTimes, source.times.count)
 		frames.Read(d.startTimes)
 	}
 	if err := cmp.Or(frames.Err(), d.decodeTimes(source.times)); err != nil {

@@ -47,7 +47,7 @@ func Parse(reader *wire.Reader, bodyCount int) (*Bodies, error) {
 
 // Reset is Parse into the memory of b.
 func (b *Bodies) Reset(reader *wire.Reader, bodyCount int) error {
-	b.templateIndexes, b.ordinals = pack.Resize(b.templateIndexes, bodyCount), pack.Resize(b.ordinals, bodyCount)
+	b.templateIndexes, b.ordinals = block.Resize(b.templateIndexes, bodyCount), block.Resize(b.ordinals, bodyCount)
 	var readers [streamControl + 1]wire.Reader
 	for index := range b.streams {
 		if b.streams[index].Reset(reader); index < len(readers) {
@@ -59,7 +59,7 @@ func (b *Bodies) Reset(reader *wire.Reader, bodyCount int) error {
 		}
 	}
 	literals, indexes, control := &readers[streamLiterals], readers[streamTemplates].Remaining(), &readers[streamControl]
-	b.templates = pack.Resize(b.templates, int(min(control.ReadUvarint(), uint64(bodyCount))))
+	b.templates = block.Resize(b.templates, int(min(control.ReadUvarint(), uint64(bodyCount))))
 	clear(b.templates)
 	b.textBytes = int(min(control.ReadUvarint(), math.MaxUint32))
 	for body := range bodyCount {
@@ -121,7 +121,7 @@ func (b *Bodies) Rebuild(indexes []uint32) (entries block.Dictionary, codes []ui
 	for index := range b.templates {
 		groupEnds[index+1] += groupEnds[index]
 	}
-	codes, s.ordinals = make([]uint32, len(indexes)), pack.Resize(s.ordinals, len(indexes))
+	codes, s.ordinals = make([]uint32, len(indexes)), block.Resize(s.ordinals, len(indexes))
 	for position, index := range indexes {
 		next := &groupEnds[b.templateIndexes[index]]
 		codes[position], s.ordinals[*next] = *next, b.ordinals[index]

@@ -77,7 +77,7 @@ func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hi
 
 // collectWords sets e.values to count words of text, which are every stride-th of words.
 func (e *Encoder) collectWords(text []byte, words []span, stride, count int) {
-	data, ends := e.values.Data[:0], pack.Resize(e.values.Ends, count)
+	data, ends := e.values.Data[:0], block.Resize(e.values.Ends, count)
 	for index := range ends {
 		word := words[index*stride]
 		data = appendShort(data, text[word.start:word.end])
@@ -88,7 +88,7 @@ func (e *Encoder) collectWords(text []byte, words []span, stride, count int) {
 
 func (e *Encoder) reset(bodyCount int) {
 	e.Tokens, e.textBytes = Tokens{Keys: e.Tokens.Keys[:0]}, 0
-	e.templateCount, e.templateOf = 0, pack.Resize(e.templateOf, bodyCount)
+	e.templateCount, e.templateOf = 0, block.Resize(e.templateOf, bodyCount)
 	for index := range e.streams {
 		e.streams[index] = e.streams[index][:0]
 	}
@@ -251,7 +251,7 @@ func (e *Encoder) appendValues(values *block.Dictionary) {
 
 // parseDecimals sets e.integers to values, and reports whether padding them with zeros to minLength restores values.
 func (e *Encoder) parseDecimals(values *block.Dictionary, minLength int) bool {
-	e.integers = pack.Resize(e.integers, values.Len())
+	e.integers = block.Resize(e.integers, values.Len())
 	var start uint32
 	for index, end := range values.Ends {
 		text := values.Data[start:end]

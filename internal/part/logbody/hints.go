@@ -3,7 +3,7 @@ package logbody
 import (
 	"iter"
 
-	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/block"
 )
 
 // hintOrder groups indexes by their hint.
@@ -14,7 +14,7 @@ type hintOrder struct {
 
 // listGroups iterates over the ascending indexes of each hint that occurs in hints.
 func (o *hintOrder) listGroups(hints []uint32, hintCount int) iter.Seq[[]uint32] {
-	o.indexes, o.ends = pack.Resize(o.indexes, len(hints)), pack.Resize(o.ends, hintCount+1)
+	o.indexes, o.ends = block.Resize(o.indexes, len(hints)), block.Resize(o.ends, hintCount+1)
 	clear(o.ends)
 	for _, hint := range hints {
 		o.ends[hint+1]++

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/dfa"
-	"github.com/epochstore/epochstore/internal/part/pack"
 )
 
 // matcher runs an automaton over all bodies of a template at once. Bodies that are in the same state form a group.
@@ -57,7 +56,7 @@ func listClassMembers(class uint8) (members []byte) {
 func isDecided(state dfa.State) bool { return state <= dfa.Accepted }
 
 func (m *matcher) matchTemplate(t *storedTemplate, isMatch []bool) error {
-	m.ordinals, m.groups = append(m.ordinals[:0], block.GetRowSequence(len(isMatch))...), pack.Resize(m.groups, len(isMatch))
+	m.ordinals, m.groups = append(m.ordinals[:0], block.GetRowSequence(len(isMatch))...), block.Resize(m.groups, len(isMatch))
 	clear(m.groups)
 	m.states = append(m.states[:0], m.advanceLiteral(t, 0, m.automaton.Start))
 	for slotIndex := range t.slots {
@@ -158,7 +157,7 @@ func (m *matcher) readDictionarySlot(t *storedTemplate, slotIndex int) error {
 	if err := stored.decodeEntries(entries, block.GetRowSequence(stored.entryCount), m.scratch); err != nil {
 		return err
 	}
-	m.entryResults = pack.Resize(m.entryResults, stored.entryCount)
+	m.entryResults = block.Resize(m.entryResults, stored.entryCount)
 	clear(m.entryResults)
 	if from := m.states[0]; !slices.ContainsFunc(m.states, func(state dfa.State) bool { return state != from }) {
 		for entry := range m.entryResults {

@@ -3,7 +3,7 @@ package logbody
 import (
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/block"
 )
 
 // Reference is one body of an earlier encoding.
@@ -41,7 +41,7 @@ type merger struct {
 }
 
 func (m *merger) groupReferences(references []Reference, hints []uint32) {
-	m.groups, m.hints, m.groupOf = m.groups[:0], m.hints[:0], pack.Resize(m.groupOf, len(references))
+	m.groups, m.hints, m.groupOf = m.groups[:0], m.hints[:0], block.Resize(m.groupOf, len(references))
 	groupsBySource := map[*Bodies][]uint32{} // By template: the group plus 1.
 	var sourceGroups []uint32
 	for index, reference := range references {
@@ -65,8 +65,8 @@ func (m *merger) groupReferences(references []Reference, hints []uint32) {
 		current := &m.groups[index]
 		current.firstMember, memberCount, current.memberCount = memberCount, memberCount+current.memberCount, 0
 	}
-	m.bodyIndexes, m.ordinals = pack.Resize(m.bodyIndexes, memberCount), pack.Resize(m.ordinals, memberCount)
-	m.positions = pack.Resize(m.positions, memberCount)
+	m.bodyIndexes, m.ordinals = block.Resize(m.bodyIndexes, memberCount), block.Resize(m.ordinals, memberCount)
+	m.positions = block.Resize(m.positions, memberCount)
 	for index, reference := range references {
 		current := &m.groups[m.groupOf[index]]
 		member := current.firstMember + current.memberCount
@@ -118,7 +118,7 @@ func (m *merger) sortMembers(groupIndexes []uint32) {
 
 // decodeGroups sets m.words for a merged template. It reads a group at a time, as the sources store them.
 func (m *merger) decodeGroups(examples *miner, mined *template, groupIndexes []uint32) error {
-	m.words = pack.Resize(m.words, len(mined.slots)*len(m.sorted))
+	m.words = block.Resize(m.words, len(mined.slots)*len(m.sorted))
 	decoded := &m.decoded
 	decoded.text = decoded.text[:0]
 	for _, groupIndex := range groupIndexes {

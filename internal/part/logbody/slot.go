@@ -120,7 +120,7 @@ func (s *slot) decodeWords(result *words, ordinals []uint32, buffers *scratch) e
 	if err := s.decodeEntries(result, block.GetRowSequence(s.entryCount), buffers); err != nil {
 		return err
 	}
-	bounds := pack.Resize(buffers.bounds, len(ordinals))
+	bounds := block.Resize(buffers.bounds, len(ordinals))
 	for position, ordinal := range ordinals {
 		bounds[position] = result.bounds[buffers.codes[ordinal]]
 	}
@@ -134,7 +134,7 @@ func (s *slot) decodeCodes(buffers *scratch) error {
 	if err != nil {
 		return err
 	}
-	buffers.codes = pack.Resize(buffers.codes, s.valueCount)
+	buffers.codes = block.Resize(buffers.codes, s.valueCount)
 	var seenCount uint64
 	for index := range buffers.codes {
 		code, size := binary.Uvarint(data)
@@ -157,13 +157,13 @@ func (s *slot) decodeEntries(result *words, indexes []uint32, buffers *scratch) 
 		return err
 	}
 	if s.kind == kindDecimal {
-		buffers.integers = pack.Resize(buffers.integers, s.entryCount)
+		buffers.integers = block.Resize(buffers.integers, s.entryCount)
 		frames := pack.FrameReader{Control: wire.NewReader(s.frameControl), Bits: wire.NewReader(data)}
 		if frames.Read(buffers.integers); frames.Err() != nil {
 			return frames.Err()
 		}
 	}
-	text, bounds := result.text, pack.Resize(result.bounds, len(indexes))
+	text, bounds := result.text, block.Resize(result.bounds, len(indexes))
 	var skippedCount uint32
 	for position, index := range indexes {
 		start := len(text)

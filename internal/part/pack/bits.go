@@ -12,14 +12,6 @@ import (
 // Integer is a type whose values can be bit-packed.
 type Integer interface{ ~uint32 | ~int64 | ~uint64 }
 
-// Resize returns a slice of the given length that reuses the capacity of buffer. Its contents are unspecified.
-func Resize[Element any](buffer []Element, length int) []Element {
-	if cap(buffer) < length {
-		return make([]Element, length, max(length, 2*cap(buffer))) // Unlike append, this does not touch the spare capacity.
-	}
-	return buffer[:length]
-}
-
 func getPackedBytes(count, width int) int { return (count*width + 7) / 8 }
 
 // appendBits appends values, each of which must fit in width bits, least significant bit first.

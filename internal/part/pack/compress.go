@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -52,7 +53,7 @@ func Decompress(buffer, frame []byte, sizeBytes int) ([]byte, error) {
 	decoder := zstdDecoders.Get().(*zstd.Decoder)
 	defer zstdDecoders.Put(decoder)
 	const overwriteBytes = 32 // With this spare capacity, the decoder can copy whole vectors.
-	data, err := decoder.DecodeAll(frame, Resize(buffer, sizeBytes+overwriteBytes)[:0])
+	data, err := decoder.DecodeAll(frame, block.Resize(buffer, sizeBytes+overwriteBytes)[:0])
 	if err != nil || len(data) != sizeBytes {
 		return nil, model.Errorf(model.CodeCorrupt, "decompressed %d of size_bytes=%d: error=%v", len(data), sizeBytes, err)
 	}
