@@ -17,10 +17,12 @@ suite's checker or the client. It then fixed some of what it found, and another 
 | Coverage is exact | Its watermark and newest record time are those of batch `sequence`, which was sent before the pin returned. |
 | Snapshots only grow | Epochs follow real time, sequences follow epochs, and every commit token is included. |
 | Reads repeat | One request under one snapshot has one body on every node. That includes coverage and investigations, apart from `id`. Evidence queries return their rows, and a stored result equals the original. |
+| Summaries are exact | The services overview, which reads the summaries behind investigations, has each service's requests and logs of batches 1 to `sequence` in every 30 s step, also for backfill. |
+| A read without a snapshot uses the newest epoch | It lacks nothing of a snapshot pinned 10 s earlier, also during a fault. |
 | Late data is a stated gap | An investigation names exactly the declared streams whose watermark precedes the window's end, and is then not `no_anomaly`. |
 | Leases hold and end | No 410 before `expires_at` or the release; 410 after them; 404 for an unknown ID or another tenant's. |
 | Freshness | A snapshot lacks no batch acknowledged 10 s earlier, unless a request showed a fault in those 10 s. |
-| Refusals are explicit | Only documented statuses, never 500; `Retry-After` and the error body are present. |
+| Refusals are explicit | Only documented statuses, never 500; `Retry-After` and the error body are present. No snapshot ends at a batch whose every attempt got 429. |
 | Faults only cost time | Every batch is acknowledged in the end, and no pinned read fails for a minute. |
 
 `TestCheckHistory` changes a valid history in one way per case, and expects the matching violation.
@@ -77,3 +79,68 @@ rate limit (1.49 MB admitted in 10 s at 100 kB/s with a burst of 5 s). It found 
 
 Each run had 270 to 300 s of load. In the repeat, the longest that a snapshot lagged an acknowledgement was 0.69 s in normal operation
 and 9.8 s during faults. During the compound faults it was 11.8 s.
+
+## Second check, for 0.2.0
+
+After 9640243, the Raft loop, the HTTP servers, decoding, the part format, coverage and the summary caches changed. Another model that had
+written none of it reviewed the checker and repeated the check. Other models made the fixes.
+
+### Gaps in the checker
+
+| Gap | Addition |
+|---|---|
+| A service's summaries are cached on its home node, so a stale cache gives equal bodies on every node. | The overview is compared with what was sent, under every audited snapshot. |
+| The checked tenant has 4 services and is too small for the summary-only paths. | `-fleet-tenant` investigates the 1/100 load, twice at once and again throughout the lease. Only repeatability and evidence are checked there. |
+| No write reached the new HTTP/2 server, and none used zstd. | Writes and their retries mix HTTP/1, gRPC, gzip and zstd. |
+| No run had a 429 on a write. | A second checker writes as a tenant limited to 60 kB/s. |
+
+Remote write, API keys, TLS and wrong clocks are still not in this check.
+
+### Findings
+
+The checker as it was reported none of these. The first ended the load generator. The others came from a table of acknowledgement time and
+staleness per 10 s, which was made because the maximum staleness, 39 s, matched the length of a pause.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| 33 s after a machine was destroyed, `loadgen` exited on a snapshot release, and did not verify its counts. | Only ingest had a timeout per attempt in the Go client. Other calls waited on a pooled connection for their whole context. | `41daf95`, made independently after the run's build |
+| With one disk full for 25 s, that node's shards refused every write for 24.7 s, although two replicas of each worked. | A leader below its disk reserve kept its shards. | `a0c9382`: it hands them over. |
+| A node that resumed from a pause of 40 s answered a read without a snapshot from an epoch 39 s old. A node cut off from the catalog's leader did the same for 20 s. | Such a read used the local epoch at any age, and the freshness check excuses delay during faults. | `a0c9382`: after 3 s without the catalog, the node syncs first or answers 503. |
+
+The checker now has a rule for the last finding. On the two records of that run it reports 330 violations, one per read and stream.
+It has none for the second, because the record does not say which fault is in force.
+
+### Changes to fault tests
+
+No assertion, seed or fault was removed under `test/` between 9640243 and 139285b. One limit changed: `TestPinOnEveryEpoch` raises
+`object_store.retry_timeout` from 30 s to 24 h, because it now hides objects to keep an investigation in flight. A read of an object that
+keeps failing would thus hang that test instead of failing it after 30 s. The test also gained three long reads.
+
+### Runs
+
+On separate machines, each node had 2 cores, and the 1/100 load ran beside the checker. Each run was made once.
+
+| Build | Where | Faults | Batches | Snapshots | Repeated reads | Violations |
+|---|---|---|---|---|---|---|
+| `f534e24` | Loopback, 300 s, seed 31 | 21 | 75,561 | 613 | 33,147 | No verdict: the shared machine's disk filled, so the record lacks its end. The rest has none. |
+| `91d2ddb` | 5 machines, 8 minutes | 11 | 92,104 | 581 | 32,491 | 0 reported; the first finding |
+| `91d2ddb` | Loopback, 300 s, seed 31 | 21 | 75,589 | 626 | 37,590 | 0 |
+| `8839988` | 5 machines and one added, 9 minutes | 10 | 138,340 | 1,704 | 51,712 | 0 reported; the second and third findings |
+| `26d0faf` | Loopback, 300 s, seed 32 | 24 | 80,289 | 664 | 44,934 | 0 |
+| **`139285b`, after the last fixes** | Loopback, 300 s, seed 33, all 17 kinds | 22 | 80,559 | 665 | 44,502 | 0 |
+| **`139285b`, after the last fixes** | 5 machines and a replacement, 11 minutes | 14 | 134,860 | 1,327 | 39,658 | **3** |
+
+[Guarantees](../docs/guarantees.md#independent-check) has the last run's faults and its counts per promise. During its full disk, the slowest
+acknowledgement took 1.0 s. After the machine was destroyed, the checker kept trying its URL, and the timeouts about halved the checker's own rate.
+
+### Open: a release does not reach a partitioned node
+
+In the last run, three reads started within 10 ms after the release of their snapshot was acknowledged, and got 200 instead of 410. Each was on a
+node that a partition had separated from the catalog's leader. Their records were those of the snapshot.
+
+A release waits only briefly, and only for the nodes that are up, as it did at 9640243. A pinned read uses the node's own copy of the catalog. The
+contract says 410 without an exception, so the checker's rule stays, and a run with partitions can fail on it. The earlier runs did not hit it.
+
+It is documented and not fixed, because no time remained to check a fix. A sync before each pinned read on a node that has not heard from the
+catalog for 3 s would narrow the window, at the cost of pinned reads without a catalog quorum. Closing it also needs the release to wait those 3 s for
+a node that does not confirm.
