@@ -136,7 +136,7 @@ acknowledgement took 1.0 s. After the machine was destroyed, the checker kept tr
 ### Open: a release does not reach a partitioned node
 
 In the last run, three reads started within 10 ms after the release of their snapshot was acknowledged, and got 200 instead of 410. Each was on a
-node that a partition had separated from the catalog's leader. Their records were those of the snapshot.
+node that a partition had separated from the catalog's leader. Two returned totals, which equal the snapshot's; the third was a PromQL rate, for which the checker has no model.
 
 A release waits only briefly, and only for the nodes that are up, as it did at 9640243. A pinned read uses the node's own copy of the catalog. The
 contract says 410 without an exception, so the checker's rule stays, and a run with partitions can fail on it. The earlier runs did not hit it.
