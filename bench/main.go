@@ -18,7 +18,10 @@ func main() {
 	log.SetFlags(log.Ltime)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "bench", Short: "Benchmarks of epochstore", SilenceUsage: true}
-	root.AddCommand(newInvestigationsCommand(), newLoadCommand(), newIngestCommand(), newReadsCommand(), newSoakCommand(), newStormCommand(), newCatalogCommand(), newBurstCommand(), newSenderCommand())
+	root.AddCommand(
+		newAllCommand(), newInvestigationsCommand(), newLoadCommand(), newIngestCommand(), newReadsCommand(),
+		newSoakCommand(), newStormCommand(), newCatalogCommand(), newBurstCommand(), newSenderCommand(),
+	)
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {

@@ -57,3 +57,13 @@ per record, and that was the wrong model for batches this small.
   put down to the machine's load. It was the window: a later run on commit d370356 had a p99 of 67 s and cost 477 CPU-s, with
   47% of the profile in the raw scan of metric points that short windows selected. With summaries instead (commit 11d2f08), the
   same case costs 4.7 to 5.5 CPU-s, with a p99 of 388 to 428 ms on a less loaded machine.
+
+## Release 0.2.0
+
+It was timed alternately with release 0.1.0, not with the baseline, so this comparison joins two separate measurements by the same method.
+
+| | Baseline | 0.2.0 |
+|---|---|---|
+| p99 of 200 at once, ms | 412 to 1,120 | 66 to 88 |
+| Empty caches, cold baselines, ms | 720 to 976 | 319 to 490 |
+| Ingest, CPU-s per million points, spans and lines (medians) | 2.74, 35.2, 19.3 | 1.73, 20.2, 10.5 |

@@ -1,6 +1,6 @@
 # Carrying the full load
 
-All runs used 24 nodes with 4 cores and 96 shards. `docs/scaling.md` has the final figures.
+All runs used 24 nodes with 4 cores and 96 shards. This file covers release 0.1.0, and `docs/scaling.md` has the current figures.
 
 ## Ingest
 
@@ -32,11 +32,8 @@ The first round of 200, at 5b0d362 with 3-minute windows, had not finished after
 1.27 billion rows: windows under 5 minutes read raw points for every service, which no test at 40 services had exposed. `investigation-latency.md`
 has the fixes. Every request now finishes, in 30 to 47 s, and the target of 2 s is missed.
 
-The lesson is the order of work. The first investigation at full scale ran too late to change how summaries reach their home nodes. The next design to try
-sends each flush's summaries to the home nodes once, when it is written, and keeps coverage per service there too.
+The lesson is the order of work. The first investigation at full scale ran too late to change how summaries reach their home nodes.
+`incremental-summaries.md` has the design that followed, and the later runs.
 
-## Not measured
-
-- Investigations with all sources present and warm caches, and the fleet-wide requests separately. A generator machine was lost before the rounds.
-- Investigation latency while a machine is destroyed.
-- The span and log counts of the lost generator's sixth of the sources.
+One later run was lost after 25 minutes, before any investigation, because a simulator machine disappeared with a 28th of the objects. Reads that needed them failed instead of
+omitting rows. The run after it used 16 simulators to lower that risk, which probably slowed its cold reads.

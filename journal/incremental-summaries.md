@@ -33,3 +33,29 @@ share their summaries. Retention and imports break the rule; the catalog notes b
 
 `TestUpdatedSummariesEqualFreshOnes` compares a node that has seen every epoch with an empty one, under random flushes, rewrites and expiry.
 
+## Results
+
+| Cluster | Version | Windows | p99 of 200, repeated rounds | Empty caches |
+|---|---|---|---|---|
+| 24 nodes, five sixths of the full load | Release 0.1.0 | 15 min | 47 s | 30 s |
+| 6 nodes, a quarter of the load, 12 GB unmerged | 3fc0a7e: this change, coverage on leaders, metric windows | 9 min | 1.8 to 2.5 s | 17 s |
+| 24 nodes, full load | cb2cca4 | 6 min | 2.4 and 2.8 s | |
+| 24 nodes, full load | cb2cca4 | 15 min | 1.2 to 2.5 s | 18 to 19 s |
+
+The release's 47 s followed one request on emptied caches, so it is not a fully warm figure. These changes were not measured one at a time on a cluster.
+Coverage has its own benchmark, and `metric-windows.md` its own figures.
+
+On the 6 nodes, an empty-cache round spent 22% of all CPU time decompressing stored summaries, and 18% in S2, compressing them for the network and back. Parts now send them as stored.
+
+## What is still missed
+
+- **A cold baseline.** I expected about 5 s from the CPU cost. But in the first 5 s of that round, query code took 1.7 CPU-seconds per node. Four rounds or fleet-wide requests and two scoped
+  requests read 28 GB from the object store in 100 s, which is 17 MB/s from each one-core simulator. An object's footer alone is 0.2 to 1.6 MB, the listing of services opens every part of both windows,
+  and one scoped request reads all summaries of each part that it needs. Next: measure which of these bytes dominate, keep a small per-day service index, and store the summaries of
+  a time window together, apart from the rows.
+- **A round after a pause** (4.4 s). Screening is most of it. Spans and logs are compared again for each pair of windows.
+- **Continuous rounds after the loss of a machine** degraded after 3 minutes; `docs/scaling.md` has the symptoms. Each round pins new epochs for 2 hours, which the 24 GB disks could not hold.
+- e22a559 made decoding merged summaries 28 to 35% faster and single flushes 26 to 47% slower. All figures of cb2cca4 include it.
+
+A trial round at minute 6 of the final run took 19 s. It overlapped a second tenant's burst, which drew 650,000 retries per generator, and its windows were mostly empty, so nearly every scope
+looked anomalous. The two effects were not separated.
