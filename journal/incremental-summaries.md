@@ -50,9 +50,10 @@ On the 6 nodes, an empty-cache round spent 22% of all CPU time decompressing sto
 ## What is still missed
 
 - **A cold baseline.** I expected about 5 s from the CPU cost. But in the first 5 s of that round, query code took 1.7 CPU-seconds per node. Four rounds or fleet-wide requests and two scoped
-  requests read 28 GB from the object store in 100 s, which is 17 MB/s from each one-core simulator. An object's footer alone is 0.2 to 1.6 MB, the listing of services opens every part of both windows,
-  and one scoped request reads all summaries of each part that it needs. Next: measure which of these bytes dominate, keep a small per-day service index, and store the summaries of
-  a time window together, apart from the rows.
+  requests read 28 GB from the object store in 100 s, which is 17 MB/s from each one-core simulator.
+  After the load had ended, opening every part of the baseline read 155 MB in 0.8 s, and one fleet-wide request then read 3.7 GB more in 12 s, with 254 tasks sent again and 172 CPU-seconds.
+  So summaries dominate, at about 60 KB for each service and minute. Parts of one minute repeat every key, and a task that is sent again reads its objects again; the two were not separated.
+  Next: do not hedge summary tasks on objects, and store a window's summaries together, apart from the rows, so that keys are written once.
 - **A round after a pause** (4.4 s). Screening is most of it. Spans and logs are compared again for each pair of windows.
 - **Continuous rounds after the loss of a machine** degraded after 3 minutes; `docs/scaling.md` has the symptoms. Each round pins new epochs for 2 hours, which the 24 GB disks could not hold.
 - e22a559 made decoding merged summaries 28 to 35% faster and single flushes 26 to 47% slower. All figures of cb2cca4 include it.
