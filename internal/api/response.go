@@ -89,7 +89,7 @@ func ReadBody(request *http.Request) ([]byte, error) {
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, model.Errorf(model.CodeTooLarge, "the request body exceeds %d bytes", maxJSONRequestBytes)
 	} else if err != nil {
-		return nil, model.Errorf(model.CodeInvalidArgument, "read the request body: %v", err)
+		return nil, ClassifyReadError(err, len(body))
 	}
 	return body, nil
 }

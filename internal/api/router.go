@@ -47,6 +47,7 @@ type Options struct {
 	// LoopbackOnly refuses other Host headers, so that a web page cannot reach the node by DNS rebinding.
 	LoopbackOnly bool
 	Registerer   prometheus.Registerer // Optional.
+	CheckReady   func() error          // Returns why the server should not receive requests. Nil means always ready.
 }
 
 // Router is the http.Handler of a node.
@@ -60,10 +61,10 @@ type Router struct {
 
 type tenantContextKey struct{}
 
-// NewRouter returns a Router without routes.
+// NewRouter returns a Router that serves only /ready.
 func NewRouter(options Options) *Router {
 	factory := promauto.With(options.Registerer)
-	return &Router{
+	router := &Router{
 		options: options, mux: http.NewServeMux(), crossOrigin: http.NewCrossOriginProtection(),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "epochstore_http_request_duration_seconds", Help: "Duration of HTTP requests.",
@@ -72,19 +73,76 @@ func NewRouter(options Options) *Router {
 			Name: "epochstore_http_request_errors_total", Help: "HTTP requests that ended in an error.",
 		}, []string{"route", "status"}),
 	}
+	for _, pattern := range []string{"GET /ready", "OPTIONS /ready"} { // OPTIONS is HAProxy's default method.
+		router.HandleProbe(pattern, WriteError, router.serveReadiness)
+	}
+	return router
+}
+
+// CheckReady returns why the server should not receive requests, or nil.
+func (r *Router) CheckReady() error {
+	if r.options.CheckReady == nil {
+		return nil
+	}
+	return r.options.CheckReady()
+}
+
+func (r *Router) serveReadiness(writer http.ResponseWriter, _ *http.Request) error {
+	if err := r.CheckReady(); err != nil {
+		return err
+	}
+	return WriteJSON(writer, http.StatusOK, struct{}{})
 }
 
 // Handle registers handler for an http.ServeMux pattern. Requests without scope get an error from writeError.
+// The context of a read or an administrative request ends when its key loses scope.
 func (r *Router) Handle(pattern string, scope auth.Scope, writeError ErrorWriter, handler Handler) {
+	isRevocable := r.options.Keyring != nil && (scope == ScopeRead || scope == ScopeAdmin)
+	r.registerRoute(pattern, writeError, func(writer http.ResponseWriter, request *http.Request) error {
+		tenant, err := r.authorize(request, scope)
+		if err != nil {
+			return err
+		}
+		ctx := context.WithValue(request.Context(), tenantContextKey{}, tenant)
+		if isRevocable {
+			var cancel context.CancelFunc
+			authorization := request.Header.Get("Authorization")
+			ctx, cancel = cancelOnRevocation(ctx, func() error {
+				_, err := r.Authenticate(authorization, tenant, scope)
+				return err
+			})
+			defer cancel()
+		}
+		request = request.WithContext(ctx)
+		if request.ContentLength != 0 {
+			request.Body = &progressReader{ReadCloser: request.Body, writer: writer, extendedAt: time.Now()}
+		}
+		response := &progressWriter{ResponseWriter: writer, ctx: ctx}
+		err = handler(response, request)
+		if response.isTruncated {
+			panic(http.ErrAbortHandler) // The client must not take the partial response for a whole one.
+		}
+		if err != nil {
+			return cmp.Or(GetRevocation(ctx), err)
+		}
+		return nil
+	})
+}
+
+// HandleProbe registers a health check. It needs no key and accepts every Host, because load balancers send their own.
+func (r *Router) HandleProbe(pattern string, writeError ErrorWriter, handler Handler) {
+	r.registerRoute(pattern, writeError, func(writer http.ResponseWriter, request *http.Request) error {
+		return handler(&progressWriter{ResponseWriter: writer, ctx: request.Context()}, request)
+	})
+}
+
+func (r *Router) registerRoute(pattern string, writeError ErrorWriter, handler Handler) {
 	duration := r.durations.WithLabelValues(pattern)
 	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		startTime := time.Now()
-		tenant, err := r.authorize(request, scope)
-		if err == nil {
-			err = handler(writer, request.WithContext(context.WithValue(request.Context(), tenantContextKey{}, tenant)))
-		}
-		if err != nil {
+		if err := handler(writer, request); err != nil {
 			r.failures.WithLabelValues(pattern, strconv.Itoa(GetHTTPStatus(err))).Inc()
+			extendWriteDeadline(writer)
 			writeError(writer, request, err)
 		}
 		duration.Observe(time.Since(startTime).Seconds())
@@ -117,6 +175,7 @@ func (r *Router) Authenticate(authorization, requestedTenant string, scope auth.
 }
 
 func (r *Router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	defer extendWriteDeadline(writer) // For the bytes that net/http sends after the handler has returned.
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	if strings.HasPrefix(request.URL.Path, "/api/v1/") {
 		if _, pattern := r.mux.Handler(request); pattern == "" {

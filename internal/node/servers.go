@@ -4,29 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/clusterapi"
-	"github.com/epochstore/epochstore/internal/api/httpserver"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/fileutil"
-)
-
-const (
-	readHeaderTimeout = 30 * time.Second
-	// idleTimeout exceeds that of common clients, so that they close an idle connection first.
-	idleTimeout    = 10 * time.Minute
-	maxHeaderBytes = 256 << 10
 )
 
 type listeners struct {
@@ -59,7 +49,7 @@ func (l *listeners) close() {
 }
 
 // servers maps each client-facing listener to its server.
-type servers map[net.Listener]*httpserver.Server
+type servers map[net.Listener]*http.Server
 
 func (n *node) createServers() (servers, error) {
 	security := n.options.Config.Security
@@ -73,24 +63,21 @@ func (n *node) createServers() (servers, error) {
 	}
 	router := api.NewRouter(api.Options{
 		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: keyring, Registerer: n.registry,
-		LoopbackOnly: keyring == nil && !security.AllowUnauthenticated,
+		LoopbackOnly: keyring == nil && !security.AllowUnauthenticated, CheckReady: n.checkReady,
 	})
 	n.registerAdministration(router)
 	n.registerInterfaces(router)
 	api.RegisterDescription(router)
-	created := servers{n.listeners.http: httpserver.New(&http.Server{
-		Handler: router, TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(n.options.Logger.Handler(), slog.LevelWarn),
-	}, otlpapi.ListHTTPPaths()...)}
+	created := servers{n.listeners.http: api.NewServer(router, serverTLS, n.options.Logger)}
 	if n.listeners.grpc != nil {
-		created[n.listeners.grpc] = otlpapi.NewGRPCServer(router, serverTLS)
+		created[n.listeners.grpc] = otlpapi.NewGRPCServer(router, serverTLS, n.options.Logger)
 	}
 	return created, nil
 }
 
 func (n *node) registerAdministration(router *api.Router) {
 	clusterapi.Register(router, clusterapi.Dependencies{
-		Control: n.control, Compact: n.compact, CheckReady: n.checkReady, ClearCaches: n.clearCaches,
+		Control: n.control, Compact: n.compact, ClearCaches: n.clearCaches,
 		Initialize: func(ctx context.Context, shardCount, nodeCount int) error {
 			return n.control.Initialize(ctx, n.host, shardCount, nodeCount)
 		},

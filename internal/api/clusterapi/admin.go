@@ -116,10 +116,6 @@ func listShardStatuses(state *catalog.State, epoch *catalog.Epoch) []shardStatus
 	return statuses
 }
 
-func (h handlers) getReadiness(writer http.ResponseWriter, _ *http.Request) error {
-	return writeEmptyResult(writer, h.CheckReady())
-}
-
 type initializeRequest struct {
 	ShardCount int `json:"shard_count"`
 	NodeCount  int `json:"node_count"`

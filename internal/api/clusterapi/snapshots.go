@@ -17,8 +17,6 @@ type Dependencies struct {
 	Initialize func(ctx context.Context, shardCount, nodeCount int) error
 	// Compact flushes, merges and relocates everything acknowledged before the call.
 	Compact func(context.Context) error
-	// CheckReady returns the reason why the node is not ready, or nil.
-	CheckReady func() error
 	// ClearCaches empties the caches of this node, for measurements.
 	ClearCaches func()
 }
@@ -31,7 +29,6 @@ func Register(router *api.Router, dependencies Dependencies) {
 	router.Handle("POST /api/v1/snapshots", api.ScopeRead, api.WriteError, h.createSnapshot)
 	router.Handle("GET /api/v1/snapshots/{id}", api.ScopeRead, api.WriteError, h.getSnapshot)
 	router.Handle("DELETE /api/v1/snapshots/{id}", api.ScopeRead, api.WriteError, h.releaseSnapshot)
-	router.Handle("GET /ready", api.ScopePublic, api.WriteError, h.getReadiness)
 	router.Handle("GET /api/v1/admin/status", api.ScopeAdmin, api.WriteError, h.getStatus)
 	router.Handle("POST /api/v1/admin/init", api.ScopeAdmin, api.WriteError, h.initializeCluster)
 	router.Handle("POST /api/v1/admin/compact", api.ScopeAdmin, api.WriteError, h.compact)

@@ -12,6 +12,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/model"
@@ -124,7 +125,7 @@ func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Re
 		}
 		select {
 		case <-ctx.Done():
-			return nil
+			return api.GetRevocation(ctx)
 		case <-ticker.C:
 		}
 		read, err := queryapi.NewRead(h.router, request)

@@ -2,10 +2,12 @@ package otlpapi
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"slices"
@@ -16,7 +18,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochstore/epochstore/internal/api"
-	"github.com/epochstore/epochstore/internal/api/httpserver"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
@@ -30,6 +31,8 @@ const (
 	// A gRPC message starts with a byte that is 1 if it is compressed, and its big-endian 32-bit length.
 	grpcPrefixSize = 5
 	minRetryDelay  = time.Second
+	// maxMetadataBytes is the default limit of gRPC's C core. Each of a connection's 250 streams can hold that much.
+	maxMetadataBytes = 16 << 10
 )
 
 var grpcPaths = [model.SignalCount]string{
@@ -38,52 +41,72 @@ var grpcPaths = [model.SignalCount]string{
 	model.Logs:    "/opentelemetry.proto.collector.logs.v1.LogsService/Export",
 }
 
-// NewGRPCServer returns an HTTP/2 server of the gRPC routes of router. Start it with Serve if tlsConfig is nil, and
-// otherwise with ServeTLS and empty file names.
-func NewGRPCServer(router *api.Router, tlsConfig *tls.Config) *httpserver.Server {
-	return httpserver.NewUnaryHTTP2(&http.Server{
-		TLSConfig: tlsConfig.Clone(), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10,
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			switch {
-			case request.ProtoMajor != 2:
-				http.Error(writer, "this port serves OTLP/gRPC; send OTLP/HTTP to the node's HTTP address", http.StatusBadRequest)
-			case !slices.Contains(grpcPaths[:], request.URL.Path):
-				writeGRPCError(writer, request, model.Errorf(model.CodeUnsupportedMediaType, "unknown method=%.200q", request.URL.Path))
-			default:
-				router.ServeHTTP(writer, request)
-			}
-		}),
-	})
+// NewGRPCServer returns an api.NewServer that serves the gRPC routes of router over HTTP/2, with and without TLS.
+// It adds the routes of grpc.health.v1.
+func NewGRPCServer(router *api.Router, tlsConfig *tls.Config, logger *slog.Logger) *http.Server {
+	stopping, stop := context.WithCancel(context.Background())
+	paths := append(registerHealth(stopping, router), grpcPaths[:]...)
+	server := api.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch path := request.URL.Path; {
+		case path == "/ready", request.ProtoMajor == 2 && slices.Contains(paths, path):
+			router.ServeHTTP(writer, request)
+		case request.ProtoMajor == 2:
+			writeGRPCError(writer, request, model.Errorf(model.CodeUnsupportedMediaType, "unknown method=%.200q", path))
+		default:
+			writer.Header().Set("Connection", "close")
+			http.Error(writer, "this port serves OTLP/gRPC; send OTLP/HTTP to the HTTP address", http.StatusBadRequest)
+		}
+	}), tlsConfig, logger)
+	server.MaxHeaderBytes = maxMetadataBytes
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	server.RegisterOnShutdown(stop)
+	return server
 }
 
 func (h *handler) serveGRPC(writer http.ResponseWriter, request *http.Request, signal model.Signal) error {
-	if mediaType := getMediaType(request); mediaType != mediaTypeGRPC && mediaType != mediaTypeGRPC+"+proto" {
-		return model.Errorf(model.CodeUnsupportedMediaType, "content-type=%.200q is not %s", mediaType, mediaTypeGRPC)
-	}
-	var prefix [grpcPrefixSize]byte
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyReadTimeout))
-	if count, err := io.ReadFull(request.Body, prefix[:]); err != nil {
-		return classifyReadError(err, count)
-	}
-	batch := ingest.Request{Signal: signal, Format: otlp.FormatOTLP}
-	if prefix[0] != 0 {
-		// The Collector's gRPC snappy is the framed format, unlike EncodingSnappy.
-		name := request.Header.Get("Grpc-Encoding")
-		if batch.Encoding, _ = otlp.ParseEncoding(name); batch.Encoding != otlp.EncodingGzip && batch.Encoding != otlp.EncodingZstd {
-			return model.Errorf(model.CodeUnsupportedMediaType, "grpc-encoding=%.80q of a compressed message is neither gzip nor zstd",
-				cmp.Or(name, "identity"))
-		}
-	}
-	result, err := h.storeBatch(writer, request, batch, int64(binary.BigEndian.Uint32(prefix[1:])))
+	encoding, sizeBytes, err := readGRPCPrefix(request)
 	if err != nil {
 		return err
 	}
-	response := appendExportResponse(make([]byte, grpcPrefixSize), result)
-	binary.BigEndian.PutUint32(response[1:], uint32(len(response)-grpcPrefixSize))
+	batch := ingest.Request{Signal: signal, Format: otlp.FormatOTLP, Encoding: encoding}
+	result, err := h.storeBatch(writer, request, batch, sizeBytes)
+	if err != nil {
+		return err
+	}
+	writeGRPCMessage(writer, appendExportResponse(nil, result))
+	return nil
+}
+
+// readGRPCPrefix reads a call up to the first byte of its message.
+func readGRPCPrefix(request *http.Request) (encoding otlp.Encoding, sizeBytes int64, err error) {
+	if mediaType := getMediaType(request); mediaType != mediaTypeGRPC && mediaType != mediaTypeGRPC+"+proto" {
+		return 0, 0, model.Errorf(model.CodeUnsupportedMediaType, "content-type=%.200q is not %s", mediaType, mediaTypeGRPC)
+	}
+	var prefix [grpcPrefixSize]byte
+	if byteCount, err := io.ReadFull(request.Body, prefix[:]); err != nil {
+		return 0, 0, api.ClassifyReadError(err, byteCount)
+	}
+	if prefix[0] != 0 {
+		// The Collector's gRPC snappy is the framed format, unlike EncodingSnappy.
+		name := request.Header.Get("Grpc-Encoding")
+		encoding, _ = otlp.ParseEncoding(name)
+		if encoding != otlp.EncodingGzip && encoding != otlp.EncodingZstd {
+			return 0, 0, model.Errorf(model.CodeUnsupportedMediaType,
+				"grpc-encoding=%.80q of a compressed message is neither gzip nor zstd", cmp.Or(name, "identity"))
+		}
+	}
+	return encoding, int64(binary.BigEndian.Uint32(prefix[1:])), nil
+}
+
+// writeGRPCMessage writes one message of a call that ends with the status OK.
+func writeGRPCMessage(writer http.ResponseWriter, message []byte) {
 	setGRPCHeaders(writer.Header())
 	writer.Header().Set(http.TrailerPrefix+"Grpc-Status", "0")
-	_, _ = writer.Write(response) // An error means that the client has disconnected.
-	return nil
+	prefix := binary.BigEndian.AppendUint32(make([]byte, 1, grpcPrefixSize+len(message)), uint32(len(message)))
+	_, _ = writer.Write(append(prefix, message...)) // An error means that the client has disconnected.
 }
 
 func setGRPCHeaders(header http.Header) {

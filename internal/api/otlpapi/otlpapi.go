@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,8 +20,6 @@ import (
 )
 
 const (
-	// bodyReadTimeout bounds how long a slow sender holds its admitted memory.
-	bodyReadTimeout = time.Minute
 	// discardTimeout bounds how long the body of a refused request is read and discarded.
 	discardTimeout = 5 * time.Second
 
@@ -50,9 +47,6 @@ type handler struct {
 const remoteWritePath = "/prometheus/api/v1/write"
 
 var httpPaths = [model.SignalCount]string{model.Metrics: "/v1/metrics", model.Traces: "/v1/traces", model.Logs: "/v1/logs"}
-
-// ListHTTPPaths returns the paths of OTLP/HTTP and remote write.
-func ListHTTPPaths() []string { return append(httpPaths[:], remoteWritePath) }
 
 // Register adds the routes of all ingest protocols. The gRPC routes need an HTTP/2 server, such as NewGRPCServer's.
 func Register[T Ticket](router *api.Router, ingester Ingester[T]) {
@@ -92,12 +86,10 @@ func (h *handler) storeBatch(writer http.ResponseWriter, request *http.Request, 
 	defer ticket.Release()
 
 	buffer := bodyPool.Get().(*[]byte)
-	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout)) // Fails only if the server has no deadlines.
-	if batch.Body, err = readBody((*buffer)[:0], request.Body, bodySize, ticket); err != nil {
+	batch.Body, err = readBody((*buffer)[:0], request.Body, bodySize, ticket)
+	if err != nil {
 		return ingest.Result{}, err
 	}
-	_ = controller.SetReadDeadline(time.Time{})
 	result, err := h.write(request.Context(), batch)
 	if err != nil {
 		return ingest.Result{}, err
@@ -148,7 +140,7 @@ func readBody(buffer []byte, body io.Reader, size int64, ticket Ticket) ([]byte,
 	if size >= 0 {
 		buffer = slices.Grow(buffer, int(size))[:size]
 		if count, err := io.ReadFull(body, buffer); err != nil {
-			return nil, classifyReadError(err, count)
+			return nil, api.ClassifyReadError(err, count)
 		}
 		return buffer, nil
 	}
@@ -164,17 +156,10 @@ func readBody(buffer []byte, body io.Reader, size int64, ticket Ticket) ([]byte,
 		if buffer = buffer[:len(buffer)+count]; errors.Is(err, io.EOF) {
 			return buffer, nil
 		} else if err != nil {
-			return nil, classifyReadError(err, len(buffer))
+			return nil, api.ClassifyReadError(err, len(buffer))
 		}
 	}
 	return nil, model.Errorf(model.CodeTooLarge, "request body exceeds limit_bytes=%d", otlp.MaxPayloadBytes)
-}
-
-func classifyReadError(err error, receivedBytes int) error {
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return model.Errorf(model.CodeUnavailable, "request body is incomplete after timeout=%s, with received_bytes=%d", bodyReadTimeout, receivedBytes)
-	}
-	return model.Errorf(model.CodeInvalidArgument, "request body is truncated after received_bytes=%d: %v", receivedBytes, err)
 }
 
 // discardBody reads the rest of a refused HTTP/1 request. Otherwise the server closes the connection, and a sender

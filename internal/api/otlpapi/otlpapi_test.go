@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -35,7 +36,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochstore/epochstore/internal/api"
-	"github.com/epochstore/epochstore/internal/api/httpserver"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -115,23 +115,28 @@ func startServers(t *testing.T, keyring *auth.Keyring) (ingester *decodingIngest
 	ingester = &decodingIngester{}
 	router := api.NewRouter(api.Options{Keyring: keyring})
 	Register(router, ingester)
-	httpServer, grpcServer := httptest.NewUnstartedServer(router), httptest.NewUnstartedServer(nil)
-	httpSessions, grpcSessions := httpserver.New(httpServer.Config, ListHTTPPaths()...), NewGRPCServer(router, nil)
-	grpcServer.Config = grpcSessions.Server
-	httpServer.Start()
-	grpcServer.Start()
-	connection := mustSucceed(grpc.NewClient("passthrough:///"+grpcServer.Listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	t.Cleanup(func() {
-		connection.Close()
-		httpSessions.Close()
-		grpcSessions.Close()
-		httpServer.Close()
-		grpcServer.Close()
 		if count := ingester.openTicketCount.Load(); count != 0 {
 			t.Errorf("%d tickets were not released", count)
 		}
 	})
+	httpServer := httptest.NewServer(router)
+	t.Cleanup(httpServer.Close)
+	_, connection := startGRPCServer(t, router)
 	return ingester, httpServer.URL, collectorpb.NewLogsServiceClient(connection)
+}
+
+func startGRPCServer(t *testing.T, router *api.Router) (*httptest.Server, *grpc.ClientConn) {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = NewGRPCServer(router, nil, slog.Default())
+	server.Start()
+	connection := mustSucceed(grpc.NewClient("passthrough:///"+server.Listener.Addr().String(),
+		grpc.WithTransportCredentials(insecure.NewCredentials())))
+	t.Cleanup(func() {
+		connection.Close()
+		server.Close()
+	})
+	return server, connection
 }
 
 type response struct {
