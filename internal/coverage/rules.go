@@ -40,7 +40,7 @@ type streamProgress struct {
 
 func (c *serviceCheck) getProgress(stream *shard.Stream) streamProgress {
 	progress := streamProgress{
-		SourceProgress: SourceProgress{stream.Key.Source, stream.Watermark}, signal: stream.Key.Signal, isDeclared: stream.IsDeclared,
+		SourceProgress: SourceProgress{Source: stream.Key.Source, Watermark: stream.Watermark}, signal: stream.Key.Signal, isDeclared: stream.IsDeclared,
 	}
 	if service := stream.FindService(c.service); service != nil {
 		progress.carriesService, progress.firstTime = true, service.FirstTime
@@ -254,6 +254,11 @@ func (c *serviceCheck) appendCoverage(result []Coverage, oldestReport int64) []C
 		if len(coverage.Lagging) > 0 {
 			lowest := slices.MinFunc(coverage.Lagging, func(a, b SourceProgress) int { return cmp.Compare(a.Watermark, b.Watermark) })
 			coverage.CoveredThrough = lowest.Watermark
+		}
+		coverage.DeliveredThrough, coverage.CoveredWithoutSilent = coverage.CoveredThrough, coverage.CoveredThrough
+		coverage.LaggingCount, coverage.EndedCount = len(coverage.Lagging), len(coverage.Ended)
+		if !coverage.Complete {
+			coverage.Status = StatusLagging
 		}
 		result = append(result, coverage)
 	}

@@ -18,27 +18,6 @@ const checkMethod = "coverage.check"
 
 var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// SourceProgress is the time up to which a source has delivered one signal.
-type SourceProgress struct {
-	Source    string
-	Watermark int64 // Unix nanoseconds.
-}
-
-// Coverage is the completeness of a window for one service and signal.
-type Coverage struct {
-	Service  string
-	Signal   model.Signal
-	Complete bool
-	// CoveredThrough is the window's end if Complete. Otherwise it is the lowest watermark of Lagging, or without
-	// any the oldest last report of a shard. It can precede the window.
-	CoveredThrough int64
-	// Lagging has every source that keeps the window incomplete, sorted by name. It can be empty for an incomplete
-	// window, if a shard has not reported since the window's end.
-	Lagging []SourceProgress
-	// Ended has the sources whose streams were closed or superseded with a watermark inside the window, sorted by name.
-	Ended []SourceProgress
-}
-
 // checkRequest asks a node for the findings of some shards.
 type checkRequest struct {
 	Tenant   string

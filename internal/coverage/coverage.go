@@ -1,0 +1,71 @@
+package coverage
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// LatenessBound is the time after which an idle origin of a live host counts as having had no records.
+	LatenessBound = 2 * time.Minute
+	// MaxListedOrigins bounds each list of a Coverage.
+	MaxListedOrigins = 8
+)
+
+// Status tells why a window is not covered. A higher value takes precedence.
+type Status uint8
+
+// The statuses.
+const (
+	StatusCovered Status = iota
+	// StatusNotYetDue means that every origin is on time, but records of the window can still arrive.
+	StatusNotYetDue
+	// StatusSilent means that an origin has stopped delivering, without evidence that it has ended.
+	StatusSilent
+	// StatusLagging means that an origin is overdue or delivers old records, or that a shard has not reported.
+	StatusLagging
+)
+
+func (s Status) String() string { return [...]string{"covered", "not_yet_due", "silent", "lagging"}[s] }
+
+// SourceProgress is the time up to which one origin has delivered.
+type SourceProgress struct {
+	Source    string // The instance, or the source if that declares watermarks.
+	Host      string // The block.Origin.Host of the instance, or the declaring source.
+	Watermark int64  // Unix nanoseconds.
+}
+
+// Coverage is the completeness of a window for one service and signal. Its times are Unix nanoseconds. They are at
+// most the window's end, and can precede its start.
+type Coverage struct {
+	Service  string
+	Signal   model.Signal
+	Complete bool // Status is StatusCovered.
+	Status   Status
+	// CoveredThrough is the time before which no origin can add a record, within the bounds of docs/ingest.md.
+	CoveredThrough int64
+	// CoveredWithoutSilent is CoveredThrough without the silent origins.
+	CoveredWithoutSilent int64
+	// DeliveredThrough is the lowest newest record time of the origins that send regularly, lag or are silent. It is at
+	// least CoveredThrough. Between the two, only a retried request or a delayed burst of an idle origin can be missing.
+	DeliveredThrough int64
+
+	// Each list has up to MaxListedOrigins origins, by ascending watermark. Lagging and Silent keep the window
+	// incomplete. Ended has those that were retired on evidence, with their last record inside the window.
+	Lagging, Silent, Ended                []SourceProgress
+	LaggingCount, SilentCount, EndedCount int
+}
+
+// RetireSilent removes the silent origins from the coverage of window. The caller has evidence that they have ended,
+// such as that the other instances account for all requests of the service's callers.
+func (c *Coverage) RetireSilent(window model.TimeRange) {
+	c.Silent, c.SilentCount = nil, 0
+	c.CoveredThrough, c.DeliveredThrough = c.CoveredWithoutSilent, max(c.DeliveredThrough, c.CoveredWithoutSilent)
+	c.Complete = c.CoveredThrough >= window.End
+	if c.Complete {
+		c.Status = StatusCovered
+	} else if c.Status == StatusSilent {
+		c.Status = StatusNotYetDue
+	}
+}
