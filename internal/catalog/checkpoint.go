@@ -8,7 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const checkpointVersion = 2
+const checkpointVersion = 3
 
 // Checkpoint is an immutable copy of a State, without derived indexes.
 type Checkpoint struct {

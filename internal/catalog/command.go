@@ -6,11 +6,9 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// FormatVersion is the version of the encoding of Command.
-const FormatVersion = 1
-
-// SemanticsVersion is the highest decoder and query semantics version that this binary supports.
-const SemanticsVersion = 1
+// FormatVersion is the version of the encoding of Command. Version 1 is read. A new operation or field does not change
+// it, but needs a cluster version in getRequiredVersion.
+const FormatVersion = 2
 
 // Command is one entry of the catalog log. Exactly one of the pointer fields is set.
 // A command that fails leaves the state unchanged.
@@ -19,6 +17,10 @@ type Command struct {
 	// RequestID, if nonzero, makes a retry return the first result instead of applying the command again.
 	RequestID uint64 `cbor:",omitempty"`
 
+	Barrier        *struct{}              `cbor:",omitempty"` // Commits without effect.
+	RaiseVersion   *RaiseVersionCommand   `cbor:",omitempty"`
+	SetRetention   *RetentionPolicy       `cbor:",omitempty"`
+	DeclareLost    *DeclareLostCommand    `cbor:",omitempty"`
 	Initialize     *InitializeCommand     `cbor:",omitempty"`
 	RegisterNode   *Node                  `cbor:",omitempty"`
 	DrainNode      *DrainNodeCommand      `cbor:",omitempty"`
@@ -56,6 +58,15 @@ type Cluster struct {
 type InitializeCommand struct {
 	Cluster  Cluster
 	WallTime int64
+	// FirstID is the first part and copy ID. It is random, so that clusters on one bucket use different object names.
+	// Zero selects WallTime in microseconds.
+	FirstID        uint64               `cbor:",omitempty"`
+	ClusterVersion model.ClusterVersion `cbor:",omitempty"`
+}
+
+// DeclareLostCommand retires a node whose disk an operator has given up.
+type DeclareLostCommand struct {
+	Node model.NodeID
 }
 
 // DrainNodeCommand starts or cancels the draining of a node.
@@ -95,7 +106,7 @@ type NodeStatus struct {
 
 // SealCommand seals the next epoch and advances the replicated clocks.
 type SealCommand struct {
-	WallTime int64
+	WallTime int64         // The median of the nodes' clocks.
 	Elapsed  time.Duration // Monotonic time since the same leader proposed the previous seal.
 	Shards   []ShardReport
 	Nodes    []NodeStatus

@@ -16,14 +16,12 @@ const (
 	ReservationLifetime = 10 * time.Minute
 	// collectionPeriod is the number of epochs between scans for parts that no epoch sees.
 	collectionPeriod = 4
-	// retentionGainDivisor limits the retention clock to 110% of the monotonic rate.
-	retentionGainDivisor = 10
 )
 
 func (c *contents) sealEpoch(command *SealCommand) {
 	elapsed := max(command.Elapsed, 0)
 	c.LeaseTime += elapsed
-	c.RetentionTime += min(max(command.WallTime-c.RetentionTime, 0), int64(elapsed+elapsed/retentionGainDivisor))
+	c.advanceRetention(command.WallTime, elapsed)
 	for _, status := range command.Nodes {
 		if node := c.nodes[status.ID]; node != nil {
 			updated := *node
@@ -65,15 +63,12 @@ func (c *contents) newEpoch(wallTime int64) *Epoch {
 	epoch := &Epoch{
 		Number: c.getNextEpochNumber(), CatalogIndex: c.Index, SealedAt: wallTime, LeaseTime: c.LeaseTime,
 		Cuts: make([]uint64, shardCount), ReportedAt: make([]int64, shardCount), OldestUnflushed: make([]int64, shardCount),
-		SemanticsVersion: math.MaxUint32,
+		ClusterVersion: c.ClusterVersion,
 	}
 	if previous := c.getNewestEpoch(); previous != nil {
 		copy(epoch.Cuts, previous.Cuts)
 		copy(epoch.ReportedAt, previous.ReportedAt)
 		copy(epoch.OldestUnflushed, previous.OldestUnflushed)
-	}
-	for _, node := range c.nodes {
-		epoch.SemanticsVersion = min(epoch.SemanticsVersion, node.MaxSemanticsVersion)
 	}
 	for index, shard := range c.shards {
 		if shard.FlushedIndex >= epoch.Cuts[index] {

@@ -13,9 +13,10 @@ type RetirementReason uint8
 
 // The retirement reasons. The values are stored on disk.
 const (
-	NotRetired RetirementReason = iota
-	Replaced                    // Another data directory registered with the same name.
-	Removed                     // An operator removed the node.
+	NotRetired   RetirementReason = iota
+	Replaced                      // Another data directory registered with the same name.
+	Removed                       // An operator removed the node.
+	DeclaredLost                  // An operator gave up the node's disk.
 )
 
 func (c *contents) findNodeByName(name string) (*Node, error) {
@@ -31,9 +32,9 @@ func (c *contents) registerNode(node Node) error {
 	if c.retiredNodes[node.ID] != NotRetired {
 		return model.Errorf(model.CodeGone, "node id=%s was replaced or removed", node.ID)
 	}
-	if epoch := c.getNewestEpoch(); epoch != nil && node.MaxSemanticsVersion < epoch.SemanticsVersion {
-		return model.Errorf(model.CodeInvalidArgument, "node name=%q supports semantics version=%d, but the cluster uses version=%d",
-			node.Name, node.MaxSemanticsVersion, epoch.SemanticsVersion)
+	if node.MaxVersion < c.ClusterVersion {
+		return model.Errorf(model.CodeInvalidArgument, "node name=%q supports max_version=%d, below cluster_version=%d",
+			node.Name, node.MaxVersion, c.ClusterVersion)
 	}
 	if predecessor, err := c.findNodeByName(node.Name); err == nil && predecessor.ID != node.ID {
 		if predecessor.Up && predecessor.Address != node.Address {
@@ -102,6 +103,25 @@ func (c *contents) removeNode(command *RemoveNodeCommand) error {
 	return nil
 }
 
+// declareLost refuses to leave a shard without a majority of its voters, because that shard could never recover.
+func (c *contents) declareLost(id model.NodeID) error {
+	node := c.nodes[id]
+	if node == nil {
+		return nil
+	}
+	for _, shard := range c.shards {
+		remaining := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter model.NodeID) bool {
+			return voter == id || c.nodes[voter] == nil
+		})
+		if slices.Contains(shard.Voters, id) && 2*len(remaining) <= len(shard.Voters) {
+			return model.Errorf(model.CodeConflict, "without node name=%q, shard=%d would have %d of its %d voters",
+				node.Name, shard.ID, len(remaining), len(shard.Voters))
+		}
+	}
+	c.retireNode(id, DeclaredLost)
+	return nil
+}
+
 func (c *contents) placeShards(command *PlaceCommand) error {
 	isCreation := len(c.shards) == 0
 	if isCreation && len(command.DesiredNodes) != c.Cluster.ShardCount {
@@ -148,7 +168,11 @@ func (s *State) GetRetirementReason(id model.NodeID) RetirementReason {
 func (s *State) ListNodes() []*Node {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.SortedFunc(maps.Values(s.nodes), func(a, b *Node) int { return cmp.Compare(a.Name, b.Name) })
+	return s.listNodes()
+}
+
+func (c *contents) listNodes() []*Node {
+	return slices.SortedFunc(maps.Values(c.nodes), func(a, b *Node) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // GetShardCount returns the number of shards, which is zero until they are created.

@@ -256,9 +256,14 @@ func (c *contents) importParts(command *ImportCommand) error {
 		return model.Errorf(model.CodeConflict, "this cluster already has the data of cluster id=%016x", command.SourceCluster)
 	}
 	for _, part := range command.Parts {
-		if part.GetTier() != model.Cold || (part.Kind != Rewritten && part.Kind != Manifest) || part.ID >= c.NextPartID {
+		isAhead := part.ID >= c.NextPartID && c.ClusterVersion < model.Version030
+		if part.GetTier() != model.Cold || (part.Kind != Rewritten && part.Kind != Manifest) || isAhead {
 			return model.Errorf(model.CodeInvalidArgument, "part=%d is not a cold, rewritten part of an earlier cluster", part.ID)
 		}
+	}
+	if c.ClusterVersion >= model.Version030 {
+		c.skipImportedIDs(command.Parts)
+		c.startGracePeriod(RetentionPolicy{}) // The retention of the source cluster is unknown.
 	}
 	c.ImportedClusters = append(slices.Clip(c.ImportedClusters), command.SourceCluster)
 	c.removals.firstEpoch = c.getNextEpochNumber()
@@ -269,4 +274,15 @@ func (c *contents) importParts(command *ImportCommand) error {
 		}
 	}
 	return nil
+}
+
+// skipImportedIDs raises the next IDs above those of parts, and of the objects that their cluster wrote after them.
+func (c *contents) skipImportedIDs(parts []Part) {
+	const unlistedIDCount = 1 << 32
+	for _, part := range parts {
+		c.NextPartID = max(c.NextPartID, part.ID+unlistedIDCount)
+		for _, location := range part.Locations {
+			c.NextCopyID = max(c.NextCopyID, location.Copy+unlistedIDCount)
+		}
+	}
 }

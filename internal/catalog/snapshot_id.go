@@ -68,6 +68,9 @@ func (s *State) GetSnapshot(tenant string, reference SnapshotReference) (Snapsho
 	if epoch == nil {
 		return Snapshot{}, errSnapshotGone
 	}
+	if err := checkEpochVersion(epoch); err != nil {
+		return Snapshot{}, err
+	}
 	snapshot := Snapshot{ID: formatSnapshotID(secret, tenant, reference), Tenant: tenant, Epoch: epoch, ExpiresAt: entry.ExpiresAt}
 	if !isPinned {
 		snapshot.ExpiresAt = epoch.SealedAt + int64(RecentEpochLifetime)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -46,6 +47,10 @@ type scalars struct {
 	NextPartID       model.PartID
 	NextCopyID       model.CopyID
 	ImportedClusters []uint64
+	ClusterVersion   model.ClusterVersion
+	Retention        Retention
+	// ClockAgreement is the time for which wall time has agreed with RetentionTime, minus that for which it was behind.
+	ClockAgreement time.Duration
 }
 
 // NewState returns the state before the first command.
@@ -72,20 +77,37 @@ func EncodeCommand(command Command) []byte {
 	return wire.Marshal(command)
 }
 
-// Apply applies the log entry at index. An empty entry only advances the index.
-// It panics on an entry that it cannot decode, because skipping it would make replicas diverge.
-func (s *State) Apply(index uint64, entry []byte) Result {
-	var command Command
-	if len(entry) > 0 {
-		if err := wire.Unmarshal(entry, &command); err != nil {
-			panic(fmt.Errorf("catalog entry index=%d: %w", index, err))
-		} else if command.Version != FormatVersion {
-			panic(fmt.Errorf("catalog entry index=%d has version=%d, expected %d", index, command.Version, FormatVersion))
-		}
+// decodeCommand returns errUnsupportedCommand if entry has a version, an operation or a field that this build lacks.
+func decodeCommand(entry []byte) (command Command, err error) {
+	if wire.UnmarshalStrictly(entry, &command) == nil && command.Version == FormatVersion {
+		return command, nil
 	}
+	command = Command{}
+	if wire.Unmarshal(entry, &command) == nil && command.Version == 1 {
+		return command, nil
+	}
+	return Command{}, errUnsupportedCommand
+}
+
+// Apply applies the log entry at index. An empty entry only advances the index.
+// It panics if the cluster version is above model.MaxClusterVersion, because the state would diverge from the others.
+func (s *State) Apply(index uint64, entry []byte) Result {
+	command, err := decodeCommand(entry)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.ClusterVersion > model.MaxClusterVersion {
+		panic(fmt.Errorf("catalog entry index=%d: %w", index, s.ClusterVersion.CheckSupported()))
+	}
 	s.Index = index
+	if len(entry) == 0 {
+		return Result{Index: index}
+	}
+	if command.Version == FormatVersion { // The upgrade to 0.3.0 stops all nodes, so it needs no RaiseVersionCommand.
+		s.ClusterVersion = max(s.ClusterVersion, model.Version030)
+	}
+	if err != nil || command.getRequiredVersion() > s.ClusterVersion {
+		return Result{Index: index, Error: model.AsError(errUnsupportedCommand)}
+	}
 	if previous, found := s.results[command.RequestID]; found {
 		return previous
 	}
@@ -101,11 +123,17 @@ func (s *State) Apply(index uint64, entry []byte) Result {
 
 func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 	switch {
-	case command.Version == 0:
+	case command.Barrier != nil:
 	case command.Initialize != nil:
 		err = c.initialize(command.Initialize)
 	case c.Cluster.ID == 0:
 		err = model.Errorf(model.CodeUnavailable, "the cluster is not initialized")
+	case command.RaiseVersion != nil:
+		err = c.raiseVersion()
+	case command.SetRetention != nil:
+		c.setRetention(*command.SetRetention)
+	case command.DeclareLost != nil:
+		err = c.declareLost(command.DeclareLost.Node)
 	case command.RegisterNode != nil:
 		err = c.registerNode(*command.RegisterNode)
 	case command.DrainNode != nil:
@@ -138,6 +166,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.pinEpoch(command.Pin)
 	case command.Release != nil:
 		err = c.releasePin(command.Release.Pin)
+	default:
+		err = errUnsupportedCommand
 	}
 	return err
 }
@@ -147,9 +177,8 @@ func (c *contents) initialize(command *InitializeCommand) error {
 		return model.Errorf(model.CodeConflict, "cluster id=%016x is already initialized", c.Cluster.ID)
 	}
 	c.Cluster, c.RetentionTime = command.Cluster, command.WallTime
-	// IDs start at the creation time in microseconds, so a cluster that is restored into the bucket of an
-	// earlier one does not reuse its object names.
-	firstID := uint64(max(1, command.WallTime/int64(time.Microsecond)))
+	c.ClusterVersion = max(c.ClusterVersion, command.ClusterVersion)
+	firstID := cmp.Or(command.FirstID, uint64(max(1, command.WallTime/int64(time.Microsecond))))
 	c.NextPartID, c.NextCopyID = model.PartID(firstID), model.CopyID(firstID)
 	return nil
 }
@@ -177,7 +206,3 @@ func (s *State) GetCluster() Cluster { return s.getScalars().Cluster }
 
 // GetLeaseTime returns the lease clock: the monotonic time for which the catalog has had a leader.
 func (s *State) GetLeaseTime() time.Duration { return s.getScalars().LeaseTime }
-
-// GetRetentionTime returns the retention clock in Unix nanoseconds. It follows wall time at a bounded rate,
-// so a wrong clock cannot expire data much earlier than a correct one.
-func (s *State) GetRetentionTime() int64 { return s.getScalars().RetentionTime }

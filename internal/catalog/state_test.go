@@ -46,7 +46,7 @@ func newFixtureWithShards(reporter failureReporter, shardCount int) *fixture {
 }
 
 func newTestNode(id model.NodeID, name string) *Node {
-	return &Node{Peer: model.Peer{ID: id, Address: name}, Name: name, MaxSemanticsVersion: SemanticsVersion}
+	return &Node{Peer: model.Peer{ID: id, Address: name}, Name: name, MaxVersion: model.MaxClusterVersion}
 }
 
 func (f *fixture) apply(command Command) Result {

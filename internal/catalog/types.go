@@ -27,8 +27,8 @@ type Node struct {
 	Up       bool // It sent a heartbeat recently.
 	Lost     bool // It has been down for the replacement delay, so its replicas and copies are being replaced.
 	Disk     DiskUsage
-	// MaxSemanticsVersion is the highest decoder and query semantics version that the node supports.
-	MaxSemanticsVersion uint32
+	// MaxVersion is the highest cluster version that the node's build supports.
+	MaxVersion model.ClusterVersion `cbor:"MaxSemanticsVersion"`
 }
 
 // IsEligible reports whether the node may receive new replicas or copies for role.
@@ -71,8 +71,8 @@ type Epoch struct {
 	// or math.MaxInt64 if they have no records.
 	OldestUnflushed []int64
 	LeaseTime       time.Duration // Reading of the lease clock at the seal.
-	// SemanticsVersion is the highest decoder and query semantics version that every node supports.
-	SemanticsVersion uint32
+	// ClusterVersion selects the query rules of every read under the epoch.
+	ClusterVersion model.ClusterVersion `cbor:"SemanticsVersion"`
 }
 
 // PartKind determines when a part is visible. The values are stored on disk.

@@ -34,6 +34,8 @@ type Tiers struct {
 	Hot       time.Duration `yaml:"hot"`
 	Warm      time.Duration `yaml:"warm"`
 	Retention time.Duration `yaml:"retention"`
+	// RetentionGrace is the time after a retention is shortened during which the longer one still applies.
+	RetentionGrace time.Duration `yaml:"retention_grace"`
 	// A zero in the remaining fields selects the mover's default.
 	MergeDelay              time.Duration `yaml:"merge_delay"`
 	ScrubInterval           time.Duration `yaml:"scrub_interval"`
@@ -90,10 +92,12 @@ type MutualTLS struct {
 
 const defaultMaxSnapshots = 20_000
 
+const day = 24 * time.Hour
+
 // Default returns the configuration of an empty file.
 func Default() Config {
 	return Config{
-		Tiers:          Tiers{Hot: 6 * time.Hour, Warm: 336 * time.Hour, Retention: 9504 * time.Hour},
+		Tiers:          Tiers{Hot: 6 * time.Hour, Warm: 14 * day, Retention: 396 * day, RetentionGrace: 7 * day},
 		Snapshots:      Snapshots{Lease: 2 * time.Hour},
 		Cluster:        Cluster{FlushInterval: 30 * time.Second, ReplacementDelay: 30 * time.Second},
 		ObjectStoreSim: objsim.DefaultFaults,

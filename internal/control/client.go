@@ -31,6 +31,8 @@ type Options struct {
 	ReportShards func() []ShardReport
 	// ReportDisk returns the usage of the data directory. Optional.
 	ReportDisk func() catalog.DiskUsage
+	// Retention becomes the cluster's policy when this node leads the catalog.
+	Retention catalog.RetentionPolicy
 	// GetMaxPins returns the pin quota of a tenant. Nil means no limit.
 	GetMaxPins func(tenant string) int
 	// ExpandManifests replaces plan.Manifests by the selected parts that they list. Optional without manifest files.
@@ -48,13 +50,14 @@ type Client struct {
 	replica      atomic.Pointer[replica]
 	leaderHint   atomic.Pointer[model.Peer]
 	addresses    addressBook
+	lease        atomic.Pointer[readLease]
 	feedTime     atomic.Pointer[time.Time] // Of the last answered request of followFeed. Its answer can have waited through a pause.
 	registration atomic.Uint64             // Catalog index at which this process registered, or zero.
 }
 
 // NewClient registers the RPC handlers. The client is idle until Run.
 func NewClient(options Options) *Client {
-	options.Node.Peer, options.Node.MaxSemanticsVersion = options.Transport.Self(), catalog.SemanticsVersion
+	options.Node.Peer, options.Node.MaxVersion = options.Transport.Self(), model.MaxClusterVersion
 	options.Lease = cmp.Or(options.Lease, 2*time.Hour)
 	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.Default())

@@ -81,3 +81,12 @@ func (c *Client) SetDraining(ctx context.Context, name string, isDraining bool) 
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return c.commit(ctx, catalog.Command{RemoveNode: &catalog.RemoveNodeCommand{Name: name}})
 }
+
+// RaiseVersion finalizes an upgrade: it raises the cluster version to the one that every member supports.
+func (c *Client) RaiseVersion(ctx context.Context) error {
+	result, err := c.submit(ctx, catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
+	if err == nil {
+		c.Propagate(ctx, result.Index)
+	}
+	return err
+}

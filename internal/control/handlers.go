@@ -17,12 +17,12 @@ func (c *Client) registerHandlers() {
 		}
 		return local.replica.propose(ctx, entry)
 	})
-	rpc.Register(transport, methodHeartbeat, func(_ context.Context, received heartbeat) (struct{}, error) {
+	rpc.Register(transport, methodHeartbeat, func(_ context.Context, received heartbeat) (leaseGrant, error) {
 		local, err := c.getLocalLeader()
-		if err == nil {
-			local.receiveHeartbeat(received)
+		if err != nil {
+			return leaseGrant{}, err
 		}
-		return struct{}{}, err
+		return local.receiveHeartbeat(received), nil
 	})
 	rpc.Register(transport, methodGetIndex, func(ctx context.Context, _ struct{}) (uint64, error) {
 		local, err := c.getLocalLeader()

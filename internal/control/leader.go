@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,10 +38,15 @@ type leader struct {
 	mutex      sync.Mutex
 	heartbeats map[model.NodeID]receivedHeartbeat
 	reports    map[model.ShardID]ShardReport // Received since the last seal.
+	// isSealedAsDown has the nodes that are down in the newest seal, which may not be applied yet.
+	isSealedAsDown map[model.NodeID]bool
+	// committedSealTime is when the newest committed seal of this leader was built.
+	committedSealTime time.Time
 }
 
 type receivedHeartbeat struct {
 	receivedAt time.Time
+	wallTime   int64 // Zero before the first heartbeat.
 	disk       catalog.DiskUsage
 }
 
@@ -51,6 +55,7 @@ func newLeader(replica *replica, stop context.CancelFunc) *leader {
 	return &leader{
 		replica: replica, stop: stop, electedAt: now, sealedAt: now, barrierSlot: semaphore.NewWeighted(1),
 		heartbeats: map[model.NodeID]receivedHeartbeat{}, reports: map[model.ShardID]ShardReport{},
+		isSealedAsDown: map[model.NodeID]bool{},
 	}
 }
 
@@ -59,7 +64,8 @@ func (l *leader) run(ctx context.Context) {
 		if l.replica.state.GetCluster().ID == 0 {
 			return
 		}
-		l.propose(ctx, catalog.Command{Seal: l.buildSeal()})
+		l.sealEpoch(ctx)
+		l.updateRetention(ctx)
 		nodes := l.replica.state.ListNodes()
 		if catalogVoterCount := l.placeCatalog(nodes); catalogVoterCount >= catalog.ReplicaCount || l.replica.state.GetShardCount() > 0 {
 			l.placeShards(ctx, nodes)
@@ -67,10 +73,28 @@ func (l *leader) run(ctx context.Context) {
 	})
 }
 
-func (l *leader) propose(ctx context.Context, command catalog.Command) {
-	if _, err := l.replica.propose(ctx, catalog.EncodeCommand(command)); err != nil && ctx.Err() == nil {
+func (l *leader) sealEpoch(ctx context.Context) {
+	if l.propose(ctx, catalog.Command{Seal: l.buildSeal()}) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.committedSealTime = l.sealedAt
+	}
+}
+
+func (l *leader) updateRetention(ctx context.Context) {
+	options, previous := &l.replica.client.options, l.replica.state.GetRetention().Current
+	if policy := options.Retention; !policy.Equal(previous) && l.propose(ctx, catalog.Command{SetRetention: &policy}) {
+		options.Logger.Info("the retention policy changed; a shorter period applies after the grace period",
+			"previous", previous, "current", policy)
+	}
+}
+
+func (l *leader) propose(ctx context.Context, command catalog.Command) (isCommitted bool) {
+	_, err := l.replica.propose(ctx, catalog.EncodeCommand(command))
+	if err != nil && ctx.Err() == nil {
 		l.replica.client.options.Logger.Warn("a catalog proposal failed", "error", err)
 	}
+	return err == nil
 }
 
 // confirmIndex returns the applied index once a barrier, a command without effect, that was proposed after the call has
@@ -83,7 +107,7 @@ func (l *leader) confirmIndex(ctx context.Context) (uint64, error) {
 	defer l.barrierSlot.Release(1)
 	if l.confirmedBarrier <= precedingCount {
 		number := l.barrierCount.Add(1)
-		if _, err := l.replica.propose(ctx, catalog.EncodeCommand(catalog.Command{})); err != nil {
+		if _, err := l.replica.propose(ctx, catalog.EncodeCommand(catalog.Command{Barrier: &struct{}{}})); err != nil {
 			return 0, err
 		}
 		l.confirmedBarrier = number
@@ -91,26 +115,35 @@ func (l *leader) confirmIndex(ctx context.Context) (uint64, error) {
 	return l.replica.state.GetIndex(), nil
 }
 
-func (l *leader) receiveHeartbeat(received heartbeat) {
+func (l *leader) receiveHeartbeat(received heartbeat) leaseGrant {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.heartbeats[received.Node] = receivedHeartbeat{receivedAt: time.Now(), disk: received.Disk}
+	l.heartbeats[received.Node] = receivedHeartbeat{receivedAt: time.Now(), wallTime: received.WallTime, disk: received.Disk}
 	for _, report := range received.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
 			l.reports[report.Shard] = report
 		}
 	}
+	return l.grantLeaseLocked(received.Node)
 }
 
 func (l *leader) buildSeal() *catalog.SealCommand {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	seal := &catalog.SealCommand{WallTime: now.UnixNano(), Elapsed: now.Sub(l.sealedAt), Shards: slices.Collect(maps.Values(l.reports))}
+	seal := &catalog.SealCommand{
+		WallTime: l.computeClusterTimeLocked(now, l.replica.state.GetRetentionTime()), Elapsed: now.Sub(l.sealedAt),
+	}
+	for _, report := range l.reports {
+		report.ReportedAt = l.convertReportTimeLocked(report, now, seal.WallTime)
+		seal.Shards = append(seal.Shards, report)
+	}
 	l.sealedAt = now
 	clear(l.reports)
+	clear(l.isSealedAsDown)
 	for _, node := range l.replica.state.ListNodes() {
 		status := l.computeStatus(node, now)
+		l.isSealedAsDown[node.ID] = !status.Up
 		usageChange := max(status.Disk.UsedBytes-node.Disk.UsedBytes, node.Disk.UsedBytes-status.Disk.UsedBytes)
 		if status.Up != node.Up || status.Lost != node.Lost || status.Disk.Pressure != node.Disk.Pressure || status.Disk.IsFull() != node.Disk.IsFull() ||
 			status.Disk.CapacityBytes != node.Disk.CapacityBytes || usageChange > status.Disk.CapacityBytes/diskReportDivisor {

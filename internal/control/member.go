@@ -16,7 +16,11 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-const maxShardCount = 4096
+const (
+	maxShardCount = 4096
+	// firstIDBits is the size of the random first part and copy ID.
+	firstIDBits = 52
+)
 
 var (
 	// ErrReplaced means that another data directory has taken this node's name, so this one is an old copy.
@@ -70,7 +74,10 @@ func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCoun
 	random := make([]byte, 40)
 	_, _ = rand.Read(random) // It never fails.
 	cluster := catalog.Cluster{ID: binary.LittleEndian.Uint64(random) | 1, Secret: random[8:], ShardCount: shardCount, InitialNodeCount: nodeCount}
-	return c.commit(ctx, catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: cluster, WallTime: time.Now().UnixNano()}})
+	return c.commit(ctx, catalog.Command{Initialize: &catalog.InitializeCommand{
+		Cluster: cluster, WallTime: time.Now().UnixNano(), ClusterVersion: model.MaxClusterVersion,
+		FirstID: cluster.ID>>(64-firstIDBits) | 1,
+	}})
 }
 
 func (c *Client) followFeed(ctx context.Context) error {
@@ -123,6 +130,12 @@ func (c *Client) register(ctx context.Context) error {
 	for ctx.Err() == nil {
 		result, err := c.submit(ctx, catalog.Command{RegisterNode: &c.options.Node})
 		if err == nil {
+			err = c.waitUntil(ctx, "the newest epoch predates the upgrade", func() bool {
+				epoch := c.state.GetNewestEpoch()
+				return epoch == nil || epoch.ClusterVersion >= model.MinClusterVersion
+			})
+		}
+		if err == nil {
 			c.registration.Store(result.Index)
 			c.changed.notify()
 			return nil
@@ -147,21 +160,24 @@ func (c *Client) saveMembership(addresses []string) error {
 }
 
 func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
-	message := heartbeat{Node: c.Self().ID}
+	// The time is read first, so that each report includes every batch acknowledged before it.
+	now := time.Now()
+	message := heartbeat{Node: c.Self().ID, WallTime: now.UnixNano()}
 	if c.options.ReportDisk != nil {
 		message.Disk = c.options.ReportDisk()
 	}
 	if c.options.ReportShards != nil {
-		// The time is read first, so that each report includes every batch acknowledged before it.
-		reportedAt := time.Now().UnixNano()
 		for _, report := range c.options.ReportShards() {
 			if group := host.GetGroup(GetShardGroup(report.Shard)); group != nil {
-				report.ReportedAt, report.Leader, report.Voters = reportedAt, message.Node, listPeerIDs(group.Status().Voters)
+				report.ReportedAt, report.Leader, report.Voters = message.WallTime, message.Node, listPeerIDs(group.Status().Voters)
 				message.Shards = append(message.Shards, report)
 			}
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	_, _ = invokeLeader[heartbeat, struct{}](ctx, c, rpc.Control, methodHeartbeat, message) // The next heartbeat supersedes a lost one.
+	// The next heartbeat supersedes a lost one.
+	if grant, err := invokeLeader[heartbeat, leaseGrant](ctx, c, rpc.Control, methodHeartbeat, message); err == nil {
+		c.renewLease(grant, now)
+	}
 }

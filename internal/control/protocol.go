@@ -45,9 +45,10 @@ const (
 type ShardReport = catalog.ShardReport
 
 type heartbeat struct {
-	Node   model.NodeID
-	Disk   catalog.DiskUsage
-	Shards []ShardReport
+	Node     model.NodeID
+	WallTime int64 // Unix nanoseconds.
+	Disk     catalog.DiskUsage
+	Shards   []ShardReport
 }
 
 // feedResponse continues the feed after the requested index with either entries or a checkpoint.

@@ -1,19 +1,15 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rpc"
 )
-
-// releaseBroadcastTimeout bounds the wait for other nodes to learn of a release.
-const releaseBroadcastTimeout = 500 * time.Millisecond
 
 // WaitForCommits waits until the newest epoch includes every position.
 func (c *Client) WaitForCommits(ctx context.Context, positions []model.LogPosition) error {
@@ -52,7 +48,7 @@ func (c *Client) Pin(ctx context.Context, tenant string, commitTokens []model.Lo
 	return c.state.GetSnapshot(tenant, catalog.SnapshotReference{CatalogIndex: result.Index})
 }
 
-// Release ends a pin. When it returns, every reachable node answers CodeGone for id.
+// Release ends a pin. Once it has returned nil or CodeGone, no node answers a new read under id.
 func (c *Client) Release(ctx context.Context, tenant, id string) error {
 	reference, err := c.parseSnapshotID(ctx, tenant, id)
 	if err != nil {
@@ -62,26 +58,10 @@ func (c *Client) Release(ctx context.Context, tenant, id string) error {
 		return model.Errorf(model.CodeInvalidArgument, "snapshot=%s is the epoch of a read without a snapshot, and holds no pin", id)
 	}
 	result, err := c.submit(ctx, catalog.Command{Release: &catalog.ReleaseCommand{Pin: reference.CatalogIndex}})
-	if err == nil {
-		c.Propagate(ctx, result.Index)
+	if err != nil && !model.HasCode(err, model.CodeGone) {
+		return err
 	}
-	return err
-}
-
-// Propagate waits briefly until every node that is up has applied index.
-func (c *Client) Propagate(ctx context.Context, index uint64) {
-	ctx, cancel := context.WithTimeout(ctx, releaseBroadcastTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, node := range c.state.ListNodes() {
-		if node.Up {
-			// An unreachable node learns of the change when it reaches the feed.
-			calls.Go(func() {
-				_, _ = rpc.Invoke[uint64, struct{}](ctx, c.options.Transport, node.Peer, rpc.Control, methodWaitForIndex, index)
-			})
-		}
-	}
-	calls.Wait()
+	return cmp.Or(c.waitForLeaseHolders(ctx, result.Index), err)
 }
 
 func (c *Client) parseSnapshotID(ctx context.Context, tenant, id string) (catalog.SnapshotReference, error) {
@@ -95,8 +75,8 @@ func (c *Client) parseSnapshotID(ctx context.Context, tenant, id string) (catalo
 func (c *Client) ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error) {
 	if id == "" {
 		err := c.waitForRegistration(ctx)
-		if err == nil && !c.isFollowing() { // After a pause or during a partition, the local epochs can be of any age.
-			err = c.Sync(ctx)
+		if err == nil {
+			err = c.confirmState(ctx)
 		}
 		if err != nil {
 			return catalog.Snapshot{}, err
@@ -104,6 +84,9 @@ func (c *Client) ResolveSnapshot(ctx context.Context, tenant, id string) (catalo
 		return c.state.GetNewestSnapshot(tenant)
 	}
 	reference, err := c.parseSnapshotID(ctx, tenant, id)
+	if err == nil {
+		err = c.confirmState(ctx)
+	}
 	if err == nil {
 		err = c.WaitForIndex(ctx, reference.CatalogIndex)
 	}

@@ -38,7 +38,7 @@ func newTestCluster(t testing.TB, nodeCount int, logs []shard.History) *testClus
 		t.Cleanup(func() { _ = transport.Close() })
 		c.services = append(c.services, NewService(Options{Transport: transport, Catalog: c, Shards: c}))
 		c.apply(catalog.Command{RegisterNode: &catalog.Node{
-			Peer: transport.Self(), Name: transport.Self().ID.String(), Roles: catalog.RoleHot, MaxSemanticsVersion: catalog.SemanticsVersion,
+			Peer: transport.Self(), Name: transport.Self().ID.String(), Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
 		}})
 	}
 	placement := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}

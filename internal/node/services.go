@@ -15,7 +15,6 @@ import (
 	"github.com/epochstore/epochstore/internal/api/promapi"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/archive"
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/backup"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -75,7 +74,7 @@ func (n *node) createServices() error {
 	})
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
-		GetTenant: configuration.GetTenant, InFlightBytes: n.getMemoryShare(inFlightPercent),
+		GetTenant: n.getTenant, InFlightBytes: n.getMemoryShare(inFlightPercent),
 	})
 	n.coverage = coverage.NewService(coverage.Options{
 		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store, CacheBytes: n.getMemoryShare(coverageCachePercent),
@@ -113,14 +112,11 @@ func (n *node) createStorage() (err error) {
 	if err != nil {
 		return err
 	}
-	tiers, tenantRetention := configuration.Tiers, map[string]time.Duration{}
-	for name := range configuration.Tenants {
-		tenantRetention[name] = configuration.GetTenant(name).Retention
-	}
+	tiers := configuration.Tiers
 	n.mover = tier.NewMover(n.store, tier.MoverOptions{
 		// A configured age of zero skips the tier, whereas a zero option selects the default.
 		HotAge: max(tiers.Hot, 1), WarmAge: max(tiers.Warm, 1),
-		Retention: configuration.GetTenant(auth.DefaultTenant).Retention, TenantRetention: tenantRetention, WriteBackup: writeBackup,
+		WriteBackup:         writeBackup,
 		ObjectScrubInterval: tiers.ObjectScrubInterval, MemoryBytes: n.options.MemoryBytes,
 		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
 			return n.archive.ListParts(ctx, manifest)

@@ -58,7 +58,7 @@ func newTestCluster(t *testing.T, random *rand.Rand, options Options) *testClust
 		options.Transport, options.Catalog, options.Logs, options.Parts = rpctest.NewTransport(t, id), c, node, node
 		node.engine, c.nodes = NewEngine(options), append(c.nodes, node)
 		c.apply(catalog.Command{RegisterNode: &catalog.Node{
-			Peer: options.Transport.Self(), Name: id.String(), Roles: catalog.RoleHot, MaxSemanticsVersion: catalog.SemanticsVersion,
+			Peer: options.Transport.Self(), Name: id.String(), Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
 		}})
 	}
 	placed := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}

@@ -73,7 +73,7 @@ func newFakeCluster(reporter failureReporter, transport *rpc.Transport) *fakeClu
 	c.applyCommand(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testStartTime}})
 	for id := model.NodeID(1); id <= 3; id++ {
 		c.applyCommand(catalog.Command{RegisterNode: &catalog.Node{
-			Peer: model.Peer{ID: id, Address: id.String()}, Name: id.String(), MaxSemanticsVersion: catalog.SemanticsVersion,
+			Peer: model.Peer{ID: id, Address: id.String()}, Name: id.String(), MaxVersion: model.MaxClusterVersion,
 		}})
 	}
 	c.applyCommand(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {1, 2, 3}}}})

@@ -85,6 +85,7 @@ func newTestCluster(t *testing.T, options MoverOptions, nodes ...nodeConfig) *te
 	c.objects, err = objstore.New(objstore.Options{URL: server.URL, AccessKeyID: "test", SecretAccessKey: "test", RetryTimeout: 2 * time.Second})
 	requireSuccess(t, err)
 	c.mustCommit(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: testShardCount}, WallTime: testStartTime.UnixNano()}})
+	c.setRetention(nil)
 	place := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
 	for shard := range model.ShardID(testShardCount) {
 		place.DesiredNodes[shard] = nil
@@ -102,6 +103,10 @@ func newTestCluster(t *testing.T, options MoverOptions, nodes ...nodeConfig) *te
 	t.Cleanup(sealer.Wait)
 	c.advanceTime(0)
 	return c
+}
+
+func (c *testCluster) setRetention(tenants map[string]time.Duration) {
+	c.mustCommit(catalog.Command{SetRetention: &catalog.RetentionPolicy{Default: 396 * day, Tenants: tenants}})
 }
 
 func repeatNode(count int, config nodeConfig) []nodeConfig {
@@ -145,7 +150,7 @@ func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 	c.mutex.Unlock()
 	c.mustCommit(catalog.Command{RegisterNode: &catalog.Node{
 		Peer: transport.Self(), Name: node.status.ID.String(), Zone: config.zone, Roles: config.roles, Disk: store.GetDiskUsage(),
-		MaxSemanticsVersion: catalog.SemanticsVersion,
+		MaxVersion: model.MaxClusterVersion,
 	}})
 	requireSuccess(c.t, mover.Reconcile(c.t.Context()))
 	node.stop = runMover(c.t, mover, transport)

@@ -144,7 +144,7 @@ func (p *pass) listPendingParts(current *compaction) (pending []*catalog.Part) {
 		}
 		return pending
 	}
-	retentionTimeNanos := min(p.store.catalog.State().GetRetentionTime(), current.policy.NowNanos)
+	expiry := p.store.catalog.State().GetExpiry(current.policy.NowNanos)
 	return p.selectLiveParts(func(entry *catalog.Part) bool {
 		switch {
 		case entry.ID > current.lastPart:
@@ -152,7 +152,7 @@ func (p *pass) listPendingParts(current *compaction) (pending []*catalog.Part) {
 		case current.phase == phaseFlushed:
 			return entry.Kind == catalog.Flushed
 		default:
-			return p.isExpired(entry, retentionTimeNanos) || p.getRequiredTier(entry, current.policy) != entry.GetTier()
+			return expiry.Includes(entry) || p.getRequiredTier(entry, current.policy) != entry.GetTier()
 		}
 	})
 }

@@ -14,12 +14,10 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-// MoverOptions configures a Mover. All nodes need the same ages and retention periods. A zero selects the default.
+// MoverOptions configures a Mover. All nodes need the same ages. A zero selects the default.
 type MoverOptions struct {
-	HotAge          time.Duration            // Event-time age at which a part leaves the hot tier. Default 6 h.
-	WarmAge         time.Duration            // Event-time age at which a part leaves the warm tier. Default 14 days.
-	Retention       time.Duration            // Default 396 days.
-	TenantRetention map[string]time.Duration // Overrides Retention.
+	HotAge  time.Duration // Event-time age at which a part leaves the hot tier. Default 6 h.
+	WarmAge time.Duration // Event-time age at which a part leaves the warm tier. Default 14 days.
 	// MergeDelay is how long flushed parts accumulate before they are merged. The default is half of HotAge,
 	// within 2 s to 1 min.
 	MergeDelay               time.Duration
@@ -72,7 +70,6 @@ func getMergeSlotCount(processorCount int, memoryBytes int64) int {
 func NewMover(store *Store, options MoverOptions) *Mover {
 	options.HotAge = cmp.Or(options.HotAge, 6*time.Hour)
 	options.WarmAge = cmp.Or(options.WarmAge, 14*24*time.Hour)
-	options.Retention = cmp.Or(options.Retention, 396*24*time.Hour)
 	options.MergeDelay = cmp.Or(options.MergeDelay, min(max(options.HotAge/2, 2*time.Second), time.Minute))
 	options.TargetPartBytes = cmp.Or(options.TargetPartBytes, 128<<20)
 	options.RewriteConcurrency = cmp.Or(options.RewriteConcurrency, getMergeSlotCount(runtime.GOMAXPROCS(0), options.MemoryBytes))

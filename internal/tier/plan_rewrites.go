@@ -78,8 +78,7 @@ func (p *pass) selectRewritable(parts []*catalog.Part) []*catalog.Part {
 }
 
 func (p *pass) planRetention() {
-	retentionTimeNanos := p.store.catalog.State().GetRetentionTime()
-	expired := p.selectLiveParts(func(entry *catalog.Part) bool { return p.isExpired(entry, retentionTimeNanos) })
+	expired := p.selectLiveParts(p.store.catalog.State().GetExpiry(p.options.GetTime().UnixNano()).Includes)
 	p.backlogBytes[reasonRetention] = sumSizes(expired)
 	expired = slices.DeleteFunc(expired, func(entry *catalog.Part) bool { return !p.isAvailable(partKey{id: entry.ID}) })
 	for inputs := range slices.Chunk(expired, maxExpiredBatch) {

@@ -26,7 +26,7 @@ func BenchmarkPlannerPass(b *testing.B) {
 	for index := range nodeCount {
 		mustApply(catalog.Command{RegisterNode: &catalog.Node{
 			Peer: model.Peer{ID: model.NodeID(index + 1)}, Name: fmt.Sprint(index), Zone: fmt.Sprint(index % 3), Roles: hotAndWarm,
-			Disk: catalog.DiskUsage{CapacityBytes: 1 << 45},
+			Disk: catalog.DiskUsage{CapacityBytes: 1 << 45}, MaxVersion: model.MaxClusterVersion,
 		}})
 	}
 	for dayIndex := range 14 {

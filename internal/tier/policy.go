@@ -84,12 +84,13 @@ func (m *Mover) getAgePolicy() agePolicy {
 			shortestTierAge = min(shortestTierAge, age)
 		}
 	}
+	retention := m.store.catalog.State().GetRetention().Current
 	policy := agePolicy{
 		NowNanos: m.options.GetTime().UnixNano(), HotAge: m.options.HotAge, WarmAge: m.options.WarmAge, LastTier: model.Cold,
-		ShortestAge: min(shortestTierAge, m.options.Retention), TenantShortestAges: map[string]time.Duration{},
+		ShortestAge: min(shortestTierAge, retention.GetPeriod("")), TenantShortestAges: map[string]time.Duration{},
 	}
-	for tenant, retention := range m.options.TenantRetention {
-		if age := min(shortestTierAge, retention); age != policy.ShortestAge {
+	for tenant, period := range retention.Tenants {
+		if age := min(shortestTierAge, period); age != policy.ShortestAge {
 			policy.TenantShortestAges[tenant] = age
 		}
 	}
@@ -97,23 +98,4 @@ func (m *Mover) getAgePolicy() agePolicy {
 		policy.LastTier = model.Warm
 	}
 	return policy
-}
-
-// isExpired reports whether all rows of a part are past retention at retentionTimeNanos. A batch index covers the
-// batches of every tenant, so it has the longest retention.
-func (m *Mover) isExpired(entry *catalog.Part, retentionTimeNanos int64) bool {
-	retention := m.options.Retention
-	switch {
-	case entry.Kind == catalog.Flushed || entry.Times.IsEmpty():
-		return false
-	case entry.Kind == catalog.BatchIndex || len(entry.Segments) == 0:
-		for _, tenantRetention := range m.options.TenantRetention {
-			retention = max(retention, tenantRetention)
-		}
-	default:
-		if tenantRetention, found := m.options.TenantRetention[entry.Segments[0].Tenant]; found {
-			retention = tenantRetention
-		}
-	}
-	return entry.Times.End <= retentionTimeNanos-int64(retention)
 }

@@ -71,8 +71,8 @@ func TestCompactResolvesAgesOfSeconds(t *testing.T) {
 }
 
 func TestShortRetentionShortensOnlyTheWindowsOfItsTenant(t *testing.T) {
-	options := MoverOptions{TenantRetention: map[string]time.Duration{"b": 20 * time.Minute}}
-	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.setRetention(map[string]time.Duration{"b": 20 * time.Minute})
 	var blocks []*block.Block
 	for minutes := range 5 {
 		age := time.Duration(minutes) * time.Minute
@@ -210,8 +210,8 @@ func TestBackfillIsMergedDuringObjectStoreOutage(t *testing.T) {
 }
 
 func TestRetentionIsPerTenantAndPinsOutrankIt(t *testing.T) {
-	options := MoverOptions{TenantRetention: map[string]time.Duration{"b": time.Hour}}
-	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.setRetention(map[string]time.Duration{"b": time.Hour})
 	retained := c.buildBlock("a", time.Minute, 10)
 	c.flush(0, retained, c.buildBlock("b", time.Minute, 10))
 	c.compact()

@@ -13,10 +13,16 @@ import (
 
 var (
 	encodeMode = mustCreateMode(cbor.EncOptions{Sort: cbor.SortBytewiseLexical, NaNConvert: cbor.NaNConvertNone}.EncMode())
-	decodeMode = mustCreateMode(cbor.DecOptions{
-		UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, MaxNestedLevels: 256,
-	}.DecMode())
+	decodeMode = createDecodeMode(cbor.ExtraDecErrorNone)
+	strictMode = createDecodeMode(cbor.ExtraDecErrorUnknownField)
 )
+
+func createDecodeMode(extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
+	return mustCreateMode(cbor.DecOptions{
+		UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, MaxNestedLevels: 256,
+		ExtraReturnErrors: extraErrors,
+	}.DecMode())
+}
 
 func mustCreateMode[Mode any](mode Mode, err error) Mode {
 	if err != nil {
@@ -36,7 +42,16 @@ func Marshal(value any) []byte {
 
 // Unmarshal decodes CBOR into destination, ignoring unknown fields. It does not retain encoded.
 func Unmarshal(encoded []byte, destination any) error {
-	if err := decodeMode.Unmarshal(encoded, destination); err != nil {
+	return decode(decodeMode, encoded, destination)
+}
+
+// UnmarshalStrictly is Unmarshal, except that an unknown field is an error.
+func UnmarshalStrictly(encoded []byte, destination any) error {
+	return decode(strictMode, encoded, destination)
+}
+
+func decode(mode cbor.DecMode, encoded []byte, destination any) error {
+	if err := mode.Unmarshal(encoded, destination); err != nil {
 		return model.Errorf(model.CodeCorrupt, "decode %T: %v", destination, err)
 	}
 	return nil

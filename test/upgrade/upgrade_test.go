@@ -14,7 +14,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,14 +68,52 @@ func runTar(t *testing.T, arguments ...string) {
 	}
 }
 
-func (r read) send(t *testing.T, store *client.Client) []byte {
+func (r read) send(t *testing.T, store *client.Client) ([]byte, error) {
 	var request any
 	if r.Request != nil {
 		request = r.Request
 	}
 	response, err := store.Call(t.Context(), r.Method, r.Path, request, nil)
+	return response.Body, err
+}
+
+var snapshotIDPattern = regexp.MustCompile(`(/snapshots/|"snapshot": ?")[0-9a-f]+`)
+
+// check expects the stored response. If the snapshot is refused because its query rules are gone, the snapshot newID
+// must have the same data.
+func (r read) check(t *testing.T, store *client.Client, newID string) {
+	expected := r.Response
+	actual, err := r.send(t, store)
+	if client.HasStatus(err, http.StatusGone) && strings.Contains(err.Error(), "predates an upgrade") {
+		r.Path = snapshotIDPattern.ReplaceAllString(r.Path, "${1}"+newID)
+		r.Request = snapshotIDPattern.ReplaceAll(r.Request, []byte("${1}"+newID))
+		actual, err = r.send(t, store)
+		actual, expected = extractData(t, actual), extractData(t, expected)
+	}
+	if err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("%s %s %s returned %.300s and error=%v, expected %.300s", r.Method, r.Path, r.Request, actual, err, expected)
+	}
+}
+
+// extractData returns the rows or stream sequences of a JSON response, or all of any other.
+func extractData(t *testing.T, response []byte) []byte {
+	var data struct {
+		Rows    json.RawMessage `json:"rows"`
+		Streams []struct {
+			Source   string `json:"source"`
+			Signal   string `json:"signal"`
+			Sequence uint64 `json:"sequence"`
+		} `json:"streams"`
+	}
+	if json.Unmarshal(response, &data) != nil {
+		return response
+	}
+	if len(data.Rows) == 0 && len(data.Streams) == 0 {
+		t.Errorf("response=%.300s has no rows and no streams", response)
+	}
+	encoded, err := json.Marshal(data)
 	requireSuccess(t, err)
-	return response.Body
+	return encoded
 }
 
 func TestFixturesOpenWhole(t *testing.T) {
@@ -95,19 +135,23 @@ func checkFixture(t *testing.T, path string) {
 	requireSuccess(t, json.Unmarshal(encoded, &expected))
 	_, store := devclustertest.Start(t, devcluster.Options{Directory: directory}, configuration)
 
+	var commitTokens []string
+	for _, batch := range expected.Batches {
+		acknowledgement, err := store.SendBatch(t.Context(), batch)
+		if err != nil || !acknowledgement.IsDuplicate {
+			t.Fatalf("the retry of stream=%+v sequence=%d returned %+v, error=%v",
+				batch.StreamKey, batch.Sequence, acknowledgement, err)
+		}
+		commitTokens = append(commitTokens, acknowledgement.CommitToken)
+	}
 	checkReads := func() {
+		snapshot, err := store.CreateSnapshot(t.Context(), commitTokens...)
+		requireSuccess(t, err)
 		for _, stored := range expected.Reads {
-			if actual := stored.send(t, store); !bytes.Equal(actual, stored.Response) {
-				t.Errorf("%s %s %s returned %.300s, expected %.300s", stored.Method, stored.Path, stored.Request, actual, stored.Response)
-			}
+			stored.check(t, store, snapshot.ID)
 		}
 	}
 	checkReads()
-	for _, batch := range expected.Batches {
-		if acknowledgement, err := store.SendBatch(t.Context(), batch); err != nil || !acknowledgement.IsDuplicate {
-			t.Fatalf("the retry of stream=%+v sequence=%d returned %+v, error=%v", batch.StreamKey, batch.Sequence, acknowledgement, err)
-		}
-	}
 	requireSuccess(t, store.Compact(t.Context()))
 	checkReads()
 	if retired, _ := filepath.Glob(filepath.Join(directory, "*", "retired")); len(retired) > 0 {
@@ -168,7 +212,8 @@ func TestWriteFixture(t *testing.T) {
 		}
 	}
 	for index, stored := range expected.Reads {
-		expected.Reads[index].Response = stored.send(t, store)
+		expected.Reads[index].Response, err = stored.send(t, store)
+		requireSuccess(t, err)
 	}
 	cluster.Stop()
 	encoded, err := json.Marshal(expected)

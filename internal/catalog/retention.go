@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// retentionGainDivisor limits the retention clock to 110% of the monotonic rate.
+	retentionGainDivisor = 10
+	// clockTolerance is how far wall time may be behind the retention clock and still agree with it.
+	clockTolerance = time.Minute
+	// The retention clock steps back once wall time has been behind it for minClockDisagreement plus the time for which
+	// they had agreed, counted up to maxClockAgreement.
+	minClockDisagreement = time.Hour
+	maxClockAgreement    = 7 * 24 * time.Hour
+
+	unlimitedRetention time.Duration = math.MaxInt64
+)
+
+// RetentionPolicy is the configured retention periods. The zero value retains everything.
+type RetentionPolicy struct {
+	Default time.Duration
+	Tenants map[string]time.Duration // Overrides Default.
+	Grace   time.Duration            // How long earlier policies keep retaining their data.
+}
+
+// Equal reports whether p and other have the same settings.
+func (p RetentionPolicy) Equal(other RetentionPolicy) bool {
+	return p.Default == other.Default && p.Grace == other.Grace && maps.Equal(p.Tenants, other.Tenants)
+}
+
+// GetPeriod returns the age at which p expires the records of tenant.
+func (p RetentionPolicy) GetPeriod(tenant string) time.Duration {
+	if period, found := p.Tenants[tenant]; found {
+		return period
+	}
+	if p.Default == 0 {
+		return unlimitedRetention
+	}
+	return p.Default
+}
+
+// getPartPeriod gives a batch index the longest period, because it covers the batches of every tenant.
+func (p RetentionPolicy) getPartPeriod(part *Part) time.Duration {
+	if part.Kind != BatchIndex && len(part.Segments) > 0 {
+		return p.GetPeriod(part.Segments[0].Tenant)
+	}
+	longest := p.GetPeriod("")
+	for _, period := range p.Tenants {
+		longest = max(longest, period)
+	}
+	return longest
+}
+
+type replacedPolicy struct {
+	Policy     RetentionPolicy
+	ReplacedAt time.Duration // Reading of the lease clock.
+}
+
+// Retention is the current policy, and the earlier ones whose grace period has not ended. It is immutable.
+type Retention struct {
+	Current  RetentionPolicy
+	Replaced []replacedPolicy `cbor:",omitempty"`
+}
+
+// GetPeriod returns the age at which the records of tenant are deleted now.
+func (r Retention) GetPeriod(tenant string) time.Duration {
+	period := r.Current.GetPeriod(tenant)
+	for _, replaced := range r.Replaced {
+		period = max(period, replaced.Policy.GetPeriod(tenant))
+	}
+	return period
+}
+
+// Expiry decides which parts retention deletes at one moment.
+type Expiry struct {
+	retention Retention
+	timeNanos int64
+}
+
+// Includes reports whether all rows of part are past retention.
+func (e Expiry) Includes(part *Part) bool {
+	if part.Kind == Flushed || part.Times.IsEmpty() {
+		return false
+	}
+	period := e.retention.Current.getPartPeriod(part)
+	for _, replaced := range e.retention.Replaced {
+		period = max(period, replaced.Policy.getPartPeriod(part))
+	}
+	return part.Times.End <= max(e.timeNanos, 0)-int64(period)
+}
+
+func (c *contents) setRetention(policy RetentionPolicy) {
+	if len(c.shards) > 0 {
+		c.startGracePeriod(c.Retention.Current)
+	}
+	c.Retention.Current = policy
+}
+
+// startGracePeriod keeps the data that policy retains for Retention.Current.Grace.
+func (c *contents) startGracePeriod(policy RetentionPolicy) {
+	c.deleteReplacedPolicies(func(replaced replacedPolicy) bool { return replaced.Policy.Equal(policy) })
+	c.Retention.Replaced = append(c.Retention.Replaced, replacedPolicy{Policy: policy, ReplacedAt: c.LeaseTime})
+}
+
+func (c *contents) deleteReplacedPolicies(isDeleted func(replacedPolicy) bool) {
+	c.Retention.Replaced = slices.DeleteFunc(slices.Clone(c.Retention.Replaced), isDeleted)
+}
+
+// advanceRetention moves the retention clock toward wallTime, and ends the grace periods that have elapsed.
+func (c *contents) advanceRetention(wallTime int64, elapsed time.Duration) {
+	c.RetentionTime += min(max(wallTime-c.RetentionTime, 0), int64(elapsed+elapsed/retentionGainDivisor))
+	if c.ClusterVersion < model.Version030 {
+		return
+	}
+	if wallTime >= c.RetentionTime-int64(clockTolerance) {
+		c.ClockAgreement = min(c.ClockAgreement+elapsed, maxClockAgreement)
+	} else {
+		c.ClockAgreement -= elapsed
+	}
+	// Until the first epoch there is no data, and the clock may be that of the one node that created the cluster.
+	if len(c.epochs) == 0 || c.ClockAgreement < -minClockDisagreement {
+		c.RetentionTime, c.ClockAgreement = wallTime, 0
+	}
+	c.deleteReplacedPolicies(func(replaced replacedPolicy) bool {
+		return c.LeaseTime-replaced.ReplacedAt >= c.Retention.Current.Grace
+	})
+}
+
+// GetRetentionTime returns the retention clock in Unix nanoseconds. It follows wall time forward at a bounded rate, and
+// backward only after a delay, so a temporary jump of all clocks barely moves it.
+func (s *State) GetRetentionTime() int64 { return s.getScalars().RetentionTime }
+
+// GetRetention returns the retention policies in effect.
+func (s *State) GetRetention() Retention { return s.getScalars().Retention }
+
+// GetExpiry returns the Expiry at the earliest of the retention clock, the newest seal and localTimeNanos.
+func (s *State) GetExpiry(localTimeNanos int64) Expiry {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	epoch := s.getNewestEpoch()
+	if epoch == nil {
+		return Expiry{}
+	}
+	return Expiry{retention: s.Retention, timeNanos: min(s.RetentionTime, epoch.SealedAt, localTimeNanos)}
+}

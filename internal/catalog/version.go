@@ -1,0 +1,51 @@
+package catalog
+
+import "github.com/epochstore/epochstore/internal/model"
+
+// errUnsupportedCommand is the result both of a build that lacks a command and of one that may not use it yet, so
+// that their states stay equal.
+var errUnsupportedCommand = model.Errorf(model.CodeInvalidArgument,
+	"the catalog command is unknown at the cluster's version; upgrade all nodes and run `epochstore admin finalize-upgrade`")
+
+// RaiseVersionCommand raises the cluster version to the highest that all members support.
+type RaiseVersionCommand struct{}
+
+// getRequiredVersion returns the lowest cluster version that has every field that c sets.
+func (c *Command) getRequiredVersion() model.ClusterVersion {
+	if c.Version == 1 {
+		return 0
+	}
+	return model.Version030
+}
+
+func (c *contents) raiseVersion() error {
+	target := c.ClusterVersion
+	for _, node := range c.nodes {
+		target = max(target, node.MaxVersion)
+	}
+	for _, node := range c.listNodes() {
+		switch {
+		case node.MaxVersion < target:
+			return model.Errorf(model.CodeConflict, "node name=%q supports max_version=%d, below version=%d; upgrade it",
+				node.Name, node.MaxVersion, target)
+		case !node.Up && target > c.ClusterVersion:
+			return model.Errorf(model.CodeConflict,
+				"node name=%q is down, and may have been rolled back; start or remove it", node.Name)
+		}
+	}
+	c.ClusterVersion = target
+	return nil
+}
+
+// checkEpochVersion returns CodeGone if this build lacks the query rules of epoch, and so could return other bytes.
+func checkEpochVersion(epoch *Epoch) error {
+	if epoch.ClusterVersion < model.MinClusterVersion {
+		return model.Errorf(model.CodeGone, "the snapshot predates an upgrade that changed query results "+
+			"(it has cluster_version=%d, and this release reads %d or later); create a new snapshot",
+			epoch.ClusterVersion, model.MinClusterVersion)
+	}
+	return nil
+}
+
+// GetClusterVersion returns the version whose commands, messages and formats every member can read.
+func (s *State) GetClusterVersion() model.ClusterVersion { return s.getScalars().ClusterVersion }

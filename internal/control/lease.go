@@ -1,0 +1,96 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+// A read lease lets a node resolve snapshots from its copy of the catalog without a request to the leader. Heartbeats
+// renew it.
+//
+// Invariants:
+//   - A node's lease ends before a seal marks the node as down.
+//   - A lease ends at most livenessTimeout after the proposal of a committed seal. A later leader was elected after
+//     that proposal, and marks no node as down for livenessTimeout.
+//   - A node whose lease had ended applies the leader's index before it reads again.
+
+// propagationTimeout bounds Propagate.
+const propagationTimeout = 500 * time.Millisecond
+
+// leaseGrant is the response to a heartbeat.
+type leaseGrant struct {
+	Index    uint64        `cbor:"1,keyasint"` // The leader's applied index.
+	Duration time.Duration `cbor:"2,keyasint"` // From the sending of the heartbeat. Zero grants nothing.
+}
+
+type readLease struct {
+	firstIndex uint64
+	expiresAt  time.Time
+}
+
+func (l *readLease) isValid() bool { return l != nil && time.Now().Before(l.expiresAt) }
+
+func (l *leader) grantLeaseLocked(id model.NodeID) leaseGrant {
+	if node := l.replica.state.GetNode(id); node == nil || !node.Up || l.isSealedAsDown[id] {
+		return leaseGrant{}
+	}
+	remaining := time.Until(l.committedSealTime.Add(livenessTimeout))
+	return leaseGrant{Index: l.replica.state.GetIndex(), Duration: max(remaining, 0)}
+}
+
+func (c *Client) renewLease(grant leaseGrant, requestedAt time.Time) {
+	renewed := &readLease{firstIndex: grant.Index, expiresAt: requestedAt.Add(grant.Duration)}
+	if current := c.lease.Load(); current.isValid() {
+		if current.expiresAt.After(renewed.expiresAt) {
+			return
+		}
+		renewed.firstIndex = current.firstIndex
+	}
+	c.lease.Store(renewed)
+}
+
+// confirmState returns once State has a recent epoch and every release that has been acknowledged.
+func (c *Client) confirmState(ctx context.Context) error {
+	if lease := c.lease.Load(); lease.isValid() && c.isFollowing() {
+		return c.WaitForIndex(ctx, lease.firstIndex)
+	}
+	return c.Sync(ctx)
+}
+
+// waitForLeaseHolders waits until every node has applied index or is down. State must have applied index.
+func (c *Client) waitForLeaseHolders(ctx context.Context, index uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, listed := range c.state.ListNodes() {
+		calls.Go(func() {
+			for node := listed; node != nil && node.Up && ctx.Err() == nil; node = c.state.GetNode(node.ID) {
+				changed := c.Changed()
+				_, err := rpc.Invoke[uint64, struct{}](ctx, c.options.Transport, node.Peer, rpc.Control, methodWaitForIndex, index)
+				if err == nil {
+					return
+				}
+				select {
+				case <-changed:
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	calls.Wait()
+	if ctx.Err() != nil {
+		return model.Errorf(model.CodeUnavailable, "a node that is up has not confirmed catalog index=%d", index)
+	}
+	return nil
+}
+
+// Propagate waits briefly until every node that is up has applied index.
+func (c *Client) Propagate(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
+	defer cancel()
+	_ = c.waitForLeaseHolders(ctx, index) // An unreachable node learns of the change when it reaches the feed.
+}
