@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	keyPrefix = "backups/"
+	keyPrefix       = "backups/"
+	markerKeyPrefix = "restores/"
 	// keyFormat holds the cluster ID, the catalog index and the checksum of the file.
 	keyFormat = keyPrefix + "%016x/%016x-%016x"
 )
@@ -128,6 +129,10 @@ func isRestorable(entry *catalog.Part) bool {
 // Restore adds the parts in the newest backup of an earlier cluster, which must never run again. An empty clusterID
 // selects the only other cluster that has a backup. Restoring the same cluster twice fails with CodeConflict.
 func (s *Service) Restore(ctx context.Context, clusterID string) (Summary, error) {
+	markerPrefix := markerKeyPrefix + formatClusterID(s.catalog.State().GetCluster().ID) + "/"
+	if err := s.objects.WaitForCurrentListings(ctx, markerPrefix); err != nil {
+		return Summary{}, err
+	}
 	files, err := s.selectFiles(ctx, clusterID)
 	if err != nil {
 		return Summary{}, err
@@ -156,6 +161,10 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (Summary, error
 	if err := s.Write(ctx); err != nil {
 		return Summary{}, err
 	}
+	// The earlier import may have used an older backup than newest, which is then the only record of some objects.
+	if importErr != nil {
+		return Summary{}, importErr
+	}
 	if err := s.deleteFiles(ctx, files); err != nil {
 		return Summary{}, err
 	}
@@ -164,7 +173,7 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (Summary, error
 		summary.Files += 1 + entry.Listed.Files
 		summary.Bytes += entry.SizeBytes + entry.Listed.Bytes
 	}
-	return summary, importErr
+	return summary, nil
 }
 
 // publishNextEpoch waits for the epoch in which imported parts begin, and until the other nodes have it too.

@@ -25,8 +25,8 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
-func startObjectStore(t *testing.T) *objstore.Client {
-	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{ErrorRate: 0.1})
+func startObjectStore(t *testing.T, visibilityDelay time.Duration) *objstore.Client {
+	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{ErrorRate: 0.1, VisibilityDelay: visibilityDelay})
 	requireSuccess(t, err)
 	server := httptest.NewServer(simulator)
 	t.Cleanup(server.Close)
@@ -83,7 +83,7 @@ func (c *testCluster) expectRestoreError(t *testing.T, clusterID string, expecte
 }
 
 func TestRestoreSelectsNewestBackupAndTakesItOver(t *testing.T) {
-	objects := startObjectStore(t)
+	objects := startObjectStore(t, 0)
 	original, unrelated, restored := newTestCluster(t, objects, 1), newTestCluster(t, objects, 2), newTestCluster(t, objects, 3)
 	requireSuccess(t, original.Write(t.Context()))
 	restored.expectRestoreError(t, "", model.CodeNotFound)
@@ -112,10 +112,24 @@ func TestRestoreSelectsNewestBackupAndTakesItOver(t *testing.T) {
 	}
 	original.addPartAndBackUp(t, 4)
 	restored.expectRestoreError(t, formatClusterID(1), model.CodeConflict)
+	if files, err := restored.selectFiles(t.Context(), formatClusterID(1)); err != nil || len(files) != 1 {
+		t.Errorf("files=%v, error=%v, expected the backup that was not imported to remain", files, err)
+	}
+}
+
+func TestRestoreWaitsForStaleListing(t *testing.T) {
+	objects := startObjectStore(t, 500*time.Millisecond)
+	original := newTestCluster(t, objects, 1)
+	original.addPartAndBackUp(t, 1)
+	requireSuccess(t, objects.WaitForCurrentListings(t.Context(), "marker"))
+	original.addPartAndBackUp(t, 2)
+	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 2 {
+		t.Errorf("summary=%+v, error=%v, expected the 2 files of the newest backup", summary, err)
+	}
 }
 
 func TestRestoreRefusesCorruptBackup(t *testing.T) {
-	objects := startObjectStore(t)
+	objects := startObjectStore(t, 0)
 	requireSuccess(t, objects.Put(t.Context(), file{clusterID: 1, catalogIndex: 1, checksum: 1}.getKey(), []byte("corrupt")))
 	newTestCluster(t, objects, 2).expectRestoreError(t, "", model.CodeCorrupt)
 }

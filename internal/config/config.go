@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
 	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
 )
@@ -92,12 +94,12 @@ type MutualTLS struct {
 
 const defaultMaxSnapshots = 20_000
 
-const day = 24 * time.Hour
-
 // Default returns the configuration of an empty file.
 func Default() Config {
 	return Config{
-		Tiers:          Tiers{Hot: 6 * time.Hour, Warm: 14 * day, Retention: 396 * day, RetentionGrace: 7 * day},
+		Tiers: Tiers{
+			Hot: 6 * time.Hour, Warm: 14 * model.Day, Retention: 396 * model.Day, RetentionGrace: model.Week,
+		},
 		Snapshots:      Snapshots{Lease: 2 * time.Hour},
 		Cluster:        Cluster{FlushInterval: 30 * time.Second, ReplacementDelay: 30 * time.Second},
 		ObjectStoreSim: objsim.DefaultFaults,
@@ -124,9 +126,17 @@ func Load(path string) (Config, error) {
 func Parse(encoded []byte) (Config, error) {
 	configuration := Default()
 	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&configuration); err != nil && !errors.Is(err, io.EOF) {
-		return Config{}, explainDecodeError(err)
+	var document yaml.Node
+	if err := decoder.Decode(&document); err != nil && !errors.Is(err, io.EOF) {
+		return Config{}, fmt.Errorf("%w; look for tabs, non-breaking spaces and text that is not YAML", err)
+	}
+	for _, root := range document.Content {
+		if err := normalizeNode(root, reflect.TypeFor[Config](), ""); err != nil {
+			return Config{}, err
+		}
+		if err := root.Decode(&configuration); err != nil {
+			return Config{}, err
+		}
 	}
 	var secondDocument any
 	if err := decoder.Decode(&secondDocument); !errors.Is(err, io.EOF) && (err != nil || secondDocument != nil) {

@@ -77,6 +77,8 @@ func (o *Options) validate() error {
 	switch {
 	case o.DataDirectory == "":
 		return errors.New("the data directory is not set")
+	case o.MemoryBytes < config.MinMemoryBytes:
+		return fmt.Errorf("memory_bytes=%d is below %d bytes", o.MemoryBytes, config.MinMemoryBytes)
 	case security.AllowUnauthenticated:
 		return nil
 	case security.KeysFile == "" && !o.isLoopbackOnly():

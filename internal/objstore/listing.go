@@ -1,0 +1,53 @@
+package objstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const listingPollInterval = 250 * time.Millisecond
+
+// WaitForCurrentListings returns once listings include the objects that were written before the first call with
+// markerPrefix. It writes a marker to each URL and waits until those are listed, and then for half as long again,
+// because a store need not list objects in the order of their writes.
+func (c *Client) WaitForCurrentListings(ctx context.Context, markerPrefix string) error {
+	startTime, markerKeys := time.Now(), map[*endpoint]string{}
+	for number := 0; len(markerKeys) < len(c.endpoints); number++ {
+		key := markerPrefix + strconv.Itoa(number)
+		markerKeys[c.getEndpoint(key)] = key
+	}
+	unlisted := slices.Collect(maps.Values(markerKeys))
+	var writes errgroup.Group
+	for _, key := range unlisted {
+		writes.Go(func() error { return c.Put(ctx, key, []byte(key)) })
+	}
+	if err := writes.Wait(); err != nil {
+		return err
+	}
+	for len(unlisted) > 0 {
+		err := c.List(ctx, markerPrefix, func(object Object) {
+			unlisted = slices.DeleteFunc(unlisted, func(key string) bool { return key == object.Key })
+		})
+		if err != nil {
+			return err
+		}
+		delay := listingPollInterval
+		if len(unlisted) == 0 {
+			delay = time.Since(startTime) / 2
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return model.Errorf(model.CodeUnavailable, "the object store's listings are not current after elapsed=%s",
+				time.Since(startTime).Round(time.Second))
+		}
+	}
+	return nil
+}
