@@ -1,17 +1,18 @@
 package block
 
 import (
+	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// UnknownService is the service of a resource without a service.name attribute.
-const UnknownService = "unknown_service"
+// UnknownService is the service of a resource that names none.
+const UnknownService = semconv.UnknownService
 
 // Origin is the parsed form of a ColumnOrigin value. It is immutable.
 type Origin struct {
-	Service string // service.name, or UnknownService.
-	Version string // service.version.
-	Host    string // The first present of host.name, host.id, k8s.pod.name and service.instance.id.
+	Service string // Service, Version and Host are those of the semconv.Identity at the time of decoding.
+	Version string
+	Host    string
 	Source  string
 
 	Attributes        []Attribute // Of the resource, sorted by key.
@@ -25,60 +26,42 @@ type Origin struct {
 	ScopeSchemaURL  string
 }
 
-// Identity is the resource attributes that identify a process. The slices alias the Resource message.
-type Identity struct {
-	Service []byte
-	Version []byte
-	Host    []byte
-}
-
-// ParseIdentity returns the identity of an OTLP Resource message. Empty values count as absent.
-func ParseIdentity(resource []byte) Identity {
-	var identity Identity
-	var hosts [4][]byte
+// ParseIdentity returns the identity of an OTLP Resource message, which it aliases.
+func ParseIdentity(resource []byte) semconv.Identity {
+	var attributes semconv.Resource
 	for message := wire.NewMessage(resource); message.Next(); {
 		if message.Tag != 1<<3|wire.Delimited {
 			continue
 		}
-		var destination *[]byte
 		key, value := ParseKeyValue(message.Bytes())
-		switch string(key) {
-		case "service.name":
-			destination = &identity.Service
-		case "service.version":
-			destination = &identity.Version
-		case "host.name":
-			destination = &hosts[0]
-		case "host.id":
-			destination = &hosts[1]
-		case "k8s.pod.name":
-			destination = &hosts[2]
-		case "service.instance.id":
-			destination = &hosts[3]
-		}
-		if destination == nil || len(*destination) > 0 {
+		field := attributes.FindField(key)
+		if field == nil || len(*field) > 0 {
 			continue
 		}
-		if *destination = value.Bytes; value.Type != String {
-			*destination = value.AppendText(nil)
+		*field = value.Bytes
+		if value.Type != String {
+			*field = formatFirstElement(value)
 		}
 	}
-	for _, host := range hosts {
-		if len(identity.Host) == 0 {
-			identity.Host = host
-		}
-	}
-	if len(identity.Service) == 0 {
-		identity.Service = unknownService
-	}
-	return identity
+	return attributes.GetIdentity()
 }
 
-var unknownService = []byte(UnknownService)
+// formatFirstElement returns the text of the first element of an array, or of a value of another type.
+func formatFirstElement(value Value) []byte {
+	for element := range value.Elements() {
+		return element.AppendText(nil)
+	}
+	return value.AppendText(nil)
+}
 
 // AppendOriginResource appends the first part of an encoded Origin. AppendOriginScope completes it.
 func AppendOriginResource(buffer []byte, source string, resource, schemaURL []byte) []byte {
 	identity := ParseIdentity(resource)
+	return AppendOriginIdentity(buffer, &identity, source, resource, schemaURL)
+}
+
+// AppendOriginIdentity is AppendOriginResource with the service, version and host of identity.
+func AppendOriginIdentity(buffer []byte, identity *semconv.Identity, source string, resource, schemaURL []byte) []byte {
 	buffer = wire.AppendBytes(buffer, identity.Service)
 	buffer = wire.AppendBytes(buffer, identity.Version)
 	buffer = wire.AppendBytes(buffer, identity.Host)
@@ -97,10 +80,10 @@ func GetOriginService(encoded []byte) []byte {
 	return reader.ReadBytes()
 }
 
-// GetOriginIdentity returns the identity of an encoded Origin without parsing the rest. The result aliases encoded.
-func GetOriginIdentity(encoded []byte) Identity {
+// GetOriginIdentity returns the service, version and host of an encoded Origin. The result aliases encoded.
+func GetOriginIdentity(encoded []byte) semconv.Identity {
 	reader := wire.NewReader(encoded)
-	return Identity{Service: reader.ReadBytes(), Version: reader.ReadBytes(), Host: reader.ReadBytes()}
+	return semconv.Identity{Service: reader.ReadBytes(), Version: reader.ReadBytes(), Host: reader.ReadBytes()}
 }
 
 var originCache = NewParseCache(64<<20, parseOrigin)

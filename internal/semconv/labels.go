@@ -1,0 +1,147 @@
+package semconv
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+type labelRole uint8
+
+const (
+	labelOther    labelRole = iota
+	labelStatus             // An HTTP status, the name of a gRPC code, or a word such as "failed".
+	labelGRPCCode           // The name or number of a gRPC code.
+	labelError              // The type of an error, if there was one.
+	labelSuccess            // A boolean.
+	labelPeer
+	labelAddress // A peer only on a client's metric.
+	labelSpanKind
+	labelQuantile
+	labelState // Of a resource.
+	labelPool  // Tells apart several resources of one kind.
+)
+
+// labelRoles is indexed by both the OpenTelemetry and the Prometheus spelling of a key.
+var labelRoles = func() map[string]labelRole {
+	join := func(field SpanField) string { return strings.Join(SpanKeys[field], " ") }
+	lists := map[labelRole]string{
+		labelStatus: join(FieldHTTPStatus) + ` code status status.code statuscode status_class http_status response_code
+			otel.status_code outcome result`,
+		labelGRPCCode: join(FieldRPCStatus) + " grpc.code grpc.status grpc_response_status",
+		labelError:    join(FieldErrorType) + " error exception",
+		labelSuccess:  "success",
+		labelPeer:     join(FieldPeerService),
+		labelAddress:  join(FieldPeerAddress) + " upstream peer target dependency",
+		labelSpanKind: "span.kind reporter",
+		labelQuantile: "quantile",
+		labelState: `state mode cpu.mode db.client.connection.state system.memory.state system.filesystem.state
+			nodejs.eventloop.state`,
+		labelPool: `pool pool.name db.client.connection.pool.name jvm.memory.pool.name area mountpoint
+			system.filesystem.mountpoint persistentvolumeclaim`,
+	}
+	for role, list := range lists {
+		lists[role] = list + " " + strings.ReplaceAll(list, ".", "_")
+	}
+	return indexNames(lists)
+}()
+
+func getLabelRole(key string) labelRole {
+	role := labelRoles[key]
+	if role == labelOther {
+		switch key[strings.LastIndexAny(key, "._")+1:] {
+		case "outcome", "result", "status":
+			return labelStatus
+		}
+	}
+	return role
+}
+
+// KeepsLabel reports whether the label key changes what a series of m says about health. Series that differ only in
+// other labels can be added up.
+func (m Metric) KeepsLabel(key string) bool {
+	if m.Class == ClassUnknown && m.Instrument == Counter && m.Statistic != StatisticSum && m.Scale == 0 {
+		role := getLabelRole(key)
+		return labelStatus <= role && role <= labelSuccess
+	}
+	if !m.IsHealth() {
+		return false
+	}
+	role := getLabelRole(key)
+	return role != labelOther && (role >= labelState) == (m.Class == ClassResource)
+}
+
+// Series is the meaning of a metric, refined by the labels of one of its series.
+type Series struct {
+	Metric
+	Outcome  Outcome // Of the requests that the series counts.
+	Peer     string  // The callee, if IsClient.
+	Member   string  // Which of several pools or file systems the series describes.
+	IsUnused bool    // The series measures the idle, free or reclaimable part of a resource.
+}
+
+var (
+	noErrorValues  = strings.Fields("none false 0 nil null ok no_error")
+	rejectionWords = strings.Fields("client_error rejected denied declined refused throttled invalid")
+	unusedStates   = strings.Fields("idle free available cached buffered buffers slab_reclaimable inactive reserved")
+)
+
+// AddLabel refines s by one label, and reports whether that label states the outcome of requests.
+func (s *Series) AddLabel(key, value string) (isOutcome bool) {
+	outcome, role := OutcomeOK, getLabelRole(key)
+	switch role {
+	case labelStatus:
+		outcome = parseStatusLabel(value)
+	case labelGRPCCode:
+		outcome = GetOutcome(StatusUnset, 0, ParseGRPCCode([]byte(value)))
+	case labelError:
+		// A client reports a 4xx status or a gRPC code as the type of its error.
+		outcome = parseStatusLabel(value)
+		if value == "" || slices.Contains(noErrorValues, strings.ToLower(value)) {
+			outcome = OutcomeOK
+		} else if outcome == OutcomeOK {
+			outcome = OutcomeFailed
+		}
+	case labelSuccess:
+		if isSuccess, err := strconv.ParseBool(value); err == nil && !isSuccess {
+			outcome = OutcomeFailed
+		}
+	case labelPeer:
+		if !s.IsServer { // The peer of a server is its caller.
+			s.Peer, s.IsClient = value, true
+		}
+	case labelAddress:
+		if s.IsClient && s.Peer == "" && !isLoopback([]byte(value)) {
+			s.Peer = value
+		}
+	case labelSpanKind: // Of the Collector's span metrics, and Istio's reporter="source".
+		s.IsClient = s.IsClient || parseName(value).has("client", "producer", "source")
+	case labelQuantile:
+		s.Statistic = StatisticMedian
+		if quantile, _ := strconv.ParseFloat(value, 64); quantile > 0.5 {
+			s.Statistic = StatisticTail
+		}
+	case labelState:
+		s.IsUnused = slices.Contains(unusedStates, strings.ToLower(value))
+	case labelPool:
+		s.Member = value
+	}
+	s.Outcome = max(s.Outcome, outcome)
+	return labelStatus <= role && role <= labelSuccess
+}
+
+func parseStatusLabel(value string) Outcome {
+	if status := ParseHTTPStatus([]byte(value)); status != 0 {
+		return GetOutcome(StatusUnset, status, 0)
+	}
+	switch name := parseName(value); {
+	case name.has(rejectionWords...):
+		return OutcomeRejected
+	case name.has(failureWords...):
+		return OutcomeFailed
+	case len(value) <= 2 || name.is("unknown", "internal"): // A gRPC code only under a gRPC key.
+		return OutcomeOK
+	default:
+		return GetOutcome(StatusUnset, 0, ParseGRPCCode([]byte(value)))
+	}
+}

@@ -1,0 +1,237 @@
+package semconv
+
+import "strings"
+
+// Instrument tells how the points of a metric combine.
+type Instrument uint8
+
+// The instruments.
+const (
+	Gauge        Instrument = iota // Also a sum that is not monotonic.
+	Counter                        // Also the _sum, _count and _bucket series of a classic histogram or summary.
+	Distribution                   // A histogram or summary whose points have a count and a sum.
+)
+
+// HasCounterSuffix reports whether a Prometheus series without a declared type is cumulative by its name.
+func HasCounterSuffix(name []byte) bool {
+	return IsHistogramSeries(name) || strings.HasSuffix(string(name[max(len(name)-8, 0):]), "_total")
+}
+
+// IsHistogramSeries reports whether name can be that of a series of a classic Prometheus histogram or summary.
+func IsHistogramSeries(name []byte) bool {
+	end := string(name[max(len(name)-8, 0):])
+	return strings.HasSuffix(end, "_bucket") || strings.HasSuffix(end, "_count") || strings.HasSuffix(end, "_sum")
+}
+
+// Class is what a metric measures.
+type Class uint8
+
+// The classes. A change of those from ClassTargets to ClassThroughput can be harm.
+const (
+	ClassUnknown    Class = iota
+	ClassIgnored          // The telemetry pipeline's own metrics, histogram buckets, timestamps and metadata.
+	ClassTargets          // Whether a target is up or ready, or how many are.
+	ClassRestarts         // A cumulative count, also if it is sent as a gauge.
+	ClassSuccess          // The share of requests that succeed.
+	ClassFailures         // A count of failures or, for a gauge, their rate or share.
+	ClassLatency          // The duration of requests.
+	ClassLag              // The size or age of a backlog.
+	ClassThroughput       // A count of requests or, for a gauge, their rate.
+	ClassDesired          // How many targets should be ready.
+	ClassResource
+)
+
+// Statistic is which summary of a set of observations a series holds.
+type Statistic uint8
+
+// The statistics.
+const (
+	StatisticValue Statistic = iota // The value itself, or a mean.
+	StatisticSum                    // The _sum series of a classic histogram or summary.
+	StatisticCount                  // Its _count series.
+	StatisticMedian
+	StatisticTail // A higher quantile, or the maximum.
+)
+
+// Metric is the meaning of a metric.
+type Metric struct {
+	Instrument Instrument
+	Class      Class
+	Statistic  Statistic
+	// Scale converts a value to seconds, bytes or a fraction. It is 0 if neither the unit nor the name states a unit.
+	Scale     float64
+	IsTime    bool // The value is a duration.
+	IsClient  bool // It measures the calls that the service makes.
+	IsServer  bool // The name states that it measures the requests that the service handles.
+	IsRequest bool // Each observation or increment is one request or message.
+	IsHost    bool // It describes the machine, not one process.
+
+	// With ClassResource:
+	Resource ResourceKind
+	Measure  Measure
+	Pool     string // A usage and its limit have the same Resource and Pool.
+}
+
+// IsIgnored reports whether the metric says nothing about the health of a service.
+func (m Metric) IsIgnored() bool { return m.Class == ClassIgnored }
+
+// IsHealth reports whether the metric can show harm, or a resource at its limit. A series of another metric can too if
+// KeepsLabel accepts one of its labels.
+func (m Metric) IsHealth() bool {
+	if m.Class == ClassResource {
+		isBounded := m.Measure != MeasureOther && m.Instrument == Gauge && m.Resource != ResourceCPU
+		return isBounded || m.Measure == MeasureUtilization || m.Measure == MeasureSaturation
+	}
+	return m.Class > ClassIgnored
+}
+
+// DescribeMetric returns the meaning of a metric. Known names take precedence, then the instrument and the unit, and
+// then the words of the name. It allocates, so callers cache its result.
+func DescribeMetric(name, unit string, instrument Instrument) Metric {
+	metric, parsed := Metric{Instrument: instrument}, parseName(name)
+	if isIgnored(parsed, instrument) {
+		metric.Class = ClassIgnored
+		return metric
+	}
+	if instrument == Counter && strings.HasSuffix(name, "_sum") {
+		metric.Statistic, parsed = StatisticSum, parsed.trimSuffix("sum")
+	} else if instrument == Counter && strings.HasSuffix(name, "_count") {
+		metric.Statistic, parsed = StatisticCount, parsed.trimSuffix("count")
+	}
+	parsed = parsed.trimSuffix("total")
+	metric.readUnit(parsed, unit)
+	metric.IsHost = parsed.hasPrefix("node", "system", "host", "k8s_node", "kube_node", "windows", "jvm_system")
+	metric.IsClient = parsed.has("client", "upstream", "outbound", "outgoing", "dependency", "dns")
+	metric.IsServer = parsed.has("server") && !metric.IsClient
+	metric.IsRequest = parsed.has(requestWords...)
+	if class, isKnown := knownClasses[parsed.String()]; isKnown {
+		metric.Class = class
+	} else if !metric.classifyResource(parsed, unit) {
+		metric.Class = metric.classifyByWords(parsed, unit)
+	}
+	if metric.Class == ClassLatency && instrument == Gauge {
+		if parsed.has("p50", "median", "50") {
+			metric.Statistic = StatisticMedian
+		} else if parsed.has("p75", "p90", "p95", "p98", "p99", "p999", "90", "95", "99", "max", "maximum") {
+			metric.Statistic = StatisticTail
+		}
+	}
+	return metric
+}
+
+var pipelinePrefixes = strings.Fields(`otel otelcol otlp promhttp scrape prometheus_remote_storage prometheus_sd
+	prometheus_target processed_logs processed_spans remote_write_metadata pg_settings`)
+
+func isIgnored(name words, instrument Instrument) bool {
+	isMetadata := instrument == Gauge && name.hasSuffix("info", "created", "labels", "annotations")
+	return isMetadata || instrument == Counter && name.hasSuffix("bucket") || name.hasPrefix(pipelinePrefixes...) ||
+		name.is("queue_size") || name.has("exporter", "scrape", "scrapes", "timestamp", "start_time", "boot_time")
+}
+
+// knownClasses is indexed by the words of a name, without _total.
+var knownClasses = indexNames(map[Class]string{
+	ClassTargets: `up probe_success k8s_container_ready k8s_deployment_available k8s_deployment_available_pods
+		k8s_deployment_pod_available k8s_statefulset_ready_pods k8s_statefulset_pod_ready k8s_daemonset_ready_nodes
+		k8s_daemonset_node_ready k8s_node_condition_ready kube_deployment_status_replicas_available
+		kube_statefulset_status_replicas_ready kube_daemonset_status_number_ready`,
+	ClassDesired: `k8s_deployment_desired k8s_deployment_desired_pods k8s_deployment_pod_desired
+		k8s_statefulset_desired_pods k8s_statefulset_pod_desired k8s_daemonset_desired_scheduled_nodes
+		k8s_daemonset_node_desired_scheduled kube_deployment_spec_replicas kube_statefulset_replicas
+		kube_daemonset_status_desired_number_scheduled`,
+	ClassRestarts: `k8s_container_restarts k8s_container_restart_count k8s_container_restart
+		kube_pod_container_status_restarts container_restarts container_oom_events node_vmstat_oom_kill`,
+	ClassLatency: "probe_duration_seconds",
+	ClassLag: `kafka_consumergroup_lag kafka_consumer_group_lag rabbitmq_queue_messages_ready rabbitmq_message_current
+		nats_consumer_num_pending pulsar_msg_backlog mysql_slave_status_seconds_behind_master`,
+	ClassThroughput: "redis_commands_processed grpc_server_handled grpc_client_handled pg_stat_database_xact_commit",
+	// Caught exceptions, and streams that have not ended, are neither failures nor requests.
+	ClassUnknown: "dotnet_exceptions grpc_server_started grpc_client_started",
+})
+
+func indexNames[Value comparable](lists map[Value]string) map[string]Value {
+	values := map[string]Value{}
+	for value, list := range lists {
+		for name := range strings.FieldsSeq(list) {
+			values[name] = value
+		}
+	}
+	return values
+}
+
+// The UCUM codes and the Prometheus suffixes of units, by their size in seconds, or in bytes or as a fraction.
+var (
+	timeScales = indexNames(map[float64]string{
+		1: "s sec secs seconds", 1e-3: "ms msec millis milliseconds", 1e-6: "us usec micros microseconds",
+		1e-9: "ns nanos nanoseconds",
+	})
+	otherScales = indexNames(map[float64]string{
+		1: "By bytes ratio", 1 << 10: "KiBy", 1 << 20: "MiBy", 1 << 30: "GiBy", 0.01: "% percent percentage pct",
+	})
+)
+
+func (m *Metric) readUnit(name words, unit string) {
+	text := name.String()
+	for _, candidate := range [...]string{unit, text[strings.LastIndexByte(text, '_')+1:]} {
+		m.Scale, m.IsTime = timeScales[candidate]
+		if !m.IsTime {
+			m.Scale = otherScales[candidate]
+		}
+		if m.Scale != 0 {
+			return
+		}
+	}
+}
+
+var (
+	requestWords = strings.Fields(`request requests req reqs rq rps qps tps call calls rpc grpc http invocations invoke
+		responses transactions queries commands throughput processed consumed messaging_process`)
+	failureWords = strings.Fields(`error errors err errs fail fails failed failure failures exception exceptions timeout
+		timeouts rejected rejections refused denied panics deadlocks 5xx`)
+	// settingWords mark a gauge that holds a setting or describes one past event.
+	settingWords = strings.Fields("last latest config limit threshold target objective budget enabled min stddev")
+)
+
+func (m *Metric) classifyByWords(name words, unit string) Class {
+	isLatency := name.has("latency", "latencies", "response_time", "responsetime", "rtt")
+	isDuration := isLatency || m.IsTime || name.has("duration", "durations", "elapsed")
+	isSize := unit == "By" || name.has("bytes", "size")
+	isLag := name.has("lag", "backlog") && !name.has("repl_backlog") ||
+		name.has("queue", "queued", "outbox") && name.has("depth", "length", "size", "messages", "age", "jobs")
+	switch {
+	case name.hasPrefix("kube", "k8s"): // Object state that knownClasses does not list.
+		return ClassUnknown
+	case m.Instrument == Distribution || m.Statistic != StatisticValue && (isDuration || isSize):
+		if isLag {
+			return ClassLag
+		} else if isDuration && !name.has("session", "stream", "receive", "poll", "messaging_client") {
+			return ClassLatency
+		}
+	case m.Instrument == Counter:
+		switch {
+		case isDuration || isSize || name.has("time"):
+		case name.has("restart", "restarts"):
+			return ClassRestarts
+		case name.has(failureWords...):
+			return ClassFailures
+		case m.IsRequest && !name.has("retry", "retries", "msg"):
+			return ClassThroughput
+		}
+	case name.has(settingWords...):
+	case name.hasSuffix("up", "healthy"):
+		return ClassTargets
+	case isLag:
+		return ClassLag
+	case name.has("availability", "success_rate", "success_ratio", "success_percent"):
+		return ClassSuccess
+	case name.has(failureWords...):
+		if name.has("rate", "ratio", "percent", "percentage", "rps") {
+			return ClassFailures
+		}
+	case isLatency || isDuration && m.IsRequest:
+		return ClassLatency
+	case m.IsRequest && !isSize && !name.has("active", "flight", "inflight", "pending", "current", "concurrent") &&
+		(name.has("rate", "rps", "qps", "tps", "throughput", "sum", "count") || strings.HasSuffix(unit, "/s")):
+		return ClassThroughput
+	}
+	return ClassUnknown
+}

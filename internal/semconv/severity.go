@@ -1,0 +1,142 @@
+package semconv
+
+import "bytes"
+
+// Level is one of OpenTelemetry's six ranges of severity numbers.
+type Level uint8
+
+// The levels, in ascending order of severity.
+const (
+	LevelUnknown Level = iota
+	LevelTrace
+	LevelDebug
+	LevelInfo
+	LevelWarn
+	LevelError
+	LevelFatal
+)
+
+var levelNames = [...]string{"unknown", "trace", "debug", "info", "warn", "error", "fatal"}
+
+func (l Level) String() string { return levelNames[l] }
+
+const numbersPerLevel = 4
+
+// GetNumber returns the lowest severity number of l, or 0 for LevelUnknown.
+func (l Level) GetNumber() int64 { return max(numbersPerLevel*(int64(l)-1)+1, 0) }
+
+// GetLevel returns the level of a log record: that of its severity number, or else of its severity text.
+func GetLevel(number int64, text []byte) Level {
+	if 1 <= number && number <= numbersPerLevel*int64(LevelFatal) {
+		return Level((number-1)/numbersPerLevel) + LevelTrace
+	}
+	return ParseLevel(text)
+}
+
+// ParseLevel parses the level names of OpenTelemetry, syslog and the common logging libraries, in any case.
+func ParseLevel(text []byte) Level {
+	var storage [maxFoldedLength]byte
+	switch string(foldName(&storage, text)) {
+	case "trace", "trc", "trce", "finest", "verbose", "vrb":
+		return LevelTrace
+	case "debug", "dbg", "dbug", "fine", "finer", "config":
+		return LevelDebug
+	case "info", "inf", "information", "informational", "notice":
+		return LevelInfo
+	case "warn", "wrn", "warning":
+		return LevelWarn
+	case "error", "err", "eror", "erro", "severe":
+		return LevelError
+	case "fatal", "ftl", "critical", "crit", "alert", "emerg", "emergency", "panic", "dpanic":
+		return LevelFatal
+	default:
+		return LevelUnknown
+	}
+}
+
+// FindBodyLevel reads a klog header, a level in the header of a text line, or a JSON or logfmt field. A level name in
+// the message itself, as in "no error found", is not a level.
+func FindBodyLevel(body []byte) Level {
+	if len(body) > 0 && body[0] != '{' {
+		if level := findHeaderLevel(body); level != LevelUnknown {
+			return level
+		}
+	}
+	return findFieldLevel(body)
+}
+
+// findHeaderLevel returns the first level name in uppercase or in brackets among the words before any quoted text.
+func findHeaderLevel(body []byte) Level {
+	const maxHeaderWords, maxHeaderBytes = 8, 128
+	if len(body) > 5 && body[5] == ' ' && parseDigits(body[1:5]) > 0 { // klog: Lmmdd.
+		if index := bytes.IndexByte([]byte("IWEF"), body[0]); index >= 0 {
+			return LevelInfo + Level(index)
+		}
+	}
+	start, wordCount := 0, 0
+	for start < min(len(body), maxHeaderBytes) && wordCount < maxHeaderWords && body[start] != '"' {
+		end := skipWord(body, start)
+		if word := body[start:end]; len(word) >= 3 {
+			wordCount++
+			isBracketed := start > 0 && body[start-1] == '[' && end < len(body) && body[end] == ']'
+			isPrefix := start == 0 && end < len(body) && body[end] == ':'
+			isColumn := start > 0 && body[start-1] == '\t' && end < len(body) && body[end] == '\t'
+			if isBracketed || isPrefix || isColumn || word[len(word)-1]&lowercaseBit == 0 {
+				if level := ParseLevel(word); level != LevelUnknown {
+					return level
+				}
+			}
+		}
+		start = max(end, start+1)
+	}
+	return LevelUnknown
+}
+
+// findFieldLevel returns the value of the first field with a level key. It ignores the contents of quoted values.
+func findFieldLevel(body []byte) Level {
+	for start := 0; start < len(body); {
+		end := skipWord(body, start)
+		key, separator := body[start:end], byte('=')
+		if body[start] == '"' {
+			end = skipQuoted(body, start)
+			key, separator = body[start:end], ':'
+		}
+		if end < len(body) && body[end] == separator && IsLevelKey(key) {
+			value := bytes.TrimLeft(body[end+1:], `" `)
+			if level := ParseLevel(value[:skipWord(value, 0)]); level != LevelUnknown {
+				return level
+			}
+		}
+		start = max(end, start+1)
+	}
+	return LevelUnknown
+}
+
+// IsLevelKey reports whether key is one under which logging libraries write the level.
+func IsLevelKey(key []byte) bool {
+	var storage [maxFoldedLength]byte
+	switch string(foldName(&storage, key)) {
+	case "level", "lvl", "severity", "loglevel", "levelname", "severitytext":
+		return true
+	default:
+		return false
+	}
+}
+
+// skipWord returns the index after the letters and underscores at index.
+func skipWord(text []byte, index int) int {
+	for index < len(text) && (isLetter(text[index]) || text[index] == '_') {
+		index++
+	}
+	return index
+}
+
+// skipQuoted returns the index after the string whose opening quote is at index.
+func skipQuoted(text []byte, index int) int {
+	for index++; index < len(text) && text[index] != '"'; index++ {
+		if text[index] == '\\' {
+			index++
+		}
+	}
+	return min(index+1, len(text))
+}
