@@ -80,7 +80,6 @@ func BenchmarkReplication(b *testing.B) {
 			refusedCount.Add(1)
 			applied.Done()
 		}
-		leaders[number%len(leaders)].host.inbox.wake()
 	}
 	applied.Wait()
 	sorted := slices.Sorted(slices.Values(slices.Concat(latencies...)))

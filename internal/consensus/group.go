@@ -54,7 +54,6 @@ type Group struct {
 
 // Proposal is an entry that awaits its Apply.
 type Proposal struct {
-	host   *Host
 	data   []byte
 	local  any
 	result any
@@ -62,13 +61,8 @@ type Proposal struct {
 	done   chan struct{}
 }
 
-// Wait starts the replication and returns the result of Apply. After an error the entry may still commit.
-// Without a call of Wait, the replication starts within one tick.
+// Wait returns the result of Apply. After an error the entry may still commit.
 func (p *Proposal) Wait(ctx context.Context) (any, error) {
-	// During a write, the entry could only join the next one. The iteration after the write replicates all such entries together.
-	if status := p.host.log.GetStatus(); status.Durable == status.End {
-		p.host.advanceLoop()
-	}
 	select {
 	case <-p.done:
 		return p.result, p.err
@@ -84,7 +78,7 @@ func (g *Group) ID() GroupID { return g.id }
 // The error is CodeNotLeader, with the leader if known, or CodeUnavailable under backpressure or a full disk.
 // Within one leadership, no accepted proposal is skipped.
 func (g *Group) Propose(data []byte, local any) (*Proposal, error) {
-	proposal := &Proposal{host: g.host, data: data, local: local, done: make(chan struct{})}
+	proposal := &Proposal{data: data, local: local, done: make(chan struct{})}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {
@@ -100,7 +94,7 @@ func (g *Group) Propose(data []byte, local any) (*Proposal, error) {
 	}
 	g.addProposedBytes(len(data) + proposalOverheadBytes)
 	if g.queuedProposals = append(g.queuedProposals, proposal); len(g.queuedProposals) == 1 {
-		g.host.inbox.postLazily(g.replica.stepProposals)
+		g.host.inbox.post(g.replica.stepProposals)
 	}
 	return proposal, nil
 }

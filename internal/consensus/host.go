@@ -1,8 +1,7 @@
 // Package consensus hosts all Raft groups of a node on one write-ahead log and one transport.
 //
-// One event loop owns the Raft state of every replica. It never waits for a write, a peer or a state machine. Its
-// iterations run one at a time, usually on the goroutine that brings the event: a proposer, the reader of a connection
-// or the writer of the log. Each replica has one goroutine, which calls its StateMachine.
+// One event loop owns the Raft state of every replica. It never waits for a write, a peer or a state machine.
+// Each replica has one goroutine, which calls its StateMachine.
 //
 // Invariants:
 //   - An entry is applied only when it is committed and durable on this node.
@@ -78,7 +77,6 @@ type Host struct {
 	groupMutex sync.RWMutex
 	groups     map[GroupID]*Group
 
-	loopMutex sync.Mutex // Held during an iteration of the loop.
 	loopState
 }
 
@@ -168,7 +166,7 @@ func (h *Host) ListGroups() []*Group {
 	return slices.SortedFunc(maps.Values(h.groups), func(a, b *Group) int { return cmp.Compare(a.ID(), b.ID()) })
 }
 
-// Fatal delivers the error that stopped the host: ErrStaleDisk, a failed fsync, a failed read or a panic of the loop.
+// Fatal delivers the error that stopped the host: ErrStaleDisk, a failed fsync or a failed read.
 func (h *Host) Fatal() <-chan error { return h.fatal }
 
 func (h *Host) fail(err error) {

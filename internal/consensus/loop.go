@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"runtime/debug"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -72,11 +71,12 @@ func newLoopState() loopState {
 	}
 }
 
-// runLoop runs the iterations that timers start, and those that no other goroutine could run.
 func (h *Host) runLoop() {
 	defer func() {
-		h.loopMutex.Lock()
-		defer h.loopMutex.Unlock()
+		// Raft panics when its storage returns an error, which has then already stopped the host.
+		if cause := recover(); cause != nil && h.ctx.Err() == nil {
+			panic(cause)
+		}
 		for _, replica := range h.replicas {
 			replica.stop()
 		}
@@ -84,9 +84,7 @@ func (h *Host) runLoop() {
 	ticker := time.NewTicker(h.getTickInterval()) // It drops ticks, so a pause of this process starts no election.
 	defer ticker.Stop()
 	for timerTask := (func())(nil); h.ctx.Err() == nil; {
-		h.loopMutex.Lock()
-		h.runIterationLocked(timerTask)
-		h.loopMutex.Unlock()
+		h.runIteration(timerTask)
 		select {
 		case <-h.inbox.wakeup:
 			timerTask = nil
@@ -99,29 +97,8 @@ func (h *Host) runLoop() {
 	}
 }
 
-// advanceLoop runs one iteration on the calling goroutine, which saves the wakeup of another thread. If an iteration is
-// running, it leaves the work to runLoop. The caller holds no lock.
-func (h *Host) advanceLoop() {
-	if !h.loopMutex.TryLock() {
-		h.inbox.wake()
-		return
-	}
-	defer h.loopMutex.Unlock()
-	h.runIterationLocked(nil)
-}
-
-// runIterationLocked runs timerTask, if it is not nil, after the messages that have arrived.
-func (h *Host) runIterationLocked(timerTask func()) {
-	if h.ctx.Err() != nil {
-		return
-	}
-	defer func() {
-		// The caller can be an HTTP handler, whose server would recover and leave half an iteration behind. Raft also panics
-		// when its storage returns an error, which has then already stopped the host.
-		if cause := recover(); cause != nil {
-			h.fail(fmt.Errorf("the Raft loop panicked: %v\n%s", cause, debug.Stack()))
-		}
-	}()
+// runIteration runs timerTask, if it is not nil, after the messages that have arrived.
+func (h *Host) runIteration(timerTask func()) {
 	h.completeWrites()
 	h.inbox.runTasks()
 	if timerTask != nil {

@@ -183,5 +183,5 @@ func (h *Host) handleEnvelope(from model.Peer, encoded []byte) {
 			h.routeMessage(from, received.group, &received.message)
 		}
 	}, len(encoded))
-	h.advanceLoop()
+	h.inbox.wake()
 }

@@ -147,7 +147,7 @@ func (h *Host) recoverFromDisk() (err error) {
 		OnBatchDurable: func(sizeBytes int, elapsed time.Duration) {
 			h.metrics.writtenBytes.Add(float64(sizeBytes))
 			h.metrics.syncSeconds.Observe(elapsed.Seconds())
-			h.advanceLoop()
+			h.inbox.wake()
 		},
 	}, replayed.addRecord)
 	if err != nil {
