@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -61,6 +62,9 @@ func newServiceFilter(job string) []query.Filter {
 	const maxSlashCount = 8
 	if job == "" || strings.Contains(job, "\ufffd") || strings.Count(job, "/") > maxSlashCount {
 		return nil
+	}
+	if strings.Contains(job, semconv.UnknownService) || semconv.IsClusterJob([]byte(job)) {
+		return nil // The series are stored under the workloads that they describe.
 	}
 	services := []string{block.UnknownService}
 	for found := true; found; _, job, found = strings.Cut(job, "/") {

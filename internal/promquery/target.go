@@ -8,15 +8,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // promotedKeys are the sorted resource attributes that become labels of every OTLP series. The others are on target_info.
-var promotedKeys = []string{
-	"cloud.availability_zone", "cloud.region", "container.name", "deployment.environment", "deployment.environment.name",
-	"host.name", "k8s.cluster.name", "k8s.container.name", "k8s.deployment.name", "k8s.namespace.name", "k8s.pod.name",
-	"service.name", "service.namespace", "service.version",
-}
+var promotedKeys = semconv.IdentifyingKeys
 
 // promotedLabels has the label name of each of promotedKeys.
 var promotedLabels = func() (names []string) {
@@ -104,12 +101,18 @@ func appendIdentity(list []labels.Label, resource []byte, attributes []block.Att
 		}
 		return ""
 	}
-	job, instance := getText("service.name"), getText("service.instance.id")
-	if namespace := getText("service.namespace"); namespace != "" && job != "" {
+	job, instance := getText(semconv.ServiceName), getText(semconv.ServiceInstanceID)
+	if namespace := getText(semconv.ServiceNamespace); namespace != "" && job != "" {
 		job = namespace + "/" + job
 	}
-	if instance == "" {
-		instance = toValidUTF8(aliasString(block.ParseIdentity(resource).Host)) // Otherwise the series of different hosts would have equal labels.
+	if instance == "" || job == "" {
+		identity := block.ParseIdentity(resource)
+		if instance == "" { // Otherwise the series of different hosts would have equal labels.
+			instance = toValidUTF8(aliasString(identity.Host))
+		}
+		if job == "" && string(identity.Service) != semconv.UnknownService { // A Kubernetes workload.
+			job = toValidUTF8(aliasString(identity.Service))
+		}
 	}
 	return append(list, labels.Label{Name: instanceLabel, Value: instance}, labels.Label{Name: jobLabel, Value: job})
 }

@@ -2,6 +2,7 @@ package jaegerapi
 
 import (
 	"cmp"
+	"encoding/hex"
 	"maps"
 	"math"
 	"slices"
@@ -16,12 +17,15 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 const (
 	defaultDependencyLookback = 24 * time.Hour
 	// maxJoinedSpans is the number of spans above which the dependencies come from a sample of the traces.
 	maxJoinedSpans = 500_000
+	// maxLinkedTraces is the number of traces outside that sample that are read because a sampled span links to them.
+	maxLinkedTraces = maxTraceCount
 )
 
 type edge struct {
@@ -40,51 +44,101 @@ type spanKey struct {
 	spanID    int64
 }
 
+// childSpan is a span and its parent, or a consumer span and one of the spans that it links to.
 type childSpan struct {
 	parent  spanKey
 	service unique.Handle[string]
 }
 
-// callGraph joins spans with their parents.
-type callGraph struct {
-	services map[spanKey]unique.Handle[string]
-	children []childSpan
+type parentSpan struct {
+	service  unique.Handle[string]
+	isServer bool
 }
 
-func (g *callGraph) addSpans(source *block.Block) error {
+// callGraph joins spans with their parents.
+type callGraph struct {
+	parents      map[spanKey]parentSpan
+	children     []childSpan
+	linkedTraces map[uint64]string  // The hexadecimal IDs of the targets of links between traces, by hash.
+	weights      map[uint64]float64 // By trace hash: how many linked traces one that was read stands for.
+}
+
+var parentColumns = []string{block.ColumnTraceID, block.ColumnSpanID, block.ColumnKind}
+
+// addSpans needs only parentColumns unless addsChildren.
+func (g *callGraph) addSpans(source *block.Block, addsChildren bool) error {
+	expand := func(name string) []int64 { return source.FindColumn(name, block.Int).ExpandInts(0, source.RowCount) }
 	traceIDs, origins := source.FindColumn(block.ColumnTraceID, block.Bytes), source.FindColumn(block.ColumnOrigin, block.Bytes)
-	parentIDs := source.FindColumn(block.ColumnParentSpanID, block.Int).ExpandInts(0, source.RowCount)
-	for row, spanID := range source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount) {
-		key, service := spanKey{xxh3.Hash(traceIDs.GetRowBytes(row)), spanID}, unique.Make(string(block.GetOriginService(origins.GetBytes(row))))
-		// If two services use one span ID, the order of the blocks must not decide.
-		if other, found := g.services[key]; !found || service.Value() < other.Value() {
-			g.services[key] = service
+	parentIDs, kinds := expand(block.ColumnParentSpanID), expand(block.ColumnKind)
+	extras := source.FindColumn(block.ColumnExtra, block.Bytes)
+	for row, spanID := range expand(block.ColumnSpanID) {
+		key := spanKey{xxh3.Hash(traceIDs.GetRowBytes(row)), spanID}
+		service := unique.Make(string(block.GetOriginService(origins.GetBytes(row))))
+		g.addParent(key, parentSpan{service, kinds[row] == semconv.KindServer})
+		if !addsChildren {
+			continue
 		}
-		if parentIDs[row] != 0 {
-			g.children = append(g.children, childSpan{spanKey{key.traceHash, parentIDs[row]}, service})
+		parent := spanKey{key.traceHash, parentIDs[row]}
+		if parent.spanID != 0 {
+			g.children = append(g.children, childSpan{parent, service})
 		}
+		if kinds[row] == semconv.KindProducer { // It links to the messages of its batch, not to their origin.
+			continue
+		}
+		block.VisitLinks(extras.GetRowBytes(row), func(traceID []byte, linkedID int64) {
+			target := spanKey{xxh3.Hash(traceID), linkedID}
+			if target != parent {
+				g.children = append(g.children, childSpan{target, service})
+			}
+			if target.traceHash != key.traceHash {
+				g.linkedTraces[target.traceHash] = hex.EncodeToString(traceID)
+			}
+		})
 	}
-	if spanCount := max(len(g.services), len(g.children)); spanCount > 8*maxJoinedSpans {
-		return model.Errorf(model.CodeInvalidArgument, "the sampled traces have more than span_count=%d spans: shorten lookback", spanCount)
+	if spanCount := max(len(g.parents), len(g.children)); spanCount > 8*maxJoinedSpans {
+		return model.Errorf(model.CodeInvalidArgument,
+			"the sampled traces have more than span_count=%d spans: shorten lookback", spanCount)
 	}
 	return nil
 }
 
+// addParent keeps, of spans with one ID, the server span and then the least service, whatever the order of the blocks.
+func (g *callGraph) addParent(key spanKey, span parentSpan) {
+	other, found := g.parents[key]
+	if !found || span.isServer && !other.isServer ||
+		span.isServer == other.isServer && span.service.Value() < other.service.Value() {
+		g.parents[key] = span
+	}
+}
+
+// sampleLinkedTraces returns the IDs of at most maxLinkedTraces of the linked traces that have no span in g.
+func (g *callGraph) sampleLinkedTraces() (ids []string) {
+	for key := range g.parents {
+		delete(g.linkedTraces, key.traceHash)
+	}
+	hashes := slices.Sorted(maps.Keys(g.linkedTraces))
+	sample := hashes[:min(len(hashes), maxLinkedTraces)]
+	for _, hash := range sample {
+		ids, g.weights[hash] = append(ids, g.linkedTraces[hash]), float64(len(hashes))/float64(len(sample))
+	}
+	return ids
+}
+
 func (g *callGraph) listDependencies(sampledFraction float64) []dependency {
-	counts := map[edge]int{}
+	counts := map[edge]float64{}
 	for _, child := range g.children {
-		if parent, found := g.services[child.parent]; found && parent != child.service {
-			counts[edge{parent.Value(), child.service.Value()}]++
+		if parent, found := g.parents[child.parent]; found && parent.service != child.service {
+			counts[edge{parent.service.Value(), child.service.Value()}] += max(g.weights[child.parent.traceHash], 1)
 		}
 	}
 	dependencies := []dependency{}
 	for _, call := range slices.SortedFunc(maps.Keys(counts), func(a, b edge) int { return cmp.Or(cmp.Compare(a.Parent, b.Parent), cmp.Compare(a.Child, b.Child)) }) {
-		dependencies = append(dependencies, dependency{call, int64(math.Round(float64(counts[call]) / sampledFraction))})
+		dependencies = append(dependencies, dependency{call, int64(math.Round(counts[call] / sampledFraction))})
 	}
 	return dependencies
 }
 
-// serveDependencies counts the spans whose parent belongs to another service.
+// serveDependencies counts the parents and linked spans that belong to another service.
 func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 	end := read.ParseTime("endTs", read.NowNanos)
 	lookbackMillis, err := strconv.ParseUint(cmp.Or(read.Form.Get("lookback"), strconv.Itoa(int(defaultDependencyLookback.Milliseconds()))), 10, 42)
@@ -102,11 +156,17 @@ func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 		return nil, err
 	}
 	fraction := min(1, maxJoinedSpans/counted.Rows[0].Values[0])
-	graph := callGraph{services: map[spanKey]unique.Handle[string]{}}
+	graph := callGraph{parents: map[spanKey]parentSpan{}, linkedTraces: map[uint64]string{}, weights: map[uint64]float64{}}
 	err = h.engine.Scan(read.Context(), read.Snapshot, query.ScanRequest{
 		Signal: model.Traces, Times: times, Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpSample, Value: fraction}},
-		Columns: []string{block.ColumnTraceID, block.ColumnSpanID, block.ColumnParentSpanID},
-	}, graph.addSpans)
+		Columns: append([]string{block.ColumnParentSpanID, block.ColumnExtra}, parentColumns...),
+	}, func(source *block.Block) error { return graph.addSpans(source, true) })
+	if ids := graph.sampleLinkedTraces(); err == nil && fraction < 1 && len(ids) > 0 {
+		err = h.engine.Scan(read.Context(), read.Snapshot, query.ScanRequest{
+			Signal: model.Traces, Times: times, Columns: parentColumns,
+			Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpIn, Value: ids}},
+		}, func(source *block.Block) error { return graph.addSpans(source, false) })
+	}
 	dependencies := graph.listDependencies(fraction)
 	if service := read.Form.Get("service"); service != "" {
 		dependencies = slices.DeleteFunc(dependencies, func(call dependency) bool { return call.Parent != service && call.Child != service })

@@ -203,7 +203,7 @@ func TestTruncationDoesNotDependOnOrder(t *testing.T) {
 	for seed := range uint64(50) {
 		truncated := trace{limitBytes: 35}
 		for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(40) {
-			truncated.addSpan(storedSpan{int64(index), 0, make([]byte, []int{10, 1}[index%2])})
+			truncated.addSpan(storedSpan{int64(index), 0, 0, make([]byte, []int{10, 1}[index%2])})
 		}
 		truncated.truncate()
 		if warnings := truncated.listWarnings(); truncated.sizeBytes != 33 || truncated.spans[5].startNanos != 5 || !strings.Contains(warnings[0], "first 6 of its 40 spans") {

@@ -1,6 +1,7 @@
 package jaegerapi
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
@@ -22,7 +23,7 @@ import (
 
 const (
 	// selectorName includes the version of tagSearch and searchPartial.
-	selectorName = "jaeger.v1"
+	selectorName = "jaeger.v2"
 
 	defaultTraceCount     = 100
 	maxTraceCount         = 2000
@@ -89,7 +90,7 @@ func formatStatusCode(code ptrace.StatusCode) string {
 	return strings.ToUpper(code.String())
 }
 
-// hasTag reports whether a span field, a span attribute or a resource attribute has the text value.
+// hasTag reports whether a span field, a span attribute or an attribute of a span event has the text value.
 func hasTag(source *block.Block, row int, key, value string) bool {
 	if attribute, found := source.FindValue(block.AttributePrefix+key, row); found && attribute.String() == value {
 		return true
@@ -109,8 +110,18 @@ func hasTag(source *block.Block, row int, key, value string) bool {
 	case tagScopeVersion:
 		return value == source.GetOrigin(row).ScopeVersion
 	default:
-		return false
+		return hasEventAttribute(source.FindColumn(block.ColumnExtra, block.Bytes).GetRowBytes(row), key, value)
 	}
+}
+
+func hasEventAttribute(extra []byte, key, value string) (isMatch bool) {
+	if bytes.Contains(extra, []byte(key)) {
+		block.VisitEvents(extra, func(attributes []block.Attribute) {
+			attribute, found := block.FindAttribute(attributes, key)
+			isMatch = isMatch || found && attribute.String() == value
+		})
+	}
+	return isMatch
 }
 
 func (s *tagSearch) selectMatches(source *block.Block) ([]byte, error) {
@@ -207,7 +218,8 @@ func (h *handler) searchTraces(read *queryapi.Read, names *searchParameters) ([]
 	}
 	request.SelectorArgument, request.Limit = wire.Marshal(search), initialRowsPerTrace*search.Limit
 	for _, key := range slices.Sorted(maps.Keys(search.Tags)) {
-		request.Columns = append(request.Columns, block.AttributePrefix+key, block.ColumnKind, block.ColumnStatus, block.ColumnStatusMessage)
+		request.Columns = append(request.Columns, block.AttributePrefix+key,
+			block.ColumnKind, block.ColumnStatus, block.ColumnStatusMessage, block.ColumnExtra)
 	}
 	var matches []match
 	err := h.engine.ScanInBatches(read.Context(), read.Snapshot, request, func(encoded []byte) (query.ScannedRows, error) {

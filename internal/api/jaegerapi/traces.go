@@ -24,16 +24,19 @@ import (
 
 const (
 	// spanSelectorName includes the version of the format of encodeSpans.
-	spanSelectorName = "jaeger.spans.v1"
+	spanSelectorName = "jaeger.spans.v2"
 	// maxResponseBytes is shared equally among the traces of a response. It counts each span as OTLP with its resource.
 	maxResponseBytes = 128 << 20
 	// traceMargin is how far from a requested time range the other spans of a trace are found.
 	traceMargin = time.Hour
+	// rootMargin is how much later a root span can end. All spans since its start are then found too.
+	rootMargin = 48 * time.Hour
 )
 
 // storedSpan is an OTLP request with one span.
 type storedSpan struct {
 	startNanos int64
+	parentID   int64
 	originHash uint64 // A hash of the encoded origin.
 	encoded    []byte
 }
@@ -105,9 +108,11 @@ func (t *trace) decodeSpans() (ptrace.Traces, error) {
 func encodeSpans(source *block.Block) ([]byte, error) {
 	traceIDs, origins := source.FindColumn(block.ColumnTraceID, block.Bytes), source.FindColumn(block.ColumnOrigin, block.Bytes)
 	durations := source.FindColumn(block.ColumnDuration, block.Int).ExpandInts(0, source.RowCount)
+	parentIDs := source.FindColumn(block.ColumnParentSpanID, block.Int).ExpandInts(0, source.RowCount)
 	var partial, encoded []byte
 	for row, endNanos := range source.GetTimes() {
 		partial = binary.AppendVarint(wire.AppendBytes(partial, traceIDs.GetRowBytes(row)), endNanos-durations[row])
+		partial = binary.AppendVarint(partial, parentIDs[row])
 		encoded = otlp.AppendRows(encoded[:0], source, row, row+1)
 		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, xxh3.Hash(origins.GetBytes(row))), encoded)
 	}
@@ -116,24 +121,54 @@ func encodeSpans(source *block.Block) ([]byte, error) {
 
 // readTraces returns those of the traces with the given distinct IDs that have a span in or near times, in that order.
 func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.TimeRange) ([]*trace, error) {
-	if len(ids) == 0 {
-		return nil, nil
-	}
-	traces, tracesByID := make([]*trace, len(ids)), map[string]*trace{}
+	traces := make([]*trace, len(ids))
 	for index, id := range ids {
 		traces[index] = &trace{id: id, limitBytes: maxResponseBytes / len(ids)}
-		tracesByID[id] = traces[index]
 	}
 	const margin = int64(traceMargin)
+	times = model.TimeRange{Start: min(times.Start, times.Start-margin), End: max(times.End, times.End+margin)}
+	if err := h.addSpans(read, traces, times); err != nil {
+		return nil, err
+	}
+	traces = slices.DeleteFunc(traces, func(current *trace) bool { return current.spanCount == 0 })
+
+	// Spans are stored by their end, so the root of a long trace is after times, and its first children are before it.
+	withoutRoot := slices.DeleteFunc(slices.Clone(traces), func(current *trace) bool {
+		return slices.ContainsFunc(current.spans, func(span storedSpan) bool { return span.parentID == 0 })
+	})
+	laterTimes := model.TimeRange{Start: times.End, End: max(times.End, times.End+int64(rootMargin))}
+	if err := h.addSpans(read, withoutRoot, laterTimes); err != nil {
+		return nil, err
+	}
+	var longTraces []*trace
+	earlierTimes := model.TimeRange{Start: times.Start, End: times.Start}
+	for _, current := range traces {
+		if startNanos := current.spans[0].startNanos; startNanos < times.Start {
+			longTraces, earlierTimes.Start = append(longTraces, current), min(earlierTimes.Start, startNanos)
+		}
+	}
+	return traces, h.addSpans(read, longTraces, earlierTimes)
+}
+
+// addSpans adds to each of traces its spans that end in times.
+func (h *handler) addSpans(read *queryapi.Read, traces []*trace, times model.TimeRange) error {
+	if len(traces) == 0 || times.IsEmpty() {
+		return nil
+	}
+	ids, tracesByID := make([]string, len(traces)), map[string]*trace{}
+	for index, current := range traces {
+		ids[index], tracesByID[current.id] = current.id, current
+	}
 	request := query.ScanRequest{
-		Signal: model.Traces, Selector: spanSelectorName, Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpIn, Value: ids}},
-		Times: model.TimeRange{Start: min(times.Start, times.Start-margin), End: max(times.End, times.End+margin)},
+		Signal: model.Traces, Selector: spanSelectorName, Times: times,
+		Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpIn, Value: ids}},
 	}
 	err := h.engine.ScanReduced(read.Context(), read.Snapshot, request, func(partial []byte) error {
 		reader := wire.NewReader(partial)
 		for len(reader.Remaining()) > 0 {
+			traceID := reader.ReadBytes()
 			// The clone keeps a truncated trace from retaining the whole response.
-			traceID, span := reader.ReadBytes(), storedSpan{reader.ReadVarint(), reader.ReadUint64(), bytes.Clone(reader.ReadBytes())}
+			span := storedSpan{reader.ReadVarint(), reader.ReadVarint(), reader.ReadUint64(), bytes.Clone(reader.ReadBytes())}
 			if reader.Err() == nil {
 				tracesByID[hex.EncodeToString(traceID)].addSpan(span)
 			}
@@ -143,7 +178,7 @@ func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.Time
 	for _, current := range traces {
 		current.truncate()
 	}
-	return slices.DeleteFunc(traces, func(current *trace) bool { return current.spanCount == 0 }), err
+	return err
 }
 
 // findTraces returns the traces with the given IDs. Without time parameters, it searches all tiers.

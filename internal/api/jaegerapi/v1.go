@@ -4,20 +4,22 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
 	"strconv"
 
+	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 type responseV1 struct {
@@ -136,23 +138,67 @@ func convertTrace(source *trace) (traceV1, error) {
 	decoded, err := source.decodeSpans()
 	result := traceV1{TraceID: source.id, Processes: map[string]processV1{}, Warnings: source.listWarnings()}
 	for index, resource := range decoded.ResourceSpans().All() {
-		processID, attributes, service := "p"+strconv.Itoa(index+1), resource.Resource().Attributes(), ""
-		if name, found := attributes.Get("service.name"); found {
-			service = name.AsString()
-			attributes.Remove("service.name")
-		}
-		result.Processes[processID] = processV1{cmp.Or(service, block.UnknownService), appendTags([]tagV1{}, attributes)}
+		processID := "p" + strconv.Itoa(index+1)
+		result.Processes[processID] = convertProcess(resource.Resource().Attributes())
 		scope := resource.ScopeSpans().At(0)
 		for _, span := range scope.Spans().All() {
 			result.Spans = append(result.Spans, convertSpan(span, scope.Scope(), processID))
 		}
 	}
 	slices.SortStableFunc(result.Spans, func(a, b spanV1) int { return cmp.Compare(a.StartMicros, b.StartMicros) })
+	separateSharedIDs(result.Spans)
 	if len(result.Spans) > 0 {
 		result.Spans[0].Warnings = result.Warnings // User interfaces show only the warnings of spans.
 	}
 	return result, err
 }
+
+// convertProcess removes service.name from the attributes of a resource.
+func convertProcess(attributes pcommon.Map) processV1 {
+	var resource semconv.Resource
+	for key, value := range attributes.All() {
+		if field := resource.FindField([]byte(key)); field != nil && len(*field) == 0 {
+			*field = []byte(value.AsString())
+		}
+	}
+	attributes.Remove(semconv.ServiceName)
+	return processV1{string(resource.GetIdentity().Service), appendTags([]tagV1{}, attributes)}
+}
+
+// separateSharedIDs gives a new ID to each server span that has the ID of a client span, as in Zipkin's model. The
+// server span becomes the client span's child, and the parent of the children of the shared ID.
+func separateSharedIDs(spans []spanV1) {
+	hasKind := func(span *spanV1, kind int) bool {
+		return slices.Contains(span.Tags, tagV1{tagKind, "string", semconv.SpanKindNames[kind]})
+	}
+	isClientID, serverIDs := map[string]bool{}, map[string]string{}
+	for index := range spans {
+		if hasKind(&spans[index], semconv.KindClient) {
+			isClientID[spans[index].SpanID] = true
+		}
+	}
+	sharedIDs := map[int]string{} // By the index of the server span.
+	for index := range spans {
+		if span := &spans[index]; isClientID[span.SpanID] && hasKind(span, semconv.KindServer) {
+			sharedIDs[index] = span.SpanID
+			span.SpanID = fmt.Sprintf("%016x", xxh3.HashStringSeed(span.SpanID, uint64(index)))
+			serverIDs[sharedIDs[index]] = span.SpanID
+		}
+	}
+	for index := range spans {
+		span := &spans[index]
+		hasParent := len(span.References) > 0 && span.References[0].Type == childOf
+		if sharedID, isServer := sharedIDs[index]; isServer && hasParent {
+			span.References[0].SpanID = sharedID
+		} else if isServer {
+			span.References = slices.Insert(span.References, 0, referenceV1{childOf, span.TraceID, sharedID})
+		} else if hasParent {
+			span.References[0].SpanID = cmp.Or(serverIDs[span.References[0].SpanID], span.References[0].SpanID)
+		}
+	}
+}
+
+const childOf = "CHILD_OF"
 
 // convertSpan follows OpenTelemetry's mapping to Jaeger.
 func convertSpan(span ptrace.Span, scope pcommon.InstrumentationScope, processID string) spanV1 {
@@ -174,7 +220,7 @@ func convertSpan(span ptrace.Span, scope pcommon.InstrumentationScope, processID
 		result.Tags = append(result.Tags, tagV1{tagError, "bool", true})
 	}
 	if !span.ParentSpanID().IsEmpty() {
-		result.References = append(result.References, referenceV1{"CHILD_OF", result.TraceID, span.ParentSpanID().String()})
+		result.References = append(result.References, referenceV1{childOf, result.TraceID, span.ParentSpanID().String()})
 	}
 	for _, link := range span.Links().All() {
 		result.References = append(result.References, referenceV1{"FOLLOWS_FROM", link.TraceID().String(), link.SpanID().String()})

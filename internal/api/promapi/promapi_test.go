@@ -182,7 +182,7 @@ func TestEndpoints(t *testing.T) {
 			`{"resultType":"matrix","result":[{"metric":{},"values":[[115,"20"],[135,"60"]]}]}`,
 		},
 		{"series", []string{"match[]", "up", "match[]", `{job="node"}`}, `[` + up + `]`},
-		{"labels", []string{"match[]", "pause"}, `["__name__","host_name","instance","job","quantile","service_name","service_namespace"]`},
+		{"labels", []string{"match[]", "pause"}, `["__name__","host_name","instance","job","process_pid","quantile","service_name","service_namespace"]`},
 		{"query_exemplars", []string{"query", "target_info"}, `[]`},
 		{"label/job/values", nil, `["node","shop/checkout"]`},
 		{"label/job/values", []string{"start", "100", "end", "115"}, `["shop/checkout"]`},
@@ -194,7 +194,7 @@ func TestEndpoints(t *testing.T) {
 		{"metadata", []string{"metric", "http_sent_bytes_total"}, `{"http_sent_bytes_total":[{"type":"counter","help":"Sent.","unit":"bytes"}]}`},
 		{
 			"query_exemplars", []string{"query", "rate(latency_milliseconds_bucket[1m])", "start", "100", "end", "129.5"},
-			`[{"seriesLabels":{"__name__":"latency_milliseconds_bucket","host_name":"a","instance":"a","job":"shop/checkout","le":"10","service_name":"checkout",` +
+			`[{"seriesLabels":{"__name__":"latency_milliseconds_bucket","host_name":"a","instance":"a","job":"shop/checkout","le":"10","process_pid":"7","service_name":"checkout",` +
 				`"service_namespace":"shop"},"exemplars":[{"labels":{"trace_id":"0102030405060708090a0b0c0d0e0f10"},"value":"7","timestamp":129}]}]`,
 		},
 	}

@@ -1,0 +1,58 @@
+package jaegerapi
+
+import (
+	"encoding/binary"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+func encodeLink(traceID, spanID uint64) []byte {
+	link := wire.AppendDelimitedField(nil, 1, binary.BigEndian.AppendUint64(make([]byte, 8), traceID))
+	link = wire.AppendDelimitedField(link, 2, binary.BigEndian.AppendUint64(nil, spanID))
+	return wire.AppendDelimitedField(nil, 13, link)
+}
+
+func TestSpanConventions(t *testing.T) {
+	event := block.AppendKeyValue(nil, 3, "exception.type", block.NewString("KeyError"))
+	sharedID := []blocktest.Row{
+		newSpan(1, 1, 1, 0, "web"), newSpan(2, 1, 2, 1, "web", "kind", 3), newSpan(3, 1, 2, 1, "x-api"),
+		newSpan(4, 1, 3, 2, "db"),
+	}
+	for _, testCase := range []struct {
+		name                   string
+		rows                   []blocktest.Row
+		target, path, expected string
+	}{
+		{"a link is a dependency", []blocktest.Row{
+			newSpan(1, 1, 1, 0, "till", "kind", 4), newSpan(2, 2, 1, 0, "packer", "kind", 5, "extra", encodeLink(1, 1)),
+			newSpan(2, 1, 2, 1, "mailer", "kind", 5, "extra", encodeLink(1, 1)),
+		}, "dependencies", "data.#.[child,callCount]", `[["mailer",1],["packer",1]]`},
+		{"a tag matches an event attribute", []blocktest.Row{
+			newSpan(1, 0xa1, 1, 0, "web", "extra", wire.AppendDelimitedField(nil, 11, event)), newSpan(1, 2, 1, 0, "web"),
+		}, "traces?service=web&tag=exception.type:KeyError", "data.#.traceID", `["a1"]`},
+		{"a search returns all spans of a long trace", []blocktest.Row{
+			newSpan(0, 1, 1, 0, "batch", "duration_ns", 6*time.Hour), newSpan(-5*3600, 1, 2, 1, "batch"),
+			newSpan(-3*3600, 1, 3, 1, "batch", "name", "load"),
+		}, "traces?service=batch&operation=load", "data.0.spans.#.spanID", `["1","2","3"]`},
+		{"only the client span keeps a shared ID", sharedID,
+			"traces/1", `data.0.spans.#(spanID=="0000000000000002")#.processID`, `["p1"]`},
+		{"only the server span is a child of a shared ID", sharedID,
+			"traces/1", `data.0.spans.#(references.0.spanID=="0000000000000002")#.processID`, `["p2"]`},
+		{"the server of a shared ID makes the nested calls", sharedID,
+			"dependencies", "data.#.[parent,child]", `[["web","x-api"],["x-api","db"]]`},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			response := sendRequest(t, newTestRouter(0, testCase.rows), testCase.target, http.StatusOK)
+			actual := strings.ReplaceAll(response.Get(testCase.path).Raw, strings.Repeat("0", 15), "")
+			if actual != testCase.expected {
+				t.Errorf("%s = %s, expected %s", testCase.path, actual, testCase.expected)
+			}
+		})
+	}
+}
