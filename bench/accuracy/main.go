@@ -7,7 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"time"
@@ -21,6 +20,8 @@ import (
 type options struct {
 	suite, size, scenario        string
 	recordings, url              string
+	labelsPath                   string
+	isScoped                     bool
 	caseCount                    int
 	firstSeed                    uint64
 	workerCount                  int
@@ -36,10 +37,12 @@ type caseRunner func(ctx context.Context, target store) (outcome, error)
 
 func main() {
 	var o options
-	flag.StringVar(&o.suite, "suite", "incidents", "incidents, controls, skew, onset (no windows given) or recorded")
+	flag.StringVar(&o.suite, "suite", "incidents", "incidents, controls, skew, onset (no windows given), recorded or replay")
 	flag.StringVar(&o.size, "size", "standard", "size of the generated fleets: small, standard or large")
 	flag.StringVar(&o.scenario, "scenario", "", "run only this scenario, or the recordings that match this pattern")
-	flag.StringVar(&o.recordings, "recordings", "", "directory with cases/*/case.json, for -suite recorded")
+	flag.StringVar(&o.recordings, "recordings", "", "pattern of the data directories of -suite recorded or replay")
+	flag.StringVar(&o.labelsPath, "labels", "", "JSON file with the expected answers of -suite replay")
+	flag.BoolVar(&o.isScoped, "scoped", false, "investigate the entry service of a recording, not the whole tenant")
 	flag.StringVar(&o.url, "url", "", "URL of a cluster without API keys; default: run the engine in this process")
 	flag.IntVar(&o.caseCount, "cases", 209, "number of generated cases")
 	flag.Uint64Var(&o.firstSeed, "seed", 1, "seed of the first case; each case has its own seed and topology")
@@ -66,8 +69,11 @@ func main() {
 
 func runSuite(ctx context.Context, o options) ([]outcome, error) {
 	listCases := listGeneratedCases
-	if o.suite == "recorded" {
+	switch o.suite {
+	case "recorded":
 		listCases = listRecordedCases
+	case "replay":
+		listCases = listReplayCases
 	}
 	runners, err := listCases(o)
 	if err != nil {
@@ -96,17 +102,6 @@ func runSuite(ctx context.Context, o options) ([]outcome, error) {
 	return outcomes, group.Wait()
 }
 
-func listRecordedCases(o options) (runners []caseRunner, err error) {
-	paths, err := filepath.Glob(filepath.Join(o.recordings, "cases", "*"+o.scenario+"*", "case.json"))
-	if err != nil || len(paths) == 0 {
-		return nil, fmt.Errorf("-recordings=%q has no cases/*%s*/case.json", o.recordings, o.scenario)
-	}
-	for _, path := range paths {
-		runners = append(runners, func(ctx context.Context, target store) (outcome, error) { return runRecorded(ctx, target, path, o.day) })
-	}
-	return runners, nil
-}
-
 func listGeneratedCases(o options) (runners []caseRunner, err error) {
 	size, isKnown := fleetSizes[o.size]
 	if !isKnown {
@@ -125,7 +120,7 @@ func listGeneratedCases(o options) (runners []caseRunner, err error) {
 	case "onset":
 		run = (*generatedCase).runWithoutWindows
 	default:
-		return nil, fmt.Errorf("-suite=%q is not incidents, controls, skew, onset or recorded", o.suite)
+		return nil, fmt.Errorf("-suite=%q is not incidents, controls, skew, onset, recorded or replay", o.suite)
 	}
 	if o.scenario != "" {
 		if !slices.Contains(scenarios, loadgen.Scenario(o.scenario)) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -8,13 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"go.opentelemetry.io/collector/pdata/pcommon"
-	"go.opentelemetry.io/collector/pdata/plog"
-	"go.opentelemetry.io/collector/pdata/pmetric"
-	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/loadgen"
@@ -27,54 +23,77 @@ type recordedWindow struct {
 	Directory string `json:"directory"`
 }
 
-// recordedCase is the contents of case.json.
+// recordedCase is the contents of case.json, or of control.json, which has no RootCauseService.
 type recordedCase struct {
 	ID               string         `json:"id"`
-	System           string         `json:"system"`
+	EntryService     string         `json:"entry_service"`
 	Baseline         recordedWindow `json:"baseline"`
 	Current          recordedWindow `json:"current"`
 	IsSignalMissing  bool           `json:"required_signal_missing"`
 	RootCauseService string         `json:"root_cause_service"`
+	AcceptedServices []string       `json:"accepted_services"`
 	FaultType        string         `json:"fault_type"`
 }
 
-// runRecorded loads the case at casePath, moved by whole days to before day, and investigates the whole tenant.
-func runRecorded(ctx context.Context, target store, casePath string, day time.Time) (outcome, error) {
-	encoded, err := os.ReadFile(casePath)
-	if err != nil {
-		return outcome{}, err
+// listRecordedCases returns the faults and controls under o.recordings, except those that lack the signal of their fault.
+func listRecordedCases(o options) (runners []caseRunner, err error) {
+	paths, err := filepath.Glob(filepath.Join(o.recordings, "c*s", "*"+o.scenario+"*", "c*.json"))
+	if err != nil || len(paths) == 0 {
+		return nil, fmt.Errorf("-recordings=%q has no case.json or control.json for -scenario=%q", o.recordings, o.scenario)
 	}
-	var recorded recordedCase
-	if err := json.Unmarshal(encoded, &recorded); err != nil {
-		return outcome{}, fmt.Errorf("parse path=%s: %w", casePath, err)
+	for _, path := range paths {
+		encoded, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		var recorded recordedCase
+		if err := json.Unmarshal(encoded, &recorded); err != nil {
+			return nil, fmt.Errorf("parse path=%s: %w", path, err)
+		}
+		if recorded.IsSignalMissing {
+			continue
+		}
+		runners = append(runners, func(ctx context.Context, target store) (outcome, error) {
+			return recorded.run(ctx, target, filepath.Join(filepath.Dir(path), "..", ".."), o.isScoped)
+		})
 	}
-	offset := day.Add(-48 * time.Hour).Sub(time.Unix(0, int64(recorded.Current.End))).Truncate(24 * time.Hour)
-	for _, window := range []*recordedWindow{&recorded.Baseline, &recorded.Current} {
-		window.Start, window.End = window.Start+model.Time(offset), window.End+model.Time(offset)
+	return runners, nil
+}
+
+// run loads the case with its recorded times, and investigates the whole tenant or, if isScoped, the entry service.
+func (c *recordedCase) run(ctx context.Context, target store, rootDirectory string, isScoped bool) (outcome, error) {
+	for _, window := range []*recordedWindow{&c.Baseline, &c.Current} {
 		for _, signal := range model.Signals {
-			path := filepath.Join(filepath.Dir(casePath), "..", "..", window.Directory, signal.String()+".otlp.zst")
-			if err := sendFile(ctx, target, path, signal, offset); err != nil {
+			path := filepath.Join(rootDirectory, window.Directory, signal.String()+".otlp.zst")
+			if err := sendFile(ctx, target, path, signal); err != nil {
 				return outcome{}, fmt.Errorf("send path=%s: %w", path, err)
 			}
 		}
 	}
-	result, err := target.investigate(ctx, investigate.Request{Baseline: &recorded.Baseline.Window, Current: &recorded.Current.Window})
+	request := investigate.Request{Baseline: &c.Baseline.Window, Current: &c.Current.Window}
+	if isScoped {
+		request.Service = c.EntryService
+	}
+	result, err := target.investigate(ctx, request)
 	if err != nil {
 		return outcome{}, err
 	}
-	rank := 1 + slices.IndexFunc(result.Causes, func(cause investigate.Cause) bool { return cause.Service == recorded.RootCauseService })
-	prefix := ""
-	if recorded.IsSignalMissing {
-		prefix = "required signal missing: "
+	rank := 1 + slices.IndexFunc(result.Causes, func(cause investigate.Cause) bool {
+		return cause.Service == c.RootCauseService || slices.Contains(c.AcceptedServices, cause.Service)
+	})
+	scored := outcome{
+		group:  filepath.Base(rootDirectory) + " " + cmp.Or(c.FaultType, "control"),
+		label:  fmt.Sprintf("%s %s expected=%s", c.ID, c.FaultType, c.RootCauseService),
+		result: result, checks: []check{{"top-1", rank == 1}, {"top-3", rank > 0 && rank <= 3}},
 	}
-	return outcome{
-		group: recorded.System + " " + recorded.FaultType, label: fmt.Sprintf("%s %s expected=%s", recorded.ID, recorded.FaultType, recorded.RootCauseService),
-		result: result, checks: []check{{prefix + "top-1", rank == 1}, {prefix + "top-3", rank > 0 && rank <= 3}},
-	}, nil
+	if c.RootCauseService == "" {
+		scored.checks = []check{{"no cause", len(result.Causes) == 0}}
+	}
+	return scored, nil
 }
 
 // sendFile sends the frames of a file as a stock exporter would, without optional headers.
-func sendFile(ctx context.Context, target store, path string, signal model.Signal, offset time.Duration) error {
+func sendFile(ctx context.Context, target store, path string, signal model.Signal) error {
 	compressed, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -94,78 +113,10 @@ func sendFile(ctx context.Context, target store, path string, signal model.Signa
 			return fmt.Errorf("truncated frame with remaining_bytes=%d", len(frames))
 		}
 		end := lengthBytes + int(binary.BigEndian.Uint32(frames))
-		payload, service, err := shiftPayload(frames[lengthBytes:end], signal, offset)
-		if err != nil {
-			return err
-		}
-		if err := target.send(ctx, &loadgen.Batch{Service: service, Signal: signal, Payload: payload}); err != nil {
+		if err := target.send(ctx, &loadgen.Batch{Signal: signal, Payload: frames[lengthBytes:end]}); err != nil {
 			return err
 		}
 		frames = frames[end:]
 	}
 	return nil
-}
-
-// shiftPayload adds offset to every record time of an export request, and also returns its service.
-func shiftPayload(payload []byte, signal model.Signal, offset time.Duration) (shifted []byte, service string, err error) {
-	shift := func(timestamp pcommon.Timestamp) pcommon.Timestamp { return timestamp + pcommon.Timestamp(offset) }
-	readService := func(resource pcommon.Resource) {
-		if name, found := resource.Attributes().Get("service.name"); found {
-			service = name.AsString()
-		}
-	}
-	switch signal {
-	case model.Traces:
-		traces, err := (&ptrace.ProtoUnmarshaler{}).UnmarshalTraces(payload)
-		if err != nil {
-			return nil, "", err
-		}
-		for _, resource := range traces.ResourceSpans().All() {
-			readService(resource.Resource())
-			for _, scope := range resource.ScopeSpans().All() {
-				for _, span := range scope.Spans().All() {
-					span.SetStartTimestamp(shift(span.StartTimestamp()))
-					span.SetEndTimestamp(shift(span.EndTimestamp()))
-				}
-			}
-		}
-		shifted, err = (&ptrace.ProtoMarshaler{}).MarshalTraces(traces)
-		return shifted, service, err
-	case model.Logs:
-		logs, err := (&plog.ProtoUnmarshaler{}).UnmarshalLogs(payload)
-		if err != nil {
-			return nil, "", err
-		}
-		for _, resource := range logs.ResourceLogs().All() {
-			readService(resource.Resource())
-			for _, scope := range resource.ScopeLogs().All() {
-				for _, record := range scope.LogRecords().All() {
-					record.SetTimestamp(shift(record.Timestamp()))
-					record.SetObservedTimestamp(record.Timestamp())
-				}
-			}
-		}
-		shifted, err = (&plog.ProtoMarshaler{}).MarshalLogs(logs)
-		return shifted, service, err
-	default:
-		metrics, err := (&pmetric.ProtoUnmarshaler{}).UnmarshalMetrics(payload)
-		if err != nil {
-			return nil, "", err
-		}
-		for _, resource := range metrics.ResourceMetrics().All() {
-			readService(resource.Resource())
-			for _, scope := range resource.ScopeMetrics().All() {
-				for _, metric := range scope.Metrics().All() {
-					if metric.Type() != pmetric.MetricTypeGauge {
-						return nil, "", fmt.Errorf("metric name=%q has type=%s, expected a gauge", metric.Name(), metric.Type())
-					}
-					for _, point := range metric.Gauge().DataPoints().All() {
-						point.SetTimestamp(shift(point.Timestamp()))
-					}
-				}
-			}
-		}
-		shifted, err = (&pmetric.ProtoMarshaler{}).MarshalMetrics(metrics)
-		return shifted, service, err
-	}
 }

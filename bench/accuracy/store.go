@@ -42,16 +42,24 @@ type streamKey struct {
 type memoryStore struct {
 	builders   map[model.Signal]*block.Builder
 	watermarks map[streamKey]int64
+	sealTime   int64 // Of the snapshot, in Unix nanoseconds.
 }
 
 const memoryTenant = "accuracy"
 
 func newMemoryStore() *memoryStore {
-	return &memoryStore{builders: map[model.Signal]*block.Builder{}, watermarks: map[streamKey]int64{}}
+	return &memoryStore{
+		builders: map[model.Signal]*block.Builder{}, watermarks: map[streamKey]int64{}, sealTime: time.Now().UnixNano(),
+	}
 }
 
 func (m *memoryStore) send(_ context.Context, batch *loadgen.Batch) error {
-	decoded, err := otlp.Decode(batch.Payload, otlp.Options{Signal: batch.Signal, Tenant: memoryTenant, Source: batch.Source})
+	return m.appendBatch(batch, otlp.FormatOTLP)
+}
+
+func (m *memoryStore) appendBatch(batch *loadgen.Batch, format otlp.Format) error {
+	options := otlp.Options{Format: format, Signal: batch.Signal, Tenant: memoryTenant, Source: batch.Source}
+	decoded, err := otlp.Decode(batch.Payload, options)
 	if err != nil {
 		return err
 	}
@@ -93,7 +101,7 @@ func (m *memoryStore) investigate(ctx context.Context, request investigate.Reque
 		}
 	}
 	queries := query.NewMemoryEngine(blocks)
-	snapshot := catalog.Snapshot{ID: "memory", Tenant: memoryTenant, Epoch: &catalog.Epoch{Number: 1, SealedAt: time.Now().UnixNano(), OldestUnflushed: []int64{0}}}
+	snapshot := catalog.Snapshot{ID: "memory", Tenant: memoryTenant, Epoch: &catalog.Epoch{Number: 1, SealedAt: m.sealTime, OldestUnflushed: []int64{0}}}
 	result, err := investigate.NewEngine(investigate.EngineOptions{Queries: queries, GetCoverage: m.getCoverage}).Analyze(ctx, snapshot, request)
 	if err != nil {
 		return nil, err
