@@ -1,0 +1,313 @@
+package changepoint
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// minShiftDuration is the time over which a briefer shift is averaged.
+	minShiftDuration = 30 * time.Second
+	// minRecoveryDuration is the time at the baseline's level after which a shift has ended.
+	minRecoveryDuration = 30 * time.Second
+	// minIncidentDuration separates an earlier incident, which is removed from a baseline, from a burst, which is not.
+	minIncidentDuration = 50 * time.Second
+	// minLookback and minBaselineCells are the least extent of a baseline on an open Timeline that has enough data.
+	minLookback      = 20 * time.Minute
+	minBaselineCells = 3
+	// minEffect is the effect below which a change is not examined.
+	minEffect = 0.4
+)
+
+// Shift is an interval in which a series is worse than its baseline. The zero value means that there is none.
+type Shift struct {
+	Cells Interval
+	// BaselineCells is the latest part of the baseline that has no earlier incident.
+	BaselineCells     Interval
+	Baseline, Current float64 // The levels.
+	// Effect is the change in units of the Test's threshold, reduced if the baseline has a similar burst.
+	Effect float64
+	Z      float64
+	// Strength is the lesser of Effect and Z / Test.MinZ.
+	Strength float64
+	// IsOngoing is false if the series has returned to its baseline.
+	IsOngoing bool
+	// HasOnset is false if the series has no data just before Cells, so that the shift was already present.
+	HasOnset bool
+}
+
+// IsSignificant reports whether the shift passes both the threshold and the z-score of its Test.
+func (s *Shift) IsSignificant() bool { return s.Strength >= 1 }
+
+// FindShift returns the worst interval of the current window. On an open Timeline, a significant shift that is still
+// going on takes precedence, wherever it began.
+func (t *Timeline) FindShift(series Series, test Test) Shift {
+	if !t.IsOpen {
+		return t.compareWindows(series, &test, Interval{0, t.CurrentStart}, t.GetCurrent())
+	}
+	var ongoing Shift
+	if onset := findLastStep(series, &test); onset > 0 {
+		onset = t.skipRecoveries(series, &test, onset)
+		ongoing = t.compareWindows(series, &test, t.selectBaseline(series, onset), Interval{onset, len(series)})
+		if !ongoing.IsOngoing || t.isDailyPattern(series, &test, &ongoing) {
+			ongoing = Shift{}
+		} else if ongoing.IsSignificant() {
+			return ongoing
+		}
+	}
+	shift := t.compareWindows(series, &test, t.selectBaseline(series, t.CurrentStart), t.GetCurrent())
+	if ongoing.Strength > shift.Strength {
+		return ongoing
+	}
+	return shift
+}
+
+// MeasureShift compares the cells of another series' shift with its baseline cells, without a search.
+func (t *Timeline) MeasureShift(series Series, test Test, other *Shift) Shift {
+	shift := t.measureCells(series, &test, other.BaselineCells, other.Cells)
+	shift.IsOngoing, shift.HasOnset = other.IsOngoing, other.HasOnset
+	return shift
+}
+
+// selectBaseline returns the cells before the cell onset with which a shift from there to the end is compared.
+func (t *Timeline) selectBaseline(series Series, onset int) Interval {
+	baseline := series.trim(Interval{0, onset})
+	lookback := max(minLookback, 2*t.GetDuration(Interval{onset, len(series)}))
+	first := t.FindCell(baseline, t.GetTimes(baseline).End-int64(lookback))
+	for first > baseline.First && series.CountCells(Interval{first, baseline.End}) < minBaselineCells {
+		first--
+	}
+	return Interval{first, baseline.End}
+}
+
+// findLastStep returns the cell from which the rest of series differs most clearly, for the worse, from the cells just
+// before, or 0.
+func findLastStep(series Series, test *Test) (onset int) {
+	const minComparedCells = 18
+	var after, before Sample
+	var afterCount, beforeCount, bestScore float64
+	// No cell weighs more than the heaviest of the latest ones, or a day would outweigh the last minutes.
+	maxWeight := 0.0
+	for cell, cellCount := len(series)-1, 0; cell >= 0 && cellCount < minComparedCells; cell-- {
+		if series[cell].Weight > 0 {
+			maxWeight = max(maxWeight, series[cell].Weight)
+			cellCount++
+		}
+	}
+	getSample := func(cell int) Sample {
+		if sample := series[cell]; sample.Weight <= 2*maxWeight {
+			return sample
+		}
+		return Sample{series[cell].GetLevel() * 2 * maxWeight, 2 * maxWeight}
+	}
+	first := len(series)
+	for cell := len(series) - 1; cell > 0; cell-- {
+		if series[cell].Weight == 0 {
+			continue
+		}
+		sample := getSample(cell)
+		after, before, afterCount, beforeCount = after.add(sample), before.subtract(sample), afterCount+1, beforeCount-1
+		for first > 0 && beforeCount < max(afterCount, minComparedCells) {
+			first--
+			if series[first].Weight > 0 {
+				before, beforeCount = before.add(getSample(first)), beforeCount+1
+			}
+		}
+		if beforeCount == 0 || test.computeEffect(before.GetLevel(), after.GetLevel()) < minEffect {
+			continue
+		}
+		difference := after.GetLevel() - before.GetLevel()
+		score := difference * difference / (1/before.Weight + 1/after.Weight)
+		if test.Distribution != Normal {
+			score = test.computeDeviance(before, after)
+		}
+		if score > bestScore {
+			onset, bestScore = cell, score
+		}
+	}
+	return onset
+}
+
+// skipRecoveries returns onset, or the first cell of the last relapse if series returned to its baseline after onset.
+func (t *Timeline) skipRecoveries(series Series, test *Test, onset int) int {
+	const minPauseDuration = 90 * time.Second
+	inverse, level := *test, series.Sum(t.selectBaseline(series, onset)).GetLevel()
+	inverse.IsDecrease = !test.IsDecrease
+	threshold := level + test.getSign()*test.getMargin(level)
+	for {
+		pause := findMaxExcess(series, &inverse, Interval{onset, len(series)}, threshold)
+		healthy, relapse := series.Sum(pause), series.Sum(Interval{pause.End, len(series)})
+		if t.GetDuration(pause) < minPauseDuration || test.computeEffect(healthy.GetLevel(), relapse.GetLevel()) < 1 ||
+			test.computeDeviance(healthy, relapse) < DefaultMinZ*DefaultMinZ {
+			return onset
+		}
+		onset = pause.End
+	}
+}
+
+// isDailyPattern reports whether a shift is too old to tell from a daily cycle, and had the same level a day earlier.
+func (t *Timeline) isDailyPattern(series Series, test *Test, shift *Shift) bool {
+	dayBefore := t.GetTimes(shift.Cells).End - int64(24*time.Hour)
+	cell := t.FindCell(Interval{0, shift.Cells.First}, dayBefore)
+	return t.GetDuration(shift.Cells) > minLookback && cell < shift.Cells.First && t.Cells[cell].Contains(dayBefore) &&
+		series[cell].Weight > 0 && test.computeEffect(series[cell].GetLevel(), shift.Current) < 1
+}
+
+func (t *Timeline) compareWindows(series Series, test *Test, baseline, current Interval) Shift {
+	baseline, current = series.trim(baseline), series.trim(current)
+	if baseline.First == baseline.End || current.First == current.End {
+		return Shift{}
+	}
+	healthySeries, healthyCells := t.removeIncidents(series, test, baseline)
+	level := healthySeries.Sum(baseline).GetLevel()
+	cells := findWorstInterval(series, test, current, level)
+	if cells.First == cells.End {
+		return Shift{}
+	}
+	isOngoing := !t.hasRecovered(series, test, cells, current.End)
+	if isOngoing {
+		cells.End = current.End
+	}
+	averagedCells := cells
+	for t.GetDuration(averagedCells) < minShiftDuration && averagedCells != current {
+		if averagedCells.End < current.End {
+			averagedCells.End++
+		} else {
+			averagedCells.First--
+		}
+	}
+	shift := t.measureCells(healthySeries, test, baseline, averagedCells)
+	if duration := t.GetDuration(averagedCells); t.IsOpen && duration < minShiftDuration {
+		shift.Effect *= duration.Seconds() / minShiftDuration.Seconds()
+		shift.Strength = min(shift.Strength, shift.Effect)
+	}
+	shift.Cells, shift.BaselineCells = cells, healthyCells
+	shift.IsOngoing, shift.HasOnset = isOngoing, t.hasDataBefore(series, cells.First)
+	return shift
+}
+
+// hasDataBefore reports whether a cell with data precedes cell, with no gap of the Timeline between them.
+func (t *Timeline) hasDataBefore(series Series, cell int) bool {
+	for ; cell > 0 && t.Cells[cell-1].End == t.Cells[cell].Start; cell-- {
+		if series[cell-1].Weight > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Timeline) measureCells(series Series, test *Test, baseline, cells Interval) Shift {
+	before, after := series.Sum(baseline), series.Sum(cells)
+	shift := Shift{Cells: cells, BaselineCells: baseline, Baseline: before.GetLevel(), Current: after.GetLevel()}
+	effect := test.computeEffect(shift.Baseline, shift.Current)
+	if before.Weight == 0 || after.Weight == 0 || effect <= 0 {
+		return shift
+	}
+	// A shift must also exceed the baseline's worst burst of the same length, by half of the margin.
+	burstLevel := t.findWorstLevel(series, test, baseline, t.GetDuration(cells), after.Weight/2)
+	shift.Effect = max(0, min(effect, 2*test.computeEffect(burstLevel, shift.Current)))
+	shift.Z = test.computeZ(series, baseline, cells)
+	shift.Strength = min(shift.Effect, shift.Z/cmp.Or(test.MinZ, DefaultMinZ))
+	return shift
+}
+
+// findWorstLevel returns the worst level among all of cells and their intervals of at least duration and minWeight.
+func (t *Timeline) findWorstLevel(
+	series Series, test *Test, cells Interval, duration time.Duration, minWeight float64,
+) float64 {
+	worstLevel, first := series.Sum(cells).GetLevel(), cells.First
+	var window Sample
+	for cell := cells.First; cell < cells.End; cell++ {
+		window = window.add(series[cell])
+		for t.GetDuration(Interval{first + 1, cell + 1}) >= duration && window.Weight-series[first].Weight >= minWeight {
+			window = window.subtract(series[first])
+			first++
+		}
+		isLongEnough := t.GetDuration(Interval{first, cell + 1}) >= duration && window.Weight >= minWeight
+		if isLongEnough && test.getSign()*(window.GetLevel()-worstLevel) > 0 {
+			worstLevel = window.GetLevel()
+		}
+	}
+	return worstLevel
+}
+
+// findWorstInterval returns the part of cells that is most likely to have shifted from baselineLevel. It can be empty.
+func findWorstInterval(series Series, test *Test, cells Interval, baselineLevel float64) Interval {
+	worst := findMaxExcess(series, test, cells, baselineLevel+test.getSign()*minEffect*test.getMargin(baselineLevel))
+	if worst.First == worst.End {
+		return worst
+	}
+	// A large shift is dated by its own level, so that noise before it does not move the onset.
+	boundary := test.getBoundary(baselineLevel, series.Sum(worst).GetLevel())
+	if refined := findMaxExcess(series, test, worst, boundary); refined.First < refined.End {
+		worst.First = refined.First
+	}
+	return worst
+}
+
+// findMaxExcess returns the part of cells with the largest sum in excess of level, by Kadane's algorithm.
+func findMaxExcess(series Series, test *Test, cells Interval, level float64) (best Interval) {
+	var excess, bestExcess float64
+	first, sign := cells.First, test.getSign()
+	for cell := cells.First; cell < cells.End; cell++ {
+		excess += sign * (series[cell].Sum - level*series[cell].Weight)
+		if excess <= 0 {
+			excess, first = 0, cell+1
+		} else if excess > bestExcess {
+			bestExcess, best = excess, Interval{first, cell + 1}
+		}
+	}
+	return best
+}
+
+// hasRecovered reports whether the cells from cells.End to end have enough time and data to show that a shift is over.
+func (t *Timeline) hasRecovered(series Series, test *Test, cells Interval, end int) bool {
+	const minRecoveryZ = 3
+	remainder := Interval{cells.End, end}
+	return t.GetDuration(remainder) >= minRecoveryDuration &&
+		math.Sqrt(test.computeDeviance(series.Sum(cells), series.Sum(remainder))) >= minRecoveryZ
+}
+
+// removeIncidents returns series without the earlier incidents in baseline, and the latest long run of the other cells.
+// It does not modify series.
+func (t *Timeline) removeIncidents(series Series, test *Test, baseline Interval) (Series, Interval) {
+	const maxIncidents, minHealthyDuration = 3, time.Minute
+	healthyCells := baseline
+	for range maxIncidents {
+		total := series.Sum(baseline)
+		cells := findWorstInterval(series, test, baseline, total.GetLevel())
+		incident := series.Sum(cells)
+		remainder := total.subtract(incident)
+		if t.GetDuration(cells) < minIncidentDuration || t.GetDuration(baseline)-t.GetDuration(cells) < 2*time.Minute ||
+			test.computeEffect(remainder.GetLevel(), incident.GetLevel()) < 2 ||
+			test.computeDeviance(remainder, incident) < DefaultMinZ*DefaultMinZ ||
+			!isSustained(series, test, cells, remainder.GetLevel()) {
+			break
+		}
+		series = slices.Clone(series)
+		clear(series[cells.First:cells.End])
+		if cells.End <= healthyCells.First || cells.First >= healthyCells.End {
+			continue
+		}
+		earlier, later := Interval{healthyCells.First, cells.First}, Interval{cells.End, healthyCells.End}
+		if t.GetDuration(later) >= min(minHealthyDuration, max(t.GetDuration(earlier), 1)) {
+			healthyCells = later
+		} else if earlier.First < earlier.End {
+			healthyCells = earlier
+		}
+	}
+	return series, healthyCells
+}
+
+// isSustained reports whether most of cells have shifted from baselineLevel, unlike the runs of a periodic job.
+func isSustained(series Series, test *Test, cells Interval, baselineLevel float64) bool {
+	boundary, shiftedCount := test.getBoundary(baselineLevel, series.Sum(cells).GetLevel()), 0
+	for _, sample := range series[cells.First:cells.End] {
+		if test.getSign()*(sample.Sum-boundary*sample.Weight) > 0 {
+			shiftedCount++
+		}
+	}
+	return 4*shiftedCount > 3*series.CountCells(cells)
+}

@@ -1,0 +1,148 @@
+package changepoint
+
+import (
+	"cmp"
+	"math"
+)
+
+// Distribution is the sampling noise of a series.
+type Distribution uint8
+
+// The distributions.
+const (
+	Normal   Distribution = iota // Sum adds Weight values with the variance Test.UnitVariance.
+	Binomial                     // Sum of Weight trials succeeded.
+	Poisson                      // Sum events occurred during an exposure of Weight.
+)
+
+// DefaultMinZ is high enough for the thousands of series of one investigation.
+const DefaultMinZ = 5
+
+// Test defines the smallest shift that matters. The threshold of an increase is MinRatio × baseline + MinDifference, and
+// that of a decrease is baseline / MinRatio − MinDifference.
+type Test struct {
+	Distribution Distribution
+	IsDecrease   bool
+	// UnitVariance is for Normal, and can be zero. The variance between the baseline's cells is always added.
+	UnitVariance  float64
+	MinRatio      float64 // Zero selects 1.
+	MinDifference float64
+	// MaxDifference, if positive, limits the distance from the baseline to the threshold.
+	MaxDifference float64
+	MinZ          float64 // Zero selects DefaultMinZ.
+}
+
+// getSign returns the sign of a change for the worse.
+func (t *Test) getSign() float64 {
+	if t.IsDecrease {
+		return -1
+	}
+	return 1
+}
+
+// getMargin returns the distance from baseline to the threshold, which is positive.
+func (t *Test) getMargin(baseline float64) float64 {
+	const minMargin = 1e-12
+	ratio := cmp.Or(t.MinRatio, 1)
+	if t.IsDecrease {
+		ratio = 1 / ratio
+	}
+	margin := math.Abs((ratio-1)*baseline) + t.MinDifference
+	if t.MaxDifference > 0 {
+		margin = min(margin, t.MaxDifference)
+	}
+	return max(margin, minMargin)
+}
+
+// computeEffect returns the change from baseline to level in units of the margin.
+func (t *Test) computeEffect(baseline, level float64) float64 {
+	return t.getSign() * (level - baseline) / t.getMargin(baseline)
+}
+
+// getUnitVariance returns the sampling variance of one unit of weight at level.
+func (t *Test) getUnitVariance(level float64) float64 {
+	switch t.Distribution {
+	case Binomial:
+		return level * (1 - level)
+	case Poisson:
+		return level
+	default:
+		return t.UnitVariance
+	}
+}
+
+// getBoundary returns the level of a cell that is equally likely under the levels first and second.
+func (t *Test) getBoundary(first, second float64) float64 {
+	const minRatio = 0.01 // Keeps the logarithm finite for a level of zero.
+	low, high := min(first, second), max(first, second)
+	if t.Distribution == Normal || low >= high || high <= 0 {
+		return (first + second) / 2
+	}
+	low = max(low, minRatio*high)
+	return (high - low) / math.Log(high/low)
+}
+
+// computeDeviance returns the squared z-score of the difference of two samples, under sampling noise alone.
+func (t *Test) computeDeviance(first, second Sample) float64 {
+	difference := first.GetLevel() - second.GetLevel()
+	switch {
+	case first.Weight <= 0 || second.Weight <= 0 || difference == 0:
+		return 0
+	case t.Distribution == Normal:
+		return difference * difference / (t.UnitVariance * (1/first.Weight + 1/second.Weight))
+	case t.Distribution == Binomial:
+		return ComputeBinomialDeviance(first, second)
+	default:
+		return computePoissonDeviance(first, second)
+	}
+}
+
+// ComputeBinomialDeviance returns the G statistic of two proportions, which is about the square of a z-score.
+func ComputeBinomialDeviance(first, second Sample) float64 {
+	return computePoissonDeviance(first, second) + computePoissonDeviance(
+		Sample{first.Weight - first.Sum, first.Weight}, Sample{second.Weight - second.Sum, second.Weight})
+}
+
+func computePoissonDeviance(first, second Sample) (deviance float64) {
+	pooledLevel := first.add(second).GetLevel()
+	for _, sample := range [...]Sample{first, second} {
+		if sample.Sum > 0 {
+			deviance += 2 * sample.Sum * math.Log(sample.GetLevel()/pooledLevel)
+		}
+	}
+	return max(deviance, 0)
+}
+
+// estimateCellVariance returns the variance between the levels of cells that sampling noise does not account for. It is
+// the moment estimator of DerSimonian and Laird.
+func (t *Test) estimateCellVariance(series Series, cells Interval) float64 {
+	total := series.Sum(cells)
+	mean := total.GetLevel()
+	var squaredResiduals, squaredWeights, cellCount float64
+	for _, sample := range series[cells.First:cells.End] {
+		if sample.Weight > 0 {
+			residual := sample.Sum - mean*sample.Weight
+			squaredResiduals += residual * residual / sample.Weight
+			squaredWeights += sample.Weight * sample.Weight
+			cellCount++
+		}
+	}
+	if cellCount < 2 {
+		return 0
+	}
+	return max(0, squaredResiduals-(cellCount-1)*t.getUnitVariance(mean)) / (total.Weight - squaredWeights/total.Weight)
+}
+
+// computeZ returns the z-score of the difference between the levels of cells and baseline.
+func (t *Test) computeZ(series Series, baseline, cells Interval) float64 {
+	const maxZ = 1000 // For series without any noise.
+	before, after := series.Sum(baseline), series.Sum(cells)
+	deviance := t.computeDeviance(before, after)
+	if deviance == 0 {
+		return 0
+	}
+	difference := after.GetLevel() - before.GetLevel()
+	variance := difference*difference/deviance + t.estimateCellVariance(series, baseline)*
+		(1/float64(series.CountCells(baseline))+1/float64(series.CountCells(cells)))
+	return min(math.Abs(difference)/math.Sqrt(variance), maxZ)
+}

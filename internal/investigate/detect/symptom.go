@@ -1,0 +1,87 @@
+// Package detect finds the symptoms of one service in its rollups. A symptom is harm; any other change is at most an
+// observation or the mechanism of a symptom. The package does no I/O.
+package detect
+
+import (
+	"math"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Kind is the kind of a change. The values appear in results.
+type Kind string
+
+// The kinds of harm.
+const (
+	Failures    Kind = "failures"    // Failed requests or calls, or a failure counter.
+	Rejections  Kind = "rejections"  // HTTP 4xx and the equivalent gRPC codes.
+	Latency     Kind = "latency"     // Slow requests or calls.
+	Throughput  Kind = "throughput"  // Requests have stopped or fallen sharply.
+	Lag         Kind = "lag"         // Messages wait for a consumer.
+	Unavailable Kind = "unavailable" // A target is down, or less available.
+	Restarts    Kind = "restarts"
+	Saturation  Kind = "saturation" // A resource is at a known limit, or about to reach it.
+	ErrorLogs   Kind = "error_logs"
+	MissingLogs Kind = "missing_logs" // Requests no longer reach a statement that they always logged.
+	Named       Kind = "named"        // The request defined the symptom.
+)
+
+// The kinds of changes that are no harm by themselves.
+const (
+	Traffic Kind = "traffic" // More requests, or more calls per request.
+	Usage   Kind = "usage"   // More use of a resource, or another change of a metric.
+)
+
+// Symptom is a shift of one series of a service. With the Kind Traffic or Usage it is only an observation.
+type Symptom struct {
+	// Shift has its levels in Unit.
+	changepoint.Shift
+	Service string
+	Kind    Kind
+	Signal  model.Signal
+	// Name is the span name, log template or metric name. It is empty for all requests or logs of the service.
+	Name string
+	// Peer is set if the series measures calls from Service to that peer, which is then the first suspect.
+	Peer string
+	// IsOutbound is set if the series measures calls of Service, to a known Peer or not.
+	IsOutbound bool
+	// Labels select the series of a metric.
+	Labels []Label
+	// Measure says how the level of a metric follows from its points.
+	Measure Measure
+	// Unit is "ratio" for a share, "ms", "1/s", or the unit of a metric.
+	Unit string
+	// Severity, in [0, 1], compares harm across kinds and services. See ComputeSeverity.
+	Severity float64
+	// IsProvisional marks a shift that is too small to be harm, unless it is concentrated on a few hosts or requests.
+	IsProvisional bool
+}
+
+// Label is an attribute of a metric point.
+type Label struct{ Key, Value string }
+
+// Measure is the function of a metric's points that a Symptom reports. It selects the evidence query.
+type Measure uint8
+
+// The measures.
+const (
+	MeasureMean           Measure = iota // The mean value of a gauge.
+	MeasureMax                           // The mean of each cell's greatest value.
+	MeasureMin                           // The mean of each cell's least value.
+	MeasureDeltaRate                     // The sum of delta values, or of a distribution's counts, per second.
+	MeasureCumulativeRate                // The increase of a cumulative value or count per second.
+	MeasureDeltaMean                     // Sum / count of a delta distribution.
+	MeasureCumulativeMean                // The increase of the sum / the increase of the count.
+)
+
+// ComputeSeverity returns a Severity below maxSeverity, which is 1 for harm to requests and less for indirect signs. It
+// is a third of maxSeverity for a shift at its threshold, and grows with the logarithm of the effect, so that no series
+// wins by its scale. A weak z-score limits it, and a shift that has ended counts half.
+func ComputeSeverity(shift *changepoint.Shift, maxSeverity float64) float64 {
+	size := math.Log2(1 + min(shift.Effect, shift.Strength*shift.Strength*shift.Strength))
+	if !shift.IsOngoing {
+		maxSeverity /= 2
+	}
+	return maxSeverity * size / (size + 2)
+}
