@@ -47,6 +47,9 @@ func (r *progressReader) Read(buffer []byte) (int, error) {
 
 // ClassifyReadError returns the API error for a failed read of a request body. A timeout is retryable.
 func ClassifyReadError(err error, receivedBytes int) error {
+	if _, isRefusal := errors.AsType[*model.Error](err); isRefusal {
+		return err
+	}
 	if networkError, found := errors.AsType[net.Error](err); found && networkError.Timeout() {
 		return model.Errorf(model.CodeUnavailable,
 			"request body stalled at received_bytes=%d: fewer than %d bytes arrived within timeout=%s",

@@ -112,3 +112,12 @@ func DecodeJSON(request *http.Request, destination any) error {
 	}
 	return nil
 }
+
+// ParseForm is request.ParseForm with an API error.
+func ParseForm(request *http.Request) error {
+	err := request.ParseForm()
+	if _, isRefusal := errors.AsType[*model.Error](err); err == nil || isRefusal {
+		return err
+	}
+	return model.Errorf(model.CodeInvalidArgument, "parse the request parameters: %v", err)
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -43,7 +44,8 @@ type SnapshotResolver func(ctx context.Context, tenant, id string) (catalog.Snap
 // Options configures a Router.
 type Options struct {
 	ResolveSnapshot SnapshotResolver
-	Keyring         *auth.Keyring // Nil accepts every request.
+	Admission       *admission.Controller // Optional.
+	Keyring         *auth.Keyring         // Nil accepts every request.
 	// LoopbackOnly refuses other Host headers, so that a web page cannot reach the node by DNS rebinding.
 	LoopbackOnly bool
 	Registerer   prometheus.Registerer // Optional.
@@ -58,8 +60,6 @@ type Router struct {
 	durations   *prometheus.HistogramVec
 	failures    *prometheus.CounterVec
 }
-
-type tenantContextKey struct{}
 
 // NewRouter returns a Router that serves only /ready.
 func NewRouter(options Options) *Router {
@@ -97,13 +97,33 @@ func (r *Router) serveReadiness(writer http.ResponseWriter, _ *http.Request) err
 // Handle registers handler for an http.ServeMux pattern. Requests without scope get an error from writeError.
 // The context of a read or an administrative request ends when its key loses scope.
 func (r *Router) Handle(pattern string, scope auth.Scope, writeError ErrorWriter, handler Handler) {
+	class := admission.Read
+	switch scope {
+	case ScopeIngest:
+		class = admission.Upload
+	case ScopeAdmin:
+		class = admission.Merge
+	}
+	r.HandleInClass(pattern, scope, class, writeError, handler)
+}
+
+// HandleInClass is Handle for a route whose priority is not the usual one of its scope.
+func (r *Router) HandleInClass(
+	pattern string, scope auth.Scope, class admission.Class, writeError ErrorWriter, handler Handler,
+) {
 	isRevocable := r.options.Keyring != nil && (scope == ScopeRead || scope == ScopeAdmin)
 	r.registerRoute(pattern, writeError, func(writer http.ResponseWriter, request *http.Request) error {
 		tenant, err := r.authorize(request, scope)
 		if err != nil {
 			return err
 		}
-		ctx := context.WithValue(request.Context(), tenantContextKey{}, tenant)
+		ctx, admitted := r.options.Admission.Start(request.Context(), class, tenant)
+		defer admitted.Finish()
+		if scope == ScopeRead || scope == ScopeIngest { // An operator must reach an overloaded node.
+			if err := admitted.Reserve(estimateRequestBytes(request)); err != nil {
+				return err
+			}
+		}
 		if isRevocable {
 			var cancel context.CancelFunc
 			authorization := request.Header.Get("Authorization")
@@ -116,6 +136,9 @@ func (r *Router) Handle(pattern string, scope auth.Scope, writeError ErrorWriter
 		request = request.WithContext(ctx)
 		if request.ContentLength != 0 {
 			request.Body = &progressReader{ReadCloser: request.Body, writer: writer, extendedAt: time.Now()}
+			if scope == ScopeRead {
+				request.Body = &reservingReader{ReadCloser: request.Body, request: admitted}
+			}
 		}
 		response := &progressWriter{ResponseWriter: writer, ctx: ctx}
 		err = handler(response, request)
@@ -187,10 +210,7 @@ func (r *Router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // GetTenant returns the authenticated tenant of a request that a Handler serves.
-func GetTenant(request *http.Request) string {
-	tenant, _ := request.Context().Value(tenantContextKey{}).(string)
-	return tenant
-}
+func GetTenant(request *http.Request) string { return admission.GetTenant(request.Context()) }
 
 // GetSnapshotID returns the snapshot ID from the header, the parameter or idFromBody, which must agree.
 // It is empty if the request names no snapshot.

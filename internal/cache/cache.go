@@ -9,6 +9,8 @@ package cache
 import (
 	"context"
 	"sync"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 // entryOverheadBytes approximates the memory of an entry and its map slot. It is added to every size.
@@ -211,10 +213,8 @@ func waitForComputations[Value any](ctx context.Context, computations []*computa
 		if pending == nil {
 			continue
 		}
-		select {
-		case <-pending.done:
-		case <-ctx.Done():
-			return false, ctx.Err()
+		if err := admission.WaitForClose(ctx, pending.done); err != nil {
+			return false, err
 		}
 		switch {
 		case pending.abandoned:

@@ -1,9 +1,7 @@
 package ingest
 
 import (
-	"context"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,112 +16,6 @@ func getCode(err error) model.Code {
 		return ""
 	}
 	return model.AsError(err).Code
-}
-
-// fillBudget reserves 10-byte requests until one is refused.
-func fillBudget(budget *memoryBudget, tenant string, signal model.Signal) (tickets []*Ticket, refusal error) {
-	for {
-		ticket := budget.newTicket(tenant, signal)
-		if err := ticket.Grow(10); err != nil {
-			return tickets, err
-		}
-		tickets = append(tickets, ticket)
-	}
-}
-
-func TestMemoryBudgetLeavesRoomForOtherTenantsAndSignals(t *testing.T) {
-	const limitBytes = 100_000
-	budget := newMemoryBudget(limitBytes)
-	var all []*Ticket
-	for _, tenant := range []string{"a", "b", "c", "d"} {
-		for _, signal := range model.Signals {
-			tickets, refusal := fillBudget(budget, tenant, signal)
-			if len(tickets) < 10 || getCode(refusal) != model.CodeRateLimited {
-				t.Fatalf("tenant=%s signal=%s got %d tickets and error=%v, expected at least 10 and a rate limit", tenant, signal, len(tickets), refusal)
-			}
-			all = append(all, tickets...)
-		}
-	}
-	if usedBytes := budget.getUsedBytes(); usedBytes > limitBytes {
-		t.Errorf("used_bytes=%d exceeds the limit", usedBytes)
-	}
-	for _, ticket := range all {
-		ticket.Release()
-		ticket.Release()
-	}
-	if budget.getUsedBytes() != 0 || len(budget.tenants) != 0 {
-		t.Errorf("after the releases, used_bytes=%d and tenants=%v", budget.getUsedBytes(), budget.tenants)
-	}
-}
-
-func TestRequestAboveTheMemoryLimitRunsAlone(t *testing.T) {
-	budget := newMemoryBudget(100)
-	small, large := budget.newTicket("a", model.Logs), budget.newTicket("b", model.Logs)
-	if err := small.Grow(1); err != nil {
-		t.Fatal(err)
-	}
-	if err := large.Grow(500); getCode(err) != model.CodeUnavailable {
-		t.Errorf("Grow beside another request returned error=%v, expected code=%s", err, model.CodeUnavailable)
-	}
-	small.Release()
-	if err := large.Grow(500); err != nil {
-		t.Errorf("Grow of the only request returned error=%v", err)
-	}
-}
-
-func TestRequestAboveItsShareRunsBesideSmallOnes(t *testing.T) {
-	budget := newMemoryBudget(1000)
-	for index, step := range []struct {
-		sizeBytes int64
-		expected  model.Code
-	}{{10, ""}, {500, ""}, {400, model.CodeRateLimited}} {
-		if err := budget.newTicket("a", model.Logs).Grow(step.sizeBytes); getCode(err) != step.expected {
-			t.Errorf("request index=%d returned error=%v, expected code=%q", index, err, step.expected)
-		}
-	}
-}
-
-func TestFairQueueServesAQuietTenantFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue := newFairQueue(4, func(string) int { return 3 })
-		outcomes := make(chan string, 20)
-		acquire := func(ctx context.Context, tenant string) {
-			go func() { outcomes <- tenant + ":" + string(getCode(queue.acquire(ctx, tenant))) }()
-			synctest.Wait()
-		}
-		expectOutcomes := func(expected string) {
-			t.Helper()
-			synctest.Wait()
-			var actual []string
-			for len(outcomes) > 0 {
-				actual = append(actual, <-outcomes)
-			}
-			if strings.Join(actual, " ") != expected {
-				t.Fatalf("outcomes are %q, expected %q", actual, expected)
-			}
-		}
-		for range 5 {
-			acquire(t.Context(), "busy")
-		}
-		acquire(t.Context(), "quiet")
-		expectOutcomes("busy: busy: busy: quiet:")
-		acquire(t.Context(), "third")
-		queue.release("busy")
-		expectOutcomes("third:")
-		queue.release("quiet")
-		expectOutcomes("busy:")
-		time.Sleep(maxStandingDelay + 1)
-		acquire(t.Context(), "busy")
-		expectOutcomes("busy:rate_limited")
-		time.Sleep(queueTimeout)
-		expectOutcomes("busy:rate_limited")
-		for _, tenant := range []string{"busy", "busy", "busy", "third"} {
-			queue.release(tenant)
-		}
-		if queue.runningCount != 0 || len(queue.tenants) != 0 {
-			t.Errorf("after the releases, running_count=%d and tenants=%v", queue.runningCount, queue.tenants)
-		}
-	})
 }
 
 const testRate = 1_000_000

@@ -5,8 +5,10 @@ import (
 	"math"
 	"runtime"
 	runtimemetrics "runtime/metrics"
+	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -31,11 +33,11 @@ const (
 // The window of the heaviest tenant shrinks only under overload, and only while another tenant is active. It cannot
 // limit the rate of a shard that is not overloaded, because even one slot commits hundreds of batches per second.
 type congestionWindow struct {
-	queue            *fairQueue
+	queue            *admission.Semaphore
 	bursts           burstLimiter
 	isProcessorBound func() bool
 
-	// queue.mutex guards the remaining fields.
+	mutex         sync.Mutex // Guards the remaining fields. Its holder must not call queue.
 	term          uint64
 	tenants       map[string]*tenantUsage
 	intervalStart time.Time
@@ -62,13 +64,19 @@ type commitSample struct {
 
 func newCongestionWindow() *congestionWindow {
 	w := &congestionWindow{isProcessorBound: hasRunnableBacklog}
-	w.queue = newFairQueue(math.MaxInt, func(tenant string) int {
-		if usage := w.tenants[tenant]; usage != nil {
-			return usage.window
-		}
-		return maxWindow
+	w.queue = admission.NewSemaphore(admission.SemaphoreOptions{
+		QueueLimits: admission.IngestQueueLimits, Capacity: math.MaxInt64, GetTenantLimit: w.getTenantWindow,
 	})
 	return w
+}
+
+func (w *congestionWindow) getTenantWindow(tenant string) int64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if usage := w.tenants[tenant]; usage != nil {
+		return int64(usage.window)
+	}
+	return maxWindow
 }
 
 func hasRunnableBacklog() bool {
@@ -82,14 +90,15 @@ func (w *congestionWindow) acquire(ctx context.Context, tenant string) error {
 	if err := w.bursts.check(tenant); err != nil {
 		return err
 	}
-	return w.queue.acquire(ctx, tenant)
+	return w.queue.Acquire(ctx, tenant, 1)
 }
 
 // observeCommit records a committed batch of sizeBytes. isShared reports whether another tenant is active.
 func (w *congestionWindow) observeCommit(tenant string, sizeBytes int64, receipt shard.Receipt, isShared bool) {
 	w.bursts.observeCommit(tenant, commitSample{sizeBytes: sizeBytes, latency: receipt.CommitLatency, term: receipt.Term, isShared: isShared})
-	w.queue.mutex.Lock()
-	defer w.queue.mutex.Unlock()
+	runningCount := int(w.queue.GetHeldWeight(tenant))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	now, latency := time.Now(), receipt.CommitLatency
 	if receipt.Term != w.term {
 		w.term, w.tenants = receipt.Term, map[string]*tenantUsage{}
@@ -103,9 +112,7 @@ func (w *congestionWindow) observeCommit(tenant string, sizeBytes int64, receipt
 		w.tenants[tenant] = usage
 	}
 	usage.recentBytes += float64(sizeBytes)
-	if queue := w.queue.tenants[tenant]; queue != nil {
-		usage.peakRunningCount = max(usage.peakRunningCount, queue.runningCount)
-	}
+	usage.peakRunningCount = max(usage.peakRunningCount, runningCount)
 	w.lowestLatencies[0] = min(w.lowestLatencies[0], latency)
 	w.commitCount++
 	if latency-2*min(w.lowestLatencies[0], w.lowestLatencies[1]) > overloadDelay {

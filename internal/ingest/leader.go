@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
@@ -20,13 +21,13 @@ var errNoReplicatedClock = model.Errorf(model.CodeUnavailable, "the shard leader
 // append decodes and commits a batch, if this node leads its shard.
 func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, error) {
 	stream := &routed.Metadata.Stream
-	ticket := s.decoding.newTicket(stream.Tenant, stream.Signal)
-	defer ticket.Release()
+	ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, stream.Tenant, stream.Signal)
+	defer ticket.Finish()
 	window, hasSlot := s.getWindow(routed.Shard), false
 	releaseSlot := func() {
 		if hasSlot {
 			hasSlot = false
-			window.queue.release(stream.Tenant)
+			window.queue.Release(stream.Tenant, 1)
 		}
 	}
 	defer releaseSlot()
@@ -49,7 +50,7 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 		if isNews {
 			s.broadcastUsage(usageReport{Tenant: stream.Tenant})
 		}
-		window.observeCommit(stream.Tenant, ticket.heldBytes, receipt, isShared)
+		window.observeCommit(stream.Tenant, ticket.GetReservedBytes(), receipt, isShared)
 	}
 	records := &batch.Counts
 	if !receipt.IsDuplicate {
@@ -63,7 +64,7 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 }
 
 // admitOnLeader returns nil once the batch holds a slot of window.
-func (s *Service) admitOnLeader(ctx context.Context, ticket *Ticket, window *congestionWindow, routed *routedBatch) error {
+func (s *Service) admitOnLeader(ctx context.Context, ticket *admission.Request, window *congestionWindow, routed *routedBatch) error {
 	stream := &routed.Metadata.Stream
 	var disk catalog.DiskUsage
 	if node := s.options.Catalog.GetNode(s.options.Transport.Self().ID); node != nil {
@@ -73,13 +74,13 @@ func (s *Service) admitOnLeader(ctx context.Context, ticket *Ticket, window *con
 		return err
 	}
 	// The body exists as received and as a log entry.
-	if err := ticket.Grow(2*int64(len(routed.Body)) + requestOverheadBytes); err != nil {
+	if err := ticket.Reserve(2*int64(len(routed.Body)) + requestOverheadBytes); err != nil {
 		return err
 	}
 	return window.acquire(ctx, stream.Tenant)
 }
 
-func (s *Service) decode(ctx context.Context, ticket *Ticket, routed *routedBatch) (batch *shard.Batch, err error) {
+func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed *routedBatch) (batch *shard.Batch, err error) {
 	stream := &routed.Metadata.Stream
 	replicatedTime := s.options.Catalog.GetRetentionTime()
 	payload := shard.Payload{Body: routed.Body, Encoding: routed.Encoding, Options: s.getDecodeOptions(stream.Tenant, routed.Format, replicatedTime)}
@@ -120,25 +121,20 @@ func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replic
 }
 
 // decompress reserves the memory for decoding the batch, waits for a processor, and calls visit with the payload.
-func (s *Service) decompress(ctx context.Context, ticket *Ticket, batch *routedBatch, visit func(decompressed []byte) error) error {
+func (s *Service) decompress(ctx context.Context, ticket *admission.Request, batch *routedBatch, visit func(decompressed []byte) error) error {
 	// The decoded columns, or the converted JSON, are at most about as large as the payload.
 	estimatedBytes := int64(otlp.EstimateDecompressedSize(batch.Encoding, batch.Body))
-	if err := ticket.Grow(estimatedBytes); err != nil {
+	if err := ticket.Reserve(estimatedBytes); err != nil {
 		return err
 	}
-	tenant := batch.Metadata.Stream.Tenant
-	if err := s.processors.acquire(ctx, tenant); err != nil {
-		return err
-	}
-	defer s.processors.release(tenant)
 	payload := shard.Payload{Body: batch.Body, Encoding: batch.Encoding}
-	return payload.Decompress(func(decompressed []byte) error {
-		if excessBytes := int64(len(decompressed)) - estimatedBytes; excessBytes > 0 {
-			if err := ticket.Grow(excessBytes); err != nil {
+	return admission.Run(ctx, func(context.Context) error {
+		return payload.Decompress(func(decompressed []byte) error {
+			if err := ticket.Reserve(max(int64(len(decompressed))-estimatedBytes, 0)); err != nil {
 				return err
 			}
-		}
-		return visit(decompressed)
+			return visit(decompressed)
+		})
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/plog"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
@@ -36,8 +37,8 @@ func TestLeaderWithoutCatalogRejectsNothingPermanently(t *testing.T) {
 				t.Fatal(err)
 			}
 			stream := model.StreamKey{Tenant: "tenant", Source: "host", Signal: model.Logs}
-			ticket := service.decoding.newTicket(stream.Tenant, stream.Signal)
-			defer ticket.Release()
+			_, ticket := admission.Start(t.Context(), admission.Ingest, stream.Tenant)
+			defer ticket.Finish()
 			_, err = service.decode(t.Context(), ticket, &routedBatch{
 				Metadata: shard.Metadata{Stream: stream, Watermark: testCase.watermark.UnixNano(), IsDeclared: true}, Format: otlp.FormatOTLP, Body: body,
 			})

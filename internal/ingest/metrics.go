@@ -34,8 +34,6 @@ func newMetrics(s *Service) *metrics {
 		Name: "epochstore_ingest_acknowledgement_seconds", Help: "Time from a received body to its acknowledgement.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
 	}, []string{"signal"})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "epochstore_ingest_in_flight_bytes", Help: "Memory reserved for unacknowledged requests."},
-		func() float64 { return float64(s.receiving.getUsedBytes() + s.decoding.getUsedBytes()) })
 
 	m := &metrics{refusals: newCounters("refusals_total", "Batches refused by this node.", "signal", "code")}
 	for _, signal := range model.Signals {

@@ -34,6 +34,10 @@ type usageReport struct {
 	Bytes  signalBytes
 }
 
+type signalBytes [model.SignalCount]int64
+
+func (s *signalBytes) sum() int64 { return s[model.Metrics] + s[model.Traces] + s[model.Logs] }
+
 // rateLimiter enforces cluster-wide byte rates. Every node has a replica of each tenant's token bucket, and subtracts
 // what the others report. The whole rate is thus available on any one node, and no request waits for an RPC. What
 // nodes accept between reports becomes debt, which delays later batches.

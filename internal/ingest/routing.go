@@ -7,6 +7,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -65,8 +66,8 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
 	}
 	if request.IsJSON || request.Source == "" || batch.isCompressible() {
-		ticket := s.decoding.newTicket(request.Tenant, request.Signal)
-		defer ticket.Release()
+		ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, request.Tenant, request.Signal)
+		defer ticket.Finish()
 		err := s.decompress(ctx, ticket, batch, func(payload []byte) error { return batch.inspect(payload, request.IsJSON, shardCount) })
 		if err != nil {
 			return nil, err

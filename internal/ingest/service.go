@@ -3,21 +3,18 @@
 // Invariants:
 //   - Every batch of a tenant and source goes to the same shard.
 //   - A refusal with any code other than CodeUnavailable means that nothing was stored.
-//   - The memory of requests in flight is bounded, and one tenant can occupy at most half of what others leave, or one
-//     larger request beside a quarter.
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/model"
@@ -30,7 +27,7 @@ import (
 const InternalTenantPrefix = "\x00"
 
 const (
-	// requestOverheadBytes is the charge for the goroutine and the connection buffers of a request.
+	// requestOverheadBytes is the charge for the goroutine and the proposal of a batch.
 	requestOverheadBytes = 16 << 10
 	minRetryAfter        = 250 * time.Millisecond
 	retryJitter          = 1500 * time.Millisecond
@@ -72,24 +69,19 @@ type Options struct {
 	Catalog   *catalog.State
 	Shards    *shard.Manager
 	// GetTenant returns the limits of a tenant. Nil selects the default configuration.
-	GetTenant func(name string) config.Tenant
-	// InFlightBytes limits the memory of unacknowledged requests. Default 512 MiB.
-	InFlightBytes int64
-	Registerer    prometheus.Registerer
+	GetTenant  func(name string) config.Tenant
+	Admission  *admission.Controller // Optional.
+	Registerer prometheus.Registerer
 }
 
 // Service is the ingest path of one node. It is safe for concurrent use.
 type Service struct {
-	options Options
-	// A request holds receiving memory on the node that its sender chose, and decoding memory wherever it is
-	// decompressed. With one budget, received requests could leave none for their own decoding.
-	receiving, decoding *memoryBudget
-	processors          *fairQueue
-	windows             sync.Map // Of *congestionWindow by model.ShardID.
-	activeTenants       activeTenants
-	rates               *rateLimiter
-	series              *seriesLimiter
-	metrics             *metrics
+	options       Options
+	windows       sync.Map // Of *congestionWindow by model.ShardID.
+	activeTenants activeTenants
+	rates         *rateLimiter
+	series        *seriesLimiter
+	metrics       *metrics
 }
 
 // NewService registers the RPC handlers.
@@ -97,11 +89,7 @@ func NewService(options Options) *Service {
 	if options.GetTenant == nil {
 		options.GetTenant = new(config.Default()).GetTenant
 	}
-	inFlightBytes, processorCount := cmp.Or(options.InFlightBytes, 512<<20), max(2, runtime.GOMAXPROCS(0))
-	s := &Service{
-		options: options, receiving: newMemoryBudget(inFlightBytes / 3), decoding: newMemoryBudget(inFlightBytes * 2 / 3),
-		processors: newFairQueue(processorCount, func(string) int { return processorCount * 3 / 4 }),
-	}
+	s := &Service{options: options}
 	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) }, s.broadcastUsage)
 	s.startSeriesLimiter()
 	s.metrics = newMetrics(s)
@@ -129,19 +117,28 @@ func (s *Service) listPeers() (peers []model.Peer) {
 	return peers
 }
 
+// Ticket is the memory reserved for the body of one request.
+type Ticket struct{ request *admission.Request }
+
+// Grow reserves byteCount more bytes, or returns a retryable refusal.
+func (t Ticket) Grow(byteCount int64) error { return t.request.Reserve(byteCount) }
+
+// Release returns the reserved memory. Further calls have no effect.
+func (t Ticket) Release() { t.request.Finish() }
+
 // Admit reserves memory for a request body of contentLength bytes, or 0 if the length is unknown.
 // The error is CodeRateLimited or CodeUnavailable. The caller releases the ticket after Write.
-func (s *Service) Admit(_ context.Context, tenant string, signal model.Signal, contentLength int64) (*Ticket, error) {
+func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal, contentLength int64) (Ticket, error) {
 	contentLength = max(contentLength, 0)
-	ticket := s.receiving.newTicket(tenant, signal)
+	_, upload := s.options.Admission.StartBatch(ctx, admission.Upload, tenant, signal)
 	err := s.rates.check(tenant, signal)
 	if err == nil {
-		err = ticket.Grow(contentLength + requestOverheadBytes)
+		err = upload.Reserve(contentLength)
 	}
 	if err != nil {
-		return nil, s.refuse(signal, err)
+		return Ticket{}, s.refuse(signal, err)
 	}
-	return ticket, nil
+	return Ticket{upload}, nil
 }
 
 // Write stores a batch and returns once it is durable on two nodes.

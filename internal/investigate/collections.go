@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 // maxConcurrentSteps bounds the goroutines of one step of one investigation.
@@ -21,7 +21,7 @@ func runConcurrently(ctx context.Context, count int, run func(ctx context.Contex
 	group.SetLimit(maxConcurrentSteps)
 	for index := range count {
 		group.Go(func() (err error) {
-			defer query.RecoverPanic(&err)
+			defer admission.RecoverPanic(&err)
 			return run(ctx, index)
 		})
 	}

@@ -3,8 +3,8 @@ package investigate
 import (
 	"context"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -37,7 +37,7 @@ var (
 
 func (s remoteStep[Task, Outcome]) register(e *Engine) {
 	rpc.Register(e.transport, s.method, func(ctx context.Context, request remoteRequest[Task]) (outcome Outcome, err error) {
-		defer query.RecoverPanic(&err)
+		defer admission.RecoverPanic(&err)
 		snapshot, err := e.resolveSnapshot(ctx, request.Tenant, request.Snapshot)
 		if err != nil {
 			return outcome, err

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/summary"
@@ -201,7 +202,10 @@ func countSpansAndLogs(minutes []*summary.Summary, times model.TimeRange) (recor
 
 // runScheduled calls compute within the CPU limit of queries. compute must not query.
 func (r reader) runScheduled(ctx context.Context, compute func()) error {
-	return r.queries.RunScheduled(ctx, r.snapshot.Tenant, compute)
+	return admission.Run(ctx, func(context.Context) error {
+		compute()
+		return nil
+	})
 }
 
 func (s *screening) screenSpansAndLogs(narrowed windows, trimmed [2][]*summary.Summary, isTrimmed bool) {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/ingest"
@@ -73,6 +74,8 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 	default:
 		return nil, model.Errorf(model.CodeRateLimited, "this node already runs max_running_count=%d investigations", maxRunningCount)
 	}
+	ctx, admitted := admission.Start(ctx, admission.Investigation, tenant)
+	defer admitted.Finish()
 	timer := s.startSteps()
 	snapshot, err := s.acquireSnapshot(ctx, tenant, request)
 	if err != nil {

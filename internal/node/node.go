@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
@@ -30,6 +31,7 @@ type node struct {
 	options   Options
 	directory *dataDirectory
 	registry  *prometheus.Registry
+	admission *admission.Controller
 	listeners listeners
 	transport *rpc.Transport
 	control   *control.Client
@@ -43,6 +45,9 @@ type node struct {
 
 func serve(ctx context.Context, options Options, directory *dataDirectory) error {
 	n := &node{options: options, directory: directory, registry: prometheus.NewRegistry()}
+	n.admission = admission.NewController(admission.Options{
+		MemoryBytes: n.getMemoryShare(poolPercent), Registerer: n.registry,
+	})
 	defer n.listeners.close()
 	if err := n.listeners.open(options); err != nil {
 		return err
@@ -131,6 +136,7 @@ func (n *node) createTransport() error {
 	n.transport = rpc.NewTransport(rpc.Options{
 		Self:     model.Peer{ID: n.directory.identity.NodeID, Address: n.getAdvertisedAddress(n.listeners.rpc)},
 		Listener: n.listeners.rpc, ClusterID: n.directory.identity.ClusterID, TLS: mutualTLS, Logger: n.options.Logger,
+		Admission: n.admission,
 	})
 	return nil
 }

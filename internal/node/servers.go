@@ -62,7 +62,7 @@ func (n *node) createServers() (servers, error) {
 		return nil, err
 	}
 	router := api.NewRouter(api.Options{
-		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: keyring, Registerer: n.registry,
+		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: keyring, Admission: n.admission, Registerer: n.registry,
 		LoopbackOnly: keyring == nil && !security.AllowUnauthenticated, CheckReady: n.checkReady,
 	})
 	n.registerAdministration(router)

@@ -31,12 +31,11 @@ import (
 
 // The shares of the node's memory budget, in percent. The rest is for the catalog, Raft, merges and garbage.
 const (
-	inFlightPercent      = 8
+	poolPercent          = 40
 	memtablePercent      = 12
 	partCachePercent     = 10
 	coverageCachePercent = 3
 	queryCachePercent    = 20
-	queryMemoryPercent   = 20
 	findingCachePercent  = 5
 	manifestCachePercent = 1
 )
@@ -74,14 +73,14 @@ func (n *node) createServices() error {
 	})
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
-		GetTenant: n.getTenant, InFlightBytes: n.getMemoryShare(inFlightPercent),
+		GetTenant: n.getTenant, Admission: n.admission,
 	})
 	n.coverage = coverage.NewService(coverage.Options{
 		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store, CacheBytes: n.getMemoryShare(coverageCachePercent),
 	})
 	n.queries = query.NewEngine(query.Options{
 		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
-		CacheBytes: n.getMemoryShare(queryCachePercent), MemoryBytes: n.getMemoryShare(queryMemoryPercent),
+		CacheBytes: n.getMemoryShare(queryCachePercent),
 	})
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
 		Snapshots: n.control, Write: n.ingest.Write, Registerer: n.registry,

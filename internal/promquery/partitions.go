@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 // maxPartitionCount bounds the goroutines of one request.
@@ -29,7 +29,7 @@ func runPartitions(count, partitionCount int, process func(partition, first, end
 	var workers sync.WaitGroup
 	errs := make([]error, partitionCount)
 	run := func(partition int) {
-		defer query.RecoverPanic(&errs[partition])
+		defer admission.RecoverPanic(&errs[partition])
 		process(partition, count*partition/partitionCount, count*(partition+1)/partitionCount)
 	}
 	for partition := 1; partition < partitionCount; partition++ {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -109,7 +110,7 @@ func attachSizes(values [][]byte) []cache.Sized[[]byte] {
 }
 
 // mergePartials returns, for each range, one partial result that combines its pieces.
-func mergePartials(p *program, ranges []model.TimeRange, retained page, pieces [][][]byte, memory *memoryAccount) ([][]byte, error) {
+func mergePartials(p *program, ranges []model.TimeRange, retained page, pieces [][][]byte, memory *admission.Account) ([][]byte, error) {
 	partials := make([][]byte, len(ranges))
 	table := newAccountedTable(p, ranges, retained, memory)
 	defer table.release()
@@ -131,18 +132,21 @@ func mergePartials(p *program, ranges []model.TimeRange, retained page, pieces [
 // accountedTable is a table whose size counts against a memory account.
 type accountedTable struct {
 	*kernel.Table
-	memory        *memoryAccount
+	memory        *admission.Account
 	reservedBytes int64
 }
 
-func newAccountedTable(p *program, ranges []model.TimeRange, retained page, memory *memoryAccount) *accountedTable {
+func newAccountedTable(p *program, ranges []model.TimeRange, retained page, memory *admission.Account) *accountedTable {
 	return &accountedTable{Table: kernel.NewTable(p.aggregation, ranges, retained.Page), memory: memory}
 }
 
 func (t *accountedTable) updateReservation() error {
-	addedBytes := t.GetSizeBytes() - t.reservedBytes
-	t.reservedBytes += addedBytes
-	return t.memory.reserve(addedBytes)
+	sizeBytes := t.GetSizeBytes()
+	err := t.memory.Reserve(sizeBytes - t.reservedBytes)
+	if err == nil {
+		t.reservedBytes = sizeBytes
+	}
+	return err
 }
 
 func (t *accountedTable) merge(rangeIndex int, partial []byte) error {
@@ -152,13 +156,13 @@ func (t *accountedTable) merge(rangeIndex int, partial []byte) error {
 	return t.updateReservation()
 }
 
-func (t *accountedTable) release() { t.memory.release(t.reservedBytes) }
+func (t *accountedTable) release() { t.memory.Release(t.reservedBytes) }
 
 // aggregate answers taskAggregate with one length-prefixed partial result per range.
 func (w *worker) aggregate(ctx context.Context) ([]byte, error) {
 	var mutex sync.Mutex
 	pieces := make([][][]byte, len(w.Ranges))
-	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
+	err := admission.ForEach(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
 		u := &w.Units[unitIndex]
 		first, end := findOverlappingRanges(w.Ranges, u.Times)
 		if isExcluded, err := w.lacksServices(ctx, u); isExcluded || err != nil {
@@ -169,7 +173,7 @@ func (w *worker) aggregate(ctx context.Context) ([]byte, error) {
 		defer mutex.Unlock()
 		for index, partial := range partials {
 			if err == nil && len(partial) > 0 {
-				pieces[first+index], err = append(pieces[first+index], partial), w.memory.reserve(int64(len(partial)))
+				pieces[first+index], err = append(pieces[first+index], partial), w.memory.Reserve(int64(len(partial)))
 			}
 		}
 		return err
@@ -178,7 +182,7 @@ func (w *worker) aggregate(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	var payload []byte
-	err = w.engine.scheduler.run(ctx, w.Tenant, func() error {
+	err = admission.Run(ctx, func(context.Context) error {
 		partials, err := mergePartials(w.program, w.Ranges, w.Page, pieces, w.memory)
 		for _, partial := range partials {
 			payload = wire.AppendBytes(payload, partial)

@@ -90,11 +90,12 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 // BenchmarkOneService runs the reads of an investigation on one shard, for each of its services in turn, with empty caches.
 func BenchmarkOneService(b *testing.B) {
 	memtable, flushed := generateShard(b)
+	ctx := newSerialContext(b)
 	execute := func(request Request) func(*Engine, model.TimeRange, []Filter) error {
 		return func(engine *Engine, times model.TimeRange, filters []Filter) error {
 			filtered := request
 			filtered.Start, filtered.End, filtered.Filter = model.Time(times.Start), model.Time(times.End), slices.Concat(filters, request.Filter)
-			_, err := engine.Execute(b.Context(), memorySnapshot, filtered)
+			_, err := engine.Execute(ctx, memorySnapshot, filtered)
 			return err
 		}
 	}
@@ -102,7 +103,7 @@ func BenchmarkOneService(b *testing.B) {
 		columns := append(summary.ListColumns(signal), block.ColumnTraceID, block.ColumnSpanID, block.AttributePrefix+"*")
 		return func(engine *Engine, times model.TimeRange, filters []Filter) error {
 			request := ScanRequest{Signal: signal, Times: times, Filter: filters, Columns: columns}
-			return engine.Scan(b.Context(), memorySnapshot, request, func(*block.Block) error { return nil })
+			return engine.Scan(ctx, memorySnapshot, request, func(*block.Block) error { return nil })
 		}
 	}
 	meanDuration := Request{Signal: model.Traces, GroupBy: []string{"status"}, Aggregates: []Aggregate{{Op: OpAvg, Field: "duration_ns"}}}
@@ -124,7 +125,7 @@ func BenchmarkOneService(b *testing.B) {
 	for _, store := range []*shardStore{memtable, flushed} {
 		for _, read := range reads {
 			b.Run(map[*shardStore]string{memtable: "memtable/", flushed: "flushed/"}[store]+read.name, func(b *testing.B) {
-				engine := NewEngine(Options{Catalog: store, Logs: store, Parts: store, CacheBytes: 1, Concurrency: 1})
+				engine := NewEngine(Options{Catalog: store, Logs: store, Parts: store, CacheBytes: 1})
 				for index := 0; b.Loop(); index++ {
 					service := store.services[index*7%len(store.services)]
 					if read.isAbsent {

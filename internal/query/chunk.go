@@ -4,15 +4,15 @@ import (
 	"context"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// These bound the time for which work on a memtable holds a scheduler slot. Summaries and scans by run get larger
+// These bound the time for which work on a memtable holds a CPU slot. Summaries and scans by run get larger
 // chunks, because they create every group, or classify every series, again in each.
 const (
 	memtableChunkRows = 1 << 16
@@ -64,7 +64,7 @@ func (c *chunk) getInfo() *part.BlockInfo { return &c.reader.ListBlocks()[c.bloc
 // listAllChunks returns the chunks of every unit of the task that can have selected rows, in unit order.
 func (w *worker) listAllChunks(ctx context.Context) ([]chunk, error) {
 	chunksByUnit := make([][]chunk, len(w.Units))
-	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) (err error) {
+	err := admission.ForEach(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) (err error) {
 		chunksByUnit[unitIndex], err = w.listChunks(ctx, &w.Units[unitIndex], w.program, w.Ranges)
 		for index := range chunksByUnit[unitIndex] {
 			chunksByUnit[unitIndex][index].unitIndex = unitIndex
@@ -168,26 +168,4 @@ func (w *worker) openEntry(ctx context.Context, entry *catalog.Part) (*openedPar
 	reader, err := w.engine.options.Parts.OpenPart(ctx, entry)
 	hasDiskCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool { return !isCold(location) })
 	return &openedPart{id: entry.ID, reader: reader, isCold: !hasDiskCopy}, err
-}
-
-// forEachChunk calls visit for each chunk, roughly in order, from several goroutines that each hold a scheduler slot.
-func (w *worker) forEachChunk(ctx context.Context, chunks []chunk, visit func(context.Context, *kernel.Evaluator, *chunk) error) error {
-	getScheduler := func(c *chunk) *scheduler {
-		if c.openedPart != nil && c.isCold {
-			return w.engine.coldScheduler
-		}
-		return w.engine.scheduler
-	}
-	concurrency := 0
-	for index := range chunks {
-		concurrency = max(concurrency, getScheduler(&chunks[index]).slotCount)
-	}
-	return runInParallel(ctx, len(chunks), concurrency, func(ctx context.Context, index int) error {
-		return getScheduler(&chunks[index]).run(ctx, w.Tenant, func() error {
-			evaluator := kernel.AcquireEvaluator()
-			err := visit(ctx, evaluator, &chunks[index])
-			evaluator.Release() // Not deferred: a panic can leave its buffers inconsistent.
-			return err
-		})
-	})
 }

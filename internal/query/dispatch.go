@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/klauspost/compress/s2"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -23,14 +23,16 @@ type coordinator struct {
 	tenant  string
 	epoch   *catalog.Epoch
 	program *program // Nil for summaries and service listings.
-	memory  *memoryAccount
+	memory  *admission.Account
 }
 
-func (e *Engine) newCoordinator(snapshot catalog.Snapshot, compiled *program) *coordinator {
+func (e *Engine) newCoordinator(ctx context.Context, snapshot catalog.Snapshot, compiled *program) *coordinator {
 	if e.options.Transport == nil {
 		snapshot.Epoch = memoryEpoch
 	}
-	return &coordinator{engine: e, tenant: snapshot.Tenant, epoch: snapshot.Epoch, program: compiled, memory: e.memory.newAccount()}
+	return &coordinator{
+		engine: e, tenant: snapshot.Tenant, epoch: snapshot.Epoch, program: compiled, memory: admission.NewAccount(ctx),
+	}
 }
 
 // response is the result of a task for some of its units.
@@ -40,34 +42,20 @@ type response struct {
 }
 
 // dispatch runs work on the nodes that hold its units. Each unit belongs to exactly one of the responses.
-// It retries until Options.RetryTimeout has passed since the first failure of every copy.
-func (c *coordinator) dispatch(ctx context.Context, work task) ([]response, error) {
-	const initialBackoff, maxBackoff = 20 * time.Millisecond, 500 * time.Millisecond
+// After a failure of every copy, it retries until Options.RetryTimeout has passed.
+func (c *coordinator) dispatch(ctx context.Context, work task) (responses []response, err error) {
 	work.Tenant = c.tenant
 	if c.program != nil {
 		work.Shape, work.program = c.program.encoded, c.program
 	}
-	var deadline time.Time
-	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		responses, err := c.callNodes(ctx, work, nil)
-		if err == nil {
-			for _, received := range responses {
-				err = cmp.Or(err, c.memory.reserve(int64(len(received.payload))))
-			}
-			return responses, err
-		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(c.engine.options.RetryTimeout)
-		}
-		if !shouldTryAgain(ctx, err) || c.engine.options.Transport == nil || time.Now().After(deadline) {
-			return nil, err
-		}
-		select {
-		case <-time.After(backoff):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	err = admission.Retry(ctx, c.engine.options.RetryTimeout, func() (canRetry bool, err error) {
+		responses, err = c.callNodes(ctx, work, nil)
+		return err != nil && shouldTryAgain(ctx, err) && c.engine.options.Transport != nil, err
+	})
+	for _, received := range responses {
+		err = cmp.Or(err, c.memory.Reserve(int64(len(received.payload))))
 	}
+	return responses, err
 }
 
 // shouldTryAgain is false for a refusal under overload, which another attempt would make worse.
@@ -99,22 +87,17 @@ func (c *coordinator) callNodes(ctx context.Context, work task, excluded []model
 		}
 		unitsByNode[node] = append(unitsByNode[node], *u)
 	}
-	var mutex sync.Mutex
-	var responses []response
-	group, ctx := errgroup.WithContext(ctx)
-	for node, units := range unitsByNode {
+	nodes, responses := slices.Collect(maps.Keys(unitsByNode)), make([][]response, len(unitsByNode))
+	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
 		share := work
-		share.Units = units
-		group.Go(func() error {
-			received, err := c.callWithFailover(ctx, node, share, excluded)
-			mutex.Lock()
-			defer mutex.Unlock()
-			responses = append(responses, received...)
-			return err
-		})
+		share.Units = unitsByNode[nodes[index]]
+		responses[index], err = c.callWithFailover(ctx, nodes[index], share, excluded)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	err := group.Wait()
-	return responses, err
+	return slices.Concat(responses...), nil
 }
 
 func (u *unit) String() string {
@@ -124,61 +107,35 @@ func (u *unit) String() string {
 	return fmt.Sprintf("shard=%d entries=(%d, %d]", u.Log.Shard, u.Log.After, u.Log.Through)
 }
 
-// callWithFailover calls node and, if that fails or is slow, the other copies. It returns the responses of one of the two.
-func (c *coordinator) callWithFailover(ctx context.Context, node model.Peer, work task, excluded []model.NodeID) ([]response, error) {
-	callOthers := func(ctx context.Context) ([]response, error) {
-		GetStatistics(ctx).add(CounterRetries, 1)
-		c.engine.metrics.retries.Inc()
-		return c.callNodes(ctx, work, append(slices.Clip(excluded), node.ID))
+// callWithFailover calls node and, if that fails or is slow, the other copies. It returns the responses of one of them.
+func (c *coordinator) callWithFailover(
+	ctx context.Context, node model.Peer, work task, excluded []model.NodeID,
+) ([]response, error) {
+	var errs [2]error // Of node and of the others.
+	options := admission.HedgeOptions{
+		AttemptCount: len(errs), Delay: c.getHedgeDelay(&work), IsCPUBound: true,
+		IsFinal: func(err error) bool { return !shouldTryAgain(ctx, err) },
 	}
-	callContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var hedgeResponses []response
-	var hedgeErr error
-	isHedgeSent := make(chan bool, 1) // Receives once the hedge has ended or is declined.
-	hedgeTimer := time.AfterFunc(c.getHedgeDelay(&work), func() {
-		if !c.engine.tryAcquireHedgeSlot() {
-			isHedgeSent <- false
-			return
+	call := func(ctx context.Context, attempt admission.Attempt) (responses []response, err error) {
+		defer func() { errs[attempt.Index] = err }()
+		if attempt.Index > 0 {
+			GetStatistics(ctx).add(CounterRetries, 1)
+			c.engine.metrics.retries.Inc()
+			return c.callNodes(ctx, work, append(slices.Clip(excluded), node.ID))
 		}
-		hedgeResponses, hedgeErr = callOthers(callContext)
-		<-c.engine.hedgeSlots
-		if isHedgeSent <- true; hedgeErr == nil {
-			cancel()
+		responses, err = c.callNode(ctx, node, work)
+		// An outage of the object store must not move all other work away from the nodes that report it.
+		isArchived := func(u unit) bool { return u.Archived != nil }
+		if err != nil && shouldTryAgain(ctx, err) && !slices.ContainsFunc(work.Units, isArchived) {
+			c.engine.placement.reportFailure(node.ID)
 		}
-	})
-	responses, err := c.callNode(callContext, node, work)
-	hasTimerFired := !hedgeTimer.Stop()
-	if err == nil || !shouldTryAgain(ctx, err) {
 		return responses, err
 	}
-	// An outage of the object store must not move all other work away from the nodes that report it.
-	if callContext.Err() == nil && !slices.ContainsFunc(work.Units, func(u unit) bool { return u.Archived != nil }) {
-		c.engine.placement.reportFailure(node.ID)
+	responses, err := admission.Hedge(ctx, options, call)
+	if err != nil && shouldTryAgain(ctx, err) {
+		return nil, model.Errorf(model.CodeUnavailable, "node=%s: %v; %v", node.Address, errs[0], errs[1])
 	}
-	var othersErr error
-	if hasTimerFired && <-isHedgeSent {
-		responses, othersErr = hedgeResponses, hedgeErr
-	} else {
-		responses, othersErr = callOthers(ctx)
-	}
-	if othersErr != nil && shouldTryAgain(ctx, othersErr) {
-		return nil, model.Errorf(model.CodeUnavailable, "node=%s: %v; %v", node.Address, err, othersErr)
-	}
-	return responses, othersErr
-}
-
-// tryAcquireHedgeSlot fails on signs of overload, which a hedge would increase: local waiters, or many slow tasks.
-func (e *Engine) tryAcquireHedgeSlot() bool {
-	if e.scheduler.hasWaiters() {
-		return false
-	}
-	select {
-	case e.hedgeSlots <- struct{}{}:
-		return true
-	default:
-		return false
-	}
+	return responses, err
 }
 
 // getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.

@@ -13,7 +13,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
@@ -55,29 +54,19 @@ type Options struct {
 	Logs      LogReader
 	Parts     PartOpener
 
-	CacheBytes       int64                 // For all caches together. Default 1 GiB.
-	MemoryBytes      int64                 // For the intermediate results of all running queries. Default 2 GiB.
-	QueryMemoryBytes int64                 // For those of one query on this node. Default half of MemoryBytes.
-	Concurrency      int                   // The number of blocks scanned at once. Default three quarters of GOMAXPROCS.
-	HedgeDelay       time.Duration         // The wait before a slow node's task is also sent to another copy. Default 1 s.
-	RetryTimeout     time.Duration         // How long a task that fails on every copy is retried. Default 10 s.
-	Registerer       prometheus.Registerer // Optional.
+	CacheBytes   int64                 // For all caches together. Default 1 GiB.
+	HedgeDelay   time.Duration         // The wait before a slow node's task is also sent to another copy. Default 1 s.
+	RetryTimeout time.Duration         // How long a task that fails on every copy is retried. Default 10 s.
+	Registerer   prometheus.Registerer // Optional.
 }
 
 // Engine coordinates queries and executes the tasks of other nodes' queries. It is safe for concurrent use.
 type Engine struct {
 	options   Options
 	placement *placement
-	scheduler *scheduler
-	// coldScheduler admits more blocks than there are cores, because they mostly wait for the object store.
-	coldScheduler *scheduler
-	// summaryScheduler admits reads of stored summaries, which wait for I/O and then decompress up to megabytes.
-	summaryScheduler *scheduler
-	memory           memoryPool
-	hedgeSlots       chan struct{}
-	selectors        sync.Map // Of string to func([]byte) (Selector, error).
-	metrics          metrics
-	follower         *follower
+	selectors sync.Map // Of string to func([]byte) (Selector, error).
+	metrics   metrics
+	follower  *follower
 
 	results         *cache.Cache[resultKey, []byte] // Encoded partial results.
 	scans           *cache.Cache[scanKey, []byte]
@@ -94,22 +83,13 @@ type Engine struct {
 
 // NewEngine returns an Engine and registers its RPC handler.
 func NewEngine(options Options) *Engine {
-	const maxHedgeCount, minColdConcurrency, minSummaryConcurrency = 8, 48, 8
 	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<30)
-	options.MemoryBytes = cmp.Or(options.MemoryBytes, 2<<30)
-	options.QueryMemoryBytes = cmp.Or(options.QueryMemoryBytes, options.MemoryBytes/2)
-	options.Concurrency = cmp.Or(options.Concurrency, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, time.Second)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, 10*time.Second)
 	percent := options.CacheBytes / 100
 	e := &Engine{
-		options:          options,
-		placement:        newPlacement(options.Catalog),
-		scheduler:        newScheduler(options.Concurrency),
-		coldScheduler:    newScheduler(max(2*options.Concurrency, minColdConcurrency)),
-		summaryScheduler: newScheduler(max(options.Concurrency, minSummaryConcurrency)),
-		memory:           memoryPool{limitBytes: options.MemoryBytes, queryLimitBytes: options.QueryMemoryBytes},
-		hedgeSlots:       make(chan struct{}, maxHedgeCount),
+		options:   options,
+		placement: newPlacement(options.Catalog),
 
 		results:         cache.New[resultKey, []byte](5 * percent),
 		scans:           cache.New[scanKey, []byte](5 * percent),
@@ -158,8 +138,8 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 		}
 		requested.AfterKey, requested.SkipCount = previous.afterKey, previous.skipCount
 	}
-	c := e.newCoordinator(snapshot, compiled)
-	defer c.memory.releaseAll()
+	c := e.newCoordinator(ctx, snapshot, compiled)
+	defer c.memory.Close()
 	result := &Result{Snapshot: snapshot.ID}
 	if compiled.aggregation != nil {
 		result.Rows, next.afterKey, err = c.listGroups(ctx, times, requested)

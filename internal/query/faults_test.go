@@ -9,11 +9,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -89,19 +88,21 @@ func TestCancellationEndsTheQuery(t *testing.T) {
 }
 
 func TestMemoryBudgets(t *testing.T) {
-	const queryMemoryBytes = 64 << 10
-	c, snapshot := newLoadedCluster(t, Options{MemoryBytes: 1 << 20, QueryMemoryBytes: queryMemoryBytes}, 200, newNumberedRow)
+	const poolBytes = 1 << 20
+	controller := admission.NewController(admission.Options{MemoryBytes: poolBytes})
+	ctx, _ := controller.Start(t.Context(), admission.Read, "tenant")
+	c, snapshot := newLoadedCluster(t, Options{}, 200, newNumberedRow)
 	engine, request := c.nodes[0].engine, countRequest
 	request.GroupBy = []string{"attr.id"}
-	if _, err := engine.Execute(t.Context(), snapshot, request); err == nil || !strings.Contains(err.Error(), fmt.Sprint("query_memory_bytes=", queryMemoryBytes)) {
+	if _, err := engine.Execute(ctx, snapshot, request); err == nil || !strings.Contains(err.Error(), fmt.Sprint("query_memory_bytes=", poolBytes/4)) {
 		t.Errorf("large query: err=%v, expected the limit of one query", err)
 	}
-	if _, err := engine.Execute(t.Context(), snapshot, countRequest); err != nil {
+	if _, err := engine.Execute(ctx, snapshot, countRequest); err != nil {
 		t.Errorf("small query: %v", err)
 	}
-	other := engine.memory.newAccount()
-	_ = other.reserve(2 << 20)
-	if _, err := engine.Execute(t.Context(), snapshot, countRequest); !model.HasCode(err, model.CodeRateLimited) {
+	_, other := controller.Start(t.Context(), admission.Flush, "")
+	_ = other.Reserve(poolBytes)
+	if _, err := engine.Execute(ctx, snapshot, countRequest); !model.HasCode(err, model.CodeRateLimited) {
 		t.Errorf("full pool: err=%v, expected code=rate_limited", err)
 	}
 }
@@ -119,11 +120,11 @@ func TestWildcardOmitsFieldsWithManyValues(t *testing.T) {
 }
 
 func TestScanContinuesAfterAFullResponse(t *testing.T) {
-	c, snapshot := newLoadedCluster(t, Options{Concurrency: 1}, 2, func(number int) blocktest.Row {
+	c, snapshot := newLoadedCluster(t, Options{}, 2, func(number int) blocktest.Row {
 		return blocktest.Row{"time": number, "attr.payload": fmt.Sprint(number, strings.Repeat("x", scanResponseBytes/4))}
 	})
 	var times []int64
-	err := c.nodes[0].engine.Scan(t.Context(), snapshot, ScanRequest{Signal: model.Logs, Times: model.AllTime}, func(scanned *block.Block) error {
+	err := c.nodes[0].engine.Scan(newSerialContext(t), snapshot, ScanRequest{Signal: model.Logs, Times: model.AllTime}, func(scanned *block.Block) error {
 		times = append(times, scanned.GetTimes()...)
 		return nil
 	})
@@ -152,37 +153,6 @@ func TestScanAppliesSelectorAndDistinct(t *testing.T) {
 	if !errors.Is(err, errStop) {
 		t.Errorf("err=%v, expected the error of visit", err)
 	}
-}
-
-func TestSchedulerAlternatesTenants(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScheduler(1)
-		release := make(chan struct{})
-		cancelled, cancel := context.WithCancel(t.Context())
-		var order []string
-		var group sync.WaitGroup
-		for index, tenant := range []string{"busy", "busy", "busy", "busy", "cancelled", "quiet"} {
-			ctx := t.Context()
-			if tenant == "cancelled" {
-				ctx = cancelled
-			}
-			group.Go(func() {
-				_ = s.run(ctx, tenant, func() error {
-					<-release
-					order = append(order, fmt.Sprint(tenant, index))
-					return nil
-				})
-			})
-			synctest.Wait()
-		}
-		cancel()
-		synctest.Wait()
-		close(release)
-		group.Wait()
-		if expected := []string{"busy0", "busy1", "quiet5", "busy2", "busy3"}; !slices.Equal(order, expected) || s.freeCount != 1 {
-			t.Errorf("order=%v free_count=%d, expected %v and 1", order, s.freeCount, expected)
-		}
-	})
 }
 
 func TestPagesOfManyGroupsHaveCompleteCounts(t *testing.T) {
@@ -233,4 +203,10 @@ func TestHomeNodesAgreeAndMoveOnlyOffAFailedNode(t *testing.T) {
 	if slices.Equal(before, after) {
 		t.Errorf("node=%s is the home of no service", failed)
 	}
+}
+
+// newSerialContext returns the context of a read that has one CPU slot.
+func newSerialContext(tb testing.TB) context.Context {
+	ctx, _ := admission.NewController(admission.Options{ProcessorCount: 1}).Start(tb.Context(), admission.Read, "tenant")
+	return ctx
 }

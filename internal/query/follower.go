@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/summary"
@@ -82,7 +83,7 @@ func (f *follower) listServices(tenant string, startNanos int64) []string {
 }
 
 func (f *follower) followNewestEpoch(ctx context.Context) (err error) {
-	defer RecoverPanic(&err)
+	defer admission.RecoverPanic(&err)
 	ctx, cancel := context.WithTimeout(ctx, followTimeout)
 	defer cancel()
 	epoch := f.engine.options.Catalog.State().GetNewestEpoch()
@@ -135,11 +136,11 @@ func (f *follower) listBusyTenants(ctx context.Context, epoch *catalog.Epoch, pr
 		if rowCounts[tenant] < f.minRows && (!isFollowed || hysteresisFactor*rowCounts[tenant] < f.minRows) {
 			continue
 		}
-		c := f.engine.newCoordinator(catalog.Snapshot{Tenant: tenant, Epoch: epoch}, nil)
+		c := f.engine.newCoordinator(ctx, catalog.Snapshot{Tenant: tenant, Epoch: epoch}, nil)
 		services, err := c.decideServices(ctx, task{
 			Kind: taskListServices, Units: units, Ranges: []model.TimeRange{model.AllTime}, Signals: [model.SignalCount]bool{true, true, true},
 		})
-		if c.memory.releaseAll(); err != nil {
+		if c.memory.ReleaseAll(); err != nil {
 			return nil, err
 		}
 		if !isFollowed {
@@ -164,8 +165,8 @@ func (f *follower) followTenant(ctx context.Context, snapshot catalog.Snapshot, 
 	if times.IsEmpty() || len(followed.homeServices) == 0 {
 		return followed, nil
 	}
-	c := f.engine.newCoordinator(snapshot, nil)
-	defer c.memory.releaseAll()
+	c := f.engine.newCoordinator(ctx, snapshot, nil)
+	defer c.memory.Close()
 	plans, err := c.planMinutes(ctx, times)
 	if err != nil {
 		return followed, err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -24,7 +25,7 @@ type logSummaryKey struct {
 // visitLogSummaries calls visit, concurrently, with the summaries of each signal in a log range or in the prefix of a
 // flushed part. Their Metrics tables end at metricsEndNanos.
 func (w *worker) visitLogSummaries(ctx context.Context, u *unit, metricsEndNanos int64, visit func([]summary.ServiceSummary)) error {
-	return runInParallel(ctx, model.SignalCount, model.SignalCount, func(ctx context.Context, signalIndex int) error {
+	return admission.ForEach(ctx, model.SignalCount, model.SignalCount, func(ctx context.Context, signalIndex int) error {
 		key := logSummaryKey{w.Tenant, u.Log, model.Signals[signalIndex], math.MinInt64}
 		if key.signal == model.Metrics && metricsEndNanos > u.Times.Start {
 			key.metricsEnd = metricsEndNanos
@@ -100,7 +101,7 @@ func (w *worker) summarizeRows(ctx context.Context, u *unit, key logSummaryKey, 
 	}
 	merged := make([]summary.ServiceSummary, 0, len(pieces))
 	var sizeBytes int64
-	err = w.engine.scheduler.run(ctx, w.Tenant, func() error {
+	err = admission.Run(ctx, func(context.Context) error {
 		for _, service := range slices.Sorted(maps.Keys(pieces)) {
 			merged = append(merged, summary.ServiceSummary{Service: service, Summary: summary.Merge(pieces[service]...)})
 			sizeBytes += merged[len(merged)-1].Summary.GetBuiltSizeBytes()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -72,7 +73,7 @@ func (w *worker) readSlice(ctx context.Context) ([]byte, error) {
 			}
 			buffers.records = appendRecord(buffers.records, key, encoded)
 		})
-		return w.memory.reserve(2 * (retainedBytes + response.addGroup(buffers)))
+		return w.memory.Reserve(2 * (retainedBytes + response.addGroup(buffers)))
 	})
 	payload := slices.Concat(append(response.groups, make([]byte, trailerBytes))...)
 	return payload[:len(payload)-trailerBytes], err
@@ -91,18 +92,16 @@ func (c *coordinator) readSlice(
 	if err != nil || offsets[len(groups)] > maxSliceBytes {
 		return nil, false, err
 	}
-	if err := c.memory.reserve(int64(offsets[len(groups)])); err != nil {
+	if err := c.memory.Reserve(int64(offsets[len(groups)])); err != nil {
 		return nil, false, err
 	}
 	buffer, recordsByGroup := allocate(offsets[len(groups)]), make([][]record, len(groups))
-	err = runInParallel(ctx, len(groups), c.engine.scheduler.slotCount, func(ctx context.Context, index int) error {
-		return c.engine.scheduler.run(ctx, c.tenant, func() error {
-			decoded, err := s2.Decode(buffer[offsets[index]:offsets[index+1]:offsets[index+1]], groups[index])
-			if err != nil {
-				return err
-			}
-			return decodeRecords(decoded, func(r record) { recordsByGroup[index] = append(recordsByGroup[index], r) })
-		})
+	err = admission.RunEach(ctx, len(groups), func(_ context.Context, index int) error {
+		decoded, err := s2.Decode(buffer[offsets[index]:offsets[index+1]:offsets[index+1]], groups[index])
+		if err != nil {
+			return err
+		}
+		return decodeRecords(decoded, func(r record) { recordsByGroup[index] = append(recordsByGroup[index], r) })
 	})
 	records = slices.Concat(recordsByGroup...)
 	slices.SortFunc(records, order.compareRecords)

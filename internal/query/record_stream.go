@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -65,7 +66,7 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 	group, ctx := errgroup.WithContext(ctx)
 	started := make(chan *timeSlice, maxSlicesInFlight-1)
 	group.Go(func() (err error) {
-		defer RecoverPanic(&err)
+		defer admission.RecoverPanic(&err)
 		err = s.startSlices(ctx, group, model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, remainingCount, started)
 		if err == nil {
 			close(started)
@@ -73,7 +74,7 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 		return err
 	})
 	group.Go(func() (err error) {
-		defer RecoverPanic(&err)
+		defer admission.RecoverPanic(&err)
 		return s.visitSlices(ctx, started)
 	})
 	return group.Wait()
@@ -116,7 +117,7 @@ func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, t
 		first := page{Page: kernel.Page{Limit: min(getSliceRows(int(s.meanRecordBytes.Load())), remainingCount), Descending: s.isDescending}}
 		slice := &timeSlice{first: first, isRead: make(chan struct{})}
 		var units []unit
-		err := s.withCoordinator(func(c *coordinator) (err error) {
+		err := s.withCoordinator(ctx, func(c *coordinator) (err error) {
 			if units, err = c.planUnits(ctx, s.program.buildSelector(c.tenant, times)); err == nil {
 				slice.times, units, err = c.findFirstRows(ctx, times, units, first)
 			}
@@ -131,7 +132,7 @@ func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, t
 			return ctx.Err()
 		}
 		group.Go(func() (err error) {
-			defer RecoverPanic(&err)
+			defer admission.RecoverPanic(&err)
 			return s.readSlice(ctx, slice, units)
 		})
 		if remainingCount -= first.Limit; s.isDescending {
@@ -144,14 +145,14 @@ func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, t
 }
 
 // withCoordinator gives each step its own memory account, which ends with it.
-func (s *recordStream) withCoordinator(step func(*coordinator) error) error {
-	c := s.engine.newCoordinator(s.snapshot, s.program)
-	defer c.memory.releaseAll()
+func (s *recordStream) withCoordinator(ctx context.Context, step func(*coordinator) error) error {
+	c := s.engine.newCoordinator(ctx, s.snapshot, s.program)
+	defer c.memory.Close()
 	return step(c)
 }
 
 func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []unit) error {
-	err := s.withCoordinator(func(c *coordinator) (err error) {
+	err := s.withCoordinator(ctx, func(c *coordinator) (err error) {
 		slice.records, slice.isComplete, err = c.readSlice(ctx, slice.times, units, &slice.first, func(sizeBytes int) []byte {
 			slice.buffer = s.acquireBuffer(sizeBytes)
 			return slice.buffer
@@ -223,7 +224,7 @@ func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 func (s *recordStream) visitPages(ctx context.Context, times model.TimeRange, next page) error {
 	for s.remainingCount > 0 {
 		var rows []Row
-		err := s.withCoordinator(func(c *coordinator) (err error) {
+		err := s.withCoordinator(ctx, func(c *coordinator) (err error) {
 			rows, next.AfterKey, next.SkipCount, err = c.listRecords(ctx, times, next)
 			return err
 		})

@@ -176,7 +176,7 @@ func (w *worker) computeRecords(ctx context.Context) ([]byte, error) {
 				retainedBytes += int64(cap(r.key) + cap(r.encoded))
 			}
 		}
-		return w.memory.reserve(retainedBytes)
+		return w.memory.Reserve(retainedBytes)
 	})
 	return encodeRecords(selection.List()), err
 }

@@ -80,7 +80,7 @@ func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]
 		return nil
 	}
 	indexed.selection = selection
-	return s.memory.reserve(selection.sizeBytes)
+	return s.memory.Reserve(selection.sizeBytes)
 }
 
 func (s *runScan) getSelection(ctx context.Context, key runSelectionKey, reader *part.Reader) (*runSelection, error) {

@@ -33,7 +33,7 @@ func countRunRows(t *testing.T, c *testCluster, snapshot catalog.Snapshot, paddi
 		node.engine.RegisterSelector("names", func([]byte) (Selector, error) { return Selector{Runs: selector}, nil })
 	}
 	counts := map[string]int{}
-	err := c.nodes[0].engine.ScanReduced(t.Context(), snapshot, ScanRequest{Signal: model.Metrics, Times: model.AllTime, Selector: "names"}, func(partial []byte) error {
+	err := c.nodes[0].engine.ScanReduced(newSerialContext(t), snapshot, ScanRequest{Signal: model.Metrics, Times: model.AllTime, Selector: "names"}, func(partial []byte) error {
 		names, _, _ := bytes.Cut(partial, []byte{0})
 		for name := range strings.FieldsSeq(string(names)) {
 			counts[name]++
@@ -48,7 +48,7 @@ func countRunRows(t *testing.T, c *testCluster, snapshot catalog.Snapshot, paddi
 
 func TestRunScanReturnsEachRunOnceAcrossFullResponses(t *testing.T) {
 	const serviceCount, pointCount = 3, 8192 // Each service fills a block.
-	c := newTestCluster(t, rand.New(rand.NewPCG(1, 2)), Options{Concurrency: 1})
+	c := newTestCluster(t, rand.New(rand.NewPCG(1, 2)), Options{})
 	var rows []blocktest.Row
 	for number := range serviceCount * pointCount {
 		for _, name := range []string{"keys", "points"} {

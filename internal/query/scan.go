@@ -51,8 +51,8 @@ func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, req
 	if err != nil {
 		return err
 	}
-	c := e.newCoordinator(snapshot, compiled)
-	defer c.memory.releaseAll()
+	c := e.newCoordinator(ctx, snapshot, compiled)
+	defer c.memory.Close()
 	times := request.Times
 	units, err := c.planUnits(ctx, compiled.buildSelector(snapshot.Tenant, times))
 	if err == nil && request.Limit > 0 {
@@ -63,7 +63,7 @@ func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, req
 		var unread []unit
 		unread, err = c.scanBatch(ctx, batch, times, visit)
 		units = append(unread, units[len(batch):]...)
-		c.memory.releaseAll()
+		c.memory.ReleaseAll()
 	}
 	return err
 }
@@ -142,7 +142,7 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 			return err
 		}
 		progress.addBlock(encoded)
-		return w.memory.reserve(2 * int64(len(encoded)))
+		return w.memory.Reserve(2 * int64(len(encoded)))
 	}
 	scanChunk := w.scanChunk
 	if w.program.selector.Runs != nil {

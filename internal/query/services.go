@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -35,8 +36,8 @@ type servicesRequest struct {
 // ListServices returns the sorted names of the services that have a row in a minute that overlaps times.
 // Without signals, it considers all.
 func (e *Engine) ListServices(ctx context.Context, snapshot catalog.Snapshot, times model.TimeRange, signals ...model.Signal) ([]string, error) {
-	c := e.newCoordinator(snapshot, nil)
-	defer c.memory.releaseAll()
+	c := e.newCoordinator(ctx, snapshot, nil)
+	defer c.memory.Close()
 	request := servicesRequest{Tenant: c.tenant, Epoch: c.epoch.Number, Times: alignToMinutes(times)}
 	for _, signal := range model.Signals {
 		request.Signals[signal] = len(signals) == 0 || slices.Contains(signals, signal)
@@ -59,7 +60,7 @@ func (e *Engine) ListServices(ctx context.Context, snapshot catalog.Snapshot, ti
 }
 
 func (e *Engine) handleServicesRequest(ctx context.Context, _ model.Peer, encoded []byte) (payload []byte, err error) {
-	defer RecoverPanic(&err)
+	defer admission.RecoverPanic(&err)
 	var request servicesRequest
 	if err := wire.Unmarshal(encoded, &request); err != nil {
 		return nil, err
@@ -73,8 +74,8 @@ func (e *Engine) handleServicesRequest(ctx context.Context, _ model.Peer, encode
 	if epoch == nil {
 		return nil, model.Errorf(model.CodeGone, "epoch=%d is not readable", request.Epoch)
 	}
-	c := e.newCoordinator(catalog.Snapshot{Tenant: request.Tenant, Epoch: epoch}, nil)
-	defer c.memory.releaseAll()
+	c := e.newCoordinator(ctx, catalog.Snapshot{Tenant: request.Tenant, Epoch: epoch}, nil)
+	defer c.memory.Close()
 	return c.getServices(ctx, request)
 }
 
@@ -165,13 +166,13 @@ func (w *worker) listServices(ctx context.Context) ([]byte, error) {
 		defer mutex.Unlock()
 		isPresent[service] = isPresent[service] || isDecided
 	}
-	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
+	err := admission.ForEach(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
 		u := &w.Units[unitIndex]
 		if len(w.Services) == 0 || !u.isWholePart() {
 			return w.listUnitServices(ctx, u, addService)
 		}
 		return w.readPartSummaries(ctx, u, w.Services, func(index int, encoded part.EncodedSummary) error {
-			return w.engine.scheduler.run(ctx, w.Tenant, func() error {
+			return admission.Run(ctx, func(context.Context) error {
 				decoded, err := encoded.Decode()
 				if err == nil && w.hasSelectedRows(decoded) {
 					addService(w.Services[index].Service, true)
@@ -223,7 +224,7 @@ func (w *worker) listUnitServices(ctx context.Context, u *unit, add func(service
 
 // listMemtableServices calls add for each service that has a row of logRange in the task's range.
 func (w *worker) listMemtableServices(ctx context.Context, logRange model.LogRange, add func(service string, isDecided bool)) error {
-	return runInParallel(ctx, model.SignalCount, model.SignalCount, func(ctx context.Context, signalIndex int) error {
+	return admission.ForEach(ctx, model.SignalCount, model.SignalCount, func(ctx context.Context, signalIndex int) error {
 		signal := model.Signals[signalIndex]
 		if !w.Signals[signal] {
 			return nil

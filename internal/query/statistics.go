@@ -108,9 +108,7 @@ func (e *Engine) registerMetrics() {
 	if e.options.Registerer == nil {
 		return
 	}
-	e.options.Registerer.MustRegister(e.metrics.retries, e.metrics.scannedRows, prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts(newOptions("memory_bytes", "Memory of the intermediate results of running queries.", nil)),
-		func() float64 { return float64(e.memory.usedBytes.Load()) }))
+	e.options.Registerer.MustRegister(e.metrics.retries, e.metrics.scannedRows)
 	for name, observed := range e.listCaches() {
 		labels := prometheus.Labels{"cache": name}
 		e.options.Registerer.MustRegister(

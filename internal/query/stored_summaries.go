@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -158,7 +159,7 @@ func (c *coordinator) updateVersions(ctx context.Context, keys []serviceMinute) 
 		}
 	}
 	pending := slices.Collect(maps.Values(updates))
-	return results, runInParallel(ctx, len(pending), maxOpenUnits, func(ctx context.Context, position int) error {
+	return results, admission.ForEach(ctx, len(pending), maxOpenUnits, func(ctx context.Context, position int) error {
 		update := pending[position]
 		updatedKeys, baseSummaries := pickElements(keys, update.indexes), make([]*summary.Summary, len(update.indexes))
 		for offset, index := range update.indexes {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -83,10 +84,10 @@ func (e *Engine) ReadSummaries(ctx context.Context, snapshot catalog.Snapshot, s
 	if minuteCount > maxSummaryMinutes {
 		return nil, model.Errorf(model.CodeInvalidArgument, "the window has minute_count=%d; the limit is %d", minuteCount, maxSummaryMinutes)
 	}
-	c := e.newCoordinator(snapshot, nil)
-	defer c.memory.releaseAll()
+	c := e.newCoordinator(ctx, snapshot, nil)
+	defer c.memory.Close()
 	const keyBytes = 96
-	if err := c.memory.reserve(keyBytes * int64(len(services)) * int64(minuteCount)); err != nil {
+	if err := c.memory.Reserve(keyBytes * int64(len(services)) * int64(minuteCount)); err != nil {
 		return nil, err
 	}
 	plans, err := c.planMinutes(ctx, aligned)
@@ -102,13 +103,13 @@ func (e *Engine) ReadSummaries(ctx context.Context, snapshot catalog.Snapshot, s
 	group, groupContext := errgroup.WithContext(ctx)
 	if storedCount < len(plans) {
 		group.Go(func() (err error) {
-			defer RecoverPanic(&err)
+			defer admission.RecoverPanic(&err)
 			merged, err = c.readMergedSummaries(groupContext, services, plans[storedCount:], model.FloorTime(times.End, summary.MinuteNanos))
 			return err
 		})
 	}
 	group.Go(func() (err error) {
-		defer RecoverPanic(&err)
+		defer admission.RecoverPanic(&err)
 		stored, err = c.readStoredSummaries(groupContext, c.listServiceMinutes(services, plans[:storedCount]))
 		return err
 	})
@@ -205,7 +206,7 @@ func (c *coordinator) readMergedSummaries(ctx context.Context, services []string
 
 func (c *coordinator) mergeWithTails(ctx context.Context, keys []serviceMinute, metricsEndNanos int64) ([]cache.Sized[*summary.Summary], error) {
 	var stored, tails []*summary.Summary
-	err := runInParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+	err := admission.ForEach(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
 			stored, err = c.readStoredSummaries(ctx, keys)
 			return err
@@ -220,7 +221,7 @@ func (c *coordinator) mergeWithTails(ctx context.Context, keys []serviceMinute, 
 		return nil, err
 	}
 	results := make([]cache.Sized[*summary.Summary], len(keys))
-	return results, c.engine.runEachScheduled(ctx, c.tenant, len(keys), func(index int) error {
+	return results, admission.RunEach(ctx, len(keys), func(_ context.Context, index int) error {
 		if keys[index].start >= metricsEndNanos {
 			stored[index] = stored[index].WithoutMetrics()
 		}
@@ -267,7 +268,7 @@ func (c *coordinator) fetchSummaries(ctx context.Context, work task, keys []serv
 		}
 	}
 	results := make([]*summary.Summary, len(keys))
-	return results, c.engine.runEachScheduled(ctx, c.tenant, len(work.Services), func(serviceIndex int) error {
+	return results, admission.RunEach(ctx, len(work.Services), func(_ context.Context, serviceIndex int) error {
 		indexes := keyIndexes[work.Services[serviceIndex].Service]
 		minutes := make([]int32, len(indexes))
 		for position, index := range indexes {

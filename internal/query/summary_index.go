@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -105,7 +106,7 @@ func (w *worker) aggregateSummaries(ctx context.Context, u *unit, ranges []model
 		if encoded.Signal != p.Signal {
 			continue
 		}
-		err := w.engine.scheduler.run(ctx, w.Tenant, func() error {
+		err := admission.Run(ctx, func(context.Context) error {
 			decoded, err := encoded.Decode()
 			if err != nil {
 				return err

@@ -2,13 +2,10 @@ package query
 
 import (
 	"context"
-	"log/slog"
-	"runtime/debug"
-	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -55,7 +52,7 @@ func (t *task) isCompressed() bool { return t.Kind == taskReadSummaries && t.Uni
 type worker struct {
 	*task
 	engine     *Engine
-	memory     *memoryAccount
+	memory     *admission.Account
 	statistics Statistics
 }
 
@@ -83,9 +80,9 @@ func (e *Engine) handleTask(ctx context.Context, _ model.Peer, request []byte) (
 
 // runTask returns the task's payload, followed by its statistics.
 func (e *Engine) runTask(ctx context.Context, work *task) (payload []byte, err error) {
-	w := &worker{task: work, engine: e, memory: e.memory.newAccount()}
-	defer w.memory.releaseAll()
-	defer RecoverPanic(&err)
+	w := &worker{task: work, engine: e, memory: admission.NewAccount(ctx)}
+	defer w.memory.Close()
+	defer admission.RecoverPanic(&err)
 	var reads tier.ReadStatistics
 	ctx = tier.WithReadStatistics(ctx, &reads)
 	switch work.Kind {
@@ -116,38 +113,5 @@ func (e *Engine) runTask(ctx context.Context, work *task) (payload []byte, err e
 	return w.statistics.appendTrailer(payload), nil
 }
 
-// RecoverPanic, when deferred, turns a panic into an error. A read changes no state, and without this a request that
-// triggers a bug would stop each node that it fails over to.
-func RecoverPanic(err *error) {
-	if cause := recover(); cause != nil {
-		slog.Error("a read panicked", "cause", cause, "stack", string(debug.Stack()))
-		*err = model.Errorf(model.CodeUnavailable, "internal error, whose stack is in the node's log: %v", cause)
-	}
-}
-
-// maxOpenUnits is the number of units that a task works on at once. Most of them wait for I/O or a scheduler slot.
+// maxOpenUnits is the number of units that a task works on at once. Most of them wait for I/O or a CPU slot.
 const maxOpenUnits = 32
-
-// runInParallel calls work with each index in [0, count), in ascending order from up to concurrency goroutines.
-func runInParallel(ctx context.Context, count, concurrency int, work func(ctx context.Context, index int) error) error {
-	if count == 1 {
-		return work(ctx, 0)
-	}
-	var nextIndex atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	for range min(count, concurrency) {
-		group.Go(func() (err error) {
-			defer RecoverPanic(&err)
-			for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				if err := work(ctx, index); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/part/pack"
@@ -24,10 +25,10 @@ func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		indexes, pieces = append(indexes, index), append(pieces, encoded)
-		return w.memory.reserve(2 * int64(len(encoded)))
+		return w.memory.Reserve(2 * int64(len(encoded)))
 	}
 	logPieces := make([][]*summary.Summary, len(w.Services))
-	err := runInParallel(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
+	err := admission.ForEach(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
 		u := &w.Units[unitIndex]
 		if u.isWholePart() {
 			return w.readPartSummaries(ctx, u, w.Services, func(index int, encoded part.EncodedSummary) error { return addPiece(index, encoded.Data) })
@@ -43,7 +44,7 @@ func (w *worker) readSummaries(ctx context.Context) ([]byte, error) {
 		})
 	})
 	if err == nil && slices.ContainsFunc(logPieces, func(pieces []*summary.Summary) bool { return len(pieces) > 0 }) {
-		err = w.engine.runEachScheduled(ctx, w.Tenant, len(w.Services), func(index int) error {
+		err = admission.RunEach(ctx, len(w.Services), func(_ context.Context, index int) error {
 			if merged := summary.Merge(logPieces[index]...); !merged.IsEmpty() {
 				return addPiece(index, pack.AppendUncompressed(nil, merged.AppendEncoded(nil)))
 			}
@@ -100,12 +101,9 @@ type partKey struct {
 // readEncodedSummaries returns the summaries of the sorted services in a part. From an object it reads and caches those of
 // all services with one request, because each home node asks for a different, scattered subset.
 func (w *worker) readEncodedSummaries(ctx context.Context, opened *openedPart, services []string) ([]part.EncodedSummary, error) {
-	limiter := w.engine.summaryScheduler
-	if opened.isCold {
-		limiter = w.engine.coldScheduler
-	}
+	const readBytes = 4 << 20
 	read := func(ctx context.Context, services []string) (stored []part.EncodedSummary, err error) {
-		err = limiter.run(ctx, w.Tenant, func() (err error) {
+		err = admission.UseMemory(ctx, readBytes, func(ctx context.Context) (err error) {
 			stored, err = opened.reader.ReadSummaries(ctx, w.Tenant, services)
 			return err
 		})

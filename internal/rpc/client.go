@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -142,7 +143,7 @@ func (c *clientConnection) completeCall(callID uint64, result callResult) {
 	}
 }
 
-func (c *clientConnection) call(ctx context.Context, method string, request []byte) ([]byte, error) {
+func (c *clientConnection) call(ctx context.Context, lane Lane, method string, request []byte) ([]byte, error) {
 	if !c.handshakeDeadline.IsZero() {
 		if err := c.waitForSilentPeer(); err != nil {
 			return nil, err
@@ -159,7 +160,8 @@ func (c *clientConnection) call(ctx context.Context, method string, request []by
 	c.calls[header.callID] = results
 	c.callMutex.Unlock()
 
-	err := c.writeFrame(ctx, header, request)
+	prefix := admission.AppendIdentity(ctx, append(make([]byte, 0, 64), byte(lane)))
+	err := c.writeFrame(ctx, header, prefix, request)
 	if err == nil {
 		select {
 		case result := <-results:

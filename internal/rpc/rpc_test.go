@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -155,4 +156,49 @@ func FuzzReadFrame(f *testing.F) {
 			t.Errorf("frame %+v does not encode to its input", header)
 		}
 	})
+}
+
+func TestFullLaneDoesNotExcludeOtherLanes(t *testing.T) {
+	const callCount = 4
+	client := startEchoNode(t, 1, Options{})
+	server := startEchoNode(t, 2, Options{MaxInFlightBytes: callCount * (callOverheadBytes + 100)})
+	started := make(chan struct{})
+	server.Handle("block", func(ctx context.Context, _ model.Peer, _ []byte) ([]byte, error) {
+		started <- struct{}{}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	for _, fullLane := range []Lane{Bulk, Log} {
+		for range callCount {
+			go func() { _, _ = client.Call(t.Context(), server.Self(), fullLane, "block", nil) }()
+			<-started
+		}
+		for lane := range laneCount {
+			if _, err := client.Call(t.Context(), server.Self(), lane, "echo", nil); (err == nil) != (lane < fullLane) {
+				t.Errorf("with the lanes from %d full, lane=%d returned error=%v", fullLane, lane, err)
+			}
+		}
+	}
+}
+
+func TestCallCarriesItsRequestAndSuspendsItsSlot(t *testing.T) {
+	controller := admission.NewController(admission.Options{ProcessorCount: 1})
+	options := Options{Admission: controller} // Both nodes share one slot.
+	client, server := startEchoNode(t, 1, options), startEchoNode(t, 2, options)
+	server.Handle("identify", func(ctx context.Context, _ model.Peer, _ []byte) ([]byte, error) {
+		return admission.AppendIdentity(ctx, nil), admission.Run(ctx, func(context.Context) error { return nil })
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	ctx, _ = controller.Start(ctx, admission.Investigation, "tenant")
+	err := admission.RunEach(ctx, 1000, func(ctx context.Context, _ int) error { // 1,000 expiries would time out.
+		actual, err := client.Call(ctx, server.Self(), Bulk, "identify", nil)
+		if expected := admission.AppendIdentity(ctx, nil); err == nil && !bytes.Equal(actual, expected) {
+			return fmt.Errorf("identity=%q, expected %q", actual, expected)
+		}
+		return err
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }

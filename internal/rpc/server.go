@@ -100,12 +100,14 @@ func (s *serverConnection) readRequests(stream net.Conn) error {
 	}
 }
 
-func (s *serverConnection) startCall(header frameHeader, request []byte) {
-	t, chargedBytes := s.transport, int64(len(request)+callOverheadBytes)
-	if inFlightBytes := t.inFlightBytes.Add(chargedBytes); inFlightBytes > t.options.MaxInFlightBytes {
-		t.inFlightBytes.Add(-chargedBytes)
+func (s *serverConnection) startCall(header frameHeader, payload []byte) {
+	t, chargedBytes, reader := s.transport, int64(len(payload)+callOverheadBytes), wire.NewReader(payload)
+	lane := min(reader.ReadUvarint(), uint64(Bulk))
+	if inFlightBytes := t.inFlightBytes[lane].Add(chargedBytes); inFlightBytes > t.options.MaxInFlightBytes {
+		t.inFlightBytes[lane].Add(-chargedBytes)
 		s.writeResult(header.callID, nil, model.Errorf(model.CodeUnavailable,
-			"node=%s has in_flight_bytes=%d, above the limit of %d", t.Self().ID, inFlightBytes, t.options.MaxInFlightBytes))
+			"node=%s has in_flight_bytes=%d in lane=%d, above the limit of %d",
+			t.Self().ID, inFlightBytes, lane, t.options.MaxInFlightBytes))
 		return
 	}
 	ctx, cancel := createCallContext(s.ctx, header.timeout)
@@ -113,9 +115,15 @@ func (s *serverConnection) startCall(header frameHeader, request []byte) {
 	s.calls[header.callID] = cancel
 	s.callMutex.Unlock()
 	t.handlerWorkers.Go(func() {
-		defer t.inFlightBytes.Add(-chargedBytes)
+		defer t.inFlightBytes[lane].Add(-chargedBytes)
 		defer s.cancelCall(header.callID)
-		response, err := t.dispatchCall(ctx, s.peer, header.method, request)
+		ctx, admitted := t.options.Admission.StartCall(ctx, &reader)
+		defer admitted.Finish()
+		var response []byte
+		err := reader.Err()
+		if err == nil {
+			response, err = t.dispatchCall(ctx, s.peer, header.method, reader.Remaining())
+		}
 		s.writeResult(header.callID, response, err)
 	})
 }

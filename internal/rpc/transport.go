@@ -3,6 +3,7 @@
 // Invariants:
 //   - A request reaches only a node with the expected NodeID and cluster ID.
 //   - The requests and messages of one connection arrive in order and at most once.
+//   - The calls of one lane neither delay nor exclude those of another.
 //   - A call to a dead, paused or partitioned peer fails after Options.PeerTimeout, and later calls fail sooner.
 //
 // docs/formats/rpc.md describes the wire format.
@@ -21,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/workers"
 )
@@ -33,6 +35,7 @@ const (
 	Control Lane = iota // Heartbeats, votes and catalog commands.
 	Log                 // Log replication and forwarded batches.
 	Bulk                // Files, snapshots and queries.
+	laneCount
 )
 
 const (
@@ -57,12 +60,13 @@ type MessageHandler func(from model.Peer, message []byte)
 
 // Options configures a Transport.
 type Options struct {
-	Self             model.Peer    // An empty Address selects the address of Listener.
-	Listener         net.Listener  // The Transport closes it.
-	ClusterID        uint64        // Zero, until SetClusterID, matches every cluster.
-	TLS              *tls.Config   // Used for both directions. Nil disables TLS.
-	PeerTimeout      time.Duration // Default 1.5 s.
-	MaxInFlightBytes int64         // Limit on the requests of running handlers. Default 1 GiB.
+	Self             model.Peer            // An empty Address selects the address of Listener.
+	Listener         net.Listener          // The Transport closes it.
+	ClusterID        uint64                // Zero, until SetClusterID, matches every cluster.
+	TLS              *tls.Config           // Used for both directions. Nil disables TLS.
+	PeerTimeout      time.Duration         // Default 1.5 s.
+	MaxInFlightBytes int64                 // Limit on the requests of each lane's running handlers. Default 1 GiB.
+	Admission        *admission.Controller // Optional. Handlers run with the class and tenant of their caller.
 	Logger           *slog.Logger
 }
 
@@ -75,7 +79,7 @@ type connectionKey struct {
 type Transport struct {
 	options        Options
 	clusterID      atomic.Uint64
-	inFlightBytes  atomic.Int64
+	inFlightBytes  [laneCount]atomic.Int64
 	ctx            context.Context
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
@@ -154,7 +158,8 @@ func (t *Transport) Call(ctx context.Context, to model.Peer, lane Lane, method s
 	if err != nil {
 		return nil, err
 	}
-	return client.call(ctx, method, request)
+	defer admission.Suspend(ctx).Resume()
+	return client.call(ctx, lane, method, request)
 }
 
 // Send queues the concatenation of segments for the MessageHandler of method. It neither blocks nor retains

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/investigate"
@@ -25,11 +26,14 @@ type handlers struct {
 // Register adds the routes to router.
 func Register(router *api.Router, service *investigate.Service) {
 	h := handlers{router, service}
-	router.Handle("POST /api/v1/investigations", api.ScopeRead, api.WriteError, h.createInvestigation)
-	router.Handle("GET /api/v1/investigations", api.ScopeRead, api.WriteError, h.listInvestigations)
-	router.Handle("GET /api/v1/investigations/{id}", api.ScopeRead, api.WriteError, h.getInvestigation)
-	router.Handle("GET /api/v1/investigations/{id}/markdown", api.ScopeRead, api.WriteError, h.exportMarkdown)
-	router.Handle("POST /api/v1/alertmanager", api.ScopeRead, api.WriteError, h.receiveAlerts)
+	handle := func(pattern string, handler api.Handler) {
+		router.HandleInClass(pattern, api.ScopeRead, admission.Investigation, api.WriteError, handler)
+	}
+	handle("POST /api/v1/investigations", h.createInvestigation)
+	handle("GET /api/v1/investigations", h.listInvestigations)
+	handle("GET /api/v1/investigations/{id}", h.getInvestigation)
+	handle("GET /api/v1/investigations/{id}/markdown", h.exportMarkdown)
+	handle("POST /api/v1/alertmanager", h.receiveAlerts)
 	router.Handle("GET /api/v1/services", api.ScopeRead, api.WriteError, h.getOverview)
 }
 

@@ -15,9 +15,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -118,7 +118,7 @@ func encodeTracesV1(traces []*trace, err error) ([]byte, error) {
 	group.SetLimit(maxConcurrency)
 	for index, current := range traces {
 		group.Go(func() (err error) {
-			defer query.RecoverPanic(&err)
+			defer admission.RecoverPanic(&err)
 			converted, err := convertTrace(current)
 			if err == nil {
 				encoded[index], err = json.Marshal(converted)

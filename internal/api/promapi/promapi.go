@@ -15,7 +15,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
 )
@@ -64,8 +63,8 @@ func Register(router *api.Router, engine *promquery.Engine) {
 
 func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, serve func(*call) error) error {
 	startedAt := time.Now()
-	if err := request.ParseForm(); err != nil {
-		return model.Errorf(model.CodeInvalidArgument, "parse the request parameters: %v", err)
+	if err := api.ParseForm(request); err != nil {
+		return err
 	}
 	snapshot, err := h.router.ResolveSnapshot(request, "")
 	if err != nil {

@@ -23,8 +23,8 @@ type Read struct {
 
 // NewRead parses the parameters of request and resolves its snapshot.
 func NewRead(router *api.Router, request *http.Request) (*Read, error) {
-	if err := request.ParseForm(); err != nil {
-		return nil, model.Errorf(model.CodeInvalidArgument, "parse the request parameters: %v", err)
+	if err := api.ParseForm(request); err != nil {
+		return nil, err
 	}
 	snapshot, err := router.ResolveSnapshot(request, "")
 	if err != nil {

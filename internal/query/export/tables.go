@@ -12,6 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
@@ -51,7 +52,7 @@ func encodeBatches(rows []query.Row, encoders []batchEncoder) error {
 }
 
 func convertBatch(encoder batchEncoder, rows []query.Row) (err error) {
-	defer query.RecoverPanic(&err)
+	defer admission.RecoverPanic(&err)
 	return encoder.convert(rows)
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -16,7 +17,11 @@ func NewTransport(t testing.TB, id model.NodeID) *rpc.Transport {
 	if err != nil {
 		t.Fatal(err)
 	}
-	transport := rpc.NewTransport(rpc.Options{Self: model.Peer{ID: id}, Listener: listener})
+	transport := rpc.NewTransport(rpc.Options{
+		Self: model.Peer{ID: id}, Listener: listener,
+		// A single slot exposes work that blocks while it holds one.
+		Admission: admission.NewController(admission.Options{ProcessorCount: 1}),
+	})
 	t.Cleanup(func() { _ = transport.Close() })
 	return transport
 }

@@ -1,0 +1,98 @@
+package admission
+
+import (
+	"context"
+	"runtime"
+)
+
+// Run calls work while it holds a CPU slot. Work that can exceed a few milliseconds calls Yield, and passes its context
+// to whatever blocks. Inside another Run, it calls work at once.
+func Run(ctx context.Context, work func(ctx context.Context) error) error {
+	parent := getScope(ctx)
+	if err := parent.yield(ctx); err != nil {
+		return err
+	}
+	if parent.request.controller == nil || parent.slot != nil {
+		return work(ctx)
+	}
+	running := *parent
+	running.Context, running.slot = ctx, &slot{request: parent.request}
+	slots := parent.request.controller.scheduler
+	defer slots.release(running.slot, true)
+	if err := slots.acquire(ctx, running.slot); err != nil {
+		return err
+	}
+	return work(&running)
+}
+
+// Yield returns the error of ctx. Inside Run, once the time slice has ended, it first lets waiters take their turn.
+// It costs about 50 ns otherwise. The caller must not hold a mutex.
+func Yield(ctx context.Context) error { return getScope(ctx).yield(ctx) }
+
+func (s *scope) yield(ctx context.Context) error {
+	if err := ctx.Err(); err != nil || s.slot == nil {
+		return err
+	}
+	slots := s.slot.request.controller.scheduler
+	if slots.getSliceAge(s.slot, slots.getTime()) < sliceDuration {
+		return nil
+	}
+	return slots.acquire(ctx, s.slot)
+}
+
+// Suspension is the result of Suspend.
+type Suspension struct {
+	ctx  context.Context
+	slot *slot
+}
+
+// Suspend releases the CPU slot of ctx, if it has one, for a call that blocks: `defer admission.Suspend(ctx).Resume()`.
+// RPC calls, object store requests, waits for a cache's computation and all waits of this package do so themselves.
+func Suspend(ctx context.Context) Suspension {
+	held := getScope(ctx).slot
+	if held != nil {
+		held.request.controller.scheduler.release(held, false)
+	}
+	return Suspension{ctx, held}
+}
+
+// Resume waits for the slot again, or until the context ends.
+func (s Suspension) Resume() {
+	if s.slot != nil {
+		s.slot.request.controller.scheduler.resume(s.ctx, s.slot)
+	}
+}
+
+// GetContext returns a context for work during the suspension, in which Run acquires slots of its own.
+func (s Suspension) GetContext() context.Context {
+	if s.slot == nil {
+		return s.ctx
+	}
+	detached := *getScope(s.ctx)
+	detached.Context, detached.slot = s.ctx, nil
+	return &detached
+}
+
+// WaitForClose waits until done is closed, with the CPU slot of ctx suspended, or returns the error of ctx.
+func WaitForClose(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	default:
+	}
+	defer Suspend(ctx).Resume()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// GetSlotCount returns the number of CPU slots that the request of ctx can hold at once.
+func GetSlotCount(ctx context.Context) int {
+	if controller := getScope(ctx).request.controller; controller != nil {
+		return int(controller.scheduler.sharedSlotCount)
+	}
+	return runtime.GOMAXPROCS(0)
+}

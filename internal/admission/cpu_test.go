@@ -1,0 +1,197 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// workload is a request whose goroutines compute until they are cancelled. time.Sleep stands for computation.
+type workload struct {
+	class                  Class
+	tenant                 string
+	goroutineCount         int
+	minPercent, maxPercent int // The expected share of the slot time.
+}
+
+func TestSlotShares(t *testing.T) {
+	testCases := map[string][]workload{
+		"investigations precede reads":   {{Investigation, "a", 8, 90, 97}, {Read, "a", 100, 3, 10}},
+		"merges have a guaranteed share": {{Investigation, "a", 50, 78, 87}, {Merge, "", 4, 13, 22}},
+		"merges precede reads":           {{Merge, "", 8, 90, 97}, {Read, "a", 8, 3, 10}},
+		"repair precedes investigations": {{Repair, "", 8, 65, 78}, {Investigation, "a", 8, 22, 35}},
+		"tenants share equally":          {{Read, "a", 100, 45, 55}, {Read, "b", 6, 45, 55}},
+		"requests share equally":         {{Read, "a", 100, 40, 60}, {Read, "a", 10, 40, 60}},
+	}
+	for name, workloads := range testCases {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				for index, percent := range measureShares(t, workloads) {
+					if load := workloads[index]; percent < load.minPercent || percent > load.maxPercent {
+						t.Errorf("workload=%+v has percent=%d", load, percent)
+					}
+				}
+			})
+		})
+	}
+}
+
+func measureShares(t *testing.T, workloads []workload) (percents []int) {
+	controller := NewController(Options{ProcessorCount: 8})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	stepCounts, totalCount := make([]int, len(workloads)), 0
+	for index, load := range workloads {
+		ctx, _ := controller.Start(ctx, load.class, load.tenant)
+		compute := func(ctx context.Context) error {
+			for Yield(ctx) == nil {
+				time.Sleep(time.Millisecond + rand.N(time.Microsecond))
+				mutex.Lock()
+				stepCounts[index]++
+				totalCount++
+				mutex.Unlock()
+			}
+			return ctx.Err()
+		}
+		for range load.goroutineCount {
+			group.Go(func() { _ = Run(ctx, compute) })
+		}
+	}
+	group.Wait()
+	if totalCount < 11_900 || totalCount > 12_100 {
+		t.Errorf("step_count=%d, expected 12,000 from 6 slots", totalCount)
+	}
+	expectIdle(t, controller)
+	for _, stepCount := range stepCounts {
+		percents = append(percents, 100*stepCount/totalCount)
+	}
+	return percents
+}
+
+func expectIdle(t *testing.T, controller *Controller) {
+	t.Helper()
+	s := controller.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasTenants := slices.ContainsFunc(s.classes[:], func(queue classQueue) bool { return len(queue.tenants) > 0 })
+	if len(s.holders) > 0 || s.waiterCount > 0 || hasTenants || controller.GetReservedBytes() != 0 {
+		t.Errorf("holder_count=%d waiter_count=%d has_tenants=%t reserved_bytes=%d, expected none",
+			len(s.holders), s.waiterCount, hasTenants, controller.GetReservedBytes())
+	}
+}
+
+func doNothing(context.Context) error { return nil }
+
+func TestBlockingInTheOnlySlotDoesNotDeadlock(t *testing.T) {
+	runNested := func(ctx context.Context, _ int) error { return Run(ctx, doNothing) }
+	testCases := []struct {
+		name     string
+		block    func(outer, inner context.Context) error
+		maxDelay time.Duration
+	}{
+		{"nested Run", func(_, inner context.Context) error { return Run(inner, doNothing) }, 0},
+		{"ForEach", func(_, inner context.Context) error { return ForEach(inner, 9, 3, runNested) }, 0},
+		{"RunEach", func(_, inner context.Context) error { return RunEach(inner, 9, runNested) }, 0},
+		{"Suspend", func(outer, inner context.Context) error {
+			defer Suspend(inner).Resume()
+			return Run(outer, doNothing)
+		}, 0},
+		{"ingest", func(outer, _ context.Context) error {
+			ctx, _ := Start(outer, Ingest, "a")
+			return Run(ctx, doNothing)
+		}, 0},
+		{"without Suspend", func(outer, _ context.Context) error { return Run(outer, doNothing) }, 2 * slotLease},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				controller, startedAt := NewController(Options{ProcessorCount: 1}), time.Now()
+				outer, _ := controller.Start(t.Context(), Read, "a")
+				err := Run(outer, func(inner context.Context) error { return testCase.block(outer, inner) })
+				if delay := time.Since(startedAt); err != nil || delay > testCase.maxDelay {
+					t.Errorf("err=%v after delay=%s, expected none within %s", err, delay, testCase.maxDelay)
+				}
+				expectIdle(t, controller)
+			})
+		})
+	}
+}
+
+func TestRandomNestingAndCancellationLeakNothing(t *testing.T) {
+	controller := NewController(Options{ProcessorCount: 4, MemoryBytes: 1 << 20})
+	var runStep func(ctx context.Context, depth int) error
+	runStep = func(ctx context.Context, depth int) error {
+		next := func(ctx context.Context) error { return runStep(ctx, depth+1) }
+		switch choice := rand.IntN(6); {
+		case depth == 4:
+			return errors.Join(Sleep(ctx, rand.N(time.Millisecond)), Yield(ctx), Reserve(ctx, 100))
+		case choice == 0:
+			return CallAll(ctx, next, next)
+		case choice == 1:
+			return UseMemory(ctx, 10_000, next)
+		case choice == 2: // Goroutines that share a slot.
+			var group sync.WaitGroup
+			defer group.Wait()
+			group.Go(func() { _ = next(ctx) })
+			return next(ctx)
+		default:
+			return Run(ctx, next)
+		}
+	}
+	_ = ForEach(t.Context(), 2000, 50, func(ctx context.Context, _ int) error {
+		ctx, cancel := context.WithTimeout(ctx, rand.N(10*time.Millisecond))
+		defer cancel()
+		ctx, request := controller.Start(ctx, rand.N(classCount), string(rune('a'+rand.IntN(3))))
+		defer request.Finish()
+		_ = runStep(ctx, 0)
+		return nil
+	})
+	expectIdle(t, controller)
+}
+
+func TestForEachReturnsPanicsAndAbortsAsErrors(t *testing.T) {
+	for _, count := range []int{1, 10} {
+		err := ForEach(t.Context(), count, 4, func(context.Context, int) error { panic("bug") })
+		if !model.HasCode(err, model.CodeUnavailable) {
+			t.Errorf("count=%d: a panic returned err=%v", count, err)
+		}
+		err = RunEach(t.Context(), count, func(context.Context, int) error {
+			Abort(errors.ErrUnsupported)
+			return nil
+		})
+		if !errors.Is(err, errors.ErrUnsupported) {
+			t.Errorf("count=%d: Abort returned err=%v", count, err)
+		}
+	}
+}
+
+func BenchmarkUncontendedBatch(b *testing.B) {
+	controller := NewController(Options{})
+	b.ReportAllocs()
+	for b.Loop() {
+		ctx, request := controller.StartBatch(b.Context(), Ingest, "tenant", model.Logs)
+		if err := errors.Join(request.Reserve(1<<16), Run(ctx, doNothing)); err != nil {
+			b.Fatal(err)
+		}
+		request.Finish()
+	}
+}
+
+func BenchmarkYield(b *testing.B) {
+	ctx, _ := NewController(Options{}).Start(b.Context(), Read, "tenant")
+	_ = Run(ctx, func(ctx context.Context) error {
+		for b.Loop() {
+			_ = Yield(ctx)
+		}
+		return nil
+	})
+}

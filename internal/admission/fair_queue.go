@@ -1,0 +1,184 @@
+package admission
+
+import (
+	"cmp"
+	"container/list"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// fairQueue orders the waiters for one resource. The next one belongs to the tenant that holds the least, and the
+// requests of a tenant take turns, however many goroutines each has. Its owner synchronizes it.
+type fairQueue struct {
+	getTenantLimit func(tenant string) int64 // Optional. A tenant that holds this much waits.
+
+	tenants     map[string]*tenantQueue // Only those that hold or wait.
+	held        int64
+	waiterCount int
+	grantCount  uint64
+}
+
+type tenantQueue struct {
+	held      int64
+	lastGrant uint64 // The value of fairQueue.grantCount, which rotates the grants among equal tenants.
+
+	requests     map[*Request]*requestQueue // Only those that wait.
+	turns        list.List                  // Of *requestQueue, in turn order.
+	waitingSince time.Time                  // Since when turns has not been empty.
+}
+
+type requestQueue struct {
+	turn    *list.Element
+	waiters list.List // Of *waiter.
+}
+
+type waiter struct {
+	request *Request
+	tenant  string
+	weight  int64
+	slot    *slot // Nil in a Semaphore.
+
+	queuedAt time.Time
+	element  *list.Element // Nil once the waiter has left the queue.
+	granted  chan struct{} // Closed by pop.
+}
+
+// getNext returns nil if the tenant has no waiter.
+func (q *tenantQueue) getNext() *waiter {
+	if q == nil || q.turns.Len() == 0 {
+		return nil
+	}
+	return q.turns.Front().Value.(*requestQueue).waiters.Front().Value.(*waiter)
+}
+
+func (q *fairQueue) getTenant(tenant string) *tenantQueue {
+	queue := q.tenants[tenant]
+	if queue == nil {
+		if q.tenants == nil {
+			q.tenants = map[string]*tenantQueue{}
+		}
+		queue = &tenantQueue{}
+		q.tenants[tenant] = queue
+	}
+	return queue
+}
+
+func (q *fairQueue) getHeld(tenant string) int64 {
+	if queue := q.tenants[tenant]; queue != nil {
+		return queue.held
+	}
+	return 0
+}
+
+func (q *fairQueue) isBelowTenantLimit(tenant string) bool {
+	return q.getTenantLimit == nil || q.getHeld(tenant) < q.getTenantLimit(tenant)
+}
+
+// addHeld records a grant or, with a negative weight, a release.
+func (q *fairQueue) addHeld(tenant string, weight int64) {
+	queue := q.getTenant(tenant)
+	q.held += weight
+	queue.held += weight
+	if weight > 0 {
+		q.grantCount++
+		queue.lastGrant = q.grantCount
+	} else if queue.held == 0 && queue.turns.Len() == 0 {
+		delete(q.tenants, tenant)
+	}
+}
+
+// push adds a waiter. Work that has started goes ahead of its request's other work, which has allocated nothing yet.
+func (q *fairQueue) push(added *waiter, hasStarted bool) {
+	queue := q.getTenant(added.tenant)
+	q.waiterCount++
+	added.queuedAt, added.granted = time.Now(), make(chan struct{})
+	if queue.turns.Len() == 0 {
+		queue.waitingSince = added.queuedAt
+	}
+	request := queue.requests[added.request]
+	if request == nil {
+		if queue.requests == nil {
+			queue.requests = map[*Request]*requestQueue{}
+		}
+		request = &requestQueue{}
+		queue.requests[added.request], request.turn = request, queue.turns.PushBack(request)
+	}
+	added.element = request.waiters.PushBack(added)
+	if hasStarted {
+		request.waiters.MoveToFront(added.element)
+	}
+}
+
+// peek returns the next waiter, or nil if every tenant that waits is at its limit.
+func (q *fairQueue) peek() *waiter {
+	if q.waiterCount == 0 {
+		return nil
+	}
+	var next *tenantQueue
+	for tenant, queue := range q.tenants {
+		if queue.turns.Len() == 0 || !q.isBelowTenantLimit(tenant) {
+			continue
+		}
+		if next == nil || cmp.Or(cmp.Compare(queue.held, next.held), cmp.Compare(queue.lastGrant, next.lastGrant)) < 0 {
+			next = queue
+		}
+	}
+	return next.getNext()
+}
+
+// pop removes and wakes the result of peek.
+func (q *fairQueue) pop(next *waiter) {
+	queue := q.tenants[next.tenant]
+	queue.turns.MoveToBack(queue.requests[next.request].turn)
+	q.remove(next)
+	close(next.granted)
+}
+
+// remove reports whether the waiter was still in the queue.
+func (q *fairQueue) remove(removed *waiter) bool {
+	if removed.element == nil {
+		return false
+	}
+	queue := q.tenants[removed.tenant]
+	request := queue.requests[removed.request]
+	request.waiters.Remove(removed.element)
+	removed.element = nil
+	q.waiterCount--
+	if request.waiters.Len() == 0 {
+		queue.turns.Remove(request.turn)
+		delete(queue.requests, removed.request)
+	}
+	q.addHeld(removed.tenant, 0)
+	return true
+}
+
+// QueueLimits bounds the waits in a queue. A zero duration is no limit.
+type QueueLimits struct {
+	Resource string // Names the resource in refusals.
+	// MaxStandingDelay is the age of a tenant's next waiter above which new ones are refused without waiting.
+	MaxStandingDelay time.Duration
+	Timeout          time.Duration
+}
+
+func (l *QueueLimits) checkStandingDelay(q *fairQueue, tenant string) error {
+	if next := q.tenants[tenant].getNext(); l.MaxStandingDelay > 0 && next != nil {
+		if delay := time.Since(next.queuedAt); delay > l.MaxStandingDelay {
+			return l.newRefusal(tenant, delay)
+		}
+	}
+	return nil
+}
+
+// startTimeout returns nil, which never receives, if there is no timeout.
+func (l *QueueLimits) startTimeout() <-chan time.Time {
+	if l.Timeout == 0 {
+		return nil
+	}
+	return time.After(l.Timeout)
+}
+
+func (l *QueueLimits) newRefusal(tenant string, delay time.Duration) error {
+	return model.Errorf(model.CodeRateLimited, "tenant=%q exceeds a node's capacity: its queue for %s has delay=%s",
+		tenant, l.Resource, delay.Round(time.Millisecond))
+}

@@ -1,0 +1,92 @@
+package admission
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// HedgeOptions configures Hedge.
+type HedgeOptions struct {
+	AttemptCount int
+	Delay        time.Duration // Zero starts an attempt only after a failure.
+	// IsCPUBound omits hedges while the class waits for CPU slots here, because other nodes are then likely busy too.
+	IsCPUBound bool
+	IsFinal    func(error) bool // Optional. It selects the errors that another attempt cannot avoid.
+}
+
+// Attempt is one call that Hedge makes.
+type Attempt struct {
+	Index int
+
+	hasProgress *atomic.Bool
+}
+
+// ReportProgress states that the response has begun to arrive, so that a hedge would only compete for bandwidth.
+func (a Attempt) ReportProgress() { a.hasProgress.Store(true) }
+
+// Hedge returns the first successful result of call, or the last error. It starts the next attempt when all earlier
+// ones have failed or, within the node's budget, after options.Delay. It cancels the others when it returns.
+func Hedge[Result any](
+	ctx context.Context, options HedgeOptions, call func(context.Context, Attempt) (Result, error),
+) (Result, error) {
+	request := getScope(ctx).request
+	if request.controller != nil {
+		request.controller.hedges.add(tokensPerOperation)
+	}
+	suspension := Suspend(ctx)
+	defer suspension.Resume()
+	ctx, cancel := context.WithCancel(suspension.GetContext())
+	defer cancel()
+	type outcome struct {
+		result Result
+		err    error
+	}
+	outcomes := make(chan outcome, options.AttemptCount)
+	var hasProgress atomic.Bool
+	var delayElapsed <-chan time.Time
+	startedCount, failedCount := 0, 0
+	startAttempt := func() {
+		attempt := Attempt{Index: startedCount, hasProgress: &hasProgress}
+		startedCount++
+		delayElapsed = nil
+		if options.Delay > 0 && startedCount < options.AttemptCount {
+			delayElapsed = time.After(options.Delay)
+		}
+		go func() {
+			var finished outcome
+			defer func() { outcomes <- finished }()
+			defer RecoverPanic(&finished.err)
+			finished.result, finished.err = call(ctx, attempt)
+		}()
+	}
+	for startAttempt(); ; {
+		select {
+		case <-delayElapsed:
+			switch {
+			case hasProgress.Load():
+			case request.tryHedge(options.IsCPUBound):
+				startAttempt()
+			default:
+				delayElapsed = time.After(options.Delay)
+			}
+		case finished := <-outcomes:
+			failedCount++
+			if finished.err == nil || failedCount == options.AttemptCount || ctx.Err() != nil ||
+				(options.IsFinal != nil && options.IsFinal(finished.err) && failedCount == startedCount) {
+				return finished.result, finished.err
+			}
+			if failedCount == startedCount {
+				hasProgress.Store(false)
+				startAttempt()
+			}
+		}
+	}
+}
+
+func (r *Request) tryHedge(isCPUBound bool) bool {
+	if r.controller == nil {
+		return true
+	}
+	return (!isCPUBound || !r.controller.scheduler.hasWaiters(r.class)) && r.controller.hedges.tryTakeToken()
+}

@@ -1,0 +1,211 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// workingQueueTimeout bounds a query's wait for its turn in UseMemory, and poolTimeout its wait for a full pool.
+	workingQueueTimeout = time.Minute
+	poolTimeout         = 2 * time.Second
+)
+
+// memoryPool counts the reservations of a node.
+type memoryPool struct {
+	limitBytes int64
+	working    [classCount]*Semaphore
+
+	mutex     sync.Mutex
+	usedBytes int64
+	classes   [classCount]classMemory
+}
+
+type classMemory struct {
+	usedBytes    int64
+	tenants      map[string]signalBytes // Only those that hold memory.
+	refusalCount int64
+}
+
+type signalBytes [model.SignalCount]int64
+
+func (s *signalBytes) sum() int64 { return s[model.Metrics] + s[model.Traces] + s[model.Logs] }
+
+func newMemoryPool(limitBytes int64) *memoryPool {
+	p := &memoryPool{limitBytes: limitBytes}
+	for class, policy := range policies {
+		options := SemaphoreOptions{Capacity: p.getShare(policy.workingPercent)}
+		if policy.isQuery {
+			options.QueueLimits = QueueLimits{Resource: "memory", Timeout: workingQueueTimeout}
+		}
+		p.working[class], p.classes[class].tenants = NewSemaphore(options), map[string]signalBytes{}
+	}
+	return p
+}
+
+func (p *memoryPool) getShare(percent int64) int64 { return p.limitBytes * percent / 100 }
+
+func (p *memoryPool) getRequestLimit(class Class) int64 {
+	return p.getShare(policies[class].memoryPercent) / 2
+}
+
+// checkLocked returns why request cannot hold sizeBytes more, or nil.
+func (p *memoryPool) checkLocked(request *Request, sizeBytes int64, isWorking bool) error {
+	policy, class := &policies[request.class], &p.classes[request.class]
+	requestBytes := request.heldBytes
+	if !isWorking {
+		requestBytes += sizeBytes
+	}
+	if limitBytes := p.getRequestLimit(request.class); policy.isQuery && requestBytes > limitBytes {
+		return model.Errorf(model.CodeInvalidArgument, "the query needs more than query_memory_bytes=%d on one node: "+
+			"narrow its time range, filter, grouping or limit", limitBytes)
+	}
+	freeBytes := min(p.getShare(policy.memoryPercent)-class.usedBytes, p.getShare(policy.poolPercent)-p.usedBytes)
+	// Dynamic thresholds: the more that a request, its tenant and its signal hold, the more they must leave free.
+	// However many are busy, memory remains for one that is not, and no share needs to be configured.
+	usage, headroomBytes := class.tenants[request.tenant], requestBytes/2
+	if policy.isQuery {
+		headroomBytes += (usage.sum() - request.heldBytes) / 4
+	} else if request.class <= Upload {
+		headroomBytes += usage.sum() - request.heldBytes + (usage[request.signal]-request.heldBytes)/2
+	}
+	if sizeBytes+headroomBytes <= freeBytes || (!policy.isQuery && class.usedBytes == request.heldBytes+request.workingBytes) {
+		return nil
+	}
+	class.refusalCount++
+	return model.Errorf(model.CodeRateLimited,
+		"tenant=%q has reserved_bytes=%d of a node's memory for class=%s and needs %d more, above available_bytes=%d",
+		request.tenant, usage.sum(), request.class, sizeBytes, max(freeBytes-headroomBytes, 0))
+}
+
+func (p *memoryPool) addLocked(account *Account, sizeBytes int64) {
+	request := account.request
+	class := &p.classes[request.class]
+	if account.isWorking {
+		request.workingBytes += sizeBytes
+	} else {
+		request.heldBytes += sizeBytes
+	}
+	account.heldBytes += sizeBytes
+	class.usedBytes += sizeBytes
+	p.usedBytes += sizeBytes
+	usage := class.tenants[request.tenant]
+	usage[request.signal] += sizeBytes
+	if usage.sum() == 0 {
+		delete(class.tenants, request.tenant)
+	} else {
+		class.tenants[request.tenant] = usage
+	}
+}
+
+// Account is a part of a request's memory that is released together. It is safe for concurrent use.
+type Account struct {
+	request   *Request
+	isWorking bool // It belongs to UseMemory, and does not count toward the limit of one request.
+
+	// The pool's mutex guards these.
+	heldBytes int64
+	isClosed  bool
+}
+
+// NewAccount returns an empty Account of the request of ctx. The caller must call Close.
+func NewAccount(ctx context.Context) *Account { return &Account{request: getScope(ctx).request} }
+
+// Reserve reserves sizeBytes until the request of ctx finishes. See Account.Reserve.
+func Reserve(ctx context.Context, sizeBytes int64) error {
+	return getScope(ctx).request.Reserve(sizeBytes)
+}
+
+// Reserve reserves sizeBytes until Finish. See Account.Reserve.
+func (r *Request) Reserve(sizeBytes int64) error { return r.account.Reserve(sizeBytes) }
+
+// GetReservedBytes returns the memory that the accounts of the request hold. No goroutine may change them meanwhile.
+func (r *Request) GetReservedBytes() int64 { return r.heldBytes }
+
+// Reserve adds sizeBytes, which the caller is about to allocate, or releases a negative size. It never waits.
+// On an error it adds nothing: CodeRateLimited if memory is in use, CodeInvalidArgument above GetRequestLimit.
+func (a *Account) Reserve(sizeBytes int64) error {
+	if a.request.controller == nil || sizeBytes == 0 {
+		return nil
+	}
+	pool := a.request.controller.memory
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if a.isClosed {
+		return nil
+	}
+	if sizeBytes > 0 {
+		if err := pool.checkLocked(a.request, sizeBytes, a.isWorking); err != nil {
+			return err
+		}
+	}
+	pool.addLocked(a, max(sizeBytes, -a.heldBytes))
+	return nil
+}
+
+// Release returns sizeBytes, or all that the account holds if that is less.
+func (a *Account) Release(sizeBytes int64) { _ = a.Reserve(-sizeBytes) }
+
+// ReleaseAll empties the account.
+func (a *Account) ReleaseAll() { a.Release(math.MaxInt64) }
+
+// Close empties the account for good, so that a goroutine that outlives its request cannot leak a reservation.
+func (a *Account) Close() {
+	if a.request.controller == nil {
+		return
+	}
+	pool := a.request.controller.memory
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	a.isClosed = true
+	if a.heldBytes > 0 {
+		pool.addLocked(a, -a.heldBytes)
+	}
+}
+
+// GetRequestLimit returns the memory that one request of the class of ctx may reserve.
+func GetRequestLimit(ctx context.Context) int64 {
+	request := getScope(ctx).request
+	if request.controller == nil {
+		return math.MaxInt64
+	}
+	return request.controller.memory.getRequestLimit(request.class)
+}
+
+// UseMemory waits for sizeBytes of working memory, such as a decoded block or the inputs of a merge, and holds it while
+// it calls work. Under load it therefore limits concurrency where Reserve would fail.
+func UseMemory(ctx context.Context, sizeBytes int64, work func(ctx context.Context) error) error {
+	holding := *getScope(ctx)
+	request := holding.request
+	if request.controller == nil {
+		return work(ctx)
+	}
+	queue := request.controller.memory.working[request.class]
+	if policies[request.class].isQuery {
+		sizeBytes = min(sizeBytes, queue.options.Capacity) // It then runs alone.
+	}
+	if !holding.hasWorkingMemory { // A holder that waited in the queue again could deadlock.
+		if err := queue.Acquire(ctx, request.tenant, sizeBytes); err != nil {
+			return err
+		}
+		defer queue.Release(request.tenant, sizeBytes)
+	}
+	account := Account{request: request, isWorking: true}
+	defer account.Close()
+	backoff, startedAt := Backoff{Initial: 2 * time.Millisecond, Max: 100 * time.Millisecond}, time.Now()
+	hasTimeout := policies[request.class].isQuery || holding.hasWorkingMemory
+	for err := account.Reserve(sizeBytes); err != nil; err = account.Reserve(sizeBytes) {
+		if !model.HasCode(err, model.CodeRateLimited) || (hasTimeout && time.Since(startedAt) > poolTimeout) {
+			return err
+		}
+		if err := backoff.Wait(ctx); err != nil {
+			return err
+		}
+	}
+	holding.Context, holding.hasWorkingMemory = ctx, true
+	return work(&holding)
+}

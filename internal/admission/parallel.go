@@ -1,0 +1,91 @@
+package admission
+
+import (
+	"context"
+	"log/slog"
+	"runtime/debug"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// ForEach calls work with each index in [0, count), in ascending order from up to concurrency goroutines, which hold no
+// CPU slot. The first error or panic cancels the others and is returned.
+func ForEach(ctx context.Context, count, concurrency int, work func(ctx context.Context, index int) error) error {
+	suspension := Suspend(ctx)
+	defer suspension.Resume()
+	var nextIndex atomic.Int64
+	return runWorkers(suspension.GetContext(), min(count, concurrency), func(ctx context.Context) error {
+		return visitIndexes(ctx, &nextIndex, count, work)
+	})
+}
+
+// RunEach is ForEach for computation: its goroutines hold CPU slots, and yield between indexes.
+func RunEach(ctx context.Context, count int, work func(ctx context.Context, index int) error) error {
+	if count > 1 {
+		suspension := Suspend(ctx)
+		defer suspension.Resume()
+		ctx = suspension.GetContext()
+	}
+	var nextIndex atomic.Int64
+	return runWorkers(ctx, min(count, GetSlotCount(ctx)), func(ctx context.Context) error {
+		if nextIndex.Load() >= int64(count) {
+			return nil
+		}
+		return Run(ctx, func(ctx context.Context) error { return visitIndexes(ctx, &nextIndex, count, work) })
+	})
+}
+
+// CallAll is ForEach over different steps, all at once.
+func CallAll(ctx context.Context, steps ...func(context.Context) error) error {
+	return ForEach(ctx, len(steps), len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) })
+}
+
+func runWorkers(ctx context.Context, workerCount int, work func(context.Context) error) (err error) {
+	if workerCount <= 1 {
+		defer RecoverPanic(&err)
+		return work(ctx)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for range workerCount {
+		group.Go(func() error { return runWorkers(ctx, 1, work) })
+	}
+	return group.Wait()
+}
+
+func visitIndexes(ctx context.Context, nextIndex *atomic.Int64, count int, work func(context.Context, int) error) error {
+	current := getScope(ctx)
+	for nextIndex.Load() < int64(count) {
+		if err := current.yield(ctx); err != nil {
+			return err
+		}
+		if index := int(nextIndex.Add(1) - 1); index < count {
+			if err := work(ctx, index); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// abortion is the panic value of Abort.
+type abortion struct{ err error }
+
+// Abort unwinds the goroutine to the nearest RecoverPanic, which returns err. It is for an error of Yield or Reserve in
+// a callback that cannot return one.
+func Abort(err error) { panic(abortion{err}) }
+
+// RecoverPanic, when deferred, turns a panic into an error. Without it, a request that triggers a bug would stop each
+// node that it fails over to.
+func RecoverPanic(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case abortion:
+		*err = cause.err
+	default:
+		slog.Error("a request panicked", "cause", cause, "stack", string(debug.Stack()))
+		*err = model.Errorf(model.CodeUnavailable, "internal error, whose stack is in the node's log: %v", cause)
+	}
+}

@@ -1,0 +1,72 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var errInjected = errors.New("injected failure")
+
+func TestRetriesStayWithinTheBudgetAndRecover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const operationCount, outageSeconds = 2000, 5
+		ctx, _ := NewController(Options{}).Start(t.Context(), Read, "a")
+		var failureCount atomic.Int64
+		startedAt := time.Now()
+		err := ForEach(ctx, operationCount, operationCount, func(ctx context.Context, _ int) error {
+			return Retry(ctx, 10*time.Second, func() (bool, error) {
+				time.Sleep(10 * time.Millisecond)
+				if time.Since(startedAt) > outageSeconds*time.Second {
+					return false, nil
+				}
+				failureCount.Add(1)
+				return true, errInjected
+			})
+		})
+		retryCount, recovery := failureCount.Load()-operationCount, time.Since(startedAt)-outageSeconds*time.Second
+		if err != nil || retryCount > retryBurstCount+outageSeconds*retriesPerSecond || recovery > 2*time.Second {
+			t.Errorf("err=%v failed_retry_count=%d recovery=%s", err, retryCount, recovery)
+		}
+	})
+}
+
+func TestHedge(t *testing.T) {
+	const operationCount = 1000
+	testCases := []struct {
+		name                         string
+		callFirst                    func(context.Context, Attempt) error
+		minExtraCount, maxExtraCount int64
+	}{
+		{"slow", func(ctx context.Context, _ Attempt) error { return Sleep(ctx, time.Second) }, 90, 140},
+		{"slow with progress", func(ctx context.Context, attempt Attempt) error {
+			attempt.ReportProgress()
+			return Sleep(ctx, time.Second)
+		}, 0, 0},
+		{"failing", func(context.Context, Attempt) error { return errInjected }, operationCount, operationCount},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, _ := NewController(Options{}).Start(t.Context(), Read, "a")
+				var extraCount atomic.Int64
+				call := func(ctx context.Context, attempt Attempt) (int64, error) {
+					if attempt.Index == 0 {
+						return 0, testCase.callFirst(ctx, attempt)
+					}
+					return extraCount.Add(1), nil
+				}
+				err := ForEach(ctx, operationCount, 100, func(ctx context.Context, _ int) error {
+					_, err := Hedge(ctx, HedgeOptions{AttemptCount: 3, Delay: 100 * time.Millisecond}, call)
+					return err
+				})
+				if count := extraCount.Load(); err != nil || count < testCase.minExtraCount || count > testCase.maxExtraCount {
+					t.Errorf("err=%v and extra_attempt_count=%d", err, count)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,241 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// sliceDuration is the time after which Yield offers a slot to the waiters.
+	sliceDuration = 2 * time.Millisecond
+	// slotLease is the time without Yield after which waiters take a slot. Its holder continues without one.
+	slotLease = 250 * time.Millisecond
+	// maxGuaranteedCredit is the idle time for which a class accumulates its guaranteed share.
+	maxGuaranteedCredit = 50 * time.Millisecond
+)
+
+// IngestQueueLimits applies to each queue in which a batch waits.
+var IngestQueueLimits = QueueLimits{
+	Resource: "committing batches", MaxStandingDelay: 500 * time.Millisecond, Timeout: 2 * time.Second,
+}
+
+// scheduler grants the CPU slots. Go's scheduler has no priorities, and polls the network only every 10 ms unless a
+// processor is idle. So the classes below Ingest share fewer slots than there are processors, and Ingest, which does not
+// wait for them, also displaces them.
+type scheduler struct {
+	processorCount  int64
+	sharedSlotCount int64
+	origin          time.Time // Of the monotonic times below.
+
+	mutex           sync.Mutex
+	classes         [classCount]classQueue
+	holders         []*slot
+	waiterCount     int
+	isExpiryPending bool
+}
+
+type classQueue struct {
+	fairQueue
+
+	guaranteedAt time.Duration // From when the class has had less than its guaranteed share.
+	busyTime     time.Duration
+	expiredCount int64
+}
+
+// slot is the state of one call of Run. The scheduler's mutex guards it.
+type slot struct {
+	request         *Request
+	sliceStartNanos atomic.Int64 // Also read without the mutex.
+	hasStarted      bool
+	isHeld          bool
+	isQueued        bool
+	isEnded         bool
+	suspendCount    int
+}
+
+func newScheduler(processorCount int64) *scheduler {
+	s := &scheduler{
+		processorCount: max(processorCount, 2), sharedSlotCount: max(processorCount*3/4, 1), origin: time.Now(),
+	}
+	// Decoding does not yield, so no tenant gets all the slots.
+	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
+	return s
+}
+
+func (s *scheduler) getTime() time.Duration { return time.Since(s.origin) }
+
+func (s *scheduler) getSliceAge(held *slot, now time.Duration) time.Duration {
+	return now - time.Duration(held.sliceStartNanos.Load())
+}
+
+func (s *scheduler) hasWaiters(class Class) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.classes[class].waiterCount > 0
+}
+
+func (s *scheduler) hasFreeSharedSlotLocked() bool {
+	return int64(len(s.holders))-s.classes[Ingest].held < s.sharedSlotCount
+}
+
+func (s *scheduler) hasFreeSlotLocked(class Class) bool {
+	if class == Ingest {
+		return s.classes[Ingest].held < s.processorCount
+	}
+	return int64(len(s.holders)) < s.processorCount && s.hasFreeSharedSlotLocked()
+}
+
+// acquire ends the slice of target, if it has one, and waits for its next. It returns at once if another goroutine
+// that shares target has suspended it or waits for it.
+func (s *scheduler) acquire(ctx context.Context, target *slot) error {
+	var limits QueueLimits
+	if target.request.class == Ingest {
+		limits = IngestQueueLimits
+	}
+	queued, err := s.acquireOrEnqueue(target, &limits)
+	if queued == nil {
+		return err
+	}
+	select {
+	case <-queued.granted:
+		return nil
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-limits.startTimeout():
+		err = limits.newRefusal(queued.tenant, limits.Timeout)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.classes[target.request.class].remove(queued) {
+		s.waiterCount--
+		target.isQueued = false
+	}
+	return err
+}
+
+func (s *scheduler) acquireOrEnqueue(target *slot, limits *QueueLimits) (queued *waiter, err error) {
+	request, now := target.request, s.getTime()
+	queue := &s.classes[request.class].fairQueue
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if target.isEnded || target.isQueued || target.suspendCount > 0 {
+		return nil, nil
+	}
+	if s.waiterCount == 0 {
+		s.releaseLocked(target, now)
+		if s.hasFreeSlotLocked(request.class) && queue.isBelowTenantLimit(request.tenant) {
+			s.holdLocked(target, now)
+			return nil, nil
+		}
+	}
+	if err := limits.checkStandingDelay(queue, request.tenant); err != nil {
+		return nil, err
+	}
+	queued = &waiter{request: request, tenant: request.tenant, slot: target}
+	// The push precedes the release, which would delete the tenant's position in the rotation.
+	queue.push(queued, target.hasStarted)
+	target.isQueued = true
+	s.waiterCount++
+	s.releaseLocked(target, now)
+	s.grantLocked(now)
+	return queued, nil
+}
+
+func (s *scheduler) holdLocked(target *slot, now time.Duration) {
+	target.isHeld, target.hasStarted = true, true
+	target.sliceStartNanos.Store(int64(now))
+	s.holders = append(s.holders, target)
+	s.classes[target.request.class].addHeld(target.request.tenant, 1)
+}
+
+func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
+	if !target.isHeld {
+		return
+	}
+	target.isHeld = false
+	index := slices.Index(s.holders, target)
+	s.holders = slices.Delete(s.holders, index, index+1)
+	queue, elapsed := &s.classes[target.request.class], max(s.getSliceAge(target, now), 0)
+	queue.addHeld(target.request.tenant, -1)
+	queue.busyTime += elapsed
+	if percent := policies[target.request.class].guaranteedCPUPercent; percent > 0 {
+		// The upper bound keeps time that no other class needed from counting against the guarantee later.
+		repayment := elapsed * 100 / time.Duration(percent*s.sharedSlotCount)
+		queue.guaranteedAt = min(max(queue.guaranteedAt, now-elapsed-maxGuaranteedCredit), now) + repayment
+	}
+}
+
+// grantLocked gives the free slots to waiters.
+func (s *scheduler) grantLocked(now time.Duration) {
+	for s.waiterCount > 0 {
+		next := s.selectWaiterLocked(now)
+		if next == nil {
+			if !s.isExpiryPending {
+				s.isExpiryPending = true
+				time.AfterFunc(slotLease/4, s.expireSlots)
+			}
+			return
+		}
+		s.waiterCount--
+		next.slot.isQueued = false
+		if !next.slot.isEnded && next.slot.suspendCount == 0 {
+			s.holdLocked(next.slot, now)
+		}
+		s.classes[next.request.class].pop(next)
+	}
+}
+
+func (s *scheduler) selectWaiterLocked(now time.Duration) *waiter {
+	for class := range classCount {
+		queue := &s.classes[class]
+		if queue.waiterCount > 0 && now >= queue.guaranteedAt && s.hasFreeSharedSlotLocked() &&
+			queue.held*100 < policies[class].guaranteedCPUPercent*s.sharedSlotCount {
+			return queue.peek()
+		}
+	}
+	for class := range classCount {
+		if s.hasFreeSlotLocked(class) {
+			if next := s.classes[class].peek(); next != nil {
+				return next
+			}
+		}
+	}
+	return nil
+}
+
+func (s *scheduler) expireSlots() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.getTime()
+	for _, held := range slices.Clone(s.holders) {
+		if s.getSliceAge(held, now) >= slotLease {
+			s.classes[held.request.class].expiredCount++
+			s.releaseLocked(held, now)
+		}
+	}
+	s.isExpiryPending = false
+	s.grantLocked(now)
+}
+
+// release gives up target until resume or, with isEnded, for good.
+func (s *scheduler) release(target *slot, isEnded bool) {
+	now := s.getTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	target.isEnded = target.isEnded || isEnded
+	target.suspendCount++
+	s.releaseLocked(target, now)
+	s.grantLocked(now)
+}
+
+func (s *scheduler) resume(ctx context.Context, target *slot) {
+	s.mutex.Lock()
+	target.suspendCount--
+	s.mutex.Unlock()
+	if ctx.Err() != nil || s.acquire(ctx, target) != nil {
+		target.sliceStartNanos.Add(-int64(sliceDuration)) // The next Yield acquires a slot or reports the error.
+	}
+}

@@ -1,0 +1,50 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+const (
+	// minColdConcurrency exceeds the number of cores, because chunks of objects mostly wait for the object store.
+	minColdConcurrency = 48
+	// A block is decoded to about decodedRowBytes per row, and is cut at maxDecodedBlockBytes.
+	decodedRowBytes      = 256
+	maxDecodedBlockBytes = 8 << 20
+	// selectionRowBytes is the size of the row lists and group numbers of an evaluator.
+	selectionRowBytes = 16
+)
+
+// estimateWorkingBytes returns the memory that visiting c takes, apart from its result.
+func (c *chunk) estimateWorkingBytes() int64 {
+	sizeBytes := selectionRowBytes * int64(c.countRows())
+	if c.openedPart != nil && c.blockIndex != wholePartIndex {
+		info := c.getInfo()
+		sizeBytes += info.SizeBytes + min(decodedRowBytes*int64(c.countRows()), maxDecodedBlockBytes)
+	}
+	return sizeBytes
+}
+
+// forEachChunk calls visit for each chunk, roughly in order, from several goroutines that each hold a CPU slot and the
+// chunk's working memory.
+func (w *worker) forEachChunk(
+	ctx context.Context, chunks []chunk, visit func(context.Context, *kernel.Evaluator, *chunk) error,
+) error {
+	concurrency := admission.GetSlotCount(ctx)
+	if slices.ContainsFunc(chunks, func(c chunk) bool { return c.openedPart != nil && c.isCold }) {
+		concurrency = max(2*concurrency, minColdConcurrency)
+	}
+	return admission.ForEach(ctx, len(chunks), concurrency, func(ctx context.Context, index int) error {
+		return admission.Run(ctx, func(ctx context.Context) error {
+			return admission.UseMemory(ctx, chunks[index].estimateWorkingBytes(), func(ctx context.Context) error {
+				evaluator := kernel.AcquireEvaluator()
+				err := visit(ctx, evaluator, &chunks[index])
+				evaluator.Release() // Not deferred: a panic can leave its buffers inconsistent.
+				return err
+			})
+		})
+	})
+}
