@@ -1,0 +1,139 @@
+package rollup
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// PartitionCount is the number of partitions. The stored rollups depend on it.
+	PartitionCount = 512
+	// rankedNodeCount also includes the nodes that maintained a partition before others joined.
+	rankedNodeCount = 6
+	// suspicionDuration is how long a node is avoided after a failed call. The catalog reports a dead node sooner.
+	suspicionDuration = 3 * time.Second
+)
+
+// Partition is a fixed share of the services of all tenants.
+type Partition uint16
+
+// GetPartition returns the partition of a service.
+func GetPartition(tenant, service string) Partition {
+	return Partition(xxh3.HashStringSeed(service, xxh3.HashString(tenant)) % PartitionCount)
+}
+
+// ListPartitions returns all partitions.
+func ListPartitions() []Partition {
+	partitions := make([]Partition, PartitionCount)
+	for index := range partitions {
+		partitions[index] = Partition(index)
+	}
+	return partitions
+}
+
+// Share is the partitions that one node reads fastest.
+type Share struct {
+	Node       model.Peer // Zero without a cluster.
+	Partitions []Partition
+}
+
+// placement ranks the nodes for each partition by rendezvous hashing, so that a standby succeeds its owner.
+type placement struct {
+	listNodes func() []*catalog.Node
+
+	mutex    sync.Mutex
+	failures map[model.NodeID]time.Time
+	members  []model.Peer
+	ranks    *[PartitionCount][]model.Peer
+}
+
+// assignment is the placement at one moment. It is immutable.
+type assignment struct {
+	ranks     *[PartitionCount][]model.Peer
+	unhealthy []model.NodeID
+}
+
+func (p *placement) reportFailure(node model.NodeID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.failures == nil {
+		p.failures = map[model.NodeID]time.Time{}
+	}
+	p.failures[node] = time.Now()
+}
+
+func (p *placement) getAssignment() (current assignment) {
+	nodes := p.listNodes()
+	members := make([]model.Peer, 0, len(nodes))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, node := range nodes {
+		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !node.Lost {
+			members = append(members, node.Peer)
+		}
+		if failedAt, found := p.failures[node.ID]; !node.Up || found && time.Since(failedAt) < suspicionDuration {
+			current.unhealthy = append(current.unhealthy, node.ID)
+		}
+	}
+	if p.ranks == nil || !slices.Equal(members, p.members) {
+		p.members, p.ranks = members, rankNodes(members)
+	}
+	current.ranks = p.ranks
+	return current
+}
+
+func rankNodes(members []model.Peer) *[PartitionCount][]model.Peer {
+	ranks, sorted := new([PartitionCount][]model.Peer), slices.Clone(members)
+	for partition := range ranks {
+		key := []byte{byte(partition), byte(partition >> 8)}
+		slices.SortFunc(sorted, func(left, right model.Peer) int {
+			return cmp.Compare(xxh3.HashSeed(key, uint64(left.ID)), xxh3.HashSeed(key, uint64(right.ID)))
+		})
+		ranks[partition] = slices.Clone(sorted[:min(len(sorted), rankedNodeCount)])
+	}
+	return ranks
+}
+
+// findOwner returns the first healthy node of partition, or the zero Peer.
+func (a assignment) findOwner(partition Partition) model.Peer {
+	for _, node := range a.ranks[partition] {
+		if !slices.Contains(a.unhealthy, node.ID) {
+			return node
+		}
+	}
+	return model.Peer{}
+}
+
+// FindOwners returns, for each service, the node that reads it fastest, or the zero Peer if there is no such node.
+func (r *Reader) FindOwners(tenant string, services []string) []model.Peer {
+	current, owners := r.placement.getAssignment(), make([]model.Peer, len(services))
+	for index, service := range services {
+		owners[index] = current.findOwner(GetPartition(tenant, service))
+	}
+	return owners
+}
+
+// ListShares divides all partitions among their owners.
+func (r *Reader) ListShares() (shares []Share) {
+	current, indexes := r.placement.getAssignment(), map[model.NodeID]int{}
+	for partition := range Partition(PartitionCount) {
+		owner := current.findOwner(partition)
+		index, found := indexes[owner.ID]
+		if !found {
+			index, indexes[owner.ID] = len(shares), len(shares)
+			shares = append(shares, Share{Node: owner})
+		}
+		shares[index].Partitions = append(shares[index].Partitions, partition)
+	}
+	return shares
+}
+
+// ReportFailure makes this node prefer the standbys of node for a few seconds.
+func (r *Reader) ReportFailure(node model.NodeID) { r.placement.reportFailure(node) }

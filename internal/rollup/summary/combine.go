@@ -1,0 +1,200 @@
+package summary
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// Combiner turns partials into pieces. The zero value is ready for use, by one goroutine at a time.
+type Combiner struct {
+	set        rowSet
+	inputs     []pointInput // By input of set.
+	contexts   []pointContext
+	healthKeys []uint32
+	points     []point
+
+	health        accumulator
+	healthSlots   []cellSlot
+	healthOffsets codeMap
+	metrics       rowEncoder
+	otherMetrics  rowEncoder
+}
+
+// pointInput is the dictionaries of the points of one Partial.
+type pointInput struct {
+	contexts   []pointContext
+	healthKeys []uint32
+}
+
+// AppendPieces appends the pieces of partials, which belong to the service of streams. They can alias the partials.
+// Metrics and OtherMetrics have metricStepNanos, and the other tables BucketNanos.
+func (c *Combiner) AppendPieces(
+	pieces []Piece, partials []Partial, streams *Streams, metricStepNanos int64,
+) ([]Piece, error) {
+	defer c.set.reset()
+	c.inputs, c.contexts, c.healthKeys, c.healthSlots = c.inputs[:0], c.contexts[:0], c.healthKeys[:0], c.healthSlots[:0]
+	var pointTimes model.TimeRange
+	for _, partial := range partials {
+		reader := wire.NewReader(partial.Data)
+		for len(reader.Remaining()) > 0 {
+			tag, encoded := reader.ReadUvarint(), reader.ReadBytes()
+			switch {
+			case tag&(tag-1) != 0 || tag > uint64(AllTables):
+				reader.Fail()
+			case tag != pointsTag:
+				pieces = append(pieces, Piece{Tables(tag), BucketNanos, partial.Times, encoded})
+			case c.addPointInput(encoded) == nil:
+				pointTimes = pointTimes.Union(partial.Times)
+			default:
+				reader.Fail()
+			}
+		}
+		if err := reader.Err(); err != nil {
+			return nil, err
+		}
+	}
+	if len(c.inputs) == 0 {
+		return pieces, nil
+	}
+	for key, rows := range c.set.groupByKey {
+		if err := c.addSeries(key, rows, streams, metricStepNanos); err != nil {
+			return nil, err
+		}
+	}
+	addPiece := func(table Tables, stepNanos int64, encoded []byte) {
+		if len(encoded) > 0 {
+			pieces = append(pieces, Piece{table, stepNanos, AlignTimes(pointTimes, stepNanos), bytes.Clone(encoded)})
+		}
+	}
+	c.health.sortKeys()
+	c.health.encodeCells(c.healthSlots, func(table Tables, encoded []byte) { addPiece(table, BucketNanos, encoded) })
+	addPiece(Metrics, metricStepNanos, c.metrics.encoded)
+	addPiece(OtherMetrics, metricStepNanos, c.otherMetrics.encoded)
+	return pieces, nil
+}
+
+func (c *Combiner) addPointInput(encoded []byte) error {
+	if len(c.inputs) == 0 {
+		c.health.reset()
+		c.healthOffsets.reset()
+		c.metrics.reset()
+		c.otherMetrics.reset()
+	}
+	reader, firstContext, firstKey := wire.NewReader(encoded), len(c.contexts), len(c.healthKeys)
+	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
+		timeNanos, kind, argument := list.ReadUint64(), list.ReadUvarint(), list.ReadUvarint()
+		c.contexts = append(c.contexts, pointContext{int64(timeNanos), pointKind(kind), argument})
+	}
+	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
+		c.healthKeys = append(c.healthKeys, c.health.addKey(list.ReadBytes()))
+	}
+	c.inputs = append(c.inputs, pointInput{c.contexts[firstContext:], c.healthKeys[firstKey:]})
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	return c.set.addInput(reader.Remaining())
+}
+
+// readPoints sets c.points to those of rows in time order. It returns their series header and the number of its key in
+// c.health.
+func (c *Combiner) readPoints(rows []row) (header uint64, healthKey uint32, err error) {
+	c.points = c.points[:0]
+	for index := range rows {
+		input, reader := &c.inputs[rows[index].inputIndex], wire.NewReader(c.set.getValue(&rows[index]))
+		header = reader.ReadUvarint()
+		if number := header >> healthKeyShift; number > uint64(len(input.healthKeys)) {
+			return 0, 0, errMalformedPiece
+		} else if number > 0 {
+			healthKey = input.healthKeys[number-1]
+		}
+		for len(reader.Remaining()) > 0 {
+			contextIndex := reader.ReadUvarint()
+			if contextIndex >= uint64(len(input.contexts)) {
+				return 0, 0, errMalformedPiece
+			}
+			added := point{pointContext: input.contexts[contextIndex], value: readValue(&reader)}
+			if semconv.Instrument(header&instrumentMask) == semconv.Distribution {
+				added.observations = int64(reader.ReadUvarint())
+			}
+			c.points = append(c.points, added)
+		}
+		if err := reader.Err(); err != nil {
+			return 0, 0, err
+		}
+	}
+	if len(c.points) > 1 {
+		slices.SortFunc(c.points, func(left, right point) int {
+			return compareStreamPoints(left.getStreamPoint(), right.getStreamPoint())
+		})
+	}
+	return header, healthKey, nil
+}
+
+func (p *point) getStreamPoint() streamPoint {
+	return streamPoint{p.timeNanos, p.observations, p.value}
+}
+
+func (c *Combiner) addSeries(key []byte, rows []row, streams *Streams, stepNanos int64) error {
+	header, healthKey, err := c.readPoints(rows)
+	if err != nil {
+		return err
+	}
+	encoder := &c.metrics
+	if header&otherMetricsFlag != 0 {
+		encoder = &c.otherMetrics
+	}
+	instrument, keyHash := semconv.Instrument(header&instrumentMask), xxh3.Hash(key)
+	var cell MetricCell
+	for rest := c.points; len(rest) > 0; {
+		var bucket MetricCell
+		number := getCellNumber(rest[0].timeNanos, BucketNanos)
+		for ; len(rest) > 0 && getCellNumber(rest[0].timeNanos, BucketNanos) == number; rest = rest[1:] {
+			bucket.addPoint(&rest[0], instrument, keyHash, streams)
+		}
+		if header>>healthKeyShift != 0 {
+			offset := c.healthOffsets.findSlot(uint64(healthKey)<<32 | uint64(uint32(number)))
+			if *offset == 0 {
+				*offset = c.health.addCell(&c.healthSlots, HealthMetrics, healthKey, number)
+			}
+			getCell[MetricCell](&c.health, *offset).Add(&bucket)
+		}
+		if header&(metricsFlag|otherMetricsFlag) == 0 {
+			continue
+		}
+		cell.Add(&bucket)
+		number = getCellNumber(number*BucketNanos, stepNanos)
+		if len(rest) == 0 || rest[0].timeNanos >= (number+1)*stepNanos {
+			encoder.addCell(number, getFields(&cell))
+			cell = MetricCell{}
+		}
+	}
+	encoder.finishRow(key)
+	return nil
+}
+
+func (c *MetricCell) addPoint(added *point, instrument semconv.Instrument, keyHash uint64, streams *Streams) {
+	switch added.kind {
+	case gaugePoint:
+		c.AddValue(added.value)
+	case deltaPoint:
+		c.AddIncrease(instrument, added.value, added.observations, int64(added.argument))
+	default:
+		previous, isKnown := streams.addPoint(keyHash^added.argument, added.getStreamPoint())
+		if !isKnown {
+			c.Count++
+			return
+		}
+		// The sum of a distribution falls without a reset if observations are negative.
+		if added.observations < previous.observations || instrument == semconv.Counter && added.value < previous.value {
+			previous.value, previous.observations = 0, 0
+		}
+		c.AddIncrease(instrument, added.value-previous.value, added.observations-previous.observations,
+			(added.timeNanos-previous.timeNanos)/1e6)
+	}
+}

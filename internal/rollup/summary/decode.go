@@ -1,0 +1,220 @@
+package summary
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Decoder expands pieces into summaries, for one goroutine at a time.
+type Decoder struct {
+	Grids  Grids
+	Tables Tables
+	// MatchMetric, if set, selects the series of Metrics and OtherMetrics by name.
+	MatchMetric func(name string) bool
+	// Reserve, if set, is called before the memory for cells grows by sizeBytes.
+	Reserve func(sizeBytes int64) error
+
+	summary    Summary
+	hasRecords bool
+	fields     [TableCount][]int64
+	set        rowSet
+	placements []placement // By input of set.
+	keys       [][]byte
+	rows       [][]row // By element of keys.
+	series     []parsedKey
+}
+
+// placement maps the cells of a piece to those of a series.
+type placement struct {
+	firstNumber, endNumber int64 // Of the selected cells.
+	gridNumber             int64 // Of the first cell of the grid.
+	ratio                  uint64
+	firstCell              int // The index of the first cell of the grid in a series.
+}
+
+// Decode returns the Summary of a service. pieces has a list for each grid, whose steps divide that of the grid.
+// The result is valid until the next call, unless Detach is called.
+func (d *Decoder) Decode(service string, pieces [][]Piece) (*Summary, error) {
+	s := &d.summary
+	s.Service, d.hasRecords = service, false
+	for table := range d.Tables.All() {
+		if err := d.decodeTable(table, pieces); err != nil {
+			return nil, err
+		}
+		switch fields := d.fields[table.GetIndex()]; table {
+		case Activity:
+			s.Activity = getCells[ActivityCell](fields)
+		case Spans:
+			s.Requests, s.Calls = getCells[SpanCell](fields[:len(fields)/2]), getCells[SpanCell](fields[len(fields)/2:])
+		case Peers:
+			s.Peers = parseSeries(s.Peers, d.series, fields, parsePeer)
+		case HealthMetrics:
+			s.HealthMetrics = parseSeries(s.HealthMetrics, d.series, fields, parseMetric)
+		case Operations:
+			s.Operations = parseSeries(s.Operations, d.series, fields, parseOperation)
+		case Templates:
+			s.Templates = parseSeries(s.Templates, d.series, fields, parseTemplate)
+		case Instances:
+			s.Instances = parseSeries(s.Instances, d.series, fields, parseInstance)
+		case Metrics:
+			s.Metrics = parseSeries(s.Metrics, d.series, fields, parseMetric)
+		case OtherMetrics:
+			s.OtherMetrics = parseSeries(s.OtherMetrics, d.series, fields, parseMetric)
+		}
+	}
+	return s, nil
+}
+
+// HasRecords reports whether a table of the last result of Decode has a record, whatever MatchMetric selects.
+func (d *Decoder) HasRecords() bool { return d.hasRecords }
+
+// Detach returns the last result of Decode, whose memory the Decoder then no longer reuses.
+func (d *Decoder) Detach() *Summary {
+	detached := d.summary
+	d.summary, d.fields = Summary{}, [TableCount][]int64{}
+	return &detached
+}
+
+func parseSeries[Series any](
+	buffer []Series, keys []parsedKey, fields []int64, parse func(parsedKey, []int64) Series,
+) []Series {
+	buffer = slices.Grow(buffer[:0], len(keys))
+	for index, key := range keys {
+		length := len(fields) / len(keys)
+		buffer = append(buffer, parse(key, fields[index*length:][:length:length]))
+	}
+	return buffer
+}
+
+// decodeTable sets d.series and the table's element of d.fields.
+func (d *Decoder) decodeTable(table Tables, pieces [][]Piece) error {
+	defer d.set.reset()
+	if err := d.listKeys(table, pieces); err != nil {
+		return err
+	}
+	layout := table.getSchema()
+	d.hasRecords = d.hasRecords || len(d.keys) > 0
+	layout.foldKeys(d.keys)
+	d.listSeries(table)
+	seriesCount, seriesLength := len(d.series), d.Grids.CountCells()*layout.fieldCount
+	switch table {
+	case Activity:
+		seriesCount = 1
+	case Spans:
+		seriesCount = int(semconv.RoleOutbound) + 1
+	case Peers:
+		return nil
+	}
+	fields, err := d.allocateFields(table, seriesCount*seriesLength)
+	if err != nil {
+		return err
+	}
+	seriesIndex := -1
+	for index, key := range d.keys {
+		if table&(Activity|Spans) != 0 {
+			seriesIndex = int(cutNumber(new(string(key)))) % seriesCount
+		} else if index == 0 || !bytes.Equal(key, d.keys[index-1]) {
+			seriesIndex++
+		}
+		for rowIndex := range d.rows[index] {
+			d.addRow(layout, fields[seriesIndex*seriesLength:], &d.rows[index][rowIndex])
+		}
+	}
+	return nil
+}
+
+// listKeys sets d.keys and d.rows to the keys that have a selected cell.
+func (d *Decoder) listKeys(table Tables, pieces [][]Piece) error {
+	d.placements, d.keys, d.rows = d.placements[:0], d.keys[:0], d.rows[:0]
+	firstCell := 0
+	for gridIndex, gridPieces := range pieces {
+		grid := d.Grids[gridIndex]
+		for index := range gridPieces {
+			piece := &gridPieces[index]
+			times, step := piece.Times.Intersect(grid.GetTimes()), piece.StepNanos
+			if piece.Table != table || times.IsEmpty() {
+				continue
+			}
+			if step <= 0 || grid.StepNanos%step != 0 {
+				return errMalformedPiece
+			}
+			if err := d.set.addInput(piece.Data); err != nil {
+				return err
+			}
+			d.placements = append(d.placements, placement{
+				times.Start / step, times.End / step, grid.StartNanos / step, uint64(grid.StepNanos / step), firstCell,
+			})
+		}
+		firstCell += grid.CellCount
+	}
+	for key, rows := range d.set.groupByKey {
+		if slices.ContainsFunc(rows, d.hasSelectedCell) {
+			d.keys, d.rows = append(d.keys, key), append(d.rows, rows)
+		}
+	}
+	return nil
+}
+
+func (d *Decoder) hasSelectedCell(r row) bool {
+	selected := &d.placements[r.inputIndex]
+	for cursor := d.set.newCursor(&r); cursor.next(); {
+		if cursor.number >= selected.firstNumber {
+			return cursor.number < selected.endNumber
+		}
+	}
+	return false
+}
+
+// listSeries parses each distinct element of d.keys into d.series, and removes those that MatchMetric rejects.
+func (d *Decoder) listSeries(table Tables) {
+	d.series = d.series[:0]
+	isFiltered := d.MatchMetric != nil && table&(Metrics|OtherMetrics) != 0
+	keptCount, isKept := 0, false
+	var previousKey []byte
+	for index, key := range d.keys {
+		if index == 0 || !bytes.Equal(key, previousKey) {
+			parsed := parseKey(string(key))
+			previousKey, isKept = key, !isFiltered || parsed.group == "" || d.MatchMetric(cutField(new(parsed.group)))
+			if isKept {
+				d.series = append(d.series, parsed)
+			}
+		}
+		if isKept {
+			d.keys[keptCount], d.rows[keptCount] = key, d.rows[index]
+			keptCount++
+		}
+	}
+	d.keys, d.rows = d.keys[:keptCount], d.rows[:keptCount]
+}
+
+func (d *Decoder) allocateFields(table Tables, length int) ([]int64, error) {
+	fields := &d.fields[table.GetIndex()]
+	if length <= cap(*fields) {
+		*fields = (*fields)[:length]
+		clear(*fields)
+		return *fields, nil
+	}
+	if d.Reserve != nil {
+		if err := d.Reserve(8 * int64(length-cap(*fields))); err != nil {
+			return nil, err
+		}
+	}
+	*fields = make([]int64, length)
+	return *fields, nil
+}
+
+func (d *Decoder) addRow(layout *schema, series []int64, r *row) {
+	selected := &d.placements[r.inputIndex]
+	for cursor := d.set.newCursor(r); cursor.next() && cursor.number < selected.endNumber; {
+		if cursor.number < selected.firstNumber {
+			continue
+		}
+		offset := uint64(cursor.number - selected.gridNumber)
+		if selected.ratio > 1 {
+			offset /= selected.ratio
+		}
+		layout.addEncodedCell(series[(selected.firstCell+int(offset))*layout.fieldCount:], cursor.cell)
+	}
+}

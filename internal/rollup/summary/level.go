@@ -1,0 +1,39 @@
+package summary
+
+import (
+	"math"
+	"math/bits"
+)
+
+// A level is the logarithm of a duration: LevelsPerOctave × log2(duration / 1 µs), rounded down, and at least 0.
+// A histogram bin is LevelsPerBin levels wide. The first and last bins are unbounded.
+const (
+	LevelsPerOctave = 16
+	LevelsPerBin    = 8
+	BinCount        = 48
+	firstBinLevel   = 4 * LevelsPerOctave
+)
+
+// mantissaLevels maps the 8 bits after the leading 1 of a number to the fractional part of its logarithm.
+var mantissaLevels = func() (levels [256]uint8) {
+	for mantissa := range levels {
+		levels[mantissa] = uint8(LevelsPerOctave * math.Log2(1+float64(mantissa)/256))
+	}
+	return levels
+}()
+
+// GetLevel returns the level of a duration.
+func GetLevel(durationNanos int64) int {
+	micros := uint64(max(durationNanos/1000, 1))
+	leadingZeros := bits.LeadingZeros64(micros)
+	return (63-leadingZeros)*LevelsPerOctave + int(mantissaLevels[uint8(micros<<leadingZeros>>55)])
+}
+
+// GetLevelNanos returns the duration at a fractional level.
+func GetLevelNanos(level float64) float64 { return 1000 * math.Exp2(level/LevelsPerOctave) }
+
+// GetBin returns the histogram bin of a level.
+func GetBin(level int) int { return min(max(level-firstBinLevel, 0)/LevelsPerBin, BinCount-1) }
+
+// GetBinLevel returns the lowest level of a histogram bin.
+func GetBinLevel(bin int) int { return firstBinLevel + bin*LevelsPerBin }

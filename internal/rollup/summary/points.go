@@ -1,0 +1,298 @@
+package summary
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// pointKind tells how a point contributes to a MetricCell. The values are sent between nodes.
+type pointKind uint8
+
+const (
+	gaugePoint pointKind = iota
+	deltaPoint
+	cumulativePoint
+)
+
+// metricDescription is what the series of one metric share.
+type metricDescription struct {
+	semconv.Metric
+	kind pointKind
+	key  []byte // Without labels.
+}
+
+var metricDescriptions = block.NewParseCache(16<<20, describeMetric)
+
+func describeMetric(encodedDescriptor []byte) *metricDescription {
+	descriptor, _, _ := block.ParseDescriptor(encodedDescriptor)
+	instrument, kind := semconv.Counter, cumulativePoint
+	if descriptor.Temporality == block.Delta {
+		kind = deltaPoint
+	}
+	switch {
+	case descriptor.Kind >= block.Histogram:
+		instrument = semconv.Distribution
+	case descriptor.Kind == block.Sum && (descriptor.Monotonic || kind == deltaPoint):
+	case descriptor.RemoteWrite && semconv.HasCounterSuffix(descriptor.Name):
+	default:
+		instrument, kind = semconv.Gauge, gaugePoint
+	}
+	metric := semconv.DescribeMetric(string(descriptor.Name), string(descriptor.Unit), instrument)
+	if metric.Class == semconv.ClassRestarts && kind == gaugePoint {
+		metric.Instrument, kind = semconv.Counter, cumulativePoint
+	}
+	return &metricDescription{metric, kind, appendMetricKey(nil, &metric, descriptor.Name, descriptor.Unit)}
+}
+
+// seriesDescription is what the points of one series share.
+type seriesDescription struct {
+	tables         Tables // The selected tables to which it contributes.
+	instrument     semconv.Instrument
+	kind           pointKind
+	key, healthKey uint32
+}
+
+// pointContext is what the points of one export of a process usually share.
+type pointContext struct {
+	timeNanos int64
+	kind      pointKind
+	// argument is the elapsed milliseconds of a deltaPoint, and the hash of the process and the start time of a
+	// cumulativePoint.
+	argument uint64
+}
+
+// point is a finite, recorded value. The value of a distribution is its sum.
+type point struct {
+	pointContext
+	value        float64
+	observations int64
+}
+
+// pointBuilder is the part of a builder that lists points.
+type pointBuilder struct {
+	series         []seriesDescription
+	points         []point
+	pointSeries    []uint32 // By element of points: an index into series.
+	contextIndexes map[pointContext]uint64
+	healthIndexes  codeMap
+	contexts       []byte
+	healthKeys     []byte
+}
+
+func (b *builder) addPoints() {
+	b.series, b.points, b.pointSeries = b.series[:0], b.points[:0], b.pointSeries[:0]
+	seriesColumn := b.source.FindColumn(block.ColumnSeries, block.Bytes)
+	reader := newPointReader(b.source, b.firstRow)
+	for row := b.firstRow; row < b.endRow; row++ {
+		at := b.locateRow(row)
+		if at == nil {
+			continue
+		}
+		getCell[ActivityCell](&b.accumulator, at.activityOffset).PointCount++
+		getCell[InstanceCell](&b.accumulator, at.instanceOffset).PointCount++
+		if b.tables&MetricTables == 0 {
+			continue
+		}
+		slot := b.groupIndexes.findSlot(uint64(seriesColumn.Codes[row]))
+		if *slot == 0 {
+			b.series = append(b.series, b.describeSeries(seriesColumn.GetBytes(row)))
+			*slot = len(b.series)
+		}
+		series := &b.series[*slot-1]
+		if series.tables == 0 {
+			continue
+		}
+		if added, isValid := reader.readPoint(row, b.times[row], series.kind, at.processHash); isValid {
+			service := &b.services[at.serviceIndex]
+			service.points = append(service.points, uint64(series.key)<<32|uint64(len(b.points)))
+			b.points, b.pointSeries = append(b.points, added), append(b.pointSeries, uint32(*slot-1))
+		}
+	}
+}
+
+func (b *builder) describeSeries(encoded []byte) seriesDescription {
+	descriptor, attributes := block.SplitSeries(encoded)
+	metric := metricDescriptions.Get(descriptor)
+	if metric.IsIgnored() {
+		return seriesDescription{}
+	}
+	key, healthKey := append(b.buffer[:0], metric.key...), append(b.healthKeys[:0], metric.key...)
+	isHealth := metric.IsHealth()
+	for message := wire.NewMessage(attributes); message.Next(); {
+		if message.Tag != block.SeriesAttributeField<<3|wire.Delimited {
+			continue
+		}
+		name, value := block.ParseKeyValue(message.Bytes())
+		text := value.Bytes
+		if value.Type != block.String {
+			b.contexts = value.AppendText(b.contexts[:0])
+			text = b.contexts
+		}
+		key = appendLabel(key, name, text)
+		if metric.KeepsLabel(string(name)) {
+			healthKey, isHealth = appendLabel(healthKey, name, text), true
+		}
+	}
+	b.buffer, b.healthKeys = key[:0], healthKey
+	series := seriesDescription{tables: Metrics & b.tables, instrument: metric.Instrument, kind: metric.kind}
+	if isHealth {
+		series.tables, series.healthKey = (HealthMetrics|Metrics)&b.tables, b.addKey(healthKey)
+	} else if metric.Class == semconv.ClassUnknown || metric.Resource == semconv.ResourceNetwork {
+		series.tables = OtherMetrics & b.tables
+	}
+	if series.tables != 0 {
+		series.key = b.addKey(key)
+	}
+	return series
+}
+
+// appendPoints appends the length and the encoding of the points of a service.
+func (b *builder) appendPoints(buffer []byte, references []uint64) []byte {
+	for index, reference := range references {
+		references[index] = uint64(b.ranks[reference>>32])<<32 | reference&math.MaxUint32
+	}
+	slices.Sort(references)
+	const maxReusedContextCount = 64
+	if len(b.contextIndexes) > maxReusedContextCount || b.contextIndexes == nil {
+		b.contextIndexes = map[pointContext]uint64{}
+	}
+	clear(b.contextIndexes)
+	b.healthIndexes.reset()
+	b.encoder.reset()
+	b.contexts, b.healthKeys = b.contexts[:0], b.healthKeys[:0]
+	var lastContext *pointContext
+	var contextIndex uint64
+	for index, reference := range references {
+		added, series := &b.points[uint32(reference)], &b.series[b.pointSeries[uint32(reference)]]
+		value := b.encoder.value
+		if len(value) == 0 {
+			value = b.appendSeriesHeader(value, series)
+		}
+		if lastContext == nil || *lastContext != added.pointContext {
+			lastContext, contextIndex = &added.pointContext, b.addContext(added.pointContext)
+		}
+		value = appendValue(binary.AppendUvarint(value, contextIndex), added.value)
+		if series.instrument == semconv.Distribution {
+			value = binary.AppendUvarint(value, uint64(added.observations))
+		}
+		b.encoder.value = value
+		if index+1 == len(references) || references[index+1]>>32 != reference>>32 {
+			b.encoder.finishRow(b.keys.Get(series.key))
+		}
+	}
+	sizeBytes := countVarintBytes(uint64(len(b.contexts))) + len(b.contexts) +
+		countVarintBytes(uint64(len(b.healthKeys))) + len(b.healthKeys) + len(b.encoder.encoded)
+	buffer = wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(buffer, uint64(sizeBytes)), b.contexts), b.healthKeys)
+	return append(buffer, b.encoder.encoded...)
+}
+
+// The header of a series is its instrument, these flags, and above them the number from 1 of its health key, if any.
+const (
+	instrumentMask   = 3
+	metricsFlag      = 4
+	otherMetricsFlag = 8
+	healthKeyShift   = 4
+)
+
+func (b *builder) appendSeriesHeader(buffer []byte, series *seriesDescription) []byte {
+	header := int64(series.instrument) + metricsFlag*countIf(series.tables&Metrics != 0) +
+		otherMetricsFlag*countIf(series.tables&OtherMetrics != 0)
+	if series.tables&HealthMetrics != 0 {
+		number := b.healthIndexes.findSlot(uint64(series.healthKey))
+		if *number == 0 {
+			*number, b.healthKeys = b.healthIndexes.count, wire.AppendBytes(b.healthKeys, b.keys.Get(series.healthKey))
+		}
+		header += int64(*number) << healthKeyShift
+	}
+	return binary.AppendUvarint(buffer, uint64(header))
+}
+
+func (b *builder) addContext(added pointContext) uint64 {
+	index, found := b.contextIndexes[added]
+	if !found {
+		index = uint64(len(b.contextIndexes))
+		b.contextIndexes[added] = index
+		b.contexts = binary.LittleEndian.AppendUint64(b.contexts, uint64(added.timeNanos))
+		b.contexts = wire.AppendUvarints(b.contexts, uint64(added.kind), added.argument)
+	}
+	return index
+}
+
+// appendValue appends a whole number plus 1, or else 0 and the bits of value.
+func appendValue(buffer []byte, value float64) []byte {
+	if 0 <= value && value < 1<<53 && value == math.Floor(value) {
+		return binary.AppendUvarint(buffer, uint64(value)+1)
+	}
+	return binary.LittleEndian.AppendUint64(append(buffer, 0), math.Float64bits(value))
+}
+
+func readValue(reader *wire.Reader) float64 {
+	if number := reader.ReadUvarint(); number > 0 {
+		return float64(int64(number - 1))
+	}
+	return math.Float64frombits(reader.ReadUint64())
+}
+
+// pointReader reads the numbers of points in ascending row order.
+type pointReader struct {
+	ints, floats, sums, counts, flags, startTimes intColumn
+}
+
+func newPointReader(source *block.Block, firstRow int) *pointReader {
+	open := func(name string, columnType block.Type) intColumn {
+		column := source.FindColumn(name, columnType)
+		if column == nil {
+			return intColumn{}
+		}
+		valueIndex, _ := column.FindValueIndex(firstRow)
+		return intColumn{column.Rows == nil, column.Rows, column.Ints, valueIndex}
+	}
+	return &pointReader{
+		ints: open(block.ColumnValue, block.Int), floats: open(block.ColumnValue, block.Float),
+		sums: open(block.ColumnSum, block.Float), counts: open(block.ColumnCount, block.Int),
+		flags: open(block.ColumnFlags, block.Int), startTimes: open(block.ColumnStartTime, block.Int),
+	}
+}
+
+func (r *pointReader) readPoint(row int, timeNanos int64, kind pointKind, processHash uint64) (point, bool) {
+	// A row has at most one of the three values, and the others read as zero.
+	value := float64(r.ints.readInt(row)) + math.Float64frombits(uint64(r.floats.readInt(row)|r.sums.readInt(row)))
+	result := point{pointContext{timeNanos: timeNanos, kind: kind}, value, r.counts.readInt(row)}
+	startNanos := r.startTimes.readInt(row)
+	if startNanos >= timeNanos || startNanos < 0 { // OTLP's form of an unknown start.
+		startNanos = 0
+	}
+	if kind == cumulativePoint {
+		const multiplier = 0x9e3779b97f4a7c15
+		result.argument = processHash + uint64(startNanos)*multiplier
+	} else if kind == deltaPoint && startNanos > 0 {
+		result.argument = uint64(timeNanos-startNanos) / 1e6
+	}
+	return result, math.Abs(value) <= math.MaxFloat64 && r.flags.readInt(row)&block.FlagNoRecordedValue == 0
+}
+
+// intColumn reads a numeric column, which can be sparse or absent, in ascending row order.
+type intColumn struct {
+	isDense    bool
+	rows       []uint32
+	values     []int64
+	valueIndex int
+}
+
+// readInt returns the value of row, or 0 if it has none.
+func (c *intColumn) readInt(row int) int64 {
+	if c.isDense {
+		return c.values[row]
+	}
+	for ; c.valueIndex < len(c.rows) && int(c.rows[c.valueIndex]) <= row; c.valueIndex++ {
+		if int(c.rows[c.valueIndex]) == row {
+			return c.values[c.valueIndex]
+		}
+	}
+	return 0
+}

@@ -1,0 +1,84 @@
+package summary
+
+import (
+	"iter"
+	"math/bits"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Tables is a set of tables. The values are stored on disk.
+type Tables uint16
+
+// The tables, named after their fields in Summary.
+const (
+	Activity Tables = 1 << iota
+	Spans           // Summary.Requests and Summary.Calls.
+	Peers
+	HealthMetrics
+	Operations
+	Templates
+	Instances
+	Metrics
+	OtherMetrics
+	TableCount = iota
+
+	// Health is the tables that are small enough to read for every service.
+	Health = Activity | Spans | Peers | HealthMetrics
+	// AllTables is every table.
+	AllTables Tables = 1<<TableCount - 1
+	// MetricTables is the tables whose cells also depend on the points of the preceding LookbackNanos.
+	MetricTables = HealthMetrics | Metrics | OtherMetrics
+)
+
+// All yields each table of the set, in ascending order.
+func (t Tables) All() iter.Seq[Tables] {
+	return func(yield func(Tables) bool) {
+		for rest := t; rest != 0 && yield(rest&-rest); {
+			rest &= rest - 1
+		}
+	}
+}
+
+// GetIndex returns the number, below TableCount, of a single table.
+func (t Tables) GetIndex() int { return bits.TrailingZeros16(uint16(t)) }
+
+// GetSignalTables returns the tables to which the records of signal contribute.
+func GetSignalTables(signal model.Signal) Tables {
+	switch signal {
+	case model.Traces:
+		return Activity | Instances | Spans | Peers | Operations
+	case model.Logs:
+		return Activity | Instances | Templates
+	default:
+		return Activity | Instances | MetricTables
+	}
+}
+
+// schema describes the cells and limits of a table. keys.go defines the classes and groups of its keys.
+type schema struct {
+	fieldCount int
+	sumCount   int // The first sumCount fields are sums, and the others are maxima.
+	maxGroups  int // In one class.
+	maxKeys    int // In one group.
+}
+
+func newSchema[Cell any](maximumCount, maxGroups, maxKeys int) schema {
+	fieldCount := len(getFields(new(Cell)))
+	return schema{fieldCount, fieldCount - maximumCount, maxGroups, maxKeys}
+}
+
+// schemas is indexed by Tables.GetIndex.
+var schemas = [TableCount]schema{
+	newSchema[ActivityCell](0, 1, 1),
+	newSchema[SpanCell](0, 1, 1),
+	newSchema[int64](0, 1000, 16),
+	newSchema[MetricCell](2, 200, 200),
+	newSchema[SpanCell](0, 500, 500),
+	newSchema[int64](0, 200, 100),
+	newSchema[InstanceCell](0, 200, 2000),
+	newSchema[MetricCell](2, 1000, 500),
+	newSchema[MetricCell](2, 2000, 500),
+}
+
+func (t Tables) getSchema() *schema { return &schemas[t.GetIndex()] }
