@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -18,15 +19,23 @@ type Checkpoint struct {
 	RetiredNodes map[model.NodeID]RetirementReason
 	Shards       []*Shard
 	Epochs       []*Epoch
-	Parts        []*Part `cbor:",omitempty"` // Version 1.
-	PackedParts  []byte  `cbor:",omitempty"` // Since version 2. Encode sets it.
-	Pins         map[uint64]pin
+	Parts        []*Part                `cbor:",omitempty"` // Version 1.
+	PackedParts  []byte                 `cbor:",omitempty"` // Since version 2. Encode sets it.
+	Pins         map[uint64]version2Pin `cbor:",omitempty"` // Until version 2, by the index of the command.
+	TenantPins   map[string]tenantPins
 	Reservations map[model.CopyID]reservation
 	Garbage      map[model.CopyID]Garbage
 	Results      map[uint64]Result
 	ResultOrder  []uint64
 
 	parts *partTree
+}
+
+type version2Pin struct {
+	Tenant          string
+	Epoch           model.EpochNumber
+	ExpiresAt       int64
+	Lease, Deadline time.Duration
 }
 
 // CreateCheckpoint copies the state. It copies only pointers, so that the slow Encode needs no lock.
@@ -36,7 +45,7 @@ func (s *State) CreateCheckpoint() *Checkpoint {
 	return &Checkpoint{
 		Version: checkpointVersion, Scalars: s.scalars, Nodes: maps.Clone(s.nodes), RetiredNodes: maps.Clone(s.retiredNodes),
 		Shards: slices.Clone(s.shards), Epochs: slices.Clone(s.epochs), parts: s.parts.byID.Copy(),
-		Pins: maps.Clone(s.pins), Reservations: maps.Clone(s.reservations), Garbage: maps.Clone(s.garbage),
+		TenantPins: clonePins(s.pins), Reservations: maps.Clone(s.reservations), Garbage: maps.Clone(s.garbage),
 		Results: maps.Clone(s.results), ResultOrder: slices.Clone(s.resultOrder),
 	}
 }
@@ -55,7 +64,7 @@ func (s *State) Restore(encoded []byte) error {
 	restored := newContents()
 	checkpoint := Checkpoint{
 		Nodes: restored.nodes, RetiredNodes: restored.retiredNodes, Reservations: restored.reservations,
-		Garbage: restored.garbage, Results: restored.results,
+		Garbage: restored.garbage, Results: restored.results, TenantPins: restored.pins,
 	}
 	if err := wire.Unmarshal(encoded, &checkpoint); err != nil {
 		return err
@@ -67,14 +76,23 @@ func (s *State) Restore(encoded []byte) error {
 	for _, part := range checkpoint.Parts {
 		restored.parts.replace(part)
 	}
-	if err := unpackParts(checkpoint.PackedParts, restored.parts.replace); err != nil {
+	if err := unpackParts(checkpoint.PackedParts, checkpoint.Version, restored.parts.replace); err != nil {
 		return err
 	}
-	for _, epoch := range checkpoint.Epochs {
-		restored.unpinnedEpochs[epoch.Number] = epoch.LeaseTime
+	for _, pins := range restored.pins {
+		for _, group := range pins.Groups {
+			restored.pinGroupCounts[group.Epoch]++
+		}
 	}
-	for id, entry := range checkpoint.Pins {
-		restored.addPin(id, entry)
+	for _, index := range slices.Sorted(maps.Keys(checkpoint.Pins)) {
+		pin := checkpoint.Pins[index]
+		restored.addPins(pin.Tenant, pinGroup{Epoch: pin.Epoch, Lease: pin.Lease, Deadline: pin.Deadline},
+			pinBatch{Index: index, ExpiresAt: pin.ExpiresAt, Live: 1})
+	}
+	for _, epoch := range checkpoint.Epochs {
+		if restored.pinGroupCounts[epoch.Number] == 0 {
+			restored.unpinnedEpochs[epoch.Number] = epoch
+		}
 	}
 	restored.removals.firstEpoch = restored.getNextEpochNumber()
 	s.mutex.Lock()

@@ -23,13 +23,13 @@ func TestPackedPartsKeepEveryField(t *testing.T) {
 		}
 		var actual []*Part
 		packed := packParts(&parts)
-		if err := unpackParts(packed, func(part *Part) { actual = append(actual, part) }); err != nil {
+		if err := unpackParts(packed, checkpointVersion, func(part *Part) { actual = append(actual, part) }); err != nil {
 			t.Fatal(err)
 		}
 		if difference := cmp.Diff(parts.Values(), actual, cmpopts.EquateEmpty()); difference != "" {
 			t.Fatalf("the unpacked parts differ:\n%s", difference)
 		}
-		if len(packed) > 0 && !model.HasCode(unpackParts(packed[:len(packed)-1], func(*Part) {}), model.CodeCorrupt) {
+		if len(packed) > 0 && !model.HasCode(unpackParts(packed[:len(packed)-1], checkpointVersion, func(*Part) {}), model.CodeCorrupt) {
 			t.Fatal("truncated input is not reported as corrupt")
 		}
 	})

@@ -37,6 +37,7 @@ type Command struct {
 	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`
 	Pin            *PinCommand            `cbor:",omitempty"`
 	Release        *ReleaseCommand        `cbor:",omitempty"`
+	Hold           *Layout                `cbor:",omitempty"` // Retains its files for another RecentEpochLifetime.
 }
 
 // Result is the outcome of a Command.
@@ -44,6 +45,7 @@ type Result struct {
 	Index     uint64       // Index of the entry that applied the command.
 	Error     *model.Error `cbor:",omitempty"`
 	Locations []Location   `cbor:",omitempty"` // Reserve: the locations with their copy IDs.
+	PinCount  int          `cbor:",omitempty"` // Pin: the number of pins created.
 }
 
 // Cluster holds the settings that are fixed at cluster creation.
@@ -133,6 +135,11 @@ type FlushCommand struct {
 type RewriteCommand struct {
 	Inputs  []model.PartID
 	Outputs []Part
+	// Horizon is that of the MergePlan with which Outputs were written. Pinned epochs then read Outputs in place of
+	// Inputs. If it is zero, they retain Inputs.
+	Horizon model.EpochNumber `cbor:",omitempty"`
+	// Histories has a StreamHistory part, with the same Log, for each part of MergePlan.Histories.
+	Histories []Part `cbor:",omitempty"`
 }
 
 // RelocateCommand adds reserved copies to a part and removes others.
@@ -161,15 +168,17 @@ type ConfirmDeletedCommand struct {
 	Copies []model.CopyID
 }
 
-// PinCommand pins the newest epoch. The index of its entry identifies the pin.
+// PinCommand pins the newest epoch. The index of its entry and an ordinal below Count identify each pin.
 type PinCommand struct {
 	Tenant   string
 	WallTime int64
 	Lease    time.Duration
 	MaxPins  int
+	Count    int `cbor:",omitempty"` // At most MaxPinBatchSize. Zero selects 1.
 }
 
 // ReleaseCommand releases a pin.
 type ReleaseCommand struct {
-	Pin uint64
+	Pin     uint64
+	Ordinal uint8 `cbor:",omitempty"`
 }

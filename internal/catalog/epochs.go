@@ -39,17 +39,23 @@ func (c *contents) sealEpoch(command *SealCommand) {
 			c.applyShardReport(epoch, report)
 		}
 	}
-	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch.LeaseTime
+	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch
 	c.expirePins()
+	c.expireHolds()
 	c.expireEpochs()
 	if epoch.Number%collectionPeriod == 0 {
 		c.collectGarbage()
 	}
 }
 
+// isRecent reports whether every tenant can read epoch, and its layout is retained.
+func (c *contents) isRecent(epoch *Epoch) bool {
+	return c.LeaseTime-epoch.LeaseTime <= RecentEpochLifetime
+}
+
 func (c *contents) expireEpochs() {
-	for number, sealLeaseTime := range c.unpinnedEpochs {
-		if c.LeaseTime-sealLeaseTime > RecentEpochLifetime {
+	for number, epoch := range c.unpinnedEpochs {
+		if !c.isRecent(epoch) && !slices.ContainsFunc(c.Holds, func(entry hold) bool { return entry.Layout.Epoch == number }) {
 			index, _ := c.searchEpochs(number)
 			c.epochs = slices.Delete(c.epochs, index, index+1)
 			delete(c.unpinnedEpochs, number)
@@ -116,45 +122,12 @@ func (c *contents) getEpoch(number model.EpochNumber) *Epoch {
 	return nil
 }
 
-// epochSet is ascending epochs, with their numbers in one array for repeated searches.
-type epochSet struct {
-	epochs  []*Epoch
-	numbers []model.EpochNumber
-}
-
-func newEpochSet(epochs []*Epoch) epochSet {
-	numbers := make([]model.EpochNumber, len(epochs))
-	for index, epoch := range epochs {
-		numbers[index] = epoch.Number
+// getTenantEpoch returns the epoch with the given number if it is recent or tenant has pinned it, and else nil.
+func (c *contents) getTenantEpoch(tenant string, number model.EpochNumber) *Epoch {
+	if epoch := c.getEpoch(number); epoch != nil && (c.isRecent(epoch) || c.isPinned(tenant, number)) {
+		return epoch
 	}
-	return epochSet{epochs, numbers}
-}
-
-// needs reports whether one of the epochs reads the rows or the coverage section of an ended part.
-func (s epochSet) needs(part *Part) bool {
-	index, _ := slices.BinarySearch(s.numbers, part.EndEpoch)
-	if index == 0 {
-		return false
-	}
-	if part.Kind == Flushed {
-		// An epoch whose cut equals Log.After reads no row, but reads the stream table at that index.
-		return s.epochs[index-1].Cuts[part.Log.Shard] >= part.Log.After
-	}
-	return s.numbers[index-1] >= part.BeginEpoch
-}
-
-func (c *contents) collectGarbage() {
-	epochs := newEpochSet(c.epochs)
-	for _, part := range c.parts.ended {
-		if !epochs.needs(part) {
-			c.deletePart(part)
-		}
-	}
-	for id, entry := range c.reservations {
-		if c.LeaseTime-entry.ReservedAt > ReservationLifetime {
-			c.abandonCopy(id)
-		}
-	}
+	return nil
 }
 
 // GetNewestEpoch returns the newest sealed epoch, or nil before the first.
@@ -164,7 +137,7 @@ func (s *State) GetNewestEpoch() *Epoch {
 	return s.getNewestEpoch()
 }
 
-// GetEpoch returns the epoch with the given number, or nil if it is not readable.
+// GetEpoch returns the epoch with the given number, or nil if no tenant can read it.
 func (s *State) GetEpoch(number model.EpochNumber) *Epoch {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -16,27 +16,15 @@ type FlushBoundary struct {
 // removalRecord tells which changes other than flushes may have altered the stored rows. It is not replicated, and
 // only caches depend on it.
 type removalRecord struct {
-	firstEpoch     model.EpochNumber // Nothing is known of the changes before this epoch.
-	expiredThrough map[string]int64  // By tenant: the end of the newest rows that retention has removed.
-}
-
-func (r *removalRecord) addExpiry(part *Part) {
-	if r.expiredThrough == nil {
-		r.expiredThrough = map[string]int64{}
-	}
-	for _, segment := range part.Segments {
-		if through, found := r.expiredThrough[segment.Tenant]; !found || segment.Times.End > through {
-			r.expiredThrough[segment.Tenant] = segment.Times.End
-		}
-	}
+	firstEpoch model.EpochNumber // Nothing is known of the changes before this epoch.
 }
 
 // GetFlushBoundary returns the boundary of an epoch that this State has sealed. It returns CodeGone if the epoch is no
-// longer readable.
+// longer recent.
 func (s *State) GetFlushBoundary(epoch *Epoch) (*FlushBoundary, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if s.getEpoch(epoch.Number) == nil {
+	if !s.isRecent(epoch) {
 		return nil, errSnapshotGone
 	}
 	boundary := &FlushBoundary{Epoch: epoch.Number, Indexes: make([]uint64, len(epoch.Cuts))}
@@ -58,7 +46,7 @@ func (s *State) ListFlushes(epoch *Epoch) (flushes []*Part) {
 	defer s.mutex.RUnlock()
 	for _, parts := range s.parts.flushed {
 		for _, part := range parts {
-			if part.BeginEpoch <= epoch.Number && isVisible(part, epoch) {
+			if part.BeginEpoch <= epoch.Number && isVisible(part, epoch, epoch.Number) {
 				flushes = append(flushes, part)
 			}
 		}
@@ -71,8 +59,7 @@ func (s *State) ListFlushes(epoch *Epoch) (flushes []*Part) {
 func (s *State) ListAddedFlushes(from, to *FlushBoundary, tenant string, startNanos int64) (flushes []*Part, ok bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	expiredThrough, hasExpired := s.removals.expiredThrough[tenant]
-	if from.Epoch < s.removals.firstEpoch || (hasExpired && startNanos < expiredThrough) || len(from.Indexes) != len(to.Indexes) {
+	if from.Epoch < s.removals.firstEpoch || startNanos < s.getExpiredThrough(tenant) || len(from.Indexes) != len(to.Indexes) {
 		return nil, false
 	}
 	for shard, after := range from.Indexes {

@@ -9,12 +9,24 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// FindCoveragePart returns the flushed part with Log.After <= cut < Log.Through. For the cut of a readable
-// epoch it returns nil only if cut is at least the flushed index, in which case a replica has the stream table.
+// FindCoveragePart returns the flushed part with Log.After <= cut < Log.Through. For the cut of a recent or held
+// epoch it returns nil only if cut is at least the flushed index.
 func (s *State) FindCoveragePart(shard model.ShardID, cut uint64) *Part {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	parts := s.parts.flushed[shard]
+	return findCut(s.parts.flushed[shard], cut)
+}
+
+// FindHistoryPart returns a part whose coverage section yields the stream table at cut. For the cut of a readable
+// epoch it returns nil only if cut is at least the flushed index, in which case a replica has the stream table.
+func (s *State) FindHistoryPart(shard model.ShardID, cut uint64) *Part {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return cmp.Or(findCut(s.parts.histories[shard], cut), findCut(s.parts.flushed[shard], cut))
+}
+
+// findCut returns the part with Log.After <= cut < Log.Through from a list in log order, or nil.
+func findCut(parts partList, cut uint64) *Part {
 	index := sort.Search(len(parts), func(index int) bool { return parts[index].Log.Through > cut })
 	if index == len(parts) || parts[index].Log.After > cut {
 		return nil

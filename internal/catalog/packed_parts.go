@@ -23,12 +23,16 @@ func packParts(parts *partTree) []byte {
 }
 
 // unpackParts calls add for each part, in ID order.
-func unpackParts(packed []byte, add func(*Part)) error {
+func unpackParts(packed []byte, version uint32, add func(*Part)) error {
 	reader := wire.NewReader(packed)
 	names := nameTable{}
 	for id := model.PartID(0); len(reader.Remaining()) > 0; {
 		id += model.PartID(reader.ReadUvarint())
-		if part := readPart(&reader, id, names); reader.Err() == nil {
+		part := readPart(&reader, id, names)
+		if version >= 3 {
+			readVisibility(&reader, part)
+		}
+		if reader.Err() == nil {
 			add(part)
 		}
 	}
@@ -59,7 +63,28 @@ func appendPart(buffer []byte, part *Part) []byte {
 	for _, location := range part.Locations {
 		buffer = wire.AppendUvarints(buffer, uint64(location.Copy), uint64(location.Tier), uint64(location.Node))
 	}
-	return buffer
+	return appendVisibility(buffer, part)
+}
+
+const hasPositionsFlag, isMergedFlag = 1, 2
+
+func appendVisibility(buffer []byte, part *Part) []byte {
+	var flags uint64
+	if part.HasPositions {
+		flags |= hasPositionsFlag
+	}
+	if part.IsMerged {
+		flags |= isMergedFlag
+	}
+	return wire.AppendUvarints(buffer, flags, uint64(part.BeginEpoch-part.AllRowsEpoch),
+		uint64(part.AllRowsEpoch-part.FirstRowEpoch))
+}
+
+func readVisibility(reader *wire.Reader, part *Part) {
+	flags := reader.ReadUvarint()
+	part.HasPositions, part.IsMerged = flags&hasPositionsFlag != 0, flags&isMergedFlag != 0
+	part.AllRowsEpoch = part.BeginEpoch - model.EpochNumber(reader.ReadUvarint())
+	part.FirstRowEpoch = part.AllRowsEpoch - model.EpochNumber(reader.ReadUvarint())
 }
 
 func readPart(reader *wire.Reader, id model.PartID, names nameTable) *Part {

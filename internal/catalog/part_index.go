@@ -29,6 +29,7 @@ type partIndex struct {
 	byDay        map[int64]*dayBucket // Parts with rows, by the time of their oldest record.
 	flushed      map[model.ShardID]partList
 	batchIndexes map[model.ShardID]partList
+	histories    map[model.ShardID]partList
 }
 
 type dayBucket struct {
@@ -41,15 +42,20 @@ type timeBucket struct {
 	parts partList
 }
 
-// partList is sorted by ID, which is commit order.
+// partList is sorted by ID, which is commit order. Stream histories are in log order, in which merges need not commit.
 type partList []*Part
 
-func (l partList) search(id model.PartID) (int, bool) {
-	return slices.BinarySearchFunc(l, id, func(part *Part, id model.PartID) int { return cmp.Compare(part.ID, id) })
+func (l partList) search(target *Part) (int, bool) {
+	return slices.BinarySearchFunc(l, target, func(part, target *Part) int {
+		if target.Kind == StreamHistory {
+			return cmp.Compare(part.Log.After, target.Log.After)
+		}
+		return cmp.Compare(part.ID, target.ID)
+	})
 }
 
 func (l partList) put(part *Part) partList {
-	index, found := l.search(part.ID)
+	index, found := l.search(part)
 	if !found {
 		return slices.Insert(l, index, part)
 	}
@@ -58,7 +64,7 @@ func (l partList) put(part *Part) partList {
 }
 
 func (l partList) remove(part *Part) partList {
-	index, _ := l.search(part.ID)
+	index, _ := l.search(part)
 	return slices.Delete(l, index, index+1)
 }
 
@@ -67,6 +73,7 @@ func newPartIndex() partIndex {
 		byID: &partTree{}, local: &partTree{},
 		ended: map[model.PartID]*Part{}, copies: map[model.CopyID]struct{}{},
 		byDay: map[int64]*dayBucket{}, flushed: map[model.ShardID]partList{}, batchIndexes: map[model.ShardID]partList{},
+		histories: map[model.ShardID]partList{},
 	}
 }
 
@@ -127,6 +134,10 @@ func (x *partIndex) forgetCopies(part *Part) {
 func (x *partIndex) updateLists(part *Part, update func(partList, *Part) partList) {
 	if part.Kind == BatchIndex {
 		x.batchIndexes[part.Log.Shard] = update(x.batchIndexes[part.Log.Shard], part)
+		return
+	}
+	if part.Kind == StreamHistory {
+		x.histories[part.Log.Shard] = update(x.histories[part.Log.Shard], part)
 		return
 	}
 	if part.Kind == Flushed {

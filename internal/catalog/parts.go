@@ -77,13 +77,23 @@ func (c *contents) validateOutputs(outputs ...Part) error {
 func (c *contents) addPart(part Part, kind PartKind, beginEpoch model.EpochNumber) {
 	part.ID, part.Kind, part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.NextPartID, kind, beginEpoch, 0, c.LeaseTime
 	c.NextPartID++
+	if kind == StreamHistory {
+		part.EndEpoch = c.findFirstEpoch(part.Log.Shard, part.Log.Through)
+	}
 	for _, segment := range part.Segments {
 		part.Times = part.Times.Union(segment.Times)
 	}
 	for _, location := range part.Locations {
 		delete(c.reservations, location.Copy)
 	}
-	c.parts.replace(&part)
+	c.insertPart(&part)
+}
+
+func (c *contents) insertPart(part *Part) {
+	if c.ClusterVersion < model.Version030 { // A replay must yield the state of a checkpoint of version 2.
+		part.Visibility = Visibility{}
+	}
+	c.parts.replace(part)
 }
 
 func (c *contents) deletePart(part *Part) {
@@ -125,7 +135,9 @@ func (c *contents) commitFlush(command *FlushCommand) error {
 	}
 	shard.FlushedIndex = log.Through
 	c.shards[log.Shard] = &shard
-	command.Part.Log = log
+	command.Part.Log, command.Part.HasPositions = log, true
+	command.Part.FirstRowEpoch = c.findFirstEpoch(log.Shard, log.After+1)
+	command.Part.AllRowsEpoch = c.findFirstEpoch(log.Shard, log.Through)
 	c.addPart(*command.Part, Flushed, c.getNextEpochNumber())
 	for _, batchIndex := range command.BatchIndexes {
 		batchIndex.Log = log
@@ -147,45 +159,6 @@ func (c *contents) getLiveParts(ids []model.PartID) ([]Part, error) {
 		parts[index] = *part
 	}
 	return parts, nil
-}
-
-func countRows(parts ...Part) (rowCount int64) {
-	for _, part := range parts {
-		for _, segment := range part.Segments {
-			rowCount += segment.RowCount
-		}
-	}
-	return rowCount
-}
-
-func (c *contents) commitRewrite(command *RewriteCommand) error {
-	inputs, err := c.getLiveParts(command.Inputs)
-	if err != nil {
-		return err
-	}
-	if err := c.validateOutputs(command.Outputs...); err != nil {
-		return err
-	}
-	if len(command.Outputs) > 0 && countRows(inputs...) != countRows(command.Outputs...) {
-		return model.Errorf(model.CodeInvalidArgument, "the rewrite has %d input rows and %d output rows", countRows(inputs...), countRows(command.Outputs...))
-	}
-	outputKind, nextEpoch := Rewritten, c.getNextEpochNumber()
-	for _, input := range inputs {
-		if input.Kind == BatchIndex {
-			outputKind = BatchIndex
-			c.deletePart(&input)
-			continue
-		}
-		if len(command.Outputs) == 0 {
-			c.removals.addExpiry(&input)
-		}
-		input.EndEpoch = nextEpoch
-		c.parts.replace(&input)
-	}
-	for _, output := range command.Outputs {
-		c.addPart(output, outputKind, nextEpoch)
-	}
-	return nil
 }
 
 // relocatePart never removes a part's last copy. It permits one copy to remain, because a corrupt copy
@@ -270,7 +243,9 @@ func (c *contents) importParts(command *ImportCommand) error {
 	for _, part := range command.Parts {
 		if c.parts.get(part.ID) == nil {
 			part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.getNextEpochNumber(), 0, c.LeaseTime
-			c.parts.replace(&part)
+			// The positions in the file, if any, refer to the logs of the source cluster.
+			part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch}, false
+			c.insertPart(&part)
 		}
 	}
 	return nil

@@ -1,76 +1,197 @@
 package catalog
 
 import (
+	"maps"
+	"math/bits"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-type pin struct {
-	Tenant    string
-	Epoch     model.EpochNumber
+// MaxPinBatchSize is the highest PinCommand.Count.
+const MaxPinBatchSize = 64
+
+// pinBatch is the pins of one PinCommand.
+type pinBatch struct {
+	_         struct{} `cbor:",toarray"`
+	Index     uint64   // Of the command's entry.
 	ExpiresAt int64
-	Lease     time.Duration
-	// Deadline is a reading of the lease clock. The first seal after the pin sets it, because that seal's
-	// elapsed time began before the pin and would shorten the lease.
-	Deadline time.Duration
+	Live      uint64 // Bit i is set until the pin with ordinal i is released. It is never zero.
 }
 
-func (c *contents) pinEpoch(command *PinCommand) error {
+// pinGroup is consecutive batches of one tenant that expire together.
+type pinGroup struct {
+	_     struct{} `cbor:",toarray"`
+	Epoch model.EpochNumber
+	Lease time.Duration
+	// Deadline is a reading of the lease clock. The first seal after the pins sets it, because that seal's
+	// elapsed time began before them and would shorten the lease.
+	Deadline time.Duration
+	Batches  []pinBatch // Not empty. Checkpoints share the elements, so a release copies the slice.
+}
+
+// tenantPins is the pins of one tenant. Indexes and epochs ascend through the groups.
+type tenantPins struct {
+	Count  int
+	Groups []pinGroup
+}
+
+// findPin returns the indexes of the group and the batch of a live pin.
+func (t tenantPins) findPin(index uint64, ordinal uint8) (groupIndex, batchIndex int, found bool) {
+	groupIndex = sort.Search(len(t.Groups), func(i int) bool { return t.Groups[i].Batches[0].Index > index }) - 1
+	if groupIndex < 0 {
+		return 0, 0, false
+	}
+	batches := t.Groups[groupIndex].Batches
+	batchIndex = sort.Search(len(batches), func(i int) bool { return batches[i].Index > index }) - 1
+	return groupIndex, batchIndex, batches[batchIndex].Index == index && batches[batchIndex].Live>>ordinal&1 != 0
+}
+
+// hasEpochIn reports whether a pinned epoch is in [first, end).
+func (t tenantPins) hasEpochIn(first, end model.EpochNumber) bool {
+	index := sort.Search(len(t.Groups), func(index int) bool { return t.Groups[index].Epoch >= first })
+	return index < len(t.Groups) && t.Groups[index].Epoch < end
+}
+
+func (c *contents) isPinned(tenant string, epoch model.EpochNumber) bool {
+	return c.pins[tenant].hasEpochIn(epoch, epoch+1)
+}
+
+// pinEpoch creates as many of the requested pins as the quota permits.
+func (c *contents) pinEpoch(command *PinCommand) (pinCount int, err error) {
 	epoch := c.getNewestEpoch()
 	if epoch == nil {
-		return errNoEpoch
+		return 0, errNoEpoch
 	}
-	if count := c.tenantPins[command.Tenant]; count >= command.MaxPins {
-		return model.Errorf(model.CodeRateLimited, "tenant=%q holds %d snapshots, and max_snapshots=%d; release one or wait for an expiry",
-			command.Tenant, count, command.MaxPins)
+	heldCount := c.pins[command.Tenant].Count
+	pinCount = min(max(command.Count, 1), MaxPinBatchSize, command.MaxPins-heldCount)
+	// The logged commands of version 1 failed under disk pressure, and must do so when they are replayed.
+	hasPressure := func(node *Node) bool { return node.Up && node.Disk.Pressure }
+	if pinCount <= 0 || (c.ClusterVersion < model.Version030 && slices.ContainsFunc(c.listNodes(), hasPressure)) {
+		return 0, model.Errorf(model.CodeRateLimited,
+			"tenant=%q holds %d snapshots, and max_snapshots=%d; release one or wait for an expiry",
+			command.Tenant, heldCount, command.MaxPins)
 	}
-	for _, node := range c.nodes {
-		if node.Up && node.Disk.Pressure {
-			return model.Errorf(model.CodeRateLimited, "pinned parts fill the disk of a node; release snapshots or wait for their expiry")
+	c.addPins(command.Tenant, pinGroup{Epoch: epoch.Number, Lease: command.Lease},
+		pinBatch{Index: c.Index, ExpiresAt: command.WallTime + int64(command.Lease), Live: 1<<pinCount - 1})
+	return pinCount, nil
+}
+
+// addPins appends batch to the tenant's last group if that has the epoch and lease of group, and else to group.
+func (c *contents) addPins(tenant string, group pinGroup, batch pinBatch) {
+	pins := c.pins[tenant]
+	last := len(pins.Groups) - 1
+	if last < 0 || pins.Groups[last].Epoch != group.Epoch || pins.Groups[last].Lease != group.Lease {
+		pins.Groups, last = append(pins.Groups, group), last+1
+		c.pinGroupCounts[group.Epoch]++
+		delete(c.unpinnedEpochs, group.Epoch)
+	}
+	pins.Groups[last].Batches = append(pins.Groups[last].Batches, batch)
+	pins.Count += bits.OnesCount64(batch.Live)
+	c.pins[tenant] = pins
+}
+
+func (c *contents) releasePin(command *ReleaseCommand) error {
+	for tenant, pins := range c.pins {
+		groupIndex, batchIndex, found := pins.findPin(command.Pin, command.Ordinal)
+		if !found {
+			continue
 		}
+		group := &pins.Groups[groupIndex]
+		group.Batches = slices.Clone(group.Batches)
+		group.Batches[batchIndex].Live &^= 1 << command.Ordinal
+		group.Batches = slices.DeleteFunc(group.Batches, func(batch pinBatch) bool { return batch.Live == 0 })
+		if len(group.Batches) == 0 {
+			c.unpinEpoch(group.Epoch)
+			pins.Groups = slices.Delete(pins.Groups, groupIndex, groupIndex+1)
+		}
+		pins.Count--
+		c.setPins(tenant, pins)
+		return nil
 	}
-	c.addPin(c.Index, pin{Tenant: command.Tenant, Epoch: epoch.Number, ExpiresAt: command.WallTime + int64(command.Lease), Lease: command.Lease})
-	return nil
+	return errSnapshotGone
 }
 
-func (c *contents) addPin(id uint64, entry pin) {
-	c.pins[id] = entry
-	c.epochPins[entry.Epoch]++
-	delete(c.unpinnedEpochs, entry.Epoch)
-	c.tenantPins[entry.Tenant]++
-}
-
-func (c *contents) releasePin(id uint64) error {
-	entry, found := c.pins[id]
-	if !found {
-		return errSnapshotGone
+func (c *contents) setPins(tenant string, pins tenantPins) {
+	if pins.Count == 0 {
+		delete(c.pins, tenant)
+	} else {
+		c.pins[tenant] = pins
 	}
-	c.deletePin(id, entry)
-	return nil
 }
 
-func (c *contents) deletePin(id uint64, entry pin) {
-	delete(c.pins, id)
-	if decrementCount(c.epochPins, entry.Epoch); c.epochPins[entry.Epoch] == 0 {
-		c.unpinnedEpochs[entry.Epoch] = c.getEpoch(entry.Epoch).LeaseTime
-	}
-	decrementCount(c.tenantPins, entry.Tenant)
-}
-
-func decrementCount[Key comparable](counts map[Key]int, key Key) {
-	if counts[key]--; counts[key] == 0 {
-		delete(counts, key)
+// unpinEpoch accounts for the removal of a pinGroup.
+func (c *contents) unpinEpoch(number model.EpochNumber) {
+	c.pinGroupCounts[number]--
+	if c.pinGroupCounts[number] == 0 {
+		delete(c.pinGroupCounts, number)
+		c.unpinnedEpochs[number] = c.getEpoch(number)
 	}
 }
 
 func (c *contents) expirePins() {
-	for id, entry := range c.pins {
-		if entry.Deadline == 0 {
-			entry.Deadline = c.LeaseTime + entry.Lease
-			c.pins[id] = entry
-		} else if c.LeaseTime >= entry.Deadline {
-			c.deletePin(id, entry)
+	for tenant, pins := range c.pins {
+		for index := len(pins.Groups) - 1; index >= 0 && pins.Groups[index].Deadline == 0; index-- {
+			pins.Groups[index].Deadline = c.LeaseTime + pins.Groups[index].Lease
+		}
+		hasOutdatedPins := c.predatesPositions(pins.Groups[0].Epoch)
+		pins.Groups = slices.DeleteFunc(pins.Groups, func(group pinGroup) bool {
+			if c.LeaseTime < group.Deadline && (!hasOutdatedPins || !c.predatesPositions(group.Epoch)) {
+				return false
+			}
+			for _, batch := range group.Batches {
+				pins.Count -= bits.OnesCount64(batch.Live)
+			}
+			c.unpinEpoch(group.Epoch)
+			return true
+		})
+		c.setPins(tenant, pins)
+	}
+}
+
+// predatesPositions reports whether a pinned epoch was sealed before the upgrade to 0.3.0, which made it unreadable.
+func (c *contents) predatesPositions(number model.EpochNumber) bool {
+	return c.ClusterVersion >= model.Version030 && c.getEpoch(number).ClusterVersion < model.Version030
+}
+
+func clonePins(pinsByTenant map[string]tenantPins) map[string]tenantPins {
+	cloned := make(map[string]tenantPins, len(pinsByTenant))
+	for tenant, pins := range pinsByTenant {
+		cloned[tenant] = tenantPins{pins.Count, slices.Clone(pins.Groups)}
+	}
+	return cloned
+}
+
+// ListPinningTenants returns the sorted tenants that have pins.
+func (s *State) ListPinningTenants() []string {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Sorted(maps.Keys(s.pins))
+}
+
+// ListSnapshots returns the first limit pinned snapshots of tenant that were created after the pin after, oldest first.
+// That pin need not be live, and the zero reference precedes all.
+func (s *State) ListSnapshots(tenant string, after SnapshotReference, limit int) (snapshots []Snapshot) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	pins := s.pins[tenant]
+	firstGroup, _, _ := pins.findPin(after.CatalogIndex, after.Ordinal)
+	for _, group := range pins.Groups[firstGroup:] {
+		for _, batch := range group.Batches {
+			if batch.Index == after.CatalogIndex {
+				batch.Live &^= 2<<after.Ordinal - 1
+			}
+			for ; batch.Live != 0 && batch.Index >= after.CatalogIndex; batch.Live &= batch.Live - 1 {
+				if len(snapshots) == limit {
+					return snapshots
+				}
+				reference := SnapshotReference{CatalogIndex: batch.Index, Ordinal: uint8(bits.TrailingZeros64(batch.Live))}
+				id := formatSnapshotID(s.Cluster.Secret, tenant, reference)
+				snapshots = append(snapshots, Snapshot{id, tenant, s.getEpoch(group.Epoch), batch.ExpiresAt})
+			}
 		}
 	}
+	return snapshots
 }

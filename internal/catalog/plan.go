@@ -22,37 +22,48 @@ func (s *Selector) Matches(part *Part) bool {
 	return false
 }
 
-func isVisible(part *Part, epoch *Epoch) bool {
-	if !part.IsLive() && part.EndEpoch <= epoch.Number {
+// MinPlanLifetime is the least time for which the files of a Plan of a pinned epoch exist without a Command.Hold.
+const MinPlanLifetime = RecentEpochLifetime / 2
+
+// selectLayout returns the epoch whose files serve a read of tenant under epoch. A young epoch reads its own, in which
+// only flushes need a filter. A pinned one changes to those of the newest epoch before its own are deleted.
+func (c *contents) selectLayout(tenant string, epoch *Epoch) Layout {
+	if c.LeaseTime-epoch.LeaseTime > RecentEpochLifetime-MinPlanLifetime && c.isPinned(tenant, epoch.Number) {
+		epoch = c.getNewestEpoch()
+	}
+	return Layout{tenant, epoch.Number}
+}
+
+// isVisible reports whether epoch reads rows from part when it uses the files of layoutEpoch.
+func isVisible(part *Part, epoch *Epoch, layoutEpoch model.EpochNumber) bool {
+	if !part.IsLive() && (part.EndEpoch <= epoch.Number || (part.IsMerged && part.EndEpoch <= layoutEpoch)) {
 		return false
 	}
 	if part.Kind == Flushed {
 		return part.Log.After < epoch.Cuts[part.Log.Shard]
 	}
-	return part.BeginEpoch <= epoch.Number
+	return part.BeginEpoch <= layoutEpoch && part.FirstRowEpoch <= epoch.Number
 }
 
 // BuildPlan returns the parts, manifest files and log ranges that hold the selected rows of epoch.
-// It returns CodeGone if the epoch is no longer readable.
+// It returns CodeGone if the tenant can no longer read the epoch.
 func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if s.getEpoch(epoch.Number) == nil {
+	if s.getTenantEpoch(selector.Tenant, epoch.Number) == nil {
 		if epoch.CatalogIndex > s.Index {
 			return Plan{}, model.Errorf(model.CodeUnavailable, "this node has not received epoch=%d yet", epoch.Number)
 		}
 		return Plan{}, errSnapshotGone
 	}
-	var plan Plan
+	plan := Plan{Layout: s.selectLayout(selector.Tenant, epoch)}
 	for part := range s.parts.selectByTime(selector.Times) {
 		switch {
-		case !isVisible(part, epoch) || !selector.Matches(part):
+		case !isVisible(part, epoch, plan.Layout.Epoch) || !selector.Matches(part):
 		case part.Kind == Manifest:
 			plan.Manifests = append(plan.Manifests, part)
-		case part.Kind == Flushed && epoch.Cuts[part.Log.Shard] < part.Log.Through:
-			plan.Parts = append(plan.Parts, PlannedPart{Part: part, MaxLogIndex: epoch.Cuts[part.Log.Shard]})
 		default:
-			plan.Parts = append(plan.Parts, PlannedPart{Part: part})
+			plan.Parts = append(plan.Parts, PlannedPart{Part: part, IsPartial: epoch.Number < part.AllRowsEpoch})
 		}
 	}
 	plan.SortParts()

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -17,12 +18,18 @@ type simulation struct {
 	*fixture
 	t            *rapid.T
 	appliedIndex [testShardCount]uint64
-	rowsByCopy   map[model.CopyID][]model.LogPosition // The simulated disks.
+	rowsByCopy   map[model.CopyID][]storedRow // The simulated disks.
 	snapshots    []Snapshot
 	deadlines    map[string]time.Duration // The earliest permitted expiry, on the simulated monotonic clock.
+	heldPlans    []heldPlan
 }
 
-func (s *simulation) writePart(rows []model.LogPosition, tier model.Tier) Part {
+type storedRow struct {
+	model.LogPosition
+	hasPosition bool
+}
+
+func (s *simulation) writePart(rows []storedRow, tier model.Tier) Part {
 	part := s.reservePart(len(rows), tier)
 	for _, location := range part.Locations {
 		s.rowsByCopy[location.Copy] = rows
@@ -30,7 +37,7 @@ func (s *simulation) writePart(rows []model.LogPosition, tier model.Tier) Part {
 	return part
 }
 
-func (s *simulation) readPart(part *Part) []model.LogPosition {
+func (s *simulation) readPart(part *Part) []storedRow {
 	for _, location := range part.Locations {
 		if _, found := s.rowsByCopy[location.Copy]; !found {
 			s.t.Fatalf("copy=%d of part=%d was deleted", location.Copy, part.ID)
@@ -39,9 +46,9 @@ func (s *simulation) readPart(part *Part) []model.LogPosition {
 	return s.rowsByCopy[part.Locations[0].Copy]
 }
 
-func listRows(log model.LogRange) (rows []model.LogPosition) {
+func listRows(log model.LogRange) (rows []storedRow) {
 	for index := log.After + 1; index <= log.Through; index++ {
-		rows = append(rows, model.LogPosition{Shard: log.Shard, Index: index})
+		rows = append(rows, storedRow{model.LogPosition{Shard: log.Shard, Index: index}, true})
 	}
 	return rows
 }
@@ -84,10 +91,33 @@ func (s *simulation) flush(t *rapid.T) {
 
 func (s *simulation) rewrite(t *rapid.T) {
 	first, second := s.drawPart(), s.drawPart()
-	rows := slices.Concat(s.readPart(first), s.readPart(second))
+	var plan MergePlan
+	if rapid.IntRange(0, 4).Draw(t, "merge_weight") > 0 {
+		plan = s.state.PlanMerge([]*Part{first, second})
+	}
+	if plan.Horizon != 0 && (!s.state.IsMergeable(first) || !s.state.IsMergeable(second)) {
+		t.Skip("an input lacks positions")
+	}
+	var rows []storedRow
+	for _, input := range []*Part{first, second} {
+		for _, row := range s.readPart(input) {
+			row.hasPosition = row.hasPosition && plan.Horizon != 0 && input.KeepsPositions(plan.Horizon)
+			rows = append(rows, row)
+		}
+	}
+	command := RewriteCommand{Inputs: []model.PartID{first.ID, second.ID}, Horizon: plan.Horizon}
+	for _, flush := range plan.Histories {
+		history := s.writePart(nil, model.Hot)
+		history.Log, history.Segments = flush.Log, nil
+		command.Histories = append(command.Histories, history)
+	}
+	for range rapid.IntRange(0, 2).Draw(t, "pins_during_merge") {
+		s.createSnapshot(t)
+		s.seal(time.Second)
+	}
 	split := rapid.IntRange(0, len(rows)).Draw(t, "split")
-	outputs := []Part{s.writePart(rows[:split], model.Hot), s.writePart(rows[split:], model.Cold)}
-	result := s.apply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{first.ID, second.ID}, Outputs: outputs}})
+	command.Outputs = []Part{s.writePart(rows[:split], model.Hot), s.writePart(rows[split:], model.Cold)}
+	result := s.apply(Command{Rewrite: &command})
 	if isExpected := first != second && first.IsLive() && second.IsLive(); (result.Error == nil) != isExpected {
 		t.Fatalf("rewrite of %+v and %+v returned error=%v", first, second, result.Error)
 	}
@@ -137,26 +167,58 @@ func (s *simulation) checkEpoch(epoch *Epoch) {
 	if err != nil {
 		s.t.Fatalf("BuildPlan(epoch=%d): %v", epoch.Number, err)
 	}
+	s.checkPlan(epoch, plan)
+	for _, shard := range s.state.ListShards() {
+		if cut := epoch.Cuts[shard.ID]; cut < shard.FlushedIndex && s.state.FindHistoryPart(shard.ID, cut) == nil {
+			s.t.Fatalf("epoch=%d has no coverage section for shard=%d at cut=%d", epoch.Number, shard.ID, cut)
+		}
+	}
+}
+
+// heldPlan is a read in flight.
+type heldPlan struct {
+	Plan
+	epoch    *Epoch
+	deadline time.Duration
+}
+
+func (s *simulation) startRead(t *rapid.T) {
+	epoch := rapid.SampledFrom(s.state.epochs).Draw(t, "epoch")
+	if !s.state.isPinned(testTenant, epoch.Number) {
+		t.Skip("the epoch has no pin")
+	}
+	plan, _ := s.state.BuildPlan(epoch, Selector{Tenant: testTenant, Times: model.AllTime})
+	s.heldPlans = append(s.heldPlans, heldPlan{plan, epoch, s.state.GetLeaseTime() + MinPlanLifetime})
+}
+
+func (s *simulation) renewHolds(*rapid.T) {
+	for index := range s.heldPlans {
+		s.mustApply(Command{Hold: &s.heldPlans[index].Layout})
+		s.heldPlans[index].deadline = s.state.GetLeaseTime() + RecentEpochLifetime
+	}
+}
+
+func (s *simulation) checkPlan(epoch *Epoch, plan Plan) {
 	actual, expected := map[model.LogPosition]int{}, map[model.LogPosition]int{}
 	for _, part := range plan.Parts {
-		for _, row := range s.readPart(part.Part) {
-			if part.MaxLogIndex == 0 || row.Index <= part.MaxLogIndex {
-				actual[row]++
+		for _, row := range s.readPart(cmp.Or(s.state.GetPart(part.ID), part.Part)) {
+			if !part.IsPartial || !row.hasPosition || row.Index <= epoch.Cuts[row.Shard] {
+				actual[row.LogPosition]++
 			}
 		}
 	}
 	for _, log := range plan.LogRanges {
 		for _, row := range listRows(log) {
-			actual[row]++
+			if row.Index <= s.state.GetShard(log.Shard).FlushedIndex && s.state.FindCoveragePart(log.Shard, row.Index-1) == nil {
+				s.t.Fatalf("epoch=%d has lost the flush of row=%v", epoch.Number, row)
+			}
+			actual[row.LogPosition]++
 		}
 	}
 	for _, shard := range s.state.ListShards() {
 		cut := epoch.Cuts[shard.ID]
 		for _, row := range listRows(model.LogRange{Shard: shard.ID, Through: cut}) {
-			expected[row] = 1
-		}
-		if cut < shard.FlushedIndex && s.state.FindCoveragePart(shard.ID, cut) == nil {
-			s.t.Fatalf("epoch=%d has no coverage section for shard=%d at cut=%d", epoch.Number, shard.ID, cut)
+			expected[row.LogPosition] = 1
 		}
 	}
 	if !maps.Equal(actual, expected) {
@@ -173,17 +235,26 @@ func (s *simulation) checkInvariants(t *rapid.T) {
 		}
 	}
 	for _, epoch := range s.state.epochs {
-		s.checkEpoch(epoch)
+		if s.state.isRecent(epoch) {
+			s.checkEpoch(epoch)
+		}
+	}
+	s.heldPlans = slices.DeleteFunc(s.heldPlans, func(held heldPlan) bool {
+		return s.state.GetLeaseTime() > held.deadline || !s.state.isPinned(testTenant, held.epoch.Number)
+	})
+	for _, held := range s.heldPlans {
+		s.checkPlan(held.epoch, held.Plan)
 	}
 }
 
 func TestEveryReadableEpochReadsEachRowOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s := &simulation{fixture: newFixture(t), t: t, rowsByCopy: map[model.CopyID][]model.LogPosition{}, deadlines: map[string]time.Duration{}}
+		s := &simulation{fixture: newFixture(t), t: t, rowsByCopy: map[model.CopyID][]storedRow{}, deadlines: map[string]time.Duration{}}
 		for range 4 {
 			t.Repeat(map[string]func(*rapid.T){
 				"": s.checkInvariants, "append": s.appendEntries, "seal": s.sealWithStaleReports, "flush": s.flush, "rewrite": s.rewrite,
 				"relocate": s.relocate, "delete": s.deleteGarbage, "pin": s.createSnapshot, "release": s.releaseSnapshot, "restart": s.restart,
+				"read": s.startRead, "hold": s.renewHolds,
 			})
 		}
 		for range 2 * collectionPeriod {

@@ -3,7 +3,6 @@ package catalog
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"strings"
 
@@ -12,7 +11,7 @@ import (
 )
 
 const (
-	snapshotIDVersion  = 1
+	snapshotIDVersion  = 2
 	snapshotIDMACBytes = 10
 )
 
@@ -27,16 +26,21 @@ type SnapshotReference struct {
 	CatalogIndex uint64
 	// UnpinnedEpoch is the epoch of a read without a snapshot. It is zero for a pin.
 	UnpinnedEpoch model.EpochNumber
+	Ordinal       uint8 // Of a pin within its command.
 }
 
 // formatSnapshotID signs the ID for one tenant. The signature tells an expired ID from an unknown one
 // without any record of expired pins.
 func formatSnapshotID(secret []byte, tenant string, reference SnapshotReference) string {
-	payload := binary.AppendUvarint([]byte{snapshotIDVersion}, reference.CatalogIndex)
-	payload = binary.AppendUvarint(payload, uint64(reference.UnpinnedEpoch))
+	payload := wire.AppendUvarints([]byte{snapshotIDVersion},
+		reference.CatalogIndex, uint64(reference.UnpinnedEpoch), uint64(reference.Ordinal))
+	return hex.EncodeToString(append(payload, signSnapshotID(secret, tenant, payload)...))
+}
+
+func signSnapshotID(secret []byte, tenant string, payload []byte) []byte {
 	mac := hmac.New(sha256.New, secret)
 	mac.Write(append(wire.AppendBytes(nil, tenant), payload...))
-	return hex.EncodeToString(append(payload, mac.Sum(nil)[:snapshotIDMACBytes]...))
+	return mac.Sum(nil)[:snapshotIDMACBytes]
 }
 
 // ParseSnapshotID returns the content of id, or CodeNotFound if this cluster did not issue it to tenant.
@@ -46,36 +50,44 @@ func (s *State) ParseSnapshotID(tenant, id string) (SnapshotReference, error) {
 		return SnapshotReference{}, errNoEpoch
 	}
 	id = strings.ToLower(strings.TrimSpace(id))
-	decoded, _ := hex.DecodeString(id) // The comparison below rejects every malformed ID.
-	reader := wire.NewReader(decoded)
-	reader.ReadFixed(1)
-	reference := SnapshotReference{CatalogIndex: reader.ReadUvarint(), UnpinnedEpoch: model.EpochNumber(reader.ReadUvarint())}
-	if !hmac.Equal([]byte(id), []byte(formatSnapshotID(secret, tenant, reference))) {
+	decoded, err := hex.DecodeString(id)
+	payload := decoded[:max(len(decoded)-snapshotIDMACBytes, 0)]
+	if err != nil || !hmac.Equal(decoded[len(payload):], signSnapshotID(secret, tenant, payload)) {
 		return SnapshotReference{}, model.Errorf(model.CodeNotFound, "snapshot=%.80q does not exist", id)
 	}
-	return reference, nil
+	reader := wire.NewReader(payload)
+	if reader.ReadUvarint() < snapshotIDVersion {
+		return SnapshotReference{}, checkEpochVersion(&Epoch{ClusterVersion: model.Version030 - 1})
+	}
+	return SnapshotReference{reader.ReadUvarint(), model.EpochNumber(reader.ReadUvarint()), uint8(reader.ReadUvarint())}, nil
 }
 
 // GetSnapshot returns the referenced snapshot, or CodeGone. The state must have applied reference.CatalogIndex.
 func (s *State) GetSnapshot(tenant string, reference SnapshotReference) (Snapshot, error) {
-	s.mutex.RLock()
-	epoch, secret := s.getEpoch(reference.UnpinnedEpoch), s.Cluster.Secret
-	entry, isPinned := s.pins[reference.CatalogIndex]
-	if isPinned {
-		epoch = s.getEpoch(entry.Epoch)
-	}
-	s.mutex.RUnlock()
-	if epoch == nil {
+	snapshot := s.findSnapshot(tenant, reference)
+	if snapshot.Epoch == nil {
 		return Snapshot{}, errSnapshotGone
 	}
-	if err := checkEpochVersion(epoch); err != nil {
+	if err := checkEpochVersion(snapshot.Epoch); err != nil {
 		return Snapshot{}, err
 	}
-	snapshot := Snapshot{ID: formatSnapshotID(secret, tenant, reference), Tenant: tenant, Epoch: epoch, ExpiresAt: entry.ExpiresAt}
-	if !isPinned {
-		snapshot.ExpiresAt = epoch.SealedAt + int64(RecentEpochLifetime)
-	}
+	snapshot.ID, snapshot.Tenant = formatSnapshotID(s.GetCluster().Secret, tenant, reference), tenant
 	return snapshot, nil
+}
+
+// findSnapshot returns the Epoch and ExpiresAt of a snapshot, or the zero value.
+func (s *State) findSnapshot(tenant string, reference SnapshotReference) Snapshot {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if epoch := s.getTenantEpoch(tenant, reference.UnpinnedEpoch); epoch != nil {
+		return Snapshot{Epoch: epoch, ExpiresAt: epoch.SealedAt + int64(RecentEpochLifetime)}
+	}
+	pins := s.pins[tenant]
+	if groupIndex, batchIndex, found := pins.findPin(reference.CatalogIndex, reference.Ordinal); found {
+		group := &pins.Groups[groupIndex]
+		return Snapshot{Epoch: s.getEpoch(group.Epoch), ExpiresAt: group.Batches[batchIndex].ExpiresAt}
+	}
+	return Snapshot{}
 }
 
 // GetNewestSnapshot returns an unpinned snapshot of the newest epoch, which is readable for RecentEpochLifetime.

@@ -25,17 +25,16 @@ type contents struct {
 	retiredNodes map[model.NodeID]RetirementReason
 	shards       []*Shard
 	epochs       []*Epoch // The readable epochs, ascending.
-	pins         map[uint64]pin
+	pins         map[string]tenantPins
 	reservations map[model.CopyID]reservation
 	garbage      map[model.CopyID]Garbage
 	results      map[uint64]Result
 	resultOrder  []uint64 // Request IDs, oldest first.
 
-	parts      partIndex
-	epochPins  map[model.EpochNumber]int
-	tenantPins map[string]int
-	// unpinnedEpochs has the LeaseTime of each readable epoch without a pin, so that a seal visits no pinned one.
-	unpinnedEpochs map[model.EpochNumber]time.Duration
+	parts          partIndex
+	pinGroupCounts map[model.EpochNumber]int
+	// unpinnedEpochs has the elements of epochs without a pin, so that a seal visits no pinned one.
+	unpinnedEpochs map[model.EpochNumber]*Epoch
 	removals       removalRecord
 }
 
@@ -51,6 +50,8 @@ type scalars struct {
 	Retention        Retention
 	// ClockAgreement is the time for which wall time has agreed with RetentionTime, minus that for which it was behind.
 	ClockAgreement time.Duration
+	Holds          []hold           `cbor:",omitempty"` // Sorted by epoch, then tenant. An update replaces the slice.
+	ExpiredThrough map[string]int64 `cbor:",omitempty"` // See GetExpiredThrough. An update replaces the map.
 }
 
 // NewState returns the state before the first command.
@@ -60,14 +61,13 @@ func newContents() contents {
 	return contents{
 		nodes:          map[model.NodeID]*Node{},
 		retiredNodes:   map[model.NodeID]RetirementReason{},
-		pins:           map[uint64]pin{},
+		pins:           map[string]tenantPins{},
 		reservations:   map[model.CopyID]reservation{},
 		garbage:        map[model.CopyID]Garbage{},
 		results:        map[uint64]Result{},
 		parts:          newPartIndex(),
-		epochPins:      map[model.EpochNumber]int{},
-		unpinnedEpochs: map[model.EpochNumber]time.Duration{},
-		tenantPins:     map[string]int{},
+		pinGroupCounts: map[model.EpochNumber]int{},
+		unpinnedEpochs: map[model.EpochNumber]*Epoch{},
 	}
 }
 
@@ -163,9 +163,11 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 	case command.ConfirmDeleted != nil:
 		c.confirmDeleted(command.ConfirmDeleted.Copies)
 	case command.Pin != nil:
-		err = c.pinEpoch(command.Pin)
+		result.PinCount, err = c.pinEpoch(command.Pin)
 	case command.Release != nil:
-		err = c.releasePin(command.Release.Pin)
+		err = c.releasePin(command.Release)
+	case command.Hold != nil:
+		c.holdLayout(*command.Hold)
 	default:
 		err = errUnsupportedCommand
 	}

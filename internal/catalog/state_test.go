@@ -115,20 +115,10 @@ func TestRetryReturnsTheFirstResult(t *testing.T) {
 	f.expectError(command, model.CodeRateLimited)
 }
 
-func TestDiskPressureRefusesPinsAndKeepsLeases(t *testing.T) {
-	f := newFixture(t)
-	snapshot := f.pin(time.Hour)
-	f.mustApply(Command{Seal: &SealCommand{Nodes: []NodeStatus{{ID: 1, Up: true, Disk: DiskUsage{Pressure: true}}}}})
-	f.expectError(Command{Pin: &PinCommand{Tenant: testTenant, Lease: time.Hour, MaxPins: 10}}, model.CodeRateLimited)
-	if _, err := f.state.GetSnapshot(testTenant, f.parseID(snapshot.ID)); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestSnapshotIDIsUnknownToOtherTenantsAndGoneAfterExpiry(t *testing.T) {
 	f := newFixture(t)
 	id := f.pin(time.Hour).ID
-	for _, invalid := range [][2]string{{"other", id}, {testTenant, ""}, {testTenant, id[:len(id)-2]}, {testTenant, id + "00"}, {testTenant, "02" + id[2:]}} {
+	for _, invalid := range [][2]string{{"other", id}, {testTenant, ""}, {testTenant, id[:len(id)-2]}, {testTenant, id + "00"}, {testTenant, "01" + id[2:]}} {
 		if _, err := f.state.ParseSnapshotID(invalid[0], invalid[1]); !model.HasCode(err, model.CodeNotFound) {
 			t.Errorf("ParseSnapshotID(%q) returned error=%v, expected not_found", invalid, err)
 		}

@@ -20,7 +20,7 @@ type TierUsage struct {
 type Statistics struct {
 	Tiers           [model.TierCount]TierUsage // The live parts with rows.
 	BatchIndexes    TierUsage
-	PinnedOnlyBytes int64 // Superseded parts that a pinned epoch needs.
+	PinnedOnlyBytes int64 // Stream histories and expired parts that a pinned epoch needs.
 	SupersededBytes int64 // All superseded parts that are not yet garbage.
 	PinCount        int
 	UnderReplicated int // Shards and parts with too few copies on nodes that are up.
@@ -29,10 +29,13 @@ type Statistics struct {
 // ComputeStatistics scans a copy of the manifest.
 func (s *State) ComputeStatistics() Statistics {
 	s.mutex.Lock()
-	statistics := Statistics{PinCount: len(s.pins)}
-	pinnedEpochs := newEpochSet(slices.DeleteFunc(slices.Clone(s.epochs), func(epoch *Epoch) bool { return s.epochPins[epoch.Number] == 0 }))
+	var statistics Statistics
+	pins, pinnedEpochs := clonePins(s.pins), s.listPinnedEpochs()
 	parts, nodes, shards := s.parts.byID.Copy(), maps.Clone(s.nodes), slices.Clone(s.shards)
 	s.mutex.Unlock()
+	for _, held := range pins {
+		statistics.PinCount += held.Count
+	}
 	isUp := func(id model.NodeID) bool { return nodes[id] != nil && nodes[id].Up }
 	for _, part := range parts.Scan {
 		if !isReplicated(part, isUp) {
@@ -45,7 +48,7 @@ func (s *State) ComputeStatistics() Statistics {
 			statistics.Tiers[part.GetTier()].add(part)
 		default:
 			statistics.SupersededBytes += part.SizeBytes
-			if pinnedEpochs.needs(part) {
+			if isNeededByPins(pins, pinnedEpochs, part) {
 				statistics.PinnedOnlyBytes += part.SizeBytes
 			}
 		}

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A sealed Epoch never changes, and cuts never decrease from one epoch to the next.
 //   - Under any readable epoch, each row belongs to exactly one entry of the Plan.
-//   - A copy becomes garbage only when no readable epoch sees its part, or when the part has other copies.
+//   - A copy becomes garbage only when no plan of a readable epoch needs its part, or when the part has other copies.
 //   - Every *Node, *Shard, *Epoch and *Part that the package returns is immutable; an update replaces it.
 package catalog
 
@@ -38,7 +38,7 @@ func (n *Node) IsEligible(role Roles) bool { return n.Up && !n.Draining && n.Rol
 type DiskUsage struct {
 	CapacityBytes int64
 	UsedBytes     int64
-	// Pressure is true while pinned parts fill the disk and cannot be moved. New pins are refused meanwhile.
+	// Pressure is true while eviction cannot keep the disk below 85% of its capacity.
 	Pressure bool
 }
 
@@ -88,7 +88,19 @@ const (
 	BatchIndex
 	// Manifest lists cold Rewritten parts of one tenant and day, which have no entry of their own in the State.
 	Manifest
+	// StreamHistory holds the coverage section of the merged flush of Part.Log. It ends with the last epoch whose cut is
+	// below Log.Through, so it is never live.
+	StreamHistory
 )
+
+// Visibility tells which readable epochs include the rows of a part. Merges preserve it.
+// Under the zero value, all epochs include all rows.
+type Visibility struct {
+	FirstRowEpoch model.EpochNumber `cbor:",omitempty"` // No earlier epoch includes a row.
+	AllRowsEpoch  model.EpochNumber `cbor:",omitempty"` // This and all later epochs include every row.
+	// HasPositions is true if each row that a pinned epoch excludes carries its log position.
+	HasPositions bool `cbor:",omitempty"`
+}
 
 // Location is one stored copy of a part.
 type Location struct {
@@ -114,7 +126,11 @@ type Part struct {
 	BeginEpoch model.EpochNumber // Assigned at commit.
 	EndEpoch   model.EpochNumber // Exclusive. Zero while the part is live.
 	CreatedAt  time.Duration     // Reading of the lease clock at commit.
+	Visibility
+	IsMerged bool `cbor:",omitempty"` // The part has ended, and pinned epochs find its rows in other parts.
 }
+
+func (p *Part) hasHistory() bool { return p.Kind == Flushed || p.Kind == StreamHistory }
 
 // IsLive reports whether the next epoch will include the part.
 func (p *Part) IsLive() bool { return p.EndEpoch == 0 }
@@ -146,17 +162,19 @@ type Selector struct {
 // PlannedPart is a part, and the rows of it that an epoch includes.
 type PlannedPart struct {
 	*Part
-	// MaxLogIndex is the epoch's cut if that lies inside a flushed part: rows with a greater log index are
-	// excluded. It is zero if all rows are included.
-	MaxLogIndex uint64
+	// IsPartial is true if the rows whose log position is above the epoch's cuts must be excluded.
+	IsPartial bool
 }
 
 // Plan lists where the rows of an epoch are. The same epoch yields the same rows, but not always the same Plan:
-// a log range becomes flushed parts, and locations change.
+// a log range becomes flushed parts, those become merged parts, and locations change.
 type Plan struct {
 	Parts     []PlannedPart // Sorted by ID.
 	LogRanges []model.LogRange
 	Manifests []*Part // Manifest files that list further parts. Empty once they have been expanded into Parts.
+	// Layout has these files. While the epoch is pinned, they exist for at least MinPlanLifetime, and then
+	// for as long as Command.Hold renews the layout.
+	Layout Layout
 }
 
 // Garbage is a copy that no reader can need.

@@ -92,7 +92,7 @@ type MutualTLS struct {
 	CAFile  string `yaml:"ca_file"`
 }
 
-const defaultMaxSnapshots = 20_000
+const defaultMaxSnapshots = 1_000_000
 
 // Default returns the configuration of an empty file.
 func Default() Config {

@@ -50,6 +50,8 @@ type Client struct {
 	replica      atomic.Pointer[replica]
 	leaderHint   atomic.Pointer[model.Peer]
 	addresses    addressBook
+	pins         pinQueues
+	holds        holdTable
 	lease        atomic.Pointer[readLease]
 	feedTime     atomic.Pointer[time.Time] // Of the last answered request of followFeed. Its answer can have waited through a pause.
 	registration atomic.Uint64             // Catalog index at which this process registered, or zero.
@@ -65,6 +67,7 @@ func NewClient(options Options) *Client {
 	client.addresses.entries = map[model.NodeID]announcement{}
 	client.feedTime.Store(&time.Time{})
 	client.leaderHint.Store(&model.Peer{})
+	client.pins.byTenant, client.holds.byLayout = map[string][]*pinRequest{}, map[catalog.Layout]*layoutHold{}
 	client.registerHandlers()
 	return client
 }

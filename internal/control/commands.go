@@ -52,6 +52,11 @@ func (c *Client) CommitRewrite(ctx context.Context, inputs []model.PartID, outpu
 	return c.commit(ctx, catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: inputs, Outputs: outputs}})
 }
 
+// CommitMerge is CommitRewrite for outputs that follow a catalog.MergePlan.
+func (c *Client) CommitMerge(ctx context.Context, command catalog.RewriteCommand) error {
+	return c.commit(ctx, catalog.Command{Rewrite: &command})
+}
+
 // Relocate adds reserved copies to a part, and turns the copies in remove into garbage.
 func (c *Client) Relocate(ctx context.Context, part model.PartID, add []catalog.Location, remove []model.CopyID) error {
 	return c.commit(ctx, catalog.Command{Relocate: &catalog.RelocateCommand{Part: part, Add: add, Remove: remove}})

@@ -3,9 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -32,22 +30,6 @@ func (c *Client) waitForRegistration(ctx context.Context) error {
 	return c.waitUntil(ctx, "this node has not joined the cluster", c.IsRegistered)
 }
 
-// Pin leases the newest epoch, once that includes commitTokens.
-func (c *Client) Pin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (catalog.Snapshot, error) {
-	if err := c.WaitForCommits(ctx, commitTokens); err != nil {
-		return catalog.Snapshot{}, err
-	}
-	command := catalog.PinCommand{Tenant: tenant, WallTime: time.Now().UnixNano(), Lease: c.options.Lease, MaxPins: math.MaxInt}
-	if c.options.GetMaxPins != nil {
-		command.MaxPins = c.options.GetMaxPins(tenant)
-	}
-	result, err := c.submit(ctx, catalog.Command{Pin: &command})
-	if err != nil {
-		return catalog.Snapshot{}, err
-	}
-	return c.state.GetSnapshot(tenant, catalog.SnapshotReference{CatalogIndex: result.Index})
-}
-
 // Release ends a pin. Once it has returned nil or CodeGone, no node answers a new read under id.
 func (c *Client) Release(ctx context.Context, tenant, id string) error {
 	reference, err := c.parseSnapshotID(ctx, tenant, id)
@@ -57,7 +39,8 @@ func (c *Client) Release(ctx context.Context, tenant, id string) error {
 	if reference.UnpinnedEpoch != 0 {
 		return model.Errorf(model.CodeInvalidArgument, "snapshot=%s is the epoch of a read without a snapshot, and holds no pin", id)
 	}
-	result, err := c.submit(ctx, catalog.Command{Release: &catalog.ReleaseCommand{Pin: reference.CatalogIndex}})
+	command := catalog.ReleaseCommand{Pin: reference.CatalogIndex, Ordinal: reference.Ordinal}
+	result, err := c.submit(ctx, catalog.Command{Release: &command})
 	if err != nil && !model.HasCode(err, model.CodeGone) {
 		return err
 	}

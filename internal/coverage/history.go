@@ -27,7 +27,7 @@ func (s *Service) readHistory(
 	}
 	state := s.options.Catalog.State()
 	for range maxReadAttempts {
-		if entry := state.FindCoveragePart(position.Shard, position.Index); entry != nil {
+		if entry := state.FindHistoryPart(position.Shard, position.Index); entry != nil {
 			history, err = s.readFlushedHistory(ctx, entry)
 		} else {
 			history, err = s.readReplicatedHistory(ctx, historyRequest{Position: position, KnownIndex: known.Index})

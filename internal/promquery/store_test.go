@@ -25,11 +25,11 @@ type testStore struct {
 	files     []part.File // By part ID minus one.
 }
 
-// addPart stores rows, of which a plan excludes those with a log index above a positive maxLogIndex.
+// addPart stores rows, of which a plan excludes those with a log index above maxLogIndex, if that is the cut 1.
 func (s *testStore) addPart(rows *block.Block, maxLogIndex uint64) error {
 	file, err := part.Encode([]*block.Block{rows}, part.Options{})
 	s.files = append(s.files, file)
-	s.parts = append(s.parts, catalog.PlannedPart{Part: &catalog.Part{ID: model.PartID(len(s.files)), Segments: file.Segments}, MaxLogIndex: maxLogIndex})
+	s.parts = append(s.parts, catalog.PlannedPart{Part: &catalog.Part{ID: model.PartID(len(s.files)), Segments: file.Segments}, IsPartial: maxLogIndex > 0})
 	return err
 }
 
@@ -41,7 +41,7 @@ func (s *testStore) newEngine() *Engine {
 }
 
 func newTestReader(engine *Engine) *Reader {
-	return &Reader{engine: engine, snapshot: catalog.Snapshot{Tenant: testTenant, Epoch: &catalog.Epoch{OldestUnflushed: []int64{math.MinInt64}}}}
+	return &Reader{engine: engine, snapshot: catalog.Snapshot{Tenant: testTenant, Epoch: &catalog.Epoch{Cuts: []uint64{1}, OldestUnflushed: []int64{math.MinInt64}}}}
 }
 
 func (s *testStore) BuildPlan(context.Context, *catalog.Epoch, catalog.Selector) (catalog.Plan, error) {

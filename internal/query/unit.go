@@ -103,8 +103,8 @@ func (c *coordinator) planUnits(ctx context.Context, selector catalog.Selector) 
 				added.Times = added.Times.Union(segment.Times)
 			}
 		}
-		if planned.MaxLogIndex != 0 {
-			added.Log = model.LogRange{Shard: planned.Log.Shard, After: planned.Log.After, Through: planned.MaxLogIndex}
+		if planned.IsPartial {
+			added.Log = model.LogRange{Shard: planned.Log.Shard, After: planned.Log.After, Through: c.epoch.Cuts[planned.Log.Shard]}
 		}
 		// Any cold part can move to a manifest file while the query runs.
 		if slices.ContainsFunc(planned.Locations, isCold) || state.GetPart(planned.ID) == nil {

@@ -268,7 +268,10 @@ func (c *testCluster) compact() {
 func (c *testCluster) pin(lease time.Duration) *catalog.Epoch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.state.Apply(c.state.GetIndex()+1, catalog.EncodeCommand(catalog.Command{Pin: &catalog.PinCommand{Tenant: "a", Lease: lease, MaxPins: 1 << 20}}))
+	for _, tenant := range []string{"a", "b"} {
+		command := catalog.PinCommand{Tenant: tenant, Lease: lease, MaxPins: 1 << 20}
+		c.state.Apply(c.state.GetIndex()+1, catalog.EncodeCommand(catalog.Command{Pin: &command}))
+	}
 	return c.state.GetNewestEpoch()
 }
 

@@ -186,8 +186,8 @@ func TestPinsOnSmallDisks(t *testing.T) {
 		}
 		return err
 	}
-	isPinRefused := func() bool {
-		return model.HasCode(c.commit(catalog.Command{Pin: &catalog.PinCommand{Tenant: "a", Lease: time.Hour, MaxPins: 1 << 20}}), model.CodeRateLimited)
+	hasPressure := func() bool {
+		return slices.ContainsFunc(c.state.ListNodes(), func(node *catalog.Node) bool { return node.Disk.Pressure })
 	}
 	for c.state.ComputeStatistics().PinnedOnlyBytes < 2*capacityBytes {
 		requireSuccess(t, flushAndPin())
@@ -195,14 +195,14 @@ func TestPinsOnSmallDisks(t *testing.T) {
 	}
 
 	c.simulator.SetFaults(objsim.Faults{ErrorRate: 1})
-	c.waitUntil("pins are refused", func() bool {
+	c.waitUntil("a disk is under pressure", func() bool {
 		if flushAndPin() == nil {
 			time.Sleep(2 * testPollInterval) // Lets the rewrite supersede the part.
 		}
-		return isPinRefused()
+		return hasPressure()
 	})
 	c.simulator.SetFaults(testFaults)
-	c.waitUntil("pins are granted again", func() bool { return !isPinRefused() })
+	c.waitUntil("the pressure has ended", func() bool { return !hasPressure() })
 	for epoch, rows := range pinnedRows {
 		if c.state.GetEpoch(epoch.Number) != nil {
 			c.verifyRows(c.nodes[epoch.Number%3], epoch, rows)

@@ -1,0 +1,174 @@
+package catalog
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// MergePlan is what a merge must preserve so that pinned epochs can read its outputs in place of its inputs.
+// It stays sufficient however late the merge commits, because only the newest epoch can be pinned.
+type MergePlan struct {
+	// Horizon is the oldest epoch that a tenant of the inputs has pinned or can still pin.
+	Horizon model.EpochNumber
+	// Histories are the flushed inputs whose stream history a pinned epoch reads.
+	Histories []*Part
+}
+
+// KeepsPositions reports whether a merge with the given MergePlan.Horizon keeps the positions of the rows of p.
+func (p *Part) KeepsPositions(horizon model.EpochNumber) bool { return p.AllRowsEpoch > horizon }
+
+// PlanMerge returns the MergePlan of live parts with rows.
+func (s *State) PlanMerge(inputs []*Part) MergePlan {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.planMerge(inputs)
+}
+
+func (c *contents) planMerge(inputs []*Part) MergePlan {
+	plan := MergePlan{Horizon: c.getNextEpochNumber() - 1}
+	for _, input := range inputs {
+		for _, segment := range input.Segments {
+			if groups := c.pins[segment.Tenant].Groups; len(groups) > 0 {
+				plan.Horizon = min(plan.Horizon, groups[0].Epoch)
+			}
+		}
+		if input.Kind == Flushed && c.mayPinCutIn(input.Log) {
+			plan.Histories = append(plan.Histories, input)
+		}
+	}
+	return plan
+}
+
+// searchCuts returns the index in c.epochs of the first epoch whose cut of shard is at least logIndex.
+func (c *contents) searchCuts(shard model.ShardID, logIndex uint64) int {
+	return sort.Search(len(c.epochs), func(index int) bool { return c.epochs[index].Cuts[shard] >= logIndex })
+}
+
+// findFirstEpoch returns the first readable or future epoch that includes a flushed log entry.
+func (c *contents) findFirstEpoch(shard model.ShardID, logIndex uint64) model.EpochNumber {
+	if index := c.searchCuts(shard, logIndex); index < len(c.epochs) {
+		return c.epochs[index].Number
+	}
+	return c.getNextEpochNumber()
+}
+
+// mayPinCutIn reports whether a pinned epoch, or the newest one, has its cut in [log.After, log.Through).
+func (c *contents) mayPinCutIn(log model.LogRange) bool {
+	epochs := c.epochs[c.searchCuts(log.Shard, log.After):c.searchCuts(log.Shard, log.Through)]
+	return slices.ContainsFunc(epochs, func(epoch *Epoch) bool {
+		return c.pinGroupCounts[epoch.Number] > 0 || epoch == c.getNewestEpoch()
+	})
+}
+
+// IsMergeable is false for a part that was imported after a pin of its tenant. Without positions, that pin could not
+// exclude the rows from a merged part.
+func (s *State) IsMergeable(part *Part) bool {
+	return part.HasPositions || !part.KeepsPositions(s.PlanMerge([]*Part{part}).Horizon)
+}
+
+func countRows(parts ...Part) (rowCount int64) {
+	for _, part := range parts {
+		for _, segment := range part.Segments {
+			rowCount += segment.RowCount
+		}
+	}
+	return rowCount
+}
+
+func (c *contents) validateRewrite(command *RewriteCommand, inputs []Part) error {
+	if err := c.validateOutputs(slices.Concat(command.Outputs, command.Histories)...); err != nil {
+		return err
+	}
+	inputRows, outputRows := countRows(inputs...), countRows(command.Outputs...)
+	if (len(command.Outputs) > 0 || command.Horizon != 0) && inputRows != outputRows {
+		return model.Errorf(model.CodeInvalidArgument, "the rewrite has %d input rows and %d output rows", inputRows, outputRows)
+	}
+	for index := 0; command.Horizon != 0 && index < len(inputs); index++ {
+		input := &inputs[index]
+		required := c.planMerge([]*Part{input})
+		hasHistory := slices.ContainsFunc(command.Histories, func(history Part) bool { return history.Log == input.Log })
+		if command.Horizon > required.Horizon || (input.KeepsPositions(required.Horizon) && !input.HasPositions) ||
+			(len(required.Histories) > 0 && !hasHistory) {
+			return model.Errorf(model.CodeConflict, "the merge with horizon=%d lacks positions or the stream history of "+
+				"part=%d, which pinned epochs from epoch=%d read", command.Horizon, input.ID, required.Horizon)
+		}
+	}
+	return nil
+}
+
+func (c *contents) commitRewrite(command *RewriteCommand) error {
+	inputs, err := c.getLiveParts(command.Inputs)
+	if err == nil {
+		err = c.validateRewrite(command, inputs)
+	}
+	if err != nil {
+		return err
+	}
+	outputKind, nextEpoch := Rewritten, c.getNextEpochNumber()
+	visibility := Visibility{FirstRowEpoch: nextEpoch, AllRowsEpoch: nextEpoch}
+	if command.Horizon != 0 {
+		visibility = mergeVisibility(inputs, command.Horizon)
+	}
+	for _, input := range inputs {
+		if input.Kind == BatchIndex {
+			outputKind = BatchIndex
+			c.deletePart(&input)
+			continue
+		}
+		if len(command.Outputs) == 0 {
+			c.recordExpiry(&input)
+		}
+		input.EndEpoch, input.IsMerged = nextEpoch, command.Horizon != 0
+		c.parts.replace(&input)
+	}
+	for _, output := range command.Outputs {
+		output.Visibility = visibility
+		c.addPart(output, outputKind, nextEpoch)
+	}
+	for _, history := range command.Histories {
+		c.addPart(history, StreamHistory, nextEpoch)
+	}
+	return nil
+}
+
+func mergeVisibility(inputs []Part, horizon model.EpochNumber) Visibility {
+	merged := Visibility{FirstRowEpoch: inputs[0].FirstRowEpoch}
+	for _, input := range inputs {
+		merged.FirstRowEpoch = min(merged.FirstRowEpoch, input.FirstRowEpoch)
+		merged.AllRowsEpoch = max(merged.AllRowsEpoch, input.AllRowsEpoch)
+	}
+	merged.HasPositions = merged.AllRowsEpoch > horizon
+	return merged
+}
+
+func (c *contents) recordExpiry(part *Part) {
+	for _, segment := range part.Segments {
+		// A checkpoint of version 2 lacks the record, so a replay from it must not start one.
+		if segment.Times.End > c.getExpiredThrough(segment.Tenant) && c.ClusterVersion >= model.Version030 {
+			updated := map[string]int64{}
+			maps.Copy(updated, c.ExpiredThrough)
+			updated[segment.Tenant] = segment.Times.End
+			c.ExpiredThrough = updated
+		}
+	}
+}
+
+func (s scalars) getExpiredThrough(tenant string) int64 {
+	if through, found := s.ExpiredThrough[tenant]; found {
+		return through
+	}
+	return math.MinInt64
+}
+
+// GetExpiredThrough returns the end of the newest rows of tenant that retention has removed since the cluster reached
+// model.Version030, or math.MinInt64.
+func (s *State) GetExpiredThrough(tenant string) int64 {
+	return s.getScalars().getExpiredThrough(tenant)
+}
+
+// CountImports returns the number of backups that have been imported.
+func (s *State) CountImports() int { return len(s.getScalars().ImportedClusters) }
