@@ -20,6 +20,7 @@ const (
 	labelQuantile
 	labelState // Of a resource.
 	labelPool  // Tells apart several resources of one kind.
+	labelResource
 )
 
 // labelRoles is indexed by both the OpenTelemetry and the Prometheus spelling of a key.
@@ -35,6 +36,7 @@ var labelRoles = func() map[string]labelRole {
 		labelAddress:  join(FieldPeerAddress) + " upstream peer target dependency",
 		labelSpanKind: "span.kind reporter",
 		labelQuantile: "quantile",
+		labelResource: "resource",
 		labelState: `state mode cpu.mode db.client.connection.state system.memory.state system.filesystem.state
 			nodejs.eventloop.state`,
 		labelPool: `pool pool.name db.client.connection.pool.name jvm.memory.pool.name area mountpoint
@@ -125,6 +127,12 @@ func (s *Series) AddLabel(key, value string) (isOutcome bool) {
 		s.IsUnused = slices.Contains(unusedStates, strings.ToLower(value))
 	case labelPool:
 		s.Member = value
+	case labelResource: // Of kube_pod_container_resource_limits.
+		if s.Measure == MeasureLimit && value == "cpu" {
+			s.Resource = ResourceCPU
+		} else if s.Measure == MeasureLimit && value != "memory" {
+			s.Measure = MeasureOther
+		}
 	}
 	s.Outcome = max(s.Outcome, outcome)
 	return labelStatus <= role && role <= labelSuccess

@@ -48,7 +48,7 @@ type Statistic uint8
 const (
 	StatisticValue Statistic = iota // The value itself, or a mean.
 	StatisticSum                    // The _sum series of a classic histogram or summary.
-	StatisticCount                  // Its _count series.
+	StatisticCount                  // Its _count series, or a gauge that holds a count per reporting period.
 	StatisticMedian
 	StatisticTail // A higher quantile, or the maximum.
 )
@@ -79,8 +79,8 @@ func (m Metric) IsIgnored() bool { return m.Class == ClassIgnored }
 // KeepsLabel accepts one of its labels.
 func (m Metric) IsHealth() bool {
 	if m.Class == ClassResource {
-		isBounded := m.Measure != MeasureOther && m.Instrument == Gauge && m.Resource != ResourceCPU
-		return isBounded || m.Measure == MeasureUtilization || m.Measure == MeasureSaturation
+		isPerCore := m.IsHost && m.Instrument == Counter && m.Measure == MeasureUsage // Hundreds of series per host.
+		return m.Measure != MeasureOther && !isPerCore
 	}
 	return m.Class > ClassIgnored
 }
@@ -115,6 +115,9 @@ func DescribeMetric(name, unit string, instrument Instrument) Metric {
 		} else if parsed.has("p75", "p90", "p95", "p98", "p99", "p999", "90", "95", "99", "max", "maximum") {
 			metric.Statistic = StatisticTail
 		}
+	}
+	if metric.Class == ClassThroughput && instrument == Gauge && parsed.has("sum", "count") {
+		metric.Statistic = StatisticCount
 	}
 	return metric
 }
@@ -184,7 +187,7 @@ func (m *Metric) readUnit(name words, unit string) {
 
 var (
 	requestWords = strings.Fields(`request requests req reqs rq rps qps tps call calls rpc grpc http invocations invoke
-		responses transactions queries commands throughput processed consumed messaging_process`)
+		responses transactions queries commands throughput processed consumed handled messaging_process`)
 	failureWords = strings.Fields(`error errors err errs fail fails failed failure failures exception exceptions timeout
 		timeouts rejected rejections refused denied panics deadlocks 5xx`)
 	// settingWords mark a gauge that holds a setting or describes one past event.
@@ -196,7 +199,8 @@ func (m *Metric) classifyByWords(name words, unit string) Class {
 	isDuration := isLatency || m.IsTime || name.has("duration", "durations", "elapsed")
 	isSize := unit == "By" || name.has("bytes", "size")
 	isLag := name.has("lag", "backlog") && !name.has("repl_backlog") ||
-		name.has("queue", "queued", "outbox") && name.has("depth", "length", "size", "messages", "age", "jobs")
+		name.has("queue", "queued", "outbox") && name.has("depth", "length", "size", "messages", "age", "jobs") ||
+		name.has("jobs", "messages", "tasks") && name.has("waiting", "pending", "ready")
 	switch {
 	case name.hasPrefix("kube", "k8s"): // Object state that knownClasses does not list.
 		return ClassUnknown

@@ -60,26 +60,28 @@ type resourceMeaning struct {
 
 // knownResources has the names whose words would mislead. It is indexed like knownClasses.
 var knownResources = indexNames(map[resourceMeaning]string{
-	{ResourceMemory, MeasureLimit}:      "node_memory_mem_total_bytes",
+	{ResourceMemory, MeasureLimit}:      "node_memory_mem_total_bytes kube_pod_container_resource_limits",
+	{ResourceCPU, MeasureLimit}:         "jvm_cpu_count dotnet_process_cpu_count",
+	{ResourceCPU, MeasureOther}:         "system_cpu_count process_cpu_count",
 	{ResourceMemory, MeasureOther}:      "node_memory_mem_free_bytes container_memory_max_usage_bytes",
 	{ResourceDisk, MeasureLimit}:        "node_filesystem_size_bytes",
 	{ResourceDisk, MeasureOther}:        "node_filesystem_free_bytes",
 	{ResourceDescriptors, MeasureUsage}: "node_filefd_allocated",
 	{ResourceConnections, MeasureUsage}: "redis_connected_clients mysql_global_status_threads_connected",
 	{ResourceConnections, MeasureLimit}: "redis_config_maxclients mysql_global_variables_max_connections",
-	{ResourceConnections, MeasureOther}: "pg_stat_database_numbackends pg_stat_activity",
+	{ResourceConnections, MeasureOther}: "pg_stat_database_numbackends pg_stat_activity pg_stat_activity_count",
 })
 
 var (
 	// processScopes are first words that stand for the process or its container, which share their limits.
-	processScopes = strings.Fields("process container pod k8s")
+	processScopes = strings.Fields("process container pod k8s kube")
 	limitWords    = strings.Fields("limit max maximum capacity")
 	freeWords     = strings.Fields("free available avail idle remaining")
 	shareWords    = strings.Fields("utilization utilisation util ratio percent percentage pct")
 	// neutralWords can occur in the name of a usage or a limit without restricting it to a part of the resource.
 	neutralWords = slices.Concat(processScopes, limitWords, freeWords, shareWords, strings.Fields(`usage used use in inuse
 		active acquired busy open count bytes seconds time resident working set spec client file unix node recent sql cores
-		volume stats`))
+		volume stats pool kb mb gb`))
 	saturationWords = strings.Fields(`throttled throttling cfs pressure pending waiters waiting waits wait queued queue
 		timeouts exhausted rejected`)
 )

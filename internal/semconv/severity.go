@@ -57,8 +57,11 @@ func ParseLevel(text []byte) Level {
 // FindBodyLevel reads a klog header, a level in the header of a text line, or a JSON or logfmt field. A level name in
 // the message itself, as in "no error found", is not a level.
 func FindBodyLevel(body []byte) Level {
+	const maxSearchedBytes = 2048
+	body = body[:min(len(body), maxSearchedBytes)]
 	if len(body) > 0 && body[0] != '{' {
-		if level := findHeaderLevel(body); level != LevelUnknown {
+		hasFields := bytes.IndexByte(body, '=') >= 0 || bytes.IndexByte(body, '{') >= 0
+		if level := findHeaderLevel(body); level != LevelUnknown || !hasFields {
 			return level
 		}
 	}
