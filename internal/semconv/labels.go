@@ -119,9 +119,12 @@ func (s *Series) AddLabel(key, value string) (isOutcome bool) {
 	case labelSpanKind: // Of the Collector's span metrics, and Istio's reporter="source".
 		s.IsClient = s.IsClient || parseName(value).has("client", "producer", "source")
 	case labelQuantile:
-		s.Statistic = StatisticMedian
-		if quantile, _ := strconv.ParseFloat(value, 64); quantile > 0.5 {
-			s.Statistic = StatisticTail
+		s.Quantile, _ = strconv.ParseFloat(value, 64)
+		if s.Quantile > 1 { // Some exporters write percentiles.
+			s.Quantile /= 100
+		}
+		if s.Quantile < 0.5 || s.Quantile >= 1 {
+			s.Class = ClassIgnored
 		}
 	case labelState:
 		s.IsUnused = slices.Contains(unusedStates, strings.ToLower(value))

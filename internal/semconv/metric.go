@@ -1,6 +1,10 @@
 package semconv
 
-import "strings"
+import (
+	"regexp"
+	"strconv"
+	"strings"
+)
 
 // Instrument tells how the points of a metric combine.
 type Instrument uint8
@@ -49,8 +53,6 @@ const (
 	StatisticValue Statistic = iota // The value itself, or a mean.
 	StatisticSum                    // The _sum series of a classic histogram or summary.
 	StatisticCount                  // Its _count series, or a gauge that holds a count per reporting period.
-	StatisticMedian
-	StatisticTail // A higher quantile, or the maximum.
 )
 
 // Metric is the meaning of a metric.
@@ -58,6 +60,7 @@ type Metric struct {
 	Instrument Instrument
 	Class      Class
 	Statistic  Statistic
+	Quantile   float64 // Of a gauge that holds one, and otherwise 0.
 	// Scale converts a value to seconds, bytes or a fraction. It is 0 if neither the unit nor the name states a unit.
 	Scale     float64
 	IsTime    bool // The value is a duration.
@@ -89,6 +92,10 @@ func (m Metric) IsHealth() bool {
 // then the words of the name. It allocates, so callers cache its result.
 func DescribeMetric(name, unit string, instrument Instrument) Metric {
 	metric, parsed := Metric{Instrument: instrument}, parseName(name)
+	if match := percentilePattern.FindStringSubmatch(string(parsed)); match != nil {
+		metric.Quantile, _ = strconv.ParseFloat("0."+match[1], 64)
+		parsed = parseName(strings.Replace(string(parsed), match[0], "_", 1))
+	}
 	if isIgnored(parsed, instrument) {
 		metric.Class = ClassIgnored
 		return metric
@@ -109,18 +116,18 @@ func DescribeMetric(name, unit string, instrument Instrument) Metric {
 	} else if !metric.classifyResource(parsed, unit) {
 		metric.Class = metric.classifyByWords(parsed, unit)
 	}
-	if metric.Class == ClassLatency && instrument == Gauge {
-		if parsed.has("p50", "median", "50") {
-			metric.Statistic = StatisticMedian
-		} else if parsed.has("p75", "p90", "p95", "p98", "p99", "p999", "90", "95", "99", "max", "maximum") {
-			metric.Statistic = StatisticTail
-		}
+	if metric.Class == ClassLatency && parsed.has("median") {
+		metric.Quantile = 0.5
+	} else if metric.Class == ClassLatency && parsed.has("max", "maximum") {
+		metric.Class = ClassUnknown // One request decides it.
 	}
 	if metric.Class == ClassThroughput && instrument == Gauge && parsed.has("sum", "count") {
 		metric.Statistic = StatisticCount
 	}
 	return metric
 }
+
+var percentilePattern = regexp.MustCompile(`_p([0-9]{2,4})`)
 
 var pipelinePrefixes = strings.Fields(`otel otelcol otlp promhttp scrape prometheus_remote_storage prometheus_sd
 	prometheus_target processed_logs processed_spans remote_write_metadata pg_settings`)
@@ -198,7 +205,7 @@ func (m *Metric) classifyByWords(name words, unit string) Class {
 	isLatency := name.has("latency", "latencies", "response_time", "responsetime", "rtt")
 	isDuration := isLatency || m.IsTime || name.has("duration", "durations", "elapsed")
 	isSize := unit == "By" || name.has("bytes", "size")
-	isLag := name.has("lag", "backlog") && !name.has("repl_backlog") ||
+	isLag := name.has("lag", "backlog") && !name.has("repl_backlog", "replication_backlog") ||
 		name.has("queue", "queued", "outbox") && name.has("depth", "length", "size", "messages", "age", "jobs") ||
 		name.has("jobs", "messages", "tasks") && name.has("waiting", "pending", "ready")
 	switch {

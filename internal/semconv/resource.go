@@ -60,16 +60,17 @@ type resourceMeaning struct {
 
 // knownResources has the names whose words would mislead. It is indexed like knownClasses.
 var knownResources = indexNames(map[resourceMeaning]string{
-	{ResourceMemory, MeasureLimit}:      "node_memory_mem_total_bytes kube_pod_container_resource_limits",
-	{ResourceCPU, MeasureLimit}:         "jvm_cpu_count dotnet_process_cpu_count",
-	{ResourceCPU, MeasureOther}:         "system_cpu_count process_cpu_count",
-	{ResourceMemory, MeasureOther}:      "node_memory_mem_free_bytes container_memory_max_usage_bytes",
+	{ResourceMemory, MeasureLimit}: "node_memory_mem_total_bytes kube_pod_container_resource_limits",
+	{ResourceCPU, MeasureLimit}:    "jvm_cpu_count dotnet_process_cpu_count",
+	{ResourceCPU, MeasureOther}:    "system_cpu_count process_cpu_count",
+	{ResourceMemory, MeasureOther}: `node_memory_mem_free_bytes container_memory_max_usage_bytes
+		container_memory_usage_bytes container_memory_usage k8s_pod_memory_usage`, // These count the page cache.
 	{ResourceDisk, MeasureLimit}:        "node_filesystem_size_bytes",
 	{ResourceDisk, MeasureOther}:        "node_filesystem_free_bytes",
 	{ResourceDescriptors, MeasureUsage}: "node_filefd_allocated",
 	{ResourceConnections, MeasureUsage}: "redis_connected_clients mysql_global_status_threads_connected",
 	{ResourceConnections, MeasureLimit}: "redis_config_maxclients mysql_global_variables_max_connections",
-	{ResourceConnections, MeasureOther}: "pg_stat_database_numbackends pg_stat_activity pg_stat_activity_count",
+	{ResourceConnections, MeasureOther}: "go_sql_open_connections pg_stat_database_numbackends pg_stat_activity pg_stat_activity_count",
 })
 
 var (

@@ -84,7 +84,8 @@ func findHeaderLevel(body []byte) Level {
 			isBracketed := start > 0 && body[start-1] == '[' && end < len(body) && body[end] == ']'
 			isPrefix := start == 0 && end < len(body) && body[end] == ':'
 			isColumn := start > 0 && body[start-1] == '\t' && end < len(body) && body[end] == '\t'
-			if isBracketed || isPrefix || isColumn || word[len(word)-1]&lowercaseBit == 0 {
+			isValue := start > 0 && (body[start-1] == '=' || body[start-1] == '/')
+			if isBracketed || isPrefix || isColumn || word[len(word)-1]&lowercaseBit == 0 && !isValue {
 				if level := ParseLevel(word); level != LevelUnknown {
 					return level
 				}

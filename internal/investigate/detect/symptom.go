@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // Kind is the kind of a change. The values appear in results.
@@ -50,6 +51,9 @@ type Symptom struct {
 	Labels []Label
 	// Measure says how the level of a metric follows from its points.
 	Measure Measure
+	// Resource is set if the metric measures one. Limit is its limit in Unit, or 0 if that is unknown.
+	Resource semconv.ResourceKind
+	Limit    float64
 	// Unit is "ratio" for a share, "ms", "1/s", or the unit of a metric.
 	Unit string
 	// Severity, in [0, 1], compares harm across kinds and services. See ComputeSeverity.
@@ -66,13 +70,13 @@ type Measure uint8
 
 // The measures.
 const (
-	MeasureMean           Measure = iota // The mean value of a gauge.
-	MeasureMax                           // The mean of each cell's greatest value.
-	MeasureMin                           // The mean of each cell's least value.
-	MeasureDeltaRate                     // The sum of delta values, or of a distribution's counts, per second.
-	MeasureCumulativeRate                // The increase of a cumulative value or count per second.
-	MeasureDeltaMean                     // Sum / count of a delta distribution.
-	MeasureCumulativeMean                // The increase of the sum / the increase of the count.
+	MeasureMean            Measure = iota // The mean value of a gauge.
+	MeasureMax                            // The mean of each cell's greatest value.
+	MeasureMin                            // The mean of each cell's least value.
+	MeasureRate                           // The increase per second of a counter, or of the count of a distribution.
+	MeasureStreamRate                     // The same for the average stream.
+	MeasureObservationMean                // The increase of the sum / the increase of the count.
+	MeasureShare                          // The share of the increase whose labels state the Kind Failures or Rejections.
 )
 
 // ComputeSeverity returns a Severity below maxSeverity, which is 1 for harm to requests and less for indirect signs. It

@@ -1,0 +1,71 @@
+package metrics
+
+import (
+	"math"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// getLatencyTest returns a test of logarithms, because latencies have a long tail and faults multiply them.
+func getLatencyTest(f *family) changepoint.Test {
+	if f.Quantile > 0.5 {
+		return changepoint.Test{UnitVariance: 0.1 / (1 - f.Quantile), MinDifference: math.Log(3)}
+	}
+	return changepoint.Test{UnitVariance: 0.25, MinDifference: math.Log(1.8)}
+}
+
+// buildLogarithms returns the logarithms of the latencies of f, weighted by their requests.
+func (d *detector) buildLogarithms(f *family) changepoint.Series {
+	// maxCellWeight keeps the cells in which a slow service completes few requests from being outweighed.
+	const maxCellWeight = 30
+	means, _ := d.buildMeans(f)
+	return d.buildSeries(func(cell int) (sum, weight float64) {
+		if means[cell].Sum <= 0 { // A gauge is zero in an interval without requests.
+			return 0, 0
+		}
+		weight = means[cell].Weight
+		if f.Instrument == semconv.Gauge {
+			weight = max(d.countRequests(f, cell), 1)
+		}
+		weight = min(weight, maxCellWeight)
+		return math.Log(means[cell].GetLevel()) * weight, weight
+	})
+}
+
+func (d *detector) detectLatency() {
+	const minAddedSeconds = 0.005
+	for _, f := range d.families {
+		if f.Class != semconv.ClassLatency {
+			continue
+		}
+		logarithms := d.buildLogarithms(f)
+		shift := d.timeline.FindShift(logarithms, getLatencyTest(f))
+		if !d.isPersistent(logarithms, &shift) ||
+			f.IsTime && (math.Exp(shift.Current)-math.Exp(shift.Baseline))*f.Scale < minAddedSeconds {
+			continue
+		}
+		means, measure := d.buildMeans(f)
+		symptom := d.addSymptom(f, detect.Latency, shift, measure, means)
+		symptom.Severity = computeRequestSeverity(logarithms, &shift, d.measureSlowdown(f, &shift))
+	}
+}
+
+// measureSlowdown returns the logarithm of the factor by which the requests of f became slower. It is greatest at the
+// origin, because each caller adds time of its own. The quantile gauges of the same requests are averaged, so that a
+// slowdown of all requests outranks one of the slowest.
+func (d *detector) measureSlowdown(f *family, shift *changepoint.Shift) float64 {
+	sum, count := shift.Current-shift.Baseline, 1.0
+	for _, other := range d.families {
+		if other != f && f.Instrument == semconv.Gauge && other.Instrument == semconv.Gauge &&
+			other.Class == semconv.ClassLatency && other.IsClient == f.IsClient && other.Peer == f.Peer {
+			logarithms := d.buildLogarithms(other)
+			before, after := logarithms.Sum(shift.BaselineCells), logarithms.Sum(shift.Cells)
+			if before.Weight > 0 && after.Weight > 0 {
+				sum, count = sum+max(after.GetLevel()-before.GetLevel(), 0), count+1
+			}
+		}
+	}
+	return sum / count
+}

@@ -1,0 +1,98 @@
+// Package metrics finds symptoms and their mechanisms in the metric series of one service. The meaning of each series
+// comes from package semconv, and a series without a known meaning is never a symptom. The package does no I/O.
+package metrics
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// The upper bounds of detect.Symptom.Severity.
+const (
+	maxRequestSeverity     = 0.9
+	maxIndirectSeverity    = 0.6
+	maxObservationSeverity = 0.3
+)
+
+// detector examines the metrics of one service.
+type detector struct {
+	timeline *changepoint.Timeline
+	service  string
+	families []*family
+	traffic  changepoint.Series // Requests per second, or nil.
+	symptoms []detect.Symptom
+}
+
+func newDetector(timeline *changepoint.Timeline, service string, series []summary.Metric) *detector {
+	d := &detector{timeline: timeline, service: service, families: groupFamilies(series)}
+	_, d.traffic = d.selectTraffic()
+	return d
+}
+
+// FindSymptoms returns the harm that series show, most severe first.
+func FindSymptoms(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
+	d := newDetector(timeline, service, series)
+	for _, f := range d.families {
+		switch f.Class {
+		case semconv.ClassTargets:
+			d.detectUnavailableTargets(f)
+		case semconv.ClassRestarts:
+			d.detectRestarts(f)
+		case semconv.ClassSuccess:
+			d.detectFailureGauge(f)
+		case semconv.ClassFailures:
+			d.detectFailures(f)
+		case semconv.ClassLag:
+			d.detectLag(f)
+		case semconv.ClassLatency, semconv.ClassThroughput, semconv.ClassUnknown:
+			d.detectOutcomes(f)
+		case semconv.ClassResource:
+			d.detectSaturation(f)
+		}
+	}
+	d.detectLatency()
+	d.detectLostThroughput()
+	return d.sortSymptoms()
+}
+
+// FindTraffic returns the requests per second that the service handles, or nil if no series counts them.
+func FindTraffic(timeline *changepoint.Timeline, service string, series []summary.Metric) changepoint.Series {
+	return newDetector(timeline, service, series).traffic
+}
+
+// ListPeers returns the sorted, distinct callees that the labels of series name.
+func ListPeers(series []summary.Metric) (peers []string) {
+	for _, f := range groupFamilies(series) {
+		if f.Peer != "" {
+			peers = append(peers, f.Peer)
+		}
+	}
+	slices.Sort(peers)
+	return slices.Compact(peers)
+}
+
+// addSymptom adds a shift of f. Its levels are those of reported, the series that the evidence query returns, although
+// the shift can have been found in a transformation of that series. The result is valid until the next call.
+func (d *detector) addSymptom(
+	f *family, kind detect.Kind, shift changepoint.Shift, measure detect.Measure, reported changepoint.Series,
+) *detect.Symptom {
+	shift.Baseline, shift.Current = reported.Sum(shift.BaselineCells).GetLevel(), reported.Sum(shift.Cells).GetLevel()
+	symptom := detect.Symptom{
+		Shift: shift, Service: d.service, Kind: kind, Signal: model.Metrics, Name: f.name, Peer: f.Peer,
+		IsOutbound: f.IsClient && f.Class != semconv.ClassResource && f.Class != semconv.ClassLag,
+		Labels:     f.labels, Measure: measure, Unit: f.unit, Severity: detect.ComputeSeverity(&shift, maxIndirectSeverity),
+	}
+	d.symptoms = append(d.symptoms, symptom)
+	return &d.symptoms[len(d.symptoms)-1]
+}
+
+func (d *detector) sortSymptoms() []detect.Symptom {
+	slices.SortStableFunc(d.symptoms, func(a, b detect.Symptom) int { return cmp.Compare(b.Severity, a.Severity) })
+	return d.symptoms
+}

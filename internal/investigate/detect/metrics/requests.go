@@ -1,0 +1,166 @@
+package metrics
+
+import (
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// assumedRequestCount stands for the requests that one point of a gauge summarizes, if no metric counts them.
+const assumedRequestCount = 100
+
+var (
+	failureShareTest   = changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.01}
+	rejectionShareTest = changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.05}
+)
+
+// selectTraffic returns the family that counts the most requests that the service handles, and its rates.
+func (d *detector) selectTraffic() (selected *family, rates changepoint.Series) {
+	maxCount := 0.0
+	for _, f := range d.families {
+		isHistogram := f.Class == semconv.ClassLatency && f.Instrument != semconv.Gauge && f.IsRequest
+		if f.IsClient || f.Class != semconv.ClassThroughput && !isHistogram {
+			continue
+		}
+		series := d.buildRates(f)
+		if count := series.Sum(changepoint.Interval{End: len(series)}).Sum; count > maxCount {
+			selected, rates, maxCount = f, series, count
+		}
+	}
+	return selected, rates
+}
+
+// countRequests estimates the number of requests that one cell of the gauge f summarizes.
+func (d *detector) countRequests(f *family, cell int) float64 {
+	if f.IsClient || d.traffic == nil || d.traffic[cell].Weight == 0 {
+		return assumedRequestCount
+	}
+	return d.traffic[cell].Sum
+}
+
+// computeRequestSeverity returns the Severity of a shift of series, from a score of about 1 to 10.
+func computeRequestSeverity(series changepoint.Series, shift *changepoint.Shift, score float64) float64 {
+	// Harm that is complete in the first cell after a gap can be older than the incident.
+	if !shift.HasOnset && series[shift.Cells.First].GetLevel() > (shift.Baseline+shift.Current)/2 {
+		score /= 2
+	}
+	return maxRequestSeverity * score / (score + 2)
+}
+
+// computeFailureSeverity grows mainly with the number of failures. An origin has at least as many as any one of its
+// callers, although a small caller can have a higher share.
+func computeFailureSeverity(shift *changepoint.Shift, shares changepoint.Series) float64 {
+	const minBaselineShare = 0.002
+	excess := shift.Current - shift.Baseline
+	size := math.Sqrt(math.Log1p(excess / (shift.Baseline + minBaselineShare)))
+	return computeRequestSeverity(shares, shift, size*math.Log10(1+excess*shares.Sum(shift.Cells).Weight))
+}
+
+// hasEnoughFailures reports whether shift is significant, and not a few failures after a long baseline without any.
+func hasEnoughFailures(shares changepoint.Series, shift *changepoint.Shift) bool {
+	const minFailureCount = 4.5
+	return shift.IsSignificant() && shares.Sum(shift.Cells).Sum >= minFailureCount
+}
+
+// detectOutcomes tests the shares of the events of f whose labels state a failure or a rejection.
+func (d *detector) detectOutcomes(f *family) {
+	for _, outcome := range [...]semconv.Outcome{semconv.OutcomeFailed, semconv.OutcomeRejected} {
+		if !slices.ContainsFunc(f.members, func(m member) bool { return m.outcome == outcome }) {
+			continue
+		}
+		kind, test := detect.Failures, failureShareTest
+		if outcome == semconv.OutcomeRejected {
+			kind, test = detect.Rejections, rejectionShareTest
+		}
+		shares := d.buildSeries(func(cell int) (sum, weight float64) {
+			counts, total := f.countEvents(cell)
+			return counts[outcome], total
+		})
+		if shift := d.timeline.FindShift(shares, test); hasEnoughFailures(shares, &shift) {
+			symptom := d.addSymptom(f, kind, shift, detect.MeasureShare, shares)
+			symptom.Unit, symptom.Severity = "ratio", computeFailureSeverity(&shift, shares)
+		}
+	}
+}
+
+// detectFailures tests a metric that has only failures. They must be a noticeable share of the service's requests.
+func (d *detector) detectFailures(f *family) {
+	const minRate = 0.05
+	if f.Instrument == semconv.Gauge {
+		d.detectFailureGauge(f)
+		return
+	}
+	rates, requestRate := d.buildSparseRates(f), d.traffic.Sum(changepoint.Interval{End: len(d.traffic)}).GetLevel()
+	test := changepoint.Test{
+		Distribution: changepoint.Poisson, MinRatio: 3,
+		MinDifference: max(minRate, failureShareTest.MinDifference*requestRate),
+	}
+	if shift := d.timeline.FindShift(rates, test); d.isPersistent(rates, &shift) {
+		d.addSymptom(f, detect.Failures, shift, detect.MeasureRate, rates).Unit = "1/s"
+	}
+}
+
+// detectFailureGauge tests a gauge with the share of requests that succeed, or that fail.
+func (d *detector) detectFailureGauge(f *family) {
+	values, measure := d.buildMeans(f)
+	scale, kind := f.Scale, detect.Failures
+	if scale == 0 {
+		scale = guessShareScale(findMaxLevel(values), 1.5)
+	}
+	if f.Class == semconv.ClassSuccess {
+		kind = detect.Unavailable
+	}
+	shares := d.buildSeries(func(cell int) (sum, weight float64) {
+		share, weight := min(max(scale*values[cell].GetLevel(), 0), 1), min(values[cell].Weight, 1)*d.countRequests(f, cell)
+		if f.Class == semconv.ClassSuccess {
+			share = 1 - share
+		}
+		return share * weight, weight
+	})
+	if shift := d.timeline.FindShift(shares, failureShareTest); hasEnoughFailures(shares, &shift) {
+		d.addSymptom(f, kind, shift, measure, values).Severity = computeFailureSeverity(&shift, shares)
+	}
+}
+
+// guessShareScale returns the Scale of a share without a unit, which is a percentage if it exceeds maxFraction.
+func guessShareScale(maxValue, maxFraction float64) float64 {
+	if maxValue > maxFraction {
+		return 0.01
+	}
+	return 1
+}
+
+// detectLostThroughput tests whether most requests have stopped.
+func (d *detector) detectLostThroughput() {
+	const minLostRequests = 100
+	f, rates := d.selectTraffic()
+	if f == nil {
+		return
+	}
+	shift := d.timeline.FindShift(rates, changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5})
+	if !shift.IsOngoing || !d.isPersistent(rates, &shift) ||
+		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests {
+		return
+	}
+	if f.Instrument == semconv.Gauge {
+		means, measure := d.buildMeans(f)
+		d.addSymptom(f, detect.Throughput, shift, measure, means)
+	} else {
+		d.addSymptom(f, detect.Throughput, shift, detect.MeasureRate, rates).Unit = "1/s"
+	}
+}
+
+func (d *detector) detectLag(f *family) {
+	const minAddedMessages, minAddedSeconds = 50, 5
+	test := changepoint.Test{MinRatio: 3, MinDifference: minAddedMessages}
+	if f.IsTime {
+		test.MinDifference = minAddedSeconds / f.Scale
+	}
+	means, measure := d.buildMeans(f)
+	if shift := d.timeline.FindShift(means, test); d.isPersistent(means, &shift) {
+		d.addSymptom(f, detect.Lag, shift, measure, means)
+	}
+}

@@ -1,0 +1,248 @@
+package metrics
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+const (
+	// exhaustedShare is the share of its limit from which a resource is a symptom even if nothing is harmed yet.
+	exhaustedShare = 0.88
+	// contendedShare is the share from which a resource explains harm.
+	contendedShare = 0.7
+)
+
+// load is the use of one resource.
+type load struct {
+	values  changepoint.Series // In the unit of the metric.
+	measure detect.Measure
+	shares  changepoint.Series // Of the limit, or nil if that is unknown.
+	limit   float64            // In the unit of the metric.
+}
+
+// measureLoad returns the load of the busiest instance or, with isMean or for a counter, of the average instance.
+func (d *detector) measureLoad(f *family, isMean bool) load {
+	var result load
+	switch {
+	case isMean || f.Instrument != semconv.Gauge:
+		result.values, result.measure = d.buildMeans(f)
+	case f.Measure == semconv.MeasureFree || f.IsUnused:
+		result.values, result.measure = d.buildMinima(f), detect.MeasureMin
+	default:
+		result.values, result.measure = d.buildMaxima(f), detect.MeasureMax
+	}
+	isFree := f.Measure == semconv.MeasureFree
+	switch {
+	case f.Measure == semconv.MeasureUtilization && (!f.IsUnused || f.Resource == semconv.ResourceCPU):
+		const maxFraction = 8 // A process can report its CPU use as a number of cores.
+		result.limit, isFree = 1/guessShareScale(findMaxLevel(result.values), maxFraction), f.IsUnused
+		if f.Scale != 0 {
+			result.limit = 1 / f.Scale
+		}
+	// Idle connections and threads are not all that remain, because a pool creates them on demand.
+	case f.Measure == semconv.MeasureUsage && !f.IsUnused, isFree && !isPool(f):
+		result.limit = d.findLimit(f)
+	}
+	if result.limit > 0 {
+		result.shares = d.mapLevels(result.values, func(level float64) float64 {
+			if isFree {
+				return 1 - level/result.limit
+			}
+			return level / result.limit
+		})
+	}
+	return result
+}
+
+func isPool(f *family) bool {
+	return f.Resource == semconv.ResourceConnections || f.Resource == semconv.ResourceThreads
+}
+
+// findLimit returns the limit of the resource that f measures, in the unit of f, or 0. If the instances have different
+// limits, it returns the one that gives the lowest share.
+func (d *detector) findLimit(f *family) (limit float64) {
+	for _, other := range d.families {
+		if other.Resource != f.Resource || other.Pool != f.Pool || other.Member != f.Member {
+			continue
+		}
+		scale := 1.0
+		if f.Instrument == semconv.Gauge && f.Scale != 0 && other.Scale != 0 {
+			scale = other.Scale / f.Scale
+		} else if f.Instrument == semconv.Gauge && strings.Contains(f.unit, "milli") != strings.Contains(other.unit, "milli") {
+			continue
+		}
+		switch {
+		case other.Measure == semconv.MeasureLimit && f.Measure == semconv.MeasureFree:
+			return scale * d.buildMinima(other).Sum(d.timeline.GetCurrent()).GetLevel()
+		case other.Measure == semconv.MeasureLimit:
+			return scale * findMaxLevel(d.buildMaxima(other)[d.timeline.CurrentStart:])
+		case other.Measure == semconv.MeasureFree && f.Measure == semconv.MeasureUsage && !isPool(f):
+			used, free := d.buildMaxima(f), d.buildMaxima(other)
+			limit = max(limit, findMaxLevel(d.buildSeries(func(cell int) (sum, weight float64) {
+				// A container without a limit reports that nothing is available.
+				return used[cell].Sum + scale*free[cell].Sum, min(used[cell].Weight, free[cell].Sum)
+			})))
+		}
+	}
+	return limit
+}
+
+// getShareTest returns the test of the share of its limit that the resource of f uses.
+func getShareTest(f *family) changepoint.Test {
+	if f.Resource == semconv.ResourceCPU || isPool(f) {
+		return changepoint.Test{MinDifference: 0.25}
+	}
+	return changepoint.Test{MinDifference: 0.08}
+}
+
+// getWaitTest returns the test of a metric with semconv.MeasureSaturation. The level of a counter of time or of
+// throttled periods is a share of the time, as is that of a CPU gauge; that of another gauge is a number of waiters.
+func getWaitTest(f *family) changepoint.Test {
+	const minTimeShare, periodsPerSecond, minWaitSeconds = 0.25, 10, 0.02
+	test := changepoint.Test{MinRatio: 3, MinDifference: minTimeShare}
+	switch {
+	case f.Instrument == semconv.Distribution && f.IsTime:
+		test.MinDifference = minWaitSeconds / f.Scale
+	case f.Instrument == semconv.Distribution:
+		test.MinRatio, test.MinDifference = 10, 1000*minWaitSeconds
+	case f.IsTime:
+		test.MinDifference /= f.Scale
+	case f.Resource == semconv.ResourceCPU && f.Instrument == semconv.Counter:
+		test.MinDifference *= periodsPerSecond
+	case f.Resource != semconv.ResourceCPU && f.Instrument == semconv.Gauge:
+		test.MinDifference = 2
+	}
+	return test
+}
+
+// detectSaturation tests whether a resource has reached a known limit, or work has begun to wait for it.
+func (d *detector) detectSaturation(f *family) {
+	if f.Measure == semconv.MeasureLimit || f.Measure == semconv.MeasureOther {
+		return
+	}
+	// One instance that is briefly busy, as each is when it starts, is not a symptom.
+	current := d.measureLoad(f, f.Resource == semconv.ResourceCPU || isPool(f))
+	series, test := current.shares, getShareTest(f)
+	if f.Measure == semconv.MeasureSaturation {
+		series, test = current.values, getWaitTest(f)
+	} else if findMaxLevel(series) < exhaustedShare {
+		return
+	}
+	shift := d.timeline.FindShift(series, test)
+	if !d.isPersistent(series, &shift) || !shift.IsOngoing ||
+		current.shares != nil && getFinalLevel(series, shift.Cells) < exhaustedShare {
+		return
+	}
+	d.addLoad(f, detect.Saturation, shift, &current)
+}
+
+// getFinalLevel returns the level of the last two of cells that have data.
+func getFinalLevel(series changepoint.Series, cells changepoint.Interval) float64 {
+	final := changepoint.Interval{First: cells.End, End: cells.End}
+	for final.First > cells.First && series.CountCells(final) < 2 {
+		final.First--
+	}
+	return series.Sum(final).GetLevel()
+}
+
+func (d *detector) addLoad(f *family, kind detect.Kind, shift changepoint.Shift, current *load) *detect.Symptom {
+	symptom := d.addSymptom(f, kind, shift, current.measure, current.values)
+	symptom.Resource, symptom.Limit = f.Resource, current.limit
+	return symptom
+}
+
+// FindMechanisms returns the resources whose use rose during harm, strongest first. One with the Kind
+// detect.Saturation can explain the harm, and one with detect.Usage is only an observation.
+func FindMechanisms(
+	timeline *changepoint.Timeline, service string, series []summary.Metric, harm *detect.Symptom,
+) []detect.Symptom {
+	d := newDetector(timeline, service, series)
+	hasLimit := map[semconv.ResourceKind]bool{}
+	var withoutLimit []*family
+	for _, f := range d.families {
+		if f.Class != semconv.ClassResource || f.Measure == semconv.MeasureLimit {
+			continue
+		}
+		if !d.addContention(f, harm) {
+			withoutLimit = append(withoutLimit, f)
+		} else if !f.IsHost && f.Measure != semconv.MeasureSaturation {
+			hasLimit[f.Resource] = true
+		}
+	}
+	for _, f := range withoutLimit {
+		d.addCorrelatedUsage(f, harm, hasLimit[f.Resource])
+	}
+	return d.sortSymptoms()
+}
+
+// addContention adds f if it is near its limit or has waiters during harm. It reports whether f can tell.
+func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
+	const minZ = 3 // There is no search, because the cells are those of the harm.
+	for _, isMean := range [...]bool{true, false} {
+		current := d.measureLoad(f, isMean)
+		series, test := current.shares, getShareTest(f)
+		if f.Measure == semconv.MeasureSaturation {
+			series, test = current.values, getWaitTest(f)
+		} else if series == nil {
+			return false
+		}
+		test.MinZ = minZ
+		shift := d.timeline.MeasureShift(series, test, &harm.Shift)
+		share := max(shift.Current, getFinalLevel(series, shift.Cells))
+		if shift.IsSignificant() && (current.shares == nil || share >= contendedShare) {
+			d.addLoad(f, detect.Saturation, shift, &current).Severity += maxObservationSeverity
+			break
+		}
+	}
+	return true
+}
+
+// addCorrelatedUsage adds f if it has grown during harm by more than the traffic has. That explains the harm only if
+// the limit of the resource is unknown. Slow requests hold more connections and threads whatever their cause, so a pool
+// must also have stopped at a plateau.
+func (d *detector) addCorrelatedUsage(f *family, harm *detect.Symptom, hasLimit bool) {
+	isPause := f.Resource == semconv.ResourceGarbageCollection && f.IsTime && f.Instrument == semconv.Counter &&
+		f.Statistic != semconv.StatisticCount
+	if f.IsUnused || f.Measure != semconv.MeasureUsage && !isPause {
+		return
+	}
+	current, test := d.measureLoad(f, true), changepoint.Test{MinRatio: 2}
+	switch {
+	case isPause:
+		const minPausedShare = 0.05
+		test.MinDifference = minPausedShare / f.Scale
+	case f.Resource == semconv.ResourceMemory:
+		test.MinRatio = 1.5
+	case f.Resource == semconv.ResourceCPU && f.Instrument == semconv.Counter:
+		const minAddedCores = 0.1
+		test.MinDifference = minAddedCores
+	case isPool(f):
+		test.MinDifference = 2
+	}
+	if d.traffic != nil && d.traffic.Sum(harm.BaselineCells).Sum > 0 {
+		test.MinRatio *= max(1, d.traffic.Sum(harm.Cells).GetLevel()/d.traffic.Sum(harm.BaselineCells).GetLevel())
+	}
+	shift := d.timeline.MeasureShift(current.values, test, &harm.Shift)
+	if !shift.IsSignificant() {
+		return
+	}
+	kind, severity := detect.Saturation, detect.ComputeSeverity(&shift, maxObservationSeverity)
+	if hasLimit || f.IsHost || isPool(f) && !hasPlateau(d.buildMaxima(f)[shift.Cells.First:shift.Cells.End]) {
+		kind, severity = detect.Usage, severity/4
+	}
+	d.addLoad(f, kind, shift, &current).Severity = severity
+}
+
+// hasPlateau reports whether most cells with data have the greatest level of series.
+func hasPlateau(series changepoint.Series) bool {
+	maxLevel := findMaxLevel(series)
+	others := slices.DeleteFunc(slices.Clone(series), func(sample changepoint.Sample) bool {
+		return sample.Weight == 0 || sample.GetLevel() == maxLevel
+	})
+	return 3*len(others) <= series.CountCells(changepoint.Interval{End: len(series)})
+}

@@ -1,0 +1,166 @@
+package metrics
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+func (d *detector) buildSeries(getSample func(cell int) (sum, weight float64)) changepoint.Series {
+	series := make(changepoint.Series, len(d.timeline.Cells))
+	for cell := range series {
+		if sum, weight := getSample(cell); weight > 0 {
+			series[cell] = changepoint.Sample{Sum: sum, Weight: weight}
+		}
+	}
+	return series
+}
+
+// buildMeans returns the mean of the values of a gauge, of the observations of a distribution or classic histogram, or
+// of the rates of the streams of another counter.
+func (d *detector) buildMeans(f *family) (changepoint.Series, detect.Measure) {
+	switch {
+	case f.Instrument == semconv.Gauge:
+		return d.buildSeries(func(cell int) (sum, weight float64) {
+			total := f.sumCell(cell)
+			return total.GetSum(), float64(total.Count)
+		}), detect.MeasureMean
+	case f.Instrument == semconv.Counter && f.Class != semconv.ClassLatency && f.Class != semconv.ClassLag:
+		return d.buildSeries(func(cell int) (sum, weight float64) {
+			total := f.sumCell(cell)
+			return total.GetSum(), float64(total.ElapsedMillis) / 1000
+		}), detect.MeasureStreamRate
+	default:
+		return d.buildSeries(func(cell int) (sum, weight float64) {
+			for _, m := range f.members {
+				if m.statistic != semconv.StatisticCount {
+					sum += m.Cells[cell].GetSum()
+				}
+			}
+			_, weight = f.countEvents(cell)
+			return sum, weight
+		}), detect.MeasureObservationMean
+	}
+}
+
+// buildMaxima returns the greatest value of a gauge in each cell.
+func (d *detector) buildMaxima(f *family) changepoint.Series {
+	return d.buildSeries(func(cell int) (sum, weight float64) {
+		total := f.sumCell(cell)
+		return total.GetMax(), min(float64(total.Count), 1)
+	})
+}
+
+// buildMinima returns the least value of a gauge in each cell.
+func (d *detector) buildMinima(f *family) changepoint.Series {
+	return d.buildSeries(func(cell int) (sum, weight float64) {
+		total := f.sumCell(cell)
+		return total.GetMin(), min(float64(total.Count), 1)
+	})
+}
+
+// hasEvents reports whether the events of f in cell are known, even if there are none.
+func (f *family) hasEvents(cell int) bool {
+	for _, m := range f.members {
+		if m.Cells[cell].IntervalCount > 0 || m.Instrument == semconv.Gauge && m.Cells[cell].Count > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// buildRates returns the events per second of all streams of f.
+func (d *detector) buildRates(f *family) changepoint.Series {
+	series := d.measureExposure(f.hasEvents)
+	for cell := range series {
+		if series[cell].Weight == 0 {
+			continue
+		}
+		_, series[cell].Sum = f.countEvents(cell)
+		if f.Instrument == semconv.Gauge && f.Statistic != semconv.StatisticCount {
+			series[cell].Sum *= series[cell].Weight / float64(f.sumCell(cell).Count)
+		}
+	}
+	return series
+}
+
+// buildSparseRates is buildRates for a counter that has no series until its first event. The rate is zero wherever the
+// service sends other metrics.
+func (d *detector) buildSparseRates(f *family) changepoint.Series {
+	series := d.measureExposure(d.hasPoints)
+	for cell := range series {
+		_, series[cell].Sum = f.countEvents(cell)
+	}
+	return series
+}
+
+func (d *detector) hasPoints(cell int) bool {
+	for _, f := range d.families {
+		for _, m := range f.members {
+			if m.Cells[cell].Count > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// measureExposure returns a series whose Weight is the seconds over which the events in a cell with data occurred: an
+// increase is recorded in the cell in which its interval ends.
+func (d *detector) measureExposure(hasData func(cell int) bool) changepoint.Series {
+	const maxInterval = 6 * time.Minute
+	cells, series := d.timeline.Cells, make(changepoint.Series, len(d.timeline.Cells))
+	previous, isPreviousFirst := -1, false
+	for cell := range cells {
+		if cell > 0 && cells[cell-1].End != cells[cell].Start {
+			previous = -1
+		}
+		if !hasData(cell) {
+			continue
+		}
+		isFirst := previous < 0 || cells[cell].Start-cells[previous].End > int64(maxInterval)
+		series[cell].Weight = d.timeline.GetSeconds(cell)
+		if !isFirst {
+			gapSeconds := time.Duration(cells[cell].Start - cells[previous].End).Seconds()
+			series[cell].Weight += gapSeconds
+			if isPreviousFirst {
+				series[previous].Weight += gapSeconds
+			}
+		}
+		previous, isPreviousFirst = cell, isFirst
+	}
+	return series
+}
+
+// mapLevels returns series with convert applied to the level of each cell.
+func (d *detector) mapLevels(series changepoint.Series, convert func(level float64) float64) changepoint.Series {
+	return d.buildSeries(func(cell int) (sum, weight float64) {
+		return convert(series[cell].GetLevel()) * series[cell].Weight, series[cell].Weight
+	})
+}
+
+func findMaxLevel(series changepoint.Series) (level float64) {
+	for _, sample := range series {
+		level = max(level, sample.GetLevel())
+	}
+	return level
+}
+
+// countShiftedCells returns the number of cells of shift that are beyond a quarter of the way from the baseline.
+func countShiftedCells(series changepoint.Series, shift *changepoint.Shift) (cellCount int) {
+	for _, sample := range series[shift.Cells.First:shift.Cells.End] {
+		if sample.Weight > 0 && (sample.GetLevel()-shift.Baseline)/(shift.Current-shift.Baseline) > 0.25 {
+			cellCount++
+		}
+	}
+	return cellCount
+}
+
+// isPersistent reports whether shift is significant and more than one outlier: it has several points, and is either still
+// going on or has lasted a minute.
+func (d *detector) isPersistent(series changepoint.Series, shift *changepoint.Shift) bool {
+	return shift.IsSignificant() && countShiftedCells(series, shift) >= min(2, series.CountCells(d.timeline.GetCurrent())) &&
+		(shift.IsOngoing || d.timeline.GetDuration(shift.Cells) >= time.Minute)
+}
