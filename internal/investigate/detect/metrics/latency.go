@@ -8,6 +8,9 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
+// minSlowdown keeps the Severity of a symptom positive.
+const minSlowdown = 0.1
+
 // getLatencyTest returns a test of logarithms, because latencies have a long tail and faults multiply them.
 func getLatencyTest(f *family) changepoint.Test {
 	if f.Quantile > 0.5 {
@@ -53,19 +56,25 @@ func (d *detector) detectLatency() {
 }
 
 // measureSlowdown returns the logarithm of the factor by which the requests of f became slower. It is greatest at the
-// origin, because each caller adds time of its own. The quantile gauges of the same requests are averaged, so that a
-// slowdown of all requests outranks one of the slowest.
+// origin, because each caller adds time of its own. A quantile stands for only some of the requests, so their mean is
+// used if there is one, and otherwise the average over their quantiles.
 func (d *detector) measureSlowdown(f *family, shift *changepoint.Shift) float64 {
 	sum, count := shift.Current-shift.Baseline, 1.0
 	for _, other := range d.families {
-		if other != f && f.Instrument == semconv.Gauge && other.Instrument == semconv.Gauge &&
-			other.Class == semconv.ClassLatency && other.IsClient == f.IsClient && other.Peer == f.Peer {
-			logarithms := d.buildLogarithms(other)
-			before, after := logarithms.Sum(shift.BaselineCells), logarithms.Sum(shift.Cells)
-			if before.Weight > 0 && after.Weight > 0 {
-				sum, count = sum+max(after.GetLevel()-before.GetLevel(), 0), count+1
-			}
+		if f.Quantile == 0 || other == f || other.Class != semconv.ClassLatency || other.IsClient != f.IsClient ||
+			other.Peer != f.Peer {
+			continue
 		}
+		logarithms := d.buildLogarithms(other)
+		before, after := logarithms.Sum(shift.BaselineCells), logarithms.Sum(shift.Cells)
+		if before.Weight == 0 || after.Weight == 0 {
+			continue
+		}
+		slowdown := max(after.GetLevel()-before.GetLevel(), minSlowdown)
+		if other.Quantile == 0 {
+			return slowdown
+		}
+		sum, count = sum+slowdown, count+1
 	}
 	return sum / count
 }
