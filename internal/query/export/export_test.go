@@ -1,0 +1,47 @@
+package export
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+)
+
+func TestParquetBytesDoNotDependOnPageSizes(t *testing.T) {
+	rows := make([]query.Row, 80_000)
+	for index := range rows {
+		rows[index].JSON = fmt.Appendf(nil, `{"time":"%s","body":"%s"}`, model.Time(index), strings.Repeat("x", index%2000))
+	}
+	encodePages := func(pageSize int) []byte {
+		var output bytes.Buffer
+		encoder := newParquetEncoder(&output, listColumns(&query.Request{Signal: model.Logs}))
+		for page := range slices.Chunk(rows, pageSize) {
+			if err := encoder.writeRows(page); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := encoder.finish(); err != nil {
+			t.Fatal(err)
+		}
+		return output.Bytes()
+	}
+	expected := encodePages(len(rows))
+	for _, pageSize := range []int{333, 10_000} {
+		if actual := encodePages(pageSize); !bytes.Equal(actual, expected) {
+			t.Errorf("page_size=%d gives another file, of size_bytes=%d instead of %d", pageSize, len(actual), len(expected))
+		}
+	}
+	file, err := parquet.OpenFile(bytes.NewReader(expected), int64(len(expected)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if file.NumRows() != int64(len(rows)) || len(file.RowGroups()) != 2 {
+		t.Errorf("row_count=%d and row_group_count=%d, expected %d and 2", file.NumRows(), len(file.RowGroups()), len(rows))
+	}
+}
