@@ -41,8 +41,10 @@ func newAgentCommand() *cobra.Command {
 	flags.BoolVar(&options.AllowRemote, "allow-remote", false, "permit listen addresses outside loopback; senders are not authenticated")
 	flags.StringVar(&options.Source, "source", "", "source ID, unique in the tenant (default: the host name)")
 	flags.Int64Var(&options.SpoolBytes, "spool-bytes", agent.DefaultSpoolBytes, "disk limit; each signal gets a third")
-	flags.DurationVar(&options.WatermarkDelay, "watermark-delay", agent.DefaultWatermarkDelay, "longest time from a record's timestamp to its arrival here")
-	flags.DurationVar(&options.HeartbeatInterval, "heartbeat-interval", agent.DefaultHeartbeatInterval, "idle time after which the watermark is sent alone")
+	flags.Var(newDurationFlag(&options.WatermarkDelay, agent.DefaultWatermarkDelay), "watermark-delay",
+		"longest time from a record's timestamp to its arrival here")
+	flags.Var(newDurationFlag(&options.HeartbeatInterval, agent.DefaultHeartbeatInterval), "heartbeat-interval",
+		"idle time after which the watermark is sent alone")
 	flags.BoolVar(&options.CloseOnExit, "close-on-exit", false, "at shutdown, tell the store that this source has ended")
 	requireFlags(command, "data-dir")
 	return command

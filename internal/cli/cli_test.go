@@ -10,38 +10,48 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 )
 
-func TestParseTime(t *testing.T) {
-	now := time.Date(2027, 1, 20, 12, 0, 0, 0, time.UTC)
-	for text, expected := range map[string]string{
-		"now": "2027-01-20T12:00:00Z", "-15m": "2027-01-20T11:45:00Z", "now-1w2d3h": "2027-01-11T09:00:00Z", "+1.5h": "2027-01-20T13:30:00Z",
-		"2027-01-07T15:30:00+05:30": "2027-01-07T10:00:00Z", "1000000000": "1970-01-01T00:00:01Z",
-		"-0": formatTime(now), "--1h": "", "": "", "-": "", "15m": "", "-15": "", "-1d2": "", "yesterday": "", "-99999d99999999h": "",
+func TestParseFilter(t *testing.T) {
+	for expected, texts := range map[string][]string{
+		`service = "checkout"`:         {"service=checkout", "service='checkout'", ` service = "checkout" `, "service=“checkout”"},
+		`service == "checkout"`:        {"service==checkout"},
+		`service in ["a","b"]`:         {"service in a,b", "service in (a,b)", `service IN('a', "b")`, "service in [a, b,]"},
+		`name not in ["a,b","GET /"]`:  {"name NOT  in ('a,b', GET /)"},
+		`version = "2.40"`:             {"version = 2.40"},
+		`attr.code in [500,"500"]`:     {"attr.code=500", "attr.code in (500)"},
+		`attr.ok not in [true,"true"]`: {"attr.ok!=true"},
+		`attr.code = "500"`:            {`attr.code="500"`},
+		`attr.code >= 500`:             {"attr.code>=500"},
+		`duration_ns > "1.5s"`:         {"duration_ns>1.5s"},
+		`name = "GET /a?b=c"`:          {"name=GET /a?b=c"},
+		`body contains "a=b c"`:        {"body contains a=b c", "body contains 'a=b c'"},
+		`body regex "\\btime.?out"`:    {`body=~\btime.?out`, `body=~"\btime.?out"`},
+		`attr.x exists true`:           {"attr.x exists"},
+		`attr.x exists false`:          {"attr.x not exists"},
+		`parent_span_id = null`:        {"parent_span_id=null"},
 	} {
-		actual, err := parseTime(text, now)
-		if (err != nil) != (expected == "") || (err == nil && formatTime(actual) != expected) {
-			t.Errorf("parseTime(%q) = %s, %v; expected %q", text, actual, err, expected)
+		for _, text := range texts {
+			filter, err := parseFilter(text)
+			value, _ := json.Marshal(filter.Value)
+			if actual := fmt.Sprintf("%s %s %s", filter.Field, filter.Op, value); err != nil || actual != expected {
+				t.Errorf("parseFilter(%q) = %s, %v; expected %s", text, actual, err, expected)
+			}
 		}
 	}
 }
 
-func TestParseFilter(t *testing.T) {
-	for text, expected := range map[string]string{
-		"service=checkout":      `{"field":"service","op":"=","value":"checkout"}`,
-		"version = 2.4":         `{"field":"version","op":"=","value":"2.4"}`,
-		"attr.code!=500":        `{"field":"attr.code","op":"!=","value":500}`,
-		`attr.code="500"`:       `{"field":"attr.code","op":"=","value":"500"}`,
-		"duration_ns!=1.5s":     `{"field":"duration_ns","op":"!=","value":1500000000}`,
-		"body contains a=b c":   `{"field":"body","op":"contains","value":"a=b c"}`,
-		"body=~time.?out":       `{"field":"body","op":"regex","value":"time.?out"}`,
-		"attr.x in 1, true,two": `{"field":"attr.x","op":"in","value":[1,true,"two"]}`,
-		"attr.x exists":         `{"field":"attr.x","op":"exists"}`,
+func TestAmbiguousFilterIsRefused(t *testing.T) {
+	for expected, texts := range map[string][]string{
+		"one condition": {"service=a and host=b", "service='a' OR service='b'", "body contains x && host=b"},
+		"is ambiguous": {"service=a,b", "service=a|b", "service=check*", "service='a", "service===a", "service=a host=b",
+			"service in (a,b"},
+		"value is missing": {"service=", "service in ()"},
 	} {
-		filter, err := parseFilter(text)
-		if actual, _ := json.Marshal(filter); err != nil || string(actual) != expected {
-			t.Errorf("parseFilter(%q) = %s, %v; expected %s", text, actual, err, expected)
+		for _, text := range texts {
+			if _, err := parseFilter(text); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("parseFilter(%q) returned error=%v, expected %q", text, err, expected)
+			}
 		}
 	}
 }
@@ -60,7 +70,7 @@ func TestQuerySendsRequestAndEscapesOutput(t *testing.T) {
 		fmt.Fprint(writer, `{"rows": [{"group": {"name": "a\u001b[2J\nb"}, "values": [3, 1.5]}]}`)
 	}))
 	defer server.Close()
-	exitCode, output, errorOutput := runCommand("query", "traces", "--url", server.URL, "--end", "2027-01-07T10:00:00Z",
+	exitCode, output, errorOutput := runCommand("query", "traces", "--url", server.URL, "--end", "1799316000",
 		"--group-by", "name", "--aggregate", "count", "--aggregate", "p99.9(duration_ns)")
 	const expectedOutput = "name         count  p99.9(duration_ns)\n" + `a\x1b[2J\nb  3      1.5` + "\n"
 	if exitCode != 0 || output != expectedOutput {

@@ -41,7 +41,8 @@ func (f *connectionFlags) register(command *cobra.Command) {
 // registerInteractive is register, plus the flags of a command that prints a result and exits.
 func (f *connectionFlags) registerInteractive(command *cobra.Command) {
 	f.register(command)
-	command.PersistentFlags().DurationVar(&f.options.RetryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry a failing request; 0 is unlimited")
+	command.PersistentFlags().Var(newDurationFlag(&f.options.RetryTimeout, defaultRetryTimeout), "retry-timeout",
+		"how long to retry a failing request; 0 is unlimited")
 	command.PersistentFlags().BoolVar(&f.isJSON, "json", false, "print JSON")
 }
 

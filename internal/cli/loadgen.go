@@ -75,10 +75,13 @@ func newLoadgenCommand() *cobra.Command {
 	flags.Var(timeFlag{&f.onset}, "onset", "start of the incident (default: the middle of the range, or 2 minutes into an open range)")
 	flags.Var(durationFlag{&f.incident.Duration}, "incident-duration", "length of the incident (default: to the end)")
 	flags.StringSliceVar(&f.lagSignals, "lag-signals", nil, "signals to send late")
-	flags.DurationVar(&f.run.Lag.Delay, "lag", 40*time.Second, "delay of --lag-signals")
+	flags.Var(newDurationFlag(&f.run.Lag.Delay, 40*time.Second), "lag",
+		"delay of --lag-signals")
 	flags.Float64Var(&f.run.Lag.SourceFraction, "lag-fraction", 1, "share of the sources that lag")
-	flags.DurationVar(&f.run.FreshnessInterval, "freshness-interval", time.Second, "time between freshness probes, which need the read scope; 0 disables them")
-	flags.DurationVar(&f.reportInterval, "report-interval", 5*time.Second, "time between progress lines; 0 disables them")
+	flags.Var(newDurationFlag(&f.run.FreshnessInterval, time.Second), "freshness-interval",
+		"time between freshness probes, which need the read scope; 0 disables them")
+	flags.Var(newDurationFlag(&f.reportInterval, 5*time.Second), "report-interval",
+		"time between progress lines; 0 disables them")
 	flags.BoolVar(&f.shouldVerify, "verify", false, "at the end, check that the store has exactly the acknowledged records")
 	command.MarkFlagsMutuallyExclusive("end", "duration")
 	return command

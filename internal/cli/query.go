@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +20,6 @@ import (
 const defaultWindow = 15 * time.Minute
 
 var (
-	filterPattern    = regexp.MustCompile(`(?s)^([^\s=!<>~]+)(?:\s*(=~|!=|<=|>=|=|<|>)\s*(.*)|\s+(in|contains|regex)\s+(.*)|\s+(exists))$`)
 	aggregatePattern = regexp.MustCompile(`^(?:(count|sum|min|max|avg)|p(\d{1,2}(?:\.\d+)?))(?:\((.*)\))?$`)
 
 	defaultColumns = map[client.Signal][]string{
@@ -70,7 +68,8 @@ func newQueryCommand() *cobra.Command {
 	flags.registerInteractive(command)
 	command.Flags().Var(timeFlag{&request.Start}, "start", "such as -15m, -7d or 2027-01-07T10:00:00Z (default: 15 minutes before --end)")
 	command.Flags().Var(timeFlag{&request.End}, "end", "exclusive (default: now)")
-	command.Flags().StringArrayVarP(&filters, "filter", "f", nil, "FIELD OP VALUE, where OP is =, !=, <, <=, >, >=, =~, in, contains or exists; repeatable")
+	command.Flags().StringArrayVarP(&filters, "filter", "f", nil,
+		"FIELD OP VALUE, where OP is =, !=, <, <=, >, >=, =~, [not] in, contains or [not] exists; repeatable")
 	command.Flags().StringSliceVarP(&request.GroupBy, "group-by", "g", nil, "fields to group by")
 	command.Flags().StringArrayVarP(&aggregates, "aggregate", "a", nil, "count, sum(F), min(F), max(F), avg(F) or a percentile such as p99(F); repeatable")
 	command.Flags().Var(durationFlag{&step}, "step", "also group by time intervals of this length")
@@ -88,50 +87,6 @@ func parseEach[T any](texts []string, parse func(string) (T, error)) (results []
 		results[index], err = parse(texts[index])
 	}
 	return results, err
-}
-
-func parseFilter(text string) (client.Filter, error) {
-	groups := filterPattern.FindStringSubmatch(strings.TrimSpace(text))
-	if groups == nil {
-		return client.Filter{}, fmt.Errorf("--filter=%q is not of the form service=checkout, 'body contains text' or 'attr.key exists'", text)
-	}
-	filter, value := client.Filter{Field: groups[1], Op: cmp.Or(groups[2], groups[4], groups[6])}, groups[3]+groups[5]
-	switch filter.Op {
-	case "exists":
-	case "=~", "regex":
-		filter.Op, filter.Value = "regex", value
-	case "contains":
-		filter.Value = value
-	case "in":
-		var values []any
-		for element := range strings.SplitSeq(value, ",") {
-			values = append(values, parseFilterValue(filter.Field, strings.TrimSpace(element)))
-		}
-		filter.Value = values
-	default:
-		filter.Value = parseFilterValue(filter.Field, value)
-	}
-	return filter, nil
-}
-
-// parseFilterValue returns a number or a boolean where the field can hold one, unless text is in double quotes.
-func parseFilterValue(field, text string) any {
-	isTyped := strings.Contains(field, ".") || slices.Contains([]string{"duration_ns", "value", "count", "sum"}, field)
-	if duration, err := time.ParseDuration(text); err == nil && field == "duration_ns" {
-		return duration.Nanoseconds()
-	}
-	var decoded any
-	if json.Unmarshal([]byte(text), &decoded) == nil {
-		switch decoded.(type) {
-		case string:
-			return decoded
-		case float64, bool:
-			if isTyped {
-				return json.RawMessage(text)
-			}
-		}
-	}
-	return text
 }
 
 func parseAggregate(text string) (client.Aggregate, error) {

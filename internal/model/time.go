@@ -2,8 +2,6 @@ package model
 
 import (
 	"math"
-	"strconv"
-	"strings"
 	"time"
 )
 
@@ -53,25 +51,10 @@ func FloorTime(timeNanos, stepNanos int64) int64 {
 // Time is Unix nanoseconds with the API's text form: RFC 3339 in UTC.
 type Time int64
 
-func (t Time) String() string { return time.Unix(0, int64(t)).UTC().Format(time.RFC3339Nano) }
+// UTC returns t as a time.Time.
+func (t Time) UTC() time.Time { return time.Unix(0, int64(t)).UTC() }
 
-// ParseTime parses RFC 3339 or a decimal string of Unix nanoseconds.
-func ParseTime(text string) (Time, error) {
-	text = strings.TrimSpace(text)
-	if nanos, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return Time(nanos), nil
-	}
-	// RFC 3339 permits lowercase "t" and "z", and a space between date and time.
-	parsed, err := time.Parse(time.RFC3339Nano, strings.Replace(strings.ToUpper(text), " ", "T", 1))
-	if err != nil {
-		return 0, Errorf(CodeInvalidArgument,
-			"time=%q is neither RFC 3339 with a UTC offset (2027-01-07T10:00:00Z) nor decimal Unix nanoseconds", text)
-	}
-	if parsed.Before(time.Unix(0, math.MinInt64)) || parsed.After(time.Unix(0, math.MaxInt64)) {
-		return 0, Errorf(CodeInvalidArgument, "time=%q is outside the years 1678 to 2262", text)
-	}
-	return Time(parsed.UnixNano()), nil
-}
+func (t Time) String() string { return t.UTC().Format(time.RFC3339Nano) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (t Time) MarshalText() ([]byte, error) { return []byte(t.String()), nil }

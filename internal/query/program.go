@@ -2,10 +2,7 @@ package query
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
-	"strconv"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -120,7 +117,7 @@ func convertRequest(request *Request) (shape, error) {
 	}
 	converted.Grouping = &kernel.Grouping{GroupBy: request.GroupBy}
 	if request.Step != "" {
-		step, err := time.ParseDuration(request.Step)
+		step, err := model.ParseDuration(request.Step)
 		if err != nil || step <= 0 {
 			return converted, model.Errorf(model.CodeInvalidArgument, "step=%q is not a positive duration such as 10s", request.Step)
 		}
@@ -159,70 +156,6 @@ func validateRequest(request *Request) error {
 			len(request.GroupBy), len(request.Aggregates), len(request.Fields), maxListLength)
 	default:
 		return nil
-	}
-}
-
-func convertFilters(filters []Filter) ([]kernel.Condition, error) {
-	if len(filters) > maxListLength {
-		return nil, model.Errorf(model.CodeInvalidArgument, "filter has %d entries; the limit is %d", len(filters), maxListLength)
-	}
-	var conditions []kernel.Condition
-	for _, filter := range filters {
-		values, isList := filter.Value.([]any)
-		if texts, isTextList := filter.Value.([]string); isTextList {
-			isList = true
-			for _, text := range texts {
-				values = append(values, text)
-			}
-		}
-		if isList != (filter.Op == OpIn) {
-			return nil, model.Errorf(model.CodeInvalidArgument,
-				"filter on field=%q has op=%q and value=%v: op \"in\", and no other, takes an array", filter.Field, filter.Op, filter.Value)
-		}
-		if !isList {
-			values = []any{filter.Value}
-		}
-		if filter.Op == OpExists && filter.Value == nil {
-			values[0] = true
-		}
-		condition := kernel.Condition{Field: filter.Field, Op: filter.Op}
-		for _, value := range values {
-			literal, ok := convertLiteral(value)
-			if !ok {
-				return nil, model.Errorf(model.CodeInvalidArgument,
-					"filter on field=%q has value=%v, which is not a string, number, boolean or null", filter.Field, value)
-			}
-			condition.Literals = append(condition.Literals, literal)
-		}
-		conditions = append(conditions, condition)
-	}
-	return conditions, nil
-}
-
-func convertLiteral(value any) (literal block.Value, ok bool) {
-	switch typed := value.(type) {
-	case nil:
-		return block.Value{Type: block.Nested}, true
-	case string:
-		return block.NewString(typed), true
-	case bool:
-		return block.NewBool(typed), true
-	case int:
-		return block.NewInt(int64(typed)), true
-	case int64:
-		return block.NewInt(typed), true
-	case model.Time:
-		return block.NewInt(int64(typed)), true
-	case float64:
-		return block.NewFloat(typed), true
-	case json.Number:
-		if integer, err := strconv.ParseInt(string(typed), 10, 64); err == nil {
-			return block.NewInt(integer), true
-		}
-		float, err := typed.Float64()
-		return block.NewFloat(float), err == nil
-	default:
-		return literal, false
 	}
 }
 

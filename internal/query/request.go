@@ -3,7 +3,9 @@ package query
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"math"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -24,6 +26,7 @@ const (
 	OpGreater        = kernel.OpGreater
 	OpGreaterOrEqual = kernel.OpGreaterOrEqual
 	OpIn             = kernel.OpIn
+	OpNotIn          = "not in" // Also matches rows without the field.
 	OpContains       = kernel.OpContains
 	OpRegex          = kernel.OpRegex  // RE2, unanchored.
 	OpExists         = kernel.OpExists // Value is absent, true or false.
@@ -54,7 +57,7 @@ type Request struct {
 	End        model.Time   `json:"end"`
 	Filter     []Filter     `json:"filter,omitempty"`
 	GroupBy    []string     `json:"group_by,omitempty"`
-	Step       string       `json:"step,omitempty"` // A Go duration string.
+	Step       string       `json:"step,omitempty"` // In a form of model.ParseDuration.
 	Aggregates []Aggregate  `json:"aggregates,omitempty"`
 	Fields     []string     `json:"fields,omitempty"` // Restricts record rows to time and these fields.
 	Order      string       `json:"order,omitempty"`  // Default OrderAscending.
@@ -62,11 +65,32 @@ type Request struct {
 	Cursor     string       `json:"cursor,omitempty"`
 }
 
+// ParseRequest decodes a request whose times, in filters too, can be offsets from now.
+func ParseRequest(encoded []byte, now model.Time) (request Request, err error) {
+	if err := request.decodeJSON(encoded, now); err != nil {
+		return request, err
+	}
+	err = resolveFilterTimes(request.Filter, now)
+	for index := 0; index < len(request.Aggregates) && err == nil; index++ {
+		err = resolveFilterTimes(request.Aggregates[index].Filter, now)
+	}
+	return request, err
+}
+
 // UnmarshalJSON requires signal, and makes an absent start or end unbounded.
 func (r *Request) UnmarshalJSON(encoded []byte) error {
+	return r.decodeJSON(encoded, model.Time(time.Now().UnixNano()))
+}
+
+func (r *Request) decodeJSON(encoded []byte, now model.Time) error {
 	type plainRequest Request
 	const absentSignal = model.Signal(math.MaxUint8)
-	decoded := plainRequest{Signal: absentSignal, Start: math.MinInt64, End: math.MaxInt64}
+	decoded := struct {
+		plainRequest
+		Start model.TimeText `json:"start"`
+		End   model.TimeText `json:"end"`
+	}{plainRequest: plainRequest{Signal: absentSignal}}
+	encoded = bytes.TrimPrefix(encoded, []byte("\ufeff"))
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.UseNumber()
 	decoder.DisallowUnknownFields()
@@ -79,8 +103,11 @@ func (r *Request) UnmarshalJSON(encoded []byte) error {
 	if decoded.Signal == absentSignal {
 		return model.Errorf(model.CodeInvalidArgument, "signal is required: one of metrics, traces, logs")
 	}
-	*r = Request(decoded)
-	return nil
+	start, startErr := decoded.Start.Resolve(now, math.MinInt64)
+	end, endErr := decoded.End.Resolve(now, math.MaxInt64)
+	*r = Request(decoded.plainRequest)
+	r.Start, r.End = start, end
+	return errors.Join(startErr, endErr)
 }
 
 // Filter is a condition on one field.

@@ -112,11 +112,13 @@ func TestRowsHaveTheDocumentedJSON(t *testing.T) {
 		{
 			"log", `"signal":"logs","limit":1`,
 			`{"time":"1970-01-01T00:00:01Z","service":"a","host":"h1","source":"s","severity":"error","severity_number":0,"body":"paid 10 <EUR>\n",` +
-				`"template":"TEMPLATE","trace_id":"30313233343536373839616263646566","span_id":"00000000000000ff","resource.host.name":"h1",` +
+				`"template":"TEMPLATE","trace_id":"30313233343536373839616263646566","span_id":"00000000000000ff",` +
+				`"severity_text":"ERROR","resource.host.name":"h1",` +
 				`"resource.service.name":"a","attr.big":"9007199254740993","attr.n":1,"attr.tags":["x",7]}`,
 		},
 		{
-			"invalid UTF-8", `"signal":"logs","start":"2000000000","end":"2000000001","fields":["body","attr.big","host"]`,
+			"invalid UTF-8", `"signal":"logs","start":"1970-01-01T00:00:02Z","end":"1970-01-01T00:00:02.000000001Z",` +
+				`"fields":["body","attr.big","host"]`,
 			`{"time":"1970-01-01T00:00:02Z","body":"invalid ` + "\ufffd" + `","attr.big":9007199254740992}`,
 		},
 		{
@@ -125,7 +127,7 @@ func TestRowsHaveTheDocumentedJSON(t *testing.T) {
 				`{"time":"1970-01-01T00:00:05Z","kind":"server","status":"error","duration_ns":1000000000,"start_time":"1970-01-01T00:00:04Z"}`,
 		},
 		{
-			"histogram point", `"signal":"metrics","start":"4000000000"`,
+			"histogram point", `"signal":"metrics","start":"1970-01-01T00:00:04Z"`,
 			`{"time":"1970-01-01T00:00:04Z","service":"a","name":"latency","type":"histogram","count":3,"sum":4.5,"resource.service.name":"a","bounds":[1],"buckets":[1,2]}`,
 		},
 		{
@@ -145,7 +147,7 @@ func TestRowsHaveTheDocumentedJSON(t *testing.T) {
 			`{"group":{},"values":[0,0,null]}`,
 		},
 		{
-			"sums beyond 64 bits and infinite", `"signal":"metrics","end":"4000000000","group_by":["name","attr.core"],"aggregates":[{"op":"sum","field":"value"}]`,
+			"sums beyond 64 bits and infinite", `"signal":"metrics","end":"1970-01-01T00:00:04Z","group_by":["name","attr.core"],"aggregates":[{"op":"sum","field":"value"}]`,
 			`{"group":{"name":"bytes","attr.core":null},"values":["18446744073709551614"]}{"group":{"name":"cpu","attr.core":0},"values":["Infinity"]}`,
 		},
 		{
@@ -179,30 +181,30 @@ func TestInvalidRequestsNameTheProblem(t *testing.T) {
 		t.Fatal(err)
 	}
 	testCases := map[string]string{
-		`{}`:                                         "signal is required",
-		`{"signal":"spans"}`:                         `signal="spans"`,
-		`{"signal":"logs","filters":[]}`:             `unknown field "filters"`,
-		`{"signal":"logs","start":"yesterday"}`:      `time="yesterday"`,
-		`{"signal":"logs","start":"2","end":"1"}`:    "is before start",
-		`{"signal":"logs","limit":100001}`:           "limit=100001",
-		`{"signal":"logs","order":"up"}`:             `order="up"`,
-		`{"signal":"logs","group_by":["host"]}`:      "need aggregates",
-		`{"signal":"logs","fields":["duration_ns"]}`: `field="duration_ns" is not a field of signal=logs`,
-		`{"signal":"logs","cursor":"AAAA"}`:          `cursor="AAAA"`,
+		`{}`:                                    "signal is required",
+		`{"signal":"spans"}`:                    `signal="spans"`,
+		`{"signal":"logs","filters":[]}`:        `unknown field "filters"`,
+		`{"signal":"logs","start":"yesterday"}`: `time="yesterday"`,
+		`{"signal":"logs","start":"-1m","end":"-2m"}`: "is before start",
+		`{"signal":"logs","limit":100001}`:            "limit=100001",
+		`{"signal":"logs","order":"up"}`:              `order="up"`,
+		`{"signal":"logs","group_by":["host"]}`:       "need aggregates",
+		`{"signal":"logs","fields":["duration_ns"]}`:  `field="duration_ns" is not a field of signal=logs`,
+		`{"signal":"logs","cursor":"AAAA"}`:           `cursor="AAAA"`,
 
-		`{"signal":"traces","cursor":"` + firstPage.NextCursor + `"}`:                  "another request",
-		`{"signal":"logs","filter":[{"field":"body","op":"like","value":"x"}]}`:        `op="like"`,
-		`{"signal":"logs","filter":[{"field":"body","op":"regex","value":"("}]}`:       "missing closing )",
-		`{"signal":"logs","filter":[{"field":"body","op":"in","value":"x"}]}`:          "takes an array",
-		`{"signal":"logs","filter":[{"field":"body","op":"=","value":{}}]}`:            "not a string, number",
-		`{"signal":"logs","filter":[{"field":"body","op":"<"}]}`:                       "needs a value",
-		`{"signal":"traces","filter":[{"field":"duration_ns","op":">","value":"1s"}]}`: `needs a number, not value="1s"`,
-		`{"signal":"logs","step":"0s","aggregates":[{"op":"count"}]}`:                  `step="0s"`,
-		`{"signal":"logs","aggregates":[{"op":"median","field":"attr.n"}]}`:            `op="median"`,
-		`{"signal":"logs","aggregates":[{"op":"sum"}]}`:                                "needs a field",
-		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n"}]}`:          "needs q",
-		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n","q":99}]}`:   "q=99",
-		`{"signal":"logs","group_by":["attr.*","host"],"aggregates":[{"op":"count"}]}`: "has a wildcard",
+		`{"signal":"traces","cursor":"` + firstPage.NextCursor + `"}`:                    "another request",
+		`{"signal":"logs","filter":[{"field":"body","op":"like","value":"x"}]}`:          `op="like"`,
+		`{"signal":"logs","filter":[{"field":"body","op":"regex","value":"("}]}`:         "missing closing )",
+		`{"signal":"logs","filter":[{"field":"body","op":"in","value":"x"}]}`:            "takes an array",
+		`{"signal":"logs","filter":[{"field":"body","op":"=","value":{}}]}`:              "not a string, number",
+		`{"signal":"logs","filter":[{"field":"body","op":"<"}]}`:                         "needs a value",
+		`{"signal":"logs","filter":[{"field":"severity_number","op":">","value":"1s"}]}`: `needs a number, not value="1s"`,
+		`{"signal":"logs","step":"0s","aggregates":[{"op":"count"}]}`:                    `step="0s"`,
+		`{"signal":"logs","aggregates":[{"op":"median","field":"attr.n"}]}`:              `op="median"`,
+		`{"signal":"logs","aggregates":[{"op":"sum"}]}`:                                  "needs a field",
+		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n"}]}`:            "needs q",
+		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n","q":99}]}`:     "q=99",
+		`{"signal":"logs","group_by":["attr.*","host"],"aggregates":[{"op":"count"}]}`:   "has a wildcard",
 	}
 	for body, expected := range testCases {
 		if _, err := executeJSON(t, engine, body); !model.HasCode(err, model.CodeInvalidArgument) || !strings.Contains(err.Error(), expected) {

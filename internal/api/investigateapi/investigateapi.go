@@ -37,12 +37,9 @@ func Register(router *api.Router, service *investigate.Service) {
 	router.Handle("GET /api/v1/services", api.ScopeRead, api.WriteError, h.getOverview)
 }
 
-func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.Request) (err error) {
-	var body investigate.Request
-	if err := api.DecodeJSON(request, &body); err != nil {
-		return err
-	}
-	if body.Snapshot, err = api.GetSnapshotID(request, body.Snapshot); err != nil {
+func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.Request) error {
+	body, err := h.decodeRequest(request)
+	if err != nil {
 		return err
 	}
 	startTime, statistics := time.Now(), &query.Statistics{}
@@ -78,21 +75,8 @@ func (h handlers) exportMarkdown(writer http.ResponseWriter, request *http.Reque
 	return nil
 }
 
-// parseTimeParameter returns a query parameter, or defaultTime if it is absent.
-func parseTimeParameter(request *http.Request, name string, defaultTime model.Time) (model.Time, error) {
-	text := request.URL.Query().Get(name)
-	if text == "" {
-		return defaultTime, nil
-	}
-	parsed, err := model.ParseTime(text)
-	if err != nil {
-		return 0, model.Errorf(model.CodeInvalidArgument, "parameter %s: %v", name, err)
-	}
-	return parsed, nil
-}
-
 func (h handlers) listInvestigations(writer http.ResponseWriter, request *http.Request) error {
-	before, err := parseTimeParameter(request, "before", math.MaxInt64)
+	before, err := parseTimeParameter(request, "before", model.Time(time.Now().UnixNano()), math.MaxInt64)
 	if err != nil {
 		return err
 	}
@@ -114,18 +98,19 @@ func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	end, err := parseTimeParameter(request, "end", model.Time(snapshot.Epoch.SealedAt))
+	now := model.Time(snapshot.Epoch.SealedAt)
+	end, err := parseTimeParameter(request, "end", now, now)
 	if err != nil {
 		return err
 	}
-	start, err := parseTimeParameter(request, "start", end-model.Time(defaultOverviewRange))
+	start, err := parseTimeParameter(request, "start", now, end-model.Time(defaultOverviewRange))
 	if err != nil {
 		return err
 	}
 	var step time.Duration
 	if text := request.URL.Query().Get("step"); text != "" {
-		if step, err = time.ParseDuration(text); err != nil {
-			return model.Errorf(model.CodeInvalidArgument, "step=%q is not a Go duration such as 30s", text)
+		if step, err = model.ParseDuration(text); err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "step=%q is not a duration such as 30s", text)
 		}
 	}
 	times := model.TimeRange{Start: int64(start), End: int64(end)}

@@ -68,7 +68,7 @@ func parseDuration(read *queryapi.Read, name string, defaultDuration time.Durati
 	if strings.Trim(text, "0123456789.") == "" {
 		text += "s"
 	}
-	duration, err := syntax.ParseDuration(text)
+	duration, err := model.ParseDuration(text)
 	if err != nil || duration <= 0 || duration > maxDuration {
 		read.Fail(name, "it is not a positive duration of at most 10 years, such as 15s")
 		return defaultDuration

@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
-	commonmodel "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -42,24 +42,21 @@ func (c *call) fail(name, reason string) {
 	}
 }
 
-// parseTime returns Unix milliseconds. The parameter is Unix seconds, RFC 3339, or the native API's Unix nanoseconds.
+// parseTime returns Unix milliseconds.
 func (c *call) parseTime(name string, defaultMillis int64) int64 {
 	text := c.request.Form.Get(name)
 	if text == "" {
 		return defaultMillis
 	}
-	const minNanos = 1e17
-	if nanos, err := strconv.ParseInt(text, 10, 64); err == nil && nanos >= minNanos {
-		return nanos / 1e6
+	const maxNanos = maxTimeMillis * 1e6
+	parsed, err := model.ParseClampedTime(text, time.UnixMilli(c.nowMillis).UTC(), -maxNanos, maxNanos)
+	if err != nil {
+		c.fail(name, err.Error())
 	}
-	if seconds, err := strconv.ParseFloat(text, 64); err == nil && !math.IsNaN(seconds) {
-		return int64(min(max(math.Round(seconds*1000), -maxTimeMillis), maxTimeMillis))
+	if strings.Trim(text, "-0123456789") == "." { // Prometheus rounds fractional seconds, and truncates RFC 3339.
+		return parsed.UTC().Round(time.Millisecond).UnixMilli()
 	}
-	if parsed, err := time.Parse(time.RFC3339Nano, text); err == nil {
-		return min(max(parsed.UnixMilli(), -maxTimeMillis), maxTimeMillis)
-	}
-	c.fail(name, "it is neither Unix seconds nor RFC 3339")
-	return 0
+	return parsed.UTC().UnixMilli()
 }
 
 // parseDuration returns 0 for an absent parameter.
@@ -68,11 +65,11 @@ func (c *call) parseDuration(name string) time.Duration {
 	if seconds, err := strconv.ParseFloat(text, 64); err == nil && math.Abs(seconds) < maxTimeMillis/1000 {
 		return time.Duration(math.Round(seconds * float64(time.Second)))
 	}
-	duration, err := commonmodel.ParseDuration(text)
+	duration, err := model.ParseDuration(text)
 	if err != nil && text != "" {
 		c.fail(name, "it is neither seconds nor a duration such as 5m")
 	}
-	return time.Duration(duration)
+	return duration
 }
 
 // parseCount returns 0, which means no limit, for an absent parameter or for -1.

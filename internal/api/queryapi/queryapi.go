@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
@@ -36,6 +37,9 @@ func (h *handler) decodeRequest(httpRequest *http.Request) (request query.Reques
 	snapshotID, err := request.GetSnapshotID()
 	if err == nil {
 		snapshot, err = h.router.ResolveSnapshot(httpRequest, snapshotID)
+	}
+	if err == nil { // Offsets count from the seal, so that every page and every repetition has the same range.
+		request, err = query.ParseRequest(body, model.Time(snapshot.Epoch.SealedAt))
 	}
 	return request, snapshot, err
 }

@@ -32,7 +32,7 @@ func newTestRouter() *api.Router {
 		builder.AppendBlock(spans)
 	}
 	router := api.NewRouter(api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
-		return catalog.Snapshot{ID: cmp.Or(id, "newest"), Tenant: tenant}, nil
+		return catalog.Snapshot{ID: cmp.Or(id, "newest"), Tenant: tenant, Epoch: &catalog.Epoch{}}, nil
 	}})
 	Register(router, query.NewMemoryEngine([]*block.Block{
 		blocktest.Build("default", model.Metrics,

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"maps"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // The field names that other packages treat specially.
@@ -19,6 +19,7 @@ const (
 	FieldBody    = "body"
 	FieldTraceID = "trace_id"
 
+	fieldSeverity  = "severity"
 	resourcePrefix = "resource."
 )
 
@@ -29,15 +30,18 @@ const (
 	formatAny    format = iota
 	formatNumber        // A string literal is parsed as a number.
 	formatTime          // Unix nanoseconds, shown and parsed as RFC 3339.
-	formatLowercase
+	formatText          // Always a string.
+	formatName          // One of a few lowercase names.
+	formatID            // Lowercase hexadecimal.
 )
 
 // field computes one value per row from the columns of a block.
 type field struct {
-	name     string
-	format   format
-	fallback block.Value // The value of a row for which no layer has one.
-	layers   []layer     // A later layer overrides an earlier one where its value is not null.
+	name      string
+	format    format
+	fallback  block.Value   // The value of a row for which no layer has one.
+	layers    []layer       // A later layer overrides an earlier one where its value is not null.
+	normalize normalizeFunc // Optional.
 	// isSpanStart selects time minus duration instead of the layers, which then only name the columns.
 	isSpanStart bool
 }
@@ -72,27 +76,41 @@ func (f *field) appendColumns(columns []string) []string {
 }
 
 // newEnumField returns a field that shows an integer column as names[value], with names[0] where it is absent.
-func newEnumField(name string, names ...string) *field {
+func newEnumField(name, prefix string, names ...string) *field {
 	values := make([]block.Value, len(names))
 	for index := range names {
 		values[index] = block.NewString(names[index])
 	}
-	return newField(name, formatLowercase, layer{name, func(stored block.Value, _ *[]byte) block.Value {
+	return newField(name, formatName, layer{name, func(stored block.Value, _ *[]byte) block.Value {
 		if uint64(stored.Int) < uint64(len(values)) {
 			return values[stored.Int]
 		}
 		return newString(stored.AppendText(nil))
-	}}).withFallback(values[0])
+	}}).withFallback(values[0]).withNormalizer(newEnumNormalizer(prefix, names...))
 }
 
 // newTextField returns a field whose value is text derived from the entries of a dictionary column. Empty text is null.
 func newTextField(name, column string, getText func(encoded []byte) []byte) *field {
-	return newField(name, formatAny, layer{column, func(stored block.Value, _ *[]byte) block.Value {
+	return newField(name, formatText, layer{column, func(stored block.Value, _ *[]byte) block.Value {
 		if text := getText(stored.Bytes); len(text) > 0 {
 			return newString(text)
 		}
 		return null
 	}})
+}
+
+// newSeriesNameField returns a field that shows names[getIndex(series)], or null for an index outside names.
+func newSeriesNameField(name, prefix string, getIndex func(*block.Series) int, names ...string) *field {
+	return newField(name, formatName, layer{block.ColumnSeries, func(stored block.Value, _ *[]byte) block.Value {
+		if index := getIndex(block.ParseSeries(stored.Bytes)); index >= 0 && index < len(names) {
+			return block.NewString(names[index])
+		}
+		return null
+	}}).withNormalizer(newNameNormalizer(prefix, names...))
+}
+
+func newIDField(name string, sizeBytes int) *field {
+	return newField(name, formatID, layer{name, deriveHexadecimal}).withNormalizer(newIDNormalizer(sizeBytes))
 }
 
 func deriveHexadecimal(stored block.Value, arena *[]byte) block.Value {
@@ -109,23 +127,6 @@ func deriveHexadecimal(stored block.Value, arena *[]byte) block.Value {
 	return newString((*arena)[start:])
 }
 
-var severityNames = [...][]byte{[]byte("trace"), []byte("debug"), []byte("info"), []byte("warn"), []byte("error"), []byte("fatal")}
-
-func deriveSeverityName(stored block.Value, _ *[]byte) block.Value {
-	const numbersPerName = 4
-	if stored.Int < 1 || stored.Int > int64(numbersPerName*len(severityNames)) {
-		return null
-	}
-	return newString(severityNames[(stored.Int-1)/numbersPerName])
-}
-
-func deriveLowercase(stored block.Value, _ *[]byte) block.Value {
-	if len(stored.Bytes) == 0 {
-		return null
-	}
-	return newString(bytes.ToLower(stored.Bytes))
-}
-
 var sourceField = newTextField("source", block.ColumnOrigin, func(origin []byte) []byte { return []byte(block.ParseOrigin(origin).Source) })
 
 // intrinsicFields lists the fields of each signal other than attributes, in the order of a record.
@@ -138,35 +139,34 @@ var intrinsicFields = func() [model.SignalCount][]*field {
 		sourceField,
 		newTextField("scope", block.ColumnOrigin, func(origin []byte) []byte { return []byte(block.ParseOrigin(origin).ScopeName) }),
 	}
-	newIDField := func(name string) *field { return newField(name, formatLowercase, layer{name, deriveHexadecimal}) }
+	traceID, spanID := newIDField(block.ColumnTraceID, 16), newIDField(block.ColumnSpanID, 8)
 	spanStart := newField("start_time", formatTime, layer{column: block.ColumnTime}, layer{column: block.ColumnDuration})
 	spanStart.isSpanStart = true
 	return [model.SignalCount][]*field{
 		model.Logs: slices.Concat(common, []*field{
-			newField("severity", formatLowercase,
-				layer{block.ColumnSeverityNumber, deriveSeverityName}, layer{block.ColumnSeverityText, deriveLowercase}),
+			newField(fieldSeverity, formatName,
+				layer{block.ColumnSeverityText, deriveLevel}, layer{block.ColumnSeverityNumber, deriveLevel},
+			).withNormalizer(normalizeLevel),
 			newColumnField(block.ColumnSeverityNumber, formatNumber).withFallback(block.NewInt(0)),
 			newColumnField(block.ColumnBody, formatAny),
 			newTextField(block.ColumnTemplate, block.ColumnTemplate, func(template []byte) []byte { return template }),
-			newIDField(block.ColumnTraceID), newIDField(block.ColumnSpanID),
+			traceID, spanID, newColumnField(block.ColumnSeverityText, formatText),
 		}),
 		model.Traces: slices.Concat(common, []*field{
-			newColumnField(block.ColumnName, formatAny).withFallback(newString(nil)),
-			newEnumField(block.ColumnKind, "unspecified", "internal", "server", "client", "producer", "consumer"),
-			newEnumField(block.ColumnStatus, "unset", "ok", "error"),
-			newColumnField(block.ColumnStatusMessage, formatAny),
+			newColumnField(block.ColumnName, formatText).withFallback(newString(nil)),
+			newEnumField(block.ColumnKind, "span_kind", semconv.SpanKindNames...),
+			newEnumField(block.ColumnStatus, "status_code", semconv.StatusNames...),
+			newColumnField(block.ColumnStatusMessage, formatText),
 			newColumnField(block.ColumnDuration, formatNumber).withFallback(block.NewInt(0)),
 			spanStart,
-			newIDField(block.ColumnTraceID), newIDField(block.ColumnSpanID), newIDField(block.ColumnParentSpanID),
+			traceID, spanID, newIDField(block.ColumnParentSpanID, 8),
 		}),
 		model.Metrics: slices.Concat(common, []*field{
 			newTextField("name", block.ColumnSeries, block.GetSeriesName),
-			newTextField("type", block.ColumnSeries, func(series []byte) []byte {
-				return []byte([...]string{"gauge", "sum", "histogram", "exponential_histogram", "summary"}[block.ParseSeries(series).Kind])
-			}),
-			newTextField("temporality", block.ColumnSeries, func(series []byte) []byte {
-				return []byte([...]string{"", "delta", "cumulative", ""}[min(block.ParseSeries(series).Temporality, block.Cumulative+1)])
-			}),
+			newSeriesNameField("type", "", func(series *block.Series) int { return int(series.Kind) },
+				"gauge", "sum", "histogram", "exponential_histogram", "summary"),
+			newSeriesNameField("temporality", "aggregation_temporality",
+				func(series *block.Series) int { return int(series.Temporality) - 1 }, "delta", "cumulative"),
 			newTextField("unit", block.ColumnSeries, func(series []byte) []byte { return []byte(block.ParseSeries(series).Unit) }),
 			newColumnField(block.ColumnStartTime, formatTime),
 			newColumnField(block.ColumnValue, formatNumber), newColumnField(block.ColumnCount, formatNumber),

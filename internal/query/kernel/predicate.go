@@ -86,7 +86,7 @@ func CompilePredicate(signal model.Signal, condition Condition) (*Predicate, err
 	case OpGreater, OpGreaterOrEqual:
 		p.acceptedOrders, p.isComparison = [3]bool{false, condition.Op == OpGreaterOrEqual, true}, true
 	default:
-		return nil, p.newError("is not supported: expected =, !=, <, <=, >, >=, in, contains, regex, exists or sample")
+		return nil, p.newError("is not supported: expected =, !=, <, <=, >, >=, in, not in, contains, regex, exists or sample")
 	}
 	return p, p.compileLiterals()
 }
@@ -101,8 +101,11 @@ func (p *Predicate) compileTextSearch() error {
 		return p.newError("needs a string, not value=" + string(appendJSON(nil, literal)))
 	}
 	if p.Op == OpContains {
-		if p.field.format == formatLowercase {
+		switch p.field.format {
+		case formatName:
 			literal.Bytes = bytes.ToLower(literal.Bytes)
+		case formatID:
+			literal.Bytes = []byte(model.NormalizeID(string(literal.Bytes)))
 		}
 		p.matchText, p.requiredStrings = func(text []byte) bool { return bytes.Contains(text, literal.Bytes) }, [][]byte{literal.Bytes}
 		return nil
@@ -130,6 +133,9 @@ func (p *Predicate) compileSample() error {
 }
 
 func (p *Predicate) compileLiterals() error {
+	if err := p.normalizeLiterals(); err != nil {
+		return err
+	}
 	for _, literal := range p.Literals {
 		switch {
 		case isNull(&literal) && p.isComparison:
@@ -185,12 +191,18 @@ func (p *Predicate) addStringLiteral(text []byte) error {
 			return p.newError("has an invalid value: " + err.Error())
 		}
 		p.numbers = append(p.numbers, number{bits: int64(parsed)})
-	case valueFormat == formatLowercase:
+	case valueFormat == formatID:
 		text = bytes.ToLower(text)
 	case integerErr == nil && (valueFormat == formatNumber || integer > MaxSafeInteger || integer < -MaxSafeInteger):
 		p.numbers = append(p.numbers, number{bits: integer})
 	case floatErr == nil && (valueFormat == formatNumber || slices.Contains([]string{"NaN", "Infinity", "-Infinity"}, string(text))):
 		p.numbers = append(p.numbers, number{int64(math.Float64bits(float)), true})
+	case p.Field == block.ColumnDuration:
+		duration, err := model.ParseDuration(string(text))
+		if err != nil {
+			return p.newError("needs a number or a duration: " + err.Error())
+		}
+		p.numbers = append(p.numbers, number{bits: int64(duration)})
 	case valueFormat == formatNumber:
 		return p.newError("needs a number, not value=" + strconv.Quote(string(text)))
 	}

@@ -1,0 +1,65 @@
+package investigateapi
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// windowText is an investigate.Window as a client writes it.
+type windowText struct {
+	Start model.TimeText `json:"start"`
+	End   model.TimeText `json:"end"`
+}
+
+func (w *windowText) resolveTimes(now model.Time) (*investigate.Window, error) {
+	if w == nil {
+		return nil, nil
+	}
+	start, startErr := w.Start.Resolve(now, 0)
+	end, endErr := w.End.Resolve(now, 0)
+	return &investigate.Window{Start: start, End: end}, errors.Join(startErr, endErr)
+}
+
+// decodeRequest counts offsets from the seal if the request names a snapshot, so that the result is repeatable.
+func (h handlers) decodeRequest(request *http.Request) (decoded investigate.Request, err error) {
+	var body struct {
+		investigate.Request
+		Current  *windowText `json:"current"`
+		Baseline *windowText `json:"baseline"`
+	}
+	if err := api.DecodeJSON(request, &body); err != nil {
+		return decoded, err
+	}
+	decoded = body.Request
+	decoded.Snapshot, err = api.GetSnapshotID(request, body.Snapshot)
+	if err != nil {
+		return decoded, err
+	}
+	now := model.Time(time.Now().UnixNano())
+	if decoded.Snapshot != "" && (body.Current != nil || body.Baseline != nil) {
+		snapshot, err := h.router.ResolveSnapshot(request, decoded.Snapshot)
+		if err != nil {
+			return decoded, err
+		}
+		now = model.Time(snapshot.Epoch.SealedAt)
+	}
+	decoded.Current, err = body.Current.resolveTimes(now)
+	if err == nil {
+		decoded.Baseline, err = body.Baseline.resolveTimes(now)
+	}
+	return decoded, err
+}
+
+// parseTimeParameter returns a query parameter, or defaultTime if it is absent.
+func parseTimeParameter(request *http.Request, name string, now, defaultTime model.Time) (model.Time, error) {
+	parsed, err := model.TimeText(request.URL.Query().Get(name)).Resolve(now, defaultTime)
+	if err != nil {
+		return 0, model.Errorf(model.CodeInvalidArgument, "parameter %s: %v", name, err)
+	}
+	return parsed, nil
+}
