@@ -103,14 +103,27 @@ func readKeys(path string) ([]Key, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
 	decoder.KnownFields(true)
 	var keys []Key
-	if err := decoder.Decode(&keys); err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("keys_file=%s: %w", path, err)
+	for { // Concatenated files can be several YAML documents.
+		var document []Key
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("keys_file=%s: %w", path, err)
+		}
+		keys = append(keys, document...)
 	}
+	byDigest := map[string]*Key{}
 	for index := range keys {
-		keys[index].SHA256 = strings.ToLower(keys[index].SHA256)
-		if err := keys[index].validate(); err != nil {
+		key := &keys[index]
+		key.SHA256 = strings.ToLower(key.SHA256)
+		earlier, err := byDigest[key.SHA256], key.validate()
+		if earlier != nil && (earlier.Tenant != key.Tenant || !slices.Equal(earlier.Scopes, key.Scopes)) {
+			err = errors.New("an earlier entry has the same sha256 with another tenant or other scopes")
+		}
+		if err != nil {
 			return nil, fmt.Errorf("keys_file=%s, entry %d: %w", path, index+1, err)
 		}
+		byDigest[key.SHA256] = key
 	}
 	return keys, nil
 }
