@@ -20,7 +20,10 @@ const (
 	// peerWindow is a third of the main job's window, which the peers could not finish in a practical time.
 	peerWindow       = 5 * time.Minute
 	peerShiftSeconds = 15
-	gaugeNamePattern = `.*(utilization|usage|limit|used|ratio|lag|max|state|open|size|active|waiters|connections|bytes|connection_count|tasks|messages|requests)`
+	// With peers, both sides get the default fleet of the load generator.
+	peerServiceCount  = 40
+	peerIncidentCount = 2
+	gaugeNamePattern  = `.*(utilization|usage|limit|used|ratio|lag|max|state|open|size|active|waiters|connections|bytes|connection_count|tasks|messages|requests)`
 )
 
 // peerJob approximates an investigation on the peers by the aggregations that it needs. It ranks nothing.
@@ -66,28 +69,29 @@ func (j *peerJob) measure(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		log.Printf("peers: %s; %.1f CPU-s", concurrent.All, concurrent.CPUSeconds)
-		j.results.PeersAlone, j.results.Peers = append(j.results.PeersAlone, alone), append(j.results.Peers, concurrent)
+		j.results.addRound("peers, alone", alone)
+		j.results.addRound("peers, 5-minute windows, no ingest", concurrent)
 	}
 	return nil
 }
 
 func (j *peerJob) runRound(ctx context.Context, requestCount int) (round, error) {
 	processes := []*devcluster.Process{j.servers[model.Metrics].Process, j.servers[model.Traces].Process, j.servers[model.Logs].Process}
-	var latencies roundLatencies
+	var recorder roundRecorder
 	var group errgroup.Group
-	requests := j.requests.drawRequests(requestCount, j.load.baselineAges)
+	requests := j.requests.drawRequests(requestShiftedWindows, requestCount, j.load.baselineAges)
 	startCPUSeconds, startTime := getCPUSeconds(processes...), time.Now()
 	for _, request := range requests {
 		group.Go(func() error {
-			defer func() { latencies.record(request, time.Since(startTime)) }()
+			defer func() { recorder.recordLatency(request, time.Since(startTime)) }()
 			return j.investigate(ctx, j.load.fleet.ListScope(request.Service))
 		})
 	}
 	err := group.Wait()
-	current := round{CPUSeconds: getCPUSeconds(processes...) - startCPUSeconds}
-	latencies.summarize(&current)
-	return current, err
+	return recorder.summarize(clusterUsage{
+		Seconds: time.Since(startTime).Seconds(), NodeCount: len(processes),
+		CPUSeconds: getCPUSeconds(processes...) - startCPUSeconds,
+	}), err
 }
 
 // investigate sends all queries of both windows in parallel. An empty scope is the whole fleet.

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"math"
@@ -21,9 +23,16 @@ const (
 	// windowMargin is the data beyond the window length, within which the requests shift their windows.
 	windowMargin     = time.Minute
 	progressInterval = 15 * time.Second
+	// minDefaultServiceCount leaves room for a dozen independent incidents.
+	minDefaultServiceCount = 480
+	// minIncidentRequestRate, per second, gives a fault on one host of the service enough requests to be observable.
+	minIncidentRequestRate = 5
 )
 
-var incidentScenarios = []loadgen.Scenario{loadgen.ScenarioCanaryRelease, loadgen.ScenarioSlowDependency, loadgen.ScenarioBadHost}
+var incidentScenarios = []loadgen.Scenario{
+	loadgen.ScenarioCanaryRelease, loadgen.ScenarioSlowDependency, loadgen.ScenarioBadHost,
+	loadgen.ScenarioCPUExhaustion, loadgen.ScenarioAttributeValue, loadgen.ScenarioFailingDependency,
+}
 
 // workload is the data of the main job: one baseline per tier, and a live range with incidents. Processes with equal
 // flags derive the same workload.
@@ -32,7 +41,10 @@ type workload struct {
 	window        time.Duration
 	baselineAges  []time.Duration // Ascending.
 	incidentCount int
+	longWindows   []time.Duration
+	gatewayCount  int
 	startText     string
+	originText    string
 	clientOptions client.Options
 
 	fleet          *loadgen.Fleet
@@ -47,51 +59,117 @@ func (w *workload) register(flags *pflag.FlagSet) {
 	flags.DurationVar(&w.window, "window", 15*time.Minute, "length of each window")
 	flags.DurationSliceVar(&w.baselineAges, "baseline-ages", []time.Duration{time.Hour, 7 * 24 * time.Hour, 21 * 24 * time.Hour},
 		"ages of the baselines; the youngest must be hot and the oldest cold")
-	flags.IntVar(&w.incidentCount, "incidents", 2, "number of simultaneous incidents")
-	flags.StringVar(&w.startText, "start", "", "RFC 3339 start of the live range (default: one window and a minute ago)")
+	flags.IntVar(&w.incidentCount, "incidents", 12, "number of simultaneous incidents")
+	flags.IntVar(&w.config.ServiceCount, "services", 0,
+		"number of services that share the load (default: 4,000 times --scale, at least 480)")
+	flags.IntVar(&w.gatewayCount, "gateways", 0, "send through this many simulated gateway Collectors per process")
+	flags.DurationSliceVar(&w.longWindows, "long-windows", nil,
+		"lengths for the case long, such as 1h,6h; the live range starts twice the longest earlier")
+	flags.StringVar(&w.originText, "baseline-origin", "", "RFC 3339 time from which --baseline-ages count (default: --start)")
+	flags.StringVar(&w.startText, "start", "", "RFC 3339 start of the live range (default: as long ago as the windows need)")
 	flags.StringSliceVar(&w.clientOptions.URLs, "url", nil, "node URLs of an existing cluster; its key is $EPOCHSTORE_API_KEY")
 }
 
 func (w *workload) getRangeLength() time.Duration { return w.window + windowMargin }
 
+// getHistoryLength returns the length of the live range before the first request.
+func (w *workload) getHistoryLength() time.Duration {
+	length := w.getRangeLength()
+	for _, window := range w.longWindows {
+		length = max(length, 2*window+windowMargin)
+	}
+	return length + w.getGatewayDelay()
+}
+
+// getGatewayDelay returns how much earlier the current windows end because of gateways.
+func (w *workload) getGatewayDelay() time.Duration {
+	if w.gatewayCount > 0 {
+		return gatewayCoverageDelay - hostCoverageDelay
+	}
+	return 0
+}
+
+// newFleet spreads the load of --scale over the services. A host has at least 30 to 60 series.
+func (w *workload) newFleet() (*loadgen.Fleet, error) {
+	reference, err := loadgen.NewFleet(loadgen.Config{Seed: w.config.Seed, Scale: w.config.Scale})
+	if err != nil {
+		return nil, err
+	}
+	config := reference.GetConfig()
+	seriesCount := config.HostCount * config.SeriesPerHost
+	config.ServiceCount = cmp.Or(w.config.ServiceCount, max(minDefaultServiceCount, config.ServiceCount))
+	config.HostCount = max(config.HostCount, 3*config.ServiceCount)
+	config.SeriesPerHost = max(1, seriesCount/config.HostCount)
+	return loadgen.NewFleet(config)
+}
+
+// parseTimeFlag returns defaultTime for an empty text.
+func parseTimeFlag(name, text string, defaultTime time.Time) (time.Time, error) {
+	if text == "" {
+		return defaultTime, nil
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return parsed, fmt.Errorf("--%s: %w", name, err)
+	}
+	return parsed, nil
+}
+
 // plan builds the fleet and the incidents. They start a third of a window before the first complete window ends.
-func (w *workload) plan() (err error) {
+func (w *workload) plan() error {
 	w.clientOptions.APIKey, w.clientOptions.RetryTimeout = os.Getenv("EPOCHSTORE_API_KEY"), retryTimeout
-	if w.fleet, err = loadgen.NewFleet(w.config); err != nil {
+	slices.Sort(w.baselineAges)
+	var errs [3]error
+	w.fleet, errs[0] = w.newFleet()
+	w.liveStart, errs[1] = parseTimeFlag("start", w.startText, time.Now().Add(-w.getHistoryLength()).Truncate(time.Second))
+	w.baselineOrigin, errs[2] = parseTimeFlag("baseline-origin", w.originText, w.liveStart)
+	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	slices.Sort(w.baselineAges)
-	w.liveStart = time.Now().Add(-w.getRangeLength()).Truncate(time.Second)
-	if w.startText != "" {
-		if w.liveStart, err = time.Parse(time.RFC3339, w.startText); err != nil {
-			return fmt.Errorf("--start: %w", err)
-		}
+	return w.planIncidents(w.liveStart.Add(w.getHistoryLength() - w.getGatewayDelay() - w.window/3))
+}
+
+// planIncidents draws incidents of which none is in a service that another's faulty services call, directly or not.
+// The ground truth of each is then independent of the others. They can share callers.
+func (w *workload) planIncidents(onset time.Time) error {
+	w.incidents = nil
+	services := w.fleet.ListServices()
+	var changedServices, calledServices []string
+	intersects := func(first, second []string) bool {
+		return slices.ContainsFunc(first, func(name string) bool { return slices.Contains(second, name) })
 	}
-	w.baselineOrigin, w.incidents = w.liveStart, nil
-	onset := model.Time(w.liveStart.Add(w.getRangeLength() - w.window/3).UnixNano())
-	var changedServices []string
 	for seed := uint64(0); len(w.incidents) < w.incidentCount; seed++ {
-		if seed > uint64(100*w.incidentCount) {
+		if seed > uint64(1000*w.incidentCount) {
 			return fmt.Errorf("the fleet is too small for --incidents=%d", w.incidentCount)
 		}
-		scenario := incidentScenarios[len(w.incidents)%len(incidentScenarios)]
-		incident, err := w.fleet.PlanIncident(loadgen.IncidentOptions{Scenario: scenario, Seed: seed, Onset: onset})
+		incident, err := w.fleet.PlanIncident(loadgen.IncidentOptions{
+			Scenario: incidentScenarios[len(w.incidents)%len(incidentScenarios)],
+			Seed:     seed, Onset: model.Time(onset.UnixNano()),
+		})
 		if err != nil {
 			return err
 		}
-		names := []string{incident.Causes[0].Service}
+		var names, scope []string
+		var requestRate float64
+		for _, service := range services {
+			if name := incident.Causes[0].Service; service.Name == name || slices.Contains(service.Dependencies, name) {
+				names, scope = append(names, service.Name), append(scope, w.fleet.ListScope(service.Name)...)
+				requestRate = max(requestRate, service.RequestRate)
+			}
+		}
 		for _, release := range incident.HarmlessReleases {
 			names = append(names, release.Service)
 		}
-		if !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(changedServices, name) }) {
-			w.incidents, changedServices = append(w.incidents, incident), append(changedServices, names...)
+		if requestRate >= minIncidentRequestRate && !intersects(names, calledServices) && !intersects(scope, changedServices) {
+			w.incidents = append(w.incidents, incident)
+			changedServices, calledServices = append(changedServices, names...), slices.Concat(calledServices, scope, names)
 		}
 	}
 	return nil
 }
 
 func (w *workload) newRunOptions(start time.Time, endNanos int64, partition loadgen.Partition) loadgen.RunOptions {
-	options := loadgen.RunOptions{Client: w.clientOptions}
+	options := loadgen.RunOptions{Client: w.clientOptions, GatewayCount: w.gatewayCount}
 	options.Client.RetryTimeout = 0
 	options.GenerateOptions = loadgen.GenerateOptions{
 		Times: model.TimeRange{Start: start.UnixNano(), End: endNanos}, Partition: partition, CloseStreams: true, ConstantRate: true,

@@ -118,7 +118,9 @@ func (s *statistics) recordEnqueued(batch *Batch) {
 	s.report.BacklogBytes += int64(len(batch.Payload))
 }
 
-func (s *statistics) recordAcknowledged(batch *Batch, acknowledgement client.Acknowledgement, latency time.Duration) {
+func (s *statistics) recordAcknowledged(
+	batch *Batch, sentBytes int, acknowledgement client.Acknowledgement, latency time.Duration,
+) {
 	s.acknowledgementLatency.Record(latency)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -127,7 +129,7 @@ func (s *statistics) recordAcknowledged(batch *Batch, acknowledgement client.Ack
 	totals := &s.totals[batch.Signal]
 	totals.Batches++
 	totals.Records += int64(batch.RecordCount)
-	totals.Bytes += int64(len(batch.Payload))
+	totals.Bytes += int64(sentBytes)
 	if acknowledgement.IsDuplicate {
 		s.report.Duplicates++
 	}

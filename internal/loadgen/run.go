@@ -30,6 +30,9 @@ type RunOptions struct {
 	Client             client.Options
 	Session            string // Default: random.
 	DisableCompression bool   // Batches are otherwise compressed with zstd.
+	// GatewayCount, if positive, sends the batches through that many simulated Collectors with default settings.
+	// Session, DisableCompression and Lag then have no effect.
+	GatewayCount int
 	// MaxBacklogBytes limits the batches that are generated but not acknowledged. At the limit, generation waits.
 	// Default: 256 MiB.
 	MaxBacklogBytes int64
@@ -52,7 +55,8 @@ type Runner struct {
 	stopped    context.Context
 	stop       context.CancelFunc
 	// probeRequests is ready to receive while the freshness prober is waiting for a batch.
-	probeRequests chan freshnessProbe
+	probeRequests    chan freshnessProbe
+	gatewayPipelines []gatewayPipeline // By gateway, then by signal.
 }
 
 // streamQueue holds the unacknowledged batches of one stream. It has a sending goroutine exactly while it is not empty.
@@ -68,6 +72,7 @@ func NewRunner(fleet *Fleet, options RunOptions) (*Runner, error) {
 	r := &Runner{
 		fleet: fleet, options: options, backlog: semaphore.NewWeighted(options.MaxBacklogBytes),
 		streams: make([][model.SignalCount]streamQueue, len(fleet.hosts)), probeRequests: make(chan freshnessProbe),
+		gatewayPipelines: newGatewayPipelines(options.GatewayCount),
 	}
 	r.stopped, r.stop = context.WithCancel(context.Background())
 	r.statistics.report.Start, r.statistics.report.End = model.Time(options.Times.Start), model.Time(options.Times.Start)
@@ -115,13 +120,22 @@ func (r *Runner) Run(ctx context.Context) error {
 		if endNanos > time.Now().UnixNano() {
 			r.isLive.Store(true)
 		}
-		return sleepUntil(r.stopped, endNanos) == nil
+		timeout := 2 * metricInterval // A gateway that catches up fills its batches.
+		if r.isLive.Load() {
+			timeout = gatewayBatchTimeout
+		}
+		return sleepUntil(r.stopped, endNanos) == nil && r.flushGateways(ctx, senders, endNanos-timeout) == nil
 	}
 	senders.Go(func() error {
 		defer stopProbes()
-		endNanos, err := r.fleet.Generate(ctx, options, func(batch *Batch) error { return r.enqueueBatch(ctx, senders, *batch) })
+		endNanos, err := r.fleet.Generate(ctx, options, func(batch *Batch) error {
+			if r.options.GatewayCount > 0 {
+				return r.addToGateway(ctx, senders, batch)
+			}
+			return r.enqueueBatch(ctx, senders, *batch)
+		})
 		r.statistics.recordProgress(endNanos)
-		return err
+		return cmp.Or(err, r.flushGateways(ctx, senders, math.MaxInt64))
 	})
 	defer context.AfterFunc(ctx, r.stop)()
 	return senders.Wait()
@@ -141,6 +155,15 @@ func (r *Runner) getBacklogCharge(batch *Batch) int64 {
 	return min(r.options.MaxBacklogBytes, int64(len(batch.Payload))+batchOverheadBytes)
 }
 
+// reserveBacklog waits for space for batch, which sendRequest releases.
+func (r *Runner) reserveBacklog(ctx context.Context, batch *Batch) error {
+	err := r.backlog.Acquire(ctx, r.getBacklogCharge(batch))
+	if err == nil {
+		r.statistics.recordEnqueued(batch)
+	}
+	return err
+}
+
 func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batch Batch) error {
 	if payload := batch.Payload; r.options.DisableCompression || len(payload) == 0 {
 		batch.Payload = bytes.Clone(payload)
@@ -151,10 +174,9 @@ func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batc
 	if batch.Closed && r.isLive.Load() {
 		batch.SendTime += int64(hashToFraction(uint64(batch.SourceIndex), uint64(batch.Signal)) * float64(flushInterval))
 	}
-	if err := r.backlog.Acquire(ctx, r.getBacklogCharge(&batch)); err != nil {
+	if err := r.reserveBacklog(ctx, &batch); err != nil {
 		return err
 	}
-	r.statistics.recordEnqueued(&batch)
 	queue := &r.streams[batch.SourceIndex][batch.Signal]
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -190,6 +212,10 @@ func (r *Runner) sendBatch(ctx context.Context, batch *Batch) error {
 	if !r.options.DisableCompression {
 		request.Encoding = "zstd"
 	}
+	return r.sendRequest(ctx, batch, request)
+}
+
+func (r *Runner) sendRequest(ctx context.Context, batch *Batch, request client.Batch) error {
 	startTime := time.Now()
 	acknowledgement, err := r.client.SendBatch(ctx, request)
 	if err != nil {
@@ -199,7 +225,7 @@ func (r *Runner) sendBatch(ctx context.Context, batch *Batch) error {
 		return fmt.Errorf("the store rejected record_count=%d: %s", acknowledgement.RejectedCount, acknowledgement.RejectedMessage)
 	}
 	latency := time.Since(startTime)
-	r.statistics.recordAcknowledged(batch, acknowledgement, latency)
+	r.statistics.recordAcknowledged(batch, len(request.Body), acknowledgement, latency)
 	r.backlog.Release(r.getBacklogCharge(batch))
 	request.Body, batch.Payload = nil, nil
 	select {
@@ -218,7 +244,8 @@ func (r *Runner) WaitUntilLive(ctx context.Context) error {
 	const pollInterval = 50 * time.Millisecond
 	for {
 		report, now := r.GetReport(), time.Now()
-		if now.UnixNano()-int64(report.End) < int64(time.Second) && report.BacklogBatches < int64(len(r.streams)) {
+		backlogLimit := int64(cmp.Or(2*len(r.gatewayPipelines), len(r.streams)))
+		if now.UnixNano()-int64(report.End) < int64(time.Second) && report.BacklogBatches < backlogLimit {
 			return nil
 		}
 		if err := sleepUntil(ctx, now.Add(pollInterval).UnixNano()); err != nil {

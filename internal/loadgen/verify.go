@@ -48,6 +48,9 @@ func (r *Runner) runProbe(ctx context.Context, probe freshnessProbe) error {
 	return r.withSnapshot(ctx, []string{probe.commitToken}, func(snapshot client.Snapshot) error {
 		r.statistics.freshness.Record(time.Since(probe.acknowledgedAt))
 		batch := probe.batch
+		if batch.Sequence == 0 { // A gateway's batch has no stream of its own.
+			return nil
+		}
 		streams, err := r.client.ListCoverage(ctx, snapshot.ID, client.CoverageFilter{Source: batch.Source, Signal: batch.Signal})
 		if err == nil && !slices.ContainsFunc(streams, func(stream client.StreamCoverage) bool {
 			return stream.Session == batch.Session && stream.Sequence >= batch.Sequence
@@ -94,7 +97,7 @@ func (r *Runner) VerifyCounts(ctx context.Context) error {
 				storedCount, err := r.client.CountRecords(ctx, client.QueryRequest{
 					Snapshot: snapshot.ID, Signal: client.Signal(signal.String()),
 					Start: time.Unix(0, int64(report.Start)), End: time.Unix(0, int64(report.End)),
-					Filter: []client.Filter{{Field: "source", Op: "in", Value: r.fleet.ListSources(r.options.Partition)}},
+					Filter: []client.Filter{{Field: "host", Op: "in", Value: r.fleet.ListSources(r.options.Partition)}},
 				})
 				if expectedCount := report.Signals[signal].Records; err == nil && storedCount != expectedCount {
 					err = fmt.Errorf("signal=%s has stored_count=%d, but acknowledged_count=%d", signal, storedCount, expectedCount)

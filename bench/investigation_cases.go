@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+)
+
+const (
+	// settleDelay follows a restart, so that the leaders are balanced and the backlog is visible before a round.
+	settleDelay = 5 * time.Second
+	// killDelay lets the requests reach the node before it is killed.
+	killDelay = 20 * time.Millisecond
+)
+
+// investigationCases lists the values of --cases in their default order. docs/benchmarks.md describes them.
+var investigationCases = []string{"first", "own", "service", "cold", "alone", "shifted", "long", "users", "kill"}
+
+// measureCase runs the rounds of one element of investigationCases.
+func (b *mainJob) measureCase(ctx context.Context, name string) error {
+	b.isFaultFree.Store(name != "kill")
+	defer b.isFaultFree.Store(false)
+	ages := b.load.baselineAges
+	rounds := roundSeries{name: name, count: b.repeatCount}
+	setRequests := func(kind requestKind, baselineAges []time.Duration) {
+		rounds.drawRequests = func() []client.InvestigationRequest {
+			return b.requests.drawRequests(kind, b.requestCount, baselineAges)
+		}
+	}
+	switch name {
+	case "first":
+		rounds.count = 1
+		setRequests(requestOwnWindows, ages)
+	case "own":
+		rounds.replaysEvidence = true
+		setRequests(requestOwnWindows, ages)
+	case "service":
+		setRequests(requestServiceOnly, nil)
+	case "cold":
+		rounds.emptiesCaches = true
+		setRequests(requestOwnWindows, ages[len(ages)-1:])
+	case "shifted":
+		setRequests(requestShiftedWindows, ages)
+	case "alone":
+		return b.measureSingleRequests(ctx)
+	case "long":
+		return b.measureLongWindows(ctx)
+	case "users":
+		defer b.startProfiles(ctx, b.load.clientOptions, name, min(b.usersDuration, 20*time.Second))()
+		return b.runUsers(ctx, name, b.usersDuration)
+	default:
+		return b.measureNodeKills(ctx)
+	}
+	return b.measureRounds(ctx, rounds)
+}
+
+// roundSeries describes the rounds of one row of the results.
+type roundSeries struct {
+	name            string
+	count           int
+	emptiesCaches   bool // Of every node, before each round. The kernel's page cache stays.
+	replaysEvidence bool // After the last round.
+	drawRequests    func() []client.InvestigationRequest
+}
+
+func (b *mainJob) measureRounds(ctx context.Context, rounds roundSeries) error {
+	var last round
+	for index := range rounds.count {
+		if err := sleep(ctx, b.roundInterval); err != nil {
+			return err
+		}
+		if rounds.emptiesCaches {
+			if err := b.emptyCaches(ctx); err != nil {
+				return fmt.Errorf("empty the caches: %w", err)
+			}
+		}
+		waitForProfiles := b.startProfiles(ctx, b.load.clientOptions, fmt.Sprint(rounds.name, index+1), b.roundInterval)
+		if b.profileDirectory != "" {
+			time.Sleep(300 * time.Millisecond) // The profilers start in this time.
+		}
+		last = b.runRound(ctx, rounds.name, rounds.drawRequests(), func() {})
+		waitForProfiles()
+	}
+	if rounds.replaysEvidence {
+		return b.verifyEvidence(ctx, last)
+	}
+	return nil
+}
+
+func (b *mainJob) emptyCaches(ctx context.Context) error {
+	return forEachNode(b.load.clientOptions, func(_ int, connection *client.Client) error {
+		_, err := connection.Call(ctx, http.MethodDelete, "/api/v1/admin/caches", nil, nil)
+		return err
+	})
+}
+
+func (b *mainJob) measureSingleRequests(ctx context.Context) error {
+	for index, name := range []string{"alone, scoped", "alone, fleet-wide"} {
+		drawRequests := func() []client.InvestigationRequest {
+			request := b.requests.drawRequest(requestOwnWindows, index == 1, b.load.baselineAges[:1])
+			return []client.InvestigationRequest{request}
+		}
+		rounds := roundSeries{name: name, count: b.repeatCount, emptiesCaches: true, drawRequests: drawRequests}
+		if err := b.measureRounds(ctx, rounds); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *mainJob) measureLongWindows(ctx context.Context) error {
+	for _, length := range b.load.longWindows {
+		rounds := roundSeries{
+			name: fmt.Sprint("long, ", length), count: b.repeatCount, emptiesCaches: true,
+			drawRequests: func() []client.InvestigationRequest { return b.requests.drawLongRequests(b.requestCount, length) },
+		}
+		if err := b.measureRounds(ctx, rounds); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureNodeKills kills a node of a local cluster under each round, which reads one snapshot, and compares the answers
+// with those after its restart.
+func (b *mainJob) measureNodeKills(ctx context.Context) error {
+	for index := 0; index < b.repeatCount && b.cluster != nil; index++ {
+		requests := b.requests.drawRequests(requestOwnWindows, b.requestCount, b.load.baselineAges)
+		snapshot, err := b.client.CreateSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		for index := range requests {
+			requests[index].Snapshot = snapshot.ID
+		}
+		current := b.runRound(ctx, "kill", requests, func() {
+			time.Sleep(killDelay)
+			b.cluster.Nodes[2*index%len(b.cluster.Nodes)].Kill()
+		})
+		if err := b.recoverFromKill(ctx); err != nil {
+			return err
+		}
+		if err := compareAnswers(current, b.runRound(ctx, "kill, repeated", requests, func() {})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recoverFromKill restarts the killed node and waits until the load has caught up.
+func (b *mainJob) recoverFromKill(ctx context.Context) error {
+	if err := b.cluster.startStoppedNodes(ctx); err != nil {
+		return err
+	}
+	if err := b.runner.WaitUntilLive(ctx); err != nil {
+		return err
+	}
+	return sleep(ctx, settleDelay)
+}
+
+func validateCases(names []string) error {
+	for _, name := range names {
+		if !slices.Contains(investigationCases, name) {
+			return fmt.Errorf("--cases: name=%q is not one of %v", name, investigationCases)
+		}
+	}
+	return nil
+}
