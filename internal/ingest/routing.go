@@ -61,7 +61,7 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 		Metadata: shard.Metadata{
 			Stream:   model.StreamKey{Tenant: request.Tenant, Source: request.Source, Session: request.Session, Signal: request.Signal},
 			Sequence: request.Sequence, BatchID: request.BatchID, Watermark: request.Watermark, IsDeclared: request.HasWatermark,
-			IsClosed: request.Closed, DeliveryID: rand.Uint64(),
+			IsClosed: request.Closed, IsAnonymous: request.Source == "", DeliveryID: rand.Uint64(),
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
 	}

@@ -168,6 +168,7 @@ func (d *decoder) checkAttributeCount(messageName string, count int) {
 // recordSentTime accounts for a record time that is in the payload.
 func (d *decoder) recordSentTime(timeNanos int64) {
 	d.batch.NewestSentTime = max(d.batch.NewestSentTime, timeNanos)
+	d.batch.sentTimes.add(timeNanos)
 	if !d.batch.HasSubsecondTime {
 		d.batch.HasSubsecondTime = timeNanos%int64(time.Second) != 0
 	}

@@ -80,6 +80,7 @@ func (d *decoder) decodeLogRecord(record []byte) {
 // selectLogTime returns the first nonzero of the sent, observed and receive times, and checks it.
 func (d *decoder) selectLogTime(sentTime, observedTime int64) int64 {
 	d.batch.HasSubsecondTime = d.batch.HasSubsecondTime || observedTime%1e9 != 0
+	d.batch.sentTimes.add(observedTime)
 	if sentTime != 0 {
 		d.recordSentTime(sentTime)
 		d.checkTime("time_unix_nano", sentTime)

@@ -75,6 +75,7 @@ type Batch struct {
 	NewestSentTime int64
 	// HasSubsecondTime reports whether any record time in the payload is not a whole second.
 	HasSubsecondTime bool
+	sentTimes        timePrecision
 
 	RejectedCount   int64
 	RejectedMessage string // The reason for the first rejection.

@@ -183,6 +183,8 @@ func (a *attempt) decideByKeyLocked() decision {
 		}
 		return decision{err: model.Errorf(model.CodeConflict, "batch_id=%q of source=%q signal=%s was used for a different payload",
 			a.batch.batchID, a.header.Stream.Source, a.header.Stream.Signal)}
+	case a.batch.records.NewestSentTime <= untimed:
+		return decision{duplicateSequence: a.findContentLocked()}
 	case a.header.IndexTime > max(a.leader.maxIndexTimes[getSourceKey(a.header.Stream)], a.table.spilledIndexTime):
 		return decision{} // The common case: the batch is newer than all others of its source, so it is not a retry.
 	default:

@@ -20,6 +20,8 @@ type Metadata struct {
 	IsDeclared bool
 	IsClosed   bool
 	IsShared   bool // See Header.IsShared.
+	// IsAnonymous reports that the sender did not state its source, which other senders can therefore have too.
+	IsAnonymous bool
 	// DeliveryID is random for each client request. It keeps a node that repeats the forwarding of a request from
 	// duplicating a batch that has no other ID.
 	DeliveryID uint64
@@ -27,7 +29,7 @@ type Metadata struct {
 
 // AppendEncoded appends the RPC encoding of m.
 func (m *Metadata) AppendEncoded(buffer []byte) []byte {
-	buffer = append(appendStreamKey(buffer, &m.Stream), encodeFlags(m.IsDeclared, m.IsClosed, m.IsShared))
+	buffer = append(appendStreamKey(buffer, &m.Stream), encodeFlags(m.IsDeclared, m.IsClosed, m.IsShared, m.IsAnonymous))
 	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, m.Sequence), m.BatchID)
 	return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, m.Watermark), m.DeliveryID)
 }
@@ -35,7 +37,7 @@ func (m *Metadata) AppendEncoded(buffer []byte) []byte {
 // ReadMetadata is the inverse of Metadata.AppendEncoded.
 func ReadMetadata(reader *wire.Reader) Metadata {
 	metadata := Metadata{Stream: readStreamKey(reader)}
-	metadata.IsDeclared, metadata.IsClosed, metadata.IsShared = readFlags(reader)
+	readFlags(reader, &metadata.IsDeclared, &metadata.IsClosed, &metadata.IsShared, &metadata.IsAnonymous)
 	metadata.Sequence, metadata.BatchID = reader.ReadUvarint(), reader.ReadString()
 	metadata.Watermark, metadata.DeliveryID = reader.ReadVarint(), reader.ReadUint64()
 	return metadata
@@ -87,7 +89,7 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 		},
 		records: records, sizeBytes: int64(records.Records.SizeBytes()), batchID: metadata.BatchID, entry: entry{header: header, payload: payload},
 	}
-	batch.deriveKeys(xxh3.Hash128(decompressed), metadata.DeliveryID)
+	batch.deriveKeys(xxh3.Hash128(decompressed), metadata)
 	return batch, nil
 }
 
@@ -116,7 +118,7 @@ const (
 	domainDelivery
 )
 
-func (b *Batch) deriveKeys(digest xxh3.Uint128, deliveryID uint64) {
+func (b *Batch) deriveKeys(digest xxh3.Uint128, metadata *Metadata) {
 	header := b.entry.header
 	digestBytes := digest.Bytes()
 	var scratch [256]byte
@@ -127,11 +129,16 @@ func (b *Batch) deriveKeys(digest xxh3.Uint128, deliveryID uint64) {
 		b.entry.contentKey = hashRecordKey(append(identity, digestBytes[:]...))
 	case b.batchID != "":
 		identity := wire.AppendBytes(appendStreamKey(append(scratch[:0], domainOpaqueID), &source), b.batchID)
-		b.entry.idKey, b.entry.contentKey = hashRecordKey(identity), hashRecordKey(append(identity, digestBytes[:]...))
+		b.entry.contentKey = hashRecordKey(append(identity, digestBytes[:]...))
+		if !metadata.IsAnonymous { // Only the IDs of one sender can conflict.
+			identity = appendStreamKey(append(scratch[:0], domainOpaqueID), &header.Stream)
+			b.entry.idKey = hashRecordKey(wire.AppendBytes(identity, b.batchID))
+		}
 	case header.Times.IsEmpty():
 		return
-	case source.Signal == model.Logs && !b.records.HasSubsecondTime: // An equal payload can be a legitimate repeat.
-		b.entry.idKey = hashRecordKey(binary.AppendUvarint(appendStreamKey(append(scratch[:0], domainDelivery), &source), deliveryID))
+	case !b.records.IsUnique(b.entry.payload.Options.Format):
+		identity := appendStreamKey(append(scratch[:0], domainDelivery), &source)
+		b.entry.idKey = hashRecordKey(binary.AppendUvarint(identity, metadata.DeliveryID))
 		return
 	default:
 		b.entry.contentKey = hashRecordKey(append(appendStreamKey(append(scratch[:0], domainContent), &source), digestBytes[:]...))

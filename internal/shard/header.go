@@ -31,29 +31,21 @@ type Header struct {
 	Services      []string // Sorted.
 }
 
-const (
-	flagDeclared = 1 << iota
-	flagClosed
-	flagShared
-)
-
-func encodeFlags(isDeclared, isClosed, isShared bool) byte {
-	var flags byte
-	if isDeclared {
-		flags |= flagDeclared
+// encodeFlags returns a byte whose bit i is flags[i].
+func encodeFlags(flags ...bool) (encoded byte) {
+	for index, isSet := range flags {
+		if isSet {
+			encoded |= 1 << index
+		}
 	}
-	if isClosed {
-		flags |= flagClosed
-	}
-	if isShared {
-		flags |= flagShared
-	}
-	return flags
+	return encoded
 }
 
-func readFlags(reader *wire.Reader) (isDeclared, isClosed, isShared bool) {
-	flags := reader.ReadUvarint()
-	return flags&flagDeclared != 0, flags&flagClosed != 0, flags&flagShared != 0
+func readFlags(reader *wire.Reader, flags ...*bool) {
+	encoded := reader.ReadUvarint()
+	for index, flag := range flags {
+		*flag = encoded&(1<<index) != 0
+	}
 }
 
 func appendStreamKey(buffer []byte, key *model.StreamKey) []byte {
@@ -100,7 +92,7 @@ func readHeader(reader *wire.Reader) *Header {
 		return header
 	}
 	header.Stream = readStreamKey(reader)
-	header.IsDeclared, header.IsClosed, header.IsShared = readFlags(reader)
+	readFlags(reader, &header.IsDeclared, &header.IsClosed, &header.IsShared)
 	header.Sequence, header.BaseSequence, header.LateCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	var previous int64
 	for _, value := range header.listTimes() {

@@ -126,7 +126,7 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 
 func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
-	stream.IsDeclared, stream.IsClosed, stream.IsShared = readFlags(reader)
+	readFlags(reader, &stream.IsDeclared, &stream.IsClosed, &stream.IsShared)
 	stream.FirstIndex, stream.Sequence, stream.LateCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	stream.Watermark, stream.NewestRecordTime = reader.ReadVarint(), reader.ReadVarint()
 	stream.ReceiveTime, stream.maxIndexTime = reader.ReadVarint(), reader.ReadVarint()

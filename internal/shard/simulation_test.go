@@ -159,7 +159,7 @@ func (s *simulation) drawBatch() testBatch {
 }
 
 // findStored returns the stored batch that has the ID of batch, as the API defines it.
-func (s *simulation) findStored(batch testBatch) *storedBatch {
+func (s *simulation) findStored(batch testBatch) (conflicting *storedBatch) {
 	isDistinguishable := slices.ContainsFunc(batch.recordTimes, func(recordTime int64) bool { return recordTime%int64(time.Second) != 0 })
 	for index, other := range s.stored {
 		var isMatch bool
@@ -168,7 +168,10 @@ func (s *simulation) findStored(batch testBatch) *storedBatch {
 			isMatch = other.Stream == batch.Stream && other.sequence == batch.Sequence
 		case other.Stream.Source != batch.Stream.Source || other.Sequence != 0 || other.BatchID != batch.BatchID:
 		case batch.BatchID != "":
-			isMatch = true
+			isMatch = hasEqualPayload(batch, other.testBatch)
+			if other.Stream == batch.Stream {
+				conflicting = &s.stored[index]
+			}
 		case isDistinguishable:
 			isMatch = hasEqualPayload(batch, other.testBatch)
 		default:
@@ -178,7 +181,7 @@ func (s *simulation) findStored(batch testBatch) *storedBatch {
 			return &s.stored[index]
 		}
 	}
-	return nil
+	return conflicting
 }
 
 func hasEqualPayload(a, b testBatch) bool {

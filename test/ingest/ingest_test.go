@@ -20,8 +20,8 @@ import (
 
 func TestMain(m *testing.M) { os.Exit(devclustertest.RunTests(m)) }
 
-// startTime has a fraction of a second, so that payload hashes identify the batches.
-var startTime = time.Now().Add(-time.Minute).Truncate(time.Second).Add(time.Millisecond)
+// startTime has a fraction of a millisecond, so that payload hashes identify the batches.
+var startTime = time.Now().Add(-time.Minute).Truncate(time.Second).Add(time.Microsecond)
 
 // formatLogs returns an OTLP JSON request with one record per host.
 func formatLogs(body string, hosts ...string) string {
@@ -81,10 +81,11 @@ func TestBatchIDsAndCoverageSurviveFlushAndRestart(t *testing.T) {
 		{"future watermark", "{}", []string{"X-Source-Id", "a", "X-Batch-Sequence", "2", "X-Watermark", "2200-01-01T00:00:00Z"}, "400", "400"},
 		{"late record", formatLogs("2", "a"), []string{"X-Batch-Sequence", "2", "X-Source-Closed", "true"}, "200 stored 2", "200 duplicate 2"},
 		{"gap", formatLogs("4", "a"), []string{"X-Batch-Sequence", "4"}, "503 3", "503 3"},
-		{"opaque ID", formatLogs("1", "b"), []string{"X-Batch-Id", "x"}, "200 stored 1", "200 duplicate 1"},
+		{"opaque ID", formatLogs("1", "b"), []string{"X-Source-Id", "b", "X-Batch-Id", "x"}, "200 stored 1", "200 duplicate 1"},
 		{"opaque ID in another session", formatLogs("1", "b"), []string{"X-Batch-Id", "x", "X-Source-Session", "s"}, "200 duplicate 1", "200 duplicate 1"},
-		{"reused opaque ID", formatLogs("2", "b"), []string{"X-Batch-Id", "x"}, "409", "409"},
+		{"reused opaque ID", formatLogs("2", "b"), []string{"X-Source-Id", "b", "X-Batch-Id", "x"}, "409", "409"},
 		{"payload hash", formatLogs("3", "b"), nil, "200 stored 2", "200 duplicate 2"},
+		{"opaque ID of another sender", formatLogs("4", "b"), []string{"X-Batch-Id", "x"}, "200 stored 3", "200 duplicate 3"},
 		{"mixed hosts", formatLogs("1", "c", "d"), nil, "200 stored 1", "200 duplicate 1"},
 	}
 	for index, step := range steps {
@@ -93,7 +94,7 @@ func TestBatchIDsAndCoverageSurviveFlushAndRestart(t *testing.T) {
 			t.Errorf("%s got %q, expected %q", step.name, actual, step.expectedFirst)
 		}
 	}
-	expectedStreams := []string{"@shared 1 estimated late=0", "a 2 declared late=1", "b 2 estimated late=0"}
+	expectedStreams := []string{"@shared 1 estimated late=0", "a 2 declared late=1", "b 3 estimated late=0"}
 	var snapshot client.Snapshot
 	for deadline := time.Now().Add(time.Minute); snapshot.ID == "" || !cmp.Equal(listStreams(t, connection, snapshot.ID, 1), expectedStreams); {
 		var err error
@@ -129,8 +130,8 @@ func TestBatchIDsAndCoverageSurviveFlushAndRestart(t *testing.T) {
 			t.Errorf("source=%s selects %+v, expected %+v", stream.Source, selected, stream)
 		}
 	}
-	if count, err := connection.CountRecords(t.Context(), client.QueryRequest{Signal: "logs"}); count != 7 {
-		t.Errorf("the store has record_count=%d and error=%v, expected 7", count, err)
+	if count, err := connection.CountRecords(t.Context(), client.QueryRequest{Signal: "logs"}); count != 8 {
+		t.Errorf("the store has record_count=%d and error=%v, expected 8", count, err)
 	}
 }
 

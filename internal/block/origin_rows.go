@@ -1,0 +1,56 @@
+package block
+
+import (
+	"iter"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// OriginRows is consecutive rows of a Records that have one origin. Its slices alias the Records.
+type OriginRows struct {
+	Origin  []byte // An encoded Origin.
+	Times   []int64
+	IsStale bool // The rows are staleness markers.
+}
+
+func (r *Records) getBytes(value int64) []byte { return r.Data[value>>32 : uint32(value)] }
+
+// OriginRows iterates over all rows. FieldOrigin must be the first value of each.
+func (r *Records) OriginRows() iter.Seq[OriginRows] {
+	return func(yield func(OriginRows) bool) {
+		var origin int64
+		var firstRow uint32
+		yieldRows := func(endRow uint32, isStale bool) bool {
+			times := r.Times[firstRow:endRow]
+			firstRow = endRow
+			return len(times) == 0 || yield(OriginRows{r.getBytes(origin), times, isStale})
+		}
+		for _, current := range r.cells {
+			switch field := Field(current.column >> typeBits); {
+			case field == FieldOrigin && current.value != origin:
+				if !yieldRows(current.row, false) {
+					return
+				}
+				origin = current.value
+			case field == FieldFlags && r.Signal == model.Metrics && current.value&FlagNoRecordedValue != 0:
+				if !yieldRows(current.row, false) || !yieldRows(current.row+1, true) {
+					return
+				}
+			}
+		}
+		yieldRows(uint32(len(r.Times)), false)
+	}
+}
+
+// HasDeltaPoint reports whether any row is a metric point with Delta temporality.
+func (r *Records) HasDeltaPoint() bool {
+	for _, current := range r.cells {
+		if Field(current.column>>typeBits) != FieldSeries {
+			continue
+		}
+		if descriptor, _, _ := ParseDescriptor(r.getBytes(current.value)); descriptor.Temporality == Delta {
+			return true
+		}
+	}
+	return false
+}

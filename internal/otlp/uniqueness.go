@@ -1,0 +1,51 @@
+package otlp
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// timePrecision tells whether two senders can have read the same times from their clocks.
+type timePrecision struct {
+	// isUnique is set by a time that is finer than a millisecond, or by more distinct times than subsecondTimes holds.
+	isUnique       bool
+	subsecondTimes [3]int64
+	subsecondCount int
+}
+
+func (p *timePrecision) add(timeNanos int64) {
+	switch {
+	case p.isUnique, timeNanos%int64(time.Second) == 0, slices.Contains(p.subsecondTimes[:], timeNanos):
+	case timeNanos%int64(time.Millisecond) != 0, p.subsecondCount == len(p.subsecondTimes):
+		p.isUnique = true
+	default:
+		p.subsecondTimes[p.subsecondCount] = timeNanos
+		p.subsecondCount++
+	}
+}
+
+// IsUnique reports whether an equal payload must be a retry. Otherwise it can come from another sender, or be a
+// repeated log line. The batch must not be released.
+func (b *Batch) IsUnique(format Format) bool {
+	signal := b.Records.Signal
+	if signal == model.Traces || format != FormatOTLP || b.sentTimes.isUnique {
+		return true
+	}
+	if signal == model.Logs && b.sentTimes.subsecondCount == 0 {
+		return false
+	}
+	hasHost := false
+	for rows := range b.Records.OriginRows() {
+		identity := block.ParseIdentity(block.GetOriginResource(rows.Origin))
+		// The processes of two containers can have the same ID.
+		if len(identity.InstanceID) > 0 || (len(identity.Host) > 0 && len(identity.ProcessID) > 0) {
+			return true
+		}
+		hasHost = hasHost || len(identity.Host) > 0
+	}
+	// The deltas of a host's processes add up. Its other series have one value at a time.
+	return hasHost && signal == model.Metrics && !b.Records.HasDeltaPoint()
+}
