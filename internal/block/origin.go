@@ -74,6 +74,16 @@ func AppendOriginScope(buffer, scope, schemaURL []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(buffer, scope), schemaURL)
 }
 
+// AppendOriginWithService appends an encoded Origin with another service and host, and without a version.
+func AppendOriginWithService(buffer, encoded, service, host []byte) []byte {
+	reader := wire.NewReader(encoded)
+	for _, field := range [...][]byte{service, nil, host} {
+		reader.ReadBytes()
+		buffer = wire.AppendBytes(buffer, field)
+	}
+	return append(buffer, reader.Remaining()...)
+}
+
 // GetOriginService returns the service of an encoded Origin without parsing the rest. The result aliases encoded.
 func GetOriginService(encoded []byte) []byte {
 	reader := wire.NewReader(encoded)

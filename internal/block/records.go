@@ -152,6 +152,9 @@ func (r *Records) AppendBytes(field Field, valueType Type, value []byte) {
 // GetRange returns the range of Data from start to its end.
 func (r *Records) GetRange(start int) Range { return Range(start)<<32 | Range(len(r.Data)) }
 
+// GetBytes returns the part of Data that value covers.
+func (r *Records) GetBytes(value Range) []byte { return r.Data[value>>32 : uint32(value)] }
+
 // ToBlock returns a copy of the rows as columns.
 func (r *Records) ToBlock() *Block {
 	builder := NewBuilder(r.Tenant, r.Signal)

@@ -1,7 +1,6 @@
 package logql
 
 import (
-	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // The labels that do not come from an attribute.
@@ -137,24 +137,16 @@ func isRecordField(name string) bool {
 	return slices.ContainsFunc(recordFields, func(field recordField) bool { return field.name == name })
 }
 
-var (
-	levelNames   = [...]string{"trace", "debug", "info", "warn", "error", "fatal"}
-	levelAliases = map[string]string{"warning": "warn", "err": "error", "information": "info", "critical": "critical", "crit": "critical"}
-)
-
 func bindLevel(source *block.Block) func(row int) string {
-	const numbersPerLevel = 4
 	numbers := source.FindColumn(block.ColumnSeverityNumber, block.Int).ExpandInts(0, source.RowCount)
 	texts := source.FindColumn(block.ColumnSeverityText, block.String)
 	return func(row int) string {
-		if number := uint64(numbers[row] - 1); number < uint64(numbersPerLevel*len(levelNames)) {
-			return levelNames[number/numbersPerLevel]
+		text := texts.GetRowBytes(row)
+		level := semconv.GetLevel(numbers[row], text)
+		if level == semconv.LevelFatal && numbers[row] == 0 && strings.Contains(strings.ToLower(string(text)), "crit") {
+			return "critical" // Loki has this level besides fatal.
 		}
-		text := strings.ToLower(string(texts.GetRowBytes(row)))
-		if slices.Contains(levelNames[:], text) {
-			return text
-		}
-		return cmp.Or(levelAliases[text], "unknown")
+		return level.String()
 	}
 }
 

@@ -242,7 +242,7 @@ func (d *decoder) decodeResourceGroup(group []byte) {
 	d.isRejected = false
 	d.validateMessage(resourceSchema, resource, 0)
 	if d.origin = d.origin[:0]; !d.isRejected {
-		d.origin = block.AppendOriginResource(d.origin, d.options.Source, resource, schemaURL)
+		d.setOriginResource(resource, schemaURL)
 	}
 	isRejected, resourceSize, recordCount := d.isRejected, len(d.origin), d.countRecords()
 	for message := wire.NewMessage(group); d.err == nil && message.Next(); {

@@ -60,6 +60,9 @@ func (d *decoder) decodeLogRecord(record []byte) {
 	if observedTime != 0 {
 		d.writeInt(block.FieldObservedDelay, observedTime-timeNanos)
 	}
+	if severityNumber == 0 && len(severityText) == 0 && d.derivesFields() {
+		severityNumber = d.deriveSeverityNumber(&body)
+	}
 	d.writeNonzeroInt(block.FieldSeverityNumber, severityNumber)
 	d.writeNonemptyBytes(block.FieldSeverityText, block.String, severityText)
 	d.writeNonzeroInt(block.FieldFlags, flags)

@@ -61,6 +61,7 @@ type metricState struct {
 	descriptor block.Descriptor
 	encoded    []byte // The encoded descriptor.
 	extra      []byte
+	hasSubject bool   // See decoder.hasSubject.
 	bounds     []byte // Of the current point, as little-endian doubles.
 	buckets    []byte // Of the current point, as little-endian integers.
 }
@@ -96,7 +97,7 @@ func (d *decoder) decodeMetric(metric []byte) {
 	if len(state.descriptor.Name) == 0 {
 		d.reject("a Metric has an empty name")
 	}
-	state.descriptor.Extra = state.extra
+	state.descriptor.Extra, state.hasSubject = state.extra, d.hasSubject(block.GetOriginService(d.origin))
 	state.encoded = state.descriptor.AppendEncoded(state.encoded[:0])
 
 	isRejected := d.isRejected
@@ -269,7 +270,7 @@ func (d *decoder) beginPoint(timeNanos, startTime, flags int64, bounds []byte) b
 	d.recordSentTime(timeNanos)
 	d.checkTime("time_unix_nano", timeNanos)
 	d.checkAttributeCount("data point", len(d.attributes))
-	if !d.beginRow(timeNanos) {
+	if !d.beginMetricRow(timeNanos) {
 		return false
 	}
 	d.sortAttributes()

@@ -11,7 +11,7 @@ import (
 )
 
 // Version is the newest decoder version. It changes whenever a payload would decode to different rows.
-const Version = 1
+const Version = 2
 
 // MaxPayloadBytes is the limit on the size of a decompressed request.
 const MaxPayloadBytes = 64 << 20

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -243,6 +244,7 @@ func (s *remoteWriteState) findFamily(name []byte) familyMetadata {
 // selectOrigin makes job and instance the service.name and service.instance.id of the following rows.
 func (d *decoder) selectOrigin(job, instance []byte) {
 	state := &d.remoteWrite
+	d.metric.hasSubject = d.hasSubject(job)
 	if d.hasOrigin && bytes.Equal(job, state.job) && bytes.Equal(instance, state.instance) {
 		return
 	}
@@ -253,10 +255,10 @@ func (d *decoder) selectOrigin(job, instance []byte) {
 	}
 	resource := d.scratch[:0]
 	if len(job) > 0 {
-		resource = block.AppendKeyValue(resource, 1, "service.name", block.Value{Type: block.String, Bytes: job})
+		resource = block.AppendKeyValue(resource, 1, semconv.ServiceName, block.Value{Type: block.String, Bytes: job})
 	}
 	if len(instance) > 0 {
-		resource = block.AppendKeyValue(resource, 1, "service.instance.id", block.Value{Type: block.String, Bytes: instance})
+		resource = block.AppendKeyValue(resource, 1, semconv.ServiceInstanceID, block.Value{Type: block.String, Bytes: instance})
 	}
 	d.origin = block.AppendOriginScope(block.AppendOriginResource(d.origin[:0], d.options.Source, resource, nil), nil, nil)
 	d.scratch = resource
@@ -264,10 +266,8 @@ func (d *decoder) selectOrigin(job, instance []byte) {
 
 // selectSampleKind returns Sum for a float series that is a counter by its type or, without one, by its name.
 func selectSampleKind(name []byte, metricType uint64) block.MetricKind {
-	suffix := string(name[max(0, bytes.LastIndexByte(name, '_')):])
-	isHistogramPart := suffix == "_bucket" || suffix == "_count" || suffix == "_sum"
-	if metricType == typeCounter || (metricType == typeUnknown && suffix == "_total") ||
-		(isHistogramPart && (metricType == typeUnknown || metricType == typeHistogram || metricType == typeSummary)) {
+	if metricType == typeCounter || metricType == typeUnknown && semconv.HasCounterSuffix(name) ||
+		(metricType == typeHistogram || metricType == typeSummary) && semconv.IsHistogramSeries(name) {
 		return block.Sum
 	}
 	return block.Gauge
@@ -336,10 +336,10 @@ func (d *decoder) rejectSampleTime(timeNanos int64) {
 func (d *decoder) beginSeriesRow(kind block.MetricKind, timeNanos int64) bool {
 	state, descriptor := &d.remoteWrite, &d.metric.descriptor
 	isNewOrigin := !d.hasOrigin
-	if !d.beginRow(timeNanos) {
+	if !d.beginMetricRow(timeNanos) {
 		return false
 	}
-	if isNewOrigin {
+	if isNewOrigin && d.hasOrigin {
 		state.originRanges[string(state.originKey)] = d.originRange
 	}
 	if !state.hasSeries || descriptor.Kind != kind {

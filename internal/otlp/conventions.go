@@ -1,0 +1,93 @@
+package otlp
+
+import (
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// derivesFields reports whether the decoder infers identities and severities. Version 1 does not, and the log entries
+// that it wrote must keep their rows.
+func (d *decoder) derivesFields() bool { return d.options.Version != 1 }
+
+// setOriginResource sets d.origin to the first part of the origin of resource.
+func (d *decoder) setOriginResource(resource, schemaURL []byte) {
+	attributes := resource
+	if !d.derivesFields() {
+		attributes = selectVersion1Identity(resource)
+	}
+	identity := block.ParseIdentity(attributes)
+	d.origin = block.AppendOriginIdentity(d.origin[:0], &identity, d.options.Source, resource, schemaURL)
+}
+
+// selectVersion1Identity returns, as text, the attributes of resource that determine its identity in version 1.
+func selectVersion1Identity(resource []byte) (selected []byte) {
+	for _, attribute := range block.ParseAttributes(resource, 1) {
+		switch attribute.Key {
+		case "service.name", "service.version", "service.instance.id", "host.name", "host.id", "k8s.pod.name":
+			selected = block.AppendKeyValue(selected, 1, attribute.Key, block.NewString(attribute.Value.String()))
+		}
+	}
+	return selected
+}
+
+// hasSubject reports whether the points of the current metric of job describe other workloads.
+func (d *decoder) hasSubject(job []byte) bool {
+	return semconv.HasSubject(d.metric.descriptor.Name) && semconv.IsClusterJob(job) && d.derivesFields()
+}
+
+// beginMetricRow is beginRow for a point. The origin of a point that describes another workload has the service and
+// host of that workload, and the resource of the sender.
+func (d *decoder) beginMetricRow(timeNanos int64) bool {
+	if !d.metric.hasSubject || d.isRejected {
+		return d.beginRow(timeNanos)
+	}
+	var subject semconv.Subject
+	for index := range d.attributes {
+		if label := &d.attributes[index]; label.value.valueType == block.String {
+			subject.AddLabel(label.key, label.value.bytes)
+		}
+	}
+	service, host := subject.GetWorkload()
+	if len(service) == 0 {
+		return d.beginRow(timeNanos)
+	}
+	origin, originRange, hasOrigin := d.origin, d.originRange, d.hasOrigin
+	senderOrigin := origin
+	if hasOrigin {
+		senderOrigin = d.records.GetBytes(originRange)
+	}
+	d.scratch = block.AppendOriginWithService(d.scratch[:0], senderOrigin, service, host)
+	d.origin, d.hasOrigin = d.scratch, false
+	isValid := d.beginRow(timeNanos)
+	d.origin, d.originRange, d.hasOrigin = origin, originRange, hasOrigin
+	return isValid
+}
+
+// deriveSeverityNumber returns the severity that the attributes or the body of a log record state, or 0.
+func (d *decoder) deriveSeverityNumber(body *scalar) int64 {
+	level := d.findLevel(body)
+	if level != semconv.LevelUnknown {
+		d.extra = wire.AppendVarintField(d.extra, logSeverityNumber, 0) // Overrides the column when the record is encoded.
+	}
+	return level.GetNumber()
+}
+
+func (d *decoder) findLevel(body *scalar) semconv.Level {
+	for index := range d.attributes {
+		if field := &d.attributes[index]; field.value.valueType == block.String && semconv.IsLevelKey(field.key) {
+			if level := semconv.ParseLevel(field.value.bytes); level != semconv.LevelUnknown {
+				return level
+			}
+		}
+	}
+	if body.valueType == block.String {
+		return semconv.FindBodyLevel(body.bytes)
+	}
+	for key, value := range body.toValue().Fields() {
+		if semconv.IsLevelKey(key) {
+			return semconv.ParseLevel(value.Bytes)
+		}
+	}
+	return semconv.LevelUnknown
+}
