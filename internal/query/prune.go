@@ -59,6 +59,9 @@ func (p *program) matchService(service string) bool {
 	if _, found := slices.BinarySearch(p.services, service); !found && len(p.services) > 0 {
 		return false
 	}
+	if p.selector.MatchService != nil && !p.selector.MatchService(service) {
+		return false
+	}
 	return !slices.ContainsFunc(p.servicePredicates, func(predicate *kernel.Predicate) bool { return !predicate.MatchString(service) })
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// PartitionCount is the number of partitions. The stored rollups depend on it.
 	PartitionCount = 512
+	// replicaCount is the number of nodes that maintain a partition: its owner and a standby.
+	replicaCount = 2
 	// rankedNodeCount also includes the nodes that maintained a partition before others joined.
 	rankedNodeCount = 6
 	// suspicionDuration is how long a node is avoided after a failed call. The catalog reports a dead node sooner.
@@ -99,6 +101,22 @@ func rankNodes(members []model.Peer) *[PartitionCount][]model.Peer {
 		ranks[partition] = slices.Clone(sorted[:min(len(sorted), rankedNodeCount)])
 	}
 	return ranks
+}
+
+// listHealthyNodes returns the healthy nodes among the first rankCount of partition.
+func (a assignment) listHealthyNodes(partition Partition, rankCount int) []model.Peer {
+	ranked := a.ranks[partition]
+	return slices.DeleteFunc(slices.Clone(ranked[:min(len(ranked), rankCount)]), func(node model.Peer) bool {
+		return slices.Contains(a.unhealthy, node.ID)
+	})
+}
+
+// findRank returns the index of node among those of partition, or rankedNodeCount.
+func (a assignment) findRank(partition Partition, node model.NodeID) int {
+	if rank := slices.IndexFunc(a.ranks[partition], func(ranked model.Peer) bool { return ranked.ID == node }); rank >= 0 {
+		return rank
+	}
+	return rankedNodeCount
 }
 
 // findOwner returns the first healthy node of partition, or the zero Peer.

@@ -1,20 +1,28 @@
-// Package rollup reads the summaries of services under a snapshot.
+// Package rollup maintains the summaries of all services as data is sealed, and reads them under a snapshot.
+//
+// Each Partition has a replica on two nodes. A replica adds the new rows of every epoch to a log-structured list of
+// segments, and records as gaps the cells that it cannot vouch for. A read takes those from another replica or from the
+// rows, and a background task rebuilds them in the same way.
 //
 // Invariants:
-//   - A result is a function of the request and the snapshot's rows, on every node.
+//   - A result is a function of the request and the snapshot's rows. It does not depend on the node, or on which
+//     rollups exist.
+//   - Outside its gaps and above its floors, each cell of a view equals the summary of the rows of its epoch.
+//   - Rollups are derived data. No write waits for them, and losing any of them costs only time.
 package rollup
 
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -34,25 +42,21 @@ type Request struct {
 type Reader struct {
 	queries   *query.Engine
 	placement placement
-}
-
-// Options configures a Reader.
-type Options struct {
-	Queries *query.Engine
-	Catalog query.Catalog
-}
-
-// NewReader returns the Reader of a node.
-func NewReader(options Options) *Reader {
-	reader := NewMemoryReader(options.Queries)
-	reader.placement.listNodes = func() []*catalog.Node { return options.Catalog.State().ListNodes() }
-	return reader
+	store     *Store // Nil without a cluster.
+	scans     *cache.Cache[scanKey, map[string][]summary.Piece]
 }
 
 // NewMemoryReader returns a Reader that derives every summary from the rows of queries, without a cluster.
 func NewMemoryReader(queries *query.Engine) *Reader {
+	return newReader(queries, func() []*catalog.Node { return nil }, 256<<20)
+}
+
+func newReader(queries *query.Engine, listNodes func() []*catalog.Node, cacheBytes int64) *Reader {
 	queries.RegisterSelector(selectorName, compileSelector)
-	return &Reader{queries: queries, placement: placement{listNodes: func() []*catalog.Node { return nil }}}
+	return &Reader{
+		queries: queries, placement: placement{listNodes: listNodes},
+		scans: cache.New[scanKey, map[string][]summary.Piece](cacheBytes),
+	}
 }
 
 // Visit calls visit for each selected summary, concurrently and in any order. A summary is valid only during its call.
@@ -60,19 +64,17 @@ func NewMemoryReader(queries *query.Engine) *Reader {
 func (r *Reader) Visit(
 	ctx context.Context, snapshot catalog.Snapshot, request Request, visit func(*summary.Summary) error,
 ) error {
-	return r.decodeEach(ctx, snapshot, request, func(_ *summary.Decoder, decoded *summary.Summary) error {
-		return visit(decoded)
-	})
+	return r.decodeEach(ctx, snapshot, request, false, visit)
 }
 
-// Read returns the selected summaries, sorted by service.
+// Read returns the selected summaries, sorted by service. Their memory stays reserved for the request of ctx.
 func (r *Reader) Read(ctx context.Context, snapshot catalog.Snapshot, request Request) ([]*summary.Summary, error) {
 	var mutex sync.Mutex
 	var summaries []*summary.Summary
-	err := r.decodeEach(ctx, snapshot, request, func(decoder *summary.Decoder, _ *summary.Summary) error {
+	err := r.decodeEach(ctx, snapshot, request, true, func(decoded *summary.Summary) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		summaries = append(summaries, decoder.Detach())
+		summaries = append(summaries, decoded)
 		return nil
 	})
 	slices.SortFunc(summaries, func(left, right *summary.Summary) int { return cmp.Compare(left.Service, right.Service) })
@@ -123,57 +125,60 @@ func coverWithGrids(times model.TimeRange) (grids summary.Grids) {
 }
 
 func (r *Reader) decodeEach(
-	ctx context.Context, snapshot catalog.Snapshot, request Request, visit func(*summary.Decoder, *summary.Summary) error,
+	ctx context.Context, snapshot catalog.Snapshot, request Request, isRetained bool, visit func(*summary.Summary) error,
 ) error {
-	if err := request.Grids.Validate(); err != nil || len(request.Services)+len(request.Partitions) == 0 {
+	if err := request.Grids.Validate(); err != nil {
 		return err
 	}
-	pieces := map[string][][]summary.Piece{}
-	for _, service := range request.Services {
-		pieces[service] = make([][]summary.Piece, len(request.Grids))
+	memory := admission.NewAccount(ctx)
+	defer memory.Close()
+	reserve := memory.Reserve
+	if isRetained {
+		reserve = func(sizeBytes int64) error { return admission.Reserve(ctx, sizeBytes) }
 	}
+	read := pieceRead{memory: memory, Reader: r, snapshot: snapshot, ranges: make([]layerRange, len(request.Grids))}
 	for index, grid := range request.Grids {
-		scanned, err := r.scanRows(ctx, snapshot,
-			rowScan{request.Tables, request.Partitions, request.Services, grid.GetTimes(), grid.StepNanos})
-		if err != nil {
-			return err
-		}
-		for service, found := range scanned {
-			if len(found) == 0 {
-				continue
-			}
-			if pieces[service] == nil {
-				pieces[service] = make([][]summary.Piece, len(request.Grids))
-			}
-			pieces[service][index] = found
-		}
+		read.ranges[index] = layerRange{segment.SelectLayers(request.Tables, grid.StepNanos), grid.GetTimes()}
 	}
-	services := slices.Collect(maps.Keys(pieces))
-	return r.computeEach(ctx, len(services), func(tools *workspace, index int) error {
+	read.visit = func(tools *workspace, found servicePieces) error {
 		decoder := &tools.decoder
-		decoder.Grids, decoder.Tables, decoder.MatchMetric = request.Grids, request.Tables, request.MatchMetric
-		decoded, err := decoder.Decode(services[index], pieces[services[index]])
+		decoder.Grids, decoder.Tables, decoder.IsRetained = request.Grids, request.Tables, isRetained
+		decoder.MatchMetric, decoder.Reserve = request.MatchMetric, reserve
+		decoded, err := decoder.Decode(found.Service, found.Pieces)
 		if err != nil || len(request.Partitions) > 0 && !decoder.HasRecords() {
 			return err
 		}
-		return visit(decoder, decoded)
-	})
+		return visit(decoded)
+	}
+	var scopes []scope
+	for _, partition := range slices.Compact(slices.Sorted(slices.Values(request.Partitions))) {
+		scopes = append(scopes, scope{partition, segment.AllServices})
+	}
+	for _, service := range slices.Compact(slices.Sorted(slices.Values(request.Services))) {
+		if len(request.Partitions) == 0 && service != segment.AllServices {
+			scopes = append(scopes, scope{GetPartition(snapshot.Tenant, service), service})
+		}
+	}
+	return read.readAnywhere(ctx, scopes)
 }
 
 // workspace is the buffers of one goroutine.
 type workspace struct {
 	combiner summary.Combiner
+	merger   summary.Merger
 	decoder  summary.Decoder
+	buffer   segment.Buffer
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
-// computeEach calls compute with each index in [0, count), concurrently.
-func (r *Reader) computeEach(ctx context.Context, count int, compute func(tools *workspace, index int) error) error {
-	return admission.RunEach(ctx, count, func(_ context.Context, index int) error {
+// computeEach calls compute with each index in [0, count), from goroutines that hold CPU slots.
+func computeEach(ctx context.Context, count int, compute func(context.Context, *workspace, int) error) error {
+	return admission.RunEach(ctx, count, func(ctx context.Context, index int) error {
 		tools := workspacePool.Get().(*workspace)
-		err := compute(tools, index)
-		workspacePool.Put(tools)
+		err := compute(ctx, tools, index)
+		tools.buffer.Reset()
+		workspacePool.Put(tools) // Not deferred: a panic can leave it inconsistent.
 		return err
 	})
 }

@@ -1,10 +1,14 @@
 package rollup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
@@ -21,19 +25,21 @@ const selectorName = "rollup.partials.v1"
 
 // rowScan selects the rows from which pieces are derived.
 type rowScan struct {
-	Tables summary.Tables `cbor:"1,keyasint"`
-	// Partitions, if not empty, replaces services.
-	Partitions []Partition `cbor:"2,keyasint"`
-
-	services        []string
-	times           model.TimeRange // Whole cells of each table.
-	metricStepNanos int64
+	Tables          summary.Tables
+	Times           model.TimeRange // Whole cells of each table.
+	MetricStepNanos int64
+	Services        []string
+	Partitions      []Partition // Ascending. If not empty, it replaces Services.
 }
+
+// scanResult is pieces by service.
+type scanResult = map[string][]summary.Piece
 
 // selectorArgument is the argument of selectorName.
 type selectorArgument struct {
-	Tenant string  `cbor:"1,keyasint"`
-	Scan   rowScan `cbor:"2,keyasint"`
+	Tenant     string         `cbor:"1,keyasint"`
+	Tables     summary.Tables `cbor:"2,keyasint"`
+	Partitions []Partition    `cbor:"3,keyasint"`
 }
 
 func compileSelector(encoded []byte) (selector query.Selector, err error) {
@@ -41,13 +47,15 @@ func compileSelector(encoded []byte) (selector query.Selector, err error) {
 	if err := wire.Unmarshal(encoded, &argument); err != nil {
 		return selector, err
 	}
-	if len(argument.Scan.Partitions) > 0 {
-		selector.MatchOrigin = func(origin []byte) bool {
-			return slices.Contains(argument.Scan.Partitions, GetPartition(argument.Tenant, string(block.GetOriginService(origin))))
+	if len(argument.Partitions) > 0 {
+		selector.MatchService = func(service string) bool {
+			_, found := slices.BinarySearch(argument.Partitions, GetPartition(argument.Tenant, service))
+			return found
 		}
+		selector.MatchOrigin = func(origin []byte) bool { return selector.MatchService(string(block.GetOriginService(origin))) }
 	}
 	selector.Reduce = func(rows *block.Block) (encoded []byte, _ error) {
-		for _, partial := range summary.Build(rows, 0, rows.RowCount, argument.Scan.Tables) {
+		for _, partial := range summary.Build(rows, 0, rows.RowCount, argument.Tables) {
 			encoded = partial.AppendEncoded(encoded)
 		}
 		return encoded, nil
@@ -55,54 +63,116 @@ func compileSelector(encoded []byte) (selector query.Selector, err error) {
 	return selector, nil
 }
 
-// scanRows returns the pieces of each service that has a selected row.
-func (r *Reader) scanRows(
-	ctx context.Context, snapshot catalog.Snapshot, scan rowScan,
-) (map[string][]summary.Piece, error) {
-	var mutex sync.Mutex
-	partials := map[string][]summary.Partial{}
-	err := admission.ForEach(ctx, model.SignalCount, model.SignalCount, func(ctx context.Context, index int) error {
-		signal := model.Signals[index]
-		if scan.Tables&summary.GetSignalTables(signal) == 0 {
-			return nil
-		}
-		return r.queries.ScanReduced(ctx, snapshot, scan.buildRequest(snapshot.Tenant, signal), func(encoded []byte) error {
-			mutex.Lock()
-			defer mutex.Unlock()
-			reader := wire.NewReader(encoded)
-			for len(reader.Remaining()) > 0 {
-				partial := summary.ReadPartial(&reader)
-				partials[partial.Service] = append(partials[partial.Service], partial)
-			}
-			return reader.Err()
+// scanKey identifies the result of a rowScan.
+type scanKey struct {
+	tenant string
+	epoch  model.EpochNumber
+	scan   xxh3.Uint128
+}
+
+// scanRows returns the pieces of each service that has a selected row. Concurrent reads of one gap share the scan.
+func (r *Reader) scanRows(ctx context.Context, snapshot catalog.Snapshot, scan rowScan) (scanResult, error) {
+	key := scanKey{tenant: snapshot.Tenant, scan: xxh3.Hash128(wire.Marshal(scan))}
+	if snapshot.Epoch != nil {
+		key.epoch = snapshot.Epoch.Number
+	}
+	return r.scans.GetOrCompute(ctx, key, func(ctx context.Context) (_ scanResult, sizeBytes int64, err error) {
+		var bySignal [model.SignalCount]scanResult
+		err = admission.ForEach(ctx, len(bySignal), len(bySignal), func(ctx context.Context, index int) (err error) {
+			bySignal[index], err = r.scanSignal(ctx, snapshot, scan, model.Signals[index])
+			return err
 		})
+		result := scanResult{}
+		for _, scanned := range bySignal {
+			for service, pieces := range scanned {
+				result[service] = append(result[service], pieces...)
+				for _, piece := range pieces {
+					sizeBytes += int64(unsafe.Sizeof(piece)) + int64(cap(piece.Data))
+				}
+			}
+		}
+		return result, sizeBytes, err
+	})
+}
+
+// scanSignal is scanRows for one signal. Most predecessors of points are far closer than summary.LookbackNanos, so for
+// a short range it looks further back only for the services that lack one.
+func (r *Reader) scanSignal(
+	ctx context.Context, snapshot catalog.Snapshot, scan rowScan, signal model.Signal,
+) (scanResult, error) {
+	const minLookbackNanos, lookbackFactor = 2 * summary.BucketNanos, 5
+	scan.Tables &= summary.GetSignalTables(signal)
+	result, lookbackNanos := scanResult{}, int64(0)
+	if scan.Tables&summary.MetricTables != 0 {
+		lookbackNanos = max(minLookbackNanos, scan.Times.End/3-scan.Times.Start/3)
+	}
+	for ; scan.Tables != 0 && len(scan.Services)+len(scan.Partitions) > 0; lookbackNanos *= lookbackFactor {
+		lookbackNanos = min(lookbackNanos, summary.LookbackNanos)
+		incomplete, err := r.scanWithLookback(ctx, snapshot, scan, signal, lookbackNanos, result)
+		if err != nil {
+			return nil, err
+		}
+		scan.Services, scan.Partitions = incomplete, nil
+	}
+	return result, nil
+}
+
+// scanWithLookback adds pieces to result, and returns the services for which lookbackNanos is not enough.
+func (r *Reader) scanWithLookback(
+	ctx context.Context, snapshot catalog.Snapshot, scan rowScan, signal model.Signal, lookbackNanos int64,
+	result scanResult,
+) (incomplete []string, err error) {
+	request := query.ScanRequest{
+		Signal: signal, Times: model.TimeRange{Start: scan.Times.Start - lookbackNanos, End: scan.Times.End},
+		Columns: summary.ListColumns(signal, scan.Tables), Selector: selectorName,
+		SelectorArgument: wire.Marshal(selectorArgument{snapshot.Tenant, scan.Tables, scan.Partitions}),
+	}
+	if len(scan.Partitions) == 0 {
+		request.Filter = []query.Filter{{Field: kernel.FieldService, Op: query.OpIn, Value: scan.Services}}
+	}
+	memory, partials := admission.NewAccount(ctx), map[string][]summary.Partial{}
+	defer memory.Close()
+	err = r.queries.ScanReduced(ctx, snapshot, request, func(encoded []byte) error {
+		reader := wire.NewReader(encoded)
+		for len(reader.Remaining()) > 0 {
+			partial := summary.ReadPartial(&reader)
+			partials[partial.Service] = append(partials[partial.Service], partial)
+		}
+		return cmp.Or(reader.Err(), memory.Reserve(int64(len(encoded))))
 	})
 	if err != nil {
 		return nil, err
 	}
-	services, pieces := slices.Collect(maps.Keys(partials)), map[string][]summary.Piece{}
-	return pieces, r.computeEach(ctx, len(services), func(tools *workspace, index int) error {
-		combined, err := tools.combiner.AppendPieces(nil, partials[services[index]], summary.NewStreams(), scan.metricStepNanos)
+	var mutex sync.Mutex
+	services := slices.Collect(maps.Keys(partials))
+	err = computeEach(ctx, len(services), func(_ context.Context, tools *workspace, index int) error {
+		service, streams := services[index], &summary.Streams{HorizonNanos: request.Times.Start}
+		pieces, err := tools.combiner.AppendPieces(nil, partials[service], streams, scan.MetricStepNanos)
+		if err == nil {
+			pieces, err = mergeTables(&tools.merger, appendSelectedPieces(pieces[:0], pieces, scan.Tables, scan.Times))
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		pieces[services[index]] = appendSelectedPieces(nil, combined, scan.Tables, scan.times)
+		if streams.Disorder.Overlaps(scan.Times) {
+			incomplete = append(incomplete, service)
+		} else {
+			result[service] = pieces
+		}
 		return err
 	})
+	return incomplete, err
 }
 
-func (s rowScan) buildRequest(tenant string, signal model.Signal) query.ScanRequest {
-	s.Tables &= summary.GetSignalTables(signal)
-	request := query.ScanRequest{
-		Signal: signal, Times: s.times, Columns: summary.ListColumns(signal, s.Tables),
-		Selector: selectorName, SelectorArgument: wire.Marshal(selectorArgument{tenant, s}),
+// mergeTables returns one piece for each table of pieces, whose order it changes.
+func mergeTables(merger *summary.Merger, pieces []summary.Piece) (merged []summary.Piece, err error) {
+	slices.SortFunc(pieces, func(left, right summary.Piece) int { return cmp.Compare(left.Table, right.Table) })
+	for first, end := 0, 1; end <= len(pieces) && err == nil; end++ {
+		if end == len(pieces) || pieces[end].Table != pieces[first].Table {
+			merged, err = merger.AppendMerged(merged, pieces[first:end], pieces[first].StepNanos, 0)
+			first = end
+		}
 	}
-	if s.Tables&summary.MetricTables != 0 {
-		request.Times.Start -= summary.LookbackNanos
-	}
-	if len(s.Partitions) == 0 {
-		request.Filter = []query.Filter{{Field: kernel.FieldService, Op: query.OpIn, Value: s.services}}
-	}
-	return request
+	return merged, err
 }
 
 // appendSelectedPieces appends the cells of pieces that are in tables and times.

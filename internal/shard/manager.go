@@ -202,6 +202,15 @@ func (m *Manager) ReadLog(ctx context.Context, logRange model.LogRange, tenant s
 	return r.memtable.read(ctx, logRange.After, logRange.Through, &builderKey{tenant, signal})
 }
 
+// ReadAllRows is ReadLog for all tenants and signals.
+func (m *Manager) ReadAllRows(ctx context.Context, logRange model.LogRange) ([]Rows, error) {
+	r, err := m.getAppliedReplica(ctx, logRange.Shard, logRange.Through)
+	if err != nil {
+		return nil, err
+	}
+	return r.memtable.read(ctx, logRange.After, logRange.Through, nil)
+}
+
 // ReadHistory returns from the local replica a history that ends at position, with the errors of ReadLog.
 func (m *Manager) ReadHistory(ctx context.Context, position model.LogPosition) (History, error) {
 	r, err := m.getAppliedReplica(ctx, position.Shard, position.Index)

@@ -13,17 +13,20 @@ type Decoder struct {
 	Tables Tables
 	// MatchMetric, if set, selects the series of Metrics and OtherMetrics by name.
 	MatchMetric func(name string) bool
+	// IsRetained gives each result memory of its own. Otherwise it is valid until the next call of Decode.
+	IsRetained bool
 	// Reserve, if set, is called before the memory for cells grows by sizeBytes.
 	Reserve func(sizeBytes int64) error
 
-	summary    Summary
-	hasRecords bool
-	fields     [TableCount][]int64
-	set        rowSet
-	placements []placement // By input of set.
-	keys       [][]byte
-	rows       [][]row // By element of keys.
-	series     []parsedKey
+	summary       Summary
+	decodedTables Tables
+	hasRecords    bool
+	fields        [TableCount][]int64
+	set           rowSet
+	placements    []placement // By input of set.
+	keys          [][]byte
+	rows          [][]row // By element of keys.
+	series        []parsedKey
 }
 
 // placement maps the cells of a piece to those of a series.
@@ -35,9 +38,16 @@ type placement struct {
 }
 
 // Decode returns the Summary of a service. pieces has a list for each grid, whose steps divide that of the grid.
-// The result is valid until the next call, unless Detach is called.
 func (d *Decoder) Decode(service string, pieces [][]Piece) (*Summary, error) {
+	if d.Tables != d.decodedTables {
+		d.summary, d.decodedTables = Summary{}, d.Tables
+	}
 	s := &d.summary
+	if d.IsRetained {
+		reused := d.fields
+		defer func() { d.fields = reused }()
+		s, d.fields = new(Summary), [TableCount][]int64{}
+	}
 	s.Service, d.hasRecords = service, false
 	for table := range d.Tables.All() {
 		if err := d.decodeTable(table, pieces); err != nil {
@@ -69,13 +79,6 @@ func (d *Decoder) Decode(service string, pieces [][]Piece) (*Summary, error) {
 
 // HasRecords reports whether a table of the last result of Decode has a record, whatever MatchMetric selects.
 func (d *Decoder) HasRecords() bool { return d.hasRecords }
-
-// Detach returns the last result of Decode, whose memory the Decoder then no longer reuses.
-func (d *Decoder) Detach() *Summary {
-	detached := d.summary
-	d.summary, d.fields = Summary{}, [TableCount][]int64{}
-	return &detached
-}
 
 func parseSeries[Series any](
 	buffer []Series, keys []parsedKey, fields []int64, parse func(parsedKey, []int64) Series,

@@ -20,7 +20,7 @@ const MaxCellCount = 20_000
 
 // ValidTimes contains every Grid. Its margins keep alignment and look-back from overflowing.
 var ValidTimes = model.TimeRange{
-	Start: (math.MinInt64/HourNanos + 2) * HourNanos, End: (math.MaxInt64/HourNanos - 2) * HourNanos,
+	Start: (math.MinInt64/HourNanos + 48) * HourNanos, End: (math.MaxInt64/HourNanos - 48) * HourNanos,
 }
 
 // Grid divides a time range into cells. StepNanos is a multiple of BucketNanos, and StartNanos of StepNanos.

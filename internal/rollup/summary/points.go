@@ -121,8 +121,8 @@ func (b *builder) describeSeries(encoded []byte) seriesDescription {
 	if metric.IsIgnored() {
 		return seriesDescription{}
 	}
-	key, healthKey := append(b.buffer[:0], metric.key...), append(b.healthKeys[:0], metric.key...)
-	isHealth := metric.IsHealth()
+	key, healthKey, isHealth := b.buffer[:0], b.healthKeys[:0], metric.IsHealth()
+	key, healthKey = append(key, metric.key...), append(healthKey, metric.key...)
 	for message := wire.NewMessage(attributes); message.Next(); {
 		if message.Tag != block.SeriesAttributeField<<3|wire.Delimited {
 			continue

@@ -1,0 +1,161 @@
+package rollup
+
+import (
+	"context"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+const (
+	// streamIdleTime exceeds summary.LookbackNanos by the delay with which a new stream can start without a gap.
+	streamIdleTime = 12 * time.Minute
+	bytesPerStream = 64
+)
+
+// counterState is the cumulative streams of a partition, with which each new point gets its increase. A point that
+// arrives out of order, or whose predecessor is unknown, causes a gap instead. The zero value is that of a partition
+// without rows.
+type counterState struct {
+	mutex    sync.Mutex
+	services map[serviceKey]*serviceCounters
+	horizons map[string]int64 // By tenant: the summary.Streams.HorizonNanos of the other services.
+}
+
+type serviceKey struct{ tenant, service string }
+
+type serviceCounters struct {
+	summary.Streams
+	endNanos int64 // Exceeds the time of each point that Streams has seen.
+}
+
+func (c *counterState) getHorizonLocked(tenant string) int64 {
+	if horizon, found := c.horizons[tenant]; found {
+		return horizon
+	}
+	return math.MinInt64
+}
+
+func (c *counterState) setHorizonLocked(tenant string, horizonNanos int64) {
+	if c.horizons == nil {
+		c.horizons = map[string]int64{}
+	}
+	c.horizons[tenant] = horizonNanos
+}
+
+func (c *counterState) getServiceLocked(key serviceKey) *serviceCounters {
+	if c.services == nil {
+		c.services = map[serviceKey]*serviceCounters{}
+	}
+	if c.services[key] == nil {
+		c.services[key] = &serviceCounters{summary.Streams{HorizonNanos: c.getHorizonLocked(key.tenant)}, math.MinInt64}
+	}
+	return c.services[key]
+}
+
+// appendPieces combines the partials that one epoch adds to a service. gap is nil unless their increases can be wrong.
+func (c *counterState) appendPieces(
+	pieces []summary.Piece, combiner *summary.Combiner, key serviceKey, partials []summary.Partial,
+) (_ []summary.Piece, gap *segment.Region, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	service := c.getServiceLocked(key)
+	pieces, err = combiner.AppendPieces(pieces, partials, &service.Streams, summary.MinuteNanos)
+	for _, partial := range partials {
+		service.endNanos = max(service.endNanos, partial.Times.End)
+	}
+	if times := service.Disorder; !times.IsEmpty() {
+		times.End = min(times.End+summary.LookbackNanos, max(service.endNanos, service.HorizonNanos))
+		gap, service.Disorder = newGap(key.tenant, key.service, summary.MetricTables, segment.TimeSet{times}), model.TimeRange{}
+	}
+	return pieces, gap, err
+}
+
+// raiseHorizons states that each tenant can have unseen points before its element of horizons.
+func (c *counterState) raiseHorizons(horizons map[string]int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for tenant, horizon := range horizons {
+		c.setHorizonLocked(tenant, max(c.getHorizonLocked(tenant), horizon))
+	}
+	for key, service := range c.services {
+		if horizon, found := horizons[key.tenant]; found {
+			service.HorizonNanos = max(service.HorizonNanos, horizon)
+		}
+	}
+}
+
+// computeHorizons returns, by tenant, a time after all points, seen or not.
+func (c *counterState) computeHorizons() map[string]int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	forgetful := counterState{horizons: maps.Clone(c.horizons)}
+	for key, service := range c.services {
+		horizon := max(forgetful.getHorizonLocked(key.tenant), service.HorizonNanos, service.endNanos)
+		forgetful.setHorizonLocked(key.tenant, horizon)
+	}
+	return forgetful.horizons
+}
+
+// forgetIdleStreams calls summary.Streams.ForgetIdleStreams for the services with at least minStreamCount streams.
+func (c *counterState) forgetIdleStreams(endNanos int64, minStreamCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, service := range c.services {
+		if service.CountStreams() < minStreamCount {
+			continue
+		}
+		service.ForgetIdleStreams(endNanos)
+		if service.CountStreams() == 0 && service.HorizonNanos <= endNanos && minStreamCount == 0 {
+			c.setHorizonLocked(key.tenant, max(c.getHorizonLocked(key.tenant), service.HorizonNanos))
+			delete(c.services, key)
+		}
+	}
+}
+
+// countStreams returns the number of all streams, and of those of the largest service.
+func (c *counterState) countStreams() (totalCount, largestCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, service := range c.services {
+		totalCount, largestCount = totalCount+service.CountStreams(), max(largestCount, service.CountStreams())
+	}
+	return totalCount, largestCount
+}
+
+// lowerHorizons confines each horizon after nowNanos to the services with such a record. One host with a wrong clock
+// would otherwise cause gaps in all services of its tenant until that time.
+func (r *replica) lowerHorizons(ctx context.Context, nowNanos int64) {
+	c := &r.counters
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, isCurrent := r.getPosition(); !isCurrent {
+		return // The view lacks the gaps for which the horizons were raised.
+	}
+	newest := r.getNewestView()
+	for tenant, horizon := range c.horizons {
+		times := summary.AlignTimes(model.TimeRange{Start: nowNanos + 2*summary.BucketNanos, End: horizon}, summary.BucketNanos)
+		selector := segment.Selector{Tenant: tenant, Layer: segment.GetFinestLayer(summary.Activity), Times: times}
+		if times.IsEmpty() || newest.gaps.GetTimes(tenant, segment.AllServices, selector.Layer).Overlaps(times) {
+			continue
+		}
+		hasLaterRecords := map[*serviceCounters]bool{}
+		err := newest.segments.Read(ctx, selector, new(segment.Buffer), func(service string, _ summary.Piece) {
+			hasLaterRecords[c.getServiceLocked(serviceKey{tenant, service})] = true
+		})
+		if err != nil {
+			continue
+		}
+		c.horizons[tenant] = times.Start
+		for key, service := range c.services {
+			if key.tenant == tenant && !hasLaterRecords[service] && service.HorizonNanos <= horizon {
+				service.HorizonNanos = min(service.HorizonNanos, times.Start)
+			}
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package rollup
+
+import (
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// layerFloors has, by layer, the time before which cells are neither read nor rebuilt. A floor never falls.
+type layerFloors [segment.LayerCount]int64
+
+func newLayerFloors() *layerFloors {
+	floors := new(layerFloors)
+	for layer := range floors {
+		floors[layer] = math.MinInt64
+	}
+	return floors
+}
+
+// getFloors returns the floors of the disk limit and of the retention of tenant. Retention removes whole parts, and a
+// pinned epoch still has them, so no replica knows the rows before its floor.
+func (s *Store) getFloors(tenant string) layerFloors {
+	floors, expiredThrough := *s.floors.Load(), s.options.Catalog.State().GetExpiredThrough(tenant)
+	for layer := range segment.Layer(segment.LayerCount) {
+		if layer.GetTable()&summary.MetricTables != 0 {
+			floors[layer] = max(floors[layer], expiredThrough+summary.LookbackNanos)
+		} else {
+			floors[layer] = max(floors[layer], expiredThrough)
+		}
+	}
+	return floors
+}
+
+const dayNanos = 24 * summary.HourNanos
+
+// evictionOrder lists the cells that the disk limit removes, from the first to the last.
+var evictionOrder = []struct {
+	layers      segment.Layers
+	minAgeNanos int64
+}{
+	{segment.SelectLayers(summary.AllTables, summary.BucketNanos), 2 * summary.HourNanos},
+	{segment.SelectLayers(summary.AllTables&^summary.Health, summary.MinuteNanos), 26 * summary.HourNanos},
+	{segment.SelectLayers(summary.AllTables&^summary.Health, summary.FiveMinuteNanos), 8 * dayNanos},
+	{segment.SelectLayers(summary.Health, summary.MinuteNanos), 8 * dayNanos},
+	{segment.GetLayers(summary.AllTables &^ summary.Health), 8 * dayNanos},
+	{segment.SelectLayers(summary.Health, summary.FiveMinuteNanos), 8 * dayNanos},
+	{segment.StoredLayers &^ segment.SelectLayers(summary.Health, summary.HourNanos), summary.HourNanos},
+	{segment.StoredLayers, 0},
+}
+
+// raiseFloors evicts the oldest cells of the first element of evictionOrder that has any, if the files exceed their
+// limit. It chooses them so that an eighth of the files with such cells is rewritten.
+func (s *Store) raiseFloors() {
+	epoch := s.options.Catalog.State().GetNewestEpoch()
+	if epoch == nil || s.measureSegments().diskBytes <= s.options.GetDiskBytes() {
+		return
+	}
+	for _, class := range evictionOrder {
+		var starts []int64
+		for _, r := range s.listReplicas() {
+			for _, stored := range r.getNewestView().segments {
+				for layer, oldest := range stored.OldestByLayer {
+					if class.layers.Has(layer) && oldest < epoch.SealedAt-class.minAgeNanos {
+						starts = append(starts, oldest)
+					}
+				}
+			}
+		}
+		if len(starts) == 0 {
+			continue
+		}
+		slices.Sort(starts)
+		floors, limit := *s.floors.Load(), epoch.SealedAt-class.minAgeNanos
+		floor := min(starts[len(starts)/8]+summary.HourNanos, limit)
+		for layer := range class.layers.All() {
+			floors[layer] = max(floors[layer], floor)
+		}
+		s.floors.Store(&floors)
+		if floor < limit {
+			return
+		}
+	}
+}
+
+// needsTrimming reports whether a file has cells below the floors. Retention advances continuously, so it waits for a
+// quarter of the file's time range, or a day.
+func (s *Store) needsTrimming(stored *segment.Segment) bool {
+	floors := s.floors.Load()
+	for layer, oldest := range stored.OldestByLayer {
+		if oldest < floors[layer] {
+			return true
+		}
+	}
+	for tenant, oldest := range stored.OldestByTenant {
+		delayNanos := min(stored.Extents[tenant].GetBounds().End/4-oldest/4, dayNanos)
+		if oldest+delayNanos < s.options.Catalog.State().GetExpiredThrough(tenant) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,220 @@
+package rollup
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+)
+
+const (
+	// maxViewLifetime is how long a superseded view is kept. A read under an older epoch takes the cells that have
+	// changed since from the rows.
+	maxViewLifetime    = 30 * time.Second
+	checkpointInterval = 5 * time.Minute
+	minMergedSegments  = 8
+	maxSegmentBytes    = 16 << 20
+)
+
+// maintenanceState is the state of merges and checkpoints.
+type maintenanceState struct {
+	isLoaded atomic.Bool
+
+	maintenanceMutex sync.Mutex // Held while segments are merged. It guards the following fields.
+	nextCheckpoint   time.Time
+	nextStreamSweep  time.Time
+	obsoleteFiles    map[uint64]time.Time // The files that the manifest no longer lists, and since when.
+}
+
+type segmentUsage struct{ memoryBytes, diskBytes int64 }
+
+func (s *Store) measureSegments() (usage segmentUsage) {
+	for _, r := range s.listReplicas() {
+		for _, stored := range r.getNewestView().segments {
+			if stored.IsFile() {
+				usage.diskBytes += stored.SizeBytes
+			} else {
+				usage.memoryBytes += stored.SizeBytes
+			}
+		}
+	}
+	return usage
+}
+
+// maintainReplicas keeps the number of segments small and the memory within its shares.
+func (s *Store) maintainReplicas(ctx context.Context) error {
+	s.forgetViews()
+	isCheckpointDue, err := s.mergeInMemory(ctx)
+	if err != nil || !isCheckpointDue && s.measureSegments().memoryBytes <= s.getMemoryShare(segmentPercent) {
+		return err
+	}
+	err = s.writeCheckpoint(ctx)
+	if err != nil && s.measureSegments().memoryBytes > s.getMemoryShare(segmentPercent) {
+		for _, r := range s.listReplicas() {
+			for _, stored := range r.getNewestView().segments {
+				if isInMemory(stored) {
+					r.dropSegment(stored)
+				}
+			}
+		}
+	}
+	return err
+}
+
+func isInMemory(stored *segment.Segment) bool { return !stored.IsFile() && !isPlaceholder(stored) }
+
+func (s *Store) forgetViews() {
+	for lifetime := maxViewLifetime; lifetime >= time.Second; lifetime -= lifetime / 4 {
+		var retainedBytes int64
+		deadline := time.Now().Add(-lifetime)
+		for _, r := range s.listReplicas() {
+			retainedBytes += r.forgetViews(deadline)
+		}
+		if retainedBytes <= s.getMemoryShare(viewPercent) {
+			return
+		}
+	}
+}
+
+func (s *Store) mergeInMemory(ctx context.Context) (isCheckpointDue bool, err error) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	ctx, request := admission.Start(ctx, admission.Repair, "") // Unmerged segments slow every investigation.
+	defer request.Finish()
+	s.deleteObsoleteFiles()
+	s.limitStreams(ctx)
+	err = computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
+		for _, r := range s.listReplicas() {
+			segments := r.getNewestView().segments
+			first, end := segments.FindMergeInputs(minMergedSegments, maxSegmentBytes, isInMemory)
+			if first == end {
+				continue
+			}
+			merged, err := segments[first:end].Merge(ctx, s.getMergeOptions(tools, segments[:first], false))
+			if err != nil {
+				return err
+			}
+			r.replaceSegments(segments[first:end], merged)
+		}
+		return nil
+	})
+	return time.Now().After(s.nextCheckpoint), err
+}
+
+func (s *Store) getMergeOptions(tools *workspace, older segment.List, isForFile bool) segment.MergeOptions {
+	floors := map[string]layerFloors{}
+	getFloor := func(tenant string, layer segment.Layer) int64 {
+		if _, found := floors[tenant]; !found {
+			floors[tenant] = s.getFloors(tenant)
+		}
+		return floors[tenant][layer]
+	}
+	return segment.MergeOptions{Merger: &tools.merger, IsForFile: isForFile, Older: older, GetFloor: getFloor}
+}
+
+// limitStreams forgets idle streams, and above streamPercent those of the largest services.
+func (s *Store) limitStreams(ctx context.Context) {
+	epoch := s.options.Catalog.State().GetNewestEpoch()
+	if epoch == nil {
+		return
+	}
+	isSweepDue, totalCount, largestCount := time.Now().After(s.nextStreamSweep), 0, 0
+	for _, r := range s.listCurrentReplicas() {
+		r.lowerHorizons(ctx, epoch.SealedAt)
+		if isSweepDue {
+			r.counters.forgetIdleStreams(epoch.SealedAt-int64(streamIdleTime), 0)
+			s.nextStreamSweep = time.Now().Add(streamIdleTime / 2)
+		}
+		total, largest := r.counters.countStreams()
+		totalCount, largestCount = totalCount+total, max(largestCount, largest)
+	}
+	s.metrics.streams.Set(float64(totalCount))
+	if bytesPerStream*int64(totalCount) > s.getMemoryShare(streamPercent) {
+		for _, r := range s.listReplicas() {
+			r.counters.forgetIdleStreams(epoch.SealedAt, largestCount/2+1)
+		}
+	}
+}
+
+func (s *Store) dropDamagedFile(r *replica, damage *segment.DamageError) {
+	s.options.Logger.Warn("a rollup file will be rebuilt", "partition", r.partition, "error", damage)
+	r.dropSegment(damage.Segment)
+}
+
+// writeCheckpoint moves the segments in memory to files, merges and trims files, and replaces the manifest.
+func (s *Store) writeCheckpoint(ctx context.Context) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	ctx, request := admission.Start(ctx, admission.Merge, "")
+	defer request.Finish()
+	s.nextCheckpoint = time.Now().Add(checkpointInterval/2 + rand.N(checkpointInterval/2))
+	s.raiseFloors()
+	var states []replicaState
+	err := computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
+		for replicas := s.listReplicas(); len(replicas) > 0; {
+			state, err := s.checkpointReplica(ctx, tools, replicas[0])
+			if damage, isDamaged := errors.AsType[*segment.DamageError](err); isDamaged {
+				s.dropDamagedFile(replicas[0], damage)
+				continue
+			} else if err != nil {
+				return err
+			}
+			states, replicas = append(states, state), replicas[1:]
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.writeManifest(states)
+}
+
+func (s *Store) checkpointReplica(ctx context.Context, tools *workspace, r *replica) (replicaState, error) {
+	state, segments := s.captureState(r)
+	for {
+		first, end := s.findRewriteInputs(segments)
+		if first == end {
+			break
+		}
+		merged, err := segments[first:end].Merge(ctx, s.getMergeOptions(tools, segments[:first], true))
+		var outputs segment.List
+		if err == nil && len(merged.Extents) > 0 {
+			merged, err = s.directory.WriteFile(merged)
+			outputs = segment.List{merged}
+		}
+		if err != nil {
+			return state, err
+		}
+		r.replaceSegments(segments[first:end], outputs...)
+		segments = append(append(segments[:first:first], outputs...), segments[end:]...)
+	}
+	for _, stored := range segments {
+		if stored.IsFile() {
+			state.Files = append(state.Files, stored.Description)
+		}
+	}
+	return state, nil
+}
+
+// findRewriteInputs returns the indexes [first, end) of the next segments that a checkpoint turns into one file.
+func (s *Store) findRewriteInputs(segments segment.List) (first, end int) {
+	const minMergedFiles = 4
+	for first, stored := range segments {
+		var sizeBytes int64
+		for end = first; end < len(segments) && isInMemory(segments[end]) && sizeBytes < maxSegmentBytes; end++ {
+			sizeBytes += segments[end].SizeBytes
+		}
+		if end > first {
+			return first, end
+		}
+		if s.needsTrimming(stored) {
+			return first, first + 1
+		}
+	}
+	return segments.FindMergeInputs(minMergedFiles, 2*maxSegmentBytes, (*segment.Segment).IsFile)
+}

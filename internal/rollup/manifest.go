@@ -1,0 +1,161 @@
+package rollup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	manifestName = "manifest"
+	// formatVersion covers the manifest, the files, and the rules by which package summary classifies records. A node
+	// rebuilds the rollups of any other version.
+	formatVersion = 1
+)
+
+// manifest lists the files of a node's replicas. docs/formats/rollup.md describes it.
+type manifest struct {
+	Version  int            `cbor:"1,keyasint"`
+	Node     model.NodeID   `cbor:"2,keyasint"`
+	Floors   layerFloors    `cbor:"3,keyasint"`
+	Replicas []replicaState `cbor:"4,keyasint"`
+}
+
+// replicaState is a replica at one position.
+type replicaState struct {
+	Partition  Partition             `cbor:"1,keyasint"`
+	Position   position              `cbor:"2,keyasint"`
+	Files      []segment.Description `cbor:"3,keyasint"`
+	Gaps       segment.Regions       `cbor:"4,keyasint"`
+	Changes    map[string][]change   `cbor:"5,keyasint"`
+	Horizons   map[string]int64      `cbor:"6,keyasint"`
+	FirstEpoch model.EpochNumber     `cbor:"7,keyasint"`
+}
+
+// captureState returns the state of r without Files, and its segments. It first discards the changes and the gaps that
+// no read can use.
+func (s *Store) captureState(r *replica) (replicaState, segment.List) {
+	oldest := s.options.Catalog.State().GetOldestEpoch()
+	r.mutex.Lock()
+	newest := r.getNewestLocked()
+	for _, gap := range newest.gaps {
+		if expired := getTimesBefore(s.options.Catalog.State().GetExpiredThrough(gap.Tenant)); len(gap.Times.Subtract(expired)) == 0 {
+			newest.gaps = newest.gaps.Remove(gap)
+		}
+	}
+	state := replicaState{Partition: r.partition, Position: *r.position, Gaps: newest.gaps, Changes: map[string][]change{}}
+	for tenant, changes := range r.changes {
+		r.changes[tenant] = slices.DeleteFunc(changes, func(old change) bool { return old.Epoch <= oldest.Number })
+		if len(r.changes[tenant]) == 0 {
+			delete(r.changes, tenant)
+		} else {
+			state.Changes[tenant] = slices.Clone(r.changes[tenant])
+		}
+		r.firstEpoch = oldest.Number
+	}
+	segments := newest.segments
+	state.FirstEpoch = r.firstEpoch
+	r.mutex.Unlock()
+	state.Horizons = r.counters.computeHorizons()
+	return state, segments
+}
+
+// writeManifest does not sync: an older or damaged manifest only causes a rebuild.
+func (s *Store) writeManifest(states []replicaState) error {
+	encoded := wire.Marshal(manifest{formatVersion, s.self.ID, *s.floors.Load(), states})
+	encoded = binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded))
+	path := filepath.Join(s.options.Directory, manifestName)
+	if err := os.MkdirAll(s.options.Directory, 0o700); err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".tmp", encoded, 0o600); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	return s.markObsoleteFiles(states)
+}
+
+func (s *Store) markObsoleteFiles(states []replicaState) error {
+	fileIDs, err := s.directory.ListFiles()
+	obsolete := map[uint64]time.Time{}
+	for _, fileID := range fileIDs {
+		obsolete[fileID] = s.obsoleteFiles[fileID]
+		if obsolete[fileID].IsZero() {
+			obsolete[fileID] = time.Now()
+		}
+	}
+	for _, state := range states {
+		for _, file := range state.Files {
+			delete(obsolete, file.FileID)
+		}
+	}
+	s.obsoleteFiles = obsolete
+	return err
+}
+
+// deleteObsoleteFiles deletes the files that no view can have any longer. The next checkpoint finds those that remain.
+func (s *Store) deleteObsoleteFiles() {
+	for fileID, since := range s.obsoleteFiles {
+		if time.Since(since) > 2*maxViewLifetime {
+			_ = s.directory.DeleteFile(fileID)
+			delete(s.obsoleteFiles, fileID)
+		}
+	}
+}
+
+func (s *Store) readManifest() (stored manifest, err error) {
+	encoded, err := os.ReadFile(filepath.Join(s.options.Directory, manifestName))
+	if err != nil {
+		return stored, err
+	}
+	length := len(encoded) - 8
+	if length < 0 || xxh3.Hash(encoded[:length]) != binary.LittleEndian.Uint64(encoded[length:]) {
+		return stored, errors.New("checksum mismatch")
+	}
+	err = wire.Unmarshal(encoded[:length], &stored)
+	if err == nil && (stored.Version != formatVersion || stored.Node != s.self.ID) {
+		err = fmt.Errorf("it has version=%d and belongs to node=%s", stored.Version, stored.Node)
+	}
+	return stored, err
+}
+
+// loadManifest restores the replicas of the last checkpoint, which are not current yet.
+func (s *Store) loadManifest() {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	defer s.isLoaded.Store(true)
+	s.nextCheckpoint = time.Now().Add(rand.N(checkpointInterval))
+	stored, err := s.readManifest()
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			s.options.Logger.Warn("the rollups will be rebuilt, because their manifest is unusable", "error", err)
+		}
+		return
+	}
+	s.floors.Store(&stored.Floors)
+	for _, state := range stored.Replicas {
+		r := newReplica(state.Partition)
+		r.position, r.views[0].gaps, r.changes, r.firstEpoch = &state.Position, state.Gaps, state.Changes, state.FirstEpoch
+		r.counters.raiseHorizons(state.Horizons)
+		for _, file := range state.Files {
+			r.views[0].segments = append(r.views[0].segments, s.directory.GetSegment(file))
+		}
+		s.replicas[state.Partition].Store(r)
+		// A node that was lost gets its partitions back only after the catalog has seen it again.
+		s.tenures[state.Partition] = tenure{time.Now().Add(-handoverDivisor * time.Minute), time.Now()}
+	}
+}

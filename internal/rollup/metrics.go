@@ -1,0 +1,49 @@
+package rollup
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	receivedBytes, rebuiltBytes, rowScans prometheus.Counter
+	failures                              *prometheus.CounterVec
+	streams                               prometheus.Gauge
+}
+
+func (s *Store) registerMetrics() {
+	const prefix = "epochstore_rollup_"
+	factory := promauto.With(s.options.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	addGauge := func(name, help string, getValue func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	s.metrics = metrics{
+		receivedBytes: newCounter("received_bytes_total", "Compressed summaries of new rows, from shard leaders."),
+		rebuiltBytes:  newCounter("rebuilt_bytes_total", "Size of the rebuilt and the copied cells."),
+		rowScans:      newCounter("row_scans_total", "Scans of rows by reads, for cells that no replica has."),
+		failures: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "failures_total", Help: "Background tasks that will be repeated.",
+		}, []string{"task"}),
+		streams: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "streams", Help: "Cumulative streams whose newest point is in memory.",
+		}),
+	}
+	addGauge("disk_bytes", "Size of the files.", func() int64 { return s.measureSegments().diskBytes })
+	addGauge("memory_bytes", "Size of the cells that await a checkpoint.", func() int64 {
+		return s.measureSegments().memoryBytes
+	})
+	addGauge("incomplete_partitions", "Partitions that are not current, or have gaps that are due.", s.countIncompleteReplicas)
+}
+
+func (s *Store) countIncompleteReplicas() (count int64) {
+	for _, r := range s.listReplicas() {
+		planner := rebuildPlanner{Store: s, group: []*replica{r}}
+		if _, isCurrent := r.getPosition(); !isCurrent || planner.hasJobs() {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,213 @@
+package rollup
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// scope is one service, or all services of a partition.
+type scope struct {
+	Partition Partition `cbor:"1,keyasint"`
+	Service   string    `cbor:"2,keyasint"` // Or segment.AllServices.
+}
+
+// layerRange is whole cells of layers, of which each table has at most one.
+type layerRange struct {
+	Layers segment.Layers  `cbor:"1,keyasint"`
+	Times  model.TimeRange `cbor:"2,keyasint"`
+}
+
+// servicePieces is the pieces of a service for each layerRange of a read.
+type servicePieces struct {
+	Service string            `cbor:"1,keyasint"`
+	Pieces  [][]summary.Piece `cbor:"2,keyasint"`
+}
+
+// pieceRead finds the pieces of scopes in this node's replicas, in those of other nodes, or in the rows.
+type pieceRead struct {
+	*Reader
+	snapshot  catalog.Snapshot
+	ranges    []layerRange
+	memory    *admission.Account
+	isRebuild bool
+	// visit is called once for each service, concurrently. The pieces are valid only during the call.
+	visit func(*workspace, servicePieces) error
+}
+
+func (p *pieceRead) readAnywhere(ctx context.Context, scopes []scope) (err error) {
+	if p.store == nil {
+		return p.readWithRows(ctx, scopes)
+	}
+	if !p.needsRows() {
+		scopes, err = p.readStored(ctx, scopes)
+		// The node after the standby can still have a partition that a new node is copying.
+		for rank := 0; rank <= replicaCount && err == nil; rank++ {
+			scopes, err = p.readFromRank(ctx, scopes, rank, false)
+		}
+	}
+	if err == nil {
+		scopes, err = p.readFromRank(ctx, scopes, 0, true)
+	}
+	if err != nil {
+		return err
+	}
+	return p.readWithRows(ctx, scopes)
+}
+
+func (p *pieceRead) needsRows() bool {
+	return slices.ContainsFunc(p.ranges, func(cells layerRange) bool { return cells.Layers&^segment.StoredLayers != 0 })
+}
+
+// readStored reads the scopes for which a replica of this node has no gap, and returns the others.
+func (p *pieceRead) readStored(ctx context.Context, scopes []scope) (remaining []scope, err error) {
+	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number); err != nil {
+		return nil, err
+	}
+	var local []scope
+	for _, selected := range scopes {
+		if p.store.replicas[selected.Partition].Load() == nil {
+			remaining = append(remaining, selected)
+		} else {
+			local = append(local, selected)
+		}
+	}
+	var mutex sync.Mutex
+	err = computeEach(ctx, len(local), func(ctx context.Context, tools *workspace, index int) error {
+		if plans := p.planScope(local[index]); !slices.ContainsFunc(plans, cellPlan.hasMissingCells) {
+			if err := p.readPlans(ctx, tools, plans, nil); !errors.Is(err, errDamaged) {
+				return err
+			}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		remaining = append(remaining, local[index])
+		return nil
+	})
+	return remaining, err
+}
+
+// scanIdentity is the fields that the cells of one rowScan share.
+type scanIdentity struct {
+	missingCells
+	isPartition bool
+}
+
+// readWithRows reads the scopes from the replicas of this node, and the cells that those lack from the rows.
+func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
+	if len(scopes) == 0 {
+		return nil
+	}
+	if p.store != nil {
+		if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number); err != nil {
+			return err
+		}
+	}
+	plans := make([][]cellPlan, len(scopes))
+	for index, selected := range scopes {
+		plans[index] = p.planScope(selected)
+	}
+	scanned, err := p.scanMissingCells(ctx, slices.Concat(plans...))
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	var damaged []scope
+	err = computeEach(ctx, len(scopes), func(ctx context.Context, tools *workspace, index int) error {
+		if err := p.readPlans(ctx, tools, plans[index], scanned); !errors.Is(err, errDamaged) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		damaged = append(damaged, scopes[index])
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return p.readWithRows(ctx, damaged)
+}
+
+func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map[scanIdentity]scanResult, error) {
+	const scanConcurrency = 8
+	scans := map[scanIdentity]rowScan{}
+	for _, plan := range plans {
+		for _, cells := range slices.Concat(plan.missing...) {
+			identity := scanIdentity{cells, plan.Service == segment.AllServices}
+			scan := scans[identity]
+			if identity.isPartition {
+				scan.Partitions = append(scan.Partitions, plan.Partition)
+			} else {
+				scan.Services = append(scan.Services, plan.Service)
+			}
+			scans[identity] = scan
+		}
+	}
+	var mutex sync.Mutex
+	identities, results := slices.Collect(maps.Keys(scans)), map[scanIdentity]scanResult{}
+	return results, admission.ForEach(ctx, len(identities), scanConcurrency, func(ctx context.Context, index int) error {
+		identity, scan := identities[index], scans[identities[index]]
+		slices.Sort(scan.Partitions)
+		slices.Sort(scan.Services)
+		scan.Tables, scan.Times, scan.MetricStepNanos = identity.tables, identity.times, identity.metricStepNanos
+		if p.store != nil && !p.isRebuild {
+			p.store.noteMissingCells(p.snapshot.Tenant, scan.Times)
+		}
+		result, err := p.scanRows(ctx, p.snapshot, scan)
+		mutex.Lock()
+		defer mutex.Unlock()
+		results[identity] = result
+		return err
+	})
+}
+
+// errDamaged states that a file has become a gap, so that the plans are outdated.
+var errDamaged = errors.New("a rollup file is damaged")
+
+// readPlans visits the services of the plans of one scope, or none of them if it returns errDamaged.
+func (p *pieceRead) readPlans(
+	ctx context.Context, tools *workspace, plans []cellPlan, scanned map[scanIdentity]scanResult,
+) error {
+	byService := map[string][][]summary.Piece{}
+	if service := plans[0].Service; service != segment.AllServices {
+		byService[service] = make([][]summary.Piece, len(p.ranges))
+	}
+	tools.buffer.Reserve = p.memory.Reserve
+	for planIndex, plan := range plans {
+		addPiece := func(rangeIndex int, service string, piece summary.Piece) {
+			if planIndex == 0 && slices.ContainsFunc(plans[1:], func(other cellPlan) bool { return other.Service == service }) {
+				return
+			}
+			pieces := byService[service]
+			if pieces == nil {
+				pieces = make([][]summary.Piece, len(p.ranges))
+				byService[service] = pieces
+			}
+			pieces[rangeIndex] = append(pieces[rangeIndex], piece)
+		}
+		err := plan.visitPieces(ctx, &tools.buffer, scanned, addPiece)
+		if damage, isDamaged := errors.AsType[*segment.DamageError](err); isDamaged {
+			p.store.dropDamagedFile(plan.source.replica, damage)
+			return errDamaged
+		} else if err != nil {
+			return err
+		}
+	}
+	for service, pieces := range byService {
+		if err := p.visit(tools, servicePieces{service, pieces}); err != nil {
+			return err
+		}
+		if err := admission.Yield(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}

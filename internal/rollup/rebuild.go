@@ -1,0 +1,154 @@
+package rollup
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// rebuildJob replaces cells of this node's replicas.
+type rebuildJob struct {
+	rebuildSource
+	scopes []scope
+	times  segment.TimeSet // Whole cells.
+}
+
+// rebuildSource is what the scopes of a rebuildJob share.
+type rebuildSource struct {
+	tenant      string
+	layers      segment.Layers // At most one of each table.
+	isPartition bool
+	usesRows    bool
+	node        model.Peer // Has the cells. If zero, they are derived from finer layers or from rows.
+	partition   Partition  // With node: a copy has one partition, to bound its size.
+}
+
+// The limits of one step of a rebuildJob.
+const (
+	maxRebuildCells = 360
+	maxRebuildRows  = 20_000_000
+)
+
+func (j *rebuildJob) getStepNanos() int64 {
+	stepNanos := summary.MinuteNanos
+	for layer := range j.layers.All() {
+		stepNanos = max(stepNanos, layer.GetStepNanos())
+	}
+	return stepNanos
+}
+
+// takeNewestTimes removes from j the times of its next step.
+func (s *Store) takeNewestTimes(ctx context.Context, j *rebuildJob) (model.TimeRange, error) {
+	times, stepNanos := j.times[len(j.times)-1], j.getStepNanos()
+	cellCount := int64(min(uint64(times.End-times.Start)/uint64(stepNanos), maxRebuildCells))
+	times.Start = times.End - cellCount*stepNanos
+	var plan catalog.Plan
+	var err error
+	if j.usesRows {
+		epoch := s.options.Catalog.State().GetNewestEpoch()
+		plan, err = s.options.Catalog.BuildPlan(ctx, epoch, catalog.Selector{Tenant: j.tenant, Times: times})
+	}
+	share := float64(len(s.listReplicas())) / PartitionCount
+	for ; cellCount > 1 && share*estimateRows(plan, j.tenant, times) > maxRebuildRows; cellCount /= 2 {
+		times.Start = times.End - cellCount/2*stepNanos
+	}
+	j.times = j.times.Subtract(segment.TimeSet{times})
+	return times, err
+}
+
+func estimateRows(plan catalog.Plan, tenant string, times model.TimeRange) (rowCount float64) {
+	for _, part := range plan.Parts {
+		for _, rows := range part.Segments {
+			if shared := rows.Times.Intersect(times); rows.Tenant == tenant && !shared.IsEmpty() {
+				rowCount += float64(rows.RowCount) * float64(shared.End-shared.Start) / float64(uint64(rows.Times.End-rows.Times.Start))
+			}
+		}
+	}
+	return rowCount
+}
+
+// beginRebuilds returns an epoch, and the replicas of scopes that are at that epoch, each with a placeholder.
+func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas map[Partition]*replica) {
+	s.followMutex.Lock()
+	defer s.followMutex.Unlock()
+	replicas = map[Partition]*replica{}
+	for _, selected := range scopes {
+		r := s.replicas[selected.Partition].Load()
+		if r == nil || replicas[r.partition] != nil {
+			continue
+		}
+		current, isCurrent := r.getPosition()
+		if isCurrent && epoch == nil {
+			epoch = s.options.Catalog.State().GetEpoch(current.Epoch)
+		}
+		if isCurrent && epoch != nil && current.Epoch == epoch.Number {
+			r.beginRebuild()
+			replicas[r.partition] = r
+		}
+	}
+	return epoch, replicas
+}
+
+// rebuildCells runs one step of j. It skips the scopes that j.node cannot provide.
+func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (err error) {
+	ctx, request := admission.Start(ctx, admission.Merge, j.tenant)
+	defer request.Finish()
+	epoch, replicas := s.beginRebuilds(j.scopes)
+	rebuilt := map[Partition]*segment.Segment{}
+	defer func() {
+		for partition, r := range replicas {
+			r.finishRebuild(rebuilt[partition])
+		}
+	}()
+	scopes := slices.DeleteFunc(slices.Clone(j.scopes), func(selected scope) bool { return replicas[selected.Partition] == nil })
+	if len(scopes) == 0 {
+		return nil
+	}
+	var mutex sync.Mutex
+	var builders [PartitionCount]segment.Builder
+	read := pieceRead{
+		Reader: s.Reader, snapshot: catalog.Snapshot{Tenant: j.tenant, Epoch: epoch}, isRebuild: true,
+		ranges: []layerRange{{j.layers, times}}, memory: admission.NewAccount(ctx),
+	}
+	defer read.memory.Close()
+	read.visit = func(tools *workspace, found servicePieces) (err error) {
+		var builder segment.Builder
+		for layer := range j.layers.All() {
+			pieces := appendSelectedPieces(nil, found.Pieces[0], layer.GetTable(), times)
+			if err := builder.AddLayer(&tools.merger, j.tenant, found.Service, layer, pieces); err != nil {
+				return err
+			}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		builders[GetPartition(j.tenant, found.Service)].AddBuilder(&builder)
+		return nil
+	}
+	var unread []scope
+	if j.node.ID == 0 {
+		err = read.readWithRows(ctx, scopes)
+	} else {
+		unread, err = read.readFromNode(ctx, j.node, scopes, false)
+	}
+	if err != nil {
+		return err
+	}
+	erasures := map[Partition]segment.Regions{}
+	for _, selected := range scopes {
+		if !slices.Contains(unread, selected) {
+			erasure := segment.Region{Tenant: j.tenant, Service: selected.Service, Layers: j.layers, Times: segment.TimeSet{times}}
+			erasures[selected.Partition] = erasures[selected.Partition].Add(&erasure)
+		}
+	}
+	for partition, erased := range erasures {
+		rebuilt[partition] = builders[partition].Build(erased)
+		s.metrics.rebuiltBytes.Add(float64(rebuilt[partition].SizeBytes))
+	}
+	return nil
+}

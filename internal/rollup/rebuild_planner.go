@@ -1,0 +1,244 @@
+package rollup
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	gapsMethod = "rollup.gaps.v1"
+	// eagerRebuildNanos covers the baselines that an investigation chooses. An older gap is rebuilt from rows only after
+	// a read has needed it, because all of them together would read the whole object store.
+	eagerRebuildNanos = 8 * 24 * summary.HourNanos
+	// maxStageTime bounds each stage of a round, so that coarse layers and new gaps do not wait for a long history.
+	maxStageTime = 10 * time.Second
+	// peerCheckInterval is how often other replicas are asked about gaps that are not due.
+	peerCheckInterval = time.Minute
+)
+
+// rebuildState is the state of the rebuilding of gaps.
+type rebuildState struct {
+	rebuildMutex  sync.Mutex // Held during a round. It guards nextPeerCheck.
+	nextPeerCheck time.Time
+
+	demandMutex sync.Mutex
+	demands     map[string]segment.TimeSet // By tenant: the times that reads have taken from rows.
+}
+
+func (s *Store) noteMissingCells(tenant string, times model.TimeRange) {
+	s.metrics.rowScans.Inc()
+	s.demandMutex.Lock()
+	defer s.demandMutex.Unlock()
+	const maxRangeCount = 256
+	if s.demands == nil || len(s.demands[tenant]) >= maxRangeCount {
+		s.demands = map[string]segment.TimeSet{}
+	}
+	s.demands[tenant] = s.demands[tenant].Union(segment.TimeSet{times}.Align(summary.FiveMinuteNanos))
+}
+
+// getDueTimes returns the times in which the gaps of tenant are rebuilt from rows.
+func (s *Store) getDueTimes(tenant string) segment.TimeSet {
+	startNanos := s.options.Catalog.State().GetNewestEpoch().SealedAt - eagerRebuildNanos
+	recent := summary.AlignTimes(model.TimeRange{Start: startNanos, End: summary.ValidTimes.End}, summary.HourNanos)
+	s.demandMutex.Lock()
+	defer s.demandMutex.Unlock()
+	return s.demands[tenant].Union(segment.TimeSet{recent})
+}
+
+// gapsResponse is the cells that the current replicas of a node lack.
+type gapsResponse struct {
+	Gaps   map[Partition]segment.Regions `cbor:"1,keyasint"`
+	Floors layerFloors                   `cbor:"2,keyasint"`
+}
+
+func (s *Store) handleGaps(_ context.Context, partitions []Partition) (gapsResponse, error) {
+	gaps := map[Partition]segment.Regions{}
+	for _, r := range s.listCurrentReplicas() {
+		if slices.Contains(partitions, r.partition) {
+			gaps[r.partition] = r.getNewestView().gaps
+		}
+	}
+	return gapsResponse{gaps, *s.floors.Load()}, nil
+}
+
+// peerReplica is another node's replica of a partition.
+type peerReplica struct {
+	node   model.Peer
+	gaps   segment.Regions
+	floors *layerFloors
+	// isPreferred is true if the node ranks above this one. It then rebuilds from rows, and this one copies the result.
+	isPreferred bool
+}
+
+// listPeerReplicas returns the reachable other replicas of the partitions of replicas.
+func (s *Store) listPeerReplicas(ctx context.Context, replicas []*replica) map[Partition][]peerReplica {
+	current, byNode := s.placement.getAssignment(), map[model.Peer][]Partition{}
+	for _, r := range replicas {
+		for _, node := range current.listHealthyNodes(r.partition, rankedNodeCount) {
+			if node.ID != s.self.ID {
+				byNode[node] = append(byNode[node], r.partition)
+			}
+		}
+	}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	peers := map[Partition][]peerReplica{}
+	for node, partitions := range byNode {
+		calls.Go(func() {
+			// A node that fails to answer is no source.
+			response, _ := rpc.Invoke[[]Partition, gapsResponse](ctx, s.options.Transport, node, rpc.Bulk, gapsMethod, partitions)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for partition, gaps := range response.Gaps {
+				isPreferred := current.findRank(partition, node.ID) < current.findRank(partition, s.self.ID)
+				peers[partition] = append(peers[partition], peerReplica{node, gaps, &response.Floors, isPreferred})
+			}
+		})
+	}
+	calls.Wait()
+	return peers
+}
+
+func (s *Store) rebuildInBackground(ctx context.Context) error {
+	start := time.Now()
+	err := s.rebuildGaps(ctx, false)
+	// Senders that keep causing gaps get at most half of the time.
+	return cmp.Or(err, admission.Sleep(ctx, time.Since(start)))
+}
+
+// rebuildGaps runs one round, from the finest layers to the coarsest. isExhaustive lifts maxStageTime, and does not wait
+// for preferred replicas.
+func (s *Store) rebuildGaps(ctx context.Context, isExhaustive bool) (err error) {
+	s.rebuildMutex.Lock()
+	defer s.rebuildMutex.Unlock()
+	planner := rebuildPlanner{Store: s, isExhaustive: isExhaustive}
+	current := s.placement.getAssignment()
+	planner.group = slices.DeleteFunc(s.listCurrentReplicas(), func(r *replica) bool {
+		return len(r.getNewestView().gaps) == 0 || current.findRank(r.partition, s.self.ID) >= replicaCount
+	})
+	if len(planner.group) == 0 || !isExhaustive && time.Now().Before(s.nextPeerCheck) && !planner.hasJobs() {
+		return nil
+	}
+	planner.peers, s.nextPeerCheck = s.listPeerReplicas(ctx, planner.group), time.Now().Add(peerCheckInterval)
+	for _, layers := range rebuildStages {
+		jobs, deadline := planner.planJobs(layers), time.Now().Add(maxStageTime)
+		for len(jobs) > 0 && ctx.Err() == nil && (isExhaustive || time.Now().Before(deadline)) {
+			job := jobs[0]
+			jobs, s.nextPeerCheck = jobs[1:], time.Time{}
+			jobErr := s.runNextStep(ctx, job)
+			if jobErr == nil && len(job.times) > 0 {
+				jobs = append(jobs, job)
+			}
+			err = cmp.Or(err, jobErr)
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (s *Store) runNextStep(ctx context.Context, job *rebuildJob) error {
+	if s.measureSegments().memoryBytes > s.getMemoryShare(segmentPercent) {
+		if err := s.writeCheckpoint(ctx); err != nil {
+			return err
+		}
+	}
+	times, err := s.takeNewestTimes(ctx, job)
+	if err != nil {
+		return err
+	}
+	return s.rebuildCells(ctx, job, times)
+}
+
+// rebuildStages has the finest layer of each table, and then the other stored layers by resolution.
+var rebuildStages = func() []segment.Layers {
+	stages := []segment.Layers{segment.FinestLayers}
+	for _, stepNanos := range []int64{summary.MinuteNanos, summary.FiveMinuteNanos, summary.HourNanos} {
+		stages = append(stages, segment.SelectLayers(storedTables, stepNanos)&^segment.FinestLayers)
+	}
+	return stages
+}()
+
+type rebuildPlanner struct {
+	*Store
+	group        []*replica
+	peers        map[Partition][]peerReplica
+	isExhaustive bool
+}
+
+func (p *rebuildPlanner) hasJobs() bool {
+	return slices.ContainsFunc(rebuildStages, func(layers segment.Layers) bool { return len(p.planJobs(layers)) > 0 })
+}
+
+// planJobs returns the jobs for the gaps in layers, the one with the newest cells first.
+func (p *rebuildPlanner) planJobs(layers segment.Layers) []*rebuildJob {
+	jobs := map[rebuildSource]*rebuildJob{}
+	for _, r := range p.group {
+		gaps := r.getNewestView().gaps
+		for _, gap := range gaps {
+			for _, planned := range p.planGap(r.partition, gaps, gap, layers) {
+				if job := jobs[planned.rebuildSource]; job == nil {
+					jobs[planned.rebuildSource] = planned
+				} else {
+					job.scopes, job.times = append(job.scopes, planned.scopes...), job.times.Union(planned.times)
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(jobs), func(left, right *rebuildJob) int {
+		return cmp.Compare(right.times.GetBounds().End, left.times.GetBounds().End)
+	})
+}
+
+// planGap prefers, for each layer, the next finer layer, then another replica, and then the rows.
+func (p *rebuildPlanner) planGap(
+	partition Partition, gaps segment.Regions, gap *segment.Region, layers segment.Layers,
+) (jobs []*rebuildJob) {
+	floors, isLeftToPeer := p.getFloors(gap.Tenant), false
+	for layer := range (gap.Layers & layers).All() {
+		getUnusable := func(gaps segment.Regions, floors *layerFloors, source segment.Layer) segment.TimeSet {
+			times := gaps.GetTimes(gap.Tenant, gap.Service, source).Union(getTimesBefore(floors[source]))
+			for _, other := range gaps.SelectTenant(gap.Tenant) {
+				if gap.Service == segment.AllServices && other.Layers.Has(source) {
+					times = times.Union(other.Times)
+				}
+			}
+			return times.Align(max(layer.GetStepNanos(), summary.MinuteNanos))
+		}
+		remaining := gap.Times.Align(max(layer.GetStepNanos(), summary.MinuteNanos)).Subtract(getUnusable(nil, &floors, layer))
+		addJob := func(source rebuildSource, times segment.TimeSet) {
+			remaining = remaining.Subtract(times)
+			index := slices.IndexFunc(jobs, func(job *rebuildJob) bool {
+				return job.node == source.node && job.usesRows == source.usesRows && slices.Equal(job.times, times)
+			})
+			if index >= 0 {
+				jobs[index].layers |= 1 << layer
+			} else if len(times) > 0 {
+				source.tenant, source.layers, source.isPartition = gap.Tenant, 1<<layer, gap.Service == segment.AllServices
+				jobs = append(jobs, &rebuildJob{source, []scope{{partition, gap.Service}}, times})
+			}
+		}
+		if !segment.FinestLayers.Has(layer) {
+			addJob(rebuildSource{}, remaining.Subtract(getUnusable(gaps, &floors, layer-1)))
+		}
+		for _, peer := range p.peers[partition] {
+			addJob(rebuildSource{node: peer.node, partition: partition}, remaining.Subtract(getUnusable(peer.gaps, peer.floors, layer)))
+			isLeftToPeer = isLeftToPeer || peer.isPreferred && !p.isExhaustive
+		}
+		if !segment.FinestLayers.Has(layer) { // The rest waits for the finer layer, where that is kept.
+			remaining = remaining.Intersect(getUnusable(nil, &floors, layer-1))
+		}
+		if !isLeftToPeer && len(remaining) > 0 {
+			addJob(rebuildSource{usesRows: true}, remaining.Intersect(p.getDueTimes(gap.Tenant)))
+		}
+	}
+	return jobs
+}

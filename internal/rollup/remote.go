@@ -1,0 +1,122 @@
+package rollup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const piecesMethod = "rollup.pieces.v1"
+
+// piecesRequest asks a node for a pieceRead. The response is length-prefixed CBOR values: a servicePieces for each
+// service, an empty value, and the scopes that the node has not read.
+type piecesRequest struct {
+	Tenant       string            `cbor:"1,keyasint"`
+	Epoch        model.EpochNumber `cbor:"2,keyasint"`
+	CatalogIndex uint64            `cbor:"3,keyasint"` // Of Epoch.
+	Scopes       []scope           `cbor:"4,keyasint"`
+	Ranges       []layerRange      `cbor:"5,keyasint"`
+	UsesRows     bool              `cbor:"6,keyasint"` // Otherwise the node skips the scopes with a gap.
+}
+
+// readFromRank asks the healthy node of the given rank for each scope, unless that is this node, and returns the scopes
+// that remain.
+func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, usesRows bool) ([]scope, error) {
+	if len(scopes) == 0 {
+		return nil, nil
+	}
+	var remaining []scope
+	current, byNode := p.placement.getAssignment(), map[model.Peer][]scope{}
+	for _, selected := range scopes {
+		nodes := current.listHealthyNodes(selected.Partition, replicaCount+1)
+		if rank < len(nodes) && nodes[rank].ID != p.store.self.ID {
+			byNode[nodes[rank]] = append(byNode[nodes[rank]], selected)
+		} else {
+			remaining = append(remaining, selected)
+		}
+	}
+	var mutex sync.Mutex
+	nodes := slices.Collect(maps.Keys(byNode))
+	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
+		unread, err := p.readFromNode(ctx, nodes[index], byNode[nodes[index]], usesRows)
+		mutex.Lock()
+		defer mutex.Unlock()
+		remaining = append(remaining, unread...)
+		return err
+	})
+	return remaining, err
+}
+
+// readFromNode returns the scopes that node has not read, which are all if it is unavailable.
+func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []scope, usesRows bool) ([]scope, error) {
+	epoch := p.snapshot.Epoch
+	request := piecesRequest{p.snapshot.Tenant, epoch.Number, epoch.CatalogIndex, scopes, p.ranges, usesRows}
+	response, err := p.store.options.Transport.Call(ctx, node, rpc.Bulk, piecesMethod, wire.Marshal(request))
+	if model.HasCode(err, model.CodeUnavailable) && ctx.Err() == nil {
+		if !usesRows { // Otherwise the object store can be the cause.
+			p.ReportFailure(node.ID)
+		}
+		return scopes, nil
+	}
+	if err == nil {
+		err = p.memory.Reserve(int64(len(response)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	var services [][]byte
+	reader := wire.NewReader(response)
+	for encoded := reader.ReadBytes(); len(encoded) > 0; encoded = reader.ReadBytes() {
+		services = append(services, encoded)
+	}
+	var unread []scope
+	if err := wire.Unmarshal(reader.ReadBytes(), &unread); err != nil {
+		return nil, err
+	}
+	return unread, computeEach(ctx, len(services), func(_ context.Context, tools *workspace, index int) error {
+		var found servicePieces
+		if err := wire.Unmarshal(services[index], &found); err != nil {
+			return err
+		}
+		return p.visit(tools, found)
+	})
+}
+
+func (s *Store) handlePieces(ctx context.Context, _ model.Peer, encodedRequest []byte) (response []byte, err error) {
+	defer admission.RecoverPanic(&err)
+	var request piecesRequest
+	if err := wire.Unmarshal(encodedRequest, &request); err != nil {
+		return nil, err
+	}
+	if err := s.options.Catalog.WaitForIndex(ctx, request.CatalogIndex); err != nil {
+		return nil, err
+	}
+	snapshot := catalog.Snapshot{Tenant: request.Tenant, Epoch: s.options.Catalog.State().GetEpoch(request.Epoch)}
+	if snapshot.Epoch == nil {
+		return nil, model.Errorf(model.CodeGone, "epoch=%d is not readable", request.Epoch)
+	}
+	var mutex sync.Mutex
+	read := pieceRead{Reader: s.Reader, snapshot: snapshot, ranges: request.Ranges, memory: admission.NewAccount(ctx)}
+	defer read.memory.Close()
+	read.visit = func(_ *workspace, found servicePieces) error {
+		encoded := wire.Marshal(found)
+		mutex.Lock()
+		defer mutex.Unlock()
+		response = wire.AppendBytes(response, encoded)
+		return read.memory.Reserve(int64(len(encoded)))
+	}
+	var unread []scope
+	if request.UsesRows {
+		err = read.readWithRows(ctx, request.Scopes)
+	} else {
+		unread, err = read.readStored(ctx, request.Scopes)
+	}
+	return wire.AppendBytes(append(response, 0), wire.Marshal(unread)), err
+}

@@ -1,0 +1,239 @@
+package rollup
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// position identifies the rows that a replica accounts for, in its segments or its gaps. It is immutable.
+type position struct {
+	Epoch       model.EpochNumber `cbor:"1,keyasint"`
+	LeaseTime   time.Duration     `cbor:"2,keyasint"`
+	Cuts        []uint64          `cbor:"3,keyasint"`
+	ImportCount int               `cbor:"4,keyasint"` // An import adds rows that no log has.
+}
+
+// view is the cells of a partition from one epoch until that of the next view. It is immutable.
+type view struct {
+	replica  *replica
+	epoch    model.EpochNumber
+	segments segment.List
+	gaps     segment.Regions // The cells in which segments can differ from the rows.
+
+	addedAt    time.Time
+	addedBytes int64 // Of the delta that the epoch added.
+}
+
+// change states that an epoch, and no later one unless another change says so, can have altered the cells in Times.
+type change struct {
+	Epoch model.EpochNumber `cbor:"1,keyasint"`
+	Times segment.TimeSet   `cbor:"2,keyasint"`
+}
+
+// replica is this node's rollups of one partition.
+type replica struct {
+	partition Partition
+	counters  counterState
+
+	mutex      sync.Mutex
+	position   *position
+	isCurrent  bool                // Whether the replica follows the logs. Only then is it read.
+	views      []view              // Ascending, and never empty.
+	changes    map[string][]change // By tenant, ascending. They let a view serve the epochs before it.
+	firstEpoch model.EpochNumber   // The changes up to this epoch are forgotten.
+	// placeholder is the empty segment that the result of a running rebuild replaces. No merge includes it.
+	placeholder *segment.Segment
+	laterGaps   segment.Regions // The gaps that were added after placeholder.
+}
+
+func newReplica(partition Partition) *replica {
+	r := &replica{partition: partition, position: &position{}, changes: map[string][]change{}}
+	r.views = []view{{replica: r}}
+	return r
+}
+
+func (r *replica) getNewestLocked() *view { return &r.views[len(r.views)-1] }
+
+func (r *replica) getNewestView() view {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return *r.getNewestLocked()
+}
+
+func (r *replica) getPosition() (current *position, isCurrent bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.position, r.isCurrent
+}
+
+// listViews returns views whose cells outside their gaps are those of tenant under epoch, from the best to the worst.
+func (r *replica) listViews(tenant string, epoch model.EpochNumber) (views []view) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isCurrent || epoch > r.position.Epoch || epoch < r.firstEpoch {
+		return nil
+	}
+	count := sort.Search(len(r.views), func(index int) bool { return r.views[index].epoch > epoch })
+	if count > 0 {
+		views = append(views, r.views[count-1])
+	}
+	if count == len(r.views) {
+		return views
+	}
+	var changed []model.TimeRange
+	for _, later := range slices.Backward(r.changes[tenant]) {
+		if later.Epoch <= epoch {
+			break
+		}
+		changed = append(changed, later.Times...)
+	}
+	newest := *r.getNewestLocked()
+	newest.gaps = newest.gaps.SelectTenant(tenant).Add(
+		&segment.Region{Tenant: tenant, Layers: segment.StoredLayers, Times: segment.NewTimeSet(changed...)})
+	return append(views, newest)
+}
+
+// addEpoch moves the replica to next. delta is nil if that adds no row.
+func (r *replica) addEpoch(next *position, delta *segment.Segment, gaps []*segment.Region) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	added := *r.getNewestLocked()
+	added.epoch, added.addedAt, added.addedBytes = next.Epoch, time.Now(), 0
+	if delta != nil {
+		added.segments, added.addedBytes = append(slices.Clip(added.segments), delta), delta.SizeBytes
+		for tenant, times := range delta.Extents {
+			r.addChangeLocked(tenant, change{next.Epoch, times})
+		}
+	}
+	if !r.isCurrent || next.Epoch > r.position.Epoch+1 {
+		r.views = nil // They would also serve the skipped epochs.
+	}
+	if delta != nil || len(r.views) == 0 {
+		r.views = append(r.views, added)
+	}
+	r.position, r.isCurrent = next, true
+	r.addGapsLocked(gaps...)
+	for _, gap := range gaps {
+		r.addChangeLocked(gap.Tenant, change{next.Epoch, gap.Times})
+	}
+}
+
+func (r *replica) addGapsLocked(gaps ...*segment.Region) {
+	newest := r.getNewestLocked()
+	newest.gaps = newest.gaps.AddSuperset(gaps...)
+	if r.placeholder != nil {
+		r.laterGaps = r.laterGaps.AddSuperset(gaps...)
+	}
+}
+
+func (r *replica) addChangeLocked(tenant string, added change) {
+	const maxChangeCount = 2048
+	changes := r.changes[tenant]
+	for len(changes) > 0 && len(changes[len(changes)-1].Times.Subtract(added.Times)) == 0 {
+		changes = changes[:len(changes)-1]
+	}
+	if len(changes) >= maxChangeCount { // A change can always be attributed to a later epoch.
+		for index := range len(changes) / 2 {
+			older, newer := changes[2*index], changes[2*index+1]
+			changes[index] = change{newer.Epoch, older.Times.Union(newer.Times).Simplify()}
+		}
+		changes = changes[:len(changes)/2]
+	}
+	r.changes[tenant] = append(changes, added)
+}
+
+// forgetViews drops the views that were superseded before deadline, and returns the size of the deltas of the others.
+func (r *replica) forgetViews(deadline time.Time) (retainedBytes int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	count := 0
+	for count+1 < len(r.views) && r.views[count+1].addedAt.Before(deadline) {
+		count++
+	}
+	r.views = slices.Delete(r.views, 0, count)
+	for _, retained := range r.views[1:] {
+		retainedBytes += retained.addedBytes
+	}
+	return retainedBytes
+}
+
+// replaceSegments substitutes outputs for the consecutive inputs, if the newest view still has them.
+func (r *replica) replaceSegments(inputs segment.List, outputs ...*segment.Segment) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.replaceSegmentsLocked(inputs, outputs...)
+}
+
+func (r *replica) replaceSegmentsLocked(inputs segment.List, outputs ...*segment.Segment) bool {
+	newest := r.getNewestLocked()
+	first := slices.Index(newest.segments, inputs[0])
+	end := min(first+len(inputs), len(newest.segments))
+	if first < 0 || !slices.Equal(newest.segments[first:end], inputs) {
+		return false
+	}
+	newest.segments = slices.Concat(newest.segments[:first], outputs, newest.segments[end:])
+	return true
+}
+
+// dropSegment turns the cells of a segment into gaps. Afterwards no view has the segment.
+func (r *replica) dropSegment(dropped *segment.Segment) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.views = slices.Delete(r.views, 0, len(r.views)-1)
+	if r.replaceSegmentsLocked(segment.List{dropped}) {
+		for tenant, times := range dropped.Extents {
+			r.addGapsLocked(newGap(tenant, segment.AllServices, summary.AllTables, times))
+		}
+	}
+}
+
+func newGap(tenant, service string, tables summary.Tables, times segment.TimeSet) *segment.Region {
+	return &segment.Region{
+		Tenant: tenant, Service: service, Layers: segment.GetLayers(tables) & segment.StoredLayers,
+		Times: times.Align(summary.MinuteNanos),
+	}
+}
+
+func isPlaceholder(s *segment.Segment) bool { return s.Extents == nil }
+
+// beginRebuild marks the current position as that of the next finishRebuild.
+func (r *replica) beginRebuild() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	newest := r.getNewestLocked()
+	r.placeholder = new(segment.Segment)
+	newest.segments = append(slices.Clip(newest.segments), r.placeholder)
+}
+
+// finishRebuild makes rebuilt the only source of its erasures up to the position of beginRebuild. Nil cancels.
+func (r *replica) finishRebuild(rebuilt *segment.Segment) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var outputs segment.List
+	if newest := r.getNewestLocked(); rebuilt != nil {
+		for _, erasure := range rebuilt.Erasures {
+			newest.gaps = newest.gaps.Remove(erasure)
+			if rebuilt.SizeBytes > 0 || newest.segments.Overlaps(erasure.Tenant, erasure.Times.GetBounds()) {
+				outputs = segment.List{rebuilt}
+			}
+		}
+		newest.gaps = newest.gaps.Add(r.laterGaps...)
+	}
+	r.replaceSegmentsLocked(segment.List{r.placeholder}, outputs...)
+	r.placeholder, r.laterGaps = nil, nil
+}
+
+// getTimesBefore returns the timestamps before endNanos.
+func getTimesBefore(endNanos int64) segment.TimeSet {
+	if endNanos <= summary.ValidTimes.Start {
+		return nil
+	}
+	return segment.TimeSet{{Start: math.MinInt64, End: endNanos}}
+}

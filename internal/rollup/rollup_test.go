@@ -1,0 +1,325 @@
+package rollup
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+var seedCount = flag.Uint64("seeds", 12, "the number of histories of TestResultsDoNotDependOnRollups")
+
+var (
+	testTenants  = []string{"payments", "search"}
+	testServices = []string{"api", "ledger", "fraud", "queue", findColocatedService("payments", "api")}
+)
+
+// findColocatedService returns another service in the partition of service.
+func findColocatedService(tenant, service string) string {
+	for index := 0; ; index++ {
+		if other := fmt.Sprint("worker-", index); GetPartition(tenant, other) == GetPartition(tenant, service) {
+			return other
+		}
+	}
+}
+
+func generateBatch(random *rand.Rand, timeNanos int64) *block.Block {
+	signal, rows := model.Signals[random.IntN(model.SignalCount)], make([]blocktest.Row, 1+random.IntN(12))
+	for index := range rows {
+		switch signal {
+		case model.Traces:
+			rows[index] = blocktest.Row{
+				"name": "GET /orders", "kind": 2 + random.IntN(2), "status": random.IntN(3),
+				"duration_ns": random.Int64N(1e9), "attr.peer.service": testServices[random.IntN(2)],
+			}
+		case model.Logs:
+			rows[index] = blocktest.Row{"body": []string{"started", "failed"}[index%2], "severity_number": random.IntN(22)}
+		case model.Metrics:
+			rows[index] = blocktest.Row{
+				"name": []string{"errors_total", "process_cpu_seconds_total", "widgets_total"}[random.IntN(3)],
+				"kind": block.Sum, "monotonic": index%4 != 3, "temporality": block.Cumulative,
+				"value": float64(timeNanos/1e9%3000) / 8,
+			}
+		}
+		rows[index]["time"], rows[index]["host"] = timeNanos, fmt.Sprint("host-", random.IntN(2))
+		rows[index]["service"] = testServices[random.IntN(len(testServices))]
+	}
+	return blocktest.Build(testTenants[random.IntN(4)/3], signal, rows...)
+}
+
+func generateRequest(random *rand.Rand, nowNanos int64) Request {
+	request := Request{Tables: summary.Tables(1 + random.IntN(int(summary.AllTables))), Partitions: ListPartitions()}
+	if random.IntN(4) > 0 {
+		request.Tables = request.Tables&storedTables | summary.HealthMetrics
+	}
+	if random.IntN(2) == 0 {
+		request.Partitions, request.Services = nil, testServices[random.IntN(len(testServices)):]
+	}
+	for range 1 + random.IntN(3) {
+		step := []time.Duration{10, 30, 60, 300, 600, 3600}[random.IntN(6)] * time.Second
+		end := nowNanos + int64(step)*(2-random.Int64N(6))
+		times := model.TimeRange{Start: end - int64(step)*random.Int64N(60), End: end}
+		request.Grids = append(request.Grids, summary.NewGrid(times, int64(step)))
+	}
+	return request
+}
+
+// verifyRead compares the result of store with one from the rows alone.
+func (c *testCluster) verifyRead(store *Store, snapshot catalog.Snapshot, request Request) {
+	c.t.Helper()
+	expected, err := NewMemoryReader(store.queries).Read(c.t.Context(), snapshot, request)
+	c.requireSuccess(err)
+	actual, err := store.Read(c.t.Context(), snapshot, request)
+	c.requireSuccess(err)
+	if !reflect.DeepEqual(actual, expected) {
+		c.t.Fatalf("node=%s epoch=%d services=%v grids=%+v tables=%b: the summaries differ from those of the rows",
+			store.self.ID, snapshot.Epoch.Number, request.Services, request.Grids, request.Tables)
+	}
+}
+
+func (c *testCluster) countRowScans() (count float64) {
+	for _, store := range c.stores {
+		count += testutil.ToFloat64(store.metrics.rowScans)
+	}
+	return count
+}
+
+// verifyStoredReads checks that the first node answers for the newest epoch without any node reading rows.
+func (c *testCluster) verifyStoredReads() {
+	c.t.Helper()
+	scanCount := c.countRowScans()
+	times := model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos + 1}
+	for _, step := range []int64{summary.BucketNanos, summary.MinuteNanos, summary.FiveMinuteNanos, summary.HourNanos} {
+		request := Request{Partitions: ListPartitions(), Grids: summary.Grids{summary.NewGrid(times, step)}}
+		request.Tables = storedTables
+		if step == summary.BucketNanos {
+			request.Tables &^= summary.Metrics
+		}
+		c.verifyRead(c.stores[0], catalog.Snapshot{Tenant: testTenants[0], Epoch: c.state.GetNewestEpoch()}, request)
+	}
+	if addedCount := c.countRowScans() - scanCount; addedCount > 0 {
+		c.t.Fatalf("the reads caused row_scans=%v, expected none", addedCount)
+	}
+}
+
+// ingestInOrder seals epochs of 10 seconds each.
+func (c *testCluster) ingestInOrder(epochCount int) {
+	random := rand.New(rand.NewPCG(uint64(c.nowNanos), 0))
+	for range epochCount {
+		for shardID := range 10 {
+			c.nowNanos += int64(time.Second)
+			c.appendBatch(shardID%testShardCount, generateBatch(random, c.nowNanos))
+		}
+		c.sealEpoch()
+		c.runOnAll((*Store).followEpochs)
+	}
+}
+
+func (c *testCluster) completeAll() {
+	c.t.Helper()
+	c.sealEpoch()
+	c.requireSuccess(c.stores[0].CompleteAll(c.t.Context()))
+}
+
+func (c *testCluster) flushAndMerge() {
+	for shardID := range model.ShardID(testShardCount) {
+		c.flushShard(shardID)
+	}
+	c.mergeFlushes()
+}
+
+func (c *testCluster) expireParts(isExpired func(*catalog.Part) bool) {
+	for _, entry := range c.state.ListParts((*catalog.Part).IsLive) {
+		if entry.Kind == catalog.Rewritten && isExpired(entry) {
+			c.applyCommand(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{entry.ID}}})
+		}
+	}
+}
+
+func (c *testCluster) damageFile(random *rand.Rand, store *Store) {
+	paths, err := filepath.Glob(filepath.Join(store.options.Directory, "*"))
+	c.requireSuccess(err)
+	if len(paths) == 0 {
+		return
+	}
+	path := paths[random.IntN(len(paths))]
+	data, err := os.ReadFile(path)
+	c.requireSuccess(err)
+	switch offset := random.IntN(len(data) + 1); {
+	case offset == len(data) || offset%3 == 0:
+		err = os.Remove(path)
+	case offset%3 == 1:
+		err = os.Truncate(path, int64(offset))
+	default:
+		data[offset] ^= 1
+		err = os.WriteFile(path, data, 0o600)
+	}
+	c.requireSuccess(err)
+	store.ClearCaches()
+}
+
+func TestResultsDoNotDependOnRollups(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c, random := newTestCluster(t, 3), rand.New(rand.NewPCG(seed, 0))
+			epochs := []*catalog.Epoch{c.sealEpoch()}
+			// Rebuilds and checkpoints overlap the following steps.
+			background := make(chan error, 1)
+			background <- nil
+			runInBackground := func(task func() error) {
+				c.requireSuccess(<-background)
+				go func() { background <- task() }()
+			}
+			for range 600 {
+				index := random.IntN(len(c.stores))
+				switch store, choice := c.stores[index], random.IntN(100); {
+				case choice < 35:
+					c.nowNanos += random.Int64N(int64(12 * time.Second))
+					c.appendBatch(random.IntN(testShardCount), generateBatch(random, c.nowNanos))
+				case choice < 39: // Late, or from a clock that is ahead.
+					c.appendBatch(0, generateBatch(random, c.nowNanos+int64(time.Minute)-random.Int64N(int64(15*time.Minute))))
+				case choice < 54:
+					epochs = append(epochs, c.sealEpoch())
+				case choice < 57:
+					c.flushShard(model.ShardID(random.IntN(testShardCount)))
+				case choice < 59:
+					c.mergeFlushes()
+				case choice < 60 && seed%2 == 0:
+					c.expireParts(func(entry *catalog.Part) bool {
+						return entry.Times.End < c.nowNanos-int64(8*time.Minute) && random.IntN(2) == 0
+					})
+				case choice < 65:
+					c.runOnAll((*Store).updateReplicas)
+				case choice < 68:
+					_, err := store.mergeInMemory(t.Context())
+					c.requireSuccess(err)
+				case choice < 72:
+					runInBackground(func() error { return store.writeCheckpoint(t.Context()) })
+				case choice < 77:
+					runInBackground(func() error { return store.rebuildGaps(t.Context(), choice%2 == 0) })
+				case choice < 79:
+					for _, r := range store.listReplicas() {
+						r.forgetViews(time.Now())
+					}
+				case choice < 82:
+					c.requireSuccess(<-background)
+					background <- nil
+					if choice == 79 {
+						c.startStore(index, store.options)
+					} else {
+						c.damageFile(random, store)
+					}
+				case choice < 83 && len(c.stores) < 5:
+					c.addNode()
+				default:
+					epoch := epochs[max(len(epochs)-1-random.IntN(1<<random.IntN(6)), 0)]
+					snapshot := catalog.Snapshot{Tenant: testTenants[random.IntN(4)/3], Epoch: epoch}
+					c.verifyRead(store, snapshot, generateRequest(random, c.nowNanos))
+				}
+			}
+			c.requireSuccess(<-background)
+		})
+	}
+}
+
+func TestOrderedRecordsNeedNoRows(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.ingestInOrder(50)
+	c.verifyStoredReads()
+	c.runOnAll((*Store).writeCheckpoint)
+	c.ingestInOrder(50)
+	c.verifyStoredReads()
+	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+	services, err := c.stores[0].ListServices(t.Context(), snapshot, model.AllTime)
+	if expected := slices.Sorted(slices.Values(testServices)); err != nil || !slices.Equal(services, expected) {
+		t.Errorf("ListServices = %v, %v, expected %v", services, err, expected)
+	}
+}
+
+func TestStandbyAnswersAndIsCopiedAfterALoss(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.ingestInOrder(60)
+	c.flushAndMerge()
+	dataNanos := c.nowNanos
+	for _, lost := range c.stores[1:] {
+		c.downNodes[lost.self.ID] = false
+		c.requireSuccess(lost.options.Transport.Close())
+		c.sealEpoch()
+		c.verifyStoredReads()
+		// At this age nothing is rebuilt from rows, so the new replicas must be copies.
+		c.downNodes[lost.self.ID], c.nowNanos = true, dataNanos+2*eagerRebuildNanos
+		c.completeAll()
+		c.nowNanos = dataNanos
+	}
+	c.verifyStoredReads()
+}
+
+func TestRestartKeepsTheFiles(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.ingestInOrder(60)
+	c.flushAndMerge()
+	c.completeAll()
+	for index, store := range c.stores {
+		c.startStore(index, store.options)
+	}
+	c.runOnAll((*Store).updateReplicas)
+	c.verifyStoredReads()
+}
+
+func TestOldRowsWithoutRollupsAreRebuiltAfterARead(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.ingestInOrder(60)
+	c.flushAndMerge()
+	for index, store := range c.stores {
+		c.startStore(index, store.options)
+	}
+	dataNanos := c.nowNanos
+	c.nowNanos += 2 * eagerRebuildNanos
+	c.completeAll()
+	grid := summary.NewGrid(model.TimeRange{Start: dataNanos - summary.HourNanos, End: dataNanos + 1}, summary.HourNanos)
+	request := Request{Partitions: ListPartitions(), Grids: summary.Grids{grid}, Tables: summary.Health}
+	c.verifyRead(c.stores[0], catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}, request)
+	if c.countRowScans() == 0 {
+		t.Fatal("rows older than eagerRebuildNanos were summarized before any read")
+	}
+	c.completeAll()
+	c.nowNanos = dataNanos
+	c.verifyStoredReads()
+}
+
+func TestDiskLimitAndRetentionShrinkTheFiles(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.ingestInOrder(120)
+	c.flushAndMerge()
+	c.completeAll()
+	store, dataNanos := c.stores[0], c.nowNanos
+	c.diskBytes, c.nowNanos = store.measureSegments().diskBytes*3/4, dataNanos+3*summary.HourNanos
+	c.completeAll()
+	if actual := store.measureSegments().diskBytes; actual == 0 || actual > c.diskBytes {
+		t.Errorf("disk_bytes=%d, expected a positive size up to %d", actual, c.diskBytes)
+	}
+	snapshot, random := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}, rand.New(rand.NewPCG(1, 1))
+	for range 20 {
+		c.verifyRead(store, snapshot, generateRequest(random, dataNanos))
+	}
+	c.expireParts(func(*catalog.Part) bool { return true })
+	c.completeAll()
+	if actual := store.measureSegments().diskBytes; actual != 0 {
+		t.Errorf("disk_bytes=%d after the expiry of all rows, expected 0", actual)
+	}
+	c.verifyRead(store, snapshot, generateRequest(random, dataNanos))
+}

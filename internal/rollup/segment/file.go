@@ -1,0 +1,228 @@
+package segment
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"unique"
+
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// docs/formats/rollup.md describes the files.
+
+const fileSuffix = ".rollup"
+
+var (
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+	errChecksum   = errors.New("checksum mismatch")
+)
+
+// DamageError reports that the file of a segment cannot be read.
+type DamageError struct {
+	Segment *Segment
+	Cause   error
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("read rollup file=%016x: %v", e.Segment.FileID, e.Cause)
+}
+
+// Directory holds the files of segments. It is safe for concurrent use.
+type Directory struct {
+	path string
+	// The garbage collector closes the file of an evicted entry, after the last read that uses it.
+	files *cache.Cache[uint64, *openedFile]
+}
+
+type openedFile struct {
+	file    *os.File
+	entries []entry
+}
+
+// NewDirectory returns a Directory that caches up to cacheBytes of indexes. The first WriteFile creates path.
+func NewDirectory(path string, cacheBytes int64) *Directory {
+	return &Directory{path, cache.New[uint64, *openedFile](cacheBytes)}
+}
+
+// ClearCache forgets the indexes of all files.
+func (d *Directory) ClearCache() { d.files.Clear() }
+
+func (d *Directory) getPath(fileID uint64) string {
+	return filepath.Join(d.path, fmt.Sprintf("%016x%s", fileID, fileSuffix))
+}
+
+// GetSegment returns the segment of a file that WriteFile wrote. It reads nothing.
+func (d *Directory) GetSegment(description Description) *Segment {
+	return &Segment{Description: description, directory: d}
+}
+
+// ListFiles returns the IDs of all files.
+func (d *Directory) ListFiles() (fileIDs []uint64, err error) {
+	files, err := os.ReadDir(d.path)
+	for _, file := range files {
+		if fileID, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), fileSuffix), 16, 64); err == nil {
+			fileIDs = append(fileIDs, fileID)
+		}
+	}
+	return fileIDs, err
+}
+
+// DeleteFile deletes a file.
+func (d *Directory) DeleteFile(fileID uint64) error {
+	d.files.Remove(fileID)
+	return os.Remove(d.getPath(fileID))
+}
+
+// WriteFile stores a result of List.Merge with IsForFile. It does not sync, because a damaged file is rebuilt.
+func (d *Directory) WriteFile(source *Segment) (*Segment, error) {
+	description, data := source.Description, make([]byte, 0, source.SizeBytes)
+	description.FileID = rand.Uint64() | 1
+	description.OldestByLayer, description.OldestByTenant = map[Layer]int64{}, map[string]int64{}
+	var index []byte
+	for _, written := range source.entries {
+		data = append(data, written.data...)
+		stepNanos := written.layer.GetStepNanos()
+		index = wire.AppendBytes(wire.AppendBytes(index, written.tenant), written.service)
+		index = binary.AppendVarint(append(index, byte(written.layer)), written.times.Start/stepNanos)
+		index = wire.AppendUvarints(index, uint64((written.times.End-written.times.Start)/stepNanos),
+			uint64(len(written.data)), uint64(crc32.Checksum(written.data, checksumTable)))
+		updateMinimum(description.OldestByLayer, written.layer, written.times.Start)
+		updateMinimum(description.OldestByTenant, written.tenant, written.times.Start)
+	}
+	data = append(data, index...)
+	description.SizeBytes, description.IndexBytes = int64(len(data)), int64(len(index))
+	description.Checksum = crc32.Checksum(index, checksumTable)
+	if err := os.MkdirAll(d.path, 0o700); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(d.getPath(description.FileID), data, 0o600); err != nil {
+		return nil, errors.Join(err, d.DeleteFile(description.FileID))
+	}
+	return d.GetSegment(description), nil
+}
+
+func updateMinimum[Key comparable](minima map[Key]int64, key Key, value int64) {
+	if minimum, found := minima[key]; !found || value < minimum {
+		minima[key] = value
+	}
+}
+
+func (s *Segment) openFile(ctx context.Context) (*openedFile, error) {
+	return s.directory.files.GetOrCompute(ctx, s.FileID, func(context.Context) (*openedFile, int64, error) {
+		// descriptorBytes bounds the number of open files.
+		const descriptorBytes = 32 << 10
+		file, err := os.Open(s.directory.getPath(s.FileID))
+		if err != nil {
+			return nil, 0, &DamageError{s, err}
+		}
+		entries, err := s.readIndex(file)
+		if err != nil {
+			return nil, 0, &DamageError{s, errors.Join(err, file.Close())}
+		}
+		return &openedFile{file, entries}, descriptorBytes + entryOverheadBytes*int64(cap(entries)), nil
+	})
+}
+
+func (s *Segment) readIndex(file *os.File) (entries []entry, err error) {
+	index := make([]byte, s.IndexBytes)
+	if _, err := file.ReadAt(index, s.SizeBytes-s.IndexBytes); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(index, checksumTable) != s.Checksum {
+		return nil, errChecksum
+	}
+	reader := wire.NewReader(index)
+	readName := func(previous string) string {
+		if name := reader.ReadBytes(); string(name) != previous {
+			return unique.Make(string(name)).Value()
+		}
+		return previous
+	}
+	for next := (entry{}); len(reader.Remaining()) > 0; next.offset += int64(next.sizeBytes) {
+		next.tenant, next.service, next.layer = readName(next.tenant), readName(next.service), Layer(reader.ReadUvarint())
+		next.times.Start = reader.ReadVarint() * next.layer.GetStepNanos()
+		next.times.End = next.times.Start + int64(reader.ReadUvarint())*next.layer.GetStepNanos()
+		next.chunkStart = model.FloorTime(next.times.Start, next.layer.getChunkNanos())
+		next.sizeBytes, next.checksum = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
+		entries = append(entries, next)
+	}
+	return entries, reader.Err()
+}
+
+func (s *Segment) readAllEntries(ctx context.Context) ([]entry, error) {
+	if !s.IsFile() {
+		return s.entries, nil
+	}
+	opened, err := s.openFile(ctx)
+	if err != nil {
+		return nil, err
+	}
+	entries := slices.Clone(opened.entries)
+	return entries, s.loadEntries(opened.file, entries, new(Buffer))
+}
+
+// loadEntries sets the data of entries, with one read for each run of adjacent ones.
+func (s *Segment) loadEntries(file *os.File, entries []entry, buffer *Buffer) error {
+	for len(entries) > 0 {
+		count, end := 0, entries[0].offset
+		for ; count < len(entries) && entries[count].offset == end; count++ {
+			end += int64(entries[count].sizeBytes)
+		}
+		data, err := buffer.allocate(int(end - entries[0].offset))
+		if err != nil {
+			return err
+		}
+		if _, err := file.ReadAt(data, entries[0].offset); err != nil {
+			return &DamageError{s, err}
+		}
+		for index := range count {
+			loaded := &entries[index]
+			loaded.data, data = data[:loaded.sizeBytes], data[loaded.sizeBytes:]
+			if crc32.Checksum(loaded.data, checksumTable) != loaded.checksum {
+				return &DamageError{s, errChecksum}
+			}
+		}
+		entries = entries[count:]
+	}
+	return nil
+}
+
+// Buffer holds the data that is read from files. The zero value is empty.
+type Buffer struct {
+	// Reserve, if set, is called before the Buffer allocates sizeBytes.
+	Reserve func(sizeBytes int64) error
+
+	data    []byte
+	entries []entry
+}
+
+// Reset invalidates all pieces that were read into b.
+func (b *Buffer) Reset() {
+	clear(b.entries[:cap(b.entries)])
+	b.data = b.data[:0]
+}
+
+func (b *Buffer) allocate(sizeBytes int) ([]byte, error) {
+	if len(b.data)+sizeBytes > cap(b.data) {
+		capacity := max(2*cap(b.data), sizeBytes)
+		if b.Reserve != nil {
+			if err := b.Reserve(int64(capacity)); err != nil {
+				return nil, err
+			}
+		}
+		b.data = make([]byte, 0, capacity)
+	}
+	b.data = b.data[:len(b.data)+sizeBytes]
+	return b.data[len(b.data)-sizeBytes:], nil
+}

@@ -1,0 +1,194 @@
+package rollup
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// Catalog is the part of control.Client that rollups use.
+type Catalog interface {
+	BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error)
+	State() *catalog.State
+	Sync(ctx context.Context) error
+	WaitForIndex(ctx context.Context, index uint64) error
+}
+
+// LogReader is the part of shard.Manager that rollups use.
+type LogReader interface {
+	ReadAllRows(ctx context.Context, entries model.LogRange) ([]shard.Rows, error)
+}
+
+// Options configures a Store.
+type Options struct {
+	Directory string
+	Transport *rpc.Transport
+	Catalog   Catalog
+	Queries   *query.Engine
+	Logs      LogReader
+	Parts     query.PartOpener
+
+	MemoryBytes  int64        // For all state and caches. Default 1 GiB.
+	GetDiskBytes func() int64 // The limit of the files.
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer // Optional.
+}
+
+// The shares of Options.MemoryBytes, in percent.
+const (
+	segmentPercent = 20 // The segments that await a checkpoint.
+	viewPercent    = 25 // The deltas of superseded views. Their merges take up to as much again.
+	streamPercent  = 15
+	indexPercent   = 8
+	scanPercent    = 4
+	partialPercent = 3
+)
+
+const (
+	// followInterval is how often replicas advance unless a read needs a newer epoch. A memtable keeps its rows for
+	// longer than this after their flush.
+	followInterval      = time.Second
+	placementInterval   = 500 * time.Millisecond
+	maintenanceInterval = time.Second
+	rebuildInterval     = 2 * time.Second
+)
+
+// Store maintains the replicas of one node, and serves them and its shards' new rows to the others.
+type Store struct {
+	*Reader
+	options     Options
+	self        model.Peer
+	metrics     metrics
+	directory   *segment.Directory
+	logPartials *cache.Cache[model.LogRange, *logPartials]
+	replicas    [PartitionCount]atomic.Pointer[replica]
+	floors      atomic.Pointer[layerFloors] // Those of the disk limit.
+
+	attachMutex sync.Mutex // Guards tenures, and the positions of the replicas that are not current.
+	tenures     [PartitionCount]tenure
+	followState
+	rebuildState
+	maintenanceState
+}
+
+// NewStore returns a Store and registers its RPC methods. Reads work before Run, from other nodes or from rows.
+func NewStore(options Options) *Store {
+	options.MemoryBytes, options.Logger = cmp.Or(options.MemoryBytes, 1<<30), cmp.Or(options.Logger, slog.Default())
+	s := &Store{options: options, self: options.Transport.Self()}
+	listNodes := func() []*catalog.Node { return options.Catalog.State().ListNodes() }
+	s.Reader = newReader(options.Queries, listNodes, s.getMemoryShare(scanPercent))
+	s.store = s
+	s.directory = segment.NewDirectory(options.Directory, s.getMemoryShare(indexPercent))
+	s.logPartials = cache.New[model.LogRange, *logPartials](s.getMemoryShare(partialPercent))
+	s.floors.Store(newLayerFloors())
+	s.followRequests = make(chan struct{}, 1)
+	s.progress.Store(new(make(chan struct{})))
+	s.registerMetrics()
+	options.Transport.Handle(partialsMethod, s.handlePartials)
+	options.Transport.Handle(piecesMethod, s.handlePieces)
+	rpc.Register(options.Transport, gapsMethod, s.handleGaps)
+	rpc.Register(options.Transport, completeMethod, func(ctx context.Context, index uint64) (struct{}, error) {
+		return struct{}{}, s.completeReplicas(ctx, index)
+	})
+	return s
+}
+
+func (s *Store) getMemoryShare(percent int64) int64 { return s.options.MemoryBytes / 100 * percent }
+
+// ClearCaches empties the caches of file indexes and of scans.
+func (s *Store) ClearCaches() {
+	s.directory.ClearCache()
+	s.scans.Clear()
+}
+
+// Run maintains the replicas until ctx ends. The local catalog must be no older than the process.
+func (s *Store) Run(ctx context.Context) {
+	s.loadManifest()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.repeatTask(ctx, "attach", placementInterval, nil, s.updateReplicas) })
+	tasks.Go(func() { s.repeatTask(ctx, "follow", followInterval, s.followRequests, s.followEpochs) })
+	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
+	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
+}
+
+func (s *Store) repeatTask(
+	ctx context.Context, name string, interval time.Duration, requests <-chan struct{}, task func(context.Context) error,
+) {
+	const warningInterval = time.Minute
+	var warnedAt time.Time
+	for ctx.Err() == nil {
+		timer := time.NewTimer(interval)
+		err := func() (err error) {
+			defer admission.RecoverPanic(&err)
+			return task(ctx)
+		}()
+		wakeup := requests
+		if err != nil && ctx.Err() == nil {
+			wakeup = nil
+			s.metrics.failures.WithLabelValues(name).Inc()
+			if time.Since(warnedAt) > warningInterval {
+				warnedAt = time.Now()
+				s.options.Logger.Warn("a rollup task failed, and will be repeated", "task", name, "error", err)
+			}
+		}
+		select {
+		case <-timer.C:
+		case <-wakeup:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Store) listReplicas() (replicas []*replica) {
+	for partition := range s.replicas {
+		if r := s.replicas[partition].Load(); r != nil {
+			replicas = append(replicas, r)
+		}
+	}
+	return replicas
+}
+
+const completeMethod = "rollup.complete.v1"
+
+// CompleteAll makes each healthy node advance to the newest epoch, rebuild the gaps that are due and write a checkpoint.
+func (s *Store) CompleteAll(ctx context.Context) error {
+	state := s.options.Catalog.State()
+	nodes := state.ListNodes()
+	return admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
+		if node := nodes[index]; node.Up {
+			_, err = rpc.Invoke[uint64, struct{}](ctx, s.options.Transport, node.Peer, rpc.Bulk, completeMethod, state.GetIndex())
+		}
+		return err
+	})
+}
+
+func (s *Store) completeReplicas(ctx context.Context, catalogIndex uint64) error {
+	err := s.options.Catalog.WaitForIndex(ctx, catalogIndex)
+	if err != nil || !s.isLoaded.Load() {
+		return err
+	}
+	rebuildAll := func(ctx context.Context) error { return s.rebuildGaps(ctx, true) }
+	for _, step := range []func(context.Context) error{
+		s.followEpochs, s.updateReplicas, s.followEpochs, rebuildAll, s.writeCheckpoint,
+	} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
