@@ -32,7 +32,8 @@ const (
 	Flush
 	Repair
 	Investigation
-	Merge // Also moves between tiers, scrubbing and other maintenance.
+	Merge    // Also moves between disks, and other maintenance.
+	ColdMove // Apart from Merge, which an outage of the object store must not stall.
 	Read
 	classCount
 )
@@ -59,7 +60,8 @@ var policies = [classCount]classPolicy{
 		name: "investigation", guaranteedCPUPercent: 25,
 		memoryPercent: 60, workingPercent: 20, poolPercent: 85, isQuery: true,
 	},
-	Merge: {name: "merge", guaranteedCPUPercent: 15, memoryPercent: 40, workingPercent: 40, poolPercent: 65},
+	Merge:    {name: "merge", guaranteedCPUPercent: 15, memoryPercent: 40, workingPercent: 40, poolPercent: 65},
+	ColdMove: {name: "cold_move", memoryPercent: 10, workingPercent: 10, poolPercent: 65},
 	Read: {
 		name: "read", guaranteedCPUPercent: 5,
 		memoryPercent: 50, workingPercent: 12, poolPercent: 65, isQuery: true,

@@ -185,10 +185,8 @@ func UseMemory(ctx context.Context, sizeBytes int64, work func(ctx context.Conte
 		return work(ctx)
 	}
 	queue := request.controller.memory.working[request.class]
-	if policies[request.class].isQuery {
-		sizeBytes = min(sizeBytes, queue.options.Capacity) // It then runs alone.
-	}
-	if !holding.hasWorkingMemory { // A holder that waited in the queue again could deadlock.
+	sizeBytes = min(sizeBytes, queue.options.Capacity) // It then runs alone.
+	if !holding.hasWorkingMemory {                     // A holder that waited in the queue again could deadlock.
 		if err := queue.Acquire(ctx, request.tenant, sizeBytes); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -60,12 +61,7 @@ func New(options Options) *Archive {
 
 // Run archives parts and deletes expired manifest files while this node leads the catalog, until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(passInterval):
-		case <-ctx.Done():
-			return
-		}
+	for admission.Sleep(ctx, passInterval) == nil {
 		if !a.options.Catalog.IsLeader() {
 			continue
 		}
@@ -141,21 +137,17 @@ func (a *Archive) ListParts(ctx context.Context, manifest *catalog.Part) ([]cata
 
 // ExpandManifests replaces plan.Manifests by those of their parts that match selector.
 func (a *Archive) ExpandManifests(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(requestConcurrency)
 	selected := make([][]catalog.PlannedPart, len(plan.Manifests))
-	for index, manifest := range plan.Manifests {
-		reads.Go(func() error {
-			parts, err := a.ListParts(ctx, manifest)
-			for partIndex := range parts {
-				if part := &parts[partIndex]; selector.Matches(part) {
-					selected[index] = append(selected[index], catalog.PlannedPart{Part: part})
-				}
+	err := admission.ForEach(ctx, len(selected), requestConcurrency, func(ctx context.Context, index int) error {
+		parts, err := a.ListParts(ctx, plan.Manifests[index])
+		for partIndex := range parts {
+			if part := &parts[partIndex]; selector.Matches(part) {
+				selected[index] = append(selected[index], catalog.PlannedPart{Part: part})
 			}
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	for _, parts := range selected {

@@ -3,7 +3,7 @@
 // Invariants:
 //   - The sum of the entries' sizes never exceeds the limit.
 //   - Errors are not cached.
-//   - The cancellation of one caller never fails another: a waiter repeats an abandoned computation itself.
+//   - The cancellation or refusal of one caller never fails another: a waiter repeats an abandoned computation itself.
 package cache
 
 import (
@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // entryOverheadBytes approximates the memory of an entry and its map slot. It is added to every size.
@@ -52,7 +53,7 @@ type computation[Value any] struct {
 	done      chan struct{}
 	value     Value
 	err       error
-	abandoned bool // Its caller was cancelled or panicked, so there is no result to share.
+	abandoned bool // Its caller was cancelled, was refused or panicked, so there is no result to share.
 }
 
 // New returns an empty Cache that holds at most limitBytes.
@@ -202,7 +203,7 @@ func (c *Cache[Key, Value]) runComputation(
 		}
 	}()
 	results, err = compute(ctx, claimedIndexes)
-	abandoned = err != nil && ctx.Err() != nil
+	abandoned = err != nil && (ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited))
 	return err
 }
 

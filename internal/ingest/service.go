@@ -126,14 +126,13 @@ func (t Ticket) Grow(byteCount int64) error { return t.request.Reserve(byteCount
 // Release returns the reserved memory. Further calls have no effect.
 func (t Ticket) Release() { t.request.Finish() }
 
-// Admit reserves memory for a request body of contentLength bytes, or 0 if the length is unknown.
+// Admit reserves memory for the first initialBytes of a request body.
 // The error is CodeRateLimited or CodeUnavailable. The caller releases the ticket after Write.
-func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal, contentLength int64) (Ticket, error) {
-	contentLength = max(contentLength, 0)
+func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal, initialBytes int64) (Ticket, error) {
 	_, upload := s.options.Admission.StartBatch(ctx, admission.Upload, tenant, signal)
 	err := s.rates.check(tenant, signal)
 	if err == nil {
-		err = upload.Reserve(contentLength)
+		err = upload.Reserve(initialBytes)
 	}
 	if err != nil {
 		return Ticket{}, s.refuse(signal, err)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/backupapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
@@ -150,6 +151,8 @@ func (n *node) runServices(ctx context.Context) {
 			return
 		}
 	}
+	ctx, request := n.admission.Start(ctx, admission.Merge, "") // Work of another class starts its own request.
+	defer request.Finish()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { n.shards.Run(ctx) })

@@ -7,8 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -24,11 +23,10 @@ func (c *Client) WaitForCurrentListings(ctx context.Context, markerPrefix string
 		markerKeys[c.getEndpoint(key)] = key
 	}
 	unlisted := slices.Collect(maps.Values(markerKeys))
-	var writes errgroup.Group
-	for _, key := range unlisted {
-		writes.Go(func() error { return c.Put(ctx, key, []byte(key)) })
-	}
-	if err := writes.Wait(); err != nil {
+	err := admission.ForEach(ctx, len(unlisted), len(unlisted), func(ctx context.Context, index int) error {
+		return c.Put(ctx, unlisted[index], []byte(unlisted[index]))
+	})
+	if err != nil {
 		return err
 	}
 	for len(unlisted) > 0 {
@@ -42,9 +40,7 @@ func (c *Client) WaitForCurrentListings(ctx context.Context, markerPrefix string
 		if len(unlisted) == 0 {
 			delay = time.Since(startTime) / 2
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if admission.Sleep(ctx, delay) != nil {
 			return model.Errorf(model.CodeUnavailable, "the object store's listings are not current after elapsed=%s",
 				time.Since(startTime).Round(time.Second))
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -130,7 +131,7 @@ func (c *Client) Verify(ctx context.Context, key string, sizeBytes int64, expect
 		}
 		defer func() { _ = body.Close() }()
 		hasher.Reset()
-		_, err = io.Copy(hasher, body)
+		_, err = io.Copy(hasher, newProgressReader(ctx, body))
 		return err
 	})
 	if err == nil && hasher.Sum64() != expectedChecksum {
@@ -149,19 +150,24 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset, length int64
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, model.Errorf(model.CodeInvalidArgument, "read key=%s offset=%d length=%d: %v", key, offset, length, err)
 	}
+	read := func(ctx context.Context, attempt admission.Attempt) ([]byte, error) {
+		start := time.Now()
+		body, _, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, options)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = body.Close() }()
+		attempt.ReportProgress()
+		c.latency.observe(time.Since(start))
+		buffer := make([]byte, length)
+		_, err = io.ReadFull(newProgressReader(ctx, body), buffer)
+		return buffer, err
+	}
 	err = c.retry(ctx, target, readOperation, key, length, func(ctx context.Context) (err error) {
-		data, err = Hedge(ctx, maxHedgedRequests, c.latency.getHedgeDelay(length), func(ctx context.Context, _ int) ([]byte, error) {
-			start := time.Now()
-			body, _, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, options)
-			if err != nil {
-				return nil, err
-			}
-			defer func() { _ = body.Close() }()
-			c.latency.observe(time.Since(start))
-			buffer := make([]byte, length)
-			_, err = io.ReadFull(body, buffer)
-			return buffer, err
-		})
+		data, err = admission.Hedge(ctx, admission.HedgeOptions{
+			AttemptCount: maxHedgedRequests, Delay: c.latency.getHedgeDelay(),
+			IsFinal: func(error) bool { return true }, // The retry budget applies to failures.
+		}, read)
 		return err
 	})
 	return data, err

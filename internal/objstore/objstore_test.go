@@ -3,17 +3,20 @@ package objstore
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 )
@@ -104,21 +107,51 @@ func TestErrorsAreClassified(t *testing.T) {
 	}
 }
 
-func TestHedgeBypassesStalledAndFailedAttempts(t *testing.T) {
-	data, err := Hedge(t.Context(), 3, time.Millisecond, func(ctx context.Context, index int) ([]byte, error) {
-		switch index {
-		case 0:
+func TestReadsOfASaturatedBucketAreNotRepeated(t *testing.T) {
+	const readCount, sizeBytes = 48, 1 << 20
+	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		simulator.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	client := createClient(t, Options{URL: server.URL})
+	if err := client.Put(t.Context(), "key", make([]byte, sizeBytes)); err != nil {
+		t.Fatal(err)
+	}
+	simulator.SetFaults(objsim.Faults{BandwidthBytesPerSecond: 12 << 20})
+	requestCount.Store(0)
+	ctx, _ := admission.NewController(admission.Options{}).Start(t.Context(), admission.Investigation, "tenant")
+	err = admission.ForEach(ctx, readCount, readCount, func(ctx context.Context, _ int) error {
+		_, err := client.ReadRange(ctx, "key", 0, sizeBytes)
+		return err
+	})
+	// The margin is the node's budget, which a late first byte can use on a busy machine.
+	if err != nil || requestCount.Load() > readCount*3/2 {
+		t.Errorf("error=%v and request_count=%d, expected about %d", err, requestCount.Load(), readCount)
+	}
+}
+
+func TestStallTimeoutSparesAReadThatProgresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		err := runWithStallTimeout(t.Context(), 2*time.Second, func(ctx context.Context) error {
+			body := newProgressReader(ctx, bytes.NewReader(make([]byte, 10)))
+			for range 10 {
+				time.Sleep(time.Second)
+				_, _ = body.Read(make([]byte, 1))
+			}
 			<-ctx.Done()
-			return nil, ctx.Err()
-		case 1:
-			return nil, errors.New("injected failure")
-		default:
-			return []byte("third"), nil
+			return ctx.Err()
+		})
+		if elapsed := time.Since(startedAt); err == nil || elapsed != 12*time.Second {
+			t.Errorf("error=%v after elapsed=%s, expected a timeout 2s after the last read", err, elapsed)
 		}
 	})
-	if err != nil || string(data) != "third" {
-		t.Errorf("Hedge returned data=%q, error=%v, expected the third attempt's result", data, err)
-	}
 }
 
 func TestReadsFailDuringAnOutageAndResumeAfterIt(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -12,20 +12,18 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 const (
 	listPageSize      = 1000
 	maxHedgedRequests = 3
-	// An attempt times out after baseAttemptTimeout plus the transfer time at minBytesPerSecond.
+	// An attempt times out after baseAttemptTimeout plus the transfer time at minBytesPerSecond. Arriving bytes
+	// restart that time, because a repeated read would only add to a saturated link.
 	baseAttemptTimeout = 10 * time.Second
 	minBytesPerSecond  = 2 << 20
-	// A read is hedged after twice the median latency plus the transfer time at hedgeBytesPerSecond.
-	hedgeBytesPerSecond = 8 << 20
-	initialLatency      = 50 * time.Millisecond
-	initialBackoff      = 20 * time.Millisecond
-	maxBackoff          = 500 * time.Millisecond
+	initialLatency     = 50 * time.Millisecond
 	// An endpoint has an outage once all its requests have failed for outageDelay. A client waits for a read, so during
 	// an outage a read gets one attempt, of outageAttemptTimeout plus the transfer time.
 	outageDelay          = 3 * time.Second
@@ -40,38 +38,62 @@ var ErrMissing = errors.New("the key does not exist")
 
 // retry calls attempt with jittered exponential backoff until it succeeds, access is denied or the retry timeout passes.
 // A read also ends during an outage of target.
-func (c *Client) retry(ctx context.Context, target *endpoint, operation, key string, sizeBytes int64, attempt func(context.Context) error) error {
-	start := time.Now()
+func (c *Client) retry(
+	ctx context.Context, target *endpoint, operation, key string, sizeBytes int64, attempt func(context.Context) error,
+) error {
+	defer admission.Suspend(ctx).Resume()
 	mustFailFast := func() bool { return operation == readOperation && target.outage.isActive(time.Now()) }
-	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		attemptStart, attemptTimeout := time.Now(), baseAttemptTimeout
+	err := admission.Retry(ctx, c.retryTimeout, func() (canRetry bool, err error) {
+		attemptStart, timeout := time.Now(), baseAttemptTimeout
 		if mustFailFast() {
-			attemptTimeout = outageAttemptTimeout
+			timeout = outageAttemptTimeout
 		}
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout+time.Duration(sizeBytes)*(time.Second/minBytesPerSecond))
-		err := attempt(attemptContext)
-		cancel()
-		if err != nil && ctx.Err() != nil {
-			return ctx.Err()
+		err = runWithStallTimeout(ctx, timeout+time.Duration(sizeBytes)*(time.Second/minBytesPerSecond), attempt)
+		if ctx.Err() != nil {
+			return false, err
 		}
 		status := minio.ToErrorResponse(err).StatusCode
 		// 404 is the answer of a working store about an object that is not yet visible.
 		target.outage.observe(attemptStart, time.Now(), err == nil || status == http.StatusNotFound)
-		if err == nil {
-			return nil
-		}
-		if status == http.StatusForbidden || time.Since(start) > c.retryTimeout || mustFailFast() {
-			if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-				return fmt.Errorf("%w: %w", model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed", operation, key), ErrMissing)
-			}
-			return model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed: %v", operation, key, err)
-		}
-		select {
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return status != http.StatusForbidden && !mustFailFast(), err
+	})
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+		failure := model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed", operation, key)
+		return fmt.Errorf("%w: %w", failure, ErrMissing)
+	default:
+		return model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed: %v", operation, key, err)
 	}
+}
+
+type restartTimeoutKey struct{}
+
+// runWithStallTimeout cancels attempt once timeout has passed since its start or its last read of a progressReader.
+func runWithStallTimeout(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress within timeout=%s", timeout)) })
+	defer timer.Stop()
+	return attempt(context.WithValue(ctx, restartTimeoutKey{}, func() { timer.Reset(timeout) }))
+}
+
+// progressReader is a response body under runWithStallTimeout.
+type progressReader struct {
+	body           io.Reader
+	restartTimeout func()
+}
+
+func newProgressReader(ctx context.Context, body io.Reader) progressReader {
+	return progressReader{body, ctx.Value(restartTimeoutKey{}).(func())}
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.restartTimeout()
+	return r.body.Read(buffer)
 }
 
 // outageDetector tracks for how long all requests to an endpoint have failed.
@@ -101,40 +123,6 @@ func (d *outageDetector) isActive(now time.Time) bool {
 	return d.lastFailure.Sub(d.failingSince) > outageDelay && now.Sub(d.failingSince) <= outageExpiry
 }
 
-// Hedge returns the first successful result of attempt(0) to attempt(attemptCount-1), or the last error. It starts the
-// next attempt when one fails or after delay, and cancels the others when it returns.
-func Hedge(ctx context.Context, attemptCount int, delay time.Duration, attempt func(ctx context.Context, index int) ([]byte, error)) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		data []byte
-		err  error
-	}
-	results := make(chan result, attemptCount)
-	timer := time.NewTimer(delay)
-	defer timer.Stop()
-	for startedCount, failedCount := 0, 0; ; {
-		if index := startedCount; index < attemptCount {
-			startedCount++
-			timer.Reset(delay)
-			go func() {
-				data, err := attempt(ctx, index)
-				results <- result{data, err}
-			}()
-		}
-		select {
-		case <-timer.C:
-		case finished := <-results:
-			if finished.err == nil {
-				return finished.data, nil
-			}
-			if failedCount++; failedCount == attemptCount {
-				return nil, finished.err
-			}
-		}
-	}
-}
-
 // latencyEstimator tracks the median time to first byte by stepping 1/16 toward each sample.
 // Concurrent updates may overwrite each other, which only slows convergence.
 type latencyEstimator struct {
@@ -157,6 +145,5 @@ func (e *latencyEstimator) observe(latency time.Duration) {
 	e.medianNanos.Store(int64(max(median+step, 5*time.Millisecond)))
 }
 
-func (e *latencyEstimator) getHedgeDelay(length int64) time.Duration {
-	return 2*e.getMedian() + time.Duration(length)*(time.Second/hedgeBytesPerSecond)
-}
+// getHedgeDelay returns the wait for the first byte after which a read is hedged.
+func (e *latencyEstimator) getHedgeDelay() time.Duration { return 2 * e.getMedian() }

@@ -20,6 +20,7 @@ type File struct {
 // Options configures Encode.
 type Options struct {
 	Sections map[string][]byte // Opaque values for Reader.ReadSection.
+	Yield    func() error      // Optional. It is called between columns, and its error ends the encoding.
 }
 
 // Encode writes the rows of blocks, which can be in any order and of any tenants and signals, as one part.
@@ -34,7 +35,7 @@ func Encode(blocks []*block.Block, options Options) (File, error) {
 			return File{}, err
 		}
 	}
-	w := newWriter()
+	w := newWriter(options.Yield)
 	for len(blocks) > 0 {
 		count := 1
 		for count < len(blocks) && compare(blocks[0], blocks[count]) == 0 {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part/logbody"
@@ -70,6 +71,7 @@ func Merge(ctx context.Context, inputs []*Reader, options MergeOptions, emit fun
 		cursors[index].bodiesID, cursors[index].inputCount = uint32(index), uint32(len(inputs))
 	}
 	m := merger{targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics), bodies: bodySources{}}
+	m.yield = func() error { return admission.Yield(ctx) }
 	for {
 		start := int64(math.MaxInt64)
 		for _, current := range cursors {
@@ -95,6 +97,7 @@ func Merge(ctx context.Context, inputs []*Reader, options MergeOptions, emit fun
 type merger struct {
 	targetBytes int64
 	emit        func(File) error
+	yield       func() error
 	pending     *block.Builder
 	bodies      bodySources // Of pending.
 	bodyBytes   int
@@ -119,7 +122,7 @@ func (m *merger) mergePartition(ctx context.Context, cursors []*cursor, times mo
 		if err := m.addRun(ctx, current); err != nil {
 			return err
 		}
-		if err := current.advance(ctx); err != nil {
+		if err := cmp.Or(current.advance(ctx), m.yield()); err != nil {
 			return err
 		}
 		if current.isFinished {
@@ -178,7 +181,7 @@ func (m *merger) addRun(ctx context.Context, run *cursor) error {
 
 func (m *merger) getOutput() *writer {
 	if m.output == nil {
-		m.output = newWriter()
+		m.output = newWriter(m.yield)
 	}
 	return m.output
 }

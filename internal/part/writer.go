@@ -33,6 +33,7 @@ const maxRetainedBytes = 96 << 20
 type writer struct {
 	index
 	*writerBuffers
+	yield      func() error // Optional.
 	schema     parquetSchema
 	segments   []model.Segment
 	filters    [filterCount][][]byte // By block.
@@ -46,8 +47,9 @@ type writer struct {
 	encodedSummaries []byte             // Until finish, the extents of summaries refer to this.
 }
 
-func newWriter() *writer {
+func newWriter(yield func() error) *writer {
 	w := &writer{schema: parquetSchema{columns: map[schemaKey]*schemaColumn{}}, seriesIndexes: seriesIndexWriters{}}
+	w.yield = yield
 	select {
 	case w.writerBuffers = <-freeWriterBuffers:
 	default:
@@ -157,6 +159,11 @@ func findBounds(values []int64) (minValue, maxValue int64) {
 }
 
 func (w *writer) appendColumn(source *block.Block, column *block.Column, bodies bodySources) (ColumnInfo, error) {
+	if w.yield != nil {
+		if err := w.yield(); err != nil {
+			return ColumnInfo{}, err
+		}
+	}
 	e, rowCount := &w.encoder, source.RowCount
 	info := ColumnInfo{Name: column.Name, Type: column.Type, ValueCount: column.Len()}
 	if column.Type == block.Int || column.Type == block.Bool {

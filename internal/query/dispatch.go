@@ -140,8 +140,16 @@ func (c *coordinator) callWithFailover(
 
 // getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.
 // So it is for the summaries of many services, which take seconds even on a healthy node.
+// And so it is for objects, whose client hedges each request: only a stalled node is left to avoid.
 func (c *coordinator) getHedgeDelay(work *task) time.Duration {
 	const longDelayFactor, minLargePieceCount = 4, 1000
+	state := c.engine.options.Catalog.State()
+	if slices.ContainsFunc(work.Units, func(u unit) bool {
+		entry := u.findEntry(state)
+		return entry != nil && entry.GetTier() == model.Cold
+	}) {
+		return longDelayFactor * c.engine.options.HedgeDelay
+	}
 	if len(work.Services)*len(work.Units) >= minLargePieceCount || slices.ContainsFunc(work.Units, func(u unit) bool { return u.Part == 0 }) {
 		return longDelayFactor * c.engine.options.HedgeDelay
 	}

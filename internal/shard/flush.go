@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -26,6 +27,8 @@ const (
 func (r *replica) flush(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
+	ctx, request := admission.Start(ctx, admission.Flush, "")
+	defer request.Finish()
 	if err := r.flushing.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -92,28 +95,41 @@ func (r *replica) writePart(ctx context.Context, logRange model.LogRange, histor
 		return catalog.Part{}, err
 	}
 	blocks := make([]*block.Block, len(ranges))
+	sizeBytes := 0
 	for index, rows := range ranges {
 		blocks[index] = rows.Block.Slice(rows.FirstRow, rows.EndRow)
+		sizeBytes += blocks[index].SizeBytes()
 	}
-	file, err := part.Encode(blocks, part.Options{Sections: map[string][]byte{CoverageSection: history.Encode()}})
-	if err != nil {
-		return catalog.Part{}, err
-	}
-	return r.manager.options.Store.PutPart(ctx, file, model.Hot)
+	var written catalog.Part
+	// The rows exist once more in sorted order, and then compressed.
+	err = admission.UseMemory(ctx, int64(sizeBytes)*3/2, func(ctx context.Context) error {
+		var file part.File
+		err := admission.Run(ctx, func(ctx context.Context) (err error) {
+			file, err = part.Encode(blocks, part.Options{
+				Sections: map[string][]byte{CoverageSection: history.Encode()},
+				Yield:    func() error { return admission.Yield(ctx) },
+			})
+			return err
+		})
+		if err == nil {
+			written, err = r.manager.options.Store.PutPart(ctx, file, model.Hot)
+		}
+		return err
+	})
+	return written, err
 }
 
 // FlushAll returns once every batch that the cluster acknowledged before the call is in a committed part.
 func (m *Manager) FlushAll(ctx context.Context) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	for _, entry := range m.options.Catalog.State().ListShards() {
-		group.Go(func() error {
-			return m.CallLeader(groupContext, entry.ID, func(leader model.Peer) error {
-				_, err := rpc.Invoke[model.ShardID, struct{}](groupContext, m.options.Transport, leader, rpc.Control, flushMethod, entry.ID)
-				return AllowRetry(err)
-			})
+	shards := m.options.Catalog.State().ListShards()
+	err := admission.ForEach(ctx, len(shards), len(shards), func(ctx context.Context, index int) error {
+		id := shards[index].ID
+		return m.CallLeader(ctx, id, func(leader model.Peer) error {
+			_, err := rpc.Invoke[model.ShardID, struct{}](ctx, m.options.Transport, leader, rpc.Control, flushMethod, id)
+			return AllowRetry(err)
 		})
-	}
-	if err := group.Wait(); err != nil {
+	})
+	if err != nil {
 		return model.Errorf(model.CodeUnavailable, "flush all shards: %v", err)
 	}
 	return m.options.Catalog.Sync(ctx)

@@ -2,10 +2,10 @@ package shard
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -28,7 +28,8 @@ func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func
 	deadline := time.Now().Add(failoverTimeout)
 	var silent, tried []model.NodeID
 	err := model.Errorf(model.CodeNotLeader, "no replica is known")
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	backoff := admission.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
+	for {
 		tried = append(tried[:0], silent...)
 		for target := m.chooseTarget(shard, model.Peer{}, tried); target.ID != 0 && time.Now().Before(deadline); {
 			startedAt := time.Now()
@@ -47,10 +48,8 @@ func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func
 		if time.Now().After(deadline) {
 			return model.Errorf(model.CodeUnavailable, "shard=%d has no reachable leader: %v", shard, err)
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(delay/2 + rand.N(delay)):
+		if err := backoff.Wait(ctx); err != nil {
+			return err
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -96,7 +97,7 @@ func newTestCluster(t *testing.T, options MoverOptions, nodes ...nodeConfig) *te
 	}
 	var sealer sync.WaitGroup
 	sealer.Go(func() {
-		for sleep(t.Context(), testPollInterval/2) == nil {
+		for admission.Sleep(t.Context(), testPollInterval/2) == nil {
 			c.advanceTime(testPollInterval / 2)
 		}
 	})

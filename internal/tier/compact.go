@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -50,7 +51,7 @@ func (m *Mover) Compact(ctx context.Context) error {
 	// A rewrite takes effect at the next epoch.
 	state := m.store.catalog.State()
 	for epoch := state.GetNewestEpoch(); epoch != nil && state.GetNewestEpoch().Number == epoch.Number; {
-		if err := sleep(ctx, m.options.PollInterval/20); err != nil {
+		if err := admission.Sleep(ctx, m.options.PollInterval/20); err != nil {
 			return err
 		}
 	}

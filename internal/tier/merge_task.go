@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -74,23 +75,55 @@ func (t *mergeTask) mergeRows(ctx context.Context, readers []*part.Reader, targe
 func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part, policy agePolicy) ([]*part.Reader, error) {
 	ranges := cache.New[byteRange, []byte](m.getTaskBytes() * 5 / 4)
 	readers := make([]*part.Reader, len(inputs))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(openConcurrency)
-	for index, entry := range inputs {
-		group.Go(func() (err error) {
-			source := &partSource{store: m.store, entry: entry}
-			if policy.spansWindows(entry) || (entry.GetTier() == model.Cold && entry.SizeBytes <= wholePartBytes) {
-				source.ranges, source.cachesRemoteFiles = ranges, true
-			}
-			readers[index], err = m.store.openSource(ctx, source)
-			return err
-		})
-	}
-	return readers, group.Wait()
+	return readers, admission.ForEach(ctx, len(inputs), openConcurrency, func(ctx context.Context, index int) (err error) {
+		source := &partSource{store: m.store, entry: inputs[index]}
+		if isCachedInMerge(inputs[index], policy) {
+			source.ranges, source.cachesRemoteFiles = ranges, true
+		}
+		readers[index], err = m.store.openSource(ctx, source)
+		return err
+	})
 }
 
-// runMergeTask stores outputs while it merges the next ones, and frees its merge slot before it waits for the last.
+func isCachedInMerge(entry *catalog.Part, policy agePolicy) bool {
+	return policy.spansWindows(entry) || (entry.GetTier() == model.Cold && entry.SizeBytes <= wholePartBytes)
+}
+
+// estimateMergeBytes returns the memory of task: a decoded block per input, the pending rows and their sorted copy,
+// the cached inputs, and the outputs that are being written and stored.
+func (m *Mover) estimateMergeBytes(task *mergeTask) int64 {
+	const meanBlockBytes, pendingBytes = 4 << 20, 32 << 20
+	var blockBytes, rawBytes, cachedBytes int64
+	for _, entry := range task.Inputs {
+		var inputBytes int64
+		for _, segment := range entry.Segments {
+			inputBytes += segment.RawBytes
+		}
+		blockBytes, rawBytes = blockBytes+min(inputBytes, meanBlockBytes), rawBytes+inputBytes
+		if isCachedInMerge(entry, task.Policy) {
+			cachedBytes += entry.SizeBytes
+		}
+	}
+	outputBytes := 2 * min(sumSizes(task.Inputs), m.options.TargetPartBytes)
+	return blockBytes + 2*min(rawBytes, pendingBytes) + min(cachedBytes, m.getTaskBytes()) + outputBytes
+}
+
+// runMergeTask frees its merge slot before it waits for its last outputs to be stored.
 func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []catalog.Part, err error) {
+	if err := m.mergeSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	releaseSlot := sync.OnceFunc(func() { m.mergeSlots.Release(1) })
+	defer releaseSlot()
+	err = admission.UseMemory(ctx, m.estimateMergeBytes(&task), func(ctx context.Context) (err error) {
+		outputs, err = m.mergeAndStore(ctx, &task, releaseSlot)
+		return err
+	})
+	return outputs, err
+}
+
+// mergeAndStore stores outputs while it merges the next ones, and calls afterMerge once it has merged the last.
+func (m *Mover) mergeAndStore(ctx context.Context, task *mergeTask, afterMerge func()) ([]catalog.Part, error) {
 	readers, err := m.openInputs(ctx, task.Inputs, task.Policy)
 	if err != nil {
 		return nil, err
@@ -99,30 +132,30 @@ func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []cat
 	for _, entry := range task.Inputs {
 		inputLevel = max(inputLevel, entry.Level)
 	}
-	if err := m.mergeSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
 	var mutex sync.Mutex
+	var outputs []catalog.Part
+	unstoredBytes := admission.NewSemaphore(admission.SemaphoreOptions{Capacity: m.options.TargetPartBytes})
 	writes, writeContext := errgroup.WithContext(ctx)
-	writes.SetLimit(2 * maxJobsPerNode)
-	err = task.mergeRows(writeContext, readers, m.options.TargetPartBytes, func(file part.File) error {
-		release, err := m.outputBudget.acquire(writeContext, int64(len(file.Data)))
-		if err != nil {
-			return err
-		}
-		writes.Go(func() error {
-			defer release()
-			output, err := m.storeOutput(writeContext, file, task.Policy.getTier(file.Times))
-			output.Level = min(inputLevel, math.MaxUint8-1) + 1
-			mutex.Lock()
-			defer mutex.Unlock()
-			outputs = append(outputs, output)
-			return err
+	err = admission.Run(writeContext, func(ctx context.Context) error {
+		return task.mergeRows(ctx, readers, m.options.TargetPartBytes, func(file part.File) error {
+			weight := max(int64(len(file.Data)), m.options.TargetPartBytes/(2*maxJobsPerNode))
+			if err := unstoredBytes.Acquire(ctx, "", weight); err != nil {
+				return err
+			}
+			writes.Go(func() error {
+				defer unstoredBytes.Release("", weight)
+				output, err := m.storeOutput(writeContext, file, task.Policy.getTier(file.Times))
+				output.Level = min(inputLevel, math.MaxUint8-1) + 1
+				mutex.Lock()
+				defer mutex.Unlock()
+				outputs = append(outputs, output)
+				return err
+			})
+			return nil
 		})
-		return nil
 	})
-	m.mergeSlots.Release(1)
-	if err = errors.Join(writes.Wait(), err); err != nil {
+	afterMerge()
+	if err := errors.Join(writes.Wait(), err); err != nil {
 		m.abandonParts(ctx, outputs)
 		return nil, err
 	}

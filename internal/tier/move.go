@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -22,20 +23,30 @@ func (m *move) listRemoved() []catalog.Location {
 	return slices.DeleteFunc(slices.Clone(m.Part.Locations), func(location catalog.Location) bool { return slices.Contains(m.Kept, location) })
 }
 
-// runMove verifies the kept copies, writes the new ones, and swaps the locations with one catalog command.
+// getClass returns the priority of a move. One to the object store never waits with those between disks.
+func (m *move) getClass(cause reason) admission.Class {
+	switch {
+	case m.Targets[0].Tier == model.Cold:
+		return admission.ColdMove
+	case cause == reasonRepair:
+		return admission.Repair
+	default:
+		return admission.Merge
+	}
+}
+
 func (m *Mover) runMove(ctx context.Context, request move) (struct{}, error) {
-	entry, budget := request.Part, m.diskMoveBudget
-	if request.Targets[0].Tier == model.Cold {
-		budget = m.coldMoveBudget
-	}
-	release, err := budget.acquire(ctx, entry.SizeBytes)
-	if err != nil {
-		return struct{}{}, err
-	}
-	defer release()
+	return struct{}{}, admission.UseMemory(ctx, request.Part.SizeBytes, func(ctx context.Context) error {
+		return m.movePart(ctx, request)
+	})
+}
+
+// movePart verifies the kept copies, writes the new ones, and swaps the locations with one catalog command.
+func (m *Mover) movePart(ctx context.Context, request move) error {
+	entry := request.Part
 	for _, location := range request.Kept {
 		if err := m.store.verifyCopy(ctx, entry, location); err != nil {
-			return struct{}{}, err
+			return err
 		}
 	}
 	readFile := sync.OnceValues(func() ([]byte, error) { return m.store.ReadFile(ctx, entry) })
@@ -59,5 +70,5 @@ func (m *Mover) runMove(ctx context.Context, request move) (struct{}, error) {
 	if err != nil {
 		m.store.Abandon(ctx, written)
 	}
-	return struct{}{}, err
+	return err
 }

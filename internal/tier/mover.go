@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -47,12 +48,10 @@ type Mover struct {
 	options MoverOptions
 	planner *planner
 
-	mergeSlots *semaphore.Weighted
-	// Separate budgets keep an object store outage from stalling repairs and rewrites.
-	outputBudget, diskMoveBudget, coldMoveBudget *byteBudget
-	coldRetryTime                                atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
-	backupLeaseTime                              atomic.Int64              // The lease time at the start of this node's last backup.
-	overloadedSince                              time.Time                 // Since when the disk is above pressureFraction.
+	mergeSlots      *semaphore.Weighted
+	coldRetryTime   atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
+	backupLeaseTime atomic.Int64              // The lease time at the start of this node's last backup.
+	overloadedSince time.Time                 // Since when the disk is above pressureFraction.
 
 	// Reconcile and then the scrubber of files use these.
 	unverifiedCopies []localCopy
@@ -84,12 +83,9 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 		options.GetTime = time.Now
 	}
 	mover := &Mover{
-		store:          store,
-		options:        options,
-		mergeSlots:     semaphore.NewWeighted(int64(options.RewriteConcurrency)),
-		outputBudget:   newByteBudget(256 << 20),
-		diskMoveBudget: newByteBudget(256 << 20),
-		coldMoveBudget: newByteBudget(512 << 20),
+		store:      store,
+		options:    options,
+		mergeSlots: semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 	}
 	mover.planner = newPlanner(mover)
 	rpc.Register(store.transport, mergeMethod, mover.runMergeTask)
@@ -104,7 +100,11 @@ func (m *Mover) Run(ctx context.Context) {
 	group.Go(func() { m.planner.run(ctx) })
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "delete garbage files", m.deleteGarbageFiles) })
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "delete garbage objects", m.deleteGarbageObjects) })
-	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "restore damaged copies", m.restoreSuspectCopies) })
+	group.Go(func() {
+		ctx, request := admission.Start(ctx, admission.Repair, "")
+		defer request.Finish()
+		m.repeat(ctx, m.options.PollInterval, "restore damaged copies", m.restoreSuspectCopies)
+	})
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "update pin pressure", m.updatePressure) })
 	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "delete orphan files", m.deleteOrphanFiles) })
 	group.Go(func() {
@@ -118,7 +118,7 @@ func (m *Mover) Run(ctx context.Context) {
 
 // repeat calls step with a pause of interval in between, or of maxRetryDelay after consecutive failures.
 func (m *Mover) repeat(ctx context.Context, interval time.Duration, description string, step func(context.Context) error) {
-	for delay := interval; sleep(ctx, delay) == nil; {
+	for delay := interval; admission.Sleep(ctx, delay) == nil; {
 		if err := step(ctx); err == nil {
 			delay = interval
 		} else if ctx.Err() == nil {
@@ -126,28 +126,4 @@ func (m *Mover) repeat(ctx context.Context, interval time.Duration, description 
 			m.store.logger.Warn("cannot "+description, "error", err)
 		}
 	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// byteBudget limits the bytes in memory at once. A request above the limit runs alone.
-type byteBudget struct {
-	limitBytes int64
-	semaphore  *semaphore.Weighted
-}
-
-func newByteBudget(limitBytes int64) *byteBudget {
-	return &byteBudget{limitBytes: limitBytes, semaphore: semaphore.NewWeighted(limitBytes)}
-}
-
-func (b *byteBudget) acquire(ctx context.Context, sizeBytes int64) (release func(), err error) {
-	sizeBytes = min(sizeBytes, b.limitBytes)
-	return func() { b.semaphore.Release(sizeBytes) }, b.semaphore.Acquire(ctx, sizeBytes)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -240,6 +241,8 @@ func (p *pass) startMove(cause reason, planned *move) bool {
 	}
 	store := p.store
 	p.startJob(&job{jobClass: class, inputs: []*catalog.Part{entry}, move: planned}, func(ctx context.Context) error {
+		ctx, request := admission.Start(ctx, planned.getClass(cause), "")
+		defer request.Finish()
 		if _, err := invokeNode[*move, struct{}](ctx, store, executor.ID, moveMethod, planned); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -121,7 +122,7 @@ func (p *planner) run(ctx context.Context) {
 		} else if isUrgent := p.runCompletePass(ctx); !isUrgent {
 			nextCompleteTime = time.Now().Add(pausePerPassDuration * time.Since(start))
 		}
-		if sleep(ctx, max(time.Since(start), p.options.PollInterval/20)) != nil {
+		if admission.Sleep(ctx, max(time.Since(start), p.options.PollInterval/20)) != nil {
 			return
 		}
 		select {

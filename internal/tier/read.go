@@ -11,10 +11,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/part"
 )
 
@@ -174,8 +174,9 @@ func (p *partSource) readAnyCopy(ctx context.Context, locations []catalog.Locati
 	ordered := slices.Clone(locations)
 	slices.SortStableFunc(ordered, func(left, right catalog.Location) int { return p.getReadCost(left) - p.getReadCost(right) })
 	delay := hedgeDelay + time.Duration(length)*(time.Second/hedgeBytesPerSecond)
-	return objstore.Hedge(ctx, len(ordered), delay, func(ctx context.Context, index int) ([]byte, error) {
-		return p.store.fetchCopy(ctx, ordered[index], offset, length)
+	options := admission.HedgeOptions{AttemptCount: len(ordered), Delay: delay}
+	return admission.Hedge(ctx, options, func(ctx context.Context, attempt admission.Attempt) ([]byte, error) {
+		return p.store.fetchCopy(ctx, ordered[attempt.Index], offset, length)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
@@ -19,7 +20,7 @@ import (
 const startScrubFactor = 32
 
 func waitForTransfer(ctx context.Context, sizeBytes, bytesPerSecond int64) error {
-	return sleep(ctx, time.Duration(float64(sizeBytes)/float64(bytesPerSecond)*float64(time.Second)))
+	return admission.Sleep(ctx, time.Duration(float64(sizeBytes)/float64(bytesPerSecond)*float64(time.Second)))
 }
 
 // verifyRemainingCopies verifies the files that Reconcile has left, hot ones first. One damaged file makes others

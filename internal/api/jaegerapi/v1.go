@@ -3,6 +3,7 @@ package jaegerapi
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -13,7 +14,6 @@ import (
 	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
@@ -97,36 +97,34 @@ func (h *handler) serveOperationNames(read *queryapi.Read) (any, error) {
 }
 
 func (h *handler) serveTraceV1(read *queryapi.Read) ([]byte, error) {
-	return encodeTracesV1(h.findTraces(read, read.PathValue("id")))
+	traces, err := h.findTraces(read, read.PathValue("id"))
+	return encodeTracesV1(read.Context(), traces, err)
 }
 
 func (h *handler) serveSearchV1(read *queryapi.Read) ([]byte, error) {
 	if ids := read.Form["traceID"]; len(ids) > 0 {
-		return encodeTracesV1(h.findTraces(read, ids...))
+		traces, err := h.findTraces(read, ids...)
+		return encodeTracesV1(read.Context(), traces, err)
 	}
-	return encodeTracesV1(h.searchTraces(read, &searchParametersV1))
+	traces, err := h.searchTraces(read, &searchParametersV1)
+	return encodeTracesV1(read.Context(), traces, err)
 }
 
 // encodeTracesV1 returns the responseV1 of traces. It converts several at once, because that takes longer than finding them.
-func encodeTracesV1(traces []*trace, err error) ([]byte, error) {
-	const maxConcurrency = 4
+func encodeTracesV1(ctx context.Context, traces []*trace, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
 	encoded := make([][]byte, len(traces))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrency)
-	for index, current := range traces {
-		group.Go(func() (err error) {
-			defer admission.RecoverPanic(&err)
-			converted, err := convertTrace(current)
-			if err == nil {
-				encoded[index], err = json.Marshal(converted)
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err = admission.RunEach(ctx, len(traces), func(ctx context.Context, index int) error {
+		converted, err := convertTrace(traces[index])
+		if err == nil {
+			encoded[index], err = json.Marshal(converted)
+		}
+		const copyCount = 3 // Alone, joined, and in the envelope.
+		return cmp.Or(err, admission.Reserve(ctx, copyCount*int64(len(encoded[index]))))
+	})
+	if err != nil {
 		return nil, err
 	}
 	envelope, err := json.Marshal(responseV1{Data: []traceV1{}})

@@ -23,7 +23,8 @@ const (
 	// discardTimeout bounds how long the body of a refused request is read and discarded.
 	discardTimeout = 5 * time.Second
 
-	initialBodyBytes   = 32 << 10
+	initialBodyBytes   = 64 << 10
+	bodyGrowthFactor   = 4
 	maxPooledBodyBytes = 1 << 20
 )
 
@@ -79,7 +80,7 @@ func (h *handler) storeBatch(writer http.ResponseWriter, request *http.Request, 
 	if bodySize > otlp.MaxPayloadBytes {
 		return ingest.Result{}, model.Errorf(model.CodeTooLarge, "request size_bytes=%d exceeds limit_bytes=%d", bodySize, otlp.MaxPayloadBytes)
 	}
-	ticket, err := h.admit(request.Context(), batch.Tenant, batch.Signal, max(bodySize, 0))
+	ticket, err := h.admit(request.Context(), batch.Tenant, batch.Signal, getInitialBodyBytes(bodySize))
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -135,31 +136,42 @@ func parseBatchHeaders(header http.Header, batch *ingest.Request) error {
 	return nil
 }
 
-// readBody reads size bytes, or all of body if size is -1. In that case it reserves memory in ticket as it reads.
-func readBody(buffer []byte, body io.Reader, size int64, ticket Ticket) ([]byte, error) {
-	if size >= 0 {
-		buffer = slices.Grow(buffer, int(size))[:size]
-		if count, err := io.ReadFull(body, buffer); err != nil {
-			return nil, api.ClassifyReadError(err, count)
-		}
-		return buffer, nil
+// getInitialBodyBytes returns the memory that a body of the given size, or -1, has before its first byte arrives.
+func getInitialBodyBytes(size int64) int64 {
+	if size < 0 {
+		return initialBodyBytes
 	}
-	for reservedBytes := 0; len(buffer) <= otlp.MaxPayloadBytes; {
+	return min(size, initialBodyBytes)
+}
+
+// readBody reads size bytes, or all of body if size is -1. It reserves memory in ticket as they arrive, so that a
+// sender that only declares a size holds none.
+func readBody(buffer []byte, body io.Reader, size int64, ticket Ticket) ([]byte, error) {
+	limitBytes := int(size)
+	if size < 0 {
+		limitBytes = otlp.MaxPayloadBytes + 1
+	}
+	for reservedBytes := int(getInitialBodyBytes(size)); len(buffer) < limitBytes; {
 		if len(buffer) == reservedBytes {
-			increment := min(max(reservedBytes, initialBodyBytes), otlp.MaxPayloadBytes+1-reservedBytes)
-			if err := ticket.Grow(int64(increment)); err != nil {
+			reservedBytes = min(bodyGrowthFactor*reservedBytes, limitBytes)
+			if err := ticket.Grow(int64(reservedBytes - len(buffer))); err != nil {
 				return nil, err
 			}
-			buffer, reservedBytes = slices.Grow(buffer, increment), reservedBytes+increment
 		}
+		buffer = slices.Grow(buffer, reservedBytes-len(buffer))
 		count, err := body.Read(buffer[len(buffer):reservedBytes])
-		if buffer = buffer[:len(buffer)+count]; errors.Is(err, io.EOF) {
-			return buffer, nil
-		} else if err != nil {
+		buffer = buffer[:len(buffer)+count]
+		if size < 0 && errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil && len(buffer) < limitBytes {
 			return nil, api.ClassifyReadError(err, len(buffer))
 		}
 	}
-	return nil, model.Errorf(model.CodeTooLarge, "request body exceeds limit_bytes=%d", otlp.MaxPayloadBytes)
+	if len(buffer) > otlp.MaxPayloadBytes {
+		return nil, model.Errorf(model.CodeTooLarge, "request body exceeds limit_bytes=%d", otlp.MaxPayloadBytes)
+	}
+	return buffer, nil
 }
 
 // discardBody reads the rest of a refused HTTP/1 request. Otherwise the server closes the connection, and a sender
