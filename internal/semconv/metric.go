@@ -129,8 +129,8 @@ func DescribeMetric(name, unit string, instrument Instrument) Metric {
 
 var percentilePattern = regexp.MustCompile(`_p([0-9]{2,4})`)
 
-var pipelinePrefixes = strings.Fields(`otel otelcol otlp promhttp scrape prometheus_remote_storage prometheus_sd
-	prometheus_target processed_logs processed_spans remote_write_metadata pg_settings`)
+var pipelinePrefixes = strings.Fields(`otel otelcol otlp promhttp scrape prometheus processed_logs processed_spans
+	remote_write_metadata pg_settings`)
 
 func isIgnored(name words, instrument Instrument) bool {
 	isMetadata := instrument == Gauge && name.hasSuffix("info", "created", "labels", "annotations")
@@ -209,7 +209,8 @@ func (m *Metric) classifyByWords(name words, unit string) Class {
 		name.has("queue", "queued", "outbox") && name.has("depth", "length", "size", "messages", "age", "jobs") ||
 		name.has("jobs", "messages", "tasks") && name.has("waiting", "pending", "ready")
 	switch {
-	case name.hasPrefix("kube", "k8s"): // Object state that knownClasses does not list.
+	// The errors, queues and restarts of a kernel's subsystems, and the state of cluster objects, are not a service's.
+	case m.IsHost && !name.has("http", "grpc"), name.hasPrefix("kube", "k8s"):
 		return ClassUnknown
 	case m.Instrument == Distribution || m.Statistic != StatisticValue && (isDuration || isSize):
 		if isLag {
@@ -224,7 +225,7 @@ func (m *Metric) classifyByWords(name words, unit string) Class {
 			return ClassRestarts
 		case name.has(failureWords...):
 			return ClassFailures
-		case m.IsRequest && !name.has("retry", "retries", "msg"):
+		case m.IsRequest && !name.has("retry", "retries", "msg", "checkpoints"):
 			return ClassThroughput
 		}
 	case name.has(settingWords...):

@@ -32,7 +32,8 @@ func TestMetricClasses(t *testing.T) {
 			http.client.connection.duration:d:s nodejs_eventloop_lag_seconds`,
 		ClassUnknown: `http.server.request.body.size:d:By http_response_size_bytes_count http.server.active_requests
 			redis_rdb_last_bgsave_duration_sec redis_commands_duration_seconds_total redis_replication_backlog_bytes
-			redis_repl_backlog_is_active redis_clients_in_timeout_table rpc.client.retries:c`,
+			redis_repl_backlog_is_active redis_clients_in_timeout_table rpc.client.retries:c node_softnet_backlog_len
+			node_lnstat_search_restart_total node_edac_correctable_errors_total`,
 	}) {
 		if actual := describeText(text).Class; actual != expected {
 			t.Errorf("class of %s = %d, expected %d", text, actual, expected)
@@ -60,7 +61,8 @@ func TestUsageAndLimitSharePool(t *testing.T) {
 		}
 	}
 	for text := range strings.FieldsSeq(`db.client.connection.idle.max jvm.buffer.memory.limit container_memory_cache
-		process_virtual_memory_bytes pgxpool.total_connections go_sql_open_connections container_memory_usage_bytes`) {
+		process_virtual_memory_bytes pgxpool.total_connections go_sql_open_connections container_memory_usage_bytes
+		go_memstats_heap_idle_bytes node_memory_SwapFree_bytes db.client.connections.waits go_sql_wait_count_total`) {
 		if metric := describeText(text); metric.IsHealth() {
 			t.Errorf("%s = %+v, expected neither a usage nor a limit", text, metric)
 		}

@@ -111,6 +111,12 @@ func (m *Metric) classifyResource(name words, unit string) bool {
 	case isKnown, m.Resource == ResourceNetwork, m.Resource == ResourceGarbageCollection, m.Resource == ResourceLocks:
 	case name.has(saturationWords...) && !name.has(limitWords...) && !name.has("cfs_periods"):
 		m.Measure = MeasureSaturation
+		// Some libraries send their running totals as gauges. A count of waits does not tell how long they were.
+		if m.Instrument == Gauge && (m.IsTime || name.has("waits", "timeouts", "rejected")) ||
+			m.Instrument == Counter && name.has("wait", "waits") && (!m.IsTime || m.Statistic == StatisticCount) {
+			m.Measure = MeasureOther
+		}
+	case name.has("memstats", "swap", "paging", "load1", "load5", "load15", "loadavg", "memory_active"):
 	case isPartial, m.Instrument == Distribution, name.has(freeWords...) && name.has(limitWords...):
 	case m.Instrument == Counter && m.Resource != ResourceCPU:
 	case name.has(freeWords...):

@@ -143,6 +143,9 @@ func TestFindSymptoms(t *testing.T) {
 		newCase("one disk fills", "saturation 50 2",
 			newGauge("node_filesystem_avail_bytes mountpoint=/", newConstant(60), newStep(50, 2)),
 			newGauge("node_filesystem_size_bytes mountpoint=/", newConstant(100))),
+		newCase("file system without a limit metric", "saturation 50 97",
+			newGauge("system.filesystem.usage state=used", newStep(50, 97)),
+			newGauge("system.filesystem.usage state=free", newStep(50, 3))),
 		newCase("unknown metric", "", newGauge("cart_items", newStep(1, 1000))),
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -81,7 +81,10 @@ func (d *detector) findLimit(f *family) (limit float64) {
 			return scale * d.buildMinima(other).Sum(d.timeline.GetCurrent()).GetLevel()
 		case other.Measure == semconv.MeasureLimit:
 			return scale * findMaxLevel(d.buildMaxima(other)[d.timeline.CurrentStart:])
-		case other.Measure == semconv.MeasureFree && f.Measure == semconv.MeasureUsage && !isPool(f):
+		case f.Measure != semconv.MeasureUsage || f.Instrument != semconv.Gauge || isPool(f):
+		// The free part of a runtime's heap is not a limit, because the heap grows.
+		case other.Measure == semconv.MeasureFree && (f.Pool == "" || f.IsHost || f.Resource == semconv.ResourceDisk),
+			other.IsUnused && other.name == f.name && f.Resource == semconv.ResourceDisk:
 			used, free := d.buildMaxima(f), d.buildMaxima(other)
 			limit = max(limit, findMaxLevel(d.buildSeries(func(cell int) (sum, weight float64) {
 				// A container without a limit reports that nothing is available.
