@@ -25,6 +25,7 @@ import (
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/ui"
@@ -36,14 +37,18 @@ const (
 	memtablePercent      = 12
 	partCachePercent     = 10
 	coverageCachePercent = 3
-	queryCachePercent    = 20
+	queryCachePercent    = 12
 	findingCachePercent  = 5
+	rollupPercent        = 8
 	manifestCachePercent = 1
 )
 
 const (
 	flushesPerMemtableBudget = 10
 	minFlushBytes            = 64 << 20
+
+	rollupsDirectoryName = "rollups"
+	rollupDiskDivisor    = 6 // Rollups may take this fraction of the capacity for parts.
 )
 
 // services are the data plane of a node.
@@ -56,6 +61,7 @@ type services struct {
 	ingest         *ingest.Service
 	coverage       *coverage.Service
 	queries        *query.Engine
+	rollups        *rollup.Store
 	investigations *investigate.Service
 }
 
@@ -82,6 +88,12 @@ func (n *node) createServices() error {
 	n.queries = query.NewEngine(query.Options{
 		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
 		CacheBytes: n.getMemoryShare(queryCachePercent),
+	})
+	n.rollups = rollup.NewStore(rollup.Options{
+		Directory: n.directory.getPath(rollupsDirectoryName), Transport: n.transport, Catalog: n.control,
+		Queries: n.queries, Logs: n.shards, Parts: n.store, Logger: logger, Registerer: n.registry,
+		MemoryBytes:  n.getMemoryShare(rollupPercent),
+		GetDiskBytes: func() int64 { return n.store.GetDiskUsage().CapacityBytes / rollupDiskDivisor },
 	})
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
 		Snapshots: n.control, Write: n.ingest.Write, Registerer: n.registry,
@@ -157,7 +169,7 @@ func (n *node) runServices(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { n.shards.Run(ctx) })
 	tasks.Go(func() { n.archive.Run(ctx) })
-	tasks.Go(func() { n.queries.FollowFlushes(ctx) })
+	tasks.Go(func() { n.rollups.Run(ctx) })
 	for ctx.Err() == nil {
 		err := n.mover.Reconcile(ctx)
 		if err == nil {
@@ -173,6 +185,7 @@ func (n *node) runServices(ctx context.Context) {
 func (n *node) clearCaches() {
 	n.store.ClearCaches()
 	n.queries.ClearCaches()
+	n.rollups.ClearCaches()
 	n.investigations.ClearCaches()
 	n.coverage.ClearCaches()
 }
@@ -185,5 +198,11 @@ func (n *node) compact(ctx context.Context) error {
 		return err
 	}
 	n.control.Propagate(ctx, n.control.State().GetIndex())
+	const rollupTimeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, rollupTimeout)
+	defer cancel()
+	if err := n.rollups.CompleteAll(ctx); err != nil { // No result depends on them.
+		n.options.Logger.Info("the rollups will be completed in the background", "cause", err)
+	}
 	return nil
 }
