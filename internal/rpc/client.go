@@ -14,7 +14,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
 type callResult struct {
@@ -83,6 +82,9 @@ func (c *clientConnection) close(cause error) {
 	if errors.Is(cause, syscall.ECONNREFUSED) {
 		err = fmt.Errorf("%w: %w", syscall.ECONNREFUSED, err)
 	}
+	if isClosedByPeer(cause) {
+		err = fmt.Errorf("%w: %w", ErrClosedByPeer, err)
+	}
 	c.fail(err)
 }
 
@@ -100,11 +102,7 @@ func (c *clientConnection) run() {
 		}
 		stream = tls.Client(socket, config)
 	}
-	hello := Hello{Version: wireVersion, ClusterID: c.transport.clusterID.Load(), From: c.transport.Self(), To: c.peer.ID}
-	if _, err = stream.Write(appendFrame(nil, frameHeader{kind: frameHello}, wire.Marshal(hello))); err == nil {
-		_, err = ReadHello(stream)
-	}
-	if err != nil {
+	if err := c.performHandshake(stream); err != nil {
 		c.close(err)
 		return
 	}

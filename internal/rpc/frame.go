@@ -14,11 +14,7 @@ import (
 // MaxPayloadBytes is the size limit of one request, response or message.
 const MaxPayloadBytes = 1 << 30
 
-const (
-	wireVersion      = 2
-	frameHeaderBytes = 26
-	maxHelloBytes    = 4096
-)
+const frameHeaderBytes = 26
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -39,30 +35,6 @@ type frameHeader struct {
 	callID  uint64
 	timeout time.Duration // Zero means no deadline.
 	method  string
-}
-
-// Hello is the first frame of a connection in each direction.
-type Hello struct {
-	Version   uint32
-	ClusterID uint64
-	From      model.Peer
-	To        model.NodeID // Zero accepts any node.
-}
-
-// ReadHello reads exactly the first frame of a connection without TLS. A proxy can use it to identify the caller.
-func ReadHello(reader io.Reader) (Hello, error) {
-	var hello Hello
-	header, payload, err := readFrame(reader, maxHelloBytes)
-	switch {
-	case err != nil:
-		return hello, err
-	case header.kind == frameError:
-		return hello, decodeError(payload)
-	case header.kind != frameHello:
-		return hello, model.Errorf(model.CodeCorrupt, "first frame has kind=%d, expected %d", header.kind, frameHello)
-	}
-	err = wire.Unmarshal(payload, &hello)
-	return hello, err
 }
 
 func validateFrame(header frameHeader, segments [][]byte) (payloadBytes int, err error) {

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
 	// callOverheadBytes is charged to MaxInFlightBytes for the goroutine of each call.
 	callOverheadBytes = 8 << 10
 )
@@ -49,35 +48,6 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	t.mutex.Lock()
 	delete(t.servers, server)
 	t.mutex.Unlock()
-}
-
-func (s *serverConnection) performHandshake(stream net.Conn) error {
-	timer := time.AfterFunc(handshakeTimeout, func() { s.fail(context.DeadlineExceeded) })
-	defer timer.Stop()
-	remote, err := ReadHello(stream)
-	if err != nil {
-		return err
-	}
-	s.peer = remote.From
-	local := Hello{Version: wireVersion, ClusterID: s.transport.clusterID.Load(), From: s.transport.Self(), To: remote.From.ID}
-	if err := validateHello(local, remote); err != nil {
-		_, _ = stream.Write(appendFrame(nil, frameHeader{kind: frameError}, encodeError(err)))
-		return err
-	}
-	_, err = stream.Write(appendFrame(nil, frameHeader{kind: frameHello}, wire.Marshal(local)))
-	return err
-}
-
-func validateHello(local, remote Hello) error {
-	switch {
-	case remote.Version != local.Version:
-		return fmt.Errorf("peer has wire_version=%d, expected %d", local.Version, remote.Version)
-	case remote.ClusterID != 0 && local.ClusterID != 0 && remote.ClusterID != local.ClusterID:
-		return fmt.Errorf("peer has cluster_id=%016x, expected %016x", local.ClusterID, remote.ClusterID)
-	case remote.To != 0 && remote.To != local.From.ID:
-		return model.Errorf(model.CodeGone, "peer has node=%s, expected %s", local.From.ID, remote.To)
-	}
-	return nil
 }
 
 func (s *serverConnection) readRequests(stream net.Conn) error {
