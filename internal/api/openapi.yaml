@@ -186,6 +186,22 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/nodes/{name}/lost:
+    post:
+      operationId: declareLost
+      summary: Give up the disk of an unreachable node, and remove the node
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/finalize-upgrade:
+    post:
+      operationId: finalizeUpgrade
+      summary: Raise the cluster version to that of the release on all nodes
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/admin/backup:
     post:
       operationId: backUpCatalog
@@ -472,6 +488,7 @@ components:
         zone: {type: string}
         roles: {type: array, items: {type: string, enum: [catalog, hot, warm]}}
         draining: {type: boolean}
+        max_version: {type: integer}
         replicas: {type: integer, format: int64}
         leaders: {type: integer, format: int64}
         part_copies: {type: integer, format: int64}
@@ -504,6 +521,18 @@ components:
         superseded_bytes: {type: integer, format: int64, description: "All superseded parts that are not yet deleted."}
         snapshots: {type: integer, format: int64}
         under_replicated: {type: integer, format: int64}
+        cluster_version: {type: integer}
+        awaited_nodes:
+          type: array
+          description: Unreachable nodes that restarted replicas wait for.
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, blocks_catalog, blocked_shards]
+            properties:
+              name: {type: string}
+              blocks_catalog: {type: boolean}
+              blocked_shards: {type: array, items: {type: integer}}
     InitRequest:
       type: object
       additionalProperties: false

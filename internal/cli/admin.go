@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,19 @@ func newAdminCommand() *cobra.Command {
 		Use: "remove NODE", Short: "Remove a drained or lost node", Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
 			return flags.printConfirmation(command, connection.RemoveNode(command.Context(), arguments[0]), "Removed "+arguments[0]+".")
+		}),
+	}, &cobra.Command{
+		Use: "declare-lost NODE", Args: cobra.ExactArgs(1),
+		Short: "Give up the disk of an unreachable node for good, so that the groups that wait for it continue",
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
+			err := connection.DeclareLost(command.Context(), arguments[0])
+			return flags.printConfirmation(command, err, "Declared "+arguments[0]+" lost, and removed it.")
+		}),
+	}, &cobra.Command{
+		Use: "finalize-upgrade", Args: cobra.NoArgs,
+		Short: "Start to use the commands, formats and query rules of the release on all nodes; ends rollback",
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
+			return flags.printConfirmation(command, connection.FinalizeUpgrade(command.Context()), "The upgrade is final.")
 		}),
 	})
 	return admin
@@ -111,7 +125,8 @@ func newCreateKeyCommand(flags *connectionFlags) *cobra.Command {
 func printStatus(output io.Writer, status client.Status) {
 	fmt.Fprintf(output, "Epoch %d, sealed at %s. Shards: %d. Under-replicated: %d. Snapshots: %d, which alone keep %s.\n\n",
 		status.Epoch, formatTime(status.SealedAt), len(status.Shards), status.UnderReplicated, status.Snapshots, formatBytes(status.PinnedOnlyBytes))
-	rows := [][]string{{"NODE", "STATE", "ROLES", "ZONE", "REPLICAS", "LEADERS", "PARTS", "DISK", "URL"}}
+	printPendingActions(output, status)
+	rows := [][]string{{"NODE", "STATE", "VERSION", "ROLES", "ZONE", "REPLICAS", "LEADERS", "PARTS", "DISK", "URL"}}
 	for _, node := range status.Nodes {
 		state := "down"
 		if node.Up {
@@ -121,7 +136,8 @@ func printStatus(output io.Writer, status client.Status) {
 			state += ",draining"
 		}
 		rows = append(rows, []string{
-			node.Name, state, strings.Join(node.Roles, ","), node.Zone, fmt.Sprint(node.Replicas), fmt.Sprint(node.Leaders),
+			node.Name, state, fmt.Sprint(node.MaxVersion),
+			strings.Join(node.Roles, ","), node.Zone, fmt.Sprint(node.Replicas), fmt.Sprint(node.Leaders),
 			fmt.Sprint(node.PartCopies), formatBytes(node.DiskUsedBytes), node.URL,
 		})
 	}
@@ -132,4 +148,16 @@ func printStatus(output io.Writer, status client.Status) {
 	}
 	fmt.Fprintln(output)
 	printTable(output, rows)
+}
+
+// printPendingActions prints the steps that wait for an operator.
+func printPendingActions(output io.Writer, status client.Status) {
+	for _, node := range status.AwaitedNodes {
+		fmt.Fprintf(output, "Restarted replicas wait for %[1]s (catalog: %[2]t, shards: %[3]v). Start it or, if its disk is "+
+			"gone for good, run \"admin declare-lost %[1]s\".\n\n", node.Name, node.BlocksCatalog, node.BlockedShards)
+	}
+	isUpgraded := func(node client.NodeStatus) bool { return node.MaxVersion > status.ClusterVersion }
+	if slices.ContainsFunc(status.Nodes, isUpgraded) {
+		fmt.Fprintf(output, "The cluster uses version %d until \"admin finalize-upgrade\".\n\n", status.ClusterVersion)
+	}
 }

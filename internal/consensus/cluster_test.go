@@ -40,7 +40,8 @@ func (m *listMachine) Apply(index, _ uint64, data []byte, local any) any {
 	defer m.mutex.Unlock()
 	m.entries = append(m.entries, string(data))
 	agreed, _ := m.cluster.appliedEntries.LoadOrStore([2]uint64{uint64(m.group.ID()), index}, string(data))
-	if index != uint64(len(m.entries)) || agreed != string(data) || (local != nil && local != string(data)) {
+	hasDiverged := agreed != string(data) && !m.cluster.mayDiverge.Load()
+	if index != uint64(len(m.entries)) || hasDiverged || (local != nil && local != string(data)) {
 		m.cluster.t.Errorf("group=%d applied index=%d data=%.20q local=%.20q, expected index=%d data=%.20q",
 			m.group.ID(), index, data, local, len(m.entries), agreed)
 	}
@@ -94,22 +95,24 @@ type testCluster struct {
 	random          *rand.Rand
 	nodes           []*testNode
 	electionTimeout time.Duration
-	silenceTimeout  time.Duration
+	lostNodes       sync.Map // Keys are model.NodeID.
+	witnessedPeers  sync.Map // Keys are model.Peer.
 	appliedEntries  sync.Map
+	mayDiverge      atomic.Bool // The test exceeds the fault model.
 	leaderTerms     sync.Map
 }
 
 // startCluster starts nodeCount nodes and creates testGroup on the first three.
-func startCluster(t *testing.T, nodeCount int, silenceTimeout time.Duration) *testCluster {
+func startCluster(t *testing.T, nodeCount int) *testCluster {
 	t.Helper()
-	return startClusterWithTimeouts(t, nodeCount, testElectionTimeout, silenceTimeout)
+	return startClusterWithTimeout(t, nodeCount, testElectionTimeout)
 }
 
-func startClusterWithTimeouts(t *testing.T, nodeCount int, electionTimeout, silenceTimeout time.Duration) *testCluster {
+func startClusterWithTimeout(t *testing.T, nodeCount int, electionTimeout time.Duration) *testCluster {
 	t.Helper()
 	t.Parallel()
 	c := &testCluster{
-		t: t, network: rpctest.NewNetwork(), random: rand.New(rand.NewPCG(1, 1)), electionTimeout: electionTimeout, silenceTimeout: silenceTimeout,
+		t: t, network: rpctest.NewNetwork(), random: rand.New(rand.NewPCG(1, 1)), electionTimeout: electionTimeout,
 	}
 	t.Cleanup(c.network.Close)
 	for index := range nodeCount {
@@ -147,11 +150,22 @@ func (n *testNode) open() (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.cluster.witnessedPeers.Store(n.peer, true)
 	n.listenAddress.Store(listener.Addr().String())
 	n.transport = rpc.NewTransport(rpc.Options{Self: n.peer, Listener: listener, PeerTimeout: 2 * n.cluster.electionTimeout})
 	return Open(Options{
 		FileSystem: n.disk, Transport: n.transport, SegmentBytes: 32 << 10,
-		ElectionTimeout: n.cluster.electionTimeout, SilenceTimeout: n.cluster.silenceTimeout,
+		ElectionTimeout: n.cluster.electionTimeout,
+		IsNodeLost: func(id model.NodeID) bool {
+			_, isLost := n.cluster.lostNodes.Load(id)
+			return isLost
+		},
+		ListNodes: func() (peers []model.Peer) {
+			for peer := range n.cluster.witnessedPeers.Range {
+				peers = append(peers, peer.(model.Peer))
+			}
+			return peers
+		},
 		Logger: slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("self", n.peer.ID),
 		NewStateMachine: func(group *Group) StateMachine {
 			machine := &listMachine{cluster: n.cluster, group: group}
@@ -179,9 +193,15 @@ func (n *testNode) stop() {
 	}
 }
 
+func (n *testNode) declareLost() {
+	n.cluster.lostNodes.Store(n.peer.ID, true)
+	n.cluster.witnessedPeers.Delete(n.peer)
+}
+
 // replaceDisk restarts the node with an empty disk and a new ID.
 func (n *testNode) replaceDisk() {
 	n.stop()
+	n.declareLost()
 	n.peer.ID, n.disk = n.peer.ID+100, waltest.NewFileSystem()
 	n.start()
 }

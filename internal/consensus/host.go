@@ -6,8 +6,8 @@
 // Invariants:
 //   - An entry is applied only when it is committed and durable on this node.
 //   - A vote or an append is acknowledged only when it is durable.
-//   - A restarted replica acknowledges nothing until it has queried the other voters (rejoin.go).
-//   - A node whose log is behind what a peer has seen stops with ErrStaleDisk (witness.go).
+//   - A restarted replica acknowledges nothing until it has a report from every quorum (rejoin.go).
+//   - A node whose log is behind what a peer has seen stops with ErrStaleDisk (rollback_detection.go).
 package consensus
 
 import (
@@ -32,14 +32,16 @@ import (
 // GroupID identifies a Raft group.
 type GroupID uint32
 
-const (
-	defaultElectionTimeout = time.Second
-	defaultSilenceTimeout  = 30 * time.Second
-)
+const defaultElectionTimeout = time.Second
 
 // ErrStaleDisk means that the Raft state on disk is old or corrupt. The node must discard its identity and
 // Options.Directory, and join as a new node.
 var ErrStaleDisk = errors.New("the Raft state on disk is stale or corrupt")
+
+// ErrDiverged means that a group's leader lacks entries that this node has committed, which takes two disk faults. The
+// disk may have the only copy of those entries, so the node must stop and keep it.
+var ErrDiverged = errors.New("the group has lost committed entries that this disk has; keep a copy of the data " +
+	"directory, and start the node with an empty one")
 
 var errHostClosed = model.Errorf(model.CodeUnavailable, "the Raft host is closed")
 
@@ -51,9 +53,12 @@ type Options struct {
 	// NewStateMachine is called once for each replica, before its first Restore or Apply.
 	NewStateMachine func(*Group) StateMachine
 	// ResolveAddress returns the current address of a node, or "" to use the last known one. Optional.
-	ResolveAddress  func(model.NodeID) string
+	ResolveAddress func(model.NodeID) string
+	// ListNodes returns the nodes to witness besides the voters of the local replicas. Optional.
+	ListNodes func() []model.Peer
+	// IsNodeLost reports whether the disk of a node is known never to return. Silence is no such knowledge. Optional.
+	IsNodeLost      func(model.NodeID) bool
 	ElectionTimeout time.Duration // Default 1 s. An election starts after 1 to 1.5 times this, or later under overload.
-	SilenceTimeout  time.Duration // How long a restarted replica waits for a silent member. Default 30 s.
 	SegmentBytes    int64         // Size of a log segment. Default 64 MiB.
 	Logger          *slog.Logger
 	Registerer      prometheus.Registerer
@@ -64,6 +69,8 @@ type Host struct {
 	options       Options
 	log           *wal.Log
 	witness       *witness
+	evidence      *evidenceStore
+	isStarted     atomic.Bool
 	metrics       *metrics
 	inbox         inbox
 	ctx           context.Context
@@ -83,7 +90,6 @@ type Host struct {
 // Open reads the log in options.Directory. It returns ErrStaleDisk if the log is corrupt.
 func Open(options Options) (_ *Host, err error) {
 	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, defaultElectionTimeout)
-	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.FileSystem == nil {
 		if options.FileSystem, err = wal.OpenDirectory(options.Directory); err != nil {
@@ -95,7 +101,8 @@ func Open(options Options) (_ *Host, err error) {
 		inbox: inbox{wakeup: make(chan struct{}, 1)}, snapshotSlots: make(chan struct{}, maxConcurrentSnapshotSends),
 	}
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
-	h.metrics = newMetrics(h)
+	h.metrics, h.evidence = newMetrics(h), newEvidenceStore()
+	rpc.Register(options.Transport, methodPoll, h.handlePoll) // Witnesses need answers during a long recovery too.
 	if err := h.recoverFromDisk(); err != nil {
 		return nil, classifyDiskError(err)
 	}
@@ -124,7 +131,9 @@ func (h *Host) Start() {
 	transport.Handle(methodSnapshot, h.handleSnapshot)
 	rpc.Register(transport, methodQuery, h.handleQuery)
 	rpc.Register(transport, methodVerify, h.handleVerify)
+	h.isStarted.Store(true)
 	h.goroutines.Go(h.runLoop)
+	h.goroutines.Go(h.runPollers)
 	for _, group := range groups {
 		<-group.applier.started
 	}
@@ -166,8 +175,11 @@ func (h *Host) ListGroups() []*Group {
 	return slices.SortedFunc(maps.Values(h.groups), func(a, b *Group) int { return cmp.Compare(a.ID(), b.ID()) })
 }
 
-// Fatal delivers the error that stopped the host: ErrStaleDisk, a failed fsync or a failed read.
+// Fatal delivers the error that stopped the host: ErrStaleDisk, ErrDiverged, a failed fsync or a failed read.
 func (h *Host) Fatal() <-chan error { return h.fatal }
+
+// IsDiskStalled reports whether a write to the log has failed or has taken over 5 election timeouts.
+func (h *Host) IsDiskStalled() bool { return h.isDiskStalled.Load() }
 
 func (h *Host) fail(err error) {
 	if h.ctx.Err() == nil {

@@ -1,19 +1,19 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 func TestProposalsApplyInCallOrderOnEveryReplica(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	var indexes []uint64
 	c.waitUntil("one leadership commits all proposals", func() bool {
 		leader, _, _ := c.waitForRoles()
@@ -54,7 +54,7 @@ func TestProposalsApplyInCallOrderOnEveryReplica(t *testing.T) {
 }
 
 func TestFollowerNamesTheLeader(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	c.waitUntil("a follower refuses with the leader", func() bool {
 		leader, follower, _ := c.waitForRoles()
 		_, err := follower.getGroup(testGroup).Propose([]byte("data"), nil)
@@ -63,7 +63,7 @@ func TestFollowerNamesTheLeader(t *testing.T) {
 }
 
 func TestIsolatedLeaderFailsItsProposalsAndIsReplaced(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
 	leader, follower, otherFollower := c.waitForRoles()
 	c.cutBothWays(leader, follower, otherFollower)
@@ -80,7 +80,7 @@ func TestIsolatedLeaderFailsItsProposalsAndIsReplaced(t *testing.T) {
 }
 
 func TestPowerLossOfAllNodesWithOneNeverReturning(t *testing.T) {
-	c := startCluster(t, 3, 2*time.Second)
+	c := startCluster(t, 3)
 	c.commit(testGroup, "compacted")
 	leader, follower, otherFollower := c.waitForRoles()
 	c.waitForEntry(testGroup, "compacted", follower)
@@ -91,13 +91,14 @@ func TestPowerLossOfAllNodesWithOneNeverReturning(t *testing.T) {
 	}
 	follower.start()
 	otherFollower.start()
+	leader.declareLost()
 	c.commit(testGroup, "after")
 	c.waitForEntry(testGroup, "compacted", follower, otherFollower)
 	c.waitForEntry(testGroup, "acknowledged", follower, otherFollower)
 }
 
 func TestLaggingFollowerReceivesSnapshot(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	c.nodes[2].stop()
 	index := c.commit(testGroup, "compacted")
 	c.waitForEntry(testGroup, "compacted", c.nodes[:2]...)
@@ -116,7 +117,7 @@ func TestLaggingFollowerReceivesSnapshot(t *testing.T) {
 }
 
 func TestReconfigureReplacesEveryVoter(t *testing.T) {
-	c := startCluster(t, 6, time.Hour)
+	c := startCluster(t, 6)
 	c.commit(testGroup, "before")
 	c.reconfigure(testGroup, c.nodes[3:]...)
 	c.waitForEntry(testGroup, "before", c.nodes[3:]...)
@@ -133,7 +134,7 @@ func TestReconfigureReplacesEveryVoter(t *testing.T) {
 }
 
 func TestLearnerAcceptsSnapshotThatPredatesIt(t *testing.T) {
-	c := startCluster(t, 4, time.Hour)
+	c := startCluster(t, 4)
 	index := c.commit(testGroup, "compacted")
 	c.waitForEntry(testGroup, "compacted", c.nodes[:3]...)
 	for _, node := range c.nodes[:3] {
@@ -145,7 +146,7 @@ func TestLearnerAcceptsSnapshotThatPredatesIt(t *testing.T) {
 }
 
 func TestReplicaRemovedWhileStoppedLearnsItsRemoval(t *testing.T) {
-	c := startCluster(t, 4, time.Hour)
+	c := startCluster(t, 4)
 	c.commit(testGroup, "before")
 	c.waitForEntry(testGroup, "before", c.nodes[:3]...)
 	c.nodes[0].stop()
@@ -156,7 +157,7 @@ func TestReplicaRemovedWhileStoppedLearnsItsRemoval(t *testing.T) {
 
 // The two remaining voters have the entry that removes a fourth, and do not know that it is committed.
 func TestRemovedReplicaTellsTheOthersThatItsRemovalIsCommitted(t *testing.T) {
-	c := startCluster(t, 4, testElectionTimeout)
+	c := startCluster(t, 4)
 	c.reconfigure(testGroup, c.nodes...)
 	c.reconfigure(testGroup, c.nodes[:3]...)
 	c.commit(testGroup, "before")
@@ -165,6 +166,7 @@ func TestRemovedReplicaTellsTheOthersThatItsRemovalIsCommitted(t *testing.T) {
 	for _, node := range c.nodes[:3] {
 		node.stop()
 	}
+	c.nodes[2].declareLost()
 	for _, node := range c.nodes[:2] {
 		host, err := node.open()
 		if err != nil {
@@ -179,18 +181,18 @@ func TestRemovedReplicaTellsTheOthersThatItsRemovalIsCommitted(t *testing.T) {
 }
 
 func TestWipedNodeJoinsAsNewReplica(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
 	leader, follower, _ := c.waitForRoles()
 	leader.replaceDisk()
 	follower.stop()
-	follower.start() // It must not wait for the silence timeout of the wiped node.
+	follower.start() // It must not wait for the wiped node.
 	c.reconfigure(testGroup, c.nodes...)
 	c.waitForEntry(testGroup, "before", c.nodes...)
 }
 
 func TestGracefulShutdownTransfersLeadership(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
 	leader, _, _ := c.waitForRoles()
 	c.waitUntil("the leader has handed over", func() bool {
@@ -201,7 +203,7 @@ func TestGracefulShutdownTransfersLeadership(t *testing.T) {
 }
 
 func TestFullDiskMovesLeadershipAndResumes(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
 	leader, follower, otherFollower := c.waitForRoles()
 	leader.disk.SetErrors(syscall.ENOSPC, nil)
@@ -215,8 +217,30 @@ func TestFullDiskMovesLeadershipAndResumes(t *testing.T) {
 	c.waitForEntry(testGroup, "one full disk", leader, follower)
 }
 
+func TestProposalFailsWhenAllDisksAreFull(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	_, leader := c.findLeader(testGroup)
+	for _, node := range c.nodes {
+		node.disk.SetErrors(syscall.ENOSPC, nil)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	proposal, err := leader.Propose([]byte("unwritable"), nil)
+	if err == nil {
+		_, err = proposal.Wait(ctx)
+	}
+	if err == nil || ctx.Err() != nil {
+		t.Errorf("error=%v, expected a refusal", err)
+	}
+	for _, node := range c.nodes {
+		node.disk.SetErrors(nil, nil)
+	}
+	c.commit(testGroup, "after")
+}
+
 func TestFailedSyncStopsTheHostBeforeAnAcknowledgement(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
 	_, follower, otherFollower := c.waitForRoles()
 	otherFollower.stop()
@@ -233,7 +257,7 @@ func TestFailedSyncStopsTheHostBeforeAnAcknowledgement(t *testing.T) {
 }
 
 func TestStalledGroupDoesNotPinTheLog(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	const busyGroup = testGroup + 1
 	c.createGroup(busyGroup, c.nodes...)
 	c.commit(testGroup, "stalled")
@@ -259,7 +283,7 @@ func TestStalledGroupDoesNotPinTheLog(t *testing.T) {
 func TestCorruptFileIsStaleDisk(t *testing.T) {
 	for _, suffix := range []string{".wal", snapshotSuffix} {
 		t.Run(suffix, func(t *testing.T) {
-			c := startCluster(t, 3, time.Hour)
+			c := startCluster(t, 3)
 			node := c.nodes[0]
 			index := c.commit(testGroup, "compacted")
 			c.waitForEntry(testGroup, "compacted", node)

@@ -135,7 +135,7 @@ func (h *Host) tick() {
 	if h.isDiskStalled.Load() {
 		return
 	}
-	if h.tickCount%electionTicks == 0 && h.witness.hasUnsavedStamps() {
+	if h.tickCount%electionTicks == 0 && h.witness.hasUnsavedChanges() {
 		h.saveHostRecord()
 	}
 	if h.tickCount%electionTicks == 0 || h.isCopyingForward {

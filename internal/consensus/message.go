@@ -177,6 +177,9 @@ func (h *Host) handleEnvelope(from model.Peer, encoded []byte) {
 		h.startVerification(from)
 		return
 	}
+	if h.witness.isFenced(from.ID) {
+		return
+	}
 	h.inbox.postMessages(func() {
 		h.recordEnvelope(from.ID, sender.BootID)
 		for _, received := range messages {

@@ -24,7 +24,7 @@ type acknowledgement struct {
 func TestRandomFaultsLoseNoAcknowledgedEntry(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			c := startCluster(t, 5, 3*time.Second)
+			c := startCluster(t, 5)
 			groups := []GroupID{testGroup, testGroup + 1, testGroup + 2}
 			c.createGroup(groups[1], c.nodes[1:4]...)
 			c.createGroup(groups[2], c.nodes[2:5]...)

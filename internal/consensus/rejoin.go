@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"syscall"
@@ -23,97 +22,146 @@ const (
 	syntheticReplicaID = math.MaxUint64 / 2
 )
 
+// maxEntryID is behind no entry.
+var maxEntryID = entryID{Term: math.MaxUint64}
+
 type queryRequest struct {
 	From  model.Peer
 	Stamp stamp
 	Group GroupID
 }
 
-// queryResponse is zero if the node never had a replica of the group.
-type queryResponse struct {
-	Term       uint64
-	LastEntry  entryID
-	Membership membership // Committed.
+// report is the state of a replica. It is zero if the node never had a replica of the group.
+type report struct {
+	Term             uint64
+	LastEntry        entryID
+	Membership       membership // Committed.
+	LatestMembership membership
 }
 
-// reportedLog is the last entry that another voter reported.
-type reportedLog struct {
-	lastEntry     entryID
-	lastHeardTick int
-}
-
-// rejoin protects a group from a replica whose disk was rolled back without any witness. Such a replica may have
-// forgotten a vote or an acknowledged entry, and some other voter has each of those. So it asks all of them, adopts the
-// highest term as already voted, and supports no candidate whose log is behind a reported one. A voter that was replaced,
-// or is silent for SilenceTimeout, counts as the one tolerated fault.
+// rejoin protects a group from a replica whose disk was rolled back unnoticed. Such a replica may have forgotten a vote
+// or an acknowledged entry, which the other members of that quorum have. So it collects the reports of enough voters to
+// include one of every quorum, adopts the highest term as already voted, and supports no candidate that may lack a
+// committed entry. No timeout replaces a report: only a witness's exitEvidence does, or the loss of the voter's disk,
+// which is then the one tolerated disk fault.
 type rejoin struct {
 	isWaiting        bool // The replica neither sends nor steps messages.
 	highestTerm      uint64
-	newestMembership membership
-	isAnswered       map[model.NodeID]bool
+	newestMembership membership // Committed.
 	isQueryInFlight  map[model.NodeID]bool
-	reportedLogs     map[model.NodeID]reportedLog
+	isUnreachable    map[model.NodeID]bool
+	reports          map[model.NodeID]report // Nil once the replica has everything that it may have forgotten.
 }
 
 func (r *replica) startRejoin() {
-	r.rejoin = rejoin{
-		isWaiting:  r.host.witness.getStamp().BootNumber > 1, // The first boot has nothing to forget.
-		isAnswered: map[model.NodeID]bool{}, isQueryInFlight: map[model.NodeID]bool{}, reportedLogs: map[model.NodeID]reportedLog{},
+	r.rejoin = rejoin{isQueryInFlight: map[model.NodeID]bool{}, isUnreachable: map[model.NodeID]bool{}}
+	if r.host.witness.getStamp().BootNumber > 1 { // The first boot has nothing to forget.
+		r.rejoin.isWaiting, r.rejoin.reports = true, map[model.NodeID]report{}
+		r.advanceRejoin()
+		r.publishRejoinStatus()
 	}
-	r.advanceRejoin()
+}
+
+// listPossibleMemberships returns the newest committed membership that is known, and then the proposed ones after it.
+func (r *replica) listPossibleMemberships() []membership {
+	committed := r.store.getMembership(r.store.state.Commit)
+	if r.rejoin.newestMembership.Index > committed.Index {
+		committed = r.rejoin.newestMembership
+	}
+	proposed := []membership{r.store.getLatestMembership()}
+	for _, reported := range r.rejoin.reports {
+		proposed = append(proposed, reported.LatestMembership)
+	}
+	proposed = slices.DeleteFunc(proposed, func(other membership) bool { return other.Index <= committed.Index })
+	return append([]membership{committed}, proposed...)
+}
+
+// knowsOwnAddition reports whether a known membership is at least as new as the one that added this replica.
+func (r *replica) knowsOwnAddition() bool {
+	return slices.ContainsFunc(r.listPossibleMemberships(), func(possible membership) bool {
+		return possible.LastReplicaID >= r.store.state.ReplicaID
+	})
 }
 
 // listOtherVoters returns the voters of every membership that may be in effect.
-func (r *replica) listOtherVoters() []model.Peer {
-	committed, latest, reported := r.store.getMembership(r.store.state.Commit), r.store.getLatestMembership(), r.rejoin.newestMembership
-	if reported.Index > committed.Index {
-		committed = reported
+func (r *replica) listOtherVoters() (voters []model.Peer) {
+	add := func(peers ...model.Peer) {
+		for _, peer := range peers {
+			if peer.ID != 0 && peer.ID != r.host.options.Transport.Self().ID && !containsNode(voters, peer.ID) {
+				voters = append(voters, peer)
+			}
+		}
 	}
-	voters := committed.listPeers(false)
-	if latest.Index >= committed.Index {
-		voters = append(voters, latest.listPeers(false)...)
+	for _, possible := range r.listPossibleMemberships() {
+		add(possible.listPeers(false)...)
 	}
-	if contact := r.store.state.Contact; contact.ID != 0 && committed.LastReplicaID < r.store.state.ReplicaID {
-		voters = append(voters, contact)
+	if !r.knowsOwnAddition() {
+		add(r.store.state.Contact)
 	}
-	return slices.DeleteFunc(voters, func(peer model.Peer) bool { return peer.ID == r.host.options.Transport.Self().ID })
+	return voters
+}
+
+// mayBeAhead reports whether node has no report, or one with an entry after lastEntry.
+func (s *rejoin) mayBeAhead(node model.NodeID, lastEntry entryID) bool {
+	reported, exists := s.reports[node]
+	return !exists || lastEntry.isBehind(reported.LastEntry)
+}
+
+// mayHaveCommittedAfter reports whether this replica and the voters that may be ahead of lastEntry form a quorum.
+func (r *replica) mayHaveCommittedAfter(lastEntry entryID) bool {
+	if r.rejoin.reports == nil {
+		return false
+	}
+	self := r.host.options.Transport.Self().ID
+	return slices.ContainsFunc(r.listPossibleMemberships(), func(possible membership) bool {
+		voters, aheadCount := possible.listPeers(false), 0
+		for _, voter := range voters {
+			if voter.ID == self || r.rejoin.mayBeAhead(voter.ID, lastEntry) {
+				aheadCount++
+			}
+		}
+		isSoleVoter := len(voters) == 1 && voters[0].ID == self
+		return aheadCount > len(voters)/2 && !isSoleVoter
+	})
 }
 
 func (r *replica) tickRejoin() {
-	h := r.host
-	if r.rejoin.isWaiting && h.tickCount%rejoinQueryTicks == 0 {
+	state := &r.rejoin
+	if state.isWaiting && r.host.tickCount%rejoinQueryTicks == 0 {
 		r.advanceRejoin()
 	}
 	if r.timer.tickCount > 0 && r.timer.tickCount%electionTicks == 0 {
-		for _, peer := range r.listOtherVoters() {
-			r.sendQuery(peer)
-		}
+		r.sendQueries()
 	}
-	if len(r.rejoin.reportedLogs) > 0 {
-		lastEntry, silenceTicks := r.store.getLastEntryID(), int(h.options.SilenceTimeout/h.getTickInterval())
-		maps.DeleteFunc(r.rejoin.reportedLogs, func(_ model.NodeID, reported reportedLog) bool {
-			return !lastEntry.isBehind(reported.lastEntry) || (!r.rejoin.isWaiting && h.tickCount-reported.lastHeardTick > silenceTicks)
-		})
+	if state.reports != nil {
+		if r.canSupportCandidate(r.store.getLastEntryID()) {
+			state.reports = nil
+		}
+		r.publishRejoinStatus()
 	}
 }
 
-// advanceRejoin queries the voters that have not answered, or ends the wait if there is none.
+func (r *replica) publishRejoinStatus() {
+	state := &r.rejoin
+	awaited := slices.DeleteFunc(r.listOtherVoters(), func(peer model.Peer) bool {
+		return state.reports == nil || !state.isUnreachable[peer.ID] || !state.mayBeAhead(peer.ID, r.store.getLastEntryID())
+	})
+	r.group.updateStatus(func(status *Status) { status.IsRejoining, status.AwaitedVoters = state.reports != nil, awaited })
+}
+
+// advanceRejoin ends the wait if the reports suffice, and otherwise queries the voters.
 func (r *replica) advanceRejoin() {
-	if !r.rejoin.isWaiting {
-		return
+	if r.endWaitIfPossible(); r.rejoin.isWaiting {
+		r.sendQueries()
 	}
-	unanswered := r.listUnansweredVoters()
-	for _, peer := range unanswered {
-		r.sendQuery(peer)
-	}
-	if len(unanswered) > 0 {
+}
+
+func (r *replica) endWaitIfPossible() {
+	if !r.rejoin.isWaiting || !r.knowsOwnAddition() || r.mayHaveCommittedAfter(maxEntryID) {
 		return
 	}
 	r.rejoin.isWaiting = false
 	r.scheduleEarlyCampaign()
-	for node, reported := range r.rejoin.reportedLogs {
-		r.rejoin.reportedLogs[node] = reportedLog{lastEntry: reported.lastEntry, lastHeardTick: r.host.tickCount}
-	}
 	// Raft grants this request unless it has already voted in the term. Either way it cannot vote in it again.
 	if term := max(r.rejoin.highestTerm, r.store.state.Term); term > 0 {
 		r.step(&pb.Message{
@@ -122,70 +170,93 @@ func (r *replica) advanceRejoin() {
 	}
 }
 
-func (r *replica) listUnansweredVoters() []model.Peer {
-	return slices.DeleteFunc(r.listOtherVoters(), func(peer model.Peer) bool { return r.rejoin.isAnswered[peer.ID] })
-}
-
-func (r *replica) sendQuery(peer model.Peer) {
+func (r *replica) sendQueries() {
 	h := r.host
-	if r.rejoin.isQueryInFlight[peer.ID] {
-		return
+	for _, peer := range r.listOtherVoters() {
+		if r.rejoin.isQueryInFlight[peer.ID] {
+			continue
+		}
+		r.rejoin.isQueryInFlight[peer.ID] = true
+		h.goroutines.Go(func() {
+			reported, err := h.fetchReport(peer, r.group.id)
+			h.inbox.post(func() { r.receiveReport(peer.ID, reported, err) })
+		})
 	}
-	r.rejoin.isQueryInFlight[peer.ID] = true
-	h.goroutines.Go(func() {
-		request := queryRequest{From: h.options.Transport.Self(), Stamp: h.witness.getStamp(), Group: r.group.id}
-		response, err := rpc.Invoke[queryRequest, queryResponse](h.ctx, h.options.Transport, h.resolvePeer(peer), rpc.Control, methodQuery, request)
-		h.inbox.post(func() { r.receiveQueryResponse(peer.ID, response, err) })
-	})
 }
 
-func (h *Host) handleQuery(ctx context.Context, request queryRequest) (queryResponse, error) {
-	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
-		return queryResponse{}, err
-	}
-	return callOnLoop(ctx, h, func() queryResponse {
-		if replica := h.replicas[request.Group]; replica != nil {
-			replica.advanceRejoin() // The sender may have just started, and can now answer too.
-			replica.processReady()
-		}
-		store := h.stores[request.Group]
-		if store == nil {
-			return queryResponse{}
-		}
-		return queryResponse{Term: store.state.Term, LastEntry: store.getLastEntryID(), Membership: store.getMembership(store.state.Commit)}
-	})
-}
-
-func (r *replica) receiveQueryResponse(from model.NodeID, response queryResponse, err error) {
-	h, state := r.host, &r.rejoin
-	delete(state.isQueryInFlight, from)
-	if r.isStopped {
-		return
+// fetchReport returns the report of peer or, if peer is unreachable, one that is as safe to rely on.
+func (h *Host) fetchReport(peer model.Peer, group GroupID) (report, error) {
+	request := queryRequest{From: h.options.Transport.Self(), Stamp: h.witness.getStamp(), Group: group}
+	reported, err := rpc.Invoke[queryRequest, report](
+		h.ctx, h.options.Transport, h.resolvePeer(peer), rpc.Control, methodQuery, request)
+	if err == nil {
+		h.witness.recordContact(peer.ID)
+		return reported, nil
 	}
 	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrNodeReplaced) {
-		delete(h.peerTimings, from) // The process is gone, not slow.
+		h.inbox.post(func() { delete(h.peerTimings, peer.ID) }) // The process is gone, not slow.
 	}
-	if err != nil && !errors.Is(err, rpc.ErrNodeReplaced) && h.witness.getSilenceDuration(from) < h.options.SilenceTimeout {
+	if relayed, exists := h.evidence.findReport(peer.ID, group); exists {
+		return relayed, nil
+	}
+	if h.options.IsNodeLost != nil && h.options.IsNodeLost(peer.ID) {
+		return report{}, nil
+	}
+	return report{}, err
+}
+
+func (h *Host) handleQuery(ctx context.Context, request queryRequest) (report, error) {
+	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
+		return report{}, err
+	}
+	return callOnLoop(ctx, h, func() report {
+		// The sender may have just started, and can now answer too.
+		if replica := h.replicas[request.Group]; replica != nil && replica.rejoin.mayBeAhead(request.From.ID, maxEntryID) {
+			replica.advanceRejoin()
+		}
+		return h.createReport(request.Group)
+	})
+}
+
+func (h *Host) createReport(group GroupID) report {
+	if replica := h.replicas[group]; replica != nil {
+		replica.processReady()
+	}
+	store := h.stores[group]
+	if store == nil {
+		return report{}
+	}
+	return report{
+		Term: store.state.Term, LastEntry: store.getLastEntryID(),
+		Membership: store.getMembership(store.state.Commit), LatestMembership: store.getLatestMembership(),
+	}
+}
+
+func (r *replica) receiveReport(from model.NodeID, reported report, err error) {
+	state := &r.rejoin
+	delete(state.isQueryInFlight, from)
+	state.isUnreachable[from] = err != nil
+	if r.isStopped || err != nil {
 		return
 	}
-	if response.Membership.hasRemoved(r.store.state.ReplicaID) {
-		r.remove(response.Membership)
+	if reported.Membership.hasRemoved(r.store.state.ReplicaID) {
+		r.remove(reported.Membership)
 		return
 	}
-	if response.Membership.Index > state.newestMembership.Index {
-		state.newestMembership = response.Membership
+	if reported.Membership.Index > state.newestMembership.Index {
+		state.newestMembership = reported.Membership
 	}
-	if !state.isWaiting {
+	if state.reports != nil {
+		// The entries that the voter has added since an earlier report were committed without the previous boot.
+		if earlier, exists := state.reports[from]; exists && earlier.LastEntry.isBehind(reported.LastEntry) {
+			reported.LastEntry = earlier.LastEntry
+		}
+		state.reports[from], state.highestTerm = reported, max(state.highestTerm, reported.Term)
+	}
+	if state.isWaiting {
+		r.endWaitIfPossible()
+	} else {
 		r.commitReportedMembership()
-		return
-	}
-	if err != nil {
-		r.logger.Warn("the restarted replica proceeds without a member", "node", from, "error", err)
-	}
-	state.isAnswered[from], state.highestTerm = true, max(state.highestTerm, response.Term)
-	state.reportedLogs[from] = reportedLog{lastEntry: response.LastEntry}
-	if len(r.listUnansweredVoters()) == 0 {
-		r.advanceRejoin()
 	}
 }
 
@@ -202,9 +273,9 @@ func (r *replica) commitReportedMembership() {
 }
 
 // admitDuringRejoin reports whether Raft may step a message.
-func (r *replica) admitDuringRejoin(from model.NodeID, message *pb.Message) bool {
-	if reported, exists := r.rejoin.reportedLogs[from]; exists && message.GetType() != pb.MsgPreVoteResp {
-		r.rejoin.reportedLogs[from] = reportedLog{lastEntry: reported.lastEntry, lastHeardTick: r.host.tickCount}
+func (r *replica) admitDuringRejoin(from model.Peer, message *pb.Message) bool {
+	if r.rejoin.isWaiting && isFromLeader(message) {
+		r.store.state.Contact = from // The leader that created the replica may be gone.
 	}
 	if message.GetType() == pb.MsgVote || message.GetType() == pb.MsgPreVote {
 		return r.canSupportCandidate(entryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
@@ -213,10 +284,5 @@ func (r *replica) admitDuringRejoin(from model.NodeID, message *pb.Message) bool
 }
 
 func (r *replica) canSupportCandidate(lastEntry entryID) bool {
-	for _, reported := range r.rejoin.reportedLogs {
-		if lastEntry.isBehind(reported.lastEntry) {
-			return false
-		}
-	}
-	return !r.rejoin.isWaiting
+	return !r.rejoin.isWaiting && !r.mayHaveCommittedAfter(lastEntry)
 }

@@ -47,6 +47,7 @@ type replica struct {
 	desiredVoters     []model.Peer
 	firstFollower     uint64 // See deferral.
 	transferStartTick int
+	progressTick      int       // The last tick at which entries were applied or no proposal was pending.
 	recentCommits     [2]uint64 // The commit index at the last two samples, older first.
 }
 
@@ -108,6 +109,9 @@ func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
 	remote.peer, remote.lastHeardTick = from, h.tickCount+1
 	switch message.GetType() {
 	case pb.MsgAppResp:
+		if !message.GetReject() && message.GetTerm() == r.leaderTerm && message.GetIndex() > r.store.getLastIndex() {
+			return // Raft would panic. The sender stops with ErrDiverged.
+		}
 		r.recordAppendResponse(message)
 	case pb.MsgVote:
 		r.timer.earlyCampaignTick = 0 // It would disturb this election.
@@ -119,9 +123,13 @@ func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
 				ErrStaleDisk, r.group.id, r.store.getLastIndex(), match))
 			return
 		}
+		if r.store.conflictsWithCommitted(message.GetEntries()) {
+			h.fail(fmt.Errorf("group=%d has commit_index=%d: %w", r.group.id, r.store.state.Commit, ErrDiverged))
+			return
+		}
 		r.timer = electionTimer{leaderNode: from.ID}
 	}
-	if !r.admitDuringRejoin(from.ID, message) {
+	if !r.admitDuringRejoin(from, message) {
 		return
 	}
 	isBacklogged := h.isDiskStalled.Load() || h.appendedPosition > h.logStatus.Durable+maxUnsyncedBytes
@@ -281,7 +289,7 @@ func (r *replica) applyEntries(message *pb.Message) {
 	r.group.commitIndex.Store(max(r.group.commitIndex.Load(), lastIndex))
 	r.store.evictCachedEntries(lastIndex)
 	r.group.applier.queueEntries(message, slices.Clone(r.proposals[:proposalCount]), r.leaderTerm)
-	r.proposals = slices.Delete(r.proposals, 0, proposalCount)
+	r.proposals, r.progressTick = slices.Delete(r.proposals, 0, proposalCount), r.host.tickCount
 	r.host.metrics.appliedEntries.Add(float64(len(entries)))
 	switch {
 	case r.membership.hasRemoved(r.store.state.ReplicaID):

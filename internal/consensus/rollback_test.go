@@ -3,7 +3,6 @@ package consensus
 import (
 	"errors"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -38,7 +37,7 @@ func commitThenRollBack(c *testCluster) (leader, rolledBack, lagging *testNode) 
 }
 
 func TestWitnessDetectsRollback(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	leader, rolledBack, _ := commitThenRollBack(c)
 	c.waitUntil("the leader has stepped down and so has no Match", func() bool { return !leader.getGroup(testGroup).Status().IsLeader })
 	rolledBack.start()
@@ -52,7 +51,7 @@ func TestWitnessDetectsRollback(t *testing.T) {
 }
 
 func TestLeaderMatchDetectsUnwitnessedRollback(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
 	c.waitForEntry(testGroup, "before", c.nodes...)
 	leader, follower, otherFollower := c.waitForRoles()
@@ -74,7 +73,7 @@ func TestLeaderMatchDetectsUnwitnessedRollback(t *testing.T) {
 
 // In plain Raft, the rolled-back and the lagging replica elect a leader that lacks the acknowledged entry.
 func TestRolledBackReplicaWaitsForUnreachableMember(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	leader, rolledBack, lagging := commitThenRollBack(c)
 	leader.stop()
 	forgetStamps(lagging)
@@ -85,16 +84,18 @@ func TestRolledBackReplicaWaitsForUnreachableMember(t *testing.T) {
 
 // The rolled-back replica has every answer here, so only the reported log keeps it from voting.
 func TestRolledBackReplicaSupportsNoCandidateBehindReportedLog(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	leader, rolledBack, lagging := commitThenRollBack(c)
 	leader.stop()
 	lagging.stop()
 	c.network.Heal() // The stalled appends are lost.
 	c.cutBothWays(leader, lagging)
 	leader.start() // It answers queries, and cannot campaign while it waits for the lagging replica.
-	c.silenceTimeout = testElectionTimeout
 	lagging.start()
-	c.silenceTimeout = time.Hour
+	lagging.checkReplica(func(r *replica) bool { // It proceeds without the leader's report.
+		r.receiveReport(leader.peer.ID, report{}, nil)
+		return true
+	})
 	forgetStamps(leader, lagging)
 	rolledBack.start()
 	host := rolledBack.host.Load()
@@ -108,7 +109,7 @@ func TestRolledBackReplicaSupportsNoCandidateBehindReportedLog(t *testing.T) {
 }
 
 func TestRestartedReplicaAdoptsHighestTermAsVoted(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
+	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
 	restarted := c.nodes[2]
 	c.waitForEntry(testGroup, "before", restarted)
@@ -122,8 +123,8 @@ func TestRestartedReplicaAdoptsHighestTermAsVoted(t *testing.T) {
 	restarted.host.Store(host)
 	state, _ := callOnLoop(t.Context(), host, func() replicaState {
 		replica := host.replicas[testGroup]
-		replica.receiveQueryResponse(c.nodes[0].peer.ID, queryResponse{Term: 900}, nil)
-		replica.receiveQueryResponse(c.nodes[1].peer.ID, queryResponse{Term: 800}, nil)
+		replica.receiveReport(c.nodes[0].peer.ID, report{Term: 900}, nil)
+		replica.receiveReport(c.nodes[1].peer.ID, report{Term: 800}, nil)
 		replica.processReady()
 		return replica.store.state
 	})

@@ -66,6 +66,20 @@ func (s *logStore) getLastEntryID() entryID {
 	return entryID{Term: term, Index: s.getLastIndex()}
 }
 
+// conflictsWithCommitted reports whether one of entries has another term than the committed entry at its index.
+func (s *logStore) conflictsWithCommitted(entries []*pb.Entry) bool {
+	commitTerm, _ := s.Term(s.state.Commit) // The commit index is always in range.
+	for _, entry := range entries {
+		if entry.GetIndex() > s.state.Commit {
+			break
+		}
+		if term, err := s.Term(entry.GetIndex()); entry.GetTerm() > commitTerm || (err == nil && term != entry.GetTerm()) {
+			return true
+		}
+	}
+	return false
+}
+
 // getMembership returns the membership after the entry at index.
 func (s *logStore) getMembership(index uint64) membership {
 	for _, candidate := range slices.Backward(s.memberships) {

@@ -9,7 +9,7 @@ import (
 // startTicklessCluster returns a cluster whose first node leads, and in which only the test runs ticks.
 func startTicklessCluster(t *testing.T) *testCluster {
 	t.Helper()
-	c := startClusterWithTimeouts(t, 3, 100*time.Hour, 100*time.Hour)
+	c := startClusterWithTimeout(t, 3, 100*time.Hour)
 	for _, node := range c.nodes {
 		c.waitUntil("the replica has its membership", func() bool {
 			return node.checkReplica(func(r *replica) bool {

@@ -141,7 +141,8 @@ func (r *replica) tickFollower() {
 	}
 }
 
-// checkLeaderTimeouts aborts a slow transfer, and steps down when a majority is silent.
+// checkLeaderTimeouts aborts a slow transfer, and steps down when a majority is silent or proposals cannot
+// commit, as on full disks. Only the end of its term answers the proposers.
 func (r *replica) checkLeaderTimeouts() {
 	h, selfID := r.host, r.store.state.ReplicaID
 	if r.node.BasicStatus().LeadTransferee != raft.None && h.tickCount-r.transferStartTick > electionTicks {
@@ -157,7 +158,14 @@ func (r *replica) checkLeaderTimeouts() {
 			activeSurplus--
 		}
 	}
-	if activeSurplus <= 0 {
+	if len(r.proposals) == 0 {
+		r.progressTick = h.tickCount
+	}
+	commitTimeoutTicks := maxElectionTicks
+	if h.logStatus.WriteError != nil {
+		commitTimeoutTicks = electionTicks
+	}
+	if activeSurplus <= 0 || h.tickCount-r.progressTick > commitTimeoutTicks {
 		for range 2 { // The first check marks every follower inactive, and the second steps down.
 			r.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 		}

@@ -26,6 +26,7 @@ type addressBook struct {
 
 type announcement struct {
 	Peer model.Peer
+	Name string
 	Age  time.Duration // When it was sent.
 
 	announcedAt time.Time
@@ -77,8 +78,12 @@ func (c *Client) ResolveAddress(id model.NodeID) string {
 	return ""
 }
 
-func (c *Client) receiveAnnouncement(_ context.Context, peer model.Peer) ([]announcement, error) {
-	c.addresses.addAnnouncements(announcement{Peer: peer}, announcement{Peer: c.Self()})
+func (c *Client) createAnnouncement() announcement {
+	return announcement{Peer: c.Self(), Name: c.options.Node.Name}
+}
+
+func (c *Client) receiveAnnouncement(_ context.Context, received announcement) ([]announcement, error) {
+	c.addresses.addAnnouncements(received, c.createAnnouncement())
 	return c.addresses.listAnnouncements(), nil
 }
 
@@ -95,7 +100,8 @@ func (c *Client) announceAddress(ctx context.Context) {
 		for _, address := range c.options.SeedAddresses {
 			calls.Go(func() {
 				// An unreachable seed returns none.
-				received, _ := rpc.Invoke[model.Peer, []announcement](ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control, methodAnnounce, c.Self())
+				received, _ := rpc.Invoke[announcement, []announcement](
+					ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control, methodAnnounce, c.createAnnouncement())
 				c.addresses.addAnnouncements(received...)
 			})
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -27,6 +28,8 @@ type Options struct {
 	SeedAddresses []string
 	// SaveMembership durably records the cluster ID and the addresses of the catalog nodes. Optional.
 	SaveMembership func(clusterID uint64, addresses []string) error
+	// SaveClusterVersion durably records the cluster version. It is called often, also with an unchanged one. Optional.
+	SaveClusterVersion func(model.ClusterVersion) error
 	// ReportShards returns Shard, AppliedIndex and OldestUnflushed of the shards that this node leads. Optional.
 	ReportShards func() []ShardReport
 	// ReportDisk returns the usage of the data directory. Optional.
@@ -44,17 +47,19 @@ type Options struct {
 
 // Client is a node's access to the catalog. It is safe for concurrent use.
 type Client struct {
-	options      Options
-	state        *catalog.State
-	changed      broadcast
-	replica      atomic.Pointer[replica]
-	leaderHint   atomic.Pointer[model.Peer]
-	addresses    addressBook
-	pins         pinQueues
-	holds        holdTable
-	lease        atomic.Pointer[readLease]
-	feedTime     atomic.Pointer[time.Time] // Of the last answered request of followFeed. Its answer can have waited through a pause.
-	registration atomic.Uint64             // Catalog index at which this process registered, or zero.
+	options         Options
+	state           *catalog.State
+	changed         broadcast
+	replica         atomic.Pointer[replica]
+	leaderHint      atomic.Pointer[model.Peer]
+	addresses       addressBook
+	host            atomic.Pointer[consensus.Host] // Nil before Run.
+	lossDeclaration atomic.Pointer[lossDeclaration]
+	pins            pinQueues
+	holds           holdTable
+	lease           atomic.Pointer[readLease]
+	feedTime        atomic.Pointer[time.Time] // Of the last answered request of followFeed. Its answer can have waited through a pause.
+	registration    atomic.Uint64             // Catalog index at which this process registered, or zero.
 }
 
 // NewClient registers the RPC handlers. The client is idle until Run.

@@ -32,6 +32,8 @@ func (c *Client) registerHandlers() {
 		return local.confirmIndex(ctx)
 	})
 	rpc.Register(transport, methodAnnounce, c.receiveAnnouncement)
+	rpc.Register(transport, methodListAwaited, c.listLocallyAwaitedNodes)
+	rpc.Register(transport, methodDeclareLost, c.receiveLossDeclaration)
 	rpc.Register(transport, methodFollow, c.serveFeed)
 	rpc.Register(transport, methodWaitForIndex, func(ctx context.Context, index uint64) (struct{}, error) {
 		return struct{}{}, c.WaitForIndex(ctx, index)

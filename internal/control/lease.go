@@ -53,6 +53,9 @@ func (c *Client) renewLease(grant leaseGrant, requestedAt time.Time) {
 	c.lease.Store(renewed)
 }
 
+// HasReadLease reports whether this node has recently reached a catalog leader that commits.
+func (c *Client) HasReadLease() bool { return c.lease.Load().isValid() }
+
 // confirmState returns once State has a recent epoch and every release that has been acknowledged.
 func (c *Client) confirmState(ctx context.Context) error {
 	if lease := c.lease.Load(); lease.isValid() && c.isFollowing() {

@@ -23,14 +23,15 @@ const (
 )
 
 var (
-	// ErrReplaced means that another data directory has taken this node's name, so this one is an old copy.
-	ErrReplaced = errors.New("this data directory was replaced by a newer one with the same node name")
+	// ErrReplaced means that another data directory has taken this node's name, or that this one was declared lost.
+	ErrReplaced = errors.New("this data directory was declared lost, or replaced by another with the same node name")
 	// ErrRemoved means that an operator removed this node.
 	ErrRemoved = errors.New("this node was removed from the cluster; start it with an empty data directory to add it again")
 )
 
 // Run joins the cluster and keeps this node a member, until ctx ends or the node is retired.
 func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
+	c.host.Store(host)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return c.followFeed(ctx) })
 	tasks.Go(func() error {
@@ -99,18 +100,34 @@ func (c *Client) followFeed(ctx context.Context) error {
 			}
 		}
 		for offset, entry := range response.Entries {
-			c.state.Apply(after+1+uint64(offset), entry)
+			if c.state.GetClusterVersion() <= model.MaxClusterVersion {
+				c.state.Apply(after+1+uint64(offset), entry)
+			}
+		}
+		if err := c.adoptClusterVersion(); err != nil {
+			return err
 		}
 		c.feedTime.Store(&requestedAt)
 		c.changed.notify()
 		switch c.state.GetRetirementReason(c.Self().ID) {
-		case catalog.Replaced:
+		case catalog.Replaced, catalog.DeclaredLost:
 			return ErrReplaced
 		case catalog.Removed:
 			return ErrRemoved
 		}
 	}
 	return nil
+}
+
+// adoptClusterVersion returns an error if this build cannot run at the cluster's version.
+func (c *Client) adoptClusterVersion() error {
+	version := c.state.GetClusterVersion()
+	if c.options.SaveClusterVersion != nil {
+		if err := c.options.SaveClusterVersion(version); err != nil {
+			c.options.Logger.Warn("the cluster version could not be saved", "cluster_version", version, "error", err)
+		}
+	}
+	return version.CheckSupported()
 }
 
 func (c *Client) register(ctx context.Context) error {

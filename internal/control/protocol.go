@@ -27,6 +27,8 @@ const (
 	methodWaitForIndex = "catalog.wait_for_index"
 	methodAnnounce     = "catalog.announce"
 	methodGetClusterID = "catalog.get_cluster_id"
+	methodListAwaited  = "catalog.list_awaited"
+	methodDeclareLost  = "catalog.declare_lost"
 )
 
 const (

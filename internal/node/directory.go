@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -25,7 +26,7 @@ const (
 	raftDirectoryName    = "raft"
 	partsDirectoryName   = "parts"
 	retiredDirectoryName = "retired"
-	identityVersion      = 1
+	identityVersion      = 2
 )
 
 // identity is created with the data directory and is valid only together with its Raft state.
@@ -35,7 +36,9 @@ type identity struct {
 	NodeID           model.NodeID `json:"node_id,string"`
 	ClusterID        uint64       `json:"cluster_id,string"`
 	CatalogAddresses []string     `json:"catalog_addresses"`
-	Checksum         uint64       `json:"checksum,string"`
+	// ClusterVersion is the highest seen. The directory may hold the formats of that version.
+	ClusterVersion model.ClusterVersion `json:"cluster_version" cbor:"cluster_version,omitempty"`
+	Checksum       uint64               `json:"checksum,string"`
 }
 
 func (i identity) computeChecksum() uint64 {
@@ -47,6 +50,7 @@ func (i identity) computeChecksum() uint64 {
 type dataDirectory struct {
 	path     string
 	lock     *os.File
+	mutex    sync.Mutex // Serializes the changes of identity while the node runs.
 	identity identity
 }
 
@@ -82,8 +86,11 @@ func (d *dataDirectory) loadIdentity(name string, logger *slog.Logger) error {
 		return d.replaceIdentity()
 	case d.identity.Name != name:
 		return fmt.Errorf("data directory %s belongs to node name=%q, not name=%q", d.path, d.identity.Name, name)
+	case d.identity.Version < identityVersion: // Earlier releases then refuse the directory.
+		d.identity.Version = identityVersion
+		return d.saveIdentity()
 	}
-	return nil
+	return d.identity.ClusterVersion.CheckSupported()
 }
 
 // replaceIdentity sets aside the state of the present identity, if any, and creates a new one.
@@ -109,8 +116,25 @@ func (d *dataDirectory) replaceIdentity() error {
 }
 
 func (d *dataDirectory) saveMembership(clusterID uint64, catalogAddresses []string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	d.identity.ClusterID, d.identity.CatalogAddresses = clusterID, catalogAddresses
 	return d.saveIdentity()
+}
+
+func (d *dataDirectory) saveClusterVersion(version model.ClusterVersion) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	saved := d.identity.ClusterVersion
+	if version <= saved {
+		return nil
+	}
+	d.identity.ClusterVersion = version
+	err := d.saveIdentity()
+	if err != nil {
+		d.identity.ClusterVersion = saved
+	}
+	return err
 }
 
 func (d *dataDirectory) saveIdentity() error {

@@ -152,10 +152,11 @@ func (n *node) createControl() error {
 	}
 	n.control = control.NewClient(control.Options{
 		Transport: n.transport, ClusterID: n.directory.identity.ClusterID, SaveMembership: n.directory.saveMembership,
-		Node:          catalog.Node{Name: n.options.Name, URL: scheme + n.getAdvertisedAddress(n.listeners.http), Zone: n.options.Zone, Roles: roles},
-		SeedAddresses: slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
-		ReportShards:  func() []control.ShardReport { return n.shards.ReportShards() },
-		ReportDisk:    func() catalog.DiskUsage { return n.store.GetDiskUsage() },
+		Node:               catalog.Node{Name: n.options.Name, URL: scheme + n.getAdvertisedAddress(n.listeners.http), Zone: n.options.Zone, Roles: roles},
+		SaveClusterVersion: n.directory.saveClusterVersion,
+		SeedAddresses:      slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
+		ReportShards:       func() []control.ShardReport { return n.shards.ReportShards() },
+		ReportDisk:         func() catalog.DiskUsage { return n.store.GetDiskUsage() },
 		ExpandManifests: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
 			return n.archive.ExpandManifests(ctx, plan, selector)
 		},
@@ -175,7 +176,7 @@ func (n *node) openHost() (err error) {
 			}
 			return n.shards.NewStateMachine(group)
 		},
-		ResolveAddress: n.control.ResolveAddress,
+		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
 	})
 	return err
 }
@@ -201,6 +202,8 @@ func (n *node) checkReady() error {
 	switch {
 	case n.isStopping.Load():
 		return errors.New("the node is shutting down")
+	case n.host.IsDiskStalled():
+		return errors.New("the node cannot write its log; its disk is full or failing")
 	case n.isCaughtUp.Load():
 		return nil
 	case !n.control.IsRegistered():

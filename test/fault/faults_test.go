@@ -129,6 +129,14 @@ func (c *cluster) holdSystemFaults(injected systemFaults, nodes []*node) {
 func injectClusterKillWithLoss(c *cluster, nodes []*node) {
 	nodes[0].SendSignal(syscall.SIGSTOP)
 	c.restart(nodes[0].Kill, nodes[1:]...)
+	c.waitUntil(nodes[0].Name+" is declared lost", 1, func(ctx context.Context) error {
+		return c.callNode(nodes[1], func(connection *client.Client) error {
+			if err := connection.DeclareLost(ctx, nodes[0].Name); !client.HasStatus(err, 404) { // An earlier attempt succeeded.
+				return err
+			}
+			return nil
+		})
+	})
 	c.addNode(nodes[0])
 	c.removeNode(nodes[0])
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -23,22 +24,25 @@ type statusResponse struct {
 	SupersededBytes int64                        `json:"superseded_bytes"`
 	Snapshots       int                          `json:"snapshots"`
 	UnderReplicated int                          `json:"under_replicated"`
+	ClusterVersion  model.ClusterVersion         `json:"cluster_version"`
+	AwaitedNodes    []control.AwaitedNode        `json:"awaited_nodes"`
 }
 
 type nodeStatus struct {
-	Name              string   `json:"name"`
-	Up                bool     `json:"up"`
-	ID                string   `json:"id"`
-	URL               string   `json:"url"`
-	Zone              string   `json:"zone"`
-	Roles             []string `json:"roles"`
-	Draining          bool     `json:"draining"`
-	Replicas          int      `json:"replicas"`
-	Leaders           int      `json:"leaders"`
-	PartCopies        int      `json:"part_copies"`
-	DiskUsedBytes     int64    `json:"disk_used_bytes"`
-	DiskCapacityBytes int64    `json:"disk_capacity_bytes"`
-	DiskPressure      bool     `json:"disk_pressure"`
+	Name              string               `json:"name"`
+	Up                bool                 `json:"up"`
+	ID                string               `json:"id"`
+	URL               string               `json:"url"`
+	Zone              string               `json:"zone"`
+	Roles             []string             `json:"roles"`
+	Draining          bool                 `json:"draining"`
+	MaxVersion        model.ClusterVersion `json:"max_version"`
+	Replicas          int                  `json:"replicas"`
+	Leaders           int                  `json:"leaders"`
+	PartCopies        int                  `json:"part_copies"`
+	DiskUsedBytes     int64                `json:"disk_used_bytes"`
+	DiskCapacityBytes int64                `json:"disk_capacity_bytes"`
+	DiskPressure      bool                 `json:"disk_pressure"`
 }
 
 type shardStatus struct {
@@ -51,6 +55,13 @@ type shardStatus struct {
 }
 
 func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) error {
+	awaitedNodes := h.Control.ListAwaitedNodes(request.Context())
+	for _, node := range awaitedNodes {
+		if node.BlocksCatalog && !h.Control.HasReadLease() {
+			return model.Errorf(model.CodeUnavailable, "the catalog waits for node name=%q after a restart; start that "+
+				"node or, if its disk is gone for good, run `epochstore admin declare-lost %s`", node.Name, node.Name)
+		}
+	}
 	// A node that cannot reach the catalog must not report its last known state as the cluster's.
 	if err := h.Control.Sync(request.Context()); err != nil {
 		return err
@@ -61,6 +72,7 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 		Nodes: listNodeStatuses(state), Shards: []shardStatus{}, Tiers: map[string]catalog.TierUsage{}, BatchIndexes: statistics.BatchIndexes,
 		PinnedOnlyBytes: statistics.PinnedOnlyBytes, SupersededBytes: statistics.SupersededBytes,
 		Snapshots: statistics.PinCount, UnderReplicated: statistics.UnderReplicated,
+		ClusterVersion: state.GetClusterVersion(), AwaitedNodes: awaitedNodes,
 	}
 	for tier, usage := range statistics.Tiers {
 		response.Tiers[model.Tier(tier).String()] = usage
@@ -82,6 +94,7 @@ func listNodeStatuses(state *catalog.State) []nodeStatus {
 	for _, node := range state.ListNodes() {
 		status := nodeStatus{
 			Name: node.Name, Up: node.Up, ID: node.ID.String(), URL: node.URL, Zone: node.Zone, Roles: node.Roles.ListNames(), Draining: node.Draining,
+			MaxVersion: node.MaxVersion,
 			PartCopies: copyCounts[node.ID], DiskUsedBytes: node.Disk.UsedBytes, DiskCapacityBytes: node.Disk.CapacityBytes, DiskPressure: node.Disk.Pressure,
 		}
 		for _, shard := range shards {
@@ -148,4 +161,12 @@ func (h handlers) setDraining(writer http.ResponseWriter, request *http.Request)
 
 func (h handlers) removeNode(writer http.ResponseWriter, request *http.Request) error {
 	return writeEmptyResult(writer, h.Control.RemoveNode(request.Context(), request.PathValue("name")))
+}
+
+func (h handlers) declareLost(writer http.ResponseWriter, request *http.Request) error {
+	return writeEmptyResult(writer, h.Control.DeclareLost(request.Context(), request.PathValue("name")))
+}
+
+func (h handlers) finalizeUpgrade(writer http.ResponseWriter, request *http.Request) error {
+	return writeEmptyResult(writer, h.Control.RaiseVersion(request.Context()))
 }

@@ -3,7 +3,10 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"iter"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,19 +43,23 @@ type stamp struct {
 type hostRecord struct {
 	Boots  []boot
 	Stamps map[model.NodeID]stamp
+	// SilentNodes had been heard in the same boot, and then not for silenceThreshold.
+	SilentNodes []model.NodeID `cbor:",omitempty"`
 }
 
 // witness remembers the newest stamp of each peer, and checks the stamps that peers remember of this node.
 type witness struct {
-	boots           []boot // Immutable. The last is the current one.
-	startTime       time.Time
-	durablePosition atomic.Uint64 // Zero until the current boot is durable.
-	verifications   singleflight.Group
+	boots                 []boot         // Immutable. The last is the current one.
+	previouslySilentNodes []model.NodeID // Immutable. The hostRecord.SilentNodes of the previous boot.
+	durablePosition       atomic.Uint64  // Zero until the current boot is durable.
+	verifications         singleflight.Group
 
-	mutex          sync.Mutex
-	stamps         map[model.NodeID]stamp
-	lastHeardTimes map[model.NodeID]time.Time
-	hasChanged     bool
+	mutex            sync.Mutex
+	stamps           map[model.NodeID]stamp
+	lastHeardTimes   map[model.NodeID]time.Time
+	fenceEndTimes    map[model.NodeID]time.Time
+	savedSilentNodes []model.NodeID
+	hasChanged       bool
 }
 
 func newWitness(record hostRecord, start wal.Position) *witness {
@@ -65,7 +72,8 @@ func newWitness(record hostRecord, start wal.Position) *witness {
 	}
 	return &witness{
 		boots:  append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
-		stamps: record.Stamps, startTime: time.Now(), lastHeardTimes: map[model.NodeID]time.Time{},
+		stamps: record.Stamps, previouslySilentNodes: record.SilentNodes,
+		lastHeardTimes: map[model.NodeID]time.Time{}, fenceEndTimes: map[model.NodeID]time.Time{},
 	}
 }
 
@@ -99,24 +107,49 @@ func (w *witness) recordStamp(node model.NodeID, received stamp) bool {
 	return true
 }
 
-// getSilenceDuration returns the time since the last message of a node, or since this boot.
-func (w *witness) getSilenceDuration(node model.NodeID) time.Duration {
+func (w *witness) recordContact(node model.NodeID) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return min(time.Since(w.startTime), time.Since(w.lastHeardTimes[node]))
+	w.lastHeardTimes[node] = time.Now()
 }
 
-func (w *witness) hasUnsavedStamps() bool {
+// fenceSilentNodes returns those of nodes that are silent, and makes isFenced true for them for fenceDuration.
+func (w *witness) fenceSilentNodes(nodes iter.Seq[model.NodeID]) (fenced []model.NodeID) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.hasChanged
+	for node := range nodes {
+		lastHeardTime, wasHeard := w.lastHeardTimes[node]
+		if _, hasStamp := w.stamps[node]; (wasHeard || hasStamp) && time.Since(lastHeardTime) > silenceThreshold {
+			fenced, w.fenceEndTimes[node] = append(fenced, node), time.Now().Add(fenceDuration)
+		}
+	}
+	return fenced
+}
+
+func (w *witness) isFenced(node model.NodeID) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	endTime, exists := w.fenceEndTimes[node]
+	return exists && time.Now().Before(endTime)
+}
+
+func (w *witness) listSilentNodesLocked() []model.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.lastHeardTimes)), func(node model.NodeID) bool {
+		return time.Since(w.lastHeardTimes[node]) <= silenceThreshold
+	})
+}
+
+func (w *witness) hasUnsavedChanges() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.hasChanged || !slices.Equal(w.savedSilentNodes, w.listSilentNodesLocked())
 }
 
 func (w *witness) encodeRecord() []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.hasChanged = false
-	return encodeRecord(recordHost, hostRecord{Boots: w.boots, Stamps: w.stamps})
+	w.hasChanged, w.savedSilentNodes = false, w.listSilentNodesLocked()
+	return encodeRecord(recordHost, hostRecord{Boots: w.boots, Stamps: w.stamps, SilentNodes: w.savedSilentNodes})
 }
 
 // startVerification asks a restarted peer to check its disk against the remembered stamp, and replaces that stamp if

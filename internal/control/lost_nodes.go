@@ -1,0 +1,181 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+// The catalog's own group can be the one that waits for a lost node, so nothing in this file needs a catalog leader
+// except the final commit of DeclareLost.
+
+const (
+	// declarationLifetime is how long a node counts as lost without a commit of its retirement.
+	declarationLifetime = 30 * time.Second
+	// broadcastTimeout bounds a call to nodes that may be unreachable.
+	broadcastTimeout = time.Second
+)
+
+// AwaitedNode is an unreachable node without which restarted replicas cannot rule out that they have lost entries.
+type AwaitedNode struct {
+	ID            model.NodeID    `cbor:"1,keyasint" json:"-"`
+	Name          string          `cbor:"2,keyasint" json:"name"`
+	BlocksCatalog bool            `cbor:"3,keyasint" json:"blocks_catalog"`
+	BlockedShards []model.ShardID `cbor:"4,keyasint" json:"blocked_shards"`
+}
+
+// getNewestState returns State or, if that is behind as after a restart without a leader, the local replica's state.
+func (c *Client) getNewestState() *catalog.State {
+	if local := c.replica.Load(); local != nil && local.state.GetIndex() > c.state.GetIndex() {
+		return local.state
+	}
+	return c.state
+}
+
+// ListPeers returns the members of the cluster.
+func (c *Client) ListPeers() (peers []model.Peer) {
+	for _, node := range c.getNewestState().ListNodes() {
+		peers = append(peers, node.Peer)
+	}
+	return peers
+}
+
+// IsNodeLost reports whether id is retired, was just declared lost, or has a successor: another data directory that
+// runs under its name.
+func (c *Client) IsNodeLost(id model.NodeID) bool {
+	state := c.getNewestState()
+	if declaration := c.lossDeclaration.Load(); declaration != nil && declaration.node == id &&
+		time.Now().Before(declaration.expiresAt) {
+		return true
+	}
+	node := state.GetNode(id)
+	if node == nil {
+		return state.GetRetirementReason(id) != catalog.NotRetired
+	}
+	return slices.ContainsFunc(c.addresses.listAnnouncements(), func(announced announcement) bool {
+		return announced.Name == node.Name && announced.Peer.ID != id && announced.Age <= announcementLifetime &&
+			state.GetRetirementReason(announced.Peer.ID) == catalog.NotRetired
+	})
+}
+
+type lossDeclaration struct {
+	node      model.NodeID
+	expiresAt time.Time
+}
+
+func (c *Client) receiveLossDeclaration(_ context.Context, id model.NodeID) (struct{}, error) {
+	c.lossDeclaration.Store(&lossDeclaration{node: id, expiresAt: time.Now().Add(declarationLifetime)})
+	return struct{}{}, nil
+}
+
+// listLocallyAwaitedNodes returns one element for each local replica and voter that it waits for.
+func (c *Client) listLocallyAwaitedNodes(context.Context, struct{}) (nodes []AwaitedNode, _ error) {
+	host := c.host.Load()
+	if host == nil {
+		return nil, nil
+	}
+	for _, group := range host.ListGroups() {
+		for _, voter := range group.Status().AwaitedVoters {
+			awaited := AwaitedNode{ID: voter.ID, BlocksCatalog: group.ID() == CatalogGroup}
+			if node := c.getNewestState().GetNode(voter.ID); node != nil {
+				awaited.Name = node.Name
+			}
+			if !awaited.BlocksCatalog {
+				awaited.BlockedShards = []model.ShardID{model.ShardID(group.ID() - GetShardGroup(0))}
+			}
+			nodes = append(nodes, awaited)
+		}
+	}
+	return nodes, nil
+}
+
+// invokeAll returns the responses of the reachable nodes. A node with several known addresses is called at each.
+func invokeAll[Request, Response any](ctx context.Context, c *Client, method string, request Request) []Response {
+	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout)
+	defer cancel()
+	addresses, hasLeader := []string{c.Self().Address}, c.HasReadLease()
+	for _, node := range c.getNewestState().ListNodes() {
+		if node.Up || !hasLeader {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	if !hasLeader {
+		addresses = append(addresses, c.options.SeedAddresses...)
+		for _, announced := range c.addresses.listAnnouncements() {
+			addresses = append(addresses, announced.Peer.Address)
+		}
+	}
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	responses := make([]Response, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() {
+			responses[index], _ = rpc.Invoke[Request, Response]( // An unreachable node leaves the zero value.
+				ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control, method, request)
+		})
+	}
+	calls.Wait()
+	return responses
+}
+
+// ListAwaitedNodes returns the nodes that the replicas of all reachable nodes wait for, sorted by name.
+func (c *Client) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
+	merged := map[model.NodeID]AwaitedNode{}
+	for _, awaited := range slices.Concat(invokeAll[struct{}, []AwaitedNode](ctx, c, methodListAwaited, struct{}{})...) {
+		previous := merged[awaited.ID]
+		shards := append(append([]model.ShardID{}, previous.BlockedShards...), awaited.BlockedShards...)
+		slices.Sort(shards)
+		merged[awaited.ID] = AwaitedNode{
+			ID: awaited.ID, Name: cmp.Or(previous.Name, awaited.Name),
+			BlocksCatalog: previous.BlocksCatalog || awaited.BlocksCatalog, BlockedShards: slices.Compact(shards),
+		}
+	}
+	nodes := slices.AppendSeq([]AwaitedNode{}, maps.Values(merged))
+	for index, node := range nodes {
+		nodes[index].Name = cmp.Or(node.Name, node.ID.String())
+	}
+	slices.SortFunc(nodes, func(a, b AwaitedNode) int { return cmp.Compare(a.Name, b.Name) })
+	return nodes
+}
+
+// DeclareLost retires an unreachable node, so that the replicas that wait for it continue.
+func (c *Client) DeclareLost(ctx context.Context, name string) error {
+	var lost model.Peer
+	for _, node := range c.getNewestState().ListNodes() {
+		if node.Name == name {
+			lost = node.Peer
+		}
+	}
+	blocksCatalog := false
+	for _, awaited := range c.ListAwaitedNodes(ctx) {
+		if awaited.Name == name {
+			lost.ID, blocksCatalog = awaited.ID, awaited.BlocksCatalog
+		}
+	}
+	switch {
+	case lost.ID == 0 && !c.IsRegistered():
+		return model.Errorf(model.CodeUnavailable, "the catalog is unavailable, and no replica waits for name=%q", name)
+	case lost.ID == 0:
+		return model.Errorf(model.CodeNotFound, "no node has name=%q", name)
+	case c.isReachable(ctx, lost):
+		return model.Errorf(model.CodeConflict, "node name=%q is running; drain and remove it instead", name)
+	case blocksCatalog:
+		invokeAll[model.NodeID, struct{}](ctx, c, methodDeclareLost, lost.ID)
+	}
+	return c.commit(ctx, catalog.Command{DeclareLost: &catalog.DeclareLostCommand{Node: lost.ID}})
+}
+
+func (c *Client) isReachable(ctx context.Context, peer model.Peer) bool {
+	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout)
+	defer cancel()
+	peer.Address = cmp.Or(c.ResolveAddress(peer.ID), peer.Address)
+	_, err := rpc.Invoke[struct{}, uint64](ctx, c.options.Transport, peer, rpc.Control, methodGetClusterID, struct{}{})
+	return err == nil
+}
