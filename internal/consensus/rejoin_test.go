@@ -26,8 +26,8 @@ func (n *testNode) waitForNextPoll(of *testNode) {
 
 // rollBackWithoutWitness leaves the rolled-back and the lagging replica running, and the only one with the entry
 // "acknowledged" stopped.
-func rollBackWithoutWitness(c *testCluster) (intact, rolledBack, lagging *testNode) {
-	intact, rolledBack, lagging = commitThenRollBack(c)
+func rollBackWithoutWitness(c *testCluster) (intact, rolledBack *testNode) {
+	intact, rolledBack, lagging := commitThenRollBack(c)
 	intact.stop()
 	lagging.stop()
 	c.network.Heal()
@@ -37,12 +37,12 @@ func rollBackWithoutWitness(c *testCluster) (intact, rolledBack, lagging *testNo
 	c.waitUntil("the replica names the voter that it waits for", func() bool {
 		return slices.Equal(rolledBack.getGroup(testGroup).Status().AwaitedVoters, []model.Peer{intact.peer})
 	})
-	return intact, rolledBack, lagging
+	return intact, rolledBack
 }
 
 func TestUnwitnessedRollbackWaitsForTheMissingVoter(t *testing.T) {
 	c := startCluster(t, 3)
-	intact, rolledBack, _ := rollBackWithoutWitness(c)
+	intact, rolledBack := rollBackWithoutWitness(c)
 	c.expectNoCommit()
 	intact.start()
 	c.waitUntil("the group commits", func() bool {
@@ -57,7 +57,7 @@ func TestUnwitnessedRollbackWaitsForTheMissingVoter(t *testing.T) {
 
 func TestVoterWronglyDeclaredLostStopsAndKeepsItsDisk(t *testing.T) {
 	c := startCluster(t, 3)
-	intact, _, _ := rollBackWithoutWitness(c)
+	intact, _ := rollBackWithoutWitness(c)
 	c.mayDiverge.Store(true)
 	intact.declareLost()
 	c.commit(testGroup, "after")
