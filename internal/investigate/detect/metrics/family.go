@@ -17,6 +17,7 @@ type family struct {
 	name, unit string
 	labels     []detect.Label
 	members    []member
+	total      summary.MetricCell // The result of sumCell.
 }
 
 type member struct {
@@ -62,9 +63,13 @@ func groupFamilies(series []summary.Metric) (families []*family) {
 	return families
 }
 
-// sumCell returns the sum of one cell of all members.
-func (f *family) sumCell(cell int) summary.MetricCell {
-	total := f.members[0].Cells[cell]
+// sumCell returns the sum of one cell of all members. The result is valid until the next call.
+func (f *family) sumCell(cell int) *summary.MetricCell {
+	if len(f.members) == 1 {
+		return &f.members[0].Cells[cell]
+	}
+	total := &f.total
+	*total = f.members[0].Cells[cell]
 	for _, m := range f.members[1:] {
 		if m.Cells[cell].Count > 0 {
 			total.Add(&m.Cells[cell])

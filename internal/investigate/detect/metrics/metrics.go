@@ -5,6 +5,7 @@ package metrics
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -22,22 +23,28 @@ const (
 
 // detector examines the metrics of one service.
 type detector struct {
-	timeline *changepoint.Timeline
-	service  string
-	families []*family
-	traffic  changepoint.Series // Requests per second, or nil.
-	symptoms []detect.Symptom
+	timeline      *changepoint.Timeline
+	service       string
+	families      []*family
+	traffic       changepoint.Series // Requests per second, or nil.
+	trafficFamily *family
+	exposure      changepoint.Series // Of all families. It is nil until buildSparseRates needs it.
+	samples       changepoint.Series // The storage of the series.
+	symptoms      []detect.Symptom
 }
 
-func newDetector(timeline *changepoint.Timeline, service string, series []summary.Metric) *detector {
-	d := &detector{timeline: timeline, service: service, families: groupFamilies(series)}
-	_, d.traffic = d.selectTraffic()
-	return d
+var samplePool = sync.Pool{New: func() any { return new(changepoint.Series) }}
+
+func (d *detector) readSeries(series []summary.Metric) {
+	d.families = groupFamilies(series)
+	d.trafficFamily, d.traffic = d.selectTraffic()
 }
 
 // FindSymptoms returns the harm that series show, most severe first.
 func FindSymptoms(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
-	d := newDetector(timeline, service, series)
+	storage := samplePool.Get().(*changepoint.Series)
+	d := &detector{timeline: timeline, service: service, samples: (*storage)[:0]}
+	d.readSeries(series)
 	for _, f := range d.families {
 		switch f.Class {
 		case semconv.ClassTargets:
@@ -58,12 +65,16 @@ func FindSymptoms(timeline *changepoint.Timeline, service string, series []summa
 	}
 	d.detectLatency()
 	d.detectLostThroughput()
+	*storage = d.samples
+	samplePool.Put(storage)
 	return d.sortSymptoms()
 }
 
 // FindTraffic returns the requests per second that the service handles, or nil if no series counts them.
 func FindTraffic(timeline *changepoint.Timeline, service string, series []summary.Metric) changepoint.Series {
-	return newDetector(timeline, service, series).traffic
+	d := &detector{timeline: timeline, service: service}
+	d.readSeries(series)
+	return d.traffic
 }
 
 // ListPeers returns the sorted, distinct callees that the labels of series name.

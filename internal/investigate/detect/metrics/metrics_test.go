@@ -182,3 +182,28 @@ func TestFindMechanisms(t *testing.T) {
 		})
 	}
 }
+
+func BenchmarkFindSymptomsOfHealthyService(b *testing.B) {
+	var series []summary.Metric
+	for text := range strings.SplitSeq(`http.server.request.duration code=200, http.server.request.duration code=404,
+		http.server.request.duration code=500, http.client.request.duration server.address=a,
+		http.client.request.duration server.address=b, db.client.operation.duration server.address=c`, ",") {
+		series = append(series, newHistogram(text, newConstant(0.02)))
+	}
+	for text := range strings.SplitSeq(`requests_total, errors_total, rpc.client.errors peer.service=a,
+		rpc.client.errors peer.service=b, jobs_failed_total, process_cpu_seconds_total, pool_timeouts_total`, ",") {
+		series = append(series, newCounter(text, newConstant(1)))
+	}
+	for name := range strings.FieldsSeq(`process.cpu.utilization process.memory.usage process_open_fds consumer_lag
+		db.client.connection.count db.client.connection.pending_requests executor.queue.size go_goroutines`) {
+		series = append(series, newGauge(name, addNoise(newConstant(0.3))))
+	}
+	for name := range strings.FieldsSeq("process.memory.limit db.client.connection.max up") {
+		series = append(series, newGauge(name, newConstant(1)))
+	}
+	timeline := newTimeline(true)
+	b.ReportAllocs()
+	for b.Loop() {
+		FindSymptoms(timeline, "web", series)
+	}
+}

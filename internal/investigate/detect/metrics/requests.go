@@ -136,7 +136,7 @@ func guessShareScale(maxValue, maxFraction float64) float64 {
 // detectLostThroughput tests whether most requests have stopped.
 func (d *detector) detectLostThroughput() {
 	const minLostRequests = 100
-	f, rates := d.selectTraffic()
+	f, rates := d.trafficFamily, d.traffic
 	if f == nil {
 		return
 	}

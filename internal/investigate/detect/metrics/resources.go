@@ -125,7 +125,8 @@ func getWaitTest(f *family) changepoint.Test {
 
 // detectSaturation tests whether a resource has reached a known limit, or work has begun to wait for it.
 func (d *detector) detectSaturation(f *family) {
-	if f.Measure == semconv.MeasureLimit || f.Measure == semconv.MeasureOther {
+	if f.Measure == semconv.MeasureLimit || f.Measure == semconv.MeasureOther ||
+		f.Measure == semconv.MeasureUsage && d.findLimit(f) == 0 {
 		return
 	}
 	// One instance that is briefly busy, as each is when it starts, is not a symptom.
@@ -164,7 +165,8 @@ func (d *detector) addLoad(f *family, kind detect.Kind, shift changepoint.Shift,
 func FindMechanisms(
 	timeline *changepoint.Timeline, service string, series []summary.Metric, harm *detect.Symptom,
 ) []detect.Symptom {
-	d := newDetector(timeline, service, series)
+	d := &detector{timeline: timeline, service: service}
+	d.readSeries(series)
 	hasLimit := map[semconv.ResourceKind]bool{}
 	var withoutLimit []*family
 	for _, f := range d.families {

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -8,8 +9,19 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
+func (d *detector) newSeries() changepoint.Series {
+	cellCount := len(d.timeline.Cells)
+	if cap(d.samples)-len(d.samples) < cellCount {
+		d.samples = make(changepoint.Series, 0, 2*cap(d.samples)+cellCount)
+	}
+	start := len(d.samples)
+	d.samples = d.samples[:start+cellCount]
+	clear(d.samples[start:])
+	return slices.Clip(d.samples[start:])
+}
+
 func (d *detector) buildSeries(getSample func(cell int) (sum, weight float64)) changepoint.Series {
-	series := make(changepoint.Series, len(d.timeline.Cells))
+	series := d.newSeries()
 	for cell := range series {
 		if sum, weight := getSample(cell); weight > 0 {
 			series[cell] = changepoint.Sample{Sum: sum, Weight: weight}
@@ -89,7 +101,11 @@ func (d *detector) buildRates(f *family) changepoint.Series {
 // buildSparseRates is buildRates for a counter that has no series until its first event. The rate is zero wherever the
 // service sends other metrics.
 func (d *detector) buildSparseRates(f *family) changepoint.Series {
-	series := d.measureExposure(d.hasPoints)
+	if d.exposure == nil {
+		d.exposure = d.measureExposure(d.hasPoints)
+	}
+	series := d.newSeries()
+	copy(series, d.exposure)
 	for cell := range series {
 		_, series[cell].Sum = f.countEvents(cell)
 	}
@@ -111,7 +127,7 @@ func (d *detector) hasPoints(cell int) bool {
 // increase is recorded in the cell in which its interval ends.
 func (d *detector) measureExposure(hasData func(cell int) bool) changepoint.Series {
 	const maxInterval = 6 * time.Minute
-	cells, series := d.timeline.Cells, make(changepoint.Series, len(d.timeline.Cells))
+	cells, series := d.timeline.Cells, d.newSeries()
 	previous, isPreviousFirst := -1, false
 	for cell := range cells {
 		if cell > 0 && cells[cell-1].End != cells[cell].Start {
