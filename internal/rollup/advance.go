@@ -178,7 +178,6 @@ func (a *advance) applyPartials(tools *workspace, r *replica, positions []*posit
 	var partials []summary.Partial
 	var pieces []summary.Piece
 	for epochIndex, next := range positions {
-		var builder segment.Builder
 		var delta *segment.Segment
 		hasRows := len(remaining) > 0 && remaining[0].epochIndex == epochIndex
 		for len(remaining) > 0 && remaining[0].epochIndex == epochIndex {
@@ -195,10 +194,10 @@ func (a *advance) applyPartials(tools *workspace, r *replica, positions []*posit
 				gaps = append(gaps, gap)
 			}
 			pieces = combined
-			builder.AddDelta(key.tenant, key.service, pieces)
+			tools.builder.AddDelta(key.tenant, key.service, pieces)
 		}
 		if hasRows {
-			delta = builder.BuildDelta()
+			delta = tools.builder.BuildDelta()
 		}
 		r.addEpoch(next, delta, gaps)
 		gaps = nil

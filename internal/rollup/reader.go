@@ -168,6 +168,7 @@ type workspace struct {
 	merger   summary.Merger
 	decoder  summary.Decoder
 	buffer   segment.Buffer
+	builder  segment.Builder
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
@@ -178,7 +179,9 @@ func computeEach(ctx context.Context, count int, compute func(context.Context, *
 		tools := workspacePool.Get().(*workspace)
 		err := compute(ctx, tools, index)
 		tools.buffer.Reset()
-		workspacePool.Put(tools) // Not deferred: a panic can leave it inconsistent.
+		if err == nil { // An error or a panic can leave it inconsistent.
+			workspacePool.Put(tools)
+		}
 		return err
 	})
 }

@@ -111,10 +111,10 @@ func (b *Builder) AddLayer(merger *summary.Merger, tenant, service string, layer
 // AddBuilder adds the pieces of other.
 func (b *Builder) AddBuilder(other *Builder) { b.entries = append(b.entries, other.entries...) }
 
-// Build returns a segment that erases the given cells and then adds the pieces.
+// Build returns a segment that erases the given cells and then adds the pieces. It empties b.
 func (b *Builder) Build(erasures Regions) *Segment {
 	sortEntries(b.entries)
-	built := &Segment{Description: Description{Extents: map[string]TimeSet{}, Erasures: erasures}, entries: b.entries}
+	built := &Segment{Description: Description{Extents: map[string]TimeSet{}, Erasures: erasures}}
 	var ranges []model.TimeRange
 	for index := range b.entries {
 		added := &b.entries[index]
@@ -128,6 +128,9 @@ func (b *Builder) Build(erasures Regions) *Segment {
 			built.Extents[added.tenant], ranges = slices.Clone(NewTimeSet(ranges...).Simplify()), ranges[:0]
 		}
 	}
+	built.entries = slices.Clone(b.entries)
+	clear(b.entries)
+	b.entries = b.entries[:0]
 	for _, erasure := range erasures {
 		built.Extents[erasure.Tenant] = built.Extents[erasure.Tenant].Union(erasure.Times).Simplify()
 	}

@@ -97,7 +97,7 @@ func (a *accumulator) encodeCells(slots []cellSlot, visit func(table Tables, enc
 		layout.addFields(sums[:], a.fields[slot.offset:])
 		isLastOfKey := next.table != slot.table || next.key != slot.key
 		if isLastOfKey || next.number != slot.number {
-			a.encoder.addCell(slot.number, sums[:layout.fieldCount])
+			a.encoder.addCell(slot.number, layout, sums[:])
 			clear(sums[:layout.fieldCount])
 		}
 		if isLastOfKey {

@@ -57,7 +57,10 @@ func Build(source *block.Block, firstRow, endRow int, tables Tables) []Partial {
 	if firstRow >= endRow {
 		return nil
 	}
-	b := builderPool.Get().(*builder)
+	b, isReused := builderPools[source.Signal].Get().(*builder)
+	if !isReused {
+		b = new(builder)
+	}
 	b.reset()
 	b.builderInput = builderInput{
 		source, firstRow, endRow, tables, source.GetTimes(), source.FindColumn(block.ColumnOrigin, block.Bytes),
@@ -72,11 +75,12 @@ func Build(source *block.Block, firstRow, endRow int, tables Tables) []Partial {
 	}
 	partials := b.encodePartials()
 	b.builderInput = builderInput{}
-	builderPool.Put(b)
+	builderPools[source.Signal].Put(b)
 	return partials
 }
 
-var builderPool = sync.Pool{New: func() any { return new(builder) }}
+// builderPools is separate for each signal, because they need buffers of different sizes.
+var builderPools [model.SignalCount]sync.Pool
 
 type builderInput struct {
 	source           *block.Block

@@ -21,11 +21,12 @@ func getCells[Cell any](fields []int64) []Cell {
 }
 
 func (s *schema) addFields(sums, addends []int64) {
-	for index, addend := range addends[:s.sumCount] {
-		sums[index] += addend
+	if s.isMetric {
+		getCells[MetricCell](sums)[0].Add(&getCells[MetricCell](addends)[0])
+		return
 	}
-	for index := s.sumCount; index < s.fieldCount; index++ {
-		sums[index] = max(sums[index], addends[index])
+	for index, addend := range addends[:s.fieldCount] {
+		sums[index] += addend
 	}
 }
 
@@ -114,16 +115,23 @@ type MetricCell struct {
 }
 
 const (
-	fractionScale = 1 << 28
-	maxMagnitude  = 1 << 50
-	extremeShift  = 11
-	extremeMask   = 1<<(32-extremeShift) - 1
-	floatSignBit  = 1 << 31
+	metricSumCount = 6 // The fields before maximum.
+	fractionScale  = 1 << 28
+	maxMagnitude   = 1 << 50
+	extremeShift   = 11
+	extremeMask    = 1<<(32-extremeShift) - 1
+	floatSignBit   = 1 << 31
 )
 
 // Add adds other to c.
 func (c *MetricCell) Add(other *MetricCell) {
-	Metrics.getSchema().addFields(getFields(c), getFields(other))
+	c.Count += other.Count
+	c.wholeSum += other.wholeSum
+	c.fractionSum += other.fractionSum
+	c.IntervalCount += other.IntervalCount
+	c.ElapsedMillis += other.ElapsedMillis
+	c.Observations += other.Observations
+	c.maximum, c.minimum = max(c.maximum, other.maximum), max(c.minimum, other.minimum)
 }
 
 // AddValue adds a point of a gauge.
@@ -146,7 +154,9 @@ func (c *MetricCell) AddIncrease(instrument semconv.Instrument, increase float64
 }
 
 func (c *MetricCell) addSum(value float64) {
-	value = min(max(value, -maxMagnitude), maxMagnitude)
+	if math.Abs(value) > maxMagnitude {
+		value = math.Copysign(maxMagnitude, value)
+	}
 	whole := math.Floor(value)
 	c.Count++
 	c.wholeSum += int64(whole)
@@ -154,7 +164,10 @@ func (c *MetricCell) addSum(value float64) {
 }
 
 func (c *MetricCell) addExtreme(value float64) {
-	code := encodeExtreme(min(max(value, -math.MaxFloat32), math.MaxFloat32))
+	if math.Abs(value) > math.MaxFloat32 {
+		value = math.Copysign(math.MaxFloat32, value)
+	}
+	code := encodeExtreme(value)
 	c.maximum, c.minimum = max(c.maximum, code), max(c.minimum, extremeMask-code)
 }
 

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -15,9 +16,9 @@ import (
 type Combiner struct {
 	set        rowSet
 	inputs     []pointInput // By input of set.
-	contexts   []pointContext
+	contexts   []exportState
 	healthKeys []uint32
-	points     []point
+	points     []listedPoint
 
 	health        accumulator
 	healthSlots   []cellSlot
@@ -28,8 +29,19 @@ type Combiner struct {
 
 // pointInput is the dictionaries of the points of one Partial.
 type pointInput struct {
-	contexts   []pointContext
-	healthKeys []uint32
+	firstContext, contextCount int // In Combiner.contexts.
+	healthKeys                 []uint32
+}
+
+// exportState is a pointContext, and the index in Streams of its last point so far.
+type exportState struct {
+	pointContext
+	streamIndex uint32
+}
+
+type listedPoint struct {
+	streamPoint
+	contextIndex int
 }
 
 // AppendPieces appends the pieces of partials, which belong to the service of streams. They can alias the partials.
@@ -89,12 +101,12 @@ func (c *Combiner) addPointInput(encoded []byte) error {
 	reader, firstContext, firstKey := wire.NewReader(encoded), len(c.contexts), len(c.healthKeys)
 	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
 		timeNanos, kind, argument := list.ReadUint64(), list.ReadUvarint(), list.ReadUvarint()
-		c.contexts = append(c.contexts, pointContext{int64(timeNanos), pointKind(kind), argument})
+		c.contexts = append(c.contexts, exportState{pointContext{int64(timeNanos), pointKind(kind), argument}, math.MaxUint32})
 	}
 	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
 		c.healthKeys = append(c.healthKeys, c.health.addKey(list.ReadBytes()))
 	}
-	c.inputs = append(c.inputs, pointInput{c.contexts[firstContext:], c.healthKeys[firstKey:]})
+	c.inputs = append(c.inputs, pointInput{firstContext, len(c.contexts) - firstContext, c.healthKeys[firstKey:]})
 	if err := reader.Err(); err != nil {
 		return err
 	}
@@ -106,38 +118,36 @@ func (c *Combiner) addPointInput(encoded []byte) error {
 func (c *Combiner) readPoints(rows []row) (header uint64, healthKey uint32, err error) {
 	c.points = c.points[:0]
 	for index := range rows {
-		input, reader := &c.inputs[rows[index].inputIndex], wire.NewReader(c.set.getValue(&rows[index]))
-		header = reader.ReadUvarint()
+		input, encoded := &c.inputs[rows[index].inputIndex], c.set.getValue(&rows[index])
+		var offset int
+		header, offset = readUvarint(encoded, 0)
 		if number := header >> healthKeyShift; number > uint64(len(input.healthKeys)) {
 			return 0, 0, errMalformedPiece
 		} else if number > 0 {
 			healthKey = input.healthKeys[number-1]
 		}
-		for len(reader.Remaining()) > 0 {
-			contextIndex := reader.ReadUvarint()
-			if contextIndex >= uint64(len(input.contexts)) {
+		for offset < len(encoded) {
+			var number, observations uint64
+			var value float64
+			number, offset = readUvarint(encoded, offset)
+			value, offset = readValue(encoded, offset)
+			if semconv.Instrument(header&instrumentMask) == semconv.Distribution {
+				observations, offset = readUvarint(encoded, offset)
+			}
+			if number >= uint64(input.contextCount) || offset > len(encoded) {
 				return 0, 0, errMalformedPiece
 			}
-			added := point{pointContext: input.contexts[contextIndex], value: readValue(&reader)}
-			if semconv.Instrument(header&instrumentMask) == semconv.Distribution {
-				added.observations = int64(reader.ReadUvarint())
-			}
-			c.points = append(c.points, added)
-		}
-		if err := reader.Err(); err != nil {
-			return 0, 0, err
+			contextIndex := input.firstContext + int(number)
+			added := streamPoint{c.contexts[contextIndex].timeNanos, int64(observations), value}
+			c.points = append(c.points, listedPoint{added, contextIndex})
 		}
 	}
 	if len(c.points) > 1 {
-		slices.SortFunc(c.points, func(left, right point) int {
-			return compareStreamPoints(left.getStreamPoint(), right.getStreamPoint())
+		slices.SortFunc(c.points, func(left, right listedPoint) int {
+			return compareStreamPoints(left.streamPoint, right.streamPoint)
 		})
 	}
 	return header, healthKey, nil
-}
-
-func (p *point) getStreamPoint() streamPoint {
-	return streamPoint{p.timeNanos, p.observations, p.value}
 }
 
 func (c *Combiner) addSeries(key []byte, rows []row, streams *Streams, stepNanos int64) error {
@@ -155,7 +165,7 @@ func (c *Combiner) addSeries(key []byte, rows []row, streams *Streams, stepNanos
 		var bucket MetricCell
 		number := getCellNumber(rest[0].timeNanos, BucketNanos)
 		for ; len(rest) > 0 && getCellNumber(rest[0].timeNanos, BucketNanos) == number; rest = rest[1:] {
-			bucket.addPoint(&rest[0], instrument, keyHash, streams)
+			bucket.addPoint(rest[0].streamPoint, &c.contexts[rest[0].contextIndex], instrument, keyHash, streams)
 		}
 		if header>>healthKeyShift != 0 {
 			offset := c.healthOffsets.findSlot(uint64(healthKey)<<32 | uint64(uint32(number)))
@@ -170,7 +180,7 @@ func (c *Combiner) addSeries(key []byte, rows []row, streams *Streams, stepNanos
 		cell.Add(&bucket)
 		number = getCellNumber(number*BucketNanos, stepNanos)
 		if len(rest) == 0 || rest[0].timeNanos >= (number+1)*stepNanos {
-			encoder.addCell(number, getFields(&cell))
+			encoder.addCell(number, Metrics.getSchema(), getFields(&cell))
 			cell = MetricCell{}
 		}
 	}
@@ -178,14 +188,17 @@ func (c *Combiner) addSeries(key []byte, rows []row, streams *Streams, stepNanos
 	return nil
 }
 
-func (c *MetricCell) addPoint(added *point, instrument semconv.Instrument, keyHash uint64, streams *Streams) {
-	switch added.kind {
+func (c *MetricCell) addPoint(
+	added streamPoint, export *exportState, instrument semconv.Instrument, keyHash uint64, streams *Streams,
+) {
+	switch export.kind {
 	case gaugePoint:
 		c.AddValue(added.value)
 	case deltaPoint:
-		c.AddIncrease(instrument, added.value, added.observations, int64(added.argument))
+		c.AddIncrease(instrument, added.value, added.observations, int64(export.argument))
 	default:
-		previous, isKnown := streams.addPoint(keyHash^added.argument, added.getStreamPoint())
+		export.streamIndex = streams.findState(keyHash^export.argument, export.streamIndex)
+		previous, isKnown := streams.addPoint(export.streamIndex, added)
 		if !isKnown {
 			c.Count++
 			return

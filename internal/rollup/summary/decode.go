@@ -153,20 +153,29 @@ func (d *Decoder) listKeys(table Tables, pieces [][]Piece) error {
 		firstCell += grid.CellCount
 	}
 	for key, rows := range d.set.groupByKey {
-		if slices.ContainsFunc(rows, d.hasSelectedCell) {
+		hasSelectedCell := false
+		for index := range rows {
+			hasSelectedCell = d.skipEarlierCells(&rows[index]) || hasSelectedCell
+		}
+		if hasSelectedCell {
 			d.keys, d.rows = append(d.keys, key), append(d.rows, rows)
 		}
 	}
 	return nil
 }
 
-func (d *Decoder) hasSelectedCell(r row) bool {
-	selected := &d.placements[r.inputIndex]
-	for cursor := d.set.newCursor(&r); cursor.next(); {
-		if cursor.number >= selected.firstNumber {
-			return cursor.number < selected.endNumber
+// skipEarlierCells removes from r the cells before the selected ones, and reports whether one of those follows.
+func (d *Decoder) skipEarlierCells(r *row) bool {
+	selected, input := &d.placements[r.inputIndex], d.set.inputs[r.inputIndex]
+	for offset, number := int(r.valueStart), r.firstNumber; offset < int(r.valueEnd); {
+		difference, _, end := readCell(input, offset)
+		if number+difference >= selected.firstNumber {
+			r.valueStart, r.firstNumber = uint32(offset), number
+			return number+difference < selected.endNumber
 		}
+		offset, number = end, number+difference
 	}
+	r.valueStart = r.valueEnd
 	return false
 }
 
@@ -208,16 +217,19 @@ func (d *Decoder) allocateFields(table Tables, length int) ([]int64, error) {
 	return *fields, nil
 }
 
+// addRow adds the selected cells of a result of skipEarlierCells to series.
 func (d *Decoder) addRow(layout *schema, series []int64, r *row) {
-	selected := &d.placements[r.inputIndex]
-	for cursor := d.set.newCursor(r); cursor.next() && cursor.number < selected.endNumber; {
-		if cursor.number < selected.firstNumber {
-			continue
+	selected, input := &d.placements[r.inputIndex], d.set.inputs[r.inputIndex]
+	for offset, number := int(r.valueStart), r.firstNumber; offset < int(r.valueEnd); {
+		difference, start, end := readCell(input, offset)
+		offset, number = end, number+difference
+		if number >= selected.endNumber {
+			return
 		}
-		offset := uint64(cursor.number - selected.gridNumber)
+		cellIndex := uint64(number - selected.gridNumber)
 		if selected.ratio > 1 {
-			offset /= selected.ratio
+			cellIndex /= selected.ratio
 		}
-		layout.addEncodedCell(series[(selected.firstCell+int(offset))*layout.fieldCount:], cursor.cell)
+		layout.addEncodedCell(series[(selected.firstCell+int(cellIndex))*layout.fieldCount:], input[start:])
 	}
 }

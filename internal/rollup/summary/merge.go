@@ -70,8 +70,10 @@ func (m *Merger) listCells(pieces []Piece, stepNanos int64) {
 		for index := range rows {
 			r := &rows[index]
 			piece := &pieces[r.inputIndex]
-			for cursor := m.set.newCursor(r); cursor.next(); {
-				number, end := cursor.number, r.valueEnd-uint32(len(cursor.rest))
+			for offset, inputNumber := int(r.valueStart), r.firstNumber; offset < int(r.valueEnd); {
+				difference, start, end := readCell(piece.Data, offset)
+				offset, inputNumber = end, inputNumber+difference
+				number := inputNumber
 				if !piece.Times.Contains(number * piece.StepNanos) {
 					continue
 				}
@@ -79,7 +81,7 @@ func (m *Merger) listCells(pieces []Piece, stepNanos int64) {
 					number = getCellNumber(number*piece.StepNanos, stepNanos)
 				}
 				m.cells = append(m.cells, cellReference{
-					uint32(len(m.keys)), uint32(len(key)), uint32(r.inputIndex), end - uint32(len(cursor.cell)), end, number,
+					uint32(len(m.keys)), uint32(len(key)), uint32(r.inputIndex), uint32(start), uint32(end), number,
 				})
 			}
 		}
@@ -170,19 +172,18 @@ func (m *Merger) getEncoder(chunkStart int64) *chunkEncoder {
 }
 
 func (m *Merger) encodeRow(encoder *rowEncoder, layout *schema, cells []cellReference) {
-	getBytes := func(cell *cellReference) []byte { return m.set.inputs[cell.inputIndex][cell.start:cell.end] }
 	for rest := cells; len(rest) > 0; {
 		number := rest[0].number
 		if len(rest) == 1 || rest[1].number != number {
-			encoder.addEncodedCell(number, getBytes(&rest[0]))
+			encoder.addEncodedCell(number, m.set.inputs[rest[0].inputIndex][rest[0].start:rest[0].end])
 			rest = rest[1:]
 			continue
 		}
 		fields := m.fields[:layout.fieldCount]
 		for clear(fields); len(rest) > 0 && rest[0].number == number; rest = rest[1:] {
-			layout.addEncodedCell(fields, getBytes(&rest[0]))
+			layout.addEncodedCell(fields, m.set.inputs[rest[0].inputIndex][rest[0].start:])
 		}
-		encoder.addCell(number, fields)
+		encoder.addCell(number, layout, fields)
 	}
 	encoder.finishRow(m.getKey(&cells[0]))
 }

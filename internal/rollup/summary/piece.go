@@ -3,7 +3,6 @@ package summary
 import (
 	"bytes"
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -41,26 +40,16 @@ func (e *rowEncoder) addCellNumber(number int64) {
 }
 
 // addCell adds a cell to the next row. The numbers must ascend.
-func (e *rowEncoder) addCell(number int64, fields []int64) {
-	var mask uint64
-	sizeBytes := 0
-	for index, field := range fields {
-		if field != 0 {
-			mask |= 1 << index
-			sizeBytes += countVarintBytes(uint64(field))
-		}
-	}
+func (e *rowEncoder) addCell(number int64, layout *schema, fields []int64) {
 	e.addCellNumber(number)
-	value := binary.AppendUvarint(binary.AppendUvarint(e.value, uint64(sizeBytes+countVarintBytes(mask))), mask)
-	for ; mask != 0; mask &= mask - 1 {
-		value = binary.AppendUvarint(value, uint64(fields[bits.TrailingZeros64(mask)]))
+	if layout.isMetric {
+		e.value = appendMetricCell(e.value, (*[metricFieldCount]int64)(fields))
+	} else {
+		e.value = appendCounts(e.value, fields[:layout.fieldCount])
 	}
-	e.value = value
 }
 
-func countVarintBytes(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
-
-// addEncodedCell is addCell for a result of cellCursor.
+// addEncodedCell is addCell for a result of readCell.
 func (e *rowEncoder) addEncodedCell(number int64, cell []byte) {
 	e.addCellNumber(number)
 	e.value = wire.AppendBytes(e.value, cell)
@@ -114,22 +103,27 @@ func (s *rowSet) getKey(r *row) []byte   { return s.keys[r.keyStart:r.keyEnd] }
 func (s *rowSet) getValue(r *row) []byte { return s.inputs[r.inputIndex][r.valueStart:r.valueEnd] }
 
 func (s *rowSet) addInput(encoded []byte) error {
-	reader, added := wire.NewReader(encoded), row{inputIndex: len(s.inputs)}
-	for len(reader.Remaining()) > 0 {
-		sharedLength, suffix := reader.ReadUvarint(), reader.ReadBytes()
-		added.firstNumber += reader.ReadVarint()
-		value, previousKey := reader.ReadBytes(), s.getKey(&added)
-		if sharedLength > uint64(len(previousKey)) {
+	keys, rows, added := s.keys, s.rows, row{inputIndex: len(s.inputs)}
+	for offset := 0; offset < len(encoded); offset = int(added.valueEnd) {
+		sharedLength, start := readUvarint(encoded, offset)
+		length, start := readUvarint(encoded, start)
+		if sharedLength > uint64(added.keyEnd-added.keyStart) || length > uint64(len(encoded)-start) {
 			return errMalformedPiece
 		}
-		added.keyStart = uint32(len(s.keys))
-		s.keys = append(append(s.keys, previousKey[:sharedLength]...), suffix...)
-		added.keyEnd, added.valueEnd = uint32(len(s.keys)), uint32(len(encoded)-len(reader.Remaining()))
-		added.valueStart = added.valueEnd - uint32(len(value))
-		s.rows = append(s.rows, added)
+		keyStart := len(keys)
+		keys = append(append(keys, keys[added.keyStart:][:sharedLength]...), encoded[start:][:length]...)
+		difference, start := readUvarint(encoded, start+int(length))
+		length, start = readUvarint(encoded, start)
+		if length > uint64(len(encoded)-start) {
+			return errMalformedPiece
+		}
+		added.keyStart, added.keyEnd = uint32(keyStart), uint32(len(keys))
+		added.valueStart, added.valueEnd = uint32(start), uint32(start)+uint32(length)
+		added.firstNumber += int64(difference>>1) ^ -int64(difference&1)
+		rows = append(rows, added)
 	}
-	s.inputs, s.runEnds = append(s.inputs, encoded), append(s.runEnds, len(s.rows))
-	return reader.Err()
+	s.keys, s.rows, s.inputs, s.runEnds = keys, rows, append(s.inputs, encoded), append(s.runEnds, len(rows))
+	return nil
 }
 
 // sortRows merges the sorted runs of the inputs in pairs.
@@ -167,51 +161,12 @@ func (s *rowSet) groupByKey(yield func(key []byte, rows []row) bool) {
 	}
 }
 
-// cellCursor iterates over the cells of a row. It stops at a malformed one.
-type cellCursor struct {
-	rest   []byte
-	number int64
-	cell   []byte
-}
-
-func (s *rowSet) newCursor(r *row) cellCursor {
-	return cellCursor{rest: s.getValue(r), number: r.firstNumber}
-}
-
-func (c *cellCursor) next() bool {
-	difference, offset := readUvarint(c.rest, 0)
-	sizeBytes, offset := readUvarint(c.rest, offset)
-	if sizeBytes == 0 || sizeBytes > uint64(len(c.rest)-offset) {
-		return false
+// readCell returns the change of the cell number and the offsets [start, end) of the cell at offset in a row's input.
+func readCell(input []byte, offset int) (difference int64, start, end int) {
+	if header := input[offset:]; len(header) > 1 && header[0]|header[1] < 0x80 {
+		return int64(header[0]), offset + 2, offset + 2 + int(header[1])
 	}
-	c.number += int64(difference)
-	c.cell, c.rest = c.rest[offset:][:sizeBytes], c.rest[offset:][sizeBytes:]
-	return true
-}
-
-// readUvarint returns the number at offset and the offset after it. Unlike binary.Uvarint, the compiler inlines it.
-func readUvarint(encoded []byte, offset int) (value uint64, end int) {
-	for shift := uint(0); offset < len(encoded); shift += 7 {
-		next := encoded[offset]
-		offset++
-		value |= uint64(next&0x7f) << (shift & 63)
-		if next < 0x80 {
-			break
-		}
-	}
-	return value, offset
-}
-
-// addEncodedCell adds a result of cellCursor to fields.
-func (s *schema) addEncodedCell(fields []int64, cell []byte) {
-	mask, offset := readUvarint(cell, 0)
-	var value uint64
-	for mask &= 1<<s.fieldCount - 1; mask != 0; mask &= mask - 1 {
-		value, offset = readUvarint(cell, offset)
-		if index := bits.TrailingZeros64(mask); index < s.sumCount {
-			fields[index] += int64(value)
-		} else {
-			fields[index] = max(fields[index], int64(value))
-		}
-	}
+	change, start := readUvarint(input, offset)
+	sizeBytes, start := readUvarint(input, start)
+	return int64(change), start, start + int(uint16(sizeBytes))
 }

@@ -231,11 +231,16 @@ func appendValue(buffer []byte, value float64) []byte {
 	return binary.LittleEndian.AppendUint64(append(buffer, 0), math.Float64bits(value))
 }
 
-func readValue(reader *wire.Reader) float64 {
-	if number := reader.ReadUvarint(); number > 0 {
-		return float64(int64(number - 1))
+// readValue returns the value at offset and the offset after it, which exceeds the length if encoded is truncated.
+func readValue(encoded []byte, offset int) (value float64, end int) {
+	number, offset := readUvarint(encoded, offset)
+	if number > 0 {
+		return float64(int64(number - 1)), offset
 	}
-	return math.Float64frombits(reader.ReadUint64())
+	if offset+8 <= len(encoded) {
+		value = math.Float64frombits(binary.LittleEndian.Uint64(encoded[offset:]))
+	}
+	return value, offset + 8
 }
 
 // pointReader reads the numbers of points in ascending row order.

@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -20,7 +21,8 @@ type Streams struct {
 	// The cells of MetricTables from its start to LookbackNanos after its end can then be wrong.
 	Disorder model.TimeRange
 
-	newest     map[uint64]streamState
+	states     []streamState
+	indexes    map[uint64]uint32 // Into states, by stream ID.
 	generation uint32
 }
 
@@ -33,7 +35,11 @@ type streamPoint struct {
 
 type streamState struct {
 	streamPoint
+	id         uint64
 	generation uint32
+	// nextIndex is the stream that followed this one in the last export. A process sends the same streams each time, so
+	// it saves the lookup in Streams.indexes, which misses the processor's cache.
+	nextIndex uint32
 }
 
 func compareStreamPoints(left, right streamPoint) int {
@@ -47,31 +53,60 @@ func compareStreamPoints(left, right streamPoint) int {
 func NewStreams() *Streams { return &Streams{HorizonNanos: math.MinInt64} }
 
 // CountStreams returns the number of streams that s remembers.
-func (s *Streams) CountStreams() int { return len(s.newest) }
+func (s *Streams) CountStreams() int { return len(s.states) }
 
-// addPoint returns the predecessor of added, if it has one within LookbackNanos.
-func (s *Streams) addPoint(streamID uint64, added streamPoint) (predecessor streamPoint, isKnown bool) {
-	previous, found := s.newest[streamID]
-	isLate := found && compareStreamPoints(added, previous.streamPoint) < 0
-	if isLate || added.timeNanos-LookbackNanos < s.HorizonNanos && (!found || previous.timeNanos < s.HorizonNanos) {
+// findState returns the index of a stream, which it adds if necessary. previousIndex is the stream of the preceding
+// point of the same export, or any number.
+func (s *Streams) findState(streamID uint64, previousIndex uint32) uint32 {
+	hasPrevious := int(previousIndex) < len(s.states)
+	if hasPrevious && s.states[s.states[previousIndex].nextIndex].id == streamID {
+		return s.states[previousIndex].nextIndex
+	}
+	index, found := s.indexes[streamID]
+	if !found {
+		index = s.addState(streamState{streamPoint: streamPoint{timeNanos: math.MinInt64}, id: streamID})
+	}
+	if hasPrevious {
+		s.states[previousIndex].nextIndex = index
+	}
+	return index
+}
+
+func (s *Streams) addState(added streamState) uint32 {
+	if s.indexes == nil {
+		s.indexes = map[uint64]uint32{}
+	}
+	index := uint32(len(s.states))
+	added.nextIndex = 0
+	s.states, s.indexes[added.id] = append(s.states, added), index
+	return index
+}
+
+// addPoint returns the predecessor of added in the stream with the given index, if it has one within LookbackNanos.
+func (s *Streams) addPoint(index uint32, added streamPoint) (predecessor streamPoint, isKnown bool) {
+	state := &s.states[index]
+	predecessor = state.streamPoint
+	isLate := compareStreamPoints(added, predecessor) < 0
+	if isLate || max(added.timeNanos-LookbackNanos, predecessor.timeNanos) < s.HorizonNanos {
 		s.Disorder = s.Disorder.Union(model.TimeRange{Start: added.timeNanos, End: added.timeNanos + 1})
 	}
-	if isLate {
-		return streamPoint{}, false
+	if !isLate {
+		state.streamPoint, state.generation = added, s.generation
 	}
-	if s.newest == nil {
-		s.newest = map[uint64]streamState{}
-	}
-	s.newest[streamID] = streamState{added, s.generation}
-	return previous.streamPoint, found && previous.timeNanos >= added.timeNanos-LookbackNanos
+	return predecessor, !isLate && predecessor.timeNanos >= added.timeNanos-LookbackNanos
 }
 
 // ForgetIdleStreams forgets the streams that have had no point since the previous call and none from endNanos on.
 func (s *Streams) ForgetIdleStreams(endNanos int64) {
-	for streamID, state := range s.newest {
-		if state.generation != s.generation && state.timeNanos < endNanos {
-			s.HorizonNanos = max(s.HorizonNanos, state.timeNanos+1)
-			delete(s.newest, streamID)
+	isIdle := func(state streamState) bool { return state.generation != s.generation && state.timeNanos < endNanos }
+	if states := s.states; slices.ContainsFunc(states, isIdle) {
+		s.states, s.indexes = nil, nil
+		for _, state := range states {
+			if isIdle(state) {
+				s.HorizonNanos = max(s.HorizonNanos, state.timeNanos+1)
+			} else {
+				s.addState(state)
+			}
 		}
 	}
 	s.generation++

@@ -58,27 +58,27 @@ func GetSignalTables(signal model.Signal) Tables {
 // schema describes the cells and limits of a table. keys.go defines the classes and groups of its keys.
 type schema struct {
 	fieldCount int
-	sumCount   int // The first sumCount fields are sums, and the others are maxima.
-	maxGroups  int // In one class.
-	maxKeys    int // In one group.
+	isMetric   bool // The cell is a MetricCell.
+	maxGroups  int  // In one class.
+	maxKeys    int  // In one group.
 }
 
-func newSchema[Cell any](maximumCount, maxGroups, maxKeys int) schema {
-	fieldCount := len(getFields(new(Cell)))
-	return schema{fieldCount, fieldCount - maximumCount, maxGroups, maxKeys}
+func newSchema[Cell any](maxGroups, maxKeys int) schema {
+	_, isMetric := any(new(Cell)).(*MetricCell)
+	return schema{len(getFields(new(Cell))), isMetric, maxGroups, maxKeys}
 }
 
 // schemas is indexed by Tables.GetIndex.
 var schemas = [TableCount]schema{
-	newSchema[ActivityCell](0, 1, 1),
-	newSchema[SpanCell](0, 1, 1),
-	newSchema[int64](0, 1000, 16),
-	newSchema[MetricCell](2, 200, 200),
-	newSchema[SpanCell](0, 500, 500),
-	newSchema[int64](0, 200, 100),
-	newSchema[InstanceCell](0, 200, 2000),
-	newSchema[MetricCell](2, 1000, 500),
-	newSchema[MetricCell](2, 2000, 500),
+	newSchema[ActivityCell](1, 1),
+	newSchema[SpanCell](1, 1),
+	newSchema[int64](1000, 16),
+	newSchema[MetricCell](200, 200),
+	newSchema[SpanCell](500, 500),
+	newSchema[int64](200, 100),
+	newSchema[InstanceCell](200, 2000),
+	newSchema[MetricCell](1000, 500),
+	newSchema[MetricCell](2000, 500),
 }
 
 func (t Tables) getSchema() *schema { return &schemas[t.GetIndex()] }
