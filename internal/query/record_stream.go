@@ -44,6 +44,8 @@ type recordStream struct {
 	// meanRecordBytes is that of the last slice that was read, or 0.
 	meanRecordBytes atomic.Int64
 	freeBuffers     chan []byte
+	bufferMemory    *admission.Account // Of the slices that wait for visit, and of freeBuffers.
+	hasStarted      bool               // visit has received rows.
 }
 
 // StreamRows calls visit with consecutive pages of the result of request, which are valid only during the call.
@@ -59,7 +61,8 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 		return err
 	}
 	s := &recordStream{engine: e, snapshot: snapshot, isDescending: request.Order == OrderDescending, remainingCount: remainingCount, visit: visit}
-	s.freeBuffers = make(chan []byte, maxSlicesInFlight)
+	s.freeBuffers, s.bufferMemory = make(chan []byte, maxSlicesInFlight), admission.NewAccount(ctx)
+	defer s.bufferMemory.Close()
 	if s.program, err = e.compileProgram(requestShape); err != nil {
 		return err
 	}
@@ -80,41 +83,11 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 	return group.Wait()
 }
 
-// streamPages follows the cursors of Execute.
-func (e *Engine) streamPages(ctx context.Context, snapshot catalog.Snapshot, request Request, remainingCount int, visit func([]Row) error) error {
-	for rowCount := firstSliceRows; ; {
-		request.Limit = min(rowCount, remainingCount)
-		result, err := e.Execute(ctx, snapshot, request)
-		if err != nil {
-			return err
-		}
-		remainingCount -= len(result.Rows)
-		if err := visit(result.Rows); err != nil || result.NextCursor == "" || remainingCount == 0 {
-			return err
-		}
-		request.Cursor, rowCount = result.NextCursor, getSliceRows(computeMeanBytes(result.Rows))
-	}
-}
-
-func computeMeanBytes(rows []Row) int {
-	sizeBytes := 0
-	for index := range rows {
-		sizeBytes += len(rows[index].JSON)
-	}
-	return sizeBytes / len(rows)
-}
-
-func getSliceRows(meanRowBytes int) int {
-	if meanRowBytes == 0 {
-		return firstSliceRows
-	}
-	return min(max(targetSliceBytes/meanRowBytes, 1), MaxLimit)
-}
-
 // startSlices starts to read, in order, the slices of times that have the first remainingCount records.
 func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, times model.TimeRange, remainingCount int, started chan<- *timeSlice) error {
 	for remainingCount > 0 {
-		first := page{Page: kernel.Page{Limit: min(getSliceRows(int(s.meanRecordBytes.Load())), remainingCount), Descending: s.isDescending}}
+		rowLimit := min(getSliceRows(ctx, int(s.meanRecordBytes.Load())), remainingCount)
+		first := page{Page: kernel.Page{Limit: rowLimit, Descending: s.isDescending}}
 		slice := &timeSlice{first: first, isRead: make(chan struct{})}
 		var units []unit
 		err := s.withCoordinator(ctx, func(c *coordinator) (err error) {
@@ -152,14 +125,26 @@ func (s *recordStream) withCoordinator(ctx context.Context, step func(*coordinat
 }
 
 func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []unit) error {
+	var allocatedBytes int
+	allocate := func(sizeBytes int) []byte {
+		slice.buffer = s.reuseBuffer(sizeBytes)
+		if slice.buffer == nil {
+			allocatedBytes = sizeBytes + sizeBytes/8
+			slice.buffer = make([]byte, sizeBytes, allocatedBytes)
+		}
+		return slice.buffer
+	}
 	err := s.withCoordinator(ctx, func(c *coordinator) (err error) {
-		slice.records, slice.isComplete, err = c.readSlice(ctx, slice.times, units, &slice.first, func(sizeBytes int) []byte {
-			slice.buffer = s.acquireBuffer(sizeBytes)
-			return slice.buffer
-		})
+		slice.records, slice.isComplete, err = c.readSlice(ctx, slice.times, units, &slice.first, allocate)
 		return err
 	})
-	if err != nil {
+	if reserveErr := s.bufferMemory.Reserve(int64(allocatedBytes)); reserveErr != nil {
+		slice.buffer, err = nil, cmp.Or(err, reserveErr)
+	}
+	if mayLackMemory(err) {
+		s.bufferMemory.Release(int64(cap(slice.buffer)))
+		slice.records, slice.buffer, slice.isComplete = nil, nil, false
+	} else if err != nil {
 		return err
 	}
 	if len(slice.records) > 0 {
@@ -169,16 +154,17 @@ func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []
 	return nil
 }
 
-// acquireBuffer reuses the memory of an earlier slice, because the first touch of new memory costs more than its contents.
-func (s *recordStream) acquireBuffer(sizeBytes int) []byte {
+// reuseBuffer returns the memory of an earlier slice, or nil. The first touch of new memory costs more than its contents.
+func (s *recordStream) reuseBuffer(sizeBytes int) []byte {
 	for {
 		select {
 		case buffer := <-s.freeBuffers:
 			if cap(buffer) >= sizeBytes {
 				return buffer[:sizeBytes]
 			}
+			s.bufferMemory.Release(int64(cap(buffer)))
 		default:
-			return make([]byte, sizeBytes, sizeBytes+sizeBytes/8)
+			return nil
 		}
 	}
 }
@@ -209,6 +195,7 @@ func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 		return ctx.Err()
 	}
 	if !slice.isComplete {
+		s.reuseBuffer(math.MaxInt) // Frees all of them.
 		return s.visitPages(ctx, slice.times, slice.first)
 	}
 	rows, _, _ := (&page{Page: kernel.Page{Limit: s.remainingCount}}).selectRows(slice.records)
@@ -216,6 +203,7 @@ func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 	select {
 	case s.freeBuffers <- slice.buffer:
 	default:
+		s.bufferMemory.Release(int64(cap(slice.buffer)))
 	}
 	return err
 }
@@ -224,18 +212,24 @@ func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 func (s *recordStream) visitPages(ctx context.Context, times model.TimeRange, next page) error {
 	for s.remainingCount > 0 {
 		var rows []Row
-		err := s.withCoordinator(ctx, func(c *coordinator) (err error) {
-			rows, next.AfterKey, next.SkipCount, err = c.listRecords(ctx, times, next)
-			return err
+		err := readWithinMemory(ctx, &next.Limit, s.hasStarted, func() error {
+			return s.withCoordinator(ctx, func(c *coordinator) error {
+				pageRows, afterKey, skipCount, err := c.listRecords(ctx, times, next)
+				if err == nil {
+					rows, next.AfterKey, next.SkipCount = pageRows, afterKey, skipCount
+				}
+				return err
+			})
 		})
-		if err != nil {
+		if err != nil || len(rows) == 0 {
 			return err
 		}
+		meanBytes := computeMeanBytes(rows)
+		s.meanRecordBytes.Store(int64(meanBytes))
 		if err := s.visitRows(rows[:min(len(rows), s.remainingCount)]); err != nil || next.AfterKey == nil {
 			return err
 		}
-		s.meanRecordBytes.Store(int64(computeMeanBytes(rows)))
-		next.Limit = getSliceRows(computeMeanBytes(rows))
+		next.Limit = min(getSliceRows(ctx, meanBytes), 2*next.Limit)
 	}
 	return nil
 }
@@ -245,5 +239,6 @@ func (s *recordStream) visitRows(rows []Row) error {
 		return nil
 	}
 	s.remainingCount -= len(rows)
+	s.hasStarted = true
 	return s.visit(rows)
 }

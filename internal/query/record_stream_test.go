@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -83,5 +84,37 @@ func TestStreamRowsReadsAnOversizedSliceInPages(t *testing.T) {
 	})
 	if expected := (map[model.Time]int{1: rowCount, 2: 1}); err != nil || !maps.Equal(countsByTime, expected) {
 		t.Errorf("err=%v counts_by_time=%v, expected %v", err, countsByTime, expected)
+	}
+}
+
+func TestStreamRowsExceedsTheMemoryOfAQuery(t *testing.T) {
+	var blocks []*block.Block
+	const blockCount, blockRowCount = 120, 100
+	for blockIndex := range blockCount {
+		rows := make([]blocktest.Row, blockRowCount)
+		for index := range rows {
+			padding := strings.Repeat("x", blockIndex/60*10_000) // The second half has larger rows.
+			rows[index] = blocktest.Row{"time": int64(blockIndex*blockRowCount + index), "attr.padding": padding}
+		}
+		blocks = append(blocks, blocktest.Build("tenant", model.Logs, rows...))
+	}
+	controller := admission.NewController(admission.Options{MemoryBytes: 32 << 20})
+	for limit, expectedCount := range map[int]int{0: blockCount * blockRowCount, 9000: 9000} {
+		ctx, admitted := controller.Start(t.Context(), admission.Read, "tenant")
+		request, rowCount := Request{Signal: model.Logs, End: math.MaxInt64, Limit: limit}, 0
+		err := NewMemoryEngine(blocks).StreamRows(ctx, memorySnapshot, request, func(rows []Row) error {
+			for _, row := range rows {
+				if row.Time != model.Time(rowCount) {
+					return fmt.Errorf("row_index=%d has time=%d", rowCount, row.Time)
+				}
+				rowCount++
+			}
+			return nil
+		})
+		if err != nil || rowCount != expectedCount || admitted.GetReservedBytes() != 0 {
+			t.Errorf("limit=%d: err=%v row_count=%d reserved_bytes=%d, expected %d rows and no reservation",
+				limit, err, rowCount, admitted.GetReservedBytes(), expectedCount)
+		}
+		admitted.Finish()
 	}
 }
