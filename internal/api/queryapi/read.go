@@ -3,7 +3,6 @@ package queryapi
 import (
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/api"
@@ -85,27 +84,16 @@ func (r *Read) ParseLimit(name string, defaultLimit, maxLimit int) int {
 	return limit
 }
 
-// ParseTime returns Unix nanoseconds, clamped to the years 1970 to 2200. The parameter is RFC 3339, or a Unix time in
-// seconds, milliseconds, microseconds or nanoseconds, whichever unit puts it between 1973 and 5138.
+// ParseTime returns Unix nanoseconds, clamped to the years 1970 to 2200.
 func (r *Read) ParseTime(name string, defaultNanos int64) int64 {
-	const maxSeconds, maxNanos = 1e11, 7_258_118_400_000_000_000
+	const maxNanos = 7_258_118_400_000_000_000
 	text := r.Form.Get(name)
 	if text == "" {
 		return defaultNanos
 	}
-	if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
-		unitNanos := int64(time.Second)
-		for unitNanos > 1 && integer/(int64(time.Second)/unitNanos) >= maxSeconds {
-			unitNanos /= 1000
-		}
-		return min(max(integer, 0), maxNanos/unitNanos) * unitNanos
-	}
-	if sinceEpoch, err := time.ParseDuration(text + "s"); err == nil && strings.Trim(text, "0123456789") == "." {
-		return min(int64(sinceEpoch), maxNanos)
-	}
-	parsed, err := model.ParseTime(text)
+	parsed, err := model.ParseClampedTime(text, model.Time(r.NowNanos).UTC(), 0, maxNanos)
 	if err != nil {
-		r.Fail(name, "it is neither a Unix time nor RFC 3339")
+		r.Fail(name, err.Error())
 	}
-	return min(max(int64(parsed), 0), maxNanos)
+	return int64(parsed)
 }
