@@ -47,6 +47,7 @@ type spanKey struct {
 // childSpan is a span and its parent, or a consumer span and one of the spans that it links to.
 type childSpan struct {
 	parent  spanKey
+	span    spanKey
 	service unique.Handle[string]
 }
 
@@ -58,9 +59,9 @@ type parentSpan struct {
 // callGraph joins spans with their parents.
 type callGraph struct {
 	parents      map[spanKey]parentSpan
-	children     []childSpan
-	linkedTraces map[uint64]string  // The hexadecimal IDs of the targets of links between traces, by hash.
-	weights      map[uint64]float64 // By trace hash: how many linked traces one that was read stands for.
+	children     map[childSpan]struct{} // A set, because a span can have been sent twice.
+	linkedTraces map[uint64]string      // The hexadecimal IDs of the targets of links between traces, by hash.
+	weights      map[uint64]float64     // By trace hash: how many linked traces one that was read stands for.
 }
 
 var parentColumns = []string{block.ColumnTraceID, block.ColumnSpanID, block.ColumnKind}
@@ -80,7 +81,7 @@ func (g *callGraph) addSpans(source *block.Block, addsChildren bool) error {
 		}
 		parent := spanKey{key.traceHash, parentIDs[row]}
 		if parent.spanID != 0 {
-			g.children = append(g.children, childSpan{parent, service})
+			g.children[childSpan{parent, key, service}] = struct{}{}
 		}
 		if kinds[row] == semconv.KindProducer { // It links to the messages of its batch, not to their origin.
 			continue
@@ -88,7 +89,7 @@ func (g *callGraph) addSpans(source *block.Block, addsChildren bool) error {
 		block.VisitLinks(extras.GetRowBytes(row), func(traceID []byte, linkedID int64) {
 			target := spanKey{xxh3.Hash(traceID), linkedID}
 			if target != parent {
-				g.children = append(g.children, childSpan{target, service})
+				g.children[childSpan{target, key, service}] = struct{}{}
 			}
 			if target.traceHash != key.traceHash {
 				g.linkedTraces[target.traceHash] = hex.EncodeToString(traceID)
@@ -126,7 +127,7 @@ func (g *callGraph) sampleLinkedTraces() (ids []string) {
 
 func (g *callGraph) listDependencies(sampledFraction float64) []dependency {
 	counts := map[edge]float64{}
-	for _, child := range g.children {
+	for child := range g.children {
 		if parent, found := g.parents[child.parent]; found && parent.service != child.service {
 			counts[edge{parent.service.Value(), child.service.Value()}] += max(g.weights[child.parent.traceHash], 1)
 		}
@@ -156,7 +157,10 @@ func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 		return nil, err
 	}
 	fraction := min(1, maxJoinedSpans/counted.Rows[0].Values[0])
-	graph := callGraph{parents: map[spanKey]parentSpan{}, linkedTraces: map[uint64]string{}, weights: map[uint64]float64{}}
+	graph := callGraph{
+		parents: map[spanKey]parentSpan{}, children: map[childSpan]struct{}{},
+		linkedTraces: map[uint64]string{}, weights: map[uint64]float64{},
+	}
 	err = h.engine.Scan(read.Context(), read.Snapshot, query.ScanRequest{
 		Signal: model.Traces, Times: times, Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpSample, Value: fraction}},
 		Columns: append([]string{block.ColumnParentSpanID, block.ColumnExtra}, parentColumns...),

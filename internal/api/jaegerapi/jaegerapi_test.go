@@ -133,7 +133,7 @@ func TestErrors(t *testing.T) {
 		expected string
 	}{
 		{"traces/ff", http.StatusNotFound, "trace not found"},
-		{"traces/xyz", http.StatusBadRequest, "trace_id="},
+		{"traces/xyz", http.StatusBadRequest, "invalid trace_id"},
 		{"traces", http.StatusBadRequest, "service="},
 		{"traces?service=api&tags=x", http.StatusBadRequest, "tags="},
 		{"traces?service=api&minDuration=5", http.StatusBadRequest, "minDuration="},
@@ -201,13 +201,35 @@ func TestHugeTraceIsCompleteAndDoesNotHideOthers(t *testing.T) {
 
 func TestTruncationDoesNotDependOnOrder(t *testing.T) {
 	for seed := range uint64(50) {
-		truncated := trace{limitBytes: 35}
+		truncated := trace{identities: map[spanIdentity]struct{}{}, limitBytes: 35}
 		for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(40) {
-			truncated.addSpan(storedSpan{int64(index), 0, 0, make([]byte, []int{10, 1}[index%2])})
+			truncated.addSpan(storedSpan{spanIdentity{startNanos: int64(index)}, 0, 0, make([]byte, []int{10, 1}[index%2])})
 		}
 		truncated.truncate()
 		if warnings := truncated.listWarnings(); truncated.sizeBytes != 33 || truncated.spans[5].startNanos != 5 || !strings.Contains(warnings[0], "first 6 of its 40 spans") {
 			t.Fatalf("seed=%d: size_bytes=%d and warnings=%q, expected the first 6 spans", seed, truncated.sizeBytes, warnings)
 		}
+	}
+}
+
+func TestResentSpanAppearsOnce(t *testing.T) {
+	// The client and the server of one call share span ID 2.
+	original := []blocktest.Row{
+		newSpan(1, 0xa1, 1, 0, "api", "attr.gateway", "b"), newSpan(2, 0xa1, 2, 1, "api", "kind", 3), newSpan(2, 0xa1, 2, 1, "db"),
+	}
+	resent := slices.Concat(original, original, []blocktest.Row{newSpan(1, 0xa1, 1, 0, "api", "source", "other")})
+	for _, target := range []string{
+		"traces/000000000000-0000-0000-0000000000A1", "traces?service=db", "v3/traces/a1", "v3/traces?query.service_name=db",
+		"dependencies",
+	} {
+		expected := sendRequest(t, newTestRouter(0, original), target, http.StatusOK)
+		for seed := range uint64(5) {
+			if actual := sendRequest(t, newTestRouter(seed, resent), target, http.StatusOK); actual.Raw != expected.Raw {
+				t.Fatalf("%s with seed=%d returned %s, expected %s", target, seed, actual.Raw, expected.Raw)
+			}
+		}
+	}
+	if count := sendRequest(t, newTestRouter(0, resent), "traces/a1", http.StatusOK).Get("data.0.spans.#").Int(); count != 3 {
+		t.Errorf("span_count=%d, expected 3", count)
 	}
 }

@@ -195,7 +195,7 @@ func buildSearchScan(read *queryapi.Read, names *searchParameters) query.ScanReq
 	}
 	addDurationBound := func(name, operator string) {
 		if text := read.Form.Get(name); text != "" {
-			duration, err := time.ParseDuration(text)
+			duration, err := model.ParseDuration(text)
 			if err != nil {
 				read.Fail(name, "it is not a duration such as 100ms")
 			} else if duration > 0 {

@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -35,31 +34,45 @@ const (
 
 // storedSpan is an OTLP request with one span.
 type storedSpan struct {
-	startNanos int64
+	spanIdentity
 	parentID   int64
 	originHash uint64 // A hash of the encoded origin.
 	encoded    []byte
 }
 
-func compareSpans(a, b storedSpan) int {
-	if a.startNanos != b.startNanos {
-		return cmp.Compare(a.startNanos, b.startNanos)
-	}
-	return cmp.Or(bytes.Compare(a.encoded, b.encoded), cmp.Compare(a.originHash, b.originHash))
+// spanIdentity is equal for the copies of a span that was sent in several batches, whose gateways can add different
+// attributes. The span ID alone is not enough, because Zipkin's clients and servers share one.
+type spanIdentity struct {
+	startNanos int64
+	hash       uint64 // Of the span ID, kind, end and service. Without a span ID, of the whole span.
 }
 
-// trace keeps the spans that start first, within a byte limit. They do not depend on the order of addition.
+func compareIdentities(a, b spanIdentity) int {
+	return cmp.Or(cmp.Compare(a.startNanos, b.startNanos), cmp.Compare(a.hash, b.hash))
+}
+
+// compareSpans puts the largest copy of a span first.
+func compareSpans(a, b storedSpan) int {
+	if a.spanIdentity != b.spanIdentity {
+		return compareIdentities(a.spanIdentity, b.spanIdentity)
+	}
+	return cmp.Or(len(b.encoded)-len(a.encoded), bytes.Compare(a.encoded, b.encoded),
+		cmp.Compare(a.originHash, b.originHash))
+}
+
+// trace keeps one copy of the spans that start first, within a byte limit, whatever the order of addition.
 type trace struct {
 	id           string // Lowercase hex.
 	spans        []storedSpan
-	spanCount    int // Including the omitted spans.
+	identities   map[spanIdentity]struct{} // Including those of the omitted spans.
 	sizeBytes    int
 	limitBytes   int
 	firstOmitted *storedSpan
 }
 
 func (t *trace) addSpan(span storedSpan) {
-	if t.spanCount++; t.firstOmitted != nil && compareSpans(span, *t.firstOmitted) > 0 {
+	t.identities[span.spanIdentity] = struct{}{}
+	if t.firstOmitted != nil && compareIdentities(span.spanIdentity, t.firstOmitted.spanIdentity) >= 0 {
 		return
 	}
 	if t.spans, t.sizeBytes = append(t.spans, span), t.sizeBytes+len(span.encoded); t.sizeBytes > 2*t.limitBytes {
@@ -67,9 +80,14 @@ func (t *trace) addSpan(span storedSpan) {
 	}
 }
 
-// truncate sorts the spans, and omits those beyond the limit except the first.
+// truncate sorts the spans, removes repeated ones, and omits those beyond the limit except the first.
 func (t *trace) truncate() {
 	slices.SortFunc(t.spans, compareSpans)
+	t.spans = slices.CompactFunc(t.spans, func(a, b storedSpan) bool { return a.spanIdentity == b.spanIdentity })
+	t.sizeBytes = 0
+	for _, span := range t.spans {
+		t.sizeBytes += len(span.encoded)
+	}
 	for last := len(t.spans) - 1; last > 0 && t.sizeBytes > t.limitBytes; last-- {
 		t.firstOmitted = new(t.spans[last])
 		t.spans, t.sizeBytes = slices.Delete(t.spans, last, last+1), t.sizeBytes-len(t.firstOmitted.encoded)
@@ -77,11 +95,11 @@ func (t *trace) truncate() {
 }
 
 func (t *trace) listWarnings() []string {
-	if len(t.spans) == t.spanCount {
+	if len(t.spans) == len(t.identities) {
 		return nil
 	}
 	return []string{fmt.Sprintf("The trace is truncated to the first %d of its %d spans. Page through all with POST /api/v1/query and a trace_id filter.",
-		len(t.spans), t.spanCount)}
+		len(t.spans), len(t.identities))}
 }
 
 // decodeSpans returns the spans with one resource and scope for each origin, in the order of their first spans.
@@ -109,11 +127,18 @@ func encodeSpans(source *block.Block) ([]byte, error) {
 	traceIDs, origins := source.FindColumn(block.ColumnTraceID, block.Bytes), source.FindColumn(block.ColumnOrigin, block.Bytes)
 	durations := source.FindColumn(block.ColumnDuration, block.Int).ExpandInts(0, source.RowCount)
 	parentIDs := source.FindColumn(block.ColumnParentSpanID, block.Int).ExpandInts(0, source.RowCount)
-	var partial, encoded []byte
+	spanIDs := source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount)
+	kinds := source.FindColumn(block.ColumnKind, block.Int).ExpandInts(0, source.RowCount)
+	var partial, encoded, identity []byte
 	for row, endNanos := range source.GetTimes() {
-		partial = binary.AppendVarint(wire.AppendBytes(partial, traceIDs.GetRowBytes(row)), endNanos-durations[row])
-		partial = binary.AppendVarint(partial, parentIDs[row])
 		encoded = otlp.AppendRows(encoded[:0], source, row, row+1)
+		identity = wire.AppendUvarints(identity[:0], uint64(spanIDs[row]), uint64(kinds[row]), uint64(endNanos))
+		identity = append(identity, block.GetOriginService(origins.GetBytes(row))...)
+		if spanIDs[row] == 0 {
+			identity = append(identity, encoded...)
+		}
+		partial = binary.AppendVarint(wire.AppendBytes(partial, traceIDs.GetRowBytes(row)), endNanos-durations[row])
+		partial = binary.AppendVarint(binary.LittleEndian.AppendUint64(partial, xxh3.Hash(identity)), parentIDs[row])
 		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, xxh3.Hash(origins.GetBytes(row))), encoded)
 	}
 	return partial, nil
@@ -123,14 +148,14 @@ func encodeSpans(source *block.Block) ([]byte, error) {
 func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.TimeRange) ([]*trace, error) {
 	traces := make([]*trace, len(ids))
 	for index, id := range ids {
-		traces[index] = &trace{id: id, limitBytes: maxResponseBytes / len(ids)}
+		traces[index] = &trace{id: id, limitBytes: maxResponseBytes / len(ids), identities: map[spanIdentity]struct{}{}}
 	}
 	const margin = int64(traceMargin)
 	times = model.TimeRange{Start: min(times.Start, times.Start-margin), End: max(times.End, times.End+margin)}
 	if err := h.addSpans(read, traces, times); err != nil {
 		return nil, err
 	}
-	traces = slices.DeleteFunc(traces, func(current *trace) bool { return current.spanCount == 0 })
+	traces = slices.DeleteFunc(traces, func(current *trace) bool { return len(current.spans) == 0 })
 
 	// Spans are stored by their end, so the root of a long trace is after times, and its first children are before it.
 	withoutRoot := slices.DeleteFunc(slices.Clone(traces), func(current *trace) bool {
@@ -166,9 +191,9 @@ func (h *handler) addSpans(read *queryapi.Read, traces []*trace, times model.Tim
 	err := h.engine.ScanReduced(read.Context(), read.Snapshot, request, func(partial []byte) error {
 		reader := wire.NewReader(partial)
 		for len(reader.Remaining()) > 0 {
-			traceID := reader.ReadBytes()
+			traceID, identity := reader.ReadBytes(), spanIdentity{reader.ReadVarint(), reader.ReadUint64()}
 			// The clone keeps a truncated trace from retaining the whole response.
-			span := storedSpan{reader.ReadVarint(), reader.ReadVarint(), reader.ReadUint64(), bytes.Clone(reader.ReadBytes())}
+			span := storedSpan{identity, reader.ReadVarint(), reader.ReadUint64(), bytes.Clone(reader.ReadBytes())}
 			if reader.Err() == nil {
 				tracesByID[hex.EncodeToString(traceID)].addSpan(span)
 			}
@@ -183,7 +208,7 @@ func (h *handler) addSpans(read *queryapi.Read, traces []*trace, times model.Tim
 
 // findTraces returns the traces with the given IDs. Without time parameters, it searches all tiers.
 func (h *handler) findTraces(read *queryapi.Read, ids ...string) ([]*trace, error) {
-	const idLength = 32
+	const traceIDBytes = 16
 	times := model.TimeRange{
 		Start: read.ParseTime(findName(read, "start", "start_time", "startTime"), 0),
 		End:   read.ParseTime(findName(read, "end", "end_time", "endTime"), model.AllTime.End),
@@ -196,11 +221,11 @@ func (h *handler) findTraces(read *queryapi.Read, ids ...string) ([]*trace, erro
 	}
 	var normalized []string
 	for _, id := range ids {
-		padded := strings.Repeat("0", max(0, idLength-len(id))) + strings.ToLower(id) // Jaeger omits leading zeros.
-		if _, err := hex.DecodeString(padded); err != nil || len(padded) != idLength {
-			return nil, model.Errorf(model.CodeInvalidArgument, "trace_id=%.80q is not 1 to %d hexadecimal digits", id, idLength)
+		parsed, err := model.ParseID(id, traceIDBytes)
+		if err != nil {
+			return nil, fmt.Errorf("invalid trace_id: %w", err)
 		}
-		if !slices.Contains(normalized, padded) {
+		if padded := hex.EncodeToString(parsed); !slices.Contains(normalized, padded) {
 			normalized = append(normalized, padded)
 		}
 	}
