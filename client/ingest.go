@@ -56,6 +56,7 @@ type Acknowledgement struct {
 	CommitToken     string // For CreateSnapshot.
 	RejectedCount   int64  // The invalid records, which were not stored.
 	RejectedMessage string
+	ServerTime      time.Time // The clock of the node that answered, in whole seconds.
 }
 
 // NewSession returns a random session name.
@@ -91,6 +92,7 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 		IsDuplicate: response.Header.Get("X-Batch-Status") == "duplicate",
 		CommitToken: response.Header.Get("X-Commit-Token"),
 	}
+	result.ServerTime, _ = http.ParseTime(response.Header.Get("Date"))
 	result.Sequence, _ = strconv.ParseUint(response.Header.Get("X-Batch-Sequence"), 10, 64)
 	// The responses of the three signals have the same wire format.
 	var decoded collectorlogs.ExportLogsServiceResponse

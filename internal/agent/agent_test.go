@@ -9,7 +9,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -27,36 +29,43 @@ import (
 
 const testLimitBytes = 8 * fileBlockBytes
 
-// mockStore applies the sequence rules of the ingest API. It refuses the body "invalid" permanently, and
-// acknowledges "rejected" as a duplicate with three rejected records.
+// mockStore applies the ID, sequence and watermark rules of the ingest API. It refuses the body "invalid" permanently,
+// and acknowledges "rejected" as a duplicate with three rejected records.
 type mockStore struct {
 	mutex    sync.Mutex
-	sessions map[string][]string
-	stored   []string // The nonempty bodies, in order.
+	batchIDs []string
+	bodies   []string // By sequence.
 }
 
 func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	content, _ := io.ReadAll(request.Body)
-	body, name := string(content), request.Header.Get("X-Source-Session")
+	body, batchID := string(content), request.Header.Get("X-Batch-Id")
 	sequence, _ := strconv.Atoi(request.Header.Get("X-Batch-Sequence"))
-	switch batches := m.sessions[name]; {
-	case body == "invalid":
+	watermark, _ := strconv.ParseInt(request.Header.Get("X-Watermark"), 10, 64)
+	switch {
+	case body == "invalid", watermark > time.Now().Add(maxClockSkew).UnixNano():
 		writer.WriteHeader(http.StatusBadRequest)
 	case body == "rejected":
 		writer.Header().Set("X-Batch-Status", "duplicate")
 		_, _ = writer.Write(wire.AppendDelimitedField(nil, 1, wire.AppendVarintField(nil, 1, 3)))
-	case sequence > len(batches)+1:
-		writer.Header().Set("X-Expected-Sequence", strconv.Itoa(len(batches)+1))
+	case sequence > len(m.bodies)+1:
+		writer.Header().Set("X-Expected-Sequence", strconv.Itoa(len(m.bodies)+1))
 		writer.WriteHeader(http.StatusServiceUnavailable)
-	case sequence == len(batches)+1:
-		if m.sessions[name] = append(batches, body); body != "" {
-			m.stored = append(m.stored, body)
-		}
-	case batches[sequence-1] != body:
+	case batchID != "" && slices.Contains(m.batchIDs, batchID):
+	case sequence == 0, sequence == len(m.bodies)+1:
+		m.batchIDs, m.bodies = append(m.batchIDs, batchID), append(m.bodies, body)
+	case m.bodies[sequence-1] != body:
 		writer.WriteHeader(http.StatusConflict)
 	}
+}
+
+// listStored returns the nonempty bodies, in order.
+func (m *mockStore) listStored() []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(m.bodies), func(body string) bool { return body == "" })
 }
 
 // harness is one spool and its store. reopen stands for a crash, because a spool has no shutdown step.
@@ -69,7 +78,7 @@ type harness struct {
 }
 
 func newHarness(t *testing.T) *harness {
-	h := &harness{T: t, directory: filepath.Join(t.TempDir(), "logs"), store: &mockStore{sessions: map[string][]string{}}}
+	h := &harness{T: t, directory: filepath.Join(t.TempDir(), "logs"), store: &mockStore{}}
 	server := httptest.NewServer(h.store)
 	t.Cleanup(server.Close)
 	var err error
@@ -97,8 +106,7 @@ func (h *harness) appendBodies(bodies ...string) {
 	for _, body := range bodies {
 		var header batchHeader
 		copy(header.digest[:], body)
-		_, err := h.spool.append(header, []byte(body))
-		h.requireNoError(err)
+		h.requireNoError(h.spool.append(header, []byte(body), nil))
 	}
 }
 
@@ -111,12 +119,16 @@ func (h *harness) deliver() *sender {
 	return created
 }
 
-func (h *harness) undoAcknowledgement(index uint64) {
-	h.requireNoError(os.Rename(h.spool.getPath(index, sentSuffix), h.spool.getPath(index, pendingSuffix)))
+// restoreAfter runs change, and then restores the files that the spool had before.
+func (h *harness) restoreAfter(change func()) {
+	backup := filepath.Join(h.TempDir(), "backup")
+	h.requireNoError(os.CopyFS(backup, os.DirFS(h.directory)))
+	change()
+	h.requireNoError(errors.Join(os.RemoveAll(h.directory), os.Rename(backup, h.directory)))
 }
 
 func (h *harness) corruptFile(index uint64, offset int) {
-	path := h.spool.getPath(index, pendingSuffix)
+	path := h.spool.getPath(index)
 	content, err := os.ReadFile(path)
 	h.requireNoError(err)
 	content[offset] ^= 1
@@ -126,31 +138,33 @@ func (h *harness) corruptFile(index uint64, offset int) {
 // Each case starts with "a" delivered and "b" pending. After the fault the spool is reopened, and "c" is appended.
 func TestDeliveryAfterFault(t *testing.T) {
 	testCases := []struct {
-		name                 string
-		injectFault          func(*harness)
-		expectedBodies       []string
-		expectedSessionCount int
+		name           string
+		injectFault    func(*harness)
+		expectedBodies string
 	}{
-		{"crash before sending", func(*harness) {}, []string{"a", "b", "c"}, 1},
-		{"crash before recording the acknowledgement", func(h *harness) { h.deliver(); h.undoAcknowledgement(1) }, []string{"a", "b", "c"}, 1},
-		{"power loss undoes an earlier acknowledgement", func(h *harness) { h.deliver(); h.undoAcknowledgement(0) }, []string{"a", "b", "c"}, 1},
+		{"crash before sending", func(*harness) {}, "abc"},
+		{"crash before recording the acknowledgement", func(h *harness) { h.restoreAfter(func() { h.deliver() }) }, "abc"},
 		{"crash while writing", func(h *harness) {
 			h.requireNoError(os.WriteFile(filepath.Join(h.directory, ".00000000000000000002.batch123"), []byte("ESP"), 0o600))
-		}, []string{"a", "b", "c"}, 1},
-		{"application resends after the crash", func(h *harness) { h.reopen(); h.appendBodies("a", "b") }, []string{"a", "b", "c"}, 1},
-		{"permanent refusal", func(h *harness) { h.appendBodies("invalid") }, []string{"a", "b", "c"}, 1},
-		{"corrupt header", func(h *harness) { h.corruptFile(1, 9) }, []string{"a", "c"}, 1},
-		{"corrupt payload", func(h *harness) { h.corruptFile(1, batchHeaderBytes) }, []string{"a", "c"}, 1},
-		{"corrupt after delivery", func(h *harness) { h.deliver(); h.undoAcknowledgement(1); h.corruptFile(1, 9) }, []string{"a", "b", "c"}, 1},
-		{"empty directory", func(h *harness) { h.deliver(); h.requireNoError(os.RemoveAll(h.directory)) }, []string{"a", "b", "c"}, 2},
-		{"old copy of the directory", func(h *harness) {
-			backup := filepath.Join(h.TempDir(), "backup")
-			h.requireNoError(os.CopyFS(backup, os.DirFS(h.directory)))
-			h.appendBodies("x")
+		}, "abc"},
+		{"application resends after the crash", func(h *harness) { h.reopen(); h.appendBodies("a", "b") }, "abc"},
+		{"permanent refusal", func(h *harness) { h.appendBodies("invalid") }, "abc"},
+		{"corrupt header", func(h *harness) { h.corruptFile(1, 9) }, "ac"},
+		{"corrupt payload", func(h *harness) { h.corruptFile(1, batchHeaderBytes) }, "ac"},
+		{"application resends to an empty directory", func(h *harness) {
 			h.deliver()
-			h.requireNoError(errors.Join(os.RemoveAll(h.directory), os.Rename(backup, h.directory)))
-		}, []string{"a", "b", "x", "c"}, 2},
-		{"replaced cluster", func(h *harness) { h.store.sessions, h.store.stored = map[string][]string{}, nil }, []string{"b", "c"}, 1},
+			h.requireNoError(os.RemoveAll(h.directory))
+			h.reopen()
+			h.appendBodies("a")
+		}, "abc"},
+		{"old copy of the directory", func(h *harness) {
+			h.restoreAfter(func() { h.appendBodies("x"); h.deliver() })
+		}, "abxc"},
+		{"replaced cluster", func(h *harness) { h.store.batchIDs, h.store.bodies = nil, nil }, "bc"},
+		{"watermark from a wrong clock", func(h *harness) {
+			header := batchHeader{digest: digest{1}, watermark: time.Now().Add(model.Day).UnixNano()}
+			h.requireNoError(os.WriteFile(h.spool.getPath(2), encodeBatchFile(header, []byte("x")), 0o600))
+		}, "abxc"},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -162,11 +176,36 @@ func TestDeliveryAfterFault(t *testing.T) {
 			h.reopen()
 			h.appendBodies("c")
 			h.deliver()
-			if difference := cmp.Diff(testCase.expectedBodies, h.store.stored); difference != "" {
-				t.Error(difference)
+			if actual := strings.Join(h.store.listStored(), ""); actual != testCase.expectedBodies {
+				t.Errorf("bodies=%q, expected %q", actual, testCase.expectedBodies)
 			}
-			if len(h.store.sessions) != testCase.expectedSessionCount {
-				t.Errorf("session_count=%d, expected %d", len(h.store.sessions), testCase.expectedSessionCount)
+		})
+	}
+}
+
+// The agent of 0.2.0 wrote the fixture. Its files 0 to 3 are the requests of newLogRequest for 1.8e18 + index.
+func TestSpoolOfVersion1IsDeliveredOnce(t *testing.T) {
+	for name, storedCount := range map[string]int{"replaced cluster": 0, "outage": 1, "lost acknowledgement": 2} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.requireNoError(errors.Join(os.RemoveAll(h.directory), os.CopyFS(h.directory, os.DirFS("testdata/spool-1"))))
+			var expected []string
+			for index := range uint64(4) {
+				_, body, err := readBatchFile(h.spool.getPath(index))
+				h.requireNoError(err)
+				expected = append(expected, string(body))
+			}
+			h.store.bodies = slices.Clone(expected[:storedCount])
+			h.requireNoError(os.Rename(h.spool.getPath(0), strings.TrimSuffix(h.spool.getPath(0), pendingSuffix)+sentSuffix))
+			if storedCount == 0 {
+				expected = expected[1:]
+			}
+			h.reopen()
+			h.receiveRequests(newLogRequest(1.8e18+1, ""))
+			h.appendBodies("new")
+			h.deliver()
+			if difference := cmp.Diff(append(expected, "new"), h.store.listStored()); difference != "" {
+				t.Error(difference)
 			}
 		})
 	}
@@ -185,54 +224,64 @@ func TestFullSpoolRefusesAndHoldsWatermark(t *testing.T) {
 	for index := range testLimitBytes / fileBlockBytes {
 		h.appendBodies(strconv.Itoa(index))
 	}
-	if _, err := h.spool.append(batchHeader{}, []byte("refused")); !model.HasCode(err, model.CodeRateLimited) {
+	if _, isIdle := h.spool.getIdleWatermark(); isIdle {
+		t.Error("a heartbeat may overtake the pending batches")
+	}
+	if err := h.spool.append(batchHeader{}, []byte("refused"), nil); !model.HasCode(err, model.CodeRateLimited) {
 		t.Fatalf("error=%v, expected rate_limited", err)
 	}
-	if _, err := h.spool.append(batchHeader{}, make([]byte, testLimitBytes)); !model.HasCode(err, model.CodeTooLarge) {
+	if err := h.spool.append(batchHeader{}, make([]byte, testLimitBytes), nil); !model.HasCode(err, model.CodeTooLarge) {
 		t.Fatalf("error=%v, expected too_large", err)
 	}
-	heldWatermark := h.spool.watermark
-	for index := range 20 {
-		h.deliver()
-		h.appendBodies(fmt.Sprint("later-", index))
-	}
+	h.deliver()
 	files, err := os.ReadDir(h.directory)
 	h.requireNoError(err)
-	if len(files) != testLimitBytes/fileBlockBytes+1 || h.spool.watermark != heldWatermark {
-		t.Errorf("file_count=%d, watermark=%d; expected 8 batches, the session and watermark=%d", len(files), h.spool.watermark, heldWatermark)
-	}
-	h.deliver()
-	h.spool.holdUntil = time.Time{}
-	h.requireNoError(h.spool.appendHeartbeat())
-	h.requireNoError(h.spool.appendHeartbeat())
-	if pendingCount, _ := h.spool.getUsage(); pendingCount != 1 || h.spool.watermark <= heldWatermark {
-		t.Errorf("pending_count=%d, watermark=%d; expected one heartbeat after %d", pendingCount, h.spool.watermark, heldWatermark)
+	if watermark, isIdle := h.spool.getIdleWatermark(); len(files) != 1 || watermark != 0 || !isIdle {
+		t.Errorf("file_count=%d, watermark=%d; expected only the session file and no watermark", len(files), watermark)
 	}
 }
 
-func TestReceiverRecognizesRetriesAndRefusesMalformedRequests(t *testing.T) {
-	h := newHarness(t)
+func newLogRequest(timeNanos int64, batchID string) ingest.Request {
+	body := fmt.Appendf(nil, `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "%d"}]}]}]}`, timeNanos)
+	return ingest.Request{Signal: model.Logs, IsJSON: true, Body: body, BatchID: batchID}
+}
+
+func (h *harness) receiveRequests(requests ...ingest.Request) *receiver {
 	ingester, err := newReceiver([model.SignalCount]*spool{model.Logs: h.spool})
 	h.requireNoError(err)
-	newRequest := func(timeNanos int64, batchID string) ingest.Request {
-		body := fmt.Appendf(nil, `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "%d"}]}]}]}`, timeNanos)
-		return ingest.Request{Signal: model.Logs, IsJSON: true, Body: body, BatchID: batchID}
+	for _, request := range requests {
+		_, err := ingester.Write(h.Context(), request)
+		h.requireNoError(err)
 	}
+	return ingester
+}
+
+func TestRetryGetsTheSameBatchID(t *testing.T) {
 	for _, testCase := range []struct {
-		name              string
-		request           ingest.Request
-		expectedDuplicate bool
+		name          string
+		request       ingest.Request
+		expectedCount int
 	}{
-		{"subsecond timestamp", newRequest(1e18+1, ""), true},
-		{"whole-second timestamp", newRequest(1e18, ""), false},
-		{"whole-second timestamp with a batch ID", newRequest(1e18, "id"), true},
+		{"subsecond timestamp", newLogRequest(1e18+1, ""), 1},
+		{"whole-second timestamp", newLogRequest(1e18, ""), 2},
+		{"whole-second timestamp with a batch ID", newLogRequest(1e18, "id"), 1},
 	} {
-		first, firstErr := ingester.Write(t.Context(), testCase.request)
-		second, secondErr := ingester.Write(t.Context(), testCase.request)
-		h.requireNoError(errors.Join(firstErr, secondErr))
-		if first.Duplicate || second.Duplicate != testCase.expectedDuplicate {
-			t.Errorf("%s: duplicate=%t then %t", testCase.name, first.Duplicate, second.Duplicate)
+		h := newHarness(t)
+		h.receiveRequests(testCase.request, testCase.request)
+		h.deliver()
+		if count := len(h.store.listStored()); count != testCase.expectedCount {
+			t.Errorf("%s: stored_count=%d, expected %d", testCase.name, count, testCase.expectedCount)
 		}
+	}
+}
+
+func TestApplicationLearnsOfInvalidRequests(t *testing.T) {
+	h := newHarness(t)
+	ingester := h.receiveRequests(newLogRequest(1e18, ""))
+	h.deliver()
+	result, err := ingester.Write(t.Context(), newLogRequest(time.Now().Add(model.Day).UnixNano(), ""))
+	if err != nil || result.RejectedCount != 1 || !strings.Contains(result.RejectedMessage, "clock") {
+		t.Errorf("a record of tomorrow has result=%+v and error=%v, expected a rejection", result, err)
 	}
 	for expectedCode, request := range map[model.Code]ingest.Request{
 		model.CodeInvalidArgument:      {Signal: model.Logs, Body: []byte{0x0a, 0x7f}},

@@ -1,0 +1,59 @@
+package agent
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestWatermarkFollowsTheSlowestProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 10 * time.Second
+		tracker := newWatermarkTracker(delay, &storeClock{})
+		tracker.clock.observeTime(time.Now())
+		for _, step := range []struct {
+			name        string
+			elapsed     time.Duration
+			processLags map[string]time.Duration
+			expectedLag time.Duration
+		}{
+			{"other processes may not have sent yet", 0, map[string]time.Duration{"a": 0}, coverage.LatenessBound},
+			{"one current process", 5 * time.Minute, map[string]time.Duration{"a": 0}, delay},
+			{"one late process", time.Minute, map[string]time.Duration{"a": 0, "b": 40 * time.Second}, 50 * time.Second},
+			{"an old record", 0, map[string]time.Duration{"b": time.Hour}, 50 * time.Second},
+			{"one idle process", 5 * time.Minute, map[string]time.Duration{"a": 0}, coverage.LatenessBound},
+			{"the idle process is forgotten", processRetention, map[string]time.Duration{"a": 0}, delay},
+			{"a record of tomorrow", time.Minute, map[string]time.Duration{"a": -model.Day}, delay},
+			{"no process", 2 * processRetention, nil, coverage.LatenessBound},
+		} {
+			time.Sleep(step.elapsed)
+			for key, lag := range step.processLags {
+				tracker.observeRequest(map[string]int64{key: time.Now().Add(-lag).UnixNano()})
+			}
+			if lag := time.Since(time.Unix(0, tracker.advanceWatermark())); lag != step.expectedLag {
+				t.Errorf("%s: lag=%s, expected %s", step.name, lag, step.expectedLag)
+			}
+		}
+	})
+}
+
+func TestOneFastClockDoesNotAdvanceTheWatermark(t *testing.T) {
+	for _, storeOffset := range []time.Duration{-model.Day, -30 * time.Minute, model.Day} {
+		synctest.Test(t, func(t *testing.T) {
+			tracker := newWatermarkTracker(time.Second, &storeClock{})
+			if watermark := tracker.advanceWatermark(); watermark != 0 {
+				t.Errorf("watermark=%d before the time of the store is known, expected 0", watermark)
+			}
+			tracker.clock.observeTime(time.Now().Add(storeOffset))
+			time.Sleep(time.Hour)
+			tracker.observeRequest(map[string]int64{"a": time.Now().Add(model.Day).UnixNano()})
+			limit := time.Now().Add(min(storeOffset, 0))
+			if lag := limit.Sub(time.Unix(0, tracker.advanceWatermark())); lag < 0 || lag > time.Second {
+				t.Errorf("store_offset=%s: the watermark is %s behind the slower clock, expected 0 to 1s", storeOffset, lag)
+			}
+		})
+	}
+}
