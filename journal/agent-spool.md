@@ -1,5 +1,7 @@
 # The agent's spool
 
+The sequence numbers, deduplication and watermarks below are [superseded](agent-batch-ids.md).
+
 ## Problem
 
 The agent must acknowledge an application only after the batch is on disk, must never reuse a sequence number for other

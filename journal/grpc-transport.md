@@ -18,7 +18,8 @@ is no measured comparison; memory bounds decided it.
 The cost is that we own the framing and the status trailers, and offer no reflection or health service. grpc-go's client and a real
 Collector are the tests: statuses, `RetryInfo`, metadata, gzip, an 8 MiB message, and a refusal while a 4 MiB body is still being sent.
 
-net/http's HTTP/2 server under these handlers has since been replaced with a [cheaper one](ingest-serving.md).
+net/http's HTTP/2 server under these handlers was replaced with a [cheaper one](ingest-serving.md), and later
+[restored](standard-http-server.md), with a health service.
 
 ## Found with real senders
 

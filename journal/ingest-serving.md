@@ -1,5 +1,7 @@
 # Serving ingest requests
 
+Superseded: these servers were [removed](standard-http-server.md). Commit `45495f5` has their last version.
+
 ## Problem
 
 A span request has 34 spans, so the fixed cost of a request decides the [cost of ingest](ingest-cpu.md). In a profile of all nodes,
