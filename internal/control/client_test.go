@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 )
 
@@ -21,6 +23,7 @@ type testNode struct {
 	host       *consensus.Host
 	stop       func()
 	isDiskFull *atomic.Bool
+	network    *rpctest.Network
 }
 
 // emptyMachine is the state machine of a shard without data.
@@ -47,11 +50,21 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
+func newProxiedTransport(t *testing.T, network *rpctest.Network, id model.NodeID) *rpc.Transport {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	requireSuccess(t, err)
+	address, err := network.AddProxy(listener.Addr().String)
+	requireSuccess(t, err)
+	return rpc.NewTransport(rpc.Options{Self: model.Peer{ID: id, Address: address}, Listener: listener})
+}
+
 // startCatalog returns once three nodes are voters of the catalog.
 func startCatalog(t *testing.T) (nodes []*testNode) {
 	var seeds []string
+	network := rpctest.NewNetwork()
+	t.Cleanup(network.Close)
 	for index := range catalog.ReplicaCount {
-		transport, logger := rpctest.NewTransport(t, model.NodeID(index+1)), slog.New(slog.DiscardHandler)
+		transport, logger := newProxiedTransport(t, network, model.NodeID(index+1)), slog.New(slog.DiscardHandler)
 		isDiskFull := new(atomic.Bool)
 		client := NewClient(Options{
 			Transport: transport, Node: catalog.Node{Name: fmt.Sprint(index), Roles: catalog.RoleCatalog | catalog.RoleHot}, SeedAddresses: seeds, Logger: logger,
@@ -84,7 +97,7 @@ func startCatalog(t *testing.T) (nodes []*testNode) {
 			_ = transport.Close()
 		})
 		t.Cleanup(stop)
-		nodes = append(nodes, &testNode{client, host, stop, isDiskFull})
+		nodes = append(nodes, &testNode{client, host, stop, isDiskFull, network})
 	}
 	requireSuccess(t, nodes[0].Initialize(t.Context(), nodes[0].host, 1, len(nodes)))
 	waitUntil(t, "three voters", func() bool { return len(nodes[0].host.GetGroup(CatalogGroup).Status().Voters) == len(nodes) })
