@@ -47,6 +47,8 @@ func (b *mainJob) measureCase(ctx context.Context, name string) error {
 		setRequests(requestShiftedWindows, ages)
 	case "alone":
 		return b.measureSingleRequests(ctx)
+	case overloadCase:
+		return b.overload.measurePhases(ctx)
 	case "long":
 		return b.measureLongWindows(ctx)
 	case "users":

@@ -47,6 +47,7 @@ type mainJob struct {
 	runner   *loadgen.Runner // Nil with --external-load.
 	requests *requestGenerator
 	results  mainJobResults
+	overload *overloadBenchmark // Nil outside that command.
 
 	isFaultFree           atomic.Bool
 	roundEndNanos         atomic.Int64
@@ -205,6 +206,9 @@ func (b *mainJob) measureUnderLoad(ctx context.Context) (err error) {
 }
 
 func (b *mainJob) recordAcknowledgement(_ *loadgen.Batch, latency time.Duration) {
+	if b.overload != nil {
+		b.overload.current.Load().acknowledgements.Record(latency)
+	}
 	if b.isFaultFree.Load() {
 		b.acknowledgements.Record(latency)
 		if time.Now().Add(-latency).UnixNano() < b.roundEndNanos.Load() {

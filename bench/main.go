@@ -21,6 +21,7 @@ func main() {
 	root.AddCommand(
 		newAllCommand(), newInvestigationsCommand(), newLoadCommand(), newIngestCommand(), newReadsCommand(),
 		newSoakCommand(), newStormCommand(), newCatalogCommand(), newBurstCommand(), newSenderCommand(),
+		newOverloadCommand(),
 	)
 	err := root.ExecuteContext(ctx)
 	stop()
