@@ -3,11 +3,15 @@ package admission
 import (
 	"context"
 	"runtime"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // Run calls work while it holds a CPU slot. Work that can exceed a few milliseconds calls Yield, and passes its context
-// to whatever blocks. Inside another Run, it calls work at once.
-func Run(ctx context.Context, work func(ctx context.Context) error) error {
+// to whatever blocks. Inside another Run, it calls work at once. It returns a panic or Abort of work as an error.
+func Run(ctx context.Context, work func(ctx context.Context) error) (err error) {
+	defer RecoverPanic(&err)
 	parent := getScope(ctx)
 	if err := parent.yield(ctx); err != nil {
 		return err
@@ -28,6 +32,13 @@ func Run(ctx context.Context, work func(ctx context.Context) error) error {
 // Yield returns the error of ctx. Inside Run, once the time slice has ended, it first lets waiters take their turn.
 // It costs about 50 ns otherwise. The caller must not hold a mutex.
 func Yield(ctx context.Context) error { return getScope(ctx).yield(ctx) }
+
+// YieldOrAbort is Yield for a callback that cannot return an error.
+func YieldOrAbort(ctx context.Context) {
+	if err := Yield(ctx); err != nil {
+		Abort(err)
+	}
+}
 
 func (s *scope) yield(ctx context.Context) error {
 	if err := ctx.Err(); err != nil || s.slot == nil {
@@ -95,4 +106,23 @@ func GetSlotCount(ctx context.Context) int {
 		return int(controller.scheduler.sharedSlotCount)
 	}
 	return runtime.GOMAXPROCS(0)
+}
+
+// CheckBacklog refuses a new request, with CodeRateLimited, if many others of its class and tenant wait for CPU slots
+// and their queue has not been empty for maxBacklogDuration. A burst that drains within that time is never refused.
+func (r *Request) CheckBacklog() error {
+	const maxBacklogDuration, requestsPerSlot, minRequestCount = time.Second, 4, 16
+	if r.controller == nil {
+		return nil
+	}
+	s := r.controller.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := s.classes[r.class].tenants[r.tenant]
+	if queue == nil || int64(queue.turns.Len()) < max(requestsPerSlot*s.sharedSlotCount, minRequestCount) ||
+		time.Since(queue.waitingSince) < maxBacklogDuration {
+		return nil
+	}
+	return model.Errorf(model.CodeRateLimited, "tenant=%q has request_count=%d of class=%s waiting for a node's processors",
+		r.tenant, queue.turns.Len(), r.class)
 }

@@ -109,6 +109,10 @@ func TestBlockingInTheOnlySlotDoesNotDeadlock(t *testing.T) {
 			ctx, _ := Start(outer, Ingest, "a")
 			return Run(ctx, doNothing)
 		}, 0},
+		{"higher class", func(outer, _ context.Context) error {
+			ctx, _ := Start(outer, Investigation, "a")
+			return Run(ctx, doNothing)
+		}, displacementDelay},
 		{"without Suspend", func(outer, _ context.Context) error { return Run(outer, doNothing) }, 2 * slotLease},
 	}
 	for _, testCase := range testCases {
@@ -156,6 +160,33 @@ func TestRandomNestingAndCancellationLeakNothing(t *testing.T) {
 		return nil
 	})
 	expectIdle(t, controller)
+}
+
+func TestOnlyALastingBacklogRefusesItsTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController(Options{ProcessorCount: 1})
+		var group sync.WaitGroup
+		for range 100 {
+			ctx, _ := controller.Start(t.Context(), Read, "busy")
+			group.Go(func() {
+				_ = RunEach(ctx, 30, func(context.Context, int) error {
+					time.Sleep(time.Millisecond)
+					return nil
+				})
+			})
+		}
+		for _, step := range []struct {
+			delay    time.Duration
+			tenant   string
+			expected model.Code
+		}{{time.Second / 2, "busy", ""}, {time.Second, "busy", model.CodeRateLimited}, {0, "quiet", ""}, {time.Minute, "busy", ""}} {
+			time.Sleep(step.delay)
+			if _, request := controller.Start(t.Context(), Read, step.tenant); getCode(request.CheckBacklog()) != step.expected {
+				t.Errorf("step=%+v returned err=%v", step, request.CheckBacklog())
+			}
+		}
+		group.Wait()
+	})
 }
 
 func TestForEachReturnsPanicsAndAbortsAsErrors(t *testing.T) {

@@ -170,10 +170,15 @@ func (a *Account) Close() {
 // GetRequestLimit returns the memory that one request of the class of ctx may reserve.
 func GetRequestLimit(ctx context.Context) int64 {
 	request := getScope(ctx).request
-	if request.controller == nil {
+	return request.controller.GetRequestLimit(request.class)
+}
+
+// GetRequestLimit returns the memory that one request of class may reserve.
+func (c *Controller) GetRequestLimit(class Class) int64 {
+	if c == nil {
 		return math.MaxInt64
 	}
-	return request.controller.memory.getRequestLimit(request.class)
+	return c.memory.getRequestLimit(class)
 }
 
 // UseMemory waits for sizeBytes of working memory, such as a decoded block or the inputs of a merge, and holds it while

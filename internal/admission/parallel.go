@@ -71,7 +71,7 @@ func visitIndexes(ctx context.Context, nextIndex *atomic.Int64, count int, work 
 }
 
 // abortion is the panic value of Abort.
-type abortion struct{ err error }
+type abortion struct{ error }
 
 // Abort unwinds the goroutine to the nearest RecoverPanic, which returns err. It is for an error of Yield or Reserve in
 // a callback that cannot return one.
@@ -83,7 +83,7 @@ func RecoverPanic(err *error) {
 	switch cause := recover().(type) {
 	case nil:
 	case abortion:
-		*err = cause.err
+		*err = cause.error
 	default:
 		slog.Error("a request panicked", "cause", cause, "stack", string(debug.Stack()))
 		*err = model.Errorf(model.CodeUnavailable, "internal error, whose stack is in the node's log: %v", cause)

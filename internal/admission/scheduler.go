@@ -13,6 +13,8 @@ const (
 	sliceDuration = 2 * time.Millisecond
 	// slotLease is the time without Yield after which waiters take a slot. Its holder continues without one.
 	slotLease = 250 * time.Millisecond
+	// displacementDelay is the shorter time after which a higher class no longer waits for that slot.
+	displacementDelay = 10 * time.Millisecond
 	// maxGuaranteedCredit is the idle time for which a class accumulates its guaranteed share.
 	maxGuaranteedCredit = 50 * time.Millisecond
 )
@@ -77,15 +79,22 @@ func (s *scheduler) hasWaiters(class Class) bool {
 	return s.classes[class].waiterCount > 0
 }
 
-func (s *scheduler) hasFreeSharedSlotLocked() bool {
-	return int64(len(s.holders))-s.classes[Ingest].held < s.sharedSlotCount
+// countSharedSlotsLocked returns the number of shared slots that class has to wait for.
+func (s *scheduler) countSharedSlotsLocked(class Class, now time.Duration) (count int64) {
+	for _, held := range s.holders {
+		if owner := held.request.class; owner != Ingest && (owner <= class || s.getSliceAge(held, now) < displacementDelay) {
+			count++
+		}
+	}
+	return count
 }
 
-func (s *scheduler) hasFreeSlotLocked(class Class) bool {
+func (s *scheduler) hasFreeSlotLocked(class Class, now time.Duration) bool {
+	freeCount := s.processorCount - s.classes[Ingest].held
 	if class == Ingest {
-		return s.classes[Ingest].held < s.processorCount
+		return freeCount > 0
 	}
-	return int64(len(s.holders)) < s.processorCount && s.hasFreeSharedSlotLocked()
+	return s.countSharedSlotsLocked(class, now) < min(s.sharedSlotCount, freeCount)
 }
 
 // acquire ends the slice of target, if it has one, and waits for its next. It returns at once if another goroutine
@@ -126,7 +135,7 @@ func (s *scheduler) acquireOrEnqueue(target *slot, limits *QueueLimits) (queued 
 	}
 	if s.waiterCount == 0 {
 		s.releaseLocked(target, now)
-		if s.hasFreeSlotLocked(request.class) && queue.isBelowTenantLimit(request.tenant) {
+		if s.hasFreeSlotLocked(request.class, now) && queue.isBelowTenantLimit(request.tenant) {
 			s.holdLocked(target, now)
 			return nil, nil
 		}
@@ -175,7 +184,7 @@ func (s *scheduler) grantLocked(now time.Duration) {
 		if next == nil {
 			if !s.isExpiryPending {
 				s.isExpiryPending = true
-				time.AfterFunc(slotLease/4, s.expireSlots)
+				time.AfterFunc(displacementDelay, s.expireSlots)
 			}
 			return
 		}
@@ -191,13 +200,13 @@ func (s *scheduler) grantLocked(now time.Duration) {
 func (s *scheduler) selectWaiterLocked(now time.Duration) *waiter {
 	for class := range classCount {
 		queue := &s.classes[class]
-		if queue.waiterCount > 0 && now >= queue.guaranteedAt && s.hasFreeSharedSlotLocked() &&
+		if queue.waiterCount > 0 && now >= queue.guaranteedAt && s.countSharedSlotsLocked(class, now) < s.sharedSlotCount &&
 			queue.held*100 < policies[class].guaranteedCPUPercent*s.sharedSlotCount {
 			return queue.peek()
 		}
 	}
 	for class := range classCount {
-		if s.hasFreeSlotLocked(class) {
+		if s.classes[class].waiterCount > 0 && s.hasFreeSlotLocked(class, now) {
 			if next := s.classes[class].peek(); next != nil {
 				return next
 			}

@@ -119,6 +119,11 @@ func (r *Router) HandleInClass(
 		}
 		ctx, admitted := r.options.Admission.Start(request.Context(), class, tenant)
 		defer admitted.Finish()
+		if class == admission.Read && scope == ScopeRead {
+			if err := admitted.CheckBacklog(); err != nil {
+				return err
+			}
+		}
 		if scope == ScopeRead || scope == ScopeIngest { // An operator must reach an overloaded node.
 			if err := admitted.Reserve(estimateRequestBytes(request)); err != nil {
 				return err

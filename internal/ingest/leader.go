@@ -91,6 +91,7 @@ func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed 
 		return nil, model.Errorf(model.CodeInvalidArgument, "X-Watermark=%s is more than %s after the server time %s; check the sender's clock",
 			model.Time(routed.Metadata.Watermark), maxClockSkew, model.Time(payload.Options.ReceiveTime))
 	}
+	payload.Options.Reserve = ticket.Reserve
 	err = s.decompress(ctx, ticket, routed, func(decompressed []byte) error {
 		if err := s.rates.consume(stream.Tenant, stream.Signal, cmp.Or(routed.JSONBytes, int64(len(decompressed)))); err != nil {
 			return err
@@ -122,15 +123,15 @@ func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replic
 
 // decompress reserves the memory for decoding the batch, waits for a processor, and calls visit with the payload.
 func (s *Service) decompress(ctx context.Context, ticket *admission.Request, batch *routedBatch, visit func(decompressed []byte) error) error {
-	// The decoded columns, or the converted JSON, are at most about as large as the payload.
+	const copyCount = 2 // The payload, and its rows or its conversion from JSON.
 	estimatedBytes := int64(otlp.EstimateDecompressedSize(batch.Encoding, batch.Body))
-	if err := ticket.Reserve(estimatedBytes); err != nil {
+	if err := ticket.Reserve(copyCount * estimatedBytes); err != nil {
 		return err
 	}
 	payload := shard.Payload{Body: batch.Body, Encoding: batch.Encoding}
 	return admission.Run(ctx, func(context.Context) error {
 		return payload.Decompress(func(decompressed []byte) error {
-			if err := ticket.Reserve(max(int64(len(decompressed))-estimatedBytes, 0)); err != nil {
+			if err := ticket.Reserve(copyCount * max(int64(len(decompressed))-estimatedBytes, 0)); err != nil {
 				return err
 			}
 			return visit(decompressed)

@@ -7,6 +7,7 @@
 package logql
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -70,8 +71,8 @@ func parseTask(work task) (p *program, err error) {
 }
 
 // newPipeline returns a pipeline for one goroutine.
-func (p *program) newPipeline() (*pipeline, error) {
-	compiled, err := compilePipeline(p.log)
+func (p *program) newPipeline(ctx context.Context) (*pipeline, error) {
+	compiled, err := compilePipeline(ctx, p.log)
 	switch {
 	case err != nil:
 		return nil, err
@@ -101,14 +102,15 @@ func compileTask(argument []byte) (query.Selector, error) {
 	return query.Selector{
 		MatchOrigin: func(origin []byte) bool { return matchStream(p.log.Matchers, streamLabels.Get(origin)) },
 		Reduce: func(source *block.Block) ([]byte, error) {
-			compiled, err := p.newPipeline()
+			ctx := context.TODO()
+			compiled, err := p.newPipeline(ctx)
 			switch {
 			case err != nil:
 				return nil, err
 			case p.Entries != nil:
-				return p.Entries.selectEntries(compiled, source), nil
+				return p.Entries.selectEntries(ctx, compiled, source)
 			case p.Samples != nil:
-				return p.aggregateSamples(compiled, source)
+				return p.aggregateSamples(ctx, compiled, source)
 			default:
 				return encodeStreams(source), nil
 			}
@@ -117,8 +119,10 @@ func compileTask(argument []byte) (query.Selector, error) {
 }
 
 // buildScan returns the scan that executes a task, and whether its pipeline can drop a scanned row.
-func (p *program) buildScan(times model.TimeRange) (request query.ScanRequest, dropsLines bool, err error) {
-	compiled, err := p.newPipeline()
+func (p *program) buildScan(
+	ctx context.Context, times model.TimeRange,
+) (request query.ScanRequest, dropsLines bool, err error) {
+	compiled, err := p.newPipeline(ctx)
 	if err != nil {
 		return request, false, err
 	}
@@ -155,7 +159,9 @@ func encodeStreams(source *block.Block) []byte {
 
 // ListStreams returns the sorted label sets of the streams that match any of selectors and have a line in times.
 func (e *Engine) ListStreams(ctx context.Context, snapshot catalog.Snapshot, selectors []string, times model.TimeRange) ([][]Label, error) {
-	const maxStreamBytes = 128 << 20
+	const copyCount = 4 // A label set exists as a key, as labels and in the response.
+	memory := newGrowingReservation(ctx)
+	defer memory.Close()
 	encodedSets, sizeBytes := map[string]bool{}, 0
 	for _, selector := range selectors {
 		p, err := parseTask(task{Text: selector})
@@ -163,7 +169,7 @@ func (e *Engine) ListStreams(ctx context.Context, snapshot catalog.Snapshot, sel
 			return nil, err
 		}
 		p.log.Stages = nil
-		request, _, err := p.buildScan(times)
+		request, _, err := p.buildScan(ctx, times)
 		if err != nil {
 			return nil, err
 		}
@@ -175,10 +181,7 @@ func (e *Engine) ListStreams(ctx context.Context, snapshot catalog.Snapshot, sel
 					encodedSets[string(set)], sizeBytes = true, sizeBytes+len(set)
 				}
 			}
-			if sizeBytes > maxStreamBytes {
-				return model.Errorf(model.CodeInvalidArgument, "the labels of the streams exceed %d bytes: narrow the selector or the time range", maxStreamBytes)
-			}
-			return reader.Err()
+			return cmp.Or(reader.Err(), memory.growTo(copyCount*int64(sizeBytes)))
 		})
 		if err != nil {
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -12,10 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const (
-	minBatchRows   = 2048 // For a pipeline that drops lines.
-	maxResultBytes = 256 << 20
-)
+const minBatchRows = 2048 // For a pipeline that drops lines.
 
 // Entry is a line of the result of a log query.
 type Entry struct {
@@ -62,13 +60,19 @@ func (t *entryTask) keepFirst(entries []Entry) []Entry {
 	return slices.Delete(entries, min(len(entries), t.Limit), len(entries))
 }
 
-func (t *entryTask) selectEntries(compiled *pipeline, source *block.Block) []byte {
+func (t *entryTask) selectEntries(ctx context.Context, compiled *pipeline, source *block.Block) ([]byte, error) {
 	times, ordinals := source.GetTimes(), source.FindColumn(block.ColumnOrdinal, block.Int)
 	rows := slices.Clone(block.GetRowSequence(source.RowCount))
 	slices.SortFunc(rows, func(a, b uint32) int { return t.orient(cmp.Compare(times[a], times[b])) })
 	reader := newLineReader(source, &compiled.demand)
 	var entries []Entry
-	for _, row := range rows {
+	var sizeBytes int64
+	memory := newGrowingReservation(ctx)
+	defer memory.Close()
+	for position, row := range rows {
+		if position%rowsPerYield == 0 {
+			admission.YieldOrAbort(ctx)
+		}
 		if len(entries) >= t.Limit && times[row] != entries[len(entries)-1].TimeNanos {
 			break
 		}
@@ -77,9 +81,13 @@ func (t *entryTask) selectEntries(compiled *pipeline, source *block.Block) []byt
 				TimeNanos: current.timeNanos, Line: current.text, Labels: slices.SortedFunc(slices.Values(current.labels), compareLabels),
 				Source: source.GetOrigin(int(row)).Source, Ordinal: ordinals.GetRowInt(int(row)),
 			})
+			sizeBytes += measureEntries(entries[len(entries)-1:])
+			if err := memory.growTo(sizeBytes); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return wire.Marshal(entryPartial{t.keepFirst(entries), query.DescribeRows(times)})
+	return wire.Marshal(entryPartial{t.keepFirst(entries), query.DescribeRows(times)}), nil
 }
 
 // EntryRequest is a log query.
@@ -97,7 +105,7 @@ func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, req
 	if err != nil {
 		return nil, err
 	}
-	scan, dropsLines, err := p.buildScan(request.Times)
+	scan, dropsLines, err := p.buildScan(ctx, request.Times)
 	if err != nil {
 		return nil, err
 	}
@@ -105,34 +113,33 @@ func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, req
 		scan.Limit = max(minBatchRows, 2*request.Limit)
 	}
 	var entries []Entry
-	addedBytes := 0
+	var sizeBytes int64
+	memory := newGrowingReservation(ctx)
+	defer memory.Close()
 	err = e.queries.ScanInBatches(ctx, snapshot, scan, func(encoded []byte) (query.ScannedRows, error) {
 		var partial entryPartial
 		err := wire.Unmarshal(encoded, &partial)
-		entries, addedBytes = append(entries, partial.Entries...), addedBytes+len(encoded)
-		if err == nil && (len(entries) >= 2*request.Limit || addedBytes >= maxResultBytes) {
-			entries, addedBytes = selection.keepFirst(entries), 0
-			err = checkResultSize(entries)
+		entries, sizeBytes = append(entries, partial.Entries...), sizeBytes+measureEntries(partial.Entries)
+		if len(entries) >= 2*request.Limit || sizeBytes >= admission.GetRequestLimit(ctx)/2 {
+			entries = selection.keepFirst(entries)
+			sizeBytes = measureEntries(entries)
 		}
-		return partial.Rows, err
+		return partial.Rows, cmp.Or(err, memory.growTo(sizeBytes))
 	}, func() bool { return len(entries) >= request.Limit })
 	if err != nil {
 		return nil, err
 	}
-	entries = selection.keepFirst(entries)
-	return entries, checkResultSize(entries)
+	return selection.keepFirst(entries), nil
 }
 
-func checkResultSize(entries []Entry) error {
-	sizeBytes := 0
+// measureEntries returns the memory of entries and of their encoding.
+func measureEntries(entries []Entry) (sizeBytes int64) {
+	const entryBytes, labelBytes = 80, 40
 	for _, entry := range entries {
-		sizeBytes += len(entry.Line)
+		sizeBytes += entryBytes + 2*int64(len(entry.Line))
 		for _, label := range entry.Labels {
-			sizeBytes += len(label.Name) + len(label.Value)
+			sizeBytes += labelBytes + 2*int64(len(label.Name)+len(label.Value))
 		}
 	}
-	if sizeBytes > maxResultBytes {
-		return model.Errorf(model.CodeInvalidArgument, "the lines have size_bytes=%d; the limit is %d: lower the limit parameter", sizeBytes, maxResultBytes)
-	}
-	return nil
+	return sizeBytes
 }

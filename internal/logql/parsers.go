@@ -176,8 +176,9 @@ func compileLogfmtParser(parser *syntax.LogfmtParser) stage {
 }
 
 func compileRegexpParser(expression *regexp.Regexp) stage {
+	limit, _ := computeTextLimit(expression.String()) // The parser has checked the size.
 	return func(l *line) bool {
-		for index, value := range expression.FindStringSubmatch(l.text) {
+		for index, value := range expression.FindStringSubmatch(limit.checkText(l.text)) {
 			if name := expression.SubexpNames()[index]; name != "" {
 				l.extractLabel(name, value)
 			}

@@ -1,6 +1,7 @@
 package logql
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -20,6 +21,7 @@ type stage func(*line) bool
 
 // pipeline is a compiled log query. It is not safe for concurrent use.
 type pipeline struct {
+	ctx context.Context // Of the goroutine that runs it.
 	// filters are what the query engine evaluates, with its indexes and without rebuilding bodies. stages is the rest.
 	filters []query.Filter
 	stages  []stage
@@ -28,8 +30,8 @@ type pipeline struct {
 	dropsLines bool
 }
 
-func compilePipeline(source *syntax.LogQuery) (*pipeline, error) {
-	p := &pipeline{demand: demand{names: map[string]bool{}}}
+func compilePipeline(ctx context.Context, source *syntax.LogQuery) (*pipeline, error) {
+	p := &pipeline{ctx: ctx, demand: demand{names: map[string]bool{}}}
 	for _, matcher := range source.Matchers {
 		if values := listAcceptedValues(matcher); matcher.Name == labelService && len(values) > 0 {
 			p.filters = append(p.filters, query.Filter{Field: kernel.FieldService, Op: query.OpIn, Value: values})
@@ -117,7 +119,7 @@ func (p *pipeline) addLineFilter(filter *syntax.LineFilter, hasStoredText bool) 
 		if err != nil {
 			return model.Errorf(model.CodeInvalidArgument, "line filter: %v", err)
 		}
-		isMatch = func(text string) bool { return expression.Match([]byte(text)) }
+		isMatch = func(text string) bool { return expression.Match(p.ctx, []byte(text)) }
 	}
 	// The query engine never matches an absent body, which is an empty line here.
 	canPushDown := hasStoredText && !filter.IsNegated && !isMatch("")
@@ -153,7 +155,8 @@ var comparisons = map[string]func(a, b float64) bool{
 func (p *pipeline) compileLabelFilter(filter *syntax.LabelFilter) stage {
 	if matcher := filter.Matcher; matcher != nil {
 		p.demand.addNames(matcher.Name)
-		return func(l *line) bool { return matcher.Matches(l.getLabel(matcher.Name)) }
+		isMatch := compileMatcher(matcher)
+		return func(l *line) bool { return isMatch(l.getLabel(matcher.Name)) }
 	}
 	if compare := comparisons[filter.Operator]; compare != nil {
 		p.demand.addNames(filter.Name)
@@ -261,13 +264,15 @@ func (p *pipeline) compileLabelFormat(format *syntax.LabelFormat) (stage, error)
 }
 
 func (p *pipeline) compileLabelSelection(selection *syntax.LabelSelection) stage {
+	matchers := map[*labels.Matcher]func(string) bool{}
 	for _, matcher := range selection.Matchers {
+		matchers[matcher] = compileMatcher(matcher)
 		p.demand.addNames(matcher.Name)
 	}
 	return func(l *line) bool {
 		l.labels = slices.DeleteFunc(l.labels, func(label Label) bool {
 			isListed := slices.ContainsFunc(selection.Matchers, func(matcher *labels.Matcher) bool {
-				return matcher.Name == label.Name && matcher.Matches(label.Value)
+				return matcher.Name == label.Name && matchers[matcher](label.Value)
 			})
 			if selection.IsKeep {
 				return !isListed && label.Name != labelError && label.Name != labelErrorDetails

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/logql/syntax"
@@ -19,8 +20,9 @@ import (
 )
 
 const (
-	maxTableBytes = 256 << 20
-	maxPointCount = 10_000_000
+	// tableCopyCount is the memory per byte of a table: it is encoded, or converted to series, while it exists.
+	tableCopyCount = 2
+	bytesPerPoint  = 16
 )
 
 // Steps is the evaluation times of a metric query: Count times from StartNanos, IntervalNanos apart.
@@ -97,10 +99,6 @@ func (t *table) mergePartial(partial []byte) error {
 			t.sizeBytes += merged.histogram.GetSizeBytes()
 		}
 	}
-	if t.sizeBytes > maxTableBytes {
-		return model.Errorf(model.CodeInvalidArgument,
-			"the query has more than %d series, whose steps exceed %d bytes: aggregate with sum by (...) or raise the step", len(t.series)-1, maxTableBytes)
-	}
 	return reader.Err()
 }
 
@@ -114,7 +112,7 @@ func (p *program) selectSeriesLabels(l *line, unwrapped string) []Label {
 	return set
 }
 
-func (p *program) aggregateSamples(compiled *pipeline, source *block.Block) ([]byte, error) {
+func (p *program) aggregateSamples(ctx context.Context, compiled *pipeline, source *block.Block) ([]byte, error) {
 	var unwrapped string
 	for _, parsed := range p.log.Stages {
 		if unwrap, isUnwrap := parsed.(*syntax.Unwrap); isUnwrap {
@@ -123,7 +121,12 @@ func (p *program) aggregateSamples(compiled *pipeline, source *block.Block) ([]b
 	}
 	t, reader := newTable(p.aggregation), newLineReader(source, &compiled.demand)
 	var labelSet []byte
+	memory := newGrowingReservation(ctx)
+	defer memory.Close()
 	for row, timeNanos := range source.GetTimes() {
+		if row%rowsPerYield == 0 {
+			admission.YieldOrAbort(ctx)
+		}
 		steps := p.findSteps(timeNanos)
 		if steps.first > steps.last {
 			continue
@@ -141,6 +144,9 @@ func (p *program) aggregateSamples(compiled *pipeline, source *block.Block) ([]b
 		}
 		labelSet = appendLabelSet(labelSet[:0], p.selectSeriesLabels(current, unwrapped))
 		t.getAccumulator(labelSet, steps).add(&t.reduction, sample{timeNanos, current.value})
+		if err := memory.growTo(tableCopyCount * t.sizeBytes); err != nil {
+			return nil, err
+		}
 	}
 	var partial []byte
 	for labelSet, accumulators := range t.series {
@@ -156,26 +162,44 @@ func (p *program) aggregateSamples(compiled *pipeline, source *block.Block) ([]b
 func (e *Engine) evaluateRange(ctx context.Context, snapshot catalog.Snapshot, aggregation *syntax.RangeAggregation, work sampleTask) (promql.Matrix, error) {
 	work.Steps.StartNanos -= int64(aggregation.Offset)
 	p := &program{task: task{Text: aggregation.Text, Samples: &work}, log: &aggregation.Log, aggregation: aggregation}
-	request, _, err := p.buildScan(model.TimeRange{
+	request, _, err := p.buildScan(ctx, model.TimeRange{
 		Start: work.Steps.StartNanos - int64(aggregation.Range) + 1, End: work.Steps.GetTime(int64(work.Steps.Count-1)) + 1,
 	})
 	if err != nil {
 		return nil, err
 	}
 	t := newTable(aggregation)
-	if err := e.queries.ScanReduced(ctx, snapshot, request, t.mergePartial); err != nil {
+	memory := newGrowingReservation(ctx)
+	defer memory.Close()
+	err = e.queries.ScanReduced(ctx, snapshot, request, func(partial []byte) error {
+		if err := t.mergePartial(partial); err != nil {
+			return err
+		}
+		return memory.growTo(t.sizeBytes)
+	})
+	if err != nil {
 		return nil, err
 	}
 	var matrix promql.Matrix
-	pointCount := 0
+	err = admission.Run(ctx, func(ctx context.Context) (err error) {
+		matrix, err = t.buildMatrix(ctx, aggregation)
+		return err
+	})
+	return matrix, err
+}
+
+// buildMatrix returns the sorted series of t, which stay reserved until the end of the request.
+func (t *table) buildMatrix(ctx context.Context, aggregation *syntax.RangeAggregation) (promql.Matrix, error) {
+	var matrix promql.Matrix
 	for labelSet, accumulators := range t.series {
 		builder := labels.NewScratchBuilder(0)
 		for _, label := range parseLabelSet(labelSet) {
 			builder.Add(label.Name, label.Value)
 		}
 		points := t.computePoints(ctx, aggregation, accumulators)
-		if pointCount += len(points); pointCount > maxPointCount {
-			return nil, model.Errorf(model.CodeInvalidArgument, "the query has more than %d points: aggregate with sum by (...) or raise the step", maxPointCount)
+		sizeBytes := int64(tableCopyCount*len(labelSet) + bytesPerPoint*cap(points))
+		if err := cmp.Or(ctx.Err(), admission.Reserve(ctx, sizeBytes)); err != nil {
+			return nil, err
 		}
 		matrix = append(matrix, promql.Series{Metric: builder.Labels(), Floats: points})
 	}
@@ -191,7 +215,7 @@ func (t *table) computePoints(ctx context.Context, aggregation *syntax.RangeAggr
 		ordered[index] = accumulators[steps]
 	}
 	var points []promql.FPoint
-	for step := int64(0); len(ranges) > 0 && ctx.Err() == nil; step++ {
+	for step := int64(0); len(ranges) > 0 && (step%rowsPerYield != 0 || admission.Yield(ctx) == nil); step++ {
 		step = max(step, ranges[0].first)
 		var window accumulator
 		for index := 0; index < len(ranges) && ranges[index].first <= step; index++ {

@@ -140,17 +140,22 @@ var templateFunctions = template.FuncMap{
 	},
 }
 
+type limitedRegexp struct {
+	*regexp.Regexp
+	textLimit
+}
+
 // lineTemplate is not safe for concurrent use.
 type lineTemplate struct {
 	template    *template.Template
 	current     *line
 	values      map[string]string
 	output      []byte
-	expressions map[string]*regexp.Regexp
+	expressions map[string]limitedRegexp
 }
 
 func compileTemplate(text string, needed *demand) (*lineTemplate, error) {
-	t := &lineTemplate{values: map[string]string{}, expressions: map[string]*regexp.Regexp{}}
+	t := &lineTemplate{values: map[string]string{}, expressions: map[string]limitedRegexp{}}
 	functions := template.FuncMap{
 		"__line__":      func() string { return t.current.text },
 		"__timestamp__": func() time.Time { return time.Unix(0, t.current.timeNanos).UTC() },
@@ -210,17 +215,22 @@ func (t *lineTemplate) newReplacer(replace func(*regexp.Regexp, string, string) 
 	const maxCachedExpressions = 16
 	return func(source, text, replacement string) (string, error) {
 		expression := t.expressions[source]
-		if expression == nil {
+		if expression.Regexp == nil {
 			var err error
-			if expression, err = regexp.Compile(source); err != nil {
+			expression.textLimit, err = computeTextLimit(source)
+			if err == nil {
+				expression.Regexp, err = regexp.Compile(source)
+			}
+			if err != nil {
 				return "", err
 			}
 			if len(t.expressions) < maxCachedExpressions {
 				t.expressions[source] = expression
 			}
 		}
+		expression.checkText(text)
 		maxResultBytes := len(text)*(1+strings.Count(replacement, "$")) + len(expression.FindAllStringIndex(text, maxTemplateBytes))*len(replacement)
-		return limitGrowth(maxResultBytes, func() string { return replace(expression, text, replacement) })
+		return limitGrowth(maxResultBytes, func() string { return replace(expression.Regexp, text, replacement) })
 	}
 }
 

@@ -143,7 +143,9 @@ func (n *node) registerInterfaces(router *api.Router) {
 	otlpapi.Register(router, n.ingest)
 	coverageapi.Register(router, n.coverage)
 	queryapi.Register(router, n.queries)
-	promQL := promquery.NewEngine(n.queries, promquery.Options{Registerer: n.registry})
+	promQL := promquery.NewEngine(n.queries, promquery.Options{
+		MaxRequestBytes: n.admission.GetRequestLimit(admission.Read), Registerer: n.registry,
+	})
 	promapi.Register(router, promQL)
 	lokiapi.Register(router, logql.NewEngine(n.queries, promQL))
 	jaegerapi.Register(router, n.queries)

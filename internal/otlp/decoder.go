@@ -23,6 +23,9 @@ const (
 	maxAttributeKeyCount = 16384
 )
 
+// reservationStepBytes is the decoded size between two calls of Options.Reserve.
+const reservationStepBytes = 1 << 20
+
 // maxPooledPayloadBytes bounds pooled buffers, and the payload that the attributes of a pooled decoder can keep alive.
 const maxPooledPayloadBytes = 8 << 20
 
@@ -40,6 +43,7 @@ type decoder struct {
 	isRejected     bool  // The current record, or a message that contains it, is invalid.
 	rejection      string
 	remainingBytes int // Of the limit on the decoded size.
+	reserveAtBytes int // The value of remainingBytes below which more memory is needed.
 
 	attributes []attribute // Of the current record.
 	extra      []byte      // Of the current record.
@@ -83,6 +87,7 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 	d.options, d.isRejected = options, false
 	d.start(block.NewRecords(options.Tenant, options.Signal, len(payload)))
 	d.remainingBytes = min(maxDecodedBytes, minDecodedLimitBytes+maxExpansionRatio*len(payload))
+	d.reserveAtBytes = max(d.remainingBytes-max(len(payload), reservationStepBytes), 0)
 	switch {
 	case options.Format == FormatOTLP && options.Signal < model.SignalCount:
 		d.decodeRequest(payload)
@@ -153,10 +158,22 @@ func (d *decoder) reject(format string, arguments ...any) {
 
 // chargeBytes counts sizeBytes against the limit on the decoded size.
 func (d *decoder) chargeBytes(sizeBytes int) {
-	if d.remainingBytes -= sizeBytes; d.remainingBytes < 0 {
+	d.remainingBytes -= sizeBytes
+	if d.remainingBytes < d.reserveAtBytes {
+		d.extendReservation()
+	}
+}
+
+func (d *decoder) extendReservation() {
+	if d.remainingBytes < 0 {
 		d.fail(model.CodeTooLarge, "the decoded batch exceeds %d times its payload size or %d bytes; send smaller batches",
 			maxExpansionRatio, maxDecodedBytes)
 	}
+	next := max(d.remainingBytes-reservationStepBytes, 0)
+	if d.err == nil && d.options.Reserve != nil {
+		d.err = d.options.Reserve(int64(d.reserveAtBytes - next))
+	}
+	d.reserveAtBytes = next
 }
 
 func (d *decoder) checkAttributeCount(messageName string, count int) {

@@ -49,7 +49,7 @@ type Limits struct {
 	MaxNestingDepth   int // Of arrays and maps in one value.
 }
 
-// Options are the inputs of Decode other than the payload. A log entry must record all of them.
+// Options are the inputs of Decode other than the payload. A log entry must record all but Reserve.
 type Options struct {
 	Format      Format
 	Signal      model.Signal
@@ -62,6 +62,8 @@ type Options struct {
 	Version     int // Zero selects the newest.
 	// RefusedRows are ascending rows that the leader removed from the decoded records. They count as rejected.
 	RefusedRows []uint32
+	// Reserve, if set, is called before the rows grow beyond the size of the payload. Its error ends Decode.
+	Reserve func(sizeBytes int64) error
 }
 
 // Batch is a decoded request. It does not alias the payload.

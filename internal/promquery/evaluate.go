@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -44,6 +45,7 @@ func (r *Reader) newEvaluation(lookbackDelta time.Duration) *evaluation {
 	if lookbackDelta <= 0 {
 		lookbackDelta = defaultLookbackDelta
 	}
+	r.lookbackMillis = lookbackDelta.Milliseconds()
 	return &evaluation{
 		queryable: queryable{reader: r, loaded: map[*labels.Matcher][]storage.Series{}}, lookbackDelta: lookbackDelta, results: map[parser.Expr]promql.Matrix{},
 	}
@@ -63,14 +65,27 @@ func (r *Reader) Evaluate(ctx context.Context, text string, steps Steps, lookbac
 	return value, e.annotations, err
 }
 
-// finishQuery rewrites and executes a prepared query.
-func (e *evaluation) finishQuery(ctx context.Context, prepared promql.Query, statement *parser.EvalStmt, steps Steps) (parser.Value, error) {
+// finishQuery rewrites and executes a prepared query in a CPU slot.
+func (e *evaluation) finishQuery(
+	ctx context.Context, prepared promql.Query, statement *parser.EvalStmt, steps Steps,
+) (value parser.Value, err error) {
+	e.reader.builtLabelBytes = estimateBuiltLabelBytes(statement.Expr)
+	err = admission.Run(ctx, func(ctx context.Context) (err error) {
+		value, err = e.computeValue(ctx, prepared, statement, steps)
+		return err
+	})
+	return value, err
+}
+
+func (e *evaluation) computeValue(
+	ctx context.Context, prepared promql.Query, statement *parser.EvalStmt, steps Steps,
+) (parser.Value, error) {
 	hasOrder := hasSpecifiedOrder(statement.Expr)
 	if err := e.rewrite(ctx, &statement.Expr, steps); err != nil {
 		return nil, classifyError(ctx, err)
 	}
 	if matrix, isEvaluated := e.results[statement.Expr]; isEvaluated && steps.Interval > 0 {
-		return promql.Matrix(sortInParallel(e.reader.engine, matrix, compareSeries)), nil
+		return promql.Matrix(sortInParallel(ctx, e.reader.engine, matrix, compareSeries)), nil
 	}
 	result := prepared.Exec(ctx)
 	if result.Err != nil {
@@ -127,6 +142,10 @@ func (e *evaluation) execute(ctx context.Context, source *queryable, expression 
 
 // rewrite replaces subexpressions of *expression, which the engine will evaluate at steps, from the leaves upward.
 func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps Steps) error {
+	// Even a number has a point at each step, in a slice that is copied as it grows.
+	if err := e.reader.reserveBytes(2 * int(steps.count()) * enginePointBytes); err != nil {
+		return storageError{err}
+	}
 	var children []*parser.Expr
 	var orderedInput *parser.Expr // The child whose order can affect the result.
 	switch node := (*expression).(type) {
@@ -172,7 +191,7 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 			return err
 		}
 	}
-	e.finishCall(expression, steps)
+	e.finishCall(ctx, expression, steps)
 	if orderedInput == nil || hasStableOrder(*orderedInput, steps) {
 		return nil
 	}
@@ -180,12 +199,12 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 }
 
 // finishCall rewrites *expression, if it is a call, after its arguments.
-func (e *evaluation) finishCall(expression *parser.Expr, steps Steps) {
+func (e *evaluation) finishCall(ctx context.Context, expression *parser.Expr, steps Steps) {
 	call, isCall := (*expression).(*parser.Call)
 	switch {
 	case !isCall:
 	case call.Func.Name == "histogram_quantile":
-		if matrix, err := e.computeHistogramQuantile(call, steps); err == nil {
+		if matrix, err := e.computeHistogramQuantile(ctx, call, steps); err == nil {
 			e.replaceWithMatrix(expression, steps, matrix)
 		}
 	case call.Func.Name == "start_timestamp":

@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"strconv"
@@ -10,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 // classicHistogram is the bucket series that differ only in le.
@@ -25,7 +28,9 @@ type bucketSeries struct {
 
 // computeHistogramQuantile returns the result of a call of histogram_quantile on an evaluated argument, sorted by labels.
 // The engine would parse le and group the buckets again at every step.
-func (e *evaluation) computeHistogramQuantile(call *parser.Call, steps Steps) (promql.Matrix, error) {
+func (e *evaluation) computeHistogramQuantile(
+	ctx context.Context, call *parser.Call, steps Steps,
+) (promql.Matrix, error) {
 	argument := call.Args[0]
 	if invariant, isInvariant := argument.(*parser.StepInvariantExpr); isInvariant {
 		argument = invariant.Expr
@@ -40,10 +45,11 @@ func (e *evaluation) computeHistogramQuantile(call *parser.Call, steps Steps) (p
 		return nil, err
 	}
 	matrix, notes := make(promql.Matrix, len(histograms)), make([]annotations.Annotations, e.reader.engine.countPartitions(len(input)))
-	runPartitions(len(histograms), len(notes), func(partition, first, end int) {
+	runPartitions(ctx, len(histograms), len(notes), func(ctx context.Context, partition, first, end int) {
 		results := make([]float64, steps.count())
 		var buckets promql.Buckets
 		for index := first; index < end; index++ {
+			admission.YieldOrAbort(ctx)
 			for step := range results {
 				results[step] = absentValue
 				if buckets = histograms[index].takeBuckets(buckets[:0], steps.getTime(step)); len(buckets) == 0 {

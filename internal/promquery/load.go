@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/query"
 )
 
@@ -49,7 +50,10 @@ const maxLabelOrderedCount = 256
 
 // scanSeries executes requests whose reduction returns chunks. It returns one *storedSeries per label set, in an order
 // that depends only on their labels.
-func (r *Reader) scanSeries(ctx context.Context, requests []query.ScanRequest, isSortedByLabels bool) ([]storage.Series, error) {
+func (r *Reader) scanSeries(
+	ctx context.Context, requests []query.ScanRequest, isSortedByLabels bool,
+) (_ []storage.Series, err error) {
+	defer admission.RecoverPanic(&err)
 	var partials [][]byte
 	offsets := []int{0} // Of the chunks of each partial result.
 	for _, request := range requests {
@@ -61,16 +65,16 @@ func (r *Reader) scanSeries(ctx context.Context, requests []query.ScanRequest, i
 			return nil, err
 		}
 	}
-	chunks, order, err := r.engine.parsePartials(partials, offsets)
+	chunks, order, err := r.engine.parsePartials(ctx, partials, offsets)
 	if err != nil {
 		return nil, err
 	}
-	series := r.groupChunks(chunks, sortByHash(order))
+	series := r.groupChunks(ctx, chunks, sortByHash(order))
 	if err := r.reserveBytes(len(series) * bytesPerSeries); err != nil {
 		return nil, err
 	}
 	if isSortedByLabels || len(series) <= maxLabelOrderedCount {
-		series = sortInParallel(r.engine, series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+		series = sortInParallel(ctx, r.engine, series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	}
 	return series, nil
 }
@@ -88,12 +92,13 @@ func (e *Engine) countChunkPartitions(chunkCount int) int {
 }
 
 // parsePartials returns the chunks of partials, which start at offsets.
-func (e *Engine) parsePartials(partials [][]byte, offsets []int) ([]chunk, []hashedChunk, error) {
+func (e *Engine) parsePartials(ctx context.Context, partials [][]byte, offsets []int) ([]chunk, []hashedChunk, error) {
 	chunks, hashed := make([]chunk, offsets[len(partials)]), make([]hashedChunk, offsets[len(partials)])
 	errs := make([]error, e.countChunkPartitions(len(chunks)))
-	runPartitions(len(partials), len(errs), func(partition, first, end int) {
+	runPartitions(ctx, len(partials), len(errs), func(ctx context.Context, partition, first, end int) {
 		var parser chunkParser
 		for partialIndex := first; partialIndex < end; partialIndex++ {
+			admission.YieldOrAbort(ctx)
 			firstIndex, endIndex := offsets[partialIndex], offsets[partialIndex+1]
 			if errs[partition] = parser.parseChunks(chunks[firstIndex:endIndex], partials[partialIndex]); errs[partition] != nil {
 				return
@@ -134,9 +139,9 @@ func sortByHash(order []hashedChunk) []hashedChunk {
 }
 
 // groupChunks returns the series of chunks, in the given order of hashes and then by labels.
-func (r *Reader) groupChunks(chunks []chunk, order []hashedChunk) []storage.Series {
+func (r *Reader) groupChunks(ctx context.Context, chunks []chunk, order []hashedChunk) []storage.Series {
 	partitions := make([][]storedSeries, r.engine.countChunkPartitions(len(order)))
-	runPartitions(len(order), len(partitions), func(partition, first, end int) {
+	runPartitions(ctx, len(order), len(partitions), func(_ context.Context, partition, first, end int) {
 		partitions[partition] = r.groupPartition(chunks, order[findNextHash(order, first):findNextHash(order, end)])
 	})
 	seriesCount := 0

@@ -1,10 +1,8 @@
 package promquery
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -23,36 +21,33 @@ func (e *Engine) countPartitions(seriesCount int) int {
 	return min(max(1, seriesCount/e.minPartitionSize), maxPartitionCount)
 }
 
-// runPartitions divides [0, count) evenly and processes the partitions concurrently. It repeats a panic of any of them
-// on the calling goroutine, where it fails one request instead of the node.
-func runPartitions(count, partitionCount int, process func(partition, first, end int)) {
-	var workers sync.WaitGroup
-	errs := make([]error, partitionCount)
-	run := func(partition int) {
-		defer admission.RecoverPanic(&errs[partition])
-		process(partition, count*partition/partitionCount, count*(partition+1)/partitionCount)
-	}
-	for partition := 1; partition < partitionCount; partition++ {
-		workers.Go(func() { run(partition) })
-	}
-	run(0)
-	workers.Wait()
-	if err := cmp.Or(errs...); err != nil {
-		panic(err)
+// runPartitions divides [0, count) evenly and processes the partitions concurrently. On cancellation or a panic, it
+// calls admission.Abort.
+func runPartitions(
+	ctx context.Context, count, partitionCount int, process func(ctx context.Context, partition, first, end int),
+) {
+	err := admission.RunEach(ctx, partitionCount, func(ctx context.Context, partition int) error {
+		process(ctx, partition, count*partition/partitionCount, count*(partition+1)/partitionCount)
+		return nil
+	})
+	if err != nil {
+		admission.Abort(err)
 	}
 }
 
 // sortInParallel sorts partitions of elements concurrently, and merges them. It overwrites elements. No element is
 // passed to compare by two goroutines at once.
-func sortInParallel[Element any](e *Engine, elements []Element, compare func(a, b Element) int) []Element {
+func sortInParallel[Element any](
+	ctx context.Context, e *Engine, elements []Element, compare func(a, b Element) int,
+) []Element {
 	sorted := make([][]Element, e.countPartitions(len(elements)))
-	runPartitions(len(elements), len(sorted), func(partition, first, end int) {
+	runPartitions(ctx, len(elements), len(sorted), func(_ context.Context, partition, first, end int) {
 		sorted[partition] = elements[first:end]
 		slices.SortFunc(sorted[partition], compare)
 	})
 	for len(sorted) > 1 {
 		merged := make([][]Element, (len(sorted)+1)/2)
-		runPartitions(len(merged), len(merged), func(pair, _, _ int) {
+		runPartitions(ctx, len(merged), len(merged), func(_ context.Context, pair, _, _ int) {
 			if merged[pair] = sorted[2*pair]; 2*pair+1 < len(sorted) {
 				merged[pair] = mergeSorted(sorted[2*pair], sorted[2*pair+1], compare)
 			}
@@ -120,7 +115,7 @@ func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parse
 		return nil
 	}
 	results := make([]*promql.Result, partitionCount)
-	runPartitions(len(series), partitionCount, func(partition, first, end int) {
+	runPartitions(ctx, len(series), partitionCount, func(ctx context.Context, partition, first, end int) {
 		source := &queryable{reader: e.reader, loaded: map[*labels.Matcher][]storage.Series{key: series[first:end]}}
 		results[partition] = e.execute(ctx, source, cloneExpression(call), steps)
 	})

@@ -19,10 +19,9 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
 
@@ -34,21 +33,21 @@ const (
 	queryTimeout         = 2 * time.Minute
 )
 
+// maxQueueDelay is the wait of a tenant's requests above which its new ones are refused.
+const maxQueueDelay = 5 * time.Second
+
 // Options configures an Engine. A zero field selects its default.
 type Options struct {
-	MaxRequestBytes int64 // Of the data that one request loads. Default 1 GiB.
-	MaxTotalBytes   int64 // Of the data that all requests load. Default 2 GiB.
+	MaxRequestBytes int64 // The memory limit of one read, which also bounds the samples in Prometheus's engine.
 	Registerer      prometheus.Registerer
 }
 
 // Engine evaluates the PromQL requests of a node. It is safe for concurrent use.
 type Engine struct {
-	options   Options
 	storage   *query.Engine
 	promql    *promql.Engine
 	parser    parser.Parser
-	memory    *semaphore.Weighted
-	slots     *semaphore.Weighted
+	slots     *admission.Semaphore // Bounds the steps of Prometheus's engine that do not yield.
 	conflicts prometheus.Counter
 
 	minPartitionSize int // In series.
@@ -58,17 +57,21 @@ type Engine struct {
 // nodes' requests push down.
 func NewEngine(source *query.Engine, options Options) *Engine {
 	source.RegisterSelector(selectorName, compileSelector)
-	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 1<<30)
-	options.MaxTotalBytes = max(cmp.Or(options.MaxTotalBytes, 2<<30), options.MaxRequestBytes)
-	expressionParser := parser.NewParser(parser.Options{EnableExperimentalFunctions: true, EnableBinopFillModifiers: true})
+	sampleLimit := min(cmp.Or(int(options.MaxRequestBytes/enginePointBytes), maxSampleCount), maxSampleCount)
+	expressionParser := limitedParser{
+		parser.NewParser(parser.Options{EnableExperimentalFunctions: true, EnableBinopFillModifiers: true}),
+	}
 	return &Engine{
-		options: options, storage: source, parser: expressionParser, minPartitionSize: 256,
+		storage: source, parser: expressionParser, minPartitionSize: 256,
 		promql: promql.NewEngine(promql.EngineOpts{
-			MaxSamples: maxSampleCount, Timeout: queryTimeout, LookbackDelta: defaultLookbackDelta, Parser: expressionParser,
+			MaxSamples: sampleLimit, Timeout: queryTimeout, LookbackDelta: defaultLookbackDelta, Parser: expressionParser,
 			NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
 			EnableAtModifier:         true, EnableNegativeOffset: true, UseStartTimestamps: true,
 		}),
-		memory: semaphore.NewWeighted(options.MaxTotalBytes), slots: semaphore.NewWeighted(int64(max(8, runtime.GOMAXPROCS(0)))),
+		slots: admission.NewSemaphore(admission.SemaphoreOptions{
+			QueueLimits: admission.QueueLimits{Resource: "PromQL", MaxStandingDelay: maxQueueDelay},
+			Capacity:    int64(max(8, runtime.GOMAXPROCS(0))),
+		}),
 		conflicts: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "epochstore_promql_conflicting_samples_total",
 			Help: "Samples that PromQL ignored for another value of the same series and millisecond.",
@@ -83,8 +86,12 @@ func (e *Engine) GetParser() parser.Parser { return e.parser }
 type Reader struct {
 	engine        *Engine
 	snapshot      catalog.Snapshot
-	reservedBytes atomic.Int64
+	memory        *admission.Account
+	chargedBytes  atomic.Int64
 	conflictCount atomic.Int64
+	// Of the expression under evaluation.
+	lookbackMillis  int64
+	builtLabelBytes int
 
 	mutex   sync.Mutex
 	queries []promql.Query
@@ -92,10 +99,10 @@ type Reader struct {
 
 // NewReader waits until the node has capacity for another request.
 func (e *Engine) NewReader(ctx context.Context, snapshot catalog.Snapshot) (*Reader, error) {
-	if err := e.slots.Acquire(ctx, 1); err != nil {
-		return nil, model.Errorf(model.CodeUnavailable, "wait for a PromQL slot: %v", err)
+	if err := e.slots.Acquire(ctx, snapshot.Tenant, 1); err != nil {
+		return nil, err
 	}
-	return &Reader{engine: e, snapshot: snapshot}, nil
+	return &Reader{engine: e, snapshot: snapshot, memory: admission.NewAccount(ctx)}, nil
 }
 
 // Close releases the reader's memory.
@@ -104,23 +111,12 @@ func (r *Reader) Close() {
 		finished.Close()
 	}
 	r.engine.conflicts.Add(float64(r.GetConflictCount()))
-	r.engine.memory.Release(r.reservedBytes.Load())
-	r.engine.slots.Release(1)
+	r.memory.Close()
+	r.engine.slots.Release(r.snapshot.Tenant, 1)
 }
 
 // GetConflictCount returns how many samples were ignored for another value of the same series and millisecond.
 func (r *Reader) GetConflictCount() int64 { return r.conflictCount.Load() }
-
-func (r *Reader) reserveBytes(sizeBytes int) error {
-	if limit := r.engine.options.MaxRequestBytes; r.reservedBytes.Load()+int64(sizeBytes) > limit {
-		return model.Errorf(model.CodeTooLarge, "the request loads more than limit_bytes=%d; select fewer series or a shorter range", limit)
-	}
-	if !r.engine.memory.TryAcquire(int64(sizeBytes)) {
-		return model.Errorf(model.CodeUnavailable, "concurrent PromQL requests hold limit_bytes=%d", r.engine.options.MaxTotalBytes)
-	}
-	r.reservedBytes.Add(int64(sizeBytes))
-	return nil
-}
 
 // queryable implements storage.Queryable and storage.Querier for the PromQL engine, which never lists labels.
 type queryable struct {
@@ -136,7 +132,7 @@ func (q *queryable) Querier(_, _ int64) (storage.Querier, error) { return q, nil
 func (q *queryable) Close() error { return nil }
 
 func (q *queryable) Select(ctx context.Context, isSorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	set := &seriesSet{index: -1}
+	set := &seriesSet{index: -1, selector: engineSelector{ctx: ctx, reader: q.reader, hints: *hints}}
 	var isLoaded bool
 	if len(matchers) > 0 {
 		set.series, isLoaded = q.loaded[matchers[0]]
@@ -149,10 +145,11 @@ func (q *queryable) Select(ctx context.Context, isSorted bool, hints *storage.Se
 
 // seriesSet implements storage.SeriesSet.
 type seriesSet struct {
-	load   func() // Called by the first Next, unless it is nil.
-	series []storage.Series
-	index  int
-	err    error
+	selector engineSelector
+	load     func() // Called by the first Next, unless it is nil.
+	series   []storage.Series
+	index    int
+	err      error
 }
 
 func (s *seriesSet) Next() bool {
@@ -162,6 +159,6 @@ func (s *seriesSet) Next() bool {
 	return s.index < len(s.series)
 }
 
-func (s *seriesSet) At() storage.Series                { return s.series[s.index] }
+func (s *seriesSet) At() storage.Series                { return &admittedSeries{s.series[s.index], &s.selector} }
 func (s *seriesSet) Err() error                        { return s.err }
 func (s *seriesSet) Warnings() annotations.Annotations { return nil }

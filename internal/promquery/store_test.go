@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -41,7 +42,7 @@ func (s *testStore) newEngine() *Engine {
 }
 
 func newTestReader(engine *Engine) *Reader {
-	return &Reader{engine: engine, snapshot: catalog.Snapshot{Tenant: testTenant, Epoch: &catalog.Epoch{Cuts: []uint64{1}, OldestUnflushed: []int64{math.MinInt64}}}}
+	return &Reader{memory: admission.NewAccount(context.Background()), engine: engine, snapshot: catalog.Snapshot{Tenant: testTenant, Epoch: &catalog.Epoch{Cuts: []uint64{1}, OldestUnflushed: []int64{math.MinInt64}}}}
 }
 
 func (s *testStore) BuildPlan(context.Context, *catalog.Epoch, catalog.Selector) (catalog.Plan, error) {

@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 // Prometheus's engine builds labels and a result for every input series, and passes each sample through several
@@ -77,7 +79,7 @@ func streamSeries[Result any](
 	expression.selector.Offset = expression.selector.OriginalOffset // As the engine sets it before it calls a function.
 	partitionCount := e.reader.engine.countPartitions(len(series))
 	evaluators, results, errs := make([]*seriesEvaluator, partitionCount), make([]Result, partitionCount), make([]error, partitionCount)
-	runPartitions(len(series), partitionCount, func(partition, first, end int) {
+	runPartitions(ctx, len(series), partitionCount, func(ctx context.Context, partition, first, end int) {
 		evaluators[partition] = newSeriesEvaluator(ctx, expression)
 		results[partition], errs[partition] = evaluate(evaluators[partition], series[first:end])
 	})
@@ -102,7 +104,7 @@ func isAbsent(number float64) bool { return math.Float64bits(number) == value.St
 type seriesEvaluator struct {
 	*seriesExpression
 
-	isCancelled     func() error
+	yield           func() error
 	readsStartTimes bool
 	annotations     annotations.Annotations
 
@@ -117,7 +119,8 @@ type seriesEvaluator struct {
 }
 
 func newSeriesEvaluator(ctx context.Context, expression *seriesExpression) *seriesEvaluator {
-	s := &seriesEvaluator{seriesExpression: expression, isCancelled: ctx.Err, results: make([]float64, expression.steps.count())}
+	s := &seriesEvaluator{seriesExpression: expression, results: make([]float64, expression.steps.count())}
+	s.yield = func() error { return admission.Yield(ctx) }
 	s.windows = windowList{
 		windows: make([]window, len(s.results)), firstEndMillis: s.steps.Start - s.selector.Offset.Milliseconds(),
 		intervalMillis: s.steps.Interval, rangeMillis: s.rangeMillis,
@@ -153,7 +156,7 @@ func (s *seriesEvaluator) evaluateSeries(element storage.Series) (*storedSeries,
 		s.annotations.Add(s.counterInfo)
 		s.counterInfo = nil
 	}
-	return series, s.isCancelled()
+	return series, s.yield()
 }
 
 // selectLastValues evaluates an instant selector. A staleness marker is the absentValue.

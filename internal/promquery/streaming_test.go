@@ -93,16 +93,3 @@ func TestConflictIsCountedOnceWhenStreamingFails(t *testing.T) {
 		t.Errorf("conflict_count=%d, error=%v; expected 1", reader.GetConflictCount(), err)
 	}
 }
-
-func TestPanicOfAPartitionReachesTheCaller(t *testing.T) {
-	defer func() {
-		if recover() == nil {
-			t.Error("runPartitions returned, expected a panic")
-		}
-	}()
-	runPartitions(2, 2, func(partition, _, _ int) {
-		if partition == 1 {
-			panic("injected panic")
-		}
-	})
-}

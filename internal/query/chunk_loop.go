@@ -41,6 +41,7 @@ func (w *worker) forEachChunk(
 		return admission.Run(ctx, func(ctx context.Context) error {
 			return admission.UseMemory(ctx, chunks[index].estimateWorkingBytes(), func(ctx context.Context) error {
 				evaluator := kernel.AcquireEvaluator()
+				evaluator.Context = ctx
 				err := visit(ctx, evaluator, &chunks[index])
 				evaluator.Release() // Not deferred: a panic can leave its buffers inconsistent.
 				return err

@@ -1,16 +1,18 @@
 package promapi
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
@@ -32,28 +34,60 @@ func appendArray[Element any](buffer []byte, elements []Element, appendElement f
 	return appendList(buffer, '[', elements, appendElement, ']')
 }
 
-// appendLargeArray is appendArray on several goroutines, for elements that have itemCount points or labels in total.
-func appendLargeArray[Element any](buffer []byte, elements []Element, itemCount int, appendElement func([]byte, Element) []byte) []byte {
-	const minPartitionItems, maxPartitionCount, expectedItemBytes = 4096, 8, 36
-	partitions := make([][]byte, max(1, min(itemCount/minPartitionItems, len(elements), maxPartitionCount)))
-	if len(partitions) == 1 {
-		return appendArray(slices.Grow(buffer, itemCount*expectedItemBytes), elements, appendElement)
+// expectedItemBytes is the size of a point or a label in JSON.
+const expectedItemBytes = 36
+
+// estimateLabelsBytes, estimateSampleBytes and estimateSeriesBytes return about the size of their argument in JSON.
+func estimateLabelsBytes(set labels.Labels) int { return int(set.ByteSize())*5/4 + expectedItemBytes }
+
+func estimateSampleBytes(sample promql.Sample) int {
+	return estimateLabelsBytes(sample.Metric) + estimateHistogramBytes(sample.H) + expectedItemBytes
+}
+
+func estimateSeriesBytes(series promql.Series) int {
+	sizeBytes := estimateLabelsBytes(series.Metric) + len(series.Floats)*expectedItemBytes
+	for _, point := range series.Histograms {
+		sizeBytes += estimateHistogramBytes(point.H)
 	}
-	var encoders sync.WaitGroup
-	for index := range partitions {
-		encoders.Go(func() {
-			members := elements[len(elements)*index/len(partitions) : len(elements)*(index+1)/len(partitions)]
-			encoded := appendArray(make([]byte, 0, itemCount/len(partitions)*expectedItemBytes), members, appendElement)
-			partitions[index] = encoded[1 : len(encoded)-1]
-		})
+	return sizeBytes
+}
+
+func estimateHistogramBytes(h *histogram.FloatHistogram) int {
+	if h == nil {
+		return 0
 	}
-	encoders.Wait()
-	const suffixBytes = 256 // For the separators and the end of the response.
+	return (2 + len(h.PositiveBuckets) + len(h.NegativeBuckets)) * expectedItemBytes * 3 / 2
+}
+
+// appendLargeArray is appendArray to the body of c, in parallel. The body stays reserved until it has been sent.
+func appendLargeArray[Element any](
+	c *call, elements []Element, estimateBytes func(Element) int, appendElement func([]byte, Element) []byte,
+) error {
+	const minPartitionBytes, suffixBytes = 128 << 10, 256
+	ctx, expectedBytes := c.request.Context(), 0
+	for _, element := range elements {
+		expectedBytes += estimateBytes(element)
+	}
+	partitionMemory := admission.NewAccount(ctx)
+	defer partitionMemory.Close()
+	err := cmp.Or(admission.Reserve(ctx, int64(expectedBytes)), partitionMemory.Reserve(int64(expectedBytes)))
+	if err != nil {
+		return promquery.ClassifyRefusal(err)
+	}
+	partitions := make([][]byte, max(1, min(expectedBytes/minPartitionBytes, len(elements))))
+	err = admission.RunEach(ctx, len(partitions), func(_ context.Context, index int) error {
+		members := elements[len(elements)*index/len(partitions) : len(elements)*(index+1)/len(partitions)]
+		encoded := appendArray(make([]byte, 0, expectedBytes/len(partitions)), members, appendElement)
+		partitions[index] = encoded[1 : len(encoded)-1]
+		return nil
+	})
 	sizeBytes := suffixBytes
 	for _, encoded := range partitions {
-		sizeBytes += len(encoded)
+		sizeBytes += len(encoded) + len(",")
 	}
-	return appendArray(slices.Grow(buffer, sizeBytes), partitions, func(buffer, encoded []byte) []byte { return append(buffer, encoded...) })
+	appendEncoded := func(buffer, encoded []byte) []byte { return append(buffer, encoded...) }
+	c.body = appendArray(slices.Grow(c.body, sizeBytes), partitions, appendEncoded)
+	return err
 }
 
 func appendLabels(buffer []byte, set labels.Labels) []byte {

@@ -25,8 +25,6 @@ const (
 	prometheusVersion = "3.16.0"
 	// maxStepCount is Prometheus's limit on the steps of a range query.
 	maxStepCount = 11_000
-	// expectedLabelCount is the labels of a series, for estimates of the size of a response.
-	expectedLabelCount = 10
 	// defaultMetadataAge is the default range of /metadata.
 	defaultMetadataAge = 24 * time.Hour
 )
@@ -149,17 +147,17 @@ func (c *call) evaluate(steps promquery.Steps) error {
 	switch typed := value.(type) {
 	case promql.Vector:
 		typed = applyLimit(c, typed)
-		c.body = appendLargeArray(c.body, typed, len(typed)*expectedLabelCount, appendVectorSample)
+		err = appendLargeArray(c, typed, estimateSampleBytes, appendVectorSample)
 	case promql.Matrix:
 		typed = applyLimit(c, typed)
-		c.body = appendLargeArray(c.body, typed, len(typed)*expectedLabelCount+typed.TotalSamples(), appendMatrixSeries)
+		err = appendLargeArray(c, typed, estimateSeriesBytes, appendMatrixSeries)
 	case promql.Scalar:
 		c.body = appendFloatPoint(c.body, promql.FPoint{T: typed.T, F: typed.V})
 	case promql.String:
 		c.body = append(appendString(append(appendTime(append(c.body, '['), typed.T), ','), typed.V), ']')
 	}
 	c.body = append(c.body, '}')
-	return nil
+	return err
 }
 
 func serveSeries(c *call) error {
@@ -171,9 +169,10 @@ func serveSeries(c *call) error {
 		return c.err
 	}
 	series, err := c.reader.ListSeries(c.request.Context(), selection)
-	series = applyLimit(c, series)
-	c.body = appendLargeArray(c.body, series, len(series)*expectedLabelCount, appendLabels)
-	return err
+	if err != nil {
+		return err
+	}
+	return appendLargeArray(c, applyLimit(c, series), estimateLabelsBytes, appendLabels)
 }
 
 func serveLabelNames(c *call) error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
@@ -32,14 +33,14 @@ func mustSucceed[Value any](value Value, err error) Value {
 }
 
 // newRouter serves blocks under a snapshot that was sealed at 140 s.
-func newRouter(options promquery.Options, blocks ...*block.Block) *api.Router {
-	router := api.NewRouter(api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
+func newRouter(controller *admission.Controller, blocks ...*block.Block) *api.Router {
+	router := api.NewRouter(api.Options{Admission: controller, ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
 		if id == "expired" {
 			return catalog.Snapshot{}, model.Errorf(model.CodeGone, "expired")
 		}
 		return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{SealedAt: 140e9, OldestUnflushed: []int64{0}}}, nil
 	}})
-	Register(router, promquery.NewEngine(query.NewMemoryEngine(blocks), options))
+	Register(router, promquery.NewEngine(query.NewMemoryEngine(blocks), promquery.Options{}))
 	return router
 }
 
@@ -79,7 +80,7 @@ func newExampleRouter() *api.Router {
 		Samples: []prompb.Sample{{Value: 1, Timestamp: 130_500}},
 	}}}
 	options := otlp.Options{Format: otlp.FormatRemoteWrite1, Tenant: "default", ReceiveTime: 130e9}
-	return newRouter(promquery.Options{},
+	return newRouter(admission.NewController(admission.Options{}),
 		mustSucceed(otlp.Decode(mustSucceed(metadata.Marshal()), options)).Records.ToBlock(), mustSucceed(otlp.Decode(mustSucceed(samples.Marshal()), options)).Records.ToBlock(),
 		decodeMetrics("a", `
 		{"name":"http.sent","unit":"By","description":"Sent.","sum":{"isMonotonic":true,"aggregationTemporality":2,"dataPoints":[
@@ -214,7 +215,8 @@ func TestEndpoints(t *testing.T) {
 
 func TestErrors(t *testing.T) {
 	router := newExampleRouter()
-	limited := newRouter(promquery.Options{MaxRequestBytes: 100}, decodeMetrics("a", `{"name":"m","gauge":{"dataPoints":[{T130,"asInt":1}]}}`))
+	limited := newRouter(admission.NewController(admission.Options{MemoryBytes: 256 << 10}),
+		decodeMetrics("a", `{"name":"m","gauge":{"dataPoints":[{T130,"asInt":1}]}}`))
 	testCases := []struct {
 		router          *api.Router
 		path            string
@@ -222,6 +224,11 @@ func TestErrors(t *testing.T) {
 		expectedStatus  int
 		expectedMessage string
 	}{
+		{router, "query", []string{"query", strings.Repeat("(", 3000) + "1"}, 400, "operators, ranges and parentheses"},
+		{router, "query", []string{"query", strings.Repeat("-", 300_000) + "up"}, 400, "limit_bytes"},
+		{router, "query", []string{"query", `{a=~"` + strings.Repeat(".{1000}", 11) + `"}`}, 400, "repetitions"},
+		{router, "series", []string{"match[]", `{a=~"` + strings.Repeat(".{1000}", 11) + `"}`}, 400, "repetitions"},
+		{router, "query", []string{"query", "max_over_time(vector(1)[1y:1s])"}, 422, "query_memory_bytes"},
 		{router, "query", []string{"query", "sum("}, 400, "parse error"},
 		{router, "query", []string{"query", "up", "time", "noon"}, 400, "noon"},
 		{router, "query", []string{"query", "up", "limit", "many"}, 400, "limit"},
@@ -231,8 +238,8 @@ func TestErrors(t *testing.T) {
 		{router, "query_range", []string{"query", "up", "start", "2", "end", "1", "step", "1"}, 400, "before start"},
 		{router, "query_range", []string{"query", "up", "start", "0", "end", "1e30", "step", "1"}, 400, "11,000"},
 		{router, "series", nil, 400, "match[]"},
-		{limited, "query", []string{"query", "m"}, 422, "limit_bytes=100"},
-		{limited, "query", []string{"query", "rate(m[1m])"}, 422, "limit_bytes=100"},
+		{limited, "query", []string{"query", "m"}, 422, "query_memory_bytes"},
+		{limited, "query", []string{"query", "rate(m[1m])"}, 422, "query_memory_bytes"},
 	}
 	for _, testCase := range testCases {
 		recorder := sendRequest(testCase.router, testCase.path, testCase.parameters...)
@@ -267,7 +274,7 @@ func TestResultsDoNotDependOnLayoutOrMapOrder(t *testing.T) {
 	for layout := range 3 {
 		order := append([]uint32(nil), block.GetRowSequence(len(rows))...)
 		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-		router := newRouter(promquery.Options{}, source.Take(order[:layout*1000]).Sort(), source.Take(order[layout*1000:]))
+		router := newRouter(admission.NewController(admission.Options{}), source.Take(order[:layout*1000]).Sort(), source.Take(order[layout*1000:]))
 		for _, text := range queries {
 			instant := sendRequest(router, "query", "query", text)
 			ranged := sendRequest(router, "query_range", "query", text, "start", "120", "end", "140", "step", "10")
@@ -288,7 +295,11 @@ func TestLargeArrayEqualsTheSerialEncoding(t *testing.T) {
 		for index := range elements {
 			elements[index] = fmt.Sprint(index)
 		}
-		actual, expected := appendLargeArray([]byte("x"), elements, 100_000, appendString), appendArray([]byte("x"), elements, appendString)
+		c := &call{request: new(http.Request), body: []byte("x")}
+		if err := appendLargeArray(c, elements, func(string) int { return 100_000 }, appendString); err != nil {
+			t.Fatal(err)
+		}
+		actual, expected := c.body, appendArray([]byte("x"), elements, appendString)
 		if string(actual) != string(expected) {
 			t.Errorf("element_count=%d: %.100s, expected %.100s", elementCount, actual, expected)
 		}

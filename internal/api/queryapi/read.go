@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -46,6 +47,9 @@ func NewReadHandler(router *api.Router, serve func(*Read) ([]byte, error)) api.H
 			return err
 		}
 		body, err := serve(read)
+		if err == nil {
+			err = admission.Reserve(request.Context(), int64(cap(body))) // A slow client can delay the write.
+		}
 		if err != nil {
 			return err
 		}

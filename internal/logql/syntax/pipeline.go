@@ -12,12 +12,25 @@ var matchTypes = map[string]labels.MatchType{
 	"=": labels.MatchEqual, "==": labels.MatchEqual, "!=": labels.MatchNotEqual, "=~": labels.MatchRegexp, "!~": labels.MatchNotRegexp,
 }
 
+// limitPattern returns pattern, or "" after an error, such as regular expressions that are too large.
+func (s *scanner) limitPattern(pattern string) string {
+	s.check(s.patterns.Add(pattern))
+	if s.err != nil {
+		return ""
+	}
+	return pattern
+}
+
 func (s *scanner) readMatcherValue(name, operator string) *labels.Matcher {
 	matchType, isValid := matchTypes[operator]
 	if !isValid {
 		s.fail("operator=%q needs a number, duration or size, not a string", operator)
 	}
-	matcher, err := labels.NewMatcher(matchType, name, s.readString())
+	value := s.readString()
+	if matchType == labels.MatchRegexp || matchType == labels.MatchNotRegexp {
+		value = s.limitPattern(value)
+	}
+	matcher, err := labels.NewMatcher(matchType, name, value)
 	s.check(err)
 	return matcher
 }
@@ -51,7 +64,7 @@ func (s *scanner) readLineFilter(operator string) *LineFilter {
 	for hasMore := true; hasMore; hasMore = s.acceptKeyword("or") {
 		value := s.readString()
 		if filter.Values = append(filter.Values, value); filter.Kind == LineRegexp {
-			_, err := regexp.Compile(value)
+			_, err := regexp.Compile(s.limitPattern(value))
 			s.check(err)
 		}
 	}
@@ -75,7 +88,7 @@ func (s *scanner) readStage() Stage {
 		parser.Keys = s.readExtractions()
 		return parser
 	case s.acceptKeyword("regexp"):
-		expression, err := regexp.Compile(s.readString())
+		expression, err := regexp.Compile(s.limitPattern(s.readString()))
 		if s.check(err); err == nil && strings.Join(expression.SubexpNames(), "") == "" {
 			s.fail("regexp=%q has no named group such as (?P<name>.*)", expression)
 		}

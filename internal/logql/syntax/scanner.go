@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	commonmodel "github.com/prometheus/common/model"
 
+	"github.com/epochstore/epochstore/internal/dfa"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -25,6 +26,7 @@ type scanner struct {
 	text     string
 	position int
 	err      error
+	patterns dfa.Budget
 }
 
 func (s *scanner) fail(format string, arguments ...any) {

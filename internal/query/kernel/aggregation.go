@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/dfa"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -105,7 +106,13 @@ func compileMeasure(signal model.Signal, measure Measure) (compiled compiledMeas
 // CompilePredicates calls CompilePredicate for each condition.
 func CompilePredicates(signal model.Signal, conditions []Condition) ([]*Predicate, error) {
 	predicates := make([]*Predicate, len(conditions))
+	var patterns dfa.Budget
 	for index, condition := range conditions {
+		if condition.Op == OpRegex && len(condition.Literals) > 0 {
+			if err := patterns.Add(string(condition.Literals[0].Bytes)); err != nil {
+				return nil, model.Errorf(model.CodeInvalidArgument, "filter on field=%.200q: %v", condition.Field, err)
+			}
+		}
 		var err error
 		if predicates[index], err = CompilePredicate(signal, condition); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"context"
 	"encoding/base64"
 	"slices"
 	"sync"
@@ -11,6 +12,8 @@ import (
 // Evaluator holds the buffers of one goroutine. Every list of rows that it takes is ascending.
 type Evaluator struct {
 	RowBuffer []uint32 // For the caller's list of selected rows.
+	// Context, if set, is passed to admission.YieldOrAbort during filters whose cost per value has no bound.
+	Context context.Context
 
 	vector        vector
 	arena         []byte   // The derived strings of vector.
@@ -45,7 +48,10 @@ var evaluatorPool = sync.Pool{New: func() any { return new(Evaluator) }}
 func AcquireEvaluator() *Evaluator { return evaluatorPool.Get().(*Evaluator) }
 
 // Release returns e to the pool.
-func (e *Evaluator) Release() { evaluatorPool.Put(e) }
+func (e *Evaluator) Release() {
+	e.Context = nil
+	evaluatorPool.Put(e)
+}
 
 func resizeAndClear[Element any](buffer []Element, length int) []Element {
 	buffer = block.Resize(buffer, length)

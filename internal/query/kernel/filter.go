@@ -3,6 +3,7 @@ package kernel
 import (
 	"cmp"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 )
 
@@ -57,6 +58,9 @@ func compact[Row any](rows []Row, isKept []bool) []Row {
 
 // match returns, by position in rows, whether p matches. The result is valid until the next call.
 func (e *Evaluator) match(p *Predicate, source *block.Block, rows []uint32) []bool {
+	if e.Context != nil {
+		p = p.WithContext(e.Context)
+	}
 	if _, isNumeric := findNumberColumns(p.field, source); isNumeric && !p.matchesNull {
 		e.resolveNumbers(p.field, source, rows, &e.numbers)
 		e.matches = resizeAndClear(e.matches, len(rows))
@@ -131,7 +135,12 @@ func (e *Evaluator) matchVector(resolved vector, matchValue func(*block.Value) b
 // FilterEncoded removes from rows those whose value in a Bytes column, such as the origin, match rejects.
 func (e *Evaluator) FilterEncoded(column string, match func(encoded []byte) bool, source *block.Block, rows []uint32) []uint32 {
 	if found := source.FindColumn(column, block.Bytes); found != nil {
-		return compact(rows, e.matchDictionary(found, rows, false, match))
+		return compact(rows, e.matchDictionary(found, rows, false, func(encoded []byte) bool {
+			if e.Context != nil {
+				admission.YieldOrAbort(e.Context)
+			}
+			return match(encoded)
+		}))
 	}
 	return rows[:0]
 }

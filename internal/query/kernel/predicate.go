@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"math"
@@ -114,8 +115,19 @@ func (p *Predicate) compileTextSearch() error {
 	if err != nil {
 		return p.newError("has an invalid value: " + err.Error())
 	}
-	p.regex, p.matchText, p.requiredStrings = expression, expression.Match, expression.requiredStrings
+	p.regex, p.requiredStrings = expression, expression.requiredStrings
+	*p = *p.WithContext(context.Background())
 	return nil
+}
+
+// WithContext returns a predicate whose regular expression, if it has one, calls admission.YieldOrAbort with ctx.
+func (p *Predicate) WithContext(ctx context.Context) *Predicate {
+	if p.regex == nil {
+		return p
+	}
+	bound := *p
+	bound.matchText = func(text []byte) bool { return bound.regex.Match(ctx, text) }
+	return &bound
 }
 
 // compileSample selects a fraction of the distinct strings by their hash. A smaller sample is a subset of a larger one.

@@ -2,12 +2,14 @@ package kernel
 
 import (
 	"bytes"
+	"context"
 	"regexp"
 	"regexp/syntax"
 	"slices"
 	"sync"
 	"unicode/utf8"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/dfa"
 )
 
@@ -16,22 +18,28 @@ type Regex struct {
 	requiredStrings [][]byte              // Literals that every match contains, longest first.
 	getAutomaton    func() *dfa.Automaton // Returns nil if the automaton would be too large.
 	fallback        *regexp.Regexp
+	size            int // The instructions that fallback can run for each byte.
 }
 
 // CompileRegex validates pattern.
 func CompileRegex(pattern string) (*Regex, error) {
+	var budget dfa.Budget
+	if err := budget.Add(pattern); err != nil {
+		return nil, err
+	}
 	parsed, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil {
 		return nil, err
 	}
 	r := &Regex{requiredStrings: appendRequiredStrings(nil, parsed), getAutomaton: sync.OnceValue(func() *dfa.Automaton { return dfa.Compile(parsed) })}
 	slices.SortStableFunc(r.requiredStrings, func(a, b []byte) int { return len(b) - len(a) })
+	r.size = budget.GetSize()
 	r.fallback, err = regexp.Compile(pattern)
 	return r, err
 }
 
-// Match reports whether text contains a match.
-func (r *Regex) Match(text []byte) bool {
+// Match reports whether text contains a match. Without an automaton, it calls admission.YieldOrAbort.
+func (r *Regex) Match(ctx context.Context, text []byte) bool {
 	for _, required := range r.requiredStrings {
 		if !bytes.Contains(text, required) {
 			return false
@@ -40,7 +48,23 @@ func (r *Regex) Match(text []byte) bool {
 	if automaton := r.getAutomaton(); automaton != nil {
 		return automaton.Match(text)
 	}
+	const maxStepsPerYield = 1 << 20
+	admission.YieldOrAbort(ctx)
+	if r.size*len(text) > maxStepsPerYield {
+		return r.fallback.MatchReader(yieldingReader{ctx, bytes.NewReader(text)})
+	}
 	return r.fallback.Match(text)
+}
+
+// yieldingReader is an io.RuneReader that makes a long match interruptible.
+type yieldingReader struct {
+	ctx  context.Context
+	text *bytes.Reader
+}
+
+func (r yieldingReader) ReadRune() (character rune, size int, err error) {
+	admission.YieldOrAbort(r.ctx)
+	return r.text.ReadRune()
 }
 
 func appendRequiredStrings(required [][]byte, node *syntax.Regexp) [][]byte {
