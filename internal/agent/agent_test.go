@@ -196,7 +196,8 @@ func TestSpoolOfVersion1IsDeliveredOnce(t *testing.T) {
 				expected = append(expected, string(body))
 			}
 			h.store.bodies = slices.Clone(expected[:storedCount])
-			h.requireNoError(os.Rename(h.spool.getPath(0), strings.TrimSuffix(h.spool.getPath(0), pendingSuffix)+sentSuffix))
+			firstPath := h.spool.getPath(0)
+			h.requireNoError(os.Rename(firstPath, strings.TrimSuffix(firstPath, pendingSuffix)+sentSuffix))
 			if storedCount == 0 {
 				expected = expected[1:]
 			}

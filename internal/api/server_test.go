@@ -150,7 +150,8 @@ func TestSlowReaderAndSlowHandlerComplete(t *testing.T) {
 func TestDisconnectCancelsTheHandler(t *testing.T) {
 	runOnBothProtocols(t, func(t *testing.T, server *testServer) {
 		isCanceled := false
-		_, body := server.callHandler(strings.NewReader("{}"), func(writer http.ResponseWriter, request *http.Request) error {
+		input := strings.NewReader("{}")
+		_, body := server.callHandler(input, func(writer http.ResponseWriter, request *http.Request) error {
 			_, err := ReadBody(request)
 			requireSuccess(t, errors.Join(err, http.NewResponseController(writer).Flush()))
 			<-request.Context().Done()
@@ -177,7 +178,8 @@ func TestSilentConnectionIsClosed(t *testing.T) {
 			startTime := time.Now()
 			_, writeErr := io.WriteString(connection, sent)
 			_, readErr := io.ReadAll(connection)
-			if err := errors.Join(writeErr, readErr); err != nil || time.Since(startTime).Truncate(time.Second) != expected {
+			err = errors.Join(writeErr, readErr)
+			if err != nil || time.Since(startTime).Truncate(time.Second) != expected {
 				t.Errorf("sent=%q ended after %s with error=%v, expected %s", sent, time.Since(startTime), err, expected)
 			}
 		})

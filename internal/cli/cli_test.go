@@ -14,9 +14,13 @@ import (
 
 func TestParseFilter(t *testing.T) {
 	for expected, texts := range map[string][]string{
-		`service = "checkout"`:         {"service=checkout", "service='checkout'", ` service = "checkout" `, "service=“checkout”"},
-		`service == "checkout"`:        {"service==checkout"},
-		`service in ["a","b"]`:         {"service in a,b", "service in (a,b)", `service IN('a', "b")`, "service in [a, b,]"},
+		`service = "checkout"`: {
+			"service=checkout", "service='checkout'", ` service = "checkout" `, "service=“checkout”",
+		},
+		`service == "checkout"`: {"service==checkout"},
+		`service in ["a","b"]`: {
+			"service in a,b", "service in (a,b)", `service IN('a', "b")`, "service in [a, b,]",
+		},
 		`name not in ["a,b","GET /"]`:  {"name NOT  in ('a,b', GET /)"},
 		`version = "2.40"`:             {"version = 2.40"},
 		`attr.code in [500,"500"]`:     {"attr.code=500", "attr.code in (500)"},

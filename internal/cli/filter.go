@@ -119,8 +119,8 @@ func parseFilterValue(field, text string) ([]any, error) {
 	case text == "":
 		return nil, errors.New(`a value is missing; write "" for the empty string`)
 	case syntaxPattern.MatchString(text):
-		return nil, fmt.Errorf("value=%q is ambiguous; quote it if it is literal, use 'in' for a list and =~ for a pattern, "+
-			"or repeat --filter for another condition", text)
+		return nil, fmt.Errorf("value=%q is ambiguous; quote it if it is literal, use 'in' for a list "+
+			"and =~ for a pattern, or repeat --filter for another condition", text)
 	case strings.Contains(field, ".") && text[0] != '{' && json.Valid([]byte(text)):
 		return []any{json.RawMessage(text), text}, nil
 	case text == "null":

@@ -15,7 +15,8 @@ var operatorAliases = map[string]string{"==": OpEqual, "<>": OpNotEqual, "=~": O
 
 func convertFilters(filters []Filter) ([]kernel.Condition, error) {
 	if len(filters) > maxListLength {
-		return nil, model.Errorf(model.CodeInvalidArgument, "filter has %d entries; the limit is %d", len(filters), maxListLength)
+		return nil, model.Errorf(model.CodeInvalidArgument,
+			"filter has %d entries; the limit is %d", len(filters), maxListLength)
 	}
 	var conditions []kernel.Condition
 	for _, filter := range filters {

@@ -215,11 +215,13 @@ func TestTruncationDoesNotDependOnOrder(t *testing.T) {
 func TestResentSpanAppearsOnce(t *testing.T) {
 	// The client and the server of one call share span ID 2.
 	original := []blocktest.Row{
-		newSpan(1, 0xa1, 1, 0, "api", "attr.gateway", "b"), newSpan(2, 0xa1, 2, 1, "api", "kind", 3), newSpan(2, 0xa1, 2, 1, "db"),
+		newSpan(1, 0xa1, 1, 0, "api", "attr.gateway", "b"),
+		newSpan(2, 0xa1, 2, 1, "api", "kind", 3), newSpan(2, 0xa1, 2, 1, "db"),
 	}
 	resent := slices.Concat(original, original, []blocktest.Row{newSpan(1, 0xa1, 1, 0, "api", "source", "other")})
 	for _, target := range []string{
-		"traces/000000000000-0000-0000-0000000000A1", "traces?service=db", "v3/traces/a1", "v3/traces?query.service_name=db",
+		"traces/000000000000-0000-0000-0000000000A1", "traces?service=db",
+		"v3/traces/a1", "v3/traces?query.service_name=db",
 		"dependencies",
 	} {
 		expected := sendRequest(t, newTestRouter(0, original), target, http.StatusOK)
@@ -229,7 +231,8 @@ func TestResentSpanAppearsOnce(t *testing.T) {
 			}
 		}
 	}
-	if count := sendRequest(t, newTestRouter(0, resent), "traces/a1", http.StatusOK).Get("data.0.spans.#").Int(); count != 3 {
+	count := sendRequest(t, newTestRouter(0, resent), "traces/a1", http.StatusOK).Get("data.0.spans.#").Int()
+	if count != 3 {
 		t.Errorf("span_count=%d, expected 3", count)
 	}
 }

@@ -37,8 +37,9 @@ func TestGRPCHealthFollowsReadinessWithoutKey(t *testing.T) {
 	for _, expected := range []string{"NOT_SERVING", "SERVING"} {
 		for method, response := range map[string]*healthpb.HealthCheckResponse{
 			"Watch": mustSucceed(watch.Recv()),
-			"Check": mustSucceed(health.Check(ctx, &healthpb.HealthCheckRequest{Service: service}, grpc.UseCompressor("gzip"))),
-			"List":  mustSucceed(health.List(ctx, &healthpb.HealthListRequest{})).GetStatuses()[service],
+			"Check": mustSucceed(health.Check(ctx, &healthpb.HealthCheckRequest{Service: service},
+				grpc.UseCompressor("gzip"))),
+			"List": mustSucceed(health.List(ctx, &healthpb.HealthListRequest{})).GetStatuses()[service],
 		} {
 			if response.GetStatus().String() != expected {
 				t.Errorf("%s returned status=%s, expected %s", method, response.GetStatus(), expected)

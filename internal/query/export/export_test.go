@@ -34,7 +34,8 @@ func TestParquetBytesDoNotDependOnPageSizes(t *testing.T) {
 	expected := encodePages(len(rows))
 	for _, pageSize := range []int{333, 10_000} {
 		if actual := encodePages(pageSize); !bytes.Equal(actual, expected) {
-			t.Errorf("page_size=%d gives another file, of size_bytes=%d instead of %d", pageSize, len(actual), len(expected))
+			t.Errorf("page_size=%d gives another file, of size_bytes=%d instead of %d",
+				pageSize, len(actual), len(expected))
 		}
 	}
 	file, err := parquet.OpenFile(bytes.NewReader(expected), int64(len(expected)))

@@ -44,9 +44,11 @@ func newParquetEncoder(output io.Writer, columns []column) encoder {
 	}
 	sortedFields := root.Group.Fields()
 	for _, c := range columns {
-		root.fields = append(root.fields, sortedFields[slices.IndexFunc(sortedFields, func(f parquet.Field) bool { return f.Name() == c.name })])
+		index := slices.IndexFunc(sortedFields, func(f parquet.Field) bool { return f.Name() == c.name })
+		root.fields = append(root.fields, sortedFields[index])
 	}
-	e := &parquetEncoder{output: parquet.NewGenericWriter[any](output, parquet.NewSchema("row", root), parquet.Compression(&parquet.Zstd))}
+	schema := parquet.NewSchema("row", root)
+	e := &parquetEncoder{output: parquet.NewGenericWriter[any](output, schema, parquet.Compression(&parquet.Zstd))}
 	for range batchEncoderCount {
 		e.batches = append(e.batches, &parquetBatch{encoder: e, splitter: newRowSplitter(columns)})
 	}

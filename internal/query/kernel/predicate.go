@@ -87,7 +87,8 @@ func CompilePredicate(signal model.Signal, condition Condition) (*Predicate, err
 	case OpGreater, OpGreaterOrEqual:
 		p.acceptedOrders, p.isComparison = [3]bool{false, condition.Op == OpGreaterOrEqual, true}, true
 	default:
-		return nil, p.newError("is not supported: expected =, !=, <, <=, >, >=, in, not in, contains, regex, exists or sample")
+		return nil, p.newError(
+			"is not supported: expected =, !=, <, <=, >, >=, in, not in, contains, regex, exists or sample")
 	}
 	return p, p.compileLiterals()
 }
