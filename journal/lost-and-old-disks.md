@@ -1,5 +1,7 @@
 # Lost and old disks
 
+The two 30 s timeouts below are superseded by [Restart without timeouts](restart-without-timeouts.md).
+
 **Problem.** A node may restart with an older copy of its directory. In plain Raft it then panics on a heartbeat, or, with the leader
 unreachable, elects a lagging peer and silently drops an acknowledged entry. `docs/replication.md` lists the four rules that prevent it.
 

@@ -34,7 +34,7 @@ func (c *cluster) listVotersOfFirstShard() []*node {
 	})
 }
 
-// waitUntilAwaited returns once the status from observer has named missing for several seconds.
+// waitUntilAwaited returns once the status from observer names missing.
 func (c *cluster) waitUntilAwaited(missing, observer *node) {
 	c.waitUntil("the status names "+missing.Name, stablePollCount, func(ctx context.Context) error {
 		return c.callNode(observer, func(connection *client.Client) error {
