@@ -17,14 +17,13 @@ const minBatchRows = 2048 // For a pipeline that drops lines.
 
 // Entry is a line of the result of a log query.
 type Entry struct {
-	_         struct{} `cbor:",toarray"`
-	TimeNanos int64
-	Line      string
-	Labels    []Label // Sorted by name.
+	TimeNanos int64   `cbor:"1,keyasint"`
+	Line      string  `cbor:"2,keyasint"`
+	Labels    []Label `cbor:"3,keyasint"` // Sorted by name.
 
 	// Source and Ordinal keep lines with equal times in the order in which they were sent.
-	Source  string
-	Ordinal int64
+	Source  string `cbor:"4,keyasint"`
+	Ordinal int64  `cbor:"5,keyasint"`
 }
 
 // CompareEntries is a total order that starts with time.

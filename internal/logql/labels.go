@@ -35,10 +35,9 @@ const (
 
 // Label is a name and a value.
 type Label struct {
-	_        struct{} `cbor:",toarray"`
-	Name     string
-	Value    string
-	Category Category
+	Name     string   `cbor:"1,keyasint"`
+	Value    string   `cbor:"2,keyasint"`
+	Category Category `cbor:"3,keyasint"`
 }
 
 func compareLabels(a, b Label) int {

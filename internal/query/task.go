@@ -29,17 +29,16 @@ const (
 
 // task is the work of one node for one request.
 type task struct {
-	_        struct{} `cbor:",toarray"`
-	Kind     taskKind
-	Tenant   string
-	Units    []unit
-	Ranges   []model.TimeRange // Sorted and disjoint. Only taskAggregate has more than one.
-	Shape    []byte
-	Page     page
-	Services []serviceTimes          // For taskReadSummaries and taskListServices, sorted.
-	Signals  [model.SignalCount]bool // For taskListServices.
+	Kind     taskKind                `cbor:"1,keyasint"`
+	Tenant   string                  `cbor:"2,keyasint"`
+	Units    []unit                  `cbor:"3,keyasint"`
+	Ranges   []model.TimeRange       `cbor:"4,keyasint"` // Sorted and disjoint. Only taskAggregate has more than one.
+	Shape    []byte                  `cbor:"5,keyasint"`
+	Page     page                    `cbor:"6,keyasint"`
+	Services []serviceTimes          `cbor:"7,keyasint"` // For taskReadSummaries and taskListServices, sorted.
+	Signals  [model.SignalCount]bool `cbor:"8,keyasint"` // For taskListServices.
 	// MetricsEnd, for taskReadSummaries, is the minute from which the summaries of log ranges have no Metrics table.
-	MetricsEnd int64
+	MetricsEnd int64 `cbor:"9,keyasint"`
 
 	program *program
 }
