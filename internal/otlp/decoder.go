@@ -39,11 +39,14 @@ type decoder struct {
 	batch   Batch
 	rowState
 
-	err            error // The whole payload is invalid.
-	isRejected     bool  // The current record, or a message that contains it, is invalid.
-	rejection      string
-	remainingBytes int // Of the limit on the decoded size.
-	reserveAtBytes int // The value of remainingBytes below which more memory is needed.
+	err              error // The whole payload is invalid.
+	isRejected       bool  // The current record, or a message that contains it, is invalid.
+	rejection        string
+	malformedCount   int    // Of the messages within records, resources and scopes.
+	malformedName    string // Of the first of them.
+	hasForeignRecord bool   // A log record looks like a span or a metric.
+	remainingBytes   int    // Of the limit on the decoded size.
+	reserveAtBytes   int    // The value of remainingBytes below which more memory is needed.
 
 	attributes []attribute // Of the current record.
 	extra      []byte      // Of the current record.
@@ -73,8 +76,9 @@ type attribute struct {
 
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
-// Decode converts an uncompressed protobuf payload to rows. A malformed payload is a CodeInvalidArgument error, and
-// one that exceeds the bounds on a batch is a CodeTooLarge error. It is safe for concurrent use.
+// Decode converts an uncompressed protobuf payload to rows. A payload that is malformed outside its records is a
+// CodeInvalidArgument error, and one that exceeds the bounds on a batch is a CodeTooLarge error. It is safe for
+// concurrent use.
 func Decode(payload []byte, options Options) (*Batch, error) {
 	if options.Version > Version {
 		return nil, model.Errorf(model.CodeUnavailable, "decoder version=%d exceeds supported_version=%d", options.Version, Version)
@@ -85,6 +89,7 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 
 	d := decoderPool.Get().(*decoder)
 	d.options, d.isRejected = options, false
+	d.malformedCount, d.malformedName, d.hasForeignRecord = 0, "", false
 	d.start(block.NewRecords(options.Tenant, options.Signal, len(payload)))
 	d.remainingBytes = min(maxDecodedBytes, minDecodedLimitBytes+maxExpansionRatio*len(payload))
 	d.reserveAtBytes = max(d.remainingBytes-max(len(payload), reservationStepBytes), 0)
@@ -97,6 +102,9 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 		d.decodeRemoteWrite2(payload)
 	default:
 		d.fail(model.CodeInvalidArgument, "format=%d is not valid for signal=%d", options.Format, options.Signal)
+	}
+	if d.malformedCount > 0 && (d.validCount == 0 || d.hasForeignRecord) { // Most likely another signal or format.
+		d.failSyntax(d.malformedName)
 	}
 	if d.err != nil {
 		return nil, d.err
@@ -142,9 +150,31 @@ func (d *decoder) failSyntax(messageName string) {
 	}
 }
 
-func (d *decoder) checkSyntax(message *wire.Message, messageName string) {
+// checkFraming fails the payload if message, which contains all records, is malformed.
+func (d *decoder) checkFraming(message *wire.Message, messageName string) {
 	if message.IsMalformed() {
 		d.failSyntax(messageName)
+	}
+}
+
+// checkSyntax rejects the current records if message is malformed.
+func (d *decoder) checkSyntax(message *wire.Message, messageName string) {
+	if message.IsMalformed() {
+		d.rejectMalformed(messageName)
+	}
+}
+
+func (d *decoder) rejectMalformed(messageName string) {
+	d.malformedCount++
+	d.malformedName = cmp.Or(d.malformedName, messageName)
+	d.hasUncountedRejection = true
+	d.reject("a %s message is truncated or malformed", messageName)
+}
+
+// countMalformedContainer counts a malformed message in which no record was found as one rejected record.
+func (d *decoder) countMalformedContainer() {
+	if d.hasUncountedRejection {
+		d.countRejection()
 	}
 }
 
@@ -227,7 +257,7 @@ func (d *decoder) decodeRequest(payload []byte) {
 			d.failSyntax("export request")
 		}
 	}
-	d.checkSyntax(&request, "export request")
+	d.checkFraming(&request, "export request")
 }
 
 // parseGroupHeader returns the Resource or InstrumentationScope and the schema URL of a group.
@@ -291,6 +321,7 @@ func (d *decoder) decodeScopeGroup(group []byte) {
 		switch d.options.Signal {
 		case model.Metrics:
 			d.decodeMetric(message.Bytes())
+			d.countMalformedContainer()
 		case model.Traces:
 			d.decodeSpan(message.Bytes())
 		case model.Logs:

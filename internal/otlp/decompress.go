@@ -11,14 +11,19 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-func (e Encoding) String() string { return [...]string{"identity", "gzip", "zstd", "snappy"}[e] }
+// EncodingNames lists the names of the encodings in the order of their values.
+const EncodingNames = "identity,gzip,zstd,snappy,deflate,lz4"
 
-// ParseEncoding returns the Encoding of a Content-Encoding header.
+func (e Encoding) String() string { return strings.Split(EncodingNames, ",")[e] }
+
+// ParseEncoding returns the Encoding of a Content-Encoding or grpc-encoding header.
 func ParseEncoding(header string) (Encoding, error) {
 	switch strings.ToLower(strings.TrimSpace(header)) {
 	case "", "identity", "none":
@@ -27,13 +32,20 @@ func ParseEncoding(header string) (Encoding, error) {
 		return EncodingGzip, nil
 	case "zstd":
 		return EncodingZstd, nil
-	case "snappy":
+	case "snappy", "x-snappy-framed":
 		return EncodingSnappy, nil
+	case "deflate", "zlib":
+		return EncodingDeflate, nil
+	case "lz4":
+		return EncodingLZ4, nil
 	default:
 		return 0, model.Errorf(model.CodeUnsupportedMediaType,
-			"Content-Encoding=%q is not one of identity, gzip, zstd, snappy", header)
+			"Content-Encoding=%.80q is not one of %s", header, EncodingNames)
 	}
 }
+
+// snappyFrameMagic starts the framed format. No valid block starts with it.
+var snappyFrameMagic = []byte("\xff\x06\x00\x00sNaPpY")
 
 var errLimitExceeded = errors.New("decompressed size exceeds the limit")
 
@@ -42,7 +54,7 @@ var errLimitExceeded = errors.New("decompressed size exceeds the limit")
 func Decompress(buffer []byte, encoding Encoding, body []byte, limitBytes int) ([]byte, error) {
 	var err error
 	switch {
-	case encoding > EncodingSnappy:
+	case encoding > EncodingLZ4:
 		return nil, model.Errorf(model.CodeUnsupportedMediaType, "unknown encoding=%d", encoding)
 	case encoding == EncodingIdentity || len(body) == 0:
 		buffer = body
@@ -50,6 +62,12 @@ func Decompress(buffer []byte, encoding Encoding, body []byte, limitBytes int) (
 		buffer, err = decompressGzip(buffer[:0], body, limitBytes)
 	case encoding == EncodingZstd:
 		buffer, err = decompressZstd(buffer[:0], body, limitBytes)
+	case encoding == EncodingDeflate:
+		buffer, err = decompressDeflate(buffer[:0], body, limitBytes)
+	case encoding == EncodingLZ4:
+		buffer, err = readLimited(buffer[:0], lz4.NewReader(bytes.NewReader(body)), limitBytes)
+	case bytes.HasPrefix(body, snappyFrameMagic):
+		buffer, err = readLimited(buffer[:0], snappy.NewReader(bytes.NewReader(body)), limitBytes)
 	default:
 		buffer, err = decompressSnappy(buffer[:0], body, limitBytes)
 	}
@@ -64,7 +82,7 @@ func Decompress(buffer []byte, encoding Encoding, body []byte, limitBytes int) (
 	}
 }
 
-// EstimateDecompressedSize returns the decompressed size that body declares, or len(body) if it declares none.
+// EstimateDecompressedSize returns the decompressed size that body declares, or a guess if it declares none.
 // The sender controls the result, so it is a hint and not a bound.
 func EstimateDecompressedSize(encoding Encoding, body []byte) int {
 	var declared uint64
@@ -80,6 +98,11 @@ func EstimateDecompressedSize(encoding Encoding, body []byte) int {
 		}
 	case EncodingSnappy:
 		declared, _ = binary.Uvarint(body)
+		if bytes.HasPrefix(body, snappyFrameMagic) {
+			declared = uint64(usualCompressionRatio * len(body))
+		}
+	case EncodingDeflate, EncodingLZ4:
+		declared = uint64(usualCompressionRatio * len(body))
 	case EncodingIdentity:
 	}
 	return max(len(body), int(min(declared, MaxPayloadBytes+1)))
@@ -87,6 +110,8 @@ func EstimateDecompressedSize(encoding Encoding, body []byte) int {
 
 // maxPreallocationRatio bounds the buffer that a declared size can allocate before any data has been decompressed.
 const maxPreallocationRatio = 32
+
+const usualCompressionRatio = 12
 
 type gzipState struct {
 	input  bytes.Reader
@@ -105,6 +130,14 @@ func decompressGzip(buffer, body []byte, limitBytes int) ([]byte, error) {
 	}
 	sizeHint := min(EstimateDecompressedSize(EncodingGzip, body), maxPreallocationRatio*len(body), limitBytes)
 	return readLimited(slices.Grow(buffer, sizeHint+1), &state.reader, limitBytes)
+}
+
+func decompressDeflate(buffer, body []byte, limitBytes int) ([]byte, error) {
+	reader, err := zlib.NewReader(bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	return readLimited(buffer, reader, limitBytes)
 }
 
 // readLimited appends at most limitBytes+1 bytes of reader to buffer.
@@ -146,7 +179,7 @@ func decompressZstd(buffer, body []byte, limitBytes int) ([]byte, error) {
 	defer zstdDecoders.Put(decoder)
 	sizeHint := EstimateDecompressedSize(EncodingZstd, body)
 	if sizeHint == len(body) {
-		sizeHint = 12*len(body) + 4096
+		sizeHint = usualCompressionRatio*len(body) + 4096
 	}
 	// The decoder's fast path writes up to 16 bytes past the end of the output.
 	buffer = slices.Grow(buffer, min(sizeHint, maxPreallocationRatio*len(body)+4096, limitBytes)+16)

@@ -2,12 +2,8 @@ package otlp
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/binary"
-	"encoding/hex"
-	"math"
-	"math/big"
-	"strconv"
+	"fmt"
 	"sync"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -18,7 +14,8 @@ import (
 
 // ConvertJSON returns the protobuf encoding of an OTLP JSON request. It accepts lowerCamelCase and snake_case keys,
 // integers as numbers or strings, and enums as numbers or names, and it ignores unknown fields. Several concatenated
-// requests, as in JSON Lines, become one. An error is CodeInvalidArgument.
+// requests, as in JSON Lines, become one. A record with an invalid value gets a rejectionField, so that Decode rejects
+// it alone. Invalid JSON syntax is a CodeInvalidArgument error.
 func ConvertJSON(signal model.Signal, json []byte) ([]byte, error) {
 	buffer := jsonOutputs.Get().(*[]byte)
 	defer jsonOutputs.Put(buffer)
@@ -54,6 +51,14 @@ type jsonConverter struct {
 	signal         model.Signal
 	output         []byte
 	unknownRootKey string // A key of the request that is not in its schema and has a nonempty array value.
+	rejection      string // Why the innermost open message that isRejectable is invalid.
+	reasonBytes    int    // Of all rejections in output.
+}
+
+func (c *jsonConverter) reject(format string, arguments ...any) {
+	if c.rejection == "" {
+		c.rejection = fmt.Sprintf(format, arguments...)
+	}
 }
 
 func (c *jsonConverter) convertMessage(schema *messageSchema) {
@@ -61,11 +66,38 @@ func (c *jsonConverter) convertMessage(schema *messageSchema) {
 		c.failExpecting("an object of type " + schema.name)
 		return
 	}
+	if !schema.isRejectable {
+		c.convertFields(schema)
+		return
+	}
+	outerRejection := c.rejection
+	c.rejection = ""
+	c.convertFields(schema)
+	if c.rejection != "" {
+		c.appendRejection(c.rejection)
+	}
+	c.rejection = outerRejection
+}
+
+func (c *jsonConverter) appendRejection(reason string) {
+	const maxReasonBytes = 16 << 10
+	if c.reasonBytes > maxReasonBytes {
+		reason = "" // Decode reports only the first, and the others could make the output far larger than the input.
+	}
+	c.reasonBytes += len(reason)
+	c.output = wire.AppendDelimitedField(c.output, rejectionField, reason)
+	if len(c.output) > 2*len(c.input)+4*maxReasonBytes {
+		c.fail("most of the body is not OTLP")
+	}
+}
+
+func (c *jsonConverter) convertFields(schema *messageSchema) {
 	for more := c.beginContainer('}'); more; more = c.continueContainer('}') {
 		field := c.consumeUsualKey(schema)
 		if field == nil {
 			key := c.readKey()
-			if field = schema.findField(key); field == nil {
+			field = schema.findField(key)
+			if field == nil {
 				c.skipUnknownField(schema, key)
 				continue
 			}
@@ -75,20 +107,29 @@ func (c *jsonConverter) convertMessage(schema *messageSchema) {
 		case !field.isRepeated:
 			c.convertField(field)
 		case !c.consume('['):
-			c.failExpecting("an array for " + field.jsonName)
+			c.skipMistypedContainer(field, "an array")
 		case field.message != nil || field.kind == protoreflect.StringKind:
 			for more := c.beginContainer(']'); more; more = c.continueContainer(']') {
 				c.convertField(field)
 			}
 		default:
-			var start int
-			c.output, start = wire.BeginDelimitedField(c.output, field.number)
-			for more := c.beginContainer(']'); more; more = c.continueContainer(']') {
-				c.appendNumber(c.readNumber(field))
-			}
-			c.output = wire.EndDelimitedField(c.output, start)
+			c.convertPackedNumbers(field)
 		}
 	}
+}
+
+func (c *jsonConverter) convertPackedNumbers(field *fieldSchema) {
+	var start int
+	c.output, start = wire.BeginDelimitedField(c.output, field.number)
+	for more := c.beginContainer(']'); more; more = c.continueContainer(']') {
+		text := c.readText()
+		bits, isValid := parseNumber(field, text)
+		if !isValid {
+			c.convertMistypedValue(field, text)
+		}
+		c.appendNumber(bits, field.wireType)
+	}
+	c.output = wire.EndDelimitedField(c.output, start)
 }
 
 // consumeUsualKey skips the keyText of a field of schema and returns that field, or returns nil.
@@ -151,153 +192,46 @@ func (s *messageSchema) findField(key []byte) *fieldSchema {
 }
 
 func (c *jsonConverter) convertField(field *fieldSchema) {
-	var start int
-	switch field.kind {
-	case protoreflect.MessageKind:
-		if field.message == keyValueSchema && c.convertStringPair(field.number) {
-			return
-		}
+	switch {
+	case field.message == nil:
+		c.convertScalar(field)
+	case field.message == keyValueSchema && c.convertStringPair(field.number):
+	case c.peek() != '{':
+		c.skipMistypedContainer(field, "an object")
+	case c.depth >= maxJSONDepth:
+		c.reject("the JSON nesting depth exceeds %d", maxJSONDepth)
+		c.skipValue()
+	default:
+		var start int
 		c.output, start = wire.BeginDelimitedField(c.output, field.number)
 		c.convertMessage(field.message)
 		c.output = wire.EndDelimitedField(c.output, start)
-	case protoreflect.StringKind:
-		if text := c.readStringField(field); len(text) > 0 || field.keepsZero || field.isRepeated {
-			c.output = wire.AppendDelimitedField(c.output, field.number, text)
-		}
-	case protoreflect.BytesKind:
-		c.output, start = wire.BeginDelimitedField(c.output, field.number)
-		c.appendDecodedBytes(field, c.readStringField(field))
-		c.output = wire.EndDelimitedField(c.output, start)
-	default:
-		if bits, wireType := c.readNumber(field); bits != 0 || field.keepsZero {
-			c.output = binary.AppendUvarint(c.output, uint64(field.number<<3|wireType))
-			c.appendNumber(bits, wireType)
-		}
 	}
 }
 
-func (c *jsonConverter) readStringField(field *fieldSchema) []byte {
-	if c.peek() != '"' {
-		c.failExpecting("a string for " + field.jsonName)
+// skipMistypedContainer skips a value that is not of the expected JSON type, and rejects what depends on it.
+func (c *jsonConverter) skipMistypedContainer(field *fieldSchema, expected string) {
+	text := c.readText()
+	if string(text) == "null" || string(text) == "{}" || string(text) == "[]" {
+		return // Lua and PHP cannot tell an empty array from an empty object.
 	}
-	return c.readString("a string")
-}
-
-// appendDecodedBytes decodes a trace or span ID from hexadecimal, and other bytes from base64.
-func (c *jsonConverter) appendDecodedBytes(field *fieldSchema, text []byte) {
-	var err error
-	if field.name != "bytes_value" {
-		if c.output, err = hex.AppendDecode(c.output, text); err != nil {
-			c.fail("%s=%.80q is not hexadecimal; OTLP JSON does not encode IDs as base64", field.jsonName, text)
-		}
-		return
-	}
-	encoding := base64.RawStdEncoding
-	if bytes.ContainsAny(text, "-_") {
-		encoding = base64.RawURLEncoding
-	}
-	if c.output, err = encoding.AppendDecode(c.output, bytes.TrimRight(text, "=")); err != nil {
-		c.fail("%s=%.80q is not base64", field.jsonName, text)
-	}
-}
-
-func (c *jsonConverter) appendNumber(bits uint64, wireType int) {
-	switch wireType {
-	case wire.Fixed64:
-		c.output = binary.LittleEndian.AppendUint64(c.output, bits)
-	case wire.Fixed32:
-		c.output = binary.LittleEndian.AppendUint32(c.output, uint32(bits))
-	default:
-		c.output = binary.AppendUvarint(c.output, bits)
-	}
-}
-
-// readNumber reads a quoted or unquoted number, boolean or enum, and returns its protobuf representation.
-func (c *jsonConverter) readNumber(field *fieldSchema) (bits uint64, wireType int) {
-	var text []byte
-	if next := c.peek(); next == '"' {
-		text = c.readString("a string")
-	} else if next == '{' || next == '[' {
-		c.failExpecting("a " + field.kind.String() + " for " + field.jsonName)
+	reason := fmt.Sprintf("%s=%.80q is not %s", field.jsonName, text, expected)
+	if field.message != nil && (field.message.isRejectable || field.message.findRecordField() != nil) {
+		c.appendRejectedMessage(field, reason)
 	} else {
-		text = c.readLiteral("a number")
+		c.reject("%s", reason)
 	}
-	var isValid bool
-	switch field.kind {
-	case protoreflect.BoolKind:
-		if isValid = string(text) == "false"; string(text) == "true" {
-			bits, isValid = 1, true
-		}
-	case protoreflect.DoubleKind:
-		value, err := strconv.ParseFloat(string(text), 64)
-		bits, isValid = math.Float64bits(value), err == nil
-	case protoreflect.EnumKind:
-		if bits, isValid = parseInteger(text, math.MinInt32, math.MaxInt32); !isValid {
-			if value := field.enum.ByName(protoreflect.Name(text)); value != nil {
-				bits, isValid = uint64(value.Number()), true
-			}
-		}
-	case protoreflect.Sint32Kind:
-		bits, isValid = parseInteger(text, math.MinInt32, math.MaxInt32)
-		bits = encodeZigzag(int64(bits))
-	case protoreflect.Int32Kind:
-		bits, isValid = parseInteger(text, math.MinInt32, math.MaxInt32)
-	case protoreflect.Int64Kind, protoreflect.Sfixed64Kind:
-		bits, isValid = parseInteger(text, math.MinInt64, math.MaxInt64)
-	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
-		bits, isValid = parseInteger(text, 0, math.MaxUint32)
-	default:
-		bits, isValid = parseInteger(text, 0, math.MaxUint64)
-	}
-	switch field.kind {
-	case protoreflect.DoubleKind, protoreflect.Fixed64Kind, protoreflect.Sfixed64Kind:
-		wireType = wire.Fixed64
-	case protoreflect.Fixed32Kind:
-		wireType = wire.Fixed32
-	default:
-		wireType = wire.Varint
-	}
-	if !isValid {
-		c.fail("%s=%.80q is not a valid %s", field.jsonName, text, field.kind)
-	}
-	return bits, wireType
 }
 
-func encodeZigzag(value int64) uint64 { return uint64(value<<1) ^ uint64(value>>63) }
-
-// parseInteger parses an integer in [minimum, maximum] exactly, also from forms such as 1.0 and 1.7e18.
-func parseInteger(text []byte, minimum int64, maximum uint64) (bits uint64, isValid bool) {
-	digits, isNegative := bytes.CutPrefix(text, []byte("-"))
-	magnitude, isPlain := uint64(0), len(digits) > 0 && len(digits) < 20
-	rest := digits
-	for ; isPlain && len(rest) >= 8; rest = rest[8:] { // Pairs of digits, then of pairs, then of quadruples are combined in parallel.
-		chunk := binary.LittleEndian.Uint64(rest) ^ ones*'0'
-		isPlain = (chunk|(chunk+ones*(0x7f-9)))&highBits == 0
-		chunk = chunk * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
-		chunk = chunk * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
-		magnitude = magnitude*1e8 + chunk*(10000<<32+1)>>32
+// appendRejectedMessage appends a rejected value of field. A container gets one record, so that it is counted.
+func (c *jsonConverter) appendRejectedMessage(field *fieldSchema, reason string) {
+	var start int
+	c.output, start = wire.BeginDelimitedField(c.output, field.number)
+	if field.message.isRejectable {
+		c.appendRejection(reason)
 	}
-	for index := 0; isPlain && index < len(rest); index++ {
-		magnitude, isPlain = magnitude*10+uint64(rest[index]-'0'), rest[index]-'0' <= 9
+	if child := field.message.findRecordField(); child != nil {
+		c.appendRejectedMessage(child, reason)
 	}
-	if !isPlain {
-		// The checks of length and magnitude keep big.Rat from computing a huge power of ten.
-		approximate, err := strconv.ParseFloat(string(digits), 64)
-		if err != nil || len(digits) > 64 || digits[0]-'0' > 9 || approximate > 1e20 || bytes.ContainsAny(digits, "xX_") {
-			return 0, false
-		}
-		if approximate < 1 {
-			mantissa, _, _ := bytes.Cut(bytes.ToLower(digits), []byte("e"))
-			return 0, len(bytes.Trim(mantissa, "0.")) == 0
-		}
-		exact, isNumber := new(big.Rat).SetString(string(digits))
-		if !isNumber || !exact.IsInt() || !exact.Num().IsUint64() {
-			return 0, false
-		}
-		magnitude = exact.Num().Uint64()
-	}
-	if isNegative {
-		return -magnitude, magnitude <= -uint64(minimum)
-	}
-	return magnitude, magnitude <= maximum
+	c.output = wire.EndDelimitedField(c.output, start)
 }

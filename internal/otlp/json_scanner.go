@@ -63,9 +63,7 @@ func (s *jsonScanner) beginContainer(closer byte) bool {
 	if s.consume(closer) {
 		return false
 	}
-	if s.depth++; s.depth > maxJSONDepth {
-		s.fail("nesting depth exceeds %d", maxJSONDepth)
-	}
+	s.depth++
 	return s.err == nil
 }
 
@@ -194,8 +192,31 @@ func (s *jsonScanner) consumeNull() bool {
 	return true
 }
 
+// skipDeepContainer skips an object or an array without recursion, by counting its brackets.
+func (s *jsonScanner) skipDeepContainer() {
+	s.offset++
+	for openCount := 1; openCount > 0 && s.err == nil; {
+		switch {
+		case s.consume('{'), s.consume('['):
+			openCount++
+		case s.consume('}'), s.consume(']'):
+			openCount--
+		case s.peek() == '"':
+			s.readString("a string")
+		case s.offset == len(s.input):
+			s.fail("a value whose nesting depth exceeds %d is not terminated", maxJSONDepth)
+		default:
+			s.offset++
+		}
+	}
+}
+
 func (s *jsonScanner) skipValue() {
-	switch {
+	switch next := s.peek(); {
+	case next-'0' <= 9 || next == '-':
+		s.readLiteral("a number")
+	case (next == '{' || next == '[') && s.depth >= maxJSONDepth:
+		s.skipDeepContainer()
 	case s.consume('{'):
 		for more := s.beginContainer('}'); more; more = s.continueContainer('}') {
 			s.readKey()
@@ -205,12 +226,15 @@ func (s *jsonScanner) skipValue() {
 		for more := s.beginContainer(']'); more; more = s.continueContainer(']') {
 			s.skipValue()
 		}
-	case s.peek() == '"':
+	case next == '"':
 		s.readString("a string")
 	default:
-		literal := s.readLiteral("a value")
-		if text := string(literal); s.err == nil && text != "true" && text != "false" && text != "null" && literal[0] != '-' && literal[0]-'0' > 9 {
-			s.fail("expected a value, found %.20q", text)
+		switch literal := s.readLiteral("a value"); string(literal) {
+		case "true", "false", "null":
+		default: // Python writes NaN and Infinity without quotes.
+			if _, err := strconv.ParseFloat(string(literal), 64); err != nil {
+				s.fail("expected a value, found %.20q", literal)
+			}
 		}
 	}
 }

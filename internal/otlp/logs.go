@@ -47,7 +47,8 @@ func (d *decoder) decodeLogRecord(record []byte) {
 		case logSpanID<<3 | wire.Delimited:
 			spanID = message.Bytes()
 		default:
-			d.extra = append(d.extra, message.Raw()...)
+			d.hasForeignRecord = d.hasForeignRecord || message.Tag == logTime<<3|wire.Delimited
+			d.keepExtraField(logSchema, &message)
 		}
 	}
 	d.checkSyntax(&message, "LogRecord")

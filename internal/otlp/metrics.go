@@ -236,7 +236,7 @@ func (d *decoder) appendFixed64Elements(buffer []byte, message *wire.Message) []
 	case message.Tag&7 == wire.Delimited && message.Scalar%8 == 0:
 		return append(buffer, message.Bytes()...)
 	default:
-		d.failSyntax("HistogramDataPoint")
+		d.rejectMalformed("HistogramDataPoint")
 		return buffer
 	}
 }

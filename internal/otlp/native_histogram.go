@@ -41,7 +41,8 @@ func (d *decoder) decodeNativeHistogram(encoded []byte) {
 	}
 	parsed, err := ParseNativeHistogram(d.extra[fieldStart:])
 	if err != nil || message.IsMalformed() {
-		d.failSyntax("Histogram")
+		d.rejectMalformed("Histogram")
+		d.countRejection()
 		return
 	}
 	d.extra = wire.EndDelimitedField(d.extra, fieldStart)

@@ -34,7 +34,9 @@ const (
 	EncodingIdentity Encoding = iota
 	EncodingGzip
 	EncodingZstd
-	EncodingSnappy // The block format.
+	EncodingSnappy  // The block format or the framed one, because Collectors have sent both under this name.
+	EncodingDeflate // The zlib format, as in HTTP and gRPC.
+	EncodingLZ4     // The frame format.
 )
 
 // The defaults of Limits.

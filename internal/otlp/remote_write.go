@@ -100,13 +100,14 @@ func (d *decoder) decodeRemoteWrite1(payload []byte) {
 			hasTimeSeries = true
 		case tagMetadata1:
 			name, metadata := d.parseMetadata1(request.Bytes())
+			d.countMalformedContainer()
 			d.chargeBytes(2 * rowOverheadBytes)
 			d.remoteWrite.families[string(name)] = metadata
 		case tagSymbol2, tagTimeSeries2:
 			d.failRemoteWriteVersion("1.0", "2.0")
 		}
 	}
-	d.checkSyntax(&request, "WriteRequest")
+	d.checkFraming(&request, "WriteRequest")
 	for request = wire.NewMessage(payload); d.err == nil && request.Next(); {
 		if request.Tag == tagTimeSeries1 {
 			d.decodeTimeSeries(request.Bytes(), tagHistogram1, tagExemplar1)
@@ -131,7 +132,7 @@ func (d *decoder) decodeRemoteWrite2(payload []byte) {
 			d.failRemoteWriteVersion("2.0", "1.0")
 		}
 	}
-	d.checkSyntax(&request, "Request")
+	d.checkFraming(&request, "Request")
 	for request = wire.NewMessage(payload); d.err == nil && request.Next(); {
 		if request.Tag == tagTimeSeries2 {
 			d.decodeTimeSeries(request.Bytes(), tagHistogram2, tagExemplar2)
@@ -230,6 +231,7 @@ func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint
 		start = exemplar.end
 	}
 	state.exemplars = exemplars[:0]
+	d.countMalformedContainer()
 }
 
 func (s *remoteWriteState) findFamily(name []byte) familyMetadata {
@@ -375,6 +377,10 @@ func GetPrometheusType(series *block.Series) string {
 }
 
 func (d *decoder) writeMetadataRow(familyName []byte, metadata familyMetadata) {
+	if d.hasUncountedRejection { // The first pass has counted it.
+		d.hasUncountedRejection = false
+		return
+	}
 	d.isRejected, d.attributes, d.extra = false, d.attributes[:0], d.extra[:0]
 	d.remoteWrite.metadata, d.remoteWrite.hasSeries = metadata, false
 	d.metric.descriptor = block.Descriptor{Name: []byte(MetadataSeriesName)}

@@ -38,7 +38,7 @@ func (d *decoder) parseLabels(encoded []byte) (otherFields []byte) {
 				references = append(references, reader.ReadUvarint())
 			}
 			if reader.Err() != nil {
-				d.failSyntax("labels_refs")
+				d.rejectMalformed("labels_refs")
 			}
 		case message.Tag == tagUnpackedLabels2 && len(references) < maxReferenceCount:
 			references = append(references, message.Scalar)

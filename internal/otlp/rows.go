@@ -9,10 +9,11 @@ import (
 type rowState struct {
 	records *block.Records
 	// validCount is the number of rows so far, including those that Options.RefusedRows has removed.
-	validCount   uint32
-	refusedCount int
-	counts       remoteWriteCounts
-	countsBefore remoteWriteCounts // At the start of the current row.
+	validCount            uint32
+	refusedCount          int
+	hasUncountedRejection bool // A message was malformed, and no record has been rejected since.
+	counts                remoteWriteCounts
+	countsBefore          remoteWriteCounts // At the start of the current row.
 
 	origin      []byte // The encoded origin of the current scope.
 	originRange block.Range
@@ -28,15 +29,22 @@ func (s *rowState) start(records *block.Records) {
 	const usualKeyCount = 40
 	s.records, s.validCount, s.refusedCount, s.counts = records, 0, 0, remoteWriteCounts{}
 	s.hasOrigin, s.keyRows = false, s.keyRows[:0]
+	s.hasUncountedRejection = false
 	s.keys.Reset(usualKeyCount)
+}
+
+func (d *decoder) countRejection() {
+	if d.batch.RejectedCount == 0 {
+		d.batch.RejectedMessage = d.rejection
+	}
+	d.batch.RejectedCount++
+	d.hasUncountedRejection = false
 }
 
 // beginRow starts the row of a parsed record and returns true, or counts the record as rejected.
 func (d *decoder) beginRow(timeNanos int64) bool {
 	if d.isRejected {
-		if d.batch.RejectedCount++; d.batch.RejectedCount == 1 {
-			d.batch.RejectedMessage = d.rejection
-		}
+		d.countRejection()
 		return false
 	}
 	records := d.records

@@ -1,6 +1,9 @@
 package otlp
 
 import (
+	"cmp"
+	"strings"
+
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
 	metricspb "go.opentelemetry.io/proto/otlp/metrics/v1"
@@ -13,11 +16,17 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
+// rejectionField is the number of a private string field of a message that isRejectable. ConvertJSON stores in it why a
+// value has no protobuf form. It is the highest field number, which OTLP will not reach.
+const rejectionField = 1<<29 - 1
+
 // messageSchema is a protobuf message descriptor in a form that is cheap to consult per field.
 type messageSchema struct {
 	name           string
 	fields         []*fieldSchema
 	fieldsByNumber []*fieldSchema
+	isRecord       bool // A span, a log record or a data point.
+	isRejectable   bool // A record, or a resource, scope or metric, whose rejection applies to all of its records.
 }
 
 type fieldSchema struct {
@@ -29,6 +38,8 @@ type fieldSchema struct {
 	kind             protoreflect.Kind
 	isRepeated       bool
 	keepsZero        bool // The field is optional or in a oneof, so a zero value differs from an absent one.
+	wireType         int  // Of one number.
+	parent           *messageSchema
 	message          *messageSchema
 	enum             protoreflect.EnumValueDescriptors
 }
@@ -48,6 +59,7 @@ var (
 	scopeSchema    = getSchema(&commonpb.InstrumentationScope{})
 	resourceSchema = getSchema(&resourcepb.Resource{})
 	spanSchema     = getSchema(&tracepb.Span{})
+	logSchema      = getSchema(&logspb.LogRecord{})
 	metricSchema   = getSchema(&metricspb.Metric{})
 
 	numberPointSchema      = getSchema(&metricspb.NumberDataPoint{})
@@ -65,12 +77,15 @@ func buildSchema(descriptor protoreflect.MessageDescriptor) *messageSchema {
 		return schema
 	}
 	schema := &messageSchema{name: string(descriptor.Name())}
+	schema.isRecord = schema.name == "Span" || schema.name == "LogRecord" || strings.HasSuffix(schema.name, "DataPoint")
+	schema.isRejectable = schema.isRecord ||
+		schema.name == "Resource" || schema.name == "InstrumentationScope" || schema.name == "Metric"
 	schemasByName[descriptor.FullName()] = schema
 	for index := range descriptor.Fields().Len() {
 		source := descriptor.Fields().Get(index)
 		field := &fieldSchema{
 			name: string(source.Name()), jsonName: source.JSONName(), number: int(source.Number()), kind: source.Kind(),
-			isRepeated: source.IsList(), keepsZero: source.HasPresence(),
+			isRepeated: source.IsList(), keepsZero: source.HasPresence(), wireType: getWireType(source.Kind()), parent: schema,
 		}
 		field.keyText = `"` + field.jsonName + `":`
 		for position, character := range []byte(field.keyText[:min(len(field.keyText), 8)]) {
@@ -88,6 +103,28 @@ func buildSchema(descriptor protoreflect.MessageDescriptor) *messageSchema {
 		schema.fields, schema.fieldsByNumber[field.number] = append(schema.fields, field), field
 	}
 	return schema
+}
+
+func getWireType(numberKind protoreflect.Kind) int {
+	switch numberKind {
+	case protoreflect.DoubleKind, protoreflect.Fixed64Kind, protoreflect.Sfixed64Kind:
+		return wire.Fixed64
+	case protoreflect.Fixed32Kind:
+		return wire.Fixed32
+	default:
+		return wire.Varint
+	}
+}
+
+// findRecordField returns the first field that contains records, directly or not, or nil.
+func (s *messageSchema) findRecordField() *fieldSchema {
+	for _, field := range s.fields {
+		child := field.message
+		if child != nil && child != anyValueSchema && (child.isRecord || child.findRecordField() != nil) {
+			return field
+		}
+	}
+	return nil
 }
 
 // validateMessage checks the syntax of encoded and all messages in it, and applies the limits.
@@ -112,6 +149,9 @@ func (d *decoder) validateMessage(schema *messageSchema, encoded []byte, depth i
 
 // validateField validates the current field of message, and returns its schema if it is a known message.
 func (d *decoder) validateField(schema *messageSchema, message *wire.Message, depth int) *messageSchema {
+	if message.Tag == rejectionField<<3|wire.Delimited {
+		d.reject("%.400s", cmp.Or(string(message.Bytes()), "a JSON value is invalid"))
+	}
 	number := message.Tag >> 3
 	if message.Tag&7 != wire.Delimited || number >= uint64(len(schema.fieldsByNumber)) || schema.fieldsByNumber[number] == nil {
 		return nil
@@ -127,7 +167,7 @@ func (d *decoder) validateField(schema *messageSchema, message *wire.Message, de
 			reader.ReadUvarint()
 		}
 		if reader.Err() != nil {
-			d.failSyntax(schema.name)
+			d.rejectMalformed(schema.name)
 		}
 	}
 	return field.message

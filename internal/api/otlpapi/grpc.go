@@ -1,7 +1,6 @@
 package otlpapi
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -90,12 +89,11 @@ func readGRPCPrefix(request *http.Request) (encoding otlp.Encoding, sizeBytes in
 		return 0, 0, api.ClassifyReadError(err, byteCount)
 	}
 	if prefix[0] != 0 {
-		// The Collector's gRPC snappy is the framed format, unlike EncodingSnappy.
 		name := request.Header.Get("Grpc-Encoding")
 		encoding, _ = otlp.ParseEncoding(name)
-		if encoding != otlp.EncodingGzip && encoding != otlp.EncodingZstd {
+		if encoding == otlp.EncodingIdentity {
 			return 0, 0, model.Errorf(model.CodeUnsupportedMediaType,
-				"grpc-encoding=%.80q of a compressed message is neither gzip nor zstd", cmp.Or(name, "identity"))
+				"grpc-encoding=%.80q of a compressed message is not a compression among %s", name, otlp.EncodingNames)
 		}
 	}
 	return encoding, int64(binary.BigEndian.Uint32(prefix[1:])), nil
@@ -111,7 +109,7 @@ func writeGRPCMessage(writer http.ResponseWriter, message []byte) {
 
 func setGRPCHeaders(header http.Header) {
 	header.Set("Content-Type", mediaTypeGRPC)
-	header.Set("Grpc-Accept-Encoding", "gzip,zstd")
+	header.Set("Grpc-Accept-Encoding", otlp.EncodingNames)
 	header["Content-Length"], header["Date"] = nil, nil // Suppresses net/http's defaults on the HTTP port, which has these routes too.
 }
 
