@@ -48,6 +48,22 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/StreamPage'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/origins:
+    get:
+      operationId: listOrigins
+      summary: List how far each instance has delivered each signal, the most delayed first
+      parameters:
+        - {$ref: '#/components/parameters/SnapshotParameter'}
+        - {$ref: '#/components/parameters/SnapshotHeader'}
+        - {name: service, in: query, schema: {type: string}}
+        - {name: signal, in: query, schema: {$ref: '#/components/schemas/Signal'}}
+        - {name: search, in: query, schema: {type: string}, description: Part of the service or the instance.}
+        - {name: state, in: query, schema: {type: string}, description: Comma-separated states.}
+        - {name: limit, in: query, schema: {type: integer, format: int64}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/OriginPage'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/query:
     post:
       operationId: runQuery
@@ -152,6 +168,14 @@ paths:
       summary: Flush, merge and relocate everything acknowledged so far
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/retire:
+    post:
+      operationId: retire
+      summary: Stop waiting for a source, host or instance that is gone
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/RetireRequest'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Retirement'}}}}
         default: {$ref: '#/components/responses/Error'}
   /api/v1/admin/caches:
     delete:
@@ -300,6 +324,42 @@ components:
       properties:
         streams: {type: array, items: {$ref: '#/components/schemas/Stream'}}
         next_cursor: {type: string}
+    Origin:
+      type: object
+      additionalProperties: false
+      required: [service, instance, host, signal, state, watermark, watermark_kind, delay_seconds, covered_through]
+      properties:
+        service: {type: string}
+        instance: {type: string}
+        host: {type: string}
+        signal: {$ref: '#/components/schemas/Signal'}
+        state: {type: string, enum: [lagging, silent, ending, current, idle, retired]}
+        watermark: {$ref: '#/components/schemas/Time'}
+        watermark_kind: {type: string, enum: [declared, estimated]}
+        delay_seconds: {type: number}
+        covered_through: {$ref: '#/components/schemas/Time'}
+    OriginPage:
+      type: object
+      additionalProperties: false
+      required: [origins, counts, next_cursor]
+      properties:
+        origins: {type: array, items: {$ref: '#/components/schemas/Origin'}}
+        counts: {type: object, additionalProperties: {type: integer}, description: "By state, whatever the state filter."}
+        next_cursor: {type: string}
+    RetireRequest:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+        tenant: {type: string, description: The default is the tenant of the request.}
+    Retirement:
+      type: object
+      additionalProperties: false
+      required: [stream_count, origin_count]
+      properties:
+        stream_count: {type: integer}
+        origin_count: {type: integer}
     Filter:
       type: object
       additionalProperties: false

@@ -32,7 +32,8 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 	})
 	root.AddCommand(
 		newDevCommand(), newDemoCommand(), newServerCommand(), newAgentCommand(), newObjectStoreCommand(), newLoadgenCommand(),
-		newInvestigateCommand(), newQueryCommand(), newSnapshotCommand(), newAdminCommand(),
+		newInvestigateCommand(), newQueryCommand(), newSnapshotCommand(),
+		newOriginsCommand(), newAdminCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(output)

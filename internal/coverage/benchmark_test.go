@@ -24,40 +24,74 @@ const (
 
 func getFleetService(index int) string { return fmt.Sprint("payments-service-", index) }
 
-// buildFleetLogs returns the logs of a fleet. getDelay returns the distance of a host's watermark from the receive
-// time, and whether the host has been silent since its first batch.
-func buildFleetLogs(getDelay func(host int) (delay time.Duration, isSilent bool)) []shard.History {
-	logs := make([]shard.History, fleetShardCount)
-	appendCycle := func(second int) {
-		for host := range fleetHostCount {
-			delay, isSilent := getDelay(host)
-			if isSilent && second > 0 {
-				continue
+// fleet describes 60,000 hosts, each of which sends every signal once per fleetBatchSeconds.
+type fleet struct {
+	name string
+	// originsPerBatch is the size of a gateway's batches. Zero selects hosts that declare watermarks.
+	originsPerBatch int
+	silentStride    int // If set, every so many hosts have sent only once.
+	podCount        int // Of pods that have run for 15 s each, and have been replaced.
+}
+
+func (f fleet) newCluster(b *testing.B) *testCluster {
+	cluster := newTestCluster(b, fleetNodeCount, make([]shard.History, fleetShardCount))
+	for index := range cluster.logs {
+		cluster.logs[index].Base = shard.NewTable()
+	}
+	var batchHash uint64
+	var services []string
+	for index := range fleetServiceCount {
+		services = append(services, getFleetService(index))
+	}
+	slices.Sort(services)
+	var batches [model.SignalCount]*shard.Header
+	send := func(number int, s sender) {
+		for _, s.signal = range model.Signals {
+			header := s.getHeader(s.first)
+			header.ReceiveTime += int64(number) * fleetBatchSeconds * int64(time.Second) / fleetHostCount % int64(time.Second)
+			if !s.isDeclared {
+				if number%f.originsPerBatch != 0 {
+					batches[s.signal].Origins = append(batches[s.signal].Origins, header.Origins...)
+					continue
+				}
+				batchHash += 0x9e3779b97f4a7c15
+				header.Stream.Source, header.IsShared = shard.SelectSharedSource(batchHash, fleetShardCount), true
+				if s.first < fleetFlushedSecond { // Every shard has seen every service by then.
+					header.Services = services
+				}
 			}
-			source := fmt.Sprint("host-", host, ".prod.internal")
-			log := &logs[shard.LocateSource("tenant", source, fleetShardCount)]
-			receiveTime := getTime(second) + int64(host)*fleetBatchSeconds*int64(time.Second)/fleetHostCount
-			watermark := receiveTime - int64(delay)
-			for _, signal := range model.Signals {
-				log.Headers = append(log.Headers, &shard.Header{
-					Index: uint64(len(log.Headers) + 1), Stream: model.StreamKey{Tenant: "tenant", Source: source, Session: "0f3a9c71", Signal: signal},
-					ReceiveTime: receiveTime, Watermark: watermark, IsDeclared: true, Services: []string{getFleetService(host % fleetServiceCount)},
-					Times: model.TimeRange{Start: watermark - fleetBatchSeconds*int64(time.Second), End: watermark},
+			log := &cluster.logs[shard.LocateSource("tenant", header.Stream.Source, fleetShardCount)]
+			header.Index = log.Base.Index + uint64(len(log.Headers)+1)
+			log.Headers, batches[s.signal] = append(log.Headers, header), header
+		}
+	}
+	sendCycle := func(second int) {
+		for host := range fleetHostCount {
+			if second == 0 || f.silentStride == 0 || host%f.silentStride != 0 {
+				send(host, sender{
+					host: fmt.Sprint("host-", host, ".prod.internal"), service: getFleetService(host % fleetServiceCount),
+					first: second + host*fleetBatchSeconds/fleetHostCount, isDeclared: f.originsPerBatch == 0,
 				})
 			}
 		}
 	}
-	appendCycle(0)
-	for index, log := range logs {
-		logs[index].Base = shard.NewTable().Advance(log.Headers, uint64(len(log.Headers)))
+	for _, age := range []int{0, 15} {
+		for pod := range f.podCount {
+			send(pod, sender{host: fmt.Sprint("worker-", pod), service: getFleetService(pod % 40), first: pod*1800/f.podCount - 1900 + age})
+		}
+	}
+	sendCycle(0)
+	cluster.transferOrigins(getTime(fleetFlushedSecond - 10))
+	for index, log := range cluster.logs {
+		cluster.logs[index] = shard.History{Base: log.Base.Advance(log.Headers, uint64(len(log.Headers))).Compact()}
 	}
 	for second := fleetFlushedSecond; second <= fleetRoundSecond; second += fleetBatchSeconds {
-		appendCycle(second)
+		sendCycle(second)
 	}
-	for index, log := range logs {
-		logs[index].Headers = log.Headers[log.Base.Index:]
+	for second := fleetFlushedSecond + 5; second < fleetRoundSecond; second += 10 {
+		cluster.transferOrigins(getTime(second))
 	}
-	return logs
+	return cluster
 }
 
 func getProcessCPUTime(b *testing.B) time.Duration {
@@ -68,40 +102,55 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkCoverageRound runs 200 concurrent requests over three epochs on 24 nodes with empty caches. A fifth of them
-// select all 4,000 services. ns/op is the latency of the slowest request.
+// BenchmarkCoverageRound runs 200 concurrent requests with their own windows over three new epochs, on 24 nodes. A fifth
+// of them select all 4,000 services. A cold round starts with empty caches, and a warm one with those of the previous epoch.
 func BenchmarkCoverageRound(b *testing.B) {
-	testCases := []struct {
-		name                 string
-		getDelay             func(host int) (time.Duration, bool)
-		expectedLaggingCount int
-	}{
-		{"healthy", func(int) (time.Duration, bool) { return time.Second, false }, 0},
-		{"hundredth_lagging", func(host int) (time.Duration, bool) { return time.Duration(host%100/99) * time.Minute, false }, 3 * fleetHostCount / 100},
-		{"sixth_silent", func(host int) (time.Duration, bool) { return time.Second, host%6 == 0 }, 3 * fleetHostCount / 6},
-	}
-	for _, testCase := range testCases {
-		b.Run(testCase.name, func(b *testing.B) {
-			cluster := newTestCluster(b, fleetNodeCount, buildFleetLogs(testCase.getDelay))
+	for _, f := range []fleet{
+		{name: "agents"},
+		{name: "agents_sixth_silent", silentStride: 6},
+		{name: "gateways", originsPerBatch: 200},
+		{name: "gateways_pod_churn", originsPerBatch: 200, podCount: 50_000},
+	} {
+		b.Run(f.name, func(b *testing.B) {
+			cluster := f.newCluster(b)
 			var snapshots []catalog.Snapshot
-			for index := range int64(3) {
+			for index := range int64(4) {
 				snapshots = append(snapshots, cluster.sealEpoch(getTime(fleetRoundSecond)+index*int64(500*time.Millisecond)))
 			}
-			runCoverageRound(b, cluster, snapshots, testCase.expectedLaggingCount) // Opens the connections.
-			cluster.transferredBytes.Store(0)
-			startCPUTime := getProcessCPUTime(b)
-			for b.Loop() {
-				runCoverageRound(b, cluster, snapshots, testCase.expectedLaggingCount)
+			f.runRound(b, cluster, snapshots) // Opens the connections.
+			for _, state := range []string{"cold", "warm"} {
+				b.Run(state, func(b *testing.B) { f.measureRounds(b, cluster, snapshots, state == "warm") })
 			}
-			b.ReportMetric((getProcessCPUTime(b)-startCPUTime).Seconds()/float64(b.N*fleetNodeCount), "CPU-s/node")
-			b.ReportMetric(float64(cluster.transferredBytes.Load())/1e6/float64(b.N*fleetNodeCount), "MB/node")
 		})
 	}
 }
 
-func runCoverageRound(b *testing.B, cluster *testCluster, snapshots []catalog.Snapshot, expectedLaggingCount int) {
-	for _, service := range cluster.services {
-		service.ClearCaches()
+func (f fleet) measureRounds(b *testing.B, cluster *testCluster, snapshots []catalog.Snapshot, isWarm bool) {
+	var cpuTime, latency time.Duration
+	var byteCount int64
+	for b.Loop() {
+		for _, service := range cluster.services {
+			service.ClearCaches()
+		}
+		if isWarm {
+			f.runRound(b, cluster, snapshots[:1])
+		}
+		cluster.transferredBytes.Store(0)
+		startCPUTime, startedAt := getProcessCPUTime(b), time.Now()
+		f.runRound(b, cluster, snapshots[1:])
+		cpuTime += getProcessCPUTime(b) - startCPUTime
+		latency += time.Since(startedAt)
+		byteCount += cluster.transferredBytes.Load()
+	}
+	b.ReportMetric(float64(latency)/float64(b.N), "ns/op")
+	b.ReportMetric(cpuTime.Seconds()*1000/float64(b.N*200), "CPU-ms/request")
+	b.ReportMetric(float64(byteCount)/1e6/float64(b.N*fleetNodeCount), "MB/node")
+}
+
+func (f fleet) runRound(b *testing.B, cluster *testCluster, snapshots []catalog.Snapshot) {
+	expectedSilentCount := 0
+	if f.silentStride != 0 {
+		expectedSilentCount = model.SignalCount * fleetHostCount / f.silentStride
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	var group sync.WaitGroup
@@ -118,17 +167,18 @@ func runCoverageRound(b *testing.B, cluster *testCluster, snapshots []catalog.Sn
 		group.Go(func() {
 			coverages, err := cluster.services[request%fleetNodeCount].GetWindowCoverage(
 				b.Context(), snapshot, services, model.TimeRange{Start: end - int64(15*time.Minute), End: end})
-			laggingCount := 0
+			silentCount := 0
 			for _, coverage := range coverages {
-				laggingCount += len(coverage.Lagging)
+				silentCount += coverage.SilentCount
 			}
 			switch {
 			case err != nil:
 				b.Error(err)
 			case services != nil && len(coverages) != 3*len(services):
 				b.Errorf("coverage has %d entries for %d services", len(coverages), len(services))
-			case services == nil && (len(coverages) != 3*fleetServiceCount || laggingCount != expectedLaggingCount):
-				b.Errorf("coverage has %d entries and %d lagging streams, expected %d and %d", len(coverages), laggingCount, 3*fleetServiceCount, expectedLaggingCount)
+			case services == nil && (len(coverages) != 3*fleetServiceCount || silentCount != expectedSilentCount):
+				b.Errorf("coverage has %d entries and %d silent origins, expected %d and %d",
+					len(coverages), silentCount, 3*fleetServiceCount, expectedSilentCount)
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package coverage
 import (
 	"context"
 	"net"
+	"slices"
 	"sort"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,8 @@ import (
 
 // testCluster is one Service per node, connected over loopback. Every node has a replica of every log.
 type testCluster struct {
+	Catalog
+	Shards
 	t                testing.TB
 	state            *catalog.State
 	logs             []shard.History
@@ -57,14 +60,43 @@ func (c *testCluster) apply(command catalog.Command) {
 
 // sealEpoch returns a snapshot of the batches that were received up to wallTime.
 func (c *testCluster) sealEpoch(wallTime int64) catalog.Snapshot {
-	command := catalog.SealCommand{WallTime: wallTime}
+	command := catalog.SealCommand{WallTime: wallTime, Elapsed: time.Duration(wallTime-getTime(0)) + getTick(0).Sub(0)}
+	if previous := c.state.GetNewestEpoch(); previous != nil {
+		command.Elapsed -= previous.LeaseTime
+	}
 	for index, log := range c.logs {
-		count := sort.Search(len(log.Headers), func(index int) bool { return log.Headers[index].ReceiveTime > wallTime })
+		count := countHeaders(log, wallTime)
 		command.Shards = append(command.Shards,
 			catalog.ShardReport{Shard: model.ShardID(index), AppliedIndex: log.Base.Index + uint64(count), ReportedAt: wallTime})
 	}
 	c.apply(catalog.Command{Seal: &command})
 	return catalog.Snapshot{Tenant: "tenant", Epoch: c.state.GetNewestEpoch()}
+}
+
+func countHeaders(log shard.History, wallTime int64) int {
+	return sort.Search(len(log.Headers), func(index int) bool { return log.Headers[index].ReceiveTime > wallTime })
+}
+
+// insertCommand adds command to a log after the entries up to wallTime, and renumbers the later ones.
+func (c *testCluster) insertCommand(id model.ShardID, wallTime int64, command *shard.Command) {
+	log := &c.logs[id]
+	log.Headers = slices.Insert(log.Headers, countHeaders(*log, wallTime), &shard.Header{Command: command, ReceiveTime: wallTime})
+	for position, header := range log.Headers {
+		header.Index = log.Base.Index + uint64(position+1)
+	}
+}
+
+// transferOrigins copies what each shard has at wallTime a second later, and removes it after another second.
+func (c *testCluster) transferOrigins(wallTime int64) {
+	for index := range c.logs {
+		log := c.logs[index]
+		log.Headers = log.Headers[:countHeaders(log, wallTime)]
+		for id, transfers := range log.ListTransfers(len(c.logs)) {
+			c.insertCommand(id, wallTime+int64(time.Second), &shard.Command{Transfers: transfers})
+		}
+		removal := &shard.Command{TransferredIndex: log.Base.Index + uint64(len(log.Headers))}
+		c.insertCommand(model.ShardID(index), wallTime+int64(2*time.Second), removal)
+	}
 }
 
 func (c *testCluster) State() *catalog.State { return c.state }

@@ -11,6 +11,8 @@ const (
 	LatenessBound = 2 * time.Minute
 	// MaxListedOrigins bounds each list of a Coverage.
 	MaxListedOrigins = 8
+	// MaxDetailedServices bounds the services for which Coverage.NotYetDue is set.
+	MaxDetailedServices = 64
 )
 
 // Status tells why a window is not covered. A higher value takes precedence.
@@ -50,18 +52,23 @@ type Coverage struct {
 	// DeliveredThrough is the lowest newest record time of the origins that send regularly, lag or are silent. It is at
 	// least CoveredThrough. Between the two, only a retried request or a delayed burst of an idle origin can be missing.
 	DeliveredThrough int64
+	// DeliveredWithoutSilent is DeliveredThrough without the silent origins.
+	DeliveredWithoutSilent int64
 
 	// Each list has up to MaxListedOrigins origins, by ascending watermark. Lagging and Silent keep the window
 	// incomplete. Ended has those that were retired on evidence, with their last record inside the window.
 	Lagging, Silent, Ended                []SourceProgress
 	LaggingCount, SilentCount, EndedCount int
+	// NotYetDue has other origins that have not delivered up to the window's end. It is set only if the request names
+	// at most MaxDetailedServices services.
+	NotYetDue []SourceProgress
 }
 
 // RetireSilent removes the silent origins from the coverage of window. The caller has evidence that they have ended,
 // such as that the other instances account for all requests of the service's callers.
 func (c *Coverage) RetireSilent(window model.TimeRange) {
 	c.Silent, c.SilentCount = nil, 0
-	c.CoveredThrough, c.DeliveredThrough = c.CoveredWithoutSilent, max(c.DeliveredThrough, c.CoveredWithoutSilent)
+	c.CoveredThrough, c.DeliveredThrough = c.CoveredWithoutSilent, max(c.DeliveredWithoutSilent, c.CoveredWithoutSilent)
 	c.Complete = c.CoveredThrough >= window.End
 	if c.Complete {
 		c.Status = StatusCovered

@@ -1,6 +1,10 @@
-// Package coverage reports the progress of sources, and the completeness of time windows, under a snapshot.
-// Every result is a function of the snapshot's epoch: of the stream table at each shard's cut, and of the times of
-// the seal and of the shards' last reports. docs/ingest.md states the rules.
+// Package coverage reports the progress of origins, and the completeness of time windows, under a snapshot.
+// docs/ingest.md states the rules.
+//
+// Invariants:
+//   - Every result is a function of the snapshot's epoch: of the stream table at each shard's cut, and of the times of
+//     the seal and of the shards' last reports.
+//   - A service is judged on one node, from the join of what all shards have about it.
 package coverage
 
 import (
@@ -8,8 +12,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -30,8 +32,9 @@ type PartOpener interface {
 	OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error)
 }
 
-// HistoryReader is the part of shard.Manager that the Service uses.
-type HistoryReader interface {
+// Shards is the part of shard.Manager that the Service uses.
+type Shards interface {
+	Commit(ctx context.Context, id model.ShardID, command shard.Command) (model.LogPosition, error)
 	ReadHistory(ctx context.Context, position model.LogPosition) (shard.History, error)
 }
 
@@ -39,21 +42,25 @@ type HistoryReader interface {
 type Catalog interface {
 	State() *catalog.State
 	Sync(ctx context.Context) error
+	ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
+	WaitForCommits(ctx context.Context, positions []model.LogPosition) error
 }
 
 // Options configures a Service.
 type Options struct {
 	Transport  *rpc.Transport
 	Catalog    Catalog
-	Shards     HistoryReader
+	Shards     Shards
 	Store      PartOpener
-	CacheBytes int64 // Limit on cached stream tables. Default 256 MiB. 180,000 streams take 92 MB.
+	CacheBytes int64 // Limit on cached stream tables and partitions. Default 256 MiB.
 }
 
 // Service answers coverage requests on any node. It is safe for concurrent use.
 type Service struct {
-	options Options
-	views   *cache.Cache[model.LogPosition, *shardView]
+	options    Options
+	views      *cache.Cache[model.LogPosition, *shardView]
+	changes    *cache.Cache[changesKey, *partitionChanges]
+	partitions *cache.Cache[partitionKey, *partitionView]
 
 	mutex sync.Mutex
 	// recentCuts has the highest indexes, in ascending order, at which each shard was read. A view is derived from
@@ -63,35 +70,26 @@ type Service struct {
 
 // NewService registers the RPC handlers.
 func NewService(options Options) *Service {
+	cacheBytes := cmp.Or(options.CacheBytes, 256<<20)
 	s := &Service{
-		options: options, views: cache.New[model.LogPosition, *shardView](cmp.Or(options.CacheBytes, 256<<20)),
+		options:    options,
+		views:      cache.New[model.LogPosition, *shardView](cacheBytes * 3 / 8),
+		changes:    cache.New[changesKey, *partitionChanges](cacheBytes / 8),
+		partitions: cache.New[partitionKey, *partitionView](cacheBytes / 2),
 		recentCuts: map[model.ShardID][]uint64{},
 	}
 	options.Transport.Handle(historyMethod, s.handleHistory)
 	options.Transport.Handle(checkMethod, s.handleCheck)
+	rpc.Register(options.Transport, changesMethod, s.handleChanges)
+	rpc.Register(options.Transport, originsMethod, s.handleOrigins)
 	return s
 }
 
-// getViews returns the streams of tenant at each of positions, which are cuts of epoch.
-func (s *Service) getViews(ctx context.Context, tenant string, epoch model.EpochNumber, positions []model.LogPosition) ([]tenantView, error) {
-	views := make([]tenantView, len(positions))
-	var group errgroup.Group
-	for index, position := range positions {
-		if view, found := s.views.Get(position); found {
-			views[index] = view.tenants[tenant]
-			continue
-		}
-		group.Go(func() error {
-			view, err := s.views.GetOrCompute(ctx, position, func(ctx context.Context) (*shardView, int64, error) {
-				return s.readView(ctx, epoch, position)
-			})
-			if err == nil {
-				views[index] = view.tenants[tenant]
-			}
-			return err
-		})
-	}
-	return views, group.Wait()
+// getView returns the streams at position, which is a cut of epoch.
+func (s *Service) getView(ctx context.Context, epoch model.EpochNumber, position model.LogPosition) (*shardView, error) {
+	return s.views.GetOrCompute(ctx, position, func(ctx context.Context) (*shardView, int64, error) {
+		return s.readView(ctx, epoch, position)
+	})
 }
 
 func (s *Service) readView(ctx context.Context, epoch model.EpochNumber, position model.LogPosition) (*shardView, int64, error) {
@@ -150,4 +148,8 @@ func (s *Service) findPrecedingView(position model.LogPosition) *shardView {
 }
 
 // ClearCaches drops the cached stream tables.
-func (s *Service) ClearCaches() { s.views.Clear() }
+func (s *Service) ClearCaches() {
+	s.views.Clear()
+	s.changes.Clear()
+	s.partitions.Clear()
+}

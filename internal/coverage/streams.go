@@ -1,25 +1,16 @@
 package coverage
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
-	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/shard"
-)
-
-const (
-	silenceTimeout = 2 * time.Minute
-	lagThreshold   = 20 * time.Second
-	// cadenceTolerance is the multiple of its usual cadence for which an estimated stream can be idle.
-	cadenceTolerance = 2
-	// spreadTolerance is the multiple of the spread of its intervals that is added. With random arrivals, twice the
-	// cadence alone is exceeded 7% of the time.
-	spreadTolerance = 4
-	// maxSpreadTolerance bounds that sum, so that irregular intervals do not hide a longer delay.
-	maxSpreadTolerance = 30 * time.Second
 )
 
 // State is the condition of a stream at the seal of an epoch.
@@ -57,7 +48,10 @@ type Filter struct {
 }
 
 func (f *Filter) matches(stream *shard.Stream) bool {
-	return (f.Source == "" || stream.Key.Source == f.Source) &&
+	key := stream.Key
+	key.Tenant = ""
+	return (f.After == nil || shard.CompareStreamKeys(key, *f.After) > 0) &&
+		(f.Source == "" || stream.Key.Source == f.Source) &&
 		(len(f.Signals) == 0 || slices.Contains(f.Signals, stream.Key.Signal)) &&
 		(f.Service == "" || stream.FindService(f.Service) != nil)
 }
@@ -65,68 +59,65 @@ func (f *Filter) matches(stream *shard.Stream) bool {
 // ListStreams returns the streams of the snapshot's tenant, sorted by source, session and signal.
 func (s *Service) ListStreams(ctx context.Context, snapshot catalog.Snapshot, filter Filter) ([]Stream, error) {
 	epoch := snapshot.Epoch
-	var positions []model.LogPosition
-	for index, cut := range epoch.Cuts {
-		if id := model.ShardID(index); filter.Source == "" || id == shard.LocateSource(snapshot.Tenant, filter.Source, len(epoch.Cuts)) {
-			positions = append(positions, model.LogPosition{Shard: id, Index: cut})
+	home := shard.LocateSource(snapshot.Tenant, filter.Source, len(epoch.Cuts))
+	pages := make([][]Stream, len(epoch.Cuts))
+	listShard := func(ctx context.Context, index int) error {
+		view, err := s.getView(ctx, epoch.Number, model.LogPosition{Shard: model.ShardID(index), Index: epoch.Cuts[index]})
+		if err == nil {
+			pages[index] = view.listStreams(snapshot, epoch.ReportedAt[index], &filter)
+		}
+		return err
+	}
+	if filter.Source != "" {
+		// A source that declares watermarks is not spread, so its listing needs no other shard.
+		err := listShard(ctx, int(home))
+		isDeclared := func(stream Stream) bool { return stream.WatermarkKind == getWatermarkKind(true) }
+		if err != nil || slices.ContainsFunc(pages[home], isDeclared) {
+			return pages[home], err
 		}
 	}
-	views, err := s.getViews(ctx, snapshot.Tenant, epoch.Number, positions)
-	if err != nil {
+	if err := admission.ForEach(ctx, len(pages), len(pages), listShard); err != nil {
 		return nil, err
 	}
-	type match struct {
-		stream     *shard.Stream
-		reportedAt int64
-	}
-	var matches []match
-	for index, view := range views {
-		shardStart := len(matches)
-		for _, stream := range skipThrough(view.streams, filter.After) {
-			if filter.Limit > 0 && len(matches)-shardStart == filter.Limit {
-				break
+	streams := append([]Stream{}, slices.Concat(pages...)...)
+	slices.SortStableFunc(streams, func(a, b Stream) int { return shard.CompareStreamKeys(a.GetKey(), b.GetKey()) })
+	return streams[:min(len(streams), cmp.Or(filter.Limit, len(streams)))], nil
+}
+
+// GetKey returns the key of the stream, without the tenant.
+func (s *Stream) GetKey() model.StreamKey {
+	return model.StreamKey{Source: s.Source, Session: s.Session, Signal: s.Signal}
+}
+
+func (v *shardView) listStreams(snapshot catalog.Snapshot, reportedAt int64, filter *Filter) (page []Stream) {
+	shardClock, commonClock := newClockAt(snapshot.Epoch, reportedAt), newClock(snapshot.Epoch)
+	for streams := range v.sources(snapshot.Tenant) {
+		for _, stream := range streams {
+			if !filter.matches(stream) {
+				continue
 			}
-			if filter.matches(stream) {
-				matches = append(matches, match{stream, epoch.ReportedAt[positions[index].Shard]})
+			description := describeStream(stream)
+			description.State = streams.judgeStream(stream, shardClock, snapshot.Epoch.SealedAt)
+			if stream.IsShared && description.Watermark != nil { // Another shard can lack earlier batches of its senders.
+				*description.Watermark = min(*description.Watermark, model.Time(commonClock.Time))
+			}
+			page = append(page, description)
+			if len(page) == filter.Limit {
+				return page
 			}
 		}
 	}
-	slices.SortStableFunc(matches, func(a, b match) int { return shard.CompareStreams(a.stream, b.stream) })
-	if filter.Limit > 0 {
-		matches = matches[:min(len(matches), filter.Limit)]
-	}
-	streams := make([]Stream, len(matches))
-	for index, match := range matches {
-		streams[index] = describeStream(match.stream, epoch.SealedAt, match.reportedAt)
-	}
-	return streams, nil
+	return page
 }
 
-func skipThrough(streams []*shard.Stream, after *model.StreamKey) []*shard.Stream {
-	if after == nil || len(streams) == 0 {
-		return streams
-	}
-	key := *after
-	key.Tenant = streams[0].Key.Tenant
-	index, found := slices.BinarySearchFunc(streams, key, func(stream *shard.Stream, key model.StreamKey) int {
-		return shard.CompareStreamKeys(stream.Key, key)
-	})
-	if found {
-		index++
-	}
-	return streams[index:]
-}
-
-func describeStream(stream *shard.Stream, sealedAt, reportedAt int64) Stream {
+func describeStream(stream *shard.Stream) Stream {
 	description := Stream{
-		Source: stream.Key.Source, Session: stream.Key.Session, Signal: stream.Key.Signal, Services: make([]string, len(stream.Services)),
-		Sequence: stream.Sequence, WatermarkKind: "estimated", State: judgeState(stream, sealedAt, reportedAt), LateRecords: stream.LateCount,
+		Source: stream.Key.Source, Session: stream.Key.Session, Signal: stream.Key.Signal,
+		Services: make([]string, len(stream.Services)), Sequence: stream.Sequence,
+		WatermarkKind: getWatermarkKind(stream.IsDeclared), LateRecords: stream.LateCount,
 	}
 	for index, service := range stream.Services {
 		description.Services[index] = service.Name
-	}
-	if stream.IsDeclared {
-		description.WatermarkKind = "declared"
 	}
 	if stream.IsDeclared || stream.Watermark != 0 {
 		description.Watermark = new(model.Time(stream.Watermark))
@@ -137,31 +128,28 @@ func describeStream(stream *shard.Stream, sealedAt, reportedAt int64) Stream {
 	return description
 }
 
-// judgeState measures silence only up to the shard's last report, because later batches can exist unreported.
-func judgeState(stream *shard.Stream, sealedAt, reportedAt int64) State {
-	tolerance := getIdleTolerance(stream)
+// judgeStream measures silence only up to now, the shard's last report, because later batches can exist unreported.
+func (s source) judgeStream(stream *shard.Stream, now clock, sealedAt int64) State {
+	declared := s.getDeclaration(stream)
+	state := now.judgeDeclaration(&declared).state
+	if !stream.IsDeclared && state != stateRetired && state != stateEnding {
+		joined := progress.New(stream.Watermark, stream.Delivery)
+		for run := range stream.Origins.RunsAfter(0) {
+			for origin := range run.Origins() {
+				joined.Join(&origin.Progress)
+			}
+		}
+		joined.IsClosed, joined.IsStale, joined.FirstDelivery = false, false, math.MinInt32 // It is not a backfill.
+		state = now.judgeOrigin(stream.Key.Signal, &joined).state
+	}
 	switch {
-	case stream.IsClosed:
+	case state == stateRetired || state == stateEnding:
 		return StateClosed
-	case min(sealedAt, reportedAt)-stream.ReceiveTime >= int64(max(silenceTimeout, tolerance)):
+	case state == stateSilent:
 		return StateStale
-	case sealedAt-stream.Watermark > int64(max(lagThreshold, tolerance)):
+	case state == stateLagging || sealedAt-now.Time > int64(shard.MaxTimelyDelay):
 		return StateLagging
 	default:
 		return StateCurrent
 	}
-}
-
-// getIdleTolerance returns the time for which the absence of newer records is normal. The bound keeps two backfills
-// that are days apart from passing as a cadence.
-func getIdleTolerance(stream *shard.Stream) time.Duration {
-	if stream.IsDeclared {
-		return 0
-	}
-	var tolerance time.Duration
-	for _, cadence := range stream.ListCadences() {
-		regular := cadenceTolerance * cadence.Usual
-		tolerance = max(tolerance, regular, min(regular+spreadTolerance*(cadence.Usual-cadence.Shortest), maxSpreadTolerance))
-	}
-	return min(tolerance, expiryTime)
 }

@@ -57,7 +57,7 @@ func (s *Service) forward(ctx context.Context, leader model.Peer, batch *routedB
 	switch {
 	case err == nil:
 		result, err := decodeResponse(response)
-		if node := s.options.Catalog.GetNode(leader.ID); node != nil {
+		if node := s.options.Catalog.GetNode(leader.ID); node != nil && !batch.Metadata.IsShared {
 			result.PreferredURL = node.URL
 		}
 		return result, err

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
@@ -18,7 +19,12 @@ const (
 	maxIdentifierBytes = 1024
 	// unnamedSource is the source of the batches that mix hosts and have sequence numbers, which need one stream.
 	unnamedSource = "@unnamed"
+	// minSpreadBytes is the decompressed size from which a batch of a named source can be spread. With smaller batches,
+	// the round trips of a sender limit its rate before one shard does. The value affects deduplication.
+	minSpreadBytes = 32 << 10
 )
+
+var prefixBuffers = sync.Pool{New: func() any { return new([minSpreadBytes]byte) }}
 
 // routedBatch is a protobuf batch whose source and shard are known.
 type routedBatch struct {
@@ -47,8 +53,7 @@ func validateRequest(request *Request) error {
 	return nil
 }
 
-// route validates a request and finds its source and shard. It reads the body only if that is JSON,
-// is not compressed, or names the source.
+// route validates a request and finds its source and shard. An exact retry gets the same shard in any encoding.
 func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, error) {
 	if err := validateRequest(request); err != nil {
 		return nil, err
@@ -65,7 +70,10 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
 	}
-	if request.IsJSON || request.Source == "" || batch.isCompressible() {
+	needsPayload := request.IsJSON || request.Source == "" || batch.isCompressible()
+	if !needsPayload && batch.isUnordered() && batch.Encoding == otlp.EncodingGzip {
+		batch.inspectGzip(shardCount)
+	} else if needsPayload || (batch.isUnordered() && batch.Encoding != otlp.EncodingIdentity) {
 		ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, request.Tenant, request.Signal)
 		defer ticket.Finish()
 		err := s.decompress(ctx, ticket, batch, func(payload []byte) error { return batch.inspect(payload, request.IsJSON, shardCount) })
@@ -73,8 +81,45 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 			return nil, err
 		}
 	}
-	batch.Shard = shard.LocateSource(request.Tenant, batch.Metadata.Stream.Source, shardCount)
+	if !batch.Metadata.IsShared || batch.Metadata.IsAnonymous {
+		batch.Shard = shard.LocateSource(request.Tenant, batch.Metadata.Stream.Source, shardCount)
+	}
 	return batch, nil
+}
+
+// isUnordered reports whether the sender states nothing that depends on the order of its batches.
+func (b *routedBatch) isUnordered() bool {
+	metadata := &b.Metadata
+	return metadata.Sequence == 0 && metadata.Stream.Session == "" && !metadata.IsDeclared && !metadata.IsClosed
+}
+
+// spreadIfRelayed sends a large batch of a named gateway to the shard that its ID or its first bytes select.
+func (b *routedBatch) spreadIfRelayed(prefix []byte, payloadBytes, shardCount int) {
+	stream := &b.Metadata.Stream
+	if len(prefix) < minSpreadBytes || !otlp.IsRelayed(b.Format, stream.Source, prefix[:minSpreadBytes], payloadBytes) {
+		return
+	}
+	b.Metadata.IsShared = true
+	b.Shard, stream.Session = shard.SpreadStream(b.hashID(prefix[:minSpreadBytes]), shardCount)
+}
+
+// inspectGzip is spreadIfRelayed without decompressing the whole body.
+func (b *routedBatch) inspectGzip(shardCount int) {
+	if payloadBytes := otlp.EstimateDecompressedSize(b.Encoding, b.Body); payloadBytes >= minSpreadBytes {
+		prefix := prefixBuffers.Get().(*[minSpreadBytes]byte)
+		defer prefixBuffers.Put(prefix)
+		if otlp.DecompressGzipPrefix(prefix[:], b.Body) {
+			b.spreadIfRelayed(prefix[:], payloadBytes, shardCount)
+		}
+	}
+}
+
+// hashID returns the hash of the batch ID, or without one of content.
+func (b *routedBatch) hashID(content []byte) uint64 {
+	if b.Metadata.BatchID != "" {
+		return xxh3.HashString(b.Metadata.BatchID)
+	}
+	return xxh3.Hash(content)
 }
 
 // isCompressible reports whether compression costs less than the plain body would in three logs and their connections.
@@ -97,6 +142,9 @@ func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err 
 		b.Encoding, b.Body = otlp.EncodingSnappy, s2.EncodeSnappy(nil, payload)
 	}
 	if stream.Source != "" {
+		if b.isUnordered() {
+			b.spreadIfRelayed(payload, len(payload), shardCount)
+		}
 		return nil
 	}
 	switch source := otlp.DeriveSource(b.Format, payload); {
@@ -105,11 +153,7 @@ func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err 
 	case b.Metadata.Sequence != 0:
 		stream.Source = unnamedSource
 	default:
-		hash := xxh3.HashString(b.Metadata.BatchID)
-		if b.Metadata.BatchID == "" {
-			hash = xxh3.Hash(payload)
-		}
-		stream.Source, b.Metadata.IsShared = shard.SelectSharedSource(hash, shardCount), true
+		stream.Source, b.Metadata.IsShared = shard.SelectSharedSource(b.hashID(payload), shardCount), true
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 // Package ingest admits batches and routes them to the leader of their shard.
 //
 // Invariants:
-//   - Every batch of a tenant and source goes to the same shard.
+//   - Every batch of a stream, and every retry of a batch, goes to the same shard.
 //   - A refusal with any code other than CodeUnavailable means that nothing was stored.
 package ingest
 

@@ -23,7 +23,7 @@ func (s *scope) listIncompleteCoverage() []Coverage {
 			Service: covered.Service, Signal: covered.Signal, CoveredThrough: model.Time(covered.CoveredThrough), LaggingSources: []string{},
 			LagSeconds: roundFigure(max(0, float64(s.windows.Current.End)-float64(covered.CoveredThrough)) / float64(second)),
 		}
-		for _, source := range covered.Lagging {
+		for _, source := range slices.Concat(covered.Lagging, covered.Silent, covered.NotYetDue) {
 			entry.LaggingSources = append(entry.LaggingSources, source.Source)
 		}
 		entries = append(entries, entry)

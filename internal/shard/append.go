@@ -48,6 +48,7 @@ type decision struct {
 
 // append deduplicates and commits a batch.
 func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
+	batch.setDelivery(r.manager.clock.getTick())
 	a := attempt{replica: r, batch: batch, header: batch.entry.header, encoded: batch.entry.encodeBody()}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -124,7 +125,7 @@ func (a *attempt) decideLocked() decision {
 	switch {
 	case stream != nil:
 		a.header.BaseSequence = stream.Sequence
-	case a.table.spillIndex != 0:
+	case a.table.SpillIndex != 0:
 		a.header.BaseSequence = a.findLocked(hashStreamKey(a.header.Stream), getInstant(untimed))
 	}
 	var outcome decision

@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -29,7 +30,7 @@ type Metadata struct {
 
 // AppendEncoded appends the RPC encoding of m.
 func (m *Metadata) AppendEncoded(buffer []byte) []byte {
-	buffer = append(appendStreamKey(buffer, &m.Stream), encodeFlags(m.IsDeclared, m.IsClosed, m.IsShared, m.IsAnonymous))
+	buffer = append(appendStreamKey(buffer, &m.Stream), wire.EncodeFlags(m.IsDeclared, m.IsClosed, m.IsShared, m.IsAnonymous))
 	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, m.Sequence), m.BatchID)
 	return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, m.Watermark), m.DeliveryID)
 }
@@ -37,7 +38,7 @@ func (m *Metadata) AppendEncoded(buffer []byte) []byte {
 // ReadMetadata is the inverse of Metadata.AppendEncoded.
 func ReadMetadata(reader *wire.Reader) Metadata {
 	metadata := Metadata{Stream: readStreamKey(reader)}
-	readFlags(reader, &metadata.IsDeclared, &metadata.IsClosed, &metadata.IsShared, &metadata.IsAnonymous)
+	reader.ReadFlags(&metadata.IsDeclared, &metadata.IsClosed, &metadata.IsShared, &metadata.IsAnonymous)
 	metadata.Sequence, metadata.BatchID = reader.ReadUvarint(), reader.ReadString()
 	metadata.Watermark, metadata.DeliveryID = reader.ReadVarint(), reader.ReadUint64()
 	return metadata
@@ -74,13 +75,12 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 	header := &Header{
 		Stream: stream, Sequence: metadata.Sequence, ReceiveTime: payload.Options.ReceiveTime, Watermark: metadata.Watermark,
 		IsDeclared: metadata.IsDeclared, IsClosed: metadata.IsClosed, IsShared: metadata.IsShared,
-		IndexTime: max(records.NewestSentTime, untimed), Services: records.Services,
+		IndexTime: max(records.NewestSentTime, untimed),
 	}
 	if records.Records.RowCount() == 0 {
 		payload.Body = nil
 	} else {
 		header.Times = records.Times
-		header.PrecedingTime = findNewestTime(records.Records.Times, records.Times.End-int64(minRecordInterval))
 	}
 	batch := &Batch{
 		Counts: Counts{
@@ -99,14 +99,22 @@ func (b *Batch) GetBlock() *block.Block { return b.records.Records.ToBlock() }
 // Discard releases the memory of a batch that is not appended.
 func (b *Batch) Discard() { b.records.Release() }
 
-// findNewestTime returns the greatest of times that is below end, or zero.
-func findNewestTime(times []int64, end int64) (newest int64) {
-	for _, recordTime := range times {
-		if recordTime < end {
-			newest = max(newest, recordTime)
-		}
+// setDelivery completes the header with the delivery time, and with the services or the origins.
+func (b *Batch) setDelivery(tick progress.Tick) {
+	header := b.entry.header
+	header.Delivery = tick
+	if header.declaresStream() {
+		header.Services = b.records.Services
+		return
 	}
-	return newest
+	delivery := progress.Delivery{Tick: tick, MaxTime: header.ReceiveTime, Sender: header.Stream.Source, IsClosed: header.IsClosed}
+	if IsSharedSource(delivery.Sender) {
+		delivery.Sender = header.Stream.Session
+	}
+	if header.IsDeclared {
+		delivery.MaxTime = min(delivery.MaxTime, header.Watermark)
+	}
+	header.Origins = progress.Collect(b.records.Records, delivery)
 }
 
 // The domains keep the hashes of different kinds of record apart. The values affect the keys stored on disk.

@@ -9,7 +9,8 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const entryFormatVersion = 1
+// entryFormatVersion 1 had no origins and no commands but spills.
+const entryFormatVersion = 2
 
 // entry is the content of a log entry. docs/formats/log-entry.md describes its encoding.
 type entry struct {
@@ -23,13 +24,13 @@ type entry struct {
 
 // isEffective reports whether the leader's check still holds for an entry that commits in term, after table.
 func (e *entry) isEffective(term uint64, table *Table) bool {
-	if e.term != term || e.header.SpillBefore != 0 {
+	if e.term != term || e.header.Command != nil {
 		return e.term == term
 	}
 	lastSequence := e.header.BaseSequence
 	if stream := table.Streams[e.header.Stream]; stream != nil {
 		lastSequence = stream.Sequence
-	} else if table.spillIndex > e.checkedIndex {
+	} else if table.SpillIndex > e.checkedIndex {
 		return false // The stream can have advanced past BaseSequence before it was spilled.
 	}
 	return e.header.Sequence == 0 || e.header.Sequence == lastSequence+1
@@ -73,7 +74,7 @@ func (p *Payload) decode() (batch *otlp.Batch, err error) {
 // it is copied before the leader takes the lock under which it completes the header.
 func (e *entry) encodeBody() []byte {
 	const usualTrailerBytes = 256
-	encoded := make([]byte, 0, len(e.payload.Body)+usualTrailerBytes)
+	encoded := make([]byte, 0, len(e.payload.Body)+len(e.header.Origins)+usualTrailerBytes)
 	return wire.AppendBytes(append(encoded, entryFormatVersion), e.payload.Body)
 }
 
@@ -96,11 +97,18 @@ func (e *entry) appendTrailer(encoded []byte) []byte {
 // decodeEntry returns an entry whose body aliases encoded.
 func decodeEntry(encoded []byte) (entry, error) {
 	reader := wire.NewReader(encoded)
-	if version := reader.ReadUvarint(); version != entryFormatVersion {
-		return entry{}, model.Errorf(model.CodeCorrupt, "log entry has format version=%d, expected %d", version, entryFormatVersion)
+	version := reader.ReadUvarint()
+	if version < 1 || version > entryFormatVersion {
+		return entry{}, model.Errorf(model.CodeCorrupt,
+			"log entry has format version=%d, expected 1 to %d", version, entryFormatVersion)
 	}
 	decoded := entry{payload: Payload{Body: reader.ReadBytes()}}
-	decoded.term, decoded.checkedIndex, decoded.header = reader.ReadUvarint(), reader.ReadUvarint(), readHeader(&reader)
+	decoded.term, decoded.checkedIndex = reader.ReadUvarint(), reader.ReadUvarint()
+	if version == entryFormatVersion {
+		decoded.header = readHeader(&reader)
+	} else {
+		decoded.header = readHeaderWithoutOrigins(&reader)
+	}
 	copy(decoded.contentKey[:], reader.ReadFixed(recordKeyBytes))
 	copy(decoded.idKey[:], reader.ReadFixed(recordKeyBytes))
 	decoded.payload.Encoding = otlp.Encoding(reader.ReadVarint())

@@ -2,16 +2,18 @@ package shard
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // Header is the effect of one log entry on the stream Table. Times are Unix nanoseconds.
 type Header struct {
 	Index uint64 // Of the log entry. It is zero until the entry applies.
-	// SpillBefore, if nonzero, removes the streams whose last batch was received earlier. No other field is set.
-	SpillBefore int64
+	// Command is set in an entry without a batch, which has none of the following fields.
+	Command *Command
 
 	Stream   model.StreamKey
 	Sequence uint64 // Zero selects the next number of the stream.
@@ -21,31 +23,26 @@ type Header struct {
 	Watermark    int64 // Valid if IsDeclared.
 	IsDeclared   bool
 	IsClosed     bool
-	IsShared     bool // The source is one of the tenant's fixed sources for batches that mix hosts.
+	IsShared     bool // The stream has arbitrary batches of senders that span shards.
+	Delivery     progress.Tick
 
-	Times model.TimeRange // Of the stored records. Empty if there are none.
-	// PrecedingTime is the newest record time that is at least minRecordInterval before the newest one, or zero.
-	PrecedingTime int64
-	IndexTime     int64 // The time under which the batch index files the batch, or untimed.
-	LateCount     uint64
-	Services      []string // Sorted.
+	Times     model.TimeRange // Of the stored records. Empty if there are none.
+	IndexTime int64           // The time under which the batch index files the batch, or untimed.
+	LateCount uint64
+	Services  []string     // Sorted. Set if the batch declares the watermark of its stream.
+	Origins   progress.Run // Set otherwise.
 }
 
-// encodeFlags returns a byte whose bit i is flags[i].
-func encodeFlags(flags ...bool) (encoded byte) {
-	for index, isSet := range flags {
-		if isSet {
-			encoded |= 1 << index
+// getSizeBytes returns the approximate memory of the header and its index records.
+func (h *Header) getSizeBytes() int64 {
+	const fixedBytes = 400
+	sizeBytes := fixedBytes + len(h.Origins)
+	if h.Command != nil {
+		for _, transfer := range h.Command.Transfers {
+			sizeBytes += len(transfer.Origins)
 		}
 	}
-	return encoded
-}
-
-func readFlags(reader *wire.Reader, flags ...*bool) {
-	encoded := reader.ReadUvarint()
-	for index, flag := range flags {
-		*flag = encoded&(1<<index) != 0
-	}
+	return int64(sizeBytes)
 }
 
 func appendStreamKey(buffer []byte, key *model.StreamKey) []byte {
@@ -67,45 +64,88 @@ func readStreamKey(reader *wire.Reader) model.StreamKey {
 
 // appendHeader appends every field of header except Index.
 func appendHeader(buffer []byte, header *Header) []byte {
-	buffer = binary.AppendVarint(buffer, header.SpillBefore)
-	if header.SpillBefore != 0 {
-		return buffer
+	if header.Command != nil {
+		return wire.AppendBytes(buffer, wire.Marshal(header.Command))
 	}
-	buffer = appendStreamKey(buffer, &header.Stream)
-	buffer = append(buffer, encodeFlags(header.IsDeclared, header.IsClosed, header.IsShared))
-	buffer = wire.AppendUvarints(buffer, header.Sequence, header.BaseSequence, header.LateCount)
-	// The times are close to each other, so their differences are short.
-	var previous int64
-	for _, value := range header.listTimes() {
-		buffer, previous = binary.AppendVarint(buffer, *value-previous), *value
-	}
+	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
+	buffer = append(buffer, wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared))
+	buffer = wire.AppendUvarints(buffer, header.Sequence, header.BaseSequence, header.LateCount, uint64(header.Delivery))
+	buffer = appendTimes(buffer, header.ReceiveTime, header.Times.Start, header.Times.End, header.IndexTime, header.Watermark)
 	buffer = binary.AppendUvarint(buffer, uint64(len(header.Services)))
 	for _, service := range header.Services {
 		buffer = wire.AppendBytes(buffer, service)
 	}
+	return wire.AppendBytes(buffer, header.Origins)
+}
+
+// appendTimes appends the difference of each time from the previous one.
+func appendTimes(buffer []byte, times ...int64) []byte {
+	var previous int64
+	for _, value := range times {
+		buffer, previous = binary.AppendVarint(buffer, value-previous), value
+	}
 	return buffer
 }
 
-func readHeader(reader *wire.Reader) *Header {
-	header := &Header{SpillBefore: reader.ReadVarint()}
-	if header.SpillBefore != 0 {
-		return header
-	}
-	header.Stream = readStreamKey(reader)
-	readFlags(reader, &header.IsDeclared, &header.IsClosed, &header.IsShared)
-	header.Sequence, header.BaseSequence, header.LateCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+func readTimes(reader *wire.Reader, times ...*int64) {
 	var previous int64
-	for _, value := range header.listTimes() {
+	for _, value := range times {
 		previous += reader.ReadVarint()
 		*value = previous
 	}
-	for range reader.ReadCount() {
-		header.Services = append(header.Services, reader.ReadString())
+}
+
+func readHeader(reader *wire.Reader) *Header {
+	if command := reader.ReadBytes(); len(command) > 0 {
+		header := &Header{Command: &Command{}}
+		if wire.UnmarshalStrictly(command, header.Command) != nil {
+			reader.Fail()
+		}
+		return header
+	}
+	header := readHeaderPrefix(reader)
+	header.Delivery = progress.Tick(reader.ReadUvarint())
+	readTimes(reader, &header.ReceiveTime, &header.Times.Start, &header.Times.End, &header.IndexTime, &header.Watermark)
+	header.Services, header.Origins = readStrings(reader), readRun(reader)
+	return header
+}
+
+// readHeaderWithoutOrigins reads the header of a log entry of version 1, or of a history up to version 2.
+func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
+	if spillTime := reader.ReadVarint(); spillTime != 0 {
+		spill := Spill{BeforeTime: spillTime, BeforeTick: math.MaxInt32, IncludesDeclared: true}
+		return &Header{Command: &Command{Spills: []Spill{spill}}}
+	}
+	header, unusedTime := readHeaderPrefix(reader), new(int64)
+	readTimes(reader,
+		&header.ReceiveTime, &header.Times.Start, &header.Times.End, &header.IndexTime, unusedTime, &header.Watermark)
+	header.Services = readStrings(reader)
+	if !header.declaresStream() && !header.Times.IsEmpty() {
+		builder := progress.NewBuilder()
+		for _, service := range header.Services {
+			builder.Add(newSourceOrigin(header.Stream, header.IsShared, service, header.Times.Start, header.getWatermark()))
+		}
+		header.Origins = builder.Finish()
 	}
 	return header
 }
 
-// listTimes returns the time fields in encoding order.
-func (h *Header) listTimes() [6]*int64 {
-	return [...]*int64{&h.ReceiveTime, &h.Times.Start, &h.Times.End, &h.IndexTime, &h.PrecedingTime, &h.Watermark}
+// readHeaderPrefix reads the fields with which the header of a batch starts in every version.
+func readHeaderPrefix(reader *wire.Reader) *Header {
+	header := &Header{Stream: readStreamKey(reader)}
+	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared)
+	header.Sequence, header.BaseSequence, header.LateCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	return header
+}
+
+func readStrings(reader *wire.Reader) (values []string) {
+	for range reader.ReadCount() {
+		values = append(values, reader.ReadString())
+	}
+	return values
+}
+
+// readRun returns a copy, because the input also has a payload or all streams.
+func readRun(reader *wire.Reader) progress.Run {
+	return append(progress.Run(nil), reader.ReadBytes()...)
 }

@@ -9,17 +9,15 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // CoverageSection is the name of the section of a flushed part that holds an encoded History.
 const CoverageSection = "coverage"
 
-const (
-	historyFormatVersion = 2
-	// minHistoryFormatVersion lacks Stream.FirstReceiveTime.
-	minHistoryFormatVersion = 1
-)
+// historyFormatVersion 1 and 2 had no origins.
+const historyFormatVersion = 3
 
 // History yields the stream table at each index of a log range. docs/formats/coverage.md describes its encoding.
 type History struct {
@@ -61,8 +59,9 @@ func (h History) Encode() []byte {
 
 // DecodeHistory is the inverse of History.Encode. The container of encoded supplies the checksum.
 func DecodeHistory(encoded []byte) (History, error) {
-	if len(encoded) == 0 || encoded[0] < minHistoryFormatVersion || encoded[0] > historyFormatVersion {
-		return History{}, model.Errorf(model.CodeCorrupt, "stream history does not have a format version from %d to %d", minHistoryFormatVersion, historyFormatVersion)
+	if len(encoded) == 0 || encoded[0] < 1 || encoded[0] > historyFormatVersion {
+		return History{}, model.Errorf(model.CodeCorrupt,
+			"stream history does not have a format version from 1 to %d", historyFormatVersion)
 	}
 	body, err := s2.Decode(nil, encoded[1:])
 	if err != nil {
@@ -73,10 +72,14 @@ func DecodeHistory(encoded []byte) (History, error) {
 	if reader.ReadUvarint() != 0 {
 		history.Base = readTable(&reader, encoded[0])
 	}
+	read := readHeader
+	if encoded[0] < historyFormatVersion {
+		read = readHeaderWithoutOrigins
+	}
 	var index uint64
 	for range reader.ReadCount() {
 		index += reader.ReadUvarint()
-		header := readHeader(&reader)
+		header := read(&reader)
 		header.Index = index
 		history.Headers = append(history.Headers, header)
 	}
@@ -84,63 +87,109 @@ func DecodeHistory(encoded []byte) (History, error) {
 }
 
 func appendTable(buffer []byte, table *Table) []byte {
-	buffer = binary.AppendUvarint(buffer, table.Index)
-	buffer = binary.AppendUvarint(buffer, table.spillIndex)
-	buffer = binary.AppendVarint(buffer, table.spilledIndexTime)
+	buffer = binary.AppendVarint(wire.AppendUvarints(buffer, table.Index, table.SpillIndex), table.spilledIndexTime)
 	buffer = binary.AppendUvarint(buffer, uint64(len(table.Streams)))
 	for _, stream := range table.Streams {
 		buffer = appendStream(buffer, stream)
+	}
+	buffer = wire.AppendUvarints(buffer, table.transferredIndex, uint64(len(table.Transferred)))
+	for key, origins := range table.Transferred {
+		buffer = appendRunList(appendStreamKey(buffer, &key), origins)
 	}
 	return buffer
 }
 
 func readTable(reader *wire.Reader, version byte) *Table {
-	table := &Table{Index: reader.ReadUvarint(), spillIndex: reader.ReadUvarint(), spilledIndexTime: reader.ReadVarint()}
+	table := NewTable()
+	table.Index, table.SpillIndex, table.spilledIndexTime = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadVarint()
 	streamCount := reader.ReadCount()
 	table.Streams = make(map[model.StreamKey]*Stream, streamCount)
 	for range streamCount {
 		stream := readStream(reader, version)
 		table.Streams[stream.Key] = stream
 	}
+	if version < historyFormatVersion {
+		return table
+	}
+	table.transferredIndex = reader.ReadUvarint()
+	for range reader.ReadCount() {
+		key := readStreamKey(reader)
+		if origins := readRunList(reader); origins != nil {
+			table.Transferred[key] = origins
+		}
+	}
 	return table
+}
+
+func appendRunList(buffer []byte, list *RunList) []byte {
+	for ; list != nil; list = list.next {
+		buffer = wire.AppendBytes(binary.AppendUvarint(buffer, list.index), list.run)
+	}
+	return append(buffer, 0)
+}
+
+func readRunList(reader *wire.Reader) (list *RunList) {
+	tail := &list
+	for index := reader.ReadUvarint(); index != 0; index = reader.ReadUvarint() {
+		*tail = &RunList{index: index, run: readRun(reader)}
+		tail = &(*tail).next
+	}
+	return list
 }
 
 func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = appendStreamKey(buffer, &stream.Key)
-	buffer = append(buffer, encodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared))
-	buffer = wire.AppendUvarints(buffer, stream.FirstIndex, stream.Sequence, stream.LateCount)
-	for _, value := range [...]int64{stream.Watermark, stream.NewestRecordTime, stream.ReceiveTime, stream.maxIndexTime, stream.ReceiveTime - stream.FirstReceiveTime} {
-		buffer = binary.AppendVarint(buffer, value)
-	}
-	for index := range len(intervals{}) {
-		buffer = binary.AppendUvarint(buffer, uint64(stream.recordIntervals[index]))
-		buffer = binary.AppendUvarint(buffer, uint64(stream.receiveIntervals[index]))
-	}
+	buffer = append(buffer, wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed))
+	buffer = wire.AppendUvarints(buffer,
+		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery))
+	buffer = appendTimes(buffer, stream.Watermark, stream.NewestRecordTime, stream.maxIndexTime, stream.ReceiveTime)
 	buffer = binary.AppendUvarint(buffer, uint64(len(stream.Services)))
 	for _, service := range stream.Services {
-		buffer = wire.AppendBytes(buffer, service.Name)
-		buffer = binary.AppendVarint(binary.AppendVarint(buffer, service.FirstTime), service.Watermark)
+		buffer = binary.AppendVarint(wire.AppendBytes(buffer, service.Name), service.FirstTime)
 	}
-	return buffer
+	return appendRunList(buffer, stream.Origins)
 }
 
 func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
-	readFlags(reader, &stream.IsDeclared, &stream.IsClosed, &stream.IsShared)
+	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed)
 	stream.FirstIndex, stream.Sequence, stream.LateCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	stream.Watermark, stream.NewestRecordTime = reader.ReadVarint(), reader.ReadVarint()
-	stream.ReceiveTime, stream.maxIndexTime = reader.ReadVarint(), reader.ReadVarint()
-	if stream.FirstReceiveTime = stream.ReceiveTime; version > minHistoryFormatVersion {
-		stream.FirstReceiveTime -= reader.ReadVarint()
+	if version < historyFormatVersion {
+		stream.readWithoutOrigins(reader, version)
+		return stream
 	}
-	for index := range len(intervals{}) {
-		stream.recordIntervals[index], stream.receiveIntervals[index] = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
-	}
+	stream.LastIndex, stream.Delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
+	readTimes(reader, &stream.Watermark, &stream.NewestRecordTime, &stream.maxIndexTime, &stream.ReceiveTime)
 	for range reader.ReadCount() {
-		stream.Services = append(stream.Services,
-			ServiceProgress{Name: reader.ReadString(), FirstTime: reader.ReadVarint(), Watermark: reader.ReadVarint()})
+		stream.Services = append(stream.Services, ServiceProgress{Name: reader.ReadString(), FirstTime: reader.ReadVarint()})
 	}
+	stream.Origins = readRunList(reader)
 	return stream
+}
+
+// readWithoutOrigins reads the remaining fields of version 1 or 2, and derives one origin for each service.
+func (s *Stream) readWithoutOrigins(reader *wire.Reader, version byte) {
+	s.LastIndex, s.Watermark, s.NewestRecordTime = s.FirstIndex, reader.ReadVarint(), reader.ReadVarint()
+	s.ReceiveTime, s.maxIndexTime = reader.ReadVarint(), reader.ReadVarint()
+	unusedFieldCounts := [...]int{1: 16, 2: 17}
+	for range unusedFieldCounts[version] {
+		reader.ReadUvarint()
+	}
+	builder := progress.NewBuilder()
+	for range reader.ReadCount() {
+		service, watermark := ServiceProgress{reader.ReadString(), reader.ReadVarint()}, reader.ReadVarint()
+		s.Services = append(s.Services, service)
+		if !s.IsShared {
+			watermark = s.Watermark
+		}
+		if !s.IsDeclared {
+			builder.Add(newSourceOrigin(s.Key, s.IsShared, service.Name, service.FirstTime, watermark))
+		}
+	}
+	s.Origins = newRunList(s.LastIndex, builder.Finish())
+	if s.IsClosed {
+		s.closeOrigins()
+	}
 }
 
 // TrimThrough returns the history for a receiver that has the table at index. It is h if that precedes h.Base.

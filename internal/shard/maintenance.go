@@ -2,10 +2,13 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 const (
@@ -13,12 +16,8 @@ const (
 	flushRetryDelay     = time.Second
 	// releaseDelay keeps flushed rows in memory for the queries that were planned before the flush committed.
 	releaseDelay = 2 * time.Second
-
-	spillInterval = time.Minute
-	// A stream leaves the table after streamIdleTime without a batch, or after crowdedIdleTime while a tenant has
-	// more than half of its stream limit.
-	streamIdleTime  = 24 * time.Hour
-	crowdedIdleTime = 20 * time.Minute
+	// cleanupTimeout bounds one transfer and spill.
+	cleanupTimeout = 30 * time.Second
 )
 
 // Backlog is the memory that the unflushed batches of a node occupy. It is immutable.
@@ -31,11 +30,13 @@ type Backlog struct {
 // schedule is the timers of a replica. Only Run uses them, except for the atomic fields.
 type schedule struct {
 	flushAt                time.Time // Zero while nothing is unflushed.
-	spillAt                time.Time
+	transferAt             time.Time
+	spillPeriod            progress.Tick // Of the last spill, in units of spillInterval.
 	releaseAt              time.Time
 	releaseIndex           uint64 // The flushed index to release at releaseAt.
 	buildIndex             uint64 // The last queued entry of a leader, or zero.
 	isFlushing, isBuilding atomic.Bool
+	isCleaning             atomic.Bool
 }
 
 // Run builds and flushes the memtables of the shards that this node leads, and releases flushed entries on all
@@ -56,6 +57,7 @@ func (m *Manager) Run(ctx context.Context) {
 				tasks.Go(func() { m.runFlush(ctx, r) })
 			}
 			for _, r := range m.listReplicas() {
+				r.startCleanupIfDue(ctx, &tasks, now)
 				if through := r.schedule.buildIndex; through != 0 && r.schedule.isBuilding.CompareAndSwap(false, true) {
 					tasks.Go(func() {
 						defer r.schedule.isBuilding.Store(false)
@@ -70,6 +72,9 @@ func (m *Manager) Run(ctx context.Context) {
 
 // maintainReplicas releases flushed entries, publishes the backlog, and returns the replicas that are due to flush.
 func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
+	if epoch := m.options.Catalog.State().GetNewestEpoch(); epoch != nil {
+		m.clock.update(now, epoch.LeaseTime)
+	}
 	backlog := &Backlog{LimitBytes: m.options.MemtableBytes, BytesByTenant: map[string]int64{}}
 	isUnderPressure := m.GetBacklog().TotalBytes > backlog.LimitBytes/2
 	var largest *replica
@@ -77,7 +82,6 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 	for _, r := range m.listReplicas() {
 		flushedIndex := getFlushedIndex(m.options.Catalog, r.shard)
 		r.releaseIfDue(now, flushedIndex, isUnderPressure)
-		r.spillIfDue(now)
 		backlog.TotalBytes += r.measureHistory()
 		usage, isNeeded := r.memtable.measure(flushedIndex, backlog.BytesByTenant), r.isFlushNeeded(now, flushedIndex)
 		if r.schedule.buildIndex = 0; isNeeded {
@@ -106,10 +110,9 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 
 // measureHistory returns the approximate size of the headers and index records, which even empty batches add.
 func (r *replica) measureHistory() int64 {
-	const bytesPerBatch = 400
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return int64(len(r.headers)) * bytesPerBatch
+	return r.headerBytes
 }
 
 func (m *Manager) runFlush(ctx context.Context, r *replica) {
@@ -159,34 +162,28 @@ func (r *replica) releaseIfDue(now time.Time, flushedIndex uint64, isUnderPressu
 	}
 }
 
-func (r *replica) spillIfDue(now time.Time) {
-	if now.Before(r.schedule.spillAt) {
+// startCleanupIfDue lets a leader transfer origins, and spill once in each spillInterval of the lease clock.
+func (r *replica) startCleanupIfDue(ctx context.Context, tasks *sync.WaitGroup, now time.Time) {
+	schedule, spillPeriod := &r.schedule, r.manager.clock.getTick()/progress.ToTick(spillInterval)
+	isSpillDue := spillPeriod != schedule.spillPeriod
+	if (now.Before(schedule.transferAt) && !isSpillDue) || schedule.isCleaning.Load() {
 		return
 	}
-	r.schedule.spillAt = now.Add(spillInterval)
-	// The replicated clock keeps a jump of this node's clock from removing active streams.
-	currentTime := min(now.UnixNano(), r.manager.options.Catalog.State().GetRetentionTime())
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.leader == nil {
+	schedule.transferAt, schedule.spillPeriod = now.Add(transferInterval*3/4+rand.N(transferInterval/2)), spillPeriod
+	if _, err := r.manager.getLeadingReplica(r.shard); err != nil {
 		return
 	}
-	idleTime := streamIdleTime
-	for _, streamCount := range r.leader.streamCounts {
-		if streamCount > r.manager.options.MaxStreamsPerTenant/2 {
-			idleTime = crowdedIdleTime
+	schedule.isCleaning.Store(true)
+	tasks.Go(func() {
+		defer schedule.isCleaning.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+		defer cancel()
+		var err error
+		if isSpillDue {
+			err = r.spill(ctx)
 		}
-	}
-	r.proposeSpillLocked(currentTime - int64(idleTime))
-}
-
-// proposeSpillLocked proposes to spill the streams whose last batch was received before receiveTime, if there are any.
-func (r *replica) proposeSpillLocked(receiveTime int64) {
-	for _, stream := range r.table.Streams {
-		if stream.ReceiveTime < receiveTime {
-			spill := entry{term: r.leader.term, header: &Header{SpillBefore: receiveTime}}
-			_, _ = r.log.propose(spill.appendTrailer(spill.encodeBody()), nil) // The next check repeats a lost proposal.
-			return
+		if err := errors.Join(err, r.transferOrigins(ctx)); err != nil {
+			r.manager.options.Logger.Debug("the cleanup of a stream table is postponed", "shard", r.shard, "error", err)
 		}
-	}
+	})
 }

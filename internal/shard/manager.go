@@ -65,9 +65,11 @@ type Options struct {
 type Manager struct {
 	options    Options
 	gapTimeout time.Duration
+	startTime  int64 // Unix nanoseconds.
 	batchIndex batchIndex
 	flushSlots *semaphore.Weighted // Leaves processors for acknowledgements and queries.
 	backlog    atomic.Pointer[Backlog]
+	clock      deliveryClock
 	metrics    metrics
 
 	mutex        sync.RWMutex
@@ -92,10 +94,13 @@ func NewManager(options Options) *Manager {
 		options: options, gapTimeout: gapTimeout, flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		batchIndex: batchIndex{options.Catalog, options.Store, cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20))},
 		replicas:   map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
+		startTime: time.Now().UnixNano(),
 	}
 	m.backlog.Store(&Backlog{LimitBytes: options.MemtableBytes})
 	m.metrics = newMetrics(m)
 	rpc.Register(options.Transport, flushMethod, m.handleFlush)
+	rpc.Register(options.Transport, commandMethod, m.handleCommand)
+	rpc.Register(options.Transport, lookupMethod, m.handleLookup)
 	return m
 }
 
@@ -184,7 +189,10 @@ func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func()
 	if err != nil {
 		return Receipt{}, err
 	}
-	receipt, err := r.append(ctx, batch)
+	receipt, err := m.findInSourceShard(ctx, batch)
+	if err == nil && !receipt.IsDuplicate {
+		receipt, err = r.append(ctx, batch)
+	}
 	if batch.entry.term == 0 { // It was not proposed.
 		batch.Discard()
 	}

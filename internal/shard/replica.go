@@ -46,11 +46,12 @@ type replica struct {
 	mutex    sync.Mutex // Taken before memtable.mutex.
 	isClosed bool
 	base     *Table        // At the index through which the log is flushed and released. Immutable.
-	table    *Table        // At the applied index.
+	table    *Table        // At the applied index, but with the services and origins of an earlier one.
 	headers  []*Header     // Of the effective entries after base. Elements are never overwritten.
 	records  []indexRecord // Of the entries after base, in log order. Elements are never overwritten.
 	// oldestRecordTime is the minimum over headers, or math.MaxInt64.
 	oldestRecordTime int64
+	headerBytes      int64         // The memory of headers and records.
 	applied          chan struct{} // If not nil, closes at the next apply.
 	leader           *leaderState  // Nil unless this replica leads and has applied all earlier terms.
 }
@@ -66,7 +67,7 @@ func (r *replica) reset(base *Table) {
 	defer r.mutex.Unlock()
 	r.memtable.reset(base.Index)
 	r.base, r.table = base, base.Advance(nil, base.Index)
-	r.headers, r.records, r.oldestRecordTime = nil, nil, math.MaxInt64
+	r.headers, r.records, r.oldestRecordTime, r.headerBytes = nil, nil, math.MaxInt64, 0
 	notifyWaiters(&r.applied)
 }
 
@@ -117,7 +118,7 @@ func (r *replica) Close() {
 	r.isClosed = true
 }
 
-// Apply implements consensus.StateMachine. The result for a batch is a Receipt or an error.
+// Apply implements consensus.StateMachine. The result is an error, the Receipt of a batch, or the index of a command.
 func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	var logEntry entry
 	applied := queuedEntry{index: index}
@@ -149,16 +150,18 @@ func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	}
 	header.Index = index
 	r.headers = append(r.headers, header)
-	if header.SpillBefore != 0 {
-		r.spillLocked(header)
-		return nil
+	r.headerBytes += header.getSizeBytes()
+	if header.Command != nil {
+		r.applyCommandLocked(header)
+		return index
 	}
 	return r.addBatchLocked(&logEntry)
 }
 
 func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 	header := logEntry.header
-	stream := r.table.apply(header)
+	stream := r.table.copyStream(r.table.Streams[header.Stream], header)
+	stream.addBatch(header)
 	if r.leader != nil {
 		r.leader.addStream(stream, stream.FirstIndex == header.Index)
 	}
@@ -176,14 +179,19 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 	return Receipt{Sequence: stream.Sequence, Position: model.LogPosition{Shard: r.shard, Index: header.Index}}
 }
 
-// spillLocked moves the sequence numbers of idle streams from the table to the batch index.
-func (r *replica) spillLocked(header *Header) {
-	for _, stream := range r.table.spill(header) {
+// applyCommandLocked moves the sequence numbers of spilled streams from the table to the batch index.
+func (r *replica) applyCommandLocked(header *Header) {
+	spilled := r.table.updateStreams(header)
+	var spillTime int64
+	for _, spill := range header.Command.Spills {
+		spillTime = max(spillTime, spill.BeforeTime)
+	}
+	for _, stream := range spilled {
 		r.addRecordLocked(indexRecord{
-			key: hashStreamKey(stream.Key), sequence: stream.Sequence, logIndex: header.Index, time: header.SpillBefore, isUntimed: true,
+			key: hashStreamKey(stream.Key), sequence: stream.Sequence, logIndex: header.Index, time: spillTime, isUntimed: true,
 		})
 	}
-	if r.leader != nil {
+	if r.leader != nil && len(spilled) > 0 {
 		r.leader.indexStreams(r.table)
 	}
 }
@@ -205,7 +213,7 @@ func (r *replica) release(flushedIndex uint64) {
 	if err != nil {
 		return // A Raft snapshot has replaced the state with a newer one.
 	}
-	base := history.Base.Advance(history.Headers, flushedIndex)
+	base := history.Base.Advance(history.Headers, flushedIndex).Compact()
 	snapshot := History{Base: base}.Encode()
 
 	r.mutex.Lock()
@@ -218,8 +226,9 @@ func (r *replica) release(flushedIndex uint64) {
 	r.base = base
 	r.headers = slices.Clone(selectHeaders(r.headers, flushedIndex, math.MaxUint64))
 	r.records = slices.Clone(r.records[countRecordsThrough(r.records, flushedIndex):])
-	r.oldestRecordTime = math.MaxInt64
+	r.oldestRecordTime, r.headerBytes = math.MaxInt64, 0
 	for _, header := range r.headers {
+		r.headerBytes += header.getSizeBytes()
 		r.oldestRecordTime = min(r.oldestRecordTime, header.getOldestRecordTime())
 	}
 	if r.leader != nil {

@@ -228,8 +228,8 @@ func TestConcurrentFollowerReadsDecodeEachEntryOnce(t *testing.T) {
 func newTestEntry() entry {
 	header := &Header{
 		Stream: model.StreamKey{Tenant: "t", Source: "s", Session: "x", Signal: model.Traces}, Sequence: 7, BaseSequence: 5, ReceiveTime: 900,
-		Watermark: -3, IsDeclared: true, IsShared: true, Times: model.TimeRange{Start: 10, End: 20}, PrecedingTime: 12, IndexTime: math.MaxInt64,
-		LateCount: 2, Services: []string{"a", "b"},
+		Watermark: -3, IsDeclared: true, IsShared: true, Times: model.TimeRange{Start: 10, End: 20}, Delivery: 12, IndexTime: math.MaxInt64,
+		LateCount: 2, Services: []string{"a", "b"}, Origins: []byte("\x01a\x00"),
 	}
 	return entry{term: 3, checkedIndex: 8, header: header, contentKey: recordKey{1}, idKey: recordKey{2}, payload: Payload{
 		Body: []byte("body"), Encoding: otlp.EncodingZstd,
@@ -258,7 +258,7 @@ func TestEntryRecordsEveryDecodeOption(t *testing.T) {
 func FuzzDecodeHistory(f *testing.F) {
 	header := newTestEntry().header
 	header.Index = 1
-	f.Add(History{Base: NewTable().Advance([]*Header{header}, 1), Headers: []*Header{header, {Index: 2, SpillBefore: 5}}}.Encode())
+	f.Add(History{Base: NewTable().Advance([]*Header{header}, 1), Headers: []*Header{header, {Index: 2, Command: &Command{TransferredIndex: 1}}}}.Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		history, err := DecodeHistory(encoded)
 		if err != nil {
@@ -266,7 +266,7 @@ func FuzzDecodeHistory(f *testing.F) {
 		}
 		NewTable().Advance(history.Headers, math.MaxUint64)
 		decoded, err := DecodeHistory(history.Encode())
-		if difference := cmp.Diff(history, decoded, cmp.AllowUnexported(Table{}, Stream{})); err != nil || difference != "" {
+		if difference := cmp.Diff(history, decoded, cmp.AllowUnexported(Table{}, Stream{}, RunList{})); err != nil || difference != "" {
 			t.Fatalf("a round trip returned error=%v and difference:\n%s", err, difference)
 		}
 	})

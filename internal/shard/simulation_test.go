@@ -97,7 +97,8 @@ func (s *simulation) step() {
 			node.restore(s.leader)
 		}
 	case "spill":
-		s.leader.replica.proposeSpillLocked(s.now - int64(s.draw(10, "idleSeconds"))*int64(time.Second))
+		spill := Spill{BeforeTime: s.now - int64(s.draw(10, "idleSeconds"))*int64(time.Second), BeforeTick: 1, IncludesDeclared: true}
+		_, _ = s.leader.replica.proposeCommand(&Command{Spills: []Spill{spill}})
 	case "store fault":
 		s.isStoreDown = s.draw(4, "isStoreDown") == 3
 	case "read":
@@ -265,7 +266,7 @@ func (s *simulation) getStreams(index uint64, omitsSpilled bool) map[model.Strea
 			streams[batch.Stream], receiveTimes[batch.Stream], stored = stream, batch.receiveTime, stored[1:]
 		} else if decoded, err := decodeEntry(committed.data); err == nil && decoded.term == committed.term {
 			for key, receiveTime := range receiveTimes {
-				if receiveTime < decoded.header.SpillBefore {
+				if command := decoded.header.Command; command != nil && receiveTime < command.Spills[0].BeforeTime {
 					streams[key] = streamState{sequence: streams[key].sequence}
 					delete(receiveTimes, key)
 				}

@@ -38,3 +38,20 @@ func LocateSource(tenant, source string, shardCount int) model.ShardID {
 // IsSharedSource reports whether source is a result of SelectSharedSource. Such sources hold arbitrary batches of the
 // same senders, so they do not identify a time series.
 func IsSharedSource(source string) bool { return strings.HasPrefix(source, sharedSourcePrefix) }
+
+// SpreadStream returns the shard for the hash of a batch of a named source, and the session of its stream there.
+func SpreadStream(hash uint64, shardCount int) (shard model.ShardID, session string) {
+	shard = selectShard(hash, shardCount)
+	return shard, fmt.Sprint(sharedSourcePrefix, shard)
+}
+
+// PartitionCount is the number of partitions of a tenant's services. One node evaluates the coverage of each.
+const PartitionCount = 8
+
+// GetPartition returns the partition of a service.
+func GetPartition(service string) int { return int(xxh3.HashString(service) % PartitionCount) }
+
+// LocatePartition returns the shard that receives the transfers of a partition.
+func LocatePartition(tenant string, partition, shardCount int) model.ShardID {
+	return model.ShardID((int(selectShard(xxh3.HashString(tenant), shardCount)) + partition) % shardCount)
+}

@@ -9,37 +9,45 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
-// minRecordInterval separates the records of one collection cycle from those of the previous cycle.
-const minRecordInterval = time.Second
+// MaxTimelyDelay is the longest time from the newest record or the watermark of a timely batch to its arrival.
+const MaxTimelyDelay = 20 * time.Second
 
 // Stream is the state of a stream after one of its batches. It is immutable. Times are Unix nanoseconds.
 type Stream struct {
 	Key        model.StreamKey
 	FirstIndex uint64 // Log index of its first batch, which orders the sessions of a source.
+	LastIndex  uint64 // Log index of its last batch, or of its retirement.
 	Sequence   uint64
 	LateCount  uint64
 	IsDeclared bool // The sender declared Watermark. Such a stream is never estimated again.
 	IsClosed   bool
 	IsShared   bool
+	IsDelayed  bool // Its last records arrived after MaxTimelyDelay, and no heartbeat has passed them.
 
+	Delivery         progress.Tick     // Of the last batch.
+	ReceiveTime      int64             // Of the last batch.
 	Watermark        int64             // Zero if unknown.
 	NewestRecordTime int64             // Zero if the stream has no records.
-	FirstReceiveTime int64             // Of its first batch.
-	ReceiveTime      int64             // Of the last batch.
-	Services         []ServiceProgress // Sorted by name.
+	Services         []ServiceProgress // Sorted by name. Empty in a shared stream of a named source.
+	// Origins has the progress from the batches without a declared watermark. A shared stream has only the part that it
+	// has not transferred.
+	Origins *RunList
 
-	maxIndexTime     int64
-	recordIntervals  intervals // Event time between the newest records of a batch and the preceding ones.
-	receiveIntervals intervals // Wall time between batches.
+	maxIndexTime int64
 }
 
 // ServiceProgress describes the records of one service in a stream.
 type ServiceProgress struct {
 	Name      string
 	FirstTime int64 // The oldest record time of the batches that carried the service.
-	Watermark int64 // Shared streams only: the highest watermark of those batches.
+}
+
+// CompareServices orders by name, and then by first time.
+func CompareServices(a, b ServiceProgress) int {
+	return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.FirstTime, b.FirstTime))
 }
 
 // FindService returns the progress of a service, or nil if the stream never carried it.
@@ -50,118 +58,81 @@ func (s *Stream) FindService(name string) *ServiceProgress {
 	return nil
 }
 
-// Cadence describes the recent intervals between the records or the batches of a stream.
-type Cadence struct {
-	Usual    time.Duration // The second longest, so that one outage does not count, or the only one.
-	Shortest time.Duration
-}
-
-// ListCadences returns the cadence of the records and that of the batches.
-func (s *Stream) ListCadences() [2]Cadence {
-	return [...]Cadence{s.recordIntervals.getCadence(), s.receiveIntervals.getCadence()}
-}
-
 func searchService(services []ServiceProgress, name string) (int, bool) {
 	return slices.BinarySearchFunc(services, name, func(service ServiceProgress, name string) int {
 		return strings.Compare(service.Name, name)
 	})
 }
 
-// intervals holds the most recent samples of an interval in milliseconds, newest first. Unused elements are zero.
-type intervals [8]uint32
-
-func (i *intervals) add(nanos int64) {
-	copy(i[1:], i[:])
-	i[0] = uint32(min(max(nanos/int64(time.Millisecond), 1), math.MaxUint32))
-}
-
-func (i *intervals) getCadence() Cadence {
-	var longest, second, shortest uint32
-	for _, sample := range i {
-		if sample != 0 {
-			longest, second, shortest = max(longest, sample), max(second, min(longest, sample)), min(cmp.Or(shortest, sample), sample)
-		}
-	}
-	return Cadence{Usual: time.Duration(cmp.Or(second, longest)) * time.Millisecond, Shortest: time.Duration(shortest) * time.Millisecond}
-}
-
 // Table is the state of the streams of a shard at one log index.
 type Table struct {
-	Index            uint64
-	Streams          map[model.StreamKey]*Stream
-	spillIndex       uint64 // Of the last spill, or zero.
+	Index   uint64
+	Streams map[model.StreamKey]*Stream
+	// Transferred has the origins that shared streams have moved to this shard. Its keys have only a tenant and a signal.
+	Transferred map[model.StreamKey]*RunList
+	SpillIndex  uint64 // Of the last spill, or zero.
+
 	spilledIndexTime int64  // The highest index time of any spilled stream.
+	transferredIndex uint64 // The shared streams have transferred the origins of the batches up to this index.
 }
 
 // NewTable returns the table of an empty log.
-func NewTable() *Table { return &Table{Streams: map[model.StreamKey]*Stream{}} }
+func NewTable() *Table {
+	return &Table{Streams: map[model.StreamKey]*Stream{}, Transferred: map[model.StreamKey]*RunList{}}
+}
 
 // Advance returns the table at index. It applies those of headers that lie in (t.Index, index], and leaves t unchanged.
 func (t *Table) Advance(headers []*Header, index uint64) *Table {
-	next := &Table{Index: index, Streams: maps.Clone(t.Streams), spillIndex: t.spillIndex, spilledIndexTime: t.spilledIndexTime}
-	headers = selectHeaders(headers, t.Index, index)
-	// With more headers than streams, one copy of each stream costs less than one for each header.
-	ownsStreams := len(headers) > len(t.Streams)
-	if ownsStreams {
-		for key, stream := range t.Streams {
-			next.Streams[key] = new(*stream)
+	next := *t
+	next.Index, next.Streams, next.Transferred = index, maps.Clone(t.Streams), maps.Clone(t.Transferred)
+	for _, header := range selectHeaders(headers, t.Index, index) {
+		if header.Command != nil {
+			next.updateStreams(header)
+			next.updateOrigins(header)
+			continue
+		}
+		stream := next.Streams[header.Stream]
+		if stream == nil || stream.LastIndex <= t.Index { // Otherwise it is already a copy.
+			stream = next.copyStream(stream, header)
+		}
+		wasDeclared := stream.IsDeclared
+		stream.addBatch(header)
+		stream.addServices(header)
+		if !wasDeclared {
+			stream.addOrigins(header)
 		}
 	}
-	for _, header := range headers {
-		if header.SpillBefore != 0 {
-			next.spill(header)
-		} else if stream := next.Streams[header.Stream]; ownsStreams && stream != nil {
-			stream.addBatch(header)
-		} else {
-			next.apply(header)
-		}
-	}
-	return next
+	return &next
 }
 
-// spill removes and returns the streams whose last batch was received before header.SpillBefore.
-func (t *Table) spill(header *Header) []*Stream {
-	t.spillIndex = header.Index
-	var spilled []*Stream
-	for key, stream := range t.Streams {
-		if stream.ReceiveTime < header.SpillBefore {
-			spilled = append(spilled, stream)
-			t.spilledIndexTime = max(t.spilledIndexTime, stream.maxIndexTime)
-			delete(t.Streams, key)
-		}
-	}
-	return spilled
-}
-
-// apply adds the next batch of a stream and returns the new state of the stream.
-func (t *Table) apply(header *Header) *Stream {
-	stream := Stream{Key: header.Stream, FirstIndex: header.Index, FirstReceiveTime: header.ReceiveTime, Sequence: header.BaseSequence}
-	if previous := t.Streams[header.Stream]; previous != nil {
+// copyStream replaces previous, which is nil before the first batch of a stream, with a copy that no reader has.
+func (t *Table) copyStream(previous *Stream, header *Header) *Stream {
+	stream := Stream{Key: header.Stream, FirstIndex: header.Index, Sequence: header.BaseSequence}
+	if previous != nil {
 		stream = *previous
 	}
-	stream.addBatch(header)
 	t.Streams[stream.Key] = &stream
 	return &stream
 }
 
-// addBatch modifies s, which no reader may have yet.
+// addBatch updates all fields but Services and Origins.
 func (s *Stream) addBatch(header *Header) {
-	if header.Index != s.FirstIndex {
-		s.receiveIntervals.add(header.ReceiveTime - s.ReceiveTime)
-	}
 	s.Sequence++
 	s.LateCount += header.LateCount
 	s.IsClosed, s.IsShared = header.IsClosed, header.IsShared
-	s.ReceiveTime = header.ReceiveTime
+	s.LastIndex, s.ReceiveTime, s.Delivery = header.Index, header.ReceiveTime, max(s.Delivery, header.Delivery)
 	s.maxIndexTime = max(s.maxIndexTime, header.IndexTime)
 	s.advanceWatermark(header)
 	if !header.Times.IsEmpty() {
-		s.addRecords(header)
+		s.NewestRecordTime = max(s.NewestRecordTime, header.Times.End-1)
+		s.IsDelayed = s.ReceiveTime-s.NewestRecordTime > int64(MaxTimelyDelay)
+	} else if s.Watermark > s.NewestRecordTime {
+		s.IsDelayed = false
 	}
 }
 
 // getWatermark returns the declared watermark of the batch, or else the estimate. The estimate is the newest record
-// time, and at most the receive time, so that a sender's fast clock cannot complete a window that has not ended.
+// time, and at most the receive time.
 func (h *Header) getWatermark() int64 {
 	switch {
 	case h.IsDeclared:
@@ -173,6 +144,10 @@ func (h *Header) getWatermark() int64 {
 	}
 }
 
+// declaresStream reports whether the watermark holds for the whole stream. No sender can speak for the other senders
+// of a shared one.
+func (h *Header) declaresStream() bool { return h.IsDeclared && !h.IsShared }
+
 func (h *Header) getOldestRecordTime() int64 {
 	if h.Times.IsEmpty() {
 		return math.MaxInt64
@@ -181,40 +156,36 @@ func (h *Header) getOldestRecordTime() int64 {
 }
 
 func (s *Stream) advanceWatermark(header *Header) {
-	if watermark := header.getWatermark(); watermark >= s.Watermark && (header.IsDeclared || !s.IsDeclared) {
-		// No sender can speak for the other senders of a shared source.
-		s.Watermark, s.IsDeclared = watermark, header.IsDeclared && !header.IsShared
+	if header.declaresStream() == s.IsDeclared {
+		s.Watermark = max(s.Watermark, header.getWatermark())
+	} else if !s.IsDeclared {
+		s.Watermark, s.IsDeclared = max(header.Watermark, 0), true
 	}
 }
 
-func (s *Stream) addRecords(header *Header) {
-	if newest := header.Times.End - 1; newest > s.NewestRecordTime {
-		if preceding := max(header.PrecedingTime, s.NewestRecordTime); preceding != 0 {
-			s.recordIntervals.add(newest - preceding)
-		}
-		s.NewestRecordTime = newest
+func (s *Stream) addServices(header *Header) {
+	// Each gateway would otherwise add a list of all services to every shard.
+	if header.Times.IsEmpty() || (s.IsShared && !IsSharedSource(s.Key.Source)) {
+		return
 	}
 	isCopied := false
-	for _, name := range header.Services {
-		progress := ServiceProgress{Name: name, FirstTime: header.Times.Start}
-		if header.IsShared {
-			progress.Watermark = header.getWatermark()
-		}
+	addService := func(name string) {
 		index, found := searchService(s.Services, name)
-		if found {
-			previous := s.Services[index]
-			progress.FirstTime, progress.Watermark = min(progress.FirstTime, previous.FirstTime), max(progress.Watermark, previous.Watermark)
-			if progress == previous {
-				continue
-			}
+		if found && s.Services[index].FirstTime <= header.Times.Start {
+			return
 		}
 		if !isCopied {
 			s.Services, isCopied = slices.Clone(s.Services), true
 		}
-		if found {
-			s.Services[index] = progress
-		} else {
-			s.Services = slices.Insert(s.Services, index, progress)
+		if !found {
+			s.Services = slices.Insert(s.Services, index, ServiceProgress{Name: strings.Clone(name)})
 		}
+		s.Services[index].FirstTime = header.Times.Start
+	}
+	for _, name := range header.Services {
+		addService(name)
+	}
+	for name := range header.Origins.Groups() {
+		addService(string(name))
 	}
 }

@@ -1,29 +1,25 @@
-// Package coverageapi serves the per-source coverage of a snapshot.
+// Package coverageapi lists the streams and origins of a snapshot, and lets an operator retire them.
 package coverageapi
 
 import (
-	"context"
 	"encoding/base64"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/api"
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
-	defaultLimit = 10_000
-	maxLimit     = 100_000
+	defaultStreamLimit = 10_000
+	defaultOriginLimit = 100
+	maxLimit           = 100_000
 )
-
-// StreamLister is the part of coverage.Service that the endpoint uses.
-type StreamLister interface {
-	ListStreams(ctx context.Context, snapshot catalog.Snapshot, filter coverage.Filter) ([]coverage.Stream, error)
-}
 
 // Response is one page of streams.
 type Response struct {
@@ -31,53 +27,132 @@ type Response struct {
 	NextCursor string            `json:"next_cursor"`
 }
 
-// Register adds the endpoint to router.
-func Register(router *api.Router, lister StreamLister) {
-	router.Handle("GET /api/v1/snapshots/{id}/coverage", api.ScopeRead, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
-		filter, err := parseFilter(request.URL.Query())
-		if err != nil {
-			return err
-		}
-		snapshot, err := router.ResolveSnapshot(request, request.PathValue("id"))
-		if err != nil {
-			return err
-		}
-		pageSize := filter.Limit
-		filter.Limit++ // One more stream shows whether another page exists.
-		streams, err := lister.ListStreams(request.Context(), snapshot, filter)
-		if err != nil {
-			return err
-		}
-		response := Response{Streams: streams}
-		if len(streams) > pageSize {
-			last := streams[pageSize-1]
-			cursor := wire.Marshal(model.StreamKey{Source: last.Source, Session: last.Session, Signal: last.Signal})
-			response = Response{Streams: streams[:pageSize], NextCursor: base64.RawURLEncoding.EncodeToString(cursor)}
-		}
-		return api.WriteJSON(writer, http.StatusOK, response)
-	})
+// OriginResponse is one page of origins.
+type OriginResponse struct {
+	Origins    []coverage.Origin `json:"origins"`
+	Counts     map[string]int    `json:"counts"`
+	NextCursor string            `json:"next_cursor"`
 }
 
-func parseFilter(parameters url.Values) (coverage.Filter, error) {
-	filter := coverage.Filter{Service: parameters.Get("service"), Source: parameters.Get("source"), Limit: defaultLimit}
+// RetireRequest names a source, a host or an instance.
+type RetireRequest struct {
+	Tenant string `json:"tenant,omitempty"` // The default is the tenant of the request.
+	Name   string `json:"name"`
+}
+
+type handlers struct {
+	router  *api.Router
+	service *coverage.Service
+}
+
+// Register adds the endpoints to router.
+func Register(router *api.Router, service *coverage.Service) {
+	h := handlers{router, service}
+	router.Handle("GET /api/v1/snapshots/{id}/coverage", api.ScopeRead, api.WriteError, h.listStreams)
+	router.Handle("GET /api/v1/origins", api.ScopeRead, api.WriteError, h.listOrigins)
+	router.Handle("POST /api/v1/admin/retire", api.ScopeAdmin, api.WriteError, h.retire)
+}
+
+func (h handlers) listStreams(writer http.ResponseWriter, request *http.Request) error {
+	parameters := request.URL.Query()
+	page, err := parsePage[model.StreamKey](parameters, defaultStreamLimit)
+	if err != nil {
+		return err
+	}
+	snapshot, err := h.router.ResolveSnapshot(request, request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	streams, err := h.service.ListStreams(request.Context(), snapshot, coverage.Filter{
+		Service: parameters.Get("service"), Source: parameters.Get("source"),
+		Signals: page.signals, After: page.after, Limit: page.limit + 1, // One more shows whether another page exists.
+	})
+	if err != nil {
+		return err
+	}
+	response := Response{Streams: streams}
+	if len(streams) > page.limit {
+		response = Response{streams[:page.limit], encodeCursor(streams[page.limit-1].GetKey())}
+	}
+	return api.WriteJSON(writer, http.StatusOK, response)
+}
+
+func (h handlers) listOrigins(writer http.ResponseWriter, request *http.Request) error {
+	parameters := request.URL.Query()
+	page, err := parsePage[coverage.Origin](parameters, defaultOriginLimit)
+	if err != nil {
+		return err
+	}
+	states := strings.Fields(strings.ToLower(strings.ReplaceAll(strings.Join(parameters["state"], " "), ",", " ")))
+	for _, state := range states {
+		if !slices.Contains(coverage.OriginStates, state) {
+			return model.Errorf(model.CodeInvalidArgument,
+				"state=%q is not one of %s", state, strings.Join(coverage.OriginStates, ", "))
+		}
+	}
+	snapshot, err := h.router.ResolveSnapshot(request, "")
+	if err != nil {
+		return err
+	}
+	listed, err := h.service.ListOrigins(request.Context(), snapshot, coverage.OriginFilter{
+		Service: parameters.Get("service"), Search: strings.TrimSpace(parameters.Get("search")), States: states,
+		Signals: page.signals, After: page.after, Limit: page.limit + 1,
+	})
+	if err != nil {
+		return err
+	}
+	response := OriginResponse{Origins: listed.Origins, Counts: listed.Counts}
+	if len(listed.Origins) > page.limit {
+		response.Origins, response.NextCursor = listed.Origins[:page.limit], encodeCursor(listed.Origins[page.limit-1])
+	}
+	return api.WriteJSON(writer, http.StatusOK, response)
+}
+
+func (h handlers) retire(writer http.ResponseWriter, request *http.Request) error {
+	body := RetireRequest{Tenant: api.GetTenant(request)}
+	if err := api.DecodeJSON(request, &body); err != nil {
+		return err
+	}
+	if body.Name == "" {
+		return model.Errorf(model.CodeInvalidArgument, "name is empty; expected a source, a host or an instance")
+	}
+	retirement, err := h.service.Retire(request.Context(), body.Tenant, body.Name)
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(writer, http.StatusOK, retirement)
+}
+
+// pageParameters are the parameters that both listings have.
+type pageParameters[Key any] struct {
+	signals []model.Signal
+	limit   int
+	after   *Key
+}
+
+func encodeCursor(key any) string { return base64.RawURLEncoding.EncodeToString(wire.Marshal(key)) }
+
+func parsePage[Key any](parameters url.Values, defaultLimit int) (page pageParameters[Key], err error) {
+	page.limit = defaultLimit
 	if name := parameters.Get("signal"); name != "" {
 		signal, err := model.ParseSignal(name)
 		if err != nil {
-			return filter, err
+			return page, err
 		}
-		filter.Signals = []model.Signal{signal}
+		page.signals = []model.Signal{signal}
 	}
 	if text := parameters.Get("limit"); text != "" {
-		var err error
-		if filter.Limit, err = strconv.Atoi(text); err != nil || filter.Limit < 1 || filter.Limit > maxLimit {
-			return filter, model.Errorf(model.CodeInvalidArgument, "limit=%q is not an integer from 1 to %d", text, maxLimit)
+		page.limit, err = strconv.Atoi(text)
+		if err != nil || page.limit < 1 || page.limit > maxLimit {
+			return page, model.Errorf(model.CodeInvalidArgument, "limit=%q is not an integer from 1 to %d", text, maxLimit)
 		}
 	}
 	if cursor := parameters.Get("cursor"); cursor != "" {
-		filter.After = &model.StreamKey{}
-		if encoded, err := base64.RawURLEncoding.DecodeString(cursor); err != nil || wire.Unmarshal(encoded, filter.After) != nil {
-			return filter, model.Errorf(model.CodeInvalidArgument, "cursor=%q is not the next_cursor of a coverage response", cursor)
+		page.after = new(Key)
+		encoded, err := base64.RawURLEncoding.DecodeString(cursor)
+		if err != nil || wire.Unmarshal(encoded, page.after) != nil {
+			return page, model.Errorf(model.CodeInvalidArgument, "cursor=%q is not the next_cursor of this listing", cursor)
 		}
 	}
-	return filter, nil
+	return page, nil
 }

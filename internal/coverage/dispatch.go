@@ -1,0 +1,105 @@
+package coverage
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// callReplicas returns the results of calls that together have each of items once. An item goes to the first replica
+// of its shard that is not in failedPeers, so that all nodes select the same one, and without any to this node.
+func callReplicas[Item, Result any](
+	ctx context.Context, s *Service, items []Item, getShard func(Item) model.ShardID, failedPeers []model.Peer,
+	call func(context.Context, model.Peer, []Item) (Result, error),
+) ([]Result, error) {
+	self, itemsByPeer := s.options.Transport.Self(), map[model.Peer][]Item{}
+	for _, item := range items {
+		candidates := slices.DeleteFunc(append(s.listReplicas(getShard(item)), self),
+			func(peer model.Peer) bool { return slices.Contains(failedPeers, peer) })
+		itemsByPeer[candidates[0]] = append(itemsByPeer[candidates[0]], item)
+	}
+	peers := slices.Collect(maps.Keys(itemsByPeer))
+	results := make([][]Result, len(peers))
+	err := admission.ForEach(ctx, len(peers), len(peers), func(ctx context.Context, index int) error {
+		peer := peers[index]
+		result, err := call(ctx, peer, itemsByPeer[peer])
+		results[index] = []Result{result}
+		// This node has already tried every copy of a table.
+		if err != nil && ctx.Err() == nil && peer.ID != self.ID {
+			results[index], err = callReplicas(ctx, s, itemsByPeer[peer], getShard, append(slices.Clip(failedPeers), peer), call)
+		}
+		return err
+	})
+	return slices.Concat(results...), err
+}
+
+// epochState is what another node needs of a snapshot.
+type epochState struct {
+	Tenant string            `cbor:"1,keyasint"`
+	Number model.EpochNumber `cbor:"2,keyasint"`
+	Cuts   []uint64          `cbor:"3,keyasint"`
+	Clock  clock             `cbor:"4,keyasint"`
+}
+
+// selection is some services of one partition, or all if it names none.
+type selection struct {
+	Partition int      `cbor:"1,keyasint"`
+	Services  []string `cbor:"2,keyasint,omitempty"`
+}
+
+type partitionRequest[Parameters any] struct {
+	Epoch      epochState  `cbor:"1,keyasint"`
+	Selections []selection `cbor:"2,keyasint"`
+	Parameters Parameters  `cbor:"3,keyasint"`
+}
+
+// callPartitions sends a partitionRequest to the nodes that evaluate services, or all services if there are none.
+func callPartitions[Parameters any](
+	ctx context.Context, s *Service, method string, snapshot catalog.Snapshot, services []string, parameters Parameters,
+) ([][]byte, error) {
+	selections := make([]selection, shard.PartitionCount)
+	for partition := range selections {
+		selections[partition].Partition = partition
+	}
+	if len(services) > 0 {
+		for _, service := range slices.Compact(slices.Sorted(slices.Values(services))) {
+			selected := &selections[shard.GetPartition(service)]
+			selected.Services = append(selected.Services, service)
+		}
+		selections = slices.DeleteFunc(selections, func(selected selection) bool { return len(selected.Services) == 0 })
+	}
+	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot.Epoch)}
+	getShard := func(selected selection) model.ShardID {
+		return shard.LocatePartition(epoch.Tenant, selected.Partition, len(epoch.Cuts))
+	}
+	return callReplicas(ctx, s, selections, getShard, nil,
+		func(ctx context.Context, peer model.Peer, selections []selection) ([]byte, error) {
+			request := wire.Marshal(partitionRequest[Parameters]{epoch, selections, parameters})
+			return s.options.Transport.Call(ctx, peer, rpc.Bulk, method, request)
+		})
+}
+
+// visitServices is partitionView.visitServices for each selection of the request.
+func (r *partitionRequest[Parameters]) visitServices(
+	ctx context.Context, s *Service, visit func(string, model.Signal, []judgement),
+) error {
+	views := make([]*partitionView, len(r.Selections))
+	err := admission.ForEach(ctx, len(views), len(views), func(ctx context.Context, index int) (err error) {
+		views[index], err = s.getPartition(ctx, &r.Epoch, r.Selections[index].Partition)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for index, view := range views {
+		view.visitServices(r.Selections[index].Services, visit)
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package progress
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
+
+// maxInstanceBytes bounds the name of an instance. A longer one is cut, and ends with its hash.
+const maxInstanceBytes = 256
+
+// Delivery describes how a batch arrived.
+type Delivery struct {
+	Tick Tick
+	// MaxTime caps the record times, so that a sender's fast clock cannot complete a window that has not ended.
+	MaxTime int64
+	// Sender is the instance of the resources that name none.
+	Sender   string
+	IsClosed bool
+}
+
+// Collect returns the progress of each origin of one batch.
+func Collect(records *block.Records, delivery Delivery) Run {
+	b := NewBuilder()
+	var current *Progress
+	var currentOrigin []byte
+	for rows := range records.OriginRows() {
+		if !bytes.Equal(rows.Origin, currentOrigin) {
+			current, currentOrigin = b.findResource(rows.Origin, delivery.Sender), rows.Origin
+		}
+		for _, recordTime := range rows.Times {
+			recordTime = max(min(recordTime, delivery.MaxTime), 0)
+			if current.IsZero() {
+				*current = New(recordTime, delivery.Tick)
+				current.IsStale, current.IsClosed = rows.IsStale, delivery.IsClosed
+			}
+			current.AddRecord(recordTime, rows.IsStale)
+		}
+	}
+	return b.Finish()
+}
+
+// findResource is findProgress for an encoded block.Origin.
+func (b *Builder) findResource(origin []byte, sender string) *Progress {
+	stored, identity := block.GetOriginIdentity(origin), block.ParseIdentity(block.GetOriginResource(origin))
+	identity.Service, identity.Host = nil, stored.Host
+	b.instance = identity.AppendProcess(b.instance[:0])
+	if len(stored.Host) == 0 {
+		b.instance = append(b.instance, sender...)
+	}
+	if len(b.instance) > maxInstanceBytes {
+		b.instance = fmt.Appendf(b.instance[:maxInstanceBytes-17], "~%016x", xxh3.Hash(b.instance))
+	}
+	return b.findProgress(stored.Service, b.instance, min(len(stored.Host), len(b.instance)))
+}

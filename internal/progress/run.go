@@ -1,0 +1,107 @@
+package progress
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// Run is the encoded progress of some origins of one tenant and signal, as a sequence of groups that have one service
+// each. An origin can occur more than once, so a concatenation of runs is a run. docs/formats/coverage.md describes it.
+type Run []byte
+
+// Origin is an element of a Run. Its names alias the run.
+type Origin struct {
+	Service    []byte
+	Instance   []byte
+	HostLength int // The host is this prefix of Instance.
+	Progress
+}
+
+const (
+	flagStale = 1 << iota
+	flagClosed
+	flagDeliveries // The origin has deliveries other than that of its group.
+	flagBitCount   = iota
+)
+
+// Groups iterates over the services and their groups.
+func (r Run) Groups() iter.Seq2[[]byte, Run] {
+	return func(yield func([]byte, Run) bool) {
+		for rest := r; len(rest) > 0; {
+			reader := wire.NewReader(rest)
+			service, _ := reader.ReadBytes(), reader.ReadBytes()
+			if reader.Err() != nil || !yield(service, rest[:len(rest)-len(reader.Remaining())]) {
+				return
+			}
+			rest = reader.Remaining()
+		}
+	}
+}
+
+// Origins iterates over the origins, up to the first malformed one.
+func (r Run) Origins() iter.Seq[Origin] {
+	return func(yield func(Origin) bool) {
+		for groups := wire.NewReader(r); len(groups.Remaining()) > 0; {
+			origin := Origin{Service: groups.ReadBytes()}
+			reader := wire.NewReader(groups.ReadBytes())
+			baseTime, baseTick := int64(reader.ReadUint64()), Tick(reader.ReadUvarint())
+			for len(reader.Remaining()) > 0 {
+				origin.read(&reader, baseTime, baseTick)
+				if reader.Err() != nil || !yield(origin) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
+	o.Instance = reader.ReadBytes()
+	flags := reader.ReadUvarint()
+	o.HostLength = len(o.Instance) - int(min(flags>>flagBitCount, uint64(len(o.Instance))))
+	o.Progress = New(baseTime+reader.ReadVarint(), baseTick)
+	o.firstSecond -= uint32(reader.ReadUvarint())
+	o.slots |= reader.ReadUvarint()
+	o.IsStale, o.IsClosed = flags&flagStale != 0, flags&flagClosed != 0
+	if flags&flagDeliveries == 0 {
+		return
+	}
+	o.LastDelivery += Tick(reader.ReadVarint())
+	o.FirstDelivery = o.LastDelivery - Tick(reader.ReadUvarint())
+	for index := range o.earlierSeconds {
+		if distance := uint32(reader.ReadUvarint()); distance != 0 {
+			o.earlierSeconds[index] = toSecond(o.NewestTime) + 1 - distance
+		}
+	}
+}
+
+func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick) []byte {
+	flags := uint64(len(o.Instance)-o.HostLength) << flagBitCount
+	if o.IsStale {
+		flags |= flagStale
+	}
+	if o.IsClosed {
+		flags |= flagClosed
+	}
+	if o.FirstDelivery != baseTick || o.LastDelivery != baseTick {
+		flags |= flagDeliveries
+	}
+	newestSecond := toSecond(o.NewestTime)
+	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.Instance), flags)
+	buffer = binary.AppendVarint(buffer, o.NewestTime-baseTime)
+	buffer = wire.AppendUvarints(buffer, uint64(newestSecond-o.firstSecond), o.slots)
+	if flags&flagDeliveries == 0 {
+		return buffer
+	}
+	buffer = binary.AppendVarint(buffer, int64(o.LastDelivery-baseTick))
+	buffer = binary.AppendUvarint(buffer, uint64(o.LastDelivery-o.FirstDelivery))
+	for _, second := range o.earlierSeconds {
+		if second != 0 {
+			second = newestSecond + 1 - second
+		}
+		buffer = binary.AppendUvarint(buffer, uint64(second))
+	}
+	return buffer
+}

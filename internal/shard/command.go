@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const commandMethod = "shard.command"
+
+// Command is a log entry that changes the Table without a batch. Repeating one has no further effect.
+type Command struct {
+	Spills    []Spill    `cbor:"1,keyasint,omitempty"`
+	Transfers []Transfer `cbor:"2,keyasint,omitempty"`
+	// TransferredIndex removes the origins of the batches up to that index from the shared streams.
+	TransferredIndex uint64 `cbor:"3,keyasint,omitempty"`
+	// RetiredSource closes every stream of that source of Tenant.
+	RetiredSource string `cbor:"4,keyasint,omitempty"`
+	Tenant        string `cbor:"5,keyasint,omitempty"`
+}
+
+// updateStreams applies the part of a command that concerns streams, and returns those that it spilled.
+func (t *Table) updateStreams(header *Header) (spilled []*Stream) {
+	command := header.Command
+	if command.RetiredSource != "" {
+		for key, stream := range t.Streams {
+			if key.Source == command.RetiredSource && key.Tenant == command.Tenant {
+				stream = t.copyStream(stream, header)
+				stream.IsClosed, stream.LastIndex = true, header.Index
+				stream.closeOrigins()
+			}
+		}
+	}
+	if len(command.Spills) == 0 {
+		return nil
+	}
+	t.SpillIndex = header.Index
+	return t.spillStreams(command.Spills)
+}
+
+// updateOrigins applies the rest of a command.
+func (t *Table) updateOrigins(header *Header) {
+	command := header.Command
+	for _, transfer := range command.Transfers {
+		key := model.StreamKey{Tenant: transfer.Tenant, Signal: transfer.Signal}
+		t.Transferred[key] = t.Transferred[key].prepend(header.Index, transfer.Origins)
+	}
+	if command.TransferredIndex > t.transferredIndex {
+		t.transferredIndex = command.TransferredIndex
+		t.replaceOrigins(func(_ string, stream *Stream, origins *RunList) *RunList {
+			if stream == nil || !stream.IsShared {
+				return origins
+			}
+			return origins.trimThrough(t.transferredIndex)
+		})
+	}
+	if len(command.Spills) > 0 {
+		t.spillOrigins(command.Spills)
+	}
+}
+
+type commandRequest struct {
+	Shard   model.ShardID `cbor:"1,keyasint"`
+	Command Command       `cbor:"2,keyasint"`
+}
+
+// Commit appends command to the log of shard, from any node.
+func (m *Manager) Commit(ctx context.Context, shard model.ShardID, command Command) (model.LogPosition, error) {
+	position, request := model.LogPosition{Shard: shard}, commandRequest{shard, command}
+	err := m.CallLeader(ctx, shard, func(leader model.Peer) (err error) {
+		position.Index, err = rpc.Invoke[commandRequest, uint64](
+			ctx, m.options.Transport, leader, rpc.Bulk, commandMethod, request)
+		return AllowRetry(err)
+	})
+	return position, err
+}
+
+func (m *Manager) handleCommand(ctx context.Context, request commandRequest) (uint64, error) {
+	r, err := m.getReplica(request.Shard, model.CodeNotLeader)
+	if err != nil {
+		return 0, err
+	}
+	return r.commitCommand(ctx, &request.Command)
+}
+
+func (r *replica) proposeCommand(command *Command) (proposal, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader == nil {
+		return nil, r.newNotLeaderError()
+	}
+	logEntry := entry{term: r.leader.term, header: &Header{Command: command}}
+	return r.log.propose(logEntry.appendTrailer(logEntry.encodeBody()), nil)
+}
+
+// commitCommand returns the log index of command.
+func (r *replica) commitCommand(ctx context.Context, command *Command) (uint64, error) {
+	proposed, err := r.proposeCommand(command)
+	if err != nil {
+		return 0, err
+	}
+	result, err := proposed.Wait(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if refusal, isRefused := result.(error); isRefused {
+		return 0, refusal
+	}
+	return result.(uint64), nil
+}

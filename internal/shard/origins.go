@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"iter"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
+)
+
+// RunList is an immutable list of runs by descending log index. Nil is empty. A batch only prepends its run, so a
+// replica parses the origins once per flush.
+type RunList struct {
+	index uint64
+	run   progress.Run
+	next  *RunList
+}
+
+func (l *RunList) prepend(index uint64, run progress.Run) *RunList {
+	if len(run) == 0 {
+		return l
+	}
+	return &RunList{index, run, l}
+}
+
+// RunsAfter iterates over runs that contain all progress that was added after a log index.
+func (l *RunList) RunsAfter(index uint64) iter.Seq[progress.Run] {
+	return func(yield func(progress.Run) bool) {
+		for element := l; element != nil && element.index > index; element = element.next {
+			if !yield(element.run) {
+				return
+			}
+		}
+	}
+}
+
+// merge returns an equivalent list of at most one run.
+func (l *RunList) merge() *RunList {
+	if l == nil || l.next == nil {
+		return l
+	}
+	builder := progress.NewBuilder()
+	for run := range l.RunsAfter(0) {
+		builder.AddRun(run)
+	}
+	return newRunList(l.index, builder.Finish())
+}
+
+func newRunList(index uint64, run progress.Run) *RunList { return (*RunList)(nil).prepend(index, run) }
+
+// filter returns one run of the joined origins for which update returns true. update can modify them.
+func (l *RunList) filter(update func(*progress.Origin) bool) progress.Run {
+	builder := progress.NewBuilder()
+	var origin progress.Origin
+	for run := range l.merge().RunsAfter(0) {
+		for origin = range run.Origins() {
+			if update(&origin) {
+				builder.Add(&origin)
+			}
+		}
+	}
+	return builder.Finish()
+}
+
+func (l *RunList) trimThrough(index uint64) *RunList {
+	if l == nil || l.index <= index {
+		return nil
+	}
+	return l.next.trimThrough(index).prepend(l.index, l.run)
+}
+
+// addOrigins adds the origins of a batch that addBatch has applied.
+func (s *Stream) addOrigins(header *Header) {
+	s.Origins = s.Origins.prepend(header.Index, header.Origins)
+	if s.IsDeclared || s.IsClosed {
+		s.closeOrigins()
+	}
+}
+
+func (s *Stream) closeOrigins() {
+	if s.IsShared || s.Origins == nil {
+		return
+	}
+	s.Origins = newRunList(s.LastIndex, s.Origins.filter(func(origin *progress.Origin) bool {
+		origin.IsClosed = true
+		return true
+	}))
+}
+
+// replaceOrigins replaces each list of t, which no reader may have yet. stream is nil for one of t.Transferred.
+func (t *Table) replaceOrigins(replace func(tenant string, stream *Stream, origins *RunList) *RunList) {
+	for key, stream := range t.Streams {
+		if stream.Origins == nil {
+			continue
+		}
+		if origins := replace(key.Tenant, stream, stream.Origins); origins != stream.Origins {
+			updated := *stream
+			updated.Origins, t.Streams[key] = origins, &updated
+		}
+	}
+	for key, origins := range t.Transferred {
+		t.Transferred[key] = replace(key.Tenant, nil, origins)
+		if t.Transferred[key] == nil {
+			delete(t.Transferred, key)
+		}
+	}
+}
+
+// Compact merges the runs of each list of t, which no reader may have yet, and returns t.
+func (t *Table) Compact() *Table {
+	t.replaceOrigins(func(_ string, _ *Stream, origins *RunList) *RunList { return origins.merge() })
+	return t
+}
+
+// newSourceOrigin returns the origin of a service in a format that had no instances.
+func newSourceOrigin(stream model.StreamKey, isShared bool, service string, firstTime, watermark int64) *progress.Origin {
+	origin := &progress.Origin{Service: []byte(service), Progress: progress.New(watermark, 0)}
+	origin.AddRecord(max(min(firstTime, watermark), 0), false)
+	if !isShared {
+		origin.Instance, origin.HostLength = []byte(stream.Source), len(stream.Source)
+	}
+	return origin
+}

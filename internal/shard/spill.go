@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
+)
+
+const (
+	// spillInterval divides the times of all spills. A spill makes readers load all tables again, so the shards spill
+	// together.
+	spillInterval = 5 * time.Minute
+
+	// A stream or an origin leaves the table after an idle time that depends on the number of both that its tenant has.
+	longIdleTime   = 24 * time.Hour
+	mediumIdleTime = time.Hour        // Above largeEntryCount.
+	shortIdleTime  = 20 * time.Minute // Above half of Options.MaxStreamsPerTenant.
+
+	largeEntryCount = 8000
+)
+
+// Spill removes the streams and the origins that are idle by both the wall clock and the lease clock.
+type Spill struct {
+	Tenant     string        `cbor:"1,keyasint,omitempty"` // Empty selects all.
+	BeforeTime int64         `cbor:"2,keyasint"`
+	BeforeTick progress.Tick `cbor:"3,keyasint"`
+	// IncludesDeclared also selects the open streams with declared watermarks that no session has superseded.
+	IncludesDeclared bool `cbor:"4,keyasint,omitempty"`
+}
+
+func (s Spill) selects(tenant string, wallTime int64, tick progress.Tick) bool {
+	return wallTime < s.BeforeTime && tick < s.BeforeTick && (s.Tenant == "" || s.Tenant == tenant)
+}
+
+// Supersedes reports whether s belongs to a later session of the source of other.
+func (s *Stream) Supersedes(other *Stream) bool {
+	return !s.IsShared && !other.IsShared && s.FirstIndex > other.FirstIndex && s.Key.Session != other.Key.Session
+}
+
+// spillStreams removes and returns the streams that one of spills selects.
+func (t *Table) spillStreams(spills []Spill) (spilled []*Stream) {
+	newestStreams := map[model.StreamKey]*Stream{} // By tenant and source.
+	for key, stream := range t.Streams {
+		source := model.StreamKey{Tenant: key.Tenant, Source: key.Source}
+		if newest := newestStreams[source]; newest == nil || stream.FirstIndex > newest.FirstIndex {
+			newestStreams[source] = stream
+		}
+	}
+	for key, stream := range t.Streams {
+		isAwaited := stream.IsDeclared && !stream.IsClosed &&
+			!newestStreams[model.StreamKey{Tenant: key.Tenant, Source: key.Source}].Supersedes(stream)
+		if slices.ContainsFunc(spills, func(spill Spill) bool {
+			return spill.selects(key.Tenant, stream.ReceiveTime, stream.Delivery) && (spill.IncludesDeclared || !isAwaited)
+		}) {
+			spilled = append(spilled, stream)
+			t.spilledIndexTime = max(t.spilledIndexTime, stream.maxIndexTime)
+			delete(t.Streams, key)
+		}
+	}
+	return spilled
+}
+
+func (t *Table) spillOrigins(spills []Spill) {
+	t.replaceOrigins(func(tenant string, _ *Stream, origins *RunList) *RunList {
+		return newRunList(origins.index, origins.filter(func(origin *progress.Origin) bool {
+			return !slices.ContainsFunc(spills, func(spill Spill) bool {
+				return spill.selects(tenant, origin.NewestTime, origin.LastDelivery)
+			})
+		}))
+	})
+}
+
+// countEntries returns the number of streams and origins of each tenant, and of all. The stream of one origin counts
+// once.
+func (t *Table) countEntries() (counts map[string]int, totalCount int) {
+	counts = map[string]int{}
+	addList := func(tenant string, origins *RunList) {
+		count := 0
+		for run := range origins.RunsAfter(0) {
+			for range run.Origins() {
+				count++
+			}
+		}
+		counts[tenant] += max(count, 1)
+		totalCount += max(count, 1)
+	}
+	for key, stream := range t.Streams {
+		addList(key.Tenant, stream.Origins)
+	}
+	for key, origins := range t.Transferred {
+		addList(key.Tenant, origins)
+	}
+	return counts, totalCount
+}
+
+// spill commits the removal of the idle streams and origins, if there are any.
+func (r *replica) spill(ctx context.Context) error {
+	options, tick := &r.manager.options, r.manager.clock.getTick()
+	// The replicated clock keeps a jump of this node's clock from removing streams that have no delivery time.
+	currentTime := min(time.Now().UnixNano(), options.Catalog.State().GetRetentionTime())
+	newSpill := func(tenant string, idleTime time.Duration, includesDeclared bool) Spill {
+		return Spill{tenant, currentTime - int64(idleTime), tick - progress.ToTick(idleTime), includesDeclared}
+	}
+	r.mutex.Lock()
+	base := r.base
+	r.mutex.Unlock()
+	command := &Command{Spills: []Spill{newSpill("", longIdleTime, false)}}
+	counts, totalCount := base.countEntries()
+	for tenant, count := range counts {
+		if count > options.MaxStreamsPerTenant/2 {
+			command.Spills = append(command.Spills, newSpill(tenant, shortIdleTime, false), newSpill(tenant, longIdleTime, true))
+		} else if count > largeEntryCount {
+			command.Spills = append(command.Spills, newSpill(tenant, mediumIdleTime, false))
+		}
+	}
+	header := &Header{Index: base.Index + 1, Command: command}
+	if _, count := base.Advance([]*Header{header}, header.Index).countEntries(); count == totalCount {
+		return nil
+	}
+	_, err := r.commitCommand(ctx, command)
+	return err
+}

@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestSpillKeepsAwaitedStreams(t *testing.T) {
+	newKey := func(source, session string) model.StreamKey { return model.StreamKey{Source: source, Session: session} }
+	headers := []*Header{
+		{Stream: newKey("idle", "")},
+		{Stream: newKey("slow-leader-clock", ""), Delivery: 100},
+		{Stream: newKey("before-upgrade", ""), ReceiveTime: 100},
+		{Stream: newKey("declaring", ""), IsDeclared: true},
+		{Stream: newKey("retired", ""), IsDeclared: true},
+		{Stream: newKey("restarted", "1"), IsDeclared: true},
+		{Stream: newKey("restarted", "2"), IsDeclared: true},
+		{Command: &Command{RetiredSource: "retired"}},
+		{Command: &Command{RetiredSource: "declaring", Tenant: "other"}},
+		{Command: &Command{Spills: []Spill{
+			{BeforeTime: 100, BeforeTick: 100}, {Tenant: "other", BeforeTime: 200, BeforeTick: 200, IncludesDeclared: true},
+		}}},
+	}
+	for position, header := range headers {
+		header.Index = uint64(position + 1)
+	}
+	var names []string
+	for key := range NewTable().Advance(headers, uint64(len(headers))).Streams {
+		names = append(names, key.Source+key.Session)
+	}
+	slices.Sort(names)
+	if actual, expected := strings.Join(names, " "), "before-upgrade declaring restarted2 slow-leader-clock"; actual != expected {
+		t.Errorf("the table has streams=%q, expected %q", actual, expected)
+	}
+}
+
+func TestDeliveryClockContinuesWithoutTheCatalog(t *testing.T) {
+	var clock deliveryClock
+	start := time.Now()
+	for _, step := range []struct{ elapsed, leaseTime, expected time.Duration }{
+		{0, time.Hour, time.Hour},
+		{time.Minute, time.Hour, time.Hour + time.Minute},
+		{time.Hour, time.Hour, time.Hour + maxExtrapolation},
+		{time.Hour, time.Hour + time.Second, time.Hour + time.Second},
+	} {
+		clock.update(start.Add(step.elapsed), step.leaseTime)
+		if actual := clock.getTick().Sub(0); actual != step.expected {
+			t.Errorf("step=%+v: the clock has time=%s", step, actual)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package ingest
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+func convertToGzip(t *testing.T, request string) string {
+	t.Helper()
+	payload, err := otlp.ConvertJSON(model.Logs, []byte(request))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var body bytes.Buffer
+	writer := gzip.NewWriter(&body)
+	if _, err := writer.Write(payload); err != nil || writer.Close() != nil {
+		t.Fatal("the compression failed")
+	}
+	return body.String()
+}
+
+// waitForOrigins returns the origins of the first epoch in which count of them have state, or any state if that is empty.
+func waitForOrigins(t *testing.T, connection *client.Client, state string, count int) []client.Origin {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		page, err := connection.ListOrigins(t.Context(), client.OriginFilter{States: []string{state}, Limit: 1000})
+		if err == nil && len(page.Origins) == count {
+			return page.Origins
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("origins have counts=%v and error=%v, expected %d with state=%q", page.Counts, err, count, state)
+		}
+	}
+}
+
+func TestNamedGatewaySpansShards(t *testing.T) {
+	t.Parallel()
+	const batchCount = 20
+	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	for number := range batchCount {
+		payload := formatLogs(strings.Repeat("x", 20_000), fmt.Sprint("a-", number), fmt.Sprint("b-", number))
+		headers := []string{"X-Source-Id", "gateway"}
+		if number == 0 { // A session keeps the batch in the source's own shard, where release 0.2.0 stored all of them.
+			headers = append(headers, "X-Source-Session", "s")
+		}
+		sendLogs(t, cluster.Nodes[0], payload, headers...)
+		status := sendLogs(t, cluster.Nodes[1], convertToGzip(t, payload),
+			"X-Source-Id", "gateway", "Content-Type", "application/x-protobuf", "Content-Encoding", "gzip")
+		if !strings.HasPrefix(status, "200 duplicate") {
+			t.Errorf("the retry of batch %d in another encoding got %q, expected a duplicate", number, status)
+		}
+	}
+	expected := waitForOrigins(t, connection, "", 2*batchCount)
+	snapshot, err := connection.CreateSnapshot(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	streams, err := connection.ListCoverage(t.Context(), snapshot.ID, client.CoverageFilter{Source: "gateway"})
+	if err != nil || len(streams) < 4 {
+		t.Errorf("the gateway has streams=%+v and error=%v, expected streams in at least 3 shards", streams, err)
+	}
+	// Every shard transfers its origins within this time.
+	for deadline := time.Now().Add(16 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		page, err := connection.ListOrigins(t.Context(), client.OriginFilter{})
+		ignored := cmpopts.IgnoreFields(client.Origin{}, "DelaySeconds", "CoveredThrough", "State")
+		if difference := cmp.Diff(expected, page.Origins, ignored); err != nil || difference != "" {
+			t.Fatalf("a transfer caused error=%v or changed the origins:\n%s", err, difference)
+		}
+	}
+}
+
+func TestOperatorRetiresSourcesAndInstances(t *testing.T) {
+	t.Parallel()
+	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	declaration := []string{"X-Source-Id", "agent", "X-Watermark", fmt.Sprint(startTime.UnixNano())}
+	sendLogs(t, cluster.Nodes[0], formatLogs("1", "a"), declaration...)
+	sendLogs(t, cluster.Nodes[0], formatLogs("1", "b", "c"))
+	waitForOrigins(t, connection, "", 3)
+	for name, expected := range map[string]client.Retirement{"agent": {StreamCount: 1, OriginCount: 1}, "b": {OriginCount: 1}} {
+		if actual, err := connection.Retire(t.Context(), "", name); err != nil || actual != expected {
+			t.Errorf("Retire(%q) = %+v, %v, expected %+v", name, actual, err, expected)
+		}
+	}
+	if _, err := connection.Retire(t.Context(), "other", "c"); !client.HasStatus(err, http.StatusNotFound) {
+		t.Errorf("Retire in another tenant returned error=%v, expected status 404", err)
+	}
+	if err := connection.Compact(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range cluster.Nodes {
+		node.Kill()
+		if err := node.Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := cluster.WaitUntilReady(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	waitForOrigins(t, connection, "retired", 2)
+	sendLogs(t, cluster.Nodes[0], formatLogs("2", "a"), declaration...)
+	if origins := waitForOrigins(t, connection, "retired", 1); origins[0].Instance != "b" {
+		t.Errorf("retired origins=%+v after a new batch of the agent, expected b", origins)
+	}
+}
