@@ -74,7 +74,11 @@ func TestEveryFieldSurvivesMemtableFlushAndMerge(t *testing.T) {
 			expectRecords(t, "the memtable", signal, expected, memtable.Snapshot())
 			expectRecords(t, "the RPC encoding", signal, expected, mustSucceed(block.Decode(memtable.Snapshot().AppendEncoded(nil))))
 			expectRecords(t, "flushed parts", signal, expected, readBlocks(flushed)...)
-			err := part.Merge(context.Background(), flushed, part.MergeOptions{}, func(file part.File) error {
+			var inputs []part.MergeInput
+			for _, reader := range flushed {
+				inputs = append(inputs, part.MergeInput{Reader: reader})
+			}
+			err := part.Merge(context.Background(), inputs, part.MergeOptions{}, func(file part.File) error {
 				merged = append(merged, openPart(file))
 				return nil
 			})

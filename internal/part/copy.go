@@ -19,8 +19,8 @@ func isWorthCopying(info *BlockInfo) bool {
 	return info.Signal != model.Metrics && len(info.Services) == 1 && (info.RowCount >= minCopiedRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
 }
 
-// copyBlock appends the stored columns and filters of the current block of run, without its log indexes. It decodes only
-// what summaries need.
+// copyBlock appends the stored columns and filters of the current block of run. It decodes only positions and what
+// summaries need.
 func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	if run.filters == nil {
 		if run.filters, err = run.reader.readFilters(ctx); err != nil {
@@ -49,6 +49,11 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 		}
 		rawBytes += columnBytes
 	}
+	if run.reader.KeepsPositions {
+		if err := w.copyPositions(ctx, &run.reader, blockIndex, &info); err != nil {
+			return err
+		}
+	}
 	w.addBlock(info, run.filters[blockIndex], rawBytes)
 
 	run.memory.reset()
@@ -61,6 +66,19 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	if err == nil {
 		w.addSummaries(decoded)
 	}
+	return err
+}
+
+// copyPositions appends the positions of a block of input, if it has any, as a column of info.
+func (w *writer) copyPositions(ctx context.Context, input *MergeInput, blockIndex int, info *BlockInfo) error {
+	decoded, err := input.ReadBlock(ctx, blockIndex, []string{block.ColumnLogIndex})
+	if err != nil || len(decoded.Columns) == 0 {
+		return err
+	}
+	input.addShard(decoded)
+	column, err := w.appendColumn(decoded, &decoded.Columns[0], nil)
+	info.Columns = append(info.Columns, column)
+	slices.SortFunc(info.Columns, compareColumns)
 	return err
 }
 

@@ -172,6 +172,12 @@ func BenchmarkCorpus(b *testing.B) {
 				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, flushed...) })
 				reportSizes(b, merged, input.recordCount)
 			})
+			b.Run("merge_with_positions", func(b *testing.B) {
+				var outputs []File
+				configure := func(index int, input *MergeInput) { keepPositions(index%*shardCount, input) }
+				measureCPU(b, input.recordCount, func() { outputs = mergeInputs(b, MergeOptions{}, flushed, configure) })
+				reportSizes(b, outputs, input.recordCount)
+			})
 			b.Run("second_merge", func(b *testing.B) {
 				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, merged...) })
 				reportSizes(b, mergeFiles(b, MergeOptions{}, merged...), input.recordCount)

@@ -14,7 +14,7 @@ import (
 
 // cursor reads the selected rows of one merge input as runs: consecutive rows of a block that have one origin.
 type cursor struct {
-	reader  *Reader
+	reader  MergeInput
 	options *MergeOptions
 	// oldestTimes has, by block, the time of the oldest selected row that has not been read, or math.MaxInt64.
 	oldestTimes []int64
@@ -36,7 +36,7 @@ type cursor struct {
 	timeNanos          int64
 }
 
-func newCursor(reader *Reader, options *MergeOptions) *cursor {
+func newCursor(reader MergeInput, options *MergeOptions) *cursor {
 	c := &cursor{reader: reader, options: options, oldestTimes: make([]int64, len(reader.blocks))}
 	for index := range reader.blocks {
 		c.oldestTimes[index] = math.MaxInt64
@@ -105,11 +105,12 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 		return err
 	}
 	columnIndexes := slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
-		return info.Columns[index].Name == block.ColumnLogIndex
+		return info.Columns[index].Name == block.ColumnLogIndex && !c.reader.KeepsPositions
 	})
 	if c.block, c.bodies, err = c.reader.decodeRows(ctx, blockIndex, columnIndexes, rows, &c.memory); err != nil {
 		return err
 	}
+	c.reader.addShard(c.block)
 	if column := c.block.FindColumn(block.ColumnBody, block.String); column != nil {
 		c.bodiesID += c.inputCount
 		references := c.memory.integers.take(len(column.Codes))

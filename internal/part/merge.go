@@ -59,11 +59,11 @@ type MergeOptions struct {
 	TargetBytes int64
 }
 
-// Merge rewrites the rows of inputs, without log indexes and sections, as parts of one tenant, signal and time
+// Merge rewrites the rows of inputs, without sections, as parts of one tenant, signal and time
 // partition each, and passes each to emit, which can retain it. It holds one decoded block per input, 64 MiB of
 // pending rows and one output in memory. It copies large blocks of logs and spans without decoding them, and reads any other
 // block once for each partition in which the block has rows.
-func Merge(ctx context.Context, inputs []*Reader, options MergeOptions, emit func(File) error) error {
+func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit func(File) error) error {
 	options.TargetBytes = cmp.Or(options.TargetBytes, defaultTargetBytes)
 	cursors := make([]*cursor, len(inputs))
 	for index, input := range inputs {

@@ -15,9 +15,20 @@ import (
 
 func mergeFiles(t failer, options MergeOptions, inputs ...File) []File {
 	t.Helper()
-	var readers []*Reader
-	for _, input := range inputs {
-		readers = append(readers, openFile(t, input))
+	return mergeInputs(t, options, inputs, func(int, *MergeInput) {})
+}
+
+// keepPositions configures the input with each index as the flush of that shard.
+func keepPositions(index int, input *MergeInput) {
+	input.KeepsPositions, input.Shard = true, model.ShardID(index)
+}
+
+func mergeInputs(t failer, options MergeOptions, inputs []File, configure func(int, *MergeInput)) []File {
+	t.Helper()
+	readers := make([]MergeInput, len(inputs))
+	for index, input := range inputs {
+		readers[index].Reader = openFile(t, input)
+		configure(index, &readers[index])
 	}
 	var outputs []File
 	checkNoError(t, Merge(t.Context(), readers, options, func(output File) error {
@@ -77,7 +88,7 @@ func TestMergeReadsNoExcludedBlock(t *testing.T) {
 	file := encodeBlocks(t, newGenerator(1).drawBlock("tenant", model.Logs, 100))
 	source := &countingSource{MemorySource: file.Data}
 	options := MergeOptions{Select: func(string, model.Signal, string) bool { return false }}
-	err := Merge(t.Context(), []*Reader{openFile(t, file).WithSource(source)}, options, func(File) error { return errors.New("unexpected output") })
+	err := Merge(t.Context(), []MergeInput{{Reader: openFile(t, file).WithSource(source)}}, options, func(File) error { return errors.New("unexpected output") })
 	if checkNoError(t, err); source.readCount.Load() != 0 {
 		t.Errorf("read_count=%d, expected 0", source.readCount.Load())
 	}
@@ -86,7 +97,7 @@ func TestMergeReadsNoExcludedBlock(t *testing.T) {
 func TestMergeReturnsTheErrorOfEmit(t *testing.T) {
 	expected := errors.New("disk full")
 	reader := openFile(t, encodeBlocks(t, newGenerator(1).drawBlock("tenant", model.Logs, 100)))
-	if err := Merge(t.Context(), []*Reader{reader}, MergeOptions{}, func(File) error { return expected }); !errors.Is(err, expected) {
+	if err := Merge(t.Context(), []MergeInput{{Reader: reader}}, MergeOptions{}, func(File) error { return expected }); !errors.Is(err, expected) {
 		t.Errorf("Merge returned error=%v, expected %v", err, expected)
 	}
 }
@@ -123,4 +134,38 @@ func TestMergeCopiesLargeBlocks(t *testing.T) {
 			checkEqual(t, "bytes of copied blocks without their log indexes", mergeFiles(t, MergeOptions{}, largeFile, largeFile)[0].Data, output.Data)
 		})
 	}
+}
+
+func TestMergeKeepsAndDropsPositions(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var inputs []File
+		var withPositions, withoutPositions []*block.Block
+		for shard := range uint64(3) {
+			blocks := drawBlocks(t)
+			if rapid.IntRange(0, 19).Draw(t, "copied_block_weight") == 7 {
+				g := newGenerator(shard)
+				g.serviceCount = 1
+				blocks = append(blocks, repeatBlock(g.drawBlock("large", model.Logs, 1024), minCopiedRows[model.Logs]/1024))
+			}
+			withoutPositions = append(withoutPositions, blocks...)
+			for index, source := range blocks {
+				logIndex := rapid.Uint64Range(1, 1<<logIndexBits-1).Draw(t, "log_index")
+				blocks[index] = blocktest.AddLogIndex(source, logIndex)
+				if shard != 1 {
+					source = blocktest.AddLogIndex(source, shard<<logIndexBits|logIndex)
+				}
+				withPositions = append(withPositions, source)
+			}
+			inputs = append(inputs, encodeBlocks(t, blocks...))
+		}
+		merged := mergeInputs(t, MergeOptions{}, inputs, func(shard int, input *MergeInput) {
+			if shard != 1 {
+				keepPositions(shard, input)
+			}
+		})
+		merged = mergeInputs(t, MergeOptions{}, merged, func(_ int, input *MergeInput) { input.KeepsPositions = true })
+		checkEqual(t, "rows with positions", formatRowSet(withPositions), formatRowSet(readBlocks(t, merged...)))
+		merged = mergeFiles(t, MergeOptions{}, merged...)
+		checkEqual(t, "rows without positions", formatRowSet(withoutPositions), formatRowSet(readBlocks(t, merged...)))
+	})
 }

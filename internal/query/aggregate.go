@@ -47,7 +47,8 @@ func splitByMinute(times model.TimeRange) []model.TimeRange {
 // minute, so that the overlapping windows of concurrent investigations share their scans. In any other, each node keeps
 // only its own first groups of the page, which include its share of every group on the page.
 func (c *coordinator) listGroups(ctx context.Context, times model.TimeRange, requested page) (rows []Row, nextKey []byte, err error) {
-	units, err := c.planUnits(ctx, c.program.buildSelector(c.tenant, times))
+	units, release, err := c.planHeldUnits(ctx, c.program.buildSelector(c.tenant, times))
+	defer release()
 	if err != nil {
 		return nil, nil, err
 	}

@@ -30,8 +30,7 @@ type chunk struct {
 
 	*openedPart
 	blockIndex int
-	// mask, unless it is zero, excludes the rows whose log index is outside it.
-	mask model.LogRange
+	mask       rowMask
 }
 
 type rowRange struct{ first, end int }
@@ -118,7 +117,7 @@ func appendMemtableChunks(chunks []chunk, rows shard.Rows, services []string, ra
 }
 
 // listFlushedChunks reads a log range that ReadLog failed on from the parts that were flushed since the plan.
-// Every epoch that includes the range keeps those parts alive.
+// The layout of the plan keeps those parts alive.
 func (w *worker) listFlushedChunks(ctx context.Context, u *unit, p *program, ranges []model.TimeRange, readErr error) ([]chunk, error) {
 	if model.HasCode(readErr, model.CodeMoved) {
 		if err := w.engine.options.Catalog.Sync(ctx); err != nil {

@@ -31,9 +31,11 @@ type testCluster struct {
 	random   *rand.Rand
 	state    *catalog.State
 	nodes    []*testNode
-	wallTime int64 // Of the next seal.
+	wallTime int64         // Of the next seal.
+	elapsed  time.Duration // Likewise.
 	// afterPlan, if set, runs once between the next plan and its execution.
-	afterPlan atomic.Pointer[func()]
+	afterPlan  atomic.Pointer[func()]
+	holdLayout func(catalog.Layout) (release func()) // Optional.
 
 	mutex sync.Mutex
 	logs  [testShardCount][]*block.Block // The entry with index i is at i-1.
@@ -90,7 +92,7 @@ func (c *testCluster) appendBatch(shardID model.ShardID, batch *block.Block) {
 
 // seal returns a snapshot of all appended batches of the tenant "tenant".
 func (c *testCluster) seal() catalog.Snapshot {
-	command := catalog.SealCommand{WallTime: c.wallTime}
+	command := catalog.SealCommand{WallTime: c.wallTime, Elapsed: c.elapsed}
 	for shardID := range model.ShardID(testShardCount) {
 		replicas := listTestReplicas(shardID)
 		report := catalog.ShardReport{
@@ -160,16 +162,22 @@ func (c *testCluster) flush(shardID model.ShardID) {
 
 // rewrite merges a random subset of the live parts.
 func (c *testCluster) rewrite() {
-	var command catalog.RewriteCommand
-	var inputs []*part.Reader
-	for _, entry := range c.state.ListParts((*catalog.Part).IsLive) {
-		if c.random.IntN(2) == 0 {
-			reader, err := c.openPart(c.t.Context(), entry)
-			if err != nil {
-				c.t.Fatal(err)
-			}
-			inputs, command.Inputs = append(inputs, reader), append(command.Inputs, entry.ID)
+	entries := c.state.ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && c.random.IntN(2) == 0 })
+	plan := c.state.PlanMerge(entries)
+	command := catalog.RewriteCommand{Horizon: plan.Horizon}
+	var inputs []part.MergeInput
+	for _, entry := range entries {
+		reader, err := c.openPart(c.t.Context(), entry)
+		if err != nil {
+			c.t.Fatal(err)
 		}
+		input := part.MergeInput{Reader: reader, KeepsPositions: entry.KeepsPositions(plan.Horizon), Shard: entry.Log.Shard}
+		inputs, command.Inputs = append(inputs, input), append(command.Inputs, entry.ID)
+	}
+	for _, flushed := range plan.Histories {
+		history := c.storeFile(part.File{})
+		history.Log = flushed.Log
+		command.Histories = append(command.Histories, history)
 	}
 	if len(inputs) == 0 {
 		return
@@ -189,6 +197,33 @@ func (c *testCluster) rewrite() {
 	c.apply(catalog.Command{Rewrite: &command})
 }
 
+// sealAndPin is seal for a snapshot that stays readable after deleteMergedParts.
+func (c *testCluster) sealAndPin() catalog.Snapshot {
+	snapshot := c.seal()
+	c.apply(catalog.Command{Pin: &catalog.PinCommand{Tenant: snapshot.Tenant, Lease: 1000 * time.Hour, MaxPins: 1 << 20}})
+	return snapshot
+}
+
+// deleteMergedParts advances the lease clock until the inputs of all merges are garbage, and deletes their files.
+// beforeSeal runs every 30 s of that clock.
+func (c *testCluster) deleteMergedParts(beforeSeal func()) {
+	c.elapsed = catalog.RecentEpochLifetime / 4
+	for range 9 {
+		beforeSeal()
+		c.seal()
+	}
+	c.elapsed = 0
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, garbage := range c.state.ListGarbage() {
+		delete(c.files, garbage.Copy)
+	}
+}
+
+func (c *testCluster) countMergedParts() int {
+	return len(c.state.ListParts(func(entry *catalog.Part) bool { return entry.IsMerged }))
+}
+
 func (c *testCluster) openPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
 	c.mutex.Lock()
 	data := c.files[entry.Locations[0].Copy]
@@ -206,6 +241,13 @@ func (c *testCluster) BuildPlan(_ context.Context, epoch *catalog.Epoch, selecto
 
 func (c *testCluster) GetFlushBoundary(epoch *catalog.Epoch) (*catalog.FlushBoundary, error) {
 	return c.state.GetFlushBoundary(epoch)
+}
+
+func (c *testCluster) HoldLayout(layout catalog.Layout) (release func()) {
+	if c.holdLayout == nil {
+		return func() {}
+	}
+	return c.holdLayout(layout)
 }
 
 func (c *testCluster) State() *catalog.State { return c.state }

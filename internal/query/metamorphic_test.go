@@ -27,9 +27,9 @@ type sealedRows struct {
 }
 
 // TestResultsAreIndependentOfSchedule reads old and new snapshots while batches arrive, logs are flushed, parts are
-// rewritten, leaders move, caches are cleared and nodes fail.
+// merged and deleted, leaders move, caches are cleared and nodes fail.
 func TestResultsAreIndependentOfSchedule(t *testing.T) {
-	const seedCount, stepCount = 24, 120
+	const seedCount, stepCount = 24, 160
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -39,7 +39,15 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 			var history []sealedRows
 			for step := range int64(stepCount) {
 				shardID := model.ShardID(random.IntN(testShardCount))
-				switch action := random.IntN(20); {
+				switch action := random.IntN(23); {
+				case action >= 21:
+					c.flush(shardID)
+					c.rewrite()
+				case action == 20:
+					c.deleteMergedParts(func() {})
+					if count := c.countMergedParts(); count > 0 {
+						t.Fatalf("pins retain %d merged parts", count)
+					}
 				case action < 7:
 					tenant, signal := pickOne(random, "tenant", "tenant", "tenant", "other"), pickOne(random, model.Signals[:]...)
 					rows := generateRows(random, signal, pickOne(random, step, step, step/2)*(testSpanNanos/second)/stepCount*second)
@@ -52,7 +60,7 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 				case action < 10:
 					c.rewrite()
 				case action < 13 || len(history) == 0:
-					current.snapshot = c.seal()
+					current.snapshot = c.sealAndPin()
 					history = append(history, current)
 				case action < 14:
 					pickOne(random, c.nodes...).engine.ClearCaches()

@@ -90,22 +90,27 @@ func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, t
 		first := page{Page: kernel.Page{Limit: rowLimit, Descending: s.isDescending}}
 		slice := &timeSlice{first: first, isRead: make(chan struct{})}
 		var units []unit
+		var release func()
 		err := s.withCoordinator(ctx, func(c *coordinator) (err error) {
-			if units, err = c.planUnits(ctx, s.program.buildSelector(c.tenant, times)); err == nil {
+			units, release, err = c.planHeldUnits(ctx, s.program.buildSelector(c.tenant, times))
+			if err == nil {
 				slice.times, units, err = c.findFirstRows(ctx, times, units, first)
 			}
 			return err
 		})
 		if err != nil || len(units) == 0 {
+			release()
 			return err
 		}
 		select {
 		case started <- slice:
 		case <-ctx.Done():
+			release()
 			return ctx.Err()
 		}
 		group.Go(func() (err error) {
 			defer admission.RecoverPanic(&err)
+			defer release()
 			return s.readSlice(ctx, slice, units)
 		})
 		if remainingCount -= first.Limit; s.isDescending {

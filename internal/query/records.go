@@ -102,7 +102,8 @@ const maxCachedRecords = 10_000
 // fetchRecords returns the first records at or after requested.AfterKey, in order. They are cached by the times that
 // they span, so that windows which start with the same records share them.
 func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, requested page) (records []record, err error) {
-	units, err := c.planUnits(ctx, c.program.buildSelector(c.tenant, times))
+	units, release, err := c.planHeldUnits(ctx, c.program.buildSelector(c.tenant, times))
+	defer release()
 	if err != nil {
 		return nil, err
 	}

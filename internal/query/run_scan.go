@@ -116,7 +116,7 @@ func (s *runScan) selectsAllBlocks(chunks []chunk) bool {
 
 // selectsAllRows reports whether every row of the chunk's block is in the time range and under the snapshot.
 func (s *runScan) selectsAllRows(c *chunk) bool {
-	return c.mask.Through == 0 && c.isInOneRange(s.Ranges)
+	return c.mask.selectsAll() && c.isInOneRange(s.Ranges)
 }
 
 // reduceWithoutPoints reduces the runs for which no block has to be read.
@@ -146,7 +146,7 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 	})
 	slices.SortFunc(runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
 	columns := selection.columns
-	if c.mask.Through != 0 {
+	if !c.mask.selectsAll() {
 		columns = append(slices.Clip(columns), block.ColumnLogIndex)
 	}
 	err = c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
@@ -154,7 +154,7 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 		rows := block.GetRowSequence(points.RowCount)
 		if !selectsAllRows {
 			evaluator.RowBuffer = append(evaluator.RowBuffer[:0], rows...)
-			rows = c.filterLogIndexes(points, filterRanges(points.GetTimes(), evaluator.RowBuffer, s.Ranges))
+			rows = c.mask.filterRows(points, filterRanges(points.GetTimes(), evaluator.RowBuffer, s.Ranges))
 		}
 		if len(rows) < points.RowCount {
 			points = points.Take(rows)

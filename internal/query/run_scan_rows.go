@@ -35,7 +35,7 @@ func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *
 		if s.statistics.add(CounterScannedRows, int64(len(rows))); !c.isInOneRange(s.Ranges) {
 			rows = filterRanges(source.GetTimes(), rows, s.Ranges)
 		}
-		indexed.addRuns(c.filterLogIndexes(source, rows), schema, detail)
+		indexed.addRuns(c.mask.filterRows(source, rows), schema, detail)
 	}
 	selection, needsPoints := s.newSelection(indexed.table)
 	if !needsPoints {

@@ -54,7 +54,8 @@ func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, req
 	c := e.newCoordinator(ctx, snapshot, compiled)
 	defer c.memory.Close()
 	times := request.Times
-	units, err := c.planUnits(ctx, compiled.buildSelector(snapshot.Tenant, times))
+	units, release, err := c.planHeldUnits(ctx, compiled.buildSelector(snapshot.Tenant, times))
+	defer release()
 	if err == nil && request.Limit > 0 {
 		times, units, err = c.narrowToFirstRows(ctx, times, units, page{Page: kernel.Page{Limit: request.Limit, Descending: request.Descending}})
 	}
@@ -190,7 +191,7 @@ type scanKey struct {
 	tenant     string
 	part       model.PartID
 	blockIndex int // Or wholePartIndex.
-	mask       model.LogRange
+	mask       rowMask
 	program    xxh3.Uint128
 	times      model.TimeRange
 }

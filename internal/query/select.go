@@ -25,7 +25,7 @@ func (w *worker) selectRows(
 	if first, end := findOverlappingRanges(ranges, c.times); !c.isInOneRange(ranges) {
 		rows = filterRanges(source.GetTimes(), rows, ranges[first:end])
 	}
-	rows = c.filterLogIndexes(source, rows)
+	rows = c.mask.filterRows(source, rows)
 	if rows = applyPredicates(evaluator, p.columnPredicates, source, rows); p.selector.MatchOrigin != nil {
 		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
 	}
@@ -55,15 +55,6 @@ func (w *worker) listCandidateRows(ctx context.Context, evaluator *kernel.Evalua
 	return rows, nil
 }
 
-// filterLogIndexes applies the chunk's mask.
-func (c *chunk) filterLogIndexes(source *block.Block, rows []uint32) []uint32 {
-	if c.mask.Through == 0 {
-		return rows
-	}
-	entries := model.TimeRange{Start: int64(c.mask.After) + 1, End: int64(c.mask.Through) + 1}
-	return filterRanges(source.FindColumn(block.ColumnLogIndex, block.Int).ExpandInts(0, source.RowCount), rows, []model.TimeRange{entries})
-}
-
 func (c *chunk) isInOneRange(ranges []model.TimeRange) bool {
 	first, end := findOverlappingRanges(ranges, c.times)
 	return end-first == 1 && ranges[first].Intersect(c.times) == c.times
@@ -75,7 +66,7 @@ func (w *worker) listFilterColumns(c *chunk, p *program, ranges []model.TimeRang
 	if w.Kind == taskFindFirstTimes || !c.isInOneRange(ranges) {
 		columns = append(columns, block.ColumnTime)
 	}
-	if c.mask.Through != 0 {
+	if !c.mask.selectsAll() {
 		columns = append(columns, block.ColumnLogIndex)
 	}
 	return columns

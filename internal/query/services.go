@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -87,7 +88,8 @@ func (c *coordinator) getServices(ctx context.Context, request servicesRequest) 
 			selector.Signals = append(selector.Signals, signal)
 		}
 	}
-	units, err := c.planUnits(ctx, selector)
+	units, release, err := c.planHeldUnits(ctx, selector)
+	defer release()
 	if err != nil {
 		return nil, err
 	}
@@ -198,6 +200,9 @@ func (w *worker) listUnitServices(ctx context.Context, u *unit, add func(service
 	if u.Part == 0 && w.listMemtableServices(ctx, u.Log, add) == nil {
 		return nil
 	}
+	if u.Cuts != "" {
+		return w.listMaskedServices(ctx, u, add)
+	}
 	if !u.isWholePart() {
 		return w.visitLogSummaries(ctx, u, math.MinInt64, func(summaries []summary.ServiceSummary) {
 			for _, candidate := range summaries {
@@ -220,6 +225,30 @@ func (w *worker) listUnitServices(ctx context.Context, u *unit, add func(service
 		}
 	}
 	return nil
+}
+
+// listMaskedServices calls add for each service with a row of the part u in the task's range that the mask selects.
+func (w *worker) listMaskedServices(ctx context.Context, u *unit, add func(service string, isDecided bool)) error {
+	var chunks []chunk
+	for _, signal := range model.Signals {
+		if w.Signals[signal] {
+			listed, err := w.listChunks(ctx, u, &program{shape: shape{Signal: signal}}, w.Ranges)
+			if err != nil {
+				return err
+			}
+			chunks = append(chunks, listed...)
+		}
+	}
+	return w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+		_, rows, err := w.selectRows(ctx, evaluator, c, &program{}, w.Ranges)
+		for _, service := range c.getInfo().Services {
+			first, _ := slices.BinarySearch(rows, uint32(service.FirstRow))
+			if first < len(rows) && int(rows[first]) < service.EndRow {
+				add(service.Service, true)
+			}
+		}
+		return err
+	})
 }
 
 // listMemtableServices calls add for each service that has a row of logRange in the task's range.

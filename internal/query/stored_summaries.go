@@ -44,7 +44,10 @@ func (k *serviceMinute) getVersionsKey() minuteVersionsKey {
 
 // planStoredUnits returns the parts that hold the selected rows before the flush boundary.
 func (c *coordinator) planStoredUnits(ctx context.Context, selector catalog.Selector) ([]unit, error) {
-	units, err := c.planUnits(ctx, selector)
+	units, layout, err := c.planLayout(ctx, selector)
+	if layout.Epoch > c.epoch.Number {
+		return nil, model.Errorf(model.CodeGone, "epoch=%d no longer reads its own layout", c.epoch.Number)
+	}
 	state := c.engine.options.Catalog.State()
 	return slices.DeleteFunc(units, func(u unit) bool {
 		entry := u.findEntry(state)

@@ -90,6 +90,48 @@ func (e *Engine) ReadSummaries(ctx context.Context, snapshot catalog.Snapshot, s
 	if err := c.memory.Reserve(keyBytes * int64(len(services)) * int64(minuteCount)); err != nil {
 		return nil, err
 	}
+	byService, err := c.readCachedSummaries(ctx, services, times)
+	if model.HasCode(err, model.CodeGone) {
+		return c.readUncachedSummaries(ctx, services, times)
+	}
+	return byService, err
+}
+
+// readUncachedSummaries is ReadSummaries for an old pinned epoch, whose flush boundary no longer divides its parts.
+func (c *coordinator) readUncachedSummaries(
+	ctx context.Context, services []string, times model.TimeRange,
+) ([][]*summary.Summary, error) {
+	distinct := slices.Compact(slices.Sorted(slices.Values(services)))
+	selector := catalog.Selector{Tenant: c.tenant, Times: alignToMinutes(times), Services: distinct}
+	units, release, err := c.planHeldUnits(ctx, selector)
+	defer release()
+	if err != nil {
+		return nil, err
+	}
+	var plans []minutePlan
+	for _, minute := range splitByMinute(selector.Times) {
+		plans = append(plans, minutePlan{start: minute.Start})
+	}
+	work := task{Units: units, MetricsEnd: selector.Times.End}
+	fetched, err := c.fetchSummaries(ctx, work, c.listServiceMinutes(distinct, plans), nil)
+	if err != nil {
+		return nil, err
+	}
+	byService := make([][]*summary.Summary, len(services))
+	for index, service := range services {
+		position, _ := slices.BinarySearch(distinct, service)
+		byService[index] = fetched[position*len(plans):][:len(plans)]
+		if last := len(plans) - 1; last >= 0 && times.End < selector.Times.End {
+			byService[index][last] = byService[index][last].WithoutMetrics()
+		}
+	}
+	return byService, nil
+}
+
+func (c *coordinator) readCachedSummaries(
+	ctx context.Context, services []string, times model.TimeRange,
+) ([][]*summary.Summary, error) {
+	aligned := alignToMinutes(times)
 	plans, err := c.planMinutes(ctx, aligned)
 	if err != nil {
 		return nil, err

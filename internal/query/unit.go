@@ -13,19 +13,22 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// unit is a set of rows that one node reads: a part, a prefix of a flushed part, or a log range.
+// unit is a set of rows that one node reads: a part, its rows up to the cuts of an epoch, or a log range.
 type unit struct {
 	_    struct{}     `cbor:",toarray"`
 	Part model.PartID // Zero for a log range.
 	// Log is the entries of a log range, or of the prefix of a flushed part. It is zero for a whole part.
 	Log    model.LogRange
+	Cuts   packedCuts      // Unless it is empty, the rows of a merged part above these cuts are excluded.
 	Times  model.TimeRange // Contains the time of every selected row.
 	Blocks []int           // If not empty, only these ascending blocks of the part belong to the unit.
 	// Archived is the entry of a part that a manifest file lists. The catalog of each node has all other entries.
 	Archived *catalog.Part
 }
 
-func (u *unit) isWholePart() bool { return u.Log.Through == 0 }
+func (u *unit) getMask() rowMask { return rowMask{u.Log, u.Cuts} }
+
+func (u *unit) isWholePart() bool { return u.getMask().selectsAll() }
 
 // unitsHash identifies the rows of a set of units. It is the sum of a hash of each.
 type unitsHash xxh3.Uint128
@@ -33,14 +36,14 @@ type unitsHash xxh3.Uint128
 // add hashes a part's prefix like the log range that it replaced, because both have the same rows.
 func (h *unitsHash) add(u *unit) {
 	var identity [24]byte
-	if u.isWholePart() {
+	if u.Log.Through == 0 {
 		binary.LittleEndian.PutUint64(identity[:], uint64(u.Part))
 	} else {
 		binary.LittleEndian.PutUint64(identity[:], uint64(u.Log.Shard))
 		binary.LittleEndian.PutUint64(identity[8:], u.Log.After)
 		binary.LittleEndian.PutUint64(identity[16:], u.Log.Through)
 	}
-	hash := xxh3.Hash128(identity[:])
+	hash := xxh3.Hash128(append(identity[:], u.Cuts...))
 	h.Hi, h.Lo = h.Hi+hash.Hi, h.Lo+hash.Lo
 }
 
@@ -82,14 +85,36 @@ func pickElements[Element any](elements []Element, indexes []int) []Element {
 	return picked
 }
 
-// planUnits returns the units that hold the selected rows of the snapshot.
+// planUnits returns the units that hold the selected rows of the snapshot. Under a pin, they are readable for
+// catalog.MinPlanLifetime.
 func (c *coordinator) planUnits(ctx context.Context, selector catalog.Selector) ([]unit, error) {
+	units, _, err := c.planLayout(ctx, selector)
+	return units, err
+}
+
+// layoutHolder is a Catalog that deletes parts.
+type layoutHolder interface {
+	HoldLayout(catalog.Layout) (release func())
+}
+
+// planHeldUnits is planUnits for a read of any duration. The caller must call release, also after an error.
+func (c *coordinator) planHeldUnits(
+	ctx context.Context, selector catalog.Selector,
+) (units []unit, release func(), err error) {
+	units, layout, err := c.planLayout(ctx, selector)
+	if holder, canHold := c.engine.options.Catalog.(layoutHolder); canHold && len(units) > 0 {
+		return units, holder.HoldLayout(layout), nil
+	}
+	return units, func() {}, err
+}
+
+func (c *coordinator) planLayout(ctx context.Context, selector catalog.Selector) ([]unit, catalog.Layout, error) {
 	if selector.Times.IsEmpty() {
-		return nil, nil
+		return nil, catalog.Layout{}, nil
 	}
 	plan, err := c.engine.options.Catalog.BuildPlan(ctx, c.epoch, selector)
 	if err != nil {
-		return nil, err
+		return nil, catalog.Layout{}, err
 	}
 	state := c.engine.options.Catalog.State()
 	units := make([]unit, 0, len(plan.Parts)+len(plan.LogRanges))
@@ -103,8 +128,11 @@ func (c *coordinator) planUnits(ctx context.Context, selector catalog.Selector) 
 				added.Times = added.Times.Union(segment.Times)
 			}
 		}
-		if planned.IsPartial {
-			added.Log = model.LogRange{Shard: planned.Log.Shard, After: planned.Log.After, Through: c.epoch.Cuts[planned.Log.Shard]}
+		if planned.IsPartial && planned.Kind == catalog.Flushed {
+			added.Log = planned.Log
+			added.Log.Through = c.epoch.Cuts[planned.Log.Shard]
+		} else if planned.IsPartial {
+			added.Cuts = packCuts(c.epoch.Cuts)
 		}
 		// Any cold part can move to a manifest file while the query runs.
 		if slices.ContainsFunc(planned.Locations, isCold) || state.GetPart(planned.ID) == nil {
@@ -112,7 +140,7 @@ func (c *coordinator) planUnits(ctx context.Context, selector catalog.Selector) 
 		}
 		units = append(units, added)
 	}
-	return units, nil
+	return units, plan.Layout, nil
 }
 
 func isCold(location catalog.Location) bool { return location.Tier == model.Cold }

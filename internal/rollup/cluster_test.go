@@ -153,12 +153,12 @@ func (c *testCluster) flushShard(shardID model.ShardID) {
 // mergeFlushes merges all flushed parts into parts of one minute.
 func (c *testCluster) mergeFlushes() {
 	var command catalog.RewriteCommand
-	var readers []*part.Reader
+	var readers []part.MergeInput
 	for _, entry := range c.state.ListParts((*catalog.Part).IsLive) {
 		if entry.Kind == catalog.Flushed {
 			reader, err := c.OpenPart(c.t.Context(), entry)
 			c.requireSuccess(err)
-			readers, command.Inputs = append(readers, reader), append(command.Inputs, entry.ID)
+			readers, command.Inputs = append(readers, part.MergeInput{Reader: reader}), append(command.Inputs, entry.ID)
 		}
 	}
 	if len(readers) == 0 {

@@ -216,6 +216,10 @@ func (c *testCluster) CommitRewrite(_ context.Context, inputs []model.PartID, ou
 	return c.commit(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: inputs, Outputs: outputs}})
 }
 
+func (c *testCluster) CommitMerge(_ context.Context, command catalog.RewriteCommand) error {
+	return c.commit(catalog.Command{Rewrite: &command})
+}
+
 func (c *testCluster) Relocate(_ context.Context, id model.PartID, add []catalog.Location, remove []model.CopyID) error {
 	return c.commit(catalog.Command{Relocate: &catalog.RelocateCommand{Part: id, Add: add, Remove: remove}})
 }
@@ -239,13 +243,17 @@ func (c *testCluster) buildBlock(tenant string, age time.Duration, rowCount int)
 
 // tryFlush commits blocks as the next flushed part of a shard, and returns its entry.
 func (c *testCluster) tryFlush(store *Store, shard model.ShardID, blocks ...*block.Block) (*catalog.Part, error) {
-	file, err := part.Encode(blocks, part.Options{})
+	after := c.state.GetShard(shard).FlushedIndex
+	var indexed []*block.Block
+	for _, rows := range blocks {
+		indexed = append(indexed, blocktest.AddLogIndex(rows, after+1))
+	}
+	file, err := part.Encode(indexed, part.Options{Sections: map[string][]byte{"history": fmt.Append(nil, after)}})
 	requireSuccess(c.t, err)
 	entry, err := store.PutPart(c.t.Context(), file, model.Hot)
 	if err != nil {
 		return nil, err
 	}
-	after := c.state.GetShard(shard).FlushedIndex
 	c.mustCommit(catalog.Command{Flush: &catalog.FlushCommand{Log: model.LogRange{Shard: shard, After: after, Through: after + 1}, Part: &entry}})
 	committed := c.state.FindCoveragePart(shard, after)
 	c.expectedRows = append(c.expectedRows, blocktest.FormatRows(blocks...)...)
@@ -296,7 +304,14 @@ func (c *testCluster) readRows(store *Store, epoch *catalog.Epoch) (rows []strin
 				if err != nil {
 					return nil, err
 				}
-				rows = append(rows, blocktest.FormatRows(decoded)...)
+				var included []uint32
+				for row, value := range decoded.FindColumn(block.ColumnLogIndex, block.Int).ExpandInts(0, decoded.RowCount) {
+					if position := part.SplitPosition(value); !planned.IsPartial || position.Index <= epoch.Cuts[position.Shard] {
+						included = append(included, uint32(row))
+					}
+				}
+				decoded = decoded.Project(func(name string) bool { return name != block.ColumnLogIndex })
+				rows = append(rows, blocktest.FormatRows(decoded.Take(included))...)
 			}
 		}
 	}

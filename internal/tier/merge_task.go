@@ -37,10 +37,11 @@ func compareRowKeys(left, right rowKey) int {
 
 // mergeTask asks a node to merge the rows of Inputs with keys in [From, To), and to store the outputs.
 type mergeTask struct {
-	Inputs []*catalog.Part
-	From   rowKey
-	To     *rowKey // Nil is unbounded.
-	Policy agePolicy
+	Inputs  []*catalog.Part
+	From    rowKey
+	To      *rowKey // Nil is unbounded.
+	Policy  agePolicy
+	Horizon model.EpochNumber // See catalog.MergePlan.
 }
 
 func (t *mergeTask) containsKey(tenant string, signal model.Signal, service string) bool {
@@ -51,7 +52,10 @@ func (t *mergeTask) containsKey(tenant string, signal model.Signal, service stri
 // mergeRows runs one merge for each set of tenants that have the same time windows.
 func (t *mergeTask) mergeRows(ctx context.Context, readers []*part.Reader, targetBytes int64, emit func(part.File) error) error {
 	shortestAges := map[time.Duration]bool{}
-	for _, reader := range readers {
+	inputs := make([]part.MergeInput, len(readers))
+	for index, reader := range readers {
+		entry := t.Inputs[index]
+		inputs[index] = part.MergeInput{Reader: reader, KeepsPositions: entry.KeepsPositions(t.Horizon), Shard: entry.Log.Shard}
 		for _, info := range reader.ListBlocks() {
 			shortestAges[t.Policy.getShortestAge(info.Tenant)] = true
 		}
@@ -64,7 +68,7 @@ func (t *mergeTask) mergeRows(ctx context.Context, readers []*part.Reader, targe
 			GetPartition: func(timeNanos int64) model.TimeRange { return t.Policy.getWindow(shortestAge, timeNanos) },
 			TargetBytes:  targetBytes,
 		}
-		if err := part.Merge(ctx, readers, options, emit); err != nil {
+		if err := part.Merge(ctx, inputs, options, emit); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"slices"
@@ -11,9 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/objsim"
 )
 
 // createRewrittenParts leaves partCount live hot parts that never merge with each other, and no other copies.
@@ -172,45 +174,44 @@ func TestRebalancingUsesNewNodesAndZones(t *testing.T) {
 	c.verifyNewestRows(added)
 }
 
-func TestPinsOnSmallDisks(t *testing.T) {
+// TestPinsRetainNoMergedRows also has a disk under pressure, which must not stop merges.
+func TestPinsRetainNoMergedRows(t *testing.T) {
 	const capacityBytes = 200 << 10
-	c := newTestCluster(t, MoverOptions{MergeDelay: time.Millisecond}, repeatNode(3, nodeConfig{roles: hotAndWarm, capacityBytes: capacityBytes})...)
+	c := newTestCluster(t, MoverOptions{MergeDelay: time.Millisecond}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	full := c.addNode(nodeConfig{roles: hotAndWarm, capacityBytes: capacityBytes})
+	filler := make([]byte, capacityBytes*9/10)
+	locations, err := c.ReserveCopies(t.Context(), []catalog.Location{{Node: full.store.nodeID}})
+	requireSuccess(t, err)
+	requireSuccess(t, full.store.writeCopy(t.Context(), locations[0], filler, xxh3.Hash(filler)))
+	c.waitUntil("a disk is under pressure", func() bool { return c.state.GetNode(full.store.nodeID).Disk.Pressure })
 	pinnedRows := map[*catalog.Epoch][]string{}
-	flushAndPin := func() error {
-		_, err := c.tryFlush(c.nodes[0].store, 0, c.buildBlock("a", 0, 1000))
+	for index := range 2 * mergeFanIn {
 		pinnedRows[c.pin(time.Hour)] = slices.Clone(c.expectedRows)
-		for _, node := range c.nodes {
-			if usage := node.store.GetDiskUsage(); usage.UsedBytes >= capacityBytes {
-				t.Fatalf("a disk is full: %+v", usage)
-			}
-		}
-		return err
+		c.flush(model.ShardID(index%2), c.buildBlock("a", 0, 100), c.buildBlock("b", 0, 10))
 	}
-	hasPressure := func() bool {
-		return slices.ContainsFunc(c.state.ListNodes(), func(node *catalog.Node) bool { return node.Disk.Pressure })
-	}
-	for c.state.ComputeStatistics().PinnedOnlyBytes < 2*capacityBytes {
-		requireSuccess(t, flushAndPin())
-		c.waitForAllParts("the flushed part is merged", func(entry *catalog.Part) bool { return entry.Kind != catalog.Flushed || !entry.IsLive() })
-	}
-
-	c.simulator.SetFaults(objsim.Faults{ErrorRate: 1})
-	c.waitUntil("a disk is under pressure", func() bool {
-		if flushAndPin() == nil {
-			time.Sleep(2 * testPollInterval) // Lets the rewrite supersede the part.
-		}
-		return hasPressure()
+	c.compact()
+	c.advanceTime(catalog.RecentEpochLifetime + time.Second)
+	c.waitForAllParts("pins retain only histories", func(entry *catalog.Part) bool {
+		return entry.IsLive() || entry.Kind == catalog.StreamHistory
 	})
-	c.simulator.SetFaults(testFaults)
-	c.waitUntil("the pressure has ended", func() bool { return !hasPressure() })
 	for epoch, rows := range pinnedRows {
-		if c.state.GetEpoch(epoch.Number) != nil {
-			c.verifyRows(c.nodes[epoch.Number%3], epoch, rows)
+		node := c.nodes[epoch.Number%3]
+		c.verifyRows(node, epoch, rows)
+		reader, err := node.store.OpenPart(t.Context(), c.state.FindHistoryPart(1, epoch.Cuts[1]))
+		requireSuccess(t, err)
+		if history, err := reader.ReadSection(t.Context(), "history"); string(history) != fmt.Sprint(epoch.Cuts[1]) {
+			t.Errorf("the history of cut=%d is %q, error=%v", epoch.Cuts[1], history, err)
 		}
 	}
 	c.advanceTime(time.Hour)
+	c.flush(0, c.buildBlock("a", 0, 1), c.buildBlock("b", 0, 1))
+	c.compact()
+	c.advanceTime(time.Hour)
 	c.waitUntilOnlyLiveCopiesRemain()
 	c.verifyNewestRows(c.nodes[0])
+	if parts := c.listLiveParts(); parts[len(parts)-1].HasPositions {
+		t.Errorf("part=%+v has positions, although it was merged after all leases had ended", parts[len(parts)-1])
+	}
 }
 
 func TestAbandonedAndUnknownFilesAreDeleted(t *testing.T) {

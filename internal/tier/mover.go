@@ -51,7 +51,6 @@ type Mover struct {
 	mergeSlots      *semaphore.Weighted
 	coldRetryTime   atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
 	backupLeaseTime atomic.Int64              // The lease time at the start of this node's last backup.
-	overloadedSince time.Time                 // Since when the disk is above pressureFraction.
 
 	// Reconcile and then the scrubber of files use these.
 	unverifiedCopies []localCopy
@@ -89,6 +88,7 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	}
 	mover.planner = newPlanner(mover)
 	rpc.Register(store.transport, mergeMethod, mover.runMergeTask)
+	rpc.Register(store.transport, historyMethod, mover.extractHistory)
 	rpc.Register(store.transport, moveMethod, mover.runMove)
 	rpc.Register(store.transport, compactMethod, mover.planner.compact)
 	return mover
@@ -105,7 +105,6 @@ func (m *Mover) Run(ctx context.Context) {
 		defer request.Finish()
 		m.repeat(ctx, m.options.PollInterval, "restore damaged copies", m.restoreSuspectCopies)
 	})
-	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "update pin pressure", m.updatePressure) })
 	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "delete orphan files", m.deleteOrphanFiles) })
 	group.Go(func() {
 		m.verifyRemainingCopies(ctx)

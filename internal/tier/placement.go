@@ -10,12 +10,11 @@ import (
 
 // Thresholds, as fractions of a disk's capacity.
 const (
-	spareFraction        = 0.50 // A disk takes copies from fuller disks only up to this load.
-	evictionEndFraction  = 0.55
-	evictionFraction     = 0.65 // Above it, copies move elsewhere until the load is evictionEndFraction.
-	pressureFraction     = 0.85 // Above it, with superseded parts on the disk, rewrites pause and new pins are refused.
-	fullFraction         = 0.95 // A disk refuses writes beyond it.
-	minSupersededPortion = 0.05 // Fewer superseded bytes than this do not count as pin pressure.
+	spareFraction       = 0.50 // A disk takes copies from fuller disks only up to this load.
+	evictionEndFraction = 0.55
+	evictionFraction    = 0.65 // Above it, copies move elsewhere until the load is evictionEndFraction.
+	pressureFraction    = 0.85 // Above it, the node reports disk pressure.
+	fullFraction        = 0.95 // A disk refuses writes beyond it.
 )
 
 // placement chooses the nodes for new copies.

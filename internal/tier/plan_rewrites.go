@@ -39,6 +39,9 @@ type mergeGroup struct {
 func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 	groups := map[mergeGroup][]*catalog.Part{}
 	for _, entry := range p.selectLiveParts(p.isSmall) {
+		if !p.store.catalog.State().IsMergeable(entry) {
+			continue
+		}
 		segment := &entry.Segments[0]
 		group := mergeGroup{segment.Tenant, segment.Signal, p.policy.getWindow(p.policy.getShortestAge(segment.Tenant), entry.Times.Start)}
 		groups[group] = append(groups[group], entry)
@@ -58,10 +61,6 @@ func (p *pass) selectLiveParts(isSelected func(*catalog.Part) bool) (selected []
 func (p *pass) planMerges() {
 	flushed := p.selectLiveParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })
 	p.backlogBytes[reasonFlushed] = sumSizes(flushed)
-	// A rewrite adds its outputs while pins keep its inputs.
-	if slices.ContainsFunc(p.placement.nodes, func(node *catalog.Node) bool { return node.Up && node.Disk.Pressure }) {
-		return
-	}
 	p.planFlushedMerges(p.selectRewritable(flushed))
 	for group, parts := range p.groupSmallParts() {
 		if len(parts) > 1 {

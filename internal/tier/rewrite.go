@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
@@ -22,8 +23,17 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 		return err
 	}
 	taskOutputs := make([][]catalog.Part, len(tasks))
+	plan := p.store.catalog.State().PlanMerge(inputs)
+	histories := make([]catalog.Part, len(plan.Histories))
 	var group errgroup.Group
+	group.Go(func() error {
+		return admission.ForEach(ctx, len(histories), openConcurrency, func(ctx context.Context, index int) (err error) {
+			histories[index], err = p.requestHistory(ctx, plan.Histories[index])
+			return err
+		})
+	})
 	for index, task := range tasks {
+		task.Horizon = plan.Horizon
 		group.Go(func() (err error) {
 			taskOutputs[index], err = p.dispatchTask(ctx, task, sumSizes(inputs)/int64(len(tasks)))
 			return err
@@ -36,10 +46,12 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 		err = model.Errorf(model.CodeCorrupt, "the merge of parts=%v has no output", listPartIDs(inputs))
 	}
 	if err == nil {
-		err = p.store.catalog.CommitRewrite(ctx, listPartIDs(inputs), outputs)
+		err = p.store.catalog.CommitMerge(ctx, catalog.RewriteCommand{
+			Inputs: listPartIDs(inputs), Outputs: outputs, Horizon: plan.Horizon, Histories: histories,
+		})
 	}
 	if err != nil {
-		p.abandonParts(ctx, outputs)
+		p.abandonParts(ctx, slices.Concat(outputs, histories))
 		return err
 	}
 	for _, output := range outputs {

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -43,7 +42,6 @@ type Store struct {
 	verifications singleflight.Group
 	suspectCopies sync.Map // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
 	damagedCopies sync.Map // The CopyIDs of local copies that failed verification.
-	hasPressure   atomic.Bool
 }
 
 // OpenStore scans options.Directory and registers the Store's RPC methods. It does not call options.Catalog.
@@ -68,10 +66,11 @@ func OpenStore(options Options) (*Store, error) {
 	return store, nil
 }
 
-// GetDiskUsage returns the size of this node's copies, the size that they can reach, and the pin pressure.
+// GetDiskUsage returns the size of this node's copies, and the size that they can reach.
 func (s *Store) GetDiskUsage() catalog.DiskUsage {
 	usedBytes, capacityBytes := s.disk.getUsage()
-	return catalog.DiskUsage{CapacityBytes: capacityBytes, UsedBytes: usedBytes, Pressure: s.hasPressure.Load()}
+	hasPressure := float64(usedBytes) > pressureFraction*float64(capacityBytes)
+	return catalog.DiskUsage{CapacityBytes: capacityBytes, UsedBytes: usedBytes, Pressure: hasPressure}
 }
 
 // ClearCaches empties the caches of part indexes and cold byte ranges.

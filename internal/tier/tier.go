@@ -28,6 +28,7 @@ type Catalog interface {
 	Sync(ctx context.Context) error
 	ReserveCopies(ctx context.Context, locations []catalog.Location) ([]catalog.Location, error)
 	AbandonCopies(ctx context.Context, copies []model.CopyID) error
+	CommitMerge(ctx context.Context, command catalog.RewriteCommand) error
 	CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error
 	Relocate(ctx context.Context, part model.PartID, add []catalog.Location, remove []model.CopyID) error
 	ConfirmDeleted(ctx context.Context, copies []model.CopyID) error

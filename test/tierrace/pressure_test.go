@@ -33,7 +33,7 @@ type pinSet struct {
 	comparisonCount map[string]int
 }
 
-// TestPinOnEveryEpoch pins every epoch, with disks that cannot hold the pinned parts, and repeats queries and
+// TestPinOnEveryEpoch pins every epoch, with disks that cannot hold the superseded parts, and repeats queries and
 // investigations under random pins. No read may fail or change, and no disk may exceed its capacity.
 // An investigation, an export and a paged query each stay in flight for the whole hold time.
 func TestPinOnEveryEpoch(t *testing.T) {
@@ -70,10 +70,10 @@ func TestPinOnEveryEpoch(t *testing.T) {
 	}
 
 	var firstEpoch, lastEpoch, pinnedEpochCount uint64
-	var maxDiskBytes, maxPinnedOnlyBytes int64
+	var maxDiskBytes, maxSupersededBytes int64
 	for ; time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
 		current := h.getStatus()
-		maxPinnedOnlyBytes = max(maxPinnedOnlyBytes, current.PinnedOnlyBytes)
+		maxSupersededBytes = max(maxSupersededBytes, current.SupersededBytes)
 		for _, node := range h.cluster.Nodes {
 			maxDiskBytes = max(maxDiskBytes, measurePartBytes(node.DataDirectory))
 		}
@@ -104,13 +104,13 @@ func TestPinOnEveryEpoch(t *testing.T) {
 	h.verifyRecordCounts()
 
 	totalCapacityBytes := capacityBytes * int64(len(h.cluster.Nodes))
-	t.Logf("pinned_epochs=%d of %d, comparisons=%v, max_disk_bytes=%d of capacity_bytes=%d, max_pinned_only_bytes=%d, %s",
-		pinnedEpochCount, lastEpoch-firstEpoch+1, set.comparisonCount, maxDiskBytes, capacityBytes, maxPinnedOnlyBytes, h.getStatus())
+	t.Logf("pinned_epochs=%d of %d, comparisons=%v, max_disk_bytes=%d of capacity_bytes=%d, max_superseded_bytes=%d, %s",
+		pinnedEpochCount, lastEpoch-firstEpoch+1, set.comparisonCount, maxDiskBytes, capacityBytes, maxSupersededBytes, h.getStatus())
 	if maxDiskBytes >= capacityBytes {
 		t.Errorf("a disk held %d bytes, expected less than capacity_bytes=%d", maxDiskBytes, capacityBytes)
 	}
-	if 2*maxPinnedOnlyBytes <= totalCapacityBytes {
-		t.Errorf("two copies of max_pinned_only_bytes=%d fit in total_capacity_bytes=%d, so the test shows nothing", maxPinnedOnlyBytes, totalCapacityBytes)
+	if 2*maxSupersededBytes <= totalCapacityBytes {
+		t.Errorf("two copies of max_superseded_bytes=%d fit in total_capacity_bytes=%d, so the test shows nothing", maxSupersededBytes, totalCapacityBytes)
 	}
 	if *holdFlag > quietPeriod {
 		h.waitUntilReclaimed()

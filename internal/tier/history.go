@@ -1,0 +1,36 @@
+package tier
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const historyMethod = "tier.history"
+
+// requestHistory has a node with a copy of a flushed part, or else this node, run extractHistory.
+func (m *Mover) requestHistory(ctx context.Context, flushed *catalog.Part) (catalog.Part, error) {
+	executor := m.store.nodeID
+	for _, location := range flushed.Locations {
+		if node := m.store.catalog.State().GetNode(location.Node); node != nil && node.Up {
+			executor = node.ID
+		}
+	}
+	return invokeNode[*catalog.Part, catalog.Part](ctx, m.store, executor, historyMethod, flushed)
+}
+
+// extractHistory stores the coverage section of a flushed part as a catalog.StreamHistory part.
+func (m *Mover) extractHistory(ctx context.Context, flushed *catalog.Part) (catalog.Part, error) {
+	reader, err := m.store.OpenPart(ctx, flushed)
+	if err != nil {
+		return catalog.Part{}, err
+	}
+	file, err := reader.ExtractSections(ctx)
+	if err != nil {
+		return catalog.Part{}, err
+	}
+	history, err := m.store.PutPart(ctx, file, model.Hot)
+	history.Log = flushed.Log
+	return history, err
+}
