@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
-	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -27,6 +27,8 @@ type resultKey struct {
 	isWorker bool
 }
 
+const minuteNanos = int64(time.Minute)
+
 // maxSplitMinutes is the longest window whose aggregates are cached by minute. It can overlap one more minute.
 const maxSplitMinutes = min(180, kernel.MaxRangeCount-1)
 
@@ -35,7 +37,7 @@ func splitByMinute(times model.TimeRange) []model.TimeRange {
 	var ranges []model.TimeRange
 	for start := times.Start; start < times.End; start = ranges[len(ranges)-1].End {
 		end := times.End
-		if remainingNanos := summary.MinuteNanos - (start%summary.MinuteNanos+summary.MinuteNanos)%summary.MinuteNanos; uint64(end-start) > uint64(remainingNanos) {
+		if remainingNanos := minuteNanos - (start%minuteNanos+minuteNanos)%minuteNanos; uint64(end-start) > uint64(remainingNanos) {
 			end = start + remainingNanos
 		}
 		ranges = append(ranges, model.TimeRange{Start: start, End: end})
@@ -56,7 +58,15 @@ func (c *coordinator) listGroups(ctx context.Context, times model.TimeRange, req
 	if c.program.aggregation.IsWildcard() {
 		retained = page{}
 	}
-	if len(c.program.services) > 0 && uint64(times.End-times.Start) <= uint64(maxSplitMinutes*summary.MinuteNanos) {
+	counted, err := c.aggregateCounts(ctx, units, times, retained)
+	if err != nil {
+		return nil, nil, err
+	}
+	if counted != nil {
+		rows, nextKey = counted.ListRows(requested.Page)
+		return rows, nextKey, nil
+	}
+	if len(c.program.services) > 0 && uint64(times.End-times.Start) <= uint64(maxSplitMinutes*minuteNanos) {
 		ranges, retained = splitByMinute(times), page{}
 	}
 	keys, computation := make([]resultKey, len(ranges)), retained.hashComputation(c.program)
@@ -224,11 +234,6 @@ func (w *worker) getUnitPartials(ctx context.Context, u *unit, ranges []model.Ti
 }
 
 func (w *worker) aggregateUnit(ctx context.Context, u *unit, ranges []model.TimeRange) ([][]byte, error) {
-	if u.isWholePart() && w.program.summaryTable != noTable {
-		if aligned, ok := alignToBuckets(u, ranges, getBucketNanos(w.program.Signal)); ok {
-			return w.aggregateSummaries(ctx, u, aligned)
-		}
-	}
 	chunks, err := w.listChunks(ctx, u, w.program, ranges)
 	if err != nil {
 		return nil, err

@@ -68,6 +68,9 @@ type Engine struct {
 	metrics   metrics
 	follower  *follower
 
+	countIndex     CountIndex // Optional.
+	minIndexedRows int64
+
 	results         *cache.Cache[resultKey, []byte] // Encoded partial results.
 	scans           *cache.Cache[scanKey, []byte]
 	runSelections   *cache.Cache[runSelectionKey, *runSelection]

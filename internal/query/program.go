@@ -41,7 +41,6 @@ type program struct {
 	selector          Selector
 	aggregation       *kernel.Aggregation
 	projection        *kernel.Projection
-	summaryTable      summaryTable
 
 	filterColumns []string // What columnPredicates and selector read.
 	services      []string // Sorted and distinct. If not empty, no other service matches.
@@ -76,7 +75,6 @@ func (e *Engine) compileProgram(source shape) (*program, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.summaryTable = chooseSummaryTable(&source)
 	return p, nil
 }
 

@@ -76,6 +76,10 @@ func (p *pieceRead) planCells(source *view, selected scope) cellPlan {
 		plan.source, floors = source, p.store.getFloors(plan.tenant)
 	}
 	for rangeIndex, cells := range p.ranges {
+		if source != nil && cells.Layers&^segment.StoredLayers == 0 && cells.Times.Start >= slices.Max(floors[:]) &&
+			len(source.gaps.SelectTenant(plan.tenant)) == 0 && !source.segments.Overlaps(plan.tenant, cells.Times) {
+			continue // Most partitions of a small tenant are empty.
+		}
 		for layer := range cells.Layers.All() {
 			remaining := segment.NewTimeSet(cells.Times)
 			for source != nil && segment.StoredLayers.Has(layer) {

@@ -88,14 +88,15 @@ func (r *Reader) ListServices(
 ) ([]string, error) {
 	var mutex sync.Mutex
 	var services []string
-	request := Request{Partitions: ListPartitions(), Grids: coverWithGrids(times), Tables: summary.Activity}
+	grids := appendInnerGrids(nil, summary.AlignTimes(times, summary.MinuteNanos), 0)
+	request := Request{Partitions: ListPartitions(), Grids: grids, Tables: summary.Activity}
 	err := r.Visit(ctx, snapshot, request, func(decoded *summary.Summary) error {
 		var total summary.ActivityCell
 		for index := range decoded.Activity {
 			total.Add(&decoded.Activity[index])
 		}
-		counts := [...]int64{model.Traces: total.SpanCount, model.Logs: total.LogCount, model.Metrics: total.PointCount}
-		if len(signals) == 0 || slices.ContainsFunc(signals, func(signal model.Signal) bool { return counts[signal] > 0 }) {
+		hasRecords := func(signal model.Signal) bool { return total.CountRecords(signal) > 0 }
+		if len(signals) == 0 || slices.ContainsFunc(signals, hasRecords) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			services = append(services, decoded.Service)
@@ -104,24 +105,6 @@ func (r *Reader) ListServices(
 	})
 	slices.Sort(services)
 	return services, err
-}
-
-// coverWithGrids returns few cells that together are the minutes that overlap times.
-func coverWithGrids(times model.TimeRange) (grids summary.Grids) {
-	const stepRatio = 60
-	remaining := summary.AlignTimes(times, summary.MinuteNanos)
-	for step := summary.MinuteNanos; ; step *= stepRatio {
-		grid := summary.NewGrid(remaining, step)
-		if grid.CellCount < 2*stepRatio {
-			return append(grids, grid)
-		}
-		interior := model.TimeRange{
-			Start: -model.FloorTime(-remaining.Start, step*stepRatio), End: model.FloorTime(remaining.End, step*stepRatio),
-		}
-		grids = append(grids, summary.NewGrid(model.TimeRange{Start: remaining.Start, End: interior.Start}, step),
-			summary.NewGrid(model.TimeRange{Start: interior.End, End: remaining.End}, step))
-		remaining = interior
-	}
 }
 
 func (r *Reader) decodeEach(
@@ -136,10 +119,7 @@ func (r *Reader) decodeEach(
 	if isRetained {
 		reserve = func(sizeBytes int64) error { return admission.Reserve(ctx, sizeBytes) }
 	}
-	read := pieceRead{memory: memory, Reader: r, snapshot: snapshot, ranges: make([]layerRange, len(request.Grids))}
-	for index, grid := range request.Grids {
-		read.ranges[index] = layerRange{segment.SelectLayers(request.Tables, grid.StepNanos), grid.GetTimes()}
-	}
+	read := pieceRead{memory: memory, Reader: r, snapshot: snapshot, ranges: request.listRanges()}
 	read.visit = func(tools *workspace, found servicePieces) error {
 		decoder := &tools.decoder
 		decoder.Grids, decoder.Tables, decoder.IsRetained = request.Grids, request.Tables, isRetained
@@ -150,16 +130,27 @@ func (r *Reader) decodeEach(
 		}
 		return visit(decoded)
 	}
-	var scopes []scope
-	for _, partition := range slices.Compact(slices.Sorted(slices.Values(request.Partitions))) {
+	return read.readAnywhere(ctx, request.listScopes(snapshot.Tenant))
+}
+
+func (r *Request) listRanges() []layerRange {
+	ranges := make([]layerRange, len(r.Grids))
+	for index, grid := range r.Grids {
+		ranges[index] = layerRange{segment.SelectLayers(r.Tables, grid.StepNanos), grid.GetTimes()}
+	}
+	return ranges
+}
+
+func (r *Request) listScopes(tenant string) (scopes []scope) {
+	for _, partition := range slices.Compact(slices.Sorted(slices.Values(r.Partitions))) {
 		scopes = append(scopes, scope{partition, segment.AllServices})
 	}
-	for _, service := range slices.Compact(slices.Sorted(slices.Values(request.Services))) {
-		if len(request.Partitions) == 0 && service != segment.AllServices {
-			scopes = append(scopes, scope{GetPartition(snapshot.Tenant, service), service})
+	for _, service := range slices.Compact(slices.Sorted(slices.Values(r.Services))) {
+		if len(r.Partitions) == 0 && service != segment.AllServices {
+			scopes = append(scopes, scope{GetPartition(tenant, service), service})
 		}
 	}
-	return read.readAnywhere(ctx, scopes)
+	return scopes
 }
 
 // workspace is the buffers of one goroutine.

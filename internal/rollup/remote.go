@@ -26,6 +26,10 @@ type piecesRequest struct {
 	UsesRows     bool              `cbor:"6,keyasint"` // Otherwise the node skips the scopes with a gap.
 }
 
+func newPiecesRequest(snapshot catalog.Snapshot, scopes []scope, ranges []layerRange) piecesRequest {
+	return piecesRequest{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.CatalogIndex, scopes, ranges, false}
+}
+
 // readFromRank asks the healthy node of the given rank for each scope, unless that is this node, and returns the scopes
 // that remain.
 func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, usesRows bool) ([]scope, error) {
@@ -56,8 +60,8 @@ func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, 
 
 // readFromNode returns the scopes that node has not read, which are all if it is unavailable.
 func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []scope, usesRows bool) ([]scope, error) {
-	epoch := p.snapshot.Epoch
-	request := piecesRequest{p.snapshot.Tenant, epoch.Number, epoch.CatalogIndex, scopes, p.ranges, usesRows}
+	request := newPiecesRequest(p.snapshot, scopes, p.ranges)
+	request.UsesRows = usesRows
 	response, err := p.store.options.Transport.Call(ctx, node, rpc.Bulk, piecesMethod, wire.Marshal(request))
 	if model.HasCode(err, model.CodeUnavailable) && ctx.Err() == nil {
 		if !usesRows { // Otherwise the object store can be the cause.
@@ -89,12 +93,7 @@ func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []
 	})
 }
 
-func (s *Store) handlePieces(ctx context.Context, _ model.Peer, encodedRequest []byte) (response []byte, err error) {
-	defer admission.RecoverPanic(&err)
-	var request piecesRequest
-	if err := wire.Unmarshal(encodedRequest, &request); err != nil {
-		return nil, err
-	}
+func (s *Store) newRemoteRead(ctx context.Context, request *piecesRequest) (*pieceRead, error) {
 	if err := s.options.Catalog.WaitForIndex(ctx, request.CatalogIndex); err != nil {
 		return nil, err
 	}
@@ -102,8 +101,21 @@ func (s *Store) handlePieces(ctx context.Context, _ model.Peer, encodedRequest [
 	if snapshot.Epoch == nil {
 		return nil, model.Errorf(model.CodeGone, "epoch=%d is not readable", request.Epoch)
 	}
+	return &pieceRead{Reader: s.Reader, snapshot: snapshot, ranges: request.Ranges}, nil
+}
+
+func (s *Store) handlePieces(ctx context.Context, _ model.Peer, encodedRequest []byte) (response []byte, err error) {
+	defer admission.RecoverPanic(&err)
+	var request piecesRequest
+	if err := wire.Unmarshal(encodedRequest, &request); err != nil {
+		return nil, err
+	}
+	read, err := s.newRemoteRead(ctx, &request)
+	if err != nil {
+		return nil, err
+	}
 	var mutex sync.Mutex
-	read := pieceRead{Reader: s.Reader, snapshot: snapshot, ranges: request.Ranges, memory: admission.NewAccount(ctx)}
+	read.memory = admission.NewAccount(ctx)
 	defer read.memory.Close()
 	read.visit = func(_ *workspace, found servicePieces) error {
 		encoded := wire.Marshal(found)

@@ -3,6 +3,7 @@ package rollup
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -229,6 +231,7 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 					epoch := epochs[max(len(epochs)-1-random.IntN(1<<random.IntN(6)), 0)]
 					snapshot := catalog.Snapshot{Tenant: testTenants[random.IntN(4)/3], Epoch: epoch}
 					c.verifyRead(store, snapshot, generateRequest(random, c.nowNanos))
+					c.verifyCount(random, store, snapshot)
 				}
 			}
 			c.requireSuccess(<-background)
@@ -322,4 +325,51 @@ func TestDiskLimitAndRetentionShrinkTheFiles(t *testing.T) {
 		t.Errorf("disk_bytes=%d after the expiry of all rows, expected 0", actual)
 	}
 	c.verifyRead(store, snapshot, generateRequest(random, dataNanos))
+}
+
+// verifyCount compares a count query that can use the rollups of store with the same query on the rows alone.
+func (c *testCluster) verifyCount(random *rand.Rand, store *Store, snapshot catalog.Snapshot) {
+	c.t.Helper()
+	request := query.Request{
+		Signal: model.Signals[random.IntN(model.SignalCount)], Aggregates: []query.Aggregate{{Op: query.OpCount}},
+		Start: model.Time(c.nowNanos - random.Int64N(2*summary.HourNanos)), End: math.MaxInt64,
+		Step: []string{"", "20s", "45s", "10m"}[random.IntN(4)],
+	}
+	if random.IntN(2) == 0 {
+		request.End = request.Start + 1 + model.Time(random.Int64N(2*summary.HourNanos))
+	}
+	fields := [...][]string{model.Traces: {"service"}, model.Logs: {"template", "host"}, model.Metrics: {"host", "service"}}
+	request.GroupBy = fields[request.Signal][random.IntN(2):][:random.IntN(2)*min(len(fields[request.Signal])-1, 1)]
+	if request.Signal == model.Traces {
+		request.Filter = []query.Filter{{Field: "status", Op: query.OpNotEqual, Value: "error"}}[:random.IntN(2)]
+	}
+	if random.IntN(2) == 0 {
+		request.Filter = append(request.Filter, query.Filter{Field: "service", Op: query.OpIn, Value: testServices[:2]})
+	}
+	store.queries.SetCountIndex(nil, 0)
+	expected, err := store.queries.Execute(c.t.Context(), snapshot, request)
+	c.requireSuccess(err)
+	store.queries.SetCountIndex(store, 0)
+	actual, err := store.queries.Execute(c.t.Context(), snapshot, request)
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		c.t.Fatalf("request=%+v: result=%+v err=%v, expected %+v", request, actual, err, expected)
+	}
+}
+
+func TestCountsReadOnlyTheEdgesFromRows(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.ingestInOrder(60)
+	c.flushAndMerge()
+	store, statistics := c.stores[0], new(query.Statistics)
+	store.queries.SetCountIndex(store, 0)
+	request := query.Request{
+		Signal: model.Logs, Start: math.MinInt64, End: math.MaxInt64, GroupBy: []string{"service"},
+		Aggregates: []query.Aggregate{{Op: query.OpCount}},
+	}
+	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+	result, err := store.queries.Execute(query.WithStatistics(t.Context(), statistics), snapshot, request)
+	c.requireSuccess(err)
+	if rowCount := statistics.Get(query.CounterScannedRows); len(result.Rows) != len(testServices) || rowCount > 0 {
+		t.Errorf("group_count=%d scanned_rows=%d, expected %d and 0", len(result.Rows), rowCount, len(testServices))
+	}
 }

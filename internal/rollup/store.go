@@ -100,6 +100,8 @@ func NewStore(options Options) *Store {
 	s.registerMetrics()
 	options.Transport.Handle(partialsMethod, s.handlePartials)
 	options.Transport.Handle(piecesMethod, s.handlePieces)
+	options.Queries.SetCountIndex(s, minIndexedRows)
+	rpc.Register(options.Transport, storedTimesMethod, s.handleStoredTimes)
 	rpc.Register(options.Transport, gapsMethod, s.handleGaps)
 	rpc.Register(options.Transport, completeMethod, func(ctx context.Context, index uint64) (struct{}, error) {
 		return struct{}{}, s.completeReplicas(ctx, index)

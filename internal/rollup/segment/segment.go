@@ -145,6 +145,14 @@ func (l List) Overlaps(tenant string, times model.TimeRange) bool {
 	return slices.ContainsFunc(l, func(s *Segment) bool { return s.Extents[tenant].Overlaps(times) })
 }
 
+// GetExtent returns a range that contains every cell of tenant.
+func (l List) GetExtent(tenant string) (times model.TimeRange) {
+	for _, s := range l {
+		times = times.Union(s.Extents[tenant].GetBounds())
+	}
+	return times
+}
+
 // Selector selects cells of one stored layer.
 type Selector struct {
 	Tenant  string

@@ -4,6 +4,7 @@ import (
 	"math"
 	"unsafe"
 
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -43,6 +44,11 @@ type ActivityCell struct {
 // Add adds other to c.
 func (c *ActivityCell) Add(other *ActivityCell) {
 	Activity.getSchema().addFields(getFields(c), getFields(other))
+}
+
+// CountRecords returns the number of records of signal.
+func (c *ActivityCell) CountRecords(signal model.Signal) int64 {
+	return [...]int64{model.Traces: c.SpanCount, model.Logs: c.LogCount, model.Metrics: c.PointCount}[signal]
 }
 
 // WeightScale is the unit of SpanCell.ExtraWeight.

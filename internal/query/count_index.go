@@ -1,0 +1,173 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+// CountIndex knows the exact number of records of some groups. Each Count becomes one weighted row, which the usual
+// filters and grouping evaluate.
+type CountIndex interface {
+	// VisitCounts calls visit, concurrently, with counts that are valid during the call. It returns the ascending ranges
+	// of request.Times that they omit. After ErrNotIndexed, the counts are incomplete.
+	VisitCounts(
+		ctx context.Context, snapshot catalog.Snapshot, request CountRequest, visit func(service string, counts []Count) error,
+	) (omitted []model.TimeRange, err error)
+}
+
+// ErrNotIndexed states that a CountIndex cannot answer a request.
+var ErrNotIndexed = errors.New("the counts are not indexed")
+
+// CountField is what a CountIndex divides the records of a service by.
+type CountField uint8
+
+// The count fields.
+const (
+	CountByStatus   CountField = iota + 1 // Spans by whether their status is error. Other records are not divided.
+	CountByHost                           // Log records and metric points.
+	CountByTemplate                       // Log records.
+)
+
+// CountRequest selects counts.
+type CountRequest struct {
+	Signal    model.Signal
+	Field     CountField
+	Services  []string // Empty selects all.
+	Times     model.TimeRange
+	StepNanos int64 // If positive, no Count has records on both sides of a multiple of it.
+}
+
+// Count is the number of some records.
+type Count struct {
+	TimeNanos   int64  // In the same step as the records.
+	Value       string // The host or the template.
+	IsError     bool
+	RecordCount int64
+}
+
+// SetCountIndex makes queries with at least minRowCount rows use index. It must precede the first query.
+func (e *Engine) SetCountIndex(index CountIndex, minRowCount int64) {
+	e.countIndex, e.minIndexedRows = index, minRowCount
+}
+
+// chooseCountField returns the field whose counts can answer source, or 0.
+func chooseCountField(source *shape) CountField {
+	conditions, fields := slices.Clone(source.Conditions), slices.Clone(source.Grouping.GroupBy)
+	for _, measure := range source.Grouping.Measures {
+		if measure.Op != OpCount || measure.Field != "" {
+			return 0
+		}
+		conditions = append(conditions, measure.Conditions...)
+	}
+	for _, condition := range conditions {
+		isErrorTest := condition.Field == block.ColumnStatus && (condition.Op == OpEqual || condition.Op == OpNotEqual) &&
+			string(condition.Literals[0].Bytes) == "error"
+		if !isErrorTest {
+			fields = append(fields, condition.Field)
+		}
+	}
+	usesOnly := func(name string) bool {
+		return !slices.ContainsFunc(fields, func(field string) bool { return field != kernel.FieldService && field != name })
+	}
+	switch {
+	case usesOnly(kernel.FieldService):
+		return CountByStatus
+	case source.Signal != model.Traces && usesOnly("host"):
+		return CountByHost
+	case source.Signal == model.Logs && usesOnly(block.ColumnTemplate):
+		return CountByTemplate
+	default:
+		return 0
+	}
+}
+
+// countPartRows returns the number of rows of the program's signal in the parts of units.
+func (c *coordinator) countPartRows(units []unit) (rowCount int64) {
+	for index := range units {
+		if entry := units[index].findEntry(c.engine.options.Catalog.State()); entry != nil {
+			for _, segment := range entry.Segments {
+				if segment.Tenant == c.tenant && segment.Signal == c.program.Signal {
+					rowCount += segment.RowCount
+				}
+			}
+		}
+	}
+	return rowCount
+}
+
+// aggregateCounts returns the aggregate of the rows in times, from the CountIndex and, where that omits them, from
+// units. It returns nil if the index does not apply.
+func (c *coordinator) aggregateCounts(
+	ctx context.Context, units []unit, times model.TimeRange, retained page,
+) (*accountedTable, error) {
+	p := c.program
+	request := CountRequest{p.Signal, chooseCountField(&p.shape), p.services, times, p.Grouping.StepNanos}
+	if c.engine.countIndex == nil || request.Field == 0 || c.countPartRows(units) < c.engine.minIndexedRows {
+		return nil, nil
+	}
+	var mutex sync.Mutex
+	table := newAccountedTable(p, []model.TimeRange{times}, retained, c.memory)
+	snapshot := catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}
+	omitted, err := c.engine.countIndex.VisitCounts(ctx, snapshot, request, func(service string, counts []Count) error {
+		if !p.matchService(service) {
+			return nil
+		}
+		source, weights := convertCounts(&request, service, counts)
+		evaluator := kernel.AcquireEvaluator()
+		rows := applyPredicates(evaluator, p.columnPredicates, source, slices.Clone(block.GetRowSequence(source.RowCount)))
+		mutex.Lock()
+		defer mutex.Unlock()
+		table.Add(evaluator, source, rows, weights)
+		evaluator.Release()
+		return table.updateReservation()
+	})
+	if errors.Is(err, ErrNotIndexed) || err == nil && len(omitted) > kernel.MaxRangeCount {
+		table.release()
+		return nil, nil
+	}
+	if err != nil || len(omitted) == 0 {
+		return table, err
+	}
+	partials, err := c.fetchPartials(ctx, units, omitted, page{})
+	for index := 0; index < len(partials) && err == nil; index++ {
+		err = table.merge(0, partials[index].Value)
+	}
+	return table, err
+}
+
+// convertCounts returns rows for counts, and the number of records that each stands for.
+func convertCounts(request *CountRequest, service string, counts []Count) (source *block.Block, weights []uint32) {
+	const statusError = 2
+	source = &block.Block{Signal: request.Signal, Columns: []block.Column{
+		{Name: block.ColumnOrigin, Type: block.Bytes}, {Name: block.ColumnStatus},
+		{Name: block.ColumnTemplate, Type: block.String}, {Name: block.ColumnTime},
+	}}
+	origins, statuses, templates, times := &source.Columns[0], &source.Columns[1], &source.Columns[2], &source.Columns[3]
+	for index, count := range counts {
+		// The program reads at most one of the host and the template, so both can have the value.
+		if index == 0 || count.Value != counts[index-1].Value {
+			resource := block.AppendKeyValue(nil, 1, "service.name", block.NewString(service))
+			resource = block.AppendKeyValue(resource, 1, "host.name", block.NewString(count.Value))
+			origins.Dictionary.Append(block.AppendOriginScope(block.AppendOriginResource(nil, "", resource, nil), nil, nil))
+			templates.Dictionary.Append([]byte(count.Value))
+		}
+		code, status := uint32(origins.Dictionary.Len()-1), int64(0)
+		if count.IsError {
+			status = statusError
+		}
+		for remaining := count.RecordCount; remaining > 0; remaining -= math.MaxUint32 {
+			origins.Codes, templates.Codes = append(origins.Codes, code), append(templates.Codes, code)
+			times.Ints, statuses.Ints = append(times.Ints, count.TimeNanos), append(statuses.Ints, status)
+			weights, source.RowCount = append(weights, uint32(min(remaining, math.MaxUint32))), source.RowCount+1
+		}
+	}
+	return source, weights
+}

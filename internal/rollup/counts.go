@@ -1,0 +1,196 @@
+package rollup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	storedTimesMethod = "rollup.stored_times.v1"
+	// minIndexedRows is the size of a count query below which a scan is as fast as two calls to every owner.
+	minIndexedRows = 1_000_000
+)
+
+// VisitCounts implements query.CountIndex. It omits the cells that an owner lacks, because a query counts rows faster
+// than they are summarized.
+func (s *Store) VisitCounts(
+	ctx context.Context, snapshot catalog.Snapshot, counted query.CountRequest, visit func(string, []query.Count) error,
+) ([]model.TimeRange, error) {
+	if counted.StepNanos%summary.BucketNanos != 0 {
+		return nil, query.ErrNotIndexed
+	}
+	tables := [...]summary.Tables{
+		query.CountByStatus: summary.Activity, query.CountByHost: summary.Instances, query.CountByTemplate: summary.Templates,
+	}
+	request := Request{Services: counted.Services, Tables: tables[counted.Field]}
+	if len(request.Services) == 0 {
+		request.Partitions = ListPartitions()
+	}
+	// A layer can have a gap that a coarser one lacks, and the edges of the first answer need finer layers.
+	indexed := segment.NewTimeSet(counted.Times)
+	for attempt, isStable := 0, false; !isStable; attempt++ {
+		request.Grids = nil
+		for _, times := range indexed {
+			request.Grids = appendInnerGrids(request.Grids, times, counted.StepNanos)
+		}
+		const maxAttemptCount = 6
+		stored, err := s.findStoredTimes(ctx, snapshot, &request)
+		if err != nil || attempt == maxAttemptCount {
+			return nil, query.ErrNotIndexed
+		}
+		indexed, isStable = indexed.Subtract(stored.Missing), len(stored.Missing) == 0
+		request.Grids = clipGrids(request.Grids, stored.Extent)
+	}
+	if request.Grids.Validate() != nil {
+		return nil, query.ErrNotIndexed
+	}
+	var covered []model.TimeRange
+	for _, times := range indexed {
+		covered = append(covered, getInnerTimes(times, summary.BucketNanos))
+	}
+	omitted := segment.NewTimeSet(counted.Times).Subtract(segment.NewTimeSet(covered...))
+	return omitted, s.Visit(ctx, snapshot, request, func(decoded *summary.Summary) error {
+		counts, err := listCounts(decoded, request.Grids, counted.Signal)
+		if err != nil || len(counts) == 0 {
+			return err
+		}
+		return visit(decoded.Service, counts)
+	})
+}
+
+// getInnerTimes returns the range of the cells of stepNanos that times contains.
+func getInnerTimes(times model.TimeRange, stepNanos int64) model.TimeRange {
+	times = times.Intersect(summary.ValidTimes)
+	if times.IsEmpty() || uint64(times.End-times.Start) < uint64(stepNanos) {
+		return model.TimeRange{}
+	}
+	return model.TimeRange{Start: -model.FloorTime(-times.Start, stepNanos), End: model.FloorTime(times.End, stepNanos)}
+}
+
+// innerSteps descends, and each element divides the one before it.
+var innerSteps = []int64{
+	3000 * dayNanos, 50 * dayNanos, dayNanos, summary.HourNanos, summary.FiveMinuteNanos, summary.MinuteNanos,
+	summary.BucketNanos,
+}
+
+// appendInnerGrids appends few cells that together are the buckets that times contains. Their steps divide
+// multipleNanos, which can be 0.
+func appendInnerGrids(grids summary.Grids, times model.TimeRange, multipleNanos int64) summary.Grids {
+	for _, stepNanos := range innerSteps {
+		if inner := getInnerTimes(times, stepNanos); !inner.IsEmpty() && multipleNanos%stepNanos == 0 {
+			grids = appendInnerGrids(grids, model.TimeRange{Start: times.Start, End: inner.Start}, multipleNanos)
+			grids = append(grids, summary.NewGrid(inner, stepNanos))
+			return appendInnerGrids(grids, model.TimeRange{Start: inner.End, End: times.End}, multipleNanos)
+		}
+	}
+	return grids
+}
+
+// clipGrids returns the cells of grids that overlap times.
+func clipGrids(grids summary.Grids, times model.TimeRange) (clipped summary.Grids) {
+	for _, grid := range grids {
+		if shared := grid.GetTimes().Intersect(times); !shared.IsEmpty() {
+			clipped = append(clipped, summary.NewGrid(shared, grid.StepNanos))
+		}
+	}
+	return clipped
+}
+
+func listCounts(decoded *summary.Summary, grids summary.Grids, signal model.Signal) (counts []query.Count, err error) {
+	addCount := func(cellIndex int, value string, isError bool, recordCount int64) {
+		if recordCount > 0 {
+			timeNanos := grids.GetCellTimes(cellIndex).Start
+			counts = append(counts, query.Count{TimeNanos: timeNanos, Value: value, IsError: isError, RecordCount: recordCount})
+		}
+	}
+	for index, cell := range decoded.Activity {
+		if signal == model.Traces {
+			addCount(index, "", true, cell.ErrorStatusCount)
+			cell.SpanCount -= cell.ErrorStatusCount
+		}
+		addCount(index, "", false, cell.CountRecords(signal))
+	}
+	for _, template := range decoded.Templates {
+		if template.IsOverflow {
+			return nil, query.ErrNotIndexed
+		}
+		for index, count := range template.Cells {
+			addCount(index, template.Text, false, count)
+		}
+	}
+	for _, instance := range decoded.Instances {
+		if instance.IsOverflow {
+			return nil, query.ErrNotIndexed
+		}
+		for index, cell := range instance.Cells {
+			activity := summary.ActivityCell{LogCount: cell.LogCount, PointCount: cell.PointCount}
+			addCount(index, instance.Host, false, activity.CountRecords(signal))
+		}
+	}
+	return counts, nil
+}
+
+// storedTimes describes the cells of a piecesRequest on their owners.
+type storedTimes struct {
+	Missing segment.TimeSet `cbor:"1,keyasint"` // Would be derived from rows.
+	Extent  model.TimeRange `cbor:"2,keyasint"` // Contains every stored cell.
+}
+
+func (s *Store) findStoredTimes(
+	ctx context.Context, snapshot catalog.Snapshot, request *Request,
+) (total storedTimes, err error) {
+	current, byNode := s.placement.getAssignment(), map[model.Peer][]scope{}
+	for _, selected := range request.listScopes(snapshot.Tenant) {
+		owner := current.findOwner(selected.Partition)
+		if owner.ID == 0 {
+			return total, query.ErrNotIndexed
+		}
+		byNode[owner] = append(byNode[owner], selected)
+	}
+	var mutex sync.Mutex
+	nodes := slices.Collect(maps.Keys(byNode))
+	err = admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
+		node := nodes[index]
+		stored, err := rpc.Invoke[piecesRequest, storedTimes](ctx, s.options.Transport, node, rpc.Bulk, storedTimesMethod,
+			newPiecesRequest(snapshot, byNode[node], request.listRanges()))
+		mutex.Lock()
+		defer mutex.Unlock()
+		total = storedTimes{total.Missing.Union(stored.Missing).Simplify(), total.Extent.Union(stored.Extent)}
+		return err
+	})
+	return total, err
+}
+
+func (s *Store) handleStoredTimes(ctx context.Context, request piecesRequest) (stored storedTimes, err error) {
+	defer admission.RecoverPanic(&err)
+	read, err := s.newRemoteRead(ctx, &request)
+	if err == nil {
+		err = s.waitForEpoch(ctx, request.Scopes, request.Epoch)
+	}
+	if err != nil {
+		return stored, err
+	}
+	var missing []model.TimeRange
+	for _, selected := range request.Scopes {
+		for _, plan := range read.planScope(selected) {
+			for _, cells := range slices.Concat(plan.missing...) {
+				missing = append(missing, cells.times)
+			}
+			if plan.source != nil {
+				stored.Extent = stored.Extent.Union(plan.source.segments.GetExtent(request.Tenant))
+			}
+		}
+	}
+	stored.Missing = segment.NewTimeSet(missing...).Simplify()
+	return stored, nil
+}
