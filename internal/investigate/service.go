@@ -47,15 +47,20 @@ type Service struct {
 	*Engine
 	snapshots Snapshots
 	write     func(ctx context.Context, request ingest.Request) (ingest.Result, error)
-	running   chan struct{}
-	active    chan struct{}
+	running   *admission.Semaphore
+	active    *admission.Semaphore
 	durations *prometheus.HistogramVec
 }
 
 // NewService returns a Service.
 func NewService(options ServiceOptions) *Service {
 	return &Service{
-		Engine: options.Engine, snapshots: options.Snapshots, write: options.Write, running: make(chan struct{}, maxRunningCount), active: make(chan struct{}, maxActiveCount),
+		Engine: options.Engine, snapshots: options.Snapshots, write: options.Write,
+		running: admission.NewSemaphore(admission.SemaphoreOptions{
+			QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: time.Millisecond},
+			Capacity:    maxRunningCount, GetTenantLimit: func(string) int64 { return maxRunningCount / 2 },
+		}),
+		active: admission.NewSemaphore(admission.SemaphoreOptions{Capacity: maxActiveCount}),
 		durations: promauto.With(options.Registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "epochstore_investigation_duration_seconds", Help: "Time from the snapshot to the stored result, by verdict.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
@@ -68,12 +73,10 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
-	select {
-	case s.running <- struct{}{}:
-		defer func() { <-s.running }()
-	default:
-		return nil, model.Errorf(model.CodeRateLimited, "this node already runs max_running_count=%d investigations", maxRunningCount)
+	if err := s.running.Acquire(ctx, tenant, 1); err != nil {
+		return nil, err
 	}
+	defer s.running.Release(tenant, 1)
 	ctx, admitted := admission.Start(ctx, admission.Investigation, tenant)
 	defer admitted.Finish()
 	timer := s.startSteps()
@@ -103,13 +106,11 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 }
 
 func (s *Service) analyzeInTurn(ctx context.Context, snapshot catalog.Snapshot, request Request) (*Result, error) {
-	select {
-	case s.active <- struct{}{}:
-		defer func() { <-s.active }()
-		return s.Analyze(ctx, snapshot, request)
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
+		return nil, err
 	}
+	defer s.active.Release(snapshot.Tenant, 1)
+	return s.Analyze(ctx, snapshot, request)
 }
 
 func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Request) (catalog.Snapshot, error) {

@@ -136,7 +136,7 @@ func (n *node) createTransport() error {
 	n.transport = rpc.NewTransport(rpc.Options{
 		Self:     model.Peer{ID: n.directory.identity.NodeID, Address: n.getAdvertisedAddress(n.listeners.rpc)},
 		Listener: n.listeners.rpc, ClusterID: n.directory.identity.ClusterID, TLS: mutualTLS, Logger: n.options.Logger,
-		Admission: n.admission,
+		Admission: n.admission, MaxInFlightBytes: max(n.getMemoryShare(rpcLanePercent), minRPCLaneBytes),
 	})
 	return nil
 }

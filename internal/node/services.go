@@ -31,18 +31,6 @@ import (
 	"github.com/epochstore/epochstore/internal/ui"
 )
 
-// The shares of the node's memory budget, in percent. The rest is for the catalog, Raft, merges and garbage.
-const (
-	poolPercent          = 40
-	memtablePercent      = 12
-	partCachePercent     = 10
-	coverageCachePercent = 3
-	queryCachePercent    = 12
-	findingCachePercent  = 5
-	rollupPercent        = 8
-	manifestCachePercent = 1
-)
-
 const (
 	flushesPerMemtableBudget = 10
 	minFlushBytes            = 64 << 20
@@ -65,8 +53,6 @@ type services struct {
 	investigations *investigate.Service
 }
 
-func (n *node) getMemoryShare(percent int64) int64 { return n.options.MemoryBytes / 100 * percent }
-
 func (n *node) createServices() error {
 	if err := n.createStorage(); err != nil {
 		return err
@@ -75,6 +61,7 @@ func (n *node) createServices() error {
 	n.shards = shard.NewManager(shard.Options{
 		Transport: n.transport, Catalog: n.control, Store: n.store, Logger: logger, Registerer: n.registry,
 		FlushInterval: configuration.Cluster.FlushInterval, MemtableBytes: n.getMemoryShare(memtablePercent),
+		IndexCacheBytes: n.getMemoryShare(batchIndexCachePercent),
 		// A flush repeats the identity and the summary of each series, so fewer and larger ones cost less.
 		FlushBytes: max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
 	})

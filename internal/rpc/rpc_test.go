@@ -79,7 +79,6 @@ func TestCallIsRefused(t *testing.T) {
 		{"replaced node", Options{}, Options{}, 3, "echo"},
 		{"other cluster", Options{ClusterID: 1}, Options{ClusterID: 2}, 2, "echo"},
 		{"unknown method", Options{}, Options{}, 2, "missing"},
-		{"in-flight limit", Options{}, Options{MaxInFlightBytes: 1}, 2, "echo"},
 		{"client without TLS", Options{}, Options{TLS: &tls.Config{Certificates: tlsServer.TLS.Certificates}}, 2, "echo"},
 	}
 	for _, testCase := range testCases {
@@ -161,7 +160,7 @@ func FuzzReadFrame(f *testing.F) {
 func TestFullLaneDoesNotExcludeOtherLanes(t *testing.T) {
 	const callCount = 4
 	client := startEchoNode(t, 1, Options{})
-	server := startEchoNode(t, 2, Options{MaxInFlightBytes: callCount * (callOverheadBytes + 100)})
+	server := startEchoNode(t, 2, Options{MaxInFlightBytes: callCount * callOverheadBytes})
 	started := make(chan struct{})
 	server.Handle("block", func(ctx context.Context, _ model.Peer, _ []byte) ([]byte, error) {
 		started <- struct{}{}

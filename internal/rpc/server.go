@@ -73,7 +73,8 @@ func (s *serverConnection) readRequests(stream net.Conn) error {
 func (s *serverConnection) startCall(header frameHeader, payload []byte) {
 	t, chargedBytes, reader := s.transport, int64(len(payload)+callOverheadBytes), wire.NewReader(payload)
 	lane := min(reader.ReadUvarint(), uint64(Bulk))
-	if inFlightBytes := t.inFlightBytes[lane].Add(chargedBytes); inFlightBytes > t.options.MaxInFlightBytes {
+	// The last call may exceed the limit, so that a Raft snapshot of any size passes.
+	if inFlightBytes := t.inFlightBytes[lane].Add(chargedBytes) - chargedBytes; inFlightBytes >= t.options.MaxInFlightBytes {
 		t.inFlightBytes[lane].Add(-chargedBytes)
 		s.writeResult(header.callID, nil, model.Errorf(model.CodeUnavailable,
 			"node=%s has in_flight_bytes=%d in lane=%d, above the limit of %d",

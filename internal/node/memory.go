@@ -1,0 +1,22 @@
+package node
+
+// The shares of the node's memory budget, in percent. docs/overload.md lists them.
+const (
+	poolPercent            = 40
+	memtablePercent        = 12
+	rollupPercent          = 8
+	partCachePercent       = 6
+	queryCachePercent      = 5
+	coverageCachePercent   = 2
+	findingCachePercent    = 1
+	manifestCachePercent   = 1
+	batchIndexCachePercent = 1
+)
+
+// rpcLanePercent limits the requests of each RPC lane. Their handlers reserve the large ones from the pool.
+const (
+	rpcLanePercent  = 4
+	minRPCLaneBytes = 256 << 20
+)
+
+func (n *node) getMemoryShare(percent int64) int64 { return n.options.MemoryBytes / 100 * percent }
