@@ -101,8 +101,7 @@ func compileTask(argument []byte) (query.Selector, error) {
 	}
 	return query.Selector{
 		MatchOrigin: func(origin []byte) bool { return matchStream(p.log.Matchers, streamLabels.Get(origin)) },
-		Reduce: func(source *block.Block) ([]byte, error) {
-			ctx := context.TODO()
+		Reduce: func(ctx context.Context, source *block.Block) ([]byte, error) {
 			compiled, err := p.newPipeline(ctx)
 			switch {
 			case err != nil:

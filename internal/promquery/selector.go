@@ -1,11 +1,13 @@
 package promquery
 
 import (
+	"context"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
@@ -155,7 +157,7 @@ func (s *selector) getDetail(encodedSeries []byte) part.Detail {
 }
 
 // filterRuns implements query.RunSelector.
-func (s *selector) filterRuns(table *block.RunTable) {
+func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 	if len(s.matchers) == 0 {
 		return
 	}
@@ -163,8 +165,13 @@ func (s *selector) filterRuns(table *block.RunTable) {
 	hasRequiredValue := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) bool {
 		return findFirstValue(resource, s.required.Name) == s.required.Value
 	})
-	kept := table.Runs[:0]
+	const runsPerYield = 128
+	kept, runCount := table.Runs[:0], 0
 	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
+		runCount++
+		if runCount%runsPerYield == 0 {
+			admission.YieldOrAbort(ctx)
+		}
 		switch {
 		case len(selected.matching) == 0:
 		case selected.needsRequiredValue && !hasRequiredValue.get(run.Resource):

@@ -165,7 +165,8 @@ type Selector struct {
 	// MatchService prunes the blocks of parts. It must accept the service of each origin that MatchOrigin accepts.
 	MatchService func(service string) bool
 	// Reduce, for ScanReduced, converts some of the selected rows to a partial result, which can be cached.
-	Reduce func(rows *block.Block) ([]byte, error)
+	// ctx holds a CPU slot.
+	Reduce func(ctx context.Context, rows *block.Block) ([]byte, error)
 	// Runs replaces both in a scan of metrics. The request's filter then only prunes, and must be on the service.
 	Runs *RunSelector
 }

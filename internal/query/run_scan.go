@@ -98,7 +98,7 @@ func (s *runScan) getSelection(ctx context.Context, key runSelectionKey, reader 
 		if err != nil {
 			return nil, 0, fmt.Errorf("read the series index of part=%d: %w", key.part, err)
 		}
-		selection, _ := s.newSelection(table)
+		selection, _ := s.newSelection(ctx, table)
 		blockCount := len(reader.ListBlocks())
 		sizeBytes := len(selection.Runs)*int(unsafe.Sizeof(block.SeriesRun{})) + blockCount*int(unsafe.Sizeof(blockRuns{})) +
 			len(table.Resources.Data) + cap(table.Series.Data) + 5*(table.Resources.Len()+table.Series.Len()) + cap(keysPartial)

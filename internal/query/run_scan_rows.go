@@ -37,7 +37,7 @@ func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *
 		}
 		indexed.addRuns(c.mask.filterRows(source, rows), schema, detail)
 	}
-	selection, needsPoints := s.newSelection(indexed.table)
+	selection, needsPoints := s.newSelection(ctx, indexed.table)
 	if !needsPoints {
 		return append(partial, s.Reduce(&selection.RunTable, &block.Block{})...), nil
 	}

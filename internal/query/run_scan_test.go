@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -20,7 +21,7 @@ import (
 // points is followed by paddingBytes zeros.
 func countRunRows(t *testing.T, c *testCluster, snapshot catalog.Snapshot, paddingBytes int) map[string]int {
 	selector := &RunSelector{
-		GetDetail: func([]byte) part.Detail { return part.DetailSeries }, FilterRuns: func(*block.RunTable) {},
+		GetDetail: func([]byte) part.Detail { return part.DetailSeries }, FilterRuns: func(context.Context, *block.RunTable) {},
 		ListColumns: func(series []byte) ([]string, bool) { return nil, string(block.GetSeriesName(series)) == "points" },
 		Reduce: func(table *block.RunTable, points *block.Block) (encoded []byte) {
 			for _, run := range table.Runs {

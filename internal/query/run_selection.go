@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -16,7 +17,7 @@ type RunSelector struct {
 	// GetDetail receives one series of a schema, and decides for all of them.
 	GetDetail func(encodedSeries []byte) part.Detail
 	// FilterRuns removes the runs that are not selected.
-	FilterRuns func(table *block.RunTable)
+	FilterRuns func(ctx context.Context, table *block.RunTable)
 	// ListColumns returns the columns that Reduce reads for a series, without ColumnTime.
 	// If needsPoints is false, Reduce only needs to know that a run has a row in the time range.
 	ListColumns func(encodedSeries []byte) (names []string, needsPoints bool)
@@ -59,8 +60,10 @@ type runSelectionKey struct {
 }
 
 // newSelection filters table, and reports whether any of the remaining runs needs points.
-func (s *RunSelector) newSelection(table block.RunTable) (selection *runSelection, needsPoints bool) {
-	s.FilterRuns(&table)
+func (s *RunSelector) newSelection(
+	ctx context.Context, table block.RunTable,
+) (selection *runSelection, needsPoints bool) {
+	s.FilterRuns(ctx, &table)
 	selection = &runSelection{RunTable: table, columns: []string{block.ColumnTime}, needsPoints: make([]bool, table.Series.Len())}
 	isVisited := make([]bool, table.Series.Len())
 	for _, run := range table.Runs {

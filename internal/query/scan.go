@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -22,7 +24,7 @@ const (
 )
 
 // Scan calls visit, from one goroutine at a time and in no particular order, with blocks that together hold each
-// selected row once. visit may retain the blocks.
+// selected row once. visit may retain the blocks. It holds a CPU slot, so it should not block.
 func (e *Engine) Scan(ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(*block.Block) error) error {
 	return e.ScanReduced(ctx, snapshot, request, func(encoded []byte) error {
 		decoded, err := block.Decode(encoded)
@@ -76,6 +78,15 @@ func (c *coordinator) scanBatch(ctx context.Context, units []unit, times model.T
 		return nil, err
 	}
 	var unread []unit
+	err = admission.Run(ctx, func(ctx context.Context) (err error) {
+		unread, err = visitPartials(ctx, responses, visit)
+		return err
+	})
+	return unread, err
+}
+
+// visitPartials returns the units that responses report as unread.
+func visitPartials(ctx context.Context, responses []response, visit func([]byte) error) (unread []unit, err error) {
 	for _, received := range responses {
 		reader := wire.NewReader(received.payload)
 		for _, remaining := range received.units {
@@ -92,7 +103,7 @@ func (c *coordinator) scanBatch(ctx context.Context, units []unit, times model.T
 		}
 		for len(reader.Remaining()) > 0 {
 			if partial := reader.ReadBytes(); len(partial) > 0 {
-				if err := visit(partial); err != nil {
+				if err := cmp.Or(visit(partial), admission.Yield(ctx)); err != nil {
 					return nil, err
 				}
 			}
@@ -230,7 +241,7 @@ func (w *worker) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *
 		source = source.Take(rows)
 	}
 	if reduce := w.program.selector.Reduce; reduce != nil {
-		return reduce(source)
+		return reduce(ctx, source)
 	}
 	return source.AppendEncoded(nil), nil
 }

@@ -54,7 +54,7 @@ func compileSelector(encoded []byte) (selector query.Selector, err error) {
 		}
 		selector.MatchOrigin = func(origin []byte) bool { return selector.MatchService(string(block.GetOriginService(origin))) }
 	}
-	selector.Reduce = func(rows *block.Block) (encoded []byte, _ error) {
+	selector.Reduce = func(_ context.Context, rows *block.Block) (encoded []byte, _ error) {
 		for _, partial := range summary.Build(rows, 0, rows.RowCount, argument.Tables) {
 			encoded = partial.AppendEncoded(encoded)
 		}

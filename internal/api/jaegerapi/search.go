@@ -3,6 +3,7 @@ package jaegerapi
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"maps"
@@ -124,7 +125,7 @@ func hasEventAttribute(extra []byte, key, value string) (isMatch bool) {
 	return isMatch
 }
 
-func (s *tagSearch) selectMatches(source *block.Block) ([]byte, error) {
+func (s *tagSearch) selectMatches(_ context.Context, source *block.Block) ([]byte, error) {
 	rows, origins := slices.Clone(block.GetRowSequence(source.RowCount)), source.FindColumn(block.ColumnOrigin, block.Bytes)
 	for key, value := range s.Tags {
 		originCode, originHasTag := -1, false

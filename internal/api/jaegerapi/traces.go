@@ -3,6 +3,7 @@ package jaegerapi
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -123,7 +124,7 @@ func (t *trace) decodeSpans() (ptrace.Traces, error) {
 }
 
 // encodeSpans runs on the nodes that hold the rows. It returns the trace ID and the fields of the storedSpan of each.
-func encodeSpans(source *block.Block) ([]byte, error) {
+func encodeSpans(_ context.Context, source *block.Block) ([]byte, error) {
 	traceIDs, origins := source.FindColumn(block.ColumnTraceID, block.Bytes), source.FindColumn(block.ColumnOrigin, block.Bytes)
 	durations := source.FindColumn(block.ColumnDuration, block.Int).ExpandInts(0, source.RowCount)
 	parentIDs := source.FindColumn(block.ColumnParentSpanID, block.Int).ExpandInts(0, source.RowCount)
