@@ -91,6 +91,11 @@ func (f fleet) newCluster(b *testing.B) *testCluster {
 	for second := fleetFlushedSecond + 5; second < fleetRoundSecond; second += 10 {
 		cluster.transferOrigins(getTime(second))
 	}
+	for index, log := range cluster.logs { // A leader's checkpoint is 2 to 4 s old.
+		count := countHeaders(log, getTime(fleetRoundSecond-3))
+		checkpoint := log.Base.Advance(log.Headers, log.Base.Index+uint64(count)).Compact()
+		cluster.logs[index] = shard.History{Base: checkpoint, Headers: log.Headers[count:]}
+	}
 	return cluster
 }
 

@@ -19,6 +19,8 @@ const (
 	continuousLatenessBound = 15 * time.Minute
 	// minRegularDuration is the time without a pause after which the next record of an origin is expected.
 	minRegularDuration = 3 * time.Minute
+	// maxPipelineDelay is the age of arriving records above which an origin lags. Tail sampling holds spans for 30 s.
+	maxPipelineDelay = 35 * time.Second
 	// silenceHorizon is the time after its last record for which a silent origin without declarations counts.
 	silenceHorizon = time.Hour
 	// maxReportAge is the age of a shard's last report above which the shard is cut off.
@@ -105,10 +107,15 @@ func (c clock) judgeDeclaration(d *declaration) judgement {
 	return j
 }
 
+// isBackfill reports whether all records of origin can have been uploaded at once.
+func isBackfill(origin *progress.Progress) bool {
+	return origin.LastDelivery.Sub(origin.FirstDelivery) < ReorderBound
+}
+
 // getQuietTime returns the time since the origin was last known to run. A backfill does not show that it still does.
 func (c clock) getQuietTime(origin *progress.Progress) time.Duration {
 	quietTime := c.Tick.Sub(origin.LastDelivery)
-	if origin.LastDelivery.Sub(origin.FirstDelivery) < ReorderBound {
+	if isBackfill(origin) {
 		return max(quietTime, c.getAge(origin.NewestTime))
 	}
 	return quietTime
@@ -130,7 +137,7 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress) judge
 		j.isRegular = time.Duration(origin.NewestTime-origin.GetFirstTime()) > shard.MaxTimelyDelay
 	}
 	j.isQuiet = quietTime > shard.MaxTimelyDelay
-	delay := time.Duration(c.getWallTime(origin.LastDelivery) - origin.NewestTime)
+	isDelayed := !isBackfill(origin) && c.getWallTime(origin.LastDelivery)-origin.NewestTime > int64(maxPipelineDelay)
 	switch {
 	case origin.IsClosed:
 		j.retire()
@@ -138,7 +145,7 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress) judge
 		j.end(quietTime)
 	case quietTime >= interval+LatenessBound:
 		j.state, j.expiryTime = stateSilent, origin.NewestTime+int64(silenceHorizon)
-	case delay > shard.MaxTimelyDelay, j.isRegular && c.getAge(origin.NewestTime) > interval+shard.MaxTimelyDelay:
+	case isDelayed, j.isRegular && quietTime > interval+shard.MaxTimelyDelay:
 		j.state = stateLagging
 	}
 	return j

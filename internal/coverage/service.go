@@ -21,11 +21,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-const (
-	maxRecentCuts = 8
-	// checkpointInterval is in log entries. A shard at full load has 150 in an epoch.
-	checkpointInterval = 1024
-)
+const maxRecentCuts = 8
 
 // PartOpener is the part of tier.Store that the Service uses.
 type PartOpener interface {
@@ -101,24 +97,8 @@ func (s *Service) readView(ctx context.Context, epoch model.EpochNumber, positio
 	if err != nil {
 		return nil, 0, err
 	}
-	advance := func(index uint64) *shardView {
-		view := newShardView(history.Base.Advance(history.Headers, index), previous)
-		s.addRecentCut(position.Shard, index)
-		return view
-	}
-	// Concurrent reads of nearby cuts share a long replay, because they round down to the same checkpoint.
-	checkpoint := model.LogPosition{Shard: position.Shard, Index: position.Index - position.Index%checkpointInterval}
-	if checkpoint.Index >= history.Base.Index+checkpointInterval && checkpoint != position {
-		previous, err = s.views.GetOrCompute(ctx, checkpoint, func(context.Context) (*shardView, int64, error) {
-			view := advance(checkpoint.Index)
-			return view, view.getSizeBytes(), nil
-		})
-		if err != nil {
-			return nil, 0, err
-		}
-		history.Base = previous.table
-	}
-	view := advance(position.Index)
+	view := newShardView(history.Base.Advance(history.Headers, position.Index), previous)
+	s.addRecentCut(position.Shard, position.Index)
 	return view, view.getSizeBytes(), nil
 }
 

@@ -61,11 +61,14 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, encoded []byte)
 	return response, err
 }
 
+func (c *Coverage) setTimes(end int64) {
+	c.CoveredThrough, c.CoveredWithoutSilent, c.DeliveredThrough, c.DeliveredWithoutSilent = end, end, end, end
+}
+
 // check sets the coverage of window to the minimum over the origins.
 func (c *Coverage) check(now clock, parameters checkParameters, judgements []judgement) {
 	window := parameters.Window
-	end := min(window.End, now.Time)
-	c.CoveredThrough, c.CoveredWithoutSilent, c.DeliveredThrough, c.DeliveredWithoutSilent = end, end, end, end
+	c.setTimes(min(window.End, now.Time))
 	for index := range judgements {
 		j := &judgements[index]
 		if j.state == stateRetired && window.Contains(j.newestTime) {
@@ -120,11 +123,14 @@ func insertOrigin(origins []SourceProgress, j *judgement) []SourceProgress {
 
 // appendEncoded appends all fields but Service. Times are relative to baseTime.
 func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
-	buffer = append(buffer, byte(c.Signal), byte(c.Status))
+	buffer = binary.AppendUvarint(append(buffer, byte(c.Signal), byte(c.Status)), uint64(c.EndedCount))
+	if c.Status == StatusCovered && c.EndedCount == 0 {
+		return buffer
+	}
 	buffer = wire.AppendUvarints(buffer, uint64(baseTime-c.CoveredThrough),
 		uint64(c.CoveredWithoutSilent-c.CoveredThrough), uint64(c.DeliveredThrough-c.CoveredThrough),
 		uint64(c.DeliveredWithoutSilent-c.DeliveredThrough),
-		uint64(c.LaggingCount), uint64(c.SilentCount), uint64(c.EndedCount), uint64(len(c.NotYetDue)))
+		uint64(c.LaggingCount), uint64(c.SilentCount), uint64(len(c.NotYetDue)))
 	for _, origins := range [...][]SourceProgress{c.Lagging, c.Silent, c.Ended, c.NotYetDue} {
 		for _, origin := range origins {
 			buffer = binary.AppendUvarint(wire.AppendBytes(buffer, origin.Source), uint64(len(origin.Host)))
@@ -136,12 +142,16 @@ func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
 
 func (c *Coverage) read(reader *wire.Reader, baseTime int64) {
 	c.Signal, c.Status = model.Signal(reader.ReadUvarint()), Status(reader.ReadUvarint())
-	c.Complete, c.CoveredThrough = c.Status == StatusCovered, baseTime-int64(reader.ReadUvarint())
+	c.Complete, c.EndedCount = c.Status == StatusCovered, int(reader.ReadUvarint())
+	if c.Complete && c.EndedCount == 0 {
+		c.setTimes(baseTime)
+		return
+	}
+	c.CoveredThrough = baseTime - int64(reader.ReadUvarint())
 	c.CoveredWithoutSilent = c.CoveredThrough + int64(reader.ReadUvarint())
 	c.DeliveredThrough = c.CoveredThrough + int64(reader.ReadUvarint())
 	c.DeliveredWithoutSilent = c.DeliveredThrough + int64(reader.ReadUvarint())
 	c.LaggingCount, c.SilentCount = int(reader.ReadUvarint()), int(reader.ReadUvarint())
-	c.EndedCount = int(reader.ReadUvarint())
 	notYetDueCount := int(reader.ReadUvarint())
 	c.Lagging = readOrigins(reader, c.LaggingCount, baseTime)
 	c.Silent = readOrigins(reader, c.SilentCount, baseTime)

@@ -2,13 +2,10 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/epochstore/epochstore/internal/progress"
 )
 
 const (
@@ -16,8 +13,6 @@ const (
 	flushRetryDelay     = time.Second
 	// releaseDelay keeps flushed rows in memory for the queries that were planned before the flush committed.
 	releaseDelay = 2 * time.Second
-	// cleanupTimeout bounds one transfer and spill.
-	cleanupTimeout = 30 * time.Second
 )
 
 // Backlog is the memory that the unflushed batches of a node occupy. It is immutable.
@@ -30,13 +25,11 @@ type Backlog struct {
 // schedule is the timers of a replica. Only Run uses them, except for the atomic fields.
 type schedule struct {
 	flushAt                time.Time // Zero while nothing is unflushed.
-	transferAt             time.Time
-	spillPeriod            progress.Tick // Of the last spill, in units of spillInterval.
+	table                  tableSchedule
 	releaseAt              time.Time
 	releaseIndex           uint64 // The flushed index to release at releaseAt.
 	buildIndex             uint64 // The last queued entry of a leader, or zero.
 	isFlushing, isBuilding atomic.Bool
-	isCleaning             atomic.Bool
 }
 
 // Run builds and flushes the memtables of the shards that this node leads, and releases flushed entries on all
@@ -57,7 +50,7 @@ func (m *Manager) Run(ctx context.Context) {
 				tasks.Go(func() { m.runFlush(ctx, r) })
 			}
 			for _, r := range m.listReplicas() {
-				r.startCleanupIfDue(ctx, &tasks, now)
+				r.maintainTableIfDue(ctx, &tasks, now)
 				if through := r.schedule.buildIndex; through != 0 && r.schedule.isBuilding.CompareAndSwap(false, true) {
 					tasks.Go(func() {
 						defer r.schedule.isBuilding.Store(false)
@@ -160,30 +153,4 @@ func (r *replica) releaseIfDue(now time.Time, flushedIndex uint64, isUnderPressu
 	if baseIndex < schedule.releaseIndex && schedule.releaseIndex <= appliedIndex && (isUnderPressure || !now.Before(schedule.releaseAt)) {
 		r.release(schedule.releaseIndex)
 	}
-}
-
-// startCleanupIfDue lets a leader transfer origins, and spill once in each spillInterval of the lease clock.
-func (r *replica) startCleanupIfDue(ctx context.Context, tasks *sync.WaitGroup, now time.Time) {
-	schedule, spillPeriod := &r.schedule, r.manager.clock.getTick()/progress.ToTick(spillInterval)
-	isSpillDue := spillPeriod != schedule.spillPeriod
-	if (now.Before(schedule.transferAt) && !isSpillDue) || schedule.isCleaning.Load() {
-		return
-	}
-	schedule.transferAt, schedule.spillPeriod = now.Add(transferInterval*3/4+rand.N(transferInterval/2)), spillPeriod
-	if _, err := r.manager.getLeadingReplica(r.shard); err != nil {
-		return
-	}
-	schedule.isCleaning.Store(true)
-	tasks.Go(func() {
-		defer schedule.isCleaning.Store(false)
-		ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
-		defer cancel()
-		var err error
-		if isSpillDue {
-			err = r.spill(ctx)
-		}
-		if err := errors.Join(err, r.transferOrigins(ctx)); err != nil {
-			r.manager.options.Logger.Debug("the cleanup of a stream table is postponed", "shard", r.shard, "error", err)
-		}
-	})
 }

@@ -45,10 +45,12 @@ type replica struct {
 
 	mutex    sync.Mutex // Taken before memtable.mutex.
 	isClosed bool
-	base     *Table        // At the index through which the log is flushed and released. Immutable.
-	table    *Table        // At the applied index, but with the services and origins of an earlier one.
-	headers  []*Header     // Of the effective entries after base. Elements are never overwritten.
-	records  []indexRecord // Of the entries after base, in log order. Elements are never overwritten.
+	base     *Table // At the index through which the log is flushed and released. Immutable.
+	// checkpoint is the table at a recent cut on a leader, or nil. It spares a read most of headers. Immutable.
+	checkpoint *Table
+	table      *Table        // At the applied index, but with the services and origins of an earlier one.
+	headers    []*Header     // Of the effective entries after base. Elements are never overwritten.
+	records    []indexRecord // Of the entries after base, in log order. Elements are never overwritten.
 	// oldestRecordTime is the minimum over headers, or math.MaxInt64.
 	oldestRecordTime int64
 	headerBytes      int64         // The memory of headers and records.
@@ -66,7 +68,7 @@ func (r *replica) reset(base *Table) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.memtable.reset(base.Index)
-	r.base, r.table = base, base.Advance(nil, base.Index)
+	r.base, r.checkpoint, r.table = base, nil, base.Advance(nil, base.Index)
 	r.headers, r.records, r.oldestRecordTime, r.headerBytes = nil, nil, math.MaxInt64, 0
 	notifyWaiters(&r.applied)
 }
@@ -224,6 +226,9 @@ func (r *replica) release(flushedIndex uint64) {
 	r.memtable.release(flushedIndex)
 	r.log.Compact(flushedIndex, snapshot)
 	r.base = base
+	if r.checkpoint != nil && r.checkpoint.Index <= flushedIndex {
+		r.checkpoint = nil
+	}
 	r.headers = slices.Clone(selectHeaders(r.headers, flushedIndex, math.MaxUint64))
 	r.records = slices.Clone(r.records[countRecordsThrough(r.records, flushedIndex):])
 	r.oldestRecordTime, r.headerBytes = math.MaxInt64, 0
@@ -243,7 +248,29 @@ func (r *replica) getHistory(through uint64) (History, error) {
 	if through < r.base.Index {
 		return History{}, newMovedError(through, r.base.Index)
 	}
-	return History{Base: r.base, Headers: selectHeaders(r.headers, r.base.Index, through)}, nil
+	base := r.base
+	if r.checkpoint != nil && r.checkpoint.Index <= through {
+		base = r.checkpoint
+	}
+	return History{Base: base, Headers: selectHeaders(r.headers, base.Index, through)}, nil
+}
+
+// updateCheckpoint moves the checkpoint to a committed index.
+func (r *replica) updateCheckpoint(ctx context.Context, index uint64) error {
+	if err := r.waitForApply(ctx, index); err != nil {
+		return err
+	}
+	history, err := r.getHistory(index)
+	if err != nil || len(history.Headers) == 0 {
+		return err
+	}
+	checkpoint := history.Base.Advance(history.Headers, index).Compact()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if index > r.base.Index {
+		r.checkpoint = checkpoint
+	}
+	return nil
 }
 
 func (r *replica) waitForApply(ctx context.Context, index uint64) error {

@@ -72,13 +72,8 @@ func (h History) ListTransfers(shardCount int) map[model.ShardID][]Transfer {
 
 // transferOrigins moves the origins of the shared streams to the shards of their partitions. It copies only what an
 // epoch contains, and removes the originals once an epoch contains the copies. No epoch therefore gains or loses progress.
-func (r *replica) transferOrigins(ctx context.Context) error {
-	state := r.manager.options.Catalog.State()
-	epoch := state.GetNewestEpoch()
-	if epoch == nil {
-		return nil
-	}
-	cut := epoch.Cuts[r.shard]
+func (r *replica) transferOrigins(ctx context.Context, cuts []uint64) error {
+	state, cut := r.manager.options.Catalog.State(), cuts[r.shard]
 	if err := r.waitForApply(ctx, cut); err != nil {
 		return err
 	}
@@ -86,7 +81,7 @@ func (r *replica) transferOrigins(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	transfers := history.ListTransfers(len(epoch.Cuts))
+	transfers := history.ListTransfers(len(cuts))
 	if len(transfers) == 0 {
 		return nil
 	}
