@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 )
 
@@ -53,9 +54,50 @@ func (c *Client) GetSnapshot(ctx context.Context, id string) (snapshot Snapshot,
 	return snapshot, err
 }
 
+// ListedSnapshot is a pinned snapshot and its owner.
+type ListedSnapshot struct {
+	Snapshot
+	Tenant string `json:"tenant"`
+}
+
+// SnapshotPage is pinned snapshots, by tenant and then from the oldest.
+type SnapshotPage struct {
+	Snapshots  []ListedSnapshot `json:"snapshots"`
+	NextCursor string           `json:"next_cursor"` // Empty on the last page.
+}
+
+// ListSnapshots returns up to limit of the tenant's pinned snapshots. cursor is empty or a SnapshotPage.NextCursor.
+// A limit of zero selects the server's default.
+func (c *Client) ListSnapshots(ctx context.Context, cursor string, limit int) (SnapshotPage, error) {
+	return c.getSnapshotPage(ctx, "/api/v1/snapshots", cursor, limit)
+}
+
+// ListAllSnapshots is ListSnapshots for all tenants. It needs the admin scope.
+func (c *Client) ListAllSnapshots(ctx context.Context, cursor string, limit int) (SnapshotPage, error) {
+	return c.getSnapshotPage(ctx, "/api/v1/admin/snapshots", cursor, limit)
+}
+
+func (c *Client) getSnapshotPage(ctx context.Context, path, cursor string, limit int) (page SnapshotPage, err error) {
+	parameters := url.Values{"cursor": {cursor}}
+	if limit != 0 {
+		parameters.Set("limit", strconv.Itoa(limit))
+	}
+	_, err = c.Call(ctx, http.MethodGet, path+"?"+parameters.Encode(), nil, &page)
+	return page, err
+}
+
 // ReleaseSnapshot ends the lease of a snapshot. Releasing it again is not an error.
 func (c *Client) ReleaseSnapshot(ctx context.Context, id string) error {
-	_, err := c.Call(ctx, http.MethodDelete, formatSnapshotPath(id), nil, nil)
+	return c.deleteSnapshot(ctx, formatSnapshotPath(id))
+}
+
+// ReleaseTenantSnapshot is ReleaseSnapshot for a snapshot of any tenant. It needs the admin scope.
+func (c *Client) ReleaseTenantSnapshot(ctx context.Context, tenant, id string) error {
+	return c.deleteSnapshot(ctx, "/api/v1/admin/snapshots/"+url.PathEscape(tenant)+"/"+url.PathEscape(id))
+}
+
+func (c *Client) deleteSnapshot(ctx context.Context, path string) error {
+	_, err := c.Call(ctx, http.MethodDelete, path, nil, nil)
 	if HasStatus(err, http.StatusGone) {
 		return nil
 	}

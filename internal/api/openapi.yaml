@@ -10,6 +10,15 @@ security:
   - key: []
 paths:
   /api/v1/snapshots:
+    get:
+      operationId: listSnapshots
+      summary: List the tenant's pinned snapshots, oldest first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, format: int64}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotPage'}}}}
+        default: {$ref: '#/components/responses/Error'}
     post:
       operationId: createSnapshot
       summary: Pin the newest epoch for one lease
@@ -184,6 +193,27 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/snapshots:
+    get:
+      operationId: listAllSnapshots
+      summary: List the pinned snapshots of all tenants
+      parameters:
+        - {name: tenant, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, format: int64}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotPage'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/snapshots/{tenant}/{id}:
+    delete:
+      operationId: releaseTenantSnapshot
+      summary: Release a snapshot of any tenant
+      parameters:
+        - {name: tenant, in: path, required: true, schema: {type: string}}
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/admin/nodes/{name}/drain:
     post:
       operationId: drainNode
@@ -302,6 +332,23 @@ components:
         epoch: {type: integer, format: int64}
         sealed_at: {$ref: '#/components/schemas/Time'}
         expires_at: {$ref: '#/components/schemas/Time'}
+    SnapshotPage:
+      type: object
+      additionalProperties: false
+      required: [snapshots, next_cursor]
+      properties:
+        snapshots: {type: array, items: {$ref: '#/components/schemas/ListedSnapshot'}}
+        next_cursor: {type: string}
+    ListedSnapshot:
+      type: object
+      additionalProperties: false
+      required: [id, epoch, sealed_at, expires_at, tenant]
+      properties:
+        id: {type: string}
+        epoch: {type: integer, format: int64}
+        sealed_at: {$ref: '#/components/schemas/Time'}
+        expires_at: {$ref: '#/components/schemas/Time'}
+        tenant: {type: string}
     Stream:
       type: object
       additionalProperties: false
@@ -548,6 +595,7 @@ components:
         zone: {type: string}
         roles: {type: array, items: {type: string, enum: [catalog, hot, warm]}}
         draining: {type: boolean}
+        drain_blockers: {type: array, items: {type: string}, description: Why the drain cannot finish.}
         max_version: {type: integer}
         replicas: {type: integer, format: int64}
         leaders: {type: integer, format: int64}
@@ -577,7 +625,7 @@ components:
         shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
         tiers: {$ref: '#/components/schemas/Tiers'}
         batch_indexes: {$ref: '#/components/schemas/Usage'}
-        pinned_only_bytes: {type: integer, format: int64, description: "Superseded parts that a pinned epoch needs."}
+        pinned_only_bytes: {type: integer, format: int64, description: "Stream histories and expired parts that pins retain."}
         superseded_bytes: {type: integer, format: int64, description: "All superseded parts that are not yet deleted."}
         snapshots: {type: integer, format: int64}
         under_replicated: {type: integer, format: int64}

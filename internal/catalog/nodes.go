@@ -96,8 +96,9 @@ func (c *contents) removeNode(command *RemoveNodeCommand) error {
 		}
 	}
 	if shardCount > 0 || partCount > 0 {
-		return model.Errorf(model.CodeConflict, "node name=%q still holds %d shard replicas and %d required part copies; drain it first",
-			node.Name, shardCount, partCount)
+		return model.Errorf(model.CodeConflict,
+			"node name=%q still holds %d shard replicas and %d required part copies; "+
+				"drain it, and see `epochstore admin status` for the progress or the obstacle", node.Name, shardCount, partCount)
 	}
 	c.retireNode(node.ID, Removed)
 	return nil

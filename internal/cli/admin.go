@@ -53,6 +53,8 @@ func newAdminCommand() *cobra.Command {
 			return flags.printConfirmation(command, connection.FinalizeUpgrade(command.Context()), "The upgrade is final.")
 		}),
 	})
+	admin.AddCommand(newAdminReleaseCommand(flags),
+		newSnapshotListCommand(flags, "snapshots", "all tenants", (*client.Client).ListAllSnapshots))
 	return admin
 }
 
@@ -79,7 +81,13 @@ func newDrainCommand(flags *connectionFlags) *cobra.Command {
 			if isCanceled {
 				message = "Stopped draining " + arguments[0] + "."
 			}
-			return flags.printConfirmation(command, connection.SetDraining(command.Context(), arguments[0], !isCanceled), message)
+			err := connection.SetDraining(command.Context(), arguments[0], !isCanceled)
+			if err := flags.printConfirmation(command, err, message); err != nil {
+				return err
+			}
+			status, err := connection.GetStatus(command.Context())
+			printDrainBlockers(command.ErrOrStderr(), status)
+			return err
 		}),
 	}
 	command.Flags().BoolVar(&isCanceled, "cancel", false, "stop draining")
@@ -156,8 +164,17 @@ func printPendingActions(output io.Writer, status client.Status) {
 		fmt.Fprintf(output, "Restarted replicas wait for %[1]s (catalog: %[2]t, shards: %[3]v). Start it or, if its disk is "+
 			"gone for good, run \"admin declare-lost %[1]s\".\n\n", node.Name, node.BlocksCatalog, node.BlockedShards)
 	}
+	printDrainBlockers(output, status)
 	isUpgraded := func(node client.NodeStatus) bool { return node.MaxVersion > status.ClusterVersion }
 	if slices.ContainsFunc(status.Nodes, isUpgraded) {
 		fmt.Fprintf(output, "The cluster uses version %d until \"admin finalize-upgrade\".\n\n", status.ClusterVersion)
+	}
+}
+
+func printDrainBlockers(output io.Writer, status client.Status) {
+	for _, node := range status.Nodes {
+		for _, blocker := range node.DrainBlockers {
+			fmt.Fprintf(output, "The drain of %s cannot finish: %s.\n\n", node.Name, blocker)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -25,6 +26,7 @@ func newSnapshotCommand() *cobra.Command {
 		}),
 	}
 	create.Flags().StringSliceVar(&commitTokens, "commit-token", nil, "wait until the snapshot includes these batches")
+	group.AddCommand(newSnapshotListCommand(flags, "list", "the tenant", (*client.Client).ListSnapshots))
 	group.AddCommand(create, newCoverageCommand(flags), &cobra.Command{
 		Use: "show ID", Short: "Show the epoch and lease of a snapshot", Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
@@ -38,6 +40,45 @@ func newSnapshotCommand() *cobra.Command {
 		}),
 	})
 	return group
+}
+
+type snapshotLister func(*client.Client, context.Context, string, int) (client.SnapshotPage, error)
+
+func newSnapshotListCommand(flags *connectionFlags, name, owners string, listSnapshots snapshotLister) *cobra.Command {
+	var cursor string
+	var limit int
+	command := &cobra.Command{
+		Use: name, Short: "List the pinned snapshots of " + owners + ", oldest first", Args: cobra.NoArgs,
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
+			page, err := listSnapshots(connection, command.Context(), cursor, limit)
+			return flags.printResult(command, page, err, func() {
+				rows := [][]string{{"TENANT", "ID", "EPOCH", "SEALED", "EXPIRES"}}
+				for _, snapshot := range page.Snapshots {
+					rows = append(rows, []string{
+						snapshot.Tenant, snapshot.ID, fmt.Sprint(snapshot.Epoch),
+						formatTime(snapshot.SealedAt), formatTime(snapshot.ExpiresAt),
+					})
+				}
+				printTable(command.OutOrStdout(), rows)
+				if page.NextCursor != "" {
+					command.PrintErrln("More snapshots follow. Continue with --cursor " + page.NextCursor)
+				}
+			})
+		}),
+	}
+	command.Flags().StringVar(&cursor, "cursor", "", "continue an earlier listing")
+	command.Flags().IntVar(&limit, "limit", 100, "maximum number of snapshots, up to 10000")
+	return command
+}
+
+func newAdminReleaseCommand(flags *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "release-snapshot TENANT ID", Short: "End the lease of any tenant's snapshot", Args: cobra.ExactArgs(2),
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
+			err := connection.ReleaseTenantSnapshot(command.Context(), arguments[0], arguments[1])
+			return flags.printConfirmation(command, err, "Released the snapshot.")
+		}),
+	}
 }
 
 func describeSnapshot(snapshot client.Snapshot) string {

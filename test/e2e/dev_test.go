@@ -82,5 +82,27 @@ func TestDevServesCommandsAndResumes(t *testing.T) {
 	waitForDescription(t, directory, cluster.ObjectStore.PID)
 	requireSubstrings(t, runCommand(t, countLogs...), expectedCount)
 	requireSubstrings(t, runCommand(t, "investigate", "--id", result.ID), result.Summary)
+	requireSubstrings(t, runCommand(t, "snapshot", "list"), snapshotID)
+	checkSnapshotAdministration(t, snapshotID)
 	runCommand(t, "snapshot", "release", snapshotID)
+}
+
+// checkSnapshotAdministration expects two pins of the default tenant, of which firstID is the older.
+func checkSnapshotAdministration(t *testing.T, firstID string) {
+	t.Helper()
+	otherID := strings.TrimSpace(runCommand(t, "snapshot", "create", "--tenant", "other"))
+	firstPage := runCommand(t, "admin", "snapshots", "--limit", "1", "--json")
+	requireSubstrings(t, firstPage, firstID+".default")
+	remainder := runCommand(t, "admin", "snapshots", "--cursor", firstID+".default")
+	requireSubstrings(t, remainder, "default", otherID)
+	if strings.Contains(remainder, firstID) || strings.Contains(firstPage+runCommand(t, "snapshot", "list"), otherID) {
+		t.Errorf("a listing repeats snapshot=%s, or shows snapshot=%s of another tenant", firstID, otherID)
+	}
+	runCommand(t, "admin", "release-snapshot", "other", otherID)
+	if strings.Contains(runCommand(t, "admin", "snapshots"), otherID) {
+		t.Errorf("snapshot=%s is listed after its release", otherID)
+	}
+	runCommand(t, "admin", "drain", "node-3")
+	requireSubstrings(t, runCommand(t, "admin", "status"), "The drain of node-3 cannot finish: its shard replicas need 3")
+	runCommand(t, "admin", "drain", "node-3", "--cancel")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/placement"
 )
 
 const defaultShardsPerNode = 2
@@ -36,6 +37,7 @@ type nodeStatus struct {
 	Zone              string               `json:"zone"`
 	Roles             []string             `json:"roles"`
 	Draining          bool                 `json:"draining"`
+	DrainBlockers     []string             `json:"drain_blockers,omitempty"`
 	MaxVersion        model.ClusterVersion `json:"max_version"`
 	Replicas          int                  `json:"replicas"`
 	Leaders           int                  `json:"leaders"`
@@ -94,7 +96,7 @@ func listNodeStatuses(state *catalog.State) []nodeStatus {
 	for _, node := range state.ListNodes() {
 		status := nodeStatus{
 			Name: node.Name, Up: node.Up, ID: node.ID.String(), URL: node.URL, Zone: node.Zone, Roles: node.Roles.ListNames(), Draining: node.Draining,
-			MaxVersion: node.MaxVersion,
+			MaxVersion: node.MaxVersion, DrainBlockers: listDrainBlockers(state, node),
 			PartCopies: copyCounts[node.ID], DiskUsedBytes: node.Disk.UsedBytes, DiskCapacityBytes: node.Disk.CapacityBytes, DiskPressure: node.Disk.Pressure,
 		}
 		for _, shard := range shards {
@@ -108,6 +110,13 @@ func listNodeStatuses(state *catalog.State) []nodeStatus {
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+func listDrainBlockers(state *catalog.State, node *catalog.Node) []string {
+	if !node.Draining {
+		return nil
+	}
+	return placement.ListDrainBlockers(node, state.ListNodes(), state.ListShards(), state.ListPartsOnNode(node.ID))
 }
 
 func listShardStatuses(state *catalog.State, epoch *catalog.Epoch) []shardStatus {

@@ -27,9 +27,12 @@ type handlers struct{ Dependencies }
 func Register(router *api.Router, dependencies Dependencies) {
 	h := handlers{dependencies}
 	router.Handle("POST /api/v1/snapshots", api.ScopeRead, api.WriteError, h.createSnapshot)
+	router.Handle("GET /api/v1/snapshots", api.ScopeRead, api.WriteError, h.listSnapshots)
 	router.Handle("GET /api/v1/snapshots/{id}", api.ScopeRead, api.WriteError, h.getSnapshot)
 	router.Handle("DELETE /api/v1/snapshots/{id}", api.ScopeRead, api.WriteError, h.releaseSnapshot)
 	router.Handle("GET /api/v1/admin/status", api.ScopeAdmin, api.WriteError, h.getStatus)
+	router.Handle("GET /api/v1/admin/snapshots", api.ScopeAdmin, api.WriteError, h.listAllSnapshots)
+	router.Handle("DELETE /api/v1/admin/snapshots/{tenant}/{id}", api.ScopeAdmin, api.WriteError, h.releaseTenantSnapshot)
 	router.Handle("POST /api/v1/admin/init", api.ScopeAdmin, api.WriteError, h.initializeCluster)
 	router.Handle("POST /api/v1/admin/compact", api.ScopeAdmin, api.WriteError, h.compact)
 	router.Handle("DELETE /api/v1/admin/caches", api.ScopeAdmin, api.WriteError, h.clearCaches)
@@ -51,10 +54,11 @@ type snapshotResponse struct {
 	ExpiresAt model.Time        `json:"expires_at"`
 }
 
-func writeSnapshot(writer http.ResponseWriter, snapshot catalog.Snapshot) error {
-	return api.WriteJSON(writer, http.StatusOK, snapshotResponse{
-		ID: snapshot.ID, Epoch: snapshot.Epoch.Number, SealedAt: model.Time(snapshot.Epoch.SealedAt), ExpiresAt: model.Time(snapshot.ExpiresAt),
-	})
+func describeSnapshot(snapshot catalog.Snapshot) snapshotResponse {
+	return snapshotResponse{
+		ID: snapshot.ID, Epoch: snapshot.Epoch.Number,
+		SealedAt: model.Time(snapshot.Epoch.SealedAt), ExpiresAt: model.Time(snapshot.ExpiresAt),
+	}
 }
 
 func (h handlers) createSnapshot(writer http.ResponseWriter, request *http.Request) error {
@@ -71,7 +75,7 @@ func (h handlers) createSnapshot(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	return writeSnapshot(writer, snapshot)
+	return api.WriteJSON(writer, http.StatusOK, describeSnapshot(snapshot))
 }
 
 func (h handlers) getSnapshot(writer http.ResponseWriter, request *http.Request) error {
@@ -79,7 +83,7 @@ func (h handlers) getSnapshot(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	return writeSnapshot(writer, snapshot)
+	return api.WriteJSON(writer, http.StatusOK, describeSnapshot(snapshot))
 }
 
 func (h handlers) releaseSnapshot(writer http.ResponseWriter, request *http.Request) error {

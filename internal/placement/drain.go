@@ -1,0 +1,72 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// ListDrainBlockers returns the conditions that keep a draining node from becoming empty, each with its remedy.
+// parts are those with a copy on the node.
+func ListDrainBlockers(
+	drained *catalog.Node, nodes []*catalog.Node, shards []*catalog.Shard, parts []*catalog.Part,
+) (blockers []string) {
+	addIf := func(isBlocked bool, format string, arguments ...any) {
+		if isBlocked {
+			blockers = append(blockers, fmt.Sprintf(format, arguments...))
+		}
+	}
+	countEligible := func(role catalog.Roles) int {
+		return countMatches(nodes, func(node *catalog.Node) bool { return node.IsEligible(role) })
+	}
+	isUp := func(id model.NodeID) bool {
+		return slices.ContainsFunc(nodes, func(node *catalog.Node) bool { return node.ID == id && node.Up })
+	}
+	const tooFewNodes = "%s %d other nodes with the role %s that are up and not draining, but the cluster has %d; add one"
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard *catalog.Shard) bool {
+		return !slices.Contains(shard.Voters, drained.ID)
+	})
+	addIf(len(shards) > 0 && countEligible(catalog.RoleHot) < catalog.ReplicaCount,
+		tooFewNodes, "its shard replicas need", catalog.ReplicaCount, "hot", countEligible(catalog.RoleHot))
+	addIf(drained.Roles&catalog.RoleCatalog != 0 && countEligible(catalog.RoleCatalog) < catalog.ReplicaCount,
+		tooFewNodes, "its catalog replica needs", catalog.ReplicaCount, "catalog", countEligible(catalog.RoleCatalog))
+	stalledCount := countMatches(shards, func(shard *catalog.Shard) bool {
+		return 2*countMatches(shard.Voters, isUp) <= len(shard.Voters)
+	})
+	addIf(stalledCount > 0, "%d of its shards have no majority of voters up; start the nodes that are down", stalledCount)
+
+	const copyCount, storageRoles = 2, catalog.RoleHot | catalog.RoleWarm
+	var requiredBytes, freeBytes int64
+	for _, part := range parts {
+		requiredBytes += part.SizeBytes
+	}
+	targetCount := 0
+	for _, node := range nodes {
+		if node.IsEligible(storageRoles) && !node.Disk.IsFull() {
+			targetCount++
+			freeBytes += node.Disk.CapacityBytes - node.Disk.UsedBytes - node.Disk.GetReserveBytes()
+		}
+	}
+	hasEnoughNodes := countEligible(storageRoles) >= copyCount
+	addIf(len(parts) > 0 && !hasEnoughNodes,
+		tooFewNodes, "its parts need", copyCount, "hot or warm", countEligible(storageRoles))
+	addIf(len(parts) > 0 && hasEnoughNodes && (targetCount < copyCount || freeBytes < requiredBytes),
+		"its parts have size_bytes=%d, but only %d other disks have room, with free_bytes=%d; "+
+			"add disk space, unless an object store can take the rest", requiredBytes, targetCount, freeBytes)
+	unreadableCount := countMatches(parts, func(part *catalog.Part) bool {
+		return !slices.ContainsFunc(part.Locations, func(location catalog.Location) bool { return isUp(location.Node) })
+	})
+	addIf(unreadableCount > 0, "%d of its parts have no copy on a node that is up; start the node", unreadableCount)
+	return blockers
+}
+
+func countMatches[Element any](elements []Element, isMatch func(Element) bool) (count int) {
+	for _, element := range elements {
+		if isMatch(element) {
+			count++
+		}
+	}
+	return count
+}
