@@ -16,10 +16,11 @@ import (
 // CountIndex knows the exact number of records of some groups. Each Count becomes one weighted row, which the usual
 // filters and grouping evaluate.
 type CountIndex interface {
-	// VisitCounts calls visit, concurrently, with counts that are valid during the call. It returns the ascending ranges
-	// of request.Times that they omit. After ErrNotIndexed, the counts are incomplete.
+	// VisitCounts calls visit, concurrently, with counts that are valid during the call. It returns the ascending
+	// ranges of request.Times that they omit. After ErrNotIndexed, the counts are incomplete.
 	VisitCounts(
-		ctx context.Context, snapshot catalog.Snapshot, request CountRequest, visit func(service string, counts []Count) error,
+		ctx context.Context, snapshot catalog.Snapshot, request CountRequest,
+		visit func(service string, counts []Count) error,
 	) (omitted []model.TimeRange, err error)
 }
 
@@ -68,14 +69,16 @@ func chooseCountField(source *shape) CountField {
 		conditions = append(conditions, measure.Conditions...)
 	}
 	for _, condition := range conditions {
-		isErrorTest := condition.Field == block.ColumnStatus && (condition.Op == OpEqual || condition.Op == OpNotEqual) &&
-			string(condition.Literals[0].Bytes) == "error"
+		isErrorTest := condition.Field == block.ColumnStatus &&
+			(condition.Op == OpEqual || condition.Op == OpNotEqual) && string(condition.Literals[0].Bytes) == "error"
 		if !isErrorTest {
 			fields = append(fields, condition.Field)
 		}
 	}
 	usesOnly := func(name string) bool {
-		return !slices.ContainsFunc(fields, func(field string) bool { return field != kernel.FieldService && field != name })
+		return !slices.ContainsFunc(fields, func(field string) bool {
+			return field != kernel.FieldService && field != name
+		})
 	}
 	switch {
 	case usesOnly(kernel.FieldService):
@@ -122,7 +125,8 @@ func (c *coordinator) aggregateCounts(
 		}
 		source, weights := convertCounts(&request, service, counts)
 		evaluator := kernel.AcquireEvaluator()
-		rows := applyPredicates(evaluator, p.columnPredicates, source, slices.Clone(block.GetRowSequence(source.RowCount)))
+		rows := applyPredicates(evaluator, p.columnPredicates, source,
+			slices.Clone(block.GetRowSequence(source.RowCount)))
 		mutex.Lock()
 		defer mutex.Unlock()
 		table.Add(evaluator, source, rows, weights)
@@ -150,13 +154,15 @@ func convertCounts(request *CountRequest, service string, counts []Count) (sourc
 		{Name: block.ColumnOrigin, Type: block.Bytes}, {Name: block.ColumnStatus},
 		{Name: block.ColumnTemplate, Type: block.String}, {Name: block.ColumnTime},
 	}}
-	origins, statuses, templates, times := &source.Columns[0], &source.Columns[1], &source.Columns[2], &source.Columns[3]
+	origins, statuses := &source.Columns[0], &source.Columns[1]
+	templates, times := &source.Columns[2], &source.Columns[3]
 	for index, count := range counts {
 		// The program reads at most one of the host and the template, so both can have the value.
 		if index == 0 || count.Value != counts[index-1].Value {
 			resource := block.AppendKeyValue(nil, 1, "service.name", block.NewString(service))
 			resource = block.AppendKeyValue(resource, 1, "host.name", block.NewString(count.Value))
-			origins.Dictionary.Append(block.AppendOriginScope(block.AppendOriginResource(nil, "", resource, nil), nil, nil))
+			origin := block.AppendOriginResource(nil, "", resource, nil)
+			origins.Dictionary.Append(block.AppendOriginScope(origin, nil, nil))
 			templates.Dictionary.Append([]byte(count.Value))
 		}
 		code, status := uint32(origins.Dictionary.Len()-1), int64(0)

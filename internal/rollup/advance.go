@@ -52,7 +52,8 @@ func (a *advance) run(ctx context.Context) error {
 	for shard, after := range a.cuts {
 		for index, epoch := range a.epochs {
 			if cut := epoch.Cuts[shard]; cut > after {
-				ranges = append(ranges, epochRange{index, model.LogRange{Shard: model.ShardID(shard), After: after, Through: cut}})
+				ranges = append(ranges, epochRange{index,
+					model.LogRange{Shard: model.ShardID(shard), After: after, Through: cut}})
 				after = cut
 			}
 		}
@@ -75,7 +76,7 @@ func (a *advance) run(ctx context.Context) error {
 			return err
 		}
 	}
-	return computeEach(context.WithoutCancel(ctx), len(changed), func(_ context.Context, tools *workspace, index int) error {
+	return computeEach(ctx, len(changed), func(_ context.Context, tools *workspace, index int) error {
 		return a.applyPartials(tools, changed[index], positions)
 	})
 }
@@ -96,7 +97,7 @@ func (a *advance) fetchRanges(ctx context.Context, ranges []epochRange, excluded
 		response, err := a.callNode(ctx, node, byNode[node])
 		switch {
 		case err == nil:
-			return a.addResponse(response, byNode[node])
+			return a.addResponse(ctx, response, byNode[node])
 		case ctx.Err() != nil || model.HasCode(err, model.CodeGone):
 			return err
 		default:
@@ -115,7 +116,8 @@ func (a *advance) chooseNode(entries model.LogRange, unhealthy, excluded []model
 	}
 	for _, avoided := range [][]model.NodeID{unhealthy, nil} {
 		for _, id := range candidates {
-			if node := state.GetNode(id); node != nil && !slices.Contains(excluded, id) && !slices.Contains(avoided, id) {
+			node := state.GetNode(id)
+			if node != nil && !slices.Contains(excluded, id) && !slices.Contains(avoided, id) {
 				return node.Peer, true
 			}
 		}
@@ -131,15 +133,19 @@ func (a *advance) callNode(ctx context.Context, node model.Peer, ranges []epochR
 	for _, r := range a.group {
 		request.Partitions = append(request.Partitions, r.partition)
 	}
-	response, err := a.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, wire.Marshal(request))
-	if err != nil {
-		return nil, err
-	}
-	a.metrics.receivedBytes.Add(float64(len(response)))
-	return s2.Decode(nil, response)
+	return a.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, wire.Marshal(request))
 }
 
-func (a *advance) addResponse(response []byte, ranges []epochRange) error {
+func (a *advance) addResponse(ctx context.Context, compressed []byte, ranges []epochRange) error {
+	a.metrics.receivedBytes.Add(float64(len(compressed)))
+	sizeBytes, _ := s2.DecodedLen(compressed) // Decode reports a malformed length.
+	if err := admission.Reserve(ctx, int64(sizeBytes)); err != nil {
+		return err
+	}
+	response, err := s2.Decode(nil, compressed)
+	if err != nil {
+		return err
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var tenant string

@@ -119,10 +119,13 @@ func listGaps(parts []*catalog.Part, replicas []*replica) (map[Partition][]*segm
 			if rows.FirstService == rows.LastService {
 				key.service = rows.FirstService
 			}
-			ranges[key] = append(ranges[key], rows.Times)
-			if horizon, found := horizons[rows.Tenant]; rows.Signal == model.Metrics && (!found || rows.Times.End > horizon) {
-				horizons[rows.Tenant] = rows.Times.End
+			if rows.Signal == model.Metrics {
+				if horizon, found := horizons[rows.Tenant]; !found || rows.Times.End > horizon {
+					horizons[rows.Tenant] = rows.Times.End
+				}
+				rows.Times.End += summary.LookbackNanos // A point changes the increase of its successor.
 			}
+			ranges[key] = append(ranges[key], rows.Times)
 		}
 	}
 	gaps := map[Partition][]*segment.Region{}

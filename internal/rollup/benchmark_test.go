@@ -111,13 +111,15 @@ func BenchmarkRead(b *testing.B) {
 	grids := summary.Grids{getGrid(30*time.Minute, time.Minute), getGrid(5*time.Minute, 10*time.Second)}
 	for name, request := range map[string]Request{
 		"health":         {Services: services, Grids: grids, Tables: summary.Health},
-		"spans and logs": {Services: services, Grids: grids, Tables: summary.Operations | summary.Templates | summary.Instances},
+		"spans and logs": {Services: services, Grids: grids, Tables: storedTables &^ summary.Health &^ summary.Metrics},
 		"metrics":        {Services: services, Grids: grids[:1], Tables: summary.Metrics},
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				c.requireSuccess(c.stores[0].Visit(b.Context(), snapshot, request, func(*summary.Summary) error { return nil }))
+				c.requireSuccess(c.stores[0].Visit(b.Context(), snapshot, request, func(*summary.Summary) error {
+					return nil
+				}))
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*serviceCount), "µs/service")
 		})

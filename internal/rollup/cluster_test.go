@@ -73,11 +73,13 @@ func (c *testCluster) applyCommand(command catalog.Command) catalog.Result {
 func (c *testCluster) addNode() {
 	transport := rpctest.NewTransport(c.t, model.NodeID(len(c.stores)+1))
 	c.applyCommand(catalog.Command{RegisterNode: &catalog.Node{
-		Peer: transport.Self(), Name: transport.Self().Address, Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
+		Peer: transport.Self(), Name: transport.Self().Address, Roles: catalog.RoleHot,
+		MaxVersion: model.MaxClusterVersion,
 	}})
 	c.stores, c.stops = append(c.stores, nil), append(c.stops, func() {})
 	c.startStore(len(c.stores)-1, Options{
-		Directory: c.t.TempDir(), Transport: transport, Catalog: c, Logs: c, Parts: c, Logger: slog.New(slog.DiscardHandler),
+		Directory: c.t.TempDir(), Transport: transport, Catalog: c, Logs: c, Parts: c,
+		Logger:       slog.New(slog.DiscardHandler),
 		Queries:      query.NewEngine(query.Options{Transport: transport, Catalog: c, Logs: c, Parts: c}),
 		GetDiskBytes: func() int64 { return c.diskBytes },
 	})
@@ -122,8 +124,12 @@ func (c *testCluster) sealEpoch() *catalog.Epoch {
 		voters = append(voters, store.self.ID)
 	}
 	for index, entries := range c.logs {
+		oldestNanos := int64(math.MaxInt64)
+		for _, batch := range entries[c.state.GetShard(model.ShardID(index)).FlushedIndex:] {
+			oldestNanos = min(oldestNanos, slices.Min(batch.GetTimes()))
+		}
 		command.Shards = append(command.Shards, catalog.ShardReport{
-			Shard: model.ShardID(index), AppliedIndex: uint64(len(entries)), OldestUnflushed: math.MinInt64,
+			Shard: model.ShardID(index), AppliedIndex: uint64(len(entries)), OldestUnflushed: oldestNanos,
 			Leader: voters[index%len(voters)], Voters: voters,
 		})
 	}
@@ -168,10 +174,11 @@ func (c *testCluster) mergeFlushes() {
 		start := model.FloorTime(timeNanos, int64(time.Minute))
 		return model.TimeRange{Start: start, End: start + int64(time.Minute)}
 	}
-	c.requireSuccess(part.Merge(c.t.Context(), readers, part.MergeOptions{GetPartition: getMinute}, func(file part.File) error {
-		command.Outputs = append(command.Outputs, c.storePart(file))
-		return nil
-	}))
+	c.requireSuccess(part.Merge(c.t.Context(), readers, part.MergeOptions{GetPartition: getMinute},
+		func(file part.File) error {
+			command.Outputs = append(command.Outputs, c.storePart(file))
+			return nil
+		}))
 	c.applyCommand(catalog.Command{Rewrite: &command})
 }
 

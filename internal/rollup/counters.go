@@ -71,7 +71,8 @@ func (c *counterState) appendPieces(
 	}
 	if times := service.Disorder; !times.IsEmpty() {
 		times.End = min(times.End+summary.LookbackNanos, max(service.endNanos, service.HorizonNanos))
-		gap, service.Disorder = newGap(key.tenant, key.service, summary.MetricTables, segment.TimeSet{times}), model.TimeRange{}
+		gap = newGap(key.tenant, key.service, summary.MetricTables, segment.TimeSet{times})
+		service.Disorder = model.TimeRange{}
 	}
 	return pieces, gap, err
 }
@@ -139,7 +140,8 @@ func (r *replica) lowerHorizons(ctx context.Context, nowNanos int64) {
 	}
 	newest := r.getNewestView()
 	for tenant, horizon := range c.horizons {
-		times := summary.AlignTimes(model.TimeRange{Start: nowNanos + 2*summary.BucketNanos, End: horizon}, summary.BucketNanos)
+		future := model.TimeRange{Start: nowNanos + 2*summary.BucketNanos, End: horizon}
+		times := summary.AlignTimes(future, summary.BucketNanos)
 		selector := segment.Selector{Tenant: tenant, Layer: segment.GetFinestLayer(summary.Activity), Times: times}
 		if times.IsEmpty() || newest.gaps.GetTimes(tenant, segment.AllServices, selector.Layer).Overlaps(times) {
 			continue

@@ -30,7 +30,8 @@ func (s *Store) VisitCounts(
 		return nil, query.ErrNotIndexed
 	}
 	tables := [...]summary.Tables{
-		query.CountByStatus: summary.Activity, query.CountByHost: summary.Instances, query.CountByTemplate: summary.Templates,
+		query.CountByStatus: summary.Activity, query.CountByHost: summary.Instances,
+		query.CountByTemplate: summary.Templates,
 	}
 	request := Request{Services: counted.Services, Tables: tables[counted.Field]}
 	if len(request.Services) == 0 {
@@ -110,7 +111,8 @@ func listCounts(decoded *summary.Summary, grids summary.Grids, signal model.Sign
 	addCount := func(cellIndex int, value string, isError bool, recordCount int64) {
 		if recordCount > 0 {
 			timeNanos := grids.GetCellTimes(cellIndex).Start
-			counts = append(counts, query.Count{TimeNanos: timeNanos, Value: value, IsError: isError, RecordCount: recordCount})
+			counts = append(counts, query.Count{TimeNanos: timeNanos, Value: value, IsError: isError,
+				RecordCount: recordCount})
 		}
 	}
 	for index, cell := range decoded.Activity {
@@ -161,7 +163,8 @@ func (s *Store) findStoredTimes(
 	nodes := slices.Collect(maps.Keys(byNode))
 	err = admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
 		node := nodes[index]
-		stored, err := rpc.Invoke[piecesRequest, storedTimes](ctx, s.options.Transport, node, rpc.Bulk, storedTimesMethod,
+		stored, err := rpc.Invoke[piecesRequest, storedTimes](ctx, s.options.Transport, node, rpc.Bulk,
+			storedTimesMethod,
 			newPiecesRequest(snapshot, byNode[node], request.listRanges()))
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -4,11 +4,12 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// layerFloors has, by layer, the time before which cells are neither read nor rebuilt. A floor never falls.
+// layerFloors has, by layer, the time before which cells are neither read nor rebuilt.
 type layerFloors [segment.LayerCount]int64
 
 func newLayerFloors() *layerFloors {
@@ -82,6 +83,31 @@ func (s *Store) raiseFloors() {
 			return
 		}
 	}
+}
+
+// lowerFloors turns the evicted cells into gaps once the files are far below their limit, so that a disk that was full
+// for a while gets its rollups back.
+func (s *Store) lowerFloors() {
+	state, floors := s.options.Catalog.State(), s.floors.Load()
+	epoch, highest := state.GetNewestEpoch(), slices.Max(floors[:])
+	if highest == math.MinInt64 || s.measureSegments().diskBytes >= s.options.GetDiskBytes()/4 ||
+		slices.Min(epoch.OldestUnflushed) < highest { // Only the times of parts are known.
+		return
+	}
+	replicas := s.listReplicas()
+	gaps, _ := listGaps(state.ListParts(func(*catalog.Part) bool { return true }), replicas)
+	for _, r := range replicas {
+		r.mutex.Lock()
+		r.views = slices.Delete(r.views, 0, len(r.views)-1)
+		for _, gap := range gaps[r.partition] {
+			for layer := range gap.Layers.All() {
+				times := gap.Times.Intersect(getTimesBefore(floors[layer]).Align(layer.GetStepNanos()))
+				r.addGapsLocked(&segment.Region{Tenant: gap.Tenant, Layers: 1 << layer, Times: times})
+			}
+		}
+		r.mutex.Unlock()
+	}
+	s.floors.Store(newLayerFloors())
 }
 
 // needsTrimming reports whether a file has cells below the floors. Retention advances continuously, so it waits for a

@@ -68,7 +68,8 @@ func (s *Store) followGroup(ctx context.Context, group []*replica, newest *catal
 	}
 	if previous.ImportCount == importCount && newest.LeaseTime-previous.LeaseTime <= maxFollowLag {
 		step := advance{Store: s, group: group, cuts: previous.Cuts, importCount: importCount, isShared: true}
-		for number := newest.Number + 1 - min(newest.Number-previous.Epoch, maxSeparateEpochs); number < newest.Number; number++ {
+		epochCount := min(newest.Number-previous.Epoch, maxSeparateEpochs)
+		for number := newest.Number + 1 - epochCount; number < newest.Number; number++ {
 			if epoch := s.options.Catalog.State().GetEpoch(number); epoch != nil {
 				step.epochs = append(step.epochs, epoch)
 			}

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -47,10 +48,11 @@ func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest
 		return nil, err
 	}
 	results := make([]*logPartials, len(request.Ranges))
-	err = admission.ForEach(ctx, len(results), admission.GetSlotCount(ctx), func(ctx context.Context, index int) (err error) {
-		results[index], err = s.getLogPartials(ctx, request.Ranges[index], &request)
-		return err
-	})
+	err = admission.ForEach(ctx, len(results), admission.GetSlotCount(ctx),
+		func(ctx context.Context, index int) (err error) {
+			results[index], err = s.getLogPartials(ctx, request.Ranges[index], &request)
+			return err
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +73,9 @@ func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest
 	return slices.Clone(s2.Encode((*buffer)[len(payload):cap(*buffer)], *buffer)), nil
 }
 
-func (s *Store) getLogPartials(ctx context.Context, entries model.LogRange, request *partialsRequest) (*logPartials, error) {
+func (s *Store) getLogPartials(
+	ctx context.Context, entries model.LogRange, request *partialsRequest,
+) (*logPartials, error) {
 	if !request.IsShared {
 		return s.buildLogPartials(ctx, entries, request.Partitions)
 	}
@@ -85,7 +89,9 @@ func (s *Store) getLogPartials(ctx context.Context, entries model.LogRange, requ
 }
 
 // buildLogPartials summarizes the rows of partitions, or of all if that is nil.
-func (s *Store) buildLogPartials(ctx context.Context, entries model.LogRange, partitions []Partition) (*logPartials, error) {
+func (s *Store) buildLogPartials(
+	ctx context.Context, entries model.LogRange, partitions []Partition,
+) (*logPartials, error) {
 	var partials []tenantPartial
 	sizeBytes := 0
 	err := s.visitLogRows(ctx, entries, func(source *block.Block, firstRow, endRow int) error {
@@ -95,8 +101,10 @@ func (s *Store) buildLogPartials(ctx context.Context, entries model.LogRange, pa
 				firstRow, endRow = 0, source.RowCount
 			}
 			for ; firstRow < endRow && err == nil; firstRow += maxBuildRows {
-				for _, partial := range summary.Build(source, firstRow, min(firstRow+maxBuildRows, endRow), storedTables) {
-					partials = append(partials, tenantPartial{GetPartition(source.Tenant, partial.Service), source.Tenant, partial})
+				built := summary.Build(source, firstRow, min(firstRow+maxBuildRows, endRow), storedTables)
+				for _, partial := range built {
+					partials = append(partials, tenantPartial{GetPartition(source.Tenant, partial.Service),
+						source.Tenant, partial})
 					sizeBytes += len(source.Tenant) + len(partial.Service) + len(partial.Data) + 2*binary.MaxVarintLen64
 				}
 				err = admission.Yield(ctx)
@@ -150,13 +158,16 @@ func (s *Store) visitLogRows(ctx context.Context, entries model.LogRange, visit 
 			}
 			return err
 		}
-		isFlushed := func() bool { return s.options.Catalog.State().GetShard(entries.Shard).FlushedIndex > entries.After }
-		if !isFlushed() && (!model.HasCode(err, model.CodeMoved) || s.options.Catalog.Sync(ctx) != nil || !isFlushed()) {
+		if model.HasCode(err, model.CodeMoved) && !s.isFlushed(entries) {
+			err = cmp.Or(s.options.Catalog.Sync(ctx), err)
+		}
+		if !s.isFlushed(entries) {
 			return err
 		}
 		flush := s.options.Catalog.State().FindCoveragePart(entries.Shard, entries.After)
 		if flush == nil {
-			return model.Errorf(model.CodeGone, "the flush of shard=%d after index=%d is deleted", entries.Shard, entries.After)
+			return model.Errorf(model.CodeGone, "the flush of shard=%d after index=%d is deleted", entries.Shard,
+				entries.After)
 		}
 		if err := s.visitFlushedRows(ctx, flush, entries, visit); err != nil {
 			return err
@@ -166,7 +177,14 @@ func (s *Store) visitLogRows(ctx context.Context, entries model.LogRange, visit 
 	return nil
 }
 
-func (s *Store) visitFlushedRows(ctx context.Context, flush *catalog.Part, entries model.LogRange, visit rowVisitor) error {
+// isFlushed reports whether the first of entries is flushed.
+func (s *Store) isFlushed(entries model.LogRange) bool {
+	return s.options.Catalog.State().GetShard(entries.Shard).FlushedIndex > entries.After
+}
+
+func (s *Store) visitFlushedRows(
+	ctx context.Context, flush *catalog.Part, entries model.LogRange, visit rowVisitor,
+) error {
 	reader, err := s.options.Parts.OpenPart(ctx, flush)
 	if err != nil {
 		return err

@@ -153,6 +153,7 @@ func (s *Store) writeCheckpoint(ctx context.Context) error {
 	ctx, request := admission.Start(ctx, admission.Merge, "")
 	defer request.Finish()
 	s.nextCheckpoint = time.Now().Add(checkpointInterval/2 + rand.N(checkpointInterval/2))
+	s.lowerFloors()
 	s.raiseFloors()
 	var states []replicaState
 	err := computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {

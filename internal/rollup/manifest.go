@@ -51,11 +51,14 @@ func (s *Store) captureState(r *replica) (replicaState, segment.List) {
 	r.mutex.Lock()
 	newest := r.getNewestLocked()
 	for _, gap := range newest.gaps {
-		if expired := getTimesBefore(s.options.Catalog.State().GetExpiredThrough(gap.Tenant)); len(gap.Times.Subtract(expired)) == 0 {
+		expired := getTimesBefore(s.options.Catalog.State().GetExpiredThrough(gap.Tenant))
+		if len(gap.Times.Subtract(expired)) == 0 {
 			newest.gaps = newest.gaps.Remove(gap)
 		}
 	}
-	state := replicaState{Partition: r.partition, Position: *r.position, Gaps: newest.gaps, Changes: map[string][]change{}}
+	state := replicaState{
+		Partition: r.partition, Position: *r.position, Gaps: newest.gaps, Changes: map[string][]change{},
+	}
 	for tenant, changes := range r.changes {
 		r.changes[tenant] = slices.DeleteFunc(changes, func(old change) bool { return old.Epoch <= oldest.Number })
 		if len(r.changes[tenant]) == 0 {
@@ -149,7 +152,8 @@ func (s *Store) loadManifest() {
 	s.floors.Store(&stored.Floors)
 	for _, state := range stored.Replicas {
 		r := newReplica(state.Partition)
-		r.position, r.views[0].gaps, r.changes, r.firstEpoch = &state.Position, state.Gaps, state.Changes, state.FirstEpoch
+		r.position, r.views[0].gaps = &state.Position, state.Gaps
+		r.changes, r.firstEpoch = state.Changes, state.FirstEpoch
 		r.counters.raiseHorizons(state.Horizons)
 		for _, file := range state.Files {
 			r.views[0].segments = append(r.views[0].segments, s.directory.GetSegment(file))

@@ -18,7 +18,9 @@ func (s *Store) registerMetrics() {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
 	addGauge := func(name, help string, getValue func() int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 {
+			return float64(getValue())
+		})
 	}
 	s.metrics = metrics{
 		receivedBytes: newCounter("received_bytes_total", "Compressed summaries of new rows, from shard leaders."),
@@ -35,7 +37,8 @@ func (s *Store) registerMetrics() {
 	addGauge("memory_bytes", "Size of the cells that await a checkpoint.", func() int64 {
 		return s.measureSegments().memoryBytes
 	})
-	addGauge("incomplete_partitions", "Partitions that are not current, or have gaps that are due.", s.countIncompleteReplicas)
+	addGauge("incomplete_partitions", "Partitions that are not current, or have gaps that are due.",
+		s.countIncompleteReplicas)
 }
 
 func (s *Store) countIncompleteReplicas() (count int64) {

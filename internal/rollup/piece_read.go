@@ -47,8 +47,16 @@ func (p *pieceRead) readAnywhere(ctx context.Context, scopes []scope) (err error
 	if p.store == nil {
 		return p.readWithRows(ctx, scopes)
 	}
+	var local []scope
 	if !p.needsRows() {
 		scopes, err = p.readStored(ctx, scopes)
+		scopes = slices.DeleteFunc(scopes, func(selected scope) bool {
+			isLocal := !slices.ContainsFunc(p.planScope(selected), p.store.canPeerHave)
+			if isLocal {
+				local = append(local, selected)
+			}
+			return isLocal
+		})
 		// The node after the standby can still have a partition that a new node is copying.
 		for rank := 0; rank <= replicaCount && err == nil; rank++ {
 			scopes, err = p.readFromRank(ctx, scopes, rank, false)
@@ -60,7 +68,7 @@ func (p *pieceRead) readAnywhere(ctx context.Context, scopes []scope) (err error
 	if err != nil {
 		return err
 	}
-	return p.readWithRows(ctx, scopes)
+	return p.readWithRows(ctx, append(scopes, local...))
 }
 
 func (p *pieceRead) needsRows() bool {
@@ -153,7 +161,7 @@ func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map
 	}
 	var mutex sync.Mutex
 	identities, results := slices.Collect(maps.Keys(scans)), map[scanIdentity]scanResult{}
-	return results, admission.ForEach(ctx, len(identities), scanConcurrency, func(ctx context.Context, index int) error {
+	return results, admission.ForEach(ctx, len(scans), scanConcurrency, func(ctx context.Context, index int) error {
 		identity, scan := identities[index], scans[identities[index]]
 		slices.Sort(scan.Partitions)
 		slices.Sort(scan.Services)
@@ -183,7 +191,8 @@ func (p *pieceRead) readPlans(
 	tools.buffer.Reserve = p.memory.Reserve
 	for planIndex, plan := range plans {
 		addPiece := func(rangeIndex int, service string, piece summary.Piece) {
-			if planIndex == 0 && slices.ContainsFunc(plans[1:], func(other cellPlan) bool { return other.Service == service }) {
+			isOwnPlan := func(other cellPlan) bool { return other.Service == service }
+			if planIndex == 0 && slices.ContainsFunc(plans[1:], isOwnPlan) {
 				return
 			}
 			pieces := byService[service]

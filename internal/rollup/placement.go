@@ -52,8 +52,13 @@ type placement struct {
 
 	mutex    sync.Mutex
 	failures map[model.NodeID]time.Time
-	members  []model.Peer
+	members  []member
 	ranks    *[PartitionCount][]model.Peer
+}
+
+type member struct {
+	model.Peer
+	isDraining bool
 }
 
 // assignment is the placement at one moment. It is immutable.
@@ -73,12 +78,12 @@ func (p *placement) reportFailure(node model.NodeID) {
 
 func (p *placement) getAssignment() (current assignment) {
 	nodes := p.listNodes()
-	members := make([]model.Peer, 0, len(nodes))
+	members := make([]member, 0, len(nodes))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, node := range nodes {
 		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !node.Lost {
-			members = append(members, node.Peer)
+			members = append(members, member{node.Peer, node.Draining})
 		}
 		if failedAt, found := p.failures[node.ID]; !node.Up || found && time.Since(failedAt) < suspicionDuration {
 			current.unhealthy = append(current.unhealthy, node.ID)
@@ -91,14 +96,23 @@ func (p *placement) getAssignment() (current assignment) {
 	return current
 }
 
-func rankNodes(members []model.Peer) *[PartitionCount][]model.Peer {
+// rankNodes puts a draining node right after the replicas, so that they can copy its partitions.
+func rankNodes(members []member) *[PartitionCount][]model.Peer {
 	ranks, sorted := new([PartitionCount][]model.Peer), slices.Clone(members)
 	for partition := range ranks {
 		key := []byte{byte(partition), byte(partition >> 8)}
-		slices.SortFunc(sorted, func(left, right model.Peer) int {
+		slices.SortFunc(sorted, func(left, right member) int {
 			return cmp.Compare(xxh3.HashSeed(key, uint64(left.ID)), xxh3.HashSeed(key, uint64(right.ID)))
 		})
-		ranks[partition] = slices.Clone(sorted[:min(len(sorted), rankedNodeCount)])
+		var replicas, others []model.Peer
+		for _, node := range sorted {
+			if len(replicas) < replicaCount && !node.isDraining {
+				replicas = append(replicas, node.Peer)
+			} else if len(others) < rankedNodeCount-replicaCount {
+				others = append(others, node.Peer)
+			}
+		}
+		ranks[partition] = slices.Concat(replicas, others)
 	}
 	return ranks
 }
@@ -113,8 +127,10 @@ func (a assignment) listHealthyNodes(partition Partition, rankCount int) []model
 
 // findRank returns the index of node among those of partition, or rankedNodeCount.
 func (a assignment) findRank(partition Partition, node model.NodeID) int {
-	if rank := slices.IndexFunc(a.ranks[partition], func(ranked model.Peer) bool { return ranked.ID == node }); rank >= 0 {
-		return rank
+	for rank, ranked := range a.ranks[partition] {
+		if ranked.ID == node {
+			return rank
+		}
 	}
 	return rankedNodeCount
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -37,74 +38,103 @@ func (c cellPlan) hasMissingCells() bool { return c.missing != nil }
 // plan does not apply to those services.
 func (p *pieceRead) planScope(selected scope) []cellPlan {
 	var views []view
+	var floors layerFloors
 	if p.store != nil {
-		if r := p.store.replicas[selected.Partition].Load(); r != nil {
-			views = r.listViews(p.snapshot.Tenant, p.snapshot.Epoch.Number)
-		}
+		views, floors = p.store.listViews(p.snapshot, selected.Partition)
 	}
 	if len(views) == 0 {
-		return []cellPlan{p.planCells(nil, selected)}
+		return []cellPlan{p.planCells(nil, nil, selected)}
 	}
-	best := p.planView(&views[0], selected)
+	best := p.planView(&views[0], &floors, selected)
 	for index := 1; index < len(views) && slices.ContainsFunc(best, cellPlan.hasMissingCells); index++ {
-		if plans := p.planView(&views[index], selected); !slices.ContainsFunc(plans, cellPlan.hasMissingCells) {
+		plans := p.planView(&views[index], &floors, selected)
+		if !slices.ContainsFunc(plans, cellPlan.hasMissingCells) {
 			best = plans
 		}
 	}
 	return best
 }
 
-func (p *pieceRead) planView(source *view, selected scope) []cellPlan {
-	plans := []cellPlan{p.planCells(source, selected)}
+// listViews is replica.listViews, with the floors that apply to its result. A floor rises before a view loses cells,
+// and falls after a view has gained gaps.
+func (s *Store) listViews(snapshot catalog.Snapshot, partition Partition) (views []view, floors layerFloors) {
+	for r := s.replicas[partition].Load(); r != nil; {
+		previous := s.floors.Load()
+		views, floors = r.listViews(snapshot.Tenant, snapshot.Epoch.Number), s.getFloors(snapshot.Tenant)
+		if s.floors.Load() == previous {
+			break
+		}
+	}
+	return views, floors
+}
+
+func (p *pieceRead) planView(source *view, floors *layerFloors, selected scope) []cellPlan {
+	plans := []cellPlan{p.planCells(source, floors, selected)}
 	if selected.Service != segment.AllServices {
 		return plans
 	}
 	for _, gap := range source.gaps.SelectTenant(p.snapshot.Tenant) {
-		usesGap := func(cells storedCells) bool { return gap.Layers.Has(cells.layer) && gap.Times.Overlaps(cells.times) }
-		if gap.Service != plans[len(plans)-1].Service && slices.ContainsFunc(plans[0].stored, usesGap) {
-			plans = append(plans, p.planCells(source, scope{selected.Partition, gap.Service}))
+		usesGap := slices.ContainsFunc(plans[0].stored, func(cells storedCells) bool {
+			return gap.Layers.Has(cells.layer) && gap.Times.Overlaps(cells.times)
+		})
+		if usesGap && gap.Service != plans[len(plans)-1].Service {
+			plans = append(plans, p.planCells(source, floors, scope{selected.Partition, gap.Service}))
 		}
 	}
 	return plans
 }
 
-// planCells takes each cell that overlaps a gap from the next finer layer, and finally from rows. source can be nil.
-func (p *pieceRead) planCells(source *view, selected scope) cellPlan {
-	plan := cellPlan{scope: selected, tenant: p.snapshot.Tenant}
-	var floors layerFloors
-	if source != nil {
-		plan.source, floors = source, p.store.getFloors(plan.tenant)
-	}
+// planCells returns the plan of selected in source, which can be nil.
+func (p *pieceRead) planCells(source *view, floors *layerFloors, selected scope) cellPlan {
+	plan := cellPlan{scope: selected, tenant: p.snapshot.Tenant, source: source}
 	for rangeIndex, cells := range p.ranges {
 		if source != nil && cells.Layers&^segment.StoredLayers == 0 && cells.Times.Start >= slices.Max(floors[:]) &&
 			len(source.gaps.SelectTenant(plan.tenant)) == 0 && !source.segments.Overlaps(plan.tenant, cells.Times) {
 			continue // Most partitions of a small tenant are empty.
 		}
 		for layer := range cells.Layers.All() {
-			remaining := segment.NewTimeSet(cells.Times)
-			for source != nil && segment.StoredLayers.Has(layer) {
-				unusable := source.gaps.GetTimes(plan.tenant, selected.Service, layer).Union(getTimesBefore(floors[layer]))
-				if len(unusable) > 0 {
-					unusable = remaining.Intersect(unusable).Align(layer.GetStepNanos())
-				}
-				for _, times := range remaining.Subtract(unusable) {
-					plan.stored = append(plan.stored, storedCells{rangeIndex, layer, times})
-				}
-				remaining = unusable
-				if len(remaining) == 0 || segment.FinestLayers.Has(layer) {
-					break
-				}
-				layer--
-			}
-			for _, times := range remaining {
-				if plan.missing == nil {
-					plan.missing = make([][]missingCells, len(p.ranges))
-				}
-				plan.missing[rangeIndex] = addMissingCells(plan.missing[rangeIndex], layer, times)
-			}
+			plan.addLayer(rangeIndex, layer, segment.NewTimeSet(cells.Times), floors)
 		}
 	}
 	return plan
+}
+
+// addLayer takes each cell of remaining that overlaps a gap from the next finer layer, and finally from rows.
+func (c *cellPlan) addLayer(rangeIndex int, layer segment.Layer, remaining segment.TimeSet, floors *layerFloors) {
+	if c.source != nil && segment.StoredLayers.Has(layer) {
+		unusable := c.source.gaps.GetTimes(c.tenant, c.Service, layer).Union(getTimesBefore(floors[layer]))
+		if len(unusable) > 0 {
+			unusable = remaining.Intersect(unusable).Align(layer.GetStepNanos())
+		}
+		for _, times := range remaining.Subtract(unusable) {
+			c.stored = append(c.stored, storedCells{rangeIndex, layer, times})
+		}
+		remaining = unusable
+		if len(remaining) > 0 && !segment.FinestLayers.Has(layer) {
+			c.addLayer(rangeIndex, layer-1, remaining, floors)
+			return
+		}
+	}
+	for _, times := range remaining {
+		for len(c.missing) <= rangeIndex {
+			c.missing = append(c.missing, nil)
+		}
+		c.missing[rangeIndex] = addMissingCells(c.missing[rangeIndex], layer, times)
+	}
+}
+
+// canPeerHave reports whether another replica can have a missing cell of plan. None has those that retention or a later
+// epoch has changed.
+func (s *Store) canPeerHave(plan cellPlan) bool {
+	if plan.source == nil {
+		return true
+	}
+	lacking := getTimesBefore(slices.Max(s.floors.Load()[:]))
+	for _, gap := range plan.source.replica.getNewestView().gaps.SelectTenant(plan.tenant) {
+		lacking = lacking.Union(gap.Times)
+	}
+	isLacking := func(cells missingCells) bool { return lacking.Overlaps(cells.times) }
+	return slices.ContainsFunc(slices.Concat(plan.missing...), isLacking)
 }
 
 func addMissingCells(missing []missingCells, layer segment.Layer, times model.TimeRange) []missingCells {

@@ -77,7 +77,9 @@ func (r *Reader) Read(ctx context.Context, snapshot catalog.Snapshot, request Re
 		summaries = append(summaries, decoded)
 		return nil
 	})
-	slices.SortFunc(summaries, func(left, right *summary.Summary) int { return cmp.Compare(left.Service, right.Service) })
+	slices.SortFunc(summaries, func(left, right *summary.Summary) int {
+		return cmp.Compare(left.Service, right.Service)
+	})
 	return summaries, err
 }
 
@@ -108,7 +110,8 @@ func (r *Reader) ListServices(
 }
 
 func (r *Reader) decodeEach(
-	ctx context.Context, snapshot catalog.Snapshot, request Request, isRetained bool, visit func(*summary.Summary) error,
+	ctx context.Context, snapshot catalog.Snapshot, request Request, isRetained bool,
+	visit func(*summary.Summary) error,
 ) error {
 	if err := request.Grids.Validate(); err != nil {
 		return err

@@ -66,7 +66,8 @@ func estimateRows(plan catalog.Plan, tenant string, times model.TimeRange) (rowC
 	for _, part := range plan.Parts {
 		for _, rows := range part.Segments {
 			if shared := rows.Times.Intersect(times); rows.Tenant == tenant && !shared.IsEmpty() {
-				rowCount += float64(rows.RowCount) * float64(shared.End-shared.Start) / float64(uint64(rows.Times.End-rows.Times.Start))
+				share := float64(shared.End-shared.Start) / float64(uint64(rows.Times.End-rows.Times.Start))
+				rowCount += share * float64(rows.RowCount)
 			}
 		}
 	}
@@ -106,7 +107,9 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 			r.finishRebuild(rebuilt[partition])
 		}
 	}()
-	scopes := slices.DeleteFunc(slices.Clone(j.scopes), func(selected scope) bool { return replicas[selected.Partition] == nil })
+	scopes := slices.DeleteFunc(slices.Clone(j.scopes), func(selected scope) bool {
+		return replicas[selected.Partition] == nil
+	})
 	if len(scopes) == 0 {
 		return nil
 	}
@@ -142,8 +145,9 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 	erasures := map[Partition]segment.Regions{}
 	for _, selected := range scopes {
 		if !slices.Contains(unread, selected) {
-			erasure := segment.Region{Tenant: j.tenant, Service: selected.Service, Layers: j.layers, Times: segment.TimeSet{times}}
-			erasures[selected.Partition] = erasures[selected.Partition].Add(&erasure)
+			erasures[selected.Partition] = erasures[selected.Partition].Add(&segment.Region{
+				Tenant: j.tenant, Service: selected.Service, Layers: j.layers, Times: segment.TimeSet{times},
+			})
 		}
 	}
 	for partition, erased := range erasures {

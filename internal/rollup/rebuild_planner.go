@@ -17,8 +17,8 @@ import (
 
 const (
 	gapsMethod = "rollup.gaps.v1"
-	// eagerRebuildNanos covers the baselines that an investigation chooses. An older gap is rebuilt from rows only after
-	// a read has needed it, because all of them together would read the whole object store.
+	// eagerRebuildNanos covers the baselines that an investigation chooses. An older gap is rebuilt from rows only
+	// after a read has needed it, because all of them together would read the whole object store.
 	eagerRebuildNanos = 8 * 24 * summary.HourNanos
 	// maxStageTime bounds each stage of a round, so that coarse layers and new gaps do not wait for a long history.
 	maxStageTime = 10 * time.Second
@@ -40,8 +40,8 @@ func (s *Store) noteMissingCells(tenant string, times model.TimeRange) {
 	s.demandMutex.Lock()
 	defer s.demandMutex.Unlock()
 	const maxRangeCount = 256
-	if s.demands == nil || len(s.demands[tenant]) >= maxRangeCount {
-		s.demands = map[string]segment.TimeSet{}
+	if len(s.demands[tenant]) >= maxRangeCount {
+		delete(s.demands, tenant)
 	}
 	s.demands[tenant] = s.demands[tenant].Union(segment.TimeSet{times}.Align(summary.FiveMinuteNanos))
 }
@@ -96,7 +96,8 @@ func (s *Store) listPeerReplicas(ctx context.Context, replicas []*replica) map[P
 	for node, partitions := range byNode {
 		calls.Go(func() {
 			// A node that fails to answer is no source.
-			response, _ := rpc.Invoke[[]Partition, gapsResponse](ctx, s.options.Transport, node, rpc.Bulk, gapsMethod, partitions)
+			response, _ := rpc.Invoke[[]Partition, gapsResponse](ctx, s.options.Transport, node, rpc.Bulk, gapsMethod,
+				partitions)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for partition, gaps := range response.Gaps {
@@ -116,8 +117,8 @@ func (s *Store) rebuildInBackground(ctx context.Context) error {
 	return cmp.Or(err, admission.Sleep(ctx, time.Since(start)))
 }
 
-// rebuildGaps runs one round, from the finest layers to the coarsest. isExhaustive lifts maxStageTime, and does not wait
-// for preferred replicas.
+// rebuildGaps runs one round, from the finest layers to the coarsest. isExhaustive lifts maxStageTime, and does not
+// wait for preferred replicas.
 func (s *Store) rebuildGaps(ctx context.Context, isExhaustive bool) (err error) {
 	s.rebuildMutex.Lock()
 	defer s.rebuildMutex.Unlock()
@@ -198,47 +199,70 @@ func (p *rebuildPlanner) planJobs(layers segment.Layers) []*rebuildJob {
 	})
 }
 
-// planGap prefers, for each layer, the next finer layer, then another replica, and then the rows.
+// gapLayer is one layer of a gap.
+type gapLayer struct {
+	*segment.Region
+	layer segment.Layer
+}
+
+func (g gapLayer) alignTimes(times segment.TimeSet) segment.TimeSet {
+	return times.Align(max(g.layer.GetStepNanos(), summary.MinuteNanos))
+}
+
+// findLackingCells returns the cells that the layer source of a replica with gaps and floors cannot provide.
+func (g gapLayer) findLackingCells(gaps segment.Regions, floors *layerFloors, source segment.Layer) segment.TimeSet {
+	times := gaps.GetTimes(g.Tenant, g.Service, source).Union(getTimesBefore(floors[source]))
+	for _, other := range gaps.SelectTenant(g.Tenant) {
+		if g.Service == segment.AllServices && other.Layers.Has(source) {
+			times = times.Union(other.Times)
+		}
+	}
+	return g.alignTimes(times)
+}
+
+// planGap returns one job for each source and set of times, with all layers that have them.
 func (p *rebuildPlanner) planGap(
 	partition Partition, gaps segment.Regions, gap *segment.Region, layers segment.Layers,
 ) (jobs []*rebuildJob) {
-	floors, isLeftToPeer := p.getFloors(gap.Tenant), false
 	for layer := range (gap.Layers & layers).All() {
-		getUnusable := func(gaps segment.Regions, floors *layerFloors, source segment.Layer) segment.TimeSet {
-			times := gaps.GetTimes(gap.Tenant, gap.Service, source).Union(getTimesBefore(floors[source]))
-			for _, other := range gaps.SelectTenant(gap.Tenant) {
-				if gap.Service == segment.AllServices && other.Layers.Has(source) {
-					times = times.Union(other.Times)
+		p.assignSources(partition, gaps, gapLayer{gap, layer}, func(source rebuildSource, times segment.TimeSet) {
+			for _, job := range jobs {
+				if job.node == source.node && job.usesRows == source.usesRows && slices.Equal(job.times, times) {
+					job.layers |= 1 << layer
+					return
 				}
 			}
-			return times.Align(max(layer.GetStepNanos(), summary.MinuteNanos))
-		}
-		remaining := gap.Times.Align(max(layer.GetStepNanos(), summary.MinuteNanos)).Subtract(getUnusable(nil, &floors, layer))
-		addJob := func(source rebuildSource, times segment.TimeSet) {
-			remaining = remaining.Subtract(times)
-			index := slices.IndexFunc(jobs, func(job *rebuildJob) bool {
-				return job.node == source.node && job.usesRows == source.usesRows && slices.Equal(job.times, times)
-			})
-			if index >= 0 {
-				jobs[index].layers |= 1 << layer
-			} else if len(times) > 0 {
-				source.tenant, source.layers, source.isPartition = gap.Tenant, 1<<layer, gap.Service == segment.AllServices
-				jobs = append(jobs, &rebuildJob{source, []scope{{partition, gap.Service}}, times})
-			}
-		}
-		if !segment.FinestLayers.Has(layer) {
-			addJob(rebuildSource{}, remaining.Subtract(getUnusable(gaps, &floors, layer-1)))
-		}
-		for _, peer := range p.peers[partition] {
-			addJob(rebuildSource{node: peer.node, partition: partition}, remaining.Subtract(getUnusable(peer.gaps, peer.floors, layer)))
-			isLeftToPeer = isLeftToPeer || peer.isPreferred && !p.isExhaustive
-		}
-		if !segment.FinestLayers.Has(layer) { // The rest waits for the finer layer, where that is kept.
-			remaining = remaining.Intersect(getUnusable(nil, &floors, layer-1))
-		}
-		if !isLeftToPeer && len(remaining) > 0 {
-			addJob(rebuildSource{usesRows: true}, remaining.Intersect(p.getDueTimes(gap.Tenant)))
-		}
+			source.tenant, source.layers, source.isPartition = gap.Tenant, 1<<layer, gap.Service == segment.AllServices
+			jobs = append(jobs, &rebuildJob{source, []scope{{partition, gap.Service}}, times})
+		})
 	}
 	return jobs
+}
+
+// assignSources prefers the next finer layer, then another replica, and then the rows.
+func (p *rebuildPlanner) assignSources(
+	partition Partition, gaps segment.Regions, gap gapLayer, assign func(rebuildSource, segment.TimeSet),
+) {
+	floors, isFinest, isLeftToPeer := p.getFloors(gap.Tenant), segment.FinestLayers.Has(gap.layer), false
+	remaining := gap.alignTimes(gap.Times).Subtract(gap.findLackingCells(nil, &floors, gap.layer))
+	takeTimes := func(source rebuildSource, times segment.TimeSet) {
+		if len(times) > 0 {
+			remaining = remaining.Subtract(times)
+			assign(source, times)
+		}
+	}
+	if !isFinest {
+		takeTimes(rebuildSource{}, remaining.Subtract(gap.findLackingCells(gaps, &floors, gap.layer-1)))
+	}
+	for _, peer := range p.peers[partition] {
+		lacking := gap.findLackingCells(peer.gaps, peer.floors, gap.layer)
+		takeTimes(rebuildSource{node: peer.node, partition: partition}, remaining.Subtract(lacking))
+		isLeftToPeer = isLeftToPeer || peer.isPreferred && !p.isExhaustive
+	}
+	if !isFinest { // The rest waits for the finer layer, where that is kept.
+		remaining = remaining.Intersect(gap.findLackingCells(nil, &floors, gap.layer-1))
+	}
+	if !isLeftToPeer && len(remaining) > 0 {
+		takeTimes(rebuildSource{usesRows: true}, remaining.Intersect(p.getDueTimes(gap.Tenant)))
+	}
 }

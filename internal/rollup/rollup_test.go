@@ -48,7 +48,8 @@ func generateBatch(random *rand.Rand, timeNanos int64) *block.Block {
 				"duration_ns": random.Int64N(1e9), "attr.peer.service": testServices[random.IntN(2)],
 			}
 		case model.Logs:
-			rows[index] = blocktest.Row{"body": []string{"started", "failed"}[index%2], "severity_number": random.IntN(22)}
+			rows[index] = blocktest.Row{"body": []string{"started", "failed"}[index%2],
+				"severity_number": random.IntN(22)}
 		case model.Metrics:
 			rows[index] = blocktest.Row{
 				"name": []string{"errors_total", "process_cpu_seconds_total", "widgets_total"}[random.IntN(3)],
@@ -193,7 +194,8 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 					c.nowNanos += random.Int64N(int64(12 * time.Second))
 					c.appendBatch(random.IntN(testShardCount), generateBatch(random, c.nowNanos))
 				case choice < 39: // Late, or from a clock that is ahead.
-					c.appendBatch(0, generateBatch(random, c.nowNanos+int64(time.Minute)-random.Int64N(int64(15*time.Minute))))
+					c.appendBatch(0, generateBatch(random,
+						c.nowNanos+int64(time.Minute)-random.Int64N(int64(15*time.Minute))))
 				case choice < 54:
 					epochs = append(epochs, c.sealEpoch())
 				case choice < 57:
@@ -224,6 +226,9 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 						c.startStore(index, store.options)
 					} else {
 						c.damageFile(random, store)
+					}
+					if seed%3 == 0 {
+						c.diskBytes = random.Int64N(2) << 30
 					}
 				case choice < 83 && len(c.stores) < 5:
 					c.addNode()
@@ -293,7 +298,8 @@ func TestOldRowsWithoutRollupsAreRebuiltAfterARead(t *testing.T) {
 	dataNanos := c.nowNanos
 	c.nowNanos += 2 * eagerRebuildNanos
 	c.completeAll()
-	grid := summary.NewGrid(model.TimeRange{Start: dataNanos - summary.HourNanos, End: dataNanos + 1}, summary.HourNanos)
+	grid := summary.NewGrid(model.TimeRange{Start: dataNanos - summary.HourNanos, End: dataNanos + 1},
+		summary.HourNanos)
 	request := Request{Partitions: ListPartitions(), Grids: summary.Grids{grid}, Tables: summary.Health}
 	c.verifyRead(c.stores[0], catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}, request)
 	if c.countRowScans() == 0 {
@@ -319,6 +325,11 @@ func TestDiskLimitAndRetentionShrinkTheFiles(t *testing.T) {
 	for range 20 {
 		c.verifyRead(store, snapshot, generateRequest(random, dataNanos))
 	}
+	c.diskBytes = math.MaxInt64
+	c.completeAll()
+	c.completeAll()
+	c.nowNanos = dataNanos
+	c.verifyStoredReads()
 	c.expireParts(func(*catalog.Part) bool { return true })
 	c.completeAll()
 	if actual := store.measureSegments().diskBytes; actual != 0 {
@@ -338,7 +349,8 @@ func (c *testCluster) verifyCount(random *rand.Rand, store *Store, snapshot cata
 	if random.IntN(2) == 0 {
 		request.End = request.Start + 1 + model.Time(random.Int64N(2*summary.HourNanos))
 	}
-	fields := [...][]string{model.Traces: {"service"}, model.Logs: {"template", "host"}, model.Metrics: {"host", "service"}}
+	fields := [...][]string{model.Traces: {"service"}, model.Logs: {"template", "host"},
+		model.Metrics: {"host", "service"}}
 	request.GroupBy = fields[request.Signal][random.IntN(2):][:random.IntN(2)*min(len(fields[request.Signal])-1, 1)]
 	if request.Signal == model.Traces {
 		request.Filter = []query.Filter{{Field: "status", Op: query.OpNotEqual, Value: "error"}}[:random.IntN(2)]

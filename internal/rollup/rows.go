@@ -52,7 +52,9 @@ func compileSelector(encoded []byte) (selector query.Selector, err error) {
 			_, found := slices.BinarySearch(argument.Partitions, GetPartition(argument.Tenant, service))
 			return found
 		}
-		selector.MatchOrigin = func(origin []byte) bool { return selector.MatchService(string(block.GetOriginService(origin))) }
+		selector.MatchOrigin = func(origin []byte) bool {
+			return selector.MatchService(string(block.GetOriginService(origin)))
+		}
 	}
 	selector.Reduce = func(_ context.Context, rows *block.Block) (encoded []byte, _ error) {
 		for _, partial := range summary.Build(rows, 0, rows.RowCount, argument.Tables) {
@@ -176,7 +178,9 @@ func mergeTables(merger *summary.Merger, pieces []summary.Piece) (merged []summa
 }
 
 // appendSelectedPieces appends the cells of pieces that are in tables and times.
-func appendSelectedPieces(selected, pieces []summary.Piece, tables summary.Tables, times model.TimeRange) []summary.Piece {
+func appendSelectedPieces(
+	selected, pieces []summary.Piece, tables summary.Tables, times model.TimeRange,
+) []summary.Piece {
 	for _, piece := range pieces {
 		piece.Times = piece.Times.Intersect(times)
 		if piece.Table&tables != 0 && !piece.Times.IsEmpty() {

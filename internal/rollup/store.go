@@ -95,7 +95,7 @@ func NewStore(options Options) *Store {
 	s.directory = segment.NewDirectory(options.Directory, s.getMemoryShare(indexPercent))
 	s.logPartials = cache.New[model.LogRange, *logPartials](s.getMemoryShare(partialPercent))
 	s.floors.Store(newLayerFloors())
-	s.followRequests = make(chan struct{}, 1)
+	s.followRequests, s.demands = make(chan struct{}, 1), map[string]segment.TimeSet{}
 	s.progress.Store(new(make(chan struct{})))
 	s.registerMetrics()
 	options.Transport.Handle(partialsMethod, s.handlePartials)
@@ -129,7 +129,8 @@ func (s *Store) Run(ctx context.Context) {
 }
 
 func (s *Store) repeatTask(
-	ctx context.Context, name string, interval time.Duration, requests <-chan struct{}, task func(context.Context) error,
+	ctx context.Context, name string, interval time.Duration, requests <-chan struct{},
+	task func(context.Context) error,
 ) {
 	const warningInterval = time.Minute
 	var warnedAt time.Time
@@ -167,13 +168,15 @@ func (s *Store) listReplicas() (replicas []*replica) {
 
 const completeMethod = "rollup.complete.v1"
 
-// CompleteAll makes each healthy node advance to the newest epoch, rebuild the gaps that are due and write a checkpoint.
+// CompleteAll makes each healthy node advance to the newest epoch, rebuild the gaps that are due and write a
+// checkpoint.
 func (s *Store) CompleteAll(ctx context.Context) error {
 	state := s.options.Catalog.State()
 	nodes := state.ListNodes()
 	return admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
 		if node := nodes[index]; node.Up {
-			_, err = rpc.Invoke[uint64, struct{}](ctx, s.options.Transport, node.Peer, rpc.Bulk, completeMethod, state.GetIndex())
+			_, err = rpc.Invoke[uint64, struct{}](ctx, s.options.Transport, node.Peer, rpc.Bulk, completeMethod,
+				state.GetIndex())
 		}
 		return err
 	})

@@ -150,7 +150,8 @@ func (s *Segment) readIndex(file *os.File) (entries []entry, err error) {
 		return previous
 	}
 	for next := (entry{}); len(reader.Remaining()) > 0; next.offset += int64(next.sizeBytes) {
-		next.tenant, next.service, next.layer = readName(next.tenant), readName(next.service), Layer(reader.ReadUvarint())
+		next.tenant, next.service = readName(next.tenant), readName(next.service)
+		next.layer = Layer(reader.ReadUvarint())
 		next.times.Start = reader.ReadVarint() * next.layer.GetStepNanos()
 		next.times.End = next.times.Start + int64(reader.ReadUvarint())*next.layer.GetStepNanos()
 		next.chunkStart = model.FloorTime(next.times.Start, next.layer.getChunkNanos())

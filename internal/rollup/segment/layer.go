@@ -37,7 +37,8 @@ type Layers uint64
 
 var (
 	// StoredLayers is the layers that segments hold. The others are derived from rows on each read.
-	StoredLayers = GetLayers(summary.AllTables&^summary.OtherMetrics) &^ SelectLayers(summary.Metrics, summary.BucketNanos)
+	StoredLayers = GetLayers(summary.AllTables&^summary.OtherMetrics) &^
+		SelectLayers(summary.Metrics, summary.BucketNanos)
 	// FinestLayers has the finest stored layer of each table. Each other stored layer l is the sum of l-1.
 	FinestLayers = StoredLayers &^ (StoredLayers << 1 &^ SelectLayers(summary.AllTables, summary.BucketNanos))
 )

@@ -74,7 +74,9 @@ func compareKeys(left, right *entryKey) int {
 }
 
 func sortEntries(entries []entry) {
-	sort.Slice(entries, func(left, right int) bool { return compareKeys(&entries[left].entryKey, &entries[right].entryKey) < 0 })
+	sort.Slice(entries, func(left, right int) bool {
+		return compareKeys(&entries[left].entryKey, &entries[right].entryKey) < 0
+	})
 }
 
 // IsFile reports whether s is stored in a file.
@@ -226,7 +228,9 @@ func (s *Segment) appendSelectedEntries(selected, entries []entry, selector Sele
 		first.chunkStart = model.FloorTime(selector.Times.Start, selector.Layer.getChunkNanos())
 		lastChunkStart = selector.Times.End - 1
 	}
-	index := sort.Search(len(entries), func(index int) bool { return compareKeys(&entries[index].entryKey, &first) >= 0 })
+	index := sort.Search(len(entries), func(index int) bool {
+		return compareKeys(&entries[index].entryKey, &first) >= 0
+	})
 	for ; index < len(entries); index++ {
 		candidate := &entries[index]
 		if candidate.layer != first.layer || candidate.chunkStart > lastChunkStart || candidate.tenant != first.tenant {

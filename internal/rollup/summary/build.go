@@ -170,7 +170,8 @@ func (b *builder) newPosition(originCode uint32, number int64) position {
 	activityOffset := b.activityOffsets.findSlot(uint64(found.serviceIndex)<<32 | uint64(uint32(number)))
 	if *activityOffset == 0 {
 		*activityOffset = b.addCell(&service.slots, Activity, b.addBufferedKey(appendRoleKey(b.buffer, 0)), number)
-		service.times = service.times.Union(model.TimeRange{Start: number * BucketNanos, End: (number + 1) * BucketNanos})
+		bucket := model.TimeRange{Start: number * BucketNanos, End: (number + 1) * BucketNanos}
+		service.times = service.times.Union(bucket)
 	}
 	instanceOffset := b.addCell(&service.slots, Instances, found.instanceKey, number)
 	return position{found, originCode, number, *activityOffset, instanceOffset}
@@ -214,7 +215,8 @@ func (b *builder) addSpans() {
 		class := reader.ReadClass(row)
 		if class.Index == len(keys) {
 			keys = append(keys, operationKeys{
-				b.addBufferedKey(appendOperationKey(b.buffer, class)), b.addBufferedKey(appendRoleKey(b.buffer, class.Role)),
+				b.addBufferedKey(appendOperationKey(b.buffer, class)),
+				b.addBufferedKey(appendRoleKey(b.buffer, class.Role)),
 				b.addBufferedKey(appendPeerKey(b.buffer, class.Peer)),
 			})
 		}

@@ -50,7 +50,8 @@ func (c *Combiner) AppendPieces(
 	pieces []Piece, partials []Partial, streams *Streams, metricStepNanos int64,
 ) ([]Piece, error) {
 	defer c.set.reset()
-	c.inputs, c.contexts, c.healthKeys, c.healthSlots = c.inputs[:0], c.contexts[:0], c.healthKeys[:0], c.healthSlots[:0]
+	c.inputs, c.contexts = c.inputs[:0], c.contexts[:0]
+	c.healthKeys, c.healthSlots = c.healthKeys[:0], c.healthSlots[:0]
 	var pointTimes model.TimeRange
 	for _, partial := range partials {
 		reader := wire.NewReader(partial.Data)
@@ -101,7 +102,8 @@ func (c *Combiner) addPointInput(encoded []byte) error {
 	reader, firstContext, firstKey := wire.NewReader(encoded), len(c.contexts), len(c.healthKeys)
 	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
 		timeNanos, kind, argument := list.ReadUint64(), list.ReadUvarint(), list.ReadUvarint()
-		c.contexts = append(c.contexts, exportState{pointContext{int64(timeNanos), pointKind(kind), argument}, math.MaxUint32})
+		c.contexts = append(c.contexts, exportState{pointContext{int64(timeNanos), pointKind(kind), argument},
+			math.MaxUint32})
 	}
 	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
 		c.healthKeys = append(c.healthKeys, c.health.addKey(list.ReadBytes()))

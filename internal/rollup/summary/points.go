@@ -187,7 +187,8 @@ func (b *builder) appendPoints(buffer []byte, references []uint64) []byte {
 	}
 	sizeBytes := countVarintBytes(uint64(len(b.contexts))) + len(b.contexts) +
 		countVarintBytes(uint64(len(b.healthKeys))) + len(b.healthKeys) + len(b.encoder.encoded)
-	buffer = wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(buffer, uint64(sizeBytes)), b.contexts), b.healthKeys)
+	buffer = binary.AppendUvarint(buffer, uint64(sizeBytes))
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, b.contexts), b.healthKeys)
 	return append(buffer, b.encoder.encoded...)
 }
 

@@ -70,7 +70,8 @@ func TestSpansAreClassifiedByTheConventions(t *testing.T) {
 		newSpan(semconv.KindClient, "SELECT", blocktest.Row{"attr.db.system": "postgresql", "status": 2}),
 	)
 	requests := actual.Requests[1]
-	expectEqual(t, "requests", []int64{requests.Count, requests.FailureCount, requests.RejectionCount}, []int64{3, 1, 1})
+	expectEqual(t, "requests", []int64{requests.Count, requests.FailureCount, requests.RejectionCount},
+		[]int64{3, 1, 1})
 	expectEqual(t, "adjusted count", requests.GetAdjustedCount(), 6.0)
 	expectEqual(t, "bin", requests.Histogram[summary.GetBin(summary.GetLevel(8e6))], int64(3))
 	expectEqual(t, "failed calls", actual.Calls[1].FailureCount, int64(1))
@@ -82,7 +83,8 @@ func TestSpansAreClassifiedByTheConventions(t *testing.T) {
 		{Role: semconv.RoleOutbound, Kind: semconv.KindClient, Name: "SELECT", Peer: peer, Cells: actual.Calls},
 	})
 	instance := actual.Instances[0]
-	expectEqual(t, "instance", fmt.Sprint(instance.Namespace, instance.Host, instance.Cells[1].RequestCount), "shophost3")
+	expectEqual(t, "instance", fmt.Sprint(instance.Namespace, instance.Host, instance.Cells[1].RequestCount),
+		"shophost3")
 }
 
 func newCounterPoint(seconds int, host string, value float64) blocktest.Row {
@@ -104,7 +106,8 @@ func TestCounterIncreases(t *testing.T) {
 		expectedIntervals int64
 	}{
 		{"first point", []blocktest.Row{newCounterPoint(420, "a", 900)}, 0, 0},
-		{"predecessor in an earlier cell", []blocktest.Row{newCounterPoint(420, "a", 9), newCounterPoint(60, "a", 2)}, 7, 1},
+		{"predecessor in an earlier cell", []blocktest.Row{newCounterPoint(420, "a", 9), newCounterPoint(60, "a", 2)},
+			7, 1},
 		{"predecessor too old", []blocktest.Row{newCounterPoint(59, "a", 2), newCounterPoint(420, "a", 9)}, 0, 0},
 		{"reset", []blocktest.Row{newCounterPoint(420, "a", 90), newCounterPoint(430, "a", 4.5)}, 4.5, 1},
 		{"new host", []blocktest.Row{
@@ -148,7 +151,8 @@ func TestGaugesKeepTheirExtremesAndTables(t *testing.T) {
 	}
 	actual := summarizeRows(t, model.Metrics, newPoint("kafka_consumergroup_lag", "0", -2.5),
 		newPoint("kafka_consumergroup_lag", "1", 4000), newPoint("cart.items", "0", 0), newPoint("build_info", "0", 1))
-	expectEqual(t, "series", []int{len(actual.HealthMetrics), len(actual.Metrics), len(actual.OtherMetrics)}, []int{1, 2, 1})
+	expectEqual(t, "series", []int{len(actual.HealthMetrics), len(actual.Metrics), len(actual.OtherMetrics)},
+		[]int{1, 2, 1})
 	expectEqual(t, "labels", actual.Metrics[1].Labels, []summary.Label{{Key: "partition", Value: "1"}})
 	cells := actual.HealthMetrics[0].Cells
 	expectEqual(t, "values", []float64{cells[0].GetMin(), cells[0].GetMax(), cells[0].GetSum(), cells[1].GetMin()},
@@ -157,7 +161,8 @@ func TestGaugesKeepTheirExtremesAndTables(t *testing.T) {
 
 func generateLogs(random *rand.Rand, count int) (rows []blocktest.Row) {
 	for index := range count {
-		// The first group overflows in single buckets, the second only in longer cells, and the third overflows its class.
+		// The first group overflows in single buckets, the second only in longer cells, and the third overflows its
+		// class.
 		template, seconds := fmt.Sprint("login failed for user", index), random.IntN(30)
 		switch index % 4 {
 		case 1:
@@ -174,7 +179,8 @@ func generateLogs(random *rand.Rand, count int) (rows []blocktest.Row) {
 
 func TestOverflowIsConfinedToItsGroup(t *testing.T) {
 	totals := map[string]int64{}
-	for _, template := range summarizeRows(t, model.Logs, generateLogs(rand.New(rand.NewPCG(1, 1)), 2400)...).Templates {
+	rows := generateLogs(rand.New(rand.NewPCG(1, 1)), 2400)
+	for _, template := range summarizeRows(t, model.Logs, rows...).Templates {
 		for _, count := range template.Cells {
 			totals[fmt.Sprint(template.Text, "/", template.IsOverflow)] += count
 		}
@@ -192,8 +198,10 @@ func TestSummaryDoesNotDependOnPiecesOrMerges(t *testing.T) {
 			point["attr.code"], point["attr.route"] = 200+300*random.IntN(2), random.IntN(3)
 			rows[model.Metrics] = append(rows[model.Metrics], point)
 			rows[model.Traces] = append(rows[model.Traces], blocktest.Row{
-				"time": getTime(random.IntN(600)), "kind": random.IntN(6), "name": fmt.Sprint("operation", random.IntN(4)),
-				"duration_ns": random.Int64N(1e9), "status": random.IntN(3), "attr.peer.service": fmt.Sprint("peer", index%3),
+				"time": getTime(random.IntN(600)), "kind": random.IntN(6),
+				"name":        fmt.Sprint("operation", random.IntN(4)),
+				"duration_ns": random.Int64N(1e9), "status": random.IntN(3),
+				"attr.peer.service": fmt.Sprint("peer", index%3),
 			})
 		}
 		var whole, divided []summary.Piece
@@ -206,8 +214,10 @@ func TestSummaryDoesNotDependOnPiecesOrMerges(t *testing.T) {
 		}
 		for _, step := range []int64{summary.BucketNanos, summary.MinuteNanos, summary.FiveMinuteNanos} {
 			divided = mergeRandomly(t, random, divided, step)
-			first := summary.Grid{StartNanos: startNanos + step*random.Int64N(2), StepNanos: step, CellCount: 1 + random.IntN(9)}
-			second := summary.Grid{StartNanos: startNanos + summary.FiveMinuteNanos, StepNanos: step, CellCount: random.IntN(3)}
+			first := summary.Grid{StartNanos: startNanos + step*random.Int64N(2), StepNanos: step,
+				CellCount: 1 + random.IntN(9)}
+			second := summary.Grid{StartNanos: startNanos + summary.FiveMinuteNanos, StepNanos: step,
+				CellCount: random.IntN(3)}
 			if !reflect.DeepEqual(decodePieces(t, divided, first, second), decodePieces(t, whole, first, second)) {
 				t.Fatalf("seed=%d step_nanos=%d: the merged pieces have another summary than the rows", seed, step)
 			}
@@ -218,7 +228,9 @@ func TestSummaryDoesNotDependOnPiecesOrMerges(t *testing.T) {
 func mergeRandomly(t *testing.T, random *rand.Rand, pieces []summary.Piece, stepNanos int64) (merged []summary.Piece) {
 	var merger summary.Merger
 	for table := range summary.AllTables.All() {
-		selected := slices.DeleteFunc(slices.Clone(pieces), func(piece summary.Piece) bool { return piece.Table != table })
+		selected := slices.DeleteFunc(slices.Clone(pieces), func(piece summary.Piece) bool {
+			return piece.Table != table
+		})
 		for inputs := range slices.Chunk(selected, 1+random.IntN(30)) {
 			var err error
 			merged, err = merger.AppendMerged(merged, inputs, stepNanos, stepNanos*random.Int64N(4))
