@@ -19,7 +19,8 @@ func (f *fixture) sealWithClockOffset(elapsed, offset time.Duration) {
 func (f *fixture) isExpired(age, offset time.Duration) bool {
 	end := f.getTrueTime() - int64(age)
 	return f.state.GetExpiry(f.getTrueTime() + int64(offset)).Includes(&Part{
-		Kind: Rewritten, Times: model.TimeRange{Start: end - 1, End: end}, Segments: []model.Segment{{Tenant: testTenant}},
+		Kind: Rewritten, Times: model.TimeRange{Start: end - 1, End: end},
+		Segments: []model.Segment{{Tenant: testTenant}},
 	})
 }
 
@@ -45,7 +46,8 @@ func TestShortenedRetentionDeletesAfterItsGracePeriod(t *testing.T) {
 			t.Fatal(err)
 		}
 		if actual := f.isExpired(30*day, 0); actual != step.isExpired || !f.isExpired(400*day, 0) {
-			t.Errorf("%s: is_expired=%t at 30 days, expected %t, and true at 400 days", step.name, actual, step.isExpired)
+			t.Errorf("%s: is_expired=%t at 30 days, expected %t, and true at 400 days",
+				step.name, actual, step.isExpired)
 		}
 	}
 }
@@ -75,7 +77,8 @@ func TestWrongClocksExpireNoRetainedData(t *testing.T) {
 	}{
 		{"one fast clock at creation", offset, []period{{0, 0}, {day, offset}}},
 		{"one slow clock at creation", -offset, []period{{0, 0}}},
-		{"all clocks fast at creation", offset, []period{{0, offset}, {time.Second, 0}, {2 * time.Hour, 0}, {day, offset}}},
+		{"all clocks fast at creation", offset, []period{{0, offset}, {time.Second, 0},
+			{2 * time.Hour, 0}, {day, offset}}},
 		{"all clocks slow for a day", 0, []period{{0, 0}, {2 * day, 0}, {day, -offset}}},
 	} {
 		f := &fixture{reporter: t, state: NewState()}

@@ -5,7 +5,8 @@ import "github.com/epochstore/epochstore/internal/model"
 // errUnsupportedCommand is the result both of a build that lacks a command and of one that may not use it yet, so
 // that their states stay equal.
 var errUnsupportedCommand = model.Errorf(model.CodeInvalidArgument,
-	"the catalog command is unknown at the cluster's version; upgrade all nodes and run `epochstore admin finalize-upgrade`")
+	"the catalog command is unknown at the cluster's version; "+
+		"upgrade all nodes and run `epochstore admin finalize-upgrade`")
 
 // RaiseVersionCommand raises the cluster version to the highest that all members support.
 type RaiseVersionCommand struct{}
@@ -26,7 +27,8 @@ func (c *contents) raiseVersion() error {
 	for _, node := range c.listNodes() {
 		switch {
 		case node.MaxVersion < target:
-			return model.Errorf(model.CodeConflict, "node name=%q supports max_version=%d, below version=%d; upgrade it",
+			return model.Errorf(model.CodeConflict,
+				"node name=%q supports max_version=%d, below version=%d; upgrade it",
 				node.Name, node.MaxVersion, target)
 		case !node.Up && target > c.ClusterVersion:
 			return model.Errorf(model.CodeConflict,

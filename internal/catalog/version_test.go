@@ -11,10 +11,11 @@ import (
 func TestUnknownCommandFailsWithoutEffect(t *testing.T) {
 	type fields = map[string]any
 	drain := fields{"Name": "node-1", "Draining": true}
+	drainRole := fields{"Name": "node-1", "Draining": true, "Role": 1}
 	for name, command := range map[string]any{
 		"operation":    fields{"Version": FormatVersion, "SplitShard": fields{}},
 		"no operation": fields{"Version": FormatVersion},
-		"field":        fields{"Version": FormatVersion, "DrainNode": fields{"Name": "node-1", "Draining": true, "Role": 1}},
+		"field":        fields{"Version": FormatVersion, "DrainNode": drainRole},
 		"version":      fields{"Version": FormatVersion + 1, "DrainNode": drain},
 		"type":         "text",
 	} {

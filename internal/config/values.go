@@ -65,7 +65,8 @@ func normalizeSection(node *yaml.Node, target reflect.Type, path string) error {
 	// Decoding resolves merge keys and reports repeated keys.
 	var entries map[string]yaml.Node
 	if node.Kind != yaml.MappingNode {
-		return fmt.Errorf(`line %d: expected a section of "key: value" entries, with an ordinary space after each colon`,
+		return fmt.Errorf(
+			`line %d: expected a section of "key: value" entries, with an ordinary space after each colon`,
 			node.Line)
 	}
 	if err := node.Decode(&entries); err != nil {

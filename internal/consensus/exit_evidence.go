@@ -101,8 +101,8 @@ func (s *evidenceStore) needsReportsOf(voter model.NodeID) bool {
 	return false
 }
 
-// recordExit notes that the machine of node runs no Raft host. It reports whether that has been seen without a gap since
-// the last answer.
+// recordExit notes that the machine of node runs no Raft host. It reports whether that has been seen without a gap
+// since the last answer.
 func (s *evidenceStore) recordExit(node model.NodeID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

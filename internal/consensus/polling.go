@@ -17,8 +17,8 @@ const (
 	pollInterval = time.Second
 	// shortPollInterval applies to a peer that has fenced a node, or whose process has ended.
 	shortPollInterval = 100 * time.Millisecond
-	// A node that names a voter in pollResponse.FencedNodes drops that voter's Raft messages for fenceDuration. It names
-	// those that have been silent for silenceThreshold.
+	// A node that names a voter in pollResponse.FencedNodes drops that voter's Raft messages for fenceDuration.
+	// It names those that have been silent for silenceThreshold.
 	fenceDuration    = 500 * time.Millisecond
 	silenceThreshold = 2500 * time.Millisecond
 )
@@ -93,7 +93,8 @@ func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
 		// A firewall that resets connections looks like an exit. A disk that was written during it lists the witness.
 		NeedsEvidence: !slices.Contains(h.witness.previouslySilentNodes, peer.ID) && h.isRejoining(),
 	}
-	response, err := rpc.Invoke[pollRequest, pollResponse](ctx, h.options.Transport, peer, rpc.Control, methodPoll, request)
+	response, err := rpc.Invoke[pollRequest, pollResponse](
+		ctx, h.options.Transport, peer, rpc.Control, methodPoll, request)
 	switch {
 	case errors.Is(err, rpc.ErrClosedByPeer), err == nil && response.Stamp.Position == 0:
 		if h.evidence.recordExit(peer.ID) {

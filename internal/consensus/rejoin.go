@@ -144,14 +144,18 @@ func (r *replica) tickRejoin() {
 func (r *replica) publishRejoinStatus() {
 	state := &r.rejoin
 	awaited := slices.DeleteFunc(r.listOtherVoters(), func(peer model.Peer) bool {
-		return state.reports == nil || !state.isUnreachable[peer.ID] || !state.mayBeAhead(peer.ID, r.store.getLastEntryID())
+		return state.reports == nil || !state.isUnreachable[peer.ID] ||
+			!state.mayBeAhead(peer.ID, r.store.getLastEntryID())
 	})
-	r.group.updateStatus(func(status *Status) { status.IsRejoining, status.AwaitedVoters = state.reports != nil, awaited })
+	r.group.updateStatus(func(status *Status) {
+		status.IsRejoining, status.AwaitedVoters = state.reports != nil, awaited
+	})
 }
 
 // advanceRejoin ends the wait if the reports suffice, and otherwise queries the voters.
 func (r *replica) advanceRejoin() {
-	if r.endWaitIfPossible(); r.rejoin.isWaiting {
+	r.endWaitIfPossible()
+	if r.rejoin.isWaiting {
 		r.sendQueries()
 	}
 }
@@ -165,7 +169,8 @@ func (r *replica) endWaitIfPossible() {
 	// Raft grants this request unless it has already voted in the term. Either way it cannot vote in it again.
 	if term := max(r.rejoin.highestTerm, r.store.state.Term); term > 0 {
 		r.step(&pb.Message{
-			Type: pb.MsgVote.Enum(), From: new(uint64(syntheticReplicaID)), Term: &term, LogTerm: new(uint64(math.MaxUint64)),
+			Type: pb.MsgVote.Enum(), From: new(uint64(syntheticReplicaID)), Term: &term,
+			LogTerm: new(uint64(math.MaxUint64)),
 		})
 	}
 }
@@ -211,7 +216,8 @@ func (h *Host) handleQuery(ctx context.Context, request queryRequest) (report, e
 	}
 	return callOnLoop(ctx, h, func() report {
 		// The sender may have just started, and can now answer too.
-		if replica := h.replicas[request.Group]; replica != nil && replica.rejoin.mayBeAhead(request.From.ID, maxEntryID) {
+		replica := h.replicas[request.Group]
+		if replica != nil && replica.rejoin.mayBeAhead(request.From.ID, maxEntryID) {
 			replica.advanceRejoin()
 		}
 		return h.createReport(request.Group)
@@ -265,9 +271,12 @@ func (r *replica) receiveReport(from model.NodeID, reported report, err error) {
 func (r *replica) commitReportedMembership() {
 	r.processReady()
 	reported, status := r.rejoin.newestMembership, r.node.BasicStatus()
-	if term, _ := r.store.Term(reported.Index); !r.isStopped && term == reported.Term && reported.Index > status.GetCommit() &&
-		status.Lead == raft.None {
-		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(syntheticReplicaID)), Term: status.Term, Commit: &reported.Index})
+	if term, _ := r.store.Term(reported.Index); !r.isStopped && term == reported.Term &&
+		reported.Index > status.GetCommit() && status.Lead == raft.None {
+		r.step(&pb.Message{
+			Type: pb.MsgHeartbeat.Enum(), From: new(uint64(syntheticReplicaID)),
+			Term: status.Term, Commit: &reported.Index,
+		})
 		_ = r.node.ForgetLeader() // It cannot fail.
 	}
 }

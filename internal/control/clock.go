@@ -21,7 +21,8 @@ func computeClockOffset(sentNanos int64, receivedAt time.Time) time.Duration {
 func (l *leader) computeClusterTimeLocked(now time.Time, referenceNanos int64) int64 {
 	times := []int64{now.UnixNano()}
 	for id, last := range l.heartbeats {
-		if age := now.Sub(last.receivedAt); last.wallTime != 0 && age < livenessTimeout && id != l.replica.client.Self().ID {
+		age := now.Sub(last.receivedAt)
+		if last.wallTime != 0 && age < livenessTimeout && id != l.replica.client.Self().ID {
 			times = append(times, now.UnixNano()+int64(computeClockOffset(last.wallTime+int64(age), now)))
 		}
 	}

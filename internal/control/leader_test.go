@@ -94,7 +94,8 @@ func TestNodeBehindTheFeedCatchesUpFromACheckpoint(t *testing.T) {
 	for range maxFeedBytes/entryBytes + 1 {
 		// It is refused, and so leaves nothing in the checkpoint.
 		large := catalog.InitializeCommand{Cluster: catalog.Cluster{Secret: []byte(strings.Repeat("x", entryBytes))}}
-		if err := leader.commit(t.Context(), catalog.Command{Initialize: &large}); !model.HasCode(err, model.CodeConflict) {
+		err := leader.commit(t.Context(), catalog.Command{Initialize: &large})
+		if !model.HasCode(err, model.CodeConflict) {
 			t.Fatalf("error=%v, expected code=%s", err, model.CodeConflict)
 		}
 	}
@@ -118,7 +119,8 @@ func TestCommandsApplyOnceAcrossLeaderChanges(t *testing.T) {
 	for writer := range reserved {
 		writers.Go(func() {
 			for !isStopping.Load() {
-				locations, err := nodes[writer%len(nodes)].ReserveCopies(t.Context(), []catalog.Location{{Tier: model.Cold}})
+				locations, err := nodes[writer%len(nodes)].ReserveCopies(t.Context(),
+					[]catalog.Location{{Tier: model.Cold}})
 				if err != nil {
 					t.Error(err)
 					return
@@ -157,7 +159,9 @@ func TestClusterTimeIgnoresAMinorityOfWrongClocks(t *testing.T) {
 		elected, now := newLeader(&replica{client: client}, nil), time.Now()
 		expected := now.Add(-clockOffsets[0]).UnixNano()
 		for index, clockOffset := range clockOffsets {
-			elected.heartbeats[model.NodeID(index+1)] = receivedHeartbeat{receivedAt: now, wallTime: expected + int64(clockOffset)}
+			elected.heartbeats[model.NodeID(index+1)] = receivedHeartbeat{
+				receivedAt: now, wallTime: expected + int64(clockOffset),
+			}
 		}
 		if actual := elected.computeClusterTimeLocked(now, expected-int64(time.Hour)); actual != expected {
 			t.Errorf("%s: the cluster time is wrong by %s", name, time.Duration(actual-expected))

@@ -73,7 +73,8 @@ func (c *Client) waitForLeaseHolders(ctx context.Context, index uint64) error {
 		calls.Go(func() {
 			for node := listed; node != nil && node.Up && ctx.Err() == nil; node = c.state.GetNode(node.ID) {
 				changed := c.Changed()
-				_, err := rpc.Invoke[uint64, struct{}](ctx, c.options.Transport, node.Peer, rpc.Control, methodWaitForIndex, index)
+				_, err := rpc.Invoke[uint64, struct{}](
+					ctx, c.options.Transport, node.Peer, rpc.Control, methodWaitForIndex, index)
 				if err == nil {
 					return
 				}

@@ -128,7 +128,8 @@ func invokeAll[Request, Response any](ctx context.Context, c *Client, method str
 // ListAwaitedNodes returns the nodes that the replicas of all reachable nodes wait for, sorted by name.
 func (c *Client) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
 	merged := map[model.NodeID]AwaitedNode{}
-	for _, awaited := range slices.Concat(invokeAll[struct{}, []AwaitedNode](ctx, c, methodListAwaited, struct{}{})...) {
+	responses := invokeAll[struct{}, []AwaitedNode](ctx, c, methodListAwaited, struct{}{})
+	for _, awaited := range slices.Concat(responses...) {
 		previous := merged[awaited.ID]
 		shards := append(append([]model.ShardID{}, previous.BlockedShards...), awaited.BlockedShards...)
 		slices.Sort(shards)

@@ -55,9 +55,8 @@ type mergedSummaryKey struct {
 
 // serviceTimes selects the summary rows of a service in whole minutes.
 type serviceTimes struct {
-	_       struct{} `cbor:",toarray"`
-	Service string
-	Times   model.TimeRange
+	Service string          `cbor:"1,keyasint"`
+	Times   model.TimeRange `cbor:"2,keyasint"`
 }
 
 func (p *minutePlan) getTimes() model.TimeRange {

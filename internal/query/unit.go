@@ -15,15 +15,14 @@ import (
 
 // unit is a set of rows that one node reads: a part, its rows up to the cuts of an epoch, or a log range.
 type unit struct {
-	_    struct{}     `cbor:",toarray"`
-	Part model.PartID // Zero for a log range.
+	Part model.PartID `cbor:"1,keyasint"` // Zero for a log range.
 	// Log is the entries of a log range, or of the prefix of a flushed part. It is zero for a whole part.
-	Log    model.LogRange
-	Cuts   packedCuts      // Unless it is empty, the rows of a merged part above these cuts are excluded.
-	Times  model.TimeRange // Contains the time of every selected row.
-	Blocks []int           // If not empty, only these ascending blocks of the part belong to the unit.
+	Log    model.LogRange  `cbor:"2,keyasint"`
+	Cuts   packedCuts      `cbor:"3,keyasint"` // Unless it is empty, the rows of a merged part above these cuts are excluded.
+	Times  model.TimeRange `cbor:"4,keyasint"` // Contains the time of every selected row.
+	Blocks []int           `cbor:"5,keyasint"` // If not empty, only these ascending blocks of the part belong to the unit.
 	// Archived is the entry of a part that a manifest file lists. The catalog of each node has all other entries.
-	Archived *catalog.Part
+	Archived *catalog.Part `cbor:"6,keyasint"`
 }
 
 func (u *unit) getMask() rowMask { return rowMask{u.Log, u.Cuts} }

@@ -39,8 +39,10 @@ func TestServerSelectsHighestCommonVersion(t *testing.T) {
 		writeErr := writeHello(socket, Hello{MinVersion: testCase.minVersion, Version: testCase.maxVersion})
 		hello, err := ReadHello(socket)
 		err = errors.Join(writeErr, err, socket.Close())
-		if hello.Version != testCase.expected || (err != nil && !strings.Contains(err.Error(), "supports RPC versions")) {
-			t.Errorf("%s: version=%d error=%v, expected version=%d", testCase.name, hello.Version, err, testCase.expected)
+		if hello.Version != testCase.expected ||
+			(err != nil && !strings.Contains(err.Error(), "supports RPC versions")) {
+			t.Errorf("%s: version=%d error=%v, expected version=%d",
+				testCase.name, hello.Version, err, testCase.expected)
 		}
 	}
 }

@@ -40,7 +40,9 @@ func (c *cluster) waitUntilAwaited(missing, observer *node) {
 		return c.callNode(observer, func(connection *client.Client) error {
 			status, err := connection.GetStatus(ctx)
 			if (err != nil && strings.Contains(err.Error(), "declare-lost "+missing.Name)) ||
-				slices.ContainsFunc(status.AwaitedNodes, func(node client.AwaitedNode) bool { return node.Name == missing.Name }) {
+				slices.ContainsFunc(status.AwaitedNodes, func(node client.AwaitedNode) bool {
+					return node.Name == missing.Name
+				}) {
 				return nil
 			}
 			return errors.Join(fmt.Errorf("status=%s", status.Body), err)

@@ -31,7 +31,8 @@ var nextReleaseEdits = map[string][][2]string{
 			return append([]byte{0xff}, wire.Marshal(c)...)
 		}
 		return wire.Marshal(c)`},
-		{"restored := newContents()", `if encoded[0] == 0xff { println("` + newFormatMessage + `"); encoded = encoded[1:] }
+		{"restored := newContents()", `if encoded[0] == 0xff { println("` + newFormatMessage + `")
+			encoded = encoded[1:] }
 		restored := newContents()`},
 	},
 

@@ -52,7 +52,8 @@ func startRollingCluster(t *testing.T) *rollingCluster {
 	}
 	record := fmt.Sprintf(`{"timeUnixNano": "%d", "body": {"stringValue": %q}}`,
 		time.Now().Add(-time.Minute).UnixNano(), probeBody)
-	body := `{"resourceLogs": [{"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "probe"}}]},
+	body := `{"resourceLogs": [{"resource":
+		{"attributes": [{"key": "service.name", "value": {"stringValue": "probe"}}]},
 		"scopeLogs": [{"logRecords": [` + strings.Join(slices.Repeat([]string{record}, 2*newLineLimit), ",") + `]}]}]}`
 	response, err := store.Call(t.Context(), http.MethodPost, "/v1/logs", json.RawMessage(body), nil)
 	requireSuccess(t, err)
