@@ -1,0 +1,61 @@
+package rollup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// appendPoint appends a point of a cumulative counter at an offset from the current time.
+func (c *testCluster) appendPoint(service string, offset time.Duration) {
+	c.appendBatch(0, blocktest.Build(testTenants[0], model.Metrics, blocktest.Row{
+		"service": service, "time": c.nowNanos + int64(offset), "value": 1000 + offset.Seconds(),
+		"name": "errors_total", "kind": block.Sum, "monotonic": true, "temporality": block.Cumulative,
+	}))
+}
+
+func TestPointMissedDuringARestartCorrectsItsSuccessor(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.appendPoint("api", 0)
+	c.flushAndMerge()
+	c.completeAll()
+	c.startStore(0, c.stores[0].options)
+	c.appendPoint("api", -3*time.Minute)
+	c.flushAndMerge()
+	c.completeAll()
+	c.verifyStoredReads()
+}
+
+func TestFutureDatedPointCausesNoGapInOtherServices(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.appendPoint(findColocatedService(testTenants[0], "api"), 50*time.Minute)
+	c.flushAndMerge()
+	c.startStore(0, c.stores[0].options)
+	c.completeAll()
+	c.runOnAll((*Store).maintainReplicas)
+	c.nowNanos += int64(10 * time.Minute)
+	c.appendPoint("api", 0)
+	c.sealEpoch()
+	c.verifyStoredReads()
+}
+
+func TestRebuildKeepsAGapOfALaterEpoch(t *testing.T) {
+	r := newReplica(0)
+	gap := newGap("tenant", "api", summary.Metrics, segment.TimeSet{{End: summary.MinuteNanos}})
+	for _, isRepeated := range []bool{true, false} {
+		r.addEpoch(&position{Epoch: r.position.Epoch + 1}, nil, []*segment.Region{gap})
+		r.beginRebuild()
+		if isRepeated {
+			r.addEpoch(&position{Epoch: r.position.Epoch + 1}, nil, []*segment.Region{gap})
+		}
+		r.finishRebuild(new(segment.Builder).Build(segment.Regions{gap}))
+		if hasGap := len(r.getNewestView().gaps) > 0; hasGap != isRepeated {
+			t.Errorf("has_gap=%t after a rebuild during which the gap was repeated=%t", hasGap, isRepeated)
+		}
+	}
+}
