@@ -134,10 +134,11 @@ func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, req
 // measureEntries returns the memory of entries and of their encoding.
 func measureEntries(entries []Entry) (sizeBytes int64) {
 	const entryBytes, labelBytes = 80, 40
+	const copyCount = 4 // The text, a buffer that doubles, and the result.
 	for _, entry := range entries {
-		sizeBytes += entryBytes + 2*int64(len(entry.Line))
+		sizeBytes += entryBytes + copyCount*int64(len(entry.Line))
 		for _, label := range entry.Labels {
-			sizeBytes += labelBytes + 2*int64(len(label.Name)+len(label.Value))
+			sizeBytes += labelBytes + copyCount*int64(len(label.Name)+len(label.Value))
 		}
 	}
 	return sizeBytes

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -80,13 +81,16 @@ func (c *coordinator) listGroups(ctx context.Context, times model.TimeRange, req
 		return nil, nil, err
 	}
 	table := newAccountedTable(c.program, []model.TimeRange{times}, retained, c.memory)
-	for _, partial := range partials {
-		if err := table.merge(0, partial); err != nil {
-			return nil, nil, err
+	err = admission.Run(ctx, func(ctx context.Context) error {
+		for _, partial := range partials {
+			if err := cmp.Or(table.merge(0, partial), admission.Yield(ctx)); err != nil {
+				return err
+			}
 		}
-	}
-	rows, nextKey = table.ListRows(requested.Page)
-	return rows, nextKey, nil
+		rows, nextKey = table.ListRows(requested.Page)
+		return nil
+	})
+	return rows, nextKey, err
 }
 
 // fetchPartials returns the partial result of each range.
@@ -152,7 +156,7 @@ func newAccountedTable(p *program, ranges []model.TimeRange, retained page, memo
 }
 
 func (t *accountedTable) updateReservation() error {
-	sizeBytes := t.GetSizeBytes()
+	sizeBytes := 2 * t.GetSizeBytes() // The table is copied when it grows, and when it is encoded.
 	err := t.memory.Reserve(sizeBytes - t.reservedBytes)
 	if err == nil {
 		t.reservedBytes = sizeBytes

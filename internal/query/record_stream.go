@@ -85,18 +85,24 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 
 // startSlices starts to read, in order, the slices of times that have the first remainingCount records.
 func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, times model.TimeRange, remainingCount int, started chan<- *timeSlice) error {
-	for remainingCount > 0 {
+	for isFirst := true; remainingCount > 0; isFirst = false {
 		rowLimit := min(getSliceRows(ctx, int(s.meanRecordBytes.Load())), remainingCount)
 		first := page{Page: kernel.Page{Limit: rowLimit, Descending: s.isDescending}}
 		slice := &timeSlice{first: first, isRead: make(chan struct{})}
 		var units []unit
 		var release func()
-		err := s.withCoordinator(ctx, func(c *coordinator) (err error) {
-			units, release, err = c.planHeldUnits(ctx, s.program.buildSelector(c.tenant, times))
-			if err == nil {
-				slice.times, units, err = c.findFirstRows(ctx, times, units, first)
+		err := s.withCoordinator(ctx, func(c *coordinator) error {
+			planned, releasePlanned, err := c.planHeldUnits(ctx, s.program.buildSelector(c.tenant, times))
+			release = releasePlanned
+			if err != nil {
+				return err
 			}
-			return err
+			return readWithinMemory(ctx, &first.Limit, !isFirst, func() (err error) {
+				c.memory.ReleaseAll()
+				slice.first = first
+				slice.times, units, err = c.findFirstRows(ctx, times, planned, first)
+				return err
+			})
 		})
 		if err != nil || len(units) == 0 {
 			release()

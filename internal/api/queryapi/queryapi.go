@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -55,9 +56,13 @@ func (h *handler) serveQuery(writer http.ResponseWriter, httpRequest *http.Reque
 	if err != nil {
 		return err
 	}
+	body := encodeResult(result)
+	if err := admission.Reserve(httpRequest.Context(), int64(cap(body))); err != nil { // A slow client can delay the write.
+		return err
+	}
 	writer.Header().Set(api.SnapshotHeader, snapshot.ID)
 	SetStatisticsHeaders(writer.Header(), &statistics, time.Since(startedAt))
-	api.WriteEncodedJSON(writer, http.StatusOK, encodeResult(result))
+	api.WriteEncodedJSON(writer, http.StatusOK, body)
 	return nil
 }
 
