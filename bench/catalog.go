@@ -80,7 +80,7 @@ func (b *catalogBenchmark) measure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The pins come first, because their 32,000 commands cause eight checkpoints.
+	// The pins come first, because their commands cause about 90 checkpoints.
 	log.Printf("pinning %d epochs", catalogPinnedEpochCount)
 	if err := b.content.pinEpochs(ctx, b.proposer); err != nil {
 		return err
@@ -127,7 +127,8 @@ func (b *catalogBenchmark) measure(ctx context.Context) error {
 func (b *catalogBenchmark) checkContent(ctx context.Context, fileCount int) error {
 	return forEachNode(client.Options{URLs: b.cluster.ListURLs()}, func(nodeIndex int, connection *client.Client) error {
 		status, err := connection.GetStatus(ctx)
-		if err == nil && (status.Tiers["cold"].Files != fileCount || status.Snapshots < catalogPinnedEpochCount || status.PinnedOnlyBytes != catalogSupersededCount<<27) {
+		if err == nil && (status.Tiers["cold"].Files != fileCount || status.Snapshots < catalogPinCount ||
+			status.PinnedOnlyBytes != catalogSupersededCount<<27) {
 			return fmt.Errorf("node=%d has %d cold files, %d snapshots and pinned_only_bytes=%d, expected %d files",
 				nodeIndex+1, status.Tiers["cold"].Files, status.Snapshots, status.PinnedOnlyBytes, fileCount)
 		}
@@ -180,7 +181,7 @@ func (b *catalogBenchmark) listProbes() []catalogProbe {
 	}
 	return []catalogProbe{
 		{"Seal, until a node has the epoch", 50 * time.Millisecond, timeOperation(b.sealEpoch)},
-		{"Pin", 50 * time.Millisecond, func(ctx context.Context, latencies *loadgen.LatencyRecorder) error {
+		{"Pin", 20 * time.Millisecond, func(ctx context.Context, latencies *loadgen.LatencyRecorder) error {
 			return b.pinSnapshots(ctx, 1, latencies)
 		}},
 		{fmt.Sprintf("Pin, %d at once", catalogBurstSize), 5 * time.Second, func(ctx context.Context, latencies *loadgen.LatencyRecorder) error {

@@ -29,8 +29,9 @@ const (
 	catalogPartsPerInterval                     = 429
 	// Manifest files exist in the object store for every catalogStoredDayPeriod-th archived day. Only those days are queried.
 	catalogStoredDayPeriod = 20
-	// Two hours of epochs retain the flushes of 96 shards, two a minute each.
+	// Two hours of epochs retain one file for each flush of 96 shards, two a minute each.
 	catalogPinnedEpochCount, catalogSupersededCount = 14_400, 23_040
+	catalogPinCount                                 = 360_000 // 50 a second, none of which share a command.
 	catalogDay                                      = 24 * time.Hour
 )
 
@@ -181,13 +182,22 @@ func (c *catalogContent) pinEpochs(ctx context.Context, proposer *catalogPropose
 	if _, err := proposer.commit(ctx, catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 1, Parts: superseded}}); err != nil {
 		return err
 	}
-	pin := catalog.PinCommand{Tenant: "other", WallTime: time.Now().UnixNano(), Lease: 2 * time.Hour, MaxPins: math.MaxInt}
+	pin := catalog.PinCommand{
+		Tenant: auth.DefaultTenant, WallTime: time.Now().UnixNano(), Lease: 2 * time.Hour, MaxPins: math.MaxInt,
+	}
 	for parts := range slices.Chunk(superseded, partsPerStep) {
 		for range epochsPerStep {
 			if _, err := proposer.sealEpoch(ctx); err != nil {
 				return err
 			}
-			if _, err := proposer.commit(ctx, catalog.Command{Pin: &pin}); err != nil {
+			var pins errgroup.Group
+			for range catalogPinCount / catalogPinnedEpochCount {
+				pins.Go(func() error {
+					_, err := proposer.commit(ctx, catalog.Command{Pin: &pin})
+					return err
+				})
+			}
+			if err := pins.Wait(); err != nil {
 				return err
 			}
 		}

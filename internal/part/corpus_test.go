@@ -29,6 +29,7 @@ var (
 	corpusDirectory = flag.String("corpus", "", "directory with the metrics.otlp, traces.otlp and logs.otlp that the benchmarks read")
 	shardCount      = flag.Int("shards", 8, "number of shards among which the benchmarks divide the sources")
 	flushInterval   = flag.Duration("flush", 30*time.Second, "time that one flushed part covers")
+	scatterCount    = flag.Int("scatter", 1, "number of log entries over which the rows of a batch are spread")
 	churnInterval   = flag.Duration("churn", 0, "if positive, the interval at which a tenth of the series of each host are replaced; it also shuffles each batch")
 )
 
@@ -71,7 +72,12 @@ func loadCorpus(b *testing.B, signal model.Signal) corpus {
 		if *churnInterval > 0 && signal == model.Metrics {
 			rows = churnSeries(rows, fmt.Sprint(source, header.SendTime/int64(*churnInterval)), logIndex)
 		}
-		builders[key].AppendBlock(blocktest.AddLogIndex(rows, logIndex))
+		rows = blocktest.AddLogIndex(rows, logIndex)
+		random, indexes := rand.New(rand.NewPCG(logIndex, 0)), rows.FindColumn(block.ColumnLogIndex, block.Int).Ints
+		for row := range indexes {
+			indexes[row] += random.Int64N(int64(*scatterCount))
+		}
+		builders[key].AppendBlock(rows)
 		batch.Release()
 		result.recordCount += int(header.RecordCount)
 	}
@@ -172,17 +178,17 @@ func BenchmarkCorpus(b *testing.B) {
 				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, flushed...) })
 				reportSizes(b, merged, input.recordCount)
 			})
+			configure := func(index int, input *MergeInput) { keepPositions(index%*shardCount, input) }
+			withPositions := mergeInputs(b, MergeOptions{}, flushed, configure)
 			b.Run("merge_with_positions", func(b *testing.B) {
-				var outputs []File
-				configure := func(index int, input *MergeInput) { keepPositions(index%*shardCount, input) }
-				measureCPU(b, input.recordCount, func() { outputs = mergeInputs(b, MergeOptions{}, flushed, configure) })
-				reportSizes(b, outputs, input.recordCount)
+				measureCPU(b, input.recordCount, func() { mergeInputs(b, MergeOptions{}, flushed, configure) })
+				reportSizes(b, withPositions, input.recordCount)
 			})
 			b.Run("second_merge", func(b *testing.B) {
 				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, merged...) })
 				reportSizes(b, mergeFiles(b, MergeOptions{}, merged...), input.recordCount)
 			})
-			benchmarkReads(b, signal, merged)
+			benchmarkReads(b, signal, withPositions)
 		})
 	}
 }
@@ -209,7 +215,7 @@ func benchmarkReads(b *testing.B, signal model.Signal, files []File) {
 		model.Traces:  {block.ColumnTime, block.ColumnOrigin, block.ColumnName, block.ColumnDuration},
 		model.Logs:    {block.ColumnTime, block.ColumnOrigin, block.ColumnSeverityNumber, block.ColumnTemplate},
 	}[signal]
-	for _, names := range [][]string{fewColumns, nil} {
+	for _, names := range [][]string{fewColumns, append(fewColumns, block.ColumnLogIndex), nil} {
 		run(fmt.Sprintf("read_columns=%d", len(names)), func(reader *Reader, blockIndex int) error {
 			_, err := reader.ReadBlock(b.Context(), blockIndex, names)
 			return err

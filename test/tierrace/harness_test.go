@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -130,6 +131,15 @@ func (h *harness) readSnapshot(snapshot client.Snapshot) (string, error) {
 	}
 	err = json.NewEncoder(digest).Encode(coverage)
 	return fmt.Sprintf("%x", digest.Sum(nil)[:8]), err
+}
+
+func (h *harness) clearCaches() error {
+	for _, reader := range h.readers {
+		if _, err := reader.Call(h.t.Context(), http.MethodDelete, "/api/v1/admin/caches", nil, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // verifyRecordCounts checks that a new snapshot has each acknowledged record once. The load must have stopped.

@@ -119,10 +119,8 @@ func (r *longReads) compareReads(current client.Window, duration time.Duration) 
 
 	startTime, files := time.Now(), r.listPartFiles()
 	r.proxy.hiddenPaths.Store(&r.baselinePaths)
-	for _, reader := range r.readers {
-		if _, err := reader.Call(ctx, http.MethodDelete, "/api/v1/admin/caches", nil, nil); err != nil {
-			return err
-		}
+	if err := r.clearCaches(); err != nil {
+		return err
 	}
 	var group sync.WaitGroup
 	for name, read := range reads {

@@ -37,7 +37,8 @@ type pinSet struct {
 // investigations under random pins. No read may fail or change, and no disk may exceed its capacity.
 // An investigation, an export and a paged query each stay in flight for the whole hold time.
 func TestPinOnEveryEpoch(t *testing.T) {
-	// The pins keep about 90 KB per second of the hold time, and two copies of that exceed the five disks.
+	t.Parallel()
+	// Merges supersede about 90 KB per second of the hold time, and two copies of that exceed the five disks.
 	capacityBytes := int64(24_000 * holdFlag.Seconds())
 	configuration := fmt.Sprintf("tiers: {hot: 1h, warm: 2h, merge_delay: 2s}\ncluster: {flush_interval: 2s}\nnode: {disk_capacity_bytes: %d}\n", capacityBytes)
 	configuration += "object_store: {retry_timeout: 24h}\n" // It lets a hidden object delay a read instead of failing it.
