@@ -37,9 +37,12 @@ const (
 	ColumnTime     = "time"      // Int, Unix nanoseconds. The end time of a span.
 	ColumnOrigin   = "origin"    // Bytes, an encoded Origin: source, resource and scope.
 	ColumnLogIndex = "log_index" // Int, dense in memtables and flushed parts, absent in rewritten parts.
-	ColumnOrdinal  = "ordinal"   // Int, logs only: the count of immediately preceding records of the batch with the same time.
-	ColumnFlags    = "flags"     // Int.
-	ColumnExtra    = "extra"     // Bytes, the record's protobuf fields that have no column: events, links, exemplars, etc.
+	// ColumnCommitEpoch is an Int in rewritten parts: the first pinned epoch that includes the row. All pinned epochs
+	// include a row without it.
+	ColumnCommitEpoch = "commit_epoch"
+	ColumnOrdinal     = "ordinal" // Int, logs only: the count of immediately preceding records of the batch with the same time.
+	ColumnFlags       = "flags"   // Int.
+	ColumnExtra       = "extra"   // Bytes, the record's protobuf fields that have no column: events, links, exemplars, etc.
 
 	// AttributePrefix precedes the key of a span or log attribute. Point attributes are part of ColumnSeries.
 	AttributePrefix = "attr."

@@ -55,7 +55,8 @@ func (c *contents) isRecent(epoch *Epoch) bool {
 
 func (c *contents) expireEpochs() {
 	for number, epoch := range c.unpinnedEpochs {
-		if !c.isRecent(epoch) && !slices.ContainsFunc(c.Holds, func(entry hold) bool { return entry.Layout.Epoch == number }) {
+		holdsEpoch := func(entry hold) bool { return entry.Layout.Epoch == number }
+		if !c.isRecent(epoch) && !slices.ContainsFunc(c.Holds, holdsEpoch) {
 			index, _ := c.searchEpochs(number)
 			c.epochs = slices.Delete(c.epochs, index, index+1)
 			delete(c.unpinnedEpochs, number)

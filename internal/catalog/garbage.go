@@ -29,13 +29,20 @@ func isNeededByPins(pins map[string]tenantPins, pinnedEpochs []*Epoch, part *Par
 	if part.hasHistory() {
 		return listsFile(pinnedEpochs, part)
 	}
+	return hasPinIn(pins, part, part.FirstRowEpoch, part.EndEpoch)
+}
+
+// hasPinIn reports whether a tenant with rows in part has pinned an epoch in [first, end).
+func hasPinIn(pins map[string]tenantPins, part *Part, first, end model.EpochNumber) bool {
 	return slices.ContainsFunc(part.Segments, func(segment model.Segment) bool {
-		return pins[segment.Tenant].hasEpochIn(part.FirstRowEpoch, part.EndEpoch)
+		return pins[segment.Tenant].hasEpochIn(first, end)
 	})
 }
 
 func (c *contents) listPinnedEpochs() []*Epoch {
-	return slices.DeleteFunc(slices.Clone(c.epochs), func(epoch *Epoch) bool { return c.unpinnedEpochs[epoch.Number] != nil })
+	return slices.DeleteFunc(slices.Clone(c.epochs), func(epoch *Epoch) bool {
+		return c.unpinnedEpochs[epoch.Number] != nil
+	})
 }
 
 func (c *contents) collectGarbage() {

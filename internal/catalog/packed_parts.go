@@ -66,12 +66,12 @@ func appendPart(buffer []byte, part *Part) []byte {
 	return appendVisibility(buffer, part)
 }
 
-const hasPositionsFlag, isMergedFlag = 1, 2
+const hasCommitEpochsFlag, isMergedFlag = 1, 2
 
 func appendVisibility(buffer []byte, part *Part) []byte {
 	var flags uint64
-	if part.HasPositions {
-		flags |= hasPositionsFlag
+	if part.HasCommitEpochs {
+		flags |= hasCommitEpochsFlag
 	}
 	if part.IsMerged {
 		flags |= isMergedFlag
@@ -82,7 +82,7 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 
 func readVisibility(reader *wire.Reader, part *Part) {
 	flags := reader.ReadUvarint()
-	part.HasPositions, part.IsMerged = flags&hasPositionsFlag != 0, flags&isMergedFlag != 0
+	part.HasCommitEpochs, part.IsMerged = flags&hasCommitEpochsFlag != 0, flags&isMergedFlag != 0
 	part.AllRowsEpoch = part.BeginEpoch - model.EpochNumber(reader.ReadUvarint())
 	part.FirstRowEpoch = part.AllRowsEpoch - model.EpochNumber(reader.ReadUvarint())
 }

@@ -135,7 +135,7 @@ func (c *contents) commitFlush(command *FlushCommand) error {
 	}
 	shard.FlushedIndex = log.Through
 	c.shards[log.Shard] = &shard
-	command.Part.Log, command.Part.HasPositions = log, true
+	command.Part.Log, command.Part.HasCommitEpochs = log, true
 	command.Part.FirstRowEpoch = c.findFirstEpoch(log.Shard, log.After+1)
 	command.Part.AllRowsEpoch = c.findFirstEpoch(log.Shard, log.Through)
 	c.addPart(*command.Part, Flushed, c.getNextEpochNumber())
@@ -243,7 +243,7 @@ func (c *contents) importParts(command *ImportCommand) error {
 	for _, part := range command.Parts {
 		if c.parts.get(part.ID) == nil {
 			part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.getNextEpochNumber(), 0, c.LeaseTime
-			// The positions in the file, if any, refer to the logs of the source cluster.
+			// The commit epochs in the file, if any, are those of the source cluster.
 			part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch}, false
 			c.insertPart(&part)
 		}

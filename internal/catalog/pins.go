@@ -136,9 +136,9 @@ func (c *contents) expirePins() {
 		for index := len(pins.Groups) - 1; index >= 0 && pins.Groups[index].Deadline == 0; index-- {
 			pins.Groups[index].Deadline = c.LeaseTime + pins.Groups[index].Lease
 		}
-		hasOutdatedPins := c.predatesPositions(pins.Groups[0].Epoch)
+		hasOutdatedPins := c.predatesUpgrade(pins.Groups[0].Epoch)
 		pins.Groups = slices.DeleteFunc(pins.Groups, func(group pinGroup) bool {
-			if c.LeaseTime < group.Deadline && (!hasOutdatedPins || !c.predatesPositions(group.Epoch)) {
+			if c.LeaseTime < group.Deadline && (!hasOutdatedPins || !c.predatesUpgrade(group.Epoch)) {
 				return false
 			}
 			for _, batch := range group.Batches {
@@ -151,8 +151,8 @@ func (c *contents) expirePins() {
 	}
 }
 
-// predatesPositions reports whether a pinned epoch was sealed before the upgrade to 0.3.0, which made it unreadable.
-func (c *contents) predatesPositions(number model.EpochNumber) bool {
+// predatesUpgrade reports whether a pinned epoch was sealed before the upgrade to 0.3.0, which made it unreadable.
+func (c *contents) predatesUpgrade(number model.EpochNumber) bool {
 	return c.ClusterVersion >= model.Version030 && c.getEpoch(number).ClusterVersion < model.Version030
 }
 

@@ -75,7 +75,8 @@ func TestPinsRetainOnlyTheHistoriesOfMergedFlushes(t *testing.T) {
 		f.mustApply(f.buildMerge(flush))
 	}
 	f.expireRecentEpochs()
-	if actual := f.state.ComputeStatistics(); actual.SupersededBytes != flushCount || actual.PinnedOnlyBytes != flushCount {
+	actual := f.state.ComputeStatistics()
+	if actual.SupersededBytes != flushCount || actual.PinnedOnlyBytes != flushCount {
 		t.Errorf("statistics=%+v, expected %d superseded bytes, one for each history", actual, flushCount)
 	}
 }
@@ -94,7 +95,8 @@ func TestPinRetainsOnlyTheExpiredPartsOfItsTenant(t *testing.T) {
 		_, err := f.state.GetSnapshot(testTenant, f.parseID(unpinned.ID))
 		isGone := f.state.GetPart(id) == nil && model.HasCode(planErr, model.CodeGone) && model.HasCode(err, model.CodeGone)
 		if isGone == isRetained || (len(plan.Parts) == 1) != isRetained {
-			t.Errorf("pin of tenant=%s: plan=%+v and errors %v, %v, expected retained=%t", tenant, plan, planErr, err, isRetained)
+			t.Errorf("pin of tenant=%s: plan=%+v and errors %v, %v, expected retained=%t",
+				tenant, plan, planErr, err, isRetained)
 		}
 	}
 }
@@ -104,7 +106,7 @@ func TestMergeThatWouldChangeAPinnedEpochIsRefused(t *testing.T) {
 		"late horizon":    func(_ *fixture, command *RewriteCommand) { command.Horizon++ },
 		"missing history": func(_ *fixture, command *RewriteCommand) { command.Histories = nil },
 		"imported input": func(f *fixture, command *RewriteCommand) {
-			part := Part{ID: 1, Kind: Rewritten, Visibility: Visibility{HasPositions: true},
+			part := Part{ID: 1, Kind: Rewritten, Visibility: Visibility{HasCommitEpochs: true},
 				Segments: []model.Segment{{Tenant: testTenant}}, Locations: []Location{{Copy: 1, Tier: model.Cold}}}
 			f.mustApply(Command{Import: &ImportCommand{SourceCluster: 2, Parts: []Part{part}}})
 			command.Inputs = append(command.Inputs, part.ID)

@@ -16,10 +16,12 @@ type MergePlan struct {
 	Horizon model.EpochNumber
 	// Histories are the flushed inputs whose stream history a pinned epoch reads.
 	Histories []*Part
+	// CommitEpochs has, for each flushed input, the cuts that pins of its tenants can have.
+	CommitEpochs map[model.PartID]model.CommitEpochs
 }
 
-// KeepsPositions reports whether a merge with the given MergePlan.Horizon keeps the positions of the rows of p.
-func (p *Part) KeepsPositions(horizon model.EpochNumber) bool { return p.AllRowsEpoch > horizon }
+// KeepsCommitEpochs reports whether a merge with the given MergePlan.Horizon keeps those of the rows of p.
+func (p *Part) KeepsCommitEpochs(horizon model.EpochNumber) bool { return p.AllRowsEpoch > horizon }
 
 // PlanMerge returns the MergePlan of live parts with rows.
 func (s *State) PlanMerge(inputs []*Part) MergePlan {
@@ -29,16 +31,21 @@ func (s *State) PlanMerge(inputs []*Part) MergePlan {
 }
 
 func (c *contents) planMerge(inputs []*Part) MergePlan {
-	plan := MergePlan{Horizon: c.getNextEpochNumber() - 1}
+	plan := MergePlan{Horizon: c.getNextEpochNumber() - 1, CommitEpochs: map[model.PartID]model.CommitEpochs{}}
 	for _, input := range inputs {
 		for _, segment := range input.Segments {
 			if groups := c.pins[segment.Tenant].Groups; len(groups) > 0 {
 				plan.Horizon = min(plan.Horizon, groups[0].Epoch)
 			}
 		}
-		if input.Kind == Flushed && c.mayPinCutIn(input.Log) {
+		if input.Kind != Flushed {
+			continue
+		}
+		epochs := c.listPinnableEpochs(input.Log)
+		if len(epochs) > 0 {
 			plan.Histories = append(plan.Histories, input)
 		}
+		plan.CommitEpochs[input.ID] = c.selectCommitEpochs(input, epochs)
 	}
 	return plan
 }
@@ -56,18 +63,31 @@ func (c *contents) findFirstEpoch(shard model.ShardID, logIndex uint64) model.Ep
 	return c.getNextEpochNumber()
 }
 
-// mayPinCutIn reports whether a pinned epoch, or the newest one, has its cut in [log.After, log.Through).
-func (c *contents) mayPinCutIn(log model.LogRange) bool {
+// listPinnableEpochs returns the pinned epochs, and the newest one, whose cut is in [log.After, log.Through).
+func (c *contents) listPinnableEpochs(log model.LogRange) []*Epoch {
 	epochs := c.epochs[c.searchCuts(log.Shard, log.After):c.searchCuts(log.Shard, log.Through)]
-	return slices.ContainsFunc(epochs, func(epoch *Epoch) bool {
-		return c.pinGroupCounts[epoch.Number] > 0 || epoch == c.getNewestEpoch()
+	return slices.DeleteFunc(slices.Clone(epochs), func(epoch *Epoch) bool {
+		return c.pinGroupCounts[epoch.Number] == 0 && epoch != c.getNewestEpoch()
 	})
 }
 
-// IsMergeable is false for a part that was imported after a pin of its tenant. Without positions, that pin could not
-// exclude the rows from a merged part.
+// selectCommitEpochs omits the epochs of other tenants, because each distinct value makes the merged column larger.
+func (c *contents) selectCommitEpochs(flushed *Part, pinnable []*Epoch) (selected model.CommitEpochs) {
+	for _, epoch := range pinnable {
+		if epoch == c.getNewestEpoch() || hasPinIn(c.pins, flushed, epoch.Number, epoch.Number+1) {
+			selected = append(selected, model.EpochCut{Epoch: epoch.Number, Cut: epoch.Cuts[flushed.Log.Shard]})
+		}
+	}
+	return append(selected, model.EpochCut{Epoch: flushed.AllRowsEpoch, Cut: flushed.Log.Through})
+}
+
+// IsMergeable is false for a part that was imported after a pin of its tenant. Without commit epochs, that pin
+// could not exclude the rows from a merged part.
 func (s *State) IsMergeable(part *Part) bool {
-	return part.HasPositions || !part.KeepsPositions(s.PlanMerge([]*Part{part}).Horizon)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return part.HasCommitEpochs ||
+		(part.AllRowsEpoch < s.getNextEpochNumber() && !hasPinIn(s.pins, part, 0, part.AllRowsEpoch))
 }
 
 func countRows(parts ...Part) (rowCount int64) {
@@ -85,15 +105,16 @@ func (c *contents) validateRewrite(command *RewriteCommand, inputs []Part) error
 	}
 	inputRows, outputRows := countRows(inputs...), countRows(command.Outputs...)
 	if (len(command.Outputs) > 0 || command.Horizon != 0) && inputRows != outputRows {
-		return model.Errorf(model.CodeInvalidArgument, "the rewrite has %d input rows and %d output rows", inputRows, outputRows)
+		return model.Errorf(model.CodeInvalidArgument, "the rewrite has %d input rows and %d output rows",
+			inputRows, outputRows)
 	}
 	for index := 0; command.Horizon != 0 && index < len(inputs); index++ {
 		input := &inputs[index]
 		required := c.planMerge([]*Part{input})
 		hasHistory := slices.ContainsFunc(command.Histories, func(history Part) bool { return history.Log == input.Log })
-		if command.Horizon > required.Horizon || (input.KeepsPositions(required.Horizon) && !input.HasPositions) ||
+		if command.Horizon > required.Horizon || (input.KeepsCommitEpochs(command.Horizon) && !input.HasCommitEpochs) ||
 			(len(required.Histories) > 0 && !hasHistory) {
-			return model.Errorf(model.CodeConflict, "the merge with horizon=%d lacks positions or the stream history of "+
+			return model.Errorf(model.CodeConflict, "the merge with horizon=%d lacks commit epochs or the history of "+
 				"part=%d, which pinned epochs from epoch=%d read", command.Horizon, input.ID, required.Horizon)
 		}
 	}
@@ -141,7 +162,7 @@ func mergeVisibility(inputs []Part, horizon model.EpochNumber) Visibility {
 		merged.FirstRowEpoch = min(merged.FirstRowEpoch, input.FirstRowEpoch)
 		merged.AllRowsEpoch = max(merged.AllRowsEpoch, input.AllRowsEpoch)
 	}
-	merged.HasPositions = merged.AllRowsEpoch > horizon
+	merged.HasCommitEpochs = merged.AllRowsEpoch > horizon
 	return merged
 }
 

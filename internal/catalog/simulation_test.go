@@ -26,7 +26,7 @@ type simulation struct {
 
 type storedRow struct {
 	model.LogPosition
-	hasPosition bool
+	commitEpoch model.EpochNumber
 }
 
 func (s *simulation) writePart(rows []storedRow, tier model.Tier) Part {
@@ -48,7 +48,7 @@ func (s *simulation) readPart(part *Part) []storedRow {
 
 func listRows(log model.LogRange) (rows []storedRow) {
 	for index := log.After + 1; index <= log.Through; index++ {
-		rows = append(rows, storedRow{model.LogPosition{Shard: log.Shard, Index: index}, true})
+		rows = append(rows, storedRow{model.LogPosition{Shard: log.Shard, Index: index}, 0})
 	}
 	return rows
 }
@@ -96,12 +96,16 @@ func (s *simulation) rewrite(t *rapid.T) {
 		plan = s.state.PlanMerge([]*Part{first, second})
 	}
 	if plan.Horizon != 0 && (!s.state.IsMergeable(first) || !s.state.IsMergeable(second)) {
-		t.Skip("an input lacks positions")
+		t.Skip("an input lacks commit epochs")
 	}
 	var rows []storedRow
 	for _, input := range []*Part{first, second} {
 		for _, row := range s.readPart(input) {
-			row.hasPosition = row.hasPosition && plan.Horizon != 0 && input.KeepsPositions(plan.Horizon)
+			if plan.Horizon == 0 || !input.KeepsCommitEpochs(plan.Horizon) {
+				row.commitEpoch = 0
+			} else if input.Kind == Flushed {
+				row.commitEpoch = plan.CommitEpochs[input.ID].FindEpoch(row.Index)
+			}
 			rows = append(rows, row)
 		}
 	}
@@ -202,7 +206,8 @@ func (s *simulation) checkPlan(epoch *Epoch, plan Plan) {
 	actual, expected := map[model.LogPosition]int{}, map[model.LogPosition]int{}
 	for _, part := range plan.Parts {
 		for _, row := range s.readPart(cmp.Or(s.state.GetPart(part.ID), part.Part)) {
-			if !part.IsPartial || !row.hasPosition || row.Index <= epoch.Cuts[row.Shard] {
+			isLater := row.commitEpoch > epoch.Number || (part.Kind == Flushed && row.Index > epoch.Cuts[row.Shard])
+			if !part.IsPartial || !isLater {
 				actual[row.LogPosition]++
 			}
 		}

@@ -59,7 +59,10 @@ func (s *State) ParseSnapshotID(tenant, id string) (SnapshotReference, error) {
 	if reader.ReadUvarint() < snapshotIDVersion {
 		return SnapshotReference{}, checkEpochVersion(&Epoch{ClusterVersion: model.Version030 - 1})
 	}
-	return SnapshotReference{reader.ReadUvarint(), model.EpochNumber(reader.ReadUvarint()), uint8(reader.ReadUvarint())}, nil
+	return SnapshotReference{
+		CatalogIndex: reader.ReadUvarint(), UnpinnedEpoch: model.EpochNumber(reader.ReadUvarint()),
+		Ordinal: uint8(reader.ReadUvarint()),
+	}, nil
 }
 
 // GetSnapshot returns the referenced snapshot, or CodeGone. The state must have applied reference.CatalogIndex.

@@ -98,8 +98,8 @@ const (
 type Visibility struct {
 	FirstRowEpoch model.EpochNumber `cbor:",omitempty"` // No earlier epoch includes a row.
 	AllRowsEpoch  model.EpochNumber `cbor:",omitempty"` // This and all later epochs include every row.
-	// HasPositions is true if each row that a pinned epoch excludes carries its log position.
-	HasPositions bool `cbor:",omitempty"`
+	// HasCommitEpochs is true if each row that a pinned epoch excludes has a commit epoch or a log index.
+	HasCommitEpochs bool `cbor:",omitempty"`
 }
 
 // Location is one stored copy of a part.
@@ -162,7 +162,7 @@ type Selector struct {
 // PlannedPart is a part, and the rows of it that an epoch includes.
 type PlannedPart struct {
 	*Part
-	// IsPartial is true if the rows whose log position is above the epoch's cuts must be excluded.
+	// IsPartial is true if the rows with a log index above the cut, or with a later commit epoch, are excluded.
 	IsPartial bool
 }
 

@@ -29,7 +29,7 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	}
 	blockIndex := run.nextBlock - 1
 	info := run.reader.blocks[blockIndex]
-	info.Columns = slices.DeleteFunc(slices.Clone(info.Columns), func(column ColumnInfo) bool { return column.Name == block.ColumnLogIndex })
+	info.Columns = slices.DeleteFunc(slices.Clone(info.Columns), isPositionColumn)
 	order := slices.Clone(selectColumns(&info, nil))
 	slices.SortFunc(order, func(a, b uint32) int { return int(info.Columns[a].chunk.offset - info.Columns[b].chunk.offset) })
 	chunks, err := run.reader.readChunks(ctx, &info, order)
@@ -49,8 +49,8 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 		}
 		rawBytes += columnBytes
 	}
-	if run.reader.KeepsPositions {
-		if err := w.copyPositions(ctx, &run.reader, blockIndex, &info); err != nil {
+	if run.reader.KeepsCommitEpochs {
+		if err := w.copyCommitEpochs(ctx, &run.reader, blockIndex, &info); err != nil {
 			return err
 		}
 	}
@@ -69,13 +69,13 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	return err
 }
 
-// copyPositions appends the positions of a block of input, if it has any, as a column of info.
-func (w *writer) copyPositions(ctx context.Context, input *MergeInput, blockIndex int, info *BlockInfo) error {
-	decoded, err := input.ReadBlock(ctx, blockIndex, []string{block.ColumnLogIndex})
+// copyCommitEpochs appends the commit epochs of a block of input, if it has any, as a column of info.
+func (w *writer) copyCommitEpochs(ctx context.Context, input *MergeInput, blockIndex int, info *BlockInfo) error {
+	decoded, err := input.ReadBlock(ctx, blockIndex, positionColumns)
 	if err != nil || len(decoded.Columns) == 0 {
 		return err
 	}
-	input.addShard(decoded)
+	input.convertLogIndexes(decoded)
 	column, err := w.appendColumn(decoded, &decoded.Columns[0], nil)
 	info.Columns = append(info.Columns, column)
 	slices.SortFunc(info.Columns, compareColumns)

@@ -29,6 +29,7 @@ var (
 	corpusDirectory = flag.String("corpus", "", "directory with the metrics.otlp, traces.otlp and logs.otlp that the benchmarks read")
 	shardCount      = flag.Int("shards", 8, "number of shards among which the benchmarks divide the sources")
 	flushInterval   = flag.Duration("flush", 30*time.Second, "time that one flushed part covers")
+	pinInterval     = flag.Duration("pin", 500*time.Millisecond, "interval between pinned epochs")
 	scatterCount    = flag.Int("scatter", 1, "number of log entries over which the rows of a batch are spread")
 	churnInterval   = flag.Duration("churn", 0, "if positive, the interval at which a tenth of the series of each host are replaced; it also shuffles each batch")
 )
@@ -36,6 +37,7 @@ var (
 // corpus is the memtables that a cluster would flush for one signal.
 type corpus struct {
 	memtables   []*block.Block
+	epochs      model.CommitEpochs
 	recordCount int // A histogram point counts once for each bucket, its sum and its count.
 }
 
@@ -78,6 +80,11 @@ func loadCorpus(b *testing.B, signal model.Signal) corpus {
 			indexes[row] += random.Int64N(int64(*scatterCount))
 		}
 		builders[key].AppendBlock(rows)
+		epoch := model.EpochNumber(header.SendTime / int64(*pinInterval))
+		if len(result.epochs) == 0 || result.epochs[len(result.epochs)-1].Epoch < epoch {
+			result.epochs = append(result.epochs, model.EpochCut{Epoch: epoch})
+		}
+		result.epochs[len(result.epochs)-1].Cut = logIndex
 		batch.Release()
 		result.recordCount += int(header.RecordCount)
 	}
@@ -178,17 +185,17 @@ func BenchmarkCorpus(b *testing.B) {
 				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, flushed...) })
 				reportSizes(b, merged, input.recordCount)
 			})
-			configure := func(index int, input *MergeInput) { keepPositions(index%*shardCount, input) }
-			withPositions := mergeInputs(b, MergeOptions{}, flushed, configure)
-			b.Run("merge_with_positions", func(b *testing.B) {
+			configure := func(_ int, merged *MergeInput) { merged.KeepsCommitEpochs, merged.CommitEpochs = true, input.epochs }
+			withEpochs := mergeInputs(b, MergeOptions{}, flushed, configure)
+			b.Run("merge_with_epochs", func(b *testing.B) {
 				measureCPU(b, input.recordCount, func() { mergeInputs(b, MergeOptions{}, flushed, configure) })
-				reportSizes(b, withPositions, input.recordCount)
+				reportSizes(b, withEpochs, input.recordCount)
 			})
 			b.Run("second_merge", func(b *testing.B) {
 				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, merged...) })
 				reportSizes(b, mergeFiles(b, MergeOptions{}, merged...), input.recordCount)
 			})
-			benchmarkReads(b, signal, withPositions)
+			benchmarkReads(b, signal, withEpochs)
 		})
 	}
 }

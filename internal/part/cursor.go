@@ -105,12 +105,12 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 		return err
 	}
 	columnIndexes := slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
-		return info.Columns[index].Name == block.ColumnLogIndex && !c.reader.KeepsPositions
+		return isPositionColumn(info.Columns[index]) && !c.reader.KeepsCommitEpochs
 	})
 	if c.block, c.bodies, err = c.reader.decodeRows(ctx, blockIndex, columnIndexes, rows, &c.memory); err != nil {
 		return err
 	}
-	c.reader.addShard(c.block)
+	c.reader.convertLogIndexes(c.block)
 	if column := c.block.FindColumn(block.ColumnBody, block.String); column != nil {
 		c.bodiesID += c.inputCount
 		references := c.memory.integers.take(len(column.Codes))

@@ -18,11 +18,6 @@ func mergeFiles(t failer, options MergeOptions, inputs ...File) []File {
 	return mergeInputs(t, options, inputs, func(int, *MergeInput) {})
 }
 
-// keepPositions configures the input with each index as the flush of that shard.
-func keepPositions(index int, input *MergeInput) {
-	input.KeepsPositions, input.Shard = true, model.ShardID(index)
-}
-
 func mergeInputs(t failer, options MergeOptions, inputs []File, configure func(int, *MergeInput)) []File {
 	t.Helper()
 	readers := make([]MergeInput, len(inputs))
@@ -136,10 +131,10 @@ func TestMergeCopiesLargeBlocks(t *testing.T) {
 	}
 }
 
-func TestMergeKeepsAndDropsPositions(t *testing.T) {
+func TestMergeKeepsAndDropsCommitEpochs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var inputs []File
-		var withPositions, withoutPositions []*block.Block
+		var withEpochs, withoutEpochs []*block.Block
 		for shard := range uint64(3) {
 			blocks := drawBlocks(t)
 			if rapid.IntRange(0, 19).Draw(t, "copied_block_weight") == 7 {
@@ -147,25 +142,26 @@ func TestMergeKeepsAndDropsPositions(t *testing.T) {
 				g.serviceCount = 1
 				blocks = append(blocks, repeatBlock(g.drawBlock("large", model.Logs, 1024), minCopiedRows[model.Logs]/1024))
 			}
-			withoutPositions = append(withoutPositions, blocks...)
+			withoutEpochs = append(withoutEpochs, blocks...)
 			for index, source := range blocks {
-				logIndex := rapid.Uint64Range(1, 1<<logIndexBits-1).Draw(t, "log_index")
+				logIndex := rapid.Uint64Range(1, 20).Draw(t, "log_index")
 				blocks[index] = blocktest.AddLogIndex(source, logIndex)
 				if shard != 1 {
-					source = blocktest.AddLogIndex(source, shard<<logIndexBits|logIndex)
+					source = blocktest.AddLogIndex(source, 100+(logIndex-1)/10)
+					source.FindColumn(block.ColumnLogIndex, block.Int).Name = block.ColumnCommitEpoch
+					source.SortColumns()
 				}
-				withPositions = append(withPositions, source)
+				withEpochs = append(withEpochs, source)
 			}
 			inputs = append(inputs, encodeBlocks(t, blocks...))
 		}
 		merged := mergeInputs(t, MergeOptions{}, inputs, func(shard int, input *MergeInput) {
-			if shard != 1 {
-				keepPositions(shard, input)
-			}
+			input.KeepsCommitEpochs = shard != 1
+			input.CommitEpochs = model.CommitEpochs{{Epoch: 100, Cut: 10}, {Epoch: 101, Cut: 20}}
 		})
-		merged = mergeInputs(t, MergeOptions{}, merged, func(_ int, input *MergeInput) { input.KeepsPositions = true })
-		checkEqual(t, "rows with positions", formatRowSet(withPositions), formatRowSet(readBlocks(t, merged...)))
+		merged = mergeInputs(t, MergeOptions{}, merged, func(_ int, input *MergeInput) { input.KeepsCommitEpochs = true })
+		checkEqual(t, "rows with epochs", formatRowSet(withEpochs), formatRowSet(readBlocks(t, merged...)))
 		merged = mergeFiles(t, MergeOptions{}, merged...)
-		checkEqual(t, "rows without positions", formatRowSet(withoutPositions), formatRowSet(readBlocks(t, merged...)))
+		checkEqual(t, "rows without epochs", formatRowSet(withoutEpochs), formatRowSet(readBlocks(t, merged...)))
 	})
 }

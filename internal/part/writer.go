@@ -169,7 +169,7 @@ func (w *writer) appendColumn(source *block.Block, column *block.Column, bodies 
 	if column.Type == block.Int || column.Type == block.Bool {
 		info.Min, info.Max = findBounds(column.Ints)
 	}
-	switch isSample := source.Signal == model.Metrics && column.Name != block.ColumnLogIndex; {
+	switch isSample := source.Signal == model.Metrics && !isPositionColumn(info); {
 	case column.Name == block.ColumnBody && column.Type == block.String, column.Name == columnBodyReference:
 		if err := e.encodeBodies(&info, source, column, bodies); err != nil {
 			return info, err

@@ -171,7 +171,9 @@ func (c *testCluster) rewrite() {
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		input := part.MergeInput{Reader: reader, KeepsPositions: entry.KeepsPositions(plan.Horizon), Shard: entry.Log.Shard}
+		input := part.MergeInput{
+			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(plan.Horizon), CommitEpochs: plan.CommitEpochs[entry.ID],
+		}
 		inputs, command.Inputs = append(inputs, input), append(command.Inputs, entry.ID)
 	}
 	for _, flushed := range plan.Histories {

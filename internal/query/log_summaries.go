@@ -30,7 +30,7 @@ func (w *worker) visitLogSummaries(ctx context.Context, u *unit, metricsEndNanos
 		if key.signal == model.Metrics && metricsEndNanos > u.Times.Start {
 			key.metricsEnd = metricsEndNanos
 		}
-		if u.Cuts != "" {
+		if u.LastEpoch != 0 {
 			summaries, _, err := w.summarizeRows(ctx, u, key, nil)
 			visit(summaries)
 			return err
@@ -82,7 +82,7 @@ func (w *worker) summarizeRows(ctx context.Context, u *unit, key logSummaryKey, 
 	}
 	addPieces(prefix)
 	allRows, allTimes := &program{shape: shape{Signal: key.signal}}, []model.TimeRange{model.AllTime}
-	if u.Cuts != "" { // The result is not cached, so it needs only the rows of the task.
+	if u.LastEpoch != 0 { // The result is not cached, so it needs only the rows of the task.
 		allTimes[0] = model.TimeRange{}
 		for _, request := range w.Services {
 			allRows.services, allTimes[0] = append(allRows.services, request.Service), allTimes[0].Union(request.Times)

@@ -22,7 +22,11 @@ func (w *worker) listPartChunks(ctx context.Context, opened *openedPart, u *unit
 		if _, isListed := slices.BinarySearch(u.Blocks, blockIndex); (len(u.Blocks) > 0 && !isListed) || !overlapsAny(ranges, info.Times) || !p.mayMatchBlock(info) {
 			continue
 		}
-		added := chunk{openedPart: opened, blockIndex: blockIndex, mask: u.getMask()}
+		mask, maySelect := u.getMask().restrictToBlock(info)
+		if !maySelect {
+			continue
+		}
+		added := chunk{openedPart: opened, blockIndex: blockIndex, mask: mask}
 		for _, rows := range info.Services {
 			if overlapsAny(ranges, rows.Times) && p.matchService(rows.Service) {
 				added.addRows(rowRange{rows.FirstRow, rows.EndRow}, rows.Times)

@@ -36,7 +36,8 @@ func (s *runScan) scanIndexes(ctx context.Context, chunks []chunk, addResult fun
 	s.parts = map[*openedPart]*indexedPart{}
 	var wholeParts []chunk // One for each part, in place of its index.
 	for first, end := 0, 0; first < len(chunks); first = end {
-		whole := chunk{unitIndex: chunks[first].unitIndex, openedPart: chunks[first].openedPart, blockIndex: wholePartIndex, mask: chunks[first].mask}
+		whole := chunk{unitIndex: chunks[first].unitIndex, openedPart: chunks[first].openedPart, blockIndex: wholePartIndex}
+		whole.mask = s.Units[whole.unitIndex].getMask()
 		for end < len(chunks) && chunks[end].openedPart == whole.openedPart {
 			end++
 		}
@@ -147,7 +148,7 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 	slices.SortFunc(runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
 	columns := selection.columns
 	if !c.mask.selectsAll() {
-		columns = append(slices.Clip(columns), block.ColumnLogIndex)
+		columns = append(slices.Clip(columns), c.mask.getColumnName())
 	}
 	err = c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
 		s.statistics.add(CounterScannedRows, int64(points.RowCount))

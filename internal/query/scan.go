@@ -235,7 +235,7 @@ func (w *worker) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *
 		return nil, err
 	}
 	source = source.Project(func(name string) bool {
-		return name != block.ColumnLogIndex && matchColumnName(w.program.Columns, name)
+		return name != block.ColumnLogIndex && name != block.ColumnCommitEpoch && matchColumnName(w.program.Columns, name)
 	})
 	if len(rows) < source.RowCount {
 		source = source.Take(rows)

@@ -67,7 +67,7 @@ func (w *worker) listFilterColumns(c *chunk, p *program, ranges []model.TimeRang
 		columns = append(columns, block.ColumnTime)
 	}
 	if !c.mask.selectsAll() {
-		columns = append(columns, block.ColumnLogIndex)
+		columns = append(columns, c.mask.getColumnName())
 	}
 	return columns
 }

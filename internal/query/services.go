@@ -200,7 +200,7 @@ func (w *worker) listUnitServices(ctx context.Context, u *unit, add func(service
 	if u.Part == 0 && w.listMemtableServices(ctx, u.Log, add) == nil {
 		return nil
 	}
-	if u.Cuts != "" {
+	if u.LastEpoch != 0 {
 		return w.listMaskedServices(ctx, u, add)
 	}
 	if !u.isWholePart() {

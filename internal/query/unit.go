@@ -17,15 +17,16 @@ import (
 type unit struct {
 	Part model.PartID `cbor:"1,keyasint"` // Zero for a log range.
 	// Log is the entries of a log range, or of the prefix of a flushed part. It is zero for a whole part.
-	Log    model.LogRange  `cbor:"2,keyasint"`
-	Cuts   packedCuts      `cbor:"3,keyasint"` // Unless it is empty, the rows of a merged part above these cuts are excluded.
-	Times  model.TimeRange `cbor:"4,keyasint"` // Contains the time of every selected row.
-	Blocks []int           `cbor:"5,keyasint"` // If not empty, only these ascending blocks of the part belong to the unit.
+	Log model.LogRange `cbor:"2,keyasint"`
+	// LastEpoch, unless it is zero, excludes the rows of a merged part with a later commit epoch.
+	LastEpoch model.EpochNumber `cbor:"3,keyasint"`
+	Times     model.TimeRange   `cbor:"4,keyasint"` // Contains the time of every selected row.
+	Blocks    []int             `cbor:"5,keyasint"` // If not empty, only these ascending blocks of the part belong to the unit.
 	// Archived is the entry of a part that a manifest file lists. The catalog of each node has all other entries.
 	Archived *catalog.Part `cbor:"6,keyasint"`
 }
 
-func (u *unit) getMask() rowMask { return rowMask{u.Log, u.Cuts} }
+func (u *unit) getMask() rowMask { return rowMask{u.Log, u.LastEpoch} }
 
 func (u *unit) isWholePart() bool { return u.getMask().selectsAll() }
 
@@ -37,12 +38,13 @@ func (h *unitsHash) add(u *unit) {
 	var identity [24]byte
 	if u.Log.Through == 0 {
 		binary.LittleEndian.PutUint64(identity[:], uint64(u.Part))
+		binary.LittleEndian.PutUint64(identity[8:], uint64(u.LastEpoch))
 	} else {
 		binary.LittleEndian.PutUint64(identity[:], uint64(u.Log.Shard))
 		binary.LittleEndian.PutUint64(identity[8:], u.Log.After)
 		binary.LittleEndian.PutUint64(identity[16:], u.Log.Through)
 	}
-	hash := xxh3.Hash128(append(identity[:], u.Cuts...))
+	hash := xxh3.Hash128(identity[:])
 	h.Hi, h.Lo = h.Hi+hash.Hi, h.Lo+hash.Lo
 }
 
@@ -131,7 +133,7 @@ func (c *coordinator) planLayout(ctx context.Context, selector catalog.Selector)
 			added.Log = planned.Log
 			added.Log.Through = c.epoch.Cuts[planned.Log.Shard]
 		} else if planned.IsPartial {
-			added.Cuts = packCuts(c.epoch.Cuts)
+			added.LastEpoch = c.epoch.Number
 		}
 		// Any cold part can move to a manifest file while the query runs.
 		if slices.ContainsFunc(planned.Locations, isCold) || state.GetPart(planned.ID) == nil {

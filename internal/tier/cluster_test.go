@@ -305,12 +305,16 @@ func (c *testCluster) readRows(store *Store, epoch *catalog.Epoch) (rows []strin
 					return nil, err
 				}
 				var included []uint32
-				for row, value := range decoded.FindColumn(block.ColumnLogIndex, block.Int).ExpandInts(0, decoded.RowCount) {
-					if position := part.SplitPosition(value); !planned.IsPartial || position.Index <= epoch.Cuts[position.Shard] {
+				name, last := block.ColumnCommitEpoch, uint64(epoch.Number)
+				if planned.Kind == catalog.Flushed {
+					name, last = block.ColumnLogIndex, epoch.Cuts[planned.Log.Shard]
+				}
+				for row, position := range decoded.FindColumn(name, block.Int).ExpandInts(0, decoded.RowCount) {
+					if !planned.IsPartial || uint64(position) <= last {
 						included = append(included, uint32(row))
 					}
 				}
-				decoded = decoded.Project(func(name string) bool { return name != block.ColumnLogIndex })
+				decoded = decoded.Project(func(other string) bool { return other != name })
 				rows = append(rows, blocktest.FormatRows(decoded.Take(included))...)
 			}
 		}

@@ -37,11 +37,12 @@ func compareRowKeys(left, right rowKey) int {
 
 // mergeTask asks a node to merge the rows of Inputs with keys in [From, To), and to store the outputs.
 type mergeTask struct {
-	Inputs  []*catalog.Part
-	From    rowKey
-	To      *rowKey // Nil is unbounded.
-	Policy  agePolicy
-	Horizon model.EpochNumber // See catalog.MergePlan.
+	Inputs       []*catalog.Part
+	From         rowKey
+	To           *rowKey // Nil is unbounded.
+	Policy       agePolicy
+	Horizon      model.EpochNumber // See catalog.MergePlan, also for CommitEpochs.
+	CommitEpochs map[model.PartID]model.CommitEpochs
 }
 
 func (t *mergeTask) containsKey(tenant string, signal model.Signal, service string) bool {
@@ -55,7 +56,9 @@ func (t *mergeTask) mergeRows(ctx context.Context, readers []*part.Reader, targe
 	inputs := make([]part.MergeInput, len(readers))
 	for index, reader := range readers {
 		entry := t.Inputs[index]
-		inputs[index] = part.MergeInput{Reader: reader, KeepsPositions: entry.KeepsPositions(t.Horizon), Shard: entry.Log.Shard}
+		inputs[index] = part.MergeInput{
+			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(t.Horizon), CommitEpochs: t.CommitEpochs[entry.ID],
+		}
 		for _, info := range reader.ListBlocks() {
 			shortestAges[t.Policy.getShortestAge(info.Tenant)] = true
 		}

@@ -209,8 +209,8 @@ func TestPinsRetainNoMergedRows(t *testing.T) {
 	c.advanceTime(time.Hour)
 	c.waitUntilOnlyLiveCopiesRemain()
 	c.verifyNewestRows(c.nodes[0])
-	if parts := c.listLiveParts(); parts[len(parts)-1].HasPositions {
-		t.Errorf("part=%+v has positions, although it was merged after all leases had ended", parts[len(parts)-1])
+	if parts := c.listLiveParts(); parts[len(parts)-1].HasCommitEpochs {
+		t.Errorf("part=%+v has commit epochs, although it was merged after all leases had ended", parts[len(parts)-1])
 	}
 }
 

@@ -33,7 +33,7 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 		})
 	})
 	for index, task := range tasks {
-		task.Horizon = plan.Horizon
+		task.Horizon, task.CommitEpochs = plan.Horizon, plan.CommitEpochs
 		group.Go(func() (err error) {
 			taskOutputs[index], err = p.dispatchTask(ctx, task, sumSizes(inputs)/int64(len(tasks)))
 			return err
