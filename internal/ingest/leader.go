@@ -130,7 +130,7 @@ func (s *Service) decompress(ctx context.Context, ticket *admission.Request, bat
 	}
 	payload := shard.Payload{Body: batch.Body, Encoding: batch.Encoding}
 	return admission.Run(ctx, func(context.Context) error {
-		return payload.Decompress(func(decompressed []byte) error {
+		return payload.Decompress(ticket.Reserve, func(decompressed []byte) error {
 			if err := ticket.Reserve(copyCount * max(int64(len(decompressed))-estimatedBytes, 0)); err != nil {
 				return err
 			}

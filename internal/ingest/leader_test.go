@@ -1,11 +1,14 @@
 package ingest
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/plog"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -46,5 +49,28 @@ func TestLeaderWithoutCatalogRejectsNothingPermanently(t *testing.T) {
 				t.Errorf("error=%v, expected code=%q", err, testCase.expectedCode)
 			}
 		})
+	}
+}
+
+func TestSmallBodyReservesWhatItExpandsTo(t *testing.T) {
+	wrap := func(field protowire.Number, contents []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), contents)
+	}
+	const zstdHeader, zstdBlock = "\x28\xb5\x2f\xfd\x00\x88", "\x02\x00\x10\x00" // A window of 128 MiB; 128 KiB of zeros.
+	for name, batch := range map[string]*routedBatch{
+		"empty records": {Body: wrap(1, wrap(2, bytes.Repeat(wrap(2, nil), 1_000_000)))},
+		"large window":  {Body: []byte(zstdHeader + strings.Repeat(zstdBlock, 1000)), Encoding: otlp.EncodingZstd},
+	} {
+		controller := admission.NewController(admission.Options{MemoryBytes: 100 << 20})
+		service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState()})
+		_, other := controller.Start(t.Context(), admission.Ingest, "other")
+		ctx, ticket := controller.Start(t.Context(), admission.Ingest, "tenant")
+		if err := other.Reserve(1); err != nil {
+			t.Fatal(err)
+		}
+		batch.Metadata.Stream = model.StreamKey{Tenant: "tenant", Source: "host", Signal: model.Logs}
+		if _, err := service.decode(ctx, ticket, batch); getCode(err) != model.CodeRateLimited {
+			t.Errorf("%s: error=%v, expected a refusal for lack of memory", name, err)
+		}
 	}
 }

@@ -52,6 +52,25 @@ var errLimitExceeded = errors.New("decompressed size exceeds the limit")
 // Decompress returns the decompressed body. It overwrites buffer, which can be nil, and allocates only if buffer is too
 // small. For EncodingIdentity the result is body itself. A result above limitBytes is a CodeTooLarge error.
 func Decompress(buffer []byte, encoding Encoding, body []byte, limitBytes int) ([]byte, error) {
+	return Decompressor{LimitBytes: limitBytes}.Decompress(buffer, encoding, body)
+}
+
+// Decompressor has the bounds on a decompression.
+type Decompressor struct {
+	LimitBytes int
+	// Reserve, if set, is called before each allocation beyond EstimateDecompressedSize. It returns a *model.Error.
+	Reserve func(sizeBytes int64) error
+}
+
+func (d Decompressor) reserve(sizeBytes int) error {
+	if d.Reserve == nil {
+		return nil
+	}
+	return d.Reserve(int64(sizeBytes))
+}
+
+// Decompress is like the function of that name.
+func (d Decompressor) Decompress(buffer []byte, encoding Encoding, body []byte) ([]byte, error) {
 	var err error
 	switch {
 	case encoding > EncodingLZ4:
@@ -59,21 +78,23 @@ func Decompress(buffer []byte, encoding Encoding, body []byte, limitBytes int) (
 	case encoding == EncodingIdentity || len(body) == 0:
 		buffer = body
 	case encoding == EncodingGzip:
-		buffer, err = decompressGzip(buffer[:0], body, limitBytes)
+		buffer, err = d.decompressGzip(buffer[:0], body)
 	case encoding == EncodingZstd:
-		buffer, err = decompressZstd(buffer[:0], body, limitBytes)
+		buffer, err = d.decompressZstd(buffer[:0], body)
 	case encoding == EncodingDeflate:
-		buffer, err = decompressDeflate(buffer[:0], body, limitBytes)
+		buffer, err = d.decompressDeflate(buffer[:0], body)
 	case encoding == EncodingLZ4:
-		buffer, err = readLimited(buffer[:0], lz4.NewReader(bytes.NewReader(body)), limitBytes)
+		buffer, err = d.readLimited(buffer[:0], lz4.NewReader(bytes.NewReader(body)))
 	case bytes.HasPrefix(body, snappyFrameMagic):
-		buffer, err = readLimited(buffer[:0], snappy.NewReader(bytes.NewReader(body)), limitBytes)
+		buffer, err = d.readLimited(buffer[:0], snappy.NewReader(bytes.NewReader(body)))
 	default:
-		buffer, err = decompressSnappy(buffer[:0], body, limitBytes)
+		buffer, err = d.decompressSnappy(buffer[:0], body)
 	}
 	switch {
-	case errors.Is(err, errLimitExceeded) || len(buffer) > limitBytes:
-		return nil, model.Errorf(model.CodeTooLarge, "decompressed request body exceeds limit_bytes=%d", limitBytes)
+	case errors.Is(err, errLimitExceeded) || len(buffer) > d.LimitBytes:
+		return nil, model.Errorf(model.CodeTooLarge, "decompressed request body exceeds limit_bytes=%d", d.LimitBytes)
+	case model.HasCode(err, model.CodeRateLimited):
+		return nil, err
 	case err != nil:
 		return nil, model.Errorf(model.CodeInvalidArgument, "request body of size_bytes=%d is not valid %s: %v",
 			len(body), encoding, err)
@@ -120,7 +141,7 @@ type gzipState struct {
 
 var gzipPool = sync.Pool{New: func() any { return new(gzipState) }}
 
-func decompressGzip(buffer, body []byte, limitBytes int) ([]byte, error) {
+func (d Decompressor) decompressGzip(buffer, body []byte) ([]byte, error) {
 	state := gzipPool.Get().(*gzipState)
 	defer gzipPool.Put(state)
 	defer state.input.Reset(nil)
@@ -128,25 +149,29 @@ func decompressGzip(buffer, body []byte, limitBytes int) ([]byte, error) {
 	if err := state.reader.Reset(&state.input); err != nil {
 		return nil, err
 	}
-	sizeHint := min(EstimateDecompressedSize(EncodingGzip, body), maxPreallocationRatio*len(body), limitBytes)
-	return readLimited(slices.Grow(buffer, sizeHint+1), &state.reader, limitBytes)
+	sizeHint := min(EstimateDecompressedSize(EncodingGzip, body), maxPreallocationRatio*len(body), d.LimitBytes)
+	return d.readLimited(slices.Grow(buffer, sizeHint+1), &state.reader)
 }
 
-func decompressDeflate(buffer, body []byte, limitBytes int) ([]byte, error) {
+func (d Decompressor) decompressDeflate(buffer, body []byte) ([]byte, error) {
 	reader, err := zlib.NewReader(bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	return readLimited(buffer, reader, limitBytes)
+	return d.readLimited(buffer, reader)
 }
 
-// readLimited appends at most limitBytes+1 bytes of reader to buffer.
-func readLimited(buffer []byte, reader io.Reader, limitBytes int) ([]byte, error) {
-	for len(buffer) <= limitBytes {
+// readLimited appends at most d.LimitBytes+1 bytes of reader to buffer.
+func (d Decompressor) readLimited(buffer []byte, reader io.Reader) ([]byte, error) {
+	for len(buffer) <= d.LimitBytes {
 		if len(buffer) == cap(buffer) {
-			buffer = append(make([]byte, 0, min(2*len(buffer)+4096, limitBytes+1)), buffer...)
+			capacity := min(2*len(buffer)+4096, d.LimitBytes+1)
+			if err := d.reserve(capacity - len(buffer)); err != nil {
+				return nil, err
+			}
+			buffer = append(make([]byte, 0, capacity), buffer...)
 		}
-		count, err := reader.Read(buffer[len(buffer):min(cap(buffer), limitBytes+1)])
+		count, err := reader.Read(buffer[len(buffer):min(cap(buffer), d.LimitBytes+1)])
 		buffer = buffer[:len(buffer)+count]
 		if errors.Is(err, io.EOF) {
 			return buffer, nil
@@ -166,7 +191,7 @@ var zstdDecoders sync.Pool
 
 // decompressZstd first decodes in place into a buffer of the expected size. That cannot tell a small buffer from a
 // corrupt body, so after any error it decodes again as a stream.
-func decompressZstd(buffer, body []byte, limitBytes int) ([]byte, error) {
+func (d Decompressor) decompressZstd(buffer, body []byte) ([]byte, error) {
 	decoder, isPooled := zstdDecoders.Get().(*zstd.Decoder)
 	if !isPooled {
 		var err error
@@ -182,27 +207,40 @@ func decompressZstd(buffer, body []byte, limitBytes int) ([]byte, error) {
 		sizeHint = usualCompressionRatio*len(body) + 4096
 	}
 	// The decoder's fast path writes up to 16 bytes past the end of the output.
-	buffer = slices.Grow(buffer, min(sizeHint, maxPreallocationRatio*len(body)+4096, limitBytes)+16)
+	buffer = slices.Grow(buffer, min(sizeHint, maxPreallocationRatio*len(body)+4096, d.LimitBytes)+16)
 	if result, err := decoder.DecodeAll(body, buffer); err == nil {
 		return result, nil
 	}
-	stream, err := zstd.NewReader(bytes.NewReader(body), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+	// A stream allocates the window that a frame declares, so the larger limit applies only if one needs it.
+	const usualWindowBytes = 8 << 20
+	for _, windowBytes := range []int{usualWindowBytes, maxZstdWindowBytes} {
+		result, err := d.streamZstd(buffer, body, windowBytes)
+		if !errors.Is(err, zstd.ErrDecoderSizeExceeded) && !errors.Is(err, zstd.ErrWindowSizeExceeded) {
+			return result, err
+		}
+	}
+	return nil, errLimitExceeded
+}
+
+func (d Decompressor) streamZstd(buffer, body []byte, windowBytes int) ([]byte, error) {
+	if err := d.reserve(windowBytes); err != nil {
+		return nil, err
+	}
+	stream, err := zstd.NewReader(bytes.NewReader(body),
+		zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(uint64(windowBytes)))
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	if buffer, err = readLimited(buffer, stream, limitBytes); errors.Is(err, zstd.ErrDecoderSizeExceeded) || errors.Is(err, zstd.ErrWindowSizeExceeded) {
-		return nil, errLimitExceeded
-	}
-	return buffer, err
+	return d.readLimited(buffer, stream)
 }
 
-func decompressSnappy(buffer, body []byte, limitBytes int) ([]byte, error) {
+func (d Decompressor) decompressSnappy(buffer, body []byte) ([]byte, error) {
 	size, err := snappy.DecodedLen(body)
 	switch {
 	case err != nil:
 		return nil, err
-	case size > limitBytes:
+	case size > d.LimitBytes:
 		return nil, errLimitExceeded
 	case size > maxPreallocationRatio*len(body): // The format cannot expand more than 22 times.
 		return nil, snappy.ErrCorrupt

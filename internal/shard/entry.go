@@ -49,10 +49,12 @@ const maxPooledBufferBytes = 4 << 20
 var decompressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Decompress calls visit with the decompressed body, which is valid only during the call.
-func (p *Payload) Decompress(visit func(decompressed []byte) error) error {
+// reserve is the optional otlp.Decompressor.Reserve.
+func (p *Payload) Decompress(reserve func(sizeBytes int64) error, visit func(decompressed []byte) error) error {
 	buffer := decompressionBuffers.Get().(*[]byte)
 	defer decompressionBuffers.Put(buffer)
-	decompressed, err := otlp.Decompress(*buffer, p.Encoding, p.Body, otlp.MaxPayloadBytes)
+	decompressor := otlp.Decompressor{LimitBytes: otlp.MaxPayloadBytes, Reserve: reserve}
+	decompressed, err := decompressor.Decompress(*buffer, p.Encoding, p.Body)
 	if err != nil {
 		return err
 	}
@@ -63,7 +65,7 @@ func (p *Payload) Decompress(visit func(decompressed []byte) error) error {
 }
 
 func (p *Payload) decode() (batch *otlp.Batch, err error) {
-	err = p.Decompress(func(decompressed []byte) error {
+	err = p.Decompress(nil, func(decompressed []byte) error {
 		batch, err = otlp.Decode(decompressed, p.Options)
 		return err
 	})

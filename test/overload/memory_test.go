@@ -43,6 +43,7 @@ func mustSucceed[Value any](value Value, err error) Value {
 // testNode is the first node of a cluster that has five minutes of a simulated fleet.
 type testNode struct {
 	*client.Client
+	members    []*client.Client // Of each node, because any can hold the rows.
 	address    string
 	start, end time.Time
 }
@@ -52,10 +53,14 @@ func startNode(t *testing.T) *testNode {
 	cluster, connection := devclustertest.Start(t, options, fmt.Sprintf("node: {memory_bytes: %d}", budgetBytes))
 	urls, end := cluster.ListURLs(), time.Now().Add(-time.Minute)
 	n := &testNode{
-		Client:  mustSucceed(client.New(client.Options{URLs: urls[:1], RetryTimeout: -1})),
 		address: strings.TrimPrefix(urls[0], "http://"), start: end.Add(-5 * time.Minute), end: end,
 	}
-	t.Cleanup(n.Close)
+	for _, memberURL := range urls {
+		member := mustSucceed(client.New(client.Options{URLs: []string{memberURL}, RetryTimeout: -1}))
+		t.Cleanup(member.Close)
+		n.members = append(n.members, member)
+	}
+	n.Client = n.members[0]
 	runner := mustSucceed(loadgen.NewRunner(mustSucceed(loadgen.NewFleet(loadgen.Config{Scale: 0.002})), loadgen.RunOptions{
 		Client:          client.Options{URLs: urls},
 		GenerateOptions: loadgen.GenerateOptions{Times: model.TimeRange{Start: n.start.UnixNano(), End: end.UnixNano()}},
@@ -70,8 +75,8 @@ func startNode(t *testing.T) *testNode {
 }
 
 // sumMetrics returns the sum of each gauge.
-func (n *testNode) sumMetrics(ctx context.Context) map[string]float64 {
-	body := mustSucceed(n.Call(ctx, http.MethodGet, "/metrics", nil, nil)).Body
+func sumMetrics(ctx context.Context, member *client.Client) map[string]float64 {
+	body := mustSucceed(member.Call(ctx, http.MethodGet, "/metrics", nil, nil)).Body
 	parser, sums := expfmt.NewTextParser(prometheusmodel.UTF8Validation), map[string]float64{}
 	for name, family := range mustSucceed(parser.TextToMetricFamilies(strings.NewReader(string(body)))) {
 		for _, metric := range family.GetMetric() {
@@ -81,13 +86,17 @@ func (n *testNode) sumMetrics(ctx context.Context) map[string]float64 {
 	return sums
 }
 
-// measureMemory collects garbage, and returns the live heap outside the caches of queries, and the reservations.
+// measureMemory collects garbage, and returns the cluster's live heap outside the query caches, and its reservations.
 func (n *testNode) measureMemory(ctx context.Context) (liveBytes, reservedBytes float64) {
 	const reservations = "epochstore_admission_reserved_bytes"
-	before := n.sumMetrics(ctx)
-	mustSucceed(n.Call(ctx, http.MethodGet, "/debug/pprof/heap?gc=1", nil, nil))
-	after := n.sumMetrics(ctx)
-	return after["go_gc_heap_live_bytes"] - after["epochstore_query_cache_bytes"], max(before[reservations], after[reservations])
+	for _, member := range n.members {
+		before := sumMetrics(ctx, member)
+		mustSucceed(member.Call(ctx, http.MethodGet, "/debug/pprof/heap?gc=1", nil, nil))
+		after := sumMetrics(ctx, member)
+		liveBytes += after["go_gc_heap_live_bytes"] - after["epochstore_query_cache_bytes"]
+		reservedBytes += max(before[reservations], after[reservations])
+	}
+	return liveBytes, reservedBytes
 }
 
 func formatRequest(path, contentType, body string) string {
@@ -154,7 +163,7 @@ func TestReservationsCoverTheLiveHeap(t *testing.T) {
 			}
 			liveSamples, reservedSamples := make([]float64, sampleCount), make([]float64, sampleCount)
 			for index := range sampleCount {
-				time.Sleep(150 * time.Millisecond)
+				time.Sleep(100 * time.Millisecond)
 				liveSamples[index], reservedSamples[index] = n.measureMemory(ctx)
 			}
 			// A sample counts all that was allocated during its collection as live, and misses reservations between scrapes.
@@ -166,7 +175,7 @@ func TestReservationsCoverTheLiveHeap(t *testing.T) {
 			disconnect()
 			clients.Wait()
 			t.Logf("median_live_mib=%.0f peak_reserved_mib=%.0f", medianLiveBytes/(1<<20), peakReservedBytes/(1<<20))
-			if peakReservedBytes == 0 || medianLiveBytes > maxRatio*peakReservedBytes+allowanceBytes {
+			if peakReservedBytes < 1<<20 || medianLiveBytes > maxRatio*peakReservedBytes+allowanceBytes {
 				t.Error("the live heap exceeds the reservations")
 			}
 			for startTime := time.Now(); ; time.Sleep(50 * time.Millisecond) {

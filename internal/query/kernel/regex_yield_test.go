@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -29,7 +30,7 @@ func TestMatchOfALongTextIsInterruptible(t *testing.T) {
 		t.Fatalf("err=%v, or the expression has an automaton", err)
 	}
 	text := append(bytes.Repeat([]byte("a\xff"), 50_000), "a7"...)
-	if !expression.Match(t.Context(), append(text[:len(text):len(text)], "77"...)) {
+	if !expression.Match(t.Context(), append(slices.Clip(text), "77"...)) {
 		t.Error("the text does not match")
 	}
 	err = admission.Run(&expiringContext{t.Context(), 100}, func(ctx context.Context) error {
