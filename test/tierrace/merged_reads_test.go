@@ -17,8 +17,8 @@ import (
 // snapshotRead returns a digest of a response under a snapshot.
 type snapshotRead func(client.Snapshot) (string, error)
 
-// TestPinnedReadsOutlastMergedParts pins epochs whose cuts lie inside flushes, merges all rows, and repeats a request of
-// every API under each pin until the inputs of the merges are deleted.
+// TestPinnedReadsOutlastMergedParts pins epochs whose cuts lie inside flushes, merges all rows, and repeats
+// a request of every API under each pin until the inputs of the merges are deleted.
 func TestPinnedReadsOutlastMergedParts(t *testing.T) {
 	t.Parallel()
 	const pinCount = 5
@@ -45,7 +45,13 @@ func TestPinnedReadsOutlastMergedParts(t *testing.T) {
 		}
 	}
 	merged, deadline := h.getStatus(), time.Now().Add(quietPeriod)
+	// The investigations store their results, so later files are superseded all the time.
+	files := (&longReads{harness: h}).listPartFiles()
 	for current := merged; !t.Failed(); current = h.getStatus() {
+		var remainingBytes int64
+		for _, path := range files {
+			remainingBytes += measurePartBytes(path)
+		}
 		requireSuccess(t, h.clearCaches())
 		for _, snapshot := range snapshots {
 			for name, read := range reads {
@@ -55,12 +61,13 @@ func TestPinnedReadsOutlastMergedParts(t *testing.T) {
 				}
 			}
 		}
-		if current.SupersededBytes == current.PinnedOnlyBytes && current.PinnedOnlyBytes < merged.SupersededBytes/10 {
+		isReclaimed := remainingBytes <= merged.getLiveBytes()+2*current.PinnedOnlyBytes
+		if isReclaimed && current.PinnedOnlyBytes < merged.SupersededBytes/10 {
 			t.Logf("read_count=%d; after the merges: %s; at the end: %s", h.readCount.Load(), merged, current)
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("the pins retain merged parts: %s", current)
+			t.Fatalf("the pins retain merged parts: remaining_bytes=%d %s", remainingBytes, current)
 		}
 		time.Sleep(10 * time.Second)
 	}
