@@ -224,7 +224,25 @@ func newPathLayer(column, path string) layer {
 	}}
 }
 
+// The fields that tell the streams of a metric apart. They repeat attributes, so a record does not list them.
+var (
+	processField = newTextField("process", block.ColumnOrigin, func(origin []byte) []byte {
+		return new(block.ParseIdentity(block.ParseOrigin(origin).Resource)).AppendProcess(nil)
+	})
+	labelsField = newTextField("labels", block.ColumnSeries, func(series []byte) (text []byte) {
+		for _, attribute := range block.ParseSeries(series).Attributes {
+			text = append(attribute.Value.AppendText(append(append(text, attribute.Key...), '=')), ',')
+		}
+		return text[:max(len(text)-1, 0)]
+	})
+)
+
 func parseField(signal model.Signal, name string) (*field, error) {
+	if name == processField.name {
+		return processField, nil
+	} else if name == labelsField.name && signal == model.Metrics {
+		return labelsField, nil
+	}
 	for _, intrinsic := range intrinsicFields[signal] {
 		if intrinsic.name == name {
 			return intrinsic, nil
