@@ -31,6 +31,32 @@ type InvestigationRequest struct {
 	BaselineOffset string `json:"baseline_offset,omitempty"` // A Go duration by which the baseline precedes Current.
 	Snapshot       string `json:"snapshot,omitempty"`        // Default: a new pin.
 	MaxWait        string `json:"max_wait,omitempty"`        // How long to wait for the sources to cover Current.
+
+	Symptom NamedSymptom `json:"symptom,omitzero"`
+}
+
+// NamedSymptom is harm to explain: a rise in the share of the records that match Filter, or a change of Metric.
+type NamedSymptom struct {
+	Signal Signal   `json:"signal,omitempty"` // Of Filter. Default: traces.
+	Filter []Filter `json:"filter,omitempty"`
+	Metric string   `json:"metric,omitempty"`
+}
+
+// Symptom is the harm that the cause with the rank CauseRank does.
+type Symptom struct {
+	Service   string `json:"service"`
+	Kind      string `json:"kind"`
+	Summary   string `json:"summary"`
+	Figure    Figure `json:"figure"`
+	Ongoing   bool   `json:"ongoing"`
+	CauseRank int    `json:"cause_rank"`
+}
+
+// Event is a change in a service.
+type Event struct {
+	Time    time.Time `json:"time"`
+	Service string    `json:"service"`
+	Summary string    `json:"summary"`
 }
 
 // Investigation is the result of an investigation. Response.Body has all of its fields.
@@ -47,6 +73,9 @@ type Investigation struct {
 	Causes   []Cause          `json:"causes"`
 	RuledOut []RuledOut       `json:"ruled_out"`
 	Gaps     []string         `json:"gaps"` // What could not be seen.
+
+	Symptoms     []Symptom `json:"symptoms"`
+	Observations []Event   `json:"observations"` // Changes that harm nothing, and harm that has ended.
 }
 
 // WindowCoverage tells whether the sources of a service and signal have covered the windows.
@@ -70,6 +99,11 @@ type Cause struct {
 	Path       []string       `json:"path"` // The services from the symptom to the cause.
 	Figures    []Figure       `json:"figures"`
 	Evidence   []Evidence     `json:"evidence"`
+
+	AlreadyPresent bool    `json:"already_present"` // The fault began at an unknown time before Onset.
+	Detail         string  `json:"detail"`          // The error message, log record or slow statement.
+	ExampleTraceID string  `json:"example_trace_id"`
+	Events         []Event `json:"events"`
 }
 
 // Figure compares one measurement between the windows.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -82,8 +83,8 @@ func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.T
 	}
 	baselineEnd := start - int64(size.baselineGap)
 	request := investigate.Request{
-		Baseline: &investigate.Window{Start: model.Time(baselineEnd - length), End: model.Time(baselineEnd)},
-		Current:  &investigate.Window{Start: model.Time(start), End: model.Time(start + length)},
+		Baseline: &report.Window{Start: model.Time(baselineEnd - length), End: model.Time(baselineEnd)},
+		Current:  &report.Window{Start: model.Time(start), End: model.Time(start + length)},
 	}
 	const scopedShare = 0.8
 	if random.Float64() < scopedShare {
@@ -125,8 +126,8 @@ func (c *generatedCase) load(ctx context.Context, target store, lag loadgen.Lag)
 }
 
 // findRank returns the rank of the reported cause that has the service, kind and attributes of expected, or 0.
-func findRank(result *investigate.Result, expected loadgen.Cause) int {
-	return 1 + slices.IndexFunc(result.Causes, func(cause investigate.Cause) bool {
+func findRank(result *report.Result, expected loadgen.Cause) int {
+	return 1 + slices.IndexFunc(result.Causes, func(cause report.Cause) bool {
 		attributes := map[string]string{}
 		for key, value := range cause.Attributes {
 			attributes[key] = fmt.Sprint(value)
@@ -135,16 +136,16 @@ func findRank(result *investigate.Result, expected loadgen.Cause) int {
 	})
 }
 
-func (c *generatedCase) blamesHarmlessRelease(result *investigate.Result) bool {
+func (c *generatedCase) blamesHarmlessRelease(result *report.Result) bool {
 	return slices.ContainsFunc(c.incident.HarmlessReleases, func(release loadgen.Release) bool {
 		return findRank(result, loadgen.Cause{Service: release.Service, Kind: "release"}) > 0
 	})
 }
 
 // scoreResult checks result. With two faults, top-1 needs either one first, and top-3 needs both.
-func (c *generatedCase) scoreResult(result *investigate.Result) []check {
+func (c *generatedCase) scoreResult(result *report.Result) []check {
 	if len(c.incident.Causes) == 0 {
-		return []check{{"no cause", len(result.Causes) == 0}, {"no_anomaly", result.Verdict == investigate.VerdictNoAnomaly}}
+		return []check{{"no cause", len(result.Causes) == 0}, {"no_anomaly", result.Verdict == report.VerdictNoAnomaly}}
 	}
 	isFirst, areAllListed := false, true
 	for _, expected := range c.incident.Causes {
@@ -157,7 +158,7 @@ func (c *generatedCase) scoreResult(result *investigate.Result) []check {
 	}
 }
 
-func (c *generatedCase) newOutcome(result *investigate.Result, checks []check) outcome {
+func (c *generatedCase) newOutcome(result *report.Result, checks []check) outcome {
 	return outcome{group: string(c.incident.Scenario), label: fmt.Sprintf("%s expected=%v", c.label, c.incident.Causes), result: result, checks: checks}
 }
 
@@ -208,7 +209,7 @@ func (c *generatedCase) runSkewed(ctx context.Context, target store) (outcome, e
 		return outcome{}, err
 	}
 	skewed := c.newOutcome(late, []check{
-		{"skewed: not no_anomaly", early.Verdict != investigate.VerdictNoAnomaly},
+		{"skewed: not no_anomaly", early.Verdict != report.VerdictNoAnomaly},
 		{"skewed: gap stated", len(early.Coverage) > 0},
 		{"skewed: harmless release passed over", !c.blamesHarmlessRelease(early)},
 		{"caught up: top-1", c.scoreResult(late)[0].isPassed},

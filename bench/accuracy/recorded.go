@@ -13,13 +13,14 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 // recordedWindow is a window of case.json.
 type recordedWindow struct {
-	investigate.Window
+	report.Window
 	Directory string `json:"directory"`
 }
 
@@ -78,7 +79,7 @@ func (c *recordedCase) run(ctx context.Context, target store, rootDirectory stri
 	if err != nil {
 		return outcome{}, err
 	}
-	rank := 1 + slices.IndexFunc(result.Causes, func(cause investigate.Cause) bool {
+	rank := 1 + slices.IndexFunc(result.Causes, func(cause report.Cause) bool {
 		return cause.Service == c.RootCauseService || slices.Contains(c.AcceptedServices, cause.Service)
 	})
 	scored := outcome{

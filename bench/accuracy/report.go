@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 )
 
 // check is one named condition on a result.
@@ -19,7 +19,7 @@ type check struct {
 // outcome is the checks of one case.
 type outcome struct {
 	group, label string
-	result       *investigate.Result
+	result       *report.Result
 	checks       []check
 }
 

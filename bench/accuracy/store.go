@@ -18,10 +18,12 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup"
 )
 
 // store is one empty tenant.
@@ -29,7 +31,7 @@ type store interface {
 	// send stores batch. It does not retain the batch.
 	send(ctx context.Context, batch *loadgen.Batch) error
 	// investigate runs request under a snapshot of all that was sent, and fails unless every evidence query replays.
-	investigate(ctx context.Context, request investigate.Request) (*investigate.Result, error)
+	investigate(ctx context.Context, request investigate.Request) (*report.Result, error)
 }
 
 type streamKey struct {
@@ -87,13 +89,14 @@ func (m *memoryStore) getCoverage(_ context.Context, _ catalog.Snapshot, service
 		}
 		if entry, watermark := &entries[len(entries)-1], m.watermarks[key]; watermark < window.End {
 			entry.Complete, entry.CoveredThrough = false, min(entry.CoveredThrough, watermark)
+			entry.Status, entry.DeliveredThrough = coverage.StatusLagging, entry.CoveredThrough
 			entry.Lagging = append(entry.Lagging, coverage.SourceProgress{Source: key.source, Watermark: watermark})
 		}
 	}
 	return entries, nil
 }
 
-func (m *memoryStore) investigate(ctx context.Context, request investigate.Request) (*investigate.Result, error) {
+func (m *memoryStore) investigate(ctx context.Context, request investigate.Request) (*report.Result, error) {
 	var blocks []*block.Block
 	for _, builder := range m.builders {
 		if builder.RowCount() > 0 {
@@ -102,7 +105,10 @@ func (m *memoryStore) investigate(ctx context.Context, request investigate.Reque
 	}
 	queries := query.NewMemoryEngine(blocks)
 	snapshot := catalog.Snapshot{ID: "memory", Tenant: memoryTenant, Epoch: &catalog.Epoch{Number: 1, SealedAt: m.sealTime, OldestUnflushed: []int64{0}}}
-	result, err := investigate.NewEngine(investigate.EngineOptions{Queries: queries, GetCoverage: m.getCoverage}).Analyze(ctx, snapshot, request)
+	engine := investigate.NewEngine(investigate.EngineOptions{
+		Queries: queries, Rollups: rollup.NewMemoryReader(queries), GetCoverage: m.getCoverage,
+	})
+	result, err := engine.Analyze(ctx, snapshot, request)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +121,7 @@ func (m *memoryStore) investigate(ctx context.Context, request investigate.Reque
 	})
 }
 
-func replayEvidence(result *investigate.Result, execute func(json.RawMessage) (*query.Result, error)) error {
+func replayEvidence(result *report.Result, execute func(json.RawMessage) (*query.Result, error)) error {
 	for _, cause := range result.Causes {
 		if len(cause.Evidence) == 0 {
 			return fmt.Errorf("cause rank=%d has no evidence", cause.Rank)
@@ -177,7 +183,7 @@ func (c *clusterStore) flush(ctx context.Context) ([]string, error) {
 	return slices.Concat(tokens...), err
 }
 
-func (c *clusterStore) investigate(ctx context.Context, request investigate.Request) (*investigate.Result, error) {
+func (c *clusterStore) investigate(ctx context.Context, request investigate.Request) (*report.Result, error) {
 	tokens, err := c.flush(ctx)
 	if err != nil {
 		return nil, err
@@ -187,7 +193,7 @@ func (c *clusterStore) investigate(ctx context.Context, request investigate.Requ
 		return nil, err
 	}
 	request.Snapshot = snapshot.ID
-	result := &investigate.Result{}
+	result := &report.Result{}
 	if _, err := c.client.Call(ctx, http.MethodPost, "/api/v1/investigations", request, result); err != nil {
 		return nil, err
 	}

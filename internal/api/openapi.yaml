@@ -99,7 +99,7 @@ paths:
   /api/v1/services:
     get:
       operationId: getOverview
-      summary: Get the request and log counts of services over time
+      summary: Get the request and log counts of services over time, the most harmed first
       parameters:
         - {$ref: '#/components/parameters/SnapshotParameter'}
         - {$ref: '#/components/parameters/SnapshotHeader'}
@@ -107,6 +107,8 @@ paths:
         - {name: end, in: query, schema: {$ref: '#/components/schemas/Time'}}
         - {name: step, in: query, schema: {type: string}}
         - {name: service, in: query, schema: {type: array, items: {type: string}}}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0}}
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Overview'}}}}
         default: {$ref: '#/components/responses/Error'}
@@ -456,6 +458,16 @@ components:
       required: [service, requests, errors, mean_latency_ms, logs, error_logs]
       properties:
         service: {type: string}
+        severity: {type: number}
+        symptoms:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [kind, onset]
+            properties:
+              kind: {$ref: '#/components/schemas/SymptomKind'}
+              onset: {$ref: '#/components/schemas/Time'}
         requests: {type: array, items: {type: integer, format: int64}}
         errors: {type: array, items: {type: integer, format: int64}}
         mean_latency_ms: {type: array, items: {type: number}}
@@ -470,11 +482,21 @@ components:
         start: {$ref: '#/components/schemas/Time'}
         step_seconds: {type: integer, format: int64}
         services: {type: array, items: {$ref: '#/components/schemas/ServiceSeries'}}
+        service_count: {type: integer, format: int64}
+        unhealthy_count: {type: integer, format: int64}
     InvestigationRequest:
       type: object
       additionalProperties: false
       properties:
         service: {type: string, description: "Where the symptom was seen. Without it, the whole tenant is searched."}
+        symptom:
+          type: object
+          additionalProperties: false
+          description: "Harm to explain: a rise in the share of the records that match filter, or a change of metric."
+          properties:
+            signal: {$ref: '#/components/schemas/Signal'}
+            filter: {type: array, items: {$ref: '#/components/schemas/Filter'}}
+            metric: {type: string}
         current: {$ref: '#/components/schemas/Window'}
         baseline: {$ref: '#/components/schemas/Window'}
         baseline_offset: {type: string, description: "A Go duration by which the baseline precedes the current window."}
@@ -488,6 +510,7 @@ components:
         service: {type: string}
         signal: {$ref: '#/components/schemas/Signal'}
         complete: {type: boolean}
+        status: {type: string, enum: [not_yet_due, silent, lagging]}
         covered_through: {$ref: '#/components/schemas/Time'}
         lagging_sources: {type: array, items: {type: string}}
         lag_seconds: {type: number}
@@ -510,6 +533,28 @@ components:
         summary: {type: string}
         query: {$ref: '#/components/schemas/Query'}
         rows: {$ref: '#/components/schemas/Rows'}
+    SymptomKind:
+      type: string
+      enum: [failures, rejections, latency, throughput, lag, unavailable, restarts, saturation, error_logs, missing_logs, named]
+    Symptom:
+      type: object
+      additionalProperties: false
+      required: [service, kind, summary, figure, ongoing, cause_rank]
+      properties:
+        service: {type: string}
+        kind: {$ref: '#/components/schemas/SymptomKind'}
+        summary: {type: string}
+        figure: {$ref: '#/components/schemas/Figure'}
+        ongoing: {type: boolean}
+        cause_rank: {type: integer, format: int64}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [time, service, summary]
+      properties:
+        time: {$ref: '#/components/schemas/Time'}
+        service: {type: string}
+        summary: {type: string}
     Cause:
       type: object
       additionalProperties: false
@@ -520,8 +565,12 @@ components:
         kind: {$ref: '#/components/schemas/Kind'}
         attributes: {type: object, additionalProperties: true}
         onset: {$ref: '#/components/schemas/Time'}
+        already_present: {type: boolean, description: "The fault began at an unknown time before onset."}
         score: {type: number}
         summary: {type: string}
+        detail: {type: string, description: "The error message, log record or slow statement."}
+        example_trace_id: {type: string}
+        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
         path: {type: array, items: {type: string}}
         figures: {type: array, items: {$ref: '#/components/schemas/Figure'}}
         evidence: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
@@ -548,6 +597,8 @@ components:
         summary: {type: string}
         coverage: {type: array, items: {$ref: '#/components/schemas/Coverage'}}
         causes: {type: array, items: {$ref: '#/components/schemas/Cause'}}
+        symptoms: {type: array, items: {$ref: '#/components/schemas/Symptom'}}
+        observations: {type: array, items: {$ref: '#/components/schemas/Event'}}
         ruled_out: {type: array, items: {$ref: '#/components/schemas/RuledOut'}}
         gaps: {type: array, items: {type: string}}
         scope_service_count: {type: integer, format: int64}

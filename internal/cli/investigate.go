@@ -23,17 +23,25 @@ func newInvestigateCommand() *cobra.Command {
 	var request client.InvestigationRequest
 	var baselineOffset, maxWait time.Duration
 	var storedID string
+	var symptomFilters []string
 	command := &cobra.Command{
 		Use:   "investigate [SERVICE]",
 		Short: "Find the causes of an anomaly",
-		Long: "Compare a current window with a baseline window and rank the causes of the difference.\n" +
+		Long: "Find the harm in a current window, such as failed or slow requests, and rank its causes.\n" +
 			"SERVICE is where the symptom was seen; without it the whole tenant is searched.\n" +
-			"Without --start, the store finds the onset and chooses the windows.",
+			"Without --start, the store examines the harm that is going on now, however long ago it began.",
 		Example: "  epochstore investigate checkout\n  epochstore investigate checkout --start -15m --baseline-offset 7d",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) (err error) {
 			request.Service = cmp.Or(append(arguments, request.Service)...)
 			request.BaselineOffset, request.MaxWait = formatOptionalDuration(baselineOffset), formatOptionalDuration(maxWait)
+			for _, text := range symptomFilters {
+				filter, err := parseFilter(text)
+				if err != nil {
+					return fmt.Errorf("--symptom: %w", err)
+				}
+				request.Symptom.Filter = append(request.Symptom.Filter, filter)
+			}
 			var result client.Investigation
 			if storedID != "" {
 				result, err = connection.GetInvestigation(command.Context(), storedID)
@@ -53,6 +61,11 @@ func newInvestigateCommand() *cobra.Command {
 	command.Flags().Var(durationFlag{&maxWait}, "max-wait", "wait up to this long for all sources to cover the current window")
 	command.Flags().StringVar(&request.Snapshot, "snapshot", "", "snapshot ID (default: a new snapshot)")
 	command.Flags().StringVar(&storedID, "id", "", "print this stored investigation instead of running one")
+	command.Flags().StringArrayVar(&symptomFilters, "symptom", nil,
+		"explain a rise in the records that match this filter, such as attr.payment.outcome=declined; repeatable")
+	command.Flags().StringVar((*string)(&request.Symptom.Signal), "symptom-signal", "",
+		"the records of --symptom: traces (default) or logs")
+	command.Flags().StringVar(&request.Symptom.Metric, "symptom-metric", "", "explain a change of this metric")
 	command.MarkFlagsMutuallyExclusive("baseline-start", "baseline-offset")
 	return command
 }
@@ -86,8 +99,18 @@ func printInvestigation(output io.Writer, result client.Investigation) {
 	printLine("ID:       %s", result.ID)
 	for _, cause := range result.Causes {
 		printLine("")
-		printLine("%d. %s in %s%s (score %.2f, since %s)", cause.Rank, cause.Kind, cause.Service, formatAttributes(cause.Attributes), cause.Score, formatTime(cause.Onset))
+		printLine("%d. %s in %s%s (score %.2f)", cause.Rank, cause.Kind, cause.Service,
+			formatAttributes(cause.Attributes), cause.Score)
 		printLine("   %s", cause.Summary)
+		if cause.Detail != "" {
+			printLine("   Detail: %s", cause.Detail)
+		}
+		if cause.ExampleTraceID != "" {
+			printLine("   Example trace: %s", cause.ExampleTraceID)
+		}
+		for _, event := range cause.Events {
+			printLine("   %s  %s", formatTime(event.Time), event.Summary)
+		}
 		if len(cause.Path) > 1 {
 			printLine("   Path: %s", strings.Join(cause.Path, " -> "))
 		}
@@ -107,7 +130,10 @@ func printInvestigation(output io.Writer, result client.Investigation) {
 			printLine("  %s", item)
 		}
 	}
-	var ruledOut, incomplete []string
+	var observations, ruledOut, incomplete []string
+	for _, event := range result.Observations {
+		observations = append(observations, formatTime(event.Time)+"  "+event.Summary)
+	}
 	for _, candidate := range result.RuledOut {
 		ruledOut = append(ruledOut, fmt.Sprintf("%s (%s): %s", candidate.Service, candidate.Kind, candidate.Reason))
 	}
@@ -117,6 +143,7 @@ func printInvestigation(output io.Writer, result client.Investigation) {
 				coverage.Signal, coverage.Service, formatTime(coverage.CoveredThrough), strings.Join(abbreviateList(coverage.LaggingSources), ", ")))
 		}
 	}
+	printSection("Observations", observations)
 	printSection("Ruled out", ruledOut)
 	printSection("Incomplete coverage", incomplete)
 	printSection("Not seen", result.Gaps)

@@ -12,13 +12,14 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/summary"
 )
 
 // analyzeWith investigates the rows that f already has, with engine.
-func (f *testFleet) analyzeWith(t *testing.T, engine *Engine) *Result {
+func (f *testFleet) analyzeWith(t *testing.T, engine *Engine) *report.Result {
 	t.Helper()
 	result, err := engine.Analyze(t.Context(), f.getSnapshot(), f.newRequest("storefront"))
 	if err != nil {
@@ -71,8 +72,8 @@ func TestAnalyzeNamesACrashedCalleeOfCallsThatShareOneName(t *testing.T) {
 
 func TestAnalyzeDoesNotTakeCallsToALaggingCalleeForTraffic(t *testing.T) {
 	fleet := testFleet{instrumentation: anonymousCalls, hasOneCallName: true, window: testWindow, lagging: map[model.Signal][]string{model.Traces: {"tax"}}}
-	if result := fleet.analyze(t, fleet.newRequest("storefront")); result.Verdict != VerdictInconclusive {
-		t.Errorf("verdict=%s causes=%q, expected verdict=%s", result.Verdict, formatCauses(result), VerdictInconclusive)
+	if result := fleet.analyze(t, fleet.newRequest("storefront")); result.Verdict != report.VerdictInconclusive {
+		t.Errorf("verdict=%s causes=%q, expected verdict=%s", result.Verdict, formatCauses(result), report.VerdictInconclusive)
 	}
 }
 
@@ -91,35 +92,11 @@ func TestAnalyzeBlamesAReleaseInLogsWhileTheSourcesOfReplacedHostsLag(t *testing
 	}}
 	fleet.generateRows()
 	engine := fleet.newEngine(math.MaxInt32)
-	engine.getCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error) {
+	engine.GetCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error) {
 		lagging := []coverage.SourceProgress{{Source: "terminated", Watermark: fleet.getOnset()}}
 		return []coverage.Coverage{{Service: "tax", Signal: model.Traces, CoveredThrough: fleet.getOnset(), Lagging: lagging}}, nil
 	}
 	checkCauses(t, fleet.analyzeWith(t, engine), "tax release map[service.version:v2]")
-}
-
-func TestGaugeShiftInShortWindowsAWeekApart(t *testing.T) {
-	const length, week = 40 * second, 7 * 24 * 60 * minute
-	start := model.FloorTime(testStart, minute)
-	cells := newTimeline(windows{model.TimeRange{Start: start, End: start + length}, model.TimeRange{Start: start + week, End: start + week + length}}, summary.BucketNanos)
-	for _, testCase := range []struct {
-		name      string
-		values    []float64
-		isAnomaly bool
-	}{
-		{"a baseline that is in line by chance", []float64{700, 704, 709, 712, 1500, 1800, 2100, 2400}, true},
-		{"an uptime after a restart", []float64{700, 710, 720, 730, 5000, 5010, 5020, 5030}, false},
-		{"a rise in the last two cells", []float64{700, 690, 710, 700, 700, 705, 1400, 2100}, true},
-		{"a rise in two cells that has ended", []float64{700, 690, 710, 700, 700, 1400, 2100, 705}, false},
-	} {
-		var series []cell
-		for _, value := range testCase.values {
-			series = append(series, cell{3, 3 * value})
-		}
-		if found := cells.testValues(series, summary.Gauge, metricTraits{changed: resourceUsage}, 1); found.isSignificant() != testCase.isAnomaly {
-			t.Errorf("%s: strength=%g, expected is_anomaly=%t", testCase.name, found.Strength, testCase.isAnomaly)
-		}
-	}
 }
 
 func TestAnalyzeNamesAnAttributeWhoseKeyResemblesAnOperation(t *testing.T) {
@@ -154,17 +131,6 @@ func TestAnalyzeNamesACrashedCalleeWithoutClientSpansOrMetrics(t *testing.T) {
 	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "inventory service map[]")
 }
 
-func TestSelectCrashedCalleePrefersStoppedMetricsAndThenTheFirstCall(t *testing.T) {
-	caller := &service{callOffsets: map[string]cell{"first": {1, 10}, "second": {1, 20}}}
-	first, second := &service{screening: screening{Service: "first"}}, &service{screening: screening{Service: "second"}}
-	for _, expected := range []*service{first, second} {
-		second.HasMetricsStopped = expected == second
-		if actual := caller.selectCrashedCallee([]*service{second, first}); actual != expected {
-			t.Errorf("callee=%s, expected %s", actual.Service, expected.Service)
-		}
-	}
-}
-
 func TestAnalyzeDoesNotBlameAReleaseForWarningsAtStartup(t *testing.T) {
 	for duration, expected := range map[time.Duration]string{2 * time.Second: "", testWindow: "tax release map[service.version:v2]"} {
 		fleet := testFleet{instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0)}
@@ -175,13 +141,6 @@ func TestAnalyzeDoesNotBlameAReleaseForWarningsAtStartup(t *testing.T) {
 			fleet.addRow(model.Logs, fleet.describeHost("tax", index%hostsPerService, timeNanos), timeNanos, blocktest.Row{"severity_text": "WARN", "body": "cache is cold"})
 		}
 		checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), expected)
-	}
-}
-
-func TestFindSurgeIgnoresTheThroughputOfOneHost(t *testing.T) {
-	member := &service{screening: screening{Anomalies: []anomaly{{Type: metricThroughput, Strength: 2, IsOneHost: true}}}}
-	if surge := member.findSurge(); surge.exists() {
-		t.Errorf("surge=%+v, expected none", surge)
 	}
 }
 
@@ -222,22 +181,8 @@ func TestAnalyzeNamesTheZoneOfAHostThatIsAloneInIt(t *testing.T) {
 	fleet.instrumentation, fleet.window, fleet.zoneCount = peerNames, testWindow, hostsPerService
 	result := fleet.analyze(t, fleet.newRequest("storefront"))
 	checkCauses(t, result, "tax attribute map[cloud.availability_zone:zone-2]; tax host map[host.name:tax-2]")
-	if first := result.Causes[0]; first.Kind != KindHost || !strings.Contains(first.Summary, "zone-2") {
+	if first := result.Causes[0]; first.Kind != attribution.KindHost || !strings.Contains(first.Summary, "zone-2") {
 		t.Errorf("kind=%s summary=%q, expected a host whose summary names its zone", first.Kind, first.Summary)
-	}
-}
-
-func TestAStepOfAGaugeInsideACellIsNotGradual(t *testing.T) {
-	start := model.FloorTime(testStart, minute)
-	cells := newTimeline(windows{model.TimeRange{Start: start, End: start + 40*second}, model.TimeRange{Start: start + 40*second, End: start + 80*second}}, summary.BucketNanos)
-	for expected, values := range map[bool][]float64{false: {700, 690, 710, 700, 700, 1400, 2100, 2100}, true: {700, 690, 710, 700, 700, 1200, 1650, 2100}} {
-		var series []cell
-		for _, value := range values {
-			series = append(series, cell{3, 3 * value})
-		}
-		if found := cells.testValues(series, summary.Gauge, metricTraits{changed: resourceUsage}, 1); !found.exists() || found.IsGradual != expected {
-			t.Errorf("values=%v: anomaly=%+v, expected is_gradual=%t", values, found, expected)
-		}
 	}
 }
 
@@ -247,19 +192,6 @@ func TestAnalyzeDoesNotTakeMissedPointsOfACounterForASurge(t *testing.T) {
 	missed := model.TimeRange{Start: fleet.getOnset() + 5*second, End: fleet.getOnset() + 40*second}
 	fleet.rows[model.Metrics] = slices.DeleteFunc(fleet.rows[model.Metrics], func(row blocktest.Row) bool { return missed.Contains(row["time"].(int64)) })
 	checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), "")
-}
-
-func TestAFewSpansOfTheBaselineCannotShowALatencyChange(t *testing.T) {
-	cells := newTimeline(localizedWindows, summary.BucketNanos)
-	for baselineCount, expected := range map[int]bool{4: false, 60: true} {
-		series := make([]cell, cells.cellCount)
-		copy(series, slices.Repeat([]cell{{1, 0}}, baselineCount))
-		found := shift{first: cells.cellCount - 7, end: cells.cellCount, current: 60, strength: 2}
-		copy(series[found.first:], slices.Repeat([]cell{{1, 60}}, 7))
-		if strength := cells.limitBySample(series, found, detailZ); (strength >= significant) != expected {
-			t.Errorf("baseline_count=%d: strength=%g, expected is_significant=%t", baselineCount, strength, expected)
-		}
-	}
 }
 
 func TestAnalyzeDoesNotBlameTheRolloutOfAVictimWhileAllSpansLag(t *testing.T) {

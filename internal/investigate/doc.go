@@ -1,8 +1,12 @@
-// Package investigate traces an anomaly to evidence-backed causes under one snapshot.
-// docs/investigations.md describes the method.
+// Package investigate traces the symptoms in a snapshot to ranked causes with evidence. docs/investigations.md describes
+// the method.
+//
+// This package does all I/O. Its subpackages are the steps, in this order: detect (with changepoint), callgraph,
+// localize, attribution and report. resultstore keeps the results.
 //
 // Invariants:
-//   - A Result, apart from its ID, is a function of the snapshot and the request. It does not depend on the
-//     clock, on map order, on the node or on the order in which records are read.
-//   - Missing data is never evidence: a count is compared only over time that its sources have covered.
+//   - A result is a function of the snapshot and the request, on every node.
+//   - Only the health rollups are read for every service. Details are read for the services whose health has moved,
+//     and raw records only in bounded samples.
+//   - No cause is reported without a symptom, and no_anomaly never spans time that is not covered.
 package investigate

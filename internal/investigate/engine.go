@@ -1,156 +1,225 @@
 package investigate
 
 import (
-	"cmp"
 	"context"
-	"runtime"
+	"encoding/json"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 const (
-	defaultCacheBytes = 64 << 20
-	// maxLargeSurveys bounds the surveys of all services of a large fleet that one node coordinates at once.
-	maxLargeSurveys = 8
-	minRawReads     = 3
+	// maxCauses limits the causes of a result, and maxCandidates the candidates whose mechanism is examined.
+	maxCauses     = 20
+	maxCandidates = 32
+	// detailedCauseCount is the number of causes with evidence for their impact and their other signs.
+	detailedCauseCount = 3
 )
+
+// Engine computes investigations. It is safe for concurrent use.
+type Engine struct {
+	EngineOptions
+	stepDurations *prometheus.HistogramVec
+}
 
 // EngineOptions configures an Engine.
 type EngineOptions struct {
 	Queries *query.Engine
+	Rollups *rollup.Reader
 	// GetCoverage is coverage.Service.GetWindowCoverage.
-	GetCoverage func(ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange) ([]coverage.Coverage, error)
-	// Transport and ResolveSnapshot let the steps for a service run on its home node. Without them every step is local.
+	GetCoverage func(
+		ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
+	) ([]coverage.Coverage, error)
+	// Transport and ResolveSnapshot let steps run on the owners of the rollups. Without them every step is local.
 	Transport       *rpc.Transport
 	ResolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
-	CacheBytes      int64                 // Zero selects 64 MiB.
 	Registerer      prometheus.Registerer // Optional.
-}
-
-// Engine computes investigations. It is safe for concurrent use.
-type Engine struct {
-	queries         *query.Engine
-	getCoverage     func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error)
-	transport       *rpc.Transport
-	resolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
-	// largeSurveys has an element for each running survey of a whole large fleet.
-	largeSurveys  chan struct{}
-	rawReads      chan struct{} // See acquireRawRead.
-	results       *cache.Cache[resultKey, any]
-	stepDurations *prometheus.HistogramVec
-}
-
-// resultKey identifies an intermediate result. The type of task tells which step computed it.
-type resultKey struct {
-	tenant string
-	epoch  model.EpochNumber
-	task   any
-}
-
-// resultEntryBytes approximates the memory of a resultKey and the fixed part of its result.
-const resultEntryBytes = 512
-
-func (r reader) newResultKey(task any) resultKey {
-	return resultKey{r.snapshot.Tenant, r.snapshot.Epoch.Number, task}
 }
 
 // NewEngine returns an Engine and registers its RPC handlers.
 func NewEngine(options EngineOptions) *Engine {
-	e := &Engine{
-		queries: options.Queries, getCoverage: options.GetCoverage, transport: options.Transport, resolveSnapshot: options.ResolveSnapshot,
-		largeSurveys:  make(chan struct{}, maxLargeSurveys),
-		rawReads:      make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, minRawReads)),
-		results:       cache.New[resultKey, any](cmp.Or(options.CacheBytes, defaultCacheBytes)),
-		stepDurations: newStepDurations(options.Registerer),
-	}
-	if e.transport != nil {
-		screenStep.register(e)
-		explainStep.register(e)
-		evidenceStep.register(e)
+	e := &Engine{options, newStepDurations(options.Registerer)}
+	if e.Transport != nil {
+		healthStep.register(e)
+		detailStep.register(e)
 		overviewStep.register(e)
 	}
 	return e
 }
 
-// ClearCaches empties the cache of this node.
-func (e *Engine) ClearCaches() { e.results.Clear() }
-
-// getCached returns the result of a task, which must be comparable, under the reader's epoch. compute also returns the
-// size of the result.
-func getCached[Value any](ctx context.Context, r reader, task any, compute func(context.Context) (Value, int64, error)) (Value, error) {
-	return getCachedByKey(ctx, r, r.newResultKey(task), compute)
+// reader reads the data of one snapshot.
+type reader struct {
+	*Engine
+	snapshot catalog.Snapshot
 }
 
-// getCachedAcrossEpochs is getCached for a task that includes the number of records that its result depends on.
-// A later epoch only adds records, until retention removes them, so equal numbers mean the same records.
-func getCachedAcrossEpochs[Value any](ctx context.Context, r reader, task any, compute func(context.Context) (Value, int64, error)) (Value, error) {
-	return getCachedByKey(ctx, r, resultKey{tenant: r.snapshot.Tenant, task: task}, compute)
-}
-
-func getCachedByKey[Value any](ctx context.Context, r reader, key resultKey, compute func(context.Context) (Value, int64, error)) (Value, error) {
-	value, err := r.results.GetOrCompute(ctx, key, func(ctx context.Context) (any, int64, error) {
-		computed, sizeBytes, err := compute(ctx)
-		return computed, resultEntryBytes + sizeBytes, err
-	})
-	typed, _ := value.(Value)
-	return typed, err
+// analysis is the state of one investigation on its coordinator.
+type analysis struct {
+	reader
+	request Request
+	windows windowPair
+	layout  cellLayout // Of scope.Timeline.
+	scope   *localize.Scope
+	// isFleetWide means that the health of all services was read.
+	isFleetWide bool
+	// namedServices can have the symptom that the request names.
+	namedServices []string
+	coverage      []coverage.Coverage
+	// See report.Analysis.
+	notes, omissions []string
+	unexplained      []*detect.Symptom
 }
 
 // Analyze investigates under snapshot. It ignores the request's Snapshot and MaxWait, and leaves the result's ID empty.
-func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request Request) (*Result, error) {
+func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request Request) (*report.Result, error) {
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
-	r := reader{e, snapshot}
-	compared, notes, err := r.chooseWindows(ctx, request)
+	a, timer := &analysis{reader: reader{e, snapshot}, request: request}, e.startSteps()
+	if err := a.screenScope(ctx); err != nil {
+		return nil, err
+	}
+	timer.endStep("screen")
+	if err := admission.CallAll(ctx, a.loadCoverage, a.findNamedServices); err != nil {
+		return nil, err
+	}
+	timer.endStep("coverage")
+	ended, err := a.detectSymptoms(ctx)
 	if err != nil {
 		return nil, err
 	}
-	surveyed, err := r.surveyScope(ctx, request.Service, compared)
+	timer.endStep("detect")
+	trails, err := a.traceSymptoms(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.joinTraces(ctx, surveyed); err != nil {
-		return nil, err
-	}
-	timer := e.startSteps()
-	surveyed.connectServices()
-	suspects, victims := surveyed.localize()
+	candidates := a.scope.FindCandidates(trails)
 	timer.endStep("localize")
-	diagnoses, err := r.diagnoseSuspects(ctx, surveyed, suspects)
+	diagnoses, err := a.diagnoseCandidates(ctx, candidates)
 	if err != nil {
 		return nil, err
 	}
 	timer.endStep("explain")
-	diagnoses = surveyed.rankDiagnoses(diagnoses)
-	causes, err := r.describeCauses(ctx, surveyed, diagnoses)
+	plans, err := a.collectEvidence(ctx, diagnoses)
 	if err != nil {
 		return nil, err
 	}
 	timer.endStep("evidence")
-	result := &Result{
-		Snapshot: snapshot.ID, Service: request.Service, Current: toWindow(compared.Current), Baseline: toWindow(compared.Baseline),
-		Causes: causes, Coverage: surveyed.listIncompleteCoverage(), ScopeServiceCount: len(surveyed.services),
-		RuledOut: surveyed.listRuledOut(diagnoses, victims), Gaps: slices.Concat(notes, surveyed.listSkippedMetrics(), surveyed.listGaps()),
-	}
-	if result.Gaps == nil {
-		result.Gaps = []string{}
-	}
-	result.Verdict, result.Summary = surveyed.conclude(result)
-	return result, nil
+	windows := a.getReportedWindows(diagnoses)
+	return (&report.Analysis{
+		SnapshotID: snapshot.ID, Scope: a.scope, Current: windows.current, Baseline: windows.baseline,
+		IsCurrentChosen: request.Current == nil, Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained, Ended: ended,
+		Notes: a.notes, Omissions: a.omissions,
+	}).BuildResult()
 }
 
-func joinNames(names []string) string { return strings.Join(names, "\x00") }
+// detectSymptoms finds the symptoms to explain. Without a current window, it also returns the harm that is over.
+func (a *analysis) detectSymptoms(ctx context.Context) (ended []*detect.Symptom, _ error) {
+	for _, step := range [...]func(context.Context) error{
+		a.examineScope, a.dateOnsets, a.examineNamedFilter, a.measureQueueDelays,
+	} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if a.request.Current == nil {
+		ended = a.removeEndedSymptoms()
+	}
+	a.scope.ConnectLogMentions()
+	if a.isFleetWide {
+		return ended, a.discoverCalls(ctx)
+	}
+	return ended, nil
+}
 
-func splitNames(joined string) []string {
-	return strings.FieldsFunc(joined, func(character rune) bool { return character == 0 })
+// diagnoseCandidates returns the ranked causes.
+func (a *analysis) diagnoseCandidates(ctx context.Context, candidates []*localize.Candidate) ([]*attribution.Diagnosis, error) {
+	candidates = slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
+		isUncertain := a.hasUnseenCallee(candidate)
+		if isUncertain && !candidate.IsProvisional() {
+			a.unexplained = append(a.unexplained, candidate.GetSymptom())
+		}
+		return isUncertain
+	})
+	diagnoses := make([]*attribution.Diagnosis, min(len(candidates), maxCandidates))
+	err := admission.ForEach(ctx, len(diagnoses), readConcurrency, func(ctx context.Context, index int) error {
+		contrast, err := a.contrastRecords(ctx, candidates[index])
+		diagnoses[index] = attribution.Diagnose(a.scope, candidates[index], contrast)
+		return err
+	})
+	diagnoses = attribution.Rank(a.scope, slices.DeleteFunc(diagnoses, func(d *attribution.Diagnosis) bool { return d == nil }))
+	if len(diagnoses) > maxCauses || len(candidates) > maxCandidates && !candidates[maxCandidates].IsProvisional() {
+		a.omissions = append(a.omissions, "There are further, weaker causes, which are not listed.")
+	}
+	for _, symptom := range a.scope.ListSymptoms() {
+		if symptom.Kind == detect.Throughput && symptom.IsProvisional {
+			a.unexplained = append(a.unexplained, symptom) // The service or only its telemetry has stopped.
+		}
+	}
+	return diagnoses[:min(len(diagnoses), maxCauses)], err
+}
+
+// hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are overdue.
+func (a *analysis) hasUnseenCallee(candidate *localize.Candidate) bool {
+	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]
+	if service == nil || len(candidate.Trails) > 0 && !candidate.Trails[0].HasUnrecordedCalls() ||
+		symptom.Kind == detect.Saturation || symptom.Kind == detect.Unavailable || symptom.Service != candidate.Service {
+		return false
+	}
+	callees, times := a.scope.Graph.ListCallees(candidate.Service), a.scope.Timeline.GetTimes(symptom.Cells)
+	return slices.ContainsFunc(a.coverage, func(covered coverage.Coverage) bool {
+		return covered.Status >= coverage.StatusSilent && covered.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
+			(covered.Signal == model.Traces || covered.Signal == symptom.Signal) && slices.Contains(callees, covered.Service)
+	})
+}
+
+// collectEvidence runs the evidence queries of diagnoses.
+func (a *analysis) collectEvidence(ctx context.Context, diagnoses []*attribution.Diagnosis) ([]*report.CausePlan, error) {
+	plans := make([]*report.CausePlan, len(diagnoses))
+	var queries []*report.Query
+	for index, diagnosis := range diagnoses {
+		plans[index] = report.PlanCause(a.scope, diagnosis, a.getNamedFilter(), index < detailedCauseCount)
+		queries = append(queries, plans[index].Queries...)
+	}
+	return plans, admission.ForEach(ctx, len(queries), readConcurrency, func(ctx context.Context, index int) error {
+		// A query runs as decoded from its JSON, as its replay does.
+		var request query.Request
+		encoded, err := json.Marshal(queries[index].Request)
+		if err == nil {
+			err = json.Unmarshal(encoded, &request)
+		}
+		if err == nil {
+			queries[index].Rows, err = a.queryRows(ctx, request, model.TimeRange{Start: int64(request.Start), End: int64(request.End)})
+		}
+		return err
+	})
+}
+
+// getReportedWindows returns the windows of the request, with those of the first cause in place of any that it omits.
+func (a *analysis) getReportedWindows(diagnoses []*attribution.Diagnosis) windowPair {
+	windows := a.windows
+	if len(diagnoses) > 0 && windows.baseline.IsEmpty() {
+		symptom := diagnoses[0].GetSymptom()
+		windows.baseline = a.scope.Timeline.GetTimes(symptom.BaselineCells)
+		windows.baseline.End = a.scope.SelectWindows(symptom, 1, 0).Baseline.End
+		if a.request.Current == nil {
+			windows.current.Start = a.scope.Timeline.GetTimes(symptom.Cells).Start
+		}
+	}
+	if windows.baseline.IsEmpty() {
+		windows.baseline = model.TimeRange{Start: windows.current.Start - defaultBaselineNanos, End: windows.current.Start}
+	}
+	return windows
 }

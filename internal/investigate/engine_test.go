@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
@@ -21,7 +23,7 @@ const (
 	testWindow = time.Minute
 )
 
-func formatCauses(result *Result) string {
+func formatCauses(result *report.Result) string {
 	causes := []string{}
 	for _, cause := range result.Causes {
 		causes = append(causes, fmt.Sprint(cause.Service, " ", cause.Kind, " ", cause.Attributes))
@@ -30,11 +32,11 @@ func formatCauses(result *Result) string {
 	return strings.Join(causes, "; ")
 }
 
-func checkCauses(t *testing.T, result *Result, expected string) {
+func checkCauses(t *testing.T, result *report.Result, expected string) {
 	t.Helper()
-	expectedVerdict := VerdictCauseFound
+	expectedVerdict := report.VerdictCauseFound
 	if expected == "" {
-		expectedVerdict = VerdictNoAnomaly
+		expectedVerdict = report.VerdictNoAnomaly
 	}
 	if actual := formatCauses(result); actual != expected || result.Verdict != expectedVerdict {
 		t.Errorf("verdict=%s causes=%q, expected verdict=%s causes=%q", result.Verdict, actual, expectedVerdict, expected)
@@ -87,7 +89,11 @@ func changeGauge(target, name string, getValue func(sinceOnset time.Duration) fl
 	}
 }
 
-var leakMemory = changeGauge("inventory", "heap_bytes", func(sinceOnset time.Duration) float64 { return 5e8 + 2e7*sinceOnset.Seconds() })
+var leakMemory = changeGauge("inventory", "memory_utilization", func(sinceOnset time.Duration) float64 {
+	return min(0.4+0.02*sinceOnset.Seconds(), 0.99)
+})
+
+var lowerApprovals = changeGauge("tax", "approval_ratio", func(time.Duration) float64 { return 0.55 })
 
 type scenario struct {
 	name     string
@@ -117,13 +123,13 @@ var scenarios = []scenario{
 	{"failing dependency", testFleet{applyFault: failWhen(isService("rates-api"))}, "rates-api dependency map[]"},
 	{
 		"dependency that fails for one attribute value", testFleet{applyFault: failWhen(func(r *testRequest) bool { return r.service == "rates-api" && r.country == "BR" })},
-		"tax attribute map[country:BR]",
+		"rates-api dependency map[country:BR]",
 	},
 	{
 		"CPU", testFleet{applyFault: delayWhen(isService("cart")), getGauges: changeGauge("cart", "cpu_percent", func(time.Duration) float64 { return 98 })},
 		"cart resource map[]",
 	},
-	{"leak without a symptom", testFleet{getGauges: leakMemory}, "inventory resource map[]"},
+	{"leak toward a limit", testFleet{getGauges: leakMemory}, "inventory resource map[]"},
 	{"surge", testFleet{surgeFactor: 4, applyFault: delayWhen(isService("cart"))}, "storefront traffic map[]"},
 	{"crash", testFleet{
 		applyFault: func(request *testRequest, _ *rand.Rand) { request.isRefused = request.service == "inventory" },
@@ -139,7 +145,10 @@ var scenarios = []scenario{
 			request.logLine = "audit record lost"
 		}
 	}}, "tax service map[]"},
-	{"metrics only", testFleet{getGauges: changeGauge("tax", "approval_ratio", func(time.Duration) float64 { return 0.55 })}, "tax service map[]"},
+	{"metric of unknown meaning", testFleet{getGauges: lowerApprovals}, ""},
+	{"more memory without a limit", testFleet{
+		getGauges: changeGauge("inventory", "heap_bytes", func(time.Duration) float64 { return 2e9 }),
+	}, ""},
 	{"timeouts of a released caller", testFleet{getVersion: rollOut("inventory", hostsPerService, 0), applyFault: func(request *testRequest, random *rand.Rand) {
 		failWhen(isService("inventory"))(request, random)
 		delayWhen(isService("redis"))(request, random)
@@ -171,7 +180,6 @@ func TestAnalyzeNamesTheCauseWithEachInstrumentation(t *testing.T) {
 	}
 }
 
-// With these windows the engine uses summaries instead of joined traces.
 func TestAnalyzeNamesTheCauseInLongWindows(t *testing.T) {
 	for index, name := range []string{"attribute", "two faults", "release of a victim", "crash", "zone of every service", "no fault"} {
 		t.Run(name, func(t *testing.T) {
@@ -184,7 +192,6 @@ func TestAnalyzeNamesTheCauseInLongWindows(t *testing.T) {
 	}
 }
 
-// A large fleet is screened from summaries alone, and its traces are probed only if attributes do not name the callees.
 func TestAnalyzeNamesTheCauseInALargeFleet(t *testing.T) {
 	for _, recorded := range []instrumentation{peerAddresses, anonymousCalls, serverSpans} {
 		t.Run(string(recorded), func(t *testing.T) {
@@ -209,7 +216,7 @@ func TestAnalyzeNamesTheCauseFromOneSignal(t *testing.T) {
 	for signal, names := range map[model.Signal][]string{
 		model.Traces:  {"no fault", "failing canary", "release of a victim", "host", "surge"},
 		model.Logs:    {"no fault", "harmless release", "failing canary", "release of a victim", "logs only"},
-		model.Metrics: {"no fault", "harmless release", "leaking release", "leak without a symptom", "metrics only", "CPU", "failing canary", "host"},
+		model.Metrics: {"no fault", "harmless release", "leaking release", "leak toward a limit", "CPU"},
 	} {
 		for _, name := range names {
 			t.Run(signal.String()+"/"+name, func(t *testing.T) {
@@ -237,11 +244,14 @@ func TestAnalyzeStatesLaggingSourcesAndBlamesNoHarmlessRelease(t *testing.T) {
 						fleet.seed, fleet.instrumentation, fleet.window = testSeed, recorded, time.Duration(lagNanos)
 						fleet.lagging = map[model.Signal][]string{signal: services}
 						result := fleet.analyze(t, fleet.newRequest("storefront"))
-						if result.Verdict == VerdictNoAnomaly || strings.Contains(formatCauses(result), "release") || (name == "no fault" && len(result.Causes) > 0) {
+						if result.Verdict == report.VerdictNoAnomaly || strings.Contains(formatCauses(result), "release") || (name == "no fault" && len(result.Causes) > 0) {
 							t.Errorf("verdict=%s causes=%q: %s", result.Verdict, formatCauses(result), result.Summary)
 						}
-						expected := Coverage{"inventory", signal, false, model.Time(fleet.getOnset()), []string{"inventory-0"}, 40}
-						if !slices.ContainsFunc(result.Coverage, func(entry Coverage) bool { return fmt.Sprint(entry) == fmt.Sprint(expected) }) {
+						expected := report.Coverage{
+							Service: "inventory", Signal: signal, Status: "lagging", CoveredThrough: model.Time(fleet.getOnset()),
+							LaggingSources: []string{"inventory-0"}, LagSeconds: 40,
+						}
+						if !slices.ContainsFunc(result.Coverage, func(entry report.Coverage) bool { return fmt.Sprint(entry) == fmt.Sprint(expected) }) {
 							t.Errorf("coverage=%v lacks %v", result.Coverage, expected)
 						}
 					})
@@ -255,7 +265,7 @@ func TestAnalyzeDoesNotBlameAReleaseThatRanWellBeforeTheFault(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: 4 * time.Minute, getVersion: rollOut("cart", hostsPerService, -2*time.Minute), applyFault: failWhen(isService("cart"))}
 	result := fleet.analyze(t, fleet.newRequest("storefront"))
 	checkCauses(t, result, "cart service map[]")
-	if len(result.RuledOut) == 0 || result.RuledOut[0].Kind != KindRelease || result.RuledOut[0].Attributes[versionKey] != "v2" {
+	if len(result.RuledOut) == 0 || result.RuledOut[0].Kind != attribution.KindRelease || result.RuledOut[0].Attributes["service.version"] != "v2" {
 		t.Errorf("ruled_out=%v, expected release v2 first", result.RuledOut)
 	}
 }
@@ -272,10 +282,10 @@ func TestAnalyzeExplainsWithABaselineThatIsMostlyEmpty(t *testing.T) {
 func TestAnalyzeIsInconclusiveWithoutData(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: time.Minute}
 	earlier := fleet.newRequest("storefront")
-	earlier.Baseline = &Window{model.Time(testStart - 60*minute), model.Time(testStart - 50*minute)}
+	earlier.Baseline = &report.Window{Start: model.Time(testStart - 60*minute), End: model.Time(testStart - 50*minute)}
 	for name, request := range map[string]Request{"unknown service": fleet.newRequest("absent"), "empty baseline": earlier} {
-		if result := fleet.analyze(t, request); result.Verdict != VerdictInconclusive {
-			t.Errorf("%s: verdict=%s (%s), expected %s", name, result.Verdict, result.Summary, VerdictInconclusive)
+		if result := fleet.analyze(t, request); result.Verdict != report.VerdictInconclusive {
+			t.Errorf("%s: verdict=%s (%s), expected %s", name, result.Verdict, result.Summary, report.VerdictInconclusive)
 		}
 	}
 }
@@ -283,10 +293,12 @@ func TestAnalyzeIsInconclusiveWithoutData(t *testing.T) {
 func TestAnalyzeDoesNotTakeLostSpansForAnOutage(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: time.Minute}
 	fleet.generateRows()
-	fleet.rows[model.Traces] = slices.DeleteFunc(fleet.rows[model.Traces], func(row blocktest.Row) bool { return row["time"].(int64) >= fleet.getOnset() })
+	fleet.rows[model.Traces] = slices.DeleteFunc(fleet.rows[model.Traces], func(row blocktest.Row) bool {
+		return row["time"].(int64) >= model.FloorTime(fleet.getOnset(), 10*second)
+	})
 	result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("storefront"))
-	if err != nil || result.Verdict != VerdictInconclusive || !slices.Contains(result.Gaps, "cart has no traces in the current window.") {
-		t.Errorf("err=%v result=%+v, expected verdict=%s and a gap", err, result, VerdictInconclusive)
+	if err != nil || result.Verdict != report.VerdictInconclusive || !slices.Contains(result.Gaps, "cart has no traces in the current window.") {
+		t.Errorf("err=%v result=%+v, expected verdict=%s and a gap", err, result, report.VerdictInconclusive)
 	}
 }
 
@@ -325,7 +337,7 @@ func TestAnalyzeIsIndependentOfRowOrderAndItsEvidenceReplays(t *testing.T) {
 				if err := json.Unmarshal(evidence.Query, &request); err != nil || request.Snapshot != result.Snapshot {
 					t.Fatalf("query=%s: err=%v, expected snapshot=%s", evidence.Query, err, result.Snapshot)
 				}
-				replayed, err := engine.queries.Execute(t.Context(), fleet.getSnapshot(), request)
+				replayed, err := engine.Queries.Execute(t.Context(), fleet.getSnapshot(), request)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -338,10 +350,10 @@ func TestAnalyzeIsIndependentOfRowOrderAndItsEvidenceReplays(t *testing.T) {
 }
 
 func TestRequestValidation(t *testing.T) {
-	window := &Window{1, 2}
+	window := &report.Window{Start: 1, End: 2}
 	for expectedText, request := range map[string]Request{
-		"current.start":        {Current: &Window{2, 2}},
-		"baseline.start":       {Baseline: &Window{End: 2}},
+		"current.start":        {Current: &report.Window{Start: 2, End: 2}},
+		"baseline.start":       {Baseline: &report.Window{End: 2}},
 		`max_wait="soon"`:      {MaxWait: "soon"},
 		`baseline_offset="-1h`: {BaselineOffset: "-1h"},
 		"exclude each other":   {Baseline: window, BaselineOffset: "1h"},

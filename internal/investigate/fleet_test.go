@@ -16,8 +16,10 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup"
 )
 
 // This file simulates a small fleet that shares no code, names or instrumentation with package loadgen.
@@ -98,7 +100,7 @@ func (f *testFleet) getOnset() int64 { return testStart + int64(f.window+f.basel
 func (f *testFleet) getEnd() int64 { return f.getOnset() + int64(f.window) }
 
 func (f *testFleet) newRequest(service string) Request {
-	return Request{Service: service, Baseline: &Window{model.Time(testStart), model.Time(testStart + int64(f.window))}, Current: &Window{model.Time(f.getOnset()), model.Time(f.getEnd())}}
+	return Request{Service: service, Baseline: &report.Window{Start: model.Time(testStart), End: model.Time(testStart + int64(f.window))}, Current: &report.Window{Start: model.Time(f.getOnset()), End: model.Time(f.getEnd())}}
 }
 
 func (f *testFleet) describeHost(service string, hostIndex int, timeNanos int64) testRequest {
@@ -204,7 +206,8 @@ func (f *testFleet) addPoints(service string, hostIndex int, timeNanos int64) {
 	process := f.describeHost(service, hostIndex, timeNanos)
 	gauges := map[string]float64{
 		"cpu_percent": 30 + 3*f.random.NormFloat64(), "heap_bytes": 5e8 + 1e7*f.random.NormFloat64(),
-		"approval_ratio": 0.95 + 0.01*f.random.NormFloat64(), "uptime_seconds": 30 + float64(timeNanos-testStart)/1e9,
+		"memory_utilization": 0.4 + 0.01*f.random.NormFloat64(),
+		"approval_ratio":     0.95 + 0.01*f.random.NormFloat64(), "uptime_seconds": 30 + float64(timeNanos-testStart)/1e9,
 	}
 	if f.getGauges != nil {
 		if gauges = f.getGauges(service, hostIndex, time.Duration(timeNanos-f.getOnset()), gauges); gauges == nil {
@@ -254,6 +257,7 @@ func (f *testFleet) getCoverage(_ context.Context, _ catalog.Snapshot, services 
 			entry := coverage.Coverage{Service: service, Signal: signal, Complete: true, CoveredThrough: window.End}
 			if watermark := f.getEnd() - lagNanos; slices.Contains(f.lagging[signal], service) && watermark < window.End {
 				entry.Complete, entry.CoveredThrough, entry.Lagging = false, watermark, []coverage.SourceProgress{{Source: service + "-0", Watermark: watermark}}
+				entry.Status, entry.DeliveredThrough = coverage.StatusLagging, watermark
 			}
 			if len(f.rows[signal]) > 0 && (len(services) == 0 || slices.Contains(services, service)) {
 				entries = append(entries, entry)
@@ -271,7 +275,8 @@ func (f *testFleet) newEngine(blockRowCount int) *Engine {
 			blocks = append(blocks, blocktest.Build(testTenant, signal, rows...))
 		}
 	}
-	return NewEngine(EngineOptions{Queries: query.NewMemoryEngine(blocks), GetCoverage: f.getCoverage})
+	queries := query.NewMemoryEngine(blocks)
+	return NewEngine(EngineOptions{Queries: queries, Rollups: rollup.NewMemoryReader(queries), GetCoverage: f.getCoverage})
 }
 
 func (f *testFleet) getSnapshot() catalog.Snapshot {
@@ -279,7 +284,7 @@ func (f *testFleet) getSnapshot() catalog.Snapshot {
 }
 
 // analyze generates the telemetry and investigates it.
-func (f *testFleet) analyze(t *testing.T, request Request) *Result {
+func (f *testFleet) analyze(t *testing.T, request Request) *report.Result {
 	t.Helper()
 	f.generateRows()
 	result, err := f.newEngine(math.MaxInt32).Analyze(t.Context(), f.getSnapshot(), request)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -85,19 +86,19 @@ func TestAnalyzeIsDeterministicOnIrregularData(t *testing.T) {
 	}
 }
 
-func TestAnalyzeStatesThatItSkippedMetricSeries(t *testing.T) {
-	fleet := testFleet{window: time.Minute}
-	for index := range maxGroups + 1 {
-		fleet.rows[model.Metrics] = append(fleet.rows[model.Metrics], blocktest.Row{"time": testStart, "service": "a", "name": "balance", "attr.account": index, "value": 1})
+func TestAHighCardinalityMetricDoesNotHideAnExhaustedResource(t *testing.T) {
+	fleet := testFleet{window: time.Minute, signals: []model.Signal{model.Metrics}}
+	fleet.getGauges = changeGauge("cart", "cpu_percent", func(time.Duration) float64 { return 98 })
+	fleet.generateRows()
+	for index := range 10_000 {
+		fleet.rows[model.Metrics] = append(fleet.rows[model.Metrics],
+			blocktest.Row{"time": testStart + 10*second, "service": "cart", "name": "balance", "attr.account": index, "value": 1})
 	}
-	result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("a"))
-	if err != nil || !strings.Contains(strings.Join(result.Gaps, " "), fmt.Sprintf("Only %d of the metric series", maxGroups)) {
-		t.Errorf("err=%v result=%+v, expected a gap for the skipped series", err, result)
-	}
+	checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), "cart resource map[]")
 }
 
 func TestFormatMarkdownEscapesTelemetryText(t *testing.T) {
-	result := Result{Summary: "<script>|[link](x)\n# heading"}
+	result := report.Result{Summary: "<script>|[link](x)\n# heading"}
 	if report, expected := string(result.FormatMarkdown()), `&lt;script&gt;\|\[link\](x) # heading`; !strings.Contains(report, expected) {
 		t.Errorf("report=%q lacks %q", report, expected)
 	}

@@ -1,102 +1,172 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/summary"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 const (
 	defaultOverviewSteps = 120
 	maxOverviewSteps     = 1500
-	// overviewBatchSize bounds the services whose summaries are in use at once.
-	overviewBatchSize = 32
 )
 
-// Overview is the requests and logs of services over time.
+// OverviewRequest selects a page of an Overview.
+type OverviewRequest struct {
+	Services []string // Empty selects all that have records.
+	Times    model.TimeRange
+	// StepNanos is rounded up to a multiple of 10 s. Zero selects about 120 steps.
+	StepNanos int64
+	// Offset is the number of services before the page. A Limit of zero selects all the others.
+	Offset, Limit int
+}
+
+// Overview is the requests and logs of services over time, the most harmed service first and then by name.
 type Overview struct {
 	Snapshot    string            `json:"snapshot"`
 	Start       model.Time        `json:"start"` // Of the first step.
 	StepSeconds int64             `json:"step_seconds"`
 	Services    []ServiceOverview `json:"services"`
+	// ServiceCount and UnhealthyCount include the services on other pages.
+	ServiceCount   int `json:"service_count"`
+	UnhealthyCount int `json:"unhealthy_count"`
 }
 
-// ServiceOverview has one element for each step in each list.
+// ServiceOverview has one element for each step in each list of numbers.
 type ServiceOverview struct {
-	Service           string    `json:"service"`
-	Requests          []int64   `json:"requests"`
-	Errors            []int64   `json:"errors"`
-	MeanLatencyMillis []float64 `json:"mean_latency_ms"` // 0 for a step without requests.
-	Logs              []int64   `json:"logs"`
-	ErrorLogs         []int64   `json:"error_logs"`
+	Service string `json:"service"`
+	// Severity, in [0, 1), is that of the worst of Symptoms, which are going on at the end of the range.
+	Severity          float64           `json:"severity"`
+	Symptoms          []OverviewSymptom `json:"symptoms"`
+	Requests          []int64           `json:"requests"`
+	Errors            []int64           `json:"errors"`
+	MeanLatencyMillis []float64         `json:"mean_latency_ms"` // 0 for a step without requests.
+	Logs              []int64           `json:"logs"`
+	ErrorLogs         []int64           `json:"error_logs"`
 }
 
-// GetOverview returns the whole steps that overlap times, for the given services or else for all that have records.
-// stepNanos is rounded up to a multiple of 10 s, and zero selects about 120 steps.
-func (e *Engine) GetOverview(ctx context.Context, snapshot catalog.Snapshot, services []string, times model.TimeRange, stepNanos int64) (*Overview, error) {
-	window := toWindow(times)
-	if err := window.validate("range"); err != nil {
+// OverviewSymptom is one kind of harm in the totals of a service.
+type OverviewSymptom struct {
+	Kind  detect.Kind `json:"kind"`
+	Onset model.Time  `json:"onset"`
+}
+
+// GetOverview returns the whole steps that overlap request.Times. It reads only health rollups.
+func (e *Engine) GetOverview(ctx context.Context, snapshot catalog.Snapshot, request OverviewRequest) (*Overview, error) {
+	grid, err := request.selectGrid()
+	if err != nil {
 		return nil, err
 	}
-	if stepNanos == 0 {
-		stepNanos = getLength(times) / defaultOverviewSteps
+	r := reader{e, snapshot}
+	services, err := r.rankServices(ctx, slices.Compact(slices.Sorted(slices.Values(request.Services))), request.Times)
+	if err != nil {
+		return nil, err
 	}
-	if getLength(times) > maxWindowNanos || stepNanos < 0 || stepNanos > maxWindowNanos {
-		return nil, model.Errorf(model.CodeInvalidArgument, "start=%s and end=%s must be at most 24h apart, and step_ns=%d must be in [0, 24h]", window.Start, window.End, stepNanos)
+	overview := &Overview{
+		Snapshot: snapshot.ID, Start: model.Time(grid.StartNanos), StepSeconds: grid.StepNanos / second,
+		Services: services[min(request.Offset, len(services)):], ServiceCount: len(services),
 	}
-	stepNanos = ceilTime(max(stepNanos, getLength(times)/maxOverviewSteps, 1), summary.BucketNanos)
-	times = model.TimeRange{Start: model.FloorTime(times.Start, stepNanos), End: ceilTime(times.End, stepNanos)}
-	var err error
-	if len(services) == 0 {
-		if services, err = e.queries.ListServices(ctx, snapshot, times); err != nil {
-			return nil, err
-		}
+	for _, service := range services {
+		overview.UnhealthyCount += min(len(service.Symptoms), 1)
 	}
-	overview := &Overview{Snapshot: snapshot.ID, Start: model.Time(times.Start), StepSeconds: stepNanos / second}
-	task := servicesTask{Services: services, Windows: windows{Current: times}, StepNanos: stepNanos}
-	overview.Services, err = runOnHomeNodes(ctx, reader{e, snapshot}, overviewStep, task)
+	if request.Limit > 0 {
+		overview.Services = overview.Services[:min(request.Limit, len(overview.Services))]
+	}
+	if len(overview.Services) == 0 {
+		return overview, nil
+	}
+	task, entries := servicesTask{Layout: cellLayout{Grids: summary.Grids{grid}}}, map[string]*ServiceOverview{}
+	for index, service := range overview.Services {
+		task.Services, entries[service.Service] = append(task.Services, service.Service), &overview.Services[index]
+	}
+	series, err := overviewStep.runOnOwners(ctx, r, task)
+	for _, computed := range series {
+		entry := entries[computed.Service]
+		computed.Severity, computed.Symptoms = entry.Severity, entry.Symptoms
+		*entry = computed
+	}
 	return overview, err
 }
 
-func (r reader) computeOverviews(ctx context.Context, task servicesTask) (overviews []ServiceOverview, err error) {
-	t := timeline{ranges: task.Windows.list(), stepNanos: task.StepNanos, cellCount: int(getLength(task.Windows.Current) / task.StepNanos)}
-	for first := 0; first < len(task.Services); first += overviewBatchSize {
-		services := task.Services[first:min(first+overviewBatchSize, len(task.Services))]
-		summaries, err := r.queries.ReadSummaries(ctx, r.snapshot, services, task.Windows.Current)
-		if err != nil {
-			return nil, err
-		}
-		for index, name := range services {
-			t.workspace = acquireWorkspace()
-			overviews = append(overviews, computeOverview(&t, name, [2][]*summary.Summary{current: summaries[index]}))
-			t.workspace.release()
+func (r OverviewRequest) selectGrid() (summary.Grid, error) {
+	window, length := report.NewWindow(r.Times), r.Times.End-r.Times.Start
+	if err := validateWindow("range", &window); err != nil {
+		return summary.Grid{}, err
+	}
+	if length > maxWindowNanos || r.StepNanos < 0 || r.StepNanos > day {
+		return summary.Grid{}, model.Errorf(model.CodeInvalidArgument,
+			"start=%s and end=%s must be at most 7 days apart, and step_ns=%d must be in [0, 24h]",
+			window.Start, window.End, r.StepNanos)
+	}
+	if r.Offset < 0 || r.Limit < 0 {
+		return summary.Grid{}, model.Errorf(model.CodeInvalidArgument, "offset=%d and limit=%d must not be negative",
+			r.Offset, r.Limit)
+	}
+	step, unit := max(cmp.Or(r.StepNanos, length/defaultOverviewSteps), length/maxOverviewSteps, 1), summary.BucketNanos
+	for _, storedStep := range cellSteps {
+		if r.StepNanos == 0 && storedStep <= step {
+			unit = storedStep
 		}
 	}
-	return overviews, nil
+	return summary.NewGrid(r.Times, model.FloorTime(step+unit-1, unit)), nil
 }
 
-func computeOverview(t *timeline, name string, minutes [2][]*summary.Summary) ServiceOverview {
-	overview := ServiceOverview{
-		Service: name, Requests: make([]int64, t.cellCount), Errors: make([]int64, t.cellCount),
-		MeanLatencyMillis: make([]float64, t.cellCount), Logs: make([]int64, t.cellCount), ErrorLogs: make([]int64, t.cellCount),
-	}
-	for _, instance := range collectInstances(t, minutes) {
-		for index, bucket := range instance.cells {
-			overview.Requests[index] += int64(bucket.RequestCount)
-			overview.Errors[index] += int64(bucket.RequestErrorCount)
-			overview.Logs[index] += int64(bucket.LogCount)
-			overview.ErrorLogs[index] += int64(bucket.ErrorLogCount)
+// rankServices returns names, or all services with records in times, with their symptoms but without series.
+func (r reader) rankServices(ctx context.Context, names []string, times model.TimeRange) ([]ServiceOverview, error) {
+	end := model.FloorTime(min(times.End, r.snapshot.Epoch.SealedAt-exportDelayNanos), summary.BucketNanos)
+	layout := healthPrecision.layOutCells(windowPair{current: model.TimeRange{Start: end - defaultCurrentNanos, End: end}})
+	var health []*detect.Findings
+	listed := names
+	err := admission.CallAll(ctx, func(ctx context.Context) (err error) {
+		health, err = healthStep.runOnOwners(ctx, r, servicesTask{Services: names, Layout: layout})
+		return err
+	}, func(ctx context.Context) (err error) {
+		if len(names) == 0 {
+			listed, err = r.Rollups.ListServices(ctx, r.snapshot, times)
 		}
+		return err
+	})
+	symptoms, services := map[string][]detect.Symptom{}, make([]ServiceOverview, len(listed))
+	for _, findings := range health {
+		symptoms[findings.Service] = findings.Symptoms
 	}
-	for _, operation := range collectOperations(t, minutes, false) {
-		for index := 0; operation.Role == summary.RoleEntry && index < t.cellCount; index++ {
-			overview.MeanLatencyMillis[index] += float64(operation.cells[index].DurationMicros)
+	for index, name := range listed {
+		service := ServiceOverview{Service: name, Symptoms: []OverviewSymptom{}}
+		slices.SortStableFunc(symptoms[name], func(left, right detect.Symptom) int { return cmp.Compare(right.Severity, left.Severity) })
+		for _, symptom := range symptoms[name] {
+			isListed := slices.ContainsFunc(service.Symptoms, func(other OverviewSymptom) bool { return other.Kind == symptom.Kind })
+			if symptom.IsOngoing && !symptom.IsProvisional && !isListed {
+				onset := model.Time(layout.Grids.GetCellTimes(symptom.Cells.First).Start)
+				service.Symptoms = append(service.Symptoms, OverviewSymptom{symptom.Kind, onset})
+				service.Severity = max(service.Severity, report.RoundFigure(symptom.Severity))
+			}
 		}
+		services[index] = service
 	}
-	for index, totalMicros := range overview.MeanLatencyMillis {
-		overview.MeanLatencyMillis[index] = roundFigure(totalMicros / 1000 / float64(max(overview.Requests[index], 1)))
-	}
-	return overview
+	slices.SortStableFunc(services, func(left, right ServiceOverview) int { return cmp.Compare(right.Severity, left.Severity) })
+	return services, err
+}
+
+func (r reader) computeOverviews(ctx context.Context, task servicesTask) ([]ServiceOverview, error) {
+	return mapRollups(ctx, r, task, summary.Activity|summary.Spans, func(rollups *summary.Summary) ServiceOverview {
+		stepCount := len(rollups.Activity)
+		overview := ServiceOverview{
+			Service: rollups.Service, Requests: make([]int64, stepCount), Errors: make([]int64, stepCount),
+			MeanLatencyMillis: make([]float64, stepCount), Logs: make([]int64, stepCount), ErrorLogs: make([]int64, stepCount),
+		}
+		for step, activity := range rollups.Activity {
+			requests := &rollups.Requests[step]
+			overview.Requests[step], overview.Errors[step] = requests.Count, requests.FailureCount
+			overview.MeanLatencyMillis[step] = report.RoundFigure(float64(requests.DurationMicros) / 1000 / float64(requests.Count))
+			overview.Logs[step], overview.ErrorLogs[step] = activity.LogCount, activity.ErrorLogCount
+		}
+		return overview
+	})
 }

@@ -2,116 +2,114 @@ package investigate
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-// remoteStep is a step that runs on the home node of a service, where its summaries and results are cached.
-// Any node computes the same result.
-type remoteStep[Task, Outcome any] struct {
-	method string // Ends in a version, which changes with the types or the statistics.
-	run    func(r reader, ctx context.Context, task Task) (Outcome, error)
-}
-
-type remoteRequest[Task any] struct {
-	Tenant, Snapshot string
-	Task             Task
-}
-
-// servicesTask is the task of a step for several services of one home node.
+// servicesTask selects the rollups of several services.
 type servicesTask struct {
-	Services  []string
-	Windows   windows
-	FleetSize fleetSize
-	// StepNanos is the resolution of an overview, whose range is Windows.Current.
-	StepNanos int64
+	Tenant   string `cbor:"1,keyasint"`
+	Snapshot string `cbor:"2,keyasint"`
+	// Services, or else all services of Partitions, are read. A task with neither selects the whole tenant.
+	Services   []string           `cbor:"3,keyasint,omitempty"`
+	Partitions []rollup.Partition `cbor:"4,keyasint,omitempty"`
+	Layout     cellLayout         `cbor:"5,keyasint"`
+	// Progress has the services whose signals are incomplete.
+	Progress map[string]detect.Progress `cbor:"6,keyasint,omitempty"`
+	// Metric is that of the request's NamedSymptom.
+	Metric string `cbor:"7,keyasint,omitempty"`
+}
+
+// remoteStep is a step that runs on the nodes that own the rollups of its services. Any node computes the same result.
+type remoteStep[Element any] struct {
+	method string // Ends in a version, which changes with the types or the statistics.
+	run    func(r reader, ctx context.Context, task servicesTask) ([]Element, error)
 }
 
 var (
-	screenStep   = remoteStep[servicesTask, [][]byte]{"investigate.screen.4", reader.screenServices}
-	explainStep  = remoteStep[explainTask, explanation]{"investigate.explain.1", reader.explainAnomaly}
-	overviewStep = remoteStep[servicesTask, []ServiceOverview]{"investigate.overview.1", reader.computeOverviews}
+	healthStep   = remoteStep[*detect.Findings]{"investigate.health.1", reader.examineHealth}
+	detailStep   = remoteStep[*detect.Findings]{"investigate.details.1", reader.examineDetails}
+	overviewStep = remoteStep[ServiceOverview]{"investigate.overview.2", reader.computeOverviews}
 )
 
-func (s remoteStep[Task, Outcome]) register(e *Engine) {
-	rpc.Register(e.transport, s.method, func(ctx context.Context, request remoteRequest[Task]) (outcome Outcome, err error) {
+func (s remoteStep[Element]) register(e *Engine) {
+	rpc.Register(e.Transport, s.method, func(ctx context.Context, task servicesTask) (_ []Element, err error) {
 		defer admission.RecoverPanic(&err)
-		snapshot, err := e.resolveSnapshot(ctx, request.Tenant, request.Snapshot)
+		snapshot, err := e.ResolveSnapshot(ctx, task.Tenant, task.Snapshot)
 		if err != nil {
-			return outcome, err
+			return nil, err
 		}
-		return s.run(reader{e, snapshot}, ctx, request.Task)
+		return s.run(reader{e, snapshot}, ctx, task)
 	})
 }
 
-// invoke runs the step on node. It also reports whether another node might succeed after an error. That is not so
-// under overload, which the empty caches of another node would worsen.
-func (s remoteStep[Task, Outcome]) invoke(ctx context.Context, r reader, node model.Peer, task Task) (outcome Outcome, canFailOver bool, err error) {
-	if r.transport == nil || node.ID == r.transport.Self().ID || r.snapshot.ID == "" {
-		outcome, err = s.run(r, ctx, task)
-		return outcome, false, err
+// runOnOwners runs the step once on each owner of the services of task, and returns the elements in no particular order.
+func (s remoteStep[Element]) runOnOwners(ctx context.Context, r reader, task servicesTask) ([]Element, error) {
+	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
+	if len(task.Services) == 0 {
+		task.Partitions = rollup.ListPartitions()
 	}
-	request := remoteRequest[Task]{r.snapshot.Tenant, r.snapshot.ID, task}
-	outcome, err = rpc.Invoke[remoteRequest[Task], Outcome](ctx, r.transport, node, rpc.Bulk, s.method, request)
-	if err == nil || ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited) {
-		return outcome, false, err
-	}
-	if model.AsError(err).Code == model.CodeUnavailable {
-		r.queries.ReportFailure(node.ID)
-	}
-	return outcome, true, err
-}
-
-// runOn runs the step on node, or locally if that fails.
-func (s remoteStep[Task, Outcome]) runOn(ctx context.Context, r reader, node model.Peer, task Task) (Outcome, error) {
-	outcome, canFailOver, err := s.invoke(ctx, r, node, task)
-	if canFailOver {
+	if r.Transport == nil || r.snapshot.ID == "" {
 		return s.run(r, ctx, task)
 	}
-	return outcome, err
+	return s.dispatchTask(ctx, r, task, true)
 }
 
-func (r reader) getHomeNode(service string) model.Peer {
-	return r.queries.FindHomeNodes(r.snapshot.Tenant, []string{service})[0]
-}
-
-// runOnHomeNodes runs step once on each home node of task.Services, and returns one element for each service, in order.
-func runOnHomeNodes[Element any](ctx context.Context, r reader, step remoteStep[servicesTask, []Element], task servicesTask) ([]Element, error) {
-	const failoverCount = 2
-	return dispatchServices(ctx, r, step, task, failoverCount)
-}
-
-// dispatchServices sends the services of a failed node to their next home nodes, where all coordinators share the results.
-// After failoverCount failures it runs them locally.
-func dispatchServices[Element any](
-	ctx context.Context, r reader, step remoteStep[servicesTask, []Element], task servicesTask, failoverCount int,
+// dispatchTask sends the part of a failed node to its standbys if canUseStandby, and otherwise runs it locally. An
+// overloaded node has not failed: a node without its rollups would only add load.
+func (s remoteStep[Element]) dispatchTask(
+	ctx context.Context, r reader, task servicesTask, canUseStandby bool,
 ) ([]Element, error) {
-	var nodes []model.Peer
-	positions := map[model.Peer][]int{}
-	for position, node := range r.queries.FindHomeNodes(r.snapshot.Tenant, task.Services) {
-		if positions[node] == nil {
-			nodes = append(nodes, node)
+	nodes, tasks := r.divideTask(task)
+	elements := make([][]Element, len(nodes))
+	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
+		node, task := nodes[index], tasks[nodes[index]]
+		if node == (model.Peer{}) || node.ID == r.Transport.Self().ID {
+			elements[index], err = s.run(r, ctx, task)
+			return err
 		}
-		positions[node] = append(positions[node], position)
-	}
-	elements := make([]Element, len(task.Services))
-	return elements, runConcurrently(ctx, len(nodes), func(ctx context.Context, index int) error {
-		nodeTask := task
-		nodeTask.Services = nil
-		for _, position := range positions[nodes[index]] {
-			nodeTask.Services = append(nodeTask.Services, task.Services[position])
+		elements[index], err = rpc.Invoke[servicesTask, []Element](ctx, r.Transport, node, rpc.Bulk, s.method, task)
+		if err == nil || ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited) {
+			return err
 		}
-		outcome, canFailOver, err := step.invoke(ctx, r, nodes[index], nodeTask)
-		if canFailOver && failoverCount > 0 {
-			outcome, err = dispatchServices(ctx, r, step, nodeTask, failoverCount-1)
-		} else if canFailOver {
-			outcome, err = step.run(r, ctx, nodeTask)
-		}
-		for offset, element := range outcome {
-			elements[positions[nodes[index]][offset]] = element
+		if canUseStandby && model.AsError(err).Code == model.CodeUnavailable {
+			r.Rollups.ReportFailure(node.ID)
+			elements[index], err = s.dispatchTask(ctx, r, task, false)
+		} else {
+			elements[index], err = s.run(r, ctx, task)
 		}
 		return err
 	})
+	return slices.Concat(elements...), err
+}
+
+func (r reader) divideTask(task servicesTask) (nodes []model.Peer, tasks map[model.Peer]servicesTask) {
+	tasks = map[model.Peer]servicesTask{}
+	addPart := func(node model.Peer, services []string, partitions []rollup.Partition) {
+		part := task
+		part.Services = slices.Concat(tasks[node].Services, services)
+		part.Partitions = partitions
+		tasks[node] = part
+	}
+	for index, node := range r.Rollups.FindOwners(task.Tenant, task.Services) {
+		addPart(node, task.Services[index:index+1], nil)
+	}
+	if len(task.Partitions) > 0 {
+		for _, share := range r.Rollups.ListShares() {
+			partitions := slices.DeleteFunc(slices.Clone(share.Partitions), func(partition rollup.Partition) bool {
+				_, isSelected := slices.BinarySearch(task.Partitions, partition)
+				return !isSelected
+			})
+			if len(partitions) > 0 {
+				addPart(share.Node, nil, partitions)
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(tasks)), tasks
 }

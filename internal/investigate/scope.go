@@ -1,217 +1,276 @@
 package investigate
 
 import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// service is one examined service.
-type service struct {
-	screening
-	joined *joinedProfile // Nil unless traces were joined.
-	// callOffsets has, by callee, the microseconds from the start of a request to the call in the joined baseline.
-	callOffsets map[string]cell
-	// entry and edges are the best description available: from joined traces, from summaries or from metrics.
-	entry    spanChanges
-	edges    []*edge
-	callers  []*edge
-	coverage [model.SignalCount]*coverage.Coverage // Nil for a signal that the service has never sent.
-	// parent is the previous service on a shortest path from the symptom, or from a service without callers.
-	parent *service
-	depth  int
-}
+const (
+	// smallScopeSize is the number of services up to which the details of all are read.
+	smallScopeSize = 64
+	// In a larger scope they are read for up to maxDetailedServices whose health has minDetailScore.
+	maxDetailedServices = 256
+	minDetailScore      = 0.7
+)
 
-// edge is the calls of a service to one target.
-type edge struct {
-	call
-	caller *service
-	callee *service // Nil for an uninstrumented or unknown target.
-	// network is the changes that the callee did not record, if traces were joined.
-	network spanChanges
-	// isDirect marks an edge without outbound spans, whose changes are those of the callee's entry.
-	isDirect bool
-}
-
-// scope is the symptom's service and all that it depends on, or every service of the tenant.
-type scope struct {
-	windows   windows
-	symptom   *service // Nil if the request names none or it has no data.
-	names     serviceNames
-	size      fleetSize
-	graph     *callGraph
-	services  []*service // Sorted by name.
-	byName    map[string]*service
-	coverage  []coverage.Coverage
-	dismissed []dismissal
-	// isTenantWide is also set if the symptom's service has a problem but no telemetry that shows its dependencies.
-	isTenantWide bool
-}
-
-func (s *scope) listNames() []string {
-	names := make([]string, len(s.services))
-	for index, member := range s.services {
-		names[index] = member.Service
+// screenScope chooses the windows, and reads the health of each service in scope.
+func (a *analysis) screenScope(ctx context.Context) error {
+	end := model.FloorTime(a.snapshot.Epoch.SealedAt-exportDelayNanos, summary.BucketNanos)
+	err := a.screenWindow(ctx, model.TimeRange{Start: end - defaultCurrentNanos, End: end})
+	if err != nil || a.request.Current != nil {
+		return err
 	}
+	if a.getExtent().End < end {
+		// The newest record of the whole tenant counts, because a service that has crashed sends none.
+		newest, err := a.findNewestTime(ctx, end)
+		if err != nil {
+			return err
+		}
+		if newest > 0 && newest < end-summary.BucketNanos {
+			end = model.FloorTime(newest+second, summary.BucketNanos)
+			if err := a.screenWindow(ctx, model.TimeRange{Start: end - defaultCurrentNanos, End: end}); err != nil {
+				return err
+			}
+		}
+	}
+	// With little data, the second half is compared with the first.
+	if length := end - a.getExtent().Start; length < 2*defaultCurrentNanos && a.windows.baseline.IsEmpty() {
+		a.windows.current.Start = model.FloorTime(end-length/2, summary.BucketNanos)
+	}
+	return nil
+}
+
+func (a *analysis) getExtent() (extent model.TimeRange) {
+	for _, service := range a.scope.Services {
+		extent = extent.Union(service.Extent)
+	}
+	return extent
+}
+
+// findNewestTime returns the time of the tenant's last record before endNanos, or 0.
+func (r reader) findNewestTime(ctx context.Context, endNanos int64) (newest int64, _ error) {
+	request := query.Request{End: model.Time(endNanos), Fields: []string{"service"}, Order: query.OrderDescending, Limit: 1}
+	for _, request.Signal = range model.Signals {
+		request.Start = model.Time(newest)
+		result, err := r.Queries.Execute(ctx, r.snapshot, request)
+		if err != nil {
+			return 0, err
+		}
+		for _, row := range result.Rows {
+			newest = int64(row.Time)
+		}
+	}
+	return newest, nil
+}
+
+func (a *analysis) screenWindow(ctx context.Context, defaultCurrent model.TimeRange) (err error) {
+	a.windows, a.notes, err = resolveWindows(a.request, defaultCurrent)
+	if err != nil {
+		return err
+	}
+	cells := healthPrecision
+	if a.request.Service != "" {
+		cells.lookback = append(slices.Clip(cells.lookback), weekResolution)
+	}
+	a.layout, a.isFleetWide = cells.layOutCells(a.windows), false
+	a.scope = &localize.Scope{
+		Timeline: a.layout.buildTimeline(), Root: a.request.Service, Services: map[string]*detect.Findings{},
+		Deliveries: map[string][2]localize.Delivery{},
+	}
+	if a.request.Service == "" {
+		return a.screenFleet(ctx)
+	}
+	if err := a.screenDownstream(ctx, []string{a.request.Service}); err != nil {
+		return err
+	}
+	root := a.scope.Services[a.request.Service]
+	switch {
+	case root == nil:
+		return nil
+	case root.Rates[model.Traces] == 0:
+		return a.widenScope(ctx)
+	default:
+		return a.discoverCalls(ctx)
+	}
+}
+
+// widenScope adds the services without traces, because nothing tells which of them a root without traces calls.
+func (a *analysis) widenScope(ctx context.Context) error {
+	known := maps.Clone(a.scope.Services)
+	if err := a.screenFleet(ctx); err != nil {
+		return err
+	}
+	maps.DeleteFunc(a.scope.Services, func(name string, service *detect.Findings) bool {
+		return known[name] == nil && service.Rates[model.Traces] > 0
+	})
+	if len(a.scope.Services) > len(known) {
+		a.notes = append(a.notes, a.scope.Root+" has no traces, so all services without traces were examined.")
+	}
+	return nil
+}
+
+func (a *analysis) screenFleet(ctx context.Context) error {
+	services, err := healthStep.runOnOwners(ctx, a.reader, servicesTask{Layout: a.layout})
+	for _, service := range services {
+		a.scope.Services[service.Service] = service
+	}
+	a.isFleetWide = true
+	a.scope.ConnectPeers()
+	return err
+}
+
+// screenDownstream adds those of names that have records, and the services that their peer attributes name.
+func (a *analysis) screenDownstream(ctx context.Context, names []string) error {
+	isRequested := map[string]bool{}
+	for len(names) > 0 {
+		services, err := healthStep.runOnOwners(ctx, a.reader, servicesTask{Services: names, Layout: a.layout})
+		if err != nil {
+			return err
+		}
+		for _, service := range services {
+			if !service.Extent.IsEmpty() {
+				a.scope.Services[service.Service] = service
+			}
+		}
+		names = nil
+		requestName := func(name string) bool {
+			if name != "" && a.scope.Services[name] == nil && !isRequested[name] {
+				isRequested[name], names = true, append(names, name)
+			}
+			return false
+		}
+		for _, service := range services {
+			for _, peer := range service.Peers {
+				semconv.MatchService(peer.Name, peer.Kind, requestName)
+			}
+		}
+	}
+	a.scope.ConnectPeers()
+	return nil
+}
+
+// loadCoverage reads the coverage of the current window for the services in scope.
+func (a *analysis) loadCoverage(ctx context.Context) (err error) {
+	var names []string
+	if !a.isFleetWide {
+		names = append(a.scope.ListServices(), a.scope.Root)
+		slices.Sort(names)
+	}
+	a.coverage, err = a.GetCoverage(ctx, a.snapshot, slices.Compact(names), a.windows.current)
+	if a.scope.Root != "" {
+		a.coverage = slices.DeleteFunc(a.coverage, func(covered coverage.Coverage) bool {
+			return a.scope.Services[covered.Service] == nil && covered.Service != a.scope.Root
+		})
+	}
+	return err
+}
+
+// selectDetailedServices returns the services whose details are read.
+func (a *analysis) selectDetailedServices() []string {
+	names := a.scope.ListServices()
+	if len(names) <= smallScopeSize {
+		return names
+	}
+	getScore := func(name string) float64 {
+		if name == a.scope.Root || slices.Contains(a.namedServices, name) {
+			return math.Inf(1)
+		}
+		return a.scope.Services[name].Score
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return getScore(name) < minDetailScore })
+	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(getScore(right), getScore(left)) })
+	if len(names) > maxDetailedServices {
+		a.omissions = append(a.omissions, fmt.Sprintf("The health of %d services has moved, and only the worst %d were examined.",
+			len(names), maxDetailedServices))
+		return names[:maxDetailedServices]
+	}
+	a.notes = append(a.notes, fmt.Sprintf(
+		"Operations, log templates and hosts were examined in the %d services whose totals have moved.", len(names)))
 	return names
 }
 
-// isCovered reports whether all sources of a signal have delivered the current window.
-func (s *service) isCovered(signal model.Signal) bool {
-	return s.coverage[signal] == nil || s.coverage[signal].Complete
+// examineScope replaces the symptoms of the health rollups with those of the details, on a finer timeline.
+func (a *analysis) examineScope(ctx context.Context) error {
+	task := servicesTask{Services: a.selectDetailedServices(), Progress: map[string]detect.Progress{}}
+	var lookbackNanos int64
+	for _, symptom := range a.scope.ListSymptoms() {
+		lookbackNanos = max(lookbackNanos, a.windows.current.End-a.scope.Timeline.GetTimes(symptom.BaselineCells).End)
+	}
+	a.layout = detailPrecision.extendTo(2 * lookbackNanos).layOutCells(a.windows)
+	a.scope.Timeline, task.Layout = a.layout.buildTimeline(), a.layout
+	for _, service := range a.scope.Services {
+		service.Symptoms, service.Observations, service.MissingSpans = nil, nil, model.TimeRange{}
+	}
+	if len(task.Services) == 0 {
+		return nil
+	}
+	if a.request.Symptom != nil {
+		task.Metric = a.request.Symptom.Metric
+	}
+	for _, covered := range a.coverage {
+		if !covered.Complete && slices.Contains(task.Services, covered.Service) {
+			progress := task.Progress[covered.Service]
+			progress.IsIncomplete[covered.Signal], progress.DeliveredThrough[covered.Signal] = true, covered.DeliveredThrough
+			task.Progress[covered.Service] = progress
+		}
+	}
+	services, err := detailStep.runOnOwners(ctx, a.reader, task)
+	for _, service := range services {
+		a.scope.Services[service.Service] = service
+	}
+	for index, covered := range a.coverage {
+		if service := a.scope.Services[covered.Service]; covered.SilentCount > 0 && service != nil && service.HasShiftedTraffic {
+			a.coverage[index].RetireSilent(a.windows.current)
+		}
+	}
+	return err
 }
 
-func (s *service) getCoveredThrough(signal model.Signal) int64 {
-	if s.isCovered(signal) {
-		return math.MaxInt64
+// dateOnsets compares the current window with the time just before it, for the changes that a distant baseline shows to be
+// present from its start.
+func (a *analysis) dateOnsets(ctx context.Context) error {
+	timeline := a.scope.Timeline
+	if start := timeline.CurrentStart; start == 0 || timeline.Cells[start-1].End == timeline.Cells[start].Start {
+		return nil
 	}
-	return s.coverage[signal].CoveredThrough
+	task := servicesTask{Layout: detailPrecision.layOutCells(windowPair{current: a.windows.current})}
+	for name, service := range a.scope.Services {
+		changes := slices.Concat(service.Symptoms, service.Observations)
+		if slices.ContainsFunc(changes, func(change detect.Symptom) bool { return !change.HasOnset }) {
+			task.Services = append(task.Services, name)
+		}
+	}
+	if len(task.Services) == 0 {
+		return nil
+	}
+	services, err := detailStep.runOnOwners(ctx, a.reader, task)
+	for _, adjacent := range services {
+		a.scope.Services[adjacent.Service].AdoptOnsets(timeline, adjacent, task.Layout.buildTimeline())
+	}
+	return err
 }
 
-func (s *service) hasSpans(window int) bool { return s.Records[window][model.Traces] > 0 }
-
-// getDirectCalleeCoverage returns the time up to which all direct callees of a service have delivered their spans.
-func (s *scope) getDirectCalleeCoverage(name string) int64 {
-	through := int64(math.MaxInt64)
-	for _, calleeName := range s.graph.directCallees[name] {
-		if callee := s.byName[calleeName]; callee != nil {
-			through = min(through, callee.getCoveredThrough(model.Traces))
+// removeEndedSymptoms leaves only the harm that is going on, and returns the rest.
+func (a *analysis) removeEndedSymptoms() (ended []*detect.Symptom) {
+	for _, symptom := range a.scope.ListSymptoms() {
+		if !symptom.IsOngoing && !symptom.IsProvisional {
+			ended = append(ended, new(*symptom))
 		}
 	}
-	return through
-}
-
-// connectServices sets the entry, edges, callers, parent and depth of each service.
-func (s *scope) connectServices() {
-	// A small scope has fewer series that can reach the threshold by chance, so a large rise of errors needs fewer spans.
-	const seriesPerService, minSquaredZ = 3, 6.6
-	promotion := max(1, aggregateZ/math.Sqrt(minSquaredZ+2*math.Log(seriesPerService*float64(len(s.services)))))
-	for _, member := range s.services {
-		member.entry = member.Spans.Entry
-		if errors := &member.entry.Errors; errors.Current-errors.Baseline >= max(0.05, 2*errors.Baseline) {
-			errors.Strength *= promotion
-		}
-		if member.needsMetricProfile() {
-			member.entry = member.findMetricChanges("")
-		}
+	for _, service := range a.scope.Services {
+		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool { return !symptom.IsOngoing })
 	}
-	for _, member := range s.services {
-		s.addEdges(member)
-	}
-	var queue []*service
-	isReached := map[*service]bool{}
-	for _, member := range s.services {
-		if member == s.symptom || (s.symptom == nil && len(member.callers) == 0) {
-			queue, isReached[member] = append(queue, member), true
-		}
-	}
-	for ; len(queue) > 0; queue = queue[1:] {
-		for _, outgoing := range queue[0].edges {
-			if callee := outgoing.callee; callee != nil && !isReached[callee] {
-				callee.parent, callee.depth, isReached[callee] = queue[0], queue[0].depth+1, true
-				queue = append(queue, callee)
-			}
-		}
-	}
-}
-
-// needsMetricProfile reports whether spans are absent, or lag and show nothing yet.
-func (s *service) needsMetricProfile() bool {
-	return !s.hasSpans(current) || !s.hasSpans(baseline) ||
-		(!s.isCovered(model.Traces) && !s.Spans.Entry.Errors.exists() && !s.Spans.Entry.Latency.exists())
-}
-
-// findMetricChanges returns the error and latency anomalies of the metrics that name peer.
-func (s *service) findMetricChanges(peer string) (changes spanChanges) {
-	for _, found := range s.Anomalies {
-		if found.Peer != peer || found.IsOutbound != (peer != "") {
-			continue
-		}
-		switch found.Type {
-		case metricErrors:
-			changes.Errors = found
-		case metricLatency:
-			changes.Latency = found
-		}
-	}
-	return changes
-}
-
-func (s *scope) addEdges(caller *service) {
-	addEdge := func(made call) *edge {
-		added := &edge{call: made, caller: caller, callee: s.byName[made.Callee]}
-		caller.edges = append(caller.edges, added)
-		if added.callee != nil && added.callee != caller {
-			added.callee.callers = append(added.callee.callers, added)
-		}
-		return added
-	}
-	// A sample of joined traces has less statistical power than the summaries, so it replaces their calls only where they
-	// cannot tell the callee.
-	isAmbiguous := func(made *call) bool {
-		return caller.joined != nil && (made.Peer == "" || len(s.graph.callees[callTarget{caller.Service, made.Peer, ""}]) > 1)
-	}
-	for _, made := range caller.Spans.Calls {
-		callees := s.graph.listCallees(s.names, callTarget{caller.Service, made.Peer, made.Name})
-		switch {
-		case isAmbiguous(&made):
-		case len(callees) == 0:
-			addEdge(made)
-		case len(callees) == 1:
-			made.Callee = callees[0]
-			addEdge(made)
-		default:
-			for _, callee := range callees {
-				addEdge(call{Callee: callee}).isDirect = true
-			}
-		}
-	}
-	if caller.joined != nil {
-		for _, made := range caller.joined.own.Calls {
-			if isAmbiguous(&made) {
-				addEdge(made)
-			}
-		}
-		for _, outgoing := range caller.edges {
-			for _, network := range caller.joined.network {
-				if network.Callee == outgoing.Callee && network.Peer == outgoing.Peer {
-					outgoing.network = network.Changes
-				}
-			}
-		}
-	}
-	for _, callee := range s.graph.directCallees[caller.Service] {
-		addEdge(call{Callee: callee}).isDirect = true
-	}
-	for _, outgoing := range caller.edges {
-		if outgoing.isDirect && outgoing.callee != nil {
-			outgoing.Changes = outgoing.callee.entry
-		}
-	}
-	if !caller.needsMetricProfile() {
-		return
-	}
-	for _, peer := range caller.MetricPeers {
-		index := slices.IndexFunc(caller.edges, func(outgoing *edge) bool { return outgoing.Peer == peer })
-		if changes := caller.findMetricChanges(peer); index < 0 {
-			addEdge(call{Peer: peer, Callee: s.names.findService(peer), Changes: changes})
-		} else if existing := &caller.edges[index].Changes; !existing.Errors.exists() && !existing.Latency.exists() {
-			*existing = changes
-		}
-	}
-}
-
-// listDescendants returns the services that s calls, directly or through others.
-func (s *service) listDescendants() map[*service]bool {
-	reached := map[*service]bool{}
-	for queue := []*service{s}; len(queue) > 0; queue = queue[1:] {
-		for _, outgoing := range queue[0].edges {
-			if outgoing.callee != nil && !reached[outgoing.callee] {
-				reached[outgoing.callee], queue = true, append(queue, outgoing.callee)
-			}
-		}
-	}
-	return reached
+	return ended
 }

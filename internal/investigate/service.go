@@ -13,11 +13,14 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/investigate/resultstore"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 const (
 	coveragePollInterval = 200 * time.Millisecond
+	maxWaitLimit         = 10 * time.Minute
 	releaseTimeout       = 5 * time.Second
 	// maxRunningCount bounds the investigations that one node coordinates, including those that wait for coverage.
 	maxRunningCount = 1024
@@ -29,8 +32,7 @@ const (
 type Snapshots interface {
 	Pin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (catalog.Snapshot, error)
 	Release(ctx context.Context, tenant, id string) error
-	ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
-	WaitForCommits(ctx context.Context, positions []model.LogPosition) error
+	resultstore.Snapshots
 }
 
 // ServiceOptions configures a Service.
@@ -45,8 +47,8 @@ type ServiceOptions struct {
 // Service pins snapshots, runs investigations and stores their results. It is safe for concurrent use.
 type Service struct {
 	*Engine
+	Results   *resultstore.Store
 	snapshots Snapshots
-	write     func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 	running   *admission.Semaphore
 	active    *admission.Semaphore
 	durations *prometheus.HistogramVec
@@ -55,7 +57,8 @@ type Service struct {
 // NewService returns a Service.
 func NewService(options ServiceOptions) *Service {
 	return &Service{
-		Engine: options.Engine, snapshots: options.Snapshots, write: options.Write,
+		Engine: options.Engine, snapshots: options.Snapshots,
+		Results: &resultstore.Store{Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write},
 		running: admission.NewSemaphore(admission.SemaphoreOptions{
 			QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: time.Millisecond},
 			Capacity:    maxRunningCount, GetTenantLimit: func(string) int64 { return maxRunningCount / 2 },
@@ -99,13 +102,13 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 		return nil, err
 	}
 	timer = s.startSteps()
-	encoded, err = s.storeResult(ctx, tenant, result)
+	encoded, err = s.Results.Put(ctx, tenant, result)
 	timer.endStep("store")
 	s.durations.WithLabelValues(string(result.Verdict)).Observe(time.Since(startTime).Seconds())
 	return encoded, err
 }
 
-func (s *Service) analyzeInTurn(ctx context.Context, snapshot catalog.Snapshot, request Request) (*Result, error) {
+func (s *Service) analyzeInTurn(ctx context.Context, snapshot catalog.Snapshot, request Request) (*report.Result, error) {
 	if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
 		return nil, err
 	}
@@ -117,7 +120,7 @@ func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Re
 	if request.Snapshot != "" {
 		return s.snapshots.ResolveSnapshot(ctx, tenant, request.Snapshot)
 	}
-	if maxWait, _ := parseDuration("", request.MaxWait); maxWait > 0 && request.Current != nil {
+	if maxWait, _ := parseDuration("", request.MaxWait); maxWait > 0 {
 		waitContext, cancel := context.WithTimeout(ctx, min(maxWait, maxWaitLimit))
 		defer cancel()
 		s.waitForCoverage(waitContext, tenant, request)
@@ -125,46 +128,30 @@ func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Re
 	return s.snapshots.Pin(ctx, tenant, nil)
 }
 
-// waitForCoverage returns once the newest epoch covers the current window for the scope, or when ctx ends.
-// It treats an error as incomplete coverage, because the investigation reports one that persists.
+// waitForCoverage returns once no source in scope is still due to cover the current window, or when ctx ends. It does not
+// wait for silent sources. It treats an error as incomplete coverage, because the investigation reports one that persists.
 func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Request) {
-	ticker := time.NewTicker(coveragePollInterval)
-	defer ticker.Stop()
-	var surveyed *scope
+	a := &analysis{request: request}
+	isCovered := func() bool {
+		return a.loadCoverage(ctx) == nil && len(a.coverage) > 0 &&
+			!slices.ContainsFunc(a.coverage, func(covered coverage.Coverage) bool {
+				// A chosen window ends where coverage ends, so it needs no records that are not yet due.
+				return covered.Status == coverage.StatusLagging ||
+					request.Current != nil && covered.CoveredWithoutSilent < a.windows.current.End && !covered.Complete
+			})
+	}
 	var lastEpoch model.EpochNumber
 	for {
-		if snapshot, err := s.snapshots.ResolveSnapshot(ctx, tenant, ""); err == nil && snapshot.Epoch.Number != lastEpoch {
-			lastEpoch = snapshot.Epoch.Number
-			r := reader{s.Engine, snapshot}
-			// Data that arrives can add services to the scope, so it is surveyed again once the known part is covered.
-			if surveyed == nil || (r.loadCoverage(ctx, surveyed) == nil && surveyed.isCovered()) {
-				if surveyed = r.trySurvey(ctx, request); surveyed != nil && surveyed.isCovered() {
-					return
-				}
+		snapshot, err := s.snapshots.ResolveSnapshot(ctx, tenant, "")
+		if err == nil && snapshot.Epoch.Number != lastEpoch {
+			a.reader, lastEpoch = reader{s.Engine, snapshot}, snapshot.Epoch.Number
+			// Data that arrives can add services to the scope, so it is screened again once the known part is covered.
+			if (a.scope == nil || isCovered()) && a.screenScope(ctx) == nil && isCovered() {
+				return
 			}
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		if admission.Sleep(ctx, coveragePollInterval) != nil {
 			return
 		}
 	}
-}
-
-// trySurvey returns the scope of request, or nil after an error.
-func (r reader) trySurvey(ctx context.Context, request Request) *scope {
-	compared, _, err := r.chooseWindows(ctx, request)
-	if err != nil {
-		return nil
-	}
-	surveyed, err := r.surveyScope(ctx, request.Service, compared)
-	if err != nil {
-		return nil
-	}
-	return surveyed
-}
-
-// isCovered reports whether the scope has sources and all of them have covered the current window.
-func (s *scope) isCovered() bool {
-	return len(s.coverage) > 0 && !slices.ContainsFunc(s.coverage, func(covered coverage.Coverage) bool { return !covered.Complete })
 }

@@ -1,184 +1,164 @@
 package investigate
 
 import (
-	"context"
-	"fmt"
-	"math"
+	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
-	"github.com/epochstore/epochstore/internal/summary"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// Durations in nanoseconds.
+const (
+	second = int64(time.Second)
+	minute = 60 * second
+	hour   = 60 * minute
+	day    = 24 * hour
 )
 
 const (
-	// maxWindowNanos bounds the summaries that one investigation reads. Only the end of a longer window is compared.
-	maxWindowNanos = 24 * 60 * minute
-	// onsetSearchNanos is how far before the newest data an onset is searched.
-	onsetSearchNanos     = 60 * minute
-	defaultBaselineNanos = 15 * minute
-	maxWaitLimit         = 10 * time.Minute
+	defaultCurrentNanos  = 5 * minute
+	defaultBaselineNanos = 20 * minute
+	// exportDelayNanos is the time for which SDKs batch their records.
+	exportDelayNanos = 5 * second
+	// maxWindowNanos bounds the rollups that one investigation reads. Only the end of a longer window is compared.
+	maxWindowNanos = 7 * day
 )
 
-func toWindow(times model.TimeRange) Window {
-	return Window{model.Time(times.Start), model.Time(times.End)}
+// windowPair is the windows of a request.
+type windowPair struct {
+	current  model.TimeRange
+	baseline model.TimeRange // Empty if the request names none.
 }
 
-func (w *Window) toRange() model.TimeRange {
-	return model.TimeRange{Start: int64(w.Start), End: int64(w.End)}
-}
-
-func (w *Window) validate(name string) error {
-	const latest = math.MaxInt64 - maxWindowNanos
-	switch {
-	case w == nil:
-		return nil
-	case w.End <= w.Start:
-		return model.Errorf(model.CodeInvalidArgument, "%s.start=%s must be before %s.end=%s", name, w.Start, name, w.End)
-	case w.Start <= 0 || int64(w.End) > latest:
-		return model.Errorf(model.CodeInvalidArgument, "%s.start=%s and %s.end=%s are both required and must be in the years 1970 to 2261", name, w.Start, name, w.End)
-	default:
-		return nil
-	}
-}
-
-// parseDuration parses an optional duration that must not be negative.
-func parseDuration(name, text string) (time.Duration, error) {
-	if text == "" {
-		return 0, nil
-	}
-	duration, err := time.ParseDuration(text)
-	if err != nil || duration < 0 {
-		return 0, model.Errorf(model.CodeInvalidArgument, "%s=%q is not a non-negative Go duration such as 30s or 168h", name, text)
-	}
-	return duration, nil
-}
-
-func (r *Request) validate() error {
-	if err := r.Current.validate("current"); err != nil {
-		return err
-	}
-	if err := r.Baseline.validate("baseline"); err != nil {
-		return err
-	}
-	if r.Baseline != nil && r.BaselineOffset != "" {
-		return model.Errorf(model.CodeInvalidArgument, "baseline and baseline_offset=%q exclude each other", r.BaselineOffset)
-	}
-	if _, err := parseDuration("baseline_offset", r.BaselineOffset); err != nil {
-		return err
-	}
-	_, err := parseDuration("max_wait", r.MaxWait)
-	return err
-}
-
-// chooseWindows returns the windows of a valid request, and a sentence for each that it shortened.
-func (r reader) chooseWindows(ctx context.Context, request Request) (compared windows, notes []string, err error) {
+// resolveWindows returns the windows of a valid request, and a sentence for each that it shortened.
+func resolveWindows(request Request, defaultCurrent model.TimeRange) (windows windowPair, notes []string, _ error) {
+	windows.current = defaultCurrent
 	if request.Current != nil {
-		compared.Current = request.Current.toRange()
-		compared.Baseline = getPrecedingRange(compared.Current.Start, max(getLength(compared.Current), defaultBaselineNanos))
-	} else if compared, err = r.searchOnset(ctx, request.Service); err != nil {
-		return compared, nil, err
+		windows.current = request.Current.GetTimes()
 	}
 	if offset, _ := parseDuration("", request.BaselineOffset); offset > 0 {
-		if int64(offset) >= compared.Current.Start {
-			return compared, nil, model.Errorf(model.CodeInvalidArgument, "baseline_offset=%q moves the baseline before 1970", request.BaselineOffset)
+		if int64(offset) >= windows.current.Start {
+			return windows, nil, model.Errorf(model.CodeInvalidArgument, "baseline_offset=%q moves the baseline before 1970",
+				request.BaselineOffset)
 		}
-		compared.Baseline = model.TimeRange{Start: compared.Current.Start - int64(offset), End: compared.Current.End - int64(offset)}
+		windows.baseline = model.TimeRange{Start: windows.current.Start - int64(offset), End: windows.current.End - int64(offset)}
 	} else if request.Baseline != nil {
-		compared.Baseline = request.Baseline.toRange()
+		windows.baseline = request.Baseline.GetTimes()
 	}
-	notes = []string{}
-	for index, times := range [...]*model.TimeRange{&compared.Baseline, &compared.Current} {
-		if getLength(*times) > maxWindowNanos {
+	for index, times := range [...]*model.TimeRange{&windows.baseline, &windows.current} {
+		if times.End-times.Start > maxWindowNanos {
 			times.Start = times.End - maxWindowNanos
-			notes = append(notes, fmt.Sprintf("Only the last 24 hours of the %s window were compared.", [...]string{"baseline", "current"}[index]))
+			notes = append(notes, "Only the last 7 days of the "+[...]string{"baseline", "current"}[index]+" window were compared.")
 		}
 	}
-	return compared, notes, nil
+	if windows.baseline.Overlaps(windows.current) && windows.baseline.Start < windows.current.Start {
+		windows.baseline.End = windows.current.Start
+		notes = append(notes, "The baseline was ended where the current window starts.")
+	}
+	return windows, notes, nil
 }
 
-func getPrecedingRange(endNanos, lengthNanos int64) model.TimeRange {
-	return model.TimeRange{Start: endNanos - lengthNanos, End: endNanos}
+// cellLayout is a changepoint.Timeline in the form of grids.
+type cellLayout struct {
+	Grids        summary.Grids `cbor:"1,keyasint"`
+	CurrentStart int           `cbor:"2,keyasint"`
+	IsOpen       bool          `cbor:"3,keyasint"`
 }
 
-// searchOnset compares several recent periods with the time before them, and returns the windows on both sides of the
-// strongest change. Without a change, it returns the shortest period.
-func (r reader) searchOnset(ctx context.Context, symptom string) (windows, error) {
-	extent, err := r.findRecentExtent(ctx, symptom)
-	if err != nil {
-		return windows{}, err
+func (l cellLayout) buildTimeline() *changepoint.Timeline {
+	timeline := &changepoint.Timeline{
+		Cells: make([]model.TimeRange, l.Grids.CountCells()), CurrentStart: l.CurrentStart, IsOpen: l.IsOpen,
 	}
-	split := func(startNanos int64) windows {
-		before := getPrecedingRange(startNanos, max(min(defaultBaselineNanos, startNanos-extent.Start), summary.BucketNanos))
-		return windows{Baseline: before, Current: model.TimeRange{Start: startNanos, End: extent.End}}
+	for cell := range timeline.Cells {
+		timeline.Cells[cell] = l.Grids.GetCellTimes(cell)
 	}
-	eighths := [...]int64{1, 2, 4, 6}
-	var candidates [len(eighths)]windows
-	var strongest [len(eighths)]anomaly
-	err = runConcurrently(ctx, len(eighths), func(ctx context.Context, index int) error {
-		candidates[index] = split(model.FloorTime(extent.End-max(getLength(extent)*eighths[index]/8, summary.BucketNanos), summary.BucketNanos))
-		surveyed, err := r.surveyScope(ctx, symptom, candidates[index])
-		if err != nil {
-			return err
+	return timeline
+}
+
+// resolution is a cell length, and the age before which the cells of an open timeline are no longer than that.
+type resolution struct{ stepNanos, ageNanos int64 }
+
+// precision is the cells with which a step reads rollups. Their number grows with the logarithm of the time covered.
+type precision struct {
+	cellsPerWindow int64
+	lookback       []resolution
+}
+
+var (
+	healthPrecision = precision{12, []resolution{
+		{10 * second, 30 * second}, {minute, 8 * minute}, {5 * minute, 25 * minute}, {hour, 3 * hour}, {6 * hour, 26 * hour},
+	}}
+	detailPrecision = precision{100, []resolution{{10 * second, 10 * minute}, {minute, 30 * minute}, {5 * minute, hour}}}
+	// weekResolution extends healthPrecision for an investigation of one service.
+	weekResolution = resolution{day, 8 * day}
+)
+
+// extendTo returns p with a lookback of at least ageNanos.
+func (p precision) extendTo(ageNanos int64) precision {
+	for _, next := range [...]resolution{{5 * minute, 3 * hour}, {hour, 26 * hour}, {6 * hour, 3 * day}, weekResolution} {
+		if age := p.lookback[len(p.lookback)-1].ageNanos; age < ageNanos && age < next.ageNanos {
+			p.lookback = append(slices.Clip(p.lookback), next)
 		}
-		surveyed.connectServices()
-		if suspects, _ := surveyed.localize(); len(suspects) > 0 {
-			strongest[index] = suspects[0].observations[suspects[0].primary].anomaly
-		}
+	}
+	return p
+}
+
+// layOutCells divides windows into cells. Their edges are rounded to 10 s.
+func (p precision) layOutCells(windows windowPair) cellLayout {
+	round := func(timeNanos int64) int64 {
+		return model.FloorTime(timeNanos+summary.BucketNanos/2, summary.BucketNanos)
+	}
+	current := model.TimeRange{Start: model.FloorTime(windows.current.Start, summary.BucketNanos)}
+	current.End = max(round(windows.current.End), current.Start+summary.BucketNanos)
+	layout := cellLayout{IsOpen: windows.baseline.IsEmpty()}
+	if layout.IsOpen {
+		layout.Grids = p.layOutLookback(current)
+	} else {
+		layout.Grids = p.divideWindow(model.TimeRange{
+			Start: round(windows.baseline.Start), End: model.FloorTime(windows.baseline.End, summary.BucketNanos),
+		})
+	}
+	layout.CurrentStart = layout.Grids.CountCells()
+	layout.Grids = append(layout.Grids, p.divideWindow(current)...)
+	return layout
+}
+
+var cellSteps = []int64{10 * second, minute, 5 * minute, hour, 6 * hour, day}
+
+// divideWindow covers times with about cellsPerWindow cells at most, and with shorter ones at its edges.
+func (p precision) divideWindow(times model.TimeRange) summary.Grids {
+	level := 0
+	for level < len(cellSteps)-1 && times.End-times.Start > max(p.cellsPerWindow*cellSteps[level], 3*cellSteps[level+1]) {
+		level++
+	}
+	return divideRange(times, level)
+}
+
+func divideRange(times model.TimeRange, level int) summary.Grids {
+	if times.IsEmpty() {
 		return nil
-	})
-	best := 0
-	for index := range strongest {
-		if strongest[index].Strength > strongest[best].Strength {
-			best = index
-		}
 	}
-	if !strongest[best].exists() {
-		return candidates[best], err
+	step := cellSteps[level]
+	interior := model.TimeRange{Start: model.FloorTime(times.Start+step-1, step), End: model.FloorTime(times.End, step)}
+	if interior.IsEmpty() {
+		return divideRange(times, level-1)
 	}
-	// The margin keeps the start of a gradual fault or a rollout out of the baseline.
-	margin := min(minute, getLength(extent)/8)
-	return split(model.FloorTime(max(strongest[best].Times.Start-margin, extent.Start+margin), summary.BucketNanos)), err
+	return slices.Concat(divideRange(model.TimeRange{Start: times.Start, End: interior.Start}, level-1),
+		summary.Grids{summary.NewGrid(interior, step)}, divideRange(model.TimeRange{Start: interior.End, End: times.End}, level-1))
 }
 
-// findRecentExtent returns the last hour of the records of a service, or of the tenant. It ends before the newest
-// record by a margin that sources normally cover.
-func (r reader) findRecentExtent(ctx context.Context, symptom string) (model.TimeRange, error) {
-	const marginNanos = 10 * second
-	sealedAt := r.snapshot.Epoch.SealedAt
-	extent := getPrecedingRange(model.FloorTime(sealedAt-marginNanos, summary.BucketNanos), onsetSearchNanos)
-	// The tenant's newest record is used, because a service that has crashed has none.
-	newest, isFound, err := r.findExtremeTime(ctx, "", extent, query.OrderDescending)
-	if err == nil && !isFound {
-		newest, isFound, err = r.findExtremeTime(ctx, symptom, model.TimeRange{End: extent.Start}, query.OrderDescending)
-	}
-	if err != nil || !isFound {
-		return extent, err
-	}
-	extent = getPrecedingRange(min(extent.End, newest+1), onsetSearchNanos)
-	oldest, isFound, err := r.findExtremeTime(ctx, symptom, extent, query.OrderAscending)
-	if isFound {
-		extent.Start = oldest
-	}
-	return extent, err
-}
-
-// findExtremeTime returns the time of the first record of any signal in the given order.
-func (r reader) findExtremeTime(ctx context.Context, serviceName string, times model.TimeRange, order string) (timeNanos int64, isFound bool, err error) {
-	request := query.Request{Start: model.Time(times.Start), End: model.Time(times.End), Fields: []string{"service"}, Order: order, Limit: 1}
-	if serviceName != "" {
-		request.Filter = []query.Filter{filterEqual("service", serviceName)}
-	}
-	for _, request.Signal = range model.Signals {
-		result, err := r.queries.Execute(ctx, r.snapshot, request)
-		if err != nil {
-			return 0, false, err
-		}
-		for _, row := range result.Rows {
-			if !isFound || (order == query.OrderAscending) == (int64(row.Time) < timeNanos) {
-				timeNanos, isFound = int64(row.Time), true
-			}
+// layOutLookback returns the cells before current, which grow with their age.
+func (p precision) layOutLookback(current model.TimeRange) (grids summary.Grids) {
+	end, reference := current.Start, min(current.End, current.Start+defaultCurrentNanos)
+	for index, rung := range p.lookback {
+		alignment := p.lookback[min(index+1, len(p.lookback)-1)].stepNanos
+		start := model.FloorTime(min(end, reference-rung.ageNanos), alignment)
+		if start < end {
+			grids, end = append(grids, summary.NewGrid(model.TimeRange{Start: start, End: end}, rung.stepNanos)), start
 		}
 	}
-	return timeNanos, isFound, nil
+	slices.Reverse(grids)
+	return grids
 }

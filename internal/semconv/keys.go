@@ -36,7 +36,8 @@ var keyPrefixes = []struct {
 	{KeyEnvironment, strings.Fields("deployment_environment service_namespace k8s_namespace environment env namespace")},
 	{KeyRoute, strings.Fields("http_route http_target url_path url_template rpc_method operation endpoint route handler")},
 	{KeyOperation, strings.Fields(`http_url http_method http_request_method http_scheme http_host http_flavor url rpc db
-		messaging graphql code peer service_peer server net network component log logger thread event otel telemetry`)},
+		messaging graphql code peer service_peer server net network_peer network_local network_protocol
+		network_transport network_type component log logger thread event_name otel telemetry`)},
 }
 
 var outcomeWords = strings.Fields(`status error errors err exception outcome result reason success successful fail failed

@@ -2,16 +2,18 @@
 package investigateapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/investigate/resultstore"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
@@ -53,7 +55,7 @@ func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.
 }
 
 func (h handlers) getInvestigation(writer http.ResponseWriter, request *http.Request) error {
-	encoded, err := h.service.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
+	encoded, err := h.service.Results.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
 	if err != nil {
 		return err
 	}
@@ -62,11 +64,11 @@ func (h handlers) getInvestigation(writer http.ResponseWriter, request *http.Req
 }
 
 func (h handlers) exportMarkdown(writer http.ResponseWriter, request *http.Request) error {
-	encoded, err := h.service.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
+	encoded, err := h.service.Results.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	var result investigate.Result
+	var result report.Result
 	if err := json.Unmarshal(encoded, &result); err != nil {
 		return model.Errorf(model.CodeCorrupt, "decode investigation id=%q: %v", request.PathValue("id"), err)
 	}
@@ -80,13 +82,11 @@ func (h handlers) listInvestigations(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	limit := investigate.DefaultListLimit
-	if text := request.URL.Query().Get("limit"); text != "" {
-		if limit, err = strconv.Atoi(text); err != nil {
-			return model.Errorf(model.CodeInvalidArgument, "limit=%q is not an integer", text)
-		}
+	limit, err := parseIntegerParameter(request, "limit", resultstore.DefaultListLimit)
+	if err != nil {
+		return err
 	}
-	entries, err := h.service.List(request.Context(), api.GetTenant(request), before, limit)
+	entries, err := h.service.Results.List(request.Context(), api.GetTenant(request), before, limit)
 	if err != nil {
 		return err
 	}
@@ -113,8 +113,15 @@ func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request)
 			return model.Errorf(model.CodeInvalidArgument, "step=%q is not a duration such as 30s", text)
 		}
 	}
-	times := model.TimeRange{Start: int64(start), End: int64(end)}
-	overview, err := h.service.GetOverview(request.Context(), snapshot, request.URL.Query()["service"], times, int64(step))
+	offset, offsetErr := parseIntegerParameter(request, "offset", 0)
+	limit, limitErr := parseIntegerParameter(request, "limit", 0)
+	if err := cmp.Or(offsetErr, limitErr); err != nil {
+		return err
+	}
+	overview, err := h.service.GetOverview(request.Context(), snapshot, investigate.OverviewRequest{
+		Services: request.URL.Query()["service"], Times: model.TimeRange{Start: int64(start), End: int64(end)},
+		StepNanos: int64(step), Offset: offset, Limit: limit,
+	})
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -145,10 +146,10 @@ func TestInvestigationsOnACluster(t *testing.T) {
 		if _, err := store.Investigate(t.Context(), request); !client.HasStatus(err, http.StatusGone) {
 			t.Errorf("released snapshot: err=%v, expected status 410", err)
 		}
-		var listed struct{ Investigations []investigate.ListEntry }
+		var listed struct{ Investigations []report.ListEntry }
 		_, err := store.Call(t.Context(), http.MethodGet, "/api/v1/investigations", nil, &listed)
 		requireSuccess(t, err)
-		if !slices.ContainsFunc(listed.Investigations, func(entry investigate.ListEntry) bool { return entry.ID == key && entry.Summary == skewed.Summary }) {
+		if !slices.ContainsFunc(listed.Investigations, func(entry report.ListEntry) bool { return entry.ID == key && entry.Summary == skewed.Summary }) {
 			t.Errorf("list=%v lacks id=%s", listed.Investigations, key)
 		}
 		report, err := store.Call(t.Context(), http.MethodGet, "/api/v1/investigations/"+key+"/markdown", nil, nil)

@@ -3,26 +3,28 @@ package investigateapi
 import (
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// windowText is an investigate.Window as a client writes it.
+// windowText is an report.Window as a client writes it.
 type windowText struct {
 	Start model.TimeText `json:"start"`
 	End   model.TimeText `json:"end"`
 }
 
-func (w *windowText) resolveTimes(now model.Time) (*investigate.Window, error) {
+func (w *windowText) resolveTimes(now model.Time) (*report.Window, error) {
 	if w == nil {
 		return nil, nil
 	}
 	start, startErr := w.Start.Resolve(now, 0)
 	end, endErr := w.End.Resolve(now, 0)
-	return &investigate.Window{Start: start, End: end}, errors.Join(startErr, endErr)
+	return &report.Window{Start: start, End: end}, errors.Join(startErr, endErr)
 }
 
 // decodeRequest counts offsets from the seal if the request names a snapshot, so that the result is repeatable.
@@ -62,4 +64,17 @@ func parseTimeParameter(request *http.Request, name string, now, defaultTime mod
 		return 0, model.Errorf(model.CodeInvalidArgument, "parameter %s: %v", name, err)
 	}
 	return parsed, nil
+}
+
+// parseIntegerParameter returns a query parameter, or defaultValue if it is absent.
+func parseIntegerParameter(request *http.Request, name string, defaultValue int) (int, error) {
+	text := request.URL.Query().Get(name)
+	if text == "" {
+		return defaultValue, nil
+	}
+	value, err := strconv.Atoi(text)
+	if err != nil {
+		return 0, model.Errorf(model.CodeInvalidArgument, "%s=%q is not an integer", name, text)
+	}
+	return value, nil
 }

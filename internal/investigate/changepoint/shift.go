@@ -17,6 +17,8 @@ const (
 	// minLookback and minBaselineCells are the least extent of a baseline on an open Timeline that has enough data.
 	minLookback      = 20 * time.Minute
 	minBaselineCells = 3
+	// minOpenBaseline is the least time before an onset that the search for one accepts as a baseline.
+	minOpenBaseline = time.Minute
 	// minEffect is the effect below which a change is not examined.
 	minEffect = 0.4
 )
@@ -51,7 +53,11 @@ func (t *Timeline) FindShift(series Series, test Test) Shift {
 	if onset := findLastStep(series, &test); onset > 0 {
 		onset = t.skipRecoveries(series, &test, onset)
 		ongoing = t.compareWindows(series, &test, t.selectBaseline(series, onset), Interval{onset, len(series)})
-		if !ongoing.IsOngoing || t.isDailyPattern(series, &test, &ongoing) {
+		// Normal levels drift, so the threshold rises by a quarter for each doubling of the age beyond minLookback.
+		ongoing.Effect /= 1 + math.Log2(max(t.GetDuration(ongoing.Cells).Seconds()/minLookback.Seconds(), 1))/4
+		ongoing.Strength = min(ongoing.Strength, ongoing.Effect)
+		if !ongoing.IsOngoing || t.GetDuration(t.selectBaseline(series, onset)) < minOpenBaseline ||
+			t.isDailyPattern(series, &test, &ongoing) {
 			ongoing = Shift{}
 		} else if ongoing.IsSignificant() {
 			return ongoing
@@ -184,15 +190,18 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 		shift.Strength = min(shift.Strength, shift.Effect)
 	}
 	shift.Cells, shift.BaselineCells = cells, healthyCells
-	shift.IsOngoing, shift.HasOnset = isOngoing, t.hasDataBefore(series, cells.First)
+	shift.IsOngoing, shift.HasOnset = isOngoing, t.HasDataBefore(series, cells.First)
 	return shift
 }
 
-// hasDataBefore reports whether a cell with data precedes cell, with no gap of the Timeline between them.
-func (t *Timeline) hasDataBefore(series Series, cell int) bool {
-	for ; cell > 0 && t.Cells[cell-1].End == t.Cells[cell].Start; cell-- {
-		if series[cell-1].Weight > 0 {
-			return true
+// HasDataBefore reports whether a cell with data closely precedes cell, with no gap of the Timeline between them.
+func (t *Timeline) HasDataBefore(series Series, cell int) bool {
+	// A sparse series may skip as many cells before cell as twice those before its next sample.
+	next := series.trim(Interval{cell + 1, len(series)}).First
+	maxGap := max(90*time.Second, 2*t.GetDuration(Interval{cell, next}))
+	for first := cell; first > 0 && t.Cells[first-1].End == t.Cells[first].Start; first-- {
+		if series[first-1].Weight > 0 {
+			return t.GetDuration(Interval{first, cell}) <= maxGap
 		}
 	}
 	return false

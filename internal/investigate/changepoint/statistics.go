@@ -146,3 +146,12 @@ func (t *Test) computeZ(series Series, baseline, cells Interval) float64 {
 		(1/float64(series.CountCells(baseline))+1/float64(series.CountCells(cells)))
 	return min(math.Abs(difference)/math.Sqrt(variance), maxZ)
 }
+
+// CompareSamples compares two groups under sampling noise alone. The result has no cells.
+func CompareSamples(baseline, current Sample, test Test) Shift {
+	shift := Shift{Baseline: baseline.GetLevel(), Current: current.GetLevel()}
+	shift.Effect = max(0, test.computeEffect(shift.Baseline, shift.Current))
+	shift.Z = math.Sqrt(test.computeDeviance(baseline, current))
+	shift.Strength = min(shift.Effect, shift.Z/cmp.Or(test.MinZ, DefaultMinZ))
+	return shift
+}

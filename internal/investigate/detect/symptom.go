@@ -47,6 +47,8 @@ type Symptom struct {
 	Peer string
 	// IsOutbound is set if the series measures calls of Service, to a known Peer or not.
 	IsOutbound bool
+	// Host is set if the series measures the requests of that host only.
+	Host string
 	// Labels select the series of a metric.
 	Labels []Label
 	// Measure says how the level of a metric follows from its points.

@@ -1,0 +1,252 @@
+package attribution
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Kind classifies a cause. The values appear in results.
+type Kind string
+
+// The kinds of causes.
+const (
+	KindRelease    Kind = "release"
+	KindHost       Kind = "host"
+	KindAttribute  Kind = "attribute"
+	KindDependency Kind = "dependency"
+	KindResource   Kind = "resource"
+	KindTraffic    Kind = "traffic"
+	KindService    Kind = "service"
+)
+
+// Diagnosis is a candidate with its mechanism.
+type Diagnosis struct {
+	*localize.Candidate
+	// Service is the cause. It differs from that of the Candidate if the other end of a call is responsible.
+	Service   string
+	Kind      Kind
+	Separator *Separator
+	Rollout   *detect.Rollout
+	// Mechanism is the saturated resource or the additional traffic.
+	Mechanism *detect.Symptom
+	// Zone is set for a host that is the only one of its service in that zone.
+	Zone *Separator
+}
+
+// Diagnose returns the mechanism of candidate, or nil if its symptoms are provisional and contrast does not confirm them.
+func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Contrast) *Diagnosis {
+	d := &Diagnosis{Candidate: candidate, Service: candidate.Service, Kind: KindService}
+	symptom, origin := candidate.GetSymptom(), localize.Origin{Service: candidate.Service}
+	if len(candidate.Trails) > 0 {
+		origin = candidate.Trails[0].Origin
+	}
+	service := scope.Services[d.Service]
+	isDependency := service == nil && origin.Service != d.Service && origin.Type != localize.OriginCall ||
+		service == nil && len(candidate.Trails) == 0 || origin.Type == localize.OriginDependency && origin.Peer != ""
+	d.Mechanism = findSaturation(scope, d.Service, symptom)
+	switch {
+	case len(contrast.Separators) > 0 &&
+		(origin.Type != localize.OriginPool || contrast.Separators[0].Class != semconv.KeyInstance):
+		d.applySeparators(scope, contrast.Separators, isDependency)
+	case d.applyTraffic(scope, origin):
+	case isDependency:
+		d.Kind = KindDependency
+	case d.applyRollout(scope, contrast):
+	case d.Mechanism != nil || origin.Type == localize.OriginPool:
+		d.Kind = KindResource
+	case symptom.Kind == detect.Throughput && len(scope.Graph.ListCallers(d.Service)) == 0:
+		d.Kind = KindTraffic
+	default:
+		d.applyBadRequests(scope)
+	}
+	if candidate.IsProvisional() && !contrast.IsHarmful && d.Kind != KindTraffic &&
+		(d.Mechanism == nil || d.Mechanism.Limit == 0) {
+		return nil
+	}
+	return d
+}
+
+func (d *Diagnosis) applySeparators(scope *localize.Scope, separators []*Separator, isDependency bool) {
+	d.Separator = separators[0]
+	if isDependency && !d.Separator.IsResource && d.Separator.Class != semconv.KeyFlag {
+		d.Kind = KindDependency
+		return
+	}
+	d.Service, d.Kind = d.Separator.Service, KindAttribute
+	switch {
+	case d.Separator.Class == semconv.KeyVersion && d.Separator.IsResource:
+		d.Kind = KindRelease
+		for _, rollout := range listRollouts(scope, d.Service) {
+			if rollout.Version == d.Separator.Values[0] {
+				d.Rollout = &rollout
+			}
+		}
+	case d.Separator.Class == semconv.KeyInstance:
+		d.Kind = KindHost
+		for _, other := range separators {
+			if other.Class == semconv.KeyZone && other.Affected.Current == d.Separator.Affected.Current {
+				d.Zone = cmp.Or(d.Zone, other)
+			}
+		}
+	}
+}
+
+func listRollouts(scope *localize.Scope, service string) []detect.Rollout {
+	if findings := scope.Services[service]; findings != nil {
+		return findings.Rollouts
+	}
+	return nil
+}
+
+// findSaturation returns the resource of service that is exhausted during symptom, or nil.
+func findSaturation(scope *localize.Scope, service string, symptom *detect.Symptom) *detect.Symptom {
+	if findings := scope.Services[service]; findings != nil {
+		for index, mechanism := range findings.Mechanisms {
+			if mechanism.Kind == detect.Saturation && localize.Coincide(&mechanism, symptom) {
+				return &findings.Mechanisms[index]
+			}
+		}
+	}
+	return scope.FindSymptom(service, symptom, detect.Saturation)
+}
+
+// applyRollout names a version that appeared with the fault, unless an older version has the fault too.
+func (d *Diagnosis) applyRollout(scope *localize.Scope, contrast Contrast) bool {
+	// A fault shows within maxDelay of the first instance that has it, and its onset is known within maxLead.
+	const maxDelay, maxLead = int64(30 * time.Second), int64(20 * time.Second)
+	onset := scope.Timeline.Cells[d.GetSymptom().Cells.First]
+	for _, rollout := range listRollouts(scope, d.Service) {
+		if !rollout.Times.Overlaps(model.TimeRange{Start: onset.Start - maxDelay, End: onset.End + maxLead}) ||
+			isOlderVersionAffected(contrast, rollout.Version) ||
+			!rollout.HasOnset && (d.GetSymptom().HasOnset || areUndatedRolloutsCommon(scope)) {
+			continue
+		}
+		d.Kind, d.Rollout = KindRelease, &rollout
+		return true
+	}
+	return false
+}
+
+func isOlderVersionAffected(contrast Contrast, newVersion string) bool {
+	var older Counts
+	for version, counts := range contrast.VersionCounts {
+		if version != newVersion {
+			older = older.add(counts, 1)
+		}
+	}
+	test := changepoint.Test{
+		Distribution: changepoint.Binomial, MinZ: 3, MinDifference: contrast.VersionCounts[newVersion].Current.GetLevel() / 4,
+	}
+	shift := changepoint.CompareSamples(older.Baseline, older.Current, test)
+	return shift.IsSignificant()
+}
+
+// areUndatedRolloutsCommon reports whether most services have another version than in a distant baseline.
+func areUndatedRolloutsCommon(scope *localize.Scope) bool {
+	var examinedCount, changedCount int
+	for _, service := range scope.Services {
+		if service.HasDetails {
+			examinedCount++
+		}
+		if slices.ContainsFunc(service.Rollouts, func(rollout detect.Rollout) bool { return !rollout.HasOnset }) {
+			changedCount++
+		}
+	}
+	return changedCount > 1 && 2*changedCount > examinedCount
+}
+
+// applyTraffic follows additional requests upstream, to the service at which they enter or that multiplies them.
+func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin) bool {
+	symptom, service := d.GetSymptom(), d.Service
+	var surge *detect.Symptom
+	if origin.Type == localize.OriginRepeats || origin.Type == localize.OriginTimeout {
+		surge = findSurge(scope, service, origin.Peer, symptom)
+	} else {
+		surge = traceSurge(scope, service, symptom)
+	}
+	if surge == nil && origin.Type != localize.OriginRepeats {
+		return false
+	}
+	if surge != nil {
+		d.Service, d.Mechanism = surge.Service, surge
+	}
+	if d.Kind = KindTraffic; surge == nil || surge.IsOutbound {
+		d.applyRollout(scope, Contrast{})
+	}
+	return true
+}
+
+// traceSurge returns the outermost increase of traffic that reaches service, or nil. Retries of failures are none.
+func traceSurge(scope *localize.Scope, service string, symptom *detect.Symptom) *detect.Symptom {
+	const minRetriedShare, maxDepth = 0.2, 16
+	surge := findSurge(scope, service, "", symptom)
+	for range maxDepth {
+		var outer *detect.Symptom
+		for _, caller := range scope.Graph.ListCallers(service) {
+			outer = cmp.Or(outer, findSurge(scope, caller, service, symptom))
+			if surge != nil || scope.SumRates(model.Traces, service) == 0 {
+				outer = cmp.Or(outer, findSurge(scope, caller, "", symptom))
+			}
+		}
+		if outer == nil {
+			break
+		}
+		surge, service = outer, outer.Service
+		if surge.IsOutbound {
+			break
+		}
+	}
+	failures := scope.FindSymptom(symptom.Service, symptom, detect.Failures)
+	if surge != nil && failures != nil && failures.Unit == detect.UnitRatio && failures.Current >= minRetriedShare &&
+		(surge.IsOutbound || len(scope.Graph.ListCallers(surge.Service)) > 0) {
+		return nil
+	}
+	return surge
+}
+
+// findSurge returns the increase of the requests of service during symptom or, with a callee, of its calls per request.
+func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Symptom) *detect.Symptom {
+	// Without a visible step, less than this ratio to a distant baseline can be the time of day.
+	const minUndatedRatio, maxOnsetDifference = 2.5, time.Minute
+	findings := scope.Services[service]
+	if findings == nil {
+		return nil
+	}
+	for index, surge := range findings.Observations {
+		isMatch := surge.IsOutbound == (callee != "") && (surge.Peer == "" || scope.ResolvePeerName(service, surge.Peer) == callee)
+		delay := time.Duration(scope.Timeline.Cells[surge.Cells.First].Start - scope.Timeline.Cells[symptom.Cells.First].End)
+		if isMatch && localize.Coincide(&surge, symptom) && delay < maxOnsetDifference &&
+			(surge.HasOnset || surge.Current >= minUndatedRatio*surge.Baseline) {
+			return &findings.Observations[index]
+		}
+	}
+	return nil
+}
+
+// applyBadRequests blames the caller for rejections that say that the request itself is wrong.
+func (d *Diagnosis) applyBadRequests(scope *localize.Scope) {
+	const grpcInvalidArgument, grpcNotFound, grpcAlreadyExists, grpcOutOfRange = 3, 5, 6, 11
+	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections {
+		return
+	}
+	request := d.Trails[0].GetExample()
+	httpStatus, grpcCode := request.GetStatusCodes()
+	serverDecisions := []int64{
+		0, http.StatusUnauthorized, http.StatusPaymentRequired, http.StatusForbidden, http.StatusRequestTimeout,
+		http.StatusConflict, http.StatusTooManyRequests,
+	}
+	isBadRequest := !slices.Contains(serverDecisions, httpStatus) ||
+		slices.Contains([]int64{grpcInvalidArgument, grpcNotFound, grpcAlreadyExists, grpcOutOfRange}, grpcCode)
+	if isBadRequest && request.Parent != nil {
+		d.Service = request.Parent.Service
+		d.applyRollout(scope, Contrast{})
+	}
+}

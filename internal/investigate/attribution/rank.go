@@ -1,0 +1,80 @@
+package attribution
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+)
+
+// minRelativeScore is the share of a stronger cause's score below which one with the same callers is a side effect.
+const minRelativeScore = 0.55
+
+// Rank merges the diagnoses that state one cause, removes side effects, and sorts the rest by descending score.
+func Rank(scope *localize.Scope, diagnoses []*Diagnosis) (ranked []*Diagnosis) {
+	slices.SortStableFunc(diagnoses, func(left, right *Diagnosis) int { return cmp.Compare(right.Score, left.Score) })
+	for _, d := range diagnoses {
+		index := slices.IndexFunc(ranked, func(other *Diagnosis) bool { return d.isSameCause(scope, other) })
+		if index >= 0 {
+			ranked[index] = mergeDiagnoses(scope, ranked[index], d)
+		} else if !slices.ContainsFunc(ranked, func(other *Diagnosis) bool { return d.isSideEffect(scope, other) }) &&
+			!slices.ContainsFunc(diagnoses, d.isDeadlineOf) {
+			ranked = append(ranked, d)
+		}
+	}
+	if len(ranked) > 0 && ranked[0].Zone != nil {
+		// The data cannot tell the host from its zone.
+		zone := *ranked[0]
+		zone.Kind, zone.Separator, zone.Zone, zone.Candidate = KindAttribute, zone.Zone, nil, new(*zone.Candidate)
+		zone.Score = ranked[len(ranked)-1].Score
+		ranked = append(ranked, &zone)
+	}
+	return ranked
+}
+
+// isDeadlineOf reports whether the failures of d are requests that other has delayed.
+func (d *Diagnosis) isDeadlineOf(other *Diagnosis) bool {
+	return d != other && d.Separator == nil && len(d.Trails) > 0 && d.Trails[0].IsDeadline() &&
+		slices.ContainsFunc(other.Links, func(link localize.Link) bool {
+			return link.Service == d.Service && link.Kind == detect.Latency && !link.IsProvisional
+		})
+}
+
+// isSameCause reports whether both name one service and kind, or one attribute value in services with a common caller.
+func (d *Diagnosis) isSameCause(scope *localize.Scope, other *Diagnosis) bool {
+	if d.Service == other.Service && d.Kind == other.Kind {
+		return true
+	}
+	isEqual := func(first, second *Separator) bool {
+		return first != nil && second != nil && first.Name == second.Name && first.Values[0] == second.Values[0]
+	}
+	return d.Kind != KindRelease && d.isRelated(scope, other) && (isEqual(d.Separator, other.Separator) ||
+		isEqual(cmp.Or(d.Zone, d.Separator), cmp.Or(other.Zone, other.Separator)))
+}
+
+func (d *Diagnosis) isRelated(scope *localize.Scope, other *Diagnosis) bool {
+	upstream := scope.Graph.ListUpstream(other.Service)
+	return localize.Coincide(d.GetSymptom(), other.GetSymptom()) &&
+		slices.ContainsFunc(scope.Graph.ListUpstream(d.Service), func(name string) bool { return slices.Contains(upstream, name) })
+}
+
+func (d *Diagnosis) isSideEffect(scope *localize.Scope, stronger *Diagnosis) bool {
+	return d.Separator == nil && d.Score < minRelativeScore*stronger.Score && d.isRelated(scope, stronger)
+}
+
+// mergeDiagnoses returns the deeper of two diagnoses of one cause, with the symptoms of both and the higher score.
+func mergeDiagnoses(scope *localize.Scope, stronger, weaker *Diagnosis) *Diagnosis {
+	merged := *stronger
+	if stronger.Service != weaker.Service && scope.Graph.FindPath(stronger.Service, weaker.Service) != nil {
+		merged = *weaker
+	}
+	if merged.Zone != nil && stronger.Service != weaker.Service && stronger.Separator.Values[0] != weaker.Separator.Values[0] {
+		merged.Kind, merged.Separator, merged.Zone = KindAttribute, merged.Zone, nil
+	}
+	merged.Candidate = &localize.Candidate{
+		Service: merged.Candidate.Service, Trails: merged.Trails, Links: slices.Concat(stronger.Links, weaker.Links),
+		Score: stronger.Score,
+	}
+	return &merged
+}

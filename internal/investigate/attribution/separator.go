@@ -1,0 +1,140 @@
+// Package attribution names the mechanism of a localized fault: a release, a host, an attribute value, a resource or
+// traffic. It does no I/O.
+package attribution
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Key is an attribute key of the records of one service.
+type Key struct {
+	Service    string
+	Name       string
+	IsResource bool
+	// IsIndirect means that the records do not have the attribute themselves, but a related span or an event does.
+	IsIndirect bool
+}
+
+// GetField returns the name of the key in a query.
+func (k Key) GetField() string {
+	if k.IsResource {
+		return "resource." + k.Name
+	}
+	return "attr." + k.Name
+}
+
+// Counts has the number of bad records as each Sum, and that of all records as each Weight.
+type Counts struct{ Baseline, Current changepoint.Sample }
+
+func (c Counts) add(other Counts, factor float64) Counts {
+	c.Baseline.Sum += factor * other.Baseline.Sum
+	c.Baseline.Weight += factor * other.Baseline.Weight
+	c.Current.Sum += factor * other.Current.Sum
+	c.Current.Weight += factor * other.Current.Weight
+	return c
+}
+
+// Table is the Counts of a set of records, in total and by attribute. A value is a string, int64, float64 or bool.
+type Table struct {
+	Total  Counts
+	Values map[Key]map[any]Counts
+}
+
+// AddCounts adds counts to one value of key.
+func (t *Table) AddCounts(key Key, value any, counts Counts) {
+	if t.Values == nil {
+		t.Values = map[Key]map[any]Counts{}
+	}
+	if t.Values[key] == nil {
+		t.Values[key] = map[any]Counts{}
+	}
+	t.Values[key][value] = t.Values[key][value].add(counts, 1)
+}
+
+// Separator is the values of one key that the excess bad records have, and the other records lack.
+type Separator struct {
+	Key
+	Class            semconv.KeyClass
+	Values           []any
+	Affected, Others Counts
+	score            float64
+}
+
+const (
+	maxSeparatorValues = 3
+	// The values must have minExcessShare of the excess bad records, and the others at most maxOtherRatio of their rate.
+	minExcessShare, maxOtherRatio = 0.7, 0.25
+	minSeparatorDeviance          = 16
+	// extraValuePenalty is the deviance that each value after the first must add.
+	extraValuePenalty = 8
+)
+
+// classPriors, in units of deviance, decide between keys that divide the records alike.
+var classPriors = map[semconv.KeyClass]float64{
+	semconv.KeyFlag: 4, semconv.KeyEnvironment: 3, semconv.KeyInstance: 2, semconv.KeyZone: 1,
+}
+
+// newVersionPrior applies to a version that the baseline does not have.
+const newVersionPrior = 8
+
+// ListSeparators returns the keys that separate the bad records, the most likely first.
+func (t *Table) ListSeparators() (separators []*Separator) {
+	for key, values := range t.Values {
+		if separator := t.findSeparator(key, values); separator != nil {
+			separators = append(separators, separator)
+		}
+	}
+	slices.SortFunc(separators, func(left, right *Separator) int {
+		return cmp.Or(cmp.Compare(right.score, left.score), cmp.Compare(fmt.Sprint(left.Key), fmt.Sprint(right.Key)))
+	})
+	return separators
+}
+
+// getExcess returns the number of bad records beyond those that the baseline of the same records predicts. A short
+// baseline is supplemented by that of all records, so a value that is always bad is no cause.
+func (t *Table) getExcess(counts Counts) float64 {
+	const priorWeight = 10
+	usual := (counts.Baseline.Sum + priorWeight*t.Total.Baseline.GetLevel()) / (counts.Baseline.Weight + priorWeight)
+	return counts.Current.Sum - usual*counts.Current.Weight
+}
+
+func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Separator) {
+	class := semconv.ClassifyKey(key.Name)
+	if class == semconv.KeyOutcome || class == semconv.KeyRoute || class == semconv.KeyOperation {
+		return nil
+	}
+	values := slices.SortedFunc(maps.Keys(countsByValue), func(left, right any) int {
+		if order := cmp.Compare(t.getExcess(countsByValue[right]), t.getExcess(countsByValue[left])); order != 0 {
+			return order
+		}
+		return cmp.Compare(fmt.Sprintf("%#v", left), fmt.Sprintf("%#v", right))
+	})
+	var affected Counts
+	for index, value := range values[:min(len(values), maxSeparatorValues)] {
+		affected = affected.add(countsByValue[value], 1)
+		others := t.Total.add(affected, -1)
+		excess, otherExcess := t.getExcess(affected), t.getExcess(others)
+		score := changepoint.ComputeBinomialDeviance(affected.Current, others.Current) - extraValuePenalty*float64(index)
+		if score < minSeparatorDeviance || excess < affected.Current.Sum/2 || excess < minExcessShare*(excess+otherExcess) ||
+			otherExcess/others.Current.Weight > maxOtherRatio*excess/affected.Current.Weight {
+			continue
+		}
+		score += classPriors[class]
+		if class == semconv.KeyVersion && affected.Baseline.Weight <= t.Total.Baseline.Weight/20 {
+			score += newVersionPrior
+		}
+		if key.Name == "service.version" || key.Name == "host.name" || !key.IsResource && !key.IsIndirect {
+			score += 0.5
+		}
+		if best == nil || score > best.score {
+			best = &Separator{key, class, values[:index+1], affected, others, score}
+		}
+	}
+	return best
+}

@@ -1,0 +1,233 @@
+package attribution
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Contrast is what distinguishes the bad records of a candidate from its good ones.
+type Contrast struct {
+	Separators []*Separator // The most likely first.
+	// IsHarmful means that the records of the first separator, or without one all, have clear harm, however little
+	// that adds to the requests of their service.
+	IsHarmful bool
+	// VersionCounts has the records of each version.
+	VersionCounts map[string]Counts
+}
+
+// ContrastSpans compares the attributes of bad and good spans, within the current window and against the baseline.
+func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
+	contrast, keys := Contrast{VersionCounts: map[string]Counts{}}, selectKeys(current)
+	var table Table
+	for window, spans := range [...][]localize.LabeledSpan{baseline, current} {
+		for _, span := range spans {
+			counts := Counts{Baseline: toSample(span)}
+			if window == 1 {
+				counts = Counts{Current: toSample(span)}
+			}
+			version := span.Block.GetOrigin(span.Row).Version
+			table.Total = table.Total.add(counts, 1)
+			contrast.VersionCounts[version] = contrast.VersionCounts[version].add(counts, 1)
+			for _, key := range keys {
+				if value := findValue(span.Span, key); value != nil {
+					table.AddCounts(key, value, counts)
+				}
+			}
+		}
+	}
+	contrast.Separators = slices.DeleteFunc(table.ListSeparators(), func(separator *Separator) bool {
+		affected, others := separator.divideSpans(current)
+		earlier, _ := separator.divideSpans(baseline)
+		return separator.isOutcome(append(earlier, affected...)) || !hasConcurrentControl(affected, others)
+	})
+	if len(contrast.Separators) > 0 {
+		contrast.IsHarmful = isHarmful(contrast.Separators[0].divideSpans(current))
+	} else if len(baseline) > 0 && len(current) > 0 {
+		const minRatio, margin = 5, 5 * time.Millisecond
+		contrast.IsHarmful = getMedianDuration(current) >= minRatio*getMedianDuration(baseline)+int64(margin)
+	}
+	return contrast
+}
+
+func toSample(span localize.LabeledSpan) changepoint.Sample {
+	if span.IsBad {
+		return changepoint.Sample{Sum: 1, Weight: 1}
+	}
+	return changepoint.Sample{Weight: 1}
+}
+
+// selectKeys returns the keys with a value that is much more frequent in a few bad spans than in a few good ones.
+func selectKeys(spans []localize.LabeledSpan) (keys []Key) {
+	const maxExamined, minDifference = 100, 0.15
+	type attribute struct {
+		key   Key
+		value any
+	}
+	differences := map[attribute]float64{}
+	for _, sign := range [...]float64{1, -1} {
+		group := slices.DeleteFunc(slices.Clone(spans), func(span localize.LabeledSpan) bool { return span.IsBad != (sign > 0) })
+		examinedCount := min(len(group), maxExamined)
+		for index := range examinedCount {
+			visitAttributes(group[index*len(group)/examinedCount].Span, func(key Key, value block.Value) {
+				differences[attribute{key, convertValue(value)}] += sign / float64(examinedCount)
+			})
+		}
+	}
+	for candidate, difference := range differences {
+		if difference >= minDifference && candidate.value != nil && !slices.Contains(keys, candidate.key) {
+			keys = append(keys, candidate.key)
+		}
+	}
+	return keys
+}
+
+// listRelatedSpans returns the other spans of the same service that describe the request of span.
+func listRelatedSpans(span *callgraph.Span) []*callgraph.Span {
+	if entry := span.GetEntry(); entry != nil && entry != span && entry.Service == span.Service {
+		return append([]*callgraph.Span{entry}, entry.InnerSpans...)
+	}
+	return span.InnerSpans
+}
+
+// visitAttributes calls visit with the attributes of span, its resource, its request and the resource of its handler.
+func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
+	for _, owner := range [...]*callgraph.Span{span, span.GetHandler()} {
+		if owner == nil {
+			continue
+		}
+		for _, attribute := range owner.Block.GetOrigin(owner.Row).Attributes {
+			visit(Key{owner.Service, attribute.Key, true, owner != span}, attribute.Value)
+		}
+	}
+	for _, owner := range append([]*callgraph.Span{span}, listRelatedSpans(span)...) {
+		for _, attribute := range owner.Block.ListAttributes(owner.Row) {
+			visit(Key{span.Service, attribute.Key, false, owner != span}, attribute.Value)
+		}
+		block.VisitFeatureFlags(owner.GetExtra(), func(flag, variant string) {
+			visit(Key{span.Service, flagPrefix + flag, false, true}, block.NewString(variant))
+		})
+	}
+}
+
+// flagPrefix precedes the name of a feature flag that a span event records.
+const flagPrefix = "feature_flag."
+
+// findValue returns the first value that visitAttributes has for key, or nil.
+func findValue(span *callgraph.Span, key Key) (result any) {
+	owners := []*callgraph.Span{span}
+	switch {
+	case key.IsIndirect && key.IsResource:
+		owners[0] = span.GetHandler()
+	case key.IsIndirect:
+		owners = append(owners, listRelatedSpans(span)...)
+	}
+	for index := 0; index < len(owners) && owners[index] != nil && result == nil; index++ {
+		owner := owners[index]
+		var value block.Value
+		var isFound bool
+		if key.IsResource {
+			value, isFound = block.FindAttribute(owner.Block.GetOrigin(owner.Row).Attributes, key.Name)
+		} else {
+			value, isFound = owner.Block.FindValue(block.AttributePrefix+key.Name, owner.Row)
+		}
+		if isFound {
+			return convertValue(value)
+		}
+		block.VisitFeatureFlags(owner.GetExtra(), func(flag, variant string) {
+			if flagPrefix+flag == key.Name {
+				result = variant
+			}
+		})
+	}
+	return result
+}
+
+// convertValue returns nil for a value that is not a finite scalar.
+func convertValue(value block.Value) any {
+	switch {
+	case value.Type == block.String:
+		return string(value.Bytes)
+	case value.Type == block.Int:
+		return value.Int
+	case value.Type == block.Bool:
+		return value.Int != 0
+	case value.Type == block.Float && math.Abs(value.Float()) <= math.MaxFloat64:
+		return value.Float()
+	default:
+		return nil
+	}
+}
+
+func (s *Separator) divideSpans(spans []localize.LabeledSpan) (affected, others []localize.LabeledSpan) {
+	for _, span := range spans {
+		if slices.Contains(s.Values, findValue(span.Span, s.Key)) {
+			affected = append(affected, span)
+		} else {
+			others = append(others, span)
+		}
+	}
+	return affected, others
+}
+
+// isOutcome reports whether the values only ever occur in unsuccessful requests, like an error code under an unknown key.
+func (s *Separator) isOutcome(affected []localize.LabeledSpan) bool {
+	return !s.IsResource && s.Class != semconv.KeyFlag && !slices.ContainsFunc(affected, func(span localize.LabeledSpan) bool {
+		return span.Outcome == semconv.OutcomeOK && cmp.Or(span.GetEntry(), span.Span).Outcome == semconv.OutcomeOK
+	})
+}
+
+// hasConcurrentControl reports whether others are good at the times at which affected are bad. Otherwise the values may
+// only have replaced the others, in a rollout or a restart, before an unrelated fault.
+func hasConcurrentControl(affected, others []localize.LabeledSpan) bool {
+	const stratumNanos, minExpectedCount = int64(10 * time.Second), 4
+	strata := map[int64]Counts{}
+	var starts model.TimeRange
+	for _, span := range affected {
+		starts = starts.Union(model.TimeRange{Start: span.GetStart(), End: span.GetStart() + 1})
+		strata[span.EndNanos/stratumNanos] = strata[span.EndNanos/stratumNanos].add(Counts{Current: toSample(span)}, 1)
+	}
+	var expectedCount, badCount float64
+	for _, span := range others {
+		if stratum := strata[span.EndNanos/stratumNanos].Current; stratum.Weight > 0 && starts.Contains(span.GetStart()) {
+			expectedCount, badCount = expectedCount+stratum.GetLevel(), badCount+toSample(span).Sum
+		}
+	}
+	return expectedCount >= minExpectedCount && badCount <= expectedCount/2
+}
+
+// isHarmful reports whether affected fail often, or take much longer than others, for longer than a process needs to
+// warm up.
+func isHarmful(affected, others []localize.LabeledSpan) bool {
+	const minFailureShare, minRatio, margin, minDuration = 0.05, 2, 5 * time.Millisecond, 25 * time.Second
+	var badTimes []int64
+	failureCount := 0.0
+	for _, span := range affected {
+		if span.IsBad {
+			badTimes = append(badTimes, span.EndNanos)
+		}
+		if span.IsBad && span.Outcome != semconv.OutcomeOK {
+			failureCount++
+		}
+	}
+	return slices.Max(badTimes)-slices.Min(badTimes) >= int64(minDuration) &&
+		(failureCount >= minFailureShare*float64(len(affected)) ||
+			getMedianDuration(affected) >= minRatio*getMedianDuration(others)+int64(margin))
+}
+
+func getMedianDuration(spans []localize.LabeledSpan) int64 {
+	durations := make([]int64, len(spans))
+	for index, span := range spans {
+		durations[index] = span.Duration
+	}
+	slices.Sort(durations)
+	return durations[len(durations)/2]
+}

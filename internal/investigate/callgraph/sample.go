@@ -1,0 +1,195 @@
+package callgraph
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Windows is a time range of the baseline and one of an anomaly.
+type Windows struct{ Baseline, Current model.TimeRange }
+
+// Sample is joined spans of two time ranges. Its order does not depend on the order or the division of the rows.
+type Sample struct {
+	Windows           Windows
+	Baseline, Current []*Span
+}
+
+// ListColumns returns the columns that a Sample needs.
+func ListColumns() []string {
+	return append(summary.ListSpanColumns(), block.ColumnTraceID, block.ColumnSpanID, block.ColumnStatusMessage,
+		block.AttributePrefix+semconv.SpanKeys[semconv.FieldErrorType][0])
+}
+
+// NewSample joins the spans of windows, which it retains.
+func NewSample(windows Windows, baseline, current []*block.Block) *Sample {
+	operations := map[Operation]*Operation{}
+	return &Sample{
+		Windows:  windows,
+		Baseline: joinSpans(readSpans(baseline, windows.Baseline, operations)),
+		Current:  joinSpans(readSpans(current, windows.Current, operations)),
+	}
+}
+
+func readSpans(blocks []*block.Block, times model.TimeRange, operations map[Operation]*Operation) (spans []*Span) {
+	for _, source := range blocks {
+		reader, storage := summary.NewSpanReader(source, 0, source.RowCount), make([]Span, source.RowCount)
+		origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
+		traceIDs := source.FindColumn(block.ColumnTraceID, block.Bytes)
+		spanIDs := source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount)
+		operationsByCodes := map[uint64]*Operation{}
+		for row, endNanos := range source.GetTimes() {
+			class := reader.ReadClass(row)
+			codes := uint64(origins.Codes[row])<<32 | uint64(class.Index)
+			operation := operationsByCodes[codes]
+			if operation == nil {
+				operation = internOperation(operations, block.GetOriginService(origins.GetBytes(row)), class)
+				operationsByCodes[codes] = operation
+			}
+			storage[row] = Span{
+				Operation: operation, EndNanos: endNanos, Duration: reader.GetDuration(row), Outcome: reader.GetOutcome(row),
+				IsComplete: endNanos-reader.GetDuration(row) >= times.Start, Block: source, Row: row,
+				traceHash: xxh3.Hash(traceIDs.GetRowBytes(row)), id: spanIDs[row], parentID: reader.GetParentID(row),
+			}
+			spans = append(spans, &storage[row])
+		}
+	}
+	return spans
+}
+
+func internOperation(operations map[Operation]*Operation, service []byte, class *summary.SpanClass) *Operation {
+	operation := Operation{
+		Service: string(service), Name: string(summary.AppendMaskedName(nil, class.Name)), Role: class.Role,
+		Kind: class.Kind, IsPoolWait: semconv.IsPoolWait(class.Name),
+		Peer: summary.Peer{Name: string(class.Peer.Name), Kind: class.Peer.Kind, Field: class.Peer.Field},
+	}
+	if operations[operation] == nil {
+		operations[operation] = new(operation)
+	}
+	return operations[operation]
+}
+
+// compareSpans is a total order on all that joinSpans reads, so that repeated IDs resolve alike on every node.
+func compareSpans(left, right *Span) int {
+	if left.traceHash != right.traceHash {
+		return cmp.Compare(left.traceHash, right.traceHash)
+	}
+	if left.id != right.id {
+		return cmp.Compare(left.id, right.id)
+	}
+	return cmp.Or(cmp.Compare(left.Kind, right.Kind), cmp.Compare(left.EndNanos, right.EndNanos),
+		cmp.Compare(left.Duration, right.Duration), cmp.Compare(left.parentID, right.parentID),
+		cmp.Compare(left.Service, right.Service), cmp.Compare(left.Name, right.Name),
+		cmp.Compare(left.Peer.Name, right.Peer.Name), cmp.Compare(left.Outcome, right.Outcome))
+}
+
+// joinSpans links spans, and returns them without the internal and the duplicate ones.
+func joinSpans(spans []*Span) []*Span {
+	slices.SortFunc(spans, compareSpans)
+	spans = slices.CompactFunc(spans, func(left, right *Span) bool { return compareSpans(left, right) == 0 })
+	for first, end := 0, 0; first < len(spans); first = end {
+		for end < len(spans) && spans[end].traceHash == spans[first].traceHash {
+			end++
+		}
+		findParents(spans[first:end])
+		buildTree(spans[first:end])
+	}
+	return slices.DeleteFunc(spans, (*Span).isInternal)
+}
+
+// findParents sets the direct Parent of each span of one trace, which is sorted by compareSpans, and IsEntry.
+func findParents(trace []*Span) {
+	for position, span := range trace {
+		index, isFound := slices.BinarySearchFunc(trace, span.parentID, func(other *Span, id int64) int {
+			return cmp.Compare(other.id, id)
+		})
+		// In Zipkin's model a server span has the ID of its client span, which sorts after it.
+		if next := position + 1; span.Kind == semconv.KindServer && next < len(trace) && trace[next].id == span.id {
+			index, isFound = next, trace[next].Kind == semconv.KindClient
+		}
+		if isFound && trace[index].id != 0 && canAdopt(trace[index], span) {
+			span.Parent = trace[index]
+		}
+		switch parent := span.Parent; {
+		case parent == nil:
+			span.IsEntry = span.Role == semconv.RoleEntry
+		case parent.Service != span.Service:
+			span.IsEntry = span.Role == semconv.RoleEntry || span.Role == semconv.RoleInternal
+			parent.hasRemoteChild = true
+		default:
+			span.IsEntry = span.Role == semconv.RoleEntry && span.Kind != semconv.KindUnspecified
+		}
+	}
+}
+
+// canAdopt reports whether making span a child of parent leaves the tree without a cycle.
+func canAdopt(parent, span *Span) bool {
+	const maxDepth = 128
+	for depth := 0; parent != nil; parent, depth = parent.Parent, depth+1 {
+		if parent == span || depth == maxDepth {
+			return false
+		}
+	}
+	return true
+}
+
+// isInternal is false for a span without a kind that is the parent of another service's span, which is a call.
+func (s *Span) isInternal() bool {
+	isCall := s.Role == semconv.RoleOutbound || s.hasRemoteChild && s.Kind == semconv.KindUnspecified
+	return !s.IsEntry && !isCall && !s.IsPoolWait
+}
+
+// buildTree attaches each span of one trace to its nearest ancestor that is not internal, and computes OwnNanos.
+func buildTree(trace []*Span) {
+	slices.SortStableFunc(trace, func(left, right *Span) int { return cmp.Compare(left.GetStart(), right.GetStart()) })
+	for _, span := range trace {
+		for span.Parent != nil && span.Parent.isInternal() {
+			span.Parent = span.Parent.Parent
+		}
+		switch parent := span.Parent; {
+		case parent == nil || span.Kind == semconv.KindConsumer:
+		case span.isInternal():
+			parent.InnerSpans = append(parent.InnerSpans, span)
+		default:
+			parent.Children = append(parent.Children, span)
+		}
+	}
+	for _, span := range trace {
+		span.OwnNanos = span.Duration
+		var coveredUntil int64
+		for _, child := range span.Children {
+			// The clock of another service can be skewed, so its spans are not clipped.
+			end := child.EndNanos
+			if child.Service == span.Service {
+				end = min(end, span.EndNanos)
+			}
+			span.OwnNanos -= min(span.OwnNanos, max(0, end-max(child.GetStart(), coveredUntil)))
+			coveredUntil = max(coveredUntil, end)
+		}
+	}
+}
+
+// SelectTraces returns up to maxCount trace IDs that include each operation of spans a few times, and a range that
+// contains those traces.
+func SelectTraces(spans []*Span, maxCount int) (traceIDs []string, times model.TimeRange) {
+	const marginNanos = int64(time.Second)
+	isSelected := map[uint64]bool{}
+	for _, quota := range [...]int{2, 8, maxCount} {
+		counts := map[*Operation]int{}
+		for _, span := range spans {
+			counts[span.Operation]++
+			if counts[span.Operation] <= quota && len(traceIDs) < maxCount && !isSelected[span.traceHash] && span.GetTraceID() != "" {
+				isSelected[span.traceHash], traceIDs = true, append(traceIDs, span.GetTraceID())
+				times = times.Union(model.TimeRange{Start: span.EndNanos - marginNanos, End: span.EndNanos + marginNanos})
+			}
+		}
+	}
+	return traceIDs, times
+}

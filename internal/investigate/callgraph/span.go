@@ -1,0 +1,122 @@
+package callgraph
+
+import (
+	"cmp"
+	"encoding/hex"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Operation is a group of spans of one service. A Sample has one pointer for each distinct value.
+type Operation struct {
+	Service string
+	Name    string // As in summary.Operation.
+	Role    semconv.Role
+	Kind    int64
+	Peer    summary.Peer
+	// IsPoolWait means that the service waits for a connection from its own pool.
+	IsPoolWait bool
+}
+
+// Span is a request, a call or a wait for a pool. Other spans count as the own time of the nearest such ancestor.
+type Span struct {
+	*Operation
+	EndNanos, Duration int64
+	// OwnNanos is the part of Duration during which none of Children ran.
+	OwnNanos int64
+	Outcome  semconv.Outcome
+	IsEntry  bool
+	// IsComplete is false if the span started before its sample, which can then lack some of its children.
+	IsComplete bool
+	Parent     *Span
+	// Children are sorted by start time. They exclude consumers, for which a producer does not wait.
+	Children []*Span
+	// InnerSpans are the internal spans that OwnNanos includes.
+	InnerSpans []*Span
+
+	Block *block.Block
+	Row   int
+
+	traceHash      uint64
+	id, parentID   int64
+	hasRemoteChild bool
+}
+
+// GetStart returns the start time in Unix nanoseconds.
+func (s *Span) GetStart() int64 { return s.EndNanos - s.Duration }
+
+// GetHandler returns the request that a service recorded for the call s, or nil.
+func (s *Span) GetHandler() *Span {
+	for index := len(s.Children) - 1; index >= 0 && !s.IsEntry; index-- {
+		if s.Children[index].IsEntry {
+			return s.Children[index]
+		}
+	}
+	return nil
+}
+
+// GetEntry returns s if it is a request, and otherwise the request during which it ran, or nil.
+func (s *Span) GetEntry() *Span {
+	for s != nil && !s.IsEntry {
+		s = s.Parent
+	}
+	return s
+}
+
+// GetTraceID returns the trace ID in hexadecimal.
+func (s *Span) GetTraceID() string {
+	return hex.EncodeToString(s.Block.FindColumn(block.ColumnTraceID, block.Bytes).GetRowBytes(s.Row))
+}
+
+// GetExtra returns the block.ColumnExtra of s.
+func (s *Span) GetExtra() []byte {
+	return s.Block.FindColumn(block.ColumnExtra, block.Bytes).GetRowBytes(s.Row)
+}
+
+// FindField returns the key and the text of the first attribute that holds field, or two empty strings.
+func (s *Span) FindField(field semconv.SpanField) (key, text string) {
+	for _, key := range semconv.SpanKeys[field] {
+		if value, isFound := s.Block.FindValue(block.AttributePrefix+key, s.Row); isFound {
+			return key, value.String()
+		}
+	}
+	return "", ""
+}
+
+// GetStatusCodes returns the HTTP status and the gRPC code, each 0 if absent.
+func (s *Span) GetStatusCodes() (httpStatus, grpcCode int64) {
+	_, httpText := s.FindField(semconv.FieldHTTPStatus)
+	_, grpcText := s.FindField(semconv.FieldRPCStatus)
+	return semconv.ParseHTTPStatus([]byte(httpText)), semconv.ParseGRPCCode([]byte(grpcText))
+}
+
+// GetErrorMessage returns the exception or status message of s or of one of its InnerSpans, or else its error type.
+func (s *Span) GetErrorMessage() string {
+	for _, span := range append([]*Span{s}, s.InnerSpans...) {
+		status := span.Block.FindColumn(block.ColumnStatusMessage, block.String).GetRowBytes(span.Row)
+		if message := cmp.Or(block.GetExceptionMessage(span.GetExtra()), string(status)); message != "" {
+			return message
+		}
+	}
+	_, errorType := s.FindField(semconv.FieldErrorType)
+	return errorType
+}
+
+// Reference identifies a span.
+type Reference struct {
+	TraceID string // In hexadecimal.
+	SpanID  int64
+}
+
+// GetReference returns the Reference of s.
+func (s *Span) GetReference() Reference { return Reference{s.GetTraceID(), s.id} }
+
+// GetProducer returns the first link of the consumer span s, or else its parent. SpanID is 0 if it has neither.
+func (s *Span) GetProducer() (producer Reference) {
+	block.VisitLinks(s.GetExtra(), func(traceID []byte, spanID int64) {
+		producer = cmp.Or(producer, Reference{hex.EncodeToString(traceID), spanID})
+	})
+	return cmp.Or(producer, Reference{s.GetTraceID(), s.parentID})
+}

@@ -1,0 +1,185 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// RecordCounts is a number of records for each signal.
+type RecordCounts [model.SignalCount]int64
+
+// Findings is what the rollups of one service show.
+type Findings struct {
+	Service string `cbor:"1,keyasint"`
+	// Score is the greatest strength of any shift, significant or not. It selects the services whose details are read.
+	Score    float64   `cbor:"2,keyasint,omitempty"`
+	Symptoms []Symptom `cbor:"3,keyasint,omitempty"`
+	// Observations have the Kind Traffic.
+	Observations    []Symptom      `cbor:"4,keyasint,omitempty"`
+	Peers           []summary.Peer `cbor:"5,keyasint,omitempty"`
+	BaselineRecords RecordCounts   `cbor:"6,keyasint"`
+	CurrentRecords  RecordCounts   `cbor:"7,keyasint"`
+	// Rates is the greater of both windows' records per second. It sizes the samples of raw records.
+	Rates [model.SignalCount]float64 `cbor:"8,keyasint"`
+	// Extent covers the cells that have a record.
+	Extent   model.TimeRange `cbor:"9,keyasint"`
+	HasCalls bool            `cbor:"10,keyasint,omitempty"`
+	// MissingSpans is the time in which spans have stopped although other signals show the usual requests.
+	MissingSpans model.TimeRange `cbor:"11,keyasint,omitzero"`
+
+	// The remaining fields need the details.
+	Rollouts        []Rollout `cbor:"12,keyasint,omitempty"`
+	IsConsumer      bool      `cbor:"13,keyasint,omitempty"`
+	HasUnnamedCalls bool      `cbor:"14,keyasint,omitempty"`
+	// IsShared means that several namespaces use the name of the service.
+	IsShared bool `cbor:"15,keyasint,omitempty"`
+	// Mechanisms are the changes of resources during the worst symptom, the strongest first.
+	Mechanisms []Symptom `cbor:"16,keyasint,omitempty"`
+	// HasShiftedTraffic means that instances have stopped, and that the others now handle their requests.
+	HasShiftedTraffic bool `cbor:"18,keyasint,omitempty"`
+	HasDetails        bool `cbor:"17,keyasint,omitempty"`
+}
+
+// Input is the rollups of one service on the cells of a Timeline.
+type Input struct {
+	Timeline *changepoint.Timeline
+	Summary  *summary.Summary
+	Progress Progress
+	// MetricSymptoms and GetMetricTraffic have the results of the package metrics.
+	MetricSymptoms   []Symptom
+	GetMetricTraffic func() changepoint.Series
+}
+
+// Progress is how far the sources of a service have delivered each signal. The zero value means completely.
+type Progress struct {
+	IsIncomplete [model.SignalCount]bool `cbor:"1,keyasint"`
+	// DeliveredThrough is the time after which the absence of records of an incomplete signal means nothing.
+	DeliveredThrough [model.SignalCount]int64 `cbor:"2,keyasint"`
+}
+
+// FindWorstHarm returns the most severe symptom other than a saturated resource, or nil.
+func (f *Findings) FindWorstHarm() (worst *Symptom) {
+	for index, symptom := range f.Symptoms {
+		if symptom.Kind != Saturation && (worst == nil || symptom.Severity > worst.Severity) {
+			worst = &f.Symptoms[index]
+		}
+	}
+	return worst
+}
+
+// AdoptOnsets dates the changes of f that adjacent, the findings of a timeline without a gap, sees start at the same time.
+func (f *Findings) AdoptOnsets(timeline *changepoint.Timeline, adjacent *Findings, adjacentTimeline *changepoint.Timeline) {
+	for _, changes := range [...][]Symptom{f.Symptoms, f.Observations} {
+		for index, change := range changes {
+			for _, other := range slices.Concat(adjacent.Symptoms, adjacent.Observations) {
+				offset := time.Duration(timeline.GetTimes(change.Cells).Start - adjacentTimeline.GetTimes(other.Cells).Start)
+				if other.Kind == change.Kind && other.HasOnset && offset.Abs() <= minAbsence {
+					changes[index].HasOnset = true
+				}
+			}
+		}
+	}
+	for index, rollout := range f.Rollouts {
+		for _, other := range adjacent.Rollouts {
+			if other.Version == rollout.Version && other.HasOnset {
+				f.Rollouts[index] = other
+			}
+		}
+	}
+}
+
+type detector struct {
+	Input
+	findings Findings
+	series   changepoint.Series // The buffer of fillSeries.
+}
+
+// FindSymptoms examines the tables summary.Health, and the operations, templates and instances if input has them.
+func FindSymptoms(input Input) *Findings {
+	d := &detector{Input: input, series: make(changepoint.Series, len(input.Timeline.Cells))}
+	d.findings.Service = input.Summary.Service
+	d.findings.Peers = append(d.findings.Peers, input.Summary.Peers...)
+	d.countRecords()
+	if d.hasRecords(model.Traces) {
+		d.examineSpans()
+		d.examineTraffic()
+	}
+	if d.hasRecords(model.Logs) {
+		d.examineLogs()
+	}
+	d.examineInstances()
+	d.examineNamedMetric()
+	hasRequests := hasSpans(d.Summary.Requests[:d.Timeline.CurrentStart]) && hasSpans(d.Summary.Requests[d.Timeline.CurrentStart:])
+	for _, symptom := range input.MetricSymptoms {
+		if hasRequests && (symptom.Kind == Latency || symptom.Kind == Throughput) {
+			continue // Spans show these for each operation.
+		}
+		d.findings.Score = max(d.findings.Score, symptom.Strength)
+		d.findings.Symptoms = append(d.findings.Symptoms, symptom)
+	}
+	return new(d.findings)
+}
+
+func (d *detector) hasRecords(signal model.Signal) bool {
+	return d.findings.BaselineRecords[signal]+d.findings.CurrentRecords[signal] > 0
+}
+
+func (d *detector) getRecordCounts(cell int) RecordCounts {
+	activity := &d.Summary.Activity[cell]
+	return RecordCounts{model.Traces: activity.SpanCount, model.Logs: activity.LogCount, model.Metrics: activity.PointCount}
+}
+
+func (d *detector) isActive(cell int) bool { return d.getRecordCounts(cell) != RecordCounts{} }
+
+func (d *detector) countRecords() {
+	countWindow := func(cells changepoint.Interval) (totals RecordCounts) {
+		var seconds float64
+		for cell := cells.First; cell < cells.End; cell++ {
+			if !d.isActive(cell) {
+				continue
+			}
+			seconds += d.Timeline.GetSeconds(cell)
+			d.findings.Extent = d.findings.Extent.Union(d.Timeline.Cells[cell])
+			for signal, count := range d.getRecordCounts(cell) {
+				totals[signal] += count
+			}
+		}
+		for signal, count := range totals {
+			d.findings.Rates[signal] = max(d.findings.Rates[signal], float64(count)/max(seconds, 1))
+		}
+		return totals
+	}
+	d.findings.BaselineRecords = countWindow(changepoint.Interval{End: d.Timeline.CurrentStart})
+	d.findings.CurrentRecords = countWindow(d.Timeline.GetCurrent())
+}
+
+// fillSeries returns the series of getSample, which is valid until the next call.
+func (d *detector) fillSeries(getSample func(cell int) (sum, weight float64)) changepoint.Series {
+	for cell := range d.series {
+		d.series[cell] = changepoint.Sample{}
+		if sum, weight := getSample(cell); weight > 0 {
+			d.series[cell] = changepoint.Sample{Sum: sum, Weight: weight}
+		}
+	}
+	return d.series
+}
+
+// isDelivered reports whether all sources of signal have delivered the records of cell.
+func (d *detector) isDelivered(signal model.Signal, cell int) bool {
+	return !d.Progress.IsIncomplete[signal] || d.Timeline.Cells[cell].End <= d.Progress.DeliveredThrough[signal]
+}
+
+// addSymptom records symptom with shift, and reports whether that is significant.
+func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSeverity float64) bool {
+	d.findings.Score = max(d.findings.Score, shift.Strength)
+	if !shift.IsSignificant() {
+		return false
+	}
+	symptom.Shift, symptom.Service, symptom.Severity = shift, d.findings.Service, ComputeSeverity(&shift, maxSeverity)
+	d.findings.Symptoms = append(d.findings.Symptoms, symptom)
+	return true
+}

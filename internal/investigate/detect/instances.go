@@ -1,0 +1,203 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// Rollout is a version that appeared after another.
+type Rollout struct {
+	Version string `cbor:"1,keyasint"`
+	// Times is the first cell with a record of the version.
+	Times model.TimeRange `cbor:"2,keyasint"`
+	// HasOnset is false if the version can have started in a gap of the Timeline before Times.
+	HasOnset bool `cbor:"3,keyasint,omitempty"`
+}
+
+// hostLatencyRatio is latencyRatio for the requests of one host.
+const hostLatencyRatio = 1.8
+
+// examineInstances finds rollouts, and harm to a few instances that is too diluted to show in the service's totals.
+func (d *detector) examineInstances() {
+	instances := d.Summary.Instances
+	d.findRollouts()
+	d.findings.IsShared = slices.ContainsFunc(instances, func(instance summary.Instance) bool {
+		return instance.Namespace != instances[0].Namespace
+	})
+	d.findings.HasShiftedTraffic = d.hasShiftedTraffic()
+	if len(instances) < 2 || !d.hasRecords(model.Traces) {
+		return
+	}
+	failures, latency := Symptom{Kind: Failures, Unit: UnitRatio}, Symptom{Kind: Latency, Unit: UnitMillis}
+	variance := estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])
+	for _, instance := range mergeVersions(instances) {
+		firstCell := slices.IndexFunc(instance.Cells, func(cell summary.InstanceCell) bool { return cell.RequestCount > 0 })
+		if sumInstanceCells(instance.Cells[d.Timeline.CurrentStart:]).RequestCount == 0 {
+			continue
+		}
+		// Before its first request, the baseline of a host is the whole service.
+		getCell := func(cell int) summary.InstanceCell {
+			if all := &d.Summary.Requests[cell]; cell < firstCell {
+				return summary.InstanceCell{RequestCount: all.Count, FailureCount: all.FailureCount, LevelSum: all.LevelSum}
+			}
+			return instance.Cells[cell]
+		}
+		failures.keepStronger(instance.Host, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
+			return float64(getCell(cell).FailureCount), float64(getCell(cell).RequestCount)
+		}), FailureTest))
+		latency.keepStronger(instance.Host, FindDurationShift(d.Timeline, d.fillSeries(func(cell int) (float64, float64) {
+			return float64(getCell(cell).LevelSum), float64(getCell(cell).RequestCount)
+		}), variance, hostLatencyRatio, latencyMargin))
+	}
+	if !failures.IsSignificant() && d.Timeline.IsOpen {
+		d.findStandingFailures(&failures)
+	}
+	d.addProvisional(failures, failureSeverity)
+	d.addProvisional(latency, latencySeverity)
+}
+
+// mergeVersions returns one instance for each host.
+func mergeVersions(instances []summary.Instance) (hosts []summary.Instance) {
+	indexes := make(map[string]int, len(instances))
+	for _, instance := range instances {
+		index, isKnown := indexes[instance.Host]
+		if !isKnown || instance.Host == "" {
+			indexes[instance.Host], hosts = len(hosts), append(hosts, instance)
+			continue
+		}
+		hosts[index].Cells = slices.Clone(hosts[index].Cells)
+		for cell := range instance.Cells {
+			hosts[index].Cells[cell].Add(&instance.Cells[cell])
+		}
+	}
+	return hosts
+}
+
+func (s *Symptom) keepStronger(host string, shift changepoint.Shift) {
+	if shift.Strength > s.Strength {
+		s.Host, s.Shift = host, shift
+	}
+}
+
+func sumInstanceCells(cells []summary.InstanceCell) (total summary.InstanceCell) {
+	for cell := range cells {
+		total.Add(&cells[cell])
+	}
+	return total
+}
+
+// addProvisional adds symptom unless the requests of the service already have one of its kind.
+func (d *detector) addProvisional(symptom Symptom, maxSeverity float64) {
+	symptom.Signal, symptom.IsProvisional = model.Traces, true
+	if !slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool {
+		return other.Kind == symptom.Kind && !other.IsOutbound && !other.IsProvisional && (other.IsOngoing || !symptom.IsOngoing)
+	}) {
+		d.addSymptom(symptom, symptom.Shift, maxSeverity)
+	}
+}
+
+// findStandingFailures compares each instance with the others in the current window. It finds a version or host that has
+// failed for as long as there is data. The result has no BaselineCells.
+func (d *detector) findStandingFailures(strongest *Symptom) {
+	test := changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.05}
+	current := d.Timeline.GetCurrent()
+	var all changepoint.Sample
+	for cell := current.First; cell < current.End; cell++ {
+		all.Sum += float64(d.Summary.Requests[cell].FailureCount)
+		all.Weight += float64(d.Summary.Requests[cell].Count)
+	}
+	for _, instance := range d.Summary.Instances {
+		total := sumInstanceCells(instance.Cells[current.First:])
+		own := changepoint.Sample{Sum: float64(total.FailureCount), Weight: float64(total.RequestCount)}
+		others := changepoint.Sample{Sum: all.Sum - own.Sum, Weight: all.Weight - own.Weight}
+		shift := changepoint.CompareSamples(others, own, test)
+		shift.Cells, shift.IsOngoing = current, true
+		strongest.keepStronger(instance.Host, shift)
+	}
+}
+
+func (d *detector) findRollouts() {
+	var versions []string
+	firstCells, earliestCell := map[string]int{}, len(d.series)
+	for _, instance := range d.Summary.Instances {
+		cell := slices.IndexFunc(instance.Cells, func(cell summary.InstanceCell) bool { return cell != summary.InstanceCell{} })
+		if instance.Version == "" || cell < 0 {
+			continue
+		}
+		if known, isKnown := firstCells[instance.Version]; isKnown {
+			cell = min(cell, known)
+		} else {
+			versions = append(versions, instance.Version)
+		}
+		firstCells[instance.Version], earliestCell = cell, min(earliestCell, cell)
+	}
+	activity := d.fillSeries(func(cell int) (float64, float64) {
+		counts := d.getRecordCounts(cell)
+		return 0, float64(slices.Max(counts[:]))
+	})
+	for _, version := range versions {
+		if cell, cells := firstCells[version], d.Timeline.Cells; cell > earliestCell {
+			hasOnset := d.Timeline.HasDataBefore(activity, cell)
+			d.findings.Rollouts = append(d.findings.Rollouts, Rollout{version, cells[cell], hasOnset})
+		}
+	}
+	for _, version := range versions {
+		if len(versions) > 1 && firstCells[version] == earliestCell {
+			d.findPromotion(version)
+		}
+	}
+}
+
+// findPromotion adds a rollout if version, which has run from the start, takes over many more of the requests.
+func (d *detector) findPromotion(version string) {
+	shift := d.Timeline.FindShift(d.fillSeries(func(cell int) (requestCount, total float64) {
+		for _, instance := range d.Summary.Instances {
+			if instance.Version == version {
+				requestCount += float64(instance.Cells[cell].RequestCount)
+			}
+		}
+		return requestCount, float64(d.Summary.Requests[cell].Count)
+	}), changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 1.5, MinDifference: 0.2})
+	if shift.IsSignificant() {
+		d.findings.Rollouts = append(d.findings.Rollouts, Rollout{version, d.Timeline.Cells[shift.Cells.First], shift.HasOnset})
+	}
+}
+
+// hasShiftedTraffic reports whether instances have stopped, and the rate of requests, or without any that of logs, has
+// not fallen by their share. Their silence is then a scale-down and hides nothing.
+func (d *detector) hasShiftedTraffic() bool {
+	const minSilence, comparedNanos = 20 * time.Second, int64(5 * time.Minute)
+	getCount := func(cell summary.InstanceCell) float64 { return float64(cell.RequestCount) }
+	if !hasSpans(d.Summary.Requests) {
+		getCount = func(cell summary.InstanceCell) float64 { return float64(cell.LogCount) }
+	}
+	var stopped []summary.Instance
+	before, after := changepoint.Interval{End: len(d.series)}, changepoint.Interval{End: len(d.series) - 1}
+	for _, instance := range d.Summary.Instances {
+		end := len(instance.Cells)
+		for end > 0 && instance.Cells[end-1] == (summary.InstanceCell{}) {
+			end--
+		}
+		if end > 0 && d.Timeline.GetDuration(changepoint.Interval{First: end, End: after.End}) >= minSilence {
+			stopped, after.First = append(stopped, instance), max(after.First, end)
+		}
+	}
+	if len(stopped) == 0 {
+		return false
+	}
+	before.End = after.First - 1
+	before.First = d.Timeline.FindCell(before, d.Timeline.Cells[before.End].Start-comparedNanos)
+	getRate := func(instances []summary.Instance, cells changepoint.Interval) (rate float64) {
+		for _, instance := range instances {
+			rate += getCount(sumInstanceCells(instance.Cells[cells.First:cells.End]))
+		}
+		times := d.Timeline.GetTimes(cells).Intersect(d.findings.Extent)
+		return rate / max(time.Duration(times.End-times.Start).Seconds(), 1)
+	}
+	remainingRate := getRate(d.Summary.Instances, after)
+	return remainingRate > 0 && remainingRate >= getRate(d.Summary.Instances, before)-getRate(stopped, before)/3
+}

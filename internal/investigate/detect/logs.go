@@ -1,0 +1,182 @@
+package detect
+
+import (
+	"math"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// The greatest severities of the harm that logs show.
+const (
+	errorLogSeverity   = 0.7
+	warningSeverity    = 0.35
+	missingLogSeverity = 0.9
+)
+
+// The rates are per second.
+var (
+	errorLogTest   = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 3, MinDifference: 0.03, MinZ: 4.5}
+	warningTest    = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 4, MinDifference: 0.3, MinZ: 6}
+	missingLogTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5}
+)
+
+// examineLogs tests the rates of errors and warnings, in total and by template, and searches for templates that stopped.
+func (d *detector) examineLogs() {
+	activity := d.Summary.Activity
+	d.examineSeverity(summary.SeverityError, errorLogTest, errorLogSeverity, func(cell int) int64 {
+		return activity[cell].ErrorLogCount
+	})
+	d.examineSeverity(summary.SeverityWarning, warningTest, warningSeverity, func(cell int) int64 {
+		return activity[cell].WarningLogCount
+	})
+	if d.Summary.Templates != nil {
+		d.findMissingTemplate()
+		return
+	}
+	// Without templates, fewer records for each request are the only sign of one that stopped.
+	test := changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 1.05}
+	shift := d.Timeline.FindShift(d.fillPerRequest(func(cell int) int64 { return activity[cell].LogCount }), test)
+	d.findings.Score = max(d.findings.Score, min(shift.Strength, math.Nextafter(1, 0)))
+}
+
+// examineSeverity adds the templates of one severity that have risen or, if only their total has, that.
+func (d *detector) examineSeverity(
+	severity summary.Severity, test changepoint.Test, maxSeverity float64, getTotal func(cell int) int64,
+) {
+	symptom := Symptom{Kind: ErrorLogs, Signal: model.Logs, Unit: UnitPerSecond}
+	hasTemplate := false
+	for _, template := range d.Summary.Templates {
+		if template.Severity == severity && !template.IsOverflow {
+			symptom.Name = template.Text
+			shift := d.findLogShift(test, func(cell int) int64 { return template.Cells[cell] })
+			hasTemplate = d.addSymptom(symptom, shift, maxSeverity) || hasTemplate
+		}
+	}
+	if !hasTemplate && (severity == summary.SeverityError || d.Summary.Templates == nil) {
+		symptom.Name = ""
+		d.addSymptom(symptom, d.findLogShift(test, getTotal), maxSeverity)
+	}
+}
+
+// findLogShift tests a rate of records. A burst, as from a process that starts or stops, is no shift.
+func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) int64) changepoint.Shift {
+	series := d.fillSeries(func(cell int) (float64, float64) {
+		count := getCount(cell)
+		if count == 0 && (!d.isDelivered(model.Logs, cell) || !d.findings.Extent.Overlaps(d.Timeline.Cells[cell])) {
+			return 0, 0
+		}
+		return float64(count), d.Timeline.GetSeconds(cell)
+	})
+	shift, activeSeconds := d.Timeline.FindShift(series, test), 0.0
+	for cell := shift.Cells.First; cell < shift.Cells.End; cell++ {
+		if series[cell].GetLevel() > 2*shift.Baseline {
+			activeSeconds += d.Timeline.GetSeconds(cell)
+		}
+	}
+	const minActiveSeconds = 40
+	if activeSeconds < min(minActiveSeconds, d.Timeline.GetDuration(d.Timeline.GetCurrent()).Seconds()/2) {
+		return changepoint.Shift{}
+	}
+	return shift
+}
+
+// fillPerRequest returns log records for each request or, for a service without spans, for each log record.
+func (d *detector) fillPerRequest(getCount func(cell int) int64) changepoint.Series {
+	if hasSpans(d.Summary.Requests) {
+		return d.fillLogRatio(getCount, func(cell int) int64 { return d.Summary.Requests[cell].Count })
+	}
+	return d.fillLogRatio(getCount, func(cell int) int64 { return d.Summary.Activity[cell].LogCount })
+}
+
+func (d *detector) fillLogRatio(getCount, getExposure func(cell int) int64) changepoint.Series {
+	return d.fillSeries(func(cell int) (float64, float64) {
+		if !d.isDelivered(model.Logs, cell) {
+			return 0, 0
+		}
+		return float64(getCount(cell)), float64(getExposure(cell))
+	})
+}
+
+// findMissingTemplate adds the clearest informational template that has stopped while the requests that logged it go on.
+// Those requests are counted by the operation, or the remaining template, that the template follows most closely.
+func (d *detector) findMissingTemplate() {
+	const minCandidateStrength, minCorrelation, minCorrelatedZ = 0.5, 0.9, 3.5
+	var candidates []Symptom
+	var candidateCounts, references [][]int64
+	for _, template := range d.Summary.Templates {
+		if template.Severity != summary.SeverityInfo || template.IsOverflow {
+			continue
+		}
+		shift := d.Timeline.FindShift(d.fillPerRequest(func(cell int) int64 { return template.Cells[cell] }), missingLogTest)
+		if shift.Effect < 1 || shift.Strength < minCandidateStrength {
+			references = append(references, template.Cells)
+		} else if shift.IsOngoing && d.Timeline.GetDuration(shift.Cells) >= minAbsence && !d.hasNewTemplate(&shift) {
+			candidates = append(candidates, Symptom{Shift: shift, Name: template.Text})
+			candidateCounts = append(candidateCounts, template.Cells)
+		}
+	}
+	if len(candidates) == 0 || len(references) == 0 {
+		return // If all templates have stopped, the log level or the collection has changed.
+	}
+	for _, operation := range d.Summary.Operations {
+		if operation.Role == semconv.RoleEntry {
+			counts := make([]int64, len(operation.Cells))
+			for cell := range counts {
+				counts[cell] = operation.Cells[cell].Count
+			}
+			references = append(references, counts)
+		}
+	}
+	var clearest Symptom
+	for index, candidate := range candidates {
+		counts := candidateCounts[index]
+		reference, correlation := findCorrelatedSeries(counts, references, candidate.BaselineCells)
+		if correlation >= minCorrelation {
+			test := missingLogTest
+			test.MinZ = minCorrelatedZ
+			candidate.Shift = d.Timeline.MeasureShift(d.fillLogRatio(
+				func(cell int) int64 { return counts[cell] }, func(cell int) int64 { return reference[cell] },
+			), test, &candidate.Shift)
+		}
+		if candidate.IsSignificant() && candidate.Z > clearest.Z {
+			clearest = candidate
+		}
+	}
+	clearest.Kind, clearest.Signal, clearest.Unit = MissingLogs, model.Logs, UnitPerRequest
+	d.addSymptom(clearest, clearest.Shift, missingLogSeverity)
+}
+
+// hasNewTemplate reports whether a template appears during shift at about the rate of the one that stopped, as when a
+// release rewords a message.
+func (d *detector) hasNewTemplate(shift *changepoint.Shift) bool {
+	for _, template := range d.Summary.Templates {
+		series := d.fillPerRequest(func(cell int) int64 { return template.Cells[cell] })
+		before, after := series.Sum(shift.BaselineCells).GetLevel(), series.Sum(shift.Cells).GetLevel()
+		if template.Severity == summary.SeverityInfo && before < after/10 && after > (shift.Baseline-shift.Current)/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// findCorrelatedSeries returns the one of references whose cells have the greatest Pearson correlation with counts.
+func findCorrelatedSeries(
+	counts []int64, references [][]int64, cells changepoint.Interval,
+) (best []int64, bestCorrelation float64) {
+	cellCount := float64(cells.End - cells.First)
+	for _, reference := range references {
+		var sumX, sumY, sumXX, sumYY, sumXY float64
+		for cell := cells.First; cell < cells.End; cell++ {
+			x, y := float64(counts[cell]), float64(reference[cell])
+			sumX, sumY, sumXX, sumYY, sumXY = sumX+x, sumY+y, sumXX+x*x, sumYY+y*y, sumXY+x*y
+		}
+		scale := math.Sqrt((cellCount*sumXX - sumX*sumX) * (cellCount*sumYY - sumY*sumY))
+		if correlation := (cellCount*sumXY - sumX*sumY) / scale; scale > 0 && correlation > bestCorrelation {
+			best, bestCorrelation = reference, correlation
+		}
+	}
+	return best, bestCorrelation
+}

@@ -1,0 +1,231 @@
+package detect
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// The units of symptoms other than metrics.
+const (
+	UnitRatio      = "ratio"
+	UnitMillis     = "ms"
+	UnitPerSecond  = "1/s"
+	UnitPerRequest = "1/request"
+)
+
+// The greatest severities of the harm that spans show.
+const (
+	failureSeverity   = 1.0
+	latencySeverity   = 1.0
+	rejectionSeverity = 0.8
+	// callSeverityFactor applies to calls, whose failure the caller may tolerate.
+	callSeverityFactor = 0.7
+)
+
+// A rise of the typical duration to latencyRatio times the baseline plus latencyMargin is a provisional symptom: a cold
+// process or a busy neighbor adds as much. It is harm if it adds harmMargin instead, reaches harmRatio, or has harmZ.
+// A minority of slow requests is harm if it raises the mean to tailRatio times the baseline plus harmMargin.
+const (
+	latencyRatio, latencyMargin = 1.35, 3 * time.Millisecond
+	harmMarginMillis            = 25
+	harmRatio, harmZ, tailRatio = 4, 20, 2
+)
+
+var (
+	// FailureTest applies to the share of failed requests.
+	FailureTest = changepoint.Test{
+		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.005, MaxDifference: 0.1, MinZ: 4.5,
+	}
+	rejectionTest = changepoint.Test{
+		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.03, MaxDifference: 0.2,
+	}
+	slowShareTest = changepoint.Test{
+		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.01, MaxDifference: 0.15,
+	}
+)
+
+// examineSpans tests all requests together, each operation, and the calls to each peer.
+func (d *detector) examineSpans() {
+	requests, calls := Symptom{Signal: model.Traces}, Symptom{Signal: model.Traces, IsOutbound: true}
+	d.examineOutcomes(requests, d.Summary.Requests)
+	d.examineLatency(requests, d.Summary.Requests, d.computeMixOffsets())
+	d.findings.HasCalls = hasSpans(d.Summary.Calls)
+	if d.Summary.Operations == nil {
+		d.examineCalls(calls, d.Summary.Calls)
+		return
+	}
+	var peers []string
+	callsByPeer := map[string][]summary.SpanCell{}
+	for _, operation := range d.Summary.Operations {
+		switch {
+		case operation.Role == semconv.RoleEntry && !operation.IsOverflow:
+			requests.Name = operation.Name
+			d.examineOutcomes(requests, operation.Cells)
+			d.examineLatency(requests, operation.Cells, nil)
+			d.findings.IsConsumer = d.findings.IsConsumer || operation.Kind == semconv.KindConsumer
+		case operation.Role != semconv.RoleOutbound:
+		case callsByPeer[operation.Peer.Name] == nil:
+			peers, callsByPeer[operation.Peer.Name] = append(peers, operation.Peer.Name), slices.Clone(operation.Cells)
+		default:
+			for cell, cells := 0, callsByPeer[operation.Peer.Name]; cell < len(cells); cell++ {
+				cells[cell].Add(&operation.Cells[cell])
+			}
+		}
+	}
+	d.findings.HasUnnamedCalls = callsByPeer[""] != nil
+	for _, calls.Peer = range peers {
+		d.examineCalls(calls, callsByPeer[calls.Peer])
+		d.examineCallRatio(calls, callsByPeer[calls.Peer])
+	}
+}
+
+func hasSpans(cells []summary.SpanCell) bool {
+	for cell := range cells {
+		if cells[cell].Count > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// examineCalls tests outbound spans. Slow calls are harm by themselves only in a service without requests.
+func (d *detector) examineCalls(symptom Symptom, cells []summary.SpanCell) {
+	d.examineOutcomes(symptom, cells)
+	if !hasSpans(d.Summary.Requests) {
+		d.examineLatency(symptom, cells, nil)
+	}
+}
+
+func (d *detector) examineOutcomes(symptom Symptom, cells []summary.SpanCell) {
+	factor := 1.0
+	if symptom.IsOutbound {
+		factor = callSeverityFactor
+	}
+	symptom.Kind, symptom.Unit = Failures, UnitRatio
+	d.addSymptom(symptom, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
+		return float64(cells[cell].FailureCount), float64(cells[cell].Count)
+	}), FailureTest), factor*failureSeverity)
+	symptom.Kind = Rejections
+	d.addSymptom(symptom, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
+		return float64(cells[cell].RejectionCount), float64(cells[cell].Count)
+	}), rejectionTest), factor*rejectionSeverity)
+}
+
+// computeMixOffsets returns, for each cell, the part of the requests' LevelSum that is due to the mix of operations.
+func (d *detector) computeMixOffsets() []float64 {
+	if d.Summary.Operations == nil {
+		return nil
+	}
+	getMeanLevel := func(cells []summary.SpanCell) float64 {
+		return d.fillLevels(cells, nil).Sum(changepoint.Interval{End: len(cells)}).GetLevel()
+	}
+	offsets, meanLevel := make([]float64, len(d.series)), getMeanLevel(d.Summary.Requests)
+	for _, operation := range d.Summary.Operations {
+		if operation.Role != semconv.RoleEntry {
+			continue
+		}
+		difference := getMeanLevel(operation.Cells) - meanLevel
+		for cell := range offsets {
+			offsets[cell] += difference * float64(operation.Cells[cell].Count)
+		}
+	}
+	return offsets
+}
+
+func (d *detector) fillLevels(cells []summary.SpanCell, offsets []float64) changepoint.Series {
+	return d.fillSeries(func(cell int) (float64, float64) {
+		levelSum := float64(cells[cell].LevelSum)
+		if offsets != nil {
+			levelSum -= offsets[cell]
+		}
+		return levelSum, float64(cells[cell].Count)
+	})
+}
+
+// examineLatency tests the geometric mean of the durations and, if that has not shifted, the share of slow spans.
+func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, offsets []float64) {
+	symptom.Kind, symptom.Unit = Latency, UnitMillis
+	variance := estimateLevelVariance(cells[:d.Timeline.CurrentStart])
+	shift := FindDurationShift(d.Timeline, d.fillLevels(cells, offsets), variance, latencyRatio, latencyMargin)
+	symptom.IsProvisional = shift.Z < harmZ &&
+		shift.Current < min(latencyRatio*shift.Baseline+harmMarginMillis, harmRatio*shift.Baseline+harmMarginMillis/5)
+	if d.addSymptom(symptom, shift, latencySeverity) && !symptom.IsProvisional {
+		return
+	}
+	shift = d.findSlowShareShift(cells)
+	if !shift.IsSignificant() {
+		d.findings.Score = max(d.findings.Score, shift.Strength)
+		return
+	}
+	meanTest := changepoint.Test{MinRatio: tailRatio, MinDifference: harmMarginMillis}
+	mean := d.Timeline.MeasureShift(d.fillSeries(func(cell int) (float64, float64) {
+		return float64(cells[cell].DurationMicros) / 1000, float64(cells[cell].Count)
+	}), meanTest, &shift)
+	shift.Baseline, shift.Current, shift.Effect = mean.Baseline, mean.Current, max(mean.Effect, 1)
+	symptom.IsProvisional = mean.Effect < 1
+	d.addSymptom(symptom, shift, latencySeverity)
+}
+
+// estimateLevelVariance returns the variance of summary.GetLevel over the spans of cells.
+func estimateLevelVariance(cells []summary.SpanCell) float64 {
+	var count, sum, squaredSum int64
+	for cell := range cells {
+		for bin, binCount := range &cells[cell].Histogram {
+			count, sum, squaredSum = count+binCount, sum+binCount*int64(bin), squaredSum+binCount*int64(bin*bin)
+		}
+	}
+	mean := float64(sum) / float64(max(count, 1))
+	return (float64(squaredSum)/float64(max(count, 1)) - mean*mean) * summary.LevelsPerBin * summary.LevelsPerBin
+}
+
+// FindDurationShift tests a series of summary.GetLevel, with the given variance for each span, for a rise to ratio times
+// the baseline plus margin. The levels of the result are geometric means in milliseconds.
+func FindDurationShift(
+	timeline *changepoint.Timeline, levels changepoint.Series, variance, ratio float64, margin time.Duration,
+) changepoint.Shift {
+	// A small baseline can understate the standard deviation, which is rarely below 0.4 in the natural logarithm.
+	const minDeviation = 0.4 * summary.LevelsPerOctave / math.Ln2
+	test := changepoint.Test{
+		UnitVariance:  max(variance, minDeviation*minDeviation),
+		MinDifference: summary.LevelsPerOctave * math.Log2(ratio),
+	}
+	shift := timeline.FindShift(levels, test)
+	if shift.Strength == 0 {
+		return shift
+	}
+	baselineNanos, currentNanos := summary.GetLevelNanos(shift.Baseline), summary.GetLevelNanos(shift.Current)
+	shift.Effect *= math.Log(ratio) / math.Log(ratio+float64(margin)/baselineNanos)
+	shift.Strength = min(shift.Strength, shift.Effect)
+	shift.Baseline, shift.Current = baselineNanos/float64(time.Millisecond), currentNanos/float64(time.Millisecond)
+	return shift
+}
+
+// findSlowShareShift returns the strongest rise in the share of spans above any power of two, from 8 ms.
+func (d *detector) findSlowShareShift(cells []summary.SpanCell) (strongest changepoint.Shift) {
+	const minSlowCount, binsPerOctave = 5, summary.LevelsPerOctave / summary.LevelsPerBin
+	series := d.fillSeries(func(cell int) (float64, float64) { return 0, float64(cells[cell].Count) })
+	minBin, testedCount := summary.GetBin(summary.GetLevel(int64(8*time.Millisecond))), 0.0
+	for bin := summary.BinCount - binsPerOctave; bin >= minBin; bin -= binsPerOctave {
+		for cell := range series {
+			series[cell].Sum += float64(cells[cell].Histogram[bin] + cells[cell].Histogram[bin+1])
+		}
+		current := series.Sum(d.Timeline.GetCurrent())
+		if current.Sum < testedCount+minSlowCount {
+			continue
+		}
+		testedCount = current.Sum
+		if shift := d.Timeline.FindShift(series, slowShareTest); shift.Strength > strongest.Strength {
+			strongest = shift
+		}
+		if current.GetLevel() > 0.5 {
+			break
+		}
+	}
+	return strongest
+}

@@ -1,0 +1,108 @@
+package detect
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+const (
+	throughputSeverity = 0.6
+	// minAbsence is the time for which records must be missing.
+	minAbsence = 30 * time.Second
+)
+
+var (
+	dropTest      = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 3}
+	surgeTest     = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.7}
+	callRatioTest = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.7}
+)
+
+// examineTraffic tests the request rate. A sharp fall is harm, and a rise is an observation.
+func (d *detector) examineTraffic() {
+	symptom := Symptom{Service: d.findings.Service, Kind: Traffic, Signal: model.Traces, Unit: UnitPerSecond}
+	rates := d.fillRequestRates()
+	drop := d.Timeline.FindShift(rates, dropTest)
+	// A time without records, and the partial cell after it, is no baseline for a rise.
+	for cell := range rates {
+		if !d.isActive(cell) || cell > 0 && !d.isActive(cell-1) {
+			rates[cell] = changepoint.Sample{}
+		}
+	}
+	d.addObservation(symptom, d.Timeline.FindShift(rates, surgeTest))
+	if !drop.IsSignificant() || d.Timeline.GetDuration(drop.Cells) < minAbsence {
+		return
+	}
+	// Spans also stop when sampling changes or an exporter fails, so the other signals decide.
+	remainingShare, isKnown := d.measureOtherTraffic(&drop)
+	const minUnchangedShare = 0.7
+	if isKnown && remainingShare >= minUnchangedShare {
+		d.findings.MissingSpans = d.Timeline.GetTimes(drop.Cells)
+		return
+	}
+	symptom.Kind, symptom.IsProvisional = Throughput, !isKnown && d.Summary.Requests[drop.Cells.End-1].Count == 0
+	// Against a distant baseline, a lower rate that is not zero can be the time of day.
+	if drop.HasOnset || drop.Current == 0 {
+		d.addSymptom(symptom, drop, throughputSeverity)
+	}
+}
+
+// fillRequestRates returns the requests per second before sampling, from the first record of the service.
+func (d *detector) fillRequestRates() changepoint.Series {
+	samplingProbability := 1.0
+	return d.fillSeries(func(cell int) (float64, float64) {
+		requests := &d.Summary.Requests[cell]
+		// The silence of a whole service counts whatever its coverage, but only as a provisional symptom.
+		isSilent := d.Timeline.Cells[cell].Start >= d.findings.Extent.End
+		if !d.isDelivered(model.Traces, cell) && !isSilent || d.Timeline.Cells[cell].End <= d.findings.Extent.Start {
+			return 0, 0
+		}
+		if requests.Count > 0 {
+			samplingProbability = float64(requests.Count) / requests.GetAdjustedCount()
+		}
+		return float64(requests.Count), d.Timeline.GetSeconds(cell) * samplingProbability
+	})
+}
+
+// measureOtherTraffic returns the ratio of the request counters, or else the logs, during drop to their baseline. That is
+// unknown if the service has neither, or if it sends nothing at all during drop.
+func (d *detector) measureOtherTraffic(drop *changepoint.Shift) (remainingShare float64, isKnown bool) {
+	if d.findings.Extent.End <= d.Timeline.Cells[drop.Cells.First].End {
+		return 0, false
+	}
+	logs := d.fillSeries(func(cell int) (float64, float64) {
+		if !d.isDelivered(model.Logs, cell) || !d.isActive(cell) {
+			return 0, 0
+		}
+		return float64(d.Summary.Activity[cell].LogCount), d.Timeline.GetSeconds(cell)
+	})
+	// Logs that are much rarer than requests do not count them.
+	const minRateRatio = 0.1
+	for _, series := range [...]changepoint.Series{d.GetMetricTraffic(), logs} {
+		if series == nil {
+			continue
+		}
+		before, after := series.Sum(drop.BaselineCells), series.Sum(drop.Cells)
+		if before.GetLevel() > minRateRatio*drop.Baseline && after.Weight > 0 {
+			return after.GetLevel() / before.GetLevel(), true
+		}
+	}
+	return 0, false
+}
+
+// examineCallRatio tests the number of calls to one peer for each request.
+func (d *detector) examineCallRatio(symptom Symptom, cells []summary.SpanCell) {
+	symptom.Service, symptom.Kind, symptom.Unit = d.findings.Service, Traffic, UnitPerRequest
+	d.addObservation(symptom, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
+		return float64(cells[cell].Count), float64(d.Summary.Requests[cell].Count)
+	}), callRatioTest))
+}
+
+func (d *detector) addObservation(observation Symptom, shift changepoint.Shift) {
+	if shift.IsSignificant() {
+		observation.Shift = shift
+		d.findings.Observations = append(d.findings.Observations, observation)
+	}
+}

@@ -1,0 +1,71 @@
+package investigate
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
+	"github.com/epochstore/epochstore/internal/rollup"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// mapRollups returns the result of convert for the rollups of each service of task, in no particular order.
+func mapRollups[Element any](
+	ctx context.Context, r reader, task servicesTask, tables summary.Tables, convert func(*summary.Summary) Element,
+) (elements []Element, err error) {
+	var mutex sync.Mutex
+	request := rollup.Request{Services: task.Services, Partitions: task.Partitions, Grids: task.Layout.Grids, Tables: tables}
+	if task.Metric != "" {
+		request.Tables |= summary.Metrics | summary.OtherMetrics
+		request.MatchMetric = func(name string) bool { return name == task.Metric }
+	}
+	err = r.Rollups.Visit(ctx, r.snapshot, request, func(rollups *summary.Summary) error {
+		element := convert(rollups)
+		mutex.Lock()
+		defer mutex.Unlock()
+		elements = append(elements, element)
+		return nil
+	})
+	return elements, err
+}
+
+func findSymptoms(timeline *changepoint.Timeline, task servicesTask, rollups *summary.Summary) *detect.Findings {
+	input := detect.Input{
+		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service],
+		MetricSymptoms: metrics.FindSymptoms(timeline, rollups.Service, rollups.HealthMetrics),
+		GetMetricTraffic: func() changepoint.Series {
+			return metrics.FindTraffic(timeline, rollups.Service, rollups.HealthMetrics)
+		},
+	}
+	findings := detect.FindSymptoms(input)
+	for _, name := range metrics.ListPeers(rollups.HealthMetrics) {
+		if !slices.ContainsFunc(findings.Peers, func(peer summary.Peer) bool { return peer.Name == name }) {
+			findings.Peers = append(findings.Peers, summary.Peer{Name: name, Kind: semconv.PeerAddress})
+		}
+	}
+	return findings
+}
+
+func (r reader) examineHealth(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
+	timeline := task.Layout.buildTimeline()
+	return mapRollups(ctx, r, task, summary.Health, func(rollups *summary.Summary) *detect.Findings {
+		return findSymptoms(timeline, task, rollups)
+	})
+}
+
+func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
+	const tables = summary.Health | summary.Operations | summary.Templates | summary.Instances
+	timeline := task.Layout.buildTimeline()
+	return mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) *detect.Findings {
+		findings := findSymptoms(timeline, task, rollups)
+		findings.HasDetails = true
+		if harm := findings.FindWorstHarm(); harm != nil {
+			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, harm)
+		}
+		return findings
+	})
+}

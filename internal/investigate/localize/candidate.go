@@ -1,0 +1,199 @@
+package localize
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+)
+
+// Link is a symptom and the share of it that a Candidate accounts for.
+type Link struct {
+	*detect.Symptom
+	Share float64
+}
+
+func (l Link) getWeight() float64 { return getWeight(l.Symptom) * l.Share }
+
+// Candidate is a service or dependency at which symptoms originate.
+type Candidate struct {
+	Service string
+	// Links is sorted by descending weight. It includes the symptoms that other services inherit.
+	Links []Link
+	// Trails share the Origin that accounts for the most harm. They are empty if no trace leads to Service.
+	Trails []*Trail
+	Score  float64 // In (0, 1).
+}
+
+// IsProvisional reports whether all symptoms of c are.
+func (c *Candidate) IsProvisional() bool {
+	return !slices.ContainsFunc(c.Links, func(link Link) bool { return !link.IsProvisional })
+}
+
+// FindHost returns the host on which a symptom of the candidate's own service was found, or "".
+func (c *Candidate) FindHost() string {
+	for _, link := range c.Links {
+		if link.Service == c.Service && link.Host != "" {
+			return link.Host
+		}
+	}
+	return ""
+}
+
+// GetSymptom returns the symptom that shows the fault most directly.
+func (c *Candidate) GetSymptom() *detect.Symptom {
+	for _, trail := range c.Trails {
+		if trail.Symptom.Service == trail.Service {
+			return trail.Symptom
+		}
+	}
+	if len(c.Trails) > 0 {
+		return c.Trails[0].Symptom
+	}
+	return c.Links[max(0, slices.IndexFunc(c.Links, func(link Link) bool { return link.Service == c.Service }))].Symptom
+}
+
+// localizer assigns each symptom to its candidates.
+type localizer struct {
+	*Scope
+	candidates []*Candidate
+	// assignments has the candidate with the largest share of each symptom.
+	assignments map[*detect.Symptom]*Candidate
+}
+
+// FindCandidates returns the origins of all symptoms, by descending score. trails is the results of TraceSymptoms.
+func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
+	l := &localizer{Scope: s, assignments: map[*detect.Symptom]*Candidate{}}
+	for _, trail := range trails {
+		candidate := l.assignSymptom(trail.Symptom, l.findSuspect(trail, trails), trail.Share)
+		candidate.Trails = append(candidate.Trails, trail)
+	}
+	l.assignUntraced(slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool {
+		return l.assignments[symptom] != nil
+	}))
+	for _, candidate := range l.candidates {
+		slices.SortStableFunc(candidate.Links, func(left, right Link) int {
+			return cmp.Compare(right.getWeight(), left.getWeight())
+		})
+		candidate.keepMainOrigin()
+		candidate.Score = candidate.computeScore()
+	}
+	slices.SortStableFunc(l.candidates, func(left, right *Candidate) int { return cmp.Compare(right.Score, left.Score) })
+	return l.candidates
+}
+
+func (l *localizer) findCandidate(service string) *Candidate {
+	for _, candidate := range l.candidates {
+		if candidate.Service == service {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (l *localizer) assignSymptom(symptom *detect.Symptom, service string, share float64) *Candidate {
+	candidate := l.findCandidate(service)
+	if candidate == nil {
+		candidate = &Candidate{Service: service}
+		l.candidates = append(l.candidates, candidate)
+	}
+	candidate.Links = append(candidate.Links, Link{symptom, share})
+	l.assignments[symptom] = cmp.Or(l.assignments[symptom], candidate)
+	return candidate
+}
+
+// findSuspect returns the service or dependency that is responsible for the origin of trail.
+func (l *localizer) findSuspect(trail *Trail, trails []*Trail) string {
+	switch {
+	case trail.Type == OriginCall && countPartners(trails, trail.Service) > countPartners(trails, trail.Peer):
+		return trail.Service // The network of the end that several affected calls have in common.
+	case trail.Type == OriginCall, trail.Type == OriginDependency && trail.Peer != "":
+		return trail.Peer
+	case trail.Kind == detect.Failures && (trail.Type == OriginDependency || !l.recordsCalls(trail.Service)):
+		// No span names the callee, so a failure can be a call to one that has stopped.
+		if stopped := l.findStoppedCallee(trail); stopped != "" {
+			return stopped
+		}
+	}
+	return trail.Service
+}
+
+func (l *localizer) recordsCalls(service string) bool {
+	return l.Services[service] != nil && l.Services[service].HasCalls
+}
+
+// countPartners returns the number of services with which service has affected calls, in either direction.
+func countPartners(trails []*Trail, service string) int {
+	partners := map[string]bool{}
+	for _, trail := range trails {
+		if trail.Type == OriginCall && trail.Service == service {
+			partners[trail.Peer] = true
+		} else if trail.Type == OriginCall && trail.Peer == service {
+			partners[trail.Service] = true
+		}
+	}
+	return len(partners)
+}
+
+// findStoppedCallee returns the callee that no longer gets requests and that the baseline calls first, or "".
+func (l *localizer) findStoppedCallee(trail *Trail) (stopped string) {
+	counts := map[string]int{}
+	for _, span := range trail.Sample.Baseline {
+		if span.Service != trail.Service || !span.IsEntry {
+			continue
+		}
+		for _, child := range span.Children {
+			callee := cmp.Or(child.GetHandler(), child).Service
+			drop := l.FindSymptom(callee, trail.Symptom, detect.Throughput)
+			if callee != trail.Service && drop != nil && drop.Current < drop.Baseline/5 {
+				counts[callee]++
+				if counts[callee] > counts[stopped] {
+					stopped = callee
+				}
+				break
+			}
+		}
+	}
+	return stopped
+}
+
+// computeScore adds the worst harm, the other kinds of symptoms of the service itself, and the number of services
+// affected. Each term saturates, so agreement between signals outweighs the size of any one.
+func (c *Candidate) computeScore() float64 {
+	const supportWeight, reachWeight = 0.5, 0.15
+	type evidenceKind struct {
+		kind   detect.Kind
+		signal int
+	}
+	worst := c.Links[0]
+	isKindCounted := map[evidenceKind]bool{{worst.Kind, int(worst.Signal)}: true}
+	isServiceCounted := map[string]bool{worst.Service: true}
+	var support, reach float64
+	for _, link := range c.Links {
+		if kind := (evidenceKind{link.Kind, int(link.Signal)}); link.Service == c.Service && !isKindCounted[kind] {
+			isKindCounted[kind], support = true, support+link.getWeight()
+		}
+		if !isServiceCounted[link.Service] {
+			isServiceCounted[link.Service], reach = true, reach+link.getWeight()
+		}
+	}
+	return 1 - math.Exp(-2*(worst.getWeight()+supportWeight*math.Log1p(support)+reachWeight*math.Log1p(reach)))
+}
+
+// keepMainOrigin removes the trails of all but the origin with the most weight, and sorts the rest by weight.
+func (c *Candidate) keepMainOrigin() {
+	getTrailWeight := func(trail *Trail) float64 { return getWeight(trail.Symptom) * trail.Share }
+	var main Origin
+	weights := map[Origin]float64{}
+	for _, trail := range c.Trails {
+		weights[trail.Origin] += getTrailWeight(trail)
+		if weights[trail.Origin] > weights[main] {
+			main = trail.Origin
+		}
+	}
+	c.Trails = slices.DeleteFunc(c.Trails, func(trail *Trail) bool { return trail.Origin != main })
+	slices.SortStableFunc(c.Trails, func(left, right *Trail) int {
+		return cmp.Compare(getTrailWeight(right), getTrailWeight(left))
+	})
+}

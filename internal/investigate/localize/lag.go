@@ -1,0 +1,63 @@
+package localize
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// Delivery is the spans that sent and processed one message.
+type Delivery struct{ Producer, Consumer *callgraph.Span }
+
+// GetDelay returns the time for which the message waited, in nanoseconds.
+func (d Delivery) GetDelay() int64 { return max(0, d.Consumer.GetStart()-d.Producer.EndNanos) }
+
+// AddQueueDelay adds a symptom to service if its consumers start much later after their producers than in the baseline.
+// It also adds the producers' services as callers.
+func (s *Scope) AddQueueDelay(service string, consumers, producers []*callgraph.Span) {
+	// minDelay hides the skew between the clocks of both ends.
+	const minDelay, minRatio, margin, maxSeverity = 100 * time.Millisecond, 3, 2 * time.Second, 1
+	producersByReference := map[callgraph.Reference]*callgraph.Span{}
+	for _, producer := range producers {
+		producersByReference[producer.GetReference()] = producer
+	}
+	levels := make(changepoint.Series, len(s.Timeline.Cells))
+	var deliveries []Delivery
+	for _, consumer := range consumers {
+		producer := producersByReference[consumer.GetProducer()]
+		if producer == nil {
+			continue
+		}
+		s.Graph.AddCall(producer.Service, service)
+		deliveries = append(deliveries, Delivery{producer, consumer})
+		delay := max(Delivery{producer, consumer}.GetDelay(), int64(minDelay))
+		for cell, times := range s.Timeline.Cells {
+			if times.Contains(consumer.EndNanos) {
+				levels[cell].Sum += float64(summary.GetLevel(delay))
+				levels[cell].Weight++
+			}
+		}
+	}
+	shift := detect.FindDurationShift(s.Timeline, levels, 0, minRatio, margin)
+	if !shift.IsSignificant() {
+		return
+	}
+	slices.SortStableFunc(deliveries, func(left, right Delivery) int { return cmp.Compare(left.GetDelay(), right.GetDelay()) })
+	findMedian := func(cells changepoint.Interval) Delivery {
+		selected := slices.DeleteFunc(slices.Clone(deliveries), func(delivery Delivery) bool {
+			return !s.Timeline.GetTimes(cells).Contains(delivery.Consumer.EndNanos)
+		})
+		return selected[len(selected)/2]
+	}
+	s.Deliveries[service] = [2]Delivery{findMedian(shift.BaselineCells), findMedian(shift.Cells)}
+	s.Services[service].Symptoms = append(s.Services[service].Symptoms, detect.Symptom{
+		Shift: shift, Service: service, Kind: detect.Lag, Signal: model.Traces, Unit: detect.UnitMillis,
+		Severity: detect.ComputeSeverity(&shift, maxSeverity),
+	})
+}

@@ -1,0 +1,143 @@
+package localize
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Scope is the services of one investigation.
+type Scope struct {
+	Timeline *changepoint.Timeline
+	Root     string // The service of the request, or empty for the whole tenant.
+	Services map[string]*detect.Findings
+	Graph    callgraph.Graph
+	// Deliveries has a message of the baseline and one of the anomaly for each symptom of AddQueueDelay.
+	Deliveries map[string][2]Delivery
+}
+
+// SelectWindows returns the time from the onset of symptom, and the end of its baseline, in which a source of rate
+// records a second has about recordCount. Each lasts from a minute to an hour. A sample at the onset does not change as
+// the incident goes on, and a rollout still has the old version there.
+func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64) callgraph.Windows {
+	const minSeconds, maxSeconds = 60, 3600
+	length := model.FloorTime(int64(min(max(recordCount/rate, minSeconds), maxSeconds)*1e9), summary.BucketNanos)
+	baseline, current := symptom.BaselineCells, symptom.Cells
+	// The onset is somewhere inside a long cell, which can be on either side.
+	if current.End-current.First > 1 && s.Timeline.GetSeconds(current.First) > float64(length)/2e9 {
+		current.First++
+	}
+	if baseline.End-baseline.First > 3 && baseline.End == symptom.Cells.First {
+		baseline.End--
+	}
+	windows := callgraph.Windows{Baseline: s.Timeline.GetTimes(baseline), Current: s.Timeline.GetTimes(current)}
+	windows.Baseline.Start = max(windows.Baseline.Start, windows.Baseline.End-length)
+	windows.Current.End = min(windows.Current.End, windows.Current.Start+length)
+	return windows
+}
+
+// SumRates returns the records per second of services.
+func (s *Scope) SumRates(signal model.Signal, services ...string) (rate float64) {
+	for _, name := range services {
+		if service := s.Services[name]; service != nil {
+			rate += service.Rates[signal]
+		}
+	}
+	return rate
+}
+
+// ListServices returns the sorted keys of Services.
+func (s *Scope) ListServices() []string { return slices.Sorted(maps.Keys(s.Services)) }
+
+// ResolvePeer returns the service that peer stands for, or else its name.
+func (s *Scope) ResolvePeer(peer summary.Peer) string {
+	isService := func(name string) bool { return s.Services[name] != nil }
+	return cmp.Or(semconv.MatchService(peer.Name, peer.Kind, isService), s.Graph.FindHandler(peer.Name), peer.Name)
+}
+
+// ResolvePeerName is ResolvePeer for the peer of service that has the given name.
+func (s *Scope) ResolvePeerName(service, name string) string {
+	for _, peer := range s.Services[service].Peers {
+		if peer.Name == name {
+			return s.ResolvePeer(peer)
+		}
+	}
+	return s.ResolvePeer(summary.Peer{Name: name, Kind: semconv.PeerAddress})
+}
+
+// ConnectPeers adds the calls that the peer attributes of Services state.
+func (s *Scope) ConnectPeers() {
+	for name, service := range s.Services {
+		for _, peer := range service.Peers {
+			if peer.Name != "" {
+				s.Graph.AddCall(name, s.ResolvePeer(peer))
+			}
+		}
+	}
+}
+
+// ConnectLogMentions adds a call from each service without spans to the services that its error logs name.
+func (s *Scope) ConnectLogMentions() {
+	isSeparator := func(character rune) bool {
+		return !unicode.IsLetter(character) && !unicode.IsDigit(character) && character != '-' && character != '_'
+	}
+	for _, symptom := range s.ListSymptoms() {
+		if symptom.Kind != detect.ErrorLogs || s.SumRates(model.Traces, symptom.Service) > 0 {
+			continue
+		}
+		for word := range strings.FieldsFuncSeq(symptom.Name, isSeparator) {
+			if s.Services[word] != nil {
+				s.Graph.AddCall(symptom.Service, word)
+			}
+		}
+	}
+}
+
+// ListSymptoms returns the symptoms of all services, the most severe first and the provisional ones last.
+func (s *Scope) ListSymptoms() (symptoms []*detect.Symptom) {
+	for _, service := range s.Services {
+		for index := range service.Symptoms {
+			symptoms = append(symptoms, &service.Symptoms[index])
+		}
+	}
+	slices.SortStableFunc(symptoms, func(left, right *detect.Symptom) int {
+		return cmp.Or(cmp.Compare(getWeight(right), getWeight(left)), cmp.Compare(left.Service, right.Service))
+	})
+	return symptoms
+}
+
+func getWeight(symptom *detect.Symptom) float64 {
+	if symptom.IsProvisional {
+		return symptom.Severity / 2
+	}
+	return symptom.Severity
+}
+
+// FindSymptom returns the most severe symptom of service that coincides with other and has one of kinds, or nil.
+func (s *Scope) FindSymptom(service string, other *detect.Symptom, kinds ...detect.Kind) (worst *detect.Symptom) {
+	if s.Services[service] == nil {
+		return nil
+	}
+	for index := range s.Services[service].Symptoms {
+		symptom := &s.Services[service].Symptoms[index]
+		if slices.Contains(kinds, symptom.Kind) && Coincide(symptom, other) && (worst == nil || symptom.Severity > worst.Severity) {
+			worst = symptom
+		}
+	}
+	return worst
+}
+
+// Coincide reports whether two shifts share at least half of the cells of the shorter one.
+func Coincide(first, second *detect.Symptom) bool {
+	sharedCount := min(first.Cells.End, second.Cells.End) - max(first.Cells.First, second.Cells.First)
+	return 2*sharedCount >= min(first.Cells.End-first.Cells.First, second.Cells.End-second.Cells.First)
+}

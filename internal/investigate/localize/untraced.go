@@ -1,0 +1,132 @@
+package localize
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// assignUntraced assigns the symptoms that no trace has explained, which are sorted by descending severity. Lost
+// throughput comes last, because almost any other fault on its path accounts for it.
+func (l *localizer) assignUntraced(symptoms []*detect.Symptom) {
+	isVisited := map[*detect.Symptom]bool{}
+	for _, symptom := range symptoms {
+		if !isAbsence(symptom) && !symptom.IsProvisional {
+			l.assignHarm(symptom, isVisited)
+		}
+	}
+	for _, symptom := range symptoms {
+		if isAbsence(symptom) {
+			l.assignAbsence(symptom)
+		}
+	}
+}
+
+func isAbsence(symptom *detect.Symptom) bool {
+	return symptom.Kind == detect.Throughput || symptom.Kind == detect.MissingLogs
+}
+
+// assignHarm assigns symptom to the candidate of the symptom that explains it, or else to its own service or peer.
+func (l *localizer) assignHarm(symptom *detect.Symptom, isVisited map[*detect.Symptom]bool) *Candidate {
+	if l.assignments[symptom] != nil || isVisited[symptom] {
+		return l.assignments[symptom]
+	}
+	isVisited[symptom] = true
+	suspect, callees := symptom.Service, l.Graph.ListCallees(symptom.Service)
+	if symptom.Peer != "" {
+		suspect = l.ResolvePeerName(symptom.Service, symptom.Peer)
+		callees = []string{suspect}
+	}
+	if explanation := l.findExplanation(symptom, callees); explanation != nil {
+		if candidate := l.assignHarm(explanation, isVisited); candidate != nil {
+			suspect = candidate.Service
+		}
+	}
+	return l.assignSymptom(symptom, suspect, 1)
+}
+
+// findExplanation returns a traced symptom of the same service, or else the most severe symptom of its calls or of
+// callees that can produce symptom, or nil.
+func (l *localizer) findExplanation(symptom *detect.Symptom, callees []string) (best *detect.Symptom) {
+	var bestRank float64
+	for _, name := range append([]string{symptom.Service}, callees...) {
+		if l.Services[name] == nil {
+			continue
+		}
+		for index := range l.Services[name].Symptoms {
+			other := &l.Services[name].Symptoms[index]
+			rank := other.Severity
+			switch {
+			case other.IsProvisional || !Coincide(symptom, other) || !canExplain(other, symptom):
+				continue
+			case name != symptom.Service:
+			case symptom.Peer != "" && symptom.Peer != other.Peer:
+				continue
+			case other.Signal == model.Traces && symptom.Signal != model.Traces:
+				rank++
+			case !other.IsOutbound || symptom.IsOutbound:
+				continue
+			}
+			if rank > bestRank {
+				best, bestRank = other, rank
+			}
+		}
+	}
+	return best
+}
+
+// canExplain reports whether cause, in a callee or in the requests of the same service, can produce effect.
+func canExplain(cause, effect *detect.Symptom) bool {
+	switch effect.Kind {
+	case detect.Unavailable, detect.Restarts:
+		return false
+	case detect.Saturation:
+		// Slow calls fill pools and queues, but they use no CPU, memory or disk.
+		isOwn := slices.Contains([]semconv.ResourceKind{semconv.ResourceCPU, semconv.ResourceMemory, semconv.ResourceDisk},
+			effect.Resource)
+		return !isOwn && cause.Kind == detect.Latency
+	case detect.Latency:
+		return slices.Contains([]detect.Kind{detect.Latency, detect.Saturation, detect.Unavailable}, cause.Kind)
+	default:
+		return !isAbsence(cause) && cause.Kind != detect.Lag &&
+			(cause.Kind != detect.ErrorLogs || effect.Signal != model.Traces)
+	}
+}
+
+// assignAbsence assigns lost requests or log statements to a fault that the same callers run into. Without one, requests
+// are lost where they enter.
+func (l *localizer) assignAbsence(symptom *detect.Symptom) {
+	// An absence is weak evidence for a fault elsewhere.
+	const inheritedShare = 0.25
+	upstream := l.Graph.ListUpstream(symptom.Service)
+	var best *Candidate
+	var bestWeight float64
+	for _, candidate := range l.candidates {
+		for _, link := range candidate.Links {
+			canStop := !isAbsence(link.Symptom) && (symptom.Kind == detect.Throughput ||
+				link.Kind == detect.Failures || link.Kind == detect.Rejections)
+			if canStop && !link.IsProvisional && link.getWeight() > bestWeight && Coincide(link.Symptom, symptom) &&
+				slices.Contains(upstream, link.Service) {
+				best, bestWeight = candidate, link.getWeight()
+			}
+		}
+	}
+	switch own := l.findCandidate(symptom.Service); {
+	case own != nil && !own.IsProvisional():
+		l.assignSymptom(symptom, symptom.Service, 1)
+	case best != nil:
+		l.assignSymptom(symptom, best.Service, inheritedShare)
+	case symptom.Kind == detect.MissingLogs:
+		l.assignSymptom(symptom, symptom.Service, 1)
+	case !symptom.IsProvisional:
+		entry := symptom.Service
+		for _, caller := range upstream {
+			if l.FindSymptom(caller, symptom, detect.Throughput, detect.MissingLogs) != nil {
+				entry = caller
+			}
+		}
+		l.assignSymptom(symptom, entry, 1)
+	}
+}

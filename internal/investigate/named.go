@@ -1,0 +1,117 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// namedLookbackNanos limits the time before the current window in which raw records are matched with a symptom's filter.
+const namedLookbackNanos = hour
+
+func (a *analysis) getNamedFilter() []query.Filter {
+	if a.request.Symptom == nil {
+		return nil
+	}
+	return a.request.Symptom.Filter
+}
+
+func (s *NamedSymptom) getSignal() model.Signal {
+	switch {
+	case s.Metric != "":
+		return model.Metrics
+	case s.Signal != nil:
+		return *s.Signal
+	default:
+		return model.Traces
+	}
+}
+
+func (s *NamedSymptom) String() string {
+	conditions := make([]string, len(s.Filter))
+	for index, filter := range s.Filter {
+		conditions[index] = strings.TrimSpace(fmt.Sprintln(filter.Field, filter.Op, cmp.Or(fmt.Sprint(filter.Value), `""`)))
+	}
+	return s.Metric + strings.ReplaceAll(strings.Join(conditions, " and "), " <nil>", "")
+}
+
+// findNamedServices finds the services in scope whose current records have the fields or the metric of the symptom.
+func (a *analysis) findNamedServices(ctx context.Context) error {
+	named := a.request.Symptom
+	if named == nil || len(a.scope.Services) == 0 {
+		return nil
+	}
+	request := query.Request{
+		Signal: named.getSignal(), Filter: report.ListPopulationFilters("", named.Filter), GroupBy: []string{"service"},
+		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: named.Filter}}, Limit: query.MaxLimit,
+	}
+	if named.Metric != "" {
+		request.Filter = append(request.Filter, report.FilterEqual("name", named.Metric))
+	}
+	if !a.isFleetWide && len(a.scope.Services) <= maxDetailedServices {
+		request.Filter = append(request.Filter, filterIn("service", a.scope.ListServices()))
+	}
+	rows, err := a.queryRows(ctx, request, a.windows.current)
+	slices.SortStableFunc(rows, func(left, right query.Row) int { return cmp.Compare(right.Values[0], left.Values[0]) })
+	for _, row := range rows[:min(len(rows), smallScopeSize)] {
+		if name, _ := row.Group[0].(string); a.scope.Services[name] != nil {
+			a.namedServices = append(a.namedServices, name)
+		}
+	}
+	if len(a.namedServices) == 0 {
+		a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.", request.Signal, named))
+	}
+	return err
+}
+
+// examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields.
+func (a *analysis) examineNamedFilter(ctx context.Context) error {
+	filter, timeline := a.getNamedFilter(), a.scope.Timeline
+	if len(filter) == 0 || len(a.namedServices) == 0 {
+		return nil
+	}
+	request := query.Request{
+		Signal: a.request.Symptom.getSignal(), GroupBy: []string{"service"}, Limit: query.MaxLimit,
+		Filter:     append(report.ListPopulationFilters("", filter), filterIn("service", a.namedServices)),
+		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: filter}, {Op: query.OpCount}},
+	}
+	seriesByService, firstCell := map[any]changepoint.Series{}, 0
+	for _, name := range a.namedServices {
+		seriesByService[name] = make(changepoint.Series, len(timeline.Cells))
+	}
+	for _, grid := range a.layout.Grids {
+		times := grid.GetTimes()
+		if timeline.IsOpen {
+			times.Start = max(times.Start, model.FloorTime(a.windows.current.Start-namedLookbackNanos, summary.FiveMinuteNanos))
+		}
+		request.Step = time.Duration(grid.StepNanos).String()
+		rows, err := a.queryRows(ctx, request, times)
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			cell := firstCell + int((int64(row.Time)-grid.StartNanos)/grid.StepNanos)
+			seriesByService[row.Group[0]][cell] = changepoint.Sample{Sum: row.Values[0], Weight: row.Values[1]}
+		}
+		firstCell += grid.CellCount
+	}
+	for _, name := range a.namedServices {
+		if shift := timeline.FindShift(seriesByService[name], detect.NamedShareTest); shift.IsSignificant() {
+			a.scope.Services[name].Symptoms = append(a.scope.Services[name].Symptoms, detect.Symptom{
+				Shift: shift, Service: name, Kind: detect.Named, Signal: request.Signal, Name: a.request.Symptom.String(),
+				Unit: detect.UnitRatio, Severity: detect.ComputeSeverity(&shift, detect.NamedSeverity),
+			})
+		}
+	}
+	return nil
+}

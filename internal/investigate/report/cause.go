@@ -1,0 +1,336 @@
+package report
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// CausePlan is the evidence queries of one cause.
+type CausePlan struct {
+	Queries []*Query
+
+	scope     *localize.Scope
+	diagnosis *attribution.Diagnosis
+	named     []query.Filter
+	// impactSymptom is measured by impact, the fault itself by fault, and other signs of it by support.
+	impactSymptom  *detect.Symptom
+	impact         measurement
+	fault, support []measurement
+	example        *callgraph.Span
+	exampleQuery   *Query
+	logExamples    *Query
+}
+
+// PlanCause returns the queries for diagnosis. named is the filter of the request's symptom. Unless isDetailed, the
+// queries show only the fault itself.
+func PlanCause(scope *localize.Scope, diagnosis *attribution.Diagnosis, named []query.Filter, isDetailed bool) *CausePlan {
+	p := &CausePlan{scope: scope, diagnosis: diagnosis, named: named, impactSymptom: diagnosis.GetSymptom()}
+	planned := map[*detect.Symptom]measurement{}
+	planOnce := func(symptom *detect.Symptom) measurement {
+		if _, isPlanned := planned[symptom]; !isPlanned {
+			planned[symptom] = p.planSymptom(symptom)
+		}
+		return planned[symptom]
+	}
+	if len(diagnosis.Trails) > 0 {
+		p.planOrigin(diagnosis.Trails[0])
+	} else {
+		p.fault = []measurement{planOnce(diagnosis.GetSymptom())}
+	}
+	p.impact = p.fault[0]
+	if !isDetailed {
+		return p
+	}
+	p.impactSymptom = p.selectImpact()
+	p.impact = planOnce(p.impactSymptom)
+	if mechanism := diagnosis.Mechanism; mechanism != nil && mechanism.Name+string(mechanism.Kind) !=
+		diagnosis.GetSymptom().Name+string(diagnosis.GetSymptom().Kind) {
+		p.support = append(p.support, planOnce(mechanism))
+		if diagnosis.Separator == nil {
+			p.fault = append(p.support[:1:1], p.fault...)
+		}
+	}
+	for _, signal := range [...]model.Signal{model.Logs, model.Metrics} {
+		index := slices.IndexFunc(diagnosis.Links, func(link localize.Link) bool {
+			return link.Signal == signal && (link.Service == p.getObserver() || link.Service == diagnosis.Service)
+		})
+		if index >= 0 && (diagnosis.Mechanism == nil || diagnosis.Mechanism.Signal != signal) {
+			p.support = append(p.support, planOnce(diagnosis.Links[index].Symptom))
+		}
+	}
+	return p
+}
+
+// getObserver returns the service whose records show the fault.
+func (p *CausePlan) getObserver() string {
+	if len(p.diagnosis.Trails) > 0 {
+		return p.diagnosis.Trails[0].Service
+	}
+	return p.diagnosis.GetSymptom().Service
+}
+
+// planOrigin measures the spans at which the harm enters the traces.
+func (p *CausePlan) planOrigin(trail *localize.Trail) {
+	p.example = trail.GetExample()
+	spans := spanSelection{trail.Service, p.example.Name, !p.example.IsEntry, p.example.Peer, p.example}
+	p.fault = p.planSpans(spans, trail.Kind, p.selectWindows(p.diagnosis.GetSymptom(), trail.Service), p.diagnosis.Separator)
+	adjectives := map[detect.Kind]string{
+		detect.Failures: "failed", detect.Rejections: "rejected", detect.Latency: "slow", detect.Traffic: "repeated",
+	}
+	p.exampleQuery = p.addSpanQuery("One of the "+adjectives[trail.Kind]+" spans.", p.example)
+}
+
+// selectImpact returns the worst symptom of the investigated service, or else of the service furthest from the cause.
+// Harm to requests takes precedence over its other signs.
+func (p *CausePlan) selectImpact() *detect.Symptom {
+	getRank := func(link localize.Link) (rank float64) {
+		const requestRank, rootRank, minShare = 1000, 100, 0.5
+		if link.Service == p.scope.Root || link.Kind == detect.Named {
+			rank += rootRank
+		}
+		isRequestHarm := link.Signal == model.Traces && !link.IsOutbound || link.Kind == detect.Named
+		if isRequestHarm && link.Share >= minShare && !link.IsProvisional {
+			rank += requestRank
+		}
+		return rank + float64(len(p.scope.Graph.FindPath(link.Service, p.diagnosis.Candidate.Service)))
+	}
+	return slices.MaxFunc(p.diagnosis.Links, func(left, right localize.Link) int {
+		return cmp.Compare(getRank(left), getRank(right))
+	}).Symptom
+}
+
+// BuildCause returns the cause and its impact, once the queries have their rows.
+func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, err error) {
+	d, symptom := p.diagnosis, p.diagnosis.GetSymptom()
+	cause = Cause{
+		Service: d.Service, Kind: d.Kind, Attributes: listAttributes(d), Score: RoundFigure(d.Score), Path: p.findPath(),
+		Onset: model.Time(p.scope.Timeline.Cells[symptom.Cells.First].Start), IsAlreadyPresent: !symptom.HasOnset,
+		Detail: p.findDetail(), Events: p.listEvents(), Figures: []Figure{},
+	}
+	if p.example != nil {
+		cause.ExampleTraceID = p.example.GetTraceID()
+	}
+	since := " since "
+	if cause.IsAlreadyPresent {
+		since = ", already present at "
+	}
+	sentences := []string{p.describeFault() + since + formatClock(int64(cause.Onset)) + "."}
+	for index, measured := range slices.Concat(p.fault, []measurement{p.impact}, p.support) {
+		figure, clause := measured.evaluate()
+		if clause == "" || slices.Contains(cause.Figures, figure) {
+			continue
+		}
+		cause.Figures = append(cause.Figures, figure)
+		if index < len(p.fault) {
+			sentences = append(sentences, toSentence(clause))
+		}
+	}
+	if d.Zone != nil {
+		sentences = append(sentences, "It is the only host of the service with "+formatSeparator(d.Zone)+".")
+	}
+	cause.Summary = strings.Join(sentences, " ")
+	impact = Symptom{Service: p.impactSymptom.Service, Kind: p.impactSymptom.Kind, IsOngoing: p.impactSymptom.IsOngoing}
+	figure, clause := p.impact.evaluate()
+	impact.Figure, impact.Summary = figure, describeSymptom(p.impactSymptom)+"."
+	if clause != "" {
+		impact.Summary = toSentence(clause)
+	}
+	cause.headline = sentences[0]
+	cause.Evidence, err = p.listEvidence(snapshotID)
+	return cause, impact, err
+}
+
+func (p *CausePlan) listEvidence(snapshotID string) (evidence []Evidence, _ error) {
+	for _, q := range p.Queries {
+		if len(q.Rows) == 0 {
+			continue
+		}
+		request := q.Request
+		request.Snapshot = snapshotID
+		encodedRequest, err := json.Marshal(request)
+		if err != nil {
+			return nil, fmt.Errorf("encode an evidence query: %w", err)
+		}
+		rows, err := json.Marshal(q.Rows)
+		if err != nil {
+			return nil, fmt.Errorf("encode the rows of query=%s: %w", encodedRequest, err)
+		}
+		evidence = append(evidence, Evidence{request.Signal, q.summary, encodedRequest, rows})
+	}
+	return evidence, nil
+}
+
+const versionKey = "service.version"
+
+func listAttributes(d *attribution.Diagnosis) map[string]any {
+	switch {
+	case d.Separator != nil:
+		return map[string]any{d.Separator.Name: d.Separator.Values[0]}
+	case d.Rollout != nil:
+		return map[string]any{versionKey: d.Rollout.Version}
+	default:
+		return map[string]any{}
+	}
+}
+
+func formatValues(separator *attribution.Separator) string {
+	values := make([]string, len(separator.Values))
+	for index, value := range separator.Values {
+		values[index] = fmt.Sprint(value)
+	}
+	return strings.Join(values, " or ")
+}
+
+func formatSeparator(separator *attribution.Separator) string {
+	return separator.Name + "=" + formatValues(separator)
+}
+
+// harmPhrases completes "The service ...".
+var harmPhrases = map[detect.Kind]string{
+	detect.Failures: "fails requests", detect.Rejections: "rejects requests", detect.Latency: "is slow",
+	detect.Throughput: "handles fewer requests", detect.Lag: "falls behind its queue", detect.Unavailable: "is unavailable",
+	detect.Restarts: "restarts", detect.Saturation: "exhausts a resource", detect.ErrorLogs: "logs problems",
+	detect.MissingLogs: "skips a step that it used to log", detect.Named: "has the named symptom",
+	detect.Traffic: "gets more requests", detect.Usage: "uses more of a resource",
+}
+
+func describeSymptom(symptom *detect.Symptom) string {
+	text := symptom.Service + " " + harmPhrases[symptom.Kind]
+	switch {
+	case symptom.IsOutbound && symptom.Kind == detect.Traffic:
+		text = fmt.Sprintf("%s makes more calls per request to %s", symptom.Service, cmp.Or(symptom.Peer, "its callees"))
+	case symptom.IsOutbound:
+		text = fmt.Sprintf("%s %s for %s", cmp.Or(symptom.Peer, "A callee"), harmPhrases[symptom.Kind], symptom.Service)
+	}
+	if symptom.Signal == model.Metrics {
+		text += " (" + formatMetric(symptom) + ")"
+	}
+	return text
+}
+
+// describeFault returns the cause as a short clause.
+func (p *CausePlan) describeFault() string {
+	d := p.diagnosis
+	phrase, origin := harmPhrases[d.GetSymptom().Kind], localize.Origin{}
+	if len(d.Trails) > 0 {
+		phrase, origin = harmPhrases[d.Trails[0].Kind], d.Trails[0].Origin
+	}
+	peer := cmp.Or(origin.Peer, "a callee")
+	switch {
+	case origin.Type == localize.OriginTimeout && d.Kind == attribution.KindTraffic:
+		phrase = "abandons its calls to " + peer + " too early and repeats them"
+	case origin.Type == localize.OriginTimeout:
+		phrase = "abandons its calls to " + peer + " too early"
+	case origin.Type == localize.OriginRepeats:
+		phrase = "repeats its calls to " + peer
+	case d.Kind == attribution.KindTraffic && d.Mechanism != nil && d.Mechanism.Kind == detect.Traffic:
+		return describeSymptom(d.Mechanism)
+	case origin.Type == localize.OriginPool:
+		phrase = "waits for its own connection pool"
+	case d.Kind == attribution.KindResource:
+		phrase = "exhausts a resource (" + d.Mechanism.Name + ")"
+	case origin.Type != localize.OriginOwn && origin.Service == d.Service:
+		phrase += " in its calls to " + peer
+	case origin.Type == localize.OriginCall && d.Trails[0].Kind == detect.Latency:
+		phrase = "is slow to reach from " + origin.Service
+	case origin.Type == localize.OriginCall:
+		phrase = "gives no valid response to " + origin.Service
+	case origin.Service != "" && origin.Service != d.Service && d.Trails[0].Kind == detect.Rejections:
+		phrase = "sends requests that " + origin.Service + " rejects"
+	}
+	switch {
+	case d.Kind == attribution.KindRelease && d.Separator == nil:
+		return fmt.Sprintf("Version %s of %s %s", d.Rollout.Version, d.Service, phrase)
+	case d.Kind == attribution.KindRelease:
+		return fmt.Sprintf("Version %s of %s %s", formatValues(d.Separator), d.Service, phrase)
+	case d.Kind == attribution.KindHost:
+		return fmt.Sprintf("%s %s on host %s", d.Service, phrase, formatValues(d.Separator))
+	case d.Separator != nil:
+		return fmt.Sprintf("%s %s with %s", d.Service, phrase, formatSeparator(d.Separator))
+	case d.Kind == attribution.KindDependency:
+		return fmt.Sprintf("The dependency %s %s", d.Service, phrase)
+	default:
+		return d.Service + " " + phrase
+	}
+}
+
+// findDetail returns the error message or statement of the example span, or else the body of an example log record.
+func (p *CausePlan) findDetail() string {
+	const maxDetailRunes = 300
+	readMember := func(q *Query, names ...string) string {
+		var record map[string]any
+		if q == nil || len(q.Rows) == 0 || json.Unmarshal(q.Rows[0].JSON, &record) != nil {
+			return ""
+		}
+		for _, name := range names {
+			if text, isText := cmp.Or(record["attr."+name], record[name]).(string); isText {
+				return text
+			}
+		}
+		return ""
+	}
+	var message string
+	if p.example != nil && p.example.Outcome != semconv.OutcomeOK {
+		message = p.example.GetErrorMessage()
+	}
+	statement := readMember(p.exampleQuery, semconv.SpanKeys[semconv.FieldStatement]...)
+	return shortenText(cmp.Or(message, statement, readMember(p.logExamples, "body")), maxDetailRunes)
+}
+
+// findPath returns the services from the investigated one, or else from the impact, to the cause.
+func (p *CausePlan) findPath() []string {
+	service, observer := p.diagnosis.Service, p.getObserver()
+	for _, start := range [...]string{p.scope.Root, p.impactSymptom.Service} {
+		if path := p.scope.Graph.FindPath(start, observer); path != nil && !slices.Contains(path, service) {
+			return append(path, service)
+		}
+		if path := p.scope.Graph.FindPath(start, service); path != nil {
+			return path
+		}
+	}
+	return slices.Compact([]string{p.impactSymptom.Service, service})
+}
+
+func newEvent(scope *localize.Scope, symptom *detect.Symptom) Event {
+	times, text := scope.Timeline.GetTimes(symptom.Cells), describeSymptom(symptom)
+	if !symptom.IsOngoing {
+		text += ", until " + formatClock(times.End)
+	}
+	return Event{model.Time(times.Start), symptom.Service, text + "."}
+}
+
+// listEvents returns the rollouts of the cause, its mechanism, and the worst symptom of each of a few services.
+func (p *CausePlan) listEvents() (events []Event) {
+	const maxSymptoms = 6
+	isListed := map[string]bool{}
+	if service := p.scope.Services[p.diagnosis.Service]; service != nil {
+		for _, rollout := range service.Rollouts {
+			if rollout.HasOnset {
+				text := fmt.Sprintf("Version %s of %s appears.", rollout.Version, service.Service)
+				events = append(events, Event{model.Time(rollout.Times.Start), service.Service, text})
+			}
+		}
+	}
+	if p.diagnosis.Mechanism != nil {
+		events = append(events, newEvent(p.scope, p.diagnosis.Mechanism))
+	}
+	for _, link := range p.diagnosis.Links {
+		event := newEvent(p.scope, link.Symptom)
+		if !isListed[link.Service] && len(isListed) < maxSymptoms && !slices.Contains(events, event) {
+			isListed[link.Service], events = true, append(events, event)
+		}
+	}
+	slices.SortStableFunc(events, func(left, right Event) int { return cmp.Compare(left.Time, right.Time) })
+	return events
+}

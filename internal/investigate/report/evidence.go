@@ -1,0 +1,176 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+)
+
+const (
+	// evidenceRecordCount is about the number of records that one evidence query reads.
+	evidenceRecordCount = 10_000
+	maxEvidenceRows     = 200
+	exampleCount        = 3
+)
+
+// Query is an evidence query. The caller of PlanCause sets Rows.
+type Query struct {
+	Request query.Request
+	Rows    []query.Row
+	summary string
+}
+
+// getSeconds returns the length of the range of q.
+func (q *Query) getSeconds() float64 { return time.Duration(q.Request.End - q.Request.Start).Seconds() }
+
+// measurement is a Figure before its queries have run.
+type measurement struct {
+	figure            Figure
+	baseline, current *Query // baseline is nil if the symptom has none.
+	// computeLevel returns NaN if the rows do not determine the level.
+	computeLevel func(*Query) float64
+}
+
+// evaluate returns the figure and a clause that states it, which is empty if the current level is unknown.
+func (m *measurement) evaluate() (figure Figure, clause string) {
+	figure, baseline, current := m.figure, math.NaN(), m.computeLevel(m.current)
+	if m.baseline != nil {
+		baseline = m.computeLevel(m.baseline)
+	}
+	figure.Baseline, figure.Current = RoundFigure(baseline), RoundFigure(current)
+	if math.IsNaN(current) {
+		return figure, ""
+	}
+	return figure, figure.formatChange(!math.IsNaN(baseline))
+}
+
+// FilterEqual returns the filter field = value.
+func FilterEqual(field string, value any) query.Filter {
+	return query.Filter{Field: field, Op: query.OpEqual, Value: value}
+}
+
+var countRows = query.Aggregate{Op: query.OpCount}
+
+func (p *CausePlan) addQuery(text string, times model.TimeRange, request query.Request) *Query {
+	if times.IsEmpty() {
+		return nil
+	}
+	request.Start, request.End = model.Time(times.Start), model.Time(times.End)
+	request.Limit = cmp.Or(request.Limit, maxEvidenceRows)
+	p.Queries = append(p.Queries, &Query{Request: request, summary: text})
+	return p.Queries[len(p.Queries)-1]
+}
+
+// addComparison adds request for both windows. subject says what its rows are.
+func (p *CausePlan) addComparison(subject string, windows callgraph.Windows, request query.Request) measurement {
+	return measurement{
+		figure:   Figure{Signal: request.Signal},
+		current:  p.addQuery(subject+", during the anomaly.", windows.Current, request),
+		baseline: p.addQuery(subject+", in the baseline.", windows.Baseline, request),
+	}
+}
+
+func (p *CausePlan) selectWindows(symptom *detect.Symptom, service string) callgraph.Windows {
+	return p.scope.SelectWindows(symptom, p.scope.SumRates(symptom.Signal, service), evidenceRecordCount)
+}
+
+// planSymptom returns the measurement of symptom.
+func (p *CausePlan) planSymptom(symptom *detect.Symptom) measurement {
+	switch {
+	case symptom.Signal == model.Metrics:
+		return p.planMetric(symptom)
+	case symptom.Kind == detect.Named:
+		return p.planNamed(symptom)
+	case symptom.Signal == model.Logs:
+		return p.planLogs(symptom)
+	case symptom.Kind == detect.Lag:
+		return p.planQueueDelay(symptom.Service)
+	}
+	spans := spanSelection{service: symptom.Service, name: symptom.Name, isOutbound: symptom.IsOutbound}
+	for _, peer := range p.scope.Services[symptom.Service].Peers {
+		if peer.Name == symptom.Peer {
+			spans.peer = peer
+		}
+	}
+	for _, trail := range p.diagnosis.Trails {
+		if trail.Symptom == symptom {
+			spans.example = trail.Request
+		}
+	}
+	if symptom.Unit == detect.UnitPerRequest {
+		return p.planCallRatio(spans, p.selectWindows(symptom, symptom.Service))
+	}
+	return p.planSpans(spans, symptom.Kind, p.selectWindows(symptom, symptom.Service), nil)[0]
+}
+
+// FilterRecords selects, among the records of its service, those that a symptom of logs or a named one counts.
+func FilterRecords(symptom *detect.Symptom, named []query.Filter) []query.Filter {
+	switch {
+	case symptom.Kind == detect.Named:
+		return named
+	case symptom.Name == "":
+		return []query.Filter{{Field: "severity", Op: query.OpGreaterOrEqual, Value: "error"}}
+	default:
+		return []query.Filter{FilterEqual("template", symptom.Name)}
+	}
+}
+
+func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
+	const maxTemplateRunes = 80
+	name, windows := symptom.Service+" error logs", p.selectWindows(symptom, symptom.Service)
+	if symptom.Name != "" {
+		name = fmt.Sprintf("%s logs %q", symptom.Service, shortenText(symptom.Name, maxTemplateRunes))
+	}
+	filters := append([]query.Filter{FilterEqual("service", symptom.Service)}, FilterRecords(symptom, nil)...)
+	request := query.Request{Signal: model.Logs, Filter: filters, Aggregates: []query.Aggregate{countRows}}
+	if separator := p.diagnosis.Separator; separator != nil && separator.IsResource && separator.Service == symptom.Service {
+		request.GroupBy = []string{separator.GetField()}
+	}
+	compared := p.addComparison("Count of "+name, windows, request)
+	compared.figure.Name, compared.figure.Unit = "rate of "+name, detect.UnitPerSecond
+	compared.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / q.getSeconds() }
+	examples := query.Request{Signal: model.Logs, Filter: filters, Limit: exampleCount}
+	if symptom.Kind == detect.MissingLogs {
+		p.addQuery("Example log records from the baseline.", windows.Baseline, examples)
+	} else {
+		p.logExamples = p.addQuery("Example log records.", windows.Current, examples)
+	}
+	return compared
+}
+
+func (p *CausePlan) planNamed(symptom *detect.Symptom) measurement {
+	request := query.Request{
+		Signal: symptom.Signal, Filter: ListPopulationFilters(symptom.Service, p.named),
+		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: p.named}, countRows},
+	}
+	if separator := p.diagnosis.Separator; separator != nil && separator.Service == symptom.Service {
+		affected := listGroups(separator)[0].filters
+		request.Aggregates = append(request.Aggregates, query.Aggregate{Op: query.OpCount, Filter: slices.Concat(p.named, affected)},
+			query.Aggregate{Op: query.OpCount, Filter: affected})
+	}
+	compared := p.addComparison("Count of the records with the symptom and of all; then the same for those of the cause",
+		p.selectWindows(symptom, symptom.Service), request)
+	compared.figure.Name, compared.figure.Unit = "share of "+symptom.Service+" records with "+symptom.Name, detect.UnitRatio
+	compared.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }
+	return compared
+}
+
+// ListPopulationFilters selects the records of service, or of any if it is empty, that have the fields of named.
+func ListPopulationFilters(service string, named []query.Filter) (filters []query.Filter) {
+	if service != "" {
+		filters = append(filters, FilterEqual("service", service))
+	}
+	for _, filter := range named {
+		if filter.Op != query.OpExists && filter.Value != nil {
+			filters = append(filters, query.Filter{Field: filter.Field, Op: query.OpExists})
+		}
+	}
+	return filters
+}

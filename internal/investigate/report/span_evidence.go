@@ -1,0 +1,223 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// spanSelection is the requests or calls of a service.
+type spanSelection struct {
+	service, name string
+	isOutbound    bool
+	peer          summary.Peer
+	example       *callgraph.Span // Optional. It tells the span kind and the attribute keys.
+}
+
+func (s spanSelection) String() string {
+	text := s.service + " requests"
+	if s.isOutbound {
+		text = s.service + " calls"
+	}
+	if s.peer.Name != "" {
+		text += " to " + s.peer.Name
+	}
+	if s.name != "" {
+		text += " (" + s.name + ")"
+	}
+	return text
+}
+
+func (s spanSelection) listFilters() []query.Filter {
+	kinds := []string{"server", "consumer", "unspecified"}
+	if s.isOutbound {
+		kinds = []string{"client", "producer", "unspecified"}
+	}
+	if s.example != nil && uint64(s.example.Kind) < uint64(len(semconv.SpanKindNames)) {
+		kinds = []string{semconv.SpanKindNames[s.example.Kind]}
+	}
+	filters := []query.Filter{FilterEqual("service", s.service), {Field: "kind", Op: query.OpIn, Value: kinds}}
+	if mask := regexp.QuoteMeta(summary.NameMask); strings.Contains(s.name, summary.NameMask) {
+		pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(strings.ToValidUTF8(s.name, "")), mask, ".+") + "$"
+		filters = append(filters, query.Filter{Field: "name", Op: query.OpRegex, Value: pattern})
+	} else if s.name != "" {
+		filters = append(filters, FilterEqual("name", s.name))
+	}
+	if s.example != nil && s.peer.Name != "" {
+		if key, _ := s.example.FindField(s.peer.Field); key != "" {
+			filters = append(filters, FilterEqual("attr."+key, s.peer.Name))
+		}
+	}
+	return filters
+}
+
+// listStatusFields returns the fields that decide the outcome: the status, the HTTP status and the gRPC code.
+func (s spanSelection) listStatusFields() []string {
+	fields := []string{"status"}
+	for _, field := range [...]semconv.SpanField{semconv.FieldHTTPStatus, semconv.FieldRPCStatus} {
+		keys := semconv.SpanKeys[field]
+		if s.example != nil {
+			key, _ := s.example.FindField(field)
+			keys = strings.Fields(key)
+		}
+		for _, key := range keys {
+			fields = append(fields, "attr."+key)
+		}
+	}
+	return fields
+}
+
+func getRowOutcome(fields []string, row query.Row) semconv.Outcome {
+	var status, httpStatus, grpcCode int64
+	for index, value := range row.Group {
+		switch text, key := fmt.Sprint(value), strings.TrimPrefix(fields[index], "attr."); {
+		case index == 0:
+			status, _ = semconv.ParseStatusCode(text)
+		case slices.Contains(semconv.SpanKeys[semconv.FieldHTTPStatus], key):
+			httpStatus = cmp.Or(httpStatus, semconv.ParseHTTPStatus([]byte(text)))
+		default:
+			grpcCode = cmp.Or(grpcCode, semconv.ParseGRPCCode([]byte(text)))
+		}
+	}
+	return semconv.GetOutcome(status, httpStatus, grpcCode)
+}
+
+// recordGroup is the records on one side of a separator.
+type recordGroup struct {
+	suffix  string
+	filters []query.Filter
+}
+
+// listGroups returns the affected records and the others or, if a query cannot select those, all records.
+func listGroups(separator *attribution.Separator) []recordGroup {
+	if separator == nil || separator.IsIndirect {
+		return []recordGroup{{}}
+	}
+	field, others := separator.GetField(), recordGroup{suffix: " with any other " + separator.Name}
+	for _, value := range separator.Values {
+		others.filters = append(others.filters, query.Filter{Field: field, Op: query.OpNotEqual, Value: value})
+	}
+	affected := []query.Filter{{Field: field, Op: query.OpIn, Value: separator.Values}}
+	return []recordGroup{{" with " + formatSeparator(separator), affected}, others}
+}
+
+func describeGroups(groups []recordGroup) string {
+	if len(groups) == 1 {
+		return ""
+	}
+	return groups[0].suffix + ", and then" + groups[1].suffix
+}
+
+func sumColumn(q *Query, column int) (total float64) {
+	for _, row := range q.Rows {
+		total += row.Values[column]
+	}
+	return total
+}
+
+// planSpans returns one measurement for each of listGroups(separator).
+func (p *CausePlan) planSpans(
+	spans spanSelection, kind detect.Kind, windows callgraph.Windows, separator *attribution.Separator,
+) (measurements []measurement) {
+	if spans.example == nil {
+		spans.peer = summary.Peer{} // Its attribute key is unknown.
+	}
+	request, groups := query.Request{Signal: model.Traces, Filter: spans.listFilters()}, listGroups(separator)
+	for _, group := range groups {
+		request.Aggregates = append(request.Aggregates, query.Aggregate{Op: query.OpCount, Filter: group.filters},
+			query.Aggregate{Op: query.OpAvg, Field: "duration_ns", Filter: group.filters})
+	}
+	name, unit, outcome := "rate of ", detect.UnitPerSecond, semconv.OutcomeOK
+	switch kind {
+	case detect.Failures:
+		name, unit, outcome = "share of failed ", detect.UnitRatio, semconv.OutcomeFailed
+	case detect.Rejections:
+		name, unit, outcome = "share of rejected ", detect.UnitRatio, semconv.OutcomeRejected
+	case detect.Latency:
+		name, unit = "mean duration of ", detect.UnitMillis
+	}
+	if outcome != semconv.OutcomeOK {
+		request.GroupBy = spans.listStatusFields()
+	}
+	compared := p.addComparison("Count and mean nanoseconds of "+spans.String()+describeGroups(groups), windows, request)
+	for index, group := range groups {
+		compared.figure.Name, compared.figure.Unit = name+spans.String()+group.suffix, unit
+		compared.computeLevel = func(q *Query) float64 {
+			switch unit {
+			case detect.UnitMillis:
+				return sumColumn(q, 2*index+1) / float64(time.Millisecond)
+			case detect.UnitPerSecond:
+				return sumColumn(q, 2*index) / q.getSeconds()
+			}
+			var badCount float64
+			for _, row := range q.Rows {
+				if getRowOutcome(request.GroupBy, row) == outcome {
+					badCount += row.Values[2*index]
+				}
+			}
+			return badCount / sumColumn(q, 2*index)
+		}
+		measurements = append(measurements, compared)
+	}
+	return measurements
+}
+
+// planCallRatio counts all calls of the service, because the attribute key of the peer is unknown.
+func (p *CausePlan) planCallRatio(calls spanSelection, windows callgraph.Windows) measurement {
+	requests := spanSelection{service: calls.service}.listFilters()
+	compared := p.addComparison("Count of the calls and of the requests of "+calls.service, windows, query.Request{
+		Signal: model.Traces, Filter: requests[:1],
+		Aggregates: []query.Aggregate{
+			{Op: query.OpCount, Filter: calls.listFilters()[1:]}, {Op: query.OpCount, Filter: requests[1:]},
+		},
+	})
+	compared.figure.Name, compared.figure.Unit = "number of "+calls.service+" calls", detect.UnitPerRequest
+	compared.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }
+	return compared
+}
+
+// addSpanQuery adds a query for spans, which are sorted by end time.
+func (p *CausePlan) addSpanQuery(text string, spans ...*callgraph.Span) *Query {
+	var services, traceIDs, spanIDs []string
+	var times model.TimeRange
+	for _, span := range spans {
+		services, traceIDs = append(services, span.Service), append(traceIDs, span.GetTraceID())
+		spanIDs = append(spanIDs, fmt.Sprintf("%016x", uint64(span.GetReference().SpanID)))
+		times = times.Union(model.TimeRange{Start: span.EndNanos, End: span.EndNanos + 1})
+	}
+	request := query.Request{Signal: model.Traces, Limit: exampleCount}
+	request.Filter = []query.Filter{{Field: "service", Op: query.OpIn, Value: services}}
+	if !slices.Contains(traceIDs, "") {
+		request.Filter = append(request.Filter, query.Filter{Field: "trace_id", Op: query.OpIn, Value: traceIDs},
+			query.Filter{Field: "span_id", Op: query.OpIn, Value: spanIDs})
+	}
+	return p.addQuery(text, times, request)
+}
+
+func (p *CausePlan) planQueueDelay(service string) measurement {
+	const subject = "The producer and the consumer of a message with the median delay"
+	deliveries, queries := p.scope.Deliveries[service], map[*Query]localize.Delivery{}
+	addDelivery := func(text string, delivery localize.Delivery) *Query {
+		added := p.addSpanQuery(subject+text, delivery.Producer, delivery.Consumer)
+		queries[added] = delivery
+		return added
+	}
+	p.example = cmp.Or(p.example, deliveries[1].Consumer)
+	return measurement{
+		figure:  Figure{Signal: model.Traces, Name: "queue delay of messages to " + service, Unit: detect.UnitMillis},
+		current: addDelivery(", during the anomaly.", deliveries[1]), baseline: addDelivery(", in the baseline.", deliveries[0]),
+		computeLevel: func(q *Query) float64 { return float64(queries[q].GetDelay()) / float64(time.Millisecond) },
+	}
+}

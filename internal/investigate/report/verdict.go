@@ -1,0 +1,226 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// maxListLength limits the lists of a Result that the API does not require to be complete.
+const maxListLength = 30
+
+// Analysis is what an investigation has found.
+type Analysis struct {
+	SnapshotID        string
+	Scope             *localize.Scope
+	Current, Baseline model.TimeRange
+	// IsCurrentChosen means that the request had no current window.
+	IsCurrentChosen bool
+	Coverage        []coverage.Coverage
+	Plans           []*CausePlan // In rank order, with the rows of their queries.
+	// Unexplained is harm without a cause in the covered data, and Ended is harm that was over before the request.
+	Unexplained, Ended []*detect.Symptom
+	// Notes are gaps that permit the verdict no_anomaly, and Omissions are gaps that do not.
+	Notes, Omissions []string
+}
+
+// BuildResult returns the result of a, without an ID.
+func (a *Analysis) BuildResult() (*Result, error) {
+	result := &Result{
+		Snapshot: a.SnapshotID, Service: a.Scope.Root, Current: NewWindow(a.Current), Baseline: NewWindow(a.Baseline),
+		Symptoms: []Symptom{}, Causes: []Cause{}, Coverage: a.listIncompleteCoverage(), RuledOut: a.listRuledOut(),
+		Observations: a.listObservations(), ScopeServiceCount: len(a.Scope.Services),
+	}
+	for _, plan := range a.Plans {
+		cause, impact, err := plan.BuildCause(a.SnapshotID)
+		if err != nil {
+			return nil, err
+		}
+		if len(cause.Evidence) == 0 {
+			a.Unexplained = append(a.Unexplained, plan.impactSymptom)
+			continue
+		}
+		cause.Rank, impact.CauseRank = len(result.Causes)+1, len(result.Causes)+1
+		result.Causes, result.Symptoms = append(result.Causes, cause), append(result.Symptoms, impact)
+	}
+	result.Gaps = a.listGaps(result.Coverage)
+	result.Verdict, result.Summary = a.conclude(result)
+	return result, nil
+}
+
+func (a *Analysis) listIncompleteCoverage() []Coverage {
+	entries := []Coverage{}
+	for _, covered := range a.Coverage {
+		if covered.Complete {
+			continue
+		}
+		entry := Coverage{
+			Service: covered.Service, Signal: covered.Signal, Status: covered.Status.String(), LaggingSources: []string{},
+			CoveredThrough: model.Time(covered.CoveredThrough),
+			LagSeconds:     RoundFigure(max(0, float64(a.Current.End)-float64(covered.CoveredThrough)) / float64(time.Second)),
+		}
+		for _, source := range slices.Concat(covered.Lagging, covered.Silent, covered.NotYetDue) {
+			entry.LaggingSources = append(entry.LaggingSources, source.Source)
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// listGaps returns a sentence for each thing that the investigation could not see.
+func (a *Analysis) listGaps(incomplete []Coverage) []string {
+	gaps, dueTime := append([]string{}, slices.Concat(a.Omissions, a.Notes)...), model.Time(a.Current.End)
+	for _, entry := range incomplete {
+		if entry.Status == coverage.StatusNotYetDue.String() {
+			dueTime = min(dueTime, entry.CoveredThrough)
+			continue
+		}
+		reason := "a shard has not reported since"
+		if len(entry.LaggingSources) > 0 {
+			reason = "waiting for " + formatList(entry.LaggingSources)
+		}
+		gaps = append(gaps, fmt.Sprintf("The %s of %s are covered only through %s, %s s before the end of the window (%s).",
+			entry.Signal, entry.Service, formatClock(int64(entry.CoveredThrough)), formatQuantity(entry.LagSeconds, ""), reason))
+	}
+	if int64(dueTime) < a.Current.End {
+		gaps = append(gaps, fmt.Sprintf("Records after %s were searched, but more of them can still arrive.",
+			formatClock(int64(dueTime))))
+	}
+	for _, name := range a.Scope.ListServices() {
+		service := a.Scope.Services[name]
+		for _, signal := range model.Signals {
+			hasBaseline, hasCurrent := service.BaselineRecords[signal] > 0, service.CurrentRecords[signal] > 0
+			if hasBaseline && !hasCurrent && signal != model.Logs {
+				gaps = append(gaps, fmt.Sprintf("%s has no %s in the current window.", name, signal))
+			} else if hasCurrent && !hasBaseline && signal != model.Logs {
+				gaps = append(gaps, fmt.Sprintf("%s has no %s in the baseline.", name, signal))
+			}
+		}
+		if !service.MissingSpans.IsEmpty() && service.CurrentRecords[model.Traces] > 0 {
+			gaps = append(gaps, fmt.Sprintf("Most spans of %s are missing from %s, although its other signals go on.",
+				name, formatClock(service.MissingSpans.Start)))
+		}
+	}
+	if len(gaps) > maxListLength {
+		gaps = append(gaps[:maxListLength], fmt.Sprintf("%d more gaps are not listed.", len(gaps)-maxListLength))
+	}
+	return gaps
+}
+
+// listRuledOut returns the recent rollouts that are not causes, and the services that only inherit harm.
+func (a *Analysis) listRuledOut() []RuledOut {
+	causes, origins := map[string]*attribution.Diagnosis{}, map[string]string{}
+	for _, plan := range slices.Backward(a.Plans) {
+		causes[plan.diagnosis.Service] = plan.diagnosis
+		for _, link := range plan.diagnosis.Links {
+			origins[link.Service] = plan.diagnosis.Service
+		}
+	}
+	releases, inherited := []RuledOut{}, []RuledOut{}
+	for _, name := range a.Scope.ListServices() {
+		reason := "the data that has arrived shows no harm from it"
+		if causes[name] != nil {
+			reason = "the fault is not confined to this version, or did not start with it"
+		} else if origins[name] != "" {
+			reason = "the service inherits its symptoms from " + origins[name]
+			inherited = append(inherited, RuledOut{Service: name, Kind: attribution.KindService, Reason: toSentence(reason)})
+		}
+		for _, rollout := range a.Scope.Services[name].Rollouts {
+			isCause := causes[name] != nil && causes[name].Kind == attribution.KindRelease
+			if !isCause && rollout.Times.End > a.Baseline.Start {
+				releases = append(releases, RuledOut{
+					name, attribution.KindRelease, map[string]any{versionKey: rollout.Version},
+					fmt.Sprintf("Version %s appeared by %s, but %s.", rollout.Version, formatClock(rollout.Times.End), reason),
+				})
+			}
+		}
+	}
+	return append(releases, inherited...)[:min(len(releases)+len(inherited), maxListLength)]
+}
+
+func (a *Analysis) listObservations() []Event {
+	events := []Event{}
+	for _, symptom := range a.Ended {
+		events = append(events, newEvent(a.Scope, symptom))
+	}
+	for _, name := range a.Scope.ListServices() {
+		for _, change := range slices.Concat(a.Scope.Services[name].Observations, a.Scope.Services[name].Mechanisms) {
+			if change.Kind == detect.Traffic || change.Kind == detect.Usage {
+				events = append(events, newEvent(a.Scope, &change))
+			}
+		}
+	}
+	events = events[:min(len(events), maxListLength)]
+	slices.SortFunc(events, func(left, right Event) int {
+		return cmp.Or(cmp.Compare(left.Time, right.Time), cmp.Compare(left.Summary, right.Summary))
+	})
+	return slices.Compact(events)
+}
+
+// conclude returns the verdict and its summary. It ends a chosen window without an anomaly where coverage ends.
+func (a *Analysis) conclude(result *Result) (Verdict, string) {
+	if len(result.Causes) > 0 {
+		return VerdictCauseFound, result.Symptoms[0].Summary + " " + result.Causes[0].headline
+	}
+	if obstacle := a.findObstacle(); obstacle != "" {
+		return VerdictInconclusive, obstacle
+	}
+	summary := fmt.Sprintf("No harm in the %d services in scope", len(a.Scope.Services))
+	coveredThrough := result.Current.End
+	for _, entry := range result.Coverage {
+		if !a.IsCurrentChosen || entry.Status != coverage.StatusNotYetDue.String() ||
+			entry.CoveredThrough <= result.Current.Start {
+			return VerdictInconclusive, fmt.Sprintf(
+				"No harm was found, but %d signals in scope have not covered the window. Run again once they have.",
+				len(result.Coverage))
+		}
+		coveredThrough = min(coveredThrough, entry.CoveredThrough)
+	}
+	if coveredThrough < result.Current.End {
+		summary += fmt.Sprintf(" through %s, where coverage ends. The newer data that has arrived shows none either.",
+			formatClock(int64(coveredThrough)))
+	} else {
+		summary += ", whose sources have all covered the window."
+	}
+	if len(a.Ended) > 0 {
+		summary += " Earlier, " + newEvent(a.Scope, a.Ended[0]).Summary
+	}
+	result.Current.End, result.Coverage = coveredThrough, []Coverage{}
+	return VerdictNoAnomaly, summary
+}
+
+// findObstacle returns the reason, other than coverage, for which the absence of a cause proves nothing, or "".
+func (a *Analysis) findObstacle() string {
+	if len(a.Unexplained) > 0 {
+		event := newEvent(a.Scope, a.Unexplained[0])
+		return fmt.Sprintf("From %s, %s No cause has evidence in the covered data.", formatClock(int64(event.Time)), event.Summary)
+	}
+	if root := a.Scope.Services[a.Scope.Root]; a.Scope.Root != "" && (root == nil || root.Extent.IsEmpty()) {
+		return fmt.Sprintf("No record of either window has the service name %q.", a.Scope.Root)
+	}
+	isComparable, hasMissingSpans := false, false
+	for name, service := range a.Scope.Services {
+		hasMissingSpans = hasMissingSpans || !service.MissingSpans.IsEmpty()
+		for _, signal := range model.Signals {
+			hasBoth := service.BaselineRecords[signal] > 0 && service.CurrentRecords[signal] > 0
+			isComparable = isComparable || hasBoth && (a.Scope.Root == "" || name == a.Scope.Root)
+		}
+	}
+	switch {
+	case !isComparable:
+		return "The windows cannot be compared, because no signal has data in both."
+	case hasMissingSpans:
+		return "No harm was found, but traces in scope are missing from part of the window."
+	case len(a.Omissions) > 0:
+		return "No harm was found, but not everything was examined. " + a.Omissions[0]
+	default:
+		return ""
+	}
+}

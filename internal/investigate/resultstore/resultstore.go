@@ -1,0 +1,207 @@
+// Package resultstore keeps the results of investigations in the shard logs, where any node can read them.
+package resultstore
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+)
+
+// A result is one log record of an internal tenant. docs/formats/investigation-record.md describes it.
+const (
+	storeTenantPrefix = ingest.InternalTenantPrefix + "investigations/"
+	recordVersion     = 1
+	keyAttribute      = "key"
+	entryAttribute    = "entry"
+	// sourceCount spreads the records of a tenant over the shards without creating a stream for each.
+	sourceCount = 8
+	keyBytes    = 16
+	// commitTimeout bounds the wait for an epoch that includes a record.
+	commitTimeout = 10 * time.Second
+	// DefaultListLimit is the number of entries that List returns for a limit of zero.
+	DefaultListLimit = 100
+	maxListLimit     = 1000
+)
+
+// Snapshots is the part of control.Client that a Store uses.
+type Snapshots interface {
+	ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
+	WaitForCommits(ctx context.Context, positions []model.LogPosition) error
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	Snapshots Snapshots
+	Queries   *query.Engine
+	// Write is ingest.Service.Write.
+	Write func(ctx context.Context, request ingest.Request) (ingest.Result, error)
+}
+
+// emptyIDPrefix starts the JSON of a Result without an ID.
+const emptyIDPrefix = `{"id":""`
+
+func insertID(encoded []byte, id string) json.RawMessage {
+	return append([]byte(`{"id":"`+id+`"`), encoded[len(emptyIDPrefix):]...)
+}
+
+// Put commits result to a shard log and returns its JSON. The ID is the record's key, which starts with its
+// time, and the commit token, so that any node can wait for the record and read it without a search.
+func (s *Store) Put(ctx context.Context, tenant string, result *report.Result) (json.RawMessage, error) {
+	encoded, err := json.Marshal(result)
+	if err != nil {
+		return nil, fmt.Errorf("encode the result: %w", err)
+	}
+	createdAt := time.Now().UnixNano()
+	var keyBuffer [keyBytes]byte
+	binary.BigEndian.PutUint64(keyBuffer[:], uint64(createdAt))
+	rand.Read(keyBuffer[8:])
+	key := hex.EncodeToString(keyBuffer[:])
+	entry, err := json.Marshal(report.ListEntry{
+		ID: key, CreatedAt: model.Time(createdAt), Service: result.Service, Current: result.Current,
+		Verdict: result.Verdict, Summary: result.Summary,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("encode the list entry: %w", err)
+	}
+	newAttribute := func(key, value string) *commonpb.KeyValue {
+		return &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: value}}}
+	}
+	body, err := proto.Marshal(&logspb.LogsData{ResourceLogs: []*logspb.ResourceLogs{{ScopeLogs: []*logspb.ScopeLogs{{LogRecords: []*logspb.LogRecord{{
+		TimeUnixNano: uint64(createdAt),
+		Body:         &commonpb.AnyValue{Value: &commonpb.AnyValue_BytesValue{BytesValue: append([]byte{recordVersion}, s2.Encode(nil, encoded)...)}},
+		Attributes:   []*commonpb.KeyValue{newAttribute(keyAttribute, key), newAttribute(entryAttribute, string(entry))},
+	}}}}}}})
+	if err != nil {
+		return nil, fmt.Errorf("encode the record: %w", err)
+	}
+	written, err := s.writeRecord(ctx, ingest.Request{
+		Tenant: storeTenantPrefix + tenant, Signal: model.Logs, Body: body, BatchID: key,
+		Source: fmt.Sprint("results-", keyBuffer[keyBytes-1]%sourceCount),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("store the result: %w", err)
+	}
+	return insertID(encoded, key+"-"+model.FormatCommitToken(written.Position)), nil
+}
+
+// writeRecord retries a transient failure, such as a leader election, since the batch ID makes that safe.
+func (s *Store) writeRecord(ctx context.Context, request ingest.Request) (ingest.Result, error) {
+	const retryInterval = 100 * time.Millisecond
+	deadline := time.Now().Add(commitTimeout)
+	for {
+		written, err := s.Write(ctx, request)
+		if err == nil && written.RejectedCount > 0 {
+			return written, model.Errorf(model.CodeUnavailable, "the record was rejected: %s", written.RejectedMessage)
+		}
+		if err == nil || !model.AsError(err).IsRetryable() || time.Now().After(deadline) {
+			return written, err
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			return written, err
+		}
+	}
+}
+
+// getStoreSnapshot returns the newest epoch for the internal tenant that holds the results of tenant.
+func (s *Store) getStoreSnapshot(ctx context.Context, tenant string) (catalog.Snapshot, error) {
+	return s.Snapshots.ResolveSnapshot(ctx, storeTenantPrefix+tenant, "")
+}
+
+// Get returns the JSON of a stored Result. id is that of the Result or of its ListEntry.
+func (s *Store) Get(ctx context.Context, tenant, id string) (json.RawMessage, error) {
+	notFound := model.Errorf(model.CodeNotFound, "investigation id=%q does not exist", id)
+	key, token, hasToken := strings.Cut(id, "-")
+	keyBuffer, err := hex.DecodeString(key)
+	if err != nil || len(keyBuffer) != keyBytes {
+		return nil, notFound
+	}
+	if hasToken {
+		position, err := model.ParseCommitToken(token)
+		if err != nil {
+			return nil, notFound
+		}
+		waitContext, cancel := context.WithTimeout(ctx, commitTimeout)
+		defer cancel()
+		if err := s.Snapshots.WaitForCommits(waitContext, []model.LogPosition{position}); model.HasCode(err, model.CodeInvalidArgument) {
+			return nil, notFound
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	snapshot, err := s.getStoreSnapshot(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	createdAt := int64(binary.BigEndian.Uint64(keyBuffer))
+	var blocks []*block.Block
+	err = s.Queries.Scan(ctx, snapshot, query.ScanRequest{
+		Signal: model.Logs, Times: model.TimeRange{Start: createdAt, End: createdAt + 1},
+		Filter:  []query.Filter{{Field: block.AttributePrefix + keyAttribute, Op: query.OpEqual, Value: key}},
+		Columns: []string{block.ColumnBody},
+	}, func(scanned *block.Block) error {
+		if scanned.RowCount > 0 {
+			blocks = append(blocks, scanned)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(blocks) == 0 {
+		return nil, notFound
+	}
+	record := blocks[0].FindColumn(block.ColumnBody, block.Bytes).GetRowBytes(0)
+	if len(record) == 0 || record[0] != recordVersion {
+		return nil, model.Errorf(model.CodeCorrupt, "investigation id=%q does not have record_version=%d", id, recordVersion)
+	}
+	encoded, err := s2.Decode(nil, record[1:])
+	if err != nil || !strings.HasPrefix(string(encoded), emptyIDPrefix) {
+		return nil, model.Errorf(model.CodeCorrupt, "investigation id=%q has a malformed record", id)
+	}
+	return insertID(encoded, id), nil
+}
+
+// List returns the newest stored investigations that were created before the given time, the newest first.
+func (s *Store) List(ctx context.Context, tenant string, before model.Time, limit int) ([]report.ListEntry, error) {
+	if limit < 1 || limit > maxListLimit {
+		return nil, model.Errorf(model.CodeInvalidArgument, "limit=%d must be in [1, %d]", limit, maxListLimit)
+	}
+	snapshot, err := s.getStoreSnapshot(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	const entryField = block.AttributePrefix + entryAttribute
+	result, err := s.Queries.Execute(ctx, snapshot, query.Request{
+		Signal: model.Logs, End: before, Fields: []string{entryField}, Order: query.OrderDescending, Limit: limit,
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]report.ListEntry, len(result.Rows))
+	for index, row := range result.Rows {
+		var fields map[string]string
+		if json.Unmarshal(row.JSON, &fields) != nil || json.Unmarshal([]byte(fields[entryField]), &entries[index]) != nil {
+			return nil, model.Errorf(model.CodeCorrupt, "the investigation created at time=%s has a malformed list entry", row.Time)
+		}
+	}
+	return entries, nil
+}
