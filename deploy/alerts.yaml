@@ -50,3 +50,8 @@ groups:
         expr: increase(epochstore_tier_damaged_objects_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} found a missing or corrupt object. Its log names the key."}
+      - alert: EpochstoreObjectStoreDown
+        expr: epochstore_object_store_up == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot use the object store. `admin status` has the error."}

@@ -680,6 +680,25 @@ components:
         superseded_bytes: {type: integer, format: int64, description: "All superseded parts that are not yet deleted."}
         snapshots: {type: integer, format: int64}
         under_replicated: {type: integer, format: int64}
+        health:
+          type: object
+          additionalProperties: false
+          required: [safe, readable, writable, problems]
+          properties:
+            safe: {type: boolean, description: "All data would stay reachable if one more machine failed."}
+            readable: {type: boolean}
+            writable: {type: boolean}
+            problems:
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                required: [severity, kind, message, action]
+                properties:
+                  severity: {type: string, enum: [critical, warning]}
+                  kind: {type: string}
+                  message: {type: string}
+                  action: {type: string}
         cluster_version: {type: integer}
         awaited_nodes:
           type: array

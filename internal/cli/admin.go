@@ -130,7 +130,18 @@ func newCreateKeyCommand(flags *connectionFlags) *cobra.Command {
 	return command
 }
 
+func printHealth(output io.Writer, health client.Health) {
+	words := map[bool]string{true: "yes", false: "NO"}
+	fmt.Fprintf(output, "Safe from one more failure: %s. Readable: %s. Writable: %s.\n",
+		words[health.Safe], words[health.Readable], words[health.Writable])
+	for _, problem := range health.Problems {
+		fmt.Fprintf(output, "%s: %s\n  %s\n", strings.ToUpper(problem.Severity), problem.Message, problem.Action)
+	}
+	fmt.Fprintln(output)
+}
+
 func printStatus(output io.Writer, status client.Status) {
+	printHealth(output, status.Health)
 	fmt.Fprintf(output, "Epoch %d, sealed at %s. Shards: %d. Under-replicated: %d. Snapshots: %d, which alone keep %s.\n\n",
 		status.Epoch, formatTime(status.SealedAt), len(status.Shards), status.UnderReplicated, status.Snapshots, formatBytes(status.PinnedOnlyBytes))
 	printPendingActions(output, status)

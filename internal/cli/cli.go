@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 )
+
+// releaseVersion is set by the linker in deploy/build-release.
+var releaseVersion string
 
 // Run executes a command line and returns the exit code. SIGINT or SIGTERM cancels the command's context.
 func Run(arguments []string, output, errorOutput io.Writer) int {
@@ -25,7 +29,7 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 		SilenceErrors: true,
 	}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		root.Version = info.Main.Version
+		root.Version = cmp.Or(releaseVersion, info.Main.Version)
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")

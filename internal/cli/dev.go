@@ -46,7 +46,7 @@ func newDevCommand() *cobra.Command {
 			}
 			defer cluster.Stop()
 			rows := [][]string{{"NAME", "ROLES", "URL", "GRPC", "PID"}}
-			for _, process := range append(cluster.Nodes, cluster.ObjectStore) {
+			for _, process := range cluster.ListProcesses() {
 				rows = append(rows, []string{process.Name, strings.Join(process.Roles, ","), process.URL, process.GRPCAddress, fmt.Sprint(process.PID)})
 			}
 			printTable(command.OutOrStdout(), rows)

@@ -59,7 +59,7 @@ type Options struct {
 // Cluster is a running cluster. Its JSON form is cluster.json.
 type Cluster struct {
 	Nodes       []*Process `json:"nodes"`
-	ObjectStore *Process   `json:"object_store"`
+	ObjectStore *Process   `json:"object_store"` // Nil if object_store.url is set.
 
 	options         Options
 	portReservation io.Closer // Nil unless the ports were chosen here.
@@ -113,7 +113,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.writeJSONFile(settingsFileName, current); err != nil {
 		return err
 	}
-	for _, process := range c.listProcesses() {
+	for _, process := range c.ListProcesses() {
 		if err := process.Start(); err != nil {
 			return err
 		}
@@ -187,7 +187,13 @@ func (c *Cluster) writeJSONFile(name string, value any) error {
 	return renameio.WriteFile(filepath.Join(c.options.Directory, name), append(encoded, '\n'), 0o644)
 }
 
-func (c *Cluster) listProcesses() []*Process { return append([]*Process{c.ObjectStore}, c.Nodes...) }
+// ListProcesses returns the simulator, if there is one, and the nodes.
+func (c *Cluster) ListProcesses() []*Process {
+	if c.ObjectStore == nil {
+		return c.Nodes
+	}
+	return append([]*Process{c.ObjectStore}, c.Nodes...)
+}
 
 // ListURLs returns the URL of each node.
 func (c *Cluster) ListURLs() []string {
@@ -226,7 +232,7 @@ func (c *Cluster) pollProcess(ctx context.Context, target *Process, attempt func
 		if client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden) || client.HasStatus(err, http.StatusBadRequest) {
 			return fmt.Errorf("%s: %w", target.Name, err)
 		}
-		for _, process := range c.listProcesses() {
+		for _, process := range c.ListProcesses() {
 			if !process.IsRunning() {
 				return fmt.Errorf("%s has exited; the end of %s:\n%s", process.Name, process.LogFile, process.ReadLogTail())
 			}
@@ -251,7 +257,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 
 // WaitUntilReady returns once every process is ready and every shard has a leader. All processes must be running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	for _, process := range c.listProcesses() {
+	for _, process := range c.ListProcesses() {
 		if err := c.pollProcess(ctx, process, func(connection *client.Client) error { return connection.CheckReady(ctx) }); err != nil {
 			return err
 		}

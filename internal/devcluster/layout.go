@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -103,7 +104,10 @@ func (c *Cluster) defineProcesses(current settings, isResuming bool) error {
 		joinAddresses = append(joinAddresses, getAddress(index, rpcPortOffset))
 	}
 	addresses := []string{getAddress(0, objectStorePortOffset)}
-	c.ObjectStore = c.newProcess("object-store", "http://"+addresses[0], nil, "objstore-sim", "--address", addresses[0])
+	objectStoreURL, err := c.selectObjectStore(addresses[0])
+	if err != nil {
+		return err
+	}
 	for index := range current.NodeCount {
 		name, roles, grpcAddress := fmt.Sprintf("node-%d", index+1), []string{"catalog", "hot"}, ""
 		if index >= current.NodeCount-max(2, 2*current.NodeCount/5) {
@@ -117,12 +121,27 @@ func (c *Cluster) defineProcesses(current settings, isResuming bool) error {
 		process := c.newProcess(name, scheme+"://"+getAddress(index, 0), c.options.CommandPrefix, "server",
 			"--name", name, "--http-address", getAddress(index, 0), "--grpc-address", grpcAddress,
 			"--rpc-address", getAddress(index, rpcPortOffset), "--join", strings.Join(joinAddresses, ","),
-			"--roles", strings.Join(roles, ","), "--object-store-url", c.ObjectStore.URL,
+			"--roles", strings.Join(roles, ","), "--object-store-url", objectStoreURL,
 			"--memory-bytes", strconv.FormatInt(memoryBytes/int64(current.NodeCount), 10))
 		process.Roles, process.GRPCAddress, process.RPCAddress, process.tlsConfig = roles, grpcAddress, getAddress(index, rpcPortOffset), tlsConfig
 		c.Nodes = append(c.Nodes, process)
 	}
 	return checkAddressesAreFree(addresses, isResuming)
+}
+
+// selectObjectStore returns object_store.url or, without it, the URL of a simulator that it adds at address.
+func (c *Cluster) selectObjectStore(address string) (url string, err error) {
+	simulator := c.newProcess("object-store", "http://"+address, nil, "objstore-sim", "--address", address)
+	configuration, err := config.Load(c.options.ConfigFile)
+	if err != nil || configuration.ObjectStore.URL == "" {
+		c.ObjectStore = simulator
+		return simulator.URL, err
+	}
+	if _, err := os.Stat(simulator.DataDirectory); err == nil {
+		return "", fmt.Errorf("object_store.url is set, but this cluster's objects are in the simulator's directory=%s; "+
+			"remove the setting, or use a new data directory", simulator.DataDirectory)
+	}
+	return configuration.ObjectStore.URL, nil
 }
 
 // loadClientTLS validates the configuration file, and returns how to connect to the nodes that use it.

@@ -24,6 +24,7 @@ const (
 	CodeNotLeader            Code = "not_leader"             // 503, retryable
 	CodeMoved                Code = "moved"                  // 503, retryable: the log range or copy is elsewhere; plan again.
 	CodeCorrupt              Code = "corrupt"                // 503, retryable: a checksum or format violation.
+	CodeMisconfigured        Code = "misconfigured"          // 503, retryable, but only an operator can end it.
 )
 
 // Error is an error with a Code.
@@ -40,7 +41,7 @@ func (e *Error) Error() string { return e.Message }
 // IsRetryable reports whether the same request can succeed later.
 func (e *Error) IsRetryable() bool {
 	switch e.Code {
-	case CodeRateLimited, CodeUnavailable, CodeNotLeader, CodeMoved, CodeCorrupt:
+	case CodeRateLimited, CodeUnavailable, CodeNotLeader, CodeMoved, CodeCorrupt, CodeMisconfigured:
 		return true
 	default:
 		return false

@@ -32,6 +32,13 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	emit("pinned_only_bytes", "Size of the superseded parts that pins retain.", float64(statistics.PinnedOnlyBytes), nil)
 	emit("snapshots", "Number of pins.", float64(statistics.PinCount), nil)
 	emit("under_replicated", "Shards and parts with too few copies on nodes that are up.", float64(statistics.UnderReplicated), nil)
+	if n.objectMonitor.Client != nil {
+		var isUp float64
+		if n.objectMonitor.GetFailure() == nil {
+			isUp = 1
+		}
+		emit("object_store_up", "Whether this node can write, read and delete objects.", isUp, nil)
+	}
 	downCount := 0
 	for _, member := range state.ListNodes() {
 		if !member.Up {

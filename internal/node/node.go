@@ -62,6 +62,9 @@ func serve(ctx context.Context, options Options, directory *dataDirectory) error
 	if err := n.createServices(); err != nil {
 		return err
 	}
+	if err := n.checkObjectStore(ctx); err != nil {
+		return err
+	}
 	if err := n.openHost(); err != nil {
 		return err
 	}

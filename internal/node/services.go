@@ -26,6 +26,7 @@ import (
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup"
+	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/ui"
@@ -44,7 +45,8 @@ type services struct {
 	store          *tier.Store
 	mover          *tier.Mover
 	archive        *archive.Archive
-	backups        *backup.Service // Nil without an object store.
+	backups        *backup.Service  // Nil without an object store.
+	objectMonitor  objstore.Monitor // Its Client is nil without an object store.
 	shards         *shard.Manager
 	ingest         *ingest.Service
 	coverage       *coverage.Service
@@ -100,6 +102,8 @@ func (n *node) createStorage() (err error) {
 		if objects, err = objstore.New(configuration.ObjectStore); err != nil {
 			return err
 		}
+		n.objectMonitor.Client = objects
+		rpc.Register(n.transport, objectStoreFailureMethod, n.getObjectStoreFailure)
 		n.backups = backup.New(n.control, objects)
 		writeBackup = n.backups.Write
 	}
@@ -158,6 +162,7 @@ func (n *node) runServices(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { n.shards.Run(ctx) })
 	tasks.Go(func() { n.archive.Run(ctx) })
+	tasks.Go(func() { n.monitorObjectStore(ctx) })
 	tasks.Go(func() { n.rollups.Run(ctx) })
 	for ctx.Err() == nil {
 		err := n.mover.Reconcile(ctx)

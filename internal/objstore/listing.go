@@ -2,9 +2,7 @@ package objstore
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -17,12 +15,7 @@ const listingPollInterval = 250 * time.Millisecond
 // markerPrefix. It writes a marker to each URL and waits until those are listed, and then for half as long again,
 // because a store need not list objects in the order of their writes.
 func (c *Client) WaitForCurrentListings(ctx context.Context, markerPrefix string) error {
-	startTime, markerKeys := time.Now(), map[*endpoint]string{}
-	for number := 0; len(markerKeys) < len(c.endpoints); number++ {
-		key := markerPrefix + strconv.Itoa(number)
-		markerKeys[c.getEndpoint(key)] = key
-	}
-	unlisted := slices.Collect(maps.Values(markerKeys))
+	startTime, unlisted := time.Now(), c.listKeyPerEndpoint(markerPrefix)
 	err := admission.ForEach(ctx, len(unlisted), len(unlisted), func(ctx context.Context, index int) error {
 		return c.Put(ctx, unlisted[index], []byte(unlisted[index]))
 	})

@@ -7,14 +7,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
+	"crypto/md5"
+	"encoding/base64"
 	"io"
-	"net/url"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -23,10 +22,13 @@ import (
 
 // Options configures a Client. The YAML keys are those of the object_store configuration section.
 type Options struct {
-	// URL is http[s]://host[:port][/bucket[/prefix]]. The default bucket is "epochstore". With several
+	// URL is http[s]://host[:port][/bucket[/prefix]], a virtual host of Amazon S3, or s3://bucket[/prefix].
+	// The default bucket is "epochstore". With several
 	// comma-separated URLs, a hash of the key selects one, so the list must not change once it holds data.
 	URL    string `yaml:"url"`
-	Region string `yaml:"region"` // The default is us-east-1.
+	Region string `yaml:"region"` // The default is that of an Amazon S3 host, then AWS_REGION, then us-east-1.
+	// VirtualHosted states that the first label of a host other than Amazon S3's is the bucket.
+	VirtualHosted bool `yaml:"virtual_hosted"`
 	// AccessKeyID and SecretAccessKey default to AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and then to anonymous access.
 	AccessKeyID     string `yaml:"access_key_id"`
 	SecretAccessKey string `yaml:"secret_access_key"`
@@ -43,13 +45,6 @@ type Client struct {
 	latency      latencyEstimator
 }
 
-type endpoint struct {
-	core   *minio.Core
-	bucket string
-	prefix string // Empty, or ends with a slash.
-	outage outageDetector
-}
-
 // Object is an entry of a listing.
 type Object struct {
 	Key       string
@@ -60,46 +55,13 @@ type Object struct {
 func New(options Options) (*Client, error) {
 	client := &Client{retryTimeout: cmp.Or(options.RetryTimeout, 30*time.Second)}
 	for rawURL := range strings.SplitSeq(options.URL, ",") {
-		parsed, err := url.Parse(strings.TrimSpace(rawURL))
-		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
-			return nil, model.Errorf(model.CodeInvalidArgument,
-				"object store url=%q is not of the form http[s]://host[:port][/bucket[/prefix]]", rawURL)
-		}
-		isSecure := parsed.Scheme == "https"
-		transport, err := minio.DefaultTransport(isSecure)
+		target, err := options.newEndpoint(rawURL)
 		if err != nil {
-			return nil, fmt.Errorf("create transport for url=%q: %w", rawURL, err)
+			return nil, err
 		}
-		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
-		core, err := minio.NewCore(parsed.Host, &minio.Options{
-			Creds:     options.getCredentials(),
-			Secure:    isSecure,
-			Transport: transport,
-			Region:    cmp.Or(options.Region, "us-east-1"),
-			// One attempt: this package retries, because it must also retry 404 and truncated bodies.
-			MaxRetries: 1,
-		})
-		if err != nil {
-			return nil, model.Errorf(model.CodeInvalidArgument, "object store url=%q: %v", rawURL, err)
-		}
-		bucket, prefix, _ := strings.Cut(strings.Trim(parsed.Path, "/"), "/")
-		if prefix != "" {
-			prefix += "/"
-		}
-		client.endpoints = append(client.endpoints, &endpoint{core: core, bucket: cmp.Or(bucket, "epochstore"), prefix: prefix})
+		client.endpoints = append(client.endpoints, target)
 	}
 	return client, nil
-}
-
-func (o *Options) getCredentials() *credentials.Credentials {
-	switch {
-	case o.AccessKeyID != "":
-		return credentials.NewStaticV4(o.AccessKeyID, o.SecretAccessKey, "")
-	case o.UseInstanceRole:
-		return credentials.NewIAM("")
-	default:
-		return credentials.NewEnvAWS()
-	}
 }
 
 func (c *Client) getEndpoint(key string) *endpoint {
@@ -108,17 +70,20 @@ func (c *Client) getEndpoint(key string) *endpoint {
 
 // Put writes an object, and returns once it has been read back with the same contents.
 func (c *Client) Put(ctx context.Context, key string, data []byte) error {
-	target, size := c.getEndpoint(key), int64(len(data))
-	err := c.retry(ctx, target, "put", key, size, func(ctx context.Context) error {
-		// The read-back below checks the contents, at a fraction of the CPU time of SHA-256.
-		_, err := target.core.PutObject(ctx, target.bucket, target.prefix+key, bytes.NewReader(data), size, "", "",
-			minio.PutObjectOptions{DisableContentSha256: true})
-		return err
-	})
-	if err != nil {
+	if err := c.upload(ctx, key, data); err != nil {
 		return err
 	}
-	return c.Verify(ctx, key, size, xxh3.Hash(data))
+	return c.Verify(ctx, key, int64(len(data)), xxh3.Hash(data))
+}
+
+// upload sends Content-MD5, which every S3 server supports and which satisfies buckets with Object Lock.
+func (c *Client) upload(ctx context.Context, key string, data []byte) error {
+	target, size, digest := c.getEndpoint(key), int64(len(data)), md5.Sum(data)
+	return c.retry(ctx, target, "put", key, size, func(ctx context.Context) error {
+		_, err := target.core.PutObject(ctx, target.bucket, target.prefix+key, bytes.NewReader(data), size,
+			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+		return err
+	})
 }
 
 // Verify reads a whole object, and returns CodeCorrupt if its XXH3 checksum differs from expectedChecksum.

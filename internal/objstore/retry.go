@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +37,7 @@ const (
 // ErrMissing accompanies CodeUnavailable when the store still has no such key at the retry timeout.
 var ErrMissing = errors.New("the key does not exist")
 
-// retry calls attempt with jittered exponential backoff until it succeeds, access is denied or the retry timeout passes.
+// retry calls attempt with jittered exponential backoff until it succeeds, isMisconfigured or the retry timeout passes.
 // A read also ends during an outage of target.
 func (c *Client) retry(
 	ctx context.Context, target *endpoint, operation, key string, sizeBytes int64, attempt func(context.Context) error,
@@ -55,19 +56,31 @@ func (c *Client) retry(
 		status := minio.ToErrorResponse(err).StatusCode
 		// 404 is the answer of a working store about an object that is not yet visible.
 		target.outage.observe(attemptStart, time.Now(), err == nil || status == http.StatusNotFound)
-		return status != http.StatusForbidden && !mustFailFast(), err
+		return !isMisconfigured(err) && !mustFailFast(), err
 	})
 	switch {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case isMisconfigured(err):
+		return model.Errorf(model.CodeMisconfigured, "the object store refused the %s of bucket=%s key=%s with code=%s: %v",
+			operation, target.bucket, key, minio.ToErrorResponse(err).Code, err)
 	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
 		failure := model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed", operation, key)
 		return fmt.Errorf("%w: %w", failure, ErrMissing)
 	default:
 		return model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed: %v", operation, key, err)
 	}
+}
+
+// isMisconfigured reports whether err is due to the credentials, the permissions, the bucket's name or its region.
+func isMisconfigured(err error) bool {
+	response := minio.ToErrorResponse(err)
+	return response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusUnauthorized ||
+		slices.Contains([]string{
+			minio.NoSuchBucket, minio.InvalidBucketName, "PermanentRedirect", "AuthorizationHeaderMalformed", "InvalidToken",
+		}, response.Code)
 }
 
 type restartTimeoutKey struct{}

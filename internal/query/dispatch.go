@@ -58,10 +58,12 @@ func (c *coordinator) dispatch(ctx context.Context, work task) (responses []resp
 	return responses, err
 }
 
-// shouldTryAgain is false for a refusal under overload, which another attempt would make worse.
+// shouldTryAgain is false for a refusal under overload, which another attempt would make worse, and for one by
+// the object store, which every node would get.
 func shouldTryAgain(ctx context.Context, err error) bool {
 	classified := model.AsError(err)
-	return ctx.Err() == nil && (classified.Code == model.CodeNotFound || classified.IsRetryable()) && classified.Code != model.CodeRateLimited
+	return ctx.Err() == nil && (classified.Code == model.CodeNotFound || classified.IsRetryable()) &&
+		classified.Code != model.CodeRateLimited && classified.Code != model.CodeMisconfigured
 }
 
 // callNodes sends each unit to its best node that is not in excluded.

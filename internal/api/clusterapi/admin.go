@@ -2,12 +2,15 @@ package clusterapi
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/placement"
 )
@@ -15,6 +18,7 @@ import (
 const defaultShardsPerNode = 2
 
 type statusResponse struct {
+	Health          client.Health                `json:"health"`
 	Epoch           model.EpochNumber            `json:"epoch"`
 	SealedAt        model.Time                   `json:"sealed_at"`
 	Nodes           []nodeStatus                 `json:"nodes"`
@@ -66,7 +70,8 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 	}
 	// A node that cannot reach the catalog must not report its last known state as the cluster's.
 	if err := h.Control.Sync(request.Context()); err != nil {
-		return err
+		return fmt.Errorf("this node cannot reach a quorum of the catalog, so it serves no reads and no data becomes "+
+			"visible; start the catalog nodes that are down, or ask another node: %w", err)
 	}
 	state := h.Control.State()
 	statistics := state.ComputeStatistics()
@@ -76,6 +81,10 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 		Snapshots: statistics.PinCount, UnderReplicated: statistics.UnderReplicated,
 		ClusterVersion: state.GetClusterVersion(), AwaitedNodes: awaitedNodes,
 	}
+	response.Health = health.Assess(health.Inputs{
+		Nodes: state.ListNodes(), Shards: state.ListShards(), Parts: state.ListLocalParts(), Epoch: state.GetNewestEpoch(),
+		ObjectStoreFailures: h.ListObjectStoreFailures(request.Context()), HasColdData: statistics.Tiers[model.Cold].Files > 0,
+	})
 	for tier, usage := range statistics.Tiers {
 		response.Tiers[model.Tier(tier).String()] = usage
 	}

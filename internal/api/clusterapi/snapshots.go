@@ -19,6 +19,8 @@ type Dependencies struct {
 	Compact func(context.Context) error
 	// ClearCaches empties the caches of this node, for measurements.
 	ClearCaches func()
+	// ListObjectStoreFailures returns health.Inputs.ObjectStoreFailures.
+	ListObjectStoreFailures func(context.Context) map[string]string
 }
 
 type handlers struct{ Dependencies }

@@ -1,0 +1,164 @@
+// Package health tells an operator whether a cluster's data is safe, readable and writable, and what to do if not.
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// maxReportAge is the freshness promise: a shard that reports less often delays acknowledged data beyond it.
+	maxReportAge       = 10 * time.Second
+	maxListedNameCount = 8
+)
+
+// Inputs is the state that Assess examines.
+type Inputs struct {
+	Nodes  []*catalog.Node
+	Shards []*catalog.Shard
+	Parts  []*catalog.Part // Those with a copy on a node.
+	Epoch  *catalog.Epoch  // Nil before the first seal.
+	// ObjectStoreFailures has the error of each node whose probe fails, by node name.
+	ObjectStoreFailures map[string]string
+	HasColdData         bool
+}
+
+type assessment struct {
+	client.Health
+
+	nodes map[model.NodeID]*catalog.Node // Those that are up.
+}
+
+// Assess returns the health of a cluster, with its critical problems first.
+func Assess(inputs Inputs) client.Health {
+	a := assessment{
+		Health: client.Health{Safe: true, Readable: true, Writable: true, Problems: []client.Problem{}},
+		nodes:  map[model.NodeID]*catalog.Node{},
+	}
+	a.assessNodes(inputs.Nodes)
+	a.assessShards(inputs.Shards, inputs.Epoch)
+	a.assessParts(inputs.Parts)
+	a.assessObjectStore(inputs)
+	slices.SortStableFunc(a.Problems, func(left, right client.Problem) int {
+		return strings.Compare(left.Severity, right.Severity)
+	})
+	return a.Health
+}
+
+// addProblem adds nothing if subjects is empty. format has one verb, for subjects. It sets each of violated to false.
+func (a *assessment) addProblem(severity, kind string, subjects []string, format, action string, violated ...*bool) {
+	if len(subjects) == 0 {
+		return
+	}
+	list := strings.Join(subjects[:min(len(subjects), maxListedNameCount)], ", ")
+	if len(subjects) > maxListedNameCount {
+		list += fmt.Sprintf(" and %d more", len(subjects)-maxListedNameCount)
+	}
+	a.Problems = append(a.Problems,
+		client.Problem{Severity: severity, Kind: kind, Message: fmt.Sprintf(format, list), Action: action})
+	for _, property := range violated {
+		*property = false
+	}
+}
+
+func (a *assessment) assessNodes(nodes []*catalog.Node) {
+	var downNames, fullNames, pressureNames []string
+	for _, node := range nodes {
+		if !node.Up {
+			downNames = append(downNames, node.Name)
+			continue
+		}
+		a.nodes[node.ID] = node
+		if node.Disk.IsFull() {
+			fullNames = append(fullNames, node.Name)
+		} else if node.Disk.Pressure {
+			pressureNames = append(pressureNames, node.Name)
+		}
+	}
+	const diskAction = "Add disk space or nodes, or shorten tiers.hot and tiers.warm. Check that the object store works."
+	a.addProblem(client.SeverityWarning, "node_down", downNames, "Nodes that are down: %s.",
+		`Start them, or remove each that is gone for good with "epochstore admin remove".`)
+	a.addProblem(client.SeverityCritical, "disk_full", fullNames, "Nodes whose disk is full: %s.", diskAction)
+	a.addProblem(client.SeverityWarning, "disk_pressure", pressureNames,
+		"Nodes whose disk is over 85%% full: %s.", diskAction)
+}
+
+func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch) {
+	var withoutQuorum, underReplicated, withFullLeader, withoutReport []string
+	for _, shard := range shards {
+		name := fmt.Sprint(shard.ID)
+		upCount := len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool { return a.nodes[id] == nil }))
+		if 2*upCount <= len(shard.Voters) {
+			withoutQuorum = append(withoutQuorum, name)
+			continue
+		}
+		if upCount < catalog.ReplicaCount {
+			underReplicated = append(underReplicated, name)
+		}
+		if leader := a.nodes[shard.Leader]; leader != nil && leader.Disk.IsFull() {
+			withFullLeader = append(withFullLeader, name)
+		}
+		if epoch != nil && time.Duration(epoch.SealedAt-epoch.ReportedAt[shard.ID]) > maxReportAge {
+			withoutReport = append(withoutReport, name)
+		}
+	}
+	a.addProblem(client.SeverityCritical, "no_quorum", withoutQuorum,
+		"Shards without a quorum refuse batches, and their newest data can be on one machine only: %s.",
+		"Start the nodes that are down with their disks. Do not remove them.", &a.Safe, &a.Writable)
+	a.addProblem(client.SeverityCritical, "ingest_refused", withFullLeader,
+		"Shards whose leader's disk is full refuse batches: %s.", "Free disk space. Senders retry.", &a.Writable)
+	a.addProblem(client.SeverityCritical, "shard_stalled", withoutReport,
+		"Shards without a working leader for over 10 s: %s.",
+		"Check the network between their nodes, and those nodes' logs.", &a.Writable)
+	a.addProblem(client.SeverityWarning, "shard_under_replicated", underReplicated,
+		"Shards that stop if one more node fails: %s.",
+		"They get a new replica after cluster.replacement_delay if a hot node is free; otherwise add one.")
+}
+
+func (a *assessment) assessParts(parts []*catalog.Part) {
+	var namesByCopyCount [2][]string
+	for _, part := range parts {
+		var holders []model.NodeID
+		hasObject := false
+		for _, location := range part.Locations {
+			hasObject = hasObject || location.Tier == model.Cold
+			if a.nodes[location.Node] != nil && !slices.Contains(holders, location.Node) {
+				holders = append(holders, location.Node)
+			}
+		}
+		if count := len(holders); part.IsLive() && !hasObject && count < len(namesByCopyCount) {
+			namesByCopyCount[count] = append(namesByCopyCount[count], fmt.Sprint(part.ID))
+		}
+	}
+	a.addProblem(client.SeverityCritical, "part_unreachable", namesByCopyCount[0],
+		"Reads fail if they need a part that has no copy on a node that is up: %s.",
+		"Start the nodes that are down with their disks. Removing them loses these parts.", &a.Safe, &a.Readable)
+	a.addProblem(client.SeverityWarning, "part_under_replicated", namesByCopyCount[1],
+		"Parts with one reachable copy: %s.",
+		"They are copied after cluster.replacement_delay if another node has space. Stop no other node until then.",
+		&a.Safe)
+}
+
+func (a *assessment) assessObjectStore(inputs Inputs) {
+	var names []string
+	var failure string
+	for _, node := range inputs.Nodes {
+		if message := inputs.ObjectStoreFailures[node.Name]; message != "" {
+			names, failure = append(names, node.Name), message
+		}
+	}
+	var violated []*bool
+	if inputs.HasColdData {
+		violated = append(violated, &a.Readable)
+	}
+	a.addProblem(client.SeverityCritical, "object_store", names,
+		"Nodes that cannot use the object store: %s. The error is: "+strings.ReplaceAll(failure, "%", "%%"),
+		"Check the bucket, object_store.url, the region and the credentials. Until then, cold data cannot be read "+
+			"and the disks fill.", violated...)
+}

@@ -1,0 +1,67 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func newHealthyInputs() Inputs {
+	inputs := Inputs{
+		Shards: []*catalog.Shard{{Voters: []model.NodeID{1, 2, 3}, Leader: 3}},
+		Parts:  []*catalog.Part{{Locations: []catalog.Location{{Node: 1, Tier: model.Hot}, {Node: 2, Tier: model.Hot}}}},
+		Epoch:  &catalog.Epoch{ReportedAt: []int64{0}}, HasColdData: true,
+	}
+	for index, name := range []string{"a", "b", "c"} {
+		inputs.Nodes = append(inputs.Nodes, &catalog.Node{Peer: model.Peer{ID: model.NodeID(index + 1)}, Name: name, Up: true})
+	}
+	return inputs
+}
+
+func TestAssess(t *testing.T) {
+	testCases := []struct {
+		name               string
+		change             func(*Inputs)
+		expectedProperties [3]bool // Safe, readable, writable.
+		expectedKinds      []string
+	}{
+		{"healthy", func(*Inputs) {}, [3]bool{true, true, true}, nil},
+		{
+			"one node down", func(inputs *Inputs) { inputs.Nodes[0].Up = false },
+			[3]bool{false, true, true}, []string{"node_down", "shard_under_replicated", "part_under_replicated"},
+		},
+		{
+			"two nodes down", func(inputs *Inputs) { inputs.Nodes[0].Up, inputs.Nodes[1].Up = false, false },
+			[3]bool{}, []string{"no_quorum", "part_unreachable", "node_down"},
+		},
+		{
+			"full disk", func(inputs *Inputs) { inputs.Nodes[2].Disk = catalog.DiskUsage{CapacityBytes: 100, UsedBytes: 99} },
+			[3]bool{true, true, false}, []string{"disk_full", "ingest_refused"},
+		},
+		{
+			"stalled shard", func(inputs *Inputs) { inputs.Epoch.SealedAt = int64(time.Minute) },
+			[3]bool{true, true, false}, []string{"shard_stalled"},
+		},
+		{
+			"object store", func(inputs *Inputs) { inputs.ObjectStoreFailures = map[string]string{"b": "denied"} },
+			[3]bool{true, false, true}, []string{"object_store"},
+		},
+	}
+	for _, testCase := range testCases {
+		inputs := newHealthyInputs()
+		testCase.change(&inputs)
+		actual := Assess(inputs)
+		var kinds []string
+		for _, problem := range actual.Problems {
+			kinds = append(kinds, problem.Kind)
+		}
+		properties := [3]bool{actual.Safe, actual.Readable, actual.Writable}
+		if properties != testCase.expectedProperties || !slices.Equal(kinds, testCase.expectedKinds) {
+			t.Errorf("%s: health=%+v, expected %v and kinds=%v",
+				testCase.name, actual, testCase.expectedProperties, testCase.expectedKinds)
+		}
+	}
+}
