@@ -155,7 +155,7 @@ func (a *analysis) diagnoseCandidates(ctx context.Context, candidates []*localiz
 	})
 	diagnoses := make([]*attribution.Diagnosis, min(len(candidates), maxCandidates))
 	err := admission.ForEach(ctx, len(diagnoses), readConcurrency, func(ctx context.Context, index int) error {
-		contrast, err := a.contrastRecords(ctx, candidates[index])
+		contrast, err := a.contrastCandidate(ctx, candidates[index])
 		diagnoses[index] = attribution.Diagnose(a.scope, candidates[index], contrast)
 		return err
 	})

@@ -216,7 +216,7 @@ func TestAnalyzeNamesTheCauseFromOneSignal(t *testing.T) {
 	for signal, names := range map[model.Signal][]string{
 		model.Traces:  {"no fault", "failing canary", "release of a victim", "host", "surge"},
 		model.Logs:    {"no fault", "harmless release", "failing canary", "release of a victim", "logs only"},
-		model.Metrics: {"no fault", "harmless release", "leaking release", "leak toward a limit", "CPU"},
+		model.Metrics: {"no fault", "harmless release", "failing canary", "host", "leaking release", "leak toward a limit", "CPU"},
 	} {
 		for _, name := range names {
 			t.Run(signal.String()+"/"+name, func(t *testing.T) {

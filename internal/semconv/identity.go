@@ -34,6 +34,12 @@ var IdentifyingKeys = []string{
 	ServiceNamespace, ServiceVersion,
 }
 
+// PlacementKeys lists the resource attributes that say which release a process is, and where it runs.
+var PlacementKeys = []string{
+	ServiceVersion, "container.image.tag", HostName, "k8s.pod.name", "k8s.node.name", ServiceInstanceID,
+	"cloud.availability_zone", "cloud.region", "deployment.environment.name", "deployment.environment",
+}
+
 // Identity tells which process a resource describes. Only Service is never empty.
 type Identity struct {
 	Service     []byte // service.name, or the Kubernetes workload, or UnknownService.

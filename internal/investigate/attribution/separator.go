@@ -46,6 +46,9 @@ type Table struct {
 	Values map[Key]map[any]Counts
 }
 
+// AddTotal adds counts to Total.
+func (t *Table) AddTotal(counts Counts) { t.Total = t.Total.add(counts, 1) }
+
 // AddCounts adds counts to one value of key.
 func (t *Table) AddCounts(key Key, value any, counts Counts) {
 	if t.Values == nil {

@@ -53,6 +53,12 @@ type Symptom struct {
 	Labels []Label
 	// Measure says how the level of a metric follows from its points.
 	Measure Measure
+	// OutcomeKeys are the labels that tell the outcome of a request, for MeasureShare.
+	OutcomeKeys []string
+	// IntervalNanos is the mean time between two points of one stream or, for a gauge, two cells with points.
+	IntervalNanos int64
+	// ExcessCount is the number of additional failed or rejected requests, if a metric has counted them.
+	ExcessCount float64
 	// Resource is set if the metric measures one. Limit is its limit in Unit, or 0 if that is unknown.
 	Resource semconv.ResourceKind
 	Limit    float64

@@ -60,6 +60,8 @@ type localizer struct {
 	candidates []*Candidate
 	// assignments has the candidate with the largest share of each symptom.
 	assignments map[*detect.Symptom]*Candidate
+	// isolatedSymptoms are the most severe symptoms of the services without a known call.
+	isolatedSymptoms []*detect.Symptom
 }
 
 // FindCandidates returns the origins of all symptoms, by descending score. trails is the results of TraceSymptoms.

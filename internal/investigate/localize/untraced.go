@@ -2,6 +2,7 @@ package localize
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
@@ -11,6 +12,12 @@ import (
 // assignUntraced assigns the symptoms that no trace has explained, which are sorted by descending severity. Lost
 // throughput comes last, because almost any other fault on its path accounts for it.
 func (l *localizer) assignUntraced(symptoms []*detect.Symptom) {
+	const maxIsolatedSymptoms = 256
+	for _, symptom := range symptoms {
+		if len(l.isolatedSymptoms) < maxIsolatedSymptoms && !symptom.IsProvisional && l.isIsolated(symptom.Service) {
+			l.isolatedSymptoms = append(l.isolatedSymptoms, symptom)
+		}
+	}
 	isVisited := map[*detect.Symptom]bool{}
 	for _, symptom := range symptoms {
 		if !isAbsence(symptom) && !symptom.IsProvisional {
@@ -44,7 +51,39 @@ func (l *localizer) assignHarm(symptom *detect.Symptom, isVisited map[*detect.Sy
 			suspect = candidate.Service
 		}
 	}
-	return l.assignSymptom(symptom, suspect, 1)
+	return l.assignSymptom(symptom, suspect, l.estimateOwnShare(symptom))
+}
+
+// isIsolated reports whether no span or label names a caller or a callee of service.
+func (l *localizer) isIsolated(service string) bool {
+	return len(l.Graph.ListCallers(service))+len(l.Graph.ListCallees(service)) == 0
+}
+
+// estimateOwnShare returns less than 1 if the calls of the service of symptom are unknown, and another such service has
+// a symptom that could be its origin by kind, size or onset. Both stay candidates.
+func (l *localizer) estimateOwnShare(symptom *detect.Symptom) float64 {
+	const possiblyInheritedShare, minCountRatio, minLead = 0.75, 3, int64(time.Minute)
+	if isLocal(symptom) || !l.isIsolated(symptom.Service) {
+		return 1
+	}
+	for _, other := range l.isolatedSymptoms {
+		lead := l.Timeline.Cells[symptom.Cells.First].Start - l.Timeline.Cells[other.Cells.First].End
+		isEarlier := other.HasOnset && lead > max(minLead, 2*symptom.IntervalNanos) &&
+			other.Severity >= possiblyInheritedShare*symptom.Severity
+		isLarger := symptom.ExcessCount > 0 && other.ExcessCount >= minCountRatio*symptom.ExcessCount
+		if other.Service != symptom.Service && Coincide(symptom, other) && canExplain(other, symptom) &&
+			(isLocal(other) || isEarlier || isLarger) {
+			return possiblyInheritedShare
+		}
+	}
+	return 1
+}
+
+// isLocal reports whether symptom cannot be inherited. Slow calls fill pools and queues, but use no CPU, memory or disk.
+func isLocal(symptom *detect.Symptom) bool {
+	ownResources := []semconv.ResourceKind{semconv.ResourceCPU, semconv.ResourceMemory, semconv.ResourceDisk}
+	return symptom.Kind == detect.Unavailable || symptom.Kind == detect.Restarts ||
+		symptom.Kind == detect.Saturation && slices.Contains(ownResources, symptom.Resource)
 }
 
 // findExplanation returns a traced symptom of the same service, or else the most severe symptom of its calls or of
@@ -79,14 +118,12 @@ func (l *localizer) findExplanation(symptom *detect.Symptom, callees []string) (
 
 // canExplain reports whether cause, in a callee or in the requests of the same service, can produce effect.
 func canExplain(cause, effect *detect.Symptom) bool {
-	switch effect.Kind {
-	case detect.Unavailable, detect.Restarts:
+	if isLocal(effect) {
 		return false
+	}
+	switch effect.Kind {
 	case detect.Saturation:
-		// Slow calls fill pools and queues, but they use no CPU, memory or disk.
-		isOwn := slices.Contains([]semconv.ResourceKind{semconv.ResourceCPU, semconv.ResourceMemory, semconv.ResourceDisk},
-			effect.Resource)
-		return !isOwn && cause.Kind == detect.Latency
+		return cause.Kind == detect.Latency
 	case detect.Latency:
 		return slices.Contains([]detect.Kind{detect.Latency, detect.Saturation, detect.Unavailable}, cause.Kind)
 	default:
@@ -108,7 +145,7 @@ func (l *localizer) assignAbsence(symptom *detect.Symptom) {
 			canStop := !isAbsence(link.Symptom) && (symptom.Kind == detect.Throughput ||
 				link.Kind == detect.Failures || link.Kind == detect.Rejections)
 			if canStop && !link.IsProvisional && link.getWeight() > bestWeight && Coincide(link.Symptom, symptom) &&
-				slices.Contains(upstream, link.Service) {
+				(slices.Contains(upstream, link.Service) || symptom.Signal == model.Metrics && l.isIsolated(symptom.Service)) {
 				best, bestWeight = candidate, link.getWeight()
 			}
 		}

@@ -1,14 +1,20 @@
 package report
 
 import (
-	"cmp"
+	"fmt"
+	"math"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
+
+// MetricPointCount is about the number of points of all metrics of a service in the window of a MetricQuery.
+const MetricPointCount = 10 * evidenceRecordCount
 
 func formatMetric(symptom *detect.Symptom) string {
 	if len(symptom.Labels) == 0 {
@@ -21,42 +27,201 @@ func formatMetric(symptom *detect.Symptom) string {
 	return symptom.Name + "{" + strings.Join(labels, ", ") + "}"
 }
 
-// planMetric measures a gauge. For other metrics it lists the extreme values of each host, and keeps the levels of the
-// rollups, which are computed from the same points.
-func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
-	names := []string{symptom.Name, symptom.Name + "_sum", symptom.Name + "_count"}
-	request := query.Request{Signal: model.Metrics, Filter: []query.Filter{
-		FilterEqual("service", symptom.Service), {Field: "name", Op: query.OpIn, Value: names},
-	}}
+// MetricQuery reads the points of a metric symptom in one window, with one row for each stream of a counter or
+// distribution, and for each host of a gauge.
+type MetricQuery struct {
+	Symptom *detect.Symptom
+	Times   model.TimeRange
+}
+
+// maxStreamRows limits the rows of a MetricQuery. They are sorted by process, so a truncated result has whole processes.
+const maxStreamRows = 1000
+
+var gaugeOperations = map[detect.Measure]string{
+	detect.MeasureMean: query.OpAvg, detect.MeasureMax: query.OpMax, detect.MeasureMin: query.OpMin,
+}
+
+// The indexes in a stream's Row.Group. The outcome labels follow them.
+const (
+	groupName = iota + 1
+	groupTemporality
+	streamGroupCount = 5
+)
+
+// The offsets in a stream's Row.Values, from the first aggregate of a field.
+const (
+	offsetSum = iota
+	offsetMin
+	offsetMax
+	offsetEarlyMin
+	offsetLateMax
+	aggregatesPerField
+)
+
+// BuildRequest returns the query. Its rows are also grouped by extraFields, which come last.
+func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
+	symptom := m.Symptom
+	request := query.Request{
+		Signal: model.Metrics, Start: model.Time(m.Times.Start), End: model.Time(m.Times.End), Limit: maxStreamRows,
+		Filter: []query.Filter{FilterEqual("service", symptom.Service), FilterEqual("name", symptom.Name)},
+	}
 	for _, label := range symptom.Labels {
 		// A rollup has the text of a label but not its type, and a regular expression matches the text of any type.
 		pattern := "^" + regexp.QuoteMeta(strings.ToValidUTF8(label.Value, "")) + "$"
 		request.Filter = append(request.Filter, query.Filter{Field: "attr." + label.Key, Op: query.OpRegex, Value: pattern})
 	}
-	windows := p.scope.SelectWindows(symptom, p.scope.SumRates(model.Metrics, symptom.Service), 100*evidenceRecordCount)
-	operations := map[detect.Measure]string{
-		detect.MeasureMean: query.OpAvg, detect.MeasureMax: query.OpMax, detect.MeasureMin: query.OpMin,
+	// This excludes NaN, which staleness markers and the quantiles of idle summaries are.
+	isNumber := func(field string) query.Filter { return query.Filter{Field: field, Op: query.OpGreater, Value: -1e300} }
+	if operation, isGauge := gaugeOperations[symptom.Measure]; isGauge {
+		request.Filter, request.GroupBy = append(request.Filter, isNumber("value")), append([]string{"host"}, extraFields...)
+		request.Aggregates = []query.Aggregate{{Op: operation, Field: "value"}, countRows}
+		return request
 	}
-	if operation, isGauge := operations[symptom.Measure]; isGauge {
-		request.Filter[1] = FilterEqual("name", symptom.Name)
-		request.Aggregates = []query.Aggregate{{Op: operation, Field: "value"}}
-		compared := p.addComparison("The "+operation+" of "+formatMetric(symptom), windows, request)
-		compared.figure.Name = operation + " of " + symptom.Service + " " + formatMetric(symptom)
-		compared.figure.Unit, compared.computeLevel = symptom.Unit, func(q *Query) float64 { return sumColumn(q, 0) }
-		return compared
+	request.Filter[1].Op = query.OpIn
+	request.Filter[1].Value = []string{symptom.Name, symptom.Name + "_sum", symptom.Name + "_count"}
+	request.Start -= model.Time(symptom.IntervalNanos) // The first increase needs the preceding point.
+	request.GroupBy = []string{"process", groupName: "name", groupTemporality: "temporality", "labels", "start_time"}
+	for _, key := range symptom.OutcomeKeys {
+		request.GroupBy = append(request.GroupBy, "attr."+key)
 	}
-	request.GroupBy = []string{"name", "host"}
+	request.GroupBy = append(request.GroupBy, extraFields...)
+	filterTime := func(operator string, timeNanos int64) []query.Filter {
+		return []query.Filter{{Field: "time", Op: operator, Value: model.Time(timeNanos)}}
+	}
+	middle := m.Times.Start + (m.Times.End-m.Times.Start)/2
 	for _, field := range [...]string{"value", "count", "sum"} {
-		request.Aggregates = append(request.Aggregates,
-			query.Aggregate{Op: query.OpMin, Field: field}, query.Aggregate{Op: query.OpMax, Field: field})
+		request.Aggregates = append(request.Aggregates, []query.Aggregate{
+			offsetSum: {
+				Op: query.OpSum, Field: field, Filter: append(filterTime(query.OpGreaterOrEqual, m.Times.Start), isNumber(field)),
+			},
+			offsetMin:      {Op: query.OpMin, Field: field},
+			offsetMax:      {Op: query.OpMax, Field: field},
+			offsetEarlyMin: {Op: query.OpMin, Field: field, Filter: filterTime(query.OpLess, middle)},
+			offsetLateMax:  {Op: query.OpMax, Field: field, Filter: filterTime(query.OpGreaterOrEqual, middle)},
+		}...)
 	}
-	compared := p.addComparison("Extreme value, count and sum of "+formatMetric(symptom), windows, request)
-	compared.figure.Name, compared.figure.Unit = symptom.Service+" "+formatMetric(symptom), cmp.Or(symptom.Unit, "1")
-	compared.computeLevel = func(q *Query) float64 {
-		if q == compared.baseline {
-			return symptom.Baseline
+	return request
+}
+
+// getIncrease returns the increase of one field of a stream. If the stream was reset without a new start time, it
+// returns the increase on the longer side of the reset.
+func getIncrease(row *query.Row, fieldIndex int) float64 {
+	values := row.Values[fieldIndex*aggregatesPerField:]
+	if row.Group[groupTemporality] == "delta" {
+		return values[offsetSum]
+	}
+	for _, increase := range [...]float64{values[offsetLateMax] - values[offsetEarlyMin], values[offsetMax] - values[offsetMin]} {
+		if increase < 0 {
+			return values[offsetLateMax]
+		} else if !math.IsNaN(increase) {
+			return increase
 		}
-		return symptom.Current
+	}
+	return 0
+}
+
+// ComputeLevel returns the level of the symptom in rows, and the number of requests or points that it is based on.
+// The level is NaN if rows do not determine it.
+func (m MetricQuery) ComputeLevel(rows []query.Row) (level, weight float64) {
+	if _, isGauge := gaugeOperations[m.Symptom.Measure]; isGauge {
+		return m.computeGaugeLevel(rows)
+	}
+	var sum, count, matchingCount float64
+	for index := range rows {
+		row := &rows[index]
+		sum += getIncrease(row, 2)
+		if row.Group[groupName] == m.Symptom.Name+"_sum" {
+			sum += getIncrease(row, 0)
+			continue
+		}
+		increase := getIncrease(row, 0) + getIncrease(row, 1)
+		count += increase
+		if m.hasOutcome(row) {
+			matchingCount += increase
+		}
+	}
+	switch seconds := time.Duration(m.Times.End - m.Times.Start).Seconds(); m.Symptom.Measure {
+	case detect.MeasureShare:
+		return matchingCount / count, count
+	case detect.MeasureObservationMean:
+		return sum / count, count
+	case detect.MeasureStreamRate:
+		return count / seconds / float64(len(rows)), seconds
+	default:
+		return count / seconds, seconds
+	}
+}
+
+func (m MetricQuery) hasOutcome(row *query.Row) bool {
+	var series semconv.Series
+	for index, key := range m.Symptom.OutcomeKeys {
+		if value := row.Group[streamGroupCount+index]; value != nil {
+			series.AddLabel(key, fmt.Sprint(value))
+		}
+	}
+	return series.Outcome != semconv.OutcomeOK &&
+		(series.Outcome == semconv.OutcomeRejected) == (m.Symptom.Kind == detect.Rejections)
+}
+
+func (m MetricQuery) computeGaugeLevel(rows []query.Row) (level, pointCount float64) {
+	level = math.NaN()
+	for index, row := range rows {
+		value := row.Values[0]
+		pointCount += row.Values[1]
+		switch {
+		case index == 0:
+			level = value
+		case m.Symptom.Measure == detect.MeasureMax:
+			level = max(level, value)
+		case m.Symptom.Measure == detect.MeasureMin:
+			level = min(level, value)
+		default:
+			level += (value - level) * row.Values[1] / pointCount
+		}
+	}
+	return level, pointCount
+}
+
+var measureNames = map[detect.Measure]string{
+	detect.MeasureMean: "mean", detect.MeasureMax: "maximum", detect.MeasureMin: "minimum", detect.MeasureRate: "rate",
+	detect.MeasureStreamRate: "rate per series", detect.MeasureObservationMean: "mean",
+}
+
+func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
+	windows := p.scope.SelectWindows(symptom, p.scope.SumRates(model.Metrics, symptom.Service), MetricPointCount)
+	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by host"
+	if _, isGauge := gaugeOperations[symptom.Measure]; !isGauge {
+		subject = "Each series of " + formatMetric(symptom) + ", with the sum, minimum, maximum, first-half minimum and " +
+			"second-half maximum of its value, count and sum"
+	}
+	addWindow := func(text string, times model.TimeRange) *Query {
+		request := MetricQuery{symptom, times}.BuildRequest()
+		if !times.IsEmpty() {
+			times.Start = int64(request.Start)
+		}
+		return p.addQuery(subject+text, times, request)
+	}
+	compared := measurement{
+		figure:  Figure{Signal: model.Metrics, Unit: symptom.Unit},
+		current: addWindow(", during the anomaly.", windows.Current), baseline: addWindow(", in the baseline.", windows.Baseline),
+	}
+	name := measureNames[symptom.Measure] + " of "
+	if symptom.Measure == detect.MeasureShare {
+		name = "share of " + string(symptom.Kind) + " in "
+	} else if symptom.Measure == detect.MeasureStreamRate {
+		compared.figure.Unit = detect.UnitPerSecond
+	}
+	compared.figure.Name = name + symptom.Service + " " + formatMetric(symptom)
+	compared.computeLevel = func(q *Query) float64 {
+		window := MetricQuery{symptom, windows.Current}
+		if q == compared.baseline {
+			window.Times = windows.Baseline
+		}
+		if len(q.Rows) == maxStreamRows && symptom.Measure == detect.MeasureRate {
+			return math.NaN() // A mean or a share of some processes is an estimate, but their total is not.
+		}
+		level, _ := window.ComputeLevel(q.Rows)
+		return level
 	}
 	return compared
 }

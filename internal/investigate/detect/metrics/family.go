@@ -14,10 +14,11 @@ import (
 // any outcome. The _sum and _count series of a classic histogram are one family.
 type family struct {
 	semconv.Series
-	name, unit string
-	labels     []detect.Label
-	members    []member
-	total      summary.MetricCell // The result of sumCell.
+	name, unit  string
+	labels      []detect.Label
+	members     []member
+	outcomeKeys []string
+	total       summary.MetricCell // The result of sumCell.
 }
 
 type member struct {
@@ -34,15 +35,20 @@ var meanings = block.NewParseCache(4<<20, func(key []byte) *semconv.Metric {
 
 func groupFamilies(series []summary.Metric) (families []*family) {
 	var key []byte
+	var outcomeKeys []string
 	var labels []detect.Label
 	familiesByName := map[string][]*family{}
 	for index := range series {
 		metric := &series[index]
 		key = append(append(append(append(key[:0], byte(metric.Instrument)), metric.Name...), 0), metric.Unit...)
 		meaning, name := semconv.Series{Metric: *meanings.Get(key)}, metric.Name
-		labels = labels[:0]
+		labels, outcomeKeys = labels[:0], outcomeKeys[:0]
 		for _, label := range metric.Labels {
-			if meaning.KeepsLabel(label.Key) && !meaning.AddLabel(label.Key, label.Value) {
+			switch {
+			case !meaning.KeepsLabel(label.Key):
+			case meaning.AddLabel(label.Key, label.Value):
+				outcomeKeys = append(outcomeKeys, label.Key)
+			default:
 				labels = append(labels, detect.Label(label))
 			}
 		}
@@ -59,6 +65,11 @@ func groupFamilies(series []summary.Metric) (families []*family) {
 		}
 		f := familiesByName[name][familyIndex]
 		f.members = append(f.members, member{metric, meaning.Outcome, meaning.Statistic})
+		for _, outcomeKey := range outcomeKeys {
+			if !slices.Contains(f.outcomeKeys, outcomeKey) {
+				f.outcomeKeys = append(f.outcomeKeys, outcomeKey)
+			}
+		}
 	}
 	return families
 }

@@ -78,3 +78,21 @@ func (d *detector) measureSlowdown(f *family, shift *changepoint.Shift) float64 
 	}
 	return sum / count
 }
+
+// discountTimeouts limits the Severity of failures to a quarter of that of a large slowdown at the same time.
+// They are then mostly timeouts, which callers have more of than the origin.
+func (d *detector) discountTimeouts() {
+	const minFactor = 10
+	for _, slowdown := range d.symptoms {
+		if slowdown.Kind != detect.Latency || slowdown.Current < minFactor*slowdown.Baseline {
+			continue
+		}
+		for index := range d.symptoms {
+			failures := &d.symptoms[index]
+			if failures.Kind == detect.Failures && failures.Cells.End > slowdown.Cells.First &&
+				failures.Cells.First < slowdown.Cells.End {
+				failures.Severity = min(failures.Severity, slowdown.Severity/4)
+			}
+		}
+	}
+}

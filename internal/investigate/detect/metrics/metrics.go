@@ -64,6 +64,7 @@ func FindSymptoms(timeline *changepoint.Timeline, service string, series []summa
 		}
 	}
 	d.detectLatency()
+	d.discountTimeouts()
 	d.detectLostThroughput()
 	*storage = d.samples
 	samplePool.Put(storage)
@@ -98,6 +99,15 @@ func (d *detector) addSymptom(
 		Shift: shift, Service: d.service, Kind: kind, Signal: model.Metrics, Name: f.name, Peer: f.Peer,
 		IsOutbound: f.IsClient && f.Class != semconv.ClassResource && f.Class != semconv.ClassLag,
 		Labels:     f.labels, Measure: measure, Unit: f.unit, Severity: detect.ComputeSeverity(&shift, maxIndirectSeverity),
+	}
+	var total summary.MetricCell
+	for cell := shift.Cells.First; cell < shift.Cells.End; cell++ {
+		total.Add(f.sumCell(cell))
+	}
+	symptom.IntervalNanos, symptom.OutcomeKeys = total.ElapsedMillis/max(total.IntervalCount, 1)*1e6, f.outcomeKeys
+	if f.Instrument == semconv.Gauge {
+		cells := shift.BaselineCells
+		symptom.IntervalNanos = int64(d.timeline.GetDuration(cells)) / int64(max(reported.CountCells(cells), 1))
 	}
 	d.symptoms = append(d.symptoms, symptom)
 	return &d.symptoms[len(d.symptoms)-1]

@@ -50,13 +50,14 @@ func computeRequestSeverity(series changepoint.Series, shift *changepoint.Shift,
 	return maxRequestSeverity * score / (score + 2)
 }
 
-// computeFailureSeverity grows mainly with the number of failures. An origin has at least as many as any one of its
-// callers, although a small caller can have a higher share.
-func computeFailureSeverity(shift *changepoint.Shift, shares changepoint.Series) float64 {
+// rateFailures sets a Severity that grows mainly with the number of failures. An origin has at least as many as any
+// one of its callers, although a small caller can have a higher share.
+func rateFailures(symptom *detect.Symptom, shift *changepoint.Shift, shares changepoint.Series) {
 	const minBaselineShare = 0.002
 	excess := shift.Current - shift.Baseline
 	size := math.Sqrt(math.Log1p(excess / (shift.Baseline + minBaselineShare)))
-	return computeRequestSeverity(shares, shift, size*math.Log10(1+excess*shares.Sum(shift.Cells).Weight))
+	symptom.ExcessCount = excess * shares.Sum(shift.Cells).Weight
+	symptom.Severity = computeRequestSeverity(shares, shift, size*math.Log10(1+symptom.ExcessCount))
 }
 
 // hasEnoughFailures reports whether shift is significant, and not a few failures after a long baseline without any.
@@ -81,14 +82,15 @@ func (d *detector) detectOutcomes(f *family) {
 		})
 		if shift := d.timeline.FindShift(shares, test); hasEnoughFailures(shares, &shift) {
 			symptom := d.addSymptom(f, kind, shift, detect.MeasureShare, shares)
-			symptom.Unit, symptom.Severity = "ratio", computeFailureSeverity(&shift, shares)
+			symptom.Unit = detect.UnitRatio
+			rateFailures(symptom, &shift, shares)
 		}
 	}
 }
 
 // detectFailures tests a metric that has only failures. They must be a noticeable share of the service's requests.
 func (d *detector) detectFailures(f *family) {
-	const minRate = 0.05
+	const minRate, minFailureCount = 0.05, 30
 	if f.Instrument == semconv.Gauge {
 		d.detectFailureGauge(f)
 		return
@@ -98,20 +100,20 @@ func (d *detector) detectFailures(f *family) {
 		Distribution: changepoint.Poisson, MinRatio: 3,
 		MinDifference: max(minRate, failureShareTest.MinDifference*requestRate),
 	}
-	if shift := d.timeline.FindShift(rates, test); d.isPersistent(rates, &shift) {
-		d.addSymptom(f, detect.Failures, shift, detect.MeasureRate, rates).Unit = "1/s"
+	shift := d.timeline.FindShift(rates, test)
+	// A burst, such as that of clients that reconnect, is not an incident.
+	if d.isPersistent(rates, &shift) && 3*countShiftedCells(rates, &shift) >= 2*rates.CountCells(shift.Cells) &&
+		rates.Sum(shift.Cells).Sum >= minFailureCount {
+		d.addSymptom(f, detect.Failures, shift, detect.MeasureRate, rates).Unit = detect.UnitPerSecond
 	}
 }
 
 // detectFailureGauge tests a gauge with the share of requests that succeed, or that fail.
 func (d *detector) detectFailureGauge(f *family) {
 	values, measure := d.buildMeans(f)
-	scale, kind := f.Scale, detect.Failures
+	scale := f.Scale
 	if scale == 0 {
 		scale = guessShareScale(findMaxLevel(values), 1.5)
-	}
-	if f.Class == semconv.ClassSuccess {
-		kind = detect.Unavailable
 	}
 	shares := d.buildSeries(func(cell int) (sum, weight float64) {
 		share, weight := min(max(scale*values[cell].GetLevel(), 0), 1), min(values[cell].Weight, 1)*d.countRequests(f, cell)
@@ -121,7 +123,7 @@ func (d *detector) detectFailureGauge(f *family) {
 		return share * weight, weight
 	})
 	if shift := d.timeline.FindShift(shares, failureShareTest); hasEnoughFailures(shares, &shift) {
-		d.addSymptom(f, kind, shift, measure, values).Severity = computeFailureSeverity(&shift, shares)
+		rateFailures(d.addSymptom(f, detect.Failures, shift, measure, values), &shift, shares)
 	}
 }
 
@@ -142,14 +144,15 @@ func (d *detector) detectLostThroughput() {
 	}
 	shift := d.timeline.FindShift(rates, changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5})
 	if !shift.IsOngoing || !d.isPersistent(rates, &shift) ||
-		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests {
+		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests ||
+		2*shift.Current >= findLowLevel(rates[shift.BaselineCells.First:shift.BaselineCells.End]) {
 		return
 	}
 	if f.Instrument == semconv.Gauge {
 		means, measure := d.buildMeans(f)
 		d.addSymptom(f, detect.Throughput, shift, measure, means)
 	} else {
-		d.addSymptom(f, detect.Throughput, shift, detect.MeasureRate, rates).Unit = "1/s"
+		d.addSymptom(f, detect.Throughput, shift, detect.MeasureRate, rates).Unit = detect.UnitPerSecond
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	exhaustedShare = 0.88
 	// contendedShare is the share from which a resource explains harm.
 	contendedShare = 0.7
+	// minProjectedShare is the share from which continued growth counts as reaching the limit.
+	minProjectedShare = 0.55
 )
 
 // load is the use of one resource.
@@ -134,15 +136,29 @@ func (d *detector) detectSaturation(f *family) {
 	series, test := current.shares, getShareTest(f)
 	if f.Measure == semconv.MeasureSaturation {
 		series, test = current.values, getWaitTest(f)
-	} else if findMaxLevel(series) < exhaustedShare {
+	} else if findMaxLevel(series) < minProjectedShare {
 		return
 	}
 	shift := d.timeline.FindShift(series, test)
 	if !d.isPersistent(series, &shift) || !shift.IsOngoing ||
-		current.shares != nil && getFinalLevel(series, shift.Cells) < exhaustedShare {
+		current.shares != nil && projectShare(f, series, &shift) < exhaustedShare {
 		return
 	}
 	d.addLoad(f, detect.Saturation, shift, &current)
+}
+
+// projectShare returns the final share of shift. For memory or disk space that is still growing at its end, it returns
+// the share after the same growth again. A runtime's heap is excluded, because it grows until each collection.
+func projectShare(f *family, shares changepoint.Series, shift *changepoint.Shift) float64 {
+	final := getFinalLevel(shares, shift.Cells)
+	firstHalf := changepoint.Interval{First: shift.Cells.First, End: (shift.Cells.First + shift.Cells.End) / 2}
+	canLeak := f.Resource == semconv.ResourceDisk || f.Resource == semconv.ResourceDescriptors ||
+		f.Resource == semconv.ResourceMemory && f.Pool == ""
+	if growth := final - shift.Baseline; canLeak && shares.CountCells(firstHalf) >= 2 &&
+		final-getFinalLevel(shares, firstHalf) > growth/4 {
+		return final + growth
+	}
+	return final
 }
 
 // getFinalLevel returns the level of the last two of cells that have data.
@@ -198,7 +214,7 @@ func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
 		}
 		test.MinZ = minZ
 		shift := d.timeline.MeasureShift(series, test, &harm.Shift)
-		share := max(shift.Current, getFinalLevel(series, shift.Cells))
+		share := max(shift.Current, projectShare(f, series, &shift))
 		if shift.IsSignificant() && (current.shares == nil || share >= contendedShare) {
 			d.addLoad(f, detect.Saturation, shift, &current).Severity += maxObservationSeverity
 			break

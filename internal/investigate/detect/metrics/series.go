@@ -180,3 +180,15 @@ func (d *detector) isPersistent(series changepoint.Series, shift *changepoint.Sh
 	return shift.IsSignificant() && countShiftedCells(series, shift) >= min(2, series.CountCells(d.timeline.GetCurrent())) &&
 		(shift.IsOngoing || d.timeline.GetDuration(shift.Cells) >= time.Minute)
 }
+
+// findLowLevel returns the first decile of the levels of series.
+func findLowLevel(series changepoint.Series) float64 {
+	levels := []float64{findMaxLevel(series)}
+	for _, sample := range series {
+		if sample.Weight > 0 {
+			levels = append(levels, sample.GetLevel())
+		}
+	}
+	slices.Sort(levels)
+	return levels[len(levels)/10]
+}

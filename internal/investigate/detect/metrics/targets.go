@@ -43,6 +43,6 @@ func (d *detector) detectRestarts(f *family) {
 	rates := d.buildSparseRates(f)
 	test := changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 4, MinDifference: 1e-4, MinZ: 1}
 	if shift := d.timeline.FindShift(rates, test); shift.IsSignificant() {
-		d.addSymptom(f, detect.Restarts, shift, detect.MeasureRate, rates).Unit = "1/s"
+		d.addSymptom(f, detect.Restarts, shift, detect.MeasureRate, rates).Unit = detect.UnitPerSecond
 	}
 }

@@ -1,0 +1,164 @@
+package investigate
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// contrastCandidate compares the affected records or instances of candidate with the others.
+func (a *analysis) contrastCandidate(ctx context.Context, candidate *localize.Candidate) (contrast attribution.Contrast, err error) {
+	if symptom := candidate.GetSymptom(); symptom.Signal == model.Metrics && symptom.Kind != detect.Throughput {
+		contrast, err = a.contrastInstances(ctx, symptom)
+	} else {
+		contrast, err = a.contrastRecords(ctx, candidate)
+	}
+	if err != nil {
+		return contrast, err
+	}
+	return contrast, a.verifyMechanism(ctx, candidate, contrast)
+}
+
+// instanceLevels is the level of a metric symptom on one instance, in the baseline and then in the current window.
+type instanceLevels struct {
+	attributes      []any // Indexed like semconv.PlacementKeys.
+	levels, weights [2]float64
+	// change is that of the level, as a share of the greatest change on any instance.
+	change float64
+}
+
+// readInstanceLevels returns the instances that have points of symptom, in a fixed order.
+func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Symptom) ([]*instanceLevels, error) {
+	var fields []string
+	for _, key := range semconv.PlacementKeys {
+		fields = append(fields, "resource."+key)
+	}
+	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(model.Metrics, symptom.Service), report.MetricPointCount)
+	queries := [2]report.MetricQuery{{Symptom: symptom, Times: windows.Baseline}, {Symptom: symptom, Times: windows.Current}}
+	var rows [2][]query.Row
+	err := admission.ForEach(ctx, len(rows), len(rows), func(ctx context.Context, window int) (err error) {
+		if request := queries[window].BuildRequest(fields...); !queries[window].Times.IsEmpty() {
+			request.Limit = query.MaxLimit
+			rows[window], err = a.queryRows(ctx, request, model.TimeRange{Start: int64(request.Start), End: int64(request.End)})
+		}
+		return err
+	})
+	rowsByInstance := map[string][2][]query.Row{}
+	for window := range rows {
+		for _, row := range rows[window] {
+			key := fmt.Sprintf("%q", row.Group[len(row.Group)-len(fields):])
+			instanceRows := rowsByInstance[key]
+			instanceRows[window] = append(instanceRows[window], row)
+			rowsByInstance[key] = instanceRows
+		}
+	}
+	var instances []*instanceLevels
+	for _, key := range slices.Sorted(maps.Keys(rowsByInstance)) {
+		instance := &instanceLevels{levels: [2]float64{symptom.Baseline, symptom.Baseline}}
+		for window, rows := range rowsByInstance[key] {
+			if level, weight := queries[window].ComputeLevel(rows); len(rows) > 0 && !math.IsNaN(level) {
+				instance.attributes = rows[0].Group[len(rows[0].Group)-len(fields):]
+				instance.levels[window], instance.weights[window] = level, weight
+			}
+		}
+		instances = append(instances, instance)
+	}
+	normalizeChanges(instances, math.Copysign(1, symptom.Current-symptom.Baseline))
+	return instances, err
+}
+
+func normalizeChanges(instances []*instanceLevels, sign float64) {
+	maxChange := math.SmallestNonzeroFloat64
+	for _, instance := range instances {
+		if instance.weights[1] > 0 {
+			instance.change = max(sign*(instance.levels[1]-instance.levels[0]), 0)
+			maxChange = max(maxChange, instance.change)
+		}
+	}
+	for _, instance := range instances {
+		instance.change /= maxChange
+	}
+}
+
+// minAffectedChange is the instanceLevels.change from which an instance has the symptom.
+const minAffectedChange = 0.2
+
+// contrastInstances finds the hosts, versions or zones to which a metric symptom is confined.
+func (a *analysis) contrastInstances(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
+	// An instance counts as this many records, unless the metric counts failed requests.
+	const instanceWeight = 10
+	instances, err := a.readInstanceLevels(ctx, symptom)
+	table, contrast := attribution.Table{}, attribution.Contrast{VersionCounts: map[string]attribution.Counts{}}
+	for _, instance := range instances {
+		var samples [2]changepoint.Sample
+		for window, weight := range instance.weights {
+			samples[window] = changepoint.Sample{Sum: instance.levels[window] * weight, Weight: weight}
+			if symptom.Measure != detect.MeasureShare && weight > 0 {
+				samples[window] = changepoint.Sample{Weight: instanceWeight}
+			}
+		}
+		if symptom.Measure != detect.MeasureShare && instance.change >= minAffectedChange {
+			samples[1].Sum = samples[1].Weight
+		}
+		counts := attribution.Counts{Baseline: samples[0], Current: samples[1]}
+		table.AddTotal(counts)
+		for index, value := range instance.attributes {
+			if _, isText := value.(string); isText {
+				key := attribution.Key{Service: symptom.Service, Name: semconv.PlacementKeys[index], IsResource: true}
+				table.AddCounts(key, value, counts)
+			}
+		}
+	}
+	versionKey := attribution.Key{Service: symptom.Service, Name: semconv.ServiceVersion, IsResource: true}
+	for version, counts := range table.Values[versionKey] {
+		contrast.VersionCounts[fmt.Sprint(version)] = counts
+	}
+	contrast.Separators = table.ListSeparators()
+	return contrast, err
+}
+
+// verifyMechanism turns the saturated resource of candidate into an observation, unless it rose on the instances that
+// have the harm: on those that contrast names, or else on at least half of all.
+func (a *analysis) verifyMechanism(ctx context.Context, candidate *localize.Candidate, contrast attribution.Contrast) error {
+	findings := a.scope.Services[candidate.Service]
+	if findings == nil || len(findings.Mechanisms) == 0 || findings.Mechanisms[0].Kind != detect.Saturation ||
+		candidate.GetSymptom().Kind == detect.Saturation {
+		return nil
+	}
+	instances, err := a.readInstanceLevels(ctx, &findings.Mechanisms[0])
+	var harmedCount, saturatedCount int
+	for _, instance := range instances {
+		if instance.weights[1] > 0 && isHarmed(instance, contrast) {
+			harmedCount++
+			if instance.change >= minAffectedChange {
+				saturatedCount++
+			}
+		}
+	}
+	for index := range findings.Mechanisms {
+		if 2*saturatedCount < harmedCount && findings.Mechanisms[index].Resource == findings.Mechanisms[0].Resource {
+			findings.Mechanisms[index].Kind = detect.Usage
+		}
+	}
+	return err
+}
+
+func isHarmed(instance *instanceLevels, contrast attribution.Contrast) bool {
+	if len(contrast.Separators) == 0 {
+		return true
+	}
+	index := slices.Index(semconv.PlacementKeys, contrast.Separators[0].Name)
+	return index < 0 || slices.Contains(contrast.Separators[0].Values, instance.attributes[index])
+}
