@@ -58,11 +58,11 @@ func (r reader) scanSpans(
 
 // sampleSpans reads, from each of windows, the share of the traces that corresponds to the given number of seconds.
 func (r reader) sampleSpans(
-	ctx context.Context, filters []query.Filter, windows callgraph.Windows, seconds float64, extraColumns ...string,
+	ctx context.Context, filters []query.Filter, windows callgraph.Windows, seconds [2]float64, extraColumns ...string,
 ) (blocks [2][]*block.Block, _ error) {
 	err := admission.ForEach(ctx, len(blocks), len(blocks), func(ctx context.Context, index int) (err error) {
 		times, filters := [...]model.TimeRange{windows.Baseline, windows.Current}[index], slices.Clip(filters)
-		if share := seconds / time.Duration(times.End-times.Start).Seconds(); share < 0.9 {
+		if share := seconds[index] / time.Duration(times.End-times.Start).Seconds(); share < 0.9 {
 			filters = append(filters, query.Filter{Field: "trace_id", Op: query.OpSample, Value: share})
 		}
 		blocks[index], err = r.scanSpans(ctx, times, filters, extraColumns...)
@@ -76,7 +76,8 @@ func (a *analysis) readSample(
 	ctx context.Context, services []string, windows callgraph.Windows, spanCount float64,
 ) (sample *callgraph.Sample, _ error) {
 	rate := a.scope.SumRates(model.Traces, services...)
-	blocks, err := a.sampleSpans(ctx, []query.Filter{filterIn("service", services)}, windows, spanCount/rate)
+	blocks, err := a.sampleSpans(ctx, []query.Filter{filterIn("service", services)}, windows,
+		[2]float64{spanCount / rate, spanCount / a.scope.SumCurrentSpanRates(services)})
 	if err != nil {
 		return nil, err
 	}
@@ -241,7 +242,7 @@ func (a *analysis) contrastRecords(ctx context.Context, candidate *localize.Cand
 	services := candidate.Trails[0].ListServices()
 	rate, filters := a.scope.SumRates(model.Traces, services...), []query.Filter{filterIn("service", services)}
 	windows, seconds := a.scope.SelectWindows(symptom, rate, contrastSampleSize), contrastSampleSize/rate
-	blocks, err := a.sampleSpans(ctx, filters, windows, seconds, block.AttributePrefix+"*")
+	blocks, err := a.sampleSpans(ctx, filters, windows, [2]float64{seconds, seconds}, block.AttributePrefix+"*")
 	if err != nil {
 		return contrast, err
 	}
@@ -249,7 +250,7 @@ func (a *analysis) contrastRecords(ctx context.Context, candidate *localize.Cand
 	if host := candidate.FindHost(); host != "" && len(services) == 1 && seconds < 60 {
 		const oversampling = 30
 		hostBlocks, err := a.sampleSpans(ctx, append(filters, report.FilterEqual("host", host)), windows,
-			oversampling*seconds, block.AttributePrefix+"*")
+			[2]float64{oversampling * seconds, oversampling * seconds}, block.AttributePrefix+"*")
 		if err != nil {
 			return contrast, err
 		}

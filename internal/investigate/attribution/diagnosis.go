@@ -169,7 +169,7 @@ func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin) 
 	var surge *detect.Symptom
 	if origin.Type == localize.OriginRepeats || origin.Type == localize.OriginTimeout {
 		surge = findSurge(scope, service, origin.Peer, symptom)
-	} else {
+	} else if d.showsOverload() {
 		surge = traceSurge(scope, service, symptom)
 	}
 	if surge == nil && origin.Type != localize.OriginRepeats {
@@ -178,10 +178,22 @@ func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin) 
 	if surge != nil {
 		d.Service, d.Mechanism = surge.Service, surge
 	}
-	if d.Kind = KindTraffic; surge == nil || surge.IsOutbound {
+	d.Kind = KindTraffic
+	if surge == nil || surge.IsOutbound {
 		d.applyRollout(scope, Contrast{})
 	}
 	return true
+}
+
+// showsOverload reports whether load can produce the harm of d. Other quick failures raise the request rate themselves,
+// through retries and through clients that wait less.
+func (d *Diagnosis) showsOverload() bool {
+	const grpcResourceExhausted, grpcUnavailable = 8, 14
+	return len(d.Trails) == 0 || d.Mechanism != nil || slices.ContainsFunc(d.Trails, func(trail *localize.Trail) bool {
+		httpStatus, grpcCode := trail.GetExample().GetStatusCodes()
+		return trail.Kind == detect.Latency || grpcCode == grpcResourceExhausted || grpcCode == grpcUnavailable ||
+			httpStatus == http.StatusTooManyRequests || httpStatus == http.StatusServiceUnavailable
+	})
 }
 
 // traceSurge returns the outermost increase of traffic that reaches service, or nil. Retries of failures are none.
@@ -231,22 +243,18 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 	return nil
 }
 
-// applyBadRequests blames the caller for rejections that say that the request itself is wrong.
+// applyBadRequests blames the caller for rejections if it was just released, or if it asks for what does not exist.
 func (d *Diagnosis) applyBadRequests(scope *localize.Scope) {
-	const grpcInvalidArgument, grpcNotFound, grpcAlreadyExists, grpcOutOfRange = 3, 5, 6, 11
-	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections {
+	const grpcNotFound = 5
+	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections || d.Trails[0].GetExample().Parent == nil {
 		return
 	}
-	request := d.Trails[0].GetExample()
+	request, server := d.Trails[0].GetExample(), d.Service
 	httpStatus, grpcCode := request.GetStatusCodes()
-	serverDecisions := []int64{
-		0, http.StatusUnauthorized, http.StatusPaymentRequired, http.StatusForbidden, http.StatusRequestTimeout,
-		http.StatusConflict, http.StatusTooManyRequests,
-	}
-	isBadRequest := !slices.Contains(serverDecisions, httpStatus) ||
-		slices.Contains([]int64{grpcInvalidArgument, grpcNotFound, grpcAlreadyExists, grpcOutOfRange}, grpcCode)
-	if isBadRequest && request.Parent != nil {
-		d.Service = request.Parent.Service
-		d.applyRollout(scope, Contrast{})
+	isAbsent := grpcCode == grpcNotFound ||
+		slices.Contains([]int64{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusGone}, httpStatus)
+	d.Service = request.Parent.Service
+	if !d.applyRollout(scope, Contrast{}) && !isAbsent {
+		d.Service = server
 	}
 }

@@ -24,6 +24,9 @@ type Contrast struct {
 	VersionCounts map[string]Counts
 }
 
+// minMedianCount is the number of spans whose median is trusted.
+const minMedianCount = 20
+
 // ContrastSpans compares the attributes of bad and good spans, within the current window and against the baseline.
 func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 	contrast, keys := Contrast{VersionCounts: map[string]Counts{}}, selectKeys(current)
@@ -51,7 +54,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 	})
 	if len(contrast.Separators) > 0 {
 		contrast.IsHarmful = isHarmful(contrast.Separators[0].divideSpans(current))
-	} else if len(baseline) > 0 && len(current) > 0 {
+	} else if min(len(baseline), len(current)) >= minMedianCount {
 		const minRatio, margin = 5, 5 * time.Millisecond
 		contrast.IsHarmful = getMedianDuration(current) >= minRatio*getMedianDuration(baseline)+int64(margin)
 	}

@@ -34,6 +34,8 @@ type Shift struct {
 	Z      float64
 	// Strength is the lesser of Effect and Z / Test.MinZ.
 	Strength float64
+	// ShiftedCellCount is the number of Cells whose level is nearer to Current than to Baseline.
+	ShiftedCellCount int
 	// IsOngoing is false if the series has returned to its baseline.
 	IsOngoing bool
 	// HasOnset is false if the series has no data just before Cells, so that the shift was already present.
@@ -190,6 +192,7 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 		shift.Strength = min(shift.Strength, shift.Effect)
 	}
 	shift.Cells, shift.BaselineCells = cells, healthyCells
+	shift.ShiftedCellCount = countShiftedCells(series, test, cells, level)
 	shift.IsOngoing, shift.HasOnset = isOngoing, t.HasDataBefore(series, cells.First)
 	return shift
 }
@@ -292,7 +295,8 @@ func (t *Timeline) removeIncidents(series Series, test *Test, baseline Interval)
 		if t.GetDuration(cells) < minIncidentDuration || t.GetDuration(baseline)-t.GetDuration(cells) < 2*time.Minute ||
 			test.computeEffect(remainder.GetLevel(), incident.GetLevel()) < 2 ||
 			test.computeDeviance(remainder, incident) < DefaultMinZ*DefaultMinZ ||
-			!isSustained(series, test, cells, remainder.GetLevel()) {
+			// A periodic job shifts only a part of the cells.
+			4*countShiftedCells(series, test, cells, remainder.GetLevel()) <= 3*series.CountCells(cells) {
 			break
 		}
 		series = slices.Clone(series)
@@ -310,13 +314,12 @@ func (t *Timeline) removeIncidents(series Series, test *Test, baseline Interval)
 	return series, healthyCells
 }
 
-// isSustained reports whether most of cells have shifted from baselineLevel, unlike the runs of a periodic job.
-func isSustained(series Series, test *Test, cells Interval, baselineLevel float64) bool {
+func countShiftedCells(series Series, test *Test, cells Interval, baselineLevel float64) int {
 	boundary, shiftedCount := test.getBoundary(baselineLevel, series.Sum(cells).GetLevel()), 0
 	for _, sample := range series[cells.First:cells.End] {
 		if test.getSign()*(sample.Sum-boundary*sample.Weight) > 0 {
 			shiftedCount++
 		}
 	}
-	return 4*shiftedCount > 3*series.CountCells(cells)
+	return shiftedCount
 }

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,8 @@ type Findings struct {
 	BaselineRecords RecordCounts   `cbor:"6,keyasint"`
 	CurrentRecords  RecordCounts   `cbor:"7,keyasint"`
 	// Rates is the greater of both windows' records per second. It sizes the samples of raw records.
-	Rates [model.SignalCount]float64 `cbor:"8,keyasint"`
+	Rates           [model.SignalCount]float64 `cbor:"8,keyasint"`
+	CurrentSpanRate float64                    `cbor:"19,keyasint,omitempty"`
 	// Extent covers the cells that have a record.
 	Extent   model.TimeRange `cbor:"9,keyasint"`
 	HasCalls bool            `cbor:"10,keyasint,omitempty"`
@@ -118,6 +120,9 @@ func FindSymptoms(input Input) *Findings {
 		if hasRequests && (symptom.Kind == Latency || symptom.Kind == Throughput) {
 			continue // Spans show these for each operation.
 		}
+		if symptom.Kind == Latency && symptom.IsOutbound && symptom.Peer == "" {
+			continue // Slow calls are no harm by themselves, and these name no suspect.
+		}
 		d.findings.Score = max(d.findings.Score, symptom.Strength)
 		d.findings.Symptoms = append(d.findings.Symptoms, symptom)
 	}
@@ -151,6 +156,7 @@ func (d *detector) countRecords() {
 		for signal, count := range totals {
 			d.findings.Rates[signal] = max(d.findings.Rates[signal], float64(count)/max(seconds, 1))
 		}
+		d.findings.CurrentSpanRate = float64(totals[model.Traces]) / max(seconds, 1)
 		return totals
 	}
 	d.findings.BaselineRecords = countWindow(changepoint.Interval{End: d.Timeline.CurrentStart})
@@ -179,6 +185,10 @@ func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSever
 	if !shift.IsSignificant() {
 		return false
 	}
+	// Harm counts fully once it has lasted for fullDuration, or for the whole current window.
+	const fullDuration = 3 * time.Minute
+	duration := min(fullDuration, d.Timeline.GetDuration(d.Timeline.GetCurrent()))
+	maxSeverity *= math.Cbrt(min(1, d.Timeline.GetDuration(shift.Cells).Seconds()/duration.Seconds()))
 	symptom.Shift, symptom.Service, symptom.Severity = shift, d.findings.Service, ComputeSeverity(&shift, maxSeverity)
 	d.findings.Symptoms = append(d.findings.Symptoms, symptom)
 	return true

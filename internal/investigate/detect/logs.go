@@ -13,7 +13,7 @@ import (
 const (
 	errorLogSeverity   = 0.7
 	warningSeverity    = 0.35
-	missingLogSeverity = 0.9
+	missingLogSeverity = 0.8
 )
 
 // The rates are per second.

@@ -153,7 +153,7 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 	symptom.Kind, symptom.Unit = Latency, UnitMillis
 	variance := estimateLevelVariance(cells[:d.Timeline.CurrentStart])
 	shift := FindDurationShift(d.Timeline, d.fillLevels(cells, offsets), variance, latencyRatio, latencyMargin)
-	symptom.IsProvisional = shift.Z < harmZ &&
+	symptom.IsProvisional = d.isPause(&shift) || shift.Z < harmZ &&
 		shift.Current < min(latencyRatio*shift.Baseline+harmMarginMillis, harmRatio*shift.Baseline+harmMarginMillis/5)
 	if d.addSymptom(symptom, shift, latencySeverity) && !symptom.IsProvisional {
 		return
@@ -168,8 +168,15 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 		return float64(cells[cell].DurationMicros) / 1000, float64(cells[cell].Count)
 	}), meanTest, &shift)
 	shift.Baseline, shift.Current, shift.Effect = mean.Baseline, mean.Current, max(mean.Effect, 1)
-	symptom.IsProvisional = mean.Effect < 1
+	symptom.IsProvisional = mean.Effect < 1 || d.isPause(&shift)
 	d.addSymptom(symptom, shift, latencySeverity)
+}
+
+// isPause reports whether slow spans are as brief as a garbage collection or a cold start: within maxPause, and either
+// over or confined to a few cells.
+func (d *detector) isPause(shift *changepoint.Shift) bool {
+	const minCellCount, maxPause = 3, time.Minute
+	return (shift.ShiftedCellCount < minCellCount || !shift.IsOngoing) && d.Timeline.GetDuration(shift.Cells) <= maxPause
 }
 
 // estimateLevelVariance returns the variance of summary.GetLevel over the spans of cells.

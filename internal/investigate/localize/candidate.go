@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // Link is a symptom and the share of it that a Candidate accounts for.
@@ -74,15 +75,46 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 	l.assignUntraced(slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return l.assignments[symptom] != nil
 	}))
+	l.mergeLogOnlyCallers()
 	for _, candidate := range l.candidates {
 		slices.SortStableFunc(candidate.Links, func(left, right Link) int {
 			return cmp.Compare(right.getWeight(), left.getWeight())
 		})
 		candidate.keepMainOrigin()
 		candidate.Score = candidate.computeScore()
+		if l.canInheritUnseen(candidate) {
+			candidate.Score /= 2
+		}
 	}
 	slices.SortStableFunc(l.candidates, func(left, right *Candidate) int { return cmp.Compare(right.Score, left.Score) })
 	return l.candidates
+}
+
+func (c *Candidate) hasOnly(kind detect.Kind) bool {
+	return !slices.ContainsFunc(c.Links, func(link Link) bool { return link.Kind != kind })
+}
+
+// mergeLogOnlyCallers moves the symptoms of a service that only logs errors to one downstream that skips a step.
+func (l *localizer) mergeLogOnlyCallers() {
+	callees := slices.Clone(l.candidates)
+	l.candidates = slices.DeleteFunc(l.candidates, func(caller *Candidate) bool {
+		for _, callee := range callees {
+			if caller != callee && caller.hasOnly(detect.ErrorLogs) && l.Graph.FindPath(caller.Service, callee.Service) != nil &&
+				!callee.hasOnly(detect.ErrorLogs) && l.FindSymptom(callee.Service, caller.GetSymptom(), detect.MissingLogs) != nil {
+				callee.Links = append(callee.Links, caller.Links...)
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// canInheritUnseen reports whether candidate is only slow, has no known callees, and coincides with a traced delay.
+func (l *localizer) canInheritUnseen(candidate *Candidate) bool {
+	return len(candidate.Trails) == 0 && l.SumRates(model.Traces, candidate.Service) == 0 && candidate.hasOnly(detect.Latency) &&
+		slices.ContainsFunc(l.candidates, func(other *Candidate) bool {
+			return len(other.Trails) > 0 && !other.IsProvisional() && Coincide(other.GetSymptom(), candidate.GetSymptom())
+		})
 }
 
 func (l *localizer) findCandidate(service string) *Candidate {

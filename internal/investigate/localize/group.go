@@ -38,6 +38,7 @@ func (s *Scope) GroupSymptoms(spanCount float64) (groups []Group) {
 		})
 		group.Services = s.listSampledServices(group.Services)
 		group.Windows = s.SelectWindows(lead, s.SumRates(model.Traces, group.Services...), spanCount)
+		group.Windows.Current = s.SelectWindows(lead, s.SumCurrentSpanRates(group.Services), spanCount).Current
 		groups = append(groups, group)
 	}
 	return groups

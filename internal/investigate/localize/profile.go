@@ -1,17 +1,35 @@
 package localize
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
 )
 
 // site is the spans that should take alike: those of one operation that, for a call, have the same handler.
-type site struct{ operation, handler *callgraph.Operation }
+type site struct {
+	operation, handler *callgraph.Operation
+	// caller and ordinal, if set, select the calls at one position in the requests of one operation.
+	caller  *callgraph.Operation
+	ordinal int
+}
+
+// getPosition returns the site of the calls that are made at the same point as call, which tells those of one name apart.
+func getPosition(call *callgraph.Span) site {
+	const maxOrdinal = 16
+	position := site{operation: call.Operation, caller: call.Operation}
+	if call.Parent != nil {
+		siblings := call.Parent.Children
+		position.caller, position.ordinal = call.Parent.Operation, slices.Index(siblings[:min(len(siblings), maxOrdinal)], call)
+	}
+	return position
+}
 
 func getSite(span *callgraph.Span) site {
 	if handler := span.GetHandler(); handler != nil {
-		return site{span.Operation, handler.Operation}
+		return site{operation: span.Operation, handler: handler.Operation}
 	}
 	return site{operation: span.Operation}
 }
@@ -19,8 +37,8 @@ func getSite(span *callgraph.Span) site {
 // siteProfile is the baseline of a site.
 type siteProfile struct {
 	durations, ownTimes []int64 // Sorted, in nanoseconds.
-	// callees are the services that have handled the calls.
-	callees []string
+	// calleeCounts has the number of calls that each service has handled.
+	calleeCounts map[string]int
 	// childCounts has, for each operation, the number of children and of the spans that have any.
 	childCounts map[*callgraph.Operation][2]int
 }
@@ -37,6 +55,9 @@ func buildProfile(spans []*callgraph.Span) profile {
 		sites.addSpan(site{operation: span.Operation}, span)
 		if key := getSite(span); key.handler != nil {
 			sites.addSpan(key, span)
+			if span.Peer.Name == "" {
+				sites.addSpan(getPosition(span), span)
+			}
 		}
 	}
 	for _, usual := range sites {
@@ -49,12 +70,12 @@ func buildProfile(spans []*callgraph.Span) profile {
 func (p profile) addSpan(key site, span *callgraph.Span) {
 	usual := p[key]
 	if usual == nil {
-		usual = &siteProfile{childCounts: map[*callgraph.Operation][2]int{}}
+		usual = &siteProfile{childCounts: map[*callgraph.Operation][2]int{}, calleeCounts: map[string]int{}}
 		p[key] = usual
 	}
 	usual.durations, usual.ownTimes = append(usual.durations, span.Duration), append(usual.ownTimes, span.OwnNanos)
-	if handler := span.GetHandler(); handler != nil && !slices.Contains(usual.callees, handler.Service) {
-		usual.callees = append(usual.callees, handler.Service)
+	if handler := span.GetHandler(); handler != nil {
+		usual.calleeCounts[handler.Service]++
 	}
 	var storage [8]childGroup
 	for _, group := range groupChildren(storage[:0], span) {
@@ -92,6 +113,35 @@ func (p profile) findUsual(span *callgraph.Span) *siteProfile {
 		}
 	}
 	return &emptyProfile
+}
+
+// findUsualCallee returns the service that handles most of the calls like call, or "".
+func (p profile) findUsualCallee(call *callgraph.Span) string {
+	for _, key := range [...]site{getPosition(call), {operation: call.Operation}} {
+		usual := cmp.Or(p[key], &emptyProfile)
+		for callee, count := range usual.calleeCounts {
+			if len(usual.calleeCounts) == 1 || key.caller != nil && 2*count > len(usual.durations) {
+				return callee
+			}
+		}
+	}
+	return ""
+}
+
+// findAwaitedCallee returns the service to which a proxy without client spans forwards nearly every request like the slow
+// one of source, if that lacks the callee's span. A span is exported only once it has ended. Otherwise it returns "".
+func (p profile) findAwaitedCallee(source contribution) string {
+	usual := p.findUsual(source.span)
+	if source.originType != OriginOwn || source.kind != detect.Latency || len(source.span.Children) > 0 ||
+		len(usual.childCounts) != 1 {
+		return ""
+	}
+	for child, counts := range usual.childCounts {
+		if child.Service != source.span.Service && 10*counts[1] >= 9*len(usual.durations) {
+			return child.Service
+		}
+	}
+	return ""
 }
 
 // getQuantile returns 0 for no values.

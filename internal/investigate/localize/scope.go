@@ -55,6 +55,17 @@ func (s *Scope) SumRates(signal model.Signal, services ...string) (rate float64)
 	return rate
 }
 
+// SumCurrentSpanRates returns the spans per second of services in the current window, which a fault can lower.
+func (s *Scope) SumCurrentSpanRates(services []string) (rate float64) {
+	for _, name := range services {
+		if service := s.Services[name]; service != nil {
+			rate += service.CurrentSpanRate
+		}
+	}
+	// The floor bounds a sample from before the current window.
+	return max(rate, s.SumRates(model.Traces, services...)/4)
+}
+
 // ListServices returns the sorted keys of Services.
 func (s *Scope) ListServices() []string { return slices.Sorted(maps.Keys(s.Services)) }
 

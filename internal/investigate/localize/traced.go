@@ -185,6 +185,9 @@ func getOutcome(kind detect.Kind) semconv.Outcome {
 
 func (s *Scope) resolveOrigin(usual profile, source contribution) Origin {
 	origin := Origin{Type: source.originType, Service: source.span.Service}
+	if callee := usual.findAwaitedCallee(source); callee != "" {
+		return Origin{OriginCall, origin.Service, callee}
+	}
 	if origin.Type == OriginOwn || origin.Type == OriginPool {
 		return origin
 	}
@@ -201,8 +204,8 @@ func (s *Scope) findCallee(usual profile, call *callgraph.Span) (name string, is
 	if handler := call.GetHandler(); handler != nil {
 		return handler.Service, true
 	}
-	if callees := usual.findUsual(call).callees; len(callees) == 1 {
-		return callees[0], true
+	if callee := usual.findUsualCallee(call); callee != "" {
+		return callee, true
 	}
 	name = s.ResolvePeer(call.Peer)
 	return name, s.Services[name] != nil && s.Services[name].BaselineRecords[model.Traces] > 0
