@@ -48,7 +48,13 @@ func (f fleet) newCluster(b *testing.B) *testCluster {
 	send := func(number int, s sender) {
 		for _, s.signal = range model.Signals {
 			header := s.getHeader(s.first)
-			header.ReceiveTime += int64(number) * fleetBatchSeconds * int64(time.Second) / fleetHostCount % int64(time.Second)
+			header.ReceiveTime += int64(
+				number,
+			) * fleetBatchSeconds * int64(
+				time.Second,
+			) / fleetHostCount % int64(
+				time.Second,
+			)
 			if !s.isDeclared {
 				if number%f.originsPerBatch != 0 {
 					batches[s.signal].Origins = append(batches[s.signal].Origins, header.Origins...)
@@ -69,15 +75,28 @@ func (f fleet) newCluster(b *testing.B) *testCluster {
 		for host := range fleetHostCount {
 			if second == 0 || f.silentStride == 0 || host%f.silentStride != 0 {
 				send(host, sender{
-					host: fmt.Sprint("host-", host, ".prod.internal"), service: getFleetService(host % fleetServiceCount),
-					first: second + host*fleetBatchSeconds/fleetHostCount, isDeclared: f.originsPerBatch == 0,
+					host: fmt.Sprint(
+						"host-",
+						host,
+						".prod.internal",
+					),
+					service:    getFleetService(host % fleetServiceCount),
+					first:      second + host*fleetBatchSeconds/fleetHostCount,
+					isDeclared: f.originsPerBatch == 0,
 				})
 			}
 		}
 	}
 	for _, age := range []int{0, 15} {
 		for pod := range f.podCount {
-			send(pod, sender{host: fmt.Sprint("worker-", pod), service: getFleetService(pod % 40), first: pod*1800/f.podCount - 1900 + age})
+			send(
+				pod,
+				sender{
+					host:    fmt.Sprint("worker-", pod),
+					service: getFleetService(pod % 40),
+					first:   pod*1800/f.podCount - 1900 + age,
+				},
+			)
 		}
 	}
 	sendCycle(0)
@@ -107,8 +126,9 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkCoverageRound runs 200 concurrent requests with their own windows over three new epochs, on 24 nodes. A fifth
-// of them select all 4,000 services. A cold round starts with empty caches, and a warm one with those of the previous epoch.
+// BenchmarkCoverageRound runs 200 concurrent requests with their own windows over three new epochs, on 24 nodes. A
+// fifth of them select all 4,000 services. A cold round starts with empty caches, and a warm one with those of the
+// previous epoch.
 func BenchmarkCoverageRound(b *testing.B) {
 	for _, f := range []fleet{
 		{name: "agents"},
@@ -120,7 +140,10 @@ func BenchmarkCoverageRound(b *testing.B) {
 			cluster := f.newCluster(b)
 			var snapshots []catalog.Snapshot
 			for index := range int64(4) {
-				snapshots = append(snapshots, cluster.sealEpoch(getTime(fleetRoundSecond)+index*int64(500*time.Millisecond)))
+				snapshots = append(
+					snapshots,
+					cluster.sealEpoch(getTime(fleetRoundSecond)+index*int64(500*time.Millisecond)),
+				)
 			}
 			f.runRound(b, cluster, snapshots) // Opens the connections.
 			for _, state := range []string{"cold", "warm"} {

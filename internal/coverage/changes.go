@@ -19,7 +19,8 @@ type changes struct {
 	// HasSpill reports that the range also removes something, so the partition must be built from whole tables.
 	HasSpill bool                            `cbor:"1,keyasint,omitempty"`
 	Origins  [model.SignalCount]progress.Run `cbor:"2,keyasint"`
-	// Declarations is a sequence of a service, a source, a count and that many declarations, which replace earlier ones.
+	// Declarations is a sequence of a service, a source, a count and that many declarations, which replace earlier
+	// ones.
 	Declarations []byte `cbor:"3,keyasint,omitempty"`
 }
 
@@ -81,7 +82,8 @@ func (v *shardView) listChanges(tenant string, after uint64) *partitionChanges {
 			}
 		}
 		slices.SortFunc(services, shard.CompareServices)
-		for _, service := range slices.CompactFunc(services, func(a, b shard.ServiceProgress) bool { return a.Name == b.Name }) {
+		services = slices.CompactFunc(services, func(a, b shard.ServiceProgress) bool { return a.Name == b.Name })
+		for _, service := range services {
 			result.addDeclarations(service, streams, declared)
 		}
 	}

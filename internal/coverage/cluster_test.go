@@ -29,24 +29,36 @@ type testCluster struct {
 func newTestCluster(t testing.TB, nodeCount int, logs []shard.History) *testCluster {
 	t.Helper()
 	c := &testCluster{t: t, state: catalog.NewState(), logs: logs}
-	c.apply(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: len(logs)}}})
+	c.apply(
+		catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: len(logs)}}},
+	)
 	for index := range nodeCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
 		transport := rpc.NewTransport(rpc.Options{
-			Self: model.Peer{ID: model.NodeID(index + 1)}, Listener: countingListener{listener, &c.transferredBytes}, PeerTimeout: time.Minute,
+			Self: model.Peer{
+				ID: model.NodeID(index + 1),
+			},
+			Listener:    countingListener{listener, &c.transferredBytes},
+			PeerTimeout: time.Minute,
 		})
 		t.Cleanup(func() { _ = transport.Close() })
 		c.services = append(c.services, NewService(Options{Transport: transport, Catalog: c, Shards: c}))
 		c.apply(catalog.Command{RegisterNode: &catalog.Node{
-			Peer: transport.Self(), Name: transport.Self().ID.String(), Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
+			Peer:       transport.Self(),
+			Name:       transport.Self().ID.String(),
+			Roles:      catalog.RoleHot,
+			MaxVersion: model.MaxClusterVersion,
 		}})
 	}
 	placement := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
 	for index := range logs {
-		placement.DesiredNodes[model.ShardID(index)] = []model.NodeID{model.NodeID(index%nodeCount + 1), model.NodeID((index+1)%nodeCount + 1)}
+		placement.DesiredNodes[model.ShardID(index)] = []model.NodeID{
+			model.NodeID(index%nodeCount + 1),
+			model.NodeID((index+1)%nodeCount + 1),
+		}
 	}
 	c.apply(catalog.Command{Place: &placement})
 	return c
@@ -66,8 +78,14 @@ func (c *testCluster) sealEpoch(wallTime int64) catalog.Snapshot {
 	}
 	for index, log := range c.logs {
 		count := countHeaders(log, wallTime)
-		command.Shards = append(command.Shards,
-			catalog.ShardReport{Shard: model.ShardID(index), AppliedIndex: log.Base.Index + uint64(count), ReportedAt: wallTime})
+		command.Shards = append(
+			command.Shards,
+			catalog.ShardReport{
+				Shard:        model.ShardID(index),
+				AppliedIndex: log.Base.Index + uint64(count),
+				ReportedAt:   wallTime,
+			},
+		)
 	}
 	c.apply(catalog.Command{Seal: &command})
 	return catalog.Snapshot{Tenant: "tenant", Epoch: c.state.GetNewestEpoch()}
@@ -80,7 +98,11 @@ func countHeaders(log shard.History, wallTime int64) int {
 // insertCommand adds command to a log after the entries up to wallTime, and renumbers the later ones.
 func (c *testCluster) insertCommand(id model.ShardID, wallTime int64, command *shard.Command) {
 	log := &c.logs[id]
-	log.Headers = slices.Insert(log.Headers, countHeaders(*log, wallTime), &shard.Header{Command: command, ReceiveTime: wallTime})
+	log.Headers = slices.Insert(
+		log.Headers,
+		countHeaders(*log, wallTime),
+		&shard.Header{Command: command, ReceiveTime: wallTime},
+	)
 	for position, header := range log.Headers {
 		header.Index = log.Base.Index + uint64(position+1)
 	}

@@ -50,7 +50,8 @@ type Coverage struct {
 	// CoveredWithoutSilent is CoveredThrough without the silent origins.
 	CoveredWithoutSilent int64
 	// DeliveredThrough is the lowest newest record time of the origins that send regularly, lag or are silent. It is at
-	// least CoveredThrough. Between the two, only a retried request or a delayed burst of an idle origin can be missing.
+	// least CoveredThrough. Between the two, only a retried request or a delayed burst of an idle origin can be
+	// missing.
 	DeliveredThrough int64
 	// DeliveredWithoutSilent is DeliveredThrough without the silent origins.
 	DeliveredWithoutSilent int64

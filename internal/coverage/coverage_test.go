@@ -80,7 +80,10 @@ func newSenderCluster(t *testing.T, senders []sender) *testCluster {
 	for index := range logs {
 		log := &logs[index]
 		log.Base = shard.NewTable()
-		slices.SortStableFunc(log.Headers, func(a, b *shard.Header) int { return cmp.Compare(a.ReceiveTime, b.ReceiveTime) })
+		slices.SortStableFunc(
+			log.Headers,
+			func(a, b *shard.Header) int { return cmp.Compare(a.ReceiveTime, b.ReceiveTime) },
+		)
 		for position, header := range log.Headers {
 			header.Index = uint64(position + 1)
 		}
@@ -115,9 +118,18 @@ func TestCoverageDependsOnlyOnEpoch(t *testing.T) {
 	for index := range 60 {
 		first := 1000 + random.IntN(900)
 		s := sender{
-			host: fmt.Sprint("host-", index/2), service: fmt.Sprint("service-", index/10), signal: model.Signals[index%3],
-			first: first, last: first + random.IntN(600), interval: 1 + random.IntN(40), delay: random.IntN(30),
-			isDeclared: index%7 == 0, isClosed: index%5 == 0,
+			host: fmt.Sprint(
+				"host-",
+				index/2,
+			),
+			service:    fmt.Sprint("service-", index/10),
+			signal:     model.Signals[index%3],
+			first:      first,
+			last:       first + random.IntN(600),
+			interval:   1 + random.IntN(40),
+			delay:      random.IntN(30),
+			isDeclared: index%7 == 0,
+			isClosed:   index%5 == 0,
 		}
 		if !s.isDeclared {
 			s.sharedShardCount = random.IntN(5)
@@ -191,7 +203,10 @@ func TestListOrigins(t *testing.T) {
 				break
 			}
 			for _, origin := range page.Origins {
-				words, filter.After = append(words, fmt.Sprint(origin.Instance, ":", origin.State, ":", origin.DelaySeconds)), &origin
+				words, filter.After = append(
+					words,
+					fmt.Sprint(origin.Instance, ":", origin.State, ":", origin.DelaySeconds),
+				), &origin
 			}
 		}
 		if actual := strings.Join(words, " "); actual != testCase.expected {
@@ -230,8 +245,15 @@ func TestStreamState(t *testing.T) {
 
 func TestListStreamsPagesAcrossShards(t *testing.T) {
 	cluster := newSenderCluster(t, []sender{
-		{signal: model.Logs, last: 3, interval: 1, sharedShardCount: 4}, {signal: model.Metrics, last: 3, interval: 1, sharedShardCount: 2},
-		{host: "z", service: "other", interval: 1}, {host: "a", interval: 1},
+		{
+			signal:           model.Logs,
+			last:             3,
+			interval:         1,
+			sharedShardCount: 4,
+		},
+		{signal: model.Metrics, last: 3, interval: 1, sharedShardCount: 2},
+		{host: "z", service: "other", interval: 1},
+		{host: "a", interval: 1},
 	})
 	snapshot := cluster.sealEpoch(getTime(10))
 	service := cluster.services[0]
@@ -240,9 +262,16 @@ func TestListStreamsPagesAcrossShards(t *testing.T) {
 	for limit := 1; limit <= 8; limit++ {
 		var names []string
 		filter := Filter{Service: "ledger", Limit: limit}
-		for page := listStreams(t, service, snapshot, filter); len(page) > 0; page = listStreams(t, service, snapshot, filter) {
+		listPage := func() []Stream { return listStreams(t, service, snapshot, filter) }
+		for page := listPage(); len(page) > 0; page = listPage() {
 			for _, stream := range page {
-				names, filter.After = append(names, stream.Source+"/"+stream.Signal.String()), &model.StreamKey{Source: stream.Source, Signal: stream.Signal}
+				names, filter.After = append(
+					names,
+					stream.Source+"/"+stream.Signal.String(),
+				), &model.StreamKey{
+					Source: stream.Source,
+					Signal: stream.Signal,
+				}
 			}
 		}
 		if actual := strings.Join(names, " "); actual != expected {

@@ -33,7 +33,14 @@ func callReplicas[Item, Result any](
 		results[index] = []Result{result}
 		// This node has already tried every copy of a table.
 		if err != nil && ctx.Err() == nil && peer.ID != self.ID {
-			results[index], err = callReplicas(ctx, s, itemsByPeer[peer], getShard, append(slices.Clip(failedPeers), peer), call)
+			results[index], err = callReplicas(
+				ctx,
+				s,
+				itemsByPeer[peer],
+				getShard,
+				append(slices.Clip(failedPeers), peer),
+				call,
+			)
 		}
 		return err
 	})

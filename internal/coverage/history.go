@@ -17,8 +17,8 @@ const (
 	maxReadAttempts = 3
 )
 
-// readHistory returns a history with a base that reaches position, from the flushed part that contains it or else from a
-// replica. known is the table at the same or an earlier index.
+// readHistory returns a history with a base that reaches position, from the flushed part that contains it or else from
+// a replica. known is the table at the same or an earlier index.
 func (s *Service) readHistory(
 	ctx context.Context, epoch model.EpochNumber, position model.LogPosition, known *shard.Table,
 ) (history shard.History, err error) {
@@ -48,7 +48,13 @@ func (s *Service) readHistory(
 	case state.GetEpoch(epoch) == nil:
 		return shard.History{}, model.Errorf(model.CodeGone, "epoch=%d is no longer readable", epoch)
 	default:
-		return shard.History{}, model.Errorf(model.CodeUnavailable, "read the streams of shard=%d at index=%d: %v", position.Shard, position.Index, err)
+		return shard.History{}, model.Errorf(
+			model.CodeUnavailable,
+			"read the streams of shard=%d at index=%d: %v",
+			position.Shard,
+			position.Index,
+			err,
+		)
 	}
 }
 
@@ -63,7 +69,11 @@ func (s *Service) readFlushedHistory(ctx context.Context, entry *catalog.Part) (
 	}
 	history, err := shard.DecodeHistory(section)
 	if err == nil && history.Base == nil {
-		return shard.History{}, model.Errorf(model.CodeCorrupt, "the stream history of part=%v has no base table", entry.ID)
+		return shard.History{}, model.Errorf(
+			model.CodeCorrupt,
+			"the stream history of part=%v has no base table",
+			entry.ID,
+		)
 	}
 	return history, err
 }
@@ -73,7 +83,10 @@ type historyRequest struct {
 	KnownIndex uint64 // The caller has the table at this index.
 }
 
-func (s *Service) readReplicatedHistory(ctx context.Context, request historyRequest) (history shard.History, err error) {
+func (s *Service) readReplicatedHistory(
+	ctx context.Context,
+	request historyRequest,
+) (history shard.History, err error) {
 	err = model.Errorf(model.CodeUnavailable, "no replica is known")
 	for _, peer := range s.listReplicas(request.Position.Shard) {
 		if history, err = s.readPeerHistory(ctx, peer, request); err == nil || model.HasCode(err, model.CodeMoved) {
@@ -102,7 +115,8 @@ func (s *Service) readLocalHistory(ctx context.Context, request historyRequest) 
 	return history.TrimThrough(request.KnownIndex), nil
 }
 
-// listReplicas returns the nodes that can have a replica of a shard: those that are up first, and the leader first among them.
+// listReplicas returns the nodes that can have a replica of a shard: those that are up first, and the leader first
+// among them.
 func (s *Service) listReplicas(id model.ShardID) []model.Peer {
 	state := s.options.Catalog.State()
 	entry := state.GetShard(id)

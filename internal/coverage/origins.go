@@ -106,7 +106,7 @@ func (s *Service) handleOrigins(ctx context.Context, request partitionRequest[Or
 		for len(judgements) > 0 {
 			var j *judgement
 			j, judgements = takeInstance(judgements)
-			if j.state == stateExpected || !filter.matchesInstance(j.instance, isServiceFound) {
+			if j.state == stateUnlisted || !filter.matchesInstance(j.instance, isServiceFound) {
 				continue
 			}
 			origin := describeOrigin(service, signal, j)
@@ -126,9 +126,11 @@ func (s *Service) handleOrigins(ctx context.Context, request partitionRequest[Or
 
 // takeInstance returns the first instance's judgement that sorts first, and the judgements of the other instances.
 func takeInstance(judgements []judgement) (first *judgement, rest []judgement) {
-	for first = &judgements[0]; len(judgements) > 0 && judgements[0].instance == first.instance; judgements = judgements[1:] {
+	first = &judgements[0]
+	for ; len(judgements) > 0 && judgements[0].instance == first.instance; judgements = judgements[1:] {
 		// The session that a restart has ended does not describe the source.
-		if next := &judgements[0]; first.state == stateEnding || (next.state < first.state && next.state != stateEnding) {
+		if next := &judgements[0]; first.state == stateEnding ||
+			(next.state < first.state && next.state != stateEnding) {
 			first = next
 		}
 	}
@@ -142,8 +144,13 @@ func (f *OriginFilter) matchesInstance(member *instance, isServiceFound bool) bo
 
 func describeOrigin(service string, signal model.Signal, j *judgement) Origin {
 	origin := Origin{
-		Service: service, Instance: j.instance.name, Host: j.instance.name[:j.instance.hostLength], Signal: signal,
-		State: OriginStates[j.state], Watermark: model.Time(j.newestTime), WatermarkKind: getWatermarkKind(j.isDeclared),
+		Service:       service,
+		Instance:      j.instance.name,
+		Host:          j.instance.name[:j.instance.hostLength],
+		Signal:        signal,
+		State:         OriginStates[j.state],
+		Watermark:     model.Time(j.newestTime),
+		WatermarkKind: getWatermarkKind(j.isDeclared),
 	}
 	if j.state != stateRetired {
 		origin.CoveredThrough = new(model.Time(j.coveredTime))

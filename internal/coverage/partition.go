@@ -136,7 +136,12 @@ func (s *Service) getPartition(ctx context.Context, epoch *epochState, partition
 		if err != nil {
 			return nil, 0, err
 		}
-		view := &partitionView{key.Epoch, epoch.Cuts, epoch.Clock, make(map[string]*serviceView, len(previous.services))}
+		view := &partitionView{
+			key.Epoch,
+			epoch.Cuts,
+			epoch.Clock,
+			make(map[string]*serviceView, len(previous.services)),
+		}
 		for name, service := range previous.services {
 			view.services[name] = &serviceView{instances: service.instances, indexes: service.indexes}
 		}

@@ -31,7 +31,12 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (Retirement, 
 	}
 	shardCount := len(snapshot.Epoch.Cuts)
 	if len(streams)+len(page.Origins) == 0 {
-		return Retirement{}, model.Errorf(model.CodeNotFound, "tenant=%q has no source, host or instance with name=%q", tenant, name)
+		return Retirement{}, model.Errorf(
+			model.CodeNotFound,
+			"tenant=%q has no source, host or instance with name=%q",
+			tenant,
+			name,
+		)
 	}
 	command := shard.Command{Tenant: tenant, RetiredSource: name}
 	for _, origin := range page.Origins {
@@ -45,11 +50,20 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (Retirement, 
 		closed.IsClosed = true
 		builder := progress.NewBuilder()
 		builder.Add(&closed)
-		command.Transfers = append(command.Transfers, shard.Transfer{Tenant: tenant, Signal: origin.Signal, Origins: builder.Finish()})
+		command.Transfers = append(
+			command.Transfers,
+			shard.Transfer{Tenant: tenant, Signal: origin.Signal, Origins: builder.Finish()},
+		)
 	}
 	position, err := s.options.Shards.Commit(ctx, shard.LocateSource(tenant, name, shardCount), command)
 	if err != nil {
 		return Retirement{}, err
 	}
-	return Retirement{len(streams), len(page.Origins)}, s.options.Catalog.WaitForCommits(ctx, []model.LogPosition{position})
+	return Retirement{
+			len(streams),
+			len(page.Origins),
+		}, s.options.Catalog.WaitForCommits(
+			ctx,
+			[]model.LogPosition{position},
+		)
 }

@@ -68,7 +68,7 @@ const (
 	stateCurrent
 	stateIdle
 	stateRetired
-	stateExpected // A new instance has not sent this signal of its service yet.
+	stateUnlisted // A new instance has not sent this signal yet, or a declaring source has taken the origin over.
 )
 
 func (j *judgement) retire() {
@@ -101,7 +101,7 @@ func (c clock) judgeDeclaration(d *declaration) judgement {
 	case quietTime >= LatenessBound:
 		j.state = stateSilent
 	// An agent holds its watermark back for up to LatenessBound while one of its applications is idle.
-	case j.isQuiet || d.isDelayed || age > LatenessBound+shard.MaxTimelyDelay:
+	case j.isQuiet || d.isDelayed || age > LatenessBound+maxPipelineDelay:
 		j.state = stateLagging
 	}
 	return j

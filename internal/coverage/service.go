@@ -82,13 +82,21 @@ func NewService(options Options) *Service {
 }
 
 // getView returns the streams at position, which is a cut of epoch.
-func (s *Service) getView(ctx context.Context, epoch model.EpochNumber, position model.LogPosition) (*shardView, error) {
+func (s *Service) getView(
+	ctx context.Context,
+	epoch model.EpochNumber,
+	position model.LogPosition,
+) (*shardView, error) {
 	return s.views.GetOrCompute(ctx, position, func(ctx context.Context) (*shardView, int64, error) {
 		return s.readView(ctx, epoch, position)
 	})
 }
 
-func (s *Service) readView(ctx context.Context, epoch model.EpochNumber, position model.LogPosition) (*shardView, int64, error) {
+func (s *Service) readView(
+	ctx context.Context,
+	epoch model.EpochNumber,
+	position model.LogPosition,
+) (*shardView, int64, error) {
 	previous, known := s.findPrecedingView(position), shard.NewTable()
 	if previous != nil {
 		known = previous.table

@@ -66,7 +66,7 @@ func (c clock) judgeService(instances []*instance) (result [model.SignalCount][]
 			if (signals &^ member.signals).contains(signal) {
 				result[signal] = append(result[signal], judgement{
 					instance: member.instance, expiryTime: math.MaxInt64,
-					coveredTime: member.firstTime, newestTime: member.firstTime, state: stateExpected,
+					coveredTime: member.firstTime, newestTime: member.firstTime, state: stateUnlisted,
 				})
 			}
 		}
@@ -89,7 +89,8 @@ func (c clock) judgeInstance(member *instance, result *[model.SignalCount][]judg
 		declared := &member.declarations[index]
 		j := c.judgeDeclaration(declared)
 		// A source has not ended with its old session, or with a stream that never had the service.
-		if result[declared.signal] != nil && (j.state != stateRetired || (declared.carriesService && !declared.isSuperseded)) {
+		if result[declared.signal] != nil &&
+			(j.state != stateRetired || (declared.carriesService && !declared.isSuperseded)) {
 			add(declared.signal, j, declared.firstTime)
 		}
 	}
@@ -111,6 +112,7 @@ type hostState struct {
 	newestTime  int64 // Of any origin that does not end with staleness markers.
 	staleTime   int64 // Of any origin that does.
 	isLive      bool
+	isDeclaring bool
 }
 
 func (h *hostState) add(j *judgement, isStale bool) {
@@ -125,10 +127,10 @@ func (h *hostState) add(j *judgement, isStale bool) {
 
 // applyHosts lets an idle origin follow its host, and end with it.
 func (c clock) applyHosts(judged []judgedInstance) {
-	hosts := map[string]*hostState{} // Of the origins that have been quiet for long.
+	hosts := map[string]*hostState{} // Of the origins that are not current, or can be idle.
 	for _, member := range judged {
 		for signal, j := range member.judgements {
-			if j != nil && (j.isQuiet && j.state != stateCurrent || c.getQuietTime(&member.origins[signal]) >= LatenessBound) {
+			if j != nil && (j.state != stateCurrent || c.getQuietTime(&member.origins[signal]) >= LatenessBound) {
 				hosts[member.getHost()] = &hostState{}
 				break
 			}
@@ -140,6 +142,7 @@ func (c clock) applyHosts(judged []judgedInstance) {
 	for _, member := range judged {
 		if host := hosts[member.getHost()]; host != nil {
 			for index := range member.declarations {
+				host.isDeclaring = true
 				host.add(new(c.judgeDeclaration(&member.declarations[index])), false)
 			}
 			for signal, j := range member.judgements {
@@ -162,7 +165,11 @@ func (c clock) applyHost(member *judgedInstance, host *hostState) {
 		return
 	}
 	for signal, j := range member.judgements {
-		if j == nil || j.state == stateRetired || !c.isIdle(model.Signal(signal), &member.origins[signal], member.firstTime) {
+		origin := &member.origins[signal]
+		if origin.IsClosed && host.isDeclaring {
+			j.state = stateUnlisted
+		}
+		if j == nil || j.state >= stateRetired || !c.isIdle(model.Signal(signal), origin, member.firstTime) {
 			continue
 		}
 		j.coveredTime = max(j.coveredTime, min(host.coveredTime, c.Time-int64(LatenessBound)))
@@ -177,7 +184,7 @@ func (c clock) applyHost(member *judgedInstance, host *hostState) {
 func (i *judgedInstance) end() {
 	i.isOpen = false
 	for _, j := range i.judgements {
-		if j != nil {
+		if j != nil && j.state != stateUnlisted {
 			j.end(i.quietTime)
 		}
 	}
@@ -223,9 +230,13 @@ func applySuccessors(judged []judgedInstance) {
 				}
 			}
 		}
-		index, _ := slices.BinarySearchFunc(available, member.firstTime+1, func(other *judgedInstance, firstTime int64) int {
-			return cmp.Compare(other.firstTime, firstTime)
-		})
+		index, _ := slices.BinarySearchFunc(
+			available,
+			member.firstTime+1,
+			func(other *judgedInstance, firstTime int64) int {
+				return cmp.Compare(other.firstTime, firstTime)
+			},
+		)
 		available = slices.Insert(available, index, member)
 	}
 }

@@ -62,7 +62,11 @@ func (s *Service) ListStreams(ctx context.Context, snapshot catalog.Snapshot, fi
 	home := shard.LocateSource(snapshot.Tenant, filter.Source, len(epoch.Cuts))
 	pages := make([][]Stream, len(epoch.Cuts))
 	listShard := func(ctx context.Context, index int) error {
-		view, err := s.getView(ctx, epoch.Number, model.LogPosition{Shard: model.ShardID(index), Index: epoch.Cuts[index]})
+		view, err := s.getView(
+			ctx,
+			epoch.Number,
+			model.LogPosition{Shard: model.ShardID(index), Index: epoch.Cuts[index]},
+		)
 		if err == nil {
 			pages[index] = view.listStreams(snapshot, epoch.ReportedAt[index], &filter)
 		}
@@ -98,7 +102,8 @@ func (v *shardView) listStreams(snapshot catalog.Snapshot, reportedAt int64, fil
 			}
 			description := describeStream(stream)
 			description.State = streams.judgeStream(stream, shardClock, snapshot.Epoch.SealedAt)
-			if stream.IsShared && description.Watermark != nil { // Another shard can lack earlier batches of its senders.
+			if stream.IsShared &&
+				description.Watermark != nil { // Another shard can lack earlier batches of its senders.
 				*description.Watermark = min(*description.Watermark, model.Time(commonClock.Time))
 			}
 			page = append(page, description)

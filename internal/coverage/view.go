@@ -20,7 +20,8 @@ type shardView struct {
 func newShardView(table *shard.Table, previous *shardView) *shardView {
 	view := &shardView{table: table, streams: map[string][]*shard.Stream{}}
 	// Only a spill removes streams.
-	if previous != nil && table.SpillIndex == previous.table.SpillIndex && len(table.Streams) == len(previous.table.Streams) {
+	if previous != nil && table.SpillIndex == previous.table.SpillIndex &&
+		len(table.Streams) == len(previous.table.Streams) {
 		for tenant, streams := range previous.streams {
 			streams = slices.Clone(streams)
 			for index, stream := range streams {
@@ -40,13 +41,7 @@ func newShardView(table *shard.Table, previous *shardView) *shardView {
 }
 
 func (v *shardView) getSizeBytes() int64 {
-	sizeBytes := (len(v.table.Streams) + 1) * bytesPerStream
-	for _, origins := range v.table.Transferred {
-		for run := range origins.RunsAfter(0) {
-			sizeBytes += len(run)
-		}
-	}
-	return int64(sizeBytes)
+	return int64((len(v.table.Streams)+1)*bytesPerStream + v.table.GetTransferredBytes())
 }
 
 // source is the streams of one source in one shard, of every session and signal.

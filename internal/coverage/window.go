@@ -3,7 +3,6 @@ package coverage
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -113,95 +112,14 @@ func insertOrigin(origins []SourceProgress, j *judgement) []SourceProgress {
 	if len(origins) == MaxListedOrigins && j.newestTime > origins[MaxListedOrigins-1].Watermark {
 		return origins
 	}
-	origin := SourceProgress{Source: j.instance.name, Host: j.instance.name[:j.instance.hostLength], Watermark: j.newestTime}
+	origin := SourceProgress{
+		Source:    j.instance.name,
+		Host:      j.instance.name[:j.instance.hostLength],
+		Watermark: j.newestTime,
+	}
 	index, _ := slices.BinarySearchFunc(origins, origin, func(a, b SourceProgress) int {
 		return cmp.Or(cmp.Compare(a.Watermark, b.Watermark), strings.Compare(a.Source, b.Source))
 	})
 	origins = slices.Insert(origins, index, origin)
 	return origins[:min(len(origins), MaxListedOrigins)]
-}
-
-// appendEncoded appends all fields but Service. Times are relative to baseTime.
-func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
-	buffer = binary.AppendUvarint(append(buffer, byte(c.Signal), byte(c.Status)), uint64(c.EndedCount))
-	if c.Status == StatusCovered && c.EndedCount == 0 {
-		return buffer
-	}
-	buffer = wire.AppendUvarints(buffer, uint64(baseTime-c.CoveredThrough),
-		uint64(c.CoveredWithoutSilent-c.CoveredThrough), uint64(c.DeliveredThrough-c.CoveredThrough),
-		uint64(c.DeliveredWithoutSilent-c.DeliveredThrough),
-		uint64(c.LaggingCount), uint64(c.SilentCount), uint64(len(c.NotYetDue)))
-	for _, origins := range [...][]SourceProgress{c.Lagging, c.Silent, c.Ended, c.NotYetDue} {
-		for _, origin := range origins {
-			buffer = binary.AppendUvarint(wire.AppendBytes(buffer, origin.Source), uint64(len(origin.Host)))
-			buffer = binary.AppendUvarint(buffer, uint64(baseTime-origin.Watermark))
-		}
-	}
-	return buffer
-}
-
-func (c *Coverage) read(reader *wire.Reader, baseTime int64) {
-	c.Signal, c.Status = model.Signal(reader.ReadUvarint()), Status(reader.ReadUvarint())
-	c.Complete, c.EndedCount = c.Status == StatusCovered, int(reader.ReadUvarint())
-	if c.Complete && c.EndedCount == 0 {
-		c.setTimes(baseTime)
-		return
-	}
-	c.CoveredThrough = baseTime - int64(reader.ReadUvarint())
-	c.CoveredWithoutSilent = c.CoveredThrough + int64(reader.ReadUvarint())
-	c.DeliveredThrough = c.CoveredThrough + int64(reader.ReadUvarint())
-	c.DeliveredWithoutSilent = c.DeliveredThrough + int64(reader.ReadUvarint())
-	c.LaggingCount, c.SilentCount = int(reader.ReadUvarint()), int(reader.ReadUvarint())
-	notYetDueCount := int(reader.ReadUvarint())
-	c.Lagging = readOrigins(reader, c.LaggingCount, baseTime)
-	c.Silent = readOrigins(reader, c.SilentCount, baseTime)
-	c.Ended = readOrigins(reader, c.EndedCount, baseTime)
-	c.NotYetDue = readOrigins(reader, notYetDueCount, baseTime)
-}
-
-func readOrigins(reader *wire.Reader, totalCount int, baseTime int64) []SourceProgress {
-	if totalCount <= 0 {
-		return nil
-	}
-	origins := make([]SourceProgress, min(totalCount, MaxListedOrigins))
-	for index := range origins {
-		name := reader.ReadString()
-		host := name[:min(reader.ReadUvarint(), uint64(len(name)))]
-		origins[index] = SourceProgress{Source: name, Host: host, Watermark: baseTime - int64(reader.ReadUvarint())}
-	}
-	return origins
-}
-
-// decodeCoverages merges results of handleCheck.
-func decodeCoverages(responses [][]byte, baseTime int64) ([]Coverage, error) {
-	type encodedService struct {
-		name      string
-		coverages []byte
-	}
-	var services []encodedService
-	var coverageCount uint64
-	for _, response := range responses {
-		reader := wire.NewReader(response)
-		for len(reader.Remaining()) > 0 {
-			name := reader.ReadString()
-			coverageCount += min(reader.ReadUvarint(), model.SignalCount)
-			services = append(services, encodedService{name, reader.ReadBytes()})
-		}
-		if err := reader.Err(); err != nil {
-			return nil, err
-		}
-	}
-	slices.SortFunc(services, func(a, b encodedService) int { return strings.Compare(a.name, b.name) })
-	result := make([]Coverage, 0, coverageCount)
-	for _, service := range services {
-		reader := wire.NewReader(service.coverages)
-		for len(reader.Remaining()) > 0 {
-			result = append(result, Coverage{Service: service.name})
-			result[len(result)-1].read(&reader, baseTime)
-		}
-		if err := reader.Err(); err != nil {
-			return nil, err
-		}
-	}
-	return result, nil
 }

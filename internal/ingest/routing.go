@@ -47,8 +47,12 @@ func validateRequest(request *Request) error {
 		}
 	}
 	if request.Sequence > shard.MaxSequence {
-		return model.Errorf(model.CodeInvalidArgument, "X-Batch-Sequence=%d is above the limit %d; a stream counts 1, 2, 3, ...",
-			request.Sequence, uint64(shard.MaxSequence))
+		return model.Errorf(
+			model.CodeInvalidArgument,
+			"X-Batch-Sequence=%d is above the limit %d; a stream counts 1, 2, 3, ...",
+			request.Sequence,
+			uint64(shard.MaxSequence),
+		)
 	}
 	return nil
 }
@@ -64,9 +68,19 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 	}
 	batch := &routedBatch{
 		Metadata: shard.Metadata{
-			Stream:   model.StreamKey{Tenant: request.Tenant, Source: request.Source, Session: request.Session, Signal: request.Signal},
-			Sequence: request.Sequence, BatchID: request.BatchID, Watermark: request.Watermark, IsDeclared: request.HasWatermark,
-			IsClosed: request.Closed, IsAnonymous: request.Source == "", DeliveryID: rand.Uint64(),
+			Stream: model.StreamKey{
+				Tenant:  request.Tenant,
+				Source:  request.Source,
+				Session: request.Session,
+				Signal:  request.Signal,
+			},
+			Sequence:    request.Sequence,
+			BatchID:     request.BatchID,
+			Watermark:   request.Watermark,
+			IsDeclared:  request.HasWatermark,
+			IsClosed:    request.Closed,
+			IsAnonymous: request.Source == "",
+			DeliveryID:  rand.Uint64(),
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
 	}
@@ -76,7 +90,12 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 	} else if needsPayload || (batch.isUnordered() && batch.Encoding != otlp.EncodingIdentity) {
 		ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, request.Tenant, request.Signal)
 		defer ticket.Finish()
-		err := s.decompress(ctx, ticket, batch, func(payload []byte) error { return batch.inspect(payload, request.IsJSON, shardCount) })
+		err := s.decompress(
+			ctx,
+			ticket,
+			batch,
+			func(payload []byte) error { return batch.inspect(payload, request.IsJSON, shardCount) },
+		)
 		if err != nil {
 			return nil, err
 		}

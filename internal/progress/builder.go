@@ -1,9 +1,7 @@
 package progress
 
 import (
-	"bytes"
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -12,32 +10,50 @@ import (
 
 // Builder joins the progress of equal origins, and encodes the result.
 type Builder struct {
-	table    block.InternTable
-	keys     block.Dictionary // Each is a service, the host length and an instance.
-	progress []Progress       // By key.
+	serviceTable, originTable block.InternTable
+	services                  block.Dictionary
+	keys                      block.Dictionary // Each is the host length, the code of a service and an instance.
+	lastOrigins               []int32          // By service.
+	origins                   []builtOrigin    // By key.
 
 	key, instance, group, encoded []byte
-	order                         []uint32
 }
+
+type builtOrigin struct {
+	progress Progress
+	previous int32 // The preceding origin of its service, or -1.
+}
+
+const keyPrefixBytes = 8
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
 
 // NewBuilder returns an empty Builder.
 func NewBuilder() *Builder {
 	b := builders.Get().(*Builder)
-	b.table.Reset(1)
-	b.keys, b.progress = block.Dictionary{Data: b.keys.Data[:0], Ends: b.keys.Ends[:0]}, b.progress[:0]
+	const usualOriginCount = 16
+	b.serviceTable.Reset(usualOriginCount)
+	b.originTable.Reset(usualOriginCount)
+	b.services = block.Dictionary{Data: b.services.Data[:0], Ends: b.services.Ends[:0]}
+	b.keys = block.Dictionary{Data: b.keys.Data[:0], Ends: b.keys.Ends[:0]}
+	b.lastOrigins, b.origins = b.lastOrigins[:0], b.origins[:0]
 	return b
 }
 
 // findProgress returns the progress of an origin, which is zero if the origin is new. It is valid until the next call.
 func (b *Builder) findProgress(service, instance []byte, hostLength int) *Progress {
-	b.key = append(binary.AppendUvarint(wire.AppendBytes(b.key[:0], service), uint64(hostLength)), instance...)
-	code := b.table.Intern(&b.keys, b.key)
-	if int(code) == len(b.progress) {
-		b.progress = append(b.progress, Progress{})
+	serviceCode := b.serviceTable.Intern(&b.services, service)
+	if int(serviceCode) == len(b.lastOrigins) {
+		b.lastOrigins = append(b.lastOrigins, -1)
 	}
-	return &b.progress[code]
+	b.key = binary.LittleEndian.AppendUint64(b.key[:0], uint64(serviceCode)<<32|uint64(hostLength))
+	b.key = append(b.key, instance...)
+	code := b.originTable.Intern(&b.keys, b.key)
+	if int(code) == len(b.origins) {
+		b.origins = append(b.origins, builtOrigin{previous: b.lastOrigins[serviceCode]})
+		b.lastOrigins[serviceCode] = int32(code)
+	}
+	return &b.origins[code].progress
 }
 
 // Add joins origin with the equal one in b. It retains none of its names.
@@ -52,33 +68,21 @@ func (b *Builder) AddRun(run Run) {
 	}
 }
 
-func (b *Builder) getOrigin(code uint32) Origin {
-	key := wire.NewReader(b.keys.Get(code))
-	return Origin{
-		Service: key.ReadBytes(), HostLength: int(key.ReadUvarint()), Instance: key.Remaining(), Progress: b.progress[code],
-	}
-}
-
 // Finish returns a run with each origin once, or nil without any. b cannot be used afterwards.
 func (b *Builder) Finish() Run {
 	defer builders.Put(b)
-	b.order, b.encoded = b.order[:0], b.encoded[:0]
-	for code := range b.progress {
-		b.order = append(b.order, uint32(code))
-	}
-	slices.SortFunc(b.order, func(left, right uint32) int { return bytes.Compare(b.keys.Get(left), b.keys.Get(right)) })
-	for codes := b.order; len(codes) > 0; {
-		first := b.getOrigin(codes[0])
-		b.group = binary.LittleEndian.AppendUint64(b.group[:0], uint64(first.NewestTime))
-		b.group = binary.AppendUvarint(b.group, uint64(first.LastDelivery))
-		for ; len(codes) > 0; codes = codes[1:] {
-			origin := b.getOrigin(codes[0])
-			if !bytes.Equal(origin.Service, first.Service) {
-				break
-			}
-			b.group = origin.appendEncoded(b.group, first.NewestTime, first.LastDelivery)
+	b.encoded = b.encoded[:0]
+	for serviceCode, code := range b.lastOrigins {
+		base := &b.origins[code].progress
+		b.group = binary.LittleEndian.AppendUint64(b.group[:0], uint64(base.NewestTime))
+		b.group = binary.AppendUvarint(b.group, uint64(base.LastDelivery))
+		for ; code >= 0; code = b.origins[code].previous {
+			key := b.keys.Get(uint32(code))
+			origin := Origin{Instance: key[keyPrefixBytes:], Progress: b.origins[code].progress}
+			origin.HostLength = int(binary.LittleEndian.Uint32(key))
+			b.group = origin.appendEncoded(b.group, base.NewestTime, base.LastDelivery)
 		}
-		b.encoded = wire.AppendBytes(wire.AppendBytes(b.encoded, first.Service), b.group)
+		b.encoded = wire.AppendBytes(wire.AppendBytes(b.encoded, b.services.Get(uint32(serviceCode))), b.group)
 	}
 	return append(Run(nil), b.encoded...)
 }

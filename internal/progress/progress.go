@@ -49,7 +49,11 @@ type Progress struct {
 func New(recordTime int64, delivery Tick) Progress {
 	recordTime = max(recordTime, 0)
 	return Progress{
-		NewestTime: recordTime, slots: 1, FirstDelivery: delivery, LastDelivery: delivery, firstSecond: toSecond(recordTime),
+		NewestTime:    recordTime,
+		slots:         1,
+		FirstDelivery: delivery,
+		LastDelivery:  delivery,
+		firstSecond:   toSecond(recordTime),
 	}
 }
 
@@ -88,8 +92,14 @@ func (p *Progress) Join(other *Progress) {
 	newestTime := max(p.NewestTime, other.NewestTime)
 	isNewest, isOtherNewest := p.NewestTime == newestTime, other.NewestTime == newestTime
 	joined := Progress{
-		NewestTime:    newestTime,
-		slots:         p.slots<<countSlots(p.NewestTime, newestTime) | other.slots<<countSlots(other.NewestTime, newestTime),
+		NewestTime: newestTime,
+		slots: p.slots<<countSlots(
+			p.NewestTime,
+			newestTime,
+		) | other.slots<<countSlots(
+			other.NewestTime,
+			newestTime,
+		),
 		FirstDelivery: min(p.FirstDelivery, other.FirstDelivery),
 		LastDelivery:  max(p.LastDelivery, other.LastDelivery),
 		firstSecond:   min(p.firstSecond, other.firstSecond),

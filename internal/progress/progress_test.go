@@ -64,7 +64,8 @@ func TestIntervals(t *testing.T) {
 	for _, second := range []int64{15, 75, 90, 210, 225, 240} {
 		origin.AddRecord(testStartTime+second*1e9, false)
 	}
-	if interval, duration := origin.GetLongestInterval(), origin.GetContinuousDuration(); interval != 2*time.Minute || duration != 45*time.Second {
+	if interval, duration := origin.GetLongestInterval(), origin.GetContinuousDuration(); interval != 2*time.Minute ||
+		duration != 45*time.Second {
 		t.Errorf("longest_interval=%s continuous_duration=%s, expected 2m and 45s", interval, duration)
 	}
 }
@@ -72,7 +73,8 @@ func TestIntervals(t *testing.T) {
 func TestCollect(t *testing.T) {
 	formatResource := func(host, processID string, second, flags int) string {
 		return fmt.Sprintf(`{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"s"}},
-			{"key":"host.name","value":{"stringValue":%q}},{"key":"process.pid","value":{"stringValue":%q}}]},"scopeMetrics":
+			{"key":"host.name","value":{"stringValue":%q}},
+			{"key":"process.pid","value":{"stringValue":%q}}]},"scopeMetrics":
 			[{"metrics":[{"name":"m","gauge":{"dataPoints":[{"timeUnixNano":"%d","asInt":1,"flags":%d}]}}]}]}`,
 			host, processID, testStartTime+int64(second)*1e9, flags)
 	}
@@ -89,9 +91,15 @@ func TestCollect(t *testing.T) {
 	}
 	var words []string
 	for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime + 10e9, Sender: "gateway"}).Origins() {
-		words = append(words, fmt.Sprintf("%s@%d:%t", origin.Instance, (origin.NewestTime-testStartTime)/1e9, origin.IsStale))
+		words = append(
+			words,
+			fmt.Sprintf("%s@%d:%t", origin.Instance, (origin.NewestTime-testStartTime)/1e9, origin.IsStale),
+		)
 	}
-	if actual, expected := strings.Join(words, " "), "gateway@10:false a/1@9:false a/2@3:false b@5:true"; actual != expected {
+	if actual, expected := strings.Join(
+		words,
+		" ",
+	), "gateway@10:false b@5:true a/2@3:false a/1@9:false"; actual != expected {
 		t.Errorf("origins=%q, expected %q", actual, expected)
 	}
 }

@@ -30,7 +30,10 @@ type Metadata struct {
 
 // AppendEncoded appends the RPC encoding of m.
 func (m *Metadata) AppendEncoded(buffer []byte) []byte {
-	buffer = append(appendStreamKey(buffer, &m.Stream), wire.EncodeFlags(m.IsDeclared, m.IsClosed, m.IsShared, m.IsAnonymous))
+	buffer = append(
+		appendStreamKey(buffer, &m.Stream),
+		wire.EncodeFlags(m.IsDeclared, m.IsClosed, m.IsShared, m.IsAnonymous),
+	)
 	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, m.Sequence), m.BatchID)
 	return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, m.Watermark), m.DeliveryID)
 }
@@ -73,9 +76,14 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 		return nil, err
 	}
 	header := &Header{
-		Stream: stream, Sequence: metadata.Sequence, ReceiveTime: payload.Options.ReceiveTime, Watermark: metadata.Watermark,
-		IsDeclared: metadata.IsDeclared, IsClosed: metadata.IsClosed, IsShared: metadata.IsShared,
-		IndexTime: max(records.NewestSentTime, untimed),
+		Stream:      stream,
+		Sequence:    metadata.Sequence,
+		ReceiveTime: payload.Options.ReceiveTime,
+		Watermark:   metadata.Watermark,
+		IsDeclared:  metadata.IsDeclared,
+		IsClosed:    metadata.IsClosed,
+		IsShared:    metadata.IsShared,
+		IndexTime:   max(records.NewestSentTime, untimed),
 	}
 	if records.Records.RowCount() == 0 {
 		payload.Body = nil
@@ -84,10 +92,19 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 	}
 	batch := &Batch{
 		Counts: Counts{
-			RecordCount: int64(records.Records.RowCount()), RejectedCount: records.RejectedCount, RejectedMessage: records.RejectedMessage,
-			SampleCount: records.SampleCount, HistogramCount: records.HistogramCount, ExemplarCount: records.ExemplarCount,
+			RecordCount: int64(
+				records.Records.RowCount(),
+			),
+			RejectedCount:   records.RejectedCount,
+			RejectedMessage: records.RejectedMessage,
+			SampleCount:     records.SampleCount,
+			HistogramCount:  records.HistogramCount,
+			ExemplarCount:   records.ExemplarCount,
 		},
-		records: records, sizeBytes: int64(records.Records.SizeBytes()), batchID: metadata.BatchID, entry: entry{header: header, payload: payload},
+		records:   records,
+		sizeBytes: int64(records.Records.SizeBytes()),
+		batchID:   metadata.BatchID,
+		entry:     entry{header: header, payload: payload},
 	}
 	batch.deriveKeys(xxh3.Hash128(decompressed), metadata)
 	return batch, nil
@@ -107,7 +124,12 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 		header.Services = b.records.Services
 		return
 	}
-	delivery := progress.Delivery{Tick: tick, MaxTime: header.ReceiveTime, Sender: header.Stream.Source, IsClosed: header.IsClosed}
+	delivery := progress.Delivery{
+		Tick:     tick,
+		MaxTime:  header.ReceiveTime,
+		Sender:   header.Stream.Source,
+		IsClosed: header.IsClosed,
+	}
 	if IsSharedSource(delivery.Sender) {
 		delivery.Sender = header.Stream.Session
 	}
@@ -133,7 +155,10 @@ func (b *Batch) deriveKeys(digest xxh3.Uint128, metadata *Metadata) {
 	source := getSourceKey(header.Stream)
 	switch {
 	case header.Sequence != 0:
-		identity := binary.AppendUvarint(appendStreamKey(append(scratch[:0], domainSequence), &header.Stream), header.Sequence)
+		identity := binary.AppendUvarint(
+			appendStreamKey(append(scratch[:0], domainSequence), &header.Stream),
+			header.Sequence,
+		)
 		b.entry.contentKey = hashRecordKey(append(identity, digestBytes[:]...))
 	case b.batchID != "":
 		identity := wire.AppendBytes(appendStreamKey(append(scratch[:0], domainOpaqueID), &source), b.batchID)
@@ -149,7 +174,9 @@ func (b *Batch) deriveKeys(digest xxh3.Uint128, metadata *Metadata) {
 		b.entry.idKey = hashRecordKey(binary.AppendUvarint(identity, metadata.DeliveryID))
 		return
 	default:
-		b.entry.contentKey = hashRecordKey(append(appendStreamKey(append(scratch[:0], domainContent), &source), digestBytes[:]...))
+		b.entry.contentKey = hashRecordKey(
+			append(appendStreamKey(append(scratch[:0], domainContent), &source), digestBytes[:]...),
+		)
 		return
 	}
 	// An exact retry of a heartbeat repeats its watermark, so heartbeats need not accumulate in the untimed files.

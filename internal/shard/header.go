@@ -69,8 +69,21 @@ func appendHeader(buffer []byte, header *Header) []byte {
 	}
 	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
 	buffer = append(buffer, wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared))
-	buffer = wire.AppendUvarints(buffer, header.Sequence, header.BaseSequence, header.LateCount, uint64(header.Delivery))
-	buffer = appendTimes(buffer, header.ReceiveTime, header.Times.Start, header.Times.End, header.IndexTime, header.Watermark)
+	buffer = wire.AppendUvarints(
+		buffer,
+		header.Sequence,
+		header.BaseSequence,
+		header.LateCount,
+		uint64(header.Delivery),
+	)
+	buffer = appendTimes(
+		buffer,
+		header.ReceiveTime,
+		header.Times.Start,
+		header.Times.End,
+		header.IndexTime,
+		header.Watermark,
+	)
 	buffer = binary.AppendUvarint(buffer, uint64(len(header.Services)))
 	for _, service := range header.Services {
 		buffer = wire.AppendBytes(buffer, service)
@@ -123,7 +136,9 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 	if !header.declaresStream() && !header.Times.IsEmpty() {
 		builder := progress.NewBuilder()
 		for _, service := range header.Services {
-			builder.Add(newSourceOrigin(header.Stream, header.IsShared, service, header.Times.Start, header.getWatermark()))
+			builder.Add(
+				newSourceOrigin(header.Stream, header.IsShared, service, header.Times.Start, header.getWatermark()),
+			)
 		}
 		header.Origins = builder.Finish()
 	}
@@ -134,7 +149,8 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 func readHeaderPrefix(reader *wire.Reader) *Header {
 	header := &Header{Stream: readStreamKey(reader)}
 	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared)
-	header.Sequence, header.BaseSequence, header.LateCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	header.Sequence, header.BaseSequence = reader.ReadUvarint(), reader.ReadUvarint()
+	header.LateCount = reader.ReadUvarint()
 	return header
 }
 

@@ -101,7 +101,8 @@ func appendTable(buffer []byte, table *Table) []byte {
 
 func readTable(reader *wire.Reader, version byte) *Table {
 	table := NewTable()
-	table.Index, table.SpillIndex, table.spilledIndexTime = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadVarint()
+	table.Index, table.SpillIndex = reader.ReadUvarint(), reader.ReadUvarint()
+	table.spilledIndexTime = reader.ReadVarint()
 	streamCount := reader.ReadCount()
 	table.Streams = make(map[model.StreamKey]*Stream, streamCount)
 	for range streamCount {
@@ -153,7 +154,8 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
 	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed)
-	stream.FirstIndex, stream.Sequence, stream.LateCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	stream.FirstIndex, stream.Sequence = reader.ReadUvarint(), reader.ReadUvarint()
+	stream.LateCount = reader.ReadUvarint()
 	if version < historyFormatVersion {
 		stream.readWithoutOrigins(reader, version)
 		return stream
@@ -161,7 +163,10 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 	stream.LastIndex, stream.Delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
 	readTimes(reader, &stream.Watermark, &stream.NewestRecordTime, &stream.maxIndexTime, &stream.ReceiveTime)
 	for range reader.ReadCount() {
-		stream.Services = append(stream.Services, ServiceProgress{Name: reader.ReadString(), FirstTime: reader.ReadVarint()})
+		stream.Services = append(
+			stream.Services,
+			ServiceProgress{Name: reader.ReadString(), FirstTime: reader.ReadVarint()},
+		)
 	}
 	stream.Origins = readRunList(reader)
 	return stream

@@ -35,7 +35,10 @@ func TestDecodeReleasedHistories(t *testing.T) {
 		encoded  string
 		expected []string
 	}{
-		{"013854010100000101740173017801040106020026880efeff0d01011d3201002402016114050162140500", []string{"s 6 0 [a/@0 b/@0]"}},
+		{
+			"013854010100000101740173017801040106020026880efeff0d01011d3201002402016114050162140500",
+			[]string{"s 6 0 [a/@0 b/@0]"},
+		},
 		{`0295037401040000040174077370696c6c65640000010101008080a0bbd29df1fa3119090ca8f6f4d932120000003e010080
 			01016180b8f09aad9df1fa31000174056167656e7400000102010080a0debce79e013e15090cc8b4f6ee3212003a4e000950
 			10d8ae9cc29e09004004686f737400000003010080b0bdfdb19f013d15090cd893b7b93212000142320400019f10e88ddd8c
@@ -58,8 +61,16 @@ func TestDecodeReleasedHistories(t *testing.T) {
 		var actual []string
 		table := history.Base.Advance(history.Headers, math.MaxUint64)
 		for _, stream := range slices.SortedFunc(maps.Values(table.Streams), CompareStreams) {
-			actual = append(actual,
-				fmt.Sprintf("%s %d %d %s", stream.Key.Source, stream.Sequence, stream.Watermark, formatOrigins(stream.Origins)))
+			actual = append(
+				actual,
+				fmt.Sprintf(
+					"%s %d %d %s",
+					stream.Key.Source,
+					stream.Sequence,
+					stream.Watermark,
+					formatOrigins(stream.Origins),
+				),
+			)
 		}
 		if difference := cmp.Diff(testCase.expected, actual); difference != "" {
 			t.Errorf("the streams of version=%s differ:\n%s", testCase.encoded[:2], difference)

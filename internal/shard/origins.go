@@ -105,14 +105,41 @@ func (t *Table) replaceOrigins(replace func(tenant string, stream *Stream, origi
 	}
 }
 
-// Compact merges the runs of each list of t, which no reader may have yet, and returns t.
+// measure returns the size of all runs, and that of the oldest.
+func (l *RunList) measure() (totalBytes, oldestBytes int) {
+	for run := range l.RunsAfter(0) {
+		totalBytes, oldestBytes = totalBytes+len(run), len(run)
+	}
+	return totalBytes, oldestBytes
+}
+
+// GetTransferredBytes returns the size of t.Transferred.
+func (t *Table) GetTransferredBytes() (sizeBytes int) {
+	for _, origins := range t.Transferred {
+		listBytes, _ := origins.measure()
+		sizeBytes += listBytes
+	}
+	return sizeBytes
+}
+
+// Compact merges each list of t that has doubled since its last merge, and returns t. No reader may have t yet.
 func (t *Table) Compact() *Table {
-	t.replaceOrigins(func(_ string, _ *Stream, origins *RunList) *RunList { return origins.merge() })
+	t.replaceOrigins(func(_ string, _ *Stream, origins *RunList) *RunList {
+		if totalBytes, oldestBytes := origins.measure(); totalBytes < 2*oldestBytes {
+			return origins
+		}
+		return origins.merge()
+	})
 	return t
 }
 
 // newSourceOrigin returns the origin of a service in a format that had no instances.
-func newSourceOrigin(stream model.StreamKey, isShared bool, service string, firstTime, watermark int64) *progress.Origin {
+func newSourceOrigin(
+	stream model.StreamKey,
+	isShared bool,
+	service string,
+	firstTime, watermark int64,
+) *progress.Origin {
 	origin := &progress.Origin{Service: []byte(service), Progress: progress.New(watermark, 0)}
 	origin.AddRecord(max(min(firstTime, watermark), 0), false)
 	if !isShared {

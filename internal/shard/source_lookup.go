@@ -30,7 +30,14 @@ func (m *Manager) findInSourceShard(ctx context.Context, batch *Batch) (receipt 
 	shard := LocateSource(stream.Tenant, stream.Source, m.options.Catalog.State().GetShardCount())
 	request := lookupRequest{shard, batch.entry.contentKey, header.IndexTime}
 	err = m.CallLeader(ctx, shard, func(leader model.Peer) (err error) {
-		receipt, err = rpc.Invoke[lookupRequest, Receipt](ctx, m.options.Transport, leader, rpc.Bulk, lookupMethod, request)
+		receipt, err = rpc.Invoke[lookupRequest, Receipt](
+			ctx,
+			m.options.Transport,
+			leader,
+			rpc.Bulk,
+			lookupMethod,
+			request,
+		)
 		return AllowRetry(err)
 	})
 	return receipt, err
@@ -46,7 +53,10 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (Rece
 	if r.leader == nil {
 		return Receipt{}, r.newNotLeaderError()
 	}
-	receipt := Receipt{Sequence: r.leader.sequences[request.Key], Position: model.LogPosition{Shard: r.shard, Index: r.table.Index}}
+	receipt := Receipt{
+		Sequence: r.leader.sequences[request.Key],
+		Position: model.LogPosition{Shard: r.shard, Index: r.table.Index},
+	}
 	if baseIndex := r.base.Index; receipt.Sequence == 0 && baseIndex != 0 {
 		query := indexQuery{request.Key, getInstant(request.IndexTime)}
 		r.runUnlocked(func() { receipt.Sequence, err = m.batchIndex.findSequence(ctx, r.shard, baseIndex, query) })

@@ -18,8 +18,11 @@ const (
 	longIdleTime   = 24 * time.Hour
 	mediumIdleTime = time.Hour        // Above largeEntryCount.
 	shortIdleTime  = 20 * time.Minute // Above half of Options.MaxStreamsPerTenant.
+	minIdleTime    = 2 * time.Minute  // Above Options.MaxStreamsPerTenant, which only origins can exceed.
 
 	largeEntryCount = 8000
+	// maxTransferredBytes is the size of Table.Transferred above which a spill follows each transfer.
+	maxTransferredBytes = 32 << 20
 )
 
 // Spill removes the streams and the origins that are idle by both the wall clock and the lease clock.
@@ -53,7 +56,8 @@ func (t *Table) spillStreams(spills []Spill) (spilled []*Stream) {
 		isAwaited := stream.IsDeclared && !stream.IsClosed &&
 			!newestStreams[model.StreamKey{Tenant: key.Tenant, Source: key.Source}].Supersedes(stream)
 		if slices.ContainsFunc(spills, func(spill Spill) bool {
-			return spill.selects(key.Tenant, stream.ReceiveTime, stream.Delivery) && (spill.IncludesDeclared || !isAwaited)
+			return spill.selects(key.Tenant, stream.ReceiveTime, stream.Delivery) &&
+				(spill.IncludesDeclared || !isAwaited)
 		}) {
 			spilled = append(spilled, stream)
 			t.spilledIndexTime = max(t.spilledIndexTime, stream.maxIndexTime)
@@ -79,7 +83,7 @@ func (t *Table) countEntries() (counts map[string]int, totalCount int) {
 	counts = map[string]int{}
 	addList := func(tenant string, origins *RunList) {
 		count := 0
-		for run := range origins.RunsAfter(0) {
+		for run := range origins.merge().RunsAfter(0) {
 			for range run.Origins() {
 				count++
 			}
@@ -101,19 +105,26 @@ func (r *replica) spill(ctx context.Context) error {
 	options, tick := &r.manager.options, r.manager.clock.getTick()
 	// The replicated clock keeps a jump of this node's clock from removing streams that have no delivery time.
 	currentTime := min(time.Now().UnixNano(), options.Catalog.State().GetRetentionTime())
-	newSpill := func(tenant string, idleTime time.Duration, includesDeclared bool) Spill {
-		return Spill{tenant, currentTime - int64(idleTime), tick - progress.ToTick(idleTime), includesDeclared}
+	command := &Command{}
+	addSpill := func(tenant string, idleTime time.Duration, includesDeclared bool) {
+		spill := Spill{tenant, currentTime - int64(idleTime), tick - progress.ToTick(idleTime), includesDeclared}
+		command.Spills = append(command.Spills, spill)
 	}
 	r.mutex.Lock()
 	base := r.base
 	r.mutex.Unlock()
-	command := &Command{Spills: []Spill{newSpill("", longIdleTime, false)}}
+	addSpill("", longIdleTime, false)
 	counts, totalCount := base.countEntries()
 	for tenant, count := range counts {
+		if count > largeEntryCount {
+			addSpill(tenant, mediumIdleTime, false)
+		}
 		if count > options.MaxStreamsPerTenant/2 {
-			command.Spills = append(command.Spills, newSpill(tenant, shortIdleTime, false), newSpill(tenant, longIdleTime, true))
-		} else if count > largeEntryCount {
-			command.Spills = append(command.Spills, newSpill(tenant, mediumIdleTime, false))
+			addSpill(tenant, shortIdleTime, false)
+			addSpill(tenant, longIdleTime, true)
+		}
+		if count > options.MaxStreamsPerTenant {
+			addSpill(tenant, minIdleTime, false)
 		}
 	}
 	header := &Header{Index: base.Index + 1, Command: command}

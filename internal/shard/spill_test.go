@@ -1,12 +1,15 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 func TestSpillKeepsAwaitedStreams(t *testing.T) {
@@ -22,7 +25,11 @@ func TestSpillKeepsAwaitedStreams(t *testing.T) {
 		{Command: &Command{RetiredSource: "retired"}},
 		{Command: &Command{RetiredSource: "declaring", Tenant: "other"}},
 		{Command: &Command{Spills: []Spill{
-			{BeforeTime: 100, BeforeTick: 100}, {Tenant: "other", BeforeTime: 200, BeforeTick: 200, IncludesDeclared: true},
+			{
+				BeforeTime: 100,
+				BeforeTick: 100,
+			},
+			{Tenant: "other", BeforeTime: 200, BeforeTick: 200, IncludesDeclared: true},
 		}}},
 	}
 	for position, header := range headers {
@@ -33,7 +40,10 @@ func TestSpillKeepsAwaitedStreams(t *testing.T) {
 		names = append(names, key.Source+key.Session)
 	}
 	slices.Sort(names)
-	if actual, expected := strings.Join(names, " "), "before-upgrade declaring restarted2 slow-leader-clock"; actual != expected {
+	if actual, expected := strings.Join(
+		names,
+		" ",
+	), "before-upgrade declaring restarted2 slow-leader-clock"; actual != expected {
 		t.Errorf("the table has streams=%q, expected %q", actual, expected)
 	}
 }
@@ -51,5 +61,42 @@ func TestDeliveryClockContinuesWithoutTheCatalog(t *testing.T) {
 		if actual := clock.getTick().Sub(0); actual != step.expected {
 			t.Errorf("step=%+v: the clock has time=%s", step, actual)
 		}
+	}
+}
+
+func TestTransferMovesOriginsAfterAnEpochHasTheCopy(t *testing.T) {
+	cluster := newTestCluster(t)
+	leader := cluster.leader.replica
+	rpc.Register(cluster.transport, commandMethod, leader.manager.handleCommand)
+	cut := cluster.mustSend(t, newTestBatch(Metadata{IsShared: true}, "a", 0)).Position.Index
+	sealEpoch := func(index uint64) {
+		cluster.applyCommand(
+			catalog.Command{Seal: &catalog.SealCommand{Shards: []catalog.ShardReport{{AppliedIndex: index}}}},
+		)
+		cluster.leader.followCatalog()
+	}
+	countOrigins := func() (sharedCount, transferredCount int) {
+		leader.mutex.Lock()
+		defer leader.mutex.Unlock()
+		table := leader.base.Advance(leader.headers, leader.table.Index)
+		return len(formatOrigins(table.Streams[testStream].Origins)),
+			len(formatOrigins(table.Transferred[model.StreamKey{Tenant: testTenant, Signal: model.Logs}]))
+	}
+	sealEpoch(cut)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	err := leader.transferOrigins(ctx, []uint64{cut})
+	if sharedCount, _ := countOrigins(); err == nil || sharedCount != 1 {
+		t.Fatalf("before the seal, error=%v and shared_count=%d, expected a timeout and 1", err, sharedCount)
+	}
+	sealEpoch(cut + 2)
+	err = leader.transferOrigins(t.Context(), []uint64{cut})
+	if sharedCount, transferredCount := countOrigins(); err != nil || sharedCount != 0 || transferredCount != 1 {
+		t.Errorf(
+			"error=%v shared_count=%d transferred_count=%d, expected nil, 0 and 1",
+			err,
+			sharedCount,
+			transferredCount,
+		)
 	}
 }

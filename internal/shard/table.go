@@ -68,7 +68,8 @@ func searchService(services []ServiceProgress, name string) (int, bool) {
 type Table struct {
 	Index   uint64
 	Streams map[model.StreamKey]*Stream
-	// Transferred has the origins that shared streams have moved to this shard. Its keys have only a tenant and a signal.
+	// Transferred has the origins that shared streams have moved to this shard. Its keys have only a tenant and a
+	// signal.
 	Transferred map[model.StreamKey]*RunList
 	SpillIndex  uint64 // Of the last spill, or zero.
 

@@ -39,7 +39,13 @@ func (r *replica) maintainTableIfDue(ctx context.Context, tasks *sync.WaitGroup,
 		ctx, cancel := context.WithTimeout(ctx, tableMaintenanceTimeout)
 		defer cancel()
 		if err := r.maintainTable(ctx, now); err != nil {
-			r.manager.options.Logger.Debug("the maintenance of a stream table is postponed", "shard", r.shard, "error", err)
+			r.manager.options.Logger.Debug(
+				"the maintenance of a stream table is postponed",
+				"shard",
+				r.shard,
+				"error",
+				err,
+			)
 		}
 	})
 }
@@ -52,10 +58,14 @@ func (r *replica) maintainTable(ctx context.Context, now time.Time) error {
 	}
 	err := r.updateCheckpoint(ctx, schedule.previousCut)
 	schedule.previousCut = epoch.Cuts[r.shard]
-	if period := progress.ToTick(epoch.LeaseTime) / progress.ToTick(spillInterval); period != schedule.spillPeriod {
+	r.mutex.Lock()
+	isTransferDue, isOversized := !now.Before(schedule.transferAt), r.base.GetTransferredBytes() > maxTransferredBytes
+	r.mutex.Unlock()
+	period := progress.ToTick(epoch.LeaseTime) / progress.ToTick(spillInterval)
+	if period != schedule.spillPeriod || (isTransferDue && isOversized) {
 		schedule.spillPeriod, err = period, errors.Join(err, r.spill(ctx))
 	}
-	if !now.Before(schedule.transferAt) {
+	if isTransferDue {
 		schedule.transferAt = now.Add(transferInterval - rand.N(2*checkpointInterval))
 		err = errors.Join(err, r.transferOrigins(ctx, epoch.Cuts))
 	}

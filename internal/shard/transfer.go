@@ -71,7 +71,8 @@ func (h History) ListTransfers(shardCount int) map[model.ShardID][]Transfer {
 }
 
 // transferOrigins moves the origins of the shared streams to the shards of their partitions. It copies only what an
-// epoch contains, and removes the originals once an epoch contains the copies. No epoch therefore gains or loses progress.
+// epoch contains, and removes the originals once an epoch contains the copies. No epoch therefore gains or loses
+// progress.
 func (r *replica) transferOrigins(ctx context.Context, cuts []uint64) error {
 	state, cut := r.manager.options.Catalog.State(), cuts[r.shard]
 	if err := r.waitForApply(ctx, cut); err != nil {
@@ -87,10 +88,15 @@ func (r *replica) transferOrigins(ctx context.Context, cuts []uint64) error {
 	}
 	destinations := slices.Collect(maps.Keys(transfers))
 	positions := make([]model.LogPosition, len(destinations))
-	err = admission.ForEach(ctx, len(destinations), transferConcurrency, func(ctx context.Context, index int) (err error) {
-		positions[index], err = r.manager.commitTransfers(ctx, destinations[index], transfers[destinations[index]])
-		return err
-	})
+	err = admission.ForEach(
+		ctx,
+		len(destinations),
+		transferConcurrency,
+		func(ctx context.Context, index int) (err error) {
+			positions[index], err = r.manager.commitTransfers(ctx, destinations[index], transfers[destinations[index]])
+			return err
+		},
+	)
 	for _, position := range positions {
 		for err == nil && state.GetNewestEpoch().Cuts[position.Shard] < position.Index {
 			err = admission.Sleep(ctx, maintenanceInterval)

@@ -44,11 +44,21 @@ func startGateway(t *testing.T, name, nodeURL string) (sendLogs func(recordTime 
 	}
 	waitUntil(t, func() error { return post([]byte("{}")) })
 	return func(recordTime int64) error {
-		return post(fmt.Appendf(nil, `{"resourceLogs":[`+resource+","+resource+`]}`, name+"1", recordTime, name+"2", recordTime))
+		return post(
+			fmt.Appendf(
+				nil,
+				`{"resourceLogs":[`+resource+","+resource+`]}`,
+				name+"1",
+				recordTime,
+				name+"2",
+				recordTime,
+			),
+		)
 	}
 }
 
-// startDiscovery starts a Prometheus with two targets, and returns the address of the second and a function that removes it.
+// startDiscovery starts a Prometheus with two targets, and returns the address of the second and a function that
+// removes it.
 func startDiscovery(t *testing.T, nodeURL string) (address string, removeTarget func()) {
 	var addresses []string
 	for range 2 {
@@ -112,7 +122,8 @@ func TestCoveredTimeGainsNoRecord(t *testing.T) {
 		}
 		snapshot := mustSucceed(connection.CreateSnapshot(t.Context()))
 		coveredThrough = snapshot.SealedAt.Add(-10 * time.Second) // An origin is unknown before its first batch.
-		for _, origin := range mustSucceed(connection.ListOrigins(t.Context(), client.OriginFilter{Snapshot: snapshot.ID})).Origins {
+		page := mustSucceed(connection.ListOrigins(t.Context(), client.OriginFilter{Snapshot: snapshot.ID}))
+		for _, origin := range page.Origins {
 			states[origin.Instance] = slices.Compact(append(states[origin.Instance], origin.State))
 			if origin.State != "retired" && origin.CoveredThrough.Before(coveredThrough) {
 				coveredThrough = origin.CoveredThrough

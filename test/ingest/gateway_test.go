@@ -33,7 +33,8 @@ func convertToGzip(t *testing.T, request string) string {
 	return body.String()
 }
 
-// waitForOrigins returns the origins of the first epoch in which count of them have state, or any state if that is empty.
+// waitForOrigins returns the origins of the first epoch in which count of them have state, or any state if that is
+// empty.
 func waitForOrigins(t *testing.T, connection *client.Client, state string, count int) []client.Origin {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
@@ -90,7 +91,9 @@ func TestOperatorRetiresSourcesAndInstances(t *testing.T) {
 	sendLogs(t, cluster.Nodes[0], formatLogs("1", "a"), declaration...)
 	sendLogs(t, cluster.Nodes[0], formatLogs("1", "b", "c"))
 	waitForOrigins(t, connection, "", 3)
-	for name, expected := range map[string]client.Retirement{"agent": {StreamCount: 1, OriginCount: 1}, "b": {OriginCount: 1}} {
+	for name, expected := range map[string]client.Retirement{
+		"agent": {StreamCount: 1, OriginCount: 1}, "b": {OriginCount: 1},
+	} {
 		if actual, err := connection.Retire(t.Context(), "", name); err != nil || actual != expected {
 			t.Errorf("Retire(%q) = %+v, %v, expected %+v", name, actual, err, expected)
 		}

@@ -144,14 +144,23 @@ func parsePage[Key any](parameters url.Values, defaultLimit int) (page pageParam
 	if text := parameters.Get("limit"); text != "" {
 		page.limit, err = strconv.Atoi(text)
 		if err != nil || page.limit < 1 || page.limit > maxLimit {
-			return page, model.Errorf(model.CodeInvalidArgument, "limit=%q is not an integer from 1 to %d", text, maxLimit)
+			return page, model.Errorf(
+				model.CodeInvalidArgument,
+				"limit=%q is not an integer from 1 to %d",
+				text,
+				maxLimit,
+			)
 		}
 	}
 	if cursor := parameters.Get("cursor"); cursor != "" {
 		page.after = new(Key)
 		encoded, err := base64.RawURLEncoding.DecodeString(cursor)
 		if err != nil || wire.Unmarshal(encoded, page.after) != nil {
-			return page, model.Errorf(model.CodeInvalidArgument, "cursor=%q is not the next_cursor of this listing", cursor)
+			return page, model.Errorf(
+				model.CodeInvalidArgument,
+				"cursor=%q is not the next_cursor of this listing",
+				cursor,
+			)
 		}
 	}
 	return page, nil
