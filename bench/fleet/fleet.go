@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/devcluster"
+)
+
+const stopTimeout = 10 * time.Second
+
+// fleet is one copy of the shop with its databases and its telemetry pipeline. It runs one scenario.
+type fleet struct {
+	programs  programPaths
+	directory string
+	nextPort  int
+	servers   map[string]*server // By host name.
+	cleanups  []func()
+
+	settings      settings
+	bank, mail    externalAPI
+	trafficFactor atomic.Int64
+}
+
+// server is a child process that listens on a port.
+type server struct {
+	devcluster.Process
+	port int
+}
+
+// runScenarios runs all scenarios concurrently, each on its own fleet and in its own tenant.
+func (p programPaths) runScenarios(ctx context.Context, scenarios []scenario, scores *scorer) error {
+	basePorts, reservations, err := reserveBasePorts(len(scenarios))
+	for _, reservation := range reservations {
+		defer reservation.Close()
+	}
+	if err != nil {
+		return err
+	}
+	// All fleets start before any has traffic, so that their startup disturbs no baseline.
+	var started, finished sync.WaitGroup
+	started.Add(len(scenarios))
+	failures := make([]error, len(scenarios))
+	for index, current := range scenarios {
+		finished.Go(func() {
+			f := &fleet{
+				programs: p, directory: filepath.Join(scores.outputDirectory, current.name),
+				nextPort: basePorts[index], servers: map[string]*server{},
+			}
+			defer f.stop()
+			proxy, err := f.start(ctx, scores.url, current.name)
+			started.Done()
+			if err == nil {
+				started.Wait()
+				err = f.runScenario(ctx, current, proxy, scores)
+			}
+			if err != nil {
+				failures[index] = fmt.Errorf("scenario=%s: %w", current.name, err)
+				log.Print(failures[index])
+			}
+		})
+	}
+	finished.Wait()
+	return errors.Join(failures...)
+}
+
+func (f *fleet) start(ctx context.Context, clusterURL, tenant string) (*recorder, error) {
+	if err := os.Mkdir(f.directory, 0o755); err != nil {
+		return nil, err
+	}
+	proxy, err := startRecorder(filepath.Join(f.directory, recordingFileName), clusterURL, tenant)
+	if err != nil {
+		return nil, err
+	}
+	f.cleanups = append(f.cleanups, proxy.close)
+	if err := f.startDatabases(ctx); err != nil {
+		return nil, err
+	}
+	if err := f.startTelemetryPipeline(ctx, proxy.server.URL); err != nil {
+		return nil, err
+	}
+	return proxy, f.startServices(ctx)
+}
+
+func (f *fleet) stop() {
+	for _, cleanup := range slices.Backward(f.cleanups) {
+		cleanup()
+	}
+}
+
+func (f *fleet) runScenario(ctx context.Context, current scenario, proxy *recorder, scores *scorer) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var responses responseLog
+	f.trafficFactor.Store(1)
+	background.Go(func() { f.generateTraffic(ctx, &responses) })
+	if err := sleepFor(ctx, scores.warmupDuration); err != nil {
+		return err
+	}
+	onset := time.Now()
+	log.Printf("%s: onset; clients saw %s", current.name, responses.takeSummary())
+	background.Go(func() {
+		if err := current.inject(ctx, f); err != nil {
+			cancel(err)
+		}
+	})
+	for _, delay := range current.listCheckDelays() {
+		if err := sleepUntil(ctx, onset.Add(delay)); err != nil {
+			return err
+		}
+		log.Printf("%s +%s: clients saw %s", current.name, delay, responses.takeSummary())
+		if err := proxy.appendEvent(event{CheckDelay: delay}); err != nil {
+			return err
+		}
+		if err := scores.runChecks(ctx, current, current.name, delay); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getServer returns the server with this host name. The first call assigns its port.
+func (f *fleet) getServer(host string) *server {
+	if f.servers[host] == nil {
+		added := &server{port: f.nextPort}
+		added.Name, added.LogFile, added.OnExit = host, filepath.Join(f.directory, host+".log"), logExit
+		f.servers[host] = added
+		f.cleanups = append(f.cleanups, func() { added.Stop(stopTimeout) })
+		f.nextPort++
+	}
+	return f.servers[host]
+}
+
+func (f *fleet) getAddress(host string) string { return formatAddress(f.getServer(host).port) }
+
+// startCommand runs argv and waits until it listens.
+func (s *server) startCommand(ctx context.Context, argv ...string) error {
+	s.Argv = argv
+	if err := s.Start(); err != nil {
+		return err
+	}
+	if err := waitUntilListening(ctx, s.port); err != nil {
+		return fmt.Errorf("start %s: %w; the end of its log:\n%s", s.Name, err, s.ReadLogTail())
+	}
+	return nil
+}
