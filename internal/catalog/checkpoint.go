@@ -94,7 +94,6 @@ func (s *State) Restore(encoded []byte) error {
 			restored.unpinnedEpochs[epoch.Number] = epoch
 		}
 	}
-	restored.removals.firstEpoch = restored.getNextEpochNumber()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.contents = restored

@@ -239,7 +239,6 @@ func (c *contents) importParts(command *ImportCommand) error {
 		c.startGracePeriod(RetentionPolicy{}) // The retention of the source cluster is unknown.
 	}
 	c.ImportedClusters = append(slices.Clip(c.ImportedClusters), command.SourceCluster)
-	c.removals.firstEpoch = c.getNextEpochNumber()
 	for _, part := range command.Parts {
 		if c.parts.get(part.ID) == nil {
 			part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.getNextEpochNumber(), 0, c.LeaseTime

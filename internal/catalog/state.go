@@ -35,7 +35,6 @@ type contents struct {
 	pinGroupCounts map[model.EpochNumber]int
 	// unpinnedEpochs has the elements of epochs without a pin, so that a seal visits no pinned one.
 	unpinnedEpochs map[model.EpochNumber]*Epoch
-	removals       removalRecord
 }
 
 type scalars struct {

@@ -4,9 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/summary"
 )
 
 // A block of one service that has either of these sizes would shrink by less than 2% in a larger one.
@@ -19,8 +17,7 @@ func isWorthCopying(info *BlockInfo) bool {
 	return info.Signal != model.Metrics && len(info.Services) == 1 && (info.RowCount >= minCopiedRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
 }
 
-// copyBlock appends the stored columns and filters of the current block of run. It decodes only positions and what
-// summaries need.
+// copyBlock appends the stored columns and filters of the current block of run. It decodes only positions.
 func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	if run.filters == nil {
 		if run.filters, err = run.reader.readFilters(ctx); err != nil {
@@ -55,18 +52,7 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 		}
 	}
 	w.addBlock(info, run.filters[blockIndex], rawBytes)
-
-	run.memory.reset()
-	copied := &Reader{index: &w.index, source: MemorySource(w.data)}
-	columns := selectColumns(&info, summary.ListColumns(info.Signal))
-	decoded, _, err := copied.decodeRows(ctx, len(w.blocks)-1, columns, block.GetRowSequence(info.RowCount), &run.memory)
-	if err == nil {
-		err = checkKeyColumns(decoded, model.CodeCorrupt)
-	}
-	if err == nil {
-		w.addSummaries(decoded)
-	}
-	return err
+	return nil
 }
 
 // copyCommitEpochs appends the commit epochs of a block of input, if it has any, as a column of info.

@@ -156,9 +156,6 @@ func reportSizes(b *testing.B, files []File, recordCount int) {
 		for _, info := range reader.sections {
 			sizes["(sections)"] += info.sizeBytes
 		}
-		for _, info := range reader.summaries {
-			sizes["(summaries)"] += info.sizeBytes
-		}
 	}
 	b.ReportMetric(float64(totalBytes)/float64(recordCount), "bytes/record")
 	if testing.Verbose() {

@@ -49,7 +49,6 @@ func readEverything(ctx context.Context, reader *Reader) (results []string, err 
 	}
 	add(reader.MayContainTraceID(ctx, make([]byte, 16)))
 	add(reader.MayContainSubstring(ctx, []byte("=0123456789abcdef")))
-	add(reader.ReadSummaries(ctx, "tenant", nil))
 	add(reader.ReadSection(ctx, "section"))
 	add(reader.ReadSection(ctx, seriesIndexPrefix+"tenant"))
 	return results, err
@@ -150,7 +149,7 @@ func FuzzReader(f *testing.F) {
 		} else {
 			copy(data[int(offset)%len(data):], damage)
 		}
-		decoded, err := decodeIndex(pack.AppendUncompressed(nil, damagedIndex), int64(len(data)))
+		decoded, err := decodeIndex(pack.AppendUncompressed(nil, damagedIndex), int64(len(data)), formatVersion)
 		if err != nil {
 			return
 		}

@@ -1,4 +1,4 @@
-// Package part reads and writes parts: immutable Parquet files with an index, filters and summaries of their own.
+// Package part reads and writes parts: immutable Parquet files with an index and filters of their own.
 // docs/formats/part.md describes the format.
 //
 // Invariants:
@@ -16,7 +16,7 @@ import (
 )
 
 // formatVersion is the newest format that this package reads, and the one that it writes. It reads all earlier ones.
-const formatVersion = 2
+const formatVersion = 3
 
 // BlockInfo describes a block. Its rows are sorted by service, origin, series (metrics) and time.
 type BlockInfo struct {
@@ -94,13 +94,6 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
-type summaryInfo struct {
-	tenant  string
-	service string
-	signal  model.Signal
-	extent
-}
-
 type sectionInfo struct {
 	name string
 	extent
@@ -109,7 +102,6 @@ type sectionInfo struct {
 // index is what a Reader keeps in memory.
 type index struct {
 	blocks      []BlockInfo
-	summaries   []summaryInfo // Sorted by tenant, service and signal.
 	sections    []sectionInfo
 	filterPages [filterCount][]extent
 }

@@ -84,13 +84,6 @@ func (x *index) encode() []byte {
 			e.appendExtent(filterPage)
 		}
 	}
-	e.appendNumbers(len(x.summaries))
-	for _, info := range x.summaries {
-		e.appendString(info.tenant)
-		e.appendString(info.service)
-		e.appendNumbers(int(info.signal))
-		e.appendExtent(info.extent)
-	}
 	e.appendNumbers(len(x.sections))
 	for _, info := range x.sections {
 		e.appendString(info.name)
@@ -186,7 +179,7 @@ func (d *indexDecoder) readColumn(column *ColumnInfo, rowCount int) {
 	}
 }
 
-func decodeIndex(encoded []byte, fileBytes int64) (*index, error) {
+func decodeIndex(encoded []byte, fileBytes int64, version uint32) (*index, error) {
 	outer := wire.NewReader(encoded)
 	d := indexDecoder{Reader: wire.NewReader(pack.ReadCompressed(&outer)), fileBytes: fileBytes}
 	x := &index{blocks: make([]BlockInfo, d.ReadCount())}
@@ -199,9 +192,11 @@ func decodeIndex(encoded []byte, fileBytes int64) (*index, error) {
 			x.filterPages[filter][index] = d.readExtent()
 		}
 	}
-	x.summaries = make([]summaryInfo, d.ReadCount())
-	for index := range x.summaries {
-		x.summaries[index] = summaryInfo{d.readString(), d.readString(), model.Signal(d.readNumber(model.SignalCount - 1)), d.readExtent()}
+	const lastVersionWithSummaries = 2
+	if version <= lastVersionWithSummaries {
+		for range d.ReadCount() {
+			_, _, _, _ = d.readString(), d.readString(), d.readNumber(model.SignalCount-1), d.readExtent()
+		}
 	}
 	x.sections = make([]sectionInfo, d.ReadCount())
 	for index := range x.sections {
@@ -212,7 +207,7 @@ func decodeIndex(encoded []byte, fileBytes int64) (*index, error) {
 
 // getMemoryBytes counts each string at every use, although equal ones share memory.
 func (x *index) getMemoryBytes() int64 {
-	sizeBytes := len(x.summaries)*int(unsafe.Sizeof(summaryInfo{})) + len(x.sections)*int(unsafe.Sizeof(sectionInfo{}))
+	sizeBytes := len(x.sections) * int(unsafe.Sizeof(sectionInfo{}))
 	for _, pages := range x.filterPages {
 		sizeBytes += len(pages) * int(unsafe.Sizeof(extent{}))
 	}

@@ -15,10 +15,9 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/summary"
 )
 
-// checkFile compares the manifest entry, index, filters and summaries of a file with its rows.
+// checkFile compares the manifest entry, index and filters of a file with its rows.
 func checkFile(t failer, file File) {
 	t.Helper()
 	reader, blocks := openFile(t, file), readBlocks(t, file)
@@ -26,7 +25,6 @@ func checkFile(t failer, file File) {
 		t.Fatalf("checksum=%x is not that of the data", file.Checksum)
 	}
 	checkSeriesIndex(t, reader, blocks)
-	summaries := map[rowKey]*summary.Summary{}
 	var previous rowKey
 	var rowCount int64
 	for index, decoded := range blocks {
@@ -48,7 +46,7 @@ func checkFile(t failer, file File) {
 				}
 				rowCount++
 			}
-			summaries[key], previous = summary.Merge(summaries[key], summary.Build(decoded, rows.FirstRow, rows.EndRow)[0].Summary), key
+			previous = key
 		}
 		for row := range min(decoded.RowCount, 100) {
 			if traceID := decoded.FindColumn(block.ColumnTraceID, block.Bytes).GetRowBytes(row); traceID != nil {
@@ -64,18 +62,6 @@ func checkFile(t failer, file File) {
 	}
 	if rowCount != 0 {
 		t.Fatalf("the row counts of segments=%v are wrong by %d", file.Segments, rowCount)
-	}
-	for key, expected := range summaries {
-		stored, err := reader.ReadSummaries(t.Context(), key.tenant, []string{key.service})
-		checkNoError(t, err)
-		index := slices.IndexFunc(stored, func(s EncodedSummary) bool { return s.Signal == key.signal })
-		if index < 0 || !slices.Contains(reader.ListServices(key.tenant, key.signal), key.service) {
-			t.Fatalf("the summary of key=%v is absent", key)
-		}
-		actual, err := stored[index].Decode()
-		if checkNoError(t, err); !bytes.Equal(actual.AppendEncoded(nil), expected.AppendEncoded(nil)) {
-			t.Fatalf("the summary of key=%v differs from that of its rows", key)
-		}
 	}
 }
 
@@ -245,8 +231,6 @@ func TestEachOperationTakesOneRead(t *testing.T) {
 	}
 	reader, err := Open(t.Context(), source, int64(len(file.Data)), file.TailBytes)
 	checkOneRead("Open", err)
-	_, err = reader.ReadSummaries(t.Context(), "tenant", []string{"ledger"})
-	checkOneRead("ReadSummaries", err)
 	_, err = reader.ReadBlock(t.Context(), 1, []string{block.ColumnTime, block.ColumnOrigin, block.ColumnName, block.ColumnDuration})
 	checkOneRead("ReadBlock", err)
 	_, err = reader.ReadSection(t.Context(), "coverage")

@@ -11,7 +11,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part/pack"
-	"github.com/epochstore/epochstore/internal/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -108,7 +107,7 @@ func Open(ctx context.Context, source Source, sizeBytes, tailBytes int64) (*Read
 	if version == 0 || version > formatVersion { // Not CodeCorrupt: the copy is intact, and a newer binary can read it.
 		return nil, model.Errorf(model.CodeUnavailable, "part has format version=%d, expected 1 to %d", version, formatVersion)
 	}
-	decoded, err := decodeIndex(encodedIndex, sizeBytes)
+	decoded, err := decodeIndex(encodedIndex, sizeBytes, version)
 	if err != nil {
 		return nil, fmt.Errorf("decode part index: %w", err)
 	}
@@ -133,17 +132,6 @@ func (r *Reader) GetMemoryBytes() int64 { return r.getMemoryBytes() }
 
 // ListBlocks returns the blocks in file order. The caller must not modify them.
 func (r *Reader) ListBlocks() []BlockInfo { return r.blocks }
-
-// ListServices returns the sorted services that have rows of tenant and signal.
-func (r *Reader) ListServices(tenant string, signal model.Signal) []string {
-	var services []string
-	for index := range r.summaries {
-		if info := &r.summaries[index]; info.signal == signal && info.tenant == tenant {
-			services = append(services, info.service)
-		}
-	}
-	return services
-}
 
 // readExtents returns the verified bytes of each extent. It reads nearby extents together, and others concurrently.
 func (r *Reader) readExtents(ctx context.Context, extents []extent) ([][]byte, error) {
@@ -196,55 +184,6 @@ func (r *Reader) readRange(ctx context.Context, offset, length int64, extents []
 		results[member] = data[extents[member].offset-offset:][:extents[member].sizeBytes]
 	}
 	return nil
-}
-
-// EncodedSummary is the summary of all rows of one service and signal in a part.
-type EncodedSummary struct {
-	Service string
-	Signal  model.Signal
-	Data    []byte // The output of pack.AppendCompressed, so that it can cross the network as it is stored.
-}
-
-// Decode decompresses and parses the summary.
-func (s *EncodedSummary) Decode() (*summary.Summary, error) {
-	reader := wire.NewReader(s.Data)
-	encoded := pack.ReadCompressed(&reader)
-	if err := reader.Err(); err != nil {
-		return nil, err
-	}
-	return summary.Decode(encoded)
-}
-
-// ReadSummaries returns the summaries of the services (nil selects all) for every signal, sorted by service, then
-// signal. The summaries of one service take one read.
-func (r *Reader) ReadSummaries(ctx context.Context, tenant string, services []string) ([]EncodedSummary, error) {
-	var summaries []EncodedSummary
-	var extents []extent
-	addSummaries := func(firstService string, isSelected func(service string) bool) {
-		first, _ := slices.BinarySearchFunc(r.summaries, firstService, func(info summaryInfo, service string) int {
-			return cmp.Or(cmp.Compare(info.tenant, tenant), cmp.Compare(info.service, service))
-		})
-		for _, info := range r.summaries[first:] {
-			if info.tenant != tenant || !isSelected(info.service) {
-				break
-			}
-			summaries, extents = append(summaries, EncodedSummary{Service: info.service, Signal: info.signal}), append(extents, info.extent)
-		}
-	}
-	if services == nil {
-		addSummaries("", func(string) bool { return true })
-	}
-	for _, selected := range slices.Compact(slices.Sorted(slices.Values(services))) {
-		addSummaries(selected, func(service string) bool { return service == selected })
-	}
-	values, err := r.readExtents(ctx, extents)
-	if err != nil {
-		return nil, err
-	}
-	for index := range summaries {
-		summaries[index].Data = slices.Clone(values[index]) // A caller that keeps it must not retain the Source's buffer.
-	}
-	return summaries, nil
 }
 
 // ReadSection returns a value of Options.Sections, or CodeNotFound.

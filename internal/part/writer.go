@@ -1,7 +1,6 @@
 package part
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part/pack"
-	"github.com/epochstore/epochstore/internal/summary"
 )
 
 // writerBuffers is the memory that a writer passes to the next. Growing a new file buffer costs as much as
@@ -43,8 +41,6 @@ type writer struct {
 
 	hasOversizedBlock bool // The buffers of the encoder have grown too large to keep.
 
-	pendingSummaries []*summary.Summary // Of the last entry of summaries.
-	encodedSummaries []byte             // Until finish, the extents of summaries refer to this.
 }
 
 func newWriter(yield func() error) *writer {
@@ -68,7 +64,6 @@ func (w *writer) getExtent(start int) extent {
 func (w *writer) appendRows(source *block.Block, bodies bodySources) error {
 	w.sorted.reset()
 	source = source.SortWith(block.Allocator{Ints: w.sorted.integers.take, Indexes: w.sorted.indexes.take})
-	w.addSummaries(source)
 	for _, cut := range cutBlocks(source, measureRows(source, bodies, &w.sorted)) {
 		w.reserveBytes(cut.rawBytes / 4)
 		if err := w.appendBlock(source.Slice(cut.firstRow, cut.endRow), bodies, cut.rawBytes); err != nil {
@@ -224,41 +219,10 @@ func (w *writer) extendSegments(info *BlockInfo, rawBytes int64) {
 	segment.RawBytes += rawBytes
 }
 
-// addSummaries summarizes the services of source. Only the last one stays decoded, because it can continue.
-func (w *writer) addSummaries(source *block.Block) {
-	for _, built := range summary.Build(source, 0, source.RowCount) {
-		info := summaryInfo{tenant: source.Tenant, service: built.Service, signal: source.Signal}
-		if len(w.summaries) == 0 || w.summaries[len(w.summaries)-1] != info {
-			w.encodePendingSummaries()
-			w.summaries = append(w.summaries, info)
-		}
-		w.pendingSummaries = append(w.pendingSummaries, built.Summary)
-	}
-}
-
-func (w *writer) encodePendingSummaries() {
-	if len(w.pendingSummaries) == 0 {
-		return
-	}
-	start := len(w.encodedSummaries)
-	w.encoder.pages[1] = summary.Merge(w.pendingSummaries...).AppendEncoded(w.encoder.pages[1][:0])
-	w.encodedSummaries, w.pendingSummaries = pack.AppendCompressed(w.encodedSummaries, w.encoder.pages[1]), nil
-	w.summaries[len(w.summaries)-1].extent = extent{offset: int64(start), sizeBytes: int64(len(w.encodedSummaries) - start)}
-}
-
-// finish appends the filters, summaries, sections and footer. The writer is unusable afterwards.
+// finish appends the filters, sections and footer. The writer is unusable afterwards.
 func (w *writer) finish(sections map[string][]byte) File {
 	for filter := range w.filterPages {
 		w.filterPages[filter] = w.appendFilterPages(w.filters[filter])
-	}
-	w.encodePendingSummaries()
-	slices.SortStableFunc(w.summaries, func(a, b summaryInfo) int {
-		return cmp.Or(cmp.Compare(a.tenant, b.tenant), cmp.Compare(a.service, b.service))
-	})
-	for index := range w.summaries {
-		start, info := len(w.data), &w.summaries[index]
-		w.data = append(w.data, w.encodedSummaries[info.offset:][:info.sizeBytes]...)
-		info.extent = w.getExtent(start)
 	}
 	sections = w.seriesIndexes.addSections(sections)
 	for _, name := range slices.Sorted(maps.Keys(sections)) {

@@ -15,7 +15,6 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/summary"
 )
 
 // shardStore is 30 s of one of the 96 shards of the full load, as a memtable or as its flushed part.
@@ -100,7 +99,10 @@ func BenchmarkOneService(b *testing.B) {
 		}
 	}
 	scan := func(signal model.Signal) func(*Engine, model.TimeRange, []Filter) error {
-		columns := append(summary.ListColumns(signal), block.ColumnTraceID, block.ColumnSpanID, block.AttributePrefix+"*")
+		columns := []string{
+			block.ColumnName, block.ColumnStatus, block.ColumnDuration, block.ColumnTemplate, block.ColumnValue,
+			block.ColumnTraceID, block.ColumnSpanID, block.AttributePrefix + "*",
+		}
 		return func(engine *Engine, times model.TimeRange, filters []Filter) error {
 			request := ScanRequest{Signal: signal, Times: times, Filter: filters, Columns: columns}
 			return engine.Scan(ctx, memorySnapshot, request, func(*block.Block) error { return nil })

@@ -12,11 +12,11 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// These bound the time for which work on a memtable holds a CPU slot. Summaries and scans by run get larger
-// chunks, because they create every group, or classify every series, again in each.
+// These bound the time for which work on a memtable holds a CPU slot. Scans by run get larger chunks, because they
+// classify every series again in each.
 const (
 	memtableChunkRows = 1 << 16
-	summaryChunkRows  = 1 << 18
+	runChunkRows      = 1 << 18
 )
 
 // chunk is the granule of scheduling: some rows of a memtable or of one block of a part.
@@ -89,8 +89,8 @@ func (w *worker) listChunks(ctx context.Context, u *unit, p *program, ranges []m
 	}
 	var chunks []chunk
 	chunkRows := memtableChunkRows
-	if w.program == nil || w.program.selector.Runs != nil {
-		chunkRows = summaryChunkRows
+	if w.program.selector.Runs != nil {
+		chunkRows = runChunkRows
 	}
 	for _, rows := range memtables {
 		chunks = appendMemtableChunks(chunks, rows, p.services, ranges, chunkRows)

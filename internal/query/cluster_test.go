@@ -163,6 +163,11 @@ func (c *testCluster) flush(shardID model.ShardID) {
 // rewrite merges a random subset of the live parts.
 func (c *testCluster) rewrite() {
 	entries := c.state.ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && c.random.IntN(2) == 0 })
+	// The catalog refuses a part without commit epochs in a merge whose horizon another tenant's pin has lowered.
+	horizon := c.state.PlanMerge(entries).Horizon
+	entries = slices.DeleteFunc(entries, func(entry *catalog.Part) bool {
+		return entry.KeepsCommitEpochs(horizon) && !entry.HasCommitEpochs
+	})
 	plan := c.state.PlanMerge(entries)
 	command := catalog.RewriteCommand{Horizon: plan.Horizon}
 	var inputs []part.MergeInput
@@ -241,10 +246,6 @@ func (c *testCluster) BuildPlan(_ context.Context, epoch *catalog.Epoch, selecto
 	return plan, err
 }
 
-func (c *testCluster) GetFlushBoundary(epoch *catalog.Epoch) (*catalog.FlushBoundary, error) {
-	return c.state.GetFlushBoundary(epoch)
-}
-
 func (c *testCluster) HoldLayout(layout catalog.Layout) (release func()) {
 	if c.holdLayout == nil {
 		return func() {}
@@ -285,4 +286,12 @@ func (n *testNode) ReadLog(ctx context.Context, logRange model.LogRange, tenant 
 		return nil, model.Errorf(model.CodeUnavailable, "node=%s has no replica of shard=%d", n.id, logRange.Shard)
 	}
 	return newMemoryStore(n.buildMemtables(logRange)).ReadLog(ctx, logRange, tenant, signal)
+}
+
+func (c *testCluster) flushAll() {
+	for shardID := range model.ShardID(testShardCount) {
+		for c.state.GetShard(shardID).FlushedIndex < uint64(len(c.logs[shardID])) {
+			c.flush(shardID)
+		}
+	}
 }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -22,7 +20,7 @@ type coordinator struct {
 	engine  *Engine
 	tenant  string
 	epoch   *catalog.Epoch
-	program *program // Nil for summaries and service listings.
+	program *program
 	memory  *admission.Account
 }
 
@@ -45,9 +43,7 @@ type response struct {
 // After a failure of every copy, it retries until Options.RetryTimeout has passed.
 func (c *coordinator) dispatch(ctx context.Context, work task) (responses []response, err error) {
 	work.Tenant = c.tenant
-	if c.program != nil {
-		work.Shape, work.program = c.program.encoded, c.program
-	}
+	work.Shape, work.program = c.program.encoded, c.program
 	err = admission.Retry(ctx, c.engine.options.RetryTimeout, func() (canRetry bool, err error) {
 		responses, err = c.callNodes(ctx, work, nil)
 		return err != nil && shouldTryAgain(ctx, err) && c.engine.options.Transport != nil, err
@@ -141,18 +137,14 @@ func (c *coordinator) callWithFailover(
 }
 
 // getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.
-// So it is for the summaries of many services, which take seconds even on a healthy node.
-// And so it is for objects, whose client hedges each request: only a stalled node is left to avoid.
+// So it is for objects, whose client hedges each request: only a stalled node is left to avoid.
 func (c *coordinator) getHedgeDelay(work *task) time.Duration {
-	const longDelayFactor, minLargePieceCount = 4, 1000
+	const longDelayFactor = 4
 	state := c.engine.options.Catalog.State()
 	if slices.ContainsFunc(work.Units, func(u unit) bool {
 		entry := u.findEntry(state)
-		return entry != nil && entry.GetTier() == model.Cold
+		return u.Part == 0 || entry != nil && entry.GetTier() == model.Cold
 	}) {
-		return longDelayFactor * c.engine.options.HedgeDelay
-	}
-	if len(work.Services)*len(work.Units) >= minLargePieceCount || slices.ContainsFunc(work.Units, func(u unit) bool { return u.Part == 0 }) {
 		return longDelayFactor * c.engine.options.HedgeDelay
 	}
 	return c.engine.options.HedgeDelay
@@ -165,9 +157,6 @@ func (c *coordinator) callNode(ctx context.Context, node model.Peer, work task) 
 		encoded, err = c.engine.runTask(ctx, &work)
 	} else {
 		encoded, err = transport.Call(ctx, node, rpc.Bulk, taskMethod, wire.Marshal(&work))
-		if err == nil && work.isCompressed() {
-			encoded, err = s2.Decode(nil, encoded)
-		}
 	}
 	if err != nil {
 		return nil, err

@@ -1,4 +1,4 @@
-// Package query executes filters, aggregates, record listings and summary reads under a snapshot.
+// Package query executes filters, aggregates, record listings and scans under a snapshot.
 //
 // The node that receives a request is its coordinator. It divides the plan into units (parts and log ranges), sends
 // one task to each node that holds some, and merges the partial results.
@@ -26,13 +26,11 @@ import (
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/summary"
 )
 
 // Catalog is the part of control.Client that queries use.
 type Catalog interface {
 	BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error)
-	GetFlushBoundary(epoch *catalog.Epoch) (*catalog.FlushBoundary, error)
 	State() *catalog.State
 	Sync(ctx context.Context) error
 }
@@ -66,22 +64,14 @@ type Engine struct {
 	placement *placement
 	selectors sync.Map // Of string to func([]byte) (Selector, error).
 	metrics   metrics
-	follower  *follower
 
 	countIndex     CountIndex // Optional.
 	minIndexedRows int64
 
-	results         *cache.Cache[resultKey, []byte] // Encoded partial results.
-	scans           *cache.Cache[scanKey, []byte]
-	runSelections   *cache.Cache[runSelectionKey, *runSelection]
-	columns         *cache.Cache[columnKey, []block.Column]
-	minuteVersions  *cache.Cache[minuteVersionsKey, []minuteVersion]
-	storedFetches   *cache.Cache[serviceMinute, *summary.Summary] // Stores nothing: it joins concurrent fetches.
-	mergedSummaries *cache.Cache[mergedSummaryKey, *summary.Summary]
-	coldSummaries   *cache.Cache[partKey, []part.EncodedSummary]
-	logSummaries    *cache.Cache[logSummaryKey, []summary.ServiceSummary]
-	logCheckpoints  *cache.Cache[logSummaryKey, []uint64]
-	minutePlans     *cache.Cache[minuteKey, minutePlan]
+	results       *cache.Cache[resultKey, []byte] // Encoded partial results.
+	scans         *cache.Cache[scanKey, []byte]
+	runSelections *cache.Cache[runSelectionKey, *runSelection]
+	columns       *cache.Cache[columnKey, []block.Column]
 }
 
 // NewEngine returns an Engine and registers its RPC handler.
@@ -94,23 +84,14 @@ func NewEngine(options Options) *Engine {
 		options:   options,
 		placement: newPlacement(options.Catalog),
 
-		results:         cache.New[resultKey, []byte](5 * percent),
-		scans:           cache.New[scanKey, []byte](5 * percent),
-		runSelections:   cache.New[runSelectionKey, *runSelection](2 * percent),
-		columns:         cache.New[columnKey, []block.Column](6 * percent),
-		minuteVersions:  cache.New[minuteVersionsKey, []minuteVersion](42 * percent),
-		storedFetches:   cache.New[serviceMinute, *summary.Summary](0),
-		mergedSummaries: cache.New[mergedSummaryKey, *summary.Summary](8 * percent),
-		coldSummaries:   cache.New[partKey, []part.EncodedSummary](18 * percent),
-		logSummaries:    cache.New[logSummaryKey, []summary.ServiceSummary](12 * percent),
-		logCheckpoints:  cache.New[logSummaryKey, []uint64](percent),
-		minutePlans:     cache.New[minuteKey, minutePlan](percent),
+		results:       cache.New[resultKey, []byte](25 * percent),
+		scans:         cache.New[scanKey, []byte](30 * percent),
+		runSelections: cache.New[runSelectionKey, *runSelection](10 * percent),
+		columns:       cache.New[columnKey, []block.Column](35 * percent),
 	}
-	e.follower = newFollower(e, 14*percent)
 	e.registerMetrics()
 	if options.Transport != nil {
 		options.Transport.Handle(taskMethod, e.handleTask)
-		options.Transport.Handle(servicesMethod, e.handleServicesRequest)
 	}
 	return e
 }

@@ -186,25 +186,6 @@ func TestPanicInATaskFailsOnlyItsQuery(t *testing.T) {
 	}
 }
 
-func TestHomeNodesAgreeAndMoveOnlyOffAFailedNode(t *testing.T) {
-	c, _ := newLoadedCluster(t, Options{}, 1, newNumberedRow)
-	var services []string
-	for number := range 100 {
-		services = append(services, fmt.Sprint("service-", number))
-	}
-	failed := c.nodes[2].id
-	c.nodes[1].engine.ReportFailure(failed)
-	after, before := c.nodes[1].engine.FindHomeNodes("tenant", services), c.nodes[0].engine.FindHomeNodes("tenant", services)
-	for index, service := range services {
-		if after[index].ID == failed || (before[index].ID != failed && after[index] != before[index]) {
-			t.Errorf("service=%s moved from node=%s to node=%s after the failure of node=%s", service, before[index].ID, after[index].ID, failed)
-		}
-	}
-	if slices.Equal(before, after) {
-		t.Errorf("node=%s is the home of no service", failed)
-	}
-}
-
 // newSerialContext returns the context of a read that has one CPU slot.
 func newSerialContext(tb testing.TB) context.Context {
 	ctx, _ := admission.NewController(admission.Options{ProcessorCount: 1}).Start(tb.Context(), admission.Read, "tenant")

@@ -38,10 +38,6 @@ func (s *memoryStore) BuildPlan(context.Context, *catalog.Epoch, catalog.Selecto
 	return catalog.Plan{LogRanges: []model.LogRange{{Through: 1}}}, nil
 }
 
-func (s *memoryStore) GetFlushBoundary(*catalog.Epoch) (*catalog.FlushBoundary, error) {
-	return &catalog.FlushBoundary{Indexes: []uint64{0}}, nil
-}
-
 func (s *memoryStore) State() *catalog.State { return s.state }
 
 func (s *memoryStore) Sync(context.Context) error { return nil }

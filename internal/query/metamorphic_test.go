@@ -16,7 +16,6 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
-	"github.com/epochstore/epochstore/internal/summary"
 )
 
 // sealedRows is a snapshot and the rows that it must show.
@@ -81,7 +80,7 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 func checkSnapshot(t *testing.T, c *testCluster, sealed sealedRows) {
 	t.Helper()
 	for _, check := range pickOne(c.random, [][]func(*testing.T, *testCluster, sealedRows, Request){
-		{checkQuery, checkScan, checkSummaries}, {checkSummaries, checkQuery}, {checkScan, checkQuery}, {checkCounts, checkCounts},
+		{checkQuery, checkScan, checkServices}, {checkServices, checkQuery}, {checkScan, checkQuery}, {checkCounts, checkCounts},
 	}...) {
 		check(t, c, sealed, generateRequest(c.random))
 	}
@@ -123,7 +122,7 @@ func checkQuery(t *testing.T, c *testCluster, sealed sealedRows, request Request
 	compareWithMemoryEngine(t, c, sealed, request, actual)
 }
 
-// checkCounts makes a request that summaries can answer for a part, but not for the memory engine.
+// checkCounts makes a request whose aggregates have filters of their own.
 func checkCounts(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
 	t.Helper()
 	request.Limit, request.Step = MaxLimit, pickOne(c.random, "", "20s", "2m")
@@ -174,45 +173,18 @@ func checkScan(t *testing.T, c *testCluster, sealed sealedRows, request Request)
 	}
 }
 
-func checkSummaries(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
+func checkServices(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
 	t.Helper()
 	start := c.random.Int64N(testSpanNanos)
-	times := model.TimeRange{Start: start, End: start + 1 + c.random.Int64N(testSpanNanos/2)}
-	expected := map[string]*summary.Summary{}
-	for _, batch := range sealed.blocks {
-		for _, built := range summary.Build(batch, 0, batch.RowCount) {
-			if sliced := built.Summary.Slice(times); !sliced.IsEmpty() {
-				expected[built.Service] = summary.Merge(expected[built.Service], sliced)
-			}
-		}
+	times := model.TimeRange{Start: start, End: start + 1 + c.random.Int64N(testSpanNanos>>c.random.IntN(8))}
+	request, expected := Request{Signal: request.Signal}, map[string]bool{}
+	request.Start, request.End = model.Time(times.Start), model.Time(times.End)
+	for _, row := range selectReference(sealed.rows[request.Signal], request) {
+		expected[row["service"].(string)] = true
 	}
 	engine := pickOne(c.random, c.nodes...).engine
-	listed, err := engine.ListServices(t.Context(), sealed.snapshot, times)
-	if expectedServices := slices.Sorted(maps.Keys(expected)); err != nil || !slices.Equal(listed, expectedServices) {
-		t.Fatalf("times=%v: services=%q err=%v, expected %q", times, listed, err, expectedServices)
-	}
-	whole := alignToMinutes(times)
-	signalServices := map[string]bool{}
-	for _, row := range selectReference(sealed.rows[request.Signal], Request{Start: model.Time(whole.Start), End: model.Time(whole.End)}) {
-		signalServices[row["service"].(string)] = true
-	}
-	if listed, err = engine.ListServices(t.Context(), sealed.snapshot, times, request.Signal); !slices.Equal(listed, slices.Sorted(maps.Keys(signalServices))) {
-		t.Fatalf("times=%v signal=%s: services=%q err=%v, expected %v", times, request.Signal, listed, err, signalServices)
-	}
-	services := pickOne(c.random, []string{"b"}, []string{"c", "absent", "a", "c"})
-	actual, err := engine.ReadSummaries(t.Context(), sealed.snapshot, services, times)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for index, service := range services {
-		for offset, minute := range splitByMinute(alignToMinutes(times)) {
-			sliced := summary.Merge(expected[service]).Slice(minute)
-			if minute.End > times.End {
-				sliced = sliced.WithoutMetrics()
-			}
-			if !bytes.Equal(actual[index][offset].AppendEncoded(nil), sliced.AppendEncoded(nil)) {
-				t.Fatalf("the summary of service=%s in minute=%v differs from that of the rows", service, minute)
-			}
-		}
+	actual, err := engine.ListServices(t.Context(), sealed.snapshot, times, request.Signal)
+	if err != nil || !slices.Equal(actual, slices.Sorted(maps.Keys(expected))) {
+		t.Fatalf("times=%v signal=%s: services=%q err=%v, expected %v", times, request.Signal, actual, err, expected)
 	}
 }

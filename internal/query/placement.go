@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -14,7 +12,7 @@ import (
 // suspicionDuration is how long a node is avoided after a failed call. The catalog reports a dead node before it ends.
 const suspicionDuration = 3 * time.Second
 
-// placement chooses the node for a unit or service. All nodes choose alike, so that each value is cached once.
+// placement chooses the node for a unit. All nodes choose alike, so that each value is cached once.
 type placement struct {
 	catalog Catalog
 
@@ -107,23 +105,3 @@ func (p *placement) chooseNode(u *unit, candidates []candidate) (chosen model.Pe
 	}
 	return chosen, found
 }
-
-// FindHomeNodes returns, for each service, the node that should cache its summaries. Any node gives the same answers.
-// A memory engine returns zero Peers.
-func (e *Engine) FindHomeNodes(tenant string, services []string) []model.Peer {
-	candidates, tenantHash := e.placement.listCandidates(nil), xxh3.HashString(tenant)
-	homes := make([]model.Peer, len(services))
-	for index, service := range services {
-		var bestScore uint64
-		key := xxh3.HashStringSeed(service, tenantHash)
-		for _, node := range candidates {
-			if score := node.computeScore(key, false); score >= bestScore {
-				homes[index], bestScore = node.Peer, score
-			}
-		}
-	}
-	return homes
-}
-
-// ReportFailure makes FindHomeNodes and the tasks of this node avoid node for a few seconds.
-func (e *Engine) ReportFailure(node model.NodeID) { e.placement.reportFailure(node) }

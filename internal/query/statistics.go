@@ -86,14 +86,11 @@ type anyCache interface {
 func (e *Engine) listCaches() map[string]anyCache {
 	return map[string]anyCache{
 		"results": e.results, "scans": e.scans, "run_selections": e.runSelections, "columns": e.columns,
-		"minute_summaries": e.minuteVersions, "merged_summaries": e.mergedSummaries,
-		"cold_summaries": e.coldSummaries, "log_summaries": e.logSummaries, "log_checkpoints": e.logCheckpoints, "minute_plans": e.minutePlans,
 	}
 }
 
 // ClearCaches empties the caches of this node.
 func (e *Engine) ClearCaches() {
-	e.follower.reset()
 	for _, cleared := range e.listCaches() {
 		cleared.Clear()
 	}

@@ -3,8 +3,6 @@ package query
 import (
 	"context"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/tier"
@@ -22,30 +20,21 @@ const (
 	taskFindFirstTimes
 	taskListRecords
 	taskScan
-	taskReadSummaries
 	taskListServices
 	taskReadSlice
 )
 
 // task is the work of one node for one request.
 type task struct {
-	Kind     taskKind                `cbor:"1,keyasint"`
-	Tenant   string                  `cbor:"2,keyasint"`
-	Units    []unit                  `cbor:"3,keyasint"`
-	Ranges   []model.TimeRange       `cbor:"4,keyasint"` // Sorted and disjoint. Only taskAggregate has more than one.
-	Shape    []byte                  `cbor:"5,keyasint"`
-	Page     page                    `cbor:"6,keyasint"`
-	Services []serviceTimes          `cbor:"7,keyasint"` // For taskReadSummaries and taskListServices, sorted.
-	Signals  [model.SignalCount]bool `cbor:"8,keyasint"` // For taskListServices.
-	// MetricsEnd, for taskReadSummaries, is the minute from which the summaries of log ranges have no Metrics table.
-	MetricsEnd int64 `cbor:"9,keyasint"`
+	Kind   taskKind          `cbor:"1,keyasint"`
+	Tenant string            `cbor:"2,keyasint"`
+	Units  []unit            `cbor:"3,keyasint"`
+	Ranges []model.TimeRange `cbor:"4,keyasint"` // Sorted and disjoint. Only taskAggregate has more than one.
+	Shape  []byte            `cbor:"5,keyasint"`
+	Page   page              `cbor:"6,keyasint"`
 
 	program *program
 }
-
-// isCompressed reports whether the response crosses the network compressed. The summaries of log ranges repeat their
-// keys for each host, and those of parts are compressed already.
-func (t *task) isCompressed() bool { return t.Kind == taskReadSummaries && t.Units[0].Part == 0 }
 
 // worker is the state of one task on the node that executes it.
 type worker struct {
@@ -70,11 +59,7 @@ func (e *Engine) handleTask(ctx context.Context, _ model.Peer, request []byte) (
 			return nil, err
 		}
 	}
-	response, err := e.runTask(ctx, &work)
-	if err == nil && work.isCompressed() {
-		response = s2.Encode(nil, response)
-	}
-	return response, err
+	return e.runTask(ctx, &work)
 }
 
 // runTask returns the task's payload, followed by its statistics.
@@ -95,8 +80,6 @@ func (e *Engine) runTask(ctx context.Context, work *task) (payload []byte, err e
 		payload, err = w.readSlice(ctx)
 	case taskScan:
 		payload, err = w.scan(ctx)
-	case taskReadSummaries:
-		payload, err = w.readSummaries(ctx)
 	case taskListServices:
 		payload, err = w.listServices(ctx)
 	default:

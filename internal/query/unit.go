@@ -86,19 +86,13 @@ func pickElements[Element any](elements []Element, indexes []int) []Element {
 	return picked
 }
 
-// planUnits returns the units that hold the selected rows of the snapshot. Under a pin, they are readable for
-// catalog.MinPlanLifetime.
-func (c *coordinator) planUnits(ctx context.Context, selector catalog.Selector) ([]unit, error) {
-	units, _, err := c.planLayout(ctx, selector)
-	return units, err
-}
-
 // layoutHolder is a Catalog that deletes parts.
 type layoutHolder interface {
 	HoldLayout(catalog.Layout) (release func())
 }
 
-// planHeldUnits is planUnits for a read of any duration. The caller must call release, also after an error.
+// planHeldUnits returns the units that hold the selected rows of the snapshot, and keeps their files for a read of any
+// duration. The caller must call release, also after an error.
 func (c *coordinator) planHeldUnits(
 	ctx context.Context, selector catalog.Selector,
 ) (units []unit, release func(), err error) {

@@ -190,10 +190,6 @@ func (c *testCluster) BuildPlan(_ context.Context, epoch *catalog.Epoch, rows ca
 	return c.state.BuildPlan(epoch, rows)
 }
 
-func (c *testCluster) GetFlushBoundary(epoch *catalog.Epoch) (*catalog.FlushBoundary, error) {
-	return c.state.GetFlushBoundary(epoch)
-}
-
 func (c *testCluster) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

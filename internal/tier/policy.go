@@ -66,7 +66,7 @@ func (p agePolicy) getWindow(shortestAge time.Duration, timeNanos int64) (window
 		start := model.FloorTime(timeNanos, int64(duration))
 		candidate := model.TimeRange{Start: start, End: start + int64(duration)}
 		minAge := windowsPerAge * duration
-		// Summaries and query caches work in minutes, so only an age below a minute justifies a shorter window.
+		// Query caches work in minutes, so only an age below a minute justifies a shorter window.
 		isMinimum := index == 0 || (duration <= time.Minute && shortestAge >= time.Minute)
 		if !isMinimum && minAge > shortestAge && candidate.End > p.NowNanos-int64(minAge) {
 			break
