@@ -227,7 +227,7 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error)
 	for _, sample := range samples {
 		a.scope.Graph.AddSample(sample)
 	}
-	return slices.Concat(trails...), nil
+	return a.scope.RemoveUnreachedNamespaces(slices.Concat(trails...)), nil
 }
 
 // contrastRecords compares the attributes of the bad and the good records of candidate.

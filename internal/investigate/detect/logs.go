@@ -76,7 +76,12 @@ func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) i
 			activeSeconds += d.Timeline.GetSeconds(cell)
 		}
 	}
-	const minActiveSeconds = 40
+	// A flood that is still going on needs less time.
+	const floodEffect = 20
+	minActiveSeconds := 40.0
+	if shift.IsOngoing && shift.Effect >= floodEffect {
+		minActiveSeconds = 30
+	}
 	if activeSeconds < min(minActiveSeconds, d.Timeline.GetDuration(d.Timeline.GetCurrent()).Seconds()/2) {
 		return changepoint.Shift{}
 	}
