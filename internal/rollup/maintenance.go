@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -177,22 +178,17 @@ func (s *Store) writeCheckpoint(ctx context.Context) error {
 
 func (s *Store) checkpointReplica(ctx context.Context, tools *workspace, r *replica) (replicaState, error) {
 	state, segments := s.captureState(r)
-	for {
-		first, end := s.findRewriteInputs(segments)
-		if first == end {
-			break
-		}
-		merged, err := segments[first:end].Merge(ctx, s.getMergeOptions(tools, segments[:first], true))
-		var outputs segment.List
-		if err == nil && len(merged.Extents) > 0 {
-			merged, err = s.directory.WriteFile(merged)
-			outputs = segment.List{merged}
-		}
+	for inputs := s.findRewriteInputs(segments); len(inputs) > 0; inputs = s.findRewriteInputs(segments) {
+		merged, err := inputs.Merge(ctx, s.getMergeOptions(tools, segments[:slices.Index(segments, inputs[0])], true))
 		if err != nil {
 			return state, err
 		}
-		r.replaceSegments(segments[first:end], outputs...)
-		segments = append(append(segments[:first:first], outputs...), segments[end:]...)
+		outputs, err := s.directory.WriteFiles(merged)
+		if err != nil {
+			return state, err
+		}
+		r.replaceSegments(inputs, outputs...)
+		segments, _ = segments.Replace(inputs, outputs)
 	}
 	for _, stored := range segments {
 		if stored.IsFile() {
@@ -202,20 +198,25 @@ func (s *Store) checkpointReplica(ctx context.Context, tools *workspace, r *repl
 	return state, nil
 }
 
-// findRewriteInputs returns the indexes [first, end) of the next segments that a checkpoint turns into one file.
-func (s *Store) findRewriteInputs(segments segment.List) (first, end int) {
-	const minMergedFiles = 4
+// findRewriteInputs returns the next segments that a checkpoint merges and writes.
+func (s *Store) findRewriteInputs(segments segment.List) segment.List {
 	for first, stored := range segments {
-		var sizeBytes int64
-		for end = first; end < len(segments) && isInMemory(segments[end]) && sizeBytes < maxSegmentBytes; end++ {
+		end, sizeBytes := first, int64(0)
+		for ; end < len(segments) && isInMemory(segments[end]) && sizeBytes < maxSegmentBytes; end++ {
 			sizeBytes += segments[end].SizeBytes
 		}
-		if end > first {
-			return first, end
-		}
-		if s.needsTrimming(stored) {
-			return first, first + 1
+		if end > first || s.needsTrimming(stored) {
+			return segments[first:max(end, first+1)]
 		}
 	}
-	return segments.FindMergeInputs(minMergedFiles, 2*maxSegmentBytes, (*segment.Segment).IsFile)
+	const minMergedFiles = 3
+	for _, layers := range segment.FileLayers {
+		isOther := func(stored *segment.Segment) bool { return stored.IsFile() && stored.Layers != layers }
+		related := slices.DeleteFunc(slices.Clone(segments), isOther)
+		first, end := related.FindMergeInputs(minMergedFiles, 2*maxSegmentBytes, (*segment.Segment).IsFile)
+		if first < end {
+			return related[first:end]
+		}
+	}
+	return nil
 }

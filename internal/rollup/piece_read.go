@@ -32,6 +32,37 @@ type servicePieces struct {
 	Pieces  [][]summary.Piece `cbor:"2,keyasint"`
 }
 
+// serviceList collects servicePieces in memory that it reuses.
+type serviceList struct {
+	list    []servicePieces
+	indexes map[string]int
+}
+
+// getPieces returns the Pieces of service, which it adds if necessary.
+func (l *serviceList) getPieces(service string, rangeCount int) [][]summary.Piece {
+	if index, found := l.indexes[service]; found {
+		return l.list[index].Pieces
+	}
+	if l.indexes == nil {
+		l.indexes = map[string]int{}
+	}
+	l.indexes[service], l.list = len(l.list), slices.Grow(l.list, 1)[:len(l.list)+1]
+	added := &l.list[len(l.list)-1]
+	added.Service, added.Pieces = service, slices.Grow(added.Pieces[:0], rangeCount)[:rangeCount]
+	return added.Pieces
+}
+
+func (l *serviceList) reset() {
+	for _, found := range l.list {
+		for index, pieces := range found.Pieces {
+			clear(pieces)
+			found.Pieces[index] = pieces[:0]
+		}
+	}
+	clear(l.indexes)
+	l.list = l.list[:0]
+}
+
 // pieceRead finds the pieces of scopes in this node's replicas, in those of other nodes, or in the rows.
 type pieceRead struct {
 	*Reader
@@ -184,9 +215,10 @@ var errDamaged = errors.New("a rollup file is damaged")
 func (p *pieceRead) readPlans(
 	ctx context.Context, tools *workspace, plans []cellPlan, scanned map[scanIdentity]scanResult,
 ) error {
-	byService := map[string][][]summary.Piece{}
+	services := &tools.services
+	defer services.reset()
 	if service := plans[0].Service; service != segment.AllServices {
-		byService[service] = make([][]summary.Piece, len(p.ranges))
+		services.getPieces(service, len(p.ranges))
 	}
 	tools.buffer.Reserve = p.memory.Reserve
 	for planIndex, plan := range plans {
@@ -195,11 +227,7 @@ func (p *pieceRead) readPlans(
 			if planIndex == 0 && slices.ContainsFunc(plans[1:], isOwnPlan) {
 				return
 			}
-			pieces := byService[service]
-			if pieces == nil {
-				pieces = make([][]summary.Piece, len(p.ranges))
-				byService[service] = pieces
-			}
+			pieces := services.getPieces(service, len(p.ranges))
 			pieces[rangeIndex] = append(pieces[rangeIndex], piece)
 		}
 		err := plan.visitPieces(ctx, &tools.buffer, scanned, addPiece)
@@ -210,8 +238,8 @@ func (p *pieceRead) readPlans(
 			return err
 		}
 	}
-	for service, pieces := range byService {
-		if err := p.visit(tools, servicePieces{service, pieces}); err != nil {
+	for _, found := range services.list {
+		if err := p.visit(tools, found); err != nil {
 			return err
 		}
 		if err := admission.Yield(ctx); err != nil {

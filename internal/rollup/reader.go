@@ -162,6 +162,7 @@ type workspace struct {
 	merger   summary.Merger
 	decoder  summary.Decoder
 	buffer   segment.Buffer
+	services serviceList
 	builder  segment.Builder
 }
 

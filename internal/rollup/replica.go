@@ -164,7 +164,7 @@ func (r *replica) forgetViews(deadline time.Time) (retainedBytes int64) {
 	return retainedBytes
 }
 
-// replaceSegments substitutes outputs for the consecutive inputs, if the newest view still has them.
+// replaceSegments substitutes outputs for inputs, if the newest view still has those.
 func (r *replica) replaceSegments(inputs segment.List, outputs ...*segment.Segment) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -173,13 +173,9 @@ func (r *replica) replaceSegments(inputs segment.List, outputs ...*segment.Segme
 
 func (r *replica) replaceSegmentsLocked(inputs segment.List, outputs ...*segment.Segment) bool {
 	newest := r.getNewestLocked()
-	first := slices.Index(newest.segments, inputs[0])
-	end := min(first+len(inputs), len(newest.segments))
-	if first < 0 || !slices.Equal(newest.segments[first:end], inputs) {
-		return false
-	}
-	newest.segments = slices.Concat(newest.segments[:first], outputs, newest.segments[end:])
-	return true
+	replaced, hasInputs := newest.segments.Replace(inputs, outputs)
+	newest.segments = replaced
+	return hasInputs
 }
 
 // dropSegment turns the cells of a segment into gaps. Afterwards no view has the segment.
@@ -189,7 +185,9 @@ func (r *replica) dropSegment(dropped *segment.Segment) {
 	r.views = slices.Delete(r.views, 0, len(r.views)-1)
 	if r.replaceSegmentsLocked(segment.List{dropped}) {
 		for tenant, times := range dropped.Extents {
-			r.addGapsLocked(newGap(tenant, segment.AllServices, summary.AllTables, times))
+			gap := newGap(tenant, segment.AllServices, summary.AllTables, times)
+			gap.Layers = dropped.Layers
+			r.addGapsLocked(gap)
 		}
 	}
 }

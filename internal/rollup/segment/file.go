@@ -2,21 +2,17 @@ package segment
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
-	"unique"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // docs/formats/rollup.md describes the files.
@@ -46,11 +42,11 @@ type Directory struct {
 }
 
 type openedFile struct {
-	file    *os.File
-	entries []entry
+	fileIndex
+	file *os.File
 }
 
-// NewDirectory returns a Directory that caches up to cacheBytes of indexes. The first WriteFile creates path.
+// NewDirectory returns a Directory that caches up to cacheBytes of indexes. The first WriteFiles creates path.
 func NewDirectory(path string, cacheBytes int64) *Directory {
 	return &Directory{path, cache.New[uint64, *openedFile](cacheBytes)}
 }
@@ -62,7 +58,7 @@ func (d *Directory) getPath(fileID uint64) string {
 	return filepath.Join(d.path, fmt.Sprintf("%016x%s", fileID, fileSuffix))
 }
 
-// GetSegment returns the segment of a file that WriteFile wrote. It reads nothing.
+// GetSegment returns the segment of a file that WriteFiles wrote. It reads nothing.
 func (d *Directory) GetSegment(description Description) *Segment {
 	return &Segment{Description: description, directory: d}
 }
@@ -84,22 +80,50 @@ func (d *Directory) DeleteFile(fileID uint64) error {
 	return os.Remove(d.getPath(fileID))
 }
 
-// WriteFile stores a result of List.Merge with IsForFile. It does not sync, because a damaged file is rebuilt.
-func (d *Directory) WriteFile(source *Segment) (*Segment, error) {
+// WriteFiles stores a result of List.Merge with IsForFile, as one file for each element of FileLayers that it has. It
+// does not sync, because a damaged file is rebuilt.
+func (d *Directory) WriteFiles(source *Segment) (files List, err error) {
+	for _, layers := range FileLayers {
+		if selected := source.selectLayers(layers); len(selected.Extents) > 0 {
+			file, err := d.writeFile(selected)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, file)
+		}
+	}
+	return files, nil
+}
+
+func (s *Segment) selectLayers(layers Layers) *Segment {
+	var builder Builder
+	for _, candidate := range s.entries {
+		if layers.Has(candidate.layer) {
+			builder.entries = append(builder.entries, candidate)
+		}
+	}
+	var erasures Regions
+	for _, erasure := range s.Erasures {
+		if erasure.Layers&layers != 0 {
+			erasures = append(erasures, &Region{erasure.Tenant, erasure.Service, erasure.Layers & layers,
+				erasure.Times})
+		}
+	}
+	selected := builder.Build(erasures)
+	selected.Layers = layers
+	return selected
+}
+
+func (d *Directory) writeFile(source *Segment) (*Segment, error) {
 	description, data := source.Description, make([]byte, 0, source.SizeBytes)
 	description.FileID = rand.Uint64() | 1
 	description.OldestByLayer, description.OldestByTenant = map[Layer]int64{}, map[string]int64{}
-	var index []byte
 	for _, written := range source.entries {
 		data = append(data, written.data...)
-		stepNanos := written.layer.GetStepNanos()
-		index = wire.AppendBytes(wire.AppendBytes(index, written.tenant), written.service)
-		index = binary.AppendVarint(append(index, byte(written.layer)), written.times.Start/stepNanos)
-		index = wire.AppendUvarints(index, uint64((written.times.End-written.times.Start)/stepNanos),
-			uint64(len(written.data)), uint64(crc32.Checksum(written.data, checksumTable)))
 		updateMinimum(description.OldestByLayer, written.layer, written.times.Start)
 		updateMinimum(description.OldestByTenant, written.tenant, written.times.Start)
 	}
+	index := encodeIndex(source.entries)
 	data = append(data, index...)
 	description.SizeBytes, description.IndexBytes = int64(len(data)), int64(len(index))
 	description.Checksum = crc32.Checksum(index, checksumTable)
@@ -121,44 +145,28 @@ func updateMinimum[Key comparable](minima map[Key]int64, key Key, value int64) {
 func (s *Segment) openFile(ctx context.Context) (*openedFile, error) {
 	return s.directory.files.GetOrCompute(ctx, s.FileID, func(context.Context) (*openedFile, int64, error) {
 		// descriptorBytes bounds the number of open files.
-		const descriptorBytes = 32 << 10
+		const descriptorBytes = 8 << 10
 		file, err := os.Open(s.directory.getPath(s.FileID))
 		if err != nil {
 			return nil, 0, &DamageError{s, err}
 		}
-		entries, err := s.readIndex(file)
+		index, err := s.readIndex(file)
 		if err != nil {
 			return nil, 0, &DamageError{s, errors.Join(err, file.Close())}
 		}
-		return &openedFile{file, entries}, descriptorBytes + entryOverheadBytes*int64(cap(entries)), nil
+		return &openedFile{index, file}, descriptorBytes + s.IndexBytes + index.getSizeBytes(), nil
 	})
 }
 
-func (s *Segment) readIndex(file *os.File) (entries []entry, err error) {
-	index := make([]byte, s.IndexBytes)
-	if _, err := file.ReadAt(index, s.SizeBytes-s.IndexBytes); err != nil {
-		return nil, err
+func (s *Segment) readIndex(file *os.File) (fileIndex, error) {
+	encoded := make([]byte, s.IndexBytes)
+	if _, err := file.ReadAt(encoded, s.SizeBytes-s.IndexBytes); err != nil {
+		return fileIndex{}, err
 	}
-	if crc32.Checksum(index, checksumTable) != s.Checksum {
-		return nil, errChecksum
+	if crc32.Checksum(encoded, checksumTable) != s.Checksum {
+		return fileIndex{}, errChecksum
 	}
-	reader := wire.NewReader(index)
-	readName := func(previous string) string {
-		if name := reader.ReadBytes(); string(name) != previous {
-			return unique.Make(string(name)).Value()
-		}
-		return previous
-	}
-	for next := (entry{}); len(reader.Remaining()) > 0; next.offset += int64(next.sizeBytes) {
-		next.tenant, next.service = readName(next.tenant), readName(next.service)
-		next.layer = Layer(reader.ReadUvarint())
-		next.times.Start = reader.ReadVarint() * next.layer.GetStepNanos()
-		next.times.End = next.times.Start + int64(reader.ReadUvarint())*next.layer.GetStepNanos()
-		next.chunkStart = model.FloorTime(next.times.Start, next.layer.getChunkNanos())
-		next.sizeBytes, next.checksum = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
-		entries = append(entries, next)
-	}
-	return entries, reader.Err()
+	return decodeIndex(encoded)
 }
 
 func (s *Segment) readAllEntries(ctx context.Context) ([]entry, error) {
@@ -169,7 +177,10 @@ func (s *Segment) readAllEntries(ctx context.Context) ([]entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries := slices.Clone(opened.entries)
+	var entries []entry
+	for index := range opened.sections {
+		entries = opened.appendEntries(entries, &opened.sections[index], Selector{Times: model.AllTime})
+	}
 	return entries, s.loadEntries(opened.file, entries, new(Buffer))
 }
 

@@ -41,6 +41,13 @@ var (
 		SelectLayers(summary.Metrics, summary.BucketNanos)
 	// FinestLayers has the finest stored layer of each table. Each other stored layer l is the sum of l-1.
 	FinestLayers = StoredLayers &^ (StoredLayers << 1 &^ SelectLayers(summary.AllTables, summary.BucketNanos))
+	// FileLayers lists the layers that share files. Without the fine ones, days of the coarse ones fit in one file.
+	FileLayers = [...]Layers{
+		SelectLayers(summary.AllTables, summary.BucketNanos) & StoredLayers,
+		SelectLayers(summary.AllTables, summary.MinuteNanos) & StoredLayers,
+		(SelectLayers(summary.AllTables, summary.FiveMinuteNanos) |
+			SelectLayers(summary.AllTables, summary.HourNanos)) & StoredLayers,
+	}
 )
 
 // GetLayers returns all layers of tables.

@@ -14,7 +14,7 @@ import (
 // MergeOptions configures List.Merge.
 type MergeOptions struct {
 	Merger *summary.Merger
-	// IsForFile requires a result that Directory.WriteFile accepts.
+	// IsForFile requires a result that Directory.WriteFiles accepts.
 	IsForFile bool
 	// Older is the segments before the merged ones. An erasure that overlaps none of them is dropped.
 	Older List
@@ -39,6 +39,16 @@ func (l List) FindMergeInputs(minCount int, maxBytes int64, isEligible func(*Seg
 		}
 	}
 	return 0, 0
+}
+
+// Replace returns l with outputs at the index of the first of inputs, and without those. If l lacks one of them, it
+// returns l and false. No segment between the inputs may share a layer with them.
+func (l List) Replace(inputs, outputs List) (List, bool) {
+	kept := slices.DeleteFunc(slices.Clone(l), func(s *Segment) bool { return slices.Contains(inputs, s) })
+	if len(kept)+len(inputs) != len(l) {
+		return l, false
+	}
+	return slices.Insert(kept, slices.Index(l, inputs[0]), outputs...), true
 }
 
 // Merge returns one segment in memory that is equivalent to l.

@@ -40,6 +40,8 @@ type Description struct {
 	// OldestByLayer and OldestByTenant have the start of the oldest cell of a file.
 	OldestByLayer  map[Layer]int64  `cbor:"7,keyasint"`
 	OldestByTenant map[string]int64 `cbor:"8,keyasint"`
+	// Layers contains those of all entries and erasures. The order of segments with disjoint Layers does not matter.
+	Layers Layers `cbor:"9,keyasint"`
 }
 
 type entryKey struct {
@@ -116,7 +118,7 @@ func (b *Builder) AddBuilder(other *Builder) { b.entries = append(b.entries, oth
 // Build returns a segment that erases the given cells and then adds the pieces. It empties b.
 func (b *Builder) Build(erasures Regions) *Segment {
 	sortEntries(b.entries)
-	built := &Segment{Description: Description{Extents: map[string]TimeSet{}, Erasures: erasures}}
+	built := &Segment{Description: Description{Extents: map[string]TimeSet{}, Erasures: erasures, Layers: StoredLayers}}
 	var ranges []model.TimeRange
 	for index := range b.entries {
 		added := &b.entries[index]
@@ -163,11 +165,15 @@ type Selector struct {
 	Times   model.TimeRange // Whole cells.
 }
 
+func (s *Selector) matchEntry(candidate *entry) bool {
+	return (s.Service == AllServices || candidate.service == s.Service) && candidate.times.Overlaps(s.Times)
+}
+
 // Read calls visit with pieces whose sum is the selected cells. Those from files are stored in buffer.
 func (l List) Read(ctx context.Context, selector Selector, buffer *Buffer, visit func(string, summary.Piece)) error {
 	var erasures []*Region
 	for _, s := range slices.Backward(l) {
-		if !s.Extents[selector.Tenant].Overlaps(selector.Times) {
+		if !s.Layers.Has(selector.Layer) || !s.Extents[selector.Tenant].Overlaps(selector.Times) {
 			continue
 		}
 		entries, err := s.readEntries(ctx, selector, buffer)
@@ -209,18 +215,19 @@ func (e *entry) visitPieces(times model.TimeRange, erasures []*Region, visit fun
 // readEntries returns the entries that overlap selector, with their data. The slice is valid until the next call.
 func (s *Segment) readEntries(ctx context.Context, selector Selector, buffer *Buffer) ([]entry, error) {
 	if !s.IsFile() {
-		buffer.entries = s.appendSelectedEntries(buffer.entries[:0], s.entries, selector)
+		buffer.entries = s.appendSelectedEntries(buffer.entries[:0], selector)
 		return buffer.entries, nil
 	}
 	opened, err := s.openFile(ctx)
 	if err != nil {
 		return nil, err
 	}
-	buffer.entries = s.appendSelectedEntries(buffer.entries[:0], opened.entries, selector)
+	buffer.entries = opened.appendSelectedEntries(buffer.entries[:0], selector)
 	return buffer.entries, s.loadEntries(opened.file, buffer.entries, buffer)
 }
 
-func (s *Segment) appendSelectedEntries(selected, entries []entry, selector Selector) []entry {
+func (s *Segment) appendSelectedEntries(selected []entry, selector Selector) []entry {
+	entries := s.entries
 	first, lastChunkStart := entryKey{tenant: selector.Tenant, layer: selector.Layer}, int64(0)
 	if s.isDelta {
 		first.layer = GetFinestLayer(selector.Layer.GetTable())
@@ -236,8 +243,7 @@ func (s *Segment) appendSelectedEntries(selected, entries []entry, selector Sele
 		if candidate.layer != first.layer || candidate.chunkStart > lastChunkStart || candidate.tenant != first.tenant {
 			break
 		}
-		isSelected := selector.Service == AllServices || candidate.service == selector.Service
-		if isSelected && candidate.times.Overlaps(selector.Times) {
+		if selector.matchEntry(candidate) {
 			selected = append(selected, *candidate)
 		}
 	}
