@@ -34,6 +34,7 @@ type launcher struct {
 	options          devcluster.Options
 	workDirectory    string
 	cpuList          string
+	coresPerNode     int
 	profileDirectory string
 	outputFile       string
 	shouldKeep       bool
@@ -52,6 +53,7 @@ func (l *launcher) register(flags *pflag.FlagSet) {
 	flags.IntVar(&l.options.ShardCount, "shards", 0, "number of shards (default: 2 per node)")
 	flags.IntVar(&l.options.BasePort, "base-port", 0, "first HTTP port (default: a free range)")
 	flags.StringVar(&l.cpuList, "cpus", defaultCPUList, "CPU list for taskset, shared by all nodes; empty disables pinning")
+	flags.IntVar(&l.coresPerNode, "cores-per-node", 0, "replaces --cpus: each node gets this many CPUs of its own, from 0")
 	flags.StringVar(&l.profileDirectory, "profile-dir", "", "write a CPU profile of each node here")
 	flags.StringVar(&l.outputFile, "output", "", "also write the results to this JSON file")
 }
@@ -74,12 +76,20 @@ func (l *launcher) run(benchmark func() error) (err error) {
 			return err
 		}
 	}
-	if l.cpuList != "" {
+	if l.cpuList != "" || l.coresPerNode > 0 {
 		taskset, err := exec.LookPath("taskset")
 		if err != nil {
 			return fmt.Errorf(`pin the nodes to cpus=%s (--cpus="" disables this): %w`, l.cpuList, err)
 		}
 		l.options.CommandPrefix = []string{taskset, "-c", l.cpuList}
+	}
+	if l.coresPerNode > 0 {
+		l.options.BeforeStart = func(cluster *devcluster.Cluster) error {
+			for index, node := range cluster.Nodes {
+				node.Argv[len(l.options.CommandPrefix)-1] = fmt.Sprintf("%d-%d", index*l.coresPerNode, (index+1)*l.coresPerNode-1)
+			}
+			return nil
+		}
 	}
 	l.options.OnExit = func(process *devcluster.Process, err error) {
 		log.Printf("%s exited: %v; the end of its log:\n%s", process.Name, err, process.ReadLogTail())

@@ -71,6 +71,13 @@ func (q *fairQueue) getHeld(tenant string) int64 {
 	return 0
 }
 
+func (q *fairQueue) getStandingDelay(tenant string) time.Duration {
+	if next := q.tenants[tenant].getNext(); next != nil {
+		return time.Since(next.queuedAt)
+	}
+	return 0
+}
+
 func (q *fairQueue) isBelowTenantLimit(tenant string) bool {
 	return q.getTenantLimit == nil || q.getHeld(tenant) < q.getTenantLimit(tenant)
 }
@@ -162,10 +169,8 @@ type QueueLimits struct {
 }
 
 func (l *QueueLimits) checkStandingDelay(q *fairQueue, tenant string) error {
-	if next := q.tenants[tenant].getNext(); l.MaxStandingDelay > 0 && next != nil {
-		if delay := time.Since(next.queuedAt); delay > l.MaxStandingDelay {
-			return l.newRefusal(tenant, delay)
-		}
+	if delay := q.getStandingDelay(tenant); l.MaxStandingDelay > 0 && delay > l.MaxStandingDelay {
+		return l.newRefusal(tenant, delay)
 	}
 	return nil
 }

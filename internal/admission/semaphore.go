@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // SemaphoreOptions configures a Semaphore.
@@ -81,6 +82,13 @@ func (s *Semaphore) GetHeldWeight(tenant string) int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.queue.getHeld(tenant)
+}
+
+// GetStandingDelay returns for how long the next waiter of tenant has waited, or 0 if it has none.
+func (s *Semaphore) GetStandingDelay(tenant string) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queue.getStandingDelay(tenant)
 }
 
 func (s *Semaphore) hasCapacityLocked(weight int64) bool {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -19,7 +20,7 @@ func (h *Host) TransferAllLeadership(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, h.options.ElectionTimeout)
 	defer cancel()
 	transferring, _ := callOnLoop(ctx, h, h.startShutdown)
-	for len(transferring) > 0 && sleep(ctx, h.getTickInterval()/4) {
+	for len(transferring) > 0 && admission.Sleep(ctx, h.getTickInterval()/4) == nil {
 		previous := transferring
 		transferring, _ = callOnLoop(ctx, h, func() []*replica { return slices.DeleteFunc(previous, (*replica).isHandoverOver) })
 	}

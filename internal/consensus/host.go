@@ -217,13 +217,3 @@ func (h *Host) resolvePeer(peer model.Peer) model.Peer {
 	}
 	return peer
 }
-
-// sleep reports false if ctx ended before duration elapsed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -58,7 +59,7 @@ func (h *Host) isRejoining() bool {
 // runPollers keeps one poller running for each peer.
 func (h *Host) runPollers() {
 	pollers := map[model.NodeID]context.CancelFunc{}
-	for sleep(h.ctx, 2*shortPollInterval) {
+	for admission.Sleep(h.ctx, 2*shortPollInterval) == nil {
 		peers := h.listVoters()
 		if h.options.ListNodes != nil {
 			for _, peer := range h.options.ListNodes() {
@@ -70,7 +71,7 @@ func (h *Host) runPollers() {
 				ctx, stop := context.WithCancel(h.ctx)
 				pollers[id] = stop
 				h.goroutines.Go(func() {
-					for delay := time.Duration(0); sleep(ctx, delay); {
+					for delay := time.Duration(0); admission.Sleep(ctx, delay) == nil; {
 						delay = h.pollPeer(ctx, h.resolvePeer(peer))
 					}
 				})

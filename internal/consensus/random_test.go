@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 var seedCount = flag.Int("seeds", 3, "number of seeds of TestRandomFaultsLoseNoAcknowledgedEntry")
@@ -33,7 +35,7 @@ func TestRandomFaultsLoseNoAcknowledgedEntry(t *testing.T) {
 			acknowledged := make([][]acknowledgement, 2*len(groups))
 			for writer := range acknowledged {
 				writers.Go(func() {
-					for number := 0; sleep(ctx, 5*time.Millisecond); number++ {
+					for number := 0; admission.Sleep(ctx, 5*time.Millisecond) == nil; number++ {
 						group, data := groups[writer%len(groups)], fmt.Sprint(writer, "/", number, strings.Repeat(".", number%300))
 						if index := c.tryCommit(group, data); index != 0 {
 							acknowledged[writer] = append(acknowledged[writer], acknowledgement{group, index, data})

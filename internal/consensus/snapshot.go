@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/wal"
@@ -143,7 +144,7 @@ func (g *Group) runCompactions() {
 		fileID, err := h.writeSnapshotFile(request.data)
 		if err != nil {
 			h.options.Logger.Warn("the snapshot could not be written", "group", g.id, "index", request.index, "error", err)
-			isDone = !sleep(h.ctx, snapshotRetryInterval)
+			isDone = admission.Sleep(h.ctx, snapshotRetryInterval) != nil
 			continue
 		}
 		metadata := snapshotMetadata{Index: request.index, FileID: fileID, Checksum: xxh3.Hash(request.data)}

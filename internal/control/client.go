@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
@@ -185,10 +186,7 @@ func invokeLeader[Request, Response any](ctx context.Context, c *Client, lane rp
 		}
 		// One redirect is followed at once. A second in a row means that an election is in progress.
 		if isRedirect = hint.ID != 0 && !isRedirect; !isRedirect {
-			select {
-			case <-time.After(retryInterval):
-			case <-ctx.Done():
-			}
+			_ = admission.Sleep(ctx, retryInterval) // The next call reports the end of ctx.
 		}
 	}
 }

@@ -56,14 +56,23 @@ type Service struct {
 
 // NewService returns a Service.
 func NewService(options ServiceOptions) *Service {
+	active := admission.NewSemaphore(admission.SemaphoreOptions{Capacity: maxActiveCount})
+	// A long queue that drains slowly would only hold requests until their clients time out.
+	getTenantLimit := func(tenant string) int64 {
+		const maxStandingDelay, guaranteedCount = 5 * time.Second, 200
+		if active.GetStandingDelay(tenant) > maxStandingDelay {
+			return guaranteedCount
+		}
+		return maxRunningCount / 2
+	}
 	return &Service{
 		Engine: options.Engine, snapshots: options.Snapshots,
 		Results: &resultstore.Store{Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write},
 		running: admission.NewSemaphore(admission.SemaphoreOptions{
 			QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: time.Millisecond},
-			Capacity:    maxRunningCount, GetTenantLimit: func(string) int64 { return maxRunningCount / 2 },
+			Capacity:    maxRunningCount, GetTenantLimit: getTenantLimit,
 		}),
-		active: admission.NewSemaphore(admission.SemaphoreOptions{Capacity: maxActiveCount}),
+		active: active,
 		durations: promauto.With(options.Registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "epochstore_investigation_duration_seconds", Help: "Time from the snapshot to the stored result, by verdict.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),

@@ -192,10 +192,7 @@ func (n *node) deleteRetiredState(ctx context.Context) error {
 				n.options.Logger.Warn("the retired state could not be deleted", "error", err)
 			}
 		}
-		select {
-		case <-time.After(10 * time.Second):
-		case <-ctx.Done():
-		}
+		_ = admission.Sleep(ctx, 10*time.Second) // The loop checks ctx.
 	}
 	return nil
 }

@@ -1,12 +1,12 @@
 package investigateapi
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/model"
@@ -63,15 +63,12 @@ func (h handlers) receiveAlerts(writer http.ResponseWriter, request *http.Reques
 	}
 	services := received.listFiringServices(labels)
 	results := make([]json.RawMessage, len(services))
-	group, ctx := errgroup.WithContext(request.Context())
-	for index, name := range services {
-		group.Go(func() (err error) {
-			results[index], err = h.service.Investigate(ctx, api.GetTenant(request),
-				investigate.Request{Service: name, BaselineOffset: request.URL.Query().Get("baseline_offset")})
-			return err
-		})
+	investigateService := func(ctx context.Context, index int) (err error) {
+		results[index], err = h.service.Investigate(ctx, api.GetTenant(request),
+			investigate.Request{Service: services[index], BaselineOffset: request.URL.Query().Get("baseline_offset")})
+		return err
 	}
-	if err := group.Wait(); err != nil {
+	if err := admission.ForEach(request.Context(), len(services), len(services), investigateService); err != nil {
 		return err
 	}
 	return api.WriteJSON(writer, http.StatusOK, map[string]any{"investigations": results})

@@ -19,8 +19,8 @@ type Format struct {
 }
 
 type encoder interface {
-	writeRows(rows []query.Row) error
-	finish() error
+	writeRows(ctx context.Context, rows []query.Row) error
+	finish(ctx context.Context) error
 }
 
 // ParseFormat returns the format with the given name: jsonl (also for ""), csv or parquet.
@@ -45,12 +45,12 @@ func Write(ctx context.Context, engine *query.Engine, snapshot catalog.Snapshot,
 		if output == nil {
 			output = format.newEncoder(open(), listColumns(&request))
 		}
-		return output.writeRows(rows)
+		return output.writeRows(ctx, rows)
 	})
 	if err != nil {
 		return err
 	}
-	return output.finish()
+	return output.finish(ctx)
 }
 
 type lineEncoder struct{ output *bufio.Writer }
@@ -60,7 +60,7 @@ func newLineEncoder(output io.Writer, _ []column) encoder {
 	return lineEncoder{bufio.NewWriterSize(output, bufferBytes)}
 }
 
-func (e lineEncoder) writeRows(rows []query.Row) error {
+func (e lineEncoder) writeRows(_ context.Context, rows []query.Row) error {
 	for index := range rows {
 		// Flush returns the first error of a write.
 		_, _ = e.output.Write(rows[index].JSON)
@@ -69,4 +69,4 @@ func (e lineEncoder) writeRows(rows []query.Row) error {
 	return e.output.Flush()
 }
 
-func (lineEncoder) finish() error { return nil }
+func (lineEncoder) finish(context.Context) error { return nil }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,11 +23,11 @@ func TestParquetBytesDoNotDependOnPageSizes(t *testing.T) {
 		var output bytes.Buffer
 		encoder := newParquetEncoder(&output, listColumns(&query.Request{Signal: model.Logs}))
 		for page := range slices.Chunk(rows, pageSize) {
-			if err := encoder.writeRows(page); err != nil {
+			if err := encoder.writeRows(context.Background(), page); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if err := encoder.finish(); err != nil {
+		if err := encoder.finish(context.Background()); err != nil {
 			t.Fatal(err)
 		}
 		return output.Bytes()

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -55,13 +56,13 @@ func newParquetEncoder(output io.Writer, columns []column) encoder {
 	return e
 }
 
-func (e *parquetEncoder) writeRows(rows []query.Row) error {
+func (e *parquetEncoder) writeRows(ctx context.Context, rows []query.Row) error {
 	batches, remainder := divideRows(append(e.remainder, rows...))
 	e.remainder = slices.Clone(remainder)
 	for index := range e.remainder {
 		e.remainder[index].JSON = bytes.Clone(remainder[index].JSON)
 	}
-	return encodeBatches(batches, e.batches)
+	return encodeBatches(ctx, batches, e.batches)
 }
 
 type parquetBatch struct {
@@ -119,8 +120,8 @@ func convertToParquet(cell []byte, valueType columnType) (parquet.Value, error) 
 	}
 }
 
-func (e *parquetEncoder) finish() error {
-	if err := encodeBatches([][]query.Row{e.remainder}, e.batches); err != nil {
+func (e *parquetEncoder) finish(ctx context.Context) error {
+	if err := encodeBatches(ctx, [][]query.Row{e.remainder}, e.batches); err != nil {
 		return err
 	}
 	return e.output.Close()

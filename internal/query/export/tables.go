@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/csv"
 	"io"
 
@@ -37,7 +38,7 @@ func divideRows(rows []query.Row) (batches [][]query.Row, remainder []query.Row)
 }
 
 // encodeBatches writes batches in order. Each encoder converts its next batch while the others write theirs.
-func encodeBatches(batches [][]query.Row, encoders []batchEncoder) error {
+func encodeBatches(ctx context.Context, batches [][]query.Row, encoders []batchEncoder) error {
 	var group errgroup.Group
 	isWritten := make(chan struct{})
 	close(isWritten)
@@ -49,7 +50,7 @@ func encodeBatches(batches [][]query.Row, encoders []batchEncoder) error {
 		isWritten = isCurrentWritten
 		group.Go(func() (err error) {
 			defer close(isCurrentWritten)
-			err = convertBatch(current, batch)
+			err = admission.Run(ctx, func(context.Context) error { return current.convert(batch) })
 			if <-isPreviousWritten; writeErr == nil && err == nil {
 				err = current.flush()
 			}
@@ -58,11 +59,6 @@ func encodeBatches(batches [][]query.Row, encoders []batchEncoder) error {
 		})
 	}
 	return group.Wait()
-}
-
-func convertBatch(encoder batchEncoder, rows []query.Row) (err error) {
-	defer admission.RecoverPanic(&err)
-	return encoder.convert(rows)
 }
 
 type csvEncoder struct {
@@ -82,7 +78,7 @@ func newCSVEncoder(output io.Writer, columns []column) encoder {
 	return e
 }
 
-func (e *csvEncoder) writeRows(rows []query.Row) error {
+func (e *csvEncoder) writeRows(ctx context.Context, rows []query.Row) error {
 	if e.header != nil {
 		if err := csv.NewWriter(e.output).WriteAll([][]string{e.header}); err != nil {
 			return err
@@ -90,10 +86,10 @@ func (e *csvEncoder) writeRows(rows []query.Row) error {
 		e.header = nil
 	}
 	batches, remainder := divideRows(rows)
-	return encodeBatches(append(batches, remainder), e.batches)
+	return encodeBatches(ctx, append(batches, remainder), e.batches)
 }
 
-func (*csvEncoder) finish() error { return nil }
+func (*csvEncoder) finish(ctx context.Context) error { return nil }
 
 type csvBatch struct {
 	output   io.Writer
