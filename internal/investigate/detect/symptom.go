@@ -57,8 +57,8 @@ type Symptom struct {
 	OutcomeKeys []string
 	// IntervalNanos is the mean time between two points of one stream or, for a gauge, two cells with points.
 	IntervalNanos int64
-	// ExcessCount is the number of additional failed or rejected requests, if a metric has counted them.
-	ExcessCount float64
+	// Excess is the number of additional failures or rejections, or the total additional latency, if metrics give it.
+	Excess float64
 	// Resource is set if the metric measures one. Limit is its limit in Unit, or 0 if that is unknown.
 	Resource semconv.ResourceKind
 	Limit    float64
@@ -82,7 +82,8 @@ const (
 	MeasureMax                            // The mean of each cell's greatest value.
 	MeasureMin                            // The mean of each cell's least value.
 	MeasureRate                           // The increase per second of a counter, or of the count of a distribution.
-	MeasureStreamRate                     // The same for the average stream.
+	MeasureIncrease                       // The increase of a counter. The levels of the Shift are rates.
+	MeasureStreamRate                     // MeasureRate of the average stream.
 	MeasureObservationMean                // The increase of the sum / the increase of the count.
 	MeasureShare                          // The share of the increase whose labels state the Kind Failures or Rejections.
 )

@@ -62,21 +62,41 @@ func (l *localizer) isIsolated(service string) bool {
 // estimateOwnShare returns less than 1 if the calls of the service of symptom are unknown, and another such service has
 // a symptom that could be its origin by kind, size or onset. Both stay candidates.
 func (l *localizer) estimateOwnShare(symptom *detect.Symptom) float64 {
-	const possiblyInheritedShare, minCountRatio, minLead = 0.75, 3, int64(time.Minute)
-	if isLocal(symptom) || !l.isIsolated(symptom.Service) {
+	const possiblyInheritedShare, minExcessRatio, minLead = 0.75, 3, int64(time.Minute)
+	if l.isUnconfirmed(symptom) {
+		return unconfirmedShare
+	} else if isLocal(symptom) || !l.isIsolated(symptom.Service) {
 		return 1
+	}
+	sized := symptom // A quantile has no Excess, but the mean of the same requests does.
+	for index, own := range l.Services[symptom.Service].Symptoms {
+		if own.Kind == symptom.Kind && own.Excess > sized.Excess {
+			sized = &l.Services[symptom.Service].Symptoms[index]
+		}
 	}
 	for _, other := range l.isolatedSymptoms {
 		lead := l.Timeline.Cells[symptom.Cells.First].Start - l.Timeline.Cells[other.Cells.First].End
 		isEarlier := other.HasOnset && lead > max(minLead, 2*symptom.IntervalNanos) &&
 			other.Severity >= possiblyInheritedShare*symptom.Severity
-		isLarger := symptom.ExcessCount > 0 && other.ExcessCount >= minCountRatio*symptom.ExcessCount
+		isLarger := sized.Excess > 0 && other.Excess >= minExcessRatio*sized.Excess && other.Kind == sized.Kind &&
+			(other.Kind != detect.Latency || other.Name == sized.Name)
 		if other.Service != symptom.Service && Coincide(symptom, other) && canExplain(other, symptom) &&
 			(isLocal(other) || isEarlier || isLarger) {
 			return possiblyInheritedShare
 		}
 	}
 	return 1
+}
+
+const unconfirmedShare = 0.5
+
+// isUnconfirmed reports whether symptom is the latency in a metric of a service whose spans show none.
+func (l *localizer) isUnconfirmed(symptom *detect.Symptom) bool {
+	service := l.Services[symptom.Service]
+	return symptom.Signal == model.Metrics && symptom.Kind == detect.Latency && service.CurrentRecords[model.Traces] > 0 &&
+		!slices.ContainsFunc(service.Symptoms, func(other detect.Symptom) bool {
+			return other.Signal == model.Traces && other.Kind == detect.Latency && Coincide(symptom, &other)
+		})
 }
 
 // isLocal reports whether symptom cannot be inherited. Slow calls fill pools and queues, but use no CPU, memory or disk.

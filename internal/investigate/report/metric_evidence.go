@@ -145,6 +145,8 @@ func (m MetricQuery) ComputeLevel(rows []query.Row) (level, weight float64) {
 		return matchingCount / count, count
 	case detect.MeasureObservationMean:
 		return sum / count, count
+	case detect.MeasureIncrease:
+		return count, seconds
 	case detect.MeasureStreamRate:
 		return count / seconds / float64(len(rows)), seconds
 	default:
@@ -184,7 +186,7 @@ func (m MetricQuery) computeGaugeLevel(rows []query.Row) (level, pointCount floa
 
 var measureNames = map[detect.Measure]string{
 	detect.MeasureMean: "mean", detect.MeasureMax: "maximum", detect.MeasureMin: "minimum", detect.MeasureRate: "rate",
-	detect.MeasureStreamRate: "rate per series", detect.MeasureObservationMean: "mean",
+	detect.MeasureStreamRate: "rate per series", detect.MeasureObservationMean: "mean", detect.MeasureIncrease: "increase",
 }
 
 func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
@@ -206,9 +208,10 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		current: addWindow(", during the anomaly.", windows.Current), baseline: addWindow(", in the baseline.", windows.Baseline),
 	}
 	name := measureNames[symptom.Measure] + " of "
-	if symptom.Measure == detect.MeasureShare {
+	switch symptom.Measure {
+	case detect.MeasureShare:
 		name = "share of " + string(symptom.Kind) + " in "
-	} else if symptom.Measure == detect.MeasureStreamRate {
+	case detect.MeasureStreamRate:
 		compared.figure.Unit = detect.UnitPerSecond
 	}
 	compared.figure.Name = name + symptom.Service + " " + formatMetric(symptom)

@@ -52,6 +52,9 @@ func (d *detector) detectLatency() {
 		means, measure := d.buildMeans(f)
 		symptom := d.addSymptom(f, detect.Latency, shift, measure, means)
 		symptom.Severity = computeRequestSeverity(logarithms, &shift, d.measureSlowdown(f, &shift))
+		if f.Quantile == 0 && d.traffic != nil && !f.IsClient {
+			symptom.Excess = (symptom.Current - symptom.Baseline) * d.traffic.Sum(shift.Cells).Sum
+		}
 	}
 }
 

@@ -100,6 +100,7 @@ func (d *detector) addSymptom(
 		IsOutbound: f.IsClient && f.Class != semconv.ClassResource && f.Class != semconv.ClassLag,
 		Labels:     f.labels, Measure: measure, Unit: f.unit, Severity: detect.ComputeSeverity(&shift, maxIndirectSeverity),
 	}
+	symptom.IsProvisional = symptom.IsOutbound && f.Peer == "" // These calls can be long polls or background work.
 	var total summary.MetricCell
 	for cell := shift.Cells.First; cell < shift.Cells.End; cell++ {
 		total.Add(f.sumCell(cell))

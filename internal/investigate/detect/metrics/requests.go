@@ -56,8 +56,8 @@ func rateFailures(symptom *detect.Symptom, shift *changepoint.Shift, shares chan
 	const minBaselineShare = 0.002
 	excess := shift.Current - shift.Baseline
 	size := math.Sqrt(math.Log1p(excess / (shift.Baseline + minBaselineShare)))
-	symptom.ExcessCount = excess * shares.Sum(shift.Cells).Weight
-	symptom.Severity = computeRequestSeverity(shares, shift, size*math.Log10(1+symptom.ExcessCount))
+	symptom.Excess = excess * shares.Sum(shift.Cells).Weight
+	symptom.Severity = computeRequestSeverity(shares, shift, size*math.Log10(1+symptom.Excess))
 }
 
 // hasEnoughFailures reports whether shift is significant, and not a few failures after a long baseline without any.
@@ -137,13 +137,15 @@ func guessShareScale(maxValue, maxFraction float64) float64 {
 
 // detectLostThroughput tests whether most requests have stopped.
 func (d *detector) detectLostThroughput() {
-	const minLostRequests = 100
+	const minLostRequests, minCellCount = 100, 3
 	f, rates := d.trafficFamily, d.traffic
 	if f == nil {
 		return
 	}
 	shift := d.timeline.FindShift(rates, changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5})
-	if !shift.IsOngoing || !d.isPersistent(rates, &shift) ||
+	// Against a distant baseline, a lower rate that is not zero can be the time of day.
+	if !shift.IsOngoing || !shift.HasOnset && shift.Current > 0 || !shift.IsSignificant() ||
+		countShiftedCells(rates, &shift) < minCellCount ||
 		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests ||
 		2*shift.Current >= findLowLevel(rates[shift.BaselineCells.First:shift.BaselineCells.End]) {
 		return

@@ -3,6 +3,7 @@ package metrics
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -16,7 +17,7 @@ const (
 	// contendedShare is the share from which a resource explains harm.
 	contendedShare = 0.7
 	// minProjectedShare is the share from which continued growth counts as reaching the limit.
-	minProjectedShare = 0.55
+	minProjectedShare = 0.4
 )
 
 // load is the use of one resource.
@@ -140,23 +141,27 @@ func (d *detector) detectSaturation(f *family) {
 		return
 	}
 	shift := d.timeline.FindShift(series, test)
-	if !d.isPersistent(series, &shift) || !shift.IsOngoing ||
-		current.shares != nil && projectShare(f, series, &shift) < exhaustedShare {
+	minDuration := min(30*time.Second, d.timeline.GetDuration(d.timeline.GetCurrent())/3)
+	if !d.isPersistent(series, &shift) || !shift.IsOngoing || d.timeline.GetDuration(shift.Cells) < minDuration ||
+		current.shares != nil && d.projectShare(f, series, &shift) < exhaustedShare {
 		return
 	}
 	d.addLoad(f, detect.Saturation, shift, &current)
 }
 
 // projectShare returns the final share of shift. For memory or disk space that is still growing at its end, it returns
-// the share after the same growth again. A runtime's heap is excluded, because it grows until each collection.
-func projectShare(f *family, shares changepoint.Series, shift *changepoint.Shift) float64 {
+// the share after the same time again, or after minHorizon.
+// A runtime's heap is excluded, because it grows until each collection.
+func (d *detector) projectShare(f *family, shares changepoint.Series, shift *changepoint.Shift) float64 {
+	const minHorizon = 2 * time.Minute
 	final := getFinalLevel(shares, shift.Cells)
 	firstHalf := changepoint.Interval{First: shift.Cells.First, End: (shift.Cells.First + shift.Cells.End) / 2}
-	canLeak := f.Resource == semconv.ResourceDisk || f.Resource == semconv.ResourceDescriptors ||
+	const minDiskShare = 0.8 // Below it, the download of an image or a compaction looks like a leak.
+	canLeak := f.Resource == semconv.ResourceDisk && final >= minDiskShare || f.Resource == semconv.ResourceDescriptors ||
 		f.Resource == semconv.ResourceMemory && f.Pool == ""
 	if growth := final - shift.Baseline; canLeak && shares.CountCells(firstHalf) >= 2 &&
 		final-getFinalLevel(shares, firstHalf) > growth/4 {
-		return final + growth
+		return final + growth*max(1, minHorizon.Seconds()/d.timeline.GetDuration(shift.Cells).Seconds())
 	}
 	return final
 }
@@ -214,7 +219,7 @@ func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
 		}
 		test.MinZ = minZ
 		shift := d.timeline.MeasureShift(series, test, &harm.Shift)
-		share := max(shift.Current, projectShare(f, series, &shift))
+		share := max(shift.Current, d.projectShare(f, series, &shift))
 		if shift.IsSignificant() && (current.shares == nil || share >= contendedShare) {
 			d.addLoad(f, detect.Saturation, shift, &current).Severity += maxObservationSeverity
 			break

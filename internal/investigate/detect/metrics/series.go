@@ -128,7 +128,7 @@ func (d *detector) hasPoints(cell int) bool {
 func (d *detector) measureExposure(hasData func(cell int) bool) changepoint.Series {
 	const maxInterval = 6 * time.Minute
 	cells, series := d.timeline.Cells, d.newSeries()
-	previous, isPreviousFirst := -1, false
+	previous, previousGap, isPreviousFirst := -1, 0.0, false
 	for cell := range cells {
 		if cell > 0 && cells[cell-1].End != cells[cell].Start {
 			previous = -1
@@ -136,15 +136,15 @@ func (d *detector) measureExposure(hasData func(cell int) bool) changepoint.Seri
 		if !hasData(cell) {
 			continue
 		}
+		// The first cell of a run has the gap that follows it or, if it is the only one, that of the previous run.
 		isFirst := previous < 0 || cells[cell].Start-cells[previous].End > int64(maxInterval)
-		series[cell].Weight = d.timeline.GetSeconds(cell)
 		if !isFirst {
-			gapSeconds := time.Duration(cells[cell].Start - cells[previous].End).Seconds()
-			series[cell].Weight += gapSeconds
+			previousGap = time.Duration(cells[cell].Start - cells[previous].End).Seconds()
 			if isPreviousFirst {
-				series[previous].Weight += gapSeconds
+				series[previous].Weight = d.timeline.GetSeconds(previous) + previousGap
 			}
 		}
+		series[cell].Weight = d.timeline.GetSeconds(cell) + previousGap
 		previous, isPreviousFirst = cell, isFirst
 	}
 	return series
@@ -181,7 +181,7 @@ func (d *detector) isPersistent(series changepoint.Series, shift *changepoint.Sh
 		(shift.IsOngoing || d.timeline.GetDuration(shift.Cells) >= time.Minute)
 }
 
-// findLowLevel returns the first decile of the levels of series.
+// findLowLevel returns the second percentile of the levels of series.
 func findLowLevel(series changepoint.Series) float64 {
 	levels := []float64{findMaxLevel(series)}
 	for _, sample := range series {
@@ -190,5 +190,5 @@ func findLowLevel(series changepoint.Series) float64 {
 		}
 	}
 	slices.Sort(levels)
-	return levels[len(levels)/10]
+	return levels[len(levels)/50]
 }

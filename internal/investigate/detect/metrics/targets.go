@@ -43,6 +43,7 @@ func (d *detector) detectRestarts(f *family) {
 	rates := d.buildSparseRates(f)
 	test := changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 4, MinDifference: 1e-4, MinZ: 1}
 	if shift := d.timeline.FindShift(rates, test); shift.IsSignificant() {
-		d.addSymptom(f, detect.Restarts, shift, detect.MeasureRate, rates).Unit = detect.UnitPerSecond
+		symptom := d.addSymptom(f, detect.Restarts, shift, detect.MeasureIncrease, rates)
+		symptom.Unit, symptom.Severity = "", detect.ComputeSeverity(&shift, maxRequestSeverity)
 	}
 }
