@@ -72,6 +72,9 @@ In its profile, merging runs took 4.0%, mostly to sort them. Grouping by service
 - Lateness as the last delivery minus the newest record, above 20 s. On replays of a recorded fleet that marked up to 25 of 100 healthy origins as lagging, because a
   replay uploads old records at once. It is now ignored during an origin's first 50 s. The threshold is 35 s, because tail sampling holds spans for 30 s.
   Of 12 replays of healthy fleets and rolling restarts, one then has a lagging origin, whose recording does lack an export.
+- That a request is overtaken for at most one backoff. While one shard is down the others take newer batches, so the bound must count from the end of the
+  outage. Each epoch now records the last outage.
+- Deriving the wall time of the first delivery from the epoch's. With the cluster's clock ahead, every origin became a backfill. It is now stored.
 - A live gateway as evidence for its idle origins. That retires a host that is cut off from the gateway, so only the same host vouches.
 - Listing only lagging and silent origins. Clients of 0.2.0 expect the name of every source that holds a window back.
 

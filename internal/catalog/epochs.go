@@ -39,6 +39,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 			c.applyShardReport(epoch, report)
 		}
 	}
+	epoch.trackOutage(c.getNewestEpoch())
 	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch
 	c.expirePins()
 	c.expireHolds()

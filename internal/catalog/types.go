@@ -71,6 +71,7 @@ type Epoch struct {
 	// or math.MaxInt64 if they have no records.
 	OldestUnflushed []int64
 	LeaseTime       time.Duration // Reading of the lease clock at the seal.
+	Outage          Outage
 	// ClusterVersion selects the query rules of every read under the epoch.
 	ClusterVersion model.ClusterVersion `cbor:"SemanticsVersion"`
 }

@@ -71,12 +71,15 @@ func (c *testCluster) apply(command catalog.Command) {
 }
 
 // sealEpoch returns a snapshot of the batches that were received up to wallTime.
-func (c *testCluster) sealEpoch(wallTime int64) catalog.Snapshot {
+func (c *testCluster) sealEpoch(wallTime int64, silentShards ...model.ShardID) catalog.Snapshot {
 	command := catalog.SealCommand{WallTime: wallTime, Elapsed: time.Duration(wallTime-getTime(0)) + getTick(0).Sub(0)}
 	if previous := c.state.GetNewestEpoch(); previous != nil {
 		command.Elapsed -= previous.LeaseTime
 	}
 	for index, log := range c.logs {
+		if slices.Contains(silentShards, model.ShardID(index)) {
+			continue
+		}
 		count := countHeaders(log, wallTime)
 		command.Shards = append(
 			command.Shards,

@@ -56,7 +56,7 @@ func (s sender) getHeader(second int) *shard.Header {
 	}
 	builder, origin := progress.NewBuilder(), progress.Origin{
 		Service: []byte(service), Instance: []byte(s.host + s.process), HostLength: len(s.host),
-		Progress: progress.New(getTime(second), header.Delivery),
+		Progress: progress.New(getTime(second), header.ReceiveTime, header.Delivery),
 	}
 	origin.IsStale = s.isStale && isLast
 	builder.Add(&origin)

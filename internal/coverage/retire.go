@@ -38,6 +38,7 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (Retirement, 
 			name,
 		)
 	}
+	tick := progress.ToTick(snapshot.Epoch.LeaseTime)
 	command := shard.Command{Tenant: tenant, RetiredSource: name}
 	for _, origin := range page.Origins {
 		if origin.WatermarkKind == getWatermarkKind(true) {
@@ -45,7 +46,7 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (Retirement, 
 		}
 		closed := progress.Origin{
 			Service: []byte(origin.Service), Instance: []byte(origin.Instance), HostLength: len(origin.Host),
-			Progress: progress.New(int64(origin.Watermark), progress.ToTick(snapshot.Epoch.LeaseTime)),
+			Progress: progress.New(int64(origin.Watermark), snapshot.Epoch.SealedAt, tick),
 		}
 		closed.IsClosed = true
 		builder := progress.NewBuilder()

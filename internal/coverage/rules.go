@@ -30,16 +30,24 @@ const (
 // clock is the moment up to which an epoch has every batch of every shard. Later batches never count as progress,
 // because earlier ones of the same sender can be missing from another shard.
 type clock struct {
-	Time      int64         `cbor:"1,keyasint"`
-	Tick      progress.Tick `cbor:"2,keyasint"`
-	IsStalled bool          `cbor:"3,keyasint,omitempty"` // A shard is cut off.
+	Time int64         `cbor:"1,keyasint"`
+	Tick progress.Tick `cbor:"2,keyasint"`
+	// OutageTick replaces Tick for the origins without declarations. It stays at the start of a shard's outage until
+	// their senders have retried the batches that the shard refused.
+	OutageTick progress.Tick `cbor:"3,keyasint"`
+	IsStalled  bool          `cbor:"4,keyasint,omitempty"` // A shard is cut off, or has just been.
 }
 
 func newClock(epoch *catalog.Epoch) clock { return newClockAt(epoch, slices.Min(epoch.ReportedAt)) }
 
 func newClockAt(epoch *catalog.Epoch, reportedAt int64) clock {
 	age := time.Duration(max(epoch.SealedAt-reportedAt, 0))
-	return clock{epoch.SealedAt - int64(age), progress.ToTick(epoch.LeaseTime - age), age > maxReportAge}
+	tick := progress.ToTick(epoch.LeaseTime - age)
+	now := clock{Time: epoch.SealedAt - int64(age), Tick: tick, OutageTick: tick, IsStalled: age > maxReportAge}
+	if epoch.IsRecovering() {
+		now.OutageTick, now.IsStalled = min(tick, progress.ToTick(epoch.Outage.Start)), true
+	}
+	return now
 }
 
 func (c clock) getAge(timeNanos int64) time.Duration { return time.Duration(c.Time - timeNanos) }
@@ -116,20 +124,22 @@ func isBackfill(origin *progress.Progress) bool {
 func (c clock) getQuietTime(origin *progress.Progress) time.Duration {
 	quietTime := c.Tick.Sub(origin.LastDelivery)
 	if isBackfill(origin) {
-		return max(quietTime, c.getAge(origin.NewestTime))
+		initialAge := time.Duration(origin.GetFirstReceiveTime() - origin.NewestTime)
+		return max(quietTime, min(c.getAge(origin.NewestTime), initialAge+c.Tick.Sub(origin.FirstDelivery)))
 	}
 	return quietTime
 }
 
 // judgeOrigin judges an origin without declarations by its own records.
 func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress) judgement {
-	backfillTime := c.getWallTime(origin.FirstDelivery) - int64(ReorderBound)
+	// Either time can come from a wrong clock.
+	backfillTime := min(origin.GetFirstReceiveTime(), c.getWallTime(origin.FirstDelivery)) - int64(ReorderBound)
 	j := judgement{
 		coveredTime: min(origin.GetFirstTime(), backfillTime), expiryTime: math.MaxInt64, newestTime: origin.NewestTime,
 		state: stateCurrent, isRegular: origin.GetContinuousDuration() >= minRegularDuration,
 	}
-	j.coveredTime = max(j.coveredTime, origin.GetNewestTimeBefore(c.Tick-progress.ToTick(ReorderBound)))
-	if !c.IsStalled || origin.LastDelivery < c.Tick {
+	j.coveredTime = max(j.coveredTime, origin.GetNewestTimeBefore(c.OutageTick-progress.ToTick(ReorderBound)))
+	if !c.IsStalled || origin.LastDelivery < c.OutageTick {
 		j.coveredTime = max(j.coveredTime, min(origin.NewestTime, backfillTime))
 	}
 	quietTime, interval := c.getQuietTime(origin), origin.GetLongestInterval()

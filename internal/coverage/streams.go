@@ -138,7 +138,7 @@ func (s source) judgeStream(stream *shard.Stream, now clock, sealedAt int64) Sta
 	declared := s.getDeclaration(stream)
 	state := now.judgeDeclaration(&declared).state
 	if !stream.IsDeclared && state != stateRetired && state != stateEnding {
-		joined := progress.New(stream.Watermark, stream.Delivery)
+		joined := progress.New(stream.Watermark, stream.ReceiveTime, stream.Delivery)
 		for run := range stream.Origins.RunsAfter(0) {
 			for origin := range run.Origins() {
 				joined.Join(&origin.Progress)

@@ -14,7 +14,8 @@ const maxInstanceBytes = 256
 
 // Delivery describes how a batch arrived.
 type Delivery struct {
-	Tick Tick
+	Tick        Tick
+	ReceiveTime int64
 	// MaxTime caps the record times, so that a sender's fast clock cannot complete a window that has not ended.
 	MaxTime int64
 	// Sender is the instance of the resources that name none.
@@ -34,7 +35,7 @@ func Collect(records *block.Records, delivery Delivery) Run {
 		for _, recordTime := range rows.Times {
 			recordTime = max(min(recordTime, delivery.MaxTime), 0)
 			if current.IsZero() {
-				*current = New(recordTime, delivery.Tick)
+				*current = New(recordTime, delivery.ReceiveTime, delivery.Tick)
 				current.IsStale, current.IsClosed = rows.IsStale, delivery.IsClosed
 			}
 			current.AddRecord(recordTime, rows.IsStale)

@@ -38,6 +38,7 @@ type Progress struct {
 	slots                       uint64
 	FirstDelivery, LastDelivery Tick
 	firstSecond                 uint32 // Unix time of the oldest record.
+	firstReceiveSecond          uint32 // The lowest wall time of a delivery.
 	// earlierSeconds has at index i the Unix time of the newest record that was delivered more than i periods before
 	// that of LastDelivery, or zero.
 	earlierSeconds [periodCount]uint32
@@ -46,14 +47,15 @@ type Progress struct {
 }
 
 // New returns the progress of one record.
-func New(recordTime int64, delivery Tick) Progress {
+func New(recordTime, receiveTime int64, delivery Tick) Progress {
 	recordTime = max(recordTime, 0)
 	return Progress{
-		NewestTime:    recordTime,
-		slots:         1,
-		FirstDelivery: delivery,
-		LastDelivery:  delivery,
-		firstSecond:   toSecond(recordTime),
+		NewestTime:         recordTime,
+		slots:              1,
+		FirstDelivery:      delivery,
+		LastDelivery:       delivery,
+		firstSecond:        toSecond(recordTime),
+		firstReceiveSecond: toSecond(max(receiveTime, 0)),
 	}
 }
 
@@ -70,6 +72,9 @@ func (p *Progress) IsZero() bool { return p.slots == 0 }
 
 // GetFirstTime returns the time of the oldest record, rounded down to a second.
 func (p *Progress) GetFirstTime() int64 { return toNanos(p.firstSecond) }
+
+// GetFirstReceiveTime returns the lowest wall time of a delivery, rounded down to a second.
+func (p *Progress) GetFirstReceiveTime() int64 { return toNanos(p.firstReceiveSecond) }
 
 // AddRecord adds a record of the last delivery. recordTime must not be negative.
 func (p *Progress) AddRecord(recordTime int64, isStale bool) {
@@ -100,11 +105,12 @@ func (p *Progress) Join(other *Progress) {
 			other.NewestTime,
 			newestTime,
 		),
-		FirstDelivery: min(p.FirstDelivery, other.FirstDelivery),
-		LastDelivery:  max(p.LastDelivery, other.LastDelivery),
-		firstSecond:   min(p.firstSecond, other.firstSecond),
-		IsStale:       (p.IsStale || !isNewest) && (other.IsStale || !isOtherNewest),
-		IsClosed:      (p.IsClosed && isNewest) || (other.IsClosed && isOtherNewest),
+		FirstDelivery:      min(p.FirstDelivery, other.FirstDelivery),
+		LastDelivery:       max(p.LastDelivery, other.LastDelivery),
+		firstSecond:        min(p.firstSecond, other.firstSecond),
+		firstReceiveSecond: min(p.firstReceiveSecond, other.firstReceiveSecond),
+		IsStale:            (p.IsStale || !isNewest) && (other.IsStale || !isOtherNewest),
+		IsClosed:           (p.IsClosed && isNewest) || (other.IsClosed && isOtherNewest),
 	}
 	for index := range joined.earlierSeconds {
 		period := int(joined.LastDelivery/periodTicks) - index

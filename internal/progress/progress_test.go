@@ -22,7 +22,7 @@ func TestJoinIsIndependentOfGrouping(t *testing.T) {
 		var runs []Run
 		for range rapid.IntRange(1, 12).Draw(t, "batchCount") {
 			drawTime := func() int64 { return testStartTime + rapid.Int64Range(0, 30).Draw(t, "time")*47_300_000_001 }
-			batch := New(drawTime(), Tick(rapid.IntRange(0, 200).Draw(t, "tick")))
+			batch := New(drawTime(), drawTime(), Tick(rapid.IntRange(0, 200).Draw(t, "tick")))
 			batch.AddRecord(drawTime(), rapid.Bool().Draw(t, "isStale"))
 			batch.IsClosed = rapid.Bool().Draw(t, "isClosed")
 			expected.Join(&batch)
@@ -60,7 +60,7 @@ func TestJoinIsIndependentOfGrouping(t *testing.T) {
 }
 
 func TestIntervals(t *testing.T) {
-	origin := New(testStartTime, 0)
+	origin := New(testStartTime, 0, 0)
 	for _, second := range []int64{15, 75, 90, 210, 225, 240} {
 		origin.AddRecord(testStartTime+second*1e9, false)
 	}

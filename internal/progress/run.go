@@ -61,7 +61,8 @@ func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	o.Instance = reader.ReadBytes()
 	flags := reader.ReadUvarint()
 	o.HostLength = len(o.Instance) - int(min(flags>>flagBitCount, uint64(len(o.Instance))))
-	o.Progress = New(baseTime+reader.ReadVarint(), baseTick)
+	o.Progress = New(baseTime+reader.ReadVarint(), 0, baseTick)
+	o.firstReceiveSecond = o.firstSecond + uint32(reader.ReadVarint())
 	o.firstSecond -= uint32(reader.ReadUvarint())
 	o.slots |= reader.ReadUvarint()
 	o.IsStale, o.IsClosed = flags&flagStale != 0, flags&flagClosed != 0
@@ -91,6 +92,7 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick) []b
 	newestSecond := toSecond(o.NewestTime)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.Instance), flags)
 	buffer = binary.AppendVarint(buffer, o.NewestTime-baseTime)
+	buffer = binary.AppendVarint(buffer, int64(o.firstReceiveSecond)-int64(newestSecond))
 	buffer = wire.AppendUvarints(buffer, uint64(newestSecond-o.firstSecond), o.slots)
 	if flags&flagDeliveries == 0 {
 		return buffer

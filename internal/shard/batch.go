@@ -125,10 +125,11 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 		return
 	}
 	delivery := progress.Delivery{
-		Tick:     tick,
-		MaxTime:  header.ReceiveTime,
-		Sender:   header.Stream.Source,
-		IsClosed: header.IsClosed,
+		ReceiveTime: header.ReceiveTime,
+		Tick:        tick,
+		MaxTime:     header.ReceiveTime,
+		Sender:      header.Stream.Source,
+		IsClosed:    header.IsClosed,
 	}
 	if IsSharedSource(delivery.Sender) {
 		delivery.Sender = header.Stream.Session

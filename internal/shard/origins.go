@@ -140,7 +140,7 @@ func newSourceOrigin(
 	service string,
 	firstTime, watermark int64,
 ) *progress.Origin {
-	origin := &progress.Origin{Service: []byte(service), Progress: progress.New(watermark, 0)}
+	origin := &progress.Origin{Service: []byte(service), Progress: progress.New(watermark, watermark, 0)}
 	origin.AddRecord(max(min(firstTime, watermark), 0), false)
 	if !isShared {
 		origin.Instance, origin.HostLength = []byte(stream.Source), len(stream.Source)
