@@ -115,6 +115,7 @@ type scope struct {
 
 	request          *Request
 	slot             *slot // Nil outside Run.
+	isSuspended      bool  // slot is nil because of Suspension.GetContext.
 	hasWorkingMemory bool  // Inside UseMemory.
 }
 
@@ -145,7 +146,7 @@ func newScope(ctx context.Context, controller *Controller, class Class, tenant s
 // Start returns the context of a new request. The caller must call Finish.
 func (c *Controller) Start(ctx context.Context, class Class, tenant string) (context.Context, *Request) {
 	started, parent := newScope(ctx, c, class, tenant), getScope(ctx)
-	started.slot, started.hasWorkingMemory = parent.slot, parent.hasWorkingMemory
+	started.slot, started.isSuspended, started.hasWorkingMemory = parent.slot, parent.isSuspended, parent.hasWorkingMemory
 	return started, started.request
 }
 

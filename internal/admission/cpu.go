@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -19,14 +20,36 @@ func Run(ctx context.Context, work func(ctx context.Context) error) (err error) 
 	if parent.request.controller == nil || parent.slot != nil {
 		return work(ctx)
 	}
+	slots := parent.request.controller.scheduler
+	if class := parent.request.class; class != Ingest && !parent.isSuspended && !slots.hasFreeSlot(class) && isInsideRun() {
+		return work(ctx)
+	}
 	running := *parent
 	running.Context, running.slot = ctx, &slot{request: parent.request}
-	slots := parent.request.controller.scheduler
 	defer slots.release(running.slot, true)
 	if err := slots.acquire(ctx, running.slot); err != nil {
 		return err
 	}
-	return work(&running)
+	return callInSlot(&running, work)
+}
+
+//go:noinline
+func callInSlot(ctx context.Context, work func(context.Context) error) error { return work(ctx) }
+
+// slotReturnAddress is on the stack of a goroutine during callInSlot.
+var slotReturnAddress = func() uintptr {
+	var addresses [1]uintptr
+	_ = callInSlot(context.Background(), func(context.Context) error {
+		runtime.Callers(2, addresses[:])
+		return nil
+	})
+	return addresses[0]
+}()
+
+// isInsideRun detects a callback that has captured a context from outside Run, and would wait for its own slot to expire.
+func isInsideRun() bool {
+	var addresses [32]uintptr
+	return slices.Contains(addresses[:runtime.Callers(3, addresses[:])], slotReturnAddress)
 }
 
 // Yield returns the error of ctx. Inside Run, once the time slice has ended, it first lets waiters take their turn.
@@ -80,7 +103,7 @@ func (s Suspension) GetContext() context.Context {
 		return s.ctx
 	}
 	detached := *getScope(s.ctx)
-	detached.Context, detached.slot = s.ctx, nil
+	detached.Context, detached.slot, detached.isSuspended = s.ctx, nil, true
 	return &detached
 }
 

@@ -113,7 +113,8 @@ func TestBlockingInTheOnlySlotDoesNotDeadlock(t *testing.T) {
 			ctx, _ := Start(outer, Investigation, "a")
 			return Run(ctx, doNothing)
 		}, displacementDelay},
-		{"without Suspend", func(outer, _ context.Context) error { return Run(outer, doNothing) }, 2 * slotLease},
+		{"outer context", func(outer, _ context.Context) error { return Run(outer, doNothing) }, 0},
+		{"without Suspend", func(outer, _ context.Context) error { return ForEach(outer, 2, 2, runNested) }, 2 * slotLease},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

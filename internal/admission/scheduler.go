@@ -89,6 +89,12 @@ func (s *scheduler) countSharedSlotsLocked(class Class, now time.Duration) (coun
 	return count
 }
 
+func (s *scheduler) hasFreeSlot(class Class) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasFreeSlotLocked(class, s.getTime())
+}
+
 func (s *scheduler) hasFreeSlotLocked(class Class, now time.Duration) bool {
 	freeCount := s.processorCount - s.classes[Ingest].held
 	if class == Ingest {
