@@ -191,3 +191,23 @@ func TestActiveTenants(t *testing.T) {
 		}
 	})
 }
+
+func TestRetryJitterGrowsWithALastingStorm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var jitters retryJitters
+		for second, expectedFactor := range []time.Duration{1, 1, 1, 2, 4, 8, 8} {
+			for range stormRefusalCount {
+				jitters.addRefusal("busy")
+			}
+			busy, quiet := jitters.addRefusal("busy"), jitters.addRefusal("quiet")
+			if busy != expectedFactor*baseRetryJitter || quiet != baseRetryJitter {
+				t.Errorf("second=%d has jitters busy=%s and quiet=%s", second, busy, quiet)
+			}
+			time.Sleep(time.Second)
+		}
+		time.Sleep(4 * time.Second)
+		if jitter := jitters.addRefusal("busy"); jitter != baseRetryJitter {
+			t.Errorf("after the storm, jitter=%s", jitter)
+		}
+	})
+}

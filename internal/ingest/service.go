@@ -30,7 +30,6 @@ const (
 	// requestOverheadBytes is the charge for the goroutine and the proposal of a batch.
 	requestOverheadBytes = 16 << 10
 	minRetryAfter        = 250 * time.Millisecond
-	retryJitter          = 1500 * time.Millisecond
 )
 
 // Request is one batch as its sender submitted it.
@@ -79,6 +78,7 @@ type Service struct {
 	options       Options
 	windows       sync.Map // Of *congestionWindow by model.ShardID.
 	activeTenants activeTenants
+	jitters       retryJitters
 	rates         *rateLimiter
 	series        *seriesLimiter
 	metrics       *metrics
@@ -135,7 +135,7 @@ func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal,
 		err = upload.Reserve(initialBytes)
 	}
 	if err != nil {
-		return Ticket{}, s.refuse(signal, err)
+		return Ticket{}, s.refuse(tenant, signal, err)
 	}
 	return Ticket{upload}, nil
 }
@@ -145,21 +145,21 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	startedAt := time.Now()
 	batch, err := s.route(ctx, &request)
 	if err != nil {
-		return Result{}, s.refuse(request.Signal, err)
+		return Result{}, s.refuse(request.Tenant, request.Signal, err)
 	}
 	result, err := s.deliver(ctx, batch)
 	if err != nil {
-		return Result{}, s.refuse(request.Signal, err)
+		return Result{}, s.refuse(request.Tenant, request.Signal, err)
 	}
 	s.metrics.observeAcknowledgement(request.Signal, result.Duplicate, startedAt)
 	return result, nil
 }
 
 // refuse counts a refusal and returns it as a *model.Error. Jitter spreads the retries of senders that were refused together.
-func (s *Service) refuse(signal model.Signal, err error) error {
+func (s *Service) refuse(tenant string, signal model.Signal, err error) error {
 	refusal := model.AsError(err)
 	if refusal.IsRetryable() {
-		refusal.RetryAfter = max(refusal.RetryAfter, minRetryAfter) + rand.N(retryJitter)
+		refusal.RetryAfter = max(refusal.RetryAfter, minRetryAfter) + rand.N(s.jitters.addRefusal(tenant))
 	}
 	s.metrics.refusals.WithLabelValues(signal.String(), string(refusal.Code)).Inc()
 	return refusal
