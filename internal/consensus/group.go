@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -53,6 +54,7 @@ type Group struct {
 	status            Status
 	leaderTerm        uint64      // The term in which Raft is the leader, or zero.
 	queuedProposals   []*Proposal // Not yet given to Raft.
+	isStepPosted      bool        // The loop has a task that gives them to Raft.
 	pendingCompaction *compaction // The newest request, until its file is written.
 }
 
@@ -78,10 +80,16 @@ func (p *Proposal) Wait(ctx context.Context) (any, error) {
 // ID returns the ID of the group.
 func (g *Group) ID() GroupID { return g.id }
 
-// Propose appends nonempty data to the log, in call order, without blocking. data must not be modified afterwards.
+// Propose appends nonempty data to the log, in call order, without blocking. The log has a copy, so the caller can
+// reuse data once Wait has returned a result.
 // The error is CodeNotLeader, with the leader if known, or CodeUnavailable under backpressure or a full disk.
 // Within one leadership, no accepted proposal is skipped.
 func (g *Group) Propose(data []byte, local any) (*Proposal, error) {
+	return g.ProposeWithin(data, local, 0)
+}
+
+// ProposeWithin is Propose, except that the entry can wait for maxDelay, to share messages and fsyncs with others.
+func (g *Group) ProposeWithin(data []byte, local any, maxDelay time.Duration) (*Proposal, error) {
 	proposal := &Proposal{data: data, local: local, done: make(chan struct{})}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -97,10 +105,23 @@ func (g *Group) Propose(data []byte, local any) (*Proposal, error) {
 			g.id, g.proposedBytes.Load(), g.host.proposedBytes.Load())
 	}
 	g.addProposedBytes(len(data) + proposalOverheadBytes)
-	if g.queuedProposals = append(g.queuedProposals, proposal); len(g.queuedProposals) == 1 {
-		g.host.inbox.post(g.replica.stepProposals)
+	g.queuedProposals = append(g.queuedProposals, proposal)
+	switch h := g.host; {
+	case g.isStepPosted:
+	case maxDelay == 0:
+		g.isStepPosted = true
+		h.inbox.post(g.replica.stepProposals)
+	case h.hasDelayedProposals.CompareAndSwap(false, true):
+		time.AfterFunc(maxDelay, func() { h.inbox.post(h.stepDelayedProposals) })
 	}
 	return proposal, nil
+}
+
+func (h *Host) stepDelayedProposals() {
+	h.hasDelayedProposals.Store(false)
+	for _, r := range h.replicas {
+		r.stepProposals()
+	}
 }
 
 func (g *Group) addProposedBytes(byteCount int) {

@@ -81,6 +81,8 @@ type Host struct {
 	isDiskStalled atomic.Bool
 	snapshotSlots chan struct{} // Limits the snapshots that are in memory for sending.
 
+	hasDelayedProposals atomic.Bool // A timer will call stepDelayedProposals.
+
 	groupMutex sync.RWMutex
 	groups     map[GroupID]*Group
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -301,4 +302,40 @@ func TestCorruptFileIsStaleDisk(t *testing.T) {
 			_ = node.transport.Close()
 		})
 	}
+}
+
+func TestDelayedProposalsKeepCallOrderAndDoNotAliasTheirData(t *testing.T) {
+	c := startCluster(t, 3)
+	c.waitUntil("one leadership commits all proposals", func() bool {
+		leader, _, _ := c.waitForRoles()
+		group := leader.getGroup(testGroup)
+		var proposals []*Proposal
+		for number, maxDelay := range []time.Duration{20 * time.Millisecond, 0, 20 * time.Millisecond} {
+			proposal, err := group.ProposeWithin(fmt.Append(nil, "entry", number), nil, maxDelay)
+			if err != nil {
+				return false
+			}
+			proposals = append(proposals, proposal)
+		}
+		var previousIndex uint64
+		for _, proposal := range proposals {
+			index, err := proposal.Wait(t.Context())
+			if err != nil {
+				return false
+			}
+			if index.(uint64) <= previousIndex {
+				t.Errorf("a proposal has index=%d, expected more than %d", index, previousIndex)
+			}
+			previousIndex = index.(uint64)
+		}
+		isProposed, _ := callOnLoop(t.Context(), group.host, func() bool {
+			data := []byte("reused")
+			_, err := group.Propose(data, nil)
+			group.replica.stepProposals()
+			copy(data, "change")
+			return err == nil
+		})
+		return isProposed
+	})
+	c.waitForEntry(testGroup, "reused", c.nodes...)
 }

@@ -146,7 +146,9 @@ func (r *replica) tickLeader() {
 	}
 	caughtUp := r.listCaughtUpNodes()
 	r.group.updateStatus(func(published *Status) { published.CaughtUp = caughtUp })
-	r.stepProposals()
+	if !h.hasDelayedProposals.Load() {
+		r.stepProposals()
+	}
 	switch {
 	case status.LeadTransferee != raft.None:
 	case h.isShuttingDown || h.isDiskStalled.Load():

@@ -158,7 +158,7 @@ func (r *replica) stepProposals() {
 	group := r.group
 	group.mutex.Lock()
 	proposals := group.queuedProposals
-	group.queuedProposals = nil
+	group.queuedProposals, group.isStepPosted = nil, false
 	group.mutex.Unlock()
 	if len(proposals) == 0 {
 		return

@@ -21,7 +21,7 @@ type Receipt struct {
 	IsDuplicate   bool
 	Sequence      uint64
 	Position      model.LogPosition // At or after the entry of the batch.
-	CommitLatency time.Duration     // From the proposal to its apply. Zero for a duplicate.
+	CommitLatency time.Duration     // From the end of the proposal's delay to its apply. Zero for a duplicate.
 	Term          uint64            // Of the leader that proposed it. Zero for a duplicate.
 }
 
@@ -30,7 +30,7 @@ type attempt struct {
 	*replica
 	batch   *Batch
 	header  *Header
-	encoded []byte
+	encoded *[]byte // From entryBuffers.
 	// answers holds the results from the batch index files, which cover the log through answersIndex.
 	answers      map[indexQuery]uint64
 	answersIndex uint64
@@ -49,7 +49,8 @@ type decision struct {
 // append deduplicates and commits a batch.
 func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	batch.setDelivery(r.manager.clock.getTick())
-	a := attempt{replica: r, batch: batch, header: batch.entry.header, encoded: batch.entry.encodeBody()}
+	a := attempt{replica: r, batch: batch, header: batch.entry.header, encoded: entryBuffers.Get().(*[]byte)}
+	*a.encoded = batch.entry.appendBody((*a.encoded)[:0])
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for r.leader != nil {
@@ -99,7 +100,7 @@ func (a *attempt) runWait(wait func()) {
 // before the call, which a deposed leader that has not noticed its successor would lack.
 func (r *replica) confirmLeadership(ctx context.Context) error {
 	barrier := entry{header: &Header{}} // No term is zero.
-	proposed, err := r.log.propose(barrier.appendTrailer(barrier.encodeBody()), nil)
+	proposed, err := r.log.propose(barrier.appendTrailer(barrier.appendBody(nil)), nil, 0)
 	if err == nil {
 		_, err = proposed.Wait(ctx)
 	}
@@ -267,23 +268,32 @@ func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 func (a *attempt) commitLocked() (Receipt, error) {
 	leader := a.leader
 	a.batch.entry.term, a.batch.entry.checkedIndex, a.header.LateCount = leader.term, a.table.Index, a.countLateRecordsLocked()
-	proposed, err := a.log.propose(a.batch.entry.appendTrailer(a.encoded), a.batch)
+	proposedAt := time.Now()
+	var delay time.Duration
+	stream := a.table.Streams[a.header.Stream]
+	if stream != nil && a.header.ReceiveTime-stream.ReceiveTime >= int64(minGroupedStreamInterval) {
+		delay = a.manager.groupCommit.computeDelay(proposedAt)
+	}
+	*a.encoded = a.batch.entry.appendTrailer(*a.encoded)
+	proposed, err := a.log.propose(*a.encoded, a.batch, delay)
 	if err != nil {
 		return Receipt{}, err
 	}
 	leader.addInFlight(a.batch)
 	var result any
-	proposedAt := time.Now()
 	a.runUnlocked(func() { result, err = proposed.Wait(context.Background()) })
 	if err != nil {
 		leader.removeInFlight(a.batch)
 		return Receipt{}, err
 	}
+	if cap(*a.encoded) <= maxPooledBufferBytes {
+		entryBuffers.Put(a.encoded)
+	}
 	if refusal, isRefused := result.(error); isRefused {
 		return Receipt{}, refusal
 	}
 	receipt := result.(Receipt)
-	receipt.CommitLatency, receipt.Term = time.Since(proposedAt), leader.term
+	receipt.CommitLatency, receipt.Term = max(time.Since(proposedAt)-delay, 1), leader.term
 	return receipt, nil
 }
 

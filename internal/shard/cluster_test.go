@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -174,9 +175,9 @@ func (n *fakeNode) releaseFlushed() {
 	n.replica.releaseIfDue(now.Add(releaseDelay), getFlushedIndex(n, 0), false)
 }
 
-func (n *fakeNode) propose(data []byte, local any) (proposal, error) {
+func (n *fakeNode) propose(data []byte, local any, _ time.Duration) (proposal, error) {
 	batch, _ := local.(*Batch)
-	proposed := &fakeEntry{cluster: n.fakeCluster, term: n.term, data: data, batch: batch, isLocal: true}
+	proposed := &fakeEntry{cluster: n.fakeCluster, term: n.term, data: slices.Clone(data), batch: batch, isLocal: true}
 	n.proposed = append(n.proposed, proposed)
 	return proposed, nil
 }

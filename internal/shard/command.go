@@ -91,7 +91,7 @@ func (r *replica) proposeCommand(command *Command) (proposal, error) {
 		return nil, r.newNotLeaderError()
 	}
 	logEntry := entry{term: r.leader.term, header: &Header{Command: command}}
-	return r.log.propose(logEntry.appendTrailer(logEntry.encodeBody()), nil)
+	return r.log.propose(logEntry.appendTrailer(logEntry.appendBody(nil)), nil, 0)
 }
 
 // commitCommand returns the log index of command.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -46,7 +47,10 @@ type Payload struct {
 // maxPooledBufferBytes keeps an occasional large request from occupying the pool.
 const maxPooledBufferBytes = 4 << 20
 
-var decompressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var (
+	decompressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
+	entryBuffers         = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 // Decompress calls visit with the decompressed body, which is valid only during the call.
 // reserve is the optional otlp.Decompressor.Reserve.
@@ -72,11 +76,11 @@ func (p *Payload) decode() (batch *otlp.Batch, err error) {
 	return batch, err
 }
 
-// encodeBody returns the first part of the encoding, with capacity for appendTrailer. The body comes first so that
+// appendBody appends the first part of the encoding, with capacity for appendTrailer. The body comes first so that
 // it is copied before the leader takes the lock under which it completes the header.
-func (e *entry) encodeBody() []byte {
+func (e *entry) appendBody(encoded []byte) []byte {
 	const usualTrailerBytes = 256
-	encoded := make([]byte, 0, len(e.payload.Body)+len(e.header.Origins)+usualTrailerBytes)
+	encoded = slices.Grow(encoded, len(e.payload.Body)+len(e.header.Origins)+usualTrailerBytes)
 	return wire.AppendBytes(append(encoded, entryFormatVersion), e.payload.Body)
 }
 

@@ -20,7 +20,7 @@ const applyTimeout = 2 * time.Second
 
 // replicatedLog is the part of a Raft group that a replica uses. The model test implements it with injected faults.
 type replicatedLog interface {
-	propose(data []byte, local any) (proposal, error)
+	propose(data []byte, local any, maxDelay time.Duration) (proposal, error)
 	ReadEntries(after, through uint64, visit func(index uint64, data []byte) error) error
 	Compact(index uint64, snapshot []byte)
 	Status() consensus.Status
@@ -32,7 +32,9 @@ type proposal interface {
 
 type raftLog struct{ *consensus.Group }
 
-func (l raftLog) propose(data []byte, local any) (proposal, error) { return l.Propose(data, local) }
+func (l raftLog) propose(data []byte, local any, maxDelay time.Duration) (proposal, error) {
+	return l.ProposeWithin(data, local, maxDelay)
+}
 
 // replica is the local state machine of one shard.
 type replica struct {

@@ -242,7 +242,7 @@ func newTestEntry() entry {
 
 func TestEntryRecordsEveryDecodeOption(t *testing.T) {
 	expected := newTestEntry()
-	encoded := expected.appendTrailer(expected.encodeBody())
+	encoded := expected.appendTrailer(expected.appendBody(nil))
 	actual, err := decodeEntry(encoded)
 	if difference := cmp.Diff(expected, actual, cmp.AllowUnexported(entry{})); err != nil || difference != "" {
 		t.Fatalf("decodeEntry returned error=%v and difference:\n%s", err, difference)
