@@ -15,7 +15,7 @@ import (
 const (
 	// appendMethod includes the version of its encodings, which docs/formats/log-entry.md describes.
 	appendMethod          = "ingest.append.v1"
-	maxPooledRequestBytes = 1 << 20
+	maxPooledRequestBytes = 4 << 20
 )
 
 // The first byte of a response. A refusal is a response, so that an error of the RPC is always a transport failure.

@@ -93,7 +93,7 @@ func NewService(options Options) *Service {
 	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) }, s.broadcastUsage)
 	s.startSeriesLimiter()
 	s.metrics = newMetrics(s)
-	options.Transport.Handle(appendMethod, s.handleAppend)
+	options.Transport.HandleBorrowed(appendMethod, s.handleAppend)
 	options.Transport.HandleMessage(usageMethod, s.handleUsage)
 	return s
 }

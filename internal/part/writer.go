@@ -13,24 +13,11 @@ import (
 	"github.com/epochstore/epochstore/internal/part/pack"
 )
 
-// writerBuffers is the memory that a writer passes to the next. Growing a new file buffer costs as much as
-// compressing into it.
-type writerBuffers struct {
-	data    []byte
-	encoder columnEncoder
-	sorted  arena // Of the rows being appended.
-}
-
-// freeWriterBuffers is not a sync.Pool, which the collections between two flushes would empty.
-var freeWriterBuffers = make(chan *writerBuffers, 4)
-
-// maxRetainedBytes bounds the file buffer and the arena of a free writerBuffers, each.
-const maxRetainedBytes = 96 << 20
-
 // writer builds one file in memory.
 type writer struct {
 	index
 	*writerBuffers
+	data       []byte
 	yield      func() error // Optional.
 	schema     parquetSchema
 	segments   []model.Segment
@@ -46,12 +33,10 @@ type writer struct {
 func newWriter(yield func() error) *writer {
 	w := &writer{schema: parquetSchema{columns: map[schemaKey]*schemaColumn{}}, seriesIndexes: seriesIndexWriters{}}
 	w.yield = yield
-	select {
-	case w.writerBuffers = <-freeWriterBuffers:
-	default:
+	w.writerBuffers, w.data = freeWriterBuffers.take(), append(freeFileBuffers.take()[:0], parquetMagic...)
+	if w.writerBuffers == nil {
 		w.writerBuffers = new(writerBuffers)
 	}
-	w.data = append(w.data[:0], parquetMagic...)
 	return w
 }
 
@@ -234,17 +219,17 @@ func (w *writer) finish(sections map[string][]byte) File {
 	var tailBytes int
 	w.data, tailBytes = appendTail(w.data, footer, w.encode())
 	file := File{Data: w.data, Segments: w.segments, TailBytes: int64(tailBytes), Checksum: xxh3.Hash(w.data)}
-	if w.sorted.getSizeBytes() > maxRetainedBytes {
+	if w.sorted.getSizeBytes() > maxRetainedArenaBytes {
 		w.sorted = arena{}
 	}
-	if cap(w.data) <= maxRetainedBytes && !w.hasOversizedBlock {
-		file.Data = slices.Clone(w.data)
-		select {
-		case freeWriterBuffers <- w.writerBuffers:
-		default:
-		}
+	if !w.hasOversizedBlock {
+		freeWriterBuffers.add(w.writerBuffers)
 	}
-	w.writerBuffers = nil
+	if len(w.data) <= maxCopiedFileBytes {
+		file.Data = slices.Clone(w.data)
+		releaseFileBuffer(w.data)
+	}
+	w.writerBuffers, w.data = nil, nil
 	for _, segment := range w.segments {
 		file.Times = file.Times.Union(segment.Times)
 	}

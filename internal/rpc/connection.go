@@ -14,15 +14,11 @@ import (
 
 const (
 	// maxQueuedBytes stops the queueing of frames. The queue can exceed it by one frame.
-	maxQueuedBytes       = 32 << 20
-	maxPooledBufferBytes = 8 << 20
+	maxQueuedBytes = 32 << 20
 	// maxDirectWriteBytes bounds the time that a sender spends in a system call.
 	maxDirectWriteBytes = 256 << 10
 	readBufferBytes     = 32 << 10
 )
-
-// bufferPool holds write buffers, so that an idle connection has none.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // connection is the state that both ends share: a write queue, and the cause of failure in ctx.
 //
@@ -109,13 +105,6 @@ func (c *connection) takeQueueLocked() *[]byte {
 	}
 	c.queue, c.queueDrained = nil, nil
 	return buffer
-}
-
-func releaseBuffer(buffer *[]byte) {
-	if cap(*buffer) <= maxPooledBufferBytes {
-		*buffer = (*buffer)[:0]
-		bufferPool.Put(buffer)
-	}
 }
 
 // tryWriteFrame queues a frame, or fails if the queue is full.

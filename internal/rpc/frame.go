@@ -37,10 +37,15 @@ type frameHeader struct {
 	method  string
 }
 
-func validateFrame(header frameHeader, segments [][]byte) (payloadBytes int, err error) {
+func sumLengths(segments [][]byte) (sizeBytes int) {
 	for _, segment := range segments {
-		payloadBytes += len(segment)
+		sizeBytes += len(segment)
 	}
+	return sizeBytes
+}
+
+func validateFrame(header frameHeader, segments [][]byte) (payloadBytes int, err error) {
+	payloadBytes = sumLengths(segments)
 	if payloadBytes > MaxPayloadBytes || len(header.method) > math.MaxUint8 {
 		return 0, model.Errorf(model.CodeTooLarge, "method=%q with payload_bytes=%d exceeds %d name bytes or %d payload bytes",
 			header.method, payloadBytes, math.MaxUint8, MaxPayloadBytes)
@@ -66,28 +71,45 @@ func appendFrame(buffer []byte, header frameHeader, segments ...[]byte) []byte {
 
 // readFrame returns the next frame. The payload is newly allocated.
 func readFrame(reader io.Reader, maxPayloadBytes int) (frameHeader, []byte, error) {
-	var fixed [frameHeaderBytes]byte
-	if _, err := io.ReadFull(reader, fixed[:]); err != nil {
+	return readFrameInto(reader, maxPayloadBytes, func(_ frameHeader, sizeBytes int) []byte {
+		return make([]byte, sizeBytes)
+	})
+}
+
+// readFrameInto is readFrame with the payload in the result of allocate, whose header is not yet verified.
+func readFrameInto(
+	reader io.Reader, maxPayloadBytes int, allocate func(header frameHeader, sizeBytes int) []byte,
+) (frameHeader, []byte, error) {
+	const usualMethodBytes = 22
+	prefix := make([]byte, frameHeaderBytes, frameHeaderBytes+usualMethodBytes)
+	if _, err := io.ReadFull(reader, prefix); err != nil {
 		return frameHeader{}, nil, err
 	}
-	payloadBytes, methodBytes := int(binary.LittleEndian.Uint32(fixed[4:])), int(fixed[9])
+	payloadBytes := int(binary.LittleEndian.Uint32(prefix[4:]))
 	if payloadBytes > maxPayloadBytes {
-		return frameHeader{}, nil, model.Errorf(model.CodeCorrupt, "frame payload_bytes=%d exceeds %d", payloadBytes, maxPayloadBytes)
+		return frameHeader{}, nil, model.Errorf(model.CodeCorrupt,
+			"frame payload_bytes=%d exceeds %d", payloadBytes, maxPayloadBytes)
 	}
-	body := make([]byte, methodBytes+payloadBytes)
-	if _, err := io.ReadFull(reader, body); err != nil {
+	prefix = append(prefix, make([]byte, prefix[9])...)
+	if _, err := io.ReadFull(reader, prefix[frameHeaderBytes:]); err != nil {
 		return frameHeader{}, nil, err
 	}
-	checksum := crc32.Update(crc32.Checksum(fixed[4:], castagnoliTable), castagnoliTable, body)
-	if expected := binary.LittleEndian.Uint32(fixed[:]); checksum != expected {
-		return frameHeader{}, nil, model.Errorf(model.CodeCorrupt, "frame checksum=%08x, expected %08x", checksum, expected)
+	header := frameHeader{
+		kind:    frameKind(prefix[8]),
+		callID:  binary.LittleEndian.Uint64(prefix[10:]),
+		timeout: time.Duration(binary.LittleEndian.Uint64(prefix[18:])),
+		method:  string(prefix[frameHeaderBytes:]),
 	}
-	return frameHeader{
-		kind:    frameKind(fixed[8]),
-		callID:  binary.LittleEndian.Uint64(fixed[10:]),
-		timeout: time.Duration(binary.LittleEndian.Uint64(fixed[18:])),
-		method:  string(body[:methodBytes]),
-	}, body[methodBytes:], nil
+	payload := allocate(header, payloadBytes)
+	if _, err := io.ReadFull(reader, payload); err != nil {
+		return frameHeader{}, nil, err
+	}
+	checksum := crc32.Update(crc32.Checksum(prefix[4:], castagnoliTable), castagnoliTable, payload)
+	if expected := binary.LittleEndian.Uint32(prefix); checksum != expected {
+		return frameHeader{}, nil, model.Errorf(model.CodeCorrupt,
+			"frame checksum=%08x, expected %08x", checksum, expected)
+	}
+	return header, payload, nil
 }
 
 func encodeError(err error) []byte { return wire.Marshal(model.AsError(err)) }

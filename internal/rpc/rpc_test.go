@@ -201,3 +201,24 @@ func TestCallCarriesItsRequestAndSuspendsItsSlot(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestBorrowedRequestStaysIntactUntilItsResponseIsQueued(t *testing.T) {
+	options := Options{PeerTimeout: time.Minute}
+	client, server := startEchoNode(t, 1, options), startEchoNode(t, 2, options)
+	server.HandleBorrowed("borrow", func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
+		return request, nil
+	})
+	var callers sync.WaitGroup
+	for index := range 32 {
+		callers.Go(func() {
+			for sizeBytes := 1; sizeBytes < 1<<20; sizeBytes += sizeBytes/2 + index + 1 {
+				request := bytes.Repeat([]byte{byte(index)}, sizeBytes)
+				response, err := client.Call(t.Context(), server.Self(), Bulk, "borrow", request)
+				if err != nil || !bytes.Equal(response, request) {
+					t.Errorf("size_bytes=%d: error=%v, expected the request as the response", sizeBytes, err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}

@@ -52,8 +52,16 @@ func (t *Transport) serveConnection(socket net.Conn) {
 
 func (s *serverConnection) readRequests(stream net.Conn) error {
 	reader := bufio.NewReaderSize(activityReader{stream, &s.hasReceivedBytes}, readBufferBytes)
+	var isBorrowed bool // Of the last payload.
+	allocate := func(header frameHeader, sizeBytes int) []byte {
+		_, isBorrowed = s.transport.borrowingMethods.Load(header.method)
+		if isBorrowed {
+			return getPayloadBuffer(sizeBytes)
+		}
+		return make([]byte, sizeBytes)
+	}
 	for {
-		header, payload, err := readFrame(reader, MaxPayloadBytes)
+		header, payload, err := readFrameInto(reader, MaxPayloadBytes, allocate)
 		if err != nil {
 			return err
 		}
@@ -61,7 +69,7 @@ func (s *serverConnection) readRequests(stream net.Conn) error {
 		case frameMessage:
 			s.transport.dispatchMessage(s.peer, header.method, payload)
 		case frameRequest:
-			s.startCall(header, payload)
+			s.startCall(header, payload, isBorrowed)
 		case frameCancel:
 			s.cancelCall(header.callID)
 		default:
@@ -70,7 +78,7 @@ func (s *serverConnection) readRequests(stream net.Conn) error {
 	}
 }
 
-func (s *serverConnection) startCall(header frameHeader, payload []byte) {
+func (s *serverConnection) startCall(header frameHeader, payload []byte, isBorrowed bool) {
 	t, chargedBytes, reader := s.transport, int64(len(payload)+callOverheadBytes), wire.NewReader(payload)
 	lane := min(reader.ReadUvarint(), uint64(Bulk))
 	// The last call may exceed the limit, so that a Raft snapshot of any size passes.
@@ -96,6 +104,9 @@ func (s *serverConnection) startCall(header frameHeader, payload []byte) {
 			response, err = t.dispatchCall(ctx, s.peer, header.method, reader.Remaining())
 		}
 		s.writeResult(header.callID, response, err)
+		if isBorrowed {
+			releasePayloadBuffer(payload)
+		}
 	})
 }
 

@@ -22,6 +22,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/workers"
@@ -68,6 +71,7 @@ type Options struct {
 	MaxInFlightBytes int64                 // Limit on the requests of each lane's running handlers. Default 1 GiB.
 	Admission        *admission.Controller // Optional. Handlers run with the class and tenant of their caller.
 	Logger           *slog.Logger
+	Registerer       prometheus.Registerer // Optional.
 }
 
 type connectionKey struct {
@@ -84,6 +88,9 @@ type Transport struct {
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
 	handlerWorkers *workers.Pool
+	payloadBytes   *prometheus.CounterVec
+
+	borrowingMethods sync.Map // The set of the methods of HandleBorrowed.
 
 	mutex           sync.RWMutex
 	handlers        map[string]Handler
@@ -113,6 +120,10 @@ func NewTransport(options Options) *Transport {
 		messageHandlers: map[string]MessageHandler{},
 		clients:         map[connectionKey]*clientConnection{},
 		servers:         map[*serverConnection]struct{}{},
+		payloadBytes: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "epochstore_rpc_payload_bytes_total",
+			Help: "Bytes of the messages and requests to other nodes, and of their responses.",
+		}, []string{"method"}),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.handlerWorkers = workers.NewPool(t.ctx)
@@ -134,6 +145,12 @@ func (t *Transport) Handle(method string, handler Handler) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.handlers[method] = handler
+}
+
+// HandleBorrowed is Handle for a handler that does not retain its request, whose memory is therefore reused.
+func (t *Transport) HandleBorrowed(method string, handler Handler) {
+	t.borrowingMethods.Store(method, struct{}{})
+	t.Handle(method, handler)
 }
 
 // HandleMessage registers the receiver of Send for method.
@@ -159,7 +176,9 @@ func (t *Transport) Call(ctx context.Context, to model.Peer, lane Lane, method s
 		return nil, err
 	}
 	defer admission.Suspend(ctx).Resume()
-	return client.call(ctx, lane, method, request)
+	response, err := client.call(ctx, lane, method, request)
+	t.payloadBytes.WithLabelValues(method).Add(float64(len(request) + len(response)))
+	return response, err
 }
 
 // Send queues the concatenation of segments for the MessageHandler of method. It neither blocks nor retains
@@ -174,6 +193,7 @@ func (t *Transport) Send(to model.Peer, lane Lane, method string, segments ...[]
 		return err
 	}
 	client.isAwaitingBytes.Store(true)
+	t.payloadBytes.WithLabelValues(method).Add(float64(sumLengths(segments)))
 	return client.tryWriteFrame(frameHeader{kind: frameMessage, method: method}, segments...)
 }
 

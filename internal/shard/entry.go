@@ -45,7 +45,7 @@ type Payload struct {
 }
 
 // maxPooledBufferBytes keeps an occasional large request from occupying the pool.
-const maxPooledBufferBytes = 4 << 20
+const maxPooledBufferBytes = 8 << 20
 
 var (
 	decompressionBuffers = sync.Pool{New: func() any { return new([]byte) }}

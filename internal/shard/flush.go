@@ -114,6 +114,9 @@ func (r *replica) writePart(ctx context.Context, logRange model.LogRange, histor
 		if err == nil {
 			written, err = r.manager.options.Store.PutPart(ctx, file, model.Hot)
 		}
+		if err == nil && written.GetTier() != model.Cold { // An HTTP client can read a request body after the response.
+			file.Release()
+		}
 		return err
 	})
 	return written, err

@@ -85,7 +85,7 @@ func (s *Store) registerHandlers() {
 		}
 		return s.readLocalCopy(header.Copy, header.Offset, make([]byte, header.SizeBytes))
 	})
-	s.transport.Handle(writeMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
+	s.transport.HandleBorrowed(writeMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
 		header, chunk, err := decodeChunk(request)
 		if err != nil {
 			return nil, err

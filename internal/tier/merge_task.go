@@ -179,7 +179,12 @@ func (m *Mover) storeOutput(ctx context.Context, file part.File, tier model.Tier
 		m.store.logger.Warn("storing rewritten parts in the warm tier instead", "error", err)
 		m.coldRetryTime.Store(new(time.Now().Add(coldRetryDelay)))
 	}
-	return m.store.PutPart(ctx, file, min(tier, model.Warm))
+	output, err := m.store.PutPart(ctx, file, min(tier, model.Warm))
+	// An HTTP client can read a request body after the response.
+	if err == nil && max(tier, output.GetTier()) != model.Cold {
+		file.Release()
+	}
+	return output, err
 }
 
 func (m *Mover) abandonParts(ctx context.Context, parts []catalog.Part) {
