@@ -1,5 +1,7 @@
 package part
 
+import "github.com/epochstore/epochstore/internal/part/logbody"
+
 // slab hands out slices of one buffer until it is reset.
 type slab[Element any] struct {
 	buffer    []Element
@@ -35,6 +37,8 @@ type arena struct {
 	integers slab[int64]
 	indexes  slab[uint32]
 	bytes    slab[byte]
+
+	spareBodies *logbody.Bodies // If set, the next column of bodies takes and overwrites it.
 }
 
 // reset invalidates everything that was decoded into the arena.

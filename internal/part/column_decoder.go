@@ -155,6 +155,12 @@ func (d *columnDecoder) openBodies(info *ColumnInfo, chunk []byte, rowCount int)
 	if err != nil {
 		return nil, nil, err
 	}
-	bodies, err := logbody.Parse(&values, info.ValueCount)
+	bodies := d.memory.spareBodies
+	d.memory.spareBodies = nil
+	if bodies == nil {
+		bodies, err = logbody.Parse(&values, info.ValueCount)
+	} else {
+		err = bodies.Reset(&values, info.ValueCount)
+	}
 	return rows, bodies, err
 }

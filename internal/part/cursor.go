@@ -66,9 +66,11 @@ func (c *cursor) start(ctx context.Context, times model.TimeRange) error {
 	return c.advance(ctx)
 }
 
+func (c *cursor) isAtBlockEnd() bool { return c.block == nil || c.endRow == c.block.RowCount }
+
 // advance moves to the next run.
 func (c *cursor) advance(ctx context.Context) error {
-	for c.isCopy = false; c.block == nil || c.endRow == c.block.RowCount; {
+	for c.isCopy = false; c.isAtBlockEnd(); {
 		c.block, c.bodies, c.endRow = nil, nil, 0
 		if c.isFinished = c.nextBlock == len(c.oldestTimes); c.isFinished {
 			return nil

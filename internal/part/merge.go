@@ -71,6 +71,7 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 		cursors[index].bodiesID, cursors[index].inputCount = uint32(index), uint32(len(inputs))
 	}
 	m := merger{targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics), bodies: bodySources{}}
+	m.cursors = cursors
 	m.yield = func() error { return admission.Yield(ctx) }
 	for {
 		start := int64(math.MaxInt64)
@@ -87,7 +88,7 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 			}
 		}
 		// Every earlier row has been written, even if the partitions overlap.
-		if err := m.mergePartition(ctx, cursors, model.TimeRange{Start: start, End: partition.End}); err != nil {
+		if err := m.mergePartition(ctx, model.TimeRange{Start: start, End: partition.End}); err != nil {
 			return err
 		}
 	}
@@ -99,7 +100,9 @@ type merger struct {
 	emit        func(File) error
 	yield       func() error
 	pending     *block.Builder
-	bodies      bodySources // Of pending.
+	bodies      bodySources       // Of pending.
+	freeBodies  []*logbody.Bodies // Neither pending nor a cursor refers to them.
+	cursors     []*cursor
 	bodyBytes   int
 	firstKey    rowKey // Of pending.
 	key         rowKey // Of the last run.
@@ -107,9 +110,9 @@ type merger struct {
 	output      *writer
 }
 
-func (m *merger) mergePartition(ctx context.Context, cursors []*cursor, times model.TimeRange) error {
+func (m *merger) mergePartition(ctx context.Context, times model.TimeRange) error {
 	var queue cursorQueue
-	for _, current := range cursors {
+	for _, current := range m.cursors {
 		if err := current.start(ctx, times); err != nil {
 			return err
 		}
@@ -121,6 +124,9 @@ func (m *merger) mergePartition(ctx context.Context, cursors []*cursor, times mo
 		current := queue[0]
 		if err := m.addRun(ctx, current); err != nil {
 			return err
+		}
+		if last := len(m.freeBodies) - 1; last >= 0 && current.memory.spareBodies == nil && current.isAtBlockEnd() {
+			current.memory.spareBodies, m.freeBodies = m.freeBodies[last], m.freeBodies[:last]
 		}
 		if err := cmp.Or(current.advance(ctx), m.yield()); err != nil {
 			return err
@@ -194,6 +200,11 @@ func (m *merger) writePending() error {
 	rows.Tenant, rows.Signal = m.key.tenant, m.key.signal
 	err := m.getOutput().appendRows(&rows, m.bodies)
 	m.pending.Reset()
+	for id, bodies := range m.bodies {
+		if m.cursors[int(id)%len(m.cursors)].bodies != bodies && len(m.freeBodies) < len(m.cursors) {
+			m.freeBodies = append(m.freeBodies, bodies)
+		}
+	}
 	m.bodies, m.bodyBytes = bodySources{}, 0
 	return err
 }

@@ -48,7 +48,12 @@ func (w *writer) getExtent(start int) extent {
 // appendRows sorts and appends the rows of source, whose services must not precede those appended before.
 func (w *writer) appendRows(source *block.Block, bodies bodySources) error {
 	w.sorted.reset()
-	source = source.SortWith(block.Allocator{Ints: w.sorted.integers.take, Indexes: w.sorted.indexes.take})
+	source = source.SortWith(block.Allocator{Ints: w.sorted.integers.take, Indexes: func(length int) []uint32 {
+		if w.yield != nil { // Each pass over the rows starts with an allocation.
+			_ = w.yield() // appendColumn gets the error again.
+		}
+		return w.sorted.indexes.take(length)
+	}})
 	for _, cut := range cutBlocks(source, measureRows(source, bodies, &w.sorted)) {
 		w.reserveBytes(cut.rawBytes / 4)
 		if err := w.appendBlock(source.Slice(cut.firstRow, cut.endRow), bodies, cut.rawBytes); err != nil {
