@@ -10,7 +10,7 @@ import (
 const (
 	writeRetryInterval     = 100 * time.Millisecond
 	maxSpareSegments       = 8
-	maxRetainedBufferBytes = 8 << 20
+	maxRetainedBufferBytes = 32 << 20
 
 	minBatchesPerPreallocation = 8
 )
