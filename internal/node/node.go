@@ -140,6 +140,7 @@ func (n *node) createTransport() error {
 		Self:     model.Peer{ID: n.directory.identity.NodeID, Address: n.getAdvertisedAddress(n.listeners.rpc)},
 		Listener: n.listeners.rpc, ClusterID: n.directory.identity.ClusterID, TLS: mutualTLS, Logger: n.options.Logger,
 		Admission: n.admission, MaxInFlightBytes: max(n.getMemoryShare(rpcLanePercent), minRPCLaneBytes),
+		Registerer: n.registry,
 	})
 	return nil
 }
