@@ -19,7 +19,12 @@ The evidence has two forms, and neither depends on how fresh a stamp is. An answ
 one given now, so the witness relays it. And if B had promised to drop A's messages until after its end, the stamp that came with the
 promise covers all that the two did together. The timers in this can only discard evidence. It assumes that a closed connection means
 an ended process. A firewall that resets connections breaks that, so B also saves which witnesses it no longer hears, and ignores those;
-an image from the first 3.5 s of such a partition escapes this.
+an image from the first 3.5 s of such a partition escapes this. So A's answer counts only if A sees the exit too, and any later answer
+of an A that reaches B discards the evidence.
+
+What remains needs the witness to be cut off from both: from B by resets without a gap until B restarts, and from A before A and B
+reach each other again. B must then return with an image from those 3.5 s, while A is down. B and the witness then see exactly what they
+see when A is lost and B restarts, which must need no operator. Only the fence that every witness must release tells the two apart.
 
 A power loss closes no connection, so a reboot while another voter is gone needs `admin declare-lost`. So does the loss of a machine
 within about 3 s before, or 1 s after, the end of another voter's process.

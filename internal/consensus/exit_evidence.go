@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,9 +15,12 @@ const maxObservationGap = 1400 * time.Millisecond
 
 // exitEvidence has, for voters that a restarted node may be unable to reach, the reports that replace their own. A
 // witness that saw the node's previous boot end has a voter's reports in two cases:
-//   - The voter gave them after that boot had ended.
+//   - The voter gave them after both had seen that boot end.
 //   - That boot had fenced the voter until its end. The stamp that the witness has verified then includes everything
 //     that the two did together, and the reports are empty.
+//
+// A firewall that resets the witness's connections looks like an exit. So any answer of a voter that does not see the
+// exit too discards that voter's reports.
 type exitEvidence map[model.NodeID]map[GroupID]report
 
 // observation is what the polls of one peer have shown.
@@ -24,6 +28,7 @@ type observation struct {
 	bootID      uint64
 	polledAt    time.Time // When the last answered poll was sent.
 	fencedNodes []model.NodeID
+	hasExited   bool // It has refused a poll, and has neither answered nor sent one since.
 
 	// The remaining fields are valid if evidence is not nil.
 	evidence     exitEvidence
@@ -54,11 +59,18 @@ func (s *evidenceStore) getObservationLocked(node model.NodeID) *observation {
 	return s.observations[node]
 }
 
+func (s *evidenceStore) deleteObservation(node model.NodeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.observations, node)
+}
+
 // recordBoot notes that node runs the verified boot bootID, and returns the evidence for that boot.
 func (s *evidenceStore) recordBoot(node model.NodeID, bootID uint64) exitEvidence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	observed := s.getObservationLocked(node)
+	observed.hasExited = false
 	if observed.isDown() && bootID != observed.bootID {
 		observed.nextBootID = bootID
 	}
@@ -78,8 +90,10 @@ func (s *evidenceStore) recordAnswer(node model.NodeID, polledAt time.Time, resp
 	defer s.mutex.Unlock()
 	observed := s.getObservationLocked(node)
 	observed.polledAt, observed.fencedNodes = polledAt, response.FencedNodes
-	for _, other := range s.observations {
-		if response.HasReports && other.needsReportsOf(node) && other.exitTime.Before(polledAt) {
+	for id, other := range s.observations {
+		if other.isDown() && !slices.Contains(response.ExitedNodes, id) {
+			delete(other.evidence, node)
+		} else if response.HasReports && other.needsReportsOf(node) && other.exitTime.Before(polledAt) {
 			other.evidence[node] = response.Reports
 		}
 	}
@@ -107,6 +121,7 @@ func (s *evidenceStore) recordExit(node model.NodeID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	observed, now := s.getObservationLocked(node), time.Now()
+	observed.hasExited = true
 	if !observed.isDown() {
 		answerAge := now.Sub(observed.polledAt)
 		if answerAge > maxObservationGap {
@@ -121,6 +136,17 @@ func (s *evidenceStore) recordExit(node model.NodeID) bool {
 	}
 	observed.lastDownTime = now
 	return true
+}
+
+func (s *evidenceStore) listExitedNodes() (nodes []model.NodeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for node, observed := range s.observations {
+		if observed.hasExited {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 func (s *evidenceStore) addReceived(evidence exitEvidence) {

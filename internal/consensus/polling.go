@@ -38,6 +38,7 @@ type pollResponse struct {
 	HasReports  bool               `cbor:"3,keyasint,omitempty"`
 	Reports     map[GroupID]report `cbor:"4,keyasint,omitempty"`
 	Evidence    exitEvidence       `cbor:"5,keyasint,omitempty"` // About the caller, if it was requested.
+	ExitedNodes []model.NodeID     `cbor:"6,keyasint,omitempty"`
 }
 
 // listVoters returns the other voters of the local replicas.
@@ -81,6 +82,7 @@ func (h *Host) runPollers() {
 			if _, exists := peers[id]; !exists {
 				stop()
 				delete(pollers, id)
+				h.evidence.deleteObservation(id)
 			}
 		}
 	}
@@ -120,7 +122,7 @@ func (h *Host) handlePoll(ctx context.Context, request pollRequest) (pollRespons
 	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
 		return pollResponse{}, err
 	}
-	response := pollResponse{HasReports: request.NeedsReports}
+	response := pollResponse{HasReports: request.NeedsReports, ExitedNodes: h.evidence.listExitedNodes()}
 	if !h.isRejoining() { // Until then, the stamp may lack what an earlier boot did.
 		response.FencedNodes = h.witness.fenceSilentNodes(maps.Keys(h.listVoters()))
 	}

@@ -167,3 +167,28 @@ func TestExitEvidenceNeedsUninterruptedObservation(t *testing.T) {
 		}
 	}
 }
+
+func TestExitEvidenceNeedsAVoterThatSeesTheExit(t *testing.T) {
+	const node, voter, oldBoot, newBoot = 1, 2, 10, 11
+	for _, testCase := range []struct {
+		name        string
+		fencedNodes []model.NodeID
+		exitedNodes [][]model.NodeID // Of each answer of the voter.
+		isExpected  bool
+	}{
+		{"both see the exit", nil, [][]model.NodeID{nil, {node}, {node}}, true},
+		{"only the witness's connections are reset", nil, [][]model.NodeID{nil}, false},
+		{"the voter reaches the node again", nil, [][]model.NodeID{{node}, nil}, false},
+		{"a fenced voter reaches the node again", []model.NodeID{voter}, [][]model.NodeID{nil}, false},
+	} {
+		store := newEvidenceStore()
+		store.recordAnswer(node, time.Now(), &pollResponse{Stamp: stamp{BootID: oldBoot}, FencedNodes: testCase.fencedNodes})
+		store.recordExit(node)
+		for _, exited := range testCase.exitedNodes {
+			store.recordAnswer(voter, time.Now().Add(time.Millisecond), &pollResponse{HasReports: true, ExitedNodes: exited})
+		}
+		if _, exists := store.recordBoot(node, newBoot)[voter]; exists != testCase.isExpected {
+			t.Errorf("%s: has_evidence=%t, expected %t", testCase.name, exists, testCase.isExpected)
+		}
+	}
+}
