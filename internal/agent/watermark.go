@@ -21,12 +21,17 @@ const (
 type storeClock struct {
 	mutex                 sync.Mutex
 	storeTime, observedAt time.Time
+	latestStoreTime       time.Time // At observedAt, by the node whose clock has been furthest ahead.
 }
 
 func (c *storeClock) observeTime(storeTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !storeTime.IsZero() {
+		c.latestStoreTime = c.latestStoreTime.Add(time.Since(c.observedAt))
+		if c.observedAt.IsZero() || storeTime.After(c.latestStoreTime) {
+			c.latestStoreTime = storeTime
+		}
 		c.storeTime, c.observedAt = storeTime, time.Now()
 	}
 }
@@ -36,6 +41,19 @@ func (c *storeClock) estimateTime() (timeNanos int64, isKnown bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.storeTime.Add(time.Since(c.observedAt)).UnixNano(), !c.storeTime.IsZero()
+}
+
+// getMaxRecordTime returns the newest record time that the store accepts, or 0 if that is unknown. A node whose clock
+// is behind both this host's and an earlier answer does not lower it.
+func (c *storeClock) getMaxRecordTime() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.storeTime.IsZero() {
+		return 0
+	}
+	elapsed := time.Since(c.observedAt)
+	confirmedHostTime := min(time.Now().UnixNano(), c.latestStoreTime.Add(elapsed).UnixNano())
+	return max(c.storeTime.Add(elapsed).UnixNano(), confirmedHostTime) + int64(maxClockSkew)
 }
 
 // collectProcessTimes returns the newest record time of each service and process.

@@ -57,3 +57,26 @@ func TestOneFastClockDoesNotAdvanceTheWatermark(t *testing.T) {
 		})
 	}
 }
+
+func TestMaxRecordTime(t *testing.T) {
+	const skew = 3 * time.Hour
+	for _, testCase := range []struct {
+		name           string
+		storeOffsets   []time.Duration // From this host's clock, in the order of the answers.
+		expectedOffset time.Duration
+	}{
+		{"one node is behind", []time.Duration{0, -skew}, 0},
+		{"this host is ahead", []time.Duration{-skew, -skew}, -skew},
+		{"this host is behind", []time.Duration{skew}, skew},
+		{"one node was ahead", []time.Duration{skew, 0}, 0},
+	} {
+		var clock storeClock
+		for _, offset := range testCase.storeOffsets {
+			clock.observeTime(time.Now().Add(offset))
+		}
+		offset := (time.Until(time.Unix(0, clock.getMaxRecordTime())) - maxClockSkew).Round(time.Minute)
+		if offset != testCase.expectedOffset {
+			t.Errorf("%s: offset=%s, expected %s", testCase.name, offset, testCase.expectedOffset)
+		}
+	}
+}

@@ -108,12 +108,15 @@ func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed 
 }
 
 // getDecodeOptions takes each bound of the record times from the more permissive of this node's clock and the
-// replicated one, so that a clock jump rejects no valid record.
+// replicated ones, so that a clock jump rejects no valid record.
 func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replicatedTime int64) otlp.Options {
 	tenant, now := s.getTenant(tenantName), time.Now().UnixNano()
 	options := otlp.Options{
 		Format: format, Version: otlp.Version, ReceiveTime: now, MaxTime: max(now, replicatedTime) + int64(maxClockSkew),
 		Limits: otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
+	}
+	if epoch := s.options.Catalog.GetNewestEpoch(); epoch != nil { // replicatedTime is behind after downtime.
+		options.MaxTime = max(options.MaxTime, epoch.SealedAt+int64(maxClockSkew))
 	}
 	if tenant.Retention > 0 {
 		options.MinTime = max(min(now, replicatedTime)-int64(tenant.Retention), 0)

@@ -74,3 +74,20 @@ func TestSmallBodyReservesWhatItExpandsTo(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderWithSlowClockAcceptsCurrentRecordsAfterDowntime(t *testing.T) {
+	state, leaderTime := catalog.NewState(), time.Now().UnixNano()
+	clusterTime := leaderTime + int64(24*time.Hour)
+	for index, command := range []catalog.Command{
+		{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: leaderTime}},
+		{Seal: &catalog.SealCommand{WallTime: leaderTime}},
+		{Seal: &catalog.SealCommand{WallTime: clusterTime, Elapsed: time.Second}},
+	} {
+		state.Apply(uint64(index+1), catalog.EncodeCommand(command))
+	}
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: state})
+	options := service.getDecodeOptions("tenant", otlp.FormatOTLP, state.GetRetentionTime())
+	if expected := clusterTime + int64(maxClockSkew); options.MaxTime != expected {
+		t.Errorf("max_time=%s, expected %s", model.Time(options.MaxTime), model.Time(expected))
+	}
+}
