@@ -95,21 +95,21 @@ func (r read) check(t *testing.T, store *client.Client, newID string) {
 	}
 }
 
-// extractData returns the rows or stream sequences of a JSON response, or all of any other.
+// extractData returns the rows or streams of a JSON response, or all of any other. It omits the state of a stream,
+// which depends on the time of the seal.
 func extractData(t *testing.T, response []byte) []byte {
 	var data struct {
-		Rows    json.RawMessage `json:"rows"`
-		Streams []struct {
-			Source   string `json:"source"`
-			Signal   string `json:"signal"`
-			Sequence uint64 `json:"sequence"`
-		} `json:"streams"`
+		Rows    json.RawMessage              `json:"rows"`
+		Streams []map[string]json.RawMessage `json:"streams"`
 	}
 	if json.Unmarshal(response, &data) != nil {
 		return response
 	}
 	if len(data.Rows) == 0 && len(data.Streams) == 0 {
 		t.Errorf("response=%.300s has no rows and no streams", response)
+	}
+	for _, stream := range data.Streams {
+		delete(stream, "state")
 	}
 	encoded, err := json.Marshal(data)
 	requireSuccess(t, err)
