@@ -8,6 +8,8 @@ import (
 	"sort"
 	"strings"
 	"time"
+
+	"github.com/epochstore/epochstore/test/stocksenders"
 )
 
 type violationKind string
@@ -52,6 +54,7 @@ type report struct {
 	counts     map[string]int
 	// Staleness is the time from the oldest acknowledgement that a snapshot lacks to the snapshot's request.
 	normalStaleness, overallStaleness time.Duration
+	stockSenders                      stocksenders.Report
 }
 
 // sentBatch is a batch with the times of its generation and of its first acknowledgement (0 without one).

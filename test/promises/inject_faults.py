@@ -15,6 +15,8 @@ from pathlib import Path
 
 DEFAULT_CONFIG = "tiers: {hot: 20s, warm: 60s}\nsnapshots: {lease: 150s}\n"
 RECOVERY_TIMEOUT_SECONDS = 120
+AGENT_PORT_OFFSET = 300
+TENANT = "promises"
 
 
 def log_message(message):
@@ -67,6 +69,8 @@ class Cluster:
     def __init__(self, arguments):
         self.arguments, self.directory = arguments, Path(arguments.directory).resolve()
         self.nodes = []
+        self.agent_address = f"127.0.0.1:{arguments.base_port + AGENT_PORT_OFFSET}"
+        self.agent = None
         self.directory.mkdir()
         (self.directory / "config.yaml").write_text(arguments.config)
 
@@ -89,6 +93,13 @@ class Cluster:
         for process in processes:
             stop_process(process, 0)
         stop_process(self.dev, signal.SIGTERM)
+
+    def start_agent(self) -> None:
+        self.agent = {"log_file": self.directory / "agent.log", "argv": [
+            self.arguments.epochstore, "agent", "--data-dir", self.directory / "agent", "--tenant", f"{TENANT}-stock",
+            "--url", ",".join(node["url"] for node in self.nodes),
+            "--http-address", self.agent_address, "--grpc-address", ""]}
+        start_process(self.agent)
 
     def is_repaired(self):
         if any(fetch_body(node["url"] + "/ready") is None for node in self.nodes):
@@ -195,6 +206,9 @@ class Cluster:
                 corrupt_file(path)
         start_process(node)
 
+    def inject_agent_kill(self, _: dict) -> None:
+        self.inject_kill(self.agent)
+
     def inject_object_store_kill(self, _):
         self.inject_kill(self.object_store, 10)
 
@@ -224,9 +238,11 @@ def main():
     cluster, checker = Cluster(arguments), None
     try:
         cluster.start()
+        cluster.start_agent()
         checker = subprocess.Popen([arguments.promises, "-urls", ",".join(node["url"] for node in cluster.nodes),
                                     "-grpc-addresses", ",".join(node["grpc_address"] for node in cluster.nodes),
                                     "-records", str(arguments.records),
+                                    "-tenant", TENANT, "-agent-url", f"http://{cluster.agent_address}",
                                     "-duration", f"{arguments.seconds}s", "-history", cluster.directory / "history.jsonl"])
         deadline, pending_faults = time.monotonic() + arguments.seconds - 10, []
         time.sleep(15)
@@ -243,6 +259,8 @@ def main():
     finally:
         if checker:
             checker.kill()
+        if cluster.agent:
+            stop_process(cluster.agent)
         cluster.stop()
 
 

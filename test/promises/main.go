@@ -2,11 +2,12 @@
 //
 // It sends and reads telemetry through the public HTTP API, records every
 // request with its response, and then checks that history. It shares no code
-// with the store, its client library or its fault suite. The exit status is 1
+// with the store or its client library. The exit status is 1
 // after a violation and 2 after any other error.
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/epochstore/epochstore/test/stocksenders"
 )
 
 const maximumPrintedViolations = 8
@@ -27,6 +30,7 @@ type options struct {
 	historyPath    string
 	tenant         string
 	fleetTenant    string
+	agentURL       string
 	sourceCount    int
 	readerCount    int
 	batchInterval  time.Duration
@@ -42,6 +46,7 @@ func main() {
 	flag.StringVar(&settings.historyPath, "history", "history.jsonl", "history file")
 	flag.StringVar(&settings.tenant, "tenant", fmt.Sprintf("promises-%d", time.Now().UnixMilli()), "an unused tenant")
 	flag.StringVar(&settings.fleetTenant, "fleet-tenant", "", "a tenant that another program loads meanwhile, whose investigations are also repeated")
+	flag.StringVar(&settings.agentURL, "agent-url", "", "URL of an agent that delivers to the tenant TENANT-stock")
 	flag.IntVar(&settings.sourceCount, "sources", 24, "number of sources, each with a stream per signal")
 	flag.IntVar(&settings.readerCount, "readers", 8, "number of concurrent readers")
 	flag.DurationVar(&settings.batchInterval, "interval", 250*time.Millisecond, "mean interval between the batches of a stream")
@@ -56,7 +61,8 @@ func main() {
 		os.Exit(2)
 	}
 	printReport(result)
-	if len(result.violations) > 0 {
+	fmt.Println(result.stockSenders)
+	if len(result.violations) > 0 || len(result.stockSenders.Violations) > 0 {
 		os.Exit(1)
 	}
 }
@@ -69,6 +75,7 @@ func runCheck(settings options) (*report, error) {
 	if time.Duration(settings.maximumRecords)*time.Millisecond > settings.batchInterval*3/2 {
 		return nil, fmt.Errorf("records=%d exceeds 1.5 per millisecond of interval=%v", settings.maximumRecords, settings.batchInterval)
 	}
+	stockHistoryPath := settings.historyPath + ".stock"
 	if len(settings.urls) > 0 {
 		connections, err := createGRPCConnections(settings.grpcAddresses)
 		if err != nil {
@@ -78,8 +85,10 @@ func runCheck(settings options) (*report, error) {
 		if err != nil {
 			return nil, err
 		}
+		stockError := make(chan error)
+		go func() { stockError <- runStockSenders(settings).WriteFile(stockHistoryPath) }()
 		newWorkload(settings, history, connections).run()
-		if err := history.close(); err != nil {
+		if err := errors.Join(history.close(), <-stockError); err != nil {
 			return nil, err
 		}
 	}
@@ -87,7 +96,22 @@ func runCheck(settings options) (*report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return checkHistory(events), nil
+	stockHistory, err := stocksenders.ReadFile(stockHistoryPath)
+	if err != nil {
+		return nil, err
+	}
+	result := checkHistory(events)
+	result.stockSenders = stocksenders.Check(stockHistory)
+	return result, nil
+}
+
+func runStockSenders(settings options) *stocksenders.History {
+	ctx, cancel := context.WithTimeout(context.Background(), settings.duration)
+	defer cancel()
+	return stocksenders.Run(ctx, context.Background(), stocksenders.Options{
+		ListURLs: func() []string { return settings.urls }, Tenant: settings.tenant + "-stock",
+		AgentURL: settings.agentURL, SettleTimeout: settings.settleTimeout,
+	})
 }
 
 func printReport(result *report) {

@@ -1,0 +1,172 @@
+package stocksenders
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// ReorderBound is the documented time for which a sender's later batches can be ahead of an earlier one.
+const ReorderBound = 50 * time.Second
+
+// ViolationKind names a broken promise.
+type ViolationKind string
+
+// The kinds of violation.
+const (
+	FalseCompleteness ViolationKind = "false_completeness"
+	LostBatch         ViolationKind = "lost_batch"
+	DuplicateRecords  ViolationKind = "duplicate_records"
+	PartialBatch      ViolationKind = "partial_batch"
+	RegressedSnapshot ViolationKind = "regressed_snapshot"
+	FailedRequest     ViolationKind = "failed_request"
+)
+
+// Keys of Report.Counts.
+const (
+	CompleteCountPrefix = "complete windows from api="
+	BeyondBoundCount    = "complete windows that gained a record beyond the bound"
+)
+
+// Report is the result of Check.
+type Report struct {
+	Violations map[ViolationKind][]string
+	Counts     map[string]int
+}
+
+func (r Report) String() string {
+	const maxPrintedViolations = 8 // Of each kind.
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
+		fmt.Fprintf(&text, "stock senders: %-60s %d\n", name, r.Counts[name])
+	}
+	violationCount := 0
+	for kind, messages := range r.Violations {
+		violationCount += len(messages)
+		for chunk := range slices.Chunk(messages, len(messages)/maxPrintedViolations+1) {
+			fmt.Fprintf(&text, "VIOLATION %s: %s\n", kind, chunk[0])
+		}
+	}
+	return fmt.Sprintf("%sstock senders: violations: %d", &text, violationCount)
+}
+
+func (r Report) addViolation(kind ViolationKind, format string, arguments ...any) {
+	r.Violations[kind] = append(r.Violations[kind], fmt.Sprintf(format, arguments...))
+}
+
+// Check compares each observation of history with what was sent.
+func Check(history *History) Report {
+	report := Report{Violations: map[ViolationKind][]string{}, Counts: map[string]int{}}
+	for _, failure := range history.Failures {
+		report.addViolation(FailedRequest, "%s", failure)
+	}
+	observations := slices.SortedStableFunc(slices.Values(history.Observations), func(a, b Observation) int {
+		return cmp.Compare(a.Epoch, b.Epoch)
+	})
+	report.Counts["snapshots"] = len(observations) / len(signals)
+	for _, stream := range history.Streams {
+		report.Counts["batches"] += len(stream.Batches)
+		checker, hasFinal := streamChecker{report, history, stream, make([]bool, len(stream.Batches))}, false
+		for _, observation := range observations {
+			if observation.Signal == stream.Signal {
+				checker.checkBatches(observation)
+				checker.checkClaims(observation)
+				hasFinal = hasFinal || observation.IsFinal
+			}
+		}
+		if !hasFinal {
+			report.addViolation(FailedRequest, "signal=%s has no final snapshot", stream.Signal)
+		}
+	}
+	return report
+}
+
+type streamChecker struct {
+	Report
+	history    *History
+	stream     *Stream
+	wasVisible []bool // By batch index, in any earlier epoch.
+}
+
+func (o Observation) getRecordCount(instance Instance, batchIndex int) int {
+	if counts := o.RecordCounts[instance.Host]; batchIndex < len(counts) {
+		return counts[batchIndex]
+	}
+	return 0
+}
+
+func (c streamChecker) describeBatch(observation Observation, batchIndex int) string {
+	return fmt.Sprintf("sender=%s signal=%s batch_index=%d acknowledged_at=%.1fs snapshot=%s epoch=%d pinned_at=%.1fs",
+		c.stream.Sender, c.stream.Signal, batchIndex,
+		c.stream.Batches[batchIndex].AcknowledgedAt.Sub(c.history.Start).Seconds(),
+		observation.Snapshot, observation.Epoch, observation.Time.Sub(c.history.Start).Seconds())
+}
+
+func (c streamChecker) checkBatches(observation Observation) {
+	counts := make([]int, len(c.stream.Instances))
+	for batchIndex, batch := range c.stream.Batches {
+		for index, instance := range c.stream.Instances {
+			counts[index] = observation.getRecordCount(instance, batchIndex)
+		}
+		var kind ViolationKind
+		isVisible := slices.Max(counts) > 0
+		switch {
+		case slices.Max(counts) > recordsPerBatch:
+			kind = DuplicateRecords
+		case isVisible && slices.Min(counts) < recordsPerBatch:
+			kind = PartialBatch
+		case !isVisible && observation.IsFinal && !batch.AcknowledgedAt.IsZero():
+			kind = LostBatch
+		case !isVisible && c.wasVisible[batchIndex]:
+			kind = RegressedSnapshot
+		}
+		if kind != "" {
+			c.addViolation(kind, "record_counts=%v for %s", counts, c.describeBatch(observation, batchIndex))
+		}
+		c.wasVisible[batchIndex] = c.wasVisible[batchIndex] || isVisible
+	}
+}
+
+func (c streamChecker) checkClaims(observation Observation) {
+	for _, instance := range c.stream.Instances {
+		if len(observation.RecordCounts[instance.Host]) == 0 { // The store cannot know an origin before its first record.
+			continue
+		}
+		for _, claim := range observation.Claims {
+			if claim.Service == instance.Service && cmp.Or(claim.Host, instance.Host) == instance.Host {
+				c.checkClaim(observation, instance, claim)
+			}
+		}
+	}
+}
+
+// checkClaim reports the first batch that the claimed window gained later, within ReorderBound.
+func (c streamChecker) checkClaim(observation Observation, instance Instance, claim Claim) {
+	hasBatch, isBeyondBound := false, false
+	for batchIndex, batch := range c.stream.Batches {
+		if !claim.Start.Before(claim.End) || !c.history.getRecordTime(instance, batchIndex, 0).Before(claim.End) ||
+			c.history.getRecordTime(instance, batchIndex, recordsPerBatch-1).Before(claim.Start) {
+			continue
+		}
+		hasBatch = true
+		if observation.getRecordCount(instance, batchIndex) > 0 {
+			continue
+		}
+		if batch.AcknowledgedAt.Sub(batch.GeneratedAt) > ReorderBound {
+			isBeyondBound = true
+			continue
+		}
+		c.addViolation(FalseCompleteness, "api=%s calls host=%s complete through %.1fs without %s", claim.API,
+			instance.Host, claim.End.Sub(c.history.Start).Seconds(), c.describeBatch(observation, batchIndex))
+		break
+	}
+	if hasBatch {
+		c.Counts[CompleteCountPrefix+claim.API]++
+	}
+	if isBeyondBound {
+		c.Counts[BeyondBoundCount]++
+	}
+}

@@ -1,0 +1,68 @@
+package stocksenders
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+// buildHistory returns three batches of two hosts. The first snapshot lacks batch 1, and is complete up to it.
+func buildHistory() *History {
+	start := time.Unix(1_800_000_000, 0)
+	stream := &Stream{Signal: "logs", Instances: []Instance{{"orders", "a", 0}, {"orders", "b", time.Minute}}}
+	for range 3 {
+		stream.Batches = append(stream.Batches, &Batch{start, start.Add(ReorderBound)})
+	}
+	return &History{Start: start, Streams: []*Stream{stream}, Observations: []Observation{
+		{
+			Signal: "logs", Epoch: 1, RecordCounts: map[string][]int{"a": {5, 0, 5}, "b": {5, 0, 5}},
+			Claims: []Claim{{Service: "orders", Host: "a", End: start.Add(time.Second)}},
+		},
+		{Signal: "logs", Epoch: 3, RecordCounts: map[string][]int{"a": {5, 5, 5}, "b": {5, 5, 5}}, IsFinal: true},
+	}}
+}
+
+func TestCheck(t *testing.T) {
+	testCases := []struct {
+		name     string
+		modify   func(history *History, first, final *Observation)
+		expected []ViolationKind
+	}{
+		{"valid history", func(*History, *Observation, *Observation) {}, nil},
+		{"window spans an overtaken batch", func(history *History, first, _ *Observation) {
+			first.Claims[0].End = history.Start.Add(1001 * time.Millisecond)
+		}, []ViolationKind{FalseCompleteness}},
+		{"current host covers for a late one", func(_ *History, first, _ *Observation) {
+			first.Claims[0].Host = ""
+		}, []ViolationKind{FalseCompleteness}},
+		{"batch arrives beyond the bound", func(history *History, first, _ *Observation) {
+			first.Claims[0].Host = ""
+			history.Streams[0].Batches[1].AcknowledgedAt = history.Start.Add(ReorderBound + 1)
+		}, nil},
+		{"final snapshot lacks a batch", func(_ *History, first, final *Observation) {
+			final.RecordCounts = first.RecordCounts
+		}, []ViolationKind{LostBatch}},
+		{"retry is stored again", func(_ *History, _, final *Observation) {
+			final.RecordCounts["a"][1] = 10
+		}, []ViolationKind{DuplicateRecords}},
+		{"batch lacks one host", func(_ *History, first, _ *Observation) {
+			first.RecordCounts["a"][1] = 5
+		}, []ViolationKind{PartialBatch}},
+		{"later epoch lacks a batch", func(_ *History, first, _ *Observation) {
+			first.Epoch = 4
+		}, []ViolationKind{RegressedSnapshot}},
+		{"no final snapshot", func(_ *History, _, final *Observation) {
+			final.IsFinal = false
+		}, []ViolationKind{FailedRequest}},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			history := buildHistory()
+			testCase.modify(history, &history.Observations[0], &history.Observations[1])
+			if report := Check(history); !slices.Equal(slices.Sorted(maps.Keys(report.Violations)), testCase.expected) {
+				t.Errorf("expected violations=%v, got report:\n%v", testCase.expected, report)
+			}
+		})
+	}
+}

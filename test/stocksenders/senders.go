@@ -1,0 +1,119 @@
+package stocksenders
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// The defaults of the Collector's retry_on_failure.
+	collectorFirstBackoff = 5 * time.Second
+	collectorMaxBackoff   = 30 * time.Second
+	// maxHoldTime is the longest time for which a batch is held back while later ones are sent.
+	maxHoldTime = 40 * time.Second
+	// One batch in holdRatio is held back, and one in resendRatio is sent again after its acknowledgement.
+	holdRatio, resendRatio = 15, 8
+	pipelineLag            = 40 * time.Second
+)
+
+// sender has no sequence numbers, batch IDs or watermarks.
+type sender struct {
+	name      string
+	instances []Instance // No other sender has their hosts.
+	// isNamed sets X-Source-Id, and makes the batches so large that the store spreads them over its shards.
+	isNamed         bool
+	usesRemoteWrite bool
+	usesAgent       bool // It then sends in order, as an SDK does.
+}
+
+var senders = []sender{
+	{name: "gateway", instances: []Instance{
+		{"orders", "orders-1", 0}, {"orders", "orders-2", 0}, {"refunds", "refunds-1", pipelineLag},
+	}},
+	{name: "named-gateway", isNamed: true, instances: []Instance{
+		{"cards", "cards-1", 0}, {"cards", "cards-2", 0}, {"refunds", "refunds-2", 0},
+	}},
+	{name: "host-collector", instances: []Instance{{"wallet", "wallet-1", 0}}},
+	{name: "fast-clock", instances: []Instance{{"wallet", "wallet-2", -10 * time.Minute}}},
+	{name: "prometheus", usesRemoteWrite: true, instances: []Instance{
+		{"database", "database-1", 0}, {"queue", "queue-1", 0},
+	}},
+	{name: "late-prometheus", usesRemoteWrite: true, instances: []Instance{
+		{"database", "database-2", pipelineLag}, {"database", "database-3", pipelineLag},
+	}},
+	{name: "application", usesAgent: true, instances: []Instance{{"payouts", "payouts-1", 0}}},
+	{name: "late-application", usesAgent: true, instances: []Instance{{"reports", "reports-1", pipelineLag}}},
+}
+
+func (s sender) listSignals() []string {
+	if s.usesRemoteWrite {
+		return []string{"metrics"}
+	}
+	return signals
+}
+
+func (w *workload) buildWrite(source sender, stream *Stream, batchIndex int) (sent request, err error) {
+	sent = request{
+		method: http.MethodPost, path: "/v1/" + stream.Signal,
+		header: map[string]string{"Content-Type": "application/x-protobuf"},
+	}
+	content := payload{history: &w.history, instances: stream.Instances, batchIndex: batchIndex}
+	switch {
+	case source.usesRemoteWrite:
+		sent.path, sent.header["Content-Encoding"] = "/prometheus/api/v1/write", "snappy"
+		sent.body, err = content.encodeRemoteWrite()
+		return sent, err
+	case source.usesAgent:
+		sent.url = w.AgentURL
+	case source.isNamed:
+		sent.header["X-Source-Id"], content.paddingBytes = source.name, 16<<10
+		fallthrough
+	default:
+		sent.backoff = collectorFirstBackoff
+	}
+	sent.body, err = content.encodeOTLP(stream.Signal)
+	return sent, err
+}
+
+// runStream generates a batch each second until the load ends, and returns when all are delivered.
+func (w *workload) runStream(ctx context.Context, source sender, stream *Stream) {
+	var deliveries sync.WaitGroup
+	defer deliveries.Wait()
+	for index := 0; ; index++ {
+		batch := &Batch{GeneratedAt: w.history.Start.Add(time.Duration(index+1) * time.Second)}
+		if !sleep(w.loadContext, time.Until(batch.GeneratedAt)) {
+			return
+		}
+		stream.Batches = append(stream.Batches, batch)
+		sendBatch := func(isHeld bool) bool {
+			if isHeld {
+				sleep(w.loadContext, rand.N(maxHoldTime))
+			}
+			sent, err := w.buildWrite(source, stream, index)
+			if err == nil {
+				_, err = w.send(ctx, sent)
+			}
+			if err != nil {
+				w.addFailure(fmt.Errorf("sender=%s batch_index=%d: %w", source.name, index, err))
+			}
+			return err == nil
+		}
+		deliverBatch := func() {
+			if sendBatch(!source.usesAgent && rand.IntN(holdRatio) == 0) {
+				batch.AcknowledgedAt = time.Now()
+			}
+			if rand.IntN(resendRatio) == 0 {
+				deliveries.Go(func() { sendBatch(true) })
+			}
+		}
+		if source.usesAgent {
+			deliverBatch()
+		} else {
+			deliveries.Go(deliverBatch)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+// Package stocksenders sends telemetry as Collectors, Prometheus and an agent's applications do, and checks that each
+// record is stored once and that no window is called complete while it lacks one. It uses only the public HTTP API.
+package stocksenders
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	attemptTimeout = 5 * time.Second
+	retryInterval  = 200 * time.Millisecond
+)
+
+var signals = []string{"logs", "traces", "metrics"}
+
+// Options configures Run.
+type Options struct {
+	ListURLs func() []string // Returns the current nodes.
+	Tenant   string          // Must have no other data.
+	AgentURL string          // Of an agent that delivers to Tenant. Optional.
+	// SettleTimeout is the time after the load within which the last writes and reads must succeed.
+	SettleTimeout time.Duration
+}
+
+type workload struct {
+	Options
+	client      http.Client
+	loadContext context.Context // Ends with the load. Requests outlast it.
+
+	mutex   sync.Mutex // Guards history.Failures.
+	history History
+}
+
+// Run sends and reads until ctx ends. It then delivers the pending batches and reads a final snapshot, unless
+// requestContext has ended too.
+func Run(ctx, requestContext context.Context, options Options) *History {
+	w := &workload{
+		Options: options, loadContext: ctx, history: History{Start: time.Now().Truncate(time.Second)},
+		client: http.Client{Timeout: attemptTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 32}},
+	}
+	defer w.client.CloseIdleConnections()
+	requestContext, cancel := context.WithCancel(requestContext)
+	defer cancel()
+	context.AfterFunc(ctx, func() { time.AfterFunc(options.SettleTimeout, cancel) })
+	var tasks sync.WaitGroup
+	for _, source := range senders {
+		if source.usesAgent && options.AgentURL == "" {
+			continue
+		}
+		for _, signal := range source.listSignals() {
+			stream := &Stream{Sender: source.name, Signal: signal, Instances: source.instances}
+			w.history.Streams = append(w.history.Streams, stream)
+			tasks.Go(func() { w.runStream(requestContext, source, stream) })
+		}
+	}
+	for sleep(ctx, rand.N(2*observationInterval)) {
+		w.addObservations(w.observeSnapshot(requestContext))
+	}
+	tasks.Wait()
+	w.observeFinalSnapshot(requestContext)
+	return &w.history
+}
+
+func (w *workload) addFailure(err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.history.Failures = append(w.history.Failures, err.Error())
+}
+
+type request struct {
+	method, path string
+	url          string // Empty selects a random node for each attempt.
+	header       map[string]string
+	body         []byte
+	// backoff is the first pause after a failure, as the Collector's initial_interval. Zero selects retryInterval.
+	backoff time.Duration
+}
+
+// send repeats a request until it succeeds, gets a permanent error, or ctx ends.
+func (w *workload) send(ctx context.Context, sent request) ([]byte, error) {
+	for backoff := sent.backoff; ; backoff = min(backoff*3/2, collectorMaxBackoff) {
+		status, body, err := w.sendOnce(ctx, sent)
+		if err == nil && status < http.StatusMultipleChoices {
+			return body, nil
+		}
+		isRetryable := err != nil || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
+		if !isRetryable || !sleep(ctx, retryInterval) {
+			return nil, fmt.Errorf("%s %s: status=%d body=%.400q error=%v", sent.method, sent.path, status, body, err)
+		}
+		sleep(w.loadContext, backoff/2+rand.N(backoff+1))
+	}
+}
+
+func (w *workload) sendOnce(ctx context.Context, sent request) (status int, body []byte, err error) {
+	if sent.url == "" {
+		sent.url = pickRandom(w.ListURLs())
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, sent.method, sent.url+sent.path, bytes.NewReader(sent.body))
+	if err != nil {
+		return 0, nil, err
+	}
+	httpRequest.Header.Set("X-Scope-OrgID", w.Tenant)
+	for name, value := range sent.header {
+		httpRequest.Header.Set(name, value)
+	}
+	response, err := w.client.Do(httpRequest)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	return response.StatusCode, body, err
+}
+
+func pickRandom[Element any](elements []Element) Element { return elements[rand.IntN(len(elements))] }
+
+// sleep reports whether ctx is still active after duration.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	<-timer.Done()
+	return ctx.Err() == nil
+}
