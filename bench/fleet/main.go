@@ -22,6 +22,7 @@ import (
 type options struct {
 	outputDirectory string
 	replayDirectory string
+	buildDirectory  string
 	executable      string
 	scenarioPattern string
 	warmupDuration  time.Duration
@@ -32,6 +33,7 @@ func main() {
 	var o options
 	pflag.StringVar(&o.outputDirectory, "output", "", "new directory for recordings and results (default: temporary)")
 	pflag.StringVar(&o.replayDirectory, "replay", "", "rescore the recordings in an earlier run's output directory")
+	pflag.StringVar(&o.buildDirectory, "build", "", "keep the built programs in this directory; if it exists, reuse it")
 	pflag.StringVar(&o.executable, "executable", "", "epochstore binary to score (default: build this checkout)")
 	pflag.StringVar(&o.scenarioPattern, "scenarios", "", "regular expression that selects scenarios by name")
 	pflag.DurationVar(&o.warmupDuration, "warmup", 6*time.Minute, "healthy traffic before each scenario")
@@ -56,9 +58,11 @@ func runBenchmark(o options) error {
 	log.Printf("recordings, results and logs are in %s", o.outputDirectory)
 	runScenarios := replayScenarios
 	if o.replayDirectory == "" {
-		buildDirectory := filepath.Join(o.outputDirectory, "build")
-		defer os.RemoveAll(buildDirectory)
-		paths, err := preparePrograms(ctx, buildDirectory)
+		if o.buildDirectory == "" {
+			o.buildDirectory = filepath.Join(o.outputDirectory, "build")
+			defer os.RemoveAll(o.buildDirectory)
+		}
+		paths, err := preparePrograms(ctx, o.buildDirectory)
 		if err != nil {
 			return err
 		}

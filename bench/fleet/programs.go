@@ -50,14 +50,22 @@ func findPrograms() (programPaths, error) {
 	return paths, nil
 }
 
-// preparePrograms finds the installed programs, and builds the Collector and the services in buildDirectory.
+// preparePrograms finds the installed programs, and builds the Collector and the services in buildDirectory
+// unless that exists.
 func preparePrograms(ctx context.Context, buildDirectory string) (programPaths, error) {
 	paths, err := findPrograms()
 	if err != nil {
 		return nil, err
 	}
+	buildDirectory, err = filepath.Abs(buildDirectory)
+	if err != nil {
+		return nil, err
+	}
 	for _, name := range []string{"collector", "goservices", "nodeservices"} {
 		paths[name] = filepath.Join(buildDirectory, name)
+	}
+	if _, err := os.Stat(buildDirectory); err == nil {
+		return paths, nil
 	}
 	if err := os.CopyFS(paths["nodeservices"], os.DirFS("bench/fleet/nodeservices")); err != nil {
 		return nil, fmt.Errorf("copy nodeservices (the working directory must be the repository root): %w", err)
