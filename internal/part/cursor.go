@@ -121,6 +121,8 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 		}
 		*column = block.Column{Name: columnBodyReference, Type: block.Int, Rows: column.Rows, Ints: references}
 		c.block.SortColumns()
+	} else {
+		c.bodies = nil // Only other rows of the block have bodies, and bodiesID is still that of the previous block.
 	}
 	return checkKeyColumns(c.block, model.CodeCorrupt)
 }

@@ -2,6 +2,7 @@ package part
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -164,4 +165,19 @@ func TestMergeKeepsAndDropsCommitEpochs(t *testing.T) {
 		merged = mergeFiles(t, MergeOptions{}, merged...)
 		checkEqual(t, "rows without epochs", formatRowSet(withoutEpochs), formatRowSet(readBlocks(t, merged...)))
 	})
+}
+
+func TestMergeKeepsPendingBodiesWhenTheNextRowsHaveNone(t *testing.T) {
+	rows := []blocktest.Row{
+		{"service": "b", "time": 1, "body": map[string]any{"event": "structured"}},
+		{"service": "b", "time": 101, "body": "text in the second partition"},
+	}
+	for number := range minBlockRows[model.Logs] {
+		rows = append(rows, blocktest.Row{"service": "a", "time": 1 + number%2*100, "body": fmt.Sprint("line ", number)})
+	}
+	source := blocktest.Build("tenant", model.Logs, rows...)
+	outputs := mergeFiles(t, MergeOptions{GetPartition: func(timeNanos int64) model.TimeRange {
+		return model.TimeRange{Start: timeNanos, End: timeNanos + 100}
+	}}, encodeBlocks(t, source))
+	checkEqual(t, "rows", formatRowSet([]*block.Block{source}), formatRowSet(readBlocks(t, outputs...)))
 }
