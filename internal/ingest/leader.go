@@ -92,7 +92,7 @@ func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed 
 			model.Time(routed.Metadata.Watermark), maxClockSkew, model.Time(payload.Options.ReceiveTime))
 	}
 	payload.Options.Reserve = ticket.Reserve
-	err = s.decompress(ctx, ticket, routed, func(decompressed []byte) error {
+	err = s.decompress(ctx, ticket, routed, nil, func(decompressed []byte) error {
 		if err := s.rates.consume(stream.Tenant, stream.Signal, cmp.Or(routed.JSONBytes, int64(len(decompressed)))); err != nil {
 			return err
 		}
@@ -125,15 +125,22 @@ func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replic
 }
 
 // decompress reserves the memory for decoding the batch, waits for a processor, and calls visit with the payload.
-func (s *Service) decompress(ctx context.Context, ticket *admission.Request, batch *routedBatch, visit func(decompressed []byte) error) error {
+// isSufficient is the optional otlp.Decompressor.IsSufficient.
+func (s *Service) decompress(
+	ctx context.Context, ticket *admission.Request, batch *routedBatch,
+	isSufficient func(prefix []byte) bool, visit func(decompressed []byte) error,
+) error {
 	const copyCount = 2 // The payload, and its rows or its conversion from JSON.
 	estimatedBytes := int64(otlp.EstimateDecompressedSize(batch.Encoding, batch.Body))
 	if err := ticket.Reserve(copyCount * estimatedBytes); err != nil {
 		return err
 	}
 	payload := shard.Payload{Body: batch.Body, Encoding: batch.Encoding}
+	decompressor := otlp.Decompressor{
+		LimitBytes: otlp.MaxPayloadBytes, Reserve: ticket.Reserve, IsSufficient: isSufficient,
+	}
 	return admission.Run(ctx, func(context.Context) error {
-		return payload.Decompress(ticket.Reserve, func(decompressed []byte) error {
+		return payload.Decompress(decompressor, func(decompressed []byte) error {
 			if err := ticket.Reserve(copyCount * max(int64(len(decompressed))-estimatedBytes, 0)); err != nil {
 				return err
 			}

@@ -88,15 +88,7 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 	if !needsPayload && batch.isUnordered() && batch.Encoding == otlp.EncodingGzip {
 		batch.inspectGzip(shardCount)
 	} else if needsPayload || (batch.isUnordered() && batch.Encoding != otlp.EncodingIdentity) {
-		ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, request.Tenant, request.Signal)
-		defer ticket.Finish()
-		err := s.decompress(
-			ctx,
-			ticket,
-			batch,
-			func(payload []byte) error { return batch.inspect(payload, request.IsJSON, shardCount) },
-		)
-		if err != nil {
+		if err := s.inspectPayload(ctx, batch, request.IsJSON, shardCount); err != nil {
 			return nil, err
 		}
 	}
@@ -147,6 +139,21 @@ func (b *routedBatch) isCompressible() bool {
 	return b.Encoding == otlp.EncodingIdentity && len(b.Body) >= minCompressedBytes
 }
 
+// inspectPayload calls inspect. It decompresses a batch that mixes hosts only until that is evident.
+func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, isJSON bool, shardCount int) error {
+	stream := &batch.Metadata.Stream
+	ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, stream.Tenant, stream.Signal)
+	defer ticket.Finish()
+	var scanner otlp.SourceScanner
+	isSufficient := func(prefix []byte) bool {
+		return stream.Source == "" && !isJSON && batch.Format == otlp.FormatOTLP &&
+			len(prefix) >= minSpreadBytes && scanner.LacksSource(prefix)
+	}
+	return s.decompress(ctx, ticket, batch, isSufficient, func(payload []byte) error {
+		return batch.inspect(payload, isJSON, shardCount)
+	})
+}
+
 // inspect converts a JSON payload, compresses a plain one, and derives a missing source.
 func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err error) {
 	stream := &b.Metadata.Stream
@@ -172,6 +179,9 @@ func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err 
 	case b.Metadata.Sequence != 0:
 		stream.Source = unnamedSource
 	default:
+		if b.Format == otlp.FormatOTLP {
+			payload = payload[:min(len(payload), minSpreadBytes)]
+		}
 		stream.Source, b.Metadata.IsShared = shard.SelectSharedSource(b.hashID(payload), shardCount), true
 	}
 	return nil

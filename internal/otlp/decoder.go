@@ -373,24 +373,3 @@ func (d *decoder) parseValue(encoded []byte, destination *scalar) {
 	value := block.ParseAnyValue(encoded)
 	*destination = scalar{valueType: value.Type, bits: value.Int, bytes: value.Bytes}
 }
-
-// DeriveSource returns the host or instance that all resources of payload share, or "" if they differ or have none.
-// It does not read the records. A remote write sender relays many hosts, so it has no derived source.
-func DeriveSource(format Format, payload []byte) string {
-	if format != FormatOTLP {
-		return ""
-	}
-	var source []byte
-	for request := wire.NewMessage(payload); request.Next(); {
-		if request.Tag != tagGroup {
-			continue
-		}
-		resource, _, _ := parseGroupHeader(request.Bytes())
-		host := block.ParseIdentity(resource).Host
-		if len(host) == 0 || (source != nil && string(source) != string(host)) {
-			return ""
-		}
-		source = host
-	}
-	return string(source)
-}

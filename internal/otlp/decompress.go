@@ -60,6 +60,8 @@ type Decompressor struct {
 	LimitBytes int
 	// Reserve, if set, is called before each allocation beyond EstimateDecompressedSize. It returns a *model.Error.
 	Reserve func(sizeBytes int64) error
+	// IsSufficient, if set, can be called with growing prefixes of the result. The first that it accepts is returned.
+	IsSufficient func(prefix []byte) bool
 }
 
 func (d Decompressor) reserve(sizeBytes int) error {
@@ -173,7 +175,7 @@ func (d Decompressor) readLimited(buffer []byte, reader io.Reader) ([]byte, erro
 		}
 		count, err := reader.Read(buffer[len(buffer):min(cap(buffer), d.LimitBytes+1)])
 		buffer = buffer[:len(buffer)+count]
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) || (err == nil && d.IsSufficient != nil && d.IsSufficient(buffer)) {
 			return buffer, nil
 		} else if err != nil {
 			return nil, err

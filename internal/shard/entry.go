@@ -53,11 +53,9 @@ var (
 )
 
 // Decompress calls visit with the decompressed body, which is valid only during the call.
-// reserve is the optional otlp.Decompressor.Reserve.
-func (p *Payload) Decompress(reserve func(sizeBytes int64) error, visit func(decompressed []byte) error) error {
+func (p *Payload) Decompress(decompressor otlp.Decompressor, visit func(decompressed []byte) error) error {
 	buffer := decompressionBuffers.Get().(*[]byte)
 	defer decompressionBuffers.Put(buffer)
-	decompressor := otlp.Decompressor{LimitBytes: otlp.MaxPayloadBytes, Reserve: reserve}
 	decompressed, err := decompressor.Decompress(*buffer, p.Encoding, p.Body)
 	if err != nil {
 		return err
@@ -69,7 +67,7 @@ func (p *Payload) Decompress(reserve func(sizeBytes int64) error, visit func(dec
 }
 
 func (p *Payload) decode() (batch *otlp.Batch, err error) {
-	err = p.Decompress(nil, func(decompressed []byte) error {
+	err = p.Decompress(otlp.Decompressor{LimitBytes: otlp.MaxPayloadBytes}, func(decompressed []byte) error {
 		batch, err = otlp.Decode(decompressed, p.Options)
 		return err
 	})

@@ -1,0 +1,63 @@
+package ingest
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"strings"
+	"testing"
+
+	"go.opentelemetry.io/collector/pdata/plog"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+func TestAnonymousBatchHasOneSourceInEveryEncoding(t *testing.T) {
+	const shardCount, resourceCount = 96, 40
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState()})
+	deriveSource := func(encoding otlp.Encoding, body []byte) string {
+		batch := &routedBatch{Metadata: shard.Metadata{Stream: model.StreamKey{Signal: model.Logs}}}
+		batch.Encoding, batch.Body = encoding, body
+		if err := service.inspectPayload(t.Context(), batch, false, shardCount); err != nil {
+			t.Fatal(err)
+		}
+		return batch.Metadata.Stream.Source
+	}
+	sources := map[string]bool{}
+	for otherHostIndex := range resourceCount + 1 {
+		logs := plog.NewLogs()
+		for index := range resourceCount {
+			group := logs.ResourceLogs().AppendEmpty()
+			group.Resource().Attributes().PutStr("host.name", fmt.Sprint("host-", index == otherHostIndex))
+			record := group.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
+			record.Body().SetStr(strings.Repeat("x", 10000+otherHostIndex))
+		}
+		payload, err := new(plog.ProtoMarshaler).MarshalLogs(logs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var compressed bytes.Buffer
+		writer := gzip.NewWriter(&compressed)
+		_, _ = writer.Write(payload) // A bytes.Buffer returns no error.
+		_ = writer.Close()
+		body := compressed.Bytes()
+		if otherHostIndex < resourceCount/2 {
+			body[len(body)-8]++ // Routing must stop before the checksum.
+		}
+		expected := deriveSource(otlp.EncodingIdentity, payload)
+		if actual := deriveSource(otlp.EncodingGzip, body); actual != expected {
+			t.Errorf("other_host_index=%d: source=%q with gzip, expected %q", otherHostIndex, actual, expected)
+		}
+		if isMixed := otherHostIndex < resourceCount; shard.IsSharedSource(expected) != isMixed {
+			t.Errorf("other_host_index=%d: source=%q, expected is_shared=%t", otherHostIndex, expected, isMixed)
+		}
+		sources[expected] = true
+	}
+	if len(sources) < resourceCount/2 {
+		t.Errorf("source_count=%d, expected at least %d", len(sources), resourceCount/2)
+	}
+}
