@@ -134,6 +134,7 @@ func (a *analysis) detectSymptoms(ctx context.Context) (ended []*detect.Symptom,
 			return nil, err
 		}
 	}
+	a.scope.RemoveChanceSymptoms()
 	if a.request.Current == nil {
 		ended = a.removeEndedSymptoms()
 	}

@@ -17,12 +17,11 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
-	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 const (
-	// traceSampleSize and contrastSampleSize are about the spans of each window that locate and attribute one fault.
+	// traceSampleSize and contrastSampleSize limit the spans of each window that locate and attribute one fault.
 	traceSampleSize    = 20_000
 	contrastSampleSize = 6_000
 	// maxTraceCount is the number of traces that are fetched by ID.
@@ -88,68 +87,6 @@ func (a *analysis) readSample(
 	return sample, err
 }
 
-// hasUnknownCallees reports whether the peer attributes of a service with traces may omit a service that it calls.
-func (a *analysis) hasUnknownCallees(name string) bool {
-	service := a.scope.Services[name]
-	if service == nil || service.Rates[model.Traces] == 0 {
-		return false
-	}
-	return len(service.Peers) == 0 && (service.HasCalls || name == a.scope.Root || service.Score >= 1) || service.HasUnnamedCalls ||
-		service.Score >= 1 && slices.ContainsFunc(service.Peers, func(peer summary.Peer) bool {
-			return peer.Kind == semconv.PeerAddress && a.scope.Services[a.scope.ResolvePeer(peer)] == nil
-		}) || !a.hasNamedCalls()
-}
-
-// hasNamedCalls reports whether any peer attribute in scope names a service with traces.
-func (a *analysis) hasNamedCalls() bool {
-	for _, service := range a.scope.Services {
-		for _, peer := range service.Peers {
-			if a.scope.SumRates(model.Traces, a.scope.ResolvePeer(peer)) > 0 {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// discoverCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
-func (a *analysis) discoverCalls(ctx context.Context) error {
-	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
-		return a.isFleetWide && len(a.scope.Services[name].Symptoms) == 0 || !a.hasUnknownCallees(name)
-	})
-	if len(names) == 0 {
-		return nil
-	}
-	// A failing service can stop calling its callees, so traces from before the symptoms count too.
-	timeline := a.scope.Timeline
-	reference := &detect.Symptom{Shift: changepoint.Shift{
-		Cells: timeline.GetCurrent(), BaselineCells: changepoint.Interval{End: timeline.CurrentStart},
-	}}
-	if symptoms := a.scope.ListSymptoms(); len(symptoms) > 0 {
-		reference = symptoms[0]
-	}
-	const spanCount = 20 * maxTraceCount
-	windows := a.scope.SelectWindows(reference, a.scope.SumRates(model.Traces, names...), spanCount)
-	own, err := a.readSample(ctx, names, windows, spanCount)
-	if err != nil {
-		return err
-	}
-	for _, spans := range [...][]*callgraph.Span{own.Baseline, own.Current} {
-		traceIDs, times := callgraph.SelectTraces(spans, maxTraceCount)
-		blocks, err := a.scanSpans(ctx, times, []query.Filter{filterIn("trace_id", traceIDs)})
-		if err != nil {
-			return err
-		}
-		a.scope.Graph.AddSample(callgraph.NewSample(windows, nil, blocks))
-	}
-	if a.isFleetWide {
-		return nil
-	}
-	return a.screenDownstream(ctx, slices.DeleteFunc(a.scope.Graph.ListDownstream(a.scope.Root), func(name string) bool {
-		return a.scope.Services[name] != nil
-	}))
-}
-
 // measureQueueDelays joins sampled consumer spans with their producers, because no rollup has the time between them.
 func (a *analysis) measureQueueDelays(ctx context.Context) error {
 	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool { return !a.scope.Services[name].IsConsumer })
@@ -212,7 +149,7 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error)
 	groups = groups[:min(len(groups), maxSampleCount)]
 	samples, trails := make([]*callgraph.Sample, len(groups)), make([][]*localize.Trail, len(groups))
 	err := admission.ForEach(ctx, len(groups), readConcurrency, func(ctx context.Context, index int) (err error) {
-		samples[index], err = a.readSample(ctx, groups[index].Services, groups[index].Windows, traceSampleSize)
+		samples[index], err = a.readSample(ctx, groups[index].Services, groups[index].Windows, groups[index].SpanCount)
 		if err != nil {
 			return err
 		}
@@ -241,7 +178,9 @@ func (a *analysis) contrastRecords(ctx context.Context, candidate *localize.Cand
 	}
 	services := candidate.Trails[0].ListServices()
 	rate, filters := a.scope.SumRates(model.Traces, services...), []query.Filter{filterIn("service", services)}
-	windows, seconds := a.scope.SelectWindows(symptom, rate, contrastSampleSize), contrastSampleSize/rate
+	const neededBadCount, minSpanCount = 80, 1000
+	spanCount := min(max(minSpanCount, rate*neededBadCount/symptom.BadRate), contrastSampleSize)
+	windows, seconds := a.scope.SelectWindows(symptom, rate, spanCount), spanCount/rate
 	blocks, err := a.sampleSpans(ctx, filters, windows, [2]float64{seconds, seconds}, block.AttributePrefix+"*")
 	if err != nil {
 		return contrast, err

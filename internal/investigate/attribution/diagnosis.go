@@ -67,6 +67,12 @@ func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Con
 	default:
 		d.applyBadRequests(scope)
 	}
+	// Warnings alone are an observation, unless a release or a host has them and the others do not.
+	if d.Kind == KindService && !slices.ContainsFunc(d.Links, func(link localize.Link) bool {
+		return !link.IsWarning && (!link.IsProvisional || contrast.IsHarmful)
+	}) {
+		return nil
+	}
 	if candidate.IsProvisional() && !contrast.IsHarmful && d.Kind != KindTraffic &&
 		(d.Mechanism == nil || d.Mechanism.Limit == 0) {
 		return nil

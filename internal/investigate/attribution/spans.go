@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
@@ -50,7 +52,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 	contrast.Separators = slices.DeleteFunc(table.ListSeparators(), func(separator *Separator) bool {
 		affected, others := separator.divideSpans(current)
 		earlier, _ := separator.divideSpans(baseline)
-		return separator.isOutcome(append(earlier, affected...)) || !hasConcurrentControl(affected, others)
+		return separator.isOutcome(append(earlier, affected...), others) || !hasConcurrentControl(affected, others)
 	})
 	if len(contrast.Separators) > 0 {
 		contrast.IsHarmful = isHarmful(contrast.Separators[0].divideSpans(current))
@@ -181,11 +183,18 @@ func (s *Separator) divideSpans(spans []localize.LabeledSpan) (affected, others 
 	return affected, others
 }
 
-// isOutcome reports whether the values only ever occur in unsuccessful requests, like an error code under an unknown key.
-func (s *Separator) isOutcome(affected []localize.LabeledSpan) bool {
-	return !s.IsResource && s.Class != semconv.KeyFlag && !slices.ContainsFunc(affected, func(span localize.LabeledSpan) bool {
+// isOutcome reports whether the values state a failure instead of causing it, like an error code under an unknown key.
+// Such a value occurs only in unsuccessful requests. So can a new input, but that is a name under a key that others have.
+func (s *Separator) isOutcome(affected, others []localize.LabeledSpan) bool {
+	if s.IsResource || s.Class == semconv.KeyFlag || slices.ContainsFunc(affected, func(span localize.LabeledSpan) bool {
 		return span.Outcome == semconv.OutcomeOK && cmp.Or(span.GetEntry(), span.Span).Outcome == semconv.OutcomeOK
-	})
+	}) {
+		return false
+	}
+	text, isText := s.Values[0].(string)
+	return !isText || !strings.ContainsFunc(text, unicode.IsLetter) || semconv.ClassifyKey(text) == semconv.KeyOutcome ||
+		s.Affected.Baseline.Weight > 0 ||
+		!slices.ContainsFunc(others, func(span localize.LabeledSpan) bool { return findValue(span.Span, s.Key) != nil })
 }
 
 // hasConcurrentControl reports whether others are good at the times at which affected are bad. Otherwise the values may

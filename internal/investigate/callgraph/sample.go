@@ -181,7 +181,7 @@ func buildTree(trace []*Span) {
 func SelectTraces(spans []*Span, maxCount int) (traceIDs []string, times model.TimeRange) {
 	const marginNanos = int64(time.Second)
 	isSelected := map[uint64]bool{}
-	for _, quota := range [...]int{2, 8, maxCount} {
+	for _, quota := range [...]int{2, 8, 24} {
 		counts := map[*Operation]int{}
 		for _, span := range spans {
 			counts[span.Operation]++

@@ -20,7 +20,7 @@ const (
 var (
 	errorLogTest   = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 3, MinDifference: 0.03, MinZ: 4.5}
 	warningTest    = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 4, MinDifference: 0.3, MinZ: 6}
-	missingLogTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5}
+	missingLogTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5, MinZ: 6}
 )
 
 // examineLogs tests the rates of errors and warnings, in total and by template, and searches for templates that stopped.
@@ -46,7 +46,7 @@ func (d *detector) examineLogs() {
 func (d *detector) examineSeverity(
 	severity summary.Severity, test changepoint.Test, maxSeverity float64, getTotal func(cell int) int64,
 ) {
-	symptom := Symptom{Kind: ErrorLogs, Signal: model.Logs, Unit: UnitPerSecond}
+	symptom := Symptom{Kind: ErrorLogs, Signal: model.Logs, Unit: UnitPerSecond, IsWarning: severity == summary.SeverityWarning}
 	hasTemplate := false
 	for _, template := range d.Summary.Templates {
 		if template.Severity == severity && !template.IsOverflow {
@@ -108,7 +108,7 @@ func (d *detector) fillLogRatio(getCount, getExposure func(cell int) int64) chan
 // findMissingTemplate adds the clearest informational template that has stopped while the requests that logged it go on.
 // Those requests are counted by the operation, or the remaining template, that the template follows most closely.
 func (d *detector) findMissingTemplate() {
-	const minCandidateStrength, minCorrelation, minCorrelatedZ = 0.5, 0.9, 3.5
+	const minCandidateStrength, minCorrelation, minCorrelatedZ = 0.4, 0.9, 3.5
 	var candidates []Symptom
 	var candidateCounts, references [][]int64
 	for _, template := range d.Summary.Templates {
@@ -138,7 +138,7 @@ func (d *detector) findMissingTemplate() {
 	var clearest Symptom
 	for index, candidate := range candidates {
 		counts := candidateCounts[index]
-		reference, correlation := findCorrelatedSeries(counts, references, candidate.BaselineCells)
+		reference, correlation := findCorrelatedSeries(counts, references, d.selectEqualCells(candidate.BaselineCells))
 		if correlation >= minCorrelation {
 			test := missingLogTest
 			test.MinZ = minCorrelatedZ
@@ -165,6 +165,20 @@ func (d *detector) hasNewTemplate(shift *changepoint.Shift) bool {
 		}
 	}
 	return false
+}
+
+// selectEqualCells returns the last of cells that have one length, or none if they are too few for a correlation.
+func (d *detector) selectEqualCells(cells changepoint.Interval) changepoint.Interval {
+	const minCellCount = 18
+	first := cells.End
+	for first > cells.First && d.Timeline.GetSeconds(first-1) == d.Timeline.GetSeconds(cells.End-1) &&
+		d.findings.Extent.Overlaps(d.Timeline.Cells[first-1]) {
+		first--
+	}
+	if cells.End-first < minCellCount {
+		return changepoint.Interval{}
+	}
+	return changepoint.Interval{First: first, End: cells.End}
 }
 
 // findCorrelatedSeries returns the one of references whose cells have the greatest Pearson correlation with counts.

@@ -108,13 +108,27 @@ func (d *detector) examineOutcomes(symptom Symptom, cells []summary.SpanCell) {
 		factor = callSeverityFactor
 	}
 	symptom.Kind, symptom.Unit = Failures, UnitRatio
-	d.addSymptom(symptom, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
+	d.addSpanSymptom(symptom, cells, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
 		return float64(cells[cell].FailureCount), float64(cells[cell].Count)
 	}), FailureTest), factor*failureSeverity)
 	symptom.Kind = Rejections
-	d.addSymptom(symptom, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
+	d.addSpanSymptom(symptom, cells, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
 		return float64(cells[cell].RejectionCount), float64(cells[cell].Count)
 	}), rejectionTest), factor*rejectionSeverity)
+}
+
+// addSpanSymptom is addSymptom for a shift in a share of the spans of cells.
+func (d *detector) addSpanSymptom(symptom Symptom, cells []summary.SpanCell, shift changepoint.Shift, maxSeverity float64) {
+	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(cells, &shift)
+	d.addSymptom(symptom, shift, maxSeverity)
+}
+
+func (d *detector) getSpanRate(cells []summary.SpanCell, shift *changepoint.Shift) float64 {
+	var spanCount int64
+	for cell := shift.Cells.First; cell < shift.Cells.End; cell++ {
+		spanCount += cells[cell].Count
+	}
+	return float64(spanCount) / max(d.Timeline.GetDuration(shift.Cells).Seconds(), 1)
 }
 
 // computeMixOffsets returns, for each cell, the part of the requests' LevelSum that is due to the mix of operations.
@@ -153,7 +167,9 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 	symptom.Kind, symptom.Unit = Latency, UnitMillis
 	variance := estimateLevelVariance(cells[:d.Timeline.CurrentStart])
 	shift := FindDurationShift(d.Timeline, d.fillLevels(cells, offsets), variance, latencyRatio, latencyMargin)
-	symptom.IsProvisional = d.isPause(&shift) || shift.Z < harmZ &&
+	symptom.BadRate = d.getSpanRate(cells, &shift) / 3
+	isCertain := shift.Z >= harmZ && d.Timeline.GetDuration(shift.Cells) > time.Minute
+	symptom.IsProvisional = d.isPause(&shift) || !isCertain &&
 		shift.Current < min(latencyRatio*shift.Baseline+harmMarginMillis, harmRatio*shift.Baseline+harmMarginMillis/5)
 	if d.addSymptom(symptom, shift, latencySeverity) && !symptom.IsProvisional {
 		return
@@ -163,6 +179,7 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 		d.findings.Score = max(d.findings.Score, shift.Strength)
 		return
 	}
+	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(cells, &shift) / 2
 	meanTest := changepoint.Test{MinRatio: tailRatio, MinDifference: harmMarginMillis}
 	mean := d.Timeline.MeasureShift(d.fillSeries(func(cell int) (float64, float64) {
 		return float64(cells[cell].DurationMicros) / 1000, float64(cells[cell].Count)
@@ -175,7 +192,11 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 // isPause reports whether slow spans are as brief as a garbage collection or a cold start: within maxPause, and either
 // over or confined to a few cells.
 func (d *detector) isPause(shift *changepoint.Shift) bool {
-	const minCellCount, maxPause = 3, time.Minute
+	const maxPause, largeEffect = time.Minute, 4
+	minCellCount := 4
+	if shift.Effect >= largeEffect {
+		minCellCount = 3
+	}
 	return (shift.ShiftedCellCount < minCellCount || !shift.IsOngoing) && d.Timeline.GetDuration(shift.Cells) <= maxPause
 }
 

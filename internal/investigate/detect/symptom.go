@@ -49,6 +49,10 @@ type Symptom struct {
 	IsOutbound bool
 	// Host is set if the series measures the requests of that host only.
 	Host string
+	// BadRate is about the number of affected spans per second, or 0 if that is unknown.
+	BadRate float64
+	// IsWarning marks ErrorLogs whose level is only a warning.
+	IsWarning bool
 	// Labels select the series of a metric.
 	Labels []Label
 	// Measure says how the level of a metric follows from its points.

@@ -72,6 +72,12 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 		candidate := l.assignSymptom(trail.Symptom, l.findSuspect(trail, trails), trail.Share)
 		candidate.Trails = append(candidate.Trails, trail)
 	}
+	for _, symptom := range s.ListSymptoms() {
+		index := slices.IndexFunc(trails, func(trail *Trail) bool { return isSameHarm(trail.Symptom, symptom) })
+		if index >= 0 && l.assignments[symptom] == nil {
+			l.assignSymptom(symptom, l.assignments[trails[index].Symptom].Service, trails[index].Share)
+		}
+	}
 	l.assignUntraced(slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return l.assignments[symptom] != nil
 	}))

@@ -16,11 +16,13 @@ type Group struct {
 	Symptoms []*detect.Symptom
 	Services []string
 	Windows  callgraph.Windows
+	// SpanCount is the number of spans of Services that the sample needs in each of Windows.
+	SpanCount float64
 }
 
 // GroupSymptoms divides the traceable symptoms into groups on the same calls and at the same time, the most severe first.
-// The Services of a group have about spanCount spans in each of its Windows.
-func (s *Scope) GroupSymptoms(spanCount float64) (groups []Group) {
+// The first sample has at most maxSpanCount spans in each window, and the later ones fewer.
+func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 	remaining := slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool { return !IsTraceable(symptom) })
 	for len(remaining) > 0 {
 		lead := remaining[0]
@@ -36,12 +38,45 @@ func (s *Scope) GroupSymptoms(spanCount float64) (groups []Group) {
 			}
 			return isMember
 		})
-		group.Services = s.listSampledServices(group.Services)
-		group.Windows = s.SelectWindows(lead, s.SumRates(model.Traces, group.Services...), spanCount)
-		group.Windows.Current = s.SelectWindows(lead, s.SumCurrentSpanRates(group.Services), spanCount).Current
+		// The onsets of one fault differ between the operations of a service.
+		remaining = slices.DeleteFunc(remaining, func(symptom *detect.Symptom) bool {
+			return symptom.Host == "" && slices.ContainsFunc(group.Symptoms, func(member *detect.Symptom) bool {
+				return isSameHarm(member, symptom) && getWeight(member) >= getWeight(symptom)
+			})
+		})
 		groups = append(groups, group)
 	}
+	for index := range groups {
+		s.sizeSample(&groups[index], maxSpanCount/min(float64(index+1), 8))
+	}
 	return groups
+}
+
+// isSameHarm reports whether two symptoms are of one kind in the requests of one service at the same time.
+func isSameHarm(first, second *detect.Symptom) bool {
+	return first.Service == second.Service && first.Kind == second.Kind && first.Signal == second.Signal &&
+		first.IsOutbound == second.IsOutbound && first.Peer == second.Peer && Coincide(first, second)
+}
+
+// sizeSample makes the sample of group just large enough to have a few dozen bad requests of each of its services.
+func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
+	const neededBadCount, minSpanCount = 20, 1500
+	badRates := map[string]float64{}
+	for _, symptom := range group.Symptoms {
+		badRates[symptom.Service] = max(badRates[symptom.Service], symptom.BadRate)
+	}
+	lowestRate := badRates[group.Symptoms[0].Service]
+	for service, rate := range badRates {
+		// A caller with few bad requests can be assigned by the call graph.
+		if !slices.ContainsFunc(s.Graph.ListCallees(service), func(callee string) bool { return badRates[callee] > rate }) {
+			lowestRate = min(lowestRate, rate)
+		}
+	}
+	group.Services = s.listSampledServices(group.Services)
+	lead, spanRate := group.Symptoms[0], s.SumRates(model.Traces, group.Services...)
+	group.SpanCount = min(max(minSpanCount, spanRate*neededBadCount/lowestRate), maxSpanCount)
+	group.Windows = s.SelectWindows(lead, spanRate, group.SpanCount)
+	group.Windows.Current = s.SelectWindows(lead, s.SumCurrentSpanRates(group.Services), group.SpanCount).Current
 }
 
 // listSampledServices returns services and what they call. Calls are followed only through services with details, since

@@ -103,6 +103,9 @@ func (p *CausePlan) selectImpact() *detect.Symptom {
 		if isRequestHarm && link.Share >= minShare && !link.IsProvisional {
 			rank += requestRank
 		}
+		if link.Kind == detect.Failures && link.Current >= 0.05 {
+			rank += 0.5
+		}
 		return rank + float64(len(p.scope.Graph.FindPath(link.Service, p.diagnosis.Candidate.Service)))
 	}
 	return slices.MaxFunc(p.diagnosis.Links, func(left, right localize.Link) int {

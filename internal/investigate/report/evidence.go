@@ -15,7 +15,7 @@ import (
 
 const (
 	// evidenceRecordCount is about the number of records that one evidence query reads.
-	evidenceRecordCount = 10_000
+	evidenceRecordCount = 4000
 	maxEvidenceRows     = 200
 	exampleCount        = 3
 )

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -13,8 +14,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// maxListLength limits the lists of a Result that the API does not require to be complete.
-const maxListLength = 30
+// The limits of Result.Coverage, and of the other lists apart from the causes.
+const maxCoverageLength, maxListLength = 300, 30
 
 // Analysis is what an investigation has found.
 type Analysis struct {
@@ -52,6 +53,14 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	}
 	result.Gaps = a.listGaps(result.Coverage)
 	result.Verdict, result.Summary = a.conclude(result)
+	if omittedCount := len(result.Coverage) - maxCoverageLength; omittedCount > 0 {
+		slices.SortStableFunc(result.Coverage, func(left, right Coverage) int {
+			getRank := func(entry Coverage) int { return strings.Count(entry.Status, coverage.StatusNotYetDue.String()) }
+			return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.CoveredThrough, right.CoveredThrough))
+		})
+		result.Coverage = result.Coverage[:maxCoverageLength]
+		result.Gaps = append(result.Gaps, fmt.Sprintf("%d more signals, which lag less, are incomplete.", omittedCount))
+	}
 	return result, nil
 }
 
@@ -151,8 +160,9 @@ func (a *Analysis) listObservations() []Event {
 		events = append(events, newEvent(a.Scope, symptom))
 	}
 	for _, name := range a.Scope.ListServices() {
-		for _, change := range slices.Concat(a.Scope.Services[name].Observations, a.Scope.Services[name].Mechanisms) {
-			if change.Kind == detect.Traffic || change.Kind == detect.Usage {
+		service := a.Scope.Services[name]
+		for _, change := range slices.Concat(service.Observations, service.Mechanisms, service.Symptoms) {
+			if change.Kind == detect.Traffic || change.Kind == detect.Usage || change.IsWarning {
 				events = append(events, newEvent(a.Scope, &change))
 			}
 		}

@@ -1,0 +1,116 @@
+package investigate
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// hasUnknownCallees reports whether the peer attributes of a service show that they omit a service that it calls.
+func (a *analysis) hasUnknownCallees(service *detect.Findings) bool {
+	isUnresolved := func(peer summary.Peer) bool {
+		return peer.Kind == semconv.PeerAddress && a.scope.Services[a.scope.ResolvePeer(peer)] == nil
+	}
+	hasHarm := slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool { return !symptom.IsProvisional })
+	return service.HasUnnamedCalls || len(service.Peers) == 0 && (service.HasCalls || hasHarm) ||
+		hasHarm && slices.ContainsFunc(service.Peers, isUnresolved)
+}
+
+// hasNamedCalls reports whether any peer attribute in scope names a service with traces.
+func (a *analysis) hasNamedCalls() bool {
+	for _, service := range a.scope.Services {
+		for _, peer := range service.Peers {
+			if a.scope.SumRates(model.Traces, a.scope.ResolvePeer(peer)) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isSmallTenant estimates, from a few partitions, whether the tenant has at most about smallScopeSize services.
+func (a *analysis) isSmallTenant(ctx context.Context) (bool, error) {
+	const sampledCount, maxServiceCount = rollup.PartitionCount / 32, 2 * smallScopeSize / 32
+	if a.isFleetWide {
+		return len(a.scope.Services) <= smallScopeSize, nil
+	}
+	lastMinute := model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}
+	services, err := overviewStep.runOnOwners(ctx, a.reader, servicesTask{
+		Partitions: rollup.ListPartitions()[:sampledCount], Layout: cellLayout{Grids: summary.Grids{summary.NewGrid(lastMinute, minute)}},
+	})
+	return len(services) <= maxServiceCount, err
+}
+
+// discoverCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
+// Such a fetch searches the spans of all services, so in a large tenant it covers only seconds.
+func (a *analysis) discoverCalls(ctx context.Context) error {
+	var traced, names []string
+	for _, name := range a.scope.ListServices() {
+		if service := a.scope.Services[name]; service.Rates[model.Traces] > 0 && (!a.isFleetWide || len(service.Symptoms) > 0) {
+			traced = append(traced, name)
+			if a.hasUnknownCallees(service) {
+				names = append(names, name)
+			}
+		}
+	}
+	hasNamedCalls := a.hasNamedCalls()
+	if len(traced) == 0 || len(names) == 0 && hasNamedCalls {
+		return nil
+	}
+	isSmall, err := a.isSmallTenant(ctx)
+	if isSmall && !hasNamedCalls {
+		names = traced // The fleet may record no client spans between its services.
+	}
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	if err := a.joinTraces(ctx, names, isSmall); err != nil || a.isFleetWide {
+		return err
+	}
+	return a.screenDownstream(ctx, slices.DeleteFunc(a.scope.Graph.ListDownstream(a.scope.Root), func(name string) bool {
+		return a.scope.Services[name] != nil
+	}))
+}
+
+// joinTraces adds the calls in a few traces of services to the graph. A failing service can stop calling its callees, so
+// traces from before the symptoms count too.
+func (a *analysis) joinTraces(ctx context.Context, services []string, isSmall bool) error {
+	spanCount, traceCount, maxNanos := 300.0, 16, 2*second
+	if isSmall {
+		spanCount, traceCount, maxNanos = 3000, 64, hour
+	}
+	timeline := a.scope.Timeline
+	reference := &detect.Symptom{Shift: changepoint.Shift{
+		Cells: timeline.GetCurrent(), BaselineCells: changepoint.Interval{End: timeline.CurrentStart},
+	}}
+	if symptoms := a.scope.ListSymptoms(); len(symptoms) > 0 {
+		reference = symptoms[0]
+	}
+	windows := a.scope.SelectWindows(reference, a.scope.SumRates(model.Traces, services...), spanCount)
+	own, err := a.readSample(ctx, services, windows, spanCount)
+	if err != nil {
+		return err
+	}
+	var blocks [2][]*block.Block
+	err = admission.ForEach(ctx, len(blocks), len(blocks), func(ctx context.Context, index int) (err error) {
+		spans := [...][]*callgraph.Span{own.Baseline, own.Current}[index]
+		traceIDs, times := callgraph.SelectTraces(slices.DeleteFunc(slices.Clone(spans), func(span *callgraph.Span) bool {
+			return time.Duration(span.EndNanos-spans[0].EndNanos).Abs() > time.Duration(maxNanos/2)
+		}), traceCount)
+		blocks[index], err = a.scanSpans(ctx, times, []query.Filter{filterIn("trace_id", traceIDs)})
+		return err
+	})
+	a.scope.Graph.AddSample(callgraph.NewSample(windows, blocks[0], blocks[1]))
+	return err
+}
