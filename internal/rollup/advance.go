@@ -28,8 +28,6 @@ type advance struct {
 	cuts        []uint64
 	epochs      []*catalog.Epoch
 	importCount int
-	isShared    bool
-	gaps        map[Partition][]*segment.Region // Added with the first epoch.
 
 	mutex    sync.Mutex
 	partials map[Partition][]epochPartial
@@ -48,6 +46,8 @@ type epochRange struct {
 
 // run changes no replica if it cannot fetch all partials.
 func (a *advance) run(ctx context.Context) error {
+	ctx, request := admission.Start(ctx, admission.Flush, "")
+	defer request.Finish()
 	var ranges []epochRange
 	for shard, after := range a.cuts {
 		for index, epoch := range a.epochs {
@@ -59,9 +59,7 @@ func (a *advance) run(ctx context.Context) error {
 		}
 	}
 	a.partials = map[Partition][]epochPartial{}
-	fetchContext, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	if err := a.fetchRanges(fetchContext, ranges, nil); err != nil {
+	if err := a.callLogHolders(ctx, ranges, nil, a.fetchPartials); err != nil {
 		return err
 	}
 	positions := make([]*position, len(a.epochs))
@@ -81,38 +79,48 @@ func (a *advance) run(ctx context.Context) error {
 	})
 }
 
-// fetchRanges asks the best node of each range that is not in excluded, and after a failure the next one.
-func (a *advance) fetchRanges(ctx context.Context, ranges []epochRange, excluded []model.NodeID) error {
-	byNode, unhealthy := map[model.Peer][]epochRange{}, a.placement.getAssignment().unhealthy
+// callLogHolders calls the best node of each range that is not in excluded, and after a failure the next one.
+func (s *Store) callLogHolders(
+	ctx context.Context, ranges []epochRange, excluded []model.NodeID,
+	call func(context.Context, model.Peer, []epochRange) error,
+) error {
+	byNode, unhealthy := map[model.Peer][]epochRange{}, s.placement.getAssignment().unhealthy
 	for _, next := range ranges {
-		node, found := a.chooseNode(next.entries, unhealthy, excluded)
+		node, found := s.chooseNode(next.entries, unhealthy, excluded)
 		if !found {
 			return model.Errorf(model.CodeUnavailable, "no reachable node has the log range=%+v", next.entries)
 		}
 		byNode[node] = append(byNode[node], next)
 	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
 	nodes := slices.Collect(maps.Keys(byNode))
 	return admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
 		node := nodes[index]
-		response, err := a.callNode(ctx, node, byNode[node])
-		switch {
-		case err == nil:
-			return a.addResponse(ctx, response, byNode[node])
-		case ctx.Err() != nil || model.HasCode(err, model.CodeGone):
+		err := call(ctx, node, byNode[node])
+		if err == nil || ctx.Err() != nil || model.HasCode(err, model.CodeGone) ||
+			model.HasCode(err, model.CodeRateLimited) {
 			return err
-		default:
-			return a.fetchRanges(ctx, byNode[node], append(slices.Clip(excluded), node.ID))
 		}
+		return s.callLogHolders(ctx, byNode[node], append(slices.Clip(excluded), node.ID), call)
 	})
 }
 
+func listEntries(ranges []epochRange) []model.LogRange {
+	entries := make([]model.LogRange, len(ranges))
+	for index := range ranges {
+		entries[index] = ranges[index].entries
+	}
+	return entries
+}
+
 // chooseNode prefers the leader, which alone has the rows decoded. This node can read any flush.
-func (a *advance) chooseNode(entries model.LogRange, unhealthy, excluded []model.NodeID) (model.Peer, bool) {
-	state := a.options.Catalog.State()
+func (s *Store) chooseNode(entries model.LogRange, unhealthy, excluded []model.NodeID) (model.Peer, bool) {
+	state := s.options.Catalog.State()
 	shard := state.GetShard(entries.Shard)
 	candidates := slices.Concat([]model.NodeID{shard.Leader}, shard.Voters)
 	if shard.FlushedIndex >= entries.Through {
-		candidates = append(candidates, a.self.ID)
+		candidates = append(candidates, s.self.ID)
 	}
 	for _, avoided := range [][]model.NodeID{unhealthy, nil} {
 		for _, id := range candidates {
@@ -125,18 +133,16 @@ func (a *advance) chooseNode(entries model.LogRange, unhealthy, excluded []model
 	return model.Peer{}, false
 }
 
-func (a *advance) callNode(ctx context.Context, node model.Peer, ranges []epochRange) ([]byte, error) {
-	request := partialsRequest{IsShared: a.isShared}
-	for _, next := range ranges {
-		request.Ranges = append(request.Ranges, next.entries)
-	}
+// fetchPartials adds all partials of ranges to a.partials, or none.
+func (a *advance) fetchPartials(ctx context.Context, node model.Peer, ranges []epochRange) error {
+	request := partialsRequest{Ranges: listEntries(ranges)}
 	for _, r := range a.group {
 		request.Partitions = append(request.Partitions, r.partition)
 	}
-	return a.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, wire.Marshal(request))
-}
-
-func (a *advance) addResponse(ctx context.Context, compressed []byte, ranges []epochRange) error {
+	compressed, err := a.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, wire.Marshal(request))
+	if err != nil {
+		return err
+	}
 	a.metrics.receivedBytes.Add(float64(len(compressed)))
 	sizeBytes, _ := s2.DecodedLen(compressed) // Decode reports a malformed length.
 	if err := admission.Reserve(ctx, int64(sizeBytes)); err != nil {
@@ -146,9 +152,8 @@ func (a *advance) addResponse(ctx context.Context, compressed []byte, ranges []e
 	if err != nil {
 		return err
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	var tenant string
+	var partials []epochPartial
 	reader := wire.NewReader(response)
 	for _, next := range ranges {
 		list := wire.NewReader(reader.ReadBytes())
@@ -158,14 +163,21 @@ func (a *advance) addResponse(ctx context.Context, compressed []byte, ranges []e
 			}
 			partial := summary.ReadPartial(&list)
 			partition := GetPartition(tenant, partial.Service)
-			added := epochPartial{next.epochIndex, tenantPartial{partition, tenant, partial}}
-			a.partials[partition] = append(a.partials[partition], added)
+			partials = append(partials, epochPartial{next.epochIndex, tenantPartial{partition, tenant, partial}})
 		}
 		if err := list.Err(); err != nil {
 			return err
 		}
 	}
-	return reader.Err()
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, added := range partials {
+		a.partials[added.partition] = append(a.partials[added.partition], added)
+	}
+	return nil
 }
 
 func compareServices(left, right epochPartial) int {
@@ -179,12 +191,13 @@ func (a *advance) applyPartials(tools *workspace, r *replica, positions []*posit
 			a.replicas[r.partition].CompareAndSwap(r, nil) // Its streams are ahead of its position.
 		}
 	}()
-	remaining, gaps := a.partials[r.partition], slices.Clip(a.gaps[r.partition])
+	remaining := a.partials[r.partition]
 	slices.SortFunc(remaining, compareServices)
 	var partials []summary.Partial
 	var pieces []summary.Piece
 	for epochIndex, next := range positions {
 		var delta *segment.Segment
+		var gaps []*segment.Region
 		hasRows := len(remaining) > 0 && remaining[0].epochIndex == epochIndex
 		for len(remaining) > 0 && remaining[0].epochIndex == epochIndex {
 			first := remaining[0]
@@ -206,7 +219,6 @@ func (a *advance) applyPartials(tools *workspace, r *replica, positions []*posit
 			delta = tools.builder.BuildDelta()
 		}
 		r.addEpoch(next, delta, gaps)
-		gaps = nil
 	}
 	return nil
 }

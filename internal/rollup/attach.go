@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 // A node keeps a partition that it has lost for a fraction of the time that it had it, so that the new replicas can
@@ -55,7 +57,7 @@ func (s *Store) updateReplicas(ctx context.Context) error {
 	if len(stale) == 0 {
 		return nil
 	}
-	ctx, request := admission.Start(ctx, admission.Repair, "")
+	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
 	defer s.notifyProgress()
 	for _, group := range groupByEpoch(stale) {
@@ -75,8 +77,8 @@ func groupByEpoch(replicas []*replica) [][]*replica {
 	return slices.Collect(maps.Values(groups))
 }
 
-// attachReplicas moves replicas with one position, which can be of any age, to the newest epoch. It fetches only the
-// unflushed rows. The times of all parts that can have other new rows become gaps.
+// attachReplicas moves replicas with one position, which can be of any age, to the newest epoch. It summarizes nothing:
+// the times of the parts and log entries that can have new rows become gaps.
 func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	state := s.options.Catalog.State()
 	previous, _ := replicas[0].getPosition()
@@ -84,12 +86,11 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	if epoch == nil || epoch.Number < previous.Epoch {
 		return nil
 	}
-	cuts := make([]uint64, len(epoch.Cuts))
-	copy(cuts, previous.Cuts)
-	for index, shard := range state.ListShards() {
-		cuts[index] = min(max(cuts[index], shard.FlushedIndex), epoch.Cuts[index])
+	unflushed, err := s.fetchUnflushedExtents(ctx, previous, epoch)
+	if err != nil {
+		return err
 	}
-	// The parts are listed last, so they have all rows up to cuts that retention has not removed.
+	// The parts are listed last, so they have all other rows of the epoch that retention has not removed.
 	parts := state.ListParts(func(part *catalog.Part) bool {
 		return previous.Epoch == 0 || part.AllRowsEpoch > previous.Epoch ||
 			part.Kind == catalog.Manifest && part.CreatedAt >= previous.LeaseTime
@@ -100,14 +101,39 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	if previous.ImportCount != importCount && slices.ContainsFunc(parts, isPending) {
 		return nil // A rebuild before the epoch of an import would omit its rows.
 	}
-	gaps, horizons := listGaps(parts, replicas)
+	gaps, horizons := listGaps(append(parts, &catalog.Part{Segments: unflushed}), replicas)
+	next := &position{epoch.Number, epoch.LeaseTime, epoch.Cuts, importCount}
 	for _, r := range replicas {
 		r.counters.raiseHorizons(horizons)
+		r.addEpoch(next, nil, gaps[r.partition])
 	}
-	step := advance{
-		Store: s, group: replicas, cuts: cuts, epochs: []*catalog.Epoch{epoch}, importCount: importCount, gaps: gaps,
+	return nil
+}
+
+// fetchUnflushedExtents describes the unflushed rows of epoch that follow previous.
+func (s *Store) fetchUnflushedExtents(
+	ctx context.Context, previous *position, epoch *catalog.Epoch,
+) (extents []model.Segment, err error) {
+	var ranges []epochRange
+	for index, shard := range s.options.Catalog.State().ListShards() {
+		entries := model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts[index]}
+		if previous.Cuts != nil {
+			entries.After = max(entries.After, previous.Cuts[index])
+		}
+		if entries.After < entries.Through {
+			ranges = append(ranges, epochRange{entries: entries})
+		}
 	}
-	return step.run(ctx)
+	var mutex sync.Mutex
+	err = s.callLogHolders(ctx, ranges, nil, func(ctx context.Context, node model.Peer, ranges []epochRange) error {
+		received, err := rpc.Invoke[[]model.LogRange, []model.Segment](
+			ctx, s.options.Transport, node, rpc.Bulk, extentsMethod, listEntries(ranges))
+		mutex.Lock()
+		defer mutex.Unlock()
+		extents = append(extents, received...)
+		return err
+	})
+	return extents, err
 }
 
 // listGaps returns the cells of each replica in which parts can have rows, and by tenant the end of their points.

@@ -16,9 +16,10 @@ import (
 const (
 	// maxEpochWait is how long a read waits for a replica before it uses another one or the rows.
 	maxEpochWait = 10 * time.Second
-	// maxSeparateEpochs is the number of epochs for which one advance creates views.
-	maxSeparateEpochs = 60
-	// maxFollowLag is the lag above which a replica is attached again, because it would fetch too much at once.
+	// A replica that is more than twice catchUpStride epochs behind advances only to its multiples, which all replicas
+	// share. The rows are then in flushed parts, which cost as much to read for one epoch as for many.
+	catchUpStride = 16
+	// maxFollowLag is the lag above which a replica is attached again, because its epochs and flushes expire.
 	maxFollowLag = time.Minute
 )
 
@@ -44,8 +45,6 @@ func (s *Store) followEpochs(ctx context.Context) (err error) {
 	s.followMutex.Lock()
 	defer s.followMutex.Unlock()
 	defer s.notifyProgress()
-	ctx, request := admission.Start(ctx, admission.Flush, "")
-	defer request.Finish()
 	state := s.options.Catalog.State()
 	groups := groupByEpoch(s.listCurrentReplicas())
 	newest := state.GetNewestEpoch()
@@ -67,15 +66,13 @@ func (s *Store) followGroup(ctx context.Context, group []*replica, newest *catal
 		return nil
 	}
 	if previous.ImportCount == importCount && newest.LeaseTime-previous.LeaseTime <= maxFollowLag {
-		step := advance{Store: s, group: group, cuts: previous.Cuts, importCount: importCount, isShared: true}
-		epochCount := min(newest.Number-previous.Epoch, maxSeparateEpochs)
-		for number := newest.Number + 1 - epochCount; number < newest.Number; number++ {
-			if epoch := s.options.Catalog.State().GetEpoch(number); epoch != nil {
-				step.epochs = append(step.epochs, epoch)
-			}
+		var err error
+		for cuts, number := previous.Cuts, previous.Epoch; number < newest.Number && err == nil; {
+			epochs := s.selectNextEpochs(number, newest)
+			err = (&advance{Store: s, group: group, cuts: cuts, epochs: epochs, importCount: importCount}).run(ctx)
+			cuts, number = epochs[len(epochs)-1].Cuts, epochs[len(epochs)-1].Number
 		}
-		step.epochs = append(step.epochs, newest)
-		if err := step.run(ctx); !model.HasCode(err, model.CodeGone) {
+		if !model.HasCode(err, model.CodeGone) {
 			return err
 		}
 	}
@@ -85,6 +82,21 @@ func (s *Store) followGroup(ctx context.Context, group []*replica, newest *catal
 		r.mutex.Unlock()
 	}
 	return nil
+}
+
+// selectNextEpochs returns the epochs of the next advance from the epoch previous toward newest.
+func (s *Store) selectNextEpochs(previous model.EpochNumber, newest *catalog.Epoch) (epochs []*catalog.Epoch) {
+	isCatchingUp := newest.Number-previous > 2*catchUpStride
+	for number := previous + 1; number < newest.Number; number++ {
+		switch epoch := s.options.Catalog.State().GetEpoch(number); {
+		case epoch == nil:
+		case number%catchUpStride == 0:
+			return append(epochs, epoch)
+		case !isCatchingUp:
+			epochs = append(epochs, epoch)
+		}
+	}
+	return append(epochs, newest)
 }
 
 // waitForEpoch waits until the current replicas of scopes have reached epoch, or gives up after maxEpochWait.

@@ -19,6 +19,7 @@ import (
 
 const (
 	partialsMethod = "rollup.partials.v1"
+	extentsMethod  = "rollup.extents.v1"
 	storedTables   = summary.AllTables &^ summary.OtherMetrics
 	// maxBuildRows bounds the time for which summary.Build holds a CPU slot.
 	maxBuildRows = 1 << 16
@@ -29,8 +30,6 @@ const (
 type partialsRequest struct {
 	Ranges     []model.LogRange `cbor:"1,keyasint"`
 	Partitions []Partition      `cbor:"2,keyasint"` // Ascending.
-	// IsShared states that other nodes request the other partitions of the same ranges.
-	IsShared bool `cbor:"3,keyasint"`
 }
 
 // logPartials is the encoded partials of a log range, sorted by partition.
@@ -50,7 +49,7 @@ func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest
 	results := make([]*logPartials, len(request.Ranges))
 	err = admission.ForEach(ctx, len(results), admission.GetSlotCount(ctx),
 		func(ctx context.Context, index int) (err error) {
-			results[index], err = s.getLogPartials(ctx, request.Ranges[index], &request)
+			results[index], err = s.getLogPartials(ctx, request.Ranges[index])
 			return err
 		})
 	if err != nil {
@@ -73,14 +72,10 @@ func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest
 	return slices.Clone(s2.Encode((*buffer)[len(payload):cap(*buffer)], *buffer)), nil
 }
 
-func (s *Store) getLogPartials(
-	ctx context.Context, entries model.LogRange, request *partialsRequest,
-) (*logPartials, error) {
-	if !request.IsShared {
-		return s.buildLogPartials(ctx, entries, request.Partitions)
-	}
+// getLogPartials summarizes entries once for the replicas on all nodes.
+func (s *Store) getLogPartials(ctx context.Context, entries model.LogRange) (*logPartials, error) {
 	return s.logPartials.GetOrCompute(ctx, entries, func(ctx context.Context) (*logPartials, int64, error) {
-		built, err := s.buildLogPartials(ctx, entries, nil)
+		built, err := s.buildLogPartials(ctx, entries)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -88,18 +83,11 @@ func (s *Store) getLogPartials(
 	})
 }
 
-// buildLogPartials summarizes the rows of partitions, or of all if that is nil.
-func (s *Store) buildLogPartials(
-	ctx context.Context, entries model.LogRange, partitions []Partition,
-) (*logPartials, error) {
+func (s *Store) buildLogPartials(ctx context.Context, entries model.LogRange) (*logPartials, error) {
 	var partials []tenantPartial
 	sizeBytes := 0
 	err := s.visitLogRows(ctx, entries, func(source *block.Block, firstRow, endRow int) error {
 		return admission.Run(ctx, func(ctx context.Context) (err error) {
-			if partitions != nil {
-				source = selectPartitions(source, firstRow, endRow, partitions)
-				firstRow, endRow = 0, source.RowCount
-			}
 			for ; firstRow < endRow && err == nil; firstRow += maxBuildRows {
 				built := summary.Build(source, firstRow, min(firstRow+maxBuildRows, endRow), storedTables)
 				for _, partial := range built {
@@ -129,20 +117,20 @@ type tenantPartial struct {
 	summary.Partial
 }
 
-func selectPartitions(source *block.Block, firstRow, endRow int, partitions []Partition) *block.Block {
-	var rows []uint32
-	origins, isSelected := source.FindColumn(block.ColumnOrigin, block.Bytes), false
-	for row := firstRow; row < endRow; row++ {
-		if row == firstRow || origins.Codes[row] != origins.Codes[row-1] {
-			service := string(block.GetOriginService(origins.GetBytes(row)))
-			_, isSelected = slices.BinarySearch(partitions, GetPartition(source.Tenant, service))
-		}
-		if isSelected {
-			rows = append(rows, uint32(row))
-		}
+// handleExtents returns the tenants, signals and times of the rows of ranges.
+func (s *Store) handleExtents(ctx context.Context, ranges []model.LogRange) (extents []model.Segment, err error) {
+	defer admission.RecoverPanic(&err)
+	for index := 0; index < len(ranges) && err == nil; index++ {
+		err = s.visitLogRows(ctx, ranges[index], func(source *block.Block, firstRow, endRow int) error {
+			times := source.GetTimes()[firstRow:endRow]
+			extents = append(extents, model.Segment{
+				Tenant: source.Tenant, Signal: source.Signal,
+				Times: model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1},
+			})
+			return nil
+		})
 	}
-	columns := summary.ListColumns(source.Signal, storedTables)
-	return source.Project(func(name string) bool { return slices.Contains(columns, name) }).Take(rows)
+	return extents, err
 }
 
 type rowVisitor = func(source *block.Block, firstRow, endRow int) error

@@ -85,7 +85,7 @@ func (s *Store) forgetViews() {
 func (s *Store) mergeInMemory(ctx context.Context) (isCheckpointDue bool, err error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	ctx, request := admission.Start(ctx, admission.Repair, "") // Unmerged segments slow every investigation.
+	ctx, request := admission.Start(ctx, admission.Flush, "") // Unmerged segments slow every investigation.
 	defer request.Finish()
 	s.deleteObsoleteFiles()
 	s.limitStreams(ctx)
@@ -151,7 +151,7 @@ func (s *Store) dropDamagedFile(r *replica, damage *segment.DamageError) {
 func (s *Store) writeCheckpoint(ctx context.Context) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	ctx, request := admission.Start(ctx, admission.Merge, "")
+	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
 	s.nextCheckpoint = time.Now().Add(checkpointInterval/2 + rand.N(checkpointInterval/2))
 	s.lowerFloors()

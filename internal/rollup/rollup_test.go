@@ -385,3 +385,21 @@ func TestCountsReadOnlyTheEdgesFromRows(t *testing.T) {
 		t.Errorf("group_count=%d scanned_rows=%d, expected %d and 0", len(result.Rows), rowCount, len(testServices))
 	}
 }
+
+func TestLaggingReplicasCatchUpFromFlushes(t *testing.T) {
+	c, random := newTestCluster(t, 2), rand.New(rand.NewPCG(1, 1))
+	var epochs []*catalog.Epoch
+	for index := range 5 * catchUpStride {
+		c.nowNanos += int64(time.Second)
+		c.appendBatch(index%testShardCount, generateBatch(random, c.nowNanos))
+		epochs = append(epochs, c.sealEpoch())
+		if index%25 == 24 {
+			c.flushAndMerge()
+		}
+	}
+	c.verifyStoredReads()
+	for _, epoch := range epochs {
+		snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: epoch}
+		c.verifyRead(c.stores[0], snapshot, generateRequest(random, c.nowNanos))
+	}
+}

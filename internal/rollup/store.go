@@ -102,6 +102,7 @@ func NewStore(options Options) *Store {
 	options.Transport.Handle(piecesMethod, s.handlePieces)
 	options.Queries.SetCountIndex(s, minIndexedRows)
 	rpc.Register(options.Transport, storedTimesMethod, s.handleStoredTimes)
+	rpc.Register(options.Transport, extentsMethod, s.handleExtents)
 	rpc.Register(options.Transport, gapsMethod, s.handleGaps)
 	rpc.Register(options.Transport, completeMethod, func(ctx context.Context, index uint64) (struct{}, error) {
 		return struct{}{}, s.completeReplicas(ctx, index)
