@@ -154,6 +154,14 @@ func (a *analysis) diagnoseCandidates(ctx context.Context, candidates []*localiz
 		}
 		return isUncertain
 	})
+	// Most provisional candidates are noise, and each costs a sample.
+	provisionalCount, maxProvisionalCount := 0, 3+len(a.scope.Services)/smallScopeSize
+	candidates = slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
+		if candidate.IsProvisional() {
+			provisionalCount++
+		}
+		return candidate.IsProvisional() && provisionalCount > maxProvisionalCount
+	})
 	diagnoses := make([]*attribution.Diagnosis, min(len(candidates), maxCandidates))
 	err := admission.ForEach(ctx, len(diagnoses), readConcurrency, func(ctx context.Context, index int) error {
 		contrast, err := a.contrastCandidate(ctx, candidates[index])

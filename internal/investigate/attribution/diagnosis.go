@@ -195,7 +195,8 @@ func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin) 
 // through retries and through clients that wait less.
 func (d *Diagnosis) showsOverload() bool {
 	const grpcResourceExhausted, grpcUnavailable = 8, 14
-	return len(d.Trails) == 0 || d.Mechanism != nil || slices.ContainsFunc(d.Trails, func(trail *localize.Trail) bool {
+	isSlow := slices.ContainsFunc(d.Links, func(link localize.Link) bool { return link.Kind == detect.Latency })
+	return isSlow || len(d.Trails) == 0 || d.Mechanism != nil || slices.ContainsFunc(d.Trails, func(trail *localize.Trail) bool {
 		httpStatus, grpcCode := trail.GetExample().GetStatusCodes()
 		return trail.Kind == detect.Latency || grpcCode == grpcResourceExhausted || grpcCode == grpcUnavailable ||
 			httpStatus == http.StatusTooManyRequests || httpStatus == http.StatusServiceUnavailable

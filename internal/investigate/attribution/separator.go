@@ -71,8 +71,10 @@ type Separator struct {
 
 const (
 	maxSeparatorValues = 3
-	// The values must have minExcessShare of the excess bad records, and the others at most maxOtherRatio of their rate.
-	minExcessShare, maxOtherRatio = 0.7, 0.25
+	// The other records can have maxOtherExcess times the values' excess bad records, at maxOtherRatio times their rate.
+	maxOtherExcess, maxOtherRatio = 0.43, 0.25
+	// From clearDeviance, both limits are clearTolerance times as high, which allows for unrelated noise.
+	clearDeviance, clearTolerance = 50, 1.6
 	minSeparatorDeviance          = 16
 	// extraValuePenalty is the deviance that each value after the first must add.
 	extraValuePenalty = 8
@@ -124,8 +126,13 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 		others := t.Total.add(affected, -1)
 		excess, otherExcess := t.getExcess(affected), t.getExcess(others)
 		score := changepoint.ComputeBinomialDeviance(affected.Current, others.Current) - extraValuePenalty*float64(index)
-		if score < minSeparatorDeviance || excess < affected.Current.Sum/2 || excess < minExcessShare*(excess+otherExcess) ||
-			otherExcess/others.Current.Weight > maxOtherRatio*excess/affected.Current.Weight {
+		tolerance := 1.0
+		if score >= clearDeviance {
+			tolerance = clearTolerance
+		}
+		if score < minSeparatorDeviance || excess < affected.Current.Sum/2 ||
+			otherExcess > tolerance*maxOtherExcess*excess ||
+			otherExcess/others.Current.Weight > tolerance*maxOtherRatio*excess/affected.Current.Weight {
 			continue
 		}
 		score += classPriors[class]

@@ -48,7 +48,7 @@ func (d *detector) examineInstances() {
 		}
 		failures.keepStronger(instance.Host, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
 			return float64(getCell(cell).FailureCount), float64(getCell(cell).RequestCount)
-		}), FailureTest))
+		}), failureTest))
 		latency.keepStronger(instance.Host, FindDurationShift(d.Timeline, d.fillSeries(func(cell int) (float64, float64) {
 			return float64(getCell(cell).LevelSum), float64(getCell(cell).RequestCount)
 		}), variance, hostLatencyRatio, latencyMargin))

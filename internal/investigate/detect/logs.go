@@ -172,13 +172,24 @@ func (d *detector) selectEqualCells(cells changepoint.Interval) changepoint.Inte
 	const minCellCount = 18
 	first := cells.End
 	for first > cells.First && d.Timeline.GetSeconds(first-1) == d.Timeline.GetSeconds(cells.End-1) &&
-		d.findings.Extent.Overlaps(d.Timeline.Cells[first-1]) {
+		d.hasNearbyRecords(first-1) {
 		first--
 	}
 	if cells.End-first < minCellCount {
 		return changepoint.Interval{}
 	}
 	return changepoint.Interval{First: first, End: cells.End}
+}
+
+// hasNearbyRecords reports whether the service has a record in cell or in the few cells before it.
+func (d *detector) hasNearbyRecords(cell int) bool {
+	const maxIdleCells = 6
+	for earlier := cell; earlier >= max(cell-maxIdleCells, 0); earlier-- {
+		if d.isActive(earlier) {
+			return true
+		}
+	}
+	return false
 }
 
 // findCorrelatedSeries returns the one of references whose cells have the greatest Pearson correlation with counts.

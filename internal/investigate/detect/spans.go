@@ -38,8 +38,7 @@ const (
 )
 
 var (
-	// FailureTest applies to the share of failed requests.
-	FailureTest = changepoint.Test{
+	failureTest = changepoint.Test{
 		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.005, MaxDifference: 0.1, MinZ: 4.5,
 	}
 	rejectionTest = changepoint.Test{
@@ -103,14 +102,17 @@ func (d *detector) examineCalls(symptom Symptom, cells []summary.SpanCell) {
 }
 
 func (d *detector) examineOutcomes(symptom Symptom, cells []summary.SpanCell) {
-	factor := 1.0
+	factor, test := 1.0, failureTest
 	if symptom.IsOutbound {
 		factor = callSeverityFactor
+		if hasSpans(d.Summary.Requests) {
+			test.MinDifference = test.MaxDifference // Fewer failed calls matter only if requests fail too.
+		}
 	}
 	symptom.Kind, symptom.Unit = Failures, UnitRatio
 	d.addSpanSymptom(symptom, cells, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
 		return float64(cells[cell].FailureCount), float64(cells[cell].Count)
-	}), FailureTest), factor*failureSeverity)
+	}), test), factor*failureSeverity)
 	symptom.Kind = Rejections
 	d.addSpanSymptom(symptom, cells, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
 		return float64(cells[cell].RejectionCount), float64(cells[cell].Count)
@@ -224,8 +226,11 @@ func FindDurationShift(
 		MinDifference: summary.LevelsPerOctave * math.Log2(ratio),
 	}
 	shift := timeline.FindShift(levels, test)
-	if shift.Strength == 0 {
-		return shift
+	// A few spans can all have taken a rare path, so they count only if they take seconds.
+	const minBaselineCount, minCurrentCount, longDuration = 12, 6, 2 * time.Second
+	if shift.Strength == 0 || levels.Sum(shift.BaselineCells).Weight < minBaselineCount ||
+		levels.Sum(shift.Cells).Weight < minCurrentCount && summary.GetLevelNanos(shift.Current) < float64(longDuration) {
+		return changepoint.Shift{}
 	}
 	baselineNanos, currentNanos := summary.GetLevelNanos(shift.Baseline), summary.GetLevelNanos(shift.Current)
 	shift.Effect *= math.Log(ratio) / math.Log(ratio+float64(margin)/baselineNanos)

@@ -72,12 +72,7 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 		candidate := l.assignSymptom(trail.Symptom, l.findSuspect(trail, trails), trail.Share)
 		candidate.Trails = append(candidate.Trails, trail)
 	}
-	for _, symptom := range s.ListSymptoms() {
-		index := slices.IndexFunc(trails, func(trail *Trail) bool { return isSameHarm(trail.Symptom, symptom) })
-		if index >= 0 && l.assignments[symptom] == nil {
-			l.assignSymptom(symptom, l.assignments[trails[index].Symptom].Service, trails[index].Share)
-		}
-	}
+	l.assignUnsampled(trails)
 	l.assignUntraced(slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return l.assignments[symptom] != nil
 	}))
@@ -94,6 +89,26 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 	}
 	slices.SortStableFunc(l.candidates, func(left, right *Candidate) int { return cmp.Compare(right.Score, left.Score) })
 	return l.candidates
+}
+
+// assignUnsampled assigns a symptom that had too few bad requests in its sample like a traced one: of the same requests,
+// or of another caller of the same dependency.
+func (l *localizer) assignUnsampled(trails []*Trail) {
+	for _, symptom := range l.ListSymptoms() {
+		if l.assignments[symptom] != nil {
+			continue
+		}
+		index := slices.IndexFunc(trails, func(trail *Trail) bool { return isSameHarm(trail.Symptom, symptom) })
+		if index < 0 {
+			index = slices.IndexFunc(trails, func(trail *Trail) bool {
+				return trail.Type == OriginDependency && trail.Symptom.Kind == symptom.Kind && !trail.Symptom.IsProvisional &&
+					Coincide(trail.Symptom, symptom) && slices.Contains(l.Graph.ListCallees(symptom.Service), trail.Peer)
+			})
+		}
+		if index >= 0 {
+			l.assignSymptom(symptom, l.findSuspect(trails[index], trails), trails[index].Share)
+		}
+	}
 }
 
 func (c *Candidate) hasOnly(kind detect.Kind) bool {
@@ -221,7 +236,7 @@ func (c *Candidate) computeScore() float64 {
 	return 1 - math.Exp(-2*(worst.getWeight()+supportWeight*math.Log1p(support)+reachWeight*math.Log1p(reach)))
 }
 
-// keepMainOrigin removes the trails of all but the origin with the most weight, and sorts the rest by weight.
+// keepMainOrigin removes the trails of all but the origin and kind with the most weight, and sorts the rest by weight.
 func (c *Candidate) keepMainOrigin() {
 	getTrailWeight := func(trail *Trail) float64 { return getWeight(trail.Symptom) * trail.Share }
 	var main Origin
@@ -236,4 +251,9 @@ func (c *Candidate) keepMainOrigin() {
 	slices.SortStableFunc(c.Trails, func(left, right *Trail) int {
 		return cmp.Compare(getTrailWeight(right), getTrailWeight(left))
 	})
+	// Slow spans that are only noise would hide what the failed ones have in common, and the reverse.
+	if len(c.Trails) > 0 {
+		kind := c.Trails[0].Kind
+		c.Trails = slices.DeleteFunc(c.Trails, func(trail *Trail) bool { return trail.Kind != kind })
+	}
 }
