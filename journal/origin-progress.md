@@ -67,6 +67,9 @@ Ingest of 200,000 log records a second from 60,000 hosts, 25 per origin and batc
 In its profile, merging runs took 4.0%, mostly to sort them. Grouping by service without sorting takes 1.5%. Collecting origins takes 2.0%, and routing
 0.9%. So tracking origins costs about 4% of gateway ingest. A source that declares watermarks has no origins to collect.
 
+With 50,000 pods that send directly, 200 investigations and nodes of 2 GiB, the caches of 41 MB overflow and tables are indexed again. Sorting their streams
+took 18% of a node's CPU time. Only declarations need that order; without it, indexing takes 2.3% (one profile each).
+
 ## Wrong guesses
 
 - Lateness as the last delivery minus the newest record, above 20 s. On replays of a recorded fleet that marked up to 25 of 100 healthy origins as lagging, because a

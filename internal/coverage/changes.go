@@ -70,7 +70,7 @@ func (v *shardView) listChanges(tenant string, after uint64) *partitionChanges {
 	}
 	var declared source
 	var services []shard.ServiceProgress
-	for streams := range v.sources(tenant) {
+	for streams := range groupBySource(v.streams[tenant]) {
 		if !slices.ContainsFunc(streams, func(stream *shard.Stream) bool { return stream.LastIndex > after }) {
 			continue
 		}

@@ -51,7 +51,6 @@ func (f *Filter) matches(stream *shard.Stream) bool {
 	key := stream.Key
 	key.Tenant = ""
 	return (f.After == nil || shard.CompareStreamKeys(key, *f.After) > 0) &&
-		(f.Source == "" || stream.Key.Source == f.Source) &&
 		(len(f.Signals) == 0 || slices.Contains(f.Signals, stream.Key.Signal)) &&
 		(f.Service == "" || stream.FindService(f.Service) != nil)
 }
@@ -95,7 +94,11 @@ func (s *Stream) GetKey() model.StreamKey {
 
 func (v *shardView) listStreams(snapshot catalog.Snapshot, reportedAt int64, filter *Filter) (page []Stream) {
 	shardClock, commonClock := newClockAt(snapshot.Epoch, reportedAt), newClock(snapshot.Epoch)
-	for streams := range v.sources(snapshot.Tenant) {
+	selected := slices.DeleteFunc(slices.Clone(v.streams[snapshot.Tenant]), func(stream *shard.Stream) bool {
+		return filter.Source != "" && stream.Key.Source != filter.Source
+	})
+	slices.SortFunc(selected, shard.CompareStreams)
+	for streams := range groupBySource(selected) {
 		for _, stream := range streams {
 			if !filter.matches(stream) {
 				continue

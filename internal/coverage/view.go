@@ -12,8 +12,10 @@ const bytesPerStream = 200
 
 // shardView is the stream table of one shard at one cut. It is immutable.
 type shardView struct {
-	table   *shard.Table
-	streams map[string][]*shard.Stream // By tenant, sorted by key.
+	table *shard.Table
+	// streams is by tenant. It is sorted by key if the tenant has declarations, because those depend on all streams of
+	// a source.
+	streams map[string][]*shard.Stream
 }
 
 // newShardView reuses the order of previous, which can be nil.
@@ -35,7 +37,9 @@ func newShardView(table *shard.Table, previous *shardView) *shardView {
 		view.streams[key.Tenant] = append(view.streams[key.Tenant], stream)
 	}
 	for _, streams := range view.streams {
-		slices.SortFunc(streams, shard.CompareStreams)
+		if slices.ContainsFunc(streams, func(stream *shard.Stream) bool { return stream.IsDeclared }) {
+			slices.SortFunc(streams, shard.CompareStreams)
+		}
 	}
 	return view
 }
@@ -47,10 +51,10 @@ func (v *shardView) getSizeBytes() int64 {
 // source is the streams of one source in one shard, of every session and signal.
 type source []*shard.Stream
 
-// sources iterates over the sources of tenant by name.
-func (v *shardView) sources(tenant string) iter.Seq[source] {
+// groupBySource iterates over the runs of adjacent streams that have one source.
+func groupBySource(all []*shard.Stream) iter.Seq[source] {
 	return func(yield func(source) bool) {
-		for streams := v.streams[tenant]; len(streams) > 0; {
+		for streams := all; len(streams) > 0; {
 			count := 1
 			for count < len(streams) && streams[count].Key.Source == streams[0].Key.Source {
 				count++
