@@ -38,13 +38,6 @@ type server struct {
 
 // runScenarios runs all scenarios concurrently, each on its own fleet and in its own tenant.
 func (p programPaths) runScenarios(ctx context.Context, scenarios []scenario, scores *scorer) error {
-	basePorts, reservations, err := reserveBasePorts(len(scenarios))
-	for _, reservation := range reservations {
-		defer reservation.Close()
-	}
-	if err != nil {
-		return err
-	}
 	// All fleets start before any has traffic, so that their startup disturbs no baseline.
 	var started, finished sync.WaitGroup
 	started.Add(len(scenarios))
@@ -53,7 +46,7 @@ func (p programPaths) runScenarios(ctx context.Context, scenarios []scenario, sc
 		finished.Go(func() {
 			f := &fleet{
 				programs: p, directory: filepath.Join(scores.outputDirectory, current.name),
-				nextPort: basePorts[index], servers: map[string]*server{},
+				servers: map[string]*server{},
 			}
 			defer f.stop()
 			proxy, err := f.start(ctx, scores.url, current.name)
@@ -74,6 +67,9 @@ func (p programPaths) runScenarios(ctx context.Context, scenarios []scenario, sc
 
 func (f *fleet) start(ctx context.Context, clusterURL, tenant string) (*recorder, error) {
 	if err := os.Mkdir(f.directory, 0o755); err != nil {
+		return nil, err
+	}
+	if err := f.reservePorts(); err != nil {
 		return nil, err
 	}
 	proxy, err := startRecorder(filepath.Join(f.directory, recordingFileName), clusterURL, tenant)

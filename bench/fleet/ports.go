@@ -3,33 +3,44 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"strconv"
 	"time"
-
-	"github.com/epochstore/epochstore/internal/devcluster"
 )
 
 const (
-	portsPerFleet        = 24
-	fleetsPerReservation = 8
-	startTimeout         = 3 * time.Minute
+	// The ranges are below the ephemeral ports, which outgoing connections could occupy during a restart.
+	minPort       = 11_000
+	maxPort       = 16_000
+	portsPerFleet = 25
+	startTimeout  = 3 * time.Minute
 )
 
-// reserveBasePorts returns the first of portsPerFleet free ports for each fleet. The caller closes the reservations.
-func reserveBasePorts(fleetCount int) (basePorts []int, reservations []io.Closer, _ error) {
-	for len(basePorts) < fleetCount {
-		firstPort, reservation, err := devcluster.ReservePorts()
+// reservePorts finds portsPerFleet free ports. It listens on the first as a lock, until the fleet stops.
+func (f *fleet) reservePorts() error {
+	for lockPort := minPort; lockPort < maxPort; lockPort += portsPerFleet {
+		lock, err := net.Listen("tcp", formatAddress(lockPort))
 		if err != nil {
-			return nil, reservations, err
+			continue
 		}
-		reservations = append(reservations, reservation)
-		for index := range fleetsPerReservation {
-			basePorts = append(basePorts, firstPort+index*portsPerFleet)
+		if arePortsFree(lockPort+1, lockPort+portsPerFleet) {
+			f.nextPort, f.cleanups = lockPort+1, append(f.cleanups, func() { lock.Close() })
+			return nil
 		}
+		lock.Close()
 	}
-	return basePorts, reservations, nil
+	return fmt.Errorf("no range of %d ports from port=%d to port=%d is free", portsPerFleet, minPort, maxPort)
+}
+
+func arePortsFree(startPort, endPort int) bool {
+	for port := startPort; port < endPort; port++ {
+		listener, err := net.Listen("tcp", formatAddress(port))
+		if err != nil {
+			return false
+		}
+		listener.Close()
+	}
+	return true
 }
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
