@@ -187,7 +187,12 @@ func (d *Decoder) listSeries(table Tables) {
 	var previousKey []byte
 	for index, key := range d.keys {
 		if index == 0 || !bytes.Equal(key, previousKey) {
-			parsed := parseKey(string(key))
+			var parsed parsedKey
+			if table == HealthMetrics {
+				parsed = healthMetricKeys.Get(key)
+			} else {
+				parsed = parseKey(string(key))
+			}
 			previousKey, isKept = key, !isFiltered || parsed.group == "" || d.MatchMetric(cutField(new(parsed.group)))
 			if isKept {
 				d.series = append(d.series, parsed)

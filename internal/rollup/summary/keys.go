@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -35,6 +36,7 @@ func appendText(key, text []byte) []byte {
 type parsedKey struct {
 	class, group, member string
 	isOverflow           bool
+	metric               *Metric // If set, the result of parseMetric without cells.
 }
 
 func parseKey(key string) (parsed parsedKey) {
@@ -159,7 +161,19 @@ func appendLabel(key, name, value []byte) []byte {
 	return append(appendText(append(appendText(key, name), fieldSeparator...), value), fieldSeparator...)
 }
 
+// healthMetricKeys saves parsing the same few keys of every service for each fleet-wide read.
+var healthMetricKeys = block.NewParseCache(16<<20, func(key []byte) parsedKey {
+	parsed := parseKey(string(key))
+	parsed.metric = new(parseMetric(parsed, nil))
+	return parsed
+})
+
 func parseMetric(key parsedKey, fields []int64) Metric {
+	if key.metric != nil {
+		metric := *key.metric
+		metric.Cells = getCells[MetricCell](fields)
+		return metric
+	}
 	metric := Metric{Name: cutField(&key.group), IsOverflow: key.isOverflow, Cells: getCells[MetricCell](fields)}
 	metric.Instrument = semconv.Instrument(cutNumber(&key.group))
 	metric.Unit = key.group

@@ -81,7 +81,7 @@ func (m *Merger) listCells(pieces []Piece, stepNanos int64) {
 					number = getCellNumber(number*piece.StepNanos, stepNanos)
 				}
 				m.cells = append(m.cells, cellReference{
-					uint32(len(m.keys)), uint32(len(key)), uint32(r.inputIndex), uint32(start), uint32(end), number,
+					uint32(len(m.keys)), uint32(len(key)), r.inputIndex, uint32(start), uint32(end), number,
 				})
 			}
 		}

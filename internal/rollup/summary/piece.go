@@ -3,6 +3,7 @@ package summary
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -80,22 +81,25 @@ func countSharedBytes(left, right []byte) (length int) {
 
 // row is a key and its value in one input of a rowSet. It has no pointers, so it is cheap to move.
 type row struct {
-	keyStart, keyEnd     uint32
-	valueStart, valueEnd uint32
-	inputIndex           int
-	firstNumber          int64
+	keyStart, keyEnd         uint32
+	valueStart, valueEnd     uint32
+	inputIndex, sharedLength uint32
+	firstNumber              int64
 }
 
-// rowSet merges the outputs of rowEncoders by key.
+// rowSet merges the outputs of rowEncoders by key. The inputs of one service mostly have the same keys, so rows share
+// those of the first input for as long as they repeat them.
 type rowSet struct {
 	inputs       [][]byte
 	keys         []byte
 	rows, merged []row
 	runEnds      []int
+	hasOtherKeys bool // Some input has not exactly the keys of the first.
 }
 
 func (s *rowSet) reset() {
 	clear(s.inputs)
+	s.hasOtherKeys = false
 	s.inputs, s.keys, s.rows, s.runEnds = s.inputs[:0], s.keys[:0], s.rows[:0], s.runEnds[:0]
 }
 
@@ -103,25 +107,37 @@ func (s *rowSet) getKey(r *row) []byte   { return s.keys[r.keyStart:r.keyEnd] }
 func (s *rowSet) getValue(r *row) []byte { return s.inputs[r.inputIndex][r.valueStart:r.valueEnd] }
 
 func (s *rowSet) addInput(encoded []byte) error {
-	keys, rows, added := s.keys, s.rows, row{inputIndex: len(s.inputs)}
+	keys, rows, added := s.keys, s.rows, row{inputIndex: uint32(len(s.inputs))}
+	var repeated []row // The rows of the first input that the next ones can repeat.
+	if len(s.runEnds) > 0 {
+		repeated = rows[:s.runEnds[0]]
+	}
 	for offset := 0; offset < len(encoded); offset = int(added.valueEnd) {
 		sharedLength, start := readUvarint(encoded, offset)
 		length, start := readUvarint(encoded, start)
 		if sharedLength > uint64(added.keyEnd-added.keyStart) || length > uint64(len(encoded)-start) {
 			return errMalformedPiece
 		}
-		keyStart := len(keys)
-		keys = append(append(keys, keys[added.keyStart:][:sharedLength]...), encoded[start:][:length]...)
+		suffix := encoded[start:][:length]
+		if len(repeated) > 0 && uint64(repeated[0].sharedLength) == sharedLength &&
+			string(keys[repeated[0].keyStart+repeated[0].sharedLength:repeated[0].keyEnd]) == string(suffix) {
+			added.keyStart, added.keyEnd, repeated = repeated[0].keyStart, repeated[0].keyEnd, repeated[1:]
+		} else {
+			keyStart := uint32(len(keys))
+			keys = append(append(keys, keys[added.keyStart:][:sharedLength]...), suffix...)
+			added.keyStart, added.keyEnd, added.sharedLength = keyStart, uint32(len(keys)), uint32(sharedLength)
+			repeated, s.hasOtherKeys = nil, len(s.inputs) > 0
+		}
 		difference, start := readUvarint(encoded, start+int(length))
 		length, start = readUvarint(encoded, start)
 		if length > uint64(len(encoded)-start) {
 			return errMalformedPiece
 		}
-		added.keyStart, added.keyEnd = uint32(keyStart), uint32(len(keys))
 		added.valueStart, added.valueEnd = uint32(start), uint32(start)+uint32(length)
 		added.firstNumber += int64(difference>>1) ^ -int64(difference&1)
 		rows = append(rows, added)
 	}
+	s.hasOtherKeys = s.hasOtherKeys || len(repeated) > 0
 	s.keys, s.rows, s.inputs, s.runEnds = keys, rows, append(s.inputs, encoded), append(s.runEnds, len(rows))
 	return nil
 }
@@ -148,6 +164,20 @@ func (s *rowSet) sortRows() {
 
 // groupByKey yields each distinct key in ascending order, with its rows.
 func (s *rowSet) groupByKey(yield func(key []byte, rows []row) bool) {
+	if !s.hasOtherKeys && len(s.inputs) > 0 {
+		keyCount := s.runEnds[0]
+		s.merged = slices.Grow(s.merged[:0], len(s.rows))[:len(s.rows)]
+		for keyIndex := range keyCount {
+			rows := s.merged[keyIndex*len(s.inputs):][:len(s.inputs)]
+			for inputIndex := range rows {
+				rows[inputIndex] = s.rows[inputIndex*keyCount+keyIndex]
+			}
+			if !yield(s.getKey(&rows[0]), rows) {
+				return
+			}
+		}
+		return
+	}
 	s.sortRows()
 	for rows := s.rows; len(rows) > 0; {
 		key, count := s.getKey(&rows[0]), 1

@@ -87,7 +87,7 @@ type Label struct{ Key, Value string }
 type Metric struct {
 	Instrument semconv.Instrument
 	Name, Unit string
-	Labels     []Label // Sorted by key.
+	Labels     []Label // Sorted by key. Summaries share it.
 	// IsOverflow marks the sum of a metric that has too many label sets. Name is empty if the service has too many
 	// metrics of one semconv.Class; only MetricCell.Count has a meaning then.
 	IsOverflow bool

@@ -1,13 +1,17 @@
 package metrics
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // family is the series of one metric that are tested together: they have the same peer, quantile, pool and state, and
@@ -27,51 +31,84 @@ type member struct {
 	statistic semconv.Statistic
 }
 
-// meanings is indexed by the instrument, the name, a zero byte and the unit.
-var meanings = block.NewParseCache(4<<20, func(key []byte) *semconv.Metric {
-	name, unit, _ := strings.Cut(string(key[1:]), "\x00")
-	return new(semconv.DescribeMetric(name, unit, semconv.Instrument(key[0])))
+// seriesMeaning is what the name and the labels of a series determine. It is immutable.
+type seriesMeaning struct {
+	semconv.Series
+	familyName  string
+	familyID    xxh3.Uint128 // Of familyName, the instrument, the unit and labels.
+	labels      []detect.Label
+	outcomeKeys []string
+}
+
+// meanings is indexed by the instrument, the name, the unit, and the key and value of each label.
+var meanings = block.NewParseCache(16<<20, func(key []byte) *seriesMeaning {
+	reader := wire.NewReader(key[1:])
+	instrument, name, unit := semconv.Instrument(key[0]), reader.ReadString(), reader.ReadString()
+	meaning := &seriesMeaning{Series: semconv.Series{Metric: semconv.DescribeMetric(name, unit, instrument)}}
+	for len(reader.Remaining()) > 0 {
+		switch label := (detect.Label{Key: reader.ReadString(), Value: reader.ReadString()}); {
+		case !meaning.KeepsLabel(label.Key):
+		case meaning.AddLabel(label.Key, label.Value):
+			meaning.outcomeKeys = append(meaning.outcomeKeys, label.Key)
+		default:
+			meaning.labels = slices.Clip(append(meaning.labels, label))
+		}
+	}
+	if instrument == semconv.Counter && (meaning.Class == semconv.ClassLatency || meaning.Class == semconv.ClassLag) {
+		name = strings.TrimSuffix(strings.TrimSuffix(name, "_sum"), "_count")
+	}
+	meaning.familyName = name
+	meaning.familyID = xxh3.Hash128(fmt.Appendf(nil, "%d %q %q %q", instrument, name, unit, meaning.labels))
+	return meaning
 })
 
-func groupFamilies(series []summary.Metric) (families []*family) {
-	var key []byte
-	var outcomeKeys []string
-	var labels []detect.Label
-	familiesByName := map[string][]*family{}
+// describeSeries returns the meaning of metric. It overwrites buffer.
+func describeSeries(metric *summary.Metric, buffer *[]byte) *seriesMeaning {
+	key := wire.AppendBytes(wire.AppendBytes(append((*buffer)[:0], byte(metric.Instrument)), metric.Name), metric.Unit)
+	for _, label := range metric.Labels {
+		key = wire.AppendBytes(wire.AppendBytes(key, label.Key), label.Value)
+	}
+	*buffer = key
+	return meanings.Get(key)
+}
+
+// familyStorage is the memory of the results of groupFamilies.
+type familyStorage struct {
+	families []*family
+	indexes  map[xxh3.Uint128]int
+	key      []byte
+}
+
+// groupFamilies invalidates its previous result.
+func (s *familyStorage) groupFamilies(series []summary.Metric) []*family {
+	if s.indexes == nil {
+		s.indexes = map[xxh3.Uint128]int{}
+	}
+	clear(s.indexes)
 	for index := range series {
 		metric := &series[index]
-		key = append(append(append(append(key[:0], byte(metric.Instrument)), metric.Name...), 0), metric.Unit...)
-		meaning, name := semconv.Series{Metric: *meanings.Get(key)}, metric.Name
-		labels, outcomeKeys = labels[:0], outcomeKeys[:0]
-		for _, label := range metric.Labels {
-			switch {
-			case !meaning.KeepsLabel(label.Key):
-			case meaning.AddLabel(label.Key, label.Value):
-				outcomeKeys = append(outcomeKeys, label.Key)
-			default:
-				labels = append(labels, detect.Label(label))
+		meaning := describeSeries(metric, &s.key)
+		familyIndex, found := s.indexes[meaning.familyID]
+		if !found {
+			familyIndex = len(s.indexes)
+			s.indexes[meaning.familyID] = familyIndex
+			if familyIndex == len(s.families) {
+				s.families = append(s.families, new(family))
+			}
+			*s.families[familyIndex] = family{
+				Series: meaning.Series, name: meaning.familyName, unit: metric.Unit, labels: meaning.labels,
+				members: s.families[familyIndex].members[:0],
 			}
 		}
-		if metric.Instrument == semconv.Counter && (meaning.Class == semconv.ClassLatency || meaning.Class == semconv.ClassLag) {
-			name = strings.TrimSuffix(strings.TrimSuffix(name, "_sum"), "_count")
-		}
-		familyIndex := slices.IndexFunc(familiesByName[name], func(f *family) bool {
-			return f.Instrument == metric.Instrument && f.unit == metric.Unit && slices.Equal(f.labels, labels)
-		})
-		if familyIndex < 0 {
-			f := &family{Series: meaning, name: name, unit: metric.Unit, labels: slices.Clone(labels)}
-			familyIndex = len(familiesByName[name])
-			families, familiesByName[name] = append(families, f), append(familiesByName[name], f)
-		}
-		f := familiesByName[name][familyIndex]
+		f := s.families[familyIndex]
 		f.members = append(f.members, member{metric, meaning.Outcome, meaning.Statistic})
-		for _, outcomeKey := range outcomeKeys {
+		for _, outcomeKey := range meaning.outcomeKeys {
 			if !slices.Contains(f.outcomeKeys, outcomeKey) {
 				f.outcomeKeys = append(f.outcomeKeys, outcomeKey)
 			}
 		}
 	}
-	return families
+	return s.families[:len(s.indexes)]
 }
 
 // sumCell returns the sum of one cell of all members. The result is valid until the next call.

@@ -31,19 +31,26 @@ type detector struct {
 	exposure      changepoint.Series // Of all families. It is nil until buildSparseRates needs it.
 	samples       changepoint.Series // The storage of the series.
 	symptoms      []detect.Symptom
+	familyStorage familyStorage
 }
 
-var samplePool = sync.Pool{New: func() any { return new(changepoint.Series) }}
+// detectorStorage is the memory that detectors reuse.
+type detectorStorage struct {
+	samples  changepoint.Series
+	families familyStorage
+}
+
+var storagePool = sync.Pool{New: func() any { return new(detectorStorage) }}
 
 func (d *detector) readSeries(series []summary.Metric) {
-	d.families = groupFamilies(series)
+	d.families = d.familyStorage.groupFamilies(series)
 	d.trafficFamily, d.traffic = d.selectTraffic()
 }
 
 // FindSymptoms returns the harm that series show, most severe first.
 func FindSymptoms(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
-	storage := samplePool.Get().(*changepoint.Series)
-	d := &detector{timeline: timeline, service: service, samples: (*storage)[:0]}
+	storage := storagePool.Get().(*detectorStorage)
+	d := &detector{timeline: timeline, service: service, samples: storage.samples[:0], familyStorage: storage.families}
 	d.readSeries(series)
 	for _, f := range d.families {
 		switch f.Class {
@@ -66,8 +73,8 @@ func FindSymptoms(timeline *changepoint.Timeline, service string, series []summa
 	d.detectLatency()
 	d.discountTimeouts()
 	d.detectLostThroughput()
-	*storage = d.samples
-	samplePool.Put(storage)
+	*storage = detectorStorage{d.samples, d.familyStorage}
+	storagePool.Put(storage)
 	return d.sortSymptoms()
 }
 
@@ -80,9 +87,13 @@ func FindTraffic(timeline *changepoint.Timeline, service string, series []summar
 
 // ListPeers returns the sorted, distinct callees that the labels of series name.
 func ListPeers(series []summary.Metric) (peers []string) {
-	for _, f := range groupFamilies(series) {
-		if f.Peer != "" {
-			peers = append(peers, f.Peer)
+	var key []byte
+	for index := range series {
+		if len(series[index].Labels) == 0 {
+			continue
+		}
+		if peer := describeSeries(&series[index], &key).Peer; peer != "" {
+			peers = append(peers, peer)
 		}
 	}
 	slices.Sort(peers)
