@@ -111,6 +111,6 @@ func (a *analysis) joinTraces(ctx context.Context, services []string, isSmall bo
 		blocks[index], err = a.scanSpans(ctx, times, []query.Filter{filterIn("trace_id", traceIDs)})
 		return err
 	})
-	a.scope.Graph.AddSample(callgraph.NewSample(windows, blocks[0], blocks[1]))
+	a.scope.Graph.AddCalls(callgraph.NewSample(windows, blocks[0], blocks[1]).ListCalls())
 	return err
 }

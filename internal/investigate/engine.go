@@ -1,13 +1,14 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
@@ -32,6 +33,7 @@ const (
 type Engine struct {
 	EngineOptions
 	stepDurations *prometheus.HistogramVec
+	reads         *cache.Cache[readKey, cachedRead]
 }
 
 // EngineOptions configures an Engine.
@@ -45,16 +47,21 @@ type EngineOptions struct {
 	// Transport and ResolveSnapshot let steps run on the owners of the rollups. Without them every step is local.
 	Transport       *rpc.Transport
 	ResolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
+	CacheBytes      int64                 // For samples and query results. Default 128 MiB.
 	Registerer      prometheus.Registerer // Optional.
 }
 
 // NewEngine returns an Engine and registers its RPC handlers.
 func NewEngine(options EngineOptions) *Engine {
-	e := &Engine{options, newStepDurations(options.Registerer)}
+	reads := cache.New[readKey, cachedRead](cmp.Or(options.CacheBytes, 128<<20))
+	e := &Engine{options, newStepDurations(options.Registerer), reads}
 	if e.Transport != nil {
 		healthStep.register(e)
 		detailStep.register(e)
 		overviewStep.register(e)
+		traceRead.register(e)
+		contrastRead.register(e)
+		queryRead.register(e)
 	}
 	return e
 }
@@ -197,20 +204,18 @@ func (a *analysis) hasUnseenCallee(candidate *localize.Candidate) bool {
 // collectEvidence runs the evidence queries of diagnoses.
 func (a *analysis) collectEvidence(ctx context.Context, diagnoses []*attribution.Diagnosis) ([]*report.CausePlan, error) {
 	plans := make([]*report.CausePlan, len(diagnoses))
-	var queries []*report.Query
 	for index, diagnosis := range diagnoses {
 		plans[index] = report.PlanCause(a.scope, diagnosis, a.getNamedFilter(), index < detailedCauseCount)
-		queries = append(queries, plans[index].Queries...)
 	}
-	return plans, admission.ForEach(ctx, len(queries), readConcurrency, func(ctx context.Context, index int) error {
-		// A query runs as decoded from its JSON, as its replay does.
-		var request query.Request
-		encoded, err := json.Marshal(queries[index].Request)
-		if err == nil {
-			err = json.Unmarshal(encoded, &request)
+	return plans, admission.ForEach(ctx, len(plans), maxCauses, func(ctx context.Context, causeIndex int) error {
+		queries := plans[causeIndex].Queries
+		requests := make([]query.Request, len(queries))
+		for index := range queries {
+			requests[index] = queries[index].Request
 		}
-		if err == nil {
-			queries[index].Rows, err = a.queryRows(ctx, request, model.TimeRange{Start: int64(request.Start), End: int64(request.End)})
+		rows, err := a.queryOwner(ctx, diagnoses[causeIndex].Service, requests...)
+		for index := range rows {
+			queries[index].Rows = rows[index]
 		}
 		return err
 	})
@@ -221,8 +226,7 @@ func (a *analysis) getReportedWindows(diagnoses []*attribution.Diagnosis) window
 	windows := a.windows
 	if len(diagnoses) > 0 && windows.baseline.IsEmpty() {
 		symptom := diagnoses[0].GetSymptom()
-		windows.baseline = a.scope.Timeline.GetTimes(symptom.BaselineCells)
-		windows.baseline.End = a.scope.SelectWindows(symptom, 1, 0).Baseline.End
+		windows.baseline = a.scope.GetBaselineTimes(symptom)
 		if a.request.Current == nil {
 			windows.current.Start = a.scope.Timeline.GetTimes(symptom.Cells).Start
 		}

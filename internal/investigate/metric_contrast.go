@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -47,14 +46,14 @@ func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Sympt
 	}
 	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(model.Metrics, symptom.Service), report.MetricPointCount)
 	queries := [2]report.MetricQuery{{Symptom: symptom, Times: windows.Baseline}, {Symptom: symptom, Times: windows.Current}}
-	var rows [2][]query.Row
-	err := admission.ForEach(ctx, len(rows), len(rows), func(ctx context.Context, window int) (err error) {
-		if request := queries[window].BuildRequest(fields...); !queries[window].Times.IsEmpty() {
-			request.Limit = query.MaxLimit
-			rows[window], err = a.queryRows(ctx, request, model.TimeRange{Start: int64(request.Start), End: int64(request.End)})
+	var requests [len(queries)]query.Request
+	for window := range queries {
+		if !queries[window].Times.IsEmpty() {
+			requests[window] = queries[window].BuildRequest(fields...)
+			requests[window].Limit = query.MaxLimit
 		}
-		return err
-	})
+	}
+	rows, err := a.queryOwner(ctx, symptom.Service, requests[:]...)
 	rowsByInstance := map[string][2][]query.Row{}
 	for window := range rows {
 		for _, row := range rows[window] {

@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -32,60 +30,6 @@ const (
 	// readConcurrency limits the concurrent scans of one step.
 	readConcurrency = 16
 )
-
-func filterIn(field string, values []string) query.Filter {
-	return query.Filter{Field: field, Op: query.OpIn, Value: values}
-}
-
-func (r reader) scanSpans(
-	ctx context.Context, times model.TimeRange, filters []query.Filter, extraColumns ...string,
-) (blocks []*block.Block, err error) {
-	if times.IsEmpty() {
-		return nil, nil
-	}
-	request := query.ScanRequest{
-		Signal: model.Traces, Times: times, Filter: filters, Columns: append(callgraph.ListColumns(), extraColumns...),
-	}
-	err = r.Queries.Scan(ctx, r.snapshot, request, func(scanned *block.Block) error {
-		if scanned.RowCount > 0 {
-			blocks = append(blocks, scanned)
-		}
-		return nil
-	})
-	return blocks, err
-}
-
-// sampleSpans reads, from each of windows, the share of the traces that corresponds to the given number of seconds.
-func (r reader) sampleSpans(
-	ctx context.Context, filters []query.Filter, windows callgraph.Windows, seconds [2]float64, extraColumns ...string,
-) (blocks [2][]*block.Block, _ error) {
-	err := admission.ForEach(ctx, len(blocks), len(blocks), func(ctx context.Context, index int) (err error) {
-		times, filters := [...]model.TimeRange{windows.Baseline, windows.Current}[index], slices.Clip(filters)
-		if share := seconds[index] / time.Duration(times.End-times.Start).Seconds(); share < 0.9 {
-			filters = append(filters, query.Filter{Field: "trace_id", Op: query.OpSample, Value: share})
-		}
-		blocks[index], err = r.scanSpans(ctx, times, filters, extraColumns...)
-		return err
-	})
-	return blocks, err
-}
-
-// readSample joins whole traces, with about spanCount spans of services in each of windows.
-func (a *analysis) readSample(
-	ctx context.Context, services []string, windows callgraph.Windows, spanCount float64,
-) (sample *callgraph.Sample, _ error) {
-	rate := a.scope.SumRates(model.Traces, services...)
-	blocks, err := a.sampleSpans(ctx, []query.Filter{filterIn("service", services)}, windows,
-		[2]float64{spanCount / rate, spanCount / a.scope.SumCurrentSpanRates(services)})
-	if err != nil {
-		return nil, err
-	}
-	err = admission.Run(ctx, func(context.Context) error {
-		sample = callgraph.NewSample(windows, blocks[0], blocks[1])
-		return nil
-	})
-	return sample, err
-}
 
 // measureQueueDelays joins sampled consumer spans with their producers, because no rollup has the time between them.
 func (a *analysis) measureQueueDelays(ctx context.Context) error {
@@ -147,24 +91,48 @@ func (a *analysis) readDeliveries(ctx context.Context, service string) (consumer
 func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error) {
 	groups := a.scope.GroupSymptoms(traceSampleSize)
 	groups = groups[:min(len(groups), maxSampleCount)]
-	samples, trails := make([]*callgraph.Sample, len(groups)), make([][]*localize.Trail, len(groups))
-	err := admission.ForEach(ctx, len(groups), readConcurrency, func(ctx context.Context, index int) (err error) {
-		samples[index], err = a.readSample(ctx, groups[index].Services, groups[index].Windows, groups[index].SpanCount)
-		if err != nil {
-			return err
+	results := make([]traceResult, len(groups))
+	err := admission.ForEach(ctx, len(groups), maxSampleCount, func(ctx context.Context, index int) (err error) {
+		group := &groups[index]
+		task := traceTask{a.selectTraces(group.Services, group.Windows, group.SpanCount), a.scope.BuildTraceRequest(group)}
+		if len(group.Services) > 0 {
+			results[index], err = traceRead.runOnOwner(ctx, a.reader, slices.Min(group.Services), task)
 		}
-		return admission.Run(ctx, func(context.Context) error {
-			trails[index] = a.scope.TraceSymptoms(samples[index], groups[index].Symptoms)
-			return nil
-		})
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, sample := range samples {
-		a.scope.Graph.AddSample(sample)
+	var trails []*localize.Trail
+	for index, result := range results {
+		a.scope.Graph.AddCalls(result.Calls)
+		for _, trail := range result.Trails {
+			trail.Symptom, trails = groups[index].Symptoms[trail.SymptomIndex], append(trails, trail)
+		}
 	}
-	return a.scope.RemoveUnreachedNamespaces(slices.Concat(trails...)), nil
+	return a.scope.RemoveUnreachedNamespaces(trails), nil
+}
+
+type traceTask struct {
+	Sample  sampleSelection       `cbor:"1,keyasint"`
+	Request localize.TraceRequest `cbor:"2,keyasint"`
+}
+
+type traceResult struct {
+	Trails []*localize.Trail `cbor:"1,keyasint"`
+	Calls  []callgraph.Call  `cbor:"2,keyasint"`
+}
+
+func (r reader) traceSample(ctx context.Context, task traceTask) (result traceResult, _ error) {
+	sample, err := r.loadSample(ctx, task.Sample)
+	if err != nil {
+		return result, err
+	}
+	err = admission.Run(ctx, func(context.Context) error {
+		result = traceResult{task.Request.TraceSymptoms(sample), sample.ListCalls()}
+		return nil
+	})
+	return result, err
 }
 
 // contrastRecords compares the attributes of the bad and the good records of candidate.
@@ -177,27 +145,32 @@ func (a *analysis) contrastRecords(ctx context.Context, candidate *localize.Cand
 		return contrast, nil
 	}
 	services := candidate.Trails[0].ListServices()
-	rate, filters := a.scope.SumRates(model.Traces, services...), []query.Filter{filterIn("service", services)}
+	rate := a.scope.SumRates(model.Traces, services...)
 	const neededBadCount, minSpanCount = 80, 1000
 	spanCount := min(max(minSpanCount, rate*neededBadCount/symptom.BadRate), contrastSampleSize)
 	windows, seconds := a.scope.SelectWindows(symptom, rate, spanCount), spanCount/rate
-	blocks, err := a.sampleSpans(ctx, filters, windows, [2]float64{seconds, seconds}, block.AttributePrefix+"*")
+	task := contrastTask{selectSample(services, windows, [2]float64{seconds, seconds}), localize.DescribeFault(candidate.Trails)}
+	for index := range task.Sample {
+		task.Sample[index].HasAttributes = true
+		if len(services) == 1 && task.Sample[index].Share < 1 {
+			task.Sample[index].Host = candidate.FindHost()
+		}
+	}
+	return contrastRead.runOnOwner(ctx, a.reader, services[0], task)
+}
+
+type contrastTask struct {
+	Sample sampleSelection `cbor:"1,keyasint"`
+	Fault  localize.Fault  `cbor:"2,keyasint"`
+}
+
+func (r reader) contrastSample(ctx context.Context, task contrastTask) (contrast attribution.Contrast, _ error) {
+	sample, err := r.loadSample(ctx, task.Sample)
 	if err != nil {
 		return contrast, err
 	}
-	// One host among many has too few spans in a uniform sample.
-	if host := candidate.FindHost(); host != "" && len(services) == 1 && seconds < 60 {
-		const oversampling = 30
-		hostBlocks, err := a.sampleSpans(ctx, append(filters, report.FilterEqual("host", host)), windows,
-			[2]float64{oversampling * seconds, oversampling * seconds}, block.AttributePrefix+"*")
-		if err != nil {
-			return contrast, err
-		}
-		blocks[0], blocks[1] = append(blocks[0], hostBlocks[0]...), append(blocks[1], hostBlocks[1]...)
-	}
 	err = admission.Run(ctx, func(context.Context) error {
-		sample := callgraph.NewSample(windows, blocks[0], blocks[1])
-		contrast = attribution.ContrastSpans(a.scope.LabelSpans(sample, candidate.Trails))
+		contrast = attribution.ContrastSpans(task.Fault.LabelSpans(sample))
 		return nil
 	})
 	return contrast, err
@@ -216,22 +189,9 @@ func (a *analysis) contrastGroups(ctx context.Context, symptom *detect.Symptom) 
 		request.GroupBy = append(request.GroupBy, "attr.*")
 	}
 	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(symptom.Signal, symptom.Service), contrastSampleSize)
-	var rows [2][]query.Row
-	err := admission.ForEach(ctx, len(rows), len(rows), func(ctx context.Context, index int) (err error) {
-		rows[index], err = a.queryRows(ctx, request, [...]model.TimeRange{windows.Baseline, windows.Current}[index])
-		return err
-	})
-	return attribution.ContrastGroups(symptom.Service, rows[0], rows[1], request.Aggregates[0].Filter), err
-}
-
-func (r reader) queryRows(ctx context.Context, request query.Request, times model.TimeRange) ([]query.Row, error) {
-	if times.IsEmpty() {
-		return nil, nil
-	}
-	request.Start, request.End = model.Time(times.Start), model.Time(times.End)
-	result, err := r.Queries.Execute(ctx, r.snapshot, request)
+	rows, err := a.queryOwner(ctx, symptom.Service, setTimes(request, windows.Baseline), setTimes(request, windows.Current))
 	if err != nil {
-		return nil, err
+		return attribution.Contrast{}, err
 	}
-	return result.Rows, nil
+	return attribution.ContrastGroups(symptom.Service, rows[0], rows[1], request.Aggregates[0].Filter), nil
 }

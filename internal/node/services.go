@@ -88,7 +88,7 @@ func (n *node) createServices() error {
 		Snapshots: n.control, Write: n.ingest.Write, Registerer: n.registry,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
 			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage, Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
-			Rollups: n.rollups.Reader, Registerer: n.registry,
+			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
 		}),
 	})
 	return nil
@@ -180,6 +180,7 @@ func (n *node) clearCaches() {
 	n.store.ClearCaches()
 	n.queries.ClearCaches()
 	n.rollups.ClearCaches()
+	n.investigations.ClearCaches()
 	n.coverage.ClearCaches()
 }
 

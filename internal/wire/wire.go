@@ -20,7 +20,7 @@ var (
 func createDecodeMode(extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
 	return mustCreateMode(cbor.DecOptions{
 		UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, MaxNestedLevels: 256,
-		ExtraReturnErrors: extraErrors,
+		ExtraReturnErrors: extraErrors, IntDec: cbor.IntDecConvertSignedOrBigInt,
 	}.DecMode())
 }
 

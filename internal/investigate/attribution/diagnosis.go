@@ -197,7 +197,7 @@ func (d *Diagnosis) showsOverload() bool {
 	const grpcResourceExhausted, grpcUnavailable = 8, 14
 	isSlow := slices.ContainsFunc(d.Links, func(link localize.Link) bool { return link.Kind == detect.Latency })
 	return isSlow || len(d.Trails) == 0 || d.Mechanism != nil || slices.ContainsFunc(d.Trails, func(trail *localize.Trail) bool {
-		httpStatus, grpcCode := trail.GetExample().GetStatusCodes()
+		httpStatus, grpcCode := trail.Example.GetStatusCodes()
 		return trail.Kind == detect.Latency || grpcCode == grpcResourceExhausted || grpcCode == grpcUnavailable ||
 			httpStatus == http.StatusTooManyRequests || httpStatus == http.StatusServiceUnavailable
 	})
@@ -253,10 +253,10 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 // applyBadRequests blames the caller for rejections if it was just released, or if it asks for what does not exist.
 func (d *Diagnosis) applyBadRequests(scope *localize.Scope) {
 	const grpcNotFound = 5
-	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections || d.Trails[0].GetExample().Parent == nil {
+	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections || d.Trails[0].Example.Parent == nil {
 		return
 	}
-	request, server := d.Trails[0].GetExample(), d.Service
+	request, server := d.Trails[0].Example, d.Service
 	httpStatus, grpcCode := request.GetStatusCodes()
 	isAbsent := grpcCode == grpcNotFound ||
 		slices.Contains([]int64{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusGone}, httpStatus)

@@ -1,7 +1,6 @@
 package attribution
 
 import (
-	"encoding/json"
 	"slices"
 	"strings"
 
@@ -17,7 +16,7 @@ func ContrastGroups(service string, baseline, current []query.Row, filter []quer
 	for window, rows := range [...][]query.Row{baseline, current} {
 		for _, row := range rows {
 			field, _ := row.Group[0].(string)
-			if _, isNested := row.Group[1].(json.RawMessage); isNested || row.Group[1] == nil {
+			if _, isNested := row.Group[1].([]byte); isNested || row.Group[1] == nil {
 				continue
 			}
 			var samples [2]changepoint.Sample

@@ -35,7 +35,7 @@ func Rank(scope *localize.Scope, diagnoses []*Diagnosis) (ranked []*Diagnosis) {
 
 // isDeadlineOf reports whether the failures of d are requests that other has delayed.
 func (d *Diagnosis) isDeadlineOf(other *Diagnosis) bool {
-	return d != other && d.Separator == nil && len(d.Trails) > 0 && d.Trails[0].IsDeadline() &&
+	return d != other && d.Separator == nil && len(d.Trails) > 0 && d.Trails[0].IsDeadline &&
 		slices.ContainsFunc(other.Links, func(link localize.Link) bool {
 			return link.Service == d.Service && link.Kind == detect.Latency && !link.IsProvisional
 		})

@@ -39,7 +39,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 			if window == 1 {
 				counts = Counts{Current: toSample(span)}
 			}
-			version := span.Block.GetOrigin(span.Row).Version
+			version := span.GetOrigin().Version
 			table.Total = table.Total.add(counts, 1)
 			contrast.VersionCounts[version] = contrast.VersionCounts[version].add(counts, 1)
 			for _, key := range keys {
@@ -109,7 +109,7 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 		if owner == nil {
 			continue
 		}
-		for _, attribute := range owner.Block.GetOrigin(owner.Row).Attributes {
+		for _, attribute := range owner.GetOrigin().Attributes {
 			visit(Key{owner.Service, attribute.Key, true, owner != span}, attribute.Value)
 		}
 	}
@@ -140,7 +140,7 @@ func findValue(span *callgraph.Span, key Key) (result any) {
 		var value block.Value
 		var isFound bool
 		if key.IsResource {
-			value, isFound = block.FindAttribute(owner.Block.GetOrigin(owner.Row).Attributes, key.Name)
+			value, isFound = block.FindAttribute(owner.GetOrigin().Attributes, key.Name)
 		} else {
 			value, isFound = owner.Block.FindValue(block.AttributePrefix+key.Name, owner.Row)
 		}

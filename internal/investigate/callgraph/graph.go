@@ -77,24 +77,45 @@ func traverse(edges map[string][]string, roots []string) (reached []string, pred
 	return reached, predecessors
 }
 
-// AddSample adds the calls between the services of sample.
-func (g *Graph) AddSample(sample *Sample) {
-	isAdded := map[[2]*Operation]bool{}
-	for _, span := range slices.Concat(sample.Baseline, sample.Current) {
-		if span.IsEntry && span.Parent != nil && !isAdded[[2]*Operation{span.Parent.Operation, span.Operation}] {
-			isAdded[[2]*Operation{span.Parent.Operation, span.Operation}] = true
-			g.AddCall(span.Parent.Service, span.Service)
-			g.addHandler(span.Parent.Peer.Name, span)
-		}
-	}
+// Call is an edge that a sample shows.
+type Call struct {
+	Caller string `cbor:"1,keyasint"`
+	Callee string `cbor:"2,keyasint"`
+	// Peer is the name by which Caller knows Callee. It is empty for a message.
+	Peer string `cbor:"3,keyasint,omitempty"`
 }
 
-func (g *Graph) addHandler(peer string, handler *Span) {
+// ListCalls returns the distinct calls between the services of s.
+func (s *Sample) ListCalls() (calls []Call) {
+	isVisited, isListed := map[[2]*Operation]bool{}, map[Call]bool{}
+	for _, spans := range [...][]*Span{s.Baseline, s.Current} {
+		for _, span := range spans {
+			if !span.IsEntry || span.Parent == nil || isVisited[[2]*Operation{span.Parent.Operation, span.Operation}] {
+				continue
+			}
+			isVisited[[2]*Operation{span.Parent.Operation, span.Operation}] = true
+			call := Call{Caller: span.Parent.Service, Callee: span.Service}
+			if span.Kind != semconv.KindConsumer {
+				call.Peer = span.Parent.Peer.Name
+			}
+			if !isListed[call] {
+				isListed[call], calls = true, append(calls, call)
+			}
+		}
+	}
+	return calls
+}
+
+// AddCalls adds the result of Sample.ListCalls.
+func (g *Graph) AddCalls(calls []Call) {
 	if g.handlers == nil {
 		g.handlers = map[string][]string{}
 	}
-	if peer != "" && handler.Kind != semconv.KindConsumer && !slices.Contains(g.handlers[peer], handler.Service) {
-		g.handlers[peer] = append(g.handlers[peer], handler.Service)
+	for _, call := range calls {
+		g.AddCall(call.Caller, call.Callee)
+		if call.Peer != "" && !slices.Contains(g.handlers[call.Peer], call.Callee) {
+			g.handlers[call.Peer] = append(g.handlers[call.Peer], call.Callee)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package callgraph
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -30,33 +31,30 @@ func ListColumns() []string {
 
 // NewSample joins the spans of windows, which it retains.
 func NewSample(windows Windows, baseline, current []*block.Block) *Sample {
-	operations := map[Operation]*Operation{}
-	return &Sample{
-		Windows:  windows,
-		Baseline: joinSpans(readSpans(baseline, windows.Baseline, operations)),
-		Current:  joinSpans(readSpans(current, windows.Current, operations)),
-	}
+	return &Sample{windows, JoinSpans(baseline, windows.Baseline), JoinSpans(current, windows.Current)}
 }
 
-func readSpans(blocks []*block.Block, times model.TimeRange, operations map[Operation]*Operation) (spans []*Span) {
+func readSpans(blocks []*block.Block, times model.TimeRange) (spans []*Span) {
 	for _, source := range blocks {
 		reader, storage := summary.NewSpanReader(source, 0, source.RowCount), make([]Span, source.RowCount)
 		origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 		traceIDs := source.FindColumn(block.ColumnTraceID, block.Bytes)
 		spanIDs := source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount)
+		parsedOrigins := make([]atomic.Pointer[block.Origin], origins.Dictionary.Len())
 		operationsByCodes := map[uint64]*Operation{}
 		for row, endNanos := range source.GetTimes() {
 			class := reader.ReadClass(row)
 			codes := uint64(origins.Codes[row])<<32 | uint64(class.Index)
 			operation := operationsByCodes[codes]
 			if operation == nil {
-				operation = internOperation(operations, block.GetOriginService(origins.GetBytes(row)), class)
+				operation = canonicalOperations.internOperation(block.GetOriginService(origins.GetBytes(row)), class)
 				operationsByCodes[codes] = operation
 			}
 			storage[row] = Span{
 				Operation: operation, EndNanos: endNanos, Duration: reader.GetDuration(row), Outcome: reader.GetOutcome(row),
 				IsComplete: endNanos-reader.GetDuration(row) >= times.Start, Block: source, Row: row,
 				traceHash: xxh3.Hash(traceIDs.GetRowBytes(row)), id: spanIDs[row], parentID: reader.GetParentID(row),
+				origin: &parsedOrigins[origins.Codes[row]],
 			}
 			spans = append(spans, &storage[row])
 		}
@@ -64,19 +62,7 @@ func readSpans(blocks []*block.Block, times model.TimeRange, operations map[Oper
 	return spans
 }
 
-func internOperation(operations map[Operation]*Operation, service []byte, class *summary.SpanClass) *Operation {
-	operation := Operation{
-		Service: string(service), Name: string(summary.AppendMaskedName(nil, class.Name)), Role: class.Role,
-		Kind: class.Kind, IsPoolWait: semconv.IsPoolWait(class.Name),
-		Peer: summary.Peer{Name: string(class.Peer.Name), Kind: class.Peer.Kind, Field: class.Peer.Field},
-	}
-	if operations[operation] == nil {
-		operations[operation] = new(operation)
-	}
-	return operations[operation]
-}
-
-// compareSpans is a total order on all that joinSpans reads, so that repeated IDs resolve alike on every node.
+// compareSpans is a total order on all that JoinSpans reads, so that repeated IDs resolve alike on every node.
 func compareSpans(left, right *Span) int {
 	if left.traceHash != right.traceHash {
 		return cmp.Compare(left.traceHash, right.traceHash)
@@ -90,8 +76,9 @@ func compareSpans(left, right *Span) int {
 		cmp.Compare(left.Peer.Name, right.Peer.Name), cmp.Compare(left.Outcome, right.Outcome))
 }
 
-// joinSpans links spans, and returns them without the internal and the duplicate ones.
-func joinSpans(spans []*Span) []*Span {
+// JoinSpans links the spans of blocks, which end in times, and returns them without the internal and the duplicate ones.
+func JoinSpans(blocks []*block.Block, times model.TimeRange) []*Span {
+	spans := readSpans(blocks, times)
 	slices.SortFunc(spans, compareSpans)
 	spans = slices.CompactFunc(spans, func(left, right *Span) bool { return compareSpans(left, right) == 0 })
 	for first, end := 0, 0; first < len(spans); first = end {

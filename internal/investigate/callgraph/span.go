@@ -3,22 +3,11 @@ package callgraph
 import (
 	"cmp"
 	"encoding/hex"
+	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
-
-// Operation is a group of spans of one service. A Sample has one pointer for each distinct value.
-type Operation struct {
-	Service string
-	Name    string // As in summary.Operation.
-	Role    semconv.Role
-	Kind    int64
-	Peer    summary.Peer
-	// IsPoolWait means that the service waits for a connection from its own pool.
-	IsPoolWait bool
-}
 
 // Span is a request, a call or a wait for a pool. Other spans count as the own time of the nearest such ancestor.
 type Span struct {
@@ -39,6 +28,7 @@ type Span struct {
 	Block *block.Block
 	Row   int
 
+	origin         *atomic.Pointer[block.Origin] // Shared by the spans of Block with the same origin.
 	traceHash      uint64
 	id, parentID   int64
 	hasRemoteChild bool
@@ -70,6 +60,14 @@ func (s *Span) GetTraceID() string {
 	return hex.EncodeToString(s.Block.FindColumn(block.ColumnTraceID, block.Bytes).GetRowBytes(s.Row))
 }
 
+// GetOrigin is Block.GetOrigin, but parses each origin once. The caller must not modify the result.
+func (s *Span) GetOrigin() *block.Origin {
+	if s.origin.Load() == nil {
+		s.origin.Store(s.Block.GetOrigin(s.Row))
+	}
+	return s.origin.Load()
+}
+
 // GetExtra returns the block.ColumnExtra of s.
 func (s *Span) GetExtra() []byte {
 	return s.Block.FindColumn(block.ColumnExtra, block.Bytes).GetRowBytes(s.Row)
@@ -95,13 +93,17 @@ func (s *Span) GetStatusCodes() (httpStatus, grpcCode int64) {
 // GetErrorMessage returns the exception or status message of s or of one of its InnerSpans, or else its error type.
 func (s *Span) GetErrorMessage() string {
 	for _, span := range append([]*Span{s}, s.InnerSpans...) {
-		status := span.Block.FindColumn(block.ColumnStatusMessage, block.String).GetRowBytes(span.Row)
-		if message := cmp.Or(block.GetExceptionMessage(span.GetExtra()), string(status)); message != "" {
+		if message := span.getOwnMessage(); message != "" {
 			return message
 		}
 	}
 	_, errorType := s.FindField(semconv.FieldErrorType)
 	return errorType
+}
+
+func (s *Span) getOwnMessage() string {
+	status := s.Block.FindColumn(block.ColumnStatusMessage, block.String).GetRowBytes(s.Row)
+	return cmp.Or(block.GetExceptionMessage(s.GetExtra()), string(status))
 }
 
 // Reference identifies a span.

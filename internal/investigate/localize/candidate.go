@@ -167,9 +167,7 @@ func (l *localizer) findSuspect(trail *Trail, trails []*Trail) string {
 		return trail.Peer
 	case trail.Kind == detect.Failures && (trail.Type == OriginDependency || !l.recordsCalls(trail.Service)):
 		// No span names the callee, so a failure can be a call to one that has stopped.
-		if stopped := l.findStoppedCallee(trail); stopped != "" {
-			return stopped
-		}
+		return cmp.Or(trail.StoppedCallee, trail.Service)
 	}
 	return trail.Service
 }
@@ -189,28 +187,6 @@ func countPartners(trails []*Trail, service string) int {
 		}
 	}
 	return len(partners)
-}
-
-// findStoppedCallee returns the callee that no longer gets requests and that the baseline calls first, or "".
-func (l *localizer) findStoppedCallee(trail *Trail) (stopped string) {
-	counts := map[string]int{}
-	for _, span := range trail.Sample.Baseline {
-		if span.Service != trail.Service || !span.IsEntry {
-			continue
-		}
-		for _, child := range span.Children {
-			callee := cmp.Or(child.GetHandler(), child).Service
-			drop := l.FindSymptom(callee, trail.Symptom, detect.Throughput)
-			if callee != trail.Service && drop != nil && drop.Current < drop.Baseline/5 {
-				counts[callee]++
-				if counts[callee] > counts[stopped] {
-					stopped = callee
-				}
-				break
-			}
-		}
-	}
-	return stopped
 }
 
 // computeScore adds the worst harm, the other kinds of symptoms of the service itself, and the number of services

@@ -13,7 +13,7 @@ func (s *Scope) RemoveUnreachedNamespaces(trails []*Trail) []*Trail {
 	isReached := map[string]bool{}
 	for _, trail := range trails {
 		if name := trail.Symptom.Service; s.Root != "" && name != s.Root && s.Services[name].IsShared {
-			isReached[name] = isReached[name] || isNamespaceCalled(trail)
+			isReached[name] = isReached[name] || trail.IsNamespaceCalled
 		}
 	}
 	for name := range isReached {
@@ -24,14 +24,14 @@ func (s *Scope) RemoveUnreachedNamespaces(trails []*Trail) []*Trail {
 	return slices.DeleteFunc(trails, func(trail *Trail) bool { return s.Services[trail.Symptom.Service].Symptoms == nil })
 }
 
-// isNamespaceCalled reports whether a sampled service calls the namespace of trail.Request, or none calls its service.
-func isNamespaceCalled(trail *Trail) bool {
+// isNamespaceCalled reports whether a sampled service calls the namespace of request, or none calls its service.
+func isNamespaceCalled(spans []*callgraph.Span, request *callgraph.Span) bool {
 	getNamespace := func(span *callgraph.Span) string {
-		return string(block.ParseIdentity(span.Block.GetOrigin(span.Row).Resource).Namespace)
+		return string(block.ParseIdentity(span.GetOrigin().Resource).Namespace)
 	}
-	namespace, hasCalls := getNamespace(trail.Request), false
-	for _, span := range trail.Sample.Current {
-		if span.Service == trail.Request.Service && span.Parent != nil && span.Parent.Service != span.Service {
+	namespace, hasCalls := getNamespace(request), false
+	for _, span := range spans {
+		if span.Service == request.Service && span.Parent != nil && span.Parent.Service != span.Service {
 			if getNamespace(span) == namespace {
 				return true
 			}

@@ -26,26 +26,6 @@ type Scope struct {
 	Deliveries map[string][2]Delivery
 }
 
-// SelectWindows returns the time from the onset of symptom, and the end of its baseline, in which a source of rate
-// records a second has about recordCount. Each lasts from a minute to an hour. A sample at the onset does not change as
-// the incident goes on, and a rollout still has the old version there.
-func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64) callgraph.Windows {
-	const minSeconds, maxSeconds = 60, 3600
-	length := model.FloorTime(int64(min(max(recordCount/rate, minSeconds), maxSeconds)*1e9), summary.BucketNanos)
-	baseline, current := symptom.BaselineCells, symptom.Cells
-	// The onset is somewhere inside a long cell, which can be on either side.
-	if current.End-current.First > 1 && s.Timeline.GetSeconds(current.First) > float64(length)/2e9 {
-		current.First++
-	}
-	if baseline.End-baseline.First > 3 && baseline.End == symptom.Cells.First {
-		baseline.End--
-	}
-	windows := callgraph.Windows{Baseline: s.Timeline.GetTimes(baseline), Current: s.Timeline.GetTimes(current)}
-	windows.Baseline.Start = max(windows.Baseline.Start, windows.Baseline.End-length)
-	windows.Current.End = min(windows.Current.End, windows.Current.Start+length)
-	return windows
-}
-
 // SumRates returns the records per second of services.
 func (s *Scope) SumRates(signal model.Signal, services ...string) (rate float64) {
 	for _, name := range services {

@@ -2,7 +2,6 @@ package localize
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
@@ -19,88 +18,36 @@ const (
 	minOriginDeviance = 7
 )
 
-// Trail is the sampled evidence that a symptom comes from one Origin.
-type Trail struct {
-	Origin
-	Symptom *detect.Symptom
-	Share   float64 // Of the symptom's excess bad requests.
-	// Kind is what is wrong with the spans of the origin. A timeout turns their latency into failures.
-	Kind detect.Kind
-	// Spans are the spans of the origin to which bad requests led, by ascending own time.
-	Spans []*callgraph.Span
-	// Request is one of the bad spans that Symptom measures.
-	Request *callgraph.Span
-	Sample  *callgraph.Sample
-
-	delayedCount int
-}
-
-// IsDeadline reports whether nearly all failed spans had first waited for a slow call, so that they can have timed out.
-func (t *Trail) IsDeadline() bool { return 5*t.delayedCount >= 4*len(t.Spans) }
-
-// GetExample returns the span with the median own time among those of the most frequent operation.
-func (t *Trail) GetExample() *callgraph.Span {
-	var largest []*callgraph.Span
-	groups := map[*callgraph.Operation][]*callgraph.Span{}
-	for _, span := range t.Spans {
-		groups[span.Operation] = append(groups[span.Operation], span)
-		if len(groups[span.Operation]) > len(largest) {
-			largest = groups[span.Operation]
-		}
-	}
-	return largest[len(largest)/2]
-}
-
-// ListServices returns the services whose spans determine the own time and the own failures of the origin's spans.
-func (t *Trail) ListServices() []string {
-	services := []string{t.Service}
-	if t.Type == OriginCall || t.Type == OriginTimeout {
-		services = append(services, t.Peer)
-	}
-	for _, span := range slices.Concat(t.Sample.Baseline, t.Sample.Current) {
-		isUnrecordedCall := span.IsEntry && span.Kind != semconv.KindConsumer && span.Parent != nil &&
-			span.Parent.Service == t.Service && (span.Parent.IsEntry || span.Parent.Role != semconv.RoleOutbound)
-		if isUnrecordedCall && !slices.Contains(services, span.Service) {
-			services = append(services, span.Service)
-		}
-	}
-	return services
-}
-
-// HasUnrecordedCalls reports whether harm counts as the service's own only because no callee's span shows it.
-func (t *Trail) HasUnrecordedCalls() bool {
-	return t.Type == OriginOwn && len(t.ListServices()) > 1 || t.Type == OriginDependency && t.Peer == ""
-}
-
 // IsTraceable reports whether traces can show the origin of symptom.
 func IsTraceable(symptom *detect.Symptom) bool {
 	return symptom.Signal == model.Traces &&
 		(symptom.Kind == detect.Failures || symptom.Kind == detect.Rejections || symptom.Kind == detect.Latency)
 }
 
-// TraceSymptoms returns the origins of symptoms in sample. A symptom with too few bad requests in it gets none.
-func (s *Scope) TraceSymptoms(sample *callgraph.Sample, symptoms []*detect.Symptom) (trails []*Trail) {
-	usual := buildProfile(sample.Baseline)
+// TraceSymptoms returns the origins of r.Symptoms in sample. One with too few bad requests in it gets none.
+func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail) {
+	usual, unrecordedCallees := buildProfile(sample.Baseline), listUnrecordedCallees(sample)
 	baseline, current := groupByService(sample.Baseline), groupByService(sample.Current)
-	for _, symptom := range symptoms {
-		before, baselineCount := s.collectTrails(usual, baseline[symptom.Service], symptom, sample.Windows.Baseline)
+	for symptomIndex := range r.Symptoms {
+		symptom := &r.Symptoms[symptomIndex]
+		before, baselineCount := r.collectTrails(usual, baseline[symptom.Service], symptom, sample.Windows.Baseline)
 		spans := current[symptom.Service]
 		if symptom.Host != "" {
 			spans = slices.DeleteFunc(slices.Clone(spans), func(span *callgraph.Span) bool {
-				return span.Block.GetOrigin(span.Row).Host != symptom.Host
+				return span.GetOrigin().Host != symptom.Host
 			})
 		}
-		after, currentCount := s.collectTrails(usual, spans, symptom, s.Timeline.GetTimes(symptom.Cells))
+		after, currentCount := r.collectTrails(usual, spans, symptom, symptom.Times)
 		var totalExcess float64
 		var significant []*Trail
 		for _, trail := range after {
 			expected := changepoint.Sample{Weight: baselineCount}
 			if earlier := findTrail(before, trail.Origin, trail.Kind); earlier != nil {
-				expected.Sum = float64(len(earlier.Spans))
+				expected.Sum = float64(len(earlier.spans))
 			} else if baselineCount == 0 {
 				expected.Weight = currentCount
 			}
-			observed := changepoint.Sample{Sum: float64(len(trail.Spans)), Weight: currentCount}
+			observed := changepoint.Sample{Sum: float64(len(trail.spans)), Weight: currentCount}
 			trail.Share = max(0, observed.GetLevel()-expected.GetLevel())
 			totalExcess += trail.Share
 			if trail.Share > 0 && changepoint.ComputeBinomialDeviance(expected, observed) >= minOriginDeviance {
@@ -109,11 +56,12 @@ func (s *Scope) TraceSymptoms(sample *callgraph.Sample, symptoms []*detect.Sympt
 		}
 		slices.SortStableFunc(significant, func(left, right *Trail) int { return cmp.Compare(right.Share, left.Share) })
 		for index, trail := range significant {
-			trail.Sample, trail.Share = sample, trail.Share/totalExcess
+			trail.SymptomIndex, trail.Share = symptomIndex, trail.Share/totalExcess
 			if index == 0 || trail.Share >= minShare {
-				slices.SortStableFunc(trail.Spans, func(left, right *callgraph.Span) int {
-					return cmp.Compare(left.OwnNanos, right.OwnNanos)
-				})
+				trail.summarizeSpans()
+				trail.UnrecordedCallees = unrecordedCallees[trail.Service]
+				trail.StoppedCallee = findStoppedCallee(baseline[trail.Service], symptom.StoppedServices)
+				trail.IsNamespaceCalled = symptom.IsShared && isNamespaceCalled(current[symptom.Service], trail.Request)
 				trails = append(trails, trail)
 			}
 		}
@@ -139,8 +87,8 @@ func findTrail(trails []*Trail, origin Origin, kind detect.Kind) *Trail {
 }
 
 // collectTrails traces each bad one of the spans in times that symptom measures. It also counts all of those spans.
-func (s *Scope) collectTrails(
-	usual profile, spans []*callgraph.Span, symptom *detect.Symptom, times model.TimeRange,
+func (r *TraceRequest) collectTrails(
+	usual profile, spans []*callgraph.Span, symptom *tracedSymptom, times model.TimeRange,
 ) (trails []*Trail, spanCount float64) {
 	for _, span := range spans {
 		isMeasured := span.IsEntry && (symptom.Name == "" || span.Name == symptom.Name)
@@ -162,13 +110,13 @@ func (s *Scope) collectTrails(
 		default:
 			continue
 		}
-		origin := s.resolveOrigin(usual, source)
+		origin := r.resolveOrigin(usual, source)
 		trail := findTrail(trails, origin, source.kind)
 		if trail == nil {
-			trail = &Trail{Origin: origin, Symptom: symptom, Kind: source.kind, Request: span}
+			trail = &Trail{Origin: origin, Kind: source.kind, Request: span}
 			trails = append(trails, trail)
 		}
-		trail.Spans = append(trail.Spans, source.span)
+		trail.spans = append(trail.spans, source.span)
 		if source.kind == detect.Failures && usual.isSlow(source.span) && usual.traceLatency(source.span).span != source.span {
 			trail.delayedCount++
 		}
@@ -183,7 +131,7 @@ func getOutcome(kind detect.Kind) semconv.Outcome {
 	return semconv.OutcomeFailed
 }
 
-func (s *Scope) resolveOrigin(usual profile, source contribution) Origin {
+func (r *TraceRequest) resolveOrigin(usual profile, source contribution) Origin {
 	origin := Origin{Type: source.originType, Service: source.span.Service}
 	if callee := usual.findAwaitedCallee(source); callee != "" {
 		return Origin{OriginCall, origin.Service, callee}
@@ -192,7 +140,7 @@ func (s *Scope) resolveOrigin(usual profile, source contribution) Origin {
 		return origin
 	}
 	var isTraced bool
-	origin.Peer, isTraced = s.findCallee(usual, source.span)
+	origin.Peer, isTraced = r.findCallee(usual, source.span)
 	if origin.Type == OriginCall && !isTraced {
 		origin.Type = OriginDependency
 	}
@@ -200,60 +148,13 @@ func (s *Scope) resolveOrigin(usual profile, source contribution) Origin {
 }
 
 // findCallee names the target of call by its handler, by its usual handler, or by its peer attribute.
-func (s *Scope) findCallee(usual profile, call *callgraph.Span) (name string, isTraced bool) {
+func (r *TraceRequest) findCallee(usual profile, call *callgraph.Span) (name string, isTraced bool) {
 	if handler := call.GetHandler(); handler != nil {
 		return handler.Service, true
 	}
 	if callee := usual.findUsualCallee(call); callee != "" {
 		return callee, true
 	}
-	name = s.ResolvePeer(call.Peer)
-	return name, s.Services[name] != nil && s.Services[name].BaselineRecords[model.Traces] > 0
-}
-
-// LabeledSpan is a span of an origin's population.
-type LabeledSpan struct {
-	*callgraph.Span
-	IsBad bool
-}
-
-// LabelSpans returns the spans of sample that have the service and the operations of trails, which share one Origin, and
-// marks those that are bad in the same way.
-func (s *Scope) LabelSpans(sample *callgraph.Sample, trails []*Trail) (baseline, current []LabeledSpan) {
-	usual, origin := buildProfile(sample.Baseline), trails[0].Origin
-	kinds, operations := map[detect.Kind]bool{}, map[callgraph.Operation]bool{}
-	var slowTimes []int64
-	for _, trail := range trails {
-		kinds[trail.Kind] = true
-		for _, span := range trail.Spans {
-			operations[*span.Operation] = true
-			if trail.Kind == detect.Latency {
-				slowTimes = append(slowTimes, span.OwnNanos)
-			}
-		}
-	}
-	slices.Sort(slowTimes)
-	isBad := func(span *callgraph.Span) bool {
-		if span.Outcome == semconv.OutcomeFailed && kinds[detect.Failures] ||
-			span.Outcome == semconv.OutcomeRejected && kinds[detect.Rejections] {
-			if origin.Type == OriginTimeout || findLastUnsuccessfulChild(span) == nil {
-				return true
-			}
-		}
-		ownTimes := usual.findUsual(span).ownTimes
-		midpoint := math.Sqrt(float64(getQuantile(ownTimes, 0.5)) * float64(getQuantile(slowTimes, 0.5)))
-		return kinds[detect.Latency] && span.OwnNanos > max(getSlowThreshold(ownTimes), int64(midpoint))
-	}
-	label := func(spans []*callgraph.Span) (labeled []LabeledSpan) {
-		for _, span := range spans {
-			if span.Service != origin.Service || !span.IsComplete || !operations[*span.Operation] {
-				continue
-			}
-			if handler := span.GetHandler(); handler == nil || handler.Service == origin.Peer {
-				labeled = append(labeled, LabeledSpan{span, isBad(span)})
-			}
-		}
-		return labeled
-	}
-	return label(sample.Baseline), label(sample.Current)
+	callee := r.Callees[call.Peer.Name]
+	return cmp.Or(callee.Service, call.Peer.Name), callee.IsTraced
 }

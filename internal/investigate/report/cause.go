@@ -82,7 +82,7 @@ func (p *CausePlan) getObserver() string {
 
 // planOrigin measures the spans at which the harm enters the traces.
 func (p *CausePlan) planOrigin(trail *localize.Trail) {
-	p.example = trail.GetExample()
+	p.example = trail.Example
 	spans := spanSelection{trail.Service, p.example.Name, !p.example.IsEntry, p.example.Peer, p.example}
 	p.fault = p.planSpans(spans, trail.Kind, p.selectWindows(p.diagnosis.GetSymptom(), trail.Service), p.diagnosis.Separator)
 	adjectives := map[detect.Kind]string{

@@ -1,0 +1,69 @@
+package localize
+
+import (
+	"math"
+
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// LabeledSpan is a span of an origin's population.
+type LabeledSpan struct {
+	*callgraph.Span
+	IsBad bool
+}
+
+// Fault describes the bad spans of one Origin.
+type Fault struct {
+	Origin     Origin                       `cbor:"1,keyasint"`
+	Kinds      map[detect.Kind]bool         `cbor:"2,keyasint"`
+	Operations map[callgraph.Operation]bool `cbor:"3,keyasint"`
+	// SlowNanos is the median own time of the slow ones.
+	SlowNanos int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// DescribeFault combines trails, which share one Origin.
+func DescribeFault(trails []*Trail) Fault {
+	fault := Fault{Origin: trails[0].Origin, Kinds: map[detect.Kind]bool{}, Operations: map[callgraph.Operation]bool{}}
+	slowCount := 0
+	for _, trail := range trails {
+		fault.Kinds[trail.Kind] = true
+		for _, operation := range trail.Operations {
+			fault.Operations[*operation] = true
+		}
+		if trail.Kind == detect.Latency && trail.SpanCount > slowCount {
+			fault.SlowNanos, slowCount = trail.MedianOwnNanos, trail.SpanCount
+		}
+	}
+	return fault
+}
+
+// LabelSpans returns the spans of sample that have the service and the operations of f, and marks those that are bad in
+// the same way.
+func (f *Fault) LabelSpans(sample *callgraph.Sample) (baseline, current []LabeledSpan) {
+	usual, origin, kinds, operations := buildProfile(sample.Baseline), f.Origin, f.Kinds, f.Operations
+	isBad := func(span *callgraph.Span) bool {
+		if span.Outcome == semconv.OutcomeFailed && kinds[detect.Failures] ||
+			span.Outcome == semconv.OutcomeRejected && kinds[detect.Rejections] {
+			if origin.Type == OriginTimeout || findLastUnsuccessfulChild(span) == nil {
+				return true
+			}
+		}
+		ownTimes := usual.findUsual(span).ownTimes
+		midpoint := math.Sqrt(float64(getQuantile(ownTimes, 0.5)) * float64(f.SlowNanos))
+		return kinds[detect.Latency] && span.OwnNanos > max(getSlowThreshold(ownTimes), int64(midpoint))
+	}
+	label := func(spans []*callgraph.Span) (labeled []LabeledSpan) {
+		for _, span := range spans {
+			if span.Service != origin.Service || !span.IsComplete || !operations[*span.Operation] {
+				continue
+			}
+			if handler := span.GetHandler(); handler == nil || handler.Service == origin.Peer {
+				labeled = append(labeled, LabeledSpan{span, isBad(span)})
+			}
+		}
+		return labeled
+	}
+	return label(sample.Baseline), label(sample.Current)
+}

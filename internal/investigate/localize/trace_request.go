@@ -1,0 +1,60 @@
+package localize
+
+import (
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// TraceRequest is what TraceSymptoms needs of a Scope.
+type TraceRequest struct {
+	Symptoms []tracedSymptom `cbor:"1,keyasint"`
+	// Callees has what each peer name of the sampled services stands for, unless that is a dependency of that name.
+	Callees map[string]namedCallee `cbor:"2,keyasint,omitempty"`
+}
+
+// tracedSymptom has the fields of a detect.Symptom that select its spans.
+type tracedSymptom struct {
+	Service    string          `cbor:"1,keyasint"`
+	Kind       detect.Kind     `cbor:"2,keyasint"`
+	Name       string          `cbor:"3,keyasint,omitempty"`
+	Peer       string          `cbor:"4,keyasint,omitempty"`
+	IsOutbound bool            `cbor:"5,keyasint,omitempty"`
+	Host       string          `cbor:"6,keyasint,omitempty"`
+	Times      model.TimeRange `cbor:"7,keyasint"`
+	IsShared   bool            `cbor:"8,keyasint,omitempty"` // As in detect.Findings.
+	// StoppedServices have nearly no requests during the symptom.
+	StoppedServices []string `cbor:"9,keyasint,omitempty"`
+}
+
+type namedCallee struct {
+	Service  string `cbor:"1,keyasint"`
+	IsTraced bool   `cbor:"2,keyasint,omitempty"`
+}
+
+// BuildTraceRequest returns the request for the symptoms of group, in their order.
+func (s *Scope) BuildTraceRequest(group *Group) TraceRequest {
+	request := TraceRequest{Callees: map[string]namedCallee{}}
+	for _, symptom := range group.Symptoms {
+		traced := tracedSymptom{
+			Service: symptom.Service, Kind: symptom.Kind, Name: symptom.Name, Peer: symptom.Peer, Host: symptom.Host,
+			IsOutbound: symptom.IsOutbound, IsShared: s.Services[symptom.Service].IsShared,
+			Times: s.Timeline.GetTimes(symptom.Cells).Intersect(group.Windows.Current),
+		}
+		for _, service := range group.Services {
+			if drop := s.FindSymptom(service, symptom, detect.Throughput); drop != nil && drop.Current < drop.Baseline/5 {
+				traced.StoppedServices = append(traced.StoppedServices, service)
+			}
+		}
+		request.Symptoms = append(request.Symptoms, traced)
+	}
+	for _, service := range group.Services {
+		for _, peer := range s.Services[service].Peers {
+			name := s.ResolvePeer(peer)
+			isTraced := s.Services[name] != nil && s.Services[name].BaselineRecords[model.Traces] > 0
+			if isTraced || name != peer.Name {
+				request.Callees[peer.Name] = namedCallee{name, isTraced}
+			}
+		}
+	}
+	return request
+}

@@ -1,0 +1,112 @@
+package localize
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Trail is the sampled evidence that a symptom comes from one Origin. It does not refer to its sample, which stays on
+// another node.
+type Trail struct {
+	Origin `cbor:"1,keyasint"`
+	// SymptomIndex is that of Symptom in the TraceRequest. The sender of the request sets Symptom.
+	SymptomIndex int             `cbor:"2,keyasint"`
+	Symptom      *detect.Symptom `cbor:"-"`
+	Share        float64         `cbor:"3,keyasint"` // Of the symptom's excess bad requests.
+	// Kind is what is wrong with the spans of the origin. A timeout turns their latency into failures.
+	Kind detect.Kind `cbor:"4,keyasint"`
+	// Operations, SpanCount and MedianOwnNanos describe the spans of the origin to which bad requests led.
+	Operations     []*callgraph.Operation `cbor:"5,keyasint"`
+	SpanCount      int                    `cbor:"6,keyasint"`
+	MedianOwnNanos int64                  `cbor:"7,keyasint"`
+	// Example has the median own time among those of the most frequent operation.
+	Example *callgraph.Span `cbor:"8,keyasint"`
+	// Request is one of the bad spans that Symptom measures.
+	Request *callgraph.Span `cbor:"9,keyasint"`
+	// UnrecordedCallees are the services that the origin's service calls without a client span.
+	UnrecordedCallees []string `cbor:"10,keyasint,omitempty"`
+	// StoppedCallee no longer gets requests, and the baseline of the origin's service calls it first.
+	StoppedCallee string `cbor:"11,keyasint,omitempty"`
+	// IsDeadline means that nearly all failed spans had first waited for a slow call, so that they can have timed out.
+	IsDeadline bool `cbor:"12,keyasint,omitempty"`
+	// IsNamespaceCalled is set only for a service whose name several namespaces use. See isNamespaceCalled.
+	IsNamespaceCalled bool `cbor:"13,keyasint,omitempty"`
+
+	spans        []*callgraph.Span
+	delayedCount int
+}
+
+// summarizeSpans sets the fields that describe t.spans.
+func (t *Trail) summarizeSpans() {
+	slices.SortStableFunc(t.spans, func(left, right *callgraph.Span) int {
+		return cmp.Compare(left.OwnNanos, right.OwnNanos)
+	})
+	var largest []*callgraph.Span
+	groups := map[*callgraph.Operation][]*callgraph.Span{}
+	for _, span := range t.spans {
+		if groups[span.Operation] == nil {
+			t.Operations = append(t.Operations, span.Operation)
+		}
+		groups[span.Operation] = append(groups[span.Operation], span)
+		if len(groups[span.Operation]) > len(largest) {
+			largest = groups[span.Operation]
+		}
+	}
+	t.SpanCount, t.MedianOwnNanos = len(t.spans), t.spans[len(t.spans)/2].OwnNanos
+	t.Example, t.IsDeadline = largest[len(largest)/2], 5*t.delayedCount >= 4*len(t.spans)
+}
+
+// ListServices returns the services whose spans determine the own time and the own failures of the origin's spans.
+func (t *Trail) ListServices() []string {
+	services := append([]string{t.Service}, t.UnrecordedCallees...)
+	if (t.Type == OriginCall || t.Type == OriginTimeout) && !slices.Contains(services, t.Peer) {
+		services = append(services, t.Peer)
+	}
+	return services
+}
+
+// HasUnrecordedCalls reports whether harm counts as the service's own only because no callee's span shows it.
+func (t *Trail) HasUnrecordedCalls() bool {
+	return t.Type == OriginOwn && len(t.UnrecordedCallees) > 0 || t.Type == OriginDependency && t.Peer == ""
+}
+
+// listUnrecordedCallees returns the Trail.UnrecordedCallees of each service.
+func listUnrecordedCallees(sample *callgraph.Sample) map[string][]string {
+	callees := map[string][]string{}
+	for _, spans := range [...][]*callgraph.Span{sample.Baseline, sample.Current} {
+		for _, span := range spans {
+			parent := span.Parent
+			isUnrecordedCall := span.IsEntry && parent != nil && (parent.IsEntry || parent.Role != semconv.RoleOutbound) &&
+				span.Kind != semconv.KindConsumer && span.Service != parent.Service
+			if isUnrecordedCall && !slices.Contains(callees[parent.Service], span.Service) {
+				callees[parent.Service] = append(callees[parent.Service], span.Service)
+			}
+		}
+	}
+	return callees
+}
+
+// findStoppedCallee returns the one of stoppedServices that the requests among baseline most often call first, or "".
+func findStoppedCallee(baseline []*callgraph.Span, stoppedServices []string) (stopped string) {
+	if len(stoppedServices) == 0 {
+		return ""
+	}
+	counts := map[string]int{}
+	for _, span := range baseline {
+		for _, child := range span.Children {
+			callee := cmp.Or(child.GetHandler(), child).Service
+			if span.IsEntry && callee != span.Service && slices.Contains(stoppedServices, callee) {
+				counts[callee]++
+				if counts[callee] > counts[stopped] {
+					stopped = callee
+				}
+				break
+			}
+		}
+	}
+	return stopped
+}

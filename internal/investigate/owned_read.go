@@ -1,0 +1,90 @@
+package investigate
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// ownedRead reduces raw rows to a small result on the owner of a service. All investigations of an incident thus share
+// the cached rows of one node, whichever nodes coordinate them. Any node computes the same result.
+type ownedRead[Task, Result any] struct {
+	method string // Ends in a version, which changes with the types or the statistics.
+	run    func(r reader, ctx context.Context, task Task) (Result, error)
+}
+
+var (
+	traceRead    = ownedRead[traceTask, traceResult]{"investigate.trace.1", reader.traceSample}
+	contrastRead = ownedRead[contrastTask, attribution.Contrast]{"investigate.contrast.1", reader.contrastSample}
+	queryRead    = ownedRead[[]json.RawMessage, [][]query.Row]{"investigate.queries.1", reader.executeQueries}
+)
+
+type ownedRequest[Task any] struct {
+	Tenant   string `cbor:"1,keyasint"`
+	Snapshot string `cbor:"2,keyasint"`
+	Task     Task   `cbor:"3,keyasint"`
+}
+
+func (o ownedRead[Task, Result]) register(e *Engine) {
+	rpc.Register(e.Transport, o.method, func(ctx context.Context, request ownedRequest[Task]) (result Result, err error) {
+		defer admission.RecoverPanic(&err)
+		snapshot, err := e.ResolveSnapshot(ctx, request.Tenant, request.Snapshot)
+		if err != nil {
+			return result, err
+		}
+		return o.run(reader{e, snapshot}, ctx, request.Task)
+	})
+}
+
+// runOnOwner runs task on the owner of service. If that fails, it tries the standby, and then this node.
+func (o ownedRead[Task, Result]) runOnOwner(
+	ctx context.Context, r reader, service string, task Task,
+) (decoded Result, _ error) {
+	const maxAttemptCount = 2
+	request := ownedRequest[Task]{r.snapshot.Tenant, r.snapshot.ID, task}
+	for attempt := 0; attempt < maxAttemptCount && r.Transport != nil && r.snapshot.ID != ""; attempt++ {
+		node := r.Rollups.FindOwners(request.Tenant, []string{service})[0]
+		if node == (model.Peer{}) || node.ID == r.Transport.Self().ID {
+			break
+		}
+		result, err := rpc.Invoke[ownedRequest[Task], Result](ctx, r.Transport, node, rpc.Bulk, o.method, request)
+		if err == nil || ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited) {
+			return result, err
+		}
+		if model.AsError(err).Code != model.CodeUnavailable {
+			break
+		}
+		r.Rollups.ReportFailure(node.ID)
+	}
+	result, err := o.run(r, ctx, task)
+	if err != nil {
+		return decoded, err
+	}
+	// The copy has the dynamic types of a remote result, and shares no memory with the cache.
+	err = wire.Unmarshal(wire.Marshal(result), &decoded)
+	return decoded, err
+}
+
+// readKey identifies a read and the exact rows that it covers, so that no cached value is ever stale.
+type readKey struct {
+	request xxh3.Uint128
+	rows    query.RowsID
+}
+
+// cachedRead is the immutable result of a sample or of a query.
+type cachedRead struct {
+	spans []*callgraph.Span
+	rows  []query.Row
+}
+
+// ClearCaches empties the cache of samples and query results.
+func (e *Engine) ClearCaches() { e.reads.Clear() }

@@ -1,0 +1,44 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+// RowsID identifies the stored rows that a request reads. A request has the same result under all snapshots that give
+// it the same RowsID.
+type RowsID struct {
+	tenant string
+	units  unitsHash
+}
+
+// IdentifyRows returns the RowsID of requests for signal in times that select only rows of the sorted services, or any
+// if there are none. It calls no other node. Like a query, it fails if the tenant can no longer read snapshot.
+func (e *Engine) IdentifyRows(
+	ctx context.Context, snapshot catalog.Snapshot, signal model.Signal, services []string, times model.TimeRange,
+) (RowsID, error) {
+	c := e.newCoordinator(ctx, snapshot, &program{shape: shape{Signal: signal}, services: services})
+	defer c.memory.Close()
+	units, _, err := c.planLayout(ctx, c.program.buildSelector(c.tenant, times))
+	return RowsID{c.tenant, hashUnits(units, []model.TimeRange{times})[0]}, err
+}
+
+// ListServices returns the sorted services to which the filter of r restricts it, or nil if it can select any.
+func (r *Request) ListServices() ([]string, error) {
+	conditions, err := convertFilters(slices.DeleteFunc(slices.Clone(r.Filter), func(filter Filter) bool {
+		return filter.Field != kernel.FieldService
+	}))
+	if err != nil {
+		return nil, err
+	}
+	var p program
+	predicates, err := kernel.CompilePredicates(r.Signal, conditions)
+	for _, predicate := range predicates {
+		p.addPredicate(predicate)
+	}
+	return p.services, err
+}
