@@ -20,8 +20,7 @@ func mapRollups[Element any](
 	var mutex sync.Mutex
 	request := rollup.Request{Services: task.Services, Partitions: task.Partitions, Grids: task.Layout.Grids, Tables: tables}
 	if task.Metric != "" {
-		request.Tables |= summary.Metrics | summary.OtherMetrics
-		request.MatchMetric = func(name string) bool { return name == task.Metric }
+		request.Tables, request.MetricName = tables|summary.Metrics, task.Metric
 	}
 	err = r.Rollups.Visit(ctx, r.snapshot, request, func(rollups *summary.Summary) error {
 		element := convert(rollups)

@@ -84,13 +84,15 @@ type resolution struct{ stepNanos, ageNanos int64 }
 type precision struct {
 	cellsPerWindow int64
 	lookback       []resolution
+	// omitsEdges drops the partial minutes of long windows, except the last of the current one. They would double the cost.
+	omitsEdges bool
 }
 
 var (
 	healthPrecision = precision{12, []resolution{
 		{10 * second, 30 * second}, {minute, 8 * minute}, {5 * minute, 25 * minute}, {hour, 3 * hour}, {6 * hour, 26 * hour},
-	}}
-	detailPrecision = precision{100, []resolution{{10 * second, 10 * minute}, {minute, 30 * minute}, {5 * minute, hour}}}
+	}, true}
+	detailPrecision = precision{100, []resolution{{10 * second, 10 * minute}, {minute, 30 * minute}, {5 * minute, hour}}, false}
 	// weekResolution extends healthPrecision for an investigation of one service.
 	weekResolution = resolution{day, 8 * day}
 )
@@ -116,9 +118,15 @@ func (p precision) layOutCells(windows windowPair) cellLayout {
 	if layout.IsOpen {
 		layout.Grids = p.layOutLookback(current)
 	} else {
-		layout.Grids = p.divideWindow(model.TimeRange{
+		baseline := model.TimeRange{
 			Start: round(windows.baseline.Start), End: model.FloorTime(windows.baseline.End, summary.BucketNanos),
-		})
+		}
+		if p.omitsEdges && min(baseline.End-baseline.Start, current.End-current.Start) >= defaultCurrentNanos {
+			roundUp := func(timeNanos int64) int64 { return model.FloorTime(timeNanos+minute-1, minute) }
+			baseline = model.TimeRange{Start: roundUp(baseline.Start), End: model.FloorTime(baseline.End, minute)}
+			current.Start = roundUp(current.Start)
+		}
+		layout.Grids = p.divideWindow(baseline)
 	}
 	layout.CurrentStart = layout.Grids.CountCells()
 	layout.Grids = append(layout.Grids, p.divideWindow(current)...)

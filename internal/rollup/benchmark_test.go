@@ -111,8 +111,7 @@ func BenchmarkRead(b *testing.B) {
 	grids := summary.Grids{getGrid(30*time.Minute, time.Minute), getGrid(5*time.Minute, 10*time.Second)}
 	for name, request := range map[string]Request{
 		"health":         {Services: services, Grids: grids, Tables: summary.Health},
-		"spans and logs": {Services: services, Grids: grids, Tables: storedTables &^ summary.Health &^ summary.Metrics},
-		"metrics":        {Services: services, Grids: grids[:1], Tables: summary.Metrics},
+		"spans and logs": {Services: services, Grids: grids, Tables: storedTables &^ summary.Health},
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -71,7 +71,7 @@ func (c *counterState) appendPieces(
 	}
 	if times := service.Disorder; !times.IsEmpty() {
 		times.End = min(times.End+summary.LookbackNanos, max(service.endNanos, service.HorizonNanos))
-		gap = newGap(key.tenant, key.service, summary.MetricTables, segment.TimeSet{times})
+		gap = newGap(key.tenant, key.service, summary.HealthMetrics, segment.TimeSet{times})
 		service.Disorder = model.TimeRange{}
 	}
 	return pieces, gap, err

@@ -20,7 +20,7 @@ import (
 const (
 	partialsMethod = "rollup.partials.v1"
 	extentsMethod  = "rollup.extents.v1"
-	storedTables   = summary.AllTables &^ summary.OtherMetrics
+	storedTables   = summary.AllTables &^ summary.Metrics
 	// maxBuildRows bounds the time for which summary.Build holds a CPU slot.
 	maxBuildRows = 1 << 16
 )

@@ -16,7 +16,7 @@ import (
 const (
 	// maxViewLifetime is how long a superseded view is kept. A read under an older epoch takes the cells that have
 	// changed since from the rows.
-	maxViewLifetime    = 30 * time.Second
+	maxViewLifetime    = 90 * time.Second
 	checkpointInterval = 5 * time.Minute
 	minMergedSegments  = 8
 	maxSegmentBytes    = 16 << 20

@@ -66,10 +66,11 @@ func (l *serviceList) reset() {
 // pieceRead finds the pieces of scopes in this node's replicas, in those of other nodes, or in the rows.
 type pieceRead struct {
 	*Reader
-	snapshot  catalog.Snapshot
-	ranges    []layerRange
-	memory    *admission.Account
-	isRebuild bool
+	snapshot   catalog.Snapshot
+	ranges     []layerRange
+	memory     *admission.Account
+	metricName string // See Request.
+	isRebuild  bool
 	// visit is called once for each service, concurrently. The pieces are valid only during the call.
 	visit func(*workspace, servicePieces) error
 }
@@ -197,7 +198,9 @@ func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map
 		slices.Sort(scan.Partitions)
 		slices.Sort(scan.Services)
 		scan.Tables, scan.Times, scan.MetricStepNanos = identity.tables, identity.times, identity.metricStepNanos
-		if p.store != nil && !p.isRebuild {
+		if scan.Tables == summary.Metrics {
+			scan.MetricName = p.metricName
+		} else if p.store != nil && !p.isRebuild {
 			p.store.noteMissingCells(p.snapshot.Tenant, scan.Times)
 		}
 		result, err := p.scanRows(ctx, p.snapshot, scan)

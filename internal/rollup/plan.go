@@ -138,15 +138,16 @@ func (s *Store) canPeerHave(plan cellPlan) bool {
 }
 
 func addMissingCells(missing []missingCells, layer segment.Layer, times model.TimeRange) []missingCells {
-	index := slices.IndexFunc(missing, func(cells missingCells) bool { return cells.times == times })
-	if index < 0 {
-		index, missing = len(missing), append(missing, missingCells{0, times, summary.MinuteNanos})
+	if layer.GetTable() == summary.Metrics { // Its scan selects one metric, so no other table can share it.
+		return append(missing, missingCells{summary.Metrics, times, layer.GetStepNanos()})
 	}
-	missing[index].tables |= layer.GetTable()
-	if layer.GetTable()&(summary.Metrics|summary.OtherMetrics) != 0 {
-		missing[index].metricStepNanos = min(missing[index].metricStepNanos, layer.GetStepNanos())
+	for index := range missing {
+		if missing[index].times == times && missing[index].tables != summary.Metrics {
+			missing[index].tables |= layer.GetTable()
+			return missing
+		}
 	}
-	return missing
+	return append(missing, missingCells{layer.GetTable(), times, summary.BucketNanos})
 }
 
 func (c cellPlan) visitPieces(

@@ -34,8 +34,8 @@ type Request struct {
 	Partitions []Partition
 	Grids      summary.Grids
 	Tables     summary.Tables
-	// MatchMetric, if set, selects the series of Metrics and OtherMetrics. It is called concurrently.
-	MatchMetric func(name string) bool
+	// MetricName, if set, restricts summary.Metrics, which is always derived from rows.
+	MetricName string
 }
 
 // Reader reads summaries. It is safe for concurrent use.
@@ -122,11 +122,13 @@ func (r *Reader) decodeEach(
 	if isRetained {
 		reserve = func(sizeBytes int64) error { return admission.Reserve(ctx, sizeBytes) }
 	}
-	read := pieceRead{memory: memory, Reader: r, snapshot: snapshot, ranges: request.listRanges()}
+	read := pieceRead{
+		Reader: r, snapshot: snapshot, ranges: request.listRanges(), metricName: request.MetricName, memory: memory,
+	}
 	read.visit = func(tools *workspace, found servicePieces) error {
 		decoder := &tools.decoder
 		decoder.Grids, decoder.Tables, decoder.IsRetained = request.Grids, request.Tables, isRetained
-		decoder.MatchMetric, decoder.Reserve = request.MatchMetric, reserve
+		decoder.Reserve = reserve
 		decoded, err := decoder.Decode(found.Service, found.Pieces)
 		if err != nil || len(request.Partitions) > 0 && !decoder.HasRecords() {
 			return err

@@ -159,14 +159,10 @@ func (s *Store) runNextStep(ctx context.Context, job *rebuildJob) error {
 	return s.rebuildCells(ctx, job, times)
 }
 
-// rebuildStages has the finest layer of each table, and then the other stored layers by resolution.
-var rebuildStages = func() []segment.Layers {
-	stages := []segment.Layers{segment.FinestLayers}
-	for _, stepNanos := range []int64{summary.MinuteNanos, summary.FiveMinuteNanos, summary.HourNanos} {
-		stages = append(stages, segment.SelectLayers(storedTables, stepNanos)&^segment.FinestLayers)
-	}
-	return stages
-}()
+var rebuildStages = []segment.Layers{
+	segment.FinestLayers, segment.SelectLayers(storedTables, summary.MinuteNanos),
+	segment.SelectLayers(storedTables, summary.FiveMinuteNanos), segment.SelectLayers(storedTables, summary.HourNanos),
+}
 
 type rebuildPlanner struct {
 	*Store

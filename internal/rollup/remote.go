@@ -24,10 +24,14 @@ type piecesRequest struct {
 	Scopes       []scope           `cbor:"4,keyasint"`
 	Ranges       []layerRange      `cbor:"5,keyasint"`
 	UsesRows     bool              `cbor:"6,keyasint"` // Otherwise the node skips the scopes with a gap.
+	MetricName   string            `cbor:"7,keyasint"`
 }
 
 func newPiecesRequest(snapshot catalog.Snapshot, scopes []scope, ranges []layerRange) piecesRequest {
-	return piecesRequest{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.CatalogIndex, scopes, ranges, false}
+	return piecesRequest{
+		Tenant: snapshot.Tenant, Epoch: snapshot.Epoch.Number, CatalogIndex: snapshot.Epoch.CatalogIndex,
+		Scopes: scopes, Ranges: ranges,
+	}
 }
 
 // readFromRank asks the healthy node of the given rank for each scope, unless that is this node, and returns the scopes
@@ -61,7 +65,7 @@ func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, 
 // readFromNode returns the scopes that node has not read, which are all if it is unavailable.
 func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []scope, usesRows bool) ([]scope, error) {
 	request := newPiecesRequest(p.snapshot, scopes, p.ranges)
-	request.UsesRows = usesRows
+	request.UsesRows, request.MetricName = usesRows, p.metricName
 	response, err := p.store.options.Transport.Call(ctx, node, rpc.Bulk, piecesMethod, wire.Marshal(request))
 	if model.HasCode(err, model.CodeUnavailable) && ctx.Err() == nil {
 		if !usesRows { // Otherwise the object store can be the cause.
@@ -101,7 +105,7 @@ func (s *Store) newRemoteRead(ctx context.Context, request *piecesRequest) (*pie
 	if snapshot.Epoch == nil {
 		return nil, model.Errorf(model.CodeGone, "epoch=%d is not readable", request.Epoch)
 	}
-	return &pieceRead{Reader: s.Reader, snapshot: snapshot, ranges: request.Ranges}, nil
+	return &pieceRead{Reader: s.Reader, snapshot: snapshot, ranges: request.Ranges, metricName: request.MetricName}, nil
 }
 
 func (s *Store) handlePieces(ctx context.Context, _ model.Peer, encodedRequest []byte) (response []byte, err error) {

@@ -71,6 +71,7 @@ func generateRequest(random *rand.Rand, nowNanos int64) Request {
 	if random.IntN(2) == 0 {
 		request.Partitions, request.Services = nil, testServices[random.IntN(len(testServices)):]
 	}
+	request.MetricName = []string{"", "widgets_total"}[request.Tables%2]
 	for range 1 + random.IntN(3) {
 		step := []time.Duration{10, 30, 60, 300, 600, 3600}[random.IntN(6)] * time.Second
 		end := nowNanos + int64(step)*(2-random.Int64N(6))
@@ -108,9 +109,6 @@ func (c *testCluster) verifyStoredReads() {
 	for _, step := range []int64{summary.BucketNanos, summary.MinuteNanos, summary.FiveMinuteNanos, summary.HourNanos} {
 		request := Request{Partitions: ListPartitions(), Grids: summary.Grids{summary.NewGrid(times, step)}}
 		request.Tables = storedTables
-		if step == summary.BucketNanos {
-			request.Tables &^= summary.Metrics
-		}
 		c.verifyRead(c.stores[0], catalog.Snapshot{Tenant: testTenants[0], Epoch: c.state.GetNewestEpoch()}, request)
 	}
 	if addedCount := c.countRowScans() - scanCount; addedCount > 0 {

@@ -28,6 +28,7 @@ type rowScan struct {
 	Tables          summary.Tables
 	Times           model.TimeRange // Whole cells of each table.
 	MetricStepNanos int64
+	MetricName      string // Optional.
 	Services        []string
 	Partitions      []Partition // Ascending. If not empty, it replaces Services.
 }
@@ -131,6 +132,9 @@ func (r *Reader) scanWithLookback(
 	}
 	if len(scan.Partitions) == 0 {
 		request.Filter = []query.Filter{{Field: kernel.FieldService, Op: query.OpIn, Value: scan.Services}}
+	}
+	if scan.MetricName != "" {
+		request.Filter = append(request.Filter, query.Filter{Field: "name", Op: query.OpEqual, Value: scan.MetricName})
 	}
 	memory, partials := admission.NewAccount(ctx), map[string][]summary.Partial{}
 	defer memory.Close()

@@ -1,8 +1,6 @@
 package detect
 
 import (
-	"slices"
-
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -21,7 +19,7 @@ var NamedShareTest = changepoint.Test{
 // They are read only for the metric that a request names.
 func (d *detector) examineNamedMetric() {
 	strongest := Symptom{Kind: Named, Signal: model.Metrics}
-	for _, metric := range slices.Concat(d.Summary.Metrics, d.Summary.OtherMetrics) {
+	for _, metric := range d.Summary.Metrics {
 		measure, unit := MeasureMean, metric.Unit
 		getWeight := func(cell *summary.MetricCell) float64 { return float64(cell.Count) }
 		switch metric.Instrument {

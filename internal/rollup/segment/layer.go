@@ -37,13 +37,12 @@ type Layers uint64
 
 var (
 	// StoredLayers is the layers that segments hold. The others are derived from rows on each read.
-	StoredLayers = GetLayers(summary.AllTables&^summary.OtherMetrics) &^
-		SelectLayers(summary.Metrics, summary.BucketNanos)
+	StoredLayers = GetLayers(summary.AllTables &^ summary.Metrics)
 	// FinestLayers has the finest stored layer of each table. Each other stored layer l is the sum of l-1.
-	FinestLayers = StoredLayers &^ (StoredLayers << 1 &^ SelectLayers(summary.AllTables, summary.BucketNanos))
+	FinestLayers = SelectLayers(summary.AllTables, summary.BucketNanos) & StoredLayers
 	// FileLayers lists the layers that share files. Without the fine ones, days of the coarse ones fit in one file.
 	FileLayers = [...]Layers{
-		SelectLayers(summary.AllTables, summary.BucketNanos) & StoredLayers,
+		FinestLayers,
 		SelectLayers(summary.AllTables, summary.MinuteNanos) & StoredLayers,
 		(SelectLayers(summary.AllTables, summary.FiveMinuteNanos) |
 			SelectLayers(summary.AllTables, summary.HourNanos)) & StoredLayers,
@@ -68,10 +67,7 @@ func SelectLayers(tables summary.Tables, stepNanos int64) (layers Layers) {
 }
 
 // GetFinestLayer returns the element of FinestLayers of a single stored table.
-func GetFinestLayer(table summary.Tables) Layer {
-	first := table.GetIndex() * ResolutionCount
-	return Layer(first + bits.TrailingZeros64(uint64(FinestLayers>>first)))
-}
+func GetFinestLayer(table summary.Tables) Layer { return Layer(table.GetIndex() * ResolutionCount) }
 
 // Has reports whether l contains layer.
 func (l Layers) Has(layer Layer) bool { return l>>layer&1 != 0 }

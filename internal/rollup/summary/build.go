@@ -13,7 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// Partial summarizes some records of one service and signal. It lists the points of MetricTables instead of adding
+// Partial summarizes some records of one service and signal. It lists cumulative points instead of adding
 // them, because the increase of a point depends on its predecessor, which can be in another Partial.
 type Partial struct {
 	Service string
@@ -104,7 +104,7 @@ type builder struct {
 	positions       []position
 	activityOffsets codeMap // By service and cell number.
 	groupIndexes    codeMap // By the code of a template or a series.
-	groupOffsets    codeMap // By position.activityOffset and the code of an operation or a template.
+	groupOffsets    codeMap // By position.activityOffset and the code of an operation, template or health key.
 	last            position
 	buffer          []byte
 }

@@ -24,7 +24,6 @@ type Combiner struct {
 	healthSlots   []cellSlot
 	healthOffsets codeMap
 	metrics       rowEncoder
-	otherMetrics  rowEncoder
 }
 
 // pointInput is the dictionaries of the points of one Partial.
@@ -45,7 +44,7 @@ type listedPoint struct {
 }
 
 // AppendPieces appends the pieces of partials, which belong to the service of streams. They can alias the partials.
-// Metrics and OtherMetrics have metricStepNanos, and the other tables BucketNanos.
+// Metrics has metricStepNanos, and the other tables BucketNanos.
 func (c *Combiner) AppendPieces(
 	pieces []Piece, partials []Partial, streams *Streams, metricStepNanos int64,
 ) ([]Piece, error) {
@@ -88,7 +87,6 @@ func (c *Combiner) AppendPieces(
 	c.health.sortKeys()
 	c.health.encodeCells(c.healthSlots, func(table Tables, encoded []byte) { addPiece(table, BucketNanos, encoded) })
 	addPiece(Metrics, metricStepNanos, c.metrics.encoded)
-	addPiece(OtherMetrics, metricStepNanos, c.otherMetrics.encoded)
 	return pieces, nil
 }
 
@@ -97,7 +95,6 @@ func (c *Combiner) addPointInput(encoded []byte) error {
 		c.health.reset()
 		c.healthOffsets.reset()
 		c.metrics.reset()
-		c.otherMetrics.reset()
 	}
 	reader, firstContext, firstKey := wire.NewReader(encoded), len(c.contexts), len(c.healthKeys)
 	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
@@ -157,10 +154,6 @@ func (c *Combiner) addSeries(key []byte, rows []row, streams *Streams, stepNanos
 	if err != nil {
 		return err
 	}
-	encoder := &c.metrics
-	if header&otherMetricsFlag != 0 {
-		encoder = &c.otherMetrics
-	}
 	instrument, keyHash := semconv.Instrument(header&instrumentMask), xxh3.Hash(key)
 	var cell MetricCell
 	for rest := c.points; len(rest) > 0; {
@@ -176,17 +169,17 @@ func (c *Combiner) addSeries(key []byte, rows []row, streams *Streams, stepNanos
 			}
 			getCell[MetricCell](&c.health, *offset).Add(&bucket)
 		}
-		if header&(metricsFlag|otherMetricsFlag) == 0 {
+		if header&metricsFlag == 0 {
 			continue
 		}
 		cell.Add(&bucket)
 		number = getCellNumber(number*BucketNanos, stepNanos)
 		if len(rest) == 0 || rest[0].timeNanos >= (number+1)*stepNanos {
-			encoder.addCell(number, Metrics.getSchema(), getFields(&cell))
+			c.metrics.addCell(number, Metrics.getSchema(), getFields(&cell))
 			cell = MetricCell{}
 		}
 	}
-	encoder.finishRow(key)
+	c.metrics.finishRow(key)
 	return nil
 }
 

@@ -11,8 +11,6 @@ import (
 type Decoder struct {
 	Grids  Grids
 	Tables Tables
-	// MatchMetric, if set, selects the series of Metrics and OtherMetrics by name.
-	MatchMetric func(name string) bool
 	// IsRetained gives each result memory of its own. Otherwise it is valid until the next call of Decode.
 	IsRetained bool
 	// Reserve, if set, is called before the memory for cells grows by sizeBytes.
@@ -70,14 +68,12 @@ func (d *Decoder) Decode(service string, pieces [][]Piece) (*Summary, error) {
 			s.Instances = parseSeries(s.Instances, d.series, fields, parseInstance)
 		case Metrics:
 			s.Metrics = parseSeries(s.Metrics, d.series, fields, parseMetric)
-		case OtherMetrics:
-			s.OtherMetrics = parseSeries(s.OtherMetrics, d.series, fields, parseMetric)
 		}
 	}
 	return s, nil
 }
 
-// HasRecords reports whether a table of the last result of Decode has a record, whatever MatchMetric selects.
+// HasRecords reports whether a table of the last result of Decode has a record.
 func (d *Decoder) HasRecords() bool { return d.hasRecords }
 
 func parseSeries[Series any](
@@ -179,31 +175,18 @@ func (d *Decoder) skipEarlierCells(r *row) bool {
 	return false
 }
 
-// listSeries parses each distinct element of d.keys into d.series, and removes those that MatchMetric rejects.
+// listSeries parses each distinct element of d.keys into d.series.
 func (d *Decoder) listSeries(table Tables) {
 	d.series = d.series[:0]
-	isFiltered := d.MatchMetric != nil && table&(Metrics|OtherMetrics) != 0
-	keptCount, isKept := 0, false
-	var previousKey []byte
 	for index, key := range d.keys {
-		if index == 0 || !bytes.Equal(key, previousKey) {
-			var parsed parsedKey
-			if table == HealthMetrics {
-				parsed = healthMetricKeys.Get(key)
-			} else {
-				parsed = parseKey(string(key))
-			}
-			previousKey, isKept = key, !isFiltered || parsed.group == "" || d.MatchMetric(cutField(new(parsed.group)))
-			if isKept {
-				d.series = append(d.series, parsed)
-			}
-		}
-		if isKept {
-			d.keys[keptCount], d.rows[keptCount] = key, d.rows[index]
-			keptCount++
+		switch {
+		case index > 0 && bytes.Equal(key, d.keys[index-1]):
+		case table == HealthMetrics:
+			d.series = append(d.series, healthMetricKeys.Get(key))
+		default:
+			d.series = append(d.series, parseKey(string(key)))
 		}
 	}
-	d.keys, d.rows = d.keys[:keptCount], d.rows[:keptCount]
 }
 
 func (d *Decoder) allocateFields(table Tables, length int) ([]int64, error) {

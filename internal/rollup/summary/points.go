@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -22,8 +23,9 @@ const (
 // metricDescription is what the series of one metric share.
 type metricDescription struct {
 	semconv.Metric
-	kind pointKind
-	key  []byte // Without labels.
+	kind       pointKind
+	key        []byte // Without labels.
+	descriptor []byte
 }
 
 var metricDescriptions = block.NewParseCache(16<<20, describeMetric)
@@ -46,7 +48,8 @@ func describeMetric(encodedDescriptor []byte) *metricDescription {
 	if metric.Class == semconv.ClassRestarts && kind == gaugePoint {
 		metric.Instrument, kind = semconv.Counter, cumulativePoint
 	}
-	return &metricDescription{metric, kind, appendMetricKey(nil, &metric, descriptor.Name, descriptor.Unit)}
+	key := appendMetricKey(nil, &metric, descriptor.Name, descriptor.Unit)
+	return &metricDescription{metric, kind, key, encodedDescriptor}
 }
 
 // seriesDescription is what the points of one series share.
@@ -54,6 +57,7 @@ type seriesDescription struct {
 	tables         Tables // The selected tables to which it contributes.
 	instrument     semconv.Instrument
 	kind           pointKind
+	isListed       bool // Otherwise the builder adds the points to HealthMetrics itself.
 	key, healthKey uint32
 }
 
@@ -75,6 +79,7 @@ type point struct {
 
 // pointBuilder is the part of a builder that lists points.
 type pointBuilder struct {
+	lastMetric     *metricDescription
 	series         []seriesDescription
 	points         []point
 	pointSeries    []uint32 // By element of points: an index into series.
@@ -107,20 +112,41 @@ func (b *builder) addPoints() {
 		if series.tables == 0 {
 			continue
 		}
-		if added, isValid := reader.readPoint(row, b.times[row], series.kind, at.processHash); isValid {
+		switch added, isValid := reader.readPoint(row, b.times[row], series.kind, at.processHash); {
+		case !isValid:
+		case series.isListed:
 			service := &b.services[at.serviceIndex]
 			service.points = append(service.points, uint64(series.key)<<32|uint64(len(b.points)))
 			b.points, b.pointSeries = append(b.points, added), append(b.pointSeries, uint32(*slot-1))
+		case series.kind == gaugePoint:
+			b.getHealthCell(at, series).AddValue(added.value)
+		default:
+			cell := b.getHealthCell(at, series)
+			cell.AddIncrease(series.instrument, added.value, added.observations, int64(added.argument))
 		}
 	}
 }
 
+func (b *builder) getHealthCell(at *position, series *seriesDescription) *MetricCell {
+	offset := b.groupOffsets.findSlot(uint64(at.activityOffset)<<32 | uint64(series.healthKey))
+	if *offset == 0 {
+		*offset = b.addCell(&b.services[at.serviceIndex].slots, HealthMetrics, series.healthKey, at.number)
+	}
+	return getCell[MetricCell](&b.accumulator, *offset)
+}
+
 func (b *builder) describeSeries(encoded []byte) seriesDescription {
 	descriptor, attributes := block.SplitSeries(encoded)
-	metric := metricDescriptions.Get(descriptor)
-	if metric.IsIgnored() {
+	if b.lastMetric == nil || !bytes.Equal(descriptor, b.lastMetric.descriptor) {
+		b.lastMetric = metricDescriptions.Get(descriptor)
+	}
+	metric := b.lastMetric
+	// Only a counter of unknown meaning can belong to HealthMetrics because of a label.
+	if b.tables&Metrics == 0 && !metric.IsHealth() &&
+		(metric.Class != semconv.ClassUnknown || metric.Instrument != semconv.Counter) {
 		return seriesDescription{}
 	}
+	hasAllLabels := b.tables&Metrics != 0 || metric.kind == cumulativePoint
 	key, healthKey, isHealth := b.buffer[:0], b.healthKeys[:0], metric.IsHealth()
 	key, healthKey = append(key, metric.key...), append(healthKey, metric.key...)
 	for message := wire.NewMessage(attributes); message.Next(); {
@@ -133,7 +159,9 @@ func (b *builder) describeSeries(encoded []byte) seriesDescription {
 			b.contexts = value.AppendText(b.contexts[:0])
 			text = b.contexts
 		}
-		key = appendLabel(key, name, text)
+		if hasAllLabels {
+			key = appendLabel(key, name, text)
+		}
 		if metric.KeepsLabel(string(name)) {
 			healthKey, isHealth = appendLabel(healthKey, name, text), true
 		}
@@ -142,10 +170,9 @@ func (b *builder) describeSeries(encoded []byte) seriesDescription {
 	series := seriesDescription{tables: Metrics & b.tables, instrument: metric.Instrument, kind: metric.kind}
 	if isHealth {
 		series.tables, series.healthKey = (HealthMetrics|Metrics)&b.tables, b.addKey(healthKey)
-	} else if metric.Class == semconv.ClassUnknown || metric.Resource == semconv.ResourceNetwork {
-		series.tables = OtherMetrics & b.tables
 	}
-	if series.tables != 0 {
+	series.isListed = series.tables != 0 && hasAllLabels
+	if series.isListed {
 		series.key = b.addKey(key)
 	}
 	return series
@@ -192,17 +219,15 @@ func (b *builder) appendPoints(buffer []byte, references []uint64) []byte {
 	return append(buffer, b.encoder.encoded...)
 }
 
-// The header of a series is its instrument, these flags, and above them the number from 1 of its health key, if any.
+// The header of a series is its instrument, a flag, and above them the number from 1 of its health key, if any.
 const (
-	instrumentMask   = 3
-	metricsFlag      = 4
-	otherMetricsFlag = 8
-	healthKeyShift   = 4
+	instrumentMask = 3
+	metricsFlag    = 4
+	healthKeyShift = 3
 )
 
 func (b *builder) appendSeriesHeader(buffer []byte, series *seriesDescription) []byte {
-	header := int64(series.instrument) + metricsFlag*countIf(series.tables&Metrics != 0) +
-		otherMetricsFlag*countIf(series.tables&OtherMetrics != 0)
+	header := int64(series.instrument) + metricsFlag*countIf(series.tables&Metrics != 0)
 	if series.tables&HealthMetrics != 0 {
 		number := b.healthIndexes.findSlot(uint64(series.healthKey))
 		if *number == 0 {

@@ -22,11 +22,10 @@ type Summary struct {
 	Peers         []Peer
 	HealthMetrics []Metric // Only with the labels that semconv.Metric.KeepsLabel accepts.
 
-	Operations   []Operation
-	Templates    []Template
-	Instances    []Instance
-	Metrics      []Metric // The series whose meaning semconv knows.
-	OtherMetrics []Metric // The other series that semconv does not ignore.
+	Operations []Operation
+	Templates  []Template
+	Instances  []Instance
+	Metrics    []Metric // With all labels.
 }
 
 // Peer is the target of calls.

@@ -151,9 +151,8 @@ func TestGaugesKeepTheirExtremesAndTables(t *testing.T) {
 	}
 	actual := summarizeRows(t, model.Metrics, newPoint("kafka_consumergroup_lag", "0", -2.5),
 		newPoint("kafka_consumergroup_lag", "1", 4000), newPoint("cart.items", "0", 0), newPoint("build_info", "0", 1))
-	expectEqual(t, "series", []int{len(actual.HealthMetrics), len(actual.Metrics), len(actual.OtherMetrics)},
-		[]int{1, 2, 1})
-	expectEqual(t, "labels", actual.Metrics[1].Labels, []summary.Label{{Key: "partition", Value: "1"}})
+	expectEqual(t, "series", []int{len(actual.HealthMetrics), len(actual.Metrics)}, []int{1, 4})
+	expectEqual(t, "labels", actual.Metrics[3].Labels, []summary.Label{{Key: "partition", Value: "1"}})
 	cells := actual.HealthMetrics[0].Cells
 	expectEqual(t, "values", []float64{cells[0].GetMin(), cells[0].GetMax(), cells[0].GetSum(), cells[1].GetMin()},
 		[]float64{-2.5, 4000, 3997.5, 0})

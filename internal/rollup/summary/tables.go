@@ -20,7 +20,6 @@ const (
 	Templates
 	Instances
 	Metrics
-	OtherMetrics
 	TableCount = iota
 
 	// Health is the tables that are small enough to read for every service.
@@ -28,7 +27,7 @@ const (
 	// AllTables is every table.
 	AllTables Tables = 1<<TableCount - 1
 	// MetricTables is the tables whose cells also depend on the points of the preceding LookbackNanos.
-	MetricTables = HealthMetrics | Metrics | OtherMetrics
+	MetricTables = HealthMetrics | Metrics
 )
 
 // All yields each table of the set, in ascending order.
@@ -78,7 +77,6 @@ var schemas = [TableCount]schema{
 	newSchema[int64](200, 100),
 	newSchema[InstanceCell](200, 2000),
 	newSchema[MetricCell](1000, 500),
-	newSchema[MetricCell](2000, 500),
 }
 
 func (t Tables) getSchema() *schema { return &schemas[t.GetIndex()] }
