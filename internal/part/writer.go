@@ -33,7 +33,8 @@ type writer struct {
 func newWriter(yield func() error) *writer {
 	w := &writer{schema: parquetSchema{columns: map[schemaKey]*schemaColumn{}}, seriesIndexes: seriesIndexWriters{}}
 	w.yield = yield
-	w.writerBuffers, w.data = freeWriterBuffers.take(), append(freeFileBuffers.take()[:0], parquetMagic...)
+	w.writerBuffers, w.data = freeWriterBuffers.take(), freeFileBuffers.take()
+	w.data = append(w.data[:0], parquetMagic...)
 	if w.writerBuffers == nil {
 		w.writerBuffers = new(writerBuffers)
 	}
