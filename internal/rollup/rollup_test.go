@@ -135,6 +135,12 @@ func (c *testCluster) completeAll() {
 	c.requireSuccess(c.stores[0].CompleteAll(c.t.Context()))
 }
 
+func (c *testCluster) restartAll() {
+	for index, store := range c.stores {
+		c.startStore(index, store.options)
+	}
+}
+
 func (c *testCluster) flushAndMerge() {
 	for shardID := range model.ShardID(testShardCount) {
 		c.flushShard(shardID)
@@ -279,9 +285,7 @@ func TestRestartKeepsTheFiles(t *testing.T) {
 	c.ingestInOrder(60)
 	c.flushAndMerge()
 	c.completeAll()
-	for index, store := range c.stores {
-		c.startStore(index, store.options)
-	}
+	c.restartAll()
 	c.runOnAll((*Store).updateReplicas)
 	c.verifyStoredReads()
 }
@@ -290,9 +294,7 @@ func TestOldRowsWithoutRollupsAreRebuiltAfterARead(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.ingestInOrder(60)
 	c.flushAndMerge()
-	for index, store := range c.stores {
-		c.startStore(index, store.options)
-	}
+	c.restartAll()
 	dataNanos := c.nowNanos
 	c.nowNanos += 2 * eagerRebuildNanos
 	c.completeAll()
