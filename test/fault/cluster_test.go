@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/test/fault/history"
 	"github.com/epochstore/epochstore/test/fault/workload"
+	"github.com/epochstore/epochstore/test/stocksenders"
 )
 
 const (
@@ -62,6 +63,7 @@ type cluster struct {
 	recorder    *history.Recorder
 	workload    *workload.Workload
 	stopLoad    func()
+	stockReport stocksenders.Report // Set by stopLoad.
 }
 
 func startCluster(t *testing.T, options workload.Options) *cluster {
@@ -117,9 +119,14 @@ func (c *cluster) startLoad(options workload.Options) {
 	var load sync.WaitGroup
 	load.Go(func() { c.workload.Run(ctx) })
 	c.t.Cleanup(func() { _ = c.recorder.Close() }) // It keeps the history of a test that stops early.
+	var stockLoad sync.WaitGroup
+	agent := c.startAgent()
+	stockLoad.Go(func() { c.runStockSenders(ctx, agent, options.Seed) })
+	c.t.Cleanup(stockLoad.Wait)
 	c.stopLoad = func() {
 		cancel()
 		load.Wait()
+		stockLoad.Wait()
 	}
 }
 
@@ -170,6 +177,13 @@ func (c *cluster) prepareNode(process *devcluster.Process) *node {
 	member.proxyAddress, err = c.network.AddProxy(func() string { return process.RPCAddress })
 	c.require(err)
 	setFlag(process, "--advertise-host", member.proxyAddress)
+	c.superviseProcess(member)
+	return member
+}
+
+// superviseProcess subjects member to its fault file, and fails the test if it exits unexpectedly.
+func (c *cluster) superviseProcess(member *node) {
+	process := member.Process
 	c.setSystemFaults(member, systemFaults{})
 	process.Environment = append(slices.Clone(process.Environment), faultFileVariable+"="+member.getFaultFile())
 	process.OnExit = func(_ *devcluster.Process, err error) {
@@ -177,7 +191,6 @@ func (c *cluster) prepareNode(process *devcluster.Process) *node {
 			c.t.Errorf("%s exited: %v\n%s", process.Name, err, process.ReadLogTail())
 		}
 	}
-	return member
 }
 
 func (n *node) getFaultFile() string { return n.DataDirectory + ".faults" }
@@ -194,15 +207,18 @@ func (c *cluster) setJoinAddresses(member *node) {
 	setFlag(member.Process, "--join", strings.Join(addresses, ","))
 }
 
+// getUnusedAddress returns the next process's counterpart of an address of c.template.
+func (c *cluster) getUnusedAddress(address string) string {
+	parsed := netip.MustParseAddrPort(strings.TrimPrefix(address, "http://"))
+	return netip.AddrPortFrom(parsed.Addr(), parsed.Port()+uint16(portsPerNode*c.nodeNumber)).String()
+}
+
 // addNode starts a node with a new name and the roles of model.
 func (c *cluster) addNode(model *node) {
-	offsetAddress := func(address string) string {
-		parsed := netip.MustParseAddrPort(strings.TrimPrefix(address, "http://"))
-		return netip.AddrPortFrom(parsed.Addr(), parsed.Port()+uint16(portsPerNode*c.nodeNumber)).String()
-	}
-	name, httpAddress := fmt.Sprint("node-", c.nodeNumber+1), offsetAddress(c.template.URL)
+	name, httpAddress := fmt.Sprint("node-", c.nodeNumber+1), c.getUnusedAddress(c.template.URL)
 	process := &devcluster.Process{
-		Name: name, Roles: model.Roles, URL: "http://" + httpAddress, RPCAddress: offsetAddress(c.template.RPCAddress),
+		Name: name, Roles: model.Roles, URL: "http://" + httpAddress,
+		RPCAddress:    c.getUnusedAddress(c.template.RPCAddress),
 		DataDirectory: filepath.Join(c.directory, name), LogFile: filepath.Join(c.directory, name+".log"),
 		Argv: slices.Clone(model.Argv), Environment: model.Environment,
 	}

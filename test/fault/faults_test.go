@@ -104,6 +104,12 @@ func (c *cluster) restart(whileStopped func(), nodes ...*node) {
 }
 
 func (c *cluster) partition(callers, callees []*node, isSymmetric bool) {
+	c.cutLinks(callers, callees, isSymmetric)
+	c.holdFault()
+	c.network.Heal()
+}
+
+func (c *cluster) cutLinks(callers, callees []*node, isSymmetric bool) {
 	for _, caller := range callers {
 		for _, callee := range callees {
 			if c.network.Cut(caller.proxyAddress, callee.proxyAddress); isSymmetric {
@@ -111,8 +117,6 @@ func (c *cluster) partition(callers, callees []*node, isSymmetric bool) {
 			}
 		}
 	}
-	c.holdFault()
-	c.network.Heal()
 }
 
 func (c *cluster) holdSystemFaults(injected systemFaults, nodes []*node) {

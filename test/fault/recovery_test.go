@@ -29,8 +29,12 @@ func runSingleFault(t *testing.T, inject func(*cluster, []*node)) {
 func (c *cluster) listVotersOfFirstShard() []*node {
 	status, err := c.getStatus(c.t.Context(), c.nodes[0])
 	c.require(err)
+	return c.listNodesByName(status.Shards[0].Voters)
+}
+
+func (c *cluster) listNodesByName(names []string) []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(member *node) bool {
-		return !slices.Contains(status.Shards[0].Voters, member.Name)
+		return !slices.Contains(names, member.Name)
 	})
 }
 

@@ -81,6 +81,9 @@ func (w *Workload) SetURLs(urls []string) (err error) {
 	return nil
 }
 
+// ListURLs returns the current nodes.
+func (w *Workload) ListURLs() []string { return w.clients.Load().urls }
+
 // Run writes and reads until ctx ends. It then finishes the requests in flight, reads every pinned snapshot once more,
 // and reads a final snapshot. Errors are events of the history.
 func (w *Workload) Run(ctx context.Context) {
