@@ -4,6 +4,7 @@ package stocksenders
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -92,7 +93,8 @@ func (w *workload) send(ctx context.Context, sent request) ([]byte, error) {
 		}
 		isRetryable := err != nil || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 		if !isRetryable || !sleep(ctx, retryInterval) {
-			return nil, fmt.Errorf("%s %s: status=%d body=%.400q error=%v", sent.method, sent.path, status, body, err)
+			err = cmp.Or(err, fmt.Errorf("status=%d body=%.400q", status, body))
+			return nil, fmt.Errorf("%s %s: %w", sent.method, sent.path, err)
 		}
 		sleep(w.loadContext, backoff/2+rand.N(backoff+1))
 	}
