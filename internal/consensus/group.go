@@ -37,6 +37,7 @@ type Status struct {
 	IsRejoining bool
 	// AwaitedVoters lists the unreachable voters that keep the replica from rejoining.
 	AwaitedVoters []model.Peer
+	IsDiskStalled bool // See Host.IsDiskStalled.
 }
 
 // Group is the local replica of a Raft group. Its methods are safe for concurrent use.
@@ -176,6 +177,7 @@ func (g *Group) Status() Status {
 	defer g.mutex.Unlock()
 	status := g.status
 	status.AppliedIndex, status.CommitIndex = g.appliedIndex.Load(), g.commitIndex.Load()
+	status.IsDiskStalled = g.host.IsDiskStalled()
 	return status
 }
 

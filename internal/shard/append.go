@@ -48,6 +48,9 @@ type decision struct {
 
 // append deduplicates and commits a batch.
 func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
+	if err := r.manager.synchronizeClock(ctx, batch); err != nil {
+		return Receipt{}, err
+	}
 	batch.setDelivery(r.manager.clock.getTick())
 	a := attempt{replica: r, batch: batch, header: batch.entry.header, encoded: entryBuffers.Get().(*[]byte)}
 	*a.encoded = batch.entry.appendBody((*a.encoded)[:0])
@@ -108,7 +111,12 @@ func (r *replica) confirmLeadership(ctx context.Context) error {
 }
 
 func (r *replica) newNotLeaderError() error {
-	return &model.Error{Code: model.CodeNotLeader, Message: fmt.Sprintf("this node does not lead shard=%d", r.shard), Leader: r.log.Status().Leader}
+	status, message := r.log.Status(), fmt.Sprintf("this node does not lead shard=%d", r.shard)
+	if status.IsDiskStalled {
+		message = fmt.Sprintf("the replica of shard=%d at address=%s cannot write to its disk, which is full or failing",
+			r.shard, r.manager.options.Transport.Self().Address)
+	}
+	return &model.Error{Code: model.CodeNotLeader, Message: message, Leader: status.Leader}
 }
 
 func newGapError(header *Header, expectedSequence uint64) error {

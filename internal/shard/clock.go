@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -13,9 +14,11 @@ const maxExtrapolation = 2 * time.Minute
 
 // deliveryClock follows the lease clock of the newest epoch.
 type deliveryClock struct {
-	tick       atomic.Int32
-	leaseTime  time.Duration
-	observedAt time.Time // Of leaseTime.
+	tick           atomic.Int32
+	minTick        atomic.Int32 // The catalog's time at the first synchronization.
+	isSynchronized atomic.Bool
+	leaseTime      time.Duration
+	observedAt     time.Time // Of leaseTime.
 }
 
 // update must be called from one goroutine.
@@ -26,4 +29,25 @@ func (c *deliveryClock) update(now time.Time, leaseTime time.Duration) {
 	c.tick.Store(int32(progress.ToTick(leaseTime + min(now.Sub(c.observedAt), maxExtrapolation))))
 }
 
-func (c *deliveryClock) getTick() progress.Tick { return progress.Tick(c.tick.Load()) }
+func (c *deliveryClock) getTick() progress.Tick {
+	return progress.Tick(max(c.tick.Load(), c.minTick.Load()))
+}
+
+// synchronizeClock waits, once per process, for the catalog's current time. A restarted node can lead a shard before it
+// has the catalog. An early delivery time would end the wait for the batches that batch has overtaken.
+func (m *Manager) synchronizeClock(ctx context.Context, batch *Batch) error {
+	if m.clock.isSynchronized.Load() || batch.entry.header.declaresStream() {
+		return nil
+	}
+	if batch.BeforeWait != nil {
+		batch.BeforeWait()
+	}
+	if err := m.options.Catalog.Sync(ctx); err != nil {
+		return err
+	}
+	if epoch := m.options.Catalog.State().GetNewestEpoch(); epoch != nil {
+		m.clock.minTick.Store(int32(progress.ToTick(epoch.LeaseTime)))
+	}
+	m.clock.isSynchronized.Store(true)
+	return nil
+}

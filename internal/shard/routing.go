@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -23,17 +25,18 @@ const (
 )
 
 // CallLeader runs call for the presumed leader of shard, and for other nodes while the error is CodeNotLeader.
-// call returns CodeNotLeader for every failure that it may repeat. The last such failure becomes CodeUnavailable.
+// call returns CodeNotLeader for every failure that it may repeat. Such failures become one CodeUnavailable.
 func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func(leader model.Peer) error) error {
 	deadline := time.Now().Add(failoverTimeout)
 	var silent, tried []model.NodeID
-	err := model.Errorf(model.CodeNotLeader, "no replica is known")
+	var reasons []string
 	backoff := admission.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
 	for {
 		tried = append(tried[:0], silent...)
 		for target := m.chooseTarget(shard, model.Peer{}, tried); target.ID != 0 && time.Now().Before(deadline); {
 			startedAt := time.Now()
-			if err = call(target); !model.HasCode(err, model.CodeNotLeader) {
+			err := call(target)
+			if !model.HasCode(err, model.CodeNotLeader) {
 				if len(tried) > 0 {
 					m.setLeaderHint(shard, target)
 				}
@@ -43,10 +46,14 @@ func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func
 				silent = append(silent[:0], target.ID)
 				m.avoidNode(target.ID)
 			}
+			if reason := err.Error(); !slices.Contains(reasons, reason) {
+				reasons = append(reasons, reason)
+			}
 			target = m.chooseTarget(shard, model.AsError(err).Leader, tried)
 		}
 		if time.Now().After(deadline) {
-			return model.Errorf(model.CodeUnavailable, "shard=%d has no reachable leader: %v", shard, err)
+			return model.Errorf(model.CodeUnavailable, "shard=%d has no reachable leader: %s",
+				shard, cmp.Or(strings.Join(reasons, "; "), "no replica is known"))
 		}
 		if err := backoff.Wait(ctx); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -97,7 +98,8 @@ func (s *simulation) step() {
 			node.restore(s.leader)
 		}
 	case "spill":
-		spill := Spill{BeforeTime: s.now - int64(s.draw(10, "idleSeconds"))*int64(time.Second), BeforeTick: 1, IncludesDeclared: true}
+		beforeTime := s.now - int64(s.draw(10, "idleSeconds"))*int64(time.Second)
+		spill := Spill{BeforeTime: beforeTime, BeforeTick: math.MaxInt32, IncludesDeclared: true}
 		_, _ = s.leader.replica.proposeCommand(&Command{Spills: []Spill{spill}})
 	case "store fault":
 		s.isStoreDown = s.draw(4, "isStoreDown") == 3

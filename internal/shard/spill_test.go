@@ -100,3 +100,12 @@ func TestTransferMovesOriginsAfterAnEpochHasTheCopy(t *testing.T) {
 		)
 	}
 }
+
+func TestRestartedLeaderDeliversAtTheCatalogsTime(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{Elapsed: time.Hour}})
+	cluster.mustSend(t, newTestBatch(Metadata{}, "a", 0))
+	if actual := cluster.leader.replica.headers[0].Delivery.Sub(0); actual != time.Hour {
+		t.Errorf("the batch has delivery=%s, expected %s", actual, time.Hour)
+	}
+}

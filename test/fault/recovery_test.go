@@ -101,7 +101,7 @@ func TestAllDisksFullIsReportedOnEveryInterface(t *testing.T) {
 			c.setSystemFaults(member, systemFaults{writeError: syscall.ENOSPC})
 			defer c.setSystemFaults(member, systemFaults{})
 		}
-		expectRefusal := func(method, path string, body any) {
+		expectRefusal := func(method, path string, body any) string {
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			err := c.callNode(nodes[0], func(connection *client.Client) error {
@@ -111,9 +111,13 @@ func TestAllDisksFullIsReportedOnEveryInterface(t *testing.T) {
 			if t.Logf("%.1fs: %v", c.recorder.GetElapsed().Seconds(), err); !client.HasStatus(err, 503) {
 				t.Errorf("%s %s returned error=%v, expected status=503", method, path, err)
 			}
+			return fmt.Sprint(err)
 		}
-		expectRefusal(http.MethodPost, "/v1/logs",
+		message := expectRefusal(http.MethodPost, "/v1/logs",
 			json.RawMessage(`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": "text"}}]}]}]}`))
+		if !strings.Contains(message, "cannot write to its disk") {
+			t.Errorf("the write returned error=%q, which does not name the disk", message)
+		}
 		time.Sleep(3 * time.Second) // The read lease ends.
 		expectRefusal(http.MethodGet, "/ready", nil)
 		expectRefusal(http.MethodPost, "/api/v1/query", client.QueryRequest{Signal: client.Logs})
