@@ -69,7 +69,8 @@ func Check(history *History) Report {
 	report.Counts["snapshots"] = len(observations) / len(signals)
 	for _, stream := range history.Streams {
 		report.Counts["batches"] += len(stream.Batches)
-		checker, hasFinal := streamChecker{report, history, stream, make([]bool, len(stream.Batches))}, false
+		checker := streamChecker{report, history, stream, make([]bool, len(stream.Batches)), stream.getFirstDeliveryTime()}
+		hasFinal := false
 		for _, observation := range observations {
 			if observation.Signal == stream.Signal {
 				checker.checkBatches(observation)
@@ -89,6 +90,17 @@ type streamChecker struct {
 	history    *History
 	stream     *Stream
 	wasVisible []bool // By batch index, in any earlier epoch.
+	// Records that precede firstDeliveryTime by over ReorderBound are a backfill, for which no window waits.
+	firstDeliveryTime time.Time
+}
+
+func (s *Stream) getFirstDeliveryTime() (first time.Time) {
+	for _, batch := range s.Batches {
+		if !batch.AcknowledgedAt.IsZero() && (first.IsZero() || batch.AcknowledgedAt.Before(first)) {
+			first = batch.AcknowledgedAt
+		}
+	}
+	return first
 }
 
 func (o Observation) getRecordCount(instance Instance, batchIndex int) int {
@@ -155,7 +167,8 @@ func (c streamChecker) checkClaim(observation Observation, instance Instance, cl
 		if observation.getRecordCount(instance, batchIndex) > 0 {
 			continue
 		}
-		if batch.AcknowledgedAt.Sub(batch.GeneratedAt) > ReorderBound {
+		isBackfill := c.firstDeliveryTime.Sub(c.history.getRecordTime(instance, batchIndex, 0)) > ReorderBound
+		if isBackfill || batch.AcknowledgedAt.Sub(batch.GeneratedAt) > ReorderBound {
 			isBeyondBound = true
 			continue
 		}

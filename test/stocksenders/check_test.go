@@ -10,10 +10,11 @@ import (
 // buildHistory returns three batches of two hosts. The first snapshot lacks batch 1, and is complete up to it.
 func buildHistory() *History {
 	start := time.Unix(1_800_000_000, 0)
-	stream := &Stream{Signal: "logs", Instances: []Instance{{"orders", "a", 0}, {"orders", "b", time.Minute}}}
+	stream := &Stream{Signal: "logs", Instances: []Instance{{"orders", "a", 0}, {"orders", "b", pipelineLag}}}
 	for range 3 {
 		stream.Batches = append(stream.Batches, &Batch{start, start.Add(ReorderBound)})
 	}
+	stream.Batches[0].AcknowledgedAt = start
 	return &History{Start: start, Streams: []*Stream{stream}, Observations: []Observation{
 		{
 			Signal: "logs", Epoch: 1, RecordCounts: map[string][]int{"a": {5, 0, 5}, "b": {5, 0, 5}},
@@ -39,6 +40,10 @@ func TestCheck(t *testing.T) {
 		{"batch arrives beyond the bound", func(history *History, first, _ *Observation) {
 			first.Claims[0].Host = ""
 			history.Streams[0].Batches[1].AcknowledgedAt = history.Start.Add(ReorderBound + 1)
+		}, nil},
+		{"late host starts with a backfill", func(history *History, first, _ *Observation) {
+			first.Claims[0].Host = ""
+			history.Streams[0].Batches[0].AcknowledgedAt = history.Start.Add(12 * time.Second)
 		}, nil},
 		{"final snapshot lacks a batch", func(_ *History, first, final *Observation) {
 			final.RecordCounts = first.RecordCounts

@@ -122,13 +122,18 @@ func (w *workload) readOrigins(ctx context.Context, snapshot string, claims clai
 		}
 	}
 	err := w.callAPI(ctx, snapshot, "origins?limit=1000", nil, &response)
-	for _, origin := range response.Origins {
+	isDeclared := map[[2]string]bool{}
+	for _, origin := range response.Origins { // The retired ones are last.
+		key := [2]string{origin.Service, origin.Signal}
+		if origin.CoveredThrough == nil && isDeclared[key] { // The agent's first watermark has taken it over.
+			continue
+		}
 		claim := Claim{API: "origins", Service: origin.Service, Host: origin.Host, End: time.Now()}
 		if origin.CoveredThrough != nil { // Otherwise it is retired, and no window waits for it.
 			claim.End = *origin.CoveredThrough
 		}
 		if origin.WatermarkKind == "declared" { // The host is the agent, which has all instances of its services.
-			claim.API, claim.Host = "agent_watermark", ""
+			claim.API, claim.Host, isDeclared[key] = "agent_watermark", "", true
 		}
 		claims[origin.Signal] = append(claims[origin.Signal], claim)
 	}
