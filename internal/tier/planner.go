@@ -117,7 +117,7 @@ func (p *planner) run(ctx context.Context) {
 		start := time.Now()
 		if !p.isPlanner() {
 			p.store.metrics.backlogBytes.Reset()
-		} else if start.Before(nextCompleteTime) {
+		} else if start.Before(nextCompleteTime) && !p.hasCompaction() {
 			p.runMergePass(ctx)
 		} else if isUrgent := p.runCompletePass(ctx); !isUrgent {
 			nextCompleteTime = time.Now().Add(pausePerPassDuration * time.Since(start))
@@ -132,6 +132,12 @@ func (p *planner) run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (p *planner) hasCompaction() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.compactions) > 0
 }
 
 func (p *planner) wakeUp() {

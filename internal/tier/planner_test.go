@@ -67,3 +67,16 @@ func BenchmarkPlannerPass(b *testing.B) {
 		b.Fatalf("the pass started jobs=%v, expected none", planner.runningJobs)
 	}
 }
+
+func TestCompactionEndsThePauseAfterASlowPass(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		node.planner.mutex.Lock()
+	}
+	time.Sleep(3 * compactStallPolls * testPollInterval / pausePerPassDuration)
+	for _, node := range c.nodes {
+		node.planner.mutex.Unlock()
+	}
+	time.Sleep(testPollInterval) // The blocked pass ends.
+	c.compact()
+}
