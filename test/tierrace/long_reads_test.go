@@ -90,6 +90,13 @@ func (r *longReads) sendColdBaseline(length time.Duration) {
 	})
 }
 
+// expandToCells returns the whole cells of an investigation's timeline that window overlaps.
+func expandToCells(window client.Window) client.Window {
+	const cellDuration = 10 * time.Second
+	start, end := window.Start.Truncate(cellDuration), window.End.Truncate(cellDuration).Add(cellDuration)
+	return client.Window{Start: start, End: end}
+}
+
 // compareReads runs each read at once and then, on empty caches, stretched to duration. The results must be equal.
 func (r *longReads) compareReads(current client.Window, duration time.Duration) error {
 	ctx := r.t.Context()
@@ -97,7 +104,12 @@ func (r *longReads) compareReads(current client.Window, duration time.Duration) 
 	if err != nil {
 		return err
 	}
-	investigation := client.InvestigationRequest{Snapshot: snapshot.ID, Current: current, Baseline: r.baseline}
+	// No rollup can answer a filter on the body, so the investigation must read the rows of both windows.
+	filter := []client.Filter{{Field: "body", Op: "contains", Value: "1"}}
+	investigation := client.InvestigationRequest{
+		Snapshot: snapshot.ID, Current: expandToCells(current), Baseline: expandToCells(r.baseline),
+		Symptom: client.NamedSymptom{Signal: client.Logs, Filter: filter},
+	}
 	query := client.QueryRequest{Snapshot: snapshot.ID, Signal: client.Logs, Start: r.startTime, End: snapshot.SealedAt}
 	rowCount, err := r.client.CountRecords(ctx, query)
 	if err != nil {
