@@ -50,7 +50,11 @@ func (c *Client) getLocalLeader() (*leader, error) {
 		}
 		hint = local.group.Status().Leader
 	}
-	return nil, &model.Error{Code: model.CodeNotLeader, Message: "the catalog has no reachable leader", Leader: hint}
+	message := "the catalog has no reachable leader"
+	if host := c.host.Load(); host != nil && host.IsDiskStalled() {
+		message += "; the node at address=" + c.Self().Address + " cannot write to its disk, which is full or failing"
+	}
+	return nil, &model.Error{Code: model.CodeNotLeader, Message: message, Leader: hint}
 }
 
 func (c *Client) serveFeed(ctx context.Context, after uint64) (feedResponse, error) {

@@ -48,7 +48,7 @@ type decision struct {
 
 // append deduplicates and commits a batch.
 func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
-	if err := r.manager.synchronizeClock(ctx, batch); err != nil {
+	if err := r.manager.waitForClock(ctx, batch); err != nil {
 		return Receipt{}, err
 	}
 	batch.setDelivery(r.manager.clock.getTick())

@@ -33,15 +33,19 @@ func (c *deliveryClock) getTick() progress.Tick {
 	return progress.Tick(max(c.tick.Load(), c.minTick.Load()))
 }
 
-// synchronizeClock waits, once per process, for the catalog's current time. A restarted node can lead a shard before it
-// has the catalog. An early delivery time would end the wait for the batches that batch has overtaken.
-func (m *Manager) synchronizeClock(ctx context.Context, batch *Batch) error {
+// waitForClock returns once this process has had the catalog's current time. A restarted node can lead a shard before
+// it has the catalog. An early delivery time would end the wait for the batches that batch has overtaken.
+func (m *Manager) waitForClock(ctx context.Context, batch *Batch) error {
 	if m.clock.isSynchronized.Load() || batch.entry.header.declaresStream() {
 		return nil
 	}
 	if batch.BeforeWait != nil {
 		batch.BeforeWait()
 	}
+	return m.synchronizeClock(ctx)
+}
+
+func (m *Manager) synchronizeClock(ctx context.Context) error {
 	if err := m.options.Catalog.Sync(ctx); err != nil {
 		return err
 	}

@@ -37,6 +37,7 @@ type schedule struct {
 func (m *Manager) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { _ = m.synchronizeClock(ctx) }) // After a failure, the next batch repeats it.
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
