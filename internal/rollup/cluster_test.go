@@ -196,7 +196,15 @@ func (c *testCluster) OpenPart(ctx context.Context, entry *catalog.Part) (*part.
 	return part.Open(ctx, part.MemorySource(c.files[entry.Locations[0].Copy]), entry.SizeBytes, 0)
 }
 
-func (c *testCluster) ReadAllRows(_ context.Context, entries model.LogRange) (rows []shard.Rows, err error) {
+func (c *testCluster) VisitAllRows(ctx context.Context, entries model.LogRange, visit func([]shard.Rows) error) error {
+	rows, err := c.readAllRows(ctx, entries)
+	if err != nil {
+		return err
+	}
+	return visit(rows)
+}
+
+func (c *testCluster) readAllRows(_ context.Context, entries model.LogRange) (rows []shard.Rows, err error) {
 	if entries.After < c.state.GetShard(entries.Shard).FlushedIndex {
 		return nil, model.Errorf(model.CodeMoved, "entries=%+v are flushed", entries)
 	}
@@ -211,7 +219,7 @@ func (c *testCluster) ReadAllRows(_ context.Context, entries model.LogRange) (ro
 func (c *testCluster) ReadLog(
 	ctx context.Context, entries model.LogRange, tenant string, signal model.Signal,
 ) ([]shard.Rows, error) {
-	all, err := c.ReadAllRows(ctx, entries)
+	all, err := c.readAllRows(ctx, entries)
 	isOther := func(rows shard.Rows) bool { return rows.Block.Tenant != tenant || rows.Block.Signal != signal }
 	return slices.DeleteFunc(all, isOther), err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -139,11 +140,15 @@ type rowVisitor = func(source *block.Block, firstRow, endRow int) error
 // is CodeGone if a flush has been deleted.
 func (s *Store) visitLogRows(ctx context.Context, entries model.LogRange, visit rowVisitor) error {
 	for entries.After < entries.Through {
-		memtables, err := s.options.Logs.ReadAllRows(ctx, entries)
-		if err == nil {
+		isVisited := false
+		err := s.options.Logs.VisitAllRows(ctx, entries, func(memtables []shard.Rows) (err error) {
+			isVisited = true
 			for index := 0; index < len(memtables) && err == nil; index++ {
 				err = visit(memtables[index].Block, memtables[index].FirstRow, memtables[index].EndRow)
 			}
+			return err
+		})
+		if isVisited {
 			return err
 		}
 		if model.HasCode(err, model.CodeMoved) && !s.isFlushed(entries) {

@@ -30,7 +30,7 @@ type Catalog interface {
 
 // LogReader is the part of shard.Manager that rollups use.
 type LogReader interface {
-	ReadAllRows(ctx context.Context, entries model.LogRange) ([]shard.Rows, error)
+	VisitAllRows(ctx context.Context, entries model.LogRange, visit func([]shard.Rows) error) error
 }
 
 // Options configures a Store.

@@ -54,9 +54,11 @@ func (r *replica) flush(ctx context.Context) error {
 			return err
 		})
 	}
-	group.Go(func() (err error) {
-		*command.Part, err = r.writePart(groupContext, logRange, history)
-		return err
+	group.Go(func() error {
+		return r.memtable.visitAll(groupContext, logRange.After, logRange.Through, func(ranges []Rows) (err error) {
+			*command.Part, err = r.writePart(groupContext, ranges, history)
+			return err
+		})
 	})
 	if err = group.Wait(); err == nil {
 		err = r.manager.options.Catalog.CommitFlush(ctx, command)
@@ -89,11 +91,7 @@ func (r *replica) getFlushInput(ctx context.Context, logRange model.LogRange) (H
 	return history, records[countRecordsThrough(records, logRange.After):countRecordsThrough(records, logRange.Through)], nil
 }
 
-func (r *replica) writePart(ctx context.Context, logRange model.LogRange, history History) (catalog.Part, error) {
-	ranges, err := r.memtable.read(ctx, logRange.After, logRange.Through, nil)
-	if err != nil {
-		return catalog.Part{}, err
-	}
+func (r *replica) writePart(ctx context.Context, ranges []Rows, history History) (catalog.Part, error) {
 	blocks := make([]*block.Block, len(ranges))
 	sizeBytes := 0
 	for index, rows := range ranges {
@@ -102,7 +100,7 @@ func (r *replica) writePart(ctx context.Context, logRange model.LogRange, histor
 	}
 	var written catalog.Part
 	// The rows exist once more in sorted order, and then compressed.
-	err = admission.UseMemory(ctx, int64(sizeBytes)*3/2, func(ctx context.Context) error {
+	err := admission.UseMemory(ctx, int64(sizeBytes)*3/2, func(ctx context.Context) error {
 		var file part.File
 		err := admission.Run(ctx, func(ctx context.Context) (err error) {
 			file, err = part.Encode(blocks, part.Options{

@@ -208,16 +208,16 @@ func (m *Manager) ReadLog(ctx context.Context, logRange model.LogRange, tenant s
 	if err != nil {
 		return nil, err
 	}
-	return r.memtable.read(ctx, logRange.After, logRange.Through, &builderKey{tenant, signal})
+	return r.memtable.read(ctx, logRange.After, logRange.Through, builderKey{tenant, signal})
 }
 
-// ReadAllRows is ReadLog for all tenants and signals.
-func (m *Manager) ReadAllRows(ctx context.Context, logRange model.LogRange) ([]Rows, error) {
+// VisitAllRows is ReadLog for all tenants and signals. The rows are valid only during the call of visit.
+func (m *Manager) VisitAllRows(ctx context.Context, logRange model.LogRange, visit func([]Rows) error) error {
 	r, err := m.getAppliedReplica(ctx, logRange.Shard, logRange.Through)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return r.memtable.read(ctx, logRange.After, logRange.Through, nil)
+	return r.memtable.visitAll(ctx, logRange.After, logRange.Through, visit)
 }
 
 // ReadHistory returns from the local replica a history that ends at position, with the errors of ReadLog.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"weak"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,6 +30,8 @@ type indexedBuilder struct {
 	*block.Builder
 	services block.ServiceIndex
 	schemas  block.SchemaIndex
+	// isRetained is set once a reader can keep its rows, which prevents reuse. memtable.mutex guards it.
+	isRetained bool
 }
 
 type builderKey struct {
@@ -46,6 +49,8 @@ type memtable struct {
 
 	mutex    sync.Mutex
 	segments []*segment // Never empty. The last one is open.
+	// released is the last released segment. A new one reuses its buffers, unless they have been collected.
+	released weak.Pointer[segment]
 }
 
 // segment holds the rows of the entries (after, through]. memtable.mutex guards its fields.
@@ -55,6 +60,7 @@ type segment struct {
 	builtBytes     map[builderKey]int64 // The sizes of builders, whose own locks are held while they grow.
 	queued         []queuedEntry        // The effective entries with rows that builders lacks, in log order.
 	building       *semaphore.Weighted  // Held while queued entries move to builders.
+	userCount      int                  // Of the running calls of useSegments.
 }
 
 type queuedEntry struct {
@@ -115,6 +121,7 @@ func (m *memtable) release(through uint64) {
 		m.sealLocked() // Its rows go with the next release at the latest.
 	}
 	for len(m.segments) > 1 && m.segments[0].through <= through {
+		m.released = weak.Make(m.segments[0])
 		m.segments = slices.Delete(m.segments, 0, 1)
 	}
 	if first := m.segments[0]; first.after < through {
@@ -122,16 +129,53 @@ func (m *memtable) release(through uint64) {
 	}
 }
 
-func (m *memtable) listSegments(after, through uint64) []*segment {
+// useSegments calls use with the segments that overlap (after, through]. Their buffers are not reused meanwhile.
+func (m *memtable) useSegments(after, through uint64, use func([]*segment) error) error {
+	var segments []*segment
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(m.segments), func(s *segment) bool { return s.through <= after || s.after >= through })
+	for _, s := range m.segments {
+		if s.through > after && s.after < through {
+			s.userCount++
+			segments = append(segments, s)
+		}
+	}
+	m.mutex.Unlock()
+	defer func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		for _, s := range segments {
+			s.userCount--
+		}
+	}()
+	return use(segments)
 }
 
-// read returns the rows of the applied entries (after, through] for one key, or for all if key is nil.
-func (m *memtable) read(ctx context.Context, after, through uint64, key *builderKey) ([]Rows, error) {
+// read returns the rows of the applied entries (after, through] for key. They stay valid.
+func (m *memtable) read(ctx context.Context, after, through uint64, key builderKey) (rows []Rows, err error) {
+	err = m.useSegments(after, through, func(segments []*segment) error {
+		rows, err = m.listRows(ctx, segments, after, through, &key)
+		return err
+	})
+	return rows, err
+}
+
+// visitAll calls visit with all rows of the applied entries (after, through]. They are valid only during the call.
+func (m *memtable) visitAll(ctx context.Context, after, through uint64, visit func([]Rows) error) error {
+	return m.useSegments(after, through, func(segments []*segment) error {
+		rows, err := m.listRows(ctx, segments, after, through, nil)
+		if err != nil {
+			return err
+		}
+		return visit(rows)
+	})
+}
+
+// listRows returns the rows for one key, or for all if key is nil.
+func (m *memtable) listRows(
+	ctx context.Context, segments []*segment, after, through uint64, key *builderKey,
+) ([]Rows, error) {
 	var result []Rows
-	for _, segment := range m.listSegments(after, through) {
+	for _, segment := range segments {
 		if err := m.buildSegment(ctx, segment, through); err != nil {
 			return nil, err
 		}
@@ -167,6 +211,7 @@ func (m *memtable) listBuilders(s *segment, key *builderKey) []*indexedBuilder {
 		return slices.Collect(maps.Values(s.builders))
 	}
 	if builder := s.builders[*key]; builder != nil {
+		builder.isRetained = true
 		return []*indexedBuilder{builder}
 	}
 	return nil
@@ -174,12 +219,14 @@ func (m *memtable) listBuilders(s *segment, key *builderKey) []*indexedBuilder {
 
 // build moves the queued entries (after, through] into columns.
 func (m *memtable) build(ctx context.Context, after, through uint64) error {
-	for _, segment := range m.listSegments(after, through) {
-		if err := m.buildSegment(ctx, segment, through); err != nil {
-			return err
+	return m.useSegments(after, through, func(segments []*segment) error {
+		for _, segment := range segments {
+			if err := m.buildSegment(ctx, segment, through); err != nil {
+				return err
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (m *memtable) buildSegment(ctx context.Context, s *segment, through uint64) error {
@@ -241,7 +288,6 @@ func (m *memtable) decodeLogEntry(ctx context.Context, index uint64) (records *o
 // getBuilder returns the builder of s for key. A new one gets the capacity that the preceding segment needed,
 // because growing the columns by doubling would touch twice the memory. The caller holds s.building.
 func (m *memtable) getBuilder(s *segment, key builderKey) *indexedBuilder {
-	const capacityScale = 1.1
 	var previous *indexedBuilder
 	m.mutex.Lock()
 	builder := s.builders[key]
@@ -253,7 +299,7 @@ func (m *memtable) getBuilder(s *segment, key builderKey) *indexedBuilder {
 	case builder != nil:
 		return builder
 	case previous != nil:
-		builder = &indexedBuilder{Builder: block.NewBuilderLike(previous.Builder, capacityScale)}
+		builder = &indexedBuilder{Builder: m.createBuilderLike(previous.Builder, key)}
 	default:
 		builder = &indexedBuilder{Builder: block.NewBuilder(key.tenant, key.signal)}
 	}
@@ -261,6 +307,25 @@ func (m *memtable) getBuilder(s *segment, key builderKey) *indexedBuilder {
 	defer m.mutex.Unlock()
 	s.builders[key] = builder
 	return builder
+}
+
+// createBuilderLike reuses the released builder for key, unless it has readers or another size than previous.
+func (m *memtable) createBuilderLike(previous *block.Builder, key builderKey) *block.Builder {
+	const capacityScale, maxSizeRatio = 1.1, 1.25
+	var spare *indexedBuilder
+	m.mutex.Lock()
+	if s := m.released.Value(); s != nil && s.userCount == 0 && s.builders[key] != nil && !s.builders[key].isRetained {
+		spare = s.builders[key]
+		delete(s.builders, key)
+	}
+	m.mutex.Unlock()
+	if spare != nil {
+		if ratio := float64(spare.SizeBytes()) / float64(previous.SizeBytes()); max(ratio, 1/ratio) <= maxSizeRatio {
+			spare.Reset()
+			return spare.Builder
+		}
+	}
+	return block.NewBuilderLike(previous, capacityScale)
 }
 
 // memtableUsage describes the entries of a memtable after the flushed index.
