@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -12,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -33,7 +35,8 @@ const (
 type Engine struct {
 	EngineOptions
 	stepDurations *prometheus.HistogramVec
-	reads         *cache.Cache[readKey, cachedRead]
+	samples       *cache.Cache[readKey, []*callgraph.Span]
+	results       *cache.Cache[readKey, cbor.RawMessage] // Of an ownedRead, or of one of its queries.
 }
 
 // EngineOptions configures an Engine.
@@ -53,8 +56,12 @@ type EngineOptions struct {
 
 // NewEngine returns an Engine and registers its RPC handlers.
 func NewEngine(options EngineOptions) *Engine {
-	reads := cache.New[readKey, cachedRead](cmp.Or(options.CacheBytes, 128<<20))
-	e := &Engine{options, newStepDurations(options.Registerer), reads}
+	cacheBytes := cmp.Or(options.CacheBytes, 128<<20)
+	e := &Engine{
+		EngineOptions: options, stepDurations: newStepDurations(options.Registerer),
+		samples: cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8),
+		results: cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
+	}
 	if e.Transport != nil {
 		healthStep.register(e)
 		detailStep.register(e)

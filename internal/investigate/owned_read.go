@@ -4,11 +4,11 @@ import (
 	"context"
 	"encoding/json"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
-	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -19,7 +19,8 @@ import (
 // the cached rows of one node, whichever nodes coordinate them. Any node computes the same result.
 type ownedRead[Task, Result any] struct {
 	method string // Ends in a version, which changes with the types or the statistics.
-	run    func(r reader, ctx context.Context, task Task) (Result, error)
+	// run returns an encoded Result.
+	run func(r reader, ctx context.Context, task Task) (cbor.RawMessage, error)
 }
 
 var (
@@ -35,11 +36,11 @@ type ownedRequest[Task any] struct {
 }
 
 func (o ownedRead[Task, Result]) register(e *Engine) {
-	rpc.Register(e.Transport, o.method, func(ctx context.Context, request ownedRequest[Task]) (result Result, err error) {
+	rpc.Register(e.Transport, o.method, func(ctx context.Context, request ownedRequest[Task]) (_ cbor.RawMessage, err error) {
 		defer admission.RecoverPanic(&err)
 		snapshot, err := e.ResolveSnapshot(ctx, request.Tenant, request.Snapshot)
 		if err != nil {
-			return result, err
+			return nil, err
 		}
 		return o.run(reader{e, snapshot}, ctx, request.Task)
 	})
@@ -65,26 +66,34 @@ func (o ownedRead[Task, Result]) runOnOwner(
 		}
 		r.Rollups.ReportFailure(node.ID)
 	}
-	result, err := o.run(r, ctx, task)
-	if err != nil {
-		return decoded, err
+	encoded, err := o.run(r, ctx, task)
+	if err == nil {
+		err = wire.Unmarshal(encoded, &decoded)
 	}
-	// The copy has the dynamic types of a remote result, and shares no memory with the cache.
-	err = wire.Unmarshal(wire.Marshal(result), &decoded)
 	return decoded, err
 }
 
 // readKey identifies a read and the exact rows that it covers, so that no cached value is ever stale.
 type readKey struct {
 	request xxh3.Uint128
-	rows    query.RowsID
+	rows    [2]query.RowsID // One for each window.
 }
 
-// cachedRead is the immutable result of a sample or of a query.
-type cachedRead struct {
-	spans []*callgraph.Span
-	rows  []query.Row
+// getEncodedResult returns the encoding of the result of compute, which it shares with all callers of the same key.
+func (e *Engine) getEncodedResult(
+	ctx context.Context, key readKey, compute func(context.Context) (any, error),
+) (cbor.RawMessage, error) {
+	return e.results.GetOrCompute(ctx, key, func(ctx context.Context) (encoded cbor.RawMessage, _ int64, _ error) {
+		result, err := compute(ctx)
+		if err == nil {
+			encoded = wire.Marshal(result)
+		}
+		return encoded, int64(cap(encoded)), err
+	})
 }
 
 // ClearCaches empties the cache of samples and query results.
-func (e *Engine) ClearCaches() { e.reads.Clear() }
+func (e *Engine) ClearCaches() {
+	e.samples.Clear()
+	e.results.Clear()
+}

@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // queryRows runs request for times, with this node as its coordinator.
@@ -43,15 +45,16 @@ func (r reader) queryOwner(ctx context.Context, service string, requests ...quer
 	return queryRead.runOnOwner(ctx, r, service, task)
 }
 
-func (r reader) executeQueries(ctx context.Context, requests []json.RawMessage) ([][]query.Row, error) {
-	rows := make([][]query.Row, len(requests))
-	return rows, admission.ForEach(ctx, len(rows), readConcurrency, func(ctx context.Context, index int) (err error) {
+func (r reader) executeQueries(ctx context.Context, requests []json.RawMessage) (cbor.RawMessage, error) {
+	rows := make([]cbor.RawMessage, len(requests))
+	err := admission.ForEach(ctx, len(rows), readConcurrency, func(ctx context.Context, index int) (err error) {
 		rows[index], err = r.executeQuery(ctx, requests[index])
 		return err
 	})
+	return wire.Marshal(rows), err
 }
 
-func (r reader) executeQuery(ctx context.Context, encoded json.RawMessage) ([]query.Row, error) {
+func (r reader) executeQuery(ctx context.Context, encoded json.RawMessage) (cbor.RawMessage, error) {
 	var request query.Request
 	if err := request.UnmarshalJSON(encoded); err != nil {
 		return nil, err
@@ -65,14 +68,8 @@ func (r reader) executeQuery(ctx context.Context, encoded json.RawMessage) ([]qu
 	if err != nil {
 		return nil, err
 	}
-	key := readKey{xxh3.Hash128(encoded), rowsID}
-	cached, err := r.reads.GetOrCompute(ctx, key, func(ctx context.Context) (_ cachedRead, sizeBytes int64, _ error) {
-		const rowOverheadBytes = 128
-		rows, err := r.queryRows(ctx, request, times)
-		for _, row := range rows {
-			sizeBytes += int64(rowOverheadBytes + 2*len(row.JSON))
-		}
-		return cachedRead{rows: rows}, sizeBytes, err
+	key := readKey{xxh3.Hash128(encoded), [2]query.RowsID{rowsID}}
+	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+		return r.queryRows(ctx, request, times)
 	})
-	return cached.rows, err
 }

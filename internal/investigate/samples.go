@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
@@ -87,54 +89,6 @@ func (a *analysis) readDeliveries(ctx context.Context, service string) (consumer
 	return consumers, producers, nil
 }
 
-// traceSymptoms follows the symptoms of requests through one sample of traces for each group of related ones.
-func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error) {
-	groups := a.scope.GroupSymptoms(traceSampleSize)
-	groups = groups[:min(len(groups), maxSampleCount)]
-	results := make([]traceResult, len(groups))
-	err := admission.ForEach(ctx, len(groups), maxSampleCount, func(ctx context.Context, index int) (err error) {
-		group := &groups[index]
-		task := traceTask{a.selectTraces(group.Services, group.Windows, group.SpanCount), a.scope.BuildTraceRequest(group)}
-		if len(group.Services) > 0 {
-			results[index], err = traceRead.runOnOwner(ctx, a.reader, slices.Min(group.Services), task)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	var trails []*localize.Trail
-	for index, result := range results {
-		a.scope.Graph.AddCalls(result.Calls)
-		for _, trail := range result.Trails {
-			trail.Symptom, trails = groups[index].Symptoms[trail.SymptomIndex], append(trails, trail)
-		}
-	}
-	return a.scope.RemoveUnreachedNamespaces(trails), nil
-}
-
-type traceTask struct {
-	Sample  sampleSelection       `cbor:"1,keyasint"`
-	Request localize.TraceRequest `cbor:"2,keyasint"`
-}
-
-type traceResult struct {
-	Trails []*localize.Trail `cbor:"1,keyasint"`
-	Calls  []callgraph.Call  `cbor:"2,keyasint"`
-}
-
-func (r reader) traceSample(ctx context.Context, task traceTask) (result traceResult, _ error) {
-	sample, err := r.loadSample(ctx, task.Sample)
-	if err != nil {
-		return result, err
-	}
-	err = admission.Run(ctx, func(context.Context) error {
-		result = traceResult{task.Request.TraceSymptoms(sample), sample.ListCalls()}
-		return nil
-	})
-	return result, err
-}
-
 // contrastRecords compares the attributes of the bad and the good records of candidate.
 func (a *analysis) contrastRecords(ctx context.Context, candidate *localize.Candidate) (contrast attribution.Contrast, _ error) {
 	symptom := candidate.GetSymptom()
@@ -148,7 +102,7 @@ func (a *analysis) contrastRecords(ctx context.Context, candidate *localize.Cand
 	rate := a.scope.SumRates(model.Traces, services...)
 	const neededBadCount, minSpanCount = 80, 1000
 	spanCount := min(max(minSpanCount, rate*neededBadCount/symptom.BadRate), contrastSampleSize)
-	windows, seconds := a.scope.SelectWindows(symptom, rate, spanCount), spanCount/rate
+	windows, seconds := a.scope.SelectSampleWindows(symptom, rate, spanCount), spanCount/rate
 	task := contrastTask{selectSample(services, windows, [2]float64{seconds, seconds}), localize.DescribeFault(candidate.Trails)}
 	for index := range task.Sample {
 		task.Sample[index].HasAttributes = true
@@ -161,19 +115,13 @@ func (a *analysis) contrastRecords(ctx context.Context, candidate *localize.Cand
 
 type contrastTask struct {
 	Sample sampleSelection `cbor:"1,keyasint"`
-	Fault  localize.Fault  `cbor:"2,keyasint"`
+	Fault  localize.Fault  `cbor:"3,keyasint"`
 }
 
-func (r reader) contrastSample(ctx context.Context, task contrastTask) (contrast attribution.Contrast, _ error) {
-	sample, err := r.loadSample(ctx, task.Sample)
-	if err != nil {
-		return contrast, err
-	}
-	err = admission.Run(ctx, func(context.Context) error {
-		contrast = attribution.ContrastSpans(task.Fault.LabelSpans(sample))
-		return nil
+func (r reader) contrastSample(ctx context.Context, task contrastTask) (cbor.RawMessage, error) {
+	return r.reduceSample(ctx, task.Sample, task, func(sample *callgraph.Sample) any {
+		return attribution.ContrastSpans(task.Fault.LabelSpans(sample))
 	})
-	return contrast, err
 }
 
 // contrastGroups counts the records of symptom by attribute. The attributes of a log record follow from its template, so
@@ -188,7 +136,7 @@ func (a *analysis) contrastGroups(ctx context.Context, symptom *detect.Symptom) 
 		request.Filter = report.ListPopulationFilters(symptom.Service, a.getNamedFilter())
 		request.GroupBy = append(request.GroupBy, "attr.*")
 	}
-	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(symptom.Signal, symptom.Service), contrastSampleSize)
+	windows := a.scope.SelectSampleWindows(symptom, a.scope.SumRates(symptom.Signal, symptom.Service), contrastSampleSize)
 	rows, err := a.queryOwner(ctx, symptom.Service, setTimes(request, windows.Baseline), setTimes(request, windows.Current))
 	if err != nil {
 		return attribution.Contrast{}, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -57,6 +58,30 @@ func (a *analysis) readSample(
 	return a.loadSample(ctx, a.selectTraces(services, windows, spanCount))
 }
 
+// reduceSample returns the encoded result of reduce for the spans of selection. task determines both.
+func (r reader) reduceSample(
+	ctx context.Context, selection sampleSelection, task any, reduce func(*callgraph.Sample) any,
+) (_ cbor.RawMessage, err error) {
+	key := readKey{request: xxh3.Hash128(wire.Marshal(task))}
+	for index, selected := range selection {
+		key.rows[index], err = r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces, selected.Services, selected.Times)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.getEncodedResult(ctx, key, func(ctx context.Context) (result any, _ error) {
+		sample, err := r.loadSample(ctx, selection)
+		if err != nil {
+			return nil, err
+		}
+		err = admission.Run(ctx, func(context.Context) error {
+			result = reduce(sample)
+			return nil
+		})
+		return result, err
+	})
+}
+
 // loadSample returns spans that other requests share. The caller must not modify them.
 func (r reader) loadSample(ctx context.Context, selection sampleSelection) (*callgraph.Sample, error) {
 	var spans [len(selection)][]*callgraph.Span
@@ -66,16 +91,19 @@ func (r reader) loadSample(ctx context.Context, selection sampleSelection) (*cal
 		if err != nil {
 			return err
 		}
-		cached, err := r.reads.GetOrCompute(ctx, readKey{xxh3.Hash128(wire.Marshal(selected)), rowsID},
-			func(ctx context.Context) (cachedRead, int64, error) { return r.readSpans(ctx, selected) })
-		spans[index] = cached.spans
+		key := readKey{xxh3.Hash128(wire.Marshal(selected)), [2]query.RowsID{rowsID}}
+		spans[index], err = r.samples.GetOrCompute(ctx, key, func(ctx context.Context) ([]*callgraph.Span, int64, error) {
+			return r.readSpans(ctx, selected)
+		})
 		return err
 	})
 	windows := callgraph.Windows{Baseline: selection[0].Times, Current: selection[1].Times}
 	return &callgraph.Sample{Windows: windows, Baseline: spans[0], Current: spans[1]}, err
 }
 
-func (r reader) readSpans(ctx context.Context, selection *spanSelection) (read cachedRead, sizeBytes int64, _ error) {
+func (r reader) readSpans(
+	ctx context.Context, selection *spanSelection,
+) (spans []*callgraph.Span, sizeBytes int64, _ error) {
 	const hostOversampling, spanBytes = 32, 200
 	listFilters := func(share float64, filters ...query.Filter) []query.Filter {
 		if share < 1 {
@@ -97,17 +125,17 @@ func (r reader) readSpans(ctx context.Context, selection *spanSelection) (read c
 		return err
 	})
 	if err != nil {
-		return read, 0, err
+		return nil, 0, err
 	}
 	blocks := slices.Concat(results...)
 	for _, scanned := range blocks {
 		sizeBytes += int64(2*scanned.SizeBytes() + spanBytes*scanned.RowCount) // Parsed origins can double a block.
 	}
 	err = admission.Run(ctx, func(context.Context) error {
-		read.spans = callgraph.JoinSpans(blocks, selection.Times)
+		spans = callgraph.JoinSpans(blocks, selection.Times)
 		return nil
 	})
-	return read, sizeBytes, err
+	return spans, sizeBytes, err
 }
 
 func filterIn(field string, values []string) query.Filter {

@@ -34,11 +34,39 @@ func NewSample(windows Windows, baseline, current []*block.Block) *Sample {
 	return &Sample{windows, JoinSpans(baseline, windows.Baseline), JoinSpans(current, windows.Current)}
 }
 
-func readSpans(blocks []*block.Block, times model.TimeRange) (spans []*Span) {
+// rowPosition locates a row among the rows of all blocks.
+type rowPosition struct {
+	traceHash uint64
+	index     int
+}
+
+// allocateSpans returns empty spans in the order of their trace hashes, and the span of each row of blocks. Each trace
+// is contiguous in memory, because all later passes go by trace.
+func allocateSpans(blocks []*block.Block) (spans, spansByRow []*Span) {
+	var positions []rowPosition
 	for _, source := range blocks {
-		reader, storage := summary.NewSpanReader(source, 0, source.RowCount), make([]Span, source.RowCount)
-		origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 		traceIDs := source.FindColumn(block.ColumnTraceID, block.Bytes)
+		positions = slices.Grow(positions, source.RowCount)
+		for row := range source.RowCount {
+			positions = append(positions, rowPosition{xxh3.Hash(traceIDs.GetRowBytes(row)), len(positions)})
+		}
+	}
+	slices.SortFunc(positions, func(left, right rowPosition) int { return cmp.Compare(left.traceHash, right.traceHash) })
+	storage := make([]Span, len(positions))
+	spans, spansByRow = make([]*Span, len(storage)), make([]*Span, len(storage))
+	for index, position := range positions {
+		storage[index].traceHash = position.traceHash
+		spans[index], spansByRow[position.index] = &storage[index], &storage[index]
+	}
+	return spans, spansByRow
+}
+
+// readSpans returns the rows of blocks in the order of their trace hashes.
+func readSpans(blocks []*block.Block, times model.TimeRange) []*Span {
+	spans, spansByRow := allocateSpans(blocks)
+	for _, source := range blocks {
+		reader := summary.NewSpanReader(source, 0, source.RowCount)
+		origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 		spanIDs := source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount)
 		parsedOrigins := make([]atomic.Pointer[block.Origin], origins.Dictionary.Len())
 		operationsByCodes := map[uint64]*Operation{}
@@ -50,23 +78,20 @@ func readSpans(blocks []*block.Block, times model.TimeRange) (spans []*Span) {
 				operation = canonicalOperations.internOperation(block.GetOriginService(origins.GetBytes(row)), class)
 				operationsByCodes[codes] = operation
 			}
-			storage[row] = Span{
+			*spansByRow[row] = Span{
 				Operation: operation, EndNanos: endNanos, Duration: reader.GetDuration(row), Outcome: reader.GetOutcome(row),
 				IsComplete: endNanos-reader.GetDuration(row) >= times.Start, Block: source, Row: row,
-				traceHash: xxh3.Hash(traceIDs.GetRowBytes(row)), id: spanIDs[row], parentID: reader.GetParentID(row),
+				traceHash: spansByRow[row].traceHash, id: spanIDs[row], parentID: reader.GetParentID(row),
 				origin: &parsedOrigins[origins.Codes[row]],
 			}
-			spans = append(spans, &storage[row])
 		}
+		spansByRow = spansByRow[source.RowCount:]
 	}
 	return spans
 }
 
-// compareSpans is a total order on all that JoinSpans reads, so that repeated IDs resolve alike on every node.
+// compareSpans orders the spans of a trace by all that JoinSpans reads, so that every node resolves repeated IDs alike.
 func compareSpans(left, right *Span) int {
-	if left.traceHash != right.traceHash {
-		return cmp.Compare(left.traceHash, right.traceHash)
-	}
 	if left.id != right.id {
 		return cmp.Compare(left.id, right.id)
 	}
@@ -79,16 +104,18 @@ func compareSpans(left, right *Span) int {
 // JoinSpans links the spans of blocks, which end in times, and returns them without the internal and the duplicate ones.
 func JoinSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 	spans := readSpans(blocks, times)
-	slices.SortFunc(spans, compareSpans)
-	spans = slices.CompactFunc(spans, func(left, right *Span) bool { return compareSpans(left, right) == 0 })
+	joined := spans[:0]
 	for first, end := 0, 0; first < len(spans); first = end {
 		for end < len(spans) && spans[end].traceHash == spans[first].traceHash {
 			end++
 		}
-		findParents(spans[first:end])
-		buildTree(spans[first:end])
+		slices.SortFunc(spans[first:end], compareSpans)
+		trace := slices.CompactFunc(spans[first:end], func(left, right *Span) bool { return compareSpans(left, right) == 0 })
+		findParents(trace)
+		buildTree(trace)
+		joined = append(joined, slices.DeleteFunc(trace, (*Span).isInternal)...)
 	}
-	return slices.DeleteFunc(spans, (*Span).isInternal)
+	return joined
 }
 
 // findParents sets the direct Parent of each span of one trace, which is sorted by compareSpans, and IsEntry.

@@ -82,6 +82,9 @@ func (f *Findings) AdoptOnsets(timeline *changepoint.Timeline, adjacent *Finding
 				if other.Kind == change.Kind && other.HasOnset && offset.Abs() <= minAbsence {
 					changes[index].HasOnset = true
 				}
+				if other.HasOnset && other.hasSameSeries(&change) && offset >= -minAbsence {
+					changes[index].BeforeOnset = adjacentTimeline.GetTimes(other.BaselineCells)
+				}
 			}
 		}
 	}
@@ -108,6 +111,7 @@ func FindSymptoms(input Input) *Findings {
 	d.countRecords()
 	if d.hasRecords(model.Traces) {
 		d.examineSpans()
+		d.measureHarm()
 		d.examineTraffic()
 	}
 	if d.hasRecords(model.Logs) {

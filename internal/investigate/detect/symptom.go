@@ -4,6 +4,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/model"
@@ -72,6 +73,15 @@ type Symptom struct {
 	Severity float64
 	// IsProvisional marks a shift that is too small to be harm, unless it is concentrated on a few hosts or requests.
 	IsProvisional bool
+	// Harm is set for the most severe failures and latency in the spans of the requests of Service.
+	Harm *Harm `cbor:",omitempty"`
+	// BeforeOnset, if known, is the time without a shift that precedes one that began before the current window.
+	BeforeOnset model.TimeRange `cbor:"-"`
+}
+
+func (s *Symptom) hasSameSeries(other *Symptom) bool {
+	return s.Kind == other.Kind && s.Signal == other.Signal && s.Name == other.Name && s.Peer == other.Peer &&
+		s.IsOutbound == other.IsOutbound && s.Host == other.Host && slices.Equal(s.Labels, other.Labels)
 }
 
 // Label is an attribute of a metric point.

@@ -18,6 +18,8 @@ type Group struct {
 	Windows  callgraph.Windows
 	// SpanCount is the number of spans of Services that the sample needs in each of Windows.
 	SpanCount float64
+
+	maxSpanCount float64
 }
 
 // GroupSymptoms divides the traceable symptoms into groups on the same calls and at the same time, the most severe first.
@@ -47,6 +49,7 @@ func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 		groups = append(groups, group)
 	}
 	for index := range groups {
+		groups[index].Services = s.listSampledServices(groups[index].Services)
 		s.sizeSample(&groups[index], maxSpanCount/min(float64(index+1), 8))
 	}
 	return groups
@@ -72,11 +75,18 @@ func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
 			lowestRate = min(lowestRate, rate)
 		}
 	}
-	group.Services = s.listSampledServices(group.Services)
+	group.maxSpanCount = maxSpanCount
 	lead, spanRate := group.Symptoms[0], s.SumRates(model.Traces, group.Services...)
 	group.SpanCount = min(max(minSpanCount, spanRate*neededBadCount/lowestRate), maxSpanCount)
-	group.Windows = s.SelectWindows(lead, spanRate, group.SpanCount)
+	group.Windows = s.SelectSampleWindows(lead, spanRate, group.SpanCount)
+	if slices.ContainsFunc(group.Symptoms, func(member *detect.Symptom) bool {
+		return !member.IsProvisional && member.Cells.First < lead.Cells.First &&
+			s.Timeline.Cells[member.Cells.First].Start <= group.Windows.Baseline.Start
+	}) {
+		group.Windows = s.SelectWindows(lead, spanRate, group.SpanCount)
+	}
 	group.Windows.Current = s.SelectWindows(lead, s.SumCurrentSpanRates(group.Services), group.SpanCount).Current
+	group.Windows.Current = delayToMinute(group.Windows.Current, s.Timeline.GetTimes(lead.Cells).End)
 }
 
 // listSampledServices returns services and what they call. Calls are followed only through services with details, since

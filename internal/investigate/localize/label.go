@@ -19,7 +19,7 @@ type Fault struct {
 	Origin     Origin                       `cbor:"1,keyasint"`
 	Kinds      map[detect.Kind]bool         `cbor:"2,keyasint"`
 	Operations map[callgraph.Operation]bool `cbor:"3,keyasint"`
-	// SlowNanos is the median own time of the slow ones.
+	// SlowNanos is the median own time of the slow ones, rounded so that different samples describe one fault alike.
 	SlowNanos int64 `cbor:"4,keyasint,omitempty"`
 }
 
@@ -33,7 +33,7 @@ func DescribeFault(trails []*Trail) Fault {
 			fault.Operations[*operation] = true
 		}
 		if trail.Kind == detect.Latency && trail.SpanCount > slowCount {
-			fault.SlowNanos, slowCount = trail.MedianOwnNanos, trail.SpanCount
+			fault.SlowNanos, slowCount = int64(RoundToPowerOfTwo(float64(trail.MedianOwnNanos))), trail.SpanCount
 		}
 	}
 	return fault

@@ -1,6 +1,9 @@
 package localize
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -31,10 +34,14 @@ type namedCallee struct {
 	IsTraced bool   `cbor:"2,keyasint,omitempty"`
 }
 
-// BuildTraceRequest returns the request for the symptoms of group, in their order.
-func (s *Scope) BuildTraceRequest(group *Group) TraceRequest {
+// BuildTraceRequest returns the request for the symptoms of group, and those in its order, which ignores their severity.
+func (s *Scope) BuildTraceRequest(group *Group) (TraceRequest, []*detect.Symptom) {
 	request := TraceRequest{Callees: map[string]namedCallee{}}
-	for _, symptom := range group.Symptoms {
+	symptoms := slices.SortedStableFunc(slices.Values(group.Symptoms), func(left, right *detect.Symptom) int {
+		return cmp.Or(cmp.Compare(left.Service, right.Service), cmp.Compare(left.Kind, right.Kind),
+			cmp.Compare(left.Name, right.Name), cmp.Compare(left.Peer, right.Peer), cmp.Compare(left.Host, right.Host))
+	})
+	for _, symptom := range symptoms {
 		traced := tracedSymptom{
 			Service: symptom.Service, Kind: symptom.Kind, Name: symptom.Name, Peer: symptom.Peer, Host: symptom.Host,
 			IsOutbound: symptom.IsOutbound, IsShared: s.Services[symptom.Service].IsShared,
@@ -56,5 +63,5 @@ func (s *Scope) BuildTraceRequest(group *Group) TraceRequest {
 			}
 		}
 	}
-	return request
+	return request, symptoms
 }

@@ -35,6 +35,8 @@ type Trail struct {
 	IsDeadline bool `cbor:"12,keyasint,omitempty"`
 	// IsNamespaceCalled is set only for a service whose name several namespaces use. See isNamespaceCalled.
 	IsNamespaceCalled bool `cbor:"13,keyasint,omitempty"`
+	// IsTruncated means that the harm is in calls to a service outside the sample. The sender of the request sets it.
+	IsTruncated bool `cbor:"-"`
 
 	spans        []*callgraph.Span
 	delayedCount int

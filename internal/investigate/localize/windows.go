@@ -2,9 +2,11 @@ package localize
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -16,29 +18,62 @@ import (
 // Lengths are rounded, and a window that no onset anchors moves to a round time. Requests with overlapping windows thus
 // read the same rows, which are then read once.
 func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64) callgraph.Windows {
-	const maxMinutes = 64
-	length := int64(time.Minute)
-	if minutes := recordCount / rate / 60; minutes > 1 {
-		length *= int64(RoundToPowerOfTwo(min(minutes, maxMinutes)))
-	}
-	current := symptom.Cells
+	length, current := selectLength(rate, recordCount), symptom.Cells
 	// The onset is somewhere inside a long cell, which can be on either side.
 	if current.End-current.First > 1 && s.Timeline.GetSeconds(current.First) > float64(length)/2e9 {
 		current.First++
 	}
 	baselineTimes, currentTimes := s.GetBaselineTimes(symptom), s.Timeline.GetTimes(current)
+	isUnanchored := !s.Timeline.IsOpen && !symptom.HasOnset && symptom.Cells.First == s.Timeline.CurrentStart
+	switch {
+	case isUnanchored:
+		currentTimes = roundInward(currentTimes)
+	case symptom.IsOngoing:
+		currentTimes.End = roundInward(currentTimes).End
+	}
+	if !s.Timeline.IsOpen {
+		baselineTimes = roundInward(baselineTimes)
+	}
 	windows := callgraph.Windows{Baseline: baselineTimes, Current: currentTimes}
 	windows.Baseline.Start = max(baselineTimes.Start, baselineTimes.End-length)
 	windows.Current.End = min(currentTimes.End, currentTimes.Start+length)
 	if !s.Timeline.IsOpen {
 		windows.Baseline = alignWindow(windows.Baseline, baselineTimes)
 	}
-	if !s.Timeline.IsOpen && !symptom.HasOnset && symptom.Cells.First == s.Timeline.CurrentStart {
+	if isUnanchored {
 		// The newest rows are in many small parts, which cost far more to read.
-		currentTimes.End -= int64(2 * time.Minute)
+		currentTimes.End -= int64(time.Minute)
 		windows.Current = alignWindow(windows.Current, currentTimes)
 	}
 	return windows
+}
+
+// SelectSampleWindows is SelectWindows for a sample that locates or attributes symptom, and that no result cites. Its
+// baseline is just before the onset if that is known. Those rows differ only by the fault, are in the same tier as the
+// current ones, and are the same for all requests, whatever baseline they name.
+func (s *Scope) SelectSampleWindows(symptom *detect.Symptom, rate, recordCount float64) callgraph.Windows {
+	const minuteNanos, marginNanos = int64(time.Minute), int64(20 * time.Second)
+	windows, healthy := s.SelectWindows(symptom, rate, recordCount), symptom.BeforeOnset
+	if healthy.IsEmpty() && !s.Timeline.IsOpen {
+		healthy = s.Timeline.GetTimes(changepoint.Interval{First: s.Timeline.CurrentStart, End: symptom.Cells.First})
+	}
+	end, fullLength := model.FloorTime(healthy.End-marginNanos, minuteNanos), selectLength(rate, recordCount)
+	for length := fullLength; length >= max(fullLength/2, minuteNanos) && !healthy.IsEmpty(); length /= 2 {
+		if end-length >= healthy.Start {
+			windows.Baseline = model.TimeRange{Start: end - length, End: end}
+			break
+		}
+	}
+	return windows
+}
+
+// selectLength returns the nanoseconds in which a source of rate records a second has about recordCount.
+func selectLength(rate, recordCount float64) int64 {
+	const maxMinutes = 64
+	if minutes := recordCount / rate / 60; minutes > 1 {
+		return int64(RoundToPowerOfTwo(min(minutes, maxMinutes))) * int64(time.Minute)
+	}
+	return int64(time.Minute)
 }
 
 // GetBaselineTimes returns the baseline of symptom, without a last cell that can contain the onset.
@@ -48,6 +83,27 @@ func (s *Scope) GetBaselineTimes(symptom *detect.Symptom) model.TimeRange {
 		baseline.End--
 	}
 	return s.Timeline.GetTimes(baseline)
+}
+
+// roundInward rounds both ends of times to a power of two of minutes that is at most a quarter of its length, if any is.
+func roundInward(times model.TimeRange) model.TimeRange {
+	const maxStepMinutes = 8
+	maxMinutes := min((times.End-times.Start)/int64(4*time.Minute), maxStepMinutes)
+	if maxMinutes <= 0 {
+		return times
+	}
+	step := int64(time.Minute) << (bits.Len64(uint64(maxMinutes)) - 1)
+	return model.TimeRange{Start: -model.FloorTime(-times.Start, step), End: model.FloorTime(times.End, step)}
+}
+
+// delayToMinute moves window to the next whole minute, if it then ends a minute before endNanos. The estimates of one onset
+// differ between requests.
+func delayToMinute(window model.TimeRange, endNanos int64) model.TimeRange {
+	delay := -model.FloorTime(-window.Start, int64(time.Minute)) - window.Start
+	if window.End+delay+int64(time.Minute) > endNanos {
+		return window
+	}
+	return model.TimeRange{Start: window.Start + delay, End: window.End + delay}
 }
 
 // alignWindow moves window, within limits, to start at a nearby multiple of the longest step that fits.

@@ -1,0 +1,93 @@
+package investigate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+)
+
+// traceSymptoms follows the symptoms of requests to their origins. For each group of related symptoms it samples the
+// services at which the harm enters and, only if that is inconclusive, whole traces.
+func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error) {
+	groups := a.scope.GroupSymptoms(traceSampleSize)
+	var parts []localize.Group
+	var splits []*localize.Split
+	isSplit := map[*detect.Symptom]bool{}
+	for _, group := range groups[:min(len(groups), maxSampleCount)] {
+		split := a.scope.SplitGroup(&group)
+		if split == nil {
+			parts = append(parts, group)
+			continue
+		}
+		parts, splits = append(parts, split.Parts...), append(splits, split)
+		for _, symptom := range group.Symptoms {
+			isSplit[symptom] = true
+		}
+	}
+	sampled, err := a.traceGroups(ctx, parts)
+	if err != nil {
+		return nil, err
+	}
+	trails := slices.DeleteFunc(slices.Clone(sampled), func(trail *localize.Trail) bool { return isSplit[trail.Symptom] })
+	var inconclusive []localize.Group
+	for _, split := range splits {
+		joined, isConclusive := split.JoinTrails(splits, sampled)
+		trails = append(trails, joined...)
+		if !isConclusive {
+			inconclusive = append(inconclusive, split.GetGroup())
+		}
+	}
+	whole, err := a.traceGroups(ctx, inconclusive)
+	return a.scope.RemoveUnreachedNamespaces(append(trails, whole...)), err
+}
+
+// traceGroups reads one sample for each of groups, and adds the calls in them to the graph.
+func (a *analysis) traceGroups(ctx context.Context, groups []localize.Group) (trails []*localize.Trail, _ error) {
+	results, symptoms := make([]traceResult, len(groups)), make([][]*detect.Symptom, len(groups))
+	err := admission.ForEach(ctx, len(groups), maxSampleCount, func(ctx context.Context, index int) (err error) {
+		group := &groups[index]
+		task := traceTask{Sample: a.selectTraces(group.Services, group.Windows, group.SpanCount)}
+		task.Request, symptoms[index] = a.scope.BuildTraceRequest(group)
+		if len(group.Services) > 0 {
+			results[index], err = traceRead.runOnOwner(ctx, a.reader, slices.Min(group.Services), task)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index, result := range results {
+		a.scope.Graph.AddCalls(result.Calls)
+		for _, trail := range result.Trails {
+			trail.Symptom = symptoms[index][trail.SymptomIndex]
+			trail.IsTruncated = trail.Type == localize.OriginCall && !slices.Contains(groups[index].Services, trail.Peer)
+		}
+		slices.SortStableFunc(result.Trails, func(left, right *localize.Trail) int {
+			return slices.Index(groups[index].Symptoms, left.Symptom) - slices.Index(groups[index].Symptoms, right.Symptom)
+		})
+		trails = append(trails, result.Trails...)
+	}
+	return trails, nil
+}
+
+type traceTask struct {
+	Sample  sampleSelection       `cbor:"1,keyasint"`
+	Request localize.TraceRequest `cbor:"2,keyasint"`
+}
+
+type traceResult struct {
+	Trails []*localize.Trail `cbor:"1,keyasint"`
+	Calls  []callgraph.Call  `cbor:"2,keyasint"`
+}
+
+func (r reader) traceSample(ctx context.Context, task traceTask) (cbor.RawMessage, error) {
+	return r.reduceSample(ctx, task.Sample, task, func(sample *callgraph.Sample) any {
+		return traceResult{task.Request.TraceSymptoms(sample), sample.ListCalls()}
+	})
+}
