@@ -248,7 +248,8 @@ func (a *analysis) dateOnsets(ctx context.Context) error {
 	task := servicesTask{Layout: detailPrecision.layOutCells(windowPair{current: a.windows.current})}
 	for name, service := range a.scope.Services {
 		changes := slices.Concat(service.Symptoms, service.Observations)
-		if slices.ContainsFunc(changes, func(change detect.Symptom) bool { return !change.HasOnset }) {
+		if slices.ContainsFunc(changes, func(change detect.Symptom) bool { return !change.HasOnset }) ||
+			len(changes) > 0 && len(service.Rollouts) > 0 {
 			task.Services = append(task.Services, name)
 		}
 	}

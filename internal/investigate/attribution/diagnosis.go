@@ -39,11 +39,13 @@ type Diagnosis struct {
 	Mechanism *detect.Symptom
 	// Zone is set for a host that is the only one of its service in that zone.
 	Zone *Separator
+	// isClear means that the spans of the cause have changed so much that it stands beside any stronger one.
+	isClear bool
 }
 
 // Diagnose returns the mechanism of candidate, or nil if its symptoms are provisional and contrast does not confirm them.
 func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Contrast) *Diagnosis {
-	d := &Diagnosis{Candidate: candidate, Service: candidate.Service, Kind: KindService}
+	d := &Diagnosis{Candidate: candidate, Service: candidate.Service, Kind: KindService, isClear: contrast.IsHarmful}
 	symptom, origin := candidate.GetSymptom(), localize.Origin{Service: candidate.Service}
 	if len(candidate.Trails) > 0 {
 		origin = candidate.Trails[0].Origin
@@ -130,7 +132,13 @@ func (d *Diagnosis) applyRollout(scope *localize.Scope, contrast Contrast) bool 
 	const maxDelay, maxLead = int64(30 * time.Second), int64(20 * time.Second)
 	onset := scope.Timeline.Cells[d.GetSymptom().Cells.First]
 	for _, rollout := range listRollouts(scope, d.Service) {
-		if !rollout.Times.Overlaps(model.TimeRange{Start: onset.Start - maxDelay, End: onset.End + maxLead}) ||
+		// The harm of a gradual rollout grows with it, unless its first instances have shown that the version is healthy.
+		const maxSpread, minHealthyCount = int64(10 * time.Minute), 30
+		times, counts := rollout.Times, contrast.VersionCounts[rollout.Version]
+		if counts.Baseline.Weight < minHealthyCount || counts.Baseline.GetLevel() > counts.Current.GetLevel()/2 {
+			times.End += min(rollout.SpreadNanos, maxSpread)
+		}
+		if !times.Overlaps(model.TimeRange{Start: onset.Start - maxDelay, End: onset.End + maxLead}) ||
 			isOlderVersionAffected(contrast, rollout.Version) ||
 			!rollout.HasOnset && (d.GetSymptom().HasOnset || areUndatedRolloutsCommon(scope)) {
 			continue
@@ -191,12 +199,19 @@ func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin) 
 	return true
 }
 
+// minRetriedShare is the share of failed requests from which they can account for additional traffic.
+const minRetriedShare = 0.2
+
 // showsOverload reports whether load can produce the harm of d. Other quick failures raise the request rate themselves,
 // through retries and through clients that wait less.
 func (d *Diagnosis) showsOverload() bool {
 	const grpcResourceExhausted, grpcUnavailable = 8, 14
 	isSlow := slices.ContainsFunc(d.Links, func(link localize.Link) bool { return link.Kind == detect.Latency })
-	return isSlow || len(d.Trails) == 0 || d.Mechanism != nil || slices.ContainsFunc(d.Trails, func(trail *localize.Trail) bool {
+	isRare := d.GetSymptom().Unit == detect.UnitRatio && d.GetSymptom().Current < minRetriedShare
+	if isSlow || isRare || len(d.Trails) == 0 || d.Mechanism != nil {
+		return true
+	}
+	return slices.ContainsFunc(d.Trails, func(trail *localize.Trail) bool {
 		httpStatus, grpcCode := trail.Example.GetStatusCodes()
 		return trail.Kind == detect.Latency || grpcCode == grpcResourceExhausted || grpcCode == grpcUnavailable ||
 			httpStatus == http.StatusTooManyRequests || httpStatus == http.StatusServiceUnavailable
@@ -205,7 +220,7 @@ func (d *Diagnosis) showsOverload() bool {
 
 // traceSurge returns the outermost increase of traffic that reaches service, or nil. Retries of failures are none.
 func traceSurge(scope *localize.Scope, service string, symptom *detect.Symptom) *detect.Symptom {
-	const minRetriedShare, maxDepth = 0.2, 16
+	const maxDepth = 16
 	surge := findSurge(scope, service, "", symptom)
 	for range maxDepth {
 		var outer *detect.Symptom

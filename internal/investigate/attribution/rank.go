@@ -60,7 +60,7 @@ func (d *Diagnosis) isRelated(scope *localize.Scope, other *Diagnosis) bool {
 }
 
 func (d *Diagnosis) isSideEffect(scope *localize.Scope, stronger *Diagnosis) bool {
-	return d.Separator == nil && d.Score < minRelativeScore*stronger.Score && d.isRelated(scope, stronger)
+	return d.Separator == nil && !d.isClear && d.Score < minRelativeScore*stronger.Score && d.isRelated(scope, stronger)
 }
 
 // mergeDiagnoses returns the deeper of two diagnoses of one cause, with the symptoms of both and the higher score.

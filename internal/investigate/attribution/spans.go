@@ -57,8 +57,8 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 	if len(contrast.Separators) > 0 {
 		contrast.IsHarmful = isHarmful(contrast.Separators[0].divideSpans(current))
 	} else if min(len(baseline), len(current)) >= minMedianCount {
-		const minRatio, margin = 5, 5 * time.Millisecond
-		contrast.IsHarmful = getMedianDuration(current) >= minRatio*getMedianDuration(baseline)+int64(margin)
+		const minRatio = 5
+		contrast.IsHarmful = isMuchSlower(current, baseline, minRatio)
 	}
 	return contrast
 }
@@ -219,7 +219,7 @@ func hasConcurrentControl(affected, others []localize.LabeledSpan) bool {
 // isHarmful reports whether affected fail often, or take much longer than others, for longer than a process needs to
 // warm up.
 func isHarmful(affected, others []localize.LabeledSpan) bool {
-	const minFailureShare, minRatio, margin, minDuration = 0.05, 2, 5 * time.Millisecond, 25 * time.Second
+	const minFailureShare, minRatio, minDuration = 0.05, 2, 25 * time.Second
 	var badTimes []int64
 	failureCount := 0.0
 	for _, span := range affected {
@@ -230,16 +230,29 @@ func isHarmful(affected, others []localize.LabeledSpan) bool {
 			failureCount++
 		}
 	}
-	return slices.Max(badTimes)-slices.Min(badTimes) >= int64(minDuration) &&
-		(failureCount >= minFailureShare*float64(len(affected)) ||
-			getMedianDuration(affected) >= minRatio*getMedianDuration(others)+int64(margin))
+	var sampled model.TimeRange
+	for _, span := range others {
+		sampled = sampled.Union(model.TimeRange{Start: span.EndNanos, End: span.EndNanos + 1})
+	}
+	return slices.Max(badTimes)-slices.Min(badTimes) >= min(int64(minDuration), (sampled.End-sampled.Start)/2) &&
+		(failureCount >= minFailureShare*float64(len(affected)) || isMuchSlower(affected, others, minRatio))
 }
 
-func getMedianDuration(spans []localize.LabeledSpan) int64 {
-	durations := make([]int64, len(spans))
+// isMuchSlower reports whether the median of spans is minRatio times that of others, plus a margin: a small one in their
+// duration, or a larger one in their own time.
+func isMuchSlower(spans, others []localize.LabeledSpan, minRatio int64) bool {
+	const durationMargin, ownMargin = int64(5 * time.Millisecond), int64(25 * time.Millisecond)
+	duration, ownTime := getMedianTimes(spans)
+	otherDuration, otherOwnTime := getMedianTimes(others)
+	return duration >= minRatio*otherDuration+durationMargin || ownTime >= min(minRatio, 3)*otherOwnTime+ownMargin
+}
+
+func getMedianTimes(spans []localize.LabeledSpan) (duration, ownTime int64) {
+	durations, ownTimes := make([]int64, len(spans)), make([]int64, len(spans))
 	for index, span := range spans {
-		durations[index] = span.Duration
+		durations[index], ownTimes[index] = span.Duration, span.OwnNanos
 	}
 	slices.Sort(durations)
-	return durations[len(durations)/2]
+	slices.Sort(ownTimes)
+	return durations[len(spans)/2], ownTimes[len(spans)/2]
 }

@@ -179,7 +179,7 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 		cells.End = current.End
 	}
 	averagedCells := cells
-	for t.GetDuration(averagedCells) < minShiftDuration && averagedCells != current {
+	for t.GetDuration(averagedCells) < t.LimitDuration(minShiftDuration) && averagedCells != current {
 		if averagedCells.End < current.End {
 			averagedCells.End++
 		} else {

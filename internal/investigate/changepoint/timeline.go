@@ -40,6 +40,14 @@ func (t *Timeline) GetDuration(cells Interval) time.Duration {
 	return time.Duration(times.End - times.Start)
 }
 
+// LimitDuration returns the time for which a change must last: duration, but at most a third of a given current window.
+func (t *Timeline) LimitDuration(duration time.Duration) time.Duration {
+	if t.IsOpen {
+		return duration
+	}
+	return min(duration, t.GetDuration(t.GetCurrent())/3)
+}
+
 // GetSeconds returns the length of one cell.
 func (t *Timeline) GetSeconds(cell int) float64 {
 	return float64(t.Cells[cell].End-t.Cells[cell].Start) / float64(time.Second)

@@ -16,6 +16,8 @@ type Rollout struct {
 	Times model.TimeRange `cbor:"2,keyasint"`
 	// HasOnset is false if the version can have started in a gap of the Timeline before Times.
 	HasOnset bool `cbor:"3,keyasint,omitempty"`
+	// SpreadNanos is the time from Times to the first cell of the version's last new instance.
+	SpreadNanos int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // hostLatencyRatio is latencyRatio for the requests of one host.
@@ -122,12 +124,13 @@ func (d *detector) findStandingFailures(strongest *Symptom) {
 
 func (d *detector) findRollouts() {
 	var versions []string
-	firstCells, earliestCell := map[string]int{}, len(d.series)
+	firstCells, lastCells, earliestCell := map[string]int{}, map[string]int{}, len(d.series)
 	for _, instance := range d.Summary.Instances {
 		cell := slices.IndexFunc(instance.Cells, func(cell summary.InstanceCell) bool { return cell != summary.InstanceCell{} })
 		if instance.Version == "" || cell < 0 {
 			continue
 		}
+		lastCells[instance.Version] = max(lastCells[instance.Version], cell)
 		if known, isKnown := firstCells[instance.Version]; isKnown {
 			cell = min(cell, known)
 		} else {
@@ -142,7 +145,8 @@ func (d *detector) findRollouts() {
 	for _, version := range versions {
 		if cell, cells := firstCells[version], d.Timeline.Cells; cell > earliestCell {
 			hasOnset := d.Timeline.HasDataBefore(activity, cell)
-			d.findings.Rollouts = append(d.findings.Rollouts, Rollout{version, cells[cell], hasOnset})
+			d.findings.Rollouts = append(d.findings.Rollouts,
+				Rollout{version, cells[cell], hasOnset, cells[lastCells[version]].End - cells[cell].End})
 		}
 	}
 	for _, version := range versions {
@@ -163,7 +167,8 @@ func (d *detector) findPromotion(version string) {
 		return requestCount, float64(d.Summary.Requests[cell].Count)
 	}), changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 1.5, MinDifference: 0.2})
 	if shift.IsSignificant() {
-		d.findings.Rollouts = append(d.findings.Rollouts, Rollout{version, d.Timeline.Cells[shift.Cells.First], shift.HasOnset})
+		d.findings.Rollouts = append(d.findings.Rollouts,
+			Rollout{Version: version, Times: d.Timeline.Cells[shift.Cells.First], HasOnset: shift.HasOnset})
 	}
 }
 

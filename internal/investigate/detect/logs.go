@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/model"
@@ -80,7 +81,7 @@ func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) i
 	const floodEffect = 20
 	minActiveSeconds := 40.0
 	if shift.IsOngoing && shift.Effect >= floodEffect {
-		minActiveSeconds = 30
+		minActiveSeconds = min(30, d.Timeline.LimitDuration(time.Minute).Seconds()*3/4)
 	}
 	if activeSeconds < min(minActiveSeconds, d.Timeline.GetDuration(d.Timeline.GetCurrent()).Seconds()/2) {
 		return changepoint.Shift{}

@@ -98,6 +98,16 @@ func (d *detector) examineCalls(symptom Symptom, cells []summary.SpanCell) {
 	d.examineOutcomes(symptom, cells)
 	if !hasSpans(d.Summary.Requests) {
 		d.examineLatency(symptom, cells, nil)
+		return
+	}
+	// Requests that fail early can hide a delay of the others.
+	if d.Summary.Operations != nil &&
+		slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool { return other.Kind == Failures }) {
+		symptom.Kind, symptom.Unit, symptom.IsProvisional = Latency, UnitMillis, true
+		variance := estimateLevelVariance(cells[:d.Timeline.CurrentStart])
+		shift := FindDurationShift(d.Timeline, d.fillLevels(cells, nil), variance, tailRatio, harmMarginMillis*time.Millisecond)
+		symptom.BadRate = d.getSpanRate(cells, &shift)
+		d.addSymptom(symptom, shift, latencySeverity)
 	}
 }
 
@@ -197,7 +207,7 @@ func (d *detector) isPause(shift *changepoint.Shift) bool {
 	const maxPause, largeEffect = time.Minute, 4
 	minCellCount := 4
 	if shift.Effect >= largeEffect {
-		minCellCount = 3
+		minCellCount = int(d.Timeline.LimitDuration(30*time.Second).Seconds()+9) / 10
 	}
 	return (shift.ShiftedCellCount < minCellCount || !shift.IsOngoing) && d.Timeline.GetDuration(shift.Cells) <= maxPause
 }

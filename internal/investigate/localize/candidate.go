@@ -130,11 +130,12 @@ func (l *localizer) mergeLogOnlyCallers() {
 	})
 }
 
-// canInheritUnseen reports whether candidate is only slow, has no known callees, and coincides with a traced delay.
+// canInheritUnseen reports whether candidate is slow only by its metrics, and coincides with a traced delay.
 func (l *localizer) canInheritUnseen(candidate *Candidate) bool {
-	return len(candidate.Trails) == 0 && l.SumRates(model.Traces, candidate.Service) == 0 && candidate.hasOnly(detect.Latency) &&
+	return len(candidate.Trails) == 0 && candidate.GetSymptom().Signal == model.Metrics && candidate.hasOnly(detect.Latency) &&
 		slices.ContainsFunc(l.candidates, func(other *Candidate) bool {
-			return len(other.Trails) > 0 && !other.IsProvisional() && Coincide(other.GetSymptom(), candidate.GetSymptom())
+			return len(other.Trails) > 0 && !other.IsProvisional() &&
+				l.Timeline.GetTimes(other.GetSymptom().Cells).Overlaps(l.Timeline.GetTimes(candidate.GetSymptom().Cells))
 		})
 }
 

@@ -59,7 +59,12 @@ func (f *Fault) LabelSpans(sample *callgraph.Sample) (baseline, current []Labele
 			if span.Service != origin.Service || !span.IsComplete || !operations[*span.Operation] {
 				continue
 			}
-			if handler := span.GetHandler(); handler == nil || handler.Service == origin.Peer {
+			// A successful call without a peer name or a handler went to a service outside the sample.
+			isUnrelated := origin.Type == OriginCall && !span.IsEntry && span.Peer.Name == "" && span.Outcome == semconv.OutcomeOK
+			if handler := span.GetHandler(); handler != nil {
+				isUnrelated = handler.Service != origin.Peer
+			}
+			if !isUnrelated {
 				labeled = append(labeled, LabeledSpan{span, isBad(span)})
 			}
 		}

@@ -142,6 +142,9 @@ func (d *detector) detectSaturation(f *family) {
 	}
 	shift := d.timeline.FindShift(series, test)
 	minDuration := min(30*time.Second, d.timeline.GetDuration(d.timeline.GetCurrent())/3)
+	if series.CountCells(d.timeline.GetCurrent()) == 1 {
+		minDuration = 0 // The only point stands for the whole window.
+	}
 	if !d.isPersistent(series, &shift) || !shift.IsOngoing || d.timeline.GetDuration(shift.Cells) < minDuration ||
 		current.shares != nil && d.projectShare(f, series, &shift) < exhaustedShare {
 		return
@@ -159,17 +162,33 @@ func (d *detector) projectShare(f *family, shares changepoint.Series, shift *cha
 	const minDiskShare = 0.8 // Below it, the download of an image or a compaction looks like a leak.
 	canLeak := f.Resource == semconv.ResourceDisk && final >= minDiskShare || f.Resource == semconv.ResourceDescriptors ||
 		f.Resource == semconv.ResourceMemory && f.Pool == ""
-	if growth := final - shift.Baseline; canLeak && shares.CountCells(firstHalf) >= 2 &&
-		final-getFinalLevel(shares, firstHalf) > growth/4 {
+	growth := final - shift.Baseline
+	isGrowing := final-getFinalLevel(shares, firstHalf) > growth/4
+	if shares.CountCells(firstHalf) < 2 {
+		isGrowing = hasFinalRises(shares[:shift.Cells.End], growth/10)
+	}
+	if canLeak && isGrowing {
 		return final + growth*max(1, minHorizon.Seconds()/d.timeline.GetDuration(shift.Cells).Seconds())
 	}
 	return final
 }
 
-// getFinalLevel returns the level of the last two of cells that have data.
+// hasFinalRises reports whether each of the last two cells with data exceeds the one before it by minRise.
+func hasFinalRises(series changepoint.Series, minRise float64) bool {
+	var levels []float64
+	for cell := len(series) - 1; cell >= 0 && len(levels) < 3; cell-- {
+		if series[cell].Weight > 0 {
+			levels = append(levels, series[cell].GetLevel())
+		}
+	}
+	return len(levels) == 3 && min(levels[0]-levels[1], levels[1]-levels[2]) > minRise
+}
+
+// getFinalLevel returns the level of the last two of cells that have data. Of only two, the first can contain the onset,
+// so it is left out.
 func getFinalLevel(series changepoint.Series, cells changepoint.Interval) float64 {
 	final := changepoint.Interval{First: cells.End, End: cells.End}
-	for final.First > cells.First && series.CountCells(final) < 2 {
+	for final.First > cells.First && series.CountCells(final) < min(2, max(series.CountCells(cells)-1, 1)) {
 		final.First--
 	}
 	return series.Sum(final).GetLevel()
