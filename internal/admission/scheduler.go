@@ -10,7 +10,8 @@ import (
 
 const (
 	// sliceDuration is the time after which Yield offers a slot to the waiters.
-	sliceDuration = 2 * time.Millisecond
+	sliceDuration   = 2 * time.Millisecond
+	minPollInterval = 100 * time.Microsecond
 	// slotLease is the time without Yield after which waiters take a slot. Its holder continues without one.
 	slotLease = 250 * time.Millisecond
 	// displacementDelay is the shorter time after which a higher class no longer waits for that slot.
@@ -31,6 +32,8 @@ type scheduler struct {
 	processorCount  int64
 	sharedSlotCount int64
 	origin          time.Time // Of the monotonic times below.
+
+	polledAtNanos atomic.Int64
 
 	mutex           sync.Mutex
 	classes         [classCount]classQueue
@@ -61,6 +64,9 @@ type slot struct {
 func newScheduler(processorCount int64) *scheduler {
 	s := &scheduler{
 		processorCount: max(processorCount, 2), sharedSlotCount: max(processorCount*3/4, 1), origin: time.Now(),
+	}
+	if yieldMode == "half" || yieldMode == "pollhalf" {
+		s.sharedSlotCount = max(processorCount/2, 1)
 	}
 	// Decoding does not yield, so no tenant gets all the slots.
 	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
@@ -109,6 +115,9 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	var limits QueueLimits
 	if target.request.class == Ingest {
 		limits = IngestQueueLimits
+	} else if now := int64(s.getTime()); now-s.polledAtNanos.Load() >= int64(minPollInterval) {
+		s.polledAtNanos.Store(now)
+		defer waitForIdleProcessor()
 	}
 	queued, err := s.acquireOrEnqueue(target, &limits)
 	if queued == nil {
