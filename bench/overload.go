@@ -42,8 +42,8 @@ type overloadPhase struct {
 }
 
 type outcomeRecorder struct {
-	completions, refusals loadgen.LatencyRecorder
-	failureCount          atomic.Int64
+	completions, refusals    loadgen.LatencyRecorder
+	failureCount, wrongCount atomic.Int64
 }
 
 func (r *outcomeRecorder) recordOutcome(latency time.Duration, err error) {
@@ -63,9 +63,9 @@ func (r *outcomeRecorder) getCompletionRate(duration time.Duration) float64 {
 
 func (r *outcomeRecorder) formatCells(duration time.Duration) string {
 	refusals := r.refusals.Summarize()
-	return fmt.Sprintf("%.1f, %.0f | %.0f, %.0f | %d", r.getCompletionRate(duration),
+	return fmt.Sprintf("%.1f, %.0f | %.0f, %.0f | %d, %d", r.getCompletionRate(duration),
 		r.completions.Summarize().P99Milliseconds, float64(refusals.Count)/duration.Seconds(), refusals.P99Milliseconds,
-		r.failureCount.Load())
+		r.failureCount.Load(), r.wrongCount.Load())
 }
 
 func newOverloadCommand() *cobra.Command {
@@ -104,8 +104,8 @@ func (b *overloadBenchmark) sendInvestigation(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	if err := b.job.requests.checkAnswer(request, result); err != nil {
-		recorder.recordOutcome(0, err)
+	if err := b.job.requests.checkAnswer(request, result); err != nil && recorder.wrongCount.Add(1) == 1 {
+		log.Printf("  %.500v", err)
 	}
 }
 
@@ -187,8 +187,8 @@ func (b *overloadBenchmark) measurePhases(ctx context.Context) (err error) {
 		return err
 	}
 	defer b.client.Close()
-	fmt.Println("| Phase | Acknowledgement p50 / p99, ms | Investigations/s, p99 ms | Refused/s, p99 ms | Failed or wrong " +
-		"| Reads/s, p99 ms | Refused/s, p99 ms | Failed | Cores | RSS, GiB | Elections | Nodes scraped |")
+	fmt.Println("| Phase | Acknowledgement p50 / p99, ms | Investigations/s, p99 ms | Refused/s, p99 ms | Failed, wrong " +
+		"| Reads/s, p99 ms | Refused/s, p99 ms | Failed, wrong | Cores | RSS, GiB | Elections | Nodes scraped |")
 	fmt.Println("|---|---|---|---|---|---|---|---|---|---|---|---|")
 	b.measurePhase(ctx, "ingest alone")
 	stop := startClosedLoop(ctx, saturatingReadCount*len(options.URLs), b.sendRead)

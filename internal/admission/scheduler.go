@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,8 +11,9 @@ import (
 
 const (
 	// sliceDuration is the time after which Yield offers a slot to the waiters.
-	sliceDuration   = 2 * time.Millisecond
-	minPollInterval = 100 * time.Microsecond
+	sliceDuration = 2 * time.Millisecond
+	// minRescheduleNanos bounds the cost of runtime.Gosched for short work.
+	minRescheduleNanos = 100_000
 	// slotLease is the time without Yield after which waiters take a slot. Its holder continues without one.
 	slotLease = 250 * time.Millisecond
 	// displacementDelay is the shorter time after which a higher class no longer waits for that slot.
@@ -33,7 +35,7 @@ type scheduler struct {
 	sharedSlotCount int64
 	origin          time.Time // Of the monotonic times below.
 
-	polledAtNanos atomic.Int64
+	rescheduledAtNanos atomic.Int64
 
 	mutex           sync.Mutex
 	classes         [classCount]classQueue
@@ -64,9 +66,6 @@ type slot struct {
 func newScheduler(processorCount int64) *scheduler {
 	s := &scheduler{
 		processorCount: max(processorCount, 2), sharedSlotCount: max(processorCount*3/4, 1), origin: time.Now(),
-	}
-	if yieldMode == "half" || yieldMode == "pollhalf" {
-		s.sharedSlotCount = max(processorCount/2, 1)
 	}
 	// Decoding does not yield, so no tenant gets all the slots.
 	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
@@ -115,9 +114,11 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	var limits QueueLimits
 	if target.request.class == Ingest {
 		limits = IngestQueueLimits
-	} else if now := int64(s.getTime()); now-s.polledAtNanos.Load() >= int64(minPollInterval) {
-		s.polledAtNanos.Store(now)
-		defer waitForIdleProcessor()
+	}
+	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms.
+	if now := int64(s.getTime()); target.request.class > Flush && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
+		s.rescheduledAtNanos.Store(now)
+		defer runtime.Gosched()
 	}
 	queued, err := s.acquireOrEnqueue(target, &limits)
 	if queued == nil {
