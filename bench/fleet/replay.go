@@ -94,14 +94,17 @@ func sendShiftedRequest(ctx context.Context, recorded event, offset time.Duratio
 	if err != nil {
 		return err
 	}
-	response, err := shifted.sendRequest(ctx, clusterURL, tenant)
-	if err != nil {
+	// A history arrives much faster than it was recorded, so the cluster may throttle it.
+	return retryUntilSuccess(ctx, func() error {
+		response, err := shifted.sendRequest(ctx, clusterURL, tenant)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if response.StatusCode >= http.StatusMultipleChoices {
+			return fmt.Errorf("path=%s got status=%d: %q", recorded.Path, response.StatusCode, body)
+		}
 		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return fmt.Errorf("path=%s got status=%d: %q", recorded.Path, response.StatusCode, body)
-	}
-	return err
+	})
 }
