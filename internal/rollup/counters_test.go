@@ -49,7 +49,7 @@ func TestRebuildKeepsAGapOfALaterEpoch(t *testing.T) {
 	gap := newGap("tenant", "api", summary.HealthMetrics, segment.TimeSet{{End: summary.MinuteNanos}})
 	for _, isRepeated := range []bool{true, false} {
 		r.addEpoch(&position{Epoch: r.position.Epoch + 1}, nil, []*segment.Region{gap})
-		r.beginRebuild()
+		r.beginRebuild(r.position.Epoch)
 		if isRepeated {
 			r.addEpoch(&position{Epoch: r.position.Epoch + 1}, nil, []*segment.Region{gap})
 		}

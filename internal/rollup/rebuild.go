@@ -26,12 +26,12 @@ type rebuildSource struct {
 	isPartition bool
 	usesRows    bool
 	node        model.Peer // Has the cells. If zero, they are derived from finer layers or from rows.
-	partition   Partition  // With node: a copy has one partition, to bound its size.
 }
 
 // The limits of one step of a rebuildJob.
 const (
 	maxRebuildCells = 360
+	maxCopiedCells  = 1000 // Of all scopes together.
 	maxRebuildRows  = 20_000_000
 )
 
@@ -47,6 +47,9 @@ func (j *rebuildJob) getStepNanos() int64 {
 func (s *Store) takeNewestTimes(ctx context.Context, j *rebuildJob) (model.TimeRange, error) {
 	times, stepNanos := j.times[len(j.times)-1], j.getStepNanos()
 	cellCount := int64(min(uint64(times.End-times.Start)/uint64(stepNanos), maxRebuildCells))
+	if j.node.ID != 0 {
+		cellCount = min(cellCount, int64(maxCopiedCells/len(j.scopes)+1))
+	}
 	times.Start = times.End - cellCount*stepNanos
 	var plan catalog.Plan
 	var err error
@@ -76,8 +79,6 @@ func estimateRows(plan catalog.Plan, tenant string, times model.TimeRange) (rowC
 
 // beginRebuilds returns an epoch, and the replicas of scopes that are at that epoch, each with a placeholder.
 func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas map[Partition]*replica) {
-	s.followMutex.Lock()
-	defer s.followMutex.Unlock()
 	replicas = map[Partition]*replica{}
 	for _, selected := range scopes {
 		r := s.replicas[selected.Partition].Load()
@@ -88,8 +89,7 @@ func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas ma
 		if isCurrent && epoch == nil {
 			epoch = s.options.Catalog.State().GetEpoch(current.Epoch)
 		}
-		if isCurrent && epoch != nil && current.Epoch == epoch.Number {
-			r.beginRebuild()
+		if epoch != nil && r.beginRebuild(epoch.Number) {
 			replicas[r.partition] = r
 		}
 	}
@@ -98,7 +98,12 @@ func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas ma
 
 // rebuildCells runs one step of j. It skips the scopes that j.node cannot provide.
 func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (err error) {
-	ctx, request := admission.Start(ctx, admission.Merge, j.tenant)
+	// Nearly every investigation reads the newest cells, so those that scan their rows must not delay the rebuild.
+	class := admission.Merge
+	if times.End > s.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos {
+		class = admission.Repair
+	}
+	ctx, request := admission.Start(ctx, class, j.tenant)
 	defer request.Finish()
 	epoch, replicas := s.beginRebuilds(j.scopes)
 	rebuilt := map[Partition]*segment.Segment{}

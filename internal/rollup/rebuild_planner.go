@@ -113,8 +113,8 @@ func (s *Store) listPeerReplicas(ctx context.Context, replicas []*replica) map[P
 func (s *Store) rebuildInBackground(ctx context.Context) error {
 	start := time.Now()
 	err := s.rebuildGaps(ctx, false)
-	// Senders that keep causing gaps get at most half of the time.
-	return cmp.Or(err, admission.Sleep(ctx, time.Since(start)))
+	// The pause lets the gaps of a sender that keeps causing them accumulate.
+	return cmp.Or(err, admission.Sleep(ctx, min(time.Since(start), rebuildInterval)))
 }
 
 // rebuildGaps runs one round, from the finest layers to the coarsest. isExhaustive lifts maxStageTime, and does not
@@ -252,7 +252,7 @@ func (p *rebuildPlanner) assignSources(
 	}
 	for _, peer := range p.peers[partition] {
 		lacking := gap.findLackingCells(peer.gaps, peer.floors, gap.layer)
-		takeTimes(rebuildSource{node: peer.node, partition: partition}, remaining.Subtract(lacking))
+		takeTimes(rebuildSource{node: peer.node}, remaining.Subtract(lacking))
 		isLeftToPeer = isLeftToPeer || peer.isPreferred && !p.isExhaustive
 	}
 	if !isFinest { // The rest waits for the finer layer, where that is kept.

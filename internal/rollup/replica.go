@@ -201,13 +201,17 @@ func newGap(tenant, service string, tables summary.Tables, times segment.TimeSet
 
 func isPlaceholder(s *segment.Segment) bool { return s.Extents == nil }
 
-// beginRebuild marks the current position as that of the next finishRebuild.
-func (r *replica) beginRebuild() {
+// beginRebuild reports whether the replica is at epoch, and then marks that as the position of the next finishRebuild.
+func (r *replica) beginRebuild(epoch model.EpochNumber) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if !r.isCurrent || r.position.Epoch != epoch {
+		return false
+	}
 	newest := r.getNewestLocked()
 	r.placeholder = new(segment.Segment)
 	newest.segments = append(slices.Clip(newest.segments), r.placeholder)
+	return true
 }
 
 // finishRebuild makes rebuilt the only source of its erasures up to the position of beginRebuild. Nil cancels.
