@@ -34,7 +34,7 @@ var (
 
 const (
 	maxRetainedArenaBytes = 96 << 20
-	maxRetainedFileBytes  = 176 << 20
+	maxRetainedFileBytes  = 144 << 20 // A merged part of 128 MiB, with its last block and its filters.
 	// A file of up to maxCopiedFileBytes does not hold a file buffer while it is stored.
 	maxCopiedFileBytes = 4 << 20
 )

@@ -128,12 +128,17 @@ func (w *writer) addBlock(info BlockInfo, filters [filterCount][]byte, rawBytes 
 	w.extendSegments(&info, rawBytes)
 }
 
-// reserveBytes grows the file buffer in larger steps than append, yet so that one for a usual part can be retained.
+// reserveBytes grows the file buffer in few steps, yet so that one for a usual part can be retained.
 func (w *writer) reserveBytes(sizeBytes int64) {
-	if cap(w.data)-len(w.data) < int(sizeBytes) {
-		const maxStepBytes = 16 << 20
-		w.data = append(make([]byte, 0, len(w.data)+int(sizeBytes)+min(len(w.data), maxStepBytes+len(w.data)/8)), w.data...)
+	requiredBytes := len(w.data) + int(sizeBytes)
+	if requiredBytes <= cap(w.data) {
+		return
 	}
+	capacity := min(requiredBytes+2*len(w.data), maxRetainedFileBytes)
+	if requiredBytes > capacity {
+		capacity = requiredBytes + len(w.data)/4
+	}
+	w.data = append(make([]byte, 0, capacity), w.data...)
 }
 
 func findBounds(values []int64) (minValue, maxValue int64) {
