@@ -40,3 +40,11 @@ func (l *leader) convertReportTimeLocked(report ShardReport, now time.Time, clus
 	// A time in the past stays: a delayed report must not vouch for the time of its delay.
 	return report.ReportedAt - int64(max(computeClockOffset(report.ReportedAt, receivedAt), 0))
 }
+
+// estimateClusterTime returns now, or the time of the newest seal if the two differ by over maxClockOffset.
+func (c *Client) estimateClusterTime(now time.Time) int64 {
+	if epoch := c.state.GetNewestEpoch(); epoch != nil {
+		now = now.Add(computeClockOffset(epoch.SealedAt, now))
+	}
+	return now.UnixNano()
+}

@@ -81,7 +81,8 @@ func (c *Client) drainPinQueue(tenant string) {
 // submitPins queues the requests beyond the tenant's quota again, so that the next command refuses them.
 func (c *Client) submitPins(tenant string, batch []*pinRequest) {
 	command := catalog.PinCommand{
-		Tenant: tenant, WallTime: time.Now().UnixNano(), Lease: c.options.Lease, MaxPins: math.MaxInt, Count: len(batch),
+		Tenant: tenant, WallTime: c.estimateClusterTime(time.Now()), Lease: c.options.Lease,
+		MaxPins: math.MaxInt, Count: len(batch),
 	}
 	if c.options.GetMaxPins != nil {
 		command.MaxPins = c.options.GetMaxPins(tenant)
