@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	concurrentReplayCount = 6
+	concurrentReplayCount = 10
+	maxSegmentDuration    = 150 * time.Second
 	// A replay gets minReplayDuration, plus the recorded duration divided by replaySpeedup, to send its history.
 	minReplayDuration = 5 * time.Second
-	replaySpeedup     = 100
+	replaySpeedup     = 40
 	maxReplayLag      = 2 * time.Second
 	// The requests that arrived within replayBatchDuration are sent concurrently.
 	replayBatchDuration = 10 * time.Second
@@ -25,7 +26,7 @@ const (
 
 var errReplayLag = errors.New("the replay fell behind")
 
-// replayScenarios repeats each recorded check in a tenant of its own, named SCENARIO-SECONDS-ATTEMPT.
+// replayScenarios divides the checks of each recording into segments, and replays those concurrently.
 func replayScenarios(ctx context.Context, scenarios []scenario, scores *scorer) error {
 	var group errgroup.Group
 	group.SetLimit(concurrentReplayCount)
@@ -34,31 +35,53 @@ func replayScenarios(ctx context.Context, scenarios []scenario, scores *scorer) 
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return errors.Join(err, group.Wait())
 		}
-		for index, check := range events {
-			if check.CheckDelay > 0 {
-				group.Go(func() error { return replayCheck(ctx, current, events[:index+1], scores) })
-			}
+		for _, checkIndexes := range splitSegments(events) {
+			group.Go(func() error { return replaySegment(ctx, current, events, checkIndexes, scores) })
 		}
 	}
 	return group.Wait()
 }
 
-// replayCheck repeats the check that is the last of events. If the cluster is too slow, it starts over with more time.
-func replayCheck(ctx context.Context, current scenario, events []event, scores *scorer) error {
+// splitSegments returns the indexes of the checks in events, in groups that span at most maxSegmentDuration.
+func splitSegments(events []event) (segments [][]int) {
+	for index, next := range events {
+		switch last := len(segments) - 1; {
+		case next.CheckDelay == 0:
+		case last >= 0 && next.CheckDelay-events[segments[last][0]].CheckDelay <= maxSegmentDuration:
+			segments[last] = append(segments[last], index)
+		default:
+			segments = append(segments, []int{index})
+		}
+	}
+	return segments
+}
+
+// replaySegment sends the history before the first check at full speed to a new tenant, and the rest in real time.
+// If the cluster is too slow for the history, it starts over with more time.
+func replaySegment(ctx context.Context, current scenario, events []event, checkIndexes []int, scores *scorer) error {
 	const maxAttemptCount = 4
-	check := events[len(events)-1]
-	duration := minReplayDuration + check.Time.Sub(events[0].Time)/replaySpeedup
-	for attempt := 1; ; attempt++ {
-		tenant := fmt.Sprintf("%s-%.0f-%d", current.name, check.CheckDelay.Seconds(), attempt)
-		err := sendHistory(ctx, events, time.Since(check.Time)+duration, scores.url, tenant)
-		if err == nil {
-			return scores.runChecks(ctx, current, tenant, check.CheckDelay)
-		}
-		if !errors.Is(err, errReplayLag) || attempt == maxAttemptCount {
-			return fmt.Errorf("tenant=%s: %w", tenant, err)
-		}
+	firstCheck := events[checkIndexes[0]]
+	duration := minReplayDuration + firstCheck.Time.Sub(events[0].Time)/replaySpeedup
+	var tenant string
+	var offset time.Duration
+	err := errReplayLag
+	for attempt := 1; attempt <= maxAttemptCount && errors.Is(err, errReplayLag); attempt++ {
+		tenant = fmt.Sprintf("%s-%.0f-%d", current.name, firstCheck.CheckDelay.Seconds(), attempt)
+		offset = time.Since(firstCheck.Time) + duration
+		err = sendHistory(ctx, events[:checkIndexes[0]+1], offset, scores.url, tenant)
 		duration *= 2
 	}
+	for position := 0; err == nil && position < len(checkIndexes); position++ {
+		index := checkIndexes[position]
+		err = scores.runChecks(ctx, current, tenant, events[index].CheckDelay)
+		if err == nil && position+1 < len(checkIndexes) {
+			err = sendHistory(ctx, events[index:checkIndexes[position+1]+1], offset, scores.url, tenant)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("tenant=%s: %w", tenant, err)
+	}
+	return nil
 }
 
 // sendHistory sends the requests with offset added to their timestamps, none before its shifted arrival time.
