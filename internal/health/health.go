@@ -24,9 +24,15 @@ type Inputs struct {
 	Shards []*catalog.Shard
 	Parts  []*catalog.Part // Those with a copy on a node.
 	Epoch  *catalog.Epoch  // Nil before the first seal.
-	// ObjectStoreFailures has the error of each node whose probe fails, by node name.
-	ObjectStoreFailures map[string]string
-	HasColdData         bool
+
+	Failures    map[string]NodeFailures // By node name.
+	HasColdData bool
+}
+
+// NodeFailures has the error messages that only a node itself knows. Each is empty if there is no failure.
+type NodeFailures struct {
+	ObjectStore string `cbor:"1,keyasint,omitempty"` // Of the probe.
+	Backlog     string `cbor:"2,keyasint,omitempty"` // Of a batch that is refused because of the unflushed ones.
 }
 
 type assessment struct {
@@ -43,6 +49,7 @@ func Assess(inputs Inputs) client.Health {
 	}
 	a.assessNodes(inputs.Nodes)
 	a.assessShards(inputs.Shards, inputs.Epoch)
+	a.assessBacklogs(inputs)
 	a.assessParts(inputs.Parts)
 	a.assessObjectStore(inputs)
 	slices.SortStableFunc(a.Problems, func(left, right client.Problem) int {
@@ -121,6 +128,20 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 		"They get a new replica after cluster.replacement_delay if a hot node is free; otherwise add one.")
 }
 
+func (a *assessment) assessBacklogs(inputs Inputs) {
+	var names []string
+	var failure string
+	for _, shard := range inputs.Shards {
+		leader := a.nodes[shard.Leader]
+		if leader != nil && !leader.Disk.IsFull() && inputs.Failures[leader.Name].Backlog != "" {
+			names, failure = append(names, fmt.Sprint(shard.ID)), inputs.Failures[leader.Name].Backlog
+		}
+	}
+	a.addProblem(client.SeverityCritical, "flush_backlog", names,
+		"Shards that refuse batches until they can flush: %s. The error is: "+strings.ReplaceAll(failure, "%", "%%"),
+		"Add disk space or hot nodes. Senders retry.", &a.Writable)
+}
+
 func (a *assessment) assessParts(parts []*catalog.Part) {
 	var namesByCopyCount [2][]string
 	for _, part := range parts {
@@ -149,7 +170,7 @@ func (a *assessment) assessObjectStore(inputs Inputs) {
 	var names []string
 	var failure string
 	for _, node := range inputs.Nodes {
-		if message := inputs.ObjectStoreFailures[node.Name]; message != "" {
+		if message := inputs.Failures[node.Name].ObjectStore; message != "" {
 			names, failure = append(names, node.Name), message
 		}
 	}

@@ -46,7 +46,12 @@ func TestAssess(t *testing.T) {
 			[3]bool{true, true, false}, []string{"shard_stalled"},
 		},
 		{
-			"object store", func(inputs *Inputs) { inputs.ObjectStoreFailures = map[string]string{"b": "denied"} },
+			"backlog", func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"c": {Backlog: "full"}} },
+			[3]bool{true, true, false}, []string{"flush_backlog"},
+		},
+		{
+			"object store",
+			func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"b": {ObjectStore: "denied"}} },
 			[3]bool{true, false, true}, []string{"object_store"},
 		},
 	}

@@ -66,11 +66,7 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 // admitOnLeader returns nil once the batch holds a slot of window.
 func (s *Service) admitOnLeader(ctx context.Context, ticket *admission.Request, window *congestionWindow, routed *routedBatch) error {
 	stream := &routed.Metadata.Stream
-	var disk catalog.DiskUsage
-	if node := s.options.Catalog.GetNode(s.options.Transport.Self().ID); node != nil {
-		disk = node.Disk
-	}
-	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), disk); err != nil {
+	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), s.getDiskUsage()); err != nil {
 		return err
 	}
 	// The body exists as received and as a log entry.
@@ -147,6 +143,24 @@ func (s *Service) decompress(
 			return visit(decompressed)
 		})
 	})
+}
+
+func (s *Service) getDiskUsage() catalog.DiskUsage {
+	if node := s.options.Catalog.GetNode(s.options.Transport.Self().ID); node != nil {
+		return node.Disk
+	}
+	return catalog.DiskUsage{}
+}
+
+// CheckBacklog returns why this node, as a leader, refuses the batches of a tenant that has unflushed ones, or nil.
+func (s *Service) CheckBacklog() error {
+	backlog, disk := s.options.Shards.GetBacklog(), s.getDiskUsage()
+	for tenant := range backlog.BytesByTenant {
+		if err := checkBackpressure(tenant, backlog, disk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkBackpressure refuses the largest writers first as the memtables or the disk fill, and every tenant at the limit.

@@ -71,6 +71,7 @@ func (n *node) createServices() error {
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
 		GetTenant: n.getTenant, Admission: n.admission,
 	})
+	rpc.Register(n.transport, failuresMethod, n.getFailures)
 	n.coverage = coverage.NewService(coverage.Options{
 		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store, CacheBytes: n.getMemoryShare(coverageCachePercent),
 	})
@@ -103,7 +104,6 @@ func (n *node) createStorage() (err error) {
 			return err
 		}
 		n.objectMonitor.Client = objects
-		rpc.Register(n.transport, objectStoreFailureMethod, n.getObjectStoreFailure)
 		n.backups = backup.New(n.control, objects)
 		writeBackup = n.backups.Write
 	}

@@ -83,7 +83,7 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 	}
 	response.Health = health.Assess(health.Inputs{
 		Nodes: state.ListNodes(), Shards: state.ListShards(), Parts: state.ListLocalParts(), Epoch: state.GetNewestEpoch(),
-		ObjectStoreFailures: h.ListObjectStoreFailures(request.Context()), HasColdData: statistics.Tiers[model.Cold].Files > 0,
+		Failures: h.ListFailures(request.Context()), HasColdData: statistics.Tiers[model.Cold].Files > 0,
 	})
 	for tier, usage := range statistics.Tiers {
 		response.Tiers[model.Tier(tier).String()] = usage

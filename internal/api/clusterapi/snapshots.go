@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -19,8 +20,8 @@ type Dependencies struct {
 	Compact func(context.Context) error
 	// ClearCaches empties the caches of this node, for measurements.
 	ClearCaches func()
-	// ListObjectStoreFailures returns health.Inputs.ObjectStoreFailures.
-	ListObjectStoreFailures func(context.Context) map[string]string
+	// ListFailures returns health.Inputs.Failures.
+	ListFailures func(context.Context) map[string]health.NodeFailures
 }
 
 type handlers struct{ Dependencies }

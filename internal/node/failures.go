@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/health"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	failuresMethod  = "node.failures.v1"
+	failuresTimeout = 500 * time.Millisecond
+)
+
+func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailures, _ error) {
+	if n.objectMonitor.Client != nil {
+		if err := n.objectMonitor.GetFailure(); err != nil {
+			failures.ObjectStore = err.Error()
+		}
+	}
+	if err := n.ingest.CheckBacklog(); err != nil {
+		failures.Backlog = err.Error()
+	}
+	return failures, nil
+}
+
+// listFailures returns getFailures of each node that answers, by node name.
+func (n *node) listFailures(ctx context.Context) map[string]health.NodeFailures {
+	ctx, cancel := context.WithTimeout(ctx, failuresTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	members, failures := n.control.State().ListNodes(), map[string]health.NodeFailures{}
+	_ = admission.ForEach(ctx, len(members), len(members), func(ctx context.Context, index int) error {
+		if member := members[index]; member.Up {
+			// The catalog reports a node that does not answer as down.
+			failure, _ := rpc.Invoke[struct{}, health.NodeFailures](
+				ctx, n.transport, member.Peer, rpc.Control, failuresMethod, struct{}{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			failures[member.Name] = failure
+		}
+		return nil
+	})
+	return failures
+}
