@@ -107,10 +107,25 @@ paths:
         - {name: end, in: query, schema: {$ref: '#/components/schemas/Time'}}
         - {name: step, in: query, schema: {type: string}}
         - {name: service, in: query, schema: {type: array, items: {type: string}}}
+        - {name: search, in: query, schema: {type: string}, description: Part of the name.}
         - {name: offset, in: query, schema: {type: integer, minimum: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}}
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Overview'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/services/names:
+    get:
+      operationId: listServiceNames
+      summary: List the services that have records
+      parameters:
+        - {$ref: '#/components/parameters/SnapshotParameter'}
+        - {$ref: '#/components/parameters/SnapshotHeader'}
+        - {name: start, in: query, schema: {$ref: '#/components/schemas/Time'}}
+        - {name: end, in: query, schema: {$ref: '#/components/schemas/Time'}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ServiceNames'}}}
         default: {$ref: '#/components/responses/Error'}
   /api/v1/investigations:
     post:
@@ -127,6 +142,7 @@ paths:
       operationId: listInvestigations
       summary: List stored investigations, newest first
       parameters:
+        - {name: search, in: query, schema: {type: string}, description: Words that the entry must contain.}
         - {name: before, in: query, schema: {$ref: '#/components/schemas/Time'}}
         - {name: limit, in: query, schema: {type: integer, format: int64}}
       responses:
@@ -484,6 +500,12 @@ components:
         services: {type: array, items: {$ref: '#/components/schemas/ServiceSeries'}}
         service_count: {type: integer, format: int64}
         unhealthy_count: {type: integer, format: int64}
+    ServiceNames:
+      type: object
+      additionalProperties: false
+      required: [names]
+      properties:
+        names: {type: array, items: {type: string}}
     InvestigationRequest:
       type: object
       additionalProperties: false

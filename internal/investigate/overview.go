@@ -3,7 +3,9 @@ package investigate
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -21,6 +23,7 @@ const (
 // OverviewRequest selects a page of an Overview.
 type OverviewRequest struct {
 	Services []string // Empty selects all that have records.
+	Search   string   // Selects the services whose name contains it, in any case.
 	Times    model.TimeRange
 	// StepNanos is rounded up to a multiple of 10 s. Zero selects about 120 steps.
 	StepNanos int64
@@ -69,6 +72,9 @@ func (e *Engine) GetOverview(ctx context.Context, snapshot catalog.Snapshot, req
 	if err != nil {
 		return nil, err
 	}
+	services = slices.DeleteFunc(services, func(service ServiceOverview) bool {
+		return !strings.Contains(strings.ToLower(service.Service), strings.ToLower(request.Search))
+	})
 	overview := &Overview{
 		Snapshot: snapshot.ID, Start: model.Time(grid.StartNanos), StepSeconds: grid.StepNanos / second,
 		Services: services[min(request.Offset, len(services)):], ServiceCount: len(services),
@@ -95,6 +101,16 @@ func (e *Engine) GetOverview(ctx context.Context, snapshot catalog.Snapshot, req
 	return overview, err
 }
 
+// ListServiceNames returns the sorted names of the services that have records in times.
+func (e *Engine) ListServiceNames(
+	ctx context.Context, snapshot catalog.Snapshot, times model.TimeRange,
+) ([]string, error) {
+	if _, err := (OverviewRequest{Times: times}).selectGrid(); err != nil {
+		return nil, err
+	}
+	return e.Rollups.ListServices(ctx, snapshot, times)
+}
+
 func (r OverviewRequest) selectGrid() (summary.Grid, error) {
 	window, length := report.NewWindow(r.Times), r.Times.End-r.Times.Start
 	if err := validateWindow("range", &window); err != nil {
@@ -118,7 +134,7 @@ func (r OverviewRequest) selectGrid() (summary.Grid, error) {
 	return summary.NewGrid(r.Times, model.FloorTime(step+unit-1, unit)), nil
 }
 
-// rankServices returns names, or all services with records in times, with their symptoms but without series.
+// rankServices returns the sorted names, or all services with symptoms or with records in times, without series.
 func (r reader) rankServices(ctx context.Context, names []string, times model.TimeRange) ([]ServiceOverview, error) {
 	end := model.FloorTime(min(times.End, r.snapshot.Epoch.SealedAt-exportDelayNanos), summary.BucketNanos)
 	layout := healthPrecision.layOutCells(windowPair{current: model.TimeRange{Start: end - defaultCurrentNanos, End: end}})
@@ -133,22 +149,29 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 		}
 		return err
 	})
-	symptoms, services := map[string][]detect.Symptom{}, make([]ServiceOverview, len(listed))
+	symptoms, services := map[string][]detect.Symptom{}, make([]ServiceOverview, 0, len(listed))
+	for _, name := range listed {
+		symptoms[name] = nil
+	}
 	for _, findings := range health {
 		symptoms[findings.Service] = findings.Symptoms
 	}
-	for index, name := range listed {
+	for _, name := range slices.Sorted(maps.Keys(symptoms)) {
 		service := ServiceOverview{Service: name, Symptoms: []OverviewSymptom{}}
 		slices.SortStableFunc(symptoms[name], func(left, right detect.Symptom) int { return cmp.Compare(right.Severity, left.Severity) })
 		for _, symptom := range symptoms[name] {
 			isListed := slices.ContainsFunc(service.Symptoms, func(other OverviewSymptom) bool { return other.Kind == symptom.Kind })
-			if symptom.IsOngoing && !symptom.IsProvisional && !isListed {
+			// A silent service is unhealthy, whether it or only its telemetry has stopped.
+			isHarm := !symptom.IsProvisional || symptom.Kind == detect.Throughput
+			if symptom.IsOngoing && isHarm && !isListed {
 				onset := model.Time(layout.Grids.GetCellTimes(symptom.Cells.First).Start)
 				service.Symptoms = append(service.Symptoms, OverviewSymptom{symptom.Kind, onset})
 				service.Severity = max(service.Severity, report.RoundFigure(symptom.Severity))
 			}
 		}
-		services[index] = service
+		if _, isListed := slices.BinarySearch(listed, name); isListed || len(service.Symptoms) > 0 {
+			services = append(services, service)
+		}
 	}
 	slices.SortStableFunc(services, func(left, right ServiceOverview) int { return cmp.Compare(right.Severity, left.Severity) })
 	return services, err

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -37,6 +38,7 @@ func Register(router *api.Router, service *investigate.Service) {
 	handle("GET /api/v1/investigations/{id}/markdown", h.exportMarkdown)
 	handle("POST /api/v1/alertmanager", h.receiveAlerts)
 	router.Handle("GET /api/v1/services", api.ScopeRead, api.WriteError, h.getOverview)
+	router.Handle("GET /api/v1/services/names", api.ScopeRead, api.WriteError, h.listServiceNames)
 }
 
 func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.Request) error {
@@ -86,11 +88,34 @@ func (h handlers) listInvestigations(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	entries, err := h.service.Results.List(request.Context(), api.GetTenant(request), before, limit)
+	search := request.URL.Query().Get("search")
+	entries, err := h.service.Results.List(request.Context(), api.GetTenant(request), search, before, limit)
 	if err != nil {
 		return err
 	}
 	return api.WriteJSON(writer, http.StatusOK, map[string]any{"investigations": entries})
+}
+
+func parseRangeParameters(request *http.Request, now model.Time) (model.TimeRange, error) {
+	end, endErr := parseTimeParameter(request, "end", now, now)
+	start, startErr := parseTimeParameter(request, "start", now, end-model.Time(defaultOverviewRange))
+	return model.TimeRange{Start: int64(start), End: int64(end)}, cmp.Or(endErr, startErr)
+}
+
+func (h handlers) listServiceNames(writer http.ResponseWriter, request *http.Request) error {
+	snapshot, err := h.router.ResolveSnapshot(request, "")
+	if err != nil {
+		return err
+	}
+	times, err := parseRangeParameters(request, model.Time(snapshot.Epoch.SealedAt))
+	if err != nil {
+		return err
+	}
+	names, err := h.service.ListServiceNames(request.Context(), snapshot, times)
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(writer, http.StatusOK, map[string]any{"names": append([]string{}, names...)})
 }
 
 func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request) error {
@@ -98,12 +123,7 @@ func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	now := model.Time(snapshot.Epoch.SealedAt)
-	end, err := parseTimeParameter(request, "end", now, now)
-	if err != nil {
-		return err
-	}
-	start, err := parseTimeParameter(request, "start", now, end-model.Time(defaultOverviewRange))
+	times, err := parseRangeParameters(request, model.Time(snapshot.Epoch.SealedAt))
 	if err != nil {
 		return err
 	}
@@ -119,8 +139,8 @@ func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	overview, err := h.service.GetOverview(request.Context(), snapshot, investigate.OverviewRequest{
-		Services: request.URL.Query()["service"], Times: model.TimeRange{Start: int64(start), End: int64(end)},
-		StepNanos: int64(step), Offset: offset, Limit: limit,
+		Services: request.URL.Query()["service"], Search: strings.TrimSpace(request.URL.Query().Get("search")),
+		Times: times, StepNanos: int64(step), Offset: offset, Limit: limit,
 	})
 	if err != nil {
 		return err

@@ -138,7 +138,8 @@ func TestInvestigationsOnACluster(t *testing.T) {
 			}
 		}
 		key, _, _ := strings.Cut(skewed.ID, "-")
-		for tenant, id := range map[string]string{"other": skewed.ID, "": "unknown", "default": key + "-c1-9999-1"} {
+		unknownShardID := strings.Repeat("1", len(key)) + "-c1-9999-1"
+		for tenant, id := range map[string]string{"other": skewed.ID, "": "unknown", "default": unknownShardID} {
 			if _, err := newClient(t, urls[0], tenant).GetInvestigation(t.Context(), id); !client.HasStatus(err, http.StatusNotFound) {
 				t.Errorf("tenant=%q id=%s: err=%v, expected status 404", tenant, id, err)
 			}
@@ -186,4 +187,21 @@ func TestInvestigationsOnACluster(t *testing.T) {
 			t.Errorf("service_count=%d request_count=%d, expected 4 and %d", len(overview.Services), actual, expected)
 		}
 	})
+}
+
+// After a restore, the commit token in an ID refers to the log of the earlier cluster.
+func TestGetInvestigationWithTokenOfAnotherLog(t *testing.T) {
+	_, store := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	created, err := store.Investigate(t.Context(), client.InvestigationRequest{})
+	requireSuccess(t, err)
+	_, err = store.GetInvestigation(t.Context(), created.ID)
+	requireSuccess(t, err)
+	key, _, _ := strings.Cut(created.ID, "-")
+	suffix := "-" + model.FormatCommitToken(model.LogPosition{Index: 1 << 40})
+	_, err = store.GetInvestigation(t.Context(), key+suffix)
+	requireSuccess(t, err)
+	_, err = store.GetInvestigation(t.Context(), key[:16]+strings.Repeat("0", 16)+suffix)
+	if !client.HasStatus(err, http.StatusNotFound) {
+		t.Errorf("GetInvestigation of a lost report returned error=%v, expected status 404", err)
+	}
 }

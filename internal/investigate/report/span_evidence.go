@@ -151,7 +151,7 @@ func (p *CausePlan) planSpans(
 	if outcome != semconv.OutcomeOK {
 		request.GroupBy = spans.listStatusFields()
 	}
-	compared := p.addComparison("Count and mean nanoseconds of "+spans.String()+describeGroups(groups), windows, request)
+	compared := p.addComparison("Count and mean duration of "+spans.String()+describeGroups(groups), windows, request)
 	for index, group := range groups {
 		compared.figure.Name, compared.figure.Unit = name+spans.String()+group.suffix, unit
 		compared.computeLevel = func(q *Query) float64 {

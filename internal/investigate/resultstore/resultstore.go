@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -128,32 +129,51 @@ func (s *Store) getStoreSnapshot(ctx context.Context, tenant string) (catalog.Sn
 
 // Get returns the JSON of a stored Result. id is that of the Result or of its ListEntry.
 func (s *Store) Get(ctx context.Context, tenant, id string) (json.RawMessage, error) {
-	notFound := model.Errorf(model.CodeNotFound, "investigation id=%q does not exist", id)
 	key, token, hasToken := strings.Cut(id, "-")
 	keyBuffer, err := hex.DecodeString(key)
 	if err != nil || len(keyBuffer) != keyBytes {
-		return nil, notFound
+		return nil, newNotFoundError(id)
 	}
-	if hasToken {
-		position, err := model.ParseCommitToken(token)
-		if err != nil {
-			return nil, notFound
-		}
-		waitContext, cancel := context.WithTimeout(ctx, commitTimeout)
-		defer cancel()
-		if err := s.Snapshots.WaitForCommits(waitContext, []model.LogPosition{position}); model.HasCode(err, model.CodeInvalidArgument) {
-			return nil, notFound
-		} else if err != nil {
-			return nil, err
-		}
+	position, err := model.ParseCommitToken(token)
+	if hasToken && err != nil {
+		return nil, newNotFoundError(id)
 	}
 	snapshot, err := s.getStoreSnapshot(ctx, tenant)
 	if err != nil {
 		return nil, err
 	}
-	createdAt := int64(binary.BigEndian.Uint64(keyBuffer))
+	createdAt, epoch := int64(binary.BigEndian.Uint64(keyBuffer)), snapshot.Epoch
+	encoded, err := s.readRecord(ctx, snapshot, id, createdAt)
+	isPending := hasToken && int(position.Shard) < len(epoch.Cuts) && epoch.Cuts[position.Shard] < position.Index
+	if !isPending || !model.HasCode(err, model.CodeNotFound) {
+		return encoded, err
+	}
+	waitContext, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	waitErr := s.Snapshots.WaitForCommits(waitContext, []model.LogPosition{position})
+	snapshot, err = s.getStoreSnapshot(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	// An ID is issued after its commit. If the shard still reports a lower index long after this request began, the
+	// token belongs to another log, such as that of the cluster before a restore.
+	hasReported := time.Duration(snapshot.Epoch.ReportedAt[position.Shard]-epoch.SealedAt) > commitTimeout/2
+	if waitErr != nil && !hasReported {
+		return nil, waitErr
+	}
+	return s.readRecord(ctx, snapshot, id, createdAt)
+}
+
+func newNotFoundError(id string) error {
+	return model.Errorf(model.CodeNotFound, "investigation id=%q does not exist", id)
+}
+
+func (s *Store) readRecord(
+	ctx context.Context, snapshot catalog.Snapshot, id string, createdAt int64,
+) (json.RawMessage, error) {
+	key, _, _ := strings.Cut(id, "-")
 	var blocks []*block.Block
-	err = s.Queries.Scan(ctx, snapshot, query.ScanRequest{
+	err := s.Queries.Scan(ctx, snapshot, query.ScanRequest{
 		Signal: model.Logs, Times: model.TimeRange{Start: createdAt, End: createdAt + 1},
 		Filter:  []query.Filter{{Field: block.AttributePrefix + keyAttribute, Op: query.OpEqual, Value: key}},
 		Columns: []string{block.ColumnBody},
@@ -167,7 +187,7 @@ func (s *Store) Get(ctx context.Context, tenant, id string) (json.RawMessage, er
 		return nil, err
 	}
 	if len(blocks) == 0 {
-		return nil, notFound
+		return nil, newNotFoundError(id)
 	}
 	record := blocks[0].FindColumn(block.ColumnBody, block.Bytes).GetRowBytes(0)
 	if len(record) == 0 || record[0] != recordVersion {
@@ -181,7 +201,10 @@ func (s *Store) Get(ctx context.Context, tenant, id string) (json.RawMessage, er
 }
 
 // List returns the newest stored investigations that were created before the given time, the newest first.
-func (s *Store) List(ctx context.Context, tenant string, before model.Time, limit int) ([]report.ListEntry, error) {
+// Each word of search must occur, in any case, in a value of the entry.
+func (s *Store) List(
+	ctx context.Context, tenant, search string, before model.Time, limit int,
+) ([]report.ListEntry, error) {
 	if limit < 1 || limit > maxListLimit {
 		return nil, model.Errorf(model.CodeInvalidArgument, "limit=%d must be in [1, %d]", limit, maxListLimit)
 	}
@@ -190,8 +213,16 @@ func (s *Store) List(ctx context.Context, tenant string, before model.Time, limi
 		return nil, err
 	}
 	const entryField = block.AttributePrefix + entryAttribute
+	const valuePrefixPattern = `(?i)":"(?:[^"\\]|\\.)*`
+	var filters []query.Filter
+	for word := range strings.FieldsSeq(search) {
+		quoted, _ := json.Marshal(word) // Every string has an encoding.
+		pattern := valuePrefixPattern + regexp.QuoteMeta(string(quoted[1:len(quoted)-1]))
+		filters = append(filters, query.Filter{Field: entryField, Op: query.OpRegex, Value: pattern})
+	}
 	result, err := s.Queries.Execute(ctx, snapshot, query.Request{
-		Signal: model.Logs, End: before, Fields: []string{entryField}, Order: query.OrderDescending, Limit: limit,
+		Signal: model.Logs, End: before, Filter: filters, Fields: []string{entryField},
+		Order: query.OrderDescending, Limit: limit,
 	})
 	if err != nil {
 		return nil, err
