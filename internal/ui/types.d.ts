@@ -3,11 +3,13 @@
 type Signal = "metrics" | "traces" | "logs";
 type JSONValue = string | number | boolean | null | JSONValue[] | { [key: string]: JSONValue };
 type RecordRow = Record<string, JSONValue>;
-type Child = Node | string | null | false | Child[];
+type Child = Node | string | null | undefined | false | Child[];
+type ViewParameters = Record<string, string | undefined>;
+type TimeWindow = { start: string; end: string };
 
-interface TimeWindow { start: string; end: string }
+interface RequestOptions { method?: string; body?: object; key?: string; tenant?: string }
 interface Filter { field: string; op: string; value?: JSONValue }
-interface Aggregate { op: string; field?: string; q?: number }
+interface Aggregate { op: string; field?: string; q?: number; filter?: Filter[] }
 interface Query extends TimeWindow {
   snapshot?: string;
   signal: Signal;
@@ -20,47 +22,85 @@ interface Query extends TimeWindow {
   cursor?: string;
 }
 interface AggregateRow { time?: string; group?: RecordRow; values: (number | string | null)[] }
-interface QueryResult { snapshot: string; rows: RecordRow[] | AggregateRow[]; next_cursor: string }
+interface QueryResult<Row> { snapshot: string; rows: Row[]; next_cursor: string }
 
-interface ServiceSeries { service: string; requests: number[]; errors: number[]; mean_latency_ms: number[]; logs: number[]; error_logs: number[] }
-interface Overview { snapshot: string; start: string; step_seconds: number; services: ServiceSeries[] }
+interface ServiceSeries {
+  service: string; symptoms: { kind: string; onset: string }[];
+  requests: number[]; errors: number[]; mean_latency_ms: number[]; logs: number[]; error_logs: number[];
+}
+interface Overview {
+  start: string; step_seconds: number; services: ServiceSeries[]; service_count: number; unhealthy_count: number;
+}
 
-interface Gap { service: string; signal: Signal; complete: boolean; covered_through: string; lagging_sources: string[] | null; lag_seconds: number }
+interface Gap {
+  service: string; signal: Signal; complete: boolean; status?: string; covered_through: string;
+  lagging_sources: string[] | null; lag_seconds: number;
+}
 interface Evidence { signal: Signal; summary: string; query: Query; rows: RecordRow[] | AggregateRow[] }
 interface Figure { signal: Signal; name: string; unit: string; baseline: number; current: number }
+interface ReportEvent { time: string; service: string; summary: string }
 interface Cause {
-  rank: number; service: string; kind: string; attributes: RecordRow | null; onset: string; score: number; summary: string;
-  path: string[] | null; figures: Figure[] | null; evidence: Evidence[];
+  rank: number; service: string; kind: string; attributes: RecordRow | null; onset: string; score: number;
+  summary: string; path: string[] | null; figures: Figure[] | null; evidence: Evidence[] | null;
+  already_present?: boolean; detail?: string; example_trace_id?: string; events?: ReportEvent[];
 }
 interface Investigation {
-  id: string; snapshot: string; service?: string; current: TimeWindow; baseline: TimeWindow; verdict: string; summary: string;
-  coverage: Gap[] | null; causes: Cause[] | null; gaps: string[] | null;
+  id: string; snapshot: string; service?: string; current: TimeWindow; baseline: TimeWindow; verdict: string;
+  summary: string; coverage: Gap[] | null; causes: Cause[] | null; gaps: string[] | null; observations?: ReportEvent[];
+  symptoms?: { service: string; kind: string; summary: string; ongoing: boolean; cause_rank: number }[];
   ruled_out: { service: string; kind: string; attributes?: RecordRow; reason: string }[] | null;
 }
-interface InvestigationEntry { id: string; created_at: string; service?: string; current: TimeWindow; verdict: string; summary: string }
-
-interface Stream {
-  source: string; session: string; signal: Signal; services: string[] | null; sequence: number; watermark: string;
-  watermark_kind: string; state: string; late_records: number;
+interface InvestigationEntry {
+  id: string; created_at: string; service?: string; current: TimeWindow; verdict: string; summary: string;
 }
+
+interface OriginPage {
+  counts: Record<string, number>; next_cursor: string;
+  origins: {
+    service: string; instance: string; host: string; signal: Signal; state: string; watermark_kind: string;
+    delay_seconds: number; covered_through: string;
+  }[];
+}
+interface SnapshotPage {
+  snapshots: { id: string; tenant: string; sealed_at: string; expires_at: string }[]; next_cursor: string;
+}
+interface Problem { severity: string; message: string; action: string }
 interface ClusterStatus {
-  epoch: number; sealed_at: string; pinned_only_bytes: number; snapshots: number; under_replicated: number;
+  epoch: number; sealed_at: string; pinned_only_bytes: number; snapshots: number;
+  health: { safe: boolean; readable: boolean; writable: boolean; problems: Problem[] };
+  awaited_nodes?: { name: string; blocks_catalog: boolean; blocked_shards: number[] | null }[];
   tiers: Record<string, { bytes: number; files: number }>;
   nodes: {
     name: string; up: boolean; draining: boolean; zone: string; roles: string[]; replicas: number; leaders: number;
-    part_copies: number; disk_used_bytes: number; disk_capacity_bytes: number;
+    part_copies: number; disk_used_bytes: number; disk_capacity_bytes: number; disk_pressure: boolean;
+    drain_blockers?: string[];
   }[];
   shards: { id: number; leader: string; voters: string[]; cut: number; flushed_index: number; reported_at: string }[];
 }
 
 /** Times in charts are Unix milliseconds. */
-interface ChartSeries { label: string; style: string; points: [time: number, value: number | null][] }
+type Point = [time: number, value: number | null];
+interface Measure {
+  title: string; unit: string; signal: Signal; symptomKind?: string; minAxisValue?: number;
+  getTerms: (series: ServiceSeries, index: number, stepSeconds: number) => [dividend: number, divisor: number];
+}
+/** How charts split records. isCounter overrides the type of a metric, which remote write can omit. */
+interface Breakdown { fields: string[]; blamedValue?: string; isCounter?: boolean }
+/** step is in seconds, and times has the start of each whole step. */
+interface StepRows { rows: AggregateRow[]; step: number; times: number[] }
+interface GroupSeries { label: string; values: string[]; points: Point[] }
+interface Panel { title: string; unit: string; groups: GroupSeries[] }
+interface ChartSeries { label: string; style: string; points: Point[] }
 interface ChartOptions {
   title: string;
+  figure?: string;
+  unit: string;
   start: number;
   end: number;
   series: ChartSeries[];
+  /** The value axis reaches at least this, so that noise stays low. */
+  minAxisValue?: number;
   uncoveredFrom?: number;
   onset?: number;
-  onSelect?: (start: number, end: number) => void;
+  onSelect?: (window: TimeWindow) => void;
 }

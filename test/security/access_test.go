@@ -41,7 +41,7 @@ func (r route) getExpectedScope() auth.Scope {
 		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(r.pattern, prefix) })
 	}
 	switch {
-	case hasPrefix("/{$}", "/static/", "/ready", "/grpc.health.", "/api/v1/openapi.yaml"):
+	case hasPrefix("/{$}", "/static/", "/ui/", "/ready", "/grpc.health.", "/api/v1/openapi.yaml"):
 		return auth.ScopePublic
 	case hasPrefix("/api/v1/admin/", "/metrics", "/debug/"):
 		return auth.ScopeAdmin

@@ -1,3 +1,9 @@
+import { formatParameters, getTenant } from "./links.js";
+
+const requestTimeoutSeconds = 60;
+export const keyStorageName = "api_key";
+let viewController = new AbortController();
+
 /** An error response of the API. */
 export class APIError extends Error {
   /** @param {number} status @param {string} message */
@@ -7,59 +13,93 @@ export class APIError extends Error {
   }
 }
 
-/** @returns {URLSearchParams} The parameters of the current view. */
-export function getParameters() {
-  return new URLSearchParams(location.hash.slice(location.hash.indexOf("?") + 1 || location.hash.length));
+/** Invalid input, with a message for each field name. */
+export class InputError extends Error {
+  /** @param {Record<string, string>} messages */
+  constructor(messages) {
+    super(Object.entries(messages).map(([name, message]) => `${name}: ${message}`).join("; "));
+    this.messages = messages;
+  }
 }
 
-/** @returns {string} The tenant in the URL. It applies to clusters without keys. */
-export function getTenant() {
-  return getParameters().get("tenant") ?? "";
+/** Cancels the requests of the previous view. */
+export function cancelRequests() {
+  viewController.abort();
+  viewController = new AbortController();
 }
 
-/** @param {Record<string, string | null | undefined>} parameters @returns {string} */
-export function formatParameters(parameters) {
-  const encoded = new URLSearchParams(Object.entries(parameters).flatMap(([name, value]) => (value ? [[name, value]] : []))).toString();
-  return encoded && `?${encoded}`;
+/** @param {string} text @returns {string} The UTF-8 bytes of text, since a header value is a byte string. */
+function encodeHeaderValue(text) {
+  return String.fromCharCode(...new TextEncoder().encode(text));
 }
 
-/** @param {string} path @param {Record<string, string | null | undefined>} [parameters] @returns {string} The shareable URL of a view. */
-export function buildLink(path, parameters = {}) {
-  return `#/${path}${formatParameters({ tenant: getTenant(), ...parameters })}`;
-}
-
-/** @param {string} path @param {object} [body] @returns {Promise<Response>} */
-export async function sendRequest(path, body) {
+/** @param {string} url @param {RequestOptions} [options] @returns {Promise<Response>} */
+export async function sendRequest(url, options = {}) {
+  const { body, method = body ? "POST" : "GET" } = options;
+  const { key = sessionStorage.getItem(keyStorageName), tenant = getTenant() } = options;
   const headers = new Headers();
-  const key = sessionStorage.getItem("api_key");
-  if (key) headers.set("Authorization", `Bearer ${key}`);
-  // A header value is a byte string, so the tenant is sent as its UTF-8 bytes.
-  if (getTenant()) headers.set("X-Scope-OrgID", String.fromCharCode(...new TextEncoder().encode(getTenant())));
-  const response = await fetch(`api/v1/${path}`, { method: body ? "POST" : "GET", headers, body: body && JSON.stringify(body) });
+  if (key) headers.set("Authorization", `Bearer ${encodeHeaderValue(key)}`);
+  if (tenant) headers.set("X-Scope-OrgID", encodeHeaderValue(tenant));
+  const signal = AbortSignal.any([viewController.signal, AbortSignal.timeout(1000 * requestTimeoutSeconds)]);
+  const request = fetch(url, { method, headers, signal, cache: "no-store", body: body && JSON.stringify(body) });
+  const response = await request.catch((cause) => {
+    const reason = cause.name === "TimeoutError" ? `did not respond in ${requestTimeoutSeconds} s` : "is unreachable";
+    throw new Error(`The node ${location.host} ${reason}. Every node serves this page.`, { cause });
+  });
   if (!response.ok) {
     const failure = await response.json().catch(() => null);
-    throw new APIError(response.status, failure?.error?.message ?? response.statusText);
+    throw new APIError(response.status, failure?.error?.message ?? `HTTP status ${response.status}`);
   }
   return response;
 }
 
 /** @template Result @param {string} path @param {object} [body] @returns {Promise<Result>} */
 export async function fetchJSON(path, body) {
-  return (await sendRequest(path, body)).json();
+  return (await sendRequest(`api/v1/${path}`, { body })).json();
 }
 
-/** @param {Query} query @returns {Promise<QueryResult>} */
+/**
+ * Calls an endpoint under ui/, and throws an InputError if it rejects a field.
+ * @param {string} path @param {RequestOptions} [options]
+ * @returns {Promise<{tenant: string, times: Record<string, string>}>}
+ */
+export async function validateInput(path, options) {
+  const result = await (await sendRequest(`ui/${path}`, options)).json();
+  if (Object.keys(result.errors).length > 0) throw new InputError(result.errors);
+  return result;
+}
+
+/**
+ * Calls read with snapshot. If that has ended or predates a restore, it shows a notice and reads the newest epoch.
+ * @template Result
+ * @param {string | undefined} snapshot @param {(snapshot: string | undefined) => Promise<Result>} read
+ * @returns {Promise<Result>}
+ */
+export async function readWithFallback(snapshot, read) {
+  try {
+    return await read(snapshot);
+  } catch (error) {
+    if (!snapshot || !(error instanceof APIError) || ![404, 410].includes(error.status)) throw error;
+    document.querySelector("#snapshot-notice")?.removeAttribute("hidden");
+    return read(undefined);
+  }
+}
+
+/** @template Row @param {Partial<Query>} query @returns {Promise<QueryResult<Row>>} */
 export function runQuery(query) {
-  return fetchJSON("query", query);
+  return readWithFallback(query.snapshot, (snapshot) => fetchJSON("query", { ...query, snapshot }));
 }
 
-/** @param {number} start @param {number} end @returns {number} A step in seconds that gives at most 120 points. */
-export function chooseStepSeconds(start, end) {
-  const minimum = (end - start) / 120_000;
-  return minimum > 10 ? 60 * Math.ceil(minimum / 60) : 10;
+/** @param {TimeWindow} window @param {number} [maxStepCount] @returns {number} A step that rollups can serve. */
+export function chooseStepSeconds({ start, end }, maxStepCount = 120) {
+  const minimum = (Date.parse(end) - Date.parse(start)) / 1000 / maxStepCount;
+  const unit = minimum > 1800 ? 3600 : minimum > 30 ? 60 : 10;
+  return unit * Math.max(1, Math.ceil(minimum / unit));
 }
 
-/** @param {TimeWindow} window @param {number} stepSeconds @param {string | null} snapshot @param {string} [service] @returns {Promise<Overview>} */
-export function fetchOverview(window, stepSeconds, snapshot, service) {
-  return fetchJSON(`services${formatParameters({ start: window.start, end: window.end, step: `${stepSeconds}s`, snapshot, service })}`);
+/** @param {TimeWindow} window @param {ViewParameters} parameters @returns {Promise<Overview>} */
+export function fetchOverview(window, parameters) {
+  const step = `${chooseStepSeconds(window)}s`;
+  return readWithFallback(parameters.snapshot, (snapshot) =>
+    fetchJSON(`services${formatParameters({ ...parameters, ...window, step, snapshot })}`));
 }

@@ -1,10 +1,14 @@
-import { createElement } from "./dom.js";
-import { formatNumber, formatTimestamp } from "./format.js";
+import { createBox, createElement } from "./dom.js";
+import { formatQuantity, formatTime, formatTimestamp } from "./format.js";
 
-const plot = { left: 42, right: 6, top: 8, bottom: 102 };
-const minimumDragPixels = 5;
+const margin = { left: 54, right: 6, top: 8, bottom: 18 };
+const minDragPixels = 5;
+const maxListedSeriesCount = 8;
 
-/** @param {string} tag @param {Record<string, string | number>} attributes @param {string} [text] @returns {SVGElement} */
+/**
+ * @param {string} tag @param {Record<string, string | number>} attributes @param {string} [text]
+ * @returns {SVGElement}
+ */
 function createShape(tag, attributes, text = "") {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, String(value));
@@ -12,99 +16,143 @@ function createShape(tag, attributes, text = "") {
   return shape;
 }
 
-/** @param {string} className @param {number} from @param {number} to @returns {SVGElement} */
-function createBand(className, from, to) {
-  return createShape("rect", { class: className, x: Math.min(from, to), width: Math.abs(to - from), y: plot.top, height: plot.bottom - plot.top });
-}
+/** A line chart with a tooltip and, optionally, selection of a time range. */
+class Chart {
+  /** @param {ChartOptions} options */
+  constructor(options) {
+    this.options = options;
+    this.svg = createShape("svg", { class: "chart", role: "img", "aria-label": options.title });
+    this.svg.classList.toggle("selectable", Boolean(options.onSelect));
+    this.tooltip = createBox("tooltip");
+    this.overlay = createShape("g", {});
+    /** @type {number | null} */
+    this.dragStartTime = null;
+    const values = options.series.flatMap(({ points }) => points.map(([, value]) => value ?? 0));
+    const maximum = values.reduce((left, right) => Math.max(left, right), options.minAxisValue ?? 0) || 1;
+    const magnitude = 10 ** Math.floor(Math.log10(maximum));
+    this.low = values.reduce((left, right) => Math.min(left, right), 0);
+    this.high = magnitude * Math.ceil(maximum / magnitude);
+    new ResizeObserver(() => this.svg.isConnected && this.drawChart()).observe(this.svg);
+    this.svg.onpointerdown = (event) => this.startDrag(event);
+    this.svg.onpointermove = (event) => this.showCursor(event);
+    this.svg.onpointerup = (event) => this.finishDrag(event);
+    this.svg.onpointerleave = this.svg.onpointercancel = () => this.hideCursor();
+  }
 
-/** @param {SVGElement} svg @param {ChartOptions} options */
-function drawChart(svg, { start, end, series, uncoveredFrom, onset }) {
-  const right = svg.clientWidth - plot.right;
-  const values = series.flatMap(({ points }) => points.map(([, value]) => value ?? 0));
-  const low = values.reduce((a, b) => Math.min(a, b), 0);
-  const maximum = values.reduce((a, b) => Math.max(a, b), 0) || 1;
-  const magnitude = 10 ** Math.floor(Math.log10(maximum));
-  const high = magnitude * Math.ceil(maximum / magnitude);
-  /** @param {number} time */
-  const getX = (time) => plot.left + Math.min(1, Math.max(0, (time - start) / (end - start))) * (right - plot.left);
-  /** @param {number} value */
-  const getY = (value) => plot.bottom - ((value - low) / (high - low)) * (plot.bottom - plot.top);
-  svg.replaceChildren();
-  for (const [fraction, anchor] of /** @type {const} */ ([[0, "start"], [0.5, "middle"], [1, "end"]])) {
-    const value = low + fraction * (high - low);
-    const time = start + fraction * (end - start);
-    const timeLabel = end - start > 86_400_000 ? formatTimestamp(time).slice(5, 16).replace("T", " ") : formatTimestamp(time).slice(11, 19);
-    svg.append(
-      createShape("line", { class: "gridline", x1: plot.left, x2: right, y1: getY(value), y2: getY(value) }),
-      createShape("text", { x: plot.left - 5, y: getY(value) + 3, "text-anchor": "end" }, formatNumber(value)),
-      createShape("text", { x: getX(time), y: plot.bottom + 14, "text-anchor": anchor }, timeLabel));
+  /** @returns {number} */
+  getPlotWidth() {
+    return this.svg.clientWidth - margin.left - margin.right;
   }
-  if (uncoveredFrom !== undefined) {
-    svg.append(createBand("uncovered", getX(uncoveredFrom), right), createShape("text", { x: right - 3, y: plot.top + 11, "text-anchor": "end" }, "not covered"));
-  }
-  if (onset !== undefined) svg.append(createShape("line", { class: "onset", x1: getX(onset), x2: getX(onset), y1: plot.top, y2: plot.bottom }));
-  for (const { points, style } of series) {
-    // "h0" draws a point that has no neighbour as a dot.
-    const commands = points.map(([time, value], index) =>
-      value === null ? "" : `${(points[index - 1]?.[1] ?? null) === null ? "M" : "L"}${getX(time).toFixed(1)} ${getY(value).toFixed(1)}h0`);
-    svg.append(createShape("path", { class: style, d: commands.join("") }));
-  }
-}
 
-/** @param {SVGElement} svg @param {ChartOptions} options @param {(start: number, end: number) => void} onSelect */
-function enableSelection(svg, { start, end }, onSelect) {
-  svg.classList.add("selectable");
+  /** @param {number} time @returns {number} */
+  getX(time) {
+    const { start, end } = this.options;
+    return margin.left + Math.min(1, Math.max(0, (time - start) / (end - start))) * this.getPlotWidth();
+  }
+
+  /** @param {number} value @returns {number} */
+  getY(value) {
+    const height = this.svg.clientHeight - margin.top - margin.bottom;
+    return margin.top + ((this.high - value) / (this.high - this.low)) * height;
+  }
+
+  /** @param {PointerEvent} event @returns {number} The time under the pointer, in whole seconds. */
+  getTime(event) {
+    const { start, end } = this.options;
+    const fraction = (event.clientX - this.svg.getBoundingClientRect().left - margin.left) / this.getPlotWidth();
+    return 1000 * Math.round((start + Math.min(1, Math.max(0, fraction)) * (end - start)) / 1000);
+  }
+
+  /** @param {string} className @param {number} fromTime @param {number} toTime @returns {SVGElement} */
+  createBand(className, fromTime, toTime) {
+    const [from, to, height] = [this.getX(fromTime), this.getX(toTime), this.getY(this.low) - margin.top];
+    const width = Math.max(1, Math.abs(to - from));
+    return createShape("rect", { class: className, x: Math.min(from, to), y: margin.top, width, height });
+  }
+
+  drawAxes() {
+    const { start, end, unit } = this.options;
+    for (const [fraction, anchor] of /** @type {const} */ ([[0, "start"], [0.5, "middle"], [1, "end"]])) {
+      const [value, time] = [this.low + fraction * (this.high - this.low), start + fraction * (end - start)];
+      const [y, timeText] = [this.getY(value), formatTime(formatTimestamp(time))];
+      this.svg.append(
+        createShape("line", { class: "gridline", x1: margin.left, x2: this.getX(end), y1: y, y2: y }),
+        createShape("text", { x: margin.left - 5, y: y + 3, "text-anchor": "end" }, formatQuantity(value, unit)),
+        createShape("text", { x: this.getX(time), y: this.getY(this.low) + 14, "text-anchor": anchor },
+          end - start >= 86_400_000 ? timeText.slice(5, 16) : timeText.slice(11)));
+    }
+  }
+
+  drawChart() {
+    const { start, end, series, uncoveredFrom, onset } = this.options;
+    this.svg.replaceChildren(this.overlay);
+    this.drawAxes();
+    if (uncoveredFrom !== undefined) {
+      this.svg.append(this.createBand("uncovered", uncoveredFrom, end),
+        createShape("text", { x: this.getX(end) - 3, y: margin.top + 11, "text-anchor": "end" }, "not covered"));
+    }
+    if (onset !== undefined && onset >= start) this.svg.append(this.createBand("onset", onset, onset));
+    for (const { points, style } of series.toReversed()) {
+      const commands = points.map(([time, value], index) => {
+        const command = (points[index - 1]?.[1] ?? null) === null ? "M" : "L";
+        // "h0" draws a point that has no neighbour as a dot.
+        return value === null ? "" : `${command}${this.getX(time).toFixed(1)} ${this.getY(value).toFixed(1)}h0`;
+      });
+      this.svg.append(createShape("path", { class: style, d: commands.join("") }));
+    }
+  }
+
   /** @param {PointerEvent} event */
-  const getX = (event) => Math.min(svg.clientWidth - plot.right, Math.max(plot.left, event.clientX - svg.getBoundingClientRect().left));
-  /** @param {number} x */
-  const getTime = (x) => 1000 * Math.round((start + ((x - plot.left) / (svg.clientWidth - plot.right - plot.left)) * (end - start)) / 1000);
-  svg.onpointerdown = (down) => {
-    const origin = getX(down);
-    svg.setPointerCapture(down.pointerId);
-    svg.onpointermove = (move) => {
-      svg.querySelector(".selection")?.remove();
-      svg.append(createBand("selection", origin, getX(move)));
-    };
-    svg.onpointerup = svg.onpointercancel = (up) => {
-      svg.onpointermove = svg.onpointerup = svg.onpointercancel = null;
-      svg.querySelector(".selection")?.remove();
-      if (up.type === "pointerup" && Math.abs(getX(up) - origin) >= minimumDragPixels) {
-        onSelect(getTime(Math.min(origin, getX(up))), getTime(Math.max(origin, getX(up))));
-      }
-    };
-  };
+  showCursor(event) {
+    const { start, end, series, unit } = this.options;
+    const time = this.getTime(event);
+    const entries = series.flatMap(({ label, style, points }) => {
+      const nearest = points.toSorted(([left], [right]) => Math.abs(left - time) - Math.abs(right - time))[0];
+      return typeof nearest?.[1] === "number" ? [{ label, style, value: nearest[1] }] : [];
+    }).sort((left, right) => right.value - left.value).slice(0, maxListedSeriesCount);
+    this.overlay.replaceChildren(this.createBand("selection", this.dragStartTime ?? time, time));
+    this.tooltip.classList.toggle("left", time > (start + end) / 2);
+    this.tooltip.replaceChildren(formatTime(formatTimestamp(time)),
+      ...entries.map(({ label, style, value }) => createBox(style, `${label}: ${formatQuantity(value, unit)}`)));
+  }
+
+  hideCursor() {
+    this.dragStartTime = null;
+    this.overlay.replaceChildren();
+    this.tooltip.replaceChildren();
+  }
+
+  /** @param {PointerEvent} event */
+  startDrag(event) {
+    if (!this.options.onSelect || event.button !== 0) return;
+    this.dragStartTime = this.getTime(event);
+    this.svg.setPointerCapture(event.pointerId);
+  }
+
+  /** @param {PointerEvent} event */
+  finishDrag(event) {
+    const times = [this.dragStartTime ?? this.getTime(event), this.getTime(event)];
+    const [start, end] = [Math.min(...times), Math.max(...times)];
+    this.hideCursor();
+    if (this.getX(end) - this.getX(start) >= minDragPixels) {
+      this.options.onSelect?.({ start: formatTimestamp(start), end: formatTimestamp(end) });
+    }
+  }
 }
 
-/** @param {ChartOptions} options @returns {HTMLElement} */
+/** @param {ChartOptions} options The first series is drawn on top. @returns {HTMLElement} */
 export function createChart(options) {
-  const svg = createShape("svg", { class: "chart", role: "img", "aria-label": options.title });
-  new ResizeObserver(() => drawChart(svg, options)).observe(svg);
-  if (options.onSelect) enableSelection(svg, options, options.onSelect);
-  const legend = options.series.length > 1 && options.series.map(({ label, style }) => createElement("span", { className: style }, label));
-  return createElement("figure", {}, createElement("figcaption", {}, createElement("strong", {}, options.title), legend), svg);
+  const { title, figure, series } = options;
+  const { svg, tooltip } = new Chart(options);
+  const unlistedCount = series.length - maxListedSeriesCount;
+  const legend = series.some(({ label }) => label !== title) && createBox("legend",
+    series.slice(0, maxListedSeriesCount).map(({ label, style }) => createElement("span", { className: style }, label)),
+    unlistedCount > 0 && createElement("span", { className: "other" }, `${unlistedCount} more`));
+  const caption = createElement("figcaption", {}, title, figure && createElement("strong", {}, figure));
+  return createElement("figure", {}, caption, svg, legend, tooltip);
 }
 
-/** @typedef {{title: string, signal: Signal, getValue: (series: ServiceSeries, index: number, stepSeconds: number) => number | null}} Measure */
-
-/** @type {Measure[]} The measures that an Overview provides. */
-export const measures = [
-  { title: "Requests/s", signal: "traces", getValue: (series, index, step) => series.requests[index] / step },
-  { title: "Errors, %", signal: "traces", getValue: (series, index) => (series.requests[index] ? (100 * series.errors[index]) / series.requests[index] : null) },
-  { title: "Mean latency, ms", signal: "traces", getValue: (series, index) => (series.requests[index] ? series.mean_latency_ms[index] : null) },
-  { title: "Log lines/s", signal: "logs", getValue: (series, index, step) => series.logs[index] / step },
-  { title: "Error log lines/s", signal: "logs", getValue: (series, index, step) => series.error_logs[index] / step },
-];
-
-/**
- * Returns one point for each step that lies wholly inside window, since a partial step would look like a drop.
- * @param {Overview} overview @param {ServiceSeries | undefined} series @param {Measure} measure @param {TimeWindow} window
- * @returns {ChartSeries["points"]}
- */
-export function listMeasurePoints(overview, series, measure, window) {
-  const step = overview.step_seconds * 1000;
-  return (series?.requests ?? []).flatMap((_, index) => {
-    const time = Date.parse(overview.start) + index * step;
-    if (!series || time < Date.parse(window.start) || time + step > Date.parse(window.end)) return [];
-    return [[time + step / 2, measure.getValue(series, index, overview.step_seconds)]];
-  });
+/** @param {TimeWindow} window @returns {{start: number, end: number}} */
+export function getAxisRange({ start, end }) {
+  return { start: Date.parse(start), end: Date.parse(end) };
 }

@@ -1,57 +1,72 @@
-import { buildLink, fetchJSON, formatParameters, runQuery } from "./api.js";
-import { createAsyncBox, createBadge, createBox, createCard, createElement, createForm, createInput, createLink, createNote, createTable, createToolbar } from "./dom.js";
-import { formatBytes, formatTime, formatTimestamp } from "./format.js";
+import { fetchJSON } from "./api.js";
+import {
+  createBadge, createBox, createCard, createElement, createLink, createNote, createTable, createToolbar,
+} from "./dom.js";
+import { capitalizeText, formatBytes, formatTime } from "./format.js";
+import { buildLink } from "./links.js";
+import { createLiveBox } from "./loading.js";
 
-/** @returns {Promise<string>} The ID of the newest epoch, which every read returns without taking a pin. */
-async function fetchNewestSnapshot() {
-  return (await runQuery({ signal: "logs", start: formatTimestamp(0), end: formatTimestamp(1) })).snapshot;
+/** @param {string} label @param {Child} value @param {string} [className] @returns {HTMLElement} */
+function createTile(label, value, className = "") {
+  return createBox(`card ${className}`, createNote(label), createElement("strong", {}, value));
 }
 
-/** @param {URLSearchParams} parameters @returns {Child} */
-export function renderCoverage(parameters) {
-  const filters = { service: parameters.get("service"), signal: parameters.get("signal"), source: parameters.get("source") };
-  const fields = { service: createInput("Service", filters.service), signal: createInput("Signal", filters.signal), source: createInput("Source", filters.source) };
+/** @param {ClusterStatus} status @returns {Problem[]} */
+function listProblems({ health, awaited_nodes, nodes }) {
+  const awaited = (awaited_nodes ?? []).map(({ name, blocks_catalog, blocked_shards }) => {
+    const groups = [...(blocks_catalog ? ["catalog"] : []), ...(blocked_shards ?? []).map((id) => `shard ${id}`)];
+    return {
+      severity: "critical", message: `Restarted replicas wait for node ${name}: ${groups.join(", ")}.`,
+      action: `Start it or, if its disk is permanently lost, run "epochstore admin declare-lost ${name}".`,
+    };
+  });
+  const drains = nodes.flatMap(({ name, drain_blockers }) => (drain_blockers ?? []).map((action) =>
+    ({ severity: "warning", message: `The drain of node ${name} cannot finish.`, action })));
+  return [...awaited, ...health.problems, ...drains];
+}
+
+/** @param {ClusterStatus} status @returns {Child} */
+function createHealth(status) {
+  const { safe, readable, writable } = status.health;
+  const properties = { "Data is safe": safe, Readable: readable, Writable: writable };
   return [
-    createToolbar("Source coverage"),
-    createForm(fields, "Filter", (values) => { location.hash = buildLink("coverage", { ...values, snapshot: parameters.get("snapshot") }); }),
-    createAsyncBox(async () => {
-      const snapshot = parameters.get("snapshot") ?? (await fetchNewestSnapshot());
-      /** @type {{streams: Stream[] | null, next_cursor: string}} */
-      const page = await fetchJSON(`snapshots/${encodeURIComponent(snapshot)}/coverage${formatParameters({ ...filters, limit: "500", cursor: parameters.get("cursor") })}`);
-      return [
-        createNote(`Snapshot ${snapshot} holds every record that each stream sent before its watermark.`),
-        createCard("", createTable(["Source", "Signal", "Services", "State", "Watermark", "Kind", "Sequence", "Late records"], (page.streams ?? []).map((stream) => [
-          stream.source, stream.signal, (stream.services ?? []).join(", "), createBadge(stream.state), formatTime(stream.watermark ?? ""),
-          stream.watermark_kind, String(stream.sequence), String(stream.late_records),
-        ]), "No stream matches.")),
-        page.next_cursor && createLink(buildLink("coverage", { ...filters, snapshot, cursor: page.next_cursor }), "Next page"),
-      ];
-    }),
+    createBox("tiles health", Object.entries(properties).map(([label, holds]) =>
+      createTile(label, holds ? "Yes" : "No", holds ? "good" : "critical"))),
+    listProblems(status).map(({ severity, message, action }) => createBox(`card problem ${severity}`,
+      createBadge(severity), " ", createElement("strong", {}, message), createElement("p", {}, action))),
   ];
 }
 
-/** @param {string} label @param {string} value @returns {HTMLElement} */
-function createTile(label, value) {
-  return createBox("card", createNote(label), createElement("strong", {}, value));
+/** @param {ClusterStatus["nodes"]} nodes @returns {HTMLElement} */
+function createNodeTable(nodes) {
+  const headings = ["Name", "State", "Zone", "Roles", "Replicas", "Leaders", "Part copies", "Disk"];
+  return createTable(headings, nodes.toSorted((left, right) => Number(left.up) - Number(right.up)).map((node) => [
+    node.name,
+    [node.up ? "up" : "down", node.draining && "draining", node.disk_pressure && "disk_pressure"]
+      .map((state) => state && createBadge(state)),
+    node.zone, node.roles.join(", "), String(node.replicas), String(node.leaders), String(node.part_copies),
+    `${formatBytes(node.disk_used_bytes)} of ${formatBytes(node.disk_capacity_bytes)}`,
+  ]));
 }
 
 /** @returns {Child} */
 export function renderCluster() {
-  return [createToolbar("Cluster"), createAsyncBox(async () => {
+  return [createToolbar("Cluster"), createLiveBox(async () => {
     /** @type {ClusterStatus} */
     const status = await fetchJSON("admin/status");
+    const shardRows = status.shards.map(({ id, leader, voters, cut, flushed_index, reported_at }) =>
+      [String(id), leader, voters.join(", "), String(cut), String(flushed_index), formatTime(reported_at)]);
     return [
       createNote(`Epoch ${status.epoch}, sealed at ${formatTime(status.sealed_at)}`),
+      createHealth(status),
       createBox("tiles",
-        ["hot", "warm", "cold"].map((tier) => createTile(`Tier ${tier}, ${status.tiers[tier].files} files`, formatBytes(status.tiers[tier].bytes))),
-        createTile("Pinned snapshots", String(status.snapshots)), createTile("Kept only by pins", formatBytes(status.pinned_only_bytes)),
-        createTile("Under-replicated", String(status.under_replicated))),
-      createCard("Nodes", createTable(["Name", "State", "Zone", "Roles", "Replicas", "Leaders", "Part copies", "Disk"], status.nodes.map((node) => [
-        node.name, [createBadge(node.up ? "up" : "down"), node.draining && createBadge("draining")], node.zone, node.roles.join(", "),
-        String(node.replicas), String(node.leaders), String(node.part_copies), `${formatBytes(node.disk_used_bytes)} of ${formatBytes(node.disk_capacity_bytes)}`,
-      ]))),
-      createCard("Shards", createTable(["Shard", "Leader", "Voters", "Cut", "Flushed index", "Last report"], status.shards.map((shard) =>
-        [String(shard.id), shard.leader, shard.voters.join(", "), String(shard.cut), String(shard.flushed_index), formatTime(shard.reported_at)]))),
+        ["hot", "warm", "cold"].map((tier) => createTile(
+          `${capitalizeText(tier)} tier, ${status.tiers[tier].files} files`, formatBytes(status.tiers[tier].bytes))),
+        createTile("Pinned snapshots", createLink(buildLink("snapshots"), String(status.snapshots))),
+        createTile("Retained only by pins", formatBytes(status.pinned_only_bytes))),
+      createCard("Nodes", createNodeTable(status.nodes)),
+      createCard("Shards",
+        createTable(["Shard", "Leader", "Voters", "Cut", "Flushed index", "Last report"], shardRows)),
     ];
   })];
 }

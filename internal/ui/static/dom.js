@@ -1,7 +1,5 @@
 // Data enters the page only through text nodes and attribute values, never as HTML.
 
-import { APIError, buildLink } from "./api.js";
-
 /** @param {Element} parent @param {Child} child */
 export function appendChild(parent, child) {
   if (Array.isArray(child)) child.forEach((nested) => appendChild(parent, nested));
@@ -51,45 +49,32 @@ export function createBadge(value) {
   return badge;
 }
 
-/** @param {string[]} headings @param {Child[][]} rows @param {string} [emptyMessage] @returns {HTMLElement} */
+/** @param {string} label @param {() => void} onclick @returns {HTMLButtonElement} */
+export function createButton(label, onclick) {
+  return createElement("button", { type: "button", onclick }, label);
+}
+
+/** @param {string} title @param {Child} content @returns {Child} Nothing if content is empty. */
+export function createSection(title, content) {
+  return [content].flat().some(Boolean) && [createElement("h3", {}, title), content];
+}
+
+/**
+ * On a narrow screen, each row is a block whose cells show their heading.
+ * @param {string[]} headings @param {Child[][]} rows @param {string} [emptyMessage] @returns {HTMLElement}
+ */
 export function createTable(headings, rows, emptyMessage = "No rows.") {
   if (rows.length === 0) return createBox("state empty", emptyMessage);
   return createBox("scroll", createElement("table", {},
-    createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading))),
-    rows.map((cells) => createElement("tr", {}, cells.map((cell) => createElement("td", {}, cell))))));
+    createElement("thead", {}, createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading)))),
+    createElement("tbody", {}, rows.map((cells) => createElement("tr", {}, cells.map((content, index) => {
+      const cell = createElement("td", {}, content);
+      cell.dataset.heading = headings[index];
+      return cell;
+    }))))));
 }
 
-/** @param {Record<string, HTMLInputElement | HTMLSelectElement>} fields @param {string} label @param {(values: Record<string, string>) => void} submit @returns {HTMLElement} */
-export function createForm(fields, label, submit) {
-  /** @param {Event} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    submit(Object.fromEntries(Object.entries(fields).map(([name, field]) => [name, field.value.trim()])));
-  };
-  return createElement("form", { className: "toolbar", onsubmit }, Object.values(fields), createElement("button", { className: "primary" }, label));
-}
-
-/** @param {string} label @param {string | null} value @param {string} [type] @returns {HTMLInputElement} */
-export function createInput(label, value, type = "text") {
-  return createElement("input", { placeholder: label, ariaLabel: label, value: value ?? "", type });
-}
-
-/** @param {unknown} error @returns {HTMLElement} */
-function createErrorState(error) {
-  const status = error instanceof APIError ? error.status : 0;
-  if (status === 410) return createBox("state expired", "The snapshot has expired or was released. A report keeps its evidence rows.");
-  const remedy = status === 401 || status === 403
-    ? createLink(buildLink("access", { next: location.hash }), "Enter an API key")
-    : createElement("button", { onclick: () => location.reload() }, "Retry");
-  return createBox("state error", createElement("p", {}, error instanceof Error ? error.message : String(error)), remedy);
-}
-
-/** @param {() => Promise<Child>} load @returns {HTMLElement} A box that shows the loading, error and expired states of load. */
-export function createAsyncBox(load) {
-  const box = createBox("", createBox("state loading", "Loading…"));
-  load().catch(createErrorState).then((content) => {
-    box.replaceChildren();
-    appendChild(box, content);
-  });
-  return box;
+/** @param {Record<string, string | false | undefined>} links By label. @returns {HTMLElement} */
+export function createPager(links) {
+  return createBox("toolbar pager", Object.entries(links).map(([label, href]) => href && createLink(href, label)));
 }

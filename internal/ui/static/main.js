@@ -1,52 +1,63 @@
-import { buildLink, getParameters, getTenant } from "./api.js";
-import { renderCluster, renderCoverage } from "./cluster.js";
-import { appendChild, createBox, createCard, createForm, createInput, createNote, createToolbar } from "./dom.js";
+import { loadSession, renderAccess } from "./access.js";
+import { cancelRequests } from "./api.js";
+import { renderCluster } from "./cluster.js";
+import { renderCoverage } from "./coverage.js";
+import { appendChild, createBox, createElement } from "./dom.js";
+import { renderExplorer } from "./explorer.js";
+import { capitalizeText } from "./format.js";
 import { renderInvestigations, renderNewInvestigation } from "./investigations.js";
-import { renderQuery } from "./records.js";
+import { buildLink, getParameters } from "./links.js";
 import { renderReport } from "./report.js";
 import { renderServices } from "./services.js";
+import { renderSnapshots } from "./snapshots.js";
 import { renderTrace } from "./trace.js";
 
-/** @param {URLSearchParams} parameters @returns {Child} */
-function renderAccess(parameters) {
-  const fields = { key: createInput("API key", sessionStorage.getItem("api_key"), "password"), tenant: createInput("Tenant", getTenant()) };
-  return [createToolbar("Access"), createCard("",
-    createNote("The key stays in this browser tab and determines the tenant. Enter a tenant only on a cluster without keys."),
-    createForm(fields, "Save", ({ key, tenant }) => {
-      sessionStorage.setItem("api_key", key);
-      location.hash = parameters.get("next") ?? buildLink("services", { tenant });
-    }))];
-}
+const navigationViews = ["services", "investigations", "logs", "traces", "metrics", "coverage", "snapshots", "cluster"];
 
-/** @param {string} view @param {string | undefined} id @param {URLSearchParams} parameters @returns {Child} */
+/** @param {string} view @param {string} id @param {ViewParameters} parameters @returns {Child} */
 function renderView(view, id, parameters) {
   switch (view) {
     case "services": return renderServices(parameters);
     case "investigate": return renderNewInvestigation(parameters);
-    case "investigations": return id ? renderReport(id) : renderInvestigations();
-    case "query": return renderQuery(parameters);
-    case "traces": return renderTrace(id ?? "", parameters);
+    case "investigations": return id ? renderReport(id) : renderInvestigations(parameters);
+    case "logs": case "metrics": return renderExplorer(view, parameters);
+    case "traces": return id ? renderTrace(id, parameters) : renderExplorer(view, parameters);
     case "coverage": return renderCoverage(parameters);
+    case "snapshots": return renderSnapshots(parameters);
     case "cluster": return renderCluster();
     case "access": return renderAccess(parameters);
-    default: return createBox("state error", `No view has the name "${view}".`);
+    default: throw new Error(`no view has the name "${view}"`);
   }
 }
 
+/** @param {string} selector @param {Child} content */
+function replaceContent(selector, content) {
+  document.querySelector(selector)?.replaceChildren(createBox("", content));
+}
+
 function renderPage() {
-  const [, name, id] = location.hash.split("?")[0].split("/");
+  cancelRequests();
+  const [, name, id = ""] = location.hash.split("?")[0].split("/");
   const view = name || "services";
-  for (const link of /** @type {NodeListOf<HTMLAnchorElement>} */ (document.querySelectorAll("nav a"))) {
-    const target = link.hash.slice(2).split("?")[0];
-    link.href = buildLink(target);
-    link.ariaCurrent = target === view ? "page" : null;
+  document.title = `${capitalizeText(view)} · epochstore`;
+  document.querySelector("#snapshot-notice")?.setAttribute("hidden", "");
+  replaceContent("nav", navigationViews.map((target) => createElement("a",
+    { href: buildLink(target), ariaCurrent: target === view ? "page" : null }, capitalizeText(target))));
+  const session = createBox("session");
+  replaceContent("#session", session);
+  loadSession().then((content) => appendChild(session, content));
+  try {
+    replaceContent("main", renderView(view, decodeURIComponent(id), Object.fromEntries(getParameters())));
+  } catch (error) {
+    const reason = /** @type {Error} */ (error).message;
+    replaceContent("main", createBox("state error", `This link is invalid or truncated: ${reason}.`));
   }
-  const main = /** @type {HTMLElement} */ (document.querySelector("main"));
-  main.replaceChildren();
-  appendChild(main, renderView(view, id && decodeURIComponent(id), getParameters()));
-  document.title = `${view} · epochstore`;
   scrollTo(0, 0);
 }
 
 addEventListener("hashchange", renderPage);
+// A link to the current URL causes no hashchange event.
+addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLAnchorElement && target.href === location.href) renderPage();
+});
 renderPage();

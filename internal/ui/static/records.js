@@ -1,87 +1,71 @@
-import { buildLink, runQuery } from "./api.js";
-import { createChart } from "./chart.js";
-import { createAsyncBox, createBadge, createBox, createCard, createElement, createLink, createNote, createTable, createToolbar } from "./dom.js";
-import { formatNumber, formatTime, formatValue, formatWindow } from "./format.js";
+// Tables of query rows.
 
-const chartColorCount = 6;
+import { createBadge, createBox, createElement, createLink, createTable } from "./dom.js";
+import { formatFilter, formatQuantity, formatValue } from "./format.js";
+import { buildLink } from "./links.js";
 
-/** @param {RecordRow} row @param {string} text @returns {HTMLElement} */
-export function createRecordDetails(row, text) {
-  return createElement("details", {}, createElement("summary", {}, createElement("code", {}, text)), createElement("pre", {}, JSON.stringify(row, null, 2)));
-}
-
-/** @param {Query} query @param {RecordRow[]} rows @returns {HTMLElement} */
-function createRecordTable({ signal, snapshot }, rows) {
-  return createTable(["Time", "Service", "Host", "", "Record", ""], rows.map((row) => {
-    const level = formatValue(row.severity ?? row.status);
-    const text = {
-      logs: formatValue(row.body),
-      traces: `${row.name}, ${formatNumber(Number(row.duration_ns) / 1e6)} ms`,
-      metrics: `${row.name} = ${formatValue(row.value ?? { count: row.count, sum: row.sum })}`,
-    }[signal];
-    const trace = row.trace_id ? createLink(buildLink(`traces/${row.trace_id}`, { snapshot, time: formatValue(row.time) }), "Trace") : null;
-    return [formatTime(formatValue(row.time)), formatValue(row.service), formatValue(row.host), level && createBadge(level), createRecordDetails(row, text), trace];
-  }));
-}
-
-/** @param {Query} query @param {AggregateRow[]} rows @returns {Child} */
-function createAggregateView(query, rows) {
-  const names = (query.aggregates ?? []).map(({ op, field, q }) => (field ? `${op}(${field}${q ? `, ${q}` : ""})` : op));
-  const fields = query.group_by ?? [];
-  const table = createTable([...(query.step ? ["time"] : []), ...fields, ...names], rows.map(({ time, group, values }) => [
-    ...(time ? [formatTime(time)] : []), ...fields.map((field) => formatValue(group?.[field])),
-    ...values.map((value) => (typeof value === "number" ? value.toLocaleString("en", { maximumSignificantDigits: Number.isInteger(value) ? 21 : 5 }) : formatValue(value))),
-  ]));
-  if (!query.step || rows.length === 0) return table;
-  /** @param {AggregateRow} row */
-  const getLabel = ({ group }) => Object.values(group ?? {}).map(formatValue).join(" ");
-  const groups = [...new Set(rows.map(getLabel))];
-  return [
-    createBox("grid", names.map((title, valueIndex) => createChart({
-      title, start: Date.parse(query.start), end: Date.parse(query.end),
-      series: groups.slice(0, chartColorCount).map((label, index) => ({
-        label, style: `series-${index}`,
-        points: rows.filter((row) => getLabel(row) === label).map(({ time, values }) =>
-          [Date.parse(time ?? ""), values[valueIndex] !== null && Number.isFinite(Number(values[valueIndex])) ? Number(values[valueIndex]) : null]),
-      })),
-    }))),
-    groups.length > chartColorCount && createNote(`The charts show the first ${chartColorCount} of ${groups.length} groups.`),
-    table,
+/**
+ * @param {RecordRow} row @param {string} text @param {(filter: Filter) => string} [buildFilterLink]
+ * @returns {HTMLElement} text, which expands into the fields of row.
+ */
+export function createRecordDetails(row, text, buildFilterLink) {
+  const details = createElement("details", {}, createElement("summary", {}, createElement("code", {}, text)));
+  /** @param {[string, JSONValue]} entry */
+  const createEntry = ([field, value]) => [
+    createElement("dt", {}, field),
+    createElement("dd", {}, createElement("code", {}, formatValue(value)),
+      buildFilterLink && typeof value !== "object" && Object.entries({ only: "=", exclude: "!=" }).map(([label, op]) =>
+        createLink(buildFilterLink({ field, op, value }), label))),
   ];
+  const appendFields = () => details.append(createElement("dl", {}, Object.entries(row).map(createEntry)));
+  details.addEventListener("toggle", appendFields, { once: true });
+  return details;
 }
 
-/** @param {Query} query @param {QueryResult["rows"]} rows @returns {Child} */
-export function createRows(query, rows) {
-  return query.aggregates?.length
-    ? createAggregateView(query, /** @type {AggregateRow[]} */ (rows))
-    : createRecordTable(query, /** @type {RecordRow[]} */ (rows));
+/** @param {Signal} signal @param {RecordRow} row @returns {string} */
+function describeRecord(signal, { body, name, duration_ns, status_message, value, count, sum, unit }) {
+  if (signal === "logs") return formatValue(body);
+  if (signal === "traces") {
+    return [name, formatQuantity(Number(duration_ns), "ns"), status_message].filter(Boolean).join(" · ");
+  }
+  return `${name} = ${formatValue(value ?? { count, sum })} ${formatValue(unit)}`;
 }
 
-/** @param {Query} query @returns {Child} Links to the same selection as records and as a chart. */
-function createAlternativeViews({ snapshot, signal, start, end, filter, group_by, aggregates, step }) {
-  const selection = { snapshot, signal, start, end, filter };
-  const chartStep = `${10 * Math.ceil((Date.parse(end) - Date.parse(start)) / 600_000)}s`;
-  const defaultAggregate = signal === "metrics" ? { op: "avg", field: "value" } : { op: "count" };
-  const chart = { ...selection, group_by, aggregates: aggregates ?? [defaultAggregate], step: chartStep };
-  return [
-    Boolean(aggregates) && createLink(buildLink("query", { query: JSON.stringify({ ...selection, limit: 200 }) }), "Records"),
-    step !== chartStep && createLink(buildLink("query", { query: JSON.stringify(chart) }), "Chart"),
-  ];
-}
-
-/** @param {URLSearchParams} parameters @returns {Child} */
-export function renderQuery(parameters) {
-  return createAsyncBox(async () => {
-    /** @type {Query} */
-    const query = JSON.parse(parameters.get("query") ?? "{}");
-    const result = await runQuery(query);
-    const pinned = { ...query, snapshot: result.snapshot };
-    const conditions = (query.filter ?? []).map(({ field, op, value }) => `${field} ${op} ${formatValue(value)}`);
+/**
+ * @param {Query} query @param {RecordRow[]} rows @param {(filter: Filter) => string} [buildFilterLink]
+ * @returns {HTMLElement}
+ */
+export function createRecordTable({ signal, snapshot }, rows, buildFilterLink) {
+  return createBox("records", createTable(["Time", "Service", "Host", "", "Record", ""], rows.map((row) => {
+    const level = formatValue(row.severity ?? row.status).replace("unset", "");
+    const time = formatValue(row.time);
     return [
-      createToolbar({ logs: "Logs", traces: "Spans", metrics: "Metrics" }[query.signal], createBox("spacer"), createAlternativeViews(query)),
-      createNote([formatWindow(query), ...conditions, `snapshot ${result.snapshot}`].join(" · ")),
-      createCard("", createRows(query, result.rows)),
-      result.next_cursor && createLink(buildLink("query", { query: JSON.stringify({ ...pinned, cursor: result.next_cursor }) }), "Next page"),
+      new Date(time).toISOString().slice(0, -1).replace("T", " "), formatValue(row.service), formatValue(row.host),
+      level && createBadge(level), createRecordDetails(row, describeRecord(signal, row), buildFilterLink),
+      row.trace_id ? createLink(buildLink(`traces/${row.trace_id}`, { snapshot, time }), "Trace") : null,
     ];
-  });
+  }), "No record matches."));
+}
+
+/** @param {Aggregate} aggregate @returns {string} */
+function describeAggregate({ op, field, q, filter }) {
+  const name = [q === undefined ? op : `p${100 * q}`, field?.replace("duration_ns", "duration")].join(" ").trim();
+  return filter?.length ? `${name} where ${filter.map(formatFilter).join(" and ")}` : name;
+}
+
+/** @param {Query} query @param {AggregateRow[]} rows @returns {HTMLElement} A table without the empty columns. */
+export function createAggregateTable({ group_by = [], aggregates = [] }, rows) {
+  const fields = group_by.filter((field) => rows.some(({ group }) => (group?.[field] ?? "") !== ""));
+  const columns = [...aggregates.entries()].filter(([index, { op }]) =>
+    rows.some(({ values }) => values[index] !== (op === "sum" ? 0 : null)));
+  const headings = [...fields, ...columns.map(([, aggregate]) => describeAggregate(aggregate))];
+  return createTable(headings, rows.map(({ group, values }) => [
+    ...fields.map((field) => formatValue(group?.[field] ?? "")),
+    ...columns.map(([index, { field }]) => {
+      const value = values[index];
+      if (typeof value !== "number") return value;
+      if (field === "duration_ns") return formatQuantity(value, "ns");
+      return value.toLocaleString("en", { maximumSignificantDigits: Number.isInteger(value) ? 21 : 5 });
+    }),
+  ]));
 }

@@ -1,63 +1,77 @@
-import { buildLink, chooseStepSeconds, fetchOverview } from "./api.js";
-import { createChart, listMeasurePoints, measures } from "./chart.js";
-import { createAsyncBox, createBox, createElement, createForm, createInput, createLink, createNote, createToolbar } from "./dom.js";
-import { formatTimestamp, formatWindow } from "./format.js";
+import { fetchOverview } from "./api.js";
+import { createChart, getAxisRange } from "./chart.js";
+import { createBadge, createBox, createElement, createLink, createNote, createPager, createToolbar } from "./dom.js";
+import { formatQuantity, formatTime, formatTimestamp, formatWindow } from "./format.js";
+import { createField, createForm, createInput } from "./forms.js";
+import { buildLink, openLink } from "./links.js";
+import { createLiveBox } from "./loading.js";
+import { evaluateMeasure, measures } from "./measures.js";
+import { createRangeFields, resolveWindow } from "./time_fields.js";
 
-const maxServiceCount = 50;
-/** The default range ends this long ago, because senders batch their newest records. */
-const senderDelay = 10_000;
-const rangeMinutes = { "15m": 15, "1h": 60, "6h": 360, "24h": 1440 };
+const pageSize = 20;
+/** @type {Record<string, string>} */
+const symptomLabels = { throughput: "low throughput", latency: "high latency", lag: "queue lag" };
+/** Charts that end now omit this much, because senders batch their newest records. */
+const senderDelayMillis = 10_000;
 
-/** @param {number} minutes @returns {TimeWindow} */
-function getRecentWindow(minutes) {
-  const end = 10_000 * Math.floor((Date.now() - senderDelay) / 10_000);
-  return { start: formatTimestamp(end - minutes * 60_000), end: formatTimestamp(end) };
+/**
+ * @param {Overview} overview @param {ServiceSeries} series @param {TimeWindow} window
+ * @param {ViewParameters} range The range that the user chose, if any. @returns {HTMLElement}
+ */
+function createServiceCard(overview, series, window, range) {
+  const { service, symptoms } = series;
+  const hasRequests = series.requests.some(Boolean) || symptoms.some(({ kind }) => kind === "throughput");
+  const shown = hasRequests ? measures.filter(({ title }) => title !== "Logs") : measures.slice(3);
+  const charts = shown.map((measure) => {
+    const { points, recentValue } = evaluateMeasure(overview, series, measure, window);
+    const isHarmed = symptoms.some(({ kind }) => kind === measure.symptomKind);
+    return createChart({
+      ...measure, ...getAxisRange(window), onset: symptoms[0] && Date.parse(symptoms[0].onset),
+      figure: recentValue === null ? "no data" : formatQuantity(recentValue, measure.unit),
+      series: [{ label: measure.title, style: isHarmed ? "harmed" : "series-0", points }],
+      onSelect: (selection) => openLink(buildLink("investigate", { service, ...selection })),
+    });
+  });
+  const views = { Logs: "logs", Traces: "traces", Metrics: "metrics", Investigate: "investigate" };
+  return createBox(`card service ${symptoms.length ? "unhealthy" : "healthy"}`,
+    createBox("toolbar", createElement("h2", {}, service),
+      symptoms.map(({ kind, onset }) =>
+        createBadge(`${symptomLabels[kind] ?? kind} since ${formatTime(onset).slice(11)}`)),
+      createBox("spacer"),
+      createBox("links", Object.entries(views).map(([label, view]) =>
+        createLink(buildLink(view, { service, ...range }), label)))),
+    createBox("grid", charts));
 }
 
-/** @param {Overview} overview @param {ServiceSeries} series @param {TimeWindow} window @returns {HTMLElement} */
-function createServiceCard(overview, series, window) {
-  const { service } = series;
-  /** @param {number} start @param {number} end */
-  const onSelect = (start, end) => {
-    location.hash = buildLink("investigate", { service, start: formatTimestamp(start), end: formatTimestamp(end) });
-  };
-  const logs = { signal: "logs", ...window, filter: [{ field: "service", op: "=", value: service }], order: "desc", limit: 200 };
-  const shown = series.requests.some(Boolean) ? measures.slice(0, 3) : measures.slice(3);
-  return createBox("card service",
-    createBox("toolbar", createElement("h2", {}, service), createBox("spacer"),
-      createLink(buildLink("query", { query: JSON.stringify(logs) }), "Logs"),
-      createLink(buildLink("coverage", { service }), "Coverage"),
-      createLink(buildLink("investigate", { service }), "Investigate")),
-    createBox("grid", shown.map((measure, index) => createChart({
-      title: measure.title, start: Date.parse(window.start), end: Date.parse(window.end), onSelect,
-      series: [{ label: measure.title, style: `series-${index}`, points: listMeasurePoints(overview, series, measure, window) }],
-    }))));
-}
-
-/** @param {number[]} values @returns {number} */
-function computeSum(values) {
-  return values.reduce((a, b) => a + b, 0);
-}
-
-/** @param {URLSearchParams} parameters @returns {Child} */
-export function renderServices(parameters) {
-  const recent = getRecentWindow(15);
-  const window = { start: parameters.get("start") ?? recent.start, end: parameters.get("end") ?? recent.end };
-  const name = parameters.get("name") ?? "";
-  const fields = { name: createInput("Service name", name), start: createInput("Start", window.start), end: createInput("End", window.end) };
+/** @param {ViewParameters} parameters @returns {Promise<Child>} */
+async function loadServices(parameters) {
+  const { search, snapshot, start, end } = parameters;
+  const window = await resolveWindow(parameters);
+  const overview = await fetchOverview(window, { search, snapshot, offset: parameters.offset, limit: `${pageSize}` });
+  const { services, service_count: serviceCount, unhealthy_count: unhealthyCount } = overview;
+  if (serviceCount === 0) return createBox("state empty", `No matching service has data in ${formatWindow(window)}.`);
+  const offset = Number(parameters.offset ?? 0);
+  const charted = end ? window : { ...window, end: formatTimestamp(Date.parse(window.end) - senderDelayMillis) };
+  /** @param {number} pageOffset */
+  const buildPageLink = (pageOffset) => buildLink("services", { ...parameters, offset: `${Math.max(0, pageOffset)}` });
   return [
-    createToolbar("Services", createBox("spacer"), Object.entries(rangeMinutes).map(([label, minutes]) =>
-      createLink(buildLink("services", { name, ...getRecentWindow(minutes) }), `Last ${label}`))),
-    createForm(fields, "Show", (values) => { location.hash = buildLink("services", values); }),
-    createAsyncBox(async () => {
-      const overview = await fetchOverview(window, chooseStepSeconds(Date.parse(window.start), Date.parse(window.end)), parameters.get("snapshot"));
-      const services = overview.services.filter(({ service }) => service.toLowerCase().includes(name.toLowerCase()));
-      if (services.length === 0) return createBox("state empty", `No matching service has data in ${formatWindow(window)}.`);
-      services.sort((a, b) => computeSum(b.errors) - computeSum(a.errors) || computeSum(b.requests) - computeSum(a.requests));
-      return [
-        createNote(`${Math.min(services.length, maxServiceCount)} of ${services.length} services, most errors first. Drag over a chart to investigate that time.`),
-        services.slice(0, maxServiceCount).map((series) => createServiceCard(overview, series, window)),
-      ];
+    createNote(createElement("strong", {}, `${unhealthyCount} unhealthy of ${serviceCount}.`),
+      " Figures are of the last minute of the range. Drag over a chart to investigate that time."),
+    services.map((series) => createServiceCard(overview, series, charted, { start, end })),
+    createPager({
+      "Previous page": offset > 0 && buildPageLink(offset - pageSize),
+      "Next page": offset + pageSize < serviceCount && buildPageLink(offset + pageSize),
     }),
   ];
+}
+
+/** @param {ViewParameters} parameters @returns {Child} */
+export function renderServices(parameters) {
+  const fields = [createField("Name contains", createInput("search", parameters)), createRangeFields(parameters)];
+  const form = createForm(fields, "Show", async (values) => {
+    await resolveWindow(values);
+    return buildLink("services", values);
+  });
+  form.querySelector("select")?.addEventListener("change", () => form.requestSubmit());
+  return [createToolbar("Services"), form, createLiveBox(() => loadServices(parameters))];
 }

@@ -1,11 +1,13 @@
-import { buildLink, runQuery } from "./api.js";
-import { createAsyncBox, createBox, createLink, createNote, createTable, createToolbar } from "./dom.js";
-import { formatNumber, formatTimestamp, formatValue } from "./format.js";
+import { runQuery } from "./api.js";
+import { createBox, createElement, createLink, createNote, createTable, createToolbar } from "./dom.js";
+import { buildExplorerLink } from "./explorer.js";
+import { formatQuantity, formatTime, formatTimestamp, formatValue } from "./format.js";
+import { createAsyncBox } from "./loading.js";
 import { createRecordDetails } from "./records.js";
 
 const maxSpanCount = 5000;
-/** Spans are searched within this many milliseconds of the record that links to the trace. */
-const searchRadius = 3_600_000;
+/** Related records are searched within this distance from a known time of the trace. */
+const searchRadiusMillis = 3_600_000;
 
 /** @param {RecordRow} span @returns {number} Unix milliseconds with a fraction, which Date.parse would drop. */
 function getStartTime(span) {
@@ -35,33 +37,57 @@ function orderSpans(spans) {
   return depths;
 }
 
-/** @param {RecordRow[]} spans @returns {HTMLElement} */
+/** @param {RecordRow[]} spans @returns {Child} */
 function createWaterfall(spans) {
   const start = Math.min(...spans.map(getStartTime));
   const length = Math.max(...spans.map((span) => getStartTime(span) + Number(span.duration_ns) / 1e6)) - start || 1;
-  return createBox("card waterfall", createTable(["Span", "Duration", `0 – ${formatNumber(length)} ms`], [...orderSpans(spans)].map(([span, depth]) => {
+  const rows = [...orderSpans(spans)].map(([span, depth]) => {
     const duration = Number(span.duration_ns) / 1e6;
-    const label = createRecordDetails(span, `${span.service}: ${span.name}`);
-    label.style.paddingLeft = `${14 * Math.min(depth, 30)}px`;
+    const message = formatValue(span.status_message);
+    const label = createBox("", createRecordDetails(span, `${span.service}: ${span.name}`),
+      message && createElement("code", { className: "harmed" }, message));
+    label.style.paddingLeft = `${Math.min(depth, 30) * 2}%`;
     const bar = createBox(span.status === "error" ? "bar failed" : "bar");
     bar.style.marginLeft = `${(100 * (getStartTime(span) - start)) / length}%`;
     bar.style.width = `${(100 * duration) / length}%`;
-    return [label, `${formatNumber(duration)}\u00a0ms`, bar];
-  }), "The snapshot has no span of this trace."));
+    return [label, formatQuantity(duration, "ms"), bar];
+  });
+  const serviceCount = new Set(spans.map(({ service }) => service)).size;
+  return [
+    createNote(`Started ${formatTime(formatTimestamp(start))} · spans: ${rows.length} · services: ${serviceCount}`),
+    createBox("card waterfall", createTable(["Span", "Duration", `0 – ${formatQuantity(length, "ms")}`], rows)),
+  ];
 }
 
-/** @param {string} traceID @param {URLSearchParams} parameters @returns {Child} */
-export function renderTrace(traceID, parameters) {
-  const time = Date.parse(parameters.get("time") ?? "") || Date.now();
-  const selection = {
-    snapshot: parameters.get("snapshot") ?? undefined, start: formatTimestamp(time - searchRadius), end: formatTimestamp(time + searchRadius),
-    filter: [{ field: "trace_id", op: "=", value: traceID }],
-  };
-  return [
-    createToolbar(`Trace ${traceID}`, createBox("spacer"), createLink(buildLink("query", { query: JSON.stringify({ ...selection, signal: "logs" }) }), "Logs of this trace")),
-    createAsyncBox(async () => {
-      const result = await runQuery({ ...selection, signal: "traces", limit: maxSpanCount });
-      return [result.next_cursor && createNote(`Only the first ${maxSpanCount} spans are shown.`), createWaterfall(/** @type {RecordRow[]} */ (result.rows))];
-    }),
-  ];
+/** @param {number} time Unix milliseconds. @returns {TimeWindow} */
+function getSearchWindow(time) {
+  return { start: formatTimestamp(time - searchRadiusMillis), end: formatTimestamp(time + searchRadiusMillis) };
+}
+
+/**
+ * Searches all retained data, unless the spans near time include a root that starts there.
+ * @param {Omit<Query, "start" | "end">} query @param {number} time NaN if unknown.
+ * @returns {Promise<QueryResult<RecordRow>>}
+ */
+async function fetchSpans(query, time) {
+  if (time) {
+    /** @type {QueryResult<RecordRow>} */
+    const near = await runQuery({ ...query, ...getSearchWindow(time) });
+    if (near.rows.some((span) => !span.parent_span_id && getStartTime(span) >= time - searchRadiusMillis)) return near;
+  }
+  return runQuery(query);
+}
+
+/** @param {string} traceID @param {ViewParameters} parameters @returns {Child} */
+export function renderTrace(traceID, { snapshot, time = "" }) {
+  const selection = { snapshot, filter: [{ field: "trace_id", op: "=", value: traceID }] };
+  const toolbar = createToolbar(`Trace ${traceID}`, createBox("spacer"));
+  return [toolbar, createAsyncBox(async () => {
+    const result = await fetchSpans({ ...selection, signal: "traces", limit: maxSpanCount }, Date.parse(time));
+    const window = getSearchWindow(Date.parse(formatValue(result.rows[0]?.time ?? time)) || Date.now());
+    toolbar.append(createLink(buildExplorerLink({ ...selection, signal: "logs", ...window }), "Logs of this trace"));
+    if (result.rows.length === 0) return createBox("state empty", "No retained span has this trace ID.");
+    const note = result.next_cursor && createNote(`Only the first ${maxSpanCount} spans are shown.`);
+    return [note, createWaterfall(result.rows)];
+  })];
 }

@@ -1,0 +1,83 @@
+// The charts and the evidence of a report.
+
+import { fetchOverview } from "./api.js";
+import { createChart, getAxisRange } from "./chart.js";
+import { appendChild, createBadge, createBox, createElement, createLink, createNote } from "./dom.js";
+import { buildExplorerLink } from "./explorer.js";
+import { formatTimestamp, formatValue, formatWindow } from "./format.js";
+import { evaluateMeasure, measures } from "./measures.js";
+import { createPanels } from "./panels.js";
+import { createAggregateTable, createRecordTable } from "./records.js";
+
+const minContextMillis = 300_000;
+
+/** @param {Investigation} report @returns {TimeWindow} The current window and the time before it. */
+function getChartWindow({ current, baseline }) {
+  const { start, end } = getAxisRange(current);
+  const earliest = start - Math.max(minContextMillis, end - start);
+  const baselineStart = Date.parse(baseline.start);
+  const isAdjacent = baselineStart > earliest && baselineStart < start;
+  return { start: formatTimestamp(isAdjacent ? baselineStart : earliest), end: current.end };
+}
+
+/** @param {Cause | undefined} cause @returns {number | undefined} */
+function getOnset(cause) {
+  return cause && !cause.already_present ? Date.parse(cause.onset) : undefined;
+}
+
+/**
+ * A baseline that precedes the axis is shifted onto the current window.
+ * @param {Investigation} report @param {string} service @param {Cause} [cause] @returns {Promise<Child>}
+ */
+export async function loadServiceCharts(report, service, cause) {
+  const window = getChartWindow(report);
+  const [axis, baseline] = [window, report.baseline].map(getAxisRange);
+  const windows = baseline.start < baseline.end && baseline.end <= axis.start ? [window, report.baseline] : [window];
+  const overviews = await Promise.all(windows.map((times) =>
+    fetchOverview(times, { service, snapshot: report.snapshot })));
+  const shift = axis.end - baseline.end;
+  return createBox("grid signals", measures.map((measure) => {
+    const [points, baselinePoints] = overviews.map((overview, index) =>
+      evaluateMeasure(overview, overview.services[0], measure, windows[index]).points);
+    const series = [{ label: baselinePoints ? "current" : measure.title, style: "series-0", points }];
+    if (baselinePoints) {
+      const visible = baselinePoints.filter(([time]) => time + shift >= axis.start);
+      series.push({ label: "baseline", style: "baseline", points: visible.map(([time, y]) => [time + shift, y]) });
+    }
+    const gap = report.coverage?.find((entry) =>
+      entry.service === service && entry.signal === measure.signal && !entry.complete);
+    const uncoveredFrom = gap && Date.parse(gap.covered_through);
+    return createChart({ ...measure, ...axis, series, uncoveredFrom, onset: getOnset(cause) });
+  }));
+}
+
+/** @param {Cause} cause @param {Query} query @returns {Breakdown} The groups that separate the cause from the rest. */
+function chooseBreakdown({ attributes, kind }, { signal, group_by = [] }) {
+  const [key, value] = Object.entries(attributes ?? {})[0] ?? [];
+  // The evidence of a counter has a row for each stream, with the attributes that tell the outcome.
+  const isCounter = group_by.includes("process");
+  const outcomeFields = isCounter ? group_by.filter((field) => field.startsWith("attr.")) : [];
+  if (!key) return { fields: signal === "metrics" && !isCounter ? ["host"] : outcomeFields, isCounter };
+  const causeFields = { release: ["version"], host: ["host"] }[kind] ?? [`attr.${key}`, `resource.${key}`];
+  return { fields: [...new Set([...causeFields, ...outcomeFields])], blamedValue: formatValue(value), isCounter };
+}
+
+/** @param {Investigation} report @param {Cause} cause @param {Evidence} evidence @returns {HTMLDetailsElement} */
+export function createEvidence(report, cause, { signal, summary, query, rows }) {
+  const breakdown = chooseBreakdown(cause, query);
+  const [charted, measured] = [getChartWindow(report), query].map(getAxisRange);
+  const window = measured.end > charted.start ? getChartWindow(report) : report.baseline;
+  const selection = { signal, snapshot: report.snapshot, filter: query.filter, ...window };
+  const details = createElement("details", { className: "evidence" }, createElement("summary", {},
+    createBadge(signal), ` ${summary} `, createLink(buildExplorerLink(selection, breakdown), "Explore")));
+  details.addEventListener("toggle", () => appendChild(details, [
+    query.aggregates
+      ? createPanels(selection, breakdown, { onset: getOnset(cause) })
+      : createRecordTable(query, /** @type {RecordRow[]} */ (rows)),
+    createElement("details", {}, createElement("summary", { className: "muted" }, "Stored query and rows"),
+      createNote(formatWindow(query)),
+      query.aggregates && createAggregateTable(query, /** @type {AggregateRow[]} */ (rows)),
+      createElement("pre", {}, `POST /api/v1/query ${JSON.stringify(query)}`)),
+  ]), { once: true });
+  return details;
+}

@@ -1,0 +1,183 @@
+// The search pages of logs, spans and metrics.
+
+import { APIError, InputError, fetchJSON, readWithFallback, runQuery } from "./api.js";
+import { createBox, createCard, createElement, createLink, createPager, createTable, createToolbar } from "./dom.js";
+import { listFormFilters, parseCondition } from "./filters.js";
+import { capitalizeText, formatFilter, formatValue } from "./format.js";
+import { createField, createForm, createInput, createSelect } from "./forms.js";
+import { buildLink, openLink } from "./links.js";
+import { createAsyncBox } from "./loading.js";
+import { createPanels } from "./panels.js";
+import { createRecordTable } from "./records.js";
+import { createServiceField, resolveService } from "./service_field.js";
+import { createRangeFields, resolveWindow } from "./time_fields.js";
+
+const pageSize = 100;
+const traceIDPattern = /^(00-)?[\da-f]{32}(-[\da-f]{16}-\d\d)?$/i;
+
+/**
+ * Lets the node validate part of a query, over a range without records.
+ * @param {string} fieldName The form field that shows the error. @param {Partial<Query>} query
+ */
+async function validateQuery(fieldName, query) {
+  await fetchJSON("query", { ...query, start: "1971-01-01", end: "1971-01-02" }).catch((error) => {
+    throw error instanceof APIError && error.status === 400 ? new InputError({ [fieldName]: error.message }) : error;
+  });
+}
+
+/** @returns {HTMLElement} */
+function createTraceLookup() {
+  const field = createField("Trace ID, of any age", createInput("trace_id", {}));
+  return createForm([field], "Open", async ({ trace_id: value }) => {
+    await validateQuery("trace_id", { signal: "traces", filter: [{ field: "trace_id", op: "=", value }] });
+    return buildLink(`traces/${encodeURIComponent(value)}`);
+  });
+}
+
+class Explorer {
+  /** @param {Signal} signal @param {ViewParameters} parameters */
+  constructor(signal, { cursor, before, ...parameters }) {
+    this.signal = signal;
+    this.page = { cursor, before };
+    this.parameters = parameters;
+    /** @type {Filter[]} Those without a form field. */
+    this.filters = JSON.parse(parameters.filter ?? "[]");
+  }
+
+  /** @param {ViewParameters} changes @returns {string} */
+  buildLink(changes) {
+    return buildLink(this.signal, { ...this.parameters, ...changes });
+  }
+
+  /** @returns {Child[]} */
+  createSignalFields() {
+    const { signal, parameters } = this;
+    if (signal === "metrics") return [createField("Metric", createInput("name", parameters, "list all"))];
+    if (signal === "logs") {
+      const levels = { "": "all", info: "info and above", warn: "warn and above", error: "error and above" };
+      return [
+        createField("Search", createInput("search", parameters, 'words or "a phrase"')),
+        createField("Severity", createSelect("severity", parameters, levels)),
+      ];
+    }
+    return [
+      createField("Span name contains", createInput("search", parameters)),
+      createField("Status", createSelect("status", parameters, { "": "all", error: "error" })),
+      createField("Minimum duration", createInput("min_duration", parameters, "such as 250ms")),
+    ];
+  }
+
+  /** @returns {HTMLElement} */
+  createSearchForm() {
+    const { signal, parameters } = this;
+    const fields = [
+      this.createSignalFields(), createServiceField(parameters), createBox("line-break"),
+      createField("Add a filter", createInput("condition", {}, "attr.http.route = /pay")),
+      createField("Group charts by", createInput("group", parameters, "such as version")),
+      createRangeFields(parameters),
+    ];
+    return createForm(fields, "Search", async ({ condition, ...values }) => {
+      const { min_duration, group } = values;
+      const added = condition ? [parseCondition(condition)] : [];
+      const [service] = await Promise.all([
+        resolveWindow(values).then((window) => resolveService(values.service, window)),
+        condition && validateQuery("condition", { signal, filter: added }),
+        min_duration && validateQuery("min_duration", { signal, filter: listFormFilters(signal, { min_duration }) }),
+        group && validateQuery("group", { signal, group_by: splitFields(group), aggregates: [{ op: "count" }] }),
+      ]);
+      const filter = encodeFilters([...this.filters, ...added]);
+      const counter = values.name ? "" : parameters.counter; // It describes the metric of the evidence.
+      return this.buildLink({ ...values, service, filter, counter, snapshot: "" });
+    });
+  }
+
+  /** @returns {HTMLElement} */
+  createFilterList() {
+    const { search = "" } = this.parameters;
+    return createBox("toolbar", this.filters.map((filter, index) => {
+      const href = this.buildLink({ filter: encodeFilters(this.filters.toSpliced(index, 1)) });
+      return createElement("a", { className: "chip", href, title: "Remove this filter" }, `${formatFilter(filter)} ×`);
+    }), traceIDPattern.test(search) && createLink(buildLink(`traces/${search}`), `Open trace ${search}`));
+  }
+
+  /** @param {Query} selection @returns {Promise<Child>} */
+  async loadRecords(selection) {
+    const { cursor, before } = this.page;
+    let { end } = selection;
+    /** @type {QueryResult<RecordRow>} */
+    const { rows, snapshot, next_cursor } = await readWithFallback(selection.snapshot, (available) => {
+      // A cursor ends with its snapshot. The page then starts at the time of the previous page's last record.
+      if (!available && before) end = addNanosecond(before);
+      const page = { snapshot: available, cursor: available && cursor, end, order: "desc", limit: pageSize };
+      return fetchJSON("query", { ...selection, ...page });
+    });
+    const next = { start: selection.start, end, snapshot, cursor: next_cursor, before: formatValue(rows.at(-1)?.time) };
+    return [
+      createCard("", createRecordTable(selection, rows, (filter) =>
+        this.buildLink({ filter: encodeFilters([...this.filters, filter]) }))),
+      createPager({ "First page": cursor && this.buildLink({}), "Next page": next_cursor && this.buildLink(next) }),
+    ];
+  }
+
+  /** @param {Query} selection @returns {Promise<Child>} */
+  async loadMetricNames(selection) {
+    if (!selection.filter?.length) return createBox("state empty", "Enter a service to list its metrics.");
+    const query = { ...selection, group_by: ["name", "type", "unit"], aggregates: [{ op: "count" }], limit: 100_000 };
+    /** @type {QueryResult<AggregateRow>} */
+    const { rows } = await runQuery(query);
+    return createCard("", createTable(["Metric", "Type", "Unit", "Points"], rows.map(({ group, values }) => {
+      const [name, type, unit] = query.group_by.map((field) => formatValue(group?.[field] ?? ""));
+      return [createLink(this.buildLink({ name }), name), type, unit, String(values[0])];
+    }), "No metric matches."));
+  }
+
+  /** @returns {Promise<Child>} */
+  async loadResults() {
+    const { signal, parameters } = this;
+    const { snapshot, group = "", blamed, counter } = parameters;
+    const filter = [...listFormFilters(signal, parameters), ...this.filters];
+    const selection = { signal, snapshot, filter, ...(await resolveWindow(parameters)) };
+    if (signal === "metrics" && !filter.some(({ field }) => field === "name")) return this.loadMetricNames(selection);
+    const isCounter = counter ? counter === "true" : undefined;
+    const breakdown = { fields: splitFields(group), blamedValue: blamed, isCounter };
+    return [
+      createPanels(selection, breakdown, { onSelect: (window) => openLink(this.buildLink(window)) }),
+      createAsyncBox(() => this.loadRecords(selection)),
+    ];
+  }
+}
+
+/** @param {string} text @returns {string[]} */
+function splitFields(text) {
+  return text.match(/[^\s,]+/g) ?? [];
+}
+
+/** @param {Filter[]} filters @returns {string} */
+function encodeFilters(filters) {
+  return filters.length ? JSON.stringify(filters) : "";
+}
+
+/** @param {string} time RFC 3339 in UTC. @returns {string} */
+function addNanosecond(time) {
+  const nanos = Number(time.slice(20, -1).padEnd(9, "0")) + 1;
+  const second = new Date(Date.parse(`${time.slice(0, 19)}Z`) + 1000 * Math.floor(nanos / 1e9));
+  return `${second.toISOString().slice(0, 20)}${String(nanos % 1e9).padStart(9, "0")}Z`;
+}
+
+/** @param {Query} selection @param {Breakdown} [breakdown] @returns {string} */
+export function buildExplorerLink({ signal, snapshot, start, end, filter = [] }, breakdown) {
+  const service = filter.find(({ field, op }) => field === "service" && op === "=");
+  return buildLink(signal, {
+    snapshot, start, end, service: formatValue(service?.value),
+    filter: encodeFilters(filter.filter((other) => other !== service)),
+    group: breakdown?.fields.join(", "), blamed: breakdown?.blamedValue, counter: breakdown?.isCounter?.toString(),
+  });
+}
+
+/** @param {Signal} signal @param {ViewParameters} parameters @returns {Child} */
+export function renderExplorer(signal, parameters) {
+  const explorer = new Explorer(signal, parameters);
+  return createBox("explorer",
+    createToolbar(capitalizeText(signal), createBox("spacer"), signal === "traces" && createTraceLookup()),
+    explorer.createSearchForm(), explorer.createFilterList(), createAsyncBox(() => explorer.loadResults()));
+}

@@ -1,0 +1,36 @@
+// Converts the inputs of the explorer into query filters.
+
+import { InputError } from "./api.js";
+
+const conditionPattern = /^([^\s=!<>]+)\s*(!=|<=|>=|=~|==?|<|>|(?<=\s)(?:contains|regex|exists)\b)\s*(.*)$/s;
+const numericFields = ["duration_ns", "severity_number", "value", "count", "sum", "min", "max"];
+
+/** @param {string} text Such as `attr.http.route = /pay`. @returns {Filter} */
+export function parseCondition(text) {
+  const [, field, op, literal] = conditionPattern.exec(text) ?? [];
+  if (op === "exists") return { field, op };
+  if (!literal) {
+    throw new InputError({ condition: "expected a field, then =, !=, <, <=, >, >=, contains or regex, then a value" });
+  }
+  const isAttribute = field.includes(".");
+  const isTyped = /^(-?(0|[1-9]\d{0,14})(\.\d+)?|true|false)$/.test(literal) && /^[=!<>]+$/.test(op) &&
+    (isAttribute || numericFields.includes(field));
+  if (!isTyped) return { field, op, value: literal.replace(/^(["'])(.*)\1$/s, "$2") };
+  if (!isAttribute || /[<>]/.test(op)) return { field, op, value: JSON.parse(literal) };
+  // Senders differ in the type of an attribute such as a status code.
+  return { field, op: op === "!=" ? "not in" : "in", value: [JSON.parse(literal), literal] };
+}
+
+/** @param {Signal} signal @param {ViewParameters} parameters @returns {Filter[]} Those of the form's fields. */
+export function listFormFilters(signal, { service, severity, status, min_duration, name, search = "" }) {
+  const terms = [...search.matchAll(/"([^"]+)"|\S+/g)].map(([word, phrase]) => phrase ?? word);
+  return [
+    { field: "service", op: "=", value: service }, { field: "severity", op: ">=", value: severity },
+    { field: "status", op: "=", value: status }, { field: "duration_ns", op: ">=", value: min_duration },
+    { field: "name", op: "=", value: name },
+    ...terms.map((term) => ({
+      field: signal === "logs" ? "body" : "name", op: "regex",
+      value: `(?i)${term.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")}`,
+    })),
+  ].filter(({ value }) => value);
+}

@@ -1,0 +1,179 @@
+// Turns a selection of records into time series.
+
+import { chooseStepSeconds, runQuery } from "./api.js";
+import { formatValue } from "./format.js";
+import { computeRatio, listStepTimes } from "./measures.js";
+
+const maxRowCount = 50_000;
+
+/**
+ * Uses a longer step if the groups are too many for the first.
+ * @param {Query} selection @param {string[]} fields @param {Aggregate[]} aggregates
+ * @returns {Promise<StepRows>}
+ */
+async function fetchSteps(selection, fields, aggregates) {
+  const query = { ...selection, group_by: [...new Set(fields)], aggregates, limit: maxRowCount };
+  for (const maxStepCount of [90, 10]) {
+    const step = chooseStepSeconds(selection, maxStepCount);
+    /** @type {QueryResult<AggregateRow>} */
+    const { rows, next_cursor } = await runQuery({ ...query, step: `${step}s` });
+    if (!next_cursor) return { rows, step, times: listStepTimes(selection, step) };
+  }
+  throw new Error(`The chart needs more than ${maxRowCount} points. Select a service or add a filter.`);
+}
+
+/** @param {AggregateRow[]} rows @param {string[]} fields @returns {[label: string, rows: AggregateRow[]][]} */
+function groupRows(rows, fields) {
+  return [...Map.groupBy(rows, ({ group }) =>
+    fields.flatMap((field) => group?.[field] ?? []).map(formatValue).join(" · ") || (fields.length ? "none" : "all"))];
+}
+
+/** @param {AggregateRow} row @returns {number} */
+function getRowTime(row) {
+  return Date.parse(row.time ?? "");
+}
+
+/**
+ * @param {AggregateRow[]} rows @param {string[]} fields @param {(rows: AggregateRow[]) => Point[]} listPoints
+ * @returns {GroupSeries[]}
+ */
+function buildGroups(rows, fields, listPoints) {
+  return groupRows(rows, fields).map(([label, members]) =>
+    ({ label, values: fields.map((field) => formatValue(members[0].group?.[field])), points: listPoints(members) }));
+}
+
+/** @param {Query} selection @param {string[]} fields @returns {Promise<Panel[]>} */
+async function fetchRecordPanels(selection, fields) {
+  const isSpans = selection.signal === "traces";
+  const isError = isSpans ? { field: "status", op: "=" } : { field: "severity", op: ">=" };
+  const { rows, step, times } = await fetchSteps(selection, fields, [
+    { op: "count" }, { op: "count", filter: [{ ...isError, value: "error" }] },
+    ...(isSpans ? [{ op: "avg", field: "duration_ns" }] : []),
+  ]);
+  /** @param {string} title @param {string} unit @param {(values: number[]) => number | null} getValue */
+  const buildPanel = (title, unit, getValue) => ({
+    title, unit, groups: buildGroups(rows, fields, (members) => {
+      const valuesByTime = new Map(members.map((row) => [getRowTime(row), row.values.map(Number)]));
+      return times.map((time) => [time + 500 * step, getValue(valuesByTime.get(time) ?? [0, 0])]);
+    }),
+  });
+  const rate = buildPanel(isSpans ? "Spans" : "Logs", "1/s", ([count]) => count / step);
+  if (!isSpans) return [rate, buildPanel("Error logs", "1/s", ([, errorCount]) => errorCount / step)];
+  return [
+    rate, buildPanel("Error status", "ratio", ([count, errorCount]) => computeRatio(errorCount, count)),
+    buildPanel("Mean duration", "ns", ([, , duration]) => duration ?? null),
+  ];
+}
+
+const streamFields = ["service", "process", "name", "temporality", "labels"];
+const counterFields = ["value", "count", "sum"];
+const counterAggregates = [
+  { op: "max", field: "time" }, ...counterFields.flatMap((field) => [{ op: "max", field }, { op: "sum", field }]),
+];
+
+/**
+ * @param {AggregateRow[]} rows With counterAggregates, in time order. @param {string} field One of counterFields.
+ * @returns {{previous: AggregateRow, row: AggregateRow, increase: number}[]} Between successive rows of each stream.
+ */
+function listIncreases(rows, field) {
+  const maxIndex = 1 + 2 * counterFields.indexOf(field);
+  const numericRows = rows.filter(({ values }) => Number.isFinite(Number(values[maxIndex] ?? NaN)));
+  return groupRows(numericRows, streamFields).flatMap(([, stream]) => stream.slice(1).map((row, index) => {
+    const [maximum, sum] = row.values.slice(maxIndex).map(Number);
+    const increase = row.group?.temporality === "delta" ? sum : maximum - Number(stream[index].values[maxIndex]);
+    return { previous: stream[index], row, increase };
+  }));
+}
+
+/**
+ * An increase is divided by the time between its points and not by the step, which would cause aliasing.
+ * @param {AggregateRow[]} rows @param {string} field @param {number} step In seconds.
+ * @returns {Map<number, number>} The increase per second of all streams, by the start of the step.
+ */
+function computeRates(rows, field, step) {
+  /** @type {Map<number, number>} */
+  const rates = new Map();
+  for (const { previous, row, increase } of listIncreases(rows, field)) {
+    if (increase < 0 && row.group?.temporality !== "delta") continue; // The increase across a reset is unknown.
+    const rate = (1e9 * increase) / (Number(row.values[0]) - Number(previous.values[0]));
+    for (let time = getRowTime(row); time > getRowTime(previous); time -= 1000 * step) {
+      rates.set(time, (rates.get(time) ?? 0) + rate);
+    }
+  }
+  return rates;
+}
+
+/**
+ * Returns the steps in which every stream can have a rate. Within one interval of either end of the data, only some do.
+ * @param {AggregateRow[]} rows @param {number[]} times @param {number} step In seconds. @returns {number[]}
+ */
+function selectCompleteSteps(rows, times, step) {
+  const intervals = ["value", "count"].flatMap((field) => listIncreases(rows, field))
+    .map(({ previous, row }) => getRowTime(row) - getRowTime(previous)).sort((left, right) => left - right);
+  if (intervals.length === 0) return [];
+  const interval = intervals[Math.floor(0.9 * intervals.length)];
+  const [first, last] = [rows[0], rows[rows.length - 1]].map(getRowTime);
+  return times.filter((time) => time >= first + interval && time <= last - interval + 1000 * step);
+}
+
+/**
+ * Records do not say whether a sum is monotonic. A counter decreases only when it is reset.
+ * @param {AggregateRow[]} rows @returns {boolean}
+ */
+function isMonotonic(rows) {
+  const changes = listIncreases(rows, "value").filter(({ increase }) => increase !== 0);
+  return changes.filter(({ increase }) => increase < 0).length < 0.05 * changes.length;
+}
+
+/**
+ * @param {StepRows} result @param {string[]} fields @param {string} name @param {string} unit
+ * @returns {Panel[]} The rate of a counter, or the mean and the observation rate of a distribution.
+ */
+function buildCounterPanels({ rows, step, times }, fields, name, unit) {
+  const completeTimes = selectCompleteSteps(rows, times, step);
+  /** @param {AggregateRow[]} members @param {string} field Remote write has a series for each field. */
+  const selectSeries = (members, field) => members.filter(({ group }) => `${group?.name}`.endsWith(`_${field}`));
+  const isSplit = ["sum", "count"].every((field) => selectSeries(rows, field).length > 0);
+  /** @param {AggregateRow[]} members @param {string} field */
+  const getRates = (members, field) =>
+    (isSplit ? computeRates(selectSeries(members, field), "value", step) : computeRates(members, field, step));
+  /** @param {string} field @param {string} [divisorField] */
+  const buildRateGroups = (field, divisorField) => buildGroups(rows, fields, (members) => {
+    const [rates, divisors] = [getRates(members, field), divisorField && getRates(members, divisorField)];
+    return completeTimes.map((time) => {
+      const [rate, divisor] = [rates.get(time), divisors ? divisors.get(time) : 1];
+      return [time + 500 * step, rate === undefined ? null : computeRatio(rate, divisor ?? 0)];
+    });
+  });
+  if (!isSplit && rows.some(({ values }) => values[1] !== null)) {
+    return [{ title: `Rate of ${name}`, unit: `${unit}/s`, groups: buildRateGroups("value") }];
+  }
+  const family = isSplit ? name.replace(/_(sum|count)$/, "") : name;
+  return [
+    { title: `Mean of ${family}`, unit, groups: buildRateGroups("sum", "count") },
+    { title: `Rate of ${family}`, unit: "1/s", groups: buildRateGroups("count") },
+  ];
+}
+
+/** @param {Query} selection @param {Breakdown} breakdown @returns {Promise<Panel[]>} */
+export async function fetchPanels(selection, { fields, isCounter }) {
+  if (selection.signal !== "metrics") return fetchRecordPanels(selection, fields);
+  /** @type {QueryResult<RecordRow>} */
+  const { rows: [point] } = await runQuery({ ...selection, limit: 1 });
+  if (!point) return [];
+  const [name, unit] = [formatValue(point.name), formatValue(point.unit)];
+  const hasRate = isCounter || point.temporality === "delta" || "count" in point || name.endsWith("_total");
+  if (hasRate || (point.type === "sum" && isCounter === undefined)) {
+    const result = await fetchSteps(selection, [...fields, ...streamFields], counterAggregates);
+    if (hasRate || isMonotonic(result.rows)) return buildCounterPanels(result, fields, name, unit);
+  }
+  const isNumber = { field: "value", op: ">", value: -Number.MAX_VALUE };
+  const aggregates = ["avg", "max"].map((op) => ({ op, field: "value", filter: [isNumber] }));
+  const { rows, step } = await fetchSteps(selection, fields, aggregates);
+  return ["Mean", "Maximum"].map((label, index) => ({
+    title: `${label} of ${name}`, unit, groups: buildGroups(rows, fields, (members) => members.map((row) => {
+      const value = Number(row.values[index] ?? NaN);
+      return [getRowTime(row) + 500 * step, Number.isFinite(value) ? value : null];
+    })),
+  }));
+}

@@ -1,0 +1,112 @@
+package ui_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/devcluster"
+)
+
+func TestLogSearch(t *testing.T) {
+	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	logs, start := plog.NewLogs(), time.Now().Add(-2*time.Minute)
+	for index := range 250 {
+		body := fmt.Sprintf("payment %03d was accepted by the acquirer", index)
+		appendLog(logs, "loyalty", "host-1", start.Add(time.Duration(index)), body)
+	}
+	record := appendLog(logs, "checkout", "host-2", start, "Card DECLINED (code 51) "+markup)
+	record.SetSeverityNumber(plog.SeverityNumberError)
+	record.Attributes().PutInt("http.status_code", 402)
+	sendLogs(t, store, "gateway", logs, time.Time{})
+	b := startBrowser(t, cluster.Nodes[0].URL)
+
+	for _, values := range []map[string]string{
+		{"search": `declined "(code 51)"`, "start": "-15m"}, {"severity": "error", "start": "3w"},
+		{"service": "Checkout", "start": "2h ago"}, {"condition": "attr.http.status_code=402"},
+	} {
+		b.open("logs")
+		b.submitForm("Search", values)
+		b.expectText("main:not(:has(img, b)) tr:only-child code", markup)
+	}
+	b.clickElement("summary", "DECLINED")
+	b.expectText("dd", "host-2")
+	b.checkLayout("logs")
+	b.followLink("dd:nth-of-type(2) a", "exclude")
+	b.expectText(".empty", "No record matches")
+	b.followLink(".chip", "402")
+	b.expectCount(".records tbody tr", 100)
+	b.run(chromedp.Click(chromedp.CSS("[name=service]")))
+	b.expectCount("datalist [value=loyalty]", 1)
+	b.submitForm("Search", map[string]string{"condition": "colour = red"})
+	b.expectText(".field:has([name=condition]) .field-error", "colour")
+
+	b.run(chromedp.EmulateViewport(phoneWidth, viewportHeight))
+	b.waitUntil(`document.querySelector(".records summary").clientWidth > 0.8 * innerWidth`)
+
+	snapshot, err := store.CreateSnapshot(t.Context())
+	requireSuccess(t, err)
+	b.open("logs?service=loyalty&snapshot=" + snapshot.ID)
+	b.expectText("tr:last-child", "payment 150")
+	requireSuccess(t, store.ReleaseSnapshot(t.Context(), snapshot.ID))
+	b.followLink("a", "Next page")
+	b.expectText("body:has(#snapshot-notice:not([hidden])) tr:first-child", "payment 150")
+	b.followLink("a", "Next page")
+	b.expectText("tr:first-child", "payment 050")
+}
+
+// buildSums returns a counter of 2/s per host that is reset once, and a sum of about 1 MiB that is not monotonic.
+func buildSums(window client.Window) pmetric.Metrics {
+	const hostCount, intervalSeconds, pointCount, resetIndex = 12, 15, 39, 30
+	metrics := pmetric.NewMetrics()
+	for hostIndex := range hostCount {
+		resource := metrics.ResourceMetrics().AppendEmpty()
+		resource.Resource().Attributes().PutStr("service.name", "checkout")
+		resource.Resource().Attributes().PutStr("host.name", fmt.Sprint("host-", hostIndex))
+		for name, unit := range map[string]string{"orders": "{order}", "memory": "By"} {
+			metric := resource.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
+			metric.SetName(name)
+			metric.SetUnit(unit)
+			metric.SetEmptySum().SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
+			metric.Sum().SetIsMonotonic(name == "orders")
+			for index := range pointCount {
+				point := metric.Sum().DataPoints().AppendEmpty()
+				offset := time.Duration(index*intervalSeconds+hostIndex) * time.Second
+				point.SetTimestamp(pcommon.NewTimestampFromTime(window.Start.Add(offset)))
+				values := map[string]int{"orders": index % resetIndex * 2 * intervalSeconds, "memory": 1<<20 + index%2}
+				point.SetIntValue(int64(values[name]))
+			}
+		}
+	}
+	return metrics
+}
+
+func TestMetricChartsShowRatesAndUnits(t *testing.T) {
+	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	window := getPastWindow()
+	body, err := (&pmetric.ProtoMarshaler{}).MarshalMetrics(buildSums(window))
+	requireSuccess(t, err)
+	sendPayload(t, store, client.StreamKey{Source: "gateway", Signal: client.Metrics}, client.Payload{Body: body})
+	b, view := startBrowser(t, cluster.Nodes[0].URL), "metrics?service=checkout&"+encodeWindow(window)
+	expectedTooltips := map[string]string{"orders": "Rate of orders: 24/s", "memory": "Mean of memory: 1.0 MiB"}
+	for name, expected := range expectedTooltips {
+		b.open(view)
+		b.followLink("td a", name)
+		b.expectText("figure:has(path)", name)
+		for _, x := range []int{90, 300, 320, 340} {
+			b.waitUntil(fmt.Sprintf(
+				`document.querySelector(".chart").dispatchEvent(new PointerEvent("pointermove", {clientX: %d}))`, x))
+			b.expectText(".tooltip", expected)
+		}
+	}
+	b.open(view + "&name=orders&group=host&blamed=host-9")
+	b.expectText(".legend .blamed:first-child", "host-9 (cause)")
+	b.expectCount(".chart path", 12)
+	b.checkLayout("metrics")
+}

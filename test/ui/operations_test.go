@@ -1,0 +1,159 @@
+package ui_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/plog"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/devcluster"
+)
+
+func TestSignInAndSnapshotRelease(t *testing.T) {
+	keysFile := filepath.Join(t.TempDir(), "keys.yaml")
+	adminKey, err := auth.CreateKey(keysFile, "", "operations", []auth.Scope{auth.ScopeAdmin})
+	requireSuccess(t, err)
+	readKey, err := auth.CreateKey(keysFile, "", "payments", []auth.Scope{auth.ScopeRead})
+	requireSuccess(t, err)
+	cluster, _ := startCluster(t, devcluster.Options{NodeCount: 3, APIKey: adminKey},
+		fmt.Sprintf("security: {keys_file: %q}", keysFile))
+	reader, err := client.New(client.Options{URLs: cluster.ListURLs(), APIKey: readKey})
+	requireSuccess(t, err)
+	defer reader.Close()
+	b := startBrowser(t, cluster.Nodes[0].URL)
+
+	for tenant, key := range map[string]string{"payments": readKey, "operations": adminKey} {
+		snapshot, err := reader.CreateSnapshot(t.Context())
+		requireSuccess(t, err)
+		b.open("snapshots?tenant=wrong")
+		b.followLink(".error a", "Enter an API key")
+		b.submitForm("Sign in", map[string]string{"key": "“unknown”"})
+		b.expectText(".field:has([name=key]) .field-error", "unknown")
+		b.submitForm("Sign in", map[string]string{"key": key})
+		b.expectText(".field:has([name=tenant]) .field-error", "wrong")
+		b.submitForm("Sign in", map[string]string{"tenant": ""})
+		b.expectText("header", "Tenant: "+tenant)
+		b.expectText("tr", snapshot.ID+"payments")
+		b.expectText("td[data-heading=Expires]", snapshot.ExpiresAt.UTC().Format(time.DateTime))
+		b.checkLayout("snapshots")
+		b.waitUntil("window.confirm = () => true")
+		b.followLink("button", "Release")
+		b.expectText(".empty", "No snapshot is pinned")
+		b.followLink("header button", "Sign out")
+		b.followLink("nav a", "Services")
+		b.expectText(".error", "API key")
+	}
+	for _, view := range []string{"investigations/1a%", "logs?filter=%5B%7B%", "absent"} {
+		b.open(view)
+		b.expectText(".error", "This link is invalid")
+	}
+}
+
+// sendHostLogs sends for 3,000 hosts, of which 5 are 10 minutes late, and for an agent that restarts after round 0.
+func sendHostLogs(ctx context.Context, store *client.Client, round int) error {
+	gatewayLogs, agentLogs, now := plog.NewLogs(), plog.NewLogs(), time.Now()
+	for index := range 3000 {
+		timestamp := now
+		if index%600 == 599 {
+			timestamp = now.Add(-10 * time.Minute)
+		}
+		appendLog(gatewayLogs, "checkout", fmt.Sprintf("host-%04d", index), timestamp, "heartbeat")
+	}
+	_, gatewayErr := store.SendBatch(ctx, buildLogBatch(gatewayLogs))
+	appendLog(agentLogs, "checkout", "restarted", now, "heartbeat")
+	batch := buildLogBatch(agentLogs)
+	batch.Source, batch.Session, batch.Watermark = "restarted", fmt.Sprint(min(round, 1)), now
+	_, agentErr := store.SendBatch(ctx, batch)
+	return errors.Join(gatewayErr, agentErr)
+}
+
+func TestLateHostsAreListedFirst(t *testing.T) {
+	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	b := startBrowser(t, cluster.Nodes[0].URL)
+	b.open("coverage")
+	b.expectText(".empty", "No instance")
+	ctx, cancel := context.WithCancel(t.Context())
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer cancel()
+	sender.Go(func() {
+		for round := 0; admission.Sleep(ctx, time.Second) == nil; round++ {
+			if err := sendHostLogs(ctx, store, round); err != nil && ctx.Err() == nil {
+				t.Error(err)
+			}
+		}
+	})
+	b.followLink("nav a", "Coverage")
+	b.expectText(".counts", "current 2996")
+	b.expectText(".counts", "lagging 5")
+	b.expectText("tr:nth-child(5):has([data-value=lagging]) [data-heading=Delay]", " min")
+	b.checkLayout("coverage")
+	b.followLink(".counts a", "lagging")
+	b.expectCount("tbody tr", 5)
+	b.submitForm("Filter", map[string]string{"search": "st-001", "state": ""})
+	b.expectCount("tbody tr", 10)
+	b.submitForm("Filter", map[string]string{"search": "restarted"})
+	b.expectText("tr:only-child", "current")
+}
+
+func TestClusterViewFollowsFaults(t *testing.T) {
+	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	b := startBrowser(t, cluster.Nodes[0].URL)
+	b.open("cluster")
+	b.expectCount(".health .good", 3)
+	b.expectText(".age", "Updated")
+
+	requireSuccess(t, store.SetDraining(t.Context(), cluster.Nodes[2].Name, true))
+	b.followLink("nav a", "Cluster")
+	b.expectText(".problem", "cannot finish")
+	requireSuccess(t, store.SetDraining(t.Context(), cluster.Nodes[2].Name, false))
+
+	cluster.ObjectStore.Kill()
+	cluster.Nodes[2].Kill()
+	b.waitUntil(formatLookup(".problem", "Nodes that are down: "+cluster.Nodes[2].Name+".Start them"))
+	b.waitUntil(formatLookup(".problem strong", "object store"))
+	b.checkLayout("cluster")
+
+	cluster.Nodes[0].SendSignal(syscall.SIGSTOP)
+	b.waitUntil(formatLookup(".stale .age", "has not responded"))
+	b.followLink("nav a", "Cluster")
+	b.waitUntil(formatLookup(".loading", "frozen"))
+	cluster.Nodes[0].SendSignal(syscall.SIGCONT)
+	b.expectCount(".health", 1)
+
+	cluster.Nodes[1].Kill()
+	b.expectText(".stale .error", "start the catalog nodes that are down")
+	b.checkLayout("cluster-without-quorum")
+	cluster.Nodes[0].Kill()
+	b.expectText(".error", "is unreachable")
+}
+
+func TestClusterViewWarnsOfFullDisks(t *testing.T) {
+	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3},
+		"{node: {disk_capacity_bytes: 4MiB, memory_bytes: 256MiB}, cluster: {flush_interval: 100ms}}")
+	cluster.ObjectStore.Kill() // Parts would otherwise move there.
+	for isAccepted := true; isAccepted; {
+		logs := plog.NewLogs()
+		for range 2000 {
+			appendLog(logs, "checkout", "host", time.Now(), rand.Text()+rand.Text()+rand.Text())
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		_, err := store.SendBatch(ctx, buildLogBatch(logs))
+		cancel()
+		isAccepted = err == nil
+	}
+	b := startBrowser(t, cluster.Nodes[0].URL)
+	b.open("cluster")
+	b.expectText(".problem.critical", "disk space")
+	b.expectText(".health .critical", "WritableNo")
+}
