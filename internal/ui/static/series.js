@@ -46,9 +46,11 @@ function buildGroups(rows, fields, listPoints) {
 async function fetchRecordPanels(selection, fields) {
   const isSpans = selection.signal === "traces";
   const isError = isSpans ? { field: "status", op: "=" } : { field: "severity", op: ">=" };
+  // Rollups provide the counts of a whole tenant, but its durations would need a scan of every span.
+  const hasDuration = isSpans && Boolean(selection.filter?.length);
   const { rows, step, times } = await fetchSteps(selection, fields, [
     { op: "count" }, { op: "count", filter: [{ ...isError, value: "error" }] },
-    ...(isSpans ? [{ op: "avg", field: "duration_ns" }] : []),
+    ...(hasDuration ? [{ op: "avg", field: "duration_ns" }] : []),
   ]);
   /** @param {string} title @param {string} unit @param {(values: number[]) => number | null} getValue */
   const buildPanel = (title, unit, getValue) => ({
@@ -61,7 +63,7 @@ async function fetchRecordPanels(selection, fields) {
   if (!isSpans) return [rate, buildPanel("Error logs", "1/s", ([, errorCount]) => errorCount / step)];
   return [
     rate, buildPanel("Error status", "ratio", ([count, errorCount]) => computeRatio(errorCount, count)),
-    buildPanel("Mean duration", "ns", ([, , duration]) => duration ?? null),
+    ...(hasDuration ? [buildPanel("Mean duration", "ns", ([, , duration]) => duration ?? null)] : []),
   ];
 }
 
