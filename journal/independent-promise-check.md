@@ -144,3 +144,50 @@ contract says 410 without an exception, so the checker's rule stays, and a run w
 It is documented and not fixed, because no time remained to check a fix. A sync before each pinned read on a node that has not heard from the
 catalog for 3 s would narrow the window, at the cost of pinned reads without a catalog quorum. Closing it also needs the release to wait those 3 s for
 a node that does not confirm.
+
+## Third check, for 0.3.0
+
+A model that had written none of the store extended the check, and reread the changes to restarts, leases, retention, merges, coverage
+and the agent. The [read lease](read-leases.md) has closed the open finding above.
+
+### Promises added
+
+| Promise | What the record must show |
+|---|---|
+| A complete window gains no record | Every record before an origin's `covered_through` or an agent's watermark, or in the covered part of an investigation's window, is in that snapshot. Exempt are a batch acknowledged over 50 s after it was generated, and records from over 50 s before the origin's first delivery. |
+| One origin never covers for another | The same, with a late host in a current host's batch, and behind a second gateway, Prometheus or application. |
+| `no_anomaly` spans only covered time | The same, for given and for chosen windows. |
+| Retries without any header are stored once | Each second of each host has exactly its 5 records, also after remote write, spreading, and a kill of the agent. |
+| A batch that mixes hosts is atomic | All its hosts are in a snapshot or none, and it stays in later ones. |
+| A wrong clock only delays | All of the above with wrong clocks on nodes, the agent and a sender. |
+
+Record times follow from the batch index, so one count by host and second shows which batches a snapshot has. `test/stocksenders` is
+that workload and checker, and both the promise check and the fault suite run it. The agent's faults have their own random source,
+so each seed keeps its schedule of faults.
+
+### Findings
+
+| Finding | Found by | Fix |
+|---|---|---|
+| With all clocks 1 minute ahead, young origins counted as backfill, and were complete up to their newest record. | Reading; then seed 1, 43 violations | An origin keeps its first receive time. |
+| After one shard's outage, a gateway's window was complete while that shard's batches were in backoff. | Reading. Without the fix, the new test counts 331 such windows. | The reorder bound starts at the end of the outage. |
+| A restarted node led a shard before it had the catalog, and gave batches the delivery time 0. They completed their windows at once. | Seed 3, 9 violations. The run before had passed. | Such a leader first gets the catalog's time. |
+| A witness whose own connections were reset relayed a voter's old report. | The author's journal | [Narrowed, not closed](restart-without-timeouts.md) |
+| After downtime, one leader with a slow clock rejected current records. The agent reported rejections after an answer from such a node. | Reading | Both use a second clock. |
+| `expires_at` came from the receiving node's clock. | Reading | It follows the seal. |
+| `Compact` waited out the pause after a slow planning pass, and could time out. | Tests under load | It ends the pause. |
+
+Two reports were the checker's own errors. It took the origins that an agent's first watermark replaces, which are listed as `retired`,
+as complete. And it lacked the backfill bound. That bound is a real limit: an origin that is 40 s late, and whose first delivery an
+outage delays by 10 s more, has no reorder protection for its first records. The store cannot tell it from an upload of old data.
+
+### Changes to fault tests
+
+| Test | Judgement |
+|---|---|
+| `kill_all_and_lose_one` | It gained only `declare-lost`. |
+| Consensus harness and rollback tests | As strict. The 3 s silence timeout of the random test became "a replaced disk is lost", which is the product's rule. |
+| `test/upgrade` | It had stopped comparing watermarks, services and late counts. Restored; only the state is omitted. |
+| `TestPinOnEveryEpoch` | Its guard counts superseded bytes, because pins retain none. The disk limit is unchanged. Its long investigation now names a filter, because rollups answered the old one at once. |
+| `TestPinnedReadsOutlastMergedParts` | Sound: it measures the files before its last reads, so those follow the deletion. |
+| `TestShardMatchesModel` | Its spills meant "any delivery time" by tick 1, since all were 0. They now use the highest tick. |
