@@ -54,7 +54,7 @@ func TestAnalyzeDatesARolloutBetweenTheWindows(t *testing.T) {
 					return testCase.isGapEmpty && beforeOnset > 0 && beforeOnset <= gap
 				})
 			}
-			checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), testCase.expected)
+			checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), testCase.expected)
 		})
 	}
 }
@@ -112,7 +112,7 @@ func TestAnalyzeNamesAnAttributeWhoseKeyResemblesAnOperation(t *testing.T) {
 					delete(row, "attr.country")
 				}
 			}
-			checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), strings.Replace(findScenario("attribute").expected, "country", key, 1))
+			checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), strings.Replace(findScenario("attribute").expected, "country", key, 1))
 		})
 	}
 }
@@ -140,7 +140,7 @@ func TestAnalyzeDoesNotBlameAReleaseForWarningsAtStartup(t *testing.T) {
 			timeNanos := fleet.getOnset() + int64(index)*int64(duration)/recordCount
 			fleet.addRow(model.Logs, fleet.describeHost("tax", index%hostsPerService, timeNanos), timeNanos, blocktest.Row{"severity_text": "WARN", "body": "cache is cold"})
 		}
-		checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), expected)
+		checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), expected)
 	}
 }
 
@@ -152,7 +152,7 @@ func TestAnalyzeJoinsTheCountersOfSharedSources(t *testing.T) {
 		timeNanos := row["time"].(int64)
 		row["source"] = shard.SelectSharedSource(uint64(max(timeNanos-fleet.getOnset(), 0)/(5*second))*(math.MaxUint64/shardCount+1), shardCount)
 	}
-	checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), "")
+	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "")
 }
 
 func TestAnalyzeNeedsASymptomToBlameASmallPool(t *testing.T) {
@@ -191,7 +191,7 @@ func TestAnalyzeDoesNotTakeMissedPointsOfACounterForASurge(t *testing.T) {
 	fleet.generateRows()
 	missed := model.TimeRange{Start: fleet.getOnset() + 5*second, End: fleet.getOnset() + 40*second}
 	fleet.rows[model.Metrics] = slices.DeleteFunc(fleet.rows[model.Metrics], func(row blocktest.Row) bool { return missed.Contains(row["time"].(int64)) })
-	checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), "")
+	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "")
 }
 
 func TestAnalyzeDoesNotBlameTheRolloutOfAVictimWhileAllSpansLag(t *testing.T) {

@@ -94,7 +94,7 @@ func TestAHighCardinalityMetricDoesNotHideAnExhaustedResource(t *testing.T) {
 		fleet.rows[model.Metrics] = append(fleet.rows[model.Metrics],
 			blocktest.Row{"time": testStart + 10*second, "service": "cart", "name": "balance", "attr.account": index, "value": 1})
 	}
-	checkCauses(t, fleet.analyzeWith(t, fleet.newEngine(math.MaxInt32)), "cart resource map[]")
+	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "cart resource map[]")
 }
 
 func TestFormatMarkdownEscapesTelemetryText(t *testing.T) {

@@ -54,11 +54,12 @@ func (t *Timeline) FindShift(series Series, test Test) Shift {
 	var ongoing Shift
 	if onset := findLastStep(series, &test); onset > 0 {
 		onset = t.skipRecoveries(series, &test, onset)
-		ongoing = t.compareWindows(series, &test, t.selectBaseline(series, onset), Interval{onset, len(series)})
+		baseline := t.selectBaseline(series, onset)
+		ongoing = t.compareWindows(series, &test, baseline, Interval{onset, len(series)})
 		// Normal levels drift, so the threshold rises by a quarter for each doubling of the age beyond minLookback.
 		ongoing.Effect /= 1 + math.Log2(max(t.GetDuration(ongoing.Cells).Seconds()/minLookback.Seconds(), 1))/4
 		ongoing.Strength = min(ongoing.Strength, ongoing.Effect)
-		if !ongoing.IsOngoing || t.GetDuration(t.selectBaseline(series, onset)) < minOpenBaseline ||
+		if !ongoing.IsOngoing || t.GetDuration(baseline) < minOpenBaseline || series.CountCells(baseline) < 2 ||
 			t.isDailyPattern(series, &test, &ongoing) {
 			ongoing = Shift{}
 		} else if ongoing.IsSignificant() {

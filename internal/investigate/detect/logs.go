@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -66,7 +67,7 @@ func (d *detector) examineSeverity(
 func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) int64) changepoint.Shift {
 	series := d.fillSeries(func(cell int) (float64, float64) {
 		count := getCount(cell)
-		if count == 0 && (!d.isDelivered(model.Logs, cell) || !d.findings.Extent.Overlaps(d.Timeline.Cells[cell])) {
+		if count == 0 && !d.isDelivered(model.Logs, cell) || !d.isObserved(cell) {
 			return 0, 0
 		}
 		return float64(count), d.Timeline.GetSeconds(cell)
@@ -87,6 +88,18 @@ func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) i
 		return changepoint.Shift{}
 	}
 	return shift
+}
+
+// isObserved reports whether the service was sending throughout cell, so that its count gives a rate. Only a service that
+// sends rarely can be running without a record.
+func (d *detector) isObserved(cell int) bool {
+	const minSteadyRate = 1
+	times := d.Timeline.Cells[cell]
+	isSteady := slices.Max(d.findings.BaselineRecords[:]) >= 100 && slices.Max(d.findings.Rates[:]) >= minSteadyRate
+	if isSteady {
+		return d.isActive(cell) && (cell == 0 || d.isActive(cell-1))
+	}
+	return d.findings.Extent.Overlaps(times) && (cell == 0 || times.Start > d.findings.Extent.Start)
 }
 
 // fillPerRequest returns log records for each request or, for a service without spans, for each log record.

@@ -171,7 +171,7 @@ func (l *localizer) assignAbsence(symptom *detect.Symptom) {
 		}
 	}
 	switch own := l.findCandidate(symptom.Service); {
-	case own != nil && !own.IsProvisional():
+	case own != nil && !own.IsProvisional() && (best == nil || !own.hasOnly(detect.ErrorLogs)):
 		l.assignSymptom(symptom, symptom.Service, 1)
 	case best != nil:
 		l.assignSymptom(symptom, best.Service, inheritedShare)
