@@ -268,14 +268,18 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 // applyBadRequests blames the caller for rejections if it was just released, or if it asks for what does not exist.
 func (d *Diagnosis) applyBadRequests(scope *localize.Scope) {
 	const grpcNotFound = 5
-	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections || d.Trails[0].Example.Parent == nil {
+	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections {
 		return
 	}
 	request, server := d.Trails[0].Example, d.Service
 	httpStatus, grpcCode := request.GetStatusCodes()
 	isAbsent := grpcCode == grpcNotFound ||
 		slices.Contains([]int64{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusGone}, httpStatus)
-	d.Service = request.Parent.Service
+	if request.Parent != nil {
+		d.Service = request.Parent.Service
+	} else if callers := scope.Graph.ListCallers(server); len(callers) == 1 {
+		d.Service = callers[0]
+	}
 	if !d.applyRollout(scope, Contrast{}) && !isAbsent {
 		d.Service = server
 	}

@@ -122,7 +122,7 @@ func (d *detector) fillLogRatio(getCount, getExposure func(cell int) int64) chan
 // findMissingTemplate adds the clearest informational template that has stopped while the requests that logged it go on.
 // Those requests are counted by the operation, or the remaining template, that the template follows most closely.
 func (d *detector) findMissingTemplate() {
-	const minCandidateStrength, minCorrelation, minCorrelatedZ = 0.4, 0.9, 3.5
+	const minCandidateStrength, minCorrelation, minCorrelatedZ = 0.4, 0.9, 4.2
 	var candidates []Symptom
 	var candidateCounts, references [][]int64
 	for _, template := range d.Summary.Templates {

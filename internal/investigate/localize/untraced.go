@@ -138,7 +138,7 @@ func (l *localizer) findExplanation(symptom *detect.Symptom, callees []string) (
 
 // canExplain reports whether cause, in a callee or in the requests of the same service, can produce effect.
 func canExplain(cause, effect *detect.Symptom) bool {
-	if isLocal(effect) {
+	if isLocal(effect) || cause.IsWarning && !effect.IsWarning {
 		return false
 	}
 	switch effect.Kind {
