@@ -42,7 +42,11 @@ func (o ownedRead[Task, Result]) register(e *Engine) {
 		if err != nil {
 			return nil, err
 		}
-		return o.run(reader{e, snapshot}, ctx, request.Task)
+		encoded, err := o.run(reader{e, snapshot}, ctx, request.Task)
+		if model.HasCode(err, model.CodeUnavailable) { // The caller must not take unreadable rows for a failure of this node.
+			return nil, model.Errorf(model.CodeMoved, "method=%s: %v", o.method, err)
+		}
+		return encoded, err
 	})
 }
 

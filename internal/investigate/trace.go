@@ -49,31 +49,37 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error)
 
 // traceGroups reads one sample for each of groups, and adds the calls in them to the graph.
 func (a *analysis) traceGroups(ctx context.Context, groups []localize.Group) (trails []*localize.Trail, _ error) {
-	results, symptoms := make([]traceResult, len(groups)), make([][]*detect.Symptom, len(groups))
+	results := make([]traceResult, len(groups))
 	err := admission.ForEach(ctx, len(groups), maxSampleCount, func(ctx context.Context, index int) (err error) {
-		group := &groups[index]
-		task := traceTask{Sample: a.selectTraces(group.Services, group.Windows, group.SpanCount)}
-		task.Request, symptoms[index] = a.scope.BuildTraceRequest(group)
-		if len(group.Services) > 0 {
-			results[index], err = traceRead.runOnOwner(ctx, a.reader, slices.Min(group.Services), task)
+		results[index], err = a.traceGroup(ctx, &groups[index])
+		if enlarged, isNeeded := a.scope.EnlargeSample(groups[index], results[index].Trails); isNeeded && err == nil {
+			results[index], err = a.traceGroup(ctx, &enlarged)
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	for index, result := range results {
+	for _, result := range results {
 		a.scope.Graph.AddCalls(result.Calls)
-		for _, trail := range result.Trails {
-			trail.Symptom = symptoms[index][trail.SymptomIndex]
-			trail.IsTruncated = trail.Type == localize.OriginCall && !slices.Contains(groups[index].Services, trail.Peer)
-		}
-		slices.SortStableFunc(result.Trails, func(left, right *localize.Trail) int {
-			return slices.Index(groups[index].Symptoms, left.Symptom) - slices.Index(groups[index].Symptoms, right.Symptom)
-		})
 		trails = append(trails, result.Trails...)
 	}
-	return trails, nil
+	return trails, err
+}
+
+// traceGroup returns trails in the order of the symptoms of group.
+func (a *analysis) traceGroup(ctx context.Context, group *localize.Group) (traceResult, error) {
+	if len(group.Services) == 0 {
+		return traceResult{}, nil
+	}
+	request, symptoms := a.scope.BuildTraceRequest(group)
+	task := traceTask{a.selectTraces(group.Services, group.Windows, group.SpanCount), request}
+	result, err := traceRead.runOnOwner(ctx, a.reader, slices.Min(group.Services), task)
+	for _, trail := range result.Trails {
+		trail.Symptom = symptoms[trail.SymptomIndex]
+		trail.IsTruncated = trail.Type == localize.OriginCall && !slices.Contains(group.Services, trail.Peer)
+	}
+	slices.SortStableFunc(result.Trails, func(left, right *localize.Trail) int {
+		return slices.Index(group.Symptoms, left.Symptom) - slices.Index(group.Symptoms, right.Symptom)
+	})
+	return result, err
 }
 
 type traceTask struct {

@@ -76,6 +76,8 @@ func (w *worker) loadRows(ctx context.Context, c *chunk, patterns []string, rows
 			return !slices.ContainsFunc(names, func(name string) bool { return !w.engine.columns.Contains(columnKey{c.id, c.blockIndex, name}) })
 		}
 		isSparse := len(rows) < info.RowCount/sparseRowDivisor || c.countRows() < info.RowCount/sharedBlockDivisor
+		// A scan of spans has many columns, and its result is cached instead.
+		isSparse = isSparse || w.Kind == taskScan && info.Signal == model.Traces
 		if slices.Contains(names, block.ColumnBody) || (isSparse && !isCached()) {
 			selected, err := c.reader.ReadRows(ctx, c.blockIndex, names, rows)
 			return selected, block.GetRowSequence(len(rows)), err

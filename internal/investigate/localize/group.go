@@ -89,6 +89,20 @@ func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
 	group.Windows.Current = delayToMinute(group.Windows.Current, s.Timeline.GetTimes(lead.Cells).End)
 }
 
+// EnlargeSample returns group with a larger sample if trails, which are of its present sample, omit its lead symptom. That
+// sample is compared with the baseline of the detection, because a gradual fault also affects the time before its onset.
+func (s *Scope) EnlargeSample(group Group, trails []*Trail) (_ Group, isNeeded bool) {
+	const growthFactor = 4
+	lead := group.Symptoms[0]
+	if lead.IsProvisional || slices.ContainsFunc(trails, func(trail *Trail) bool { return isSameHarm(trail.Symptom, lead) }) {
+		return group, false
+	}
+	group.SpanCount = min(growthFactor*group.SpanCount, 2*group.maxSpanCount)
+	group.Windows = s.SelectWindows(lead, s.SumRates(model.Traces, group.Services...), group.SpanCount)
+	group.Windows.Current = s.SelectWindows(lead, s.SumCurrentSpanRates(group.Services), group.SpanCount).Current
+	return group, true
+}
+
 // listSampledServices returns services and what they call. Calls are followed only through services with details, since
 // the health of the others has not moved.
 func (s *Scope) listSampledServices(services []string) (sampled []string) {

@@ -42,7 +42,7 @@ func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64
 	}
 	if isUnanchored {
 		// The newest rows are in many small parts, which cost far more to read.
-		currentTimes.End -= int64(time.Minute)
+		currentTimes.End -= int64(2 * time.Minute)
 		windows.Current = alignWindow(windows.Current, currentTimes)
 	}
 	return windows

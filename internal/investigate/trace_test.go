@@ -1,0 +1,48 @@
+package investigate
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// TestSplitGroupSamplesOnlyTheOrigins has storefront, which calls cart and tax, and cart, which calls inventory.
+func TestSplitGroupSamplesOnlyTheOrigins(t *testing.T) {
+	for _, expected := range [][]string{{"inventory"}, {"storefront"}, {"inventory", "storefront"}, {"inventory", "tax"}} {
+		t.Run(strings.Join(expected, " and "), func(t *testing.T) {
+			t.Parallel()
+			fleet := testFleet{instrumentation: peerNames, window: testWindow, signals: []model.Signal{model.Traces}}
+			fleet.applyFault = func(request *testRequest, _ *rand.Rand) {
+				if slices.Contains(expected, request.service) {
+					request.addedMillis = 200
+				}
+			}
+			fleet.generateRows()
+			a := &analysis{reader: reader{fleet.newEngine(math.MaxInt32), fleet.getSnapshot()}}
+			a.request = fleet.newRequest("storefront")
+			if err := errors.Join(a.screenScope(t.Context()), a.examineScope(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+			var sampled []string
+			for _, group := range a.scope.GroupSymptoms(traceSampleSize) {
+				parts := []localize.Group{group}
+				if split := a.scope.SplitGroup(&group); split != nil {
+					parts = split.Parts
+				}
+				for _, part := range parts {
+					sampled = append(sampled, part.Services...)
+				}
+			}
+			slices.Sort(sampled)
+			if !slices.Equal(sampled, expected) {
+				t.Errorf("sampled services=%q, expected %q", sampled, expected)
+			}
+		})
+	}
+}
