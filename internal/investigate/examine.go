@@ -57,14 +57,28 @@ func (r reader) examineHealth(ctx context.Context, task servicesTask) ([]*detect
 }
 
 func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
-	const tables = summary.Health | summary.Operations | summary.Templates | summary.Instances
+	const allTables = summary.Health | summary.Operations | summary.Templates | summary.Instances
+	servicesByTables := map[summary.Tables][]string{}
+	for _, service := range task.Services {
+		tables := allTables &^ task.Omitted[service]
+		servicesByTables[tables] = append(servicesByTables[tables], service)
+	}
+	var services []*detect.Findings
 	timeline := task.Layout.buildTimeline()
-	return mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) *detect.Findings {
-		findings := findSymptoms(timeline, task, rollups)
-		findings.HasDetails = true
-		if harm := findings.FindWorstHarm(); harm != nil {
-			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, harm)
+	for tables := range servicesByTables {
+		task.Services = servicesByTables[tables]
+		examined, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) *detect.Findings {
+			findings := findSymptoms(timeline, task, rollups)
+			findings.HasDetails = true
+			if harm := findings.FindWorstHarm(); harm != nil {
+				findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, harm)
+			}
+			return findings
+		})
+		if err != nil {
+			return nil, err
 		}
-		return findings
-	})
+		services = append(services, examined...)
+	}
+	return services, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -24,6 +25,8 @@ type servicesTask struct {
 	Progress map[string]detect.Progress `cbor:"6,keyasint,omitempty"`
 	// Metric is that of the request's NamedSymptom.
 	Metric string `cbor:"7,keyasint,omitempty"`
+	// Omitted has the tables that the detailStep need not read for a service.
+	Omitted map[string]summary.Tables `cbor:"20,keyasint,omitempty"`
 }
 
 // remoteStep is a step that runs on the nodes that own the rollups of its services. Any node computes the same result.

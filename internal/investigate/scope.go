@@ -238,31 +238,6 @@ func (a *analysis) examineScope(ctx context.Context) error {
 	return err
 }
 
-// dateOnsets compares the current window with the time just before it, for the changes that a distant baseline shows to be
-// present from its start.
-func (a *analysis) dateOnsets(ctx context.Context) error {
-	timeline := a.scope.Timeline
-	if start := timeline.CurrentStart; start == 0 || timeline.Cells[start-1].End == timeline.Cells[start].Start {
-		return nil
-	}
-	task := servicesTask{Layout: detailPrecision.layOutCells(windowPair{current: a.windows.current})}
-	for name, service := range a.scope.Services {
-		changes := slices.Concat(service.Symptoms, service.Observations)
-		if slices.ContainsFunc(changes, func(change detect.Symptom) bool { return !change.HasOnset }) ||
-			len(changes) > 0 && len(service.Rollouts) > 0 {
-			task.Services = append(task.Services, name)
-		}
-	}
-	if len(task.Services) == 0 {
-		return nil
-	}
-	services, err := detailStep.runOnOwners(ctx, a.reader, task)
-	for _, adjacent := range services {
-		a.scope.Services[adjacent.Service].AdoptOnsets(timeline, adjacent, task.Layout.buildTimeline())
-	}
-	return err
-}
-
 // removeEndedSymptoms leaves only the harm that is going on, and returns the rest.
 func (a *analysis) removeEndedSymptoms() (ended []*detect.Symptom) {
 	for _, symptom := range a.scope.ListSymptoms() {

@@ -71,6 +71,7 @@ type Engine struct {
 	results       *cache.Cache[resultKey, []byte] // Encoded partial results.
 	scans         *cache.Cache[scanKey, []byte]
 	runSelections *cache.Cache[runSelectionKey, *runSelection]
+	rowsIDs       *cache.Cache[rowsIDKey, RowsID]
 	columns       *cache.Cache[columnKey, []block.Column]
 }
 
@@ -87,7 +88,8 @@ func NewEngine(options Options) *Engine {
 		results:       cache.New[resultKey, []byte](25 * percent),
 		scans:         cache.New[scanKey, []byte](30 * percent),
 		runSelections: cache.New[runSelectionKey, *runSelection](10 * percent),
-		columns:       cache.New[columnKey, []block.Column](35 * percent),
+		columns:       cache.New[columnKey, []block.Column](34 * percent),
+		rowsIDs:       cache.New[rowsIDKey, RowsID](percent),
 	}
 	e.registerMetrics()
 	if options.Transport != nil {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // RowsID identifies the stored rows that a request reads. A request has the same result under all snapshots that give
@@ -16,15 +19,28 @@ type RowsID struct {
 	units  unitsHash
 }
 
+// rowsIDKey caches a RowsID, because a plan examines every part of the same hour.
+type rowsIDKey struct {
+	tenant   string
+	epoch    model.EpochNumber
+	signal   model.Signal
+	services xxh3.Uint128
+	times    model.TimeRange
+}
+
 // IdentifyRows returns the RowsID of requests for signal in times that select only rows of the sorted services, or any
-// if there are none. It calls no other node. Like a query, it fails if the tenant can no longer read snapshot.
+// if there are none. It calls no other node.
 func (e *Engine) IdentifyRows(
 	ctx context.Context, snapshot catalog.Snapshot, signal model.Signal, services []string, times model.TimeRange,
 ) (RowsID, error) {
 	c := e.newCoordinator(ctx, snapshot, &program{shape: shape{Signal: signal}, services: services})
 	defer c.memory.Close()
-	units, _, err := c.planLayout(ctx, c.program.buildSelector(c.tenant, times))
-	return RowsID{c.tenant, hashUnits(units, []model.TimeRange{times})[0]}, err
+	const keyBytes = 64
+	key := rowsIDKey{c.tenant, c.epoch.Number, signal, xxh3.Hash128(wire.Marshal(services)), times}
+	return e.rowsIDs.GetOrCompute(ctx, key, func(ctx context.Context) (RowsID, int64, error) {
+		units, _, err := c.planLayout(ctx, c.program.buildSelector(c.tenant, times))
+		return RowsID{c.tenant, hashUnits(units, []model.TimeRange{times})[0]}, keyBytes, err
+	})
 }
 
 // ListServices returns the sorted services to which the filter of r restricts it, or nil if it can select any.

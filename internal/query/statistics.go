@@ -86,6 +86,7 @@ type anyCache interface {
 func (e *Engine) listCaches() map[string]anyCache {
 	return map[string]anyCache{
 		"results": e.results, "scans": e.scans, "run_selections": e.runSelections, "columns": e.columns,
+		"row_ids": e.rowsIDs,
 	}
 }
 

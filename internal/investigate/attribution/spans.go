@@ -31,23 +31,22 @@ const minMedianCount = 20
 
 // ContrastSpans compares the attributes of bad and good spans, within the current window and against the baseline.
 func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
-	contrast, keys := Contrast{VersionCounts: map[string]Counts{}}, selectKeys(current)
-	var table Table
-	for window, spans := range [...][]localize.LabeledSpan{baseline, current} {
-		for _, span := range spans {
-			counts := Counts{Baseline: toSample(span)}
-			if window == 1 {
-				counts = Counts{Current: toSample(span)}
+	contrast, windows := Contrast{VersionCounts: map[string]Counts{}}, [...][]localize.LabeledSpan{baseline, current}
+	table := Table{Values: map[Key]map[any]Counts{}}
+	countsByOrigin := countSpans(windows, (*callgraph.Span).GetOrigin)
+	for origin, counts := range countsByOrigin {
+		table.AddTotal(counts)
+		contrast.VersionCounts[origin.Version] = contrast.VersionCounts[origin.Version].add(counts, 1)
+	}
+	for _, key := range selectKeys(current) {
+		if key.IsResource && !key.IsIndirect {
+			for origin, counts := range countsByOrigin {
+				table.AddCounts(key, findResourceValue(origin, key.Name), counts)
 			}
-			version := span.GetOrigin().Version
-			table.Total = table.Total.add(counts, 1)
-			contrast.VersionCounts[version] = contrast.VersionCounts[version].add(counts, 1)
-			for _, key := range keys {
-				if value := findValue(span.Span, key); value != nil {
-					table.AddCounts(key, value, counts)
-				}
-			}
+		} else {
+			table.Values[key] = countSpans(windows, newValueFinder(key))
 		}
+		delete(table.Values[key], nil)
 	}
 	contrast.Separators = slices.DeleteFunc(table.ListSeparators(), func(separator *Separator) bool {
 		affected, others := separator.divideSpans(current)
@@ -61,6 +60,22 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		contrast.IsHarmful = isMuchSlower(current, baseline, minRatio)
 	}
 	return contrast
+}
+
+// countSpans groups the spans of the baseline and of the current window.
+func countSpans[Group comparable](
+	windows [2][]localize.LabeledSpan, getGroup func(*callgraph.Span) Group,
+) map[Group]Counts {
+	counts := map[Group]Counts{}
+	for window, spans := range windows {
+		for _, span := range spans {
+			var samples [len(windows)]changepoint.Sample
+			samples[window] = toSample(span)
+			group := getGroup(span.Span)
+			counts[group] = counts[group].add(Counts{samples[0], samples[1]}, 1)
+		}
+	}
+	return counts
 }
 
 func toSample(span localize.LabeledSpan) changepoint.Sample {
@@ -126,32 +141,53 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 // flagPrefix precedes the name of a feature flag that a span event records.
 const flagPrefix = "feature_flag."
 
-// findValue returns the first value that visitAttributes has for key, or nil.
-func findValue(span *callgraph.Span, key Key) (result any) {
+// newValueFinder returns a function that returns the first value that visitAttributes has for key, or nil.
+func newValueFinder(key Key) func(*callgraph.Span) any {
+	if !key.IsResource {
+		column := block.AttributePrefix + key.Name
+		return func(span *callgraph.Span) any { return findSpanValue(span, key, column) }
+	}
+	values := map[*block.Origin]any{}
+	return func(span *callgraph.Span) any {
+		if key.IsIndirect {
+			span = span.GetHandler()
+		}
+		if span == nil {
+			return nil
+		}
+		value, isKnown := values[span.GetOrigin()]
+		if !isKnown {
+			value = findResourceValue(span.GetOrigin(), key.Name)
+			values[span.GetOrigin()] = value
+		}
+		return value
+	}
+}
+
+func findResourceValue(origin *block.Origin, name string) any {
+	if value, isFound := block.FindAttribute(origin.Attributes, name); isFound {
+		return convertValue(value)
+	}
+	return nil
+}
+
+func findSpanValue(span *callgraph.Span, key Key, column string) (result any) {
 	owners := []*callgraph.Span{span}
-	switch {
-	case key.IsIndirect && key.IsResource:
-		owners[0] = span.GetHandler()
-	case key.IsIndirect:
+	if key.IsIndirect {
 		owners = append(owners, listRelatedSpans(span)...)
 	}
-	for index := 0; index < len(owners) && owners[index] != nil && result == nil; index++ {
-		owner := owners[index]
-		var value block.Value
-		var isFound bool
-		if key.IsResource {
-			value, isFound = block.FindAttribute(owner.GetOrigin().Attributes, key.Name)
-		} else {
-			value, isFound = owner.Block.FindValue(block.AttributePrefix+key.Name, owner.Row)
-		}
-		if isFound {
+	expectedFlag, isFlag := strings.CutPrefix(key.Name, flagPrefix)
+	for index := 0; index < len(owners) && result == nil; index++ {
+		if value, isFound := owners[index].Block.FindValue(column, owners[index].Row); isFound {
 			return convertValue(value)
 		}
-		block.VisitFeatureFlags(owner.GetExtra(), func(flag, variant string) {
-			if flagPrefix+flag == key.Name {
-				result = variant
-			}
-		})
+		if isFlag {
+			block.VisitFeatureFlags(owners[index].GetExtra(), func(flag, variant string) {
+				if flag == expectedFlag {
+					result = variant
+				}
+			})
+		}
 	}
 	return result
 }
@@ -173,8 +209,9 @@ func convertValue(value block.Value) any {
 }
 
 func (s *Separator) divideSpans(spans []localize.LabeledSpan) (affected, others []localize.LabeledSpan) {
+	findValue := newValueFinder(s.Key)
 	for _, span := range spans {
-		if slices.Contains(s.Values, findValue(span.Span, s.Key)) {
+		if slices.Contains(s.Values, findValue(span.Span)) {
 			affected = append(affected, span)
 		} else {
 			others = append(others, span)
@@ -192,9 +229,10 @@ func (s *Separator) isOutcome(affected, others []localize.LabeledSpan) bool {
 		return false
 	}
 	text, isText := s.Values[0].(string)
+	findValue := newValueFinder(s.Key)
 	return !isText || !strings.ContainsFunc(text, unicode.IsLetter) || semconv.ClassifyKey(text) == semconv.KeyOutcome ||
 		s.Affected.Baseline.Weight > 0 ||
-		!slices.ContainsFunc(others, func(span localize.LabeledSpan) bool { return findValue(span.Span, s.Key) != nil })
+		!slices.ContainsFunc(others, func(span localize.LabeledSpan) bool { return findValue(span.Span) != nil })
 }
 
 // hasConcurrentControl reports whether others are good at the times at which affected are bad. Otherwise the values may

@@ -60,7 +60,6 @@ func (d *detector) examineSpans() {
 		return
 	}
 	var peers []string
-	callsByPeer := map[string][]summary.SpanCell{}
 	for _, operation := range d.Summary.Operations {
 		switch {
 		case operation.Role == semconv.RoleEntry && !operation.IsOverflow:
@@ -68,20 +67,40 @@ func (d *detector) examineSpans() {
 			d.examineOutcomes(requests, operation.Cells)
 			d.examineLatency(requests, operation.Cells, nil)
 			d.findings.IsConsumer = d.findings.IsConsumer || operation.Kind == semconv.KindConsumer
-		case operation.Role != semconv.RoleOutbound:
-		case callsByPeer[operation.Peer.Name] == nil:
-			peers, callsByPeer[operation.Peer.Name] = append(peers, operation.Peer.Name), slices.Clone(operation.Cells)
-		default:
-			for cell, cells := 0, callsByPeer[operation.Peer.Name]; cell < len(cells); cell++ {
-				cells[cell].Add(&operation.Cells[cell])
-			}
+		case operation.Role == semconv.RoleOutbound && !slices.Contains(peers, operation.Peer.Name):
+			peers = append(peers, operation.Peer.Name)
 		}
 	}
-	d.findings.HasUnnamedCalls = callsByPeer[""] != nil
+	d.findings.HasUnnamedCalls = slices.Contains(peers, "")
+	var buffer []summary.SpanCell
 	for _, calls.Peer = range peers {
-		d.examineCalls(calls, callsByPeer[calls.Peer])
-		d.examineCallRatio(calls, callsByPeer[calls.Peer])
+		cells := d.sumCalls(calls.Peer, &buffer)
+		d.examineCalls(calls, cells)
+		d.examineCallRatio(calls, cells)
 	}
+}
+
+// sumCalls returns the cells of all calls to peer, which can be in buffer.
+func (d *detector) sumCalls(peer string, buffer *[]summary.SpanCell) (cells []summary.SpanCell) {
+	operationCount := 0
+	for _, operation := range d.Summary.Operations {
+		if operation.Role != semconv.RoleOutbound || operation.Peer.Name != peer {
+			continue
+		}
+		operationCount++
+		switch operationCount {
+		case 1:
+			cells = operation.Cells
+			continue
+		case 2:
+			*buffer = append((*buffer)[:0], cells...)
+			cells = *buffer
+		}
+		for cell := range cells {
+			cells[cell].Add(&operation.Cells[cell])
+		}
+	}
+	return cells
 }
 
 func hasSpans(cells []summary.SpanCell) bool {

@@ -40,7 +40,7 @@ func (s *Scope) SplitGroup(group *Group) *Split {
 	split := &Split{scope: s, group: group, sources: map[*detect.Symptom]string{}}
 	observers := map[string]string{} // The first service with a part that shows the harm of each dependency.
 	for _, symptom := range group.Symptoms {
-		source, unexplained := split.findSource(symptom, observers)
+		source, unexplained := s.findSource(symptom, observers)
 		if source != "" {
 			split.sources[symptom] = source
 			continue
@@ -123,8 +123,10 @@ func (s *Scope) findHarm(service string, symptom *detect.Symptom) *detect.Harm {
 
 // findSource returns the callee or dependency from which symptom is inherited, if any, and those whose harm is
 // unexplained. A callee's own requests explain the calls to it, and another service's part those to a dependency.
-func (s *Split) findSource(symptom *detect.Symptom, observers map[string]string) (source string, unexplained []string) {
-	harm := s.scope.findHarm(symptom.Service, symptom)
+func (s *Scope) findSource(
+	symptom *detect.Symptom, observers map[string]string,
+) (source string, unexplained []string) {
+	harm := s.findHarm(symptom.Service, symptom)
 	if symptom.IsOutbound && symptom.Kind == detect.Failures {
 		harm = &detect.Harm{Requests: symptom.BadRate, Calls: map[string]float64{symptom.Peer: symptom.BadRate}}
 	}
@@ -133,8 +135,8 @@ func (s *Split) findSource(symptom *detect.Symptom, observers map[string]string)
 	}
 	var inherited, largest float64
 	for _, peer := range slices.Sorted(maps.Keys(harm.Calls)) {
-		callee, excess := s.scope.ResolvePeerName(symptom.Service, peer), harm.Calls[peer]
-		calleeHarm, observer := s.scope.findHarm(callee, symptom), cmp.Or(observers[callee], symptom.Service)
+		callee, excess := s.ResolvePeerName(symptom.Service, peer), harm.Calls[peer]
+		calleeHarm, observer := s.findHarm(callee, symptom), cmp.Or(observers[callee], symptom.Service)
 		if callee == symptom.Service ||
 			observer == symptom.Service && (calleeHarm == nil || calleeHarm.Requests < minInheritedShare*excess) {
 			unexplained = append(unexplained, callee)
@@ -149,6 +151,19 @@ func (s *Split) findSource(symptom *detect.Symptom, observers map[string]string)
 		return "", unexplained
 	}
 	return source, unexplained
+}
+
+// InheritsAllHarm reports whether the spans of service show harm, and its callees explain all of it.
+func (s *Scope) InheritsAllHarm(service *detect.Findings) (hasHarm bool) {
+	for index := range service.Symptoms {
+		if symptom := &service.Symptoms[index]; symptom.Signal == model.Traces || isLocal(symptom) {
+			if source, _ := s.findSource(symptom, nil); source == "" {
+				return false
+			}
+			hasHarm = true
+		}
+	}
+	return hasHarm
 }
 
 // JoinTrails returns the trails of the group, given those of the parts of all splits and of the groups without one. It
