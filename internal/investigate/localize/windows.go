@@ -53,10 +53,7 @@ func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64
 // current ones, and are the same for all requests, whatever baseline they name.
 func (s *Scope) SelectSampleWindows(symptom *detect.Symptom, rate, recordCount float64) callgraph.Windows {
 	const minuteNanos, marginNanos = int64(time.Minute), int64(20 * time.Second)
-	windows, healthy := s.SelectWindows(symptom, rate, recordCount), symptom.BeforeOnset
-	if healthy.IsEmpty() && !s.Timeline.IsOpen {
-		healthy = s.Timeline.GetTimes(changepoint.Interval{First: s.Timeline.CurrentStart, End: symptom.Cells.First})
-	}
+	windows, healthy := s.SelectWindows(symptom, rate, recordCount), s.findTimeBeforeOnset(symptom)
 	end, fullLength := model.FloorTime(healthy.End-marginNanos, minuteNanos), selectLength(rate, recordCount)
 	for length := fullLength; length >= max(fullLength/2, minuteNanos) && !healthy.IsEmpty(); length /= 2 {
 		if end-length >= healthy.Start {
@@ -65,6 +62,26 @@ func (s *Scope) SelectSampleWindows(symptom *detect.Symptom, rate, recordCount f
 		}
 	}
 	return windows
+}
+
+// findTimeBeforeOnset returns an empty range if the onset is unknown or uncertain. It uses the clearest series with the
+// harm of symptom, because noise can delay the onset of a sparse one.
+func (s *Scope) findTimeBeforeOnset(symptom *detect.Symptom) model.TimeRange {
+	const minZ = 10
+	clearest := symptom
+	for index := range s.Services[symptom.Service].Symptoms {
+		if other := &s.Services[symptom.Service].Symptoms[index]; other.Z > clearest.Z && isSameHarm(other, symptom) {
+			clearest = other
+		}
+	}
+	switch {
+	case clearest.Z < minZ || s.Timeline.IsOpen:
+		return model.TimeRange{}
+	case !clearest.BeforeOnset.IsEmpty() || !clearest.HasOnset:
+		return clearest.BeforeOnset
+	}
+	onset := min(clearest.Cells.First, symptom.Cells.First)
+	return s.Timeline.GetTimes(changepoint.Interval{First: s.Timeline.CurrentStart, End: onset})
 }
 
 // selectLength returns the nanoseconds in which a source of rate records a second has about recordCount.

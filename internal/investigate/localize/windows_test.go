@@ -22,9 +22,10 @@ func newWindowScope(baseline, current model.TimeRange, onsetNanos int64) (*Scope
 	}
 	cells := timeline.GetCurrent()
 	cells.First = timeline.FindCell(cells, onsetNanos)
-	return &Scope{Timeline: timeline}, &detect.Symptom{Shift: changepoint.Shift{
+	scope := &Scope{Timeline: timeline, Services: map[string]*detect.Findings{"": {}}}
+	return scope, &detect.Symptom{Shift: changepoint.Shift{
 		Cells: cells, BaselineCells: changepoint.Interval{End: timeline.CurrentStart},
-		IsOngoing: true, HasOnset: onsetNanos > current.Start,
+		Z: 20, IsOngoing: true, HasOnset: onsetNanos > current.Start,
 	}}
 }
 
