@@ -55,7 +55,7 @@ var policies = [classCount]classPolicy{
 	Ingest: {name: "ingest", memoryPercent: 35, workingPercent: 35, poolPercent: 100},
 	Upload: {name: "upload", memoryPercent: 15, workingPercent: 15, poolPercent: 95},
 	Flush:  {name: "flush", memoryPercent: 25, workingPercent: 25, poolPercent: 100},
-	Repair: {name: "repair", guaranteedCPUPercent: 10, memoryPercent: 10, workingPercent: 10, poolPercent: 90},
+	Repair: {name: "repair", memoryPercent: 10, workingPercent: 10, poolPercent: 90},
 	Investigation: {
 		name: "investigation", guaranteedCPUPercent: 25,
 		memoryPercent: 60, workingPercent: 20, poolPercent: 85, isQuery: true,

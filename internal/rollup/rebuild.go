@@ -98,12 +98,13 @@ func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas ma
 
 // rebuildCells runs one step of j. It skips the scopes that j.node cannot provide.
 func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (err error) {
-	// Nearly every investigation reads the newest cells, so those that scan their rows must not delay the rebuild.
-	class := admission.Merge
+	// Nearly every investigation reads the newest cells. As a tenant of its own, their rebuild takes turns with all the
+	// investigations that meanwhile scan their rows.
+	class, tenant := admission.Merge, j.tenant
 	if times.End > s.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos {
-		class = admission.Repair
+		class, tenant = admission.Investigation, ""
 	}
-	ctx, request := admission.Start(ctx, class, j.tenant)
+	ctx, request := admission.Start(ctx, class, tenant)
 	defer request.Finish()
 	epoch, replicas := s.beginRebuilds(j.scopes)
 	rebuilt := map[Partition]*segment.Segment{}
