@@ -133,6 +133,18 @@ func TestOnCallWorkflow(t *testing.T) {
 	b.expectText(".waterfall:has(.bar.failed)", "")
 }
 
+func TestBlamedAttributeValueIsComparedWithAllOthers(t *testing.T) {
+	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	window := getPastWindow()
+	sendIncident(t, client.Options{URLs: cluster.ListURLs()}, loadgen.ScenarioAttributeValue, window)
+	requireSuccess(t, store.Compact(t.Context()))
+	window.Start = window.End.Add(-4 * time.Minute)
+	b := startBrowser(t, cluster.Nodes[0].URL)
+	b.open("investigate?" + encodeWindow(window))
+	b.clickElement(".evidence > summary .badge", "traces")
+	b.expectText(".evidence .legend", "(cause)all others")
+}
+
 func TestReportsArePagedAndSearched(t *testing.T) {
 	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
 	_, err := store.Investigate(t.Context(), client.InvestigationRequest{Service: "R&D-oldest"})

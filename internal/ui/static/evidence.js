@@ -51,15 +51,29 @@ export async function loadServiceCharts(report, service, cause) {
   }));
 }
 
+/**
+ * A version or a host is that of the cause's service only. The evidence's filters tell the field of any other key.
+ * @param {Cause} cause @param {Query} query @param {string} key @returns {string[]} The fields that can hold key.
+ */
+function listCauseFields({ kind, service, evidence }, { filter = [] }, key) {
+  const ownField = { release: "version", host: "host" }[kind];
+  if (ownField) return filter.some(({ field, value }) => field === "service" && value === service) ? [ownField] : [];
+  const candidates = [`attr.${key}`, `resource.${key}`];
+  const used = evidence?.flatMap(({ query }) => query.aggregates ?? []).flatMap((aggregate) => aggregate.filter ?? [])
+    .find(({ field }) => candidates.includes(field));
+  return used ? [used.field] : candidates;
+}
+
 /** @param {Cause} cause @param {Query} query @returns {Breakdown} The groups that separate the cause from the rest. */
-function chooseBreakdown({ attributes, kind }, { signal, group_by = [] }) {
-  const [key, value] = Object.entries(attributes ?? {})[0] ?? [];
+function chooseBreakdown(cause, query) {
+  const { signal, group_by = [] } = query;
+  const [key, value] = Object.entries(cause.attributes ?? {})[0] ?? [];
+  const causeFields = key ? listCauseFields(cause, query, key) : [];
   // The evidence of a counter has a row for each stream, with the attributes that tell the outcome.
   const isCounter = group_by.includes("process");
-  const outcomeFields = isCounter ? group_by.filter((field) => field.startsWith("attr.")) : [];
-  if (!key) return { fields: signal === "metrics" && !isCounter ? ["host"] : outcomeFields, isCounter };
-  const causeFields = { release: ["version"], host: ["host"] }[kind] ?? [`attr.${key}`, `resource.${key}`];
-  return { fields: [...new Set([...causeFields, ...outcomeFields])], blamedValue: formatValue(value), isCounter };
+  const fields = isCounter ? group_by.filter((field) => field.startsWith("attr.")) : [];
+  if (causeFields.length === 0) return { fields: signal === "metrics" && !isCounter ? ["host"] : fields, isCounter };
+  return { fields: [...new Set([...causeFields, ...fields])], blamedValue: formatValue(value), isCounter };
 }
 
 /** @param {Investigation} report @param {Cause} cause @param {Evidence} evidence @returns {HTMLDetailsElement} */

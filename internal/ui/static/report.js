@@ -97,7 +97,8 @@ export function renderReport(id) {
     const report = await fetchJSON(`investigations/${encodeURIComponent(id)}`);
     const { service, snapshot, current, baseline, causes, observations } = report;
     const hasBaseline = Date.parse(baseline.start) < Date.parse(baseline.end);
-    const baselineRange = hasBaseline ? { baseline_start: baseline.start, baseline_end: baseline.end } : {};
+    const isRepeatable = hasBaseline && Date.parse(baseline.end) <= Date.parse(current.start);
+    const baselineRange = isRepeatable ? { baseline_start: baseline.start, baseline_end: baseline.end } : {};
     const ruledOut = (report.ruled_out ?? []).map((entry) =>
       [entry.service, createBadge(entry.kind), formatAttributes(entry.attributes), entry.reason]);
     return [
