@@ -12,7 +12,9 @@ type HedgeOptions struct {
 	Delay        time.Duration // Zero starts an attempt only after a failure.
 	// IsCPUBound omits hedges while the class waits for CPU slots here, because other nodes are then likely busy too.
 	IsCPUBound bool
-	IsFinal    func(error) bool // Optional. It selects the errors that another attempt cannot avoid.
+	// ShouldHedge is optional. While it returns false, a hedge is postponed by Delay.
+	ShouldHedge func() bool
+	IsFinal     func(error) bool // Optional. It selects the errors that another attempt cannot avoid.
 }
 
 // Attempt is one call that Hedge makes.
@@ -65,7 +67,7 @@ func Hedge[Result any](
 		case <-delayElapsed:
 			switch {
 			case hasProgress.Load():
-			case request.tryHedge(options.IsCPUBound):
+			case (options.ShouldHedge == nil || options.ShouldHedge()) && request.tryHedge(options.IsCPUBound):
 				startAttempt()
 			default:
 				delayElapsed = time.After(options.Delay)

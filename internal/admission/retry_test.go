@@ -70,3 +70,21 @@ func TestHedge(t *testing.T) {
 		})
 	}
 }
+
+func TestHedgeWaitsForShouldHedge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		options := HedgeOptions{
+			AttemptCount: 2, Delay: time.Second, ShouldHedge: func() bool { return time.Since(startedAt) >= 3*time.Second },
+		}
+		delay, err := Hedge(t.Context(), options, func(ctx context.Context, attempt Attempt) (time.Duration, error) {
+			if attempt.Index == 0 {
+				<-ctx.Done()
+			}
+			return time.Since(startedAt), ctx.Err()
+		})
+		if err != nil || delay != 3*time.Second {
+			t.Errorf("the hedge started after delay=%s with error=%v, expected 3s", delay, err)
+		}
+	})
+}

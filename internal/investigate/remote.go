@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -12,6 +14,9 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
+
+// stragglerDelay is the least time after which the part of one node is repeated on its standbys.
+const stragglerDelay = 150 * time.Millisecond
 
 // servicesTask selects the rollups of several services.
 type servicesTask struct {
@@ -61,38 +66,67 @@ func (s remoteStep[Element]) runOnOwners(ctx context.Context, r reader, task ser
 	if r.Transport == nil || r.snapshot.ID == "" {
 		return s.run(r, ctx, task)
 	}
-	return s.dispatchTask(ctx, r, task, true)
+	return s.dispatchTask(ctx, r, task)
 }
 
-// dispatchTask sends the part of a failed node to its standbys if canUseStandby, and otherwise runs it locally. An
-// overloaded node has not failed: a node without its rollups would only add load.
-func (s remoteStep[Element]) dispatchTask(
-	ctx context.Context, r reader, task servicesTask, canUseStandby bool,
-) ([]Element, error) {
+// dispatchTask runs each part of task on its owner. It also sends the part of an owner that fails or is a straggler to
+// the standbys, which are spread over all other nodes.
+func (s remoteStep[Element]) dispatchTask(ctx context.Context, r reader, task servicesTask) ([]Element, error) {
 	nodes, tasks := r.divideTask(task)
 	elements := make([][]Element, len(nodes))
+	var finishedCount atomic.Int64
+	options := admission.HedgeOptions{
+		AttemptCount: 2, Delay: stragglerDelay,
+		// While many parts are pending, the standbys are as busy as the owner.
+		ShouldHedge: func() bool { return int(finishedCount.Load()) >= len(nodes)*3/4 },
+		IsFinal:     func(err error) bool { return model.HasCode(err, model.CodeRateLimited) },
+	}
 	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
+		defer finishedCount.Add(1)
 		node, task := nodes[index], tasks[nodes[index]]
-		if node == (model.Peer{}) || node.ID == r.Transport.Self().ID {
-			elements[index], err = s.run(r, ctx, task)
-			return err
+		runAttempt := func(ctx context.Context, attempt admission.Attempt) ([]Element, error) {
+			if attempt.Index == 0 {
+				return s.runOnNode(ctx, r, node, task)
+			}
+			return s.runOnStandbys(ctx, r, node, task)
 		}
-		elements[index], err = rpc.Invoke[servicesTask, []Element](ctx, r.Transport, node, rpc.Bulk, s.method, task)
-		if err == nil || ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited) {
-			return err
-		}
-		if canUseStandby && model.AsError(err).Code == model.CodeUnavailable {
-			r.Rollups.ReportFailure(node.ID)
-			elements[index], err = s.dispatchTask(ctx, r, task, false)
-		} else {
-			elements[index], err = s.run(r, ctx, task)
+		elements[index], err = admission.Hedge(ctx, options, runAttempt)
+		if err != nil && ctx.Err() == nil && !options.IsFinal(err) {
+			elements[index], err = s.run(r, ctx, task) // Any node can derive the rollups from rows.
 		}
 		return err
 	})
 	return slices.Concat(elements...), err
 }
 
-func (r reader) divideTask(task servicesTask) (nodes []model.Peer, tasks map[model.Peer]servicesTask) {
+func (s remoteStep[Element]) runOnStandbys(
+	ctx context.Context, r reader, owner model.Peer, task servicesTask,
+) ([]Element, error) {
+	nodes, tasks := r.divideTask(task, owner.ID)
+	elements := make([][]Element, len(nodes))
+	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
+		elements[index], err = s.runOnNode(ctx, r, nodes[index], tasks[nodes[index]])
+		return err
+	})
+	return slices.Concat(elements...), err
+}
+
+func (s remoteStep[Element]) runOnNode(
+	ctx context.Context, r reader, node model.Peer, task servicesTask,
+) ([]Element, error) {
+	if node == (model.Peer{}) || node.ID == r.Transport.Self().ID {
+		return s.run(r, ctx, task)
+	}
+	elements, err := rpc.Invoke[servicesTask, []Element](ctx, r.Transport, node, rpc.Bulk, s.method, task)
+	if err != nil && ctx.Err() == nil && model.AsError(err).Code == model.CodeUnavailable {
+		r.Rollups.ReportFailure(node.ID)
+	}
+	return elements, err
+}
+
+func (r reader) divideTask(
+	task servicesTask, avoided ...model.NodeID,
+) (nodes []model.Peer, tasks map[model.Peer]servicesTask) {
 	tasks = map[model.Peer]servicesTask{}
 	addPart := func(node model.Peer, services []string, partitions []rollup.Partition) {
 		part := task
@@ -100,11 +134,11 @@ func (r reader) divideTask(task servicesTask) (nodes []model.Peer, tasks map[mod
 		part.Partitions = partitions
 		tasks[node] = part
 	}
-	for index, node := range r.Rollups.FindOwners(task.Tenant, task.Services) {
+	for index, node := range r.Rollups.FindOwners(task.Tenant, task.Services, avoided...) {
 		addPart(node, task.Services[index:index+1], nil)
 	}
 	if len(task.Partitions) > 0 {
-		for _, share := range r.Rollups.ListShares() {
+		for _, share := range r.Rollups.ListShares(avoided...) {
 			partitions := slices.DeleteFunc(slices.Clone(share.Partitions), func(partition rollup.Partition) bool {
 				_, isSelected := slices.BinarySearch(task.Partitions, partition)
 				return !isSelected

@@ -135,8 +135,13 @@ func (a assignment) findRank(partition Partition, node model.NodeID) int {
 	return rankedNodeCount
 }
 
-// findOwner returns the first healthy node of partition, or the zero Peer.
-func (a assignment) findOwner(partition Partition) model.Peer {
+// findOwner returns the first healthy node of partition, or the zero Peer. It skips avoided only for a replica.
+func (a assignment) findOwner(partition Partition, avoided ...model.NodeID) model.Peer {
+	for rank, node := range a.ranks[partition] {
+		if rank < replicaCount && !slices.Contains(a.unhealthy, node.ID) && !slices.Contains(avoided, node.ID) {
+			return node
+		}
+	}
 	for _, node := range a.ranks[partition] {
 		if !slices.Contains(a.unhealthy, node.ID) {
 			return node
@@ -146,19 +151,20 @@ func (a assignment) findOwner(partition Partition) model.Peer {
 }
 
 // FindOwners returns, for each service, the node that reads it fastest, or the zero Peer if there is no such node.
-func (r *Reader) FindOwners(tenant string, services []string) []model.Peer {
+// It prefers a standby to the nodes in avoided.
+func (r *Reader) FindOwners(tenant string, services []string, avoided ...model.NodeID) []model.Peer {
 	current, owners := r.placement.getAssignment(), make([]model.Peer, len(services))
 	for index, service := range services {
-		owners[index] = current.findOwner(GetPartition(tenant, service))
+		owners[index] = current.findOwner(GetPartition(tenant, service), avoided...)
 	}
 	return owners
 }
 
-// ListShares divides all partitions among their owners.
-func (r *Reader) ListShares() (shares []Share) {
+// ListShares divides all partitions among their owners, as FindOwners does.
+func (r *Reader) ListShares(avoided ...model.NodeID) (shares []Share) {
 	current, indexes := r.placement.getAssignment(), map[model.NodeID]int{}
 	for partition := range Partition(PartitionCount) {
-		owner := current.findOwner(partition)
+		owner := current.findOwner(partition, avoided...)
 		index, found := indexes[owner.ID]
 		if !found {
 			index, indexes[owner.ID] = len(shares), len(shares)
