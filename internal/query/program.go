@@ -35,7 +35,7 @@ type program struct {
 	hash    xxh3.Uint128
 
 	servicePredicates []*kernel.Predicate // A part evaluates these on its index.
-	traceIDPredicates []*kernel.Predicate // Lists of accepted IDs, which a part evaluates on its filters and encoded IDs.
+	traceIDPredicates []*kernel.Predicate // Lists and samples, which a part evaluates on its encoded IDs.
 	columnPredicates  []*kernel.Predicate
 	bodyPredicates    []*kernel.Predicate // Evaluated last, because a part has to rebuild each body.
 	selector          Selector
@@ -90,7 +90,7 @@ func (p *program) addPredicate(predicate *kernel.Predicate) {
 			}
 			p.services = slices.Compact(p.services)
 		}
-	case predicate.Field == kernel.FieldTraceID && isList:
+	case predicate.Field == kernel.FieldTraceID && (isList || predicate.Op == OpSample):
 		p.traceIDPredicates = append(p.traceIDPredicates, predicate)
 	case slices.Contains(columns, block.ColumnBody):
 		p.bodyPredicates = append(p.bodyPredicates, predicate)

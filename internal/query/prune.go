@@ -89,8 +89,8 @@ func hasOnlyStringBodies(info *part.BlockInfo) bool {
 func applyPartFilters(ctx context.Context, reader *part.Reader, p *program, chunks []chunk) ([]chunk, error) {
 	const maxTraceIDCount = 256
 	for _, predicate := range p.traceIDPredicates {
-		traceIDs, _ := predicate.GetAcceptedStrings()
-		if len(traceIDs) > maxTraceIDCount || len(chunks) == 0 {
+		traceIDs, isList := predicate.GetAcceptedStrings()
+		if !isList || len(traceIDs) > maxTraceIDCount || len(chunks) == 0 {
 			continue
 		}
 		isCandidate, err := reader.MayContainTraceID(ctx, traceIDs...)

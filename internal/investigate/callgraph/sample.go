@@ -1,6 +1,7 @@
 package callgraph
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync/atomic"
@@ -69,14 +70,21 @@ func readSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 		origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 		spanIDs := source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount)
 		parsedOrigins := make([]atomic.Pointer[block.Origin], origins.Dictionary.Len())
-		operationsByCodes := map[uint64]*Operation{}
+		// Rows come in runs of one origin, and origins in runs of one service.
+		var service []byte
+		operationsByClass := map[int]*Operation{}
 		for row, endNanos := range source.GetTimes() {
+			if row == 0 || origins.Codes[row] != origins.Codes[row-1] {
+				if next := block.GetOriginService(origins.GetBytes(row)); !bytes.Equal(next, service) {
+					service = next
+					clear(operationsByClass)
+				}
+			}
 			class := reader.ReadClass(row)
-			codes := uint64(origins.Codes[row])<<32 | uint64(class.Index)
-			operation := operationsByCodes[codes]
+			operation := operationsByClass[int(class.Index)]
 			if operation == nil {
-				operation = canonicalOperations.internOperation(block.GetOriginService(origins.GetBytes(row)), class)
-				operationsByCodes[codes] = operation
+				operation = canonicalOperations.internOperation(service, class)
+				operationsByClass[int(class.Index)] = operation
 			}
 			*spansByRow[row] = Span{
 				Operation: operation, EndNanos: endNanos, Duration: reader.GetDuration(row), Outcome: reader.GetOutcome(row),
