@@ -69,6 +69,7 @@ func NewEngine(options EngineOptions) *Engine {
 		traceRead.register(e)
 		contrastRead.register(e)
 		queryRead.register(e)
+		queueRead.register(e)
 	}
 	return e
 }

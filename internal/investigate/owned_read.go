@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -26,6 +27,7 @@ type ownedRead[Task, Result any] struct {
 var (
 	traceRead    = ownedRead[traceTask, traceResult]{"investigate.trace.1", reader.traceSample}
 	contrastRead = ownedRead[contrastTask, attribution.Contrast]{"investigate.contrast.1", reader.contrastSample}
+	queueRead    = ownedRead[queueTask, [2][]localize.Delivery]{"investigate.queue.1", reader.joinDeliveries}
 	queryRead    = ownedRead[[]json.RawMessage, [][]query.Row]{"investigate.queries.1", reader.executeQueries}
 )
 

@@ -57,3 +57,13 @@ func (s *Span) UnmarshalCBOR(data []byte) error {
 	}
 	return err
 }
+
+// OmitAttributes returns a copy of s without attributes, events and resource, which is much smaller to encode.
+func (s *Span) OmitAttributes() *Span {
+	reduced := *s
+	reduced.InnerSpans, reduced.Parent = nil, nil
+	reduced.Block = s.Block.Project(func(name string) bool {
+		return name == block.ColumnTraceID || name == block.ColumnStatusMessage
+	})
+	return &reduced
+}

@@ -18,27 +18,31 @@ type Delivery struct{ Producer, Consumer *callgraph.Span }
 // GetDelay returns the time for which the message waited, in nanoseconds.
 func (d Delivery) GetDelay() int64 { return max(0, d.Consumer.GetStart()-d.Producer.EndNanos) }
 
-// AddQueueDelay adds a symptom to service if its consumers start much later after their producers than in the baseline.
-// It also adds the producers' services as callers.
-func (s *Scope) AddQueueDelay(service string, consumers, producers []*callgraph.Span) {
-	// minDelay hides the skew between the clocks of both ends.
-	const minDelay, minRatio, margin, maxSeverity = 100 * time.Millisecond, 3, 2 * time.Second, 1
+// JoinDeliveries returns those of consumers that have a producer. The spans have only their IDs, times and status.
+func JoinDeliveries(consumers, producers []*callgraph.Span) (deliveries []Delivery) {
 	producersByReference := map[callgraph.Reference]*callgraph.Span{}
 	for _, producer := range producers {
 		producersByReference[producer.GetReference()] = producer
 	}
-	levels := make(changepoint.Series, len(s.Timeline.Cells))
-	var deliveries []Delivery
 	for _, consumer := range consumers {
-		producer := producersByReference[consumer.GetProducer()]
-		if producer == nil {
-			continue
+		if producer := producersByReference[consumer.GetProducer()]; producer != nil {
+			deliveries = append(deliveries, Delivery{producer.OmitAttributes(), consumer.OmitAttributes()})
 		}
-		s.Graph.AddCall(producer.Service, service)
-		deliveries = append(deliveries, Delivery{producer, consumer})
-		delay := max(Delivery{producer, consumer}.GetDelay(), int64(minDelay))
+	}
+	return deliveries
+}
+
+// AddQueueDelay adds a symptom to service if its consumers start much later after their producers than in the baseline.
+// It also adds the producers' services as callers.
+func (s *Scope) AddQueueDelay(service string, deliveries []Delivery) {
+	// minDelay hides the skew between the clocks of both ends.
+	const minDelay, minRatio, margin, maxSeverity = 100 * time.Millisecond, 3, 2 * time.Second, 1
+	levels := make(changepoint.Series, len(s.Timeline.Cells))
+	for _, delivery := range deliveries {
+		s.Graph.AddCall(delivery.Producer.Service, service)
+		delay := max(delivery.GetDelay(), int64(minDelay))
 		for cell, times := range s.Timeline.Cells {
-			if times.Contains(consumer.EndNanos) {
+			if times.Contains(delivery.Consumer.EndNanos) {
 				levels[cell].Sum += float64(summary.GetLevel(delay))
 				levels[cell].Weight++
 			}

@@ -1,0 +1,173 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	// maxConsumerCount limits the queues of one investigation, and maxMessageCount the messages of each window.
+	maxConsumerCount   = 4
+	maxMessageCount    = 200
+	maxQueueDelayNanos = 30 * minute
+)
+
+// measureQueueDelays joins sampled consumer spans with their producers, because no rollup has the time between them.
+func (a *analysis) measureQueueDelays(ctx context.Context) error {
+	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool { return !a.scope.Services[name].IsConsumer })
+	slices.SortStableFunc(names, func(left, right string) int {
+		return cmp.Compare(a.scope.Services[right].Score, a.scope.Services[left].Score)
+	})
+	if index := slices.Index(names, a.scope.Root); index > 0 {
+		names[0], names[index] = names[index], names[0]
+	}
+	if len(names) > maxConsumerCount {
+		a.notes = append(a.notes, fmt.Sprintf("Queue delay was measured for %d of %d consumers.", maxConsumerCount, len(names)))
+		names = names[:maxConsumerCount]
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	isSmall, err := a.isSmallTenant(ctx)
+	if err != nil {
+		return err
+	}
+	windows, deliveries := a.selectQueueWindows(isSmall), make([][2][]localize.Delivery, len(names))
+	err = admission.ForEach(ctx, len(names), readConcurrency, func(ctx context.Context, index int) (err error) {
+		task := queueTask{a.selectTraces(names[index:index+1], windows, 10*maxMessageCount), isSmall}
+		deliveries[index], err = queueRead.runOnOwner(ctx, a.reader, names[index], task)
+		return err
+	})
+	for index, name := range names {
+		a.scope.AddQueueDelay(name, slices.Concat(deliveries[index][:]...))
+	}
+	return err
+}
+
+// selectQueueWindows returns the last minutes of both windows. In a large tenant they are rounded, so that requests share
+// their searches.
+func (a *analysis) selectQueueWindows(isSmallTenant bool) callgraph.Windows {
+	const maxLengthNanos = 5 * minute
+	timeline := a.scope.Timeline
+	selectEnd := func(cells changepoint.Interval, stepNanos int64) model.TimeRange {
+		times := timeline.GetTimes(cells)
+		if !isSmallTenant && times.End-times.Start >= 4*stepNanos {
+			times = model.TimeRange{Start: -model.FloorTime(-times.Start, stepNanos), End: model.FloorTime(times.End, stepNanos)}
+		}
+		return model.TimeRange{Start: max(times.Start, times.End-maxLengthNanos), End: times.End}
+	}
+	return callgraph.Windows{
+		Baseline: selectEnd(changepoint.Interval{End: timeline.CurrentStart}, minute),
+		Current:  selectEnd(timeline.GetCurrent(), 30*second),
+	}
+}
+
+type queueTask struct {
+	Sample sampleSelection `cbor:"1,keyasint"`
+	// IsExhaustive searches all services for each producer, instead of only those that sent a few of the messages.
+	IsExhaustive bool `cbor:"2,keyasint"`
+}
+
+// joinDeliveries returns the deliveries of each window of task.
+func (r reader) joinDeliveries(ctx context.Context, task queueTask) (cbor.RawMessage, error) {
+	sample, err := r.loadSample(ctx, task.Sample)
+	if err != nil {
+		return nil, err
+	}
+	consumers := [...][]*callgraph.Span{selectConsumers(sample.Baseline), selectConsumers(sample.Current)}
+	var services []string
+	for index := 0; index < len(consumers) && !task.IsExhaustive; index++ {
+		found, err := r.findProducerServices(ctx, consumers[index])
+		if err != nil {
+			return nil, err
+		}
+		services = slices.Compact(slices.Sorted(slices.Values(append(services, found...))))
+	}
+	var encoded [len(consumers)]cbor.RawMessage
+	if len(services) > 0 || task.IsExhaustive {
+		err = admission.ForEach(ctx, len(encoded), len(encoded), func(ctx context.Context, index int) (err error) {
+			encoded[index], err = r.joinProducers(ctx, &task.Sample[index], consumers[index], services)
+			return err
+		})
+	}
+	return wire.Marshal(encoded), err
+}
+
+// selectConsumers returns a random subset of the consumer spans of a sample, by ascending end time.
+func selectConsumers(spans []*callgraph.Span) (consumers []*callgraph.Span) {
+	for _, span := range spans {
+		if span.Kind == semconv.KindConsumer && len(consumers) < maxMessageCount && span.GetProducer().SpanID != 0 {
+			consumers = append(consumers, span)
+		}
+	}
+	slices.SortStableFunc(consumers, func(left, right *callgraph.Span) int { return cmp.Compare(left.EndNanos, right.EndNanos) })
+	return consumers
+}
+
+// selectProducers selects the producers of a result of selectConsumers, if they precede it by at most delayNanos.
+func selectProducers(consumers []*callgraph.Span, delayNanos int64) (filters []query.Filter, times model.TimeRange) {
+	var traceIDs []string
+	for _, span := range consumers {
+		traceIDs = append(traceIDs, span.GetProducer().TraceID)
+		times = times.Union(model.TimeRange{Start: span.EndNanos - delayNanos, End: span.EndNanos + second})
+	}
+	return []query.Filter{report.FilterEqual("kind", "producer"), filterIn("trace_id", traceIDs)}, times
+}
+
+// findProducerServices searches all services for the producers of the first of consumers.
+func (r reader) findProducerServices(ctx context.Context, consumers []*callgraph.Span) (services []string, _ error) {
+	const probeCount = 16
+	for _, delayNanos := range [...]int64{10 * second, 5 * minute} {
+		if len(services) > 0 || len(consumers) == 0 {
+			break
+		}
+		filters, times := selectProducers(consumers[:min(len(consumers), probeCount)], delayNanos)
+		rows, err := r.queryOwner(ctx, consumers[0].Service, setTimes(query.Request{
+			Signal: model.Traces, Filter: filters, GroupBy: []string{"service"},
+			Aggregates: []query.Aggregate{{Op: query.OpCount}},
+		}, times))
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows[0] {
+			services = append(services, fmt.Sprint(row.Group[0]))
+		}
+	}
+	return services, nil
+}
+
+// joinProducers returns the encoded deliveries to consumers, which selection determines, from services, or from any
+// service if that is empty.
+func (r reader) joinProducers(
+	ctx context.Context, selection *spanSelection, consumers []*callgraph.Span, services []string,
+) (cbor.RawMessage, error) {
+	filters, times := selectProducers(consumers, maxQueueDelayNanos)
+	if len(services) > 0 {
+		filters = append(filters, filterIn("service", services))
+	}
+	consumerRows, consumerErr := r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces, selection.Services, selection.Times)
+	producerRows, producerErr := r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces, services, times)
+	if err := cmp.Or(consumerErr, producerErr); err != nil {
+		return nil, err
+	}
+	key := readKey{xxh3.Hash128(wire.Marshal([]any{selection, services})), [2]query.RowsID{consumerRows, producerRows}}
+	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+		blocks, err := r.scanSpans(ctx, times, filters)
+		return localize.JoinDeliveries(consumers, callgraph.JoinSpans(blocks, times)), err
+	})
+}
