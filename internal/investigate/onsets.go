@@ -10,8 +10,8 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// dateOnsets compares the current window with the time just before it, for the changes that a distant baseline shows to be
-// present from its start.
+// dateOnsets compares the current window with the time just before it, for the changes that a distant baseline shows to
+// be present from its start.
 func (a *analysis) dateOnsets(ctx context.Context) error {
 	timeline := a.scope.Timeline
 	if start := timeline.CurrentStart; start == 0 || timeline.Cells[start-1].End == timeline.Cells[start].Start {

@@ -38,18 +38,20 @@ type ownedRequest[Task any] struct {
 }
 
 func (o ownedRead[Task, Result]) register(e *Engine) {
-	rpc.Register(e.Transport, o.method, func(ctx context.Context, request ownedRequest[Task]) (_ cbor.RawMessage, err error) {
+	handle := func(ctx context.Context, request ownedRequest[Task]) (_ cbor.RawMessage, err error) {
 		defer admission.RecoverPanic(&err)
 		snapshot, err := e.ResolveSnapshot(ctx, request.Tenant, request.Snapshot)
 		if err != nil {
 			return nil, err
 		}
 		encoded, err := o.run(reader{e, snapshot}, ctx, request.Task)
-		if model.HasCode(err, model.CodeUnavailable) { // The caller must not take unreadable rows for a failure of this node.
+		if model.HasCode(err, model.CodeUnavailable) {
+			// The caller must not take unreadable rows for a failure of this node.
 			return nil, model.Errorf(model.CodeMoved, "method=%s: %v", o.method, err)
 		}
 		return encoded, err
-	})
+	}
+	rpc.Register(e.Transport, o.method, handle)
 }
 
 // runOnOwner runs task on the owner of service. If that fails, it tries the standby, and then this node.

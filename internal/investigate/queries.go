@@ -31,8 +31,8 @@ func setTimes(request query.Request, times model.TimeRange) query.Request {
 	return request
 }
 
-// queryOwner returns the rows of each of requests, which run on the owner of service. A request runs as decoded from its
-// JSON, as the replay of an evidence query does. In a Row.Group, an array or a map is a []byte.
+// queryOwner returns the rows of each of requests, which run on the owner of service. A request runs as decoded from
+// its JSON, as the replay of an evidence query does. In a Row.Group, an array or a map is a []byte.
 func (r reader) queryOwner(ctx context.Context, service string, requests ...query.Request) ([][]query.Row, error) {
 	task := make([]json.RawMessage, len(requests))
 	for index, request := range requests {

@@ -29,7 +29,9 @@ const (
 
 // measureQueueDelays joins sampled consumer spans with their producers, because no rollup has the time between them.
 func (a *analysis) measureQueueDelays(ctx context.Context) error {
-	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool { return !a.scope.Services[name].IsConsumer })
+	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
+		return !a.scope.Services[name].IsConsumer
+	})
 	slices.SortStableFunc(names, func(left, right string) int {
 		return cmp.Compare(a.scope.Services[right].Score, a.scope.Services[left].Score)
 	})
@@ -37,7 +39,8 @@ func (a *analysis) measureQueueDelays(ctx context.Context) error {
 		names[0], names[index] = names[index], names[0]
 	}
 	if len(names) > maxConsumerCount {
-		a.notes = append(a.notes, fmt.Sprintf("Queue delay was measured for %d of %d consumers.", maxConsumerCount, len(names)))
+		a.notes = append(a.notes,
+			fmt.Sprintf("Queue delay was measured for %d of %d consumers.", maxConsumerCount, len(names)))
 		names = names[:maxConsumerCount]
 	}
 	if len(names) == 0 {
@@ -59,15 +62,15 @@ func (a *analysis) measureQueueDelays(ctx context.Context) error {
 	return err
 }
 
-// selectQueueWindows returns the last minutes of both windows. In a large tenant they are rounded, so that requests share
-// their searches.
+// selectQueueWindows returns the last minutes of both windows. In a large tenant they are rounded, so that requests
+// share their searches.
 func (a *analysis) selectQueueWindows(isSmallTenant bool) callgraph.Windows {
 	const maxLengthNanos = 5 * minute
 	timeline := a.scope.Timeline
 	selectEnd := func(cells changepoint.Interval, stepNanos int64) model.TimeRange {
 		times := timeline.GetTimes(cells)
 		if !isSmallTenant && times.End-times.Start >= 4*stepNanos {
-			times = model.TimeRange{Start: -model.FloorTime(-times.Start, stepNanos), End: model.FloorTime(times.End, stepNanos)}
+			times.Start, times.End = -model.FloorTime(-times.Start, stepNanos), model.FloorTime(times.End, stepNanos)
 		}
 		return model.TimeRange{Start: max(times.Start, times.End-maxLengthNanos), End: times.End}
 	}
@@ -115,7 +118,9 @@ func selectConsumers(spans []*callgraph.Span) (consumers []*callgraph.Span) {
 			consumers = append(consumers, span)
 		}
 	}
-	slices.SortStableFunc(consumers, func(left, right *callgraph.Span) int { return cmp.Compare(left.EndNanos, right.EndNanos) })
+	slices.SortStableFunc(consumers, func(left, right *callgraph.Span) int {
+		return cmp.Compare(left.EndNanos, right.EndNanos)
+	})
 	return consumers
 }
 
@@ -160,7 +165,8 @@ func (r reader) joinProducers(
 	if len(services) > 0 {
 		filters = append(filters, filterIn("service", services))
 	}
-	consumerRows, consumerErr := r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces, selection.Services, selection.Times)
+	consumerRows, consumerErr := r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces,
+		selection.Services, selection.Times)
 	producerRows, producerErr := r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces, services, times)
 	if err := cmp.Or(consumerErr, producerErr); err != nil {
 		return nil, err

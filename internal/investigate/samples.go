@@ -37,8 +37,10 @@ func (a *analysis) contrastRecords(ctx context.Context, candidate *localize.Cand
 	rate := a.scope.SumRates(model.Traces, services...)
 	const neededBadCount, minSpanCount = 80, 1000
 	spanCount := min(max(minSpanCount, rate*neededBadCount/symptom.BadRate), contrastSampleSize)
-	windows, seconds := a.scope.SelectSampleWindows(symptom, rate, spanCount), spanCount/rate
-	task := contrastTask{selectSample(services, windows, [2]float64{seconds, seconds}), localize.DescribeFault(candidate.Trails)}
+	windows, seconds := a.scope.SelectSampleWindows(symptom, rate, spanCount, services...), spanCount/rate
+	task := contrastTask{
+		selectSample(services, windows, [2]float64{seconds, seconds}), localize.DescribeFault(candidate.Trails),
+	}
 	for index := range task.Sample {
 		task.Sample[index].HasAttributes = true
 		if len(services) == 1 && task.Sample[index].Share < 1 {
@@ -71,8 +73,10 @@ func (a *analysis) contrastGroups(ctx context.Context, symptom *detect.Symptom) 
 		request.Filter = report.ListPopulationFilters(symptom.Service, a.getNamedFilter())
 		request.GroupBy = append(request.GroupBy, "attr.*")
 	}
-	windows := a.scope.SelectSampleWindows(symptom, a.scope.SumRates(symptom.Signal, symptom.Service), contrastSampleSize)
-	rows, err := a.queryOwner(ctx, symptom.Service, setTimes(request, windows.Baseline), setTimes(request, windows.Current))
+	rate := a.scope.SumRates(symptom.Signal, symptom.Service)
+	windows := a.scope.SelectSampleWindows(symptom, rate, contrastSampleSize, symptom.Service)
+	rows, err := a.queryOwner(ctx, symptom.Service,
+		setTimes(request, windows.Baseline), setTimes(request, windows.Current))
 	if err != nil {
 		return attribution.Contrast{}, err
 	}

@@ -92,9 +92,8 @@ func (r reader) loadSample(ctx context.Context, selection sampleSelection) (*cal
 			return err
 		}
 		key := readKey{xxh3.Hash128(wire.Marshal(selected)), [2]query.RowsID{rowsID}}
-		spans[index], err = r.samples.GetOrCompute(ctx, key, func(ctx context.Context) ([]*callgraph.Span, int64, error) {
-			return r.readSpans(ctx, selected)
-		})
+		spans[index], err = r.samples.GetOrCompute(ctx, key,
+			func(ctx context.Context) ([]*callgraph.Span, int64, error) { return r.readSpans(ctx, selected) })
 		return err
 	})
 	windows := callgraph.Windows{Baseline: selection[0].Times, Current: selection[1].Times}

@@ -34,7 +34,9 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error)
 	if err != nil {
 		return nil, err
 	}
-	trails := slices.DeleteFunc(slices.Clone(sampled), func(trail *localize.Trail) bool { return isSplit[trail.Symptom] })
+	trails := slices.DeleteFunc(slices.Clone(sampled), func(trail *localize.Trail) bool {
+		return isSplit[trail.Symptom]
+	})
 	var inconclusive []localize.Group
 	for _, split := range splits {
 		joined, isConclusive := split.JoinTrails(splits, sampled)

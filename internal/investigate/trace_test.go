@@ -14,7 +14,9 @@ import (
 
 // TestSplitGroupSamplesOnlyTheOrigins has storefront, which calls cart and tax, and cart, which calls inventory.
 func TestSplitGroupSamplesOnlyTheOrigins(t *testing.T) {
-	for _, expected := range [][]string{{"inventory"}, {"storefront"}, {"inventory", "storefront"}, {"inventory", "tax"}} {
+	for _, expected := range [][]string{
+		{"inventory"}, {"storefront"}, {"inventory", "storefront"}, {"inventory", "tax"},
+	} {
 		t.Run(strings.Join(expected, " and "), func(t *testing.T) {
 			t.Parallel()
 			fleet := testFleet{instrumentation: peerNames, window: testWindow, signals: []model.Signal{model.Traces}}

@@ -8,7 +8,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// TestRowsIDDeterminesResults appends late and later rows, flushes and merges, and counts a fixed range after each step.
+// TestRowsIDDeterminesResults appends late and later rows, flushes and merges, and counts a fixed range after each
+// step.
 func TestRowsIDDeterminesResults(t *testing.T) {
 	const stepCount = 60
 	times := model.TimeRange{Start: 0, End: 10 * second}

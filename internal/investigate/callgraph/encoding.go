@@ -29,12 +29,14 @@ type encodedSpan struct {
 func (s *Span) MarshalCBOR() ([]byte, error) {
 	encoded := encodedSpan{
 		Operation: s.Operation, EndNanos: s.EndNanos, Duration: s.Duration, OwnNanos: s.OwnNanos, Outcome: s.Outcome,
-		IsEntry: s.IsEntry, ID: s.id, ParentID: s.parentID, Row: s.Block.Take([]uint32{uint32(s.Row)}).AppendEncoded(nil),
+		IsEntry: s.IsEntry, ID: s.id, ParentID: s.parentID,
+		Row: s.Block.Take([]uint32{uint32(s.Row)}).AppendEncoded(nil),
 	}
 	if s.Parent != nil {
 		encoded.ParentOperation = s.Parent.Operation
 	}
-	if index := slices.IndexFunc(s.InnerSpans, func(inner *Span) bool { return inner.getOwnMessage() != "" }); index >= 0 {
+	index := slices.IndexFunc(s.InnerSpans, func(inner *Span) bool { return inner.getOwnMessage() != "" })
+	if index >= 0 {
 		encoded.InnerSpans = s.InnerSpans[index : index+1]
 	}
 	return wire.Marshal(&encoded), nil
@@ -48,8 +50,9 @@ func (s *Span) UnmarshalCBOR(data []byte) error {
 	}
 	row, err := block.Decode(encoded.Row)
 	*s = Span{
-		Operation: encoded.Operation, EndNanos: encoded.EndNanos, Duration: encoded.Duration, OwnNanos: encoded.OwnNanos,
-		Outcome: encoded.Outcome, IsEntry: encoded.IsEntry, InnerSpans: encoded.InnerSpans, Block: row,
+		Operation: encoded.Operation, EndNanos: encoded.EndNanos, Duration: encoded.Duration,
+		OwnNanos: encoded.OwnNanos, Outcome: encoded.Outcome, IsEntry: encoded.IsEntry,
+		InnerSpans: encoded.InnerSpans, Block: row,
 		id: encoded.ID, parentID: encoded.ParentID, origin: new(atomic.Pointer[block.Origin]),
 	}
 	if encoded.ParentOperation != nil {

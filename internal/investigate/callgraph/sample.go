@@ -52,7 +52,9 @@ func allocateSpans(blocks []*block.Block) (spans, spansByRow []*Span) {
 			positions = append(positions, rowPosition{xxh3.Hash(traceIDs.GetRowBytes(row)), len(positions)})
 		}
 	}
-	slices.SortFunc(positions, func(left, right rowPosition) int { return cmp.Compare(left.traceHash, right.traceHash) })
+	slices.SortFunc(positions, func(left, right rowPosition) int {
+		return cmp.Compare(left.traceHash, right.traceHash)
+	})
 	storage := make([]Span, len(positions))
 	spans, spansByRow = make([]*Span, len(storage)), make([]*Span, len(storage))
 	for index, position := range positions {
@@ -81,10 +83,10 @@ func readSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 				}
 			}
 			class := reader.ReadClass(row)
-			operation := operationsByClass[int(class.Index)]
+			operation := operationsByClass[class.Index]
 			if operation == nil {
 				operation = canonicalOperations.internOperation(service, class)
-				operationsByClass[int(class.Index)] = operation
+				operationsByClass[class.Index] = operation
 			}
 			*spansByRow[row] = Span{
 				Operation: operation, EndNanos: endNanos, Duration: reader.GetDuration(row), Outcome: reader.GetOutcome(row),
@@ -109,7 +111,8 @@ func compareSpans(left, right *Span) int {
 		cmp.Compare(left.Peer.Name, right.Peer.Name), cmp.Compare(left.Outcome, right.Outcome))
 }
 
-// JoinSpans links the spans of blocks, which end in times, and returns them without the internal and the duplicate ones.
+// JoinSpans links the spans of blocks, which end in times, and returns them without the internal and the duplicate
+// ones.
 func JoinSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 	spans := readSpans(blocks, times)
 	joined := spans[:0]
@@ -118,7 +121,9 @@ func JoinSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 			end++
 		}
 		slices.SortFunc(spans[first:end], compareSpans)
-		trace := slices.CompactFunc(spans[first:end], func(left, right *Span) bool { return compareSpans(left, right) == 0 })
+		trace := slices.CompactFunc(spans[first:end], func(left, right *Span) bool {
+			return compareSpans(left, right) == 0
+		})
 		findParents(trace)
 		buildTree(trace)
 		joined = append(joined, slices.DeleteFunc(trace, (*Span).isInternal)...)

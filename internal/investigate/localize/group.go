@@ -22,10 +22,12 @@ type Group struct {
 	maxSpanCount float64
 }
 
-// GroupSymptoms divides the traceable symptoms into groups on the same calls and at the same time, the most severe first.
-// The first sample has at most maxSpanCount spans in each window, and the later ones fewer.
+// GroupSymptoms divides the traceable symptoms into groups on the same calls and at the same time, the most severe
+// first. The first sample has at most maxSpanCount spans in each window, and the later ones fewer.
 func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
-	remaining := slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool { return !IsTraceable(symptom) })
+	remaining := slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool {
+		return !IsTraceable(symptom)
+	})
 	for len(remaining) > 0 {
 		lead := remaining[0]
 		related := slices.Concat(s.Graph.ListUpstream(lead.Service), s.Graph.ListDownstream(lead.Service))
@@ -71,7 +73,9 @@ func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
 	lowestRate := badRates[group.Symptoms[0].Service]
 	for service, rate := range badRates {
 		// A caller with few bad requests can be assigned by the call graph.
-		if !slices.ContainsFunc(s.Graph.ListCallees(service), func(callee string) bool { return badRates[callee] > rate }) {
+		if !slices.ContainsFunc(s.Graph.ListCallees(service), func(callee string) bool {
+			return badRates[callee] > rate
+		}) {
 			lowestRate = min(lowestRate, rate)
 		}
 	}
@@ -89,12 +93,15 @@ func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
 	group.Windows.Current = delayToMinute(group.Windows.Current, s.Timeline.GetTimes(lead.Cells).End)
 }
 
-// EnlargeSample returns group with a larger sample if trails, which are of its present sample, omit its lead symptom. That
-// sample is compared with the baseline of the detection, because a gradual fault also affects the time before its onset.
+// EnlargeSample returns group with a larger sample if trails, which are of its present sample, omit its lead symptom.
+// That sample is compared with the baseline of the detection, because a gradual fault also affects the time before its
+// onset.
 func (s *Scope) EnlargeSample(group Group, trails []*Trail) (_ Group, isNeeded bool) {
 	const growthFactor = 4
 	lead := group.Symptoms[0]
-	if lead.IsProvisional || slices.ContainsFunc(trails, func(trail *Trail) bool { return isSameHarm(trail.Symptom, lead) }) {
+	if lead.IsProvisional || slices.ContainsFunc(trails, func(trail *Trail) bool {
+		return isSameHarm(trail.Symptom, lead)
+	}) {
 		return group, false
 	}
 	group.SpanCount = min(growthFactor*group.SpanCount, 2*group.maxSpanCount)

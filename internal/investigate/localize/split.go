@@ -32,7 +32,8 @@ type Split struct {
 // SplitGroup returns nil if the traces of group must be read whole.
 func (s *Scope) SplitGroup(group *Group) *Split {
 	needsWholeTraces := func(symptom *detect.Symptom) bool {
-		return symptom.Kind == detect.Rejections || s.Services[symptom.Service].IsShared || !s.namesAllCalls(symptom.Service)
+		return symptom.Kind == detect.Rejections || s.Services[symptom.Service].IsShared ||
+			!s.namesAllCalls(symptom.Service)
 	}
 	if len(group.Services) <= maxUnsplitServices || slices.ContainsFunc(group.Symptoms, needsWholeTraces) {
 		return nil
@@ -70,7 +71,9 @@ func (s *Scope) SplitGroup(group *Group) *Split {
 
 // findFailingCaller returns the service with the most additional failed calls to the service of part, or "".
 func (s *Split) findFailingCaller(part *Group) (worst string) {
-	index := slices.IndexFunc(part.Symptoms, func(symptom *detect.Symptom) bool { return symptom.Kind == detect.Failures })
+	index := slices.IndexFunc(part.Symptoms, func(symptom *detect.Symptom) bool {
+		return symptom.Kind == detect.Failures
+	})
 	if index < 0 {
 		return ""
 	}
@@ -113,7 +116,8 @@ func (s *Split) getPart(service string) *Group {
 func (s *Scope) findHarm(service string, symptom *detect.Symptom) *detect.Harm {
 	if findings := s.Services[service]; findings != nil {
 		for index := range findings.Symptoms {
-			if other := &findings.Symptoms[index]; other.Harm != nil && other.Kind == symptom.Kind && Coincide(other, symptom) {
+			other := &findings.Symptoms[index]
+			if other.Harm != nil && other.Kind == symptom.Kind && Coincide(other, symptom) {
 				return other.Harm
 			}
 		}

@@ -34,7 +34,8 @@ type namedCallee struct {
 	IsTraced bool   `cbor:"2,keyasint,omitempty"`
 }
 
-// BuildTraceRequest returns the request for the symptoms of group, and those in its order, which ignores their severity.
+// BuildTraceRequest returns the request for the symptoms of group, and those in its order, which ignores their
+// severity.
 func (s *Scope) BuildTraceRequest(group *Group) (TraceRequest, []*detect.Symptom) {
 	request := TraceRequest{Callees: map[string]namedCallee{}}
 	symptoms := slices.SortedStableFunc(slices.Values(group.Symptoms), func(left, right *detect.Symptom) int {
@@ -48,7 +49,8 @@ func (s *Scope) BuildTraceRequest(group *Group) (TraceRequest, []*detect.Symptom
 			Times: s.Timeline.GetTimes(symptom.Cells).Intersect(group.Windows.Current),
 		}
 		for _, service := range group.Services {
-			if drop := s.FindSymptom(service, symptom, detect.Throughput); drop != nil && drop.Current < drop.Baseline/5 {
+			drop := s.FindSymptom(service, symptom, detect.Throughput)
+			if drop != nil && drop.Current < drop.Baseline/5 {
 				traced.StoppedServices = append(traced.StoppedServices, service)
 			}
 		}

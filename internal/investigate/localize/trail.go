@@ -82,7 +82,8 @@ func listUnrecordedCallees(sample *callgraph.Sample) map[string][]string {
 	for _, spans := range [...][]*callgraph.Span{sample.Baseline, sample.Current} {
 		for _, span := range spans {
 			parent := span.Parent
-			isUnrecordedCall := span.IsEntry && parent != nil && (parent.IsEntry || parent.Role != semconv.RoleOutbound) &&
+			isUnrecordedCall := span.IsEntry && parent != nil &&
+				(parent.IsEntry || parent.Role != semconv.RoleOutbound) &&
 				span.Kind != semconv.KindConsumer && span.Service != parent.Service
 			if isUnrecordedCall && !slices.Contains(callees[parent.Service], span.Service) {
 				callees[parent.Service] = append(callees[parent.Service], span.Service)

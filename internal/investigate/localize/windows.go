@@ -1,6 +1,7 @@
 package localize
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -11,9 +12,9 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// SelectWindows returns a time from the onset of symptom, and one near the end of its baseline, in which a source of rate
-// records a second has about recordCount. Each lasts from a minute to about an hour. A sample at the onset does not change
-// as the incident goes on, and a rollout still has the old version there.
+// SelectWindows returns a time from the onset of symptom, and one near the end of its baseline, in which a source of
+// rate records a second has about recordCount. Each lasts from a minute to about an hour. A sample at the onset does
+// not change as the incident goes on, and a rollout still has the old version there.
 //
 // Lengths are rounded, and a window that no onset anchors moves to a round time. Requests with overlapping windows thus
 // read the same rows, which are then read once.
@@ -50,10 +51,21 @@ func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64
 
 // SelectSampleWindows is SelectWindows for a sample that locates or attributes symptom, and that no result cites. Its
 // baseline is just before the onset if that is known. Those rows differ only by the fault, are in the same tier as the
-// current ones, and are the same for all requests, whatever baseline they name.
-func (s *Scope) SelectSampleWindows(symptom *detect.Symptom, rate, recordCount float64) callgraph.Windows {
+// current ones, and are the same for all requests, whatever baseline they name. They also precede the rollouts of
+// attributedServices, so that a new version is recognized as such.
+func (s *Scope) SelectSampleWindows(
+	symptom *detect.Symptom, rate, recordCount float64, attributedServices ...string,
+) callgraph.Windows {
 	const minuteNanos, marginNanos = int64(time.Minute), int64(20 * time.Second)
 	windows, healthy := s.SelectWindows(symptom, rate, recordCount), s.findTimeBeforeOnset(symptom)
+	for _, service := range attributedServices {
+		for _, rollout := range cmp.Or(s.Services[service], &detect.Findings{}).Rollouts {
+			if !rollout.HasOnset {
+				return windows
+			}
+			healthy.End = min(healthy.End, rollout.Times.Start)
+		}
+	}
 	end, fullLength := model.FloorTime(healthy.End-marginNanos, minuteNanos), selectLength(rate, recordCount)
 	for length := fullLength; length >= max(fullLength/2, minuteNanos) && !healthy.IsEmpty(); length /= 2 {
 		if end-length >= healthy.Start {
@@ -102,7 +114,8 @@ func (s *Scope) GetBaselineTimes(symptom *detect.Symptom) model.TimeRange {
 	return s.Timeline.GetTimes(baseline)
 }
 
-// roundInward rounds both ends of times to a power of two of minutes that is at most a quarter of its length, if any is.
+// roundInward rounds both ends of times to a power of two of minutes that is at most a quarter of its length, if any
+// is.
 func roundInward(times model.TimeRange) model.TimeRange {
 	const maxStepMinutes = 8
 	maxMinutes := min((times.End-times.Start)/int64(4*time.Minute), maxStepMinutes)
@@ -113,8 +126,8 @@ func roundInward(times model.TimeRange) model.TimeRange {
 	return model.TimeRange{Start: -model.FloorTime(-times.Start, step), End: model.FloorTime(times.End, step)}
 }
 
-// delayToMinute moves window to the next whole minute, if it then ends a minute before endNanos. The estimates of one onset
-// differ between requests.
+// delayToMinute moves window to the next whole minute, if it then ends a minute before endNanos. The estimates of one
+// onset differ between requests.
 func delayToMinute(window model.TimeRange, endNanos int64) model.TimeRange {
 	delay := -model.FloorTime(-window.Start, int64(time.Minute)) - window.Start
 	if window.End+delay+int64(time.Minute) > endNanos {
