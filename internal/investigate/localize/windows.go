@@ -63,6 +63,10 @@ func (s *Scope) SelectSampleWindows(
 			if !rollout.HasOnset {
 				return windows
 			}
+			// A canary's first failures precede the estimated onset, and would count as usual for its version.
+			if healthy.IsEmpty() && windows.Baseline.Contains(rollout.Times.Start) {
+				healthy = s.GetBaselineTimes(symptom)
+			}
 			healthy.End = min(healthy.End, rollout.Times.Start)
 		}
 	}

@@ -73,3 +73,16 @@ func TestSelectSampleWindows(t *testing.T) {
 		})
 	}
 }
+
+func TestSelectSampleWindowsEndsTheBaselineBeforeARollout(t *testing.T) {
+	for _, isOpen := range []bool{false, true} {
+		baseline := model.TimeRange{Start: 100 * minute, End: 110 * minute}
+		scope, symptom := newWindowScope(baseline, model.TimeRange{Start: baseline.End, End: 115 * minute}, 0)
+		rollout := detect.Rollout{Times: model.TimeRange{Start: baseline.End - minute/2}, HasOnset: true}
+		scope.Timeline.IsOpen, scope.Services["cart"] = isOpen, &detect.Findings{Rollouts: []detect.Rollout{rollout}}
+		actual := scope.SelectSampleWindows(symptom, 1000, 4000, "cart").Baseline
+		if actual.IsEmpty() || actual.End > rollout.Times.Start {
+			t.Errorf("is_open=%t: baseline=%v, expected an end before %d", isOpen, actual, rollout.Times.Start)
+		}
+	}
+}
