@@ -174,3 +174,21 @@ func TestTheOverviewListsHarmedServicesFirst(t *testing.T) {
 		t.Errorf("overview=%+v, expected the second of 2 failing services and then cart, of 4", overview)
 	}
 }
+
+func TestAServiceOfTheSameNameInAnotherNamespaceIsOutOfScope(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: testWindow, signals: []model.Signal{model.Traces}}
+	var unrelated []blocktest.Row
+	fleet.changeRequests("tax", func(row blocktest.Row, isAfterOnset bool) {
+		span := blocktest.Row{
+			"time": row["time"], "service": "tax", "resource.service.namespace": "payroll", "kind": semconv.KindServer,
+			"name": "GET /slips", "trace_id": row["trace_id"], "span_id": fleet.random.Int64(), "duration_ns": row["duration_ns"],
+		}
+		if isAfterOnset {
+			span["status"] = semconv.StatusError
+		}
+		unrelated = append(unrelated, span)
+	})
+	fleet.rows[model.Traces] = append(fleet.rows[model.Traces], unrelated...)
+	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "")
+	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("")), "tax service map[]")
+}

@@ -126,5 +126,10 @@ func (s *Scope) listSampledServices(services []string) (sampled []string) {
 			add(s.Graph.ListCallees(sampled[index]))
 		}
 	}
+	for _, name := range services {
+		if s.Services[name].IsShared {
+			add(s.Graph.ListCallers(name)) // They show which of its namespaces is in scope.
+		}
+	}
 	return sampled
 }
