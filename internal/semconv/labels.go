@@ -127,7 +127,9 @@ func (s *Series) AddLabel(key, value string) (isOutcome bool) {
 			s.Class = ClassIgnored
 		}
 	case labelState:
-		s.IsUnused = slices.Contains(unusedStates, strings.ToLower(value))
+		s.IsUnused = slices.Contains(unusedStates, strings.ToLower(value)) ||
+			// Operating systems have many more states of memory, which they can mostly reclaim.
+			s.Resource == ResourceMemory && !strings.EqualFold(value, "used")
 	case labelPool:
 		s.Member = value
 	case labelResource: // Of kube_pod_container_resource_limits.

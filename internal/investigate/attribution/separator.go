@@ -82,10 +82,11 @@ const (
 
 // classPriors, in units of deviance, decide between keys that divide the records alike.
 var classPriors = map[semconv.KeyClass]float64{
-	semconv.KeyFlag: 4, semconv.KeyEnvironment: 3, semconv.KeyInstance: 2, semconv.KeyZone: 1,
+	semconv.KeyFlag: 4, semconv.KeyVersion: 1.5,
+ semconv.KeyEnvironment: 3, semconv.KeyInstance: 2, semconv.KeyZone: 1,
 }
 
-// newVersionPrior applies to a version that the baseline does not have.
+// newVersionPrior applies to a version for which isNew is true.
 const newVersionPrior = 8
 
 // ListSeparators returns the keys that separate the bad records, the most likely first.
@@ -101,10 +102,18 @@ func (t *Table) ListSeparators() (separators []*Separator) {
 	return separators
 }
 
+// isNew reports whether records are rare in the baseline. Those that it has can be the first ones with the fault.
+func (t *Table) isNew(counts Counts) bool {
+	return 2*counts.Baseline.Weight*t.Total.Current.Weight <= counts.Current.Weight*t.Total.Baseline.Weight
+}
+
 // getExcess returns the number of bad records beyond those that the baseline of the same records predicts. A short
 // baseline is supplemented by that of all records, so a value that is always bad is no cause.
 func (t *Table) getExcess(counts Counts) float64 {
 	const priorWeight = 10
+	if t.isNew(counts) {
+		return counts.Current.Sum - t.Total.add(counts, -1).Baseline.GetLevel()*counts.Current.Weight
+	}
 	usual := (counts.Baseline.Sum + priorWeight*t.Total.Baseline.GetLevel()) / (counts.Baseline.Weight + priorWeight)
 	return counts.Current.Sum - usual*counts.Current.Weight
 }
@@ -136,7 +145,7 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 			continue
 		}
 		score += classPriors[class]
-		if class == semconv.KeyVersion && affected.Baseline.Weight <= t.Total.Baseline.Weight/20 {
+		if class == semconv.KeyVersion && t.isNew(affected) {
 			score += newVersionPrior
 		}
 		if key.Name == "service.version" || key.Name == "host.name" || !key.IsResource && !key.IsIndirect {

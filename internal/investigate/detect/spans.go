@@ -224,7 +224,7 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 // over or confined to a few cells.
 func (d *detector) isPause(shift *changepoint.Shift) bool {
 	const maxPause, largeEffect = time.Minute, 4
-	minCellCount := 4
+	minCellCount := min(4, 2*(len(d.Timeline.Cells)-d.Timeline.CurrentStart)/3)
 	if shift.Effect >= largeEffect {
 		minCellCount = int(d.Timeline.LimitDuration(30*time.Second).Seconds()+9) / 10
 	}
