@@ -132,7 +132,8 @@ func (d *detector) findMissingTemplate() {
 		shift := d.Timeline.FindShift(d.fillPerRequest(func(cell int) int64 { return template.Cells[cell] }), missingLogTest)
 		if shift.Effect < 1 || shift.Strength < minCandidateStrength {
 			references = append(references, template.Cells)
-		} else if shift.IsOngoing && d.Timeline.GetDuration(shift.Cells) >= minAbsence && !d.hasNewTemplate(&shift) {
+		} else if shift.IsOngoing && d.Timeline.GetDuration(shift.Cells) >= minAbsence &&
+			isRegular(template.Cells[shift.BaselineCells.First:shift.BaselineCells.End]) && !d.hasNewTemplate(&shift) {
 			candidates = append(candidates, Symptom{Shift: shift, Name: template.Text})
 			candidateCounts = append(candidateCounts, template.Cells)
 		}
@@ -166,6 +167,17 @@ func (d *detector) findMissingTemplate() {
 	}
 	clearest.Kind, clearest.Signal, clearest.Unit = MissingLogs, model.Logs, UnitPerRequest
 	d.addSymptom(clearest, clearest.Shift, missingLogSeverity)
+}
+
+// isRegular reports whether counts are those of a recurring statement, unlike the lines of a process that starts.
+func isRegular(counts []int64) bool {
+	const minRecordCount, minCellCount = 12, 6
+	var recordCount int64
+	cellCount := 0
+	for _, count := range counts {
+		recordCount, cellCount = recordCount+count, cellCount+int(min(count, 1))
+	}
+	return recordCount >= minRecordCount && cellCount >= min(minCellCount, len(counts)-1)
 }
 
 // hasNewTemplate reports whether a template appears during shift at about the rate of the one that stopped, as when a
