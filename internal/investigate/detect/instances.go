@@ -37,23 +37,29 @@ func (d *detector) examineInstances() {
 	failures, latency := Symptom{Kind: Failures, Unit: UnitRatio}, Symptom{Kind: Latency, Unit: UnitMillis}
 	variance := estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])
 	for _, instance := range mergeVersions(instances) {
-		firstCell := slices.IndexFunc(instance.Cells, func(cell summary.InstanceCell) bool { return cell.RequestCount > 0 })
-		if sumInstanceCells(instance.Cells[d.Timeline.CurrentStart:]).RequestCount == 0 {
+		if sumInstanceCells(&instance, d.Timeline.GetCurrent()).RequestCount == 0 {
 			continue
 		}
-		// Before its first request, the baseline of a host is the whole service.
-		getCell := func(cell int) summary.InstanceCell {
-			if all := &d.Summary.Requests[cell]; cell < firstCell {
-				return summary.InstanceCell{RequestCount: all.Count, FailureCount: all.FailureCount, LevelSum: all.LevelSum}
-			}
-			return instance.Cells[cell]
+		firstCell := instance.FirstCell
+		for instance.Cells[firstCell].RequestCount == 0 {
+			firstCell++
 		}
-		failures.keepStronger(instance.Host, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
-			return float64(getCell(cell).FailureCount), float64(getCell(cell).RequestCount)
-		}), failureTest))
-		latency.keepStronger(instance.Host, FindDurationShift(d.Timeline, d.fillSeries(func(cell int) (float64, float64) {
-			return float64(getCell(cell).LevelSum), float64(getCell(cell).RequestCount)
-		}), variance, hostLatencyRatio, latencyMargin))
+		// Before its first request, the baseline of a host is the whole service.
+		fillHostSeries := func(getSum func(failureCount, levelSum int64) int64) changepoint.Series {
+			return d.fillSeries(func(cell int) (float64, float64) {
+				if all := &d.Summary.Requests[cell]; cell < firstCell {
+					return float64(getSum(all.FailureCount, all.LevelSum)), float64(all.Count)
+				} else if own := &instance.Cells[cell]; cell < instance.EndCell {
+					return float64(getSum(own.FailureCount, own.LevelSum)), float64(own.RequestCount)
+				}
+				return 0, 0
+			})
+		}
+		shares := fillHostSeries(func(failureCount, _ int64) int64 { return failureCount })
+		failures.keepStronger(instance.Host, d.Timeline.FindShift(shares, failureTest))
+		levels := fillHostSeries(func(_, levelSum int64) int64 { return levelSum })
+		latency.keepStronger(instance.Host,
+			FindDurationShift(d.Timeline, levels, variance, hostLatencyRatio, latencyMargin))
 	}
 	if !failures.IsSignificant() && d.Timeline.IsOpen {
 		d.findStandingFailures(&failures)
@@ -72,6 +78,8 @@ func mergeVersions(instances []summary.Instance) (hosts []summary.Instance) {
 			continue
 		}
 		hosts[index].Cells = slices.Clone(hosts[index].Cells)
+		hosts[index].FirstCell = min(hosts[index].FirstCell, instance.FirstCell)
+		hosts[index].EndCell = max(hosts[index].EndCell, instance.EndCell)
 		for cell := range instance.Cells {
 			hosts[index].Cells[cell].Add(&instance.Cells[cell])
 		}
@@ -85,9 +93,9 @@ func (s *Symptom) keepStronger(host string, shift changepoint.Shift) {
 	}
 }
 
-func sumInstanceCells(cells []summary.InstanceCell) (total summary.InstanceCell) {
-	for cell := range cells {
-		total.Add(&cells[cell])
+func sumInstanceCells(instance *summary.Instance, cells changepoint.Interval) (total summary.InstanceCell) {
+	for cell := max(cells.First, instance.FirstCell); cell < min(cells.End, instance.EndCell); cell++ {
+		total.Add(&instance.Cells[cell])
 	}
 	return total
 }
@@ -113,7 +121,7 @@ func (d *detector) findStandingFailures(strongest *Symptom) {
 		all.Weight += float64(d.Summary.Requests[cell].Count)
 	}
 	for _, instance := range d.Summary.Instances {
-		total := sumInstanceCells(instance.Cells[current.First:])
+		total := sumInstanceCells(&instance, current)
 		own := changepoint.Sample{Sum: float64(total.FailureCount), Weight: float64(total.RequestCount)}
 		others := changepoint.Sample{Sum: all.Sum - own.Sum, Weight: all.Weight - own.Weight}
 		shift := changepoint.CompareSamples(others, own, test)
@@ -126,8 +134,8 @@ func (d *detector) findRollouts() {
 	var versions []string
 	firstCells, lastCells, earliestCell := map[string]int{}, map[string]int{}, len(d.series)
 	for _, instance := range d.Summary.Instances {
-		cell := slices.IndexFunc(instance.Cells, func(cell summary.InstanceCell) bool { return cell != summary.InstanceCell{} })
-		if instance.Version == "" || cell < 0 {
+		cell := instance.FirstCell
+		if instance.Version == "" {
 			continue
 		}
 		lastCells[instance.Version] = max(lastCells[instance.Version], cell)
@@ -183,11 +191,8 @@ func (d *detector) hasShiftedTraffic() bool {
 	var stopped []summary.Instance
 	before, after := changepoint.Interval{End: len(d.series)}, changepoint.Interval{End: len(d.series) - 1}
 	for _, instance := range d.Summary.Instances {
-		end := len(instance.Cells)
-		for end > 0 && instance.Cells[end-1] == (summary.InstanceCell{}) {
-			end--
-		}
-		if end > 0 && d.Timeline.GetDuration(changepoint.Interval{First: end, End: after.End}) >= minSilence {
+		end := instance.EndCell
+		if d.Timeline.GetDuration(changepoint.Interval{First: end, End: after.End}) >= minSilence {
 			stopped, after.First = append(stopped, instance), max(after.First, end)
 		}
 	}
@@ -198,7 +203,7 @@ func (d *detector) hasShiftedTraffic() bool {
 	before.First = d.Timeline.FindCell(before, d.Timeline.Cells[before.End].Start-comparedNanos)
 	getRate := func(instances []summary.Instance, cells changepoint.Interval) (rate float64) {
 		for _, instance := range instances {
-			rate += getCount(sumInstanceCells(instance.Cells[cells.First:cells.End]))
+			rate += getCount(sumInstanceCells(&instance, cells))
 		}
 		times := d.Timeline.GetTimes(cells).Intersect(d.findings.Extent)
 		return rate / max(time.Duration(times.End-times.Start).Seconds(), 1)

@@ -25,7 +25,11 @@ type Decoder struct {
 	keys          [][]byte
 	rows          [][]row // By element of keys.
 	series        []parsedKey
+	extents       []cellExtent // By element of series.
 }
+
+// cellExtent is the indexes [first, end) of the cells of a series that have records.
+type cellExtent struct{ first, end int }
 
 // placement maps the cells of a piece to those of a series.
 type placement struct {
@@ -66,6 +70,9 @@ func (d *Decoder) Decode(service string, pieces [][]Piece) (*Summary, error) {
 			s.Templates = parseSeries(s.Templates, d.series, fields, parseTemplate)
 		case Instances:
 			s.Instances = parseSeries(s.Instances, d.series, fields, parseInstance)
+			for index, extent := range d.extents {
+				s.Instances[index].FirstCell, s.Instances[index].EndCell = extent.first, extent.end
+			}
 		case Metrics:
 			s.Metrics = parseSeries(s.Metrics, d.series, fields, parseMetric)
 		}
@@ -110,6 +117,10 @@ func (d *Decoder) decodeTable(table Tables, pieces [][]Piece) error {
 	if err != nil {
 		return err
 	}
+	d.extents = d.extents[:0]
+	for range seriesCount {
+		d.extents = append(d.extents, cellExtent{first: MaxCellCount})
+	}
 	seriesIndex := -1
 	for index, key := range d.keys {
 		if table&(Activity|Spans) != 0 {
@@ -118,7 +129,7 @@ func (d *Decoder) decodeTable(table Tables, pieces [][]Piece) error {
 			seriesIndex++
 		}
 		for rowIndex := range d.rows[index] {
-			d.addRow(layout, fields[seriesIndex*seriesLength:], &d.rows[index][rowIndex])
+			d.addRow(layout, fields[seriesIndex*seriesLength:], &d.extents[seriesIndex], &d.rows[index][rowIndex])
 		}
 	}
 	return nil
@@ -206,7 +217,7 @@ func (d *Decoder) allocateFields(table Tables, length int) ([]int64, error) {
 }
 
 // addRow adds the selected cells of a result of skipEarlierCells to series.
-func (d *Decoder) addRow(layout *schema, series []int64, r *row) {
+func (d *Decoder) addRow(layout *schema, series []int64, extent *cellExtent, r *row) {
 	selected, input := &d.placements[r.inputIndex], d.set.inputs[r.inputIndex]
 	for offset, number := int(r.valueStart), r.firstNumber; offset < int(r.valueEnd); {
 		difference, start, end := readCell(input, offset)
@@ -218,6 +229,8 @@ func (d *Decoder) addRow(layout *schema, series []int64, r *row) {
 		if selected.ratio > 1 {
 			cellIndex /= selected.ratio
 		}
-		layout.addEncodedCell(series[(selected.firstCell+int(cellIndex))*layout.fieldCount:], input[start:])
+		cell := selected.firstCell + int(cellIndex)
+		*extent = cellExtent{min(extent.first, cell), max(extent.end, cell+1)}
+		layout.addEncodedCell(series[cell*layout.fieldCount:], input[start:])
 	}
 }

@@ -147,7 +147,10 @@ func appendInstanceKey(key []byte, identity *semconv.Identity) []byte {
 
 func parseInstance(key parsedKey, fields []int64) Instance {
 	namespace, environment := cutField(&key.group), cutField(&key.group)
-	return Instance{namespace, environment, key.group, key.member, key.isOverflow, getCells[InstanceCell](fields)}
+	return Instance{
+		Namespace: namespace, Environment: environment, Version: key.group, Host: key.member,
+		IsOverflow: key.isOverflow, Cells: getCells[InstanceCell](fields),
+	}
 }
 
 // appendMetricKey appends the key of a metric without labels.

@@ -30,11 +30,11 @@ type Summary struct {
 
 // Peer is the target of calls.
 type Peer struct {
-	Name  string
-	Kind  semconv.PeerKind
-	Field semconv.SpanField // The field whose value is Name.
+	Name  string            `cbor:"1,keyasint"`
+	Kind  semconv.PeerKind  `cbor:"2,keyasint"`
+	Field semconv.SpanField `cbor:"3,keyasint"` // The field whose value is Name.
 	// IsOverflow marks the replacement of all peers of Kind, if they exceed their limit. Its Name is empty.
-	IsOverflow bool
+	IsOverflow bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Operation is a group of spans.
@@ -76,6 +76,8 @@ type Instance struct {
 	// service has too many versions.
 	IsOverflow bool
 	Cells      []InstanceCell
+	// FirstCell and EndCell enclose the cells with a record, which are few for a short-lived pod.
+	FirstCell, EndCell int
 }
 
 // Label is a point attribute in text form.

@@ -83,6 +83,7 @@ func TestSpansAreClassifiedByTheConventions(t *testing.T) {
 		{Role: semconv.RoleOutbound, Kind: semconv.KindClient, Name: "SELECT", Peer: peer, Cells: actual.Calls},
 	})
 	instance := actual.Instances[0]
+	expectEqual(t, "cells with records", []int{instance.FirstCell, instance.EndCell}, []int{1, 2})
 	expectEqual(t, "instance", fmt.Sprint(instance.Namespace, instance.Host, instance.Cells[1].RequestCount),
 		"shophost3")
 }
