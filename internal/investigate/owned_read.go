@@ -3,6 +3,7 @@ package investigate
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
@@ -54,31 +55,43 @@ func (o ownedRead[Task, Result]) register(e *Engine) {
 	rpc.Register(e.Transport, o.method, handle)
 }
 
-// runOnOwner runs task on the owner of service. If that fails, it tries the standby, and then this node.
+// runOnOwner runs task on the owner of service, also on the standby if that fails or stalls, and lastly on this node.
 func (o ownedRead[Task, Result]) runOnOwner(
 	ctx context.Context, r reader, service string, task Task,
-) (decoded Result, _ error) {
-	const maxAttemptCount = 2
+) (decoded Result, err error) {
 	request := ownedRequest[Task]{r.snapshot.Tenant, r.snapshot.ID, task}
-	for attempt := 0; attempt < maxAttemptCount && r.Transport != nil && r.snapshot.ID != ""; attempt++ {
-		node := r.Rollups.FindOwners(request.Tenant, []string{service})[0]
-		if node == (model.Peer{}) || node.ID == r.Transport.Self().ID {
-			break
-		}
-		result, err := rpc.Invoke[ownedRequest[Task], Result](ctx, r.Transport, node, rpc.Bulk, o.method, request)
-		if err == nil || ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited) {
-			return result, err
-		}
-		if model.AsError(err).Code != model.CodeUnavailable {
-			break
-		}
-		r.Rollups.ReportFailure(node.ID)
+	var encoded cbor.RawMessage
+	if r.Transport != nil && r.snapshot.ID != "" {
+		encoded, err = o.callReplicas(ctx, r, service, request)
 	}
-	encoded, err := o.run(r, ctx, task)
+	if encoded == nil && !model.HasCode(err, model.CodeRateLimited) {
+		encoded, err = o.run(r, ctx, task)
+	}
 	if err == nil {
 		err = wire.Unmarshal(encoded, &decoded)
 	}
 	return decoded, err
+}
+
+// callReplicas returns nil without an error if this node is the replica that should run request.
+func (o ownedRead[Task, Result]) callReplicas(
+	ctx context.Context, r reader, service string, request ownedRequest[Task],
+) (cbor.RawMessage, error) {
+	owner := r.Rollups.FindOwners(request.Tenant, []string{service})[0]
+	options := admission.HedgeOptions{
+		AttemptCount: 2, Delay: time.Second, IsCPUBound: true, // The standby has to read the rows again.
+		IsFinal: func(err error) bool { return model.AsError(err).Code != model.CodeUnavailable },
+	}
+	return admission.Hedge(ctx, options, func(ctx context.Context, attempt admission.Attempt) (cbor.RawMessage, error) {
+		node := owner
+		if attempt.Index > 0 {
+			node = r.Rollups.FindOwners(request.Tenant, []string{service}, owner.ID)[0]
+		}
+		if r.isLocal(node) {
+			return nil, nil
+		}
+		return invokeReplica[cbor.RawMessage](ctx, r, node, o.method, request)
+	})
 }
 
 // readKey identifies a read and the exact rows that it covers, so that no cached value is ever stale.

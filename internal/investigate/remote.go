@@ -114,14 +114,26 @@ func (s remoteStep[Element]) runOnStandbys(
 func (s remoteStep[Element]) runOnNode(
 	ctx context.Context, r reader, node model.Peer, task servicesTask,
 ) ([]Element, error) {
-	if node == (model.Peer{}) || node.ID == r.Transport.Self().ID {
+	if r.isLocal(node) {
 		return s.run(r, ctx, task)
 	}
-	elements, err := rpc.Invoke[servicesTask, []Element](ctx, r.Transport, node, rpc.Bulk, s.method, task)
+	return invokeReplica[[]Element](ctx, r, node, s.method, task)
+}
+
+// isLocal reports whether node is this one, or stands for a partition without an owner.
+func (r reader) isLocal(node model.Peer) bool {
+	return node == (model.Peer{}) || node.ID == r.Transport.Self().ID
+}
+
+// invokeReplica is rpc.Invoke, and makes this node avoid an unreachable one for a few seconds.
+func invokeReplica[Response, Request any](
+	ctx context.Context, r reader, node model.Peer, method string, request Request,
+) (Response, error) {
+	response, err := rpc.Invoke[Request, Response](ctx, r.Transport, node, rpc.Bulk, method, request)
 	if err != nil && ctx.Err() == nil && model.AsError(err).Code == model.CodeUnavailable {
 		r.Rollups.ReportFailure(node.ID)
 	}
-	return elements, err
+	return response, err
 }
 
 func (r reader) divideTask(

@@ -1,0 +1,49 @@
+# Raw reads that follow the incidents
+
+## Problem
+
+The symptom-first engine fetched and joined the spans of every incident on the coordinator of every request. A round of 200 requests has about 560
+pairs of a request and an incident, but only 12 incidents. At full load about 12 cores are spare, so a p99 of 1 s allows 12 CPU-s for the round.
+
+Roofline: 12 incidents, 2 samples, 2 windows and 2,000 spans are 100,000 spans, or 0.2 CPU-s to decode and join. Three calls for each pair, at about
+0.5 ms, add 0.8 CPU-s. The evidence must read each request's own baseline: about 1,000 distinct queries, or 1.5 CPU-s.
+
+## Method
+
+`bench investigations --baseline-ages 1h,504h --gateways 4 --cases own`: 5 nodes, 480 services, 12 incidents. From the second row on, one cluster was
+restarted with each binary. The machine had a load average of 100 to 350 on 32 cores, so latencies meant nothing, and CPU-s (with ingest and merges) are
+single runs that vary by a third. The counts come from temporary logging. The incidents aged from 7 to 25 minutes meanwhile.
+
+| Change | CPU-s, first round | Later round | Its own effect |
+|---|---|---|---|
+| None | 165 | 162 | |
+| Reads on one owner with a cache of joined spans, together with smaller samples and less discovery (7eb4828) | 76 to 91 | 62 | Not separated. Raw reads were then about 35 CPU-s. |
+| Baseline before the onset, rounded windows, cached results, spans laid out by trace | 68 | | 223 contrasts, but still 545 trace samples and 2.8 million spans |
+| Only the services at which harm enters | 40 to 48 | 27 | 294 trace samples and 1.4 million spans, mostly of one service instead of 20 to 40. Raw reads about 14 CPU-s. |
+| Onsets dated only at origins and in their own tables; contrasts counted by origin | 32 | 17.5 | Rollup reads and detection 18.7 to 8.7 CPU-s; `ContrastSpans` 2.8 to 1.9 |
+
+Not measured alone: decoding only the selected spans, sampling trace IDs in place, and caching the identity of rows for each epoch (2% of the
+investigation time in a full-load profile). The search for producers was changed by reasoning, because the simulated fleet has no queues.
+
+## Options and failures
+
+- **A cache on each coordinator** cannot work: with 24 nodes, each coordinates fewer than 2 fleet-wide requests. Shipping cached spans would move over 1 GB
+  in a round. One coordinator for all fleet-wide requests would make a 4-core node the limit. None of these was built.
+- **Rounded windows were not enough.** I expected a few dozen distinct samples and counted 688. The set of services differed in nearly every request, since
+  each weak symptom of a caller added its callees. The split by the rollups' excess in each call fixed that.
+- **Recognizing abandoned requests by their message**, to fall back to whole traces, did so for 318 groups: "deadline exceeded" is a common text of ordinary
+  failures. The sample of a failing service now includes its main caller.
+- **The time before the onset is not always healthy.** A sparse operation had an onset 15 minutes late, and 4 of 200 answers lost their attribute; the onset
+  now comes from the clearest series, with z ≥ 10. A canary's onset was 40 s late, so the baseline had its first failures and its hosts were blamed; a
+  contrast's baseline now ends before a rollout.
+- **Small samples** found no origin in 1 of 57 cases. Such a sample is now repeated with four times the spans.
+- **A current sample at an onset before the request's window** would make samples wholly independent of requests. It was rejected, because it would explain
+  the first of two successive faults to a user who asked about the second.
+
+`bench/accuracy -size small -cases 76 -seed 7300` had 69 right before these changes and 70 after all but the last corrections.
+
+## What remains
+
+Decoding and testing the detailed rollups is now the largest cost, about 10 of 32 CPU-s, and it follows the requests. Coarser baseline cells would save about
+a quarter of it, but change what counts as a burst. A block is sorted by origin, so a one-minute sample decompresses up to 65,536 rows of each column. That
+dominates one request alone on compacted data.
