@@ -47,6 +47,22 @@ Compare only within a row. Each is one pair of runs.
 | The screen omits the partial minutes at three of its four edges | 196 µs | 114 |
 | Store no table with all metric labels; leaders add gauges (the table is in the parent of commit bcd07fa) | 9.1 CPU-s, 3.2 bytes sent and 0.31 stored a record | 6.1, 1.5 and 0.17 |
 
+## On clusters
+
+Three nodes with 12 shards at 4% of the full load, on an otherwise idle machine with 8 vCPUs, profiled for 120 s. Two machines ran the two versions in
+opposite orders. The versions differ in other changes too, so only the first row belongs to this design alone.
+
+| | Summaries and the prefetcher | Rollups |
+|---|---|---|
+| Their CPU-s | 11.3, 10.2 | 15.1, 15.1 |
+| All CPU-s | 240, 239 | 228, 244 |
+| All loopback traffic, MB | 6,202, 6,246 | 6,265, 6,144 |
+
+At full load, rollups had 9% of one node's CPU time, and all nodes together received 22 MB/s for them.
+
+With 4 nodes of 2 cores at 2% of the load, fleet-wide requests took 0.06 to 1.7 s after the SIGKILL of one node, in two runs, and read no rows in place of
+rollups. After a restart of all four without a checkpoint, requests took 30 s or more, and the rebuild ended after about 1 and 2.5 minutes.
+
 ## Wrong guesses and failures
 
 - **Ingest did not get cheaper.** I estimated 2 cores at full load, about what summaries took. On 3 nodes at 4% of the load, summaries had 4.4% of the CPU
@@ -58,12 +74,16 @@ Compare only within a row. Each is one pair of runs.
   summarized its memtables 24 times, in a class that flushes starved; calls timed out and began again. Unflushed rows are now a gap too.
 - **One file for all steps** spread a day of hourly cells over a dozen files, because the 10 s cells filled them. With 20,000 services the decoded indexes
   also exceeded their cache, and took a fifth of the read time.
+- **The rebuild's class was wrong twice.** As a merge, it waited for the investigations that scanned rows in its absence. As a repair, it found no
+  memory after the loss of a node. It now takes turns with investigations.
 - `TestResultsDoNotDependOnRollups` passed at its first complete run, so six rules were removed in turn to test it. It caught four; `counters_test.go` covers the other two.
 
 ## What is still missed
 
 - A screen costs about 114 µs, of which decoding is 40%, file reads 24%, the tests 22% and CBOR 5%. 25 µs needs a first pass that skips most services, for
   example on 5-minute cells alone. That is a heuristic, and needs the accuracy suites at 4,000 services first.
+- After a crash of all 24 nodes at full load, the rebuild was still running after 2 minutes, at 1 GB/s of reads. The likely cause is that each owner
+  scans for its own partitions, and about ten services share a block of a flush. Owners should rebuild the same minute together and share the scan.
 - Rendezvous hashing of 512 partitions gives the busiest of 24 nodes about 1.4 times the mean, by estimate.
 - Until released data has been rebuilt, a fleet-wide request at full load would summarize hours of rows, and is likely to reach its memory limit first.
 - Under a snapshot older than 90 s, a window that ends at the snapshot reads its last 10 to 30 s from rows: an estimated 15 CPU-s for the full fleet.

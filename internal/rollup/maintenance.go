@@ -17,7 +17,7 @@ const (
 	// maxViewLifetime is how long a superseded view is kept. A read under an older epoch takes the cells that have
 	// changed since from the rows.
 	maxViewLifetime    = 90 * time.Second
-	checkpointInterval = 5 * time.Minute
+	checkpointInterval = 2 * time.Minute
 	minMergedSegments  = 8
 	maxSegmentBytes    = 16 << 20
 )

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math"
@@ -284,7 +285,11 @@ func TestRestartKeepsTheFiles(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.ingestInOrder(60)
 	c.flushAndMerge()
-	c.completeAll()
+	stopped, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, store := range c.stores {
+		store.Run(stopped)
+	}
 	c.restartAll()
 	c.runOnAll((*Store).updateReplicas)
 	c.verifyStoredReads()

@@ -118,15 +118,22 @@ func (s *Store) ClearCaches() {
 	s.scans.Clear()
 }
 
-// Run maintains the replicas until ctx ends. The local catalog must be no older than the process.
+// Run maintains the replicas until ctx ends, and then writes a checkpoint. The local catalog must be no older than the
+// process.
 func (s *Store) Run(ctx context.Context) {
 	s.loadManifest()
 	var tasks sync.WaitGroup
-	defer tasks.Wait()
 	tasks.Go(func() { s.repeatTask(ctx, "attach", placementInterval, nil, s.updateReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "follow", followInterval, s.followRequests, s.followEpochs) })
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
+	tasks.Wait()
+	const checkpointTimeout = 3 * time.Second
+	checkpointContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)
+	defer cancel()
+	if err := s.writeCheckpoint(checkpointContext); err != nil {
+		s.options.Logger.Info("the newest rollups will be rebuilt after the next start", "cause", err)
+	}
 }
 
 func (s *Store) repeatTask(
