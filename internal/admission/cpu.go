@@ -131,21 +131,28 @@ func GetSlotCount(ctx context.Context) int {
 	return runtime.GOMAXPROCS(0)
 }
 
-// CheckBacklog refuses a new request, with CodeRateLimited, if many others of its class and tenant wait for CPU slots
-// and their queue has not been empty for maxBacklogDuration. A burst that drains within that time is never refused.
+// CheckBacklog refuses a new request, with CodeRateLimited, if many others of its class and tenant have been waiting for
+// CPU slots or working memory for maxBacklogDuration, or several have a block that has waited for maxMemoryDelay.
+// A burst that drains sooner is never refused.
 func (r *Request) CheckBacklog() error {
 	const maxBacklogDuration, requestsPerSlot, minRequestCount = time.Second, 4, 16
+	const maxMemoryDelay, minDelayedCount = 5 * time.Second, 4
 	if r.controller == nil {
 		return nil
 	}
-	s := r.controller.scheduler
+	s, memory := r.controller.scheduler, r.controller.memory.working[r.class]
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	queue := s.classes[r.class].tenants[r.tenant]
-	if queue == nil || int64(queue.turns.Len()) < max(requestsPerSlot*s.sharedSlotCount, minRequestCount) ||
-		time.Since(queue.waitingSince) < maxBacklogDuration {
+	slotCount, slotDuration := s.classes[r.class].getBacklog(r.tenant)
+	s.mutex.Unlock()
+	memory.mutex.Lock()
+	memoryCount, memoryDuration := memory.queue.getBacklog(r.tenant)
+	isDelayed := memoryCount >= minDelayedCount && memory.queue.getStandingDelay(r.tenant) > maxMemoryDelay
+	memory.mutex.Unlock()
+	hasBacklog := slotCount+memoryCount >= max(requestsPerSlot*int(s.sharedSlotCount), minRequestCount) &&
+		max(slotDuration, memoryDuration) >= maxBacklogDuration
+	if !hasBacklog && !isDelayed {
 		return nil
 	}
-	return model.Errorf(model.CodeRateLimited, "tenant=%q has request_count=%d of class=%s waiting for a node's processors",
-		r.tenant, queue.turns.Len(), r.class)
+	return model.Errorf(model.CodeRateLimited, "tenant=%q has request_count=%d of class=%s waiting on a node",
+		r.tenant, slotCount+memoryCount, r.class)
 }

@@ -71,6 +71,14 @@ func (q *fairQueue) getHeld(tenant string) int64 {
 	return 0
 }
 
+// getBacklog returns how many requests of tenant wait, and for how long at least one has.
+func (q *fairQueue) getBacklog(tenant string) (requestCount int, duration time.Duration) {
+	if queue := q.tenants[tenant]; queue.getNext() != nil {
+		return queue.turns.Len(), time.Since(queue.waitingSince)
+	}
+	return 0, 0
+}
+
 func (q *fairQueue) getStandingDelay(tenant string) time.Duration {
 	if next := q.tenants[tenant].getNext(); next != nil {
 		return time.Since(next.queuedAt)

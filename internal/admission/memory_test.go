@@ -114,6 +114,23 @@ func TestUseMemoryLimitsConcurrency(t *testing.T) {
 	})
 }
 
+func TestBacklogForWorkingMemoryRefusesNewReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController(Options{MemoryBytes: 1000})
+		for range 6 {
+			ctx, _ := controller.Start(t.Context(), Read, "a")
+			go func() { _ = UseMemory(ctx, 100, func(ctx context.Context) error { return Sleep(ctx, time.Minute) }) }()
+		}
+		_, request := controller.Start(t.Context(), Read, "a")
+		for _, expected := range []model.Code{"", model.CodeRateLimited} {
+			time.Sleep(3 * time.Second)
+			if err := request.CheckBacklog(); getCode(err) != expected {
+				t.Errorf("err=%v, expected code=%q", err, expected)
+			}
+		}
+	})
+}
+
 func TestSemaphoreServesAQuietTenantFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		semaphore := NewSemaphore(SemaphoreOptions{
