@@ -97,7 +97,8 @@ func (d *detector) isObserved(cell int) bool {
 	times := d.Timeline.Cells[cell]
 	isSteady := slices.Max(d.findings.BaselineRecords[:]) >= 100 && slices.Max(d.findings.Rates[:]) >= minSteadyRate
 	if isSteady {
-		return d.isActive(cell) && (cell == 0 || d.isActive(cell-1))
+		// A long cell in which the records begin can be mostly empty.
+		return d.isActive(cell) && (cell == 0 || d.isActive(cell-1) || times.End-times.Start == summary.BucketNanos)
 	}
 	return d.findings.Extent.Overlaps(times) && (cell == 0 || times.Start > d.findings.Extent.Start)
 }
