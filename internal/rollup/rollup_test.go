@@ -285,6 +285,8 @@ func TestRestartKeepsTheFiles(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.ingestInOrder(60)
 	c.flushAndMerge()
+	c.sealEpoch()
+	c.runOnAll((*Store).followEpochs)
 	stopped, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, store := range c.stores {
