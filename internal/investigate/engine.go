@@ -149,6 +149,8 @@ func (a *analysis) detectSymptoms(ctx context.Context) (ended []*detect.Symptom,
 			return nil, err
 		}
 	}
+	a.addComparisonOmissions()
+	a.removeSymptomsOfEmptyWindow()
 	a.scope.RemoveChanceSymptoms()
 	if a.request.Current == nil {
 		ended = a.removeEndedSymptoms()

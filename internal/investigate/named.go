@@ -63,10 +63,18 @@ func (a *analysis) findNamedServices(ctx context.Context) error {
 	}
 	rows, err := a.queryRows(ctx, request, a.windows.current)
 	slices.SortStableFunc(rows, func(left, right query.Row) int { return cmp.Compare(right.Values[0], left.Values[0]) })
-	for _, row := range rows[:min(len(rows), smallScopeSize)] {
+	for _, row := range rows {
+		if row.Values[0] == 0 && len(a.namedServices) >= smallScopeSize {
+			break // The remaining services have no current record with the symptom.
+		}
 		if name, _ := row.Group[0].(string); a.scope.Services[name] != nil {
 			a.namedServices = append(a.namedServices, name)
 		}
+	}
+	if len(a.namedServices) > smallScopeSize {
+		a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s was examined in only %d of %d services.",
+			named, smallScopeSize, len(a.namedServices)))
+		a.namedServices = a.namedServices[:smallScopeSize]
 	}
 	if len(a.namedServices) == 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.", request.Signal, named))

@@ -83,7 +83,7 @@ const (
 // classPriors, in units of deviance, decide between keys that divide the records alike.
 var classPriors = map[semconv.KeyClass]float64{
 	semconv.KeyFlag: 4, semconv.KeyVersion: 1.5,
- semconv.KeyEnvironment: 3, semconv.KeyInstance: 2, semconv.KeyZone: 1,
+	semconv.KeyEnvironment: 3, semconv.KeyInstance: 2, semconv.KeyZone: 1,
 }
 
 // newVersionPrior applies to a version for which isNew is true.

@@ -32,6 +32,8 @@ type Findings struct {
 	HasCalls bool            `cbor:"10,keyasint,omitempty"`
 	// MissingSpans is the time in which spans have stopped although other signals show the usual requests.
 	MissingSpans model.TimeRange `cbor:"11,keyasint,omitzero"`
+	// OverflowMetrics has the Name of each health metric with summary.Metric.IsOverflow and a current point.
+	OverflowMetrics []string `cbor:"30,keyasint,omitempty"`
 
 	// The remaining fields need the details.
 	Rollouts        []Rollout `cbor:"12,keyasint,omitempty"`
@@ -109,6 +111,7 @@ func FindSymptoms(input Input) *Findings {
 	d.findings.Service = input.Summary.Service
 	d.findings.Peers = append(d.findings.Peers, input.Summary.Peers...)
 	d.countRecords()
+	d.findOverflowMetrics()
 	if d.hasRecords(model.Traces) {
 		d.examineSpans()
 		d.measureHarm()
@@ -131,6 +134,15 @@ func FindSymptoms(input Input) *Findings {
 		d.findings.Symptoms = append(d.findings.Symptoms, symptom)
 	}
 	return new(d.findings)
+}
+
+func (d *detector) findOverflowMetrics() {
+	hasPoints := func(cell summary.MetricCell) bool { return cell.Count > 0 }
+	for _, metric := range d.Summary.HealthMetrics {
+		if metric.IsOverflow && slices.ContainsFunc(metric.Cells[d.Timeline.CurrentStart:], hasPoints) {
+			d.findings.OverflowMetrics = append(d.findings.OverflowMetrics, metric.Name)
+		}
+	}
 }
 
 func (d *detector) hasRecords(signal model.Signal) bool {
