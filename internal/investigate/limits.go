@@ -6,13 +6,24 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
-// addComparisonOmissions records the comparisons that can hide harm: that of overlapping windows, and that of metrics
-// whose series the rollups have merged.
+// addComparisonOmissions records the comparisons that can hide harm: that of overlapping windows, of spans with a
+// baseline that has none, and of metrics whose series the rollups have merged.
 func (a *analysis) addComparisonOmissions() {
 	if a.windows.baseline.Overlaps(a.windows.current) {
 		a.omissions = append(a.omissions, "The baseline overlaps the current window, so it can contain the same harm.")
+	}
+	var hasBaselineSpans, hasCurrentSpans bool
+	for name, service := range a.scope.Services {
+		if a.scope.Root == "" || name == a.scope.Root {
+			hasBaselineSpans = hasBaselineSpans || service.BaselineRecords[model.Traces] > 0
+			hasCurrentSpans = hasCurrentSpans || service.CurrentRecords[model.Traces] > 0
+		}
+	}
+	if hasCurrentSpans && !hasBaselineSpans {
+		a.omissions = append(a.omissions, "The requests cannot be compared, because the baseline has no traces.")
 	}
 	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
 		return len(a.scope.Services[name].OverflowMetrics) == 0
@@ -24,17 +35,26 @@ func (a *analysis) addComparisonOmissions() {
 	}
 }
 
-// removeSymptomsOfEmptyWindow leaves only provisional losses of throughput, which yield no cause, if no service in
-// scope has a record in the current window. An open timeline extends the last level that it has seen into that window.
+// removeSymptomsOfEmptyWindow removes the symptoms that no current record supports, because an open timeline extends
+// its last level into the current window. Provisional losses of throughput remain, since they yield no cause.
 func (a *analysis) removeSymptomsOfEmptyWindow() {
+	isScopeEmpty := true
 	for _, service := range a.scope.Services {
-		if service.CurrentRecords != (detect.RecordCounts{}) {
-			return
+		isScopeEmpty = isScopeEmpty && service.CurrentRecords == detect.RecordCounts{}
+	}
+	isUnsupported := func(symptom detect.Symptom) bool {
+		if symptom.Kind == detect.Throughput {
+			return isScopeEmpty && !symptom.IsProvisional
+		}
+		return isScopeEmpty || a.request.Current != nil && symptom.Signal == model.Metrics &&
+			symptom.Kind != detect.Unavailable && a.scope.Services[symptom.Service].CurrentRecords[model.Metrics] == 0
+	}
+	for _, symptom := range a.scope.ListSymptoms() {
+		if !isScopeEmpty && !symptom.IsProvisional && isUnsupported(*symptom) {
+			a.unexplained = append(a.unexplained, new(*symptom))
 		}
 	}
 	for _, service := range a.scope.Services {
-		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
-			return symptom.Kind != detect.Throughput || !symptom.IsProvisional
-		})
+		service.Symptoms = slices.DeleteFunc(service.Symptoms, isUnsupported)
 	}
 }

@@ -3,6 +3,7 @@ package investigate
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,4 +96,20 @@ func TestAnalyzeNamesNoCauseInAnEmptyWindowAfterAFault(t *testing.T) {
 	fleet.generateRows()
 	current := report.NewWindow(model.TimeRange{Start: fleet.getEnd() + 15*second, End: fleet.getEnd() + minute})
 	fleet.checkVerdict(t, Request{Current: &current}, report.VerdictInconclusive, "")
+	unrelatedLog := blocktest.Row{"time": fleet.getEnd() + 30*second, "service": "cron", "body": "started"}
+	fleet.rows[model.Logs] = append(fleet.rows[model.Logs], unrelatedLog)
+	fleet.checkVerdict(t, Request{Current: &current}, report.VerdictInconclusive, "")
+}
+
+func TestAnalyzeIsInconclusiveIfOnlyTheCurrentWindowHasTraces(t *testing.T) {
+	fleet := findScenario("failing dependency").fleet
+	fleet.instrumentation, fleet.window, fleet.signals = peerNames, time.Minute, []model.Signal{model.Traces}
+	fleet.generateRows()
+	fleet.rows[model.Traces] = slices.DeleteFunc(fleet.rows[model.Traces], func(row blocktest.Row) bool {
+		return row["time"].(int64) < fleet.getOnset()
+	})
+	fleet.addSeries("storefront", func(bool) blocktest.Row { return blocktest.Row{"name": "build_info", "value": 1.0} })
+	for _, service := range []string{"", "storefront"} {
+		fleet.checkVerdict(t, fleet.newRequest(service), report.VerdictInconclusive, "baseline has no traces")
+	}
 }
