@@ -15,12 +15,20 @@ func TestAccuracyOnSmallFleets(t *testing.T) {
 		caseCount       int
 		minPassedCounts map[string]int
 	}{
-		{"incidents", 2 * faultCount, map[string]int{"top-1": 2*faultCount - 4, "harmless release passed over": 2 * faultCount}},
+		{"incidents", 2 * faultCount, map[string]int{
+			"top-1": 2*faultCount - 4, "harmless release passed over": 2 * faultCount,
+		}},
 		{"controls", 12, map[string]int{"no_anomaly": 11}},
-		{"skew", faultCount, map[string]int{"skewed: not no_anomaly": faultCount, "skewed: harmless release passed over": faultCount}},
+		{"skew", faultCount, map[string]int{
+			"skewed: not no_anomaly": faultCount, "skewed: harmless release passed over": faultCount,
+		}},
 	} {
 		t.Run(testCase.suite, func(t *testing.T) {
-			outcomes, err := runSuite(t.Context(), options{suite: testCase.suite, size: "small", caseCount: testCase.caseCount, firstSeed: 1, workerCount: 4, day: fixedDay})
+			outcomes, err := runSuite(t.Context(),
+				options{
+					suite: testCase.suite, size: "small", caseCount: testCase.caseCount, firstSeed: 1, workerCount: 4,
+					day: fixedDay,
+				})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -28,7 +36,8 @@ func TestAccuracyOnSmallFleets(t *testing.T) {
 				if passedCount, totalCount := countPassed(outcomes, "", name); passedCount < minCount {
 					var failures strings.Builder
 					err := writeFailures(&failures, outcomes, false)
-					t.Errorf("check=%q passed in %d of %d cases, expected at least %d (err=%v):\n%s", name, passedCount, totalCount, minCount, err, &failures)
+					t.Errorf("check=%q passed in %d of %d cases, expected at least %d (err=%v):\n%s", name, passedCount,
+						totalCount, minCount, err, &failures)
 				}
 			}
 		})

@@ -34,16 +34,26 @@ type generatedCase struct {
 type fleetSize struct {
 	serviceCounts, hostsPerService, spansPerService []int
 	windows                                         []time.Duration
-	// hasLateOnset starts half of the faults 30 to 40 s before the end, so that a lagging signal shows almost none of them.
+	// hasLateOnset starts half of the faults 30 to 40 s before the end, so that a lagging signal shows almost none of
+	// them.
 	hasLateOnset bool
 	// history is the time with data before the baseline, and baselineGap the time without data between the windows.
 	history, baselineGap time.Duration
 }
 
 var fleetSizes = map[string]fleetSize{
-	"standard": {serviceCounts: []int{8, 12, 16, 24}, hostsPerService: []int{6, 8, 10}, spansPerService: []int{30, 60, 100}, windows: listMinutes(3, 5, 10)},
-	"large":    {serviceCounts: []int{150, 300}, hostsPerService: []int{6}, spansPerService: []int{30}, windows: listMinutes(3, 5)},
-	"small":    {serviceCounts: []int{4, 5, 6}, hostsPerService: []int{3, 4, 6}, spansPerService: []int{10, 20}, windows: listMinutes(1, 2, 4)},
+	"standard": {
+		serviceCounts: []int{8, 12, 16, 24}, hostsPerService: []int{6, 8, 10}, spansPerService: []int{30, 60, 100},
+		windows: listMinutes(3, 5, 10),
+	},
+	"large": {
+		serviceCounts: []int{150, 300}, hostsPerService: []int{6}, spansPerService: []int{30},
+		windows: listMinutes(3, 5),
+	},
+	"small": {
+		serviceCounts: []int{4, 5, 6}, hostsPerService: []int{3, 4, 6}, spansPerService: []int{10, 20},
+		windows: listMinutes(1, 2, 4),
+	},
 }
 
 func listMinutes(counts ...time.Duration) []time.Duration {
@@ -77,7 +87,9 @@ func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.T
 	if size.hasLateOnset && random.IntN(2) == 0 && scenario != loadgen.ScenarioMemoryLeak {
 		onset = start + length - int64(skewDelay) + random.Int64N(int64(snapshotDelay))
 	}
-	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{Scenario: scenario, Seed: seed, Onset: model.Time(onset)})
+	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{
+		Scenario: scenario, Seed: seed, Onset: model.Time(onset),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -99,14 +111,19 @@ func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.T
 func (c *generatedCase) load(ctx context.Context, target store, lag loadgen.Lag) (held []loadgen.Batch, err error) {
 	end := int64(c.request.Current.End) + int64(snapshotDelay)
 	ranges := []model.TimeRange{
-		{Start: int64(c.request.Baseline.Start) - int64(snapshotDelay+c.history), End: int64(c.request.Baseline.End) + int64(snapshotDelay)},
+		{
+			Start: int64(c.request.Baseline.Start) - int64(snapshotDelay+c.history),
+			End:   int64(c.request.Baseline.End) + int64(snapshotDelay),
+		},
 		{Start: int64(c.request.Current.Start) - int64(snapshotDelay), End: end},
 	}
 	if ranges[0].Overlaps(ranges[1]) {
 		ranges = []model.TimeRange{ranges[0].Union(ranges[1])}
 	}
 	for _, times := range ranges {
-		options := loadgen.GenerateOptions{Times: times, Incidents: []*loadgen.Incident{c.incident}, Lag: lag, WorkerCount: 1}
+		options := loadgen.GenerateOptions{
+			Times: times, Incidents: []*loadgen.Incident{c.incident}, Lag: lag, WorkerCount: 1,
+		}
 		_, err = c.fleet.Generate(ctx, options, func(batch *loadgen.Batch) error {
 			if times.End < end {
 				batch.Sequence = 0 // Each range numbers its batches from the start, so the earlier one is sent without headers.
@@ -159,7 +176,10 @@ func (c *generatedCase) scoreResult(result *report.Result) []check {
 }
 
 func (c *generatedCase) newOutcome(result *report.Result, checks []check) outcome {
-	return outcome{group: string(c.incident.Scenario), label: fmt.Sprintf("%s expected=%v", c.label, c.incident.Causes), result: result, checks: checks}
+	return outcome{
+		group: string(c.incident.Scenario), label: fmt.Sprintf("%s expected=%v", c.label, c.incident.Causes),
+		result: result, checks: checks,
+	}
 }
 
 // runComplete investigates once all sources have covered the window.
@@ -184,13 +204,19 @@ func (c *generatedCase) runWithoutWindows(ctx context.Context, target store) (ou
 		return outcome{}, err
 	}
 	checks := c.scoreResult(result)
-	checks = append(checks, check{"onset within 60 s", len(result.Causes) > 0 && time.Duration(result.Causes[0].Onset-c.incident.Onset).Abs() <= time.Minute})
+	checks = append(checks, check{
+		"onset within 60 s", len(result.Causes) > 0 &&
+			time.Duration(result.Causes[0].Onset-c.incident.Onset).Abs() <= time.Minute,
+	})
 	return c.newOutcome(result, checks), nil
 }
 
 // runSkewed investigates while one signal of some or all sources is 40 s behind, and again after it has caught up.
 func (c *generatedCase) runSkewed(ctx context.Context, target store) (outcome, error) {
-	lag := loadgen.Lag{Signals: []model.Signal{drawElement(c.random, model.Signals[:])}, Delay: skewDelay, SourceFraction: drawElement(c.random, []float64{0.5, 1})}
+	lag := loadgen.Lag{
+		Signals: []model.Signal{drawElement(c.random, model.Signals[:])}, Delay: skewDelay,
+		SourceFraction: drawElement(c.random, []float64{0.5, 1}),
+	}
 	held, err := c.load(ctx, target, lag)
 	if err != nil {
 		return outcome{}, err

@@ -37,7 +37,8 @@ type caseRunner func(ctx context.Context, target store) (outcome, error)
 
 func main() {
 	var o options
-	flag.StringVar(&o.suite, "suite", "incidents", "incidents, controls, skew, onset (no windows given), recorded or replay")
+	flag.StringVar(&o.suite, "suite", "incidents",
+		"incidents, controls, skew, onset (no windows given), recorded or replay")
 	flag.StringVar(&o.size, "size", "standard", "size of the generated fleets: small, standard or large")
 	flag.StringVar(&o.scenario, "scenario", "", "run only this scenario, or the recordings that match this pattern")
 	flag.StringVar(&o.recordings, "recordings", "", "pattern of the data directories of -suite recorded or replay")
@@ -86,7 +87,9 @@ func runSuite(ctx context.Context, o options) ([]outcome, error) {
 		group.Go(func() (err error) {
 			var target store = newMemoryStore()
 			if o.url != "" {
-				cluster, err := client.New(client.Options{URLs: []string{o.url}, Tenant: "accuracy-" + client.NewSession()})
+				cluster, err := client.New(client.Options{
+					URLs: []string{o.url}, Tenant: "accuracy-" + client.NewSession(),
+				})
 				if err != nil {
 					return err
 				}

@@ -36,11 +36,13 @@ type recordedCase struct {
 	FaultType        string         `json:"fault_type"`
 }
 
-// listRecordedCases returns the faults and controls under o.recordings, except those that lack the signal of their fault.
+// listRecordedCases returns the faults and controls under o.recordings, except those that lack the signal of their
+// fault.
 func listRecordedCases(o options) (runners []caseRunner, err error) {
 	paths, err := filepath.Glob(filepath.Join(o.recordings, "c*s", "*"+o.scenario+"*", "c*.json"))
 	if err != nil || len(paths) == 0 {
-		return nil, fmt.Errorf("-recordings=%q has no case.json or control.json for -scenario=%q", o.recordings, o.scenario)
+		return nil, fmt.Errorf("-recordings=%q has no case.json or control.json for -scenario=%q", o.recordings,
+			o.scenario)
 	}
 	for _, path := range paths {
 		encoded, err := os.ReadFile(path)

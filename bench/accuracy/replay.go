@@ -64,7 +64,8 @@ func listReplayCases(o options) (runners []caseRunner, err error) {
 		}
 		for _, delay := range replayDelays {
 			runners = append(runners, func(ctx context.Context, _ store) (outcome, error) {
-				scored, err := runReplay(ctx, path, time.Unix(onsetSeconds, 0).Add(delay), labels[fields[1]], o.isScoped)
+				scored, err := runReplay(ctx, path, time.Unix(onsetSeconds, 0).Add(delay), labels[fields[1]],
+					o.isScoped)
 				scored.group = filepath.Base(filepath.Dir(path)) + " " + fields[1]
 				scored.label = fmt.Sprintf("%s after %s", scored.group, delay)
 				return scored, err

@@ -56,7 +56,8 @@ func writeFailures(writer io.Writer, outcomes []outcome, isVerbose bool) error {
 		}
 		fmt.Fprintf(writer, "%s failed=%q verdict=%s\n", scored.label, failures, scored.result.Verdict)
 		for _, cause := range scored.result.Causes {
-			fmt.Fprintf(writer, "    %d. score=%g %s %s: %s\n", cause.Rank, cause.Score, cause.Service, cause.Kind, cause.Summary)
+			fmt.Fprintf(writer, "    %d. score=%g %s %s: %s\n", cause.Rank, cause.Score, cause.Service, cause.Kind,
+				cause.Summary)
 		}
 		if isVerbose {
 			if err := json.NewEncoder(writer).Encode(scored.result); err != nil {
@@ -80,7 +81,8 @@ func writeTable(writer io.Writer, outcomes []outcome) {
 			}
 		}
 	}
-	fmt.Fprintf(writer, "\n| | %s |\n|---|%s\n", strings.Join(checkNames, " | "), strings.Repeat("---|", len(checkNames)))
+	fmt.Fprintf(writer, "\n| | %s |\n|---|%s\n", strings.Join(checkNames, " | "),
+		strings.Repeat("---|", len(checkNames)))
 	for _, group := range append(groups, "") {
 		cells := []string{group}
 		if group == "" {

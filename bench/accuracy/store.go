@@ -76,16 +76,22 @@ func (m *memoryStore) appendBatch(batch *loadgen.Batch, format otlp.Format) erro
 	return nil
 }
 
-func (m *memoryStore) getCoverage(_ context.Context, _ catalog.Snapshot, services []string, window model.TimeRange) (entries []coverage.Coverage, _ error) {
+func (m *memoryStore) getCoverage(
+	_ context.Context, _ catalog.Snapshot, services []string, window model.TimeRange,
+) (entries []coverage.Coverage, _ error) {
 	keys := slices.SortedFunc(maps.Keys(m.watermarks), func(left, right streamKey) int {
-		return cmp.Or(cmp.Compare(left.service, right.service), cmp.Compare(left.signal, right.signal), cmp.Compare(left.source, right.source))
+		return cmp.Or(cmp.Compare(left.service, right.service), cmp.Compare(left.signal, right.signal),
+			cmp.Compare(left.source, right.source))
 	})
 	for _, key := range keys {
 		if len(services) > 0 && !slices.Contains(services, key.service) {
 			continue
 		}
-		if last := len(entries) - 1; last < 0 || entries[last].Service != key.service || entries[last].Signal != key.signal {
-			entries = append(entries, coverage.Coverage{Service: key.service, Signal: key.signal, Complete: true, CoveredThrough: window.End})
+		if last := len(entries) - 1; last < 0 || entries[last].Service != key.service ||
+			entries[last].Signal != key.signal {
+			entries = append(entries, coverage.Coverage{
+				Service: key.service, Signal: key.signal, Complete: true, CoveredThrough: window.End,
+			})
 		}
 		if entry, watermark := &entries[len(entries)-1], m.watermarks[key]; watermark < window.End {
 			entry.Complete, entry.CoveredThrough = false, min(entry.CoveredThrough, watermark)
@@ -104,7 +110,11 @@ func (m *memoryStore) investigate(ctx context.Context, request investigate.Reque
 		}
 	}
 	queries := query.NewMemoryEngine(blocks)
-	snapshot := catalog.Snapshot{ID: "memory", Tenant: memoryTenant, Epoch: &catalog.Epoch{Number: 1, SealedAt: m.sealTime, OldestUnflushed: []int64{0}}}
+	snapshot := catalog.Snapshot{
+		ID: "memory", Tenant: memoryTenant, Epoch: &catalog.Epoch{
+			Number: 1, SealedAt: m.sealTime, OldestUnflushed: []int64{0},
+		},
+	}
 	engine := investigate.NewEngine(investigate.EngineOptions{
 		Queries: queries, Rollups: rollup.NewMemoryReader(queries), GetCoverage: m.getCoverage,
 	})

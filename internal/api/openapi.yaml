@@ -308,7 +308,7 @@ components:
       description: 429 and 503 are retryable and have Retry-After. 404 is an unknown ID, and 410 an ended snapshot.
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
   schemas:
-    Time: {type: string, description: "RFC 3339. Inputs also accept a decimal string of Unix nanoseconds."}
+    Time: {type: string, description: "RFC 3339. Inputs also accept a UTC time without a zone, a Unix time, now, and offsets such as -15m."}
     Signal: {type: string, enum: [metrics, traces, logs]}
     Kind: {type: string, enum: [release, host, attribute, dependency, resource, traffic, service]}
     Verdict: {type: string, enum: [cause_found, no_anomaly, inconclusive]}
@@ -431,7 +431,7 @@ components:
       required: [field, op]
       properties:
         field: {type: string}
-        op: {type: string, enum: ["=", "!=", "<", "<=", ">", ">=", in, contains, regex, exists]}
+        op: {type: string, enum: ["=", "!=", "<", "<=", ">", ">=", in, "not in", contains, regex, exists, sample]}
         value: {description: "A string, number or boolean; an array for in."}
     Aggregate:
       type: object
@@ -453,7 +453,7 @@ components:
         end: {$ref: '#/components/schemas/Time'}
         filter: {type: array, items: {$ref: '#/components/schemas/Filter'}}
         group_by: {type: array, items: {type: string}}
-        step: {type: string, description: "A Go duration."}
+        step: {type: string, description: "A duration."}
         aggregates: {type: array, items: {$ref: '#/components/schemas/Aggregate'}}
         fields: {type: array, items: {type: string}, description: "Restricts record rows to time and these fields."}
         order: {type: string, enum: [asc, desc]}
@@ -521,9 +521,9 @@ components:
             metric: {type: string}
         current: {$ref: '#/components/schemas/Window'}
         baseline: {$ref: '#/components/schemas/Window'}
-        baseline_offset: {type: string, description: "A Go duration by which the baseline precedes the current window."}
+        baseline_offset: {type: string, description: "A duration by which the baseline precedes the current window."}
         snapshot: {type: string}
-        max_wait: {type: string, description: "A Go duration for which to wait for the sources to cover the current window."}
+        max_wait: {type: string, description: "A duration for which to wait for the sources to cover the current window."}
     Coverage:
       type: object
       additionalProperties: false

@@ -34,7 +34,8 @@ func newInvestigateCommand() *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) (err error) {
 			request.Service = cmp.Or(append(arguments, request.Service)...)
-			request.BaselineOffset, request.MaxWait = formatOptionalDuration(baselineOffset), formatOptionalDuration(maxWait)
+			request.BaselineOffset, request.MaxWait = formatOptionalDuration(baselineOffset),
+				formatOptionalDuration(maxWait)
 			for _, text := range symptomFilters {
 				filter, err := parseFilter(text)
 				if err != nil {
@@ -48,17 +49,24 @@ func newInvestigateCommand() *cobra.Command {
 			} else if err = completeWindows(&request); err == nil {
 				result, err = connection.Investigate(command.Context(), request)
 			}
-			return flags.printResult(command, json.RawMessage(result.Body), err, func() { printInvestigation(command.OutOrStdout(), result) })
+			return flags.printResult(command, json.RawMessage(result.Body), err, func() {
+				printInvestigation(command.OutOrStdout(), result)
+			})
 		}),
 	}
 	flags.registerInteractive(command)
 	command.Flags().StringVar(&request.Service, "service", "", "the same as the SERVICE argument")
-	command.Flags().Var(timeFlag{&request.Current.Start}, "start", "start of the current window, such as -15m or 2027-01-07T10:00:00Z")
+	command.Flags().Var(timeFlag{&request.Current.Start}, "start",
+		"start of the current window, such as -15m or 2027-01-07T10:00:00Z")
 	command.Flags().Var(timeFlag{&request.Current.End}, "end", "end of the current window (default: now)")
-	command.Flags().Var(timeFlag{&request.Baseline.Start}, "baseline-start", "start of the baseline (default: directly before the current window)")
-	command.Flags().Var(timeFlag{&request.Baseline.End}, "baseline-end", "end of the baseline (default: the length of the current window later)")
-	command.Flags().Var(durationFlag{&baselineOffset}, "baseline-offset", "use the current window moved back by this, such as 7d")
-	command.Flags().Var(durationFlag{&maxWait}, "max-wait", "wait up to this long for all sources to cover the current window")
+	command.Flags().Var(timeFlag{&request.Baseline.Start}, "baseline-start",
+		"start of the baseline (default: directly before the current window)")
+	command.Flags().Var(timeFlag{&request.Baseline.End}, "baseline-end",
+		"end of the baseline (default: the length of the current window later)")
+	command.Flags().Var(durationFlag{&baselineOffset}, "baseline-offset",
+		"use the current window moved back by this, such as 7d")
+	command.Flags().Var(durationFlag{&maxWait}, "max-wait",
+		"wait up to this long for all sources to cover the current window")
 	command.Flags().StringVar(&request.Snapshot, "snapshot", "", "snapshot ID (default: a new snapshot)")
 	command.Flags().StringVar(&storedID, "id", "", "print this stored investigation instead of running one")
 	command.Flags().StringArrayVar(&symptomFilters, "symptom", nil,
@@ -140,7 +148,8 @@ func printInvestigation(output io.Writer, result client.Investigation) {
 	for _, coverage := range result.Coverage {
 		if !coverage.Complete {
 			incomplete = append(incomplete, fmt.Sprintf("%s of %s: covered through %s; lagging: %s",
-				coverage.Signal, coverage.Service, formatTime(coverage.CoveredThrough), strings.Join(abbreviateList(coverage.LaggingSources), ", ")))
+				coverage.Signal, coverage.Service, formatTime(coverage.CoveredThrough),
+				strings.Join(abbreviateList(coverage.LaggingSources), ", ")))
 		}
 	}
 	printSection("Observations", observations)

@@ -39,14 +39,26 @@ func TestAnalyzeDatesARolloutBetweenTheWindows(t *testing.T) {
 		isGapEmpty bool
 		expected   string
 	}{
-		{"the version ran healthily before the window", rollOut("cart", hostsPerService, -gap), false, "cart service map[]"},
-		{"the version starts with the window", rollOut("cart", hostsPerService, 0), false, "cart release map[service.version:v2]"},
-		{"only the faulty service has a new version", rollOut("cart", hostsPerService, -gap/2), true, "cart release map[service.version:v2]"},
+		{
+			"the version ran healthily before the window", rollOut("cart", hostsPerService, -gap), false,
+			"cart service map[]",
+		},
+		{
+			"the version starts with the window", rollOut("cart", hostsPerService, 0), false,
+			"cart release map[service.version:v2]",
+		},
+		{
+			"only the faulty service has a new version", rollOut("cart", hostsPerService, -gap/2), true,
+			"cart release map[service.version:v2]",
+		},
 		{"every service has a new version", rollOutAll, true, "cart service map[]"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			fleet := testFleet{instrumentation: peerNames, window: testWindow, baselineGap: gap, getVersion: testCase.getVersion, applyFault: failWhen(isService("cart"))}
+			fleet := testFleet{
+				instrumentation: peerNames, window: testWindow, baselineGap: gap, getVersion: testCase.getVersion,
+				applyFault: failWhen(isService("cart")),
+			}
 			fleet.generateRows()
 			for signal, rows := range fleet.rows {
 				fleet.rows[signal] = slices.DeleteFunc(rows, func(row blocktest.Row) bool {
@@ -60,41 +72,56 @@ func TestAnalyzeDatesARolloutBetweenTheWindows(t *testing.T) {
 }
 
 func TestAnalyzeDoesNotBlameAReleaseOnAHostThatWasAlwaysSlow(t *testing.T) {
-	fleet := testFleet{instrumentation: peerNames, window: testWindow, hostMillis: map[string]float64{"inventory-0": 80}, getVersion: rollOut("inventory", 1, 0)}
+	fleet := testFleet{
+		instrumentation: peerNames, window: testWindow, hostMillis: map[string]float64{"inventory-0": 80},
+		getVersion: rollOut("inventory", 1, 0),
+	}
 	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "")
 }
 
 func TestAnalyzeNamesACrashedCalleeOfCallsThatShareOneName(t *testing.T) {
-	fleet := testFleet{instrumentation: anonymousCalls, hasOneCallName: true, window: testWindow, signals: []model.Signal{model.Traces}}
+	fleet := testFleet{
+		instrumentation: anonymousCalls, hasOneCallName: true, window: testWindow,
+		signals: []model.Signal{model.Traces},
+	}
 	fleet.applyFault = func(request *testRequest, _ *rand.Rand) { request.isRefused = request.service == "tax" }
 	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "tax service map[]")
 }
 
 func TestAnalyzeDoesNotTakeCallsToALaggingCalleeForTraffic(t *testing.T) {
-	fleet := testFleet{instrumentation: anonymousCalls, hasOneCallName: true, window: testWindow, lagging: map[model.Signal][]string{model.Traces: {"tax"}}}
+	fleet := testFleet{
+		instrumentation: anonymousCalls, hasOneCallName: true, window: testWindow,
+		lagging: map[model.Signal][]string{model.Traces: {"tax"}},
+	}
 	if result := fleet.analyze(t, fleet.newRequest("storefront")); result.Verdict != report.VerdictInconclusive {
-		t.Errorf("verdict=%s causes=%q, expected verdict=%s", result.Verdict, formatCauses(result), report.VerdictInconclusive)
+		t.Errorf("verdict=%s causes=%q, expected verdict=%s", result.Verdict, formatCauses(result),
+			report.VerdictInconclusive)
 	}
 }
 
 func TestAnalyzeDoesNotTakeRetriesWithoutClientSpansForTraffic(t *testing.T) {
-	fleet := testFleet{instrumentation: serverSpans, window: 2 * testWindow, retryCount: 4, applyFault: func(request *testRequest, random *rand.Rand) {
-		request.isError = request.service == "tax" && random.Float64() < 0.7
-	}}
+	fleet := testFleet{instrumentation: serverSpans, window: 2 * testWindow, retryCount: 4,
+		applyFault: func(request *testRequest, random *rand.Rand) {
+			request.isError = request.service == "tax" && random.Float64() < 0.7
+		}}
 	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "tax service map[]")
 }
 
 func TestAnalyzeBlamesAReleaseInLogsWhileTheSourcesOfReplacedHostsLag(t *testing.T) {
-	fleet := testFleet{instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0), applyFault: func(request *testRequest, _ *rand.Rand) {
-		if isNewVersion(request) {
-			request.logLine = "audit record lost"
-		}
-	}}
+	fleet := testFleet{instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0),
+		applyFault: func(request *testRequest, _ *rand.Rand) {
+			if isNewVersion(request) {
+				request.logLine = "audit record lost"
+			}
+		}}
 	fleet.generateRows()
 	engine := fleet.newEngine(math.MaxInt32)
-	engine.GetCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error) {
+	engine.GetCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage,
+		error) {
 		lagging := []coverage.SourceProgress{{Source: "terminated", Watermark: fleet.getOnset()}}
-		return []coverage.Coverage{{Service: "tax", Signal: model.Traces, CoveredThrough: fleet.getOnset(), Lagging: lagging}}, nil
+		return []coverage.Coverage{{
+			Service: "tax", Signal: model.Traces, CoveredThrough: fleet.getOnset(), Lagging: lagging,
+		}}, nil
 	}
 	checkCauses(t, fleet.analyzeWith(t, engine), "tax release map[service.version:v2]")
 }
@@ -112,33 +139,46 @@ func TestAnalyzeNamesAnAttributeWhoseKeyResemblesAnOperation(t *testing.T) {
 					delete(row, "attr.country")
 				}
 			}
-			checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), strings.Replace(findScenario("attribute").expected, "country", key, 1))
+			checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")),
+				strings.Replace(findScenario("attribute").expected, "country", key, 1))
 		})
 	}
 }
 
 func TestAnalyzeTellsASurgeFromTheDailyVariationOfADistantBaseline(t *testing.T) {
 	const gap = 3 * time.Minute
-	for surgeLead, expected := range map[time.Duration]string{gap: "redis dependency map[]", 0: "storefront traffic map[]"} {
-		fleet := testFleet{instrumentation: peerNames, window: testWindow, baselineGap: gap, surgeFactor: 2, surgeLead: surgeLead, applyFault: delayWhen(isService("redis"))}
+	for surgeLead, expected := range map[time.Duration]string{
+		gap: "redis dependency map[]", 0: "storefront traffic map[]",
+	} {
+		fleet := testFleet{
+			instrumentation: peerNames, window: testWindow, baselineGap: gap, surgeFactor: 2, surgeLead: surgeLead,
+			applyFault: delayWhen(isService("redis")),
+		}
 		checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), expected)
 	}
 }
 
 func TestAnalyzeNamesACrashedCalleeWithoutClientSpansOrMetrics(t *testing.T) {
-	fleet := testFleet{instrumentation: serverSpans, window: testWindow, signals: []model.Signal{model.Traces, model.Logs}}
+	fleet := testFleet{
+		instrumentation: serverSpans, window: testWindow, signals: []model.Signal{model.Traces, model.Logs},
+	}
 	fleet.applyFault = func(request *testRequest, _ *rand.Rand) { request.isRefused = request.service == "inventory" }
 	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "inventory service map[]")
 }
 
 func TestAnalyzeDoesNotBlameAReleaseForWarningsAtStartup(t *testing.T) {
-	for duration, expected := range map[time.Duration]string{2 * time.Second: "", testWindow: "tax release map[service.version:v2]"} {
-		fleet := testFleet{instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0)}
+	for duration, expected := range map[time.Duration]string{
+		2 * time.Second: "", testWindow: "tax release map[service.version:v2]",
+	} {
+		fleet := testFleet{
+			instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0),
+		}
 		fleet.generateRows()
 		const recordCount = 40
 		for index := range recordCount {
 			timeNanos := fleet.getOnset() + int64(index)*int64(duration)/recordCount
-			fleet.addRow(model.Logs, fleet.describeHost("tax", index%hostsPerService, timeNanos), timeNanos, blocktest.Row{"severity_text": "WARN", "body": "cache is cold"})
+			fleet.addRow(model.Logs, fleet.describeHost("tax", index%hostsPerService, timeNanos), timeNanos,
+				blocktest.Row{"severity_text": "WARN", "body": "cache is cold"})
 		}
 		checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), expected)
 	}
@@ -150,7 +190,8 @@ func TestAnalyzeJoinsTheCountersOfSharedSources(t *testing.T) {
 	const shardCount = 4
 	for _, row := range fleet.rows[model.Metrics] {
 		timeNanos := row["time"].(int64)
-		row["source"] = shard.SelectSharedSource(uint64(max(timeNanos-fleet.getOnset(), 0)/(5*second))*(math.MaxUint64/shardCount+1), shardCount)
+		row["source"] = shard.SelectSharedSource(uint64(max(timeNanos-fleet.getOnset(),
+			0)/(5*second))*(math.MaxUint64/shardCount+1), shardCount)
 	}
 	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "")
 }
@@ -162,14 +203,19 @@ func TestAnalyzeNeedsASymptomToBlameASmallPool(t *testing.T) {
 		}
 		return gauges
 	}
-	for expected, applyFault := range map[string]faultFunction{"": nil, "tax resource map[]": delayWhen(isService("tax"))} {
+	for expected, applyFault := range map[string]faultFunction{
+		"": nil, "tax resource map[]": delayWhen(isService("tax")),
+	} {
 		fleet := testFleet{instrumentation: peerNames, window: testWindow, getGauges: getGauges, applyFault: applyFault}
 		checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), expected)
 	}
 }
 
 func TestAnalyzeDoesNotTakeCallsBeforeADependencyFailsForAControlGroup(t *testing.T) {
-	fleet := testFleet{instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0), applyFault: failWhen(isService("rates-api"))}
+	fleet := testFleet{
+		instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0),
+		applyFault: failWhen(isService("rates-api")),
+	}
 	request := fleet.newRequest("storefront")
 	request.Baseline.End -= model.Time(10 * second)
 	request.Current.Start = request.Baseline.End
@@ -190,14 +236,17 @@ func TestAnalyzeDoesNotTakeMissedPointsOfACounterForASurge(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: testWindow, signals: []model.Signal{model.Metrics}}
 	fleet.generateRows()
 	missed := model.TimeRange{Start: fleet.getOnset() + 5*second, End: fleet.getOnset() + 40*second}
-	fleet.rows[model.Metrics] = slices.DeleteFunc(fleet.rows[model.Metrics], func(row blocktest.Row) bool { return missed.Contains(row["time"].(int64)) })
+	fleet.rows[model.Metrics] = slices.DeleteFunc(fleet.rows[model.Metrics], func(row blocktest.Row) bool {
+		return missed.Contains(row["time"].(int64))
+	})
 	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "")
 }
 
 func TestAnalyzeDoesNotBlameTheRolloutOfAVictimWhileAllSpansLag(t *testing.T) {
 	const start = 2*testWindow - time.Duration(lagNanos)
 	fleet := testFleet{
-		instrumentation: peerNames, window: 2 * testWindow, lagging: map[model.Signal][]string{model.Traces: testServices},
+		instrumentation: peerNames, window: 2 * testWindow,
+		lagging:    map[model.Signal][]string{model.Traces: testServices},
 		getVersion: rollOut("cart", hostsPerService, start),
 		applyJob: func(request *testRequest, sinceOnset time.Duration) {
 			request.isError = request.service == "inventory" && sinceOnset >= start

@@ -22,7 +22,9 @@ func (a *analysis) hasUnknownCallees(service *detect.Findings) bool {
 	isUnresolved := func(peer summary.Peer) bool {
 		return peer.Kind == semconv.PeerAddress && a.scope.Services[a.scope.ResolvePeer(peer)] == nil
 	}
-	hasHarm := slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool { return !symptom.IsProvisional })
+	hasHarm := slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool {
+		return !symptom.IsProvisional
+	})
 	return service.HasUnnamedCalls || len(service.Peers) == 0 && (service.HasCalls || hasHarm) ||
 		hasHarm && slices.ContainsFunc(service.Peers, isUnresolved)
 }
@@ -47,7 +49,8 @@ func (a *analysis) isSmallTenant(ctx context.Context) (bool, error) {
 	}
 	lastMinute := model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}
 	services, err := overviewStep.runOnOwners(ctx, a.reader, servicesTask{
-		Partitions: rollup.ListPartitions()[:sampledCount], Layout: cellLayout{Grids: summary.Grids{summary.NewGrid(lastMinute, minute)}},
+		Partitions: rollup.ListPartitions()[:sampledCount],
+		Layout:     cellLayout{Grids: summary.Grids{summary.NewGrid(lastMinute, minute)}},
 	})
 	return len(services) <= maxServiceCount, err
 }
@@ -57,7 +60,8 @@ func (a *analysis) isSmallTenant(ctx context.Context) (bool, error) {
 func (a *analysis) discoverCalls(ctx context.Context) error {
 	var traced, names []string
 	for _, name := range a.scope.ListServices() {
-		if service := a.scope.Services[name]; service.Rates[model.Traces] > 0 && (!a.isFleetWide || len(service.Symptoms) > 0) {
+		if service := a.scope.Services[name]; service.Rates[model.Traces] > 0 &&
+			(!a.isFleetWide || len(service.Symptoms) > 0) {
 			traced = append(traced, name)
 			if a.hasUnknownCallees(service) {
 				names = append(names, name)
@@ -78,13 +82,14 @@ func (a *analysis) discoverCalls(ctx context.Context) error {
 	if err := a.joinTraces(ctx, names, isSmall); err != nil || a.isFleetWide {
 		return err
 	}
-	return a.screenDownstream(ctx, slices.DeleteFunc(a.scope.Graph.ListDownstream(a.scope.Root), func(name string) bool {
-		return a.scope.Services[name] != nil
-	}))
+	return a.screenDownstream(ctx, slices.DeleteFunc(a.scope.Graph.ListDownstream(a.scope.Root),
+		func(name string) bool {
+			return a.scope.Services[name] != nil
+		}))
 }
 
-// joinTraces adds the calls in a few traces of services to the graph. A failing service can stop calling its callees, so
-// traces from before the symptoms count too.
+// joinTraces adds the calls in a few traces of services to the graph. A failing service can stop calling its callees,
+// so traces from before the symptoms count too.
 func (a *analysis) joinTraces(ctx context.Context, services []string, isSmall bool) error {
 	spanCount, traceCount, maxNanos := 300.0, 16, 2*second
 	if isSmall {
@@ -105,9 +110,10 @@ func (a *analysis) joinTraces(ctx context.Context, services []string, isSmall bo
 	var blocks [2][]*block.Block
 	err = admission.ForEach(ctx, len(blocks), len(blocks), func(ctx context.Context, index int) (err error) {
 		spans := [...][]*callgraph.Span{own.Baseline, own.Current}[index]
-		traceIDs, times := callgraph.SelectTraces(slices.DeleteFunc(slices.Clone(spans), func(span *callgraph.Span) bool {
-			return time.Duration(span.EndNanos-spans[0].EndNanos).Abs() > time.Duration(maxNanos/2)
-		}), traceCount)
+		traceIDs, times := callgraph.SelectTraces(slices.DeleteFunc(slices.Clone(spans),
+			func(span *callgraph.Span) bool {
+				return time.Duration(span.EndNanos-spans[0].EndNanos).Abs() > time.Duration(maxNanos/2)
+			}), traceCount)
 		blocks[index], err = a.scanSpans(ctx, times, []query.Filter{filterIn("trace_id", traceIDs)})
 		return err
 	})

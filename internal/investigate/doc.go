@@ -1,5 +1,5 @@
-// Package investigate traces the symptoms in a snapshot to ranked causes with evidence. docs/investigations.md describes
-// the method.
+// Package investigate traces the symptoms in a snapshot to ranked causes with evidence. docs/investigations.md
+// describes the method.
 //
 // This package does all I/O. Its subpackages are the steps, in this order: detect (with changepoint), callgraph,
 // localize, attribution and report. resultstore keeps the results.

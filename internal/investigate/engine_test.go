@@ -39,7 +39,8 @@ func checkCauses(t *testing.T, result *report.Result, expected string) {
 		expectedVerdict = report.VerdictNoAnomaly
 	}
 	if actual := formatCauses(result); actual != expected || result.Verdict != expectedVerdict {
-		t.Errorf("verdict=%s causes=%q, expected verdict=%s causes=%q", result.Verdict, actual, expectedVerdict, expected)
+		t.Errorf("verdict=%s causes=%q, expected verdict=%s causes=%q", result.Verdict, actual, expectedVerdict,
+			expected)
 		for _, cause := range result.Causes {
 			t.Log(cause.Summary)
 		}
@@ -80,7 +81,9 @@ func isService(name string) func(*testRequest) bool {
 
 func isNewVersion(request *testRequest) bool { return request.version == "v2" }
 
-func changeGauge(target, name string, getValue func(sinceOnset time.Duration) float64) func(string, int, time.Duration, map[string]float64) map[string]float64 {
+func changeGauge(
+	target, name string, getValue func(sinceOnset time.Duration) float64,
+) func(string, int, time.Duration, map[string]float64) map[string]float64 {
 	return func(service string, _ int, sinceOnset time.Duration, gauges map[string]float64) map[string]float64 {
 		if service == target && sinceOnset >= 0 {
 			gauges[name] = getValue(sinceOnset)
@@ -105,28 +108,58 @@ var scenarios = []scenario{
 	{"no fault", testFleet{}, ""},
 	{"harmless release", testFleet{getVersion: rollOut("cart", hostsPerService, 0)}, ""},
 	{"harmless traffic increase", testFleet{surgeFactor: 1.6}, ""},
-	{"failing canary", testFleet{getVersion: rollOut("inventory", 1, 0), applyFault: failWhen(isNewVersion)}, "inventory release map[service.version:v2]"},
-	{"slow release on all hosts", testFleet{getVersion: rollOut("cart", hostsPerService, 0), applyFault: delayWhen(isNewVersion)}, "cart release map[service.version:v2]"},
-	{"canary that spreads", testFleet{applyFault: failWhen(isNewVersion), getVersion: func(service string, hostIndex int, sinceOnset time.Duration) string {
-		return max(rollOut("tax", 1, -time.Hour)(service, hostIndex, sinceOnset), rollOut("tax", hostsPerService, 0)(service, hostIndex, sinceOnset))
-	}}, "tax release map[service.version:v2]"},
-	{"leaking release", testFleet{getVersion: rollOut("inventory", hostsPerService, 0), getGauges: leakMemory}, "inventory release map[service.version:v2]"},
-	{"release of a victim", testFleet{getVersion: rollOut("cart", hostsPerService, 0), applyFault: failWhen(isService("inventory"))}, "inventory service map[]"},
-	{"release of the caller of a slow dependency", testFleet{getVersion: rollOut("inventory", hostsPerService, 0), applyFault: delayWhen(isService("redis"))}, "redis dependency map[]"},
-	{"canary of a service that fails on every version", testFleet{getVersion: rollOut("tax", 2, 0), applyFault: failWhen(isService("tax"))}, "tax service map[]"},
-	{"host", testFleet{applyFault: delayWhen(func(r *testRequest) bool { return r.host == "tax-2" })}, "tax host map[host.name:tax-2]"},
 	{
-		"zone of every service", testFleet{applyFault: delayWhen(func(r *testRequest) bool { return r.zone == "zone-1" && slices.Contains(testServices, r.service) })},
+		"failing canary", testFleet{getVersion: rollOut("inventory", 1, 0), applyFault: failWhen(isNewVersion)},
+		"inventory release map[service.version:v2]",
+	},
+	{"slow release on all hosts", testFleet{
+		getVersion: rollOut("cart", hostsPerService, 0), applyFault: delayWhen(isNewVersion),
+	}, "cart release map[service.version:v2]"},
+	{"canary that spreads", testFleet{applyFault: failWhen(isNewVersion),
+		getVersion: func(service string, hostIndex int, sinceOnset time.Duration) string {
+			return max(rollOut("tax", 1, -time.Hour)(service, hostIndex, sinceOnset),
+				rollOut("tax", hostsPerService, 0)(service, hostIndex, sinceOnset))
+		}}, "tax release map[service.version:v2]"},
+	{
+		"leaking release", testFleet{getVersion: rollOut("inventory", hostsPerService, 0), getGauges: leakMemory},
+		"inventory release map[service.version:v2]",
+	},
+	{"release of a victim", testFleet{
+		getVersion: rollOut("cart", hostsPerService, 0), applyFault: failWhen(isService("inventory")),
+	}, "inventory service map[]"},
+	{
+		"release of the caller of a slow dependency",
+		testFleet{getVersion: rollOut("inventory", hostsPerService, 0), applyFault: delayWhen(isService("redis"))},
+		"redis dependency map[]",
+	},
+	{
+		"canary of a service that fails on every version",
+		testFleet{getVersion: rollOut("tax", 2, 0), applyFault: failWhen(isService("tax"))}, "tax service map[]",
+	},
+	{"host", testFleet{applyFault: delayWhen(func(r *testRequest) bool {
+		return r.host == "tax-2"
+	})}, "tax host map[host.name:tax-2]"},
+	{
+		"zone of every service", testFleet{applyFault: delayWhen(func(r *testRequest) bool {
+			return r.zone == "zone-1" && slices.Contains(testServices, r.service)
+		})},
 		"inventory attribute map[cloud.availability_zone:zone-1]",
 	},
-	{"attribute", testFleet{applyFault: failWhen(func(r *testRequest) bool { return r.service == "cart" && r.country == "BR" })}, "cart attribute map[country:BR]"},
+	{"attribute", testFleet{applyFault: failWhen(func(r *testRequest) bool {
+		return r.service == "cart" && r.country == "BR"
+	})}, "cart attribute map[country:BR]"},
 	{"failing dependency", testFleet{applyFault: failWhen(isService("rates-api"))}, "rates-api dependency map[]"},
 	{
-		"dependency that fails for one attribute value", testFleet{applyFault: failWhen(func(r *testRequest) bool { return r.service == "rates-api" && r.country == "BR" })},
+		"dependency that fails for one attribute value", testFleet{applyFault: failWhen(func(r *testRequest) bool {
+			return r.service == "rates-api" && r.country == "BR"
+		})},
 		"rates-api dependency map[country:BR]",
 	},
 	{
-		"CPU", testFleet{applyFault: delayWhen(isService("cart")), getGauges: changeGauge("cart", "cpu_percent", func(time.Duration) float64 { return 98 })},
+		"CPU", testFleet{
+			applyFault: delayWhen(isService("cart")),
+			getGauges:  changeGauge("cart", "cpu_percent", func(time.Duration) float64 { return 98 }),
+		},
 		"cart resource map[]",
 	},
 	{"leak toward a limit", testFleet{getGauges: leakMemory}, "inventory resource map[]"},
@@ -149,18 +182,21 @@ var scenarios = []scenario{
 	{"more memory without a limit", testFleet{
 		getGauges: changeGauge("inventory", "heap_bytes", func(time.Duration) float64 { return 2e9 }),
 	}, ""},
-	{"timeouts of a released caller", testFleet{getVersion: rollOut("inventory", hostsPerService, 0), applyFault: func(request *testRequest, random *rand.Rand) {
-		failWhen(isService("inventory"))(request, random)
-		delayWhen(isService("redis"))(request, random)
-	}}, "redis dependency map[]"},
-	{"failing canary that calls a slow dependency", testFleet{getVersion: rollOut("inventory", 2, 0), applyFault: func(request *testRequest, random *rand.Rand) {
-		failWhen(isNewVersion)(request, random)
-		delayWhen(isService("redis"))(request, random)
-	}}, "inventory release map[service.version:v2]; redis dependency map[]"},
-	{"two faults", testFleet{getVersion: rollOut("cart", 2, 0), applyFault: func(request *testRequest, random *rand.Rand) {
-		failWhen(isNewVersion)(request, random)
-		delayWhen(isService("rates-api"))(request, random)
-	}}, "cart release map[service.version:v2]; rates-api dependency map[]"},
+	{"timeouts of a released caller", testFleet{getVersion: rollOut("inventory", hostsPerService, 0),
+		applyFault: func(request *testRequest, random *rand.Rand) {
+			failWhen(isService("inventory"))(request, random)
+			delayWhen(isService("redis"))(request, random)
+		}}, "redis dependency map[]"},
+	{"failing canary that calls a slow dependency",
+		testFleet{getVersion: rollOut("inventory", 2, 0), applyFault: func(request *testRequest, random *rand.Rand) {
+			failWhen(isNewVersion)(request, random)
+			delayWhen(isService("redis"))(request, random)
+		}}, "inventory release map[service.version:v2]; redis dependency map[]"},
+	{"two faults", testFleet{getVersion: rollOut("cart", 2, 0),
+		applyFault: func(request *testRequest, random *rand.Rand) {
+			failWhen(isNewVersion)(request, random)
+			delayWhen(isService("rates-api"))(request, random)
+		}}, "cart release map[service.version:v2]; rates-api dependency map[]"},
 }
 
 func findScenario(name string) scenario {
@@ -174,19 +210,23 @@ func TestAnalyzeNamesTheCauseWithEachInstrumentation(t *testing.T) {
 				t.Parallel()
 				fleet := testCase.fleet
 				fleet.seed, fleet.instrumentation, fleet.window = testSeed+uint64(index), recorded, testWindow
-				checkCauses(t, fleet.analyze(t, fleet.newRequest([]string{"storefront", ""}[index%2])), testCase.expected)
+				checkCauses(t, fleet.analyze(t, fleet.newRequest([]string{"storefront", ""}[index%2])),
+					testCase.expected)
 			})
 		}
 	}
 }
 
 func TestAnalyzeNamesTheCauseInLongWindows(t *testing.T) {
-	for index, name := range []string{"attribute", "two faults", "release of a victim", "crash", "zone of every service", "no fault"} {
+	for index, name := range []string{
+		"attribute", "two faults", "release of a victim", "crash", "zone of every service", "no fault",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testCase := findScenario(name)
 			fleet := testCase.fleet
-			fleet.seed, fleet.instrumentation, fleet.window = testSeed, instrumentations[index%len(instrumentations)], 8*time.Minute
+			fleet.seed, fleet.instrumentation, fleet.window = testSeed, instrumentations[index%len(instrumentations)],
+				8*time.Minute
 			checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), testCase.expected)
 		})
 	}
@@ -201,9 +241,11 @@ func TestAnalyzeNamesTheCauseInALargeFleet(t *testing.T) {
 			fleet.instrumentation, fleet.window = recorded, 3*time.Minute
 			fleet.generateRows()
 			for index := range 1000 {
-				fleet.rows[model.Logs] = append(fleet.rows[model.Logs], blocktest.Row{"time": testStart, "service": fmt.Sprint("idle-", index), "body": "started"})
+				fleet.rows[model.Logs] = append(fleet.rows[model.Logs],
+					blocktest.Row{"time": testStart, "service": fmt.Sprint("idle-", index), "body": "started"})
 			}
-			result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("storefront"))
+			result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(),
+				fleet.newRequest("storefront"))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -214,16 +256,19 @@ func TestAnalyzeNamesTheCauseInALargeFleet(t *testing.T) {
 
 func TestAnalyzeNamesTheCauseFromOneSignal(t *testing.T) {
 	for signal, names := range map[model.Signal][]string{
-		model.Traces:  {"no fault", "failing canary", "release of a victim", "host", "surge"},
-		model.Logs:    {"no fault", "harmless release", "failing canary", "release of a victim", "logs only"},
-		model.Metrics: {"no fault", "harmless release", "failing canary", "host", "leaking release", "leak toward a limit", "CPU"},
+		model.Traces: {"no fault", "failing canary", "release of a victim", "host", "surge"},
+		model.Logs:   {"no fault", "harmless release", "failing canary", "release of a victim", "logs only"},
+		model.Metrics: {
+			"no fault", "harmless release", "failing canary", "host", "leaking release", "leak toward a limit", "CPU",
+		},
 	} {
 		for _, name := range names {
 			t.Run(signal.String()+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				testCase := findScenario(name)
 				fleet := testCase.fleet
-				fleet.seed, fleet.instrumentation, fleet.window, fleet.signals = testSeed, peerNames, testWindow, []model.Signal{signal}
+				fleet.seed, fleet.instrumentation, fleet.window, fleet.signals = testSeed, peerNames, testWindow,
+					[]model.Signal{signal}
 				result := fleet.analyze(t, fleet.newRequest(""))
 				// Without a call graph, victims can follow the cause.
 				result.Causes = result.Causes[:min(len(result.Causes), 1)]
@@ -244,14 +289,19 @@ func TestAnalyzeStatesLaggingSourcesAndBlamesNoHarmlessRelease(t *testing.T) {
 						fleet.seed, fleet.instrumentation, fleet.window = testSeed, recorded, time.Duration(lagNanos)
 						fleet.lagging = map[model.Signal][]string{signal: services}
 						result := fleet.analyze(t, fleet.newRequest("storefront"))
-						if result.Verdict == report.VerdictNoAnomaly || strings.Contains(formatCauses(result), "release") || (name == "no fault" && len(result.Causes) > 0) {
+						if result.Verdict == report.VerdictNoAnomaly ||
+							strings.Contains(formatCauses(result), "release") ||
+							(name == "no fault" && len(result.Causes) > 0) {
 							t.Errorf("verdict=%s causes=%q: %s", result.Verdict, formatCauses(result), result.Summary)
 						}
 						expected := report.Coverage{
-							Service: "inventory", Signal: signal, Status: "lagging", CoveredThrough: model.Time(fleet.getOnset()),
+							Service: "inventory", Signal: signal, Status: "lagging",
+							CoveredThrough: model.Time(fleet.getOnset()),
 							LaggingSources: []string{"inventory-0"}, LagSeconds: 40,
 						}
-						if !slices.ContainsFunc(result.Coverage, func(entry report.Coverage) bool { return fmt.Sprint(entry) == fmt.Sprint(expected) }) {
+						if !slices.ContainsFunc(result.Coverage, func(entry report.Coverage) bool {
+							return fmt.Sprint(entry) == fmt.Sprint(expected)
+						}) {
 							t.Errorf("coverage=%v lacks %v", result.Coverage, expected)
 						}
 					})
@@ -262,10 +312,14 @@ func TestAnalyzeStatesLaggingSourcesAndBlamesNoHarmlessRelease(t *testing.T) {
 }
 
 func TestAnalyzeDoesNotBlameAReleaseThatRanWellBeforeTheFault(t *testing.T) {
-	fleet := testFleet{instrumentation: peerNames, window: 4 * time.Minute, getVersion: rollOut("cart", hostsPerService, -2*time.Minute), applyFault: failWhen(isService("cart"))}
+	fleet := testFleet{
+		instrumentation: peerNames, window: 4 * time.Minute,
+		getVersion: rollOut("cart", hostsPerService, -2*time.Minute), applyFault: failWhen(isService("cart")),
+	}
 	result := fleet.analyze(t, fleet.newRequest("storefront"))
 	checkCauses(t, result, "cart service map[]")
-	if len(result.RuledOut) == 0 || result.RuledOut[0].Kind != attribution.KindRelease || result.RuledOut[0].Attributes["service.version"] != "v2" {
+	if len(result.RuledOut) == 0 || result.RuledOut[0].Kind != attribution.KindRelease ||
+		result.RuledOut[0].Attributes["service.version"] != "v2" {
 		t.Errorf("ruled_out=%v, expected release v2 first", result.RuledOut)
 	}
 }
@@ -283,9 +337,12 @@ func TestAnalyzeIsInconclusiveWithoutData(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: time.Minute}
 	earlier := fleet.newRequest("storefront")
 	earlier.Baseline = &report.Window{Start: model.Time(testStart - 60*minute), End: model.Time(testStart - 50*minute)}
-	for name, request := range map[string]Request{"unknown service": fleet.newRequest("absent"), "empty baseline": earlier} {
+	for name, request := range map[string]Request{
+		"unknown service": fleet.newRequest("absent"), "empty baseline": earlier,
+	} {
 		if result := fleet.analyze(t, request); result.Verdict != report.VerdictInconclusive {
-			t.Errorf("%s: verdict=%s (%s), expected %s", name, result.Verdict, result.Summary, report.VerdictInconclusive)
+			t.Errorf("%s: verdict=%s (%s), expected %s", name, result.Verdict, result.Summary,
+				report.VerdictInconclusive)
 		}
 	}
 }
@@ -296,8 +353,10 @@ func TestAnalyzeDoesNotTakeLostSpansForAnOutage(t *testing.T) {
 	fleet.rows[model.Traces] = slices.DeleteFunc(fleet.rows[model.Traces], func(row blocktest.Row) bool {
 		return row["time"].(int64) >= model.FloorTime(fleet.getOnset(), 10*second)
 	})
-	result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("storefront"))
-	if err != nil || result.Verdict != report.VerdictInconclusive || !slices.Contains(result.Gaps, "cart has no traces in the current window.") {
+	result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(),
+		fleet.newRequest("storefront"))
+	if err != nil || result.Verdict != report.VerdictInconclusive ||
+		!slices.Contains(result.Gaps, "cart has no traces in the current window.") {
 		t.Errorf("err=%v result=%+v, expected verdict=%s and a gap", err, result, report.VerdictInconclusive)
 	}
 }
@@ -308,8 +367,10 @@ func TestAnalyzeChoosesTheWindows(t *testing.T) {
 	fleet.instrumentation, fleet.window = peerNames, 3*time.Minute
 	result := fleet.analyze(t, Request{Service: "storefront"})
 	checkCauses(t, result, testCase.expected)
-	if distance := time.Duration(int64(result.Causes[0].Onset) - fleet.getOnset()).Abs(); distance > 20*time.Second || int64(result.Baseline.End) > fleet.getOnset() {
-		t.Errorf("onset=%s baseline=%v, expected an onset and a baseline end near %s", result.Causes[0].Onset, result.Baseline, model.Time(fleet.getOnset()))
+	if distance := time.Duration(int64(result.Causes[0].Onset) - fleet.getOnset()).Abs(); distance > 20*time.Second ||
+		int64(result.Baseline.End) > fleet.getOnset() {
+		t.Errorf("onset=%s baseline=%v, expected an onset and a baseline end near %s", result.Causes[0].Onset,
+			result.Baseline, model.Time(fleet.getOnset()))
 	}
 	if expected := []string{"storefront", "cart", "inventory"}; !slices.Equal(result.Causes[0].Path, expected) {
 		t.Errorf("path=%v, expected %v", result.Causes[0].Path, expected)
@@ -325,7 +386,9 @@ func TestAnalyzeIsIndependentOfRowOrderAndItsEvidenceReplays(t *testing.T) {
 			result := fleet.analyze(t, fleet.newRequest(""))
 			expected, _ := json.Marshal(result)
 			for _, rows := range fleet.rows {
-				fleet.random.Shuffle(len(rows), func(left, right int) { rows[left], rows[right] = rows[right], rows[left] })
+				fleet.random.Shuffle(len(rows), func(left, right int) {
+					rows[left], rows[right] = rows[right], rows[left]
+				})
 			}
 			engine := fleet.newEngine(97)
 			shuffled, err := engine.Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest(""))
@@ -341,7 +404,8 @@ func TestAnalyzeIsIndependentOfRowOrderAndItsEvidenceReplays(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if rows, _ := json.Marshal(replayed.Rows); len(replayed.Rows) == 0 || !bytes.Equal(rows, evidence.Rows) {
+				if rows, _ := json.Marshal(replayed.Rows); len(replayed.Rows) == 0 ||
+					!bytes.Equal(rows, evidence.Rows) {
 					t.Errorf("query=%s returned %s, expected %s", evidence.Query, rows, evidence.Rows)
 				}
 			}
@@ -358,7 +422,8 @@ func TestRequestValidation(t *testing.T) {
 		`baseline_offset="-1h`: {BaselineOffset: "-1h"},
 		"exclude each other":   {Baseline: window, BaselineOffset: "1h"},
 	} {
-		if err := request.validate(); !model.HasCode(err, model.CodeInvalidArgument) || !strings.Contains(err.Error(), expectedText) {
+		if err := request.validate(); !model.HasCode(err, model.CodeInvalidArgument) ||
+			!strings.Contains(err.Error(), expectedText) {
 			t.Errorf("validate(%+v) = %v, expected an invalid argument error with %q", request, err, expectedText)
 		}
 	}

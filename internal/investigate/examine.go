@@ -18,7 +18,9 @@ func mapRollups[Element any](
 	ctx context.Context, r reader, task servicesTask, tables summary.Tables, convert func(*summary.Summary) Element,
 ) (elements []Element, err error) {
 	var mutex sync.Mutex
-	request := rollup.Request{Services: task.Services, Partitions: task.Partitions, Grids: task.Layout.Grids, Tables: tables}
+	request := rollup.Request{
+		Services: task.Services, Partitions: task.Partitions, Grids: task.Layout.Grids, Tables: tables,
+	}
 	if task.Metric != "" {
 		request.Tables, request.MetricName = tables|summary.Metrics, task.Metric
 	}

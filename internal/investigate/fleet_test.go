@@ -40,7 +40,9 @@ const (
 var (
 	instrumentations = []instrumentation{peerNames, peerAddresses, anonymousCalls, serverSpans, kindlessSpans}
 	testServices     = []string{"cart", "inventory", "storefront", "tax"}
-	testCallees      = map[string][]string{"storefront": {"cart", "tax"}, "cart": {"inventory"}, "inventory": {"redis"}, "tax": {"rates-api"}}
+	testCallees      = map[string][]string{
+		"storefront": {"cart", "tax"}, "cart": {"inventory"}, "inventory": {"redis"}, "tax": {"rates-api"},
+	}
 )
 
 // testRequest is one request to one service or dependency. A fault changes its last fields.
@@ -63,7 +65,8 @@ type testFleet struct {
 	getVersion func(service string, hostIndex int, sinceOnset time.Duration) string
 	applyFault func(request *testRequest, random *rand.Rand)
 	// getGauges overrides the gauges of a host. It returns nil for a process that has stopped.
-	getGauges   func(service string, hostIndex int, sinceOnset time.Duration, gauges map[string]float64) map[string]float64
+	getGauges func(service string, hostIndex int, sinceOnset time.Duration,
+		gauges map[string]float64) map[string]float64
 	surgeFactor float64
 	surgeLead   time.Duration // The time by which the surge precedes the onset.
 	// lagging holds back the last 40 s of a signal of the named services.
@@ -100,12 +103,16 @@ func (f *testFleet) getOnset() int64 { return testStart + int64(f.window+f.basel
 func (f *testFleet) getEnd() int64 { return f.getOnset() + int64(f.window) }
 
 func (f *testFleet) newRequest(service string) Request {
-	return Request{Service: service, Baseline: &report.Window{Start: model.Time(testStart), End: model.Time(testStart + int64(f.window))}, Current: &report.Window{Start: model.Time(f.getOnset()), End: model.Time(f.getEnd())}}
+	return Request{Service: service, Baseline: &report.Window{
+		Start: model.Time(testStart), End: model.Time(testStart + int64(f.window)),
+	}, Current: &report.Window{Start: model.Time(f.getOnset()), End: model.Time(f.getEnd())}}
 }
 
 func (f *testFleet) describeHost(service string, hostIndex int, timeNanos int64) testRequest {
 	request := testRequest{
-		service: service, host: fmt.Sprint(service, "-", hostIndex), zone: fmt.Sprint("zone-", hostIndex%cmp.Or(f.zoneCount, 2)), version: "v1", isAfterOnset: timeNanos >= f.getOnset(),
+		service: service, host: fmt.Sprint(service, "-", hostIndex),
+		zone: fmt.Sprint("zone-", hostIndex%cmp.Or(f.zoneCount, 2)), version: "v1",
+		isAfterOnset: timeNanos >= f.getOnset(),
 	}
 	if f.getVersion != nil {
 		request.version = f.getVersion(service, hostIndex, time.Duration(timeNanos-f.getOnset()))
@@ -118,7 +125,8 @@ func (f *testFleet) addRow(signal model.Signal, request testRequest, timeNanos i
 		return
 	}
 	maps.Copy(row, blocktest.Row{
-		"time": timeNanos, "service": request.service, "version": request.version, "host": request.host, "resource.cloud.availability_zone": request.zone,
+		"time": timeNanos, "service": request.service, "version": request.version, "host": request.host,
+		"resource.cloud.availability_zone": request.zone,
 	})
 	f.rows[signal] = append(f.rows[signal], row)
 }
@@ -127,8 +135,12 @@ func (f *testFleet) drawNanos(medianMillis float64) int64 {
 	return int64(1e6 * medianMillis * math.Exp(0.3*f.random.NormFloat64()))
 }
 
-func (f *testFleet) addSpan(request testRequest, trace []byte, id, parentID, startNanos, endNanos int64, isError bool, row blocktest.Row) {
-	maps.Copy(row, blocktest.Row{"trace_id": trace, "span_id": id, "parent_span_id": parentID, "duration_ns": endNanos - startNanos})
+func (f *testFleet) addSpan(
+	request testRequest, trace []byte, id, parentID, startNanos, endNanos int64, isError bool, row blocktest.Row,
+) {
+	maps.Copy(row, blocktest.Row{
+		"trace_id": trace, "span_id": id, "parent_span_id": parentID, "duration_ns": endNanos - startNanos,
+	})
 	if isError {
 		row["status"] = 2
 	}
@@ -151,7 +163,8 @@ func (f *testFleet) handleRequest(service, country string, trace []byte, parentI
 	if request.isRefused {
 		return startNanos + f.drawNanos(1), true
 	}
-	id, nowNanos, isError := f.random.Int64(), startNanos+f.drawNanos(8)+f.drawNanos(request.addedMillis+f.hostMillis[request.host]), request.isError
+	id, nowNanos, isError := f.random.Int64(),
+		startNanos+f.drawNanos(8)+f.drawNanos(request.addedMillis+f.hostMillis[request.host]), request.isError
 	if !slices.Contains(testServices, service) {
 		return nowNanos, isError
 	}
@@ -176,7 +189,8 @@ func (f *testFleet) handleRequest(service, country string, trace []byte, parentI
 			f.addSpan(request, trace, callID, id, nowNanos, endNanos, isCallError, row)
 		}
 		if nowNanos, isError = endNanos, isError || isCallError; isCallError {
-			f.addRow(model.Logs, request, nowNanos, blocktest.Row{"severity_text": "ERROR", "body": "call to " + callee + " failed"})
+			f.addRow(model.Logs, request, nowNanos,
+				blocktest.Row{"severity_text": "ERROR", "body": "call to " + callee + " failed"})
 		}
 	}
 	statusCode := 200
@@ -184,13 +198,20 @@ func (f *testFleet) handleRequest(service, country string, trace []byte, parentI
 		statusCode = 500
 	}
 	f.addSpan(request, trace, id, parentID, startNanos, nowNanos, isError,
-		blocktest.Row{"name": fmt.Sprint("GET /items/", f.random.IntN(1e6)), "kind": 2, "attr.country": country, "attr.rc": statusCode})
-	f.addRow(model.Logs, request, nowNanos, blocktest.Row{"severity_text": "INFO", "body": fmt.Sprintf("served in %d ms by %s", (nowNanos-startNanos)/1e6, request.version)})
+		blocktest.Row{
+			"name": fmt.Sprint("GET /items/", f.random.IntN(1e6)), "kind": 2, "attr.country": country,
+			"attr.rc": statusCode,
+		})
+	f.addRow(model.Logs, request, nowNanos, blocktest.Row{
+		"severity_text": "INFO", "body": fmt.Sprintf("served in %d ms by %s", (nowNanos-startNanos)/1e6,
+			request.version),
+	})
 	if request.logLine != "" {
 		f.addRow(model.Logs, request, nowNanos, blocktest.Row{"severity_text": "ERROR", "body": request.logLine})
 	}
 	counts := f.getCounts(request)
-	counts[0], counts[1], counts[2] = counts[0]+1, counts[1]+float64(statusCode/500), counts[2]+float64(nowNanos-startNanos)/1e9
+	counts[0], counts[1], counts[2] = counts[0]+1, counts[1]+float64(statusCode/500),
+		counts[2]+float64(nowNanos-startNanos)/1e9
 	return nowNanos, isError
 }
 
@@ -207,7 +228,8 @@ func (f *testFleet) addPoints(service string, hostIndex int, timeNanos int64) {
 	gauges := map[string]float64{
 		"cpu_percent": 30 + 3*f.random.NormFloat64(), "heap_bytes": 5e8 + 1e7*f.random.NormFloat64(),
 		"memory_utilization": 0.4 + 0.01*f.random.NormFloat64(),
-		"approval_ratio":     0.95 + 0.01*f.random.NormFloat64(), "uptime_seconds": 30 + float64(timeNanos-testStart)/1e9,
+		"approval_ratio":     0.95 + 0.01*f.random.NormFloat64(),
+		"uptime_seconds":     30 + float64(timeNanos-testStart)/1e9,
 	}
 	if f.getGauges != nil {
 		if gauges = f.getGauges(service, hostIndex, time.Duration(timeNanos-f.getOnset()), gauges); gauges == nil {
@@ -220,17 +242,20 @@ func (f *testFleet) addPoints(service string, hostIndex int, timeNanos int64) {
 	counts := f.getCounts(process)
 	for code, count := range map[int]float64{200: counts[0] - counts[1], 500: counts[1]} {
 		f.addRow(model.Metrics, process, timeNanos, blocktest.Row{
-			"name": "handled", "kind": block.Sum, "temporality": block.Cumulative, "monotonic": true, "attr.code": code, "value": count,
+			"name": "handled", "kind": block.Sum, "temporality": block.Cumulative, "monotonic": true, "attr.code": code,
+			"value": count,
 		})
 	}
 	f.addRow(model.Metrics, process, timeNanos, blocktest.Row{
-		"name": "handling_time", "unit": "s", "kind": block.Histogram, "temporality": block.Cumulative, "count": int(counts[0]), "sum": counts[2],
+		"name": "handling_time", "unit": "s", "kind": block.Histogram, "temporality": block.Cumulative,
+		"count": int(counts[0]), "sum": counts[2],
 	})
 }
 
 // generateRows fills f.rows.
 func (f *testFleet) generateRows() {
-	f.random, f.counts, f.rows = rand.New(rand.NewPCG(f.seed, 0)), map[[2]string]*[3]float64{}, [model.SignalCount][]blocktest.Row{}
+	f.random, f.counts, f.rows = rand.New(rand.NewPCG(f.seed, 0)), map[[2]string]*[3]float64{},
+		[model.SignalCount][]blocktest.Row{}
 	for timeNanos := testStart; timeNanos < f.getEnd(); timeNanos += second {
 		requestCount := requestsPerSecond
 		if timeNanos >= f.getOnset()-int64(f.surgeLead) && f.surgeFactor > 0 {
@@ -238,7 +263,8 @@ func (f *testFleet) generateRows() {
 		}
 		for range requestCount {
 			trace := binary.BigEndian.AppendUint64(make([]byte, 8), f.random.Uint64())
-			f.handleRequest("storefront", []string{"IN", "DE", "US", "BR", "JP"}[f.random.IntN(5)], trace, 0, timeNanos+f.random.Int64N(second))
+			f.handleRequest("storefront", []string{"IN", "DE", "US", "BR", "JP"}[f.random.IntN(5)], trace, 0,
+				timeNanos+f.random.Int64N(second))
 		}
 		for index := 0; (timeNanos-testStart)%(5*second) == 0 && index < hostsPerService*len(testServices); index++ {
 			f.addPoints(testServices[index/hostsPerService], index%hostsPerService, timeNanos+second-1)
@@ -251,12 +277,16 @@ func (f *testFleet) generateRows() {
 	}
 }
 
-func (f *testFleet) getCoverage(_ context.Context, _ catalog.Snapshot, services []string, window model.TimeRange) (entries []coverage.Coverage, _ error) {
+func (f *testFleet) getCoverage(
+	_ context.Context, _ catalog.Snapshot, services []string, window model.TimeRange,
+) (entries []coverage.Coverage, _ error) {
 	for _, service := range testServices {
 		for _, signal := range model.Signals {
 			entry := coverage.Coverage{Service: service, Signal: signal, Complete: true, CoveredThrough: window.End}
-			if watermark := f.getEnd() - lagNanos; slices.Contains(f.lagging[signal], service) && watermark < window.End {
-				entry.Complete, entry.CoveredThrough, entry.Lagging = false, watermark, []coverage.SourceProgress{{Source: service + "-0", Watermark: watermark}}
+			if watermark := f.getEnd() - lagNanos; slices.Contains(f.lagging[signal], service) &&
+				watermark < window.End {
+				entry.Complete, entry.CoveredThrough, entry.Lagging = false, watermark,
+					[]coverage.SourceProgress{{Source: service + "-0", Watermark: watermark}}
 				entry.Status, entry.DeliveredThrough = coverage.StatusLagging, watermark
 			}
 			if len(f.rows[signal]) > 0 && (len(services) == 0 || slices.Contains(services, service)) {
@@ -276,11 +306,17 @@ func (f *testFleet) newEngine(blockRowCount int) *Engine {
 		}
 	}
 	queries := query.NewMemoryEngine(blocks)
-	return NewEngine(EngineOptions{Queries: queries, Rollups: rollup.NewMemoryReader(queries), GetCoverage: f.getCoverage})
+	return NewEngine(EngineOptions{
+		Queries: queries, Rollups: rollup.NewMemoryReader(queries), GetCoverage: f.getCoverage,
+	})
 }
 
 func (f *testFleet) getSnapshot() catalog.Snapshot {
-	return catalog.Snapshot{ID: "snapshot", Tenant: testTenant, Epoch: &catalog.Epoch{Number: 1, SealedAt: f.getEnd() + minute, OldestUnflushed: []int64{0}}}
+	return catalog.Snapshot{
+		ID: "snapshot", Tenant: testTenant, Epoch: &catalog.Epoch{
+			Number: 1, SealedAt: f.getEnd() + minute, OldestUnflushed: []int64{0},
+		},
+	}
 }
 
 // analyze generates the telemetry and investigates it.

@@ -18,7 +18,9 @@ import (
 )
 
 // contrastCandidate compares the affected records or instances of candidate with the others.
-func (a *analysis) contrastCandidate(ctx context.Context, candidate *localize.Candidate) (contrast attribution.Contrast, err error) {
+func (a *analysis) contrastCandidate(
+	ctx context.Context, candidate *localize.Candidate,
+) (contrast attribution.Contrast, err error) {
 	if symptom := candidate.GetSymptom(); symptom.Signal == model.Metrics && symptom.Kind != detect.Throughput {
 		contrast, err = a.contrastInstances(ctx, symptom)
 	} else {
@@ -45,7 +47,9 @@ func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Sympt
 		fields = append(fields, "resource."+key)
 	}
 	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(model.Metrics, symptom.Service), report.MetricPointCount)
-	queries := [2]report.MetricQuery{{Symptom: symptom, Times: windows.Baseline}, {Symptom: symptom, Times: windows.Current}}
+	queries := [2]report.MetricQuery{
+		{Symptom: symptom, Times: windows.Baseline}, {Symptom: symptom, Times: windows.Current},
+	}
 	var requests [len(queries)]query.Request
 	for window := range queries {
 		if !queries[window].Times.IsEmpty() {
@@ -130,7 +134,9 @@ func (a *analysis) contrastInstances(ctx context.Context, symptom *detect.Sympto
 
 // verifyMechanism turns the saturated resource of candidate into an observation, unless it rose on the instances that
 // have the harm: on those that contrast names, or else on at least half of all.
-func (a *analysis) verifyMechanism(ctx context.Context, candidate *localize.Candidate, contrast attribution.Contrast) error {
+func (a *analysis) verifyMechanism(
+	ctx context.Context, candidate *localize.Candidate, contrast attribution.Contrast,
+) error {
 	findings := a.scope.Services[candidate.Service]
 	if findings == nil || len(findings.Mechanisms) == 0 || findings.Mechanisms[0].Kind != detect.Saturation ||
 		candidate.GetSymptom().Kind == detect.Saturation {

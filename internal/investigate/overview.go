@@ -62,7 +62,9 @@ type OverviewSymptom struct {
 }
 
 // GetOverview returns the whole steps that overlap request.Times. It reads only health rollups.
-func (e *Engine) GetOverview(ctx context.Context, snapshot catalog.Snapshot, request OverviewRequest) (*Overview, error) {
+func (e *Engine) GetOverview(
+	ctx context.Context, snapshot catalog.Snapshot, request OverviewRequest,
+) (*Overview, error) {
 	grid, err := request.selectGrid()
 	if err != nil {
 		return nil, err
@@ -137,7 +139,9 @@ func (r OverviewRequest) selectGrid() (summary.Grid, error) {
 // rankServices returns the sorted names, or all services with symptoms or with records in times, without series.
 func (r reader) rankServices(ctx context.Context, names []string, times model.TimeRange) ([]ServiceOverview, error) {
 	end := model.FloorTime(min(times.End, r.snapshot.Epoch.SealedAt-exportDelayNanos), summary.BucketNanos)
-	layout := healthPrecision.layOutCells(windowPair{current: model.TimeRange{Start: end - defaultCurrentNanos, End: end}})
+	layout := healthPrecision.layOutCells(windowPair{current: model.TimeRange{
+		Start: end - defaultCurrentNanos, End: end,
+	}})
 	var health []*detect.Findings
 	listed := names
 	err := admission.CallAll(ctx, func(ctx context.Context) (err error) {
@@ -158,9 +162,13 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 	}
 	for _, name := range slices.Sorted(maps.Keys(symptoms)) {
 		service := ServiceOverview{Service: name, Symptoms: []OverviewSymptom{}}
-		slices.SortStableFunc(symptoms[name], func(left, right detect.Symptom) int { return cmp.Compare(right.Severity, left.Severity) })
+		slices.SortStableFunc(symptoms[name], func(left, right detect.Symptom) int {
+			return cmp.Compare(right.Severity, left.Severity)
+		})
 		for _, symptom := range symptoms[name] {
-			isListed := slices.ContainsFunc(service.Symptoms, func(other OverviewSymptom) bool { return other.Kind == symptom.Kind })
+			isListed := slices.ContainsFunc(service.Symptoms, func(other OverviewSymptom) bool {
+				return other.Kind == symptom.Kind
+			})
 			// A silent service is unhealthy, whether it or only its telemetry has stopped.
 			isHarm := !symptom.IsProvisional || symptom.Kind == detect.Throughput
 			if symptom.IsOngoing && isHarm && !isListed {
@@ -173,7 +181,9 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 			services = append(services, service)
 		}
 	}
-	slices.SortStableFunc(services, func(left, right ServiceOverview) int { return cmp.Compare(right.Severity, left.Severity) })
+	slices.SortStableFunc(services, func(left, right ServiceOverview) int {
+		return cmp.Compare(right.Severity, left.Severity)
+	})
 	return services, err
 }
 
@@ -182,7 +192,8 @@ func (r reader) computeOverviews(ctx context.Context, task servicesTask) ([]Serv
 		stepCount := len(rollups.Activity)
 		overview := ServiceOverview{
 			Service: rollups.Service, Requests: make([]int64, stepCount), Errors: make([]int64, stepCount),
-			MeanLatencyMillis: make([]float64, stepCount), Logs: make([]int64, stepCount), ErrorLogs: make([]int64, stepCount),
+			MeanLatencyMillis: make([]float64, stepCount), Logs: make([]int64, stepCount),
+			ErrorLogs: make([]int64, stepCount),
 		}
 		for step, activity := range rollups.Activity {
 			requests := &rollups.Requests[step]

@@ -57,7 +57,8 @@ func (s remoteStep[Element]) register(e *Engine) {
 	})
 }
 
-// runOnOwners runs the step once on each owner of the services of task, and returns the elements in no particular order.
+// runOnOwners runs the step once on each owner of the services of task, and returns the elements in no particular
+// order.
 func (s remoteStep[Element]) runOnOwners(ctx context.Context, r reader, task servicesTask) ([]Element, error) {
 	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
 	if len(task.Services)+len(task.Partitions) == 0 {

@@ -61,7 +61,8 @@ func parseDuration(name, text string) (time.Duration, error) {
 
 func (r *Request) validate() error {
 	if r.Baseline != nil && r.BaselineOffset != "" {
-		return model.Errorf(model.CodeInvalidArgument, "baseline and baseline_offset=%q exclude each other", r.BaselineOffset)
+		return model.Errorf(model.CodeInvalidArgument, "baseline and baseline_offset=%q exclude each other",
+			r.BaselineOffset)
 	}
 	if named := r.Symptom; named != nil && (named.Metric == "") == (len(named.Filter) == 0) {
 		return model.Errorf(model.CodeInvalidArgument, "symptom needs exactly one of filter and metric")

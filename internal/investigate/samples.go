@@ -25,7 +25,9 @@ const (
 )
 
 // contrastRecords compares the attributes of the bad and the good records of candidate.
-func (a *analysis) contrastRecords(ctx context.Context, candidate *localize.Candidate) (contrast attribution.Contrast, _ error) {
+func (a *analysis) contrastRecords(
+	ctx context.Context, candidate *localize.Candidate,
+) (contrast attribution.Contrast, _ error) {
 	symptom := candidate.GetSymptom()
 	if symptom.Signal != model.Metrics && (symptom.Kind == detect.ErrorLogs || symptom.Kind == detect.Named) {
 		return a.contrastGroups(ctx, symptom)
@@ -61,13 +63,16 @@ func (r reader) contrastSample(ctx context.Context, task contrastTask) (cbor.Raw
 	})
 }
 
-// contrastGroups counts the records of symptom by attribute. The attributes of a log record follow from its template, so
-// only those of its resource are compared.
+// contrastGroups counts the records of symptom by attribute. The attributes of a log record follow from its template,
+// so only those of its resource are compared.
 func (a *analysis) contrastGroups(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
 	request := query.Request{
-		Signal: symptom.Signal, Filter: report.ListPopulationFilters(symptom.Service, nil), GroupBy: []string{"resource.*"},
-		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: report.FilterRecords(symptom, a.getNamedFilter())}, {Op: query.OpCount}},
-		Limit:      query.MaxLimit,
+		Signal: symptom.Signal, Filter: report.ListPopulationFilters(symptom.Service, nil),
+		GroupBy: []string{"resource.*"},
+		Aggregates: []query.Aggregate{
+			{Op: query.OpCount, Filter: report.FilterRecords(symptom, a.getNamedFilter())}, {Op: query.OpCount},
+		},
+		Limit: query.MaxLimit,
 	}
 	if symptom.Kind == detect.Named {
 		request.Filter = report.ListPopulationFilters(symptom.Service, a.getNamedFilter())

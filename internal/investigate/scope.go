@@ -61,7 +61,9 @@ func (a *analysis) getExtent() (extent model.TimeRange) {
 
 // findNewestTime returns the time of the tenant's last record before endNanos, or 0.
 func (r reader) findNewestTime(ctx context.Context, endNanos int64) (newest int64, _ error) {
-	request := query.Request{End: model.Time(endNanos), Fields: []string{"service"}, Order: query.OrderDescending, Limit: 1}
+	request := query.Request{
+		End: model.Time(endNanos), Fields: []string{"service"}, Order: query.OrderDescending, Limit: 1,
+	}
 	for _, request.Signal = range model.Signals {
 		request.Start = model.Time(newest)
 		result, err := r.Queries.Execute(ctx, r.snapshot, request)
@@ -222,7 +224,8 @@ func (a *analysis) examineScope(ctx context.Context) error {
 	for _, covered := range a.coverage {
 		if !covered.Complete && slices.Contains(task.Services, covered.Service) {
 			progress := task.Progress[covered.Service]
-			progress.IsIncomplete[covered.Signal], progress.DeliveredThrough[covered.Signal] = true, covered.DeliveredThrough
+			progress.IsIncomplete[covered.Signal], progress.DeliveredThrough[covered.Signal] = true,
+				covered.DeliveredThrough
 			task.Progress[covered.Service] = progress
 		}
 	}
@@ -231,7 +234,8 @@ func (a *analysis) examineScope(ctx context.Context) error {
 		a.scope.Services[service.Service] = service
 	}
 	for index, covered := range a.coverage {
-		if service := a.scope.Services[covered.Service]; covered.SilentCount > 0 && service != nil && service.HasShiftedTraffic {
+		if service := a.scope.Services[covered.Service]; covered.SilentCount > 0 && service != nil &&
+			service.HasShiftedTraffic {
 			a.coverage[index].RetireSilent(a.windows.current)
 		}
 	}
@@ -246,7 +250,9 @@ func (a *analysis) removeEndedSymptoms() (ended []*detect.Symptom) {
 		}
 	}
 	for _, service := range a.scope.Services {
-		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool { return !symptom.IsOngoing })
+		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
+			return !symptom.IsOngoing
+		})
 	}
 	return ended
 }

@@ -67,21 +67,26 @@ func NewService(options ServiceOptions) *Service {
 	}
 	return &Service{
 		Engine: options.Engine, snapshots: options.Snapshots,
-		Results: &resultstore.Store{Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write},
+		Results: &resultstore.Store{
+			Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write,
+		},
 		running: admission.NewSemaphore(admission.SemaphoreOptions{
 			QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: time.Millisecond},
 			Capacity:    maxRunningCount, GetTenantLimit: getTenantLimit,
 		}),
 		active: active,
 		durations: promauto.With(options.Registerer).NewHistogramVec(prometheus.HistogramOpts{
-			Name: "epochstore_investigation_duration_seconds", Help: "Time from the snapshot to the stored result, by verdict.",
+			Name:    "epochstore_investigation_duration_seconds",
+			Help:    "Time from the snapshot to the stored result, by verdict.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
 		}, []string{"verdict"}),
 	}
 }
 
 // Investigate runs an investigation, stores it durably, and returns the JSON of its Result.
-func (s *Service) Investigate(ctx context.Context, tenant string, request Request) (encoded json.RawMessage, err error) {
+func (s *Service) Investigate(
+	ctx context.Context, tenant string, request Request,
+) (encoded json.RawMessage, err error) {
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
@@ -117,7 +122,9 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 	return encoded, err
 }
 
-func (s *Service) analyzeInTurn(ctx context.Context, snapshot catalog.Snapshot, request Request) (*report.Result, error) {
+func (s *Service) analyzeInTurn(
+	ctx context.Context, snapshot catalog.Snapshot, request Request,
+) (*report.Result, error) {
 	if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
 		return nil, err
 	}
@@ -137,8 +144,9 @@ func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Re
 	return s.snapshots.Pin(ctx, tenant, nil)
 }
 
-// waitForCoverage returns once no source in scope is still due to cover the current window, or when ctx ends. It does not
-// wait for silent sources. It treats an error as incomplete coverage, because the investigation reports one that persists.
+// waitForCoverage returns once no source in scope is still due to cover the current window, or when ctx ends. It does
+// not wait for silent sources. It treats an error as incomplete coverage, because the investigation reports one that
+// persists.
 func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Request) {
 	a := &analysis{request: request}
 	isCovered := func() bool {

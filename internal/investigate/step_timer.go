@@ -9,7 +9,8 @@ import (
 
 func newStepDurations(registerer prometheus.Registerer) *prometheus.HistogramVec {
 	return promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
-		Name: "epochstore_investigation_step_seconds", Help: "Time that the coordinator of an investigation spends in each step.",
+		Name:    "epochstore_investigation_step_seconds",
+		Help:    "Time that the coordinator of an investigation spends in each step.",
 		Buckets: prometheus.ExponentialBuckets(0.004, 2, 12),
 	}, []string{"step"})
 }

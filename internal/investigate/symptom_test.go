@@ -89,12 +89,15 @@ func TestAConsumerThatFallsBehindIsACause(t *testing.T) {
 	fleet.changeRequests("cart", func(row blocktest.Row, _ bool) {
 		sentNanos, producerID := row["time"].(int64), fleet.random.Int64()
 		messages = append(messages, blocktest.Row{
-			"time": sentNanos, "service": "cart", "kind": semconv.KindProducer, "name": "send", "trace_id": row["trace_id"],
-			"span_id": producerID, "parent_span_id": row["span_id"], "duration_ns": 1000,
+			"time": sentNanos, "service": "cart", "kind": semconv.KindProducer, "name": "send",
+			"trace_id": row["trace_id"],
+			"span_id":  producerID, "parent_span_id": row["span_id"], "duration_ns": 1000,
 		}, blocktest.Row{
-			"time": sentNanos + 2000 + max(sentNanos-fleet.getOnset(), 0)/3, "service": "mailer", "kind": semconv.KindConsumer,
-			"name": "process", "trace_id": row["trace_id"], "span_id": fleet.random.Int64(), "parent_span_id": producerID,
-			"duration_ns": 1000,
+			"time": sentNanos + 2000 + max(sentNanos-fleet.getOnset(), 0)/3, "service": "mailer",
+			"kind": semconv.KindConsumer,
+			"name": "process", "trace_id": row["trace_id"], "span_id": fleet.random.Int64(),
+			"parent_span_id": producerID,
+			"duration_ns":    1000,
 		})
 	})
 	fleet.rows[model.Traces] = append(fleet.rows[model.Traces], messages...)
@@ -157,7 +160,8 @@ func TestTheImpactFollowsFromItsEvidenceRows(t *testing.T) {
 		t.Errorf("figure=%+v, but the rows give shares=%v", figure, shares)
 	}
 	if cause := result.Causes[0]; cause.Detail != "null pointer in handler" || cause.ExampleTraceID == "" {
-		t.Errorf("detail=%q example_trace_id=%q, expected the error log and a trace", cause.Detail, cause.ExampleTraceID)
+		t.Errorf("detail=%q example_trace_id=%q, expected the error log and a trace", cause.Detail,
+			cause.ExampleTraceID)
 	}
 }
 
@@ -181,7 +185,8 @@ func TestAServiceOfTheSameNameInAnotherNamespaceIsOutOfScope(t *testing.T) {
 	fleet.changeRequests("tax", func(row blocktest.Row, isAfterOnset bool) {
 		span := blocktest.Row{
 			"time": row["time"], "service": "tax", "resource.service.namespace": "payroll", "kind": semconv.KindServer,
-			"name": "GET /slips", "trace_id": row["trace_id"], "span_id": fleet.random.Int64(), "duration_ns": row["duration_ns"],
+			"name": "GET /slips", "trace_id": row["trace_id"], "span_id": fleet.random.Int64(),
+			"duration_ns": row["duration_ns"],
 		}
 		if isAfterOnset {
 			span["status"] = semconv.StatusError

@@ -40,17 +40,21 @@ func resolveWindows(request Request, defaultCurrent model.TimeRange) (windows wi
 	}
 	if offset, _ := parseDuration("", request.BaselineOffset); offset > 0 {
 		if int64(offset) >= windows.current.Start {
-			return windows, nil, model.Errorf(model.CodeInvalidArgument, "baseline_offset=%q moves the baseline before 1970",
+			return windows, nil, model.Errorf(model.CodeInvalidArgument,
+				"baseline_offset=%q moves the baseline before 1970",
 				request.BaselineOffset)
 		}
-		windows.baseline = model.TimeRange{Start: windows.current.Start - int64(offset), End: windows.current.End - int64(offset)}
+		windows.baseline = model.TimeRange{
+			Start: windows.current.Start - int64(offset), End: windows.current.End - int64(offset),
+		}
 	} else if request.Baseline != nil {
 		windows.baseline = request.Baseline.GetTimes()
 	}
 	for index, times := range [...]*model.TimeRange{&windows.baseline, &windows.current} {
 		if times.End-times.Start > maxWindowNanos {
 			times.Start = times.End - maxWindowNanos
-			notes = append(notes, "Only the last 7 days of the "+[...]string{"baseline", "current"}[index]+" window were compared.")
+			name := [...]string{"baseline", "current"}[index]
+			notes = append(notes, "Only the last 7 days of the "+name+" window were compared.")
 		}
 	}
 	if windows.baseline.Overlaps(windows.current) && windows.baseline.Start < windows.current.Start {
@@ -84,22 +88,28 @@ type resolution struct{ stepNanos, ageNanos int64 }
 type precision struct {
 	cellsPerWindow int64
 	lookback       []resolution
-	// omitsEdges drops the partial minutes of long windows, except the last of the current one. They would double the cost.
+	// omitsEdges drops the partial minutes of long windows, except the last of the current one. They would double the
+	// cost.
 	omitsEdges bool
 }
 
 var (
 	healthPrecision = precision{12, []resolution{
-		{10 * second, 30 * second}, {minute, 8 * minute}, {5 * minute, 25 * minute}, {hour, 3 * hour}, {6 * hour, 26 * hour},
+		{10 * second, 30 * second}, {minute, 8 * minute}, {5 * minute, 25 * minute}, {hour, 3 * hour},
+		{6 * hour, 26 * hour},
 	}, true}
-	detailPrecision = precision{100, []resolution{{10 * second, 10 * minute}, {minute, 30 * minute}, {5 * minute, hour}}, false}
+	detailPrecision = precision{100, []resolution{
+		{10 * second, 10 * minute}, {minute, 30 * minute}, {5 * minute, hour},
+	}, false}
 	// weekResolution extends healthPrecision for an investigation of one service.
 	weekResolution = resolution{day, 8 * day}
 )
 
 // extendTo returns p with a lookback of at least ageNanos.
 func (p precision) extendTo(ageNanos int64) precision {
-	for _, next := range [...]resolution{{5 * minute, 3 * hour}, {hour, 26 * hour}, {6 * hour, 3 * day}, weekResolution} {
+	for _, next := range [...]resolution{
+		{5 * minute, 3 * hour}, {hour, 26 * hour}, {6 * hour, 3 * day}, weekResolution,
+	} {
 		if age := p.lookback[len(p.lookback)-1].ageNanos; age < ageNanos && age < next.ageNanos {
 			p.lookback = append(slices.Clip(p.lookback), next)
 		}
@@ -138,7 +148,8 @@ var cellSteps = []int64{10 * second, minute, 5 * minute, hour, 6 * hour, day}
 // divideWindow covers times with about cellsPerWindow cells at most, and with shorter ones at its edges.
 func (p precision) divideWindow(times model.TimeRange) summary.Grids {
 	level := 0
-	for level < len(cellSteps)-1 && times.End-times.Start > max(p.cellsPerWindow*cellSteps[level], 3*cellSteps[level+1]) {
+	for level < len(cellSteps)-1 &&
+		times.End-times.Start > max(p.cellsPerWindow*cellSteps[level], 3*cellSteps[level+1]) {
 		level++
 	}
 	return divideRange(times, level)
@@ -154,7 +165,8 @@ func divideRange(times model.TimeRange, level int) summary.Grids {
 		return divideRange(times, level-1)
 	}
 	return slices.Concat(divideRange(model.TimeRange{Start: times.Start, End: interior.Start}, level-1),
-		summary.Grids{summary.NewGrid(interior, step)}, divideRange(model.TimeRange{Start: interior.End, End: times.End}, level-1))
+		summary.Grids{summary.NewGrid(interior, step)},
+		divideRange(model.TimeRange{Start: interior.End, End: times.End}, level-1))
 }
 
 // layOutLookback returns the cells before current, which grow with their age.

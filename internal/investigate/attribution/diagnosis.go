@@ -43,7 +43,8 @@ type Diagnosis struct {
 	isClear bool
 }
 
-// Diagnose returns the mechanism of candidate, or nil if its symptoms are provisional and contrast does not confirm them.
+// Diagnose returns the mechanism of candidate, or nil if its symptoms are provisional and contrast does not confirm
+// them.
 func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Contrast) *Diagnosis {
 	d := &Diagnosis{Candidate: candidate, Service: candidate.Service, Kind: KindService, isClear: contrast.IsHarmful}
 	symptom, origin := candidate.GetSymptom(), localize.Origin{Service: candidate.Service}
@@ -132,7 +133,8 @@ func (d *Diagnosis) applyRollout(scope *localize.Scope, contrast Contrast) bool 
 	const maxDelay, maxLead = int64(30 * time.Second), int64(20 * time.Second)
 	onset := scope.Timeline.Cells[d.GetSymptom().Cells.First]
 	for _, rollout := range listRollouts(scope, d.Service) {
-		// The harm of a gradual rollout grows with it, unless its first instances have shown that the version is healthy.
+		// The harm of a gradual rollout grows with it, unless its first instances have shown that the version is
+		// healthy.
 		const maxSpread, minHealthyCount = int64(10 * time.Minute), 30
 		times, counts := rollout.Times, contrast.VersionCounts[rollout.Version]
 		if counts.Baseline.Weight < minHealthyCount || counts.Baseline.GetLevel() > counts.Current.GetLevel()/2 {
@@ -157,7 +159,8 @@ func isOlderVersionAffected(contrast Contrast, newVersion string) bool {
 		}
 	}
 	test := changepoint.Test{
-		Distribution: changepoint.Binomial, MinZ: 3, MinDifference: contrast.VersionCounts[newVersion].Current.GetLevel() / 4,
+		Distribution: changepoint.Binomial, MinZ: 3,
+		MinDifference: contrast.VersionCounts[newVersion].Current.GetLevel() / 4,
 	}
 	shift := changepoint.CompareSamples(older.Baseline, older.Current, test)
 	return shift.IsSignificant()
@@ -255,7 +258,8 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 		return nil
 	}
 	for index, surge := range findings.Observations {
-		isMatch := surge.IsOutbound == (callee != "") && (surge.Peer == "" || scope.ResolvePeerName(service, surge.Peer) == callee)
+		isMatch := surge.IsOutbound == (callee != "") &&
+			(surge.Peer == "" || scope.ResolvePeerName(service, surge.Peer) == callee)
 		delay := time.Duration(scope.Timeline.Cells[surge.Cells.First].Start - scope.Timeline.Cells[symptom.Cells.First].End)
 		if isMatch && localize.Coincide(&surge, symptom) && delay < maxOnsetDifference &&
 			(surge.HasOnset || surge.Current >= minUndatedRatio*surge.Baseline) {

@@ -35,10 +35,14 @@ func ContrastGroups(service string, baseline, current []query.Row, filter []quer
 				contrast.VersionCounts[version] = contrast.VersionCounts[version].add(counts, 1)
 			}
 		}
-		table.Total = Counts{getMaximum(table.Total.Baseline, total.Baseline), getMaximum(table.Total.Current, total.Current)}
+		table.Total = Counts{
+			getMaximum(table.Total.Baseline, total.Baseline), getMaximum(table.Total.Current, total.Current),
+		}
 	}
 	contrast.Separators = slices.DeleteFunc(table.ListSeparators(), func(separator *Separator) bool {
-		return slices.ContainsFunc(filter, func(condition query.Filter) bool { return condition.Field == separator.GetField() })
+		return slices.ContainsFunc(filter, func(condition query.Filter) bool {
+			return condition.Field == separator.GetField()
+		})
 	})
 	return contrast
 }

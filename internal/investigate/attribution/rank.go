@@ -56,7 +56,9 @@ func (d *Diagnosis) isSameCause(scope *localize.Scope, other *Diagnosis) bool {
 func (d *Diagnosis) isRelated(scope *localize.Scope, other *Diagnosis) bool {
 	upstream := scope.Graph.ListUpstream(other.Service)
 	return localize.Coincide(d.GetSymptom(), other.GetSymptom()) &&
-		slices.ContainsFunc(scope.Graph.ListUpstream(d.Service), func(name string) bool { return slices.Contains(upstream, name) })
+		slices.ContainsFunc(scope.Graph.ListUpstream(d.Service), func(name string) bool {
+			return slices.Contains(upstream, name)
+		})
 }
 
 func (d *Diagnosis) isSideEffect(scope *localize.Scope, stronger *Diagnosis) bool {
@@ -69,7 +71,8 @@ func mergeDiagnoses(scope *localize.Scope, stronger, weaker *Diagnosis) *Diagnos
 	if stronger.Service != weaker.Service && scope.Graph.FindPath(stronger.Service, weaker.Service) != nil {
 		merged = *weaker
 	}
-	if merged.Zone != nil && stronger.Service != weaker.Service && stronger.Separator.Values[0] != weaker.Separator.Values[0] {
+	if merged.Zone != nil && stronger.Service != weaker.Service &&
+		stronger.Separator.Values[0] != weaker.Separator.Values[0] {
 		merged.Kind, merged.Separator, merged.Zone = KindAttribute, merged.Zone, nil
 	}
 	merged.Candidate = &localize.Candidate{

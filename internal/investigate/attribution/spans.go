@@ -94,7 +94,9 @@ func selectKeys(spans []localize.LabeledSpan) (keys []Key) {
 	}
 	differences := map[attribute]float64{}
 	for _, sign := range [...]float64{1, -1} {
-		group := slices.DeleteFunc(slices.Clone(spans), func(span localize.LabeledSpan) bool { return span.IsBad != (sign > 0) })
+		group := slices.DeleteFunc(slices.Clone(spans), func(span localize.LabeledSpan) bool {
+			return span.IsBad != (sign > 0)
+		})
 		examinedCount := min(len(group), maxExamined)
 		for index := range examinedCount {
 			visitAttributes(group[index*len(group)/examinedCount].Span, func(key Key, value block.Value) {
@@ -221,16 +223,19 @@ func (s *Separator) divideSpans(spans []localize.LabeledSpan) (affected, others 
 }
 
 // isOutcome reports whether the values state a failure instead of causing it, like an error code under an unknown key.
-// Such a value occurs only in unsuccessful requests. So can a new input, but that is a name under a key that others have.
+// Such a value occurs only in unsuccessful requests. So can a new input, but that is a name under a key that others
+// have.
 func (s *Separator) isOutcome(affected, others []localize.LabeledSpan) bool {
-	if s.IsResource || s.Class == semconv.KeyFlag || slices.ContainsFunc(affected, func(span localize.LabeledSpan) bool {
-		return span.Outcome == semconv.OutcomeOK && cmp.Or(span.GetEntry(), span.Span).Outcome == semconv.OutcomeOK
-	}) {
+	if s.IsResource || s.Class == semconv.KeyFlag ||
+		slices.ContainsFunc(affected, func(span localize.LabeledSpan) bool {
+			return span.Outcome == semconv.OutcomeOK && cmp.Or(span.GetEntry(), span.Span).Outcome == semconv.OutcomeOK
+		}) {
 		return false
 	}
 	text, isText := s.Values[0].(string)
 	findValue := newValueFinder(s.Key)
-	return !isText || !strings.ContainsFunc(text, unicode.IsLetter) || semconv.ClassifyKey(text) == semconv.KeyOutcome ||
+	return !isText || !strings.ContainsFunc(text, unicode.IsLetter) ||
+		semconv.ClassifyKey(text) == semconv.KeyOutcome ||
 		s.Affected.Baseline.Weight > 0 ||
 		!slices.ContainsFunc(others, func(span localize.LabeledSpan) bool { return findValue(span.Span) != nil })
 }
@@ -247,7 +252,8 @@ func hasConcurrentControl(affected, others []localize.LabeledSpan) bool {
 	}
 	var expectedCount, badCount float64
 	for _, span := range others {
-		if stratum := strata[span.EndNanos/stratumNanos].Current; stratum.Weight > 0 && starts.Contains(span.GetStart()) {
+		if stratum := strata[span.EndNanos/stratumNanos].Current; stratum.Weight > 0 &&
+			starts.Contains(span.GetStart()) {
 			expectedCount, badCount = expectedCount+stratum.GetLevel(), badCount+toSample(span).Sum
 		}
 	}
@@ -276,8 +282,8 @@ func isHarmful(affected, others []localize.LabeledSpan) bool {
 		(failureCount >= minFailureShare*float64(len(affected)) || isMuchSlower(affected, others, minRatio))
 }
 
-// isMuchSlower reports whether the median of spans is minRatio times that of others, plus a margin: a small one in their
-// duration, or a larger one in their own time.
+// isMuchSlower reports whether the median of spans is minRatio times that of others, plus a margin: a small one in
+// their duration, or a larger one in their own time.
 func isMuchSlower(spans, others []localize.LabeledSpan, minRatio int64) bool {
 	const durationMargin, ownMargin = int64(5 * time.Millisecond), int64(25 * time.Millisecond)
 	duration, ownTime := getMedianTimes(spans)

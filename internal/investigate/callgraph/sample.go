@@ -89,7 +89,8 @@ func readSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 				operationsByClass[class.Index] = operation
 			}
 			*spansByRow[row] = Span{
-				Operation: operation, EndNanos: endNanos, Duration: reader.GetDuration(row), Outcome: reader.GetOutcome(row),
+				Operation: operation, EndNanos: endNanos, Duration: reader.GetDuration(row),
+				Outcome:    reader.GetOutcome(row),
 				IsComplete: endNanos-reader.GetDuration(row) >= times.Start, Block: source, Row: row,
 				traceHash: spansByRow[row].traceHash, id: spanIDs[row], parentID: reader.GetParentID(row),
 				origin: &parsedOrigins[origins.Codes[row]],
@@ -212,9 +213,12 @@ func SelectTraces(spans []*Span, maxCount int) (traceIDs []string, times model.T
 		counts := map[*Operation]int{}
 		for _, span := range spans {
 			counts[span.Operation]++
-			if counts[span.Operation] <= quota && len(traceIDs) < maxCount && !isSelected[span.traceHash] && span.GetTraceID() != "" {
+			if counts[span.Operation] <= quota && len(traceIDs) < maxCount && !isSelected[span.traceHash] &&
+				span.GetTraceID() != "" {
 				isSelected[span.traceHash], traceIDs = true, append(traceIDs, span.GetTraceID())
-				times = times.Union(model.TimeRange{Start: span.EndNanos - marginNanos, End: span.EndNanos + marginNanos})
+				times = times.Union(model.TimeRange{
+					Start: span.EndNanos - marginNanos, End: span.EndNanos + marginNanos,
+				})
 			}
 		}
 	}

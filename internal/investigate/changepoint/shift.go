@@ -234,7 +234,8 @@ func (t *Timeline) findWorstLevel(
 	var window Sample
 	for cell := cells.First; cell < cells.End; cell++ {
 		window = window.add(series[cell])
-		for t.GetDuration(Interval{first + 1, cell + 1}) >= duration && window.Weight-series[first].Weight >= minWeight {
+		for t.GetDuration(Interval{first + 1, cell + 1}) >= duration &&
+			window.Weight-series[first].Weight >= minWeight {
 			window = window.subtract(series[first])
 			first++
 		}

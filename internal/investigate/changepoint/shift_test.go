@@ -51,7 +51,9 @@ func TestFindShift(t *testing.T) {
 			52, true, Interval{70, 82}, true,
 		},
 		{
-			"periodic burst", []phase{{10, healthy}, {2, faulty}, {20, healthy}, {2, faulty}, {20, healthy}, {2, faulty}},
+			"periodic burst", []phase{
+				{10, healthy}, {2, faulty}, {20, healthy}, {2, faulty}, {20, healthy}, {2, faulty},
+			},
 			40, true, Interval{}, false,
 		},
 		{"empty baseline", []phase{{30, faulty}}, 0, false, Interval{}, false},
@@ -64,7 +66,8 @@ func TestFindShift(t *testing.T) {
 				shift = Shift{}
 			}
 			if shift.Cells != testCase.expectedCells || shift.IsOngoing != testCase.isOngoingExpected {
-				t.Errorf("shift=%+v, expected cells=%v is_ongoing=%t", shift, testCase.expectedCells, testCase.isOngoingExpected)
+				t.Errorf("shift=%+v, expected cells=%v is_ongoing=%t", shift, testCase.expectedCells,
+					testCase.isOngoingExpected)
 			}
 		})
 	}

@@ -18,8 +18,8 @@ const (
 // DefaultMinZ is high enough for the thousands of series of one investigation.
 const DefaultMinZ = 5
 
-// Test defines the smallest shift that matters. The threshold of an increase is MinRatio × baseline + MinDifference, and
-// that of a decrease is baseline / MinRatio − MinDifference.
+// Test defines the smallest shift that matters. The threshold of an increase is MinRatio × baseline + MinDifference,
+// and that of a decrease is baseline / MinRatio − MinDifference.
 type Test struct {
 	Distribution Distribution
 	IsDecrease   bool

@@ -104,14 +104,15 @@ func sumInstanceCells(instance *summary.Instance, cells changepoint.Interval) (t
 func (d *detector) addProvisional(symptom Symptom, maxSeverity float64) {
 	symptom.Signal, symptom.IsProvisional = model.Traces, true
 	if !slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool {
-		return other.Kind == symptom.Kind && !other.IsOutbound && !other.IsProvisional && (other.IsOngoing || !symptom.IsOngoing)
+		return other.Kind == symptom.Kind && !other.IsOutbound && !other.IsProvisional &&
+			(other.IsOngoing || !symptom.IsOngoing)
 	}) {
 		d.addSymptom(symptom, symptom.Shift, maxSeverity)
 	}
 }
 
-// findStandingFailures compares each instance with the others in the current window. It finds a version or host that has
-// failed for as long as there is data. The result has no BaselineCells.
+// findStandingFailures compares each instance with the others in the current window. It finds a version or host that
+// has failed for as long as there is data. The result has no BaselineCells.
 func (d *detector) findStandingFailures(strongest *Symptom) {
 	test := changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.05}
 	current := d.Timeline.GetCurrent()

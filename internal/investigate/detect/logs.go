@@ -25,7 +25,8 @@ var (
 	missingLogTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5, MinZ: 6}
 )
 
-// examineLogs tests the rates of errors and warnings, in total and by template, and searches for templates that stopped.
+// examineLogs tests the rates of errors and warnings, in total and by template, and searches for templates that
+// stopped.
 func (d *detector) examineLogs() {
 	activity := d.Summary.Activity
 	d.examineSeverity(summary.SeverityError, errorLogTest, errorLogSeverity, func(cell int) int64 {
@@ -48,7 +49,9 @@ func (d *detector) examineLogs() {
 func (d *detector) examineSeverity(
 	severity summary.Severity, test changepoint.Test, maxSeverity float64, getTotal func(cell int) int64,
 ) {
-	symptom := Symptom{Kind: ErrorLogs, Signal: model.Logs, Unit: UnitPerSecond, IsWarning: severity == summary.SeverityWarning}
+	symptom := Symptom{
+		Kind: ErrorLogs, Signal: model.Logs, Unit: UnitPerSecond, IsWarning: severity == summary.SeverityWarning,
+	}
 	hasTemplate := false
 	for _, template := range d.Summary.Templates {
 		if template.Severity == severity && !template.IsOverflow {
@@ -90,8 +93,8 @@ func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) i
 	return shift
 }
 
-// isObserved reports whether the service was sending throughout cell, so that its count gives a rate. Only a service that
-// sends rarely can be running without a record.
+// isObserved reports whether the service was sending throughout cell, so that its count gives a rate. Only a service
+// that sends rarely can be running without a record.
 func (d *detector) isObserved(cell int) bool {
 	const minSteadyRate = 1
 	times := d.Timeline.Cells[cell]
@@ -120,8 +123,8 @@ func (d *detector) fillLogRatio(getCount, getExposure func(cell int) int64) chan
 	})
 }
 
-// findMissingTemplate adds the clearest informational template that has stopped while the requests that logged it go on.
-// Those requests are counted by the operation, or the remaining template, that the template follows most closely.
+// findMissingTemplate adds the clearest informational template that has stopped while the requests that logged it go
+// on. Those requests are counted by the operation, or the remaining template, that the template follows most closely.
 func (d *detector) findMissingTemplate() {
 	const minCandidateStrength, minCorrelation, minCorrelatedZ = 0.4, 0.9, 4.2
 	var candidates []Symptom
@@ -130,7 +133,9 @@ func (d *detector) findMissingTemplate() {
 		if template.Severity != summary.SeverityInfo || template.IsOverflow {
 			continue
 		}
-		shift := d.Timeline.FindShift(d.fillPerRequest(func(cell int) int64 { return template.Cells[cell] }), missingLogTest)
+		shift := d.Timeline.FindShift(d.fillPerRequest(func(cell int) int64 {
+			return template.Cells[cell]
+		}), missingLogTest)
 		if shift.Effect < 1 || shift.Strength < minCandidateStrength {
 			references = append(references, template.Cells)
 		} else if shift.IsOngoing && d.Timeline.GetDuration(shift.Cells) >= minAbsence &&

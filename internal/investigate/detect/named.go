@@ -34,7 +34,8 @@ func (d *detector) examineNamedMetric() {
 			return metric.Cells[cell].GetSum(), getWeight(&metric.Cells[cell])
 		})
 		for _, isDecrease := range [...]bool{false, true} {
-			shift := d.Timeline.FindShift(series, changepoint.Test{IsDecrease: isDecrease, MinRatio: 1.2, MinDifference: 1e-9})
+			shift := d.Timeline.FindShift(series,
+				changepoint.Test{IsDecrease: isDecrease, MinRatio: 1.2, MinDifference: 1e-9})
 			if shift.Strength <= strongest.Strength {
 				continue
 			}

@@ -124,7 +124,8 @@ func (d *detector) examineCalls(symptom Symptom, cells []summary.SpanCell) {
 		slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool { return other.Kind == Failures }) {
 		symptom.Kind, symptom.Unit, symptom.IsProvisional = Latency, UnitMillis, true
 		variance := estimateLevelVariance(cells[:d.Timeline.CurrentStart])
-		shift := FindDurationShift(d.Timeline, d.fillLevels(cells, nil), variance, tailRatio, harmMarginMillis*time.Millisecond)
+		shift := FindDurationShift(d.Timeline, d.fillLevels(cells, nil), variance, tailRatio,
+			harmMarginMillis*time.Millisecond)
 		symptom.BadRate = d.getSpanRate(cells, &shift)
 		d.addSymptom(symptom, shift, latencySeverity)
 	}
@@ -149,7 +150,9 @@ func (d *detector) examineOutcomes(symptom Symptom, cells []summary.SpanCell) {
 }
 
 // addSpanSymptom is addSymptom for a shift in a share of the spans of cells.
-func (d *detector) addSpanSymptom(symptom Symptom, cells []summary.SpanCell, shift changepoint.Shift, maxSeverity float64) {
+func (d *detector) addSpanSymptom(
+	symptom Symptom, cells []summary.SpanCell, shift changepoint.Shift, maxSeverity float64,
+) {
 	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(cells, &shift)
 	d.addSymptom(symptom, shift, maxSeverity)
 }
@@ -228,7 +231,8 @@ func (d *detector) isPause(shift *changepoint.Shift) bool {
 	if shift.Effect >= largeEffect {
 		minCellCount = int(d.Timeline.LimitDuration(30*time.Second).Seconds()+9) / 10
 	}
-	return (shift.ShiftedCellCount < minCellCount || !shift.IsOngoing) && d.Timeline.GetDuration(shift.Cells) <= maxPause
+	return (shift.ShiftedCellCount < minCellCount || !shift.IsOngoing) &&
+		d.Timeline.GetDuration(shift.Cells) <= maxPause
 }
 
 // estimateLevelVariance returns the variance of summary.GetLevel over the spans of cells.
@@ -243,8 +247,8 @@ func estimateLevelVariance(cells []summary.SpanCell) float64 {
 	return (float64(squaredSum)/float64(max(count, 1)) - mean*mean) * summary.LevelsPerBin * summary.LevelsPerBin
 }
 
-// FindDurationShift tests a series of summary.GetLevel, with the given variance for each span, for a rise to ratio times
-// the baseline plus margin. The levels of the result are geometric means in milliseconds.
+// FindDurationShift tests a series of summary.GetLevel, with the given variance for each span, for a rise to ratio
+// times the baseline plus margin. The levels of the result are geometric means in milliseconds.
 func FindDurationShift(
 	timeline *changepoint.Timeline, levels changepoint.Series, variance, ratio float64, margin time.Duration,
 ) changepoint.Shift {
@@ -258,7 +262,8 @@ func FindDurationShift(
 	// A few spans can all have taken a rare path, so they count only if they take seconds.
 	const minBaselineCount, minCurrentCount, longDuration = 12, 6, 2 * time.Second
 	if shift.Strength == 0 || levels.Sum(shift.BaselineCells).Weight < minBaselineCount ||
-		levels.Sum(shift.Cells).Weight < minCurrentCount && summary.GetLevelNanos(shift.Current) < float64(longDuration) {
+		levels.Sum(shift.Cells).Weight < minCurrentCount &&
+			summary.GetLevelNanos(shift.Current) < float64(longDuration) {
 		return changepoint.Shift{}
 	}
 	baselineNanos, currentNanos := summary.GetLevelNanos(shift.Baseline), summary.GetLevelNanos(shift.Current)

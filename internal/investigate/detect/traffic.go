@@ -66,8 +66,8 @@ func (d *detector) fillRequestRates() changepoint.Series {
 	})
 }
 
-// measureOtherTraffic returns the ratio of the request counters, or else the logs, during drop to their baseline. That is
-// unknown if the service has neither, or if it sends nothing at all during drop.
+// measureOtherTraffic returns the ratio of the request counters, or else the logs, during drop to their baseline. That
+// is unknown if the service has neither, or if it sends nothing at all during drop.
 func (d *detector) measureOtherTraffic(drop *changepoint.Shift) (remainingShare float64, isKnown bool) {
 	if d.findings.Extent.End <= d.Timeline.Cells[drop.Cells.First].End {
 		return 0, false

@@ -87,12 +87,14 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 			candidate.Score /= 2
 		}
 	}
-	slices.SortStableFunc(l.candidates, func(left, right *Candidate) int { return cmp.Compare(right.Score, left.Score) })
+	slices.SortStableFunc(l.candidates, func(left, right *Candidate) int {
+		return cmp.Compare(right.Score, left.Score)
+	})
 	return l.candidates
 }
 
-// assignUnsampled assigns a symptom that had too few bad requests in its sample like a traced one: of the same requests,
-// or of another caller of the same dependency.
+// assignUnsampled assigns a symptom that had too few bad requests in its sample like a traced one: of the same
+// requests, or of another caller of the same dependency.
 func (l *localizer) assignUnsampled(trails []*Trail) {
 	for _, symptom := range l.ListSymptoms() {
 		if l.assignments[symptom] != nil {
@@ -101,8 +103,10 @@ func (l *localizer) assignUnsampled(trails []*Trail) {
 		index := slices.IndexFunc(trails, func(trail *Trail) bool { return isSameHarm(trail.Symptom, symptom) })
 		if index < 0 {
 			index = slices.IndexFunc(trails, func(trail *Trail) bool {
-				return trail.Type == OriginDependency && trail.Symptom.Kind == symptom.Kind && !trail.Symptom.IsProvisional &&
-					Coincide(trail.Symptom, symptom) && slices.Contains(l.Graph.ListCallees(symptom.Service), trail.Peer)
+				return trail.Type == OriginDependency && trail.Symptom.Kind == symptom.Kind &&
+					!trail.Symptom.IsProvisional &&
+					Coincide(trail.Symptom, symptom) &&
+					slices.Contains(l.Graph.ListCallees(symptom.Service), trail.Peer)
 			})
 		}
 		if index >= 0 {
@@ -120,8 +124,10 @@ func (l *localizer) mergeLogOnlyCallers() {
 	callees := slices.Clone(l.candidates)
 	l.candidates = slices.DeleteFunc(l.candidates, func(caller *Candidate) bool {
 		for _, callee := range callees {
-			if caller != callee && caller.hasOnly(detect.ErrorLogs) && l.Graph.FindPath(caller.Service, callee.Service) != nil &&
-				!callee.hasOnly(detect.ErrorLogs) && l.FindSymptom(callee.Service, caller.GetSymptom(), detect.MissingLogs) != nil {
+			if caller != callee && caller.hasOnly(detect.ErrorLogs) &&
+				l.Graph.FindPath(caller.Service, callee.Service) != nil &&
+				!callee.hasOnly(detect.ErrorLogs) &&
+				l.FindSymptom(callee.Service, caller.GetSymptom(), detect.MissingLogs) != nil {
 				callee.Links = append(callee.Links, caller.Links...)
 				return true
 			}
@@ -132,7 +138,8 @@ func (l *localizer) mergeLogOnlyCallers() {
 
 // canInheritUnseen reports whether candidate is slow only by its metrics, and coincides with a traced delay.
 func (l *localizer) canInheritUnseen(candidate *Candidate) bool {
-	return len(candidate.Trails) == 0 && candidate.GetSymptom().Signal == model.Metrics && candidate.hasOnly(detect.Latency) &&
+	return len(candidate.Trails) == 0 && candidate.GetSymptom().Signal == model.Metrics &&
+		candidate.hasOnly(detect.Latency) &&
 		slices.ContainsFunc(l.candidates, func(other *Candidate) bool {
 			return len(other.Trails) > 0 && !other.IsProvisional() &&
 				l.Timeline.GetTimes(other.GetSymptom().Cells).Overlaps(l.Timeline.GetTimes(candidate.GetSymptom().Cells))

@@ -36,9 +36,11 @@ func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 		remaining = slices.DeleteFunc(remaining, func(symptom *detect.Symptom) bool {
 			times := s.Timeline.GetTimes(symptom.Cells)
 			isMember := symptom == lead || slices.Contains(related, symptom.Service) &&
-				times.Contains((firstMinute.Current.Start+firstMinute.Current.End)/2) && times.Start > firstMinute.Baseline.Start
+				times.Contains((firstMinute.Current.Start+firstMinute.Current.End)/2) &&
+				times.Start > firstMinute.Baseline.Start
 			if isMember {
-				group.Symptoms, group.Services = append(group.Symptoms, symptom), append(group.Services, symptom.Service)
+				group.Symptoms, group.Services = append(group.Symptoms, symptom),
+					append(group.Services, symptom.Service)
 			}
 			return isMember
 		})
@@ -115,7 +117,8 @@ func (s *Scope) EnlargeSample(group Group, trails []*Trail) (_ Group, isNeeded b
 func (s *Scope) listSampledServices(services []string) (sampled []string) {
 	add := func(names []string) {
 		for _, name := range names {
-			if len(sampled) < maxGroupServices && s.SumRates(model.Traces, name) > 0 && !slices.Contains(sampled, name) {
+			if len(sampled) < maxGroupServices && s.SumRates(model.Traces, name) > 0 &&
+				!slices.Contains(sampled, name) {
 				sampled = append(sampled, name)
 			}
 		}

@@ -60,7 +60,8 @@ func (f *Fault) LabelSpans(sample *callgraph.Sample) (baseline, current []Labele
 				continue
 			}
 			// A successful call without a peer name or a handler went to a service outside the sample.
-			isUnrelated := origin.Type == OriginCall && !span.IsEntry && span.Peer.Name == "" && span.Outcome == semconv.OutcomeOK
+			isUnrelated := origin.Type == OriginCall && !span.IsEntry && span.Peer.Name == "" &&
+				span.Outcome == semconv.OutcomeOK
 			if handler := span.GetHandler(); handler != nil {
 				isUnrelated = handler.Service != origin.Peer
 			}

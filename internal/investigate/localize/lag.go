@@ -52,7 +52,9 @@ func (s *Scope) AddQueueDelay(service string, deliveries []Delivery) {
 	if !shift.IsSignificant() {
 		return
 	}
-	slices.SortStableFunc(deliveries, func(left, right Delivery) int { return cmp.Compare(left.GetDelay(), right.GetDelay()) })
+	slices.SortStableFunc(deliveries, func(left, right Delivery) int {
+		return cmp.Compare(left.GetDelay(), right.GetDelay())
+	})
 	findMedian := func(cells changepoint.Interval) Delivery {
 		selected := slices.DeleteFunc(slices.Clone(deliveries), func(delivery Delivery) bool {
 			return !s.Timeline.GetTimes(cells).Contains(delivery.Consumer.EndNanos)

@@ -7,8 +7,8 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 )
 
-// RemoveUnreachedNamespaces removes the symptoms of a callee that only shares its name with the one that Root calls, and
-// returns the remaining trails.
+// RemoveUnreachedNamespaces removes the symptoms of a callee that only shares its name with the one that Root calls,
+// and returns the remaining trails.
 func (s *Scope) RemoveUnreachedNamespaces(trails []*Trail) []*Trail {
 	isReached := map[string]bool{}
 	for _, trail := range trails {
@@ -21,7 +21,9 @@ func (s *Scope) RemoveUnreachedNamespaces(trails []*Trail) []*Trail {
 			s.Services[name].Symptoms = nil
 		}
 	}
-	return slices.DeleteFunc(trails, func(trail *Trail) bool { return s.Services[trail.Symptom.Service].Symptoms == nil })
+	return slices.DeleteFunc(trails, func(trail *Trail) bool {
+		return s.Services[trail.Symptom.Service].Symptoms == nil
+	})
 }
 
 // isNamespaceCalled reports whether a sampled service calls the namespace of request, or none calls its service.

@@ -16,13 +16,15 @@ type site struct {
 	ordinal int
 }
 
-// getPosition returns the site of the calls that are made at the same point as call, which tells those of one name apart.
+// getPosition returns the site of the calls that are made at the same point as call, which tells those of one name
+// apart.
 func getPosition(call *callgraph.Span) site {
 	const maxOrdinal = 16
 	position := site{operation: call.Operation, caller: call.Operation}
 	if call.Parent != nil {
 		siblings := call.Parent.Children
-		position.caller, position.ordinal = call.Parent.Operation, slices.Index(siblings[:min(len(siblings), maxOrdinal)], call)
+		position.caller, position.ordinal = call.Parent.Operation,
+			slices.Index(siblings[:min(len(siblings), maxOrdinal)], call)
 	}
 	return position
 }
@@ -128,8 +130,9 @@ func (p profile) findUsualCallee(call *callgraph.Span) string {
 	return ""
 }
 
-// findAwaitedCallee returns the service to which a proxy without client spans forwards nearly every request like the slow
-// one of source, if that lacks the callee's span. A span is exported only once it has ended. Otherwise it returns "".
+// findAwaitedCallee returns the service to which a proxy without client spans forwards nearly every request like the
+// slow one of source, if that lacks the callee's span. A span is exported only once it has ended. Otherwise it returns
+// "".
 func (p profile) findAwaitedCallee(source contribution) string {
 	usual := p.findUsual(source.span)
 	if source.originType != OriginOwn || source.kind != detect.Latency || len(source.span.Children) > 0 ||

@@ -94,14 +94,15 @@ func (s *Scope) ConnectLogMentions() {
 	}
 }
 
-// RemoveChanceSymptoms raises the z-score that spans and logs need with the number of services, so that a large scope has
-// no more false symptoms than a small one: from 5 with 64 services to 6.1 with 500 and 7.1 with 4,000.
+// RemoveChanceSymptoms raises the z-score that spans and logs need with the number of services, so that a large scope
+// has no more false symptoms than a small one: from 5 with 64 services to 6.1 with 500 and 7.1 with 4,000.
 func (s *Scope) RemoveChanceSymptoms() {
 	const baseServiceCount = 64
 	if len(s.Services) <= baseServiceCount {
 		return
 	}
-	minZ := math.Sqrt(changepoint.DefaultMinZ*changepoint.DefaultMinZ + 6*math.Log(float64(len(s.Services))/baseServiceCount))
+	minZ := math.Sqrt(changepoint.DefaultMinZ*changepoint.DefaultMinZ +
+		6*math.Log(float64(len(s.Services))/baseServiceCount))
 	for _, service := range s.Services {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 			return symptom.Signal != model.Metrics && symptom.Kind != detect.Named && symptom.Z < minZ
@@ -136,7 +137,8 @@ func (s *Scope) FindSymptom(service string, other *detect.Symptom, kinds ...dete
 	}
 	for index := range s.Services[service].Symptoms {
 		symptom := &s.Services[service].Symptoms[index]
-		if slices.Contains(kinds, symptom.Kind) && Coincide(symptom, other) && (worst == nil || symptom.Severity > worst.Severity) {
+		if slices.Contains(kinds, symptom.Kind) && Coincide(symptom, other) &&
+			(worst == nil || symptom.Severity > worst.Severity) {
 			worst = symptom
 		}
 	}

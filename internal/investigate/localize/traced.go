@@ -117,7 +117,8 @@ func (r *TraceRequest) collectTrails(
 			trails = append(trails, trail)
 		}
 		trail.spans = append(trail.spans, source.span)
-		if source.kind == detect.Failures && usual.isSlow(source.span) && usual.traceLatency(source.span).span != source.span {
+		if source.kind == detect.Failures && usual.isSlow(source.span) &&
+			usual.traceLatency(source.span).span != source.span {
 			trail.delayedCount++
 		}
 	}

@@ -93,13 +93,15 @@ const unconfirmedShare = 0.5
 // isUnconfirmed reports whether symptom is the latency in a metric of a service whose spans show none.
 func (l *localizer) isUnconfirmed(symptom *detect.Symptom) bool {
 	service := l.Services[symptom.Service]
-	return symptom.Signal == model.Metrics && symptom.Kind == detect.Latency && service.CurrentRecords[model.Traces] > 0 &&
+	return symptom.Signal == model.Metrics && symptom.Kind == detect.Latency &&
+		service.CurrentRecords[model.Traces] > 0 &&
 		!slices.ContainsFunc(service.Symptoms, func(other detect.Symptom) bool {
 			return other.Signal == model.Traces && other.Kind == detect.Latency && Coincide(symptom, &other)
 		})
 }
 
-// isLocal reports whether symptom cannot be inherited. Slow calls fill pools and queues, but use no CPU, memory or disk.
+// isLocal reports whether symptom cannot be inherited. Slow calls fill pools and queues, but use no CPU, memory or
+// disk.
 func isLocal(symptom *detect.Symptom) bool {
 	ownResources := []semconv.ResourceKind{semconv.ResourceCPU, semconv.ResourceMemory, semconv.ResourceDisk}
 	return symptom.Kind == detect.Unavailable || symptom.Kind == detect.Restarts ||
@@ -152,8 +154,8 @@ func canExplain(cause, effect *detect.Symptom) bool {
 	}
 }
 
-// assignAbsence assigns lost requests or log statements to a fault that the same callers run into. Without one, requests
-// are lost where they enter.
+// assignAbsence assigns lost requests or log statements to a fault that the same callers run into. Without one,
+// requests are lost where they enter.
 func (l *localizer) assignAbsence(symptom *detect.Symptom) {
 	// An absence is weak evidence for a fault elsewhere.
 	const inheritedShare = 0.25
@@ -165,7 +167,8 @@ func (l *localizer) assignAbsence(symptom *detect.Symptom) {
 			canStop := !isAbsence(link.Symptom) && (symptom.Kind == detect.Throughput ||
 				link.Kind == detect.Failures || link.Kind == detect.Rejections)
 			if canStop && !link.IsProvisional && link.getWeight() > bestWeight && Coincide(link.Symptom, symptom) &&
-				(slices.Contains(upstream, link.Service) || symptom.Signal == model.Metrics && l.isIsolated(symptom.Service)) {
+				(slices.Contains(upstream, link.Service) ||
+					symptom.Signal == model.Metrics && l.isIsolated(symptom.Service)) {
 				best, bestWeight = candidate, link.getWeight()
 			}
 		}

@@ -34,7 +34,9 @@ type CausePlan struct {
 
 // PlanCause returns the queries for diagnosis. named is the filter of the request's symptom. Unless isDetailed, the
 // queries show only the fault itself.
-func PlanCause(scope *localize.Scope, diagnosis *attribution.Diagnosis, named []query.Filter, isDetailed bool) *CausePlan {
+func PlanCause(
+	scope *localize.Scope, diagnosis *attribution.Diagnosis, named []query.Filter, isDetailed bool,
+) *CausePlan {
 	p := &CausePlan{scope: scope, diagnosis: diagnosis, named: named, impactSymptom: diagnosis.GetSymptom()}
 	planned := map[*detect.Symptom]measurement{}
 	planOnce := func(symptom *detect.Symptom) measurement {
@@ -84,7 +86,8 @@ func (p *CausePlan) getObserver() string {
 func (p *CausePlan) planOrigin(trail *localize.Trail) {
 	p.example = trail.Example
 	spans := spanSelection{trail.Service, p.example.Name, !p.example.IsEntry, p.example.Peer, p.example}
-	p.fault = p.planSpans(spans, trail.Kind, p.selectWindows(p.diagnosis.GetSymptom(), trail.Service), p.diagnosis.Separator)
+	p.fault = p.planSpans(spans, trail.Kind, p.selectWindows(p.diagnosis.GetSymptom(), trail.Service),
+		p.diagnosis.Separator)
 	adjectives := map[detect.Kind]string{
 		detect.Failures: "failed", detect.Rejections: "rejected", detect.Latency: "slow", detect.Traffic: "repeated",
 	}
@@ -117,7 +120,8 @@ func (p *CausePlan) selectImpact() *detect.Symptom {
 func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, err error) {
 	d, symptom := p.diagnosis, p.diagnosis.GetSymptom()
 	cause = Cause{
-		Service: d.Service, Kind: d.Kind, Attributes: listAttributes(d), Score: RoundFigure(d.Score), Path: p.findPath(),
+		Service: d.Service, Kind: d.Kind, Attributes: listAttributes(d), Score: RoundFigure(d.Score),
+		Path:  p.findPath(),
 		Onset: model.Time(p.scope.Timeline.Cells[symptom.Cells.First].Start), IsAlreadyPresent: !symptom.HasOnset,
 		Detail: p.findDetail(), Events: p.listEvents(), Figures: []Figure{},
 	}
@@ -202,8 +206,9 @@ func formatSeparator(separator *attribution.Separator) string {
 // harmPhrases completes "The service ...".
 var harmPhrases = map[detect.Kind]string{
 	detect.Failures: "fails requests", detect.Rejections: "rejects requests", detect.Latency: "is slow",
-	detect.Throughput: "handles fewer requests", detect.Lag: "falls behind its queue", detect.Unavailable: "is unavailable",
-	detect.Restarts: "restarts", detect.Saturation: "exhausts a resource", detect.ErrorLogs: "logs problems",
+	detect.Throughput: "handles fewer requests", detect.Lag: "falls behind its queue",
+	detect.Unavailable: "is unavailable",
+	detect.Restarts:    "restarts", detect.Saturation: "exhausts a resource", detect.ErrorLogs: "logs problems",
 	detect.MissingLogs: "skips a step that it used to log", detect.Named: "has the named symptom",
 	detect.Traffic: "gets more requests", detect.Usage: "uses more of a resource",
 }
@@ -212,7 +217,8 @@ func describeSymptom(symptom *detect.Symptom) string {
 	text := symptom.Service + " " + harmPhrases[symptom.Kind]
 	switch {
 	case symptom.IsOutbound && symptom.Kind == detect.Traffic:
-		text = fmt.Sprintf("%s makes more calls per request to %s", symptom.Service, cmp.Or(symptom.Peer, "its callees"))
+		text = fmt.Sprintf("%s makes more calls per request to %s", symptom.Service,
+			cmp.Or(symptom.Peer, "its callees"))
 	case symptom.IsOutbound:
 		text = fmt.Sprintf("%s %s for %s", cmp.Or(symptom.Peer, "A callee"), harmPhrases[symptom.Kind], symptom.Service)
 	}

@@ -130,7 +130,8 @@ func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
 	}
 	filters := append([]query.Filter{FilterEqual("service", symptom.Service)}, FilterRecords(symptom, nil)...)
 	request := query.Request{Signal: model.Logs, Filter: filters, Aggregates: []query.Aggregate{countRows}}
-	if separator := p.diagnosis.Separator; separator != nil && separator.IsResource && separator.Service == symptom.Service {
+	if separator := p.diagnosis.Separator; separator != nil && separator.IsResource &&
+		separator.Service == symptom.Service {
 		request.GroupBy = []string{separator.GetField()}
 	}
 	compared := p.addComparison("Count of "+name, windows, request)
@@ -152,12 +153,14 @@ func (p *CausePlan) planNamed(symptom *detect.Symptom) measurement {
 	}
 	if separator := p.diagnosis.Separator; separator != nil && separator.Service == symptom.Service {
 		affected := listGroups(separator)[0].filters
-		request.Aggregates = append(request.Aggregates, query.Aggregate{Op: query.OpCount, Filter: slices.Concat(p.named, affected)},
+		request.Aggregates = append(request.Aggregates,
+			query.Aggregate{Op: query.OpCount, Filter: slices.Concat(p.named, affected)},
 			query.Aggregate{Op: query.OpCount, Filter: affected})
 	}
 	compared := p.addComparison("Count of the records with the symptom and of all; then the same for those of the cause",
 		p.selectWindows(symptom, symptom.Service), request)
-	compared.figure.Name, compared.figure.Unit = "share of "+symptom.Service+" records with "+symptom.Name, detect.UnitRatio
+	compared.figure.Name, compared.figure.Unit = "share of "+symptom.Service+" records with "+symptom.Name,
+		detect.UnitRatio
 	compared.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }
 	return compared
 }

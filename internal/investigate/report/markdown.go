@@ -31,7 +31,8 @@ func (r *Result) FormatMarkdown() []byte {
 	}
 	writeLine("# Investigation of %s\n\n%s\n", scopeName, r.Summary)
 	writeLine("| | |\n|---|---|\n| Verdict | `%s` |", r.Verdict)
-	writeLine("| Current window | %s to %s |\n| Baseline | %s to %s |", r.Current.Start, r.Current.End, r.Baseline.Start, r.Baseline.End)
+	writeLine("| Current window | %s to %s |\n| Baseline | %s to %s |", r.Current.Start, r.Current.End,
+		r.Baseline.Start, r.Baseline.End)
 	writeLine("| Services examined | %d |\n| Snapshot | %s |\n| ID | %s |", r.ScopeServiceCount, r.Snapshot, r.ID)
 	for _, cause := range r.Causes {
 		writeLine("\n## Cause %d: %s (%s)\n\n%s\n", cause.Rank, cause.Service, cause.Kind, cause.Summary)

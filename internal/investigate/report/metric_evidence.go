@@ -34,7 +34,8 @@ type MetricQuery struct {
 	Times   model.TimeRange
 }
 
-// maxStreamRows limits the rows of a MetricQuery. They are sorted by process, so a truncated result has whole processes.
+// maxStreamRows limits the rows of a MetricQuery. They are sorted by process, so a truncated result has whole
+// processes.
 const maxStreamRows = 1000
 
 var gaugeOperations = map[detect.Measure]string{
@@ -68,12 +69,16 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	for _, label := range symptom.Labels {
 		// A rollup has the text of a label but not its type, and a regular expression matches the text of any type.
 		pattern := "^" + regexp.QuoteMeta(strings.ToValidUTF8(label.Value, "")) + "$"
-		request.Filter = append(request.Filter, query.Filter{Field: "attr." + label.Key, Op: query.OpRegex, Value: pattern})
+		request.Filter = append(request.Filter,
+			query.Filter{Field: "attr." + label.Key, Op: query.OpRegex, Value: pattern})
 	}
 	// This excludes NaN, which staleness markers and the quantiles of idle summaries are.
-	isNumber := func(field string) query.Filter { return query.Filter{Field: field, Op: query.OpGreater, Value: -1e300} }
+	isNumber := func(field string) query.Filter {
+		return query.Filter{Field: field, Op: query.OpGreater, Value: -1e300}
+	}
 	if operation, isGauge := gaugeOperations[symptom.Measure]; isGauge {
-		request.Filter, request.GroupBy = append(request.Filter, isNumber("value")), append([]string{"host"}, extraFields...)
+		request.Filter, request.GroupBy = append(request.Filter, isNumber("value")),
+			append([]string{"host"}, extraFields...)
 		request.Aggregates = []query.Aggregate{{Op: operation, Field: "value"}, countRows}
 		return request
 	}
@@ -92,7 +97,8 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	for _, field := range [...]string{"value", "count", "sum"} {
 		request.Aggregates = append(request.Aggregates, []query.Aggregate{
 			offsetSum: {
-				Op: query.OpSum, Field: field, Filter: append(filterTime(query.OpGreaterOrEqual, m.Times.Start), isNumber(field)),
+				Op: query.OpSum, Field: field,
+				Filter: append(filterTime(query.OpGreaterOrEqual, m.Times.Start), isNumber(field)),
 			},
 			offsetMin:      {Op: query.OpMin, Field: field},
 			offsetMax:      {Op: query.OpMax, Field: field},
@@ -110,7 +116,9 @@ func getIncrease(row *query.Row, fieldIndex int) float64 {
 	if row.Group[groupTemporality] == "delta" {
 		return values[offsetSum]
 	}
-	for _, increase := range [...]float64{values[offsetLateMax] - values[offsetEarlyMin], values[offsetMax] - values[offsetMin]} {
+	for _, increase := range [...]float64{
+		values[offsetLateMax] - values[offsetEarlyMin], values[offsetMax] - values[offsetMin],
+	} {
 		if increase < 0 {
 			return values[offsetLateMax]
 		} else if !math.IsNaN(increase) {
@@ -186,14 +194,16 @@ func (m MetricQuery) computeGaugeLevel(rows []query.Row) (level, pointCount floa
 
 var measureNames = map[detect.Measure]string{
 	detect.MeasureMean: "mean", detect.MeasureMax: "maximum", detect.MeasureMin: "minimum", detect.MeasureRate: "rate",
-	detect.MeasureStreamRate: "rate per series", detect.MeasureObservationMean: "mean", detect.MeasureIncrease: "increase",
+	detect.MeasureStreamRate: "rate per series", detect.MeasureObservationMean: "mean",
+	detect.MeasureIncrease: "increase",
 }
 
 func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	windows := p.scope.SelectWindows(symptom, p.scope.SumRates(model.Metrics, symptom.Service), MetricPointCount)
 	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by host"
 	if _, isGauge := gaugeOperations[symptom.Measure]; !isGauge {
-		subject = "Each series of " + formatMetric(symptom) + ", with the sum, minimum, maximum, first-half minimum and " +
+		subject = "Each series of " + formatMetric(symptom) +
+			", with the sum, minimum, maximum, first-half minimum and " +
 			"second-half maximum of its value, count and sum"
 	}
 	addWindow := func(text string, times model.TimeRange) *Query {
@@ -204,8 +214,9 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		return p.addQuery(subject+text, times, request)
 	}
 	compared := measurement{
-		figure:  Figure{Signal: model.Metrics, Unit: symptom.Unit},
-		current: addWindow(", during the anomaly.", windows.Current), baseline: addWindow(", in the baseline.", windows.Baseline),
+		figure:   Figure{Signal: model.Metrics, Unit: symptom.Unit},
+		current:  addWindow(", during the anomaly.", windows.Current),
+		baseline: addWindow(", in the baseline.", windows.Baseline),
 	}
 	name := measureNames[symptom.Measure] + " of "
 	switch symptom.Measure {

@@ -32,7 +32,8 @@ func TestLevelsOfCountersFollowFromTheirRows(t *testing.T) {
 	} {
 		window := MetricQuery{
 			Symptom: &detect.Symptom{
-				Service: "web", Name: "requests", Kind: detect.Failures, Measure: measure, OutcomeKeys: []string{"code"},
+				Service: "web", Name: "requests", Kind: detect.Failures, Measure: measure,
+				OutcomeKeys:   []string{"code"},
 				IntervalNanos: 10e9,
 			},
 			Times: model.TimeRange{Start: 1_800_000_100e9, End: 1_800_000_160e9},

@@ -55,8 +55,11 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	result.Verdict, result.Summary = a.conclude(result)
 	if omittedCount := len(result.Coverage) - maxCoverageLength; omittedCount > 0 {
 		slices.SortStableFunc(result.Coverage, func(left, right Coverage) int {
-			getRank := func(entry Coverage) int { return strings.Count(entry.Status, coverage.StatusNotYetDue.String()) }
-			return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.CoveredThrough, right.CoveredThrough))
+			getRank := func(entry Coverage) int {
+				return strings.Count(entry.Status, coverage.StatusNotYetDue.String())
+			}
+			return cmp.Or(cmp.Compare(getRank(left), getRank(right)),
+				cmp.Compare(left.CoveredThrough, right.CoveredThrough))
 		})
 		result.Coverage = result.Coverage[:maxCoverageLength]
 		result.Gaps = append(result.Gaps, fmt.Sprintf("%d more signals, which lag less, are incomplete.", omittedCount))
@@ -71,9 +74,11 @@ func (a *Analysis) listIncompleteCoverage() []Coverage {
 			continue
 		}
 		entry := Coverage{
-			Service: covered.Service, Signal: covered.Signal, Status: covered.Status.String(), LaggingSources: []string{},
+			Service: covered.Service, Signal: covered.Signal, Status: covered.Status.String(),
+			LaggingSources: []string{},
 			CoveredThrough: model.Time(covered.CoveredThrough),
-			LagSeconds:     RoundFigure(max(0, float64(a.Current.End)-float64(covered.CoveredThrough)) / float64(time.Second)),
+			LagSeconds: RoundFigure(max(0,
+				float64(a.Current.End)-float64(covered.CoveredThrough)) / float64(time.Second)),
 		}
 		for _, source := range slices.Concat(covered.Lagging, covered.Silent, covered.NotYetDue) {
 			entry.LaggingSources = append(entry.LaggingSources, source.Source)
@@ -96,7 +101,8 @@ func (a *Analysis) listGaps(incomplete []Coverage) []string {
 			reason = "waiting for " + formatList(entry.LaggingSources)
 		}
 		gaps = append(gaps, fmt.Sprintf("The %s of %s are covered only through %s, %s s before the end of the window (%s).",
-			entry.Signal, entry.Service, formatClock(int64(entry.CoveredThrough)), formatQuantity(entry.LagSeconds, ""), reason))
+			entry.Signal, entry.Service, formatClock(int64(entry.CoveredThrough)), formatQuantity(entry.LagSeconds, ""),
+			reason))
 	}
 	if int64(dueTime) < a.Current.End {
 		gaps = append(gaps, fmt.Sprintf("Records after %s were searched, but more of them can still arrive.",
@@ -139,14 +145,17 @@ func (a *Analysis) listRuledOut() []RuledOut {
 			reason = "the fault is not confined to this version, or did not start with it"
 		} else if origins[name] != "" {
 			reason = "the service inherits its symptoms from " + origins[name]
-			inherited = append(inherited, RuledOut{Service: name, Kind: attribution.KindService, Reason: toSentence(reason)})
+			inherited = append(inherited, RuledOut{
+				Service: name, Kind: attribution.KindService, Reason: toSentence(reason),
+			})
 		}
 		for _, rollout := range a.Scope.Services[name].Rollouts {
 			isCause := causes[name] != nil && causes[name].Kind == attribution.KindRelease
 			if !isCause && rollout.Times.End > a.Baseline.Start {
 				releases = append(releases, RuledOut{
 					name, attribution.KindRelease, map[string]any{versionKey: rollout.Version},
-					fmt.Sprintf("Version %s appeared by %s, but %s.", rollout.Version, formatClock(rollout.Times.End), reason),
+					fmt.Sprintf("Version %s appeared by %s, but %s.", rollout.Version, formatClock(rollout.Times.End),
+						reason),
 				})
 			}
 		}
@@ -210,7 +219,8 @@ func (a *Analysis) conclude(result *Result) (Verdict, string) {
 func (a *Analysis) findObstacle() string {
 	if len(a.Unexplained) > 0 {
 		event := newEvent(a.Scope, a.Unexplained[0])
-		return fmt.Sprintf("From %s, %s No cause has evidence in the covered data.", formatClock(int64(event.Time)), event.Summary)
+		return fmt.Sprintf("From %s, %s No cause has evidence in the covered data.", formatClock(int64(event.Time)),
+			event.Summary)
 	}
 	if root := a.Scope.Services[a.Scope.Root]; a.Scope.Root != "" && (root == nil || root.Extent.IsEmpty()) {
 		return fmt.Sprintf("No record of either window has the service name %q.", a.Scope.Root)

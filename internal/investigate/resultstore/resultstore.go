@@ -86,8 +86,11 @@ func (s *Store) Put(ctx context.Context, tenant string, result *report.Result) (
 	}
 	body, err := proto.Marshal(&logspb.LogsData{ResourceLogs: []*logspb.ResourceLogs{{ScopeLogs: []*logspb.ScopeLogs{{LogRecords: []*logspb.LogRecord{{
 		TimeUnixNano: uint64(createdAt),
-		Body:         &commonpb.AnyValue{Value: &commonpb.AnyValue_BytesValue{BytesValue: append([]byte{recordVersion}, s2.Encode(nil, encoded)...)}},
-		Attributes:   []*commonpb.KeyValue{newAttribute(keyAttribute, key), newAttribute(entryAttribute, string(entry))},
+		Body: &commonpb.AnyValue{Value: &commonpb.AnyValue_BytesValue{BytesValue: append([]byte{recordVersion},
+			s2.Encode(nil, encoded)...)}},
+		Attributes: []*commonpb.KeyValue{
+			newAttribute(keyAttribute, key), newAttribute(entryAttribute, string(entry)),
+		},
 	}}}}}}})
 	if err != nil {
 		return nil, fmt.Errorf("encode the record: %w", err)
@@ -191,7 +194,8 @@ func (s *Store) readRecord(
 	}
 	record := blocks[0].FindColumn(block.ColumnBody, block.Bytes).GetRowBytes(0)
 	if len(record) == 0 || record[0] != recordVersion {
-		return nil, model.Errorf(model.CodeCorrupt, "investigation id=%q does not have record_version=%d", id, recordVersion)
+		return nil, model.Errorf(model.CodeCorrupt, "investigation id=%q does not have record_version=%d", id,
+			recordVersion)
 	}
 	encoded, err := s2.Decode(nil, record[1:])
 	if err != nil || !strings.HasPrefix(string(encoded), emptyIDPrefix) {
@@ -230,8 +234,10 @@ func (s *Store) List(
 	entries := make([]report.ListEntry, len(result.Rows))
 	for index, row := range result.Rows {
 		var fields map[string]string
-		if json.Unmarshal(row.JSON, &fields) != nil || json.Unmarshal([]byte(fields[entryField]), &entries[index]) != nil {
-			return nil, model.Errorf(model.CodeCorrupt, "the investigation created at time=%s has a malformed list entry", row.Time)
+		if json.Unmarshal(row.JSON, &fields) != nil ||
+			json.Unmarshal([]byte(fields[entryField]), &entries[index]) != nil {
+			return nil, model.Errorf(model.CodeCorrupt,
+				"the investigation created at time=%s has a malformed list entry", row.Time)
 		}
 	}
 	return entries, nil

@@ -109,7 +109,8 @@ func (d *detector) addSymptom(
 	symptom := detect.Symptom{
 		Shift: shift, Service: d.service, Kind: kind, Signal: model.Metrics, Name: f.name, Peer: f.Peer,
 		IsOutbound: f.IsClient && f.Class != semconv.ClassResource && f.Class != semconv.ClassLag,
-		Labels:     f.labels, Measure: measure, Unit: f.unit, Severity: detect.ComputeSeverity(&shift, maxIndirectSeverity),
+		Labels:     f.labels, Measure: measure, Unit: f.unit,
+		Severity: detect.ComputeSeverity(&shift, maxIndirectSeverity),
 	}
 	symptom.IsProvisional = symptom.IsOutbound && f.Peer == "" // These calls can be long polls or background work.
 	var total summary.MetricCell

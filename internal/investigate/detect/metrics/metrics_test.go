@@ -150,7 +150,8 @@ func TestFindSymptoms(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			for _, isOpen := range []bool{false, true} {
-				if actual := formatSymptoms(FindSymptoms(newTimeline(isOpen), "web", testCase.series)); actual != testCase.expected {
+				if actual := formatSymptoms(FindSymptoms(newTimeline(isOpen), "web",
+					testCase.series)); actual != testCase.expected {
 					t.Errorf("is_open=%t: symptoms=%q, expected %q", isOpen, actual, testCase.expected)
 				}
 			}
@@ -160,7 +161,8 @@ func TestFindSymptoms(t *testing.T) {
 
 func TestFindMechanisms(t *testing.T) {
 	harm := &detect.Symptom{Shift: changepoint.Shift{
-		Cells: changepoint.Interval{First: onsetCell, End: cellCount}, BaselineCells: changepoint.Interval{End: cellCount / 2},
+		Cells:         changepoint.Interval{First: onsetCell, End: cellCount},
+		BaselineCells: changepoint.Interval{End: cellCount / 2},
 	}}
 	cpu := newCounter("process_cpu_seconds_total", newStep(0.2, 0.9))
 	for _, testCase := range []testCase{

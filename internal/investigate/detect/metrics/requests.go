@@ -116,7 +116,8 @@ func (d *detector) detectFailureGauge(f *family) {
 		scale = guessShareScale(findMaxLevel(values), 1.5)
 	}
 	shares := d.buildSeries(func(cell int) (sum, weight float64) {
-		share, weight := min(max(scale*values[cell].GetLevel(), 0), 1), min(values[cell].Weight, 1)*d.countRequests(f, cell)
+		share, weight := min(max(scale*values[cell].GetLevel(), 0), 1),
+			min(values[cell].Weight, 1)*d.countRequests(f, cell)
 		if f.Class == semconv.ClassSuccess {
 			share = 1 - share
 		}
@@ -142,7 +143,9 @@ func (d *detector) detectLostThroughput() {
 	if f == nil {
 		return
 	}
-	shift := d.timeline.FindShift(rates, changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5})
+	shift := d.timeline.FindShift(rates, changepoint.Test{
+		Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5,
+	})
 	// Against a distant baseline, a lower rate that is not zero can be the time of day.
 	if !shift.IsOngoing || !shift.HasOnset && shift.Current > 0 || !shift.IsSignificant() ||
 		countShiftedCells(rates, &shift) < minCellCount ||

@@ -76,7 +76,8 @@ func (d *detector) findLimit(f *family) (limit float64) {
 		scale := 1.0
 		if f.Instrument == semconv.Gauge && f.Scale != 0 && other.Scale != 0 {
 			scale = other.Scale / f.Scale
-		} else if f.Instrument == semconv.Gauge && strings.Contains(f.unit, "milli") != strings.Contains(other.unit, "milli") {
+		} else if f.Instrument == semconv.Gauge &&
+			strings.Contains(f.unit, "milli") != strings.Contains(other.unit, "milli") {
 			continue
 		}
 		switch {
@@ -160,7 +161,8 @@ func (d *detector) projectShare(f *family, shares changepoint.Series, shift *cha
 	final := getFinalLevel(shares, shift.Cells)
 	firstHalf := changepoint.Interval{First: shift.Cells.First, End: (shift.Cells.First + shift.Cells.End) / 2}
 	const minDiskShare = 0.8 // Below it, the download of an image or a compaction looks like a leak.
-	canLeak := f.Resource == semconv.ResourceDisk && final >= minDiskShare || f.Resource == semconv.ResourceDescriptors ||
+	canLeak := f.Resource == semconv.ResourceDisk && final >= minDiskShare ||
+		f.Resource == semconv.ResourceDescriptors ||
 		f.Resource == semconv.ResourceMemory && f.Pool == ""
 	growth := final - shift.Baseline
 	isGrowing := final-getFinalLevel(shares, firstHalf) > growth/4
@@ -184,8 +186,8 @@ func hasFinalRises(series changepoint.Series, minRise float64) bool {
 	return len(levels) == 3 && min(levels[0]-levels[1], levels[1]-levels[2]) > minRise
 }
 
-// getFinalLevel returns the level of the last two of cells that have data. Of only two, the first can contain the onset,
-// so it is left out.
+// getFinalLevel returns the level of the last two of cells that have data. Of only two, the first can contain the
+// onset, so it is left out.
 func getFinalLevel(series changepoint.Series, cells changepoint.Interval) float64 {
 	final := changepoint.Interval{First: cells.End, End: cells.End}
 	for final.First > cells.First && series.CountCells(final) < min(2, max(series.CountCells(cells)-1, 1)) {

@@ -174,10 +174,11 @@ func countShiftedCells(series changepoint.Series, shift *changepoint.Shift) (cel
 	return cellCount
 }
 
-// isPersistent reports whether shift is significant and more than one outlier: it has several points, and is either still
-// going on or has lasted a minute.
+// isPersistent reports whether shift is significant and more than one outlier: it has several points, and is either
+// still going on or has lasted a minute.
 func (d *detector) isPersistent(series changepoint.Series, shift *changepoint.Shift) bool {
-	return shift.IsSignificant() && countShiftedCells(series, shift) >= min(2, series.CountCells(d.timeline.GetCurrent())) &&
+	return shift.IsSignificant() && countShiftedCells(series, shift) >= min(2,
+		series.CountCells(d.timeline.GetCurrent())) &&
 		(shift.IsOngoing || d.timeline.GetDuration(shift.Cells) >= time.Minute)
 }
 

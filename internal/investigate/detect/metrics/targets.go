@@ -18,10 +18,13 @@ func (d *detector) detectUnavailableTargets(f *family) {
 	const minOutage, minPartialOutage, minSingleOutage = 20 * time.Second, time.Minute, 5 * time.Minute
 	values, measure := d.buildMeans(f)
 	shares, isCount := values, findMaxLevel(values) > 1
-	if index := slices.IndexFunc(d.families, func(f *family) bool { return f.Class == semconv.ClassDesired }); index >= 0 {
+	if index := slices.IndexFunc(d.families, func(f *family) bool {
+		return f.Class == semconv.ClassDesired
+	}); index >= 0 {
 		desired, _ := d.buildMeans(d.families[index])
 		shares, isCount = d.buildSeries(func(cell int) (sum, weight float64) {
-			return min(values[cell].GetLevel()/desired[cell].GetLevel(), 1), min(values[cell].Weight, desired[cell].Sum, 1)
+			return min(values[cell].GetLevel()/desired[cell].GetLevel(), 1),
+				min(values[cell].Weight, desired[cell].Sum, 1)
 		}), false
 	}
 	shift := d.timeline.FindShift(shares, changepoint.Test{IsDecrease: true, MinRatio: 1.01})
