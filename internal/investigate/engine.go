@@ -135,7 +135,8 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 	windows := a.getReportedWindows(diagnoses)
 	return (&report.Analysis{
 		SnapshotID: snapshot.ID, Scope: a.scope, Current: windows.current, Baseline: windows.baseline,
-		IsCurrentChosen: request.Current == nil, Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained, Ended: ended,
+		IsCurrentChosen: request.Current == nil, Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained,
+		Ended: ended,
 		Notes: a.notes, Omissions: a.omissions,
 	}).BuildResult()
 }
@@ -163,7 +164,9 @@ func (a *analysis) detectSymptoms(ctx context.Context) (ended []*detect.Symptom,
 }
 
 // diagnoseCandidates returns the ranked causes.
-func (a *analysis) diagnoseCandidates(ctx context.Context, candidates []*localize.Candidate) ([]*attribution.Diagnosis, error) {
+func (a *analysis) diagnoseCandidates(
+	ctx context.Context, candidates []*localize.Candidate,
+) ([]*attribution.Diagnosis, error) {
 	candidates = slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
 		isUncertain := a.hasUnseenCallee(candidate)
 		if isUncertain && !candidate.IsProvisional() {
@@ -185,7 +188,9 @@ func (a *analysis) diagnoseCandidates(ctx context.Context, candidates []*localiz
 		diagnoses[index] = attribution.Diagnose(a.scope, candidates[index], contrast)
 		return err
 	})
-	diagnoses = attribution.Rank(a.scope, slices.DeleteFunc(diagnoses, func(d *attribution.Diagnosis) bool { return d == nil }))
+	diagnoses = attribution.Rank(a.scope, slices.DeleteFunc(diagnoses, func(d *attribution.Diagnosis) bool {
+		return d == nil
+	}))
 	if len(diagnoses) > maxCauses || len(candidates) > maxCandidates && !candidates[maxCandidates].IsProvisional() {
 		a.omissions = append(a.omissions, "There are further, weaker causes, which are not listed.")
 	}
@@ -201,18 +206,23 @@ func (a *analysis) diagnoseCandidates(ctx context.Context, candidates []*localiz
 func (a *analysis) hasUnseenCallee(candidate *localize.Candidate) bool {
 	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]
 	if service == nil || len(candidate.Trails) > 0 && !candidate.Trails[0].HasUnrecordedCalls() ||
-		symptom.Kind == detect.Saturation || symptom.Kind == detect.Unavailable || symptom.Service != candidate.Service {
+		symptom.Kind == detect.Saturation || symptom.Kind == detect.Unavailable ||
+		symptom.Service != candidate.Service {
 		return false
 	}
 	callees, times := a.scope.Graph.ListCallees(candidate.Service), a.scope.Timeline.GetTimes(symptom.Cells)
 	return slices.ContainsFunc(a.coverage, func(covered coverage.Coverage) bool {
-		return covered.Status >= coverage.StatusSilent && covered.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
-			(covered.Signal == model.Traces || covered.Signal == symptom.Signal) && slices.Contains(callees, covered.Service)
+		return covered.Status >= coverage.StatusSilent &&
+			covered.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
+			(covered.Signal == model.Traces || covered.Signal == symptom.Signal) &&
+			slices.Contains(callees, covered.Service)
 	})
 }
 
 // collectEvidence runs the evidence queries of diagnoses.
-func (a *analysis) collectEvidence(ctx context.Context, diagnoses []*attribution.Diagnosis) ([]*report.CausePlan, error) {
+func (a *analysis) collectEvidence(
+	ctx context.Context, diagnoses []*attribution.Diagnosis,
+) ([]*report.CausePlan, error) {
 	plans := make([]*report.CausePlan, len(diagnoses))
 	for index, diagnosis := range diagnoses {
 		plans[index] = report.PlanCause(a.scope, diagnosis, a.getNamedFilter(), index < detailedCauseCount)
@@ -242,7 +252,9 @@ func (a *analysis) getReportedWindows(diagnoses []*attribution.Diagnosis) window
 		}
 	}
 	if windows.baseline.IsEmpty() {
-		windows.baseline = model.TimeRange{Start: windows.current.Start - defaultBaselineNanos, End: windows.current.Start}
+		windows.baseline = model.TimeRange{
+			Start: windows.current.Start - defaultBaselineNanos, End: windows.current.Start,
+		}
 	}
 	return windows
 }

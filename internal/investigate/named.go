@@ -16,7 +16,8 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// namedLookbackNanos limits the time before the current window in which raw records are matched with a symptom's filter.
+// namedLookbackNanos limits the time before the current window in which raw records are matched with a symptom's
+// filter.
 const namedLookbackNanos = hour
 
 func (a *analysis) getNamedFilter() []query.Filter {
@@ -40,7 +41,8 @@ func (s *NamedSymptom) getSignal() model.Signal {
 func (s *NamedSymptom) String() string {
 	conditions := make([]string, len(s.Filter))
 	for index, filter := range s.Filter {
-		conditions[index] = strings.TrimSpace(fmt.Sprintln(filter.Field, filter.Op, cmp.Or(fmt.Sprint(filter.Value), `""`)))
+		conditions[index] = strings.TrimSpace(fmt.Sprintln(filter.Field, filter.Op,
+			cmp.Or(fmt.Sprint(filter.Value), `""`)))
 	}
 	return s.Metric + strings.ReplaceAll(strings.Join(conditions, " and "), " <nil>", "")
 }
@@ -77,7 +79,8 @@ func (a *analysis) findNamedServices(ctx context.Context) error {
 		a.namedServices = a.namedServices[:smallScopeSize]
 	}
 	if len(a.namedServices) == 0 {
-		a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.", request.Signal, named))
+		a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.",
+			request.Signal, named))
 	}
 	return err
 }
@@ -100,7 +103,8 @@ func (a *analysis) examineNamedFilter(ctx context.Context) error {
 	for _, grid := range a.layout.Grids {
 		times := grid.GetTimes()
 		if timeline.IsOpen {
-			times.Start = max(times.Start, model.FloorTime(a.windows.current.Start-namedLookbackNanos, summary.FiveMinuteNanos))
+			times.Start = max(times.Start, model.FloorTime(a.windows.current.Start-namedLookbackNanos,
+				summary.FiveMinuteNanos))
 		}
 		request.Step = time.Duration(grid.StepNanos).String()
 		rows, err := a.queryRows(ctx, request, times)
@@ -116,7 +120,8 @@ func (a *analysis) examineNamedFilter(ctx context.Context) error {
 	for _, name := range a.namedServices {
 		if shift := timeline.FindShift(seriesByService[name], detect.NamedShareTest); shift.IsSignificant() {
 			a.scope.Services[name].Symptoms = append(a.scope.Services[name].Symptoms, detect.Symptom{
-				Shift: shift, Service: name, Kind: detect.Named, Signal: request.Signal, Name: a.request.Symptom.String(),
+				Shift: shift, Service: name, Kind: detect.Named, Signal: request.Signal,
+				Name: a.request.Symptom.String(),
 				Unit: detect.UnitRatio, Severity: detect.ComputeSeverity(&shift, detect.NamedSeverity),
 			})
 		}

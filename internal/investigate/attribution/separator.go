@@ -71,7 +71,8 @@ type Separator struct {
 
 const (
 	maxSeparatorValues = 3
-	// The other records can have maxOtherExcess times the values' excess bad records, at maxOtherRatio times their rate.
+	// The other records can have maxOtherExcess times the values' excess bad records, at maxOtherRatio times their
+	// rate.
 	maxOtherExcess, maxOtherRatio = 0.43, 0.25
 	// From clearDeviance, both limits are clearTolerance times as high, which allows for unrelated noise.
 	clearDeviance, clearTolerance = 50, 1.6
@@ -134,7 +135,8 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 		affected = affected.add(countsByValue[value], 1)
 		others := t.Total.add(affected, -1)
 		excess, otherExcess := t.getExcess(affected), t.getExcess(others)
-		score := changepoint.ComputeBinomialDeviance(affected.Current, others.Current) - extraValuePenalty*float64(index)
+		score := changepoint.ComputeBinomialDeviance(affected.Current,
+			others.Current) - extraValuePenalty*float64(index)
 		tolerance := 1.0
 		if score >= clearDeviance {
 			tolerance = clearTolerance

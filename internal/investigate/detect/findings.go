@@ -75,8 +75,11 @@ func (f *Findings) FindWorstHarm() (worst *Symptom) {
 	return worst
 }
 
-// AdoptOnsets dates the changes of f that adjacent, the findings of a timeline without a gap, sees start at the same time.
-func (f *Findings) AdoptOnsets(timeline *changepoint.Timeline, adjacent *Findings, adjacentTimeline *changepoint.Timeline) {
+// AdoptOnsets dates the changes of f that adjacent, the findings of a timeline without a gap, sees start at the same
+// time.
+func (f *Findings) AdoptOnsets(
+	timeline *changepoint.Timeline, adjacent *Findings, adjacentTimeline *changepoint.Timeline,
+) {
 	for _, changes := range [...][]Symptom{f.Symptoms, f.Observations} {
 		for index, change := range changes {
 			for _, other := range slices.Concat(adjacent.Symptoms, adjacent.Observations) {
@@ -122,7 +125,8 @@ func FindSymptoms(input Input) *Findings {
 	}
 	d.examineInstances()
 	d.examineNamedMetric()
-	hasRequests := hasSpans(d.Summary.Requests[:d.Timeline.CurrentStart]) && hasSpans(d.Summary.Requests[d.Timeline.CurrentStart:])
+	hasRequests := hasSpans(d.Summary.Requests[:d.Timeline.CurrentStart]) &&
+		hasSpans(d.Summary.Requests[d.Timeline.CurrentStart:])
 	for _, symptom := range input.MetricSymptoms {
 		if hasRequests && (symptom.Kind == Latency || symptom.Kind == Throughput) {
 			continue // Spans show these for each operation.
@@ -151,7 +155,9 @@ func (d *detector) hasRecords(signal model.Signal) bool {
 
 func (d *detector) getRecordCounts(cell int) RecordCounts {
 	activity := &d.Summary.Activity[cell]
-	return RecordCounts{model.Traces: activity.SpanCount, model.Logs: activity.LogCount, model.Metrics: activity.PointCount}
+	return RecordCounts{
+		model.Traces: activity.SpanCount, model.Logs: activity.LogCount, model.Metrics: activity.PointCount,
+	}
 }
 
 func (d *detector) isActive(cell int) bool { return d.getRecordCounts(cell) != RecordCounts{} }
