@@ -88,7 +88,8 @@ func newOverloadCommand() *cobra.Command {
 	b.job.load.register(flags)
 	flags.Float64Var(&b.factor, "factor", 5, "offered rate of each kind of read, as a multiple of its capacity alone")
 	flags.DurationVar(&b.duration, "duration", 10*time.Minute, "length of the overload")
-	flags.DurationVar(&b.calibrationDuration, "calibration", time.Minute, "length of each phase before it, and of each row")
+	flags.DurationVar(&b.calibrationDuration, "calibration", time.Minute,
+		"length of each phase before it, and of each row")
 	flags.DurationVar(&b.job.warmup, "warmup", time.Minute, "live ingest before the first phase")
 	return command
 }
@@ -116,18 +117,21 @@ func (b *overloadBenchmark) sendRead(ctx context.Context) {
 	startTime := time.Now()
 	end := startTime.Add(-rand.N(5 * time.Minute))
 	parameters := url.Values{
-		"start": {end.Add(-5 * time.Minute).Format(time.RFC3339Nano)}, "end": {end.Format(time.RFC3339Nano)}, "step": {"30"},
+		"start": {end.Add(-5 * time.Minute).Format(time.RFC3339Nano)}, "end": {end.Format(time.RFC3339Nano)},
+		"step": {"30"},
 	}
 	var err error
 	switch unique := rand.Int(); unique % 3 {
 	case 0:
 		_, err = b.client.Call(ctx, http.MethodPost, "/api/v1/query", map[string]any{
 			"signal": "logs", "start": parameters.Get("start"), "end": parameters.Get("end"),
-			"filter":     []any{map[string]string{"field": "body", "op": "regex", "value": fmt.Sprint(`\d{16}|x`, unique)}},
+			"filter": []any{map[string]string{"field": "body", "op": "regex",
+				"value": fmt.Sprint(`\d{16}|x`, unique)}},
 			"aggregates": []any{map[string]string{"op": "count"}},
 		}, nil)
 	case 1:
-		parameters.Set("query", fmt.Sprintf(`sum by (level) (count_over_time({} | logfmt | __error__="" | x!="%d" [30s]))`, unique))
+		parameters.Set("query",
+			fmt.Sprintf(`sum by (level) (count_over_time({} | logfmt | __error__="" | x!="%d" [30s]))`, unique))
 		_, err = b.client.Call(ctx, http.MethodGet, "/loki/api/v1/query_range?"+parameters.Encode(), nil, nil)
 	default:
 		parameters.Set("query", fmt.Sprintf(`count by (job) ({job=~".+", x!="%d"})`, unique))
@@ -187,8 +191,9 @@ func (b *overloadBenchmark) measurePhases(ctx context.Context) (err error) {
 		return err
 	}
 	defer b.client.Close()
-	fmt.Println("| Phase | Acknowledgement p50 / p99, ms | Investigations/s, p99 ms | Refused/s, p99 ms | Failed, wrong " +
-		"| Reads/s, p99 ms | Refused/s, p99 ms | Failed, wrong | Cores | RSS, GiB | Elections | Nodes scraped |")
+	fmt.Println("| Phase | Acknowledgement p50 / p99, ms | Investigations/s, p99 ms | Refused/s, p99 ms " +
+		"| Failed, wrong | Reads/s, p99 ms | Refused/s, p99 ms | Failed, wrong " +
+		"| Cores | RSS, GiB | Elections | Nodes scraped |")
 	fmt.Println("|---|---|---|---|---|---|---|---|---|---|---|---|")
 	b.measurePhase(ctx, "ingest alone")
 	stop := startClosedLoop(ctx, saturatingReadCount*len(options.URLs), b.sendRead)

@@ -31,7 +31,8 @@ one scanning client raised the p99 of investigations from 62 ms to 8.8 s. This e
 - **A refusal storm** took 40% of the processors at full load, because a refused batch is still uploaded. The jitter of `Retry-After` now
   grows to 12 s. The gain was not measured.
 - **Counting only the waiters for slots.** In the 10-minute run, scans queued for working memory instead, so new ones were admitted. About one
-  in six timed out after 2 minutes, and some got 429 only after a minute. The check now counts both queues. The long run was not repeated.
+  in six timed out after 2 minutes, and some got 429 only after a minute. The check now counts both queues. In 150 s on a busy machine, no
+  refusal was late, but 28 of about 1,270 scans still timed out: those admitted share 5% of the slots. The long run was not repeated.
 
 ## Acknowledgement latency under overload
 

@@ -146,7 +146,8 @@ func newScope(ctx context.Context, controller *Controller, class Class, tenant s
 // Start returns the context of a new request. The caller must call Finish.
 func (c *Controller) Start(ctx context.Context, class Class, tenant string) (context.Context, *Request) {
 	started, parent := newScope(ctx, c, class, tenant), getScope(ctx)
-	started.slot, started.isSuspended, started.hasWorkingMemory = parent.slot, parent.isSuspended, parent.hasWorkingMemory
+	started.slot, started.isSuspended, started.hasWorkingMemory = parent.slot, parent.isSuspended,
+		parent.hasWorkingMemory
 	return started, started.request
 }
 
@@ -179,7 +180,8 @@ func AppendIdentity(ctx context.Context, buffer []byte) []byte {
 	return wire.AppendBytes(append(buffer, byte(current.request.class)+1), current.request.tenant)
 }
 
-// StartCall is Start for the identity that it consumes from reader. A call without a class, such as Raft's, is unlimited.
+// StartCall is Start for the identity that it consumes from reader. A call without a class, such as Raft's, is
+// unlimited.
 func (c *Controller) StartCall(ctx context.Context, reader *wire.Reader) (context.Context, *Request) {
 	classNumber, tenant := reader.ReadUvarint(), reader.ReadString()
 	if classNumber == 0 {

@@ -21,7 +21,8 @@ func Run(ctx context.Context, work func(ctx context.Context) error) (err error) 
 		return work(ctx)
 	}
 	slots := parent.request.controller.scheduler
-	if class := parent.request.class; class != Ingest && !parent.isSuspended && !slots.hasFreeSlot(class) && isInsideRun() {
+	class := parent.request.class
+	if class != Ingest && !parent.isSuspended && !slots.hasFreeSlot(class) && isInsideRun() {
 		return work(ctx)
 	}
 	running := *parent
@@ -46,7 +47,8 @@ var slotReturnAddress = func() uintptr {
 	return addresses[0]
 }()
 
-// isInsideRun detects a callback that has captured a context from outside Run, and would wait for its own slot to expire.
+// isInsideRun detects a callback that has captured a context from outside Run, and would wait for its own slot to
+// expire.
 func isInsideRun() bool {
 	var addresses [32]uintptr
 	return slices.Contains(addresses[:runtime.Callers(3, addresses[:])], slotReturnAddress)
@@ -131,8 +133,8 @@ func GetSlotCount(ctx context.Context) int {
 	return runtime.GOMAXPROCS(0)
 }
 
-// CheckBacklog refuses a new request, with CodeRateLimited, if many others of its class and tenant have been waiting for
-// CPU slots or working memory for maxBacklogDuration, or several have a block that has waited for maxMemoryDelay.
+// CheckBacklog refuses a new request, with CodeRateLimited, if many others of its class and tenant have been waiting
+// for CPU slots or working memory for maxBacklogDuration, or several have a block that has waited for maxMemoryDelay.
 // A burst that drains sooner is never refused.
 func (r *Request) CheckBacklog() error {
 	const maxBacklogDuration, requestsPerSlot, minRequestCount = time.Second, 4, 16

@@ -114,7 +114,8 @@ func TestBlockingInTheOnlySlotDoesNotDeadlock(t *testing.T) {
 			return Run(ctx, doNothing)
 		}, displacementDelay},
 		{"outer context", func(outer, _ context.Context) error { return Run(outer, doNothing) }, 0},
-		{"without Suspend", func(outer, _ context.Context) error { return ForEach(outer, 2, 2, runNested) }, 2 * slotLease},
+		{"without Suspend", func(outer, _ context.Context) error { return ForEach(outer, 2, 2, runNested) },
+			2 * slotLease},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -180,9 +181,11 @@ func TestOnlyALastingBacklogRefusesItsTenant(t *testing.T) {
 			delay    time.Duration
 			tenant   string
 			expected model.Code
-		}{{time.Second / 2, "busy", ""}, {time.Second, "busy", model.CodeRateLimited}, {0, "quiet", ""}, {time.Minute, "busy", ""}} {
+		}{{time.Second / 2, "busy", ""}, {time.Second, "busy", model.CodeRateLimited}, {0, "quiet", ""},
+			{time.Minute, "busy", ""}} {
 			time.Sleep(step.delay)
-			if _, request := controller.Start(t.Context(), Read, step.tenant); getCode(request.CheckBacklog()) != step.expected {
+			_, request := controller.Start(t.Context(), Read, step.tenant)
+			if getCode(request.CheckBacklog()) != step.expected {
 				t.Errorf("step=%+v returned err=%v", step, request.CheckBacklog())
 			}
 		}

@@ -73,7 +73,8 @@ func (p *memoryPool) checkLocked(request *Request, sizeBytes int64, isWorking bo
 	} else if request.class <= Upload {
 		headroomBytes += usage.sum() - request.heldBytes + (usage[request.signal]-request.heldBytes)/2
 	}
-	if sizeBytes+headroomBytes <= freeBytes || (!policy.isQuery && class.usedBytes == request.heldBytes+request.workingBytes) {
+	if sizeBytes+headroomBytes <= freeBytes ||
+		(!policy.isQuery && class.usedBytes == request.heldBytes+request.workingBytes) {
 		return nil
 	}
 	class.refusalCount++

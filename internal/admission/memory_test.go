@@ -19,7 +19,9 @@ func getCode(err error) model.Code {
 }
 
 // fillPool starts requests of sizeBytes until one is refused.
-func fillPool(t *testing.T, c *Controller, class Class, tenant string, signal model.Signal, sizeBytes int64) []*Request {
+func fillPool(
+	t *testing.T, c *Controller, class Class, tenant string, signal model.Signal, sizeBytes int64,
+) []*Request {
 	for requests := []*Request{}; ; {
 		_, request := c.StartBatch(t.Context(), class, tenant, signal)
 		if err := request.Reserve(sizeBytes); err != nil {

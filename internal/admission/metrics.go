@@ -7,9 +7,10 @@ func newDescription(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	slotSecondsMetric    = newDescription("slot_seconds_total", "Time for which CPU slots were held.", "class")
-	slotWaitersMetric    = newDescription("slot_waiters", "Goroutines that wait for a CPU slot.", "class")
-	expiredSlotsMetric   = newDescription("expired_slots_total", "CPU slots taken from work that did not yield.", "class")
+	slotSecondsMetric  = newDescription("slot_seconds_total", "Time for which CPU slots were held.", "class")
+	slotWaitersMetric  = newDescription("slot_waiters", "Goroutines that wait for a CPU slot.", "class")
+	expiredSlotsMetric = newDescription("expired_slots_total", "CPU slots taken from work that did not yield.",
+		"class")
 	poolBytesMetric      = newDescription("pool_bytes", "Size of the memory pool.")
 	reservedBytesMetric  = newDescription("reserved_bytes", "Memory reserved from the pool.", "class")
 	memoryRefusalsMetric = newDescription("memory_refusals_total", "Reservations refused for lack of memory.", "class")

@@ -55,7 +55,9 @@ func runWorkers(ctx context.Context, workerCount int, work func(context.Context)
 	return group.Wait()
 }
 
-func visitIndexes(ctx context.Context, nextIndex *atomic.Int64, count int, work func(context.Context, int) error) error {
+func visitIndexes(
+	ctx context.Context, nextIndex *atomic.Int64, count int, work func(context.Context, int) error,
+) error {
 	current := getScope(ctx)
 	for nextIndex.Load() < int64(count) {
 		if err := current.yield(ctx); err != nil {

@@ -63,7 +63,8 @@ func TestHedge(t *testing.T) {
 					_, err := Hedge(ctx, HedgeOptions{AttemptCount: 3, Delay: 100 * time.Millisecond}, call)
 					return err
 				})
-				if count := extraCount.Load(); err != nil || count < testCase.minExtraCount || count > testCase.maxExtraCount {
+				count := extraCount.Load()
+				if err != nil || count < testCase.minExtraCount || count > testCase.maxExtraCount {
 					t.Errorf("err=%v and extra_attempt_count=%d", err, count)
 				}
 			})
@@ -75,7 +76,8 @@ func TestHedgeWaitsForShouldHedge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startedAt := time.Now()
 		options := HedgeOptions{
-			AttemptCount: 2, Delay: time.Second, ShouldHedge: func() bool { return time.Since(startedAt) >= 3*time.Second },
+			AttemptCount: 2, Delay: time.Second,
+			ShouldHedge: func() bool { return time.Since(startedAt) >= 3*time.Second },
 		}
 		delay, err := Hedge(t.Context(), options, func(ctx context.Context, attempt Attempt) (time.Duration, error) {
 			if attempt.Index == 0 {

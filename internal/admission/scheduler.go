@@ -28,8 +28,8 @@ var IngestQueueLimits = QueueLimits{
 }
 
 // scheduler grants the CPU slots. Go's scheduler has no priorities, and polls the network only every 10 ms unless a
-// processor is idle. So the classes below Ingest share fewer slots than there are processors, and Ingest, which does not
-// wait for them, also displaces them.
+// processor is idle. So the classes below Ingest share fewer slots than there are processors, and Ingest, which does
+// not wait for them, also displaces them.
 type scheduler struct {
 	processorCount  int64
 	sharedSlotCount int64
@@ -87,7 +87,8 @@ func (s *scheduler) hasWaiters(class Class) bool {
 // countSharedSlotsLocked returns the number of shared slots that class has to wait for.
 func (s *scheduler) countSharedSlotsLocked(class Class, now time.Duration) (count int64) {
 	for _, held := range s.holders {
-		if owner := held.request.class; owner != Ingest && (owner <= class || s.getSliceAge(held, now) < displacementDelay) {
+		owner := held.request.class
+		if owner != Ingest && (owner <= class || s.getSliceAge(held, now) < displacementDelay) {
 			count++
 		}
 	}
@@ -116,7 +117,8 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 		limits = IngestQueueLimits
 	}
 	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms.
-	if now := int64(s.getTime()); target.request.class > Flush && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
+	now := int64(s.getTime())
+	if target.request.class > Flush && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
 		s.rescheduledAtNanos.Store(now)
 		defer runtime.Gosched()
 	}
@@ -216,7 +218,8 @@ func (s *scheduler) grantLocked(now time.Duration) {
 func (s *scheduler) selectWaiterLocked(now time.Duration) *waiter {
 	for class := range classCount {
 		queue := &s.classes[class]
-		if queue.waiterCount > 0 && now >= queue.guaranteedAt && s.countSharedSlotsLocked(class, now) < s.sharedSlotCount &&
+		if queue.waiterCount > 0 && now >= queue.guaranteedAt &&
+			s.countSharedSlotsLocked(class, now) < s.sharedSlotCount &&
 			queue.held*100 < policies[class].guaranteedCPUPercent*s.sharedSlotCount {
 			return queue.peek()
 		}

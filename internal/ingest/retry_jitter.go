@@ -8,8 +8,8 @@ import (
 
 const (
 	baseRetryJitter = 1500 * time.Millisecond
-	// A tenant's jitter doubles with each second of at least stormRefusalCount refusals on this node, and halves with each
-	// other second. The first seconds do not count, so that senders return quickly after an election.
+	// A tenant's jitter doubles with each second of at least stormRefusalCount refusals on this node, and halves with
+	// each other second. The first seconds do not count, so that senders return quickly after an election.
 	stormRefusalCount              = 100
 	graceSeconds, maxDoublingCount = 2, 3
 )

@@ -31,7 +31,8 @@ func computeTextLimit(pattern string) (textLimit, error) {
 func (l textLimit) checkText(text string) string {
 	if len(text) > int(l) {
 		admission.Abort(model.Errorf(model.CodeInvalidArgument,
-			"a line or label has size_bytes=%d, above limit_bytes=%d for a regular expression of this size", len(text), l))
+			"a line or label has size_bytes=%d, above limit_bytes=%d for a regular expression of this size", len(text),
+			l))
 	}
 	return text
 }

@@ -21,7 +21,8 @@ const (
 	maxExpressionBytes = 256 << 10
 	// maxOperationCount bounds parsing, which is quadratic in the depth of an expression and cannot be interrupted.
 	maxOperationCount = 2000
-	// enginePointBytes is the memory of a point in Prometheus's engine: as the input of an operation, and as its output.
+	// enginePointBytes is the memory of a point in Prometheus's engine: as the input of an operation, and as its
+	// output.
 	enginePointBytes = 2 * bytesPerPoint
 	// reservationStepBytes keeps the charge for each series off the mutex of the node's pool.
 	reservationStepBytes = 64 << 10
@@ -64,7 +65,8 @@ func checkExpressionSize(text string) error {
 			if err := patterns.Add(pattern); err != nil {
 				return err
 			}
-		case item.Typ == parser.LEFT_PAREN || item.Typ == parser.LEFT_BRACKET || (item.Typ.IsOperator() && !isInSelector):
+		case item.Typ == parser.LEFT_PAREN || item.Typ == parser.LEFT_BRACKET ||
+			(item.Typ.IsOperator() && !isInSelector):
 			operationCount++
 		}
 	}

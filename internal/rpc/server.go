@@ -82,7 +82,8 @@ func (s *serverConnection) startCall(header frameHeader, payload []byte, isBorro
 	t, chargedBytes, reader := s.transport, int64(len(payload)+callOverheadBytes), wire.NewReader(payload)
 	lane := min(reader.ReadUvarint(), uint64(Bulk))
 	// The last call may exceed the limit, so that a Raft snapshot of any size passes.
-	if inFlightBytes := t.inFlightBytes[lane].Add(chargedBytes) - chargedBytes; inFlightBytes >= t.options.MaxInFlightBytes {
+	inFlightBytes := t.inFlightBytes[lane].Add(chargedBytes) - chargedBytes
+	if inFlightBytes >= t.options.MaxInFlightBytes {
 		t.inFlightBytes[lane].Add(-chargedBytes)
 		s.writeResult(header.callID, nil, model.Errorf(model.CodeUnavailable,
 			"node=%s has in_flight_bytes=%d in lane=%d, above the limit of %d",

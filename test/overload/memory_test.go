@@ -61,10 +61,12 @@ func startNode(t *testing.T) *testNode {
 		n.members = append(n.members, member)
 	}
 	n.Client = n.members[0]
-	runner := mustSucceed(loadgen.NewRunner(mustSucceed(loadgen.NewFleet(loadgen.Config{Scale: 0.002})), loadgen.RunOptions{
-		Client:          client.Options{URLs: urls},
-		GenerateOptions: loadgen.GenerateOptions{Times: model.TimeRange{Start: n.start.UnixNano(), End: end.UnixNano()}},
-	}))
+	runner := mustSucceed(loadgen.NewRunner(mustSucceed(loadgen.NewFleet(loadgen.Config{Scale: 0.002})),
+		loadgen.RunOptions{
+			Client: client.Options{URLs: urls},
+			GenerateOptions: loadgen.GenerateOptions{Times: model.TimeRange{Start: n.start.UnixNano(),
+				End: end.UnixNano()}},
+		}))
 	if err := runner.Run(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -115,7 +117,8 @@ func (n *testNode) formatRangeQuery(prefix, expression string) string {
 func (n *testNode) repeatRequest(ctx context.Context, request string, isStalled bool) {
 	for ctx.Err() == nil {
 		connection := mustSucceed(net.Dial("tcp", n.address))
-		unique := strings.Replace(request, "UNIQUETEXT", fmt.Sprint(1_000_000_000+rand.IntN(1e8)), 1) // Avoids the caches.
+		// Avoids the caches.
+		unique := strings.Replace(request, "UNIQUETEXT", fmt.Sprint(1_000_000_000+rand.IntN(1e8)), 1)
 		stop := context.AfterFunc(ctx, func() { connection.Close() })
 		_, _ = io.WriteString(connection, unique) // The node can refuse it before its end.
 		if isStalled {
@@ -145,12 +148,14 @@ func TestReservationsCoverTheLiveHeap(t *testing.T) {
 			`{"signal":"logs","group_by":["body"],"aggregates":[{"op":"count"}],"limit":100000,`+
 				`"filter":[{"field":"host","op":"!=","value":"UNIQUETEXT"}]}`), 10, false},
 		{"PromQL series", n.formatRangeQuery("/prometheus", `{job=~".+"}`), 10, false},
-		{"PromQL subquery", n.formatRangeQuery("/prometheus", `count(last_over_time({job=~".+"}[5m:100ms]))`), 10, false},
+		{"PromQL subquery", n.formatRangeQuery("/prometheus", `count(last_over_time({job=~".+"}[5m:100ms]))`), 10,
+			false},
 		{"LogQL labels", n.formatRangeQuery("/loki",
 			`sum by (x) (count_over_time({} | label_format x="{{alignLeft 100000 __line__}}" [1m]))`), 4, false},
 		{"LogQL lines", n.formatRangeQuery("/loki", `{} | line_format "{{alignLeft 100000 __line__}}"`), 4, false},
 		{"regular expression", formatRequest("/api/v1/query", "application/json",
-			`{"signal":"logs","filter":[{"field":"body","op":"regex","value":".{0,1000}.{0,1000}.{0,1000}[~^]{3}"}]}`), 40, false},
+			`{"signal":"logs","filter":[{"field":"body","op":"regex","value":".{0,1000}.{0,1000}.{0,1000}[~^]{3}"}]}`),
+			40, false},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -166,7 +171,8 @@ func TestReservationsCoverTheLiveHeap(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 				liveSamples[index], reservedSamples[index] = n.measureMemory(ctx)
 			}
-			// A sample counts all that was allocated during its collection as live, and misses reservations between scrapes.
+			// A sample counts all that was allocated during its collection as live, and misses reservations between
+			// scrapes.
 			slices.Sort(liveSamples)
 			medianLiveBytes, peakReservedBytes := liveSamples[sampleCount/2]-idleBytes, slices.Max(reservedSamples)
 			if _, err := n.Investigate(ctx, client.InvestigationRequest{}); err != nil {
