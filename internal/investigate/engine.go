@@ -3,6 +3,7 @@ package investigate
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -182,6 +183,10 @@ func (a *analysis) diagnoseCandidates(
 		}
 		return candidate.IsProvisional() && provisionalCount > maxProvisionalCount
 	})
+	if provisionalCount > maxProvisionalCount {
+		a.notes = append(a.notes,
+			fmt.Sprintf("Only the strongest %d of %d weak changes were examined.", maxProvisionalCount, provisionalCount))
+	}
 	diagnoses := make([]*attribution.Diagnosis, min(len(candidates), maxCandidates))
 	err := admission.ForEach(ctx, len(diagnoses), readConcurrency, func(ctx context.Context, index int) error {
 		contrast, err := a.contrastCandidate(ctx, candidates[index])

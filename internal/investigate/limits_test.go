@@ -113,3 +113,12 @@ func TestAnalyzeIsInconclusiveIfOnlyTheCurrentWindowHasTraces(t *testing.T) {
 		fleet.checkVerdict(t, fleet.newRequest(service), report.VerdictInconclusive, "baseline has no traces")
 	}
 }
+
+func TestHealthCellsCoverTheWholeCurrentWindow(t *testing.T) {
+	current := model.TimeRange{Start: day + 10*second, End: day + 10*minute + 20*second}
+	layout := healthPrecision.layOutCells(windowPair{current, model.TimeRange{Start: hour, End: 2 * hour}})
+	timeline := layout.buildTimeline()
+	if actual := timeline.GetTimes(timeline.GetCurrent()); actual != current {
+		t.Errorf("the cells cover times=%+v, expected %+v", actual, current)
+	}
+}

@@ -88,8 +88,7 @@ type resolution struct{ stepNanos, ageNanos int64 }
 type precision struct {
 	cellsPerWindow int64
 	lookback       []resolution
-	// omitsEdges drops the partial minutes of long windows, except the last of the current one. They would double the
-	// cost.
+	// omitsEdges drops the partial minutes of a long baseline, each of which costs up to five cells.
 	omitsEdges bool
 }
 
@@ -132,9 +131,8 @@ func (p precision) layOutCells(windows windowPair) cellLayout {
 			Start: round(windows.baseline.Start), End: model.FloorTime(windows.baseline.End, summary.BucketNanos),
 		}
 		if p.omitsEdges && min(baseline.End-baseline.Start, current.End-current.Start) >= defaultCurrentNanos {
-			roundUp := func(timeNanos int64) int64 { return model.FloorTime(timeNanos+minute-1, minute) }
-			baseline = model.TimeRange{Start: roundUp(baseline.Start), End: model.FloorTime(baseline.End, minute)}
-			current.Start = roundUp(current.Start)
+			baseline.Start = model.FloorTime(baseline.Start+minute-1, minute)
+			baseline.End = model.FloorTime(baseline.End, minute)
 		}
 		layout.Grids = p.divideWindow(baseline)
 	}
