@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
@@ -158,7 +159,7 @@ func (s *sender) sendLoad(ctx context.Context, job senderJob) (senderResult, err
 	phase := &senderPhase{startTime: time.Now()}
 	phase.result.SecondMaxMilliseconds = make([]float64, job.Duration/time.Second+1)
 	startCounts, skippedCount := s.sentCounts, int64(0)
-	for elapsed := time.Duration(0); elapsed < job.Duration && sleep(ctx, pacingInterval) == nil; elapsed = time.Since(phase.startTime) {
+	for elapsed := time.Duration(0); elapsed < job.Duration && admission.Sleep(ctx, pacingInterval) == nil; elapsed = time.Since(phase.startTime) {
 		for signal, input := range s.corpora {
 			dueCount := startCounts[signal] + int(job.Factor*float64(len(input.requests))*elapsed.Seconds()/overloadCorpusDuration.Seconds())
 			for ; s.sentCounts[signal] < dueCount; s.sentCounts[signal]++ {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/objstore"
 )
@@ -159,7 +160,7 @@ func (b *catalogBenchmark) runProbes(ctx context.Context, probes []catalogProbe)
 				if err = probe.run(ctx, &recorders[index]); err != nil {
 					return fmt.Errorf("%s: %w", probe.name, err)
 				}
-				err = sleep(ctx, probe.interval)
+				err = admission.Sleep(ctx, probe.interval)
 			}
 			return err
 		})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 const (
@@ -72,7 +73,7 @@ type roundSeries struct {
 func (b *mainJob) measureRounds(ctx context.Context, rounds roundSeries) error {
 	var last round
 	for index := range rounds.count {
-		if err := sleep(ctx, b.roundInterval); err != nil {
+		if err := admission.Sleep(ctx, b.roundInterval); err != nil {
 			return err
 		}
 		if rounds.emptiesCaches {
@@ -161,7 +162,7 @@ func (b *mainJob) recoverFromKill(ctx context.Context) error {
 	if err := b.runner.WaitUntilLive(ctx); err != nil {
 		return err
 	}
-	return sleep(ctx, settleDelay)
+	return admission.Sleep(ctx, settleDelay)
 }
 
 func validateCases(names []string) error {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -228,11 +229,11 @@ func (b *mainJob) waitForFirstWindow(ctx context.Context) error {
 			return err
 		}
 		log.Printf("live ingest for %s", b.warmup)
-		if err := sleep(ctx, b.warmup); err != nil {
+		if err := admission.Sleep(ctx, b.warmup); err != nil {
 			return err
 		}
 	}
-	if err := sleep(ctx, time.Until(b.load.liveStart.Add(b.load.getHistoryLength()))); err != nil {
+	if err := admission.Sleep(ctx, time.Until(b.load.liveStart.Add(b.load.getHistoryLength()))); err != nil {
 		return err
 	}
 	status, err := b.client.GetStatus(ctx)

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/loadgen"
 )
 
@@ -162,7 +163,7 @@ func startOpenLoop(ctx context.Context, ratePerSecond float64, send func(context
 	return startClosedLoop(ctx, 1, func(ctx context.Context) {
 		var requests sync.WaitGroup
 		defer requests.Wait()
-		for arrival := time.Now(); sleep(ctx, time.Until(arrival)) == nil; {
+		for arrival := time.Now(); admission.Sleep(ctx, time.Until(arrival)) == nil; {
 			requests.Go(func() { send(ctx) })
 			arrival = arrival.Add(time.Duration(rand.ExpFloat64() / ratePerSecond * float64(time.Second)))
 		}
@@ -173,7 +174,7 @@ func startOpenLoop(ctx context.Context, ratePerSecond float64, send func(context
 func (b *overloadBenchmark) measurePhase(ctx context.Context, name string) *overloadPhase {
 	phase, getUsage := &overloadPhase{}, startUsageMeasurement(ctx, b.job.load.clientOptions)
 	b.current.Store(phase)
-	_ = sleep(ctx, b.calibrationDuration) // The caller reports the end of ctx.
+	_ = admission.Sleep(ctx, b.calibrationDuration) // The caller reports the end of ctx.
 	b.current.Store(&overloadPhase{})
 	usage, acknowledgements := getUsage(), phase.acknowledgements.Summarize()
 	fmt.Printf("| %s | %.1f / %.1f | %s | %s | %.1f | %.2f | %.0f | %d |\n", name,

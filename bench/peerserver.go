@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -105,7 +106,7 @@ func (p *peer) runUntilIdle(ctx context.Context, path string) error {
 	}
 	for {
 		startSeconds := getCPUSeconds(p.Process)
-		if err := sleep(ctx, idleInterval); err != nil || getCPUSeconds(p.Process)-startSeconds < idleCPUShare*idleInterval.Seconds() {
+		if err := admission.Sleep(ctx, idleInterval); err != nil || getCPUSeconds(p.Process)-startSeconds < idleCPUShare*idleInterval.Seconds() {
 			return err
 		}
 	}

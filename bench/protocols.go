@@ -24,6 +24,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
@@ -183,7 +184,7 @@ func replayCorpus(ctx context.Context, input *corpus, format protocol, urls []st
 			for index, request := range queue {
 				startTime := time.Now()
 				err := postBatch(ctx, transport, urls[(queueIndex+index)%len(urls)], format, request)
-				for errors.Is(err, errRefused) && time.Since(startTime) < retryTimeout && sleep(ctx, refusalDelay) == nil {
+				for errors.Is(err, errRefused) && time.Since(startTime) < retryTimeout && admission.Sleep(ctx, refusalDelay) == nil {
 					err = postBatch(ctx, transport, urls[(queueIndex+index)%len(urls)], format, request)
 				}
 				if err != nil {

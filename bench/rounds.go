@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/loadgen"
 )
 
@@ -123,7 +124,7 @@ func (b *mainJob) runUsers(ctx context.Context, name string, duration time.Durat
 		recorder, getUsage := &roundRecorder{}, startUsageMeasurement(ctx, b.load.clientOptions)
 		var requests sync.WaitGroup
 		periodEnd := arrival.Add(min(duration, b.reportPeriod))
-		for arrival.Before(periodEnd) && sleep(ctx, time.Until(arrival)) == nil {
+		for arrival.Before(periodEnd) && admission.Sleep(ctx, time.Until(arrival)) == nil {
 			kind, isFleetWide, startTime := requestOwnWindows, rand.IntN(fleetWideInterval) == 0, time.Now()
 			if !isFleetWide && rand.IntN(2) == 0 {
 				kind = requestServiceOnly

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -105,7 +106,7 @@ func (s *soak) runUnderLoad(ctx context.Context) error {
 
 // killEachNode pins a snapshot, and then repeats its reads while each node is down and after it has recovered.
 func (s *soak) killEachNode(ctx context.Context, start time.Time) error {
-	if err := sleep(ctx, s.duration/20); err != nil {
+	if err := admission.Sleep(ctx, s.duration/20); err != nil {
 		return err
 	}
 	if err := s.pinSnapshot(ctx); err != nil {
@@ -113,12 +114,12 @@ func (s *soak) killEachNode(ctx context.Context, start time.Time) error {
 	}
 	for index, node := range s.cluster.Nodes {
 		killTime := start.Add(s.duration * time.Duration(index+1) / time.Duration(len(s.cluster.Nodes)+1))
-		if err := sleep(ctx, time.Until(killTime)); err != nil {
+		if err := admission.Sleep(ctx, time.Until(killTime)); err != nil {
 			return err
 		}
 		log.Printf("killing %s", node.Name)
 		node.Kill()
-		if err := errors.Join(s.comparePinnedReads(ctx), sleep(ctx, time.Until(killTime.Add(s.downtime)))); err != nil {
+		if err := errors.Join(s.comparePinnedReads(ctx), admission.Sleep(ctx, time.Until(killTime.Add(s.downtime)))); err != nil {
 			return err
 		}
 		restartTime := time.Now()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -97,7 +98,7 @@ func (b *stormBenchmark) measure(ctx context.Context, cluster *localCluster) err
 	phase.Go(func() error {
 		return b.runPhase(phaseContext, cluster, "Second batch, with a node killed and restarted", 2, 2)
 	})
-	for b.sentCount.Load() < int64(b.sourceCount*4/3) && sleep(phaseContext, 10*time.Millisecond) == nil {
+	for b.sentCount.Load() < int64(b.sourceCount*4/3) && admission.Sleep(phaseContext, 10*time.Millisecond) == nil {
 	}
 	peakBytes := cluster.getPeakMemoryBytes()
 	cluster.Nodes[0].Kill()

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -204,7 +205,7 @@ func runWithLog(ctx context.Context, runner *loadgen.Runner) error {
 	defer cancel()
 	go func() {
 		var retryCount int64
-		for sleep(logContext, progressInterval) == nil {
+		for admission.Sleep(logContext, progressInterval) == nil {
 			report := runner.GetReport()
 			log.Printf("  load: generated %s; backlog %d batches", time.Duration(report.End-report.Start).Round(time.Second), report.BacklogBatches)
 			if report.Retries > retryCount {
