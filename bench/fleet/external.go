@@ -14,12 +14,15 @@ import (
 // externalAPI is a mock of a third party, which sends no telemetry. Its latency is log-normal.
 type externalAPI struct {
 	medianLatencyNanos atomic.Int64
+	isKeyRevoked       atomic.Bool
 	declinedRatio      float64
 }
 
 func (api *externalAPI) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 	time.Sleep(time.Duration(float64(api.medianLatencyNanos.Load()) * math.Exp(0.4*rand.NormFloat64())))
-	if rand.Float64() < api.declinedRatio {
+	if api.isKeyRevoked.Load() {
+		writer.WriteHeader(http.StatusUnauthorized)
+	} else if rand.Float64() < api.declinedRatio {
 		writer.WriteHeader(http.StatusPaymentRequired)
 	}
 	fmt.Fprint(writer, "{}")

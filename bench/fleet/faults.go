@@ -99,7 +99,7 @@ var developmentFaults = []scenario{
 	},
 }
 
-func killServers(hosts ...string) func(context.Context, *fleet) error {
+func killServers(hosts ...string) injector {
 	return func(_ context.Context, f *fleet) error {
 		for _, host := range hosts {
 			f.getServer(host).Kill()

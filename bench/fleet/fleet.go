@@ -28,6 +28,7 @@ type fleet struct {
 	settings      settings
 	bank, mail    externalAPI
 	trafficFactor atomic.Int64
+	hasAndroidBug atomic.Bool // Android clients encode userId as a string.
 }
 
 // server is a child process that listens on a port.

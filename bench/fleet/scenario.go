@@ -17,12 +17,14 @@ const (
 type scenario struct {
 	name     string
 	expected *expectedCause // Nil for a healthy fleet.
-	// inject starts at the onset, and may run until ctx ends.
-	inject func(ctx context.Context, f *fleet) error
+	inject   injector
 }
 
+// injector starts at the onset, and may run until ctx ends.
+type injector func(ctx context.Context, f *fleet) error
+
 func listScenarios() []scenario {
-	return slices.Concat(developmentFaults, []scenario{{name: "healthy", inject: runMaintenance}})
+	return slices.Concat(developmentFaults, heldOutFaults, []scenario{{name: "healthy", inject: runMaintenance}})
 }
 
 func (s scenario) getSetName() string {

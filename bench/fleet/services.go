@@ -38,9 +38,10 @@ var (
 
 // settings is the service registry and the dynamic configuration, which the services read from a file.
 type settings struct {
-	Ports              map[string][]int `json:"ports"`
-	FuzzyRankerPercent int              `json:"fuzzyRankerPercent"`
-	ExportWorkerCount  int              `json:"exportWorkerCount"`
+	Ports               map[string][]int `json:"ports"`
+	FuzzyRankerPercent  int              `json:"fuzzyRankerPercent"`
+	ExportWorkerCount   int              `json:"exportWorkerCount"`
+	TokenIterationCount int              `json:"tokenIterationCount"`
 
 	mutex sync.Mutex
 	path  string
@@ -68,7 +69,7 @@ func pickRandom[Value any](values ...Value) Value { return values[rand.IntN(len(
 
 func (f *fleet) startServices(ctx context.Context) error {
 	f.settings.path, f.settings.ExportWorkerCount = filepath.Join(f.directory, "settings.json"), 1
-	f.bank.declinedRatio = 0.03
+	f.settings.TokenIterationCount, f.bank.declinedRatio = 100, 0.03
 	f.settings.Ports = map[string][]int{
 		"api.bank.example": {f.startExternalAPI(&f.bank, 40*time.Millisecond)},
 		"api.mail.example": {f.startExternalAPI(&f.mail, 25*time.Millisecond)},

@@ -30,7 +30,7 @@ func (f *fleet) generateTraffic(ctx context.Context, responses *responseLog) {
 	for arrival := startTime; sleepUntil(ctx, arrival) == nil; {
 		requests.Go(func() {
 			sendTime := time.Now()
-			statusCode := sendUserRequest(ctx, formatAddress(f.settings.pickPort(entryService)))
+			statusCode := f.sendUserRequest(ctx, formatAddress(f.settings.pickPort(entryService)))
 			responses.addResponse(statusCode, time.Since(sendTime))
 		})
 		phase := initialPhase + arrival.Sub(startTime).Seconds()/trafficPeriod.Seconds()
@@ -41,9 +41,13 @@ func (f *fleet) generateTraffic(ctx context.Context, responses *responseLog) {
 }
 
 // sendUserRequest returns the status code of a random request, or 0 if it got no complete response.
-func sendUserRequest(ctx context.Context, address string) int {
+func (f *fleet) sendUserRequest(ctx context.Context, address string) int {
 	// Low product IDs are the most frequent, and 1% of the requested products do not exist.
 	userID, productID := rand.IntN(5000), int(1030*math.Pow(rand.Float64(), 3))
+	platform, encodedUserID := pickRandom("web", "android", "ios"), strconv.Itoa(userID)
+	if platform == "android" && f.hasAndroidBug.Load() {
+		encodedUserID = strconv.Quote(encodedUserID)
+	}
 	method, path, body := http.MethodGet, fmt.Sprintf("/products/%d", productID), ""
 	switch percentile := rand.IntN(100); {
 	case percentile < 20:
@@ -53,7 +57,7 @@ func sendUserRequest(ctx context.Context, address string) int {
 		body = fmt.Sprintf(`{"productId": %d}`, productID)
 	case percentile < 60:
 		method, path = http.MethodPost, "/checkout"
-		body = fmt.Sprintf(`{"userId": %d, "currency": %q, "method": %q, "billing": %s}`, userID,
+		body = fmt.Sprintf(`{"userId": %s, "currency": %q, "method": %q, "billing": %s}`, encodedUserID,
 			pickRandom("USD", "USD", "EUR", "GBP", "INR"), pickRandom("card", "card", "wallet", "transfer"),
 			pickRandom(`{"postalCode": "560001"}`, `{"postalCode": "10115"}`, "null"))
 	}
@@ -63,7 +67,7 @@ func sendUserRequest(ctx context.Context, address string) int {
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("X-User-Id", strconv.Itoa(userID))
-	request.Header.Set("X-Platform", pickRandom("web", "android", "ios"))
+	request.Header.Set("X-Platform", platform)
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return 0

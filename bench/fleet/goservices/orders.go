@@ -38,7 +38,11 @@ func (a *application) createOrder(request *http.Request) (any, error) {
 		return nil, fmt.Errorf("insert order: %w", err)
 	}
 	trace.SpanFromContext(ctx).SetAttributes(attribute.Int("order.id", id))
-	if err := callService(ctx, "payments", "/charges", pending, &struct{}{}); err != nil {
+	chargePath := "/charges"
+	if a.version == "1.5.0" { // This release needs a version of payments that is not deployed.
+		chargePath = "/v2/charges"
+	}
+	if err := callService(ctx, "payments", chargePath, pending, &struct{}{}); err != nil {
 		return nil, fmt.Errorf("charge order: %w", err)
 	}
 	if err := a.publishReceipt(ctx, id); err != nil {

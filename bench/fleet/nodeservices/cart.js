@@ -1,5 +1,6 @@
+const { pbkdf2Sync } = require("node:crypto");
 const { Redis } = require("ioredis");
-const { createHandler, logger } = require("./common");
+const { createHandler, logger, readSettings } = require("./common");
 
 const CART_TTL_SECONDS = 120;
 const ITEM_PRICE_CENTS = 1250;
@@ -18,7 +19,8 @@ exports.registerRoutes = (app) => {
     const quantity = await redis.hincrby(key, request.body.productId, 1);
     await redis.expire(key, CART_TTL_SECONDS);
     logger.info(`added product ${request.body.productId} to ${key}`);
-    return { quantity };
+    const token = pbkdf2Sync(key, String(quantity), readSettings().tokenIterationCount, 16, "sha256");
+    return { quantity, token: token.toString("hex") };
   }));
   app.post("/carts/:user/close", createHandler(async (request) => {
     const key = `cart:${request.params.user}`;

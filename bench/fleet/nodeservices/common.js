@@ -28,7 +28,7 @@ class RejectionError extends Error {
 
 /**
  * Reads the service registry and the dynamic configuration.
- * @returns {{ports: Record<string, number[]>}}
+ * @returns {{ports: Record<string, number[]>, tokenIterationCount: number}}
  */
 function readSettings() {
   return JSON.parse(fs.readFileSync(String(process.env.SETTINGS_FILE), "utf8"));
@@ -94,4 +94,4 @@ function setRequestAttributes(attributes) {
   getRPCMetadata(context.active())?.span.setAttributes(attributes);
 }
 
-module.exports = { RejectionError, callService, createHandler, logger, setRequestAttributes };
+module.exports = { RejectionError, callService, createHandler, logger, readSettings, setRequestAttributes };
