@@ -158,14 +158,24 @@ func (c *testCluster) flushShard(shardID model.ShardID) {
 
 // mergeFlushes merges all flushed parts into parts of one minute.
 func (c *testCluster) mergeFlushes() {
-	var command catalog.RewriteCommand
+	entries := c.state.ListParts(func(entry *catalog.Part) bool {
+		return entry.IsLive() && entry.Kind == catalog.Flushed
+	})
+	plan := c.state.PlanMerge(entries)
+	command := catalog.RewriteCommand{Horizon: plan.Horizon}
 	var readers []part.MergeInput
-	for _, entry := range c.state.ListParts((*catalog.Part).IsLive) {
-		if entry.Kind == catalog.Flushed {
-			reader, err := c.OpenPart(c.t.Context(), entry)
-			c.requireSuccess(err)
-			readers, command.Inputs = append(readers, part.MergeInput{Reader: reader}), append(command.Inputs, entry.ID)
-		}
+	for _, entry := range entries {
+		reader, err := c.OpenPart(c.t.Context(), entry)
+		c.requireSuccess(err)
+		readers, command.Inputs = append(readers, part.MergeInput{
+			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(plan.Horizon),
+			CommitEpochs: plan.CommitEpochs[entry.ID],
+		}), append(command.Inputs, entry.ID)
+	}
+	for _, flushed := range plan.Histories {
+		history := c.storePart(part.File{})
+		history.Log = flushed.Log
+		command.Histories = append(command.Histories, history)
 	}
 	if len(readers) == 0 {
 		return
