@@ -124,6 +124,10 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 		header.Services = b.records.Services
 		return
 	}
+	// Prometheus sends metadata in requests of its own, which describe no instance.
+	if b.entry.payload.Options.Format != otlp.FormatOTLP && b.Counts.SampleCount+b.Counts.HistogramCount == 0 {
+		return
+	}
 	delivery := progress.Delivery{
 		ReceiveTime: header.ReceiveTime,
 		Tick:        tick,
