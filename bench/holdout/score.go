@@ -111,7 +111,10 @@ func checkDelayedResult(client tenantClient, c *incident, streams []*stream, res
 	for _, s := range streams {
 		// Without headers the store derives the source ID, so any source matches.
 		isListed := slices.ContainsFunc(result.Coverage, func(entry coverageEntry) bool {
-			return entry.Signal == s.signal && !entry.Complete && (c.headerMode == "none" || slices.Contains(entry.LaggingSources, s.source))
+			// Without watermarks it names a collector's instances instead.
+			isNamed := slices.Contains(entry.LaggingSources, s.source) ||
+				(c.headerMode == "closed" && s.source == fleetSourceID && len(entry.LaggingSources) > 0)
+			return entry.Signal == s.signal && !entry.Complete && (c.headerMode == "none" || isNamed)
 		})
 		if s.isLate && !isListed {
 			return append(violations, fmt.Sprintf("lagging source not listed: source=%s signal=%s", s.source, s.signal))
