@@ -191,3 +191,21 @@ outage delays by 10 s more, has no reorder protection for its first records. The
 | `TestPinOnEveryEpoch` | Its guard counts superseded bytes, because pins retain none. The disk limit is unchanged. Its long investigation now names a filter, because rollups answered the old one at once. |
 | `TestPinnedReadsOutlastMergedParts` | Sound: it measures the files before its last reads, so those follow the deletion. |
 | `TestShardMatchesModel` | Its spills meant "any delivery time" by tick 1, since all were 0. They now use the highest tick. |
+
+### Runs
+
+| Where | Faults | Violations |
+|---|---|---|
+| Fault suite, seeds 0 to 3, 400 to 402, and 500 to 502 with mostly clock faults and restarts | 164 | 0 |
+| Promise check on loopback, 240 s, seed 41 | 16 | 0 |
+| **`dff6b81`**, 5 machines, 6 minutes; [counts](../docs/guarantees.md#independent-check) | 7 | **11,611** |
+
+### Open: wrong clocks
+
+The last run was the first in which reused IDs and `expires_at` were checked under wrong clocks. No time remained to fix and repeat it.
+
+| Finding | Cause, from reading | Proposed fix |
+|---|---|---|
+| 31 reused IDs with another payload were stored, from 6 s after the clock jumped. Every other report that names a stream is in the same 9 streams, whose sequences these batches shifted. | `getRecentTimes` and the ID's index record both use the leader's own clock. | Take the receive time from the seal plus monotonic time. Let the fault suite reuse IDs too. |
+| A pin 1 s after the restart of all nodes had `expires_at` 3 hours late; 4 reads then got 410 before it. | Probably the first seal took the median of too few heartbeats. Since `expires_at` follows the seal, a node with a right clock passed that on. | Seal only with the clocks of a majority. |
+| Two shards looked stalled until their leader's slow clock was corrected. | `convertReportTimeLocked` cannot tell a slow clock from a delayed report. | Date reports by the last heartbeat response. |
