@@ -42,6 +42,24 @@ investigation time in a full-load profile). The search for producers was changed
 
 `bench/accuracy -size small -cases 76 -seed 7300` had 69 right before these changes and 70 after all but the last corrections.
 
+## Against 0.2.0
+
+7d1fcd1 and dcf08a0 ran alternately, three times each, on 16 cores of an idle AMD EPYC machine, under the benchmark of dcf08a0 with
+`--baseline-ages 504h --gateways 4 --warmup 20s --repeats 1 --round-interval 1s`. CPU-s include ingest.
+
+| Case | p99 ms, 7d1fcd1 | p99 ms, dcf08a0 | CPU-s, 7d1fcd1 | CPU-s, dcf08a0 | Wrong, 7d1fcd1 | Wrong, dcf08a0 | Lagging, dcf08a0 |
+|---|---|---|---|---|---|---|---|
+| `first` | 1,888 / 2,139 / 2,000 | 8,960 / 9,696 / 7,592 | 28 / 31 / 30 | 133 / 146 / 112 | 40 each | 0 | 28 / 68 / 58 |
+| `own` | 1,038 / 1,016 / 1,088 | 1,088 / 1,104 / 1,088 | 16 / 16 / 17 | 16 / 17 / 17 | 40 each | 0 | 57 / 73 / 70 |
+| `service` | 838 / 1,040 / 733 | 517 / 399 / 444 | 9.5 / 10.0 / 8.4 | 7.5 / 6.2 / 6.6 | 0 / 1 / 0 | 0 / 5 / 0 | 0 / 1 / 89 |
+| `cold` | 1,872 / 1,839 / 2,365 | 1,840 / 1,312 / 1,200 | 27 / 26 / 30 | 28 / 21 / 19 | 40 each | 0 | 56 / 56 / 68 |
+| `alone`, scoped | 584 / 221 / 214 | 308 / 179 / 24 | 0.54 / 0.38 / 0.39 | 0.54 / 0.35 / 0.14 | 0 | 0 | 0 / 0 / 1 |
+| `alone`, fleet-wide | 568 / 814 / 480 | 448 / 435 / 496 | 2.1 / 2.4 / 2.2 | 2.5 / 1.3 / 1.3 | 1 each | 0 | 0 |
+
+Two results are worse, and neither was profiled. The first round is over four times slower. `cold` reads the same raw rows with empty caches, so the
+likely cause is baseline rollups that are derived from rows after the benchmark's restart. And up to 89 of 200 answers were withheld as lagging, against
+at most 5 at 7d1fcd1.
+
 ## What remains
 
 Decoding and testing the detailed rollups is now the largest cost, about 10 of 32 CPU-s, and it follows the requests. Coarser baseline cells would save about

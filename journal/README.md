@@ -1,0 +1,98 @@
+# Design journal
+
+One entry per decision, with the options, their numbers and the failures. Entries describe the code of their day.
+
+## Log, catalog and durability
+
+- [Combining watermarks with a versioned manifest](epochs-and-manifests.md) ([partly superseded](pins.md))
+- [One write-ahead log for all groups](write-ahead-log.md)
+- [Keeping the catalog small for 13 months](catalog-size.md)
+- [Reaching the current catalog leader](catalog-reachability.md)
+- [Election timeouts](election-timeouts.md)
+- [Lost and old disks](lost-and-old-disks.md) ([partly superseded](restart-without-timeouts.md))
+- [Restart without timeouts](restart-without-timeouts.md)
+- [Restart time](restart-time.md)
+- [The Raft loop has its own goroutine again](raft-loop-goroutine.md)
+- [Read leases](read-leases.md)
+- [Retention under wrong clocks and wrong settings](retention-safety.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [Leaving a machine that has vanished](silent-machines.md)
+- [When the client retries, and where](client-retries.md)
+- [100 nodes on one machine](hundred-nodes.md)
+
+## Ingest and coverage
+
+- [Deduplication](deduplication.md) ([partly superseded](equal-payloads.md))
+- [Equal payloads and batch IDs of different senders](equal-payloads.md)
+- [Watermarks and the stream table](watermarks.md) ([partly superseded](origin-progress.md))
+- [Window coverage at full scale](window-coverage.md) ([partly superseded](origin-progress.md))
+- [Progress by origin](origin-progress.md)
+- [The agent's spool](agent-spool.md) ([partly superseded](agent-batch-ids.md))
+- [The agent: batch IDs and clocks](agent-batch-ids.md)
+- [Input as senders and people write it](tolerant-inputs.md)
+- [Limiting active series](series-limit.md)
+- [Decoding OTLP into columns](columnar-decoding.md)
+- [Ingest CPU](ingest-cpu.md)
+- [The CPU time per record in a cluster](record-cpu.md)
+- [The CPU cost of replication](replication-cost.md)
+- [Serving ingest requests](ingest-serving.md) ([superseded](standard-http-server.md))
+- [Serving OTLP/gRPC with net/http](grpc-transport.md) ([partly superseded](standard-http-server.md))
+- [Back to net/http, without the re-execution](standard-http-server.md)
+- [Admission](admission.md) ([partly superseded](admission-controller.md))
+- [One admission controller per node](admission-controller.md)
+- [The cost of ingest at full load](full-load-ingest.md)
+- [Group commit for periodic senders](group-commit.md)
+
+## Parts and tiers
+
+- [The layout of a part](part-layout.md)
+- [The CPU time of flush and merge](part-cpu.md)
+- [Storing log bodies](log-body-storage.md)
+- [Stateless log templates](log-templates.md)
+- [Merging across shards in one rewrite](cross-shard-merge.md)
+- [Who decides what the mover does](mover-planning.md)
+- [Pins that neither run out nor fill disks](pins.md)
+- [Reading and backing up through an eventually consistent store](object-store-client.md)
+- [Verifying files after a restart, and scrubbing objects](start-verification-and-scrubbing.md)
+- [Noticing a bucket that does not work](object-store-probes.md)
+
+## Queries
+
+- [The query engine](query-engine.md)
+- [Reading a few rows of a block](selective-decoding.md)
+- [Scans of one service](service-scans.md)
+- [Finding the series of a metric](series-index.md)
+- [Regular expressions on log bodies](regular-expressions.md)
+- [PromQL: repeatable results and speed](promql-evaluation.md)
+- [Executing LogQL and trace search](logql-execution.md)
+- [Exporting records](export-slices.md)
+- [The web UI for on-call use](web-ui.md)
+
+## Investigations
+
+- [A symptom-first engine](symptom-first.md)
+- [Symptoms in metrics, and ranking without traces](metric-symptoms.md)
+- [One package for the telemetry conventions](conventions.md)
+- [Rollups as a materialized view with owners](rollups.md)
+- [Raw reads that follow the incidents](shared-raw-reads.md)
+- [The investigation method](investigation-method.md) ([superseded](symptom-first.md))
+- [False causes in large fleets and short windows](false-causes.md) ([superseded](symptom-first.md))
+- [Accuracy on an independent generator](holdout-accuracy.md) ([superseded](symptom-first.md))
+- [What a summary holds](summaries.md) ([superseded](rollups.md))
+- [Getting summaries to their home nodes at 4,000 services](incremental-summaries.md) ([superseded](rollups.md))
+- [Reducing each window's metrics once](metric-windows.md) ([superseded](rollups.md))
+- [200 investigations at once](investigation-latency.md) ([superseded](shared-raw-reads.md))
+- [The critical path of one investigation](investigation-critical-path.md) ([superseded](shared-raw-reads.md))
+- [Investigations in a fleet of 4,000 services](investigation-scale.md) ([superseded](rollups.md))
+
+## Tests and measurements
+
+- [The baseline commit](baseline.md)
+- [A load generator whose signals agree, at any scale](load-generator.md)
+- [The fault suite](fault-suite.md)
+- [Faults on separate machines](faults-on-separate-machines.md)
+- [Independent promise check](independent-promise-check.md)
+- [Carrying the full load](full-load.md) ([superseded](unshared-requests.md))
+- [Measurements of release 0.2.0](measurements-0.2.0.md) ([partly superseded](unshared-requests.md))
+- [Measuring accuracy on a live fleet](live-fleet.md)
+- [Unshared requests at full load](unshared-requests.md)
