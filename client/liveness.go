@@ -17,9 +17,11 @@ const maxSilence = 500 * time.Millisecond
 // watchAttempt calls cancel if target stops answering while another node is not down. It watches until ctx ends.
 func (c *Client) watchAttempt(ctx context.Context, target *node, cancel context.CancelCauseFunc) {
 	for {
-		hasAlternative := slices.ContainsFunc(c.nodes, func(other *node) bool { return other != target && !other.isDown.Load() })
+		hasAlternative := slices.ContainsFunc(c.nodes, func(other *node) bool {
+			return other != target && !other.isDown.Load()
+		})
 		if hasAlternative && time.Since(c.createdAt)-time.Duration(target.lastResponseNanos.Load()) >= maxSilence {
-			if _, err, _ := target.livenessProbes.Do("", func() (any, error) { return nil, c.probeLiveness(target) }); err != nil {
+			if err := c.probeNode(target); err != nil {
 				cancel(fmt.Errorf("url=%s has stopped answering: %s", target.url, err.Error()))
 				return
 			}
@@ -32,18 +34,26 @@ func (c *Client) watchAttempt(ctx context.Context, target *node, cancel context.
 	}
 }
 
-// probeLiveness succeeds if target sends any response.
-func (c *Client) probeLiveness(target *node) error {
-	request, err := http.NewRequestWithContext(context.Background(), http.MethodGet, target.url+"/ready", http.NoBody)
-	if err != nil {
-		return err
-	}
-	response, err := c.probeClient.Do(request)
-	if err != nil {
-		return err
-	}
-	c.recordResponse(target)
-	return response.Body.Close()
+// probeNode requests /ready, and succeeds if target sends any response. Status 200 also marks target as up.
+// Concurrent calls share one request.
+func (c *Client) probeNode(target *node) error {
+	_, err, _ := target.probes.Do("", func() (any, error) {
+		request, err := http.NewRequest(http.MethodGet, target.url+"/ready", http.NoBody)
+		if err != nil {
+			return nil, err
+		}
+		request.Header = c.baseHeaders // A proxy may require the API key.
+		response, err := c.probeClient.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		c.recordResponse(target)
+		if response.StatusCode == http.StatusOK {
+			target.isDown.Store(false)
+		}
+		return nil, response.Body.Close()
+	})
+	return err
 }
 
 func (c *Client) recordResponse(target *node) {

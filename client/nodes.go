@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"sync"
@@ -24,7 +23,7 @@ type node struct {
 	lastProbeNanos atomic.Int64
 	// lastResponseNanos counts from Client.createdAt, so that it is monotonic.
 	lastResponseNanos atomic.Int64
-	livenessProbes    singleflight.Group
+	probes            singleflight.Group
 }
 
 // selectNode returns the first node at or after startIndex that is not down, or that of startIndex if all are down.
@@ -39,17 +38,13 @@ func (c *Client) selectNode(startIndex int) int {
 	return startIndex % len(c.nodes)
 }
 
+// startProbe runs probeNode in the background, at most once per probeInterval.
 func (c *Client) startProbe(target *node) {
 	nowNanos, lastNanos := time.Now().UnixNano(), target.lastProbeNanos.Load()
 	if time.Duration(nowNanos-lastNanos).Abs() < probeInterval || !target.lastProbeNanos.CompareAndSwap(lastNanos, nowNanos) {
 		return
 	}
-	go func() {
-		request := httpRequest{method: http.MethodGet, path: "/ready", header: c.baseHeaders, attemptTimeout: dialTimeout}
-		if _, err := c.sendOnce(context.Background(), target, request); err == nil {
-			target.isDown.Store(false)
-		}
-	}()
+	go func() { _ = c.probeNode(target) }() // After a failure, target stays down.
 }
 
 // affinityTable maps a source to the index of the node that leads its shard. It is emptied when it is full.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/devcluster"
 )
 
@@ -101,8 +102,8 @@ func (f *fleet) runScenario(ctx context.Context, current scenario, proxy *record
 	var responses responseLog
 	f.trafficFactor.Store(1)
 	background.Go(func() { f.generateTraffic(ctx, &responses) })
-	if err := sleepFor(ctx, scores.warmupDuration); err != nil {
-		return err
+	if admission.Sleep(ctx, scores.warmupDuration) != nil {
+		return context.Cause(ctx)
 	}
 	onset := time.Now()
 	log.Printf("%s: onset; clients saw %s", current.name, responses.takeSummary())
@@ -112,8 +113,8 @@ func (f *fleet) runScenario(ctx context.Context, current scenario, proxy *record
 		}
 	})
 	for _, delay := range current.listCheckDelays() {
-		if err := sleepUntil(ctx, onset.Add(delay)); err != nil {
-			return err
+		if admission.Sleep(ctx, time.Until(onset.Add(delay))) != nil {
+			return context.Cause(ctx)
 		}
 		log.Printf("%s +%s: clients saw %s", current.name, delay, responses.takeSummary())
 		if err := proxy.appendEvent(event{CheckDelay: delay}); err != nil {

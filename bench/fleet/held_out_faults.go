@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 // heldOutFaults were written after the engine's rules. A fault that prompts a rule moves to developmentFaults.
@@ -20,7 +22,7 @@ var heldOutFaults = []scenario{
 		inject: repeatWithPause(10*time.Second, func(ctx context.Context, f *fleet) error {
 			process := f.getServer("orders-2")
 			process.Kill()
-			if err := sleepFor(ctx, 15*time.Second); err != nil {
+			if err := admission.Sleep(ctx, 15*time.Second); err != nil {
 				return err
 			}
 			return process.Start()
@@ -62,7 +64,7 @@ func repeatWithPause(pause time.Duration, step injector) injector {
 			if err := step(ctx, f); err != nil {
 				return err
 			}
-			if err := sleepFor(ctx, pause); err != nil {
+			if err := admission.Sleep(ctx, pause); err != nil {
 				return err
 			}
 		}

@@ -117,16 +117,3 @@ func createOutputDirectory(path string) (string, error) {
 func logExit(process *devcluster.Process, err error) {
 	log.Printf("%s exited: %v; see %s", process.Name, err, process.LogFile)
 }
-
-// sleepUntil returns nil at deadline, or an error when ctx ends.
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	return sleepFor(ctx, time.Until(deadline))
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
-}

@@ -6,6 +6,8 @@ import (
 	"net"
 	"strconv"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 const (
@@ -64,7 +66,7 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 		if attemptErr == nil {
 			return nil
 		}
-		if err := sleepFor(ctx, 200*time.Millisecond); err != nil {
+		if err := admission.Sleep(ctx, 200*time.Millisecond); err != nil {
 			return fmt.Errorf("%w; the last attempt failed: %w", err, attemptErr)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 const (
@@ -97,7 +99,7 @@ func sendHistory(ctx context.Context, events []event, offset time.Duration, clus
 			batchStart = next.Time
 		}
 		batch.Go(func() error {
-			if err := sleepUntil(ctx, next.Time.Add(offset)); err != nil || next.CheckDelay > 0 {
+			if err := admission.Sleep(ctx, time.Until(next.Time.Add(offset))); err != nil || next.CheckDelay > 0 {
 				return err
 			}
 			return sendShiftedRequest(ctx, next, offset, clusterURL, tenant)

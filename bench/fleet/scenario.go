@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 const (
@@ -47,7 +49,7 @@ func (s scenario) listCheckDelays() (delays []time.Duration) {
 
 // runMaintenance restarts every instance in turn, and later deploys a harmless release of two services.
 func runMaintenance(ctx context.Context, f *fleet) error {
-	if err := sleepFor(ctx, 5*time.Minute); err != nil {
+	if err := admission.Sleep(ctx, 5*time.Minute); err != nil {
 		return err
 	}
 	for _, target := range instances {
@@ -55,7 +57,7 @@ func runMaintenance(ctx context.Context, f *fleet) error {
 			return err
 		}
 	}
-	if err := sleepFor(ctx, 10*time.Minute); err != nil {
+	if err := admission.Sleep(ctx, 10*time.Minute); err != nil {
 		return err
 	}
 	return f.deployVersion(ctx, "1.4.3", "orders", "cart")

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 const (
@@ -120,7 +122,7 @@ func (f *fleet) replaceInstance(ctx context.Context, target instance, version st
 	if err != nil {
 		return err
 	}
-	if err := sleepFor(ctx, drainDuration); err != nil {
+	if err := admission.Sleep(ctx, drainDuration); err != nil {
 		return err
 	}
 	process.Stop(stopTimeout)

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 const (
@@ -27,7 +29,7 @@ func (f *fleet) generateTraffic(ctx context.Context, responses *responseLog) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	initialPhase, startTime := rand.Float64(), time.Now()
-	for arrival := startTime; sleepUntil(ctx, arrival) == nil; {
+	for arrival := startTime; admission.Sleep(ctx, time.Until(arrival)) == nil; {
 		requests.Go(func() {
 			sendTime := time.Now()
 			statusCode := f.sendUserRequest(ctx, formatAddress(f.settings.pickPort(entryService)))

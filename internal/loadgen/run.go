@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -124,7 +125,8 @@ func (r *Runner) Run(ctx context.Context) error {
 		if r.isLive.Load() {
 			timeout = gatewayBatchTimeout
 		}
-		return sleepUntil(r.stopped, endNanos) == nil && r.flushGateways(ctx, senders, endNanos-timeout) == nil
+		return admission.Sleep(r.stopped, time.Until(time.Unix(0, endNanos))) == nil &&
+			r.flushGateways(ctx, senders, endNanos-timeout) == nil
 	}
 	senders.Go(func() error {
 		defer stopProbes()
@@ -139,16 +141,6 @@ func (r *Runner) Run(ctx context.Context) error {
 	})
 	defer context.AfterFunc(ctx, r.stop)()
 	return senders.Wait()
-}
-
-func sleepUntil(ctx context.Context, timeNanos int64) error {
-	if delay := time.Until(time.Unix(0, timeNanos)); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return context.Cause(ctx)
 }
 
 func (r *Runner) getBacklogCharge(batch *Batch) int64 {
@@ -201,7 +193,7 @@ func (r *Runner) drainQueue(ctx context.Context, queue *streamQueue, batch *Batc
 }
 
 func (r *Runner) sendBatch(ctx context.Context, batch *Batch) error {
-	if err := sleepUntil(ctx, batch.SendTime); err != nil {
+	if err := admission.Sleep(ctx, time.Until(time.Unix(0, batch.SendTime))); err != nil {
 		return err
 	}
 	request := client.Batch{
@@ -248,7 +240,7 @@ func (r *Runner) WaitUntilLive(ctx context.Context) error {
 		if now.UnixNano()-int64(report.End) < int64(time.Second) && report.BacklogBatches < backlogLimit {
 			return nil
 		}
-		if err := sleepUntil(ctx, now.Add(pollInterval).UnixNano()); err != nil {
+		if err := admission.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}

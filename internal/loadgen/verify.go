@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -29,7 +30,7 @@ type freshnessProbe struct {
 func (r *Runner) probeFreshness(ctx context.Context) error {
 	probes, ctx := errgroup.WithContext(ctx)
 	probes.SetLimit(maxConcurrentProbes)
-	for sleepUntil(ctx, time.Now().Add(r.options.FreshnessInterval).UnixNano()) == nil {
+	for admission.Sleep(ctx, r.options.FreshnessInterval) == nil {
 		select {
 		case probe := <-r.probeRequests:
 			probes.Go(func() error {

@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 const (
@@ -33,19 +34,6 @@ func requireSuccess(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-func waitUntilSuccess(t *testing.T, timeout time.Duration, attempt func() error) {
-	t.Helper()
-	for start := time.Now(); ; time.Sleep(250 * time.Millisecond) {
-		err := attempt()
-		if err == nil {
-			return
-		}
-		if time.Since(start) > timeout {
-			t.Fatalf("no success within timeout=%s: %v", timeout, err)
-		}
 	}
 }
 
@@ -63,7 +51,7 @@ func TestColdTierOnSeaweedFS(t *testing.T) {
 	url := startSeaweedFS(t, "telemetry") + "/telemetry/prefix"
 	connection := verifyBackfillAndRestore(t, url)
 	// The merged objects are deleted once the epochs that list them have expired, which takes minutes.
-	waitUntilSuccess(t, 5*time.Minute, func() error {
+	waittest.WaitForSuccess(t, 5*time.Minute, func() error {
 		status, err := connection.GetStatus(t.Context())
 		if objectCount := countPartObjects(t, url); err == nil && objectCount != status.Tiers["cold"].Files {
 			return fmt.Errorf("%d objects exist, expected %d", objectCount, status.Tiers["cold"].Files)

@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 var weedFlag = flag.String("weed", "", "path of the SeaweedFS binary, for TestColdTierOnSeaweedFS")
@@ -56,6 +57,6 @@ func startSeaweedFS(t *testing.T, bucket string) string {
 	address := fmt.Sprintf("127.0.0.1:%d", ports[0])
 	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKeyID, secretAccessKey, ""), Region: "us-east-1", MaxRetries: 1})
 	requireSuccess(t, err)
-	waitUntilSuccess(t, time.Minute, func() error { return s3.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}) })
+	waittest.WaitForSuccess(t, time.Minute, func() error { return s3.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}) })
 	return "http://" + address
 }

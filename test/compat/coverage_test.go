@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 const gatewayConfiguration = `
@@ -42,7 +43,7 @@ func startGateway(t *testing.T, name, nodeURL string) (sendLogs func(recordTime 
 		_, err := callHTTP(t, http.MethodPost, "http://"+address+"/v1/logs", body, "Content-Type", "application/json")
 		return err
 	}
-	waitUntil(t, func() error { return post([]byte("{}")) })
+	waittest.WaitForSuccess(t, waitTimeout, func() error { return post([]byte("{}")) })
 	return func(recordTime int64) error {
 		return post(
 			fmt.Appendf(

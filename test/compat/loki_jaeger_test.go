@@ -18,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 // sendRows returns the commit token.
@@ -77,7 +78,7 @@ func TestLokiAndJaegerAnswerAlikeOnEveryNodeAndTier(t *testing.T) {
 		for index, testCase := range testCases {
 			for _, node := range cluster.Nodes {
 				var body []byte
-				waitUntil(t, func() (err error) {
+				waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
 					body, err = callHTTP(t, http.MethodGet, node.URL+testCase.target+"&snapshot="+snapshot.ID, nil)
 					return err
 				})

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp/otlptest"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func TestMain(m *testing.M) { os.Exit(devclustertest.RunTests(m)) }
@@ -28,17 +29,7 @@ func mustSucceed[Value any](value Value, err error) Value {
 	return value
 }
 
-// waitUntil calls check until it returns nil, and fails the test with its last error after two minutes.
-func waitUntil(t *testing.T, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(2 * time.Minute)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatal(err)
-		}
-		time.Sleep(250 * time.Millisecond)
-	}
-}
+const waitTimeout = 2 * time.Minute
 
 // callHTTP returns the body of a 200 response. headers has names and values in turn.
 func callHTTP(t *testing.T, method, url string, body []byte, headers ...string) ([]byte, error) {
@@ -88,7 +79,7 @@ func TestEveryFieldSurvivesEveryTier(t *testing.T) {
 		for index, data := range dataSets {
 			request := fmt.Appendf(nil, `{"snapshot":%q,"signal":"%s","start":"%d","end":"%d"}`, snapshot.ID, data.signal, data.times.Start, data.times.End)
 			var body []byte
-			waitUntil(t, func() (err error) {
+			waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
 				body, err = callHTTP(t, http.MethodPost, cluster.Nodes[index%len(cluster.Nodes)].URL+"/api/v1/export?format=otlp", request)
 				return err
 			})

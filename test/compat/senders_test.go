@@ -26,6 +26,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/waittest"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -119,7 +120,7 @@ func startPrometheus(t *testing.T, nodeURL string) string {
 	address := findFreeAddress(t)
 	startProgram(t, exec.CommandContext(t.Context(), *prometheusPath, "--web.listen-address="+address, "--storage.tsdb.path="+t.TempDir(),
 		"--config.file="+writeFile(t, fmt.Sprintf(prometheusConfiguration, target.Listener.Addr(), nodeURL))))
-	waitUntil(t, func() error {
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
 		if scrapeCount.Load() == 0 {
 			return errors.New("the target has not been scraped")
 		}
@@ -133,7 +134,7 @@ func throttleTenants(t *testing.T, nodeURL string, duration time.Duration) {
 	const unknownField, burst = 100, 5 * time.Second
 	padding := wire.AppendDelimitedField(nil, unknownField, make([]byte, int((burst+duration).Seconds())*tenantRate))
 	for _, tenant := range senderTenants {
-		waitUntil(t, func() error {
+		waittest.WaitForSuccess(t, waitTimeout, func() error {
 			_, err := callHTTP(t, http.MethodPost, nodeURL+"/v1/logs", padding, tenantHeader, tenant, "Content-Type", "application/x-protobuf")
 			return err
 		})
@@ -156,7 +157,7 @@ func restartNode(t *testing.T, node *devcluster.Process) {
 	if err := node.Start(); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, func() error {
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
 		_, err := callHTTP(t, http.MethodGet, node.URL+"/ready", nil)
 		return err
 	})
@@ -177,7 +178,7 @@ func TestStockSendersLoseAndDuplicateNothing(t *testing.T) {
 	sdkInput := mustSucceed(sdk.StdinPipe())
 	startProgram(t, sdk)
 	prometheusURL := startPrometheus(t, ingressNode.URL)
-	waitUntil(t, func() error {
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
 		_, err := callHTTP(t, http.MethodPost, "http://"+collectorAddress+"/v1/logs", []byte("{}"), "Content-Type", "application/json")
 		return err
 	})
@@ -202,13 +203,13 @@ func TestStockSendersLoseAndDuplicateNothing(t *testing.T) {
 		connection := mustSucceed(client.New(client.Options{URLs: cluster.ListURLs(), Tenant: tenant}))
 		defer connection.Close()
 		if strings.HasPrefix(tenant, "remote-write") {
-			waitUntil(t, func() error {
+			waittest.WaitForSuccess(t, waitTimeout, func() error {
 				return compareWithPrometheus(t, connection, prometheusURL, otherNode.URL, tenant, endTime)
 			})
 			continue
 		}
 		for _, signal := range model.Signals {
-			waitUntil(t, func() error { return checkNumbers(t, connection, tenant, signal, recordCount) })
+			waittest.WaitForSuccess(t, waitTimeout, func() error { return checkNumbers(t, connection, tenant, signal, recordCount) })
 		}
 	}
 	t.Logf("each OTLP sender delivered %d records per signal", recordCount)

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func TestPointsRefusedByTheSeriesLimitStayRefusedAfterRestart(t *testing.T) {
@@ -23,7 +24,7 @@ func TestPointsRefusedByTheSeriesLimitStayRefusedAfterRestart(t *testing.T) {
 		}
 		request := `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[` + strings.Join(metrics, ",") + `]}]}]}`
 		var response []byte
-		waitUntil(t, func() (err error) {
+		waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
 			response, err = callHTTP(t, http.MethodPost, cluster.Nodes[0].URL+"/v1/metrics", []byte(request), "Content-Type", "application/json", "X-Source-Id", "host")
 			return err
 		})

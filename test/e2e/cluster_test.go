@@ -18,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func newSmallFleet(t *testing.T) *loadgen.Fleet {
@@ -150,7 +151,7 @@ func TestAgentDeliversEachRecordOnceAcrossCrashesAndOutage(t *testing.T) {
 		}
 	}
 	requireNoError(t, <-sendResult)
-	waitUntil(t, func() error {
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
 		for _, signal := range model.Signals {
 			storedCount, err := connection.CountRecords(ctx, client.QueryRequest{Signal: client.Signal(signal.String())})
 			if err != nil || storedCount < sentCounts[signal] {
@@ -161,7 +162,7 @@ func TestAgentDeliversEachRecordOnceAcrossCrashesAndOutage(t *testing.T) {
 	})
 	agent.Stop(waitTimeout)
 	var snapshot client.Snapshot
-	waitUntil(t, func() error {
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
 		snapshot, err = connection.CreateSnapshot(ctx)
 		requireNoError(t, err)
 		streams, err := connection.ListCoverage(ctx, snapshot.ID, client.CoverageFilter{})

@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func TestDemoNamesInjectedReleaseWithEvidenceFromAllSignals(t *testing.T) {
@@ -28,7 +29,7 @@ func TestDemoNamesInjectedReleaseWithEvidenceFromAllSignals(t *testing.T) {
 }
 
 func waitForDescription(t *testing.T, directory string, previousPID int) (cluster devcluster.Cluster) {
-	waitUntil(t, func() error {
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
 		encoded, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
 		if err == nil {
 			err = json.Unmarshal(encoded, &cluster)

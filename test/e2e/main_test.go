@@ -30,18 +30,6 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// waitUntil calls check until it returns nil.
-func waitUntil(t *testing.T, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("after timeout=%s: %v", waitTimeout, err)
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
-}
-
 // runCommand runs the binary and returns its standard output. The command must succeed.
 func runCommand(t *testing.T, arguments ...string) string {
 	t.Helper()

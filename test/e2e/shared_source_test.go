@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 // A batch without source headers that mixes hosts goes to one of the tenant's shared sources, so consecutive samples
@@ -31,7 +32,7 @@ func TestCountersInBatchesThatMixHostsStayOneSeries(t *testing.T) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, cluster.Nodes[len(commitTokens)%len(cluster.Nodes)].URL+path, bytes.NewReader(body))
 		requireNoError(t, err)
 		request.Header = header
-		waitUntil(t, func() error {
+		waittest.WaitForSuccess(t, waitTimeout, func() error {
 			request.Body, _ = request.GetBody()
 			response, err := http.DefaultClient.Do(request)
 			requireNoError(t, err)

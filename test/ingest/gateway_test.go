@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func convertToGzip(t *testing.T, request string) string {
@@ -37,15 +38,15 @@ func convertToGzip(t *testing.T, request string) string {
 // empty.
 func waitForOrigins(t *testing.T, connection *client.Client, state string, count int) []client.Origin {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		page, err := connection.ListOrigins(t.Context(), client.OriginFilter{States: []string{state}, Limit: 1000})
-		if err == nil && len(page.Origins) == count {
-			return page.Origins
+	var page client.OriginPage
+	waittest.WaitForSuccess(t, time.Minute, func() (err error) {
+		page, err = connection.ListOrigins(t.Context(), client.OriginFilter{States: []string{state}, Limit: 1000})
+		if err == nil && len(page.Origins) != count {
+			return fmt.Errorf("origins have counts=%v, expected %d with state=%q", page.Counts, count, state)
 		}
-		if time.Now().After(deadline) {
-			t.Fatalf("origins have counts=%v and error=%v, expected %d with state=%q", page.Counts, err, count, state)
-		}
-	}
+		return err
+	})
+	return page.Origins
 }
 
 func TestNamedGatewaySpansShards(t *testing.T) {

@@ -24,6 +24,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 const (
@@ -184,15 +185,12 @@ func TestReservationsCoverTheLiveHeap(t *testing.T) {
 			if peakReservedBytes < 1<<20 || medianLiveBytes > maxRatio*peakReservedBytes+allowanceBytes {
 				t.Error("the live heap exceeds the reservations")
 			}
-			for startTime := time.Now(); ; time.Sleep(50 * time.Millisecond) {
-				_, reservedBytes := n.measureMemory(t.Context())
-				if reservedBytes == 0 {
-					break
+			waittest.WaitForSuccess(t, drainTimeout, func() error {
+				if _, reservedBytes := n.measureMemory(t.Context()); reservedBytes != 0 {
+					return fmt.Errorf("reserved_bytes=%.0f after every client has disconnected", reservedBytes)
 				}
-				if time.Since(startTime) > drainTimeout {
-					t.Fatalf("reserved_bytes=%.0f after every client has disconnected", reservedBytes)
-				}
-			}
+				return nil
+			})
 		})
 	}
 }

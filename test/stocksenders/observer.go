@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 const (
@@ -93,7 +95,7 @@ func (w *workload) observeSnapshot(ctx context.Context) ([]Observation, error) {
 // observeFinalSnapshot waits for a snapshot with every batch, because an agent acknowledges before it delivers.
 func (w *workload) observeFinalSnapshot(ctx context.Context) {
 	var final []Observation
-	for sleep(ctx, observationInterval) {
+	for admission.Sleep(ctx, observationInterval) == nil {
 		observations, err := w.observeSnapshot(ctx)
 		if err != nil {
 			w.addFailure(err)

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 const (
@@ -85,13 +87,13 @@ func (w *workload) runStream(ctx context.Context, source sender, stream *Stream)
 	defer deliveries.Wait()
 	for index := 0; ; index++ {
 		batch := &Batch{GeneratedAt: w.history.Start.Add(time.Duration(index+1) * time.Second)}
-		if !sleep(w.loadContext, time.Until(batch.GeneratedAt)) {
+		if admission.Sleep(w.loadContext, time.Until(batch.GeneratedAt)) != nil {
 			return
 		}
 		stream.Batches = append(stream.Batches, batch)
 		sendBatch := func(isHeld bool) bool {
 			if isHeld {
-				sleep(w.loadContext, rand.N(maxHoldTime))
+				_ = admission.Sleep(w.loadContext, rand.N(maxHoldTime))
 			}
 			sent, err := w.buildWrite(source, stream, index)
 			if err == nil {

@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 const (
@@ -61,7 +63,7 @@ func Run(ctx, requestContext context.Context, options Options) *History {
 			tasks.Go(func() { w.runStream(requestContext, source, stream) })
 		}
 	}
-	for sleep(ctx, rand.N(2*observationInterval)) {
+	for admission.Sleep(ctx, rand.N(2*observationInterval)) == nil {
 		w.addObservations(w.observeSnapshot(requestContext))
 	}
 	tasks.Wait()
@@ -92,11 +94,11 @@ func (w *workload) send(ctx context.Context, sent request) ([]byte, error) {
 			return body, nil
 		}
 		isRetryable := err != nil || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
-		if !isRetryable || !sleep(ctx, retryInterval) {
+		if !isRetryable || admission.Sleep(ctx, retryInterval) != nil {
 			err = cmp.Or(err, fmt.Errorf("status=%d body=%.400q", status, body))
 			return nil, fmt.Errorf("%s %s: %w", sent.method, sent.path, err)
 		}
-		sleep(w.loadContext, backoff/2+rand.N(backoff+1))
+		_ = admission.Sleep(w.loadContext, backoff/2+rand.N(backoff+1))
 	}
 }
 
@@ -122,11 +124,3 @@ func (w *workload) sendOnce(ctx context.Context, sent request) (status int, body
 }
 
 func pickRandom[Element any](elements []Element) Element { return elements[rand.IntN(len(elements))] }
-
-// sleep reports whether ctx is still active after duration.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer, cancel := context.WithTimeout(ctx, duration)
-	defer cancel()
-	<-timer.Done()
-	return ctx.Err() == nil
-}

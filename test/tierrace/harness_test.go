@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func TestMain(m *testing.M) { os.Exit(devclustertest.RunTests(m)) }
@@ -199,14 +200,13 @@ func measurePartBytes(directory string) (sizeBytes int64) {
 // waitUntilReclaimed waits until the disks and the object store hold nothing but the copies of live parts.
 func (h *harness) waitUntilReclaimed() {
 	h.t.Helper()
-	for start := time.Now(); ; time.Sleep(time.Second) {
+	startTime := time.Now()
+	waittest.WaitForSuccess(h.t, 5*time.Minute, func() error {
 		current, storedBytes := h.getStatus(), measurePartBytes(h.directory)
-		if current.SupersededBytes == 0 && storedBytes <= current.getLiveBytes() {
-			h.t.Logf("reclaimed after %s: stored_bytes=%d live_bytes=%d %s", time.Since(start).Round(time.Second), storedBytes, current.getLiveBytes(), current)
-			return
+		if current.SupersededBytes != 0 || storedBytes > current.getLiveBytes() {
+			return fmt.Errorf("stored_bytes=%d exceeds live_bytes=%d: %s", storedBytes, current.getLiveBytes(), current)
 		}
-		if time.Since(start) > 5*time.Minute {
-			h.t.Fatalf("stored_bytes=%d exceeds live_bytes=%d: %s", storedBytes, current.getLiveBytes(), current)
-		}
-	}
+		h.t.Logf("reclaimed after %s: stored_bytes=%d %s", time.Since(startTime), storedBytes, current)
+		return nil
+	})
 }

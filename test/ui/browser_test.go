@@ -18,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "directory that receives a PNG of each view")
@@ -92,13 +93,12 @@ func (b *browser) open(view string) {
 // waitUntil does not use chromedp.Poll, which can address the execution context of the previous document.
 func (b *browser) waitUntil(condition string) {
 	b.t.Helper()
-	deadline := time.Now().Add(stepTimeout)
-	for !runAction(b, chromedp.Evaluate[bool]("Boolean("+condition+")")) {
-		if time.Now().After(deadline) {
-			b.t.Fatalf("condition=%s is false:\n%.3000s", condition, b.getText("body"))
+	waittest.WaitForSuccess(b.t, stepTimeout, func() error {
+		if !runAction(b, chromedp.Evaluate[bool]("Boolean("+condition+")")) {
+			return fmt.Errorf("condition=%s is false:\n%.3000s", condition, b.getText("body"))
 		}
-		time.Sleep(100 * time.Millisecond)
-	}
+		return nil
+	})
 }
 
 func (b *browser) getText(selector string) string {

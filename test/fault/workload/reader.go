@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/test/fault/history"
 )
 
@@ -53,7 +54,7 @@ func (r *reader) retry(ctx context.Context, operation string, attempt func(conte
 		if err == nil {
 			return url
 		}
-		if !isTransient(err) || !sleep(ctx, retryInterval) {
+		if !isTransient(err) || admission.Sleep(ctx, retryInterval) != nil {
 			r.workload.recordFailure(start, operation+" on node="+url, err)
 			return ""
 		}

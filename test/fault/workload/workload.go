@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/test/fault/history"
 )
 
@@ -93,20 +94,20 @@ func (w *Workload) Run(ctx context.Context) {
 	tasks := &w.tasks
 	for _, writer := range w.writers {
 		tasks.Go(func() {
-			for isRunning := sleep(ctx, rand.N(w.options.BatchInterval)); isRunning; {
-				isRunning = writer.sendNextBatch(requestContext) && sleep(ctx, w.options.BatchInterval)
+			for isRunning := admission.Sleep(ctx, rand.N(w.options.BatchInterval)) == nil; isRunning; {
+				isRunning = writer.sendNextBatch(requestContext) && admission.Sleep(ctx, w.options.BatchInterval) == nil
 			}
 		})
 	}
 	tasks.Go(func() {
-		for sampler := w.newReader(0); sleep(ctx, snapshotInterval); {
+		for sampler := w.newReader(0); admission.Sleep(ctx, snapshotInterval) == nil; {
 			sampler.sampleFreshness(requestContext)
 		}
 	})
 	for index := range auditorCount {
 		tasks.Go(func() {
 			auditor := w.newReader(index + 1)
-			for sleep(ctx, auditInterval) {
+			for admission.Sleep(ctx, auditInterval) == nil {
 				auditor.auditRandomSnapshot(requestContext)
 			}
 			auditor.finishAudits(requestContext)
@@ -128,14 +129,4 @@ func (w *Workload) recordFailure(start time.Duration, operation string, err erro
 func isTransient(err error) bool {
 	_, isResponse := errors.AsType[*client.Error](err)
 	return !isResponse || client.HasStatus(err, 429) || client.HasStatus(err, 503)
-}
-
-// sleep reports false if ctx ended before duration elapsed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }
