@@ -23,6 +23,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
 	"github.com/epochstore/epochstore/internal/rollup"
 )
 
@@ -109,7 +110,7 @@ func (m *memoryStore) investigate(ctx context.Context, request investigate.Reque
 			blocks = append(blocks, builder.Snapshot().Sort())
 		}
 	}
-	queries := query.NewMemoryEngine(blocks)
+	queries := querytest.NewEngine(blocks)
 	snapshot := catalog.Snapshot{
 		ID: "memory", Tenant: memoryTenant, Epoch: &catalog.Epoch{
 			Number: 1, SealedAt: m.sealTime, OldestUnflushed: []int64{0},

@@ -18,7 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
 	"github.com/epochstore/epochstore/internal/rollup"
 )
 
@@ -305,7 +305,7 @@ func (f *testFleet) newEngine(blockRowCount int) *Engine {
 			blocks = append(blocks, blocktest.Build(testTenant, signal, rows...))
 		}
 	}
-	queries := query.NewMemoryEngine(blocks)
+	queries := querytest.NewEngine(blocks)
 	return NewEngine(EngineOptions{
 		Queries: queries, Rollups: rollup.NewMemoryReader(queries), GetCoverage: f.getCoverage,
 	})

@@ -122,13 +122,13 @@ func TestMemtablesAndPartsGiveTheSameAnswers(t *testing.T) {
 			row["log_index"] = 1 + min(index/third, 1) // The cut is 1.
 		}
 		flushed := blocktest.Build(testTenant, model.Metrics, flushedRows...)
-		inMemory, merged, mixed := &testStore{memtables: []*block.Block{source}}, &testStore{}, &testStore{memtables: []*block.Block{source.Slice(third, 2*third)}}
-		for _, err := range []error{merged.addPart(source, 0), mixed.addPart(flushed, 1), mixed.addPart(source.Slice(2*third, len(rows)), 0)} {
+		inMemory, merged, mixed := newTestStore(source), newTestStore(), newTestStore(source.Slice(third, 2*third))
+		for _, err := range []error{merged.AddPart(false, source), mixed.AddPart(true, flushed), mixed.AddPart(false, source.Slice(2*third, len(rows)))} {
 			if err != nil {
 				t.Fatal(err)
 			}
 		}
-		compareEngines(t, source, inMemory.newEngine(), merged.newEngine(), mixed.newEngine())
+		compareEngines(t, source, newTestEngine(inMemory), newTestEngine(merged), newTestEngine(mixed))
 	}
 }
 

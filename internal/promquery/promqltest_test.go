@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -29,7 +30,7 @@ import (
 type remoteWriteStorage struct {
 	storage.Storage
 
-	store   testStore
+	store   *scantest.Store
 	engine  *Engine
 	symbols writev2.SymbolsTable
 	pending []writev2.TimeSeries
@@ -71,12 +72,12 @@ func (a remoteWriteAppender) Commit() error {
 		return fmt.Errorf("rejected %d samples: %s", batch.RejectedCount, batch.RejectedMessage)
 	}
 	a.engine = nil
-	return a.store.addPart(batch.Records.ToBlock(), 0)
+	return a.store.AddPart(false, batch.Records.ToBlock())
 }
 
 func (s *remoteWriteStorage) newReader() *Reader {
 	if s.engine == nil {
-		s.engine = s.store.newEngine()
+		s.engine = newTestEngine(s.store)
 	}
 	return newTestReader(s.engine)
 }
@@ -187,6 +188,6 @@ func summarizeResult(result *promql.Result) string {
 
 func TestPrometheusSuite(t *testing.T) {
 	engine := &comparingEngine{t: t, reference: promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)}
-	promqltest.RunBuiltinTestsWithStorage(t, engine, func(testing.TB) storage.Storage { return &remoteWriteStorage{} })
+	promqltest.RunBuiltinTestsWithStorage(t, engine, func(testing.TB) storage.Storage { return &remoteWriteStorage{store: newTestStore()} })
 	t.Logf("compared %d queries", engine.queryCount.Load())
 }

@@ -34,7 +34,7 @@ func TestStreamedExpressionsEqualTheEngine(t *testing.T) {
 			rows = append(rows, row)
 		}
 	}
-	source := &remoteWriteStorage{store: testStore{memtables: []*block.Block{blocktest.Build(testTenant, model.Metrics, rows...)}}}
+	source := &remoteWriteStorage{store: newTestStore(blocktest.Build(testTenant, model.Metrics, rows...))}
 	engine := &comparingEngine{t: t}
 	for _, text := range []string{
 		"sum(rate(m_total[1m]))", "sum by (code, code, absent) (increase(m_total[45s] offset 20s))", `sum by (host_name) (irate(m_total{code!="3"}[2m] offset -10s))`,
@@ -71,7 +71,7 @@ func TestExpressionsAroundStreamedOnesEqualTheEngine(t *testing.T) {
 			}}).Encode(), "value": seconds})
 		}
 	}
-	source := &remoteWriteStorage{store: testStore{memtables: []*block.Block{blocktest.Build(testTenant, model.Metrics, rows...)}}}
+	source := &remoteWriteStorage{store: newTestStore(blocktest.Build(testTenant, model.Metrics, rows...))}
 	for _, text := range []string{
 		"timestamp(sum(gauge))", "start_timestamp(sum(gauge))", `absent(rate(gauge{instance="9"}[1m]))`, "info(delta(gauge[1m]))", "rate(gauge[1m])",
 		`label_replace(max by (instance) (gauge), "a", "$1", "instance", "(.*)")`, "rate(sum(gauge)[1m:10s] @ 180)", "sum(gauge) - on() min(gauge offset 10s)",
@@ -88,7 +88,7 @@ func TestConflictIsCountedOnceWhenStreamingFails(t *testing.T) {
 	row := blocktest.Row{"time": int(1e9), "name": "m", "kind": block.Sum, "temporality": block.Delta, "value": 1}
 	stale := maps.Clone(row)
 	stale["flags"] = block.FlagNoRecordedValue
-	reader := newTestReader((&testStore{memtables: []*block.Block{blocktest.Build(testTenant, model.Metrics, row, stale)}}).newEngine())
+	reader := newTestReader(newTestEngine(newTestStore(blocktest.Build(testTenant, model.Metrics, row, stale))))
 	if _, _, err := reader.Evaluate(t.Context(), "sum(rate(m[1m]))", Steps{Start: 2000, End: 2000}, 0); err != nil || reader.GetConflictCount() != 1 {
 		t.Errorf("conflict_count=%d, error=%v; expected 1", reader.GetConflictCount(), err)
 	}

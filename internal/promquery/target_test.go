@@ -19,10 +19,10 @@ func TestWorkersOfOneHostHaveSeparateSeries(t *testing.T) {
 			})
 		}
 	}
-	store := testStore{memtables: []*block.Block{blocktest.Build(testTenant, model.Metrics, rows...)}}
+	store := newTestStore(blocktest.Build(testTenant, model.Metrics, rows...))
 	const expression, expected = `round(sum(rate(orders_total{job="web"}[5m])), 0.01)`, "{} => 2 @[600000]"
 	steps := Steps{Start: 600_000, End: 600_000}
-	actual, _, err := newTestReader(store.newEngine()).Evaluate(t.Context(), expression, steps, 0)
+	actual, _, err := newTestReader(newTestEngine(store)).Evaluate(t.Context(), expression, steps, 0)
 	if err != nil || actual.String() != expected {
 		t.Errorf("%s = %v, %v; expected %s", expression, actual, err, expected)
 	}

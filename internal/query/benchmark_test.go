@@ -1,7 +1,6 @@
 package query
 
 import (
-	"context"
 	"maps"
 	"math"
 	"slices"
@@ -10,31 +9,17 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
-	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 )
 
 // shardStore is 30 s of one of the 96 shards of the full load, as a memtable or as its flushed part.
 type shardStore struct {
-	*memoryStore
+	*scantest.Store
 	times    model.TimeRange
 	services []string
-	entry    *catalog.Part // Nil for the memtable.
-	reader   *part.Reader
-}
-
-func (s *shardStore) BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error) {
-	if s.entry == nil {
-		return s.memoryStore.BuildPlan(ctx, epoch, selector)
-	}
-	return catalog.Plan{Parts: []catalog.PlannedPart{{Part: s.entry}}}, nil
-}
-
-func (s *shardStore) OpenPart(context.Context, *catalog.Part) (*part.Reader, error) {
-	return s.reader, nil
 }
 
 func generateShard(b *testing.B) (memtable, flushed *shardStore) {
@@ -73,14 +58,10 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 	for _, builder := range builders {
 		blocks = append(blocks, builder.Snapshot())
 	}
-	memtable = &shardStore{memoryStore: newMemoryStore(blocks), times: options.Times, services: slices.Sorted(maps.Keys(services))}
-	file, err := part.Encode(blocks, part.Options{})
-	if err != nil {
-		b.Fatal(err)
-	}
+	memtable = &shardStore{Store: scantest.NewStore(blocks), times: options.Times, services: slices.Sorted(maps.Keys(services))}
 	flushed = new(*memtable)
-	flushed.entry = &catalog.Part{ID: 1, Kind: catalog.Flushed, Segments: file.Segments, Locations: []catalog.Location{{Node: 1}}}
-	if flushed.reader, err = part.Open(b.Context(), part.MemorySource(file.Data), int64(len(file.Data)), file.TailBytes); err != nil {
+	flushed.Store = scantest.NewStore(nil)
+	if err := flushed.AddPart(false, blocks...); err != nil {
 		b.Fatal(err)
 	}
 	return memtable, flushed
@@ -127,7 +108,7 @@ func BenchmarkOneService(b *testing.B) {
 	for _, store := range []*shardStore{memtable, flushed} {
 		for _, read := range reads {
 			b.Run(map[*shardStore]string{memtable: "memtable/", flushed: "flushed/"}[store]+read.name, func(b *testing.B) {
-				engine := NewEngine(Options{Catalog: store, Logs: store, Parts: store, CacheBytes: 1})
+				engine := NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store, CacheBytes: 1})
 				for index := 0; b.Loop(); index++ {
 					service := store.services[index*7%len(store.services)]
 					if read.isAbsent {

@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -285,7 +286,7 @@ func (n *testNode) ReadLog(ctx context.Context, logRange model.LogRange, tenant 
 	if !slices.Contains(listTestReplicas(logRange.Shard), n.id) {
 		return nil, model.Errorf(model.CodeUnavailable, "node=%s has no replica of shard=%d", n.id, logRange.Shard)
 	}
-	return newMemoryStore(n.buildMemtables(logRange)).ReadLog(ctx, logRange, tenant, signal)
+	return scantest.NewStore(n.buildMemtables(logRange)).ReadLog(ctx, logRange, tenant, signal)
 }
 
 func (c *testCluster) flushAll() {

@@ -10,7 +10,9 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
 // CountIndex knows the exact number of records of some groups. Each Count becomes one weighted row, which the usual
@@ -60,7 +62,7 @@ func (e *Engine) SetCountIndex(index CountIndex, minRowCount int64) {
 }
 
 // chooseCountField returns the field whose counts can answer source, or 0.
-func chooseCountField(source *shape) CountField {
+func chooseCountField(source *scan.Shape) CountField {
 	conditions, fields := slices.Clone(source.Conditions), slices.Clone(source.Grouping.GroupBy)
 	for _, measure := range source.Grouping.Measures {
 		if measure.Op != OpCount || measure.Field != "" {
@@ -93,9 +95,9 @@ func chooseCountField(source *shape) CountField {
 }
 
 // countPartRows returns the number of rows of the program's signal in the parts of units.
-func (c *coordinator) countPartRows(units []unit) (rowCount int64) {
+func (c *coordinator) countPartRows(units []dispatch.Unit) (rowCount int64) {
 	for index := range units {
-		if entry := units[index].findEntry(c.engine.options.Catalog.State()); entry != nil {
+		if entry := units[index].FindEntry(c.engine.catalog.State()); entry != nil {
 			for _, segment := range entry.Segments {
 				if segment.Tenant == c.tenant && segment.Signal == c.program.Signal {
 					rowCount += segment.RowCount
@@ -109,40 +111,39 @@ func (c *coordinator) countPartRows(units []unit) (rowCount int64) {
 // aggregateCounts returns the aggregate of the rows in times, from the CountIndex and, where that omits them, from
 // units. It returns nil if the index does not apply.
 func (c *coordinator) aggregateCounts(
-	ctx context.Context, units []unit, times model.TimeRange, retained page,
-) (*accountedTable, error) {
+	ctx context.Context, units []dispatch.Unit, times model.TimeRange, retained kernel.Page,
+) (*scan.Table, error) {
 	p := c.program
-	request := CountRequest{p.Signal, chooseCountField(&p.shape), p.services, times, p.Grouping.StepNanos}
+	request := CountRequest{p.Signal, chooseCountField(&p.Shape), p.Services, times, p.Grouping.StepNanos}
 	if c.engine.countIndex == nil || request.Field == 0 || c.countPartRows(units) < c.engine.minIndexedRows {
 		return nil, nil
 	}
 	var mutex sync.Mutex
-	table := newAccountedTable(p, []model.TimeRange{times}, retained, c.memory)
+	table := scan.NewTable(p, []model.TimeRange{times}, retained, c.memory)
 	snapshot := catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}
 	omitted, err := c.engine.countIndex.VisitCounts(ctx, snapshot, request, func(service string, counts []Count) error {
-		if !p.matchService(service) {
+		if !p.MatchService(service) {
 			return nil
 		}
 		source, weights := convertCounts(&request, service, counts)
 		evaluator := kernel.AcquireEvaluator()
-		rows := applyPredicates(evaluator, p.columnPredicates, source,
-			slices.Clone(block.GetRowSequence(source.RowCount)))
+		rows := p.FilterColumns(evaluator, source, slices.Clone(block.GetRowSequence(source.RowCount)))
 		mutex.Lock()
 		defer mutex.Unlock()
 		table.Add(evaluator, source, rows, weights)
 		evaluator.Release()
-		return table.updateReservation()
+		return table.UpdateReservation()
 	})
 	if errors.Is(err, ErrNotIndexed) || err == nil && len(omitted) > kernel.MaxRangeCount {
-		table.release()
+		table.Release()
 		return nil, nil
 	}
 	if err != nil || len(omitted) == 0 {
 		return table, err
 	}
-	partials, err := c.fetchPartials(ctx, units, omitted, page{})
+	partials, err := c.fetchPartials(ctx, units, omitted, kernel.Page{})
 	for index := 0; index < len(partials) && err == nil; index++ {
-		err = table.merge(0, partials[index].Value)
+		err = table.Merge(0, partials[index].Value)
 	}
 	return table, err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/scan"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -20,8 +21,8 @@ type cursor struct {
 	skipCount   int
 }
 
-func hashRequest(p *program, times model.TimeRange, isDescending bool) uint64 {
-	return xxh3.Hash(wire.Marshal([]any{p.hash.Lo, times.Start, times.End, isDescending}))
+func hashRequest(p *scan.Program, times model.TimeRange, isDescending bool) uint64 {
+	return xxh3.Hash(wire.Marshal([]any{xxh3.Hash128(p.Encoded).Lo, times.Start, times.End, isDescending}))
 }
 
 func (c cursor) encode() string {

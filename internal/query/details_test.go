@@ -51,7 +51,7 @@ func TestRecordsShowEventsBucketsAndExemplars(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			engine := NewMemoryEngine([]*block.Block{blocktest.Build("tenant", testCase.signal, blocktest.Row{"kind": testCase.kind, "extra": extra})})
+			engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", testCase.signal, blocktest.Row{"kind": testCase.kind, "extra": extra})})
 			result, err := executeJSON(t, engine, `{"signal":"`+testCase.signal.String()+`"}`)
 			if err != nil {
 				t.Fatal(err)

@@ -13,41 +13,31 @@ package query
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
-	"github.com/epochstore/epochstore/internal/rpc"
-	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
-// Catalog is the part of control.Client that queries use.
-type Catalog interface {
-	BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error)
-	State() *catalog.State
-	Sync(ctx context.Context) error
-}
-
-// LogReader is the part of shard.Manager that queries use.
-type LogReader interface {
-	ReadLog(ctx context.Context, logRange model.LogRange, tenant string, signal model.Signal) ([]shard.Rows, error)
-}
-
-// PartOpener is the part of tier.Store that queries use.
-type PartOpener interface {
-	OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error)
-}
+// The types of dispatch and scan that appear in the methods of Engine.
+type (
+	Catalog     = dispatch.Catalog
+	LogReader   = scan.LogReader
+	PartOpener  = scan.PartOpener
+	Selector    = scan.Selector
+	RunSelector = scan.RunSelector
+	SeriesKeys  = scan.SeriesKeys
+)
 
 // Options configures an Engine.
 type Options struct {
-	Transport *rpc.Transport
+	Transport dispatch.Transport
 	Catalog   Catalog
 	Logs      LogReader
 	Parts     PartOpener
@@ -60,19 +50,15 @@ type Options struct {
 
 // Engine coordinates queries and executes the tasks of other nodes' queries. It is safe for concurrent use.
 type Engine struct {
-	options   Options
-	placement *placement
-	selectors sync.Map // Of string to func([]byte) (Selector, error).
-	metrics   metrics
+	catalog    Catalog
+	dispatcher *dispatch.Dispatcher
+	executor   *scan.Executor
 
 	countIndex     CountIndex // Optional.
 	minIndexedRows int64
 
-	results       *cache.Cache[resultKey, []byte] // Encoded partial results.
-	scans         *cache.Cache[scanKey, []byte]
-	runSelections *cache.Cache[runSelectionKey, *runSelection]
-	rowsIDs       *cache.Cache[rowsIDKey, RowsID]
-	columns       *cache.Cache[columnKey, []block.Column]
+	results *cache.Cache[scan.ResultKey, []byte] // Encoded partial results.
+	rowsIDs *cache.Cache[rowsIDKey, RowsID]
 }
 
 // NewEngine returns an Engine and registers its RPC handler.
@@ -81,20 +67,26 @@ func NewEngine(options Options) *Engine {
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, time.Second)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, 10*time.Second)
 	percent := options.CacheBytes / 100
+	retries := newCounter("retries_total", "Tasks sent to another copy.")
+	scannedRows := newCounter("scanned_rows_total", "Rows that tasks examined.")
 	e := &Engine{
-		options:   options,
-		placement: newPlacement(options.Catalog),
-
-		results:       cache.New[resultKey, []byte](25 * percent),
-		scans:         cache.New[scanKey, []byte](30 * percent),
-		runSelections: cache.New[runSelectionKey, *runSelection](10 * percent),
-		columns:       cache.New[columnKey, []block.Column](34 * percent),
-		rowsIDs:       cache.New[rowsIDKey, RowsID](percent),
+		catalog: options.Catalog,
+		dispatcher: dispatch.NewDispatcher(dispatch.Options{
+			Transport: options.Transport, Catalog: options.Catalog,
+			HedgeDelay: options.HedgeDelay, RetryTimeout: options.RetryTimeout, Retries: retries,
+		}),
+		executor: scan.NewExecutor(scan.Options{
+			Catalog: options.Catalog, Logs: options.Logs, Parts: options.Parts,
+			CacheBytes: 87 * percent, ScannedRows: scannedRows,
+		}),
+		results: cache.New[scan.ResultKey, []byte](12 * percent),
+		rowsIDs: cache.New[rowsIDKey, RowsID](percent),
 	}
-	e.registerMetrics()
-	if options.Transport != nil {
-		options.Transport.Handle(taskMethod, e.handleTask)
+	if options.Registerer != nil {
+		options.Registerer.MustRegister(retries, scannedRows)
+		e.registerCacheMetrics(options.Registerer)
 	}
+	options.Transport.Handle(dispatch.TaskMethod, e.executor.HandleTask)
 	return e
 }
 
@@ -104,7 +96,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := e.compileProgram(requestShape)
+	compiled, err := e.executor.Compile(requestShape)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +111,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 			return nil, model.Errorf(model.CodeInvalidArgument, "cursor belongs to snapshot=%q, not snapshot=%q", previous.snapshotID, snapshot.ID)
 		case previous.requestHash != next.requestHash:
 			return nil, model.Errorf(model.CodeInvalidArgument, "cursor belongs to another request: only limit may change between pages")
-		case compiled.aggregation == nil && len(previous.afterKey) < kernel.MinRecordKeyBytes:
+		case compiled.Aggregation == nil && len(previous.afterKey) < kernel.MinRecordKeyBytes:
 			return nil, errInvalidCursor(request.Cursor)
 		}
 		requested.AfterKey, requested.SkipCount = previous.afterKey, previous.skipCount
@@ -127,7 +119,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	c := e.newCoordinator(ctx, snapshot, compiled)
 	defer c.memory.Close()
 	result := &Result{Snapshot: snapshot.ID}
-	if compiled.aggregation != nil {
+	if compiled.Aggregation != nil {
 		result.Rows, next.afterKey, err = c.listGroups(ctx, times, requested)
 	} else {
 		result.Rows, next.afterKey, next.skipCount, err = c.listRecords(ctx, times, requested)
@@ -141,28 +133,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	return result, nil
 }
 
-// Selector restricts a Scan by origin on the nodes that hold the data. Each function is optional and
-// safe for concurrent use.
-type Selector struct {
-	MatchOrigin func(encodedOrigin []byte) bool
-	// MatchService prunes the blocks of parts. It must accept the service of each origin that MatchOrigin accepts.
-	MatchService func(service string) bool
-	// Reduce, for ScanReduced, converts some of the selected rows to a partial result, which can be cached.
-	// ctx holds a CPU slot.
-	Reduce func(ctx context.Context, rows *block.Block) ([]byte, error)
-	// Runs replaces both in a scan of metrics. The request's filter then only prunes, and must be on the service.
-	Runs *RunSelector
-}
-
 // RegisterSelector makes compile available as ScanRequest.Selector. Every node registers the same names at startup.
 func (e *Engine) RegisterSelector(name string, compile func(argument []byte) (Selector, error)) {
-	e.selectors.Store(name, compile)
-}
-
-func (e *Engine) compileSelector(name string, argument []byte) (Selector, error) {
-	compile, found := e.selectors.Load(name)
-	if !found {
-		return Selector{}, model.Errorf(model.CodeUnavailable, "selector=%q is not registered on this node", name)
-	}
-	return compile.(func([]byte) (Selector, error))(argument)
+	e.executor.RegisterSelector(name, compile)
 }

@@ -17,6 +17,8 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
 const loadedBatchCount = 24
@@ -46,7 +48,7 @@ func newNumberedRow(number int) blocktest.Row {
 
 func TestStalledNodeIsHedged(t *testing.T) {
 	c, snapshot := newLoadedCluster(t, Options{HedgeDelay: 10 * time.Millisecond}, 1, newNumberedRow)
-	var statistics Statistics
+	var statistics dispatch.Statistics
 	for index, stalled := range c.nodes {
 		stalled.isStalled.Store(true)
 		request := countRequest
@@ -54,13 +56,13 @@ func TestStalledNodeIsHedged(t *testing.T) {
 		for _, node := range c.nodes {
 			node.engine.ClearCaches()
 		}
-		result, err := c.nodes[0].engine.Execute(WithStatistics(t.Context(), &statistics), snapshot, request)
+		result, err := c.nodes[0].engine.Execute(dispatch.WithStatistics(t.Context(), &statistics), snapshot, request)
 		if expected := float64(loadedBatchCount - index); err != nil || result.Rows[0].Values[0] != expected {
 			t.Fatalf("stalled node=%s: result=%+v err=%v, expected count=%v", stalled.id, result, err, expected)
 		}
 		stalled.isStalled.Store(false)
 	}
-	if statistics.Get(CounterRetries) == 0 {
+	if statistics.Get(dispatch.CounterRetries) == 0 {
 		t.Error("no task was sent to another copy")
 	}
 }
@@ -121,7 +123,7 @@ func TestWildcardOmitsFieldsWithManyValues(t *testing.T) {
 
 func TestScanContinuesAfterAFullResponse(t *testing.T) {
 	c, snapshot := newLoadedCluster(t, Options{}, 2, func(number int) blocktest.Row {
-		return blocktest.Row{"time": number, "attr.payload": fmt.Sprint(number, strings.Repeat("x", scanResponseBytes/4))}
+		return blocktest.Row{"time": number, "attr.payload": fmt.Sprint(number, strings.Repeat("x", scan.MaxResponseBytes/4))}
 	})
 	var times []int64
 	err := c.nodes[0].engine.Scan(newSerialContext(t), snapshot, ScanRequest{Signal: model.Logs, Times: model.AllTime}, func(scanned *block.Block) error {

@@ -10,9 +10,10 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 )
 
-var _ layoutHolder = (*control.Client)(nil)
+var _ dispatch.LayoutHolder = (*control.Client)(nil)
 
 // TestReadInFlightOutlastsMerges flushes, merges and collects garbage between the plan of a read and its execution.
 func TestReadInFlightOutlastsMerges(t *testing.T) {

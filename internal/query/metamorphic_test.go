@@ -142,7 +142,7 @@ func checkCounts(t *testing.T, c *testCluster, sealed sealedRows, request Reques
 func compareWithMemoryEngine(t *testing.T, c *testCluster, sealed sealedRows, request Request, actual []Row) {
 	t.Helper()
 	request.Limit = MaxLimit
-	expected := readAllPages(t, []*Engine{NewMemoryEngine(sealed.blocks)}, c.random, memorySnapshot, request)
+	expected := readAllPages(t, []*Engine{newMemoryEngine(sealed.blocks)}, c.random, memorySnapshot, request)
 	if !slices.EqualFunc(actual, expected, func(a, b Row) bool { return bytes.Equal(a.JSON, b.JSON) }) {
 		t.Fatalf("request=%+v differs from one page of the memory engine (-expected +actual):\n%s", request, cmp.Diff(expected, actual))
 	}
@@ -160,8 +160,8 @@ func checkScan(t *testing.T, c *testCluster, sealed sealedRows, request Request)
 		return nil
 	})
 	rows := selectReference(sealed.rows[request.Signal], request)
-	requested := page{Page: kernel.Page{Descending: scan.Descending}}
-	getRank := func(row blocktest.Row) int64 { return requested.toRank(row["time"].(int64)) }
+	requested := kernel.Page{Descending: scan.Descending}
+	getRank := func(row blocktest.Row) int64 { return requested.ToRank(row["time"].(int64)) }
 	if slices.SortFunc(rows, func(a, b blocktest.Row) int { return int(getRank(a) - getRank(b)) }); scan.Limit > 0 && len(rows) > scan.Limit {
 		lastRank := getRank(rows[scan.Limit-1])
 		rows = slices.DeleteFunc(rows, func(row blocktest.Row) bool { return getRank(row) > lastRank })

@@ -11,25 +11,27 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
 // A stream of records is divided into slices of time. The end of a slice follows from the filter and time columns alone,
 // so several slices are read at once. Large slices are cheaper, because each decodes every block that spans its times.
 const (
 	firstSliceRows    = 10_000
-	targetSliceBytes  = 64 << 20
+	targetSliceBytes  = scan.MaxSliceBytes / 2
 	maxSlicesInFlight = 3
 )
 
 // timeSlice is the records of a range of time.
 type timeSlice struct {
 	times model.TimeRange
-	first page // Of the records that determined times. More can tie with the last.
+	first kernel.Page // Of the records that determined times. More can tie with the last.
 
 	isRead     chan struct{} // Closed once the following fields are set.
 	isComplete bool          // Otherwise the slice is too large, and has no records.
-	records    []record
+	records    []kernel.Record
 	buffer     []byte // The memory of records.
 }
 
@@ -37,7 +39,7 @@ type timeSlice struct {
 type recordStream struct {
 	engine         *Engine
 	snapshot       catalog.Snapshot
-	program        *program
+	program        *scan.Program
 	isDescending   bool
 	remainingCount int // Of the rows that visit has not received.
 	visit          func([]Row) error
@@ -63,7 +65,7 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 	s := &recordStream{engine: e, snapshot: snapshot, isDescending: request.Order == OrderDescending, remainingCount: remainingCount, visit: visit}
 	s.freeBuffers, s.bufferMemory = make(chan []byte, maxSlicesInFlight), admission.NewAccount(ctx)
 	defer s.bufferMemory.Close()
-	if s.program, err = e.compileProgram(requestShape); err != nil {
+	if s.program, err = e.executor.Compile(requestShape); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -87,12 +89,12 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, times model.TimeRange, remainingCount int, started chan<- *timeSlice) error {
 	for isFirst := true; remainingCount > 0; isFirst = false {
 		rowLimit := min(getSliceRows(ctx, int(s.meanRecordBytes.Load())), remainingCount)
-		first := page{Page: kernel.Page{Limit: rowLimit, Descending: s.isDescending}}
+		first := kernel.Page{Limit: rowLimit, Descending: s.isDescending}
 		slice := &timeSlice{first: first, isRead: make(chan struct{})}
-		var units []unit
+		var units []dispatch.Unit
 		var release func()
 		err := s.withCoordinator(ctx, func(c *coordinator) error {
-			planned, releasePlanned, err := c.planHeldUnits(ctx, s.program.buildSelector(c.tenant, times))
+			planned, releasePlanned, err := c.planUnits(ctx, times)
 			release = releasePlanned
 			if err != nil {
 				return err
@@ -135,7 +137,7 @@ func (s *recordStream) withCoordinator(ctx context.Context, step func(*coordinat
 	return step(c)
 }
 
-func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []unit) error {
+func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []dispatch.Unit) error {
 	var allocatedBytes int
 	allocate := func(sizeBytes int) []byte {
 		slice.buffer = s.reuseBuffer(sizeBytes)
@@ -209,7 +211,7 @@ func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 		s.reuseBuffer(math.MaxInt) // Frees all of them.
 		return s.visitPages(ctx, slice.times, slice.first)
 	}
-	rows, _, _ := (&page{Page: kernel.Page{Limit: s.remainingCount}}).selectRows(slice.records)
+	rows, _, _ := selectPage(kernel.Page{Limit: s.remainingCount}, slice.records)
 	err := s.visitRows(rows)
 	select {
 	case s.freeBuffers <- slice.buffer:
@@ -220,7 +222,7 @@ func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 }
 
 // visitPages reads a slice that is too large, because its rows are larger than the earlier ones or tie in time.
-func (s *recordStream) visitPages(ctx context.Context, times model.TimeRange, next page) error {
+func (s *recordStream) visitPages(ctx context.Context, times model.TimeRange, next kernel.Page) error {
 	for s.remainingCount > 0 {
 		var rows []Row
 		err := readWithinMemory(ctx, &next.Limit, s.hasStarted, func() error {

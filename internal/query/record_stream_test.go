@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
 func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
@@ -73,8 +74,8 @@ func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
 
 func TestStreamRowsReadsAnOversizedSliceInPages(t *testing.T) {
 	const rowCount = 2*firstSliceRows + 1
-	rows := slices.Repeat([]blocktest.Row{{"time": int64(1), "attr.padding": strings.Repeat("x", maxSliceBytes/rowCount)}}, rowCount)
-	engine := NewMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Logs, append(rows, blocktest.Row{"time": int64(2)})...)})
+	rows := slices.Repeat([]blocktest.Row{{"time": int64(1), "attr.padding": strings.Repeat("x", scan.MaxSliceBytes/rowCount)}}, rowCount)
+	engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Logs, append(rows, blocktest.Row{"time": int64(2)})...)})
 	countsByTime := map[model.Time]int{}
 	err := engine.StreamRows(t.Context(), memorySnapshot, Request{Signal: model.Logs, End: math.MaxInt64}, func(rows []Row) error {
 		for _, row := range rows {
@@ -102,7 +103,7 @@ func TestStreamRowsExceedsTheMemoryOfAQuery(t *testing.T) {
 	for limit, expectedCount := range map[int]int{0: blockCount * blockRowCount, 9000: 9000} {
 		ctx, admitted := controller.Start(t.Context(), admission.Read, "tenant")
 		request, rowCount := Request{Signal: model.Logs, End: math.MaxInt64, Limit: limit}, 0
-		err := NewMemoryEngine(blocks).StreamRows(ctx, memorySnapshot, request, func(rows []Row) error {
+		err := newMemoryEngine(blocks).StreamRows(ctx, memorySnapshot, request, func(rows []Row) error {
 			for _, row := range rows {
 				if row.Time != model.Time(rowCount) {
 					return fmt.Errorf("row_index=%d has time=%d", rowCount, row.Time)

@@ -8,7 +8,9 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -16,7 +18,7 @@ import (
 // it the same RowsID.
 type RowsID struct {
 	tenant string
-	units  unitsHash
+	units  dispatch.UnitsHash
 }
 
 // rowsIDKey caches a RowsID, because a plan examines every part of the same hour.
@@ -33,13 +35,13 @@ type rowsIDKey struct {
 func (e *Engine) IdentifyRows(
 	ctx context.Context, snapshot catalog.Snapshot, signal model.Signal, services []string, times model.TimeRange,
 ) (RowsID, error) {
-	c := e.newCoordinator(ctx, snapshot, &program{shape: shape{Signal: signal}, services: services})
+	c := e.newCoordinator(ctx, snapshot, &scan.Program{Shape: scan.Shape{Signal: signal}, Services: services})
 	defer c.memory.Close()
 	const keyBytes = 64
 	key := rowsIDKey{c.tenant, c.epoch.Number, signal, xxh3.Hash128(wire.Marshal(services)), times}
 	return e.rowsIDs.GetOrCompute(ctx, key, func(ctx context.Context) (RowsID, int64, error) {
-		units, _, err := c.planLayout(ctx, c.program.buildSelector(c.tenant, times))
-		return RowsID{c.tenant, hashUnits(units, []model.TimeRange{times})[0]}, keyBytes, err
+		units, _, err := e.dispatcher.PlanLayout(ctx, c.epoch, c.program.BuildSelector(c.tenant, times))
+		return RowsID{c.tenant, dispatch.HashUnits(units, []model.TimeRange{times})[0]}, keyBytes, err
 	})
 }
 
@@ -51,10 +53,5 @@ func (r *Request) ListServices() ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	var p program
-	predicates, err := kernel.CompilePredicates(r.Signal, conditions)
-	for _, predicate := range predicates {
-		p.addPredicate(predicate)
-	}
-	return p.services, err
+	return scan.ListServices(r.Signal, conditions)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
 // countRunRows returns the rows of each metric name. Only the metric "points" needs its points. Each result that has
@@ -59,7 +60,7 @@ func TestRunScanReturnsEachRunOnceAcrossFullResponses(t *testing.T) {
 	c.appendBatch(0, blocktest.Build("tenant", model.Metrics, rows...))
 	c.flush(0)
 	expected := map[string]int{"keys": len(rows) / 2, "points": len(rows) / 2}
-	if actual := countRunRows(t, c, c.seal(), scanResponseBytes); !maps.Equal(actual, expected) {
+	if actual := countRunRows(t, c, c.seal(), scan.MaxResponseBytes); !maps.Equal(actual, expected) {
 		t.Errorf("row_counts=%v, expected %v", actual, expected)
 	}
 }

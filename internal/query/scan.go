@@ -3,25 +3,20 @@ package query
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
-	"sync"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const (
-	// scanResponseBytes is the size at which a node stops reading further blocks and returns them as unread.
-	scanResponseBytes = 16 << 20
-	scanBatchUnits    = 512
-)
+// scanBatchUnits limits the units whose results a scan holds at once.
+const scanBatchUnits = 512
 
 // Scan calls visit, from one goroutine at a time and in no particular order, with blocks that together hold each
 // selected row once. visit may retain the blocks. It holds a CPU slot, so it should not block.
@@ -46,7 +41,7 @@ func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, req
 	if request.Columns != nil {
 		columns = slices.Concat(request.Columns, []string{block.ColumnTime, block.ColumnOrigin, block.ColumnSeries})
 	}
-	compiled, err := e.compileProgram(shape{
+	compiled, err := e.executor.Compile(scan.Shape{
 		Signal: request.Signal, Conditions: conditions, Columns: columns, Distinct: request.Distinct,
 		Selector: request.Selector, SelectorArgument: request.SelectorArgument,
 	})
@@ -56,14 +51,14 @@ func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, req
 	c := e.newCoordinator(ctx, snapshot, compiled)
 	defer c.memory.Close()
 	times := request.Times
-	units, release, err := c.planHeldUnits(ctx, compiled.buildSelector(snapshot.Tenant, times))
+	units, release, err := c.planUnits(ctx, times)
 	defer release()
 	if err == nil && request.Limit > 0 {
-		times, units, err = c.narrowToFirstRows(ctx, times, units, page{Page: kernel.Page{Limit: request.Limit, Descending: request.Descending}})
+		times, units, err = c.narrowToFirstRows(ctx, times, units, kernel.Page{Limit: request.Limit, Descending: request.Descending})
 	}
 	for err == nil && len(units) > 0 {
 		batch := units[:min(len(units), scanBatchUnits)]
-		var unread []unit
+		var unread []dispatch.Unit
 		unread, err = c.scanBatch(ctx, batch, times, visit)
 		units = append(unread, units[len(batch):]...)
 		c.memory.ReleaseAll()
@@ -72,12 +67,12 @@ func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, req
 }
 
 // scanBatch returns what remains to be read of units.
-func (c *coordinator) scanBatch(ctx context.Context, units []unit, times model.TimeRange, visit func([]byte) error) ([]unit, error) {
-	responses, err := c.dispatch(ctx, task{Kind: taskScan, Units: units, Ranges: []model.TimeRange{times}})
+func (c *coordinator) scanBatch(ctx context.Context, units []dispatch.Unit, times model.TimeRange, visit func([]byte) error) ([]dispatch.Unit, error) {
+	responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindScan, Units: units, Ranges: []model.TimeRange{times}})
 	if err != nil {
 		return nil, err
 	}
-	var unread []unit
+	var unread []dispatch.Unit
 	err = admission.Run(ctx, func(ctx context.Context) (err error) {
 		unread, err = visitPartials(ctx, responses, visit)
 		return err
@@ -86,10 +81,10 @@ func (c *coordinator) scanBatch(ctx context.Context, units []unit, times model.T
 }
 
 // visitPartials returns the units that responses report as unread.
-func visitPartials(ctx context.Context, responses []response, visit func([]byte) error) (unread []unit, err error) {
+func visitPartials(ctx context.Context, responses []dispatch.Response, visit func([]byte) error) (unread []dispatch.Unit, err error) {
 	for _, received := range responses {
-		reader := wire.NewReader(received.payload)
-		for _, remaining := range received.units {
+		reader := wire.NewReader(received.Payload)
+		for _, remaining := range received.Units {
 			if remaining.Blocks = make([]int, reader.ReadCount()); len(remaining.Blocks) == 0 {
 				continue
 			}
@@ -113,135 +108,4 @@ func visitPartials(ctx context.Context, responses []response, visit func([]byte)
 		}
 	}
 	return unread, nil
-}
-
-// scanProgress decides which chunks a scan task reads. It reads a log range whole or not at all, because its chunks
-// differ between replicas.
-type scanProgress struct {
-	mutex        sync.Mutex
-	isStarted    []bool  // By unit.
-	unreadBlocks [][]int // By unit.
-	blocks       [][]byte
-	sizeBytes    int
-}
-
-func (p *scanProgress) claimChunk(c *chunk, isLogRange bool) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.sizeBytes >= scanResponseBytes && (!isLogRange || !p.isStarted[c.unitIndex]) {
-		p.unreadBlocks[c.unitIndex] = append(p.unreadBlocks[c.unitIndex], c.blockIndex)
-		return false
-	}
-	p.isStarted[c.unitIndex] = true
-	return true
-}
-
-func (p *scanProgress) addBlock(encoded []byte) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.blocks, p.sizeBytes = append(p.blocks, encoded), p.sizeBytes+len(encoded)
-}
-
-// scan answers taskScan with the unread blocks of each unit, and then the selected rows of the others.
-func (w *worker) scan(ctx context.Context) ([]byte, error) {
-	chunks, err := w.listAllChunks(ctx)
-	if err != nil {
-		return nil, err
-	}
-	progress := scanProgress{isStarted: make([]bool, len(w.Units)), unreadBlocks: make([][]int, len(w.Units))}
-	addResult := func(encoded []byte, err error) error {
-		if err != nil || len(encoded) == 0 {
-			return err
-		}
-		progress.addBlock(encoded)
-		return w.memory.Reserve(2 * int64(len(encoded)))
-	}
-	scanChunk := w.scanChunk
-	if w.program.selector.Runs != nil {
-		runs := &runScan{worker: w, RunSelector: w.program.selector.Runs}
-		if chunks, err = runs.scanIndexes(ctx, chunks, addResult); err != nil {
-			return nil, err
-		}
-		scanChunk = runs.scanChunk
-	}
-	uncached := chunks[:0]
-	for index := range chunks { // A cached result costs less than starting a goroutine.
-		c := &chunks[index]
-		if encoded, isCached := w.findScanResult(c); !isCached {
-			uncached = append(uncached, *c)
-		} else if progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
-			if err := addResult(encoded, nil); err != nil {
-				return nil, err
-			}
-		}
-	}
-	err = w.forEachChunk(ctx, uncached, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
-		if !progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
-			return nil
-		}
-		return addResult(w.getScanResult(ctx, c, func(ctx context.Context) ([]byte, error) { return scanChunk(ctx, evaluator, c) }))
-	})
-	if err != nil {
-		return nil, err
-	}
-	payload := make([]byte, 0, progress.sizeBytes+binary.MaxVarintLen32*(len(w.Units)+len(chunks))+8*int(counterCount))
-	for _, blockIndexes := range progress.unreadBlocks {
-		payload = binary.AppendUvarint(payload, uint64(len(blockIndexes)))
-		for _, blockIndex := range blockIndexes {
-			payload = binary.AppendUvarint(payload, uint64(blockIndex))
-		}
-	}
-	for _, encoded := range progress.blocks {
-		payload = wire.AppendBytes(payload, encoded)
-	}
-	return payload, nil
-}
-
-// scanKey identifies the encoded rows that a program selects from a block of a part.
-type scanKey struct {
-	tenant     string
-	part       model.PartID
-	blockIndex int // Or wholePartIndex.
-	mask       rowMask
-	program    xxh3.Uint128
-	times      model.TimeRange
-}
-
-func (w *worker) getScanKey(c *chunk) scanKey {
-	return scanKey{w.Tenant, c.id, c.blockIndex, c.mask, w.program.hash, w.Ranges[0].Intersect(c.times)}
-}
-
-func (w *worker) findScanResult(c *chunk) (encoded []byte, isCached bool) {
-	if c.memtable != nil || !w.engine.scans.Contains(w.getScanKey(c)) { // Get would count a second miss.
-		return nil, false
-	}
-	return w.engine.scans.Get(w.getScanKey(c))
-}
-
-// getScanResult caches the result of compute for a part, because a few seconds of rows cost as much to decode as their whole block.
-func (w *worker) getScanResult(ctx context.Context, c *chunk, compute func(context.Context) ([]byte, error)) ([]byte, error) {
-	if c.memtable != nil {
-		return compute(ctx)
-	}
-	return w.engine.scans.GetOrCompute(ctx, w.getScanKey(c), func(ctx context.Context) ([]byte, int64, error) {
-		encoded, err := compute(ctx)
-		return encoded, int64(cap(encoded)), err
-	})
-}
-
-func (w *worker) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
-	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, w.program.Columns)
-	if err != nil || len(rows) == 0 {
-		return nil, err
-	}
-	source = source.Project(func(name string) bool {
-		return name != block.ColumnLogIndex && name != block.ColumnCommitEpoch && matchColumnName(w.program.Columns, name)
-	})
-	if len(rows) < source.RowCount {
-		source = source.Take(rows)
-	}
-	if reduce := w.program.selector.Reduce; reduce != nil {
-		return reduce(ctx, source)
-	}
-	return source.AppendEncoded(nil), nil
 }

@@ -10,15 +10,21 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 )
 
 const second = int64(1e9)
 
-var memorySnapshot = catalog.Snapshot{ID: "snapshot", Tenant: "tenant"}
+var memorySnapshot = catalog.Snapshot{ID: "snapshot", Tenant: "tenant", Epoch: scantest.Epoch}
+
+func newMemoryEngine(blocks []*block.Block) *Engine {
+	store := scantest.NewStore(blocks)
+	return NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store})
+}
 
 func newExampleEngine() *Engine {
 	type row = blocktest.Row
-	return NewMemoryEngine([]*block.Block{
+	return newMemoryEngine([]*block.Block{
 		blocktest.Build("tenant", model.Logs,
 			row{
 				"time": 1 * second, "service": "a", "host": "h1", "source": "s", "body": "paid 10 <EUR>\n", "severity_text": "ERROR",

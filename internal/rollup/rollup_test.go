@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -379,16 +380,16 @@ func TestCountsReadOnlyTheEdgesFromRows(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.ingestInOrder(60)
 	c.flushAndMerge()
-	store, statistics := c.stores[0], new(query.Statistics)
+	store, statistics := c.stores[0], new(dispatch.Statistics)
 	store.queries.SetCountIndex(store, 0)
 	request := query.Request{
 		Signal: model.Logs, Start: math.MinInt64, End: math.MaxInt64, GroupBy: []string{"service"},
 		Aggregates: []query.Aggregate{{Op: query.OpCount}},
 	}
 	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
-	result, err := store.queries.Execute(query.WithStatistics(t.Context(), statistics), snapshot, request)
+	result, err := store.queries.Execute(dispatch.WithStatistics(t.Context(), statistics), snapshot, request)
 	c.requireSuccess(err)
-	if rowCount := statistics.Get(query.CounterScannedRows); len(result.Rows) != len(testServices) || rowCount > 0 {
+	if rowCount := statistics.Get(dispatch.CounterScannedRows); len(result.Rows) != len(testServices) || rowCount > 0 {
 		t.Errorf("group_count=%d scanned_rows=%d, expected %d and 0", len(result.Rows), rowCount, len(testServices))
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/investigate/resultstore"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 )
 
 const defaultOverviewRange = time.Hour
@@ -46,8 +46,8 @@ func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	startTime, statistics := time.Now(), &query.Statistics{}
-	encoded, err := h.service.Investigate(query.WithStatistics(request.Context(), statistics), api.GetTenant(request), body)
+	startTime, statistics := time.Now(), &dispatch.Statistics{}
+	encoded, err := h.service.Investigate(dispatch.WithStatistics(request.Context(), statistics), api.GetTenant(request), body)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
 )
 
 var testStart = time.Unix(1_800_000_000, 0)
@@ -63,7 +63,7 @@ func newTestRouter(seed uint64, rows []blocktest.Row, blocks ...*block.Block) *a
 	router := api.NewRouter(api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
 		return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{SealedAt: testStart.Add(time.Hour).UnixNano(), OldestUnflushed: []int64{0}}}, nil
 	}})
-	Register(router, query.NewMemoryEngine(blocks))
+	Register(router, querytest.NewEngine(blocks))
 	return router
 }
 

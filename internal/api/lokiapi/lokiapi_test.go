@@ -24,6 +24,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
 )
 
 var testStart = time.Unix(1_800_000_000, 0)
@@ -65,7 +66,7 @@ func newTestRouter(seed uint64, rows []blocktest.Row) *api.Router {
 	for chunk := range slices.Chunk(rows, 1+random.IntN(len(rows))) {
 		blocks = append(blocks, blocktest.Build("default", model.Logs, chunk...))
 	}
-	return newRouter(query.NewMemoryEngine(blocks))
+	return newRouter(querytest.NewEngine(blocks))
 }
 
 // sendRequest reads under a snapshot that was sealed one minute after testStart.

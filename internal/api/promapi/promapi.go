@@ -16,7 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/promquery"
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 )
 
 const (
@@ -68,12 +68,12 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 	if err != nil {
 		return err
 	}
-	var statistics query.Statistics
+	var statistics dispatch.Statistics
 	c := &call{request: request, parser: h.engine.GetParser(), nowMillis: startedAt.UnixMilli(), body: []byte(successPrefix)}
 	if id, _ := api.GetSnapshotID(request, ""); id != "" { // ResolveSnapshot has checked it.
 		c.nowMillis = time.Unix(0, snapshot.Epoch.SealedAt).UnixMilli()
 	}
-	ctx, cancel := c.withTimeout(query.WithStatistics(request.Context(), &statistics))
+	ctx, cancel := c.withTimeout(dispatch.WithStatistics(request.Context(), &statistics))
 	defer cancel()
 	c.request, c.limit = request.WithContext(ctx), c.parseCount("limit")
 	if c.reader, err = h.engine.NewReader(ctx, snapshot); err != nil {

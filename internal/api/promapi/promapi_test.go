@@ -22,7 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/promquery"
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
 )
 
 func mustSucceed[Value any](value Value, err error) Value {
@@ -40,7 +40,7 @@ func newRouter(controller *admission.Controller, blocks ...*block.Block) *api.Ro
 		}
 		return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{SealedAt: 140e9, OldestUnflushed: []int64{0}}}, nil
 	}})
-	Register(router, promquery.NewEngine(query.NewMemoryEngine(blocks), promquery.Options{}))
+	Register(router, promquery.NewEngine(querytest.NewEngine(blocks), promquery.Options{}))
 	return router
 }
 

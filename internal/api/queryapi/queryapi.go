@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
@@ -51,8 +52,8 @@ func (h *handler) serveQuery(writer http.ResponseWriter, httpRequest *http.Reque
 	if err != nil {
 		return err
 	}
-	var statistics query.Statistics
-	result, err := h.engine.Execute(query.WithStatistics(httpRequest.Context(), &statistics), snapshot, request)
+	var statistics dispatch.Statistics
+	result, err := h.engine.Execute(dispatch.WithStatistics(httpRequest.Context(), &statistics), snapshot, request)
 	if err != nil {
 		return err
 	}
@@ -83,18 +84,18 @@ func encodeResult(result *query.Result) []byte {
 	return append(kernel.AppendJSONString(append(body, `],"next_cursor":`...), result.NextCursor), "}\n"...)
 }
 
-var counterHeaders = map[query.Counter]string{
-	query.CounterHotBytes:    "X-Bytes-Read-Hot",
-	query.CounterWarmBytes:   "X-Bytes-Read-Warm",
-	query.CounterColdBytes:   "X-Bytes-Read-Cold",
-	query.CounterParts:       "X-Parts-Read",
-	query.CounterLogRanges:   "X-Log-Ranges-Read",
-	query.CounterScannedRows: "X-Rows-Scanned",
-	query.CounterRetries:     "X-Task-Retries",
+var counterHeaders = map[dispatch.Counter]string{
+	dispatch.CounterHotBytes:    "X-Bytes-Read-Hot",
+	dispatch.CounterWarmBytes:   "X-Bytes-Read-Warm",
+	dispatch.CounterColdBytes:   "X-Bytes-Read-Cold",
+	dispatch.CounterParts:       "X-Parts-Read",
+	dispatch.CounterLogRanges:   "X-Log-Ranges-Read",
+	dispatch.CounterScannedRows: "X-Rows-Scanned",
+	dispatch.CounterRetries:     "X-Task-Retries",
 }
 
 // SetStatisticsHeaders reports the work of a read. The body must not, because it is the same on every node.
-func SetStatisticsHeaders(header http.Header, statistics *query.Statistics, elapsed time.Duration) {
+func SetStatisticsHeaders(header http.Header, statistics *dispatch.Statistics, elapsed time.Duration) {
 	header.Set("Server-Timing", "total;dur="+strconv.FormatFloat(elapsed.Seconds()*1000, 'f', 3, 64))
 	for counter, name := range counterHeaders {
 		header.Set(name, strconv.FormatInt(statistics.Get(counter), 10))

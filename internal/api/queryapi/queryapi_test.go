@@ -21,6 +21,8 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 )
 
 const manyRowCount = 60_000 // More than one page of an export.
@@ -32,9 +34,9 @@ func newTestRouter() *api.Router {
 		builder.AppendBlock(spans)
 	}
 	router := api.NewRouter(api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
-		return catalog.Snapshot{ID: cmp.Or(id, "newest"), Tenant: tenant, Epoch: &catalog.Epoch{}}, nil
+		return catalog.Snapshot{ID: cmp.Or(id, "newest"), Tenant: tenant, Epoch: scantest.Epoch}, nil
 	}})
-	Register(router, query.NewMemoryEngine([]*block.Block{
+	Register(router, querytest.NewEngine([]*block.Block{
 		blocktest.Build("default", model.Metrics,
 			blocktest.Row{"time": time.Second, "service": "a", "name": "say \"x\",\n", "value": 1.5, "attr.tags": []any{"]", 1}},
 			blocktest.Row{"time": 2 * time.Second, "service": "a", "name": "cpu\t\\", "value": math.Inf(1)},

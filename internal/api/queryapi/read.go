@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 )
 
 // Read is a request to a compatibility API, which takes its arguments as URL or form parameters.
@@ -41,8 +41,8 @@ func NewRead(router *api.Router, request *http.Request) (*Read, error) {
 func NewReadHandler(router *api.Router, serve func(*Read) ([]byte, error)) api.Handler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		startedAt := time.Now()
-		var statistics query.Statistics
-		read, err := NewRead(router, request.WithContext(query.WithStatistics(request.Context(), &statistics)))
+		var statistics dispatch.Statistics
+		read, err := NewRead(router, request.WithContext(dispatch.WithStatistics(request.Context(), &statistics)))
 		if err != nil {
 			return err
 		}

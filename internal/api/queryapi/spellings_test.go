@@ -15,7 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
 )
 
 // newSpellingRouter serves records of the services a, b, c, ..., one minute apart from 2027-01-15T08:00:00Z, under an
@@ -39,13 +39,13 @@ func newSpellingRouter() *api.Router {
 		}
 		blocks = append(blocks, blocktest.Build("default", signal, rows...))
 	}
-	epoch := &catalog.Epoch{SealedAt: start.Add(10 * time.Minute).UnixNano()}
+	epoch := &catalog.Epoch{SealedAt: start.Add(10 * time.Minute).UnixNano(), OldestUnflushed: []int64{0}}
 	router := api.NewRouter(api.Options{
 		ResolveSnapshot: func(_ context.Context, tenant, _ string) (catalog.Snapshot, error) {
 			return catalog.Snapshot{Tenant: tenant, Epoch: epoch}, nil
 		},
 	})
-	Register(router, query.NewMemoryEngine(blocks))
+	Register(router, querytest.NewEngine(blocks))
 	return router
 }
 

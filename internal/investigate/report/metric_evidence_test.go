@@ -8,7 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
 )
 
 func TestLevelsOfCountersFollowFromTheirRows(t *testing.T) {
@@ -25,7 +25,7 @@ func TestLevelsOfCountersFollowFromTheirRows(t *testing.T) {
 			}
 		}
 	}
-	engine := query.NewMemoryEngine([]*block.Block{blocktest.Build("default", model.Metrics, rows...)})
+	engine := querytest.NewEngine([]*block.Block{blocktest.Build("default", model.Metrics, rows...)})
 	snapshot := catalog.Snapshot{Tenant: "default", Epoch: &catalog.Epoch{OldestUnflushed: []int64{0}}}
 	for measure, expected := range map[detect.Measure]float64{
 		detect.MeasureRate: 8, detect.MeasureStreamRate: 2, detect.MeasureShare: 0.25, detect.MeasureIncrease: 480,

@@ -35,25 +35,6 @@ type Table struct {
 	discardedGroup uint32
 }
 
-// Page is a position and a size within the rows of a result.
-type Page struct {
-	Limit      int // Zero selects all rows.
-	Descending bool
-	AfterKey   []byte // The group or record key of the last row of the previous page.
-}
-
-// CompareKeys compares group or record keys in the order of the result.
-func (p *Page) CompareKeys(a, b []byte) int {
-	if p.Descending {
-		return bytes.Compare(b, a)
-	}
-	return bytes.Compare(a, b)
-}
-
-func (p *Page) isAfterCursor(key []byte) bool {
-	return len(p.AfterKey) == 0 || p.CompareKeys(key, p.AfterKey) > 0
-}
-
 // grouping holds the buffers of Table.Add.
 type grouping struct {
 	prefixes   [2]keySet // The key prefixes of the current dimension and of the one before it.

@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 )
 
 // columnKey identifies the decoded columns with one name, one per type, of a block of a part.
@@ -48,8 +49,8 @@ func (w *worker) loadColumns(ctx context.Context, c *chunk, patterns []string) (
 	for index, name := range names {
 		keys[index] = columnKey{c.id, c.blockIndex, name}
 	}
-	columns, err := w.engine.columns.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[[]block.Column], error) {
-		decoded, err := c.reader.ReadBlock(ctx, c.blockIndex, pickElements(names, indexes))
+	columns, err := w.executor.columns.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[[]block.Column], error) {
+		decoded, err := c.reader.ReadBlock(ctx, c.blockIndex, PickElements(names, indexes))
 		if err != nil {
 			return nil, err
 		}
@@ -73,11 +74,11 @@ func (w *worker) loadRows(ctx context.Context, c *chunk, patterns []string, rows
 		info := c.getInfo()
 		names := listColumnNames(info, patterns)
 		isCached := func() bool {
-			return !slices.ContainsFunc(names, func(name string) bool { return !w.engine.columns.Contains(columnKey{c.id, c.blockIndex, name}) })
+			return !slices.ContainsFunc(names, func(name string) bool { return !w.executor.columns.Contains(columnKey{c.id, c.blockIndex, name}) })
 		}
 		isSparse := len(rows) < info.RowCount/sparseRowDivisor || c.countRows() < info.RowCount/sharedBlockDivisor
 		// A scan of spans has many columns, and its result is cached instead.
-		isSparse = isSparse || w.Kind == taskScan && info.Signal == model.Traces
+		isSparse = isSparse || w.Kind == dispatch.KindScan && info.Signal == model.Traces
 		if slices.Contains(names, block.ColumnBody) || (isSparse && !isCached()) {
 			selected, err := c.reader.ReadRows(ctx, c.blockIndex, names, rows)
 			return selected, block.GetRowSequence(len(rows)), err

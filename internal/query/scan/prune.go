@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"cmp"
@@ -9,26 +9,27 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
 // listPartChunks prunes the blocks of a part by its index and filters.
-func (w *worker) listPartChunks(ctx context.Context, opened *openedPart, u *unit, p *program, ranges []model.TimeRange) ([]chunk, error) {
+func (w *worker) listPartChunks(ctx context.Context, opened *openedPart, u *dispatch.Unit, p *Program, ranges []model.TimeRange) ([]chunk, error) {
 	var chunks []chunk
 	blocks := opened.reader.ListBlocks()
-	first, end := findBlocks(blocks, w.Tenant, p.Signal, p.services)
+	first, end := findBlocks(blocks, w.Tenant, p.Signal, p.Services)
 	for blockIndex := first; blockIndex < end; blockIndex++ {
 		info := &blocks[blockIndex]
-		if _, isListed := slices.BinarySearch(u.Blocks, blockIndex); (len(u.Blocks) > 0 && !isListed) || !overlapsAny(ranges, info.Times) || !p.mayMatchBlock(info) {
+		if _, isListed := slices.BinarySearch(u.Blocks, blockIndex); (len(u.Blocks) > 0 && !isListed) || !dispatch.OverlapsAny(ranges, info.Times) || !p.mayMatchBlock(info) {
 			continue
 		}
-		mask, maySelect := u.getMask().restrictToBlock(info)
+		mask, maySelect := getMask(u).restrictToBlock(info)
 		if !maySelect {
 			continue
 		}
 		added := chunk{openedPart: opened, blockIndex: blockIndex, mask: mask}
 		for _, rows := range info.Services {
-			if overlapsAny(ranges, rows.Times) && p.matchService(rows.Service) {
+			if dispatch.OverlapsAny(ranges, rows.Times) && p.MatchService(rows.Service) {
 				added.addRows(rowRange{rows.FirstRow, rows.EndRow}, rows.Times)
 			}
 		}
@@ -59,8 +60,9 @@ func findBlocks(blocks []part.BlockInfo, tenant string, signal model.Signal, ser
 	return first, end
 }
 
-func (p *program) matchService(service string) bool {
-	if _, found := slices.BinarySearch(p.services, service); !found && len(p.services) > 0 {
+// MatchService reports whether p can select rows of service.
+func (p *Program) MatchService(service string) bool {
+	if _, found := slices.BinarySearch(p.Services, service); !found && len(p.Services) > 0 {
 		return false
 	}
 	if p.selector.MatchService != nil && !p.selector.MatchService(service) {
@@ -70,7 +72,7 @@ func (p *program) matchService(service string) bool {
 }
 
 // mayMatchBlock uses the column statistics of a block.
-func (p *program) mayMatchBlock(info *part.BlockInfo) bool {
+func (p *Program) mayMatchBlock(info *part.BlockInfo) bool {
 	return !slices.ContainsFunc(p.columnPredicates, func(predicate *kernel.Predicate) bool {
 		if predicate.Field != block.ColumnDuration {
 			return false
@@ -86,7 +88,7 @@ func hasOnlyStringBodies(info *part.BlockInfo) bool {
 }
 
 // applyPartFilters removes the chunks that the part's trace ID and token filters exclude.
-func applyPartFilters(ctx context.Context, reader *part.Reader, p *program, chunks []chunk) ([]chunk, error) {
+func applyPartFilters(ctx context.Context, reader *part.Reader, p *Program, chunks []chunk) ([]chunk, error) {
 	const maxTraceIDCount = 256
 	for _, predicate := range p.traceIDPredicates {
 		traceIDs, isList := predicate.GetAcceptedStrings()

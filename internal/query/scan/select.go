@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -6,13 +6,14 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
 // selectRows returns the ascending rows of a chunk that p selects in ranges, and the chunk's block with at least
 // the columns of listFilterColumns if there are rows. The rows are in a buffer of evaluator, and valid until its next use here.
 func (w *worker) selectRows(
-	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program, ranges []model.TimeRange,
+	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *Program, ranges []model.TimeRange,
 ) (*block.Block, []uint32, error) {
 	rows, err := w.listCandidateRows(ctx, evaluator, c, p)
 	if err != nil || len(rows) == 0 {
@@ -22,7 +23,7 @@ func (w *worker) selectRows(
 	if err != nil {
 		return nil, nil, err
 	}
-	if first, end := findOverlappingRanges(ranges, c.times); !c.isInOneRange(ranges) {
+	if first, end := dispatch.FindOverlappingRanges(ranges, c.times); !c.isInOneRange(ranges) {
 		rows = filterRanges(source.GetTimes(), rows, ranges[first:end])
 	}
 	rows = c.mask.filterRows(source, rows)
@@ -37,13 +38,13 @@ func (w *worker) selectRows(
 }
 
 // listCandidateRows returns the rows of a chunk with the services and trace IDs that p selects, in a buffer of evaluator.
-func (w *worker) listCandidateRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program) (rows []uint32, err error) {
+func (w *worker) listCandidateRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *Program) (rows []uint32, err error) {
 	rows = evaluator.RowBuffer[:0]
 	for _, selected := range c.rowRanges {
 		rows = append(rows, block.GetRowSequence(selected.end)[selected.first:]...)
 	}
 	evaluator.RowBuffer = rows
-	w.statistics.add(CounterScannedRows, int64(len(rows)))
+	w.statistics.Add(dispatch.CounterScannedRows, int64(len(rows)))
 	if c.memtable != nil {
 		return applyPredicates(evaluator, p.traceIDPredicates, c.memtable, applyPredicates(evaluator, p.servicePredicates, c.memtable, rows)), nil
 	}
@@ -56,14 +57,14 @@ func (w *worker) listCandidateRows(ctx context.Context, evaluator *kernel.Evalua
 }
 
 func (c *chunk) isInOneRange(ranges []model.TimeRange) bool {
-	first, end := findOverlappingRanges(ranges, c.times)
+	first, end := dispatch.FindOverlappingRanges(ranges, c.times)
 	return end-first == 1 && ranges[first].Intersect(c.times) == c.times
 }
 
 // listFilterColumns omits time where it can, because decoding it costs as much as a simple aggregate.
-func (w *worker) listFilterColumns(c *chunk, p *program, ranges []model.TimeRange) []string {
+func (w *worker) listFilterColumns(c *chunk, p *Program, ranges []model.TimeRange) []string {
 	columns := slices.Clip(p.filterColumns)
-	if w.Kind == taskFindFirstTimes || !c.isInOneRange(ranges) {
+	if w.Kind == dispatch.KindFindFirstTimes || !c.isInOneRange(ranges) {
 		columns = append(columns, block.ColumnTime)
 	}
 	if !c.mask.selectsAll() {
@@ -123,7 +124,7 @@ func keepFirstOfEachPair(source *block.Block, rows []uint32) []uint32 {
 
 // selectRowsWithColumns is selectRows, but returns a block with at least the columns that match patterns.
 func (w *worker) selectRowsWithColumns(
-	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *program, ranges []model.TimeRange, patterns []string,
+	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *Program, ranges []model.TimeRange, patterns []string,
 ) (*block.Block, []uint32, error) {
 	if c.openedPart != nil && c.isCold && !matchColumnName(patterns, block.ColumnBody) {
 		// One round trip to the object store instead of two.
@@ -139,4 +140,9 @@ func (w *worker) selectRowsWithColumns(
 		rows = keepFirstOfEachPair(source, rows)
 	}
 	return w.loadRows(ctx, c, patterns, rows)
+}
+
+// FilterColumns removes from rows those that a predicate rejects, apart from those on the service, trace ID and body.
+func (p *Program) FilterColumns(evaluator *kernel.Evaluator, source *block.Block, rows []uint32) []uint32 {
+	return applyPredicates(evaluator, p.columnPredicates, source, rows)
 }

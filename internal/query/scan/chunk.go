@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -74,7 +75,7 @@ func (w *worker) listAllChunks(ctx context.Context) ([]chunk, error) {
 }
 
 // listChunks returns the chunks of u that can have rows which p selects in ranges.
-func (w *worker) listChunks(ctx context.Context, u *unit, p *program, ranges []model.TimeRange) ([]chunk, error) {
+func (w *worker) listChunks(ctx context.Context, u *dispatch.Unit, p *Program, ranges []model.TimeRange) ([]chunk, error) {
 	if u.Part != 0 {
 		opened, err := w.openUnit(ctx, u)
 		if err != nil {
@@ -82,8 +83,8 @@ func (w *worker) listChunks(ctx context.Context, u *unit, p *program, ranges []m
 		}
 		return w.listPartChunks(ctx, opened, u, p, ranges)
 	}
-	w.statistics.add(CounterLogRanges, 1)
-	memtables, err := w.engine.options.Logs.ReadLog(ctx, u.Log, w.Tenant, p.Signal)
+	w.statistics.Add(dispatch.CounterLogRanges, 1)
+	memtables, err := w.executor.options.Logs.ReadLog(ctx, u.Log, w.Tenant, p.Signal)
 	if err != nil {
 		return w.listFlushedChunks(ctx, u, p, ranges, err)
 	}
@@ -93,7 +94,7 @@ func (w *worker) listChunks(ctx context.Context, u *unit, p *program, ranges []m
 		chunkRows = runChunkRows
 	}
 	for _, rows := range memtables {
-		chunks = appendMemtableChunks(chunks, rows, p.services, ranges, chunkRows)
+		chunks = appendMemtableChunks(chunks, rows, p.Services, ranges, chunkRows)
 	}
 	return chunks, nil
 }
@@ -104,7 +105,7 @@ func appendMemtableChunks(chunks []chunk, rows shard.Rows, services []string, ra
 	rowCount := chunkRows
 	for _, run := range rows.Services.ListRuns(rows.Block, services) {
 		added := rowRange{max(int(run.FirstRow), rows.FirstRow), min(int(run.EndRow), rows.EndRow)}
-		if added.first >= added.end || !overlapsAny(ranges, run.Times) {
+		if added.first >= added.end || !dispatch.OverlapsAny(ranges, run.Times) {
 			continue
 		}
 		if rowCount >= chunkRows {
@@ -118,15 +119,15 @@ func appendMemtableChunks(chunks []chunk, rows shard.Rows, services []string, ra
 
 // listFlushedChunks reads a log range that ReadLog failed on from the parts that were flushed since the plan.
 // The layout of the plan keeps those parts alive.
-func (w *worker) listFlushedChunks(ctx context.Context, u *unit, p *program, ranges []model.TimeRange, readErr error) ([]chunk, error) {
+func (w *worker) listFlushedChunks(ctx context.Context, u *dispatch.Unit, p *Program, ranges []model.TimeRange, readErr error) ([]chunk, error) {
 	if model.HasCode(readErr, model.CodeMoved) {
-		if err := w.engine.options.Catalog.Sync(ctx); err != nil {
+		if err := w.executor.options.Catalog.Sync(ctx); err != nil {
 			return nil, err
 		}
 	}
 	var chunks []chunk
 	for remaining := *u; remaining.Log.After < remaining.Log.Through; {
-		entry := w.engine.options.Catalog.State().FindCoveragePart(u.Log.Shard, remaining.Log.After)
+		entry := w.executor.options.Catalog.State().FindCoveragePart(u.Log.Shard, remaining.Log.After)
 		if entry == nil && remaining.Log.After == u.Log.After {
 			return nil, readErr
 		}
@@ -147,15 +148,15 @@ func (w *worker) listFlushedChunks(ctx context.Context, u *unit, p *program, ran
 	return chunks, nil
 }
 
-func (w *worker) openUnit(ctx context.Context, u *unit) (*openedPart, error) {
-	source := w.engine.options.Catalog
-	entry := u.findEntry(source.State())
+func (w *worker) openUnit(ctx context.Context, u *dispatch.Unit) (*openedPart, error) {
+	source := w.executor.options.Catalog
+	entry := u.FindEntry(source.State())
 	if entry == nil {
 		// The coordinator's catalog is ahead of this node's.
 		if err := source.Sync(ctx); err != nil {
 			return nil, err
 		}
-		if entry = u.findEntry(source.State()); entry == nil {
+		if entry = u.FindEntry(source.State()); entry == nil {
 			return nil, model.Errorf(model.CodeMoved, "%s is no longer in the catalog", u)
 		}
 	}
@@ -163,8 +164,8 @@ func (w *worker) openUnit(ctx context.Context, u *unit) (*openedPart, error) {
 }
 
 func (w *worker) openEntry(ctx context.Context, entry *catalog.Part) (*openedPart, error) {
-	w.statistics.add(CounterParts, 1)
-	reader, err := w.engine.options.Parts.OpenPart(ctx, entry)
-	hasDiskCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool { return !isCold(location) })
+	w.statistics.Add(dispatch.CounterParts, 1)
+	reader, err := w.executor.options.Parts.OpenPart(ctx, entry)
+	hasDiskCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool { return !dispatch.IsCold(location) })
 	return &openedPart{id: entry.ID, reader: reader, isCold: !hasDiskCopy}, err
 }

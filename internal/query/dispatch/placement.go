@@ -1,4 +1,4 @@
-package query
+package dispatch
 
 import (
 	"slices"
@@ -9,8 +9,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// suspicionDuration is how long a node is avoided after a failed call. The catalog reports a dead node before it ends.
-const suspicionDuration = 3 * time.Second
+// avoidanceDuration is how long a node is avoided after a failed call. The catalog reports a dead node before it ends.
+const avoidanceDuration = 3 * time.Second
 
 // placement chooses the node for a unit. All nodes choose alike, so that each value is cached once.
 type placement struct {
@@ -43,14 +43,14 @@ func (p *placement) listCandidates(excluded []model.NodeID) []candidate {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for node, failedAt := range p.failures {
-		if time.Since(failedAt) > suspicionDuration {
+		if time.Since(failedAt) > avoidanceDuration {
 			delete(p.failures, node)
 		}
 	}
 	for _, node := range nodes {
 		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !slices.Contains(excluded, node.ID) {
-			_, isSuspected := p.failures[node.ID]
-			candidates = append(candidates, candidate{node.Peer, node.Up && !isSuspected})
+			_, hasFailed := p.failures[node.ID]
+			candidates = append(candidates, candidate{node.Peer, node.Up && !hasFailed})
 		}
 	}
 	return candidates
@@ -73,7 +73,7 @@ func (c candidate) computeScore(key uint64, isPreferred bool) uint64 {
 
 // chooseNode returns the best candidate that can read u: a node with a copy, or any node for an object.
 // A shard's leader is preferred, because it alone has the log range decoded.
-func (p *placement) chooseNode(u *unit, candidates []candidate) (chosen model.Peer, found bool) {
+func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosen model.Peer, found bool) {
 	state := p.catalog.State()
 	var bestScore uint64
 	consider := func(node candidate, key uint64, isPreferred bool) {
@@ -92,11 +92,11 @@ func (p *placement) chooseNode(u *unit, candidates []candidate) (chosen model.Pe
 		}
 		return chosen, found
 	}
-	entry := u.findEntry(state)
+	entry := u.FindEntry(state)
 	if entry == nil {
 		return chosen, false
 	}
-	hasObject := slices.ContainsFunc(entry.Locations, isCold)
+	hasObject := slices.ContainsFunc(entry.Locations, IsCold)
 	for _, node := range candidates {
 		hasCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool { return location.Node == node.ID })
 		if hasCopy || hasObject {

@@ -1,9 +1,10 @@
-package query
+package scan
 
 import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 )
 
 // rowMask selects rows of a part by their position in commit order. The zero value selects all.
@@ -47,3 +48,5 @@ func (m rowMask) filterRows(source *block.Block, rows []uint32) []uint32 {
 	positions := source.FindColumn(m.getColumnName(), block.Int).ExpandInts(0, source.RowCount)
 	return filterRanges(positions, rows, []model.TimeRange{selected})
 }
+
+func getMask(u *dispatch.Unit) rowMask { return rowMask{u.Log, u.LastEpoch} }

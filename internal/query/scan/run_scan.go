@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
@@ -37,7 +38,7 @@ func (s *runScan) scanIndexes(ctx context.Context, chunks []chunk, addResult fun
 	var wholeParts []chunk // One for each part, in place of its index.
 	for first, end := 0, 0; first < len(chunks); first = end {
 		whole := chunk{unitIndex: chunks[first].unitIndex, openedPart: chunks[first].openedPart, blockIndex: wholePartIndex}
-		whole.mask = s.Units[whole.unitIndex].getMask()
+		whole.mask = getMask(&s.Units[whole.unitIndex])
 		for end < len(chunks) && chunks[end].openedPart == whole.openedPart {
 			end++
 		}
@@ -85,7 +86,7 @@ func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]
 }
 
 func (s *runScan) getSelection(ctx context.Context, key runSelectionKey, reader *part.Reader) (*runSelection, error) {
-	return s.engine.runSelections.GetOrCompute(ctx, key, func(ctx context.Context) (*runSelection, int64, error) {
+	return s.executor.runSelections.GetOrCompute(ctx, key, func(ctx context.Context) (*runSelection, int64, error) {
 		index, err := reader.ReadSeriesIndex(ctx, s.Tenant)
 		var keysPartial []byte
 		var table block.RunTable
@@ -151,7 +152,7 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 		columns = append(slices.Clip(columns), c.mask.getColumnName())
 	}
 	err = c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
-		s.statistics.add(CounterScannedRows, int64(points.RowCount))
+		s.statistics.Add(dispatch.CounterScannedRows, int64(points.RowCount))
 		rows := block.GetRowSequence(points.RowCount)
 		if !selectsAllRows {
 			evaluator.RowBuffer = append(evaluator.RowBuffer[:0], rows...)

@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
@@ -32,7 +33,7 @@ func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *
 		}
 		rows = rows[:0]
 		indexed.visitSpans(schema, func(first, end int, _ uint32) { rows = append(rows, block.GetRowSequence(end)[first:]...) })
-		if s.statistics.add(CounterScannedRows, int64(len(rows))); !c.isInOneRange(s.Ranges) {
+		if s.statistics.Add(dispatch.CounterScannedRows, int64(len(rows))); !c.isInOneRange(s.Ranges) {
 			rows = filterRanges(source.GetTimes(), rows, s.Ranges)
 		}
 		indexed.addRuns(c.mask.filterRows(source, rows), schema, detail)

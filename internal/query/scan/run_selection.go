@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -54,7 +54,7 @@ type blockRuns struct {
 
 type runSelectionKey struct {
 	part        model.PartID
-	program     xxh3.Uint128
+	Program     xxh3.Uint128
 	tenant      string
 	reducesKeys bool
 }

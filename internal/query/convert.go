@@ -1,0 +1,71 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
+)
+
+// maxListLength limits each list of a request: filters, group-by fields, aggregates and fields.
+const maxListLength = 256
+
+// convertRequest validates what Compile does not.
+func convertRequest(request *Request) (scan.Shape, error) {
+	converted := scan.Shape{Signal: request.Signal, Fields: request.Fields}
+	if err := validateRequest(request); err != nil {
+		return converted, err
+	}
+	var err error
+	if converted.Conditions, err = convertFilters(request.Filter); err != nil || len(request.Aggregates) == 0 {
+		return converted, err
+	}
+	converted.Grouping = &kernel.Grouping{GroupBy: request.GroupBy}
+	if request.Step != "" {
+		step, err := model.ParseDuration(request.Step)
+		if err != nil || step <= 0 {
+			return converted, model.Errorf(model.CodeInvalidArgument, "step=%q is not a positive duration such as 10s", request.Step)
+		}
+		converted.Grouping.StepNanos = int64(step)
+	}
+	for _, aggregate := range request.Aggregates {
+		measure := kernel.Measure{Op: aggregate.Op, Field: aggregate.Field}
+		if aggregate.Op == OpQuantile {
+			if aggregate.Q == nil {
+				return converted, model.Errorf(model.CodeInvalidArgument, "aggregate op=%q needs q, such as 0.99", aggregate.Op)
+			}
+			measure.Quantile = *aggregate.Q
+		}
+		if measure.Conditions, err = convertFilters(aggregate.Filter); err != nil {
+			return converted, err
+		}
+		converted.Grouping.Measures = append(converted.Grouping.Measures, measure)
+	}
+	return converted, nil
+}
+
+func validateRequest(request *Request) error {
+	switch isAggregate := len(request.Aggregates) > 0; {
+	case request.End < request.Start:
+		return model.Errorf(model.CodeInvalidArgument, "end=%s is before start=%s", request.End, request.Start)
+	case request.Limit < 0 || request.Limit > MaxLimit:
+		return model.Errorf(model.CodeInvalidArgument, "limit=%d is outside [1, %d]", request.Limit, MaxLimit)
+	case !slices.Contains([]string{"", OrderAscending, OrderDescending}, request.Order):
+		return model.Errorf(model.CodeInvalidArgument, "order=%q is neither %s nor %s", request.Order, OrderAscending, OrderDescending)
+	case !isAggregate && (len(request.GroupBy) > 0 || request.Step != ""):
+		return model.Errorf(model.CodeInvalidArgument, "group_by=%q and step=%q need aggregates", request.GroupBy, request.Step)
+	case isAggregate && len(request.Fields) > 0:
+		return model.Errorf(model.CodeInvalidArgument, "fields=%q applies only to a query without aggregates", request.Fields)
+	case max(len(request.GroupBy), len(request.Aggregates), len(request.Fields)) > maxListLength:
+		return model.Errorf(model.CodeInvalidArgument, "group_by, aggregates and fields have %d, %d and %d entries; the limit is %d each",
+			len(request.GroupBy), len(request.Aggregates), len(request.Fields), maxListLength)
+	default:
+		return nil
+	}
+}
+
+func newPage(request *Request) kernel.Page {
+	return kernel.Page{Limit: cmp.Or(request.Limit, DefaultLimit), Descending: request.Order == OrderDescending}
+}

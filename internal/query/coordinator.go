@@ -1,0 +1,44 @@
+package query
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/query/scan"
+)
+
+// coordinator is the state of one request on the node that received it.
+type coordinator struct {
+	engine  *Engine
+	tenant  string
+	epoch   *catalog.Epoch
+	program *scan.Program
+	memory  *admission.Account
+}
+
+func (e *Engine) newCoordinator(ctx context.Context, snapshot catalog.Snapshot, compiled *scan.Program) *coordinator {
+	return &coordinator{
+		engine: e, tenant: snapshot.Tenant, epoch: snapshot.Epoch, program: compiled, memory: admission.NewAccount(ctx),
+	}
+}
+
+// planUnits is Dispatcher.PlanHeldUnits for the rows of the request in times.
+func (c *coordinator) planUnits(ctx context.Context, times model.TimeRange) (units []dispatch.Unit, release func(), err error) {
+	return c.engine.dispatcher.PlanHeldUnits(ctx, c.epoch, c.program.BuildSelector(c.tenant, times))
+}
+
+// dispatch is Dispatcher.Dispatch for the tenant and program of the request, whose memory the responses count against.
+func (c *coordinator) dispatch(ctx context.Context, work dispatch.Task) ([]dispatch.Response, error) {
+	work.Tenant, work.Shape = c.tenant, c.program.Encoded
+	responses, err := c.engine.dispatcher.Dispatch(ctx, work, func(ctx context.Context, work *dispatch.Task) ([]byte, error) {
+		return c.engine.executor.RunTask(ctx, work, c.program)
+	})
+	for _, received := range responses {
+		err = cmp.Or(err, c.memory.Reserve(int64(len(received.Payload))))
+	}
+	return responses, err
+}

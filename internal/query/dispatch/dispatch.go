@@ -1,0 +1,163 @@
+// Package dispatch divides the rows of a snapshot into units, and runs a task for them on the nodes that hold them.
+package dispatch
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// Transport is the part of rpc.Transport that queries use.
+type Transport interface {
+	Self() model.Peer
+	Call(ctx context.Context, to model.Peer, lane rpc.Lane, method string, request []byte) ([]byte, error)
+	Handle(method string, handler rpc.Handler)
+}
+
+// Options configures a Dispatcher. Every field is required.
+type Options struct {
+	Transport    Transport
+	Catalog      Catalog
+	HedgeDelay   time.Duration // The wait before a slow node's task is also sent to another copy.
+	RetryTimeout time.Duration // How long a task that fails on every copy is retried.
+	Retries      prometheus.Counter
+}
+
+// Dispatcher is safe for concurrent use.
+type Dispatcher struct {
+	options   Options
+	placement *placement
+}
+
+// NewDispatcher returns a Dispatcher.
+func NewDispatcher(options Options) *Dispatcher {
+	return &Dispatcher{options: options, placement: newPlacement(options.Catalog)}
+}
+
+// RunFunc executes a task on this node, and returns its payload followed by its statistics.
+type RunFunc func(ctx context.Context, work *Task) ([]byte, error)
+
+// fanOut is the state of one Dispatch call.
+type fanOut struct {
+	*Dispatcher
+	runLocal RunFunc
+}
+
+// Dispatch runs work on the nodes that hold its units. Each unit belongs to exactly one of the responses.
+// After a failure of every copy, it retries until Options.RetryTimeout has passed.
+func (d *Dispatcher) Dispatch(ctx context.Context, work Task, runLocal RunFunc) (responses []Response, err error) {
+	err = admission.Retry(ctx, d.options.RetryTimeout, func() (canRetry bool, err error) {
+		responses, err = fanOut{d, runLocal}.callNodes(ctx, work, nil)
+		return err != nil && shouldTryAgain(ctx, err), err
+	})
+	return responses, err
+}
+
+// shouldTryAgain is false for a refusal under overload, which another attempt would make worse, and for one by
+// the object store, which every node would get.
+func shouldTryAgain(ctx context.Context, err error) bool {
+	classified := model.AsError(err)
+	return ctx.Err() == nil && (classified.Code == model.CodeNotFound || classified.IsRetryable()) &&
+		classified.Code != model.CodeRateLimited && classified.Code != model.CodeMisconfigured
+}
+
+// callNodes sends each unit to its best node that is not in excluded.
+func (f fanOut) callNodes(ctx context.Context, work Task, excluded []model.NodeID) ([]Response, error) {
+	if len(work.Units) == 0 {
+		return nil, nil
+	}
+	// Any node can read an object, but after this many failures the object store is the likely cause.
+	const maxNodesPerAttempt = 3
+	if len(excluded) >= maxNodesPerAttempt {
+		return nil, model.Errorf(model.CodeUnavailable, "node_count=%d could not read %s", len(excluded), &work.Units[0])
+	}
+	candidates := f.placement.listCandidates(excluded)
+	unitsByNode := map[model.Peer][]Unit{}
+	for index := range work.Units {
+		u := &work.Units[index]
+		node, found := f.placement.chooseNode(u, candidates)
+		if !found {
+			return nil, model.Errorf(model.CodeUnavailable, "no reachable node has a copy of %s", u)
+		}
+		unitsByNode[node] = append(unitsByNode[node], *u)
+	}
+	nodes, responses := slices.Collect(maps.Keys(unitsByNode)), make([][]Response, len(unitsByNode))
+	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
+		share := work
+		share.Units = unitsByNode[nodes[index]]
+		responses[index], err = f.callWithFailover(ctx, nodes[index], share, excluded)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(responses...), nil
+}
+
+// callWithFailover calls node and, if that fails or is slow, the other copies. It returns the responses of one of them.
+func (f fanOut) callWithFailover(
+	ctx context.Context, node model.Peer, work Task, excluded []model.NodeID,
+) ([]Response, error) {
+	var errs [2]error // Of node and of the others.
+	options := admission.HedgeOptions{
+		AttemptCount: len(errs), Delay: f.getHedgeDelay(&work), IsCPUBound: true,
+		IsFinal: func(err error) bool { return !shouldTryAgain(ctx, err) },
+	}
+	call := func(ctx context.Context, attempt admission.Attempt) (responses []Response, err error) {
+		defer func() { errs[attempt.Index] = err }()
+		if attempt.Index > 0 {
+			GetStatistics(ctx).Add(CounterRetries, 1)
+			f.options.Retries.Inc()
+			return f.callNodes(ctx, work, append(slices.Clip(excluded), node.ID))
+		}
+		responses, err = f.callNode(ctx, node, work)
+		// An outage of the object store must not move all other work away from the nodes that report it.
+		isArchived := func(u Unit) bool { return u.Archived != nil }
+		if err != nil && shouldTryAgain(ctx, err) && !slices.ContainsFunc(work.Units, isArchived) {
+			f.placement.reportFailure(node.ID)
+		}
+		return responses, err
+	}
+	responses, err := admission.Hedge(ctx, options, call)
+	if err != nil && shouldTryAgain(ctx, err) {
+		return nil, model.Errorf(model.CodeUnavailable, "node=%s: %v; %v", node.Address, errs[0], errs[1])
+	}
+	return responses, err
+}
+
+// getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.
+// So it is for objects, whose client hedges each request: only a stalled node is left to avoid.
+func (f fanOut) getHedgeDelay(work *Task) time.Duration {
+	const longDelayFactor = 4
+	state := f.options.Catalog.State()
+	if slices.ContainsFunc(work.Units, func(u Unit) bool {
+		entry := u.FindEntry(state)
+		return u.Part == 0 || entry != nil && entry.GetTier() == model.Cold
+	}) {
+		return longDelayFactor * f.options.HedgeDelay
+	}
+	return f.options.HedgeDelay
+}
+
+func (f fanOut) callNode(ctx context.Context, node model.Peer, work Task) ([]Response, error) {
+	var encoded []byte
+	var err error
+	if transport := f.options.Transport; node.ID == transport.Self().ID {
+		encoded, err = f.runLocal(ctx, &work)
+	} else {
+		encoded, err = transport.Call(ctx, node, rpc.Bulk, TaskMethod, wire.Marshal(&work))
+	}
+	if err != nil {
+		return nil, err
+	}
+	payload, err := GetStatistics(ctx).mergeTrailer(encoded)
+	return []Response{{work.Units, payload}}, err
+}

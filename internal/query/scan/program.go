@@ -1,0 +1,120 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// Shape is a typed request without its tenant, snapshot, times and page. It is sent to other nodes.
+type Shape struct {
+	Signal           model.Signal
+	Conditions       []kernel.Condition `cbor:",omitempty"`
+	Selector         string             `cbor:",omitempty"`
+	SelectorArgument []byte             `cbor:",omitempty"`
+	Grouping         *kernel.Grouping   `cbor:",omitempty"`
+	Fields           []string           `cbor:",omitempty"`
+	Columns          []string           `cbor:",omitempty"`
+	Distinct         bool               `cbor:",omitempty"`
+}
+
+// Program is a compiled shape. It is immutable.
+type Program struct {
+	Shape
+	Encoded []byte
+	hash    xxh3.Uint128
+
+	servicePredicates []*kernel.Predicate // A part evaluates these on its index.
+	traceIDPredicates []*kernel.Predicate // Lists and samples, which a part evaluates on its encoded IDs.
+	columnPredicates  []*kernel.Predicate
+	bodyPredicates    []*kernel.Predicate // Evaluated last, because a part has to rebuild each body.
+	selector          Selector
+	Aggregation       *kernel.Aggregation
+	projection        *kernel.Projection
+
+	filterColumns []string // What columnPredicates and selector read.
+	Services      []string // Sorted and distinct. If not empty, no other service matches.
+}
+
+// Compile validates source.
+func (e *Executor) Compile(source Shape) (*Program, error) {
+	p := &Program{Shape: source, Encoded: wire.Marshal(source)}
+	p.hash = xxh3.Hash128(p.Encoded)
+	if source.Signal >= model.SignalCount {
+		return nil, model.Errorf(model.CodeInvalidArgument, "signal=%d is not one of metrics, traces, logs", source.Signal)
+	}
+	predicates, err := kernel.CompilePredicates(source.Signal, source.Conditions)
+	if err != nil {
+		return nil, err
+	}
+	for _, predicate := range predicates {
+		p.addPredicate(predicate)
+	}
+	if source.Selector != "" {
+		if p.selector, err = e.compileSelector(source.Selector, source.SelectorArgument); err != nil {
+			return nil, err
+		}
+	}
+	if p.selector.MatchOrigin != nil || source.Distinct {
+		p.filterColumns = append(p.filterColumns, block.ColumnOrigin, block.ColumnSeries)
+	}
+	if source.Grouping != nil {
+		p.Aggregation, err = kernel.CompileAggregation(source.Signal, *source.Grouping)
+	} else {
+		p.projection, err = kernel.CompileProjection(source.Signal, source.Fields)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Program) addPredicate(predicate *kernel.Predicate) {
+	columns := predicate.AppendColumns(nil)
+	accepted, isList := predicate.GetAcceptedStrings()
+	switch {
+	case predicate.Field == kernel.FieldService:
+		p.servicePredicates = append(p.servicePredicates, predicate)
+		if isList && len(p.Services) == 0 {
+			for _, service := range accepted {
+				p.Services = append(p.Services, string(service))
+			}
+			p.Services = slices.Compact(p.Services)
+		}
+	case predicate.Field == kernel.FieldTraceID && (isList || predicate.Op == kernel.OpSample):
+		p.traceIDPredicates = append(p.traceIDPredicates, predicate)
+	case slices.Contains(columns, block.ColumnBody):
+		p.bodyPredicates = append(p.bodyPredicates, predicate)
+	default:
+		p.columnPredicates, p.filterColumns = append(p.columnPredicates, predicate), append(p.filterColumns, columns...)
+	}
+}
+
+// BuildSelector returns the parts and log ranges to plan for the rows of p in times.
+func (p *Program) BuildSelector(tenant string, times model.TimeRange) catalog.Selector {
+	return catalog.Selector{Tenant: tenant, Signals: []model.Signal{p.Signal}, Times: times, Services: p.Services}
+}
+
+// HashPage identifies the rows of requested within the result of p.
+func (p *Program) HashPage(requested kernel.Page) xxh3.Uint128 {
+	if requested.Limit == 0 {
+		return p.hash
+	}
+	return xxh3.Hash128(append(wire.Marshal(&requested), p.Encoded...))
+}
+
+// ListServices returns the sorted services to which conditions restrict a request, or nil if it can select any.
+func ListServices(signal model.Signal, conditions []kernel.Condition) ([]string, error) {
+	var p Program
+	predicates, err := kernel.CompilePredicates(signal, conditions)
+	for _, predicate := range predicates {
+		p.addPredicate(predicate)
+	}
+	return p.Services, err
+}

@@ -1,0 +1,149 @@
+package scan
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// MaxResponseBytes is the size at which a node stops reading further blocks and returns them as unread.
+const MaxResponseBytes = 16 << 20
+
+// scanProgress decides which chunks a scan task reads. It reads a log range whole or not at all, because its chunks
+// differ between replicas.
+type scanProgress struct {
+	mutex        sync.Mutex
+	isStarted    []bool  // By unit.
+	unreadBlocks [][]int // By unit.
+	blocks       [][]byte
+	sizeBytes    int
+}
+
+func (p *scanProgress) claimChunk(c *chunk, isLogRange bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.sizeBytes >= MaxResponseBytes && (!isLogRange || !p.isStarted[c.unitIndex]) {
+		p.unreadBlocks[c.unitIndex] = append(p.unreadBlocks[c.unitIndex], c.blockIndex)
+		return false
+	}
+	p.isStarted[c.unitIndex] = true
+	return true
+}
+
+func (p *scanProgress) addBlock(encoded []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.blocks, p.sizeBytes = append(p.blocks, encoded), p.sizeBytes+len(encoded)
+}
+
+// scan answers KindScan with the unread blocks of each unit, and then the selected rows of the others.
+func (w *worker) scan(ctx context.Context) ([]byte, error) {
+	chunks, err := w.listAllChunks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	progress := scanProgress{isStarted: make([]bool, len(w.Units)), unreadBlocks: make([][]int, len(w.Units))}
+	addResult := func(encoded []byte, err error) error {
+		if err != nil || len(encoded) == 0 {
+			return err
+		}
+		progress.addBlock(encoded)
+		return w.memory.Reserve(2 * int64(len(encoded)))
+	}
+	scanChunk := w.scanChunk
+	if w.program.selector.Runs != nil {
+		runs := &runScan{worker: w, RunSelector: w.program.selector.Runs}
+		if chunks, err = runs.scanIndexes(ctx, chunks, addResult); err != nil {
+			return nil, err
+		}
+		scanChunk = runs.scanChunk
+	}
+	uncached := chunks[:0]
+	for index := range chunks { // A cached result costs less than starting a goroutine.
+		c := &chunks[index]
+		if encoded, isCached := w.findScanResult(c); !isCached {
+			uncached = append(uncached, *c)
+		} else if progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
+			if err := addResult(encoded, nil); err != nil {
+				return nil, err
+			}
+		}
+	}
+	err = w.forEachChunk(ctx, uncached, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+		if !progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
+			return nil
+		}
+		return addResult(w.getScanResult(ctx, c, func(ctx context.Context) ([]byte, error) { return scanChunk(ctx, evaluator, c) }))
+	})
+	if err != nil {
+		return nil, err
+	}
+	payload := make([]byte, 0, progress.sizeBytes+binary.MaxVarintLen32*(len(w.Units)+len(chunks))+dispatch.TrailerBytes)
+	for _, blockIndexes := range progress.unreadBlocks {
+		payload = binary.AppendUvarint(payload, uint64(len(blockIndexes)))
+		for _, blockIndex := range blockIndexes {
+			payload = binary.AppendUvarint(payload, uint64(blockIndex))
+		}
+	}
+	for _, encoded := range progress.blocks {
+		payload = wire.AppendBytes(payload, encoded)
+	}
+	return payload, nil
+}
+
+// scanKey identifies the encoded rows that a program selects from a block of a part.
+type scanKey struct {
+	tenant     string
+	part       model.PartID
+	blockIndex int // Or wholePartIndex.
+	mask       rowMask
+	Program    xxh3.Uint128
+	times      model.TimeRange
+}
+
+func (w *worker) getScanKey(c *chunk) scanKey {
+	return scanKey{w.Tenant, c.id, c.blockIndex, c.mask, w.program.hash, w.Ranges[0].Intersect(c.times)}
+}
+
+func (w *worker) findScanResult(c *chunk) (encoded []byte, isCached bool) {
+	if c.memtable != nil || !w.executor.scans.Contains(w.getScanKey(c)) { // Get would count a second miss.
+		return nil, false
+	}
+	return w.executor.scans.Get(w.getScanKey(c))
+}
+
+// getScanResult caches the result of compute for a part, because a few seconds of rows cost as much to decode as their whole block.
+func (w *worker) getScanResult(ctx context.Context, c *chunk, compute func(context.Context) ([]byte, error)) ([]byte, error) {
+	if c.memtable != nil {
+		return compute(ctx)
+	}
+	return w.executor.scans.GetOrCompute(ctx, w.getScanKey(c), func(ctx context.Context) ([]byte, int64, error) {
+		encoded, err := compute(ctx)
+		return encoded, int64(cap(encoded)), err
+	})
+}
+
+func (w *worker) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
+	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, w.program.Columns)
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	source = source.Project(func(name string) bool {
+		return name != block.ColumnLogIndex && name != block.ColumnCommitEpoch && matchColumnName(w.program.Columns, name)
+	})
+	if len(rows) < source.RowCount {
+		source = source.Take(rows)
+	}
+	if reduce := w.program.selector.Reduce; reduce != nil {
+		return reduce(ctx, source)
+	}
+	return source.AppendEncoded(nil), nil
+}

@@ -1,0 +1,34 @@
+package scan
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Selector restricts a Scan by origin on the nodes that hold the data. Each function is optional and
+// safe for concurrent use.
+type Selector struct {
+	MatchOrigin func(encodedOrigin []byte) bool
+	// MatchService prunes the blocks of parts. It must accept the service of each origin that MatchOrigin accepts.
+	MatchService func(service string) bool
+	// Reduce, for ScanReduced, converts some of the selected rows to a partial result, which can be cached.
+	// ctx holds a CPU slot.
+	Reduce func(ctx context.Context, rows *block.Block) ([]byte, error)
+	// Runs replaces both in a scan of metrics. The request's filter then only prunes, and must be on the service.
+	Runs *RunSelector
+}
+
+// RegisterSelector makes compile available as ScanRequest.Selector. Every node registers the same names at startup.
+func (e *Executor) RegisterSelector(name string, compile func(argument []byte) (Selector, error)) {
+	e.selectors.Store(name, compile)
+}
+
+func (e *Executor) compileSelector(name string, argument []byte) (Selector, error) {
+	compile, found := e.selectors.Load(name)
+	if !found {
+		return Selector{}, model.Errorf(model.CodeUnavailable, "selector=%q is not registered on this node", name)
+	}
+	return compile.(func([]byte) (Selector, error))(argument)
+}
