@@ -59,7 +59,7 @@ type Event struct {
 	Summary string    `json:"summary"`
 }
 
-// Investigation is the result of an investigation. Response.Body has all of its fields.
+// Investigation is the result of an investigation.
 type Investigation struct {
 	Response `json:"-"`
 	ID       string           `json:"id"`
@@ -76,6 +76,8 @@ type Investigation struct {
 
 	Symptoms     []Symptom `json:"symptoms"`
 	Observations []Event   `json:"observations"` // Changes that harm nothing, and harm that has ended.
+
+	ScopeServiceCount int `json:"scope_service_count"` // The number of services that were examined.
 }
 
 // WindowCoverage tells whether the sources of a service and signal have covered the windows.
@@ -85,6 +87,8 @@ type WindowCoverage struct {
 	Complete       bool      `json:"complete"`
 	CoveredThrough time.Time `json:"covered_through"`
 	LaggingSources []string  `json:"lagging_sources"`
+	Status         string    `json:"status"`
+	LagSeconds     float64   `json:"lag_seconds"` // From CoveredThrough to the end of the window.
 }
 
 // Cause is one ranked explanation.
@@ -125,9 +129,10 @@ type Evidence struct {
 
 // RuledOut is a candidate that is not a cause.
 type RuledOut struct {
-	Service string `json:"service"`
-	Kind    string `json:"kind"`
-	Reason  string `json:"reason"`
+	Service    string         `json:"service"`
+	Kind       string         `json:"kind"`
+	Reason     string         `json:"reason"`
+	Attributes map[string]any `json:"attributes,omitempty"`
 }
 
 // Investigate runs an investigation and returns its result. A pin that it makes lasts until it is released or expires.

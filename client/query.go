@@ -33,9 +33,10 @@ type Filter struct {
 
 // Aggregate is one number per group. Op is count, sum, min, max, avg or quantile.
 type Aggregate struct {
-	Op    string   `json:"op"`
-	Field string   `json:"field,omitempty"`
-	Q     *float64 `json:"q,omitempty"`
+	Op     string   `json:"op"`
+	Field  string   `json:"field,omitempty"`
+	Q      *float64 `json:"q,omitempty"`
+	Filter []Filter `json:"filter,omitempty"` // Restricts the rows of this aggregate alone.
 }
 
 // QueryResult is one page of rows.
@@ -63,7 +64,8 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) (result QueryR
 // CountRecords returns the number of records that the snapshot, signal, time range and filter of request select.
 func (c *Client) CountRecords(ctx context.Context, request QueryRequest) (int64, error) {
 	result, err := c.Query(ctx, QueryRequest{
-		Snapshot: request.Snapshot, Signal: request.Signal, Start: request.Start, End: request.End, Filter: request.Filter,
+		Snapshot: request.Snapshot, Signal: request.Signal, Start: request.Start, End: request.End,
+		Filter:     request.Filter,
 		Aggregates: []Aggregate{{Op: "count"}},
 	})
 	if err != nil || len(result.Rows) == 0 {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -47,13 +48,6 @@ type Service struct {
 	lastWritten file
 }
 
-// Summary describes a restored backup.
-type Summary struct {
-	ClusterID string `json:"cluster_id"`
-	Files     int    `json:"files"`
-	Bytes     int64  `json:"bytes"`
-}
-
 // file is one backup in the object store.
 type file struct {
 	clusterID, catalogIndex, checksum uint64
@@ -71,7 +65,8 @@ func New(catalog Catalog, objects *objstore.Client) *Service {
 func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, err error) {
 	err = s.objects.List(ctx, prefix, func(object objstore.Object) {
 		listed := file{sizeBytes: object.SizeBytes}
-		if _, err := fmt.Sscanf(object.Key, keyFormat, &listed.clusterID, &listed.catalogIndex, &listed.checksum); err == nil {
+		_, err := fmt.Sscanf(object.Key, keyFormat, &listed.clusterID, &listed.catalogIndex, &listed.checksum)
+		if err == nil {
 			files = append(files, listed)
 		}
 	})
@@ -107,7 +102,8 @@ func (s *Service) Write(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A listing can omit the newest backup, and this node's last backup is not the newest if another node wrote one since.
+	// A listing can omit the newest backup, and this node's last backup is not the newest if another node wrote one
+	// since.
 	newest := s.lastWritten
 	if len(listed) > 0 && listed[len(listed)-1].catalogIndex > newest.catalogIndex {
 		newest = listed[len(listed)-1]
@@ -123,52 +119,54 @@ func (s *Service) Write(ctx context.Context) error {
 }
 
 func isRestorable(entry *catalog.Part) bool {
-	return entry.IsLive() && entry.GetTier() == model.Cold && (entry.Kind == catalog.Rewritten || entry.Kind == catalog.Manifest)
+	return entry.IsLive() && entry.GetTier() == model.Cold &&
+		(entry.Kind == catalog.Rewritten || entry.Kind == catalog.Manifest)
 }
 
 // Restore adds the parts in the newest backup of an earlier cluster, which must never run again. An empty clusterID
 // selects the only other cluster that has a backup. Restoring the same cluster twice fails with CodeConflict.
-func (s *Service) Restore(ctx context.Context, clusterID string) (Summary, error) {
+func (s *Service) Restore(ctx context.Context, clusterID string) (client.RestoreResult, error) {
 	markerPrefix := markerKeyPrefix + formatClusterID(s.catalog.State().GetCluster().ID) + "/"
 	if err := s.objects.WaitForCurrentListings(ctx, markerPrefix); err != nil {
-		return Summary{}, err
+		return client.RestoreResult{}, err
 	}
 	files, err := s.selectFiles(ctx, clusterID)
 	if err != nil {
-		return Summary{}, err
+		return client.RestoreResult{}, err
 	}
 	newest := files[len(files)-1]
 	data, err := s.objects.ReadRange(ctx, newest.getKey(), 0, newest.sizeBytes)
 	if err != nil {
-		return Summary{}, err
+		return client.RestoreResult{}, err
 	}
 	if checksum := xxh3.Hash(data); checksum != newest.checksum {
-		return Summary{}, model.Errorf(model.CodeCorrupt, "backup key=%s has checksum=%016x", newest.getKey(), checksum)
+		return client.RestoreResult{}, model.Errorf(model.CodeCorrupt, "backup key=%s has checksum=%016x",
+			newest.getKey(), checksum)
 	}
 	parts, _, err := archive.DecodeManifest(data)
 	if err != nil {
-		return Summary{}, err
+		return client.RestoreResult{}, err
 	}
 	// After a conflict, the steps below finish an interrupted restore.
 	importErr := s.catalog.ImportParts(ctx, newest.clusterID, parts)
 	if importErr != nil && !model.HasCode(importErr, model.CodeConflict) {
-		return Summary{}, importErr
+		return client.RestoreResult{}, importErr
 	}
 	if err := s.publishNextEpoch(ctx); err != nil {
-		return Summary{}, err
+		return client.RestoreResult{}, err
 	}
 	// This cluster now merges and deletes the objects, so the earlier cluster's backups become invalid.
 	if err := s.Write(ctx); err != nil {
-		return Summary{}, err
+		return client.RestoreResult{}, err
 	}
 	// The earlier import may have used an older backup than newest, which is then the only record of some objects.
 	if importErr != nil {
-		return Summary{}, importErr
+		return client.RestoreResult{}, importErr
 	}
 	if err := s.deleteFiles(ctx, files); err != nil {
-		return Summary{}, err
+		return client.RestoreResult{}, err
 	}
-	summary := Summary{ClusterID: formatClusterID(newest.clusterID)}
+	summary := client.RestoreResult{ClusterID: formatClusterID(newest.clusterID)}
 	for _, entry := range parts {
 		summary.Files += 1 + entry.Listed.Files
 		summary.Bytes += entry.SizeBytes + entry.Listed.Bytes
@@ -204,11 +202,16 @@ func (s *Service) selectFiles(ctx context.Context, clusterID string) ([]file, er
 	}
 	availableIDs = slices.Compact(availableIDs)
 	if clusterID == "" && len(availableIDs) > 1 {
-		return nil, model.Errorf(model.CodeInvalidArgument, "cluster_id is required; the bucket has backups of %s", strings.Join(availableIDs, ", "))
+		return nil, model.Errorf(model.CodeInvalidArgument, "cluster_id is required; the bucket has backups of %s",
+			strings.Join(availableIDs, ", "))
 	}
-	files = slices.DeleteFunc(files, func(listed file) bool { return clusterID != "" && formatClusterID(listed.clusterID) != clusterID })
+	files = slices.DeleteFunc(files, func(listed file) bool {
+		return clusterID != "" && formatClusterID(listed.clusterID) != clusterID
+	})
 	if len(files) == 0 {
-		return nil, model.Errorf(model.CodeNotFound, "no backup matches cluster_id=%q; other clusters with backups: [%s]", clusterID, strings.Join(availableIDs, ", "))
+		return nil, model.Errorf(model.CodeNotFound,
+			"no backup matches cluster_id=%q; other clusters with backups: [%s]",
+			clusterID, strings.Join(availableIDs, ", "))
 	}
 	return files, nil
 }

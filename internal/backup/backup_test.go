@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
@@ -39,9 +40,12 @@ func startObjectStore(t *testing.T, visibilityDelay time.Duration) *objstore.Cli
 func newTestCluster(t *testing.T, objects *objstore.Client, id uint64) *testCluster {
 	c := &testCluster{state: catalog.NewState()}
 	c.Service = New(c, objects)
-	initialize := catalog.InitializeCommand{Cluster: catalog.Cluster{ID: id, ShardCount: 1}, WallTime: int64(id) * int64(time.Hour)}
+	initialize := catalog.InitializeCommand{
+		Cluster: catalog.Cluster{ID: id, ShardCount: 1}, WallTime: int64(id) * int64(time.Hour),
+	}
 	requireSuccess(t, c.commit(catalog.Command{Initialize: &initialize}))
-	requireSuccess(t, c.commit(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}}))
+	requireSuccess(t,
+		c.commit(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}}))
 	return c
 }
 
@@ -68,7 +72,8 @@ func (c *testCluster) ImportParts(_ context.Context, sourceCluster uint64, parts
 func (c *testCluster) addPartAndBackUp(t *testing.T, id model.PartID) {
 	times := model.TimeRange{Start: 1, End: 2}
 	requireSuccess(t, c.ImportParts(t.Context(), 1000+uint64(id), []catalog.Part{{
-		ID: id, Kind: catalog.Rewritten, SizeBytes: 100, Times: times, Segments: []model.Segment{{Tenant: "tenant", Times: times}},
+		ID: id, Kind: catalog.Rewritten, SizeBytes: 100, Times: times,
+		Segments:  []model.Segment{{Tenant: "tenant", Times: times}},
 		Locations: []catalog.Location{{Copy: model.CopyID(id), Tier: model.Cold}},
 	}}))
 	requireSuccess(t, c.Write(t.Context()))
@@ -84,7 +89,9 @@ func (c *testCluster) expectRestoreError(t *testing.T, clusterID string, expecte
 
 func TestRestoreSelectsNewestBackupAndTakesItOver(t *testing.T) {
 	objects := startObjectStore(t, 0)
-	original, unrelated, restored := newTestCluster(t, objects, 1), newTestCluster(t, objects, 2), newTestCluster(t, objects, 3)
+	original := newTestCluster(t, objects, 1)
+	unrelated := newTestCluster(t, objects, 2)
+	restored := newTestCluster(t, objects, 3)
 	requireSuccess(t, original.Write(t.Context()))
 	restored.expectRestoreError(t, "", model.CodeNotFound)
 	for id := range model.PartID(3) {
@@ -97,10 +104,12 @@ func TestRestoreSelectsNewestBackupAndTakesItOver(t *testing.T) {
 	restored.expectRestoreError(t, "", model.CodeInvalidArgument)
 
 	summary, err := restored.Restore(t.Context(), formatClusterID(1))
-	if expected := (Summary{ClusterID: formatClusterID(1), Files: 3, Bytes: 300}); err != nil || summary != expected {
+	expected := client.RestoreResult{ClusterID: formatClusterID(1), TierUsage: client.TierUsage{Files: 3, Bytes: 300}}
+	if err != nil || summary != expected {
 		t.Fatalf("summary=%+v, error=%v, expected %+v", summary, err, expected)
 	}
-	plan, err := restored.state.BuildPlan(restored.state.GetNewestEpoch(), catalog.Selector{Tenant: "tenant", Times: model.AllTime})
+	plan, err := restored.state.BuildPlan(restored.state.GetNewestEpoch(),
+		catalog.Selector{Tenant: "tenant", Times: model.AllTime})
 	if err != nil || len(plan.Parts) != 3 {
 		t.Errorf("the newest epoch has %d parts, error=%v, expected 3", len(plan.Parts), err)
 	}
@@ -130,6 +139,7 @@ func TestRestoreWaitsForStaleListing(t *testing.T) {
 
 func TestRestoreRefusesCorruptBackup(t *testing.T) {
 	objects := startObjectStore(t, 0)
-	requireSuccess(t, objects.Put(t.Context(), file{clusterID: 1, catalogIndex: 1, checksum: 1}.getKey(), []byte("corrupt")))
+	requireSuccess(t,
+		objects.Put(t.Context(), file{clusterID: 1, catalogIndex: 1, checksum: 1}.getKey(), []byte("corrupt")))
 	newTestCluster(t, objects, 2).expectRestoreError(t, "", model.CodeCorrupt)
 }

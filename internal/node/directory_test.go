@@ -53,8 +53,8 @@ func TestIdentityIsReplacedUnlessItsStateIsIntact(t *testing.T) {
 			retiredParts, err := filepath.Glob(current.getPath(retiredDirectoryName + "/*/parts/part"))
 			requireNoError(t, err)
 			for property, actual := range map[string]bool{
-				"has a new node ID":     current.identity.NodeID != previous.identity.NodeID,
-				"has left the cluster":  current.identity.ClusterID != testClusterID,
+				"has a new node ID":    current.identity.NodeID != previous.identity.NodeID,
+				"has left the cluster": current.identity.ClusterID != testClusterID,
 				"keeps a retired part": len(retiredParts) == 1,
 			} {
 				if actual != testCase.expectsReplacement {

@@ -59,7 +59,8 @@ func startHarness(t *testing.T, configuration string, fleetConfig loadgen.Config
 		}
 		return err
 	}
-	h.cluster, h.client = devclustertest.Start(t, devcluster.Options{Directory: h.directory, BeforeStart: installProxy}, configuration)
+	h.cluster, h.client = devclustertest.Start(t, devcluster.Options{Directory: h.directory, BeforeStart: installProxy},
+		configuration)
 	var err error
 	h.fleet, err = loadgen.NewFleet(fleetConfig)
 	requireSuccess(t, err)
@@ -91,7 +92,8 @@ func (h *harness) startLoad(incidents ...*loadgen.Incident) (stop func()) {
 		_, err := h.fleet.Generate(ctx, options, func(batch *loadgen.Batch) error {
 			key := client.StreamKey{Signal: client.Signal(batch.Signal.String()), Source: batch.Source, Session: "1"}
 			stream, _ := streams.LoadOrStore(key, h.client.NewStream(key))
-			_, err := stream.(*client.Stream).Send(ctx, client.Payload{Body: batch.Payload, Watermark: time.Unix(0, batch.Watermark)})
+			_, err := stream.(*client.Stream).Send(ctx,
+				client.Payload{Body: batch.Payload, Watermark: time.Unix(0, batch.Watermark)})
 			h.acknowledgedRecords[batch.Signal].Add(int64(batch.RecordCount))
 			return err
 		})
@@ -112,14 +114,19 @@ func (h *harness) startLoad(incidents ...*loadgen.Incident) (stop func()) {
 func (h *harness) readSnapshot(snapshot client.Snapshot) (string, error) {
 	reader, digest := h.readers[int(h.readCount.Add(1))%len(h.readers)], sha256.New()
 	for _, request := range []client.QueryRequest{
-		{Signal: client.Metrics, GroupBy: []string{"service"}, Step: "10s", Aggregates: []client.Aggregate{{Op: "count"}, {Op: "sum", Field: "value"}}},
-		{Signal: client.Traces, GroupBy: []string{"host", "status"}, Aggregates: []client.Aggregate{{Op: "count"}, {Op: "sum", Field: "duration_ns"}}},
+		{Signal: client.Metrics, GroupBy: []string{"service"}, Step: "10s", Aggregates: []client.Aggregate{
+			{Op: "count"}, {Op: "sum", Field: "value"},
+		}},
+		{Signal: client.Traces, GroupBy: []string{"host", "status"}, Aggregates: []client.Aggregate{
+			{Op: "count"}, {Op: "sum", Field: "duration_ns"},
+		}},
 		{Signal: client.Logs, GroupBy: []string{"source", "severity"}, Aggregates: []client.Aggregate{{Op: "count"}}},
 		{Signal: client.Metrics, Limit: 100, Order: "desc"},
 		{Signal: client.Traces, Limit: 100},
 		{Signal: client.Logs, Limit: 100, Order: "desc"},
 	} {
-		request.Snapshot, request.Start, request.End = snapshot.ID, h.startTime.Add(-time.Hour), h.startTime.Add(24*time.Hour)
+		request.Snapshot, request.Start, request.End = snapshot.ID, h.startTime.Add(-time.Hour),
+			h.startTime.Add(24*time.Hour)
 		result, err := reader.Query(h.t.Context(), request)
 		if err != nil {
 			return "", fmt.Errorf("query %+v: %w", request, err)
@@ -159,29 +166,26 @@ func (h *harness) verifyRecordCounts() {
 	}
 }
 
-// status is the admin status with the fields that the client omits.
-type status struct {
-	client.Status
-	SupersededBytes int64 `json:"superseded_bytes"`
-}
+type status struct{ client.Status }
 
 func (h *harness) getStatus() status {
 	h.t.Helper()
 	response, err := h.client.GetStatus(h.t.Context())
 	requireSuccess(h.t, err)
-	var result status
-	requireSuccess(h.t, json.Unmarshal(response.Body, &result))
-	return result
+	return status{response}
 }
 
 func (s status) String() string {
-	return fmt.Sprintf("epoch=%d tiers=%v pinned_only_bytes=%d superseded_bytes=%d snapshots=%d", s.Epoch, s.Tiers, s.PinnedOnlyBytes, s.SupersededBytes, s.Snapshots)
+	return fmt.Sprintf("epoch=%d tiers=%v pinned_only_bytes=%d superseded_bytes=%d snapshots=%d",
+		s.Epoch, s.Tiers, s.PinnedOnlyBytes, s.SupersededBytes, s.Snapshots)
 }
 
-// getLiveBytes returns the size of all copies of the live parts. The allowance covers the simulator's per-object digest.
+// getLiveBytes returns the size of all copies of the live parts. The allowance covers the simulator's per-object
+// digest.
 func (s status) getLiveBytes() int64 {
 	const objectAllowanceBytes = 16
-	return 2*(s.Tiers["hot"].Bytes+s.Tiers["warm"].Bytes+s.BatchIndexes.Bytes) + s.Tiers["cold"].Bytes + objectAllowanceBytes*int64(s.Tiers["cold"].Files)
+	return 2*(s.Tiers["hot"].Bytes+s.Tiers["warm"].Bytes+s.BatchIndexes.Bytes) + s.Tiers["cold"].Bytes +
+		objectAllowanceBytes*int64(s.Tiers["cold"].Files)
 }
 
 // measurePartBytes returns the size of the part files and objects under directory, complete or not.

@@ -17,54 +17,12 @@ import (
 
 const defaultShardsPerNode = 2
 
-type statusResponse struct {
-	Health          client.Health                `json:"health"`
-	Epoch           model.EpochNumber            `json:"epoch"`
-	SealedAt        model.Time                   `json:"sealed_at"`
-	Nodes           []nodeStatus                 `json:"nodes"`
-	Shards          []shardStatus                `json:"shards"`
-	Tiers           map[string]catalog.TierUsage `json:"tiers"`
-	BatchIndexes    catalog.TierUsage            `json:"batch_indexes"`
-	PinnedOnlyBytes int64                        `json:"pinned_only_bytes"`
-	SupersededBytes int64                        `json:"superseded_bytes"`
-	Snapshots       int                          `json:"snapshots"`
-	UnderReplicated int                          `json:"under_replicated"`
-	ClusterVersion  model.ClusterVersion         `json:"cluster_version"`
-	AwaitedNodes    []control.AwaitedNode        `json:"awaited_nodes"`
-}
-
-type nodeStatus struct {
-	Name              string               `json:"name"`
-	Up                bool                 `json:"up"`
-	ID                string               `json:"id"`
-	URL               string               `json:"url"`
-	Zone              string               `json:"zone"`
-	Roles             []string             `json:"roles"`
-	Draining          bool                 `json:"draining"`
-	DrainBlockers     []string             `json:"drain_blockers,omitempty"`
-	MaxVersion        model.ClusterVersion `json:"max_version"`
-	Replicas          int                  `json:"replicas"`
-	Leaders           int                  `json:"leaders"`
-	PartCopies        int                  `json:"part_copies"`
-	DiskUsedBytes     int64                `json:"disk_used_bytes"`
-	DiskCapacityBytes int64                `json:"disk_capacity_bytes"`
-	DiskPressure      bool                 `json:"disk_pressure"`
-}
-
-type shardStatus struct {
-	ID           model.ShardID `json:"id"`
-	Leader       string        `json:"leader"`
-	Voters       []string      `json:"voters"`
-	Cut          uint64        `json:"cut"`
-	FlushedIndex uint64        `json:"flushed_index"`
-	ReportedAt   model.Time    `json:"reported_at"`
-}
-
 func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) error {
 	awaitedNodes := h.Control.ListAwaitedNodes(request.Context())
 	for _, node := range awaitedNodes {
 		if node.BlocksCatalog && !h.Control.HasReadLease() {
-			return model.Errorf(model.CodeUnavailable, "the catalog waits for node name=%q after a restart; start that "+
+			return model.Errorf(model.CodeUnavailable, "the catalog waits for node name=%q after a restart; "+
+				"start that "+
 				"node or, if its disk is gone for good, run `epochstore admin declare-lost %s`", node.Name, node.Name)
 		}
 	}
@@ -75,38 +33,57 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 	}
 	state := h.Control.State()
 	statistics := state.ComputeStatistics()
-	response := statusResponse{
-		Nodes: listNodeStatuses(state), Shards: []shardStatus{}, Tiers: map[string]catalog.TierUsage{}, BatchIndexes: statistics.BatchIndexes,
+	response := client.Status{
+		Nodes: listNodeStatuses(state), Shards: []client.ShardStatus{}, Tiers: map[string]client.TierUsage{},
+		BatchIndexes:    client.TierUsage(statistics.BatchIndexes),
 		PinnedOnlyBytes: statistics.PinnedOnlyBytes, SupersededBytes: statistics.SupersededBytes,
 		Snapshots: statistics.PinCount, UnderReplicated: statistics.UnderReplicated,
-		ClusterVersion: state.GetClusterVersion(), AwaitedNodes: awaitedNodes,
+		ClusterVersion: int(state.GetClusterVersion()), AwaitedNodes: describeAwaitedNodes(awaitedNodes),
 	}
 	response.Health = health.Assess(health.Inputs{
-		Nodes: state.ListNodes(), Shards: state.ListShards(), Parts: state.ListLocalParts(), Epoch: state.GetNewestEpoch(),
+		Nodes: state.ListNodes(), Shards: state.ListShards(), Parts: state.ListLocalParts(),
+		Epoch:    state.GetNewestEpoch(),
 		Failures: h.ListFailures(request.Context()), HasColdData: statistics.Tiers[model.Cold].Files > 0,
 	})
 	for tier, usage := range statistics.Tiers {
-		response.Tiers[model.Tier(tier).String()] = usage
+		response.Tiers[model.Tier(tier).String()] = client.TierUsage(usage)
 	}
 	if epoch := state.GetNewestEpoch(); epoch != nil {
-		response.Epoch, response.SealedAt, response.Shards = epoch.Number, model.Time(epoch.SealedAt), listShardStatuses(state, epoch)
+		response.Epoch, response.SealedAt = uint64(epoch.Number), model.Time(epoch.SealedAt).UTC()
+		response.Shards = listShardStatuses(state, epoch)
 	}
 	return api.WriteJSON(writer, http.StatusOK, response)
 }
 
-func listNodeStatuses(state *catalog.State) []nodeStatus {
+func describeAwaitedNodes(nodes []control.AwaitedNode) []client.AwaitedNode {
+	descriptions := make([]client.AwaitedNode, len(nodes))
+	for index, node := range nodes {
+		shards := []int{}
+		for _, shard := range node.BlockedShards {
+			shards = append(shards, int(shard))
+		}
+		descriptions[index] = client.AwaitedNode{
+			Name: node.Name, BlocksCatalog: node.BlocksCatalog, BlockedShards: shards,
+		}
+	}
+	return descriptions
+}
+
+func listNodeStatuses(state *catalog.State) []client.NodeStatus {
 	copyCounts := map[model.NodeID]int{}
 	for _, part := range state.ListLocalParts() {
 		for _, location := range part.Locations {
 			copyCounts[location.Node]++
 		}
 	}
-	statuses, shards := []nodeStatus{}, state.ListShards()
+	statuses, shards := []client.NodeStatus{}, state.ListShards()
 	for _, node := range state.ListNodes() {
-		status := nodeStatus{
-			Name: node.Name, Up: node.Up, ID: node.ID.String(), URL: node.URL, Zone: node.Zone, Roles: node.Roles.ListNames(), Draining: node.Draining,
-			MaxVersion: node.MaxVersion, DrainBlockers: listDrainBlockers(state, node),
-			PartCopies: copyCounts[node.ID], DiskUsedBytes: node.Disk.UsedBytes, DiskCapacityBytes: node.Disk.CapacityBytes, DiskPressure: node.Disk.Pressure,
+		status := client.NodeStatus{
+			Name: node.Name, Up: node.Up, ID: node.ID.String(), URL: node.URL, Zone: node.Zone,
+			Roles: node.Roles.ListNames(), Draining: node.Draining,
+			MaxVersion: int(node.MaxVersion), DrainBlockers: listDrainBlockers(state, node),
+			PartCopies: copyCounts[node.ID], DiskUsedBytes: node.Disk.UsedBytes,
+			DiskCapacityBytes: node.Disk.CapacityBytes, DiskPressure: node.Disk.Pressure,
 		}
 		for _, shard := range shards {
 			if slices.Contains(shard.Voters, node.ID) {
@@ -128,11 +105,12 @@ func listDrainBlockers(state *catalog.State, node *catalog.Node) []string {
 	return placement.ListDrainBlockers(node, state.ListNodes(), state.ListShards(), state.ListPartsOnNode(node.ID))
 }
 
-func listShardStatuses(state *catalog.State, epoch *catalog.Epoch) []shardStatus {
-	var statuses []shardStatus
+func listShardStatuses(state *catalog.State, epoch *catalog.Epoch) []client.ShardStatus {
+	var statuses []client.ShardStatus
 	for _, shard := range state.ListShards() {
-		status := shardStatus{
-			ID: shard.ID, Voters: []string{}, Cut: epoch.Cuts[shard.ID], FlushedIndex: shard.FlushedIndex, ReportedAt: model.Time(epoch.ReportedAt[shard.ID]),
+		status := client.ShardStatus{
+			ID: int(shard.ID), Voters: []string{}, Cut: epoch.Cuts[shard.ID], FlushedIndex: shard.FlushedIndex,
+			ReportedAt: model.Time(epoch.ReportedAt[shard.ID]).UTC(),
 		}
 		for _, id := range shard.Voters {
 			if node := state.GetNode(id); node != nil {
@@ -158,7 +136,8 @@ func (h handlers) initializeCluster(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	nodeCount := cmp.Or(body.NodeCount, catalog.ReplicaCount)
-	return writeEmptyResult(writer, h.Initialize(request.Context(), cmp.Or(body.ShardCount, defaultShardsPerNode*nodeCount), nodeCount))
+	return writeEmptyResult(writer,
+		h.Initialize(request.Context(), cmp.Or(body.ShardCount, defaultShardsPerNode*nodeCount), nodeCount))
 }
 
 func (h handlers) compact(writer http.ResponseWriter, request *http.Request) error {
@@ -174,7 +153,8 @@ func (h handlers) clearCaches(writer http.ResponseWriter, _ *http.Request) error
 }
 
 func (h handlers) setDraining(writer http.ResponseWriter, request *http.Request) error {
-	return writeEmptyResult(writer, h.Control.SetDraining(request.Context(), request.PathValue("name"), request.Method == http.MethodPost))
+	return writeEmptyResult(writer,
+		h.Control.SetDraining(request.Context(), request.PathValue("name"), request.Method == http.MethodPost))
 }
 
 func (h handlers) removeNode(writer http.ResponseWriter, request *http.Request) error {

@@ -7,22 +7,13 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 const defaultSnapshotLimit, maxSnapshotLimit = 100, 10_000
-
-type listedSnapshot struct {
-	snapshotResponse
-	Tenant string `json:"tenant"`
-}
-
-type snapshotPage struct {
-	Snapshots  []listedSnapshot `json:"snapshots"`
-	NextCursor string           `json:"next_cursor"` // The ID and the tenant of the last snapshot, joined by a dot.
-}
 
 func (h handlers) listSnapshots(writer http.ResponseWriter, request *http.Request) error {
 	return h.writeSnapshotPage(writer, request, api.GetTenant(request))
@@ -56,16 +47,17 @@ func (h handlers) writeSnapshotPage(writer http.ResponseWriter, request *http.Re
 		}
 		tenants = slices.DeleteFunc(tenants, func(tenant string) bool { return tenant < cursorTenant })
 	}
-	page := snapshotPage{Snapshots: []listedSnapshot{}}
+	page := client.SnapshotPage{Snapshots: []client.ListedSnapshot{}}
 	for _, tenant := range tenants {
 		// One more than limit shows whether another page follows.
 		for _, snapshot := range state.ListSnapshots(tenant, after[tenant], limit+1-len(page.Snapshots)) {
-			page.Snapshots = append(page.Snapshots, listedSnapshot{describeSnapshot(snapshot), tenant})
+			page.Snapshots = append(page.Snapshots,
+				client.ListedSnapshot{Snapshot: describeSnapshot(snapshot), Tenant: tenant})
 		}
 	}
 	if len(page.Snapshots) > limit {
 		last := page.Snapshots[limit-1]
-		page = snapshotPage{page.Snapshots[:limit], last.ID + "." + last.Tenant}
+		page.Snapshots, page.NextCursor = page.Snapshots[:limit], last.ID+"."+last.Tenant
 	}
 	return api.WriteJSON(writer, http.StatusOK, page)
 }

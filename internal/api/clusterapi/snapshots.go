@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/control"
@@ -35,7 +36,8 @@ func Register(router *api.Router, dependencies Dependencies) {
 	router.Handle("DELETE /api/v1/snapshots/{id}", api.ScopeRead, api.WriteError, h.releaseSnapshot)
 	router.Handle("GET /api/v1/admin/status", api.ScopeAdmin, api.WriteError, h.getStatus)
 	router.Handle("GET /api/v1/admin/snapshots", api.ScopeAdmin, api.WriteError, h.listAllSnapshots)
-	router.Handle("DELETE /api/v1/admin/snapshots/{tenant}/{id}", api.ScopeAdmin, api.WriteError, h.releaseTenantSnapshot)
+	router.Handle("DELETE /api/v1/admin/snapshots/{tenant}/{id}",
+		api.ScopeAdmin, api.WriteError, h.releaseTenantSnapshot)
 	router.Handle("POST /api/v1/admin/init", api.ScopeAdmin, api.WriteError, h.initializeCluster)
 	router.Handle("POST /api/v1/admin/compact", api.ScopeAdmin, api.WriteError, h.compact)
 	router.Handle("DELETE /api/v1/admin/caches", api.ScopeAdmin, api.WriteError, h.clearCaches)
@@ -50,17 +52,10 @@ type snapshotRequest struct {
 	CommitTokens []string `json:"commit_tokens"`
 }
 
-type snapshotResponse struct {
-	ID        string            `json:"id"`
-	Epoch     model.EpochNumber `json:"epoch"`
-	SealedAt  model.Time        `json:"sealed_at"`
-	ExpiresAt model.Time        `json:"expires_at"`
-}
-
-func describeSnapshot(snapshot catalog.Snapshot) snapshotResponse {
-	return snapshotResponse{
-		ID: snapshot.ID, Epoch: snapshot.Epoch.Number,
-		SealedAt: model.Time(snapshot.Epoch.SealedAt), ExpiresAt: model.Time(snapshot.ExpiresAt),
+func describeSnapshot(snapshot catalog.Snapshot) client.Snapshot {
+	return client.Snapshot{
+		ID: snapshot.ID, Epoch: uint64(snapshot.Epoch.Number),
+		SealedAt: model.Time(snapshot.Epoch.SealedAt).UTC(), ExpiresAt: model.Time(snapshot.ExpiresAt).UTC(),
 	}
 }
 
@@ -90,7 +85,8 @@ func (h handlers) getSnapshot(writer http.ResponseWriter, request *http.Request)
 }
 
 func (h handlers) releaseSnapshot(writer http.ResponseWriter, request *http.Request) error {
-	return writeEmptyResult(writer, h.Control.Release(request.Context(), api.GetTenant(request), request.PathValue("id")))
+	return writeEmptyResult(writer,
+		h.Control.Release(request.Context(), api.GetTenant(request), request.PathValue("id")))
 }
 
 func writeEmptyResult(writer http.ResponseWriter, err error) error {
