@@ -89,8 +89,8 @@ func New(options Options) (*Client, error) {
 		Proxy: http.ProxyFromEnvironment, TLSClientConfig: options.TLSConfig, DisableKeepAlives: true,
 	}}
 	for _, text := range options.URLs {
-		parsed, err := url.Parse(text)
-		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		parsedURL, err := url.Parse(text)
+		if err != nil || parsedURL.Host == "" || (parsedURL.Scheme != "http" && parsedURL.Scheme != "https") {
 			return nil, fmt.Errorf("url=%q is not of the form http://host:port or https://host:port", text)
 		}
 		c.nodes = append(c.nodes, &node{url: strings.TrimSuffix(text, "/")})
@@ -120,11 +120,14 @@ func (c *Client) Call(ctx context.Context, method, path string, request, result 
 	var body []byte
 	if request != nil {
 		var err error
-		if body, err = json.Marshal(request); err != nil {
+		body, err = json.Marshal(request)
+		if err != nil {
 			return Response{}, fmt.Errorf("encode the request to %s: %w", path, err)
 		}
 	}
-	response, err := c.sendWithRetries(ctx, httpRequest{method: method, path: path, header: http.Header{"Content-Type": {"application/json"}}, body: body})
+	response, err := c.sendWithRetries(ctx, httpRequest{
+		method: method, path: path, header: http.Header{"Content-Type": {"application/json"}}, body: body,
+	})
 	if err != nil || result == nil {
 		return response, err
 	}
@@ -163,7 +166,8 @@ func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Resp
 		if !IsSequenceGap(err) {
 			lastGapFreeTime = time.Now()
 		}
-		if !isRetryable(err) || ctx.Err() != nil || (IsSequenceGap(err) && time.Since(lastGapFreeTime) > c.options.SequenceGapTimeout) {
+		if !isRetryable(err) || ctx.Err() != nil ||
+			(IsSequenceGap(err) && time.Since(lastGapFreeTime) > c.options.SequenceGapTimeout) {
 			return Response{}, err
 		}
 		delay := c.computeRetryDelay(err, attemptCount)
@@ -187,7 +191,8 @@ func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Resp
 func (c *Client) computeRetryDelay(err error, attemptCount int) time.Duration {
 	backoff := min(c.options.MaxBackoff, initialBackoff<<min(attemptCount/len(c.nodes), 20))
 	delay := backoff/2 + rand.N(backoff/2+1)
-	if refusal, ok := errors.AsType[*Error](err); ok && (refusal.StatusCode == http.StatusTooManyRequests || attemptCount >= len(c.nodes)) {
+	refusal, ok := errors.AsType[*Error](err)
+	if ok && (refusal.StatusCode == http.StatusTooManyRequests || attemptCount >= len(c.nodes)) {
 		delay = max(delay, refusal.RetryAfter+rand.N(refusal.RetryAfter/4+1))
 	}
 	return delay
@@ -203,17 +208,18 @@ func (c *Client) sendOnce(ctx context.Context, target *node, request httpRequest
 		attemptContext, cancel = context.WithTimeout(watchedContext, request.attemptTimeout)
 		defer cancel()
 	}
-	outgoing, err := http.NewRequestWithContext(attemptContext, request.method, target.url+request.path, bytes.NewReader(request.body))
+	outgoingRequest, err := http.NewRequestWithContext(attemptContext, request.method, target.url+request.path,
+		bytes.NewReader(request.body))
 	if err != nil {
 		return Response{}, newArgumentError("path=%q: %v", request.path, err)
 	}
-	outgoing.Header = request.header
+	outgoingRequest.Header = request.header
 	var body []byte
-	incoming, err := c.httpClient.Do(outgoing)
+	response, err := c.httpClient.Do(outgoingRequest)
 	if err == nil {
 		c.recordResponse(target)
-		defer incoming.Body.Close()
-		body, err = io.ReadAll(incoming.Body)
+		defer response.Body.Close()
+		body, err = io.ReadAll(response.Body)
 	}
 	if err != nil {
 		if ctx.Err() == nil {
@@ -221,8 +227,8 @@ func (c *Client) sendOnce(ctx context.Context, target *node, request httpRequest
 		}
 		return Response{}, err
 	}
-	if incoming.StatusCode/100 != 2 {
-		return Response{}, parseError(incoming, body)
+	if response.StatusCode/100 != 2 {
+		return Response{}, parseError(response, body)
 	}
-	return Response{Header: incoming.Header, Body: body}, nil
+	return Response{Header: response.Header, Body: body}, nil
 }

@@ -59,14 +59,18 @@ func TestStreamKeepsSequenceAcrossRetriesAndRefusals(t *testing.T) {
 	if _, err := stream.Send(t.Context(), Payload{Body: []byte("first"), Watermark: time.Unix(0, 20)}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := stream.Send(t.Context(), Payload{Body: []byte("invalid"), Watermark: time.Unix(0, 30)}); !HasStatus(err, 400) {
+	if _, err := stream.Send(t.Context(),
+		Payload{Body: []byte("invalid"), Watermark: time.Unix(0, 30)}); !HasStatus(err, 400) {
 		t.Fatalf("error=%v, expected status 400", err)
 	}
 	if _, err := stream.Send(t.Context(), Payload{Watermark: time.Unix(0, 10), Closed: true}); err != nil {
 		t.Fatal(err)
 	}
 	const prefix = "/v1/logs|Bearer key|host|a|"
-	expected := []string{prefix + "1|20||first", prefix + "1|20||first", prefix + "1|20||first", prefix + "2|30||invalid", prefix + "2|20|true|"}
+	expected := []string{
+		prefix + "1|20||first", prefix + "1|20||first", prefix + "1|20||first", prefix + "2|30||invalid",
+		prefix + "2|20|true|",
+	}
 	if difference := cmp.Diff(expected, attempts); difference != "" {
 		t.Error(difference)
 	}
@@ -74,13 +78,13 @@ func TestStreamKeepsSequenceAcrossRetriesAndRefusals(t *testing.T) {
 
 func TestUnresponsiveNodeIsAvoidedUntilItIsReady(t *testing.T) {
 	var batchCount atomic.Int64
-	resumed := make(chan struct{})
+	resumeSignal := make(chan struct{})
 	pausedURL := startServer(t, func(_ http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
 			batchCount.Add(1)
 		}
 		select {
-		case <-resumed:
+		case <-resumeSignal:
 		case <-request.Context().Done():
 		}
 	})
@@ -97,7 +101,7 @@ func TestUnresponsiveNodeIsAvoidedUntilItIsReady(t *testing.T) {
 	if batchCount.Load() != 1 {
 		t.Errorf("the paused node received batch_count=%d, expected 1", batchCount.Load())
 	}
-	close(resumed)
+	close(resumeSignal)
 	for batchCount.Load() == 1 {
 		sendBatch()
 	}
@@ -111,12 +115,16 @@ func TestErrorResponses(t *testing.T) {
 		body     string
 		expected Error
 	}{
-		{"native", nil, `{"error": {"code": "gone", "message": "released"}}`, Error{StatusCode: 410, Code: "gone", Message: "released"}},
+		{"native", nil, `{"error": {"code": "gone", "message": "released"}}`, Error{
+			StatusCode: 410, Code: "gone", Message: "released",
+		}},
 		{"OTLP JSON", nil, `{"code": 3, "message": "malformed"}`, Error{StatusCode: 400, Message: "malformed"}},
 		{"plain text", nil, "denied by proxy\n", Error{StatusCode: 403, Message: "denied by proxy"}},
 		{
-			"sequence gap", http.Header{"Content-Type": {contentTypeProtobuf}, "X-Expected-Sequence": {"4"}, "Retry-After": {"2"}},
-			string(protobufBody), Error{StatusCode: 503, Message: "gap", RetryAfter: 2 * time.Second, ExpectedSequence: 4},
+			"sequence gap",
+			http.Header{"Content-Type": {contentTypeProtobuf}, "X-Expected-Sequence": {"4"}, "Retry-After": {"2"}},
+			string(protobufBody),
+			Error{StatusCode: 503, Message: "gap", RetryAfter: 2 * time.Second, ExpectedSequence: 4},
 		},
 	}
 	for _, testCase := range testCases {
@@ -140,7 +148,8 @@ func TestRetryAfterAppliesToRateLimitsAndAfterAllNodesFailed(t *testing.T) {
 		statusCode, attemptCount int
 		expectedToWait           bool
 	}{{429, 1, true}, {503, 1, false}, {503, 2, true}} {
-		delay := c.computeRetryDelay(&Error{StatusCode: testCase.statusCode, RetryAfter: time.Second}, testCase.attemptCount)
+		delay := c.computeRetryDelay(&Error{StatusCode: testCase.statusCode, RetryAfter: time.Second},
+			testCase.attemptCount)
 		if (delay >= time.Second) != testCase.expectedToWait {
 			t.Errorf("%+v: delay=%s", testCase, delay)
 		}
@@ -168,7 +177,8 @@ func TestListCoverageFollowsCursor(t *testing.T) {
 		}
 		fmt.Fprint(writer, pages[request.URL.RawQuery])
 	})
-	streams, err := newTestClient(t, Options{URLs: []string{url}}).ListCoverage(t.Context(), "id", CoverageFilter{Service: "a b"})
+	streams, err := newTestClient(t, Options{URLs: []string{url}}).ListCoverage(t.Context(),
+		"id", CoverageFilter{Service: "a b"})
 	if difference := cmp.Diff([]StreamCoverage{{Source: "1"}, {Source: "2"}}, streams); err != nil || difference != "" {
 		t.Error(err, difference)
 	}
@@ -182,7 +192,8 @@ func TestTLSTrustsOnlyTheGivenAuthority(t *testing.T) {
 		t.Errorf("error=%v, expected a verification error without retries", err)
 	}
 	path := filepath.Join(t.TempDir(), "ca.pem")
-	if err := os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+	if err := os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
+		0o600); err != nil {
 		t.Fatal(err)
 	}
 	tlsConfig, err := LoadTLSConfig(path)
@@ -195,7 +206,9 @@ func TestTLSTrustsOnlyTheGivenAuthority(t *testing.T) {
 }
 
 func TestNewRefusesInvalidOptions(t *testing.T) {
-	for _, options := range []Options{{}, {URLs: []string{"node-1:4318"}}, {URLs: []string{"http://127.0.0.1:1"}, APIKey: "key\n"}} {
+	for _, options := range []Options{
+		{}, {URLs: []string{"node-1:4318"}}, {URLs: []string{"http://127.0.0.1:1"}, APIKey: "key\n"},
+	} {
 		if _, err := New(options); err == nil {
 			t.Errorf("New(%+v) succeeded", options)
 		}
@@ -211,7 +224,9 @@ func TestTransientSequenceGapIsRetried(t *testing.T) {
 		}
 	})
 	batch := Batch{StreamKey: StreamKey{Signal: Logs}, Sequence: 2}
-	if _, err := newTestClient(t, Options{URLs: []string{url}, SequenceGapTimeout: time.Nanosecond}).SendBatch(t.Context(), batch); !IsSequenceGap(err) {
+	if _, err := newTestClient(t,
+		Options{URLs: []string{url}, SequenceGapTimeout: time.Nanosecond}).SendBatch(t.Context(),
+		batch); !IsSequenceGap(err) {
 		t.Errorf("error=%v, expected a sequence gap after the timeout", err)
 	}
 	if _, err := newTestClient(t, Options{URLs: []string{url}}).SendBatch(t.Context(), batch); err != nil {
@@ -231,7 +246,10 @@ func TestSourceFollowsPreferredNodeAmongConfiguredURLs(t *testing.T) {
 	})
 	c := newTestClient(t, Options{URLs: []string{followerURL, leaderURL}})
 	for index := range 40 {
-		if _, err := c.SendBatch(t.Context(), Batch{StreamKey: StreamKey{Signal: Logs, Source: fmt.Sprint("host-", index%2)}}); err != nil {
+		_, err := c.SendBatch(t.Context(), Batch{
+			StreamKey: StreamKey{Signal: Logs, Source: fmt.Sprint("host-", index%2)},
+		})
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -43,14 +43,17 @@ func IsSequenceGap(err error) bool {
 }
 
 func newArgumentError(format string, arguments ...any) error {
-	return &Error{StatusCode: http.StatusBadRequest, Code: "invalid_argument", Message: fmt.Sprintf(format, arguments...)}
+	return &Error{
+		StatusCode: http.StatusBadRequest, Code: "invalid_argument", Message: fmt.Sprintf(format, arguments...),
+	}
 }
 
 // validateHeaderValues refuses what net/http would refuse with an error that cannot be told from a network failure.
 func validateHeaderValues(values ...string) error {
 	for _, value := range values {
 		if index := strings.IndexFunc(value, unicode.IsControl); index >= 0 {
-			return newArgumentError("a key, tenant, source, session or batch ID has the control character %q", value[index])
+			return newArgumentError("a key, tenant, source, session or batch ID has the control character %q",
+				value[index])
 		}
 	}
 	return nil
@@ -60,7 +63,8 @@ func validateHeaderValues(values ...string) error {
 func isRetryable(err error) bool {
 	if refusal, ok := errors.AsType[*Error](err); ok {
 		switch refusal.StatusCode {
-		case http.StatusTooManyRequests, http.StatusRequestTimeout, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		case http.StatusTooManyRequests, http.StatusRequestTimeout, http.StatusBadGateway,
+			http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 			return true
 		default:
 			return false
@@ -77,7 +81,7 @@ func parseError(response *http.Response, body []byte) *Error {
 		result.RetryAfter = time.Duration(seconds) * time.Second
 	}
 	result.ExpectedSequence, _ = strconv.ParseUint(response.Header.Get("X-Expected-Sequence"), 10, 64)
-	var decoded struct {
+	var errorBody struct {
 		Message string
 		Error   struct{ Code, Message string }
 	}
@@ -85,8 +89,8 @@ func parseError(response *http.Response, body []byte) *Error {
 	switch {
 	case response.Header.Get("Content-Type") == contentTypeProtobuf && proto.Unmarshal(body, &status) == nil:
 		result.Message = status.GetMessage()
-	case json.Unmarshal(body, &decoded) == nil:
-		result.Code, result.Message = decoded.Error.Code, cmp.Or(decoded.Error.Message, decoded.Message)
+	case json.Unmarshal(body, &errorBody) == nil:
+		result.Code, result.Message = errorBody.Error.Code, cmp.Or(errorBody.Error.Message, errorBody.Message)
 	default:
 		result.Message = strings.TrimSpace(string(body[:min(len(body), maxErrorMessageBytes)]))
 	}

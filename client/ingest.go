@@ -95,10 +95,10 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 	result.ServerTime, _ = http.ParseTime(response.Header.Get("Date"))
 	result.Sequence, _ = strconv.ParseUint(response.Header.Get("X-Batch-Sequence"), 10, 64)
 	// The responses of the three signals have the same wire format.
-	var decoded collectorlogs.ExportLogsServiceResponse
-	if proto.Unmarshal(response.Body, &decoded) == nil {
-		result.RejectedCount = decoded.GetPartialSuccess().GetRejectedLogRecords()
-		result.RejectedMessage = decoded.GetPartialSuccess().GetErrorMessage()
+	var exportResponse collectorlogs.ExportLogsServiceResponse
+	if proto.Unmarshal(response.Body, &exportResponse) == nil {
+		result.RejectedCount = exportResponse.GetPartialSuccess().GetRejectedLogRecords()
+		result.RejectedMessage = exportResponse.GetPartialSuccess().GetErrorMessage()
 	}
 	return result, nil
 }
@@ -120,14 +120,16 @@ func (c *Client) NewStream(key StreamKey) *Stream { return &Stream{client: c, ke
 // Send stores payload as the next batch. A watermark below the previous one is raised to it.
 //
 // The sequence advances only on success. Unless the store refused the payload itself with status 400 or 413, a failed
-// batch may have been stored, so the next call must pass the same payload; a different one may be refused with status 409.
+// batch may have been stored, so the next call must pass the same payload; a different one may be refused with status
+// 409.
 func (s *Stream) Send(ctx context.Context, payload Payload) (Acknowledgement, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if payload.Watermark.Before(s.watermark) {
 		payload.Watermark = s.watermark
 	}
-	acknowledgement, err := s.client.SendBatch(ctx, Batch{StreamKey: s.key, Payload: payload, Sequence: s.lastSequence + 1})
+	acknowledgement, err := s.client.SendBatch(ctx,
+		Batch{StreamKey: s.key, Payload: payload, Sequence: s.lastSequence + 1})
 	if err == nil {
 		s.lastSequence, s.watermark = s.lastSequence+1, payload.Watermark
 	}

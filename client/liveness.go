@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// A machine that loses its power or its network sends no reset, so a request to it would wait for its timeout or for TCP
-// keepalives, which take minutes. A request may also just be slow. A probe tells the two apart.
+// A machine that loses its power or its network sends no reset, so a request to it would wait for its timeout or for
+// TCP keepalives, which take minutes. A request may also just be slow. A probe tells the two apart.
 
 // maxSilence is how long a node may answer nothing, while requests wait, before it is probed.
 const maxSilence = 500 * time.Millisecond

@@ -36,7 +36,8 @@ func TestSlowRequestStaysOnANodeThatAnswersProbes(t *testing.T) {
 		}
 	}
 	c := newTestClient(t, Options{URLs: []string{startServer(t, handler), startServer(t, handler)}})
-	if _, err := c.Call(t.Context(), http.MethodGet, "/api/v1/status", nil, nil); err != nil || attemptCount.Load() != 1 {
+	_, err := c.Call(t.Context(), http.MethodGet, "/api/v1/status", nil, nil)
+	if err != nil || attemptCount.Load() != 1 {
 		t.Errorf("err=%v attempt_count=%d, expected one successful attempt", err, attemptCount.Load())
 	}
 }

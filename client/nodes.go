@@ -41,7 +41,8 @@ func (c *Client) selectNode(startIndex int) int {
 // startProbe runs probeNode in the background, at most once per probeInterval.
 func (c *Client) startProbe(target *node) {
 	nowNanos, lastNanos := time.Now().UnixNano(), target.lastProbeNanos.Load()
-	if time.Duration(nowNanos-lastNanos).Abs() < probeInterval || !target.lastProbeNanos.CompareAndSwap(lastNanos, nowNanos) {
+	if time.Duration(nowNanos-lastNanos).Abs() < probeInterval ||
+		!target.lastProbeNanos.CompareAndSwap(lastNanos, nowNanos) {
 		return
 	}
 	go func() { _ = c.probeNode(target) }() // After a failure, target stays down.
@@ -53,11 +54,11 @@ type affinityTable struct {
 	nodeIndexes map[string]int
 }
 
-func (t *affinityTable) getNode(source string) (nodeIndex int, found bool) {
+func (t *affinityTable) getNode(source string) (nodeIndex int, isFound bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	nodeIndex, found = t.nodeIndexes[source]
-	return nodeIndex, found
+	nodeIndex, isFound = t.nodeIndexes[source]
+	return nodeIndex, isFound
 }
 
 // updateAffinity records the node that acknowledged a batch of source, or the one that it forwarded the batch to.
@@ -71,7 +72,7 @@ func (c *Client) updateAffinity(source string, nodeIndex int, header http.Header
 			nodeIndex = index
 		}
 	}
-	if previousIndex, found := c.affinity.getNode(source); found && previousIndex == nodeIndex {
+	if previousIndex, isFound := c.affinity.getNode(source); isFound && previousIndex == nodeIndex {
 		return
 	}
 	c.affinity.mutex.Lock()

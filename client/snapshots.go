@@ -107,7 +107,9 @@ func (c *Client) deleteSnapshot(ctx context.Context, path string) error {
 // ListCoverage returns all pages of the streams of a snapshot that match filter.
 func (c *Client) ListCoverage(ctx context.Context, snapshotID string, filter CoverageFilter) ([]StreamCoverage, error) {
 	parameters := url.Values{}
-	for name, value := range map[string]string{"service": filter.Service, "signal": string(filter.Signal), "source": filter.Source} {
+	for name, value := range map[string]string{
+		"service": filter.Service, "signal": string(filter.Signal), "source": filter.Source,
+	} {
 		if value != "" {
 			parameters.Set(name, value)
 		}
@@ -118,10 +120,12 @@ func (c *Client) ListCoverage(ctx context.Context, snapshotID string, filter Cov
 			Streams    []StreamCoverage `json:"streams"`
 			NextCursor string           `json:"next_cursor"`
 		}
-		if _, err := c.Call(ctx, http.MethodGet, formatSnapshotPath(snapshotID)+"/coverage?"+parameters.Encode(), nil, &page); err != nil {
+		if _, err := c.Call(ctx, http.MethodGet, formatSnapshotPath(snapshotID)+"/coverage?"+parameters.Encode(),
+			nil, &page); err != nil {
 			return nil, err
 		}
-		if streams = append(streams, page.Streams...); page.NextCursor == "" {
+		streams = append(streams, page.Streams...)
+		if page.NextCursor == "" {
 			return streams, nil
 		}
 		parameters.Set("cursor", page.NextCursor)

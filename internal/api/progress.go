@@ -50,7 +50,7 @@ func ClassifyReadError(err error, receivedBytes int) error {
 	if _, isRefusal := errors.AsType[*model.Error](err); isRefusal {
 		return err
 	}
-	if networkError, found := errors.AsType[net.Error](err); found && networkError.Timeout() {
+	if networkError, isFound := errors.AsType[net.Error](err); isFound && networkError.Timeout() {
 		return model.Errorf(model.CodeUnavailable,
 			"request body stalled at received_bytes=%d: fewer than %d bytes arrived within timeout=%s",
 			receivedBytes, readProgressBytes, readProgressTimeout)

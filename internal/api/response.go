@@ -35,14 +35,14 @@ func GetHTTPStatus(err error) int {
 
 // SetErrorHeaders sets the headers that accompany err in every protocol.
 func SetErrorHeaders(header http.Header, err error) {
-	classified := model.AsError(err)
-	if classified.IsRetryable() {
-		header.Set("Retry-After", strconv.Itoa(int(math.Ceil(max(classified.RetryAfter, time.Second).Seconds()))))
+	codedError := model.AsError(err)
+	if codedError.IsRetryable() {
+		header.Set("Retry-After", strconv.Itoa(int(math.Ceil(max(codedError.RetryAfter, time.Second).Seconds()))))
 	}
-	if classified.ExpectedSequence != 0 {
-		header.Set("X-Expected-Sequence", strconv.FormatUint(classified.ExpectedSequence, 10))
+	if codedError.ExpectedSequence != 0 {
+		header.Set("X-Expected-Sequence", strconv.FormatUint(codedError.ExpectedSequence, 10))
 	}
-	if classified.Code == model.CodeUnauthenticated {
+	if codedError.Code == model.CodeUnauthenticated {
 		header.Set("WWW-Authenticate", "Bearer")
 	}
 }
@@ -59,28 +59,29 @@ type errorDetails struct {
 
 // WriteError is the ErrorWriter of the native API.
 func WriteError(writer http.ResponseWriter, _ *http.Request, err error) {
-	classified := model.AsError(err)
+	codedError := model.AsError(err)
 	SetErrorHeaders(writer.Header(), err)
 	// The body has only strings and a boolean, so its encoding cannot fail.
-	_ = WriteJSON(writer, GetHTTPStatus(err), errorBody{errorDetails{classified.Code, classified.Message, classified.IsRetryable()}})
+	_ = WriteJSON(writer, GetHTTPStatus(err),
+		errorBody{errorDetails{codedError.Code, codedError.Message, codedError.IsRetryable()}})
 }
 
 // WriteJSON writes a response. It returns an error, without writing, if body has no JSON encoding.
 func WriteJSON(writer http.ResponseWriter, status int, body any) error {
-	encoded, err := json.Marshal(body)
+	data, err := json.Marshal(body)
 	if err != nil {
 		return err
 	}
-	WriteEncodedJSON(writer, status, append(encoded, '\n'))
+	WriteEncodedJSON(writer, status, append(data, '\n'))
 	return nil
 }
 
 // WriteEncodedJSON writes a response whose body is already encoded.
-func WriteEncodedJSON(writer http.ResponseWriter, status int, encoded []byte) {
+func WriteEncodedJSON(writer http.ResponseWriter, status int, data []byte) {
 	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+	writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	writer.WriteHeader(status)
-	_, _ = writer.Write(encoded) // An error means that the client has disconnected.
+	_, _ = writer.Write(data) // An error means that the client has disconnected.
 }
 
 // ReadBody returns the body of a native API request.
@@ -108,7 +109,8 @@ func DecodeJSON(request *http.Request, destination any) error {
 		return model.Errorf(model.CodeInvalidArgument, "invalid JSON request body: %v", err)
 	}
 	if decoder.More() {
-		return model.Errorf(model.CodeInvalidArgument, "invalid JSON request body: data follows the first value at offset=%d", decoder.InputOffset())
+		return model.Errorf(model.CodeInvalidArgument,
+			"invalid JSON request body: data follows the first value at offset=%d", decoder.InputOffset())
 	}
 	return nil
 }

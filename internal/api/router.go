@@ -117,15 +117,15 @@ func (r *Router) HandleInClass(
 		if err != nil {
 			return err
 		}
-		ctx, admitted := r.options.Admission.Start(request.Context(), class, tenant)
-		defer admitted.Finish()
+		ctx, admittedRequest := r.options.Admission.Start(request.Context(), class, tenant)
+		defer admittedRequest.Finish()
 		if class == admission.Read && scope == ScopeRead {
-			if err := admitted.CheckBacklog(); err != nil {
+			if err := admittedRequest.CheckBacklog(); err != nil {
 				return err
 			}
 		}
 		if scope == ScopeRead || scope == ScopeIngest { // An operator must reach an overloaded node.
-			if err := admitted.Reserve(estimateRequestBytes(request)); err != nil {
+			if err := admittedRequest.Reserve(estimateRequestBytes(request)); err != nil {
 				return err
 			}
 		}
@@ -142,7 +142,7 @@ func (r *Router) HandleInClass(
 		if request.ContentLength != 0 {
 			request.Body = &progressReader{ReadCloser: request.Body, writer: writer, extendedAt: time.Now()}
 			if scope == ScopeRead {
-				request.Body = &reservingReader{ReadCloser: request.Body, request: admitted}
+				request.Body = &reservingReader{ReadCloser: request.Body, request: admittedRequest}
 			}
 		}
 		response := &progressWriter{ResponseWriter: writer, ctx: ctx}
@@ -179,7 +179,8 @@ func (r *Router) registerRoute(pattern string, writeError ErrorWriter, handler H
 
 func (r *Router) authorize(request *http.Request, scope auth.Scope) (string, error) {
 	if r.options.LoopbackOnly && !IsLoopback(request.Host) {
-		return "", model.Errorf(model.CodePermissionDenied, "Host=%.200q is not a loopback name, and this node has no API keys", request.Host)
+		return "", model.Errorf(model.CodePermissionDenied,
+			"Host=%.200q is not a loopback name, and this node has no API keys", request.Host)
 	}
 	if err := r.crossOrigin.Check(request); err != nil {
 		return "", model.Errorf(model.CodePermissionDenied, "%v", err)
@@ -207,7 +208,8 @@ func (r *Router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	if strings.HasPrefix(request.URL.Path, "/api/v1/") {
 		if _, pattern := r.mux.Handler(request); pattern == "" {
-			WriteError(writer, request, model.Errorf(model.CodeNotFound, "no endpoint has method=%s and path=%.200q", request.Method, request.URL.Path))
+			WriteError(writer, request, model.Errorf(model.CodeNotFound, "no endpoint has method=%s and path=%.200q",
+				request.Method, request.URL.Path))
 			return
 		}
 	}
@@ -221,9 +223,14 @@ func GetTenant(request *http.Request) string { return admission.GetTenant(reques
 // It is empty if the request names no snapshot.
 func GetSnapshotID(request *http.Request, idFromBody string) (string, error) {
 	var id string
-	for _, candidate := range []string{idFromBody, request.Header.Get(SnapshotHeader), request.URL.Query().Get("snapshot"), request.PostForm.Get("snapshot")} {
-		if id = cmp.Or(id, candidate); candidate != "" && candidate != id {
-			return "", model.Errorf(model.CodeInvalidArgument, "the request names two snapshots, %.80q and %.80q", id, candidate)
+	for _, candidate := range []string{
+		idFromBody, request.Header.Get(SnapshotHeader), request.URL.Query().Get("snapshot"),
+		request.PostForm.Get("snapshot"),
+	} {
+		id = cmp.Or(id, candidate)
+		if candidate != "" && candidate != id {
+			return "", model.Errorf(model.CodeInvalidArgument, "the request names two snapshots, %.80q and %.80q",
+				id, candidate)
 		}
 	}
 	return id, nil

@@ -16,17 +16,18 @@ import (
 
 func newEchoRouter(options Options) *Router {
 	router := NewRouter(options)
-	router.Handle("POST /api/v1/echo", ScopeRead, WriteError, func(writer http.ResponseWriter, request *http.Request) error {
-		var body struct{ Snapshot string }
-		if err := DecodeJSON(request, &body); err != nil {
-			return err
-		}
-		id, err := GetSnapshotID(request, body.Snapshot)
-		if err != nil {
-			return err
-		}
-		return WriteJSON(writer, http.StatusOK, GetTenant(request)+"/"+id)
-	})
+	router.Handle("POST /api/v1/echo", ScopeRead, WriteError,
+		func(writer http.ResponseWriter, request *http.Request) error {
+			var body struct{ Snapshot string }
+			if err := DecodeJSON(request, &body); err != nil {
+				return err
+			}
+			id, err := GetSnapshotID(request, body.Snapshot)
+			if err != nil {
+				return err
+			}
+			return WriteJSON(writer, http.StatusOK, GetTenant(request)+"/"+id)
+		})
 	return router
 }
 
@@ -50,7 +51,8 @@ func TestLoopbackRouter(t *testing.T) {
 		expectedText    string
 	}{
 		{"empty body", echoURL, "", nil, 200, `"default/"`},
-		{"byte order mark", echoURL, "\ufeff{\"snapshot\": \"a\"}\r\n", []string{"X-Scope-OrgID", "team", SnapshotHeader, "a"}, 200, `"team/a"`},
+		{"byte order mark", echoURL, "\ufeff{\"snapshot\": \"a\"}\r\n",
+			[]string{"X-Scope-OrgID", "team", SnapshotHeader, "a"}, 200, `"team/a"`},
 		{"two snapshots", echoURL + "?snapshot=b", `{"snapshot": "a"}`, nil, 400, "two snapshots"},
 		{"misspelled field", echoURL, `{"snapshto": "a"}`, nil, 400, "snapshto"},
 		{"two values", echoURL, `{}{}`, nil, 400, "data follows"},
@@ -65,8 +67,10 @@ func TestLoopbackRouter(t *testing.T) {
 	router := newEchoRouter(Options{LoopbackOnly: true})
 	for _, testCase := range testCases {
 		response := sendRequest(router, testCase.url, testCase.body, testCase.headers...)
-		if response.Code != testCase.expectedStatus || !strings.Contains(response.Body.String(), testCase.expectedText) {
-			t.Errorf("%s: got %d %s, expected %d with %q", testCase.name, response.Code, response.Body, testCase.expectedStatus, testCase.expectedText)
+		if response.Code != testCase.expectedStatus ||
+			!strings.Contains(response.Body.String(), testCase.expectedText) {
+			t.Errorf("%s: got %d %s, expected %d with %q",
+				testCase.name, response.Code, response.Body, testCase.expectedStatus, testCase.expectedText)
 		}
 	}
 }
@@ -76,15 +80,17 @@ func TestKeysRotateWithoutRestart(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "keys.yaml")
 		oldSecret, createErr := auth.CreateKey(path, "old", "team", []auth.Scope{ScopeRead})
 		keyring, openErr := auth.OpenKeyring(path)
-		stored, readErr := os.ReadFile(path)
-		if err := errors.Join(createErr, openErr, readErr); err != nil || strings.Contains(string(stored), oldSecret) {
-			t.Fatalf("error=%v, keys file=%s", err, stored)
+		fileContent, readErr := os.ReadFile(path)
+		if err := errors.Join(createErr, openErr, readErr); err != nil ||
+			strings.Contains(string(fileContent), oldSecret) {
+			t.Fatalf("error=%v, keys file=%s", err, fileContent)
 		}
 		router := newEchoRouter(Options{Keyring: keyring})
 		expectStatus := func(secret string, expected int) {
 			t.Helper()
 			time.Sleep(time.Second)
-			if response := sendRequest(router, echoURL, "", "Authorization", "bearer  "+secret); response.Code != expected {
+			response := sendRequest(router, echoURL, "", "Authorization", "bearer  "+secret)
+			if response.Code != expected {
 				t.Errorf("got %d %s, expected %d", response.Code, response.Body, expected)
 			}
 		}

@@ -168,7 +168,7 @@ func TestDisconnectCancelsTheHandler(t *testing.T) {
 
 func TestSilentConnectionIsClosed(t *testing.T) {
 	const head = "POST /ready HTTP/1.1\r\nHost: localhost\r\n"
-	for sent, expected := range map[string]time.Duration{
+	for requestText, expected := range map[string]time.Duration{
 		"": readHeaderTimeout, head: readHeaderTimeout, head + "\r\n": idleTimeout,
 		head + "Content-Length: 1\r\n\r\n": readProgressTimeout,
 	} {
@@ -176,11 +176,12 @@ func TestSilentConnectionIsClosed(t *testing.T) {
 			connection, err := startTestServer(t, false).listener.Dial()
 			requireSuccess(t, err)
 			startTime := time.Now()
-			_, writeErr := io.WriteString(connection, sent)
+			_, writeErr := io.WriteString(connection, requestText)
 			_, readErr := io.ReadAll(connection)
 			err = errors.Join(writeErr, readErr)
 			if err != nil || time.Since(startTime).Truncate(time.Second) != expected {
-				t.Errorf("sent=%q ended after %s with error=%v, expected %s", sent, time.Since(startTime), err, expected)
+				t.Errorf("sent=%q ended after %s with error=%v, expected %s",
+					requestText, time.Since(startTime), err, expected)
 			}
 		})
 	}
@@ -195,8 +196,8 @@ func TestRevocationCancelsTheHandler(t *testing.T) {
 			<-request.Context().Done()
 			return request.Context().Err()
 		})
-		if elapsed := time.Since(startTime); status != http.StatusUnauthorized || elapsed > 62*time.Second {
-			t.Errorf("got status=%d after %s, expected 401 within 2 s of the deletion", status, elapsed)
+		if elapsedTime := time.Since(startTime); status != http.StatusUnauthorized || elapsedTime > 62*time.Second {
+			t.Errorf("got status=%d after %s, expected 401 within 2 s of the deletion", status, elapsedTime)
 		}
 	})
 }
@@ -227,7 +228,8 @@ func TestReadinessAcceptsLoadBalancerProbes(t *testing.T) {
 				request.Host = host
 				router.ServeHTTP(response, request)
 				if response.Code != expectedStatus {
-					t.Errorf("method=%s, Host=%q got status=%d, expected %d", method, host, response.Code, expectedStatus)
+					t.Errorf("method=%s, Host=%q got status=%d, expected %d",
+						method, host, response.Code, expectedStatus)
 				}
 			}
 		}

@@ -56,7 +56,10 @@ type Archive struct {
 // New returns an Archive.
 func New(options Options) *Archive {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	return &Archive{options: options, decoded: cache.New[model.PartID, []catalog.Part](cmp.Or(options.CacheBytes, defaultCacheBytes))}
+	return &Archive{
+		options: options,
+		decoded: cache.New[model.PartID, []catalog.Part](cmp.Or(options.CacheBytes, defaultCacheBytes)),
+	}
 }
 
 // Run archives parts and deletes expired manifest files while this node leads the catalog, until ctx ends.
@@ -76,7 +79,8 @@ func (a *Archive) archiveParts(ctx context.Context) error {
 	oldestEpoch, leaseTime := state.GetOldestEpoch(), state.GetLeaseTime()
 	newestDay := model.FloorTime(state.GetRetentionTime()-int64(settleDelay), dayNanos)
 	candidates := state.ListParts(func(part *catalog.Part) bool {
-		return catalog.IsArchivable(part, oldestEpoch) && len(part.Segments) > 0 && part.Times.End <= newestDay && leaseTime-part.CreatedAt > settleDelay
+		return catalog.IsArchivable(part, oldestEpoch) && len(part.Segments) > 0 && part.Times.End <= newestDay &&
+			leaseTime-part.CreatedAt > settleDelay
 	})
 	for _, parts := range groupParts(candidates) {
 		data, manifest := EncodeManifest(parts), DescribeManifest(parts)
@@ -137,12 +141,12 @@ func (a *Archive) ListParts(ctx context.Context, manifest *catalog.Part) ([]cata
 
 // ExpandManifests replaces plan.Manifests by those of their parts that match selector.
 func (a *Archive) ExpandManifests(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
-	selected := make([][]catalog.PlannedPart, len(plan.Manifests))
-	err := admission.ForEach(ctx, len(selected), requestConcurrency, func(ctx context.Context, index int) error {
+	partsByManifest := make([][]catalog.PlannedPart, len(plan.Manifests))
+	err := admission.ForEach(ctx, len(partsByManifest), requestConcurrency, func(ctx context.Context, index int) error {
 		parts, err := a.ListParts(ctx, plan.Manifests[index])
 		for partIndex := range parts {
 			if part := &parts[partIndex]; selector.Matches(part) {
-				selected[index] = append(selected[index], catalog.PlannedPart{Part: part})
+				partsByManifest[index] = append(partsByManifest[index], catalog.PlannedPart{Part: part})
 			}
 		}
 		return err
@@ -150,7 +154,7 @@ func (a *Archive) ExpandManifests(ctx context.Context, plan *catalog.Plan, selec
 	if err != nil {
 		return err
 	}
-	for _, parts := range selected {
+	for _, parts := range partsByManifest {
 		plan.Parts = append(plan.Parts, parts...)
 	}
 	plan.Manifests = nil

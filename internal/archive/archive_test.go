@@ -29,8 +29,12 @@ type memoryCluster struct {
 
 func newMemoryCluster(t *testing.T) *memoryCluster {
 	m := &memoryCluster{state: catalog.NewState(), objects: map[model.CopyID][]byte{}}
-	m.mustApply(t, catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testNow}})
-	m.mustApply(t, catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}})
+	m.mustApply(t, catalog.Command{
+		Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testNow},
+	})
+	m.mustApply(t, catalog.Command{
+		Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}},
+	})
 	return m
 }
 
@@ -58,9 +62,9 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
-func (m *memoryCluster) advance(t *testing.T, elapsed time.Duration) {
+func (m *memoryCluster) advance(t *testing.T, elapsedTime time.Duration) {
 	for range 4 {
-		m.mustApply(t, catalog.Command{Seal: &catalog.SealCommand{WallTime: testNow, Elapsed: elapsed / 4}})
+		m.mustApply(t, catalog.Command{Seal: &catalog.SealCommand{WallTime: testNow, Elapsed: elapsedTime / 4}})
 	}
 }
 
@@ -77,7 +81,9 @@ func (m *memoryCluster) ConfirmDeleted(_ context.Context, copies []model.CopyID)
 }
 
 func (m *memoryCluster) Put(_ context.Context, data []byte, tier model.Tier) ([]catalog.Location, error) {
-	result, err := m.apply(catalog.Command{Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: tier}}}})
+	result, err := m.apply(catalog.Command{
+		Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: tier}}},
+	})
 	m.objects[result.Locations[0].Copy] = data
 	return result.Locations, err
 }
@@ -103,7 +109,8 @@ func (m *memoryCluster) importDay(t *testing.T, ageDays, partCount int) {
 		times := model.TimeRange{Start: start, End: start + dayNanos/intervalCount}
 		service := fmt.Sprintf("service-%04d", index/intervalCount/model.SignalCount)
 		parts[index] = catalog.Part{
-			ID: model.PartID(id), Kind: catalog.Rewritten, Times: times, SizeBytes: 128 << 20, TailBytes: 1 << 16, Checksum: id * 0x9e3779b97f4a7c15,
+			ID: model.PartID(id), Kind: catalog.Rewritten, Times: times, SizeBytes: 128 << 20, TailBytes: 1 << 16,
+			Checksum:  id * 0x9e3779b97f4a7c15,
 			Locations: []catalog.Location{{Copy: model.CopyID(id), Tier: model.Cold}},
 			Segments: []model.Segment{{
 				Tenant: testTenant, Signal: model.Signal(index / intervalCount % model.SignalCount), Times: times,
@@ -114,7 +121,9 @@ func (m *memoryCluster) importDay(t *testing.T, ageDays, partCount int) {
 	m.mustApply(t, catalog.Command{Import: &catalog.ImportCommand{SourceCluster: uint64(1 + ageDays), Parts: parts}})
 }
 
-func listPlannedParts(t *testing.T, archive *Archive, epoch *catalog.Epoch, selector catalog.Selector) []catalog.PlannedPart {
+func listPlannedParts(
+	t *testing.T, archive *Archive, epoch *catalog.Epoch, selector catalog.Selector,
+) []catalog.PlannedPart {
 	plan, err := archive.options.Catalog.State().BuildPlan(epoch, selector)
 	requireSuccess(t, err)
 	requireSuccess(t, archive.ExpandManifests(t.Context(), &plan, selector))
@@ -126,7 +135,9 @@ func TestEncodeManifestWritesDeterministicCBOR(t *testing.T) {
 		part := catalog.Part{ID: 7, Segments: []model.Segment{{Tenant: testTenant}}}
 		actual, err := decompressor.DecodeAll(EncodeManifest(slices.Repeat([]*catalog.Part{&part}, partCount)), nil)
 		requireSuccess(t, err)
-		if !bytes.Equal(actual, wire.Marshal(manifestFile{Version: manifestVersion, Parts: slices.Repeat([]catalog.Part{part}, partCount)})) {
+		if !bytes.Equal(actual, wire.Marshal(manifestFile{
+			Version: manifestVersion, Parts: slices.Repeat([]catalog.Part{part}, partCount),
+		})) {
 			t.Errorf("the file of %d parts is not the encoding of a manifestFile", partCount)
 		}
 	}
@@ -141,30 +152,40 @@ func TestArchivingChangesNoPlanAndPinsOutrankRetention(t *testing.T) {
 		cluster.objects[part.Locations[0].Copy] = nil
 	}
 	cluster.advance(t, 4*settleDelay)
-	cluster.mustApply(t, catalog.Command{Pin: &catalog.PinCommand{Tenant: testTenant, Lease: 2 * time.Hour, MaxPins: 1}})
+	cluster.mustApply(t, catalog.Command{
+		Pin: &catalog.PinCommand{Tenant: testTenant, Lease: 2 * time.Hour, MaxPins: 1},
+	})
 	epoch, statistics := cluster.state.GetNewestEpoch(), cluster.state.ComputeStatistics()
-	selector := catalog.Selector{Tenant: testTenant, Times: model.AllTime, Signals: []model.Signal{model.Logs}, Services: []string{"service-0000"}}
+	selector := catalog.Selector{Tenant: testTenant, Times: model.AllTime, Signals: []model.Signal{model.Logs},
+		Services: []string{"service-0000"}}
 	expected := listPlannedParts(t, archive, epoch, selector)
 
 	requireSuccess(t, archive.archiveParts(t.Context()))
 	manifests := cluster.state.ListParts(func(part *catalog.Part) bool { return part.Kind == catalog.Manifest })
-	if entryCount := len(cluster.state.ListParts((*catalog.Part).IsLive)); len(manifests) != 2 || entryCount != 2+minPartCount-1 {
+	entryCount := len(cluster.state.ListParts((*catalog.Part).IsLive))
+	if len(manifests) != 2 || entryCount != 2+minPartCount-1 {
 		t.Fatalf("the catalog has %d manifests and %d entries", len(manifests), entryCount)
 	}
-	if fileCount := cluster.state.ComputeStatistics().Tiers[model.Cold].Files; fileCount != statistics.Tiers[model.Cold].Files+2 {
+	fileCount := cluster.state.ComputeStatistics().Tiers[model.Cold].Files
+	if fileCount != statistics.Tiers[model.Cold].Files+2 {
 		t.Errorf("the cold tier has %d files, expected the listed parts and the manifests", fileCount)
 	}
-	cluster.mustApply(t, catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{manifests[0].ID, manifests[1].ID}}})
+	cluster.mustApply(t, catalog.Command{
+		Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{manifests[0].ID, manifests[1].ID}},
+	})
 	cluster.advance(t, time.Hour)
 	requireSuccess(t, archive.deleteExpiredParts(t.Context()))
-	if actual := listPlannedParts(t, archive, epoch, selector); len(expected) != 144 || !reflect.DeepEqual(actual, expected) || len(cluster.objects) != 3000+minPartCount+1 {
-		t.Fatalf("the pinned epoch plans %d parts, expected %d, and %d objects exist", len(actual), len(expected), len(cluster.objects))
+	actual := listPlannedParts(t, archive, epoch, selector)
+	if len(expected) != 144 || !reflect.DeepEqual(actual, expected) || len(cluster.objects) != 3000+minPartCount+1 {
+		t.Fatalf("the pinned epoch plans %d parts, expected %d, and %d objects exist",
+			len(actual), len(expected), len(cluster.objects))
 	}
 
 	cluster.advance(t, 4*time.Hour)
 	requireSuccess(t, archive.deleteExpiredParts(t.Context()))
 	garbage := cluster.state.ListGarbage()
 	if len(cluster.objects) != 2+minPartCount-1 || len(garbage) != 2 || garbage[0].Manifest != nil {
-		t.Errorf("%d objects and garbage=%+v remain, expected the two manifest files as ordinary garbage", len(cluster.objects), garbage)
+		t.Errorf("%d objects and garbage=%+v remain, expected the two manifest files as ordinary garbage",
+			len(cluster.objects), garbage)
 	}
 }

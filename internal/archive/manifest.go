@@ -59,7 +59,8 @@ func DecodeManifest(data []byte) ([]catalog.Part, int64, error) {
 		return nil, 0, err
 	}
 	if file.Version != manifestVersion {
-		return nil, 0, model.Errorf(model.CodeCorrupt, "manifest file has version=%d, expected %d", file.Version, manifestVersion)
+		return nil, 0, model.Errorf(model.CodeCorrupt, "manifest file has version=%d, expected %d",
+			file.Version, manifestVersion)
 	}
 	return file.Parts, 2 * int64(len(encoded)), nil
 }
@@ -71,18 +72,19 @@ func DescribeManifest(parts []*catalog.Part) catalog.Part {
 		manifest.Listed.Bytes += part.SizeBytes
 		manifest.Listed.Files++
 		for _, segment := range part.Segments {
-			index := slices.IndexFunc(manifest.Segments, func(merged model.Segment) bool {
-				return merged.Tenant == segment.Tenant && merged.Signal == segment.Signal
+			index := slices.IndexFunc(manifest.Segments, func(mergedSegment model.Segment) bool {
+				return mergedSegment.Tenant == segment.Tenant && mergedSegment.Signal == segment.Signal
 			})
 			if index < 0 {
 				manifest.Segments = append(manifest.Segments, segment)
 				continue
 			}
-			merged := &manifest.Segments[index]
-			merged.Times = merged.Times.Union(segment.Times)
-			merged.FirstService, merged.LastService = min(merged.FirstService, segment.FirstService), max(merged.LastService, segment.LastService)
-			merged.RowCount += segment.RowCount
-			merged.RawBytes += segment.RawBytes
+			mergedSegment := &manifest.Segments[index]
+			mergedSegment.Times = mergedSegment.Times.Union(segment.Times)
+			mergedSegment.FirstService, mergedSegment.LastService = min(mergedSegment.FirstService,
+				segment.FirstService), max(mergedSegment.LastService, segment.LastService)
+			mergedSegment.RowCount += segment.RowCount
+			mergedSegment.RawBytes += segment.RawBytes
 		}
 	}
 	return manifest
@@ -92,7 +94,8 @@ func DescribeManifest(parts []*catalog.Part) catalog.Part {
 // It omits the days with fewer than minPartCount parts.
 func groupParts(parts []*catalog.Part) [][]*catalog.Part {
 	compareDays := func(a, b *catalog.Part) int {
-		return cmp.Or(cmp.Compare(a.Segments[0].Tenant, b.Segments[0].Tenant), cmp.Compare(a.Times.Start/dayNanos, b.Times.Start/dayNanos))
+		return cmp.Or(cmp.Compare(a.Segments[0].Tenant, b.Segments[0].Tenant),
+			cmp.Compare(a.Times.Start/dayNanos, b.Times.Start/dayNanos))
 	}
 	slices.SortStableFunc(parts, func(a, b *catalog.Part) int {
 		return cmp.Or(compareDays(a, b), cmp.Compare(a.Times.Start, b.Times.Start))

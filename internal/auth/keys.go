@@ -46,8 +46,10 @@ const (
 
 // ValidateTenant rejects names with control characters, which are reserved for internal tenants.
 func ValidateTenant(tenant string) error {
-	if tenant == "" || len(tenant) > maxTenantBytes || !utf8.ValidString(tenant) || strings.ContainsFunc(tenant, unicode.IsControl) {
-		return model.Errorf(model.CodeInvalidArgument, "tenant=%.200q must be 1 to %d bytes of UTF-8 without control characters", tenant, maxTenantBytes)
+	if tenant == "" || len(tenant) > maxTenantBytes || !utf8.ValidString(tenant) ||
+		strings.ContainsFunc(tenant, unicode.IsControl) {
+		return model.Errorf(model.CodeInvalidArgument,
+			"tenant=%.200q must be 1 to %d bytes of UTF-8 without control characters", tenant, maxTenantBytes)
 	}
 	return nil
 }
@@ -88,19 +90,19 @@ func CreateKey(path, name, tenant string, scopes []Scope) (string, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", err
 	}
-	encoded, err := yaml.Marshal(append(keys, key))
+	data, err := yaml.Marshal(append(keys, key))
 	if err != nil {
 		return "", err
 	}
-	return secret, renameio.WriteFile(path, encoded, 0o600)
+	return secret, renameio.WriteFile(path, data, 0o600)
 }
 
 func readKeys(path string) ([]Key, error) {
-	encoded, err := os.ReadFile(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read keys_file: %w", err)
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	var keys []Key
 	for { // Concatenated files can be several YAML documents.
@@ -180,16 +182,18 @@ func (k *Keyring) Authenticate(secret, requestedTenant string, scope Scope) (str
 		return requestedTenant, ValidateTenant(requestedTenant)
 	}
 	k.reloadIfDue()
-	key, found := (*k.keys.Load())[hashSecret(secret)]
+	key, isFound := (*k.keys.Load())[hashSecret(secret)]
 	switch {
 	case secret == "":
 		return "", model.Errorf(model.CodeUnauthenticated, `the request has no "Authorization: Bearer" API key`)
-	case !found:
+	case !isFound:
 		return "", model.Errorf(model.CodeUnauthenticated, "the API key is unknown or revoked")
 	case !slices.Contains(key.Scopes, scope):
-		return "", model.Errorf(model.CodePermissionDenied, "the API key has scopes=%v, but the request needs scope=%s", key.Scopes, scope)
+		return "", model.Errorf(model.CodePermissionDenied, "the API key has scopes=%v, but the request needs scope=%s",
+			key.Scopes, scope)
 	case requestedTenant != "" && requestedTenant != key.Tenant:
-		return "", model.Errorf(model.CodePermissionDenied, "the API key does not belong to X-Scope-OrgID=%.200q", requestedTenant)
+		return "", model.Errorf(model.CodePermissionDenied, "the API key does not belong to X-Scope-OrgID=%.200q",
+			requestedTenant)
 	}
 	return key.Tenant, nil
 }

@@ -64,10 +64,11 @@ func New(catalog Catalog, objects *objstore.Client) *Service {
 // listFiles returns the backups with the given key prefix, from the oldest to the newest of each cluster.
 func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, err error) {
 	err = s.objects.List(ctx, prefix, func(object objstore.Object) {
-		listed := file{sizeBytes: object.SizeBytes}
-		_, err := fmt.Sscanf(object.Key, keyFormat, &listed.clusterID, &listed.catalogIndex, &listed.checksum)
+		backupFile := file{sizeBytes: object.SizeBytes}
+		_, err := fmt.Sscanf(object.Key, keyFormat, &backupFile.clusterID, &backupFile.catalogIndex,
+			&backupFile.checksum)
 		if err == nil {
-			files = append(files, listed)
+			files = append(files, backupFile)
 		}
 	})
 	slices.SortFunc(files, func(left, right file) int {
@@ -77,8 +78,8 @@ func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, e
 }
 
 func (s *Service) deleteFiles(ctx context.Context, files []file) error {
-	for _, outdated := range files {
-		if err := s.objects.Delete(ctx, outdated.getKey()); err != nil {
+	for _, outdatedFile := range files {
+		if err := s.objects.Delete(ctx, outdatedFile.getKey()); err != nil {
 			return err
 		}
 	}
@@ -98,15 +99,15 @@ func (s *Service) Write(ctx context.Context) error {
 	data := archive.EncodeManifest(parts)
 	current.checksum = xxh3.Hash(data)
 
-	listed, err := s.listFiles(ctx, fmt.Sprintf("%s%016x/", keyPrefix, current.clusterID))
+	ownFiles, err := s.listFiles(ctx, fmt.Sprintf("%s%016x/", keyPrefix, current.clusterID))
 	if err != nil {
 		return err
 	}
 	// A listing can omit the newest backup, and this node's last backup is not the newest if another node wrote one
 	// since.
 	newest := s.lastWritten
-	if len(listed) > 0 && listed[len(listed)-1].catalogIndex > newest.catalogIndex {
-		newest = listed[len(listed)-1]
+	if len(ownFiles) > 0 && ownFiles[len(ownFiles)-1].catalogIndex > newest.catalogIndex {
+		newest = ownFiles[len(ownFiles)-1]
 	}
 	if newest.checksum != current.checksum && (len(parts) > 0 || newest != file{}) {
 		if err := s.objects.Put(ctx, current.getKey(), data); err != nil {
@@ -115,7 +116,7 @@ func (s *Service) Write(ctx context.Context) error {
 		s.lastWritten = current
 	}
 	// The newest listed backup stays, so that a restore finds one while the listing omits the new one.
-	return s.deleteFiles(ctx, listed[:max(len(listed)-1, 0)])
+	return s.deleteFiles(ctx, ownFiles[:max(len(ownFiles)-1, 0)])
 }
 
 func isRestorable(entry *catalog.Part) bool {
@@ -195,18 +196,18 @@ func (s *Service) selectFiles(ctx context.Context, clusterID string) ([]file, er
 		return nil, err
 	}
 	ownID := s.catalog.State().GetCluster().ID
-	files = slices.DeleteFunc(files, func(listed file) bool { return listed.clusterID == ownID })
+	files = slices.DeleteFunc(files, func(backupFile file) bool { return backupFile.clusterID == ownID })
 	var availableIDs []string
-	for _, listed := range files {
-		availableIDs = append(availableIDs, formatClusterID(listed.clusterID))
+	for _, backupFile := range files {
+		availableIDs = append(availableIDs, formatClusterID(backupFile.clusterID))
 	}
 	availableIDs = slices.Compact(availableIDs)
 	if clusterID == "" && len(availableIDs) > 1 {
 		return nil, model.Errorf(model.CodeInvalidArgument, "cluster_id is required; the bucket has backups of %s",
 			strings.Join(availableIDs, ", "))
 	}
-	files = slices.DeleteFunc(files, func(listed file) bool {
-		return clusterID != "" && formatClusterID(listed.clusterID) != clusterID
+	files = slices.DeleteFunc(files, func(backupFile file) bool {
+		return clusterID != "" && formatClusterID(backupFile.clusterID) != clusterID
 	})
 	if len(files) == 0 {
 		return nil, model.Errorf(model.CodeNotFound,

@@ -90,25 +90,25 @@ func (c *testCluster) expectRestoreError(t *testing.T, clusterID string, expecte
 func TestRestoreSelectsNewestBackupAndTakesItOver(t *testing.T) {
 	objects := startObjectStore(t, 0)
 	original := newTestCluster(t, objects, 1)
-	unrelated := newTestCluster(t, objects, 2)
-	restored := newTestCluster(t, objects, 3)
+	otherCluster := newTestCluster(t, objects, 2)
+	restoredCluster := newTestCluster(t, objects, 3)
 	requireSuccess(t, original.Write(t.Context()))
-	restored.expectRestoreError(t, "", model.CodeNotFound)
+	restoredCluster.expectRestoreError(t, "", model.CodeNotFound)
 	for id := range model.PartID(3) {
 		original.addPartAndBackUp(t, id+1)
 	}
-	unrelated.addPartAndBackUp(t, 10)
+	otherCluster.addPartAndBackUp(t, 10)
 	if files, err := original.listFiles(t.Context(), keyPrefix); err != nil || len(files) != 2 {
 		t.Fatalf("files=%v, error=%v, expected one backup per cluster", files, err)
 	}
-	restored.expectRestoreError(t, "", model.CodeInvalidArgument)
+	restoredCluster.expectRestoreError(t, "", model.CodeInvalidArgument)
 
-	summary, err := restored.Restore(t.Context(), formatClusterID(1))
+	summary, err := restoredCluster.Restore(t.Context(), formatClusterID(1))
 	expected := client.RestoreResult{ClusterID: formatClusterID(1), TierUsage: client.TierUsage{Files: 3, Bytes: 300}}
 	if err != nil || summary != expected {
 		t.Fatalf("summary=%+v, error=%v, expected %+v", summary, err, expected)
 	}
-	plan, err := restored.state.BuildPlan(restored.state.GetNewestEpoch(),
+	plan, err := restoredCluster.state.BuildPlan(restoredCluster.state.GetNewestEpoch(),
 		catalog.Selector{Tenant: "tenant", Times: model.AllTime})
 	if err != nil || len(plan.Parts) != 3 {
 		t.Errorf("the newest epoch has %d parts, error=%v, expected 3", len(plan.Parts), err)
@@ -120,8 +120,8 @@ func TestRestoreSelectsNewestBackupAndTakesItOver(t *testing.T) {
 		t.Errorf("restoring the restored cluster returned summary=%+v, error=%v", summary, err)
 	}
 	original.addPartAndBackUp(t, 4)
-	restored.expectRestoreError(t, formatClusterID(1), model.CodeConflict)
-	if files, err := restored.selectFiles(t.Context(), formatClusterID(1)); err != nil || len(files) != 1 {
+	restoredCluster.expectRestoreError(t, formatClusterID(1), model.CodeConflict)
+	if files, err := restoredCluster.selectFiles(t.Context(), formatClusterID(1)); err != nil || len(files) != 1 {
 		t.Errorf("files=%v, error=%v, expected the backup that was not imported to remain", files, err)
 	}
 }

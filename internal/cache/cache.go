@@ -64,21 +64,22 @@ func New[Key comparable, Value any](limitBytes int64) *Cache[Key, Value] {
 }
 
 // Get returns the cached value of key. It does not wait for a computation in flight.
-func (c *Cache[Key, Value]) Get(key Key) (value Value, found bool) {
+func (c *Cache[Key, Value]) Get(key Key) (value Value, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if value, found = c.getLocked(key); !found {
+	value, isFound = c.getLocked(key)
+	if !isFound {
 		c.statistics.MissCount++
 	}
-	return value, found
+	return value, isFound
 }
 
 // Contains reports whether key is cached, without counting as a use.
 func (c *Cache[Key, Value]) Contains(key Key) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_, found := c.entries[key]
-	return found
+	_, isFound := c.entries[key]
+	return isFound
 }
 
 // Put stores value, evicting the least recently used entries. A value above the limit is not stored.
@@ -119,9 +120,9 @@ func (c *Cache[Key, Value]) GetOrCompute(
 	ctx context.Context, key Key, compute func(context.Context) (value Value, sizeBytes int64, err error),
 ) (Value, error) {
 	c.mutex.Lock()
-	value, found := c.getLocked(key)
+	value, isFound := c.getLocked(key)
 	c.mutex.Unlock()
-	if found {
+	if isFound {
 		return value, nil
 	}
 	values, err := c.GetOrComputeBatch(ctx, []Key{key}, func(ctx context.Context, _ []int) ([]Sized[Value], error) {
@@ -149,7 +150,7 @@ func (c *Cache[Key, Value]) GetOrComputeBatch(
 			if !isFirstAttempt && computations[index] == nil {
 				continue
 			}
-			if value, found := c.getLocked(key); found {
+			if value, isFound := c.getLocked(key); isFound {
 				values[index] = value
 				if computations != nil {
 					computations[index] = nil
@@ -159,7 +160,8 @@ func (c *Cache[Key, Value]) GetOrComputeBatch(
 			if computations == nil {
 				computations = make([]*computation[Value], len(keys))
 			}
-			if computations[index] = c.computations[key]; computations[index] != nil {
+			computations[index] = c.computations[key]
+			if computations[index] != nil {
 				c.statistics.HitCount++
 				continue
 			}
@@ -175,7 +177,8 @@ func (c *Cache[Key, Value]) GetOrComputeBatch(
 			}
 		}
 		var err error
-		if isComplete, err = waitForComputations(ctx, computations, values); err != nil {
+		isComplete, err = waitForComputations(ctx, computations, values)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -187,28 +190,30 @@ func (c *Cache[Key, Value]) runComputation(
 	ctx context.Context, keys []Key, claimedIndexes []int, compute func(context.Context, []int) ([]Sized[Value], error),
 ) (err error) {
 	var results []Sized[Value]
-	abandoned := true
+	isAbandoned := true
 	defer func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		for position, index := range claimedIndexes {
-			claimed := c.computations[keys[index]]
+			ownComputation := c.computations[keys[index]]
 			delete(c.computations, keys[index])
-			claimed.err, claimed.abandoned = err, abandoned
-			if err == nil && !abandoned {
-				claimed.value = results[position].Value
+			ownComputation.err, ownComputation.abandoned = err, isAbandoned
+			if err == nil && !isAbandoned {
+				ownComputation.value = results[position].Value
 				c.putLocked(keys[index], results[position])
 			}
-			close(claimed.done)
+			close(ownComputation.done)
 		}
 	}()
 	results, err = compute(ctx, claimedIndexes)
-	abandoned = err != nil && (ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited))
+	isAbandoned = err != nil && (ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited))
 	return err
 }
 
 // waitForComputations copies each result into values and clears its computation. It reports whether none was abandoned.
-func waitForComputations[Value any](ctx context.Context, computations []*computation[Value], values []Value) (bool, error) {
+func waitForComputations[Value any](
+	ctx context.Context, computations []*computation[Value], values []Value,
+) (bool, error) {
 	isComplete := true
 	for index, pending := range computations {
 		if pending == nil {
@@ -229,15 +234,15 @@ func waitForComputations[Value any](ctx context.Context, computations []*computa
 	return isComplete, nil
 }
 
-func (c *Cache[Key, Value]) getLocked(key Key) (value Value, found bool) {
-	cached, found := c.entries[key]
-	if !found {
+func (c *Cache[Key, Value]) getLocked(key Key) (value Value, isFound bool) {
+	cachedEntry, isFound := c.entries[key]
+	if !isFound {
 		return value, false
 	}
 	c.statistics.HitCount++
-	cached.unlink()
-	cached.linkAfter(&c.recency)
-	return cached.Value, true
+	cachedEntry.unlink()
+	cachedEntry.linkAfter(&c.recency)
+	return cachedEntry.Value, true
 }
 
 func (c *Cache[Key, Value]) putLocked(key Key, value Sized[Value]) {
@@ -249,17 +254,17 @@ func (c *Cache[Key, Value]) putLocked(key Key, value Sized[Value]) {
 	for c.statistics.SizeBytes+value.SizeBytes > c.limitBytes {
 		c.removeLocked(c.recency.previous.key)
 	}
-	added := &entry[Key, Value]{key: key, Sized: value}
-	added.linkAfter(&c.recency)
-	c.entries[key] = added
+	newEntry := &entry[Key, Value]{key: key, Sized: value}
+	newEntry.linkAfter(&c.recency)
+	c.entries[key] = newEntry
 	c.statistics.SizeBytes += value.SizeBytes
 }
 
 func (c *Cache[Key, Value]) removeLocked(key Key) {
-	if cached, found := c.entries[key]; found {
-		cached.unlink()
+	if cachedEntry, isFound := c.entries[key]; isFound {
+		cachedEntry.unlink()
 		delete(c.entries, key)
-		c.statistics.SizeBytes -= cached.SizeBytes
+		c.statistics.SizeBytes -= cachedEntry.SizeBytes
 	}
 }
 

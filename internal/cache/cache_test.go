@@ -18,8 +18,8 @@ func TestEvictsLeastRecentlyUsed(t *testing.T) {
 	c.Put("c", 3, 10)
 	c.Put("oversized", 4, 1000)
 	for key, expected := range map[string]bool{"a": true, "b": false, "c": true, "oversized": false} {
-		if _, found := c.Get(key); found != expected {
-			t.Errorf("Get(%q) found=%t, expected %t", key, found, expected)
+		if _, isFound := c.Get(key); isFound != expected {
+			t.Errorf("Get(%q) found=%t, expected %t", key, isFound, expected)
 		}
 	}
 }
@@ -33,15 +33,16 @@ func TestComputesOncePerKey(t *testing.T) {
 		for first := range 8 {
 			group.Go(func() {
 				keys := []int{first, first + 1, first + 2, first}
-				values, err := c.GetOrComputeBatch(t.Context(), keys, func(_ context.Context, indexes []int) ([]Sized[int], error) {
-					<-release
-					var results []Sized[int]
-					for _, index := range indexes {
-						computedCount.Add(1)
-						results = append(results, Sized[int]{Value: keys[index]})
-					}
-					return results, nil
-				})
+				values, err := c.GetOrComputeBatch(t.Context(), keys,
+					func(_ context.Context, indexes []int) ([]Sized[int], error) {
+						<-release
+						var results []Sized[int]
+						for _, index := range indexes {
+							computedCount.Add(1)
+							results = append(results, Sized[int]{Value: keys[index]})
+						}
+						return results, nil
+					})
 				if err != nil || !slices.Equal(values, keys) {
 					t.Errorf("values=%v err=%v, expected %v", values, err, keys)
 				}
@@ -72,7 +73,8 @@ func TestWaiterSurvivesCancelledCaller(t *testing.T) {
 		})
 		synctest.Wait()
 		group.Go(func() {
-			value, err := c.GetOrCompute(t.Context(), "key", func(context.Context) (int, int64, error) { return 7, 0, nil })
+			value, err := c.GetOrCompute(t.Context(),
+				"key", func(context.Context) (int, int64, error) { return 7, 0, nil })
 			if value != 7 || err != nil {
 				t.Errorf("waiter: value=%d err=%v, expected 7", value, err)
 			}
@@ -86,10 +88,11 @@ func TestWaiterSurvivesCancelledCaller(t *testing.T) {
 func TestDoesNotCacheErrors(t *testing.T) {
 	c := New[string, int](1 << 20)
 	expected := errors.New("read failed")
-	if _, err := c.GetOrCompute(t.Context(), "key", func(context.Context) (int, int64, error) { return 0, 0, expected }); !errors.Is(err, expected) {
+	_, err := c.GetOrCompute(t.Context(), "key", func(context.Context) (int, int64, error) { return 0, 0, expected })
+	if !errors.Is(err, expected) {
 		t.Fatalf("err=%v, expected %v", err, expected)
 	}
-	if _, found := c.Get("key"); found {
+	if _, isFound := c.Get("key"); isFound {
 		t.Error("the failed computation was cached")
 	}
 }

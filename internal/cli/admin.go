@@ -18,30 +18,36 @@ func newAdminCommand() *cobra.Command {
 	flags := &connectionFlags{}
 	admin := newGroupCommand("admin", "Create, inspect and change a cluster")
 	flags.registerInteractive(admin)
-	admin.AddCommand(newInitCommand(flags), newDrainCommand(flags), newCreateKeyCommand(flags), newRestoreCommand(flags), &cobra.Command{
+	admin.AddCommand(newInitCommand(flags), newDrainCommand(flags), newCreateKeyCommand(flags))
+	admin.AddCommand(newRestoreCommand(flags), &cobra.Command{
 		Use: "status", Short: "Show nodes, tiers, pins and replication", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			status, err := connection.GetStatus(command.Context())
-			return flags.printResult(command, json.RawMessage(status.Body), err, func() { printStatus(command.OutOrStdout(), status) })
+			return flags.printResult(command, json.RawMessage(status.Body), err, func() {
+				printStatus(command.OutOrStdout(), status)
+			})
 		}),
 	}, &cobra.Command{
-		Use: "compact", Short: "Flush, merge and move all acknowledged data to the tier for its age", Args: cobra.NoArgs,
+		Use: "compact", Short: "Flush, merge and move all acknowledged data to the tier for its age",
+		Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			return flags.printConfirmation(command, connection.Compact(command.Context()), "Compaction is complete.")
 		}),
 	}, &cobra.Command{
 		Use: "backup", Short: "Write a backup of the catalog to the object store now", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
-			return flags.printConfirmation(command, connection.BackUpCatalog(command.Context()), "The backup is written.")
+			return flags.printConfirmation(command, connection.BackUpCatalog(command.Context()),
+				"The backup is written.")
 		}),
 	}, &cobra.Command{
 		Use: "remove NODE", Short: "Remove a drained or lost node", Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
-			return flags.printConfirmation(command, connection.RemoveNode(command.Context(), arguments[0]), "Removed "+arguments[0]+".")
+			return flags.printConfirmation(command, connection.RemoveNode(command.Context(), arguments[0]),
+				"Removed "+arguments[0]+".")
 		}),
 	}, &cobra.Command{
 		Use: "declare-lost NODE", Args: cobra.ExactArgs(1),
-		Short: "Give up the disk of an unreachable node for good, so that the groups that wait for it continue",
+		Short: "Declare the disk of an unreachable node lost, so that the groups that wait for it continue",
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
 			err := connection.DeclareLost(command.Context(), arguments[0])
 			return flags.printConfirmation(command, err, "Declared "+arguments[0]+" lost, and removed it.")
@@ -50,7 +56,8 @@ func newAdminCommand() *cobra.Command {
 		Use: "finalize-upgrade", Args: cobra.NoArgs,
 		Short: "Start to use the commands, formats and query rules of the release on all nodes; ends rollback",
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
-			return flags.printConfirmation(command, connection.FinalizeUpgrade(command.Context()), "The upgrade is final.")
+			return flags.printConfirmation(command, connection.FinalizeUpgrade(command.Context()),
+				"The upgrade is final.")
 		}),
 	})
 	admin.AddCommand(newAdminReleaseCommand(flags),
@@ -64,11 +71,14 @@ func newInitCommand(flags *connectionFlags) *cobra.Command {
 		Use: "init", Short: "Create a cluster, once, through one of its catalog nodes", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			err := connection.InitializeCluster(command.Context(), shardCount, nodeCount)
-			return flags.printConfirmation(command, err, "Created the cluster. It accepts writes once its nodes have joined.")
+			return flags.printConfirmation(command, err,
+				"Created the cluster. It accepts writes once its nodes have joined.")
 		}),
 	}
-	command.Flags().IntVar(&shardCount, "shards", 0, "number of shards, about one per core of the hot nodes; permanent (default: 2 per node)")
-	command.Flags().IntVar(&nodeCount, "nodes", 0, "number of nodes to wait for before the shards are placed (default 3)")
+	command.Flags().IntVar(&shardCount, "shards", 0,
+		"number of shards, about one per core of the hot nodes; permanent (default: 2 per node)")
+	command.Flags().IntVar(&nodeCount, "nodes", 0,
+		"number of nodes to wait for before the shards are placed (default 3)")
 	return command
 }
 
@@ -77,7 +87,8 @@ func newDrainCommand(flags *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "drain NODE", Short: "Start moving all replicas and parts off a node", Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
-			message := "Draining " + arguments[0] + `. Remove it once "admin status" shows no replicas and no parts on it.`
+			message := "Draining " + arguments[0] +
+				`. Remove it once "admin status" shows no replicas and no parts on it.`
 			if isCanceled {
 				message = "Stopped draining " + arguments[0] + "."
 			}
@@ -101,11 +112,13 @@ func newRestoreCommand(flags *connectionFlags) *cobra.Command {
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			result, err := connection.RestoreCatalog(command.Context(), clusterID)
 			return flags.printResult(command, result, err, func() {
-				command.Printf("Restored %d files (%s) of cluster %s.\n", result.Files, formatBytes(result.Bytes), result.ClusterID)
+				command.Printf("Restored %d files (%s) of cluster %s.\n",
+					result.Files, formatBytes(result.Bytes), result.ClusterID)
 			})
 		}),
 	}
-	command.Flags().StringVar(&clusterID, "cluster-id", "", "hexadecimal ID of the lost cluster, if the bucket has backups of several")
+	command.Flags().StringVar(&clusterID,
+		"cluster-id", "", "hexadecimal ID of the lost cluster, if the bucket has backups of several")
 	return command
 }
 
@@ -113,7 +126,8 @@ func newCreateKeyCommand(flags *connectionFlags) *cobra.Command {
 	var keysFile, name string
 	var scopeNames []string
 	command := &cobra.Command{
-		Use: "create-key", Short: "Add an API key of --tenant to a local keys file and print its secret", Args: cobra.NoArgs,
+		Use: "create-key", Short: "Add an API key of --tenant to a local keys file and print its secret",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			var scopes []auth.Scope
 			for _, scopeName := range scopeNames {
@@ -142,8 +156,10 @@ func printHealth(output io.Writer, health client.Health) {
 
 func printStatus(output io.Writer, status client.Status) {
 	printHealth(output, status.Health)
-	fmt.Fprintf(output, "Epoch %d, sealed at %s. Shards: %d. Under-replicated: %d. Snapshots: %d, which alone keep %s.\n\n",
-		status.Epoch, formatTime(status.SealedAt), len(status.Shards), status.UnderReplicated, status.Snapshots, formatBytes(status.PinnedOnlyBytes))
+	fmt.Fprintf(output,
+		"Epoch %d, sealed at %s. Shards: %d. Under-replicated: %d. Snapshots: %d, which alone keep %s.\n\n",
+		status.Epoch, formatTime(status.SealedAt), len(status.Shards), status.UnderReplicated, status.Snapshots,
+		formatBytes(status.PinnedOnlyBytes))
 	printPendingActions(output, status)
 	rows := [][]string{{"NODE", "STATE", "VERSION", "ROLES", "ZONE", "REPLICAS", "LEADERS", "PARTS", "DISK", "URL"}}
 	for _, node := range status.Nodes {
@@ -172,8 +188,10 @@ func printStatus(output io.Writer, status client.Status) {
 // printPendingActions prints the steps that wait for an operator.
 func printPendingActions(output io.Writer, status client.Status) {
 	for _, node := range status.AwaitedNodes {
-		fmt.Fprintf(output, "Restarted replicas wait for %[1]s (catalog: %[2]t, shards: %[3]v). Start it or, if its disk is "+
-			"gone for good, run \"admin declare-lost %[1]s\".\n\n", node.Name, node.BlocksCatalog, node.BlockedShards)
+		fmt.Fprintf(output,
+			"Restarted replicas wait for %[1]s (catalog: %[2]t, shards: %[3]v). Start it or, if its disk is "+
+				"permanently lost, run \"admin declare-lost %[1]s\".\n\n", node.Name,
+			node.BlocksCatalog, node.BlockedShards)
 	}
 	printDrainBlockers(output, status)
 	isUpgraded := func(node client.NodeStatus) bool { return node.MaxVersion > status.ClusterVersion }

@@ -35,7 +35,8 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
 	root.AddCommand(
-		newDevCommand(), newDemoCommand(), newServerCommand(), newAgentCommand(), newObjectStoreCommand(), newLoadgenCommand(),
+		newDevCommand(), newDemoCommand(), newServerCommand(), newAgentCommand(), newObjectStoreCommand(),
+		newLoadgenCommand(),
 		newInvestigateCommand(), newQueryCommand(), newSnapshotCommand(),
 		newOriginsCommand(), newAdminCommand(),
 	)

@@ -48,7 +48,8 @@ func TestParseFilter(t *testing.T) {
 func TestAmbiguousFilterIsRefused(t *testing.T) {
 	for expected, texts := range map[string][]string{
 		"one condition": {"service=a and host=b", "service='a' OR service='b'", "body contains x && host=b"},
-		"is ambiguous": {"service=a,b", "service=a|b", "service=check*", "service='a", "service===a", "service=a host=b",
+		"is ambiguous": {"service=a,b", "service=a|b", "service=check*", "service='a",
+			"service===a", "service=a host=b",
 			"service in (a,b"},
 		"value is missing": {"service=", "service in ()"},
 	} {
@@ -80,7 +81,8 @@ func TestQuerySendsRequestAndEscapesOutput(t *testing.T) {
 	if exitCode != 0 || output != expectedOutput {
 		t.Fatalf("exit_code=%d, output=%q, error_output=%q", exitCode, output, errorOutput)
 	}
-	const expectedRequest = `{"signal":"traces","start":"2027-01-07T09:45:00Z","end":"2027-01-07T10:00:00Z","group_by":["name"],` +
+	const expectedRequest = `{"signal":"traces","start":"2027-01-07T09:45:00Z","end":"2027-01-07T10:00:00Z",` +
+		`"group_by":["name"],` +
 		`"aggregates":[{"op":"count"},{"op":"quantile","field":"duration_ns","q":0.999}],"limit":100}`
 	if request := <-requests; request != expectedRequest {
 		t.Errorf("request=%s, expected %s", request, expectedRequest)
@@ -113,9 +115,11 @@ func TestInvalidCommandLineNamesTheProblem(t *testing.T) {
 		"loadgen --start -1m --end -2m":              "before end",
 		"snapshot create --url node-1":               "http://host:port",
 	} {
-		exitCode, _, errorOutput := runCommand(strings.Fields(strings.Replace(commandLine, "--data-dir D", "--data-dir "+directory, 1))...)
+		exitCode, _, errorOutput := runCommand(
+			strings.Fields(strings.Replace(commandLine, "--data-dir D", "--data-dir "+directory, 1))...)
 		if exitCode != 1 || !strings.Contains(errorOutput, expectedText) {
-			t.Errorf("%s: exit_code=%d, error_output=%q; expected 1 and %q", commandLine, exitCode, errorOutput, expectedText)
+			t.Errorf("%s: exit_code=%d, error_output=%q; expected 1 and %q",
+				commandLine, exitCode, errorOutput, expectedText)
 		}
 	}
 }

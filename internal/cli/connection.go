@@ -33,7 +33,8 @@ func (f *connectionFlags) register(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&f.options.URLs, "url", nil, "node URLs (default: $"+urlVariable+", else "+defaultURL+")")
 	flags.StringVar(&f.clusterDirectory, "cluster", "", `data directory of "epochstore dev", whose nodes replace --url`)
-	flags.StringVar(&f.apiKeyFile, "api-key-file", "", "file with the API key (default: the key in $"+apiKeyVariable+")")
+	flags.StringVar(&f.apiKeyFile,
+		"api-key-file", "", "file with the API key (default: the key in $"+apiKeyVariable+")")
 	flags.StringVar(&f.options.Tenant, "tenant", "", "tenant, on a cluster without API keys")
 	flags.StringVar(&f.caFile, "ca-file", "", "PEM certificates to trust instead of the system's")
 }
@@ -49,7 +50,8 @@ func (f *connectionFlags) registerInteractive(command *cobra.Command) {
 func (f *connectionFlags) resolveOptions() (options client.Options, err error) {
 	options, options.APIKey = f.options, os.Getenv(apiKeyVariable)
 	if f.clusterDirectory != "" {
-		if options.URLs, err = devcluster.ReadURLs(f.clusterDirectory); err != nil {
+		options.URLs, err = devcluster.ReadURLs(f.clusterDirectory)
+		if err != nil {
 			return options, err
 		}
 	}
@@ -70,7 +72,9 @@ func (f *connectionFlags) resolveOptions() (options client.Options, err error) {
 }
 
 // withClient adapts a function that needs a client to cobra's RunE.
-func (f *connectionFlags) withClient(run func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+func (f *connectionFlags) withClient(
+	run func(*cobra.Command, *client.Client, []string) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		options, err := f.resolveOptions()
 		if err != nil {

@@ -49,9 +49,11 @@ func newDemoCommand() *cobra.Command {
 			return ignoreAfterInterrupt(command.Context(), d.execute(command.Context()))
 		},
 	}
-	command.Flags().StringVar(&d.clusterOptions.Directory, "data-dir", "", "a new directory to keep the data in (default: a temporary one)")
+	command.Flags().StringVar(&d.clusterOptions.Directory,
+		"data-dir", "", "a new directory to keep the data in (default: a temporary one)")
 	command.Flags().Uint64Var(&d.seed, "seed", 1, "selects the fleet and the faulty service")
-	command.Flags().BoolVar(&d.shouldExit, "exit", false, "stop after the investigation instead of serving until Ctrl-C")
+	command.Flags().BoolVar(&d.shouldExit, "exit", false,
+		"stop after the investigation instead of serving until Ctrl-C")
 	registerClusterFlags(command, &d.clusterOptions)
 	return command
 }
@@ -68,22 +70,28 @@ func (d *demo) runStep(description string, step func() error) error {
 
 func (d *demo) execute(ctx context.Context) (err error) {
 	if d.clusterOptions.Directory == "" {
-		if d.clusterOptions.Directory, err = os.MkdirTemp("", "epochstore-demo-"); err != nil {
+		d.clusterOptions.Directory, err = os.MkdirTemp("", "epochstore-demo-")
+		if err != nil {
 			return err
 		}
 		defer os.RemoveAll(d.clusterOptions.Directory)
 	} else if devcluster.Exists(d.clusterOptions.Directory) {
-		return fmt.Errorf(`--data-dir=%s already holds a cluster; resume it with "epochstore dev" or choose a new directory`, d.clusterOptions.Directory)
+		return fmt.Errorf(`--data-dir=%s already holds a cluster; resume it with "epochstore dev" or choose a `+
+			`new directory`, d.clusterOptions.Directory)
 	}
-	d.fleet, err = loadgen.NewFleet(loadgen.Config{Seed: d.seed, ServiceCount: 12, HostCount: 96, SpansPerSecond: 800, LogsPerSecond: 1200, SeriesPerHost: 100})
+	d.fleet, err = loadgen.NewFleet(loadgen.Config{
+		Seed: d.seed, ServiceCount: 12, HostCount: 96, SpansPerSecond: 800, LogsPerSecond: 1200, SeriesPerHost: 100,
+	})
 	if err != nil {
 		return err
 	}
-	if err := d.runStep("Starting the nodes and the object store simulator", func() error { return d.startCluster(ctx) }); err != nil {
+	if err := d.runStep("Starting the nodes and the object store simulator",
+		func() error { return d.startCluster(ctx) }); err != nil {
 		return err
 	}
 	defer d.cluster.Stop()
-	if d.client, err = client.New(client.Options{URLs: d.cluster.ListURLs(), RetryTimeout: time.Minute}); err != nil {
+	d.client, err = client.New(client.Options{URLs: d.cluster.ListURLs(), RetryTimeout: time.Minute})
+	if err != nil {
 		return err
 	}
 	end := time.Now().Truncate(10 * time.Second)
@@ -100,7 +108,8 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 	d.clusterOptions.OnExit = newExitReporter(d.progress)
 	if options := d.clusterOptions; options.BasePort == 0 {
 		options.BasePort = devcluster.DefaultBasePort
-		if d.cluster, err = devcluster.Start(ctx, options); !errors.Is(err, devcluster.ErrPortInUse) {
+		d.cluster, err = devcluster.Start(ctx, options)
+		if !errors.Is(err, devcluster.ErrPortInUse) {
 			return err
 		}
 	}
@@ -110,8 +119,10 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 
 func (d *demo) newRunner(start time.Time, endNanos int64, incidents ...*loadgen.Incident) (*loadgen.Runner, error) {
 	return loadgen.NewRunner(d.fleet, loadgen.RunOptions{
-		GenerateOptions: loadgen.GenerateOptions{Times: model.TimeRange{Start: start.UnixNano(), End: endNanos}, Incidents: incidents, CloseStreams: true},
-		Client:          client.Options{URLs: d.cluster.ListURLs(), RetryTimeout: time.Minute},
+		GenerateOptions: loadgen.GenerateOptions{
+			Times: model.TimeRange{Start: start.UnixNano(), End: endNanos}, Incidents: incidents, CloseStreams: true,
+		},
+		Client: client.Options{URLs: d.cluster.ListURLs(), RetryTimeout: time.Minute},
 	})
 }
 
@@ -121,17 +132,20 @@ func (d *demo) storeBaseline(ctx context.Context, baseline client.Window) error 
 		return err
 	}
 	config := d.fleet.GetConfig()
-	description := fmt.Sprintf("Sending 5 minutes of normal traffic from 3 weeks ago (%d services, %d hosts)", config.ServiceCount, config.HostCount)
+	description := fmt.Sprintf("Sending 5 minutes of normal traffic from 3 weeks ago (%d services, %d hosts)",
+		config.ServiceCount, config.HostCount)
 	if err := d.runStep(description, func() error { return runner.Run(ctx) }); err != nil {
 		return err
 	}
-	if err := d.runStep("Compacting it and moving it to object storage", func() error { return d.client.Compact(ctx) }); err != nil {
+	if err := d.runStep("Compacting it and moving it to object storage",
+		func() error { return d.client.Compact(ctx) }); err != nil {
 		return err
 	}
 	status, err := d.client.GetStatus(ctx)
 	if err == nil {
 		d.printProgress("Stored: hot %s, warm %s, object storage %s",
-			formatBytes(status.Tiers["hot"].Bytes), formatBytes(status.Tiers["warm"].Bytes), formatBytes(status.Tiers["cold"].Bytes))
+			formatBytes(status.Tiers["hot"].Bytes), formatBytes(status.Tiers["warm"].Bytes),
+			formatBytes(status.Tiers["cold"].Bytes))
 	}
 	return err
 }
@@ -139,7 +153,8 @@ func (d *demo) storeBaseline(ctx context.Context, baseline client.Window) error 
 // runIncident sends the current window and then live traffic, and investigates once the window is covered.
 func (d *demo) runIncident(ctx context.Context, current, baseline client.Window) error {
 	incident, err := d.fleet.PlanIncident(loadgen.IncidentOptions{
-		Scenario: loadgen.ScenarioCanaryRelease, Onset: model.Time(current.End.Add(-demoIncidentAge).UnixNano()), AffectsAllSignals: true,
+		Scenario: loadgen.ScenarioCanaryRelease, Onset: model.Time(current.End.Add(-demoIncidentAge).UnixNano()),
+		AffectsAllSignals: true,
 	})
 	if err != nil {
 		return err
@@ -153,11 +168,14 @@ func (d *demo) runIncident(ctx context.Context, current, baseline client.Window)
 	defer stopLoad()
 	group.Go(func() error { return ignoreAfterInterrupt(loadContext, runner.Run(loadContext)) })
 	group.Go(func() error {
-		if err := d.runStep("Sending the last 5 minutes, with a bad release 3 minutes ago", func() error { return runner.WaitUntilLive(ctx) }); err != nil {
+		if err := d.runStep("Sending the last 5 minutes, with a bad release 3 minutes ago",
+			func() error { return runner.WaitUntilLive(ctx) }); err != nil {
 			return err
 		}
 		var result client.Investigation
-		request := client.InvestigationRequest{Service: incident.SymptomService, Current: current, Baseline: baseline, MaxWait: "30s"}
+		request := client.InvestigationRequest{
+			Service: incident.SymptomService, Current: current, Baseline: baseline, MaxWait: "30s",
+		}
 		if err := d.runStep("Investigating "+request.Service+" once all sources cover the window", func() (err error) {
 			result, err = d.client.Investigate(ctx, request)
 			return err
@@ -181,7 +199,8 @@ func (d *demo) printResult(result client.Investigation, incident *loadgen.Incide
 	url := d.cluster.Nodes[0].URL
 	fmt.Fprintf(d.output, "\nReport: %s/#/investigations/%s\n", url, result.ID)
 	if !d.shouldExit {
-		fmt.Fprintf(d.output, "Try:    epochstore query logs --url %s --filter severity=error --group-by service,version\n", url)
+		fmt.Fprintf(d.output,
+			"Try:    epochstore query logs --url %s --filter severity=error --group-by service,version\n", url)
 		fmt.Fprintln(d.output, "Live traffic continues. Press Ctrl-C to stop.")
 	}
 }

@@ -13,15 +13,18 @@ import (
 
 func registerClusterFlags(command *cobra.Command, options *devcluster.Options) {
 	flags := command.Flags()
-	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("number of nodes, 3 to 100 (default %d)", devcluster.DefaultNodeCount))
+	flags.IntVar(&options.NodeCount, "nodes", 0,
+		fmt.Sprintf("number of nodes, 3 to 100 (default %d)", devcluster.DefaultNodeCount))
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of shards of a new cluster (default: 2 per node)")
 	flags.IntVar(&options.BasePort, "base-port", 0,
-		fmt.Sprintf("HTTP port of the first node; ports from base-port-1 to base-port+199 are used (default %d)", devcluster.DefaultBasePort))
+		fmt.Sprintf("HTTP port of the first node; ports from base-port-1 to base-port+199 are used (default %d)",
+			devcluster.DefaultBasePort))
 }
 
 func newExitReporter(output io.Writer) func(*devcluster.Process, error) {
 	return func(process *devcluster.Process, err error) {
-		fmt.Fprintf(output, "%s exited (error: %v) and is not restarted; its log is %s\n", process.Name, err, process.LogFile)
+		fmt.Fprintf(output, "%s exited (error: %v) and is not restarted; its log is %s\n",
+			process.Name, err, process.LogFile)
 	}
 }
 
@@ -30,7 +33,8 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster of node processes and the object store simulator",
-		Long: "Run a local cluster until SIGINT or SIGTERM. It writes cluster.json in the data directory once the cluster\n" +
+		Long: "Run a local cluster until SIGINT or SIGTERM. It writes cluster.json in the data directory once " +
+			"the cluster\n" +
 			"accepts writes, and resumes when run again on the same directory.\n" +
 			"If the configuration has a keys file, " + apiKeyVariable + " must hold an admin key.",
 		Args: cobra.NoArgs,
@@ -47,10 +51,12 @@ func newDevCommand() *cobra.Command {
 			defer cluster.Stop()
 			rows := [][]string{{"NAME", "ROLES", "URL", "GRPC", "PID"}}
 			for _, process := range cluster.ListProcesses() {
-				rows = append(rows, []string{process.Name, strings.Join(process.Roles, ","), process.URL, process.GRPCAddress, fmt.Sprint(process.PID)})
+				rows = append(rows, []string{process.Name, strings.Join(process.Roles, ","), process.URL,
+					process.GRPCAddress, fmt.Sprint(process.PID)})
 			}
 			printTable(command.OutOrStdout(), rows)
-			command.Printf("\nThe cluster accepts writes. Logs and cluster.json are in %s. Press Ctrl-C to stop.\n", options.Directory)
+			command.Printf("\nThe cluster accepts writes. Logs and cluster.json are in %s. Press Ctrl-C to stop.\n",
+				options.Directory)
 			<-ctx.Done()
 			return nil
 		},

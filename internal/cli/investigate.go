@@ -30,8 +30,9 @@ func newInvestigateCommand() *cobra.Command {
 		Long: "Find the harm in a current window, such as failed or slow requests, and rank its causes.\n" +
 			"SERVICE is where the symptom was seen; without it the whole tenant is searched.\n" +
 			"Without --start, the store examines the harm that is going on now, however long ago it began.",
-		Example: "  epochstore investigate checkout\n  epochstore investigate checkout --start -15m --baseline-offset 7d",
-		Args:    cobra.MaximumNArgs(1),
+		Example: "  epochstore investigate checkout\n" +
+			"  epochstore investigate checkout --start -15m --baseline-offset 7d",
+		Args: cobra.MaximumNArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) (err error) {
 			request.Service = cmp.Or(append(arguments, request.Service)...)
 			request.BaselineOffset, request.MaxWait = formatOptionalDuration(baselineOffset),

@@ -45,16 +45,19 @@ func newLoadgenCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "loadgen",
 		Short: "Send the telemetry of a simulated payments fleet",
-		Long: "Send the telemetry of a simulated payments fleet. The past part of the time range is backfilled at full speed,\n" +
+		Long: "Send the telemetry of a simulated payments fleet. The past part of the time range is backfilled at " +
+			"full speed,\n" +
 			"and the rest is sent live. Without --end or --duration it runs until SIGINT or SIGTERM.",
-		Example: "  epochstore loadgen --duration 10m --verify\n  epochstore loadgen --start -10m --incident canary_release --onset -4m",
-		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return f.execute(command) },
+		Example: "  epochstore loadgen --duration 10m --verify\n" +
+			"  epochstore loadgen --start -10m --incident canary_release --onset -4m",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.execute(command) },
 	}
 	f.connection.register(command)
 	flags := command.Flags()
 	flags.BoolVar(&f.connection.isJSON, "json", false, "print the final report as JSON")
-	flags.IntVar(&f.connection.options.MaxConnectionsPerNode, "connections", 0, "maximum connections per node (default 256)")
+	flags.IntVar(&f.connection.options.MaxConnectionsPerNode, "connections", 0,
+		"maximum connections per node (default 256)")
 	flags.Uint64Var(&f.fleet.Seed, "seed", 1, "selects the topology, the names and the records")
 	flags.Float64Var(&f.fleet.Scale, "scale", loadgen.DefaultScale, "fraction of 4,000 services on 60,000 hosts")
 	flags.IntVar(&f.fleet.ServiceCount, "services", 0, "number of services; replaces --scale")
@@ -67,12 +70,15 @@ func newLoadgenCommand() *cobra.Command {
 	flags.Var(durationFlag{&f.duration}, "duration", "length of the time range")
 	flags.StringVar(&f.partition, "partition", "0/1", "index/count: send only this slice of the hosts")
 	flags.BoolVar(&f.run.ConstantRate, "constant-rate", false, "disable the daily variation of 25%")
-	flags.StringVar(&f.run.Session, "session", "", "source session (default: random); an equal run with the same session resends every batch")
+	flags.StringVar(&f.run.Session,
+		"session", "", "source session (default: random); an equal run with the same session resends every batch")
 	flags.BoolVar(&f.run.DisableCompression, "no-compression", false, "do not compress with zstd")
 	flags.Int64Var(&f.run.MaxBacklogBytes, "max-backlog-bytes", 0, "limit of unacknowledged batches (default 256 MiB)")
-	flags.StringVar((*string)(&f.incident.Scenario), "incident", "", fmt.Sprint("one of ", loadgen.FaultScenarios, " or ", loadgen.ControlScenarios))
+	flags.StringVar((*string)(&f.incident.Scenario),
+		"incident", "", fmt.Sprint("one of ", loadgen.FaultScenarios, " or ", loadgen.ControlScenarios))
 	flags.Uint64Var(&f.incident.Seed, "incident-seed", 1, "selects the faulty service and the magnitude")
-	flags.Var(timeFlag{&f.onset}, "onset", "start of the incident (default: the middle of the range, or 2 minutes into an open range)")
+	flags.Var(timeFlag{&f.onset},
+		"onset", "start of the incident (default: the middle of the range, or 2 minutes into an open range)")
 	flags.Var(durationFlag{&f.incident.Duration}, "incident-duration", "length of the incident (default: to the end)")
 	flags.StringSliceVar(&f.lagSignals, "lag-signals", nil, "signals to send late")
 	flags.Var(newDurationFlag(&f.run.Lag.Delay, 40*time.Second), "lag",
@@ -82,7 +88,8 @@ func newLoadgenCommand() *cobra.Command {
 		"time between freshness probes, which need the read scope; 0 disables them")
 	flags.Var(newDurationFlag(&f.reportInterval, 5*time.Second), "report-interval",
 		"time between progress lines; 0 disables them")
-	flags.BoolVar(&f.shouldVerify, "verify", false, "at the end, check that the store has exactly the acknowledged records")
+	flags.BoolVar(&f.shouldVerify, "verify", false,
+		"at the end, check that the store has exactly the acknowledged records")
 	command.MarkFlagsMutuallyExclusive("end", "duration")
 	return command
 }
@@ -137,13 +144,15 @@ func (f *loadgenFlags) execute(command *cobra.Command) error {
 		runner.Stop()
 		time.AfterFunc(drainTimeout, func() { cancel(fmt.Errorf("not finished %s after the interrupt", drainTimeout)) })
 	})()
-	err = runWithProgress(func() error { return runner.Run(ctx) }, f.reportInterval, newProgressPrinter(progress, runner, &intervalLatency))
+	err = runWithProgress(func() error { return runner.Run(ctx) }, f.reportInterval,
+		newProgressPrinter(progress, runner, &intervalLatency))
 	if err == nil && f.shouldVerify {
 		err = runner.VerifyCounts(ctx)
 		result.Verified = err == nil
 	}
 	result.Report = runner.GetReport()
-	return errors.Join(err, f.connection.printResult(command, result, nil, func() { printLoadgenResult(command.OutOrStdout(), result) }))
+	return errors.Join(err,
+		f.connection.printResult(command, result, nil, func() { printLoadgenResult(command.OutOrStdout(), result) }))
 }
 
 // runWithProgress calls printProgress every interval until run returns.
@@ -161,16 +170,22 @@ func runWithProgress(run func() error, interval time.Duration, printProgress fun
 }
 
 // newProgressPrinter returns a function that prints the rates and the acknowledgement latency since its previous call.
-func newProgressPrinter(output io.Writer, runner *loadgen.Runner, latency *atomic.Pointer[loadgen.LatencyRecorder]) func() {
+func newProgressPrinter(
+	output io.Writer, runner *loadgen.Runner, latency *atomic.Pointer[loadgen.LatencyRecorder],
+) func() {
 	previous, previousTime := runner.GetReport(), time.Now()
 	return func() {
 		report, now := runner.GetReport(), time.Now()
 		getRate := func(signal model.Signal) float64 {
-			return float64(report.Signals[signal].Records-previous.Signals[signal].Records) / now.Sub(previousTime).Seconds()
+			return float64(report.Signals[signal].Records-previous.Signals[signal].Records) /
+				now.Sub(previousTime).Seconds()
 		}
-		fmt.Fprintf(output, "%s  %.0f points/s, %.0f spans/s, %.0f logs/s; backlog %d batches, %s; ack %s; freshness p99 so far %.0f ms",
-			formatTime(time.Unix(0, int64(report.End))), getRate(model.Metrics), getRate(model.Traces), getRate(model.Logs),
-			report.BacklogBatches, formatBytes(report.BacklogBytes), latency.Swap(&loadgen.LatencyRecorder{}).Summarize(), report.Freshness.P99Milliseconds)
+		fmt.Fprintf(output, "%s  %.0f points/s, %.0f spans/s, %.0f logs/s; backlog %d batches, %s; ack %s; freshness "+
+			"p99 so far %.0f ms",
+			formatTime(time.Unix(0, int64(report.End))), getRate(model.Metrics),
+			getRate(model.Traces), getRate(model.Logs),
+			report.BacklogBatches, formatBytes(report.BacklogBytes),
+			latency.Swap(&loadgen.LatencyRecorder{}).Summarize(), report.Freshness.P99Milliseconds)
 		if delay := now.Sub(time.Unix(0, int64(report.End))); delay > time.Second {
 			fmt.Fprintf(output, "; generation is %s behind the clock", delay.Round(time.Second))
 		}
@@ -185,13 +200,16 @@ func newProgressPrinter(output io.Writer, runner *loadgen.Runner, latency *atomi
 func printFleet(output io.Writer, fleet *loadgen.Fleet) {
 	config := fleet.GetConfig()
 	fmt.Fprintf(output, "Fleet: %d services on %d hosts; %d series, %.0f spans/s and %.0f logs/s.\n",
-		config.ServiceCount, config.HostCount, config.HostCount*config.SeriesPerHost, config.SpansPerSecond, config.LogsPerSecond)
+		config.ServiceCount, config.HostCount, config.HostCount*config.SeriesPerHost, config.SpansPerSecond,
+		config.LogsPerSecond)
 }
 
 func printIncident(output io.Writer, incident *loadgen.Incident) {
-	fmt.Fprintf(output, "Incident: %s at %s, with the symptom at %s.\n", incident.Scenario, formatTime(time.Unix(0, int64(incident.Onset))), incident.SymptomService)
+	fmt.Fprintf(output, "Incident: %s at %s, with the symptom at %s.\n",
+		incident.Scenario, formatTime(time.Unix(0, int64(incident.Onset))), incident.SymptomService)
 	for _, cause := range incident.Causes {
-		fmt.Fprintf(output, "  Injected cause: %s in %s%s\n", cause.Kind, cause.Service, formatAttributes(cause.Attributes))
+		fmt.Fprintf(output, "  Injected cause: %s in %s%s\n",
+			cause.Kind, cause.Service, formatAttributes(cause.Attributes))
 	}
 	for _, release := range incident.HarmlessReleases {
 		fmt.Fprintf(output, "  Harmless release: %s %s\n", release.Service, release.Version)
@@ -202,11 +220,15 @@ func printLoadgenResult(output io.Writer, result loadgenResult) {
 	rows := [][]string{{"ACKNOWLEDGED", "RECORDS", "BATCHES", "SENT"}}
 	for _, signal := range model.Signals {
 		totals := result.Signals[signal]
-		rows = append(rows, []string{signal.String(), fmt.Sprint(totals.Records), fmt.Sprint(totals.Batches), formatBytes(totals.Bytes)})
+		rows = append(rows, []string{
+			signal.String(), fmt.Sprint(totals.Records), fmt.Sprint(totals.Batches), formatBytes(totals.Bytes),
+		})
 	}
 	printTable(output, rows)
-	fmt.Fprintf(output, "Time range:      %s to %s\nAcknowledgement: %s\nFreshness:       %s\nRetries: %d. Recognized duplicates: %d. Unacknowledged batches: %d.\n",
-		result.Start, result.End, result.AcknowledgementLatency, result.Freshness, result.Retries, result.Duplicates, result.BacklogBatches)
+	fmt.Fprintf(output, "Time range:      %s to %s\nAcknowledgement: %s\nFreshness:       %s\n"+
+		"Retries: %d. Recognized duplicates: %d. Unacknowledged batches: %d.\n",
+		result.Start, result.End, result.AcknowledgementLatency, result.Freshness, result.Retries, result.Duplicates,
+		result.BacklogBatches)
 	if result.Verified {
 		fmt.Fprintln(output, "Verified: the store has exactly the acknowledged records.")
 	}

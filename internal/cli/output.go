@@ -28,15 +28,15 @@ func printTable(output io.Writer, rows [][]string) {
 
 // escapeControlCharacters keeps ingested text on one line and stops it from sending commands to the terminal.
 func escapeControlCharacters(text string) string {
-	var escaped strings.Builder
+	var builder strings.Builder
 	for _, character := range text {
 		if unicode.IsControl(character) {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+			builder.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
 		} else {
-			escaped.WriteRune(character)
+			builder.WriteRune(character)
 		}
 	}
-	return escaped.String()
+	return builder.String()
 }
 
 func printJSON(output io.Writer, value any) error {

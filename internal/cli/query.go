@@ -38,7 +38,8 @@ func newQueryCommand() *cobra.Command {
 		Use:   "query logs|traces|metrics",
 		Short: "List or aggregate records",
 		Example: `  epochstore query logs --start -5m --filter severity=error --filter 'body contains timeout'
-  epochstore query traces --filter service=checkout --group-by name --aggregate count --aggregate 'p99(duration_ns)' --step 1m`,
+  epochstore query traces --filter service=checkout --group-by name \
+    --aggregate count --aggregate 'p99(duration_ns)' --step 1m`,
 		Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) (err error) {
 			if _, err := model.ParseSignal(arguments[0]); err != nil {
@@ -49,29 +50,34 @@ func newQueryCommand() *cobra.Command {
 			if len(aggregates) == 0 && (len(request.GroupBy) > 0 || step != 0) {
 				aggregates = []string{"count"}
 			}
-			if request.Filter, err = parseEach(filters, parseFilter); err != nil {
+			request.Filter, err = parseEach(filters, parseFilter)
+			if err != nil {
 				return err
 			}
-			if request.Aggregates, err = parseEach(aggregates, parseAggregate); err != nil {
+			request.Aggregates, err = parseEach(aggregates, parseAggregate)
+			if err != nil {
 				return err
 			}
 			result, err := connection.Query(command.Context(), request)
 			return flags.printResult(command, json.RawMessage(result.Body), err, func() {
 				printRows(command.OutOrStdout(), request, aggregates, result.Rows)
 				if result.NextCursor != "" {
-					command.PrintErrf("More rows match. Raise --limit, or continue with: --start %s --end %s --cursor %s\n",
+					command.PrintErrf(
+						"More rows match. Raise --limit, or continue with: --start %s --end %s --cursor %s\n",
 						request.Start.Format(time.RFC3339Nano), request.End.Format(time.RFC3339Nano), result.NextCursor)
 				}
 			})
 		}),
 	}
 	flags.registerInteractive(command)
-	command.Flags().Var(timeFlag{&request.Start}, "start", "such as -15m, -7d or 2027-01-07T10:00:00Z (default: 15 minutes before --end)")
+	command.Flags().Var(timeFlag{&request.Start},
+		"start", "such as -15m, -7d or 2027-01-07T10:00:00Z (default: 15 minutes before --end)")
 	command.Flags().Var(timeFlag{&request.End}, "end", "exclusive (default: now)")
 	command.Flags().StringArrayVarP(&filters, "filter", "f", nil,
 		"FIELD OP VALUE, where OP is =, !=, <, <=, >, >=, =~, [not] in, contains or [not] exists; repeatable")
 	command.Flags().StringSliceVarP(&request.GroupBy, "group-by", "g", nil, "fields to group by")
-	command.Flags().StringArrayVarP(&aggregates, "aggregate", "a", nil, "count, sum(F), min(F), max(F), avg(F) or a percentile such as p99(F); repeatable")
+	command.Flags().StringArrayVarP(&aggregates, "aggregate", "a", nil,
+		"count, sum(F), min(F), max(F), avg(F) or a percentile such as p99(F); repeatable")
 	command.Flags().Var(durationFlag{&step}, "step", "also group by time intervals of this length")
 	command.Flags().StringSliceVar(&request.Fields, "fields", nil, "record fields to print")
 	command.Flags().StringVar(&request.Order, "order", "", "asc (default) or desc")
@@ -92,7 +98,8 @@ func parseEach[T any](texts []string, parse func(string) (T, error)) (results []
 func parseAggregate(text string) (client.Aggregate, error) {
 	groups := aggregatePattern.FindStringSubmatch(text)
 	if groups == nil {
-		return client.Aggregate{}, fmt.Errorf("--aggregate=%q is not of the form count, sum(FIELD), min(FIELD), max(FIELD), avg(FIELD) or p99(FIELD)", text)
+		return client.Aggregate{}, fmt.Errorf("--aggregate=%q is not of the form count, sum(FIELD), min(FIELD), "+
+			"max(FIELD), avg(FIELD) or p99(FIELD)", text)
 	}
 	if groups[1] != "" {
 		return client.Aggregate{Op: groups[1], Field: groups[3]}, nil
@@ -113,8 +120,8 @@ func printRows(output io.Writer, request client.QueryRequest, aggregateNames []s
 		columns = request.Fields
 	}
 	table := [][]string{columns}
-	for _, encoded := range encodedRows {
-		fields := flattenRow(encoded, aggregateNames)
+	for _, rowJSON := range encodedRows {
+		fields := flattenRow(rowJSON, aggregateNames)
 		cells := make([]string, len(columns))
 		for index, column := range columns {
 			// A string is printed without its quotes, and any other value as JSON.
@@ -128,13 +135,14 @@ func printRows(output io.Writer, request client.QueryRequest, aggregateNames []s
 }
 
 // flattenRow returns the fields of a record, or the time, group and named values of an aggregate row.
-func flattenRow(encoded json.RawMessage, aggregateNames []string) map[string]json.RawMessage {
+func flattenRow(rowJSON json.RawMessage, aggregateNames []string) map[string]json.RawMessage {
 	var fields map[string]json.RawMessage
 	var aggregateRow struct {
 		Group  map[string]json.RawMessage
 		Values []json.RawMessage
 	}
-	if json.Unmarshal(encoded, &fields) == nil && json.Unmarshal(encoded, &aggregateRow) == nil && len(aggregateRow.Values) == len(aggregateNames) {
+	if json.Unmarshal(rowJSON, &fields) == nil && json.Unmarshal(rowJSON, &aggregateRow) == nil &&
+		len(aggregateRow.Values) == len(aggregateNames) {
 		maps.Copy(fields, aggregateRow.Group)
 		for index, name := range aggregateNames {
 			fields[name] = aggregateRow.Values[index]

@@ -43,13 +43,16 @@ func newServerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "server",
 		Short: "Run one node",
-		Long:  `Run one node. It asks the --join addresses until it has joined; "epochstore admin init" creates a new cluster.`,
-		Args:  cobra.NoArgs,
+		Long: `Run one node. It asks the --join addresses until it has joined; "epochstore admin init" creates a ` +
+			`new cluster.`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Logger, err = logging.installLogger(command); err != nil {
+			options.Logger, err = logging.installLogger(command)
+			if err != nil {
 				return err
 			}
-			if options.Config, err = config.Load(configFile); err != nil {
+			options.Config, err = config.Load(configFile)
+			if err != nil {
 				return err
 			}
 			return node.Run(command.Context(), options)
@@ -59,14 +62,18 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.Name, "name", "", "node name, unique in the cluster (default: the host name)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data directory (required)")
 	flags.StringVar(&options.HTTPAddress, "http-address", "127.0.0.1:4318", "listen address of the HTTP API")
-	flags.StringVar(&options.GRPCAddress, "grpc-address", "127.0.0.1:4317", "listen address of OTLP/gRPC; empty disables it")
+	flags.StringVar(&options.GRPCAddress,
+		"grpc-address", "127.0.0.1:4317", "listen address of OTLP/gRPC; empty disables it")
 	flags.StringVar(&options.RPCAddress, "rpc-address", "127.0.0.1:4319", "listen address for other nodes")
-	flags.StringVar(&options.AdvertiseHost, "advertise-host", "", "host, or host:port, at which other nodes reach this one")
+	flags.StringVar(&options.AdvertiseHost,
+		"advertise-host", "", "host, or host:port, at which other nodes reach this one")
 	flags.StringSliceVar(&options.JoinAddresses, "join", nil, "RPC addresses of other nodes")
 	flags.StringSliceVar(&options.Roles, "roles", nil, "any of catalog, hot, warm (default: all)")
 	flags.StringVar(&options.Zone, "zone", "", "failure domain; copies go to different zones")
-	flags.StringVar(&options.ObjectStoreURL, "object-store-url", "", "S3 endpoint of the cold tier; overrides object_store.url")
-	flags.Int64Var(&options.MemoryBytes, "memory-bytes", 0, "memory budget unless node.memory_bytes is set (default: a share of the machine's)")
+	flags.StringVar(&options.ObjectStoreURL,
+		"object-store-url", "", "S3 endpoint of the cold tier; overrides object_store.url")
+	flags.Int64Var(&options.MemoryBytes, "memory-bytes", 0,
+		"memory budget unless node.memory_bytes is set (default: a share of the machine's)")
 	flags.StringVar(&configFile, "config", "", "YAML configuration file")
 	logging.register(command)
 	requireFlags(command, "data-dir")
@@ -90,7 +97,8 @@ func newObjectStoreCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Address, "address", "127.0.0.1:4517", "listen address; the simulator does not authenticate requests")
+	flags.StringVar(&options.Address,
+		"address", "127.0.0.1:4517", "listen address; the simulator does not authenticate requests")
 	flags.StringVar(&options.Directory, "data-dir", "", "directory of the objects (required)")
 	flags.StringVar(&configFile, "config", "", "YAML configuration file with the object_store_sim section")
 	requireFlags(command, "data-dir")

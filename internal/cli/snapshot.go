@@ -36,7 +36,8 @@ func newSnapshotCommand() *cobra.Command {
 	}, &cobra.Command{
 		Use: "release ID", Short: "End the lease of a snapshot", Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
-			return flags.printConfirmation(command, connection.ReleaseSnapshot(command.Context(), arguments[0]), "Released the snapshot.")
+			return flags.printConfirmation(command, connection.ReleaseSnapshot(command.Context(), arguments[0]),
+				"Released the snapshot.")
 		}),
 	})
 	return group
@@ -82,7 +83,8 @@ func newAdminReleaseCommand(flags *connectionFlags) *cobra.Command {
 }
 
 func describeSnapshot(snapshot client.Snapshot) string {
-	return fmt.Sprintf("Epoch %d, sealed at %s. The lease ends at %s.", snapshot.Epoch, formatTime(snapshot.SealedAt), formatTime(snapshot.ExpiresAt))
+	return fmt.Sprintf("Epoch %d, sealed at %s. The lease ends at %s.", snapshot.Epoch, formatTime(snapshot.SealedAt),
+		formatTime(snapshot.ExpiresAt))
 }
 
 func newCoverageCommand(flags *connectionFlags) *cobra.Command {
@@ -92,11 +94,14 @@ func newCoverageCommand(flags *connectionFlags) *cobra.Command {
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
 			streams, err := connection.ListCoverage(command.Context(), arguments[0], filter)
 			return flags.printResult(command, map[string]any{"streams": streams}, err, func() {
-				rows := [][]string{{"SOURCE", "SESSION", "SIGNAL", "STATE", "SEQUENCE", "WATERMARK", "KIND", "LATE", "SERVICES"}}
+				rows := [][]string{
+					{"SOURCE", "SESSION", "SIGNAL", "STATE", "SEQUENCE", "WATERMARK", "KIND", "LATE", "SERVICES"},
+				}
 				for _, stream := range streams {
 					rows = append(rows, []string{
 						stream.Source, stream.Session, string(stream.Signal), stream.State, fmt.Sprint(stream.Sequence),
-						formatTime(stream.Watermark), stream.WatermarkKind, fmt.Sprint(stream.LateRecords), strings.Join(stream.Services, ","),
+						formatTime(stream.Watermark), stream.WatermarkKind, fmt.Sprint(stream.LateRecords),
+						strings.Join(stream.Services, ","),
 					})
 				}
 				printTable(command.OutOrStdout(), rows)

@@ -13,8 +13,8 @@ var commandStartTime = time.Now().UTC()
 type timeFlag struct{ target *time.Time }
 
 func (f timeFlag) Set(text string) error {
-	parsed, err := model.ParseTimeAt(text, commandStartTime.Local())
-	*f.target = time.Unix(0, int64(parsed)).UTC()
+	parsedTime, err := model.ParseTimeAt(text, commandStartTime.Local())
+	*f.target = time.Unix(0, int64(parsedTime)).UTC()
 	return err
 }
 

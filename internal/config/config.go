@@ -111,11 +111,11 @@ func Load(path string) (Config, error) {
 	if path == "" {
 		return Default(), nil
 	}
-	encoded, err := os.ReadFile(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("read config file: %w", err)
 	}
-	configuration, err := Parse(encoded)
+	configuration, err := Parse(data)
 	if err != nil {
 		return Config{}, fmt.Errorf("config file %s: %w", path, err)
 	}
@@ -123,9 +123,9 @@ func Load(path string) (Config, error) {
 }
 
 // Parse decodes and validates the content of a configuration file.
-func Parse(encoded []byte) (Config, error) {
+func Parse(data []byte) (Config, error) {
 	configuration := Default()
-	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	var document yaml.Node
 	if err := decoder.Decode(&document); err != nil && !errors.Is(err, io.EOF) {
 		return Config{}, fmt.Errorf("%w; look for tabs, non-breaking spaces and text that is not YAML", err)
@@ -147,8 +147,8 @@ func Parse(encoded []byte) (Config, error) {
 
 // GetTenant returns the limits of a tenant, with its retention and snapshot quota resolved.
 func (c *Config) GetTenant(name string) Tenant {
-	tenant, found := c.Tenants[name]
-	if !found {
+	tenant, isFound := c.Tenants[name]
+	if !isFound {
 		tenant = c.Tenants[auth.DefaultTenant]
 	}
 	tenant.Retention = cmp.Or(tenant.Retention, c.Tiers.Retention)

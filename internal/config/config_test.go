@@ -9,10 +9,13 @@ import (
 
 func TestEquivalentSpellingsParseAlike(t *testing.T) {
 	expected := Default()
-	expected.Tiers.Hot, expected.Tenants = 90*time.Minute, map[string]Tenant{"default": {IngestBytesPerSecond: 2_000_000}}
+	expected.Tiers.Hot, expected.Tenants = 90*time.Minute, map[string]Tenant{
+		"default": {IngestBytesPerSecond: 2_000_000},
+	}
 	for _, text := range []string{
 		"tiers: {hot: 90m}\ntenants:\n  default: {ingest_bytes_per_second: 2000000}\n",
-		"\ufeff---\r\ntiers:\r\n  hot: \"1h30m\"\r\ntenants:\r\n  default:\r\n    ingest_bytes_per_second: 2_000_000\r\n---\r\n",
+		"\ufeff---\r\ntiers:\r\n  hot: \"1h30m\"\r\ntenants:\r\n  default:\r\n" +
+			"    ingest_bytes_per_second: 2_000_000\r\n---\r\n",
 		`{"tiers": {"hot": "1.5h"}, "tenants": {"default": {"ingest_bytes_per_second": 2e6}}}`,
 		"tiers: {hot: 90m}\nsnapshots:\ntenants: {default: {ingest_bytes_per_second: 2 MB}}",
 	} {
@@ -61,10 +64,12 @@ func TestDefaultAppliesOnlyToUnnamedTenants(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if actual := configuration.GetTenant("unnamed"); actual.IngestBytesPerSecond != 5000 || actual.Retention != 9504*time.Hour {
+	if actual := configuration.GetTenant("unnamed"); actual.IngestBytesPerSecond != 5000 ||
+		actual.Retention != 9504*time.Hour {
 		t.Errorf("the unnamed tenant has %+v", actual)
 	}
-	if actual := configuration.GetTenant("named"); actual.IngestBytesPerSecond != 0 || actual.Retention != 24*time.Hour {
+	if actual := configuration.GetTenant("named"); actual.IngestBytesPerSecond != 0 ||
+		actual.Retention != 24*time.Hour {
 		t.Errorf("the named tenant has %+v", actual)
 	}
 }

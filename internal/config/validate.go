@@ -42,9 +42,11 @@ func (c *Config) validate() error {
 		requireBytes("tenants."+name+".ingest_bytes_per_second", tenant.IngestBytesPerSecond, 1000)
 	}
 	simulator := c.ObjectStoreSim
-	require(simulator.ErrorRate >= 0 && simulator.ErrorRate <= 1, "object_store_sim.error_rate=%g must be between 0 and 1", simulator.ErrorRate)
+	require(simulator.ErrorRate >= 0 && simulator.ErrorRate <= 1,
+		"object_store_sim.error_rate=%g must be between 0 and 1", simulator.ErrorRate)
 	clientTLS, nodeTLS := c.Security.TLS, c.Security.NodeTLS
-	require((clientTLS.CertificateFile == "") == (clientTLS.KeyFile == ""), "security.tls needs both certificate_file and key_file")
+	require((clientTLS.CertificateFile == "") == (clientTLS.KeyFile == ""),
+		"security.tls needs both certificate_file and key_file")
 	require(nodeTLS == MutualTLS{} || (nodeTLS.CertificateFile != "" && nodeTLS.KeyFile != "" && nodeTLS.CAFile != ""),
 		"security.node_tls needs certificate_file, key_file and ca_file")
 	return errors.Join(problems...)

@@ -107,7 +107,8 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := os.Remove(filepath.Join(c.options.Directory, descriptionFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(filepath.Join(c.options.Directory, descriptionFileName)); err != nil &&
+		!errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := c.writeJSONFile(settingsFileName, current); err != nil {
@@ -140,13 +141,15 @@ func (c *Cluster) resolvePaths() (err error) {
 		return errors.New("the data directory is not set")
 	}
 	if c.options.Executable == "" {
-		if c.options.Executable, err = os.Executable(); err != nil {
+		c.options.Executable, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
 	for _, path := range []*string{&c.options.Directory, &c.options.Executable, &c.options.ConfigFile} {
 		if *path != "" {
-			if *path, err = filepath.Abs(*path); err != nil {
+			*path, err = filepath.Abs(*path)
+			if err != nil {
 				return err
 			}
 		}
@@ -155,36 +158,40 @@ func (c *Cluster) resolvePaths() (err error) {
 }
 
 func (c *Cluster) resolveSettings() (settings, error) {
-	current := settings{Version: settingsVersion, NodeCount: cmp.Or(c.options.NodeCount, DefaultNodeCount), BasePort: c.options.BasePort}
+	current := settings{Version: settingsVersion, NodeCount: cmp.Or(c.options.NodeCount, DefaultNodeCount),
+		BasePort: c.options.BasePort}
 	path := filepath.Join(c.options.Directory, settingsFileName)
-	encoded, err := os.ReadFile(path)
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = nil; current.BasePort == 0 {
+		err = nil
+		if current.BasePort == 0 {
 			current.BasePort, c.portReservation, err = ReservePorts()
 		}
 		return current, err
 	}
 	if err == nil {
-		err = json.Unmarshal(encoded, &current)
+		err = json.Unmarshal(data, &current)
 	}
 	switch {
 	case err != nil:
 		return current, fmt.Errorf("read %s: %w", path, err)
 	case current.Version != settingsVersion:
 		return current, fmt.Errorf("%s has version=%d, expected %d", path, current.Version, settingsVersion)
-	case cmp.Or(c.options.NodeCount, current.NodeCount) != current.NodeCount || cmp.Or(c.options.BasePort, current.BasePort) != current.BasePort:
-		return current, fmt.Errorf("the cluster in %s has nodes=%d and base_port=%d, which cannot change; omit those flags or use another directory",
+	case cmp.Or(c.options.NodeCount, current.NodeCount) != current.NodeCount ||
+		cmp.Or(c.options.BasePort, current.BasePort) != current.BasePort:
+		return current, fmt.Errorf("the cluster in %s has nodes=%d and base_port=%d, which cannot change; omit those "+
+			"flags or use another directory",
 			c.options.Directory, current.NodeCount, current.BasePort)
 	}
 	return current, nil
 }
 
 func (c *Cluster) writeJSONFile(name string, value any) error {
-	encoded, err := json.MarshalIndent(value, "", "  ")
+	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(c.options.Directory, name), append(encoded, '\n'), 0o644)
+	return renameio.WriteFile(filepath.Join(c.options.Directory, name), append(data, '\n'), 0o644)
 }
 
 // ListProcesses returns the simulator, if there is one, and the nodes.
@@ -206,12 +213,12 @@ func (c *Cluster) ListURLs() []string {
 
 // ReadURLs returns the node URLs of the cluster.json in directory.
 func ReadURLs(directory string) ([]string, error) {
-	encoded, err := os.ReadFile(filepath.Join(directory, descriptionFileName))
+	data, err := os.ReadFile(filepath.Join(directory, descriptionFileName))
 	if err != nil {
 		return nil, err
 	}
 	var cluster Cluster
-	if err := json.Unmarshal(encoded, &cluster); err != nil {
+	if err := json.Unmarshal(data, &cluster); err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", descriptionFileName, directory, err)
 	}
 	return cluster.ListURLs(), nil
@@ -219,7 +226,9 @@ func ReadURLs(directory string) ([]string, error) {
 
 // pollProcess calls attempt with a client of target until it succeeds, ctx ends or any process exits.
 func (c *Cluster) pollProcess(ctx context.Context, target *Process, attempt func(*client.Client) error) error {
-	connection, err := client.New(client.Options{URLs: []string{target.URL}, APIKey: c.options.APIKey, RetryTimeout: -1, TLSConfig: target.tlsConfig})
+	connection, err := client.New(client.Options{
+		URLs: []string{target.URL}, APIKey: c.options.APIKey, RetryTimeout: -1, TLSConfig: target.tlsConfig,
+	})
 	if err != nil {
 		return err
 	}
@@ -229,18 +238,21 @@ func (c *Cluster) pollProcess(ctx context.Context, target *Process, attempt func
 		if err == nil {
 			return nil
 		}
-		if client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden) || client.HasStatus(err, http.StatusBadRequest) {
+		if client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden) ||
+			client.HasStatus(err, http.StatusBadRequest) {
 			return fmt.Errorf("%s: %w", target.Name, err)
 		}
 		for _, process := range c.ListProcesses() {
 			if !process.IsRunning() {
-				return fmt.Errorf("%s has exited; the end of %s:\n%s", process.Name, process.LogFile, process.ReadLogTail())
+				return fmt.Errorf("%s has exited; the end of %s:\n%s",
+					process.Name, process.LogFile, process.ReadLogTail())
 			}
 		}
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
-			return fmt.Errorf("wait for %s (log: %s): %w; the last attempt failed: %w", target.Name, target.LogFile, context.Cause(ctx), err)
+			return fmt.Errorf("wait for %s (log: %s): %w; the last attempt failed: %w",
+				target.Name, target.LogFile, context.Cause(ctx), err)
 		}
 	}
 }
@@ -258,13 +270,15 @@ func (c *Cluster) initialize(ctx context.Context) error {
 // WaitUntilReady returns once every process is ready and every shard has a leader. All processes must be running.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	for _, process := range c.ListProcesses() {
-		if err := c.pollProcess(ctx, process, func(connection *client.Client) error { return connection.CheckReady(ctx) }); err != nil {
+		err := c.pollProcess(ctx, process, func(connection *client.Client) error { return connection.CheckReady(ctx) })
+		if err != nil {
 			return err
 		}
 	}
 	return c.pollProcess(ctx, c.Nodes[0], func(connection *client.Client) error {
 		status, err := connection.GetStatus(ctx)
-		if err == nil && (len(status.Shards) == 0 || slices.ContainsFunc(status.Shards, func(s client.ShardStatus) bool { return s.Leader == "" })) {
+		if err == nil && (len(status.Shards) == 0 ||
+			slices.ContainsFunc(status.Shards, func(s client.ShardStatus) bool { return s.Leader == "" })) {
 			return errors.New("a shard has no leader")
 		}
 		return err

@@ -123,7 +123,8 @@ func (c *Cluster) defineProcesses(current settings, isResuming bool) error {
 			"--rpc-address", getAddress(index, rpcPortOffset), "--join", strings.Join(joinAddresses, ","),
 			"--roles", strings.Join(roles, ","), "--object-store-url", objectStoreURL,
 			"--memory-bytes", strconv.FormatInt(memoryBytes/int64(current.NodeCount), 10))
-		process.Roles, process.GRPCAddress, process.RPCAddress, process.tlsConfig = roles, grpcAddress, getAddress(index, rpcPortOffset), tlsConfig
+		process.Roles, process.GRPCAddress, process.RPCAddress, process.tlsConfig = roles, grpcAddress,
+			getAddress(index, rpcPortOffset), tlsConfig
 		c.Nodes = append(c.Nodes, process)
 	}
 	return checkAddressesAreFree(addresses, isResuming)
@@ -138,8 +139,9 @@ func (c *Cluster) selectObjectStore(address string) (url string, err error) {
 		return simulator.URL, err
 	}
 	if _, err := os.Stat(simulator.DataDirectory); err == nil {
-		return "", fmt.Errorf("object_store.url is set, but this cluster's objects are in the simulator's directory=%s; "+
-			"remove the setting, or use a new data directory", simulator.DataDirectory)
+		return "", fmt.Errorf(
+			"object_store.url is set, but this cluster's objects are in the simulator's directory=%s; "+
+				"remove the setting, or use a new data directory", simulator.DataDirectory)
 	}
 	return configuration.ObjectStore.URL, nil
 }

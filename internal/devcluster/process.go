@@ -50,11 +50,11 @@ func (p *Process) Start() error {
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
-	exited := make(chan struct{})
-	p.process, p.PID, p.exited = command.Process, command.Process.Pid, exited
+	exitSignal := make(chan struct{})
+	p.process, p.PID, p.exited = command.Process, command.Process.Pid, exitSignal
 	p.isExitExpected.Store(false)
 	go func() {
-		defer close(exited)
+		defer close(exitSignal)
 		if err := command.Wait(); p.OnExit != nil && !p.isExitExpected.Load() {
 			p.OnExit(p, err)
 		}

@@ -36,8 +36,8 @@ func (b *Budget) Add(pattern string) error {
 	if !strings.Contains(pattern, "{") {
 		return nil
 	}
-	if parsed, err := syntax.Parse(pattern, syntax.Perl); err == nil {
-		b.addRepetitions(parsed)
+	if syntaxTree, err := syntax.Parse(pattern, syntax.Perl); err == nil {
+		b.addRepetitions(syntaxTree)
 	}
 	if b.repeatedSize > maxRepeatedSize {
 		return fmt.Errorf("the counted repetitions of the regular expressions expand to size=%d, above the limit of %d",

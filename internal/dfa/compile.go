@@ -55,7 +55,8 @@ func Compile(expression *syntax.Regexp) *Automaton {
 		return nil
 	}
 	c.rowShift = uint(bits.Len(uint(len(c.examples) - 1)))
-	c.transitions = append(make([]State, 1<<c.rowShift), slices.Repeat([]State{Accepted << c.rowShift}, 1<<c.rowShift)...)
+	c.transitions = append(make([]State, 1<<c.rowShift),
+		slices.Repeat([]State{Accepted << c.rowShift}, 1<<c.rowShift)...)
 	c.Start = c.findOrAddState(nil, textStart)
 	for state := c.Start; int(state) < len(c.subsets); state++ {
 		if c.addTransitions(c.subsets[state]); c.stepCount > maxStepCount || len(c.transitions) > maxTransitionCount {
@@ -96,7 +97,8 @@ func (c *compiler) buildAlphabet() bool {
 	}
 	slices.Sort(c.rangeStarts)
 	c.rangeStarts = slices.Compact(c.rangeStarts)
-	if c.stepCount += len(c.rangeStarts) * len(consumers); c.stepCount > maxStepCount {
+	c.stepCount += len(c.rangeStarts) * len(consumers)
+	if c.stepCount > maxStepCount {
 		return false
 	}
 	classes := map[string]uint8{}
@@ -107,7 +109,7 @@ func (c *compiler) buildAlphabet() bool {
 				c.key = binary.AppendUvarint(c.key, uint64(index))
 			}
 		}
-		if _, found := classes[string(c.key)]; !found {
+		if _, isFound := classes[string(c.key)]; !isFound {
 			classes[string(c.key)], c.examples = uint8(len(c.examples)), append(c.examples, character)
 		}
 		c.rangeClasses = append(c.rangeClasses, classes[string(c.key)])
@@ -128,8 +130,9 @@ func appendRangeStarts(starts []rune, instruction *syntax.Inst) []rune {
 		return starts
 	}
 	starts = append(starts, runes[0], runes[0]+1)
-	for folded := unicode.SimpleFold(runes[0]); folded != runes[0] && syntax.Flags(instruction.Arg)&syntax.FoldCase != 0; folded = unicode.SimpleFold(folded) {
-		starts = append(starts, folded, folded+1)
+	for foldedRune := unicode.SimpleFold(runes[0]); foldedRune != runes[0] &&
+		syntax.Flags(instruction.Arg)&syntax.FoldCase != 0; foldedRune = unicode.SimpleFold(foldedRune) {
+		starts = append(starts, foldedRune, foldedRune+1)
 	}
 	return starts
 }
@@ -156,8 +159,8 @@ func (c *compiler) findOrAddState(threads []uint32, previous rune) State {
 	for _, thread := range threads {
 		c.key = binary.AppendUvarint(c.key, uint64(thread))
 	}
-	state, found := c.states[string(c.key)]
-	if !found {
+	state, isFound := c.states[string(c.key)]
+	if !isFound {
 		state = State(len(c.subsets))
 		c.states[string(c.key)], c.subsets = state, append(c.subsets, subset{slices.Clone(threads), previous})
 	}
@@ -177,7 +180,8 @@ func (c *compiler) addTransitions(current subset) {
 			consumers, isMatch = c.computeClosure(consumers[:0], current, next)
 			closedBefore = next
 		}
-		if row[class] = Accepted << c.rowShift; isMatch {
+		row[class] = Accepted << c.rowShift
+		if isMatch {
 			continue
 		}
 		threads, c.stepCount = threads[:0], c.stepCount+len(consumers)
@@ -191,14 +195,18 @@ func (c *compiler) addTransitions(current subset) {
 	c.transitions = append(c.transitions, row...)
 }
 
-// computeClosure appends the instructions of current that can consume next, and reports whether a match ends before next.
-func (c *compiler) computeClosure(consumers []*syntax.Inst, current subset, next rune) (_ []*syntax.Inst, isMatch bool) {
-	satisfied := syntax.EmptyOpContext(current.previous, next)
+// computeClosure appends the instructions of current that can consume next, and reports whether a match ends before
+// next.
+func (c *compiler) computeClosure(
+	consumers []*syntax.Inst, current subset, next rune,
+) (_ []*syntax.Inst, isMatch bool) {
+	satisfiedAssertions := syntax.EmptyOpContext(current.previous, next)
 	c.closureID++
 	c.pending = append(append(c.pending[:0], current.threads...), uint32(c.program.Start))
 	for ; len(c.pending) > 0; c.stepCount++ {
 		index := c.pending[len(c.pending)-1]
-		if c.pending = c.pending[:len(c.pending)-1]; c.visitedAt[index] == c.closureID {
+		c.pending = c.pending[:len(c.pending)-1]
+		if c.visitedAt[index] == c.closureID {
 			continue
 		}
 		c.visitedAt[index] = c.closureID
@@ -209,7 +217,8 @@ func (c *compiler) computeClosure(consumers []*syntax.Inst, current subset, next
 			isMatch = true
 		case instruction.Op == syntax.InstAlt || instruction.Op == syntax.InstAltMatch:
 			c.pending = append(c.pending, instruction.Out, instruction.Arg)
-		case instruction.Op != syntax.InstFail && (instruction.Op != syntax.InstEmptyWidth || syntax.EmptyOp(instruction.Arg)&^satisfied == 0):
+		case instruction.Op != syntax.InstFail &&
+			(instruction.Op != syntax.InstEmptyWidth || syntax.EmptyOp(instruction.Arg)&^satisfiedAssertions == 0):
 			c.pending = append(c.pending, instruction.Out)
 		}
 	}

@@ -39,8 +39,8 @@ type alphabet struct {
 }
 
 func (a *alphabet) findClass(character rune) uint8 {
-	index, found := slices.BinarySearch(a.rangeStarts, character)
-	if !found {
+	index, isFound := slices.BinarySearch(a.rangeStarts, character)
+	if !isFound {
 		index--
 	}
 	return a.rangeClasses[index]
@@ -91,12 +91,15 @@ func (a *Automaton) ListClasses(characters []byte) Classes {
 
 // ListReachable overwrites states with the distinct states after at most maxLength characters of classes.
 // It returns false if there are more than maxCount.
-func (a *Automaton) ListReachable(states []State, start State, classes Classes, maxLength, maxCount int) ([]State, bool) {
+func (a *Automaton) ListReachable(
+	states []State, start State, classes Classes, maxLength, maxCount int,
+) ([]State, bool) {
 	states = append(states[:0], start)
 	for length, first := 0, 0; length < maxLength && first < len(states); length++ {
 		for end := len(states); first < end; first++ {
 			for _, class := range classes {
-				if next := a.transitions[states[first]<<a.rowShift+State(class)] >> a.rowShift; !slices.Contains(states, next) {
+				next := a.transitions[states[first]<<a.rowShift+State(class)] >> a.rowShift
+				if !slices.Contains(states, next) {
 					states = append(states, next)
 				}
 			}

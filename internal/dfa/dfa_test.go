@@ -23,11 +23,11 @@ func checkMatch(t *testing.T, pattern string, texts ...string) bool {
 	if err != nil {
 		return false
 	}
-	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	syntaxTree, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil {
 		t.Fatal(err)
 	}
-	automaton := Compile(parsed)
+	automaton := Compile(syntaxTree)
 	for _, text := range texts {
 		if expected := expression.MatchString(text); automaton != nil && automaton.Match([]byte(text)) != expected {
 			t.Fatalf("pattern=%q text=%q: match=%t, expected %t", pattern, text, !expected, expected)
@@ -37,8 +37,11 @@ func checkMatch(t *testing.T, pattern string, texts ...string) bool {
 }
 
 func TestMatchEqualsRegexp(t *testing.T) {
-	patternPieces := strings.Fields(`a b K k é 1 _ . \d \w \W \s \pL [^a] [a-k] \x{FFFD} \n ^ $ \A \z \b \B * + ? *? {2} {1,3} | ( ) (?i) (?m) (?s) (a|b1) [^\x00-\x{10FFFF}]`)
-	textPieces := []string{"a", "b", "A", "k", "K", "\u212a", "é", "É", "1", "_", " ", "\n", "\xff", "\xc3", "\ufffd", "\U0010ffff"}
+	patternPieces := strings.Fields(`a b K k é 1 _ . \d \w \W \s \pL [^a] [a-k] \x{FFFD} \n ^ $ \A \z \b \B * + ? *? ` +
+		`{2} {1,3} | ( ) (?i) (?m) (?s) (a|b1) [^\x00-\x{10FFFF}]`)
+	textPieces := []string{
+		"a", "b", "A", "k", "K", "\u212a", "é", "É", "1", "_", " ", "\n", "\xff", "\xc3", "\ufffd", "\U0010ffff",
+	}
 	random := rand.New(rand.NewPCG(1, 0))
 	compiledCount := 0
 	for range 6000 {

@@ -77,7 +77,8 @@ func TestQuantileIsWithinErrorBound(t *testing.T) {
 		slices.Sort(values)
 		percent := rapid.IntRange(0, 100).Draw(t, "percent")
 		expected := values[max((percent*len(values)+99)/100-1, 0)]
-		if actual := shares[0].GetQuantile(float64(percent) / 100); !(math.Abs(actual-expected) <= 0.008*math.Abs(expected)) {
+		actual := shares[0].GetQuantile(float64(percent) / 100)
+		if !(math.Abs(actual-expected) <= 0.008*math.Abs(expected)) {
 			t.Fatalf("quantile=%v, expected %v", actual, expected)
 		}
 	})

@@ -66,8 +66,10 @@ func (h *Histogram) addToBin(bin int32, count uint64) {
 }
 
 func (h *Histogram) findOrInsertPage(number int32) int {
-	index, found := slices.BinarySearchFunc(h.pages, number, func(p page, number int32) int { return cmp.Compare(p.number, number) })
-	if !found {
+	index, isFound := slices.BinarySearchFunc(h.pages, number, func(p page, number int32) int {
+		return cmp.Compare(p.number, number)
+	})
+	if !isFound {
 		h.pages = slices.Insert(h.pages, index, page{number, new([pageSize]uint64)})
 	}
 	return index
@@ -140,7 +142,8 @@ func (h *Histogram) AppendEncoded(buffer []byte) []byte {
 func (h *Histogram) MergeEncoded(reader *wire.Reader) {
 	var bin int64
 	for count := reader.ReadUvarint(); count > 0; count = reader.ReadUvarint() {
-		if bin += reader.ReadVarint(); bin < -maxBin || bin > maxBin {
+		bin += reader.ReadVarint()
+		if bin < -maxBin || bin > maxBin {
 			reader.Fail()
 			return
 		}

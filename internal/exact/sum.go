@@ -101,7 +101,8 @@ func (s *Sum) extendLimbs(start, end int) {
 }
 
 func (s *Sum) countAdditions(count int32) {
-	if s.pendingAdditions += count; s.pendingAdditions >= maxPendingAdditions {
+	s.pendingAdditions += count
+	if s.pendingAdditions >= maxPendingAdditions {
 		s.propagateCarries()
 	}
 }
@@ -204,14 +205,18 @@ func (s *Sum) AppendEncoded(buffer []byte) []byte {
 // MergeEncoded adds the encoded sum that reader is positioned at.
 func (s *Sum) MergeEncoded(reader *wire.Reader) {
 	var limbs [maxLimbCount]int64
-	other := Sum{flags: uint8(reader.ReadUvarint()), integerHigh: reader.ReadVarint(), integerLow: uint64(reader.ReadVarint())}
+	other := Sum{
+		flags: uint8(reader.ReadUvarint()), integerHigh: reader.ReadVarint(), integerLow: uint64(reader.ReadVarint()),
+	}
 	if limbCount := reader.ReadCount(); limbCount > 0 {
 		firstLimb, pendingAdditions := reader.ReadUvarint(), reader.ReadUvarint()
-		if firstLimb > maxLimbCount || int(firstLimb)+limbCount > maxLimbCount || pendingAdditions > maxPendingAdditions {
+		if firstLimb > maxLimbCount || int(firstLimb)+limbCount > maxLimbCount ||
+			pendingAdditions > maxPendingAdditions {
 			reader.Fail()
 			return
 		}
-		other.limbs, other.firstLimb, other.pendingAdditions = limbs[:limbCount], int16(firstLimb), int32(pendingAdditions)
+		other.limbs, other.firstLimb, other.pendingAdditions = limbs[:limbCount], int16(firstLimb),
+			int32(pendingAdditions)
 		for index := range other.limbs {
 			other.limbs[index] = reader.ReadVarint()
 		}

@@ -22,7 +22,8 @@ func GrowDescriptorTable() {
 		return
 	}
 	defer func() { _ = file.Close() }()
-	if descriptor, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, maxReservedDescriptors))-1); err == nil {
+	if descriptor, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC,
+		int(min(limit.Cur, maxReservedDescriptors))-1); err == nil {
 		_ = unix.Close(descriptor)
 	}
 }

@@ -27,7 +27,8 @@ func LockDirectory(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := retryWhileHeld(unix.EWOULDBLOCK, func() error { return unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
+	if err := retryWhileHeld(unix.EWOULDBLOCK,
+		func() error { return unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
 		directory.Close()
 		return nil, fmt.Errorf("another process uses data directory %s: %w", path, err)
 	}

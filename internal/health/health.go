@@ -59,7 +59,9 @@ func Assess(inputs Inputs) client.Health {
 }
 
 // addProblem adds nothing if subjects is empty. format has one verb, for subjects. It sets each of violated to false.
-func (a *assessment) addProblem(severity, kind string, subjects []string, format, action string, violated ...*bool) {
+func (a *assessment) addProblem(
+	severity, kind string, subjects []string, format, action string, violatedProperties ...*bool,
+) {
 	if len(subjects) == 0 {
 		return
 	}
@@ -69,7 +71,7 @@ func (a *assessment) addProblem(severity, kind string, subjects []string, format
 	}
 	a.Problems = append(a.Problems,
 		client.Problem{Severity: severity, Kind: kind, Message: fmt.Sprintf(format, list), Action: action})
-	for _, property := range violated {
+	for _, property := range violatedProperties {
 		*property = false
 	}
 }
@@ -88,9 +90,10 @@ func (a *assessment) assessNodes(nodes []*catalog.Node) {
 			pressureNames = append(pressureNames, node.Name)
 		}
 	}
-	const diskAction = "Add disk space or nodes, or shorten tiers.hot and tiers.warm. Check that the object store works."
+	const diskAction = "Add disk space or nodes, or shorten tiers.hot and tiers.warm. Check that the object " +
+		"store works."
 	a.addProblem(client.SeverityWarning, "node_down", downNames, "Nodes that are down: %s.",
-		`Start them, or remove each that is gone for good with "epochstore admin remove".`)
+		`Start them, or remove each that is permanently lost with "epochstore admin remove".`)
 	a.addProblem(client.SeverityCritical, "disk_full", fullNames, "Nodes whose disk is full: %s.", diskAction)
 	a.addProblem(client.SeverityWarning, "disk_pressure", pressureNames,
 		"Nodes whose disk is over 85%% full: %s.", diskAction)
@@ -100,7 +103,9 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 	var withoutQuorum, underReplicated, withFullLeader, withoutReport []string
 	for _, shard := range shards {
 		name := fmt.Sprint(shard.ID)
-		upCount := len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool { return a.nodes[id] == nil }))
+		upCount := len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool {
+			return a.nodes[id] == nil
+		}))
 		if 2*upCount <= len(shard.Voters) {
 			withoutQuorum = append(withoutQuorum, name)
 			continue
@@ -174,12 +179,12 @@ func (a *assessment) assessObjectStore(inputs Inputs) {
 			names, failure = append(names, node.Name), message
 		}
 	}
-	var violated []*bool
+	var violatedProperties []*bool
 	if inputs.HasColdData {
-		violated = append(violated, &a.Readable)
+		violatedProperties = append(violatedProperties, &a.Readable)
 	}
 	a.addProblem(client.SeverityCritical, "object_store", names,
 		"Nodes that cannot use the object store: %s. The error is: "+strings.ReplaceAll(failure, "%", "%%"),
 		"Check the bucket, object_store.url, the region and the credentials. Until then, cold data cannot be read "+
-			"and the disks fill.", violated...)
+			"and the disks fill.", violatedProperties...)
 }

@@ -12,11 +12,15 @@ import (
 func newHealthyInputs() Inputs {
 	inputs := Inputs{
 		Shards: []*catalog.Shard{{Voters: []model.NodeID{1, 2, 3}, Leader: 3}},
-		Parts:  []*catalog.Part{{Locations: []catalog.Location{{Node: 1, Tier: model.Hot}, {Node: 2, Tier: model.Hot}}}},
-		Epoch:  &catalog.Epoch{ReportedAt: []int64{0}}, HasColdData: true,
+		Parts: []*catalog.Part{
+			{Locations: []catalog.Location{{Node: 1, Tier: model.Hot}, {Node: 2, Tier: model.Hot}}},
+		},
+		Epoch: &catalog.Epoch{ReportedAt: []int64{0}}, HasColdData: true,
 	}
 	for index, name := range []string{"a", "b", "c"} {
-		inputs.Nodes = append(inputs.Nodes, &catalog.Node{Peer: model.Peer{ID: model.NodeID(index + 1)}, Name: name, Up: true})
+		inputs.Nodes = append(inputs.Nodes, &catalog.Node{
+			Peer: model.Peer{ID: model.NodeID(index + 1)}, Name: name, Up: true,
+		})
 	}
 	return inputs
 }
@@ -38,7 +42,9 @@ func TestAssess(t *testing.T) {
 			[3]bool{}, []string{"no_quorum", "part_unreachable", "node_down"},
 		},
 		{
-			"full disk", func(inputs *Inputs) { inputs.Nodes[2].Disk = catalog.DiskUsage{CapacityBytes: 100, UsedBytes: 99} },
+			"full disk", func(inputs *Inputs) {
+				inputs.Nodes[2].Disk = catalog.DiskUsage{CapacityBytes: 100, UsedBytes: 99}
+			},
 			[3]bool{true, true, false}, []string{"disk_full", "ingest_refused"},
 		},
 		{

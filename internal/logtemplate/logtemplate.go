@@ -33,15 +33,17 @@ func Append(buffer, body []byte) []byte {
 	var message, errorText []byte
 	isEscaped := true
 	if len(body) > 0 && body[0] == '{' {
-		if message, errorText = findJSONFields(body); message == nil && errorText == nil {
-			if extended := appendJSONKeys(buffer, body); len(extended) > len(buffer) {
-				return extended
+		message, errorText = findJSONFields(body)
+		if message == nil && errorText == nil {
+			if extendedBuffer := appendJSONKeys(buffer, body); len(extendedBuffer) > len(buffer) {
+				return extendedBuffer
 			}
 			message, isEscaped = cutLine(body), false
 		}
 	} else {
 		line := cutLine(body)
-		if message, errorText = findLogfmtFields(line); message == nil {
+		message, errorText = findLogfmtFields(line)
+		if message == nil {
 			message, isEscaped = line, false
 		}
 	}
@@ -89,7 +91,8 @@ var (
 func splitKeys(keys string) [][]byte { return bytes.Fields([]byte(keys)) }
 
 func findJSONFields(body []byte) (message, errorText []byte) {
-	if message = findJSONString(body, jsonMessageKeys); containsErr(body) {
+	message = findJSONString(body, jsonMessageKeys)
+	if containsErr(body) {
 		errorText = findJSONString(body, jsonErrorKeys)
 	}
 	return message, errorText
@@ -113,8 +116,9 @@ func containsErr(text []byte) bool {
 func findJSONString(body []byte, keys [][]byte) []byte {
 	for _, key := range keys {
 		for rest := body; ; {
-			var found bool
-			if rest, found = cutAfterKey(rest, key, '"'); !found {
+			var isFound bool
+			rest, isFound = cutAfterKey(rest, key, '"')
+			if !isFound {
 				break
 			}
 			if value, isKey := cutSeparator(rest); isKey && len(value) > 0 && value[0] == '"' {
@@ -127,22 +131,23 @@ func findJSONString(body []byte, keys [][]byte) []byte {
 }
 
 // cutAfterKey returns the text after the first occurrence of key that starts text or follows predecessor.
-func cutAfterKey(text, key []byte, predecessor byte) (rest []byte, found bool) {
+func cutAfterKey(text, key []byte, predecessor byte) (rest []byte, isFound bool) {
 	for start := 0; ; start++ {
 		offset := bytes.Index(text[start:], key)
 		if offset < 0 {
 			return nil, false
 		}
-		if start += offset; start == 0 || text[start-1] == predecessor {
+		start += offset
+		if start == 0 || text[start-1] == predecessor {
 			return text[start+len(key):], true
 		}
 	}
 }
 
 // cutSeparator skips the colon after a JSON key and the spaces around it.
-func cutSeparator(text []byte) (value []byte, found bool) {
-	value, found = bytes.CutPrefix(trimLeadingSpaces(text), []byte(":"))
-	return trimLeadingSpaces(value), found
+func cutSeparator(text []byte) (value []byte, isFound bool) {
+	value, isFound = bytes.CutPrefix(trimLeadingSpaces(text), []byte(":"))
+	return trimLeadingSpaces(value), isFound
 }
 
 func trimLeadingSpaces(text []byte) []byte {
@@ -156,14 +161,15 @@ func trimLeadingSpaces(text []byte) []byte {
 func appendJSONKeys(buffer, body []byte) []byte {
 	start, separator := len(buffer), byte('{')
 	for keyCount := 0; keyCount < messageWordLimit && len(buffer)-start < maxMaskedBytes; {
-		_, text, found := bytes.Cut(body, []byte(`"`))
-		if !found {
+		_, text, isFound := bytes.Cut(body, []byte(`"`))
+		if !isFound {
 			break
 		}
 		text, body = cutQuoted(text)
 		if _, isKey := cutSeparator(body); isKey {
 			keyStart := len(buffer) + 1
-			if buffer = appendMasked(append(buffer, separator), text, 2, true); bytes.Contains(buffer[keyStart:], []byte(Placeholder)) {
+			buffer = appendMasked(append(buffer, separator), text, 2, true)
+			if bytes.Contains(buffer[keyStart:], []byte(Placeholder)) {
 				break // The keys are data, so the number of them varies.
 			}
 			keyCount, separator = keyCount+1, ','
@@ -183,7 +189,8 @@ func findLogfmtFields(line []byte) (message, errorText []byte) {
 	}
 	// In free text, only a quoted value is taken to be the message: "Response(status=1, msg=OK)" is not logfmt.
 	startsWithPair := bytes.IndexByte(firstKey, ' ') < 0
-	if message = findLogfmtValue(line, logfmtMessageKeys, startsWithPair); message != nil && containsErr(line) {
+	message = findLogfmtValue(line, logfmtMessageKeys, startsWithPair)
+	if message != nil && containsErr(line) {
 		errorText = findLogfmtValue(line, logfmtErrorKeys, true)
 	}
 	return message, errorText

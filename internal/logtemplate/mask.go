@@ -76,7 +76,8 @@ func appendMasked(buffer, text []byte, wordLimit int, isEscaped bool) []byte {
 		}
 		isVariable := classes&classVariable != 0
 		switch gap := text[copyEnd:start]; {
-		case len(gap) > 0 && previousWord != nil && (gap[0] == '=' || gap[0] == ':') && isFieldValue(previousWord, gap, text[offset:]):
+		case len(gap) > 0 && previousWord != nil && (gap[0] == '=' || gap[0] == ':') &&
+			isFieldValue(previousWord, gap, text[offset:]):
 			offset, isVariable = findValueEnd(text, gap, max(offset, start+1)), true
 		case offset == start:
 			for offset < len(text) && byteClasses[text[offset]] == classNonASCII {
@@ -87,7 +88,8 @@ func appendMasked(buffer, text []byte, wordLimit int, isEscaped bool) []byte {
 			continue
 		case followsVariable && !isVariable && isListElement(gap, text[offset:]):
 			isVariable = true
-		case !isVariable && (classes&classUppercase != 0 || offset-start >= 8 || (len(gap) > 0 && gap[len(gap)-1] != ' ')):
+		case !isVariable &&
+			(classes&classUppercase != 0 || offset-start >= 8 || (len(gap) > 0 && gap[len(gap)-1] != ' ')):
 			isVariable = isVariableWord(text, start, offset, classes)
 		}
 		if !isVariable {
@@ -109,7 +111,8 @@ func appendMasked(buffer, text []byte, wordLimit int, isEscaped bool) []byte {
 		copyStart, copyEnd, previousWord, followsVariable = offset, offset, nil, true
 	}
 	copyEnd = max(copyStart, min(copyEnd, copyStart+limit-len(buffer)))
-	for copyEnd > copyStart && copyEnd < len(text) && !utf8.RuneStart(text[copyEnd]) && byteClasses[text[copyEnd-1]] == classNonASCII {
+	for copyEnd > copyStart && copyEnd < len(text) && !utf8.RuneStart(text[copyEnd]) &&
+		byteClasses[text[copyEnd-1]] == classNonASCII {
 		copyEnd--
 	}
 	return appendConstant(buffer, text[copyStart:copyEnd])
@@ -206,13 +209,16 @@ func isVariableWord(text []byte, start, end int, classes uint8) bool {
 	switch {
 	case len(word) > maxWordBytes, len(word) >= 8 && classes&classNotHexadecimal == 0:
 		return true
-	case start > 0 && len(rest) > 0 && (text[start-1] == '\'' || text[start-1] == '"') && (rest[0] == text[start-1] || rest[0] == '\\'):
-		return !bytes.HasPrefix(bytes.TrimLeft(rest, `\"'`), []byte(":")) // One quoted word is a value, unless it is a key.
+	case start > 0 && len(rest) > 0 && (text[start-1] == '\'' || text[start-1] == '"') &&
+		(rest[0] == text[start-1] || rest[0] == '\\'):
+		// One quoted word is a value, unless it is a key.
+		return !bytes.HasPrefix(bytes.TrimLeft(rest, `\"'`), []byte(":"))
 	case classes&classUppercase == 0:
 		return false
 	case classes&classLowercase == 0:
 		// A word in capitals is a code or an ID, unless it is short and a sentence continues after it.
-		continues := len(rest) > 1 && (rest[0] == ':' || rest[0] == '=' || (rest[0] == ' ' && rest[1]|0x20 >= 'a' && rest[1]|0x20 <= 'z'))
+		continues := len(rest) > 1 &&
+			(rest[0] == ':' || rest[0] == '=' || (rest[0] == ' ' && rest[1]|0x20 >= 'a' && rest[1]|0x20 <= 'z'))
 		return len(word) > 2 && !isSeverity(word) && (!continues || len(word) > 8)
 	case len(word) == 3:
 		return isCalendarName(word)

@@ -16,7 +16,8 @@ func FormatCommitToken(position LogPosition) string {
 func ParseCommitToken(token string) (LogPosition, error) {
 	var position LogPosition
 	token = strings.TrimSpace(token)
-	if _, err := fmt.Sscanf(token, "c1-%d-%d", &position.Shard, &position.Index); err != nil || FormatCommitToken(position) != token {
+	_, err := fmt.Sscanf(token, "c1-%d-%d", &position.Shard, &position.Index)
+	if err != nil || FormatCommitToken(position) != token {
 		return LogPosition{}, Errorf(CodeInvalidArgument, "commit token=%.80q is not an X-Commit-Token value", token)
 	}
 	return position, nil

@@ -30,10 +30,12 @@ func ParseDuration(text string) (time.Duration, error) {
 		term := durationTermPattern.FindStringSubmatch(remaining)
 		if term == nil || len(text) > maxDurationTextBytes || getDurationUnit(term[2]) == 0 {
 			return 0, Errorf(CodeInvalidArgument,
-				"duration=%.80q is not of the form 15m, 2h30m or 7d; the units are ns, us, ms, s, m, h, d, w, mo, y", text)
+				"duration=%.80q is not of the form 15m, 2h30m or 7d; the units are ns, us, ms, s, m, h, d, w, mo, y",
+				text)
 		}
 		if term[2] == "M" {
-			return 0, Errorf(CodeInvalidArgument, "duration=%q is ambiguous; write m for minutes or mo for months", text)
+			return 0, Errorf(CodeInvalidArgument, "duration=%q is ambiguous; write m for minutes or mo for months",
+				text)
 		}
 		count, _ := new(big.Rat).SetString(term[1]) // The pattern has validated it.
 		totalNanos.Add(totalNanos, count.Mul(count, big.NewRat(int64(getDurationUnit(term[2])), 1)))

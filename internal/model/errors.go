@@ -22,9 +22,10 @@ const (
 	CodeRateLimited          Code = "rate_limited"           // 429, retryable
 	CodeUnavailable          Code = "unavailable"            // 503, retryable
 	CodeNotLeader            Code = "not_leader"             // 503, retryable
-	CodeMoved                Code = "moved"                  // 503, retryable: the log range or copy is elsewhere; plan again.
-	CodeCorrupt              Code = "corrupt"                // 503, retryable: a checksum or format violation.
-	CodeMisconfigured        Code = "misconfigured"          // 503, retryable, but only an operator can end it.
+	// 503, retryable: the log range or copy is elsewhere; plan again.
+	CodeMoved         Code = "moved"
+	CodeCorrupt       Code = "corrupt"       // 503, retryable: a checksum or format violation.
+	CodeMisconfigured Code = "misconfigured" // 503, retryable, but only an operator can end it.
 )
 
 // Error is an error with a Code.
@@ -57,8 +58,8 @@ func Errorf(code Code, format string, arguments ...any) error {
 // An unclassified error becomes CodeUnavailable, because senders discard data on a non-retryable status.
 func AsError(err error) *Error {
 	result := Error{Code: CodeUnavailable}
-	if classified, ok := errors.AsType[*Error](err); ok {
-		result = *classified
+	if codedError, ok := errors.AsType[*Error](err); ok {
+		result = *codedError
 	}
 	result.Message = err.Error()
 	return &result
@@ -66,6 +67,6 @@ func AsError(err error) *Error {
 
 // HasCode reports whether err wraps an *Error with the given code.
 func HasCode(err error, code Code) bool {
-	classified, ok := errors.AsType[*Error](err)
-	return ok && classified.Code == code
+	codedError, ok := errors.AsType[*Error](err)
+	return ok && codedError.Code == code
 }

@@ -47,8 +47,8 @@ func ParseTimeAt(text string, now time.Time) (Time, error) {
 	}
 }
 
-// ParseClampedTime is ParseTimeAt for the APIs of other products, whose clients send extreme times for an open range and
-// small numbers in health checks. It returns the nearest time in [minimum, maximum].
+// ParseClampedTime is ParseTimeAt for the APIs of other products, whose clients send extreme times for an open range
+// and small numbers in health checks. It returns the nearest time in [minimum, maximum].
 func ParseClampedTime(text string, now time.Time, minimum, maximum Time) (Time, error) {
 	instant, _, err := parseInstant(strings.TrimSpace(text), now)
 	switch {
@@ -144,12 +144,12 @@ func parseRelativeTime(text string, now time.Time) (time.Time, error) {
 type TimeText string
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (t *TimeText) UnmarshalJSON(encoded []byte) error {
-	if unixTimePattern.Match(encoded) {
-		*t = TimeText(encoded)
+func (t *TimeText) UnmarshalJSON(data []byte) error {
+	if unixTimePattern.Match(data) {
+		*t = TimeText(data)
 		return nil
 	}
-	return json.Unmarshal(encoded, (*string)(t))
+	return json.Unmarshal(data, (*string)(t))
 }
 
 // Resolve is ParseTimeAt in UTC. It returns defaultTime for an empty t.

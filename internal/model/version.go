@@ -1,8 +1,8 @@
 package model
 
 // ClusterVersion numbers a set of RPC messages, catalog commands, stored formats and query rules. The catalog
-// replicates the version that a cluster uses, and each epoch records the version at its seal. Code that differs from the
-// previous release runs only if that version is at least its own. See docs/compatibility.md.
+// replicates the version that a cluster uses, and each epoch records the version at its seal. Code that differs from
+// the previous release runs only if that version is at least its own. See docs/compatibility.md.
 type ClusterVersion uint32
 
 // Version030 is the version of release 0.3.0. Earlier releases have lower values.
@@ -17,8 +17,9 @@ const (
 // CheckSupported returns an error if v is above MaxClusterVersion.
 func (v ClusterVersion) CheckSupported() error {
 	if v > MaxClusterVersion {
-		return Errorf(CodeInvalidArgument, "the upgrade to cluster_version=%d was finalized, and this release supports "+
-			"max_version=%d; start the newer release", v, MaxClusterVersion)
+		return Errorf(CodeInvalidArgument,
+			"the upgrade to cluster_version=%d was finalized, and this release supports "+
+				"max_version=%d; start the newer release", v, MaxClusterVersion)
 	}
 	return nil
 }

@@ -71,7 +71,8 @@ func (b *diskBackend) openVisibleFile(bucket, key string) (*os.File, fs.FileInfo
 		if err == nil && b.hasSettled(info.ModTime()) == (subdirectory == liveDirectory) {
 			return file, info, nil
 		}
-		if err = errors.Join(err, file.Close()); err != nil {
+		err = errors.Join(err, file.Close())
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -87,7 +88,9 @@ type objectBody struct {
 func (b *objectBody) Read(buffer []byte) (int, error) { return b.reader.Read(buffer) }
 func (b *objectBody) Close() error                    { return b.file.Close() }
 
-func (b *diskBackend) GetObject(bucket, key string, request *gofakes3.ObjectRangeRequest) (_ *gofakes3.Object, err error) {
+func (b *diskBackend) GetObject(
+	bucket, key string, request *gofakes3.ObjectRangeRequest,
+) (_ *gofakes3.Object, err error) {
 	file, info, err := b.openVisibleFile(bucket, key)
 	if err != nil {
 		return nil, err
@@ -106,7 +109,8 @@ func (b *diskBackend) GetObject(bucket, key string, request *gofakes3.ObjectRang
 	if _, err := file.ReadAt(object.Hash, object.Size); err != nil {
 		return nil, err
 	}
-	if object.Range, err = request.Range(object.Size); err != nil {
+	object.Range, err = request.Range(object.Size)
+	if err != nil {
 		return nil, err
 	}
 	length := object.Size
@@ -135,7 +139,8 @@ func (b *diskBackend) PutObject(bucket, key string, _ map[string]string, input i
 		return result, err
 	}
 	defer func() {
-		if err = errors.Join(err, file.Close()); err != nil {
+		err = errors.Join(err, file.Close())
+		if err != nil {
 			_ = os.Remove(file.Name())
 		}
 	}()
@@ -145,11 +150,11 @@ func (b *diskBackend) PutObject(bucket, key string, _ map[string]string, input i
 		hash := md5.New()
 		digest, input = hash, io.TeeReader(input, hash)
 	}
-	written, err := io.CopyBuffer(struct{ io.Writer }{file}, input, make([]byte, min(size+1, transferChunkBytes)))
+	writtenBytes, err := io.CopyBuffer(struct{ io.Writer }{file}, input, make([]byte, min(size+1, transferChunkBytes)))
 	if err != nil {
 		return result, err
 	}
-	if written != size {
+	if writtenBytes != size {
 		return result, gofakes3.ErrIncompleteBody
 	}
 	if _, err := file.Write(digest.Sum(nil)); err != nil {
@@ -216,16 +221,18 @@ func (b *diskBackend) listContents(bucket, subdirectory string, expectedCurrent 
 	return contents, err
 }
 
-func (b *diskBackend) ListBucket(bucket string, prefix *gofakes3.Prefix, page gofakes3.ListBucketPage) (*gofakes3.ObjectList, error) {
+func (b *diskBackend) ListBucket(
+	bucket string, prefix *gofakes3.Prefix, page gofakes3.ListBucketPage,
+) (*gofakes3.ObjectList, error) {
 	live, liveErr := b.listContents(bucket, liveDirectory, true)
-	deleted, deletedErr := b.listContents(bucket, deletedDirectory, false)
+	deletedContents, deletedErr := b.listContents(bucket, deletedDirectory, false)
 	if err := errors.Join(liveErr, deletedErr); err != nil {
 		return nil, err
 	}
 	if prefix == nil {
 		prefix = &gofakes3.Prefix{}
 	}
-	contents := slices.Concat(live, deleted)
+	contents := slices.Concat(live, deletedContents)
 	slices.SortFunc(contents, func(left, right *gofakes3.Content) int { return strings.Compare(left.Key, right.Key) })
 	list := gofakes3.NewObjectList()
 	var match gofakes3.PrefixMatch
@@ -249,7 +256,9 @@ func (b *diskBackend) ListBuckets() ([]gofakes3.BucketInfo, error) {
 	var buckets []gofakes3.BucketInfo
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && entry.IsDir() && entry.Name() != uploadDirectory {
-			buckets = append(buckets, gofakes3.BucketInfo{Name: entry.Name(), CreationDate: gofakes3.NewContentTime(info.ModTime())})
+			buckets = append(buckets, gofakes3.BucketInfo{
+				Name: entry.Name(), CreationDate: gofakes3.NewContentTime(info.ModTime()),
+			})
 		}
 	}
 	return buckets, err
@@ -277,7 +286,9 @@ func (b *diskBackend) BucketExists(bucket string) (bool, error) {
 func (b *diskBackend) DeleteBucket(string) error      { return gofakes3.ErrNotImplemented }
 func (b *diskBackend) ForceDeleteBucket(string) error { return gofakes3.ErrNotImplemented }
 
-func (b *diskBackend) CopyObject(sourceBucket, sourceKey, bucket, key string, metadata map[string]string) (gofakes3.CopyObjectResult, error) {
+func (b *diskBackend) CopyObject(
+	sourceBucket, sourceKey, bucket, key string, metadata map[string]string,
+) (gofakes3.CopyObjectResult, error) {
 	if err := gofakes3.ValidateBucketName(sourceBucket); err != nil {
 		return gofakes3.CopyObjectResult{}, err
 	}

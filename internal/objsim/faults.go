@@ -38,7 +38,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r.Body = &limitedBody{ReadCloser: r.Body, ctx: r.Context(), bandwidth: s.bandwidth}
-	s.s3.ServeHTTP(&faultyResponse{ResponseWriter: w, ctx: r.Context(), bandwidth: s.bandwidth, truncates: truncates}, r)
+	s.s3.ServeHTTP(&faultyResponse{ResponseWriter: w, ctx: r.Context(), bandwidth: s.bandwidth, truncates: truncates},
+		r)
 }
 
 // drawLatency returns a delay that is uniform between 0.5 and 1.5 times Latency or TailLatency.
@@ -94,19 +95,19 @@ func (r *faultyResponse) ReadFrom(source io.Reader) (int64, error) {
 		length /= 2
 		defer r.abortConnection()
 	}
-	var written int64
-	for written < length {
-		chunkBytes := min(length-written, transferChunkBytes)
+	var writtenBytes int64
+	for writtenBytes < length {
+		chunkBytes := min(length-writtenBytes, transferChunkBytes)
 		if err := r.bandwidth.WaitN(r.ctx, int(chunkBytes)); err != nil {
-			return written, err
+			return writtenBytes, err
 		}
 		count, err := io.CopyN(r.ResponseWriter, source, chunkBytes)
-		written += count
+		writtenBytes += count
 		if err != nil {
-			return written, err
+			return writtenBytes, err
 		}
 	}
-	return written, nil
+	return writtenBytes, nil
 }
 
 func (r *faultyResponse) abortConnection() {

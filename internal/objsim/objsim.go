@@ -91,15 +91,16 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("listen on address=%s: %w", options.Address, err)
 	}
-	slog.Info("object store simulator is listening", "address", listener.Addr().String(), "directory", options.Directory)
+	slog.Info("object store simulator is listening",
+		"address", listener.Addr().String(), "directory", options.Directory)
 	httpServer := &http.Server{Handler: server, ReadHeaderTimeout: time.Minute}
-	served := make(chan error, 1)
-	go func() { served <- httpServer.Serve(listener) }()
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- httpServer.Serve(listener) }()
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
 		select {
-		case err := <-served:
+		case err := <-serveErrors:
 			return err
 		case <-ticker.C:
 			server.backend.removeSettledDeletes()

@@ -42,15 +42,16 @@ func (s *testServer) send(method, path, body string) (int, string, error) {
 		s.t.Fatal(err)
 	}
 	defer response.Body.Close()
-	received, err := io.ReadAll(response.Body)
-	return response.StatusCode, string(received), err
+	responseBody, err := io.ReadAll(response.Body)
+	return response.StatusCode, string(responseBody), err
 }
 
 // observeAt makes the last change in a subdirectory as old as age. It returns how many of 100 reads find the object,
 // and whether a listing has it.
 func (s *testServer) observeAt(subdirectory string, age time.Duration) (foundCount int, isListed bool) {
 	s.t.Helper()
-	if err := os.Chtimes(s.backend.getPath("bucket", subdirectory, "directory/key"), time.Time{}, time.Now().Add(-age)); err != nil {
+	err := os.Chtimes(s.backend.getPath("bucket", subdirectory, "directory/key"), time.Time{}, time.Now().Add(-age))
+	if err != nil {
 		s.t.Fatal(err)
 	}
 	for range 100 {
@@ -64,8 +65,11 @@ func (s *testServer) observeAt(subdirectory string, age time.Duration) (foundCou
 
 func TestWritesAndDeletesSettleGraduallyAcrossRestart(t *testing.T) {
 	directory, faults := t.TempDir(), Faults{VisibilityDelay: time.Hour}
-	for _, change := range []struct{ method, subdirectory string }{{http.MethodPut, liveDirectory}, {http.MethodDelete, deletedDirectory}} {
-		if status, body, _ := startServer(t, directory, faults).send(change.method, objectPath, "contents"); status/100 != 2 {
+	for _, change := range []struct{ method, subdirectory string }{
+		{http.MethodPut, liveDirectory}, {http.MethodDelete, deletedDirectory},
+	} {
+		status, body, _ := startServer(t, directory, faults).send(change.method, objectPath, "contents")
+		if status/100 != 2 {
 			t.Fatalf("%s returned status=%d, body=%s", change.method, status, body)
 		}
 		server := startServer(t, directory, faults)
@@ -73,17 +77,22 @@ func TestWritesAndDeletesSettleGraduallyAcrossRestart(t *testing.T) {
 			age                    time.Duration
 			minSettled, maxSettled int
 			expectedListingSettled bool
-		}{{0, 0, 0, false}, {45 * time.Minute, 1, 99, false}, {time.Hour, 100, 100, false}, {2 * time.Hour, 100, 100, true}} {
+		}{{0, 0, 0, false}, {45 * time.Minute, 1, 99, false}, {time.Hour, 100, 100, false}, {
+			2 * time.Hour, 100, 100, true,
+		}} {
 			settledCount, isListingSettled := server.observeAt(change.subdirectory, testCase.age)
 			if change.method == http.MethodDelete {
 				settledCount, isListingSettled = 100-settledCount, !isListingSettled
 			}
-			if settledCount < testCase.minSettled || settledCount > testCase.maxSettled || isListingSettled != testCase.expectedListingSettled {
-				t.Errorf("%s: settled_count=%d, listing_settled=%t, expected %+v", change.method, settledCount, isListingSettled, testCase)
+			if settledCount < testCase.minSettled || settledCount > testCase.maxSettled ||
+				isListingSettled != testCase.expectedListingSettled {
+				t.Errorf("%s: settled_count=%d, listing_settled=%t, expected %+v",
+					change.method, settledCount, isListingSettled, testCase)
 			}
 		}
 		server.backend.removeSettledDeletes()
-		if _, err := os.Stat(server.backend.getPath("bucket", deletedDirectory, "directory/key")); !errors.Is(err, os.ErrNotExist) {
+		_, err := os.Stat(server.backend.getPath("bucket", deletedDirectory, "directory/key"))
+		if !errors.Is(err, os.ErrNotExist) {
 			t.Errorf("the file of a settled delete has error=%v, expected it to be absent", err)
 		}
 	}
@@ -128,7 +137,8 @@ func TestBandwidthLimitDelaysBothDirections(t *testing.T) {
 	_, _, _ = server.send(http.MethodPut, objectPath, contents)
 	_, body, err := server.send(http.MethodGet, objectPath, "")
 	// The burst covers one of the six chunks. A slow machine can only lengthen the rest.
-	if elapsed := time.Since(start); body != contents || err != nil || elapsed < 600*time.Millisecond {
-		t.Errorf("read %d bytes with error=%v after %s, expected %d bytes after at least 625ms", len(body), err, elapsed, len(contents))
+	if elapsedTime := time.Since(start); body != contents || err != nil || elapsedTime < 600*time.Millisecond {
+		t.Errorf("read %d bytes with error=%v after %s, expected %d bytes after at least 625ms",
+			len(body), err, elapsedTime, len(contents))
 	}
 }

@@ -37,19 +37,21 @@ type endpoint struct {
 }
 
 func (o *Options) parseLocation(rawURL string) (location, error) {
-	parsed, err := url.Parse(strings.TrimSpace(rawURL))
-	if err == nil && parsed.Scheme == "s3" && parsed.Host != "" {
-		parsed = &url.URL{Scheme: "https", Host: "s3.amazonaws.com", Path: parsed.Host + parsed.Path}
+	parsedURL, err := url.Parse(strings.TrimSpace(rawURL))
+	if err == nil && parsedURL.Scheme == "s3" && parsedURL.Host != "" {
+		parsedURL = &url.URL{Scheme: "https", Host: "s3.amazonaws.com", Path: parsedURL.Host + parsedURL.Path}
 	}
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+	if err != nil || (parsedURL.Scheme != "http" && parsedURL.Scheme != "https") || parsedURL.Host == "" {
 		return location{}, model.Errorf(model.CodeInvalidArgument,
 			"object store url=%q is neither http[s]://host[:port][/bucket[/prefix]] nor s3://bucket[/prefix]", rawURL)
 	}
-	result := location{host: parsed.Host, isSecure: parsed.Scheme == "https", prefix: strings.Trim(parsed.Path, "/")}
-	if match := awsVirtualHostPattern.FindStringSubmatch(parsed.Host); match != nil {
+	result := location{
+		host: parsedURL.Host, isSecure: parsedURL.Scheme == "https", prefix: strings.Trim(parsedURL.Path, "/"),
+	}
+	if match := awsVirtualHostPattern.FindStringSubmatch(parsedURL.Host); match != nil {
 		result.bucket, result.host = match[1], match[2]
-	} else if o.VirtualHosted && !s3utils.IsAmazonEndpoint(*parsed) {
-		result.bucket, result.host, result.isVirtualHost = strings.Cut(parsed.Host, ".")
+	} else if o.VirtualHosted && !s3utils.IsAmazonEndpoint(*parsedURL) {
+		result.bucket, result.host, result.isVirtualHost = strings.Cut(parsedURL.Host, ".")
 	} else {
 		result.bucket, result.prefix, _ = strings.Cut(result.prefix, "/")
 	}
@@ -63,28 +65,28 @@ func (o *Options) parseLocation(rawURL string) (location, error) {
 }
 
 func (o *Options) newEndpoint(rawURL string) (*endpoint, error) {
-	parsed, err := o.parseLocation(rawURL)
+	parsedURL, err := o.parseLocation(rawURL)
 	if err != nil {
 		return nil, err
 	}
-	transport, err := minio.DefaultTransport(parsed.isSecure)
+	transport, err := minio.DefaultTransport(parsedURL.isSecure)
 	if err != nil {
 		return nil, fmt.Errorf("create transport for url=%q: %w", rawURL, err)
 	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	options := minio.Options{
-		Creds: o.getCredentials(), Secure: parsed.isSecure, Transport: transport, Region: parsed.region,
+		Creds: o.getCredentials(), Secure: parsedURL.isSecure, Transport: transport, Region: parsedURL.region,
 		// One attempt: this package retries, because it must also retry 404 and truncated bodies.
 		MaxRetries: 1,
 	}
-	if parsed.isVirtualHost {
+	if parsedURL.isVirtualHost {
 		options.BucketLookup = minio.BucketLookupDNS
 	}
-	core, err := minio.NewCore(parsed.host, &options)
+	core, err := minio.NewCore(parsedURL.host, &options)
 	if err != nil {
 		return nil, model.Errorf(model.CodeInvalidArgument, "object store url=%q: %v", rawURL, err)
 	}
-	return &endpoint{location: parsed, core: core}, nil
+	return &endpoint{location: parsedURL, core: core}, nil
 }
 
 func (o *Options) getCredentials() *credentials.Credentials {

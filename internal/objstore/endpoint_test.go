@@ -36,13 +36,16 @@ func TestParseLocation(t *testing.T) {
 	for _, testCase := range testCases {
 		actual, err := testCase.options.parseLocation(testCase.options.URL)
 		if err != nil || actual != testCase.expected {
-			t.Errorf("url=%s: location=%+v, error=%v, expected %+v", testCase.options.URL, actual, err, testCase.expected)
+			t.Errorf("url=%s: location=%+v, error=%v, expected %+v",
+				testCase.options.URL, actual, err, testCase.expected)
 		}
 	}
 }
 
 func TestPermanentRefusalsGetOneRequestAndFailTheProbes(t *testing.T) {
-	for code, status := range map[string]int{"SignatureDoesNotMatch": 403, "NoSuchBucket": 404, "PermanentRedirect": 301} {
+	for code, status := range map[string]int{
+		"SignatureDoesNotMatch": 403, "NoSuchBucket": 404, "PermanentRedirect": 301,
+	} {
 		var requestCount atomic.Int64
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			requestCount.Add(1)

@@ -15,22 +15,22 @@ const listingPollInterval = 250 * time.Millisecond
 // markerPrefix. It writes a marker to each URL and waits until those are listed, and then for half as long again,
 // because a store need not list objects in the order of their writes.
 func (c *Client) WaitForCurrentListings(ctx context.Context, markerPrefix string) error {
-	startTime, unlisted := time.Now(), c.listKeyPerEndpoint(markerPrefix)
-	err := admission.ForEach(ctx, len(unlisted), len(unlisted), func(ctx context.Context, index int) error {
-		return c.Put(ctx, unlisted[index], []byte(unlisted[index]))
+	startTime, unlistedKeys := time.Now(), c.listKeyPerEndpoint(markerPrefix)
+	err := admission.ForEach(ctx, len(unlistedKeys), len(unlistedKeys), func(ctx context.Context, index int) error {
+		return c.Put(ctx, unlistedKeys[index], []byte(unlistedKeys[index]))
 	})
 	if err != nil {
 		return err
 	}
-	for len(unlisted) > 0 {
+	for len(unlistedKeys) > 0 {
 		err := c.List(ctx, markerPrefix, func(object Object) {
-			unlisted = slices.DeleteFunc(unlisted, func(key string) bool { return key == object.Key })
+			unlistedKeys = slices.DeleteFunc(unlistedKeys, func(key string) bool { return key == object.Key })
 		})
 		if err != nil {
 			return err
 		}
 		delay := listingPollInterval
-		if len(unlisted) == 0 {
+		if len(unlistedKeys) == 0 {
 			delay = time.Since(startTime) / 2
 		}
 		if admission.Sleep(ctx, delay) != nil {

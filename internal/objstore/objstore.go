@@ -29,7 +29,8 @@ type Options struct {
 	Region string `yaml:"region"` // The default is that of an Amazon S3 host, then AWS_REGION, then us-east-1.
 	// VirtualHosted states that the first label of a host other than Amazon S3's is the bucket.
 	VirtualHosted bool `yaml:"virtual_hosted"`
-	// AccessKeyID and SecretAccessKey default to AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and then to anonymous access.
+	// AccessKeyID and SecretAccessKey default to AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and then to anonymous
+	// access.
 	AccessKeyID     string `yaml:"access_key_id"`
 	SecretAccessKey string `yaml:"secret_access_key"`
 	// UseInstanceRole takes credentials from the cloud metadata service, which is never contacted otherwise.
@@ -100,7 +101,8 @@ func (c *Client) Verify(ctx context.Context, key string, sizeBytes int64, expect
 		return err
 	})
 	if err == nil && hasher.Sum64() != expectedChecksum {
-		return model.Errorf(model.CodeCorrupt, "object key=%s has checksum=%016x, expected %016x", key, hasher.Sum64(), expectedChecksum)
+		return model.Errorf(model.CodeCorrupt, "object key=%s has checksum=%016x, expected %016x",
+			key, hasher.Sum64(), expectedChecksum)
 	}
 	return err
 }
@@ -113,7 +115,8 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset, length int64
 	target := c.getEndpoint(key)
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
-		return nil, model.Errorf(model.CodeInvalidArgument, "read key=%s offset=%d length=%d: %v", key, offset, length, err)
+		return nil, model.Errorf(model.CodeInvalidArgument, "read key=%s offset=%d length=%d: %v",
+			key, offset, length, err)
 	}
 	read := func(ctx context.Context, attempt admission.Attempt) ([]byte, error) {
 		start := time.Now()
@@ -163,7 +166,8 @@ func (c *Client) List(ctx context.Context, prefix string, visit func(Object)) er
 					}
 					options.StartAfter = info.Key
 					visit(Object{Key: strings.TrimPrefix(info.Key, target.prefix), SizeBytes: info.Size})
-					if objectCount++; objectCount == listPageSize {
+					objectCount++
+					if objectCount == listPageSize {
 						return nil
 					}
 				}

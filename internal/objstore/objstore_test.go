@@ -52,7 +52,10 @@ func listKeys(t *testing.T, client *Client, prefix string) (keys []string) {
 }
 
 func TestRoundTripThroughFaultsOnTwoEndpoints(t *testing.T) {
-	faults := objsim.Faults{Latency: time.Millisecond, TailLatency: 100 * time.Millisecond, VisibilityDelay: 200 * time.Millisecond, ErrorRate: 0.3}
+	faults := objsim.Faults{
+		Latency: time.Millisecond, TailLatency: 100 * time.Millisecond, VisibilityDelay: 200 * time.Millisecond,
+		ErrorRate: 0.3,
+	}
 	firstSimulator, firstURL := startSimulator(t, faults)
 	secondSimulator, secondURL := startSimulator(t, faults)
 	client := createClient(t, Options{URL: firstURL + "/bucket/prefix," + secondURL})
@@ -148,8 +151,8 @@ func TestStallTimeoutSparesAReadThatProgresses(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		})
-		if elapsed := time.Since(startedAt); err == nil || elapsed != 12*time.Second {
-			t.Errorf("error=%v after elapsed=%s, expected a timeout 2s after the last read", err, elapsed)
+		if elapsedTime := time.Since(startedAt); err == nil || elapsedTime != 12*time.Second {
+			t.Errorf("error=%v after elapsed=%s, expected a timeout 2s after the last read", err, elapsedTime)
 		}
 	})
 }
@@ -177,10 +180,10 @@ func TestReadsFailDuringAnOutageAndResumeAfterIt(t *testing.T) {
 func TestOutageDetector(t *testing.T) {
 	var detector outageDetector
 	start := time.Now()
-	expectActive := func(elapsed time.Duration, expected bool) {
+	expectActive := func(elapsedTime time.Duration, expected bool) {
 		t.Helper()
-		if actual := detector.isActive(start.Add(elapsed)); actual != expected {
-			t.Errorf("after elapsed=%v, isActive=%t, expected %t", elapsed, actual, expected)
+		if actual := detector.isActive(start.Add(elapsedTime)); actual != expected {
+			t.Errorf("after elapsed=%v, isActive=%t, expected %t", elapsedTime, actual, expected)
 		}
 	}
 	expectActive(0, false)

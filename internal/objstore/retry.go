@@ -64,7 +64,8 @@ func (c *Client) retry(
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case isMisconfigured(err):
-		return model.Errorf(model.CodeMisconfigured, "the object store refused the %s of bucket=%s key=%s with code=%s: %v",
+		return model.Errorf(model.CodeMisconfigured,
+			"the object store refused the %s of bucket=%s key=%s with code=%s: %v",
 			operation, target.bucket, key, minio.ToErrorResponse(err).Code, err)
 	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
 		failure := model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed", operation, key)
@@ -79,7 +80,8 @@ func isMisconfigured(err error) bool {
 	response := minio.ToErrorResponse(err)
 	return response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusUnauthorized ||
 		slices.Contains([]string{
-			minio.NoSuchBucket, minio.InvalidBucketName, "PermanentRedirect", "AuthorizationHeaderMalformed", "InvalidToken",
+			minio.NoSuchBucket, minio.InvalidBucketName, "PermanentRedirect", "AuthorizationHeaderMalformed",
+			"InvalidToken",
 		}, response.Code)
 }
 
@@ -124,7 +126,8 @@ func (d *outageDetector) observe(attemptStart, attemptEnd time.Time, hasSucceede
 		d.lastSuccess, d.failingSince = attemptEnd, time.Time{}
 		return
 	}
-	if d.lastFailure = attemptEnd; attemptStart.After(d.lastSuccess) && attemptStart.Sub(d.failingSince) > outageExpiry {
+	d.lastFailure = attemptEnd
+	if attemptStart.After(d.lastSuccess) && attemptStart.Sub(d.failingSince) > outageExpiry {
 		d.failingSince = attemptStart
 	}
 }

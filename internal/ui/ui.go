@@ -40,10 +40,10 @@ func serveFile(writer http.ResponseWriter, request *http.Request) error {
 func parseTimes(writer http.ResponseWriter, request *http.Request) error {
 	now, times, messages := time.Now().UTC().Truncate(time.Second), map[string]model.Time{}, map[string]string{}
 	for name, texts := range request.URL.Query() {
-		if parsed, err := model.ParseTimeAt(texts[0], now); err != nil {
+		if parsedTime, err := model.ParseTimeAt(texts[0], now); err != nil {
 			messages[name] = model.AsError(err).Message
 		} else {
-			times[name] = parsed
+			times[name] = parsedTime
 		}
 	}
 	return api.WriteJSON(writer, http.StatusOK, map[string]any{"times": times, "errors": messages})

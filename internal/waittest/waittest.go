@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// The interval between two checks is a twentieth of the elapsed time, within these limits.
+// The interval between two checks is a twentieth of the elapsedTime time, within these limits.
 const minPollInterval, maxPollInterval = 100 * time.Microsecond, 250 * time.Millisecond
 
 // WaitForSuccess calls check until it returns nil. After timeout, it fails t with the last error.
@@ -15,11 +15,11 @@ func WaitForSuccess(t testing.TB, timeout time.Duration, check func() error) {
 	t.Helper()
 	startTime := time.Now()
 	for err := check(); err != nil; err = check() {
-		elapsed := time.Since(startTime)
-		if elapsed > timeout {
+		elapsedTime := time.Since(startTime)
+		if elapsedTime > timeout {
 			t.Fatalf("after timeout=%s: %v", timeout, err)
 		}
-		time.Sleep(min(max(elapsed/20, minPollInterval), maxPollInterval))
+		time.Sleep(min(max(elapsedTime/20, minPollInterval), maxPollInterval))
 	}
 }
 

@@ -1,19 +1,19 @@
 package wire
 
 // EncodeFlags returns a byte whose bit i is flags[i], for at most seven flags.
-func EncodeFlags(flags ...bool) (encoded byte) {
+func EncodeFlags(flags ...bool) (bitMask byte) {
 	for index, isSet := range flags {
 		if isSet {
-			encoded |= 1 << index
+			bitMask |= 1 << index
 		}
 	}
-	return encoded
+	return bitMask
 }
 
 // ReadFlags reads a result of EncodeFlags.
 func (r *Reader) ReadFlags(flags ...*bool) {
-	encoded := r.ReadUvarint()
+	bitMask := r.ReadUvarint()
 	for index, flag := range flags {
-		*flag = encoded&(1<<index) != 0
+		*flag = bitMask&(1<<index) != 0
 	}
 }

@@ -67,7 +67,8 @@ func (m *Message) readAnyField(rest []byte) bool {
 	case wireType == Varint:
 		m.Scalar, size = binary.Uvarint(rest)
 	case wireType == Delimited:
-		if m.Scalar, size = binary.Uvarint(rest); size > 0 && m.Scalar <= uint64(len(rest)-size) {
+		m.Scalar, size = binary.Uvarint(rest)
+		if size > 0 && m.Scalar <= uint64(len(rest)-size) {
 			size += int(m.Scalar)
 		} else {
 			size = 0
@@ -114,7 +115,7 @@ func AppendDelimitedField[Bytes ~string | ~[]byte](buffer []byte, number int, va
 
 // BeginDelimitedField appends the tag of a Delimited field. The caller appends the contents and then passes
 // contentStart to EndDelimitedField.
-func BeginDelimitedField(buffer []byte, number int) (extended []byte, contentStart int) {
+func BeginDelimitedField(buffer []byte, number int) (extendedBuffer []byte, contentStart int) {
 	buffer = append(binary.AppendUvarint(buffer, uint64(number)<<3|Delimited), 0)
 	return buffer, len(buffer)
 }

@@ -27,7 +27,7 @@ type Reader struct {
 }
 
 // NewReader returns a Reader of encoded.
-func NewReader(encoded []byte) Reader { return Reader{remaining: encoded} }
+func NewReader(data []byte) Reader { return Reader{remaining: data} }
 
 // Err returns a CodeCorrupt error if any read failed.
 func (r *Reader) Err() error {

@@ -12,7 +12,8 @@ import (
 )
 
 var (
-	encodeMode = mustCreateMode(cbor.EncOptions{Sort: cbor.SortBytewiseLexical, NaNConvert: cbor.NaNConvertNone}.EncMode())
+	encodeMode = mustCreateMode(
+		cbor.EncOptions{Sort: cbor.SortBytewiseLexical, NaNConvert: cbor.NaNConvertNone}.EncMode())
 	decodeMode = createDecodeMode(cbor.ExtraDecErrorNone)
 	strictMode = createDecodeMode(cbor.ExtraDecErrorUnknownField)
 )
@@ -33,25 +34,25 @@ func mustCreateMode[Mode any](mode Mode, err error) Mode {
 
 // Marshal returns the deterministic CBOR encoding of value. It panics if the type has no CBOR encoding.
 func Marshal(value any) []byte {
-	encoded, err := encodeMode.Marshal(value)
+	data, err := encodeMode.Marshal(value)
 	if err != nil {
 		panic(fmt.Errorf("encode %T: %w", value, err))
 	}
-	return encoded
+	return data
 }
 
 // Unmarshal decodes CBOR into destination, ignoring unknown fields. It does not retain encoded.
-func Unmarshal(encoded []byte, destination any) error {
-	return decode(decodeMode, encoded, destination)
+func Unmarshal(data []byte, destination any) error {
+	return decode(decodeMode, data, destination)
 }
 
 // UnmarshalStrictly is Unmarshal, except that an unknown field is an error.
-func UnmarshalStrictly(encoded []byte, destination any) error {
-	return decode(strictMode, encoded, destination)
+func UnmarshalStrictly(data []byte, destination any) error {
+	return decode(strictMode, data, destination)
 }
 
-func decode(mode cbor.DecMode, encoded []byte, destination any) error {
-	if err := mode.Unmarshal(encoded, destination); err != nil {
+func decode(mode cbor.DecMode, data []byte, destination any) error {
+	if err := mode.Unmarshal(data, destination); err != nil {
 		return model.Errorf(model.CodeCorrupt, "decode %T: %v", destination, err)
 	}
 	return nil

@@ -90,7 +90,8 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 	if !slices.Equal(readRows(t, connection, start), expectedRows) {
 		t.Error("the restored rows differ from the original ones")
 	}
-	if refusal, isRefusal := errors.AsType[*client.Error](restore()); !isRefusal || (refusal.StatusCode != http.StatusConflict && refusal.StatusCode != http.StatusNotFound) {
+	refusal, isRefusal := errors.AsType[*client.Error](restore())
+	if !isRefusal || (refusal.StatusCode != http.StatusConflict && refusal.StatusCode != http.StatusNotFound) {
 		t.Errorf("a second restore returned %v, expected status 409 or 404", refusal)
 	}
 
@@ -106,7 +107,8 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 
 // startCluster starts three nodes that use the object store at url instead of the cluster's own simulator.
 func startCluster(t *testing.T, url string) (*devcluster.Cluster, *client.Client) {
-	configuration := fmt.Sprintf("object_store: {access_key_id: %s, secret_access_key: %s}\n", accessKeyID, secretAccessKey)
+	configuration := fmt.Sprintf("object_store: {access_key_id: %s, secret_access_key: %s}\n",
+		accessKeyID, secretAccessKey)
 	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, configuration)
 	for _, node := range cluster.Nodes {
 		node.Kill()
@@ -118,23 +120,29 @@ func startCluster(t *testing.T, url string) (*devcluster.Cluster, *client.Client
 }
 
 // sendBackfill sends 30 s of a small fleet's telemetry, and returns the record counts and the commit tokens.
-func sendBackfill(t *testing.T, connection *client.Client, start time.Time) (recordCounts [model.SignalCount]int64, commitTokens []string) {
+func sendBackfill(
+	t *testing.T, connection *client.Client, start time.Time,
+) (recordCounts [model.SignalCount]int64, commitTokens []string) {
 	fleet, err := loadgen.NewFleet(loadgen.Config{Seed: 1, ServiceCount: 4, HostCount: 12})
 	requireSuccess(t, err)
 	var mutex sync.Mutex
 	var streams sync.Map
 	session := client.NewSession()
 	times := model.TimeRange{Start: start.UnixNano(), End: start.Add(30 * time.Second).UnixNano()}
-	_, err = fleet.Generate(t.Context(), loadgen.GenerateOptions{Times: times, CloseStreams: true}, func(batch *loadgen.Batch) error {
-		key := client.StreamKey{Signal: client.Signal(batch.Signal.String()), Source: batch.Source, Session: session}
-		stream, _ := streams.LoadOrStore(key, connection.NewStream(key))
-		acknowledgement, err := stream.(*client.Stream).Send(t.Context(), client.Payload{Body: batch.Payload, Watermark: time.Unix(0, batch.Watermark), Closed: batch.Closed})
-		mutex.Lock()
-		defer mutex.Unlock()
-		recordCounts[batch.Signal] += int64(batch.RecordCount)
-		commitTokens = append(commitTokens, acknowledgement.CommitToken)
-		return err
-	})
+	_, err = fleet.Generate(t.Context(), loadgen.GenerateOptions{Times: times, CloseStreams: true},
+		func(batch *loadgen.Batch) error {
+			key := client.StreamKey{
+				Signal: client.Signal(batch.Signal.String()), Source: batch.Source, Session: session,
+			}
+			stream, _ := streams.LoadOrStore(key, connection.NewStream(key))
+			acknowledgement, err := stream.(*client.Stream).Send(t.Context(),
+				client.Payload{Body: batch.Payload, Watermark: time.Unix(0, batch.Watermark), Closed: batch.Closed})
+			mutex.Lock()
+			defer mutex.Unlock()
+			recordCounts[batch.Signal] += int64(batch.RecordCount)
+			commitTokens = append(commitTokens, acknowledgement.CommitToken)
+			return err
+		})
 	requireSuccess(t, err)
 	return recordCounts, commitTokens
 }
@@ -156,7 +164,9 @@ func readRows(t *testing.T, connection *client.Client, start time.Time, commitTo
 	return rows
 }
 
-func verifyColdRecords(t *testing.T, connection *client.Client, start time.Time, expectedCounts [model.SignalCount]int64) {
+func verifyColdRecords(
+	t *testing.T, connection *client.Client, start time.Time, expectedCounts [model.SignalCount]int64,
+) {
 	t.Helper()
 	status, err := connection.GetStatus(t.Context())
 	requireSuccess(t, err)
@@ -164,7 +174,8 @@ func verifyColdRecords(t *testing.T, connection *client.Client, start time.Time,
 		t.Errorf("tiers=%v, expected one cold file per signal", status.Tiers)
 	}
 	for _, signal := range model.Signals {
-		count, err := connection.CountRecords(t.Context(), client.QueryRequest{Signal: client.Signal(signal.String()), Start: start, End: start.Add(time.Hour)})
+		count, err := connection.CountRecords(t.Context(),
+			client.QueryRequest{Signal: client.Signal(signal.String()), Start: start, End: start.Add(time.Hour)})
 		if err != nil || count != expectedCounts[signal] {
 			t.Errorf("signal=%s has count=%d, error=%v, expected %d", signal, count, err, expectedCounts[signal])
 		}

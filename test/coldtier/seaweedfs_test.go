@@ -37,15 +37,18 @@ func startSeaweedFS(t *testing.T, bucket string) string {
 	directory := t.TempDir()
 	identityFile := filepath.Join(directory, "identities.json")
 	requireSuccess(t, os.WriteFile(identityFile, fmt.Appendf(nil,
-		`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin", "Read", "Write", "List"]}]}`,
+		`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin", `+
+			`"Read", "Write", "List"]}]}`,
 		accessKeyID, secretAccessKey), 0o600))
-	process := &devcluster.Process{Name: "seaweedfs", LogFile: filepath.Join(directory, "seaweedfs.log"), Argv: []string{
-		*weedFlag, "server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
-		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-s3", "-s3.config=" + identityFile, "-s3.port.iceberg=0",
-	}}
+	process := &devcluster.Process{Name: "seaweedfs", LogFile: filepath.Join(directory, "seaweedfs.log"),
+		Argv: []string{
+			*weedFlag, "server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
+			"-master.volumeSizeLimitMB=64", "-volume.max=32", "-s3", "-s3.config=" + identityFile, "-s3.port.iceberg=0",
+		}}
 	ports := findFreePorts(t, 8)
 	for index, component := range []string{"s3", "master", "volume", "filer"} {
-		process.Argv = append(process.Argv, fmt.Sprintf("-%s.port=%d", component, ports[2*index]), fmt.Sprintf("-%s.port.grpc=%d", component, ports[2*index+1]))
+		process.Argv = append(process.Argv, fmt.Sprintf("-%s.port=%d", component, ports[2*index]),
+			fmt.Sprintf("-%s.port.grpc=%d", component, ports[2*index+1]))
 	}
 	requireSuccess(t, process.Start())
 	t.Cleanup(func() {
@@ -55,8 +58,12 @@ func startSeaweedFS(t *testing.T, bucket string) string {
 		process.Stop(15 * time.Second)
 	})
 	address := fmt.Sprintf("127.0.0.1:%d", ports[0])
-	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKeyID, secretAccessKey, ""), Region: "us-east-1", MaxRetries: 1})
+	s3, err := minio.New(address, &minio.Options{
+		Creds: credentials.NewStaticV4(accessKeyID, secretAccessKey, ""), Region: "us-east-1", MaxRetries: 1,
+	})
 	requireSuccess(t, err)
-	waittest.WaitForSuccess(t, time.Minute, func() error { return s3.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}) })
+	waittest.WaitForSuccess(t, time.Minute, func() error {
+		return s3.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{})
+	})
 	return "http://" + address
 }

@@ -100,7 +100,7 @@ func TestCoveredTimeGainsNoRecord(t *testing.T) {
 	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
 	startedAt, proxy := time.Now(), httputil.NewSingleHostReverseProxy(mustSucceed(url.Parse(cluster.Nodes[1].URL)))
 	failingNode := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if elapsed := time.Since(startedAt); elapsed > outageStart && elapsed < outageEnd {
+		if elapsedTime := time.Since(startedAt); elapsedTime > outageStart && elapsedTime < outageEnd {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		} else {
 			proxy.ServeHTTP(writer, request)

@@ -36,34 +36,47 @@ func TestLokiAndJaegerAnswerAlikeOnEveryNodeAndTier(t *testing.T) {
 	now := time.Now()
 	traceID := binary.BigEndian.AppendUint64(make([]byte, 8), 0xabc)
 	var commitTokens []string
-	for ageIndex, age := range []time.Duration{5 * time.Minute, 24*time.Hour + 5*time.Minute, 240*time.Hour + 5*time.Minute} {
+	for ageIndex, age := range []time.Duration{
+		5 * time.Minute, 24*time.Hour + 5*time.Minute, 240*time.Hour + 5*time.Minute,
+	} {
 		for hostIndex := range hostCount {
-			host, service, spanID := fmt.Sprint("host-", hostIndex), []string{"api", "db"}[hostIndex%2], 1+ageIndex*hostCount+hostIndex
+			host, service, spanID := fmt.Sprint("host-", hostIndex), []string{"api", "db"}[hostIndex%2], 1+
+				ageIndex*hostCount+hostIndex
 			lines := make([]blocktest.Row, linesPerBatch)
 			for index := range lines {
 				lines[index] = blocktest.Row{
-					"time": now.Add(-age + time.Duration(index/2)*time.Millisecond), "service": service, "host": host, "severity_number": []int{9, 17}[index%2],
-					"body": fmt.Sprintf(`{"id":"%d-%d","status":%d,"ms":%d.1}`, spanID, index, []int{200, 500}[index%2], index),
+					"time": now.Add(-age + time.Duration(index/2)*time.Millisecond), "service": service, "host": host,
+					"severity_number": []int{9, 17}[index%2],
+					"body": fmt.Sprintf(`{"id":"%d-%d","status":%d,"ms":%d.1}`,
+						spanID, index, []int{200, 500}[index%2], index),
 				}
 			}
 			lines[0]["trace_id"] = traceID
-			commitTokens = append(commitTokens, sendRows(t, connection, model.Logs, lines...), sendRows(t, connection, model.Traces, blocktest.Row{
-				"time": now.Add(-age), "duration_ns": time.Millisecond, "service": service, "host": host, "name": "handle", "attr.age": ageIndex,
-				"trace_id": traceID, "span_id": spanID, "parent_span_id": spanID - 1,
-			}))
+			commitTokens = append(commitTokens, sendRows(t, connection, model.Logs, lines...),
+				sendRows(t, connection, model.Traces, blocktest.Row{
+					"time": now.Add(-age), "duration_ns": time.Millisecond, "service": service, "host": host,
+					"name": "handle", "attr.age": ageIndex,
+					"trace_id": traceID, "span_id": spanID, "parent_span_id": spanID - 1,
+				}))
 		}
 	}
 	start := now.Add(-11 * 24 * time.Hour)
 	formatLoki := func(path, text string) string {
-		return fmt.Sprintf("/loki/api/v1/%s?start=%d&end=%d&time=%[3]d&step=1h&query=%s", path, start.UnixNano(), now.UnixNano(), url.QueryEscape(text))
+		return fmt.Sprintf("/loki/api/v1/%s?start=%d&end=%d&time=%[3]d&step=1h&query=%s",
+			path, start.UnixNano(), now.UnixNano(), url.QueryEscape(text))
 	}
 	testCases := []struct{ target, path, expected string }{
-		{formatLoki("query_range", `{service_name="api"} |= "\"9-7\""`), "data.result.#.stream.host_name", `["host-0"]`},
-		{formatLoki("query_range", `{service_name=~".+"} | json | ms > 249 | keep service_name`), "data.result.#.values.#", "[6,6]"},
-		{formatLoki("query_range", fmt.Sprintf(`{} | trace_id="%x" | keep trace_id`, traceID)), "data.result.0.values.#", "12"},
+		{formatLoki("query_range", `{service_name="api"} |= "\"9-7\""`), "data.result.#.stream.host_name",
+			`["host-0"]`},
+		{formatLoki("query_range", `{service_name=~".+"} | json | ms > 249 | keep service_name`),
+			"data.result.#.values.#", "[6,6]"},
+		{formatLoki("query_range", fmt.Sprintf(`{} | trace_id="%x" | keep trace_id`, traceID)),
+			"data.result.0.values.#", "12"},
 		{formatLoki("query_range", `{service_name="db"} | keep service_name`), "data.result.0.values.#", "100"},
-		{formatLoki("query", `sum by (detected_level) (count_over_time({}[11d]))`), "data.result.#.value.1", `["1500","1500"]`},
-		{formatLoki("query_range", `sum(max_over_time({} | json | status=500 | unwrap ms [1h]) by (service_name))`), "data.result.0.values.#.1", `["498.2","498.2","498.2"]`},
+		{formatLoki("query", `sum by (detected_level) (count_over_time({}[11d]))`),
+			"data.result.#.value.1", `["1500","1500"]`},
+		{formatLoki("query_range", `sum(max_over_time({} | json | status=500 | unwrap ms [1h]) by (service_name))`),
+			"data.result.0.values.#.1", `["498.2","498.2","498.2"]`},
 		{formatLoki("label/host_name/values", `{service_name="db"}`), "data", `["host-1","host-3"]`},
 		{formatLoki("index/stats", `{service_name="db"}`), "entries", "1500"},
 		{"/jaeger/api/services?", "data", `["api","db"]`},
@@ -71,7 +84,8 @@ func TestLokiAndJaegerAnswerAlikeOnEveryNodeAndTier(t *testing.T) {
 		{"/jaeger/api/traces/abc?", "data.0.spans.#", "12"},
 		{"/jaeger/api/v3/traces/abc?", "result.resourceSpans.#.scopeSpans.0.spans.#", "[3,3,3,3]"},
 		{fmt.Sprintf("/jaeger/api/traces?service=db&tag=age:2&start=%d", start.UnixMicro()), "data.#.spans.#", "[4]"},
-		{fmt.Sprintf("/jaeger/api/dependencies?lookback=%d", now.Sub(start).Milliseconds()), "data.#.callCount", "[6,5]"},
+		{fmt.Sprintf("/jaeger/api/dependencies?lookback=%d", now.Sub(start).Milliseconds()),
+			"data.#.callCount", "[6,5]"},
 	}
 	bodies := make([]string, len(testCases))
 	checkAnswers := func(snapshot client.Snapshot) {
@@ -85,8 +99,10 @@ func TestLokiAndJaegerAnswerAlikeOnEveryNodeAndTier(t *testing.T) {
 				if bodies[index] == "" {
 					bodies[index] = string(body)
 				}
-				if actual := gjson.GetBytes(body, testCase.path).Raw; actual != testCase.expected || string(body) != bodies[index] {
-					t.Errorf("%s: %s=%s, expected %s and the same body as before", testCase.target, testCase.path, actual, testCase.expected)
+				actual := gjson.GetBytes(body, testCase.path).Raw
+				if actual != testCase.expected || string(body) != bodies[index] {
+					t.Errorf("%s: %s=%s, expected %s and the same body as before",
+						testCase.target, testCase.path, actual, testCase.expected)
 				}
 			}
 		}
@@ -111,7 +127,8 @@ func TestLokiTailSendsEachLineOnce(t *testing.T) {
 		mustSucceed(connection.CreateSnapshot(t.Context(), sendRows(t, connection, model.Logs, rows...)))
 	}
 	sendLines(time.Second, "beyond the limit", "first")
-	target := "ws" + strings.TrimPrefix(cluster.Nodes[0].URL, "http") + "/loki/api/v1/tail?limit=1&query=" + url.QueryEscape(`{service_name="api"} != "hidden"`)
+	target := "ws" + strings.TrimPrefix(cluster.Nodes[0].URL, "http") + "/loki/api/v1/tail?limit=1&query=" +
+		url.QueryEscape(`{service_name="api"} != "hidden"`)
 	dial := func(header http.Header) (*websocket.Conn, error) {
 		socket, response, err := websocket.DefaultDialer.DialContext(t.Context(), target, header)
 		if response != nil {

@@ -42,7 +42,8 @@ func callHTTP(t *testing.T, method, url string, body []byte, headers ...string) 
 		return nil, err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err == nil && response.StatusCode != http.StatusOK {
+	body, err = io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s %s: status=%d body=%q", method, url, response.StatusCode, body)
 	}
 	return body, err
@@ -59,32 +60,43 @@ func TestEveryFieldSurvivesEveryTier(t *testing.T) {
 	}
 	var dataSets []dataSet
 	var commitTokens []string
-	for tier, age := range map[string]time.Duration{"hot": 5 * time.Minute, "warm": 24 * time.Hour, "cold": 30 * 24 * time.Hour} {
+	for tier, age := range map[string]time.Duration{
+		"hot": 5 * time.Minute, "warm": 24 * time.Hour, "cold": 30 * 24 * time.Hour,
+	} {
 		start := time.Now().Add(-age).UnixNano()
 		times := model.TimeRange{Start: start, End: start + int64(2*time.Minute)}
 		for _, signal := range model.Signals {
 			var payloads [][]byte
 			for seed := range 40 {
-				payloads = append(payloads, otlptest.Marshal(otlptest.GenerateRequest(signal, times).Example(int(age.Minutes())+seed)))
+				payloads = append(payloads,
+					otlptest.Marshal(otlptest.GenerateRequest(signal, times).Example(int(age.Minutes())+seed)))
 				acknowledgement := mustSucceed(connection.SendBatch(t.Context(), client.Batch{
-					StreamKey: client.StreamKey{Source: fmt.Sprint("source-", seed%7), Signal: client.Signal(signal.String())},
-					Payload:   client.Payload{Body: payloads[seed]}, ID: fmt.Sprint(tier, seed),
+					StreamKey: client.StreamKey{
+						Source: fmt.Sprint("source-", seed%7), Signal: client.Signal(signal.String()),
+					},
+					Payload: client.Payload{Body: payloads[seed]}, ID: fmt.Sprint(tier, seed),
 				}))
 				commitTokens = append(commitTokens, acknowledgement.CommitToken)
 			}
-			dataSets = append(dataSets, dataSet{tier, signal, times, mustSucceed(otlptest.ListRecords(signal, payloads...))})
+			dataSets = append(dataSets, dataSet{
+				tier, signal, times, mustSucceed(otlptest.ListRecords(signal, payloads...)),
+			})
 		}
 	}
 	expectRecords := func(stage string, snapshot client.Snapshot) {
 		for index, data := range dataSets {
-			request := fmt.Appendf(nil, `{"snapshot":%q,"signal":"%s","start":"%d","end":"%d"}`, snapshot.ID, data.signal, data.times.Start, data.times.End)
+			request := fmt.Appendf(nil, `{"snapshot":%q,"signal":"%s","start":"%d","end":"%d"}`,
+				snapshot.ID, data.signal, data.times.Start, data.times.End)
 			var body []byte
 			waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
-				body, err = callHTTP(t, http.MethodPost, cluster.Nodes[index%len(cluster.Nodes)].URL+"/api/v1/export?format=otlp", request)
+				body, err = callHTTP(t, http.MethodPost,
+					cluster.Nodes[index%len(cluster.Nodes)].URL+"/api/v1/export?format=otlp", request)
 				return err
 			})
-			if difference := cmp.Diff(data.expected, mustSucceed(otlptest.ListRecords(data.signal, body))); difference != "" || len(data.expected) == 0 {
-				t.Errorf("%s: %d %s of %s age (-expected +actual):\n%.5000s", stage, len(data.expected), data.signal, data.tier, difference)
+			difference := cmp.Diff(data.expected, mustSucceed(otlptest.ListRecords(data.signal, body)))
+			if difference != "" || len(data.expected) == 0 {
+				t.Errorf("%s: %d %s of %s age (-expected +actual):\n%.5000s",
+					stage, len(data.expected), data.signal, data.tier, difference)
 			}
 		}
 	}

@@ -70,8 +70,10 @@ remote_write:
 
 // collectorRequests take a time and a number.
 var collectorRequests = [model.SignalCount]string{
-	model.Metrics: `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"m","gauge":{"dataPoints":[{"timeUnixNano":%d,"asInt":1,$A}]}}]}]}]}`,
-	model.Traces: `{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"0102030405060708090a0b0c0d0e0f10","spanId":"0102030405060708",
+	model.Metrics: `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"m",` +
+		`"gauge":{"dataPoints":[{"timeUnixNano":%d,"asInt":1,$A}]}}]}]}]}`,
+	model.Traces: `{"resourceSpans":[{"scopeSpans":[{"spans":[
+			{"traceId":"0102030405060708090a0b0c0d0e0f10","spanId":"0102030405060708",
 		"startTimeUnixNano":%[1]d,"endTimeUnixNano":%[1]d,$A}]}]}]}`,
 	model.Logs: `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":%d,$A}]}]}]}`,
 }
@@ -109,16 +111,20 @@ func startProgram(t *testing.T, command *exec.Cmd) {
 // startPrometheus returns the URL of a Prometheus that scrapes a counter and a native histogram.
 func startPrometheus(t *testing.T, nodeURL string) string {
 	registry := prometheus.NewRegistry()
-	latency := prometheus.NewHistogram(prometheus.HistogramOpts{Name: "latency_seconds", NativeHistogramBucketFactor: 1.1})
+	latency := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "latency_seconds", NativeHistogramBucketFactor: 1.1,
+	})
 	var scrapeCount atomic.Int64
-	registry.MustRegister(latency, prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "scrapes_total"}, func() float64 {
-		latency.Observe(float64(scrapeCount.Load()%17) / 10)
-		return float64(scrapeCount.Add(1))
-	}))
+	registry.MustRegister(latency,
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "scrapes_total"}, func() float64 {
+			latency.Observe(float64(scrapeCount.Load()%17) / 10)
+			return float64(scrapeCount.Add(1))
+		}))
 	target := httptest.NewServer(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	t.Cleanup(target.Close)
 	address := findFreeAddress(t)
-	startProgram(t, exec.CommandContext(t.Context(), *prometheusPath, "--web.listen-address="+address, "--storage.tsdb.path="+t.TempDir(),
+	startProgram(t, exec.CommandContext(t.Context(), *prometheusPath, "--web.listen-address="+address,
+		"--storage.tsdb.path="+t.TempDir(),
 		"--config.file="+writeFile(t, fmt.Sprintf(prometheusConfiguration, target.Listener.Addr(), nodeURL))))
 	waittest.WaitForSuccess(t, waitTimeout, func() error {
 		if scrapeCount.Load() == 0 {
@@ -135,7 +141,8 @@ func throttleTenants(t *testing.T, nodeURL string, duration time.Duration) {
 	padding := wire.AppendDelimitedField(nil, unknownField, make([]byte, int((burst+duration).Seconds())*tenantRate))
 	for _, tenant := range senderTenants {
 		waittest.WaitForSuccess(t, waitTimeout, func() error {
-			_, err := callHTTP(t, http.MethodPost, nodeURL+"/v1/logs", padding, tenantHeader, tenant, "Content-Type", "application/x-protobuf")
+			_, err := callHTTP(t, http.MethodPost, nodeURL+"/v1/logs", padding, tenantHeader, tenant,
+				"Content-Type", "application/x-protobuf")
 			return err
 		})
 	}
@@ -144,7 +151,8 @@ func throttleTenants(t *testing.T, nodeURL string, duration time.Duration) {
 
 func expectRefusals(t *testing.T, node *devcluster.Process, route string) {
 	t.Helper()
-	pattern := regexp.MustCompile(`epochstore_http_request_errors_total\{route="POST ` + route + `.*",status="429"\} \d+`)
+	pattern := regexp.MustCompile(
+		`epochstore_http_request_errors_total\{route="POST ` + route + `.*",status="429"\} \d+`)
 	refusals := pattern.FindAll(mustSucceed(callHTTP(t, http.MethodGet, node.URL+"/metrics", nil)), -1)
 	if t.Logf("%s: %s", node.Name, refusals); len(refusals) == 0 {
 		t.Errorf("%s throttled no request of route=%s", node.Name, route)
@@ -167,19 +175,23 @@ func TestStockSendersLoseAndDuplicateNothing(t *testing.T) {
 	if *collectorPath == "" || *prometheusPath == "" || *sdkPath == "" {
 		t.Skip("needs -collector, -prometheus and -sdk")
 	}
-	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 4}, fmt.Sprintf("tenants: {default: {ingest_bytes_per_second: %d}}", tenantRate))
+	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 4},
+		fmt.Sprintf("tenants: {default: {ingest_bytes_per_second: %d}}", tenantRate))
 	// The Go SDK does not retry a refused connection, so its own node stays up while the others are killed.
 	ingressNode, sdkNode, otherNode := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
 	collectorAddress := findFreeAddress(t)
 	startProgram(t, exec.CommandContext(t.Context(), *collectorPath, "--config="+
 		writeFile(t, fmt.Sprintf(collectorConfiguration, collectorAddress, ingressNode.URL, ingressNode.GRPCAddress))))
 	sdk := exec.CommandContext(t.Context(), *sdkPath)
-	sdk.Env = []string{"OTEL_EXPORTER_OTLP_ENDPOINT=" + sdkNode.URL, "OTEL_EXPORTER_OTLP_HEADERS=" + tenantHeader + "=sdk"}
+	sdk.Env = []string{
+		"OTEL_EXPORTER_OTLP_ENDPOINT=" + sdkNode.URL, "OTEL_EXPORTER_OTLP_HEADERS=" + tenantHeader + "=sdk",
+	}
 	sdkInput := mustSucceed(sdk.StdinPipe())
 	startProgram(t, sdk)
 	prometheusURL := startPrometheus(t, ingressNode.URL)
 	waittest.WaitForSuccess(t, waitTimeout, func() error {
-		_, err := callHTTP(t, http.MethodPost, "http://"+collectorAddress+"/v1/logs", []byte("{}"), "Content-Type", "application/json")
+		_, err := callHTTP(t, http.MethodPost, "http://"+collectorAddress+"/v1/logs", []byte("{}"),
+			"Content-Type", "application/json")
 		return err
 	})
 
@@ -209,7 +221,9 @@ func TestStockSendersLoseAndDuplicateNothing(t *testing.T) {
 			continue
 		}
 		for _, signal := range model.Signals {
-			waittest.WaitForSuccess(t, waitTimeout, func() error { return checkNumbers(t, connection, tenant, signal, recordCount) })
+			waittest.WaitForSuccess(t, waitTimeout, func() error {
+				return checkNumbers(t, connection, tenant, signal, recordCount)
+			})
 		}
 	}
 	t.Logf("each OTLP sender delivered %d records per signal", recordCount)
@@ -226,7 +240,8 @@ func startEmitting(t *testing.T, collectorAddress string, sdkInput io.Writer) (s
 			for signal, template := range collectorRequests {
 				body := strings.Replace(fmt.Sprintf(template, time.Now().UnixNano()), "$A",
 					fmt.Sprintf(`"attributes":[{"key":"number","value":{"intValue":%d}}]`, number), 1)
-				_, sendErr := callHTTP(t, http.MethodPost, fmt.Sprintf("http://%s/v1/%s", collectorAddress, model.Signal(signal)), []byte(body), "Content-Type", "application/json")
+				_, sendErr := callHTTP(t, http.MethodPost, fmt.Sprintf("http://%s/v1/%s", collectorAddress,
+					model.Signal(signal)), []byte(body), "Content-Type", "application/json")
 				err = errors.Join(err, sendErr)
 			}
 			if err != nil && t.Context().Err() == nil {
@@ -245,7 +260,8 @@ func startEmitting(t *testing.T, collectorAddress string, sdkInput io.Writer) (s
 // checkNumbers checks that each number below recordCount is stored once. The SDK's metric is the count itself.
 func checkNumbers(t *testing.T, connection *client.Client, tenant string, signal model.Signal, recordCount int) error {
 	request := client.QueryRequest{
-		Signal: client.Signal(signal.String()), GroupBy: []string{"attr.number"}, Aggregates: []client.Aggregate{{Op: "count"}}, Limit: 100_000,
+		Signal: client.Signal(signal.String()), GroupBy: []string{"attr.number"},
+		Aggregates: []client.Aggregate{{Op: "count"}}, Limit: 100_000,
 	}
 	var expected []string
 	if tenant == "sdk" && signal == model.Metrics {
@@ -266,13 +282,16 @@ func checkNumbers(t *testing.T, connection *client.Client, tenant string, signal
 		}
 	}
 	if len(result.Rows) != len(expected) {
-		return fmt.Errorf("tenant=%s signal=%s has %d groups, expected %d", tenant, signal, len(result.Rows), len(expected))
+		return fmt.Errorf("tenant=%s signal=%s has %d groups, expected %d",
+			tenant, signal, len(result.Rows), len(expected))
 	}
 	return nil
 }
 
 // compareWithPrometheus checks that the cluster answers as Prometheus does, and stores each sample once.
-func compareWithPrometheus(t *testing.T, connection *client.Client, prometheusURL, nodeURL, tenant string, endTime time.Time) error {
+func compareWithPrometheus(
+	t *testing.T, connection *client.Client, prometheusURL, nodeURL, tenant string, endTime time.Time,
+) error {
 	type response struct {
 		Data struct {
 			Result []struct {
@@ -282,11 +301,15 @@ func compareWithPrometheus(t *testing.T, connection *client.Client, prometheusUR
 		}
 	}
 	var expected, actual response
-	for _, text := range []string{"histogram_quantile(0.9,rate(latency_seconds[30s]))", "rate(scrapes_total[20s])", "scrapes_total[10m]"} {
+	for _, text := range []string{
+		"histogram_quantile(0.9,rate(latency_seconds[30s]))", "rate(scrapes_total[20s])", "scrapes_total[10m]",
+	} {
 		path := fmt.Sprintf("/api/v1/query?time=%d&query=%s", endTime.Unix(), text)
 		expected, actual = response{}, response{}
 		body, err := callHTTP(t, http.MethodGet, nodeURL+"/prometheus"+path, nil, tenantHeader, tenant)
-		if err = errors.Join(err, json.Unmarshal(body, &actual), json.Unmarshal(mustSucceed(callHTTP(t, http.MethodGet, prometheusURL+path, nil)), &expected)); err != nil {
+		err = errors.Join(err, json.Unmarshal(body, &actual),
+			json.Unmarshal(mustSucceed(callHTTP(t, http.MethodGet, prometheusURL+path, nil)), &expected))
+		if err != nil {
 			return err
 		}
 		if len(expected.Data.Result) != 1 || !reflect.DeepEqual(expected, actual) {
@@ -294,7 +317,8 @@ func compareWithPrometheus(t *testing.T, connection *client.Client, prometheusUR
 		}
 	}
 	rowCount, err := connection.CountRecords(t.Context(), client.QueryRequest{
-		Signal: "metrics", End: endTime.Truncate(time.Second).Add(time.Millisecond), Filter: []client.Filter{{Field: "name", Op: "=", Value: "scrapes_total"}},
+		Signal: "metrics", End: endTime.Truncate(time.Second).Add(time.Millisecond),
+		Filter: []client.Filter{{Field: "name", Op: "=", Value: "scrapes_total"}},
 	})
 	if sampleCount := len(expected.Data.Result[0].Values); err != nil || rowCount != int64(sampleCount) {
 		return errors.Join(err, fmt.Errorf("tenant=%s has %d rows, expected %d", tenant, rowCount, sampleCount))

@@ -15,17 +15,20 @@ import (
 
 func TestPointsRefusedByTheSeriesLimitStayRefusedAfterRestart(t *testing.T) {
 	t.Parallel()
-	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "tenants: {default: {max_series: 2}}")
+	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3},
+		"tenants: {default: {max_series: 2}}")
 	// Each letter of names is a series.
 	sendPoints := func(names, expectedResponse string) {
 		var metrics []string
 		for _, name := range names {
-			metrics = append(metrics, fmt.Sprintf(`{"name":"%c","gauge":{"dataPoints":[{"timeUnixNano":%d,"asInt":1}]}}`, name, time.Now().UnixNano()))
+			metrics = append(metrics, fmt.Sprintf(
+				`{"name":"%c","gauge":{"dataPoints":[{"timeUnixNano":%d,"asInt":1}]}}`, name, time.Now().UnixNano()))
 		}
 		request := `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[` + strings.Join(metrics, ",") + `]}]}]}`
 		var response []byte
 		waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
-			response, err = callHTTP(t, http.MethodPost, cluster.Nodes[0].URL+"/v1/metrics", []byte(request), "Content-Type", "application/json", "X-Source-Id", "host")
+			response, err = callHTTP(t, http.MethodPost, cluster.Nodes[0].URL+"/v1/metrics", []byte(request),
+				"Content-Type", "application/json", "X-Source-Id", "host")
 			return err
 		})
 		if !strings.Contains(string(response), expectedResponse) {
@@ -47,7 +50,9 @@ func TestPointsRefusedByTheSeriesLimitStayRefusedAfterRestart(t *testing.T) {
 		t.Fatal(err)
 	}
 	snapshot := mustSucceed(connection.CreateSnapshot(t.Context()))
-	if count := mustSucceed(connection.CountRecords(t.Context(), client.QueryRequest{Snapshot: snapshot.ID, Signal: "metrics"})); count != 3 {
+	count := mustSucceed(
+		connection.CountRecords(t.Context(), client.QueryRequest{Snapshot: snapshot.ID, Signal: "metrics"}))
+	if count != 3 {
 		t.Errorf("the replayed log has %d points, expected 3", count)
 	}
 }

@@ -21,18 +21,19 @@ import (
 
 func TestDemoNamesInjectedReleaseWithEvidenceFromAllSignals(t *testing.T) {
 	output := runCommand(t, "demo", "--exit", "--base-port", strconv.Itoa(reserveBasePort(t)))
-	injected := regexp.MustCompile(`Injected cause: (release in \S+ service.version=\S+)`).FindStringSubmatch(output)
-	if injected == nil {
+	causeMatch := regexp.MustCompile(`Injected cause: (release in \S+ service.version=\S+)`).FindStringSubmatch(output)
+	if causeMatch == nil {
 		t.Fatalf("the output has no injected release:\n%s", output)
 	}
-	requireSubstrings(t, output, "Verdict:  cause_found", "1. "+injected[1], "     metrics ", "     traces ", "     logs ", "/#/investigations/")
+	requireSubstrings(t, output, "Verdict:  cause_found", "1. "+causeMatch[1],
+		"     metrics ", "     traces ", "     logs ", "/#/investigations/")
 }
 
 func waitForDescription(t *testing.T, directory string, previousPID int) (cluster devcluster.Cluster) {
 	waittest.WaitForSuccess(t, waitTimeout, func() error {
-		encoded, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
+		data, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
 		if err == nil {
-			err = json.Unmarshal(encoded, &cluster)
+			err = json.Unmarshal(data, &cluster)
 		}
 		if err == nil && cluster.ObjectStore.PID == previousPID {
 			return errors.New("cluster.json is from the previous run")
@@ -45,7 +46,8 @@ func waitForDescription(t *testing.T, directory string, previousPID int) (cluste
 func TestDevServesCommandsAndResumes(t *testing.T) {
 	directory, configFile := t.TempDir(), filepath.Join(t.TempDir(), "config.yaml")
 	requireNoError(t, os.WriteFile(configFile, []byte(fastObjectStore), 0o600))
-	dev := startProcess(t, "dev", "--data-dir", directory, "--nodes", "3", "--base-port", strconv.Itoa(reserveBasePort(t)), "--config", configFile)
+	dev := startProcess(t, "dev", "--data-dir", directory,
+		"--nodes", "3", "--base-port", strconv.Itoa(reserveBasePort(t)), "--config", configFile)
 	cluster := waitForDescription(t, directory, 0)
 	t.Setenv("EPOCHSTORE_URL", strings.Join(cluster.ListURLs(), ","))
 
@@ -104,6 +106,7 @@ func checkSnapshotAdministration(t *testing.T, firstID string) {
 		t.Errorf("snapshot=%s is listed after its release", otherID)
 	}
 	runCommand(t, "admin", "drain", "node-3")
-	requireSubstrings(t, runCommand(t, "admin", "status"), "The drain of node-3 cannot finish: its shard replicas need 3")
+	requireSubstrings(t, runCommand(t, "admin", "status"),
+		"The drain of node-3 cannot finish: its shard replicas need 3")
 	runCommand(t, "admin", "drain", "node-3", "--cancel")
 }

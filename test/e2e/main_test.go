@@ -18,7 +18,8 @@ import (
 const (
 	waitTimeout = 2 * time.Minute
 	// fastObjectStore keeps the simulator's inconsistency but shortens it.
-	fastObjectStore = "object_store_sim: {latency: 2ms, tail_latency: 20ms, visibility_delay: 200ms, error_rate: 0.01}\n"
+	fastObjectStore = "object_store_sim: {latency: 2ms, tail_latency: 20ms, visibility_delay: 200ms, " +
+		"error_rate: 0.01}\n"
 )
 
 func TestMain(m *testing.M) { os.Exit(devclustertest.RunTests(m)) }
@@ -70,7 +71,8 @@ func reserveBasePort(t *testing.T) int {
 // startProcess runs the binary in the background until the test ends.
 func startProcess(t *testing.T, arguments ...string) *devcluster.Process {
 	process := &devcluster.Process{
-		Name: arguments[0], LogFile: filepath.Join(t.TempDir(), "output.log"), Argv: append([]string{devclustertest.GetExecutable()}, arguments...),
+		Name: arguments[0], LogFile: filepath.Join(t.TempDir(), "output.log"),
+		Argv: append([]string{devclustertest.GetExecutable()}, arguments...),
 	}
 	requireNoError(t, process.Start())
 	t.Cleanup(func() {

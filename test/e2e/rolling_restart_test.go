@@ -25,18 +25,19 @@ func encodeLogRecord(t *testing.T, body string) []byte {
 	record := logs.ResourceLogs().AppendEmpty().ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
 	record.SetTimestamp(pcommon.NewTimestampFromTime(time.Now()))
 	record.Body().SetStr(body)
-	encoded, err := new(plog.ProtoMarshaler).MarshalLogs(logs)
+	data, err := new(plog.ProtoMarshaler).MarshalLogs(logs)
 	if err != nil {
 		t.Error(err)
 	}
-	return encoded
+	return data
 }
 
 // Each batch goes to the next node, running or not, and gets one immediate retry on another node.
 func TestRollingRestartFailsNoBatch(t *testing.T) {
 	t.Parallel()
 	const nodeCount, sourceCount = 4, 24
-	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount}, fastObjectStore+"cluster: {flush_interval: 2s}")
+	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount},
+		fastObjectStore+"cluster: {flush_interval: 2s}")
 	ctx := t.Context()
 	var senders []*client.Client
 	for _, url := range cluster.ListURLs() {
@@ -53,7 +54,9 @@ func TestRollingRestartFailsNoBatch(t *testing.T) {
 	commitTokens := make([]string, sourceCount)
 	for source := range sourceCount {
 		group.Go(func() {
-			batch := client.Batch{StreamKey: client.StreamKey{Signal: client.Logs, Source: fmt.Sprint("host-", source), Session: "1"}}
+			batch := client.Batch{
+				StreamKey: client.StreamKey{Signal: client.Logs, Source: fmt.Sprint("host-", source), Session: "1"},
+			}
 			for batch.Sequence = 1; !isStopping.Load(); batch.Sequence++ {
 				batch.Body = encodeLogRecord(t, fmt.Sprint("record ", batch.Sequence))
 				start, nodeIndex := time.Now(), (source+int(batch.Sequence))%nodeCount
@@ -61,8 +64,10 @@ func TestRollingRestartFailsNoBatch(t *testing.T) {
 				if firstErr != nil {
 					var err error
 					// The restart order makes the opposite node the one that is furthest from its own restart.
-					if acknowledgement, err = senders[(nodeIndex+nodeCount/2)%nodeCount].SendBatch(ctx, batch); err != nil {
-						t.Errorf("source=%d sequence=%d failed on node index=%d with %v, and its retry with %v", source, batch.Sequence, nodeIndex, firstErr, err)
+					acknowledgement, err = senders[(nodeIndex+nodeCount/2)%nodeCount].SendBatch(ctx, batch)
+					if err != nil {
+						t.Errorf("source=%d sequence=%d failed on node index=%d with %v, and its retry with %v",
+							source, batch.Sequence, nodeIndex, firstErr, err)
 						return
 					}
 				}
@@ -98,7 +103,8 @@ func TestRollingRestartFailsNoBatch(t *testing.T) {
 	}
 	slices.Sort(latencies)
 	maxLatency := latencies[len(latencies)-1]
-	t.Logf("batches=%d retries=%d p99=%s max=%s", len(latencies), retryCount, latencies[len(latencies)*99/100], maxLatency)
+	t.Logf("batches=%d retries=%d p99=%s max=%s",
+		len(latencies), retryCount, latencies[len(latencies)*99/100], maxLatency)
 	if *maxRestartLatencyFlag > 0 && maxLatency > *maxRestartLatencyFlag {
 		t.Errorf("an acknowledgement took %s, expected at most %s", maxLatency, *maxRestartLatencyFlag)
 	}

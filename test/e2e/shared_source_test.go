@@ -29,7 +29,8 @@ func TestCountersInBatchesThatMixHostsStayOneSeries(t *testing.T) {
 	ctx, start := t.Context(), time.Now().Add(-10*time.Minute).Truncate(time.Minute)
 	var commitTokens []string
 	post := func(path string, header http.Header, body []byte) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, cluster.Nodes[len(commitTokens)%len(cluster.Nodes)].URL+path, bytes.NewReader(body))
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost,
+			cluster.Nodes[len(commitTokens)%len(cluster.Nodes)].URL+path, bytes.NewReader(body))
 		requireNoError(t, err)
 		request.Header = header
 		waittest.WaitForSuccess(t, waitTimeout, func() error {
@@ -50,31 +51,44 @@ func TestCountersInBatchesThatMixHostsStayOneSeries(t *testing.T) {
 		var remoteWrite prompb.WriteRequest
 		for host := 1; host <= hostCount; host++ {
 			total := 1000 + host*batchIndex*intervalSeconds
-			resources = append(resources, fmt.Sprintf(`{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"api"}},
+			resources = append(resources,
+				fmt.Sprintf(`{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"api"}},
 				{"key":"host.name","value":{"stringValue":"h%[1]d"}}]},"scopeMetrics":[{"metrics":[
-				{"name":"otlp","sum":{"isMonotonic":true,"aggregationTemporality":2,"dataPoints":[{"timeUnixNano":"%[2]d","asInt":%[3]d}]}},
-				{"name":"delta","sum":{"isMonotonic":true,"aggregationTemporality":1,"dataPoints":[{"timeUnixNano":"%[2]d","asInt":%[4]d}]}},
+				{"name":"otlp","sum":{"isMonotonic":true,"aggregationTemporality":2,
+			"dataPoints":[{"timeUnixNano":"%[2]d","asInt":%[3]d}]}},
+				{"name":"delta","sum":{"isMonotonic":true,"aggregationTemporality":1,
+			"dataPoints":[{"timeUnixNano":"%[2]d","asInt":%[4]d}]}},
 				{"name":"latency","histogram":{"aggregationTemporality":2,"dataPoints":[
 					{"timeUnixNano":"%[2]d","count":%[3]d,"explicitBounds":[1],"bucketCounts":[%[3]d,0]}]}}]}]}`,
-				host, pointTime.UnixNano(), total, host*intervalSeconds))
+					host, pointTime.UnixNano(), total, host*intervalSeconds))
 			remoteWrite.Timeseries = append(remoteWrite.Timeseries, prompb.TimeSeries{
-				Labels:  []prompb.Label{{Name: "__name__", Value: "scraped_total"}, {Name: "instance", Value: fmt.Sprint("h", host)}, {Name: "job", Value: "api"}},
+				Labels: []prompb.Label{
+					{Name: "__name__", Value: "scraped_total"}, {Name: "instance", Value: fmt.Sprint("h", host)},
+					{Name: "job", Value: "api"},
+				},
 				Samples: []prompb.Sample{{Timestamp: pointTime.UnixMilli(), Value: float64(total)}},
 			})
 		}
-		post("/v1/metrics", http.Header{"Content-Type": {"application/json"}}, []byte(`{"resourceMetrics":[`+strings.Join(resources, ",")+`]}`))
-		encoded, err := remoteWrite.Marshal()
+		post("/v1/metrics", http.Header{"Content-Type": {"application/json"}},
+			[]byte(`{"resourceMetrics":[`+strings.Join(resources, ",")+`]}`))
+		data, err := remoteWrite.Marshal()
 		requireNoError(t, err)
-		post("/prometheus/api/v1/write", http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}}, snappy.Encode(nil, encoded))
+		post("/prometheus/api/v1/write",
+			http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}},
+			snappy.Encode(nil, data))
 	}
 	checkAnswers := func(layout string, snapshot client.Snapshot) {
 		for _, selector := range []string{"otlp_total", "delta_total", "scraped_total", `latency_bucket{le="1"}`} {
 			for format, expected := range map[string]string{
-				"round(rate(%s[2m]), 1e-6)": "h1=1 h2=2 h3=3", "round(sum by (instance) (rate(%s[2m])), 1e-6)": "h1=1 h2=2 h3=3",
-				"count_over_time(%s[1h])": "h1=40 h2=40 h3=40",
+				"round(rate(%s[2m]), 1e-6)":                     "h1=1 h2=2 h3=3",
+				"round(sum by (instance) (rate(%s[2m])), 1e-6)": "h1=1 h2=2 h3=3",
+				"count_over_time(%s[1h])":                       "h1=40 h2=40 h3=40",
 			} {
-				parameters := url.Values{"query": {fmt.Sprintf(format, selector)}, "snapshot": {snapshot.ID}, "time": {fmt.Sprint(start.Unix() + (batchCount-1)*intervalSeconds)}}
-				response, err := connection.Call(ctx, http.MethodGet, "/prometheus/api/v1/query?"+parameters.Encode(), nil, nil)
+				parameters := url.Values{"query": {fmt.Sprintf(format, selector)}, "snapshot": {snapshot.ID}, "time": {
+					fmt.Sprint(start.Unix() + (batchCount-1)*intervalSeconds),
+				}}
+				response, err := connection.Call(ctx, http.MethodGet,
+					"/prometheus/api/v1/query?"+parameters.Encode(), nil, nil)
 				requireNoError(t, err)
 				if actual := formatInstantVector(t, response.Body); actual != expected {
 					t.Errorf("in %s, %s = %q, expected %q", layout, parameters.Get("query"), actual, expected)
@@ -93,19 +107,20 @@ func TestCountersInBatchesThatMixHostsStayOneSeries(t *testing.T) {
 
 	sendBatches(0)
 	requireNoError(t, connection.Compact(ctx))
-	pinned := sendBatches(1)
+	pinnedSnapshot := sendBatches(1)
 	sources, err := connection.Query(ctx, client.QueryRequest{
-		Snapshot: pinned.ID, Signal: client.Metrics, GroupBy: []string{"source"}, Aggregates: []client.Aggregate{{Op: "count"}},
+		Snapshot: pinnedSnapshot.ID, Signal: client.Metrics, GroupBy: []string{"source"},
+		Aggregates: []client.Aggregate{{Op: "count"}},
 	})
 	if err != nil || bytes.Count(sources.Body, []byte("@shared-")) < 2 {
 		t.Fatalf("sources=%s, error=%v; expected several shared sources", sources.Body, err)
 	}
-	checkAnswers("memtables and a merged part", pinned)
+	checkAnswers("memtables and a merged part", pinnedSnapshot)
 	requireNoError(t, connection.Compact(ctx))
-	checkAnswers("flushed parts and a merged part", pinned)
-	merged, err := connection.CreateSnapshot(ctx)
+	checkAnswers("flushed parts and a merged part", pinnedSnapshot)
+	mergedSnapshot, err := connection.CreateSnapshot(ctx)
 	requireNoError(t, err)
-	checkAnswers("merged parts", merged)
+	checkAnswers("merged parts", mergedSnapshot)
 }
 
 // formatInstantVector returns "instance=value" for each sample of a response.

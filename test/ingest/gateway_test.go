@@ -78,8 +78,8 @@ func TestNamedGatewaySpansShards(t *testing.T) {
 	// Every shard transfers its origins within this time.
 	for deadline := time.Now().Add(16 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		page, err := connection.ListOrigins(t.Context(), client.OriginFilter{})
-		ignored := cmpopts.IgnoreFields(client.Origin{}, "DelaySeconds", "CoveredThrough", "State")
-		if difference := cmp.Diff(expected, page.Origins, ignored); err != nil || difference != "" {
+		ignoredFields := cmpopts.IgnoreFields(client.Origin{}, "DelaySeconds", "CoveredThrough", "State")
+		if difference := cmp.Diff(expected, page.Origins, ignoredFields); err != nil || difference != "" {
 			t.Fatalf("a transfer caused error=%v or changed the origins:\n%s", err, difference)
 		}
 	}

@@ -27,9 +27,11 @@ var startTime = time.Now().Add(-time.Minute).Truncate(time.Second).Add(time.Micr
 func formatLogs(body string, hosts ...string) string {
 	var resources []string
 	for _, host := range hosts {
-		resources = append(resources, fmt.Sprintf(`{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"ledger"}},
-			{"key":"host.name","value":{"stringValue":%q}}]},"scopeLogs":[{"logRecords":[{"timeUnixNano":"%d","body":{"stringValue":%q}}]}]}`,
-			host, startTime.UnixNano(), body))
+		resources = append(resources,
+			fmt.Sprintf(`{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"ledger"}},
+			{"key":"host.name","value":{"stringValue":%q}}]},
+			"scopeLogs":[{"logRecords":[{"timeUnixNano":"%d","body":{"stringValue":%q}}]}]}`,
+				host, startTime.UnixNano(), body))
 	}
 	return `{"resourceLogs":[` + strings.Join(resources, ",") + `]}`
 }
@@ -38,7 +40,8 @@ func formatLogs(body string, hosts ...string) string {
 func sendLogs(t *testing.T, node *devcluster.Process, payload string, headers ...string) string {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, node.URL+"/v1/logs", strings.NewReader(payload))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, node.URL+"/v1/logs",
+			strings.NewReader(payload))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -53,12 +56,14 @@ func sendLogs(t *testing.T, node *devcluster.Process, payload string, headers ..
 		body, _ := io.ReadAll(response.Body)
 		response.Body.Close()
 		header := response.Header
-		if isRetryable := response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable; isRetryable == (header.Get("Retry-After") == "") {
+		if isRetryable := response.StatusCode == http.StatusTooManyRequests ||
+			response.StatusCode == http.StatusServiceUnavailable; isRetryable == (header.Get("Retry-After") == "") {
 			t.Errorf("status=%d has Retry-After=%q", response.StatusCode, header.Get("Retry-After"))
 		}
 		if response.StatusCode != http.StatusServiceUnavailable || header.Get("X-Expected-Sequence") != "" {
 			return strings.Join(strings.Fields(fmt.Sprintln(
-				response.StatusCode, header.Get("X-Batch-Status"), header.Get("X-Batch-Sequence"), header.Get("X-Expected-Sequence"))), " ")
+				response.StatusCode, header.Get("X-Batch-Status"), header.Get("X-Batch-Sequence"),
+				header.Get("X-Expected-Sequence"))), " ")
 		}
 		if time.Now().After(deadline) {
 			t.Fatalf("the node still answers 503: %s", body)
@@ -75,30 +80,39 @@ func TestBatchIDsAndCoverageSurviveFlushAndRestart(t *testing.T) {
 		headers                      []string
 		expectedFirst, expectedRetry string
 	}{
-		{"sequence", formatLogs("1", "a"), []string{"X-Batch-Sequence", "1", "X-Watermark", watermark}, "200 stored 1", "200 duplicate 1"},
+		{"sequence", formatLogs("1", "a"), []string{"X-Batch-Sequence", "1", "X-Watermark", watermark},
+			"200 stored 1", "200 duplicate 1"},
 		{"reused sequence", formatLogs("2", "a"), []string{"X-Batch-Sequence", "1"}, "409", "409"},
 		{"malformed", "{", []string{"X-Source-Id", "a", "X-Batch-Sequence", "2"}, "400", "400"},
-		{"future watermark", "{}", []string{"X-Source-Id", "a", "X-Batch-Sequence", "2", "X-Watermark", "2200-01-01T00:00:00Z"}, "400", "400"},
-		{"late record", formatLogs("2", "a"), []string{"X-Batch-Sequence", "2", "X-Source-Closed", "true"}, "200 stored 2", "200 duplicate 2"},
+		{"future watermark", "{}",
+			[]string{"X-Source-Id", "a", "X-Batch-Sequence", "2", "X-Watermark", "2200-01-01T00:00:00Z"}, "400", "400"},
+		{"late record", formatLogs("2", "a"), []string{"X-Batch-Sequence", "2", "X-Source-Closed", "true"},
+			"200 stored 2", "200 duplicate 2"},
 		{"gap", formatLogs("4", "a"), []string{"X-Batch-Sequence", "4"}, "503 3", "503 3"},
-		{"opaque ID", formatLogs("1", "b"), []string{"X-Source-Id", "b", "X-Batch-Id", "x"}, "200 stored 1", "200 duplicate 1"},
-		{"opaque ID in another session", formatLogs("1", "b"), []string{"X-Batch-Id", "x", "X-Source-Session", "s"}, "200 duplicate 1", "200 duplicate 1"},
+		{"opaque ID", formatLogs("1", "b"), []string{"X-Source-Id", "b", "X-Batch-Id", "x"},
+			"200 stored 1", "200 duplicate 1"},
+		{"opaque ID in another session", formatLogs("1", "b"), []string{"X-Batch-Id", "x", "X-Source-Session", "s"},
+			"200 duplicate 1", "200 duplicate 1"},
 		{"reused opaque ID", formatLogs("2", "b"), []string{"X-Source-Id", "b", "X-Batch-Id", "x"}, "409", "409"},
 		{"payload hash", formatLogs("3", "b"), nil, "200 stored 2", "200 duplicate 2"},
-		{"opaque ID of another sender", formatLogs("4", "b"), []string{"X-Batch-Id", "x"}, "200 stored 3", "200 duplicate 3"},
+		{"opaque ID of another sender", formatLogs("4", "b"), []string{"X-Batch-Id", "x"},
+			"200 stored 3", "200 duplicate 3"},
 		{"mixed hosts", formatLogs("1", "c", "d"), nil, "200 stored 1", "200 duplicate 1"},
 	}
 	for index, step := range steps {
 		// A node that repeats the forwarding across an election reports its own first attempt as a duplicate.
-		if actual := sendLogs(t, cluster.Nodes[index%3], step.payload, step.headers...); actual != step.expectedFirst && actual != step.expectedRetry {
+		actual := sendLogs(t, cluster.Nodes[index%3], step.payload, step.headers...)
+		if actual != step.expectedFirst && actual != step.expectedRetry {
 			t.Errorf("%s got %q, expected %q", step.name, actual, step.expectedFirst)
 		}
 	}
 	expectedStreams := []string{"@shared 1 estimated late=0", "a 2 declared late=1", "b 3 estimated late=0"}
 	var snapshot client.Snapshot
-	for deadline := time.Now().Add(time.Minute); snapshot.ID == "" || !cmp.Equal(listStreams(t, connection, snapshot.ID, 1), expectedStreams); {
+	for deadline := time.Now().Add(time.Minute); snapshot.ID == "" ||
+		!cmp.Equal(listStreams(t, connection, snapshot.ID, 1), expectedStreams); {
 		var err error
-		if snapshot, err = connection.CreateSnapshot(t.Context()); err != nil || time.Now().After(deadline) {
+		snapshot, err = connection.CreateSnapshot(t.Context())
+		if err != nil || time.Now().After(deadline) {
 			t.Fatalf("no snapshot has streams=%q, error=%v", expectedStreams, err)
 		}
 	}
@@ -118,7 +132,8 @@ func TestBatchIDsAndCoverageSurviveFlushAndRestart(t *testing.T) {
 		t.Fatal(err)
 	}
 	for index, step := range steps {
-		if actual := sendLogs(t, cluster.Nodes[(index+1)%3], step.payload, step.headers...); actual != step.expectedRetry {
+		actual := sendLogs(t, cluster.Nodes[(index+1)%3], step.payload, step.headers...)
+		if actual != step.expectedRetry {
 			t.Errorf("retry of %s got %q, expected %q", step.name, actual, step.expectedRetry)
 		}
 	}
@@ -126,8 +141,9 @@ func TestBatchIDsAndCoverageSurviveFlushAndRestart(t *testing.T) {
 		t.Errorf("the pinned coverage changed:\n%s", difference)
 	}
 	for _, stream := range before.Streams {
-		if selected := readCoverage(t, connection, snapshot.ID, "source="+stream.Source).Streams; len(selected) != 1 || !cmp.Equal(selected[0], stream) {
-			t.Errorf("source=%s selects %+v, expected %+v", stream.Source, selected, stream)
+		sourceStreams := readCoverage(t, connection, snapshot.ID, "source="+stream.Source).Streams
+		if len(sourceStreams) != 1 || !cmp.Equal(sourceStreams[0], stream) {
+			t.Errorf("source=%s selects %+v, expected %+v", stream.Source, sourceStreams, stream)
 		}
 	}
 	if count, err := connection.CountRecords(t.Context(), client.QueryRequest{Signal: "logs"}); count != 8 {
@@ -137,7 +153,8 @@ func TestBatchIDsAndCoverageSurviveFlushAndRestart(t *testing.T) {
 
 func readCoverage(t *testing.T, connection *client.Client, snapshotID, parameters string) (page coverageapi.Response) {
 	t.Helper()
-	if _, err := connection.Call(t.Context(), http.MethodGet, "/api/v1/snapshots/"+snapshotID+"/coverage?"+parameters, nil, &page); err != nil {
+	if _, err := connection.Call(t.Context(), http.MethodGet, "/api/v1/snapshots/"+snapshotID+"/coverage?"+parameters,
+		nil, &page); err != nil {
 		t.Fatal(err)
 	}
 	return page
@@ -145,12 +162,15 @@ func readCoverage(t *testing.T, connection *client.Client, snapshotID, parameter
 
 func listStreams(t *testing.T, connection *client.Client, snapshotID string, pageSize int) (streams []string) {
 	for cursor := ""; ; {
-		page := readCoverage(t, connection, snapshotID, fmt.Sprintf("service=ledger&signal=logs&limit=%d&cursor=%s", pageSize, cursor))
+		page := readCoverage(t, connection, snapshotID,
+			fmt.Sprintf("service=ledger&signal=logs&limit=%d&cursor=%s", pageSize, cursor))
 		for _, stream := range page.Streams {
 			source, _, _ := strings.Cut(stream.Source, "-")
-			streams = append(streams, fmt.Sprintf("%s %d %s late=%d", source, stream.Sequence, stream.WatermarkKind, stream.LateRecords))
+			streams = append(streams,
+				fmt.Sprintf("%s %d %s late=%d", source, stream.Sequence, stream.WatermarkKind, stream.LateRecords))
 		}
-		if cursor = page.NextCursor; cursor == "" {
+		cursor = page.NextCursor
+		if cursor == "" {
 			return streams
 		}
 	}
@@ -158,19 +178,23 @@ func listStreams(t *testing.T, connection *client.Client, snapshotID string, pag
 
 func TestRateLimitAppliesOnEveryNodeAndToOneTenant(t *testing.T) {
 	t.Parallel()
-	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "tenants: {limited: {ingest_bytes_per_second: 1000}}")
+	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3},
+		"tenants: {limited: {ingest_bytes_per_second: 1000}}")
 	// The first batch is above the burst, so it leaves a debt of over 15 minutes.
-	if actual := sendLogs(t, cluster.Nodes[0], formatLogs(strings.Repeat("x", 1<<20), "a"), "X-Scope-OrgID", "limited"); !strings.HasPrefix(actual, "200") {
+	if actual := sendLogs(t, cluster.Nodes[0], formatLogs(strings.Repeat("x", 1<<20), "a"),
+		"X-Scope-OrgID", "limited"); !strings.HasPrefix(actual, "200") {
 		t.Fatalf("the first batch got %q, expected 200", actual)
 	}
 	for index, node := range cluster.Nodes {
 		// Until the usage report arrives, a node can accept at most its own burst.
-		for number := 0; sendLogs(t, node, formatLogs(fmt.Sprint(number), fmt.Sprint("host-", index)), "X-Scope-OrgID", "limited") != "429"; number++ {
+		for number := 0; sendLogs(t, node, formatLogs(fmt.Sprint(number), fmt.Sprint("host-", index)),
+			"X-Scope-OrgID", "limited") != "429"; number++ {
 			if number == 20 {
 				t.Fatalf("%s accepts the limited tenant beyond its burst", node.Name)
 			}
 		}
-		if actual := sendLogs(t, node, formatLogs("quiet", fmt.Sprint("host-", index))); !strings.HasPrefix(actual, "200") {
+		actual := sendLogs(t, node, formatLogs("quiet", fmt.Sprint("host-", index)))
+		if !strings.HasPrefix(actual, "200") {
 			t.Errorf("another tenant got %q on %s, expected 200", actual, node.Name)
 		}
 	}

@@ -103,7 +103,8 @@ func (n *testNode) measureMemory(ctx context.Context) (liveBytes, reservedBytes 
 }
 
 func formatRequest(path, contentType, body string) string {
-	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s",
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: %s\r\n"+
+		"Content-Length: %d\r\n\r\n%s",
 		path, contentType, len(body), body)
 }
 

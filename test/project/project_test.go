@@ -46,27 +46,29 @@ func getLayerName(importPath string) string {
 }
 
 func TestImportsFollowTheLayers(t *testing.T) {
-	listing, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, internalPrefix+"...").Output()
+	listing, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`,
+		internalPrefix+"...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
 	layers := listLayers(t)
-	unused := slices.Clone(layers)
+	unusedLayers := slices.Clone(layers)
 	for line := range strings.Lines(string(listing)) {
 		paths := strings.Fields(line)
 		name := getLayerName(paths[0])
-		unused = slices.DeleteFunc(unused, func(layer string) bool { return layer == name })
+		unusedLayers = slices.DeleteFunc(unusedLayers, func(layer string) bool { return layer == name })
 		if !slices.Contains(layers, name) {
 			t.Errorf("the table lacks package=%s", name)
 		}
-		for _, imported := range paths[1:] {
-			if strings.HasPrefix(imported, internalPrefix) && slices.Index(layers, getLayerName(imported)) < slices.Index(layers, name) {
-				t.Errorf("%s imports %s, which is in a higher layer", paths[0], imported)
+		for _, importPath := range paths[1:] {
+			if strings.HasPrefix(importPath, internalPrefix) &&
+				slices.Index(layers, getLayerName(importPath)) < slices.Index(layers, name) {
+				t.Errorf("%s imports %s, which is in a higher layer", paths[0], importPath)
 			}
 		}
 	}
-	if len(unused) > 0 {
-		t.Errorf("the table lists packages=%v, which do not exist", unused)
+	if len(unusedLayers) > 0 {
+		t.Errorf("the table lists packages=%v, which do not exist", unusedLayers)
 	}
 }
 
@@ -76,7 +78,8 @@ func TestRelativeLinksResolve(t *testing.T) {
 		if err != nil || filepath.Ext(path) != ".md" {
 			return err
 		}
-		for _, match := range linkPattern.FindAllStringSubmatch(codePattern.ReplaceAllString(readFile(t, path), ""), -1) {
+		for _, match := range linkPattern.FindAllStringSubmatch(codePattern.ReplaceAllString(readFile(t, path), ""),
+			-1) {
 			if _, err := os.Stat(filepath.Join(filepath.Dir(path), match[1])); err != nil {
 				t.Errorf("%s links to a missing file: %v", path, err)
 			}

@@ -52,16 +52,16 @@ func (r route) getExpectedScope() auth.Scope {
 	}
 }
 
-func (c *secureCluster) expectRefusal(sent call, expectedStatus int) {
+func (c *secureCluster) expectRefusal(apiCall call, expectedStatus int) {
 	c.t.Helper()
-	if !strings.HasPrefix(sent.path, grpcPathPrefix) {
-		c.expectStatus(sent, expectedStatus)
+	if !strings.HasPrefix(apiCall.path, grpcPathPrefix) {
+		c.expectStatus(apiCall, expectedStatus)
 		return
 	}
-	response := c.expectStatus(sent, http.StatusOK).response
+	response := c.expectStatus(apiCall, http.StatusOK).response
 	expected := map[int]string{http.StatusUnauthorized: "16", http.StatusForbidden: "7"}[expectedStatus]
 	if actual := response.Header.Get("Grpc-Status") + response.Trailer.Get("Grpc-Status"); actual != expected {
-		c.t.Errorf("%s returned grpc-status=%q, expected %s", sent.path, actual, expected)
+		c.t.Errorf("%s returned grpc-status=%q, expected %s", apiCall.path, actual, expected)
 	}
 }
 
@@ -78,12 +78,16 @@ func TestEveryRouteNeedsItsScope(t *testing.T) {
 			cluster.expectRefusal(call{method: method, path: path}, http.StatusUnauthorized)
 			cluster.expectRefusal(call{method: method, path: path, key: "esk_unknown"}, http.StatusUnauthorized)
 			cluster.expectRefusal(call{method: method, path: path, key: keysWithout[scope]}, http.StatusForbidden)
-			cluster.expectRefusal(call{method: method, path: path, key: cluster.otherKey, header: http.Header{"X-Scope-Orgid": {ownerTenant}}}, http.StatusForbidden)
+			cluster.expectRefusal(call{method: method, path: path, key: cluster.otherKey, header: http.Header{
+				"X-Scope-Orgid": {ownerTenant},
+			}}, http.StatusForbidden)
 		}
 	}
 
 	security := cluster.nodes[0].Config.Security
-	for name, pair := range map[string]config.KeyPair{"a node's certificate": security.NodeTLS.KeyPair, "another authority's certificate": security.TLS} {
+	for name, pair := range map[string]config.KeyPair{
+		"a node's certificate": security.NodeTLS.KeyPair, "another authority's certificate": security.TLS,
+	} {
 		configuration, err := auth.LoadMutualTLS(pair.CertificateFile, pair.KeyFile, security.NodeTLS.CAFile)
 		requireSuccess(t, err)
 		connection, err := tls.Dial("tcp", cluster.nodes[0].RPCAddress, configuration)
@@ -92,7 +96,8 @@ func TestEveryRouteNeedsItsScope(t *testing.T) {
 		requireSuccess(t, connection.SetReadDeadline(time.Now().Add(5*time.Second)))
 		_, err = connection.Read(make([]byte, 1))
 		connection.Close()
-		if isRefused := err != nil && strings.Contains(err.Error(), "remote error: tls"); isRefused != (pair == security.TLS) {
+		isRefused := err != nil && strings.Contains(err.Error(), "remote error: tls")
+		if isRefused != (pair == security.TLS) {
 			t.Errorf("an RPC connection with %s ended with error=%v", name, err)
 		}
 	}

@@ -50,16 +50,21 @@ func createKeyPair(t *testing.T) config.KeyPair {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	requireSuccess(t, err)
 	template := &x509.Certificate{
-		NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, IsCA: true, BasicConstraintsValid: true,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, IsCA: true,
+		BasicConstraintsValid: true,
+		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	requireSuccess(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	requireSuccess(t, err)
-	pair := config.KeyPair{CertificateFile: filepath.Join(t.TempDir(), "certificate.pem"), KeyFile: filepath.Join(t.TempDir(), "key.pem")}
-	requireSuccess(t, os.WriteFile(pair.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
-	requireSuccess(t, os.WriteFile(pair.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	pair := config.KeyPair{
+		CertificateFile: filepath.Join(t.TempDir(), "certificate.pem"), KeyFile: filepath.Join(t.TempDir(), "key.pem"),
+	}
+	requireSuccess(t, os.WriteFile(pair.CertificateFile,
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
+	requireSuccess(t,
+		os.WriteFile(pair.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	return pair
 }
 
@@ -99,7 +104,9 @@ func newSecureCluster(t *testing.T) *secureCluster {
 // start runs three nodes in this process and returns once they are ready.
 func (c *secureCluster) start() {
 	t, configuration, nodePair := c.t, config.Default(), createKeyPair(c.t)
-	configuration.Security = config.Security{KeysFile: c.keysFile, TLS: createKeyPair(t), NodeTLS: config.MutualTLS{KeyPair: nodePair, CAFile: nodePair.CertificateFile}}
+	configuration.Security = config.Security{KeysFile: c.keysFile, TLS: createKeyPair(t), NodeTLS: config.MutualTLS{
+		KeyPair: nodePair, CAFile: nodePair.CertificateFile,
+	}}
 	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
 	requireSuccess(t, err)
 	objectStore := httptest.NewServer(simulator)
@@ -107,14 +114,18 @@ func (c *secureCluster) start() {
 	configuration.ObjectStore.URL = objectStore.URL
 	c.clientTLS, err = client.LoadTLSConfig(configuration.Security.TLS.CertificateFile)
 	requireSuccess(t, err)
-	c.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: c.clientTLS.Clone(), ForceAttemptHTTP2: true}}
+	c.httpClient = &http.Client{
+		Transport: &http.Transport{TLSClientConfig: c.clientTLS.Clone(), ForceAttemptHTTP2: true},
+	}
 
 	addresses := findFreeAddresses(9)
 	for index := range 3 {
 		c.nodes = append(c.nodes, node.Options{
-			Name: "node-" + strconv.Itoa(index), DataDirectory: t.TempDir(), Config: configuration, MemoryBytes: 2 << 30,
+			Name: "node-" + strconv.Itoa(index), DataDirectory: t.TempDir(), Config: configuration,
+			MemoryBytes: 2 << 30,
 			HTTPAddress: addresses[3*index], GRPCAddress: addresses[3*index+1], RPCAddress: addresses[3*index+2],
-			JoinAddresses: []string{addresses[2]}, Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
+			JoinAddresses: []string{addresses[2]},
+			Logger:        slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
 		})
 	}
 	var running sync.WaitGroup
@@ -128,7 +139,8 @@ func (c *secureCluster) start() {
 		})
 	}
 	for index, options := range c.nodes {
-		store, err := client.New(client.Options{URLs: []string{"https://" + options.HTTPAddress}, APIKey: c.ownerKey, TLSConfig: c.clientTLS.Clone(), MaxBackoff: 200 * time.Millisecond})
+		store, err := client.New(client.Options{URLs: []string{"https://" + options.HTTPAddress}, APIKey: c.ownerKey,
+			TLSConfig: c.clientTLS.Clone(), MaxBackoff: 200 * time.Millisecond})
 		requireSuccess(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		if index == 0 {
@@ -151,34 +163,37 @@ type call struct {
 	responseBody string
 }
 
-func (c *secureCluster) send(sent call) call {
+func (c *secureCluster) send(apiCall call) call {
 	c.t.Helper()
 	address, contentType := c.nodes[0].HTTPAddress, "application/json"
-	if strings.HasPrefix(sent.path, grpcPathPrefix) {
+	if strings.HasPrefix(apiCall.path, grpcPathPrefix) {
 		address, contentType = c.nodes[0].GRPCAddress, "application/grpc"
 	}
 	var err error
-	sent.request, err = http.NewRequestWithContext(c.t.Context(), sent.method, "https://"+address+sent.path, strings.NewReader(sent.body))
+	apiCall.request, err = http.NewRequestWithContext(c.t.Context(), apiCall.method, "https://"+address+apiCall.path,
+		strings.NewReader(apiCall.body))
 	requireSuccess(c.t, err)
-	maps.Copy(sent.request.Header, sent.header)
-	sent.request.Header.Set("Content-Type", contentType)
-	if sent.key != "" {
-		sent.request.Header.Set("Authorization", "Bearer "+sent.key)
+	maps.Copy(apiCall.request.Header, apiCall.header)
+	apiCall.request.Header.Set("Content-Type", contentType)
+	if apiCall.key != "" {
+		apiCall.request.Header.Set("Authorization", "Bearer "+apiCall.key)
 	}
-	response, err := c.httpClient.Do(sent.request)
+	response, err := c.httpClient.Do(apiCall.request)
 	requireSuccess(c.t, err)
 	defer response.Body.Close()
 	var body bytes.Buffer
 	_, err = io.Copy(&body, response.Body)
 	requireSuccess(c.t, err)
-	sent.response, sent.responseBody = response, body.String()
-	return sent
+	apiCall.response, apiCall.responseBody = response, body.String()
+	return apiCall
 }
 
-func (c *secureCluster) expectStatus(sent call, expected int) call {
+func (c *secureCluster) expectStatus(apiCall call, expected int) call {
 	c.t.Helper()
-	if sent = c.send(sent); sent.response.StatusCode != expected {
-		c.t.Errorf("%s %s returned %d %.300s, expected %d", sent.method, sent.path, sent.response.StatusCode, sent.responseBody, expected)
+	apiCall = c.send(apiCall)
+	if apiCall.response.StatusCode != expected {
+		c.t.Errorf("%s %s returned %d %.300s, expected %d", apiCall.method, apiCall.path, apiCall.response.StatusCode,
+			apiCall.responseBody, expected)
 	}
-	return sent
+	return apiCall
 }

@@ -33,8 +33,8 @@ type ownerData struct {
 
 func (c *secureCluster) postJSON(path, body string) (fields struct{ ID string }) {
 	c.t.Helper()
-	sent := c.expectStatus(call{method: http.MethodPost, path: path, body: body, key: c.ownerKey}, http.StatusOK)
-	requireSuccess(c.t, json.Unmarshal([]byte(sent.responseBody), &fields))
+	apiCall := c.expectStatus(call{method: http.MethodPost, path: path, body: body, key: c.ownerKey}, http.StatusOK)
+	requireSuccess(c.t, json.Unmarshal([]byte(apiCall.responseBody), &fields))
 	return fields
 }
 
@@ -43,15 +43,23 @@ func (c *secureCluster) storeOwnerData() ownerData {
 	data := ownerData{start: recordTime.Add(-time.Minute), end: recordTime.Add(time.Minute)}
 	for index, service := range []string{"checkout", marker} {
 		expand := strings.NewReplacer(
-			"RESOURCE", `"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "`+service+`"}}]}`,
-			"ATTRIBUTES", `"attributes": [{"key": "`+marker+`", "value": {"stringValue": "`+marker+`"}}, {"key": "note", "value": {"stringValue": "`+marker+`"}}]`,
-			"IDS", fmt.Sprintf(`"traceId": %q, "spanId": "%016x"`, traceID, index+2), "PARENT", fmt.Sprintf("%016x", index+1),
+			"RESOURCE",
+			`"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "`+service+`"}}]}`,
+			"ATTRIBUTES", `"attributes": [{"key": "`+marker+`", "value": {"stringValue": "`+marker+
+				`"}}, {"key": "note", "value": {"stringValue": "`+marker+`"}}]`,
+			"IDS", fmt.Sprintf(`"traceId": %q, "spanId": "%016x"`, traceID, index+2),
+			"PARENT", fmt.Sprintf("%016x", index+1),
 			"TIME", strconv.FormatInt(recordTime.UnixNano(), 10), "MARKER", marker).Replace
-		c.postJSON("/v1/logs", expand(`{"resourceLogs": [{RESOURCE, "scopeLogs": [{"logRecords": [{"timeUnixNano": TIME, ATTRIBUTES, "body": {"stringValue": "MARKER"}}]}]}]}`))
+		c.postJSON("/v1/logs",
+			expand(`{"resourceLogs": [{RESOURCE, "scopeLogs": [{"logRecords": [{"timeUnixNano": TIME, ATTRIBUTES, `+
+				`"body": {"stringValue": "MARKER"}}]}]}]}`))
 		c.postJSON("/v1/traces", expand(`{"resourceSpans": [{RESOURCE, "scopeSpans": [{"spans": [
-			{IDS, "parentSpanId": "PARENT", "name": "MARKER", "kind": 2, "startTimeUnixNano": TIME, "endTimeUnixNano": TIME}]}]}]}`))
-		c.postJSON("/v1/metrics", expand(`{"resourceMetrics": [{RESOURCE, "scopeMetrics": [{"metrics": [{"name": "MARKER", "gauge": {"dataPoints": [
-			{"timeUnixNano": TIME, "asInt": 1, ATTRIBUTES, "exemplars": [{"timeUnixNano": TIME, "asInt": 1, IDS}]}]}}]}]}]}`))
+			{IDS, "parentSpanId": "PARENT", "name": "MARKER", "kind": 2,
+			"startTimeUnixNano": TIME, "endTimeUnixNano": TIME}]}]}]}`))
+		c.postJSON("/v1/metrics", expand(
+			`{"resourceMetrics": [{RESOURCE, "scopeMetrics": [{"metrics": [{"name": "MARKER", "gauge": {"dataPoints": [
+			{"timeUnixNano": TIME, "asInt": 1, ATTRIBUTES,
+			"exemplars": [{"timeUnixNano": TIME, "asInt": 1, IDS}]}]}}]}]}]}`))
 	}
 	c.postJSON("/api/v1/admin/compact", "")
 	data.snapshot = c.postJSON("/api/v1/snapshots", "").ID
@@ -60,7 +68,8 @@ func (c *secureCluster) storeOwnerData() ownerData {
 }
 
 func (d ownerData) formatWindow(format string) string {
-	return fmt.Sprintf(format, fmt.Sprintf(`"start": %q, "end": %q`, d.start.Format(time.RFC3339), d.end.Format(time.RFC3339)))
+	return fmt.Sprintf(format,
+		fmt.Sprintf(`"start": %q, "end": %q`, d.start.Format(time.RFC3339), d.end.Format(time.RFC3339)))
 }
 
 // buildRead returns a valid request for a route with the read scope.
@@ -69,15 +78,19 @@ func (d ownerData) buildRead(r route) call {
 	parameters, id, body := url.Values{}, d.snapshot, ""
 	switch pattern := r.pattern; {
 	case strings.HasPrefix(pattern, "/prometheus/"):
-		parameters = url.Values{"query": {`{job=~".+"}`}, "match[]": {`{job=~".+"}`}, "time": {end}, "start": {start}, "end": {end}, "step": {"60"}}
+		parameters = url.Values{"query": {`{job=~".+"}`}, "match[]": {`{job=~".+"}`}, "time": {end}, "start": {start},
+			"end": {end}, "step": {"60"}}
 	case strings.HasPrefix(pattern, "/loki/"):
 		selector := `{service_name=~".+"}`
-		parameters = url.Values{"query": {selector}, "match[]": {selector}, "time": {end}, "start": {start}, "end": {end}}
+		parameters = url.Values{
+			"query": {selector}, "match[]": {selector}, "time": {end}, "start": {start}, "end": {end},
+		}
 		if strings.HasSuffix(pattern, "/query") {
 			parameters.Set("query", "count_over_time("+selector+"[5m])")
 		}
 	case strings.HasPrefix(pattern, "/jaeger/"):
-		parameters, id = url.Values{"service": {"checkout"}, "query.service_name": {"checkout"}, "query.start_time_min": {start}, "query.start_time_max": {end}}, traceID
+		parameters, id = url.Values{"service": {"checkout"}, "query.service_name": {"checkout"},
+			"query.start_time_min": {start}, "query.start_time_max": {end}}, traceID
 	case strings.HasPrefix(pattern, "/api/v1/investigations/"):
 		id = d.investigation
 	case pattern == "/api/v1/query" || pattern == "/api/v1/export":
@@ -102,7 +115,10 @@ var (
 	// routesWithoutSnapshot read no epoch that the client selects.
 	routesWithoutSnapshot = []string{"buildinfo", "rules", "alerts", "snapshots", "alertmanager", "investigations"}
 	// routesWithoutRecords return no text of any record.
-	routesWithoutRecords = []string{"buildinfo", "rules", "alerts", "snapshots", "snapshots/{id}", "alertmanager", "investigations", "stats", "loki/api/v1/labels"}
+	routesWithoutRecords = []string{
+		"buildinfo", "rules", "alerts", "snapshots", "snapshots/{id}", "alertmanager", "investigations",
+		"stats", "loki/api/v1/labels",
+	}
 )
 
 func (r route) isAnyOf(suffixes []string) bool {
@@ -122,73 +138,82 @@ func TestTenantsAreIsolated(t *testing.T) {
 		if route.getExpectedScope() != auth.ScopeRead || route.isAnyOf(unsentRoutes) {
 			continue
 		}
-		read, isAddressedByID := data.buildRead(route), strings.HasPrefix(route.pattern, "/api/v1/") && strings.Contains(route.pattern, "{id}")
+		read := data.buildRead(route)
+		isAddressedByID := strings.HasPrefix(route.pattern, "/api/v1/") && strings.Contains(route.pattern, "{id}")
 		withSnapshot := read
 		withSnapshot.key, withSnapshot.header = cluster.otherKey, http.Header{"X-Snapshot-Id": {data.snapshot}}
 		if !route.isAnyOf(routesWithoutSnapshot) || route == investigationRoute {
 			checkResponse(t, description, route, cluster.expectStatus(withSnapshot, http.StatusNotFound))
 		}
 		read.key = cluster.ownerKey
-		owned := cluster.expectStatus(read, http.StatusOK)
-		checkResponse(t, description, route, owned)
-		if !strings.Contains(owned.responseBody, marker) && !route.isAnyOf(routesWithoutRecords) {
-			t.Errorf("%s %s did not return the owner's records: %.300s", route.method, read.path, owned.responseBody)
+		ownerResponse := cluster.expectStatus(read, http.StatusOK)
+		checkResponse(t, description, route, ownerResponse)
+		if !strings.Contains(ownerResponse.responseBody, marker) && !route.isAnyOf(routesWithoutRecords) {
+			t.Errorf("%s %s did not return the owner's records: %.300s",
+				route.method, read.path, ownerResponse.responseBody)
 		}
 		read.key = cluster.otherKey
 		other := cluster.send(read)
-		if strings.Contains(other.responseBody, marker) || strings.Contains(other.responseBody, data.investigation) && !isAddressedByID ||
+		if strings.Contains(other.responseBody, marker) ||
+			strings.Contains(other.responseBody, data.investigation) && !isAddressedByID ||
 			isAddressedByID && other.response.StatusCode != http.StatusNotFound {
-			t.Errorf("%s %s returned the owner's data to another tenant: %.300s", route.method, read.path, other.responseBody)
+			t.Errorf("%s %s returned the owner's data to another tenant: %.300s",
+				route.method, read.path, other.responseBody)
 		}
 	}
 	for _, route := range []route{
-		{http.MethodGet, "/api/v1/admin/status"}, {http.MethodPost, "/api/v1/admin/init"}, {http.MethodPost, "/api/v1/admin/backup"},
+		{http.MethodGet, "/api/v1/admin/status"}, {http.MethodPost, "/api/v1/admin/init"},
+		{http.MethodPost, "/api/v1/admin/backup"},
 		{http.MethodPost, "/api/v1/admin/restore"}, {http.MethodDelete, "/api/v1/admin/caches"},
 	} {
-		checkResponse(t, description, route, cluster.send(call{method: route.method, path: route.pattern, key: cluster.ownerKey}))
+		checkResponse(t, description, route,
+			cluster.send(call{method: route.method, path: route.pattern, key: cluster.ownerKey}))
 	}
 }
 
 var investigationRoute = route{http.MethodPost, "/api/v1/investigations"}
 
 func (c *secureCluster) loadDescription() *openapi3.T {
-	served := c.expectStatus(call{method: http.MethodGet, path: "/api/v1/openapi.yaml"}, http.StatusOK)
-	description, err := openapi3.NewLoader().LoadFromData([]byte(served.responseBody))
+	specResponse := c.expectStatus(call{method: http.MethodGet, path: "/api/v1/openapi.yaml"}, http.StatusOK)
+	description, err := openapi3.NewLoader().LoadFromData([]byte(specResponse.responseBody))
 	requireSuccess(c.t, err)
 	requireSuccess(c.t, description.Validate(c.t.Context()))
 	return description
 }
 
 func checkRoutesAreDescribed(t *testing.T, description *openapi3.T, routes []route) {
-	unserved := map[route]bool{}
+	unservedRoutes := map[route]bool{}
 	for pattern, item := range description.Paths.Map() {
 		for method := range item.Operations() {
-			unserved[route{method, pattern}] = true
+			unservedRoutes[route{method, pattern}] = true
 		}
 	}
-	for _, served := range routes {
-		if strings.HasPrefix(served.pattern, "/api/v1/") && !unserved[served] {
-			t.Errorf("the description lacks route=%v", served)
+	for _, servedRoute := range routes {
+		if strings.HasPrefix(servedRoute.pattern, "/api/v1/") && !unservedRoutes[servedRoute] {
+			t.Errorf("the description lacks route=%v", servedRoute)
 		}
-		delete(unserved, served)
+		delete(unservedRoutes, servedRoute)
 	}
-	if len(unserved) > 0 {
-		t.Errorf("the server lacks routes=%v", slices.Collect(maps.Keys(unserved)))
+	if len(unservedRoutes) > 0 {
+		t.Errorf("the server lacks routes=%v", slices.Collect(maps.Keys(unservedRoutes)))
 	}
 }
 
-func checkResponse(t *testing.T, description *openapi3.T, r route, sent call) {
+func checkResponse(t *testing.T, description *openapi3.T, r route, apiCall call) {
 	item := description.Paths.Value(r.pattern)
 	if item == nil {
 		return
 	}
 	input := &openapi3filter.ResponseValidationInput{
-		Status: sent.response.StatusCode, Header: sent.response.Header,
+		Status: apiCall.response.StatusCode, Header: apiCall.response.Header,
 		RequestValidationInput: &openapi3filter.RequestValidationInput{
-			Request: sent.request, Route: &routers.Route{Spec: description, PathItem: item, Method: r.method, Operation: item.GetOperation(r.method)},
+			Request: apiCall.request, Route: &routers.Route{
+				Spec: description, PathItem: item, Method: r.method, Operation: item.GetOperation(r.method),
+			},
 		},
 	}
-	if err := openapi3filter.ValidateResponse(t.Context(), input.SetBodyBytes([]byte(sent.responseBody))); err != nil {
+	err := openapi3filter.ValidateResponse(t.Context(), input.SetBodyBytes([]byte(apiCall.responseBody)))
+	if err != nil {
 		t.Errorf("the response of %v differs from the description: %.600v", r, err)
 	}
 }

@@ -69,7 +69,9 @@ func Check(history *History) Report {
 	report.Counts["snapshots"] = len(observations) / len(signals)
 	for _, stream := range history.Streams {
 		report.Counts["batches"] += len(stream.Batches)
-		checker := streamChecker{report, history, stream, make([]bool, len(stream.Batches)), stream.getFirstDeliveryTime()}
+		checker := streamChecker{
+			report, history, stream, make([]bool, len(stream.Batches)), stream.getFirstDeliveryTime(),
+		}
 		hasFinal := false
 		for _, observation := range observations {
 			if observation.Signal == stream.Signal {
@@ -144,7 +146,8 @@ func (c streamChecker) checkBatches(observation Observation) {
 
 func (c streamChecker) checkClaims(observation Observation) {
 	for _, instance := range c.stream.Instances {
-		if len(observation.RecordCounts[instance.Host]) == 0 { // The store cannot know an origin before its first record.
+		// The store cannot know an origin before its first record.
+		if len(observation.RecordCounts[instance.Host]) == 0 {
 			continue
 		}
 		for _, claim := range observation.Claims {

@@ -63,19 +63,19 @@ func (h *History) getRecordTime(instance Instance, batchIndex, recordIndex int) 
 
 // WriteFile saves h as JSON.
 func (h *History) WriteFile(path string) error {
-	encoded, err := json.Marshal(h)
+	data, err := json.Marshal(h)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, encoded, 0o600)
+	return os.WriteFile(path, data, 0o600)
 }
 
 // ReadFile is the inverse of History.WriteFile.
 func ReadFile(path string) (*History, error) {
-	encoded, err := os.ReadFile(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	history := new(History)
-	return history, json.Unmarshal(encoded, history)
+	return history, json.Unmarshal(data, history)
 }

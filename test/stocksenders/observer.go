@@ -28,22 +28,22 @@ type window struct {
 
 // callAPI sends a GET if body is nil, and otherwise a POST.
 func (w *workload) callAPI(ctx context.Context, snapshot, path string, body object, response any) (err error) {
-	sent := request{
+	apiRequest := request{
 		method: http.MethodGet, path: "/api/v1/" + path,
 		header: map[string]string{"Content-Type": "application/json", "X-Snapshot-Id": snapshot},
 	}
 	if body != nil {
-		sent.method = http.MethodPost
-		sent.body, err = json.Marshal(body)
+		apiRequest.method = http.MethodPost
+		apiRequest.body, err = json.Marshal(body)
 		if err != nil {
 			return err
 		}
 	}
-	encoded, err := w.send(ctx, sent)
+	data, err := w.send(ctx, apiRequest)
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(encoded, response)
+	return json.Unmarshal(data, response)
 }
 
 func (w *workload) addObservations(observations []Observation, err error) {
@@ -70,8 +70,8 @@ func (w *workload) observeSnapshot(ctx context.Context) ([]Observation, error) {
 	if err := w.readOrigins(ctx, snapshot.ID, claims); err != nil {
 		return nil, err
 	}
-	if known := claims[pickRandom(signals)]; len(known) > 0 {
-		service, end := pickRandom(known).Service, now.Add(-rand.N(maxWindowAge))
+	if signalClaims := claims[pickRandom(signals)]; len(signalClaims) > 0 {
+		service, end := pickRandom(signalClaims).Service, now.Add(-rand.N(maxWindowAge))
 		for _, current := range []*window{nil, {end.Add(-windowDuration), end}} {
 			if err := w.investigateService(ctx, snapshot.ID, service, current, claims); err != nil {
 				return nil, err

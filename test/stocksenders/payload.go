@@ -112,6 +112,6 @@ func (p payload) encodeRemoteWrite() ([]byte, error) {
 		}
 		write.Timeseries = append(write.Timeseries, series)
 	}
-	encoded, err := write.Marshal()
-	return snappy.Encode(nil, encoded), err
+	data, err := write.Marshal()
+	return snappy.Encode(nil, data), err
 }

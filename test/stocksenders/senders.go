@@ -58,27 +58,27 @@ func (s sender) listSignals() []string {
 	return signals
 }
 
-func (w *workload) buildWrite(source sender, stream *Stream, batchIndex int) (sent request, err error) {
-	sent = request{
+func (w *workload) buildWrite(source sender, stream *Stream, batchIndex int) (apiRequest request, err error) {
+	apiRequest = request{
 		method: http.MethodPost, path: "/v1/" + stream.Signal,
 		header: map[string]string{"Content-Type": "application/x-protobuf"},
 	}
 	content := payload{history: &w.history, instances: stream.Instances, batchIndex: batchIndex}
 	switch {
 	case source.usesRemoteWrite:
-		sent.path, sent.header["Content-Encoding"] = "/prometheus/api/v1/write", "snappy"
-		sent.body, err = content.encodeRemoteWrite()
-		return sent, err
+		apiRequest.path, apiRequest.header["Content-Encoding"] = "/prometheus/api/v1/write", "snappy"
+		apiRequest.body, err = content.encodeRemoteWrite()
+		return apiRequest, err
 	case source.usesAgent:
-		sent.url = w.AgentURL
+		apiRequest.url = w.AgentURL
 	case source.isNamed:
-		sent.header["X-Source-Id"], content.paddingBytes = source.name, 16<<10
+		apiRequest.header["X-Source-Id"], content.paddingBytes = source.name, 16<<10
 		fallthrough
 	default:
-		sent.backoff = collectorFirstBackoff
+		apiRequest.backoff = collectorFirstBackoff
 	}
-	sent.body, err = content.encodeOTLP(stream.Signal)
-	return sent, err
+	apiRequest.body, err = content.encodeOTLP(stream.Signal)
+	return apiRequest, err
 }
 
 // runStream generates a batch each second until the load ends, and returns when all are delivered.
@@ -95,9 +95,9 @@ func (w *workload) runStream(ctx context.Context, source sender, stream *Stream)
 			if isHeld {
 				_ = admission.Sleep(w.loadContext, rand.N(maxHoldTime))
 			}
-			sent, err := w.buildWrite(source, stream, index)
+			apiRequest, err := w.buildWrite(source, stream, index)
 			if err == nil {
-				_, err = w.send(ctx, sent)
+				_, err = w.send(ctx, apiRequest)
 			}
 			if err != nil {
 				w.addFailure(fmt.Errorf("sender=%s batch_index=%d: %w", source.name, index, err))

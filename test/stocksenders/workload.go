@@ -87,31 +87,32 @@ type request struct {
 }
 
 // send repeats a request until it succeeds, gets a permanent error, or ctx ends.
-func (w *workload) send(ctx context.Context, sent request) ([]byte, error) {
-	for backoff := sent.backoff; ; backoff = min(backoff*3/2, collectorMaxBackoff) {
-		status, body, err := w.sendOnce(ctx, sent)
+func (w *workload) send(ctx context.Context, apiRequest request) ([]byte, error) {
+	for backoff := apiRequest.backoff; ; backoff = min(backoff*3/2, collectorMaxBackoff) {
+		status, body, err := w.sendOnce(ctx, apiRequest)
 		if err == nil && status < http.StatusMultipleChoices {
 			return body, nil
 		}
 		isRetryable := err != nil || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 		if !isRetryable || admission.Sleep(ctx, retryInterval) != nil {
 			err = cmp.Or(err, fmt.Errorf("status=%d body=%.400q", status, body))
-			return nil, fmt.Errorf("%s %s: %w", sent.method, sent.path, err)
+			return nil, fmt.Errorf("%s %s: %w", apiRequest.method, apiRequest.path, err)
 		}
 		_ = admission.Sleep(w.loadContext, backoff/2+rand.N(backoff+1))
 	}
 }
 
-func (w *workload) sendOnce(ctx context.Context, sent request) (status int, body []byte, err error) {
-	if sent.url == "" {
-		sent.url = pickRandom(w.ListURLs())
+func (w *workload) sendOnce(ctx context.Context, apiRequest request) (status int, body []byte, err error) {
+	if apiRequest.url == "" {
+		apiRequest.url = pickRandom(w.ListURLs())
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, sent.method, sent.url+sent.path, bytes.NewReader(sent.body))
+	httpRequest, err := http.NewRequestWithContext(ctx, apiRequest.method, apiRequest.url+apiRequest.path,
+		bytes.NewReader(apiRequest.body))
 	if err != nil {
 		return 0, nil, err
 	}
 	httpRequest.Header.Set("X-Scope-OrgID", w.Tenant)
-	for name, value := range sent.header {
+	for name, value := range apiRequest.header {
 		httpRequest.Header.Set(name, value)
 	}
 	response, err := w.client.Do(httpRequest)

@@ -27,8 +27,11 @@ func TestLease(t *testing.T) {
 	if *leaseFlag == 0 {
 		t.Skip("takes the duration of -lease")
 	}
-	configuration := fmt.Sprintf("tiers: {hot: 1m, warm: 3m, merge_delay: 10s}\ncluster: {flush_interval: 10s}\nsnapshots: {lease: %s}\n", *leaseFlag)
-	h := startHarness(t, configuration, loadgen.Config{Seed: 1, ServiceCount: 4, HostCount: 12, SpansPerSecond: 20, LogsPerSecond: 40, SeriesPerHost: 60})
+	configuration := fmt.Sprintf("tiers: {hot: 1m, warm: 3m, merge_delay: 10s}\ncluster: {flush_interval: 10s}\n"+
+		"snapshots: {lease: %s}\n", *leaseFlag)
+	h := startHarness(t, configuration, loadgen.Config{
+		Seed: 1, ServiceCount: 4, HostCount: 12, SpansPerSecond: 20, LogsPerSecond: 40, SeriesPerHost: 60,
+	})
 	stopLoad := h.startLoad()
 	// The snapshot then has rows in rewritten parts, flushed parts and memtables.
 	time.Sleep(28 * time.Second)
@@ -51,7 +54,8 @@ func TestLease(t *testing.T) {
 			break
 		}
 		if err != nil || digest != expectedDigest {
-			t.Errorf("with %s remaining: digest=%s error=%v, expected digest=%s", remaining, digest, err, expectedDigest)
+			t.Errorf("with %s remaining: digest=%s error=%v, expected digest=%s",
+				remaining, digest, err, expectedDigest)
 		} else {
 			comparisonCount++
 		}
@@ -65,7 +69,8 @@ func TestLease(t *testing.T) {
 		}
 		if time.Now().After(nextReport) {
 			nextReport = time.Now().Add(min(time.Minute, remaining/2))
-			t.Logf("remaining=%s identical_reads=%d stored_bytes=%d %s", remaining.Round(time.Second), comparisonCount, measurePartBytes(h.directory), h.getStatus())
+			t.Logf("remaining=%s identical_reads=%d stored_bytes=%d %s", remaining.Round(time.Second), comparisonCount,
+				measurePartBytes(h.directory), h.getStatus())
 		}
 	}
 	if heldStatus.PinnedOnlyBytes == 0 {

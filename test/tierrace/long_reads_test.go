@@ -50,7 +50,8 @@ func (p *objectProxy) install(cluster *devcluster.Cluster) (*httptest.Server, er
 		if request.Method == http.MethodPut {
 			p.writtenPaths.Store(request.URL.Path, true)
 		}
-		if hidden := p.hiddenPaths.Load(); hidden != nil && (*hidden)[request.URL.Path] && request.Method == http.MethodGet {
+		hidden := p.hiddenPaths.Load()
+		if hidden != nil && (*hidden)[request.URL.Path] && request.Method == http.MethodGet {
 			writer.WriteHeader(http.StatusNotFound)
 			return
 		}
@@ -77,7 +78,8 @@ func (r *longReads) sendColdBaseline(length time.Duration) {
 	runner, err := loadgen.NewRunner(r.fleet, loadgen.RunOptions{
 		Client: client.Options{URLs: r.cluster.ListURLs()},
 		GenerateOptions: loadgen.GenerateOptions{
-			Times: model.TimeRange{Start: start.UnixNano(), End: r.baseline.End.UnixNano()}, ConstantRate: true, CloseStreams: true,
+			Times:        model.TimeRange{Start: start.UnixNano(), End: r.baseline.End.UnixNano()},
+			ConstantRate: true, CloseStreams: true,
 		},
 	})
 	requireSuccess(r.t, err)
@@ -124,7 +126,8 @@ func (r *longReads) compareReads(current client.Window, duration time.Duration) 
 	}
 	expected := map[string]string{}
 	for name, read := range reads {
-		if expected[name], err = read(0); err != nil {
+		expected[name], err = read(0)
+		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
@@ -138,11 +141,12 @@ func (r *longReads) compareReads(current client.Window, duration time.Duration) 
 	for name, read := range reads {
 		group.Go(func() {
 			actual, err := read(duration / pacedStepCount)
-			elapsed := time.Since(startTime)
-			if err != nil || actual != expected[name] || elapsed < duration*9/10 {
-				r.t.Errorf("the long %s returned %s with error=%v after %s, expected %s after %s", name, actual, err, elapsed, expected[name], duration)
+			elapsedTime := time.Since(startTime)
+			if err != nil || actual != expected[name] || elapsedTime < duration*9/10 {
+				r.t.Errorf("the long %s returned %s with error=%v after %s, expected %s after %s",
+					name, actual, err, elapsedTime, expected[name], duration)
 			}
-			r.t.Logf("the long %s was in flight for %s", name, elapsed.Round(time.Second))
+			r.t.Logf("the long %s was in flight for %s", name, elapsedTime.Round(time.Second))
 		})
 	}
 	time.Sleep(duration)
@@ -152,10 +156,12 @@ func (r *longReads) compareReads(current client.Window, duration time.Duration) 
 	}))
 	r.proxy.hiddenPaths.Store(nil)
 	group.Wait()
-	r.t.Logf("long reads: row_count=%d export_bytes=%d; %d of the %d files at their start were deleted during them; investigation=%.300s",
+	r.t.Logf("long reads: row_count=%d export_bytes=%d; %d of the %d files at their start were deleted during them; "+
+		"investigation=%.300s",
 		rowCount, exportBytes, deletedCount, len(files), expected["investigation"])
 	if 2*deletedCount < len(files) {
-		r.t.Errorf("only %d of %d files were deleted during the long reads, so the test shows nothing", deletedCount, len(files))
+		r.t.Errorf("only %d of %d files were deleted during the long reads, so the test shows nothing",
+			deletedCount, len(files))
 	}
 	return r.client.ReleaseSnapshot(ctx, snapshot.ID)
 }
@@ -179,7 +185,8 @@ func (r *longReads) readPages(request client.QueryRequest, rowCount int, pause t
 			return "", err
 		}
 		digest.Write(page.Body)
-		if request.Cursor = page.NextCursor; request.Cursor == "" {
+		request.Cursor = page.NextCursor
+		if request.Cursor == "" {
 			return fmt.Sprintf("%x", digest.Sum(nil)), nil
 		}
 	}
@@ -188,7 +195,8 @@ func (r *longReads) readPages(request client.QueryRequest, rowCount int, pause t
 // readExport returns a digest of one export response. It paces itself by sizeBytes, which it sets.
 func (r *longReads) readExport(query client.QueryRequest, sizeBytes *int64, pause time.Duration) (string, error) {
 	body, _ := json.Marshal(query)
-	request, err := http.NewRequestWithContext(r.t.Context(), http.MethodPost, r.cluster.Nodes[0].URL+"/api/v1/export", bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(r.t.Context(), http.MethodPost, r.cluster.Nodes[0].URL+"/api/v1/export",
+		bytes.NewReader(body))
 	if err != nil {
 		return "", err
 	}

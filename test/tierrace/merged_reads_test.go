@@ -23,7 +23,9 @@ func TestPinnedReadsOutlastMergedParts(t *testing.T) {
 	t.Parallel()
 	const pinCount = 5
 	h := startHarness(t, "tiers: {merge_delay: 2s}\ncluster: {flush_interval: 3s}\n",
-		loadgen.Config{Seed: 3, ServiceCount: 4, HostCount: 12, SpansPerSecond: 100, LogsPerSecond: 200, SeriesPerHost: 60})
+		loadgen.Config{
+			Seed: 3, ServiceCount: 4, HostCount: 12, SpansPerSecond: 100, LogsPerSecond: 200, SeriesPerHost: 60,
+		})
 	stopLoad := h.startLoad()
 	reads, expected := h.listReads(), map[client.Snapshot]map[string]string{}
 	var snapshots []client.Snapshot
@@ -44,10 +46,10 @@ func TestPinnedReadsOutlastMergedParts(t *testing.T) {
 			t.Errorf("%s is equal under the first and the last pin, so it shows nothing", name)
 		}
 	}
-	merged, deadline := h.getStatus(), time.Now().Add(quietPeriod)
+	mergedStatus, deadline := h.getStatus(), time.Now().Add(quietPeriod)
 	// The investigations store their results, so later files are superseded all the time.
 	files := (&longReads{harness: h}).listPartFiles()
-	for current := merged; !t.Failed(); current = h.getStatus() {
+	for current := mergedStatus; !t.Failed(); current = h.getStatus() {
 		var remainingBytes int64
 		for _, path := range files {
 			remainingBytes += measurePartBytes(path)
@@ -61,9 +63,9 @@ func TestPinnedReadsOutlastMergedParts(t *testing.T) {
 				}
 			}
 		}
-		isReclaimed := remainingBytes <= merged.getLiveBytes()+2*current.PinnedOnlyBytes
-		if isReclaimed && current.PinnedOnlyBytes < merged.SupersededBytes/10 {
-			t.Logf("read_count=%d; after the merges: %s; at the end: %s", h.readCount.Load(), merged, current)
+		isReclaimed := remainingBytes <= mergedStatus.getLiveBytes()+2*current.PinnedOnlyBytes
+		if isReclaimed && current.PinnedOnlyBytes < mergedStatus.SupersededBytes/10 {
+			t.Logf("read_count=%d; after the merges: %s; at the end: %s", h.readCount.Load(), mergedStatus, current)
 			return
 		}
 		if time.Now().After(deadline) {
@@ -77,7 +79,9 @@ func (h *harness) listReads() map[string]snapshotRead {
 	reads := map[string]snapshotRead{
 		"queries": h.readSnapshot, "investigation": h.investigateSnapshot,
 		"pages": func(snapshot client.Snapshot) (string, error) {
-			request := client.QueryRequest{Snapshot: snapshot.ID, Signal: client.Logs, Start: h.startTime.Add(-time.Minute)}
+			request := client.QueryRequest{
+				Snapshot: snapshot.ID, Signal: client.Logs, Start: h.startTime.Add(-time.Minute),
+			}
 			return (&longReads{harness: h}).readPages(request, 1000*pacedStepCount, 0)
 		},
 	}
@@ -104,7 +108,8 @@ func (h *harness) listReads() map[string]snapshotRead {
 	for _, signal := range []client.Signal{client.Metrics, client.Traces, client.Logs} {
 		body := fmt.Sprintf(`{"signal": %q, "start": %d, "end": %d}`, signal, start.UnixNano(), end.UnixNano())
 		for _, format := range []string{"jsonl", "csv", "parquet", "otlp"} {
-			reads[fmt.Sprint(signal, " as ", format)] = h.newHTTPRead(http.MethodPost, "/api/v1/export?format="+format, body)
+			reads[fmt.Sprint(signal, " as ", format)] = h.newHTTPRead(http.MethodPost,
+				"/api/v1/export?format="+format, body)
 		}
 	}
 	return reads

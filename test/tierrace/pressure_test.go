@@ -15,7 +15,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-var holdFlag = flag.Duration("hold", 30*time.Second, "how long TestPinOnEveryEpoch holds each pin; the load runs 1.5 times as long")
+var holdFlag = flag.Duration("hold", 30*time.Second,
+	"how long TestPinOnEveryEpoch holds each pin; the load runs 1.5 times as long")
 
 const readerCount = 2
 
@@ -40,13 +41,19 @@ func TestPinOnEveryEpoch(t *testing.T) {
 	t.Parallel()
 	// Merges supersede about 90 KB per second of the hold time, and two copies of that exceed the five disks.
 	capacityBytes := int64(24_000 * holdFlag.Seconds())
-	configuration := fmt.Sprintf("tiers: {hot: 1h, warm: 2h, merge_delay: 2s}\ncluster: {flush_interval: 2s}\nnode: {disk_capacity_bytes: %d}\n", capacityBytes)
-	configuration += "object_store: {retry_timeout: 24h}\n" // It lets a hidden object delay a read instead of failing it.
-	h := startHarness(t, configuration, loadgen.Config{Seed: 2, ServiceCount: 4, HostCount: 12, SpansPerSecond: 200, LogsPerSecond: 750, SeriesPerHost: 100})
+	configuration := fmt.Sprintf("tiers: {hot: 1h, warm: 2h, merge_delay: 2s}\ncluster: {flush_interval: 2s}\n"+
+		"node: {disk_capacity_bytes: %d}\n", capacityBytes)
+	// It lets a hidden object delay a read instead of failing it.
+	configuration += "object_store: {retry_timeout: 24h}\n"
+	h := startHarness(t, configuration, loadgen.Config{
+		Seed: 2, ServiceCount: 4, HostCount: 12, SpansPerSecond: 200, LogsPerSecond: 750, SeriesPerHost: 100,
+	})
 	long := &longReads{harness: h}
 	long.sendColdBaseline(*holdFlag / 4)
 	onset := time.Now().Add(*holdFlag / 4)
-	incident, err := h.fleet.PlanIncident(loadgen.IncidentOptions{Scenario: loadgen.ScenarioBadHost, Onset: model.Time(onset.UnixNano()), AffectsAllSignals: true})
+	incident, err := h.fleet.PlanIncident(loadgen.IncidentOptions{
+		Scenario: loadgen.ScenarioBadHost, Onset: model.Time(onset.UnixNano()), AffectsAllSignals: true,
+	})
 	requireSuccess(t, err)
 	stopLoad := h.startLoad(incident)
 	set := &pinSet{comparisonCount: map[string]int{}}
@@ -105,13 +112,16 @@ func TestPinOnEveryEpoch(t *testing.T) {
 	h.verifyRecordCounts()
 
 	totalCapacityBytes := capacityBytes * int64(len(h.cluster.Nodes))
-	t.Logf("pinned_epochs=%d of %d, comparisons=%v, max_disk_bytes=%d of capacity_bytes=%d, max_superseded_bytes=%d, %s",
-		pinnedEpochCount, lastEpoch-firstEpoch+1, set.comparisonCount, maxDiskBytes, capacityBytes, maxSupersededBytes, h.getStatus())
+	t.Logf(
+		"pinned_epochs=%d of %d, comparisons=%v, max_disk_bytes=%d of capacity_bytes=%d, max_superseded_bytes=%d, %s",
+		pinnedEpochCount, lastEpoch-firstEpoch+1, set.comparisonCount, maxDiskBytes, capacityBytes,
+		maxSupersededBytes, h.getStatus())
 	if maxDiskBytes >= capacityBytes {
 		t.Errorf("a disk held %d bytes, expected less than capacity_bytes=%d", maxDiskBytes, capacityBytes)
 	}
 	if 2*maxSupersededBytes <= totalCapacityBytes {
-		t.Errorf("two copies of max_superseded_bytes=%d fit in total_capacity_bytes=%d, so the test shows nothing", maxSupersededBytes, totalCapacityBytes)
+		t.Errorf("two copies of max_superseded_bytes=%d fit in total_capacity_bytes=%d, so the test shows nothing",
+			maxSupersededBytes, totalCapacityBytes)
 	}
 	if *holdFlag > quietPeriod {
 		h.waitUntilReclaimed()
@@ -129,7 +139,7 @@ func (s *pinSet) choosePin() *heldPin {
 
 func (s *pinSet) release(h *harness, pin *heldPin) {
 	s.mutex.Lock()
-	s.pins = slices.DeleteFunc(s.pins, func(held *heldPin) bool { return held == pin })
+	s.pins = slices.DeleteFunc(s.pins, func(otherPin *heldPin) bool { return otherPin == pin })
 	s.mutex.Unlock()
 	pin.mutex.Lock()
 	defer pin.mutex.Unlock()
@@ -145,7 +155,9 @@ func (s *pinSet) compareReads(h *harness, pin *heldPin) {
 	if pin.results == nil {
 		return
 	}
-	for name, read := range map[string]func(client.Snapshot) (string, error){"queries": h.readSnapshot, "investigation": h.investigateSnapshot} {
+	for name, read := range map[string]func(client.Snapshot) (string, error){
+		"queries": h.readSnapshot, "investigation": h.investigateSnapshot,
+	} {
 		result, err := read(pin.Snapshot)
 		expected, isRepeat := pin.results[name]
 		switch {
@@ -184,6 +196,6 @@ func (h *harness) runInvestigation(request client.InvestigationRequest) (string,
 		return "", err
 	}
 	delete(fields, "id")
-	encoded, err := json.Marshal(fields)
-	return string(encoded), err
+	data, err := json.Marshal(fields)
+	return string(data), err
 }

@@ -153,9 +153,9 @@ func TestReportsArePagedAndSearched(t *testing.T) {
 	group.SetLimit(10)
 	for range 100 {
 		group.Go(func() error {
-			created, err := store.Investigate(t.Context(), client.InvestigationRequest{Service: "newer"})
+			investigation, err := store.Investigate(t.Context(), client.InvestigationRequest{Service: "newer"})
 			if err == nil {
-				_, err = store.GetInvestigation(t.Context(), created.ID) // It waits for an epoch with the report.
+				_, err = store.GetInvestigation(t.Context(), investigation.ID) // It waits for an epoch with the report.
 			}
 			return err
 		})

@@ -34,10 +34,11 @@ func sendIncident(t *testing.T, options client.Options, scenario loadgen.Scenari
 		AffectsAllSignals: scenario == loadgen.ScenarioCanaryRelease,
 	})
 	requireSuccess(t, err)
-	runner, err := loadgen.NewRunner(fleet, loadgen.RunOptions{Client: options, GenerateOptions: loadgen.GenerateOptions{
-		Times:     model.TimeRange{Start: window.Start.UnixNano(), End: window.End.UnixNano()},
-		Incidents: []*loadgen.Incident{incident}, CloseStreams: true,
-	}})
+	runner, err := loadgen.NewRunner(fleet,
+		loadgen.RunOptions{Client: options, GenerateOptions: loadgen.GenerateOptions{
+			Times:     model.TimeRange{Start: window.Start.UnixNano(), End: window.End.UnixNano()},
+			Incidents: []*loadgen.Incident{incident}, CloseStreams: true,
+		}})
 	requireSuccess(t, err)
 	requireSuccess(t, runner.Run(t.Context()))
 	return incident.Causes[0]

@@ -42,9 +42,9 @@ type rollingCluster struct {
 }
 
 func startRollingCluster(t *testing.T) *rollingCluster {
-	started, store := devclustertest.Start(t, devcluster.Options{NodeCount: 4}, rollingConfiguration)
-	c := &rollingCluster{Cluster: started, t: t, pinnedBodies: map[string][]byte{}}
-	for _, node := range started.Nodes {
+	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 4}, rollingConfiguration)
+	c := &rollingCluster{Cluster: processes, t: t, pinnedBodies: map[string][]byte{}}
+	for _, node := range processes.Nodes {
 		connection, err := client.New(client.Options{URLs: []string{node.URL}})
 		requireSuccess(t, err)
 		t.Cleanup(connection.Close)
@@ -169,7 +169,8 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	if log, err := os.ReadFile(node.LogFile); err != nil || !bytes.Contains(log, []byte(newFormatMessage)) {
 		t.Errorf("%s has read no checkpoint of the new format, error=%v", node.Name, err)
 	}
-	if retired, _ := filepath.Glob(filepath.Join(node.DataDirectory, "..", "*", "retired")); len(retired) > 0 {
-		t.Errorf("nodes discarded their data: %v", retired)
+	retiredPaths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "..", "*", "retired"))
+	if len(retiredPaths) > 0 {
+		t.Errorf("nodes discarded their data: %v", retiredPaths)
 	}
 }

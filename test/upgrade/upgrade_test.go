@@ -91,7 +91,8 @@ func (r read) check(t *testing.T, store *client.Client, newID string) {
 		actual, expected = extractData(t, actual), extractData(t, expected)
 	}
 	if err != nil || !bytes.Equal(actual, expected) {
-		t.Errorf("%s %s %s returned %.300s and error=%v, expected %.300s", r.Method, r.Path, r.Request, actual, err, expected)
+		t.Errorf("%s %s %s returned %.300s and error=%v, expected %.300s",
+			r.Method, r.Path, r.Request, actual, err, expected)
 	}
 }
 
@@ -129,10 +130,10 @@ func TestFixturesOpenWhole(t *testing.T) {
 func checkFixture(t *testing.T, path string) {
 	directory := t.TempDir()
 	runTar(t, "-xzf", path, "-C", directory)
-	encoded, err := os.ReadFile(filepath.Join(directory, expectationsFileName))
+	data, err := os.ReadFile(filepath.Join(directory, expectationsFileName))
 	requireSuccess(t, err)
 	var expected expectations
-	requireSuccess(t, json.Unmarshal(encoded, &expected))
+	requireSuccess(t, json.Unmarshal(data, &expected))
 	_, store := devclustertest.Start(t, devcluster.Options{Directory: directory}, configuration)
 
 	var commitTokens []string
@@ -147,29 +148,37 @@ func checkFixture(t *testing.T, path string) {
 	checkReads := func() {
 		snapshot, err := store.CreateSnapshot(t.Context(), commitTokens...)
 		requireSuccess(t, err)
-		for _, stored := range expected.Reads {
-			stored.check(t, store, snapshot.ID)
+		for _, storedRead := range expected.Reads {
+			storedRead.check(t, store, snapshot.ID)
 		}
 	}
 	checkReads()
 	requireSuccess(t, store.Compact(t.Context()))
 	checkReads()
-	if retired, _ := filepath.Glob(filepath.Join(directory, "*", "retired")); len(retired) > 0 {
-		t.Errorf("nodes discarded their data: %v", retired)
+	if retiredPaths, _ := filepath.Glob(filepath.Join(directory, "*", "retired")); len(retiredPaths) > 0 {
+		t.Errorf("nodes discarded their data: %v", retiredPaths)
 	}
 }
 
 // sendRange sends 10 s of a small fleet, starting in the given year.
 func (e *expectations) sendRange(t *testing.T, store *client.Client, year int, session string) (commitTokens []string) {
-	fleet, err := loadgen.NewFleet(loadgen.Config{Seed: 1, ServiceCount: 4, HostCount: 12, SpansPerSecond: 10, LogsPerSecond: 10, SeriesPerHost: 1})
+	fleet, err := loadgen.NewFleet(loadgen.Config{
+		Seed: 1, ServiceCount: 4, HostCount: 12, SpansPerSecond: 10, LogsPerSecond: 10, SeriesPerHost: 1,
+	})
 	requireSuccess(t, err)
 	start := time.Date(year, time.March, 2, 0, 0, 0, 0, time.UTC)
 	sequences := map[client.StreamKey]uint64{}
-	options := loadgen.GenerateOptions{Times: model.TimeRange{Start: start.UnixNano(), End: start.Add(10 * time.Second).UnixNano()}, WorkerCount: 1}
-	_, err = fleet.Generate(t.Context(), options, func(generated *loadgen.Batch) error {
-		key := client.StreamKey{Source: generated.Source, Session: session, Signal: client.Signal(generated.Signal.String())}
+	options := loadgen.GenerateOptions{
+		Times: model.TimeRange{Start: start.UnixNano(), End: start.Add(10 * time.Second).UnixNano()}, WorkerCount: 1,
+	}
+	_, err = fleet.Generate(t.Context(), options, func(generatedBatch *loadgen.Batch) error {
+		key := client.StreamKey{
+			Source: generatedBatch.Source, Session: session, Signal: client.Signal(generatedBatch.Signal.String()),
+		}
 		sequences[key]++
-		batch := client.Batch{StreamKey: key, Sequence: sequences[key], Payload: client.Payload{Body: slices.Clone(generated.Payload)}}
+		batch := client.Batch{StreamKey: key, Sequence: sequences[key], Payload: client.Payload{
+			Body: slices.Clone(generatedBatch.Payload),
+		}}
 		acknowledgement, err := store.SendBatch(t.Context(), batch)
 		e.Batches, commitTokens = append(e.Batches, batch), append(commitTokens, acknowledgement.CommitToken)
 		return err
@@ -184,7 +193,8 @@ func TestWriteFixture(t *testing.T) {
 		t.Skip("needs -release")
 	}
 	directory := t.TempDir()
-	cluster, store := devclustertest.Start(t, devcluster.Options{Directory: directory, NodeCount: 3, ShardCount: 2, BasePort: basePort}, configuration)
+	cluster, store := devclustertest.Start(t,
+		devcluster.Options{Directory: directory, NodeCount: 3, ShardCount: 2, BasePort: basePort}, configuration)
 	var expected expectations
 	for _, year := range []int{2001, 2010, 2026} {
 		expected.sendRange(t, store, year, fmt.Sprint(year))
@@ -195,7 +205,8 @@ func TestWriteFixture(t *testing.T) {
 	snapshot, err := store.CreateSnapshot(t.Context(), expected.sendRange(t, store, 2025, "unflushed")...)
 	requireSuccess(t, err)
 	status, err := store.GetStatus(t.Context())
-	if err != nil || status.Tiers["hot"].Files == 0 || status.Tiers["warm"].Files == 0 || status.Tiers["cold"].Files == 0 {
+	if err != nil || status.Tiers["hot"].Files == 0 || status.Tiers["warm"].Files == 0 ||
+		status.Tiers["cold"].Files == 0 {
 		t.Fatalf("a tier is empty: %+v, error=%v", status.Tiers, err)
 	}
 
@@ -205,19 +216,21 @@ func TestWriteFixture(t *testing.T) {
 	}
 	for _, signal := range model.Signals {
 		for path, fields := range map[string]string{
-			"/api/v1/export?format=otlp": "", "/api/v1/query": `, "group_by": ["service"], "step": "1m", "aggregates": [{"op": "count"}]`,
+			"/api/v1/export?format=otlp": "",
+			"/api/v1/query":              `, "group_by": ["service"], "step": "1m", "aggregates": [{"op": "count"}]`,
 		} {
 			request := fmt.Appendf(nil, `{"snapshot": %q, "signal": "%s"%s}`, snapshot.ID, signal, fields)
 			expected.Reads = append(expected.Reads, read{Method: http.MethodPost, Path: path, Request: request})
 		}
 	}
-	for index, stored := range expected.Reads {
-		expected.Reads[index].Response, err = stored.send(t, store)
+	for index, storedRead := range expected.Reads {
+		expected.Reads[index].Response, err = storedRead.send(t, store)
 		requireSuccess(t, err)
 	}
 	cluster.Stop()
-	encoded, err := json.Marshal(expected)
+	data, err := json.Marshal(expected)
 	requireSuccess(t, err)
-	requireSuccess(t, os.WriteFile(filepath.Join(directory, expectationsFileName), encoded, 0o600))
-	runTar(t, "-czf", filepath.Join("testdata", *release+".tar.gz"), "--sparse", "--owner=0", "--group=0", "--exclude=*.log", "--exclude=cluster.json", "-C", directory, ".")
+	requireSuccess(t, os.WriteFile(filepath.Join(directory, expectationsFileName), data, 0o600))
+	runTar(t, "-czf", filepath.Join("testdata", *release+".tar.gz"),
+		"--sparse", "--owner=0", "--group=0", "--exclude=*.log", "--exclude=cluster.json", "-C", directory, ".")
 }

@@ -14,21 +14,23 @@ type restoreRequest struct {
 
 // Register adds the endpoints to router.
 func Register(router *api.Router, service *backup.Service) {
-	router.Handle("POST /api/v1/admin/backup", api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
-		if err := service.Write(request.Context()); err != nil {
-			return err
-		}
-		return api.WriteJSON(writer, http.StatusOK, struct{}{})
-	})
-	router.Handle("POST /api/v1/admin/restore", api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
-		var body restoreRequest
-		if err := api.DecodeJSON(request, &body); err != nil {
-			return err
-		}
-		summary, err := service.Restore(request.Context(), body.ClusterID)
-		if err != nil {
-			return err
-		}
-		return api.WriteJSON(writer, http.StatusOK, summary)
-	})
+	router.Handle("POST /api/v1/admin/backup",
+		api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
+			if err := service.Write(request.Context()); err != nil {
+				return err
+			}
+			return api.WriteJSON(writer, http.StatusOK, struct{}{})
+		})
+	router.Handle("POST /api/v1/admin/restore",
+		api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
+			var body restoreRequest
+			if err := api.DecodeJSON(request, &body); err != nil {
+				return err
+			}
+			summary, err := service.Restore(request.Context(), body.ClusterID)
+			if err != nil {
+				return err
+			}
+			return api.WriteJSON(writer, http.StatusOK, summary)
+		})
 }

@@ -23,7 +23,8 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 		if node.BlocksCatalog && !h.Control.HasReadLease() {
 			return model.Errorf(model.CodeUnavailable, "the catalog waits for node name=%q after a restart; "+
 				"start that "+
-				"node or, if its disk is gone for good, run `epochstore admin declare-lost %s`", node.Name, node.Name)
+				"node or, if its disk is permanently lost, run `epochstore admin declare-lost %s`",
+				node.Name, node.Name)
 		}
 	}
 	// A node that cannot reach the catalog must not report its last known state as the cluster's.

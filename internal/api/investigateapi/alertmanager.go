@@ -40,7 +40,8 @@ func (n *notification) listFiringServices(labels []string) (services []string) {
 		services = append(services, name)
 	}
 	slices.Sort(services)
-	if services = slices.Compact(services); len(services) > maxAlertServices {
+	services = slices.Compact(services)
+	if len(services) > maxAlertServices {
 		return []string{""}
 	}
 	return services
@@ -53,15 +54,16 @@ func (h handlers) receiveAlerts(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	var received notification
-	if err := json.Unmarshal(body, &received); err != nil || received.Alerts == nil {
-		return model.Errorf(model.CodeInvalidArgument, "the body is not an Alertmanager webhook payload with an alerts array")
+	var webhook notification
+	if err := json.Unmarshal(body, &webhook); err != nil || webhook.Alerts == nil {
+		return model.Errorf(model.CodeInvalidArgument,
+			"the body is not an Alertmanager webhook payload with an alerts array")
 	}
 	labels := serviceLabels
 	if label := request.URL.Query().Get("service_label"); label != "" {
 		labels = []string{label}
 	}
-	services := received.listFiringServices(labels)
+	services := webhook.listFiringServices(labels)
 	results := make([]json.RawMessage, len(services))
 	investigateService := func(ctx context.Context, index int) (err error) {
 		results[index], err = h.service.Investigate(ctx, api.GetTenant(request),

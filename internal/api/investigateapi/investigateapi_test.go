@@ -30,10 +30,10 @@ func requireSuccess(t *testing.T, err error) {
 
 func newClient(t *testing.T, url, tenant string) *client.Client {
 	t.Helper()
-	created, err := client.New(client.Options{URLs: []string{url}, Tenant: tenant})
+	connection, err := client.New(client.Options{URLs: []string{url}, Tenant: tenant})
 	requireSuccess(t, err)
-	t.Cleanup(created.Close)
-	return created
+	t.Cleanup(connection.Close)
+	return connection
 }
 
 func removeID(result client.Investigation) []byte {
@@ -60,13 +60,18 @@ func TestInvestigationsOnACluster(t *testing.T) {
 	urls := cluster.ListURLs()
 	end := time.Now().Truncate(time.Minute)
 	onset, start := end.Add(-time.Minute), end.Add(-2*time.Minute)
-	fleet, err := loadgen.NewFleet(loadgen.Config{Seed: 1, ServiceCount: 4, HostCount: 16, SpansPerSecond: 200, LogsPerSecond: 200, SeriesPerHost: 40})
+	fleet, err := loadgen.NewFleet(loadgen.Config{
+		Seed: 1, ServiceCount: 4, HostCount: 16, SpansPerSecond: 200, LogsPerSecond: 200, SeriesPerHost: 40,
+	})
 	requireSuccess(t, err)
-	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{Scenario: loadgen.ScenarioBadHost, Seed: 1, Onset: model.Time(onset.UnixNano()), AffectsAllSignals: true})
+	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{
+		Scenario: loadgen.ScenarioBadHost, Seed: 1, Onset: model.Time(onset.UnixNano()), AffectsAllSignals: true,
+	})
 	requireSuccess(t, err)
 	var punctual, late []client.Batch
 	_, err = fleet.Generate(t.Context(), loadgen.GenerateOptions{
-		Times: model.TimeRange{Start: start.UnixNano(), End: end.UnixNano()}, Incidents: []*loadgen.Incident{incident}, ConstantRate: true, WorkerCount: 1,
+		Times: model.TimeRange{Start: start.UnixNano(), End: end.UnixNano()}, Incidents: []*loadgen.Incident{incident},
+		ConstantRate: true, WorkerCount: 1,
 		Lag: loadgen.Lag{Signals: []model.Signal{model.Logs}, Delay: 40 * time.Second},
 	}, func(batch *loadgen.Batch) error {
 		target := &punctual
@@ -74,8 +79,9 @@ func TestInvestigationsOnACluster(t *testing.T) {
 			target = &late
 		}
 		*target = append(*target, client.Batch{
-			StreamKey: client.StreamKey{Source: batch.Source, Signal: client.Signal(batch.Signal.String())}, Sequence: batch.Sequence,
-			Payload: client.Payload{Body: bytes.Clone(batch.Payload), Watermark: time.Unix(0, batch.Watermark)},
+			StreamKey: client.StreamKey{Source: batch.Source, Signal: client.Signal(batch.Signal.String())},
+			Sequence:  batch.Sequence,
+			Payload:   client.Payload{Body: bytes.Clone(batch.Payload), Watermark: time.Unix(0, batch.Watermark)},
 		})
 		return nil
 	})
@@ -83,33 +89,36 @@ func TestInvestigationsOnACluster(t *testing.T) {
 	snapshot, err := store.CreateSnapshot(t.Context(), sendBatches(t, store, punctual)...)
 	requireSuccess(t, err)
 	request := client.InvestigationRequest{
-		Service: incident.SymptomService, Baseline: client.Window{Start: start, End: onset}, Current: client.Window{Start: onset, End: end}, Snapshot: snapshot.ID,
+		Service: incident.SymptomService, Baseline: client.Window{Start: start, End: onset},
+		Current: client.Window{Start: onset, End: end}, Snapshot: snapshot.ID,
 	}
-	skewed, err := store.Investigate(t.Context(), request)
+	skewedResult, err := store.Investigate(t.Context(), request)
 	requireSuccess(t, err)
 	requireCause := func(t *testing.T, result client.Investigation) {
 		t.Helper()
-		if len(result.Causes) == 0 || result.Causes[0].Service != incident.Causes[0].Service || result.Causes[0].Kind != incident.Causes[0].Kind {
+		if len(result.Causes) == 0 || result.Causes[0].Service != incident.Causes[0].Service ||
+			result.Causes[0].Kind != incident.Causes[0].Kind {
 			t.Fatalf("summary=%q, expected cause %v", result.Summary, incident.Causes[0])
 		}
 	}
-	requireCause(t, skewed)
-	if len(skewed.Coverage) == 0 || skewed.Coverage[0].Signal != "logs" || len(skewed.Coverage[0].LaggingSources) == 0 {
-		t.Errorf("coverage=%v, expected the lagging log sources", skewed.Coverage)
+	requireCause(t, skewedResult)
+	if len(skewedResult.Coverage) == 0 || skewedResult.Coverage[0].Signal != "logs" ||
+		len(skewedResult.Coverage[0].LaggingSources) == 0 {
+		t.Errorf("coverage=%v, expected the lagging log sources", skewedResult.Coverage)
 	}
 
 	t.Run("max_wait waits for the late logs", func(t *testing.T) {
 		waiting := request
 		waiting.Snapshot, waiting.MaxWait = "", "60s"
 		var result client.Investigation
-		finished := make(chan error)
+		completion := make(chan error)
 		go func() {
 			var err error
 			result, err = store.Investigate(t.Context(), waiting)
-			finished <- err
+			completion <- err
 		}()
 		sendBatches(t, store, late)
-		requireSuccess(t, <-finished)
+		requireSuccess(t, <-completion)
 		if requireCause(t, result); len(result.Coverage) > 0 {
 			t.Errorf("coverage=%v, expected no incomplete signal", result.Coverage)
 		}
@@ -121,10 +130,10 @@ func TestInvestigationsOnACluster(t *testing.T) {
 	t.Run("the old snapshot has the same answer on every node after compaction", func(t *testing.T) {
 		requireSuccess(t, store.Compact(t.Context()))
 		for _, url := range urls {
-			repeated, err := newClient(t, url, "").Investigate(t.Context(), request)
+			secondResult, err := newClient(t, url, "").Investigate(t.Context(), request)
 			requireSuccess(t, err)
-			if !bytes.Equal(removeID(repeated), removeID(skewed)) {
-				t.Errorf("url=%s returned %s, expected %s", url, repeated.Body, skewed.Body)
+			if !bytes.Equal(removeID(secondResult), removeID(skewedResult)) {
+				t.Errorf("url=%s returned %s, expected %s", url, secondResult.Body, skewedResult.Body)
 			}
 		}
 	})
@@ -132,35 +141,41 @@ func TestInvestigationsOnACluster(t *testing.T) {
 	t.Run("a result outlives its snapshot and belongs to its tenant", func(t *testing.T) {
 		requireSuccess(t, store.ReleaseSnapshot(t.Context(), snapshot.ID))
 		for _, url := range urls {
-			stored, err := newClient(t, url, "").GetInvestigation(t.Context(), skewed.ID)
-			if requireSuccess(t, err); !bytes.Equal(stored.Body, skewed.Body) {
-				t.Errorf("url=%s returned %s, expected %s", url, stored.Body, skewed.Body)
+			storedResult, err := newClient(t, url, "").GetInvestigation(t.Context(), skewedResult.ID)
+			if requireSuccess(t, err); !bytes.Equal(storedResult.Body, skewedResult.Body) {
+				t.Errorf("url=%s returned %s, expected %s", url, storedResult.Body, skewedResult.Body)
 			}
 		}
-		key, _, _ := strings.Cut(skewed.ID, "-")
+		key, _, _ := strings.Cut(skewedResult.ID, "-")
 		unknownShardID := strings.Repeat("1", len(key)) + "-c1-9999-1"
-		for tenant, id := range map[string]string{"other": skewed.ID, "": "unknown", "default": unknownShardID} {
-			if _, err := newClient(t, urls[0], tenant).GetInvestigation(t.Context(), id); !client.HasStatus(err, http.StatusNotFound) {
+		for tenant, id := range map[string]string{"other": skewedResult.ID, "": "unknown", "default": unknownShardID} {
+			_, err := newClient(t, urls[0], tenant).GetInvestigation(t.Context(), id)
+			if !client.HasStatus(err, http.StatusNotFound) {
 				t.Errorf("tenant=%q id=%s: err=%v, expected status 404", tenant, id, err)
 			}
 		}
 		if _, err := store.Investigate(t.Context(), request); !client.HasStatus(err, http.StatusGone) {
 			t.Errorf("released snapshot: err=%v, expected status 410", err)
 		}
-		var listed struct{ Investigations []report.ListEntry }
-		_, err := store.Call(t.Context(), http.MethodGet, "/api/v1/investigations", nil, &listed)
+		var listing struct{ Investigations []report.ListEntry }
+		_, err := store.Call(t.Context(), http.MethodGet, "/api/v1/investigations", nil, &listing)
 		requireSuccess(t, err)
-		if !slices.ContainsFunc(listed.Investigations, func(entry report.ListEntry) bool { return entry.ID == key && entry.Summary == skewed.Summary }) {
-			t.Errorf("list=%v lacks id=%s", listed.Investigations, key)
+		if !slices.ContainsFunc(listing.Investigations, func(entry report.ListEntry) bool {
+			return entry.ID == key && entry.Summary == skewedResult.Summary
+		}) {
+			t.Errorf("list=%v lacks id=%s", listing.Investigations, key)
 		}
 		report, err := store.Call(t.Context(), http.MethodGet, "/api/v1/investigations/"+key+"/markdown", nil, nil)
-		if requireSuccess(t, err); !bytes.Contains(report.Body, []byte("## Cause 1: "+incident.Causes[0].Service+" (host)")) || !bytes.Contains(report.Body, []byte("## What could not be seen")) {
+		if requireSuccess(t,
+			err); !bytes.Contains(report.Body, []byte("## Cause 1: "+incident.Causes[0].Service+" (host)")) ||
+			!bytes.Contains(report.Body, []byte("## What could not be seen")) {
 			t.Errorf("report=%s lacks the cause or the gaps", report.Body)
 		}
 	})
 
 	t.Run("a firing alert starts an investigation", func(t *testing.T) {
-		payload := json.RawMessage(`{"version": "4", "alerts": [{"status": "firing", "labels": {"service": "` + incident.SymptomService + `"}},
+		payload := json.RawMessage(
+			`{"version": "4", "alerts": [{"status": "firing", "labels": {"service": "` + incident.SymptomService + `"}},
 			{"status": "resolved", "labels": {"service": "other"}}]}`)
 		var response struct{ Investigations []client.Investigation }
 		_, err := store.Call(t.Context(), http.MethodPost, "/api/v1/alertmanager", payload, &response)
@@ -172,10 +187,12 @@ func TestInvestigationsOnACluster(t *testing.T) {
 
 	t.Run("the overview counts every request", func(t *testing.T) {
 		var overview investigate.Overview
-		path := "/api/v1/services?step=2m&start=" + start.UTC().Format(time.RFC3339) + "&end=" + end.UTC().Format(time.RFC3339)
+		path := "/api/v1/services?step=2m&start=" + start.UTC().Format(time.RFC3339) + "&end=" +
+			end.UTC().Format(time.RFC3339)
 		_, err := store.Call(t.Context(), http.MethodGet, path, nil, &overview)
 		requireSuccess(t, err)
-		expected, err := store.CountRecords(t.Context(), client.QueryRequest{Signal: "traces", Filter: []client.Filter{{Field: "kind", Op: "=", Value: "server"}}})
+		expected, err := store.CountRecords(t.Context(),
+			client.QueryRequest{Signal: "traces", Filter: []client.Filter{{Field: "kind", Op: "=", Value: "server"}}})
 		requireSuccess(t, err)
 		var actual int64
 		for _, service := range overview.Services {
@@ -192,11 +209,11 @@ func TestInvestigationsOnACluster(t *testing.T) {
 // After a restore, the commit token in an ID refers to the log of the earlier cluster.
 func TestGetInvestigationWithTokenOfAnotherLog(t *testing.T) {
 	_, store := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
-	created, err := store.Investigate(t.Context(), client.InvestigationRequest{})
+	investigation, err := store.Investigate(t.Context(), client.InvestigationRequest{})
 	requireSuccess(t, err)
-	_, err = store.GetInvestigation(t.Context(), created.ID)
+	_, err = store.GetInvestigation(t.Context(), investigation.ID)
 	requireSuccess(t, err)
-	key, _, _ := strings.Cut(created.ID, "-")
+	key, _, _ := strings.Cut(investigation.ID, "-")
 	suffix := "-" + model.FormatCommitToken(model.LogPosition{Index: 1 << 40})
 	_, err = store.GetInvestigation(t.Context(), key+suffix)
 	requireSuccess(t, err)

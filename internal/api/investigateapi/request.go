@@ -28,42 +28,42 @@ func (w *windowText) resolveTimes(now model.Time) (*report.Window, error) {
 }
 
 // decodeRequest counts offsets from the seal if the request names a snapshot, so that the result is repeatable.
-func (h handlers) decodeRequest(request *http.Request) (decoded investigate.Request, err error) {
+func (h handlers) decodeRequest(request *http.Request) (result investigate.Request, err error) {
 	var body struct {
 		investigate.Request
 		Current  *windowText `json:"current"`
 		Baseline *windowText `json:"baseline"`
 	}
 	if err := api.DecodeJSON(request, &body); err != nil {
-		return decoded, err
+		return result, err
 	}
-	decoded = body.Request
-	decoded.Snapshot, err = api.GetSnapshotID(request, body.Snapshot)
+	result = body.Request
+	result.Snapshot, err = api.GetSnapshotID(request, body.Snapshot)
 	if err != nil {
-		return decoded, err
+		return result, err
 	}
 	now := model.Time(time.Now().UnixNano())
-	if decoded.Snapshot != "" && (body.Current != nil || body.Baseline != nil) {
-		snapshot, err := h.router.ResolveSnapshot(request, decoded.Snapshot)
+	if result.Snapshot != "" && (body.Current != nil || body.Baseline != nil) {
+		snapshot, err := h.router.ResolveSnapshot(request, result.Snapshot)
 		if err != nil {
-			return decoded, err
+			return result, err
 		}
 		now = model.Time(snapshot.Epoch.SealedAt)
 	}
-	decoded.Current, err = body.Current.resolveTimes(now)
+	result.Current, err = body.Current.resolveTimes(now)
 	if err == nil {
-		decoded.Baseline, err = body.Baseline.resolveTimes(now)
+		result.Baseline, err = body.Baseline.resolveTimes(now)
 	}
-	return decoded, err
+	return result, err
 }
 
 // parseTimeParameter returns a query parameter, or defaultTime if it is absent.
 func parseTimeParameter(request *http.Request, name string, now, defaultTime model.Time) (model.Time, error) {
-	parsed, err := model.TimeText(request.URL.Query().Get(name)).Resolve(now, defaultTime)
+	parsedTime, err := model.TimeText(request.URL.Query().Get(name)).Resolve(now, defaultTime)
 	if err != nil {
 		return 0, model.Errorf(model.CodeInvalidArgument, "parameter %s: %v", name, err)
 	}
-	return parsed, nil
+	return parsedTime, nil
 }
 
 // parseIntegerParameter returns a query parameter, or defaultValue if it is absent.

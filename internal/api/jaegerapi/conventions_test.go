@@ -34,7 +34,8 @@ func TestSpanConventions(t *testing.T) {
 			newSpan(2, 1, 2, 1, "mailer", "kind", 5, "extra", encodeLink(1, 1)),
 		}, "dependencies", "data.#.[child,callCount]", `[["mailer",1],["packer",1]]`},
 		{"a tag matches an event attribute", []blocktest.Row{
-			newSpan(1, 0xa1, 1, 0, "web", "extra", wire.AppendDelimitedField(nil, 11, event)), newSpan(1, 2, 1, 0, "web"),
+			newSpan(1, 0xa1, 1, 0, "web", "extra", wire.AppendDelimitedField(nil, 11, event)),
+			newSpan(1, 2, 1, 0, "web"),
 		}, "traces?service=web&tag=exception.type:KeyError", "data.#.traceID", `["a1"]`},
 		{"a search returns all spans of a long trace", []blocktest.Row{
 			newSpan(0, 1, 1, 0, "batch", "duration_ns", 6*time.Hour), newSpan(-5*3600, 1, 2, 1, "batch"),

@@ -69,7 +69,8 @@ var parentColumns = []string{block.ColumnTraceID, block.ColumnSpanID, block.Colu
 // addSpans needs only parentColumns unless addsChildren.
 func (g *callGraph) addSpans(source *block.Block, addsChildren bool) error {
 	expand := func(name string) []int64 { return source.FindColumn(name, block.Int).ExpandInts(0, source.RowCount) }
-	traceIDs, origins := source.FindColumn(block.ColumnTraceID, block.Bytes), source.FindColumn(block.ColumnOrigin, block.Bytes)
+	traceIDs := source.FindColumn(block.ColumnTraceID, block.Bytes)
+	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 	parentIDs, kinds := expand(block.ColumnParentSpanID), expand(block.ColumnKind)
 	extras := source.FindColumn(block.ColumnExtra, block.Bytes)
 	for row, spanID := range expand(block.ColumnSpanID) {
@@ -105,8 +106,8 @@ func (g *callGraph) addSpans(source *block.Block, addsChildren bool) error {
 
 // addParent keeps, of spans with one ID, the server span and then the least service, whatever the order of the blocks.
 func (g *callGraph) addParent(key spanKey, span parentSpan) {
-	other, found := g.parents[key]
-	if !found || span.isServer && !other.isServer ||
+	other, isFound := g.parents[key]
+	if !isFound || span.isServer && !other.isServer ||
 		span.isServer == other.isServer && span.service.Value() < other.service.Value() {
 		g.parents[key] = span
 	}
@@ -128,12 +129,14 @@ func (g *callGraph) sampleLinkedTraces() (ids []string) {
 func (g *callGraph) listDependencies(sampledFraction float64) []dependency {
 	counts := map[edge]float64{}
 	for child := range g.children {
-		if parent, found := g.parents[child.parent]; found && parent.service != child.service {
+		if parent, isFound := g.parents[child.parent]; isFound && parent.service != child.service {
 			counts[edge{parent.service.Value(), child.service.Value()}] += max(g.weights[child.parent.traceHash], 1)
 		}
 	}
 	dependencies := []dependency{}
-	for _, call := range slices.SortedFunc(maps.Keys(counts), func(a, b edge) int { return cmp.Or(cmp.Compare(a.Parent, b.Parent), cmp.Compare(a.Child, b.Child)) }) {
+	for _, call := range slices.SortedFunc(maps.Keys(counts), func(a, b edge) int {
+		return cmp.Or(cmp.Compare(a.Parent, b.Parent), cmp.Compare(a.Child, b.Child))
+	}) {
 		dependencies = append(dependencies, dependency{call, int64(math.Round(counts[call] / sampledFraction))})
 	}
 	return dependencies
@@ -142,7 +145,8 @@ func (g *callGraph) listDependencies(sampledFraction float64) []dependency {
 // serveDependencies counts the parents and linked spans that belong to another service.
 func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 	end := read.ParseTime("endTs", read.NowNanos)
-	lookbackMillis, err := strconv.ParseUint(cmp.Or(read.Form.Get("lookback"), strconv.Itoa(int(defaultDependencyLookback.Milliseconds()))), 10, 42)
+	lookbackMillis, err := strconv.ParseUint(
+		cmp.Or(read.Form.Get("lookback"), strconv.Itoa(int(defaultDependencyLookback.Milliseconds()))), 10, 42)
 	if err != nil {
 		read.Fail("lookback", "it is not a number of milliseconds")
 	}
@@ -150,19 +154,21 @@ func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 		return nil, read.Err
 	}
 	times := model.TimeRange{Start: end - int64(lookbackMillis)*int64(time.Millisecond), End: end}
-	counted, err := h.engine.Execute(read.Context(), read.Snapshot, query.Request{
-		Signal: model.Traces, Start: model.Time(times.Start), End: model.Time(times.End), Aggregates: []query.Aggregate{{Op: query.OpCount}},
+	counts, err := h.engine.Execute(read.Context(), read.Snapshot, query.Request{
+		Signal: model.Traces, Start: model.Time(times.Start), End: model.Time(times.End),
+		Aggregates: []query.Aggregate{{Op: query.OpCount}},
 	})
 	if err != nil {
 		return nil, err
 	}
-	fraction := min(1, maxJoinedSpans/counted.Rows[0].Values[0])
+	fraction := min(1, maxJoinedSpans/counts.Rows[0].Values[0])
 	graph := callGraph{
 		parents: map[spanKey]parentSpan{}, children: map[childSpan]struct{}{},
 		linkedTraces: map[uint64]string{}, weights: map[uint64]float64{},
 	}
 	err = h.engine.Scan(read.Context(), read.Snapshot, query.ScanRequest{
-		Signal: model.Traces, Times: times, Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpSample, Value: fraction}},
+		Signal: model.Traces, Times: times,
+		Filter:  []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpSample, Value: fraction}},
 		Columns: append([]string{block.ColumnParentSpanID, block.ColumnExtra}, parentColumns...),
 	}, func(source *block.Block) error { return graph.addSpans(source, true) })
 	if ids := graph.sampleLinkedTraces(); err == nil && fraction < 1 && len(ids) > 0 {
@@ -173,7 +179,9 @@ func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 	}
 	dependencies := graph.listDependencies(fraction)
 	if service := read.Form.Get("service"); service != "" {
-		dependencies = slices.DeleteFunc(dependencies, func(call dependency) bool { return call.Parent != service && call.Child != service })
+		dependencies = slices.DeleteFunc(dependencies, func(call dependency) bool {
+			return call.Parent != service && call.Child != service
+		})
 	}
 	return dependencies, err
 }

@@ -27,25 +27,33 @@ type handler struct{ engine *query.Engine }
 // Register adds the Jaeger routes to router, and lets engine execute the trace searches of any node.
 func Register(router *api.Router, engine *query.Engine) {
 	engine.RegisterSelector(selectorName, compileTagSelector)
-	engine.RegisterSelector(spanSelectorName, func([]byte) (query.Selector, error) { return query.Selector{Reduce: encodeSpans}, nil })
+	engine.RegisterSelector(spanSelectorName, func([]byte) (query.Selector, error) {
+		return query.Selector{Reduce: encodeSpans}, nil
+	})
 	h := &handler{engine}
 	for path, serve := range map[string]func(*queryapi.Read) (any, error){
 		"services":                      func(read *queryapi.Read) (any, error) { return h.listServices(read) },
-		"services/{service}/operations": h.serveOperationNames, "operations": func(read *queryapi.Read) (any, error) { return h.serveOperations(read) },
+		"services/{service}/operations": h.serveOperationNames, "operations": func(read *queryapi.Read) (any, error) {
+			return h.serveOperations(read)
+		},
 		"dependencies": h.serveDependencies,
 	} {
-		router.Handle("GET /jaeger/api/"+path, api.ScopeRead, writeErrorV1, queryapi.NewReadHandler(router, func(read *queryapi.Read) ([]byte, error) {
-			data, err := serve(read)
-			if err != nil {
-				return nil, err
-			}
-			return json.Marshal(responseV1{Data: data})
-		}))
+		router.Handle("GET /jaeger/api/"+path, api.ScopeRead, writeErrorV1,
+			queryapi.NewReadHandler(router, func(read *queryapi.Read) ([]byte, error) {
+				data, err := serve(read)
+				if err != nil {
+					return nil, err
+				}
+				return json.Marshal(responseV1{Data: data})
+			}))
 	}
-	router.Handle("GET /jaeger/api/traces", api.ScopeRead, writeErrorV1, queryapi.NewReadHandler(router, h.serveSearchV1))
-	router.Handle("GET /jaeger/api/traces/{id}", api.ScopeRead, writeErrorV1, queryapi.NewReadHandler(router, h.serveTraceV1))
+	router.Handle("GET /jaeger/api/traces", api.ScopeRead, writeErrorV1,
+		queryapi.NewReadHandler(router, h.serveSearchV1))
+	router.Handle("GET /jaeger/api/traces/{id}",
+		api.ScopeRead, writeErrorV1, queryapi.NewReadHandler(router, h.serveTraceV1))
 	for path, serve := range map[string]func(*queryapi.Read) ([]byte, error){
-		"services": h.serveServicesV3, "operations": h.serveOperationsV3, "traces": h.serveSearchV3, "traces/{id}": h.serveTraceV3,
+		"services": h.serveServicesV3, "operations": h.serveOperationsV3, "traces": h.serveSearchV3,
+		"traces/{id}": h.serveTraceV3,
 	} {
 		router.Handle("GET /jaeger/api/v3/"+path, api.ScopeRead, writeErrorV3, queryapi.NewReadHandler(router, serve))
 	}
@@ -53,7 +61,8 @@ func Register(router *api.Router, engine *query.Engine) {
 
 func writeError(writer http.ResponseWriter, err error, body any) {
 	api.SetErrorHeaders(writer.Header(), err)
-	_ = api.WriteJSON(writer, api.GetHTTPStatus(err), body) // The body has only strings and integers, so its encoding cannot fail.
+	// The body has only strings and integers, so its encoding cannot fail.
+	_ = api.WriteJSON(writer, api.GetHTTPStatus(err), body)
 }
 
 // findName returns the first of the alternative names of a parameter that the request has, or else the first.
@@ -67,7 +76,9 @@ func findName(read *queryapi.Read, names ...string) string {
 }
 
 func parseListingTimes(read *queryapi.Read, lookback time.Duration) model.TimeRange {
-	return model.TimeRange{Start: read.ParseTime("start", read.NowNanos-int64(lookback)), End: read.ParseTime("end", math.MaxInt64)}
+	return model.TimeRange{
+		Start: read.ParseTime("start", read.NowNanos-int64(lookback)), End: read.ParseTime("end", math.MaxInt64),
+	}
 }
 
 func (h *handler) listServices(read *queryapi.Read) ([]string, error) {
@@ -88,10 +99,12 @@ type operation struct {
 func (h *handler) listOperations(read *queryapi.Read, service, spanKind string) ([]operation, error) {
 	request := query.Request{
 		Signal: model.Traces, Filter: []query.Filter{{Field: kernel.FieldService, Op: query.OpEqual, Value: service}},
-		GroupBy: []string{block.ColumnName, block.ColumnKind}, Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: query.MaxLimit,
+		GroupBy: []string{block.ColumnName, block.ColumnKind}, Aggregates: []query.Aggregate{{Op: query.OpCount}},
+		Limit: query.MaxLimit,
 	}
 	if spanKind != "" {
-		request.Filter = append(request.Filter, query.Filter{Field: block.ColumnKind, Op: query.OpEqual, Value: spanKind})
+		request.Filter = append(request.Filter,
+			query.Filter{Field: block.ColumnKind, Op: query.OpEqual, Value: spanKind})
 	}
 	operations := []operation{}
 	for _, lookback := range []time.Duration{recentLookback, listingLookback} {

@@ -29,7 +29,8 @@ const (
 	defaultTraceCount     = 100
 	maxTraceCount         = 2000
 	defaultSearchLookback = 48 * time.Hour
-	// searchMargin is how long after the searched range a span that starts in it can end. Spans are stored by their end.
+	// searchMargin is how long after the searched range a span that starts in it can end. Spans are stored by their
+	// end.
 	searchMargin = 15 * time.Minute
 )
 
@@ -93,7 +94,7 @@ func formatStatusCode(code ptrace.StatusCode) string {
 
 // hasTag reports whether a span field, a span attribute or an attribute of a span event has the text value.
 func hasTag(source *block.Block, row int, key, value string) bool {
-	if attribute, found := source.FindValue(block.AttributePrefix+key, row); found && attribute.String() == value {
+	if attribute, isFound := source.FindValue(block.AttributePrefix+key, row); isFound && attribute.String() == value {
 		return true
 	}
 	getInt := func(name string) int64 { return source.FindColumn(name, block.Int).GetRowInt(row) }
@@ -118,21 +119,22 @@ func hasTag(source *block.Block, row int, key, value string) bool {
 func hasEventAttribute(extra []byte, key, value string) (isMatch bool) {
 	if bytes.Contains(extra, []byte(key)) {
 		block.VisitEvents(extra, func(attributes []block.Attribute) {
-			attribute, found := block.FindAttribute(attributes, key)
-			isMatch = isMatch || found && attribute.String() == value
+			attribute, isFound := block.FindAttribute(attributes, key)
+			isMatch = isMatch || isFound && attribute.String() == value
 		})
 	}
 	return isMatch
 }
 
 func (s *tagSearch) selectMatches(_ context.Context, source *block.Block) ([]byte, error) {
-	rows, origins := slices.Clone(block.GetRowSequence(source.RowCount)), source.FindColumn(block.ColumnOrigin, block.Bytes)
+	rows := slices.Clone(block.GetRowSequence(source.RowCount))
+	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 	for key, value := range s.Tags {
 		originCode, originHasTag := -1, false
 		rows = slices.DeleteFunc(rows, func(row uint32) bool {
 			if code := int(origins.Codes[row]); code != originCode {
-				attribute, found := block.FindAttribute(source.GetOrigin(int(row)).Attributes, key)
-				originCode, originHasTag = code, found && attribute.String() == value
+				attribute, isFound := block.FindAttribute(source.GetOrigin(int(row)).Attributes, key)
+				originCode, originHasTag = code, isFound && attribute.String() == value
 			}
 			return !originHasTag && !hasTag(source, int(row), key, value)
 		})
@@ -160,16 +162,17 @@ func parseTags(read *queryapi.Read, name string) map[string]string {
 		read.Fail(name, "it is not a JSON object")
 	}
 	tags := map[string]string{}
-	for key, encoded := range members {
+	for key, rawValue := range members {
 		var value string
-		if json.Unmarshal(encoded, &value) != nil {
-			value = string(encoded) // A number or a boolean.
+		if json.Unmarshal(rawValue, &value) != nil {
+			value = string(rawValue) // A number or a boolean.
 		}
 		tags[key] = value
 	}
 	for _, pair := range read.Form["tag"] {
 		key, value, isPair := strings.Cut(pair, ":")
-		if tags[key] = value; !isPair {
+		tags[key] = value
+		if !isPair {
 			read.Fail("tag", "it is not key:value")
 		}
 	}
@@ -188,7 +191,8 @@ func buildSearchScan(read *queryapi.Read, names *searchParameters) query.ScanReq
 		Columns: []string{block.ColumnTraceID}, Selector: selectorName,
 		Filter: []query.Filter{
 			{Field: kernel.FieldService, Op: query.OpEqual, Value: read.GetRequired(findName(read, names.service...))},
-			{Field: "start_time", Op: query.OpGreaterOrEqual, Value: start}, {Field: "start_time", Op: query.OpLessOrEqual, Value: end},
+			{Field: "start_time", Op: query.OpGreaterOrEqual, Value: start},
+			{Field: "start_time", Op: query.OpLessOrEqual, Value: end},
 		},
 	}
 	if name := read.Form.Get(findName(read, names.operation...)); name != "" {
@@ -200,7 +204,8 @@ func buildSearchScan(read *queryapi.Read, names *searchParameters) query.ScanReq
 			if err != nil {
 				read.Fail(name, "it is not a duration such as 100ms")
 			} else if duration > 0 {
-				request.Filter = append(request.Filter, query.Filter{Field: block.ColumnDuration, Op: operator, Value: int64(duration)})
+				request.Filter = append(request.Filter,
+					query.Filter{Field: block.ColumnDuration, Op: operator, Value: int64(duration)})
 			}
 		}
 	}
@@ -213,7 +218,10 @@ func buildSearchScan(read *queryapi.Read, names *searchParameters) query.ScanReq
 func (h *handler) searchTraces(read *queryapi.Read, names *searchParameters) ([]*trace, error) {
 	const initialRowsPerTrace = 32
 	request := buildSearchScan(read, names)
-	search := tagSearch{parseTags(read, findName(read, names.tags...)), read.ParseLimit(findName(read, names.limit...), defaultTraceCount, maxTraceCount)}
+	search := tagSearch{
+		parseTags(read, findName(read, names.tags...)),
+		read.ParseLimit(findName(read, names.limit...), defaultTraceCount, maxTraceCount),
+	}
 	if read.Err != nil {
 		return nil, read.Err
 	}
@@ -223,9 +231,9 @@ func (h *handler) searchTraces(read *queryapi.Read, names *searchParameters) ([]
 			block.ColumnKind, block.ColumnStatus, block.ColumnStatusMessage, block.ColumnExtra)
 	}
 	var matches []match
-	err := h.engine.ScanInBatches(read.Context(), read.Snapshot, request, func(encoded []byte) (query.ScannedRows, error) {
+	err := h.engine.ScanInBatches(read.Context(), read.Snapshot, request, func(data []byte) (query.ScannedRows, error) {
 		var partial searchPartial
-		err := wire.Unmarshal(encoded, &partial)
+		err := wire.Unmarshal(data, &partial)
 		matches = search.keepNewest(append(matches, partial.Matches...))
 		return partial.Rows, err
 	}, func() bool { return len(matches) == search.Limit })

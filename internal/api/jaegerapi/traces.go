@@ -76,7 +76,8 @@ func (t *trace) addSpan(span storedSpan) {
 	if t.firstOmitted != nil && compareIdentities(span.spanIdentity, t.firstOmitted.spanIdentity) >= 0 {
 		return
 	}
-	if t.spans, t.sizeBytes = append(t.spans, span), t.sizeBytes+len(span.encoded); t.sizeBytes > 2*t.limitBytes {
+	t.spans, t.sizeBytes = append(t.spans, span), t.sizeBytes+len(span.encoded)
+	if t.sizeBytes > 2*t.limitBytes {
 		t.truncate()
 	}
 }
@@ -99,7 +100,8 @@ func (t *trace) listWarnings() []string {
 	if len(t.spans) == len(t.identities) {
 		return nil
 	}
-	return []string{fmt.Sprintf("The trace is truncated to the first %d of its %d spans. Page through all with POST /api/v1/query and a trace_id filter.",
+	return []string{fmt.Sprintf("The trace is truncated to the first %d of its %d spans. Page through all with POST "+
+		"/api/v1/query and a trace_id filter.",
 		len(t.spans), len(t.identities))}
 }
 
@@ -108,16 +110,16 @@ func (t *trace) decodeSpans() (ptrace.Traces, error) {
 	result := ptrace.NewTraces()
 	spansByOrigin := map[uint64]ptrace.SpanSlice{}
 	for _, span := range t.spans {
-		decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(span.encoded)
+		spanData, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(span.encoded)
 		if err != nil {
 			return result, fmt.Errorf("decode a span of trace_id=%s: %w", t.id, err)
 		}
-		spans := decoded.ResourceSpans().At(0).ScopeSpans().At(0).Spans()
-		if earlier, found := spansByOrigin[span.originHash]; found {
+		spans := spanData.ResourceSpans().At(0).ScopeSpans().At(0).Spans()
+		if earlier, isFound := spansByOrigin[span.originHash]; isFound {
 			spans.MoveAndAppendTo(earlier)
 		} else {
 			spansByOrigin[span.originHash] = spans
-			decoded.ResourceSpans().MoveAndAppendTo(result.ResourceSpans())
+			spanData.ResourceSpans().MoveAndAppendTo(result.ResourceSpans())
 		}
 	}
 	return result, nil
@@ -125,22 +127,23 @@ func (t *trace) decodeSpans() (ptrace.Traces, error) {
 
 // encodeSpans runs on the nodes that hold the rows. It returns the trace ID and the fields of the storedSpan of each.
 func encodeSpans(_ context.Context, source *block.Block) ([]byte, error) {
-	traceIDs, origins := source.FindColumn(block.ColumnTraceID, block.Bytes), source.FindColumn(block.ColumnOrigin, block.Bytes)
+	traceIDs := source.FindColumn(block.ColumnTraceID, block.Bytes)
+	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 	durations := source.FindColumn(block.ColumnDuration, block.Int).ExpandInts(0, source.RowCount)
 	parentIDs := source.FindColumn(block.ColumnParentSpanID, block.Int).ExpandInts(0, source.RowCount)
 	spanIDs := source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount)
 	kinds := source.FindColumn(block.ColumnKind, block.Int).ExpandInts(0, source.RowCount)
-	var partial, encoded, identity []byte
+	var partial, data, identity []byte
 	for row, endNanos := range source.GetTimes() {
-		encoded = otlp.AppendRows(encoded[:0], source, row, row+1)
+		data = otlp.AppendRows(data[:0], source, row, row+1)
 		identity = wire.AppendUvarints(identity[:0], uint64(spanIDs[row]), uint64(kinds[row]), uint64(endNanos))
 		identity = append(identity, block.GetOriginService(origins.GetBytes(row))...)
 		if spanIDs[row] == 0 {
-			identity = append(identity, encoded...)
+			identity = append(identity, data...)
 		}
 		partial = binary.AppendVarint(wire.AppendBytes(partial, traceIDs.GetRowBytes(row)), endNanos-durations[row])
 		partial = binary.AppendVarint(binary.LittleEndian.AppendUint64(partial, xxh3.Hash(identity)), parentIDs[row])
-		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, xxh3.Hash(origins.GetBytes(row))), encoded)
+		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, xxh3.Hash(origins.GetBytes(row))), data)
 	}
 	return partial, nil
 }
@@ -220,17 +223,17 @@ func (h *handler) findTraces(read *queryapi.Read, ids ...string) ([]*trace, erro
 	if read.Err != nil {
 		return nil, read.Err
 	}
-	var normalized []string
+	var normalizedIDs []string
 	for _, id := range ids {
-		parsed, err := model.ParseID(id, traceIDBytes)
+		idBytes, err := model.ParseID(id, traceIDBytes)
 		if err != nil {
 			return nil, fmt.Errorf("invalid trace_id: %w", err)
 		}
-		if padded := hex.EncodeToString(parsed); !slices.Contains(normalized, padded) {
-			normalized = append(normalized, padded)
+		if paddedID := hex.EncodeToString(idBytes); !slices.Contains(normalizedIDs, paddedID) {
+			normalizedIDs = append(normalizedIDs, paddedID)
 		}
 	}
-	traces, err := h.readTraces(read, normalized, times)
+	traces, err := h.readTraces(read, normalizedIDs, times)
 	if err == nil && len(traces) == 0 {
 		err = model.Errorf(model.CodeNotFound, "trace not found")
 	}

@@ -80,7 +80,8 @@ type logV1 struct {
 
 var searchParametersV1 = searchParameters{
 	service: []string{"service"}, operation: []string{"operation"}, start: []string{"start"}, end: []string{"end"},
-	minDuration: []string{"minDuration"}, maxDuration: []string{"maxDuration"}, limit: []string{"limit"}, tags: []string{"tags"},
+	minDuration: []string{"minDuration"}, maxDuration: []string{"maxDuration"}, limit: []string{"limit"},
+	tags: []string{"tags"},
 }
 
 func writeErrorV1(writer http.ResponseWriter, _ *http.Request, err error) {
@@ -110,32 +111,33 @@ func (h *handler) serveSearchV1(read *queryapi.Read) ([]byte, error) {
 	return encodeTracesV1(read.Context(), traces, err)
 }
 
-// encodeTracesV1 returns the responseV1 of traces. It converts several at once, because that takes longer than finding them.
+// encodeTracesV1 returns the responseV1 of traces. It converts several at once, because that takes longer than finding
+// them.
 func encodeTracesV1(ctx context.Context, traces []*trace, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded := make([][]byte, len(traces))
+	encodedTraces := make([][]byte, len(traces))
 	err = admission.RunEach(ctx, len(traces), func(ctx context.Context, index int) error {
-		converted, err := convertTrace(traces[index])
+		jaegerTrace, err := convertTrace(traces[index])
 		if err == nil {
-			encoded[index], err = json.Marshal(converted)
+			encodedTraces[index], err = json.Marshal(jaegerTrace)
 		}
 		const copyCount = 3 // Alone, joined, and in the envelope.
-		return cmp.Or(err, admission.Reserve(ctx, copyCount*int64(len(encoded[index]))))
+		return cmp.Or(err, admission.Reserve(ctx, copyCount*int64(len(encodedTraces[index]))))
 	})
 	if err != nil {
 		return nil, err
 	}
 	envelope, err := json.Marshal(responseV1{Data: []traceV1{}})
 	prefix, suffix, _ := bytes.Cut(envelope, []byte("[]"))
-	return slices.Concat(prefix, []byte("["), bytes.Join(encoded, []byte(",")), []byte("]"), suffix), err
+	return slices.Concat(prefix, []byte("["), bytes.Join(encodedTraces, []byte(",")), []byte("]"), suffix), err
 }
 
 func convertTrace(source *trace) (traceV1, error) {
-	decoded, err := source.decodeSpans()
+	spanData, err := source.decodeSpans()
 	result := traceV1{TraceID: source.id, Processes: map[string]processV1{}, Warnings: source.listWarnings()}
-	for index, resource := range decoded.ResourceSpans().All() {
+	for index, resource := range spanData.ResourceSpans().All() {
 		processID := "p" + strconv.Itoa(index+1)
 		result.Processes[processID] = convertProcess(resource.Resource().Attributes())
 		scope := resource.ScopeSpans().At(0)
@@ -202,12 +204,16 @@ const childOf = "CHILD_OF"
 func convertSpan(span ptrace.Span, scope pcommon.InstrumentationScope, processID string) spanV1 {
 	const nanosPerMicro, sampledFlag = 1000, 1
 	result := spanV1{
-		TraceID: span.TraceID().String(), SpanID: span.SpanID().String(), Flags: span.Flags() & sampledFlag, OperationName: span.Name(),
-		StartMicros: int64(span.StartTimestamp()) / nanosPerMicro, DurationMicros: max(0, int64(span.EndTimestamp()-span.StartTimestamp())) / nanosPerMicro,
-		References: []referenceV1{}, Tags: appendTags([]tagV1{}, span.Attributes()), Logs: []logV1{}, ProcessID: processID,
+		TraceID: span.TraceID().String(), SpanID: span.SpanID().String(), Flags: span.Flags() & sampledFlag,
+		OperationName:  span.Name(),
+		StartMicros:    int64(span.StartTimestamp()) / nanosPerMicro,
+		DurationMicros: max(0, int64(span.EndTimestamp()-span.StartTimestamp())) / nanosPerMicro,
+		References:     []referenceV1{}, Tags: appendTags([]tagV1{}, span.Attributes()),
+		Logs: []logV1{}, ProcessID: processID,
 	}
 	for _, field := range [][2]string{
-		{tagKind, formatKind(span.Kind())}, {tagStatusCode, formatStatusCode(span.Status().Code())}, {tagStatusMessage, span.Status().Message()},
+		{tagKind, formatKind(span.Kind())}, {tagStatusCode, formatStatusCode(span.Status().Code())},
+		{tagStatusMessage, span.Status().Message()},
 		{tagScopeName, scope.Name()}, {tagScopeVersion, scope.Version()}, {"w3c.tracestate", span.TraceState().AsRaw()},
 	} {
 		if field[1] != "" {
@@ -218,10 +224,12 @@ func convertSpan(span ptrace.Span, scope pcommon.InstrumentationScope, processID
 		result.Tags = append(result.Tags, tagV1{tagError, "bool", true})
 	}
 	if !span.ParentSpanID().IsEmpty() {
-		result.References = append(result.References, referenceV1{childOf, result.TraceID, span.ParentSpanID().String()})
+		result.References = append(result.References,
+			referenceV1{childOf, result.TraceID, span.ParentSpanID().String()})
 	}
 	for _, link := range span.Links().All() {
-		result.References = append(result.References, referenceV1{"FOLLOWS_FROM", link.TraceID().String(), link.SpanID().String()})
+		result.References = append(result.References,
+			referenceV1{"FOLLOWS_FROM", link.TraceID().String(), link.SpanID().String()})
 	}
 	for _, event := range span.Events().All() {
 		fields := appendTags([]tagV1{{"event", "string", event.Name()}}, event.Attributes())
@@ -240,7 +248,8 @@ func appendTags(tags []tagV1, attributes pcommon.Map) []tagV1 {
 		case pcommon.ValueTypeBytes:
 			tag.Type = "binary"
 		case pcommon.ValueTypeInt:
-			if tag.Type = "int64"; value.Int() >= -kernel.MaxSafeInteger && value.Int() <= kernel.MaxSafeInteger {
+			tag.Type = "int64"
+			if value.Int() >= -kernel.MaxSafeInteger && value.Int() <= kernel.MaxSafeInteger {
 				tag.Value = value.Int()
 			}
 		case pcommon.ValueTypeDouble:

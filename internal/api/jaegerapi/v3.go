@@ -28,7 +28,9 @@ var searchParametersV3 = searchParameters{
 }
 
 func writeErrorV3(writer http.ResponseWriter, _ *http.Request, err error) {
-	writeError(writer, err, map[string]any{"error": map[string]any{"httpCode": api.GetHTTPStatus(err), "message": err.Error()}})
+	writeError(writer, err, map[string]any{
+		"error": map[string]any{"httpCode": api.GetHTTPStatus(err), "message": err.Error()},
+	})
 }
 
 func (h *handler) serveServicesV3(read *queryapi.Read) ([]byte, error) {
@@ -66,15 +68,16 @@ func encodeTraces(traces []*trace, err error) ([]byte, error) {
 	}
 	result := ptrace.NewTraces()
 	for _, current := range traces {
-		decoded, err := current.decodeSpans()
+		spanData, err := current.decodeSpans()
 		if err != nil {
 			return nil, err
 		}
 		for _, warning := range current.listWarnings() {
-			decoded.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0).Attributes().PutEmptySlice(warningsAttribute).AppendEmpty().SetStr(warning)
+			firstSpan := spanData.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0)
+			firstSpan.Attributes().PutEmptySlice(warningsAttribute).AppendEmpty().SetStr(warning)
 		}
-		decoded.ResourceSpans().MoveAndAppendTo(result.ResourceSpans())
+		spanData.ResourceSpans().MoveAndAppendTo(result.ResourceSpans())
 	}
-	encoded, err := new(ptrace.JSONMarshaler).MarshalTraces(result)
-	return slices.Concat([]byte(`{"result":`), bytes.ToValidUTF8(encoded, []byte("\uFFFD")), []byte{'}'}), err
+	data, err := new(ptrace.JSONMarshaler).MarshalTraces(result)
+	return slices.Concat([]byte(`{"result":`), bytes.ToValidUTF8(data, []byte("\uFFFD")), []byte{'}'}), err
 }

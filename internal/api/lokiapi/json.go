@@ -53,18 +53,21 @@ func appendLabels(buffer []byte, set []logql.Label, categories ...logql.Category
 
 func appendEntry(buffer []byte, entry *logql.Entry, isCategorized bool) []byte {
 	buffer = append(strconv.AppendInt(append(appendComma(buffer), `["`...), entry.TimeNanos, 10), `",`...)
-	if buffer = kernel.AppendJSONString(buffer, entry.Line); isCategorized {
+	buffer = kernel.AppendJSONString(buffer, entry.Line)
+	if isCategorized {
 		buffer = appendLabels(append(buffer, `,{"structuredMetadata":`...), entry.Labels, logql.CategoryMetadata)
 		buffer = append(appendLabels(append(buffer, `,"parsed":`...), entry.Labels, logql.CategoryParsed), '}')
 	}
 	return append(buffer, ']')
 }
 
-// appendStreams appends an object member with entries grouped by their labels, or if isCategorized by their stream labels.
+// appendStreams appends an object member with entries grouped by their labels, or if isCategorized by their stream
+// labels.
 func appendStreams(buffer []byte, memberName string, entries []logql.Entry, isCategorized bool) []byte {
 	var categories []logql.Category
 	if isCategorized { // Grafana needs the flags before the streams.
-		buffer, categories = append(buffer, `"encodingFlags":["`+categorizeFlag+`"],`...), []logql.Category{logql.CategoryStream}
+		buffer, categories = append(buffer, `"encodingFlags":["`+categorizeFlag+`"],`...),
+			[]logql.Category{logql.CategoryStream}
 	}
 	entriesByLabels := map[string][]*logql.Entry{}
 	var encodedLabels []byte
@@ -96,18 +99,19 @@ func beginSeries(buffer []byte, set labels.Labels) []byte {
 
 func encodeValue(value parser.Value, steps logql.Steps) []byte {
 	body := []byte(successPrefix + `{"resultType":"` + string(value.Type()) + `","result":`)
-	switch typed := value.(type) {
+	switch typedValue := value.(type) {
 	case promql.Scalar:
-		body = appendPoint(body, steps.StartNanos, typed.V)
+		body = appendPoint(body, steps.StartNanos, typedValue.V)
 	case promql.Vector:
 		body = append(body, '[')
-		for _, sample := range typed {
-			body = append(appendPoint(append(beginSeries(body, sample.Metric), `,"value":`...), steps.StartNanos, sample.F), '}')
+		for _, sample := range typedValue {
+			body = append(
+				appendPoint(append(beginSeries(body, sample.Metric), `,"value":`...), steps.StartNanos, sample.F), '}')
 		}
 		body = append(body, ']')
 	case promql.Matrix:
 		body = append(body, '[')
-		for _, series := range typed {
+		for _, series := range typedValue {
 			body = append(beginSeries(body, series.Metric), `,"values":[`...)
 			for _, point := range series.Floats {
 				body = appendPoint(appendComma(body), steps.GetTime(point.T), point.F)

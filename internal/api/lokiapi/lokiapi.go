@@ -47,9 +47,11 @@ func Register(router *api.Router, engine *logql.Engine) {
 	}
 	router.Handle("GET "+pathPrefix+"tail", api.ScopeRead, writeError, h.serveTail)
 	for _, method := range []string{"GET ", "POST "} {
-		router.Handle(method+pathPrefix+"{name...}", api.ScopeRead, writeError, func(_ http.ResponseWriter, request *http.Request) error {
-			return model.Errorf(model.CodeNotFound, "the Loki endpoint with path=%.200q is not supported", request.URL.Path)
-		})
+		router.Handle(method+pathPrefix+"{name...}", api.ScopeRead, writeError,
+			func(_ http.ResponseWriter, request *http.Request) error {
+				return model.Errorf(model.CodeNotFound, "the Loki endpoint with path=%.200q is not supported",
+					request.URL.Path)
+			})
 	}
 }
 
@@ -78,7 +80,8 @@ func parseDuration(read *queryapi.Read, name string, defaultDuration time.Durati
 
 func parseTimes(read *queryapi.Read, defaultRange time.Duration) model.TimeRange {
 	times := model.TimeRange{End: read.ParseTime("end", read.NowNanos)}
-	times.Start = read.ParseTime("start", min(times.End, read.NowNanos)-int64(parseDuration(read, "since", defaultRange)))
+	times.Start = read.ParseTime("start",
+		min(times.End, read.NowNanos)-int64(parseDuration(read, "since", defaultRange)))
 	if times.End < times.Start {
 		read.Fail("end", "it is before start")
 	}
@@ -91,26 +94,27 @@ func parseQuery(read *queryapi.Read) *syntax.Query {
 	if read.Err != nil {
 		return nil
 	}
-	parsed, err := syntax.Parse(text)
-	if read.Err = err; err != nil {
+	parsedQuery, err := syntax.Parse(text)
+	read.Err = err
+	if err != nil {
 		return nil
 	}
-	return parsed
+	return parsedQuery
 }
 
 func (h *handler) serveInstantQuery(read *queryapi.Read) ([]byte, error) {
 	steps := logql.Steps{StartNanos: read.ParseTime("time", read.NowNanos), IntervalNanos: int64(time.Second), Count: 1}
-	parsed := parseQuery(read)
-	if parsed != nil && parsed.Log != nil {
+	parsedQuery := parseQuery(read)
+	if parsedQuery != nil && parsedQuery.Log != nil {
 		read.Fail("query", "a log query needs the query_range endpoint")
 	}
-	return h.evaluate(read, parsed, steps, true)
+	return h.evaluate(read, parsedQuery, steps, true)
 }
 
 func (h *handler) serveRangeQuery(read *queryapi.Read) ([]byte, error) {
 	times := parseTimes(read, defaultQueryRange)
-	parsed := parseQuery(read)
-	if parsed != nil && parsed.Log != nil {
+	parsedQuery := parseQuery(read)
+	if parsedQuery != nil && parsedQuery.Log != nil {
 		return h.listEntries(read, times)
 	}
 	length := time.Duration(times.End - times.Start)
@@ -118,14 +122,19 @@ func (h *handler) serveRangeQuery(read *queryapi.Read) ([]byte, error) {
 	if length/interval > maxStepCount {
 		read.Fail("step", "the range has more than 11,000 steps")
 	}
-	return h.evaluate(read, parsed, logql.Steps{StartNanos: times.Start, IntervalNanos: int64(interval), Count: int(length/interval) + 1}, false)
+	return h.evaluate(read, parsedQuery,
+		logql.Steps{StartNanos: times.Start, IntervalNanos: int64(interval), Count: int(length/interval) + 1}, false)
 }
 
-func (h *handler) evaluate(read *queryapi.Read, parsed *syntax.Query, steps logql.Steps, isInstant bool) (body []byte, err error) {
+func (h *handler) evaluate(
+	read *queryapi.Read, parsedQuery *syntax.Query, steps logql.Steps, isInstant bool,
+) (body []byte, err error) {
 	if read.Err != nil {
 		return nil, read.Err
 	}
-	err = h.engine.Evaluate(read.Context(), read.Snapshot, parsed, steps, isInstant, func(value parser.Value) { body = encodeValue(value, steps) })
+	err = h.engine.Evaluate(read.Context(), read.Snapshot, parsedQuery, steps, isInstant, func(value parser.Value) {
+		body = encodeValue(value, steps)
+	})
 	return body, err
 }
 
@@ -138,7 +147,8 @@ func (h *handler) listEntries(read *queryapi.Read, times model.TimeRange) ([]byt
 		read.Fail("interval", "it is not supported")
 	}
 	request := logql.EntryRequest{
-		Query: read.Form.Get("query"), Times: times, Limit: read.ParseLimit("limit", defaultLimit, query.MaxLimit), IsBackward: direction != "forward",
+		Query: read.Form.Get("query"), Times: times, Limit: read.ParseLimit("limit", defaultLimit, query.MaxLimit),
+		IsBackward: direction != "forward",
 	}
 	if read.Err != nil {
 		return nil, read.Err

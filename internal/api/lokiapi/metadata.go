@@ -20,7 +20,9 @@ const (
 	defaultFieldLimit = 1000
 )
 
-func (h *handler) listStreams(read *queryapi.Read, defaultRange time.Duration, selectors ...string) ([][]logql.Label, error) {
+func (h *handler) listStreams(
+	read *queryapi.Read, defaultRange time.Duration, selectors ...string,
+) ([][]logql.Label, error) {
 	times := parseTimes(read, defaultRange)
 	if read.Err != nil {
 		return nil, read.Err
@@ -43,8 +45,8 @@ func (h *handler) serveLabelTexts(read *queryapi.Read, getText func(logql.Label)
 		}
 	}
 	slices.Sort(texts)
-	encoded, err := json.Marshal(slices.Compact(texts))
-	return slices.Concat([]byte(successPrefix), encoded, []byte{'}'}), err
+	data, err := json.Marshal(slices.Compact(texts))
+	return slices.Concat([]byte(successPrefix), data, []byte{'}'}), err
 }
 
 func (h *handler) serveLabelNames(read *queryapi.Read) ([]byte, error) {
@@ -89,19 +91,22 @@ func (h *handler) serveStatistics(read *queryapi.Read) ([]byte, error) {
 	if len(streams) == 0 {
 		return json.Marshal(statistics)
 	}
-	parsed, err := syntax.Parse("sum(count_over_time(" + selector + "\n[" + min(time.Duration(times.End-times.Start), maxDuration).String() + "]))")
+	parsedQuery, err := syntax.Parse("sum(count_over_time(" + selector + "\n[" +
+		min(time.Duration(times.End-times.Start), maxDuration).String() + "]))")
 	if err != nil {
 		return nil, err
 	}
-	err = h.engine.Evaluate(read.Context(), read.Snapshot, parsed, logql.Steps{StartNanos: times.End - 1, IntervalNanos: 1, Count: 1}, true, func(value parser.Value) {
-		for _, sample := range value.(promql.Vector) {
-			statistics["entries"] = int(sample.F)
-		}
-	})
+	err = h.engine.Evaluate(read.Context(), read.Snapshot, parsedQuery,
+		logql.Steps{StartNanos: times.End - 1, IntervalNanos: 1, Count: 1}, true, func(value parser.Value) {
+			for _, sample := range value.(promql.Vector) {
+				statistics["entries"] = int(sample.F)
+			}
+		})
 	if err != nil {
 		return nil, err
 	}
-	newest, err := h.engine.ListEntries(read.Context(), read.Snapshot, logql.EntryRequest{Query: selector, Times: times, Limit: defaultLimit, IsBackward: true})
+	newest, err := h.engine.ListEntries(read.Context(), read.Snapshot,
+		logql.EntryRequest{Query: selector, Times: times, Limit: defaultLimit, IsBackward: true})
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +123,8 @@ func (h *handler) detectFields(read *queryapi.Read) (fields []*logql.Field, limi
 		Query: read.GetRequired("query"), Times: parseTimes(read, defaultQueryRange),
 		Limit: read.ParseLimit("line_limit", defaultLimit, query.MaxLimit), IsBackward: true,
 	}
-	if limit = read.ParseLimit("limit", defaultFieldLimit, query.MaxLimit); read.Err != nil {
+	limit = read.ParseLimit("limit", defaultFieldLimit, query.MaxLimit)
+	if read.Err != nil {
 		return nil, 0, read.Err
 	}
 	entries, err := h.engine.ListEntries(read.Context(), read.Snapshot, request)
@@ -130,11 +136,13 @@ func (h *handler) serveFields(read *queryapi.Read) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	described := []map[string]any{}
+	descriptions := []map[string]any{}
 	for _, field := range fields[:min(len(fields), limit)] {
-		described = append(described, map[string]any{"label": field.Name, "type": field.Type, "cardinality": len(field.Values), "parsers": field.Parsers})
+		descriptions = append(descriptions, map[string]any{
+			"label": field.Name, "type": field.Type, "cardinality": len(field.Values), "parsers": field.Parsers,
+		})
 	}
-	return json.Marshal(map[string]any{"fields": described, "limit": limit})
+	return json.Marshal(map[string]any{"fields": descriptions, "limit": limit})
 }
 
 func (h *handler) serveFieldValues(read *queryapi.Read) ([]byte, error) {

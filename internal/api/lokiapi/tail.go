@@ -42,7 +42,9 @@ type tail struct {
 
 // listNewEntries returns the ascending entries that are new in the snapshot of read. If the window was too small to
 // reach those listed before, droppedNanos is the time before which entries can be missing.
-func (t *tail) listNewEntries(ctx context.Context, read *queryapi.Read) (added []logql.Entry, droppedNanos int64, err error) {
+func (t *tail) listNewEntries(
+	ctx context.Context, read *queryapi.Read,
+) (newEntries []logql.Entry, droppedNanos int64, err error) {
 	entries, err := t.engine.ListEntries(ctx, read.Snapshot, t.request)
 	if err != nil {
 		return nil, 0, err
@@ -50,18 +52,20 @@ func (t *tail) listNewEntries(ctx context.Context, read *queryapi.Read) (added [
 	counts := make(map[xxh3.Uint128]int, len(entries))
 	for _, entry := range slices.Backward(entries) {
 		hash := xxh3.Hash128(wire.Marshal(entry))
-		if counts[hash]++; counts[hash] > t.counts[hash] {
-			added = append(added, entry)
+		counts[hash]++
+		if counts[hash] > t.counts[hash] {
+			newEntries = append(newEntries, entry)
 		}
 	}
 	if len(entries) == tailWindowLines && entries[len(entries)-1].TimeNanos > t.newestNanos {
 		droppedNanos = entries[len(entries)-1].TimeNanos
 	}
-	if t.counts = counts; len(entries) > 0 {
+	t.counts = counts
+	if len(entries) > 0 {
 		t.newestNanos = entries[0].TimeNanos
 	}
 	t.request.Times.Start = max(t.request.Times.Start, read.NowNanos-int64(tailWindow))
-	return added, droppedNanos, nil
+	return newEntries, droppedNanos, nil
 }
 
 func (h *handler) serveTail(writer http.ResponseWriter, request *http.Request) error {
@@ -71,7 +75,9 @@ func (h *handler) serveTail(writer http.ResponseWriter, request *http.Request) e
 	}
 	t := &tail{engine: h.engine, request: logql.EntryRequest{
 		Query: read.GetRequired("query"), Limit: tailWindowLines, IsBackward: true,
-		Times: model.TimeRange{Start: read.ParseTime("start", read.NowNanos-int64(defaultQueryRange)), End: math.MaxInt64},
+		Times: model.TimeRange{
+			Start: read.ParseTime("start", read.NowNanos-int64(defaultQueryRange)), End: math.MaxInt64,
+		},
 	}}
 	limit := read.ParseLimit("limit", defaultLimit, math.MaxInt32)
 	if read.Err != nil {
@@ -83,7 +89,8 @@ func (h *handler) serveTail(writer http.ResponseWriter, request *http.Request) e
 	default:
 		return model.Errorf(model.CodeRateLimited, "this node already serves tail_count=%d tails", maxTailCount)
 	}
-	entries, _, err := t.listNewEntries(request.Context(), read) // Before the upgrade, so that an invalid query gets a 400.
+	// Before the upgrade, so that an invalid query gets a 400.
+	entries, _, err := t.listNewEntries(request.Context(), read)
 	if err != nil {
 		return err
 	}
@@ -94,9 +101,11 @@ func (h *handler) serveTail(writer http.ResponseWriter, request *http.Request) e
 		if err := h.runTail(connection, t, read, entries[max(0, len(entries)-limit):]); err != nil {
 			const maxReasonBytes = 120
 			reason := err.Error()
-			message = websocket.FormatCloseMessage(websocket.CloseInternalServerErr, strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""))
+			message = websocket.FormatCloseMessage(websocket.CloseInternalServerErr,
+				strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""))
 		}
-		_ = connection.WriteControl(websocket.CloseMessage, message, time.Now().Add(tailWriteTimeout)) // The client can be gone.
+		// The client can be gone.
+		_ = connection.WriteControl(websocket.CloseMessage, message, time.Now().Add(tailWriteTimeout))
 	}
 	return nil
 }
@@ -116,7 +125,8 @@ func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Re
 		if len(entries) > 0 {
 			message := appendStreams([]byte{'{'}, "streams", entries, isCategorized(request))
 			if droppedNanos != 0 {
-				message = append(message, `,"dropped_entries":[{"labels":{},"timestamp":"`+strconv.FormatInt(droppedNanos, 10)+`"}]`...)
+				message = append(message,
+					`,"dropped_entries":[{"labels":{},"timestamp":"`+strconv.FormatInt(droppedNanos, 10)+`"}]`...)
 			}
 			_ = connection.SetWriteDeadline(time.Now().Add(tailWriteTimeout)) // It always returns nil.
 			if err := connection.WriteMessage(websocket.TextMessage, append(message, '}')); err != nil {
@@ -129,7 +139,8 @@ func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Re
 		case <-ticker.C:
 		}
 		read, err := queryapi.NewRead(h.router, request)
-		if entries = nil; err == nil {
+		entries = nil
+		if err == nil {
 			entries, droppedNanos, err = t.listNewEntries(ctx, read)
 		}
 		if err != nil && !model.AsError(err).IsRetryable() {

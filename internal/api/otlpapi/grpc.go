@@ -82,7 +82,8 @@ func (h *handler) serveGRPC(writer http.ResponseWriter, request *http.Request, s
 // readGRPCPrefix reads a call up to the first byte of its message.
 func readGRPCPrefix(request *http.Request) (encoding otlp.Encoding, sizeBytes int64, err error) {
 	if mediaType := getMediaType(request); mediaType != mediaTypeGRPC && mediaType != mediaTypeGRPC+"+proto" {
-		return 0, 0, model.Errorf(model.CodeUnsupportedMediaType, "content-type=%.200q is not %s", mediaType, mediaTypeGRPC)
+		return 0, 0, model.Errorf(model.CodeUnsupportedMediaType, "content-type=%.200q is not %s",
+			mediaType, mediaTypeGRPC)
 	}
 	var prefix [grpcPrefixSize]byte
 	if byteCount, err := io.ReadFull(request.Body, prefix[:]); err != nil {
@@ -110,7 +111,8 @@ func writeGRPCMessage(writer http.ResponseWriter, message []byte) {
 func setGRPCHeaders(header http.Header) {
 	header.Set("Content-Type", mediaTypeGRPC)
 	header.Set("Grpc-Accept-Encoding", otlp.EncodingNames)
-	header["Content-Length"], header["Date"] = nil, nil // Suppresses net/http's defaults on the HTTP port, which has these routes too.
+	// Suppresses net/http's defaults on the HTTP port, which has these routes too.
+	header["Content-Length"], header["Date"] = nil, nil
 }
 
 // writeGRPCError writes a trailers-only response.

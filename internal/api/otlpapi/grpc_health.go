@@ -34,7 +34,9 @@ type healthService struct {
 // registerHealth adds the routes of the health service, and returns their paths.
 func registerHealth(stopping context.Context, router *api.Router) (paths []string) {
 	h := &healthService{router: router, stopping: stopping, watches: semaphore.NewWeighted(maxHealthWatchCount)}
-	for method, handler := range map[string]api.Handler{"Check": h.serveCheck, "List": h.serveList, "Watch": h.serveWatch} {
+	for method, handler := range map[string]api.Handler{
+		"Check": h.serveCheck, "List": h.serveList, "Watch": h.serveWatch,
+	} {
 		router.HandleProbe("POST "+healthPathPrefix+method, writeGRPCError, handler)
 		paths = append(paths, healthPathPrefix+method)
 	}
@@ -85,8 +87,8 @@ func readHealthRequest(request *http.Request, message proto.Message) error {
 }
 
 func writeHealthResponse(writer http.ResponseWriter, message proto.Message) {
-	encoded, _ := proto.Marshal(message) // Fails only on invalid UTF-8, and the service names are constants.
-	writeGRPCMessage(writer, encoded)
+	data, _ := proto.Marshal(message) // Fails only on invalid UTF-8, and the service names are constants.
+	writeGRPCMessage(writer, data)
 }
 
 func (h *healthService) serveCheck(writer http.ResponseWriter, request *http.Request) error {
@@ -122,7 +124,8 @@ func (h *healthService) serveWatch(writer http.ResponseWriter, request *http.Req
 	}
 	if !h.watches.TryAcquire(1) {
 		// After UNIMPLEMENTED, and no other status, a client uses the connection without health checks.
-		return model.Errorf(model.CodeUnsupportedMediaType, "this node already serves watch_count=%d", maxHealthWatchCount)
+		return model.Errorf(model.CodeUnsupportedMediaType, "this node already serves watch_count=%d",
+			maxHealthWatchCount)
 	}
 	defer h.watches.Release(1)
 	ticker := time.NewTicker(healthWatchInterval)

@@ -50,8 +50,8 @@ func TestGRPCHealthFollowsReadinessWithoutKey(t *testing.T) {
 	if _, err := health.Check(ctx, &healthpb.HealthCheckRequest{Service: "other"}); status.Code(err) != codes.NotFound {
 		t.Errorf("Check of an unknown service returned error=%v, expected NotFound", err)
 	}
-	oversized := metadata.AppendToOutgoingContext(ctx, "x", strings.Repeat("a", 2*maxMetadataBytes))
-	if _, err := health.Check(oversized, &healthpb.HealthCheckRequest{}); err == nil {
+	oversizedContext := metadata.AppendToOutgoingContext(ctx, "x", strings.Repeat("a", 2*maxMetadataBytes))
+	if _, err := health.Check(oversizedContext, &healthpb.HealthCheckRequest{}); err == nil {
 		t.Errorf("metadata above limit_bytes=%d was accepted", maxMetadataBytes)
 	}
 

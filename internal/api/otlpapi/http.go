@@ -36,13 +36,15 @@ func (h *handler) serveHTTP(writer http.ResponseWriter, request *http.Request, s
 	switch mediaType := getMediaType(request); {
 	case mediaType == mediaTypeJSON:
 		batch.IsJSON = true
-	case mediaType == mediaTypeProtobuf, mediaType == "application/protobuf", mediaType == "" && request.ContentLength == 0:
+	case mediaType == mediaTypeProtobuf, mediaType == "application/protobuf", mediaType == "" &&
+		request.ContentLength == 0:
 	default:
 		return model.Errorf(model.CodeUnsupportedMediaType, "Content-Type=%.200q is neither %s nor %s",
 			request.Header.Get("Content-Type"), mediaTypeProtobuf, mediaTypeJSON)
 	}
 	var err error
-	if batch.Encoding, err = otlp.ParseEncoding(request.Header.Get("Content-Encoding")); err != nil {
+	batch.Encoding, err = otlp.ParseEncoding(request.Header.Get("Content-Encoding"))
+	if err != nil {
 		return err
 	}
 	result, err := h.storeBatch(writer, request, batch, request.ContentLength)
@@ -56,7 +58,8 @@ func (h *handler) serveHTTP(writer http.ResponseWriter, request *http.Request, s
 	response := map[string]map[string]string{}
 	if result.RejectedCount > 0 {
 		response["partialSuccess"] = map[string]string{
-			rejectedCountKeys[signal]: strconv.FormatInt(result.RejectedCount, 10), "errorMessage": describeRejection(result),
+			rejectedCountKeys[signal]: strconv.FormatInt(result.RejectedCount, 10),
+			"errorMessage":            describeRejection(result),
 		}
 	}
 	return api.WriteJSON(writer, http.StatusOK, response)
@@ -114,11 +117,14 @@ var permanentCodes = map[model.Code]code.Code{
 }
 
 func newStatus(err error) *status.Status {
-	classified := model.AsError(err)
-	result := &status.Status{Code: int32(code.Code_UNAVAILABLE), Message: strings.ToValidUTF8(classified.Message, "\ufffd")}
-	if permanentCode, isPermanent := permanentCodes[classified.Code]; isPermanent {
+	codedError := model.AsError(err)
+	result := &status.Status{
+		Code: int32(code.Code_UNAVAILABLE), Message: strings.ToValidUTF8(codedError.Message, "\ufffd"),
+	}
+	if permanentCode, isPermanent := permanentCodes[codedError.Code]; isPermanent {
 		result.Code = int32(permanentCode)
-	} else if detail, err := anypb.New(&errdetails.RetryInfo{RetryDelay: durationpb.New(max(classified.RetryAfter, minRetryDelay))}); err == nil {
+	} else if detail, err := anypb.New(
+		&errdetails.RetryInfo{RetryDelay: durationpb.New(max(codedError.RetryAfter, minRetryDelay))}); err == nil {
 		result.Details = append(result.Details, detail)
 	}
 	return result

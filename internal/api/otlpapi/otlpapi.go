@@ -47,7 +47,9 @@ type handler struct {
 
 const remoteWritePath = "/prometheus/api/v1/write"
 
-var httpPaths = [model.SignalCount]string{model.Metrics: "/v1/metrics", model.Traces: "/v1/traces", model.Logs: "/v1/logs"}
+var httpPaths = [model.SignalCount]string{
+	model.Metrics: "/v1/metrics", model.Traces: "/v1/traces", model.Logs: "/v1/logs",
+}
 
 // Register adds the routes of all ingest protocols. The gRPC routes need an HTTP/2 server, such as NewGRPCServer's.
 func Register[T Ticket](router *api.Router, ingester Ingester[T]) {
@@ -58,12 +60,14 @@ func Register[T Ticket](router *api.Router, ingester Ingester[T]) {
 		write: ingester.Write,
 	}
 	for _, signal := range model.Signals {
-		router.Handle("POST "+httpPaths[signal], api.ScopeIngest, writeHTTPError, func(writer http.ResponseWriter, request *http.Request) error {
-			return h.serveHTTP(writer, request, signal)
-		})
-		router.Handle("POST "+grpcPaths[signal], api.ScopeIngest, writeGRPCError, func(writer http.ResponseWriter, request *http.Request) error {
-			return h.serveGRPC(writer, request, signal)
-		})
+		router.Handle("POST "+httpPaths[signal], api.ScopeIngest, writeHTTPError,
+			func(writer http.ResponseWriter, request *http.Request) error {
+				return h.serveHTTP(writer, request, signal)
+			})
+		router.Handle("POST "+grpcPaths[signal], api.ScopeIngest, writeGRPCError,
+			func(writer http.ResponseWriter, request *http.Request) error {
+				return h.serveGRPC(writer, request, signal)
+			})
 	}
 	router.Handle("POST "+remoteWritePath, api.ScopeIngest, writeRemoteWriteError, h.serveRemoteWrite)
 }
@@ -72,13 +76,16 @@ var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // storeBatch admits, reads and writes a batch, and sets the response headers of an acknowledgement.
 // bodySize is the number of bytes to read from the request, or -1 to read all.
-func (h *handler) storeBatch(writer http.ResponseWriter, request *http.Request, batch ingest.Request, bodySize int64) (ingest.Result, error) {
+func (h *handler) storeBatch(
+	writer http.ResponseWriter, request *http.Request, batch ingest.Request, bodySize int64,
+) (ingest.Result, error) {
 	batch.Tenant = api.GetTenant(request)
 	if err := parseBatchHeaders(request.Header, &batch); err != nil {
 		return ingest.Result{}, err
 	}
 	if bodySize > otlp.MaxPayloadBytes {
-		return ingest.Result{}, model.Errorf(model.CodeTooLarge, "request size_bytes=%d exceeds limit_bytes=%d", bodySize, otlp.MaxPayloadBytes)
+		return ingest.Result{}, model.Errorf(model.CodeTooLarge, "request size_bytes=%d exceeds limit_bytes=%d",
+			bodySize, otlp.MaxPayloadBytes)
 	}
 	ticket, err := h.admit(request.Context(), batch.Tenant, batch.Signal, getInitialBodyBytes(bodySize))
 	if err != nil {
@@ -114,11 +121,14 @@ func (h *handler) storeBatch(writer http.ResponseWriter, request *http.Request, 
 }
 
 func parseBatchHeaders(header http.Header, batch *ingest.Request) error {
-	batch.Source, batch.Session, batch.BatchID = header.Get("X-Source-Id"), header.Get("X-Source-Session"), header.Get("X-Batch-Id")
+	batch.Source, batch.Session, batch.BatchID = header.Get("X-Source-Id"), header.Get("X-Source-Session"),
+		header.Get("X-Batch-Id")
 	var err error
 	if text := header.Get("X-Batch-Sequence"); text != "" {
-		if batch.Sequence, err = strconv.ParseUint(text, 10, 63); err != nil || batch.Sequence == 0 {
-			return model.Errorf(model.CodeInvalidArgument, "X-Batch-Sequence=%.80q is not a positive integer below 2^63", text)
+		batch.Sequence, err = strconv.ParseUint(text, 10, 63)
+		if err != nil || batch.Sequence == 0 {
+			return model.Errorf(model.CodeInvalidArgument,
+				"X-Batch-Sequence=%.80q is not a positive integer below 2^63", text)
 		}
 	}
 	if text := header.Get("X-Watermark"); text != "" {
@@ -129,7 +139,8 @@ func parseBatchHeaders(header http.Header, batch *ingest.Request) error {
 		batch.Watermark, batch.HasWatermark = int64(watermark), true
 	}
 	if text := header.Get("X-Source-Closed"); text != "" {
-		if batch.Closed, err = strconv.ParseBool(text); err != nil {
+		batch.Closed, err = strconv.ParseBool(text)
+		if err != nil {
 			return model.Errorf(model.CodeInvalidArgument, "X-Source-Closed=%.80q is neither true nor false", text)
 		}
 	}
@@ -179,6 +190,7 @@ func readBody(buffer []byte, body io.Reader, size int64, ticket Ticket) ([]byte,
 func discardBody(writer http.ResponseWriter, request *http.Request) {
 	if request.ProtoMajor == 1 && !strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(discardTimeout))
-		_, _ = io.CopyN(io.Discard, request.Body, 4*otlp.MaxPayloadBytes) // The response does not depend on the outcome.
+		// The response does not depend on the outcome.
+		_, _ = io.CopyN(io.Discard, request.Body, 4*otlp.MaxPayloadBytes)
 	}
 }

@@ -44,7 +44,8 @@ import (
 )
 
 // oneValidLog has one valid record and one whose time is in milliseconds.
-const oneValidLog = `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":1.8e18},{"timeUnixNano":1.8e12}]}]}]}`
+const oneValidLog = `{"resourceLogs":[{"scopeLogs":[{"logRecords":[
+	{"timeUnixNano":1.8e18},{"timeUnixNano":1.8e12}]}]}]}`
 
 func mustSucceed[Value any](value Value, err error) Value {
 	if err != nil {
@@ -62,7 +63,9 @@ type decodingIngester struct {
 }
 
 var admissionErrors = map[string]error{
-	"throttled": &model.Error{Code: model.CodeRateLimited, Message: "over 100% of the rate é\xff", RetryAfter: 3 * time.Second},
+	"throttled": &model.Error{
+		Code: model.CodeRateLimited, Message: "over 100% of the rate é\xff", RetryAfter: 3 * time.Second,
+	},
 	"gap":       &model.Error{Code: model.CodeUnavailable, Message: "sequence gap", ExpectedSequence: 7},
 	"conflict":  model.Errorf(model.CodeConflict, "different payload"),
 	"disk-full": errors.New("no space left on device"),
@@ -95,7 +98,8 @@ func (i *decodingIngester) Write(_ context.Context, request ingest.Request) (ing
 	defer i.mutex.Unlock()
 	i.lastRequest, i.lastRequest.Body = request, nil
 	return ingest.Result{
-		Duplicate: request.BatchID == "retry", Sequence: request.Sequence, Position: model.LogPosition{Shard: 1, Index: 2},
+		Duplicate: request.BatchID == "retry", Sequence: request.Sequence,
+		Position:      model.LogPosition{Shard: 1, Index: 2},
 		RejectedCount: batch.RejectedCount, RejectedMessage: batch.RejectedMessage, SampleCount: batch.SampleCount,
 		PreferredURL: "http://leader",
 	}, nil
@@ -110,7 +114,9 @@ func (i *decodingIngester) expectLastRequest(t *testing.T, expected ingest.Reque
 	}
 }
 
-func startServers(t *testing.T, keyring *auth.Keyring) (ingester *decodingIngester, url string, logs collectorpb.LogsServiceClient) {
+func startServers(
+	t *testing.T, keyring *auth.Keyring,
+) (ingester *decodingIngester, url string, logs collectorpb.LogsServiceClient) {
 	t.Helper()
 	ingester = &decodingIngester{}
 	router := api.NewRouter(api.Options{Keyring: keyring})
@@ -153,20 +159,20 @@ func sendRequest(t *testing.T, url string, body io.Reader, headers ...string) re
 	for ; len(headers) > 0; headers = headers[2:] {
 		request.Header.Set(headers[0], headers[1])
 	}
-	received, err := http.DefaultClient.Do(request)
+	httpResponse, err := http.DefaultClient.Do(request)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer received.Body.Close()
-	return response{received.StatusCode, received.Header, mustSucceed(io.ReadAll(received.Body))}
+	defer httpResponse.Body.Close()
+	return response{httpResponse.StatusCode, httpResponse.Header, mustSucceed(io.ReadAll(httpResponse.Body))}
 }
 
 func compressGzip(payload []byte) []byte {
-	var compressed bytes.Buffer
-	writer := gzip.NewWriter(&compressed)
+	var compressedBody bytes.Buffer
+	writer := gzip.NewWriter(&compressedBody)
 	mustSucceed(writer.Write(payload))
 	writer.Close()
-	return compressed.Bytes()
+	return compressedBody.Bytes()
 }
 
 func compressZstd(payload []byte) []byte {
@@ -176,36 +182,43 @@ func compressZstd(payload []byte) []byte {
 func TestHTTPAcknowledgement(t *testing.T) {
 	ingester, url, _ := startServers(t, nil)
 	payload := mustSucceed(otlp.ConvertJSON(model.Logs, []byte(oneValidLog)))
-	received := sendRequest(t, url+"/v1/logs", io.MultiReader(bytes.NewReader(compressZstd(payload))), // Without Content-Length.
+	// Without Content-Length.
+	reply := sendRequest(t, url+"/v1/logs", io.MultiReader(bytes.NewReader(compressZstd(payload))),
 		"Content-Encoding", "zstd", "X-Scope-OrgID", "payments", "X-Source-Id", "host", "X-Source-Session", "session",
 		"X-Batch-Sequence", "5", "X-Watermark", "2027-01-15T13:30:00+05:30", "X-Source-Closed", "true")
 	ingester.expectLastRequest(t, ingest.Request{
-		Tenant: "payments", Signal: model.Logs, Encoding: otlp.EncodingZstd, Source: "host", Session: "session", Sequence: 5,
+		Tenant: "payments", Signal: model.Logs, Encoding: otlp.EncodingZstd, Source: "host",
+		Session: "session", Sequence: 5,
 		Watermark: 1.8e18, HasWatermark: true, Closed: true,
 	})
-	var decoded collectorpb.ExportLogsServiceResponse
-	if received.header.Get("X-Batch-Status") != "stored" || received.header.Get("X-Batch-Sequence") != "5" || received.header.Get("X-Commit-Token") == "" ||
-		received.header.Get("X-Preferred-Node-Url") != "http://leader" ||
-		proto.Unmarshal(received.body, &decoded) != nil || decoded.GetPartialSuccess().GetRejectedLogRecords() != 1 {
-		t.Errorf("protobuf response = %+v", received)
+	var exportResponse collectorpb.ExportLogsServiceResponse
+	if reply.header.Get("X-Batch-Status") != "stored" || reply.header.Get("X-Batch-Sequence") != "5" ||
+		reply.header.Get("X-Commit-Token") == "" ||
+		reply.header.Get("X-Preferred-Node-Url") != "http://leader" ||
+		proto.Unmarshal(reply.body, &exportResponse) != nil ||
+		exportResponse.GetPartialSuccess().GetRejectedLogRecords() != 1 {
+		t.Errorf("protobuf response = %+v", reply)
 	}
 
-	received = sendRequest(t, url+"/v1/logs", bytes.NewReader(compressGzip([]byte(oneValidLog))),
+	reply = sendRequest(t, url+"/v1/logs", bytes.NewReader(compressGzip([]byte(oneValidLog))),
 		"Content-Type", "Application/JSON; charset=utf-8", "Content-Encoding", "GZIP", "X-Batch-Id", "retry")
-	if received.header.Get("X-Batch-Status") != "duplicate" || protojson.Unmarshal(received.body, &decoded) != nil ||
-		decoded.GetPartialSuccess().GetRejectedLogRecords() != 1 || !strings.Contains(decoded.GetPartialSuccess().GetErrorMessage(), "expected Unix nanoseconds") {
-		t.Errorf("JSON response = %+v", received)
+	if reply.header.Get("X-Batch-Status") != "duplicate" || protojson.Unmarshal(reply.body, &exportResponse) != nil ||
+		exportResponse.GetPartialSuccess().GetRejectedLogRecords() != 1 ||
+		!strings.Contains(exportResponse.GetPartialSuccess().GetErrorMessage(), "expected Unix nanoseconds") {
+		t.Errorf("JSON response = %+v", reply)
 	}
 	for contentType, expectedBody := range map[string]string{mediaTypeProtobuf: "", mediaTypeJSON: "{}\n", "": ""} {
-		if received = sendRequest(t, url+"/v1/traces", nil, "Content-Type", contentType); received.statusCode != http.StatusOK || string(received.body) != expectedBody {
-			t.Errorf("empty body of Content-Type=%q: %+v", contentType, received)
+		reply = sendRequest(t, url+"/v1/traces", nil, "Content-Type", contentType)
+		if reply.statusCode != http.StatusOK || string(reply.body) != expectedBody {
+			t.Errorf("empty body of Content-Type=%q: %+v", contentType, reply)
 		}
 	}
 }
 
 func TestHTTPRefusals(t *testing.T) {
 	_, url, _ := startServers(t, nil)
-	payload, oversized := mustSucceed(otlp.ConvertJSON(model.Logs, []byte(oneValidLog))), make([]byte, otlp.MaxPayloadBytes+1)
+	payload := mustSucceed(otlp.ConvertJSON(model.Logs, []byte(oneValidLog)))
+	oversizedPayload := make([]byte, otlp.MaxPayloadBytes+1)
 	testCases := []struct {
 		name            string
 		body            io.Reader
@@ -215,35 +228,42 @@ func TestHTTPRefusals(t *testing.T) {
 	}{
 		{"truncated protobuf", bytes.NewReader(payload[:len(payload)-1]), nil, 400, "truncated or malformed"},
 		{"JSON labeled as protobuf", strings.NewReader(oneValidLog), nil, 400, "truncated or malformed"},
-		{"truncated JSON", strings.NewReader(oneValidLog[:40]), []string{"Content-Type", mediaTypeJSON}, 400, "offset=40"},
-		{"truncated gzip", bytes.NewReader(compressGzip(payload)[:20]), []string{"Content-Encoding", "gzip"}, 400, "not valid gzip"},
+		{"truncated JSON", strings.NewReader(oneValidLog[:40]), []string{"Content-Type", mediaTypeJSON},
+			400, "offset=40"},
+		{"truncated gzip", bytes.NewReader(compressGzip(payload)[:20]), []string{"Content-Encoding", "gzip"},
+			400, "not valid gzip"},
 		{"uncompressed zstd", bytes.NewReader(payload), []string{"Content-Encoding", "zstd"}, 400, "not valid zstd"},
 		{"sequence zero", nil, []string{"X-Batch-Sequence", "0"}, 400, `X-Batch-Sequence="0"`},
 		{"watermark", nil, []string{"X-Watermark", "noon"}, 400, `X-Watermark: time="noon"`},
 		{"closed", nil, []string{"X-Source-Closed", "yes"}, 400, `X-Source-Closed="yes"`},
 		{"unknown encoding", nil, []string{"Content-Encoding", "br"}, 415, `Content-Encoding="br"`},
 		{"unknown media type", nil, []string{"Content-Type", "text/plain"}, 415, `Content-Type="text/plain"`},
-		{"oversized", bytes.NewReader(oversized), nil, 413, "limit_bytes=67108864"},
-		{"oversized and chunked", io.MultiReader(bytes.NewReader(oversized)), nil, 413, "limit_bytes=67108864"},
-		{"gzip bomb", bytes.NewReader(compressGzip(oversized)), []string{"Content-Encoding", "gzip"}, 413, "decompressed"},
-		{"zstd bomb", bytes.NewReader(compressZstd(oversized)), []string{"Content-Encoding", "zstd"}, 413, "decompressed"},
+		{"oversized", bytes.NewReader(oversizedPayload), nil, 413, "limit_bytes=67108864"},
+		{"oversized and chunked", io.MultiReader(bytes.NewReader(oversizedPayload)), nil, 413, "limit_bytes=67108864"},
+		{"gzip bomb", bytes.NewReader(compressGzip(oversizedPayload)), []string{"Content-Encoding", "gzip"},
+			413, "decompressed"},
+		{"zstd bomb", bytes.NewReader(compressZstd(oversizedPayload)), []string{"Content-Encoding", "zstd"},
+			413, "decompressed"},
 		{"conflict", nil, []string{"X-Scope-OrgID", "conflict"}, 409, "different payload"},
-		{"throttled with a large body", bytes.NewReader(oversized[:8<<20]), []string{"X-Scope-OrgID", "throttled"}, 429, "rate"},
+		{"throttled with a large body",
+			bytes.NewReader(oversizedPayload[:8<<20]), []string{"X-Scope-OrgID", "throttled"}, 429, "rate"},
 		{"sequence gap", nil, []string{"X-Scope-OrgID", "gap"}, 503, "gap"},
 		{"unclassified error", nil, []string{"X-Scope-OrgID", "disk-full"}, 503, "no space"},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			received := sendRequest(t, url+"/v1/logs", testCase.body, testCase.headers...)
-			unmarshal, decoded := proto.Unmarshal, &statuspb.Status{}
-			if received.header.Get("Content-Type") == mediaTypeJSON {
+			reply := sendRequest(t, url+"/v1/logs", testCase.body, testCase.headers...)
+			unmarshal, statusMessage := proto.Unmarshal, &statuspb.Status{}
+			if reply.header.Get("Content-Type") == mediaTypeJSON {
 				unmarshal = protojson.Unmarshal
 			}
 			isRetryable := testCase.expectedStatus == 429 || testCase.expectedStatus == 503
-			if unmarshal(received.body, decoded) != nil || received.statusCode != testCase.expectedStatus ||
-				!strings.Contains(decoded.GetMessage(), testCase.expectedMessage) || (received.header.Get("Retry-After") != "") != isRetryable ||
-				(received.header.Get("X-Expected-Sequence") == "7") != (testCase.name == "sequence gap") {
-				t.Errorf("response = %d %v %q, expected %d with %q", received.statusCode, received.header, received.body, testCase.expectedStatus, testCase.expectedMessage)
+			if unmarshal(reply.body, statusMessage) != nil || reply.statusCode != testCase.expectedStatus ||
+				!strings.Contains(statusMessage.GetMessage(), testCase.expectedMessage) ||
+				(reply.header.Get("Retry-After") != "") != isRetryable ||
+				(reply.header.Get("X-Expected-Sequence") == "7") != (testCase.name == "sequence gap") {
+				t.Errorf("response = %d %v %q, expected %d with %q",
+					reply.statusCode, reply.header, reply.body, testCase.expectedStatus, testCase.expectedMessage)
 			}
 		})
 	}
@@ -251,14 +271,17 @@ func TestHTTPRefusals(t *testing.T) {
 
 func TestBodyShorterThanContentLengthIsRefused(t *testing.T) {
 	_, url, _ := startServers(t, nil)
-	connection := mustSucceed(new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(url, "http://"))).(*net.TCPConn)
+	connection := mustSucceed(
+		new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(url, "http://"))).(*net.TCPConn)
 	defer connection.Close()
-	mustSucceed(fmt.Fprint(connection, "POST /v1/logs HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 100\r\n\r\n{}"))
+	mustSucceed(fmt.Fprint(connection,
+		"POST /v1/logs HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 100\r\n\r\n{}"))
 	if err := connection.CloseWrite(); err != nil {
 		t.Fatal(err)
 	}
-	if received := string(mustSucceed(io.ReadAll(connection))); !strings.HasPrefix(received, "HTTP/1.1 400") || !strings.Contains(received, "received_bytes=2") {
-		t.Errorf("response = %q, expected 400 with received_bytes=2", received)
+	reply := string(mustSucceed(io.ReadAll(connection)))
+	if !strings.HasPrefix(reply, "HTTP/1.1 400") || !strings.Contains(reply, "received_bytes=2") {
+		t.Errorf("response = %q, expected 400 with received_bytes=2", reply)
 	}
 }
 
@@ -270,13 +293,16 @@ func TestGRPCAcknowledgement(t *testing.T) {
 	}
 	var header metadata.MD
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "x-source-id", "host", "x-batch-sequence", "9")
-	received := mustSucceed(logs.Export(ctx, &request, grpc.UseCompressor(grpcgzip.Name), grpc.Header(&header)))
-	ingester.expectLastRequest(t, ingest.Request{Tenant: "default", Signal: model.Logs, Encoding: otlp.EncodingGzip, Source: "host", Sequence: 9})
-	if received.GetPartialSuccess().GetRejectedLogRecords() != 1 || !cmp.Equal(header["x-batch-sequence"], []string{"9"}) {
-		t.Errorf("response = %v with metadata %v", received, header)
+	reply := mustSucceed(logs.Export(ctx, &request, grpc.UseCompressor(grpcgzip.Name), grpc.Header(&header)))
+	ingester.expectLastRequest(t, ingest.Request{
+		Tenant: "default", Signal: model.Logs, Encoding: otlp.EncodingGzip, Source: "host", Sequence: 9,
+	})
+	if reply.GetPartialSuccess().GetRejectedLogRecords() != 1 || !cmp.Equal(header["x-batch-sequence"], []string{"9"}) {
+		t.Errorf("response = %v with metadata %v", reply, header)
 	}
-	if received = mustSucceed(logs.Export(ctx, &collectorpb.ExportLogsServiceRequest{})); received.GetPartialSuccess() != nil {
-		t.Errorf("response to an empty request = %v", received)
+	reply = mustSucceed(logs.Export(ctx, &collectorpb.ExportLogsServiceRequest{}))
+	if reply.GetPartialSuccess() != nil {
+		t.Errorf("response to an empty request = %v", reply)
 	}
 }
 
@@ -299,13 +325,15 @@ func TestGRPCRefusals(t *testing.T) {
 	for _, testCase := range testCases {
 		var request collectorpb.ExportLogsServiceRequest
 		request.ProtoReflect().SetUnknown(wire.AppendDelimitedField(nil, 100, make([]byte, testCase.sizeBytes)))
-		_, err := logs.Export(metadata.AppendToOutgoingContext(t.Context(), "x-scope-orgid", testCase.tenant), &request, grpc.UseCompressor(testCase.compressor))
+		_, err := logs.Export(metadata.AppendToOutgoingContext(t.Context(), "x-scope-orgid", testCase.tenant), &request,
+			grpc.UseCompressor(testCase.compressor))
 		var delay time.Duration
 		for _, detail := range status.Convert(err).Details() {
 			delay = detail.(*errdetails.RetryInfo).GetRetryDelay().AsDuration()
 		}
 		if status.Code(err) != testCase.expectedCode || delay != testCase.expectedDelay {
-			t.Errorf("tenant=%s: %v with delay=%s, expected %s with %s", testCase.tenant, err, delay, testCase.expectedCode, testCase.expectedDelay)
+			t.Errorf("tenant=%s: %v with delay=%s, expected %s with %s",
+				testCase.tenant, err, delay, testCase.expectedCode, testCase.expectedDelay)
 		}
 	}
 }
@@ -315,8 +343,11 @@ func TestGRPCAuthentication(t *testing.T) {
 	ingestKey := mustSucceed(auth.CreateKey(path, "writer", "payments", []auth.Scope{auth.ScopeIngest}))
 	readKey := mustSucceed(auth.CreateKey(path, "reader", "payments", []auth.Scope{auth.ScopeRead}))
 	ingester, _, logs := startServers(t, mustSucceed(auth.OpenKeyring(path)))
-	for key, expectedCode := range map[string]codes.Code{"": codes.Unauthenticated, readKey: codes.PermissionDenied, ingestKey: codes.OK} {
-		_, err := logs.Export(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+key), &collectorpb.ExportLogsServiceRequest{})
+	for key, expectedCode := range map[string]codes.Code{
+		"": codes.Unauthenticated, readKey: codes.PermissionDenied, ingestKey: codes.OK,
+	} {
+		_, err := logs.Export(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+key),
+			&collectorpb.ExportLogsServiceRequest{})
 		if status.Code(err) != expectedCode {
 			t.Errorf("Export() = %v, expected %s", err, expectedCode)
 		}
@@ -330,10 +361,11 @@ func TestRemoteWriteStatuses(t *testing.T) {
 	valid1 := snappy.Encode(nil, mustSucceed((&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{
 		{Labels: []prompb.Label{{Name: "__name__", Value: "m"}}, Samples: []prompb.Sample{{Timestamp: 1.8e12}}},
 	}}).Marshal()))
-	partial2 := snappy.Encode(nil, mustSucceed((&writev2.Request{Symbols: []string{"", "__name__", "m"}, Timeseries: []writev2.TimeSeries{
-		{LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: 1.8e12}, {Timestamp: 1.8e12 + 1}}},
-		{LabelsRefs: []uint32{1, 9}, Samples: []writev2.Sample{{Timestamp: 1.8e12}}},
-	}}).Marshal()))
+	partial2 := snappy.Encode(nil,
+		mustSucceed((&writev2.Request{Symbols: []string{"", "__name__", "m"}, Timeseries: []writev2.TimeSeries{
+			{LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: 1.8e12}, {Timestamp: 1.8e12 + 1}}},
+			{LabelsRefs: []uint32{1, 9}, Samples: []writev2.Sample{{Timestamp: 1.8e12}}},
+		}}).Marshal()))
 	testCases := []struct {
 		body                          []byte
 		headers                       []string
@@ -341,17 +373,19 @@ func TestRemoteWriteStatuses(t *testing.T) {
 		expectedWritten, expectedText string
 	}{
 		{valid1, []string{"Content-Encoding", "snappy"}, 200, "1", ""},
-		{partial2, []string{"Content-Type", version2}, 400, "2", "rejected_count=1, the first because symbol reference=9"},
+		{partial2, []string{"Content-Type", version2}, 400,
+			"2", "rejected_count=1, the first because symbol reference=9"},
 		{valid1, []string{"Content-Type", version2}, 400, "0", "version 1.0"},
 		{valid1, []string{"Content-Type", mediaTypeProtobuf + ";proto=v3"}, 415, "0", "proto=v3"},
 		{valid1, []string{"X-Scope-OrgID", "throttled"}, 503, "0", "rate"},
 		{[]byte{0xff, 0xff, 0xff, 0x7f, 0}, nil, 413, "0", "decompressed"},
 	}
 	for _, testCase := range testCases {
-		received := sendRequest(t, url+"/prometheus/api/v1/write", bytes.NewReader(testCase.body), testCase.headers...)
-		if received.statusCode != testCase.expectedStatus || received.header.Get(samplesWrittenHeader) != testCase.expectedWritten ||
-			!bytes.Contains(received.body, []byte(testCase.expectedText)) {
-			t.Errorf("response = %d %v %q, expected %+v", received.statusCode, received.header, received.body, testCase)
+		reply := sendRequest(t, url+"/prometheus/api/v1/write", bytes.NewReader(testCase.body), testCase.headers...)
+		if reply.statusCode != testCase.expectedStatus ||
+			reply.header.Get(samplesWrittenHeader) != testCase.expectedWritten ||
+			!bytes.Contains(reply.body, []byte(testCase.expectedText)) {
+			t.Errorf("response = %d %v %q, expected %+v", reply.statusCode, reply.header, reply.body, testCase)
 		}
 	}
 }

@@ -29,7 +29,8 @@ func (h *handler) serveRemoteWrite(writer http.ResponseWriter, request *http.Req
 			contentType, mediaTypeProtobuf)
 	}
 	batch := ingest.Request{Signal: model.Metrics, Format: format}
-	if batch.Encoding, err = otlp.ParseEncoding(cmp.Or(request.Header.Get("Content-Encoding"), "snappy")); err != nil {
+	batch.Encoding, err = otlp.ParseEncoding(cmp.Or(request.Header.Get("Content-Encoding"), "snappy"))
+	if err != nil {
 		return err
 	}
 	result, err := h.storeBatch(writer, request, batch, request.ContentLength)
@@ -38,7 +39,8 @@ func (h *handler) serveRemoteWrite(writer http.ResponseWriter, request *http.Req
 	}
 	setWrittenHeaders(writer.Header(), result)
 	if result.RejectedCount > 0 {
-		return model.Errorf(model.CodeInvalidArgument, "stored sample_count=%d, histogram_count=%d and exemplar_count=%d; %s",
+		return model.Errorf(model.CodeInvalidArgument,
+			"stored sample_count=%d, histogram_count=%d and exemplar_count=%d; %s",
 			result.SampleCount, result.HistogramCount, result.ExemplarCount, describeRejection(result))
 	}
 	writer.WriteHeader(http.StatusOK)

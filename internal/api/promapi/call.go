@@ -27,7 +27,8 @@ type call struct {
 	request *http.Request
 	parser  parser.Parser
 	reader  *promquery.Reader
-	// nowMillis is the default time: the seal of the snapshot if the request names one, so that the result is repeatable.
+	// nowMillis is the default time: the seal of the snapshot if the request names one, so that the result is
+	// repeatable.
 	nowMillis int64
 	limit     int
 	err       error // The first invalid parameter.
@@ -38,7 +39,8 @@ type call struct {
 
 func (c *call) fail(name, reason string) {
 	if c.err == nil {
-		c.err = model.Errorf(model.CodeInvalidArgument, "invalid parameter %q with value %.200q: %s", name, c.request.Form.Get(name), reason)
+		c.err = model.Errorf(model.CodeInvalidArgument, "invalid parameter %q with value %.200q: %s",
+			name, c.request.Form.Get(name), reason)
 	}
 }
 
@@ -49,14 +51,14 @@ func (c *call) parseTime(name string, defaultMillis int64) int64 {
 		return defaultMillis
 	}
 	const maxNanos = maxTimeMillis * 1e6
-	parsed, err := model.ParseClampedTime(text, time.UnixMilli(c.nowMillis).UTC(), -maxNanos, maxNanos)
+	parsedTime, err := model.ParseClampedTime(text, time.UnixMilli(c.nowMillis).UTC(), -maxNanos, maxNanos)
 	if err != nil {
 		c.fail(name, err.Error())
 	}
 	if strings.Trim(text, "-0123456789") == "." { // Prometheus rounds fractional seconds, and truncates RFC 3339.
-		return parsed.UTC().Round(time.Millisecond).UnixMilli()
+		return parsedTime.UTC().Round(time.Millisecond).UnixMilli()
 	}
-	return parsed.UTC().UnixMilli()
+	return parsedTime.UTC().UnixMilli()
 }
 
 // parseDuration returns 0 for an absent parameter.
@@ -83,9 +85,12 @@ func (c *call) parseCount(name string) int {
 }
 
 func (c *call) parseSelection() promquery.Selection {
-	selection := promquery.Selection{Start: c.parseTime("start", -maxTimeMillis), End: c.parseTime("end", maxTimeMillis)}
+	selection := promquery.Selection{
+		Start: c.parseTime("start", -maxTimeMillis), End: c.parseTime("end", maxTimeMillis),
+	}
 	var err error
-	if selection.Selectors, err = c.parser.ParseMetricSelectors(c.request.Form["match[]"]); err != nil {
+	selection.Selectors, err = c.parser.ParseMetricSelectors(c.request.Form["match[]"])
+	if err != nil {
 		c.fail("match[]", err.Error())
 	}
 	return selection
@@ -107,11 +112,11 @@ func truncate[Element any](elements []Element, limit int) []Element {
 }
 
 func applyLimit[Element any](c *call, elements []Element) []Element {
-	truncated := truncate(elements, c.limit)
-	if len(truncated) < len(elements) {
+	prefix := truncate(elements, c.limit)
+	if len(prefix) < len(elements) {
 		c.warnings = append(c.warnings, "results truncated due to limit")
 	}
-	return truncated
+	return prefix
 }
 
 // finishBody appends the annotations to the data. It sorts them because the engine keeps them in a map.

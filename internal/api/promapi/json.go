@@ -19,7 +19,9 @@ import (
 
 func appendString(buffer []byte, text string) []byte { return kernel.AppendJSONString(buffer, text) }
 
-func appendList[Element any](buffer []byte, opener byte, elements []Element, appendElement func([]byte, Element) []byte, closer byte) []byte {
+func appendList[Element any](
+	buffer []byte, opener byte, elements []Element, appendElement func([]byte, Element) []byte, closer byte,
+) []byte {
 	buffer = append(buffer, opener)
 	for index, element := range elements {
 		if index > 0 {
@@ -77,15 +79,15 @@ func appendLargeArray[Element any](
 	partitions := make([][]byte, max(1, min(expectedBytes/minPartitionBytes, len(elements))))
 	err = admission.RunEach(ctx, len(partitions), func(_ context.Context, index int) error {
 		members := elements[len(elements)*index/len(partitions) : len(elements)*(index+1)/len(partitions)]
-		encoded := appendArray(make([]byte, 0, expectedBytes/len(partitions)), members, appendElement)
-		partitions[index] = encoded[1 : len(encoded)-1]
+		fragment := appendArray(make([]byte, 0, expectedBytes/len(partitions)), members, appendElement)
+		partitions[index] = fragment[1 : len(fragment)-1]
 		return nil
 	})
 	sizeBytes := suffixBytes
-	for _, encoded := range partitions {
-		sizeBytes += len(encoded) + len(",")
+	for _, fragment := range partitions {
+		sizeBytes += len(fragment) + len(",")
 	}
-	appendEncoded := func(buffer, encoded []byte) []byte { return append(buffer, encoded...) }
+	appendEncoded := func(buffer, fragment []byte) []byte { return append(buffer, fragment...) }
 	c.body = appendArray(slices.Grow(c.body, sizeBytes), partitions, appendEncoded)
 	return err
 }
@@ -162,7 +164,8 @@ func appendBucket(buffer []byte, bucket histogram.Bucket[float64]) []byte {
 func appendVectorSample(buffer []byte, sample promql.Sample) []byte {
 	buffer = appendLabels(append(buffer, `{"metric":`...), sample.Metric)
 	if sample.H != nil {
-		return append(appendHistogramPoint(append(buffer, `,"histogram":`...), promql.HPoint{T: sample.T, H: sample.H}), '}')
+		return append(appendHistogramPoint(append(buffer, `,"histogram":`...), promql.HPoint{T: sample.T, H: sample.H}),
+			'}')
 	}
 	return append(appendFloatPoint(append(buffer, `,"value":`...), promql.FPoint{T: sample.T, F: sample.F}), '}')
 }

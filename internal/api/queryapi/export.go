@@ -30,7 +30,8 @@ func (h *handler) serveExport(writer http.ResponseWriter, httpRequest *http.Requ
 		return writer
 	})
 	if err != nil && isStarted {
-		// The status is already sent. An aborted response keeps the client from taking a truncated file for a whole one.
+		// The status is already sent. An aborted response keeps the client from taking a truncated file for a whole
+		// one.
 		slog.WarnContext(httpRequest.Context(), "export aborted", "snapshot", snapshot.ID, "error", err)
 		panic(http.ErrAbortHandler)
 	}

@@ -13,15 +13,17 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-// serveOTLPExport answers with the selected records, with all of their fields, as one OTLP protobuf request in time order.
-// The limit on its size is that of ingest, so the response can be sent to another cluster.
+// serveOTLPExport answers with the selected records, with all of their fields, as one OTLP protobuf request in time
+// order. The limit on its size is that of ingest, so the response can be sent to another cluster.
 func (h *handler) serveOTLPExport(writer http.ResponseWriter, httpRequest *http.Request) error {
 	request, snapshot, err := h.decodeRequest(httpRequest)
 	if err != nil {
 		return err
 	}
-	if len(request.Aggregates)+len(request.GroupBy)+len(request.Fields) > 0 || request.Limit != 0 || request.Cursor != "" {
-		return model.Errorf(model.CodeInvalidArgument, "format=otlp accepts only snapshot, signal, start, end and filter")
+	if len(request.Aggregates)+len(request.GroupBy)+len(request.Fields) > 0 || request.Limit != 0 ||
+		request.Cursor != "" {
+		return model.Errorf(model.CodeInvalidArgument,
+			"format=otlp accepts only snapshot, signal, start, end and filter")
 	}
 	type record struct {
 		timeNanos int64
@@ -29,14 +31,19 @@ func (h *handler) serveOTLPExport(writer http.ResponseWriter, httpRequest *http.
 	}
 	var records []record
 	var sizeBytes int
-	scan := query.ScanRequest{Signal: request.Signal, Times: model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, Filter: request.Filter}
+	scan := query.ScanRequest{
+		Signal: request.Signal, Times: model.TimeRange{Start: int64(request.Start), End: int64(request.End)},
+		Filter: request.Filter,
+	}
 	err = h.engine.Scan(httpRequest.Context(), snapshot, scan, func(source *block.Block) error {
 		for row, timeNanos := range source.GetTimes() {
-			encoded := otlp.AppendRows(nil, source, row, row+1)
-			if sizeBytes += len(encoded); sizeBytes > otlp.MaxPayloadBytes {
-				return model.Errorf(model.CodeTooLarge, "the records exceed limit_bytes=%d of format=otlp; export a shorter range", otlp.MaxPayloadBytes)
+			data := otlp.AppendRows(nil, source, row, row+1)
+			sizeBytes += len(data)
+			if sizeBytes > otlp.MaxPayloadBytes {
+				return model.Errorf(model.CodeTooLarge,
+					"the records exceed limit_bytes=%d of format=otlp; export a shorter range", otlp.MaxPayloadBytes)
 			}
-			records = append(records, record{timeNanos, encoded})
+			records = append(records, record{timeNanos, data})
 		}
 		return nil
 	})
@@ -47,8 +54,8 @@ func (h *handler) serveOTLPExport(writer http.ResponseWriter, httpRequest *http.
 		return cmp.Or(cmp.Compare(a.timeNanos, b.timeNanos), bytes.Compare(a.encoded, b.encoded))
 	})
 	body := make([]byte, 0, sizeBytes)
-	for _, sorted := range records {
-		body = append(body, sorted.encoded...)
+	for _, sortedRecord := range records {
+		body = append(body, sortedRecord.encoded...)
 	}
 	writer.Header().Set(api.SnapshotHeader, snapshot.ID)
 	writer.Header().Set("Content-Type", "application/x-protobuf")
