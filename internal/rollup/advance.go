@@ -11,7 +11,6 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -21,16 +20,18 @@ import (
 
 const fetchTimeout = 30 * time.Second
 
-// advance moves replicas with equal cuts through some epochs, with one call to each node that leads a shard.
+// advance is what moves replicas from one epoch through some later ones. It is also the record of the journal.
 type advance struct {
-	*Store
-	group       []*replica // Sorted by partition.
-	cuts        []uint64
-	epochs      []*catalog.Epoch
-	importCount int
+	PreviousEpoch model.EpochNumber  `cbor:"1,keyasint"`
+	Partitions    []Partition        `cbor:"2,keyasint"` // Ascending.
+	Positions     []*position        `cbor:"3,keyasint"` // Ascending, and not empty.
+	Responses     []partialsResponse `cbor:"4,keyasint"`
+}
 
-	mutex    sync.Mutex
-	partials map[Partition][]epochPartial
+// partialsResponse is one node's response to a partialsRequest.
+type partialsResponse struct {
+	EpochIndexes []int  `cbor:"1,keyasint"` // By range: an index into advance.Positions.
+	Compressed   []byte `cbor:"2,keyasint"`
 }
 
 type epochPartial struct {
@@ -44,38 +45,78 @@ type epochRange struct {
 	entries    model.LogRange
 }
 
-// run changes no replica if it cannot fetch all partials.
-func (a *advance) run(ctx context.Context) error {
+// advanceGroup moves group, which is sorted and at previous, through positions, with one call to each node that leads a
+// shard. It changes no replica if it cannot fetch all partials.
+func (s *Store) advanceGroup(ctx context.Context, group []*replica, previous *position, positions []*position) error {
 	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
-	var ranges []epochRange
-	for shard, after := range a.cuts {
-		for index, epoch := range a.epochs {
-			if cut := epoch.Cuts[shard]; cut > after {
+	record := &advance{PreviousEpoch: previous.Epoch, Positions: positions}
+	for _, r := range group {
+		record.Partitions = append(record.Partitions, r.partition)
+	}
+	var mutex sync.Mutex
+	fetchPartials := func(ctx context.Context, node model.Peer, ranges []epochRange) error {
+		request := wire.Marshal(partialsRequest{listEntries(ranges), record.Partitions})
+		compressed, err := s.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, request)
+		if err != nil {
+			return err
+		}
+		s.metrics.receivedBytes.Add(float64(len(compressed)))
+		response := partialsResponse{Compressed: compressed}
+		for _, next := range ranges {
+			response.EpochIndexes = append(response.EpochIndexes, next.epochIndex)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		record.Responses = append(record.Responses, response)
+		return nil
+	}
+	if err := s.callLogHolders(ctx, listEpochRanges(previous, positions), nil, fetchPartials); err != nil {
+		return err
+	}
+	if err := s.applyAdvance(ctx, record, group); err != nil {
+		return err
+	}
+	if err := s.journal.appendRecord(record); err != nil {
+		s.options.Logger.Warn("the rollup journal is suspended until the next checkpoint", "error", err)
+	}
+	return nil
+}
+
+func listEpochRanges(previous *position, positions []*position) (ranges []epochRange) {
+	for shard, after := range previous.Cuts {
+		for index, next := range positions {
+			if cut := next.Cuts[shard]; cut > after {
 				ranges = append(ranges, epochRange{index,
 					model.LogRange{Shard: model.ShardID(shard), After: after, Through: cut}})
 				after = cut
 			}
 		}
 	}
-	a.partials = map[Partition][]epochPartial{}
-	if err := a.callLogHolders(ctx, ranges, nil, a.fetchPartials); err != nil {
-		return err
-	}
-	positions := make([]*position, len(a.epochs))
-	for index, epoch := range a.epochs {
-		positions[index] = &position{epoch.Number, epoch.LeaseTime, epoch.Cuts, a.importCount}
-	}
-	var changed []*replica
-	for _, r := range a.group {
-		if len(a.partials[r.partition]) > 0 {
-			changed = append(changed, r)
-		} else if err := a.applyPartials(nil, r, positions); err != nil {
+	return ranges
+}
+
+// applyAdvance applies record to group, whose replicas it includes and which are at its PreviousEpoch.
+func (s *Store) applyAdvance(ctx context.Context, record *advance, group []*replica) error {
+	memory, partials := admission.NewAccount(ctx), map[Partition][]epochPartial{}
+	defer memory.Close()
+	for _, response := range record.Responses {
+		if err := response.decodePartials(memory, partials); err != nil {
 			return err
 		}
 	}
+	var changed []*replica
+	for _, r := range group {
+		if len(partials[r.partition]) > 0 {
+			changed = append(changed, r)
+		} else if err := s.applyPartials(nil, r, record.Positions, nil); err != nil {
+			return err
+		}
+	}
+	// A cancellation would leave the replicas at different epochs, from each of which the next start has to catch up.
+	ctx = context.WithoutCancel(ctx)
 	return computeEach(ctx, len(changed), func(_ context.Context, tools *workspace, index int) error {
-		return a.applyPartials(tools, changed[index], positions)
+		return s.applyPartials(tools, changed[index], record.Positions, partials[changed[index].partition])
 	})
 }
 
@@ -133,29 +174,19 @@ func (s *Store) chooseNode(entries model.LogRange, unhealthy, excluded []model.N
 	return model.Peer{}, false
 }
 
-// fetchPartials adds all partials of ranges to a.partials, or none.
-func (a *advance) fetchPartials(ctx context.Context, node model.Peer, ranges []epochRange) error {
-	request := partialsRequest{Ranges: listEntries(ranges)}
-	for _, r := range a.group {
-		request.Partitions = append(request.Partitions, r.partition)
-	}
-	compressed, err := a.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, wire.Marshal(request))
-	if err != nil {
+// decodePartials adds the partials of p to partials.
+func (p partialsResponse) decodePartials(memory *admission.Account, partials map[Partition][]epochPartial) error {
+	sizeBytes, _ := s2.DecodedLen(p.Compressed) // Decode reports a malformed length.
+	if err := memory.Reserve(int64(sizeBytes)); err != nil {
 		return err
 	}
-	a.metrics.receivedBytes.Add(float64(len(compressed)))
-	sizeBytes, _ := s2.DecodedLen(compressed) // Decode reports a malformed length.
-	if err := admission.Reserve(ctx, int64(sizeBytes)); err != nil {
-		return err
-	}
-	response, err := s2.Decode(nil, compressed)
+	decoded, err := s2.Decode(nil, p.Compressed)
 	if err != nil {
 		return err
 	}
 	var tenant string
-	var partials []epochPartial
-	reader := wire.NewReader(response)
-	for _, next := range ranges {
+	reader := wire.NewReader(decoded)
+	for _, epochIndex := range p.EpochIndexes {
 		list := wire.NewReader(reader.ReadBytes())
 		for len(list.Remaining()) > 0 {
 			if name := list.ReadBytes(); string(name) != tenant {
@@ -163,21 +194,14 @@ func (a *advance) fetchPartials(ctx context.Context, node model.Peer, ranges []e
 			}
 			partial := summary.ReadPartial(&list)
 			partition := GetPartition(tenant, partial.Service)
-			partials = append(partials, epochPartial{next.epochIndex, tenantPartial{partition, tenant, partial}})
+			partials[partition] = append(partials[partition],
+				epochPartial{epochIndex, tenantPartial{partition, tenant, partial}})
 		}
 		if err := list.Err(); err != nil {
 			return err
 		}
 	}
-	if err := reader.Err(); err != nil {
-		return err
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for _, added := range partials {
-		a.partials[added.partition] = append(a.partials[added.partition], added)
-	}
-	return nil
+	return reader.Err()
 }
 
 func compareServices(left, right epochPartial) int {
@@ -185,13 +209,14 @@ func compareServices(left, right epochPartial) int {
 		cmp.Compare(left.Service, right.Service))
 }
 
-func (a *advance) applyPartials(tools *workspace, r *replica, positions []*position) error {
+func (s *Store) applyPartials(tools *workspace, r *replica, positions []*position, remaining []epochPartial) error {
+	r.advanceMutex.Lock()
+	defer r.advanceMutex.Unlock()
 	defer func() {
 		if current, _ := r.getPosition(); current != positions[len(positions)-1] {
-			a.replicas[r.partition].CompareAndSwap(r, nil) // Its streams are ahead of its position.
+			s.replicas[r.partition].CompareAndSwap(r, nil) // Its streams are ahead of its position.
 		}
 	}()
-	remaining := a.partials[r.partition]
 	slices.SortFunc(remaining, compareServices)
 	var partials []summary.Partial
 	var pieces []summary.Piece

@@ -2,6 +2,7 @@ package rollup
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -22,11 +23,14 @@ const (
 	maxHandoverTime = time.Hour
 )
 
+// maxResumeLag is the lag up to which a replica catches up from the logs even if it could copy another replica.
+const maxResumeLag = 15 * time.Second
+
 // tenure is the period for which a partition has been assigned to this node.
 type tenure struct{ start, end time.Time }
 
 // updateReplicas creates and drops replicas as the placement demands, and makes those current that are not.
-func (s *Store) updateReplicas(ctx context.Context) error {
+func (s *Store) updateReplicas(ctx context.Context) (err error) {
 	s.attachMutex.Lock()
 	defer s.attachMutex.Unlock()
 	current, now := s.placement.getAssignment(), time.Now()
@@ -61,11 +65,33 @@ func (s *Store) updateReplicas(ctx context.Context) error {
 	defer request.Finish()
 	defer s.notifyProgress()
 	for _, group := range groupByEpoch(stale) {
-		if err := s.attachReplicas(ctx, group); err != nil {
-			return err
+		isResumed, groupErr := s.resumeReplicas(ctx, group)
+		if !isResumed && groupErr == nil {
+			groupErr = s.attachReplicas(ctx, group)
 		}
+		err = errors.Join(err, groupErr)
 	}
-	return nil
+	return err
+}
+
+// resumeReplicas makes replicas with one position current by summarizing the rows that they have missed. It returns
+// false if those rows are no longer in logs or flushes, or if copying their cells from other replicas is cheaper.
+func (s *Store) resumeReplicas(ctx context.Context, replicas []*replica) (bool, error) {
+	previous, _ := replicas[0].getPosition()
+	newest := s.getNewestPosition()
+	if newest == nil || newest.Epoch < previous.Epoch || !previous.canReach(newest, catalog.RecentEpochLifetime) ||
+		!previous.canReach(newest, maxResumeLag) && len(s.listPeerReplicas(ctx, replicas)) == len(replicas) {
+		return false, nil
+	}
+	if err := s.catchUp(ctx, replicas, newest); model.HasCode(err, model.CodeGone) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	for _, r := range replicas {
+		r.setCurrent(true)
+	}
+	return true, nil
 }
 
 func groupByEpoch(replicas []*replica) [][]*replica {
@@ -102,11 +128,13 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 		return nil // A rebuild before the epoch of an import would omit its rows.
 	}
 	gaps, horizons := listGaps(append(parts, &catalog.Part{Segments: unflushed}), replicas)
-	next := &position{epoch.Number, epoch.LeaseTime, epoch.Cuts, importCount}
+	next := newPosition(epoch, importCount)
 	for _, r := range replicas {
 		r.counters.raiseHorizons(horizons)
 		r.addEpoch(next, nil, gaps[r.partition])
+		r.setCurrent(true)
 	}
+	s.isCheckpointRequested.Store(true) // The journal does not lead from the last checkpoint to next.
 	return nil
 }
 

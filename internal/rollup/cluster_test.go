@@ -89,13 +89,14 @@ func (c *testCluster) addNode() {
 func (c *testCluster) startStore(index int, options Options) {
 	c.stops[index]()
 	store := NewStore(options)
-	store.loadManifest()
+	store.loadReplicas(c.t.Context())
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var task sync.WaitGroup
 	task.Go(func() { store.repeatTask(ctx, "follow", time.Hour, store.followRequests, store.followEpochs) })
 	c.stores[index], c.stops[index] = store, func() {
 		cancel()
 		task.Wait()
+		store.journal.close()
 	}
 	c.t.Cleanup(c.stops[index])
 }

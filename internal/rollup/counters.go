@@ -91,16 +91,40 @@ func (c *counterState) raiseHorizons(horizons map[string]int64) {
 	}
 }
 
-// computeHorizons returns, by tenant, a time after all points, seen or not.
-func (c *counterState) computeHorizons() map[string]int64 {
+// storedCounters is a counterState in a manifest.
+type storedCounters struct {
+	Horizons map[string]int64 `cbor:"1,keyasint"`
+	Services []storedStreams  `cbor:"2,keyasint"`
+}
+
+type storedStreams struct {
+	Tenant       string `cbor:"1,keyasint"`
+	Service      string `cbor:"2,keyasint"`
+	HorizonNanos int64  `cbor:"3,keyasint"`
+	EndNanos     int64  `cbor:"4,keyasint"`
+	Points       []byte `cbor:"5,keyasint"` // A result of summary.Streams.EncodePoints.
+}
+
+func (c *counterState) captureState() storedCounters {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	forgetful := counterState{horizons: maps.Clone(c.horizons)}
+	stored := storedCounters{Horizons: maps.Clone(c.horizons)}
 	for key, service := range c.services {
-		horizon := max(forgetful.getHorizonLocked(key.tenant), service.HorizonNanos, service.endNanos)
-		forgetful.setHorizonLocked(key.tenant, horizon)
+		stored.Services = append(stored.Services,
+			storedStreams{key.tenant, key.service, service.HorizonNanos, service.endNanos, service.EncodePoints()})
 	}
-	return forgetful.horizons
+	return stored
+}
+
+func (c *counterState) restoreState(stored storedCounters) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.horizons = stored.Horizons
+	for _, streams := range stored.Services {
+		service := c.getServiceLocked(serviceKey{streams.Tenant, streams.Service})
+		service.HorizonNanos, service.endNanos = streams.HorizonNanos, streams.EndNanos
+		service.RestorePoints(streams.Points)
+	}
 }
 
 // forgetIdleStreams calls summary.Streams.ForgetIdleStreams for the services with at least minStreamCount streams.

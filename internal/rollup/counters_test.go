@@ -46,6 +46,7 @@ func TestFutureDatedPointCausesNoGapInOtherServices(t *testing.T) {
 
 func TestRebuildKeepsAGapOfALaterEpoch(t *testing.T) {
 	r := newReplica(0)
+	r.setCurrent(true)
 	gap := newGap("tenant", "api", summary.HealthMetrics, segment.TimeSet{{End: summary.MinuteNanos}})
 	for _, isRepeated := range []bool{true, false} {
 		r.addEpoch(&position{Epoch: r.position.Epoch + 1}, nil, []*segment.Region{gap})

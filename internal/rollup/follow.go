@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -45,12 +44,10 @@ func (s *Store) followEpochs(ctx context.Context) (err error) {
 	s.followMutex.Lock()
 	defer s.followMutex.Unlock()
 	defer s.notifyProgress()
-	state := s.options.Catalog.State()
 	groups := groupByEpoch(s.listCurrentReplicas())
-	newest := state.GetNewestEpoch()
-	importCount := state.CountImports() // It includes each import that newest includes.
+	newest := s.getNewestPosition()
 	for _, group := range groups {
-		err = errors.Join(err, s.followGroup(ctx, group, newest, importCount))
+		err = errors.Join(err, s.followGroup(ctx, group, newest))
 	}
 	if err == nil {
 		s.failingSince.Store(nil)
@@ -60,55 +57,81 @@ func (s *Store) followEpochs(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *Store) followGroup(ctx context.Context, group []*replica, newest *catalog.Epoch, importCount int) error {
+func (s *Store) followGroup(ctx context.Context, group []*replica, newest *position) error {
 	previous, _ := group[0].getPosition()
-	if previous.Epoch >= newest.Number {
+	if previous.Epoch >= newest.Epoch {
 		return nil
 	}
-	if previous.ImportCount == importCount && newest.LeaseTime-previous.LeaseTime <= maxFollowLag {
-		var err error
-		for cuts, number := previous.Cuts, previous.Epoch; number < newest.Number && err == nil; {
-			epochs := s.selectNextEpochs(number, newest)
-			err = (&advance{Store: s, group: group, cuts: cuts, epochs: epochs, importCount: importCount}).run(ctx)
-			cuts, number = epochs[len(epochs)-1].Cuts, epochs[len(epochs)-1].Number
-		}
-		if !model.HasCode(err, model.CodeGone) {
+	if previous.canReach(newest, maxFollowLag) {
+		if err := s.catchUp(ctx, group, newest); !model.HasCode(err, model.CodeGone) {
 			return err
 		}
 	}
 	for _, r := range group {
-		r.mutex.Lock()
-		r.isCurrent = false
-		r.mutex.Unlock()
+		r.setCurrent(false)
 	}
 	return nil
 }
 
-// selectNextEpochs returns the epochs of the next advance from the epoch previous toward newest.
-func (s *Store) selectNextEpochs(previous model.EpochNumber, newest *catalog.Epoch) (epochs []*catalog.Epoch) {
-	isCatchingUp := newest.Number-previous > 2*catchUpStride
-	for number := previous + 1; number < newest.Number; number++ {
+// getNewestPosition returns the position of the newest epoch, or nil before the first.
+func (s *Store) getNewestPosition() *position {
+	state := s.options.Catalog.State()
+	epoch := state.GetNewestEpoch()
+	if epoch == nil {
+		return nil
+	}
+	return newPosition(epoch, state.CountImports()) // The count includes each import that epoch includes.
+}
+
+// catchUp advances replicas with one position to newest. The error is CodeGone if a flush that they need is deleted.
+func (s *Store) catchUp(ctx context.Context, group []*replica, newest *position) error {
+	for previous, _ := group[0].getPosition(); previous.Epoch < newest.Epoch; {
+		positions := s.selectNextPositions(previous.Epoch, newest)
+		if err := s.advanceGroup(ctx, group, previous, positions); err != nil {
+			return err
+		}
+		s.notifyProgress()
+		previous = positions[len(positions)-1]
+	}
+	return nil
+}
+
+// selectNextPositions returns the positions of the next advance from the epoch previous toward newest.
+func (s *Store) selectNextPositions(previous model.EpochNumber, newest *position) (positions []*position) {
+	isCatchingUp := newest.Epoch-previous > 2*catchUpStride
+	for number := previous + 1; number < newest.Epoch; number++ {
 		switch epoch := s.options.Catalog.State().GetEpoch(number); {
 		case epoch == nil:
 		case number%catchUpStride == 0:
-			return append(epochs, epoch)
+			return append(positions, newPosition(epoch, newest.ImportCount))
 		case !isCatchingUp:
-			epochs = append(epochs, epoch)
+			positions = append(positions, newPosition(epoch, newest.ImportCount))
 		}
 	}
-	return append(epochs, newest)
+	return append(positions, newest)
 }
 
 // waitForEpoch waits until the current replicas of scopes have reached epoch, or gives up after maxEpochWait.
 func (s *Store) waitForEpoch(ctx context.Context, scopes []scope, epoch model.EpochNumber) error {
-	isBehind := func(selected scope) bool {
+	return s.waitWhileBehind(ctx, scopes, func(selected scope) bool {
 		r := s.replicas[selected.Partition].Load()
 		if r == nil {
 			return false
 		}
 		current, isCurrent := r.getPosition()
 		return isCurrent && current.Epoch < epoch
-	}
+	})
+}
+
+// waitForAttachment waits until the replicas of scopes are loaded and current, or gives up after maxEpochWait.
+func (s *Store) waitForAttachment(ctx context.Context, scopes []scope) error {
+	return s.waitWhileBehind(ctx, scopes, func(selected scope) bool {
+		r := s.replicas[selected.Partition].Load()
+		return s.isRunning.Load() && (!s.isLoaded.Load() || r != nil && r.isAttaching())
+	})
+}
+
+func (s *Store) waitWhileBehind(ctx context.Context, scopes []scope, isBehind func(scope) bool) error {
 	progress := s.progress.Load()
 	if !slices.ContainsFunc(scopes, isBehind) {
 		return nil

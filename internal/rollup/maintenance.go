@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,8 @@ const (
 
 // maintenanceState is the state of merges and checkpoints.
 type maintenanceState struct {
-	isLoaded atomic.Bool
+	isLoaded              atomic.Bool
+	isCheckpointRequested atomic.Bool
 
 	maintenanceMutex sync.Mutex // Held while segments are merged. It guards the following fields.
 	nextCheckpoint   time.Time
@@ -89,7 +91,12 @@ func (s *Store) mergeInMemory(ctx context.Context) (isCheckpointDue bool, err er
 	defer request.Finish()
 	s.deleteObsoleteFiles()
 	s.limitStreams(ctx)
-	err = computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
+	return time.Now().After(s.nextCheckpoint) || s.isCheckpointRequested.Load(), s.mergeDeltas(ctx)
+}
+
+// mergeDeltas merges segments in memory. The caller holds s.maintenanceMutex.
+func (s *Store) mergeDeltas(ctx context.Context) error {
+	return computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
 		for _, r := range s.listReplicas() {
 			segments := r.getNewestView().segments
 			first, end := segments.FindMergeInputs(minMergedSegments, maxSegmentBytes, isInMemory)
@@ -104,7 +111,6 @@ func (s *Store) mergeInMemory(ctx context.Context) (isCheckpointDue bool, err er
 		}
 		return nil
 	})
-	return time.Now().After(s.nextCheckpoint), err
 }
 
 func (s *Store) getMergeOptions(tools *workspace, older segment.List, isForFile bool) segment.MergeOptions {
@@ -154,10 +160,15 @@ func (s *Store) writeCheckpoint(ctx context.Context) error {
 	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
 	s.nextCheckpoint = time.Now().Add(checkpointInterval/2 + rand.N(checkpointInterval/2))
+	s.isCheckpointRequested.Store(false)
+	journalPaths, err := s.journal.rotateFile()
+	if err != nil {
+		return err
+	}
 	s.lowerFloors()
 	s.raiseFloors()
 	var states []replicaState
-	err := computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
+	err = computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
 		for replicas := s.listReplicas(); len(replicas) > 0; {
 			state, err := s.checkpointReplica(ctx, tools, replicas[0])
 			if damage, isDamaged := errors.AsType[*segment.DamageError](err); isDamaged {
@@ -166,14 +177,22 @@ func (s *Store) writeCheckpoint(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			}
-			states, replicas = append(states, state), replicas[1:]
+			if s.replicas[state.Partition].Load() == replicas[0] { // Otherwise its streams can be inconsistent.
+				states = append(states, state)
+			}
+			replicas = replicas[1:]
 		}
 		return nil
 	})
-	if err != nil {
+	if err == nil {
+		err = s.writeManifest(states)
+	} else if ctx.Err() != nil {
 		return err
 	}
-	return s.writeManifest(states)
+	for _, path := range journalPaths { // Also after a failure, whose cause can be a full disk.
+		err = errors.Join(err, os.Remove(path))
+	}
+	return err
 }
 
 func (s *Store) checkpointReplica(ctx context.Context, tools *workspace, r *replica) (replicaState, error) {

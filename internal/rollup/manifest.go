@@ -1,7 +1,7 @@
 package rollup
 
 import (
-	"encoding/binary"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
@@ -40,7 +38,7 @@ type replicaState struct {
 	Files      []segment.Description `cbor:"3,keyasint"`
 	Gaps       segment.Regions       `cbor:"4,keyasint"`
 	Changes    map[string][]change   `cbor:"5,keyasint"`
-	Horizons   map[string]int64      `cbor:"6,keyasint"`
+	Counters   storedCounters        `cbor:"6,keyasint"`
 	FirstEpoch model.EpochNumber     `cbor:"7,keyasint"`
 }
 
@@ -48,6 +46,8 @@ type replicaState struct {
 // no read can use.
 func (s *Store) captureState(r *replica) (replicaState, segment.List) {
 	oldest := s.options.Catalog.State().GetOldestEpoch()
+	r.advanceMutex.Lock()
+	defer r.advanceMutex.Unlock()
 	r.mutex.Lock()
 	newest := r.getNewestLocked()
 	for _, gap := range newest.gaps {
@@ -71,18 +71,14 @@ func (s *Store) captureState(r *replica) (replicaState, segment.List) {
 	segments := newest.segments
 	state.FirstEpoch = r.firstEpoch
 	r.mutex.Unlock()
-	state.Horizons = r.counters.computeHorizons()
+	state.Counters = r.counters.captureState()
 	return state, segments
 }
 
 // writeManifest does not sync: an older or damaged manifest only causes a rebuild.
 func (s *Store) writeManifest(states []replicaState) error {
-	encoded := wire.Marshal(manifest{formatVersion, s.self.ID, *s.floors.Load(), states})
-	encoded = binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded))
+	encoded := appendChecksum(wire.Marshal(manifest{formatVersion, s.self.ID, *s.floors.Load(), states}))
 	path := filepath.Join(s.options.Directory, manifestName)
-	if err := os.MkdirAll(s.options.Directory, 0o700); err != nil {
-		return err
-	}
 	if err := os.WriteFile(path+".tmp", encoded, 0o600); err != nil {
 		return err
 	}
@@ -125,19 +121,15 @@ func (s *Store) readManifest() (stored manifest, err error) {
 	if err != nil {
 		return stored, err
 	}
-	length := len(encoded) - 8
-	if length < 0 || xxh3.Hash(encoded[:length]) != binary.LittleEndian.Uint64(encoded[length:]) {
-		return stored, errors.New("checksum mismatch")
-	}
-	err = wire.Unmarshal(encoded[:length], &stored)
+	err = decodeChecksummed(encoded, &stored)
 	if err == nil && (stored.Version != formatVersion || stored.Node != s.self.ID) {
 		err = fmt.Errorf("it has version=%d and belongs to node=%s", stored.Version, stored.Node)
 	}
 	return stored, err
 }
 
-// loadManifest restores the replicas of the last checkpoint, which are not current yet.
-func (s *Store) loadManifest() {
+// loadReplicas restores the replicas from the last checkpoint and the journal. They are not current yet.
+func (s *Store) loadReplicas(ctx context.Context) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	defer s.isLoaded.Store(true)
@@ -152,14 +144,21 @@ func (s *Store) loadManifest() {
 	s.floors.Store(&stored.Floors)
 	for _, state := range stored.Replicas {
 		r := newReplica(state.Partition)
-		r.position, r.views[0].gaps = &state.Position, state.Gaps
+		r.position, r.views[0].epoch, r.views[0].gaps = &state.Position, state.Position.Epoch, state.Gaps
 		r.changes, r.firstEpoch = state.Changes, state.FirstEpoch
-		r.counters.raiseHorizons(state.Horizons)
+		r.counters.restoreState(state.Counters)
 		for _, file := range state.Files {
 			r.views[0].segments = append(r.views[0].segments, s.directory.GetSegment(file))
 		}
 		s.replicas[state.Partition].Store(r)
 		// A node that was lost gets its partitions back only after the catalog has seen it again.
 		s.tenures[state.Partition] = tenure{time.Now().Add(-handoverDivisor * time.Minute), time.Now()}
+	}
+	err = s.replayJournal(ctx)
+	if err == nil {
+		_, err = s.journal.rotateFile()
+	}
+	if err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("the newest rollups will be rebuilt, because their journal is unusable", "error", err)
 	}
 }

@@ -147,6 +147,9 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 		return nil
 	}
 	if p.store != nil {
+		if err := p.store.waitForAttachment(ctx, scopes); err != nil {
+			return err
+		}
 		if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number); err != nil {
 			return err
 		}

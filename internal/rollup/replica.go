@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -18,6 +19,15 @@ type position struct {
 	LeaseTime   time.Duration     `cbor:"2,keyasint"`
 	Cuts        []uint64          `cbor:"3,keyasint"`
 	ImportCount int               `cbor:"4,keyasint"` // An import adds rows that no log has.
+}
+
+func newPosition(epoch *catalog.Epoch, importCount int) *position {
+	return &position{epoch.Number, epoch.LeaseTime, epoch.Cuts, importCount}
+}
+
+// canReach reports whether next is at most maxLag newer than p, and adds only rows that the logs have had.
+func (p *position) canReach(next *position, maxLag time.Duration) bool {
+	return p.Epoch > 0 && p.ImportCount == next.ImportCount && next.LeaseTime-p.LeaseTime <= maxLag
 }
 
 // view is the cells of a partition from one epoch until that of the next view. It is immutable.
@@ -41,10 +51,13 @@ type change struct {
 type replica struct {
 	partition Partition
 	counters  counterState
+	// advanceMutex is held while counters is ahead of position.
+	advanceMutex sync.Mutex
 
 	mutex      sync.Mutex
 	position   *position
 	isCurrent  bool                // Whether the replica follows the logs. Only then is it read.
+	detachedAt time.Time           // When isCurrent last became false.
 	views      []view              // Ascending, and never empty.
 	changes    map[string][]change // By tenant, ascending. They let a view serve the epochs before it.
 	firstEpoch model.EpochNumber   // The changes up to this epoch are forgotten.
@@ -54,7 +67,7 @@ type replica struct {
 }
 
 func newReplica(partition Partition) *replica {
-	r := &replica{partition: partition, position: &position{}, changes: map[string][]change{}}
+	r := &replica{partition: partition, position: &position{}, changes: map[string][]change{}, detachedAt: time.Now()}
 	r.views = []view{{replica: r}}
 	return r
 }
@@ -71,6 +84,22 @@ func (r *replica) getPosition() (current *position, isCurrent bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.position, r.isCurrent
+}
+
+func (r *replica) setCurrent(isCurrent bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isCurrent = isCurrent
+	if !isCurrent {
+		r.detachedAt = time.Now()
+	}
+}
+
+// isAttaching reports whether the replica is expected to become current soon.
+func (r *replica) isAttaching() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.isCurrent && time.Since(r.detachedAt) < maxFollowLag
 }
 
 // listViews returns views whose cells outside their gaps are those of tenant under epoch, from the best to the worst.
@@ -112,13 +141,13 @@ func (r *replica) addEpoch(next *position, delta *segment.Segment, gaps []*segme
 			r.addChangeLocked(tenant, change{next.Epoch, times})
 		}
 	}
-	if !r.isCurrent || next.Epoch > r.position.Epoch+1 {
+	if next.Epoch > r.position.Epoch+1 {
 		r.views = nil // They would also serve the skipped epochs.
 	}
 	if delta != nil || len(r.views) == 0 {
 		r.views = append(r.views, added)
 	}
-	r.position, r.isCurrent = next, true
+	r.position = next
 	r.addGapsLocked(gaps...)
 	for _, gap := range gaps {
 		r.addChangeLocked(gap.Tenant, change{next.Epoch, gap.Times})

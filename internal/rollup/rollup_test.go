@@ -1,7 +1,6 @@
 package rollup
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"math"
@@ -279,22 +278,6 @@ func TestStandbyAnswersAndIsCopiedAfterALoss(t *testing.T) {
 		c.completeAll()
 		c.nowNanos = dataNanos
 	}
-	c.verifyStoredReads()
-}
-
-func TestRestartKeepsTheFiles(t *testing.T) {
-	c := newTestCluster(t, 2)
-	c.ingestInOrder(60)
-	c.flushAndMerge()
-	c.sealEpoch()
-	c.runOnAll((*Store).followEpochs)
-	stopped, cancel := context.WithCancel(t.Context())
-	cancel()
-	for _, store := range c.stores {
-		store.Run(stopped)
-	}
-	c.restartAll()
-	c.runOnAll((*Store).updateReplicas)
 	c.verifyStoredReads()
 }
 

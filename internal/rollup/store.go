@@ -74,8 +74,10 @@ type Store struct {
 	self        model.Peer
 	metrics     metrics
 	directory   *segment.Directory
+	journal     journal
 	logPartials *cache.Cache[model.LogRange, *logPartials]
 	replicas    [PartitionCount]atomic.Pointer[replica]
+	isRunning   atomic.Bool
 	floors      atomic.Pointer[layerFloors] // Those of the disk limit.
 
 	attachMutex sync.Mutex // Guards tenures, and the positions of the replicas that are not current.
@@ -91,7 +93,7 @@ func NewStore(options Options) *Store {
 	s := &Store{options: options, self: options.Transport.Self()}
 	listNodes := func() []*catalog.Node { return options.Catalog.State().ListNodes() }
 	s.Reader = newReader(options.Queries, listNodes, s.getMemoryShare(scanPercent))
-	s.store = s
+	s.store, s.journal.directory = s, options.Directory
 	s.directory = segment.NewDirectory(options.Directory, s.getMemoryShare(indexPercent))
 	s.logPartials = cache.New[model.LogRange, *logPartials](s.getMemoryShare(partialPercent))
 	s.floors.Store(newLayerFloors())
@@ -121,7 +123,13 @@ func (s *Store) ClearCaches() {
 // Run maintains the replicas until ctx ends, and then writes a checkpoint. The local catalog must be no older than the
 // process.
 func (s *Store) Run(ctx context.Context) {
-	s.loadManifest()
+	s.isRunning.Store(true)
+	defer s.isRunning.Store(false)
+	defer s.journal.close()
+	s.loadReplicas(ctx)
+	if ctx.Err() != nil {
+		return // A checkpoint would delete the rest of the journal.
+	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.repeatTask(ctx, "attach", placementInterval, nil, s.updateReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "follow", followInterval, s.followRequests, s.followEpochs) })
@@ -132,7 +140,7 @@ func (s *Store) Run(ctx context.Context) {
 	checkpointContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)
 	defer cancel()
 	if err := s.writeCheckpoint(checkpointContext); err != nil {
-		s.options.Logger.Info("the newest rollups will be rebuilt after the next start", "cause", err)
+		s.options.Logger.Info("the next start will replay the rollup journal", "cause", err)
 	}
 }
 

@@ -2,11 +2,13 @@ package summary
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // LookbackNanos is the greatest time between two points of a cumulative stream from which an increase is computed.
@@ -54,6 +56,30 @@ func NewStreams() *Streams { return &Streams{HorizonNanos: math.MinInt64} }
 
 // CountStreams returns the number of streams that s remembers.
 func (s *Streams) CountStreams() int { return len(s.states) }
+
+const encodedStreamBytes = 32
+
+// EncodePoints returns the ID and the newest point of each stream.
+func (s *Streams) EncodePoints() []byte {
+	encoded := make([]byte, 0, encodedStreamBytes*len(s.states))
+	for _, state := range s.states {
+		for _, field := range [...]uint64{
+			state.id, uint64(state.timeNanos), uint64(state.observations), math.Float64bits(state.value),
+		} {
+			encoded = binary.LittleEndian.AppendUint64(encoded, field)
+		}
+	}
+	return encoded
+}
+
+// RestorePoints adds the streams of a result of EncodePoints to s, which must have none.
+func (s *Streams) RestorePoints(encoded []byte) {
+	for reader := wire.NewReader(encoded); len(reader.Remaining()) >= encodedStreamBytes; {
+		id, timeNanos, observations := reader.ReadUint64(), int64(reader.ReadUint64()), int64(reader.ReadUint64())
+		point := streamPoint{timeNanos, observations, math.Float64frombits(reader.ReadUint64())}
+		s.addState(streamState{streamPoint: point, id: id})
+	}
+}
 
 // findState returns the index of a stream, which it adds if necessary. previousIndex is the stream of the preceding
 // point of the same export, or any number.

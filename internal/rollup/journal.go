@@ -1,0 +1,138 @@
+package rollup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const journalPrefix = "journal-"
+
+// journal stores each advance since the last checkpoint, so that a restart repeats it without reading rows. It does not
+// sync, because a lost record only causes a catch-up or a gap. It is safe for concurrent use.
+type journal struct {
+	directory string
+
+	mutex sync.Mutex
+	file  *os.File // Nil before the first rotateFile, and from a failed write until the next.
+}
+
+// listFiles returns the paths of the files, from the oldest to the newest.
+func (j *journal) listFiles() (paths []string) {
+	entries, _ := os.ReadDir(j.directory) // A missing directory has no files.
+	for _, entry := range entries {
+		if isMatch, _ := filepath.Match(journalPrefix+"*", entry.Name()); isMatch {
+			paths = append(paths, filepath.Join(j.directory, entry.Name()))
+		}
+	}
+	return paths
+}
+
+// rotateFile starts a new file, and returns the paths of the older ones.
+func (j *journal) rotateFile() (olderPaths []string, err error) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.closeLocked()
+	var number uint64
+	olderPaths = j.listFiles()
+	for _, path := range olderPaths {
+		_, _ = fmt.Sscanf(filepath.Base(path), journalPrefix+"%x", &number) // A foreign name leaves number unchanged.
+	}
+	if err := os.MkdirAll(j.directory, 0o700); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(j.directory, fmt.Sprintf("%s%016x", journalPrefix, number+1))
+	j.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	return olderPaths, err
+}
+
+// appendRecord must follow the application of record, so that a checkpoint includes all records of the files that it
+// deletes.
+func (j *journal) appendRecord(record *advance) (err error) {
+	encoded := wire.AppendBytes(nil, appendChecksum(wire.Marshal(record)))
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.file != nil {
+		_, err = j.file.Write(encoded)
+	}
+	if err != nil {
+		j.closeLocked()
+	}
+	return err
+}
+
+func (j *journal) close() {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.closeLocked()
+}
+
+func (j *journal) closeLocked() {
+	_ = j.file.Close() // A replay detects an incomplete file.
+	j.file = nil
+}
+
+func appendChecksum(encoded []byte) []byte {
+	return binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded))
+}
+
+// decodeChecksummed decodes the CBOR value in a result of appendChecksum.
+func decodeChecksummed(encoded []byte, destination any) error {
+	length := len(encoded) - 8
+	if length < 0 || xxh3.Hash(encoded[:length]) != binary.LittleEndian.Uint64(encoded[length:]) {
+		return errors.New("checksum mismatch")
+	}
+	return wire.Unmarshal(encoded[:length], destination)
+}
+
+// replayJournal applies each intact record to the replicas that are at its PreviousEpoch.
+func (s *Store) replayJournal(ctx context.Context) error {
+	ctx, request := admission.Start(ctx, admission.Flush, "")
+	defer request.Finish()
+	for _, path := range s.journal.listFiles() {
+		encoded, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
+			var record advance
+			if decodeChecksummed(reader.ReadBytes(), &record) != nil {
+				break
+			}
+			if err := s.replayRecord(ctx, &record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) replayRecord(ctx context.Context, record *advance) error {
+	group := slices.DeleteFunc(s.listReplicas(), func(r *replica) bool {
+		current, _ := r.getPosition()
+		_, isIncluded := slices.BinarySearch(record.Partitions, r.partition)
+		return !isIncluded || current.Epoch != record.PreviousEpoch ||
+			current.ImportCount != record.Positions[0].ImportCount
+	})
+	if len(group) == 0 {
+		return nil
+	}
+	if err := s.applyAdvance(ctx, record, group); err != nil {
+		return err
+	}
+	for _, r := range group {
+		r.forgetViews(time.Now())
+	}
+	return s.mergeDeltas(ctx)
+}

@@ -1,0 +1,105 @@
+package rollup
+
+import (
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+)
+
+// ingestWhileStopped seals epochs that no replica follows.
+func (c *testCluster) ingestWhileStopped(elapsed time.Duration) {
+	random := rand.New(rand.NewPCG(uint64(c.nowNanos), 0))
+	for shardID := range 30 {
+		c.nowNanos += int64(time.Second)
+		c.appendBatch(shardID%testShardCount, generateBatch(random, c.nowNanos))
+	}
+	c.applyCommand(catalog.Command{Seal: &catalog.SealCommand{WallTime: c.nowNanos, Elapsed: elapsed}})
+	c.sealEpoch()
+}
+
+func (c *testCluster) requireNoGaps() {
+	c.t.Helper()
+	for _, store := range c.stores {
+		for _, r := range store.listReplicas() {
+			if gaps := r.getNewestView().gaps; len(gaps) > 0 {
+				c.t.Fatalf("node=%s partition=%d has gap=%+v, expected none", store.self.ID, r.partition, *gaps[0])
+			}
+		}
+	}
+}
+
+func TestRestartLeavesNoGap(t *testing.T) {
+	testCases := []struct {
+		name           string
+		prepareRestart func(*testCluster)
+		expectsCatchUp bool
+	}{
+		{"shutdown", func(c *testCluster) { c.runOnAll((*Store).writeCheckpoint) }, false},
+		{"crash", func(*testCluster) {}, false},
+		{"two crashes", func(c *testCluster) {
+			c.restartAll()
+			c.runOnAll((*Store).updateReplicas)
+			c.ingestInOrder(5)
+		}, false},
+		{"crash with missed epochs", func(c *testCluster) { c.ingestWhileStopped(maxFollowLag + time.Second) }, true},
+		{"crash with a truncated journal", func(c *testCluster) {
+			for _, store := range c.stores {
+				path := store.journal.listFiles()[0]
+				info, err := os.Stat(path)
+				c.requireSuccess(err)
+				c.requireSuccess(os.Truncate(path, info.Size()/2))
+			}
+		}, true},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			c.ingestInOrder(20)
+			c.runOnAll((*Store).writeCheckpoint)
+			c.ingestInOrder(20)
+			c.flushAndMerge()
+			testCase.prepareRestart(c)
+			c.restartAll()
+			c.runOnAll((*Store).updateReplicas)
+			receivedBytes := testutil.ToFloat64(c.stores[0].metrics.receivedBytes)
+			if (receivedBytes > 0) != testCase.expectsCatchUp {
+				t.Errorf("received_bytes=%v, expected catch_up=%t", receivedBytes, testCase.expectsCatchUp)
+			}
+			c.ingestInOrder(10) // The first point of each counter needs its predecessor from before the restart.
+			c.requireNoGaps()
+			c.verifyStoredReads()
+		})
+	}
+}
+
+func TestCheckpointDeletesTheJournal(t *testing.T) {
+	c := newTestCluster(t, 1)
+	for range 3 {
+		c.ingestInOrder(2)
+		c.runOnAll((*Store).writeCheckpoint)
+	}
+	if paths := c.stores[0].journal.listFiles(); len(paths) != 1 {
+		t.Errorf("journal files=%v, expected one", paths)
+	}
+}
+
+func TestLongStoppedNodeCopiesInsteadOfSummarizing(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.ingestInOrder(20)
+	c.runOnAll((*Store).writeCheckpoint)
+	c.ingestWhileStopped(2 * maxResumeLag)
+	c.requireSuccess(c.stores[1].followEpochs(t.Context()))
+	c.startStore(0, c.stores[0].options)
+	c.runOnAll((*Store).updateReplicas)
+	if receivedBytes := testutil.ToFloat64(c.stores[0].metrics.receivedBytes); receivedBytes > 0 {
+		t.Errorf("received_bytes=%v, expected 0", receivedBytes)
+	}
+	c.verifyStoredReads()
+	c.completeAll()
+	c.requireNoGaps()
+}
