@@ -33,13 +33,14 @@ func (c *contents) sealEpoch(command *SealCommand) {
 		return
 	}
 	epoch := c.newEpoch(command.WallTime)
+	oldestReportTime := slices.Min(epoch.ReportedAt)
 	for _, report := range command.Shards {
 		// A report below the cut comes from a deposed leader or predates a flush.
 		if int(report.Shard) < len(c.shards) && report.AppliedIndex >= epoch.Cuts[report.Shard] {
 			c.applyShardReport(epoch, report)
 		}
 	}
-	epoch.trackOutage(c.getNewestEpoch())
+	epoch.trackOutage(c.getNewestEpoch(), slices.Min(epoch.ReportedAt) != oldestReportTime)
 	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch
 	c.expirePins()
 	c.expireHolds()
@@ -77,6 +78,7 @@ func (c *contents) newEpoch(wallTime int64) *Epoch {
 		copy(epoch.Cuts, previous.Cuts)
 		copy(epoch.ReportedAt, previous.ReportedAt)
 		copy(epoch.OldestUnflushed, previous.OldestUnflushed)
+		epoch.keepReportAges(previous)
 	}
 	for index, shard := range c.shards {
 		if shard.FlushedIndex >= epoch.Cuts[index] {
@@ -84,6 +86,18 @@ func (c *contents) newEpoch(wallTime int64) *Epoch {
 		}
 	}
 	return epoch
+}
+
+// keepReportAges moves the report times that e has from previous along with a backward step of the cluster time, which
+// would otherwise make an unreachable shard look current.
+func (e *Epoch) keepReportAges(previous *Epoch) {
+	step := time.Duration(e.SealedAt-previous.SealedAt) - (e.LeaseTime - previous.LeaseTime)
+	if step >= -model.MaxClockOffset || e.ClusterVersion < model.Version030 {
+		return
+	}
+	for index, reportedAt := range e.ReportedAt {
+		e.ReportedAt[index] = max(reportedAt+int64(step), 0)
+	}
 }
 
 func (c *contents) applyShardReport(epoch *Epoch, report ShardReport) {

@@ -1,9 +1,6 @@
 package catalog
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// minOutageDuration separates an outage from a failover, after which senders retry within seconds.
@@ -26,13 +23,13 @@ func (e *Epoch) IsRecovering() bool {
 }
 
 // trackOutage sets e.Outage, once e has its reports. previous is nil for the first epoch.
-func (e *Epoch) trackOutage(previous *Epoch) {
+func (e *Epoch) trackOutage(previous *Epoch, hasOldestReportChanged bool) {
 	if previous == nil {
 		return
 	}
 	e.Outage = previous.Outage
 	switch outage := &e.Outage; {
-	case slices.Min(e.ReportedAt) != slices.Min(previous.ReportedAt):
+	case hasOldestReportChanged:
 		outage.AdvancedAt = e.LeaseTime
 	case outage.AdvancedAt != 0 && e.LeaseTime-outage.AdvancedAt > minOutageDuration:
 		if !e.IsRecovering() {

@@ -51,6 +51,7 @@ type scalars struct {
 	ClockAgreement time.Duration
 	Holds          []hold           `cbor:",omitempty"` // Sorted by epoch, then tenant. An update replaces the slice.
 	ExpiredThrough map[string]int64 `cbor:",omitempty"` // See GetExpiredThrough. An update replaces the map.
+	UpgradeTime    int64            `cbor:",omitempty"` // See GetUpgradeTime.
 }
 
 // NewState returns the state before the first command.
@@ -102,7 +103,7 @@ func (s *State) Apply(index uint64, entry []byte) Result {
 		return Result{Index: index}
 	}
 	if command.Version == FormatVersion { // The upgrade to 0.3.0 stops all nodes, so it needs no RaiseVersionCommand.
-		s.ClusterVersion = max(s.ClusterVersion, model.Version030)
+		s.upgradeToVersion030()
 	}
 	if err != nil || command.getRequiredVersion() > s.ClusterVersion {
 		return Result{Index: index, Error: model.AsError(errUnsupportedCommand)}

@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/epochstore/epochstore/internal/model"
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
 
 // errUnsupportedCommand is the result both of a build that lacks a command and of one that may not use it yet, so
 // that their states stay equal.
@@ -51,3 +55,14 @@ func checkEpochVersion(epoch *Epoch) error {
 
 // GetClusterVersion returns the version whose commands, messages and formats every member can read.
 func (s *State) GetClusterVersion() model.ClusterVersion { return s.getScalars().ClusterVersion }
+
+func (c *contents) upgradeToVersion030() {
+	if epoch := c.getNewestEpoch(); epoch != nil && c.ClusterVersion < model.Version030 {
+		c.UpgradeTime = max(c.RetentionTime, epoch.SealedAt, slices.Max(epoch.ReportedAt))
+	}
+	c.ClusterVersion = max(c.ClusterVersion, model.Version030)
+}
+
+// GetUpgradeTime returns the highest clock reading in the last epoch before the upgrade to 0.3.0, in Unix nanoseconds.
+// It is zero if the cluster never ran an earlier release.
+func (s *State) GetUpgradeTime() int64 { return s.getScalars().UpgradeTime }

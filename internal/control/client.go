@@ -58,6 +58,8 @@ type Client struct {
 	lossDeclaration atomic.Pointer[lossDeclaration]
 	pins            pinQueues
 	holds           holdTable
+	clock           model.ClusterClock
+	clockOffset     time.Duration // The error of the wall clock that a test simulates.
 	lease           atomic.Pointer[readLease]
 	feedTime        atomic.Pointer[time.Time] // Of the last answered request of followFeed. Its answer can have waited through a pause.
 	registration    atomic.Uint64             // Catalog index at which this process registered, or zero.

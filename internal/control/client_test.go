@@ -59,7 +59,10 @@ func newProxiedTransport(t *testing.T, network *rpctest.Network, id model.NodeID
 }
 
 // startCatalog returns once three nodes are voters of the catalog.
-func startCatalog(t *testing.T) (nodes []*testNode) {
+func startCatalog(t *testing.T) []*testNode { return startConfiguredCatalog(t, func(int, *Client) {}) }
+
+// startConfiguredCatalog is startCatalog with a call of configure before each client runs.
+func startConfiguredCatalog(t *testing.T, configure func(index int, client *Client)) (nodes []*testNode) {
 	var seeds []string
 	network := rpctest.NewNetwork()
 	t.Cleanup(network.Close)
@@ -77,6 +80,7 @@ func startCatalog(t *testing.T) (nodes []*testNode) {
 				return usage
 			},
 		})
+		configure(index, client)
 		newStateMachine := func(group *consensus.Group) consensus.StateMachine {
 			if group.ID() == CatalogGroup {
 				return client.NewStateMachine(group)

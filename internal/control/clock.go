@@ -3,48 +3,74 @@ package control
 import (
 	"slices"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
 )
 
-// maxClockOffset is the largest difference between two nodes' clocks that the delay of a heartbeat can explain.
-const maxClockOffset = 5 * time.Second
+// Clock returns this node's estimate of the cluster time. It is known once IsRegistered is true.
+func (c *Client) Clock() *model.ClusterClock { return &c.clock }
 
-// computeClockOffset returns how far the sender's clock is ahead of the receiver's, or zero within maxClockOffset.
-func computeClockOffset(sentNanos int64, receivedAt time.Time) time.Duration {
-	if offset := time.Duration(sentNanos - receivedAt.UnixNano()); offset.Abs() > maxClockOffset {
-		return offset
+// clockSample is the wall clocks of the nodes that are up, at one instant.
+type clockSample struct {
+	timesNanos   []int64
+	pendingCount int // Of the nodes whose first heartbeat the leader still expects.
+}
+
+// selectMedian returns the median, and of two middle values the one nearer to referenceNanos. isDecided is false while
+// the pending clocks could change it.
+func (s clockSample) selectMedian(referenceNanos int64) (timeNanos int64, isDecided bool) {
+	times := slices.Sorted(slices.Values(s.timesNanos))
+	totalCount := len(times) + s.pendingCount
+	lowerIndex, upperIndex := (totalCount-1)/2-s.pendingCount, totalCount/2
+	if lowerIndex < 0 {
+		return 0, false
 	}
-	return 0
+	lower, upper := times[lowerIndex], times[upperIndex]
+	isDecided = lower == upper || s.pendingCount == 0
+	if referenceNanos-lower > upper-referenceNanos {
+		return upper, isDecided
+	}
+	return lower, isDecided
+}
+
+func (l *leader) sampleClocksLocked(now time.Time) clockSample {
+	client := l.replica.client
+	ownNanos := client.readWallClock(now)
+	sample := clockSample{timesNanos: []int64{ownNanos}}
+	for _, node := range l.replica.state.ListNodes() {
+		if node.ID == client.Self().ID || !l.computeStatus(node, now).Up {
+			continue
+		}
+		last := l.heartbeats[node.ID]
+		if last.wallTime == 0 {
+			sample.pendingCount++
+			continue
+		}
+		// Clocks that agree count as equal, so that the delays of heartbeats add no jitter.
+		timeNanos := last.wallTime + int64(now.Sub(last.receivedAt))
+		if index := slices.IndexFunc(sample.timesNanos, func(other int64) bool {
+			return time.Duration(timeNanos-other).Abs() <= model.MaxClockOffset
+		}); index >= 0 {
+			timeNanos = sample.timesNanos[index]
+		}
+		sample.timesNanos = append(sample.timesNanos, timeNanos)
+	}
+	return sample
 }
 
 // computeClusterTimeLocked returns the median wall time, at now, of the nodes that are up, so that a minority of wrong
-// clocks, the leader's included, has no effect. Of two middle values it takes the one nearer to referenceNanos.
-func (l *leader) computeClusterTimeLocked(now time.Time, referenceNanos int64) int64 {
-	times := []int64{now.UnixNano()}
-	for id, last := range l.heartbeats {
-		age := now.Sub(last.receivedAt)
-		if last.wallTime != 0 && age < livenessTimeout && id != l.replica.client.Self().ID {
-			times = append(times, now.UnixNano()+int64(computeClockOffset(last.wallTime+int64(age), now)))
-		}
+// clocks, the leader's included, has no effect. isDecided is false until enough nodes have sent a heartbeat.
+func (l *leader) computeClusterTimeLocked(now time.Time) (timeNanos int64, isDecided bool) {
+	sample := l.sampleClocksLocked(now)
+	if len(sample.timesNanos) == 1 && len(l.replica.group.Status().Voters) > 1 {
+		return 0, false
 	}
-	slices.Sort(times)
-	lower, upper := times[(len(times)-1)/2], times[len(times)/2]
-	if referenceNanos-lower > upper-referenceNanos {
-		return upper
+	referenceNanos := l.replica.client.clock.GetLowerBound()
+	if epoch := l.replica.state.GetNewestEpoch(); referenceNanos == 0 && epoch != nil {
+		referenceNanos = epoch.SealedAt
 	}
-	return lower
+	return sample.selectMedian(referenceNanos)
 }
 
-// convertReportTimeLocked returns report.ReportedAt on the cluster's clock, which reads clusterTime at now.
-func (l *leader) convertReportTimeLocked(report ShardReport, now time.Time, clusterTime int64) int64 {
-	receivedAt := time.Unix(0, clusterTime).Add(-now.Sub(l.heartbeats[report.Leader].receivedAt))
-	// A time in the past stays: a delayed report must not vouch for the time of its delay.
-	return report.ReportedAt - int64(max(computeClockOffset(report.ReportedAt, receivedAt), 0))
-}
-
-// estimateClusterTime returns now, or the time of the newest seal if the two differ by over maxClockOffset.
-func (c *Client) estimateClusterTime(now time.Time) int64 {
-	if epoch := c.state.GetNewestEpoch(); epoch != nil {
-		now = now.Add(computeClockOffset(epoch.SealedAt, now))
-	}
-	return now.UnixNano()
-}
+// readWallClock returns the time of the local wall clock at now, in Unix nanoseconds.
+func (c *Client) readWallClock(now time.Time) int64 { return now.Add(c.clockOffset).UnixNano() }

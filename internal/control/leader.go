@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/placement"
@@ -40,8 +41,9 @@ type leader struct {
 	reports    map[model.ShardID]ShardReport // Received since the last seal.
 	// isSealedAsDown has the nodes that are down in the newest seal, which may not be applied yet.
 	isSealedAsDown map[model.NodeID]bool
-	// committedSealTime is when the newest committed seal of this leader was built.
-	committedSealTime time.Time
+	// committedSealTime is when the newest committed seal of this leader was built, at committedClusterTime.
+	committedSealTime    time.Time
+	committedClusterTime int64
 }
 
 type receivedHeartbeat struct {
@@ -73,11 +75,18 @@ func (l *leader) run(ctx context.Context) {
 	})
 }
 
+// sealEpoch waits until the cluster time is decided, and then proposes a seal.
 func (l *leader) sealEpoch(ctx context.Context) {
-	if l.propose(ctx, catalog.Command{Seal: l.buildSeal()}) {
+	seal := l.buildSeal()
+	for ; seal == nil; seal = l.buildSeal() {
+		if admission.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+	}
+	if l.propose(ctx, catalog.Command{Seal: seal}) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.committedSealTime = l.sealedAt
+		l.committedSealTime, l.committedClusterTime = l.sealedAt, seal.WallTime
 	}
 }
 
@@ -124,18 +133,27 @@ func (l *leader) receiveHeartbeat(received heartbeat) leaseGrant {
 			l.reports[report.Shard] = report
 		}
 	}
-	return l.grantLeaseLocked(received.Node)
+	grant := l.grantLeaseLocked(received.Node)
+	if l.committedClusterTime != 0 {
+		grant.ClusterTime = l.committedClusterTime + int64(time.Since(l.committedSealTime))
+	}
+	return grant
 }
 
+// buildSeal returns nil while the cluster time is not decided.
 func (l *leader) buildSeal() *catalog.SealCommand {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	seal := &catalog.SealCommand{
-		WallTime: l.computeClusterTimeLocked(now, l.replica.state.GetRetentionTime()), Elapsed: now.Sub(l.sealedAt),
+	clusterTime, isDecided := l.computeClusterTimeLocked(now)
+	if !isDecided {
+		return nil
 	}
+	seal := &catalog.SealCommand{WallTime: clusterTime, Elapsed: now.Sub(l.sealedAt)}
 	for _, report := range l.reports {
-		report.ReportedAt = l.convertReportTimeLocked(report, now, seal.WallTime)
+		// The sender's estimate is ahead if the cluster time has just stepped back.
+		receiveTime := clusterTime - int64(now.Sub(l.heartbeats[report.Leader].receivedAt))
+		report.ReportedAt = min(report.ReportedAt, receiveTime)
 		seal.Shards = append(seal.Shards, report)
 	}
 	l.sealedAt = now

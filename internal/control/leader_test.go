@@ -12,7 +12,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 )
 
 // isolateNode cuts every link of node until network.Heal.
@@ -145,26 +144,6 @@ func TestCommandsApplyOnceAcrossLeaderChanges(t *testing.T) {
 	for offset, id := range ids {
 		if expected := ids[0] + model.CopyID(offset); id != expected {
 			t.Fatalf("copy=%d, expected %d: a command was applied twice, or two got one result", id, expected)
-		}
-	}
-}
-
-func TestClusterTimeIgnoresAMinorityOfWrongClocks(t *testing.T) {
-	const offset = 500 * model.Day
-	for name, clockOffsets := range map[string][]time.Duration{ // The first is the leader's.
-		"fast leader": {offset, 0, 0}, "slow leader": {-offset, 0, 0}, "wrong followers": {0, offset, -offset},
-		"fast leader of two": {offset, 0}, "slow follower of two": {0, -offset},
-	} {
-		client := NewClient(Options{Transport: rpctest.NewTransport(t, 1)})
-		elected, now := newLeader(&replica{client: client}, nil), time.Now()
-		expected := now.Add(-clockOffsets[0]).UnixNano()
-		for index, clockOffset := range clockOffsets {
-			elected.heartbeats[model.NodeID(index+1)] = receivedHeartbeat{
-				receivedAt: now, wallTime: expected + int64(clockOffset),
-			}
-		}
-		if actual := elected.computeClusterTimeLocked(now, expected-int64(time.Hour)); actual != expected {
-			t.Errorf("%s: the cluster time is wrong by %s", name, time.Duration(actual-expected))
 		}
 	}
 }

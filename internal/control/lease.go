@@ -25,6 +25,8 @@ const propagationTimeout = 500 * time.Millisecond
 type leaseGrant struct {
 	Index    uint64        `cbor:"1,keyasint"` // The leader's applied index.
 	Duration time.Duration `cbor:"2,keyasint"` // From the sending of the heartbeat. Zero grants nothing.
+	// ClusterTime is in Unix nanoseconds, or zero before the leader's first committed seal.
+	ClusterTime int64 `cbor:"3,keyasint"`
 }
 
 type readLease struct {

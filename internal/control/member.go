@@ -39,13 +39,15 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 		return nil
 	})
 	tasks.Go(func() error {
-		if err := c.register(ctx); err != nil {
+		index, err := c.register(ctx)
+		if err != nil {
 			return err
 		}
 		tasks.Go(func() error {
 			runPeriodically(ctx, heartbeatInterval, func() { c.sendHeartbeat(ctx, host) })
 			return nil
 		})
+		c.completeRegistration(ctx, index)
 		reconciler := reconciler{client: c, host: host, transferableSince: map[model.ShardID]time.Time{}}
 		runPeriodically(ctx, heartbeatInterval, reconciler.reconcile)
 		return nil
@@ -130,35 +132,29 @@ func (c *Client) adoptClusterVersion() error {
 	return version.CheckSupported()
 }
 
-func (c *Client) register(ctx context.Context) error {
+// register returns the catalog index of this process's registration, or zero if ctx ends.
+func (c *Client) register(ctx context.Context) (uint64, error) {
 	if c.changed.waitUntil(ctx, func() bool { return c.state.GetCluster().ID != 0 }) != nil {
-		return nil
+		return 0, nil
 	}
 	clusterID := c.state.GetCluster().ID
 	if c.getClusterID() != clusterID {
-		return fmt.Errorf("the data directory belongs to cluster id=%016x, but the seeds belong to id=%016x", c.options.ClusterID, clusterID)
+		return 0, fmt.Errorf("the data directory belongs to cluster id=%016x, but the seeds belong to id=%016x",
+			c.options.ClusterID, clusterID)
 	}
 	c.options.Transport.SetClusterID(clusterID)
 	if c.options.ClusterID == 0 {
 		if err := c.saveMembership(nil); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	for ctx.Err() == nil {
 		result, err := c.submit(ctx, catalog.Command{RegisterNode: &c.options.Node})
 		if err == nil {
-			err = c.waitUntil(ctx, "the newest epoch predates the upgrade", func() bool {
-				epoch := c.state.GetNewestEpoch()
-				return epoch == nil || epoch.ClusterVersion >= model.MinClusterVersion
-			})
-		}
-		if err == nil {
-			c.registration.Store(result.Index)
-			c.changed.notify()
-			return nil
+			return result.Index, nil
 		}
 		if model.HasCode(err, model.CodeInvalidArgument) {
-			return err
+			return 0, err
 		}
 		c.options.Logger.Warn("the node could not register", "error", err)
 		select {
@@ -166,7 +162,20 @@ func (c *Client) register(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-	return nil
+	return 0, nil
+}
+
+// completeRegistration makes IsRegistered true once the cluster time is known, and the newest epoch does not predate an
+// upgrade.
+func (c *Client) completeRegistration(ctx context.Context, index uint64) {
+	err := c.changed.waitUntil(ctx, func() bool {
+		epoch := c.state.GetNewestEpoch()
+		return c.clock.IsKnown() && (epoch == nil || epoch.ClusterVersion >= model.MinClusterVersion)
+	})
+	if err == nil {
+		c.registration.Store(index)
+		c.changed.notify()
+	}
 }
 
 func (c *Client) saveMembership(addresses []string) error {
@@ -178,15 +187,16 @@ func (c *Client) saveMembership(addresses []string) error {
 
 func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 	// The time is read first, so that each report includes every batch acknowledged before it.
-	now := time.Now()
-	message := heartbeat{Node: c.Self().ID, WallTime: now.UnixNano()}
+	now, reportTime := time.Now(), c.clock.GetLowerBound()
+	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now)}
 	if c.options.ReportDisk != nil {
 		message.Disk = c.options.ReportDisk()
 	}
-	if c.options.ReportShards != nil {
+	if c.options.ReportShards != nil && reportTime != 0 {
 		for _, report := range c.options.ReportShards() {
 			if group := host.GetGroup(GetShardGroup(report.Shard)); group != nil {
-				report.ReportedAt, report.Leader, report.Voters = message.WallTime, message.Node, listPeerIDs(group.Status().Voters)
+				report.ReportedAt, report.Leader = reportTime, message.Node
+				report.Voters = listPeerIDs(group.Status().Voters)
 				message.Shards = append(message.Shards, report)
 			}
 		}
@@ -194,7 +204,15 @@ func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	// The next heartbeat supersedes a lost one.
-	if grant, err := invokeLeader[heartbeat, leaseGrant](ctx, c, rpc.Control, methodHeartbeat, message); err == nil {
-		c.renewLease(grant, now)
+	grant, err := invokeLeader[heartbeat, leaseGrant](ctx, c, rpc.Control, methodHeartbeat, message)
+	if err != nil || time.Since(now) > livenessTimeout { // A pause of this process has outdated the response.
+		return
+	}
+	c.renewLease(grant, now)
+	if grant.ClusterTime != 0 {
+		c.clock.SetTime(grant.ClusterTime)
+		if reportTime == 0 {
+			c.changed.notify()
+		}
 	}
 }

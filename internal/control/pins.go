@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -81,7 +80,7 @@ func (c *Client) drainPinQueue(tenant string) {
 // submitPins queues the requests beyond the tenant's quota again, so that the next command refuses them.
 func (c *Client) submitPins(tenant string, batch []*pinRequest) {
 	command := catalog.PinCommand{
-		Tenant: tenant, WallTime: c.estimateClusterTime(time.Now()), Lease: c.options.Lease,
+		Tenant: tenant, WallTime: c.clock.GetTime().UnixNano(), Lease: c.options.Lease,
 		MaxPins: math.MaxInt, Count: len(batch),
 	}
 	if c.options.GetMaxPins != nil {

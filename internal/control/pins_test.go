@@ -3,7 +3,6 @@ package control
 import (
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -30,17 +29,6 @@ func TestConcurrentPinsShareCommandsWithinTheQuota(t *testing.T) {
 	}
 	if len(ids) != maxPins || len(commands) > maxPins/2 {
 		t.Errorf("%d commands created %d distinct pins, expected %d pins in batches", len(commands), len(ids), maxPins)
-	}
-}
-
-func TestWrongClockDoesNotShiftTheClusterTime(t *testing.T) {
-	node := startCatalog(t)[1]
-	requireSuccess(t, node.WaitForCommits(t.Context(), nil))
-	for _, offset := range []time.Duration{-3 * time.Hour, 0, 3 * time.Hour} {
-		estimate := time.Unix(0, node.estimateClusterTime(time.Now().Add(offset)))
-		if time.Since(estimate).Round(time.Hour) != 0 {
-			t.Errorf("with clock offset=%s, the estimate is %s, expected the current time", offset, estimate)
-		}
 	}
 }
 

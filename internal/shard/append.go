@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -12,7 +11,7 @@ import (
 const (
 	// gapTimeout is the time for which a batch waits for its predecessors, which can be in concurrent requests.
 	gapTimeout = time.Second
-	// opaqueIDWindow is the time for which the reuse of an opaque batch ID is detected: 10 minutes, plus clock skew.
+	// opaqueIDWindow is the time for which the reuse of an opaque batch ID is detected: 10 minutes, plus a margin.
 	opaqueIDWindow = 15 * time.Minute
 )
 
@@ -182,7 +181,7 @@ func (a *attempt) decideByKeyLocked() decision {
 	}
 	var idSequence uint64
 	if hasID {
-		idSequence = a.findLocked(logEntry.idKey, a.getRecentTimes())
+		idSequence = a.findLocked(logEntry.idKey, recentlyFlushed)
 	}
 	switch {
 	case !hasContentKey:
@@ -208,13 +207,9 @@ func (a *attempt) findContentLocked() uint64 {
 	sequence := a.findLocked(key, getInstant(a.header.IndexTime))
 	if sequence == 0 && len(a.unanswered) == 0 && a.batch.records.NewestSentTime <= untimed {
 		// The index time came from the watermark, which a sender can change or add in a retry.
-		return max(a.findLocked(key, a.getRecentTimes()), a.findLocked(key, getInstant(untimed)))
+		return max(a.findLocked(key, recentlyFlushed), a.findLocked(key, getInstant(untimed)))
 	}
 	return sequence
-}
-
-func (a *attempt) getRecentTimes() model.TimeRange {
-	return model.TimeRange{Start: max(a.header.ReceiveTime-int64(opaqueIDWindow), untimed+1), End: math.MaxInt64}
 }
 
 // findLocked returns the sequence number of key, or zero. If that takes the index files, it adds an unanswered query.

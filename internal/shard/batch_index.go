@@ -35,6 +35,41 @@ type indexQuery struct {
 	times model.TimeRange
 }
 
+// recentlyFlushed, as the times of a query, selects the files that can have a record flushed within opaqueIDWindow.
+var recentlyFlushed = model.TimeRange{Start: -1, End: -1}
+
+// listFiles returns the files that times selects.
+func (b *batchIndex) listFiles(shard model.ShardID, times model.TimeRange) []*catalog.Part {
+	state := b.catalog.State()
+	var epoch *catalog.Epoch
+	if times == recentlyFlushed { // The retention clock never steps forward, but it is behind after downtime.
+		times.Start, times.End = max(state.GetRetentionTime()-int64(opaqueIDWindow), untimed+1), model.AllTime.End
+		epoch = state.GetNewestEpoch()
+	}
+	return slices.DeleteFunc(state.ListBatchIndexes(shard, times), func(entry *catalog.Part) bool {
+		isOld := epoch != nil && epoch.LeaseTime-entry.CreatedAt > opaqueIDWindow &&
+			epoch.SealedAt-entry.Times.End > int64(opaqueIDWindow)
+		return isOld || (entry.Times.Start == untimed) != (times.Start == untimed)
+	})
+}
+
+// buildFiles returns the files of a flush of records.
+func (b *batchIndex) buildFiles(ctx context.Context, records []indexRecord) ([]timedIndexFile, error) {
+	if slices.ContainsFunc(records, func(record indexRecord) bool { return record.isID }) {
+		if err := b.catalog.Sync(ctx); err != nil { // After a partition, the local retention clock is behind.
+			return nil, err
+		}
+	}
+	records = slices.Clone(records)
+	retentionTime := b.catalog.State().GetRetentionTime()
+	for index := range records {
+		if record := &records[index]; record.isID {
+			record.time = max(record.time, retentionTime)
+		}
+	}
+	return buildIndexFiles(records), nil
+}
+
 // findSequence returns the highest sequence number of the query's key among the entries up to at least
 // flushedIndex, or zero.
 func (b *batchIndex) findSequence(ctx context.Context, shard model.ShardID, flushedIndex uint64, query indexQuery) (uint64, error) {
@@ -48,10 +83,7 @@ func (b *batchIndex) findSequence(ctx context.Context, shard model.ShardID, flus
 		}
 	}
 	var sequence uint64
-	for _, entry := range b.catalog.State().ListBatchIndexes(shard, query.times) {
-		if (entry.Times.Start == untimed) != (query.times.Start == untimed) {
-			continue
-		}
+	for _, entry := range b.listFiles(shard, query.times) {
 		file, err := b.readFile(ctx, entry)
 		if err != nil {
 			return 0, err

@@ -45,7 +45,10 @@ func (r *replica) flush(ctx context.Context) error {
 		return err
 	}
 	command := catalog.FlushCommand{Log: logRange, Part: &catalog.Part{}}
-	indexFiles := buildIndexFiles(records)
+	indexFiles, err := r.manager.batchIndex.buildFiles(ctx, records)
+	if err != nil {
+		return fmt.Errorf("flush shard=%d: %w", r.shard, err)
+	}
 	command.BatchIndexes = make([]catalog.Part, len(indexFiles))
 	group, groupContext := errgroup.WithContext(ctx)
 	for index, file := range indexFiles {

@@ -35,8 +35,11 @@ type indexRecord struct {
 	sequence uint64
 	logIndex uint64
 	// time is the index time, or for an untimed record the receive time, which decides only when the record expires.
-	time      int64
-	isUntimed bool
+	time int64
+	// newestRowTime, if it is after time, extends the range of the file, which must not expire before the rows.
+	newestRowTime int64
+	isUntimed     bool
+	isID          bool // The key has no payload digest, and is found only within opaqueIDWindow.
 }
 
 // indexFile is the content of a batch index file. docs/formats/batch-index.md describes it.
@@ -131,7 +134,7 @@ func buildIndexFile(records []indexRecord) timedIndexFile {
 	for index, record := range records {
 		binary.BigEndian.PutUint64(encoded[index][recordBytes-8:], record.sequence)
 		copy(encoded[index][:], record.key[:])
-		times = times.Union(getInstant(record.time))
+		times = times.Union(getInstant(record.time)).Union(getInstant(max(record.time, record.newestRowTime)))
 	}
 	return timedIndexFile{data: encodeIndexFile(encoded), times: times}
 }

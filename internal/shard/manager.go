@@ -65,7 +65,6 @@ type Options struct {
 type Manager struct {
 	options     Options
 	gapTimeout  time.Duration
-	startTime   int64 // Unix nanoseconds.
 	batchIndex  batchIndex
 	flushSlots  *semaphore.Weighted // Leaves processors for acknowledgements and queries.
 	groupCommit groupCommit
@@ -95,7 +94,6 @@ func NewManager(options Options) *Manager {
 		options: options, gapTimeout: gapTimeout, flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		batchIndex: batchIndex{options.Catalog, options.Store, cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20))},
 		replicas:   map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
-		startTime: time.Now().UnixNano(),
 	}
 	m.backlog.Store(&Backlog{LimitBytes: options.MemtableBytes})
 	m.metrics = newMetrics(m)

@@ -170,11 +170,12 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 		r.leader.addStream(stream, stream.FirstIndex == header.Index)
 	}
 	r.oldestRecordTime = min(r.oldestRecordTime, header.getOldestRecordTime())
-	record := indexRecord{sequence: stream.Sequence, logIndex: header.Index, time: header.ReceiveTime}
+	record := indexRecord{sequence: stream.Sequence, logIndex: header.Index, time: header.ReceiveTime, isID: true}
 	if record.key = logEntry.idKey; record.key != (recordKey{}) {
 		r.addRecordLocked(record)
 	}
 	if record.key = logEntry.contentKey; record.key != (recordKey{}) {
+		record.isID, record.newestRowTime = false, header.Times.End-1
 		if record.isUntimed = header.IndexTime == untimed; !record.isUntimed {
 			record.time = header.IndexTime
 		}
@@ -192,7 +193,8 @@ func (r *replica) applyCommandLocked(header *Header) {
 	}
 	for _, stream := range spilled {
 		r.addRecordLocked(indexRecord{
-			key: hashStreamKey(stream.Key), sequence: stream.Sequence, logIndex: header.Index, time: spillTime, isUntimed: true,
+			key: hashStreamKey(stream.Key), sequence: stream.Sequence, logIndex: header.Index, time: spillTime,
+			newestRowTime: stream.NewestRecordTime, isUntimed: true,
 		})
 	}
 	if r.leader != nil && len(spilled) > 0 {

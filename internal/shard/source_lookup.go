@@ -10,8 +10,8 @@ import (
 
 const (
 	lookupMethod = "shard.lookup"
-	// lookupMargin allows for a sender's clock that is ahead.
-	lookupMargin = 10 * time.Second
+	// lookupMargin exceeds the hour by which ingest lets a sender's clock be ahead.
+	lookupMargin = time.Hour + time.Minute
 )
 
 type lookupRequest struct {
@@ -21,10 +21,17 @@ type lookupRequest struct {
 }
 
 // findInSourceShard looks for a spread batch of a named source in that source's own shard, where log entries of version
-// 1 stored it. Such a batch is older than this process. The receipt is zero if it is not there.
+// 1 stored it. Such a batch precedes the upgrade. The receipt is zero if it is not there.
 func (m *Manager) findInSourceShard(ctx context.Context, batch *Batch) (receipt Receipt, err error) {
 	header, stream := batch.entry.header, &batch.entry.header.Stream
-	if !header.IsShared || IsSharedSource(stream.Source) || header.IndexTime > m.startTime+int64(lookupMargin) {
+	if !header.IsShared || IsSharedSource(stream.Source) {
+		return Receipt{}, nil
+	}
+	if err := m.waitForClock(ctx, batch); err != nil { // It also loads the catalog.
+		return Receipt{}, err
+	}
+	upgradeTime := m.options.Catalog.State().GetUpgradeTime()
+	if upgradeTime == 0 || header.IndexTime > upgradeTime+int64(lookupMargin) {
 		return Receipt{}, nil
 	}
 	shard := LocateSource(stream.Tenant, stream.Source, m.options.Catalog.State().GetShardCount())
