@@ -27,16 +27,23 @@ const (
 	phaseDone
 )
 
-// compaction is a Compact call in progress. Each phase covers only the parts up to lastPart, which existed at its
-// start, so that it ends under continuous ingest.
+// compaction is a Compact call in progress. Each phase covers only the data that existed at its start, up to lastPart
+// and lastEpoch, so that it ends under continuous ingest.
 type compaction struct {
-	phase    compactionPhase
-	lastPart model.PartID
-	policy   agePolicy // As of the call.
-	done     chan struct{}
+	phase     compactionPhase
+	lastPart  model.PartID
+	lastEpoch model.EpochNumber
+	policy    agePolicy // As of the call.
+	done      chan struct{}
 
 	pendingCount int
 	progressTime time.Time // When pendingCount last changed or a merge of pending parts was running.
+}
+
+// coversPart reports whether the current phase includes entry. A small part counts by its rows, because a merge that
+// was running at the start of the phase moves them to a part after lastPart.
+func (c *compaction) coversPart(entry *catalog.Part) bool {
+	return entry.ID <= c.lastPart || (c.phase == phaseSmall && entry.FirstRowEpoch <= c.lastEpoch)
 }
 
 // Compact returns once the parts that were committed before the call are merged and in the tier for their age, and
@@ -100,10 +107,10 @@ func (p *planner) checkProgress(current *compaction) error {
 	return nil
 }
 
-// isForced reports whether a compaction in the given phase waits for the rewrite of a part.
-func (p *pass) isForced(entry *catalog.Part, phase compactionPhase) bool {
+// isForced reports whether a compaction in the given phase waits for the rewrite of one of parts.
+func (p *pass) isForced(parts []*catalog.Part, phase compactionPhase) bool {
 	for current := range p.compactions {
-		if current.phase == phase && entry.ID <= current.lastPart {
+		if current.phase == phase && slices.ContainsFunc(parts, current.coversPart) {
 			return true
 		}
 	}
@@ -124,8 +131,8 @@ func (p *pass) advanceCompactions() {
 			if len(pending) > 0 {
 				break
 			}
-			if len(p.parts) > 0 {
-				current.lastPart = p.parts[len(p.parts)-1].ID
+			for _, entry := range p.parts {
+				current.lastPart, current.lastEpoch = entry.ID, max(current.lastEpoch, entry.FirstRowEpoch)
 			}
 			if current.phase++; current.phase == phaseDone {
 				close(current.done)
@@ -139,7 +146,8 @@ func (p *pass) advanceCompactions() {
 func (p *pass) listPendingParts(current *compaction) (pending []*catalog.Part) {
 	if current.phase == phaseSmall {
 		for _, parts := range p.groupSmallParts() {
-			if parts = slices.DeleteFunc(parts, func(entry *catalog.Part) bool { return entry.ID > current.lastPart }); len(parts) > 1 {
+			parts = slices.DeleteFunc(parts, func(entry *catalog.Part) bool { return !current.coversPart(entry) })
+			if len(parts) > 1 {
 				pending = append(pending, parts...)
 			}
 		}
@@ -148,7 +156,7 @@ func (p *pass) listPendingParts(current *compaction) (pending []*catalog.Part) {
 	expiry := p.store.catalog.State().GetExpiry(current.policy.NowNanos)
 	return p.selectLiveParts(func(entry *catalog.Part) bool {
 		switch {
-		case entry.ID > current.lastPart:
+		case !current.coversPart(entry):
 			return false
 		case current.phase == phaseFlushed:
 			return entry.Kind == catalog.Flushed

@@ -114,7 +114,8 @@ func (p *pass) planFlushedMerges(flushed []*catalog.Part) {
 func (p *pass) startFlushedMerges(class jobClass, flushed []*catalog.Part) {
 	for len(flushed) > 0 && p.hasCapacity(class) {
 		inputs := p.takeInputs(flushed, int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes())
-		if len(inputs) == len(flushed) && p.leaseTime-inputs[0].CreatedAt < p.options.MergeDelay && !p.isForced(inputs[0], phaseFlushed) {
+		isDue := len(inputs) < len(flushed) || p.leaseTime-inputs[0].CreatedAt >= p.options.MergeDelay
+		if !isDue && !p.isForced(inputs, phaseFlushed) {
 			return
 		}
 		p.startRewrite(class, inputs)
@@ -131,7 +132,8 @@ func (p *pass) planSmallMerges(window model.TimeRange, parts []*catalog.Part) {
 	quietPeriod := max(p.options.MergeDelay*2, time.Duration(window.End-window.Start)/windowsPerAge)
 	isSettled := window.End <= p.policy.NowNanos && p.leaseTime-parts[len(parts)-1].CreatedAt >= quietPeriod
 	isDue := func(parts []*catalog.Part) bool {
-		return len(parts) > 1 && (isSettled || p.isForced(parts[0], phaseSmall) || sumSizes(parts) >= p.options.TargetPartBytes/2)
+		return len(parts) > 1 &&
+			(isSettled || p.isForced(parts, phaseSmall) || sumSizes(parts) >= p.options.TargetPartBytes/2)
 	}
 	for isDue(parts) {
 		inputs := p.takeInputs(parts, p.options.TargetPartBytes*3/4)

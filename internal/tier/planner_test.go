@@ -80,3 +80,13 @@ func TestCompactionEndsThePauseAfterASlowPass(t *testing.T) {
 	time.Sleep(testPollInterval) // The blocked pass ends.
 	c.compact()
 }
+
+func TestCompactionCoversTheOutputOfARunningMerge(t *testing.T) {
+	current := compaction{phase: phaseSmall, lastPart: 10, lastEpoch: 5}
+	for firstRowEpoch, expected := range map[model.EpochNumber]bool{5: true, 6: false} {
+		entry := &catalog.Part{ID: 11, Visibility: catalog.Visibility{FirstRowEpoch: firstRowEpoch}}
+		if actual := current.coversPart(entry); actual != expected {
+			t.Errorf("coversPart is %t for FirstRowEpoch=%d, expected %t", actual, firstRowEpoch, expected)
+		}
+	}
+}
