@@ -44,6 +44,7 @@ type SnapshotResolver func(ctx context.Context, tenant, id string) (catalog.Snap
 // Options configures a Router.
 type Options struct {
 	ResolveSnapshot SnapshotResolver
+	Clock           *model.ClusterClock   // Optional.
 	Admission       *admission.Controller // Optional.
 	Keyring         *auth.Keyring         // Nil accepts every request.
 	// LoopbackOnly refuses other Host headers, so that a web page cannot reach the node by DNS rebinding.
@@ -78,6 +79,9 @@ func NewRouter(options Options) *Router {
 	}
 	return router
 }
+
+// GetTime returns the cluster time, which is "now" in a request without a snapshot.
+func (r *Router) GetTime() time.Time { return r.options.Clock.GetTime() }
 
 // CheckReady returns why the server should not receive requests, or nil.
 func (r *Router) CheckReady() error {
@@ -168,6 +172,9 @@ func (r *Router) registerRoute(pattern string, writeError ErrorWriter, handler H
 	duration := r.durations.WithLabelValues(pattern)
 	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		startTime := time.Now()
+		if now := r.GetTime(); now.Sub(startTime).Abs() > model.MaxClockOffset { // The agent bounds its watermarks by it.
+			writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+		}
 		if err := handler(writer, request); err != nil {
 			r.failures.WithLabelValues(pattern, strconv.Itoa(GetHTTPStatus(err))).Inc()
 			extendWriteDeadline(writer)

@@ -16,7 +16,7 @@ import (
 const maxClockSkew = time.Hour
 
 // errNoReplicatedClock replaces a permanent rejection by a leader that has restarted and has only its own clock.
-var errNoReplicatedClock = model.Errorf(model.CodeUnavailable, "the shard leader cannot check record times before it has loaded the catalog")
+var errNoReplicatedClock = model.Errorf(model.CodeUnavailable, "the shard leader has no reliable cluster time yet")
 
 // append decodes and commits a batch, if this node leads its shard.
 func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, error) {
@@ -33,6 +33,9 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 	defer releaseSlot()
 	var batch *shard.Batch
 	receipt, err := s.options.Shards.Append(ctx, routed.Shard, func() (_ *shard.Batch, err error) {
+		if err := s.waitForClock(ctx, &routed.Metadata); err != nil {
+			return nil, err
+		}
 		if err := s.admitOnLeader(ctx, ticket, window, routed); err != nil {
 			return nil, err
 		}
@@ -78,7 +81,7 @@ func (s *Service) admitOnLeader(ctx context.Context, ticket *admission.Request, 
 
 func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed *routedBatch) (batch *shard.Batch, err error) {
 	stream := &routed.Metadata.Stream
-	replicatedTime := s.options.Catalog.GetRetentionTime()
+	replicatedTime, isClockKnown := s.options.Catalog.GetRetentionTime(), s.options.Clock.IsKnown()
 	payload := shard.Payload{Body: routed.Body, Encoding: routed.Encoding, Options: s.getDecodeOptions(stream.Tenant, routed.Format, replicatedTime)}
 	if routed.Metadata.IsDeclared && routed.Metadata.Watermark > payload.Options.MaxTime {
 		if replicatedTime == 0 {
@@ -100,6 +103,11 @@ func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed 
 		batch.Discard()
 		return nil, errNoReplicatedClock
 	}
+	if err == nil && !s.canDateRecords(stream.Tenant, payload.Options.ReceiveTime, isClockKnown, replicatedTime) &&
+		batch.HasRecordAtReceiveTime() {
+		batch.Discard()
+		return nil, errNoReplicatedClock
+	}
 	return batch, err
 }
 
@@ -108,8 +116,9 @@ func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed 
 func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replicatedTime int64) otlp.Options {
 	tenant, now := s.getTenant(tenantName), time.Now().UnixNano()
 	options := otlp.Options{
-		Format: format, Version: otlp.Version, ReceiveTime: now, MaxTime: max(now, replicatedTime) + int64(maxClockSkew),
-		Limits: otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
+		Format: format, Version: otlp.Version, ReceiveTime: s.options.Clock.GetTime().UnixNano(),
+		MaxTime: max(now, replicatedTime) + int64(maxClockSkew),
+		Limits:  otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
 	}
 	if epoch := s.options.Catalog.GetNewestEpoch(); epoch != nil { // replicatedTime is behind after downtime.
 		options.MaxTime = max(options.MaxTime, epoch.SealedAt+int64(maxClockSkew))

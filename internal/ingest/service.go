@@ -67,6 +67,7 @@ type Options struct {
 	Transport *rpc.Transport
 	Catalog   *catalog.State
 	Shards    *shard.Manager
+	Clock     *model.ClusterClock // Optional.
 	// GetTenant returns the limits of a tenant. Nil selects the default configuration.
 	GetTenant  func(name string) config.Tenant
 	Admission  *admission.Controller // Optional.

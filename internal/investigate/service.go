@@ -39,6 +39,7 @@ type Snapshots interface {
 type ServiceOptions struct {
 	Engine    *Engine
 	Snapshots Snapshots
+	Clock     *model.ClusterClock // Optional.
 	// Write is ingest.Service.Write.
 	Write      func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 	Registerer prometheus.Registerer // Optional.
@@ -68,7 +69,7 @@ func NewService(options ServiceOptions) *Service {
 	return &Service{
 		Engine: options.Engine, snapshots: options.Snapshots,
 		Results: &resultstore.Store{
-			Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write,
+			Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write, Clock: options.Clock,
 		},
 		running: admission.NewSemaphore(admission.SemaphoreOptions{
 			QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: time.Millisecond},

@@ -49,8 +49,9 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	var epochNumber model.EpochNumber
 	var epochAge, reportAge time.Duration
 	if epoch := state.GetNewestEpoch(); epoch != nil {
-		epochNumber, epochAge = epoch.Number, time.Since(time.Unix(0, epoch.SealedAt))
-		reportAge = time.Since(time.Unix(0, slices.Min(epoch.ReportedAt)))
+		now := n.control.Clock().GetTime()
+		epochNumber, epochAge = epoch.Number, now.Sub(time.Unix(0, epoch.SealedAt))
+		reportAge = now.Sub(time.Unix(0, slices.Min(epoch.ReportedAt)))
 	}
 	emit("epoch", "Number of the newest epoch that this node knows.", float64(epochNumber), nil)
 	emit("epoch_age_seconds", "Time since the newest epoch was sealed.", epochAge.Seconds(), nil)

@@ -64,6 +64,7 @@ func (n *node) createServers() (servers, error) {
 	router := api.NewRouter(api.Options{
 		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: keyring, Admission: n.admission, Registerer: n.registry,
 		LoopbackOnly: keyring == nil && !security.AllowUnauthenticated, CheckReady: n.checkReady,
+		Clock: n.control.Clock(),
 	})
 	n.registerAdministration(router)
 	n.registerInterfaces(router)

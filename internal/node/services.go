@@ -69,7 +69,7 @@ func (n *node) createServices() error {
 	})
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
-		GetTenant: n.getTenant, Admission: n.admission,
+		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission,
 	})
 	rpc.Register(n.transport, failuresMethod, n.getFailures)
 	n.coverage = coverage.NewService(coverage.Options{
@@ -86,7 +86,7 @@ func (n *node) createServices() error {
 		GetDiskBytes: func() int64 { return n.store.GetDiskUsage().CapacityBytes / rollupDiskDivisor },
 	})
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
-		Snapshots: n.control, Write: n.ingest.Write, Registerer: n.registry,
+		Snapshots: n.control, Write: n.ingest.Write, Clock: n.control.Clock(), Registerer: n.registry,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
 			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage, Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
 			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
@@ -119,7 +119,7 @@ func (n *node) createStorage() (err error) {
 	n.mover = tier.NewMover(n.store, tier.MoverOptions{
 		// A configured age of zero skips the tier, whereas a zero option selects the default.
 		HotAge: max(tiers.Hot, 1), WarmAge: max(tiers.Warm, 1),
-		WriteBackup:         writeBackup,
+		WriteBackup: writeBackup, GetTime: n.control.Clock().GetTime,
 		ObjectScrubInterval: tiers.ObjectScrubInterval, MemoryBytes: n.options.MemoryBytes,
 		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
 			return n.archive.ListParts(ctx, manifest)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -112,6 +113,11 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 
 // GetBlock returns a copy of the valid records. It must not be called once the batch is appended or discarded.
 func (b *Batch) GetBlock() *block.Block { return b.records.Records.ToBlock() }
+
+// HasRecordAtReceiveTime reports whether a record can have lacked a timestamp.
+func (b *Batch) HasRecordAtReceiveTime() bool {
+	return slices.Contains(b.records.Records.Times, b.entry.header.ReceiveTime)
+}
 
 // Discard releases the memory of a batch that is not appended.
 func (b *Batch) Discard() { b.records.Release() }

@@ -21,7 +21,10 @@ var files embed.FS
 func Register(router *api.Router) {
 	router.Handle("GET /{$}", api.ScopePublic, api.WriteError, serveFile)
 	router.Handle("GET /static/{name}", api.ScopePublic, api.WriteError, serveFile)
-	router.Handle("GET /ui/times", api.ScopePublic, api.WriteError, parseTimes)
+	router.Handle("GET /ui/times", api.ScopePublic, api.WriteError,
+		func(writer http.ResponseWriter, request *http.Request) error {
+			return parseTimes(writer, request, router.GetTime().UTC().Truncate(time.Second))
+		})
 	router.Handle("GET /ui/session", api.ScopePublic, api.WriteError, newSessionHandler(router))
 }
 
@@ -36,9 +39,9 @@ func serveFile(writer http.ResponseWriter, request *http.Request) error {
 	return nil
 }
 
-// parseTimes parses each URL parameter as a time, so that forms accept the syntax of the API and use the node's clock.
-func parseTimes(writer http.ResponseWriter, request *http.Request) error {
-	now, times, messages := time.Now().UTC().Truncate(time.Second), map[string]model.Time{}, map[string]string{}
+// parseTimes parses each URL parameter as a time, so that forms accept the syntax and use the clock of the API.
+func parseTimes(writer http.ResponseWriter, request *http.Request, now time.Time) error {
+	times, messages := map[string]model.Time{}, map[string]string{}
 	for name, texts := range request.URL.Query() {
 		if parsedTime, err := model.ParseTimeAt(texts[0], now); err != nil {
 			messages[name] = model.AsError(err).Message

@@ -80,7 +80,7 @@ func (h handlers) exportMarkdown(writer http.ResponseWriter, request *http.Reque
 }
 
 func (h handlers) listInvestigations(writer http.ResponseWriter, request *http.Request) error {
-	before, err := parseTimeParameter(request, "before", model.Time(time.Now().UnixNano()), math.MaxInt64)
+	before, err := parseTimeParameter(request, "before", model.Time(h.router.GetTime().UnixNano()), math.MaxInt64)
 	if err != nil {
 		return err
 	}

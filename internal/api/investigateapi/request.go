@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/investigate"
@@ -42,7 +41,7 @@ func (h handlers) decodeRequest(request *http.Request) (result investigate.Reque
 	if err != nil {
 		return result, err
 	}
-	now := model.Time(time.Now().UnixNano())
+	now := model.Time(h.router.GetTime().UnixNano())
 	if result.Snapshot != "" && (body.Current != nil || body.Baseline != nil) {
 		snapshot, err := h.router.ResolveSnapshot(request, result.Snapshot)
 		if err != nil {

@@ -69,7 +69,10 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 		return err
 	}
 	var statistics dispatch.Statistics
-	c := &call{request: request, parser: h.engine.GetParser(), nowMillis: startedAt.UnixMilli(), body: []byte(successPrefix)}
+	c := &call{
+		request: request, parser: h.engine.GetParser(), nowMillis: h.router.GetTime().UnixMilli(),
+		body: []byte(successPrefix),
+	}
 	if id, _ := api.GetSnapshotID(request, ""); id != "" { // ResolveSnapshot has checked it.
 		c.nowMillis = time.Unix(0, snapshot.Epoch.SealedAt).UnixMilli()
 	}

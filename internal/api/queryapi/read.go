@@ -30,7 +30,7 @@ func NewRead(router *api.Router, request *http.Request) (*Read, error) {
 	if err != nil {
 		return nil, err
 	}
-	read := &Read{Request: request, Snapshot: snapshot, NowNanos: time.Now().UnixNano()}
+	read := &Read{Request: request, Snapshot: snapshot, NowNanos: router.GetTime().UnixNano()}
 	if id, _ := api.GetSnapshotID(request, ""); id != "" { // ResolveSnapshot has checked it.
 		read.NowNanos = snapshot.Epoch.SealedAt
 	}

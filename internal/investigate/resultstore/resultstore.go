@@ -51,6 +51,7 @@ type Snapshots interface {
 type Store struct {
 	Snapshots Snapshots
 	Queries   *query.Engine
+	Clock     *model.ClusterClock // Optional.
 	// Write is ingest.Service.Write.
 	Write func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 }
@@ -69,7 +70,7 @@ func (s *Store) Put(ctx context.Context, tenant string, result *report.Result) (
 	if err != nil {
 		return nil, fmt.Errorf("encode the result: %w", err)
 	}
-	createdAt := time.Now().UnixNano()
+	createdAt := s.Clock.GetTime().UnixNano()
 	var keyBuffer [keyBytes]byte
 	binary.BigEndian.PutUint64(keyBuffer[:], uint64(createdAt))
 	rand.Read(keyBuffer[8:])

@@ -1,0 +1,37 @@
+package ingest
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+const clockTimeout, clockPollInterval = 3 * time.Second, 20 * time.Millisecond
+
+// waitForClock returns nil once the cluster time is known, if the coverage of the batch depends on its receive time.
+// A restarted node can lead a shard before it reaches the catalog.
+func (s *Service) waitForClock(ctx context.Context, metadata *shard.Metadata) error {
+	if s.options.Clock.IsKnown() || (metadata.IsDeclared && !metadata.IsShared) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	for !s.options.Clock.IsKnown() {
+		if admission.Sleep(ctx, clockPollInterval) != nil {
+			return errNoReplicatedClock
+		}
+	}
+	return nil
+}
+
+// canDateRecords reports whether a record without a timestamp may get receiveTime: it is the cluster's time, and not
+// past retention, as it is when most clocks have stepped far back.
+func (s *Service) canDateRecords(tenant string, receiveTime int64, isClockKnown bool, retentionTime int64) bool {
+	if !isClockKnown || receiveTime >= retentionTime {
+		return isClockKnown
+	}
+	retention := s.getTenant(tenant).Retention
+	return retention <= 0 || retentionTime-receiveTime < int64(retention)
+}
