@@ -195,18 +195,22 @@ func (f fleet) runRound(b *testing.B, cluster *testCluster, snapshots []catalog.
 		group.Go(func() {
 			coverages, err := cluster.services[request%fleetNodeCount].GetWindowCoverage(
 				b.Context(), snapshot, services, model.TimeRange{Start: end - int64(15*time.Minute), End: end})
-			silentCount := 0
+			silentCount, incompleteCount := 0, 0
 			for _, coverage := range coverages {
 				silentCount += coverage.SilentCount
+				if !coverage.Complete {
+					incompleteCount += 1 + coverage.OmittedCount
+				}
 			}
 			switch {
 			case err != nil:
 				b.Error(err)
 			case services != nil && len(coverages) != 3*len(services):
 				b.Errorf("coverage has %d entries for %d services", len(coverages), len(services))
-			case services == nil && (len(coverages) != 3*fleetServiceCount || silentCount != expectedSilentCount):
-				b.Errorf("coverage has %d entries and %d silent origins, expected %d and %d",
-					len(coverages), silentCount, 3*fleetServiceCount, expectedSilentCount)
+			case services == nil && silentCount != expectedSilentCount:
+				b.Errorf("coverage has %d silent origins, expected %d", silentCount, expectedSilentCount)
+			case services == nil && f.originsPerBatch > 0 && incompleteCount != 3*fleetServiceCount:
+				b.Errorf("coverage has %d incomplete signals, expected %d", incompleteCount, 3*fleetServiceCount)
 			}
 		})
 	}

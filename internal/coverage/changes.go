@@ -1,31 +1,27 @@
 package coverage
 
 import (
-	"context"
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const changesMethod = "coverage.changes"
-
-// changes is what a log range of one shard adds to one partition.
-type changes struct {
-	// HasSpill reports that the range also removes something, so the partition must be built from whole tables.
-	HasSpill bool                            `cbor:"1,keyasint,omitempty"`
-	Origins  [model.SignalCount]progress.Run `cbor:"2,keyasint"`
-	// Declarations is a sequence of a service, a source, a count and that many declarations, which replace earlier
-	// ones.
-	Declarations []byte `cbor:"3,keyasint,omitempty"`
-}
+// The first byte of an encoded change. A lower value is a model.Signal, and precedes one group of a progress.Run.
+const (
+	changeDeclaration = model.SignalCount + iota // Precedes a service, a source and a declaration.
+	changeClosure                                // Precedes a progress.Sender and the delivery time.
+	changeSpill                                  // The partition must be built from whole tables.
+)
 
 // declaration is the state of a stream with declared watermarks, for one service of its source.
 type declaration struct {
+	firstIndex                                        uint64 // Identifies the stream within its source.
 	watermark                                         int64
 	firstTime                                         int64 // Of the service, in any stream of the source.
 	delivery                                          progress.Tick
@@ -35,120 +31,247 @@ type declaration struct {
 
 func (s source) getDeclaration(stream *shard.Stream) declaration {
 	return declaration{
-		watermark: stream.Watermark, delivery: stream.Delivery, signal: stream.Key.Signal,
+		firstIndex: stream.FirstIndex, watermark: stream.Watermark, delivery: stream.Delivery, signal: stream.Key.Signal,
 		isClosed: stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
 	}
 }
 
 func (d *declaration) appendEncoded(buffer []byte) []byte {
 	buffer = append(buffer, byte(d.signal), wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed))
-	buffer = binary.LittleEndian.AppendUint64(binary.AppendUvarint(buffer, uint64(d.delivery)), uint64(d.watermark))
+	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(d.watermark))
 	return binary.LittleEndian.AppendUint64(buffer, uint64(d.firstTime))
 }
 
 func (d *declaration) read(reader *wire.Reader) {
 	d.signal = model.Signal(reader.ReadUvarint() % model.SignalCount)
 	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed)
-	d.delivery, d.watermark = progress.Tick(reader.ReadUvarint()), int64(reader.ReadUint64())
-	d.firstTime = int64(reader.ReadUint64())
+	d.firstIndex, d.delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
+	d.watermark, d.firstTime = int64(reader.ReadUint64()), int64(reader.ReadUint64())
 }
 
-// partitionChanges is indexed by partition.
-type partitionChanges [shard.PartitionCount]changes
+// changeLog has the encoded changes of one shard and tenant, by partition and in log order: the streams of a table,
+// followed by the entries after it. The changes of a log range are therefore a slice.
+type changeLog struct {
+	tenant                string
+	tableIndex, lastIndex uint64 // A range can end at any index between them.
+	spillIndex            uint64
+	sources               map[string]*declaringSource
+	changes               [shard.PartitionCount][]byte
+	offsets               []changeOffset
+	tableBytes            int64 // The size before the first entry.
+}
 
-// listChanges returns what the entries after a log index have changed for tenant.
-func (v *shardView) listChanges(tenant string, after uint64) *partitionChanges {
-	result := new(partitionChanges)
-	if after != 0 && v.table.SpillIndex > after {
-		for partition := range result {
-			result[partition].HasSpill = true
-		}
-		return result
+// changeOffset is the length of each partition's changes through a log index.
+type changeOffset struct {
+	index uint64
+	ends  [shard.PartitionCount]uint32
+}
+
+// declaringSource is a source of which some stream declares watermarks.
+type declaringSource struct {
+	streams  source
+	services []shard.ServiceProgress // Of those streams.
+}
+
+func newChangeLog(tenant string, table *shard.Table) *changeLog {
+	l := &changeLog{tenant: tenant, tableIndex: table.Index, lastIndex: table.Index, spillIndex: table.SpillIndex}
+	type entry struct {
+		index  uint64 // Of its last change.
+		stream *shard.Stream
+		source *declaringSource
 	}
-	for _, signal := range model.Signals {
-		result.addOrigins(signal, v.table.Transferred[model.StreamKey{Tenant: tenant, Signal: signal}], after)
-	}
-	var declared source
-	var services []shard.ServiceProgress
-	for streams := range groupBySource(v.streams[tenant]) {
-		if !slices.ContainsFunc(streams, func(stream *shard.Stream) bool { return stream.LastIndex > after }) {
-			continue
-		}
-		declared, services = declared[:0], services[:0]
-		for _, stream := range streams {
-			result.addOrigins(stream.Key.Signal, stream.Origins, after)
+	entries, declaredCount := make([]entry, 0, len(table.Streams)+model.SignalCount), 0
+	for key, stream := range table.Streams {
+		if key.Tenant == tenant {
+			entries = append(entries, entry{index: stream.LastIndex, stream: stream})
 			if stream.IsDeclared {
-				declared, services = append(declared, stream), append(services, stream.Services...)
+				declaredCount++
 			}
 		}
-		slices.SortFunc(services, shard.CompareServices)
-		services = slices.CompactFunc(services, func(a, b shard.ServiceProgress) bool { return a.Name == b.Name })
-		for _, service := range services {
-			result.addDeclarations(service, streams, declared)
+	}
+	l.sources = make(map[string]*declaringSource, declaredCount/model.SignalCount)
+	for _, isDeclared := range [...]bool{true, false} {
+		for index := range entries {
+			if stream := entries[index].stream; stream.IsDeclared == isDeclared {
+				entries[index].source = l.addToSource(stream)
+			}
 		}
 	}
-	return result
+	for index := range entries {
+		// A stream also changes the declarations of the other streams of its source.
+		if current := &entries[index]; current.source != nil {
+			for _, stream := range current.source.streams {
+				current.index = max(current.index, stream.LastIndex)
+			}
+		}
+	}
+	for key, origins := range table.Transferred {
+		if key.Tenant == tenant {
+			entries = append(entries, entry{index: origins.GetIndex(), stream: &shard.Stream{Key: key, Origins: origins}})
+		}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.index, b.index) })
+	l.offsets = make([]changeOffset, 0, 2*len(entries))
+	for _, current := range entries {
+		l.appendStream(current.source, current.stream)
+		l.appendOffset(current.index)
+	}
+	l.tableBytes = l.getSizeBytes()
+	return l
 }
 
-func (p *partitionChanges) addOrigins(signal model.Signal, origins *shard.RunList, after uint64) {
-	for run := range origins.RunsAfter(after) {
-		for service, group := range run.Groups() {
-			destination := &p[shard.GetPartition(string(service))].Origins[signal]
-			*destination = append(*destination, group...)
+// addToSource returns the source of stream, or nil if neither stream nor an earlier one of its source is declared.
+func (l *changeLog) addToSource(stream *shard.Stream) *declaringSource {
+	owner := l.sources[stream.Key.Source]
+	switch {
+	case owner == nil && !stream.IsDeclared:
+		return nil
+	case owner == nil:
+		owner = &declaringSource{make(source, 0, model.SignalCount), slices.Clone(stream.Services)}
+		l.sources[stream.Key.Source] = owner
+	case stream.IsDeclared:
+		for _, service := range stream.Services {
+			index, found := shard.SearchService(owner.services, service.Name)
+			if !found {
+				owner.services = slices.Insert(owner.services, index, service)
+			}
+			owner.services[index].FirstTime = min(owner.services[index].FirstTime, service.FirstTime)
 		}
+	}
+	owner.streams = append(owner.streams, stream)
+	return owner
+}
+
+func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
+	for run := range stream.Origins.RunsAfter(0) {
+		l.appendOrigins(stream.Key.Signal, run)
+	}
+	if stream.IsDeclared {
+		l.appendDeclarations(owner, stream)
+	}
+	if stream.ClosedDelivery == 0 {
+		return
+	}
+	sender := uint64(shard.GetSender(stream.Key))
+	for partition, changes := range l.changes {
+		l.changes[partition] = wire.AppendUvarints(append(changes, changeClosure), sender, uint64(stream.ClosedDelivery))
 	}
 }
 
-func (p *partitionChanges) addDeclarations(service shard.ServiceProgress, streams, declared source) {
-	buffer := &p[shard.GetPartition(service.Name)].Declarations
-	*buffer = wire.AppendBytes(wire.AppendBytes(*buffer, service.Name), streams[0].Key.Source)
-	*buffer = binary.AppendUvarint(*buffer, uint64(len(declared)))
-	for _, stream := range declared {
-		state := streams.getDeclaration(stream)
+func (l *changeLog) appendOrigins(signal model.Signal, run progress.Run) {
+	for service, group := range run.Groups() {
+		changes := &l.changes[shard.GetPartition(string(service))]
+		*changes = wire.AppendBytes(append(*changes, byte(signal)), []byte(group))
+	}
+}
+
+func (l *changeLog) appendDeclarations(owner *declaringSource, stream *shard.Stream) {
+	state := owner.streams.getDeclaration(stream)
+	for _, service := range owner.services {
 		state.firstTime, state.carriesService = service.FirstTime, stream.FindService(service.Name) != nil
-		*buffer = state.appendEncoded(*buffer)
+		changes := &l.changes[shard.GetPartition(service.Name)]
+		*changes = wire.AppendBytes(append(*changes, changeDeclaration), service.Name)
+		*changes = state.appendEncoded(wire.AppendBytes(*changes, stream.Key.Source))
 	}
 }
 
-func (p *partitionChanges) getSizeBytes() int64 {
-	sizeBytes := 1 << 10
-	for _, partition := range p {
-		sizeBytes += cap(partition.Declarations)
-		for _, run := range partition.Origins {
-			sizeBytes += cap(run)
+func (l *changeLog) appendOffset(index uint64) {
+	offset := changeOffset{index: index}
+	for partition, changes := range l.changes {
+		offset.ends[partition] = uint32(len(changes))
+	}
+	l.offsets = append(l.offsets, offset)
+}
+
+// appendHeaders adds the entries of history in (l.lastIndex, through]. It stops, and returns false, at the first one
+// whose effect only the table shows.
+func (l *changeLog) appendHeaders(history shard.History, through uint64) bool {
+	for _, header := range history.ListHeaders(l.lastIndex, through) {
+		if !l.appendHeader(header) {
+			return false
 		}
+		l.lastIndex = header.Index
+	}
+	l.lastIndex = through
+	return true
+}
+
+func (l *changeLog) appendHeader(header *shard.Header) bool {
+	command := header.Command
+	switch {
+	case command == nil && header.Stream.Tenant != l.tenant:
+		return true
+	case command == nil:
+		if !l.appendBatch(header) {
+			return false
+		}
+	case len(command.Spills) > 0 || (command.RetiredSource != "" && command.Tenant == l.tenant):
+		return false
+	default:
+		for _, transfer := range command.Transfers {
+			if transfer.Tenant == l.tenant {
+				l.appendOrigins(transfer.Signal, transfer.Origins)
+			}
+		}
+	}
+	l.appendOffset(header.Index)
+	return true
+}
+
+// appendBatch returns false for a batch that closes its stream, or adds a stream or a service to a declaring source.
+func (l *changeLog) appendBatch(header *shard.Header) bool {
+	owner := l.sources[header.Stream.Source]
+	if header.IsClosed || (owner == nil && header.DeclaresStream()) {
+		return false
+	}
+	if owner == nil {
+		l.appendOrigins(header.Stream.Signal, header.Origins)
+		return true
+	}
+	index := slices.IndexFunc(owner.streams, func(stream *shard.Stream) bool {
+		return stream.Key.Signal == header.Stream.Signal && stream.Key.Session == header.Stream.Session
+	})
+	if index < 0 {
+		return false
+	}
+	stream := owner.streams[index]
+	isNewService := func(name string) bool {
+		service := stream.FindService(name)
+		return service == nil || header.Times.Start < service.FirstTime
+	}
+	if stream.IsDeclared != header.DeclaresStream() || slices.ContainsFunc(header.Services, isNewService) {
+		return false
+	}
+	if !stream.IsDeclared {
+		l.appendOrigins(header.Stream.Signal, header.Origins)
+		return true
+	}
+	owner.streams[index] = stream.Advance(header)
+	l.appendDeclarations(owner, owner.streams[index])
+	return true
+}
+
+// getChanges returns what logRange adds to a partition. Later calls of appendHeaders do not modify the result.
+func (l *changeLog) getChanges(partition int, logRange model.LogRange) []byte {
+	if logRange.After != 0 && l.spillIndex > logRange.After {
+		return []byte{changeSpill}
+	}
+	findEnd := func(through uint64) uint32 {
+		count := sort.Search(len(l.offsets), func(index int) bool { return l.offsets[index].index > through })
+		if count == 0 || through == 0 {
+			return 0
+		}
+		return l.offsets[count-1].ends[partition]
+	}
+	return l.changes[partition][findEnd(logRange.After):findEnd(logRange.Through)]
+}
+
+func (l *changeLog) getSizeBytes() int64 {
+	const fixedBytes, bytesPerSource, bytesPerOffset = 4 << 10, 700, 40
+	sizeBytes := fixedBytes + len(l.sources)*bytesPerSource + cap(l.offsets)*bytesPerOffset
+	for _, changes := range l.changes {
+		sizeBytes += cap(changes)
 	}
 	return int64(sizeBytes)
-}
-
-type changesRequest struct {
-	Partition partitionKey     `cbor:"1,keyasint"`
-	Ranges    []model.LogRange `cbor:"2,keyasint"`
-}
-
-type changesKey struct {
-	tenant   string
-	logRange model.LogRange
-}
-
-// handleChanges returns the changes of each range.
-func (s *Service) handleChanges(ctx context.Context, request changesRequest) ([]*changes, error) {
-	key, response := request.Partition, make([]*changes, len(request.Ranges))
-	err := admission.ForEach(ctx, len(response), len(response), func(ctx context.Context, index int) error {
-		logRange := request.Ranges[index]
-		compute := func(ctx context.Context) (*partitionChanges, int64, error) {
-			view, err := s.getView(ctx, key.Epoch, model.LogPosition{Shard: logRange.Shard, Index: logRange.Through})
-			if err != nil {
-				return nil, 0, err
-			}
-			result := view.listChanges(key.Tenant, logRange.After)
-			return result, result.getSizeBytes(), nil
-		}
-		result, err := s.changes.GetOrCompute(ctx, changesKey{key.Tenant, logRange}, compute)
-		if err == nil {
-			response[index] = &result[key.Partition]
-		}
-		return err
-	})
-	return response, err
 }

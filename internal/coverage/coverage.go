@@ -56,13 +56,18 @@ type Coverage struct {
 	// DeliveredWithoutSilent is DeliveredThrough without the silent origins.
 	DeliveredWithoutSilent int64
 
-	// Each list has up to MaxListedOrigins origins, by ascending watermark. Lagging and Silent keep the window
-	// incomplete. Ended has those that were retired on evidence, with their last record inside the window.
-	Lagging, Silent, Ended                []SourceProgress
-	LaggingCount, SilentCount, EndedCount int
+	// Each list has up to MaxListedOrigins origins that keep the window incomplete, by ascending watermark.
+	Lagging, Silent           []SourceProgress
+	LaggingCount, SilentCount int
+	TimelyCount               int   // Of the origins that are current or idle.
+	LastSilentTime            int64 // The highest watermark of a silent origin.
+	HasSilentDeclaration      bool  // A silent origin declares watermarks.
 	// NotYetDue has other origins that have not delivered up to the window's end. It is set only if the request names
 	// at most MaxDetailedServices services.
 	NotYetDue []SourceProgress
+	// OmittedCount is the number of further incomplete signals, of any services, that the result omits. They have the
+	// same Status, no lagging or silent origin, and cover at least as much.
+	OmittedCount int
 }
 
 // RetireSilent removes the silent origins from the coverage of window. The caller has evidence that they have ended,

@@ -32,8 +32,9 @@ type sender struct {
 	signal                          model.Signal
 	first, last, interval           int
 	isDeclared, isClosed, isStale   bool
-	delay                           int // From a record's time to its receive time.
-	receivedAt                      int // If set, the receive time of all batches.
+	delay                           int    // From a record's time to its receive time.
+	receivedAt                      int    // If set, the receive time of all batches.
+	gateway                         string // The named source of its spread batches.
 	isHeartbeat                     bool
 	sharedShardCount                int // If set, the batches rotate over the shared sources of this many shards.
 }
@@ -59,6 +60,9 @@ func (s sender) getHeader(second int) *shard.Header {
 		Progress: progress.New(getTime(second), header.ReceiveTime, header.Delivery),
 	}
 	origin.IsStale = s.isStale && isLast
+	if s.gateway != "" {
+		origin.Sender = shard.GetSender(model.StreamKey{Source: s.gateway, Signal: s.signal})
+	}
 	builder.Add(&origin)
 	header.Origins = builder.Finish()
 	return header
@@ -110,6 +114,50 @@ func getWindowCoverage(t *testing.T, service *Service, snapshot catalog.Snapshot
 		t.Fatal(err)
 	}
 	return coverages
+}
+
+func listOrigins(t *testing.T, service *Service) OriginPage {
+	t.Helper()
+	snapshot := catalog.Snapshot{Tenant: "tenant", Epoch: service.options.Catalog.State().GetNewestEpoch()}
+	page, err := service.ListOrigins(t.Context(), snapshot, OriginFilter{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return page
+}
+
+func TestRequestForAllServicesOmitsOnlyTimelySignals(t *testing.T) {
+	const serviceCount = 600
+	senders := []sender{{host: "stalled", service: "service-0", first: 1600, last: 1800, interval: 20}}
+	var services []string
+	for index := range serviceCount {
+		services = append(services, fmt.Sprint("service-", index))
+		senders = append(senders,
+			sender{host: "host", service: services[index], first: 1800 + index%20, last: 2010, interval: 20})
+	}
+	cluster := newSenderCluster(t, senders)
+	snapshot := cluster.sealEpoch(getTime(2010))
+	listed, incompleteCount := map[string]Coverage{}, 0
+	minTimelyTime := testWindow.End
+	for _, coverage := range getWindowCoverage(t, cluster.services[0], snapshot) {
+		listed[coverage.Service], incompleteCount = coverage, incompleteCount+1+coverage.OmittedCount
+		if coverage.OmittedCount > 0 {
+			minTimelyTime = min(minTimelyTime, coverage.CoveredThrough)
+		}
+	}
+	if incompleteCount != serviceCount || len(listed) > 1+shard.PartitionCount*maxTimelySignals {
+		t.Errorf("incomplete_count=%d in %d entries, expected %d", incompleteCount, len(listed), serviceCount)
+	}
+	for _, expected := range getWindowCoverage(t, cluster.services[0], snapshot, services...) {
+		actual, isListed := listed[expected.Service]
+		actual.OmittedCount = 0
+		if isListed && !gocmp.Equal(actual, expected) {
+			t.Errorf("coverage=%+v, expected %+v", actual, expected)
+		}
+		if !isListed && (expected.Status != StatusNotYetDue || expected.CoveredThrough < minTimelyTime) {
+			t.Errorf("coverage=%+v is omitted", expected)
+		}
+	}
 }
 
 func TestCoverageDependsOnlyOnEpoch(t *testing.T) {
@@ -164,10 +212,14 @@ func TestCoverageDependsOnlyOnEpoch(t *testing.T) {
 			service.ClearCaches()
 		}
 		expected := getWindowCoverage(t, reference.services[0], reference.sealEpoch(getTime(second)))
+		expectedOrigins := listOrigins(t, reference.services[0])
 		snapshot := cluster.sealEpoch(getTime(second))
 		for _, service := range coordinators {
 			if difference := gocmp.Diff(expected, getWindowCoverage(t, service, snapshot)); difference != "" {
 				t.Fatalf("second=%d: transfers or cached views changed the coverage:\n%s", second, difference)
+			}
+			if difference := gocmp.Diff(expectedOrigins, listOrigins(t, service)); difference != "" {
+				t.Fatalf("second=%d: transfers or cached views changed the origins:\n%s", second, difference)
 			}
 		}
 	}

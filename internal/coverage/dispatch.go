@@ -33,14 +33,8 @@ func callReplicas[Item, Result any](
 		results[index] = []Result{result}
 		// This node has already tried every copy of a table.
 		if err != nil && ctx.Err() == nil && peer.ID != self.ID {
-			results[index], err = callReplicas(
-				ctx,
-				s,
-				itemsByPeer[peer],
-				getShard,
-				append(slices.Clip(failedPeers), peer),
-				call,
-			)
+			excluded := append(slices.Clip(failedPeers), peer)
+			results[index], err = callReplicas(ctx, s, itemsByPeer[peer], getShard, excluded, call)
 		}
 		return err
 	})
@@ -93,9 +87,9 @@ func callPartitions[Parameters any](
 		})
 }
 
-// visitServices is partitionView.visitServices for each selection of the request.
-func (r *partitionRequest[Parameters]) visitServices(
-	ctx context.Context, s *Service, visit func(string, model.Signal, []judgement),
+// visitPartitions calls visit for each selection of the request.
+func (r *partitionRequest[Parameters]) visitPartitions(
+	ctx context.Context, s *Service, visit func(view *partitionView, services []string),
 ) error {
 	views := make([]*partitionView, len(r.Selections))
 	err := admission.ForEach(ctx, len(views), len(views), func(ctx context.Context, index int) (err error) {
@@ -106,7 +100,7 @@ func (r *partitionRequest[Parameters]) visitServices(
 		return err
 	}
 	for index, view := range views {
-		view.visitServices(r.Selections[index].Services, visit)
+		visit(view, r.Selections[index].Services)
 	}
 	return nil
 }

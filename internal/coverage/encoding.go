@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -11,15 +12,17 @@ import (
 
 // appendEncoded appends all fields but Service. Times are relative to baseTime.
 func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
-	buffer = binary.AppendUvarint(append(buffer, byte(c.Signal), byte(c.Status)), uint64(c.EndedCount))
-	if c.Status == StatusCovered && c.EndedCount == 0 {
+	buffer = append(buffer, byte(c.Signal), byte(c.Status))
+	if c.Status == StatusCovered {
 		return buffer
 	}
 	buffer = wire.AppendUvarints(buffer, uint64(baseTime-c.CoveredThrough),
 		uint64(c.CoveredWithoutSilent-c.CoveredThrough), uint64(c.DeliveredThrough-c.CoveredThrough),
 		uint64(c.DeliveredWithoutSilent-c.DeliveredThrough),
-		uint64(c.LaggingCount), uint64(c.SilentCount), uint64(len(c.NotYetDue)))
-	for _, origins := range [...][]SourceProgress{c.Lagging, c.Silent, c.Ended, c.NotYetDue} {
+		uint64(c.LaggingCount), uint64(c.SilentCount), uint64(len(c.NotYetDue)),
+		uint64(c.TimelyCount), uint64(c.OmittedCount), uint64(c.LastSilentTime))
+	buffer = append(buffer, wire.EncodeFlags(c.HasSilentDeclaration))
+	for _, origins := range [...][]SourceProgress{c.Lagging, c.Silent, c.NotYetDue} {
 		for _, origin := range origins {
 			buffer = binary.AppendUvarint(wire.AppendBytes(buffer, origin.Source), uint64(len(origin.Host)))
 			buffer = binary.AppendUvarint(buffer, uint64(baseTime-origin.Watermark))
@@ -44,9 +47,10 @@ func (r *responseReader) readSubstring() string { return r.readNested().text }
 
 func (c *Coverage) read(reader *responseReader, baseTime int64) {
 	c.Signal, c.Status = model.Signal(reader.ReadUvarint()), Status(reader.ReadUvarint())
-	c.Complete, c.EndedCount = c.Status == StatusCovered, int(reader.ReadUvarint())
-	if c.Complete && c.EndedCount == 0 {
-		c.setTimes(baseTime)
+	c.Complete = c.Status == StatusCovered
+	if c.Complete {
+		c.CoveredThrough, c.CoveredWithoutSilent = baseTime, baseTime
+		c.DeliveredThrough, c.DeliveredWithoutSilent = baseTime, baseTime
 		return
 	}
 	c.CoveredThrough = baseTime - int64(reader.ReadUvarint())
@@ -55,9 +59,11 @@ func (c *Coverage) read(reader *responseReader, baseTime int64) {
 	c.DeliveredWithoutSilent = c.DeliveredThrough + int64(reader.ReadUvarint())
 	c.LaggingCount, c.SilentCount = int(reader.ReadUvarint()), int(reader.ReadUvarint())
 	notYetDueCount := int(reader.ReadUvarint())
+	c.TimelyCount = int(reader.ReadUvarint())
+	c.OmittedCount, c.LastSilentTime = int(reader.ReadUvarint()), int64(reader.ReadUvarint())
+	reader.ReadFlags(&c.HasSilentDeclaration)
 	c.Lagging = readOrigins(reader, c.LaggingCount, baseTime)
 	c.Silent = readOrigins(reader, c.SilentCount, baseTime)
-	c.Ended = readOrigins(reader, c.EndedCount, baseTime)
 	c.NotYetDue = readOrigins(reader, notYetDueCount, baseTime)
 }
 
@@ -76,32 +82,28 @@ func readOrigins(reader *responseReader, totalCount int, baseTime int64) []Sourc
 
 // decodeCoverages merges results of handleCheck.
 func decodeCoverages(responses [][]byte, baseTime int64) ([]Coverage, error) {
-	type encodedService struct {
-		name      string
-		coverages responseReader
+	type encodedCoverage struct {
+		service string
+		fields  responseReader
 	}
-	var services []encodedService
-	var coverageCount uint64
+	var entries []*encodedCoverage
 	for _, response := range responses {
 		reader := responseReader{wire.NewReader(response), string(response)}
 		for len(reader.Remaining()) > 0 {
-			name := reader.readSubstring()
-			coverageCount += min(reader.ReadUvarint(), model.SignalCount)
-			services = append(services, encodedService{name, reader.readNested()})
+			entries = append(entries, &encodedCoverage{reader.readSubstring(), reader.readNested()})
 		}
 		if err := reader.Err(); err != nil {
 			return nil, err
 		}
 	}
-	slices.SortFunc(services, func(a, b encodedService) int { return strings.Compare(a.name, b.name) })
-	result := make([]Coverage, 0, coverageCount)
-	for _, service := range services {
-		reader := service.coverages
-		for len(reader.Remaining()) > 0 {
-			result = append(result, Coverage{Service: service.name})
-			result[len(result)-1].read(&reader, baseTime)
-		}
-		if err := reader.Err(); err != nil {
+	slices.SortFunc(entries, func(a, b *encodedCoverage) int { // The fields start with the signal.
+		return cmp.Or(strings.Compare(a.service, b.service), strings.Compare(a.fields.text, b.fields.text))
+	})
+	result := make([]Coverage, len(entries))
+	for index, entry := range entries {
+		result[index].Service = entry.service
+		result[index].read(&entry.fields, baseTime)
+		if err := entry.fields.Err(); err != nil {
 			return nil, err
 		}
 	}

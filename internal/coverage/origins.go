@@ -98,7 +98,7 @@ func (s *Service) ListOrigins(ctx context.Context, snapshot catalog.Snapshot, fi
 
 func (s *Service) handleOrigins(ctx context.Context, request partitionRequest[OriginFilter]) (OriginPage, error) {
 	page, filter := OriginPage{Counts: map[string]int{}}, &request.Parameters
-	err := request.visitServices(ctx, s, func(service string, signal model.Signal, judgements []judgement) {
+	addOrigins := func(service string, signal model.Signal, judgements []judgement) {
 		if len(filter.Signals) > 0 && !slices.Contains(filter.Signals, signal) {
 			return
 		}
@@ -119,6 +119,13 @@ func (s *Service) handleOrigins(ctx context.Context, request partitionRequest[Or
 				page.sortAndTrim(filter.Limit)
 			}
 		}
+	}
+	err := request.visitPartitions(ctx, s, func(view *partitionView, services []string) {
+		view.visitServices(services, func(service *serviceView) {
+			view.judgeService(service, func(signal model.Signal, judgements []judgement) {
+				addOrigins(service.name, signal, judgements)
+			})
+		})
 	})
 	page.sortAndTrim(filter.Limit)
 	return page, err

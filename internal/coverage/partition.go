@@ -1,19 +1,22 @@
 package coverage
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
-	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// bytesPerInstance is the memory of an instance and of the judgements of its origins.
-const bytesPerInstance = 640
+// bytesPerInstance is the memory of an instance with three origins.
+const bytesPerInstance = 400
+
+var errSpilled = errors.New("a spill has removed streams since the preceding view")
 
 // partitionKey identifies one partition of a tenant's services under one epoch.
 type partitionKey struct {
@@ -28,135 +31,174 @@ type partitionView struct {
 	epoch    model.EpochNumber
 	cuts     []uint64
 	clock    clock
-	services map[string]*serviceView
+	services []serviceView
+	indexes  sharedMap[string, int] // Into services, by name.
+	closures sharedMap[progress.Sender, progress.Tick]
+
+	indexed sync.Once
+	signals signalIndex
 }
 
 type serviceView struct {
-	instances   []*instance
-	indexes     map[string]int // Into instances, by name.
-	ownsSlice   bool           // No earlier view shares instances.
-	ownsIndexes bool
+	name      string
+	instances []*instance
+	indexes   sharedMap[string, int] // Into instances, by name.
+	ownsSlice bool                   // No earlier view shares instances.
 
-	judged     sync.Once
-	judgements [model.SignalCount][]judgement // Nil for a signal that the service has not sent.
+	brief, detailed serviceSummary
 }
 
 // instance is one process of a service, or one source that declares watermarks.
 type instance struct {
 	name         string
 	hostLength   int
-	epoch        model.EpochNumber // Of the view that created this copy.
-	origins      [model.SignalCount]progress.Progress
-	declarations []declaration
+	epoch        model.EpochNumber   // Of the view that created this copy.
+	origins      []progress.Progress // By signal, or nil without any.
+	declarations []declaration       // By firstIndex.
+}
+
+// sharedMap is a map that is copied at the first write of each view.
+type sharedMap[Key comparable, Value any] struct {
+	values  map[Key]Value
+	isOwned bool
+}
+
+func (m *sharedMap[Key, Value]) set(key Key, value Value) {
+	if m.values == nil {
+		m.values = map[Key]Value{}
+	} else if !m.isOwned {
+		m.values = maps.Clone(m.values)
+	}
+	m.values[key], m.isOwned = value, true
 }
 
 // getInstance returns a modifiable instance of a view that no reader has yet.
 func (v *partitionView) getInstance(serviceName, name []byte, hostLength int) *instance {
-	service := v.services[string(serviceName)]
-	if service == nil {
-		service = &serviceView{indexes: map[string]int{}}
-		v.services[string(serviceName)] = service
+	index, found := v.indexes.values[string(serviceName)]
+	if !found {
+		index, v.services = len(v.services), append(v.services, serviceView{name: string(serviceName)})
+		v.indexes.set(v.services[index].name, index)
 	}
+	service := &v.services[index]
 	if !service.ownsSlice {
 		service.instances, service.ownsSlice = slices.Clone(service.instances), true
 	}
-	index, found := service.indexes[string(name)]
+	index, found = service.indexes.values[string(name)]
 	if !found {
-		if !service.ownsIndexes {
-			service.indexes, service.ownsIndexes = maps.Clone(service.indexes), true
-		}
 		index = len(service.instances)
 		service.instances = append(service.instances, &instance{name: string(name), epoch: v.epoch})
-		service.indexes[service.instances[index].name] = index
+		service.indexes.set(service.instances[index].name, index)
 	}
 	result := service.instances[index]
 	if result.epoch != v.epoch {
-		result = new(*result)
-		result.epoch, service.instances[index] = v.epoch, result
+		result = &instance{
+			result.name, result.hostLength, v.epoch, slices.Clone(result.origins), slices.Clone(result.declarations),
+		}
+		service.instances[index] = result
 	}
 	result.hostLength = max(result.hostLength, hostLength)
 	return result
 }
 
-func (v *partitionView) apply(added *changes) error {
-	for signal, run := range added.Origins {
-		for origin := range run.Origins() {
-			v.getInstance(origin.Service, origin.Instance, origin.HostLength).origins[signal].Join(&origin.Progress)
-		}
+func (i *instance) setDeclaration(added declaration) {
+	index, found := slices.BinarySearchFunc(i.declarations, added.firstIndex, func(d declaration, index uint64) int {
+		return cmp.Compare(d.firstIndex, index)
+	})
+	if i.declarations == nil {
+		i.declarations = make([]declaration, 0, model.SignalCount)
 	}
-	reader := wire.NewReader(added.Declarations)
+	if !found {
+		i.declarations = slices.Insert(i.declarations, index, added)
+	}
+	i.declarations[index] = added
+}
+
+func (v *partitionView) applyChanges(encoded []byte) error {
+	reader := wire.NewReader(encoded)
 	for len(reader.Remaining()) > 0 {
-		service, name := reader.ReadBytes(), reader.ReadBytes()
-		declarations := make([]declaration, reader.ReadCount())
-		for index := range declarations {
-			declarations[index].read(&reader)
+		switch kind := reader.ReadUvarint(); kind {
+		case changeSpill:
+			return errSpilled
+		case changeDeclaration:
+			var added declaration
+			service, name := reader.ReadBytes(), reader.ReadBytes()
+			added.read(&reader)
+			v.getInstance(service, name, len(name)).setDeclaration(added)
+		case changeClosure:
+			sender, tick := progress.Sender(reader.ReadUvarint()), progress.Tick(reader.ReadUvarint())
+			v.closures.set(sender, max(tick, v.closures.values[sender]))
+		default:
+			for origin := range progress.Run(reader.ReadBytes()).Origins() {
+				member := v.getInstance(origin.Service, origin.Instance, origin.HostLength)
+				if member.origins == nil {
+					member.origins = make([]progress.Progress, model.SignalCount)
+				}
+				member.origins[kind%model.SignalCount].Join(&origin.Progress)
+			}
 		}
-		v.getInstance(service, name, len(name)).declarations = declarations
 	}
 	return reader.Err()
 }
 
-// visitServices calls visit for each signal of the named services, or of all if names is empty, in any order.
-func (v *partitionView) visitServices(names []string, visit func(string, model.Signal, []judgement)) {
+// visitServices calls visit for the named services, or for all if names is empty, in any order.
+func (v *partitionView) visitServices(names []string, visit func(*serviceView)) {
 	if len(names) == 0 {
-		names = slices.AppendSeq(make([]string, 0, len(v.services)), maps.Keys(v.services))
+		for index := range v.services {
+			visit(&v.services[index])
+		}
 	}
 	for _, name := range names {
-		service := v.services[name]
-		if service == nil {
-			continue
-		}
-		service.judged.Do(func() { service.judgements = v.clock.judgeService(service.instances) })
-		for signal, judgements := range service.judgements {
-			if judgements != nil {
-				visit(name, model.Signal(signal), judgements)
-			}
+		if index, found := v.indexes.values[name]; found {
+			visit(&v.services[index])
 		}
 	}
-}
-
-func (v *partitionView) getSizeBytes() int64 {
-	count := 1
-	for _, service := range v.services {
-		count += len(service.instances) + 1
-	}
-	return int64(count) * bytesPerInstance
 }
 
 // getPartition returns the view of a partition. It derives that from an earlier epoch's if possible.
 func (s *Service) getPartition(ctx context.Context, epoch *epochState, partition int) (*partitionView, error) {
 	key := partitionKey{epoch.Tenant, partition, epoch.Number}
 	return s.partitions.GetOrCompute(ctx, key, func(ctx context.Context) (*partitionView, int64, error) {
-		previous := s.findPrecedingPartition(key)
-		added, err := s.fetchChanges(ctx, key, previous.cuts, epoch.Cuts)
-		if err == nil && slices.ContainsFunc(added, func(c *changes) bool { return c.HasSpill }) {
-			previous = &partitionView{}
-			added, err = s.fetchChanges(ctx, key, nil, epoch.Cuts)
+		view, err := s.derivePartition(ctx, key, epoch, s.findPrecedingPartition(key))
+		if errors.Is(err, errSpilled) {
+			view, err = s.derivePartition(ctx, key, epoch, &partitionView{})
 		}
 		if err != nil {
 			return nil, 0, err
 		}
-		view := &partitionView{
-			key.Epoch,
-			epoch.Cuts,
-			epoch.Clock,
-			make(map[string]*serviceView, len(previous.services)),
+		count := 1
+		for index := range view.services {
+			count += len(view.services[index].instances) + 1
 		}
-		for name, service := range previous.services {
-			view.services[name] = &serviceView{instances: service.instances, indexes: service.indexes}
-		}
-		for _, shardChanges := range added {
-			if err := view.apply(shardChanges); err != nil {
-				return nil, 0, err
-			}
-		}
-		return view, view.getSizeBytes(), nil
+		return view, int64(count) * bytesPerInstance, nil
 	})
+}
+
+func (s *Service) derivePartition(
+	ctx context.Context, key partitionKey, epoch *epochState, previous *partitionView,
+) (*partitionView, error) {
+	responses, err := s.fetchChanges(ctx, key, previous.cuts, epoch.Cuts)
+	if err != nil {
+		return nil, err
+	}
+	view := &partitionView{
+		epoch: key.Epoch, cuts: epoch.Cuts, clock: epoch.Clock, services: make([]serviceView, len(previous.services)),
+	}
+	view.indexes.values, view.closures.values = previous.indexes.values, previous.closures.values
+	for index := range view.services {
+		service, shared := &view.services[index], &previous.services[index]
+		service.name, service.instances, service.indexes.values = shared.name, shared.instances, shared.indexes.values
+	}
+	for _, changes := range responses {
+		if err := view.applyChanges(changes); err != nil {
+			return nil, err
+		}
+	}
+	return view, nil
 }
 
 // findPrecedingPartition returns the newest cached view before key, or an empty one.
 func (s *Service) findPrecedingPartition(key partitionKey) *partitionView {
-	const maxEpochDistance = 60 // After about that many epochs, every origin has changed.
+	const maxEpochDistance = 600 // About the interval between two spills.
 	for range min(key.Epoch, maxEpochDistance) {
 		key.Epoch--
 		if view, found := s.partitions.Get(key); found {
@@ -164,25 +206,4 @@ func (s *Service) findPrecedingPartition(key partitionKey) *partitionView {
 		}
 	}
 	return &partitionView{}
-}
-
-// fetchChanges returns the changes between the cuts of two epochs. Nil knownCuts selects whole tables.
-func (s *Service) fetchChanges(ctx context.Context, key partitionKey, knownCuts, cuts []uint64) ([]*changes, error) {
-	var ranges []model.LogRange
-	for index, cut := range cuts {
-		logRange := model.LogRange{Shard: model.ShardID(index), Through: cut}
-		if index < len(knownCuts) {
-			logRange.After = knownCuts[index]
-		}
-		if logRange.After < cut {
-			ranges = append(ranges, logRange)
-		}
-	}
-	getShard := func(logRange model.LogRange) model.ShardID { return logRange.Shard }
-	responses, err := callReplicas(ctx, s, ranges, getShard, nil,
-		func(ctx context.Context, peer model.Peer, ranges []model.LogRange) ([]*changes, error) {
-			return rpc.Invoke[changesRequest, []*changes](
-				ctx, s.options.Transport, peer, rpc.Bulk, changesMethod, changesRequest{key, ranges})
-		})
-	return slices.Concat(responses...), err
 }

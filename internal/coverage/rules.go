@@ -17,12 +17,10 @@ const (
 	ReorderBound = 50 * time.Second
 	// continuousLatenessBound replaces LatenessBound for metrics, and for other origins that have never paused.
 	continuousLatenessBound = 15 * time.Minute
-	// minRegularDuration is the time without a pause after which the next record of an origin is expected.
-	minRegularDuration = 3 * time.Minute
 	// maxPipelineDelay is the age of arriving records above which an origin lags. Tail sampling holds spans for 30 s.
 	maxPipelineDelay = 35 * time.Second
-	// silenceHorizon is the time after its last record for which a silent origin without declarations counts.
-	silenceHorizon = time.Hour
+	// maxTickSkew bounds the difference between the delivery times that two nodes assign at one moment.
+	maxTickSkew = 2 * time.Second
 	// maxReportAge is the age of a shard's last report above which the shard is cut off.
 	maxReportAge = 5 * time.Second
 )
@@ -58,11 +56,11 @@ func (c clock) getWallTime(tick progress.Tick) int64 { return c.Time - int64(c.T
 type judgement struct {
 	instance    *instance
 	coveredTime int64 // At least the time of its first record.
-	expiryTime  int64 // It counts for the windows that start earlier.
 	newestTime  int64 // Of its records, or its declared watermark.
 	state       originState
 	isRegular   bool // newestTime shows how far it has delivered.
 	isDeclared  bool
+	isIdle      bool // The absence of records means that it has none, if its host is live.
 	isQuiet     bool // It has had no delivery for longer than is timely.
 }
 
@@ -78,6 +76,8 @@ const (
 	stateRetired
 	stateUnlisted // A new instance has not sent this signal yet, or a declaring source has taken the origin over.
 )
+
+func (j *judgement) getDeliveredTime() int64 { return max(j.newestTime, j.coveredTime) }
 
 func (j *judgement) retire() {
 	j.state, j.coveredTime, j.isRegular = stateRetired, math.MaxInt64, false
@@ -96,7 +96,7 @@ func (j *judgement) end(quietTime time.Duration) {
 func (c clock) judgeDeclaration(d *declaration) judgement {
 	quietTime, age := c.Tick.Sub(d.delivery), c.getAge(d.watermark)
 	j := judgement{
-		expiryTime: math.MaxInt64, coveredTime: max(d.watermark, d.firstTime), newestTime: d.watermark,
+		coveredTime: max(d.watermark, d.firstTime), newestTime: d.watermark,
 		state: stateCurrent, isDeclared: true, isQuiet: quietTime > shard.MaxTimelyDelay,
 	}
 	switch {
@@ -130,44 +130,54 @@ func (c clock) getQuietTime(origin *progress.Progress) time.Duration {
 	return quietTime
 }
 
-// judgeOrigin judges an origin without declarations by its own records.
-func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress) judgement {
+// judgeOrigin judges an origin without declarations by its own records. firstTime is that of its instance.
+func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, firstTime int64) judgement {
 	// Either time can come from a wrong clock.
 	backfillTime := min(origin.GetFirstReceiveTime(), c.getWallTime(origin.FirstDelivery)) - int64(ReorderBound)
 	j := judgement{
-		coveredTime: min(origin.GetFirstTime(), backfillTime), expiryTime: math.MaxInt64, newestTime: origin.NewestTime,
-		state: stateCurrent, isRegular: origin.GetContinuousDuration() >= minRegularDuration,
+		coveredTime: min(origin.GetFirstTime(), backfillTime), newestTime: origin.NewestTime,
+		state: stateCurrent, isRegular: origin.GetContinuousDuration() >= progress.MinRegularDuration,
 	}
 	j.coveredTime = max(j.coveredTime, origin.GetNewestTimeBefore(c.OutageTick-progress.ToTick(ReorderBound)))
 	if !c.IsStalled || origin.LastDelivery < c.OutageTick {
 		j.coveredTime = max(j.coveredTime, min(origin.NewestTime, backfillTime))
 	}
 	quietTime, interval := c.getQuietTime(origin), origin.GetLongestInterval()
-	if signal == model.Metrics { // The second collection shows the interval.
-		j.isRegular = time.Duration(origin.NewestTime-origin.GetFirstTime()) > shard.MaxTimelyDelay
+	maxPause := progress.Unbounded
+	if signal != model.Metrics {
+		maxPause = max(origin.GetMaxPause(firstTime), interval)
+	} else if time.Duration(origin.NewestTime-origin.GetFirstTime()) > shard.MaxTimelyDelay {
+		j.isRegular, maxPause = true, interval // The second collection shows the interval.
 	}
-	j.isQuiet = quietTime > shard.MaxTimelyDelay
 	isDelayed := !isBackfill(origin) && c.getWallTime(origin.LastDelivery)-origin.NewestTime > int64(maxPipelineDelay)
+	j.isQuiet = quietTime > shard.MaxTimelyDelay
+	switch {
+	case signal == model.Metrics || maxPause <= LatenessBound:
+		j.isIdle = quietTime >= continuousLatenessBound
+	case quietTime >= LatenessBound:
+		j.isIdle = true
+	default: // After a stall, the newest records of a continuous origin can arrive first.
+		j.isIdle = !isDelayed && !origin.IsContinuous(firstTime, min(j.coveredTime, origin.NewestTime))
+	}
+	// A sparse origin needs no other signal of its host while it keeps its own cadence.
+	isSparse := signal != model.Metrics && j.isIdle && !isDelayed && !c.IsStalled &&
+		quietTime < interval+LatenessBound && interval > shard.MaxTimelyDelay
+	if isSparse {
+		// Either time can come from a wrong clock.
+		now := min(c.Time, origin.NewestTime+int64(quietTime+maxPipelineDelay))
+		j.coveredTime = max(j.coveredTime, now-int64(LatenessBound))
+	}
 	switch {
 	case origin.IsClosed:
 		j.retire()
 	case origin.IsStale:
 		j.end(quietTime)
+	case isSparse && quietTime >= LatenessBound:
+		j.state, j.isRegular = stateIdle, false
 	case quietTime >= interval+LatenessBound:
-		j.state, j.expiryTime = stateSilent, origin.NewestTime+int64(silenceHorizon)
-	case isDelayed, j.isRegular && quietTime > interval+shard.MaxTimelyDelay:
+		j.state = stateSilent
+	case isDelayed, quietTime > maxPause+shard.MaxTimelyDelay:
 		j.state = stateLagging
 	}
 	return j
-}
-
-// isIdle reports whether an origin has been quiet for so long that it counts as having had no records.
-func (c clock) isIdle(signal model.Signal, origin *progress.Progress, instanceFirstTime int64) bool {
-	duration := origin.GetContinuousDuration()
-	isContinuous := duration >= minRegularDuration &&
-		duration >= min(time.Duration(origin.NewestTime-instanceFirstTime), progress.MaxContinuousDuration)
-	if signal == model.Metrics || isContinuous {
-		return c.getQuietTime(origin) >= continuousLatenessBound
-	}
-	return c.getQuietTime(origin) >= LatenessBound
 }

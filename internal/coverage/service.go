@@ -10,8 +10,9 @@ package coverage
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -20,8 +21,6 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 )
-
-const maxRecentCuts = 8
 
 // PartOpener is the part of tier.Store that the Service uses.
 type PartOpener interface {
@@ -54,14 +53,15 @@ type Options struct {
 // Service answers coverage requests on any node. It is safe for concurrent use.
 type Service struct {
 	options    Options
-	views      *cache.Cache[model.LogPosition, *shardView]
-	changes    *cache.Cache[changesKey, *partitionChanges]
+	tables     *cache.Cache[model.LogPosition, *shard.Table]
+	changeLogs *cache.Cache[changeLogKey, *changeLog]
 	partitions *cache.Cache[partitionKey, *partitionView]
 
 	mutex sync.Mutex
-	// recentCuts has the highest indexes, in ascending order, at which each shard was read. A view is derived from
+	// recentCuts has the highest indexes, in ascending order, at which each shard was read. A table is derived from
 	// the nearest earlier one in the cache and the batch headers in between, which are far fewer than the streams.
 	recentCuts map[model.ShardID][]uint64
+	locks      map[model.ShardID]*semaphore.Weighted
 }
 
 // NewService registers the RPC handlers.
@@ -69,75 +69,32 @@ func NewService(options Options) *Service {
 	cacheBytes := cmp.Or(options.CacheBytes, 256<<20)
 	s := &Service{
 		options:    options,
-		views:      cache.New[model.LogPosition, *shardView](cacheBytes * 3 / 8),
-		changes:    cache.New[changesKey, *partitionChanges](cacheBytes / 8),
+		tables:     cache.New[model.LogPosition, *shard.Table](cacheBytes / 8),
+		changeLogs: cache.New[changeLogKey, *changeLog](cacheBytes * 3 / 8),
 		partitions: cache.New[partitionKey, *partitionView](cacheBytes / 2),
 		recentCuts: map[model.ShardID][]uint64{},
+		locks:      map[model.ShardID]*semaphore.Weighted{},
 	}
 	options.Transport.Handle(historyMethod, s.handleHistory)
 	options.Transport.Handle(checkMethod, s.handleCheck)
-	rpc.Register(options.Transport, changesMethod, s.handleChanges)
+	options.Transport.Handle(changesMethod, s.handleChanges)
 	rpc.Register(options.Transport, originsMethod, s.handleOrigins)
 	return s
 }
 
-// getView returns the streams at position, which is a cut of epoch.
-func (s *Service) getView(
-	ctx context.Context,
-	epoch model.EpochNumber,
-	position model.LogPosition,
-) (*shardView, error) {
-	return s.views.GetOrCompute(ctx, position, func(ctx context.Context) (*shardView, int64, error) {
-		return s.readView(ctx, epoch, position)
-	})
-}
-
-func (s *Service) readView(
-	ctx context.Context,
-	epoch model.EpochNumber,
-	position model.LogPosition,
-) (*shardView, int64, error) {
-	previous, known := s.findPrecedingView(position), shard.NewTable()
-	if previous != nil {
-		known = previous.table
-	}
-	history, err := s.readHistory(ctx, epoch, position, known)
-	if err != nil {
-		return nil, 0, err
-	}
-	view := newShardView(history.Base.Advance(history.Headers, position.Index), previous)
-	s.addRecentCut(position.Shard, position.Index)
-	return view, view.getSizeBytes(), nil
-}
-
-func (s *Service) addRecentCut(id model.ShardID, cut uint64) {
+// getLock returns the lock that guards the change logs of a shard.
+func (s *Service) getLock(id model.ShardID) *semaphore.Weighted {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	cuts := s.recentCuts[id]
-	if index, found := slices.BinarySearch(cuts, cut); !found {
-		cuts = slices.Insert(cuts, index, cut)
-		s.recentCuts[id] = cuts[max(len(cuts)-maxRecentCuts, 0):]
+	if s.locks[id] == nil {
+		s.locks[id] = semaphore.NewWeighted(1)
 	}
-}
-
-// findPrecedingView returns the cached view of the shard with the highest recent cut up to position, or nil.
-func (s *Service) findPrecedingView(position model.LogPosition) *shardView {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, cut := range slices.Backward(s.recentCuts[position.Shard]) {
-		if cut > position.Index {
-			continue
-		}
-		if view, found := s.views.Get(model.LogPosition{Shard: position.Shard, Index: cut}); found {
-			return view
-		}
-	}
-	return nil
+	return s.locks[id]
 }
 
 // ClearCaches drops the cached stream tables.
 func (s *Service) ClearCaches() {
-	s.views.Clear()
-	s.changes.Clear()
+	s.tables.Clear()
+	s.changeLogs.Clear()
 	s.partitions.Clear()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -27,35 +28,44 @@ type judgedInstance struct {
 	isOpen                bool          // One of its origins has not ended.
 }
 
-// judgeService returns, for each signal that the service has sent, the judgements of its origins in any order.
-func (c clock) judgeService(instances []*instance) (result [model.SignalCount][]judgement) {
+// judgementBuffers is the memory that judgeService reuses.
+type judgementBuffers struct {
+	signals    signalSet // Those that the service has sent.
+	judgements [model.SignalCount][]judgement
+	instances  []judgedInstance
+}
+
+var judgementBufferPool = sync.Pool{New: func() any { return new(judgementBuffers) }}
+
+// judgeService calls visit for each signal that service has sent, with the judgements of its origins. Those of one
+// instance are adjacent. visit must not retain the slice.
+func (v *partitionView) judgeService(service *serviceView, visit func(model.Signal, []judgement)) {
+	buffers := judgementBufferPool.Get().(*judgementBuffers)
+	defer judgementBufferPool.Put(buffers)
 	var signals signalSet
-	var capacities [model.SignalCount]int
-	for _, member := range instances {
-		var counts [model.SignalCount]int
-		for _, declared := range member.declarations {
-			counts[declared.signal]++
-			if declared.carriesService {
+	capacity := len(service.instances)
+	for _, member := range service.instances {
+		capacity += len(member.declarations)
+		for index := range member.declarations {
+			if declared := &member.declarations[index]; declared.carriesService {
 				signals |= 1 << declared.signal
 			}
 		}
 		for signal := range member.origins {
 			if !member.origins[signal].IsZero() {
-				counts[signal]++
 				signals |= 1 << signal
 			}
-			capacities[signal] += max(counts[signal], 1)
 		}
 	}
-	for _, signal := range model.Signals {
-		if signals.contains(signal) {
-			result[signal] = make([]judgement, 0, capacities[signal]) // The pointers to its elements stay valid.
-		}
+	c, result := v.clock, &buffers.judgements
+	for signal := range result {
+		result[signal] = slices.Grow(result[signal][:0], capacity) // The pointers to its elements stay valid.
 	}
-	judged := make([]judgedInstance, len(instances))
-	for index, member := range instances {
-		judged[index] = c.judgeInstance(member, &result)
+	buffers.signals, buffers.instances = signals, buffers.instances[:0]
+	for _, member := range service.instances {
+		buffers.instances = append(buffers.instances, v.judgeInstance(member, buffers))
 	}
+	judged := buffers.instances
 	c.applyHosts(judged)
 	applySuccessors(judged)
 	for _, member := range judged {
@@ -65,17 +75,22 @@ func (c clock) judgeService(instances []*instance) (result [model.SignalCount][]
 		for _, signal := range model.Signals {
 			if (signals &^ member.signals).contains(signal) {
 				result[signal] = append(result[signal], judgement{
-					instance: member.instance, expiryTime: math.MaxInt64,
+					instance:    member.instance,
 					coveredTime: member.firstTime, newestTime: member.firstTime, state: stateUnlisted,
 				})
 			}
 		}
 	}
-	return result
+	for _, signal := range model.Signals {
+		if signals.contains(signal) {
+			visit(signal, result[signal])
+		}
+	}
 }
 
-// judgeInstance appends a judgement for each origin of member to those elements of result that are not nil.
-func (c clock) judgeInstance(member *instance, result *[model.SignalCount][]judgement) judgedInstance {
+// judgeInstance appends a judgement for each origin of member to buffers.
+func (v *partitionView) judgeInstance(member *instance, buffers *judgementBuffers) judgedInstance {
+	c, result := v.clock, &buffers.judgements
 	judged := judgedInstance{instance: member, firstTime: math.MaxInt64, quietTime: math.MaxInt64}
 	add := func(signal model.Signal, j judgement, firstTime int64) *judgement {
 		judged.signals |= 1 << signal
@@ -89,16 +104,28 @@ func (c clock) judgeInstance(member *instance, result *[model.SignalCount][]judg
 		declared := &member.declarations[index]
 		j := c.judgeDeclaration(declared)
 		// A source has not ended with its old session, or with a stream that never had the service.
-		if result[declared.signal] != nil &&
+		if buffers.signals.contains(declared.signal) &&
 			(j.state != stateRetired || (declared.carriesService && !declared.isSuperseded)) {
 			add(declared.signal, j, declared.firstTime)
 		}
 	}
-	for _, signal := range model.Signals {
+	firstTime := judged.firstTime
+	for signal := range member.origins {
 		if origin := &member.origins[signal]; !origin.IsZero() {
-			judged.judgements[signal] = add(signal, c.judgeOrigin(signal, origin), origin.GetFirstTime())
-			judged.quietTime = min(judged.quietTime, c.getQuietTime(origin))
+			firstTime = min(firstTime, origin.GetFirstTime())
 		}
+	}
+	for index := range member.origins {
+		origin, signal := &member.origins[index], model.Signal(index)
+		if origin.IsZero() {
+			continue
+		}
+		j := c.judgeOrigin(signal, origin, firstTime)
+		if tick, found := v.closures.values[origin.Sender]; found && origin.LastDelivery.Sub(tick) <= maxTickSkew {
+			j.retire()
+		}
+		judged.judgements[signal] = add(signal, j, origin.GetFirstTime())
+		judged.quietTime = min(judged.quietTime, c.getQuietTime(origin))
 	}
 	return judged
 }
@@ -117,7 +144,7 @@ type hostState struct {
 
 func (h *hostState) add(j *judgement, isStale bool) {
 	h.coveredTime = max(h.coveredTime, min(j.coveredTime, j.newestTime))
-	h.isLive = h.isLive || j.state == stateCurrent || j.state == stateLagging
+	h.isLive = h.isLive || j.state == stateCurrent || j.state == stateLagging || j.state == stateIdle
 	if isStale {
 		h.staleTime = max(h.staleTime, j.newestTime)
 	} else {
@@ -129,8 +156,8 @@ func (h *hostState) add(j *judgement, isStale bool) {
 func (c clock) applyHosts(judged []judgedInstance) {
 	hosts := map[string]*hostState{} // Of the origins that are not current, or can be idle.
 	for _, member := range judged {
-		for signal, j := range member.judgements {
-			if j != nil && (j.state != stateCurrent || c.getQuietTime(&member.origins[signal]) >= LatenessBound) {
+		for _, j := range member.judgements {
+			if j != nil && (j.state != stateCurrent || (j.isIdle && c.getAge(j.coveredTime) >= LatenessBound)) {
 				hosts[member.getHost()] = &hostState{}
 				break
 			}
@@ -165,18 +192,19 @@ func (c clock) applyHost(member *judgedInstance, host *hostState) {
 		return
 	}
 	for signal, j := range member.judgements {
+		if j == nil {
+			continue
+		}
 		origin := &member.origins[signal]
 		if origin.IsClosed && host.isDeclaring {
 			j.state = stateUnlisted
 		}
-		if j == nil || j.state >= stateRetired || !c.isIdle(model.Signal(signal), origin, member.firstTime) {
+		if j.state >= stateRetired || !j.isIdle {
 			continue
 		}
 		j.coveredTime = max(j.coveredTime, min(host.coveredTime, c.Time-int64(LatenessBound)))
-		if host.isLive {
-			j.state, j.isRegular, j.expiryTime = stateIdle, false, math.MaxInt64
-		} else {
-			j.expiryTime = host.newestTime + int64(silenceHorizon)
+		if host.isLive && c.getQuietTime(origin) >= LatenessBound {
+			j.state, j.isRegular = stateIdle, false
 		}
 	}
 }

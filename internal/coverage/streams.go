@@ -61,13 +61,10 @@ func (s *Service) ListStreams(ctx context.Context, snapshot catalog.Snapshot, fi
 	home := shard.LocateSource(snapshot.Tenant, filter.Source, len(epoch.Cuts))
 	pages := make([][]Stream, len(epoch.Cuts))
 	listShard := func(ctx context.Context, index int) error {
-		view, err := s.getView(
-			ctx,
-			epoch.Number,
-			model.LogPosition{Shard: model.ShardID(index), Index: epoch.Cuts[index]},
-		)
+		position := model.LogPosition{Shard: model.ShardID(index), Index: epoch.Cuts[index]}
+		table, err := s.getTable(ctx, epoch.Number, position)
 		if err == nil {
-			pages[index] = view.listStreams(snapshot, epoch.ReportedAt[index], &filter)
+			pages[index] = filter.selectStreams(table, snapshot, epoch.ReportedAt[index])
 		}
 		return err
 	}
@@ -92,15 +89,18 @@ func (s *Stream) GetKey() model.StreamKey {
 	return model.StreamKey{Source: s.Source, Session: s.Session, Signal: s.Signal}
 }
 
-func (v *shardView) listStreams(snapshot catalog.Snapshot, reportedAt int64, filter *Filter) (page []Stream) {
+func (f *Filter) selectStreams(table *shard.Table, snapshot catalog.Snapshot, reportedAt int64) (page []Stream) {
 	shardClock, commonClock := newClockAt(snapshot.Epoch, reportedAt), newClock(snapshot.Epoch)
-	selected := slices.DeleteFunc(slices.Clone(v.streams[snapshot.Tenant]), func(stream *shard.Stream) bool {
-		return filter.Source != "" && stream.Key.Source != filter.Source
-	})
+	var selected []*shard.Stream
+	for key, stream := range table.Streams {
+		if key.Tenant == snapshot.Tenant && (f.Source == "" || key.Source == f.Source) {
+			selected = append(selected, stream)
+		}
+	}
 	slices.SortFunc(selected, shard.CompareStreams)
 	for streams := range groupBySource(selected) {
 		for _, stream := range streams {
-			if !filter.matches(stream) {
+			if !f.matches(stream) {
 				continue
 			}
 			description := describeStream(stream)
@@ -110,7 +110,7 @@ func (v *shardView) listStreams(snapshot catalog.Snapshot, reportedAt int64, fil
 				*description.Watermark = min(*description.Watermark, model.Time(commonClock.Time))
 			}
 			page = append(page, description)
-			if len(page) == filter.Limit {
+			if len(page) == f.Limit {
 				return page
 			}
 		}
@@ -148,7 +148,7 @@ func (s source) judgeStream(stream *shard.Stream, now clock, sealedAt int64) Sta
 			}
 		}
 		joined.IsClosed, joined.IsStale, joined.FirstDelivery = false, false, math.MinInt32 // It is not a backfill.
-		state = now.judgeOrigin(stream.Key.Signal, &joined).state
+		state = now.judgeOrigin(stream.Key.Signal, &joined, joined.GetFirstTime()).state
 	}
 	switch {
 	case state == stateRetired || state == stateEnding:

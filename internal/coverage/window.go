@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -11,7 +12,12 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const checkMethod = "coverage.check"
+const (
+	checkMethod = "coverage.check"
+	// maxTimelySignals bounds, in each partition, the results without a lagging or silent origin of a request for all
+	// services.
+	maxTimelySignals = 32
+)
 
 type checkParameters struct {
 	Window     model.TimeRange `cbor:"1,keyasint"`
@@ -19,7 +25,8 @@ type checkParameters struct {
 }
 
 // GetWindowCoverage returns the coverage of window for each signal that each of services has sent, sorted by service
-// and signal. Empty services selects every service of the tenant.
+// and signal. Empty services selects every service of the tenant. Of the signals whose origins are all on time, the
+// result then has only the incomplete ones that cover least; see Coverage.OmittedCount.
 func (s *Service) GetWindowCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 ) ([]Coverage, error) {
@@ -31,67 +38,79 @@ func (s *Service) GetWindowCoverage(
 	return decodeCoverages(responses, window.End)
 }
 
-// handleCheck returns a sequence of a service, its number of signals, and their encoded coverages as one byte string.
+// handleCheck returns a sequence of a service and an encoded Coverage, both as byte strings.
 func (s *Service) handleCheck(ctx context.Context, _ model.Peer, encoded []byte) ([]byte, error) {
 	var request partitionRequest[checkParameters]
 	if err := wire.Unmarshal(encoded, &request); err != nil {
 		return nil, err
 	}
-	var response, coverages []byte
+	var response, buffer []byte
 	var coverage Coverage
-	var signalCount byte
-	finishService := func() {
-		response = wire.AppendBytes(append(wire.AppendBytes(response, coverage.Service), signalCount), coverages)
-		coverages, signalCount = coverages[:0], 0
-	}
-	err := request.visitServices(ctx, s, func(service string, signal model.Signal, judgements []judgement) {
-		if service != coverage.Service {
-			finishService()
-		}
+	window := request.Parameters.Window
+	appendCoverage := func(summary *signalSummary, omittedCount int) {
 		coverage = Coverage{
-			Service: service, Signal: signal,
-			Lagging: coverage.Lagging[:0], Silent: coverage.Silent[:0], Ended: coverage.Ended[:0],
-			NotYetDue: coverage.NotYetDue[:0],
+			Signal: summary.signal, TimelyCount: summary.timelyCount, OmittedCount: omittedCount,
+			Lagging: coverage.Lagging[:0], Silent: coverage.Silent[:0], NotYetDue: coverage.NotYetDue[:0],
 		}
-		coverage.check(request.Epoch.Clock, request.Parameters, judgements)
-		coverages, signalCount = coverage.appendEncoded(coverages, request.Parameters.Window.End), signalCount+1
+		coverage.checkWindow(request.Epoch.Clock, window, summary)
+		buffer = coverage.appendEncoded(buffer[:0], window.End)
+		response = wire.AppendBytes(wire.AppendBytes(response, summary.service), buffer)
+	}
+	err := request.visitPartitions(ctx, s, func(view *partitionView, services []string) {
+		if len(services) == 0 {
+			view.getSignalIndex().visitIncomplete(window, appendCoverage)
+			return
+		}
+		view.visitServices(services, func(service *serviceView) {
+			summaries := view.summarizeService(service, request.Parameters.IsDetailed)
+			for index := range summaries {
+				appendCoverage(&summaries[index], 0)
+			}
+		})
 	})
-	finishService()
 	return response, err
 }
 
-func (c *Coverage) setTimes(end int64) {
-	c.CoveredThrough, c.CoveredWithoutSilent, c.DeliveredThrough, c.DeliveredWithoutSilent = end, end, end, end
+// visitIncomplete calls visit for each overdue signal, and for up to maxTimelySignals others that do not cover window.
+func (x *signalIndex) visitIncomplete(window model.TimeRange, visit func(summary *signalSummary, omittedCount int)) {
+	for _, summary := range x.overdue {
+		visit(summary, 0)
+	}
+	count := sort.Search(len(x.timely), func(index int) bool { return x.timely[index].coveredTime >= window.End })
+	omittedCount := max(count-maxTimelySignals, 0)
+	for _, summary := range slices.Backward(x.timely[:count-omittedCount]) {
+		visit(summary, omittedCount)
+		omittedCount = 0
+	}
 }
 
-// check sets the coverage of window to the minimum over the origins.
-func (c *Coverage) check(now clock, parameters checkParameters, judgements []judgement) {
-	window := parameters.Window
-	c.setTimes(min(window.End, now.Time))
-	for index := range judgements {
-		j := &judgements[index]
-		if j.state == stateRetired && window.Contains(j.newestTime) {
-			c.Ended, c.EndedCount = insertOrigin(c.Ended, j), c.EndedCount+1
-		}
-		if j.coveredTime >= window.End || j.expiryTime <= window.Start {
+// checkWindow sets the coverage of window to the minimum over the origins.
+func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signalSummary) {
+	c.CoveredThrough, c.DeliveredThrough = min(window.End, summary.coveredTime), min(window.End, summary.deliveredTime)
+	c.CoveredWithoutSilent, c.DeliveredWithoutSilent = c.CoveredThrough, c.DeliveredThrough
+	for index := range summary.origins {
+		j := &summary.origins[index]
+		if j.coveredTime >= window.End {
 			continue
 		}
 		c.CoveredThrough = min(c.CoveredThrough, j.coveredTime)
 		isBehind := j.newestTime < window.End
 		if j.state == stateSilent && isBehind {
 			c.Silent, c.SilentCount = insertOrigin(c.Silent, j), c.SilentCount+1
+			c.LastSilentTime = max(c.LastSilentTime, j.newestTime)
+			c.HasSilentDeclaration = c.HasSilentDeclaration || j.isDeclared
 		} else {
 			c.CoveredWithoutSilent = min(c.CoveredWithoutSilent, j.coveredTime)
 		}
 		if j.state == stateLagging && isBehind {
 			c.Lagging, c.LaggingCount = insertOrigin(c.Lagging, j), c.LaggingCount+1
-		} else if parameters.IsDetailed && isBehind && j.state != stateSilent {
+		} else if isBehind && j.state != stateSilent {
 			c.NotYetDue = insertOrigin(c.NotYetDue, j)
 		}
-		if deliveredTime := max(j.newestTime, j.coveredTime); j.state == stateSilent {
-			c.DeliveredThrough = min(c.DeliveredThrough, deliveredTime)
+		if j.state == stateSilent {
+			c.DeliveredThrough = min(c.DeliveredThrough, j.getDeliveredTime())
 		} else if j.isRegular || j.state == stateLagging {
-			c.DeliveredWithoutSilent = min(c.DeliveredWithoutSilent, deliveredTime)
+			c.DeliveredWithoutSilent = min(c.DeliveredWithoutSilent, j.getDeliveredTime())
 		}
 	}
 	c.DeliveredThrough = min(c.DeliveredThrough, c.DeliveredWithoutSilent)
@@ -112,11 +131,7 @@ func insertOrigin(origins []SourceProgress, j *judgement) []SourceProgress {
 	if len(origins) == MaxListedOrigins && j.newestTime > origins[MaxListedOrigins-1].Watermark {
 		return origins
 	}
-	origin := SourceProgress{
-		Source:    j.instance.name,
-		Host:      j.instance.name[:j.instance.hostLength],
-		Watermark: j.newestTime,
-	}
+	origin := SourceProgress{j.instance.name, j.instance.name[:j.instance.hostLength], j.newestTime}
 	index, _ := slices.BinarySearchFunc(origins, origin, func(a, b SourceProgress) int {
 		return cmp.Or(cmp.Compare(a.Watermark, b.Watermark), strings.Compare(a.Source, b.Source))
 	})

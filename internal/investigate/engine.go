@@ -66,6 +66,7 @@ func NewEngine(options EngineOptions) *Engine {
 	if e.Transport != nil {
 		healthStep.register(e)
 		detailStep.register(e)
+		stopStep.register(e)
 		overviewStep.register(e)
 		traceRead.register(e)
 		contrastRead.register(e)
@@ -145,7 +146,7 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the harm that is over.
 func (a *analysis) detectSymptoms(ctx context.Context) (ended []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
-		a.examineScope, a.dateOnsets, a.examineNamedFilter, a.measureQueueDelays,
+		a.examineScope, a.retireSilentOrigins, a.dateOnsets, a.examineNamedFilter, a.measureQueueDelays,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -205,23 +206,6 @@ func (a *analysis) diagnoseCandidates(
 		}
 	}
 	return diagnoses[:min(len(diagnoses), maxCauses)], err
-}
-
-// hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are overdue.
-func (a *analysis) hasUnseenCallee(candidate *localize.Candidate) bool {
-	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]
-	if service == nil || len(candidate.Trails) > 0 && !candidate.Trails[0].HasUnrecordedCalls() ||
-		symptom.Kind == detect.Saturation || symptom.Kind == detect.Unavailable ||
-		symptom.Service != candidate.Service {
-		return false
-	}
-	callees, times := a.scope.Graph.ListCallees(candidate.Service), a.scope.Timeline.GetTimes(symptom.Cells)
-	return slices.ContainsFunc(a.coverage, func(covered coverage.Coverage) bool {
-		return covered.Status >= coverage.StatusSilent &&
-			covered.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
-			(covered.Signal == model.Traces || covered.Signal == symptom.Signal) &&
-			slices.Contains(callees, covered.Service)
-	})
 }
 
 // collectEvidence runs the evidence queries of diagnoses.

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
@@ -163,22 +162,6 @@ func (a *analysis) screenDownstream(ctx context.Context, names []string) error {
 	return nil
 }
 
-// loadCoverage reads the coverage of the current window for the services in scope.
-func (a *analysis) loadCoverage(ctx context.Context) (err error) {
-	var names []string
-	if !a.isFleetWide {
-		names = append(a.scope.ListServices(), a.scope.Root)
-		slices.Sort(names)
-	}
-	a.coverage, err = a.GetCoverage(ctx, a.snapshot, slices.Compact(names), a.windows.current)
-	if a.scope.Root != "" {
-		a.coverage = slices.DeleteFunc(a.coverage, func(covered coverage.Coverage) bool {
-			return a.scope.Services[covered.Service] == nil && covered.Service != a.scope.Root
-		})
-	}
-	return err
-}
-
 // selectDetailedServices returns the services whose details are read.
 func (a *analysis) selectDetailedServices() []string {
 	names := a.scope.ListServices()
@@ -205,7 +188,7 @@ func (a *analysis) selectDetailedServices() []string {
 
 // examineScope replaces the symptoms of the health rollups with those of the details, on a finer timeline.
 func (a *analysis) examineScope(ctx context.Context) error {
-	task := servicesTask{Services: a.selectDetailedServices(), Progress: map[string]detect.Progress{}}
+	task := servicesTask{Services: a.selectDetailedServices()}
 	var lookbackNanos int64
 	for _, symptom := range a.scope.ListSymptoms() {
 		lookbackNanos = max(lookbackNanos, a.windows.current.End-a.scope.Timeline.GetTimes(symptom.BaselineCells).End)
@@ -221,23 +204,14 @@ func (a *analysis) examineScope(ctx context.Context) error {
 	if a.request.Symptom != nil {
 		task.Metric = a.request.Symptom.Metric
 	}
-	for _, covered := range a.coverage {
-		if !covered.Complete && slices.Contains(task.Services, covered.Service) {
-			progress := task.Progress[covered.Service]
-			progress.IsIncomplete[covered.Signal], progress.DeliveredThrough[covered.Signal] = true,
-				covered.DeliveredThrough
-			task.Progress[covered.Service] = progress
-		}
+	progress, err := a.loadProgress(ctx, task.Services)
+	if err != nil {
+		return err
 	}
+	task.Progress = progress
 	services, err := detailStep.runOnOwners(ctx, a.reader, task)
 	for _, service := range services {
 		a.scope.Services[service.Service] = service
-	}
-	for index, covered := range a.coverage {
-		if service := a.scope.Services[covered.Service]; covered.SilentCount > 0 && service != nil &&
-			service.HasShiftedTraffic {
-			a.coverage[index].RetireSilent(a.windows.current)
-		}
 	}
 	return err
 }

@@ -18,8 +18,9 @@ type Delivery struct {
 	ReceiveTime int64
 	// MaxTime caps the record times, so that a sender's fast clock cannot complete a window that has not ended.
 	MaxTime int64
-	// Sender is the instance of the resources that name none.
-	Sender   string
+	// Instance names the resources that name none.
+	Instance string
+	Sender   Sender
 	IsClosed bool
 }
 
@@ -30,13 +31,16 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	var currentOrigin []byte
 	for rows := range records.OriginRows() {
 		if !bytes.Equal(rows.Origin, currentOrigin) {
-			current, currentOrigin = b.findResource(rows.Origin, delivery.Sender), rows.Origin
+			current, currentOrigin = b.findResource(rows.Origin, delivery.Instance), rows.Origin
 		}
-		for _, recordTime := range rows.Times {
+		for index, recordTime := range rows.Times {
+			if index > 0 && recordTime == rows.Times[index-1] { // The points of one collection have equal times.
+				continue
+			}
 			recordTime = max(min(recordTime, delivery.MaxTime), 0)
 			if current.IsZero() {
 				*current = New(recordTime, delivery.ReceiveTime, delivery.Tick)
-				current.IsStale, current.IsClosed = rows.IsStale, delivery.IsClosed
+				current.IsStale, current.IsClosed, current.Sender = rows.IsStale, delivery.IsClosed, delivery.Sender
 			}
 			current.AddRecord(recordTime, rows.IsStale)
 		}
@@ -45,12 +49,12 @@ func Collect(records *block.Records, delivery Delivery) Run {
 }
 
 // findResource is findProgress for an encoded block.Origin.
-func (b *Builder) findResource(origin []byte, sender string) *Progress {
+func (b *Builder) findResource(origin []byte, defaultInstance string) *Progress {
 	stored, identity := block.GetOriginIdentity(origin), block.ParseIdentity(block.GetOriginResource(origin))
 	identity.Service, identity.Host = nil, stored.Host
 	b.instance = identity.AppendProcess(b.instance[:0])
 	if len(stored.Host) == 0 {
-		b.instance = append(b.instance, sender...)
+		b.instance = append(b.instance, defaultInstance...)
 	}
 	if len(b.instance) > maxInstanceBytes {
 		b.instance = fmt.Appendf(b.instance[:maxInstanceBytes-17], "~%016x", xxh3.Hash(b.instance))

@@ -76,11 +76,11 @@ func (b *Builder) Finish() Run {
 		base := &b.origins[code].progress
 		b.group = binary.LittleEndian.AppendUint64(b.group[:0], uint64(base.NewestTime))
 		b.group = binary.AppendUvarint(b.group, uint64(base.LastDelivery))
-		for ; code >= 0; code = b.origins[code].previous {
+		for sender := Sender(0); code >= 0; code = b.origins[code].previous {
 			key := b.keys.Get(uint32(code))
 			origin := Origin{Instance: key[keyPrefixBytes:], Progress: b.origins[code].progress}
 			origin.HostLength = int(binary.LittleEndian.Uint32(key))
-			b.group = origin.appendEncoded(b.group, base.NewestTime, base.LastDelivery)
+			b.group, sender = origin.appendEncoded(b.group, base.NewestTime, base.LastDelivery, sender), origin.Sender
 		}
 		b.encoded = wire.AppendBytes(wire.AppendBytes(b.encoded, b.services.Get(uint32(serviceCode))), b.group)
 	}

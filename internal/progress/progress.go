@@ -7,7 +7,6 @@
 package progress
 
 import (
-	"math/bits"
 	"time"
 )
 
@@ -31,11 +30,15 @@ func (t Tick) Sub(earlier Tick) time.Duration {
 	return (time.Duration(t) - time.Duration(earlier)) * time.Second
 }
 
+// Sender is a hash of the source and the signal of a spread batch. It is zero for other batches, and without a source.
+type Sender uint64
+
 // Progress summarizes some batches of one origin. The zero value has none.
 type Progress struct {
-	NewestTime int64 // Of any record, in Unix nanoseconds.
-	// slots has bit i set if a record lies i slots before that of NewestTime.
-	slots                       uint64
+	NewestTime int64  // Of any record, in Unix nanoseconds.
+	Sender     Sender // Of the record at NewestTime.
+	// slots has bit i set if a record lies i slots before that of NewestTime. seconds is the same for seconds.
+	slots, seconds              uint64
 	FirstDelivery, LastDelivery Tick
 	firstSecond                 uint32 // Unix time of the oldest record.
 	firstReceiveSecond          uint32 // The lowest wall time of a delivery.
@@ -52,6 +55,7 @@ func New(recordTime, receiveTime int64, delivery Tick) Progress {
 	return Progress{
 		NewestTime:         recordTime,
 		slots:              1,
+		seconds:            1,
 		FirstDelivery:      delivery,
 		LastDelivery:       delivery,
 		firstSecond:        toSecond(recordTime),
@@ -63,8 +67,11 @@ func toSecond(timeNanos int64) uint32 { return uint32(timeNanos / int64(time.Sec
 
 func toNanos(second uint32) int64 { return int64(second) * int64(time.Second) }
 
-func countSlots(earlierTime, laterTime int64) uint64 {
-	return uint64(laterTime/int64(slotDuration) - earlierTime/int64(slotDuration))
+// shiftBitmaps converts the bitmaps of a Progress from one newest time to a later one.
+func shiftBitmaps(slots, seconds uint64, earlierTime, laterTime int64) (shiftedSlots, shiftedSeconds uint64) {
+	const slotSeconds = uint32(slotDuration / time.Second)
+	earlier, later := toSecond(earlierTime), toSecond(laterTime)
+	return slots << (later/slotSeconds - earlier/slotSeconds), seconds << (later - earlier)
 }
 
 // IsZero reports whether p has no batch.
@@ -79,12 +86,13 @@ func (p *Progress) GetFirstReceiveTime() int64 { return toNanos(p.firstReceiveSe
 // AddRecord adds a record of the last delivery. recordTime must not be negative.
 func (p *Progress) AddRecord(recordTime int64, isStale bool) {
 	if recordTime > p.NewestTime {
-		p.slots <<= countSlots(p.NewestTime, recordTime)
+		p.slots, p.seconds = shiftBitmaps(p.slots, p.seconds, p.NewestTime, recordTime)
 		p.NewestTime, p.IsStale = recordTime, isStale
 	} else if recordTime == p.NewestTime {
 		p.IsStale = p.IsStale && isStale
 	}
-	p.slots |= 1 << countSlots(recordTime, p.NewestTime)
+	slot, second := shiftBitmaps(1, 1, recordTime, p.NewestTime)
+	p.slots, p.seconds = p.slots|slot, p.seconds|second
 	p.firstSecond = min(p.firstSecond, toSecond(recordTime))
 }
 
@@ -96,21 +104,22 @@ func (p *Progress) Join(other *Progress) {
 	}
 	newestTime := max(p.NewestTime, other.NewestTime)
 	isNewest, isOtherNewest := p.NewestTime == newestTime, other.NewestTime == newestTime
+	slots, seconds := shiftBitmaps(p.slots, p.seconds, p.NewestTime, newestTime)
+	otherSlots, otherSeconds := shiftBitmaps(other.slots, other.seconds, other.NewestTime, newestTime)
 	joined := Progress{
-		NewestTime: newestTime,
-		slots: p.slots<<countSlots(
-			p.NewestTime,
-			newestTime,
-		) | other.slots<<countSlots(
-			other.NewestTime,
-			newestTime,
-		),
+		NewestTime:         newestTime,
+		Sender:             p.Sender,
+		slots:              slots | otherSlots,
+		seconds:            seconds | otherSeconds,
 		FirstDelivery:      min(p.FirstDelivery, other.FirstDelivery),
 		LastDelivery:       max(p.LastDelivery, other.LastDelivery),
 		firstSecond:        min(p.firstSecond, other.firstSecond),
 		firstReceiveSecond: min(p.firstReceiveSecond, other.firstReceiveSecond),
 		IsStale:            (p.IsStale || !isNewest) && (other.IsStale || !isOtherNewest),
 		IsClosed:           (p.IsClosed && isNewest) || (other.IsClosed && isOtherNewest),
+	}
+	if !isNewest || (isOtherNewest && other.Sender > p.Sender) {
+		joined.Sender = other.Sender
 	}
 	for index := range joined.earlierSeconds {
 		period := int(joined.LastDelivery/periodTicks) - index
@@ -138,24 +147,4 @@ func (p *Progress) GetNewestTimeBefore(tick Tick) int64 {
 		return p.NewestTime
 	}
 	return toNanos(p.getSecondBefore(int(tick / periodTicks)))
-}
-
-// GetContinuousDuration returns the time before NewestTime in which every slot has a record. It is at most
-// MaxContinuousDuration.
-func (p *Progress) GetContinuousDuration() time.Duration {
-	return time.Duration(bits.TrailingZeros64(^p.slots)) * slotDuration
-}
-
-// MaxContinuousDuration is the time before NewestTime for which a Progress knows which slots have records.
-const MaxContinuousDuration = slotCount * slotDuration
-
-// GetLongestInterval returns the longest time between two records within MaxContinuousDuration, in whole slots and at
-// least one.
-func (p *Progress) GetLongestInterval() time.Duration {
-	longest := 1
-	for slots := p.slots >> bits.TrailingZeros64(^p.slots); slots != 0; slots >>= bits.TrailingZeros64(^slots) {
-		emptyCount := bits.TrailingZeros64(slots)
-		longest, slots = max(longest, emptyCount+1), slots>>emptyCount
-	}
-	return time.Duration(longest) * slotDuration
 }

@@ -90,7 +90,7 @@ func TestCollect(t *testing.T) {
 		t.Fatal(err)
 	}
 	var words []string
-	for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime + 10e9, Sender: "gateway"}).Origins() {
+	for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime + 10e9, Instance: "gateway"}).Origins() {
 		words = append(
 			words,
 			fmt.Sprintf("%s@%d:%t", origin.Instance, (origin.NewestTime-testStartTime)/1e9, origin.IsStale),

@@ -23,6 +23,7 @@ const (
 	flagStale = 1 << iota
 	flagClosed
 	flagDeliveries // The origin has deliveries other than that of its group.
+	flagSender     // Its sender is not that of the preceding origin of its group, or zero for the first.
 	flagBitCount   = iota
 )
 
@@ -61,10 +62,16 @@ func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	o.Instance = reader.ReadBytes()
 	flags := reader.ReadUvarint()
 	o.HostLength = len(o.Instance) - int(min(flags>>flagBitCount, uint64(len(o.Instance))))
+	sender := o.Sender
+	if flags&flagSender != 0 {
+		sender = Sender(reader.ReadUint64())
+	}
 	o.Progress = New(baseTime+reader.ReadVarint(), 0, baseTick)
+	o.Sender = sender
 	o.firstReceiveSecond = o.firstSecond + uint32(reader.ReadVarint())
 	o.firstSecond -= uint32(reader.ReadUvarint())
 	o.slots |= reader.ReadUvarint()
+	o.seconds |= reader.ReadUvarint()
 	o.IsStale, o.IsClosed = flags&flagStale != 0, flags&flagClosed != 0
 	if flags&flagDeliveries == 0 {
 		return
@@ -78,7 +85,7 @@ func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	}
 }
 
-func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick) []byte {
+func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, previousSender Sender) []byte {
 	flags := uint64(len(o.Instance)-o.HostLength) << flagBitCount
 	if o.IsStale {
 		flags |= flagStale
@@ -89,11 +96,17 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick) []b
 	if o.FirstDelivery != baseTick || o.LastDelivery != baseTick {
 		flags |= flagDeliveries
 	}
+	if o.Sender != previousSender {
+		flags |= flagSender
+	}
 	newestSecond := toSecond(o.NewestTime)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.Instance), flags)
+	if flags&flagSender != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(o.Sender))
+	}
 	buffer = binary.AppendVarint(buffer, o.NewestTime-baseTime)
 	buffer = binary.AppendVarint(buffer, int64(o.firstReceiveSecond)-int64(newestSecond))
-	buffer = wire.AppendUvarints(buffer, uint64(newestSecond-o.firstSecond), o.slots)
+	buffer = wire.AppendUvarints(buffer, uint64(newestSecond-o.firstSecond), o.slots, o.seconds)
 	if flags&flagDeliveries == 0 {
 		return buffer
 	}

@@ -126,7 +126,7 @@ func (b *Batch) Discard() { b.records.Release() }
 func (b *Batch) setDelivery(tick progress.Tick) {
 	header := b.entry.header
 	header.Delivery = tick
-	if header.declaresStream() {
+	if header.DeclaresStream() {
 		header.Services = b.records.Services
 		return
 	}
@@ -138,11 +138,13 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 		ReceiveTime: header.ReceiveTime,
 		Tick:        tick,
 		MaxTime:     header.ReceiveTime,
-		Sender:      header.Stream.Source,
+		Instance:    header.Stream.Source,
 		IsClosed:    header.IsClosed,
 	}
-	if IsSharedSource(delivery.Sender) {
-		delivery.Sender = header.Stream.Session
+	if IsSharedSource(header.Stream.Source) {
+		delivery.Instance = header.Stream.Session
+	} else if header.IsShared {
+		delivery.Sender = GetSender(header.Stream)
 	}
 	if header.IsDeclared {
 		delivery.MaxTime = min(delivery.MaxTime, header.Watermark)

@@ -36,7 +36,7 @@ func (c *deliveryClock) getTick() progress.Tick {
 // waitForClock returns once this process has had the catalog's current time. A restarted node can lead a shard before
 // it has the catalog. An early delivery time would end the wait for the batches that batch has overtaken.
 func (m *Manager) waitForClock(ctx context.Context, batch *Batch) error {
-	if m.clock.isSynchronized.Load() || batch.entry.header.declaresStream() {
+	if m.clock.isSynchronized.Load() || batch.entry.header.DeclaresStream() {
 		return nil
 	}
 	if batch.BeforeWait != nil {

@@ -133,7 +133,7 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 	readTimes(reader,
 		&header.ReceiveTime, &header.Times.Start, &header.Times.End, &header.IndexTime, unusedTime, &header.Watermark)
 	header.Services = readStrings(reader)
-	if !header.declaresStream() && !header.Times.IsEmpty() {
+	if !header.DeclaresStream() && !header.Times.IsEmpty() {
 		builder := progress.NewBuilder()
 		for _, service := range header.Services {
 			builder.Add(

@@ -31,6 +31,11 @@ func selectHeaders(headers []*Header, after, through uint64) []*Header {
 	return headers[sort.Search(len(headers), func(index int) bool { return headers[index].Index > after }):]
 }
 
+// ListHeaders returns the headers with an index in (after, through].
+func (h History) ListHeaders(after, through uint64) []*Header {
+	return selectHeaders(h.Headers, after, through)
+}
+
 // CompareStreams orders streams by tenant, source, session and signal.
 func CompareStreams(a, b *Stream) int { return CompareStreamKeys(a.Key, b.Key) }
 
@@ -142,7 +147,8 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = appendStreamKey(buffer, &stream.Key)
 	buffer = append(buffer, wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed))
 	buffer = wire.AppendUvarints(buffer,
-		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery))
+		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery),
+		uint64(stream.ClosedDelivery))
 	buffer = appendTimes(buffer, stream.Watermark, stream.NewestRecordTime, stream.maxIndexTime, stream.ReceiveTime)
 	buffer = binary.AppendUvarint(buffer, uint64(len(stream.Services)))
 	for _, service := range stream.Services {
@@ -161,6 +167,7 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 		return stream
 	}
 	stream.LastIndex, stream.Delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
+	stream.ClosedDelivery = progress.Tick(reader.ReadUvarint())
 	readTimes(reader, &stream.Watermark, &stream.NewestRecordTime, &stream.maxIndexTime, &stream.ReceiveTime)
 	for range reader.ReadCount() {
 		stream.Services = append(

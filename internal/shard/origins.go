@@ -22,6 +22,9 @@ func (l *RunList) prepend(index uint64, run progress.Run) *RunList {
 	return &RunList{index, run, l}
 }
 
+// GetIndex returns the log index of the newest run. l must not be empty.
+func (l *RunList) GetIndex() uint64 { return l.index }
+
 // RunsAfter iterates over runs that contain all progress that was added after a log index.
 func (l *RunList) RunsAfter(index uint64) iter.Seq[progress.Run] {
 	return func(yield func(progress.Run) bool) {

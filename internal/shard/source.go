@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 // sharedSourcePrefix precedes the shard number in the name of a fixed source for batches that mix hosts.
@@ -43,6 +44,11 @@ func IsSharedSource(source string) bool { return strings.HasPrefix(source, share
 func SpreadStream(hash uint64, shardCount int) (shard model.ShardID, session string) {
 	shard = selectShard(hash, shardCount)
 	return shard, fmt.Sprint(sharedSourcePrefix, shard)
+}
+
+// GetSender returns the identifier of the source and signal of stream.
+func GetSender(stream model.StreamKey) progress.Sender {
+	return progress.Sender(xxh3.HashStringSeed(stream.Source, uint64(stream.Signal)) | 1)
 }
 
 // PartitionCount is the number of partitions of a tenant's services. One node evaluates the coverage of each.

@@ -28,6 +28,7 @@ type Stream struct {
 	IsDelayed  bool // Its last records arrived after MaxTimelyDelay, and no heartbeat has passed them.
 
 	Delivery         progress.Tick     // Of the last batch.
+	ClosedDelivery   progress.Tick     // Of the last batch that closed the stream of a source without a session.
 	ReceiveTime      int64             // Of the last batch.
 	Watermark        int64             // Zero if unknown.
 	NewestRecordTime int64             // Zero if the stream has no records.
@@ -52,13 +53,13 @@ func CompareServices(a, b ServiceProgress) int {
 
 // FindService returns the progress of a service, or nil if the stream never carried it.
 func (s *Stream) FindService(name string) *ServiceProgress {
-	if index, found := searchService(s.Services, name); found {
+	if index, found := SearchService(s.Services, name); found {
 		return &s.Services[index]
 	}
 	return nil
 }
 
-func searchService(services []ServiceProgress, name string) (int, bool) {
+func SearchService(services []ServiceProgress, name string) (int, bool) {
 	return slices.BinarySearchFunc(services, name, func(service ServiceProgress, name string) int {
 		return strings.Compare(service.Name, name)
 	})
@@ -116,6 +117,13 @@ func (t *Table) copyStream(previous *Stream, header *Header) *Stream {
 	return &stream
 }
 
+// Advance returns the stream after a batch that adds neither services nor origins.
+func (s *Stream) Advance(header *Header) *Stream {
+	next := *s
+	next.addBatch(header)
+	return &next
+}
+
 // addBatch updates all fields but Services and Origins.
 func (s *Stream) addBatch(header *Header) {
 	s.Sequence++
@@ -123,6 +131,9 @@ func (s *Stream) addBatch(header *Header) {
 	s.IsClosed, s.IsShared = header.IsClosed, header.IsShared
 	s.LastIndex, s.ReceiveTime, s.Delivery = header.Index, header.ReceiveTime, max(s.Delivery, header.Delivery)
 	s.maxIndexTime = max(s.maxIndexTime, header.IndexTime)
+	if header.IsClosed && !header.IsShared && s.Key.Session == "" {
+		s.ClosedDelivery = max(s.Delivery, 1)
+	}
 	s.advanceWatermark(header)
 	if !header.Times.IsEmpty() {
 		s.NewestRecordTime = max(s.NewestRecordTime, header.Times.End-1)
@@ -145,9 +156,9 @@ func (h *Header) getWatermark() int64 {
 	}
 }
 
-// declaresStream reports whether the watermark holds for the whole stream. No sender can speak for the other senders
+// DeclaresStream reports whether the watermark holds for the whole stream. No sender can speak for the other senders
 // of a shared one.
-func (h *Header) declaresStream() bool { return h.IsDeclared && !h.IsShared }
+func (h *Header) DeclaresStream() bool { return h.IsDeclared && !h.IsShared }
 
 func (h *Header) getOldestRecordTime() int64 {
 	if h.Times.IsEmpty() {
@@ -157,7 +168,7 @@ func (h *Header) getOldestRecordTime() int64 {
 }
 
 func (s *Stream) advanceWatermark(header *Header) {
-	if header.declaresStream() == s.IsDeclared {
+	if header.DeclaresStream() == s.IsDeclared {
 		s.Watermark = max(s.Watermark, header.getWatermark())
 	} else if !s.IsDeclared {
 		s.Watermark, s.IsDeclared = max(header.Watermark, 0), true
@@ -171,7 +182,7 @@ func (s *Stream) addServices(header *Header) {
 	}
 	isCopied := false
 	addService := func(name string) {
-		index, found := searchService(s.Services, name)
+		index, found := SearchService(s.Services, name)
 		if found && s.Services[index].FirstTime <= header.Times.Start {
 			return
 		}

@@ -1,0 +1,106 @@
+package coverage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	changesMethod = "coverage.changes"
+	// maxChangeLogGrowth is the multiple of its initial size at which a changeLog is built again.
+	maxChangeLogGrowth = 3
+)
+
+type changesRequest struct {
+	Partition partitionKey     `cbor:"1,keyasint"`
+	Ranges    []model.LogRange `cbor:"2,keyasint"`
+}
+
+// changeLogKey has the index zero for the changeLog that follows the newest epochs.
+type changeLogKey struct {
+	tenant   string
+	position model.LogPosition
+}
+
+// fetchChanges returns the encoded changes between the cuts of two epochs. Nil knownCuts selects whole tables.
+func (s *Service) fetchChanges(ctx context.Context, key partitionKey, knownCuts, cuts []uint64) ([][]byte, error) {
+	var ranges []model.LogRange
+	for index, cut := range cuts {
+		logRange := model.LogRange{Shard: model.ShardID(index), Through: cut}
+		if index < len(knownCuts) {
+			logRange.After = knownCuts[index]
+		}
+		if logRange.After < cut {
+			ranges = append(ranges, logRange)
+		}
+	}
+	getShard := func(logRange model.LogRange) model.ShardID { return logRange.Shard }
+	return callReplicas(ctx, s, ranges, getShard, nil,
+		func(ctx context.Context, peer model.Peer, ranges []model.LogRange) ([]byte, error) {
+			return s.options.Transport.Call(ctx, peer, rpc.Bulk, changesMethod, wire.Marshal(changesRequest{key, ranges}))
+		})
+}
+
+// handleChanges returns the concatenated changes of the ranges.
+func (s *Service) handleChanges(ctx context.Context, _ model.Peer, encoded []byte) ([]byte, error) {
+	var request changesRequest
+	if err := wire.Unmarshal(encoded, &request); err != nil {
+		return nil, err
+	}
+	key, changes := request.Partition, make([][]byte, len(request.Ranges))
+	err := admission.ForEach(ctx, len(changes), len(changes), func(ctx context.Context, index int) error {
+		logRange := request.Ranges[index]
+		lock := s.getLock(logRange.Shard)
+		if err := lock.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer lock.Release(1)
+		log, err := s.getChangeLogLocked(ctx, key, model.LogPosition{Shard: logRange.Shard, Index: logRange.Through})
+		if err == nil {
+			changes[index] = log.getChanges(key.Partition, logRange)
+		}
+		return err
+	})
+	return slices.Concat(changes...), err
+}
+
+// getChangeLogLocked returns a changeLog in which a range can end at position.
+func (s *Service) getChangeLogLocked(
+	ctx context.Context, partition partitionKey, position model.LogPosition,
+) (*changeLog, error) {
+	key := changeLogKey{partition.Tenant, model.LogPosition{Shard: position.Shard}}
+	log, found := s.changeLogs.Get(key)
+	if found && position.Index < log.tableIndex {
+		key.position = position
+		log, found = s.changeLogs.Get(key)
+	}
+	if found && position.Index <= log.lastIndex {
+		return log, nil
+	}
+	if found && log.getSizeBytes() <= maxChangeLogGrowth*log.tableBytes {
+		history, err := s.readHistory(ctx, partition.Epoch, position, &shard.Table{Index: log.lastIndex})
+		if err != nil {
+			return nil, err
+		}
+		if history.Base.Index == log.lastIndex && log.appendHeaders(history, position.Index) {
+			s.changeLogs.Put(key, log, log.getSizeBytes())
+			return log, nil
+		}
+	}
+	history, err := s.readHistory(ctx, partition.Epoch, position, shard.NewTable())
+	if err != nil {
+		return nil, err
+	}
+	log = newChangeLog(partition.Tenant, history.Base)
+	if !log.appendHeaders(history, position.Index) {
+		log = newChangeLog(partition.Tenant, history.Base.Advance(history.Headers, position.Index))
+	}
+	s.changeLogs.Put(key, log, log.getSizeBytes())
+	return log, nil
+}

@@ -1,0 +1,87 @@
+package coverage
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// signalSummary is what any window needs of the origins of one service and signal.
+type signalSummary struct {
+	service string
+	signal  model.Signal
+	// origins has those that are lagging or silent, and in a detailed summary all that are not retired.
+	origins []judgement
+	// coveredTime and deliveredTime are the minima over the other origins.
+	coveredTime, deliveredTime int64
+	timelyCount                int
+}
+
+// serviceSummary is computed by the first request under an epoch.
+type serviceSummary struct {
+	once    sync.Once
+	signals []signalSummary
+}
+
+// summarizeService returns the summary of each signal that service has sent.
+func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) []signalSummary {
+	result := &service.brief
+	if isDetailed {
+		result = &service.detailed
+	}
+	result.once.Do(func() {
+		result.signals = make([]signalSummary, 0, model.SignalCount)
+		v.judgeService(service, func(signal model.Signal, judgements []judgement) {
+			summary := signalSummary{service.name, signal, nil, v.clock.Time, v.clock.Time, 0}
+			for index := range judgements {
+				j := &judgements[index]
+				if j.state == stateCurrent || j.state == stateIdle {
+					summary.timelyCount++
+				}
+				if j.state == stateLagging || j.state == stateSilent || (isDetailed && j.state != stateRetired) {
+					summary.origins = append(summary.origins, *j)
+					continue
+				}
+				summary.coveredTime = min(summary.coveredTime, j.coveredTime)
+				if j.isRegular {
+					summary.deliveredTime = min(summary.deliveredTime, j.getDeliveredTime())
+				}
+			}
+			result.signals = append(result.signals, summary)
+		})
+	})
+	return result.signals
+}
+
+// signalIndex lets a request for all services of a partition skip those whose origins are on time.
+type signalIndex struct {
+	overdue []*signalSummary
+	timely  []*signalSummary // By ascending coveredTime.
+}
+
+func (v *partitionView) getSignalIndex() *signalIndex {
+	result := &v.signals
+	v.indexed.Do(func() {
+		result.timely = make([]*signalSummary, 0, len(v.services)*model.SignalCount)
+		v.visitServices(nil, func(service *serviceView) {
+			summaries := v.summarizeService(service, false)
+			for index := range summaries {
+				if summary := &summaries[index]; len(summary.origins) > 0 {
+					result.overdue = append(result.overdue, summary)
+				} else {
+					result.timely = append(result.timely, summary)
+				}
+			}
+		})
+		slices.SortFunc(result.timely, func(a, b *signalSummary) int {
+			if a.coveredTime != b.coveredTime {
+				return cmp.Compare(a.coveredTime, b.coveredTime)
+			}
+			return cmp.Or(strings.Compare(a.service, b.service), cmp.Compare(a.signal, b.signal))
+		})
+	})
+	return result
+}

@@ -1,0 +1,105 @@
+package investigate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// loadCoverage reads the coverage of the current window for the services in scope.
+func (a *analysis) loadCoverage(ctx context.Context) (err error) {
+	var names []string
+	if a.scope.Root != "" {
+		names = append(a.scope.ListServices(), a.scope.Root)
+		slices.Sort(names)
+	}
+	a.coverage, err = a.GetCoverage(ctx, a.snapshot, slices.Compact(names), a.windows.current)
+	return err
+}
+
+// loadProgress returns the progress of those of services that have an incomplete signal.
+func (a *analysis) loadProgress(ctx context.Context, services []string) (_ map[string]detect.Progress, err error) {
+	coverages, result := a.coverage, map[string]detect.Progress{}
+	hasOmissions := func(covered coverage.Coverage) bool { return covered.OmittedCount > 0 }
+	if len(services) > 0 && slices.ContainsFunc(coverages, hasOmissions) {
+		coverages, err = a.GetCoverage(ctx, a.snapshot, services, a.windows.current)
+	}
+	for _, covered := range coverages {
+		if !covered.Complete && slices.Contains(services, covered.Service) {
+			progress := result[covered.Service]
+			progress.IsIncomplete[covered.Signal] = true
+			progress.DeliveredThrough[covered.Signal] = covered.DeliveredThrough
+			result[covered.Service] = progress
+		}
+	}
+	return result, err
+}
+
+// retireSilentOrigins removes from a.coverage the silent origins whose requests are accounted for.
+func (a *analysis) retireSilentOrigins(ctx context.Context) error {
+	task, endedServices := servicesTask{Stops: map[string]instanceStops{}}, []string{}
+	for index := range a.coverage {
+		covered := &a.coverage[index]
+		stops, found := task.Stops[covered.Service]
+		switch {
+		case covered.SilentCount == 0:
+		case a.hasServiceEnded(covered):
+			covered.RetireSilent(a.windows.current)
+			endedServices = append(endedServices, covered.Service)
+		case found || len(task.Services) < maxDetailedServices:
+			if !found {
+				task.Services, stops.EndTime = append(task.Services, covered.Service), a.windows.current.End
+			}
+			stops.addOrigins(covered)
+			task.Stops[covered.Service] = stops
+		}
+	}
+	if len(endedServices) > 0 {
+		a.notes = append(a.notes, fmt.Sprintf(
+			"%d services, such as %s, count as ended: they have no callers, and have sent nothing for over an hour.",
+			len(slices.Compact(endedServices)), endedServices[0]))
+	}
+	if len(task.Services) == 0 {
+		return nil
+	}
+	services, err := stopStep.runOnOwners(ctx, a.reader, task)
+	for index := range a.coverage {
+		if covered := &a.coverage[index]; covered.SilentCount > 0 && slices.Contains(services, covered.Service) {
+			covered.RetireSilent(a.windows.current)
+		}
+	}
+	return err
+}
+
+// hasServiceEnded reports whether the service of covered is a finished job, or has been removed with its callers.
+func (a *analysis) hasServiceEnded(covered *coverage.Coverage) bool {
+	service := a.scope.Services[covered.Service]
+	return covered.Service != a.scope.Root && !covered.HasSilentDeclaration &&
+		covered.LastSilentTime+longSilenceNanos <= a.windows.current.Start &&
+		(service == nil || service.CurrentRecords == detect.RecordCounts{}) &&
+		len(a.scope.Graph.ListCallers(covered.Service)) == 0
+}
+
+// hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are overdue.
+// A missing span can be that of the failed call. Other signals show the callee's health unless most origins lack them.
+func (a *analysis) hasUnseenCallee(candidate *localize.Candidate) bool {
+	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]
+	if service == nil || len(candidate.Trails) > 0 && !candidate.Trails[0].HasUnrecordedCalls() ||
+		symptom.Kind == detect.Saturation || symptom.Kind == detect.Unavailable ||
+		symptom.Service != candidate.Service {
+		return false
+	}
+	callees, times := a.scope.Graph.ListCallees(candidate.Service), a.scope.Timeline.GetTimes(symptom.Cells)
+	return slices.ContainsFunc(a.coverage, func(covered coverage.Coverage) bool {
+		isMostlyOverdue := covered.TimelyCount < max(covered.LaggingCount+covered.SilentCount, 1)
+		return covered.Status >= coverage.StatusSilent &&
+			covered.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
+			(covered.Signal == model.Traces || (covered.Signal == symptom.Signal && isMostlyOverdue)) &&
+			slices.Contains(callees, covered.Service)
+	})
+}

@@ -1,0 +1,83 @@
+package progress
+
+import (
+	"math"
+	"math/bits"
+	"sync"
+	"time"
+)
+
+const (
+	// MinRegularDuration is the time without an empty slot after which the next record of an origin is expected.
+	MinRegularDuration = 3 * time.Minute
+	// maxPauseProbability is the probability below which a pause is not by chance. A request for 100,000 healthy
+	// origins then finds an overdue one less than once in 1,000 times.
+	maxPauseProbability = 1e-8
+	// Unbounded is the result of GetMaxPause for an origin whose silence is no evidence of a delay.
+	Unbounded = time.Duration(math.MaxInt64 / 2)
+)
+
+// getPauseLengths has, by the number of intervals and of those with a record, the least number of empty intervals that
+// follow with less than maxPauseProbability. It uses Laplace's rule of succession, and saturates at math.MaxUint8.
+var getPauseLengths = sync.OnceValue(func() *[slotCount + 1][slotCount + 1]uint8 {
+	lengths := new([slotCount + 1][slotCount + 1]uint8)
+	for totalCount := range lengths {
+		for filledCount := range totalCount + 1 {
+			length := 0
+			for probability := 1.0; probability >= maxPauseProbability && length < math.MaxUint8; length++ {
+				probability *= float64(totalCount-filledCount+length+1) / float64(totalCount+length+2)
+			}
+			lengths[totalCount][filledCount] = uint8(length)
+		}
+	}
+	return lengths
+})
+
+// countContinuousSlots returns the number of slots from firstTime through lastTime, as far back as p knows them, if
+// each has a record and they last MinRegularDuration. Otherwise it returns zero.
+func (p *Progress) countContinuousSlots(firstTime, lastTime int64) int {
+	shift := (p.NewestTime/int64(slotDuration) - lastTime/int64(slotDuration))
+	count := bits.TrailingZeros64(^(p.slots >> shift))
+	duration := time.Duration(count) * slotDuration
+	if duration < MinRegularDuration || (int64(count)+shift < slotCount && int64(duration) < lastTime-firstTime) {
+		return 0
+	}
+	return count
+}
+
+// IsContinuous reports whether the origin had no pause from firstTime through lastTime, which is at most NewestTime.
+func (p *Progress) IsContinuous(firstTime, lastTime int64) bool {
+	return p.countContinuousSlots(firstTime, lastTime) > 0
+}
+
+// GetMaxPause returns the longest time after NewestTime that can have no record by chance. It is Unbounded if the origin
+// has paused since firstTime.
+func (p *Progress) GetMaxPause(firstTime int64) time.Duration {
+	count := p.countContinuousSlots(firstTime, p.NewestTime)
+	if count == 0 {
+		return Unbounded
+	}
+	lengths := getPauseLengths() // The interval of NewestTime always has a record, so it is no observation.
+	return min(time.Duration(lengths[count-1][count-1])*slotDuration,
+		time.Duration(lengths[slotCount-1][bits.OnesCount64(p.seconds)-1])*time.Second)
+}
+
+// GetContinuousDuration returns the time before NewestTime in which every slot has a record. It is at most
+// MaxContinuousDuration.
+func (p *Progress) GetContinuousDuration() time.Duration {
+	return time.Duration(bits.TrailingZeros64(^p.slots)) * slotDuration
+}
+
+// MaxContinuousDuration is the time before NewestTime for which a Progress knows which slots have records.
+const MaxContinuousDuration = slotCount * slotDuration
+
+// GetLongestInterval returns the longest time between two records within MaxContinuousDuration, in whole slots and at
+// least one.
+func (p *Progress) GetLongestInterval() time.Duration {
+	longest := 1
+	for slots := p.slots >> bits.TrailingZeros64(^p.slots); slots != 0; slots >>= bits.TrailingZeros64(^slots) {
+		emptyCount := bits.TrailingZeros64(slots)
+		longest, slots = max(longest, emptyCount+1), slots>>emptyCount
+	}
+	return time.Duration(longest) * slotDuration
+}
