@@ -239,12 +239,11 @@ func (d *detector) isPause(shift *changepoint.Shift) bool {
 func estimateLevelVariance(cells []summary.SpanCell) float64 {
 	var count, sum, squaredSum int64
 	for cell := range cells {
-		for bin, binCount := range &cells[cell].Histogram {
-			count, sum, squaredSum = count+binCount, sum+binCount*int64(bin), squaredSum+binCount*int64(bin*bin)
-		}
+		spans := &cells[cell]
+		count, sum, squaredSum = count+spans.Count, sum+spans.LevelSum, squaredSum+spans.SquaredLevelSum
 	}
 	mean := float64(sum) / float64(max(count, 1))
-	return (float64(squaredSum)/float64(max(count, 1)) - mean*mean) * summary.LevelsPerBin * summary.LevelsPerBin
+	return float64(squaredSum)/float64(max(count, 1)) - mean*mean
 }
 
 // FindDurationShift tests a series of summary.GetLevel, with the given variance for each span, for a rise to ratio
@@ -275,12 +274,19 @@ func FindDurationShift(
 
 // findSlowShareShift returns the strongest rise in the share of spans above any power of two, from 8 ms.
 func (d *detector) findSlowShareShift(cells []summary.SpanCell) (strongest changepoint.Shift) {
-	const minSlowCount, binsPerOctave = 5, summary.LevelsPerOctave / summary.LevelsPerBin
+	const minSlowCount = 5
 	series := d.fillSeries(func(cell int) (float64, float64) { return 0, float64(cells[cell].Count) })
-	minBin, testedCount := summary.GetBin(summary.GetLevel(int64(8*time.Millisecond))), 0.0
-	for bin := summary.BinCount - binsPerOctave; bin >= minBin; bin -= binsPerOctave {
+	testedCount, octaveCount := 0.0, 0
+	for cell := range cells {
+		for octave := octaveCount; octave < summary.SlowOctaveCount; octave++ {
+			if cells[cell].SlowCounts[octave] > 0 {
+				octaveCount = octave + 1
+			}
+		}
+	}
+	for octave := octaveCount - 1; octave >= 0; octave-- {
 		for cell := range series {
-			series[cell].Sum += float64(cells[cell].Histogram[bin] + cells[cell].Histogram[bin+1])
+			series[cell].Sum += float64(cells[cell].SlowCounts[octave])
 		}
 		current := series.Sum(d.Timeline.GetCurrent())
 		if current.Sum < testedCount+minSlowCount {

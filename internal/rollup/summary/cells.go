@@ -56,13 +56,14 @@ const WeightScale = 1 << 10
 
 // SpanCell aggregates spans, by their end time.
 type SpanCell struct {
-	Count          int64
-	FailureCount   int64 // With semconv.OutcomeFailed.
-	RejectionCount int64 // With semconv.OutcomeRejected.
-	LevelSum       int64 // Of GetLevel.
-	DurationMicros int64
-	ExtraWeight    int64           // The number of spans that sampling has dropped, times WeightScale.
-	Histogram      [BinCount]int64 // Indexed by GetBin.
+	Count           int64
+	FailureCount    int64 // With semconv.OutcomeFailed.
+	RejectionCount  int64 // With semconv.OutcomeRejected.
+	LevelSum        int64 // Of GetLevel.
+	DurationMicros  int64
+	ExtraWeight     int64 // The number of spans that sampling has dropped, times WeightScale.
+	SquaredLevelSum int64
+	SlowCounts      [SlowOctaveCount]int64
 }
 
 // Add adds other to c.
@@ -74,7 +75,10 @@ func (c *SpanCell) AddSpan(durationNanos int64, outcome semconv.Outcome) {
 	c.Count++
 	c.LevelSum += int64(level)
 	c.DurationMicros += durationNanos / 1000
-	c.Histogram[GetBin(level)]++
+	c.SquaredLevelSum += int64(level * level)
+	if octave := level/LevelsPerOctave - firstSlowOctave; octave >= 0 {
+		c.SlowCounts[min(octave, SlowOctaveCount-1)]++
+	}
 	switch outcome {
 	case semconv.OutcomeFailed:
 		c.FailureCount++

@@ -6,12 +6,12 @@ import (
 )
 
 // A level is the logarithm of a duration: LevelsPerOctave × log2(duration / 1 µs), rounded down, and at least 0.
-// A histogram bin is LevelsPerBin levels wide. The first and last bins are unbounded.
+const LevelsPerOctave = 16
+
+// SpanCell.SlowCounts has SlowOctaveCount octaves from 2^firstSlowOctave µs, about 8 ms. The last is unbounded.
 const (
-	LevelsPerOctave = 16
-	LevelsPerBin    = 8
-	BinCount        = 48
-	firstBinLevel   = 4 * LevelsPerOctave
+	SlowOctaveCount = 15
+	firstSlowOctave = 13
 )
 
 // mantissaLevels maps the 8 bits after the leading 1 of a number to the fractional part of its logarithm.
@@ -31,9 +31,3 @@ func GetLevel(durationNanos int64) int {
 
 // GetLevelNanos returns the duration at a fractional level.
 func GetLevelNanos(level float64) float64 { return 1000 * math.Exp2(level/LevelsPerOctave) }
-
-// GetBin returns the histogram bin of a level.
-func GetBin(level int) int { return min(max(level-firstBinLevel, 0)/LevelsPerBin, BinCount-1) }
-
-// GetBinLevel returns the lowest level of a histogram bin.
-func GetBinLevel(bin int) int { return firstBinLevel + bin*LevelsPerBin }

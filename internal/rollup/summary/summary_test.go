@@ -59,7 +59,7 @@ func expectEqual(t *testing.T, name string, actual, expected any) {
 
 func TestSpansAreClassifiedByTheConventions(t *testing.T) {
 	newSpan := func(kind int, name string, attributes blocktest.Row) blocktest.Row {
-		attributes["time"], attributes["duration_ns"], attributes["host"] = getTime(70), 8*time.Millisecond, "host"
+		attributes["time"], attributes["duration_ns"], attributes["host"] = getTime(70), 20*time.Millisecond, "host"
 		attributes["kind"], attributes["name"], attributes["resource.service.namespace"] = kind, name, "shop"
 		return attributes
 	}
@@ -73,7 +73,7 @@ func TestSpansAreClassifiedByTheConventions(t *testing.T) {
 	expectEqual(t, "requests", []int64{requests.Count, requests.FailureCount, requests.RejectionCount},
 		[]int64{3, 1, 1})
 	expectEqual(t, "adjusted count", requests.GetAdjustedCount(), 6.0)
-	expectEqual(t, "bin", requests.Histogram[summary.GetBin(summary.GetLevel(8e6))], int64(3))
+	expectEqual(t, "slow spans", requests.SlowCounts, [summary.SlowOctaveCount]int64{1: 3})
 	expectEqual(t, "failed calls", actual.Calls[1].FailureCount, int64(1))
 	expectEqual(t, "activity", actual.Activity[1], summary.ActivityCell{SpanCount: 4, ErrorStatusCount: 1})
 	peer := summary.Peer{Name: "postgresql", Kind: semconv.PeerDatabase, Field: semconv.FieldDatabaseSystem}
