@@ -146,17 +146,9 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 	if len(scopes) == 0 {
 		return nil
 	}
-	if p.store != nil {
-		if err := p.store.waitForAttachment(ctx, scopes); err != nil {
-			return err
-		}
-		if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number); err != nil {
-			return err
-		}
-	}
-	plans := make([][]cellPlan, len(scopes))
-	for index, selected := range scopes {
-		plans[index] = p.planScope(selected)
+	plans, err := p.planAfterFill(ctx, scopes)
+	if err != nil {
+		return err
 	}
 	scanned, err := p.scanMissingCells(ctx, slices.Concat(plans...))
 	if err != nil {
@@ -179,11 +171,37 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 	return p.readWithRows(ctx, damaged)
 }
 
+// planAfterFill returns the plans of each scope, once its replica has caught up and Store.fillGaps has run.
+func (p *pieceRead) planAfterFill(ctx context.Context, scopes []scope) ([][]cellPlan, error) {
+	planScopes := func() (plans [][]cellPlan) {
+		for _, selected := range scopes {
+			plans = append(plans, p.planScope(selected))
+		}
+		return plans
+	}
+	if p.store == nil || p.isRebuild {
+		return planScopes(), nil
+	}
+	if err := p.store.waitForAttachment(ctx, scopes); err != nil {
+		return nil, err
+	}
+	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number); err != nil {
+		return nil, err
+	}
+	plans := planScopes()
+	isOutdated, err := p.store.fillGaps(ctx, p.snapshot.Tenant, plans)
+	if isOutdated {
+		plans = planScopes()
+	}
+	return plans, err
+}
+
+// scanMissingCells derives the missing cells of plans from rows, with one scan for adjacent ones.
 func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map[scanIdentity]scanResult, error) {
 	const scanConcurrency = 8
 	scans := map[scanIdentity]rowScan{}
 	for _, plan := range plans {
-		for _, cells := range slices.Concat(plan.missing...) {
+		for _, cells := range plan.listScannedCells() {
 			identity := scanIdentity{cells, plan.Service == segment.AllServices}
 			scan := scans[identity]
 			if identity.isPartition {
@@ -204,7 +222,8 @@ func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map
 		if scan.Tables == summary.Metrics {
 			scan.MetricName = p.metricName
 		} else if p.store != nil && !p.isRebuild {
-			p.store.noteMissingCells(p.snapshot.Tenant, scan.Times)
+			p.store.metrics.rowScans.Inc()
+			p.store.addDemand(p.snapshot.Tenant, segment.TimeSet{scan.Times})
 		}
 		result, err := p.scanRows(ctx, p.snapshot, scan)
 		mutex.Lock()

@@ -14,12 +14,13 @@ import (
 type cellPlan struct {
 	scope
 	tenant  string
-	source  *view // Nil if nothing is stored.
+	source  *view // The first view. Nil if nothing is stored.
 	stored  []storedCells
 	missing [][]missingCells // By layerRange. Nil if there are none.
 }
 
 type storedCells struct {
+	source     *view
 	rangeIndex int
 	layer      segment.Layer
 	times      model.TimeRange
@@ -42,17 +43,18 @@ func (p *pieceRead) planScope(selected scope) []cellPlan {
 	if p.store != nil {
 		views, floors = p.store.listViews(p.snapshot, selected.Partition)
 	}
-	if len(views) == 0 {
-		return []cellPlan{p.planCells(nil, nil, selected)}
-	}
-	best := p.planView(&views[0], &floors, selected)
-	for index := 1; index < len(views) && slices.ContainsFunc(best, cellPlan.hasMissingCells); index++ {
-		plans := p.planView(&views[index], &floors, selected)
-		if !slices.ContainsFunc(plans, cellPlan.hasMissingCells) {
-			best = plans
+	plans := []cellPlan{p.planCells(views, &floors, selected)}
+	for index := 0; index < len(views) && selected.Service == segment.AllServices; index++ {
+		for _, gap := range views[index].gaps.SelectTenant(p.snapshot.Tenant) {
+			usesGap := slices.ContainsFunc(plans[0].stored, func(cells storedCells) bool {
+				return cells.source == &views[index] && gap.Layers.Has(cells.layer) && gap.Times.Overlaps(cells.times)
+			})
+			if usesGap && !slices.ContainsFunc(plans, func(plan cellPlan) bool { return plan.Service == gap.Service }) {
+				plans = append(plans, p.planCells(views, &floors, scope{selected.Partition, gap.Service}))
+			}
 		}
 	}
-	return best
+	return plans
 }
 
 // listViews is replica.listViews, with the floors that apply to its result. A floor rises before a view loses cells,
@@ -68,59 +70,51 @@ func (s *Store) listViews(snapshot catalog.Snapshot, partition Partition) (views
 	return views, floors
 }
 
-func (p *pieceRead) planView(source *view, floors *layerFloors, selected scope) []cellPlan {
-	plans := []cellPlan{p.planCells(source, floors, selected)}
-	if selected.Service != segment.AllServices {
-		return plans
+// planCells returns the plan of selected in views, which can be empty.
+func (p *pieceRead) planCells(views []view, floors *layerFloors, selected scope) cellPlan {
+	plan := cellPlan{scope: selected, tenant: p.snapshot.Tenant}
+	if len(views) > 0 {
+		plan.source = &views[0]
 	}
-	for _, gap := range source.gaps.SelectTenant(p.snapshot.Tenant) {
-		usesGap := slices.ContainsFunc(plans[0].stored, func(cells storedCells) bool {
-			return gap.Layers.Has(cells.layer) && gap.Times.Overlaps(cells.times)
-		})
-		if usesGap && gap.Service != plans[len(plans)-1].Service {
-			plans = append(plans, p.planCells(source, floors, scope{selected.Partition, gap.Service}))
-		}
-	}
-	return plans
-}
-
-// planCells returns the plan of selected in source, which can be nil.
-func (p *pieceRead) planCells(source *view, floors *layerFloors, selected scope) cellPlan {
-	plan := cellPlan{scope: selected, tenant: p.snapshot.Tenant, source: source}
 	for rangeIndex, cells := range p.ranges {
-		if source != nil && cells.Layers&^segment.StoredLayers == 0 && cells.Times.Start >= slices.Max(floors[:]) &&
-			len(source.gaps.SelectTenant(plan.tenant)) == 0 && !source.segments.Overlaps(plan.tenant, cells.Times) {
+		if source := plan.source; source != nil && cells.Layers&^segment.StoredLayers == 0 &&
+			cells.Times.Start >= slices.Max(floors[:]) && len(source.gaps.SelectTenant(plan.tenant)) == 0 &&
+			!source.segments.Overlaps(plan.tenant, cells.Times) {
 			continue // Most partitions of a small tenant are empty.
 		}
 		for layer := range cells.Layers.All() {
-			plan.addLayer(rangeIndex, layer, segment.NewTimeSet(cells.Times), floors)
+			remaining := segment.NewTimeSet(cells.Times)
+			for index := 0; index < len(views) && len(remaining) > 0 && segment.StoredLayers.Has(layer); index++ {
+				remaining = plan.addStoredCells(&views[index], rangeIndex, layer, remaining, floors)
+				layer = segment.GetFinestLayer(layer.GetTable()) // remaining is whole cells only of that layer.
+			}
+			for _, times := range remaining {
+				for len(plan.missing) <= rangeIndex {
+					plan.missing = append(plan.missing, nil)
+				}
+				plan.missing[rangeIndex] = addMissingCells(plan.missing[rangeIndex], layer, times)
+			}
 		}
 	}
 	return plan
 }
 
-// addLayer takes each cell of remaining that overlaps a gap from the next finer layer, and finally from rows.
-func (c *cellPlan) addLayer(rangeIndex int, layer segment.Layer, remaining segment.TimeSet, floors *layerFloors) {
-	if c.source != nil && segment.StoredLayers.Has(layer) {
-		unusable := c.source.gaps.GetTimes(c.tenant, c.Service, layer).Union(getTimesBefore(floors[layer]))
-		if len(unusable) > 0 {
-			unusable = remaining.Intersect(unusable).Align(layer.GetStepNanos())
-		}
-		for _, times := range remaining.Subtract(unusable) {
-			c.stored = append(c.stored, storedCells{rangeIndex, layer, times})
-		}
-		remaining = unusable
-		if len(remaining) > 0 && !segment.FinestLayers.Has(layer) {
-			c.addLayer(rangeIndex, layer-1, remaining, floors)
-			return
-		}
+// addStoredCells takes each cell of remaining from layer or, if it overlaps a gap, from the next finer one. It returns
+// the cells that the finest layer lacks too.
+func (c *cellPlan) addStoredCells(
+	source *view, rangeIndex int, layer segment.Layer, remaining segment.TimeSet, floors *layerFloors,
+) segment.TimeSet {
+	unusable := source.gaps.GetTimes(c.tenant, c.Service, layer).Union(getTimesBefore(floors[layer]))
+	if len(unusable) > 0 {
+		unusable = remaining.Intersect(unusable).Align(layer.GetStepNanos())
 	}
-	for _, times := range remaining {
-		for len(c.missing) <= rangeIndex {
-			c.missing = append(c.missing, nil)
-		}
-		c.missing[rangeIndex] = addMissingCells(c.missing[rangeIndex], layer, times)
+	for _, times := range remaining.Subtract(unusable) {
+		c.stored = append(c.stored, storedCells{source, rangeIndex, layer, times})
 	}
+	if len(unusable) == 0 || segment.FinestLayers.Has(layer) {
+		return unusable
+	}
+	return c.addStoredCells(source, rangeIndex, layer-1, unusable, floors)
 }
 
 // canPeerHave reports whether another replica can have a missing cell of plan. None has those that retention or a later
@@ -150,22 +144,46 @@ func addMissingCells(missing []missingCells, layer segment.Layer, times model.Ti
 	return append(missing, missingCells{layer.GetTable(), times, summary.BucketNanos})
 }
 
+// listScannedCells returns the missing cells, with the adjacent and overlapping ones of different ranges joined.
+func (c cellPlan) listScannedCells() (joined []missingCells) {
+	if c.missing == nil {
+		return nil
+	}
+	ranges := map[missingCells][]model.TimeRange{}
+	for _, cells := range slices.Concat(c.missing...) {
+		key := missingCells{tables: cells.tables, metricStepNanos: cells.metricStepNanos}
+		ranges[key] = append(ranges[key], cells.times)
+	}
+	for key := range ranges {
+		for _, times := range segment.NewTimeSet(ranges[key]...) {
+			joined = append(joined, missingCells{key.tables, times, key.metricStepNanos})
+		}
+	}
+	return joined
+}
+
+func (m missingCells) overlaps(other missingCells) bool {
+	return m.tables == other.tables && m.metricStepNanos == other.metricStepNanos && m.times.Overlaps(other.times)
+}
+
 func (c cellPlan) visitPieces(
 	ctx context.Context, buffer *segment.Buffer, scanned map[scanIdentity]scanResult,
 	visit func(rangeIndex int, service string, piece summary.Piece),
 ) error {
 	for _, cells := range c.stored {
 		selector := segment.Selector{Tenant: c.tenant, Service: c.Service, Layer: cells.layer, Times: cells.times}
-		err := c.source.segments.Read(ctx, selector, buffer, func(service string, piece summary.Piece) {
+		err := cells.source.segments.Read(ctx, selector, buffer, func(service string, piece summary.Piece) {
 			visit(cells.rangeIndex, service, piece)
 		})
 		if err != nil {
 			return err
 		}
 	}
+	joined := c.listScannedCells()
 	for rangeIndex, missing := range c.missing {
 		for _, cells := range missing {
-			result := scanned[scanIdentity{cells, c.Service == segment.AllServices}]
+			scannedCells := joined[slices.IndexFunc(joined, cells.overlaps)]
+			result := scanned[scanIdentity{scannedCells, c.Service == segment.AllServices}]
 			if c.Service != segment.AllServices {
 				result = scanResult{c.Service: result[c.Service]}
 			}
@@ -173,7 +191,7 @@ func (c cellPlan) visitPieces(
 				if GetPartition(c.tenant, service) != c.Partition {
 					continue
 				}
-				for _, piece := range pieces {
+				for _, piece := range appendSelectedPieces(nil, pieces, cells.tables, cells.times) {
 					visit(rangeIndex, service, piece)
 				}
 			}

@@ -43,8 +43,8 @@ func (j *rebuildJob) getStepNanos() int64 {
 	return stepNanos
 }
 
-// takeNewestTimes removes from j the times of its next step.
-func (s *Store) takeNewestTimes(ctx context.Context, j *rebuildJob) (model.TimeRange, error) {
+// selectNewestTimes returns the times of the next step of j.
+func (s *Store) selectNewestTimes(ctx context.Context, j *rebuildJob) (model.TimeRange, error) {
 	times, stepNanos := j.times[len(j.times)-1], j.getStepNanos()
 	cellCount := int64(min(uint64(times.End-times.Start)/uint64(stepNanos), maxRebuildCells))
 	if j.node.ID != 0 {
@@ -54,14 +54,13 @@ func (s *Store) takeNewestTimes(ctx context.Context, j *rebuildJob) (model.TimeR
 	var plan catalog.Plan
 	var err error
 	if j.usesRows {
-		epoch := s.options.Catalog.State().GetNewestEpoch()
-		plan, err = s.options.Catalog.BuildPlan(ctx, epoch, catalog.Selector{Tenant: j.tenant, Times: times})
+		selector := catalog.Selector{Tenant: j.tenant, Times: times}
+		plan, err = s.options.Catalog.BuildPlan(ctx, s.options.Catalog.State().GetNewestEpoch(), selector)
 	}
-	share := float64(len(s.listReplicas())) / PartitionCount
+	share := float64(min(len(j.scopes), len(s.listReplicas()))) / PartitionCount
 	for ; cellCount > 1 && share*estimateRows(plan, j.tenant, times) > maxRebuildRows; cellCount /= 2 {
 		times.Start = times.End - cellCount/2*stepNanos
 	}
-	j.times = j.times.Subtract(segment.TimeSet{times})
 	return times, err
 }
 
@@ -98,14 +97,6 @@ func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas ma
 
 // rebuildCells runs one step of j. It skips the scopes that j.node cannot provide.
 func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (err error) {
-	// Nearly every investigation reads the newest cells. As a tenant of its own, their rebuild takes turns with all the
-	// investigations that meanwhile scan their rows.
-	class, tenant := admission.Merge, j.tenant
-	if times.End > s.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos {
-		class, tenant = admission.Investigation, ""
-	}
-	ctx, request := admission.Start(ctx, class, tenant)
-	defer request.Finish()
 	epoch, replicas := s.beginRebuilds(j.scopes)
 	rebuilt := map[Partition]*segment.Segment{}
 	defer func() {

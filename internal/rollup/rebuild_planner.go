@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -17,8 +18,8 @@ import (
 
 const (
 	gapsMethod = "rollup.gaps.v1"
-	// eagerRebuildNanos covers the baselines that an investigation chooses. An older gap is rebuilt from rows only
-	// after a read has needed it, because all of them together would read the whole object store.
+	// eagerRebuildNanos covers the baselines that an investigation chooses. An older gap of whole partitions is rebuilt
+	// from rows only on demand, because all of them together would read the whole object store.
 	eagerRebuildNanos = 8 * 24 * summary.HourNanos
 	// maxStageTime bounds each stage of a round, so that coarse layers and new gaps do not wait for a long history.
 	maxStageTime = 10 * time.Second
@@ -31,19 +32,23 @@ type rebuildState struct {
 	rebuildMutex  sync.Mutex // Held during a round. It guards nextPeerCheck.
 	nextPeerCheck time.Time
 
+	// rebuildTurn is held during each step, because a replica has only one placeholder.
+	rebuildTurn *admission.Semaphore
+	// cancelSlowStep cancels the last step of the class admission.Merge, for which no read may wait.
+	cancelSlowStep atomic.Pointer[context.CancelFunc]
+
 	demandMutex sync.Mutex
-	demands     map[string]segment.TimeSet // By tenant: the times that reads have taken from rows.
+	demands     map[string]segment.TimeSet // By tenant: the times whose gaps are rebuilt at any age.
 }
 
-func (s *Store) noteMissingCells(tenant string, times model.TimeRange) {
-	s.metrics.rowScans.Inc()
+func (s *Store) addDemand(tenant string, times segment.TimeSet) {
 	s.demandMutex.Lock()
 	defer s.demandMutex.Unlock()
 	const maxRangeCount = 256
 	if len(s.demands[tenant]) >= maxRangeCount {
 		delete(s.demands, tenant)
 	}
-	s.demands[tenant] = s.demands[tenant].Union(segment.TimeSet{times}.Align(summary.FiveMinuteNanos))
+	s.demands[tenant] = s.demands[tenant].Union(times.Align(summary.FiveMinuteNanos))
 }
 
 // getDueTimes returns the times in which the gaps of tenant are rebuilt from rows.
@@ -132,31 +137,80 @@ func (s *Store) rebuildGaps(ctx context.Context, isExhaustive bool) (err error) 
 	}
 	planner.peers, s.nextPeerCheck = s.listPeerReplicas(ctx, planner.group), time.Now().Add(peerCheckInterval)
 	for _, layers := range rebuildStages {
-		jobs, deadline := planner.planJobs(layers), time.Now().Add(maxStageTime)
-		for len(jobs) > 0 && ctx.Err() == nil && (isExhaustive || time.Now().Before(deadline)) {
-			job := jobs[0]
-			jobs, s.nextPeerCheck = jobs[1:], time.Time{}
-			jobErr := s.runNextStep(ctx, job)
-			if jobErr == nil && len(job.times) > 0 {
-				jobs = append(jobs, job)
-			}
-			err = cmp.Or(err, jobErr)
-		}
+		err = cmp.Or(err, planner.runStage(ctx, layers))
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-func (s *Store) runNextStep(ctx context.Context, job *rebuildJob) error {
+// runStage runs the steps of the jobs for layers in turn.
+func (p *rebuildPlanner) runStage(ctx context.Context, layers segment.Layers) (err error) {
+	jobs, deadline := p.planJobs(layers), time.Now().Add(maxStageTime)
+	for len(jobs) > 0 && ctx.Err() == nil && (p.isExhaustive || time.Now().Before(deadline)) {
+		job := jobs[0]
+		jobs, p.nextPeerCheck = jobs[1:], time.Time{}
+		jobErr := p.runBackgroundStep(ctx, job)
+		if jobErr == nil && len(job.times) > 0 {
+			jobs = append(jobs, job)
+		}
+		err = cmp.Or(err, jobErr)
+	}
+	return err
+}
+
+func (s *Store) runBackgroundStep(ctx context.Context, job *rebuildJob) error {
+	if err := s.rebuildTurn.Acquire(ctx, "", 1); err != nil {
+		return err
+	}
+	defer s.rebuildTurn.Release("", 1)
+	job.times = job.times.Intersect(s.findGapTimes(job)) // Reads can have filled some since the planning.
+	if len(job.times) == 0 {
+		return nil
+	}
+	return s.runNextStep(ctx, job, false)
+}
+
+// findGapTimes returns the cells in which a scope of job has a gap in one of its layers.
+func (s *Store) findGapTimes(job *rebuildJob) segment.TimeSet {
+	var ranges []model.TimeRange
+	for _, selected := range job.scopes {
+		if r := s.replicas[selected.Partition].Load(); r != nil {
+			for layer := range job.layers.All() {
+				ranges = append(ranges, r.getNewestView().gaps.GetTimes(job.tenant, selected.Service, layer)...)
+			}
+		}
+	}
+	return segment.NewTimeSet(ranges...).Align(job.getStepNanos())
+}
+
+// runNextStep rebuilds the newest times of job, and removes them from it unless a read cancels the step. The caller
+// holds s.rebuildTurn.
+func (s *Store) runNextStep(ctx context.Context, job *rebuildJob, isAwaited bool) error {
 	if s.measureSegments().memoryBytes > s.getMemoryShare(segmentPercent) {
 		if err := s.writeCheckpoint(ctx); err != nil {
 			return err
 		}
 	}
-	times, err := s.takeNewestTimes(ctx, job)
+	times, err := s.selectNewestTimes(ctx, job)
 	if err != nil {
 		return err
 	}
-	return s.rebuildCells(ctx, job, times)
+	stepContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Nearly every investigation reads the newest cells. As a tenant of its own, their rebuild takes turns with all the
+	// investigations that meanwhile scan their rows.
+	class, tenant := admission.Investigation, ""
+	if !isAwaited && times.End <= s.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos {
+		class, tenant = admission.Merge, job.tenant
+		s.cancelSlowStep.Store(&cancel)
+	}
+	stepContext, request := admission.Start(stepContext, class, tenant)
+	defer request.Finish()
+	err = s.rebuildCells(stepContext, job, times)
+	if err != nil && stepContext.Err() != nil {
+		return ctx.Err()
+	}
+	job.times = job.times.Subtract(segment.TimeSet{times})
+	return err
 }
 
 var rebuildStages = []segment.Layers{
@@ -169,6 +223,13 @@ type rebuildPlanner struct {
 	group        []*replica
 	peers        map[Partition][]peerReplica
 	isExhaustive bool
+	demand       *demand // If set, it restricts the jobs, and replaces getDueTimes.
+}
+
+// demand is the times for which a read waits.
+type demand struct {
+	tenant string
+	times  segment.TimeSet // Whole minutes.
 }
 
 func (p *rebuildPlanner) hasJobs() bool {
@@ -258,7 +319,13 @@ func (p *rebuildPlanner) assignSources(
 	if !isFinest { // The rest waits for the finer layer, where that is kept.
 		remaining = remaining.Intersect(gap.findLackingCells(nil, &floors, gap.layer-1))
 	}
-	if !isLeftToPeer && len(remaining) > 0 {
-		takeTimes(rebuildSource{usesRows: true}, remaining.Intersect(p.getDueTimes(gap.Tenant)))
+	switch {
+	case isLeftToPeer || len(remaining) == 0 || p.demand != nil && p.demand.tenant != gap.Tenant:
+		return
+	case p.demand != nil:
+		remaining = remaining.Intersect(p.demand.times)
+	case gap.Service == segment.AllServices: // The gaps of one service come from new points, which bounds their cost.
+		remaining = remaining.Intersect(p.getDueTimes(gap.Tenant))
 	}
+	takeTimes(rebuildSource{usesRows: true}, remaining)
 }

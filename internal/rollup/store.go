@@ -98,6 +98,7 @@ func NewStore(options Options) *Store {
 	s.logPartials = cache.New[model.LogRange, *logPartials](s.getMemoryShare(partialPercent))
 	s.floors.Store(newLayerFloors())
 	s.followRequests, s.demands = make(chan struct{}, 1), map[string]segment.TimeSet{}
+	s.rebuildTurn = admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1})
 	s.progress.Store(new(make(chan struct{})))
 	s.registerMetrics()
 	options.Transport.Handle(partialsMethod, s.handlePartials)

@@ -1,0 +1,71 @@
+package rollup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// minFilledNanos is the length of the missing cells of a read, summed over its plans, from which it rebuilds them. A
+// shorter scan takes less time than a wait for the rebuilds of others.
+const minFilledNanos = 10 * summary.MinuteNanos
+
+// fillGaps rebuilds the gaps that the plans of whole partitions would derive from rows, so that concurrent and later
+// reads find them stored. It reports whether plans can be outdated. A read of single services scans only their rows.
+func (s *Store) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan) (bool, error) {
+	var missing []model.TimeRange
+	var totalNanos float64
+	planner := rebuildPlanner{Store: s}
+	for _, scopePlans := range plans {
+		if scopePlans[0].Service != segment.AllServices || scopePlans[0].source == nil {
+			continue
+		}
+		planner.group = append(planner.group, scopePlans[0].source.replica)
+		for _, plan := range scopePlans {
+			for _, cells := range slices.Concat(plan.missing...) {
+				if cells.tables != summary.Metrics {
+					missing = append(missing, cells.times)
+					totalNanos += float64(cells.times.End) - float64(cells.times.Start)
+				}
+			}
+		}
+	}
+	if totalNanos < float64(minFilledNanos) {
+		return false, nil
+	}
+	planner.demand = &demand{tenant, segment.NewTimeSet(missing...).Align(summary.MinuteNanos)}
+	for len(planner.planJobs(segment.FinestLayers)) > 0 {
+		if err := s.fillNewestCells(ctx, &planner); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// fillNewestCells rebuilds the newest cells of planner.demand that are still gaps, and removes them from it. It plans
+// only once it holds s.rebuildTurn, because the preceding holder has usually rebuilt the same cells.
+func (s *Store) fillNewestCells(ctx context.Context, planner *rebuildPlanner) error {
+	if cancel := s.cancelSlowStep.Load(); cancel != nil {
+		(*cancel)()
+	}
+	if err := s.rebuildTurn.Acquire(ctx, planner.demand.tenant, 1); err != nil {
+		return err
+	}
+	defer s.rebuildTurn.Release(planner.demand.tenant, 1)
+	jobs := planner.planJobs(segment.FinestLayers)
+	if len(jobs) == 0 {
+		return nil
+	}
+	s.metrics.rowScans.Inc()
+	times, err := s.selectNewestTimes(ctx, jobs[0])
+	planner.demand.times = planner.demand.times.Subtract(segment.TimeSet{times})
+	for _, job := range jobs {
+		for job.times = job.times.Intersect(segment.TimeSet{times}); len(job.times) > 0 && err == nil; {
+			err = s.runNextStep(ctx, job, true)
+		}
+	}
+	return err
+}

@@ -1,0 +1,46 @@
+package rollup
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+func TestConcurrentReadsDeriveAGapOnce(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.ingestInOrder(60)
+	c.flushAndMerge()
+	c.restartAll() // Without a checkpoint, all rows become a gap.
+	c.sealEpoch()
+	c.runOnAll((*Store).updateReplicas)
+	var reads sync.WaitGroup
+	for index := range int64(20) {
+		snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+		times := model.TimeRange{Start: c.nowNanos - (20+index)*summary.MinuteNanos, End: c.nowNanos}
+		request := Request{
+			Partitions: ListPartitions(), Grids: summary.Grids{summary.NewGrid(times, summary.MinuteNanos)},
+			Tables: summary.Health,
+		}
+		reads.Go(func() { c.verifyRead(c.stores[0], snapshot, request) })
+	}
+	reads.Wait()
+	if scanCount := c.countRowScans(); scanCount != 1 {
+		t.Errorf("row_scans=%v, expected 1", scanCount)
+	}
+}
+
+func TestUnorderedBackfillIsRebuiltWithoutARead(t *testing.T) {
+	const age = time.Duration(2 * eagerRebuildNanos)
+	c := newTestCluster(t, 2)
+	for _, offset := range []time.Duration{0, 2 * time.Minute, time.Minute} {
+		c.appendPoint("api", offset-age)
+		c.sealEpoch()
+		c.runOnAll((*Store).followEpochs)
+	}
+	c.completeAll()
+	c.requireNoGaps()
+}
