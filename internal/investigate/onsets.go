@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
-	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -43,7 +42,7 @@ func (a *analysis) selectUndatedTables(service *detect.Findings) (tables summary
 		return 0
 	}
 	hasTracedHarm := slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool {
-		return localize.IsTraceable(&symptom) && !symptom.IsProvisional
+		return symptom.IsTraceable() && !symptom.IsProvisional
 	})
 	tablesBySignal := [...]summary.Tables{
 		model.Metrics: summary.HealthMetrics, model.Traces: summary.Operations,

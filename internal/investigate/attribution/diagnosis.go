@@ -76,6 +76,9 @@ func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Con
 	}) {
 		return nil
 	}
+	if !scope.IsBeyondChance(candidate, d.Separator.getEvidence()) {
+		return nil
+	}
 	if candidate.IsProvisional() && !contrast.IsHarmful && d.Kind != KindTraffic &&
 		(d.Mechanism == nil || d.Mechanism.Limit == 0) {
 		return nil
@@ -241,10 +244,15 @@ func traceSurge(scope *localize.Scope, service string, symptom *detect.Symptom) 
 			break
 		}
 	}
-	failures := scope.FindSymptom(symptom.Service, symptom, detect.Failures)
-	if surge != nil && failures != nil && failures.Unit == detect.UnitRatio && failures.Current >= minRetriedShare &&
-		(surge.IsOutbound || len(scope.Graph.ListCallers(surge.Service)) > 0) {
-		return nil
+	if surge == nil || !surge.IsOutbound && len(scope.Graph.ListCallers(surge.Service)) == 0 {
+		return surge
+	}
+	// After a timeout only the caller's spans have failed.
+	for _, failures := range slices.Concat(scope.Services[symptom.Service].Symptoms, scope.Services[service].Symptoms) {
+		if failures.Kind == detect.Failures && failures.Unit == detect.UnitRatio &&
+			failures.Current >= minRetriedShare && localize.Coincide(&failures, symptom) {
+			return nil
+		}
 	}
 	return surge
 }
@@ -253,6 +261,8 @@ func traceSurge(scope *localize.Scope, service string, symptom *detect.Symptom) 
 func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Symptom) *detect.Symptom {
 	// Without a visible step, less than this ratio to a distant baseline can be the time of day.
 	const minUndatedRatio, maxOnsetDifference = 2.5, time.Minute
+	// So can a rate that the service has handled without harm for maxUndatedLead.
+	const maxUndatedLead = 30 * time.Second
 	findings := scope.Services[service]
 	if findings == nil {
 		return nil
@@ -262,7 +272,7 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 			(surge.Peer == "" || scope.ResolvePeerName(service, surge.Peer) == callee)
 		delay := time.Duration(scope.Timeline.Cells[surge.Cells.First].Start - scope.Timeline.Cells[symptom.Cells.First].End)
 		if isMatch && localize.Coincide(&surge, symptom) && delay < maxOnsetDifference &&
-			(surge.HasOnset || surge.Current >= minUndatedRatio*surge.Baseline) {
+			(surge.HasOnset || delay > -maxUndatedLead && surge.Current >= minUndatedRatio*surge.Baseline) {
 			return &findings.Observations[index]
 		}
 	}

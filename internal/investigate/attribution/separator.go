@@ -66,7 +66,8 @@ type Separator struct {
 	Class            semconv.KeyClass
 	Values           []any
 	Affected, Others Counts
-	score            float64
+	// Score is the deviance between Affected and Others, plus the prior of the key.
+	Score float64
 }
 
 const (
@@ -98,7 +99,7 @@ func (t *Table) ListSeparators() (separators []*Separator) {
 		}
 	}
 	slices.SortFunc(separators, func(left, right *Separator) int {
-		return cmp.Or(cmp.Compare(right.score, left.score), cmp.Compare(fmt.Sprint(left.Key), fmt.Sprint(right.Key)))
+		return cmp.Or(cmp.Compare(right.Score, left.Score), cmp.Compare(fmt.Sprint(left.Key), fmt.Sprint(right.Key)))
 	})
 	return separators
 }
@@ -153,9 +154,19 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 		if key.Name == "service.version" || key.Name == "host.name" || !key.IsResource && !key.IsIndirect {
 			score += 0.5
 		}
-		if best == nil || score > best.score {
+		if best == nil || score > best.Score {
 			best = &Separator{key, class, values[:index+1], affected, others, score}
 		}
 	}
 	return best
+}
+
+// getEvidence returns the Score of s, less the deviance that the best of many attribute values has by chance, and
+// less that of a difference that the baseline already has. It returns 0 for nil.
+func (s *Separator) getEvidence() float64 {
+	const searchDeviance = 8
+	if s == nil {
+		return 0
+	}
+	return max(0, s.Score-searchDeviance-2*changepoint.ComputeBinomialDeviance(s.Affected.Baseline, s.Others.Baseline))
 }

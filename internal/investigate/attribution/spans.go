@@ -263,7 +263,7 @@ func hasConcurrentControl(affected, others []localize.LabeledSpan) bool {
 // isHarmful reports whether affected fail often, or take much longer than others, for longer than a process needs to
 // warm up.
 func isHarmful(affected, others []localize.LabeledSpan) bool {
-	const minFailureShare, minRatio, minDuration = 0.05, 2, 25 * time.Second
+	const minFailureShare, minRatio, minDuration = 0.03, 2, 25 * time.Second
 	var badTimes []int64
 	failureCount := 0.0
 	for _, span := range affected {
@@ -288,7 +288,8 @@ func isMuchSlower(spans, others []localize.LabeledSpan, minRatio int64) bool {
 	const durationMargin, ownMargin = int64(5 * time.Millisecond), int64(25 * time.Millisecond)
 	duration, ownTime := getMedianTimes(spans)
 	otherDuration, otherOwnTime := getMedianTimes(others)
-	return duration >= minRatio*otherDuration+durationMargin || ownTime >= min(minRatio, 3)*otherOwnTime+ownMargin
+	return duration >= minRatio*otherDuration+min(durationMargin, minRatio*otherDuration+durationMargin/5) ||
+		ownTime >= min(minRatio, 3)*otherOwnTime+ownMargin
 }
 
 func getMedianTimes(spans []localize.LabeledSpan) (duration, ownTime int64) {

@@ -38,8 +38,10 @@ type Shift struct {
 	ShiftedCellCount int
 	// IsOngoing is false if the series has returned to its baseline.
 	IsOngoing bool
-	// HasOnset is false if the series has no data just before Cells, so that the shift was already present.
+	// HasOnset is false if no data just before Cells shows a better level, so that the shift was already present.
 	HasOnset bool
+	// FirstAdjacentCell starts the data that precedes Cells without a gap.
+	FirstAdjacentCell int
 }
 
 // IsSignificant reports whether the shift passes both the threshold and the z-score of its Test.
@@ -195,7 +197,22 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 	shift.Cells, shift.BaselineCells = cells, healthyCells
 	shift.ShiftedCellCount = countShiftedCells(series, test, cells, level)
 	shift.IsOngoing, shift.HasOnset = isOngoing, t.HasDataBefore(series, cells.First)
+	if shift.HasOnset && shift.Effect >= 1 {
+		t.verifyOnset(series, test, &shift)
+	}
 	return shift
+}
+
+// verifyOnset clears HasOnset if a gap precedes shift, and the few cells between the two can already have its level.
+func (t *Timeline) verifyOnset(series Series, test *Test, shift *Shift) {
+	const minDeviance = 9
+	first := shift.Cells.First
+	for first > shift.BaselineCells.First && t.HasDataBefore(series, first) {
+		first = series.trim(Interval{0, first}).End - 1
+	}
+	shift.FirstAdjacentCell = first
+	shift.HasOnset = first <= shift.BaselineCells.First ||
+		test.computeDeviance(series.Sum(Interval{first, shift.Cells.First}), series.Sum(shift.Cells)) >= minDeviance
 }
 
 // HasDataBefore reports whether a cell with data closely precedes cell, with no gap of the Timeline between them.

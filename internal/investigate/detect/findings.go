@@ -88,6 +88,7 @@ func (f *Findings) AdoptOnsets(
 					changes[index].HasOnset = true
 				}
 				if other.HasOnset && other.hasSameSeries(&change) && offset >= -minAbsence {
+					other.BaselineCells.First = max(other.BaselineCells.First, other.FirstAdjacentCell)
 					changes[index].BeforeOnset = adjacentTimeline.GetTimes(other.BaselineCells)
 				}
 			}
@@ -201,11 +202,21 @@ func (d *detector) isDelivered(signal model.Signal, cell int) bool {
 	return !d.Progress.IsIncomplete[signal] || d.Timeline.Cells[cell].End <= d.Progress.DeliveredThrough[signal]
 }
 
+// isCandidate reports whether shift is worth tracing. With details it needs only minCandidateZ, because the attributes
+// of its spans can supply the rest of the evidence.
+func (d *detector) isCandidate(shift *changepoint.Shift) bool {
+	const minCandidateZ = 2.3
+	return shift.IsSignificant() || d.Summary.Operations != nil && shift.Effect >= 1 && shift.Z >= minCandidateZ
+}
+
 // addSymptom records symptom with shift, and reports whether that is significant.
 func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSeverity float64) bool {
 	d.findings.Score = max(d.findings.Score, shift.Strength)
 	if !shift.IsSignificant() {
-		return false
+		if !symptom.IsTraceable() || symptom.IsOutbound || !d.isCandidate(&shift) {
+			return false
+		}
+		symptom.IsProvisional = true
 	}
 	// Harm counts fully once it has lasted for fullDuration, or for the whole current window.
 	const fullDuration = 3 * time.Minute
@@ -213,5 +224,5 @@ func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSever
 	maxSeverity *= math.Cbrt(min(1, d.Timeline.GetDuration(shift.Cells).Seconds()/duration.Seconds()))
 	symptom.Shift, symptom.Service, symptom.Severity = shift, d.findings.Service, ComputeSeverity(&shift, maxSeverity)
 	d.findings.Symptoms = append(d.findings.Symptoms, symptom)
-	return true
+	return shift.IsSignificant()
 }

@@ -34,62 +34,99 @@ func (d *detector) examineInstances() {
 	if len(instances) < 2 || !d.hasRecords(model.Traces) {
 		return
 	}
-	failures, latency := Symptom{Kind: Failures, Unit: UnitRatio}, Symptom{Kind: Latency, Unit: UnitMillis}
+	if len(d.findings.Rollouts) > 0 {
+		d.examineGroups(groupInstances(instances, func(instance *summary.Instance) string {
+			instance.Host = ""
+			return instance.Version
+		}))
+	}
+	d.examineGroups(groupInstances(instances, func(instance *summary.Instance) string {
+		instance.Version = ""
+		return instance.Host
+	}))
+}
+
+// examineGroups adds the strongest failures and latency among groups, which are hosts or versions.
+func (d *detector) examineGroups(groups []summary.Instance) {
+	failures := Symptom{Kind: Failures, Unit: UnitRatio}
+	latency := Symptom{Kind: Latency, Unit: UnitMillis, IsProvisional: true}
 	variance := estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])
-	for _, instance := range mergeVersions(instances) {
-		if sumInstanceCells(&instance, d.Timeline.GetCurrent()).RequestCount == 0 {
+	for _, group := range groups {
+		if sumInstanceCells(&group, d.Timeline.GetCurrent()).RequestCount == 0 {
 			continue
 		}
-		firstCell := instance.FirstCell
-		for instance.Cells[firstCell].RequestCount == 0 {
+		firstCell := group.FirstCell
+		for group.Cells[firstCell].RequestCount == 0 {
 			firstCell++
 		}
-		// Before its first request, the baseline of a host is the whole service.
-		fillHostSeries := func(getSum func(failureCount, levelSum int64) int64) changepoint.Series {
+		// Before its first request, the baseline of a group is the whole service.
+		fillGroupSeries := func(getSum func(failureCount, levelSum int64) int64) changepoint.Series {
 			return d.fillSeries(func(cell int) (float64, float64) {
 				if all := &d.Summary.Requests[cell]; cell < firstCell {
 					return float64(getSum(all.FailureCount, all.LevelSum)), float64(all.Count)
-				} else if own := &instance.Cells[cell]; cell < instance.EndCell {
+				} else if own := &group.Cells[cell]; cell < group.EndCell {
 					return float64(getSum(own.FailureCount, own.LevelSum)), float64(own.RequestCount)
 				}
 				return 0, 0
 			})
 		}
-		shares := fillHostSeries(func(failureCount, _ int64) int64 { return failureCount })
-		failures.keepStronger(instance.Host, d.Timeline.FindShift(shares, failureTest))
-		levels := fillHostSeries(func(_, levelSum int64) int64 { return levelSum })
-		latency.keepStronger(instance.Host,
-			FindDurationShift(d.Timeline, levels, variance, hostLatencyRatio, latencyMargin))
+		shares := fillGroupSeries(func(failureCount, _ int64) int64 { return failureCount })
+		failures.keepStronger(&group, d.Timeline.FindShift(shares, failureTest))
+		levels := fillGroupSeries(func(_, levelSum int64) int64 { return levelSum })
+		shift := FindDurationShift(d.Timeline, levels, variance, hostLatencyRatio, latencyMargin)
+		// A new instance can have replaced the slowest one, on the same machine.
+		if shift.Effect < 1 || 2*firstCell < shift.BaselineCells.First+shift.BaselineCells.End ||
+			shift.Current >= latencyRatio*d.findSlowestMillis(shift.BaselineCells.First, firstCell) {
+			latency.keepStronger(&group, shift)
+		}
 	}
 	if !failures.IsSignificant() && d.Timeline.IsOpen {
-		d.findStandingFailures(&failures)
+		d.findStandingFailures(groups, &failures)
 	}
-	d.addProvisional(failures, failureSeverity)
-	d.addProvisional(latency, latencySeverity)
+	// A process that starts or stops can fail a burst of requests.
+	const minCellCount = 3
+	failures.IsProvisional = failures.Version == "" || failures.ShiftedCellCount < minCellCount
+	d.addGroupSymptom(failures, failureSeverity)
+	d.addGroupSymptom(latency, latencySeverity)
 }
 
-// mergeVersions returns one instance for each host.
-func mergeVersions(instances []summary.Instance) (hosts []summary.Instance) {
+// findSlowestMillis returns the greatest typical duration of any instance in the cells [first, end).
+func (d *detector) findSlowestMillis(first, end int) (slowest float64) {
+	const minRequestCount = 10
+	for _, instance := range d.Summary.Instances {
+		total := sumInstanceCells(&instance, changepoint.Interval{First: first, End: end})
+		if total.RequestCount >= minRequestCount {
+			slowest = max(slowest, summary.GetLevelNanos(float64(total.LevelSum)/float64(total.RequestCount)))
+		}
+	}
+	return slowest / float64(time.Millisecond)
+}
+
+// groupInstances adds up the instances with the same non-empty key. selectKey clears the names that are not the key.
+func groupInstances(
+	instances []summary.Instance, selectKey func(*summary.Instance) string,
+) (groups []summary.Instance) {
 	indexes := make(map[string]int, len(instances))
 	for _, instance := range instances {
-		index, isKnown := indexes[instance.Host]
-		if !isKnown || instance.Host == "" {
-			indexes[instance.Host], hosts = len(hosts), append(hosts, instance)
+		key := selectKey(&instance)
+		index, isKnown := indexes[key]
+		if !isKnown || key == "" {
+			indexes[key], groups = len(groups), append(groups, instance)
 			continue
 		}
-		hosts[index].Cells = slices.Clone(hosts[index].Cells)
-		hosts[index].FirstCell = min(hosts[index].FirstCell, instance.FirstCell)
-		hosts[index].EndCell = max(hosts[index].EndCell, instance.EndCell)
-		for cell := range instance.Cells {
-			hosts[index].Cells[cell].Add(&instance.Cells[cell])
+		groups[index].Cells = slices.Clone(groups[index].Cells)
+		groups[index].FirstCell = min(groups[index].FirstCell, instance.FirstCell)
+		groups[index].EndCell = max(groups[index].EndCell, instance.EndCell)
+		for cell := instance.FirstCell; cell < instance.EndCell; cell++ {
+			groups[index].Cells[cell].Add(&instance.Cells[cell])
 		}
 	}
-	return hosts
+	return groups
 }
 
-func (s *Symptom) keepStronger(host string, shift changepoint.Shift) {
+func (s *Symptom) keepStronger(group *summary.Instance, shift changepoint.Shift) {
 	if shift.Strength > s.Strength {
-		s.Host, s.Shift = host, shift
+		s.Host, s.Version, s.Shift = group.Host, group.Version, shift
 	}
 }
 
@@ -100,20 +137,21 @@ func sumInstanceCells(instance *summary.Instance, cells changepoint.Interval) (t
 	return total
 }
 
-// addProvisional adds symptom unless the requests of the service already have one of its kind.
-func (d *detector) addProvisional(symptom Symptom, maxSeverity float64) {
-	symptom.Signal, symptom.IsProvisional = model.Traces, true
+// addGroupSymptom adds symptom unless the requests of the service already have a clear one of its kind.
+func (d *detector) addGroupSymptom(symptom Symptom, maxSeverity float64) {
+	const clearZ = 8 // Beyond chance in the largest scope.
+	symptom.Signal = model.Traces
 	if !slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool {
 		return other.Kind == symptom.Kind && !other.IsOutbound && !other.IsProvisional &&
-			(other.IsOngoing || !symptom.IsOngoing)
+			(other.IsOngoing || !symptom.IsOngoing) && other.Z >= min(symptom.Z, clearZ)
 	}) {
 		d.addSymptom(symptom, symptom.Shift, maxSeverity)
 	}
 }
 
-// findStandingFailures compares each instance with the others in the current window. It finds a version or host that
+// findStandingFailures compares each of groups with the others in the current window. It finds a version or host that
 // has failed for as long as there is data. The result has no BaselineCells.
-func (d *detector) findStandingFailures(strongest *Symptom) {
+func (d *detector) findStandingFailures(groups []summary.Instance, strongest *Symptom) {
 	test := changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.05}
 	current := d.Timeline.GetCurrent()
 	var all changepoint.Sample
@@ -121,13 +159,13 @@ func (d *detector) findStandingFailures(strongest *Symptom) {
 		all.Sum += float64(d.Summary.Requests[cell].FailureCount)
 		all.Weight += float64(d.Summary.Requests[cell].Count)
 	}
-	for _, instance := range d.Summary.Instances {
-		total := sumInstanceCells(&instance, current)
+	for _, group := range groups {
+		total := sumInstanceCells(&group, current)
 		own := changepoint.Sample{Sum: float64(total.FailureCount), Weight: float64(total.RequestCount)}
 		others := changepoint.Sample{Sum: all.Sum - own.Sum, Weight: all.Weight - own.Weight}
 		shift := changepoint.CompareSamples(others, own, test)
 		shift.Cells, shift.IsOngoing = current, true
-		strongest.keepStronger(instance.Host, shift)
+		strongest.keepStronger(&group, shift)
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 var (
 	errorLogTest   = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 3, MinDifference: 0.03, MinZ: 4.5}
 	warningTest    = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 4, MinDifference: 0.3, MinZ: 6}
-	missingLogTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5, MinZ: 6}
+	missingLogTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5, MinZ: 5}
 )
 
 // examineLogs tests the rates of errors and warnings, in total and by template, and searches for templates that
@@ -126,7 +126,7 @@ func (d *detector) fillLogRatio(getCount, getExposure func(cell int) int64) chan
 // findMissingTemplate adds the clearest informational template that has stopped while the requests that logged it go
 // on. Those requests are counted by the operation, or the remaining template, that the template follows most closely.
 func (d *detector) findMissingTemplate() {
-	const minCandidateStrength, minCorrelation, minCorrelatedZ = 0.4, 0.9, 4.2
+	const minCandidateStrength, minCorrelation = 0.4, 0.9
 	var candidates []Symptom
 	var candidateCounts, references [][]int64
 	for _, template := range d.Summary.Templates {
@@ -161,11 +161,12 @@ func (d *detector) findMissingTemplate() {
 		counts := candidateCounts[index]
 		reference, correlation := findCorrelatedSeries(counts, references, d.selectEqualCells(candidate.BaselineCells))
 		if correlation >= minCorrelation {
-			test := missingLogTest
-			test.MinZ = minCorrelatedZ
 			candidate.Shift = d.Timeline.MeasureShift(d.fillLogRatio(
 				func(cell int) int64 { return counts[cell] }, func(cell int) int64 { return reference[cell] },
-			), test, &candidate.Shift)
+			), missingLogTest, &candidate.Shift)
+			// Given its reference, a count has at most half of the variance of a Poisson distribution.
+			candidate.Z *= math.Sqrt2
+			candidate.Strength = min(candidate.Effect, candidate.Z/missingLogTest.MinZ)
 		}
 		if candidate.IsSignificant() && candidate.Z > clearest.Z {
 			clearest = candidate

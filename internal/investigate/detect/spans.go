@@ -154,6 +154,11 @@ func (d *detector) addSpanSymptom(
 	symptom Symptom, cells []summary.SpanCell, shift changepoint.Shift, maxSeverity float64,
 ) {
 	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(cells, &shift)
+	if symptom.Kind == Failures && !symptom.IsOutbound {
+		// The totals dilute the failures of one version or host, which only the details show.
+		const maxDilution = 2
+		d.findings.Score = max(d.findings.Score, min(maxDilution*shift.Effect, shift.Z/failureTest.MinZ))
+	}
 	d.addSymptom(symptom, shift, maxSeverity)
 }
 
@@ -202,14 +207,14 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 	variance := estimateLevelVariance(cells[:d.Timeline.CurrentStart])
 	shift := FindDurationShift(d.Timeline, d.fillLevels(cells, offsets), variance, latencyRatio, latencyMargin)
 	symptom.BadRate = d.getSpanRate(cells, &shift) / 3
-	isCertain := shift.Z >= harmZ && d.Timeline.GetDuration(shift.Cells) > time.Minute
+	isCertain := shift.Z >= harmZ && d.Timeline.GetDuration(shift.Cells) > d.Timeline.LimitDuration(time.Minute)
 	symptom.IsProvisional = d.isPause(&shift) || !isCertain &&
 		shift.Current < min(latencyRatio*shift.Baseline+harmMarginMillis, harmRatio*shift.Baseline+harmMarginMillis/5)
 	if d.addSymptom(symptom, shift, latencySeverity) && !symptom.IsProvisional {
 		return
 	}
 	shift = d.findSlowShareShift(cells)
-	if !shift.IsSignificant() {
+	if !d.isCandidate(&shift) {
 		d.findings.Score = max(d.findings.Score, shift.Strength)
 		return
 	}
@@ -232,7 +237,7 @@ func (d *detector) isPause(shift *changepoint.Shift) bool {
 		minCellCount = int(d.Timeline.LimitDuration(30*time.Second).Seconds()+9) / 10
 	}
 	return (shift.ShiftedCellCount < minCellCount || !shift.IsOngoing) &&
-		d.Timeline.GetDuration(shift.Cells) <= maxPause
+		d.Timeline.GetDuration(shift.Cells) <= d.Timeline.LimitDuration(maxPause)
 }
 
 // estimateLevelVariance returns the variance of summary.GetLevel over the spans of cells.

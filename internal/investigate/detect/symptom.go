@@ -48,8 +48,8 @@ type Symptom struct {
 	Peer string
 	// IsOutbound is set if the series measures calls of Service, to a known Peer or not.
 	IsOutbound bool
-	// Host is set if the series measures the requests of that host only.
-	Host string
+	// Host or Version is set if the series measures only the requests of that host or version.
+	Host, Version string
 	// BadRate is about the number of affected spans per second, or 0 if that is unknown.
 	BadRate float64
 	// IsWarning marks ErrorLogs whose level is only a warning.
@@ -79,9 +79,15 @@ type Symptom struct {
 	BeforeOnset model.TimeRange `cbor:"-"`
 }
 
+// IsTraceable reports whether traces can show the origin of s.
+func (s *Symptom) IsTraceable() bool {
+	return s.Signal == model.Traces && (s.Kind == Failures || s.Kind == Rejections || s.Kind == Latency)
+}
+
 func (s *Symptom) hasSameSeries(other *Symptom) bool {
 	return s.Kind == other.Kind && s.Signal == other.Signal && s.Name == other.Name && s.Peer == other.Peer &&
-		s.IsOutbound == other.IsOutbound && s.Host == other.Host && slices.Equal(s.Labels, other.Labels)
+		s.IsOutbound == other.IsOutbound && s.Host == other.Host && s.Version == other.Version &&
+		slices.Equal(s.Labels, other.Labels)
 }
 
 // Label is an attribute of a metric point.

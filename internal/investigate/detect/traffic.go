@@ -43,8 +43,8 @@ func (d *detector) examineTraffic() {
 		return
 	}
 	symptom.Kind, symptom.IsProvisional = Throughput, !isKnown && d.Summary.Requests[drop.Cells.End-1].Count == 0
-	// Against a distant baseline, a lower rate that is not zero can be the time of day.
-	if drop.HasOnset || drop.Current == 0 {
+	// Against a distant baseline, a tenth of the rate can still be the time of day.
+	if drop.HasOnset || drop.Current < drop.Baseline/10 {
 		d.addSymptom(symptom, drop, throughputSeverity)
 	}
 }

@@ -81,6 +81,7 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 		slices.SortStableFunc(candidate.Links, func(left, right Link) int {
 			return cmp.Compare(right.getWeight(), left.getWeight())
 		})
+		s.removeWeakTrails(candidate)
 		candidate.keepMainOrigin()
 		candidate.Score = candidate.computeScore()
 		if l.canInheritUnseen(candidate) {
@@ -169,19 +170,14 @@ func (l *localizer) assignSymptom(symptom *detect.Symptom, service string, share
 // findSuspect returns the service or dependency that is responsible for the origin of trail.
 func (l *localizer) findSuspect(trail *Trail, trails []*Trail) string {
 	switch {
+	case trail.StoppedCallee != "":
+		return trail.StoppedCallee
 	case trail.Type == OriginCall && countPartners(trails, trail.Service) > countPartners(trails, trail.Peer):
 		return trail.Service // The network of the end that several affected calls have in common.
 	case trail.Type == OriginCall, trail.Type == OriginDependency && trail.Peer != "":
 		return trail.Peer
-	case trail.Kind == detect.Failures && (trail.Type == OriginDependency || !l.recordsCalls(trail.Service)):
-		// No span names the callee, so a failure can be a call to one that has stopped.
-		return cmp.Or(trail.StoppedCallee, trail.Service)
 	}
 	return trail.Service
-}
-
-func (l *localizer) recordsCalls(service string) bool {
-	return l.Services[service] != nil && l.Services[service].HasCalls
 }
 
 // countPartners returns the number of services with which service has affected calls, in either direction.

@@ -26,7 +26,7 @@ type Group struct {
 // first. The first sample has at most maxSpanCount spans in each window, and the later ones fewer.
 func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 	remaining := slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool {
-		return !IsTraceable(symptom)
+		return !symptom.IsTraceable()
 	})
 	for len(remaining) > 0 {
 		lead := remaining[0]

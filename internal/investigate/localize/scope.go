@@ -3,7 +3,6 @@ package localize
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"unicode"
@@ -91,22 +90,6 @@ func (s *Scope) ConnectLogMentions() {
 				s.Graph.AddCall(symptom.Service, word)
 			}
 		}
-	}
-}
-
-// RemoveChanceSymptoms raises the z-score that spans and logs need with the number of services, so that a large scope
-// has no more false symptoms than a small one: from 5 with 64 services to 6.1 with 500 and 7.1 with 4,000.
-func (s *Scope) RemoveChanceSymptoms() {
-	const baseServiceCount = 64
-	if len(s.Services) <= baseServiceCount {
-		return
-	}
-	minZ := math.Sqrt(changepoint.DefaultMinZ*changepoint.DefaultMinZ +
-		6*math.Log(float64(len(s.Services))/baseServiceCount))
-	for _, service := range s.Services {
-		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
-			return symptom.Signal != model.Metrics && symptom.Kind != detect.Named && symptom.Z < minZ
-		})
 	}
 }
 

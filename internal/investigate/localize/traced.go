@@ -18,12 +18,6 @@ const (
 	minOriginDeviance = 7
 )
 
-// IsTraceable reports whether traces can show the origin of symptom.
-func IsTraceable(symptom *detect.Symptom) bool {
-	return symptom.Signal == model.Traces &&
-		(symptom.Kind == detect.Failures || symptom.Kind == detect.Rejections || symptom.Kind == detect.Latency)
-}
-
 // TraceSymptoms returns the origins of r.Symptoms in sample. One with too few bad requests in it gets none.
 func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail) {
 	usual, unrecordedCallees := buildProfile(sample.Baseline), listUnrecordedCallees(sample)
@@ -60,7 +54,7 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail)
 			if index == 0 || trail.Share >= minShare {
 				trail.summarizeSpans()
 				trail.UnrecordedCallees = unrecordedCallees[trail.Service]
-				trail.StoppedCallee = findStoppedCallee(baseline[trail.Service], symptom.StoppedServices)
+				trail.setStoppedCallee(baseline[trail.Service], symptom.StoppedServices)
 				trail.IsNamespaceCalled = symptom.IsShared && isNamespaceCalled(current[symptom.Service], trail.Request)
 				trails = append(trails, trail)
 			}

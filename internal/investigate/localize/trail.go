@@ -93,11 +93,20 @@ func listUnrecordedCallees(sample *callgraph.Sample) map[string][]string {
 	return callees
 }
 
+// setStoppedCallee sets t.StoppedCallee if the failures of t can be calls whose target no span names.
+func (t *Trail) setStoppedCallee(baseline []*callgraph.Span, stoppedServices []string) {
+	if t.Kind != detect.Failures || len(stoppedServices) == 0 || slices.Contains(stoppedServices, t.Peer) {
+		return
+	}
+	isUnnamedCall := !t.Example.IsEntry && t.Example.Peer.Name == "" && t.Example.GetHandler() == nil
+	callee := findStoppedCallee(baseline, stoppedServices)
+	if isUnnamedCall || t.Type == OriginOwn && slices.Contains(t.UnrecordedCallees, callee) {
+		t.StoppedCallee = callee
+	}
+}
+
 // findStoppedCallee returns the one of stoppedServices that the requests among baseline most often call first, or "".
 func findStoppedCallee(baseline []*callgraph.Span, stoppedServices []string) (stopped string) {
-	if len(stoppedServices) == 0 {
-		return ""
-	}
 	counts := map[string]int{}
 	for _, span := range baseline {
 		for _, child := range span.Children {

@@ -74,18 +74,22 @@ func (l *localizer) estimateOwnShare(symptom *detect.Symptom) float64 {
 			sized = &l.Services[symptom.Service].Symptoms[index]
 		}
 	}
+	share := 1.0
 	for _, other := range l.isolatedSymptoms {
 		lead := l.Timeline.Cells[symptom.Cells.First].Start - l.Timeline.Cells[other.Cells.First].End
 		isEarlier := other.HasOnset && lead > max(minLead, 2*symptom.IntervalNanos) &&
 			other.Severity >= possiblyInheritedShare*symptom.Severity
 		isLarger := sized.Excess > 0 && other.Excess >= minExcessRatio*sized.Excess && other.Kind == sized.Kind &&
 			(other.Kind != detect.Latency || other.Name == sized.Name)
-		if other.Service != symptom.Service && Coincide(symptom, other) && canExplain(other, symptom) &&
-			(isLocal(other) || isEarlier || isLarger) {
-			return possiblyInheritedShare
+		switch {
+		case other.Service == symptom.Service || !Coincide(symptom, other) || !canExplain(other, symptom):
+		case isLocal(other) && l.FindSymptom(other.Service, other, detect.Latency, detect.Failures) != nil:
+			return unconfirmedShare // A resource or a restart is known to harm the requests of the other service.
+		case isLocal(other) || isEarlier || isLarger:
+			share = possiblyInheritedShare
 		}
 	}
-	return 1
+	return share
 }
 
 const unconfirmedShare = 0.5

@@ -129,8 +129,11 @@ func getWaitTest(f *family) changepoint.Test {
 
 // detectSaturation tests whether a resource has reached a known limit, or work has begun to wait for it.
 func (d *detector) detectSaturation(f *family) {
-	if f.Measure == semconv.MeasureLimit || f.Measure == semconv.MeasureOther ||
-		f.Measure == semconv.MeasureUsage && d.findLimit(f) == 0 {
+	if f.Measure == semconv.MeasureLimit || f.Measure == semconv.MeasureOther {
+		return
+	}
+	if f.Measure == semconv.MeasureUsage && d.findLimit(f) == 0 {
+		d.detectUnreportedLimit(f)
 		return
 	}
 	// One instance that is briefly busy, as each is when it starts, is not a symptom.
@@ -142,15 +145,21 @@ func (d *detector) detectSaturation(f *family) {
 		return
 	}
 	shift := d.timeline.FindShift(series, test)
-	minDuration := min(30*time.Second, d.timeline.GetDuration(d.timeline.GetCurrent())/3)
-	if series.CountCells(d.timeline.GetCurrent()) == 1 {
-		minDuration = 0 // The only point stands for the whole window.
-	}
-	if !d.isPersistent(series, &shift) || !shift.IsOngoing || d.timeline.GetDuration(shift.Cells) < minDuration ||
-		current.shares != nil && d.projectShare(f, series, &shift) < exhaustedShare {
+	if !d.isSustained(f, series, &shift) || current.shares != nil && d.projectShare(f, series, &shift) < exhaustedShare {
 		return
 	}
 	d.addLoad(f, detect.Saturation, shift, &current)
+}
+
+// isSustained reports whether shift is persistent, is going on and outlasts the start of a process.
+func (d *detector) isSustained(f *family, series changepoint.Series, shift *changepoint.Shift) bool {
+	if !d.isPersistent(series, shift) || !shift.IsOngoing {
+		return false
+	}
+	minDuration := min(30*time.Second, d.timeline.GetDuration(d.timeline.GetCurrent())/3)
+	// The only point of a window stands for all of it, and several instances do not start at once.
+	return d.timeline.GetDuration(shift.Cells) >= minDuration || series.CountCells(d.timeline.GetCurrent()) == 1 ||
+		f.Resource == semconv.ResourceCPU && f.sumCell(shift.Cells.End-1).Count > 2
 }
 
 // projectShare returns the final share of shift. For memory or disk space that is still growing at its end, it returns
@@ -159,20 +168,24 @@ func (d *detector) detectSaturation(f *family) {
 func (d *detector) projectShare(f *family, shares changepoint.Series, shift *changepoint.Shift) float64 {
 	const minHorizon = 2 * time.Minute
 	final := getFinalLevel(shares, shift.Cells)
-	firstHalf := changepoint.Interval{First: shift.Cells.First, End: (shift.Cells.First + shift.Cells.End) / 2}
 	const minDiskShare = 0.8 // Below it, the download of an image or a compaction looks like a leak.
 	canLeak := f.Resource == semconv.ResourceDisk && final >= minDiskShare ||
 		f.Resource == semconv.ResourceDescriptors ||
 		f.Resource == semconv.ResourceMemory && f.Pool == ""
-	growth := final - shift.Baseline
-	isGrowing := final-getFinalLevel(shares, firstHalf) > growth/4
-	if shares.CountCells(firstHalf) < 2 {
-		isGrowing = hasFinalRises(shares[:shift.Cells.End], growth/10)
-	}
-	if canLeak && isGrowing {
+	if growth := final - shift.Baseline; canLeak && isGrowing(shares, shift) {
 		return final + growth*max(1, minHorizon.Seconds()/d.timeline.GetDuration(shift.Cells).Seconds())
 	}
 	return final
+}
+
+// isGrowing reports whether series still rises at the end of shift, unlike after a step.
+func isGrowing(series changepoint.Series, shift *changepoint.Shift) bool {
+	final := getFinalLevel(series, shift.Cells)
+	firstHalf := changepoint.Interval{First: shift.Cells.First, End: (shift.Cells.First + shift.Cells.End) / 2}
+	if series.CountCells(firstHalf) < 2 {
+		return hasFinalRises(series[:shift.Cells.End], (final-shift.Baseline)/10)
+	}
+	return final-getFinalLevel(series, firstHalf) > (final-shift.Baseline)/4
 }
 
 // hasFinalRises reports whether each of the last two cells with data exceeds the one before it by minRise.
@@ -271,9 +284,7 @@ func (d *detector) addCorrelatedUsage(f *family, harm *detect.Symptom, hasLimit 
 	case isPool(f):
 		test.MinDifference = 2
 	}
-	if d.traffic != nil && d.traffic.Sum(harm.BaselineCells).Sum > 0 {
-		test.MinRatio *= max(1, d.traffic.Sum(harm.Cells).GetLevel()/d.traffic.Sum(harm.BaselineCells).GetLevel())
-	}
+	test.MinRatio *= d.getTrafficGrowth(&harm.Shift)
 	shift := d.timeline.MeasureShift(current.values, test, &harm.Shift)
 	if !shift.IsSignificant() {
 		return
@@ -283,6 +294,14 @@ func (d *detector) addCorrelatedUsage(f *family, harm *detect.Symptom, hasLimit 
 		kind, severity = detect.Usage, severity/4
 	}
 	d.addLoad(f, kind, shift, &current).Severity = severity
+}
+
+// getTrafficGrowth returns the factor by which the requests have risen during shift, and otherwise 1.
+func (d *detector) getTrafficGrowth(shift *changepoint.Shift) float64 {
+	if d.traffic == nil || d.traffic.Sum(shift.BaselineCells).Sum == 0 {
+		return 1
+	}
+	return max(1, d.traffic.Sum(shift.Cells).GetLevel()/d.traffic.Sum(shift.BaselineCells).GetLevel())
 }
 
 // hasPlateau reports whether most cells with data have the greatest level of series.

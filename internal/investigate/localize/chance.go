@@ -1,0 +1,90 @@
+package localize
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// maxMissingDeviance is the evidence that a symptom can lack and still be traced. It bounds the cost of chance shifts.
+	maxMissingDeviance = 16
+	// maxWeakServices limits the services with such symptoms.
+	maxWeakServices = 3
+	// rolloutDeviance is the prior of a version's series, of which a scope has far fewer than of the others.
+	rolloutDeviance = 4
+	// steadyDeviance is the prior of the kinds other than burstyKinds, whose tests overstate the variance.
+	steadyDeviance = 6
+)
+
+var burstyKinds = []detect.Kind{detect.Failures, detect.Rejections, detect.ErrorLogs}
+
+// computeMinDeviance returns the squared z-score that a cause needs. As in a Bonferroni correction, it grows with the
+// logarithm of the number of services and of possible onsets, so that each investigation has about the same probability
+// of a false cause. The slope exceeds the normal distribution's 2, because real failures come in bursts.
+func (s *Scope) computeMinDeviance() float64 {
+	const intercept, slope = 6, 3.5
+	onsetCount := len(s.Timeline.Cells) - s.Timeline.CurrentStart
+	return intercept + slope*math.Log(float64(len(s.Services)*onsetCount))
+}
+
+// getDeviance returns the evidence for symptom. It is infinite unless symptom counts events that also occur by chance.
+func getDeviance(symptom *detect.Symptom) float64 {
+	switch {
+	case symptom.Kind == detect.Named, symptom.Signal == model.Metrics && symptom.Measure != detect.MeasureShare:
+		return math.Inf(1)
+	case symptom.Version != "":
+		return symptom.Z*symptom.Z + rolloutDeviance
+	case symptom.IsSignificant() && !slices.Contains(burstyKinds, symptom.Kind):
+		return symptom.Z*symptom.Z + steadyDeviance
+	default:
+		return symptom.Z * symptom.Z
+	}
+}
+
+// RemoveChanceSymptoms removes the symptoms that chance explains in a scope of this size. The strongest of those in
+// traces become provisional instead, so that IsBeyondChance decides.
+func (s *Scope) RemoveChanceSymptoms() {
+	minDeviance, symptoms, isKept := s.computeMinDeviance(), s.ListSymptoms(), map[string]bool{}
+	slices.SortStableFunc(symptoms, func(left, right *detect.Symptom) int { return cmp.Compare(right.Z, left.Z) })
+	isWeak := func(symptom *detect.Symptom) bool {
+		deviance := getDeviance(symptom)
+		return symptom.IsTraceable() && deviance < minDeviance && deviance >= minDeviance-maxMissingDeviance
+	}
+	for _, symptom := range symptoms {
+		if isWeak(symptom) && (isKept[symptom.Service] || len(isKept) < maxWeakServices) {
+			symptom.IsProvisional, isKept[symptom.Service] = true, true
+		}
+	}
+	for name, service := range s.Services {
+		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
+			return getDeviance(&symptom) < minDeviance && (!isKept[name] || !isWeak(&symptom))
+		})
+	}
+}
+
+// removeWeakTrails keeps chance shifts from describing a candidate that has clear symptoms. Weak failures during those
+// are likely to be a part of them.
+func (s *Scope) removeWeakTrails(candidate *Candidate) {
+	minDeviance, worst := s.computeMinDeviance(), candidate.Links[0].Symptom
+	candidate.Trails = slices.DeleteFunc(candidate.Trails, func(trail *Trail) bool {
+		return getDeviance(worst) >= minDeviance && !trail.Symptom.IsSignificant() && trail.Symptom != worst &&
+			(trail.Kind == detect.Latency || isLocal(worst) || !Coincide(trail.Symptom, worst))
+	})
+}
+
+// IsBeyondChance reports whether candidate has enough evidence, given the deviance by which an attribute separates its
+// bad spans from the good ones. How many spans are bad and which ones are bad are independent, so those deviances add.
+// The series of one host or version already reflects both.
+func (s *Scope) IsBeyondChance(candidate *Candidate, separatorDeviance float64) bool {
+	return slices.ContainsFunc(candidate.Links, func(link Link) bool {
+		deviance := getDeviance(link.Symptom)
+		if link.Host == "" && link.Version == "" {
+			deviance += separatorDeviance
+		}
+		return max(deviance, separatorDeviance) >= s.computeMinDeviance()
+	})
+}
