@@ -19,7 +19,7 @@ func mapRollups[Element any](
 ) (elements []Element, err error) {
 	var mutex sync.Mutex
 	request := rollup.Request{
-		Services: task.Services, Partitions: task.Partitions, Grids: task.Layout.Grids, Tables: tables,
+		Services: task.Services, Partitions: task.Partitions, Grids: task.Layout.Grids, Tables: tables, IsCached: true,
 	}
 	if task.Metric != "" {
 		request.Tables, request.MetricName = tables|summary.Metrics, task.Metric

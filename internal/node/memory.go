@@ -4,7 +4,7 @@ package node
 const (
 	poolPercent            = 40
 	memtablePercent        = 12
-	rollupPercent          = 8
+	rollupPercent          = 10
 	partCachePercent       = 6
 	queryCachePercent      = 5
 	coverageCachePercent   = 2

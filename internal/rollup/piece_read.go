@@ -73,6 +73,8 @@ type pieceRead struct {
 	isRebuild  bool
 	// visit is called once for each service, concurrently. The pieces are valid only during the call.
 	visit func(*workspace, servicePieces) error
+	// readLocal, if set, replaces readReplica.
+	readLocal func(context.Context, *workspace, scope) (isRead bool, err error)
 }
 
 func (p *pieceRead) readAnywhere(ctx context.Context, scopes []scope) (err error) {
@@ -120,12 +122,14 @@ func (p *pieceRead) readStored(ctx context.Context, scopes []scope) (remaining [
 			local = append(local, selected)
 		}
 	}
+	readLocal := p.readLocal
+	if readLocal == nil {
+		readLocal = p.readReplica
+	}
 	var mutex sync.Mutex
 	err = computeEach(ctx, len(local), func(ctx context.Context, tools *workspace, index int) error {
-		if plans := p.planScope(local[index]); !slices.ContainsFunc(plans, cellPlan.hasMissingCells) {
-			if err := p.readPlans(ctx, tools, plans, nil); !errors.Is(err, errDamaged) {
-				return err
-			}
+		if isRead, err := readLocal(ctx, tools, local[index]); isRead || err != nil {
+			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -133,6 +137,19 @@ func (p *pieceRead) readStored(ctx context.Context, scopes []scope) (remaining [
 		return nil
 	})
 	return remaining, err
+}
+
+// readReplica visits the services of selected if this node's replica has all their cells, and otherwise none.
+func (p *pieceRead) readReplica(ctx context.Context, tools *workspace, selected scope) (isRead bool, err error) {
+	plans := p.planScope(selected)
+	if slices.ContainsFunc(plans, cellPlan.hasMissingCells) {
+		return false, nil
+	}
+	err = p.readPlans(ctx, tools, plans, nil)
+	if errors.Is(err, errDamaged) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // scanIdentity is the fields that the cells of one rowScan share.

@@ -36,6 +36,8 @@ type Request struct {
 	Tables     summary.Tables
 	// MetricName, if set, restricts summary.Metrics, which is always derived from rows.
 	MetricName string
+	// IsCached keeps the decoded cells that several reads have needed in memory.
+	IsCached bool
 }
 
 // Reader reads summaries. It is safe for concurrent use.
@@ -122,20 +124,44 @@ func (r *Reader) decodeEach(
 	if isRetained {
 		reserve = func(sizeBytes int64) error { return admission.Reserve(ctx, sizeBytes) }
 	}
-	read := pieceRead{
+	isCached := request.IsCached && r.store != nil && request.Tables&^storedTables == 0
+	var chunkGrids summary.Grids
+	if isCached {
+		request.Grids, chunkGrids = divideGrids(request.Grids, len(request.Partitions) > 0)
+	}
+	read := &summaryRead{request: request, chunkGrids: chunkGrids, isRetained: isRetained, reserve: reserve, visit: visit}
+	read.pieces = pieceRead{
 		Reader: r, snapshot: snapshot, ranges: request.listRanges(), metricName: request.MetricName, memory: memory,
+		visit: func(tools *workspace, found servicePieces) error { return read.visitService(tools, found, nil) },
 	}
-	read.visit = func(tools *workspace, found servicePieces) error {
-		decoder := &tools.decoder
-		decoder.Grids, decoder.Tables, decoder.IsRetained = request.Grids, request.Tables, isRetained
-		decoder.Reserve = reserve
-		decoded, err := decoder.Decode(found.Service, found.Pieces)
-		if err != nil || len(request.Partitions) > 0 && !decoder.HasRecords() {
-			return err
-		}
-		return visit(decoded)
+	if isCached {
+		read.pieces.readLocal = read.readWithChunks
+		read.retainedFromNanos = r.store.options.Catalog.State().GetExpiredThrough(snapshot.Tenant) + summary.LookbackNanos
 	}
-	return read.readAnywhere(ctx, request.listScopes(snapshot.Tenant))
+	return read.pieces.readAnywhere(ctx, request.listScopes(snapshot.Tenant))
+}
+
+// summaryRead is one call of decodeEach.
+type summaryRead struct {
+	pieces     pieceRead
+	request    Request
+	chunkGrids summary.Grids // If cached: for each of request.Grids, the chunk that contains it.
+	// retainedFromNanos bounds the cells that retention, which no replica records as a change, can have altered.
+	retainedFromNanos int64
+	isRetained        bool
+	reserve           func(sizeBytes int64) error
+	visit             func(*summary.Summary) error
+}
+
+func (r *summaryRead) visitService(tools *workspace, found servicePieces, chunks []*summary.Chunk) error {
+	decoder := &tools.decoder
+	decoder.Grids, decoder.Tables, decoder.IsRetained = r.request.Grids, r.request.Tables, r.isRetained
+	decoder.Reserve = r.reserve
+	decoded, err := decoder.Decode(found.Service, found.Pieces, chunks)
+	if err != nil || len(r.request.Partitions) > 0 && !decoder.HasRecords() {
+		return err
+	}
+	return r.visit(decoded)
 }
 
 func (r *Request) listRanges() []layerRange {

@@ -87,11 +87,14 @@ func (c *testCluster) verifyRead(store *Store, snapshot catalog.Snapshot, reques
 	c.t.Helper()
 	expected, err := NewMemoryReader(store.queries).Read(c.t.Context(), snapshot, request)
 	c.requireSuccess(err)
-	actual, err := store.Read(c.t.Context(), snapshot, request)
-	c.requireSuccess(err)
-	if !reflect.DeepEqual(actual, expected) {
-		c.t.Fatalf("node=%s epoch=%d services=%v grids=%+v tables=%b: the summaries differ from those of the rows",
-			store.self.ID, snapshot.Epoch.Number, request.Services, request.Grids, request.Tables)
+	// The second cached read stores chunks, which later calls find under other epochs.
+	for _, request.IsCached = range []bool{false, true, true} {
+		actual, err := store.Read(c.t.Context(), snapshot, request)
+		c.requireSuccess(err)
+		if !reflect.DeepEqual(actual, expected) {
+			c.t.Fatalf("node=%s epoch=%d services=%v grids=%+v tables=%b is_cached=%t: the summaries differ from the rows",
+				store.self.ID, snapshot.Epoch.Number, request.Services, request.Grids, request.Tables, request.IsCached)
+		}
 	}
 }
 

@@ -50,11 +50,12 @@ type Options struct {
 
 // The shares of Options.MemoryBytes, in percent.
 const (
-	segmentPercent = 20 // The segments that await a checkpoint.
-	viewPercent    = 25 // The deltas of superseded views. Their merges take up to as much again.
-	streamPercent  = 15
-	indexPercent   = 8
-	scanPercent    = 4
+	segmentPercent = 16 // The segments that await a checkpoint.
+	viewPercent    = 20 // The deltas of superseded views. Their merges take up to as much again.
+	chunkPercent   = 20
+	streamPercent  = 12
+	indexPercent   = 6
+	scanPercent    = 3
 	partialPercent = 3
 )
 
@@ -76,6 +77,7 @@ type Store struct {
 	directory   *segment.Directory
 	journal     journal
 	logPartials *cache.Cache[model.LogRange, *logPartials]
+	chunks      chunkCache
 	replicas    [PartitionCount]atomic.Pointer[replica]
 	isRunning   atomic.Bool
 	floors      atomic.Pointer[layerFloors] // Those of the disk limit.
@@ -96,6 +98,7 @@ func NewStore(options Options) *Store {
 	s.store, s.journal.directory = s, options.Directory
 	s.directory = segment.NewDirectory(options.Directory, s.getMemoryShare(indexPercent))
 	s.logPartials = cache.New[model.LogRange, *logPartials](s.getMemoryShare(partialPercent))
+	s.chunks = newChunkCache(s.getMemoryShare(chunkPercent))
 	s.floors.Store(newLayerFloors())
 	s.followRequests, s.demands = make(chan struct{}, 1), map[string]segment.TimeSet{}
 	s.rebuildTurn = admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1})
@@ -115,9 +118,10 @@ func NewStore(options Options) *Store {
 
 func (s *Store) getMemoryShare(percent int64) int64 { return s.options.MemoryBytes / 100 * percent }
 
-// ClearCaches empties the caches of file indexes and of scans.
+// ClearCaches empties the caches of file indexes, of chunks and of scans.
 func (s *Store) ClearCaches() {
 	s.directory.ClearCache()
+	s.chunks.clear()
 	s.scans.Clear()
 }
 

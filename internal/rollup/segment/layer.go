@@ -32,6 +32,12 @@ func (l Layer) GetStepNanos() int64 { return resolutions[l%ResolutionCount].step
 
 func (l Layer) getChunkNanos() int64 { return resolutions[l%ResolutionCount].chunkNanos }
 
+// GetChunkCellCount returns the number of cells in a chunk of the layer that SelectLayers selects for stepNanos.
+func GetChunkCellCount(stepNanos int64) int64 {
+	resolution := resolutions[bits.TrailingZeros64(uint64(SelectLayers(summary.Activity, stepNanos)))]
+	return resolution.chunkNanos / resolution.stepNanos
+}
+
 // Layers is a set of layers.
 type Layers uint64
 

@@ -21,15 +21,23 @@ type Decoder struct {
 	hasRecords    bool
 	fields        [TableCount][]int64
 	set           rowSet
-	placements    []placement // By input of set.
-	keys          [][]byte
-	rows          [][]row // By element of keys.
-	series        []parsedKey
+	placements    []placement  // By input of set.
+	pieceKeys     []*parsedKey // Ascending. Those with a selected cell in set.
+	rows          [][]row      // By element of pieceKeys.
+	keys          []*parsedKey // Ascending. Those of pieces and of chunks.
+	seriesIndexes []int        // By element of keys.
+	isFolded      bool         // Several keys can have the same series.
+	foldedKeys    [][]byte
+	series        []*parsedKey
 	extents       []cellExtent // By element of series.
+	chunk         Chunk        // The buffers of DecodeChunk.
 }
 
-// cellExtent is the indexes [first, end) of the cells of a series that have records.
-type cellExtent struct{ first, end int }
+// cellExtent describes the cells of a series that have records.
+type cellExtent struct {
+	first, end int
+	mask       uint64 // Valid for the pieces of at most MaxChunkCells.
+}
 
 // placement maps the cells of a piece to those of a series.
 type placement struct {
@@ -39,8 +47,9 @@ type placement struct {
 	firstCell              int // The index of the first cell of the grid in a series.
 }
 
-// Decode returns the Summary of a service. pieces has a list for each grid, whose steps divide that of the grid.
-func (d *Decoder) Decode(service string, pieces [][]Piece) (*Summary, error) {
+// Decode returns the Summary of a service. pieces has a list for each grid, whose steps divide that of the grid. chunks
+// has, for each grid, nil or a Chunk with its step that contains it. Either can be nil.
+func (d *Decoder) Decode(service string, pieces [][]Piece, chunks []*Chunk) (*Summary, error) {
 	if d.Tables != d.decodedTables {
 		d.summary, d.decodedTables = Summary{}, d.Tables
 	}
@@ -52,7 +61,7 @@ func (d *Decoder) Decode(service string, pieces [][]Piece) (*Summary, error) {
 	}
 	s.Service, d.hasRecords = service, false
 	for table := range d.Tables.All() {
-		if err := d.decodeTable(table, pieces); err != nil {
+		if err := d.decodeTable(table, pieces, chunks); err != nil {
 			return nil, err
 		}
 		switch fields := d.fields[table.GetIndex()]; table {
@@ -84,35 +93,34 @@ func (d *Decoder) Decode(service string, pieces [][]Piece) (*Summary, error) {
 func (d *Decoder) HasRecords() bool { return d.hasRecords }
 
 func parseSeries[Series any](
-	buffer []Series, keys []parsedKey, fields []int64, parse func(parsedKey, []int64) Series,
+	buffer []Series, keys []*parsedKey, fields []int64, parse func(*Series, *parsedKey, []int64),
 ) []Series {
-	buffer = slices.Grow(buffer[:0], len(keys))
+	buffer = slices.Grow(buffer[:0], len(keys))[:len(keys)]
+	length := len(fields) / max(len(keys), 1)
 	for index, key := range keys {
-		length := len(fields) / len(keys)
-		buffer = append(buffer, parse(key, fields[index*length:][:length:length]))
+		parse(&buffer[index], key, fields[index*length:][:length:length])
 	}
 	return buffer
 }
 
 // decodeTable sets d.series and the table's element of d.fields.
-func (d *Decoder) decodeTable(table Tables, pieces [][]Piece) error {
+func (d *Decoder) decodeTable(table Tables, pieces [][]Piece, chunks []*Chunk) error {
 	defer d.set.reset()
-	if err := d.listKeys(table, pieces); err != nil {
+	if err := d.listPieceKeys(table, pieces); err != nil {
 		return err
 	}
-	layout := table.getSchema()
+	d.keys = append(d.keys[:0], d.pieceKeys...)
+	for gridIndex, chunk := range chunks {
+		if chunk != nil {
+			d.addChunkKeys(table, chunk, d.Grids[gridIndex])
+		}
+	}
 	d.hasRecords = d.hasRecords || len(d.keys) > 0
-	layout.foldKeys(d.keys)
-	d.listSeries(table)
-	seriesCount, seriesLength := len(d.series), d.Grids.CountCells()*layout.fieldCount
-	switch table {
-	case Activity:
-		seriesCount = 1
-	case Spans:
-		seriesCount = int(semconv.RoleOutbound) + 1
-	case Peers:
+	layout, seriesCount := table.getSchema(), d.listSeries(table)
+	if table == Peers {
 		return nil
 	}
+	seriesLength := d.Grids.CountCells() * layout.fieldCount
 	fields, err := d.allocateFields(table, seriesCount*seriesLength)
 	if err != nil {
 		return err
@@ -121,23 +129,33 @@ func (d *Decoder) decodeTable(table Tables, pieces [][]Piece) error {
 	for range seriesCount {
 		d.extents = append(d.extents, cellExtent{first: MaxCellCount})
 	}
-	seriesIndex := -1
-	for index, key := range d.keys {
-		if table&(Activity|Spans) != 0 {
-			seriesIndex = int(cutNumber(new(string(key)))) % seriesCount
-		} else if index == 0 || !bytes.Equal(key, d.keys[index-1]) {
-			seriesIndex++
+	keyIndex, firstCell := -1, 0
+	for index, key := range d.pieceKeys {
+		keyIndex = d.findKey(key, keyIndex+1)
+		seriesIndex := d.seriesIndexes[keyIndex]
+		d.addRows(layout, fields[seriesIndex*seriesLength:], &d.extents[seriesIndex], d.rows[index])
+	}
+	for gridIndex, chunk := range chunks {
+		if chunk != nil {
+			d.addChunkCells(table, fields, chunk, d.Grids[gridIndex], firstCell)
 		}
-		for rowIndex := range d.rows[index] {
-			d.addRow(layout, fields[seriesIndex*seriesLength:], &d.extents[seriesIndex], &d.rows[index][rowIndex])
-		}
+		firstCell += d.Grids[gridIndex].CellCount
 	}
 	return nil
 }
 
-// listKeys sets d.keys and d.rows to the keys that have a selected cell.
-func (d *Decoder) listKeys(table Tables, pieces [][]Piece) error {
-	d.placements, d.keys, d.rows = d.placements[:0], d.keys[:0], d.rows[:0]
+// findKey returns the index of key in d.keys, which is at least index.
+func (d *Decoder) findKey(key *parsedKey, index int) int {
+	for d.keys[index] != key && d.keys[index].encoded != key.encoded {
+		index++
+	}
+	return index
+}
+
+// listPieceKeys sets d.pieceKeys and d.rows.
+func (d *Decoder) listPieceKeys(table Tables, pieces [][]Piece) error {
+	d.set.reset()
+	d.placements, d.pieceKeys, d.rows = d.placements[:0], d.pieceKeys[:0], d.rows[:0]
 	firstCell := 0
 	for gridIndex, gridPieces := range pieces {
 		grid := d.Grids[gridIndex]
@@ -165,7 +183,7 @@ func (d *Decoder) listKeys(table Tables, pieces [][]Piece) error {
 			hasSelectedCell = d.skipEarlierCells(&rows[index]) || hasSelectedCell
 		}
 		if hasSelectedCell {
-			d.keys, d.rows = append(d.keys, key), append(d.rows, rows)
+			d.pieceKeys, d.rows = append(d.pieceKeys, getParsedKey(table, key)), append(d.rows, rows)
 		}
 	}
 	return nil
@@ -186,18 +204,45 @@ func (d *Decoder) skipEarlierCells(r *row) bool {
 	return false
 }
 
-// listSeries parses each distinct element of d.keys into d.series.
-func (d *Decoder) listSeries(table Tables) {
-	d.series = d.series[:0]
-	for index, key := range d.keys {
-		switch {
-		case index > 0 && bytes.Equal(key, d.keys[index-1]):
-		case table == HealthMetrics:
-			d.series = append(d.series, healthMetricKeys.Get(key))
-		default:
-			d.series = append(d.series, parseKey(string(key)))
+// listSeries sets d.series and d.seriesIndexes from d.keys, and returns the number of series.
+func (d *Decoder) listSeries(table Tables) int {
+	d.series, d.seriesIndexes, d.isFolded = d.series[:0], d.seriesIndexes[:0], false
+	if table&(Activity|Spans) != 0 {
+		roleCount := 1
+		if table == Spans {
+			roleCount = int(semconv.RoleOutbound) + 1
 		}
+		for _, key := range d.keys {
+			d.seriesIndexes = append(d.seriesIndexes, int(cutNumber(new(key.class)))%roleCount)
+		}
+		return roleCount
 	}
+	limits := table.getSchema()
+	d.isFolded = len(d.keys) > min(limits.maxGroups, limits.maxKeys) ||
+		slices.ContainsFunc(d.keys, func(key *parsedKey) bool { return key.isOverflow })
+	if d.isFolded {
+		d.foldedKeys = d.foldedKeys[:0]
+		for _, key := range d.keys {
+			d.foldedKeys = append(d.foldedKeys, key.encodedBytes)
+		}
+		d.isFolded = limits.foldKeys(d.foldedKeys)
+	}
+	for index, key := range d.keys {
+		if !d.isFolded {
+			d.series = append(d.series, key)
+		} else if index == 0 || !bytes.Equal(d.foldedKeys[index], d.foldedKeys[index-1]) {
+			d.series = append(d.series, getParsedKey(table, d.foldedKeys[index]))
+		}
+		d.seriesIndexes = append(d.seriesIndexes, len(d.series)-1)
+	}
+	return len(d.series)
+}
+
+func (d *Decoder) reserveFields(fieldCount int) error {
+	if d.Reserve == nil {
+		return nil
+	}
+	return d.Reserve(8 * int64(fieldCount))
 }
 
 func (d *Decoder) allocateFields(table Tables, length int) ([]int64, error) {
@@ -207,13 +252,17 @@ func (d *Decoder) allocateFields(table Tables, length int) ([]int64, error) {
 		clear(*fields)
 		return *fields, nil
 	}
-	if d.Reserve != nil {
-		if err := d.Reserve(8 * int64(length-cap(*fields))); err != nil {
-			return nil, err
-		}
+	if err := d.reserveFields(length - cap(*fields)); err != nil {
+		return nil, err
 	}
 	*fields = make([]int64, length)
 	return *fields, nil
+}
+
+func (d *Decoder) addRows(layout *schema, series []int64, extent *cellExtent, rows []row) {
+	for index := range rows {
+		d.addRow(layout, series, extent, &rows[index])
+	}
 }
 
 // addRow adds the selected cells of a result of skipEarlierCells to series.
@@ -230,7 +279,7 @@ func (d *Decoder) addRow(layout *schema, series []int64, extent *cellExtent, r *
 			cellIndex /= selected.ratio
 		}
 		cell := selected.firstCell + int(cellIndex)
-		*extent = cellExtent{min(extent.first, cell), max(extent.end, cell+1)}
+		*extent = cellExtent{min(extent.first, cell), max(extent.end, cell+1), extent.mask | 1<<(cell%MaxChunkCells)}
 		layout.addEncodedCell(series[cell*layout.fieldCount:], input[start:])
 	}
 }

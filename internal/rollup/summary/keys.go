@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -32,19 +34,51 @@ func appendText(key, text []byte) []byte {
 	return key
 }
 
-// parsedKey is the levels of a key.
+// parsedKey is the levels of a key. It is immutable.
 type parsedKey struct {
+	encoded              string
+	encodedBytes         []byte
 	class, group, member string
 	isOverflow           bool
-	metric               *Metric // If set, the result of parseMetric without cells.
+	template             string  // Empty outside Templates.
+	metric               *Metric // Without cells. Nil outside MetricTables.
 }
 
-func parseKey(key string) (parsed parsedKey) {
-	var hasMember bool
-	parsed.class, key, _ = strings.Cut(key, levelSeparator)
-	parsed.group, parsed.member, hasMember = strings.Cut(key, levelSeparator)
-	parsed.isOverflow = !hasMember
+// parsedKeys is indexed by Tables.GetIndex, so that a table with many keys displaces none of another.
+var parsedKeys = func() (caches [TableCount]*block.ParseCache[*parsedKey]) {
+	for table := range AllTables.All() {
+		caches[table.GetIndex()] = block.NewParseCache(8<<20, func(key []byte) *parsedKey { return parseKey(table, key) })
+	}
+	return caches
+}()
+
+// getParsedKey mostly returns the same pointer for equal keys, which makes their comparison cheap.
+func getParsedKey(table Tables, key []byte) *parsedKey { return parsedKeys[table.GetIndex()].Get(key) }
+
+func parseKey(table Tables, key []byte) *parsedKey {
+	encoded := string(key)
+	class, remainder, _ := strings.Cut(encoded, levelSeparator)
+	group, member, hasMember := strings.Cut(remainder, levelSeparator)
+	parsed := &parsedKey{encoded, key, class, group, member, !hasMember, "", nil}
+	if table == Templates {
+		parsed.template = group + member
+	}
+	if table&MetricTables != 0 {
+		parsed.metric = &Metric{Name: cutField(&group), IsOverflow: parsed.isOverflow, KeyHash: xxh3.Hash128(key)}
+		parsed.metric.Instrument = semconv.Instrument(cutNumber(&group))
+		parsed.metric.Unit = group
+		for member != "" {
+			parsed.metric.Labels = append(parsed.metric.Labels, Label{cutField(&member), cutField(&member)})
+		}
+	}
 	return parsed
+}
+
+func compareKeys(left, right *parsedKey) int {
+	if left == right {
+		return 0
+	}
+	return strings.Compare(left.encoded, right.encoded)
 }
 
 // cutNumber removes the first byte of text and returns its number, or 0 if text is empty.
@@ -73,9 +107,9 @@ func appendPeerKey(key []byte, peer semconv.Peer) []byte {
 	return append(appendText(key, peer.Name), levelSeparator[0], numberOffset+byte(peer.Field))
 }
 
-func parsePeer(key parsedKey, _ []int64) Peer {
-	kind, field := cutNumber(&key.class), cutNumber(&key.member)
-	return Peer{key.group, semconv.PeerKind(kind), semconv.SpanField(field), key.isOverflow}
+func parsePeer(peer *Peer, key *parsedKey, _ []int64) {
+	kind, field := cutNumber(new(key.class)), cutNumber(new(key.member))
+	*peer = Peer{key.group, semconv.PeerKind(kind), semconv.SpanField(field), key.isOverflow}
 }
 
 // countWords returns the byte that tells texts with different numbers of words apart.
@@ -91,15 +125,15 @@ func appendOperationKey(key []byte, class *SpanClass) []byte {
 	return AppendMaskedName(append(appendText(key, class.Peer.Name), levelSeparator...), class.Name)
 }
 
-func parseOperation(key parsedKey, fields []int64) Operation {
-	operation := Operation{IsOverflow: key.isOverflow, Cells: getCells[SpanCell](fields)}
-	operation.Role = semconv.Role(cutNumber(&key.class))
-	operation.Kind = int64(cutNumber(&key.group))
-	operation.Peer.Kind = semconv.PeerKind(cutNumber(&key.group))
-	operation.Peer.Field = semconv.SpanField(cutNumber(&key.group))
-	cutNumber(&key.group)
-	operation.Peer.Name, operation.Name = key.group, key.member
-	return operation
+func parseOperation(operation *Operation, key *parsedKey, fields []int64) {
+	*operation = Operation{IsOverflow: key.isOverflow, Cells: getCells[SpanCell](fields)}
+	group := key.group
+	operation.Role = semconv.Role(cutNumber(new(key.class)))
+	operation.Kind = int64(cutNumber(&group))
+	operation.Peer.Kind = semconv.PeerKind(cutNumber(&group))
+	operation.Peer.Field = semconv.SpanField(cutNumber(&group))
+	cutNumber(&group)
+	operation.Peer.Name, operation.Name = group, key.member
 }
 
 // AppendMaskedName appends name with NameMask in place of each number, and of each word with at least 4 digits.
@@ -135,8 +169,8 @@ func appendTemplateKey(key []byte, severity Severity, template []byte) []byte {
 	return append(append(append(key, template[:length]...), levelSeparator...), template[length:]...)
 }
 
-func parseTemplate(key parsedKey, fields []int64) Template {
-	return Template{Severity(cutNumber(&key.class)), key.group + key.member, key.isOverflow, fields}
+func parseTemplate(template *Template, key *parsedKey, fields []int64) {
+	*template = Template{Severity(cutNumber(new(key.class))), key.template, key.isOverflow, fields}
 }
 
 func appendInstanceKey(key []byte, identity *semconv.Identity) []byte {
@@ -145,10 +179,11 @@ func appendInstanceKey(key []byte, identity *semconv.Identity) []byte {
 	return append(append(appendText(key, identity.Version), levelSeparator...), identity.Host...)
 }
 
-func parseInstance(key parsedKey, fields []int64) Instance {
-	namespace, environment := cutField(&key.group), cutField(&key.group)
-	return Instance{
-		Namespace: namespace, Environment: environment, Version: key.group, Host: key.member,
+func parseInstance(instance *Instance, key *parsedKey, fields []int64) {
+	group := key.group
+	namespace, environment := cutField(&group), cutField(&group)
+	*instance = Instance{
+		Namespace: namespace, Environment: environment, Version: group, Host: key.member,
 		IsOverflow: key.isOverflow, Cells: getCells[InstanceCell](fields),
 	}
 }
@@ -164,24 +199,7 @@ func appendLabel(key, name, value []byte) []byte {
 	return append(appendText(append(appendText(key, name), fieldSeparator...), value), fieldSeparator...)
 }
 
-// healthMetricKeys saves parsing the same few keys of every service for each fleet-wide read.
-var healthMetricKeys = block.NewParseCache(16<<20, func(key []byte) parsedKey {
-	parsed := parseKey(string(key))
-	parsed.metric = new(parseMetric(parsed, nil))
-	return parsed
-})
-
-func parseMetric(key parsedKey, fields []int64) Metric {
-	if key.metric != nil {
-		metric := *key.metric
-		metric.Cells = getCells[MetricCell](fields)
-		return metric
-	}
-	metric := Metric{Name: cutField(&key.group), IsOverflow: key.isOverflow, Cells: getCells[MetricCell](fields)}
-	metric.Instrument = semconv.Instrument(cutNumber(&key.group))
-	metric.Unit = key.group
-	for key.member != "" {
-		metric.Labels = append(metric.Labels, Label{cutField(&key.member), cutField(&key.member)})
-	}
-	return metric
+func parseMetric(metric *Metric, key *parsedKey, fields []int64) {
+	*metric = *key.metric
+	metric.Cells = getCells[MetricCell](fields)
 }

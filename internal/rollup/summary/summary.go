@@ -9,7 +9,11 @@
 //   - A limit moves records to an overflow series and never drops them, so the totals of a table are exact.
 package summary
 
-import "github.com/epochstore/epochstore/internal/semconv"
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/semconv"
+)
 
 // Summary is the series of one service. Each has one element for each cell of the Grids that it was read with. A table
 // that was not read is nil, and a list has only the series with a record in the Grids, in a fixed order.
@@ -92,5 +96,7 @@ type Metric struct {
 	// IsOverflow marks the sum of a metric that has too many label sets. Name is empty if the service has too many
 	// metrics of one semconv.Class; only MetricCell.Count has a meaning then.
 	IsOverflow bool
-	Cells      []MetricCell
+	// KeyHash identifies the preceding fields. It can be zero in a Metric that no Decoder has produced.
+	KeyHash xxh3.Uint128
+	Cells   []MetricCell
 }

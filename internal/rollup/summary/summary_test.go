@@ -38,7 +38,7 @@ func combinePartials(t testing.TB, streams *summary.Streams, partials []summary.
 func decodePieces(t testing.TB, pieces []summary.Piece, grids ...summary.Grid) *summary.Summary {
 	t.Helper()
 	decoder := summary.Decoder{Grids: grids, Tables: summary.AllTables}
-	decoded, err := decoder.Decode("service", slices.Repeat([][]summary.Piece{pieces}, len(grids)))
+	decoded, err := decoder.Decode("service", slices.Repeat([][]summary.Piece{pieces}, len(grids)), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
