@@ -112,6 +112,10 @@ type SealCommand struct {
 	Elapsed  time.Duration // Monotonic time since the same leader proposed the previous seal.
 	Shards   []ShardReport
 	Nodes    []NodeStatus
+	// LacksReports means that a shard can have acknowledged a spread batch beyond its cut.
+	LacksReports bool `cbor:",omitempty"`
+	// SpreadTenants have sent a spread batch since the previous seal.
+	SpreadTenants []string `cbor:",omitempty"`
 }
 
 // ReserveCommand assigns copy IDs to locations that are about to be written.

@@ -43,6 +43,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 	epoch.trackOutage(c.getNewestEpoch(), slices.Min(epoch.ReportedAt) != oldestReportTime)
 	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch
 	c.expirePins()
+	c.updateHeldEpochs(command, c.getEpoch(epoch.Number-1))
 	c.expireHolds()
 	c.expireEpochs()
 	if epoch.Number%collectionPeriod == 0 {

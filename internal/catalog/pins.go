@@ -18,7 +18,8 @@ type pinBatch struct {
 	_         struct{} `cbor:",toarray"`
 	Index     uint64   // Of the command's entry.
 	ExpiresAt int64
-	Live      uint64 // Bit i is set until the pin with ordinal i is released. It is never zero.
+	Live      uint64        // Bit i is set until the pin with ordinal i is released. Zero for a held epoch.
+	Delay     time.Duration // See Snapshot.Delay.
 }
 
 // pinGroup is consecutive batches of one tenant that expire together.
@@ -61,7 +62,7 @@ func (c *contents) isPinned(tenant string, epoch model.EpochNumber) bool {
 
 // pinEpoch creates as many of the requested pins as the quota permits.
 func (c *contents) pinEpoch(command *PinCommand) (pinCount int, err error) {
-	epoch := c.getNewestEpoch()
+	epoch := c.getVisibleEpoch(command.Tenant)
 	if epoch == nil {
 		return 0, errNoEpoch
 	}
@@ -74,16 +75,19 @@ func (c *contents) pinEpoch(command *PinCommand) (pinCount int, err error) {
 			"tenant=%q holds %d snapshots, and max_snapshots=%d; release one or wait for an expiry",
 			command.Tenant, heldCount, command.MaxPins)
 	}
-	c.addPins(command.Tenant, pinGroup{Epoch: epoch.Number, Lease: command.Lease},
-		pinBatch{Index: c.Index, ExpiresAt: command.WallTime + int64(command.Lease), Live: 1<<pinCount - 1})
+	c.addPins(command.Tenant, pinGroup{Epoch: epoch.Number, Lease: command.Lease}, pinBatch{
+		Index: c.Index, ExpiresAt: command.WallTime + int64(command.Lease), Live: 1<<pinCount - 1,
+		Delay: c.getNewestEpoch().LeaseTime - epoch.LeaseTime,
+	})
 	return pinCount, nil
 }
 
-// addPins appends batch to the tenant's last group if that has the epoch and lease of group, and else to group.
+// addPins appends batch to the tenant's last group if that expires with group, and else to group.
 func (c *contents) addPins(tenant string, group pinGroup, batch pinBatch) {
 	pins := c.pins[tenant]
 	last := len(pins.Groups) - 1
-	if last < 0 || pins.Groups[last].Epoch != group.Epoch || pins.Groups[last].Lease != group.Lease {
+	if last < 0 || pins.Groups[last].Epoch != group.Epoch || pins.Groups[last].Lease != group.Lease ||
+		pins.Groups[last].Deadline != group.Deadline {
 		pins.Groups, last = append(pins.Groups, group), last+1
 		c.pinGroupCounts[group.Epoch]++
 		delete(c.unpinnedEpochs, group.Epoch)
@@ -115,7 +119,7 @@ func (c *contents) releasePin(command *ReleaseCommand) error {
 }
 
 func (c *contents) setPins(tenant string, pins tenantPins) {
-	if pins.Count == 0 {
+	if len(pins.Groups) == 0 {
 		delete(c.pins, tenant)
 	} else {
 		c.pins[tenant] = pins
@@ -189,7 +193,7 @@ func (s *State) ListSnapshots(tenant string, after SnapshotReference, limit int)
 				}
 				reference := SnapshotReference{CatalogIndex: batch.Index, Ordinal: uint8(bits.TrailingZeros64(batch.Live))}
 				id := formatSnapshotID(s.Cluster.Secret, tenant, reference)
-				snapshots = append(snapshots, Snapshot{id, tenant, s.getEpoch(group.Epoch), batch.ExpiresAt})
+				snapshots = append(snapshots, Snapshot{id, tenant, s.getEpoch(group.Epoch), batch.ExpiresAt, batch.Delay})
 			}
 		}
 	}

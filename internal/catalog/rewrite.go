@@ -10,7 +10,7 @@ import (
 )
 
 // MergePlan is what a merge must preserve so that pinned epochs can read its outputs in place of its inputs.
-// It stays sufficient however late the merge commits, because only the newest epoch can be pinned.
+// It stays sufficient however late the merge commits, because only the newest or a pinned epoch can be pinned.
 type MergePlan struct {
 	// Horizon is the oldest epoch that a tenant of the inputs has pinned or can still pin.
 	Horizon model.EpochNumber

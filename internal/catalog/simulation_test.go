@@ -76,7 +76,25 @@ func (s *simulation) sealWithStaleReports(t *rapid.T) {
 			reports = append(reports, ShardReport{Shard: model.ShardID(shard), AppliedIndex: index - min(index, rapid.Uint64Range(0, 3).Draw(t, "lag"))})
 		}
 	}
-	s.seal(rapid.SampledFrom([]time.Duration{time.Second, time.Minute, 3 * time.Minute}).Draw(t, "elapsed"), reports...)
+	elapsed := rapid.SampledFrom([]time.Duration{time.Second, time.Minute, 3 * time.Minute}).Draw(t, "elapsed")
+	command := SealCommand{
+		WallTime: s.getTrueTime() + int64(elapsed), Elapsed: elapsed, Shards: reports,
+		LacksReports: rapid.Bool().Draw(t, "lacks_reports"),
+	}
+	if rapid.Bool().Draw(t, "has_spread_batch") {
+		command.SpreadTenants = []string{testTenant}
+	}
+	isHeld := command.LacksReports && (command.SpreadTenants != nil || s.state.HasSpreadSender(testTenant))
+	expected := s.state.GetVisibleEpoch(testTenant)
+	s.mustApply(Command{Seal: &command})
+	if !isHeld || expected == nil {
+		expected = s.state.GetNewestEpoch()
+	}
+	snapshot, err := s.state.GetNewestSnapshot(testTenant)
+	if err != nil || snapshot.Epoch != expected || s.state.GetVisibleEpoch("other") != s.state.GetNewestEpoch() {
+		t.Fatalf("a new snapshot has epoch=%+v and error=%v, expected epoch=%d", snapshot.Epoch, err, expected.Number)
+	}
+	s.checkEpoch(expected)
 }
 
 func (s *simulation) flush(t *rapid.T) {

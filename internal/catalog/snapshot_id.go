@@ -88,14 +88,15 @@ func (s *State) findSnapshot(tenant string, reference SnapshotReference) Snapsho
 	pins := s.pins[tenant]
 	if groupIndex, batchIndex, found := pins.findPin(reference.CatalogIndex, reference.Ordinal); found {
 		group := &pins.Groups[groupIndex]
-		return Snapshot{Epoch: s.getEpoch(group.Epoch), ExpiresAt: group.Batches[batchIndex].ExpiresAt}
+		batch := &group.Batches[batchIndex]
+		return Snapshot{Epoch: s.getEpoch(group.Epoch), ExpiresAt: batch.ExpiresAt, Delay: batch.Delay}
 	}
 	return Snapshot{}
 }
 
-// GetNewestSnapshot returns an unpinned snapshot of the newest epoch, which is readable for RecentEpochLifetime.
+// GetNewestSnapshot returns an unpinned snapshot of GetVisibleEpoch, which is readable for RecentEpochLifetime.
 func (s *State) GetNewestSnapshot(tenant string) (Snapshot, error) {
-	epoch := s.GetNewestEpoch()
+	epoch := s.GetVisibleEpoch(tenant)
 	if epoch == nil {
 		return Snapshot{}, errNoEpoch
 	}

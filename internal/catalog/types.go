@@ -150,6 +150,8 @@ type Snapshot struct {
 	Tenant    string
 	Epoch     *Epoch
 	ExpiresAt int64 // Wall time, Unix nanoseconds.
+	// Delay is the age of Epoch at the time of the pin, if it was held. Otherwise it is zero.
+	Delay time.Duration
 }
 
 // Selector restricts a Plan to the parts that can hold matching rows.

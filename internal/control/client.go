@@ -58,6 +58,7 @@ type Client struct {
 	lossDeclaration atomic.Pointer[lossDeclaration]
 	pins            pinQueues
 	holds           holdTable
+	fence           reportFence
 	clock           model.ClusterClock
 	clockOffset     time.Duration // The error of the wall clock that a test simulates.
 	lease           atomic.Pointer[readLease]
@@ -76,6 +77,7 @@ func NewClient(options Options) *Client {
 	client.feedTime.Store(&time.Time{})
 	client.leaderHint.Store(&model.Peer{})
 	client.pins.byTenant, client.holds.byLayout = map[string][]*pinRequest{}, map[catalog.Layout]*layoutHold{}
+	client.fence.requested, client.fence.spreadCounts = make(chan struct{}, 1), map[string]int{}
 	client.registerHandlers()
 	return client
 }

@@ -39,6 +39,7 @@ type leader struct {
 	mutex      sync.Mutex
 	heartbeats map[model.NodeID]receivedHeartbeat
 	reports    map[model.ShardID]ShardReport // Received since the last seal.
+	fenced     fencedReports
 	// isSealedAsDown has the nodes that are down in the newest seal, which may not be applied yet.
 	isSealedAsDown map[model.NodeID]bool
 	// committedSealTime is when the newest committed seal of this leader was built, at committedClusterTime.
@@ -128,6 +129,7 @@ func (l *leader) receiveHeartbeat(received heartbeat) leaseGrant {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.heartbeats[received.Node] = receivedHeartbeat{receivedAt: time.Now(), wallTime: received.WallTime, disk: received.Disk}
+	l.fenced.addHeartbeat(&received, time.Now())
 	for _, report := range received.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
 			l.reports[report.Shard] = report
@@ -156,6 +158,7 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 		report.ReportedAt = min(report.ReportedAt, receiveTime)
 		seal.Shards = append(seal.Shards, report)
 	}
+	l.fenced.completeSeal(seal, l.replica.state.GetShardCount(), now)
 	l.sealedAt = now
 	clear(l.reports)
 	clear(l.isSealedAsDown)

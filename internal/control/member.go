@@ -44,7 +44,7 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 			return err
 		}
 		tasks.Go(func() error {
-			runPeriodically(ctx, heartbeatInterval, func() { c.sendHeartbeat(ctx, host) })
+			c.sendHeartbeats(ctx, host)
 			return nil
 		})
 		c.completeRegistration(ctx, index)
@@ -192,19 +192,24 @@ func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 	if c.options.ReportDisk != nil {
 		message.Disk = c.options.ReportDisk()
 	}
-	if c.options.ReportShards != nil && reportTime != 0 {
+	c.fence.prepareHeartbeat(&message, func() (reports []ShardReport) {
+		if c.options.ReportShards == nil || reportTime == 0 {
+			return nil
+		}
 		for _, report := range c.options.ReportShards() {
 			if group := host.GetGroup(GetShardGroup(report.Shard)); group != nil {
 				report.ReportedAt, report.Leader = reportTime, message.Node
 				report.Voters = listPeerIDs(group.Status().Voters)
-				message.Shards = append(message.Shards, report)
+				reports = append(reports, report)
 			}
 		}
-	}
+		return reports
+	})
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	// The next heartbeat supersedes a lost one.
 	grant, err := invokeLeader[heartbeat, leaseGrant](ctx, c, rpc.Control, methodHeartbeat, message)
+	c.fence.finishHeartbeat(&message, err == nil)
 	if err != nil || time.Since(now) > livenessTimeout { // A pause of this process has outdated the response.
 		return
 	}

@@ -47,7 +47,8 @@ func (q *pinQueues) dequeueAll(tenant string) []*pinRequest {
 
 // Pin leases the newest epoch, once that includes commitTokens. Concurrent calls share catalog commands.
 func (c *Client) Pin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (catalog.Snapshot, error) {
-	if err := c.WaitForCommits(ctx, commitTokens); err != nil {
+	getEpoch := func() *catalog.Epoch { return c.state.GetVisibleEpoch(tenant) }
+	if err := c.waitForEpoch(ctx, commitTokens, getEpoch); err != nil {
 		return catalog.Snapshot{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)

@@ -51,6 +51,9 @@ type heartbeat struct {
 	WallTime int64 // Unix nanoseconds.
 	Disk     catalog.DiskUsage
 	Shards   []ShardReport
+	// See reportFence.
+	IsFenced      bool     `cbor:",omitempty"`
+	SpreadTenants []string `cbor:",omitempty"`
 }
 
 // feedResponse continues the feed after the requested index with either entries or a checkpoint.

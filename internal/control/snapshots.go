@@ -11,6 +11,12 @@ import (
 
 // WaitForCommits waits until the newest epoch includes every position.
 func (c *Client) WaitForCommits(ctx context.Context, positions []model.LogPosition) error {
+	return c.waitForEpoch(ctx, positions, c.state.GetNewestEpoch)
+}
+
+func (c *Client) waitForEpoch(
+	ctx context.Context, positions []model.LogPosition, getEpoch func() *catalog.Epoch,
+) error {
 	if err := c.waitForRegistration(ctx); err != nil {
 		return err
 	}
@@ -21,7 +27,7 @@ func (c *Client) WaitForCommits(ctx context.Context, positions []model.LogPositi
 		}
 	}
 	return c.waitUntil(ctx, "no epoch includes the commit tokens yet", func() bool {
-		epoch := c.state.GetNewestEpoch()
+		epoch := getEpoch()
 		return epoch != nil && !slices.ContainsFunc(positions, func(position model.LogPosition) bool { return epoch.Cuts[position.Shard] < position.Index })
 	})
 }

@@ -33,7 +33,7 @@ func (s *Service) deliver(ctx context.Context, batch *routedBatch) (result Resul
 	err = s.options.Shards.CallLeader(ctx, batch.Shard, func(leader model.Peer) (err error) {
 		attemptCount++
 		if leader.ID == s.options.Transport.Self().ID {
-			result, err = s.append(ctx, batch)
+			result, err = s.appendInOrder(ctx, batch)
 		} else {
 			result, err = s.forward(ctx, leader, batch)
 		}
@@ -73,7 +73,7 @@ func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte
 	if err != nil {
 		return nil, err
 	}
-	return encodeResponse(s.append(ctx, batch)), nil
+	return encodeResponse(s.appendInOrder(ctx, batch)), nil
 }
 
 func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {

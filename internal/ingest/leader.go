@@ -96,6 +96,7 @@ func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed 
 			return err
 		}
 		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressed)))
+		routed.detectRelay(decompressed)
 		batch, err = s.decodeWithinSeriesLimit(&routed.Metadata, payload, decompressed)
 		return err
 	})

@@ -35,6 +35,7 @@ type routedBatch struct {
 	// JSONBytes is the decompressed size of the request if that was JSON. It replaces the protobuf size in the rate.
 	JSONBytes int64
 	Body      []byte
+	isRelayed bool // See detectRelay.
 }
 
 func validateRequest(request *Request) error {
@@ -101,7 +102,13 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 // isUnordered reports whether the sender states nothing that depends on the order of its batches.
 func (b *routedBatch) isUnordered() bool {
 	metadata := &b.Metadata
-	return metadata.Sequence == 0 && metadata.Stream.Session == "" && !metadata.IsDeclared && !metadata.IsClosed
+	return metadata.Sequence == 0 && !metadata.IsDeclared && !metadata.IsClosed
+}
+
+// detectRelay records whether the batch of a named source would be spread if it were large.
+func (b *routedBatch) detectRelay(payload []byte) {
+	b.isRelayed = !b.Metadata.IsAnonymous && b.isUnordered() &&
+		otlp.IsRelayed(b.Format, b.Metadata.Stream.Source, payload, len(payload))
 }
 
 // spreadIfRelayed sends a large batch of a named gateway to the shard that its ID or its first bytes select.
@@ -111,7 +118,7 @@ func (b *routedBatch) spreadIfRelayed(prefix []byte, payloadBytes, shardCount in
 		return
 	}
 	b.Metadata.IsShared = true
-	b.Shard, stream.Session = shard.SpreadStream(b.hashID(prefix[:minSpreadBytes]), shardCount)
+	b.Shard, stream.Session = shard.SpreadStream(stream.Session, b.hashID(prefix[:minSpreadBytes]), shardCount)
 }
 
 // inspectGzip is spreadIfRelayed without decompressing the whole body.

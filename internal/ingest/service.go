@@ -64,6 +64,7 @@ type Result struct {
 
 // Options configures a Service.
 type Options struct {
+	Fence     ReportFence
 	Transport *rpc.Transport
 	Catalog   *catalog.State
 	Shards    *shard.Manager

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -38,6 +39,15 @@ func (a *analysis) loadProgress(ctx context.Context, services []string) (_ map[s
 		}
 	}
 	return result, err
+}
+
+// addHeldEpochOmission keeps a chosen window that ends long before the request from getting the verdict no_anomaly.
+func (a *analysis) addHeldEpochOmission() {
+	const maxDelay = 10 * time.Second
+	if a.request.Current == nil && a.snapshot.Delay > maxDelay {
+		a.omissions = append(a.omissions, fmt.Sprintf(
+			"The snapshot lacks the last %.0f s, because a shard has not reported since.", a.snapshot.Delay.Seconds()))
+	}
 }
 
 // retireSilentOrigins removes from a.coverage the silent origins whose requests are accounted for.

@@ -153,6 +153,7 @@ func (a *analysis) detectSymptoms(ctx context.Context) (ended []*detect.Symptom,
 		}
 	}
 	a.addComparisonOmissions()
+	a.addHeldEpochOmission()
 	a.removeSymptomsOfEmptyWindow()
 	a.scope.RemoveChanceSymptoms()
 	if a.request.Current == nil {

@@ -69,7 +69,7 @@ func (n *node) createServices() error {
 	})
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
-		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission,
+		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission, Fence: n.control,
 	})
 	rpc.Register(n.transport, failuresMethod, n.getFailures)
 	n.coverage = coverage.NewService(coverage.Options{

@@ -30,7 +30,7 @@ func (t Tick) Sub(earlier Tick) time.Duration {
 	return (time.Duration(t) - time.Duration(earlier)) * time.Second
 }
 
-// Sender is a hash of the source and the signal of a spread batch. It is zero for other batches, and without a source.
+// Sender is a hash of the source, session and signal of a spread batch. It is zero unless the source is named.
 type Sender uint64
 
 // Progress summarizes some batches of one origin. The zero value has none.

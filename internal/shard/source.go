@@ -41,14 +41,15 @@ func LocateSource(tenant, source string, shardCount int) model.ShardID {
 func IsSharedSource(source string) bool { return strings.HasPrefix(source, sharedSourcePrefix) }
 
 // SpreadStream returns the shard for the hash of a batch of a named source, and the session of its stream there.
-func SpreadStream(hash uint64, shardCount int) (shard model.ShardID, session string) {
+func SpreadStream(session string, hash uint64, shardCount int) (shard model.ShardID, spreadSession string) {
 	shard = selectShard(hash, shardCount)
-	return shard, fmt.Sprint(sharedSourcePrefix, shard)
+	return shard, fmt.Sprint(session, sharedSourcePrefix, shard)
 }
 
-// GetSender returns the identifier of the source and signal of stream.
+// GetSender returns the identifier that stream has in common with the results of SpreadStream for its session.
 func GetSender(stream model.StreamKey) progress.Sender {
-	return progress.Sender(xxh3.HashStringSeed(stream.Source, uint64(stream.Signal)) | 1)
+	session, _, _ := strings.Cut(stream.Session, sharedSourcePrefix)
+	return progress.Sender(xxh3.HashStringSeed(stream.Source, xxh3.HashStringSeed(session, uint64(stream.Signal))) | 1)
 }
 
 // PartitionCount is the number of partitions of a tenant's services. One node evaluates the coverage of each.

@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// A spread sender has batches in several shards, so only an epoch with a recent report of every shard holds a prefix of
+// them. While the epochs lack one, the new snapshots of its tenant keep the last epoch that had all: the held epoch.
+
+// spreadTenantLifetime is the time after its last spread batch for which the epoch of a tenant can become held.
+const spreadTenantLifetime = 2 * time.Minute
+
+// spreadTenant is the state of a tenant with a spread sender.
+type spreadTenant struct {
+	ReportedAt time.Duration     `cbor:"1,keyasint"`           // Reading of the lease clock.
+	HeldEpoch  model.EpochNumber `cbor:"2,keyasint,omitempty"` // Zero selects the newest epoch.
+}
+
+// updateHeldEpochs must follow expirePins. previous precedes the epoch of command, and can be nil.
+func (c *contents) updateHeldEpochs(command *SealCommand, previous *Epoch) {
+	if len(c.SpreadTenants)+len(command.SpreadTenants) == 0 || previous == nil || c.predatesUpgrade(previous.Number) {
+		return
+	}
+	tenants := map[string]spreadTenant{}
+	maps.Copy(tenants, c.SpreadTenants)
+	for _, name := range command.SpreadTenants {
+		tenants[name] = spreadTenant{c.LeaseTime, tenants[name].HeldEpoch}
+	}
+	for name, tenant := range tenants {
+		switch {
+		case command.LacksReports && tenant.HeldEpoch == 0:
+			tenant.HeldEpoch = previous.Number
+			// A batch without a live pin retains the epoch, and has neither an ID nor a share of the quota.
+			c.addPins(name, pinGroup{Epoch: tenant.HeldEpoch, Deadline: math.MaxInt64}, pinBatch{Index: c.Index})
+		case !command.LacksReports && tenant.HeldEpoch != 0:
+			groups := c.pins[name].Groups
+			index := slices.IndexFunc(groups, func(group pinGroup) bool { return group.Deadline == math.MaxInt64 })
+			groups[index].Deadline, tenant.HeldEpoch = c.LeaseTime+RecentEpochLifetime, 0
+		}
+		tenants[name] = tenant
+		if tenant.HeldEpoch == 0 && c.LeaseTime-tenant.ReportedAt > spreadTenantLifetime {
+			delete(tenants, name)
+		}
+	}
+	c.SpreadTenants = tenants
+}
+
+func (c *contents) getVisibleEpoch(tenant string) *Epoch {
+	if number := c.SpreadTenants[tenant].HeldEpoch; number != 0 {
+		return c.getEpoch(number)
+	}
+	return c.getNewestEpoch()
+}
+
+// GetVisibleEpoch returns the epoch of a new snapshot of tenant, or nil before the first.
+func (s *State) GetVisibleEpoch(tenant string) *Epoch {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.getVisibleEpoch(tenant)
+}
+
+// HasSpreadSender reports whether tenant has recently sent a spread batch.
+func (s *State) HasSpreadSender(tenant string) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, found := s.SpreadTenants[tenant]
+	return found
+}

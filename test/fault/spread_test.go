@@ -1,0 +1,117 @@
+//go:build linux
+
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/test/fault/workload"
+)
+
+// gatewaySender sends one batch at a time. Each has one record of each of two hosts, so it is spread.
+type gatewaySender struct {
+	*cluster
+	startTime  time.Time
+	batchCount int
+}
+
+func (g *gatewaySender) connectNode(member *node) *client.Client {
+	connection, err := client.New(client.Options{URLs: []string{member.URL}, Tenant: "gateway", RetryTimeout: -1})
+	g.require(err)
+	g.t.Cleanup(connection.Close)
+	return connection
+}
+
+// sendBatch sends the next batch through all connections, until one acknowledges it.
+func (g *gatewaySender) sendBatch(connections ...*client.Client) {
+	g.batchCount++
+	logs := plog.NewLogs()
+	for host := range 2 {
+		group := logs.ResourceLogs().AppendEmpty()
+		group.Resource().Attributes().PutStr("host.name", fmt.Sprint("host-", host))
+		record := group.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
+		record.SetTimestamp(pcommon.NewTimestampFromTime(g.startTime.Add(time.Duration(g.batchCount))))
+	}
+	body, err := new(plog.ProtoMarshaler).MarshalLogs(logs)
+	g.require(err)
+	batch := client.Batch{ID: fmt.Sprint(g.batchCount)}
+	batch.Signal, batch.Body = client.Logs, body
+	g.waitUntil("a spread batch is acknowledged", 1, func(ctx context.Context) (err error) {
+		results := make(chan error, len(connections))
+		for _, connection := range connections {
+			go func() {
+				_, err := connection.SendBatch(ctx, batch)
+				results <- err
+			}()
+		}
+		for range connections {
+			err = <-results
+			if err == nil {
+				break
+			}
+		}
+		return err
+	})
+}
+
+// checkPrefix returns the number of the last visible batch, and fails the test unless all earlier ones are visible.
+func (g *gatewaySender) checkPrefix(connection *client.Client) (lastNumber int) {
+	var recordCount int64
+	g.waitUntil("the spread batches are read", 1, func(ctx context.Context) error {
+		request := client.QueryRequest{Signal: client.Logs, Start: g.startTime, End: g.startTime.Add(time.Second)}
+		newestRequest := request
+		newestRequest.Order, newestRequest.Limit = "desc", 1
+		result, err := connection.Query(ctx, newestRequest)
+		if err != nil || len(result.Rows) == 0 {
+			return err
+		}
+		var row struct{ Time time.Time }
+		g.require(json.Unmarshal(result.Rows[0], &row))
+		request.Snapshot, lastNumber = result.Snapshot, int(row.Time.Sub(g.startTime))
+		recordCount, err = connection.CountRecords(ctx, request)
+		return err
+	})
+	if recordCount != int64(2*lastNumber) {
+		g.t.Fatalf("a snapshot has batch=%d and record_count=%d, expected %d", lastNumber, recordCount, 2*lastNumber)
+	}
+	return lastNumber
+}
+
+func TestSnapshotsHoldAPrefixOfASpreadSender(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, workload.Options{SourceCount: 1})
+	isolated, sender := c.selectShardMajority(), &gatewaySender{cluster: c, startTime: time.Now().Truncate(time.Second)}
+	connected := slices.DeleteFunc(slices.Clone(c.nodes), func(member *node) bool {
+		return slices.Contains(isolated, member)
+	})
+	majority, minority := sender.connectNode(connected[0]), sender.connectNode(isolated[0])
+	sendAndCheck := func() {
+		for range 100 {
+			sender.sendBatch(majority, minority)
+			sender.checkPrefix(majority)
+		}
+	}
+	sendAndCheck()
+	c.runFault(fault{t.Name(), func(c *cluster, _ []*node) {
+		c.cutLinks(isolated, connected, true)
+		sendAndCheck()
+		c.network.Heal()
+		sendAndCheck()
+	}}, c.nodes)
+	c.waitUntil("all spread batches are visible", 1, func(context.Context) error {
+		if lastNumber := sender.checkPrefix(majority); lastNumber < sender.batchCount {
+			return fmt.Errorf("last_batch=%d, expected %d", lastNumber, sender.batchCount)
+		}
+		return nil
+	})
+	c.checkHistory()
+}
