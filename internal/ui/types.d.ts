@@ -58,7 +58,7 @@ interface OriginPage {
   counts: Record<string, number>; next_cursor: string;
   origins: {
     service: string; instance: string; host: string; signal: Signal; state: string; watermark_kind: string;
-    delay_seconds: number; covered_through: string;
+    delay_seconds: number; covered_through?: string | null;
   }[];
 }
 interface SnapshotPage {
@@ -85,7 +85,7 @@ interface Measure {
   getTerms: (series: ServiceSeries, index: number, stepSeconds: number) => [dividend: number, divisor: number];
 }
 /** How charts split records. isCounter overrides the type of a metric, which remote write can omit. */
-interface Breakdown { fields: string[]; blamedValue?: string; isCounter?: boolean }
+interface Breakdown { fields: string[]; causeValue?: string; isCounter?: boolean }
 /** step is in seconds, and times has the start of each whole step. */
 interface StepRows { rows: AggregateRow[]; step: number; times: number[] }
 interface GroupSeries { label: string; values: string[]; points: Point[] }

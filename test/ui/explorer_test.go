@@ -59,6 +59,31 @@ func TestLogSearch(t *testing.T) {
 	b.expectText("body:has(#snapshot-notice:not([hidden])) tr:first-child", "payment 150")
 	b.followLink("a", "Next page")
 	b.expectText("tr:first-child", "payment 050")
+	b.followLink("a", "First page")
+	b.expectText("tr:first-child", "payment 249")
+
+	b.open("logs?severity=fatal")
+	b.expectText("[name=severity] :checked", "fatal")
+	b.submitForm("Search", map[string]string{"severity": "", "condition": "attr.http.status_code exists"})
+	b.expectCount(".records tbody tr", 1)
+	b.submitForm("Search", map[string]string{"condition": "attr.http.status_code not exists"})
+	b.expectText(".empty", "No record matches")
+
+	b.open("logs")
+	b.expectCount(".records tbody tr", 100)
+	b.waitUntil(`(window.originalFetch = fetch, window.fetch = () => Promise.reject(new TypeError()))`)
+	b.waitUntil(`document.querySelector("[name=search]").value = "declined"`)
+	b.clickElement("button.primary", "Search")
+	b.expectText("form .error", "unreachable")
+	b.waitUntil(`window.fetch = originalFetch`)
+	b.followLink("form button", "Retry")
+	b.expectText("tr:only-child", "DECLINED")
+
+	b.open("services")
+	b.submitForm("Show", map[string]string{"start": "3w"})
+	b.expectText(".field:has([name=start]) .field-error", "7 days")
+	b.open("investigate?service=loyalty&start=3w")
+	b.expectText("figcaption", "Requests")
 }
 
 // buildSums returns a counter of 2/s per host that is reset once, and a sum of about 1 MiB that is not monotonic.
@@ -105,8 +130,8 @@ func TestMetricChartsShowRatesAndUnits(t *testing.T) {
 			b.expectText(".tooltip", expected)
 		}
 	}
-	b.open(view + "&name=orders&group=host&blamed=host-9")
-	b.expectText(".legend .blamed:first-child", "host-9 (cause)")
+	b.open(view + "&name=orders&group=host&cause=host-9")
+	b.expectText(".legend .cause-series:first-child", "host-9 (cause)")
 	b.expectCount(".chart path", 12)
 	b.checkLayout("metrics")
 }

@@ -96,15 +96,15 @@ func TestOnCallWorkflow(t *testing.T) {
 		for _, signal := range []string{"traces", "logs", "metrics"} {
 			b.clickElement(".evidence > summary .badge", signal)
 		}
-		b.expectCount(".evidence:has(path.blamed)", 3)
-		b.expectText(".evidence .legend .blamed", version+" (cause)")
+		b.expectCount(".evidence:has(path.cause-series)", 3)
+		b.expectText(".evidence .legend .cause-series", version+" (cause)")
 		b.checkLayout("evidence")
 		b.followLink("a", "Example trace")
 		b.expectText(".waterfall tr:has(.bar)", cause.Service)
 		b.checkLayout("trace")
 		b.open(reportView)
 		b.followLink(".evidence a", "Explore")
-		b.expectText("main:has(path.blamed) .records td", cause.Service)
+		b.expectText("main:has(path.cause-series) .records td", cause.Service)
 		b.checkLayout("spans")
 	}
 	checkEvidence()
@@ -133,7 +133,7 @@ func TestOnCallWorkflow(t *testing.T) {
 	b.expectText(".waterfall:has(.bar.failed)", "")
 }
 
-func TestBlamedAttributeValueIsComparedWithAllOthers(t *testing.T) {
+func TestCauseAttributeValueIsComparedWithAllOthers(t *testing.T) {
 	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
 	window := getPastWindow()
 	sendIncident(t, client.Options{URLs: cluster.ListURLs()}, loadgen.ScenarioAttributeValue, window)

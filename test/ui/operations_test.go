@@ -104,6 +104,14 @@ func TestLateHostsAreListedFirst(t *testing.T) {
 	b.expectCount("tbody tr", 10)
 	b.submitForm("Filter", map[string]string{"search": "restarted"})
 	b.expectText("tr:only-child", "current")
+
+	logs := plog.NewLogs()
+	appendLog(logs, "checkout", "decommissioned", time.Now(), "shutdown")
+	batch := buildLogBatch(logs)
+	batch.Source, batch.Closed = "decommissioned", true
+	sendPayload(t, store, batch.StreamKey, batch.Payload)
+	b.submitForm("Filter", map[string]string{"search": "decommissioned"})
+	b.expectText("tr:only-child", "retired")
 }
 
 func TestClusterViewFollowsFaults(t *testing.T) {

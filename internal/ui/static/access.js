@@ -26,8 +26,9 @@ function signOut() {
 /** @returns {Promise<Child>} The tenant and the sign-out button, or a link to the sign-in form. */
 export async function loadSession() {
   const session = await validateInput("session").catch(() => null);
+  const next = location.hash.startsWith("#/access") ? "" : location.hash;
   return [
-    createLink(buildLink("access"), session ? `Tenant: ${session.tenant}` : "Sign in"),
+    createLink(buildLink("access", { next }), session ? `Tenant: ${session.tenant}` : "Sign in"),
     sessionStorage.getItem(keyStorageName) && createButton("Sign out", signOut),
   ];
 }

@@ -1,6 +1,7 @@
 import { formatParameters, getTenant } from "./links.js";
 
 const requestTimeoutSeconds = 60;
+export const maxOverviewMillis = 7 * 86_400_000;
 export const keyStorageName = "api_key";
 let viewController = new AbortController();
 

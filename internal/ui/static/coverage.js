@@ -21,7 +21,7 @@ async function loadOrigins({ search, signal, state, snapshot, cursor }) {
       [createBadge(name), ` ${page.counts[name] ?? 0}`]))),
     createCard("", createTable(headings, page.origins.map((origin) => [
       [...new Set([origin.host, origin.instance])].filter(Boolean).join(" · "), origin.service, origin.signal,
-      createBadge(origin.state), formatSeconds(origin.delay_seconds), formatTime(origin.covered_through),
+      createBadge(origin.state), formatSeconds(origin.delay_seconds), formatTime(origin.covered_through ?? ""),
       origin.watermark_kind,
     ]), "No instance matches.")),
     createPager({

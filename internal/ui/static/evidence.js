@@ -1,6 +1,6 @@
 // The charts and the evidence of a report.
 
-import { fetchOverview } from "./api.js";
+import { fetchOverview, maxOverviewMillis } from "./api.js";
 import { createChart, getAxisRange } from "./chart.js";
 import { appendChild, createBadge, createBox, createElement, createLink, createNote } from "./dom.js";
 import { buildExplorerLink } from "./explorer.js";
@@ -20,6 +20,12 @@ function getChartWindow({ current, baseline }) {
   return { start: formatTimestamp(isAdjacent ? baselineStart : earliest), end: current.end };
 }
 
+/** @param {TimeWindow} window @returns {TimeWindow} The last maxOverviewMillis of window. */
+function limitWindow({ start, end }) {
+  // The millisecond makes up for the fraction of end that Date.parse drops.
+  return { start: formatTimestamp(Math.max(Date.parse(start), Date.parse(end) - maxOverviewMillis + 1)), end };
+}
+
 /** @param {Cause | undefined} cause @returns {number | undefined} */
 function getOnset(cause) {
   return cause && !cause.already_present ? Date.parse(cause.onset) : undefined;
@@ -30,9 +36,10 @@ function getOnset(cause) {
  * @param {Investigation} report @param {string} service @param {Cause} [cause] @returns {Promise<Child>}
  */
 export async function loadServiceCharts(report, service, cause) {
-  const window = getChartWindow(report);
+  const window = limitWindow(getChartWindow(report));
   const [axis, baseline] = [window, report.baseline].map(getAxisRange);
-  const windows = baseline.start < baseline.end && baseline.end <= axis.start ? [window, report.baseline] : [window];
+  const isShifted = baseline.start < baseline.end && baseline.end <= axis.start;
+  const windows = isShifted ? [window, limitWindow(report.baseline)] : [window];
   const overviews = await Promise.all(windows.map((times) =>
     fetchOverview(times, { service, snapshot: report.snapshot })));
   const shift = axis.end - baseline.end;
@@ -73,7 +80,7 @@ function chooseBreakdown(cause, query) {
   const isCounter = group_by.includes("process");
   const fields = isCounter ? group_by.filter((field) => field.startsWith("attr.")) : [];
   if (causeFields.length === 0) return { fields: signal === "metrics" && !isCounter ? ["host"] : fields, isCounter };
-  return { fields: [...new Set([...causeFields, ...fields])], blamedValue: formatValue(value), isCounter };
+  return { fields: [...new Set([...causeFields, ...fields])], causeValue: formatValue(value), isCounter };
 }
 
 /** @param {Investigation} report @param {Cause} cause @param {Evidence} evidence @returns {HTMLDetailsElement} */

@@ -29,6 +29,7 @@ async function validateQuery(fieldName, query) {
 function createTraceLookup() {
   const field = createField("Trace ID, of any age", createInput("trace_id", {}));
   return createForm([field], "Open", async ({ trace_id: value }) => {
+    if (!value) throw new InputError({ trace_id: "expected a trace ID or a traceparent header" });
     await validateQuery("trace_id", { signal: "traces", filter: [{ field: "trace_id", op: "=", value }] });
     return buildLink(`traces/${encodeURIComponent(value)}`);
   });
@@ -36,9 +37,9 @@ function createTraceLookup() {
 
 class Explorer {
   /** @param {Signal} signal @param {ViewParameters} parameters */
-  constructor(signal, { cursor, before, ...parameters }) {
+  constructor(signal, { cursor, before, page_end, ...parameters }) {
     this.signal = signal;
-    this.page = { cursor, before };
+    this.page = { cursor, before, end: page_end };
     this.parameters = parameters;
     /** @type {Filter[]} Those without a form field. */
     this.filters = JSON.parse(parameters.filter ?? "[]");
@@ -103,7 +104,7 @@ class Explorer {
   /** @param {Query} selection @returns {Promise<Child>} */
   async loadRecords(selection) {
     const { cursor, before } = this.page;
-    let { end } = selection;
+    let end = this.page.end ?? selection.end;
     /** @type {QueryResult<RecordRow>} */
     const { rows, snapshot, next_cursor } = await readWithFallback(selection.snapshot, (available) => {
       // A cursor ends with its snapshot. The page then starts at the time of the previous page's last record.
@@ -111,7 +112,10 @@ class Explorer {
       const page = { snapshot: available, cursor: available && cursor, end, order: "desc", limit: pageSize };
       return fetchJSON("query", { ...selection, ...page });
     });
-    const next = { start: selection.start, end, snapshot, cursor: next_cursor, before: formatValue(rows.at(-1)?.time) };
+    const next = {
+      start: selection.start, end: selection.end, page_end: end === selection.end ? "" : end,
+      snapshot, cursor: next_cursor, before: formatValue(rows.at(-1)?.time),
+    };
     return [
       createCard("", createRecordTable(selection, rows, (filter) =>
         this.buildLink({ filter: encodeFilters([...this.filters, filter]) }))),
@@ -134,12 +138,12 @@ class Explorer {
   /** @returns {Promise<Child>} */
   async loadResults() {
     const { signal, parameters } = this;
-    const { snapshot, group = "", blamed, counter } = parameters;
+    const { snapshot, group = "", cause, counter } = parameters;
     const filter = [...listFormFilters(signal, parameters), ...this.filters];
     const selection = { signal, snapshot, filter, ...(await resolveWindow(parameters)) };
     if (signal === "metrics" && !filter.some(({ field }) => field === "name")) return this.loadMetricNames(selection);
     const isCounter = counter ? counter === "true" : undefined;
-    const breakdown = { fields: splitFields(group), blamedValue: blamed, isCounter };
+    const breakdown = { fields: splitFields(group), causeValue: cause, isCounter };
     return [
       createPanels(selection, breakdown, { onSelect: (window) => openLink(this.buildLink(window)) }),
       createAsyncBox(() => this.loadRecords(selection)),
@@ -170,7 +174,7 @@ export function buildExplorerLink({ signal, snapshot, start, end, filter = [] },
   return buildLink(signal, {
     snapshot, start, end, service: formatValue(service?.value),
     filter: encodeFilters(filter.filter((other) => other !== service)),
-    group: breakdown?.fields.join(", "), blamed: breakdown?.blamedValue, counter: breakdown?.isCounter?.toString(),
+    group: breakdown?.fields.join(", "), cause: breakdown?.causeValue, counter: breakdown?.isCounter?.toString(),
   });
 }
 

@@ -2,20 +2,26 @@
 
 import { InputError } from "./api.js";
 
-const conditionPattern = /^([^\s=!<>]+)\s*(!=|<=|>=|=~|==?|<|>|(?<=\s)(?:contains|regex|exists)\b)\s*(.*)$/s;
+const conditionPattern = /^([^\s=!<>]+)\s*(!=|<=|>=|=~|==?|<|>|(?<=\s)(?:contains|regex|(?:not )?exists)\b)\s*(.*)$/s;
 const numericFields = ["duration_ns", "severity_number", "value", "count", "sum", "min", "max"];
 
 /** @param {string} text Such as `attr.http.route = /pay`. @returns {Filter} */
 export function parseCondition(text) {
   const [, field, op, literal] = conditionPattern.exec(text) ?? [];
-  if (op === "exists") return { field, op };
-  if (!literal) {
+  if (op?.endsWith("exists") && !literal) return { field, op: "exists", value: op === "exists" };
+  if (!literal || op.endsWith("exists")) {
     throw new InputError({ condition: "expected a field, then =, !=, <, <=, >, >=, contains or regex, then a value" });
   }
+  const [, quote, quotedText] = /^(["'])(.*)\1$/s.exec(literal) ?? [];
+  return quote ? { field, op, value: quotedText } : buildFilter(field, op, literal);
+}
+
+/** @param {string} field @param {string} op @param {string} literal The value, of any type. @returns {Filter} */
+export function buildFilter(field, op, literal) {
   const isAttribute = field.includes(".");
   const isTyped = /^(-?(0|[1-9]\d{0,14})(\.\d+)?|true|false)$/.test(literal) && /^[=!<>]+$/.test(op) &&
     (isAttribute || numericFields.includes(field));
-  if (!isTyped) return { field, op, value: literal.replace(/^(["'])(.*)\1$/s, "$2") };
+  if (!isTyped) return { field, op, value: literal };
   if (!isAttribute || /[<>]/.test(op)) return { field, op, value: JSON.parse(literal) };
   // Senders differ in the type of an attribute such as a status code.
   return { field, op: op === "!=" ? "not in" : "in", value: [JSON.parse(literal), literal] };

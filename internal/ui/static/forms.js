@@ -17,11 +17,14 @@ export function createInput(name, values, placeholder = "") {
 
 /**
  * @param {string} name @param {ViewParameters} values @param {Record<string, string>} labels By value.
+ *   A value from the URL that has no label is added, so that the form shows every filter in effect.
  * @returns {HTMLSelectElement}
  */
 export function createSelect(name, values, labels) {
-  return createElement("select", { name }, Object.entries(labels).map(([value, label]) =>
-    createElement("option", { value, selected: value === (values[name] ?? "") }, label)));
+  const selectedValue = values[name] ?? "";
+  const options = Object.hasOwn(labels, selectedValue) ? labels : { ...labels, [selectedValue]: selectedValue };
+  return createElement("select", { name }, Object.entries(options).map(([value, label]) =>
+    createElement("option", { value, selected: value === selectedValue }, label)));
 }
 
 /**
@@ -53,7 +56,7 @@ export function createForm(fields, submitLabel, getLink) {
     } catch (error) {
       status.replaceChildren();
       if (error instanceof InputError) showMessages(error.messages);
-      else status.append(createErrorState(/** @type {Error} */ (error)));
+      else status.append(createErrorState(/** @type {Error} */ (error), () => form.requestSubmit()));
     }
   };
   return form;

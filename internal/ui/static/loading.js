@@ -8,16 +8,15 @@ import { buildLink, openLink } from "./links.js";
 const slowResponseMillis = 5000;
 const refreshIntervalMillis = 10_000;
 
-/** @returns {HTMLElement} */
-function createRetryButton() {
-  return createButton("Retry", () => openLink(location.hash));
+function reloadView() {
+  openLink(location.hash);
 }
 
-/** @param {Error} error @returns {HTMLElement} */
-export function createErrorState(error) {
+/** @param {Error} error @param {() => void} [retry] @returns {HTMLElement} */
+export function createErrorState(error, retry = reloadView) {
   const remedy = error instanceof APIError && [401, 403].includes(error.status)
     ? createLink(buildLink("access", { next: location.hash }), "Enter an API key")
-    : createRetryButton();
+    : createButton("Retry", retry);
   const message = createElement("p", {}, error.message);
   return createElement("div", { className: "state error", role: "alert" }, message, remedy);
 }
@@ -27,7 +26,7 @@ export function createLoadingState() {
   const state = createBox("state loading", "Loading…");
   const hint = `The node ${location.host} has not responded yet. The request is large, or the node is overloaded or ` +
     "frozen. Every node serves this page.";
-  setTimeout(() => state.append(createElement("p", {}, hint), createRetryButton()), slowResponseMillis);
+  setTimeout(() => state.append(createElement("p", {}, hint), createButton("Retry", reloadView)), slowResponseMillis);
   return state;
 }
 
@@ -64,7 +63,7 @@ export function createLiveBox(load) {
       status.replaceChildren();
       loadedAt = Date.now();
     } catch (error) {
-      status.replaceChildren(createErrorState(/** @type {Error} */ (error)));
+      status.replaceChildren(createErrorState(/** @type {Error} */ (error), refreshContent));
     }
     [finishedAt, isLoading] = [Date.now(), false];
     updateAge();

@@ -1,43 +1,43 @@
 import { createChart, getAxisRange } from "./chart.js";
 import { createBox } from "./dom.js";
-import { parseCondition } from "./filters.js";
+import { buildFilter } from "./filters.js";
 import { createAsyncBox } from "./loading.js";
 import { fetchPanels } from "./series.js";
 
 const colorCount = 8;
 
 /**
- * Orders groups with the blamed ones first and the others by their peak. Only blamed groups are red.
- * @param {GroupSeries[]} groups @param {string | undefined} blamedValue @returns {ChartSeries[]}
+ * Orders groups with those of causeValue first, in red, and the others by their peak.
+ * @param {GroupSeries[]} groups @param {string | undefined} causeValue @returns {ChartSeries[]}
  */
-function styleGroups(groups, blamedValue) {
+function styleGroups(groups, causeValue) {
   return groups.map(({ label, values, points }) => ({
-    label, points, isBlamed: Boolean(blamedValue) && values.some((value) => value === blamedValue),
+    label, points, isCause: Boolean(causeValue) && values.some((value) => value === causeValue),
     peak: Math.max(0, ...points.map(([, value]) => value ?? 0)),
-  })).sort((left, right) => Number(right.isBlamed) - Number(left.isBlamed) || right.peak - left.peak)
-    .map(({ label, points, isBlamed }, index) => (isBlamed
-      ? { label: `${label} (cause)`, points, style: "blamed" }
+  })).sort((left, right) => Number(right.isCause) - Number(left.isCause) || right.peak - left.peak)
+    .map(({ label, points, isCause }, index) => (isCause
+      ? { label: `${label} (cause)`, points, style: "cause-series" }
       : { label, points, style: index < colorCount ? `series-${index}` : "other" }));
 }
 
 /**
- * An attribute can have millions of values, so a blamed one is compared with the total of the others.
+ * An attribute can have millions of values, so that of the cause is compared with the total of the others.
  * @param {Query} selection @param {Breakdown} breakdown @returns {Promise<Panel[]>}
  */
 async function fetchComparison(selection, breakdown) {
-  const { fields, blamedValue } = breakdown;
-  if (!blamedValue || fields.length !== 1 || !fields[0].startsWith("attr.") || selection.signal === "metrics") {
+  const { fields, causeValue } = breakdown;
+  if (!causeValue || fields.length !== 1 || !fields[0].startsWith("attr.") || selection.signal === "metrics") {
     return fetchPanels(selection, breakdown);
   }
-  const [blamed, others] = await Promise.all(["=", "!="].map((op) => {
-    const filter = [...(selection.filter ?? []), parseCondition(`${fields[0]} ${op} ${blamedValue}`)];
+  const [causePanels, otherPanels] = await Promise.all(["=", "!="].map((op) => {
+    const filter = [...(selection.filter ?? []), buildFilter(fields[0], op, causeValue)];
     return fetchPanels({ ...selection, filter }, { fields: [] });
   }));
-  return blamed.map((panel, index) => ({
+  return causePanels.map((panel, index) => ({
     ...panel,
     groups: [
-      ...panel.groups.map((group) => ({ ...group, label: blamedValue, values: [blamedValue] })),
-      ...others[index].groups.map((group) => ({ ...group, label: "all others" })),
+      ...panel.groups.map((group) => ({ ...group, label: causeValue, values: [causeValue] })),
+      ...otherPanels[index].groups.map((group) => ({ ...group, label: "all others" })),
     ],
   }));
 }
@@ -51,7 +51,7 @@ export function createPanels(selection, breakdown, options) {
     const panels = await fetchComparison(selection, breakdown);
     return createBox("grid panels", panels.map(({ title, unit, groups }) => {
       const labelled = breakdown.fields.length ? groups : groups.map((group) => ({ ...group, label: title }));
-      const series = styleGroups(labelled, breakdown.blamedValue);
+      const series = styleGroups(labelled, breakdown.causeValue);
       const hasPoints = series.some(({ points }) => points.length > 0);
       return hasPoints && createChart({ title, unit, series, ...getAxisRange(selection), ...options });
     }));

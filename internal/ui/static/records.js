@@ -24,7 +24,7 @@ export function createRecordDetails(row, text, buildFilterLink) {
 
 /** @param {Signal} signal @param {RecordRow} row @returns {string} */
 function describeRecord(signal, { body, name, duration_ns, status_message, value, count, sum, unit }) {
-  if (signal === "logs") return formatValue(body);
+  if (signal === "logs") return formatValue(body) || "(no body)";
   if (signal === "traces") {
     return [name, formatQuantity(Number(duration_ns), "ns"), status_message].filter(Boolean).join(" · ");
   }

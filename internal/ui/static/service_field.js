@@ -1,11 +1,10 @@
-import { InputError, fetchJSON } from "./api.js";
+import { InputError, fetchJSON, maxOverviewMillis } from "./api.js";
 import { appendChild, createElement } from "./dom.js";
 import { formatTimestamp } from "./format.js";
 import { createField, createInput } from "./forms.js";
 import { formatParameters } from "./links.js";
 
 const dayMillis = 86_400_000;
-const maxListingMillis = 7 * dayMillis;
 
 /** @param {ViewParameters} range @returns {Promise<string[]>} */
 async function fetchServiceNames(range) {
@@ -28,7 +27,7 @@ export async function resolveService(text, window) {
   if (!text) return "";
   // A service that has stopped has records only before the window.
   const [start, end] = [Date.parse(window.start) - dayMillis, Date.parse(window.end)];
-  const listingStart = Math.max(start, end - maxListingMillis);
+  const listingStart = Math.max(start, end - maxOverviewMillis);
   const names = await fetchServiceNames({ start: formatTimestamp(listingStart), end: formatTimestamp(end) });
   const similar = names.filter((name) => name.toLowerCase().includes(text.toLowerCase()));
   const equal = similar.filter((name) => name.length === text.length);

@@ -1,4 +1,4 @@
-import { fetchOverview } from "./api.js";
+import { InputError, fetchOverview, maxOverviewMillis } from "./api.js";
 import { createChart, getAxisRange } from "./chart.js";
 import { createBadge, createBox, createElement, createLink, createNote, createPager, createToolbar } from "./dom.js";
 import { formatQuantity, formatTime, formatTimestamp, formatWindow } from "./format.js";
@@ -21,8 +21,8 @@ const senderDelayMillis = 10_000;
 function createServiceCard(overview, series, window, range) {
   const { service, symptoms } = series;
   const hasRequests = series.requests.some(Boolean) || symptoms.some(({ kind }) => kind === "throughput");
-  const shown = hasRequests ? measures.filter(({ title }) => title !== "Logs") : measures.slice(3);
-  const charts = shown.map((measure) => {
+  const chartedMeasures = hasRequests ? measures.filter(({ title }) => title !== "Logs") : measures.slice(3);
+  const charts = chartedMeasures.map((measure) => {
     const { points, recentValue } = evaluateMeasure(overview, series, measure, window);
     const isHarmed = symptoms.some(({ kind }) => kind === measure.symptomKind);
     return createChart({
@@ -43,21 +43,29 @@ function createServiceCard(overview, series, window, range) {
     createBox("grid", charts));
 }
 
+/** @param {ViewParameters} values @returns {Promise<TimeWindow>} */
+async function resolveOverviewWindow(values) {
+  const window = await resolveWindow(values);
+  const { start, end } = getAxisRange(window);
+  if (end - start > maxOverviewMillis) throw new InputError({ start: "start and end must be at most 7 days apart" });
+  return window;
+}
+
 /** @param {ViewParameters} parameters @returns {Promise<Child>} */
 async function loadServices(parameters) {
   const { search, snapshot, start, end } = parameters;
-  const window = await resolveWindow(parameters);
+  const window = await resolveOverviewWindow(parameters);
   const overview = await fetchOverview(window, { search, snapshot, offset: parameters.offset, limit: `${pageSize}` });
   const { services, service_count: serviceCount, unhealthy_count: unhealthyCount } = overview;
   if (serviceCount === 0) return createBox("state empty", `No matching service has data in ${formatWindow(window)}.`);
   const offset = Number(parameters.offset ?? 0);
-  const charted = end ? window : { ...window, end: formatTimestamp(Date.parse(window.end) - senderDelayMillis) };
+  const chartWindow = end ? window : { ...window, end: formatTimestamp(Date.parse(window.end) - senderDelayMillis) };
   /** @param {number} pageOffset */
   const buildPageLink = (pageOffset) => buildLink("services", { ...parameters, offset: `${Math.max(0, pageOffset)}` });
   return [
     createNote(createElement("strong", {}, `${unhealthyCount} unhealthy of ${serviceCount}.`),
       " Figures are of the last minute of the range. Drag over a chart to investigate that time."),
-    services.map((series) => createServiceCard(overview, series, charted, { start, end })),
+    services.map((series) => createServiceCard(overview, series, chartWindow, { start, end })),
     createPager({
       "Previous page": offset > 0 && buildPageLink(offset - pageSize),
       "Next page": offset + pageSize < serviceCount && buildPageLink(offset + pageSize),
@@ -69,7 +77,7 @@ async function loadServices(parameters) {
 export function renderServices(parameters) {
   const fields = [createField("Name contains", createInput("search", parameters)), createRangeFields(parameters)];
   const form = createForm(fields, "Show", async (values) => {
-    await resolveWindow(values);
+    await resolveOverviewWindow(values);
     return buildLink("services", values);
   });
   form.querySelector("select")?.addEventListener("change", () => form.requestSubmit());

@@ -47,9 +47,8 @@ function createTimeField(label, input) {
 export function createRangeFields(values, startPlaceholder = defaultStart) {
   const [start, end] = [createInput("start", values, startPlaceholder), createInput("end", values, "now")];
   const labels = Object.fromEntries(presets.map((duration) => [`-${duration}`, `Last ${duration}`]));
-  const preset = createSelect("", { "": values.end ? "" : (values.start ?? startPlaceholder) }, {
-    "": "Custom", ...labels,
-  });
+  const offset = values.end ? "" : (values.start ?? startPlaceholder);
+  const preset = createSelect("", { "": Object.hasOwn(labels, offset) ? offset : "" }, { "": "Custom", ...labels });
   preset.onchange = () => { [start.value, end.value] = [preset.value, ""]; };
   start.oninput = end.oninput = () => { preset.value = ""; };
   return [createField("Range", preset), createTimeField("Start (UTC)", start), createTimeField("End (UTC)", end)];
