@@ -257,3 +257,13 @@ func TestSourceFollowsPreferredNodeAmongConfiguredURLs(t *testing.T) {
 		t.Errorf("forwarded_count=%d, unlisted_count=%d; expected 1 and 0", forwardedCount.Load(), unlistedCount.Load())
 	}
 }
+
+func TestMisconfigurationIsNotRetried(t *testing.T) {
+	url := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error": {"code": "misconfigured"}}`, http.StatusServiceUnavailable)
+	})
+	c := newTestClient(t, Options{URLs: []string{url}, OnRetry: func(err error) { t.Fatalf("retried err=%v", err) }})
+	if _, err := c.Query(t.Context(), QueryRequest{}); !HasStatus(err, http.StatusServiceUnavailable) {
+		t.Errorf("err=%v, expected status 503", err)
+	}
+}

@@ -65,7 +65,7 @@ func isRetryable(err error) bool {
 		switch refusal.StatusCode {
 		case http.StatusTooManyRequests, http.StatusRequestTimeout, http.StatusBadGateway,
 			http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-			return true
+			return refusal.Code != "misconfigured" // That needs an operator.
 		default:
 			return false
 		}
