@@ -9,7 +9,7 @@ const (
 // Health is the assessment of a cluster for its operator.
 type Health struct {
 	Safe     bool      `json:"safe"`     // All data would stay reachable if one more machine failed.
-	Readable bool      `json:"readable"` // Every part has a reachable copy.
+	Readable bool      `json:"readable"` // Every part has a reachable copy, and new data becomes visible.
 	Writable bool      `json:"writable"` // Every shard accepts batches.
 	Problems []Problem `json:"problems"` // The critical ones first.
 }

@@ -20,10 +20,11 @@ const (
 
 // Inputs is the state that Assess examines.
 type Inputs struct {
-	Nodes  []*catalog.Node
-	Shards []*catalog.Shard
-	Parts  []*catalog.Part // Those with a copy on a node.
-	Epoch  *catalog.Epoch  // Nil before the first seal.
+	Nodes    []*catalog.Node
+	Shards   []*catalog.Shard
+	Parts    []*catalog.Part // Those with a copy on a node.
+	Epoch    *catalog.Epoch  // Nil before the first seal.
+	EpochAge time.Duration   // See EpochMonitor.
 
 	Failures    map[string]NodeFailures // By node name.
 	HasColdData bool
@@ -48,6 +49,7 @@ func Assess(inputs Inputs) client.Health {
 		nodes:  map[model.NodeID]*catalog.Node{},
 	}
 	a.assessNodes(inputs.Nodes)
+	a.assessEpochs(inputs)
 	a.assessShards(inputs.Shards, inputs.Epoch)
 	a.assessBacklogs(inputs)
 	a.assessParts(inputs.Parts)
@@ -97,6 +99,14 @@ func (a *assessment) assessNodes(nodes []*catalog.Node) {
 	a.addProblem(client.SeverityCritical, "disk_full", fullNames, "Nodes whose disk is full: %s.", diskAction)
 	a.addProblem(client.SeverityWarning, "disk_pressure", pressureNames,
 		"Nodes whose disk is over 85%% full: %s.", diskAction)
+}
+
+func (a *assessment) assessEpochs(inputs Inputs) {
+	if inputs.Epoch != nil && inputs.EpochAge > maxReportAge {
+		a.addProblem(client.SeverityCritical, "epoch_stalled", []string{inputs.EpochAge.Round(time.Second).String()},
+			"No epoch has been sealed for %s. Reads lack the data since then, and the rest of this status is as old.",
+			"Check the logs and disks of the catalog nodes, and restart those nodes one at a time.", &a.Readable)
+	}
 }
 
 func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch) {

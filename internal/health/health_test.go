@@ -2,7 +2,9 @@ package health
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -52,6 +54,10 @@ func TestAssess(t *testing.T) {
 			[3]bool{true, true, false}, []string{"shard_stalled"},
 		},
 		{
+			"stalled sealer", func(inputs *Inputs) { inputs.EpochAge = 11 * time.Second },
+			[3]bool{true, false, true}, []string{"epoch_stalled"},
+		},
+		{
 			"backlog", func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"c": {Backlog: "full"}} },
 			[3]bool{true, true, false}, []string{"flush_backlog"},
 		},
@@ -75,4 +81,21 @@ func TestAssess(t *testing.T) {
 				testCase.name, actual, testCase.expectedProperties, testCase.expectedKinds)
 		}
 	}
+}
+
+func TestEpochAgeIgnoresTheTimeOfTheSeal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var epoch atomic.Pointer[catalog.Epoch]
+		monitor := EpochMonitor{GetNewestEpoch: epoch.Load}
+		go monitor.Run(t.Context())
+		for index, clockOffset := range []time.Duration{time.Hour, -time.Hour} {
+			epoch.Store(&catalog.Epoch{
+				Number: model.EpochNumber(index), SealedAt: time.Now().Add(clockOffset).UnixNano(),
+			})
+			time.Sleep(time.Minute)
+			if age, expected := monitor.GetAge(), time.Minute; age > expected || age < expected-epochPollInterval {
+				t.Errorf("clock_offset=%s: age=%s, expected %s", clockOffset, age, expected)
+			}
+		}
+	})
 }

@@ -79,7 +79,7 @@ func (n *node) createServers() (servers, error) {
 func (n *node) registerAdministration(router *api.Router) {
 	clusterapi.Register(router, clusterapi.Dependencies{
 		Control: n.control, Compact: n.compact, ClearCaches: n.clearCaches,
-		ListFailures: n.listFailures,
+		ListFailures: n.listFailures, Epochs: &n.epochMonitor,
 		Initialize: func(ctx context.Context, shardCount, nodeCount int) error {
 			return n.control.Initialize(ctx, n.host, shardCount, nodeCount)
 		},

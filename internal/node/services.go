@@ -19,6 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/backup"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/logql"
@@ -47,6 +48,7 @@ type services struct {
 	archive        *archive.Archive
 	backups        *backup.Service  // Nil without an object store.
 	objectMonitor  objstore.Monitor // Its Client is nil without an object store.
+	epochMonitor   health.EpochMonitor
 	shards         *shard.Manager
 	ingest         *ingest.Service
 	coverage       *coverage.Service
@@ -71,6 +73,7 @@ func (n *node) createServices() error {
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
 		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission, Fence: n.control,
 	})
+	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch
 	rpc.Register(n.transport, failuresMethod, n.getFailures)
 	n.coverage = coverage.NewService(coverage.Options{
 		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store, CacheBytes: n.getMemoryShare(coverageCachePercent),
@@ -162,6 +165,7 @@ func (n *node) runServices(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { n.shards.Run(ctx) })
 	tasks.Go(func() { n.archive.Run(ctx) })
+	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
 	tasks.Go(func() { n.rollups.Run(ctx) })
 	for ctx.Err() == nil {

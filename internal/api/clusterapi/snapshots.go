@@ -23,6 +23,7 @@ type Dependencies struct {
 	ClearCaches func()
 	// ListFailures returns health.Inputs.Failures.
 	ListFailures func(context.Context) map[string]health.NodeFailures
+	Epochs       *health.EpochMonitor
 }
 
 type handlers struct{ Dependencies }
