@@ -215,7 +215,7 @@ func (m *Manager) VisitAllRows(ctx context.Context, logRange model.LogRange, vis
 	if err != nil {
 		return err
 	}
-	return r.memtable.visitAll(ctx, logRange.After, logRange.Through, visit)
+	return r.memtable.visitRange(ctx, logRange.After, logRange.Through, visit)
 }
 
 // ReadHistory returns from the local replica a history that ends at position, with the errors of ReadLog.
