@@ -58,7 +58,7 @@ type placement struct {
 
 type member struct {
 	model.Peer
-	isDraining bool
+	isDraining, isLost bool
 }
 
 // assignment is the placement at one moment. It is immutable.
@@ -82,8 +82,8 @@ func (p *placement) getAssignment() (current assignment) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, node := range nodes {
-		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !node.Lost {
-			members = append(members, member{node.Peer, node.Draining})
+		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 {
+			members = append(members, member{node.Peer, node.Draining, node.Lost})
 		}
 		if failedAt, found := p.failures[node.ID]; !node.Up || found && time.Since(failedAt) < suspicionDuration {
 			current.unhealthy = append(current.unhealthy, node.ID)
@@ -96,25 +96,48 @@ func (p *placement) getAssignment() (current assignment) {
 	return current
 }
 
-// rankNodes puts a draining node right after the replicas, so that they can copy its partitions.
+// rankNodes puts a draining node right after the replicas, so that they can copy its partitions. It omits lost nodes
+// only after balancing, so that a loss changes no other node's rank.
 func rankNodes(members []member) *[PartitionCount][]model.Peer {
-	ranks, sorted := new([PartitionCount][]model.Peer), slices.Clone(members)
-	for partition := range ranks {
-		key := []byte{byte(partition), byte(partition >> 8)}
-		slices.SortFunc(sorted, func(left, right member) int {
-			return cmp.Compare(xxh3.HashSeed(key, uint64(left.ID)), xxh3.HashSeed(key, uint64(right.ID)))
-		})
+	ranks := new([PartitionCount][]model.Peer)
+	for partition, sorted := range sortMembers(members) {
 		var replicas, others []model.Peer
 		for _, node := range sorted {
-			if len(replicas) < replicaCount && !node.isDraining {
+			switch {
+			case node.isLost:
+			case len(replicas) < replicaCount && !node.isDraining:
 				replicas = append(replicas, node.Peer)
-			} else if len(others) < rankedNodeCount-replicaCount {
+			case len(others) < rankedNodeCount-replicaCount:
 				others = append(others, node.Peer)
 			}
 		}
 		ranks[partition] = slices.Concat(replicas, others)
 	}
 	return ranks
+}
+
+// sortMembers orders members for each partition by their hash, and then swaps owners with their standbys while that
+// evens out the owned partitions. A fleet-wide read waits for the busiest owner.
+func sortMembers(members []member) [][]member {
+	orders, ownedCounts := make([][]member, PartitionCount), map[model.NodeID]int{}
+	for partition := 0; partition < PartitionCount && len(members) > 0; partition++ {
+		key := []byte{byte(partition), byte(partition >> 8)}
+		orders[partition] = slices.SortedFunc(slices.Values(members), func(left, right member) int {
+			return cmp.Compare(xxh3.HashSeed(key, uint64(left.ID)), xxh3.HashSeed(key, uint64(right.ID)))
+		})
+		ownedCounts[orders[partition][0].ID]++
+	}
+	for hasSwapped := len(members) >= replicaCount; hasSwapped; {
+		hasSwapped = false
+		for _, order := range orders {
+			if owner, standby := order[0], order[1]; ownedCounts[owner.ID] > ownedCounts[standby.ID]+1 {
+				order[0], order[1], hasSwapped = standby, owner, true
+				ownedCounts[owner.ID]--
+				ownedCounts[standby.ID]++
+			}
+		}
+	}
+	return orders
 }
 
 // listHealthyNodes returns the healthy nodes among the first rankCount of partition.

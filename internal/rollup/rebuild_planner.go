@@ -196,10 +196,9 @@ func (s *Store) runNextStep(ctx context.Context, job *rebuildJob, isAwaited bool
 	}
 	stepContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// Nearly every investigation reads the newest cells. As a tenant of its own, their rebuild takes turns with all the
-	// investigations that meanwhile scan their rows.
+	// As a tenant of its own, an urgent step takes turns with all the investigations that meanwhile scan its rows.
 	class, tenant := admission.Investigation, ""
-	if !isAwaited && times.End <= s.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos {
+	if !isAwaited && !s.isUrgent(job, times) {
 		class, tenant = admission.Merge, job.tenant
 		s.cancelSlowStep.Store(&cancel)
 	}
@@ -211,6 +210,15 @@ func (s *Store) runNextStep(ctx context.Context, job *rebuildJob, isAwaited bool
 	}
 	job.times = job.times.Subtract(segment.TimeSet{times})
 	return err
+}
+
+// isUrgent reports whether investigations are likely to need the times of job from this node. Nearly all read the newest
+// cells, but from a standby only if the owner fails.
+func (s *Store) isUrgent(job *rebuildJob, times model.TimeRange) bool {
+	current := s.placement.getAssignment()
+	isOwned := func(selected scope) bool { return current.findOwner(selected.Partition).ID == s.self.ID }
+	return times.End > s.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos &&
+		slices.ContainsFunc(job.scopes, isOwned)
 }
 
 var rebuildStages = []segment.Layers{
