@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"errors"
 	"flag"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/wal"
 )
 
 var (
@@ -49,6 +52,26 @@ func getProcessCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// createStampPath returns a path in memory if the system has /dev/shm.
+func createStampPath(b *testing.B) string {
+	file, err := os.CreateTemp("/dev/shm", "epochstore-benchmark-")
+	if err != nil {
+		return ""
+	}
+	b.Cleanup(func() { _ = errors.Join(file.Close(), os.Remove(file.Name())) })
+	return file.Name()
+}
+
+// BenchmarkVolatileStamp times what the stamp file adds to each durable write.
+func BenchmarkVolatileStamp(b *testing.B) {
+	written := loadVolatileStamp(createStampPath(b), newWitness(hostRecord{}, 0))
+	for position := wal.Position(1); b.Loop(); position++ {
+		if err := written.setPosition(position); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 // BenchmarkReplication proposes at a fixed rate over loopback TCP and real files. Its CPU time covers all three replicas.
 func BenchmarkReplication(b *testing.B) {
 	var applied sync.WaitGroup
@@ -57,7 +80,7 @@ func BenchmarkReplication(b *testing.B) {
 	for index := range *benchmarkNodeCount {
 		host, err := Open(Options{
 			Directory: b.TempDir(), Transport: rpctest.NewTransport(b, model.NodeID(index+1)), Logger: slog.New(slog.DiscardHandler),
-			SegmentBytes:    16 << 20,
+			SegmentBytes: 16 << 20, StampPath: createStampPath(b),
 			NewStateMachine: func(group *Group) StateMachine { return latencyMachine{group, &latencies[group.ID()], &applied} },
 		})
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/waittest"
 	"github.com/epochstore/epochstore/internal/wal/waltest"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -95,6 +97,8 @@ type testCluster struct {
 	random          *rand.Rand
 	nodes           []*testNode
 	electionTimeout time.Duration
+	clusterID       uint64 // Rejects the calls of another test's proxy to a port that was reused.
+	stampDirectory  string
 	lostNodes       sync.Map // Keys are model.NodeID.
 	witnessedPeers  sync.Map // Keys are model.Peer.
 	appliedEntries  sync.Map
@@ -113,6 +117,7 @@ func startClusterWithTimeout(t *testing.T, nodeCount int, electionTimeout time.D
 	t.Parallel()
 	c := &testCluster{
 		t: t, network: rpctest.NewNetwork(), random: rand.New(rand.NewPCG(1, 1)), electionTimeout: electionTimeout,
+		stampDirectory: t.TempDir(), clusterID: rand.Uint64() | 1,
 	}
 	t.Cleanup(c.network.Close)
 	for index := range nodeCount {
@@ -145,6 +150,10 @@ func (c *testCluster) createGroup(id GroupID, nodes ...*testNode) {
 	}
 }
 
+func (n *testNode) getStampPath() string {
+	return filepath.Join(n.cluster.stampDirectory, n.peer.ID.String())
+}
+
 func (n *testNode) open() (*Host, error) {
 	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
 	if err != nil {
@@ -152,10 +161,12 @@ func (n *testNode) open() (*Host, error) {
 	}
 	n.cluster.witnessedPeers.Store(n.peer, true)
 	n.listenAddress.Store(listener.Addr().String())
-	n.transport = rpc.NewTransport(rpc.Options{Self: n.peer, Listener: listener, PeerTimeout: 2 * n.cluster.electionTimeout})
+	n.transport = rpc.NewTransport(rpc.Options{
+		Self: n.peer, ClusterID: n.cluster.clusterID, Listener: listener, PeerTimeout: 2 * n.cluster.electionTimeout,
+	})
 	return Open(Options{
 		FileSystem: n.disk, Transport: n.transport, SegmentBytes: 32 << 10,
-		ElectionTimeout: n.cluster.electionTimeout,
+		ElectionTimeout: n.cluster.electionTimeout, StampPath: n.getStampPath(),
 		IsNodeLost: func(id model.NodeID) bool {
 			_, isLost := n.cluster.lostNodes.Load(id)
 			return isLost
@@ -230,12 +241,12 @@ func (n *testNode) waitForFatal() error {
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	defer func() {
+		if c.t.Failed() {
 			c.logReplicas()
-			c.t.Fatalf("timeout waiting until %s", description)
 		}
-	}
+	}()
+	waittest.WaitUntil(c.t, waitTimeout, description, condition)
 }
 
 func (c *testCluster) logReplicas() {

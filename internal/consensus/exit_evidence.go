@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,19 +18,20 @@ const maxObservationGap = 1400 * time.Millisecond
 //   - That boot had fenced the voter until its end. The stamp that the witness has verified then includes everything
 //     that the two did together, and the reports are empty.
 //
-// A firewall that resets the witness's connections looks like an exit. So any answer of a voter that does not see the
-// exit too discards that voter's reports.
+// A firewall that resets the witness's connections looks like an exit. So the node gets the evidence only if its
+// volatileRecord shows that its disk has lost nothing since that boot began.
 type exitEvidence map[model.NodeID]map[GroupID]report
 
 // observation is what the polls of one peer have shown.
 type observation struct {
 	bootID      uint64
+	bootNumber  uint64
 	polledAt    time.Time // When the last answered poll was sent.
 	fencedNodes []model.NodeID
-	hasExited   bool // It has refused a poll, and has neither answered nor sent one since.
 
 	// The remaining fields are valid if evidence is not nil.
 	evidence     exitEvidence
+	exitedBoot   uint64 // The number of the boot that has ended.
 	exitTime     time.Time
 	lastDownTime time.Time
 	nextBootID   uint64 // The boot for which evidence holds. Zero while the peer is down.
@@ -65,12 +65,11 @@ func (s *evidenceStore) deleteObservation(node model.NodeID) {
 	delete(s.observations, node)
 }
 
-// recordBoot notes that node runs the verified boot bootID, and returns the evidence for that boot.
-func (s *evidenceStore) recordBoot(node model.NodeID, bootID uint64) exitEvidence {
+// recordBoot notes that node runs the verified boot of current, and returns the evidence for that boot.
+func (s *evidenceStore) recordBoot(node model.NodeID, current stamp) (evidence exitEvidence, exitedBoot uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	observed := s.getObservationLocked(node)
-	observed.hasExited = false
+	observed, bootID := s.getObservationLocked(node), current.BootID
 	if observed.isDown() && bootID != observed.bootID {
 		observed.nextBootID = bootID
 	}
@@ -78,22 +77,20 @@ func (s *evidenceStore) recordBoot(node model.NodeID, bootID uint64) exitEvidenc
 		observed.evidence = nil
 	}
 	if observed.bootID != bootID {
-		observed.bootID, observed.polledAt = bootID, time.Time{}
+		observed.bootID, observed.bootNumber, observed.polledAt = bootID, current.BootNumber, time.Time{}
 	}
-	return maps.Clone(observed.evidence)
+	return maps.Clone(observed.evidence), observed.exitedBoot
 }
 
 // recordAnswer stores the response to a poll of node that was sent at polledAt.
 func (s *evidenceStore) recordAnswer(node model.NodeID, polledAt time.Time, response *pollResponse) {
-	s.recordBoot(node, response.Stamp.BootID)
+	s.recordBoot(node, response.Stamp)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	observed := s.getObservationLocked(node)
 	observed.polledAt, observed.fencedNodes = polledAt, response.FencedNodes
-	for id, other := range s.observations {
-		if other.isDown() && !slices.Contains(response.ExitedNodes, id) {
-			delete(other.evidence, node)
-		} else if response.HasReports && other.needsReportsOf(node) && other.exitTime.Before(polledAt) {
+	for _, other := range s.observations {
+		if response.HasReports && other.needsReportsOf(node) && other.exitTime.Before(polledAt) {
 			other.evidence[node] = response.Reports
 		}
 	}
@@ -121,13 +118,13 @@ func (s *evidenceStore) recordExit(node model.NodeID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	observed, now := s.getObservationLocked(node), time.Now()
-	observed.hasExited = true
 	if !observed.isDown() {
 		answerAge := now.Sub(observed.polledAt)
 		if answerAge > maxObservationGap {
 			return false
 		}
 		observed.evidence, observed.exitTime, observed.nextBootID = exitEvidence{}, now, 0
+		observed.exitedBoot = observed.bootNumber
 		for _, fenced := range observed.fencedNodes {
 			if answerAge < fenceDuration {
 				observed.evidence[fenced] = nil
@@ -136,17 +133,6 @@ func (s *evidenceStore) recordExit(node model.NodeID) bool {
 	}
 	observed.lastDownTime = now
 	return true
-}
-
-func (s *evidenceStore) listExitedNodes() (nodes []model.NodeID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for node, observed := range s.observations {
-		if observed.hasExited {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
 }
 
 func (s *evidenceStore) addReceived(evidence exitEvidence) {

@@ -49,7 +49,9 @@ var errHostClosed = model.Errorf(model.CodeUnavailable, "the Raft host is closed
 type Options struct {
 	Directory  string
 	FileSystem wal.FileSystem // Replaces Directory if not nil.
-	Transport  *rpc.Transport
+	// StampPath is a file of this node in a file system in memory. Without it, no witness replaces a voter's report.
+	StampPath string
+	Transport *rpc.Transport
 	// NewStateMachine is called once for each replica, before its first Restore or Apply.
 	NewStateMachine func(*Group) StateMachine
 	// ResolveAddress returns the current address of a node, or "" to use the last known one. Optional.
@@ -69,6 +71,7 @@ type Host struct {
 	options       Options
 	log           *wal.Log
 	witness       *witness
+	volatileStamp *volatileStamp
 	evidence      *evidenceStore
 	isStarted     atomic.Bool
 	metrics       *metrics
@@ -199,7 +202,7 @@ func (h *Host) Close() error {
 	h.cancel(errHostClosed)
 	h.inbox.mutex.Unlock()
 	h.goroutines.Wait()
-	return h.log.Close()
+	return errors.Join(h.log.Close(), h.volatileStamp.close())
 }
 
 // startTask runs task in a goroutine that Close waits for, unless the host has stopped.

@@ -158,6 +158,10 @@ func (h *Host) completeWrites() {
 	for len(h.pendingWrites) > 0 && h.pendingWrites[0].position <= status.Durable {
 		write := h.pendingWrites[0]
 		h.pendingWrites[0], h.pendingWrites = pendingWrite{}, h.pendingWrites[1:]
+		if err := h.volatileStamp.setPosition(write.position); err != nil {
+			h.options.Logger.Warn("the stamp file could not be created, so the next start will wait for a missing voter",
+				"error", err)
+		}
 		h.witness.durablePosition.Store(uint64(write.position))
 		if write.onDurable != nil {
 			write.onDurable()

@@ -25,10 +25,11 @@ const (
 )
 
 type pollRequest struct {
-	From          model.Peer `cbor:"1,keyasint"`
-	Stamp         stamp      `cbor:"2,keyasint"`
-	NeedsReports  bool       `cbor:"3,keyasint,omitempty"`
-	NeedsEvidence bool       `cbor:"4,keyasint,omitempty"`
+	From         model.Peer `cbor:"1,keyasint"`
+	Stamp        stamp      `cbor:"2,keyasint"`
+	NeedsReports bool       `cbor:"3,keyasint,omitempty"`
+	// FirstIntactBoot requests the evidence about the exit of that boot of the caller, or of a later one.
+	FirstIntactBoot uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // pollResponse is zero if the host has not started or has stopped.
@@ -38,7 +39,6 @@ type pollResponse struct {
 	HasReports  bool               `cbor:"3,keyasint,omitempty"`
 	Reports     map[GroupID]report `cbor:"4,keyasint,omitempty"`
 	Evidence    exitEvidence       `cbor:"5,keyasint,omitempty"` // About the caller, if it was requested.
-	ExitedNodes []model.NodeID     `cbor:"6,keyasint,omitempty"`
 }
 
 // listVoters returns the other voters of the local replicas.
@@ -93,8 +93,9 @@ func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
 	polledAt := time.Now()
 	request := pollRequest{
 		From: h.options.Transport.Self(), Stamp: h.witness.getStamp(), NeedsReports: h.evidence.needsReportsOf(peer.ID),
-		// A firewall that resets connections looks like an exit. A disk that was written during it lists the witness.
-		NeedsEvidence: !slices.Contains(h.witness.previouslySilentNodes, peer.ID) && h.isRejoining(),
+	}
+	if h.isRejoining() {
+		request.FirstIntactBoot = h.volatileStamp.record.FirstIntactBoot
 	}
 	response, err := rpc.Invoke[pollRequest, pollResponse](
 		ctx, h.options.Transport, peer, rpc.Control, methodPoll, request)
@@ -122,11 +123,12 @@ func (h *Host) handlePoll(ctx context.Context, request pollRequest) (pollRespons
 	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
 		return pollResponse{}, err
 	}
-	response := pollResponse{HasReports: request.NeedsReports, ExitedNodes: h.evidence.listExitedNodes()}
+	response := pollResponse{HasReports: request.NeedsReports}
 	if !h.isRejoining() { // Until then, the stamp may lack what an earlier boot did.
 		response.FencedNodes = h.witness.fenceSilentNodes(maps.Keys(h.listVoters()))
 	}
-	if evidence := h.evidence.recordBoot(request.From.ID, request.Stamp.BootID); request.NeedsEvidence {
+	evidence, exitedBoot := h.evidence.recordBoot(request.From.ID, request.Stamp)
+	if request.FirstIntactBoot != 0 && request.FirstIntactBoot <= exitedBoot {
 		response.Evidence = evidence
 	}
 	var err error

@@ -162,6 +162,7 @@ func (h *Host) recoverFromDisk() (err error) {
 		return errors.Join(err, h.log.Close())
 	}
 	h.witness = newWitness(replayed.hostRecord, h.log.GetStatus().Durable)
+	h.volatileStamp = loadVolatileStamp(h.options.StampPath, h.witness)
 	h.saveHostRecord()
 	h.runWhenDurable(func() {}) // Completion publishes the first durable position of this boot.
 	return nil

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -44,6 +46,11 @@ func TestUnwitnessedRollbackWaitsForTheMissingVoter(t *testing.T) {
 	c := startCluster(t, 3)
 	intact, rolledBack := rollBackWithoutWitness(c)
 	c.expectNoCommit()
+	c.requireRecovery(intact, rolledBack)
+}
+
+// requireRecovery starts intact, and waits until every node has the entry "acknowledged".
+func (c *testCluster) requireRecovery(intact, rolledBack *testNode) {
 	intact.start()
 	c.waitUntil("the group commits", func() bool {
 		if rolledBack.host.Load().ctx.Err() != nil { // The intact node had saved a newer stamp.
@@ -160,7 +167,7 @@ func TestExitEvidenceNeedsUninterruptedObservation(t *testing.T) {
 		store.observations[node].lastDownTime = time.Now().Add(-testCase.downAge)
 		var evidence exitEvidence
 		for _, bootID := range testCase.laterBoots {
-			evidence = store.recordBoot(node, bootID)
+			evidence, _ = store.recordBoot(node, stamp{BootID: bootID})
 		}
 		if _, exists := evidence[fenced]; exists != testCase.isExpected {
 			t.Errorf("%s: has_evidence=%t, expected %t", testCase.name, exists, testCase.isExpected)
@@ -168,27 +175,45 @@ func TestExitEvidenceNeedsUninterruptedObservation(t *testing.T) {
 	}
 }
 
-func TestExitEvidenceNeedsAVoterThatSeesTheExit(t *testing.T) {
-	const node, voter, oldBoot, newBoot = 1, 2, 10, 11
+// A firewall that resets the connections of the lagging node makes it see an exit, while the other two still commit.
+func TestEvidenceOfAFalseExitDoesNotAdmitAnOldDisk(t *testing.T) {
 	for _, testCase := range []struct {
-		name        string
-		fencedNodes []model.NodeID
-		exitedNodes [][]model.NodeID // Of each answer of the voter.
-		isExpected  bool
-	}{
-		{"both see the exit", nil, [][]model.NodeID{nil, {node}, {node}}, true},
-		{"only the witness's connections are reset", nil, [][]model.NodeID{nil}, false},
-		{"the voter reaches the node again", nil, [][]model.NodeID{{node}, nil}, false},
-		{"a fenced voter reaches the node again", []model.NodeID{voter}, [][]model.NodeID{nil}, false},
-	} {
-		store := newEvidenceStore()
-		store.recordAnswer(node, time.Now(), &pollResponse{Stamp: stamp{BootID: oldBoot}, FencedNodes: testCase.fencedNodes})
-		store.recordExit(node)
-		for _, exited := range testCase.exitedNodes {
-			store.recordAnswer(voter, time.Now().Add(time.Millisecond), &pollResponse{HasReports: true, ExitedNodes: exited})
-		}
-		if _, exists := store.recordBoot(node, newBoot)[voter]; exists != testCase.isExpected {
-			t.Errorf("%s: has_evidence=%t, expected %t", testCase.name, exists, testCase.isExpected)
-		}
+		startCount  int
+		hasRebooted bool
+	}{{1, false}, {2, false}, {1, true}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			c := startCluster(t, 3)
+			intact, rolledBack, lagging := commitThenRollBack(c)
+			intact.stop()
+			if testCase.hasRebooted {
+				if err := os.Remove(rolledBack.getStampPath()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			var current stamp
+			for range testCase.startCount {
+				rolledBack.stop()
+				rolledBack.start()
+				c.waitUntil("the boot is durable", func() bool {
+					current = rolledBack.host.Load().witness.getStamp()
+					return current.Position != 0
+				})
+			}
+			lagging.stop() // Its stalled connections would deliver stamps that a reset discards.
+			lagging.start()
+			forgetStamps(lagging)
+			lagging.host.Load().evidence.addReceived(exitEvidence{intact.peer.ID: nil})
+			c.network.Heal()
+			rolledBack.waitForNextPoll(lagging)
+			store := lagging.host.Load().evidence
+			store.mutex.Lock()
+			observed := store.getObservationLocked(rolledBack.peer.ID)
+			observed.evidence, observed.exitedBoot = exitEvidence{intact.peer.ID: nil}, 1
+			observed.nextBootID = current.BootID
+			store.mutex.Unlock()
+			rolledBack.waitForNextPoll(lagging)
+			c.expectNoCommit()
+			c.requireRecovery(intact, rolledBack)
+		})
 	}
 }

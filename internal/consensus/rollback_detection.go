@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,23 +41,19 @@ type stamp struct {
 type hostRecord struct {
 	Boots  []boot
 	Stamps map[model.NodeID]stamp
-	// SilentNodes had been heard in the same boot, and then not for silenceThreshold.
-	SilentNodes []model.NodeID `cbor:",omitempty"`
 }
 
 // witness remembers the newest stamp of each peer, and checks the stamps that peers remember of this node.
 type witness struct {
-	boots                 []boot         // Immutable. The last is the current one.
-	previouslySilentNodes []model.NodeID // Immutable. The hostRecord.SilentNodes of the previous boot.
-	durablePosition       atomic.Uint64  // Zero until the current boot is durable.
-	verifications         singleflight.Group
+	boots           []boot        // Immutable. The last is the current one.
+	durablePosition atomic.Uint64 // Zero until the current boot is durable.
+	verifications   singleflight.Group
 
-	mutex            sync.Mutex
-	stamps           map[model.NodeID]stamp
-	lastHeardTimes   map[model.NodeID]time.Time
-	fenceEndTimes    map[model.NodeID]time.Time
-	savedSilentNodes []model.NodeID
-	hasChanged       bool
+	mutex          sync.Mutex
+	stamps         map[model.NodeID]stamp
+	lastHeardTimes map[model.NodeID]time.Time
+	fenceEndTimes  map[model.NodeID]time.Time
+	hasChanged     bool
 }
 
 func newWitness(record hostRecord, start wal.Position) *witness {
@@ -71,8 +65,8 @@ func newWitness(record hostRecord, start wal.Position) *witness {
 		record.Stamps = map[model.NodeID]stamp{}
 	}
 	return &witness{
-		boots:  append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
-		stamps: record.Stamps, previouslySilentNodes: record.SilentNodes,
+		boots:          append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
+		stamps:         record.Stamps,
 		lastHeardTimes: map[model.NodeID]time.Time{}, fenceEndTimes: map[model.NodeID]time.Time{},
 	}
 }
@@ -133,23 +127,17 @@ func (w *witness) isFenced(node model.NodeID) bool {
 	return exists && time.Now().Before(endTime)
 }
 
-func (w *witness) listSilentNodesLocked() []model.NodeID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.lastHeardTimes)), func(node model.NodeID) bool {
-		return time.Since(w.lastHeardTimes[node]) <= silenceThreshold
-	})
-}
-
 func (w *witness) hasUnsavedChanges() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.hasChanged || !slices.Equal(w.savedSilentNodes, w.listSilentNodesLocked())
+	return w.hasChanged
 }
 
 func (w *witness) encodeRecord() []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.hasChanged, w.savedSilentNodes = false, w.listSilentNodesLocked()
-	return encodeRecord(recordHost, hostRecord{Boots: w.boots, Stamps: w.stamps, SilentNodes: w.savedSilentNodes})
+	w.hasChanged = false
+	return encodeRecord(recordHost, hostRecord{Boots: w.boots, Stamps: w.stamps})
 }
 
 // startVerification asks a restarted peer to check its disk against the remembered stamp, and replaces that stamp if

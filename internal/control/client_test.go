@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 type testNode struct {
@@ -36,11 +37,7 @@ func (emptyMachine) Close()                                {}
 
 func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(retryInterval) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting for %s", description)
-		}
-	}
+	waittest.WaitUntil(t, time.Minute, description, isSatisfied)
 }
 
 func requireSuccess(t *testing.T, err error) {

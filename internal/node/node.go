@@ -174,6 +174,7 @@ func (n *node) createControl() error {
 func (n *node) openHost() (err error) {
 	n.host, err = consensus.Open(consensus.Options{
 		Directory: n.directory.getPath(raftDirectoryName), Transport: n.transport, Logger: n.options.Logger, Registerer: n.registry,
+		StampPath: "/dev/shm/epochstore-" + n.transport.Self().ID.String(),
 		NewStateMachine: func(group *consensus.Group) consensus.StateMachine {
 			if group.ID() == control.CatalogGroup {
 				return n.control.NewStateMachine(group)

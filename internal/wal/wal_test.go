@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/waittest"
 	"github.com/epochstore/epochstore/internal/wal"
 	"github.com/epochstore/epochstore/internal/wal/waltest"
 )
@@ -57,11 +58,9 @@ func (l *testLog) appendRecord(sizeBytes int) wal.Location {
 func (l *testLog) waitUntil(condition func(wal.Status) bool) {
 	l.t.Helper()
 	l.Flush()
-	for deadline := time.Now().Add(time.Minute); !condition(l.GetStatus()); time.Sleep(100 * time.Microsecond) {
-		if time.Now().After(deadline) {
-			l.t.Fatalf("timeout at status=%+v", l.GetStatus())
-		}
-	}
+	waittest.WaitUntil(l.t, time.Minute, "the log has the expected status", func() bool {
+		return condition(l.GetStatus())
+	})
 }
 
 func (l *testLog) waitUntilDurable() {
