@@ -37,6 +37,9 @@ func splitByMinute(times model.TimeRange) []model.TimeRange {
 // minute, so that the overlapping windows of concurrent investigations share their scans. In any other, each node keeps
 // only its own first groups of the page, which include its share of every group on the page.
 func (c *coordinator) listGroups(ctx context.Context, times model.TimeRange, requested kernel.Page) (rows []Row, nextKey []byte, err error) {
+	if c.distinctSpans != nil {
+		return c.listDistinctGroups(ctx, times, requested)
+	}
 	units, release, err := c.planUnits(ctx, times)
 	defer release()
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
@@ -18,6 +19,8 @@ type coordinator struct {
 	epoch   *catalog.Epoch
 	program *scan.Program
 	memory  *admission.Account
+	// distinctSpans, unless it is nil, replaces the rows of the epoch.
+	distinctSpans []*block.Block
 }
 
 func (e *Engine) newCoordinator(ctx context.Context, snapshot catalog.Snapshot, compiled *scan.Program) *coordinator {

@@ -118,6 +118,12 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	}
 	c := e.newCoordinator(ctx, snapshot, compiled)
 	defer c.memory.Close()
+	if namesTraces(requestShape.Signal, requestShape.Conditions) {
+		times, err = c.removeResentSpans(ctx, request.Filter, times, requested)
+		if err != nil {
+			return nil, err
+		}
+	}
 	result := &Result{Snapshot: snapshot.ID}
 	if compiled.Aggregation != nil {
 		result.Rows, next.afterKey, err = c.listGroups(ctx, times, requested)

@@ -62,6 +62,9 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 	if err != nil {
 		return err
 	}
+	if namesTraces(requestShape.Signal, requestShape.Conditions) {
+		return e.streamPages(ctx, snapshot, request, remainingCount, visit)
+	}
 	s := &recordStream{engine: e, snapshot: snapshot, isDescending: request.Order == OrderDescending, remainingCount: remainingCount, visit: visit}
 	s.freeBuffers, s.bufferMemory = make(chan []byte, maxSlicesInFlight), admission.NewAccount(ctx)
 	defer s.bufferMemory.Close()

@@ -45,6 +45,9 @@ func selectPage(p kernel.Page, records []kernel.Record) (rows []Row, nextKey []b
 // fetchRecords returns the first records at or after requested.AfterKey, in order. They are cached by the times that
 // they span, so that windows which start with the same records share them.
 func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, requested kernel.Page) (records []kernel.Record, err error) {
+	if c.distinctSpans != nil {
+		return c.fetchDistinctRecords(ctx, times, requested)
+	}
 	units, release, err := c.planUnits(ctx, times)
 	defer release()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -135,9 +136,23 @@ func selectReference(rows []blocktest.Row, request Request) []blocktest.Row {
 	})
 }
 
+func removeReferenceCopies(rows []blocktest.Row, request Request) []blocktest.Row {
+	hasTraceID := slices.ContainsFunc(request.Filter, func(filter Filter) bool { return filter.Field == "trace_id" })
+	if request.Signal != model.Traces || !hasTraceID {
+		return rows
+	}
+	var distinct []blocktest.Row
+	for _, row := range rows {
+		if !slices.ContainsFunc(distinct, func(other blocktest.Row) bool { return reflect.DeepEqual(row, other) }) {
+			distinct = append(distinct, row)
+		}
+	}
+	return distinct
+}
+
 // describeReference returns what describeRow returns for each row of the result.
 func describeReference(rows []blocktest.Row, request Request) []string {
-	rows = selectReference(rows, request)
+	rows = removeReferenceCopies(selectReference(rows, request), request)
 	var lines []string
 	if len(request.Aggregates) == 0 {
 		for _, row := range rows {

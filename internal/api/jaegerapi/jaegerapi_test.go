@@ -201,12 +201,16 @@ func TestHugeTraceIsCompleteAndDoesNotHideOthers(t *testing.T) {
 
 func TestTruncationDoesNotDependOnOrder(t *testing.T) {
 	for seed := range uint64(50) {
-		truncated := trace{identities: map[spanIdentity]struct{}{}, limitBytes: 35}
+		truncated := trace{identities: map[otlp.SpanIdentity]struct{}{}, limitBytes: 35}
 		for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(40) {
-			truncated.addSpan(storedSpan{spanIdentity{startNanos: int64(index)}, 0, 0, make([]byte, []int{10, 1}[index%2])})
+			truncated.addSpan(storedSpan{
+				identity: otlp.SpanIdentity{StartNanos: int64(index)},
+				SpanCopy: otlp.SpanCopy{Encoded: make([]byte, []int{10, 1}[index%2])},
+			})
 		}
 		truncated.truncate()
-		if warnings := truncated.listWarnings(); truncated.sizeBytes != 33 || truncated.spans[5].startNanos != 5 || !strings.Contains(warnings[0], "first 6 of its 40 spans") {
+		if warnings := truncated.listWarnings(); truncated.sizeBytes != 33 || truncated.spans[5].identity.StartNanos != 5 ||
+			!strings.Contains(warnings[0], "first 6 of its 40 spans") {
 			t.Fatalf("seed=%d: size_bytes=%d and warnings=%q, expected the first 6 spans", seed, truncated.sizeBytes, warnings)
 		}
 	}

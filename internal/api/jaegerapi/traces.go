@@ -2,7 +2,6 @@ package jaegerapi
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/epochstore/epochstore/internal/api/queryapi"
@@ -35,48 +33,34 @@ const (
 
 // storedSpan is an OTLP request with one span.
 type storedSpan struct {
-	spanIdentity
-	parentID   int64
-	originHash uint64 // A hash of the encoded origin.
-	encoded    []byte
+	identity otlp.SpanIdentity
+	parentID int64
+	otlp.SpanCopy
 }
 
-// spanIdentity is equal for the copies of a span that was sent in several batches, whose gateways can add different
-// attributes. The span ID alone is not enough, because Zipkin's clients and servers share one.
-type spanIdentity struct {
-	startNanos int64
-	hash       uint64 // Of the span ID, kind, end and service. Without a span ID, of the whole span.
-}
-
-func compareIdentities(a, b spanIdentity) int {
-	return cmp.Or(cmp.Compare(a.startNanos, b.startNanos), cmp.Compare(a.hash, b.hash))
-}
-
-// compareSpans puts the largest copy of a span first.
 func compareSpans(a, b storedSpan) int {
-	if a.spanIdentity != b.spanIdentity {
-		return compareIdentities(a.spanIdentity, b.spanIdentity)
+	if a.identity != b.identity {
+		return a.identity.Compare(b.identity)
 	}
-	return cmp.Or(len(b.encoded)-len(a.encoded), bytes.Compare(a.encoded, b.encoded),
-		cmp.Compare(a.originHash, b.originHash))
+	return a.Compare(b.SpanCopy)
 }
 
 // trace keeps one copy of the spans that start first, within a byte limit, whatever the order of addition.
 type trace struct {
 	id           string // Lowercase hex.
 	spans        []storedSpan
-	identities   map[spanIdentity]struct{} // Including those of the omitted spans.
+	identities   map[otlp.SpanIdentity]struct{} // Including those of the omitted spans.
 	sizeBytes    int
 	limitBytes   int
 	firstOmitted *storedSpan
 }
 
 func (t *trace) addSpan(span storedSpan) {
-	t.identities[span.spanIdentity] = struct{}{}
-	if t.firstOmitted != nil && compareIdentities(span.spanIdentity, t.firstOmitted.spanIdentity) >= 0 {
+	t.identities[span.identity] = struct{}{}
+	if t.firstOmitted != nil && span.identity.Compare(t.firstOmitted.identity) >= 0 {
 		return
 	}
-	t.spans, t.sizeBytes = append(t.spans, span), t.sizeBytes+len(span.encoded)
+	t.spans, t.sizeBytes = append(t.spans, span), t.sizeBytes+len(span.Encoded)
 	if t.sizeBytes > 2*t.limitBytes {
 		t.truncate()
 	}
@@ -85,14 +69,14 @@ func (t *trace) addSpan(span storedSpan) {
 // truncate sorts the spans, removes repeated ones, and omits those beyond the limit except the first.
 func (t *trace) truncate() {
 	slices.SortFunc(t.spans, compareSpans)
-	t.spans = slices.CompactFunc(t.spans, func(a, b storedSpan) bool { return a.spanIdentity == b.spanIdentity })
+	t.spans = slices.CompactFunc(t.spans, func(a, b storedSpan) bool { return a.identity == b.identity })
 	t.sizeBytes = 0
 	for _, span := range t.spans {
-		t.sizeBytes += len(span.encoded)
+		t.sizeBytes += len(span.Encoded)
 	}
 	for last := len(t.spans) - 1; last > 0 && t.sizeBytes > t.limitBytes; last-- {
 		t.firstOmitted = new(t.spans[last])
-		t.spans, t.sizeBytes = slices.Delete(t.spans, last, last+1), t.sizeBytes-len(t.firstOmitted.encoded)
+		t.spans, t.sizeBytes = slices.Delete(t.spans, last, last+1), t.sizeBytes-len(t.firstOmitted.Encoded)
 	}
 }
 
@@ -110,15 +94,15 @@ func (t *trace) decodeSpans() (ptrace.Traces, error) {
 	result := ptrace.NewTraces()
 	spansByOrigin := map[uint64]ptrace.SpanSlice{}
 	for _, span := range t.spans {
-		spanData, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(span.encoded)
+		spanData, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(span.Encoded)
 		if err != nil {
 			return result, fmt.Errorf("decode a span of trace_id=%s: %w", t.id, err)
 		}
 		spans := spanData.ResourceSpans().At(0).ScopeSpans().At(0).Spans()
-		if earlier, isFound := spansByOrigin[span.originHash]; isFound {
+		if earlier, isFound := spansByOrigin[span.OriginHash]; isFound {
 			spans.MoveAndAppendTo(earlier)
 		} else {
-			spansByOrigin[span.originHash] = spans
+			spansByOrigin[span.OriginHash] = spans
 			spanData.ResourceSpans().MoveAndAppendTo(result.ResourceSpans())
 		}
 	}
@@ -128,22 +112,14 @@ func (t *trace) decodeSpans() (ptrace.Traces, error) {
 // encodeSpans runs on the nodes that hold the rows. It returns the trace ID and the fields of the storedSpan of each.
 func encodeSpans(_ context.Context, source *block.Block) ([]byte, error) {
 	traceIDs := source.FindColumn(block.ColumnTraceID, block.Bytes)
-	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
-	durations := source.FindColumn(block.ColumnDuration, block.Int).ExpandInts(0, source.RowCount)
 	parentIDs := source.FindColumn(block.ColumnParentSpanID, block.Int).ExpandInts(0, source.RowCount)
-	spanIDs := source.FindColumn(block.ColumnSpanID, block.Int).ExpandInts(0, source.RowCount)
-	kinds := source.FindColumn(block.ColumnKind, block.Int).ExpandInts(0, source.RowCount)
-	var partial, data, identity []byte
-	for row, endNanos := range source.GetTimes() {
-		data = otlp.AppendRows(data[:0], source, row, row+1)
-		identity = wire.AppendUvarints(identity[:0], uint64(spanIDs[row]), uint64(kinds[row]), uint64(endNanos))
-		identity = append(identity, block.GetOriginService(origins.GetBytes(row))...)
-		if spanIDs[row] == 0 {
-			identity = append(identity, data...)
-		}
-		partial = binary.AppendVarint(wire.AppendBytes(partial, traceIDs.GetRowBytes(row)), endNanos-durations[row])
-		partial = binary.AppendVarint(binary.LittleEndian.AppendUint64(partial, xxh3.Hash(identity)), parentIDs[row])
-		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, xxh3.Hash(origins.GetBytes(row))), data)
+	var partial []byte
+	var span otlp.SpanCopy
+	for row, identity := range otlp.IdentifySpans(source) {
+		span = otlp.NewSpanCopy(span.Encoded[:0], source, row)
+		partial = binary.AppendVarint(wire.AppendBytes(partial, traceIDs.GetRowBytes(row)), identity.StartNanos)
+		partial = binary.AppendVarint(binary.LittleEndian.AppendUint64(partial, identity.Hash), parentIDs[row])
+		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, span.OriginHash), span.Encoded)
 	}
 	return partial, nil
 }
@@ -152,7 +128,9 @@ func encodeSpans(_ context.Context, source *block.Block) ([]byte, error) {
 func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.TimeRange) ([]*trace, error) {
 	traces := make([]*trace, len(ids))
 	for index, id := range ids {
-		traces[index] = &trace{id: id, limitBytes: maxResponseBytes / len(ids), identities: map[spanIdentity]struct{}{}}
+		traces[index] = &trace{
+			id: id, limitBytes: maxResponseBytes / len(ids), identities: map[otlp.SpanIdentity]struct{}{},
+		}
 	}
 	const margin = int64(traceMargin)
 	times = model.TimeRange{Start: min(times.Start, times.Start-margin), End: max(times.End, times.End+margin)}
@@ -172,7 +150,7 @@ func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.Time
 	var longTraces []*trace
 	earlierTimes := model.TimeRange{Start: times.Start, End: times.Start}
 	for _, current := range traces {
-		if startNanos := current.spans[0].startNanos; startNanos < times.Start {
+		if startNanos := current.spans[0].identity.StartNanos; startNanos < times.Start {
 			longTraces, earlierTimes.Start = append(longTraces, current), min(earlierTimes.Start, startNanos)
 		}
 	}
@@ -195,9 +173,13 @@ func (h *handler) addSpans(read *queryapi.Read, traces []*trace, times model.Tim
 	err := h.engine.ScanReduced(read.Context(), read.Snapshot, request, func(partial []byte) error {
 		reader := wire.NewReader(partial)
 		for len(reader.Remaining()) > 0 {
-			traceID, identity := reader.ReadBytes(), spanIdentity{reader.ReadVarint(), reader.ReadUint64()}
+			traceID := reader.ReadBytes()
+			span := storedSpan{
+				identity: otlp.SpanIdentity{StartNanos: reader.ReadVarint(), Hash: reader.ReadUint64()},
+				parentID: reader.ReadVarint(),
+			}
 			// The clone keeps a truncated trace from retaining the whole response.
-			span := storedSpan{identity, reader.ReadVarint(), reader.ReadUint64(), bytes.Clone(reader.ReadBytes())}
+			span.OriginHash, span.Encoded = reader.ReadUint64(), bytes.Clone(reader.ReadBytes())
 			if reader.Err() == nil {
 				tracesByID[hex.EncodeToString(traceID)].addSpan(span)
 			}

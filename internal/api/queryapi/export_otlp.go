@@ -35,7 +35,7 @@ func (h *handler) serveOTLPExport(writer http.ResponseWriter, httpRequest *http.
 		Signal: request.Signal, Times: model.TimeRange{Start: int64(request.Start), End: int64(request.End)},
 		Filter: request.Filter,
 	}
-	err = h.engine.Scan(httpRequest.Context(), snapshot, scan, func(source *block.Block) error {
+	err = h.engine.ScanRecords(httpRequest.Context(), snapshot, scan, func(source *block.Block) error {
 		for row, timeNanos := range source.GetTimes() {
 			data := otlp.AppendRows(nil, source, row, row+1)
 			sizeBytes += len(data)

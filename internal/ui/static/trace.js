@@ -17,10 +17,7 @@ function getStartTime(span) {
 
 /** @param {RecordRow[]} spans @returns {Map<RecordRow, number>} The depth of each span, in depth-first order. */
 function orderSpans(spans) {
-  // A span that was sent in two batches has two records.
-  const distinct = new Map(spans.map((span) => [
-    JSON.stringify([span.span_id ?? span.name, span.kind, span.start_time, span.time, span.service]), span]));
-  const sorted = [...distinct.values()].sort((a, b) => getStartTime(a) - getStartTime(b));
+  const sorted = [...spans].sort((a, b) => getStartTime(a) - getStartTime(b));
   /** @type {Map<JSONValue, RecordRow[]>} */
   const children = new Map(sorted.map((span) => [span.span_id, []]));
   for (const span of sorted) children.get(span.parent_span_id)?.push(span);
