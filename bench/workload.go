@@ -221,7 +221,7 @@ func newLoadCommand() *cobra.Command {
 	var load workload
 	var partitionText, outputFile string
 	var sendsBaselines bool
-	var duration time.Duration
+	var duration, resendOffset time.Duration
 	command := &cobra.Command{
 		Use:   "load",
 		Short: `Send one partition of the main job's data to an existing cluster, for "investigations --external-load"`,
@@ -240,6 +240,9 @@ func newLoadCommand() *cobra.Command {
 			}
 			options := load.newLiveOptions(partition)
 			options.Times.End, options.FreshnessInterval = load.liveStart.Add(duration).UnixNano(), time.Second
+			if resendOffset > 0 {
+				options.ResendTime = load.liveStart.Add(resendOffset)
+			}
 			runner, err := loadgen.NewRunner(load.fleet, options)
 			if err != nil {
 				return err
@@ -257,6 +260,8 @@ func newLoadCommand() *cobra.Command {
 	command.Flags().StringVar(&partitionText, "partition", "0/1", "index/count of the hosts to send")
 	command.Flags().BoolVar(&sendsBaselines, "baselines", false, "backfill the baselines instead of sending the live range")
 	command.Flags().DurationVar(&duration, "duration", 25*time.Minute, "length of the live range")
+	command.Flags().DurationVar(&resendOffset, "resend-after", 0,
+		"time after --start at which every source resends its last 10 s at once")
 	command.Flags().StringVar(&outputFile, "output", "", "write the report to this JSON file")
 	command.MarkFlagsRequiredTogether("url", "start")
 	return command
@@ -269,6 +274,9 @@ func verifyLoad(ctx context.Context, runner *loadgen.Runner) error {
 		report.Signals[model.Metrics].Records, report.Signals[model.Traces].Records, report.Signals[model.Logs].Records, report.Retries, report.Duplicates)
 	if report.Freshness.Count > 0 {
 		fmt.Printf("Acknowledgement: %s\nFreshness: %s\n", report.AcknowledgementLatency, report.Freshness)
+	}
+	if report.ResentBatches > 0 {
+		fmt.Printf("Resent: %d batches in %.1f s, all duplicates\n", report.ResentBatches, report.ResendSeconds)
 	}
 	if err := runner.VerifyCounts(ctx); err != nil {
 		return err

@@ -21,7 +21,9 @@ type Report struct {
 	Freshness      LatencySummary `json:"freshness"`
 	BacklogBatches int64          `json:"backlog_batches"` // Generated and not acknowledged.
 	BacklogBytes   int64          `json:"backlog_bytes"`
-	Duplicates     int64          `json:"duplicates"` // Retries that the store recognized.
+	Duplicates     int64          `json:"duplicates"`               // Retries that the store recognized.
+	ResentBatches  int64          `json:"resent_batches,omitempty"` // See RunOptions.ResendTime.
+	ResendSeconds  float64        `json:"resend_seconds,omitempty"`
 	Retries        int64          `json:"retries"`
 	LastRetryError string         `json:"last_retry_error,omitempty"`
 }
@@ -116,6 +118,13 @@ func (s *statistics) recordEnqueued(batch *Batch) {
 	defer s.mutex.Unlock()
 	s.report.BacklogBatches++
 	s.report.BacklogBytes += int64(len(batch.Payload))
+}
+
+func (s *statistics) recordResent(elapsed time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.report.ResentBatches++
+	s.report.ResendSeconds = max(s.report.ResendSeconds, elapsed.Seconds())
 }
 
 func (s *statistics) recordAcknowledged(

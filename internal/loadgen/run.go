@@ -23,6 +23,8 @@ const (
 	defaultMaxBacklogBytes = 256 << 20
 	// batchOverheadBytes is charged to the backlog for each batch, so that heartbeats are bounded too.
 	batchOverheadBytes = 256
+	// resentPeriodNanos includes a batch of every stream.
+	resentPeriodNanos = metricInterval
 )
 
 // RunOptions configures a Runner. GenerateOptions.BeforeTick is set by the Runner.
@@ -37,6 +39,9 @@ type RunOptions struct {
 	// MaxBacklogBytes limits the batches that are generated but not acknowledged. At the limit, generation waits.
 	// Default: 256 MiB.
 	MaxBacklogBytes int64
+	// ResendTime, if set, is when every source resends its batches of the preceding 10 s at once. Run fails unless
+	// the store reports each as a duplicate. Gateways do not resend.
+	ResendTime time.Time
 	// FreshnessInterval is the time between freshness probes. Zero disables them.
 	FreshnessInterval time.Duration
 	// OnAcknowledged, if set, is called concurrently for each acknowledged batch, without its payload.
@@ -173,14 +178,14 @@ func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batc
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if queue.batches = append(queue.batches, &batch); len(queue.batches) == 1 {
-		senders.Go(func() error { return r.drainQueue(ctx, queue, &batch) })
+		senders.Go(func() error { return r.drainQueue(ctx, senders, queue, &batch) })
 	}
 	return nil
 }
 
-func (r *Runner) drainQueue(ctx context.Context, queue *streamQueue, batch *Batch) error {
+func (r *Runner) drainQueue(ctx context.Context, senders *errgroup.Group, queue *streamQueue, batch *Batch) error {
 	for batch != nil {
-		if err := r.sendBatch(ctx, batch); err != nil {
+		if err := r.sendBatch(ctx, senders, batch); err != nil {
 			return fmt.Errorf("send source=%s signal=%s sequence=%d: %w", batch.Source, batch.Signal, batch.Sequence, err)
 		}
 		queue.mutex.Lock()
@@ -192,7 +197,7 @@ func (r *Runner) drainQueue(ctx context.Context, queue *streamQueue, batch *Batc
 	return nil
 }
 
-func (r *Runner) sendBatch(ctx context.Context, batch *Batch) error {
+func (r *Runner) sendBatch(ctx context.Context, senders *errgroup.Group, batch *Batch) error {
 	if err := admission.Sleep(ctx, time.Until(time.Unix(0, batch.SendTime))); err != nil {
 		return err
 	}
@@ -204,7 +209,27 @@ func (r *Runner) sendBatch(ctx context.Context, batch *Batch) error {
 	if !r.options.DisableCompression {
 		request.Encoding = "zstd"
 	}
-	return r.sendRequest(ctx, batch, request)
+	leadTime := r.options.ResendTime.Sub(time.Unix(0, batch.SendTime))
+	err := r.sendRequest(ctx, batch, request)
+	if err == nil && leadTime > 0 && int64(leadTime) <= resentPeriodNanos {
+		senders.Go(func() error { return r.resendRequest(ctx, request) })
+	}
+	return err
+}
+
+func (r *Runner) resendRequest(ctx context.Context, request client.Batch) error {
+	if err := admission.Sleep(ctx, time.Until(r.options.ResendTime)); err != nil {
+		return err
+	}
+	acknowledgement, err := r.client.SendBatch(ctx, request)
+	if err != nil {
+		return err
+	}
+	if !acknowledgement.IsDuplicate {
+		return fmt.Errorf("the store accepted stream=%+v sequence=%d twice", request.StreamKey, request.Sequence)
+	}
+	r.statistics.recordResent(time.Since(r.options.ResendTime))
+	return nil
 }
 
 func (r *Runner) sendRequest(ctx context.Context, batch *Batch, request client.Batch) error {

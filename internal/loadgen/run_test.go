@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -63,5 +64,20 @@ func TestRunnerSendsStreamsInOrderThroughRefusalsWithinBacklogLimit(t *testing.T
 	}
 	if closedCount != 60*model.SignalCount || report.BacklogBatches != 0 || report.Retries != int64(requestCount/7) {
 		t.Errorf("closed_count=%d, request_count=%d, report=%+v", closedCount, requestCount, report)
+	}
+}
+
+func TestRunnerRequiresResentBatchesToBeDuplicates(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+	}))
+	defer server.Close()
+	end := time.Now()
+	options := RunOptions{Client: client.Options{URLs: []string{server.URL}}, ResendTime: end}
+	options.Times = model.TimeRange{Start: end.Add(-5 * time.Second).UnixNano(), End: end.UnixNano()}
+	runner, err := NewRunner(newTestFleet(t, Config{ServiceCount: 4, SeriesPerHost: 100}), options)
+	requireNoError(t, err)
+	if err := runner.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "twice") {
+		t.Errorf("error=%v from a store without deduplication, expected a batch that was accepted twice", err)
 	}
 }
