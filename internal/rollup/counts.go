@@ -189,8 +189,8 @@ func (s *Store) handleStoredTimes(ctx context.Context, request piecesRequest) (s
 			for _, cells := range slices.Concat(plan.missing...) {
 				missing = append(missing, cells.times)
 			}
-			if plan.source != nil {
-				stored.Extent = stored.Extent.Union(plan.source.segments.GetExtent(request.Tenant))
+			for _, cells := range plan.stored {
+				stored.Extent = stored.Extent.Union(cells.source.segments.GetExtent(request.Tenant))
 			}
 		}
 	}

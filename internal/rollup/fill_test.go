@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -43,4 +44,19 @@ func TestUnorderedBackfillIsRebuiltWithoutARead(t *testing.T) {
 	}
 	c.completeAll()
 	c.requireNoGaps()
+}
+
+func TestOlderEpochCountsCellsThatWereRebuiltLater(t *testing.T) {
+	c, random := newTestCluster(t, 1), rand.New(rand.NewPCG(1, 1))
+	c.ingestInOrder(60)
+	c.flushAndMerge()
+	c.restartAll()
+	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+	c.runOnAll((*Store).updateReplicas)
+	c.ingestInOrder(3)
+	c.completeAll()
+	for range 30 {
+		c.verifyCount(random, c.stores[0], snapshot)
+		c.verifyRead(c.stores[0], snapshot, generateRequest(random, c.nowNanos))
+	}
 }
