@@ -67,23 +67,29 @@ func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hi
 		}
 		for index := range m.templates {
 			mined := &m.templates[index]
-			e.appendTemplate(mined, mined.bodyCount, func(slotIndex int) {
-				e.collectWords(m.text, mined.words[slotIndex:], len(mined.slots), mined.bodyCount)
-			})
+			e.appendLiterals(mined, mined.bodyCount)
+			for slotIndex := range mined.slots {
+				e.appendSlot(m.text, mined.words[slotIndex:], len(mined.slots), mined.bodyCount)
+			}
 		}
 	}
 	return e.appendStreams(buffer)
 }
 
-// collectWords sets e.values to count words of text, which are every stride-th of words.
-func (e *Encoder) collectWords(text []byte, words []span, stride, count int) {
+// appendSlot stores count words of text, which are every stride-th of words.
+func (e *Encoder) appendSlot(text []byte, words []span, stride, count int) {
 	data, ends := e.values.Data[:0], block.Resize(e.values.Ends, count)
 	for index := range ends {
 		word := words[index*stride]
 		data = appendShort(data, text[word.start:word.end])
 		ends[index] = uint32(len(data))
 	}
-	e.values = block.Dictionary{Data: data, Ends: ends}
+	e.values, e.textBytes = block.Dictionary{Data: data, Ends: ends}, e.textBytes+len(data)
+	if hasRepeats(&e.values) {
+		e.appendDictionary(&e.values)
+	} else {
+		e.appendValues(&e.values)
+	}
 }
 
 func (e *Encoder) reset(bodyCount int) {
@@ -112,8 +118,8 @@ func (e *Encoder) appendNumber(stream, number int) {
 	e.streams[stream] = binary.AppendUvarint(e.streams[stream], uint64(number))
 }
 
-// appendTemplate stores t with the words that loadValues puts in e.values for each slot.
-func (e *Encoder) appendTemplate(t *template, bodyCount int, loadValues func(slotIndex int)) {
+// appendLiterals starts the template t. The caller then stores each of its slots.
+func (e *Encoder) appendLiterals(t *template, bodyCount int) {
 	e.templateCount++
 	appendLiteral := func(literal span) {
 		text := e.miner.getText(literal)
@@ -122,15 +128,9 @@ func (e *Encoder) appendTemplate(t *template, bodyCount int, loadValues func(slo
 	}
 	e.appendNumber(streamLiterals, len(t.slots))
 	literalStart := t.first.start
-	for index, slot := range t.slots {
+	for _, slot := range t.slots {
 		appendLiteral(span{literalStart, slot.start})
-		loadValues(index)
-		values := &e.values
-		if literalStart, e.textBytes = slot.end, e.textBytes+len(values.Data); hasRepeats(values) {
-			e.appendDictionary(values)
-		} else {
-			e.appendValues(values)
-		}
+		literalStart = slot.end
 	}
 	appendLiteral(span{literalStart, t.first.end})
 }
@@ -219,34 +219,40 @@ func (e *Encoder) appendValues(values *block.Dictionary) {
 	}
 	prefix := e.removePrefix(values)
 	minLength, maxLength = minLength-len(prefix), maxLength-len(prefix)
-	appendHeader := func(kind int) {
-		e.appendNumber(streamControl, kind)
-		e.streams[streamControl] = wire.AppendBytes(e.streams[streamControl], prefix)
-		e.appendNumber(streamControl, minLength)
-		e.appendNumber(streamControl, maxLength)
-	}
 	switch classes := getWordClasses(values.Data); {
 	case classes&classDigit != 0 && minLength > 0 && maxLength <= maxDecimalDigits && e.parseDecimals(values, minLength):
-		appendHeader(kindDecimal)
-		e.frames.Reset()
-		e.frames.AppendInts(e.integers)
-		e.streams[streamControl] = wire.AppendBytes(e.streams[streamControl], e.frames.Control)
-		e.setStream(streamBits, append(e.streams[streamBits], e.frames.Bits...))
+		e.appendSlotHeader(kindDecimal, prefix, minLength, maxLength)
+		e.appendIntegers()
 	case classes&(classLowerHex|classUpperHex) != 0 && minLength == maxLength:
 		if classes&classLowerHex != 0 {
-			appendHeader(kindLowerHex)
+			e.appendSlotHeader(kindLowerHex, prefix, minLength, maxLength)
 		} else {
-			appendHeader(kindUpperHex)
+			e.appendSlotHeader(kindUpperHex, prefix, minLength, maxLength)
 		}
 		e.streams[streamHex] = appendNibbles(e.streams[streamHex], values.Data)
 	default:
-		appendHeader(kindText)
+		e.appendSlotHeader(kindText, prefix, minLength, maxLength)
 		stream := e.streams[streamText]
 		for index := range uint32(values.Len()) {
 			stream = append(append(stream, values.Get(index)...), 0)
 		}
 		e.setStream(streamText, stream)
 	}
+}
+
+func (e *Encoder) appendSlotHeader(kind int, prefix []byte, minLength, maxLength int) {
+	e.appendNumber(streamControl, kind)
+	e.streams[streamControl] = wire.AppendBytes(e.streams[streamControl], prefix)
+	e.appendNumber(streamControl, minLength)
+	e.appendNumber(streamControl, maxLength)
+}
+
+// appendIntegers stores e.integers, after the header of kindDecimal.
+func (e *Encoder) appendIntegers() {
+	e.frames.Reset()
+	e.frames.AppendInts(e.integers)
+	e.streams[streamControl] = wire.AppendBytes(e.streams[streamControl], e.frames.Control)
+	e.setStream(streamBits, append(e.streams[streamBits], e.frames.Bits...))
 }
 
 // parseDecimals sets e.integers to values, and reports whether padding them with zeros to minLength restores values.

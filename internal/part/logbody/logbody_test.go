@@ -69,6 +69,9 @@ func checkEncoding(t *rapid.T, encoded []byte, lines []string, tokens *Tokens) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if expectedBytes := len(strings.Join(lines, "")); bodies.textBytes != expectedBytes {
+		t.Fatalf("text_bytes=%d, expected %d", bodies.textBytes, expectedBytes)
+	}
 	for range 40 {
 		substring := rapid.SampledFrom(lines).Draw(t, "line")
 		substring = substring[rapid.IntRange(0, len(substring)).Draw(t, "start"):]
@@ -87,10 +90,37 @@ func checkEncoding(t *rapid.T, encoded []byte, lines []string, tokens *Tokens) {
 }
 
 func TestMergeKeepsTheReferencedBodies(t *testing.T) {
+	checkMerges(t, func(t *rapid.T) (lines []string, sourceOfLine []int) {
+		lines = drawLines(t)
+		return lines, rapid.SliceOfN(rapid.IntRange(0, 3), len(lines), len(lines)).Draw(t, "sources")
+	})
+}
+
+func TestMergeKeepsNumbersThatSourcesStoreDifferently(t *testing.T) {
+	patternFamilies := rapid.SampledFrom([][]string{
+		{`[1-9][0-9]{0,3}`, `[0-9]{3}`, `0[0-9]`, `[0-9]`, `[1-9][0-9]{8}`, `[1-9][0-9]{9}`, `007`, `[0-9]{21}`},
+		{`[0-9a-f]{4}`, `[0-9]{4}`, `[0-9A-F]{4}`, `[0-9a-f]{3}`, `[0-9a-f]{8}`, `beef|cafe`},
+		{`[0-9a-f]{12}`, `[0-9]{12}`, `[0-9A-F]{12}`, `[0-9a-f]{32}`},
+	})
+	prefixes := rapid.SampledFrom([]string{"", "", "id_", "x", "transaction_"})
+	checkMerges(t, func(t *rapid.T) (lines []string, sourceOfLine []int) {
+		patterns := rapid.SampledFrom(patternFamilies.Draw(t, "patterns"))
+		usedPrefixes := rapid.SampledFrom(rapid.SliceOfN(prefixes, 1, 2).Draw(t, "prefixes"))
+		for source := range rapid.IntRange(1, 3).Draw(t, "source_count") {
+			words := rapid.StringMatching(usedPrefixes.Draw(t, "prefix") + patterns.Draw(t, "pattern"))
+			for _, word := range rapid.SliceOfN(words, rapid.IntRange(1, 12).Draw(t, "count"), 12).Draw(t, "words") {
+				lines, sourceOfLine = append(lines, "value="+word+";"), append(sourceOfLine, source)
+			}
+		}
+		return lines, sourceOfLine
+	})
+}
+
+// checkMerges merges a suffix of the lines of drawSources, from up to four sources.
+func checkMerges(t *testing.T, drawSources func(t *rapid.T) (lines []string, sourceOfLine []int)) {
 	var encoder Encoder
 	rapid.Check(t, func(t *rapid.T) {
-		lines := drawLines(t)
-		sourceOfLine := rapid.SliceOfN(rapid.IntRange(0, 3), len(lines), len(lines)).Draw(t, "sources")
+		lines, sourceOfLine := drawSources(t)
 		references := make([]Reference, len(lines))
 		for source := range 4 {
 			var sourceLines []string

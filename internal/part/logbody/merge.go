@@ -14,29 +14,42 @@ type Reference struct {
 
 // group is the merged bodies that have one template of one source.
 type group struct {
-	stored *storedTemplate
-	// The group's bodies are [firstMember, firstMember+memberCount) of merger.bodyIndexes and merger.ordinals.
-	firstMember, memberCount int
+	stored      *storedTemplate
+	memberCount int
+	// By member: the index of the body among those of stored, and that among the references, which sortMembers
+	// replaces by its index in merger.sorted.
+	ordinals, positions []uint32
 
 	example int // The index of the first of the group's two examples among the bodies of its merged template.
+}
+
+// slotSource is the words that one group contributes to a slot of its merged template.
+type slotSource struct {
+	group   *group
+	stored  *slot  // Nil if the source template has the word in a literal.
+	literal []byte // That word.
+	kind    int    // Of stored, which includes kindDictionary. It is kindText for a literal.
 }
 
 // merger encodes bodies from their templates and variables, without rebuilding their text. It mines only two examples
 // of each source template, which differ in every slot. The result has a slot wherever any source has one.
 type merger struct {
-	groups      []group
-	hints       []uint32 // By group.
-	groupOf     []uint32 // By body.
-	bodyIndexes []uint32 // By member.
-	ordinals    []uint32 // By member: the index of the body among those of its source template.
+	groups  []group
+	hints   []uint32 // By group.
+	groupOf []uint32 // By body.
+	members []uint32 // The memory of the ordinals and positions of the groups.
 
 	byTemplate [][]uint32 // The groups of each template of the miner.
+
 	// Of the current merged template.
-	sorted    []uint32 // Its body indexes.
-	positions []uint32 // By body: its index in sorted.
-	words     []span   // For each slot, its word of decoded.text in each body.
+	sorted       []uint32     // Its body indexes.
+	positions    []uint32     // By body: its index in sorted.
+	sources      []slotSource // For each slot, those of its groups.
+	largestGroup int          // The index among its groups.
+	words        []span       // Of the current slot: the word of decoded.text in each body.
 
 	decoded words
+	digits  []byte
 	scratch scratch
 }
 
@@ -60,18 +73,17 @@ func (m *merger) groupReferences(references []Reference, hints []uint32) {
 		m.groupOf[index] = sourceGroups[templateIndex] - 1
 		m.groups[m.groupOf[index]].memberCount++
 	}
-	memberCount := 0
+	m.members, m.positions = block.Resize(m.members, 2*len(references)), block.Resize(m.positions, len(references))
+	unused := m.members
 	for index := range m.groups {
 		current := &m.groups[index]
-		current.firstMember, memberCount, current.memberCount = memberCount, memberCount+current.memberCount, 0
+		current.ordinals, current.positions = unused[:0], unused[current.memberCount:][:0]
+		unused = unused[2*current.memberCount:]
 	}
-	m.bodyIndexes, m.ordinals = block.Resize(m.bodyIndexes, memberCount), block.Resize(m.ordinals, memberCount)
-	m.positions = block.Resize(m.positions, memberCount)
 	for index, reference := range references {
 		current := &m.groups[m.groupOf[index]]
-		member := current.firstMember + current.memberCount
-		m.bodyIndexes[member], m.ordinals[member] = uint32(index), reference.Source.ordinals[reference.Index]
-		current.memberCount++
+		current.ordinals = append(current.ordinals, reference.Source.ordinals[reference.Index])
+		current.positions = append(current.positions, uint32(index))
 	}
 }
 
@@ -103,47 +115,75 @@ func (m *merger) mineExamples(target *miner, groupIndexes []uint32) {
 	}
 }
 
-// sortMembers sets m.sorted and m.positions for the groups of a merged template.
+// sortMembers sets m.sorted, m.largestGroup and the positions of the groups of a merged template.
 func (m *merger) sortMembers(groupIndexes []uint32) {
-	m.sorted = m.sorted[:0]
-	for _, index := range groupIndexes {
-		current := &m.groups[index]
-		m.sorted = append(m.sorted, m.bodyIndexes[current.firstMember:][:current.memberCount]...)
+	m.sorted, m.largestGroup = m.sorted[:0], 0
+	for position, index := range groupIndexes {
+		m.sorted = append(m.sorted, m.groups[index].positions...)
+		if m.groups[index].memberCount > m.groups[groupIndexes[m.largestGroup]].memberCount {
+			m.largestGroup = position
+		}
 	}
 	slices.Sort(m.sorted)
 	for position, bodyIndex := range m.sorted {
 		m.positions[bodyIndex] = uint32(position)
 	}
-}
-
-// decodeGroups sets m.words for a merged template. It reads a group at a time, as the sources store them.
-func (m *merger) decodeGroups(examples *miner, mined *template, groupIndexes []uint32) error {
-	m.words = block.Resize(m.words, len(mined.slots)*len(m.sorted))
-	decoded := &m.decoded
-	decoded.text = decoded.text[:0]
-	for _, groupIndex := range groupIndexes {
-		current := &m.groups[groupIndex]
-		bodyIndexes, ordinals := m.bodyIndexes[current.firstMember:][:current.memberCount], m.ordinals[current.firstMember:][:current.memberCount]
-		storedSlots := current.stored.slots
-		for slotIndex := range mined.slots {
-			merged := m.words[slotIndex*len(m.sorted):]
-			word, other := examples.getText(mined.getWord(current.example, slotIndex)), examples.getText(mined.getWord(current.example+1, slotIndex))
-			if word[0] == other[0] { // The source has it in a literal.
-				decoded.text = append(decoded.text, word...)
-				for _, bodyIndex := range bodyIndexes {
-					merged[m.positions[bodyIndex]] = newSpan(len(decoded.text)-len(word), len(decoded.text))
-				}
-				continue
-			}
-			if err := storedSlots[0].decodeWords(decoded, ordinals, &m.scratch); err != nil {
-				return err
-			}
-			storedSlots = storedSlots[1:]
-			for member, bodyIndex := range bodyIndexes {
-				merged[m.positions[bodyIndex]] = span{decoded.bounds[member][0], decoded.bounds[member][1]}
-			}
+	for _, index := range groupIndexes {
+		positions := m.groups[index].positions
+		for member, bodyIndex := range positions {
+			positions[member] = m.positions[bodyIndex]
 		}
 	}
+}
+
+// findSources sets m.sources for a merged template.
+func (m *merger) findSources(examples *miner, mined *template, groupIndexes []uint32) {
+	m.sources = block.Resize(m.sources, len(mined.slots)*len(groupIndexes))
+	for position, groupIndex := range groupIndexes {
+		current := &m.groups[groupIndex]
+		storedSlots := current.stored.slots
+		for slotIndex := range mined.slots {
+			source := slotSource{group: current, literal: examples.getText(mined.getWord(current.example, slotIndex))}
+			if source.literal[0] != examples.getText(mined.getWord(current.example+1, slotIndex))[0] {
+				source.stored, storedSlots = &storedSlots[0], storedSlots[1:]
+				source.kind = source.stored.getStoredKind()
+			}
+			m.sources[slotIndex*len(groupIndexes)+position] = source
+		}
+	}
+}
+
+// decodeWords appends to m.decoded.text, and sets m.decoded.bounds to the word of each member of source.
+func (m *merger) decodeWords(source slotSource) error {
+	decoded := &m.decoded
+	if source.stored != nil {
+		return source.stored.decodeWords(decoded, source.group.ordinals, &m.scratch)
+	}
+	start := len(decoded.text)
+	decoded.text = append(decoded.text, source.literal...)
+	decoded.bounds = block.Resize(decoded.bounds, source.group.memberCount)
+	for member := range decoded.bounds {
+		decoded.bounds[member] = [2]uint32{uint32(start), uint32(len(decoded.text))}
+	}
+	return nil
+}
+
+// appendMergedSlot stores the words of sources as one slot.
+func (e *Encoder) appendMergedSlot(sources []slotSource) error {
+	if e.appendMergedNumbers(sources) {
+		return nil
+	}
+	m := &e.merger
+	m.words, m.decoded.text = block.Resize(m.words, len(m.sorted)), m.decoded.text[:0]
+	for _, source := range sources {
+		if err := m.decodeWords(source); err != nil {
+			return err
+		}
+		for member, position := range source.group.positions {
+			m.words[position] = span{m.decoded.bounds[member][0], m.decoded.bounds[member][1]}
+		}
+	}
+	e.appendSlot(m.decoded.text, m.words, 1, len(m.words))
 	return nil
 }
 
@@ -158,14 +198,17 @@ func (e *Encoder) AppendMerged(buffer []byte, references []Reference, hints []ui
 		for index, templateGroups := range m.byTemplate {
 			mined := &e.miner.templates[index]
 			m.sortMembers(templateGroups)
-			if err := m.decodeGroups(&e.miner, mined, templateGroups); err != nil {
-				return nil, err
-			}
+			m.findSources(&e.miner, mined, templateGroups)
 			for _, bodyIndex := range m.sorted {
 				e.templateOf[bodyIndex] = uint32(e.templateCount)
 			}
-			bodyCount := len(m.sorted)
-			e.appendTemplate(mined, bodyCount, func(slotIndex int) { e.collectWords(m.decoded.text, m.words[slotIndex*bodyCount:], 1, bodyCount) })
+			e.appendLiterals(mined, len(m.sorted))
+			for sources := range slices.Chunk(m.sources, len(templateGroups)) {
+				if err := e.appendMergedSlot(sources); err != nil {
+					return nil, err
+				}
+			}
+			clear(m.sources)
 		}
 	}
 	return e.appendStreams(buffer), nil

@@ -150,6 +150,18 @@ func (s *slot) decodeCodes(buffers *scratch) error {
 	return nil
 }
 
+// decodeIntegers sets buffers.integers to the entries of a slot of kindDecimal.
+func (s *slot) decodeIntegers(buffers *scratch) error {
+	data, err := s.data.load()
+	if err != nil {
+		return err
+	}
+	buffers.integers = block.Resize(buffers.integers, s.entryCount)
+	frames := pack.FrameReader{Control: wire.NewReader(s.frameControl), Bits: wire.NewReader(data)}
+	frames.Read(buffers.integers)
+	return frames.Err()
+}
+
 // decodeEntries is decodeWords for indexes of entries.
 func (s *slot) decodeEntries(result *words, indexes []uint32, buffers *scratch) error {
 	data, err := s.data.load()
@@ -157,10 +169,8 @@ func (s *slot) decodeEntries(result *words, indexes []uint32, buffers *scratch) 
 		return err
 	}
 	if s.kind == kindDecimal {
-		buffers.integers = block.Resize(buffers.integers, s.entryCount)
-		frames := pack.FrameReader{Control: wire.NewReader(s.frameControl), Bits: wire.NewReader(data)}
-		if frames.Read(buffers.integers); frames.Err() != nil {
-			return frames.Err()
+		if err := s.decodeIntegers(buffers); err != nil {
+			return err
 		}
 	}
 	text, bounds := result.text, block.Resize(result.bounds, len(indexes))

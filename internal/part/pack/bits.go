@@ -39,8 +39,8 @@ func appendBits[Value Integer](buffer []byte, values []Value, width int) []byte 
 	return buffer[:end]
 }
 
-// unpackBits fills values from packed, which must have at least len(values)*width bits. It is faster if packed
-// extends 8 bytes beyond them.
+// unpackBits fills values from packed, which must have at least len(values)*width bits. It is faster if the capacity of
+// packed extends 8 bytes beyond them.
 func unpackBits[Value Integer](values []Value, packed []byte, width int) {
 	if width == 0 {
 		clear(values)
@@ -54,8 +54,8 @@ func unpackBits[Value Integer](values []Value, packed []byte, width int) {
 	}
 	mask := ^uint64(0) >> (64 - width)
 	wordCount := 0 // The number of values that one unaligned 8-byte load can read.
-	if width <= 57 && len(packed) >= 8 {
-		wordCount = min(len(values), (len(packed)-8)*8/width+1)
+	if width <= 57 && cap(packed) >= 8 {
+		wordCount = min(len(values), (cap(packed)-8)*8/width+1)
 	}
 	var bit uint
 	for index := range values[:wordCount] {
