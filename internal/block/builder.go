@@ -72,6 +72,17 @@ func (b *Builder) SizeBytes() int {
 	return b.sizeBytes
 }
 
+// GetCapacityBytes returns the size of the buffers of the columns, which Reset keeps.
+func (b *Builder) GetCapacityBytes() (capacityBytes int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, c := range b.columns {
+		indexCount := cap(c.Rows) + cap(c.spareRows) + cap(c.Codes) + cap(c.ListEnds) + cap(c.Dictionary.Ends)
+		capacityBytes += 8*cap(c.Ints) + 4*indexCount + cap(c.Dictionary.Data)
+	}
+	return capacityBytes
+}
+
 // AppendBlock appends all rows of source.
 func (b *Builder) AppendBlock(source *Block) { b.AppendRange(source, 0, source.RowCount) }
 

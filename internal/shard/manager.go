@@ -63,14 +63,15 @@ type Options struct {
 
 // Manager owns the shard replicas of one node. It is safe for concurrent use.
 type Manager struct {
-	options     Options
-	gapTimeout  time.Duration
-	batchIndex  batchIndex
-	flushSlots  *semaphore.Weighted // Leaves processors for acknowledgements and queries.
-	groupCommit groupCommit
-	backlog     atomic.Pointer[Backlog]
-	clock       deliveryClock
-	metrics     metrics
+	options       Options
+	gapTimeout    time.Duration
+	batchIndex    batchIndex
+	flushSlots    *semaphore.Weighted // Leaves processors for acknowledgements and queries.
+	groupCommit   groupCommit
+	spareBuilders spareBuilders
+	backlog       atomic.Pointer[Backlog]
+	clock         deliveryClock
+	metrics       metrics
 
 	mutex        sync.RWMutex
 	replicas     map[model.ShardID]*replica

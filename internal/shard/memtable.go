@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"weak"
 
 	"golang.org/x/sync/semaphore"
 
@@ -45,12 +44,11 @@ type builderKey struct {
 // first builds the entries that it needs into columns. So does a leader, periodically. A follower has no decoded
 // records, and reads the entries from the log.
 type memtable struct {
-	log replicatedLog
+	log    replicatedLog
+	spares *spareBuilders
 
 	mutex    sync.Mutex
 	segments []*segment // Never empty. The last one is open.
-	// released is the last released segment. A new one reuses its buffers, unless they have been collected.
-	released weak.Pointer[segment]
 }
 
 // segment holds the rows of the entries (after, through]. memtable.mutex guards its fields.
@@ -121,11 +119,20 @@ func (m *memtable) release(through uint64) {
 		m.sealLocked() // Its rows go with the next release at the latest.
 	}
 	for len(m.segments) > 1 && m.segments[0].through <= through {
-		m.released = weak.Make(m.segments[0])
+		m.recycleBuildersLocked(m.segments[0])
 		m.segments = slices.Delete(m.segments, 0, 1)
 	}
 	if first := m.segments[0]; first.after < through {
 		first.after, first.queued = through, first.queued[first.countQueued(through):]
+	}
+}
+
+// recycleBuildersLocked offers the builders of a released segment for reuse, unless they have readers.
+func (m *memtable) recycleBuildersLocked(released *segment) {
+	for key, builder := range released.builders {
+		if released.userCount == 0 && !builder.isRetained {
+			m.spares.addBuilder(key, builder.Builder)
+		}
 	}
 }
 
@@ -299,7 +306,7 @@ func (m *memtable) getBuilder(s *segment, key builderKey) *indexedBuilder {
 	case builder != nil:
 		return builder
 	case previous != nil:
-		builder = &indexedBuilder{Builder: m.createBuilderLike(previous.Builder, key)}
+		builder = &indexedBuilder{Builder: m.spares.createBuilderLike(key, previous.Builder)}
 	default:
 		builder = &indexedBuilder{Builder: block.NewBuilder(key.tenant, key.signal)}
 	}
@@ -307,25 +314,6 @@ func (m *memtable) getBuilder(s *segment, key builderKey) *indexedBuilder {
 	defer m.mutex.Unlock()
 	s.builders[key] = builder
 	return builder
-}
-
-// createBuilderLike reuses the released builder for key, unless it has readers or another size than previous.
-func (m *memtable) createBuilderLike(previous *block.Builder, key builderKey) *block.Builder {
-	const capacityScale, maxSizeRatio = 1.1, 1.25
-	var spare *indexedBuilder
-	m.mutex.Lock()
-	if s := m.released.Value(); s != nil && s.userCount == 0 && s.builders[key] != nil && !s.builders[key].isRetained {
-		spare = s.builders[key]
-		delete(s.builders, key)
-	}
-	m.mutex.Unlock()
-	if spare != nil {
-		if ratio := float64(spare.SizeBytes()) / float64(previous.SizeBytes()); max(ratio, 1/ratio) <= maxSizeRatio {
-			spare.Reset()
-			return spare.Builder
-		}
-	}
-	return block.NewBuilderLike(previous, capacityScale)
 }
 
 // memtableUsage describes the entries of a memtable after the flushed index.

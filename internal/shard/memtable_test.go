@@ -16,7 +16,7 @@ func TestMemtableReusesOnlyBuffersWithoutReaders(t *testing.T) {
 	getBody := func(rows []Rows) []byte { return rows[0].Block.FindColumn(block.ColumnBody, block.String).GetBytes(0) }
 	for _, reader := range []string{"none", "retaining", "visiting"} {
 		t.Run(reader, func(t *testing.T) {
-			var m memtable
+			m := memtable{spares: new(spareBuilders)}
 			m.reset(0)
 			// writeSegment seals a segment of one row, releases its predecessor, and returns the row's body.
 			writeSegment := func(index uint64) (body []byte) {

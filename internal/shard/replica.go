@@ -61,7 +61,10 @@ type replica struct {
 }
 
 func newReplica(manager *Manager, shard model.ShardID, log replicatedLog) *replica {
-	r := &replica{manager: manager, shard: shard, log: log, memtable: memtable{log: log}, flushing: semaphore.NewWeighted(1)}
+	r := &replica{
+		manager: manager, shard: shard, log: log, flushing: semaphore.NewWeighted(1),
+		memtable: memtable{log: log, spares: &manager.spareBuilders},
+	}
 	r.reset(NewTable())
 	return r
 }
