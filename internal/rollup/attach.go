@@ -131,6 +131,7 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	next := newPosition(epoch, importCount)
 	for _, r := range replicas {
 		r.counters.raiseHorizons(horizons)
+		r.attachedEpoch.Store(uint64(next.Epoch))
 		r.addEpoch(next, nil, gaps[r.partition])
 		r.setCurrent(true)
 	}

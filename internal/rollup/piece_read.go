@@ -85,7 +85,9 @@ func (p *pieceRead) readAnywhere(ctx context.Context, scopes []scope) (err error
 	if !p.needsRows() {
 		scopes, err = p.readStored(ctx, scopes)
 		scopes = slices.DeleteFunc(scopes, func(selected scope) bool {
-			isLocal := !slices.ContainsFunc(p.planScope(selected), p.store.canPeerHave)
+			r := p.store.replicas[selected.Partition].Load()
+			isLocal := r != nil && r.attachedEpoch.Load() <= uint64(p.snapshot.Epoch.Number) &&
+				!slices.ContainsFunc(p.planScope(selected), p.store.canPeerHave)
 			if isLocal {
 				local = append(local, selected)
 			}

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 func TestOwnersAreBalancedAndStandbysSucceedThem(t *testing.T) {
@@ -28,5 +30,19 @@ func TestOwnersAreBalancedAndStandbysSucceedThem(t *testing.T) {
 		if actual > limit {
 			t.Errorf("node_count=%d: a node owns partition_count=%d, expected at most %d", nodeCount, actual, limit)
 		}
+	}
+}
+
+func TestNewOwnerReadsEarlierEpochsFromThePreviousOwner(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.ingestInOrder(30)
+	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+	c.addNode()
+	c.completeAll()
+	grid := summary.NewGrid(model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos}, summary.MinuteNanos)
+	c.verifyRead(c.stores[1], snapshot,
+		Request{Partitions: ListPartitions(), Grids: summary.Grids{grid}, Tables: summary.Health})
+	if scanCount := c.countRowScans(); scanCount > 0 {
+		t.Errorf("row_scans=%v, expected none", scanCount)
 	}
 }

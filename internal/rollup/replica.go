@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -53,6 +54,8 @@ type replica struct {
 	counters  counterState
 	// advanceMutex is held while counters is ahead of position.
 	advanceMutex sync.Mutex
+	// attachedEpoch is that of the last attachment. Another replica knows the changes before it more exactly.
+	attachedEpoch atomic.Uint64
 
 	mutex      sync.Mutex
 	position   *position
