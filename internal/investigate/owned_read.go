@@ -11,9 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
-	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -32,66 +30,30 @@ var (
 	queryRead    = ownedRead[[]json.RawMessage, [][]query.Row]{"investigate.queries.1", reader.executeQueries}
 )
 
-type ownedRequest[Task any] struct {
-	Tenant   string `cbor:"1,keyasint"`
-	Snapshot string `cbor:"2,keyasint"`
-	Task     Task   `cbor:"3,keyasint"`
-}
-
-func (o ownedRead[Task, Result]) register(e *Engine) {
-	handle := func(ctx context.Context, request ownedRequest[Task]) (_ cbor.RawMessage, err error) {
-		defer admission.RecoverPanic(&err)
-		snapshot, err := e.ResolveSnapshot(ctx, request.Tenant, request.Snapshot)
-		if err != nil {
+func (o ownedRead[Task, Result]) getStep() remoteStep[cbor.RawMessage] {
+	run := func(r reader, ctx context.Context, request servicesTask) ([]cbor.RawMessage, error) {
+		var task Task
+		if err := wire.Unmarshal(request.Argument, &task); err != nil {
 			return nil, err
 		}
-		encoded, err := o.run(reader{e, snapshot}, ctx, request.Task)
-		if model.HasCode(err, model.CodeUnavailable) {
-			// The caller must not take unreadable rows for a failure of this node.
-			return nil, model.Errorf(model.CodeMoved, "method=%s: %v", o.method, err)
-		}
-		return encoded, err
+		encoded, err := o.run(r, ctx, task)
+		return []cbor.RawMessage{encoded}, err
 	}
-	rpc.Register(e.Transport, o.method, handle)
+	return remoteStep[cbor.RawMessage]{o.method, run}
 }
 
-// runOnOwner runs task on the owner of service, also on the standby if that fails or stalls, and lastly on this node.
+func (o ownedRead[Task, Result]) register(e *Engine) { o.getStep().register(e) }
+
 func (o ownedRead[Task, Result]) runOnOwner(
 	ctx context.Context, r reader, service string, task Task,
 ) (decoded Result, err error) {
-	request := ownedRequest[Task]{r.snapshot.Tenant, r.snapshot.ID, task}
-	var encoded cbor.RawMessage
-	if r.Transport != nil && r.snapshot.ID != "" {
-		encoded, err = o.callReplicas(ctx, r, service, request)
-	}
-	if encoded == nil && !model.HasCode(err, model.CodeRateLimited) {
-		encoded, err = o.run(r, ctx, task)
-	}
+	request := servicesTask{Services: []string{service}, Argument: wire.Marshal(task)}
+	options := admission.HedgeOptions{Delay: time.Second, IsCPUBound: true} // The standby has to read the rows again.
+	encoded, err := o.getStep().dispatchTask(ctx, r, request, options)
 	if err == nil {
-		err = wire.Unmarshal(encoded, &decoded)
+		err = wire.Unmarshal(encoded[0], &decoded)
 	}
 	return decoded, err
-}
-
-// callReplicas returns nil without an error if this node is the replica that should run request.
-func (o ownedRead[Task, Result]) callReplicas(
-	ctx context.Context, r reader, service string, request ownedRequest[Task],
-) (cbor.RawMessage, error) {
-	owner := r.Rollups.FindOwners(request.Tenant, []string{service})[0]
-	options := admission.HedgeOptions{
-		AttemptCount: 2, Delay: time.Second, IsCPUBound: true, // The standby has to read the rows again.
-		IsFinal: func(err error) bool { return model.AsError(err).Code != model.CodeUnavailable },
-	}
-	return admission.Hedge(ctx, options, func(ctx context.Context, attempt admission.Attempt) (cbor.RawMessage, error) {
-		node := owner
-		if attempt.Index > 0 {
-			node = r.Rollups.FindOwners(request.Tenant, []string{service}, owner.ID)[0]
-		}
-		if r.isLocal(node) {
-			return nil, nil
-		}
-		return invokeReplica[cbor.RawMessage](ctx, r, node, o.method, request)
-	})
 }
 
 // readKey identifies a read and the exact rows that it covers, so that no cached value is ever stale.

@@ -2,10 +2,11 @@ package investigate
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -33,6 +34,8 @@ type servicesTask struct {
 	Stops  map[string]instanceStops `cbor:"30,keyasint,omitempty"` // For the stopStep.
 	// Omitted has the tables that the detailStep need not read for a service.
 	Omitted map[string]summary.Tables `cbor:"20,keyasint,omitempty"`
+	// Argument is the task of an ownedRead.
+	Argument cbor.RawMessage `cbor:"21,keyasint,omitempty"`
 }
 
 // remoteStep is a step that runs on the nodes that own the rollups of its services. Any node computes the same result.
@@ -54,113 +57,125 @@ func (s remoteStep[Element]) register(e *Engine) {
 		if err != nil {
 			return nil, err
 		}
-		return s.run(reader{e, snapshot}, ctx, task)
+		return s.runAsReplica(ctx, reader{e, snapshot}, task)
 	})
+}
+
+// runAsReplica keeps the caller from taking unreadable rows for a failure of this node.
+func (s remoteStep[Element]) runAsReplica(ctx context.Context, r reader, task servicesTask) ([]Element, error) {
+	elements, err := s.run(r, ctx, task)
+	if model.HasCode(err, model.CodeUnavailable) {
+		return nil, model.Errorf(model.CodeMoved, "method=%s: %v", s.method, err)
+	}
+	return elements, err
 }
 
 // runOnOwners runs the step once on each owner of the services of task, and returns the elements in no particular
 // order.
 func (s remoteStep[Element]) runOnOwners(ctx context.Context, r reader, task servicesTask) ([]Element, error) {
-	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
 	if len(task.Services)+len(task.Partitions) == 0 {
 		task.Partitions = rollup.ListPartitions()
 	}
+	return s.dispatchTask(ctx, r, task, admission.HedgeOptions{Delay: stragglerDelay})
+}
+
+// dispatchTask runs each part of task on its owner. It also sends the part of an owner that is unreachable or a
+// straggler to the standbys, which are spread over all other nodes, and lastly runs it on this node.
+func (s remoteStep[Element]) dispatchTask(
+	ctx context.Context, r reader, task servicesTask, options admission.HedgeOptions,
+) ([]Element, error) {
 	if r.Transport == nil || r.snapshot.ID == "" {
 		return s.run(r, ctx, task)
 	}
-	return s.dispatchTask(ctx, r, task)
-}
-
-// dispatchTask runs each part of task on its owner. It also sends the part of an owner that fails or is a straggler to
-// the standbys, which are spread over all other nodes.
-func (s remoteStep[Element]) dispatchTask(ctx context.Context, r reader, task servicesTask) ([]Element, error) {
-	nodes, tasks := r.divideTask(task)
-	elements := make([][]Element, len(nodes))
+	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
+	parts := r.divideTask(task)
+	elements := make([][]Element, len(parts))
 	var finishedCount atomic.Int64
-	options := admission.HedgeOptions{
-		AttemptCount: 2, Delay: stragglerDelay,
-		// While many parts are pending, the standbys are as busy as the owner.
-		ShouldHedge: func() bool { return int(finishedCount.Load()) >= len(nodes)*3/4 },
-		IsFinal:     func(err error) bool { return model.HasCode(err, model.CodeRateLimited) },
-	}
-	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
+	options.AttemptCount, options.IsFinal = 2, func(err error) bool { return !isUnreachable(err) }
+	// While many parts are pending, the standbys are as busy as the owner.
+	options.ShouldHedge = func() bool { return int(finishedCount.Load()) >= len(parts)*3/4 }
+	err := admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) (err error) {
 		defer finishedCount.Add(1)
-		node, task := nodes[index], tasks[nodes[index]]
 		runAttempt := func(ctx context.Context, attempt admission.Attempt) ([]Element, error) {
 			if attempt.Index == 0 {
-				return s.runOnNode(ctx, r, node, task)
+				return s.runPart(ctx, r, parts[index])
 			}
-			return s.runOnStandbys(ctx, r, node, task)
+			return s.runOnStandbys(ctx, r, parts[index])
 		}
 		elements[index], err = admission.Hedge(ctx, options, runAttempt)
-		if err != nil && ctx.Err() == nil && !options.IsFinal(err) {
-			elements[index], err = s.run(r, ctx, task) // Any node can derive the rollups from rows.
+		if err != nil && ctx.Err() == nil && !model.HasCode(err, model.CodeRateLimited) {
+			elements[index], err = s.run(r, ctx, parts[index].servicesTask) // Any node can derive rollups from rows.
 		}
 		return err
 	})
 	return slices.Concat(elements...), err
 }
 
-func (s remoteStep[Element]) runOnStandbys(
-	ctx context.Context, r reader, owner model.Peer, task servicesTask,
-) ([]Element, error) {
-	nodes, tasks := r.divideTask(task, owner.ID)
-	elements := make([][]Element, len(nodes))
-	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
-		elements[index], err = s.runOnNode(ctx, r, nodes[index], tasks[nodes[index]])
+func (s remoteStep[Element]) runOnStandbys(ctx context.Context, r reader, part *taskPart) ([]Element, error) {
+	parts := r.divideTask(part.servicesTask, part.node.ID)
+	elements := make([][]Element, len(parts))
+	err := admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) (err error) {
+		elements[index], err = s.runPart(ctx, r, parts[index])
 		return err
 	})
 	return slices.Concat(elements...), err
 }
 
-func (s remoteStep[Element]) runOnNode(
-	ctx context.Context, r reader, node model.Peer, task servicesTask,
-) ([]Element, error) {
-	if r.isLocal(node) {
-		return s.run(r, ctx, task)
+// runPart runs part on its node, and makes this node avoid an unreachable one for a few seconds.
+func (s remoteStep[Element]) runPart(ctx context.Context, r reader, part *taskPart) ([]Element, error) {
+	if part.node == (model.Peer{}) || part.node.ID == r.Transport.Self().ID {
+		return s.runAsReplica(ctx, r, part.servicesTask)
 	}
-	return invokeReplica[[]Element](ctx, r, node, s.method, task)
-}
-
-// isLocal reports whether node is this one, or stands for a partition without an owner.
-func (r reader) isLocal(node model.Peer) bool {
-	return node == (model.Peer{}) || node.ID == r.Transport.Self().ID
-}
-
-// invokeReplica is rpc.Invoke, and makes this node avoid an unreachable one for a few seconds.
-func invokeReplica[Response, Request any](
-	ctx context.Context, r reader, node model.Peer, method string, request Request,
-) (Response, error) {
-	response, err := rpc.Invoke[Request, Response](ctx, r.Transport, node, rpc.Bulk, method, request)
-	if err != nil && ctx.Err() == nil && model.AsError(err).Code == model.CodeUnavailable {
-		r.Rollups.ReportFailure(node.ID)
+	elements, err := rpc.Invoke[servicesTask, []Element](
+		ctx, r.Transport, part.node, rpc.Bulk, s.method, part.servicesTask)
+	if err != nil && ctx.Err() == nil && isUnreachable(err) {
+		r.Rollups.ReportFailure(part.node.ID)
 	}
-	return response, err
+	return elements, err
 }
 
-func (r reader) divideTask(
-	task servicesTask, avoided ...model.NodeID,
-) (nodes []model.Peer, tasks map[model.Peer]servicesTask) {
-	tasks = map[model.Peer]servicesTask{}
-	addPart := func(node model.Peer, services []string, partitions []rollup.Partition) {
-		part := task
-		part.Services = slices.Concat(tasks[node].Services, services)
-		part.Partitions = partitions
-		tasks[node] = part
+func isUnreachable(err error) bool { return model.AsError(err).Code == model.CodeUnavailable }
+
+// taskPart is the services or partitions of a task that one node reads.
+type taskPart struct {
+	servicesTask
+	node model.Peer // Zero if they have no owner.
+}
+
+func (r reader) divideTask(task servicesTask, avoided ...model.NodeID) (parts []*taskPart) {
+	partsByNode := map[model.NodeID]*taskPart{}
+	getPart := func(node model.Peer) *taskPart {
+		if partsByNode[node.ID] == nil {
+			part := &taskPart{task, node}
+			part.Services, part.Partitions = nil, nil
+			parts, partsByNode[node.ID] = append(parts, part), part
+		}
+		return partsByNode[node.ID]
+	}
+	for index, node := range r.Rollups.FindPartitionOwners(task.Partitions, avoided...) {
+		part := getPart(node)
+		part.Partitions = append(part.Partitions, task.Partitions[index])
 	}
 	for index, node := range r.Rollups.FindOwners(task.Tenant, task.Services, avoided...) {
-		addPart(node, task.Services[index:index+1], nil)
+		part := getPart(node)
+		part.Services = append(part.Services, task.Services[index])
 	}
-	if len(task.Partitions) > 0 {
-		for _, share := range r.Rollups.ListShares(avoided...) {
-			partitions := slices.DeleteFunc(slices.Clone(share.Partitions), func(partition rollup.Partition) bool {
-				_, isSelected := slices.BinarySearch(task.Partitions, partition)
-				return !isSelected
-			})
-			if len(partitions) > 0 {
-				addPart(share.Node, nil, partitions)
-			}
+	for _, part := range parts {
+		part.Progress, part.Omitted = selectKeys(task.Progress, part.Services), selectKeys(task.Omitted, part.Services)
+	}
+	return parts
+}
+
+// selectKeys returns the entries of values that have one of keys.
+func selectKeys[Value any](values map[string]Value, keys []string) map[string]Value {
+	if len(values) == 0 {
+		return nil
+	}
+	selected := map[string]Value{}
+	for _, key := range keys {
+		if value, found := values[key]; found {
+			selected[key] = value
 		}
 	}
-	return slices.Collect(maps.Keys(tasks)), tasks
+	return selected
 }

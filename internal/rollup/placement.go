@@ -40,12 +40,6 @@ func ListPartitions() []Partition {
 	return partitions
 }
 
-// Share is the partitions that one node reads fastest.
-type Share struct {
-	Node       model.Peer // Zero without a cluster.
-	Partitions []Partition
-}
-
 // placement ranks the nodes for each partition by rendezvous hashing, so that a standby succeeds its owner.
 type placement struct {
 	listNodes func() []*catalog.Node
@@ -176,26 +170,23 @@ func (a assignment) findOwner(partition Partition, avoided ...model.NodeID) mode
 // FindOwners returns, for each service, the node that reads it fastest, or the zero Peer if there is no such node.
 // It prefers a standby to the nodes in avoided.
 func (r *Reader) FindOwners(tenant string, services []string, avoided ...model.NodeID) []model.Peer {
-	current, owners := r.placement.getAssignment(), make([]model.Peer, len(services))
+	partitions := make([]Partition, len(services))
 	for index, service := range services {
-		owners[index] = current.findOwner(GetPartition(tenant, service), avoided...)
+		partitions[index] = GetPartition(tenant, service)
 	}
-	return owners
+	return r.FindPartitionOwners(partitions, avoided...)
 }
 
-// ListShares divides all partitions among their owners, as FindOwners does.
-func (r *Reader) ListShares(avoided ...model.NodeID) (shares []Share) {
-	current, indexes := r.placement.getAssignment(), map[model.NodeID]int{}
-	for partition := range Partition(PartitionCount) {
-		owner := current.findOwner(partition, avoided...)
-		index, found := indexes[owner.ID]
-		if !found {
-			index, indexes[owner.ID] = len(shares), len(shares)
-			shares = append(shares, Share{Node: owner})
-		}
-		shares[index].Partitions = append(shares[index].Partitions, partition)
+// FindPartitionOwners is FindOwners for partitions.
+func (r *Reader) FindPartitionOwners(partitions []Partition, avoided ...model.NodeID) []model.Peer {
+	if len(partitions) == 0 {
+		return nil
 	}
-	return shares
+	current, owners := r.placement.getAssignment(), make([]model.Peer, len(partitions))
+	for index, partition := range partitions {
+		owners[index] = current.findOwner(partition, avoided...)
+	}
+	return owners
 }
 
 // ReportFailure makes this node prefer the standbys of node for a few seconds.

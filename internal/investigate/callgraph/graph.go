@@ -9,46 +9,88 @@ import (
 
 // Graph is the calls between services and their dependencies. The zero value is empty. Its lists are sorted.
 type Graph struct {
-	callees, callers map[string][]string
+	vertices       map[string]*vertex
+	unusedVertices []vertex
 	// handlers has the services that have handled the calls to each peer name.
 	handlers map[string][]string
 }
 
+// direction indexes the edges of a vertex.
+type direction int
+
+const (
+	toCallees direction = iota
+	toCallers
+)
+
+type vertex struct {
+	edges   [2][]string
+	storage [2][2]string // For the first edges.
+}
+
+// Reserve prepares an empty g for about serviceCount services.
+func (g *Graph) Reserve(serviceCount int) {
+	if g.vertices == nil {
+		g.vertices = make(map[string]*vertex, 2*serviceCount) // Their dependencies are vertices too.
+	}
+}
+
+func (g *Graph) addVertex(name string) *vertex {
+	const batchSize = 32
+	added := g.vertices[name]
+	if added != nil {
+		return added
+	}
+	if len(g.unusedVertices) == 0 {
+		g.Reserve(0)
+		g.unusedVertices = make([]vertex, batchSize)
+	}
+	added, g.unusedVertices = &g.unusedVertices[0], g.unusedVertices[1:]
+	added.edges, g.vertices[name] = [...][]string{added.storage[0][:0], added.storage[1][:0]}, added
+	return added
+}
+
 // AddCall adds an edge.
 func (g *Graph) AddCall(caller, callee string) {
-	if g.callees == nil {
-		g.callees, g.callers = map[string][]string{}, map[string][]string{}
+	insertName := func(names *[]string, name string) {
+		if index, isKnown := slices.BinarySearch(*names, name); !isKnown {
+			*names = slices.Insert(*names, index, name)
+		}
 	}
-	index, isKnown := slices.BinarySearch(g.callees[caller], callee)
-	if isKnown || caller == callee {
-		return
+	if caller != callee {
+		insertName(&g.addVertex(caller).edges[toCallees], callee)
+		insertName(&g.addVertex(callee).edges[toCallers], caller)
 	}
-	g.callees[caller] = slices.Insert(g.callees[caller], index, callee)
-	index, _ = slices.BinarySearch(g.callers[callee], caller)
-	g.callers[callee] = slices.Insert(g.callers[callee], index, caller)
+}
+
+func (g *Graph) listEdges(service string, selected direction) []string {
+	if found := g.vertices[service]; found != nil {
+		return slices.Clip(found.edges[selected])
+	}
+	return nil
 }
 
 // ListCallees returns what service calls directly. The caller must not modify the result.
-func (g *Graph) ListCallees(service string) []string { return g.callees[service] }
+func (g *Graph) ListCallees(service string) []string { return g.listEdges(service, toCallees) }
 
 // ListCallers returns the services that call service directly. The caller must not modify the result.
-func (g *Graph) ListCallers(service string) []string { return g.callers[service] }
+func (g *Graph) ListCallers(service string) []string { return g.listEdges(service, toCallers) }
 
 // ListDownstream returns services and all that they call, directly or not, the nearest first.
 func (g *Graph) ListDownstream(services ...string) []string {
-	reached, _ := traverse(g.callees, services)
+	reached, _ := g.traverse(toCallees, services)
 	return reached
 }
 
 // ListUpstream returns services and all that call them, directly or not, the nearest first.
 func (g *Graph) ListUpstream(services ...string) []string {
-	reached, _ := traverse(g.callers, services)
+	reached, _ := g.traverse(toCallers, services)
 	return reached
 }
 
 // FindPath returns a shortest chain of calls from caller to callee, both included, or nil.
 func (g *Graph) FindPath(caller, callee string) (path []string) {
-	_, predecessors := traverse(g.callees, []string{caller})
+	_, predecessors := g.traverse(toCallees, []string{caller})
 	if _, isReached := predecessors[callee]; !isReached {
 		return nil
 	}
@@ -61,7 +103,7 @@ func (g *Graph) FindPath(caller, callee string) (path []string) {
 }
 
 // traverse searches edges breadth-first.
-func traverse(edges map[string][]string, roots []string) (reached []string, predecessors map[string]string) {
+func (g *Graph) traverse(selected direction, roots []string) (reached []string, predecessors map[string]string) {
 	predecessors = map[string]string{}
 	visit := func(predecessor string, services []string) {
 		for _, service := range services {
@@ -72,7 +114,7 @@ func traverse(edges map[string][]string, roots []string) (reached []string, pred
 	}
 	visit("", roots)
 	for index := 0; index < len(reached); index++ { //nolint:intrange // visit extends reached.
-		visit(reached[index], edges[reached[index]])
+		visit(reached[index], g.listEdges(reached[index], selected))
 	}
 	return reached, predecessors
 }

@@ -15,20 +15,20 @@ type RecordCounts [model.SignalCount]int64
 
 // Findings is what the rollups of one service show.
 type Findings struct {
-	Service string `cbor:"1,keyasint"`
+	Service string `cbor:"1,keyasint,omitzero"`
 	// Score is the greatest strength of any shift, significant or not. It selects the services whose details are read.
 	Score    float64   `cbor:"2,keyasint,omitempty"`
 	Symptoms []Symptom `cbor:"3,keyasint,omitempty"`
 	// Observations have the Kind Traffic.
 	Observations    []Symptom      `cbor:"4,keyasint,omitempty"`
 	Peers           []summary.Peer `cbor:"5,keyasint,omitempty"`
-	BaselineRecords RecordCounts   `cbor:"6,keyasint"`
-	CurrentRecords  RecordCounts   `cbor:"7,keyasint"`
+	BaselineRecords RecordCounts   `cbor:"6,keyasint,omitzero"`
+	CurrentRecords  RecordCounts   `cbor:"7,keyasint,omitzero"`
 	// Rates is the greater of both windows' records per second. It sizes the samples of raw records.
-	Rates           [model.SignalCount]float64 `cbor:"8,keyasint"`
+	Rates           [model.SignalCount]float64 `cbor:"8,keyasint,omitzero"`
 	CurrentSpanRate float64                    `cbor:"19,keyasint,omitempty"`
 	// Extent covers the cells that have a record.
-	Extent   model.TimeRange `cbor:"9,keyasint"`
+	Extent   model.TimeRange `cbor:"9,keyasint,omitzero"`
 	HasCalls bool            `cbor:"10,keyasint,omitempty"`
 	// MissingSpans is the time in which spans have stopped although other signals show the usual requests.
 	MissingSpans model.TimeRange `cbor:"11,keyasint,omitzero"`

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unicode"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
@@ -23,6 +24,8 @@ type Scope struct {
 	Graph    callgraph.Graph
 	// Deliveries has a message of the baseline and one of the anomaly for each symptom of AddQueueDelay.
 	Deliveries map[string][2]Delivery
+
+	sortedNames atomic.Pointer[[]string] // The last result of ListServices.
 }
 
 // SumRates returns the records per second of services.
@@ -47,7 +50,16 @@ func (s *Scope) SumCurrentSpanRates(services []string) (rate float64) {
 }
 
 // ListServices returns the sorted keys of Services.
-func (s *Scope) ListServices() []string { return slices.Sorted(maps.Keys(s.Services)) }
+func (s *Scope) ListServices() []string {
+	names := s.sortedNames.Load()
+	isRemoved := func(name string) bool { return s.Services[name] == nil }
+	if names == nil || len(*names) != len(s.Services) || slices.ContainsFunc(*names, isRemoved) {
+		names = new(slices.AppendSeq(make([]string, 0, len(s.Services)), maps.Keys(s.Services)))
+		slices.Sort(*names)
+		s.sortedNames.Store(names)
+	}
+	return slices.Clone(*names)
+}
 
 // ResolvePeer returns the service that peer stands for, or else its name.
 func (s *Scope) ResolvePeer(peer summary.Peer) string {
@@ -67,6 +79,7 @@ func (s *Scope) ResolvePeerName(service, name string) string {
 
 // ConnectPeers adds the calls that the peer attributes of Services state.
 func (s *Scope) ConnectPeers() {
+	s.Graph.Reserve(len(s.Services))
 	for name, service := range s.Services {
 		for _, peer := range service.Peers {
 			if peer.Name != "" {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -62,14 +63,30 @@ var meanings = block.NewParseCache(16<<20, func(key []byte) *seriesMeaning {
 	return meaning
 })
 
+type recentMeaning struct {
+	keyHash xxh3.Uint128
+	meaning *seriesMeaning
+}
+
+// recentMeanings saves building the key of meanings for each series of each service in a fleet.
+var recentMeanings [1 << 14]atomic.Pointer[recentMeaning]
+
 // describeSeries returns the meaning of metric. It overwrites buffer.
 func describeSeries(metric *summary.Metric, buffer *[]byte) *seriesMeaning {
+	slot := &recentMeanings[metric.KeyHash.Lo%uint64(len(recentMeanings))]
+	if recent := slot.Load(); recent != nil && recent.keyHash == metric.KeyHash {
+		return recent.meaning
+	}
 	key := wire.AppendBytes(wire.AppendBytes(append((*buffer)[:0], byte(metric.Instrument)), metric.Name), metric.Unit)
 	for _, label := range metric.Labels {
 		key = wire.AppendBytes(wire.AppendBytes(key, label.Key), label.Value)
 	}
 	*buffer = key
-	return meanings.Get(key)
+	meaning := meanings.Get(key)
+	if metric.KeyHash != (xxh3.Uint128{}) {
+		slot.Store(&recentMeaning{metric.KeyHash, meaning})
+	}
+	return meaning
 }
 
 // familyStorage is the memory of the results of groupFamilies.

@@ -1,0 +1,73 @@
+package detect
+
+import (
+	"encoding/binary"
+	"math"
+	"reflect"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// keyedFindings is Findings without its methods, which CBOR would otherwise call.
+type keyedFindings Findings
+
+func (f *Findings) listFloats() [2 + model.SignalCount]*float64 {
+	return [...]*float64{&f.Score, &f.CurrentSpanRate, &f.Rates[0], &f.Rates[1], &f.Rates[2]}
+}
+
+// MarshalBinary encodes the fields that a healthy service has by position, because a fleet-wide investigation receives
+// thousands of those. Any other fields follow as CBOR.
+func (f *Findings) MarshalBinary() ([]byte, error) {
+	const fixedBytes, peerBytes = 96, 32
+	encoded := wire.AppendBytes(make([]byte, 0, fixedBytes+len(f.Service)+peerBytes*len(f.Peers)), f.Service)
+	encoded = binary.AppendUvarint(encoded, uint64(len(f.Peers)))
+	for _, peer := range f.Peers {
+		flags := uint64(peer.Field) << 1
+		if peer.IsOverflow {
+			flags++
+		}
+		encoded = wire.AppendUvarints(wire.AppendBytes(encoded, peer.Name), uint64(peer.Kind), flags)
+	}
+	for signal := range model.SignalCount {
+		encoded = wire.AppendUvarints(encoded, uint64(f.BaselineRecords[signal]), uint64(f.CurrentRecords[signal]))
+	}
+	encoded = binary.AppendVarint(binary.AppendVarint(encoded, f.Extent.Start), f.Extent.End-f.Extent.Start)
+	others := *f
+	for _, field := range others.listFloats() {
+		encoded, *field = binary.LittleEndian.AppendUint64(encoded, math.Float64bits(*field)), 0
+	}
+	others.Service, others.Peers, others.Extent = "", nil, model.TimeRange{}
+	others.BaselineRecords, others.CurrentRecords = RecordCounts{}, RecordCounts{}
+	if reflect.ValueOf(&others).Elem().IsZero() {
+		return encoded, nil
+	}
+	return append(encoded, wire.Marshal(keyedFindings(others))...), nil
+}
+
+// UnmarshalBinary reverses MarshalBinary.
+func (f *Findings) UnmarshalBinary(encoded []byte) error {
+	reader := wire.NewReader(encoded)
+	*f = Findings{Service: reader.ReadString()}
+	if peerCount := reader.ReadCount(); peerCount > 0 {
+		f.Peers = make([]summary.Peer, peerCount)
+	}
+	for index := range f.Peers {
+		name, kind, flags := reader.ReadString(), semconv.PeerKind(reader.ReadUvarint()), reader.ReadUvarint()
+		f.Peers[index] = summary.Peer{Name: name, Kind: kind, Field: semconv.SpanField(flags >> 1), IsOverflow: flags&1 != 0}
+	}
+	for signal := range model.SignalCount {
+		f.BaselineRecords[signal], f.CurrentRecords[signal] = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
+	}
+	f.Extent.Start = reader.ReadVarint()
+	f.Extent.End = f.Extent.Start + reader.ReadVarint()
+	for _, field := range f.listFloats() {
+		*field = math.Float64frombits(reader.ReadUint64())
+	}
+	if len(reader.Remaining()) == 0 {
+		return reader.Err()
+	}
+	return wire.Unmarshal(reader.Remaining(), (*keyedFindings)(f))
+}
