@@ -47,6 +47,8 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	switch {
 	case body == "invalid", watermark > time.Now().Add(maxClockSkew).UnixNano():
 		writer.WriteHeader(http.StatusBadRequest)
+	case body == "large":
+		writer.WriteHeader(http.StatusRequestEntityTooLarge)
 	case body == "rejected":
 		writer.Header().Set("X-Batch-Status", "duplicate")
 		_, _ = writer.Write(wire.AppendDelimitedField(nil, 1, wire.AppendVarintField(nil, 1, 3)))
@@ -110,11 +112,14 @@ func (h *harness) appendBodies(bodies ...string) {
 	}
 }
 
-func (h *harness) deliver() *sender {
-	isDraining := make(chan struct{})
-	close(isDraining)
+func (h *harness) createSender() *sender {
 	options := &Options{Source: "host", HeartbeatInterval: time.Hour, Logger: slog.New(slog.DiscardHandler)}
-	created := newSender(options, h.client, model.Logs, h.spool, prometheus.NewRegistry())
+	return newSender(options, h.client, model.Logs, h.spool, prometheus.NewRegistry())
+}
+
+func (h *harness) deliver() *sender {
+	isDraining, created := make(chan struct{}), h.createSender()
+	close(isDraining)
 	created.run(h.Context(), isDraining)
 	return created
 }
@@ -239,6 +244,15 @@ func TestFullSpoolRefusesAndHoldsWatermark(t *testing.T) {
 	h.requireNoError(err)
 	if watermark, isIdle := h.spool.getIdleWatermark(); len(files) != 1 || watermark != 0 || !isIdle {
 		t.Errorf("file_count=%d, watermark=%d; expected only the session file and no watermark", len(files), watermark)
+	}
+}
+
+func TestBatchAboveTheLimitOfAProxyIsKept(t *testing.T) {
+	h := newHarness(t)
+	h.appendBodies("large")
+	err := h.createSender().sendFile(h.Context(), h.spool.pending[0].index)
+	if pendingCount, _ := h.spool.getUsage(); err == nil || pendingCount != 1 {
+		t.Errorf("error=%v pending_count=%d, expected an error and 1", err, pendingCount)
 	}
 }
 
