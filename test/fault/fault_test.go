@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +27,7 @@ var (
 	faultCount = flag.Int("faults", (len(faults)+seedsPerCycle-1)/seedsPerCycle, "number of faults in each seed")
 	onlyFaults = flag.String("only", "", "comma-separated names of the faults to use (default: all)")
 	fleetScale = flag.Float64("scale", 0, "scale of an unchecked `epochstore loadgen` beside the workload (default: none, or 0.01 with -failover)")
+	savedPath  = flag.String("save-executable", "", "path for a copy of the binary that obeys "+faultFileVariable)
 
 	executable string
 )
@@ -35,6 +37,10 @@ func TestMain(m *testing.M) {
 	if err == nil {
 		defer os.RemoveAll(directory)
 		executable, err = buildExecutable(directory)
+	}
+	flag.Parse()
+	if err == nil && *savedPath != "" {
+		err = exec.Command("cp", executable, *savedPath).Run()
 	}
 	if err != nil {
 		panic(err)

@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import threading
@@ -17,6 +18,7 @@ DEFAULT_CONFIG = "tiers: {hot: 20s, warm: 60s}\nsnapshots: {lease: 150s}\n"
 RECOVERY_TIMEOUT_SECONDS = 120
 AGENT_PORT_OFFSET = 300
 TENANT = "promises"
+CLOCK_OFFSETS_SECONDS = [60, 3 * 3600, 500 * 86400]
 
 
 def log_message(message):
@@ -53,8 +55,9 @@ def stop_process(process, signal_number=signal.SIGKILL):
 
 
 def start_process(process):
+    environment = os.environ | process.get("environment", {})
     with open(process["log_file"], "a") as log_file:
-        process["pid"] = subprocess.Popen(process["argv"], stdout=log_file, stderr=log_file).pid
+        process["pid"] = subprocess.Popen(process["argv"], stdout=log_file, stderr=log_file, env=environment).pid
 
 
 def corrupt_file(path):
@@ -71,6 +74,7 @@ class Cluster:
         self.nodes = []
         self.agent_address = f"127.0.0.1:{arguments.base_port + AGENT_PORT_OFFSET}"
         self.agent = None
+        self.clock_random = random.Random(arguments.seed)  # A seed has the same faults with and without wrong clocks.
         self.directory.mkdir()
         (self.directory / "config.yaml").write_text(arguments.config)
 
@@ -100,6 +104,24 @@ class Cluster:
             "--url", ",".join(node["url"] for node in self.nodes),
             "--http-address", self.agent_address, "--grpc-address", ""]}
         start_process(self.agent)
+
+    def set_wrong_clocks(self) -> None:
+        """Puts one node's clock ahead and another's behind, and restarts the nodes that have no fault file yet."""
+        offsets = [sign * self.clock_random.choice(CLOCK_OFFSETS_SECONDS) for sign in (1, -1)]
+        offsets += [0] * (len(self.nodes) - len(offsets))
+        self.clock_random.shuffle(offsets)
+        log_message(f"clock_offsets_seconds={offsets}")
+        for node, offset_seconds in sorted(zip(self.nodes, offsets), key=lambda pair: abs(pair[1])):
+            path = self.directory / f"{node['name']}.faults"
+            path.touch()
+            with path.open("r+b") as fault_file:  # In place, because the node has mapped it.
+                fault_file.write(struct.pack("=3q", offset_seconds, 0, 0))
+            if "environment" not in node:
+                node["environment"] = {"EPOCHSTORE_FAULT_FILE": str(path)}
+                stop_process(node, signal.SIGTERM)
+                start_process(node)
+                wait_until(self.is_repaired, "repair")
+            time.sleep(0.5)  # The median must never see more than two wrong clocks.
 
     def is_repaired(self):
         if any(fetch_body(node["url"] + "/ready") is None for node in self.nodes):
@@ -233,6 +255,8 @@ def main():
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", nargs="+", choices=all_faults, default=all_faults)
+    parser.add_argument("--wrong-clocks", action="store_true",
+                        help="change two clocks before each fault; needs the binary of test/fault's -save-executable")
     arguments = parser.parse_args()
     random.seed(arguments.seed)
     cluster, checker = Cluster(arguments), None
@@ -247,6 +271,8 @@ def main():
         deadline, pending_faults = time.monotonic() + arguments.seconds - 10, []
         time.sleep(15)
         while time.monotonic() < deadline:
+            if arguments.wrong_clocks:
+                cluster.set_wrong_clocks()
             pending_faults = pending_faults or random.sample(arguments.faults, len(arguments.faults))
             fault, node = pending_faults.pop(), random.choice(cluster.nodes)
             log_message(f"fault={fault} node={node['name']}")
