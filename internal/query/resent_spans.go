@@ -17,8 +17,8 @@ import (
 )
 
 // A span that was sent in several batches has a row for each. A request that names its traces returns one of them, as
-// the Jaeger API does. It first reads only the identities. If one repeats, it runs on the coordinator, on the distinct
-// spans.
+// the Jaeger API does. It runs on the coordinator, on the distinct spans. A request that needs only some columns first
+// reads the identities, and runs as usual if none repeats.
 
 // namesTraces reports whether conditions restrict a request for spans to a list of trace IDs.
 func namesTraces(signal model.Signal, conditions []kernel.Condition) bool {
@@ -28,73 +28,65 @@ func namesTraces(signal model.Signal, conditions []kernel.Condition) bool {
 	})
 }
 
-// spanCounts describes the rows of a scan.
-type spanCounts struct {
-	times      model.TimeRange
-	rowCount   int
-	identities map[otlp.SpanIdentity]struct{}
-	// followingCount is the number of distinct spans at another time than the cursor's.
-	followingCount int
+// spanRow locates a row in scannedSpans.blocks.
+type spanRow struct{ blockIndex, row int }
+
+// scannedSpans is the rows of a scan.
+type scannedSpans struct {
+	blocks        []*block.Block
+	times         model.TimeRange
+	rowCount      int
+	preferredRows map[otlp.SpanIdentity]spanRow
 }
 
-func (e *Engine) countSpans(
-	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, cursorTime int64,
-) (spanCounts, error) {
-	const bytesPerIdentity = 48
-	memory, counts := admission.NewAccount(ctx), spanCounts{identities: map[otlp.SpanIdentity]struct{}{}}
-	defer memory.Close()
-	request.Columns = otlp.SpanIdentityColumns
-	err := e.Scan(ctx, snapshot, request, func(spans *block.Block) error {
-		for row, identity := range otlp.IdentifySpans(spans) {
-			endNanos := spans.GetTimes()[row]
-			counts.times = counts.times.Union(model.TimeRange{Start: endNanos, End: endNanos + 1})
-			if _, exists := counts.identities[identity]; !exists && endNanos != cursorTime {
-				counts.followingCount++
-			}
-			counts.identities[identity] = struct{}{}
-		}
-		counts.rowCount += spans.RowCount
-		return memory.Reserve(int64(spans.RowCount) * bytesPerIdentity)
-	})
-	return counts, err
-}
-
-// readDistinctSpans returns the preferred copy of each span that request selects, with all columns.
-func (e *Engine) readDistinctSpans(
+func (e *Engine) scanSpans(
 	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, memory *admission.Account,
-) (blocks []*block.Block, err error) {
-	type locatedCopy struct {
-		otlp.SpanCopy
-		blockIndex int
-		row        uint32
-	}
-	preferred := map[otlp.SpanIdentity]locatedCopy{}
-	err = e.Scan(ctx, snapshot, request, func(spans *block.Block) error {
-		sizeBytes := 2 * spans.SizeBytes()
-		for row, identity := range otlp.IdentifySpans(spans) {
-			added := otlp.NewSpanCopy(nil, spans, row)
-			if other, exists := preferred[identity]; !exists || added.Compare(other.SpanCopy) < 0 {
-				preferred[identity] = locatedCopy{added, len(blocks), uint32(row)}
-				sizeBytes += cap(added.Encoded)
-			}
-		}
-		blocks = append(blocks, spans)
-		return memory.Reserve(int64(sizeBytes))
+) (*scannedSpans, error) {
+	const bytesPerIdentity = 64
+	scanned := &scannedSpans{preferredRows: map[otlp.SpanIdentity]spanRow{}}
+	return scanned, e.Scan(ctx, snapshot, request, func(spans *block.Block) error {
+		scanned.addBlock(spans)
+		return memory.Reserve(int64(2*spans.SizeBytes() + spans.RowCount*bytesPerIdentity))
 	})
-	if err != nil {
-		return nil, err
+}
+
+func (s *scannedSpans) addBlock(spans *block.Block) {
+	s.blocks, s.rowCount = append(s.blocks, spans), s.rowCount+spans.RowCount
+	encodeRow := func(located spanRow) otlp.SpanCopy {
+		return otlp.NewSpanCopy(nil, s.blocks[located.blockIndex], located.row)
 	}
-	rowsByBlock := make([][]uint32, len(blocks))
-	for _, located := range preferred {
-		rowsByBlock[located.blockIndex] = append(rowsByBlock[located.blockIndex], located.row)
+	endTimes := spans.GetTimes()
+	for row, identity := range otlp.IdentifySpans(spans) {
+		s.times = s.times.Union(model.TimeRange{Start: endTimes[row], End: endTimes[row] + 1})
+		added := spanRow{len(s.blocks) - 1, row}
+		if other, exists := s.preferredRows[identity]; !exists || encodeRow(added).Compare(encodeRow(other)) < 0 {
+			s.preferredRows[identity] = added
+		}
 	}
-	var distinct []*block.Block
+}
+
+// countDistinct returns the number of distinct spans that do not end at excludedTime.
+func (s *scannedSpans) countDistinct(excludedTime int64) (count int) {
+	for _, located := range s.preferredRows {
+		if s.blocks[located.blockIndex].GetTimes()[located.row] != excludedTime {
+			count++
+		}
+	}
+	return count
+}
+
+// takeDistinct returns the preferred copy of each span.
+func (s *scannedSpans) takeDistinct() (distinct []*block.Block) {
+	rowsByBlock := make([][]uint32, len(s.blocks))
+	for _, located := range s.preferredRows {
+		rowsByBlock[located.blockIndex] = append(rowsByBlock[located.blockIndex], uint32(located.row))
+	}
 	for index, rows := range rowsByBlock {
 		if slices.Sort(rows); len(rows) > 0 {
-			distinct = append(distinct, blocks[index].Take(rows))
+			distinct = append(distinct, s.blocks[index].Take(rows))
 		}
 	}
-	return distinct, nil
+	return distinct
 }
 
 // ScanRecords is Scan for whole records. If the filter names traces, visit receives each span once.
@@ -106,15 +98,16 @@ func (e *Engine) ScanRecords(
 	}
 	memory := admission.NewAccount(ctx)
 	defer memory.Close()
-	blocks, err := e.readDistinctSpans(ctx, snapshot, request, memory)
+	scanned, err := e.scanSpans(ctx, snapshot, request, memory)
+	blocks := scanned.takeDistinct()
 	for index := 0; index < len(blocks) && err == nil; index++ {
 		err = visit(blocks[index])
 	}
 	return err
 }
 
-// removeResentSpans returns the part of times that the requested page of a request for named traces depends on. If a
-// span repeats there, it sets c.distinctSpans.
+// removeResentSpans returns the part of times that the requested page of a request for named traces depends on. It
+// can set c.distinctSpans.
 func (c *coordinator) removeResentSpans(
 	ctx context.Context, filter []Filter, times model.TimeRange, requested kernel.Page,
 ) (model.TimeRange, error) {
@@ -126,22 +119,30 @@ func (c *coordinator) removeResentSpans(
 		request.Times = requested.RestrictRanks(times, requested.ToRank(cursorTime), math.MaxInt64)
 	}
 	if isListing {
-		request.Limit = requested.Limit + 1
+		request.Limit = requested.Limit + 2 // With the row at the cursor, and one of the next page.
 	}
-	for ; ; request.Limit *= 2 {
-		counts, err := c.engine.countSpans(ctx, snapshot, request, cursorTime)
-		if err != nil {
-			return times, err
-		}
-		if isListing && counts.rowCount >= request.Limit && counts.followingCount <= requested.Limit {
-			continue // The spans do not fill the page and show that another follows.
-		}
-		if len(counts.identities) < counts.rowCount {
-			request.Times, request.Limit = counts.times, 0
-			c.distinctSpans, err = c.engine.readDistinctSpans(ctx, snapshot, request, c.memory)
-		}
-		return counts.times, err
+	needsAllColumns := isListing && len(c.program.Fields) == 0
+	if !needsAllColumns {
+		request.Columns = otlp.SpanIdentityColumns
 	}
+	scanned, err := c.engine.scanSpans(ctx, snapshot, request, c.memory)
+	// The distinct spans must fill the page, and show whether another follows.
+	for err == nil && isListing && scanned.rowCount >= request.Limit &&
+		scanned.countDistinct(cursorTime) <= requested.Limit {
+		request.Limit *= 2
+		c.memory.ReleaseAll()
+		scanned, err = c.engine.scanSpans(ctx, snapshot, request, c.memory)
+	}
+	if err != nil || (!needsAllColumns && len(scanned.preferredRows) == scanned.rowCount) {
+		return scanned.times, err
+	}
+	if !needsAllColumns {
+		request.Times, request.Columns, request.Limit = scanned.times, nil, 0
+		c.memory.ReleaseAll()
+		scanned, err = c.engine.scanSpans(ctx, snapshot, request, c.memory)
+	}
+	c.distinctSpans = scanned.takeDistinct()
+	return scanned.times, err
 }
 
 // listDistinctGroups is listGroups for c.distinctSpans.
