@@ -95,7 +95,7 @@ func (a *assessment) assessNodes(nodes []*catalog.Node) {
 	const diskAction = "Add disk space or nodes, or shorten tiers.hot and tiers.warm. Check that the object " +
 		"store works."
 	a.addProblem(client.SeverityWarning, "node_down", downNames, "Nodes that are down: %s.",
-		`Start them, or remove each that is permanently lost with "epochstore admin remove".`)
+		`Start them. Once the data is safe, remove any that is permanently lost with "epochstore admin remove".`)
 	a.addProblem(client.SeverityCritical, "disk_full", fullNames, "Nodes whose disk is full: %s.", diskAction)
 	a.addProblem(client.SeverityWarning, "disk_pressure", pressureNames,
 		"Nodes whose disk is over 85%% full: %s.", diskAction)
@@ -158,7 +158,7 @@ func (a *assessment) assessBacklogs(inputs Inputs) {
 }
 
 func (a *assessment) assessParts(parts []*catalog.Part) {
-	var namesByCopyCount [2][]string
+	var partCounts [2]int // By the number of reachable copies.
 	for _, part := range parts {
 		var holders []model.NodeID
 		hasObject := false
@@ -168,15 +168,21 @@ func (a *assessment) assessParts(parts []*catalog.Part) {
 				holders = append(holders, location.Node)
 			}
 		}
-		if count := len(holders); part.IsLive() && !hasObject && count < len(namesByCopyCount) {
-			namesByCopyCount[count] = append(namesByCopyCount[count], fmt.Sprint(part.ID))
+		if count := len(holders); part.IsLive() && !hasObject && count < len(partCounts) {
+			partCounts[count]++
 		}
 	}
-	a.addProblem(client.SeverityCritical, "part_unreachable", namesByCopyCount[0],
-		"Reads fail if they need a part that has no copy on a node that is up: %s.",
+	describeCount := func(count int) []string {
+		if count == 0 {
+			return nil
+		}
+		return []string{fmt.Sprint(count)}
+	}
+	a.addProblem(client.SeverityCritical, "part_unreachable", describeCount(partCounts[0]),
+		"Number of parts without a reachable copy: %s. Reads that need one fail.",
 		"Start the nodes that are down with their disks. Removing them loses these parts.", &a.Safe, &a.Readable)
-	a.addProblem(client.SeverityWarning, "part_under_replicated", namesByCopyCount[1],
-		"Parts with one reachable copy: %s.",
+	a.addProblem(client.SeverityWarning, "part_under_replicated", describeCount(partCounts[1]),
+		"Number of parts with one reachable copy: %s.",
 		"They are copied after cluster.replacement_delay if another node has space. Stop no other node until then.",
 		&a.Safe)
 }

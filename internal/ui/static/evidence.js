@@ -11,9 +11,10 @@ import { createAggregateTable, createRecordTable } from "./records.js";
 
 const minContextMillis = 300_000;
 
-/** @param {Investigation} report @returns {TimeWindow} The current window and the time before it. */
-function getChartWindow({ current, baseline }) {
-  const { start, end } = getAxisRange(current);
+/** @param {Investigation} report @returns {TimeWindow} The current window, the first onset and some time before. */
+function getChartWindow({ current, baseline, causes }) {
+  const start = Math.min(Date.parse(current.start), getOnset(causes?.[0]) ?? Infinity);
+  const end = Date.parse(current.end);
   const earliest = start - Math.max(minContextMillis, end - start);
   const baselineStart = Date.parse(baseline.start);
   const isAdjacent = baselineStart > earliest && baselineStart < start;
