@@ -1,4 +1,3 @@
-// Command bench measures epochstore on real processes and checks every answer. docs/benchmarks.md describes the method.
 package main
 
 import (

@@ -2,7 +2,14 @@
 // investigations and administration.
 //
 // Every call retries transient failures with jittered exponential backoff and fails over between the configured nodes,
-// until its context ends or Options.RetryTimeout passes. A Client is safe for concurrent use.
+// until its context ends or Options.RetryTimeout passes. A Client is safe for concurrent use. A retried
+// CreateSnapshot or Investigate can leave an unused pin until its lease ends.
+//
+//	store, err := client.New(client.Options{URLs: urls, APIKey: key})
+//	stream := store.NewStream(client.StreamKey{Signal: client.Logs, Source: "host-17", Session: client.NewSession()})
+//	ack, err := stream.Send(ctx, client.Payload{Body: otlpProtobuf, Watermark: flushTime})
+//	snapshot, err := store.CreateSnapshot(ctx, ack.CommitToken)
+//	result, err := store.Investigate(ctx, client.InvestigationRequest{Service: "checkout", Snapshot: snapshot.ID})
 package client
 
 import (

@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/runbook.md has the action for each.
+# Prometheus alert rules.
 groups:
   - name: epochstore
     rules:
@@ -6,50 +6,70 @@ groups:
         expr: max(epochstore_nodes_down) > 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} nodes send no heartbeats."}
+        annotations:
+          summary: "{{ $value }} nodes send no heartbeats."
+          description: "Restart or replace the nodes."
       - alert: EpochstoreUnderReplicated
         expr: max(epochstore_under_replicated) > 0
         for: 15m
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} shards and parts lack a copy."}
+        annotations:
+          summary: "{{ $value }} shards and parts lack a copy."
+          description: "Check that a spare node with the role has disk space. Restart nothing until this ends."
       - alert: EpochstoreEpochStalled
         expr: epochstore_epoch_age_seconds > 10
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} receives no new epochs."}
+        annotations:
+          summary: "{{ $labels.instance }} receives no new epochs."
+          description: "Bring back two of the three catalog replicas, or repair the network."
       - alert: EpochstoreShardStale
         expr: min(epochstore_oldest_shard_report_age_seconds) > 10
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "A shard has not reported for {{ $value | humanizeDuration }}."}
+        annotations:
+          summary: "A shard has not reported for {{ $value | humanizeDuration }}."
+          description: "Bring back two of its voters, which epochstore admin status --json lists."
       - alert: EpochstoreIngestRefused
         expr: sum by (code) (rate(epochstore_ingest_refusals_total[5m])) > 0.01 * scalar(sum(rate(epochstore_ingest_batches_total[5m])))
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Over 1% of the batches are refused with code {{ $labels.code }}."}
+        annotations:
+          summary: "Over 1% of the batches are refused with code {{ $labels.code }}."
+          description: "Raise the tenant's limit or add nodes."
       - alert: EpochstoreFlushFailing
         expr: rate(epochstore_shard_flush_failures_total[2m]) > 0
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "Flushes fail on {{ $labels.instance }}."}
+        annotations:
+          summary: "Flushes fail on {{ $labels.instance }}."
+          description: "Look for full disks in epochstore admin status."
       - alert: EpochstoreMoverBacklog
         expr: min_over_time(sum(epochstore_tier_backlog_bytes)[30m:1m]) > 600 * sum(rate(epochstore_shard_flushed_bytes_total[30m]))
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The mover's backlog has exceeded 10 minutes of ingest for half an hour."}
+        annotations:
+          summary: "The mover's backlog has exceeded 10 minutes of ingest for half an hour."
+          description: "Check the object store, and then CPU."
       - alert: EpochstoreDiskFull
         expr: epochstore_tier_disk_used_bytes > 0.85 * epochstore_tier_disk_capacity_bytes
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "Part files fill over 85% of the capacity of {{ $labels.instance }}."}
+        annotations:
+          summary: "Part files fill over 85% of the capacity of {{ $labels.instance }}."
+          description: "Check the object store. If pinned_only_bytes is large, see epochstore admin snapshots."
       - alert: EpochstoreDamagedCopies
         expr: increase(epochstore_tier_damaged_copies_total[1h]) > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} found a damaged part file."}
+        annotations:
+          summary: "{{ $labels.instance }} found a damaged part file."
+          description: "The copy is repaired from the other. Replace the disk if this recurs."
       - alert: EpochstoreDamagedObjects
         expr: increase(epochstore_tier_damaged_objects_total[1h]) > 0
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} found a missing or corrupt object. Its log names the key."}
+        annotations:
+          summary: "{{ $labels.instance }} found a missing or corrupt object. Its log names the key."
+          description: "Find the key in the log, and restore it from a version or replica of the bucket."
       - alert: EpochstoreObjectStoreDown
         expr: epochstore_object_store_up == 0
         for: 2m

@@ -51,3 +51,14 @@ from 22% less to 25% more with epochs in four. Spans and logs varied by up to 50
   No default test read a pin older than 2 minutes. `TestPinnedReadsOutlastMergedParts` now does.
 - That test first waited for the cluster's superseded bytes to equal the pinned bytes, and timed out: its own investigations store results, which are
   flushed and merged. It now measures the files that existed at the merge.
+
+## Size of commit epochs
+
+Bytes per record, from `go test ./internal/part -bench Corpus -corpus DIRECTORY -pin INTERVAL -scatter N`:
+
+| Record | Size without | A pin a minute | Every epoch pinned |
+|---|---|---|---|
+| Sample | 1.64 | 0.003 | 0.008 |
+| Sample, each scrape spread over 16 batches | 1.64 | 0.004 | 0.11 |
+| Span | 40.3 | 0.02 | 0.11 |
+| Log line | 54.4 | 0.04 | 0.07 |

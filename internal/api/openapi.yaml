@@ -178,6 +178,7 @@ paths:
     get:
       operationId: getStatus
       summary: Describe the cluster
+      description: Tier bytes count one copy of each live part. under_replicated counts the shards with fewer than three voters up, and the parts with neither an object nor two copies up.
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}}
         default: {$ref: '#/components/responses/Error'}
@@ -185,6 +186,7 @@ paths:
     post:
       operationId: initializeCluster
       summary: Create the cluster, once
+      description: A second call gets 409.
       requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/InitRequest'}}}}
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
@@ -253,6 +255,7 @@ paths:
     delete:
       operationId: removeNode
       summary: Remove a drained or lost node
+      description: 409 while the node holds a replica or a required copy.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
@@ -262,6 +265,7 @@ paths:
     post:
       operationId: declareLost
       summary: Give up the disk of an unreachable node, and remove the node
+      description: 409 if the node runs, or if a shard would lose its majority.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:

@@ -11,30 +11,33 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// Scenario is a class of incident. docs/loadgen.md describes each one and its ground truth.
+// Scenario is a class of incident. By default a fault adds 1.5 to 6 times the service's mean latency, or fails 10 to
+// 45% of the affected requests, or both, and callers inherit that. The faulty service is among the busier two thirds,
+// and the symptom service is up to three calls above it. Half of the incidents also have a harmless release within 30 s
+// of the onset.
 type Scenario string
 
 // The scenarios with at least one cause.
 const (
-	ScenarioCanaryRelease      Scenario = "canary_release"
+	ScenarioCanaryRelease      Scenario = "canary_release" // A new version on a quarter of the hosts.
 	ScenarioFullRelease        Scenario = "full_release"
 	ScenarioBadHost            Scenario = "bad_host"
 	ScenarioBadZone            Scenario = "bad_zone"
-	ScenarioCrossServiceZone   Scenario = "cross_service_zone"
-	ScenarioAttributeValue     Scenario = "attribute_value"
-	ScenarioSlowDependency     Scenario = "slow_dependency"
+	ScenarioCrossServiceZone   Scenario = "cross_service_zone" // One zone of a chain of services.
+	ScenarioAttributeValue     Scenario = "attribute_value"    // One merchant, payment method, network or platform.
+	ScenarioSlowDependency     Scenario = "slow_dependency"    // Uninstrumented, as is the next.
 	ScenarioFailingDependency  Scenario = "failing_dependency"
 	ScenarioCPUExhaustion      Scenario = "cpu_exhaustion"
 	ScenarioPoolExhaustion     Scenario = "pool_exhaustion"
-	ScenarioMemoryLeak         Scenario = "memory_leak"
-	ScenarioTrafficSurge       Scenario = "traffic_surge"
-	ScenarioRetryAmplification Scenario = "retry_amplification"
-	ScenarioCrash              Scenario = "crash"
-	ScenarioSilentCrash        Scenario = "silent_crash"
+	ScenarioMemoryLeak         Scenario = "memory_leak"         // Reaches the limit in 3 minutes.
+	ScenarioTrafficSurge       Scenario = "traffic_surge"       // 3 to 5 times the requests at an entry service.
+	ScenarioRetryAmplification Scenario = "retry_amplification" // The cause repeats each call 3 to 5 times.
+	ScenarioCrash              Scenario = "crash"               // No records, but heartbeats.
+	ScenarioSilentCrash        Scenario = "silent_crash"        // No heartbeats either.
 	ScenarioNewLogTemplate     Scenario = "new_log_template"
 	ScenarioMissingLogTemplate Scenario = "missing_log_template"
-	ScenarioMetricsOnly        Scenario = "metrics_only"
-	ScenarioTwoFaults          Scenario = "two_faults"
+	ScenarioMetricsOnly        Scenario = "metrics_only" // Only a failure counter changes.
+	ScenarioTwoFaults          Scenario = "two_faults"   // Independent, in one scope.
 )
 
 // The fault-free scenarios.

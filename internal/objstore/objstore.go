@@ -1,6 +1,13 @@
 // Package objstore is the client of an S3-compatible object store that may be slow and eventually consistent.
 //
 // Keys are written once. Readers name only objects that are known to exist, so 404 is retried like any transient error.
+//
+// The keys under the configured prefix are:
+//
+//	parts/<2 hex digits>/<copy ID>.part          A part or a manifest file. The digits spread the request rate.
+//	backups/<cluster ID>/<catalog index>-<XXH3>  The live cold entries of the catalog, as a manifest file.
+//	restores/<cluster ID>/<number>               A marker; once it is listed, so is the newest backup.
+//	probes/<random text>                         An object of Monitor.
 package objstore
 
 import (

@@ -1,10 +1,3 @@
-// Package tier stores the copies of parts on disks and in the object store (Store), and rewrites, moves, repairs and
-// deletes them (Mover). docs/tiers.md describes the policies.
-//
-// Invariants:
-//   - A copy is reserved in the catalog before it is written, and committed only once it is durable and verified.
-//   - An intact copy is removed from a part only when all remaining copies have just been verified.
-//   - A file or object is deleted only when the catalog has condemned it or no longer knows it.
 package tier
 
 import (

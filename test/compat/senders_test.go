@@ -30,7 +30,7 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// The module in the senders directory builds all three programs. See docs/protocols.md.
+// The module in the senders directory builds all three programs. See .ci/test-extended.
 var (
 	collectorPath  = flag.String("collector", "", "path of an OpenTelemetry Collector")
 	prometheusPath = flag.String("prometheus", "", "path of Prometheus 3")
