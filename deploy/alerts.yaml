@@ -74,4 +74,6 @@ groups:
         expr: epochstore_object_store_up == 0
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} cannot use the object store. `admin status` has the error."}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the object store."
+          description: "epochstore admin status has the error."
