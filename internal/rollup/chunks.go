@@ -9,7 +9,6 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
@@ -156,8 +155,8 @@ func (r *summaryRead) readWithChunks(ctx context.Context, tools *workspace, sele
 			return false, err
 		}
 	}
-	for _, service := range services {
-		if err := cmp.Or(visit(servicePieces{Service: service}), admission.Yield(ctx)); err != nil {
+	for index, service := range services {
+		if err := cmp.Or(yieldAfterFirst(ctx, index), visit(servicePieces{Service: service})); err != nil {
 			return false, err
 		}
 	}

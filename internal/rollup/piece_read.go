@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -282,13 +283,19 @@ func (p *pieceRead) readPlans(
 			return err
 		}
 	}
-	for _, found := range services.list {
-		if err := p.visit(tools, found); err != nil {
-			return err
-		}
-		if err := admission.Yield(ctx); err != nil {
+	for index, found := range services.list {
+		if err := cmp.Or(yieldAfterFirst(ctx, index), p.visit(tools, found)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// yieldAfterFirst yields between the services of a scope. A goroutine that waits for a CPU slot keeps its workspace,
+// so a yield after a single service would give every running request one workspace for each slot.
+func yieldAfterFirst(ctx context.Context, index int) error {
+	if index == 0 {
+		return nil
+	}
+	return admission.Yield(ctx)
 }

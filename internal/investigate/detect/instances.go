@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -51,6 +52,12 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 	failures := Symptom{Kind: Failures, Unit: UnitRatio}
 	latency := Symptom{Kind: Latency, Unit: UnitMillis, IsProvisional: true}
 	variance := estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])
+	minLevel := math.Inf(1)
+	for cell := range d.Summary.Requests {
+		if all := &d.Summary.Requests[cell]; all.Count > 0 {
+			minLevel = min(minLevel, float64(all.LevelSum)/float64(all.Count))
+		}
+	}
 	for _, group := range groups {
 		if sumInstanceCells(&group, d.Timeline.GetCurrent()).RequestCount == 0 {
 			continue
@@ -70,8 +77,13 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 				return 0, 0
 			})
 		}
-		shares := fillGroupSeries(func(failureCount, _ int64) int64 { return failureCount })
-		failures.keepStronger(&group, d.Timeline.FindShift(shares, failureTest))
+		if sumInstanceCells(&group, changepoint.Interval{End: group.EndCell}).FailureCount > 0 {
+			shares := fillGroupSeries(func(failureCount, _ int64) int64 { return failureCount })
+			failures.keepStronger(&group, d.Timeline.FindShift(shares, failureTest))
+		}
+		if !canHaveLatencyShift(&group, minLevel) {
+			continue
+		}
 		levels := fillGroupSeries(func(_, levelSum int64) int64 { return levelSum })
 		shift := FindDurationShift(d.Timeline, levels, variance, hostLatencyRatio, latencyMargin)
 		// A new instance can have replaced the slowest one, on the same machine.
@@ -90,6 +102,19 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 	d.addGroupSymptom(latency, latencySeverity)
 }
 
+// canHaveLatencyShift reports whether the slowest cell of group exceeds the threshold over its fastest, or over the
+// service's minLevel. It spares the search of the whole timeline for each of thousands of short-lived instances.
+func canHaveLatencyShift(group *summary.Instance, minLevel float64) bool {
+	maxLevel := 0.0
+	for cell := group.FirstCell; cell < group.EndCell; cell++ {
+		if own := &group.Cells[cell]; own.RequestCount > 0 {
+			level := float64(own.LevelSum) / float64(own.RequestCount)
+			minLevel, maxLevel = min(minLevel, level), max(maxLevel, level)
+		}
+	}
+	return summary.GetLevelNanos(maxLevel) >= hostLatencyRatio*summary.GetLevelNanos(minLevel)+float64(latencyMargin)
+}
+
 // findSlowestMillis returns the greatest typical duration of any instance in the cells [first, end).
 func (d *detector) findSlowestMillis(first, end int) (slowest float64) {
 	const minRequestCount = 10
@@ -105,8 +130,8 @@ func (d *detector) findSlowestMillis(first, end int) (slowest float64) {
 // groupInstances adds up the instances with the same non-empty key. selectKey clears the names that are not the key.
 func groupInstances(
 	instances []summary.Instance, selectKey func(*summary.Instance) string,
-) (groups []summary.Instance) {
-	indexes := make(map[string]int, len(instances))
+) []summary.Instance {
+	indexes, groups := make(map[string]int, len(instances)), make([]summary.Instance, 0, len(instances))
 	for _, instance := range instances {
 		key := selectKey(&instance)
 		index, isKnown := indexes[key]
@@ -227,7 +252,7 @@ func (d *detector) hasShiftedTraffic() bool {
 	if !hasSpans(d.Summary.Requests) {
 		getCount = func(cell summary.InstanceCell) float64 { return float64(cell.LogCount) }
 	}
-	var stopped []summary.Instance
+	stopped := make([]summary.Instance, 0, len(d.Summary.Instances))
 	before, after := changepoint.Interval{End: len(d.series)}, changepoint.Interval{End: len(d.series) - 1}
 	for _, instance := range d.Summary.Instances {
 		end := instance.EndCell
