@@ -184,6 +184,9 @@ func (d *detector) findStandingFailures(groups []summary.Instance, strongest *Sy
 		all.Sum += float64(d.Summary.Requests[cell].FailureCount)
 		all.Weight += float64(d.Summary.Requests[cell].Count)
 	}
+	if all.Sum == 0 {
+		return
+	}
 	for _, group := range groups {
 		total := sumInstanceCells(&group, current)
 		own := changepoint.Sample{Sum: float64(total.FailureCount), Weight: float64(total.RequestCount)}

@@ -30,7 +30,10 @@ type Decoder struct {
 	foldedKeys    [][]byte
 	series        []*parsedKey
 	extents       []cellExtent // By element of series.
-	chunk         Chunk        // The buffers of DecodeChunk.
+	// usedCells has the only nonzero parts of the fields of Instances. A short-lived instance uses a
+	// few of its cells, and clearing the others would take most of the time.
+	usedCells [][]InstanceCell
+	chunk     Chunk // The buffers of DecodeChunk.
 }
 
 // cellExtent describes the cells of a series that have records.
@@ -81,6 +84,9 @@ func (d *Decoder) Decode(service string, pieces [][]Piece, chunks []*Chunk) (*Su
 			s.Instances = parseSeries(s.Instances, d.series, fields, parseInstance)
 			for index, extent := range d.extents {
 				s.Instances[index].FirstCell, s.Instances[index].EndCell = extent.first, extent.end
+				if !d.IsRetained && extent.first < extent.end {
+					d.usedCells = append(d.usedCells, s.Instances[index].Cells[extent.first:extent.end])
+				}
 			}
 		case Metrics:
 			s.Metrics = parseSeries(s.Metrics, d.series, fields, parseMetric)
@@ -247,9 +253,16 @@ func (d *Decoder) reserveFields(fieldCount int) error {
 
 func (d *Decoder) allocateFields(table Tables, length int) ([]int64, error) {
 	fields := &d.fields[table.GetIndex()]
+	if table == Instances {
+		for _, cells := range d.usedCells {
+			clear(cells)
+		}
+		d.usedCells = slices.Delete(d.usedCells, 0, len(d.usedCells))
+	} else {
+		clear((*fields)[:min(length, cap(*fields))])
+	}
 	if length <= cap(*fields) {
 		*fields = (*fields)[:length]
-		clear(*fields)
 		return *fields, nil
 	}
 	if err := d.reserveFields(length - cap(*fields)); err != nil {
