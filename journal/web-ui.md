@@ -42,5 +42,5 @@ A catalog that keeps its quorum but stops sealing looked healthy, because every 
 wall clock would be wrong under a wrong clock, so each node times the epoch number on its monotonic clock. A build whose sealer could be
 paused showed the problem after 13 s, and none 2 s after it resumed.
 
-Behind a proxy that answered 403, one `epochstore query` still sent 69 requests in 10 s: the nodes did not retry, but the client repeated their 503.
-It now returns `misconfigured` at once.
+Behind a proxy that answered 403, one `epochstore query` still sent 69 requests in 10 s: the S3 client did not retry, but the tier store replaced its
+error code, so the query tried every node and the Go client repeated the 503. The code `misconfigured` now reaches the client, which returns it at once.

@@ -154,7 +154,11 @@ func (p *partSource) fetchRange(ctx context.Context, locations []catalog.Locatio
 		cancel()
 		previous := locations
 		if locations = p.getCurrentEntry().Locations; slices.Equal(previous, locations) {
-			return nil, model.Errorf(model.CodeUnavailable, "no copy of part=%d is readable: %v", p.entry.ID, err)
+			code := model.CodeUnavailable
+			if model.HasCode(err, model.CodeMisconfigured) && len(locations) == 1 {
+				code = model.CodeMisconfigured // No retry or other node can read the object.
+			}
+			return nil, model.Errorf(code, "no copy of part=%d is readable: %v", p.entry.ID, err)
 		}
 	}
 }
