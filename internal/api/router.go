@@ -172,7 +172,8 @@ func (r *Router) registerRoute(pattern string, writeError ErrorWriter, handler H
 	duration := r.durations.WithLabelValues(pattern)
 	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		startTime := time.Now()
-		if now := r.GetTime(); now.Sub(startTime).Abs() > model.MaxClockOffset { // The agent bounds its watermarks by it.
+		// The agent bounds its watermarks by it.
+		if now := r.GetTime(); now.Sub(startTime).Abs() > model.MaxClockOffset {
 			writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
 		}
 		if err := handler(writer, request); err != nil {

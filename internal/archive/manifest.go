@@ -50,19 +50,19 @@ func EncodeManifest(parts []*catalog.Part) []byte {
 
 // DecodeManifest returns the listed parts and an estimate of their size in memory.
 func DecodeManifest(data []byte) ([]catalog.Part, int64, error) {
-	encoded, err := decompressor.DecodeAll(data, nil)
+	content, err := decompressor.DecodeAll(data, nil)
 	if err != nil {
 		return nil, 0, model.Errorf(model.CodeCorrupt, "decompress manifest file: %v", err)
 	}
 	var file manifestFile
-	if err := wire.Unmarshal(encoded, &file); err != nil {
+	if err := wire.Unmarshal(content, &file); err != nil {
 		return nil, 0, err
 	}
 	if file.Version != manifestVersion {
 		return nil, 0, model.Errorf(model.CodeCorrupt, "manifest file has version=%d, expected %d",
 			file.Version, manifestVersion)
 	}
-	return file.Parts, 2 * int64(len(encoded)), nil
+	return file.Parts, 2 * int64(len(content)), nil
 }
 
 // DescribeManifest returns the catalog entry of a manifest file, with one segment per signal that covers its parts.

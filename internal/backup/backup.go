@@ -2,7 +2,7 @@
 // on the same bucket. The restored cluster adopts the objects in place.
 //
 // Invariant: every object that the newest backup lists exists, because the mover deletes an object only after a
-// backup that is newer than its condemnation.
+// backup that no longer lists it.
 package backup
 
 import (

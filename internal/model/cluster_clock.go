@@ -42,7 +42,8 @@ func (c *ClusterClock) extrapolateTo(now time.Time) int64 {
 // monotonic reading.
 func (c *ClusterClock) GetTime() time.Time {
 	now := time.Now()
-	if estimate := c.extrapolateTo(now); estimate != 0 && time.Duration(estimate-now.UnixNano()).Abs() > MaxClockOffset {
+	estimate := c.extrapolateTo(now)
+	if estimate != 0 && time.Duration(estimate-now.UnixNano()).Abs() > MaxClockOffset {
 		return time.Unix(0, estimate)
 	}
 	return now.Round(0)

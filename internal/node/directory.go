@@ -69,18 +69,20 @@ func openDataDirectory(path, name string, logger *slog.Logger) (*dataDirectory, 
 func (d *dataDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
 
 func (d *dataDirectory) loadIdentity(name string, logger *slog.Logger) error {
-	encoded, err := os.ReadFile(d.getPath(identityFileName))
+	content, err := os.ReadFile(d.getPath(identityFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	isParsed := json.Unmarshal(encoded, &d.identity) == nil
+	isParsed := json.Unmarshal(content, &d.identity) == nil
 	_, raftErr := os.Stat(d.getPath(raftDirectoryName))
 	switch {
 	case isParsed && d.identity.Version > identityVersion:
-		return fmt.Errorf("data directory %s has format version=%d, but this release reads version=%d", d.path, d.identity.Version, identityVersion)
+		return fmt.Errorf("data directory %s has format version=%d, but this release reads version=%d",
+			d.path, d.identity.Version, identityVersion)
 	case !isParsed || d.identity.Checksum != d.identity.computeChecksum() || errors.Is(raftErr, fs.ErrNotExist):
-		if len(encoded) > 0 {
-			logger.Error("the identity file is corrupt or the Raft state is missing, so the node joins as a new one", "data_directory", d.path)
+		if len(content) > 0 {
+			logger.Error("the identity file is corrupt or the Raft state is missing, so the node joins as a new one",
+				"data_directory", d.path)
 		}
 		d.identity = identity{Name: name}
 		return d.replaceIdentity()
@@ -104,7 +106,8 @@ func (d *dataDirectory) replaceIdentity() error {
 		if err := os.MkdirAll(retiredPath, 0o700); err != nil {
 			return err
 		}
-		if err := errors.Join(os.Rename(d.getPath(name), filepath.Join(retiredPath, name)), fileutil.SyncDirectory(d.path)); err != nil {
+		if err := errors.Join(os.Rename(d.getPath(name), filepath.Join(retiredPath, name)),
+			fileutil.SyncDirectory(d.path)); err != nil {
 			return err
 		}
 	}
@@ -125,25 +128,26 @@ func (d *dataDirectory) saveMembership(clusterID uint64, catalogAddresses []stri
 func (d *dataDirectory) saveClusterVersion(version model.ClusterVersion) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	saved := d.identity.ClusterVersion
-	if version <= saved {
+	savedVersion := d.identity.ClusterVersion
+	if version <= savedVersion {
 		return nil
 	}
 	d.identity.ClusterVersion = version
 	err := d.saveIdentity()
 	if err != nil {
-		d.identity.ClusterVersion = saved
+		d.identity.ClusterVersion = savedVersion
 	}
 	return err
 }
 
 func (d *dataDirectory) saveIdentity() error {
 	d.identity.Checksum = d.identity.computeChecksum()
-	encoded, err := json.MarshalIndent(d.identity, "", "  ")
+	content, err := json.MarshalIndent(d.identity, "", "  ")
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(d.getPath(identityFileName), encoded, 0o600, renameio.WithTempDir(d.path)); err != nil {
+	if err := renameio.WriteFile(d.getPath(identityFileName), content, 0o600,
+		renameio.WithTempDir(d.path)); err != nil {
 		return err
 	}
 	return fileutil.SyncDirectory(d.path)

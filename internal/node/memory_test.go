@@ -25,13 +25,13 @@ func TestMemorySharesLeaveSlackAndMatchTheDocumentation(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var documented []int
+	var documentedPercents []int
 	for _, row := range regexp.MustCompile(`(?m)^\| (\d+)% \|`).FindAllSubmatch(page, -1) {
 		percent, _ := strconv.Atoi(string(row[1]))
-		documented = append(documented, percent)
+		documentedPercents = append(documentedPercents, percent)
 	}
 	shares = append(shares, slackPercent, 100-runtimeMemoryPercent)
-	if !slices.Equal(documented, shares) {
-		t.Errorf("docs/overload.md lists percents=%v, expected %v", documented, shares)
+	if !slices.Equal(documentedPercents, shares) {
+		t.Errorf("docs/overload.md lists percents=%v, expected %v", documentedPercents, shares)
 	}
 }

@@ -20,7 +20,8 @@ func (n *node) registerMetrics() {
 
 func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	emit := func(name, help string, value float64, labels prometheus.Labels) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("epochstore_"+name, help, nil, labels), prometheus.GaugeValue, value)
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("epochstore_"+name, help, nil, labels),
+			prometheus.GaugeValue, value)
 	}
 	state := n.control.State()
 	statistics := state.ComputeStatistics()
@@ -29,9 +30,11 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 		emit("tier_bytes", "Size of one copy of each live part.", float64(usage.Bytes), labels)
 		emit("tier_files", "Number of live parts.", float64(usage.Files), labels)
 	}
-	emit("pinned_only_bytes", "Size of the superseded parts that pins retain.", float64(statistics.PinnedOnlyBytes), nil)
+	emit("pinned_only_bytes", "Size of the superseded parts that pins retain.",
+		float64(statistics.PinnedOnlyBytes), nil)
 	emit("snapshots", "Number of pins.", float64(statistics.PinCount), nil)
-	emit("under_replicated", "Shards and parts with too few copies on nodes that are up.", float64(statistics.UnderReplicated), nil)
+	emit("under_replicated", "Shards and parts with too few copies on nodes that are up.",
+		float64(statistics.UnderReplicated), nil)
 	if n.objectMonitor.Client != nil {
 		var isUp float64
 		if n.objectMonitor.GetFailure() == nil {
@@ -55,5 +58,6 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	}
 	emit("epoch", "Number of the newest epoch that this node knows.", float64(epochNumber), nil)
 	emit("epoch_age_seconds", "Time since the newest epoch was sealed.", epochAge.Seconds(), nil)
-	emit("oldest_shard_report_age_seconds", "Upper bound of the age of acknowledged data that the newest epoch lacks.", reportAge.Seconds(), nil)
+	emit("oldest_shard_report_age_seconds", "Upper bound of the age of acknowledged data that the newest epoch lacks.",
+		reportAge.Seconds(), nil)
 }

@@ -75,7 +75,8 @@ func serve(ctx context.Context, options Options, directory *dataDirectory) error
 	}
 	n.registerMetrics()
 	n.host.Start()
-	options.Logger.Info("the node has started", "node_id", n.control.Self().ID, "http_address", n.listeners.http.Addr().String())
+	options.Logger.Info("the node has started", "node_id", n.control.Self().ID,
+		"http_address", n.listeners.http.Addr().String())
 	return n.runTasks(ctx, servers)
 }
 
@@ -156,7 +157,8 @@ func (n *node) createControl() error {
 	}
 	n.control = control.NewClient(control.Options{
 		Transport: n.transport, ClusterID: n.directory.identity.ClusterID, SaveMembership: n.directory.saveMembership,
-		Node:               catalog.Node{Name: n.options.Name, URL: scheme + n.getAdvertisedAddress(n.listeners.http), Zone: n.options.Zone, Roles: roles},
+		Node: catalog.Node{Name: n.options.Name, URL: scheme + n.getAdvertisedAddress(n.listeners.http),
+			Zone: n.options.Zone, Roles: roles},
 		SaveClusterVersion: n.directory.saveClusterVersion,
 		SeedAddresses:      slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
 		ReportShards:       func() []control.ShardReport { return n.shards.ReportShards() },
@@ -166,15 +168,17 @@ func (n *node) createControl() error {
 		},
 		Retention:  buildRetentionPolicy(configuration),
 		GetMaxPins: func(tenant string) int { return configuration.GetTenant(tenant).MaxSnapshots },
-		Lease:      configuration.Snapshots.Lease, ReplacementDelay: configuration.Cluster.ReplacementDelay, Logger: n.options.Logger,
+		Lease:      configuration.Snapshots.Lease, ReplacementDelay: configuration.Cluster.ReplacementDelay,
+		Logger: n.options.Logger,
 	})
 	return nil
 }
 
 func (n *node) openHost() (err error) {
 	n.host, err = consensus.Open(consensus.Options{
-		Directory: n.directory.getPath(raftDirectoryName), Transport: n.transport, Logger: n.options.Logger, Registerer: n.registry,
-		StampPath: "/dev/shm/epochstore-" + n.transport.Self().ID.String(),
+		Directory: n.directory.getPath(raftDirectoryName), Transport: n.transport, Logger: n.options.Logger,
+		Registerer: n.registry,
+		StampPath:  "/dev/shm/epochstore-" + n.transport.Self().ID.String(),
 		NewStateMachine: func(group *consensus.Group) consensus.StateMachine {
 			if group.ID() == control.CatalogGroup {
 				return n.control.NewStateMachine(group)
@@ -214,7 +218,8 @@ func (n *node) checkReady() error {
 	state := n.control.State()
 	epoch := state.GetNewestEpoch()
 	if epoch == nil {
-		return fmt.Errorf("the cluster needs %d nodes, of which %d with the catalog role and %d with the hot role, and has %d nodes",
+		return fmt.Errorf(
+			"the cluster needs %d nodes, of which %d with the catalog role and %d with the hot role, and has %d nodes",
 			state.GetCluster().InitialNodeCount, catalog.ReplicaCount, catalog.ReplicaCount, len(state.ListNodes()))
 	}
 	for _, shard := range state.ListShards() {
@@ -222,7 +227,8 @@ func (n *node) checkReady() error {
 			return fmt.Errorf("shard=%d has not elected a leader", shard.ID)
 		}
 		if slices.Contains(shard.DesiredNodes, n.control.Self().ID) {
-			if group := n.host.GetGroup(control.GetShardGroup(shard.ID)); group == nil || group.Status().AppliedIndex < epoch.Cuts[shard.ID] {
+			group := n.host.GetGroup(control.GetShardGroup(shard.ID))
+			if group == nil || group.Status().AppliedIndex < epoch.Cuts[shard.ID] {
 				return fmt.Errorf("the replica of shard=%d has not reached index=%d", shard.ID, epoch.Cuts[shard.ID])
 			}
 		}

@@ -19,6 +19,8 @@ func (n *node) checkObjectStore(ctx context.Context) error {
 
 func (n *node) monitorObjectStore(ctx context.Context) {
 	if n.objectMonitor.Client != nil {
-		n.objectMonitor.Run(ctx, func(err error) { n.options.Logger.Error("the object store probe failed", "error", err) })
+		n.objectMonitor.Run(ctx, func(err error) {
+			n.options.Logger.Error("the object store probe failed", "error", err)
+		})
 	}
 }

@@ -52,7 +52,8 @@ func (o *Options) applyDefaults() error {
 	o.Name, o.AdvertiseHost = cmp.Or(o.Name, hostName), cmp.Or(o.AdvertiseHost, rpcHost, hostName)
 	o.Logger = cmp.Or(o.Logger, slog.Default()).With("node", o.Name)
 	o.Config.ObjectStore.URL = cmp.Or(o.ObjectStoreURL, o.Config.ObjectStore.URL)
-	if o.MemoryBytes = cmp.Or(int64(o.Config.Node.MemoryBytes), o.MemoryBytes); o.MemoryBytes == 0 {
+	o.MemoryBytes = cmp.Or(int64(o.Config.Node.MemoryBytes), o.MemoryBytes)
+	if o.MemoryBytes == 0 {
 		o.MemoryBytes, err = GetDefaultMemoryBytes()
 	}
 	return err
@@ -82,7 +83,8 @@ func (o *Options) validate() error {
 	case security.AllowUnauthenticated:
 		return nil
 	case security.KeysFile == "" && !o.isLoopbackOnly():
-		return fmt.Errorf("http address=%q or grpc address=%q is not on loopback, so set security.keys_file, %s", o.HTTPAddress, o.GRPCAddress, override)
+		return fmt.Errorf("http address=%q or grpc address=%q is not on loopback, so set security.keys_file, %s",
+			o.HTTPAddress, o.GRPCAddress, override)
 	case security.NodeTLS.CAFile == "" && !api.IsLoopback(o.RPCAddress):
 		return fmt.Errorf("rpc address=%q is not on loopback, so set security.node_tls, %s", o.RPCAddress, override)
 	}

@@ -26,14 +26,17 @@ type listeners struct {
 }
 
 func (l *listeners) open(options Options) (err error) {
-	if l.http, err = fileutil.ListenTCP(options.HTTPAddress); err != nil {
+	l.http, err = fileutil.ListenTCP(options.HTTPAddress)
+	if err != nil {
 		return fmt.Errorf("http address: %w", err)
 	}
-	if l.rpc, err = fileutil.ListenTCP(options.RPCAddress); err != nil {
+	l.rpc, err = fileutil.ListenTCP(options.RPCAddress)
+	if err != nil {
 		return fmt.Errorf("rpc address: %w", err)
 	}
 	if options.GRPCAddress != "" {
-		if l.grpc, err = fileutil.ListenTCP(options.GRPCAddress); err != nil {
+		l.grpc, err = fileutil.ListenTCP(options.GRPCAddress)
+		if err != nil {
 			return fmt.Errorf("grpc address: %w", err)
 		}
 	}
@@ -69,11 +72,11 @@ func (n *node) createServers() (servers, error) {
 	n.registerAdministration(router)
 	n.registerInterfaces(router)
 	api.RegisterDescription(router)
-	created := servers{n.listeners.http: api.NewServer(router, serverTLS, n.options.Logger)}
+	httpServers := servers{n.listeners.http: api.NewServer(router, serverTLS, n.options.Logger)}
 	if n.listeners.grpc != nil {
-		created[n.listeners.grpc] = otlpapi.NewGRPCServer(router, serverTLS, n.options.Logger)
+		httpServers[n.listeners.grpc] = otlpapi.NewGRPCServer(router, serverTLS, n.options.Logger)
 	}
-	return created, nil
+	return httpServers, nil
 }
 
 func (n *node) registerAdministration(router *api.Router) {
@@ -85,10 +88,11 @@ func (n *node) registerAdministration(router *api.Router) {
 		},
 	})
 	handle := func(pattern string, handler http.HandlerFunc) {
-		router.Handle(pattern, api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
-			handler(writer, request)
-			return nil
-		})
+		router.Handle(pattern, api.ScopeAdmin, api.WriteError,
+			func(writer http.ResponseWriter, request *http.Request) error {
+				handler(writer, request)
+				return nil
+			})
 	}
 	handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP)
 	handle("GET /debug/pprof/", pprof.Index)

@@ -76,7 +76,8 @@ func (n *node) createServices() error {
 	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch
 	rpc.Register(n.transport, failuresMethod, n.getFailures)
 	n.coverage = coverage.NewService(coverage.Options{
-		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store, CacheBytes: n.getMemoryShare(coverageCachePercent),
+		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store,
+		CacheBytes: n.getMemoryShare(coverageCachePercent),
 	})
 	n.queries = query.NewEngine(query.Options{
 		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
@@ -91,7 +92,8 @@ func (n *node) createServices() error {
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
 		Snapshots: n.control, Write: n.ingest.Write, Clock: n.control.Clock(), Registerer: n.registry,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
-			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage, Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
+			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage,
+			Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
 			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
 		}),
 	})
@@ -103,7 +105,8 @@ func (n *node) createStorage() (err error) {
 	var objects *objstore.Client
 	var writeBackup func(context.Context) error
 	if configuration.ObjectStore.URL != "" {
-		if objects, err = objstore.New(configuration.ObjectStore); err != nil {
+		objects, err = objstore.New(configuration.ObjectStore)
+		if err != nil {
 			return err
 		}
 		n.objectMonitor.Client = objects
@@ -111,7 +114,8 @@ func (n *node) createStorage() (err error) {
 		writeBackup = n.backups.Write
 	}
 	n.store, err = tier.OpenStore(tier.Options{
-		Directory: n.directory.getPath(partsDirectoryName), Catalog: n.control, Transport: n.transport, Objects: objects,
+		Directory: n.directory.getPath(partsDirectoryName), Catalog: n.control,
+		Transport: n.transport, Objects: objects,
 		CapacityBytes: int64(configuration.Node.DiskCapacityBytes), CacheBytes: n.getMemoryShare(partCachePercent),
 		Registerer: n.registry, Logger: n.options.Logger,
 	})
@@ -127,9 +131,13 @@ func (n *node) createStorage() (err error) {
 		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
 			return n.archive.ListParts(ctx, manifest)
 		},
-		MergeDelay: tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval, RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond),
+		MergeDelay: tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
+		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond),
 	})
-	n.archive = archive.New(archive.Options{Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent), Logger: n.options.Logger})
+	n.archive = archive.New(archive.Options{
+		Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent),
+		Logger: n.options.Logger,
+	})
 	return nil
 }
 

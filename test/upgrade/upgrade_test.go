@@ -112,9 +112,9 @@ func extractData(t *testing.T, response []byte) []byte {
 	for _, stream := range data.Streams {
 		delete(stream, "state")
 	}
-	encoded, err := json.Marshal(data)
+	content, err := json.Marshal(data)
 	requireSuccess(t, err)
-	return encoded
+	return content
 }
 
 func TestFixturesOpenWhole(t *testing.T) {

@@ -47,31 +47,32 @@ func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.
 		return err
 	}
 	startTime, statistics := time.Now(), &dispatch.Statistics{}
-	encoded, err := h.service.Investigate(dispatch.WithStatistics(request.Context(), statistics), api.GetTenant(request), body)
+	content, err := h.service.Investigate(dispatch.WithStatistics(request.Context(), statistics),
+		api.GetTenant(request), body)
 	if err != nil {
 		return err
 	}
 	queryapi.SetStatisticsHeaders(writer.Header(), statistics, time.Since(startTime))
-	api.WriteEncodedJSON(writer, http.StatusOK, encoded)
+	api.WriteEncodedJSON(writer, http.StatusOK, content)
 	return nil
 }
 
 func (h handlers) getInvestigation(writer http.ResponseWriter, request *http.Request) error {
-	encoded, err := h.service.Results.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
+	content, err := h.service.Results.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	api.WriteEncodedJSON(writer, http.StatusOK, encoded)
+	api.WriteEncodedJSON(writer, http.StatusOK, content)
 	return nil
 }
 
 func (h handlers) exportMarkdown(writer http.ResponseWriter, request *http.Request) error {
-	encoded, err := h.service.Results.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
+	content, err := h.service.Results.Get(request.Context(), api.GetTenant(request), request.PathValue("id"))
 	if err != nil {
 		return err
 	}
 	var result report.Result
-	if err := json.Unmarshal(encoded, &result); err != nil {
+	if err := json.Unmarshal(content, &result); err != nil {
 		return model.Errorf(model.CodeCorrupt, "decode investigation id=%q: %v", request.PathValue("id"), err)
 	}
 	writer.Header().Set("Content-Type", "text/markdown; charset=utf-8")
@@ -129,7 +130,8 @@ func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request)
 	}
 	var step time.Duration
 	if text := request.URL.Query().Get("step"); text != "" {
-		if step, err = model.ParseDuration(text); err != nil {
+		step, err = model.ParseDuration(text)
+		if err != nil {
 			return model.Errorf(model.CodeInvalidArgument, "step=%q is not a duration such as 30s", text)
 		}
 	}

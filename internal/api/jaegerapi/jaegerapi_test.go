@@ -33,8 +33,10 @@ var testStart = time.Unix(1_800_000_000, 0)
 // newSpan returns a server span of 10 ms that starts the given number of seconds after testStart.
 func newSpan(second, traceID, spanID, parentID int, service string, pairs ...any) blocktest.Row {
 	row := blocktest.Row{
-		"time": testStart.Add(time.Duration(second)*time.Second + 10*time.Millisecond), "duration_ns": 10 * time.Millisecond, "service": service, "name": "handle", "kind": 2,
-		"trace_id": binary.BigEndian.AppendUint64(make([]byte, 8), uint64(traceID)), "span_id": spanID, "parent_span_id": parentID,
+		"time":        testStart.Add(time.Duration(second)*time.Second + 10*time.Millisecond),
+		"duration_ns": 10 * time.Millisecond, "service": service, "name": "handle", "kind": 2,
+		"trace_id": binary.BigEndian.AppendUint64(make([]byte, 8), uint64(traceID)), "span_id": spanID,
+		"parent_span_id": parentID,
 	}
 	for pair := range slices.Chunk(pairs, 2) {
 		row[pair[0].(string)] = pair[1]
@@ -60,16 +62,20 @@ func newTestRouter(seed uint64, rows []blocktest.Row, blocks ...*block.Block) *a
 	for chunk := range slices.Chunk(rows, 1+random.IntN(len(rows))) {
 		blocks = append(blocks, blocktest.Build("default", model.Traces, chunk...))
 	}
-	router := api.NewRouter(api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
-		return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{SealedAt: testStart.Add(time.Hour).UnixNano(), OldestUnflushed: []int64{0}}}, nil
-	}})
+	router := api.NewRouter(
+		api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
+			return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{
+				SealedAt: testStart.Add(time.Hour).UnixNano(), OldestUnflushed: []int64{0},
+			}}, nil
+		}})
 	Register(router, querytest.NewEngine(blocks))
 	return router
 }
 
 func sendRequest(t *testing.T, router *api.Router, target string, expectedStatus int) gjson.Result {
 	t.Helper()
-	request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/jaeger/api/"+target, nil), httptest.NewRecorder()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/jaeger/api/"+target, nil)
+	recorder := httptest.NewRecorder()
 	request.Header.Set(api.SnapshotHeader, "pinned")
 	router.ServeHTTP(recorder, request)
 	if body := recorder.Body.Bytes(); recorder.Code != expectedStatus || !json.Valid(body) || !utf8.Valid(body) {
@@ -108,7 +114,8 @@ func TestEndpoints(t *testing.T) {
 		{"v3/operations?service=api&span_kind=server", "operations", `[{"name":"handle","spanKind":"server"}]`},
 		{"v3/traces/a1", v3SpanIDs, `["4","1","2","3"]`},
 		{"v3/traces/c3", v3SpanIDs, `["1"]`},
-		{"v3/traces?query.service_name=db&query.start_time_min=2027-01-15T08:00:05Z&query.start_time_max=2027-01-15T09:00:00Z", v3SpanIDs, `["1","2"]`},
+		{"v3/traces?query.service_name=db&query.start_time_min=2027-01-15T08:00:05Z" +
+			"&query.start_time_max=2027-01-15T09:00:00Z", v3SpanIDs, `["1","2"]`},
 	} {
 		t.Run(testCase.target, func(t *testing.T) {
 			response := sendRequest(t, newTestRouter(0, testRows), testCase.target, http.StatusOK)
@@ -117,7 +124,8 @@ func TestEndpoints(t *testing.T) {
 				t.Errorf("%s = %s, expected %s", testCase.path, withoutZeros, testCase.expected)
 			}
 			for seed := range uint64(3) {
-				if other := sendRequest(t, newTestRouter(seed+1, testRows), testCase.target, http.StatusOK); other.Raw != response.Raw {
+				other := sendRequest(t, newTestRouter(seed+1, testRows), testCase.target, http.StatusOK)
+				if other.Raw != response.Raw {
 					t.Errorf("seed=%d: body=%s, expected %s", seed+1, other.Raw, response.Raw)
 				}
 			}
@@ -143,7 +151,8 @@ func TestErrors(t *testing.T) {
 		{"v3/traces?query.service_name=absent", http.StatusNotFound, "No traces found"},
 	} {
 		response := sendRequest(t, router, testCase.target, testCase.status)
-		if message := response.Get("errors.0.msg").Str + response.Get("error.message").Str; !strings.Contains(message, testCase.expected) {
+		message := response.Get("errors.0.msg").Str + response.Get("error.message").Str
+		if !strings.Contains(message, testCase.expected) {
 			t.Errorf("%s: error=%q, expected %q in it", testCase.target, message, testCase.expected)
 		}
 	}
@@ -168,21 +177,29 @@ func TestSpanConversion(t *testing.T) {
 		t.Fatal(err)
 	}
 	router := newTestRouter(0, testRows, batch.Records.ToBlock())
-	expected := `{"traceID":"` + traceID + `","spans":[{"traceID":"` + traceID + `","spanID":"0000000000000002","flags":1,"operationName":"charge","references":[` +
+	expected := `{"traceID":"` + traceID + `","spans":[{"traceID":"` + traceID +
+		`","spanID":"0000000000000002","flags":1,"operationName":"charge","references":[` +
 		`{"refType":"CHILD_OF","traceID":"` + traceID + `","spanID":"0000000000000001"},` +
-		`{"refType":"FOLLOWS_FROM","traceID":"ff02030405060708090a0b0c0d0e0f10","spanID":"0000000000000009"}],"startTime":1800000000000001,"duration":3,"tags":[` +
-		`{"key":"big","type":"int64","value":"9007199254740993"},{"key":"list","type":"string","value":"[true]"},{"key":"ratio","type":"float64","value":0.5},` +
-		`{"key":"small","type":"int64","value":7},{"key":"span.kind","type":"string","value":"client"},{"key":"otel.status_code","type":"string","value":"ERROR"},` +
-		`{"key":"otel.status_description","type":"string","value":"declined"},{"key":"otel.scope.name","type":"string","value":"library"},` +
-		`{"key":"otel.scope.version","type":"string","value":"1"},{"key":"error","type":"bool","value":true}],"logs":[{"timestamp":1800000000000002,"fields":[` +
-		`{"key":"event","type":"string","value":"exception"},{"key":"raw","type":"binary","value":"AQ=="}]}],"processID":"p1","warnings":null}],` +
+		`{"refType":"FOLLOWS_FROM","traceID":"ff02030405060708090a0b0c0d0e0f10","spanID":"0000000000000009"}],` +
+		`"startTime":1800000000000001,"duration":3,"tags":[` +
+		`{"key":"big","type":"int64","value":"9007199254740993"},{"key":"list","type":"string",` +
+		`"value":"[true]"},{"key":"ratio","type":"float64","value":0.5},` +
+		`{"key":"small","type":"int64","value":7},{"key":"span.kind","type":"string",` +
+		`"value":"client"},{"key":"otel.status_code","type":"string","value":"ERROR"},` +
+		`{"key":"otel.status_description","type":"string","value":"declined"},{"key":"otel.scope.name",` +
+		`"type":"string","value":"library"},` +
+		`{"key":"otel.scope.version","type":"string","value":"1"},{"key":"error","type":"bool","value":true}],` +
+		`"logs":[{"timestamp":1800000000000002,"fields":[` +
+		`{"key":"event","type":"string","value":"exception"},{"key":"raw","type":"binary","value":"AQ=="}]}],` +
+		`"processID":"p1","warnings":null}],` +
 		`"processes":{"p1":{"serviceName":"api","tags":[{"key":"zone","type":"string","value":"a"}]}},"warnings":null}`
 	if actual := sendRequest(t, router, "traces/"+traceID, http.StatusOK).Get("data.0").Raw; actual != expected {
 		t.Errorf("version 1 trace=%s, expected %s", actual, expected)
 	}
-	sent, _ := new(ptrace.JSONUnmarshaler).UnmarshalTraces([]byte(request))
-	expectedOTLP, err := new(ptrace.JSONMarshaler).MarshalTraces(sent)
-	if actual := sendRequest(t, router, "v3/traces/"+traceID, http.StatusOK).Get("result").Raw; err != nil || actual != string(expectedOTLP) {
+	inputTraces, _ := new(ptrace.JSONUnmarshaler).UnmarshalTraces([]byte(request))
+	expectedOTLP, err := new(ptrace.JSONMarshaler).MarshalTraces(inputTraces)
+	if actual := sendRequest(t, router, "v3/traces/"+traceID, http.StatusOK).Get("result").Raw; err != nil ||
+		actual != string(expectedOTLP) {
 		t.Errorf("version 3 trace=%s, expected %s", actual, expectedOTLP)
 	}
 }
@@ -193,7 +210,8 @@ func TestHugeTraceIsCompleteAndDoesNotHideOthers(t *testing.T) {
 	for spanID := range spanCount {
 		rows = append(rows, newSpan(1+spanID%1000, 0xa1, spanID+1, spanID, "api"))
 	}
-	actual := sendRequest(t, newTestRouter(0, rows), "traces?service=api&limit=2", http.StatusOK).Get("data.#.[spans.#,warnings]").Raw
+	actual := sendRequest(t, newTestRouter(0, rows), "traces?service=api&limit=2",
+		http.StatusOK).Get("data.#.[spans.#,warnings]").Raw
 	if expected := fmt.Sprintf("[[%d,null],[1,null]]", spanCount); actual != expected {
 		t.Errorf("span counts and warnings=%s, expected %s", actual, expected)
 	}
@@ -201,17 +219,19 @@ func TestHugeTraceIsCompleteAndDoesNotHideOthers(t *testing.T) {
 
 func TestTruncationDoesNotDependOnOrder(t *testing.T) {
 	for seed := range uint64(50) {
-		truncated := trace{identities: map[otlp.SpanIdentity]struct{}{}, limitBytes: 35}
+		truncatedTrace := trace{identities: map[otlp.SpanIdentity]struct{}{}, limitBytes: 35}
 		for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(40) {
-			truncated.addSpan(storedSpan{
+			truncatedTrace.addSpan(storedSpan{
 				identity: otlp.SpanIdentity{StartNanos: int64(index)},
 				SpanCopy: otlp.SpanCopy{Encoded: make([]byte, []int{10, 1}[index%2])},
 			})
 		}
-		truncated.truncate()
-		if warnings := truncated.listWarnings(); truncated.sizeBytes != 33 || truncated.spans[5].identity.StartNanos != 5 ||
+		truncatedTrace.truncate()
+		warnings := truncatedTrace.listWarnings()
+		if truncatedTrace.sizeBytes != 33 || truncatedTrace.spans[5].identity.StartNanos != 5 ||
 			!strings.Contains(warnings[0], "first 6 of its 40 spans") {
-			t.Fatalf("seed=%d: size_bytes=%d and warnings=%q, expected the first 6 spans", seed, truncated.sizeBytes, warnings)
+			t.Fatalf("seed=%d: size_bytes=%d and warnings=%q, expected the first 6 spans",
+				seed, truncatedTrace.sizeBytes, warnings)
 		}
 	}
 }
@@ -230,7 +250,8 @@ func TestResentSpanAppearsOnce(t *testing.T) {
 	} {
 		expected := sendRequest(t, newTestRouter(0, original), target, http.StatusOK)
 		for seed := range uint64(5) {
-			if actual := sendRequest(t, newTestRouter(seed, resent), target, http.StatusOK); actual.Raw != expected.Raw {
+			actual := sendRequest(t, newTestRouter(seed, resent), target, http.StatusOK)
+			if actual.Raw != expected.Raw {
 				t.Fatalf("%s with seed=%d returned %s, expected %s", target, seed, actual.Raw, expected.Raw)
 			}
 		}

@@ -30,7 +30,10 @@ import (
 var testStart = time.Unix(1_800_000_000, 0)
 
 func newRow(second int, service, body string, pairs ...any) blocktest.Row {
-	row := blocktest.Row{"time": testStart.Add(time.Duration(second) * time.Second), "service": service, "host": service + "-1", "body": body}
+	row := blocktest.Row{
+		"time": testStart.Add(time.Duration(second) * time.Second), "service": service,
+		"host": service + "-1", "body": body,
+	}
 	for pair := range slices.Chunk(pairs, 2) {
 		row[pair[0].(string)] = pair[1]
 	}
@@ -38,9 +41,12 @@ func newRow(second int, service, body string, pairs ...any) blocktest.Row {
 }
 
 var testRows = []blocktest.Row{
-	newRow(1, "api", `{"status":200,"path":"/pay","took":"20ms","user":{"id":7,"roles":["admin"]}}`, "severity_number", 9),
-	newRow(2, "api", `{"status":500,"path":"/pay","took":"1.5s","host_name":"inner"}`, "severity_number", 17, "trace_id", []byte("0123456789abcdef")),
-	newRow(12, "api", `{"status":200,"path":"/refund","took":"100ms"}`, "host", "api-2", "severity_text", "WARNING", "attr.http.method", "GET"),
+	newRow(1, "api", `{"status":200,"path":"/pay","took":"20ms","user":{"id":7,"roles":["admin"]}}`,
+		"severity_number", 9),
+	newRow(2, "api", `{"status":500,"path":"/pay","took":"1.5s","host_name":"inner"}`,
+		"severity_number", 17, "trace_id", []byte("0123456789abcdef")),
+	newRow(12, "api", `{"status":200,"path":"/refund","took":"100ms"}`,
+		"host", "api-2", "severity_text", "WARNING", "attr.http.method", "GET"),
 	newRow(3, "db", `op=select rows=10 size=2KB msg="slow \"query\""`, "attr.pool", map[string]any{"name": "main"}),
 	newRow(10, "db", `op=update rows=30 empty= ="broken`, "attr.trace_id", "legacy"),
 	newRow(20, "web", "10.0.0.1 - GET /index \x1b[31m404\x1b[0m \xff"),
@@ -48,12 +54,15 @@ var testRows = []blocktest.Row{
 }
 
 func newRouter(engine *query.Engine) *api.Router {
-	router := api.NewRouter(api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
-		if id == "expired" {
-			return catalog.Snapshot{}, model.Errorf(model.CodeGone, "the snapshot has expired")
-		}
-		return catalog.Snapshot{ID: cmp.Or(id, "newest"), Tenant: tenant, Epoch: &catalog.Epoch{SealedAt: testStart.Add(time.Minute).UnixNano(), OldestUnflushed: []int64{0}}}, nil
-	}})
+	router := api.NewRouter(
+		api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
+			if id == "expired" {
+				return catalog.Snapshot{}, model.Errorf(model.CodeGone, "the snapshot has expired")
+			}
+			return catalog.Snapshot{ID: cmp.Or(id, "newest"), Tenant: tenant, Epoch: &catalog.Epoch{
+				SealedAt: testStart.Add(time.Minute).UnixNano(), OldestUnflushed: []int64{0},
+			}}, nil
+		}})
 	Register(router, logql.NewEngine(engine, promquery.NewEngine(engine, promquery.Options{})))
 	return router
 }
@@ -76,11 +85,13 @@ func sendRequest(t *testing.T, router *api.Router, path string, expectedStatus i
 	for pair := range slices.Chunk(parameters, 2) {
 		values.Set(pair[0], pair[1])
 	}
-	request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodGet, pathPrefix+path+"?"+values.Encode(), nil), httptest.NewRecorder()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, pathPrefix+path+"?"+values.Encode(), nil)
+	recorder := httptest.NewRecorder()
 	request.Header.Set("X-Loki-Response-Encoding-Flags", values.Get("flags"))
 	router.ServeHTTP(recorder, request)
 	if recorder.Code != expectedStatus || expectedStatus == http.StatusOK && !json.Valid(recorder.Body.Bytes()) {
-		t.Fatalf("%s %v: status=%d body=%s, expected %d", path, parameters, recorder.Code, recorder.Body, expectedStatus)
+		t.Fatalf("%s %v: status=%d body=%s, expected %d",
+			path, parameters, recorder.Code, recorder.Body, expectedStatus)
 	}
 	return recorder.Body.String()
 }
@@ -107,7 +118,9 @@ func checkText(t *testing.T, actual, expected string) {
 // formatEntries returns, in time order, "second" or "second:line" for each entry of a response.
 func formatEntries(response gjson.Result, hasLines bool) string {
 	entries := response.Get("data.result.#.values|@flatten").Array()
-	slices.SortStableFunc(entries, func(a, b gjson.Result) int { return cmp.Compare(a.Get("0").Int(), b.Get("0").Int()) })
+	slices.SortStableFunc(entries, func(a, b gjson.Result) int {
+		return cmp.Compare(a.Get("0").Int(), b.Get("0").Int())
+	})
 	var texts []string
 	for _, entry := range entries {
 		text := fmt.Sprint(time.Unix(0, entry.Get("0").Int()).Sub(testStart).Seconds())
@@ -151,21 +164,28 @@ func TestLogQueriesSelectLines(t *testing.T) {
 		`{} | label_format json="x" | json="x" |= "select"`: "3",
 	} {
 		t.Run(text, func(t *testing.T) {
-			checkText(t, formatEntries(sendToAllLayouts(t, testRows, "query_range", "query", text), false), expectedSeconds)
+			checkText(t, formatEntries(sendToAllLayouts(t, testRows, "query_range", "query", text), false),
+				expectedSeconds)
 		})
 	}
 }
 
 func TestPipelinesChangeLines(t *testing.T) {
 	for text, expected := range map[string]string{
-		`{} |= "roles" | json role="user.roles[0]", u="[\"user\"]", path | line_format "{{.role}} {{.u}} {{.path}} {{.status}}."`: `1:admin {"id":7,"roles":["admin"]} /pay .`,
-		`{} |= "select" | logfmt | line_format "{{.msg | upper}} {{add .rows 1}} {{divf (bytes .size) 4}}"`:                       `3:SLOW "QUERY" 11 500`,
-		`{} |= "select" | logfmt kind="op" | line_format "{{if eq .kind \"select\"}}{{.rows | default \"none\"}}{{end}}"`:         `3:none`,
-		`{} |= "GET /" | decolorize | pattern "<ip> - <_> <path> <code> <_>" | line_format "{{.ip}}{{.path}} {{.code}}"`:          `20:10.0.0.1/index 404`,
-		"{} |= `update` | regexp `rows=(?P<count>\\d+)` | line_format `{{printf \"%3s\" .count}} {{trunc 2 __line__}}`":           `10: 30 op`,
-		"{} |= `update` | line_format `{{__timestamp__ | unixEpoch}} {{regexReplaceAll \" .*\" __line__ \"!\" | alignLeft 4}}`":   `10:1800000010 op=u`,
-		`{} |= "_entry" | unpack | line_format "{{__line__}} {{.pod}}"`:                                                           `21:inner line p1`,
-		`{} |= "GET /" | decolorize`: "20:10.0.0.1 - GET /index 404 \uFFFD",
+		`{} |= "roles" | json role="user.roles[0]", u="[\"user\"]", path | line_format "{{.role}} {{.u}} {{.path}} ` +
+			`{{.status}}."`: `1:admin {"id":7,"roles":["admin"]} /pay .`,
+		`{} |= "select" | logfmt | line_format "{{.msg | upper}} {{add .rows 1}} {{divf (bytes ` +
+			`.size) 4}}"`: `3:SLOW "QUERY" 11 500`,
+		`{} |= "select" | logfmt kind="op" | line_format "{{if eq .kind \"select\"}}{{.rows | default ` +
+			`\"none\"}}{{end}}"`: `3:none`,
+		`{} |= "GET /" | decolorize | pattern "<ip> - <_> <path> <code> <_>" | line_format ` +
+			`"{{.ip}}{{.path}} {{.code}}"`: `20:10.0.0.1/index 404`,
+		"{} |= `update` | regexp `rows=(?P<count>\\d+)` | line_format `{{printf \"%3s\" .count}} {{trunc 2 " +
+			"__line__}}`": `10: 30 op`,
+		"{} |= `update` | line_format `{{__timestamp__ | unixEpoch}} {{regexReplaceAll \" .*\" __line__ \"!\" | " +
+			"alignLeft 4}}`": `10:1800000010 op=u`,
+		`{} |= "_entry" | unpack | line_format "{{__line__}} {{.pod}}"`: `21:inner line p1`,
+		`{} |= "GET /" | decolorize`:                                    "20:10.0.0.1 - GET /index 404 \uFFFD",
 	} {
 		t.Run(text, func(t *testing.T) {
 			checkText(t, formatEntries(sendToAllLayouts(t, testRows, "query_range", "query", text), true), expected)
@@ -174,12 +194,17 @@ func TestPipelinesChangeLines(t *testing.T) {
 }
 
 func TestStreamEncodings(t *testing.T) {
-	const text = `{} |= "refund" | json | label_format route=path | drop took, severity_text="WARNING", status="500" | line_format "line"`
+	const text = `{} |= "refund" | json | label_format route=path | drop took, severity_text="WARNING", status="500" ` +
+		`| line_format "line"`
 	checkText(t, sendToAllLayouts(t, testRows, "query_range", "query", text).Get("data").Raw,
-		`{"resultType":"streams","result":[{"stream":{"detected_level":"warn","host_name":"api-2","http_method":"GET","route":"/refund",`+
+		`{"resultType":"streams","result":[{"stream":{"detected_level":"warn","host_name":"api-2",`+
+			`"http_method":"GET","route":"/refund",`+
 			`"service_name":"api","status":"200"},"values":[["1800000012000000000","line"]]}],"stats":{}}`)
-	checkText(t, sendToAllLayouts(t, testRows, "query_range", "query", text+"| keep host_name, http_method, route", "flags", categorizeFlag).Get("data").Raw,
-		`{"resultType":"streams","encodingFlags":["categorize-labels"],"result":[{"stream":{"host_name":"api-2"},"values":[["1800000012000000000","line",`+
+	checkText(t,
+		sendToAllLayouts(t, testRows, "query_range", "query", text+"| keep host_name, http_method, route",
+			"flags", categorizeFlag).Get("data").Raw,
+		`{"resultType":"streams","encodingFlags":["categorize-labels"],"result":[{"stream":{"host_name":"api-2"},`+
+			`"values":[["1800000012000000000","line",`+
 			`{"structuredMetadata":{"http_method":"GET"},"parsed":{"route":"/refund"}}]]}],"stats":{}}`)
 }
 
@@ -187,7 +212,8 @@ func TestLimitKeepsTheFirstLinesAmongEqualTimes(t *testing.T) {
 	const rowCount, rowsPerSecond, rareInterval = 6000, 150, 1500
 	rows := make([]blocktest.Row, rowCount)
 	for index := range rows {
-		rows[index] = newRow(index/rowsPerSecond, "api", fmt.Sprintf("index=%d remainder=%d", index, index%rareInterval), "ordinal", index%rowsPerSecond)
+		rows[index] = newRow(index/rowsPerSecond,
+			"api", fmt.Sprintf("index=%d remainder=%d", index, index%rareInterval), "ordinal", index%rowsPerSecond)
 	}
 	for _, testCase := range []struct{ text, direction, expectedIndexes string }{
 		{`{}`, "backward", "5999 5998 5997"},
@@ -197,7 +223,8 @@ func TestLimitKeepsTheFirstLinesAmongEqualTimes(t *testing.T) {
 	} {
 		response := sendToAllLayouts(t, rows, "query_range", "limit", "3", "direction", testCase.direction,
 			"query", testCase.text+`| logfmt | line_format "{{.index}}" | keep service_name`)
-		checkText(t, strings.NewReplacer(`","`, " ", `["`, "", `"]`, "").Replace(response.Get("data.result.0.values.#.1").Raw), testCase.expectedIndexes)
+		checkText(t, strings.NewReplacer(`","`, " ", `["`, "", `"]`, "").Replace(
+			response.Get("data.result.0.values.#.1").Raw), testCase.expectedIndexes)
 	}
 }
 
@@ -210,7 +237,8 @@ func formatSeries(response gjson.Result) string {
 			texts = append(texts, value.Str)
 		}
 		for _, point := range series.Get("values").Array() {
-			texts = append(texts, fmt.Sprintf("%v:%s", point.Get("0").Float()-float64(testStart.Unix()), point.Get("1").Str))
+			texts = append(texts,
+				fmt.Sprintf("%v:%s", point.Get("0").Float()-float64(testStart.Unix()), point.Get("1").Str))
 		}
 	}
 	return strings.Join(texts, " ")
@@ -222,27 +250,37 @@ func TestInstantMetricQueries(t *testing.T) {
 		`vector(1)+vector(1)`:                      "{} 2",
 		`count_over_time({service_name="db"}[1m])`: "{detected_level:unknown,host_name:db-1,service_name:db} 2",
 		byService: "{service_name:api} 3 {service_name:db} 2 {service_name:web} 2",
-		`sum(count_over_time({} | drop __error__ [1m])) by (level, detected_level)`:                "{detected_level:error} 1 {detected_level:info} 1 {detected_level:unknown} 4 {detected_level:warn} 1",
-		`sum without (host_name, detected_level) (rate({service_name="api"}[1m]))`:                 "{service_name:api} 0.05",
-		`sum by (http_method, pool_name) (count_over_time({}[1m]))`:                                "{} 5 {http_method:GET} 1 {pool_name:main} 1",
-		`sum by (status) (count_over_time({service_name="api"}[1m] | json))`:                       "{status:200} 2 {status:500} 1",
-		`count(count_over_time({} | json | __error__="" [1m]))`:                                    "{} 4",
-		`sum(bytes_over_time({} |= "_entry" [1m])) + sum(bytes_rate({} |= "_entry" [40s]))`:        "{} 34.85",
-		`sum(count_over_time({}[10s] offset 50s))`:                                                 "{} 4",
-		`sum(sum_over_time(` + rows + `))`:                                                         "{} 40",
-		`sum(rate({service_name="db"} | logfmt | unwrap rows [80s]))`:                              "{} 0.5",
-		`avg_over_time(` + rows + `) by ()`:                                                        "{} 20",
-		`max(max_over_time(` + rows + `)) - min_over_time(` + rows + `) by ()`:                     "{} 20",
-		`last_over_time(` + rows + `) by () / first_over_time(` + rows + `) by ()`:                 "{} 3",
-		`stddev_over_time(` + rows + `) by () + stdvar_over_time(` + rows + `) by ()`:              "{} 110",
-		`quantile_over_time(0.99, ` + rows + `) by (op)`:                                           "{op:select} 10 {op:update} 30",
-		`max_over_time({} | json | unwrap duration(took) | __error__="" [1m]) by (path)`:           "{path:/pay} 1.5 {path:/refund} 0.1",
-		`absent_over_time({service_name="none"}[1m]) or absent_over_time({service_name="db"}[1m])`: "{service_name:none} 1",
-		`topk(2, ` + byService + `)`:                                                               "{service_name:api} 3 {service_name:db} 2",
-		`sort(` + byService + ` > bool 2)`:                                                         "{service_name:db} 0 {service_name:web} 0 {service_name:api} 1",
-		`label_replace(` + byService + ` > 2, "rate", "$1", "service_name", "(a).*")`:              "{rate:a,service_name:api} 3",
-		`sum by (rate) (count_over_time({} |= "op=" [1m])) / on () group_left sum(rate({}[70s]))`:  "{} 20",
-		`sum(count_over_time({service_name="none"}[1m])) or vector(0)`:                             "{} 0",
+		`sum(count_over_time({} | drop __error__ [1m])) by (level, ` +
+			`detected_level)`: "{detected_level:error} 1 {detected_level:info} 1 {detected_level:unknown} 4 " +
+			"{detected_level:warn} 1",
+		`sum without (host_name, detected_level) ` +
+			`(rate({service_name="api"}[1m]))`: "{service_name:api} 0.05",
+		`sum by (http_method, pool_name) (count_over_time({}[1m]))`: "{} 5 {http_method:GET} 1 {pool_name:main} 1",
+		`sum by (status) ` +
+			`(count_over_time({service_name="api"}[1m] | json))`: "{status:200} 2 {status:500} 1",
+		`count(count_over_time({} | json | __error__="" [1m]))`:                             "{} 4",
+		`sum(bytes_over_time({} |= "_entry" [1m])) + sum(bytes_rate({} |= "_entry" [40s]))`: "{} 34.85",
+		`sum(count_over_time({}[10s] offset 50s))`:                                          "{} 4",
+		`sum(sum_over_time(` + rows + `))`:                                                  "{} 40",
+		`sum(rate({service_name="db"} | logfmt | unwrap rows [80s]))`:                       "{} 0.5",
+		`avg_over_time(` + rows + `) by ()`:                                                 "{} 20",
+		`max(max_over_time(` + rows + `)) - min_over_time(` + rows + `) by ()`:              "{} 20",
+		`last_over_time(` + rows + `) by () / first_over_time(` + rows + `) by ()`:          "{} 3",
+		`stddev_over_time(` + rows + `) by () + stdvar_over_time(` + rows + `) by ()`:       "{} 110",
+		`quantile_over_time(0.99, ` + rows +
+			`) by (op)`: "{op:select} 10 {op:update} 30",
+		`max_over_time({} | json | unwrap duration(took) | __error__="" ` +
+			`[1m]) by (path)`: "{path:/pay} 1.5 {path:/refund} 0.1",
+		`absent_over_time({service_name="none"}[1m]) or ` +
+			`absent_over_time({service_name="db"}[1m])`: "{service_name:none} 1",
+		`topk(2, ` + byService +
+			`)`: "{service_name:api} 3 {service_name:db} 2",
+		`sort(` + byService +
+			` > bool 2)`: "{service_name:db} 0 {service_name:web} 0 {service_name:api} 1",
+		`label_replace(` + byService +
+			` > 2, "rate", "$1", "service_name", "(a).*")`: "{rate:a,service_name:api} 3",
+		`sum by (rate) (count_over_time({} |= "op=" [1m])) / on () group_left sum(rate({}[70s]))`: "{} 20",
+		`sum(count_over_time({service_name="none"}[1m])) or vector(0)`:                            "{} 0",
 	} {
 		t.Run(text, func(t *testing.T) {
 			checkText(t, formatSeries(sendToAllLayouts(t, testRows, "query", "query", text)), expected)
@@ -257,8 +295,10 @@ func TestWindowsExcludeTheirStartAndIncludeTheirEnd(t *testing.T) {
 		{"1s", "10s", "{} 10:1 20:1"},
 		{"9s", "7.5", "{} 7.5:3 15:2 22.5:2"},
 	} {
-		response := sendToAllLayouts(t, testRows, "query_range", "query", "sum(count_over_time({}["+testCase.window+"]))",
-			"start", "1800000000000000000", "end", testStart.Add(30*time.Second).Format(time.RFC3339), "step", testCase.step)
+		response := sendToAllLayouts(t, testRows,
+			"query_range", "query", "sum(count_over_time({}["+testCase.window+"]))",
+			"start", "1800000000000000000", "end", testStart.Add(30*time.Second).Format(time.RFC3339),
+			"step", testCase.step)
 		checkText(t, formatSeries(response), testCase.expected)
 	}
 }
@@ -270,21 +310,30 @@ func TestGrafanaMetadataEndpoints(t *testing.T) {
 		expected   string
 	}{
 		{"query", []string{"query", "vector(1)+vector(1)", "time", "4000000000"},
-			`{"status":"success","data":{"resultType":"vector","result":[{"metric":{},"value":[4000000000,"2"]}],"stats":{}}}`},
-		{"query", []string{"query", "1+1", "time", "1.5"}, `{"status":"success","data":{"resultType":"scalar","result":[1.5,"2"],"stats":{}}}`},
+			`{"status":"success","data":{"resultType":"vector","result":[{"metric":{},"value":[4000000000,"2"]}],` +
+				`"stats":{}}}`},
+		{"query", []string{"query", "1+1", "time", "1.5"},
+			`{"status":"success","data":{"resultType":"scalar","result":[1.5,"2"],"stats":{}}}`},
 		{"labels", nil, `{"status":"success","data":["host_name","service_name"]}`},
-		{"label/service_name/values", []string{"start", "1800000010"}, `{"status":"success","data":["api","db","web"]}`},
-		{"label/host_name/values", []string{"query", `{service_name="api"}`, "end", "1800000012"}, `{"status":"success","data":["api-1"]}`},
+		{"label/service_name/values",
+			[]string{"start", "1800000010"}, `{"status":"success","data":["api","db","web"]}`},
+		{"label/host_name/values", []string{"query", `{service_name="api"}`, "end", "1800000012"},
+			`{"status":"success","data":["api-1"]}`},
 		{"label/absent/values", nil, `{"status":"success","data":[]}`},
-		{"series", []string{"match[]", `{host_name=~".*-2"}`}, `{"status":"success","data":[{"host_name":"api-2","service_name":"api"}]}`},
+		{"series", []string{"match[]", `{host_name=~".*-2"}`},
+			`{"status":"success","data":[{"host_name":"api-2","service_name":"api"}]}`},
 		{"index/stats", []string{"query", `{service_name="db"}`}, `{"bytes":80,"chunks":1,"entries":2,"streams":1}`},
 		{"detected_fields", []string{"query", `{} |= "select"`, "limit", "5"}, `{"fields":[` +
-			`{"cardinality":1,"label":"detected_level","parsers":null,"type":"string"},{"cardinality":1,"label":"msg","parsers":["logfmt"],"type":"string"},` +
-			`{"cardinality":1,"label":"op","parsers":["logfmt"],"type":"string"},{"cardinality":1,"label":"pool_name","parsers":null,"type":"string"},` +
+			`{"cardinality":1,"label":"detected_level","parsers":null,"type":"string"},{"cardinality":1,` +
+			`"label":"msg","parsers":["logfmt"],"type":"string"},` +
+			`{"cardinality":1,"label":"op","parsers":["logfmt"],"type":"string"},{"cardinality":1,` +
+			`"label":"pool_name","parsers":null,"type":"string"},` +
 			`{"cardinality":1,"label":"rows","parsers":["logfmt"],"type":"int"}],"limit":5}`},
-		{"detected_field/path/values", []string{"query", `{service_name="api"}`}, `{"limit":1000,"values":["/pay","/refund"]}`},
+		{"detected_field/path/values",
+			[]string{"query", `{service_name="api"}`}, `{"limit":1000,"values":["/pay","/refund"]}`},
 	} {
-		checkText(t, strings.TrimSpace(sendToAllLayouts(t, testRows, testCase.path, testCase.parameters...).Raw), testCase.expected)
+		checkText(t, strings.TrimSpace(sendToAllLayouts(t, testRows, testCase.path, testCase.parameters...).Raw),
+			testCase.expected)
 	}
 }
 
@@ -318,12 +367,16 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		`count_over_time({}[1m]) / on () count_over_time({}[1m])`:  "duplicate series",
 		"rate({} | line_format `{{alignLeft 9999999 \"\"}}` [1m])": "exceeds",
 	} {
-		if body := sendRequest(t, router, "query_range", http.StatusBadRequest, "query", text); !strings.Contains(body, expected) {
+		body := sendRequest(t, router, "query_range", http.StatusBadRequest, "query", text)
+		if !strings.Contains(body, expected) {
 			t.Errorf("query=%s: error=%q, expected %q in it", text, body, expected)
 		}
 	}
-	for name, value := range map[string]string{"limit": "-1", "direction": "up", "start": "yesterday", "end": "0.0.0", "since": "0s", "interval": "1s"} {
-		if body := sendRequest(t, router, "query_range", http.StatusBadRequest, "query", "{}", name, value); !strings.Contains(body, name+"=") {
+	for name, value := range map[string]string{
+		"limit": "-1", "direction": "up", "start": "yesterday", "end": "0.0.0", "since": "0s", "interval": "1s",
+	} {
+		body := sendRequest(t, router, "query_range", http.StatusBadRequest, "query", "{}", name, value)
+		if !strings.Contains(body, name+"=") {
 			t.Errorf("error=%q does not name parameter=%s", body, name)
 		}
 	}
@@ -334,13 +387,17 @@ func TestErrorsNameTheirCause(t *testing.T) {
 }
 
 func FuzzQuery(f *testing.F) {
-	f.Add(`{a=~"b"} |= "c" or "d" | json e="f[0]" | g > 1s or (h="i", j < 2kb) | line_format "{{.k | trunc 1}}" | drop l="m"`)
-	f.Add(`topk(1, sum by (a) (quantile_over_time(0.5, {} | logfmt --strict | pattern "<a> <_>" | unwrap bytes(b) [1m] offset 1s) by (a))) * 2`)
+	f.Add(`{a=~"b"} |= "c" or "d" | json e="f[0]" | g > 1s or (h="i", j < 2kb) | line_format "{{.k | trunc 1}}" ` +
+		`| drop l="m"`)
+	f.Add(`topk(1, sum by (a) (quantile_over_time(0.5, {} | logfmt --strict | pattern "<a> <_>" | unwrap bytes(b) ` +
+		`[1m] offset 1s) by (a))) * 2`)
 	router := newTestRouter(0, testRows)
 	f.Fuzz(func(t *testing.T, text string) {
-		target, recorder := pathPrefix+"query_range?snapshot=pinned&query="+url.QueryEscape(text), httptest.NewRecorder()
+		target := pathPrefix + "query_range?snapshot=pinned&query=" + url.QueryEscape(text)
+		recorder := httptest.NewRecorder()
 		router.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil))
-		if recorder.Code != http.StatusBadRequest && (recorder.Code != http.StatusOK || !json.Valid(recorder.Body.Bytes())) {
+		if recorder.Code != http.StatusBadRequest &&
+			(recorder.Code != http.StatusOK || !json.Valid(recorder.Body.Bytes())) {
 			t.Errorf("status=%d body=%s, expected 400 or JSON", recorder.Code, recorder.Body)
 		}
 	})

@@ -38,13 +38,15 @@ type handler struct {
 func Register(router *api.Router, engine *promquery.Engine) {
 	h := &handler{router: router, engine: engine}
 	for path, serve := range map[string]func(*call) error{
-		"query": serveInstantQuery, "query_range": serveRangeQuery, "query_exemplars": serveExemplars, "series": serveSeries,
+		"query": serveInstantQuery, "query_range": serveRangeQuery, "query_exemplars": serveExemplars,
+		"series": serveSeries,
 		"labels": serveLabelNames, "label/{name}/values": serveLabelValues, "metadata": serveMetadata,
 	} {
 		for _, method := range []string{"GET ", "POST "} {
-			router.Handle(method+pathPrefix+path, api.ScopeRead, writeError, func(writer http.ResponseWriter, request *http.Request) error {
-				return h.serveCall(writer, request, serve)
-			})
+			router.Handle(method+pathPrefix+path, api.ScopeRead, writeError,
+				func(writer http.ResponseWriter, request *http.Request) error {
+					return h.serveCall(writer, request, serve)
+				})
 		}
 	}
 	// The store evaluates no rules and scrapes nothing.
@@ -52,10 +54,11 @@ func Register(router *api.Router, engine *promquery.Engine) {
 		"status/buildinfo": `{"application":"epochstore","version":"` + prometheusVersion + `"}`,
 		"rules":            `{"groups":[]}`, "alerts": `{"alerts":[]}`,
 	} {
-		router.Handle("GET "+pathPrefix+path, api.ScopeRead, writeError, func(writer http.ResponseWriter, _ *http.Request) error {
-			api.WriteEncodedJSON(writer, http.StatusOK, []byte(successPrefix+data+"}\n"))
-			return nil
-		})
+		router.Handle("GET "+pathPrefix+path, api.ScopeRead, writeError,
+			func(writer http.ResponseWriter, _ *http.Request) error {
+				api.WriteEncodedJSON(writer, http.StatusOK, []byte(successPrefix+data+"}\n"))
+				return nil
+			})
 	}
 }
 
@@ -79,7 +82,8 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 	ctx, cancel := c.withTimeout(dispatch.WithStatistics(request.Context(), &statistics))
 	defer cancel()
 	c.request, c.limit = request.WithContext(ctx), c.parseCount("limit")
-	if c.reader, err = h.engine.NewReader(ctx, snapshot); err != nil {
+	c.reader, err = h.engine.NewReader(ctx, snapshot)
+	if err != nil {
 		return err
 	}
 	err = func() error {
@@ -110,7 +114,9 @@ func writeError(writer http.ResponseWriter, _ *http.Request, err error) {
 		api.SetErrorHeaders(writer.Header(), err)
 	}
 	// The body has only strings, so its encoding cannot fail.
-	_ = api.WriteJSON(writer, statusCode, map[string]string{"status": "error", "errorType": errorType, "error": err.Error()})
+	_ = api.WriteJSON(writer, statusCode, map[string]string{
+		"status": "error", "errorType": errorType, "error": err.Error(),
+	})
 }
 
 func serveInstantQuery(c *call) error {
@@ -124,7 +130,9 @@ func serveRangeQuery(c *call) error {
 			c.fail(name, "it is required")
 		}
 	}
-	steps := promquery.Steps{Start: c.parseTime("start", 0), End: c.parseTime("end", 0), Interval: c.parseDuration("step").Milliseconds()}
+	steps := promquery.Steps{
+		Start: c.parseTime("start", 0), End: c.parseTime("end", 0), Interval: c.parseDuration("step").Milliseconds(),
+	}
 	switch {
 	case steps.End < steps.Start:
 		c.fail("end", "it is before start")
@@ -147,17 +155,17 @@ func (c *call) evaluate(steps promquery.Steps) error {
 	}
 	c.warnings, c.infos = notes.AsStrings(text, 0, 0)
 	c.body = append(append(append(c.body, `{"resultType":"`...), value.Type()...), `","result":`...)
-	switch typed := value.(type) {
+	switch typedValue := value.(type) {
 	case promql.Vector:
-		typed = applyLimit(c, typed)
-		err = appendLargeArray(c, typed, estimateSampleBytes, appendVectorSample)
+		typedValue = applyLimit(c, typedValue)
+		err = appendLargeArray(c, typedValue, estimateSampleBytes, appendVectorSample)
 	case promql.Matrix:
-		typed = applyLimit(c, typed)
-		err = appendLargeArray(c, typed, estimateSeriesBytes, appendMatrixSeries)
+		typedValue = applyLimit(c, typedValue)
+		err = appendLargeArray(c, typedValue, estimateSeriesBytes, appendMatrixSeries)
 	case promql.Scalar:
-		c.body = appendFloatPoint(c.body, promql.FPoint{T: typed.T, F: typed.V})
+		c.body = appendFloatPoint(c.body, promql.FPoint{T: typedValue.T, F: typedValue.V})
 	case promql.String:
-		c.body = append(appendString(append(appendTime(append(c.body, '['), typed.T), ','), typed.V), ']')
+		c.body = append(appendString(append(appendTime(append(c.body, '['), typedValue.T), ','), typedValue.V), ']')
 	}
 	c.body = append(c.body, '}')
 	return err
@@ -217,7 +225,8 @@ func serveExemplars(c *call) error {
 }
 
 func serveMetadata(c *call) error {
-	startMillis, endMillis := c.parseTime("start", c.nowMillis-defaultMetadataAge.Milliseconds()), c.parseTime("end", maxTimeMillis)
+	startMillis := c.parseTime("start", c.nowMillis-defaultMetadataAge.Milliseconds())
+	endMillis := c.parseTime("end", maxTimeMillis)
 	selectedName, limitPerMetric := c.request.Form.Get("metric"), c.parseCount("limit_per_metric")
 	if c.err != nil {
 		return c.err
@@ -231,7 +240,8 @@ func serveMetadata(c *call) error {
 	}
 	slices.Sort(names)
 	c.body = appendList(c.body, '{', truncate(names, c.limit), func(buffer []byte, name string) []byte {
-		return appendArray(append(appendString(buffer, name), ':'), truncate(families[name], limitPerMetric), appendMetadata)
+		return appendArray(append(appendString(buffer, name), ':'), truncate(families[name], limitPerMetric),
+			appendMetadata)
 	}, '}')
 	return err
 }

@@ -34,12 +34,15 @@ func mustSucceed[Value any](value Value, err error) Value {
 
 // newRouter serves blocks under a snapshot that was sealed at 140 s.
 func newRouter(controller *admission.Controller, blocks ...*block.Block) *api.Router {
-	router := api.NewRouter(api.Options{Admission: controller, ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
-		if id == "expired" {
-			return catalog.Snapshot{}, model.Errorf(model.CodeGone, "expired")
-		}
-		return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{SealedAt: 140e9, OldestUnflushed: []int64{0}}}, nil
-	}})
+	router := api.NewRouter(api.Options{Admission: controller,
+		ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
+			if id == "expired" {
+				return catalog.Snapshot{}, model.Errorf(model.CodeGone, "expired")
+			}
+			return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{
+				SealedAt: 140e9, OldestUnflushed: []int64{0},
+			}}, nil
+		}})
 	Register(router, promquery.NewEngine(querytest.NewEngine(blocks), promquery.Options{}))
 	return router
 }
@@ -53,7 +56,8 @@ func sendRequest(router *api.Router, path string, parameters ...string) *httptes
 	if !form.Has("snapshot") {
 		form.Set("snapshot", "pinned")
 	}
-	request := httptest.NewRequestWithContext(context.Background(), http.MethodPost, pathPrefix+path, strings.NewReader(form.Encode()))
+	request := httptest.NewRequestWithContext(context.Background(), http.MethodPost, pathPrefix+path,
+		strings.NewReader(form.Encode()))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	recorder := httptest.NewRecorder()
 	router.ServeHTTP(recorder, request)
@@ -66,7 +70,8 @@ func decodeMetrics(host, metrics string) *block.Block {
 		{"key":"service.namespace","value":{"stringValue":"shop"}},{"key":"process.pid","value":{"intValue":7}},
 		{"key":"host.name","value":{"stringValue":"` + host + `"}}]},"scopeMetrics":[{"metrics":[` + metrics + `]}]}]}`
 	text = regexp.MustCompile(`\bT([0-9.]+)`).ReplaceAllString(text, `"timeUnixNano":${1}e9`)
-	batch := mustSucceed(otlp.Decode(mustSucceed(otlp.ConvertJSON(model.Metrics, []byte(text))), otlp.Options{Tenant: "default"}))
+	batch := mustSucceed(
+		otlp.Decode(mustSucceed(otlp.ConvertJSON(model.Metrics, []byte(text))), otlp.Options{Tenant: "default"}))
 	if batch.RejectedCount > 0 {
 		panic(batch.RejectedMessage)
 	}
@@ -74,14 +79,19 @@ func decodeMetrics(host, metrics string) *block.Block {
 }
 
 func newExampleRouter() *api.Router {
-	metadata := prompb.WriteRequest{Metadata: []prompb.MetricMetadata{{Type: prompb.MetricMetadata_GAUGE, MetricFamilyName: "up", Help: "Up."}}}
+	metadata := prompb.WriteRequest{
+		Metadata: []prompb.MetricMetadata{{Type: prompb.MetricMetadata_GAUGE, MetricFamilyName: "up", Help: "Up."}},
+	}
 	samples := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
-		Labels:  []prompb.Label{{Name: "__name__", Value: "up"}, {Name: "job", Value: "node"}, {Name: "a.b", Value: "c"}},
+		Labels: []prompb.Label{
+			{Name: "__name__", Value: "up"}, {Name: "job", Value: "node"}, {Name: "a.b", Value: "c"},
+		},
 		Samples: []prompb.Sample{{Value: 1, Timestamp: 130_500}},
 	}}}
 	options := otlp.Options{Format: otlp.FormatRemoteWrite1, Tenant: "default", ReceiveTime: 130e9}
 	return newRouter(admission.NewController(admission.Options{}),
-		mustSucceed(otlp.Decode(mustSucceed(metadata.Marshal()), options)).Records.ToBlock(), mustSucceed(otlp.Decode(mustSucceed(samples.Marshal()), options)).Records.ToBlock(),
+		mustSucceed(otlp.Decode(mustSucceed(metadata.Marshal()), options)).Records.ToBlock(),
+		mustSucceed(otlp.Decode(mustSucceed(samples.Marshal()), options)).Records.ToBlock(),
 		decodeMetrics("a", `
 		{"name":"http.sent","unit":"By","description":"Sent.","sum":{"isMonotonic":true,"aggregationTemporality":2,"dataPoints":[
 			{T130,"asInt":30},{T110,"asInt":10},{T125,"flags":3,"asInt":0},{T120,"asDouble":20}]}},
@@ -106,7 +116,7 @@ func newExampleRouter() *api.Router {
 func evaluate(t *testing.T, router *api.Router, text string) string {
 	t.Helper()
 	recorder := sendRequest(router, "query", "query", text)
-	var decoded struct {
+	var envelope struct {
 		Data struct {
 			Result []struct {
 				Metric map[string]string
@@ -114,12 +124,13 @@ func evaluate(t *testing.T, router *api.Router, text string) string {
 			}
 		}
 	}
-	if err := json.Unmarshal(recorder.Body.Bytes(), &decoded); err != nil || recorder.Code != http.StatusOK {
+	if err := json.Unmarshal(recorder.Body.Bytes(), &envelope); err != nil || recorder.Code != http.StatusOK {
 		t.Fatalf("%s: status=%d body=%s", text, recorder.Code, recorder.Body)
 	}
 	var lines []string
-	for _, sample := range decoded.Data.Result {
-		lines = append(lines, sample.Metric["le"]+sample.Metric["quantile"]+sample.Metric["a_b"]+"="+sample.Value[1].(string))
+	for _, sample := range envelope.Data.Result {
+		lines = append(lines,
+			sample.Metric["le"]+sample.Metric["quantile"]+sample.Metric["a_b"]+"="+sample.Value[1].(string))
 	}
 	return strings.Join(lines, " ")
 }
@@ -145,7 +156,8 @@ func TestOTLPTranslation(t *testing.T) {
 		`histogram_quantile(0.6, latency_milliseconds_bucket)`:  "=7.5",
 		`pause`:                  "0=1 0.99=2",
 		`pause{quantile="0.99"}`: "0.99=2",
-		`histogram_fraction(2, 4, sum(size)) * 12`:                   "=7", // Two scales, one of them above Prometheus's finest.
+		// Two scales, one of them above Prometheus's finest.
+		`histogram_fraction(2, 4, sum(size)) * 12`:                   "=7",
 		`count(target_info{process_pid="7"})`:                        "=2",
 		`count(info(latency_milliseconds_count, {process_pid="7"}))`: "=1",
 		`up{"a.b"="c",job="node",service_name=""}`:                   "=1",
@@ -157,7 +169,8 @@ func TestOTLPTranslation(t *testing.T) {
 			t.Errorf("%s = %q, expected %q", text, actual, expected)
 		}
 	}
-	if count := sendRequest(router, "query", "query", "conflicting").Header().Get("X-Conflicting-Samples"); count != "4" {
+	count := sendRequest(router, "query", "query", "conflicting").Header().Get("X-Conflicting-Samples")
+	if count != "4" {
 		t.Errorf("X-Conflicting-Samples = %s, expected 4", count)
 	}
 }
@@ -171,36 +184,47 @@ func TestEndpoints(t *testing.T) {
 		expected   string
 	}{
 		{"query", []string{"query", "1+1", "time", "4"}, `{"resultType":"scalar","result":[4,"2"]}`},
-		{"query", []string{"query", `"text"`, "time", "1970-01-01T00:00:04.25Z"}, `{"resultType":"string","result":[4.250,"text"]}`},
-		{"query", []string{"query", "up[1m]"}, `{"resultType":"matrix","result":[{"metric":` + up + `,"values":[[130.500,"1"]]}]}`},
+		{"query", []string{"query", `"text"`, "time", "1970-01-01T00:00:04.25Z"},
+			`{"resultType":"string","result":[4.250,"text"]}`},
+		{"query", []string{"query", "up[1m]"},
+			`{"resultType":"matrix","result":[{"metric":` + up + `,"values":[[130.500,"1"]]}]}`},
 		{"query", []string{"query", "up", "lookback_delta", "5s"}, `{"resultType":"vector","result":[]}`},
 		{
 			"query", []string{"query", `sum(size{instance="a"})`},
-			`{"resultType":"vector","result":[{"metric":{},"histogram":[140,{"count":"7","sum":"9","buckets":[[1,"-2","-1","1"],[3,"-0.5","0.5","1"],[0,"2","4","2"],[0,"8","16","3"]]}]}]}`,
+			`{"resultType":"vector","result":[{"metric":{},"histogram":[140,{"count":"7","sum":"9","buckets":[[1,` +
+				`"-2","-1","1"],[3,"-0.5","0.5","1"],[0,"2","4","2"],[0,"8","16","3"]]}]}]}`,
 		},
 		{
-			"query_range", []string{"query", "sum(http_sent_bytes_total * 2)", "start", "115", "end", "135", "step", "10s"},
+			"query_range",
+			[]string{"query", "sum(http_sent_bytes_total * 2)", "start", "115", "end", "135", "step", "10s"},
 			`{"resultType":"matrix","result":[{"metric":{},"values":[[115,"20"],[135,"60"]]}]}`,
 		},
 		{"series", []string{"match[]", "up", "match[]", `{job="node"}`}, `[` + up + `]`},
-		{"labels", []string{"match[]", "pause"}, `["__name__","host_name","instance","job","process_pid","quantile","service_name","service_namespace"]`},
+		{"labels", []string{"match[]", "pause"},
+			`["__name__","host_name","instance","job","process_pid","quantile","service_name","service_namespace"]`},
 		{"query_exemplars", []string{"query", "target_info"}, `[]`},
 		{"label/job/values", nil, `["node","shop/checkout"]`},
 		{"label/job/values", []string{"start", "100", "end", "115"}, `["shop/checkout"]`},
 		{"label/host_name/values", nil, `["a","b","own"]`},
 		{"label/quantile/values", nil, `["0","0.99"]`},
 		{"label/U__a_2e_b/values", nil, `["c"]`},
-		{"label/__name__/values", []string{"limit", "2"}, `["conflicting","gone"],"warnings":["results truncated due to limit"]`},
+		{"label/__name__/values", []string{"limit", "2"},
+			`["conflicting","gone"],"warnings":["results truncated due to limit"]`},
 		{"metadata", []string{"metric", "up"}, `{"up":[{"type":"gauge","help":"Up.","unit":""}]}`},
-		{"metadata", []string{"metric", "http_sent_bytes_total"}, `{"http_sent_bytes_total":[{"type":"counter","help":"Sent.","unit":"bytes"}]}`},
+		{"metadata", []string{"metric", "http_sent_bytes_total"},
+			`{"http_sent_bytes_total":[{"type":"counter","help":"Sent.","unit":"bytes"}]}`},
 		{
-			"query_exemplars", []string{"query", "rate(latency_milliseconds_bucket[1m])", "start", "100", "end", "129.5"},
-			`[{"seriesLabels":{"__name__":"latency_milliseconds_bucket","host_name":"a","instance":"a","job":"shop/checkout","le":"10","process_pid":"7","service_name":"checkout",` +
-				`"service_namespace":"shop"},"exemplars":[{"labels":{"trace_id":"0102030405060708090a0b0c0d0e0f10"},"value":"7","timestamp":129}]}]`,
+			"query_exemplars",
+			[]string{"query", "rate(latency_milliseconds_bucket[1m])", "start", "100", "end", "129.5"},
+			`[{"seriesLabels":{"__name__":"latency_milliseconds_bucket","host_name":"a","instance":"a",` +
+				`"job":"shop/checkout","le":"10","process_pid":"7","service_name":"checkout",` +
+				`"service_namespace":"shop"},"exemplars":[{"labels":{"trace_id":"0102030405060708090a0b0c0d0e0f10"},` +
+				`"value":"7","timestamp":129}]}]`,
 		},
 	}
 	for _, testCase := range testCases {
-		if actual := sendRequest(router, testCase.path, testCase.parameters...).Body.String(); actual != successPrefix+testCase.expected+"}\n" {
+		actual := sendRequest(router, testCase.path, testCase.parameters...).Body.String()
+		if actual != successPrefix+testCase.expected+"}\n" {
 			t.Errorf("%s %q = %s, expected data %s", testCase.path, testCase.parameters, actual, testCase.expected)
 		}
 	}
@@ -215,7 +239,7 @@ func TestEndpoints(t *testing.T) {
 
 func TestErrors(t *testing.T) {
 	router := newExampleRouter()
-	limited := newRouter(admission.NewController(admission.Options{MemoryBytes: 256 << 10}),
+	limitedRouter := newRouter(admission.NewController(admission.Options{MemoryBytes: 256 << 10}),
 		decodeMetrics("a", `{"name":"m","gauge":{"dataPoints":[{T130,"asInt":1}]}}`))
 	testCases := []struct {
 		router          *api.Router
@@ -238,15 +262,17 @@ func TestErrors(t *testing.T) {
 		{router, "query_range", []string{"query", "up", "start", "2", "end", "1", "step", "1"}, 400, "before start"},
 		{router, "query_range", []string{"query", "up", "start", "0", "end", "1e30", "step", "1"}, 400, "11,000"},
 		{router, "series", nil, 400, "match[]"},
-		{limited, "query", []string{"query", "m"}, 422, "query_memory_bytes"},
-		{limited, "query", []string{"query", "rate(m[1m])"}, 422, "query_memory_bytes"},
+		{limitedRouter, "query", []string{"query", "m"}, 422, "query_memory_bytes"},
+		{limitedRouter, "query", []string{"query", "rate(m[1m])"}, 422, "query_memory_bytes"},
 	}
 	for _, testCase := range testCases {
 		recorder := sendRequest(testCase.router, testCase.path, testCase.parameters...)
-		var decoded struct{ Status, Error string }
-		if json.Unmarshal(recorder.Body.Bytes(), &decoded) != nil || recorder.Code != testCase.expectedStatus || decoded.Status != "error" ||
-			!strings.Contains(decoded.Error, testCase.expectedMessage) {
-			t.Errorf("%s %q = %d %s, expected %d with %q", testCase.path, testCase.parameters, recorder.Code, recorder.Body, testCase.expectedStatus, testCase.expectedMessage)
+		var envelope struct{ Status, Error string }
+		if json.Unmarshal(recorder.Body.Bytes(), &envelope) != nil || recorder.Code != testCase.expectedStatus ||
+			envelope.Status != "error" ||
+			!strings.Contains(envelope.Error, testCase.expectedMessage) {
+			t.Errorf("%s %q = %d %s, expected %d with %q", testCase.path, testCase.parameters, recorder.Code,
+				recorder.Body, testCase.expectedStatus, testCase.expectedMessage)
 		}
 	}
 }
@@ -258,15 +284,18 @@ func TestResultsDoNotDependOnLayoutOrMapOrder(t *testing.T) {
 	for series := range 1200 {
 		for _, seconds := range []int{110, 120, 130, 130} {
 			rows = append(rows, blocktest.Row{
-				"host": fmt.Sprint(series % 100), "time": seconds * 1e9, "name": "m", "kind": block.Histogram, "attr.group": series / 100,
-				"bounds": []float64{1, 2}, "buckets": []int64{int64(seconds), int64(seconds * (series % 3)), 0}, "count": seconds * (1 + series%3),
-				"sum": float64(seconds) * random.Float64() * 1e9,
+				"host": fmt.Sprint(series % 100), "time": seconds * 1e9, "name": "m", "kind": block.Histogram,
+				"attr.group": series / 100,
+				"bounds":     []float64{1, 2}, "buckets": []int64{int64(seconds), int64(seconds * (series % 3)), 0},
+				"count": seconds * (1 + series%3),
+				"sum":   float64(seconds) * random.Float64() * 1e9,
 			})
 		}
 	}
 	queries := []string{
 		"topk(3, m_count * 2)", "stddev(rate(m_sum[1m]) / 3)", "limitk(5, histogram_quantile(0.9, rate(m_bucket[1m])))",
-		"sort(histogram_quantile(0.5, m_bucket{group='1'}))", "max_over_time(stdvar(m_sum / 7)[30s:10s])", "bottomk(7, count by (instance) (-m_bucket))",
+		"sort(histogram_quantile(0.5, m_bucket{group='1'}))", "max_over_time(stdvar(m_sum / 7)[30s:10s])",
+		"bottomk(7, count by (instance) (-m_bucket))",
 		`count_values("v", m_count)`, `topk(2, {__name__=~"m_.*"})`,
 	}
 	source := blocktest.Build("default", model.Metrics, rows...)
@@ -274,16 +303,19 @@ func TestResultsDoNotDependOnLayoutOrMapOrder(t *testing.T) {
 	for layout := range 3 {
 		order := append([]uint32(nil), block.GetRowSequence(len(rows))...)
 		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-		router := newRouter(admission.NewController(admission.Options{}), source.Take(order[:layout*1000]).Sort(), source.Take(order[layout*1000:]))
+		router := newRouter(admission.NewController(admission.Options{}), source.Take(order[:layout*1000]).Sort(),
+			source.Take(order[layout*1000:]))
 		for _, text := range queries {
 			instant := sendRequest(router, "query", "query", text)
-			ranged := sendRequest(router, "query_range", "query", text, "start", "120", "end", "140", "step", "10")
-			actual := instant.Body.String() + ranged.Body.String()
+			rangeResponse := sendRequest(router, "query_range", "query", text,
+				"start", "120", "end", "140", "step", "10")
+			actual := instant.Body.String() + rangeResponse.Body.String()
 			if layout == 0 {
 				expected[text] = actual
 			}
 			if actual != expected[text] || strings.Count(actual, `"result":[{`) != 2 {
-				t.Errorf("%s in layout %d = %.300s, expected nonempty results equal to %.300s", text, layout, actual, expected[text])
+				t.Errorf("%s in layout %d = %.300s, expected nonempty results equal to %.300s",
+					text, layout, actual, expected[text])
 			}
 		}
 	}

@@ -28,12 +28,15 @@ func Register(router *api.Router, engine *query.Engine) {
 }
 
 // decodeRequest returns the query in the body and its snapshot.
-func (h *handler) decodeRequest(httpRequest *http.Request) (request query.Request, snapshot catalog.Snapshot, err error) {
+func (h *handler) decodeRequest(
+	httpRequest *http.Request,
+) (request query.Request, snapshot catalog.Snapshot, err error) {
 	body, err := api.ReadBody(httpRequest)
 	if err != nil {
 		return request, snapshot, err
 	}
-	if err = request.UnmarshalJSON(body); err != nil {
+	err = request.UnmarshalJSON(body)
+	if err != nil {
 		return request, snapshot, err
 	}
 	snapshotID, err := request.GetSnapshotID()
@@ -58,7 +61,8 @@ func (h *handler) serveQuery(writer http.ResponseWriter, httpRequest *http.Reque
 		return err
 	}
 	body := encodeResult(result)
-	if err := admission.Reserve(httpRequest.Context(), int64(cap(body))); err != nil { // A slow client can delay the write.
+	// A slow client can delay the write.
+	if err := admission.Reserve(httpRequest.Context(), int64(cap(body))); err != nil {
 		return err
 	}
 	writer.Header().Set(api.SnapshotHeader, snapshot.ID)
@@ -95,8 +99,8 @@ var counterHeaders = map[dispatch.Counter]string{
 }
 
 // SetStatisticsHeaders reports the work of a read. The body must not, because it is the same on every node.
-func SetStatisticsHeaders(header http.Header, statistics *dispatch.Statistics, elapsed time.Duration) {
-	header.Set("Server-Timing", "total;dur="+strconv.FormatFloat(elapsed.Seconds()*1000, 'f', 3, 64))
+func SetStatisticsHeaders(header http.Header, statistics *dispatch.Statistics, elapsedTime time.Duration) {
+	header.Set("Server-Timing", "total;dur="+strconv.FormatFloat(elapsedTime.Seconds()*1000, 'f', 3, 64))
 	for counter, name := range counterHeaders {
 		header.Set(name, strconv.FormatInt(statistics.Get(counter), 10))
 	}

@@ -33,12 +33,15 @@ func newTestRouter() *api.Router {
 	for range manyRowCount {
 		builder.AppendBlock(spans)
 	}
-	router := api.NewRouter(api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
-		return catalog.Snapshot{ID: cmp.Or(id, "newest"), Tenant: tenant, Epoch: scantest.Epoch}, nil
-	}})
+	router := api.NewRouter(
+		api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
+			return catalog.Snapshot{ID: cmp.Or(id, "newest"), Tenant: tenant, Epoch: scantest.Epoch}, nil
+		}})
 	Register(router, querytest.NewEngine([]*block.Block{
 		blocktest.Build("default", model.Metrics,
-			blocktest.Row{"time": time.Second, "service": "a", "name": "say \"x\",\n", "value": 1.5, "attr.tags": []any{"]", 1}},
+			blocktest.Row{
+				"time": time.Second, "service": "a", "name": "say \"x\",\n", "value": 1.5, "attr.tags": []any{"]", 1},
+			},
 			blocktest.Row{"time": 2 * time.Second, "service": "a", "name": "cpu\t\\", "value": math.Inf(1)},
 		),
 		builder.Snapshot(),
@@ -49,7 +52,8 @@ func newTestRouter() *api.Router {
 func postRequest(t *testing.T, router *api.Router, target, body string, expectedStatus int) *httptest.ResponseRecorder {
 	t.Helper()
 	recorder := httptest.NewRecorder()
-	router.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodPost, target, strings.NewReader(body)))
+	router.ServeHTTP(recorder,
+		httptest.NewRequestWithContext(t.Context(), http.MethodPost, target, strings.NewReader(body)))
 	if recorder.Code != expectedStatus {
 		t.Fatalf("%s %s: status=%d body=%s, expected %d", target, body, recorder.Code, recorder.Body, expectedStatus)
 	}
@@ -60,7 +64,8 @@ func TestCursorHoldsItsSnapshot(t *testing.T) {
 	router := newTestRouter()
 	response := postRequest(t, router, "/api/v1/query?snapshot=pinned", `{"signal":"metrics","limit":1}`, http.StatusOK)
 	var first, second query.Result
-	if err := json.Unmarshal(response.Body.Bytes(), &first); err != nil || response.Header().Get("X-Rows-Scanned") == "0" {
+	if err := json.Unmarshal(response.Body.Bytes(), &first); err != nil ||
+		response.Header().Get("X-Rows-Scanned") == "0" {
 		t.Fatalf("err=%v headers=%v, expected JSON and scanned rows", err, response.Header())
 	}
 	next := `{"signal":"metrics","cursor":"` + first.NextCursor + `"}`
@@ -87,19 +92,25 @@ func TestExportText(t *testing.T) {
 		{
 			"whole records", "csv", `"limit":1`,
 			"time,service,version,host,source,scope,name,type,temporality,unit,start_time,value,count,sum,min,max,attributes\n" +
-				"1970-01-01T00:00:01Z,a,,,,,\"say \"\"x\"\",\n\",gauge,,,,1.5,,,,," + `"{""resource.service.name"":""a"",""attr.tags"":[""]"",1]}"` + "\n",
+				"1970-01-01T00:00:01Z,a,,,,,\"say \"\"x\"\",\n\",gauge,,,,1.5,,,,," +
+				`"{""resource.service.name"":""a"",""attr.tags"":[""]"",1]}"` + "\n",
 		},
 		{
-			"groups", "csv", `"step":"1m","group_by":["attr.tags"],"aggregates":[{"op":"count"},{"op":"count"},{"op":"quantile","field":"value","q":0.99}]`,
-			"time,attr.tags,count,count_2,p99_value\n1970-01-01T00:00:00Z,,1,1,Infinity\n" + `1970-01-01T00:00:00Z,"[""]"",1]",1,1,1.5` + "\n",
+			"groups", "csv",
+			`"step":"1m","group_by":["attr.tags"],"aggregates":[{"op":"count"},{"op":"count"},{"op":"quantile",` +
+				`"field":"value","q":0.99}]`,
+			"time,attr.tags,count,count_2,p99_value\n1970-01-01T00:00:00Z,,1,1,Infinity\n" +
+				`1970-01-01T00:00:00Z,"[""]"",1]",1,1,1.5` + "\n",
 		},
-		{"wildcard", "csv", `"group_by":["resource.*"],"aggregates":[{"op":"count"}]`, "field,field_value,count\nresource.service.name,a,2\n"},
+		{"wildcard", "csv", `"group_by":["resource.*"],"aggregates":[{"op":"count"}]`,
+			"field,field_value,count\nresource.service.name,a,2\n"},
 		{"no rows", "csv", `"end":"0","fields":["host","time"]`, "time,host\n"},
 	}
 	router := newTestRouter()
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			actual := postRequest(t, router, "/api/v1/export?format="+testCase.format, `{"signal":"metrics",`+testCase.request+`}`, http.StatusOK).Body.String()
+			actual := postRequest(t, router, "/api/v1/export?format="+testCase.format,
+				`{"signal":"metrics",`+testCase.request+`}`, http.StatusOK).Body.String()
 			if actual != testCase.expected {
 				t.Errorf("export:\n%s\nexpected:\n%s", actual, testCase.expected)
 			}
@@ -117,11 +128,13 @@ func TestExportParquet(t *testing.T) {
 	router := newTestRouter()
 	file := postRequest(t, router, "/api/v1/export?format=parquet", `{"signal":"metrics"}`, http.StatusOK).Body.Bytes()
 	actual, err := parquet.Read[point](bytes.NewReader(file), int64(len(file)))
-	if expected := []point{{1e9, "say \"x\",\n", 1.5, nil}, {2e9, "cpu\t\\", math.Inf(1), nil}}; err != nil || !slices.Equal(actual, expected) {
+	expected := []point{{1e9, "say \"x\",\n", 1.5, nil}, {2e9, "cpu\t\\", math.Inf(1), nil}}
+	if err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("rows=%v err=%v, expected %v", actual, err, expected)
 	}
 	file = postRequest(t, router, "/api/v1/export?format=parquet", `{"signal":"traces"}`, http.StatusOK).Body.Bytes()
-	if opened, err := parquet.OpenFile(bytes.NewReader(file), int64(len(file))); err != nil || opened.NumRows() != manyRowCount {
+	if parquetFile, err := parquet.OpenFile(bytes.NewReader(file), int64(len(file))); err != nil ||
+		parquetFile.NumRows() != manyRowCount {
 		t.Errorf("err=%v, or the file does not have %d identical rows", err, manyRowCount)
 	}
 }

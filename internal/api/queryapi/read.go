@@ -16,7 +16,8 @@ import (
 type Read struct {
 	*http.Request
 	Snapshot catalog.Snapshot
-	// NowNanos is the default time: the seal of the snapshot if the request names one, so that the result is repeatable.
+	// NowNanos is the default time: the seal of the snapshot if the request names one, so that the result is
+	// repeatable.
 	NowNanos int64
 	Err      error // The first invalid parameter.
 }
@@ -63,7 +64,8 @@ func NewReadHandler(router *api.Router, serve func(*Read) ([]byte, error)) api.H
 // Fail records that a parameter is invalid.
 func (r *Read) Fail(name, reason string) {
 	if r.Err == nil {
-		r.Err = model.Errorf(model.CodeInvalidArgument, "invalid parameter %s=%.200q: %s", name, r.Form.Get(name), reason)
+		r.Err = model.Errorf(model.CodeInvalidArgument, "invalid parameter %s=%.200q: %s",
+			name, r.Form.Get(name), reason)
 	}
 }
 
@@ -95,9 +97,9 @@ func (r *Read) ParseTime(name string, defaultNanos int64) int64 {
 	if text == "" {
 		return defaultNanos
 	}
-	parsed, err := model.ParseClampedTime(text, model.Time(r.NowNanos).UTC(), 0, maxNanos)
+	parsedTime, err := model.ParseClampedTime(text, model.Time(r.NowNanos).UTC(), 0, maxNanos)
 	if err != nil {
 		r.Fail(name, err.Error())
 	}
-	return int64(parsed)
+	return int64(parsedTime)
 }

@@ -37,25 +37,28 @@ func buildSpans(source string, extra blocktest.Row) *block.Block {
 }
 
 func newSpanRouter(store *scantest.Store) *api.Router {
-	router := api.NewRouter(api.Options{ResolveSnapshot: func(context.Context, string, string) (catalog.Snapshot, error) {
-		return catalog.Snapshot{ID: "newest", Tenant: "default", Epoch: scantest.Epoch}, nil
-	}})
+	router := api.NewRouter(
+		api.Options{ResolveSnapshot: func(context.Context, string, string) (catalog.Snapshot, error) {
+			return catalog.Snapshot{ID: "newest", Tenant: "default", Epoch: scantest.Epoch}, nil
+		}})
 	Register(router, querytest.NewStoreEngine(store))
 	return router
 }
 
 func TestResentSpanOfANamedTraceAppearsOnce(t *testing.T) {
-	preferred := buildSpans("second", blocktest.Row{"attr.gateway": "b"})
-	resent := scantest.NewStore([]*block.Block{buildSpans("first", nil).Slice(0, 20), preferred})
-	if err := resent.AddPart(false, buildSpans("third", nil).Slice(4, 9), preferred.Slice(0, 7)); err != nil {
+	preferredSpans := buildSpans("second", blocktest.Row{"attr.gateway": "b"})
+	resent := scantest.NewStore([]*block.Block{buildSpans("first", nil).Slice(0, 20), preferredSpans})
+	if err := resent.AddPart(false, buildSpans("third", nil).Slice(4, 9), preferredSpans.Slice(0, 7)); err != nil {
 		t.Fatal(err)
 	}
-	expectedRouter, actualRouter := newSpanRouter(scantest.NewStore([]*block.Block{preferred})), newSpanRouter(resent)
+	expectedRouter := newSpanRouter(scantest.NewStore([]*block.Block{preferredSpans}))
+	actualRouter := newSpanRouter(resent)
 	requireEqualBodies := func(target, options string) []byte {
 		t.Helper()
 		body := `{"signal":"traces","filter":[{"field":"trace_id","op":"in","value":["1","2"]}]` + options + "}"
 		expected := postRequest(t, expectedRouter, target, body, http.StatusOK).Body.Bytes()
-		if actual := postRequest(t, actualRouter, target, body, http.StatusOK).Body.Bytes(); !slices.Equal(actual, expected) {
+		actual := postRequest(t, actualRouter, target, body, http.StatusOK).Body.Bytes()
+		if !slices.Equal(actual, expected) {
 			t.Fatalf("%s %s returned %q, expected %q", target, body, actual, expected)
 		}
 		return expected

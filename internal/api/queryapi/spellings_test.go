@@ -25,11 +25,13 @@ func newSpellingRouter() *api.Router {
 	var blocks []*block.Block
 	for signal, rows := range map[model.Signal][]blocktest.Row{
 		model.Logs: {
-			{"severity_text": "Information"}, {"severity_text": "WARNING"}, {"severity_number": 18, "severity_text": "E"},
+			{"severity_text": "Information"}, {"severity_text": "WARNING"},
+			{"severity_number": 18, "severity_text": "E"},
 			{"severity_text": "crit"}, {"severity_text": "audit"},
 		},
 		model.Traces: {
-			{"kind": 2, "status": 2, "trace_id": []byte("\x00JKLMNOjklmnoZz:"), "span_id": 0xab, "duration_ns": time.Second},
+			{"kind": 2, "status": 2, "trace_id": []byte("\x00JKLMNOjklmnoZz:"), "span_id": 0xab,
+				"duration_ns": time.Second},
 			{"kind": 3, "parent_span_id": 0xab},
 		},
 		model.Metrics: {{"name": "cpu", "value": 1}},
