@@ -29,8 +29,16 @@ type fleet struct {
 	name string
 	// originsPerBatch is the size of a gateway's batches. Zero selects hosts that declare watermarks.
 	originsPerBatch int
-	silentStride    int // If set, every so many hosts have sent only once.
-	podCount        int // Of pods that have run for 15 s each, and have been replaced.
+	silentStride    int  // If set, every so many hosts have sent only once.
+	podCount        int  // Of pods that have run for 15 s each, and have been replaced.
+	isFleetWide     bool // A round has only the 40 requests for all services.
+}
+
+func (f fleet) getRequestCount() int {
+	if f.isFleetWide {
+		return 40
+	}
+	return 200
 }
 
 func (f fleet) newCluster(b *testing.B) *testCluster {
@@ -146,32 +154,35 @@ func BenchmarkCoverageRound(b *testing.B) {
 				)
 			}
 			f.runRound(b, cluster, snapshots) // Opens the connections.
-			for _, state := range []string{"cold", "warm"} {
-				b.Run(state, func(b *testing.B) { f.measureRounds(b, cluster, snapshots, state == "warm") })
-			}
+			b.Run("cold", func(b *testing.B) { f.measureRounds(b, cluster, nil, snapshots[1:]) })
+			b.Run("warm", func(b *testing.B) { f.measureRounds(b, cluster, snapshots[:1], snapshots[1:]) })
+			f.isFleetWide = true
+			b.Run("fleet_cold", func(b *testing.B) { f.measureRounds(b, cluster, nil, snapshots[1:2]) })
+			b.Run("fleet_new_epoch", func(b *testing.B) { f.measureRounds(b, cluster, snapshots[:1], snapshots[1:2]) })
+			b.Run("fleet_known_epoch", func(b *testing.B) { f.measureRounds(b, cluster, snapshots[:1], snapshots[:1]) })
 		})
 	}
 }
 
-func (f fleet) measureRounds(b *testing.B, cluster *testCluster, snapshots []catalog.Snapshot, isWarm bool) {
+func (f fleet) measureRounds(b *testing.B, cluster *testCluster, cached, snapshots []catalog.Snapshot) {
 	var cpuTime, latency time.Duration
 	var byteCount int64
 	for b.Loop() {
 		for _, service := range cluster.services {
 			service.ClearCaches()
 		}
-		if isWarm {
-			f.runRound(b, cluster, snapshots[:1])
+		if cached != nil {
+			f.runRound(b, cluster, cached)
 		}
 		cluster.transferredBytes.Store(0)
 		startCPUTime, startedAt := getProcessCPUTime(b), time.Now()
-		f.runRound(b, cluster, snapshots[1:])
+		f.runRound(b, cluster, snapshots)
 		cpuTime += getProcessCPUTime(b) - startCPUTime
 		latency += time.Since(startedAt)
 		byteCount += cluster.transferredBytes.Load()
 	}
 	b.ReportMetric(float64(latency)/float64(b.N), "ns/op")
-	b.ReportMetric(cpuTime.Seconds()*1000/float64(b.N*200), "CPU-ms/request")
+	b.ReportMetric(cpuTime.Seconds()*1000/float64(b.N*f.getRequestCount()), "CPU-ms/request")
 	b.ReportMetric(float64(byteCount)/1e6/float64(b.N*fleetNodeCount), "MB/node")
 }
 
@@ -182,9 +193,9 @@ func (f fleet) runRound(b *testing.B, cluster *testCluster, snapshots []catalog.
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	var group sync.WaitGroup
-	for request := range 200 {
+	for request := range f.getRequestCount() {
 		var services []string
-		if request%5 != 0 {
+		if request%5 != 0 && !f.isFleetWide {
 			for range 20 + random.IntN(300) {
 				services = append(services, getFleetService(random.IntN(fleetServiceCount)))
 			}

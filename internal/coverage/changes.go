@@ -113,6 +113,10 @@ func newChangeLog(tenant string, table *shard.Table) *changeLog {
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.index, b.index) })
 	l.offsets = make([]changeOffset, 0, 2*len(entries))
+	for partition := range l.changes {
+		const bytesPerEntry = 128 // Includes a later batch of the stream.
+		l.changes[partition] = make([]byte, 0, len(entries)*bytesPerEntry/shard.PartitionCount)
+	}
 	for _, current := range entries {
 		l.appendStream(current.source, current.stream)
 		l.appendOffset(current.index)

@@ -139,8 +139,8 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, first
 		state: stateCurrent, isRegular: origin.GetContinuousDuration() >= progress.MinRegularDuration,
 	}
 	j.coveredTime = max(j.coveredTime, origin.GetNewestTimeBefore(c.OutageTick-progress.ToTick(ReorderBound)))
-	if !c.IsStalled || origin.LastDelivery < c.OutageTick {
-		j.coveredTime = max(j.coveredTime, min(origin.NewestTime, backfillTime))
+	if j.coveredTime < backfillTime && (!c.IsStalled || origin.LastDelivery < c.OutageTick) {
+		j.coveredTime = max(j.coveredTime, min(origin.FindGap(LatenessBound), backfillTime))
 	}
 	quietTime, interval := c.getQuietTime(origin), origin.GetLongestInterval()
 	maxPause := progress.Unbounded

@@ -26,6 +26,8 @@ type judgedInstance struct {
 	firstTime, newestTime int64
 	quietTime             time.Duration // The shortest of its origins.
 	isOpen                bool          // One of its origins has not ended.
+	host                  *hostState    // Points to the hostStorage of one instance of the host, or is nil.
+	hostStorage           hostState
 }
 
 // judgementBuffers is the memory that judgeService reuses.
@@ -33,9 +35,10 @@ type judgementBuffers struct {
 	signals    signalSet // Those that the service has sent.
 	judgements [model.SignalCount][]judgement
 	instances  []judgedInstance
+	hosts      map[string]*hostState // Empty between calls.
 }
 
-var judgementBufferPool = sync.Pool{New: func() any { return new(judgementBuffers) }}
+var judgementBufferPool = sync.Pool{New: func() any { return &judgementBuffers{hosts: map[string]*hostState{}} }}
 
 // judgeService calls visit for each signal that service has sent, with the judgements of its origins. Those of one
 // instance are adjacent. visit must not retain the slice.
@@ -66,7 +69,7 @@ func (v *partitionView) judgeService(service *serviceView, visit func(model.Sign
 		buffers.instances = append(buffers.instances, v.judgeInstance(member, buffers))
 	}
 	judged := buffers.instances
-	c.applyHosts(judged)
+	c.applyHosts(buffers)
 	applySuccessors(judged)
 	for _, member := range judged {
 		if !member.isOpen || c.getAge(member.firstTime) >= LatenessBound {
@@ -152,36 +155,44 @@ func (h *hostState) add(j *judgement, isStale bool) {
 	}
 }
 
+// dependsOnHost reports whether an origin of the instance is not current, or has paused.
+func (c clock) dependsOnHost(member *judgedInstance) bool {
+	return slices.ContainsFunc(member.judgements[:], func(j *judgement) bool {
+		return j != nil && (j.state != stateCurrent || (j.isIdle && c.getAge(j.coveredTime) >= LatenessBound))
+	})
+}
+
 // applyHosts lets an idle origin follow its host, and end with it.
-func (c clock) applyHosts(judged []judgedInstance) {
-	hosts := map[string]*hostState{} // Of the origins that are not current, or can be idle.
-	for _, member := range judged {
-		for _, j := range member.judgements {
-			if j != nil && (j.state != stateCurrent || (j.isIdle && c.getAge(j.coveredTime) >= LatenessBound)) {
-				hosts[member.getHost()] = &hostState{}
-				break
-			}
+func (c clock) applyHosts(buffers *judgementBuffers) {
+	judged, hosts := buffers.instances, buffers.hosts
+	for index := range judged {
+		if member := &judged[index]; c.dependsOnHost(member) {
+			hosts[member.getHost()] = &member.hostStorage
 		}
 	}
 	if len(hosts) == 0 {
 		return
 	}
-	for _, member := range judged {
-		if host := hosts[member.getHost()]; host != nil {
-			for index := range member.declarations {
-				host.isDeclaring = true
-				host.add(new(c.judgeDeclaration(&member.declarations[index])), false)
-			}
-			for signal, j := range member.judgements {
-				if j != nil {
-					host.add(j, member.origins[signal].IsStale)
-				}
+	for index := range judged {
+		member := &judged[index]
+		member.host = hosts[member.getHost()]
+		if member.host == nil {
+			continue
+		}
+		for index := range member.declarations {
+			member.host.isDeclaring = true
+			member.host.add(new(c.judgeDeclaration(&member.declarations[index])), false)
+		}
+		for signal, j := range member.judgements {
+			if j != nil {
+				member.host.add(j, member.origins[signal].IsStale)
 			}
 		}
 	}
 	for index := range judged {
-		if host := hosts[judged[index].getHost()]; host != nil {
-			c.applyHost(&judged[index], host)
+		if member := &judged[index]; member.host != nil {
+			c.applyHost(member, member.host)
+			delete(hosts, member.getHost()) // The time of clear follows the capacity, which a larger service has set.
 		}
 	}
 }

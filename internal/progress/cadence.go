@@ -57,9 +57,26 @@ func (p *Progress) GetMaxPause(firstTime int64) time.Duration {
 	if count == 0 {
 		return Unbounded
 	}
-	lengths := getPauseLengths() // The interval of NewestTime always has a record, so it is no observation.
-	return min(time.Duration(lengths[count-1][count-1])*slotDuration,
-		time.Duration(lengths[slotCount-1][bits.OnesCount64(p.seconds)-1])*time.Second)
+	// The interval of NewestTime always has a record, so it is no observation.
+	return min(time.Duration(getPauseLengths()[count-1][count-1])*slotDuration, p.getMaxPauseAtRecentRate())
+}
+
+// FindGap returns the start of the last slot with a record before the oldest gap of at most maxDuration that is too long
+// for the origin's recent rate. Without one, it returns NewestTime.
+func (p *Progress) FindGap(maxDuration time.Duration) int64 {
+	maxPause, result := p.getMaxPauseAtRecentRate(), p.NewestTime
+	for slot := bits.TrailingZeros64(^p.slots); p.slots>>slot != 0; slot += bits.TrailingZeros64(^(p.slots >> slot)) {
+		emptyCount := bits.TrailingZeros64(p.slots >> slot)
+		slot += emptyCount
+		if duration := time.Duration(emptyCount) * slotDuration; duration >= maxPause && duration <= maxDuration {
+			result = (p.NewestTime/int64(slotDuration) - int64(slot)) * int64(slotDuration)
+		}
+	}
+	return result
+}
+
+func (p *Progress) getMaxPauseAtRecentRate() time.Duration {
+	return time.Duration(getPauseLengths()[slotCount-1][bits.OnesCount64(p.seconds)-1]) * time.Second
 }
 
 // GetContinuousDuration returns the time before NewestTime in which every slot has a record. It is at most

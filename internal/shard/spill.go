@@ -16,7 +16,7 @@ const (
 
 	// A stream or an origin leaves the table after an idle time that depends on the number of both that its tenant has.
 	longIdleTime   = 24 * time.Hour
-	mediumIdleTime = time.Hour        // Above largeEntryCount.
+	mediumIdleTime = time.Hour        // If more than largeEntryCount have been idle for that long.
 	shortIdleTime  = 20 * time.Minute // Above half of Options.MaxStreamsPerTenant.
 	minIdleTime    = 2 * time.Minute  // Above Options.MaxStreamsPerTenant, which only origins can exceed.
 
@@ -105,32 +105,47 @@ func (r *replica) spill(ctx context.Context) error {
 	options, tick := &r.manager.options, r.manager.clock.getTick()
 	// The replicated clock keeps a jump of this node's clock from removing streams that have no delivery time.
 	currentTime := min(time.Now().UnixNano(), options.Catalog.State().GetRetentionTime())
+	r.mutex.Lock()
+	base := r.base
+	r.mutex.Unlock()
+	command := planSpill(base, currentTime, tick, options.MaxStreamsPerTenant)
+	if command == nil {
+		return nil
+	}
+	_, err := r.commitCommand(ctx, command)
+	return err
+}
+
+// planSpill returns nil if base has nothing to remove.
+func planSpill(base *Table, currentTime int64, tick progress.Tick, maxEntryCount int) *Command {
 	command := &Command{}
 	addSpill := func(tenant string, idleTime time.Duration, includesDeclared bool) {
 		spill := Spill{tenant, currentTime - int64(idleTime), tick - progress.ToTick(idleTime), includesDeclared}
 		command.Spills = append(command.Spills, spill)
 	}
-	r.mutex.Lock()
-	base := r.base
-	r.mutex.Unlock()
-	addSpill("", longIdleTime, false)
 	counts, totalCount := base.countEntries()
+	countRemaining := func() (map[string]int, int) {
+		header := &Header{Index: base.Index + 1, Command: command}
+		return base.Advance([]*Header{header}, header.Index).countEntries()
+	}
+	addSpill("", mediumIdleTime, false)
+	activeCounts, _ := countRemaining()
+	command.Spills = nil
+	addSpill("", longIdleTime, false)
 	for tenant, count := range counts {
-		if count > largeEntryCount {
+		if count-activeCounts[tenant] > largeEntryCount {
 			addSpill(tenant, mediumIdleTime, false)
 		}
-		if count > options.MaxStreamsPerTenant/2 {
+		if count > maxEntryCount/2 {
 			addSpill(tenant, shortIdleTime, false)
 			addSpill(tenant, longIdleTime, true)
 		}
-		if count > options.MaxStreamsPerTenant {
+		if count > maxEntryCount {
 			addSpill(tenant, minIdleTime, false)
 		}
 	}
-	header := &Header{Index: base.Index + 1, Command: command}
-	if _, count := base.Advance([]*Header{header}, header.Index).countEntries(); count == totalCount {
+	if _, count := countRemaining(); count == totalCount {
 		return nil
 	}
-	_, err := r.commitCommand(ctx, command)
-	return err
+	return command
 }

@@ -3,12 +3,14 @@ package shard
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -45,6 +47,24 @@ func TestSpillKeepsAwaitedStreams(t *testing.T) {
 		" ",
 	), "before-upgrade declaring restarted2 slow-leader-clock"; actual != expected {
 		t.Errorf("the table has streams=%q, expected %q", actual, expected)
+	}
+}
+
+func TestLargeFleetKeepsASilentStream(t *testing.T) {
+	const age = 2 * time.Hour
+	for _, silentCount := range []int{1, largeEntryCount + 1} {
+		table := NewTable()
+		for index := range 2 * largeEntryCount {
+			stream := &Stream{Key: model.StreamKey{Tenant: testTenant, Source: strconv.Itoa(index)}}
+			if index >= silentCount {
+				stream.Delivery = progress.ToTick(age)
+			}
+			table.Streams[stream.Key] = stream
+		}
+		command := planSpill(table, int64(age), progress.ToTick(age), 100*largeEntryCount)
+		if expected := silentCount > largeEntryCount; (command != nil) != expected {
+			t.Errorf("silent_count=%d has command=%+v, expected a spill: %t", silentCount, command, expected)
+		}
 	}
 }
 
