@@ -117,14 +117,7 @@ func (p *pieceRead) readStored(ctx context.Context, scopes []scope) (remaining [
 	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number); err != nil {
 		return nil, err
 	}
-	var local []scope
-	for _, selected := range scopes {
-		if p.store.replicas[selected.Partition].Load() == nil {
-			remaining = append(remaining, selected)
-		} else {
-			local = append(local, selected)
-		}
-	}
+	local, remaining := p.selectLocalScopes(scopes)
 	readLocal := p.readLocal
 	if readLocal == nil {
 		readLocal = p.readReplica
@@ -140,6 +133,29 @@ func (p *pieceRead) readStored(ctx context.Context, scopes []scope) (remaining [
 		return nil
 	})
 	return remaining, err
+}
+
+// selectLocalScopes separates the scopes that have a replica on this node from the others. It omits the partitions in
+// which the tenant has no cell, which are most of those of a small tenant.
+func (p *pieceRead) selectLocalScopes(scopes []scope) (local, others []scope) {
+	var empty []scope
+	previousFloors := p.store.floors.Load()
+	for _, selected := range scopes {
+		switch r := p.store.replicas[selected.Partition].Load(); {
+		case r == nil:
+			others = append(others, selected)
+		case selected.Service == segment.AllServices && r.isEmpty(p.snapshot.Tenant, p.snapshot.Epoch.Number):
+			empty = append(empty, selected)
+		default:
+			local = append(local, selected)
+		}
+	}
+	floors := p.store.getFloors(p.snapshot.Tenant)
+	isBelowFloor := func(cells layerRange) bool { return cells.Times.Start < slices.Max(floors[:]) }
+	if slices.ContainsFunc(p.ranges, isBelowFloor) || p.store.floors.Load() != previousFloors {
+		local = append(local, empty...)
+	}
+	return local, others
 }
 
 // readReplica visits the services of selected if this node's replica has all their cells, and otherwise none.

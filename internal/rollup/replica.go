@@ -105,6 +105,15 @@ func (r *replica) isAttaching() bool {
 	return !r.isCurrent && time.Since(r.detachedAt) < maxFollowLag
 }
 
+// isEmpty reports whether the replica knows that tenant has no cell above the floors under epoch. Epochs only add rows.
+func (r *replica) isEmpty(tenant string, epoch model.EpochNumber) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	newest := r.getNewestLocked()
+	return r.isCurrent && epoch <= r.position.Epoch && len(newest.gaps.SelectTenant(tenant)) == 0 &&
+		!newest.segments.Overlaps(tenant, model.AllTime)
+}
+
 // listViews returns views whose cells outside their gaps are those of tenant under epoch, from the best to the worst.
 func (r *replica) listViews(tenant string, epoch model.EpochNumber) (views []view) {
 	r.mutex.Lock()
