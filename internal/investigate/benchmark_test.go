@@ -1,0 +1,86 @@
+package investigate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// generatePieces returns the pieces of each service of a healthy, thin fleet.
+func generatePieces(t testing.TB, times model.TimeRange) map[string][]summary.Piece {
+	fleet, err := loadgen.NewFleet(loadgen.Config{
+		Seed: 1, ServiceCount: 20, HostCount: 200, SeriesPerHost: 1, SpansPerSecond: 400, LogsPerSecond: 400,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	partials, pieces := map[string][]summary.Partial{}, map[string][]summary.Piece{}
+	options := loadgen.GenerateOptions{Times: times, ConstantRate: true, WorkerCount: 1}
+	_, err = fleet.Generate(t.Context(), options, func(batch *loadgen.Batch) error {
+		decoded, err := otlp.Decode(batch.Payload, otlp.Options{Signal: batch.Signal, Source: batch.Source})
+		if err != nil {
+			return err
+		}
+		defer decoded.Release()
+		rows := decoded.Records.ToBlock()
+		for _, partial := range summary.Build(rows, 0, rows.RowCount, summary.AllTables&^summary.Metrics) {
+			partials[partial.Service] = append(partials[partial.Service], partial)
+		}
+		return nil
+	})
+	for service := range partials {
+		if err == nil {
+			pieces[service], err = new(summary.Combiner).AppendPieces(nil, partials[service], summary.NewStreams(), minute)
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pieces
+}
+
+// BenchmarkExamine measures one healthy service whose cells are cached, with windows of about 10 minutes.
+func BenchmarkExamine(b *testing.B) {
+	start := time.Date(2027, time.January, 5, 10, 0, 0, 0, time.UTC).UnixNano()
+	windows := windowPair{
+		baseline: model.TimeRange{Start: start + 20*second, End: start + 10*minute + 20*second},
+		current:  model.TimeRange{Start: start + 11*minute + 30*second, End: start + 21*minute + 30*second},
+	}
+	pieces := generatePieces(b, model.TimeRange{Start: start, End: start + 22*minute})
+	for name, cells := range map[string]precision{"health": healthPrecision, "details": detailPrecision} {
+		task := servicesTask{Layout: cells.layOutCells(windows)}
+		timeline, decoder := task.Layout.buildTimeline(), summary.Decoder{Tables: summary.AllTables &^ summary.Metrics}
+		var services [][]*summary.Chunk
+		for service := range pieces {
+			var chunks []*summary.Chunk
+			for _, grid := range task.Layout.Grids {
+				decoder.Grids = summary.Grids{grid}
+				chunk, err := decoder.DecodeChunk(service, pieces[service])
+				if err != nil {
+					b.Fatal(err)
+				}
+				chunks = append(chunks, &chunk)
+			}
+			services = append(services, chunks)
+		}
+		decoder.Grids = task.Layout.Grids
+		if name == "health" {
+			decoder.Tables = summary.Health
+		}
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for index := 0; b.Loop(); index++ {
+				chunks := services[index%len(services)]
+				rollups, err := decoder.Decode(chunks[0].Service, nil, chunks)
+				if err != nil {
+					b.Fatal(err)
+				}
+				findSymptoms(timeline, task, rollups)
+			}
+		})
+	}
+}
