@@ -35,9 +35,13 @@ func mapRollups[Element any](
 }
 
 func findSymptoms(timeline *changepoint.Timeline, task servicesTask, rollups *summary.Summary) *detect.Findings {
+	findMetricSymptoms := metrics.FindSymptoms
+	if detect.HasRequests(timeline, rollups) {
+		findMetricSymptoms = metrics.FindSymptomsBesideSpans
+	}
 	input := detect.Input{
 		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service],
-		MetricSymptoms: metrics.FindSymptoms(timeline, rollups.Service, rollups.HealthMetrics),
+		MetricSymptoms: findMetricSymptoms(timeline, rollups.Service, rollups.HealthMetrics),
 		GetMetricTraffic: func() changepoint.Series {
 			return metrics.FindTraffic(timeline, rollups.Service, rollups.HealthMetrics)
 		},

@@ -53,6 +53,9 @@ func (t *Timeline) FindShift(series Series, test Test) Shift {
 	if !t.IsOpen {
 		return t.compareWindows(series, &test, Interval{0, t.CurrentStart}, t.GetCurrent())
 	}
+	if test.isSteady(series) {
+		return Shift{}
+	}
 	var ongoing Shift
 	if onset := findLastStep(series, &test); onset > 0 {
 		onset = t.skipRecoveries(series, &test, onset)
@@ -171,8 +174,13 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 	if baseline.First == baseline.End || current.First == current.End {
 		return Shift{}
 	}
-	healthySeries, healthyCells := t.removeIncidents(series, test, baseline)
-	level := healthySeries.Sum(baseline).GetLevel()
+	level, sign := series.Sum(baseline).GetLevel(), test.getSign()
+	healthySeries, healthyCells, threshold := series, baseline, level+sign*minEffect*test.getMargin(level)
+	if series.hasWorseCell(baseline, sign, threshold) {
+		healthySeries, healthyCells, level = t.removeIncidents(series, test, baseline)
+	} else if !series.hasWorseCell(current, sign, threshold) {
+		return Shift{}
+	}
 	cells := findWorstInterval(series, test, current, level)
 	if cells.First == cells.End {
 		return Shift{}
@@ -188,6 +196,9 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 		} else {
 			averagedCells.First--
 		}
+	}
+	if !test.hasZ(healthySeries.Sum(baseline), series.Sum(averagedCells), test.getMinExaminedZ()) {
+		return Shift{}
 	}
 	shift := t.measureCells(healthySeries, test, baseline, averagedCells)
 	if duration := t.GetDuration(averagedCells); t.IsOpen && duration < minShiftDuration {
@@ -298,28 +309,28 @@ func (t *Timeline) hasRecovered(series Series, test *Test, cells Interval, end i
 	const minRecoveryZ = 3
 	remainder := Interval{cells.End, end}
 	return t.GetDuration(remainder) >= minRecoveryDuration &&
-		math.Sqrt(test.computeDeviance(series.Sum(cells), series.Sum(remainder))) >= minRecoveryZ
+		test.hasZ(series.Sum(cells), series.Sum(remainder), minRecoveryZ)
 }
 
-// removeIncidents returns series without the earlier incidents in baseline, and the latest long run of the other cells.
-// It does not modify series.
-func (t *Timeline) removeIncidents(series Series, test *Test, baseline Interval) (Series, Interval) {
+// removeIncidents returns series without the earlier incidents in baseline, the latest long run of the other cells,
+// and the level of all those. It does not modify series.
+func (t *Timeline) removeIncidents(series Series, test *Test, baseline Interval) (Series, Interval, float64) {
 	const maxIncidents, minHealthyDuration = 3, time.Minute
-	healthyCells := baseline
+	healthyCells, total := baseline, series.Sum(baseline)
 	for range maxIncidents {
-		total := series.Sum(baseline)
 		cells := findWorstInterval(series, test, baseline, total.GetLevel())
 		incident := series.Sum(cells)
 		remainder := total.subtract(incident)
 		if t.GetDuration(cells) < minIncidentDuration || t.GetDuration(baseline)-t.GetDuration(cells) < 2*time.Minute ||
 			test.computeEffect(remainder.GetLevel(), incident.GetLevel()) < 2 ||
-			test.computeDeviance(remainder, incident) < DefaultMinZ*DefaultMinZ ||
+			!test.hasZ(remainder, incident, DefaultMinZ) ||
 			// A periodic job shifts only a part of the cells.
 			4*countShiftedCells(series, test, cells, remainder.GetLevel()) <= 3*series.CountCells(cells) {
 			break
 		}
 		series = slices.Clone(series)
 		clear(series[cells.First:cells.End])
+		total = series.Sum(baseline)
 		if cells.End <= healthyCells.First || cells.First >= healthyCells.End {
 			continue
 		}
@@ -330,7 +341,7 @@ func (t *Timeline) removeIncidents(series Series, test *Test, baseline Interval)
 			healthyCells = earlier
 		}
 	}
-	return series, healthyCells
+	return series, healthyCells, total.GetLevel()
 }
 
 func countShiftedCells(series Series, test *Test, cells Interval, baselineLevel float64) int {

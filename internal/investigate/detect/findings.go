@@ -3,6 +3,7 @@ package detect
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -105,13 +106,21 @@ func (f *Findings) AdoptOnsets(
 
 type detector struct {
 	Input
-	findings Findings
-	series   changepoint.Series // The buffer of fillSeries.
+	findings     Findings
+	series       changepoint.Series // The buffer of fillSeries.
+	logExposures []logExposure      // By cell.
 }
+
+var detectorPool = sync.Pool{New: func() any { return new(detector) }}
 
 // FindSymptoms examines the tables summary.Health, and the operations, templates and instances if input has them.
 func FindSymptoms(input Input) *Findings {
-	d := &detector{Input: input, series: make(changepoint.Series, len(input.Timeline.Cells))}
+	d, cellCount := detectorPool.Get().(*detector), len(input.Timeline.Cells)
+	defer func() {
+		*d = detector{series: d.series[:0], logExposures: d.logExposures[:0]}
+		detectorPool.Put(d)
+	}()
+	d.Input, d.series = input, slices.Grow(d.series, cellCount)[:cellCount]
 	d.findings.Service = input.Summary.Service
 	d.findings.Peers = append(d.findings.Peers, input.Summary.Peers...)
 	d.countRecords()
@@ -126,8 +135,7 @@ func FindSymptoms(input Input) *Findings {
 	}
 	d.examineInstances()
 	d.examineNamedMetric()
-	hasRequests := hasSpans(d.Summary.Requests[:d.Timeline.CurrentStart]) &&
-		hasSpans(d.Summary.Requests[d.Timeline.CurrentStart:])
+	hasRequests := HasRequests(d.Timeline, d.Summary)
 	for _, symptom := range input.MetricSymptoms {
 		if hasRequests && (symptom.Kind == Latency || symptom.Kind == Throughput) {
 			continue // Spans show these for each operation.
@@ -141,9 +149,15 @@ func FindSymptoms(input Input) *Findings {
 	return new(d.findings)
 }
 
+// HasRequests reports whether both windows have request spans, which then replace the metrics of latency and throughput.
+func HasRequests(timeline *changepoint.Timeline, rollups *summary.Summary) bool {
+	return hasSpans(rollups.Requests[:timeline.CurrentStart]) && hasSpans(rollups.Requests[timeline.CurrentStart:])
+}
+
 func (d *detector) findOverflowMetrics() {
 	hasPoints := func(cell summary.MetricCell) bool { return cell.Count > 0 }
-	for _, metric := range d.Summary.HealthMetrics {
+	for index := range d.Summary.HealthMetrics {
+		metric := &d.Summary.HealthMetrics[index]
 		if metric.IsOverflow && slices.ContainsFunc(metric.Cells[d.Timeline.CurrentStart:], hasPoints) {
 			d.findings.OverflowMetrics = append(d.findings.OverflowMetrics, metric.Name)
 		}
@@ -161,7 +175,10 @@ func (d *detector) getRecordCounts(cell int) RecordCounts {
 	}
 }
 
-func (d *detector) isActive(cell int) bool { return d.getRecordCounts(cell) != RecordCounts{} }
+func (d *detector) isActive(cell int) bool {
+	activity := &d.Summary.Activity[cell]
+	return activity.SpanCount|activity.LogCount|activity.PointCount != 0
+}
 
 func (d *detector) countRecords() {
 	countWindow := func(cells changepoint.Interval) (totals RecordCounts) {
@@ -188,13 +205,15 @@ func (d *detector) countRecords() {
 
 // fillSeries returns the series of getSample, which is valid until the next call.
 func (d *detector) fillSeries(getSample func(cell int) (sum, weight float64)) changepoint.Series {
-	for cell := range d.series {
-		d.series[cell] = changepoint.Sample{}
-		if sum, weight := getSample(cell); weight > 0 {
-			d.series[cell] = changepoint.Sample{Sum: sum, Weight: weight}
+	series := d.series
+	for cell := range series {
+		sum, weight := getSample(cell)
+		if !(weight > 0) {
+			sum, weight = 0, 0
 		}
+		series[cell] = changepoint.Sample{Sum: sum, Weight: weight}
 	}
-	return d.series
+	return series
 }
 
 // isDelivered reports whether all sources of signal have delivered the records of cell.

@@ -29,6 +29,7 @@ var (
 // stopped.
 func (d *detector) examineLogs() {
 	activity := d.Summary.Activity
+	d.measureLogExposures()
 	d.examineSeverity(summary.SeverityError, errorLogTest, errorLogSeverity, func(cell int) int64 {
 		return activity[cell].ErrorLogCount
 	})
@@ -41,8 +42,36 @@ func (d *detector) examineLogs() {
 	}
 	// Without templates, fewer records for each request are the only sign of one that stopped.
 	test := changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 1.05}
-	shift := d.Timeline.FindShift(d.fillPerRequest(func(cell int) int64 { return activity[cell].LogCount }), test)
+	shift := d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
+		return float64(activity[cell].LogCount), d.logExposures[cell].requestCount
+	}), test)
 	d.findings.Score = max(d.findings.Score, min(shift.Strength, math.Nextafter(1, 0)))
+}
+
+// logExposure is what the log records of one cell are divided by.
+type logExposure struct {
+	seconds float64 // Zero unless isObserved.
+	// requestCount is that of the log records for a service without spans, and zero unless isDelivered.
+	requestCount float64
+	isDelivered  bool
+}
+
+func (d *detector) measureLogExposures() {
+	const minSteadyRate = 1
+	isSteady := slices.Max(d.findings.BaselineRecords[:]) >= 100 && slices.Max(d.findings.Rates[:]) >= minSteadyRate
+	hasRequests := hasSpans(d.Summary.Requests)
+	for cell := range d.series {
+		exposure := logExposure{isDelivered: d.isDelivered(model.Logs, cell)}
+		if d.isObserved(cell, isSteady) {
+			exposure.seconds = d.Timeline.GetSeconds(cell)
+		}
+		if exposure.isDelivered && hasRequests {
+			exposure.requestCount = float64(d.Summary.Requests[cell].Count)
+		} else if exposure.isDelivered {
+			exposure.requestCount = float64(d.Summary.Activity[cell].LogCount)
+		}
+		d.logExposures = append(d.logExposures, exposure)
+	}
 }
 
 // examineSeverity adds the templates of one severity that have risen or, if only their total has, that.
@@ -69,11 +98,11 @@ func (d *detector) examineSeverity(
 // findLogShift tests a rate of records. A burst, as from a process that starts or stops, is no shift.
 func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) int64) changepoint.Shift {
 	series := d.fillSeries(func(cell int) (float64, float64) {
-		count := getCount(cell)
-		if count == 0 && !d.isDelivered(model.Logs, cell) || !d.isObserved(cell) {
+		count, exposure := getCount(cell), &d.logExposures[cell]
+		if count == 0 && !exposure.isDelivered {
 			return 0, 0
 		}
-		return float64(count), d.Timeline.GetSeconds(cell)
+		return float64(count), exposure.seconds
 	})
 	shift, activeSeconds := d.Timeline.FindShift(series, test), 0.0
 	for cell := shift.Cells.First; cell < shift.Cells.End; cell++ {
@@ -95,10 +124,8 @@ func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) i
 
 // isObserved reports whether the service was sending throughout cell, so that its count gives a rate. Only a service
 // that sends rarely can be running without a record.
-func (d *detector) isObserved(cell int) bool {
-	const minSteadyRate = 1
+func (d *detector) isObserved(cell int, isSteady bool) bool {
 	times := d.Timeline.Cells[cell]
-	isSteady := slices.Max(d.findings.BaselineRecords[:]) >= 100 && slices.Max(d.findings.Rates[:]) >= minSteadyRate
 	if isSteady {
 		// A long cell in which the records begin can be mostly empty.
 		return d.isActive(cell) && (cell == 0 || d.isActive(cell-1) || times.End-times.Start == summary.BucketNanos)
@@ -107,11 +134,9 @@ func (d *detector) isObserved(cell int) bool {
 }
 
 // fillPerRequest returns log records for each request or, for a service without spans, for each log record.
-func (d *detector) fillPerRequest(getCount func(cell int) int64) changepoint.Series {
-	if hasSpans(d.Summary.Requests) {
-		return d.fillLogRatio(getCount, func(cell int) int64 { return d.Summary.Requests[cell].Count })
-	}
-	return d.fillLogRatio(getCount, func(cell int) int64 { return d.Summary.Activity[cell].LogCount })
+func (d *detector) fillPerRequest(counts []int64) changepoint.Series {
+	exposures := d.logExposures
+	return d.fillSeries(func(cell int) (float64, float64) { return float64(counts[cell]), exposures[cell].requestCount })
 }
 
 func (d *detector) fillLogRatio(getCount, getExposure func(cell int) int64) changepoint.Series {
@@ -133,9 +158,7 @@ func (d *detector) findMissingTemplate() {
 		if template.Severity != summary.SeverityInfo || template.IsOverflow {
 			continue
 		}
-		shift := d.Timeline.FindShift(d.fillPerRequest(func(cell int) int64 {
-			return template.Cells[cell]
-		}), missingLogTest)
+		shift := d.Timeline.FindShift(d.fillPerRequest(template.Cells), missingLogTest)
 		if shift.Effect < 1 || shift.Strength < minCandidateStrength {
 			references = append(references, template.Cells)
 		} else if shift.IsOngoing && d.Timeline.GetDuration(shift.Cells) >= minAbsence &&
@@ -191,7 +214,7 @@ func isRegular(counts []int64) bool {
 // release rewords a message.
 func (d *detector) hasNewTemplate(shift *changepoint.Shift) bool {
 	for _, template := range d.Summary.Templates {
-		series := d.fillPerRequest(func(cell int) int64 { return template.Cells[cell] })
+		series := d.fillPerRequest(template.Cells)
 		before, after := series.Sum(shift.BaselineCells).GetLevel(), series.Sum(shift.Cells).GetLevel()
 		if template.Severity == summary.SeverityInfo && before < after/10 && after > (shift.Baseline-shift.Current)/2 {
 			return true

@@ -192,6 +192,15 @@ func (c *MetricCell) GetSum() float64 {
 // if there is none.
 func (c *MetricCell) GetMax() float64 { return decodeExtreme(c.maximum) }
 
+// FindMax returns the GetMax of the sum of cells.
+func FindMax(cells []MetricCell) float64 {
+	var maximum int64
+	for index := range cells {
+		maximum = max(maximum, cells[index].maximum)
+	}
+	return decodeExtreme(maximum)
+}
+
 // GetMin is GetMax for the least value.
 func (c *MetricCell) GetMin() float64 { return decodeExtreme((extremeMask - c.minimum) % extremeMask) }
 

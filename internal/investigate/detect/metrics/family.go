@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,18 +19,23 @@ import (
 // family is the series of one metric that are tested together: they have the same peer, quantile, pool and state, and
 // any outcome. The _sum and _count series of a classic histogram are one family.
 type family struct {
-	semconv.Series
-	name, unit  string
-	labels      []detect.Label
-	members     []member
-	outcomeKeys []string
-	total       summary.MetricCell // The result of sumCell.
+	*semconv.Series
+	name, unit    string
+	labels        []detect.Label
+	members       []member
+	outcomeKeys   []string
+	cells         []summary.MetricCell // The sum of all members.
+	summedCells   []summary.MetricCell // The memory of cells, if there are several members.
+	id            xxh3.Uint128
+	limit         float64 // The result of findLimit, if hasFoundLimit.
+	hasFoundLimit bool
 }
 
 type member struct {
 	*summary.Metric
-	outcome   semconv.Outcome
-	statistic semconv.Statistic
+	outcome    semconv.Outcome
+	statistic  semconv.Statistic
+	isObserved bool // Its events are MetricCell.Observations.
 }
 
 // seriesMeaning is what the name and the labels of a series determine. It is immutable.
@@ -92,66 +98,74 @@ func describeSeries(metric *summary.Metric, buffer *[]byte) *seriesMeaning {
 // familyStorage is the memory of the results of groupFamilies.
 type familyStorage struct {
 	families []*family
-	indexes  map[xxh3.Uint128]int
+	slots    []*family // A hash table by family.id, with open addressing.
 	key      []byte
 }
 
 // groupFamilies invalidates its previous result.
 func (s *familyStorage) groupFamilies(series []summary.Metric) []*family {
-	if s.indexes == nil {
-		s.indexes = map[xxh3.Uint128]int{}
-	}
-	clear(s.indexes)
+	slotCount, familyCount := 2<<bits.Len(uint(len(series))), 0
+	s.slots = slices.Grow(s.slots[:0], slotCount)[:slotCount]
+	clear(s.slots)
 	for index := range series {
 		metric := &series[index]
 		meaning := describeSeries(metric, &s.key)
-		familyIndex, found := s.indexes[meaning.familyID]
-		if !found {
-			familyIndex = len(s.indexes)
-			s.indexes[meaning.familyID] = familyIndex
-			if familyIndex == len(s.families) {
+		slot := int(meaning.familyID.Lo) & (slotCount - 1)
+		for s.slots[slot] != nil && s.slots[slot].id != meaning.familyID {
+			slot = (slot + 1) & (slotCount - 1)
+		}
+		f := s.slots[slot]
+		if f == nil {
+			if familyCount == len(s.families) {
 				s.families = append(s.families, new(family))
 			}
-			*s.families[familyIndex] = family{
-				Series: meaning.Series, name: meaning.familyName, unit: metric.Unit, labels: meaning.labels,
-				members: s.families[familyIndex].members[:0],
-			}
+			f, s.slots[slot], familyCount = s.families[familyCount], s.families[familyCount], familyCount+1
+			f.reset(metric, meaning)
+		} else {
+			f.addCells(metric.Cells)
 		}
-		f := s.families[familyIndex]
-		f.members = append(f.members, member{metric, meaning.Outcome, meaning.Statistic})
+		isObserved := metric.Instrument == semconv.Distribution || meaning.Statistic == semconv.StatisticSum
+		f.members = append(f.members, member{metric, meaning.Outcome, meaning.Statistic, isObserved})
 		for _, outcomeKey := range meaning.outcomeKeys {
 			if !slices.Contains(f.outcomeKeys, outcomeKey) {
 				f.outcomeKeys = append(f.outcomeKeys, outcomeKey)
 			}
 		}
 	}
-	return s.families[:len(s.indexes)]
+	return s.families[:familyCount]
 }
 
-// sumCell returns the sum of one cell of all members. The result is valid until the next call.
-func (f *family) sumCell(cell int) *summary.MetricCell {
+// reset makes f the family that starts with metric, without any member yet.
+func (f *family) reset(metric *summary.Metric, meaning *seriesMeaning) {
+	f.Series, f.id, f.name, f.labels = &meaning.Series, meaning.familyID, meaning.familyName, meaning.labels
+	f.unit, f.cells = metric.Unit, metric.Cells
+	f.members, f.outcomeKeys, f.hasFoundLimit = f.members[:0], nil, false
+}
+
+func (f *family) addCells(cells []summary.MetricCell) {
 	if len(f.members) == 1 {
-		return &f.members[0].Cells[cell]
+		f.summedCells = append(f.summedCells[:0], f.cells...)
+		f.cells = f.summedCells
 	}
-	total := &f.total
-	*total = f.members[0].Cells[cell]
-	for _, m := range f.members[1:] {
-		if m.Cells[cell].Count > 0 {
-			total.Add(&m.Cells[cell])
-		}
+	for cell := range cells {
+		f.cells[cell].Add(&cells[cell])
+	}
+}
+
+// sumCell returns the sum of one cell of all members.
+func (f *family) sumCell(cell int) *summary.MetricCell { return &f.cells[cell] }
+
+// countEvents returns the observations of a distribution, or the increase of a counter.
+func (m *member) countEvents(cell int) float64 {
+	if m.isObserved {
+		return float64(m.Cells[cell].Observations)
+	}
+	return m.Cells[cell].GetSum()
+}
+
+func (f *family) countEvents(cell int) (total float64) {
+	for index := range f.members {
+		total += f.members[index].countEvents(cell)
 	}
 	return total
-}
-
-// countEvents returns the observations of a distribution, or the increase of a counter, by outcome.
-func (f *family) countEvents(cell int) (counts [semconv.OutcomeFailed + 1]float64, total float64) {
-	for _, m := range f.members {
-		count := float64(m.Cells[cell].Observations)
-		if m.Instrument != semconv.Distribution && m.statistic != semconv.StatisticSum {
-			count = m.Cells[cell].GetSum()
-		}
-		counts[m.outcome] += count
-		total += count
-	}
-	return counts, total
 }

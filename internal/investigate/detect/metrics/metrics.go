@@ -34,13 +34,7 @@ type detector struct {
 	familyStorage familyStorage
 }
 
-// detectorStorage is the memory that detectors reuse.
-type detectorStorage struct {
-	samples  changepoint.Series
-	families familyStorage
-}
-
-var storagePool = sync.Pool{New: func() any { return new(detectorStorage) }}
+var detectorPool = sync.Pool{New: func() any { return new(detector) }}
 
 func (d *detector) readSeries(series []summary.Metric) {
 	d.families = d.familyStorage.groupFamilies(series)
@@ -49,8 +43,23 @@ func (d *detector) readSeries(series []summary.Metric) {
 
 // FindSymptoms returns the harm that series show, most severe first.
 func FindSymptoms(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
-	storage := storagePool.Get().(*detectorStorage)
-	d := &detector{timeline: timeline, service: service, samples: storage.samples[:0], familyStorage: storage.families}
+	return findSymptoms(timeline, service, series, false)
+}
+
+// FindSymptomsBesideSpans is FindSymptoms for a service with detect.HasRequests. It can omit latency and throughput.
+func FindSymptomsBesideSpans(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
+	return findSymptoms(timeline, service, series, true)
+}
+
+func findSymptoms(
+	timeline *changepoint.Timeline, service string, series []summary.Metric, hasRequests bool,
+) []detect.Symptom {
+	d := detectorPool.Get().(*detector)
+	defer func() {
+		*d = detector{samples: d.samples[:0], familyStorage: d.familyStorage}
+		detectorPool.Put(d)
+	}()
+	d.timeline, d.service = timeline, service
 	d.readSeries(series)
 	for _, f := range d.families {
 		switch f.Class {
@@ -70,11 +79,11 @@ func FindSymptoms(timeline *changepoint.Timeline, service string, series []summa
 			d.detectSaturation(f)
 		}
 	}
-	d.detectLatency()
-	d.discountTimeouts()
-	d.detectLostThroughput()
-	*storage = detectorStorage{d.samples, d.familyStorage}
-	storagePool.Put(storage)
+	if !hasRequests || len(d.symptoms) > 0 {
+		d.detectLatency()
+		d.discountTimeouts()
+		d.detectLostThroughput()
+	}
 	return d.sortSymptoms()
 }
 

@@ -25,12 +25,28 @@ func (d *detector) selectTraffic() (selected *family, rates changepoint.Series) 
 		if f.IsClient || f.Class != semconv.ClassThroughput && !isHistogram {
 			continue
 		}
-		series := d.buildRates(f)
-		if count := series.Sum(changepoint.Interval{End: len(series)}).Sum; count > maxCount {
-			selected, rates, maxCount = f, series, count
+		count := f.countAllEvents()
+		if f.Instrument == semconv.Gauge {
+			count = d.buildRates(f).Sum(changepoint.Interval{End: len(f.cells)}).Sum
+		}
+		if count > maxCount {
+			selected, maxCount = f, count
 		}
 	}
-	return selected, rates
+	if selected == nil {
+		return nil, nil
+	}
+	return selected, d.buildRates(selected)
+}
+
+func (f *family) countAllEvents() (count float64) {
+	for index := range f.members {
+		m := &f.members[index]
+		for cell := range m.Cells {
+			count += m.countEvents(cell)
+		}
+	}
+	return count
 }
 
 // countRequests estimates the number of requests that one cell of the gauge f summarizes.
@@ -77,8 +93,14 @@ func (d *detector) detectOutcomes(f *family) {
 			kind, test = detect.Rejections, rejectionShareTest
 		}
 		shares := d.buildSeries(func(cell int) (sum, weight float64) {
-			counts, total := f.countEvents(cell)
-			return counts[outcome], total
+			for index := range f.members {
+				count := f.members[index].countEvents(cell)
+				if f.members[index].outcome == outcome {
+					sum += count
+				}
+				weight += count
+			}
+			return sum, weight
 		})
 		if shift := d.timeline.FindShift(shares, test); hasEnoughFailures(shares, &shift) {
 			symptom := d.addSymptom(f, kind, shift, detect.MeasureShare, shares)
@@ -93,6 +115,9 @@ func (d *detector) detectFailures(f *family) {
 	const minRate, minFailureCount = 0.05, 30
 	if f.Instrument == semconv.Gauge {
 		d.detectFailureGauge(f)
+		return
+	}
+	if f.countAllEvents() < minFailureCount {
 		return
 	}
 	rates, requestRate := d.buildSparseRates(f), d.traffic.Sum(changepoint.Interval{End: len(d.traffic)}).GetLevel()

@@ -49,7 +49,7 @@ func (d *detector) measureLoad(f *family, isMean bool) load {
 		}
 	// Idle connections and threads are not all that remain, because a pool creates them on demand.
 	case f.Measure == semconv.MeasureUsage && !f.IsUnused, isFree && !isPool(f):
-		result.limit = d.findLimit(f)
+		result.limit = d.getLimit(f)
 	}
 	if result.limit > 0 {
 		result.shares = d.mapLevels(result.values, func(level float64) float64 {
@@ -64,6 +64,13 @@ func (d *detector) measureLoad(f *family, isMean bool) load {
 
 func isPool(f *family) bool {
 	return f.Resource == semconv.ResourceConnections || f.Resource == semconv.ResourceThreads
+}
+
+func (d *detector) getLimit(f *family) float64 {
+	if !f.hasFoundLimit {
+		f.limit, f.hasFoundLimit = d.findLimit(f), true
+	}
+	return f.limit
 }
 
 // findLimit returns the limit of the resource that f measures, in the unit of f, or 0. If the instances have different
@@ -84,7 +91,7 @@ func (d *detector) findLimit(f *family) (limit float64) {
 		case other.Measure == semconv.MeasureLimit && f.Measure == semconv.MeasureFree:
 			return scale * d.buildMinima(other).Sum(d.timeline.GetCurrent()).GetLevel()
 		case other.Measure == semconv.MeasureLimit:
-			return scale * findMaxLevel(d.buildMaxima(other)[d.timeline.CurrentStart:])
+			return scale * max(summary.FindMax(other.cells[d.timeline.CurrentStart:]), 0)
 		case f.Measure != semconv.MeasureUsage || f.Instrument != semconv.Gauge || isPool(f):
 		// The free part of a runtime's heap is not a limit, because the heap grows.
 		case other.Measure == semconv.MeasureFree && (f.Pool == "" || f.IsHost || f.Resource == semconv.ResourceDisk),
@@ -132,8 +139,13 @@ func (d *detector) detectSaturation(f *family) {
 	if f.Measure == semconv.MeasureLimit || f.Measure == semconv.MeasureOther {
 		return
 	}
-	if f.Measure == semconv.MeasureUsage && d.findLimit(f) == 0 {
+	if f.Measure == semconv.MeasureUsage && d.getLimit(f) == 0 {
 		d.detectUnreportedLimit(f)
+		return
+	}
+	const truncationFactor = 1.001 // Of summary.FindMax.
+	if f.Measure == semconv.MeasureUsage && f.Instrument == semconv.Gauge &&
+		truncationFactor*summary.FindMax(f.cells) < minProjectedShare*d.getLimit(f) {
 		return
 	}
 	// One instance that is briefly busy, as each is when it starts, is not a symptom.

@@ -51,7 +51,7 @@ func (d *detector) buildMeans(f *family) (changepoint.Series, detect.Measure) {
 					sum += m.Cells[cell].GetSum()
 				}
 			}
-			_, weight = f.countEvents(cell)
+			weight = f.countEvents(cell)
 			return sum, weight
 		}), detect.MeasureObservationMean
 	}
@@ -75,12 +75,7 @@ func (d *detector) buildMinima(f *family) changepoint.Series {
 
 // hasEvents reports whether the events of f in cell are known, even if there are none.
 func (f *family) hasEvents(cell int) bool {
-	for _, m := range f.members {
-		if m.Cells[cell].IntervalCount > 0 || m.Instrument == semconv.Gauge && m.Cells[cell].Count > 0 {
-			return true
-		}
-	}
-	return false
+	return f.cells[cell].IntervalCount > 0 || f.Instrument == semconv.Gauge && f.cells[cell].Count > 0
 }
 
 // buildRates returns the events per second of all streams of f.
@@ -90,7 +85,7 @@ func (d *detector) buildRates(f *family) changepoint.Series {
 		if series[cell].Weight == 0 {
 			continue
 		}
-		_, series[cell].Sum = f.countEvents(cell)
+		series[cell].Sum = f.countEvents(cell)
 		if f.Instrument == semconv.Gauge && f.Statistic != semconv.StatisticCount {
 			series[cell].Sum *= series[cell].Weight / float64(f.sumCell(cell).Count)
 		}
@@ -107,7 +102,7 @@ func (d *detector) buildSparseRates(f *family) changepoint.Series {
 	series := d.newSeries()
 	copy(series, d.exposure)
 	for cell := range series {
-		_, series[cell].Sum = f.countEvents(cell)
+		series[cell].Sum = f.countEvents(cell)
 	}
 	return series
 }
@@ -139,7 +134,7 @@ func (d *detector) measureExposure(hasData func(cell int) bool) changepoint.Seri
 		// The first cell of a run has the gap that follows it or, if it is the only one, that of the previous run.
 		isFirst := previous < 0 || cells[cell].Start-cells[previous].End > int64(maxInterval)
 		if !isFirst {
-			previousGap = time.Duration(cells[cell].Start - cells[previous].End).Seconds()
+			previousGap = float64((cells[cell].Start - cells[previous].End) / int64(time.Second))
 			if isPreviousFirst {
 				series[previous].Weight = d.timeline.GetSeconds(previous) + previousGap
 			}
@@ -159,7 +154,9 @@ func (d *detector) mapLevels(series changepoint.Series, convert func(level float
 
 func findMaxLevel(series changepoint.Series) (level float64) {
 	for _, sample := range series {
-		level = max(level, sample.GetLevel())
+		if next := sample.GetLevel(); next > level {
+			level = next
+		}
 	}
 	return level
 }

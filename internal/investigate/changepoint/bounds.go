@@ -1,0 +1,46 @@
+package changepoint
+
+import (
+	"cmp"
+	"math"
+)
+
+// Nearly every series of an investigation is healthy. The functions of this file prove that cheaply.
+
+// hasWorseCell reports whether the level of a cell is beyond level in the direction of sign.
+func (s Series) hasWorseCell(cells Interval, sign, level float64) bool {
+	for _, sample := range s[cells.First:cells.End] {
+		if sign*(sample.Sum-level*sample.Weight) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// isSteady reports whether no cell of series has minEffect over an earlier one, and so no interval has either.
+func (t *Test) isSteady(series Series) bool {
+	sign := t.getSign()
+	bestLevel, threshold := math.Inf(1), math.Inf(1) // Both times sign.
+	for _, sample := range series {
+		switch sum := sign * sample.Sum; {
+		case sample.Weight <= 0:
+		case sum > threshold*sample.Weight || sample.Sum < 0 && t.MinRatio > 1: // That margin is not monotonic.
+			return false
+		case sum < bestLevel*sample.Weight:
+			bestLevel = sum / sample.Weight
+			threshold = bestLevel + minEffect*t.getMargin(bestLevel)
+		}
+	}
+	return true
+}
+
+// hasZ reports whether the difference of two samples reaches the positive minZ under sampling noise alone.
+func (t *Test) hasZ(first, second Sample, minZ float64) bool {
+	// The deviance of counts, which takes logarithms, is at most twice Pearson's statistic.
+	total, difference := first.add(second), first.Sum*second.Weight-second.Sum*first.Weight
+	variance := t.getUnitVariance(total.GetLevel()) * total.Weight * first.Weight * second.Weight
+	return 2*difference*difference >= minZ*minZ*variance && t.computeDeviance(first, second) >= minZ*minZ
+}
+
+// getMinExaminedZ returns the z-score below which a change is not examined.
+func (t *Test) getMinExaminedZ() float64 { return minEffect * cmp.Or(t.MinZ, DefaultMinZ) }
