@@ -280,7 +280,7 @@ func TestStreamState(t *testing.T) {
 		{"shard cut off", sender{interval: 10, isDeclared: true}, 900, 610, StateLagging},
 		{"closed", sender{interval: 10, isClosed: true}, 900, 900, StateClosed},
 		{"estimated within its cadence", sender{interval: 60}, 659, 659, StateCurrent},
-		{"estimated behind its cadence", sender{interval: 5}, 640, 640, StateLagging},
+		{"estimated behind its cadence", sender{interval: 5}, 655, 655, StateLagging},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -147,7 +147,8 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, first
 	if signal != model.Metrics {
 		maxPause = max(origin.GetMaxPause(firstTime), interval)
 	} else if time.Duration(origin.NewestTime-origin.GetFirstTime()) > shard.MaxTimelyDelay {
-		j.isRegular, maxPause = true, interval // The second collection shows the interval.
+		// The second collection shows the interval. SDKs and scrapers lose single collections.
+		j.isRegular, maxPause = true, 2*interval
 	}
 	isDelayed := !isBackfill(origin) && c.getWallTime(origin.LastDelivery)-origin.NewestTime > int64(maxPipelineDelay)
 	j.isQuiet = quietTime > shard.MaxTimelyDelay
