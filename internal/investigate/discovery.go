@@ -29,6 +29,8 @@ func (a *analysis) hasUnknownCallees(service *detect.Findings) bool {
 		hasHarm && slices.ContainsFunc(service.Peers, isUnresolved)
 }
 
+func isBroker(peer summary.Peer) bool { return peer.Kind == semconv.PeerMessaging }
+
 // hasNamedCalls reports whether any peer attribute in scope names a service with traces.
 func (a *analysis) hasNamedCalls() bool {
 	for _, service := range a.scope.Services {
@@ -58,23 +60,27 @@ func (a *analysis) isSmallTenant(ctx context.Context) (bool, error) {
 // discoverCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
 // Such a fetch searches the spans of all services, so in a large tenant it covers only seconds.
 func (a *analysis) discoverCalls(ctx context.Context) error {
-	var traced, names []string
+	var traced, names, producers []string
 	for _, name := range a.scope.ListServices() {
 		if service := a.scope.Services[name]; service.Rates[model.Traces] > 0 &&
 			(!a.isFleetWide || len(service.Symptoms) > 0) {
 			traced = append(traced, name)
 			if a.hasUnknownCallees(service) {
 				names = append(names, name)
+			} else if !a.isFleetWide && slices.ContainsFunc(service.Peers, isBroker) {
+				producers = append(producers, name)
 			}
 		}
 	}
 	hasNamedCalls := a.hasNamedCalls()
-	if len(traced) == 0 || len(names) == 0 && hasNamedCalls {
+	if len(traced) == 0 || len(names)+len(producers) == 0 && hasNamedCalls {
 		return nil
 	}
 	isSmall, err := a.isSmallTenant(ctx)
 	if isSmall && !hasNamedCalls {
 		names = traced // The fleet may record no client spans between its services.
+	} else if isSmall {
+		names = append(names, producers...) // No attribute names a consumer.
 	}
 	if err != nil || len(names) == 0 {
 		return err

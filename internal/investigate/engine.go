@@ -192,8 +192,11 @@ func (a *analysis) diagnoseCandidates(
 	diagnoses := make([]*attribution.Diagnosis, min(len(candidates), maxCandidates))
 	err := admission.ForEach(ctx, len(diagnoses), readConcurrency, func(ctx context.Context, index int) error {
 		contrast, err := a.contrastCandidate(ctx, candidates[index])
+		if err != nil {
+			return err
+		}
 		diagnoses[index] = attribution.Diagnose(a.scope, candidates[index], contrast)
-		return err
+		return a.findHostMechanism(ctx, diagnoses[index])
 	})
 	diagnoses = attribution.Rank(a.scope, slices.DeleteFunc(diagnoses, func(d *attribution.Diagnosis) bool {
 		return d == nil
@@ -202,8 +205,8 @@ func (a *analysis) diagnoseCandidates(
 		a.omissions = append(a.omissions, "There are further, weaker causes, which are not listed.")
 	}
 	for _, symptom := range a.scope.ListSymptoms() {
-		if symptom.Kind == detect.Throughput && symptom.IsProvisional {
-			a.unexplained = append(a.unexplained, symptom) // The service or only its telemetry has stopped.
+		if symptom.IsSilence() || symptom.IsTooRecent && a.scope.IsClear(symptom) {
+			a.unexplained = append(a.unexplained, symptom)
 		}
 	}
 	return diagnoses[:min(len(diagnoses), maxCauses)], err

@@ -41,6 +41,7 @@ func checkCauses(t *testing.T, result *report.Result, expected string) {
 	if actual := formatCauses(result); actual != expected || result.Verdict != expectedVerdict {
 		t.Errorf("verdict=%s causes=%q, expected verdict=%s causes=%q", result.Verdict, actual, expectedVerdict,
 			expected)
+		t.Log(result.Summary)
 		for _, cause := range result.Causes {
 			t.Log(cause.Summary)
 		}

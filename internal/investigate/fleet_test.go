@@ -83,6 +83,8 @@ type testFleet struct {
 	applyJob func(request *testRequest, sinceOnset time.Duration)
 	// zoneCount is the number of zones over which the hosts of a service are spread. Zero selects 2.
 	zoneCount int
+	// sealDelayNanos is the time from the last record to the snapshot. Zero selects a minute.
+	sealDelayNanos int64
 
 	random *rand.Rand
 	rows   [model.SignalCount][]blocktest.Row
@@ -314,7 +316,7 @@ func (f *testFleet) newEngine(blockRowCount int) *Engine {
 func (f *testFleet) getSnapshot() catalog.Snapshot {
 	return catalog.Snapshot{
 		ID: "snapshot", Tenant: testTenant, Epoch: &catalog.Epoch{
-			Number: 1, SealedAt: f.getEnd() + minute, OldestUnflushed: []int64{0},
+			Number: 1, SealedAt: f.getEnd() + cmp.Or(f.sealDelayNanos, minute), OldestUnflushed: []int64{0},
 		},
 	}
 }

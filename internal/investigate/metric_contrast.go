@@ -21,7 +21,8 @@ import (
 func (a *analysis) contrastCandidate(
 	ctx context.Context, candidate *localize.Candidate,
 ) (contrast attribution.Contrast, err error) {
-	if symptom := candidate.GetSymptom(); symptom.Signal == model.Metrics && symptom.Kind != detect.Throughput {
+	symptom := candidate.GetSymptom()
+	if symptom.Signal == model.Metrics && symptom.Kind != detect.Throughput && symptom.Name != "" {
 		contrast, err = a.contrastInstances(ctx, symptom)
 	} else {
 		contrast, err = a.contrastRecords(ctx, candidate)
@@ -46,10 +47,7 @@ func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Sympt
 	for _, key := range semconv.PlacementKeys {
 		fields = append(fields, "resource."+key)
 	}
-	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(model.Metrics, symptom.Service), report.MetricPointCount)
-	queries := [2]report.MetricQuery{
-		{Symptom: symptom, Times: windows.Baseline}, {Symptom: symptom, Times: windows.Current},
-	}
+	queries := report.PlanMetricQueries(a.scope, symptom)
 	var requests [len(queries)]query.Request
 	for window := range queries {
 		if !queries[window].Times.IsEmpty() {

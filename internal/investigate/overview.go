@@ -160,6 +160,7 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 	for _, findings := range health {
 		symptoms[findings.Service] = findings.Symptoms
 	}
+	rankOutagesFirst(health)
 	for _, name := range slices.Sorted(maps.Keys(symptoms)) {
 		service := ServiceOverview{Service: name, Symptoms: []OverviewSymptom{}}
 		slices.SortStableFunc(symptoms[name], func(left, right detect.Symptom) int {
@@ -170,7 +171,7 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 				return other.Kind == symptom.Kind
 			})
 			// A silent service is unhealthy, whether it or only its telemetry has stopped.
-			isHarm := !symptom.IsProvisional || symptom.Kind == detect.Throughput
+			isHarm := !symptom.IsProvisional || symptom.IsSilence()
 			if symptom.IsOngoing && isHarm && !isListed {
 				onset := model.Time(layout.Grids.GetCellTimes(symptom.Cells.First).Start)
 				service.Symptoms = append(service.Symptoms, OverviewSymptom{symptom.Kind, onset})
@@ -185,6 +186,26 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 		return cmp.Compare(right.Severity, left.Severity)
 	})
 	return services, err
+}
+
+// rankOutagesFirst raises the severity of a service that has stopped above that of the harm that began with it. Its
+// callers record their failures, but it records nothing.
+func rankOutagesFirst(services []*detect.Findings) {
+	const margin, maxSeverity = 0.01, 0.99
+	worstByOnset := map[int]float64{}
+	for _, service := range services {
+		for _, symptom := range service.Symptoms {
+			worstByOnset[symptom.Cells.First] = max(worstByOnset[symptom.Cells.First], symptom.Severity)
+		}
+	}
+	for _, service := range services {
+		for index, symptom := range service.Symptoms {
+			if onset := symptom.Cells.First; symptom.IsSilence() || symptom.Kind == detect.Unavailable {
+				worst := max(worstByOnset[onset-1], worstByOnset[onset], worstByOnset[onset+1])
+				service.Symptoms[index].Severity = min(worst+margin, maxSeverity)
+			}
+		}
+	}
 }
 
 func (r reader) computeOverviews(ctx context.Context, task servicesTask) ([]ServiceOverview, error) {

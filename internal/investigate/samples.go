@@ -35,7 +35,46 @@ func (a *analysis) contrastRecords(
 	if len(candidate.Trails) == 0 {
 		return contrast, nil
 	}
-	services := candidate.Trails[0].ListServices()
+	trail := candidate.Trails[0]
+	contrast, err := a.contrastSpans(ctx, candidate, trail.ListServices())
+	if err != nil || len(contrast.Separators) > 0 || candidate.IsProvisional() {
+		return contrast, err
+	}
+	// The other comparisons cost further reads, so they are only for a fault that has no mechanism yet.
+	if d := attribution.Diagnose(a.scope, candidate, contrast); d == nil || d.Kind != attribution.KindService {
+		return contrast, nil
+	}
+	var wider attribution.Contrast
+	if trail.Type == localize.OriginCall && trail.Kind == detect.Failures {
+		wider, err = a.contrastReceivers(ctx, candidate)
+	} else if callers := a.scope.SelectCallers(candidate); trail.Type == localize.OriginOwn && len(callers) > 0 {
+		wider, err = a.contrastSpans(ctx, candidate, append(trail.ListServices(), callers...))
+	}
+	contrast.Separators = wider.Separators
+	return contrast, err
+}
+
+// contrastReceivers finds the instances of candidate that lack the requests of its failed calls.
+func (a *analysis) contrastReceivers(ctx context.Context, candidate *localize.Candidate) (attribution.Contrast, error) {
+	request := query.Request{
+		Signal: model.Traces, Filter: report.FilterRequests(candidate.Service), GroupBy: []string{"resource.*"},
+		Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: query.MaxLimit,
+	}
+	rate := a.scope.SumRates(model.Traces, candidate.Service)
+	windows := a.scope.SelectSampleWindows(candidate.GetSymptom(), rate, contrastSampleSize)
+	rows, err := a.queryOwner(ctx, candidate.Service,
+		setTimes(request, windows.Baseline), setTimes(request, windows.Current))
+	if err != nil {
+		return attribution.Contrast{}, err
+	}
+	return attribution.ContrastReceivers(candidate.Service, rows[0], rows[1]), nil
+}
+
+// contrastSpans compares the spans of the origin of candidate, in a sample of the spans of services.
+func (a *analysis) contrastSpans(
+	ctx context.Context, candidate *localize.Candidate, services []string,
+) (attribution.Contrast, error) {
+	symptom := candidate.GetSymptom()
 	rate := a.scope.SumRates(model.Traces, services...)
 	const neededBadCount, minSpanCount = 80, 1000
 	spanCount := min(max(minSpanCount, rate*neededBadCount/symptom.BadRate), contrastSampleSize)

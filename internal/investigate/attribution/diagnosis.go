@@ -92,7 +92,12 @@ func (d *Diagnosis) applySeparators(scope *localize.Scope, separators []*Separat
 		d.Kind = KindDependency
 		return
 	}
-	d.Service, d.Kind = d.Separator.Service, KindAttribute
+	// The attribute of a caller only selects the requests that a service handles badly, unless they are invalid.
+	d.Kind = KindAttribute
+	if d.Separator.IsResource || len(d.Trails) == 0 || d.Trails[0].Kind == detect.Rejections ||
+		d.Separator.Service == d.Trails[0].Service {
+		d.Service = d.Separator.Service
+	}
 	switch {
 	case d.Separator.Class == semconv.KeyVersion && d.Separator.IsResource:
 		d.Kind = KindRelease

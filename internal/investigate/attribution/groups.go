@@ -6,26 +6,14 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // ContrastGroups is ContrastSpans for the rows of a query that groups the records of service by wildcard, and counts
 // those that match filter and then all.
 func ContrastGroups(service string, baseline, current []query.Row, filter []query.Filter) Contrast {
 	contrast := Contrast{VersionCounts: map[string]Counts{}}
-	var table Table
-	for window, rows := range [...][]query.Row{baseline, current} {
-		for _, row := range rows {
-			field, _ := row.Group[0].(string)
-			if _, isNested := row.Group[1].([]byte); isNested || row.Group[1] == nil {
-				continue
-			}
-			var samples [2]changepoint.Sample
-			samples[window] = changepoint.Sample{Sum: row.Values[0], Weight: row.Values[1]}
-			prefix, name, _ := strings.Cut(field, ".")
-			table.AddCounts(Key{Service: service, Name: name, IsResource: prefix == "resource"}, row.Group[1],
-				Counts{samples[0], samples[1]})
-		}
-	}
+	table := buildTable(service, baseline, current)
 	// The rows have no total, so the key that most records have provides it.
 	for key, values := range table.Values {
 		var total Counts
@@ -49,4 +37,65 @@ func ContrastGroups(service string, baseline, current []query.Row, filter []quer
 
 func getMaximum(first, second changepoint.Sample) changepoint.Sample {
 	return changepoint.Sample{Sum: max(first.Sum, second.Sum), Weight: max(first.Weight, second.Weight)}
+}
+
+// buildTable reads rows whose last value counts all records. An earlier one counts the bad records.
+func buildTable(service string, baseline, current []query.Row) (table Table) {
+	for window, rows := range [...][]query.Row{baseline, current} {
+		for _, row := range rows {
+			field, _ := row.Group[0].(string)
+			if _, isNested := row.Group[1].([]byte); isNested || row.Group[1] == nil {
+				continue
+			}
+			var samples [2]changepoint.Sample
+			samples[window] = changepoint.Sample{Sum: row.Values[0], Weight: row.Values[len(row.Values)-1]}
+			prefix, name, _ := strings.Cut(field, ".")
+			table.AddCounts(Key{Service: service, Name: name, IsResource: prefix == "resource"}, row.Group[1],
+				Counts{samples[0], samples[1]})
+		}
+	}
+	return table
+}
+
+// ContrastReceivers finds the hosts or the zone that have lost their share of the requests of service. The rows count
+// those requests by resource attribute. A call that reaches no handler does not record for which instance it was.
+func ContrastReceivers(service string, baseline, current []query.Row) (contrast Contrast) {
+	table := buildTable(service, baseline, current)
+	for _, name := range semconv.PlacementKeys {
+		key := Key{Service: service, Name: name, IsResource: true}
+		if separator := findMissingValues(key, table.Values[key]); separator != nil {
+			contrast.Separators = append(contrast.Separators, separator)
+		}
+	}
+	slices.SortStableFunc(contrast.Separators, func(left, right *Separator) int {
+		return len(left.Values) - len(right.Values)
+	})
+	return contrast
+}
+
+// findMissingValues returns nil unless a few values have lost requests and another known one has not.
+func findMissingValues(key Key, countsByValue map[any]Counts) *Separator {
+	test := changepoint.Test{Distribution: changepoint.Binomial, IsDecrease: true, MinRatio: 1.3, MinZ: 3.5}
+	key.IsIndirect = true
+	separator := &Separator{Key: key, Class: semconv.ClassifyKey(key.Name), IsMissing: true}
+	var known Counts
+	for _, counts := range countsByValue {
+		if counts.Baseline.Weight > 0 {
+			known = known.add(counts, 1)
+		}
+	}
+	for value, counts := range countsByValue {
+		shift := changepoint.CompareSamples(
+			changepoint.Sample{Sum: counts.Baseline.Weight, Weight: known.Baseline.Weight},
+			changepoint.Sample{Sum: counts.Current.Weight, Weight: known.Current.Weight}, test)
+		if shift.IsSignificant() {
+			separator.Values, separator.Affected = append(separator.Values, value), separator.Affected.add(counts, 1)
+		}
+	}
+	if len(separator.Values) == 0 || len(separator.Values) > maxSeparatorValues ||
+		separator.Class == semconv.KeyVersion {
+		return nil
+	}
+	slices.SortFunc(separator.Values, compareValues)
+	return separator
 }

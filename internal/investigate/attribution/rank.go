@@ -19,7 +19,7 @@ func Rank(scope *localize.Scope, diagnoses []*Diagnosis) (ranked []*Diagnosis) {
 		if index >= 0 {
 			ranked[index] = mergeDiagnoses(scope, ranked[index], d)
 		} else if !slices.ContainsFunc(ranked, func(other *Diagnosis) bool { return d.isSideEffect(scope, other) }) &&
-			!slices.ContainsFunc(diagnoses, d.isDeadlineOf) {
+			!slices.ContainsFunc(diagnoses, d.isDeadlineOf) && !slices.ContainsFunc(diagnoses, d.isMechanismOf) {
 			ranked = append(ranked, d)
 		}
 	}
@@ -31,6 +31,14 @@ func Rank(scope *localize.Scope, diagnoses []*Diagnosis) (ranked []*Diagnosis) {
 		ranked = append(ranked, &zone)
 	}
 	return ranked
+}
+
+// isMechanismOf reports whether d states only that the machine on which other runs is short of a resource.
+func (d *Diagnosis) isMechanismOf(other *Diagnosis) bool {
+	shortage := other.Mechanism
+	return shortage != nil && shortage.Host != "" && shortage.Service == d.Service &&
+		d.GetSymptom().Kind == detect.Saturation &&
+		(d.Separator == nil || slices.Equal(d.Separator.Values, []any{shortage.Host}))
 }
 
 // isDeadlineOf reports whether the failures of d are requests that other has delayed.

@@ -66,6 +66,8 @@ type Separator struct {
 	Class            semconv.KeyClass
 	Values           []any
 	Affected, Others Counts
+	// IsMissing means that the bad records are requests that the instances with Values have not received.
+	IsMissing bool
 	// Score is the deviance between Affected and Others, plus the prior of the key.
 	Score float64
 }
@@ -120,6 +122,10 @@ func (t *Table) getExcess(counts Counts) float64 {
 	return counts.Current.Sum - usual*counts.Current.Weight
 }
 
+func compareValues(left, right any) int {
+	return cmp.Compare(fmt.Sprintf("%#v", left), fmt.Sprintf("%#v", right))
+}
+
 func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Separator) {
 	class := semconv.ClassifyKey(key.Name)
 	if class == semconv.KeyOutcome || class == semconv.KeyRoute || class == semconv.KeyOperation {
@@ -129,7 +135,7 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 		if order := cmp.Compare(t.getExcess(countsByValue[right]), t.getExcess(countsByValue[left])); order != 0 {
 			return order
 		}
-		return cmp.Compare(fmt.Sprintf("%#v", left), fmt.Sprintf("%#v", right))
+		return compareValues(left, right)
 	})
 	var affected Counts
 	for index, value := range values[:min(len(values), maxSeparatorValues)] {
@@ -155,7 +161,9 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 			score += 0.5
 		}
 		if best == nil || score > best.Score {
-			best = &Separator{key, class, values[:index+1], affected, others, score}
+			best = &Separator{
+				Key: key, Class: class, Values: values[:index+1], Affected: affected, Others: others, Score: score,
+			}
 		}
 	}
 	return best

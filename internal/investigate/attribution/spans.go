@@ -51,12 +51,20 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 	contrast.Separators = slices.DeleteFunc(table.ListSeparators(), func(separator *Separator) bool {
 		affected, others := separator.divideSpans(current)
 		earlier, _ := separator.divideSpans(baseline)
+		// A value of a caller needs a control group from that caller, or all of its attributes would qualify.
+		others = slices.DeleteFunc(others, func(span localize.LabeledSpan) bool {
+			return !involvesService(span.Span, separator.Service)
+		})
 		return separator.isOutcome(append(earlier, affected...), others) || !hasConcurrentControl(affected, others)
 	})
 	if len(contrast.Separators) > 0 {
 		contrast.IsHarmful = isHarmful(contrast.Separators[0].divideSpans(current))
 	} else if min(len(baseline), len(current)) >= minMedianCount {
-		const minRatio = 5
+		// A process that is warming up slows its own code more than its calls.
+		minRatio := int64(3)
+		if current[0].IsEntry {
+			minRatio = 5
+		}
 		contrast.IsHarmful = isMuchSlower(current, baseline, minRatio)
 	}
 	return contrast
@@ -112,17 +120,36 @@ func selectKeys(spans []localize.LabeledSpan) (keys []Key) {
 	return keys
 }
 
-// listRelatedSpans returns the other spans of the same service that describe the request of span.
+// listRelatedSpans returns span, the request during which it ran, and the requests of other services that led to that.
+// Each request is followed by its inner spans.
 func listRelatedSpans(span *callgraph.Span) []*callgraph.Span {
-	if entry := span.GetEntry(); entry != nil && entry != span && entry.Service == span.Service {
-		return append([]*callgraph.Span{entry}, entry.InnerSpans...)
+	related := append([]*callgraph.Span{span}, span.InnerSpans...)
+	for entry := span.Parent.GetEntry(); entry != nil; entry = entry.Parent.GetEntry() {
+		related = append(append(related, entry), entry.InnerSpans...)
 	}
-	return span.InnerSpans
+	return related
 }
 
-// visitAttributes calls visit with the attributes of span, its resource, its request and the resource of its handler.
+// getCounterpart returns the handler of a call, or the span of the service that sent a request, or nil.
+func getCounterpart(span *callgraph.Span) *callgraph.Span {
+	if span.IsEntry && span.Parent != nil && span.Parent.Service != span.Service {
+		return span.Parent
+	}
+	return span.GetHandler()
+}
+
+func involvesService(span *callgraph.Span, service string) bool {
+	for span = cmp.Or(span.GetHandler(), span); span != nil; span = span.Parent {
+		if span.Service == service {
+			return true
+		}
+	}
+	return false
+}
+
+// visitAttributes calls visit with the attributes of listRelatedSpans(span), and of the resources at both of its ends.
 func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
-	for _, owner := range [...]*callgraph.Span{span, span.GetHandler()} {
+	for _, owner := range [...]*callgraph.Span{span, getCounterpart(span)} {
 		if owner == nil {
 			continue
 		}
@@ -130,12 +157,12 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 			visit(Key{owner.Service, attribute.Key, true, owner != span}, attribute.Value)
 		}
 	}
-	for _, owner := range append([]*callgraph.Span{span}, listRelatedSpans(span)...) {
+	for _, owner := range listRelatedSpans(span) {
 		for _, attribute := range owner.Block.ListAttributes(owner.Row) {
-			visit(Key{span.Service, attribute.Key, false, owner != span}, attribute.Value)
+			visit(Key{owner.Service, attribute.Key, false, owner != span}, attribute.Value)
 		}
 		block.VisitFeatureFlags(owner.GetExtra(), func(flag, variant string) {
-			visit(Key{span.Service, flagPrefix + flag, false, true}, block.NewString(variant))
+			visit(Key{owner.Service, flagPrefix + flag, false, true}, block.NewString(variant))
 		})
 	}
 }
@@ -152,9 +179,9 @@ func newValueFinder(key Key) func(*callgraph.Span) any {
 	values := map[*block.Origin]any{}
 	return func(span *callgraph.Span) any {
 		if key.IsIndirect {
-			span = span.GetHandler()
+			span = getCounterpart(span)
 		}
-		if span == nil {
+		if span == nil || span.Service != key.Service {
 			return nil
 		}
 		value, isKnown := values[span.GetOrigin()]
@@ -176,7 +203,9 @@ func findResourceValue(origin *block.Origin, name string) any {
 func findSpanValue(span *callgraph.Span, key Key, column string) (result any) {
 	owners := []*callgraph.Span{span}
 	if key.IsIndirect {
-		owners = append(owners, listRelatedSpans(span)...)
+		owners = slices.DeleteFunc(listRelatedSpans(span), func(owner *callgraph.Span) bool {
+			return owner.Service != key.Service
+		})
 	}
 	expectedFlag, isFlag := strings.CutPrefix(key.Name, flagPrefix)
 	for index := 0; index < len(owners) && result == nil; index++ {
@@ -228,7 +257,9 @@ func (s *Separator) divideSpans(spans []localize.LabeledSpan) (affected, others 
 func (s *Separator) isOutcome(affected, others []localize.LabeledSpan) bool {
 	if s.IsResource || s.Class == semconv.KeyFlag ||
 		slices.ContainsFunc(affected, func(span localize.LabeledSpan) bool {
-			return span.Outcome == semconv.OutcomeOK && cmp.Or(span.GetEntry(), span.Span).Outcome == semconv.OutcomeOK
+			return !slices.ContainsFunc(listRelatedSpans(span.Span), func(related *callgraph.Span) bool {
+				return related.Outcome != semconv.OutcomeOK && (related.IsEntry || related == span.Span)
+			})
 		}) {
 		return false
 	}

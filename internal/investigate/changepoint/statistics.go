@@ -142,7 +142,13 @@ func (t *Test) computeZ(series Series, baseline, cells Interval) float64 {
 		return 0
 	}
 	difference := after.GetLevel() - before.GetLevel()
-	variance := difference*difference/deviance + t.estimateCellVariance(series, baseline)*
+	cellVariance := t.estimateCellVariance(series, baseline)
+	if t.Distribution == Poisson && difference < 0 {
+		// The variation of a rate is proportional to its level, which without a shift is that of both samples.
+		scale := max(before.add(after).GetLevel()/before.GetLevel(), 0.5)
+		cellVariance *= scale * scale
+	}
+	variance := difference*difference/deviance + cellVariance*
 		(1/float64(series.CountCells(baseline))+1/float64(series.CountCells(cells)))
 	return min(math.Abs(difference)/math.Sqrt(variance), maxZ)
 }

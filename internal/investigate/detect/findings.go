@@ -44,9 +44,7 @@ type Findings struct {
 	IsShared bool `cbor:"15,keyasint,omitempty"`
 	// Mechanisms are the changes of resources during the worst symptom, the strongest first.
 	Mechanisms []Symptom `cbor:"16,keyasint,omitempty"`
-	// HasShiftedTraffic means that instances have stopped, and that the others now handle their requests.
-	HasShiftedTraffic bool `cbor:"18,keyasint,omitempty"`
-	HasDetails        bool `cbor:"17,keyasint,omitempty"`
+	HasDetails bool      `cbor:"17,keyasint,omitempty"`
 }
 
 // Input is the rollups of one service on the cells of a Timeline.
@@ -129,6 +127,8 @@ func FindSymptoms(input Input) *Findings {
 		d.examineSpans()
 		d.measureHarm()
 		d.examineTraffic()
+	} else if d.hasRecords(model.Metrics) {
+		d.examineSilence()
 	}
 	if d.hasRecords(model.Logs) {
 		d.examineLogs()

@@ -31,7 +31,6 @@ func (d *detector) examineInstances() {
 	d.findings.IsShared = slices.ContainsFunc(instances, func(instance summary.Instance) bool {
 		return instance.Namespace != instances[0].Namespace
 	})
-	d.findings.HasShiftedTraffic = d.hasShiftedTraffic()
 	if len(instances) < 2 || !d.hasRecords(model.Traces) {
 		return
 	}
@@ -98,6 +97,8 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 	// A process that starts or stops can fail a burst of requests.
 	const minCellCount = 3
 	failures.IsProvisional = failures.Version == "" || failures.ShiftedCellCount < minCellCount
+	latency.IsTooRecent = latency.Version != "" && latency.IsOngoing && d.isPause(&latency.Shift) &&
+		latency.Current > tailRatio*latency.Baseline+harmMarginMillis
 	d.addGroupSymptom(failures, failureSeverity)
 	d.addGroupSymptom(latency, latencySeverity)
 }
@@ -245,36 +246,4 @@ func (d *detector) findPromotion(version string) {
 		d.findings.Rollouts = append(d.findings.Rollouts,
 			Rollout{Version: version, Times: d.Timeline.Cells[shift.Cells.First], HasOnset: shift.HasOnset})
 	}
-}
-
-// hasShiftedTraffic reports whether instances have stopped, and the rate of requests, or without any that of logs, has
-// not fallen by their share. Their silence is then a scale-down and hides nothing.
-func (d *detector) hasShiftedTraffic() bool {
-	const minSilence, comparedNanos = 20 * time.Second, int64(5 * time.Minute)
-	getCount := func(cell summary.InstanceCell) float64 { return float64(cell.RequestCount) }
-	if !hasSpans(d.Summary.Requests) {
-		getCount = func(cell summary.InstanceCell) float64 { return float64(cell.LogCount) }
-	}
-	stopped := make([]summary.Instance, 0, len(d.Summary.Instances))
-	before, after := changepoint.Interval{End: len(d.series)}, changepoint.Interval{End: len(d.series) - 1}
-	for _, instance := range d.Summary.Instances {
-		end := instance.EndCell
-		if d.Timeline.GetDuration(changepoint.Interval{First: end, End: after.End}) >= minSilence {
-			stopped, after.First = append(stopped, instance), max(after.First, end)
-		}
-	}
-	if len(stopped) == 0 {
-		return false
-	}
-	before.End = after.First - 1
-	before.First = d.Timeline.FindCell(before, d.Timeline.Cells[before.End].Start-comparedNanos)
-	getRate := func(instances []summary.Instance, cells changepoint.Interval) (rate float64) {
-		for _, instance := range instances {
-			rate += getCount(sumInstanceCells(&instance, cells))
-		}
-		times := d.Timeline.GetTimes(cells).Intersect(d.findings.Extent)
-		return rate / max(time.Duration(times.End-times.Start).Seconds(), 1)
-	}
-	remainingRate := getRate(d.Summary.Instances, after)
-	return remainingRate > 0 && remainingRate >= getRate(d.Summary.Instances, before)-getRate(stopped, before)/3
 }

@@ -22,7 +22,7 @@ const (
 var (
 	errorLogTest   = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 3, MinDifference: 0.03, MinZ: 4.5}
 	warningTest    = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 4, MinDifference: 0.3, MinZ: 6}
-	missingLogTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5, MinZ: 5}
+	missingLogTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 3}
 )
 
 // examineLogs tests the rates of errors and warnings, in total and by template, and searches for templates that
@@ -85,18 +85,20 @@ func (d *detector) examineSeverity(
 	for _, template := range d.Summary.Templates {
 		if template.Severity == severity && !template.IsOverflow {
 			symptom.Name = template.Text
-			shift := d.findLogShift(test, func(cell int) int64 { return template.Cells[cell] })
-			hasTemplate = d.addSymptom(symptom, shift, maxSeverity) || hasTemplate
+			getCount := func(cell int) int64 { return template.Cells[cell] }
+			hasTemplate = d.examineLogRate(symptom, test, maxSeverity, getCount) || hasTemplate
 		}
 	}
 	if !hasTemplate && (severity == summary.SeverityError || d.Summary.Templates == nil) {
 		symptom.Name = ""
-		d.addSymptom(symptom, d.findLogShift(test, getTotal), maxSeverity)
+		d.examineLogRate(symptom, test, maxSeverity, getTotal)
 	}
 }
 
-// findLogShift tests a rate of records. A burst, as from a process that starts or stops, is no shift.
-func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) int64) changepoint.Shift {
+// examineLogRate reports whether a rate of records is harm. A burst, as from a process that starts or stops, is none.
+func (d *detector) examineLogRate(
+	symptom Symptom, test changepoint.Test, maxSeverity float64, getCount func(cell int) int64,
+) bool {
 	series := d.fillSeries(func(cell int) (float64, float64) {
 		count, exposure := getCount(cell), &d.logExposures[cell]
 		if count == 0 && !exposure.isDelivered {
@@ -117,9 +119,13 @@ func (d *detector) findLogShift(test changepoint.Test, getCount func(cell int) i
 		minActiveSeconds = min(30, d.Timeline.LimitDuration(time.Minute).Seconds()*3/4)
 	}
 	if activeSeconds < min(minActiveSeconds, d.Timeline.GetDuration(d.Timeline.GetCurrent()).Seconds()/2) {
-		return changepoint.Shift{}
+		isGoingOn := shift.ShiftedCellCount > 1 && series[len(series)-1].GetLevel() >= shift.Current/2
+		if symptom.IsWarning || !isGoingOn {
+			return false
+		}
+		symptom.IsProvisional, symptom.IsTooRecent = true, true
 	}
-	return shift
+	return d.addSymptom(symptom, shift, maxSeverity) && !symptom.IsProvisional
 }
 
 // isObserved reports whether the service was sending throughout cell, so that its count gives a rate. Only a service

@@ -30,11 +30,13 @@ const (
 
 // A rise of the typical duration to latencyRatio times the baseline plus latencyMargin is a provisional symptom: a cold
 // process or a busy neighbor adds as much. It is harm if it adds harmMargin instead, reaches harmRatio, or has harmZ.
-// A minority of slow requests is harm if it raises the mean to tailRatio times the baseline plus harmMargin.
+// A minority of slow requests is harm if it raises the mean to tailRatio times the baseline plus harmMargin, or if,
+// with tailZ, tailShare of all requests gain harmRatio times the mean plus harmMargin.
 const (
 	latencyRatio, latencyMargin = 1.35, 3 * time.Millisecond
 	harmMarginMillis            = 25
-	harmRatio, harmZ, tailRatio = 4, 20, 2
+	harmRatio, harmZ            = 4, 20
+	tailRatio, tailShare, tailZ = 2, 0.05, 8
 )
 
 var (
@@ -210,6 +212,7 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 	isCertain := shift.Z >= harmZ && d.Timeline.GetDuration(shift.Cells) > d.Timeline.LimitDuration(time.Minute)
 	symptom.IsProvisional = d.isPause(&shift) || !isCertain &&
 		shift.Current < min(latencyRatio*shift.Baseline+harmMarginMillis, harmRatio*shift.Baseline+harmMarginMillis/5)
+	symptom.IsTooRecent = symptom.IsProvisional && shift.Cells.End == len(cells) && isSlowAtEnd(cells, &shift)
 	if d.addSymptom(symptom, shift, latencySeverity) && !symptom.IsProvisional {
 		return
 	}
@@ -223,9 +226,19 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 	mean := d.Timeline.MeasureShift(d.fillSeries(func(cell int) (float64, float64) {
 		return float64(cells[cell].DurationMicros) / 1000, float64(cells[cell].Count)
 	}), meanTest, &shift)
+	slowShare := shift.Current - shift.Baseline
+	isCertain = shift.Z >= tailZ && slowShare >= tailShare &&
+		(mean.Current-mean.Baseline)/slowShare >= harmRatio*mean.Baseline+harmMarginMillis
 	shift.Baseline, shift.Current, shift.Effect = mean.Baseline, mean.Current, max(mean.Effect, 1)
-	symptom.IsProvisional = mean.Effect < 1 || d.isPause(&shift)
+	symptom.IsProvisional = mean.Effect < 1 && !isCertain || d.isPause(&shift)
 	d.addSymptom(symptom, shift, latencySeverity)
+}
+
+// isSlowAtEnd reports whether the typical duration in the last of cells is harm, compared with the baseline of shift.
+func isSlowAtEnd(cells []summary.SpanCell, shift *changepoint.Shift) bool {
+	last := &cells[len(cells)-1]
+	return shift.IsSignificant() && last.Count > 0 && summary.GetLevelNanos(float64(last.LevelSum)/float64(last.Count)) >
+		(tailRatio*shift.Baseline+harmMarginMillis)*float64(time.Millisecond)
 }
 
 // isPause reports whether slow spans are as brief as a garbage collection or a cold start: within maxPause, and either

@@ -73,6 +73,8 @@ type Symptom struct {
 	Severity float64
 	// IsProvisional marks a shift that is too small to be harm, unless it is concentrated on a few hosts or requests.
 	IsProvisional bool
+	// IsTooRecent marks a provisional shift that is large and going on, but still as brief as a harmless burst.
+	IsTooRecent bool `cbor:",omitempty"`
 	// Harm is set for the most severe failures and latency in the spans of the requests of Service.
 	Harm *Harm `cbor:",omitempty"`
 	// BeforeOnset, if known, is the time without a shift that precedes one that began before the current window.
@@ -83,6 +85,9 @@ type Symptom struct {
 func (s *Symptom) IsTraceable() bool {
 	return s.Signal == model.Traces && (s.Kind == Failures || s.Kind == Rejections || s.Kind == Latency)
 }
+
+// IsSilence reports whether s means that the service, or only its telemetry, has stopped.
+func (s *Symptom) IsSilence() bool { return s.Kind == Throughput && s.IsProvisional }
 
 func (s *Symptom) hasSameSeries(other *Symptom) bool {
 	return s.Kind == other.Kind && s.Signal == other.Signal && s.Name == other.Name && s.Peer == other.Peer &&

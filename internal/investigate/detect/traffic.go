@@ -106,3 +106,36 @@ func (d *detector) addObservation(observation Symptom, shift changepoint.Shift) 
 		d.findings.Observations = append(d.findings.Observations, observation)
 	}
 }
+
+// examineSilence adds a provisional symptom if a service without spans has recently stopped its regular metric points.
+func (d *detector) examineSilence() {
+	const minMissedCount, minCellCount, maxAge = 3, 4, 30 * time.Minute
+	all := changepoint.Interval{End: len(d.series)}
+	silence := changepoint.Interval{First: d.Timeline.FindCell(all, d.findings.Extent.End), End: all.End}
+	duration := d.Timeline.GetDuration(silence)
+	if duration < minAbsence || duration > maxAge && silence.First < d.Timeline.CurrentStart {
+		return
+	}
+	rates := d.fillSeries(func(cell int) (float64, float64) {
+		if d.Timeline.Cells[cell].End <= d.findings.Extent.Start {
+			return 0, 0
+		}
+		return float64(d.Summary.Activity[cell].PointCount), d.Timeline.GetSeconds(cell)
+	})
+	// The baseline has no gap that is comparable to the silence.
+	baseline, cellCount := changepoint.Interval{First: silence.First, End: silence.First}, 0
+	for cell := silence.First - 1; cell >= 0 && d.Timeline.GetDuration(baseline) < maxAge; cell-- {
+		if minMissedCount*(d.Timeline.Cells[baseline.First].Start-d.Timeline.Cells[cell].End) >= int64(duration) {
+			break
+		} else if rates[cell].Sum > 0 {
+			baseline.First, cellCount = cell, cellCount+1
+		}
+	}
+	shift := d.Timeline.MeasureShift(rates, dropTest,
+		&changepoint.Shift{Cells: silence, BaselineCells: baseline, IsOngoing: true, HasOnset: true})
+	if cellCount >= minCellCount {
+		shift.Strength = shift.Effect // Points are periodic, so the variance between cells is no noise.
+		d.addSymptom(Symptom{Kind: Throughput, Signal: model.Metrics, Unit: UnitPerSecond, IsProvisional: true},
+			shift, failureSeverity)
+	}
+}

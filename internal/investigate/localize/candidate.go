@@ -73,6 +73,7 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 		candidate.Trails = append(candidate.Trails, trail)
 	}
 	l.assignUnsampled(trails)
+	s.confirmSilence()
 	l.assignUntraced(slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return l.assignments[symptom] != nil
 	}))
@@ -81,7 +82,7 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 		slices.SortStableFunc(candidate.Links, func(left, right Link) int {
 			return cmp.Compare(right.getWeight(), left.getWeight())
 		})
-		s.removeWeakTrails(candidate)
+		s.removeWeakLinks(candidate)
 		candidate.keepMainOrigin()
 		candidate.Score = candidate.computeScore()
 		if l.canInheritUnseen(candidate) {
@@ -117,7 +118,7 @@ func (l *localizer) assignUnsampled(trails []*Trail) {
 }
 
 func (c *Candidate) hasOnly(kind detect.Kind) bool {
-	return !slices.ContainsFunc(c.Links, func(link Link) bool { return link.Kind != kind })
+	return !slices.ContainsFunc(c.Links, func(link Link) bool { return link.Kind != kind && link.IsSignificant() })
 }
 
 // mergeLogOnlyCallers moves the symptoms of a service that only logs errors to one downstream that skips a step.
@@ -172,7 +173,8 @@ func (l *localizer) findSuspect(trail *Trail, trails []*Trail) string {
 	switch {
 	case trail.StoppedCallee != "":
 		return trail.StoppedCallee
-	case trail.Type == OriginCall && countPartners(trails, trail.Service) > countPartners(trails, trail.Peer):
+	case trail.Type == OriginCall &&
+		countPartners(trails, trail.Kind, trail.Service) > countPartners(trails, trail.Kind, trail.Peer):
 		return trail.Service // The network of the end that several affected calls have in common.
 	case trail.Type == OriginCall, trail.Type == OriginDependency && trail.Peer != "":
 		return trail.Peer
@@ -180,13 +182,15 @@ func (l *localizer) findSuspect(trail *Trail, trails []*Trail) string {
 	return trail.Service
 }
 
-// countPartners returns the number of services with which service has affected calls, in either direction.
-func countPartners(trails []*Trail, service string) int {
+// countPartners returns the number of services with which service has calls with harm of kind, in either direction.
+func countPartners(trails []*Trail, kind detect.Kind, service string) int {
 	partners := map[string]bool{}
 	for _, trail := range trails {
-		if trail.Type == OriginCall && trail.Service == service {
+		switch {
+		case trail.Type != OriginCall || trail.Kind != kind || !trail.Symptom.IsSignificant():
+		case trail.Service == service:
 			partners[trail.Peer] = true
-		} else if trail.Type == OriginCall && trail.Peer == service {
+		case trail.Peer == service:
 			partners[trail.Service] = true
 		}
 	}
@@ -236,4 +240,18 @@ func (c *Candidate) keepMainOrigin() {
 		kind := c.Trails[0].Kind
 		c.Trails = slices.DeleteFunc(c.Trails, func(trail *Trail) bool { return trail.Kind != kind })
 	}
+}
+
+// SelectCallers returns the last few services on the longest path of harm to candidate, or else a few of its callers.
+func (s *Scope) SelectCallers(candidate *Candidate) (callers []string) {
+	const maxCallerCount = 4
+	for _, link := range candidate.Links {
+		if path := s.Graph.FindPath(link.Service, candidate.Service); link.IsTraceable() && len(path) > len(callers)+1 {
+			callers = path[:len(path)-1]
+		}
+	}
+	if len(callers) == 0 {
+		callers = s.Graph.ListCallers(candidate.Service)
+	}
+	return callers[max(0, len(callers)-maxCallerCount):]
 }

@@ -66,14 +66,21 @@ func (s *Scope) RemoveChanceSymptoms() {
 	}
 }
 
-// removeWeakTrails keeps chance shifts from describing a candidate that has clear symptoms. Weak failures during those
+// IsClear reports whether symptom is beyond chance by itself.
+func (s *Scope) IsClear(symptom *detect.Symptom) bool {
+	return getDeviance(symptom) >= s.computeMinDeviance()
+}
+
+// removeWeakLinks keeps chance shifts from describing a candidate that has clear symptoms. Weak failures during those
 // are likely to be a part of them.
-func (s *Scope) removeWeakTrails(candidate *Candidate) {
-	minDeviance, worst := s.computeMinDeviance(), candidate.Links[0].Symptom
-	candidate.Trails = slices.DeleteFunc(candidate.Trails, func(trail *Trail) bool {
-		return getDeviance(worst) >= minDeviance && !trail.Symptom.IsSignificant() && trail.Symptom != worst &&
-			(trail.Kind == detect.Latency || isLocal(worst) || !Coincide(trail.Symptom, worst))
-	})
+func (s *Scope) removeWeakLinks(candidate *Candidate) {
+	worst := candidate.Links[0].Symptom
+	isChance := func(symptom *detect.Symptom) bool {
+		return symptom != worst && !symptom.IsSignificant() && s.IsClear(worst) &&
+			(symptom.Kind != detect.Failures || isLocal(worst) || !Coincide(symptom, worst))
+	}
+	candidate.Links = slices.DeleteFunc(candidate.Links, func(link Link) bool { return isChance(link.Symptom) })
+	candidate.Trails = slices.DeleteFunc(candidate.Trails, func(trail *Trail) bool { return isChance(trail.Symptom) })
 }
 
 // IsBeyondChance reports whether candidate has enough evidence, given the deviance by which an attribute separates its

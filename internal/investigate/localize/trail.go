@@ -23,7 +23,7 @@ type Trail struct {
 	Operations     []*callgraph.Operation `cbor:"5,keyasint"`
 	SpanCount      int                    `cbor:"6,keyasint"`
 	MedianOwnNanos int64                  `cbor:"7,keyasint"`
-	// Example has the median own time among those of the most frequent operation.
+	// Example has the median own time among those of the operation with the most harm.
 	Example *callgraph.Span `cbor:"8,keyasint"`
 	// Request is one of the bad spans that Symptom measures.
 	Request *callgraph.Span `cbor:"9,keyasint"`
@@ -48,13 +48,17 @@ func (t *Trail) summarizeSpans() {
 		return cmp.Compare(left.OwnNanos, right.OwnNanos)
 	})
 	var largest []*callgraph.Span
-	groups := map[*callgraph.Operation][]*callgraph.Span{}
+	groups, weights := map[*callgraph.Operation][]*callgraph.Span{}, map[*callgraph.Operation]int64{}
 	for _, span := range t.spans {
 		if groups[span.Operation] == nil {
 			t.Operations = append(t.Operations, span.Operation)
 		}
 		groups[span.Operation] = append(groups[span.Operation], span)
-		if len(groups[span.Operation]) > len(largest) {
+		weights[span.Operation]++
+		if t.Kind == detect.Latency {
+			weights[span.Operation] += span.OwnNanos
+		}
+		if largest == nil || weights[span.Operation] >= weights[largest[0].Operation] {
 			largest = groups[span.Operation]
 		}
 	}

@@ -31,6 +31,28 @@ func (l *localizer) assignUntraced(symptoms []*detect.Symptom) {
 	}
 }
 
+// confirmSilence takes the end of the metrics of a service for an outage if failures began at that time in a caller or,
+// without known callers, in any service. Several services that end together have more likely lost their collector.
+func (s *Scope) confirmSilence() {
+	const maxOffset, outageSeverity = 90 * time.Second, 0.7
+	symptoms := s.ListSymptoms()
+	silences := slices.DeleteFunc(slices.Clone(symptoms), func(symptom *detect.Symptom) bool {
+		return !symptom.IsSilence() || symptom.Signal != model.Metrics
+	})
+	for _, silence := range silences {
+		callers, onset := s.Graph.ListCallers(silence.Service), s.Timeline.Cells[silence.Cells.First].Start
+		if slices.ContainsFunc(symptoms, func(harm *detect.Symptom) bool {
+			isFailure := (harm.Kind == detect.Failures || harm.Kind == detect.ErrorLogs) && !harm.IsWarning
+			return isFailure && !harm.IsProvisional &&
+				time.Duration(s.Timeline.Cells[harm.Cells.First].Start-onset).Abs() <= maxOffset &&
+				(slices.Contains(callers, harm.Service) ||
+					len(callers) == 0 && len(silences) == 1 && s.SumRates(model.Traces, harm.Service) == 0)
+		}) {
+			silence.Kind, silence.IsProvisional, silence.Severity = detect.Unavailable, false, outageSeverity
+		}
+	}
+}
+
 func isAbsence(symptom *detect.Symptom) bool {
 	return symptom.Kind == detect.Throughput || symptom.Kind == detect.MissingLogs
 }
@@ -55,8 +77,8 @@ func (l *localizer) assignHarm(symptom *detect.Symptom, isVisited map[*detect.Sy
 }
 
 // isIsolated reports whether no span or label names a caller or a callee of service.
-func (l *localizer) isIsolated(service string) bool {
-	return len(l.Graph.ListCallers(service))+len(l.Graph.ListCallees(service)) == 0
+func (s *Scope) isIsolated(service string) bool {
+	return len(s.Graph.ListCallers(service))+len(s.Graph.ListCallees(service)) == 0
 }
 
 // estimateOwnShare returns less than 1 if the calls of the service of symptom are unknown, and another such service has
@@ -83,7 +105,8 @@ func (l *localizer) estimateOwnShare(symptom *detect.Symptom) float64 {
 			(other.Kind != detect.Latency || other.Name == sized.Name)
 		switch {
 		case other.Service == symptom.Service || !Coincide(symptom, other) || !canExplain(other, symptom):
-		case isLocal(other) && l.FindSymptom(other.Service, other, detect.Latency, detect.Failures) != nil:
+		case isLocal(other) &&
+			l.FindSymptom(other.Service, other, detect.Latency, detect.Failures, detect.Unavailable) != nil:
 			return unconfirmedShare // A resource or a restart is known to harm the requests of the other service.
 		case isLocal(other) || isEarlier || isLarger:
 			share = possiblyInheritedShare

@@ -86,8 +86,19 @@ func (p *CausePlan) getObserver() string {
 func (p *CausePlan) planOrigin(trail *localize.Trail) {
 	p.example = trail.Example
 	spans := spanSelection{trail.Service, p.example.Name, !p.example.IsEntry, p.example.Peer, p.example}
-	p.fault = p.planSpans(spans, trail.Kind, p.selectWindows(p.diagnosis.GetSymptom(), trail.Service),
-		p.diagnosis.Separator)
+	windows, separator := p.selectWindows(p.diagnosis.GetSymptom(), trail.Service), p.diagnosis.Separator
+	p.fault = p.planSpans(spans, trail.Kind, windows, separator)
+	// No query joins spans, so the attribute of another service is shown by the requests of that service.
+	if separator != nil && separator.Service != trail.Service {
+		direct, kind, requests := *separator, detect.Throughput, spanSelection{service: separator.Service}
+		direct.IsIndirect = false
+		for _, link := range slices.Backward(p.diagnosis.Links) {
+			if link.Service == separator.Service && link.IsTraceable() && !link.IsOutbound && !separator.IsMissing {
+				kind, requests.name = link.Kind, link.Name
+			}
+		}
+		p.fault = append(p.fault, p.planSpans(requests, kind, windows, &direct)...)
+	}
 	adjectives := map[detect.Kind]string{
 		detect.Failures: "failed", detect.Rejections: "rejected", detect.Latency: "slow", detect.Traffic: "repeated",
 	}
@@ -142,6 +153,11 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 		if index < len(p.fault) {
 			sentences = append(sentences, toSentence(clause))
 		}
+	}
+	if measured := p.fault[0].current; 2*measured.getSeconds() < p.scope.Timeline.GetDuration(symptom.Cells).Seconds() &&
+		len(measured.Request.Aggregates) > 0 {
+		sentences = append(sentences, fmt.Sprintf("That is measured from %s to %s.",
+			formatClock(int64(measured.Request.Start)), formatClock(int64(measured.Request.End))))
 	}
 	if d.Zone != nil {
 		sentences = append(sentences, "It is the only host of the service with "+formatSeparator(d.Zone)+".")
@@ -222,7 +238,9 @@ func describeSymptom(symptom *detect.Symptom) string {
 	case symptom.IsOutbound:
 		text = fmt.Sprintf("%s %s for %s", cmp.Or(symptom.Peer, "A callee"), harmPhrases[symptom.Kind], symptom.Service)
 	}
-	if symptom.Signal == model.Metrics {
+	if symptom.IsSilence() {
+		text = symptom.Service + " has stopped sending telemetry"
+	} else if symptom.Signal == model.Metrics && symptom.Name != "" {
 		text += " (" + formatMetric(symptom) + ")"
 	}
 	return text
@@ -253,9 +271,13 @@ func (p *CausePlan) describeFault() string {
 		phrase += " in its calls to " + peer
 	case origin.Type == localize.OriginCall && d.Trails[0].Kind == detect.Latency:
 		phrase = "is slow to reach from " + origin.Service
+	case origin.Type == localize.OriginOwn && origin.Service != "" && origin.Service != d.Service &&
+		d.Separator != nil && d.Trails[0].Kind != detect.Rejections:
+		phrase = "sends requests for which " + origin.Service + " " + strings.TrimSuffix(phrase, " requests")
 	case origin.Type == localize.OriginCall:
 		phrase = "gives no valid response to " + origin.Service
-	case origin.Service != "" && origin.Service != d.Service && d.Trails[0].Kind == detect.Rejections:
+	case origin.Type == localize.OriginOwn && origin.Service != "" && origin.Service != d.Service &&
+		d.Trails[0].Kind == detect.Rejections:
 		phrase = "sends requests that " + origin.Service + " rejects"
 	}
 	switch {
@@ -264,6 +286,10 @@ func (p *CausePlan) describeFault() string {
 	case d.Kind == attribution.KindRelease:
 		return fmt.Sprintf("Version %s of %s %s", formatValues(d.Separator), d.Service, phrase)
 	case d.Kind == attribution.KindHost:
+		if d.Mechanism != nil && d.Mechanism.Host != "" {
+			return fmt.Sprintf("%s %s on host %s, which is short of %s (%s)", d.Service, phrase,
+				formatValues(d.Separator), d.Mechanism.Resource, d.Mechanism.Name)
+		}
 		return fmt.Sprintf("%s %s on host %s", d.Service, phrase, formatValues(d.Separator))
 	case d.Separator != nil:
 		return fmt.Sprintf("%s %s with %s", d.Service, phrase, formatSeparator(d.Separator))

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// evidenceRecordCount is about the number of records that one evidence query reads.
-	evidenceRecordCount = 4000
-	maxEvidenceRows     = 200
-	exampleCount        = 3
+	// An evidence query reads about this many records at most.
+	baselineRecordCount, anomalyRecordCount = 4000, 24_000
+	maxEvidenceRows                         = 200
+	exampleCount                            = 3
 )
 
 // Query is an evidence query. The caller of PlanCause sets Rows.
@@ -78,12 +78,19 @@ func (p *CausePlan) addComparison(subject string, windows callgraph.Windows, req
 }
 
 func (p *CausePlan) selectWindows(symptom *detect.Symptom, service string) callgraph.Windows {
-	return p.scope.SelectWindows(symptom, p.scope.SumRates(symptom.Signal, service), evidenceRecordCount)
+	rate := p.scope.SumRates(symptom.Signal, service)
+	return callgraph.Windows{
+		Baseline: p.scope.SelectWindows(symptom, rate, baselineRecordCount).Baseline,
+		Current:  p.scope.SelectWindows(symptom, rate, anomalyRecordCount).Current,
+	}
 }
 
 // planSymptom returns the measurement of symptom.
 func (p *CausePlan) planSymptom(symptom *detect.Symptom) measurement {
 	switch {
+	case symptom.Signal == model.Metrics && symptom.Name == "":
+		return p.planRate(symptom.Service+" metric points", p.selectWindows(symptom, symptom.Service),
+			query.Request{Signal: model.Metrics, Filter: []query.Filter{FilterEqual("service", symptom.Service)}})
 	case symptom.Signal == model.Metrics:
 		return p.planMetric(symptom)
 	case symptom.Kind == detect.Named:
@@ -122,6 +129,15 @@ func FilterRecords(symptom *detect.Symptom, named []query.Filter) []query.Filter
 	}
 }
 
+// planRate measures the records per second that request selects.
+func (p *CausePlan) planRate(name string, windows callgraph.Windows, request query.Request) measurement {
+	request.Aggregates = []query.Aggregate{countRows}
+	compared := p.addComparison("Count of "+name, windows, request)
+	compared.figure.Name, compared.figure.Unit = "rate of "+name, detect.UnitPerSecond
+	compared.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / q.getSeconds() }
+	return compared
+}
+
 func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
 	const maxTemplateRunes = 80
 	name, windows := symptom.Service+" error logs", p.selectWindows(symptom, symptom.Service)
@@ -129,14 +145,12 @@ func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
 		name = fmt.Sprintf("%s logs %q", symptom.Service, shortenText(symptom.Name, maxTemplateRunes))
 	}
 	filters := append([]query.Filter{FilterEqual("service", symptom.Service)}, FilterRecords(symptom, nil)...)
-	request := query.Request{Signal: model.Logs, Filter: filters, Aggregates: []query.Aggregate{countRows}}
+	request := query.Request{Signal: model.Logs, Filter: filters}
 	if separator := p.diagnosis.Separator; separator != nil && separator.IsResource &&
 		separator.Service == symptom.Service {
 		request.GroupBy = []string{separator.GetField()}
 	}
-	compared := p.addComparison("Count of "+name, windows, request)
-	compared.figure.Name, compared.figure.Unit = "rate of "+name, detect.UnitPerSecond
-	compared.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / q.getSeconds() }
+	compared := p.planRate(name, windows, request)
 	examples := query.Request{Signal: model.Logs, Filter: filters, Limit: exampleCount}
 	if symptom.Kind == detect.MissingLogs {
 		p.addQuery("Example log records from the baseline.", windows.Baseline, examples)

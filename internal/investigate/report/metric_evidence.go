@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// MetricPointCount is about the number of points of all metrics of a service in the window of a MetricQuery.
-const MetricPointCount = 10 * evidenceRecordCount
+// metricPointCount is about the number of points of all metrics of a service in the window of a MetricQuery.
+const metricPointCount = 40_000
 
 func formatMetric(symptom *detect.Symptom) string {
 	if len(symptom.Labels) == 0 {
@@ -32,6 +33,17 @@ func formatMetric(symptom *detect.Symptom) string {
 type MetricQuery struct {
 	Symptom *detect.Symptom
 	Times   model.TimeRange
+}
+
+// PlanMetricQueries returns the queries of symptom for the baseline and then for the anomaly.
+func PlanMetricQueries(scope *localize.Scope, symptom *detect.Symptom) [2]MetricQuery {
+	const hostPointRate = 100
+	rate := scope.SumRates(model.Metrics, symptom.Service)
+	if symptom.Host != "" {
+		rate = hostPointRate
+	}
+	windows := scope.SelectWindows(symptom, rate, metricPointCount)
+	return [2]MetricQuery{{symptom, windows.Baseline}, {symptom, windows.Current}}
 }
 
 // maxStreamRows limits the rows of a MetricQuery. They are sorted by process, so a truncated result has whole
@@ -65,6 +77,9 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	request := query.Request{
 		Signal: model.Metrics, Start: model.Time(m.Times.Start), End: model.Time(m.Times.End), Limit: maxStreamRows,
 		Filter: []query.Filter{FilterEqual("service", symptom.Service), FilterEqual("name", symptom.Name)},
+	}
+	if symptom.Host != "" {
+		request.Filter = append(request.Filter, FilterEqual("host", symptom.Host))
 	}
 	for _, label := range symptom.Labels {
 		// A rollup has the text of a label but not its type, and a regular expression matches the text of any type.
@@ -199,7 +214,7 @@ var measureNames = map[detect.Measure]string{
 }
 
 func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
-	windows := p.scope.SelectWindows(symptom, p.scope.SumRates(model.Metrics, symptom.Service), MetricPointCount)
+	queries := PlanMetricQueries(p.scope, symptom)
 	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by host"
 	if _, isGauge := gaugeOperations[symptom.Measure]; !isGauge {
 		subject = "Each series of " + formatMetric(symptom) +
@@ -215,8 +230,8 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	}
 	compared := measurement{
 		figure:   Figure{Signal: model.Metrics, Unit: symptom.Unit},
-		current:  addWindow(", during the anomaly.", windows.Current),
-		baseline: addWindow(", in the baseline.", windows.Baseline),
+		current:  addWindow(", during the anomaly.", queries[1].Times),
+		baseline: addWindow(", in the baseline.", queries[0].Times),
 	}
 	name := measureNames[symptom.Measure] + " of "
 	switch symptom.Measure {
@@ -227,9 +242,9 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	}
 	compared.figure.Name = name + symptom.Service + " " + formatMetric(symptom)
 	compared.computeLevel = func(q *Query) float64 {
-		window := MetricQuery{symptom, windows.Current}
+		window := queries[1]
 		if q == compared.baseline {
-			window.Times = windows.Baseline
+			window = queries[0]
 		}
 		if len(q.Rows) == maxStreamRows && symptom.Measure == detect.MeasureRate {
 			return math.NaN() // A mean or a share of some processes is an estimate, but their total is not.

@@ -40,6 +40,11 @@ func (s spanSelection) String() string {
 	return text
 }
 
+// FilterRequests selects the spans of the requests that service handles.
+func FilterRequests(service string) []query.Filter {
+	return spanSelection{service: service}.listFilters()
+}
+
 func (s spanSelection) listFilters() []query.Filter {
 	kinds := []string{"server", "consumer", "unspecified"}
 	if s.isOutbound {
@@ -176,7 +181,7 @@ func (p *CausePlan) planSpans(
 
 // planCallRatio counts all calls of the service, because the attribute key of the peer is unknown.
 func (p *CausePlan) planCallRatio(calls spanSelection, windows callgraph.Windows) measurement {
-	requests := spanSelection{service: calls.service}.listFilters()
+	requests := FilterRequests(calls.service)
 	compared := p.addComparison("Count of the calls and of the requests of "+calls.service, windows, query.Request{
 		Signal: model.Traces, Filter: requests[:1],
 		Aggregates: []query.Aggregate{

@@ -53,7 +53,7 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	}
 	result.Gaps = a.listGaps(result.Coverage)
 	result.Verdict, result.Summary = a.conclude(result)
-	if omittedCount := len(result.Coverage) - maxCoverageLength; omittedCount > 0 {
+	if omittedCount := a.countIncomplete() - min(len(result.Coverage), maxCoverageLength); omittedCount > 0 {
 		slices.SortStableFunc(result.Coverage, func(left, right Coverage) int {
 			getRank := func(entry Coverage) int {
 				return strings.Count(entry.Status, coverage.StatusNotYetDue.String())
@@ -61,10 +61,20 @@ func (a *Analysis) BuildResult() (*Result, error) {
 			return cmp.Or(cmp.Compare(getRank(left), getRank(right)),
 				cmp.Compare(left.CoveredThrough, right.CoveredThrough))
 		})
-		result.Coverage = result.Coverage[:maxCoverageLength]
+		result.Coverage = result.Coverage[:min(len(result.Coverage), maxCoverageLength)]
 		result.Gaps = append(result.Gaps, fmt.Sprintf("%d more signals, which lag less, are incomplete.", omittedCount))
 	}
 	return result, nil
+}
+
+// countIncomplete returns the number of incomplete signals, including those that a.Coverage omits.
+func (a *Analysis) countIncomplete() (signalCount int) {
+	for index := range a.Coverage {
+		if covered := &a.Coverage[index]; !covered.Complete {
+			signalCount += 1 + covered.OmittedCount
+		}
+	}
+	return signalCount
 }
 
 func (a *Analysis) listIncompleteCoverage() []Coverage {
@@ -198,7 +208,7 @@ func (a *Analysis) conclude(result *Result) (Verdict, string) {
 			entry.CoveredThrough <= result.Current.Start {
 			return VerdictInconclusive, fmt.Sprintf(
 				"No harm was found, but %d signals in scope have not covered the window. Run again once they have.",
-				len(result.Coverage))
+				a.countIncomplete())
 		}
 		coveredThrough = min(coveredThrough, entry.CoveredThrough)
 	}
@@ -219,8 +229,11 @@ func (a *Analysis) conclude(result *Result) (Verdict, string) {
 func (a *Analysis) findObstacle() string {
 	if len(a.Unexplained) > 0 {
 		event := newEvent(a.Scope, a.Unexplained[0])
-		return fmt.Sprintf("From %s, %s No cause has evidence in the covered data.", formatClock(int64(event.Time)),
-			event.Summary)
+		reason := "No cause has evidence in the covered data."
+		if a.Unexplained[0].IsTooRecent {
+			reason = "That is too recent to tell from a burst. Run again in 30 s."
+		}
+		return fmt.Sprintf("From %s, %s %s", formatClock(int64(event.Time)), event.Summary, reason)
 	}
 	if root := a.Scope.Services[a.Scope.Root]; a.Scope.Root != "" && (root == nil || root.Extent.IsEmpty()) {
 		return fmt.Sprintf("No record of either window has the service name %q.", a.Scope.Root)
