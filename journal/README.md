@@ -15,6 +15,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [The Raft loop has its own goroutine again](raft-loop-goroutine.md)
 - [Read leases](read-leases.md)
 - [Retention under wrong clocks and wrong settings](retention-safety.md)
+- [One clock for the cluster](cluster-clock.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Leaving a machine that has vanished](silent-machines.md)
 - [When the client retries, and where](client-retries.md)
@@ -24,6 +25,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 
 - [Deduplication](deduplication.md) ([partly superseded](equal-payloads.md))
 - [Equal payloads and batch IDs of different senders](equal-payloads.md)
+- [Resent spans](resent-spans.md)
 - [Watermarks and the stream table](watermarks.md) ([partly superseded](origin-progress.md))
 - [Window coverage at full scale](window-coverage.md) ([partly superseded](origin-progress.md))
 - [Progress by origin](origin-progress.md)

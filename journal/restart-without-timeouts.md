@@ -58,3 +58,21 @@ Each node polls each other once a second. A node that was silent for over 2.5 s 
 With every log unwritable, heartbeats still flowed, so leaders stayed, a write never got an answer, and reads used a frozen epoch.
 Failing only the waiter would be wrong: the shard would forget a batch that can still commit. The leader now ends its term. In the
 test, the write gets 503 after 3.5 s, `/ready` gets 503, and so do reads once the [read lease](read-leases.md) has ended.
+
+## Closing the remaining window
+
+The fence that every witness must release trades one operator step for another: if A is down, the witness is lost and A returns, B may not talk to A.
+No protocol on disks and messages avoids that, because B and the witness cannot tell the two histories apart. But the evidence already requires that
+B's kernel kept running, and its memory is in no disk image. B now stores its stamp in a mapped file in `/dev/shm` before each acknowledgement, and
+asks for evidence only about boots since which its disk has lost nothing. That replaced the list of silent witnesses and the voter's confirmation.
+
+The file alone would also spare the operator when all processes die at once. It is not enough: a node can be copied to another machine, run there, and
+be started again from the original. The witness notices that, unless it is cut off from the copy and from A throughout.
+
+| Measure | Before | After |
+|---|---|---|
+| Batches left of 20, with three processes in network namespaces and nftables resets | 0 | 20; reads get 503 until A returns |
+| Writes resume after a restart, with one of three nodes dead | 0.6 to 0.9 s | 0.5 to 1.0 s |
+| `BenchmarkVolatileStamp`, per durable write | | 2.9 to 3.6 ns |
+| `BenchmarkReplication -rate 20000 -entry-bytes 1024`, alternating: p50 in ms | 1.47 / 1.54 / 1.46 | 1.50 / 1.47 / 1.42 |
+| The same: p99 in ms | 6.6 / 8.0 / 7.7 | 7.8 / 7.7 / 8.0 |
