@@ -118,9 +118,9 @@ func (c *testCluster) getTime() time.Time { return testStartTime.Add(time.Durati
 
 // advanceTime moves the wall, lease and retention clocks, and seals an epoch.
 func (c *testCluster) advanceTime(elapsed time.Duration) {
-	seal := catalog.SealCommand{WallTime: testStartTime.UnixNano() + c.elapsed.Add(int64(elapsed)), Elapsed: elapsed}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	seal := catalog.SealCommand{WallTime: testStartTime.UnixNano() + c.elapsed.Add(int64(elapsed)), Elapsed: elapsed}
 	for _, node := range c.nodes {
 		node.status.Disk = node.store.GetDiskUsage()
 		seal.Nodes = append(seal.Nodes, node.status)
