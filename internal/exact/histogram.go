@@ -48,6 +48,33 @@ func (h *Histogram) Add(value float64) {
 	h.addToBin(bin, 1)
 }
 
+// AddInts counts values.
+func (h *Histogram) AddInts(values []int64) {
+	if len(values) <= maxListed {
+		for _, value := range values {
+			h.Add(float64(value))
+		}
+		return
+	}
+	var pages [64]*[pageSize]uint64 // By exponent. Those of the positive integers are 64 consecutive ones.
+	for _, value := range values {
+		if value <= 0 {
+			h.Add(float64(value))
+			continue
+		}
+		bin := (math.Float64bits(float64(value)) + 1<<(binShift-1)) >> binShift
+		counts := &pages[bin>>binBits%uint64(len(pages))]
+		if *counts == nil {
+			index := h.findOrInsertPage(int32(bin >> binBits))
+			*counts = h.pages[index].counts
+		}
+		(*counts)[bin%pageSize]++
+	}
+}
+
+// Reset empties the histogram.
+func (h *Histogram) Reset() { h.listed, h.pages = h.listed[:0], nil }
+
 func (h *Histogram) addToBin(bin int32, count uint64) {
 	if count == 1 && h.pages == nil && len(h.listed) < maxListed {
 		h.listed = append(h.listed, bin)

@@ -44,6 +44,26 @@ type Sum struct {
 // AddInt adds value.
 func (s *Sum) AddInt(value int64) { s.addInteger(value>>63, uint64(value)) }
 
+// AddInts adds values, of which there are fewer than 2^31.
+func (s *Sum) AddInts(values []int64) {
+	var upper, lower int64
+	for _, value := range values {
+		upper, lower = upper+value>>limbBits, lower+value&limbMask
+	}
+	s.addInteger(upper>>limbBits, uint64(upper)<<limbBits)
+	s.AddInt(lower)
+}
+
+// AddFloatBits adds floats that are given as IEEE 754 bits.
+func (s *Sum) AddFloatBits(values []int64) {
+	for _, value := range values {
+		s.AddFloat(math.Float64frombits(uint64(value)))
+	}
+}
+
+// Reset empties the sum and keeps its memory.
+func (s *Sum) Reset() { *s = Sum{limbs: s.limbs[:0]} }
+
 func (s *Sum) addInteger(high int64, low uint64) {
 	var carry uint64
 	s.integerLow, carry = bits.Add64(s.integerLow, low, 0)

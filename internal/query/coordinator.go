@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/scan"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // coordinator is the state of one request on the node that received it.
@@ -44,4 +47,25 @@ func (c *coordinator) dispatch(ctx context.Context, work dispatch.Task) ([]dispa
 		err = cmp.Or(err, c.memory.Reserve(int64(len(received.Payload))))
 	}
 	return responses, err
+}
+
+// resultKey identifies the result of a task by the exact rows that it reads.
+type resultKey struct {
+	kind        dispatch.Kind
+	tenant      string
+	computation xxh3.Uint128 // Of the shape, the ranges and the page.
+	units       dispatch.UnitsHash
+}
+
+// getResult caches what compute derives from work. All callers with one work.Kind have the same Value.
+func getResult[Value any](
+	ctx context.Context, c *coordinator, work *dispatch.Task, compute func(context.Context) (Value, int64, error),
+) (Value, error) {
+	computation := xxh3.Hash128(append(wire.Marshal([]any{work.Ranges, work.Page}), c.program.Encoded...))
+	key := resultKey{work.Kind, c.tenant, computation, dispatch.HashUnits(work.Units)}
+	cached, err := c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) (any, int64, error) {
+		return compute(ctx)
+	})
+	value, _ := cached.(Value)
+	return value, err
 }

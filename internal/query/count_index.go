@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -108,44 +107,38 @@ func (c *coordinator) countPartRows(units []dispatch.Unit) (rowCount int64) {
 	return rowCount
 }
 
-// aggregateCounts returns the aggregate of the rows in times, from the CountIndex and, where that omits them, from
-// units. It returns nil if the index does not apply.
+// aggregateCounts returns a table with the rows in times that the CountIndex has counted, which can be none, and the
+// ranges of the others.
 func (c *coordinator) aggregateCounts(
 	ctx context.Context, units []dispatch.Unit, times model.TimeRange, retained kernel.Page,
-) (*scan.Table, error) {
+) (table *scan.Table, omitted []model.TimeRange, err error) {
 	p := c.program
 	request := CountRequest{p.Signal, chooseCountField(&p.Shape), p.Services, times, p.Grouping.StepNanos}
+	table = scan.NewTable(p, retained, c.memory)
 	if c.engine.countIndex == nil || request.Field == 0 || c.countPartRows(units) < c.engine.minIndexedRows {
-		return nil, nil
+		return table, []model.TimeRange{times}, nil
 	}
-	var mutex sync.Mutex
-	table := scan.NewTable(p, []model.TimeRange{times}, retained, c.memory)
 	snapshot := catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}
-	omitted, err := c.engine.countIndex.VisitCounts(ctx, snapshot, request, func(service string, counts []Count) error {
+	omitted, err = c.engine.countIndex.VisitCounts(ctx, snapshot, request, func(service string, counts []Count) error {
 		if !p.MatchService(service) {
 			return nil
 		}
 		source, weights := convertCounts(&request, service, counts)
 		evaluator := kernel.AcquireEvaluator()
 		rows := p.FilterColumns(evaluator, source, slices.Clone(block.GetRowSequence(source.RowCount)))
-		mutex.Lock()
-		defer mutex.Unlock()
-		table.Add(evaluator, source, rows, weights)
+		var partial []byte
+		if len(rows) > 0 {
+			partial = evaluator.Aggregate(p.Aggregation, source, rows, weights)
+		}
 		evaluator.Release()
-		return table.UpdateReservation()
+		return table.MergePartial(partial)
 	})
-	if errors.Is(err, ErrNotIndexed) || err == nil && len(omitted) > kernel.MaxRangeCount {
+	const maxOmittedRanges = 256 // A scan compares each row with each gap between them.
+	if errors.Is(err, ErrNotIndexed) || err == nil && len(omitted) > maxOmittedRanges {
 		table.Release()
-		return nil, nil
+		return scan.NewTable(p, retained, c.memory), []model.TimeRange{times}, nil
 	}
-	if err != nil || len(omitted) == 0 {
-		return table, err
-	}
-	partials, err := c.fetchPartials(ctx, units, omitted, kernel.Page{})
-	for index := 0; index < len(partials) && err == nil; index++ {
-		err = table.Merge(0, partials[index].Value)
-	}
-	return table, err
+	return table, omitted, err
 }
 
 // convertCounts returns rows for counts, and the number of records that each stands for.

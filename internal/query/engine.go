@@ -57,7 +57,7 @@ type Engine struct {
 	countIndex     CountIndex // Optional.
 	minIndexedRows int64
 
-	results *cache.Cache[scan.ResultKey, []byte] // Encoded partial results.
+	results *cache.Cache[resultKey, any]
 	rowsIDs *cache.Cache[rowsIDKey, RowsID]
 }
 
@@ -79,7 +79,7 @@ func NewEngine(options Options) *Engine {
 			Catalog: options.Catalog, Logs: options.Logs, Parts: options.Parts,
 			CacheBytes: 87 * percent, ScannedRows: scannedRows,
 		}),
-		results: cache.New[scan.ResultKey, []byte](12 * percent),
+		results: cache.New[resultKey, any](12 * percent),
 		rowsIDs: cache.New[rowsIDKey, RowsID](percent),
 	}
 	if options.Registerer != nil {

@@ -19,19 +19,17 @@ import (
 // narrowToFirstRows returns the times and units that hold the first requested.Limit selected rows, and those that tie
 // with the last in time. Rows at the time of requested.AfterKey are included without being counted.
 func (c *coordinator) narrowToFirstRows(ctx context.Context, times model.TimeRange, units []dispatch.Unit, requested kernel.Page) (model.TimeRange, []dispatch.Unit, error) {
-	var narrowed struct {
+	type firstRows struct {
 		Times model.TimeRange
 		Units []dispatch.Unit
 	}
-	key := scan.ResultKey{
-		Kind: dispatch.KindFindFirstTimes, Tenant: c.tenant, Computation: c.program.HashPage(requested), Times: times,
-		Units: dispatch.HashUnits(units, []model.TimeRange{times})[0],
-	}
-	encoded, err := c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) (encoded []byte, sizeBytes int64, err error) {
-		narrowed.Times, narrowed.Units, err = c.findFirstRows(ctx, times, units, requested)
-		encoded, narrowed.Units = wire.Marshal(&narrowed), nil
+	work := dispatch.Task{Kind: dispatch.KindFindFirstTimes, Units: units, Ranges: []model.TimeRange{times}, Page: requested}
+	encoded, err := getResult(ctx, c, &work, func(ctx context.Context) ([]byte, int64, error) {
+		times, units, err := c.findFirstRows(ctx, times, units, requested)
+		encoded := wire.Marshal(firstRows{times, units})
 		return encoded, int64(cap(encoded)), err
 	})
+	var narrowed firstRows
 	if err == nil {
 		err = wire.Unmarshal(encoded, &narrowed)
 	}

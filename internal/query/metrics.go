@@ -6,10 +6,8 @@ import (
 	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
-func (e *Engine) listCaches() map[string]scan.AnyCache {
-	caches := e.executor.ListCaches()
-	caches["results"], caches["row_ids"] = e.results, e.rowsIDs
-	return caches
+func (e *Engine) listCaches() map[string]scan.Cache {
+	return map[string]scan.Cache{"blocks": e.executor.GetCache(), "results": e.results, "row_ids": e.rowsIDs}
 }
 
 // ClearCaches empties the caches of this node.

@@ -60,10 +60,7 @@ func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, r
 	if requested.Limit > scan.MaxCachedRecords {
 		return c.mergeRecords(ctx, work)
 	}
-	key := scan.ResultKey{
-		Kind: dispatch.KindListRecords, Tenant: c.tenant, Computation: c.program.HashPage(requested), Times: times, Units: dispatch.HashUnits(units, work.Ranges)[0],
-	}
-	payload, err := c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+	payload, err := getResult(ctx, c, &work, func(ctx context.Context) ([]byte, int64, error) {
 		merged, err := c.mergeRecords(ctx, work)
 		payload := scan.EncodeRecords(merged)
 		return payload, int64(cap(payload)), err

@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // A span that was sent in several batches has a row for each. A request that names its traces returns one of them, as
@@ -154,9 +153,8 @@ func (c *coordinator) listDistinctGroups(
 	if err != nil {
 		return nil, nil, err
 	}
-	table := scan.NewTable(c.program, work.Ranges, kernel.Page{}, c.memory)
-	reader := wire.NewReader(payload)
-	if err := table.Merge(0, reader.ReadBytes()); err != nil {
+	table := scan.NewTable(c.program, kernel.Page{}, c.memory)
+	if err := table.MergePartial(payload); err != nil {
 		return nil, nil, err
 	}
 	rows, nextKey = table.ListRows(requested)

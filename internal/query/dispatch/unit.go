@@ -31,8 +31,8 @@ func (u *Unit) IsWholePart() bool { return u.Log == model.LogRange{} && u.LastEp
 // UnitsHash identifies the rows of a set of units. It is the sum of a hash of each.
 type UnitsHash xxh3.Uint128
 
-// Add hashes a part's prefix like the log range that it replaced, because both have the same rows.
-func (h *UnitsHash) Add(u *Unit) {
+// add hashes a part's prefix like the log range that it replaced, because both have the same rows.
+func (h *UnitsHash) add(u *Unit) {
 	var identity [24]byte
 	if u.Log.Through == 0 {
 		binary.LittleEndian.PutUint64(identity[:], uint64(u.Part))
@@ -46,16 +46,12 @@ func (h *UnitsHash) Add(u *Unit) {
 	h.Hi, h.Lo = h.Hi+hash.Hi, h.Lo+hash.Lo
 }
 
-// HashUnits returns, for each of the sorted and disjoint ranges, the hash of the units that overlap it.
-func HashUnits(units []Unit, ranges []model.TimeRange) []UnitsHash {
-	hashes := make([]UnitsHash, len(ranges))
+// HashUnits returns the UnitsHash of units.
+func HashUnits(units []Unit) (hash UnitsHash) {
 	for index := range units {
-		first, end := FindOverlappingRanges(ranges, units[index].Times)
-		for rangeIndex := first; rangeIndex < end; rangeIndex++ {
-			hashes[rangeIndex].Add(&units[index])
-		}
+		hash.add(&units[index])
 	}
-	return hashes
+	return hash
 }
 
 // FindOverlappingRanges returns the indexes [first, end) of the sorted and disjoint ranges that overlap times.

@@ -20,6 +20,15 @@ type accumulator struct {
 	histograms []exact.Histogram
 }
 
+func newAccumulators(aggregation *Aggregation, groupCount int) []accumulator {
+	accumulators := make([]accumulator, len(aggregation.measures))
+	for index := range accumulators {
+		accumulators[index].compiledMeasure = &aggregation.measures[index]
+		accumulators[index].grow(groupCount)
+	}
+	return accumulators
+}
+
 // grow makes room for groupCount groups.
 func (a *accumulator) grow(groupCount int) {
 	added := groupCount - len(a.counts)
@@ -34,32 +43,41 @@ func (a *accumulator) grow(groupCount int) {
 	}
 }
 
-// add adds input, whose positions index groups. The values of a count, if it has any, are weights.
-func (a *accumulator) add(input *numbers, groups []uint32) {
-	switch a.Op {
-	case OpCount:
-		for index, weight := range input.values {
-			a.counts[groups[input.positions[index]]] += uint64(weight.bits)
+// reset removes the input of group.
+func (a *accumulator) reset(group uint32) {
+	a.counts[group] = 0
+	if a.sums != nil {
+		a.sums[group].Reset()
+	} else if a.histograms != nil {
+		a.histograms[group].Reset()
+	}
+}
+
+// add adds rowCount inputs of one kind. The values of a count, if it has any, are weights.
+func (a *accumulator) add(group uint32, kind byte, rowCount uint32, values []int64) {
+	switch {
+	case kind == inputAbsent:
+	case len(values) == 0:
+		a.counts[group] += uint64(rowCount)
+	case a.sums != nil && kind == inputInt:
+		a.counts[group] += uint64(rowCount)
+		a.sums[group].AddInts(values)
+	case a.sums != nil:
+		a.counts[group] += uint64(rowCount)
+		a.sums[group].AddFloatBits(values)
+	case a.histograms != nil && kind == inputInt:
+		a.histograms[group].AddInts(values)
+	case a.histograms != nil:
+		for _, value := range values {
+			a.histograms[group].Add(math.Float64frombits(uint64(value)))
 		}
-		for _, position := range input.positions[len(input.values):] {
-			a.counts[groups[position]]++
-		}
-	case OpSum, OpAvg:
-		for index, value := range input.values {
-			group := groups[input.positions[index]]
-			if a.counts[group]++; value.isFloat {
-				a.sums[group].AddFloat(value.toFloat())
-			} else {
-				a.sums[group].AddInt(value.bits)
-			}
-		}
-	case OpQuantile:
-		for index, value := range input.values {
-			a.histograms[groups[input.positions[index]]].Add(value.toFloat())
+	case a.extremes != nil:
+		for _, value := range values {
+			a.addExtreme(group, number{value, kind == inputFloat})
 		}
 	default:
-		for index, value := range input.values {
-			a.addExtreme(groups[input.positions[index]], value)
+		for _, weight := range values {
+			a.counts[group] += uint64(weight)
 		}
 	}
 }
@@ -118,7 +136,7 @@ func (a *accumulator) getSizeBytes() int64 {
 
 // appendResult appends the JSON value of group and returns it as a float. Without input, that is NaN and null,
 // except for a count and a sum.
-func (a *accumulator) appendResult(buffer []byte, group uint32) ([]byte, float64) {
+func (a *accumulator) appendResult(buffer []byte, group uint32, quantile float64) ([]byte, float64) {
 	var result number
 	switch count := a.counts[group]; {
 	case a.Op == OpCount:
@@ -134,7 +152,7 @@ func (a *accumulator) appendResult(buffer []byte, group uint32) ([]byte, float64
 		}
 		result = newFloatNumber(sum)
 	case a.Op == OpQuantile:
-		if result = newFloatNumber(a.histograms[group].GetQuantile(a.Quantile)); result.isNaN() {
+		if result = newFloatNumber(a.histograms[group].GetQuantile(quantile)); result.isNaN() {
 			return append(buffer, "null"...), math.NaN()
 		}
 	case count == 0:

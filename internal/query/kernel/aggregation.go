@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
@@ -45,7 +46,8 @@ type Aggregation struct {
 	signal           model.Signal
 	dimensions       []*field
 	wildcardPrefixes []string
-	measures         []compiledMeasure
+	measures         []compiledMeasure // Without those that differ from an earlier one only in their quantile.
+	stateIndexes     []int             // The index in measures of each of Measures.
 }
 
 type compiledMeasure struct {
@@ -79,7 +81,14 @@ func CompileAggregation(signal model.Signal, grouping Grouping) (*Aggregation, e
 		if err != nil {
 			return nil, err
 		}
-		a.measures = append(a.measures, compiled)
+		index := slices.IndexFunc(a.measures, func(other compiledMeasure) bool {
+			other.Quantile = measure.Quantile
+			return reflect.DeepEqual(other.Measure, measure)
+		})
+		if index < 0 {
+			index, a.measures = len(a.measures), append(a.measures, compiled)
+		}
+		a.stateIndexes = append(a.stateIndexes, index)
 	}
 	return a, nil
 }
@@ -124,9 +133,9 @@ func CompilePredicates(signal model.Signal, conditions []Condition) ([]*Predicat
 // IsWildcard reports whether GroupBy lists wildcards.
 func (a *Aggregation) IsWildcard() bool { return len(a.wildcardPrefixes) > 0 }
 
-// ListColumns returns the names of the columns that a Table with rangeCount ranges reads. A name that ends in "*" is a prefix.
-func (a *Aggregation) ListColumns(rangeCount int) (columns []string) {
-	if a.StepNanos > 0 || rangeCount > 1 {
+// ListColumns returns the names of the columns that Evaluator.Aggregate reads. A name that ends in "*" is a prefix.
+func (a *Aggregation) ListColumns() (columns []string) {
+	if a.StepNanos > 0 {
 		columns = append(columns, block.ColumnTime)
 	}
 	for _, dimension := range a.dimensions {

@@ -3,7 +3,6 @@ package kernel
 import (
 	"context"
 	"encoding/base64"
-	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -22,7 +21,8 @@ type Evaluator struct {
 	valueIndexes  []uint32
 	matches       []bool
 	resultsByCode []uint8
-	numbers       numbers
+	times         []int64
+	timeOrder     []uint32
 	records       [][]byte
 	members       block.Dictionary
 	keyPrefixes   block.Dictionary
@@ -34,12 +34,6 @@ type Evaluator struct {
 type vector struct {
 	ids    []uint32
 	values []block.Value
-}
-
-// numbers is the numeric values of a field at a list of rows. positions is not sorted.
-type numbers struct {
-	positions []uint32
-	values    []number
 }
 
 var evaluatorPool = sync.Pool{New: func() any { return new(Evaluator) }}
@@ -186,25 +180,30 @@ func findNumberColumns(f *field, source *block.Block) (columns []block.Column, o
 	return columns, len(columns) > 0
 }
 
-// resolveNumbers overwrites result with the numeric values of f at rows.
-func (e *Evaluator) resolveNumbers(f *field, source *block.Block, rows []uint32, result *numbers) {
-	result.positions, result.values = result.positions[:0], result.values[:0]
+func getInputKind(valueType block.Type) uint32 {
+	if valueType == block.Float {
+		return inputFloat
+	}
+	return inputInt
+}
+
+// resolveNumbers sets kinds and values at the positions of the rows in which f is a number.
+func (e *Evaluator) resolveNumbers(f *field, source *block.Block, rows, kinds []uint32, values []int64) {
 	columns, isDirect := findNumberColumns(f, source)
 	if !isDirect {
 		resolved := e.resolve(f, source, rows)
 		for position, id := range resolved.ids {
 			if value := &resolved.values[id]; isNumber(value.Type) {
-				result.positions, result.values = append(result.positions, uint32(position)), append(result.values, getNumber(value))
+				kinds[position], values[position] = getInputKind(value.Type), value.Int
 			}
 		}
 		return
 	}
 	for index := range columns {
 		positions, valueIndexes := e.locate(&columns[index], rows)
-		stored, isFloat, values := columns[index].Ints, columns[index].Type == block.Float, slices.Grow(result.values, len(positions))
-		for _, valueIndex := range valueIndexes {
-			values = append(values, number{stored[valueIndex], isFloat})
+		stored, kind := columns[index].Ints, getInputKind(columns[index].Type)
+		for match, position := range positions {
+			kinds[position], values[position] = kind, stored[valueIndexes[match]]
 		}
-		result.positions, result.values = append(result.positions, positions...), values
 	}
 }

@@ -61,11 +61,14 @@ func (e *Evaluator) match(p *Predicate, source *block.Block, rows []uint32) []bo
 	if e.Context != nil {
 		p = p.WithContext(e.Context)
 	}
-	if _, isNumeric := findNumberColumns(p.field, source); isNumeric && !p.matchesNull {
-		e.resolveNumbers(p.field, source, rows, &e.numbers)
+	if columns, isNumeric := findNumberColumns(p.field, source); isNumeric && !p.matchesNull {
 		e.matches = resizeAndClear(e.matches, len(rows))
-		for index, value := range e.numbers.values {
-			e.matches[e.numbers.positions[index]] = p.matchNumber(value)
+		for index := range columns {
+			positions, valueIndexes := e.locate(&columns[index], rows)
+			stored, isFloat := columns[index].Ints, columns[index].Type == block.Float
+			for match, position := range positions {
+				e.matches[position] = p.matchNumber(number{stored[valueIndexes[match]], isFloat})
+			}
 		}
 		return e.matches
 	}

@@ -30,24 +30,21 @@ func (r *Row) UnmarshalJSON(encoded []byte) error {
 }
 
 // ListRows returns the groups on page. If more groups follow, nextKey is the key of the last one returned.
-// The table must have one range.
 func (t *Table) ListRows(page Page) (rows []Row, nextKey []byte) {
 	if len(t.aggregation.GroupBy) == 0 && t.aggregation.StepNanos == 0 {
 		// As in SQL, an aggregate without groups has one row even if there are no records.
-		t.groups.findOrInsert([]byte{0})
-		for index := range t.accumulators {
-			t.accumulators[index].grow(t.groups.keys.Len())
-		}
+		t.findOrAddGroup(nil)
 	}
 	groups := t.selectGroups(&page, page.Limit+1).ListSorted()
 	if len(groups) > page.Limit {
 		groups, nextKey = groups[:page.Limit], t.groups.keys.Get(groups[page.Limit-1])
 	}
+	valueCount := len(t.aggregation.Measures)
 	rows = make([]Row, len(groups))
-	values := make([]float64, len(groups)*len(t.accumulators))
+	values := make([]float64, len(groups)*valueCount)
 	var buffer []byte
 	for index, group := range groups {
-		rows[index].Values, values = values[:len(t.accumulators):len(t.accumulators)], values[len(t.accumulators):]
+		rows[index].Values, values = values[:valueCount:valueCount], values[valueCount:]
 		buffer = t.appendGroupJSON(buffer[:0], group, &rows[index])
 		rows[index].JSON = bytes.Clone(buffer)
 	}
@@ -56,7 +53,7 @@ func (t *Table) ListRows(page Page) (rows []Row, nextKey []byte) {
 
 // appendGroupJSON also sets the typed fields of row.
 func (t *Table) appendGroupJSON(buffer []byte, group uint32, row *Row) []byte {
-	key := t.groups.keys.Get(group)[1:]
+	key := t.groups.keys.Get(group)
 	buffer = append(buffer, '{')
 	if t.aggregation.StepNanos > 0 && len(key) >= 8 {
 		row.Time, key = model.Time(binary.BigEndian.Uint64(key)^signBit), key[8:]
@@ -77,8 +74,9 @@ func (t *Table) appendGroupJSON(buffer []byte, group uint32, row *Row) []byte {
 		buffer, row.Group = dimension.appendMember(buffer, value), append(row.Group, convertToGo(value))
 	}
 	buffer = append(block.CloseJSONContainer(buffer, '}'), `,"values":[`...)
-	for index := range t.accumulators {
-		buffer, row.Values[index] = t.accumulators[index].appendResult(buffer, group)
+	for index, measure := range t.aggregation.Measures {
+		state := &t.accumulators[t.aggregation.stateIndexes[index]]
+		buffer, row.Values[index] = state.appendResult(buffer, group, measure.Quantile)
 		buffer = append(buffer, ',')
 	}
 	return append(block.CloseJSONContainer(buffer, ']'), '}')

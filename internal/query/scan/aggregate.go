@@ -1,112 +1,146 @@
 package scan
 
 import (
+	"cmp"
 	"context"
-	"sync"
+	"encoding/binary"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/cache"
-	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// aggregate answers KindAggregate with one length-prefixed partial result per range.
-func (w *worker) aggregate(ctx context.Context) ([]byte, error) {
-	var mutex sync.Mutex
-	pieces := make([][][]byte, len(w.Ranges))
-	err := admission.ForEach(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) error {
-		u := &w.Units[unitIndex]
-		first, end := dispatch.FindOverlappingRanges(w.Ranges, u.Times)
-		if isExcluded, err := w.lacksServices(ctx, u); isExcluded || err != nil {
-			return err
-		}
-		partials, err := w.getUnitPartials(ctx, u, w.Ranges[first:end])
-		mutex.Lock()
-		defer mutex.Unlock()
-		for index, partial := range partials {
-			if err == nil && len(partial) > 0 {
-				pieces[first+index], err = append(pieces[first+index], partial), w.memory.Reserve(int64(len(partial)))
+// What an aggregate derives from a block of a part does not depend on the request's range, services or page. A chunk
+// inside the range yields a partial result. One that an end of the range divides yields a kernel.GroupIndex, which
+// answers every range exactly.
+
+// maxIndexedWildcardRows bounds the index of a wildcard, which has a copy of the rows for each attribute.
+const maxIndexedWildcardRows = 4096
+
+// chunkIndex is the index of the selected rows of a chunk, unless it would be too large.
+type chunkIndex struct {
+	kernel.GroupIndex
+	isTooLarge bool
+}
+
+// aggregate answers KindAggregate with one partial result.
+func (w *worker) aggregate(ctx context.Context) (payload []byte, err error) {
+	chunks, err := w.listAllChunks(ctx)
+	if err != nil || len(chunks) == 0 {
+		return nil, err
+	}
+	table, uncached := NewTable(w.program, w.Page, w.memory), chunks[:0]
+	err = admission.Run(ctx, func(ctx context.Context) error {
+		for index := range chunks { // A cached value costs less than starting a goroutine.
+			c := &chunks[index]
+			var cached any
+			if key, isCacheable := w.getAggregateKey(c); isCacheable {
+				cached = w.findCached(key)
+			}
+			isAdded, err := w.addCached(table, cached)
+			if err := cmp.Or(err, admission.Yield(ctx)); err != nil {
+				return err
+			}
+			if !isAdded {
+				uncached = append(uncached, *c)
 			}
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	var payload []byte
+	err = w.forEachChunk(ctx, uncached, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+		return w.aggregateChunk(ctx, evaluator, c, table)
+	})
+	if err != nil {
+		return nil, err
+	}
 	err = admission.Run(ctx, func(context.Context) error {
-		partials, err := MergePartials(w.program, w.Ranges, w.Page, pieces, w.memory)
-		for _, partial := range partials {
-			payload = wire.AppendBytes(payload, partial)
-		}
-		return err
+		payload = table.EncodePartial()
+		return nil
 	})
 	return payload, err
 }
 
-// lacksServices reports whether u is a log range or a flush without rows of the program's services in the task's ranges.
-// That holds for most shards, and their indexes show it in less time than caching the empty results takes.
-func (w *worker) lacksServices(ctx context.Context, u *dispatch.Unit) (bool, error) {
-	if len(w.program.Services) == 0 {
-		return false, nil
+func (w *worker) getAggregateKey(c *chunk) (key cacheKey, isCacheable bool) {
+	if c.memtable != nil {
+		return key, false
 	}
-	if entry := u.FindEntry(w.executor.options.Catalog.State()); u.Part != 0 && (entry == nil || entry.Kind != catalog.Flushed) {
-		return false, nil
+	key = cacheKey{
+		kind: entryPartial, tenant: w.Tenant, part: c.id, blockIndex: c.blockIndex, mask: c.mask,
+		computation: w.program.partialHash,
 	}
-	uncounted := worker{Task: w.Task, program: w.program, executor: w.executor, memory: w.memory}
-	chunks, err := uncounted.listChunks(ctx, u, &Program{Shape: Shape{Signal: w.program.Signal}, Services: w.program.Services}, w.Ranges)
-	return len(chunks) == 0, err
-}
-
-// getUnitPartials returns the partial result of u for each range. A range is clipped to the unit in its cache key,
-// so that all windows which contain the unit share one entry.
-func (w *worker) getUnitPartials(ctx context.Context, u *dispatch.Unit, ranges []model.TimeRange) ([][]byte, error) {
-	keys, computation := make([]ResultKey, len(ranges)), w.program.HashPage(w.Page)
-	for index := range ranges {
-		keys[index] = ResultKey{
-			Kind: dispatch.KindAggregate, Tenant: w.Tenant, Computation: computation, Times: ranges[index].Intersect(u.Times),
+	if c.countRows() < c.getInfo().RowCount {
+		var encoded []byte
+		for _, rows := range c.rowRanges {
+			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(rows.first)), uint64(rows.end))
 		}
-		keys[index].Units.Add(u)
+		key.variant = string(encoded)
 	}
-	return w.executor.results.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[[]byte], error) {
-		partials, err := w.aggregateUnit(ctx, u, PickElements(ranges, indexes))
-		return AttachSizes(partials), err
-	})
+	if c.isInOneRange(w.Ranges) {
+		return key, true
+	}
+	key.kind, key.computation = entryGroupIndex, w.program.indexHash
+	return key, kernel.CanIndex(c.countRows(), c.times)
 }
 
-func (w *worker) aggregateUnit(ctx context.Context, u *dispatch.Unit, ranges []model.TimeRange) ([][]byte, error) {
-	chunks, err := w.listChunks(ctx, u, w.program, ranges)
-	if err != nil {
-		return nil, err
+// addCached adds the value of a key of getAggregateKey to table, if that is possible.
+func (w *worker) addCached(table *Table, cached any) (isAdded bool, err error) {
+	switch value := cached.(type) {
+	case []byte:
+		return true, table.MergePartial(value)
+	case chunkIndex:
+		return !value.isTooLarge, table.addIndex(value.GroupIndex, w.Ranges)
+	default:
+		return false, nil
 	}
-	idleTables := make(chan *Table, len(chunks))
-	columns := w.program.Aggregation.ListColumns(len(ranges))
-	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
-		source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, ranges, columns)
-		if err != nil || len(rows) == 0 {
+}
+
+func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, table *Table) error {
+	if key, isCacheable := w.getAggregateKey(c); isCacheable {
+		cached, err := getOrCompute(ctx, w, key, func(ctx context.Context) (any, int64, error) {
+			if key.kind == entryPartial {
+				partial, err := w.computePartial(ctx, evaluator, c)
+				return partial, int64(cap(partial)), err
+			}
+			index, err := w.computeIndex(ctx, evaluator, c)
+			return index, index.GetSizeBytes(), err
+		})
+		if err != nil {
 			return err
 		}
-		var table *Table
-		select {
-		case table = <-idleTables:
-		default:
-			table = NewTable(w.program, ranges, w.Page, w.memory)
+		if isAdded, err := w.addCached(table, cached); isAdded {
+			return err
 		}
-		defer func() { idleTables <- table }()
-		table.Add(evaluator, source, rows, nil)
-		return table.UpdateReservation()
-	})
+	}
+	partial, err := w.computePartial(ctx, evaluator, c)
 	if err != nil {
+		return err
+	}
+	return table.MergePartial(partial)
+}
+
+func (w *worker) computePartial(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
+	aggregation := w.program.Aggregation
+	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, aggregation.ListColumns())
+	if err != nil || len(rows) == 0 {
 		return nil, err
 	}
-	close(idleTables)
-	partials := make([][]byte, len(ranges))
-	for table := range idleTables {
-		table.AppendPartials(partials)
-		table.Release()
+	return evaluator.Aggregate(aggregation, source, rows, nil), nil
+}
+
+func (w *worker) computeIndex(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) (chunkIndex, error) {
+	aggregation, allTimes := w.program.Aggregation, []model.TimeRange{c.times}
+	columns := append(aggregation.ListColumns(), block.ColumnTime)
+	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, allTimes, columns)
+	switch {
+	case err != nil || len(rows) == 0:
+		return chunkIndex{}, err
+	case aggregation.IsWildcard() && len(rows) > maxIndexedWildcardRows:
+		return chunkIndex{isTooLarge: true}, nil
+	default:
+		return chunkIndex{GroupIndex: evaluator.IndexRows(aggregation, source, rows)}, nil
 	}
-	return partials, nil
 }

@@ -12,11 +12,8 @@ import (
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 )
 
-// columnKey identifies the decoded columns with one name, one per type, of a block of a part.
-type columnKey struct {
-	part       model.PartID
-	blockIndex int
-	name       string
+func (c *chunk) getColumnKey(name string) cacheKey {
+	return cacheKey{kind: entryColumns, part: c.id, blockIndex: c.blockIndex, variant: name}
 }
 
 // matchColumnName reports whether name is one of patterns, or has one that ends in "*" as its prefix.
@@ -45,24 +42,32 @@ func (w *worker) loadColumns(ctx context.Context, c *chunk, patterns []string) (
 	}
 	info := c.getInfo()
 	names := listColumnNames(info, patterns)
-	keys := make([]columnKey, len(names))
+	keys := make([]cacheKey, len(names))
 	for index, name := range names {
-		keys[index] = columnKey{c.id, c.blockIndex, name}
+		keys[index] = c.getColumnKey(name)
 	}
-	columns, err := w.executor.columns.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[[]block.Column], error) {
-		decoded, err := c.reader.ReadBlock(ctx, c.blockIndex, PickElements(names, indexes))
+	cached, err := w.executor.cache.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[any], error) {
+		missing := make([]string, len(indexes))
+		for position, index := range indexes {
+			missing[position] = names[index]
+		}
+		decoded, err := c.reader.ReadBlock(ctx, c.blockIndex, missing)
 		if err != nil {
 			return nil, err
 		}
-		results := make([]cache.Sized[[]block.Column], len(indexes))
+		results := make([]cache.Sized[any], len(indexes))
 		for position, index := range indexes {
 			// The clone keeps the entry from retaining the block's other columns.
 			named := block.Block{Columns: slices.Clone(decoded.FindColumns(names[index]))}
-			results[position] = cache.Sized[[]block.Column]{Value: named.Columns, SizeBytes: int64(named.SizeBytes())}
+			results[position] = cache.Sized[any]{Value: named.Columns, SizeBytes: int64(named.SizeBytes()) + cacheKeyBytes}
 		}
 		return results, nil
 	})
-	return &block.Block{Tenant: info.Tenant, Signal: info.Signal, RowCount: info.RowCount, Columns: slices.Concat(columns...)}, err
+	loaded := &block.Block{Tenant: info.Tenant, Signal: info.Signal, RowCount: info.RowCount}
+	for _, columns := range cached {
+		loaded.Columns = append(loaded.Columns, columns.([]block.Column)...)
+	}
+	return loaded, err
 }
 
 // loadRows returns a block with at least the columns that match patterns, and the rows of it that correspond to the
@@ -74,7 +79,7 @@ func (w *worker) loadRows(ctx context.Context, c *chunk, patterns []string, rows
 		info := c.getInfo()
 		names := listColumnNames(info, patterns)
 		isCached := func() bool {
-			return !slices.ContainsFunc(names, func(name string) bool { return !w.executor.columns.Contains(columnKey{c.id, c.blockIndex, name}) })
+			return !slices.ContainsFunc(names, func(name string) bool { return !w.executor.cache.Contains(c.getColumnKey(name)) })
 		}
 		isSparse := len(rows) < info.RowCount/sparseRowDivisor || c.countRows() < info.RowCount/sharedBlockDivisor
 		// A scan of spans has many columns, and its result is cached instead.

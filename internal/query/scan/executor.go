@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -36,7 +35,7 @@ type Options struct {
 	Catalog     dispatch.Catalog
 	Logs        LogReader
 	Parts       PartOpener
-	CacheBytes  int64 // For all caches together.
+	CacheBytes  int64
 	ScannedRows prometheus.Counter
 }
 
@@ -44,23 +43,12 @@ type Options struct {
 type Executor struct {
 	options   Options
 	selectors sync.Map // Of string to func([]byte) (Selector, error).
-
-	results       *cache.Cache[ResultKey, []byte] // Encoded partial results.
-	scans         *cache.Cache[scanKey, []byte]
-	runSelections *cache.Cache[runSelectionKey, *runSelection]
-	columns       *cache.Cache[columnKey, []block.Column]
+	cache     *cache.Cache[cacheKey, any]
 }
 
-// NewExecutor returns an Executor with empty caches.
+// NewExecutor returns an Executor with an empty cache.
 func NewExecutor(options Options) *Executor {
-	percent := options.CacheBytes / 100
-	return &Executor{
-		options:       options,
-		results:       cache.New[ResultKey, []byte](15 * percent),
-		scans:         cache.New[scanKey, []byte](34 * percent),
-		runSelections: cache.New[runSelectionKey, *runSelection](12 * percent),
-		columns:       cache.New[columnKey, []block.Column](39 * percent),
-	}
+	return &Executor{options: options, cache: cache.New[cacheKey, any](options.CacheBytes)}
 }
 
 // worker is the state of one task on the node that executes it.

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -29,6 +30,8 @@ type Program struct {
 	Shape
 	Encoded []byte
 	hash    xxh3.Uint128
+	// The hashes of an aggregate without its filters on the service, and also without its step.
+	partialHash, indexHash xxh3.Uint128
 
 	servicePredicates []*kernel.Predicate // A part evaluates these on its index.
 	traceIDPredicates []*kernel.Predicate // Lists and samples, which a part evaluates on its encoded IDs.
@@ -65,6 +68,7 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 		p.filterColumns = append(p.filterColumns, block.ColumnOrigin, block.ColumnSeries)
 	}
 	if source.Grouping != nil {
+		p.partialHash, p.indexHash = hashAggregate(source)
 		p.Aggregation, err = kernel.CompileAggregation(source.Signal, *source.Grouping)
 	} else {
 		p.projection, err = kernel.CompileProjection(source.Signal, source.Fields)
@@ -101,14 +105,6 @@ func (p *Program) BuildSelector(tenant string, times model.TimeRange) catalog.Se
 	return catalog.Selector{Tenant: tenant, Signals: []model.Signal{p.Signal}, Times: times, Services: p.Services}
 }
 
-// HashPage identifies the rows of requested within the result of p.
-func (p *Program) HashPage(requested kernel.Page) xxh3.Uint128 {
-	if requested.Limit == 0 {
-		return p.hash
-	}
-	return xxh3.Hash128(append(wire.Marshal(&requested), p.Encoded...))
-}
-
 // ListServices returns the sorted services to which conditions restrict a request, or nil if it can select any.
 func ListServices(signal model.Signal, conditions []kernel.Condition) ([]string, error) {
 	var p Program
@@ -117,4 +113,15 @@ func ListServices(signal model.Signal, conditions []kernel.Condition) ([]string,
 		p.addPredicate(predicate)
 	}
 	return p.Services, err
+}
+
+func hashAggregate(source Shape) (partialHash, indexHash xxh3.Uint128) {
+	grouping := *source.Grouping
+	stepNanos := grouping.StepNanos
+	source.Grouping, grouping.StepNanos = &grouping, 0
+	source.Conditions = slices.DeleteFunc(slices.Clone(source.Conditions), func(condition kernel.Condition) bool {
+		return condition.Field == kernel.FieldService
+	})
+	encoded := wire.Marshal(source)
+	return xxh3.Hash128(binary.AppendVarint(encoded, stepNanos)), xxh3.Hash128(encoded)
 }

@@ -56,11 +56,8 @@ func (w *worker) getCachedPayload(ctx context.Context, compute func(context.Cont
 	if w.Page.Limit > MaxCachedRecords {
 		return compute(ctx)
 	}
-	key := ResultKey{Kind: w.Kind, Tenant: w.Tenant, Computation: xxh3.Hash128(wire.Marshal(w.Task))}
-	payload, err := w.executor.results.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
-		payload, err := compute(ctx)
-		return payload, int64(cap(payload)), err
-	})
+	key := cacheKey{kind: entryPayload, tenant: w.Tenant, computation: xxh3.Hash128(wire.Marshal(w.Task))}
+	payload, err := w.getOrComputeBytes(ctx, key, compute)
 	return slices.Clip(payload), err // The caller appends to it.
 }
 

@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"unsafe"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
@@ -64,8 +64,7 @@ func (s *runScan) scanIndexes(ctx context.Context, chunks []chunk, addResult fun
 // scanIndex is scanIndexes for one part. It removes the chunks that need not be read from its indexedPart.
 func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]byte, error) error) error {
 	indexed := s.parts[whole.openedPart]
-	key := runSelectionKey{whole.id, s.program.hash, s.Tenant, s.ReduceKeys != nil && s.selectsAllBlocks(indexed.chunks)}
-	selection, err := s.getSelection(ctx, key, whole.reader)
+	selection, err := s.getSelection(ctx, whole.openedPart, s.ReduceKeys != nil && s.selectsAllBlocks(indexed.chunks))
 	if err == nil && len(s.Units[whole.unitIndex].Blocks) == 0 { // Otherwise the response that left the blocks unread had these results.
 		err = cmp.Or(addResult(selection.keysPartial, nil), addResult(s.getScanResult(ctx, whole, func(context.Context) ([]byte, error) {
 			return s.reduceWithoutPoints(indexed.chunks, selection), nil
@@ -85,13 +84,18 @@ func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]
 	return s.memory.Reserve(selection.sizeBytes)
 }
 
-func (s *runScan) getSelection(ctx context.Context, key runSelectionKey, reader *part.Reader) (*runSelection, error) {
-	return s.executor.runSelections.GetOrCompute(ctx, key, func(ctx context.Context) (*runSelection, int64, error) {
+func (s *runScan) getSelection(ctx context.Context, opened *openedPart, reducesKeys bool) (*runSelection, error) {
+	reader := opened.reader
+	key := cacheKey{
+		kind: entryRunSelection, tenant: s.Tenant, part: opened.id, computation: s.program.hash,
+		variant: strconv.FormatBool(reducesKeys),
+	}
+	return getOrCompute(ctx, s.worker, key, func(ctx context.Context) (*runSelection, int64, error) {
 		index, err := reader.ReadSeriesIndex(ctx, s.Tenant)
 		var keysPartial []byte
 		var table block.RunTable
 		getDetail := s.GetDetail
-		if err == nil && key.reducesKeys {
+		if err == nil && reducesKeys {
 			keysPartial, getDetail, err = s.ReduceKeys(index)
 		}
 		if err == nil {

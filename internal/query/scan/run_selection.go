@@ -4,10 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 )
 
@@ -50,13 +47,6 @@ type runSelection struct {
 type blockRuns struct {
 	runs        []block.SeriesRun
 	needsPoints bool // For any of them.
-}
-
-type runSelectionKey struct {
-	part        model.PartID
-	Program     xxh3.Uint128
-	tenant      string
-	reducesKeys bool
 }
 
 // newSelection filters table, and reports whether any of the remaining runs needs points.

@@ -5,10 +5,7 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -99,25 +96,18 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 	return payload, nil
 }
 
-// scanKey identifies the encoded rows that a program selects from a block of a part.
-type scanKey struct {
-	tenant     string
-	part       model.PartID
-	blockIndex int // Or wholePartIndex.
-	mask       rowMask
-	Program    xxh3.Uint128
-	times      model.TimeRange
-}
-
-func (w *worker) getScanKey(c *chunk) scanKey {
-	return scanKey{w.Tenant, c.id, c.blockIndex, c.mask, w.program.hash, w.Ranges[0].Intersect(c.times)}
+func (w *worker) getScanKey(c *chunk) cacheKey {
+	return cacheKey{
+		kind: entryScanResult, tenant: w.Tenant, part: c.id, blockIndex: c.blockIndex, mask: c.mask,
+		computation: w.program.hash, times: w.Ranges[0].Intersect(c.times),
+	}
 }
 
 func (w *worker) findScanResult(c *chunk) (encoded []byte, isCached bool) {
-	if c.memtable != nil || !w.executor.scans.Contains(w.getScanKey(c)) { // Get would count a second miss.
-		return nil, false
+	if c.memtable == nil {
+		encoded, isCached = w.findCached(w.getScanKey(c)).([]byte)
 	}
-	return w.executor.scans.Get(w.getScanKey(c))
+	return encoded, isCached
 }
 
 // getScanResult caches the result of compute for a part, because a few seconds of rows cost as much to decode as their whole block.
@@ -125,10 +115,7 @@ func (w *worker) getScanResult(ctx context.Context, c *chunk, compute func(conte
 	if c.memtable != nil {
 		return compute(ctx)
 	}
-	return w.executor.scans.GetOrCompute(ctx, w.getScanKey(c), func(ctx context.Context) ([]byte, int64, error) {
-		encoded, err := compute(ctx)
-		return encoded, int64(cap(encoded)), err
-	})
+	return w.getOrComputeBytes(ctx, w.getScanKey(c), compute)
 }
 
 func (w *worker) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {

@@ -1,26 +1,50 @@
 package scan
 
 import (
+	"sync"
+
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
-// Table is a table whose size counts against a memory account.
+// Table is a kernel.Table whose size counts against a memory account. Additions are safe for concurrent use.
 type Table struct {
 	*kernel.Table
+	mutex         sync.Mutex
 	memory        *admission.Account
 	reservedBytes int64
 }
 
-// NewTable returns an empty table of the aggregation of p. See kernel.NewTable for ranges and retained.
-func NewTable(p *Program, ranges []model.TimeRange, retained kernel.Page, memory *admission.Account) *Table {
-	return &Table{Table: kernel.NewTable(p.Aggregation, ranges, retained), memory: memory}
+// NewTable returns an empty table of the aggregation of p, which can omit the groups that are not on retained.
+func NewTable(p *Program, retained kernel.Page, memory *admission.Account) *Table {
+	return &Table{Table: kernel.NewTable(p.Aggregation, retained), memory: memory}
 }
 
-// UpdateReservation makes the reservation follow the size of the table.
-func (t *Table) UpdateReservation() error {
+// MergePartial adds the groups of a partial result.
+func (t *Table) MergePartial(partial []byte) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.Table.MergePartial(partial); err != nil {
+		return err
+	}
+	return t.growReservationLocked()
+}
+
+func (t *Table) addIndex(index kernel.GroupIndex, ranges []model.TimeRange) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, times := range ranges {
+		t.AddIndex(index, times)
+	}
+	return t.growReservationLocked()
+}
+
+func (t *Table) growReservationLocked() error {
 	sizeBytes := 2 * t.GetSizeBytes() // The table is copied when it grows, and when it is encoded.
+	if sizeBytes <= t.reservedBytes {
+		return nil
+	}
 	err := t.memory.Reserve(sizeBytes - t.reservedBytes)
 	if err == nil {
 		t.reservedBytes = sizeBytes
@@ -28,33 +52,5 @@ func (t *Table) UpdateReservation() error {
 	return err
 }
 
-// Merge is MergePartial with an update of the reservation.
-func (t *Table) Merge(rangeIndex int, partial []byte) error {
-	if err := t.MergePartial(rangeIndex, partial); err != nil {
-		return err
-	}
-	return t.UpdateReservation()
-}
-
 // Release ends the reservation.
 func (t *Table) Release() { t.memory.Release(t.reservedBytes) }
-
-// MergePartials returns, for each range, one partial result that combines its pieces.
-func MergePartials(p *Program, ranges []model.TimeRange, retained kernel.Page, pieces [][][]byte, memory *admission.Account) ([][]byte, error) {
-	partials := make([][]byte, len(ranges))
-	table := NewTable(p, ranges, retained, memory)
-	defer table.Release()
-	for rangeIndex := range ranges {
-		if len(pieces[rangeIndex]) == 1 {
-			partials[rangeIndex] = pieces[rangeIndex][0]
-			continue
-		}
-		for _, piece := range pieces[rangeIndex] {
-			if err := table.Merge(rangeIndex, piece); err != nil {
-				return nil, err
-			}
-		}
-	}
-	table.AppendPartials(partials)
-	return partials, nil
-}

@@ -1,0 +1,302 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// The rows of a block are grouped on dictionary codes, one field at a time, and a key is built once per group. The
+// kind of each measure's input is grouped by as well, so that the inputs of a group are one slice of one type.
+// Several groups of a block can therefore have the same key in the result.
+
+// The kinds of the input of a measure in one row.
+const (
+	inputAbsent = iota
+	inputInt
+	inputFloat
+)
+
+// inputKindSuffixes has the byte of each kind of input, by kind.
+var inputKindSuffixes = block.Dictionary{Data: []byte{inputAbsent, inputInt, inputFloat}, Ends: []uint32{1, 2, 3}}
+
+// measureInput is the input of one measure, by position in the list of rows.
+type measureInput struct {
+	kinds  []uint32 // Empty if every row has kind.
+	kind   byte
+	values []int64 // Integers or IEEE 754 bits. Empty for a count without weights.
+}
+
+// grouping numbers the groups of a list of rows. It reuses its buffers.
+type grouping struct {
+	ids    []uint32         // The group of each position.
+	keys   block.Dictionary // By group: the key so far and, at the end, the kind of each input.
+	inputs []measureInput
+
+	nextKeys  block.Dictionary
+	suffixes  keySet
+	suffixIDs []uint32
+	idsByPair []uint32 // Plus 1.
+	ends      []uint32
+	order     []uint32
+	values    []int64
+	partial   []byte
+	sortKeys  []uint64
+}
+
+// reset puts all of rowCount rows into one group with the key prefix.
+func (g *grouping) reset(rowCount int, prefix []byte) {
+	g.ids = resizeAndClear(g.ids, rowCount)
+	g.keys.Data, g.keys.Ends = g.keys.Data[:0], g.keys.Ends[:0]
+	g.keys.Append(prefix)
+}
+
+// splitGroups divides each group by the suffixIDs of its rows, and appends those entries of suffixes to the keys.
+func (g *grouping) splitGroups(suffixIDs []uint32, suffixes *block.Dictionary) {
+	const maxPairsPerRow, minPairLimit = 8, 1024
+	g.nextKeys.Data, g.nextKeys.Ends = g.nextKeys.Data[:0], g.nextKeys.Ends[:0]
+	ids, suffixCount := g.ids[:len(suffixIDs)], suffixes.Len()
+	if pairCount := g.keys.Len() * suffixCount; pairCount <= maxPairsPerRow*len(ids)+minPairLimit {
+		g.idsByPair = resizeAndClear(g.idsByPair, pairCount)
+		idsByPair := g.idsByPair
+		for position, suffixID := range suffixIDs {
+			id := &idsByPair[int(ids[position])*suffixCount+int(suffixID)]
+			if *id == 0 {
+				*id = g.addGroup(ids[position], suffixes.Get(suffixID)) + 1
+			}
+			ids[position] = *id - 1
+		}
+	} else {
+		idsByPair := make(map[uint64]uint32, max(g.keys.Len(), suffixCount))
+		for position, suffixID := range suffixIDs {
+			pair := uint64(ids[position])<<32 | uint64(suffixID)
+			id, found := idsByPair[pair]
+			if !found {
+				id = g.addGroup(ids[position], suffixes.Get(suffixID))
+				idsByPair[pair] = id
+			}
+			ids[position] = id
+		}
+	}
+	g.keys, g.nextKeys = g.nextKeys, g.keys
+}
+
+func (g *grouping) addGroup(parent uint32, suffix []byte) uint32 {
+	g.nextKeys.Data = append(g.nextKeys.Data, g.keys.Get(parent)...)
+	return g.nextKeys.Append(suffix)
+}
+
+func (g *grouping) splitByInputKinds() {
+	for index := range g.inputs {
+		input := &g.inputs[index]
+		if len(input.kinds) > 0 {
+			g.splitGroups(input.kinds, &inputKindSuffixes)
+			continue
+		}
+		g.nextKeys.Data, g.nextKeys.Ends = g.nextKeys.Data[:0], g.nextKeys.Ends[:0]
+		for group := range uint32(g.keys.Len()) {
+			g.addGroup(group, []byte{input.kind})
+		}
+		g.keys, g.nextKeys = g.nextKeys, g.keys
+	}
+}
+
+func appendKeyStep(key []byte, startNanos int64) []byte {
+	return binary.BigEndian.AppendUint64(key, uint64(startNanos)^signBit)
+}
+
+func (g *grouping) splitByStep(times []int64, rows []uint32, stepNanos int64) {
+	g.suffixes.reset()
+	g.suffixIDs = block.Resize(g.suffixIDs, len(rows))
+	suffixes, idsByStart := &g.suffixes.keys, map[int64]uint32{}
+	var start int64
+	var id uint32
+	for position, row := range rows {
+		if position == 0 || uint64(times[row]-start) >= uint64(stepNanos) {
+			var found bool
+			start = model.FloorTime(times[row], stepNanos)
+			id, found = idsByStart[start]
+			if !found {
+				suffixes.Data = appendKeyStep(suffixes.Data, start)
+				id = suffixes.Append(nil)
+				idsByStart[start] = id
+			}
+		}
+		g.suffixIDs[position] = id
+	}
+	g.splitGroups(g.suffixIDs, suffixes)
+}
+
+// encodeField returns the key encodings of the values of f, and the index of that of each row. They can repeat unless
+// isDistinct is true.
+func (e *Evaluator) encodeField(
+	f *field, source *block.Block, rows []uint32, isDistinct bool,
+) ([]uint32, *block.Dictionary) {
+	g, resolved := &e.grouping, e.resolve(f, source, rows)
+	g.suffixes.reset()
+	suffixes := &g.suffixes.keys
+	g.suffixIDs = block.Resize(g.suffixIDs, len(resolved.values))
+	for id := range resolved.values {
+		if isDistinct {
+			g.partial = appendKeyValue(g.partial[:0], &resolved.values[id])
+			g.suffixIDs[id] = g.suffixes.findOrInsert(g.partial)
+		} else {
+			suffixes.Data = appendKeyValue(suffixes.Data, &resolved.values[id])
+			suffixes.Append(nil)
+		}
+	}
+	if distinctIDs := g.suffixIDs; suffixes.Len() < len(resolved.values) {
+		for position, id := range resolved.ids {
+			resolved.ids[position] = distinctIDs[id]
+		}
+	}
+	return resolved.ids, suffixes
+}
+
+// groupRows calls visit after it has grouped rows: once, or once for each field of a wildcard. With isFinal, every row
+// counts, so that the groups include the step, and a wildcard field with too many values has one omitted group.
+func (e *Evaluator) groupRows(a *Aggregation, source *block.Block, rows []uint32, isFinal bool, visit func()) {
+	g := &e.grouping
+	for _, prefix := range a.wildcardPrefixes {
+		for _, dimension := range e.listAttributeFields(source, rows, prefix) {
+			name := appendKeyValue(nil, new(block.NewString(dimension.name)))
+			ids, values := e.encodeField(dimension, source, rows, true)
+			if isFinal && values.Len() > 1+MaxWildcardValues { // The first is null.
+				g.reset(len(rows), append(name, tagOmitted))
+			} else {
+				g.reset(len(rows), name)
+				g.splitGroups(ids, values)
+			}
+			g.splitByInputKinds()
+			visit()
+		}
+	}
+	if a.IsWildcard() {
+		return
+	}
+	g.reset(len(rows), nil)
+	if isFinal && a.StepNanos > 0 {
+		g.splitByStep(source.GetTimes(), rows, a.StepNanos)
+	}
+	for index, dimension := range a.dimensions {
+		// Few entries of a text column repeat, and the Table that hashes the keys next combines those.
+		mayRepeat := index == len(a.dimensions)-1 && findTextColumn(dimension, source) != nil
+		g.splitGroups(e.encodeField(dimension, source, rows, !mayRepeat))
+	}
+	g.splitByInputKinds()
+	visit()
+}
+
+func (e *Evaluator) resolveInputs(a *Aggregation, source *block.Block, rows, weights []uint32) {
+	g := &e.grouping
+	g.inputs = slices.Grow(g.inputs[:0], len(a.measures))[:len(a.measures)]
+	for index := range a.measures {
+		input := &g.inputs[index]
+		e.resolveInput(&a.measures[index], source, rows, input)
+		for position := 0; weights != nil && position < len(rows); position++ {
+			input.values = append(input.values, int64(weights[rows[position]]))
+		}
+	}
+}
+
+func (e *Evaluator) resolveInput(measure *compiledMeasure, source *block.Block, rows []uint32, input *measureInput) {
+	input.kinds, input.kind, input.values = input.kinds[:0], inputInt, input.values[:0]
+	if measure.field == nil && len(measure.predicates) == 0 {
+		return
+	}
+	kinds := resizeAndClear(input.kinds, len(rows))
+	switch {
+	case measure.field == nil:
+		for position := range kinds {
+			kinds[position] = inputInt
+		}
+	case measure.Op == OpCount:
+		resolved := e.resolve(measure.field, source, rows)
+		for position, id := range resolved.ids {
+			if !isNull(&resolved.values[id]) {
+				kinds[position] = inputInt
+			}
+		}
+	default:
+		input.values = block.Resize(input.values, len(rows))
+		e.resolveNumbers(measure.field, source, rows, kinds, input.values)
+	}
+	for _, predicate := range measure.predicates {
+		for position, isMatch := range e.match(predicate, source, rows) {
+			if !isMatch {
+				kinds[position] = inputAbsent
+			}
+		}
+	}
+	input.kinds = kinds
+}
+
+// countRows sets g.ends to the number of rows up to and including each group.
+func (g *grouping) countRows() {
+	g.ends = resizeAndClear(g.ends, g.keys.Len())
+	ends := g.ends
+	for _, id := range g.ids {
+		ends[id]++
+	}
+	for group := 1; group < len(ends); group++ {
+		ends[group] += ends[group-1]
+	}
+}
+
+// sortByGroup sets g.order to the stable sort of positions by group. It needs g.ends.
+func (g *grouping) sortByGroup(positions []uint32) {
+	g.order, g.idsByPair = block.Resize(g.order, len(positions)), append(append(g.idsByPair[:0], 0), g.ends...)
+	order, offsets, ids := g.order, g.idsByPair, g.ids
+	for _, position := range positions {
+		offset := &offsets[ids[position]]
+		order[*offset] = position
+		*offset++
+	}
+}
+
+// gather fills destination with the elements of source at positions.
+func gather(destination, source []int64, positions []uint32) []int64 {
+	for index, position := range positions {
+		destination[index] = source[position]
+	}
+	return destination
+}
+
+// Aggregate returns the partial result of rows, which is not empty. weights, which needs every measure to be a count,
+// is the number of records that each row of source stands for.
+func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights []uint32) (partial []byte) {
+	g := &e.grouping
+	e.resolveInputs(a, source, rows, weights)
+	accumulators := newAccumulators(a, 1)
+	e.groupRows(a, source, rows, true, func() {
+		g.countRows()
+		if slices.ContainsFunc(g.inputs, func(input measureInput) bool { return len(input.values) > 0 }) {
+			g.sortByGroup(block.GetRowSequence(len(rows)))
+		}
+		encoded, first := g.partial[:0], uint32(0)
+		for group, end := range g.ends {
+			key, kinds := splitInputKinds(g.keys.Get(uint32(group)), len(accumulators))
+			encoded = wire.AppendBytes(encoded, key)
+			for index, kind := range kinds {
+				g.values = g.values[:0]
+				if values := g.inputs[index].values; len(values) > 0 {
+					g.values = gather(block.Resize(g.values, int(end-first)), values, g.order[first:end])
+				}
+				accumulators[index].reset(0)
+				accumulators[index].add(0, kind, end-first, g.values)
+				encoded = accumulators[index].appendEncoded(encoded, 0)
+			}
+			first = end
+		}
+		partial, g.partial = append(partial, encoded...), encoded
+	})
+	return partial
+}
+
+// splitInputKinds divides an entry of grouping.keys.
+func splitInputKinds(entry []byte, measureCount int) (key, kinds []byte) {
+	return entry[:len(entry)-measureCount], entry[len(entry)-measureCount:]
+}
