@@ -28,7 +28,10 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Resent spans](resent-spans.md)
 - [Watermarks and the stream table](watermarks.md) ([partly superseded](origin-progress.md))
 - [Window coverage at full scale](window-coverage.md) ([partly superseded](origin-progress.md))
-- [Progress by origin](origin-progress.md)
+- [Progress by origin](origin-progress.md) ([partly superseded](sparse-and-silent-origins.md))
+- [Sparse and silent origins](sparse-and-silent-origins.md)
+- [The prefix of a spread sender](spread-prefix.md)
+- [The cost of coverage](coverage-cost.md)
 - [The agent's spool](agent-spool.md) ([partly superseded](agent-batch-ids.md))
 - [The agent: batch IDs and clocks](agent-batch-ids.md)
 - [Input as senders and people write it](tolerant-inputs.md)

@@ -5,6 +5,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -252,6 +253,14 @@ func (r *Router) ResolveSnapshot(request *http.Request, idFromBody string) (cata
 		return catalog.Snapshot{}, err
 	}
 	return r.options.ResolveSnapshot(request.Context(), GetTenant(request), id)
+}
+
+// SetSnapshotHeaders describes the snapshot of a read in its response.
+func SetSnapshotHeaders(header http.Header, snapshot catalog.Snapshot) {
+	header.Set(SnapshotHeader, snapshot.ID)
+	if snapshot.Delay > 0 {
+		header.Set("X-Snapshot-Delay-Seconds", fmt.Sprintf("%.1f", snapshot.Delay.Seconds()))
+	}
 }
 
 // IsLoopback reports whether address, with or without a port, names the loopback interface.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -48,6 +49,20 @@ func (c *contents) updateHeldEpochs(command *SealCommand, previous *Epoch) {
 		}
 	}
 	c.SpreadTenants = tenants
+}
+
+// getAge returns the time from e to newest. The lease clock omits the time without a leader.
+func (e *Epoch) getAge(newest *Epoch) time.Duration {
+	return max(newest.LeaseTime-e.LeaseTime, time.Duration(newest.SealedAt-e.SealedAt))
+}
+
+// DescribeDelay returns a sentence for users if s lacks more than the freshness bound permits, and otherwise "".
+func (s Snapshot) DescribeDelay() string {
+	const maxDelay = 10 * time.Second
+	if s.Delay <= maxDelay {
+		return ""
+	}
+	return fmt.Sprintf("The snapshot lacks the last %.0f s, because a shard has not reported since.", s.Delay.Seconds())
 }
 
 func (c *contents) getVisibleEpoch(tenant string) *Epoch {

@@ -77,7 +77,7 @@ func (c *contents) pinEpoch(command *PinCommand) (pinCount int, err error) {
 	}
 	c.addPins(command.Tenant, pinGroup{Epoch: epoch.Number, Lease: command.Lease}, pinBatch{
 		Index: c.Index, ExpiresAt: command.WallTime + int64(command.Lease), Live: 1<<pinCount - 1,
-		Delay: c.getNewestEpoch().LeaseTime - epoch.LeaseTime,
+		Delay: epoch.getAge(c.getNewestEpoch()),
 	})
 	return pinCount, nil
 }

@@ -96,9 +96,14 @@ func (s *State) findSnapshot(tenant string, reference SnapshotReference) Snapsho
 
 // GetNewestSnapshot returns an unpinned snapshot of GetVisibleEpoch, which is readable for RecentEpochLifetime.
 func (s *State) GetNewestSnapshot(tenant string) (Snapshot, error) {
-	epoch := s.GetVisibleEpoch(tenant)
+	s.mutex.RLock()
+	epoch, newest := s.getVisibleEpoch(tenant), s.getNewestEpoch()
+	s.mutex.RUnlock()
 	if epoch == nil {
 		return Snapshot{}, errNoEpoch
 	}
-	return s.GetSnapshot(tenant, SnapshotReference{CatalogIndex: epoch.CatalogIndex, UnpinnedEpoch: epoch.Number})
+	reference := SnapshotReference{CatalogIndex: epoch.CatalogIndex, UnpinnedEpoch: epoch.Number}
+	snapshot, err := s.GetSnapshot(tenant, reference)
+	snapshot.Delay = epoch.getAge(newest)
+	return snapshot, err
 }

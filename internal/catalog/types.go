@@ -150,7 +150,7 @@ type Snapshot struct {
 	Tenant    string
 	Epoch     *Epoch
 	ExpiresAt int64 // Wall time, Unix nanoseconds.
-	// Delay is the age of Epoch at the time of the pin, if it was held. Otherwise it is zero.
+	// Delay is the age of Epoch at the pin or at GetNewestSnapshot. It is zero unless the epoch was held.
 	Delay time.Duration
 }
 

@@ -129,7 +129,6 @@ func (l *leader) receiveHeartbeat(received heartbeat) leaseGrant {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.heartbeats[received.Node] = receivedHeartbeat{receivedAt: time.Now(), wallTime: received.WallTime, disk: received.Disk}
-	l.fenced.addHeartbeat(&received, time.Now())
 	for _, report := range received.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
 			l.reports[report.Shard] = report
@@ -139,6 +138,7 @@ func (l *leader) receiveHeartbeat(received heartbeat) leaseGrant {
 	if l.committedClusterTime != 0 {
 		grant.ClusterTime = l.committedClusterTime + int64(time.Since(l.committedSealTime))
 	}
+	l.fenced.addHeartbeat(&received, time.Now(), grant.ClusterTime)
 	return grant
 }
 

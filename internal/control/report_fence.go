@@ -23,7 +23,7 @@ import (
 
 const (
 	fenceDuration = 2 * time.Second
-	// maxFencedReportAge counts from the receipt. The rest of fenceDuration allows for the delivery.
+	// maxFencedReportAge leaves the rest of fenceDuration for the commit of the seal.
 	maxFencedReportAge = 1500 * time.Millisecond
 	// minHeartbeatSpacing, times the number of nodes, is the least interval between two heartbeats of one node.
 	minHeartbeatSpacing = 400 * time.Microsecond
@@ -141,20 +141,28 @@ func (c *Client) sendHeartbeats(ctx context.Context, host *consensus.Host) {
 
 // fencedReports is the state of the fence on the catalog's leader.
 type fencedReports struct {
-	receivedAt    map[model.ShardID]time.Time
+	shards        map[model.ShardID]fencedReport
 	spreadTenants map[string]bool // Since the last seal.
 }
 
-func (r *fencedReports) addHeartbeat(received *heartbeat, now time.Time) {
-	if r.receivedAt == nil {
-		r.receivedAt, r.spreadTenants = map[model.ShardID]time.Time{}, map[string]bool{}
+type fencedReport struct {
+	sentAt       time.Time // A lower bound.
+	appliedIndex uint64
+}
+
+// addHeartbeat adds a heartbeat that arrived at now, which is clusterTime in Unix nanoseconds, or zero if that is unknown.
+func (r *fencedReports) addHeartbeat(received *heartbeat, now time.Time, clusterTime int64) {
+	if r.shards == nil {
+		r.shards, r.spreadTenants = map[model.ShardID]fencedReport{}, map[string]bool{}
 	}
 	for _, tenant := range received.SpreadTenants {
 		r.spreadTenants[tenant] = true
 	}
-	if received.IsFenced {
-		for _, report := range received.Shards {
-			r.receivedAt[report.Shard] = now
+	for _, report := range received.Shards {
+		// A lower index comes from a deposed leader.
+		if received.IsFenced && clusterTime != 0 && report.AppliedIndex >= r.shards[report.Shard].appliedIndex {
+			age := time.Duration(max(clusterTime-report.ReportedAt, 0))
+			r.shards[report.Shard] = fencedReport{now.Add(-age), report.AppliedIndex}
 		}
 	}
 }
@@ -163,6 +171,6 @@ func (r *fencedReports) completeSeal(seal *catalog.SealCommand, shardCount int, 
 	seal.SpreadTenants = slices.Sorted(maps.Keys(r.spreadTenants))
 	clear(r.spreadTenants)
 	for id := range model.ShardID(shardCount) {
-		seal.LacksReports = seal.LacksReports || now.Sub(r.receivedAt[id]) > maxFencedReportAge
+		seal.LacksReports = seal.LacksReports || now.Sub(r.shards[id].sentAt) > maxFencedReportAge
 	}
 }

@@ -15,6 +15,8 @@ const (
 	changesMethod = "coverage.changes"
 	// maxChangeLogGrowth is the multiple of its initial size at which a changeLog is built again.
 	maxChangeLogGrowth = 3
+	// maxRecentEpochAge is the number of epochs after which a cut can need the read of a part.
+	maxRecentEpochAge = 20
 )
 
 type changesRequest struct {
@@ -22,10 +24,16 @@ type changesRequest struct {
 	Ranges    []model.LogRange `cbor:"2,keyasint"`
 }
 
-// changeLogKey has the index zero for the changeLog that follows the newest epochs.
+// changeLogKey has the index zero for the changeLog that follows the newest epochs. The others are immutable.
 type changeLogKey struct {
 	tenant   string
 	position model.LogPosition
+}
+
+// lockKey keeps the slow reads of old epochs from blocking those of recent ones.
+type lockKey struct {
+	shard model.ShardID
+	isOld bool
 }
 
 // fetchChanges returns the encoded changes between the cuts of two epochs. Nil knownCuts selects whole tables.
@@ -54,14 +62,17 @@ func (s *Service) handleChanges(ctx context.Context, _ model.Peer, encoded []byt
 		return nil, err
 	}
 	key, changes := request.Partition, make([][]byte, len(request.Ranges))
+	newest := s.options.Catalog.State().GetNewestEpoch()
+	isOld := newest != nil && newest.Number > key.Epoch+maxRecentEpochAge
 	err := admission.ForEach(ctx, len(changes), len(changes), func(ctx context.Context, index int) error {
 		logRange := request.Ranges[index]
-		lock := s.getLock(logRange.Shard)
+		lock := s.getLock(lockKey{logRange.Shard, isOld})
 		if err := lock.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer lock.Release(1)
-		log, err := s.getChangeLogLocked(ctx, key, model.LogPosition{Shard: logRange.Shard, Index: logRange.Through})
+		position := model.LogPosition{Shard: logRange.Shard, Index: logRange.Through}
+		log, err := s.getChangeLogLocked(ctx, key, position, isOld)
 		if err == nil {
 			changes[index] = log.getChanges(key.Partition, logRange)
 		}
@@ -72,11 +83,11 @@ func (s *Service) handleChanges(ctx context.Context, _ model.Peer, encoded []byt
 
 // getChangeLogLocked returns a changeLog in which a range can end at position.
 func (s *Service) getChangeLogLocked(
-	ctx context.Context, partition partitionKey, position model.LogPosition,
+	ctx context.Context, partition partitionKey, position model.LogPosition, isOld bool,
 ) (*changeLog, error) {
 	key := changeLogKey{partition.Tenant, model.LogPosition{Shard: position.Shard}}
 	log, found := s.changeLogs.Get(key)
-	if found && position.Index < log.tableIndex {
+	if isOld || (found && position.Index < log.tableIndex) {
 		key.position = position
 		log, found = s.changeLogs.Get(key)
 	}

@@ -160,6 +160,10 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, first
 	default: // After a stall, the newest records of a continuous origin can arrive first.
 		j.isIdle = !isDelayed && !origin.IsContinuous(firstTime, min(j.coveredTime, origin.NewestTime))
 	}
+	if signal != model.Metrics &&
+		(j.isRegular || origin.GetContinuousDuration() >= time.Duration(origin.NewestTime-firstTime)) {
+		maxPause = min(maxPause, max(origin.GetMaxPauseAtRecentRate(), interval))
+	}
 	// A sparse origin needs no other signal of its host while it keeps its own cadence.
 	isSparse := signal != model.Metrics && j.isIdle && !isDelayed && !c.IsStalled &&
 		quietTime < interval+LatenessBound && interval > shard.MaxTimelyDelay

@@ -61,7 +61,7 @@ type Service struct {
 	// recentCuts has the highest indexes, in ascending order, at which each shard was read. A table is derived from
 	// the nearest earlier one in the cache and the batch headers in between, which are far fewer than the streams.
 	recentCuts map[model.ShardID][]uint64
-	locks      map[model.ShardID]*semaphore.Weighted
+	locks      map[lockKey]*semaphore.Weighted
 }
 
 // NewService registers the RPC handlers.
@@ -73,7 +73,7 @@ func NewService(options Options) *Service {
 		changeLogs: cache.New[changeLogKey, *changeLog](cacheBytes * 3 / 8),
 		partitions: cache.New[partitionKey, *partitionView](cacheBytes / 2),
 		recentCuts: map[model.ShardID][]uint64{},
-		locks:      map[model.ShardID]*semaphore.Weighted{},
+		locks:      map[lockKey]*semaphore.Weighted{},
 	}
 	options.Transport.Handle(historyMethod, s.handleHistory)
 	options.Transport.Handle(checkMethod, s.handleCheck)
@@ -83,13 +83,13 @@ func NewService(options Options) *Service {
 }
 
 // getLock returns the lock that guards the change logs of a shard.
-func (s *Service) getLock(id model.ShardID) *semaphore.Weighted {
+func (s *Service) getLock(key lockKey) *semaphore.Weighted {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.locks[id] == nil {
-		s.locks[id] = semaphore.NewWeighted(1)
+	if s.locks[key] == nil {
+		s.locks[key] = semaphore.NewWeighted(1)
 	}
-	return s.locks[id]
+	return s.locks[key]
 }
 
 // ClearCaches drops the cached stream tables.

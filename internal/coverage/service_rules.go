@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 // maxOverlap is the longest time for which an instance runs beside its successor.
@@ -112,10 +113,11 @@ func (v *partitionView) judgeInstance(member *instance, buffers *judgementBuffer
 			add(declared.signal, j, declared.firstTime)
 		}
 	}
-	firstTime := judged.firstTime
+	firstTime, isLive := judged.firstTime, judged.isOpen
 	for signal := range member.origins {
 		if origin := &member.origins[signal]; !origin.IsZero() {
 			firstTime = min(firstTime, origin.GetFirstTime())
+			isLive = isLive || (!origin.IsClosed && !v.isSenderClosed(origin) && c.getQuietTime(origin) < LatenessBound)
 		}
 	}
 	for index := range member.origins {
@@ -124,13 +126,19 @@ func (v *partitionView) judgeInstance(member *instance, buffers *judgementBuffer
 			continue
 		}
 		j := c.judgeOrigin(signal, origin, firstTime)
-		if tick, found := v.closures.values[origin.Sender]; found && origin.LastDelivery.Sub(tick) <= maxTickSkew {
+		if !isLive && v.isSenderClosed(origin) {
 			j.retire()
 		}
 		judged.judgements[signal] = add(signal, j, origin.GetFirstTime())
 		judged.quietTime = min(judged.quietTime, c.getQuietTime(origin))
 	}
 	return judged
+}
+
+// isSenderClosed reports whether the only sender of origin has closed its stream since the last delivery.
+func (v *partitionView) isSenderClosed(origin *progress.Progress) bool {
+	tick, found := v.closures.values[origin.Sender]
+	return found && origin.LastDelivery.Sub(tick) <= maxTickSkew
 }
 
 // getHost returns the name under which the instances of a service share their liveness.

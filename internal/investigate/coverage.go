@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -43,10 +42,8 @@ func (a *analysis) loadProgress(ctx context.Context, services []string) (_ map[s
 
 // addHeldEpochOmission keeps a chosen window that ends long before the request from getting the verdict no_anomaly.
 func (a *analysis) addHeldEpochOmission() {
-	const maxDelay = 10 * time.Second
-	if a.request.Current == nil && a.snapshot.Delay > maxDelay {
-		a.omissions = append(a.omissions, fmt.Sprintf(
-			"The snapshot lacks the last %.0f s, because a shard has not reported since.", a.snapshot.Delay.Seconds()))
+	if text := a.snapshot.DescribeDelay(); a.request.Current == nil && text != "" {
+		a.omissions = append(a.omissions, text)
 	}
 }
 

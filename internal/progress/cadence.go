@@ -58,13 +58,13 @@ func (p *Progress) GetMaxPause(firstTime int64) time.Duration {
 		return Unbounded
 	}
 	// The interval of NewestTime always has a record, so it is no observation.
-	return min(time.Duration(getPauseLengths()[count-1][count-1])*slotDuration, p.getMaxPauseAtRecentRate())
+	return min(time.Duration(getPauseLengths()[count-1][count-1])*slotDuration, p.GetMaxPauseAtRecentRate())
 }
 
 // FindGap returns the start of the last slot with a record before the oldest gap of at most maxDuration that is too long
 // for the origin's recent rate. Without one, it returns NewestTime.
 func (p *Progress) FindGap(maxDuration time.Duration) int64 {
-	maxPause, result := p.getMaxPauseAtRecentRate(), p.NewestTime
+	maxPause, result := p.GetMaxPauseAtRecentRate(), p.NewestTime
 	for slot := bits.TrailingZeros64(^p.slots); p.slots>>slot != 0; slot += bits.TrailingZeros64(^(p.slots >> slot)) {
 		emptyCount := bits.TrailingZeros64(p.slots >> slot)
 		slot += emptyCount
@@ -75,7 +75,8 @@ func (p *Progress) FindGap(maxDuration time.Duration) int64 {
 	return result
 }
 
-func (p *Progress) getMaxPauseAtRecentRate() time.Duration {
+// GetMaxPauseAtRecentRate is GetMaxPause for only the last slotCount seconds.
+func (p *Progress) GetMaxPauseAtRecentRate() time.Duration {
 	return time.Duration(getPauseLengths()[slotCount-1][bits.OnesCount64(p.seconds)-1]) * time.Second
 }
 

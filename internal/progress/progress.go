@@ -30,13 +30,13 @@ func (t Tick) Sub(earlier Tick) time.Duration {
 	return (time.Duration(t) - time.Duration(earlier)) * time.Second
 }
 
-// Sender is a hash of the source, session and signal of a spread batch. It is zero unless the source is named.
+// Sender is a hash of the signal and the named source that relays another host's records.
 type Sender uint64
 
 // Progress summarizes some batches of one origin. The zero value has none.
 type Progress struct {
 	NewestTime int64  // Of any record, in Unix nanoseconds.
-	Sender     Sender // Of the record at NewestTime.
+	Sender     Sender // Zero unless one sender has relayed all batches.
 	// slots has bit i set if a record lies i slots before that of NewestTime. seconds is the same for seconds.
 	slots, seconds              uint64
 	FirstDelivery, LastDelivery Tick
@@ -108,7 +108,6 @@ func (p *Progress) Join(other *Progress) {
 	otherSlots, otherSeconds := shiftBitmaps(other.slots, other.seconds, other.NewestTime, newestTime)
 	joined := Progress{
 		NewestTime:         newestTime,
-		Sender:             p.Sender,
 		slots:              slots | otherSlots,
 		seconds:            seconds | otherSeconds,
 		FirstDelivery:      min(p.FirstDelivery, other.FirstDelivery),
@@ -118,7 +117,7 @@ func (p *Progress) Join(other *Progress) {
 		IsStale:            (p.IsStale || !isNewest) && (other.IsStale || !isOtherNewest),
 		IsClosed:           (p.IsClosed && isNewest) || (other.IsClosed && isOtherNewest),
 	}
-	if !isNewest || (isOtherNewest && other.Sender > p.Sender) {
+	if p.Sender == other.Sender {
 		joined.Sender = other.Sender
 	}
 	for index := range joined.earlierSeconds {

@@ -143,7 +143,7 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 	}
 	if IsSharedSource(header.Stream.Source) {
 		delivery.Instance = header.Stream.Session
-	} else if header.IsShared {
+	} else {
 		delivery.Sender = GetSender(header.Stream)
 	}
 	if header.IsDeclared {

@@ -28,7 +28,7 @@ func (t *Table) updateStreams(header *Header) (spilled []*Stream) {
 			if key.Source == command.RetiredSource && key.Tenant == command.Tenant {
 				stream = t.copyStream(stream, header)
 				stream.IsClosed, stream.LastIndex = true, header.Index
-				stream.closeOrigins()
+				stream.closeOrigins(true)
 			}
 		}
 	}

@@ -200,7 +200,7 @@ func (s *Stream) readWithoutOrigins(reader *wire.Reader, version byte) {
 	}
 	s.Origins = newRunList(s.LastIndex, builder.Finish())
 	if s.IsClosed {
-		s.closeOrigins()
+		s.closeOrigins(true)
 	}
 }
 

@@ -75,16 +75,17 @@ func (l *RunList) trimThrough(index uint64) *RunList {
 func (s *Stream) addOrigins(header *Header) {
 	s.Origins = s.Origins.prepend(header.Index, header.Origins)
 	if s.IsDeclared || s.IsClosed {
-		s.closeOrigins()
+		s.closeOrigins(s.IsDeclared)
 	}
 }
 
-func (s *Stream) closeOrigins() {
+// closeOrigins can leave the relayed origins to the reader, which knows whether another sender carries them too.
+func (s *Stream) closeOrigins(includesRelayed bool) {
 	if s.IsShared || s.Origins == nil {
 		return
 	}
 	s.Origins = newRunList(s.LastIndex, s.Origins.filter(func(origin *progress.Origin) bool {
-		origin.IsClosed = true
+		origin.IsClosed = origin.IsClosed || includesRelayed || origin.Sender == 0
 		return true
 	}))
 }

@@ -46,10 +46,9 @@ func SpreadStream(session string, hash uint64, shardCount int) (shard model.Shar
 	return shard, fmt.Sprint(session, sharedSourcePrefix, shard)
 }
 
-// GetSender returns the identifier that stream has in common with the results of SpreadStream for its session.
+// GetSender returns the identifier of the source and the signal of stream.
 func GetSender(stream model.StreamKey) progress.Sender {
-	session, _, _ := strings.Cut(stream.Session, sharedSourcePrefix)
-	return progress.Sender(xxh3.HashStringSeed(stream.Source, xxh3.HashStringSeed(session, uint64(stream.Signal))) | 1)
+	return progress.Sender(xxh3.HashStringSeed(stream.Source, uint64(stream.Signal)) | 1)
 }
 
 // PartitionCount is the number of partitions of a tenant's services. One node evaluates the coverage of each.

@@ -28,7 +28,7 @@ type Stream struct {
 	IsDelayed  bool // Its last records arrived after MaxTimelyDelay, and no heartbeat has passed them.
 
 	Delivery         progress.Tick     // Of the last batch.
-	ClosedDelivery   progress.Tick     // Of the last closing batch without a sequence number.
+	ClosedDelivery   progress.Tick     // Of the last batch that closed it while it had no declarations.
 	ReceiveTime      int64             // Of the last batch.
 	Watermark        int64             // Zero if unknown.
 	NewestRecordTime int64             // Zero if the stream has no records.
@@ -131,7 +131,7 @@ func (s *Stream) addBatch(header *Header) {
 	s.IsClosed, s.IsShared = header.IsClosed, header.IsShared
 	s.LastIndex, s.ReceiveTime, s.Delivery = header.Index, header.ReceiveTime, max(s.Delivery, header.Delivery)
 	s.maxIndexTime = max(s.maxIndexTime, header.IndexTime)
-	if header.IsClosed && !header.IsShared && header.Sequence == 0 {
+	if header.IsClosed && !header.IsShared && !s.IsDeclared {
 		s.ClosedDelivery = max(s.Delivery, 1)
 	}
 	s.advanceWatermark(header)

@@ -47,7 +47,7 @@ func (h handlers) decodeRequest(request *http.Request) (result investigate.Reque
 		if err != nil {
 			return result, err
 		}
-		now = model.Time(snapshot.Epoch.SealedAt)
+		now = model.Time(snapshot.Epoch.SealedAt + int64(snapshot.Delay))
 	}
 	result.Current, err = body.Current.resolveTimes(now)
 	if err == nil {

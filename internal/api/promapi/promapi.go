@@ -93,7 +93,10 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 	if err != nil {
 		return err
 	}
-	writer.Header().Set(api.SnapshotHeader, snapshot.ID)
+	if warning := snapshot.DescribeDelay(); warning != "" {
+		c.warnings = append(c.warnings, warning)
+	}
+	api.SetSnapshotHeaders(writer.Header(), snapshot)
 	writer.Header().Set("X-Conflicting-Samples", strconv.FormatInt(c.reader.GetConflictCount(), 10))
 	queryapi.SetStatisticsHeaders(writer.Header(), &statistics, time.Since(startedAt))
 	api.WriteEncodedJSON(writer, http.StatusOK, c.finishBody())

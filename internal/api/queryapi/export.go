@@ -24,7 +24,7 @@ func (h *handler) serveExport(writer http.ResponseWriter, httpRequest *http.Requ
 	isStarted := false
 	err = export.Write(httpRequest.Context(), h.engine, snapshot, request, format, func() io.Writer {
 		isStarted = true
-		writer.Header().Set(api.SnapshotHeader, snapshot.ID)
+		api.SetSnapshotHeaders(writer.Header(), snapshot)
 		writer.Header().Set("Content-Type", format.ContentType)
 		writer.Header().Set("Content-Disposition", `attachment; filename="`+request.Signal.String()+"."+format.Name+`"`)
 		return writer

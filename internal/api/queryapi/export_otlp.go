@@ -57,7 +57,7 @@ func (h *handler) serveOTLPExport(writer http.ResponseWriter, httpRequest *http.
 	for _, sortedRecord := range records {
 		body = append(body, sortedRecord.encoded...)
 	}
-	writer.Header().Set(api.SnapshotHeader, snapshot.ID)
+	api.SetSnapshotHeaders(writer.Header(), snapshot)
 	writer.Header().Set("Content-Type", "application/x-protobuf")
 	_, _ = writer.Write(body) // An error means that the client has disconnected.
 	return nil

@@ -65,7 +65,7 @@ func (h *handler) serveQuery(writer http.ResponseWriter, httpRequest *http.Reque
 	if err := admission.Reserve(httpRequest.Context(), int64(cap(body))); err != nil {
 		return err
 	}
-	writer.Header().Set(api.SnapshotHeader, snapshot.ID)
+	api.SetSnapshotHeaders(writer.Header(), snapshot)
 	SetStatisticsHeaders(writer.Header(), &statistics, time.Since(startedAt))
 	api.WriteEncodedJSON(writer, http.StatusOK, body)
 	return nil

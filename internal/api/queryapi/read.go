@@ -54,7 +54,7 @@ func NewReadHandler(router *api.Router, serve func(*Read) ([]byte, error)) api.H
 		if err != nil {
 			return err
 		}
-		writer.Header().Set(api.SnapshotHeader, read.Snapshot.ID)
+		api.SetSnapshotHeaders(writer.Header(), read.Snapshot)
 		SetStatisticsHeaders(writer.Header(), &statistics, time.Since(startedAt))
 		api.WriteEncodedJSON(writer, http.StatusOK, append(body, '\n'))
 		return nil

@@ -1,0 +1,44 @@
+# The prefix of a spread sender
+
+## Problem
+
+A gateway's batches go to shards by hash. With four of ten shards cut off from the catalog, a snapshot showed batches 3 and 9 of nine acknowledged ones.
+Coverage counted only the prefix, but queries returned the rest. Without any fault, the reports of two shards differ by up to 200 ms, so a fast sequential
+sender could have holes there too.
+
+A stock sender numbers nothing. Its only order is that a batch was acknowledged before another was sent.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Delays in a shard's outage | Drawback |
+|---|---|---|
+| One shard per sender | That shard's senders | Anonymous gateways cannot be told apart, and one node bounds each |
+| Acknowledge after the seal | Senders to that shard | 0.5 s per request, and no ingest without the catalog |
+| Acknowledge after a report, and refuse without one | The same | No ingest without the catalog. A Collector's other nine consumers go on, so users still see later rows. |
+| Hold every shard's cut | Everybody | A flush raises the cut, so flushes stop, and then all ingest |
+| A second cut per shard, for spread rows | Only spread senders | Every read, merge and rollup needs a second log position |
+| Log later batches, and apply them after the outage | Only spread senders | Payloads must survive flushes, and be released in order at full rate |
+| **Acknowledge after a report, and hold the tenant's epoch** | Tenants with a spread sender | Also delays that tenant's agents |
+
+## Design
+
+The acknowledgement waits until the catalog's leader has a report with the batch. A later batch is therefore reported later, and a seal takes all reports at
+once. A node that cannot reach the catalog acknowledges anyway 2 s after its last fenced report. By then that report is too old for the leader, and seals
+say that they lack one.
+
+Such a seal pins the previous epoch for each tenant with a recent spread batch. Pins already survive flushes and merges, so no reader changed.
+
+The price is that a shard without a quorum, which takes two failed nodes, freezes the reads of such a tenant. Its coverage was frozen already. A failover
+freezes them for a second or two. The second cut is the way to remove that.
+
+## Mistakes
+
+- The pin of a held epoch hid the pins before it from the loop that sets their deadlines, so they expired at once. The catalog's property test found it.
+- The age of a report counted from its receipt, and nothing bounds the delivery. It now counts from the sender's lower bound of the cluster time.
+- The age of a held epoch was on the lease clock, which stops without a leader. After a restart, an epoch of an hour ago was a second old.
+
+## Open
+
+A source with sequence numbers or watermarks stays in one shard. Striping it needs the check for gaps, and the reported sequence, across shards.
