@@ -82,6 +82,7 @@ type Controller struct {
 	scheduler       *scheduler
 	memory          *memoryPool
 	retries, hedges tokenBucket
+	executingReads  executingReads
 }
 
 // NewController returns a Controller. It starts no goroutine.
@@ -92,6 +93,7 @@ func NewController(options Options) *Controller {
 		retries:   tokenBucket{capacity: retryBurstCount, tokensPerSecond: retriesPerSecond},
 		hedges:    tokenBucket{capacity: hedgeBurstCount, tokensPerSecond: hedgesPerSecond},
 	}
+	c.executingReads.requests = map[*Request]executingRead{}
 	if options.Registerer != nil {
 		options.Registerer.MustRegister(prometheus.CollectorFunc(c.collectMetrics))
 	}
@@ -115,7 +117,6 @@ type scope struct {
 
 	request          *Request
 	slot             *slot // Nil outside Run.
-	isSuspended      bool  // slot is nil because of Suspension.GetContext.
 	hasWorkingMemory bool  // Inside UseMemory.
 }
 
@@ -146,8 +147,7 @@ func newScope(ctx context.Context, controller *Controller, class Class, tenant s
 // Start returns the context of a new request. The caller must call Finish.
 func (c *Controller) Start(ctx context.Context, class Class, tenant string) (context.Context, *Request) {
 	started, parent := newScope(ctx, c, class, tenant), getScope(ctx)
-	started.slot, started.isSuspended, started.hasWorkingMemory = parent.slot, parent.isSuspended,
-		parent.hasWorkingMemory
+	started.slot, started.hasWorkingMemory = parent.slot, parent.hasWorkingMemory
 	return started, started.request
 }
 

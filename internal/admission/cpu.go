@@ -3,10 +3,7 @@ package admission
 import (
 	"context"
 	"runtime"
-	"slices"
-	"time"
-
-	"github.com/epochstore/epochstore/internal/model"
+	"runtime/debug"
 )
 
 // Run calls work while it holds a CPU slot. Work that can exceed a few milliseconds calls Yield, and passes its context
@@ -20,39 +17,24 @@ func Run(ctx context.Context, work func(ctx context.Context) error) (err error) 
 	if parent.request.controller == nil || parent.slot != nil {
 		return work(ctx)
 	}
-	slots := parent.request.controller.scheduler
-	class := parent.request.class
-	if class != Ingest && !parent.isSuspended && !slots.hasFreeSlot(class) && isInsideRun() {
+	wasHolder := setSlotHolder(true)
+	defer setSlotHolder(wasHolder)
+	if wasHolder { // A callback has captured a context from outside Run, and would wait for its own slot.
 		return work(ctx)
 	}
-	running := *parent
+	slots, running := parent.request.controller.scheduler, *parent
 	running.Context, running.slot = ctx, &slot{request: parent.request}
 	defer slots.release(running.slot, true)
 	if err := slots.acquire(ctx, running.slot); err != nil {
 		return err
 	}
-	return callInSlot(&running, work)
+	return work(&running)
 }
 
-//go:noinline
-func callInSlot(ctx context.Context, work func(context.Context) error) error { return work(ctx) }
-
-// slotReturnAddress is on the stack of a goroutine during callInSlot.
-var slotReturnAddress = func() uintptr {
-	var addresses [1]uintptr
-	_ = callInSlot(context.Background(), func(context.Context) error {
-		runtime.Callers(2, addresses[:])
-		return nil
-	})
-	return addresses[0]
-}()
-
-// isInsideRun detects a callback that has captured a context from outside Run, and would wait for its own slot to
-// expire.
-func isInsideRun() bool {
-	var addresses [32]uintptr
-	return slices.Contains(addresses[:runtime.Callers(3, addresses[:])], slotReturnAddress)
-}
+// setSlotHolder records whether the calling goroutine holds a CPU slot, and returns the previous value. The flag of
+// SetPanicOnFault is the only goroutine-local variable that Go lets a program read. Its own effect is harmless here,
+// because Run recovers from panics.
+func setSlotHolder(isHolder bool) (wasHolder bool) { return debug.SetPanicOnFault(isHolder) }
 
 // Yield returns the error of ctx. Inside Run, once the time slice has ended, it first lets waiters take their turn.
 // It costs about 50 ns otherwise. The caller must not hold a mutex.
@@ -78,8 +60,9 @@ func (s *scope) yield(ctx context.Context) error {
 
 // Suspension is the result of Suspend.
 type Suspension struct {
-	ctx  context.Context
-	slot *slot
+	ctx       context.Context
+	slot      *slot
+	wasHolder bool
 }
 
 // Suspend releases the CPU slot of ctx, if it has one, for a call that blocks: `defer admission.Suspend(ctx).Resume()`.
@@ -89,12 +72,13 @@ func Suspend(ctx context.Context) Suspension {
 	if held != nil {
 		held.request.controller.scheduler.release(held, false)
 	}
-	return Suspension{ctx, held}
+	return Suspension{ctx, held, held != nil && setSlotHolder(false)}
 }
 
-// Resume waits for the slot again, or until the context ends.
+// Resume waits for the slot again, or until the context ends. The goroutine that called Suspend calls it.
 func (s Suspension) Resume() {
 	if s.slot != nil {
+		setSlotHolder(s.wasHolder)
 		s.slot.request.controller.scheduler.resume(s.ctx, s.slot)
 	}
 }
@@ -105,7 +89,7 @@ func (s Suspension) GetContext() context.Context {
 		return s.ctx
 	}
 	detached := *getScope(s.ctx)
-	detached.Context, detached.slot, detached.isSuspended = s.ctx, nil, true
+	detached.Context, detached.slot = s.ctx, nil
 	return &detached
 }
 
@@ -131,30 +115,4 @@ func GetSlotCount(ctx context.Context) int {
 		return int(controller.scheduler.sharedSlotCount)
 	}
 	return runtime.GOMAXPROCS(0)
-}
-
-// CheckBacklog refuses a new request, with CodeRateLimited, if many others of its class and tenant have been waiting
-// for CPU slots or working memory for maxBacklogDuration, or several have a block that has waited for maxMemoryDelay.
-// A burst that drains sooner is never refused.
-func (r *Request) CheckBacklog() error {
-	const maxBacklogDuration, requestsPerSlot, minRequestCount = time.Second, 4, 16
-	const maxMemoryDelay, minDelayedCount = 5 * time.Second, 4
-	if r.controller == nil {
-		return nil
-	}
-	s, memory := r.controller.scheduler, r.controller.memory.working[r.class]
-	s.mutex.Lock()
-	slotCount, slotDuration := s.classes[r.class].getBacklog(r.tenant)
-	s.mutex.Unlock()
-	memory.mutex.Lock()
-	memoryCount, memoryDuration := memory.queue.getBacklog(r.tenant)
-	isDelayed := memoryCount >= minDelayedCount && memory.queue.getStandingDelay(r.tenant) > maxMemoryDelay
-	memory.mutex.Unlock()
-	hasBacklog := slotCount+memoryCount >= max(requestsPerSlot*int(s.sharedSlotCount), minRequestCount) &&
-		max(slotDuration, memoryDuration) >= maxBacklogDuration
-	if !hasBacklog && !isDelayed {
-		return nil
-	}
-	return model.Errorf(model.CodeRateLimited, "tenant=%q has request_count=%d of class=%s waiting on a node",
-		r.tenant, slotCount+memoryCount, r.class)
 }

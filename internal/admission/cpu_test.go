@@ -107,13 +107,18 @@ func TestBlockingInTheOnlySlotDoesNotDeadlock(t *testing.T) {
 		}, 0},
 		{"ingest", func(outer, _ context.Context) error {
 			ctx, _ := Start(outer, Ingest, "a")
-			return Run(ctx, doNothing)
+			return ForEach(ctx, 2, 2, runNested)
 		}, 0},
 		{"higher class", func(outer, _ context.Context) error {
 			ctx, _ := Start(outer, Investigation, "a")
-			return Run(ctx, doNothing)
+			return ForEach(ctx, 2, 2, runNested)
 		}, displacementDelay},
 		{"outer context", func(outer, _ context.Context) error { return Run(outer, doNothing) }, 0},
+		{"outer context of a worker", func(_, inner context.Context) error {
+			return CallAll(inner, func(worker context.Context) error {
+				return Run(worker, func(context.Context) error { return Run(worker, doNothing) })
+			})
+		}, 0},
 		{"without Suspend", func(outer, _ context.Context) error { return ForEach(outer, 2, 2, runNested) },
 			2 * slotLease},
 	}
@@ -190,6 +195,42 @@ func TestOnlyALastingBacklogRefusesItsTenant(t *testing.T) {
 			}
 		}
 		group.Wait()
+	})
+}
+
+func TestFewReadsAreAdmittedWhileInvestigationsTakeTheSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController(Options{ProcessorCount: 4})
+		var group sync.WaitGroup
+		defer group.Wait()
+		for range slowBacklogRequestCount {
+			ctx, _ := controller.Start(t.Context(), Read, "busy")
+			waitForOtherNode := func(ctx context.Context) error { return Sleep(ctx, time.Minute) }
+			group.Go(func() { _ = CallAll(ctx, waitForOtherNode) })
+		}
+		expectCode := func(tenant string, expected model.Code) {
+			t.Helper()
+			time.Sleep(3 * time.Second)
+			_, request := controller.Start(t.Context(), Read, tenant)
+			if err := request.CheckBacklog(); getCode(err) != expected {
+				t.Errorf("tenant=%q got err=%v, expected code=%q", tenant, err, expected)
+			}
+		}
+		expectCode("busy", "")
+		ctx, cancel := context.WithCancel(t.Context())
+		for range 10 {
+			ctx, _ := controller.Start(ctx, Investigation, "busy")
+			group.Go(func() {
+				_ = RunEach(ctx, 1e6, func(context.Context, int) error {
+					time.Sleep(time.Millisecond)
+					return nil
+				})
+			})
+		}
+		expectCode("busy", model.CodeRateLimited)
+		expectCode("quiet", "")
+		cancel()
+		expectCode("busy", "")
 	})
 }
 

@@ -14,6 +14,10 @@ import (
 // ForEach calls work with each index in [0, count), in ascending order from up to concurrency goroutines, which hold no
 // CPU slot. The first error or panic cancels the others and is returned.
 func ForEach(ctx context.Context, count, concurrency int, work func(ctx context.Context, index int) error) error {
+	if request := getScope(ctx).request; request.class == Read && request.controller != nil {
+		request.controller.executingReads.addLoops(request, 1)
+		defer request.controller.executingReads.addLoops(request, -1)
+	}
 	suspension := Suspend(ctx)
 	defer suspension.Resume()
 	var nextIndex atomic.Int64

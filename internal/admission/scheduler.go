@@ -18,6 +18,8 @@ const (
 	slotLease = 250 * time.Millisecond
 	// displacementDelay is the shorter time after which a higher class no longer waits for that slot.
 	displacementDelay = 10 * time.Millisecond
+	// saturationDelay is the time after which a class that uses all shared slots counts as preempting the lower ones.
+	saturationDelay = time.Second
 	// maxGuaranteedCredit is the idle time for which a class accumulates its guaranteed share.
 	maxGuaranteedCredit = 50 * time.Millisecond
 )
@@ -49,7 +51,9 @@ type classQueue struct {
 
 	guaranteedAt time.Duration // From when the class has had less than its guaranteed share.
 	busyTime     time.Duration
-	expiredCount int64
+	// saturatedUntil lies ahead while the class has recently used more than half of the shared slots.
+	saturatedUntil time.Duration
+	expiredCount   int64
 }
 
 // slot is the state of one call of Run. The scheduler's mutex guards it.
@@ -95,10 +99,15 @@ func (s *scheduler) countSharedSlotsLocked(class Class, now time.Duration) (coun
 	return count
 }
 
-func (s *scheduler) hasFreeSlot(class Class) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.hasFreeSlotLocked(class, s.getTime())
+// isPreemptedLocked reports whether a higher class has been using most of the shared slots, and waits for more.
+func (s *scheduler) isPreemptedLocked(class Class) bool {
+	threshold := s.getTime() + saturationDelay
+	for higher := Flush; higher < class; higher++ {
+		if s.classes[higher].saturatedUntil > threshold && s.classes[higher].waiterCount > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *scheduler) hasFreeSlotLocked(class Class, now time.Duration) bool {
@@ -188,6 +197,8 @@ func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
 	queue, elapsed := &s.classes[target.request.class], max(s.getSliceAge(target, now), 0)
 	queue.addHeld(target.request.tenant, -1)
 	queue.busyTime += elapsed
+	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+2*elapsed/time.Duration(s.sharedSlotCount),
+		now+2*saturationDelay)
 	if percent := policies[target.request.class].guaranteedCPUPercent; percent > 0 {
 		// The upper bound keeps time that no other class needed from counting against the guarantee later.
 		repayment := elapsed * 100 / time.Duration(percent*s.sharedSlotCount)
