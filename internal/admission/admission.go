@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -72,7 +73,7 @@ func (c Class) String() string { return policies[c].name }
 
 // Options configures a Controller.
 type Options struct {
-	ProcessorCount int                   // Default GOMAXPROCS.
+	ProcessorCount int                   // Default GetProcessorCount.
 	MemoryBytes    int64                 // The size of the pool. Default 4 GiB.
 	Registerer     prometheus.Registerer // Optional.
 }
@@ -87,8 +88,10 @@ type Controller struct {
 
 // NewController returns a Controller. It starts no goroutine.
 func NewController(options Options) *Controller {
+	processorCount := cmp.Or(options.ProcessorCount, GetProcessorCount())
+	threadCount := cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0))
 	c := &Controller{
-		scheduler: newScheduler(int64(cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)))),
+		scheduler: newScheduler(int64(processorCount), int64(threadCount)),
 		memory:    newMemoryPool(cmp.Or(options.MemoryBytes, 4<<30)),
 		retries:   tokenBucket{capacity: retryBurstCount, tokensPerSecond: retriesPerSecond},
 		hedges:    tokenBucket{capacity: hedgeBurstCount, tokensPerSecond: hedgesPerSecond},
@@ -109,6 +112,8 @@ type Request struct {
 	account    Account      // For Reserve.
 	// The sums of its accounts, apart from and for UseMemory. The pool's mutex guards them.
 	heldBytes, workingBytes int64
+	// turnDuration is its slot time since it last went to the end of a queue. The scheduler's mutex guards it.
+	turnDuration time.Duration
 }
 
 // scope is the context value of this package. One lookup finds all of its state.

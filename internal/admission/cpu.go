@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"runtime"
 	"runtime/debug"
 )
 
@@ -29,6 +28,15 @@ func Run(ctx context.Context, work func(ctx context.Context) error) (err error) 
 		return err
 	}
 	return work(&running)
+}
+
+// RunStep is Run for an Investigation, and calls work at once for other classes. An investigation has many short steps
+// between its reads, which without slots would together keep all threads busy.
+func RunStep(ctx context.Context, work func(ctx context.Context) error) error {
+	if getScope(ctx).request.class == Investigation {
+		return Run(ctx, work)
+	}
+	return work(ctx)
 }
 
 // setSlotHolder records whether the calling goroutine holds a CPU slot, and returns the previous value. The flag of
@@ -114,5 +122,5 @@ func GetSlotCount(ctx context.Context) int {
 	if controller := getScope(ctx).request.controller; controller != nil {
 		return int(controller.scheduler.sharedSlotCount)
 	}
-	return runtime.GOMAXPROCS(0)
+	return GetProcessorCount()
 }

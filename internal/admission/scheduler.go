@@ -29,9 +29,8 @@ var IngestQueueLimits = QueueLimits{
 	Resource: "committing batches", MaxStandingDelay: 500 * time.Millisecond, Timeout: 2 * time.Second,
 }
 
-// scheduler grants the CPU slots. Go's scheduler has no priorities, and polls the network only every 10 ms unless a
-// processor is idle. So the classes below Ingest share fewer slots than there are processors, and Ingest, which does
-// not wait for them, also displaces them.
+// scheduler grants the CPU slots. The classes below Ingest share fewer slots than Go has threads, so that Raft and the
+// network find an idle one. Ingest does not wait for those slots, and displaces them.
 type scheduler struct {
 	processorCount  int64
 	sharedSlotCount int64
@@ -67,10 +66,13 @@ type slot struct {
 	suspendCount    int
 }
 
-func newScheduler(processorCount int64) *scheduler {
+func newScheduler(processorCount, threadCount int64) *scheduler {
 	s := &scheduler{
-		processorCount: max(processorCount, 2), sharedSlotCount: max(processorCount*3/4, 1), origin: time.Now(),
+		processorCount: max(processorCount, 2), sharedSlotCount: max(min(processorCount, threadCount*3/4), 1),
+		origin: time.Now(),
 	}
+	// Most steps of an investigation are far shorter than a slice, and would each wait for a whole rotation.
+	s.classes[Investigation].hasTimedTurns = true
 	// Decoding does not yield, so no tenant gets all the slots.
 	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
 	return s
@@ -197,6 +199,7 @@ func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
 	queue, elapsed := &s.classes[target.request.class], max(s.getSliceAge(target, now), 0)
 	queue.addHeld(target.request.tenant, -1)
 	queue.busyTime += elapsed
+	queue.chargeTurn(target.request, elapsed)
 	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+2*elapsed/time.Duration(s.sharedSlotCount),
 		now+2*saturationDelay)
 	if percent := policies[target.request.class].guaranteedCPUPercent; percent > 0 {

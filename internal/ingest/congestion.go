@@ -3,7 +3,6 @@ package ingest
 import (
 	"context"
 	"math"
-	"runtime"
 	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
@@ -80,9 +79,11 @@ func (w *congestionWindow) getTenantWindow(tenant string) int64 {
 }
 
 func hasRunnableBacklog() bool {
-	samples := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	samples := []runtimemetrics.Sample{
+		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"},
+	}
 	runtimemetrics.Read(samples)
-	return samples[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
+	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > 2*uint64(admission.GetProcessorCount())
 }
 
 // acquire returns nil once a batch of tenant holds a slot of w.queue.

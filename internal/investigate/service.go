@@ -130,7 +130,12 @@ func (s *Service) analyzeInTurn(
 		return nil, err
 	}
 	defer s.active.Release(snapshot.Tenant, 1)
-	return s.Analyze(ctx, snapshot, request)
+	var result *report.Result
+	err := admission.RunStep(ctx, func(ctx context.Context) (err error) {
+		result, err = s.Analyze(ctx, snapshot, request)
+		return err
+	})
+	return result, err
 }
 
 func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Request) (catalog.Snapshot, error) {

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/fileutil"
@@ -36,6 +37,9 @@ func Run(ctx context.Context, options Options) error {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 		debug.SetMemoryLimit(options.MemoryBytes / 100 * runtimeMemoryPercent)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		admission.AddSpareThreads()
 	}
 	fileutil.GrowDescriptorTable()
 	directory, err := openDataDirectory(options.DataDirectory, options.Name, options.Logger)

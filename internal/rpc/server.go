@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -102,7 +103,10 @@ func (s *serverConnection) startCall(header frameHeader, payload []byte, isBorro
 		var response []byte
 		err := reader.Err()
 		if err == nil {
-			response, err = t.dispatchCall(ctx, s.peer, header.method, reader.Remaining())
+			err = admission.RunStep(ctx, func(ctx context.Context) (err error) {
+				response, err = t.dispatchCall(ctx, s.peer, header.method, reader.Remaining())
+				return err
+			})
 		}
 		s.writeResult(header.callID, response, err)
 		if isBorrowed {
