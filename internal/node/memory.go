@@ -13,6 +13,9 @@ const (
 	batchIndexCachePercent = 1
 )
 
+// spareBufferPercent limits the buffers that part writers keep for the next, within the share that is not counted.
+const spareBufferPercent = 6
+
 // rpcLanePercent limits the requests of each RPC lane. Their handlers reserve the large ones from the pool.
 const (
 	rpcLanePercent  = 4

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/fileutil"
+	"github.com/epochstore/epochstore/internal/part"
 )
 
 const (
@@ -41,6 +42,7 @@ func Run(ctx context.Context, options Options) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		admission.AddSpareThreads()
 	}
+	part.LimitSpareBuffers(options.MemoryBytes / 100 * spareBufferPercent)
 	fileutil.GrowDescriptorTable()
 	directory, err := openDataDirectory(options.DataDirectory, options.Name, options.Logger)
 	if err != nil {

@@ -1,23 +1,46 @@
 package part
 
-// freeList is a bounded pool. The collections between two flushes would empty a sync.Pool.
-type freeList[Element any] chan Element
+import (
+	"sync"
+	"sync/atomic"
+)
 
-// take returns the zero value if the list is empty.
-func (l freeList[Element]) take() (element Element) {
-	select {
-	case element = <-l:
-	default:
-	}
-	return element
+// spareBytes is the size of the elements of all free lists, and maxSpareBytes its limit, unless that is zero.
+var spareBytes, maxSpareBytes atomic.Int64
+
+// LimitSpareBuffers bounds the memory that the process keeps between flushes and merges.
+func LimitSpareBuffers(sizeBytes int64) { maxSpareBytes.Store(sizeBytes) }
+
+// freeList is a bounded pool. The collections between two flushes would empty a sync.Pool.
+type freeList[Element any] chan spare[Element]
+
+type spare[Element any] struct {
+	element   Element
+	sizeBytes int64
 }
 
-// add drops element if the list is full.
-func (l freeList[Element]) add(element Element) {
+// take returns the zero value if the list is empty.
+func (l freeList[Element]) take() Element {
+	var taken spare[Element]
 	select {
-	case l <- element:
+	case taken = <-l:
+		spareBytes.Add(-taken.sizeBytes)
 	default:
 	}
+	return taken.element
+}
+
+// add drops element if the list is full or the limit of LimitSpareBuffers would be exceeded.
+func (l freeList[Element]) add(element Element, sizeBytes int) {
+	added := spare[Element]{element, int64(sizeBytes)}
+	if limitBytes := maxSpareBytes.Load(); spareBytes.Add(added.sizeBytes) <= limitBytes || limitBytes == 0 {
+		select {
+		case l <- added:
+			return
+		default:
+		}
+	}
+	spareBytes.Add(-added.sizeBytes)
 }
 
 // writerBuffers is the memory that a writer passes to the next.
@@ -30,6 +53,7 @@ var (
 	freeWriterBuffers = make(freeList[*writerBuffers], 4)
 	// Growing a new file buffer costs as much as compressing into it.
 	freeFileBuffers = make(freeList[[]byte], 3)
+	cursorArenas    = sync.Pool{New: func() any { return new(arena) }}
 )
 
 const (
@@ -49,6 +73,6 @@ func (f *File) Release() {
 
 func releaseFileBuffer(buffer []byte) {
 	if cap(buffer) <= maxRetainedFileBytes {
-		freeFileBuffers.add(buffer)
+		freeFileBuffers.add(buffer, cap(buffer))
 	}
 }

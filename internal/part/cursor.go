@@ -20,7 +20,7 @@ type cursor struct {
 	oldestTimes []int64
 	times       model.TimeRange // The current partition.
 	nextBlock   int
-	memory      arena           // Of block.
+	memory      *arena          // Of block.
 	bodies      *logbody.Bodies // Of block.
 	// bodiesID identifies bodies in the merge. It starts as the index of the input, and grows by inputCount.
 	bodiesID, inputCount uint32
@@ -38,6 +38,7 @@ type cursor struct {
 
 func newCursor(reader MergeInput, options *MergeOptions) *cursor {
 	c := &cursor{reader: reader, options: options, oldestTimes: make([]int64, len(reader.blocks))}
+	c.memory = cursorArenas.Get().(*arena)
 	for index := range reader.blocks {
 		c.oldestTimes[index] = math.MaxInt64
 		for _, rows := range c.selectServices(&reader.blocks[index]) {
@@ -45,6 +46,12 @@ func newCursor(reader MergeInput, options *MergeOptions) *cursor {
 		}
 	}
 	return c
+}
+
+// releaseMemory lets a later merge reuse the memory of c.
+func (c *cursor) releaseMemory() {
+	c.memory.spareBodies = nil // They refer to the bytes of their part.
+	cursorArenas.Put(c.memory)
 }
 
 func (c *cursor) selectServices(info *BlockInfo) []ServiceRows {
@@ -109,7 +116,7 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	columnIndexes := slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
 		return isPositionColumn(info.Columns[index]) && !c.reader.KeepsCommitEpochs
 	})
-	if c.block, c.bodies, err = c.reader.decodeRows(ctx, blockIndex, columnIndexes, rows, &c.memory); err != nil {
+	if c.block, c.bodies, err = c.reader.decodeRows(ctx, blockIndex, columnIndexes, rows, c.memory); err != nil {
 		return err
 	}
 	c.reader.convertLogIndexes(c.block)

@@ -70,6 +70,11 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 		cursors[index] = newCursor(input, &options)
 		cursors[index].bodiesID, cursors[index].inputCount = uint32(index), uint32(len(inputs))
 	}
+	defer func() {
+		for _, current := range cursors {
+			current.releaseMemory()
+		}
+	}()
 	m := merger{targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics), bodies: bodySources{}}
 	m.cursors = cursors
 	m.yield = func() error { return admission.Yield(ctx) }

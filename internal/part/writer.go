@@ -234,7 +234,7 @@ func (w *writer) finish(sections map[string][]byte) File {
 		w.sorted = arena{}
 	}
 	if !w.hasOversizedBlock {
-		freeWriterBuffers.add(w.writerBuffers)
+		freeWriterBuffers.add(w.writerBuffers, w.sorted.getSizeBytes()+maxBlockBytes)
 	}
 	if len(w.data) <= maxCopiedFileBytes {
 		file.Data = slices.Clone(w.data)
