@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
@@ -111,7 +110,7 @@ func (a *Archive) deleteExpiredParts(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var deletions errgroup.Group
+		deletions, _ := admission.NewGroup(ctx)
 		deletions.SetLimit(requestConcurrency)
 		for _, part := range parts {
 			for _, location := range part.Locations {

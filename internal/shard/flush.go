@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -50,7 +48,7 @@ func (r *replica) flush(ctx context.Context) error {
 		return fmt.Errorf("flush shard=%d: %w", r.shard, err)
 	}
 	command.BatchIndexes = make([]catalog.Part, len(indexFiles))
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := admission.NewGroup(ctx)
 	for index, file := range indexFiles {
 		group.Go(func() (err error) {
 			command.BatchIndexes[index], err = r.manager.batchIndex.writeFile(groupContext, file)

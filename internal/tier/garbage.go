@@ -6,8 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -30,7 +29,7 @@ func (m *Mover) deleteGarbage(ctx context.Context, isSelected func(catalog.Garba
 	for batch := range slices.Chunk(selected, maxDeleteBatch) {
 		var mutex sync.Mutex
 		var deletedIDs []model.CopyID
-		var group errgroup.Group
+		group, _ := admission.NewGroup(ctx)
 		group.SetLimit(deleteConcurrency)
 		for _, garbage := range batch {
 			group.Go(func() error {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -142,7 +140,7 @@ func (m *Mover) mergeAndStore(ctx context.Context, task *mergeTask, afterMerge f
 	var mutex sync.Mutex
 	var outputs []catalog.Part
 	unstoredBytes := admission.NewSemaphore(admission.SemaphoreOptions{Capacity: m.options.TargetPartBytes})
-	writes, writeContext := errgroup.WithContext(ctx)
+	writes, writeContext := admission.NewGroup(ctx)
 	err = admission.Run(writeContext, func(ctx context.Context) error {
 		return task.mergeRows(ctx, readers, m.options.TargetPartBytes, func(file part.File) error {
 			weight := max(int64(len(file.Data)), m.options.TargetPartBytes/(2*maxJobsPerNode))

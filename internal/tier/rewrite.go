@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -25,7 +23,7 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 	taskOutputs := make([][]catalog.Part, len(tasks))
 	plan := p.store.catalog.State().PlanMerge(inputs)
 	histories := make([]catalog.Part, len(plan.Histories))
-	var group errgroup.Group
+	group, _ := admission.NewGroup(ctx) // After a failure the other tasks finish, so that their outputs are abandoned.
 	group.Go(func() error {
 		return admission.ForEach(ctx, len(histories), openConcurrency, func(ctx context.Context, index int) (err error) {
 			histories[index], err = p.requestHistory(ctx, plan.Histories[index])
