@@ -15,7 +15,6 @@ import (
 	"cmp"
 	"context"
 	"runtime"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -112,8 +111,6 @@ type Request struct {
 	account    Account      // For Reserve.
 	// The sums of its accounts, apart from and for UseMemory. The pool's mutex guards them.
 	heldBytes, workingBytes int64
-	// turnDuration is its slot time since it last went to the end of a queue. The scheduler's mutex guards it.
-	turnDuration time.Duration
 }
 
 // scope is the context value of this package. One lookup finds all of its state.

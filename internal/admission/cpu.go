@@ -30,15 +30,6 @@ func Run(ctx context.Context, work func(ctx context.Context) error) (err error) 
 	return work(&running)
 }
 
-// RunStep is Run for an Investigation, and calls work at once for other classes. An investigation has many short steps
-// between its reads, which without slots would together keep all threads busy.
-func RunStep(ctx context.Context, work func(ctx context.Context) error) error {
-	if getScope(ctx).request.class == Investigation {
-		return Run(ctx, work)
-	}
-	return work(ctx)
-}
-
 // setSlotHolder records whether the calling goroutine holds a CPU slot, and returns the previous value. The flag of
 // SetPanicOnFault is the only goroutine-local variable that Go lets a program read. Its own effect is harmless here,
 // because Run recovers from panics.

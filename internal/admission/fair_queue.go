@@ -12,9 +12,6 @@ import (
 // requests of a tenant take turns, however many goroutines each has. Its owner synchronizes it.
 type fairQueue struct {
 	getTenantLimit func(tenant string) int64 // Optional. A tenant that holds this much waits.
-	// hasTimedTurns makes a turn sliceDuration of chargeTurn instead of one grant. A request that starts to wait during
-	// its turn precedes those whose turn has ended.
-	hasTimedTurns bool
 
 	tenants     map[string]*tenantQueue // Only those that hold or wait.
 	held        int64
@@ -32,9 +29,8 @@ type tenantQueue struct {
 }
 
 type requestQueue struct {
-	turn          *list.Element
-	waiters       list.List // Of *waiter.
-	hasPrecedence bool
+	turn    *list.Element
+	waiters list.List // Of *waiter.
 }
 
 type waiter struct {
@@ -122,42 +118,11 @@ func (q *fairQueue) push(added *waiter, hasStarted bool) {
 		}
 		request = &requestQueue{}
 		queue.requests[added.request], request.turn = request, queue.turns.PushBack(request)
-		if q.hasTimedTurns && !added.request.endTurnIfDue() {
-			queue.grantPrecedence(request)
-		}
 	}
 	added.element = request.waiters.PushBack(added)
 	if hasStarted {
 		request.waiters.MoveToFront(added.element)
 	}
-}
-
-// grantPrecedence moves request, which is the last, ahead of those without precedence.
-func (q *tenantQueue) grantPrecedence(request *requestQueue) {
-	first := q.turns.Front()
-	for first.Value.(*requestQueue).hasPrecedence {
-		first = first.Next()
-	}
-	q.turns.MoveBefore(request.turn, first)
-	request.hasPrecedence = true
-}
-
-// chargeTurn adds elapsed to the turn of request.
-func (q *fairQueue) chargeTurn(request *Request, elapsed time.Duration) {
-	request.turnDuration += elapsed
-	queue := q.tenants[request.tenant]
-	if q.hasTimedTurns && queue != nil && queue.requests[request] != nil && request.endTurnIfDue() {
-		queue.requests[request].hasPrecedence = false
-		queue.turns.MoveToBack(queue.requests[request].turn)
-	}
-}
-
-func (r *Request) endTurnIfDue() (hasEnded bool) {
-	if r.turnDuration < sliceDuration {
-		return false
-	}
-	r.turnDuration = 0
-	return true
 }
 
 // peek returns the next waiter, or nil if every tenant that waits is at its limit.
@@ -179,9 +144,8 @@ func (q *fairQueue) peek() *waiter {
 
 // pop removes and wakes the result of peek.
 func (q *fairQueue) pop(next *waiter) {
-	if queue := q.tenants[next.tenant]; !q.hasTimedTurns {
-		queue.turns.MoveToBack(queue.requests[next.request].turn)
-	}
+	queue := q.tenants[next.tenant]
+	queue.turns.MoveToBack(queue.requests[next.request].turn)
 	q.remove(next)
 	close(next.granted)
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// ForEach calls work with each index in [0, count), in ascending order from up to concurrency goroutines, each within
-// RunStep. The first error or panic cancels the others and is returned.
+// ForEach calls work with each index in [0, count), in ascending order from up to concurrency goroutines, which hold no
+// CPU slot. The first error or panic cancels the others and is returned.
 func ForEach(ctx context.Context, count, concurrency int, work func(ctx context.Context, index int) error) error {
 	if request := getScope(ctx).request; request.class == Read && request.controller != nil {
 		request.controller.executingReads.addLoops(request, 1)
@@ -22,7 +22,7 @@ func ForEach(ctx context.Context, count, concurrency int, work func(ctx context.
 	defer suspension.Resume()
 	var nextIndex atomic.Int64
 	return runWorkers(suspension.GetContext(), min(count, concurrency), func(ctx context.Context) error {
-		return RunStep(ctx, func(ctx context.Context) error { return visitIndexes(ctx, &nextIndex, count, work) })
+		return visitIndexes(ctx, &nextIndex, count, work)
 	})
 }
 

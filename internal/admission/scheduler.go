@@ -34,6 +34,7 @@ var IngestQueueLimits = QueueLimits{
 type scheduler struct {
 	processorCount  int64
 	sharedSlotCount int64
+	hasSpareThreads bool
 	origin          time.Time // Of the monotonic times below.
 
 	rescheduledAtNanos atomic.Int64
@@ -69,10 +70,8 @@ type slot struct {
 func newScheduler(processorCount, threadCount int64) *scheduler {
 	s := &scheduler{
 		processorCount: max(processorCount, 2), sharedSlotCount: max(min(processorCount, threadCount*3/4), 1),
-		origin: time.Now(),
+		hasSpareThreads: threadCount > processorCount, origin: time.Now(),
 	}
-	// Most steps of an investigation are far shorter than a slice, and would each wait for a whole rotation.
-	s.classes[Investigation].hasTimedTurns = true
 	// Decoding does not yield, so no tenant gets all the slots.
 	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
 	return s
@@ -127,9 +126,10 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	if target.request.class == Ingest {
 		limits = IngestQueueLimits
 	}
-	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms.
+	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms
+	// unless a spare thread takes it.
 	now := int64(s.getTime())
-	if target.request.class > Flush && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
+	if !s.hasSpareThreads && target.request.class > Flush && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
 		s.rescheduledAtNanos.Store(now)
 		defer runtime.Gosched()
 	}
@@ -199,7 +199,6 @@ func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
 	queue, elapsed := &s.classes[target.request.class], max(s.getSliceAge(target, now), 0)
 	queue.addHeld(target.request.tenant, -1)
 	queue.busyTime += elapsed
-	queue.chargeTurn(target.request, elapsed)
 	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+2*elapsed/time.Duration(s.sharedSlotCount),
 		now+2*saturationDelay)
 	if percent := policies[target.request.class].guaranteedCPUPercent; percent > 0 {

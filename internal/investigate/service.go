@@ -130,12 +130,7 @@ func (s *Service) analyzeInTurn(
 		return nil, err
 	}
 	defer s.active.Release(snapshot.Tenant, 1)
-	var result *report.Result
-	err := admission.RunStep(ctx, func(ctx context.Context) (err error) {
-		result, err = s.Analyze(ctx, snapshot, request)
-		return err
-	})
-	return result, err
+	return s.Analyze(ctx, snapshot, request)
 }
 
 func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Request) (catalog.Snapshot, error) {

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -103,10 +102,7 @@ func (s *serverConnection) startCall(header frameHeader, payload []byte, isBorro
 		var response []byte
 		err := reader.Err()
 		if err == nil {
-			err = admission.RunStep(ctx, func(ctx context.Context) (err error) {
-				response, err = t.dispatchCall(ctx, s.peer, header.method, reader.Remaining())
-				return err
-			})
+			response, err = t.dispatchCall(ctx, s.peer, header.method, reader.Remaining())
 		}
 		s.writeResult(header.callID, response, err)
 		if isBorrowed {
