@@ -56,6 +56,7 @@ func Hedge[Result any](
 			delayElapsed = time.After(options.Delay)
 		}
 		go func() {
+			growStack(0)
 			var finished outcome
 			defer func() { outcomes <- finished }()
 			defer RecoverPanic(&finished.err)

@@ -54,9 +54,20 @@ func runWorkers(ctx context.Context, workerCount int, work func(context.Context)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for range workerCount {
-		group.Go(func() error { return runWorkers(ctx, 1, work) })
+		group.Go(func() error {
+			growStack(0)
+			return runWorkers(ctx, 1, work)
+		})
 	}
 	return group.Wait()
+}
+
+// growStack gives a new goroutine a stack of 16 KiB in one step. Doubling it later would copy deep frames each time.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [9 << 10]byte
+	return frame[index]
 }
 
 func visitIndexes(

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -15,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // hasUnknownCallees reports whether the peer attributes of a service show that they omit a service that it calls.
@@ -45,16 +48,26 @@ func (a *analysis) hasNamedCalls() bool {
 
 // isSmallTenant estimates, from a few partitions, whether the tenant has at most about smallScopeSize services.
 func (a *analysis) isSmallTenant(ctx context.Context) (bool, error) {
-	const sampledCount, maxServiceCount = rollup.PartitionCount / 32, 2 * smallScopeSize / 32
-	if a.isFleetWide {
+	if a.isFleetWide || len(a.scope.Services) > 2*smallScopeSize {
 		return len(a.scope.Services) <= smallScopeSize, nil
 	}
-	lastMinute := model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}
-	services, err := overviewStep.runOnOwners(ctx, a.reader, servicesTask{
-		Partitions: rollup.ListPartitions()[:sampledCount],
-		Layout:     cellLayout{Grids: summary.Grids{summary.NewGrid(lastMinute, minute)}},
-	})
-	return len(services) <= maxServiceCount, err
+	lastMinute := summary.NewGrid(model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}, minute)
+	serviceCount, err := tenantSizeRead.runOnOwner(ctx, a.reader, a.snapshot.Tenant, lastMinute)
+	return serviceCount <= 2*smallScopeSize, err
+}
+
+var tenantSizeRead = ownedRead[summary.Grid, int]{"investigate.tenant_size.1", reader.estimateServiceCount}
+
+func (r reader) estimateServiceCount(ctx context.Context, grid summary.Grid) (cbor.RawMessage, error) {
+	const samplingFactor = 32
+	estimate := func(ctx context.Context) (any, error) {
+		services, err := overviewStep.runOnOwners(ctx, r, servicesTask{
+			Partitions: rollup.ListPartitions()[:rollup.PartitionCount/samplingFactor],
+			Layout:     cellLayout{Grids: summary.Grids{grid}},
+		})
+		return samplingFactor * len(services), err
+	}
+	return r.getEncodedResult(ctx, readKey{request: r.hashWithEpoch(grid)}, estimate)
 }
 
 // discoverCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
@@ -109,20 +122,42 @@ func (a *analysis) joinTraces(ctx context.Context, services []string, isSmall bo
 		reference = symptoms[0]
 	}
 	windows := a.scope.SelectWindows(reference, a.scope.SumRates(model.Traces, services...), spanCount)
-	own, err := a.readSample(ctx, services, windows, spanCount)
+	task := callsTask{a.selectTraces(services, windows, spanCount), traceCount, maxNanos}
+	calls, err := callsRead.runOnOwner(ctx, a.reader, slices.Min(services), task)
+	a.scope.Graph.AddCalls(slices.Concat(calls[:]...))
+	return err
+}
+
+// callsTask selects up to TraceCount traces in each window of Sample, which end within MaxNanos.
+type callsTask struct {
+	Sample     sampleSelection `cbor:"1,keyasint"`
+	TraceCount int             `cbor:"2,keyasint"`
+	MaxNanos   int64           `cbor:"3,keyasint"`
+}
+
+// findCalls returns the calls in the whole traces of each window of task.
+func (r reader) findCalls(ctx context.Context, task callsTask) (cbor.RawMessage, error) {
+	own, err := r.loadSample(ctx, task.Sample)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var blocks [2][]*block.Block
-	err = admission.ForEach(ctx, len(blocks), len(blocks), func(ctx context.Context, index int) (err error) {
+	var calls [2]cbor.RawMessage
+	err = admission.ForEach(ctx, len(calls), len(calls), func(ctx context.Context, index int) error {
 		spans := [...][]*callgraph.Span{own.Baseline, own.Current}[index]
 		traceIDs, times := callgraph.SelectTraces(slices.DeleteFunc(slices.Clone(spans),
 			func(span *callgraph.Span) bool {
-				return time.Duration(span.EndNanos-spans[0].EndNanos).Abs() > time.Duration(maxNanos/2)
-			}), traceCount)
-		blocks[index], err = a.scanSpans(ctx, times, []query.Filter{filterIn("trace_id", traceIDs)})
+				return time.Duration(span.EndNanos-spans[0].EndNanos).Abs() > time.Duration(task.MaxNanos/2)
+			}), task.TraceCount)
+		rows, err := r.identifyRows(ctx, model.Traces, nil, times)
+		if err != nil {
+			return err
+		}
+		key := readKey{xxh3.Hash128(wire.Marshal([]any{traceIDs, times})), [2]rowsID{rows}}
+		calls[index], err = r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+			blocks, err := r.scanSpans(ctx, times, []query.Filter{filterIn("trace_id", traceIDs)})
+			return (&callgraph.Sample{Current: callgraph.JoinSpans(blocks, times)}).ListCalls(), err
+		})
 		return err
 	})
-	a.scope.Graph.AddCalls(callgraph.NewSample(windows, blocks[0], blocks[1]).ListCalls())
-	return err
+	return wire.Marshal(calls), err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
@@ -38,6 +39,7 @@ type Engine struct {
 	stepDurations *prometheus.HistogramVec
 	samples       *cache.Cache[readKey, []*callgraph.Span]
 	results       *cache.Cache[readKey, cbor.RawMessage] // Of an ownedRead, or of one of its queries.
+	rowCounts     *cache.Cache[xxh3.Uint128, rowsID]
 }
 
 // EngineOptions configures an Engine.
@@ -60,8 +62,9 @@ func NewEngine(options EngineOptions) *Engine {
 	cacheBytes := cmp.Or(options.CacheBytes, 128<<20)
 	e := &Engine{
 		EngineOptions: options, stepDurations: newStepDurations(options.Registerer),
-		samples: cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8),
-		results: cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
+		samples:   cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64),
+		results:   cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
+		rowCounts: cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
 	}
 	if e.Transport != nil {
 		healthStep.register(e)
@@ -71,6 +74,8 @@ func NewEngine(options EngineOptions) *Engine {
 		traceRead.register(e)
 		contrastRead.register(e)
 		queryRead.register(e)
+		callsRead.register(e)
+		tenantSizeRead.register(e)
 		queueRead.register(e)
 	}
 	return e

@@ -4,13 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"time"
+	"unsafe"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -27,6 +30,7 @@ var (
 	traceRead    = ownedRead[traceTask, traceResult]{"investigate.trace.1", reader.traceSample}
 	contrastRead = ownedRead[contrastTask, attribution.Contrast]{"investigate.contrast.1", reader.contrastSample}
 	queueRead    = ownedRead[queueTask, [2][]localize.Delivery]{"investigate.queue.1", reader.joinDeliveries}
+	callsRead    = ownedRead[callsTask, [2][]callgraph.Call]{"investigate.calls.1", reader.findCalls}
 	queryRead    = ownedRead[[]json.RawMessage, [][]query.Row]{"investigate.queries.1", reader.executeQueries}
 )
 
@@ -59,7 +63,36 @@ func (o ownedRead[Task, Result]) runOnOwner(
 // readKey identifies a read and the exact rows that it covers, so that no cached value is ever stale.
 type readKey struct {
 	request xxh3.Uint128
-	rows    [2]query.RowsID // One for each window.
+	rows    [2]rowsID // One for each window.
+}
+
+// rowsID identifies the rows that a known selection has under a snapshot.
+type rowsID struct {
+	tenant   string
+	rowCount int64        // Unlike stored, it outlasts flushes and merges.
+	stored   query.RowsID // Set instead of the other fields if the rollups lack the count.
+}
+
+func (r reader) identifyRows(
+	ctx context.Context, signal model.Signal, services []string, times model.TimeRange,
+) (rowsID, error) {
+	key := r.hashWithEpoch(signal, services, times)
+	id, err := r.rowCounts.GetOrCompute(ctx, key, func(ctx context.Context) (id rowsID, _ int64, _ error) {
+		rowCount, isKnown, err := r.Rollups.CountStoredRows(ctx, r.snapshot, signal, services, times)
+		if isKnown {
+			id = rowsID{tenant: r.snapshot.Tenant, rowCount: rowCount}
+		}
+		return id, int64(unsafe.Sizeof(id)), err
+	})
+	if err == nil && id == (rowsID{}) {
+		id.stored, err = r.Queries.IdentifyRows(ctx, r.snapshot, signal, services, times)
+	}
+	return id, err
+}
+
+// hashWithEpoch returns a key for a function of arguments and the snapshot.
+func (r reader) hashWithEpoch(arguments ...any) xxh3.Uint128 {
+	return xxh3.Hash128(wire.Marshal(append(arguments, r.snapshot.Tenant, r.snapshot.Epoch.Number)))
 }
 
 // getEncodedResult returns the encoding of the result of compute, which it shares with all callers of the same key.
@@ -79,4 +112,5 @@ func (e *Engine) getEncodedResult(
 func (e *Engine) ClearCaches() {
 	e.samples.Clear()
 	e.results.Clear()
+	e.rowCounts.Clear()
 }

@@ -64,11 +64,11 @@ func (r reader) executeQuery(ctx context.Context, encoded json.RawMessage) (cbor
 		return nil, err
 	}
 	times := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}
-	rowsID, err := r.Queries.IdentifyRows(ctx, r.snapshot, request.Signal, services, times)
+	rows, err := r.identifyRows(ctx, request.Signal, services, times)
 	if err != nil {
 		return nil, err
 	}
-	key := readKey{xxh3.Hash128(encoded), [2]query.RowsID{rowsID}}
+	key := readKey{xxh3.Hash128(encoded), [2]rowsID{rows}}
 	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
 		return r.queryRows(ctx, request, times)
 	})

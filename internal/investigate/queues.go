@@ -165,13 +165,13 @@ func (r reader) joinProducers(
 	if len(services) > 0 {
 		filters = append(filters, filterIn("service", services))
 	}
-	consumerRows, consumerErr := r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces,
+	consumerRows, consumerErr := r.identifyRows(ctx, model.Traces,
 		selection.Services, selection.Times)
-	producerRows, producerErr := r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces, services, times)
+	producerRows, producerErr := r.identifyRows(ctx, model.Traces, services, times)
 	if err := cmp.Or(consumerErr, producerErr); err != nil {
 		return nil, err
 	}
-	key := readKey{xxh3.Hash128(wire.Marshal([]any{selection, services})), [2]query.RowsID{consumerRows, producerRows}}
+	key := readKey{xxh3.Hash128(wire.Marshal([]any{selection, services})), [2]rowsID{consumerRows, producerRows}}
 	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
 		blocks, err := r.scanSpans(ctx, times, filters)
 		return localize.JoinDeliveries(consumers, callgraph.JoinSpans(blocks, times)), err

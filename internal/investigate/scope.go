@@ -85,7 +85,11 @@ func (a *analysis) screenWindow(ctx context.Context, defaultCurrent model.TimeRa
 	if a.request.Service != "" {
 		cells.lookback = append(slices.Clip(cells.lookback), weekResolution)
 	}
-	a.layout, a.isFleetWide = cells.layOutCells(a.windows), false
+	screened := a.windows
+	if a.request.Service == "" {
+		screened = screened.extendToMinute()
+	}
+	a.layout, a.isFleetWide = cells.layOutCells(screened), false
 	a.scope = &localize.Scope{
 		Timeline: a.layout.buildTimeline(), Root: a.request.Service, Services: map[string]*detect.Findings{},
 		Deliveries: map[string][2]localize.Delivery{},

@@ -51,20 +51,13 @@ func (a *analysis) selectTraces(services []string, windows callgraph.Windows, sp
 	})
 }
 
-// readSample joins whole traces on this node, with about spanCount spans of services in each of windows.
-func (a *analysis) readSample(
-	ctx context.Context, services []string, windows callgraph.Windows, spanCount float64,
-) (*callgraph.Sample, error) {
-	return a.loadSample(ctx, a.selectTraces(services, windows, spanCount))
-}
-
 // reduceSample returns the encoded result of reduce for the spans of selection. task determines both.
 func (r reader) reduceSample(
 	ctx context.Context, selection sampleSelection, task any, reduce func(*callgraph.Sample) any,
 ) (_ cbor.RawMessage, err error) {
 	key := readKey{request: xxh3.Hash128(wire.Marshal(task))}
 	for index, selected := range selection {
-		key.rows[index], err = r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces, selected.Services, selected.Times)
+		key.rows[index], err = r.identifyRows(ctx, model.Traces, selected.Services, selected.Times)
 		if err != nil {
 			return nil, err
 		}
@@ -87,11 +80,11 @@ func (r reader) loadSample(ctx context.Context, selection sampleSelection) (*cal
 	var spans [len(selection)][]*callgraph.Span
 	err := admission.ForEach(ctx, len(spans), len(spans), func(ctx context.Context, index int) error {
 		selected := &selection[index]
-		rowsID, err := r.Queries.IdentifyRows(ctx, r.snapshot, model.Traces, selected.Services, selected.Times)
+		rows, err := r.identifyRows(ctx, model.Traces, selected.Services, selected.Times)
 		if err != nil {
 			return err
 		}
-		key := readKey{xxh3.Hash128(wire.Marshal(selected)), [2]query.RowsID{rowsID}}
+		key := readKey{xxh3.Hash128(wire.Marshal(selected)), [2]rowsID{rows}}
 		spans[index], err = r.samples.GetOrCompute(ctx, key,
 			func(ctx context.Context) ([]*callgraph.Span, int64, error) { return r.readSpans(ctx, selected) })
 		return err

@@ -64,6 +64,15 @@ func resolveWindows(request Request, defaultCurrent model.TimeRange) (windows wi
 	return windows, notes, nil
 }
 
+// extendToMinute starts a long current window at a whole minute, which replaces up to five cells by one.
+func (w windowPair) extendToMinute() windowPair {
+	extended := model.TimeRange{Start: model.FloorTime(w.current.Start, minute), End: w.current.End}
+	if w.current.End-w.current.Start > 3*minute && !w.baseline.Overlaps(extended) {
+		w.current = extended
+	}
+	return w
+}
+
 // cellLayout is a changepoint.Timeline in the form of grids.
 type cellLayout struct {
 	Grids        summary.Grids `cbor:"1,keyasint"`

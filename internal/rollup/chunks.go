@@ -18,17 +18,24 @@ import (
 // chunkCache holds decoded cells of this node's replicas in aligned chunks, which serve any windows and epochs.
 type chunkCache struct {
 	decoded *cache.Cache[chunkKey, *chunkSet]
-	// requested has the chunks that a read has needed. Only the second read decodes a whole chunk and stores it, so
-	// that cells which are read once cost nothing extra.
+	// requested has the chunks that one read has needed. Only a second read decodes a whole chunk and stores it. A key
+	// is charged the mean size of a chunk, so it is forgotten before decoded would have evicted that chunk unused.
 	requested *cache.Cache[chunkKey, struct{}]
 }
 
 func newChunkCache(limitBytes int64) chunkCache {
-	const requestedDivisor = 16
-	return chunkCache{
-		cache.New[chunkKey, *chunkSet](limitBytes - limitBytes/requestedDivisor),
-		cache.New[chunkKey, struct{}](limitBytes / requestedDivisor),
+	return chunkCache{cache.New[chunkKey, *chunkSet](limitBytes), cache.New[chunkKey, struct{}](limitBytes / 2)}
+}
+
+// admitChunk records a read of key, and reports whether another has recently preceded it.
+func (c chunkCache) admitChunk(key chunkKey) bool {
+	const minChargedBytes = 32 * chunkKeyBytes
+	if c.requested.Contains(key) {
+		return true
 	}
+	statistics := c.decoded.GetStatistics()
+	c.requested.Put(key, struct{}{}, max(statistics.SizeBytes/int64(statistics.EntryCount+1), minChargedBytes))
+	return false
 }
 
 func (c chunkCache) clear() {
@@ -194,8 +201,7 @@ func (r *summaryRead) loadChunkSet(
 	}
 	set, found := store.chunks.decoded.Get(key)
 	if !found {
-		if _, isRepeated := store.chunks.requested.Get(key); !isRepeated {
-			store.chunks.requested.Put(key, struct{}{}, chunkKeyBytes)
+		if !store.chunks.admitChunk(key) {
 			return nil, nil
 		}
 		var err error

@@ -245,6 +245,7 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 					snapshot := catalog.Snapshot{Tenant: testTenants[random.IntN(4)/3], Epoch: epoch}
 					c.verifyRead(store, snapshot, generateRequest(random, c.nowNanos))
 					c.verifyCount(random, store, snapshot)
+					c.verifyRowCount(store, snapshot)
 				}
 			}
 			c.requireSuccess(<-background)

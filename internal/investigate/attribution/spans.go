@@ -74,14 +74,22 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 func countSpans[Group comparable](
 	windows [2][]localize.LabeledSpan, getGroup func(*callgraph.Span) Group,
 ) map[Group]Counts {
-	counts := map[Group]Counts{}
+	samples := map[Group]*[len(windows)]changepoint.Sample{}
 	for window, spans := range windows {
 		for _, span := range spans {
-			var samples [len(windows)]changepoint.Sample
-			samples[window] = toSample(span)
 			group := getGroup(span.Span)
-			counts[group] = counts[group].add(Counts{samples[0], samples[1]}, 1)
+			totals := samples[group]
+			if totals == nil {
+				totals = new([len(windows)]changepoint.Sample)
+				samples[group] = totals
+			}
+			totals[window].Sum += toSample(span).Sum
+			totals[window].Weight++
 		}
+	}
+	counts := make(map[Group]Counts, len(samples))
+	for group, totals := range samples {
+		counts[group] = Counts{totals[0], totals[1]}
 	}
 	return counts
 }

@@ -3,6 +3,7 @@ package callgraph
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,15 +31,37 @@ func ListColumns() []string {
 		block.AttributePrefix+semconv.SpanKeys[semconv.FieldErrorType][0])
 }
 
-// NewSample joins the spans of windows, which it retains.
-func NewSample(windows Windows, baseline, current []*block.Block) *Sample {
-	return &Sample{windows, JoinSpans(baseline, windows.Baseline), JoinSpans(current, windows.Current)}
-}
-
 // rowPosition locates a row among the rows of all blocks.
 type rowPosition struct {
 	traceHash uint64
 	index     int
+}
+
+// sortPositions orders positions by their uniform hashes: by counting the leading bits, and then within each bucket.
+func sortPositions(positions []rowPosition) []rowPosition {
+	bucketBits := bits.Len(uint(len(positions) / 2))
+	offsets, sorted := make([]int, 1<<bucketBits+1), make([]rowPosition, len(positions))
+	for _, position := range positions {
+		offsets[position.traceHash>>(64-bucketBits)+1]++
+	}
+	for bucket := range 1 << bucketBits {
+		offsets[bucket+1] += offsets[bucket]
+	}
+	for _, position := range positions {
+		offset := &offsets[position.traceHash>>(64-bucketBits)]
+		sorted[*offset] = position
+		*offset++
+	}
+	first := 0
+	for _, end := range offsets {
+		if end > first+1 {
+			slices.SortFunc(sorted[first:end], func(left, right rowPosition) int {
+				return cmp.Compare(left.traceHash, right.traceHash)
+			})
+		}
+		first = end
+	}
+	return sorted
 }
 
 // allocateSpans returns empty spans in the order of their trace hashes, and the span of each row of blocks. Each trace
@@ -52,9 +75,7 @@ func allocateSpans(blocks []*block.Block) (spans, spansByRow []*Span) {
 			positions = append(positions, rowPosition{xxh3.Hash(traceIDs.GetRowBytes(row)), len(positions)})
 		}
 	}
-	slices.SortFunc(positions, func(left, right rowPosition) int {
-		return cmp.Compare(left.traceHash, right.traceHash)
-	})
+	positions = sortPositions(positions)
 	storage := make([]Span, len(positions))
 	spans, spansByRow = make([]*Span, len(storage)), make([]*Span, len(storage))
 	for index, position := range positions {

@@ -36,10 +36,14 @@ func (t *Test) isSteady(series Series) bool {
 
 // hasZ reports whether the difference of two samples reaches the positive minZ under sampling noise alone.
 func (t *Test) hasZ(first, second Sample, minZ float64) bool {
-	// The deviance of counts, which takes logarithms, is at most twice Pearson's statistic.
+	return t.canReachDeviance(first, second, minZ*minZ) && t.computeDeviance(first, second) >= minZ*minZ
+}
+
+// canReachDeviance needs no logarithms: the deviance is at most twice Pearson's statistic.
+func (t *Test) canReachDeviance(first, second Sample, deviance float64) bool {
 	total, difference := first.add(second), first.Sum*second.Weight-second.Sum*first.Weight
 	variance := t.getUnitVariance(total.GetLevel()) * total.Weight * first.Weight * second.Weight
-	return 2*difference*difference >= minZ*minZ*variance && t.computeDeviance(first, second) >= minZ*minZ
+	return 2*difference*difference >= deviance*variance
 }
 
 // getMinExaminedZ returns the z-score below which a change is not examined.

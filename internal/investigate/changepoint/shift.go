@@ -25,23 +25,25 @@ const (
 
 // Shift is an interval in which a series is worse than its baseline. The zero value means that there is none.
 type Shift struct {
-	Cells Interval
+	Cells Interval `cbor:"1,keyasint,omitzero"`
 	// BaselineCells is the latest part of the baseline that has no earlier incident.
-	BaselineCells     Interval
-	Baseline, Current float64 // The levels.
+	BaselineCells Interval `cbor:"2,keyasint,omitzero"`
+	// Baseline and Current are the levels.
+	Baseline float64 `cbor:"3,keyasint,omitzero"`
+	Current  float64 `cbor:"4,keyasint,omitzero"`
 	// Effect is the change in units of the Test's threshold, reduced if the baseline has a similar burst.
-	Effect float64
-	Z      float64
+	Effect float64 `cbor:"5,keyasint,omitzero"`
+	Z      float64 `cbor:"6,keyasint,omitzero"`
 	// Strength is the lesser of Effect and Z / Test.MinZ.
-	Strength float64
+	Strength float64 `cbor:"7,keyasint,omitzero"`
 	// ShiftedCellCount is the number of Cells whose level is nearer to Current than to Baseline.
-	ShiftedCellCount int
+	ShiftedCellCount int `cbor:"8,keyasint,omitzero"`
 	// IsOngoing is false if the series has returned to its baseline.
-	IsOngoing bool
+	IsOngoing bool `cbor:"9,keyasint,omitzero"`
 	// HasOnset is false if no data just before Cells shows a better level, so that the shift was already present.
-	HasOnset bool
+	HasOnset bool `cbor:"10,keyasint,omitzero"`
 	// FirstAdjacentCell starts the data that precedes Cells without a gap.
-	FirstAdjacentCell int
+	FirstAdjacentCell int `cbor:"11,keyasint,omitzero"`
 }
 
 // IsSignificant reports whether the shift passes both the threshold and the z-score of its Test.
@@ -135,6 +137,9 @@ func findLastStep(series Series, test *Test) (onset int) {
 		difference := after.GetLevel() - before.GetLevel()
 		score := difference * difference / (1/before.Weight + 1/after.Weight)
 		if test.Distribution != Normal {
+			if !test.canReachDeviance(before, after, bestScore) {
+				continue
+			}
 			score = test.computeDeviance(before, after)
 		}
 		if score > bestScore {

@@ -21,7 +21,10 @@ type Timeline struct {
 }
 
 // Interval is the cells [First, End) of a Timeline.
-type Interval struct{ First, End int }
+type Interval struct {
+	First int `cbor:"1,keyasint"`
+	End   int `cbor:"2,keyasint"`
+}
 
 // GetCurrent returns the cells of the current window.
 func (t *Timeline) GetCurrent() Interval { return Interval{t.CurrentStart, len(t.Cells)} }

@@ -107,6 +107,7 @@ type detector struct {
 	findings     Findings
 	series       changepoint.Series // The buffer of fillSeries.
 	logExposures []logExposure      // By cell.
+	summedCalls  []summary.SpanCell // The buffer of sumCalls.
 }
 
 var detectorPool = sync.Pool{New: func() any { return new(detector) }}
@@ -115,7 +116,7 @@ var detectorPool = sync.Pool{New: func() any { return new(detector) }}
 func FindSymptoms(input Input) *Findings {
 	d, cellCount := detectorPool.Get().(*detector), len(input.Timeline.Cells)
 	defer func() {
-		*d = detector{series: d.series[:0], logExposures: d.logExposures[:0]}
+		*d = detector{series: d.series[:0], logExposures: d.logExposures[:0], summedCalls: d.summedCalls}
 		detectorPool.Put(d)
 	}()
 	d.Input, d.series = input, slices.Grow(d.series, cellCount)[:cellCount]

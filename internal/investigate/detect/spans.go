@@ -74,9 +74,8 @@ func (d *detector) examineSpans() {
 		}
 	}
 	d.findings.HasUnnamedCalls = slices.Contains(peers, "")
-	var buffer []summary.SpanCell
 	for _, calls.Peer = range peers {
-		cells := d.sumCalls(calls.Peer, &buffer)
+		cells := d.sumCalls(calls.Peer, &d.summedCalls)
 		d.examineCalls(calls, cells)
 		d.examineCallRatio(calls, cells)
 	}

@@ -39,44 +39,45 @@ const (
 type Symptom struct {
 	// Shift has its levels in Unit.
 	changepoint.Shift
-	Service string
-	Kind    Kind
-	Signal  model.Signal
+	Service string       `cbor:"20,keyasint,omitzero"`
+	Kind    Kind         `cbor:"21,keyasint,omitzero"`
+	Signal  model.Signal `cbor:"22,keyasint,omitzero"`
 	// Name is the span name, log template or metric name. It is empty for all requests or logs of the service.
-	Name string
+	Name string `cbor:"23,keyasint,omitzero"`
 	// Peer is set if the series measures calls from Service to that peer, which is then the first suspect.
-	Peer string
+	Peer string `cbor:"24,keyasint,omitzero"`
 	// IsOutbound is set if the series measures calls of Service, to a known Peer or not.
-	IsOutbound bool
+	IsOutbound bool `cbor:"25,keyasint,omitzero"`
 	// Host or Version is set if the series measures only the requests of that host or version.
-	Host, Version string
+	Host    string `cbor:"26,keyasint,omitzero"`
+	Version string `cbor:"27,keyasint,omitzero"`
 	// BadRate is about the number of affected spans per second, or 0 if that is unknown.
-	BadRate float64
+	BadRate float64 `cbor:"28,keyasint,omitzero"`
 	// IsWarning marks ErrorLogs whose level is only a warning.
-	IsWarning bool
+	IsWarning bool `cbor:"29,keyasint,omitzero"`
 	// Labels select the series of a metric.
-	Labels []Label
+	Labels []Label `cbor:"30,keyasint,omitzero"`
 	// Measure says how the level of a metric follows from its points.
-	Measure Measure
+	Measure Measure `cbor:"31,keyasint,omitzero"`
 	// OutcomeKeys are the labels that tell the outcome of a request, for MeasureShare.
-	OutcomeKeys []string
+	OutcomeKeys []string `cbor:"32,keyasint,omitzero"`
 	// IntervalNanos is the mean time between two points of one stream or, for a gauge, two cells with points.
-	IntervalNanos int64
+	IntervalNanos int64 `cbor:"33,keyasint,omitzero"`
 	// Excess is the number of additional failures or rejections, or the total additional latency, if metrics give it.
-	Excess float64
+	Excess float64 `cbor:"34,keyasint,omitzero"`
 	// Resource is set if the metric measures one. Limit is its limit in Unit, or 0 if that is unknown.
-	Resource semconv.ResourceKind
-	Limit    float64
+	Resource semconv.ResourceKind `cbor:"35,keyasint,omitzero"`
+	Limit    float64              `cbor:"36,keyasint,omitzero"`
 	// Unit is "ratio" for a share, "ms", "1/s", or the unit of a metric.
-	Unit string
+	Unit string `cbor:"37,keyasint,omitzero"`
 	// Severity, in [0, 1], compares harm across kinds and services. See ComputeSeverity.
-	Severity float64
+	Severity float64 `cbor:"38,keyasint,omitzero"`
 	// IsProvisional marks a shift that is too small to be harm, unless it is concentrated on a few hosts or requests.
-	IsProvisional bool
+	IsProvisional bool `cbor:"39,keyasint,omitzero"`
 	// IsTooRecent marks a provisional shift that is large and going on, but still as brief as a harmless burst.
-	IsTooRecent bool `cbor:",omitempty"`
+	IsTooRecent bool `cbor:"40,keyasint,omitzero"`
 	// Harm is set for the most severe failures and latency in the spans of the requests of Service.
-	Harm *Harm `cbor:",omitempty"`
+	Harm *Harm `cbor:"41,keyasint,omitzero"`
 	// BeforeOnset, if known, is the time without a shift that precedes one that began before the current window.
 	BeforeOnset model.TimeRange `cbor:"-"`
 }

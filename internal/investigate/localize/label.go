@@ -55,8 +55,15 @@ func (f *Fault) LabelSpans(sample *callgraph.Sample) (baseline, current []Labele
 		return kinds[detect.Latency] && span.OwnNanos > max(getSlowThreshold(ownTimes), int64(midpoint))
 	}
 	label := func(spans []*callgraph.Span) (labeled []LabeledSpan) {
+		labeled = make([]LabeledSpan, 0, len(spans))
+		selections := map[*callgraph.Operation]bool{}
 		for _, span := range spans {
-			if span.Service != origin.Service || !span.IsComplete || !operations[*span.Operation] {
+			isSelected, isKnown := selections[span.Operation]
+			if !isKnown {
+				isSelected = span.Service == origin.Service && operations[*span.Operation]
+				selections[span.Operation] = isSelected
+			}
+			if !isSelected || !span.IsComplete {
 				continue
 			}
 			// A successful call without a peer name or a handler went to a service outside the sample.

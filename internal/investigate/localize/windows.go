@@ -38,6 +38,14 @@ func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64
 	windows := callgraph.Windows{Baseline: baselineTimes, Current: currentTimes}
 	windows.Baseline.Start = max(baselineTimes.Start, baselineTimes.End-length)
 	windows.Current.End = min(currentTimes.End, currentTimes.Start+length)
+	duration := time.Duration(windows.Current.End - windows.Current.Start)
+	if symptom.IsOngoing && duration > 3*time.Minute {
+		windows.Current.End -= int64(duration % time.Minute)
+	}
+	duration = time.Duration(windows.Baseline.End - windows.Baseline.Start)
+	if duration > 4*time.Minute {
+		windows.Baseline.Start += int64(duration % (4 * time.Minute))
+	}
 	if !s.Timeline.IsOpen {
 		windows.Baseline = alignWindow(windows.Baseline, baselineTimes)
 	}

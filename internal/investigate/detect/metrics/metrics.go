@@ -36,9 +36,17 @@ type detector struct {
 
 var detectorPool = sync.Pool{New: func() any { return new(detector) }}
 
-func (d *detector) readSeries(series []summary.Metric) {
-	d.families = d.familyStorage.groupFamilies(series)
+func acquireDetector(timeline *changepoint.Timeline, service string, series []summary.Metric) *detector {
+	d := detectorPool.Get().(*detector)
+	d.timeline, d.service, d.families = timeline, service, d.familyStorage.groupFamilies(series)
 	d.trafficFamily, d.traffic = d.selectTraffic()
+	return d
+}
+
+// release invalidates all series of d.
+func (d *detector) release() {
+	*d = detector{samples: d.samples[:0], familyStorage: d.familyStorage}
+	detectorPool.Put(d)
 }
 
 // FindSymptoms returns the harm that series show, most severe first.
@@ -54,13 +62,8 @@ func FindSymptomsBesideSpans(timeline *changepoint.Timeline, service string, ser
 func findSymptoms(
 	timeline *changepoint.Timeline, service string, series []summary.Metric, hasRequests bool,
 ) []detect.Symptom {
-	d := detectorPool.Get().(*detector)
-	defer func() {
-		*d = detector{samples: d.samples[:0], familyStorage: d.familyStorage}
-		detectorPool.Put(d)
-	}()
-	d.timeline, d.service = timeline, service
-	d.readSeries(series)
+	d := acquireDetector(timeline, service, series)
+	defer d.release()
 	for _, f := range d.families {
 		switch f.Class {
 		case semconv.ClassTargets:
@@ -89,9 +92,9 @@ func findSymptoms(
 
 // FindTraffic returns the requests per second that the service handles, or nil if no series counts them.
 func FindTraffic(timeline *changepoint.Timeline, service string, series []summary.Metric) changepoint.Series {
-	d := &detector{timeline: timeline, service: service}
-	d.readSeries(series)
-	return d.traffic
+	d := acquireDetector(timeline, service, series)
+	defer d.release()
+	return slices.Clone(d.traffic)
 }
 
 // ListPeers returns the sorted, distinct callees that the labels of series name.

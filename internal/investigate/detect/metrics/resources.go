@@ -232,8 +232,8 @@ func (d *detector) addLoad(f *family, kind detect.Kind, shift changepoint.Shift,
 func FindMechanisms(
 	timeline *changepoint.Timeline, service string, series []summary.Metric, harm *detect.Symptom,
 ) []detect.Symptom {
-	d := &detector{timeline: timeline, service: service}
-	d.readSeries(series)
+	d := acquireDetector(timeline, service, series)
+	defer d.release()
 	hasLimit := map[semconv.ResourceKind]bool{}
 	var withoutLimit []*family
 	for _, f := range d.families {
