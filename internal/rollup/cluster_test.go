@@ -116,8 +116,10 @@ func (c *testCluster) appendBatch(shardID int, batch *block.Block) {
 	c.logs[shardID] = append(c.logs[shardID], blocktest.AddLogIndex(batch, uint64(len(c.logs[shardID])+1)))
 }
 
-func (c *testCluster) sealEpoch() *catalog.Epoch {
-	command := catalog.SealCommand{WallTime: c.nowNanos}
+func (c *testCluster) sealEpoch() *catalog.Epoch { return c.sealEpochAfter(0) }
+
+func (c *testCluster) sealEpochAfter(elapsed time.Duration) *catalog.Epoch {
+	command := catalog.SealCommand{WallTime: c.nowNanos, Elapsed: elapsed}
 	var voters []model.NodeID
 	for _, store := range c.stores {
 		isLost, isDown := c.downNodes[store.self.ID]

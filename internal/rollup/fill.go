@@ -48,6 +48,8 @@ func (s *Store) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan)
 // fillNewestCells rebuilds the newest cells of planner.demand that are still gaps, and removes them from it. It plans
 // only once it holds s.rebuildTurn, because the preceding holder has usually rebuilt the same cells.
 func (s *Store) fillNewestCells(ctx context.Context, planner *rebuildPlanner) error {
+	s.fillingCount.Add(1)
+	defer s.fillingCount.Add(-1)
 	if cancel := s.cancelSlowStep.Load(); cancel != nil {
 		(*cancel)()
 	}

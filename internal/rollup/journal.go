@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -60,7 +61,7 @@ func (j *journal) rotateFile() (olderPaths []string, err error) {
 // appendRecord must follow the application of record, so that a checkpoint includes all records of the files that it
 // deletes.
 func (j *journal) appendRecord(record *advance) (err error) {
-	encoded := wire.AppendBytes(nil, appendChecksum(wire.Marshal(record)))
+	encoded := wire.Marshal(appendChecksum(wire.Marshal(record)))
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if j.file != nil {
@@ -101,21 +102,29 @@ func (s *Store) replayJournal(ctx context.Context) error {
 	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
 	for _, path := range s.journal.listFiles() {
-		encoded, err := os.ReadFile(path)
-		if err != nil {
+		if err := s.replayFile(ctx, path); err != nil {
 			return err
-		}
-		for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
-			var record advance
-			if decodeChecksummed(reader.ReadBytes(), &record) != nil {
-				break
-			}
-			if err := s.replayRecord(ctx, &record); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+func (s *Store) replayFile(ctx context.Context, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for decoder := cbor.NewDecoder(file); ; {
+		var encoded []byte
+		var record advance
+		if decoder.Decode(&encoded) != nil || decodeChecksummed(encoded, &record) != nil {
+			return nil // The end of the file, or an incomplete record.
+		}
+		if err := s.replayRecord(ctx, &record); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *Store) replayRecord(ctx context.Context, record *advance) error {

@@ -36,6 +36,7 @@ type rebuildState struct {
 	rebuildTurn *admission.Semaphore
 	// cancelSlowStep cancels the last step of the class admission.Merge, for which no read may wait.
 	cancelSlowStep atomic.Pointer[context.CancelFunc]
+	fillingCount   atomic.Int64 // Of the reads that hold or await rebuildTurn.
 
 	demandMutex sync.Mutex
 	demands     map[string]segment.TimeSet // By tenant: the times whose gaps are rebuilt at any age.
@@ -201,6 +202,9 @@ func (s *Store) runNextStep(ctx context.Context, job *rebuildJob, isAwaited bool
 	if !isAwaited && !s.isUrgent(job, times) {
 		class, tenant = admission.Merge, job.tenant
 		s.cancelSlowStep.Store(&cancel)
+		if s.fillingCount.Load() > 0 {
+			return nil
+		}
 	}
 	stepContext, request := admission.Start(stepContext, class, tenant)
 	defer request.Finish()

@@ -156,7 +156,8 @@ func (r *replica) addEpoch(next *position, delta *segment.Segment, gaps []*segme
 	if next.Epoch > r.position.Epoch+1 {
 		r.views = nil // They would also serve the skipped epochs.
 	}
-	if delta != nil || len(r.views) == 0 {
+	// A rebuild fills the gaps of the newest view with the rows of next, so that view must not serve earlier epochs.
+	if delta != nil || len(gaps) > 0 || len(r.views) == 0 {
 		r.views = append(r.views, added)
 	}
 	r.position = next

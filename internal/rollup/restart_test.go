@@ -9,17 +9,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// ingestWhileStopped seals epochs that no replica follows.
+// ingestWhileStopped seals an epoch that no replica follows.
 func (c *testCluster) ingestWhileStopped(elapsed time.Duration) {
 	random := rand.New(rand.NewPCG(uint64(c.nowNanos), 0))
 	for shardID := range 30 {
 		c.nowNanos += int64(time.Second)
 		c.appendBatch(shardID%testShardCount, generateBatch(random, c.nowNanos))
 	}
-	c.applyCommand(catalog.Command{Seal: &catalog.SealCommand{WallTime: c.nowNanos, Elapsed: elapsed}})
-	c.sealEpoch()
+	c.sealEpochAfter(elapsed)
 }
 
 func (c *testCluster) requireNoGaps() {
@@ -92,6 +93,7 @@ func TestLongStoppedNodeCopiesInsteadOfSummarizing(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.ingestInOrder(20)
 	c.runOnAll((*Store).writeCheckpoint)
+	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.state.GetNewestEpoch()}
 	c.ingestWhileStopped(2 * maxResumeLag)
 	c.requireSuccess(c.stores[1].followEpochs(t.Context()))
 	c.startStore(0, c.stores[0].options)
@@ -102,4 +104,7 @@ func TestLongStoppedNodeCopiesInsteadOfSummarizing(t *testing.T) {
 	c.verifyStoredReads()
 	c.completeAll()
 	c.requireNoGaps()
+	// The copied cells have the rows of the epoch after snapshot.
+	grid := summary.NewGrid(model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos}, summary.MinuteNanos)
+	c.verifyRead(c.stores[0], snapshot, Request{Services: testServices, Grids: summary.Grids{grid}, Tables: storedTables})
 }

@@ -23,7 +23,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-var seedCount = flag.Uint64("seeds", 12, "the number of histories of TestResultsDoNotDependOnRollups")
+var seedCount = flag.Uint64("seeds", 16, "the number of histories of TestResultsDoNotDependOnRollups")
 
 var (
 	testTenants  = []string{"payments", "search"}
@@ -204,6 +204,13 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 				case choice < 39: // Late, or from a clock that is ahead.
 					c.appendBatch(0, generateBatch(random,
 						c.nowNanos+int64(time.Minute)-random.Int64N(int64(15*time.Minute))))
+				case choice < 42 && seed >= 12: // Sealing stalls, so that replicas lag and are attached again.
+					c.requireSuccess(<-background)
+					background <- nil
+					epochs = append(epochs, c.sealEpochAfter(time.Duration(random.Int64N(int64(100*time.Second)))))
+					epochs = slices.DeleteFunc(epochs, func(epoch *catalog.Epoch) bool {
+						return c.state.GetEpoch(epoch.Number) == nil
+					})
 				case choice < 54:
 					epochs = append(epochs, c.sealEpoch())
 				case choice < 57:
