@@ -1,6 +1,9 @@
 package investigate
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,8 +36,13 @@ func generatePieces(t testing.TB, times model.TimeRange) map[string][]summary.Pi
 		return nil
 	})
 	for service := range partials {
-		if err == nil {
-			pieces[service], err = new(summary.Combiner).AppendPieces(nil, partials[service], summary.NewStreams(), minute)
+		combined, combineErr := new(summary.Combiner).AppendPieces(nil, partials[service], summary.NewStreams(), minute)
+		for table := range summary.AllTables.All() {
+			selected := slices.DeleteFunc(slices.Clone(combined), func(piece summary.Piece) bool {
+				return piece.Table != table
+			})
+			merged, mergeErr := new(summary.Merger).AppendMerged(pieces[service], selected, summary.BucketNanos, 0)
+			pieces[service], err = merged, cmp.Or(err, combineErr, mergeErr)
 		}
 	}
 	if err != nil {
@@ -48,14 +56,18 @@ func BenchmarkExamine(b *testing.B) {
 	start := time.Date(2027, time.January, 5, 10, 0, 0, 0, time.UTC).UnixNano()
 	windows := windowPair{
 		baseline: model.TimeRange{Start: start + 20*second, End: start + 10*minute + 20*second},
-		current:  model.TimeRange{Start: start + 11*minute + 30*second, End: start + 21*minute + 30*second},
+		current:  model.TimeRange{Start: start + 11*minute, End: start + 21*minute + 30*second},
 	}
 	pieces := generatePieces(b, model.TimeRange{Start: start, End: start + 22*minute})
 	for name, cells := range map[string]precision{"health": healthPrecision, "details": detailPrecision} {
 		task := servicesTask{Layout: cells.layOutCells(windows)}
 		timeline, decoder := task.Layout.buildTimeline(), summary.Decoder{Tables: summary.AllTables &^ summary.Metrics}
 		var services [][]*summary.Chunk
-		for service := range pieces {
+		copyCount := 10 // The chunks exceed the processor's caches, as those of a fleet do.
+		if name == "health" {
+			decoder.Tables, copyCount = summary.Health, 100
+		}
+		for _, service := range slices.Repeat(slices.Sorted(maps.Keys(pieces)), copyCount) {
 			var chunks []*summary.Chunk
 			for _, grid := range task.Layout.Grids {
 				decoder.Grids = summary.Grids{grid}
@@ -68,9 +80,6 @@ func BenchmarkExamine(b *testing.B) {
 			services = append(services, chunks)
 		}
 		decoder.Grids = task.Layout.Grids
-		if name == "health" {
-			decoder.Tables = summary.Health
-		}
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
