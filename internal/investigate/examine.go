@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -76,6 +77,7 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 		examined, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) *detect.Findings {
 			findings := findSymptoms(timeline, task, rollups)
 			findings.HasDetails = true
+			localize.RemoveUntracedSymptoms(findings, task.MinDeviance)
 			if harm := findings.FindWorstHarm(); harm != nil {
 				findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, harm)
 			}

@@ -16,6 +16,7 @@ func (a *analysis) dateOnsets(ctx context.Context) error {
 	if start := timeline.CurrentStart; start == 0 || timeline.Cells[start-1].End == timeline.Cells[start].Start {
 		return nil
 	}
+	a.scope.RemoveChanceSymptoms()
 	task := servicesTask{Layout: detailPrecision.layOutCells(windowPair{current: a.windows.current})}
 	task.Omitted = map[string]summary.Tables{}
 	for name, service := range a.scope.Services {

@@ -34,6 +34,8 @@ type servicesTask struct {
 	Stops  map[string]instanceStops `cbor:"30,keyasint,omitempty"` // For the stopStep.
 	// Omitted has the tables that the detailStep need not read for a service.
 	Omitted map[string]summary.Tables `cbor:"20,keyasint,omitempty"`
+	// MinDeviance is that of the symptoms that the detailStep returns.
+	MinDeviance float64 `cbor:"22,keyasint,omitempty"`
 	// Argument is the task of an ownedRead.
 	Argument cbor.RawMessage `cbor:"21,keyasint,omitempty"`
 }

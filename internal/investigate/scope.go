@@ -212,7 +212,7 @@ func (a *analysis) examineScope(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	task.Progress = progress
+	task.Progress, task.MinDeviance = progress, a.scope.ComputeMinTracedDeviance()
 	services, err := detailStep.runOnOwners(ctx, a.reader, task)
 	for _, service := range services {
 		a.scope.Services[service.Service] = service

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"weak"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
@@ -56,7 +57,7 @@ const chunkKeyBytes = 160
 // chunkSet is the cells of a chunkKey under one epoch.
 type chunkSet struct {
 	chunks  []summary.Chunk // Sorted by service.
-	replica *replica
+	replica weak.Pointer[replica]
 	epoch   model.EpochNumber
 
 	// changed is the times of the chunk that the epochs in (epoch, checkedEpoch] can have altered. The mutex of
@@ -84,7 +85,10 @@ func (c *chunkSet) hasCells(key *chunkKey, times model.TimeRange, epoch model.Ep
 	if epoch == c.epoch {
 		return true
 	}
-	r := c.replica
+	r := c.replica.Value()
+	if r == nil {
+		return false
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.isCurrent || epoch > r.position.Epoch || min(epoch, c.checkedEpoch) < r.firstEpoch {
@@ -225,7 +229,7 @@ func (r *summaryRead) loadChunkSet(
 
 func (r *summaryRead) decodeChunkSet(ctx context.Context, tools *workspace, key chunkKey) (*chunkSet, int64, error) {
 	read, epoch, sizeBytes := r.pieces, r.pieces.snapshot.Epoch.Number, int64(2*chunkKeyBytes)
-	set := &chunkSet{replica: read.store.replicas[key.Partition].Load(), epoch: epoch, checkedEpoch: epoch}
+	set := &chunkSet{replica: weak.Make(read.store.replicas[key.Partition].Load()), epoch: epoch, checkedEpoch: epoch}
 	request := Request{Grids: summary.Grids{key.grid}, Tables: key.tables}
 	read.ranges = request.listRanges()
 	read.visit = func(tools *workspace, found servicePieces) error {
@@ -235,7 +239,7 @@ func (r *summaryRead) decodeChunkSet(ctx context.Context, tools *workspace, key 
 		return err
 	}
 	isRead, err := read.readReplica(ctx, tools, key.scope)
-	if err == nil && (!isRead || set.replica == nil) {
+	if err == nil && !isRead {
 		err = errIncompleteChunk
 	}
 	slices.SortFunc(set.chunks, func(left, right summary.Chunk) int { return strings.Compare(left.Service, right.Service) })

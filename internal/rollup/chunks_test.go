@@ -2,6 +2,9 @@ package rollup
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
@@ -56,6 +59,33 @@ func TestChunksApplyLimitsToTheCellsOfEachRead(t *testing.T) {
 	for firstCell := range int64(4) {
 		for cellCount := range 4 {
 			c.verifyRead(c.stores[0], snapshot, newBucketRequest(startNanos+firstCell*summary.BucketNanos, cellCount))
+		}
+	}
+}
+
+func TestVisitWithReusedBuffersEqualsRead(t *testing.T) {
+	c, random := newTestCluster(t, 1), rand.New(rand.NewPCG(1, 0))
+	c.ingestInOrder(100)
+	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.state.GetNewestEpoch()}
+	for range 100 {
+		request, expected := generateRequest(random, c.nowNanos), map[string]string{}
+		summaries, err := c.stores[0].Read(t.Context(), snapshot, request)
+		c.requireSuccess(err)
+		for _, decoded := range summaries {
+			expected[decoded.Service] = fmt.Sprint(*decoded)
+		}
+		for _, request.IsCached = range []bool{false, true, true} {
+			var mutex sync.Mutex
+			actual := map[string]string{}
+			c.requireSuccess(c.stores[0].Visit(t.Context(), snapshot, request, func(decoded *summary.Summary) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				actual[decoded.Service] += fmt.Sprint(*decoded)
+				return nil
+			}))
+			if !maps.Equal(actual, expected) {
+				t.Fatalf("request=%+v: the summaries of Visit differ from those of Read", request)
+			}
 		}
 	}
 }

@@ -90,31 +90,33 @@ func (g *Graph) ListUpstream(services ...string) []string {
 
 // FindPath returns a shortest chain of calls from caller to callee, both included, or nil.
 func (g *Graph) FindPath(caller, callee string) (path []string) {
-	_, predecessors := g.traverse(toCallees, []string{caller})
-	if _, isReached := predecessors[callee]; !isReached {
-		return nil
+	reached, predecessors := g.traverse(toCallees, []string{caller})
+	for index := slices.Index(reached, callee); index >= 0; index = predecessors[index] {
+		path = append(path, reached[index])
 	}
-	for ; callee != caller; callee = predecessors[callee] {
-		path = append(path, callee)
-	}
-	path = append(path, caller)
 	slices.Reverse(path)
 	return path
 }
 
-// traverse searches edges breadth-first.
-func (g *Graph) traverse(selected direction, roots []string) (reached []string, predecessors map[string]string) {
-	predecessors = map[string]string{}
-	visit := func(predecessor string, services []string) {
+// traverse searches breadth-first. predecessors has, for each of reached, an index into it, or -1 for a root.
+func (g *Graph) traverse(selected direction, roots []string) (reached []string, predecessors []int) {
+	const maxScannedCount = 32 // A linear search of so few is faster than filling a map.
+	reached, predecessors = make([]string, 0, maxScannedCount), make([]int, 0, maxScannedCount)
+	isReached := map[string]bool{}
+	visit := func(predecessor int, services []string) {
 		for _, service := range services {
-			if _, isReached := predecessors[service]; !isReached {
-				predecessors[service], reached = predecessor, append(reached, service)
+			if slices.Contains(reached[:min(len(reached), maxScannedCount)], service) || isReached[service] {
+				continue
 			}
+			if len(reached) >= maxScannedCount {
+				isReached[service] = true
+			}
+			reached, predecessors = append(reached, service), append(predecessors, predecessor)
 		}
 	}
-	visit("", roots)
+	visit(-1, roots)
 	for index := 0; index < len(reached); index++ { //nolint:intrange // visit extends reached.
-		visit(reached[index], g.listEdges(reached[index], selected))
+		visit(index, g.listEdges(reached[index], selected))
 	}
 	return reached, predecessors
 }

@@ -5,7 +5,8 @@ import (
 	"math"
 )
 
-// Nearly every series of an investigation is healthy. The functions of this file prove that cheaply.
+// Nearly every series of an investigation is healthy. The functions of this file find cheaply that one is
+// below minEffect or getMinExaminedZ.
 
 // hasWorseCell reports whether the level of a cell is beyond level in the direction of sign.
 func (s Series) hasWorseCell(cells Interval, sign, level float64) bool {

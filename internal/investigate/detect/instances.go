@@ -133,6 +133,7 @@ func groupInstances(
 	instances []summary.Instance, selectKey func(*summary.Instance) string,
 ) []summary.Instance {
 	indexes, groups := make(map[string]int, len(instances)), make([]summary.Instance, 0, len(instances))
+	isCloned := make([]bool, len(instances))
 	for _, instance := range instances {
 		key := selectKey(&instance)
 		index, isKnown := indexes[key]
@@ -140,7 +141,9 @@ func groupInstances(
 			indexes[key], groups = len(groups), append(groups, instance)
 			continue
 		}
-		groups[index].Cells = slices.Clone(groups[index].Cells)
+		if !isCloned[index] {
+			groups[index].Cells, isCloned[index] = slices.Clone(groups[index].Cells), true
+		}
 		groups[index].FirstCell = min(groups[index].FirstCell, instance.FirstCell)
 		groups[index].EndCell = max(groups[index].EndCell, instance.EndCell)
 		for cell := instance.FirstCell; cell < instance.EndCell; cell++ {

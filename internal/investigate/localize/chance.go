@@ -66,6 +66,18 @@ func (s *Scope) RemoveChanceSymptoms() {
 	}
 }
 
+// ComputeMinTracedDeviance returns the argument of RemoveUntracedSymptoms for the services of s.
+func (s *Scope) ComputeMinTracedDeviance() float64 {
+	return s.computeMinDeviance() - maxMissingDeviance
+}
+
+// RemoveUntracedSymptoms removes early the symptoms of one service that RemoveChanceSymptoms would never keep.
+func RemoveUntracedSymptoms(service *detect.Findings, minDeviance float64) {
+	service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
+		return getDeviance(&symptom) < minDeviance
+	})
+}
+
 // IsClear reports whether symptom is beyond chance by itself.
 func (s *Scope) IsClear(symptom *detect.Symptom) bool {
 	return getDeviance(symptom) >= s.computeMinDeviance()

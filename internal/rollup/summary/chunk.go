@@ -26,9 +26,14 @@ type chunkSeries struct {
 	offset   int    // Into Chunk.fields, which has the cells from the first to the last of cellMask.
 }
 
-// GetSizeBytes returns the memory of c, without the keys that it shares with other chunks.
+// GetSizeBytes returns the memory of c. It includes the keys, although chunks share those that parsedKeys still has.
 func (c *Chunk) GetSizeBytes() int64 {
-	return int64(int(unsafe.Sizeof(*c)) + int(unsafe.Sizeof(chunkSeries{}))*cap(c.series) + 8*cap(c.fields))
+	const keyCopyCount = 3
+	sizeBytes := int(unsafe.Sizeof(*c)) + int(unsafe.Sizeof(chunkSeries{}))*cap(c.series) + 8*cap(c.fields)
+	for _, series := range c.series {
+		sizeBytes += int(unsafe.Sizeof(*series.key)) + keyCopyCount*len(series.key.encoded)
+	}
+	return int64(sizeBytes)
 }
 
 // DecodeChunk returns the Chunk of pieces. d.Grids must be one grid of at most MaxChunkCells.
