@@ -33,3 +33,4 @@ shards accept only batches that declare a watermark and date every record.
 
 `inject_faults.py --wrong-clocks`, 5 nodes on loopback, 300 s, seed 51: before each of 20 faults, one clock moved ahead and another behind, by up to
 500 days. There was no violation in 74,611 batches, 2,045 reused IDs, 580 pins and 36,850 repeated reads.
+Seed 52, with 16 kinds of fault and 80,321 batches, had none either. Nor had seeds 600 to 602 of the fault suite with only clock faults.
