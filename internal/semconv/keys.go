@@ -37,7 +37,7 @@ var keyPrefixes = []struct {
 	{KeyRoute, strings.Fields("http_route http_target url_path url_template rpc_method operation endpoint route handler")},
 	{KeyOperation, strings.Fields(`http_url http_method http_request_method http_scheme http_host http_flavor url rpc db
 		messaging graphql code peer service_peer server net network_peer network_local network_protocol
-		network_transport network_type component log logger thread event_name otel telemetry`)},
+		network_transport network_type client_port source_port component log logger thread event_name otel telemetry`)},
 }
 
 var outcomeWords = strings.Fields(`status error errors err exception outcome result reason success successful fail failed

@@ -76,7 +76,7 @@ func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Con
 	}) {
 		return nil
 	}
-	if !scope.IsBeyondChance(candidate, d.Separator.getEvidence()) {
+	if !scope.IsBeyondChance(candidate, d.Separator.getEvidence(), contrast.Deviance) {
 		return nil
 	}
 	if candidate.IsProvisional() && !contrast.IsHarmful && d.Kind != KindTraffic &&

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -82,6 +83,8 @@ const (
 	minSeparatorDeviance          = 16
 	// extraValuePenalty is the deviance that each value after the first must add.
 	extraValuePenalty = 8
+	usualValueCount   = 20
+	minBadCount       = 4
 )
 
 // classPriors, in units of deviance, decide between keys that divide the records alike.
@@ -137,18 +140,20 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 		}
 		return compareValues(left, right)
 	})
+	// The best of many values is more extreme by chance.
+	cardinalityPenalty := 2 * math.Log(max(float64(len(values))/usualValueCount, 1))
 	var affected Counts
 	for index, value := range values[:min(len(values), maxSeparatorValues)] {
 		affected = affected.add(countsByValue[value], 1)
 		others := t.Total.add(affected, -1)
 		excess, otherExcess := t.getExcess(affected), t.getExcess(others)
 		score := changepoint.ComputeBinomialDeviance(affected.Current,
-			others.Current) - extraValuePenalty*float64(index)
+			others.Current) - extraValuePenalty*float64(index) - cardinalityPenalty*float64(index+1)
 		tolerance := 1.0
 		if score >= clearDeviance {
 			tolerance = clearTolerance
 		}
-		if score < minSeparatorDeviance || excess < affected.Current.Sum/2 ||
+		if score < minSeparatorDeviance || excess < affected.Current.Sum/2 || affected.Current.Sum < minBadCount ||
 			otherExcess > tolerance*maxOtherExcess*excess ||
 			otherExcess/others.Current.Weight > tolerance*maxOtherRatio*excess/affected.Current.Weight {
 			continue

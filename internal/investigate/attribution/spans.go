@@ -22,12 +22,14 @@ type Contrast struct {
 	// IsHarmful means that the records of the first separator, or without one all, have clear harm, however little
 	// that adds to the requests of their service.
 	IsHarmful bool
+	// Deviance is that between the shares of bad spans in both windows, if there is no separator.
+	Deviance float64
 	// VersionCounts has the records of each version.
 	VersionCounts map[string]Counts
 }
 
 // minMedianCount is the number of spans whose median is trusted.
-const minMedianCount = 20
+const minMedianCount = 8
 
 // ContrastSpans compares the attributes of bad and good spans, within the current window and against the baseline.
 func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
@@ -65,7 +67,8 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		if current[0].IsEntry {
 			minRatio = 5
 		}
-		contrast.IsHarmful = isMuchSlower(current, baseline, minRatio)
+		contrast.Deviance = changepoint.ComputeBinomialDeviance(table.Total.Baseline, table.Total.Current)
+		contrast.IsHarmful = contrast.Deviance >= minSeparatorDeviance && isMuchSlower(current, baseline, minRatio)
 	}
 	return contrast
 }

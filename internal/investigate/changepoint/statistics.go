@@ -143,8 +143,8 @@ func (t *Test) computeZ(series Series, baseline, cells Interval) float64 {
 	}
 	difference := after.GetLevel() - before.GetLevel()
 	cellVariance := t.estimateCellVariance(series, baseline)
-	if t.Distribution == Poisson && difference < 0 {
-		// The variation of a rate is proportional to its level, which without a shift is that of both samples.
+	if t.Distribution == Poisson && after.GetLevel() < before.GetLevel()/10 {
+		// A rate varies in proportion to its level, so it stops less often than a symmetric distribution predicts.
 		scale := max(before.add(after).GetLevel()/before.GetLevel(), 0.5)
 		cellVariance *= scale * scale
 	}

@@ -157,7 +157,7 @@ func (d *detector) fillLogRatio(getCount, getExposure func(cell int) int64) chan
 // findMissingTemplate adds the clearest informational template that has stopped while the requests that logged it go
 // on. Those requests are counted by the operation, or the remaining template, that the template follows most closely.
 func (d *detector) findMissingTemplate() {
-	const minCandidateStrength, minCorrelation = 0.4, 0.9
+	const minCandidateStrength, minCorrelation, minRequestShare = 0.4, 0.9, 0.05
 	var candidates []Symptom
 	var candidateCounts, references [][]int64
 	for _, template := range d.Summary.Templates {
@@ -167,8 +167,9 @@ func (d *detector) findMissingTemplate() {
 		shift := d.Timeline.FindShift(d.fillPerRequest(template.Cells), missingLogTest)
 		if shift.Effect < 1 || shift.Strength < minCandidateStrength {
 			references = append(references, template.Cells)
-		} else if shift.IsOngoing && d.Timeline.GetDuration(shift.Cells) >= minAbsence &&
-			isRegular(template.Cells[shift.BaselineCells.First:shift.BaselineCells.End]) && !d.hasNewTemplate(&shift) {
+		} else if shift.IsOngoing && shift.Baseline >= minRequestShare && d.Timeline.GetDuration(shift.Cells) >= minAbsence &&
+			isRegular(template.Cells[shift.BaselineCells.First:shift.BaselineCells.End]) && !d.hasNewTemplate(&shift) &&
+			d.getRate(template.Cells, shift.Cells) < d.getRate(template.Cells, shift.BaselineCells)/2 {
 			candidates = append(candidates, Symptom{Shift: shift, Name: template.Text})
 			candidateCounts = append(candidateCounts, template.Cells)
 		}
@@ -190,19 +191,34 @@ func (d *detector) findMissingTemplate() {
 		counts := candidateCounts[index]
 		reference, correlation := findCorrelatedSeries(counts, references, d.selectEqualCells(candidate.BaselineCells))
 		if correlation >= minCorrelation {
+			// Each record of the reference is a trial, which the template follows or not.
+			test := missingLogTest
+			test.Distribution = changepoint.Binomial
 			candidate.Shift = d.Timeline.MeasureShift(d.fillLogRatio(
-				func(cell int) int64 { return counts[cell] }, func(cell int) int64 { return reference[cell] },
-			), missingLogTest, &candidate.Shift)
-			// Given its reference, a count has at most half of the variance of a Poisson distribution.
-			candidate.Z *= math.Sqrt2
-			candidate.Strength = min(candidate.Effect, candidate.Z/missingLogTest.MinZ)
+				func(cell int) int64 { return min(counts[cell], reference[cell]) },
+				func(cell int) int64 { return reference[cell] },
+			), test, &candidate.Shift)
 		}
-		if candidate.IsSignificant() && candidate.Z > clearest.Z {
+		// The clearest of many templates is more extreme by chance.
+		searchDeviance := 2 * math.Log(float64(len(d.Summary.Templates)))
+		if candidate.Effect >= 1 && candidate.Z > clearest.Z &&
+			candidate.Z*candidate.Z >= changepoint.DefaultMinZ*changepoint.DefaultMinZ+searchDeviance {
 			clearest = candidate
 		}
 	}
 	clearest.Kind, clearest.Signal, clearest.Unit = MissingLogs, model.Logs, UnitPerRequest
 	d.addSymptom(clearest, clearest.Shift, missingLogSeverity)
+}
+
+// getRate returns counts per second in the active ones of cells. More requests of another kind do not lower it.
+func (d *detector) getRate(counts []int64, cells changepoint.Interval) float64 {
+	var total changepoint.Sample
+	for cell := cells.First; cell < cells.End; cell++ {
+		if d.isActive(cell) {
+			total.Sum, total.Weight = total.Sum+float64(counts[cell]), total.Weight+d.Timeline.GetSeconds(cell)
+		}
+	}
+	return total.GetLevel()
 }
 
 // isRegular reports whether counts are those of a recurring statement, unlike the lines of a process that starts.

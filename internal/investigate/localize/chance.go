@@ -14,6 +14,8 @@ const (
 	maxMissingDeviance = 16
 	// maxWeakServices limits the services with such symptoms.
 	maxWeakServices = 3
+	// maxWeakSpanCount is the size of a service, in current spans, from which a real fault would be significant.
+	maxWeakSpanCount = 5000
 	// rolloutDeviance is the prior of a version's series, of which a scope has far fewer than of the others.
 	rolloutDeviance = 4
 	// steadyDeviance is the prior of the kinds other than burstyKinds, whose tests overstate the variance.
@@ -52,7 +54,9 @@ func (s *Scope) RemoveChanceSymptoms() {
 	slices.SortStableFunc(symptoms, func(left, right *detect.Symptom) int { return cmp.Compare(right.Z, left.Z) })
 	isWeak := func(symptom *detect.Symptom) bool {
 		deviance := getDeviance(symptom)
-		return symptom.IsTraceable() && deviance < minDeviance && deviance >= minDeviance-maxMissingDeviance
+		spanCount := s.SumRates(model.Traces, symptom.Service) * s.Timeline.GetDuration(s.Timeline.GetCurrent()).Seconds()
+		return symptom.IsTraceable() && deviance < minDeviance && deviance >= minDeviance-maxMissingDeviance &&
+			(symptom.IsSignificant() || spanCount <= maxWeakSpanCount)
 	}
 	for _, symptom := range symptoms {
 		if isWeak(symptom) && (isKept[symptom.Service] || len(isKept) < maxWeakServices) {
@@ -97,13 +101,14 @@ func (s *Scope) removeWeakLinks(candidate *Candidate) {
 
 // IsBeyondChance reports whether candidate has enough evidence, given the deviance by which an attribute separates its
 // bad spans from the good ones. How many spans are bad and which ones are bad are independent, so those deviances add.
-// The series of one host or version already reflects both.
-func (s *Scope) IsBeyondChance(candidate *Candidate, separatorDeviance float64) bool {
+// The series of one host or version already reflects both. originDeviance is the change of the spans at the origin,
+// which the other time of a request does not dilute.
+func (s *Scope) IsBeyondChance(candidate *Candidate, separatorDeviance, originDeviance float64) bool {
 	return slices.ContainsFunc(candidate.Links, func(link Link) bool {
 		deviance := getDeviance(link.Symptom)
 		if link.Host == "" && link.Version == "" {
 			deviance += separatorDeviance
 		}
-		return max(deviance, separatorDeviance) >= s.computeMinDeviance()
+		return max(deviance, separatorDeviance, originDeviance) >= s.computeMinDeviance()
 	})
 }

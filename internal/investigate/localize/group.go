@@ -81,6 +81,9 @@ func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
 			lowestRate = min(lowestRate, rate)
 		}
 	}
+	if group.Symptoms[0].IsProvisional {
+		maxSpanCount /= 2 // Most of these are noise.
+	}
 	group.maxSpanCount = maxSpanCount
 	lead, spanRate := group.Symptoms[0], s.SumRates(model.Traces, group.Services...)
 	group.SpanCount = min(max(minSpanCount, spanRate*neededBadCount/lowestRate), maxSpanCount)

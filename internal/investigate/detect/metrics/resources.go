@@ -266,7 +266,10 @@ func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
 		test.MinZ = minZ
 		shift := d.timeline.MeasureShift(series, test, &harm.Shift)
 		share := max(shift.Current, d.projectShare(f, series, &shift))
-		if shift.IsSignificant() && (current.shares == nil || share >= contendedShare) {
+		// Disk space and descriptors slow nothing until they run out.
+		isContended := share >= exhaustedShare || share >= contendedShare && f.Resource != semconv.ResourceDisk &&
+			f.Resource != semconv.ResourceDescriptors
+		if shift.IsSignificant() && (current.shares == nil || isContended) {
 			d.addLoad(f, detect.Saturation, shift, &current).Severity += maxObservationSeverity
 			break
 		}
