@@ -25,14 +25,16 @@ func (a *analysis) hasUnknownCallees(service *detect.Findings) bool {
 	isUnresolved := func(peer summary.Peer) bool {
 		return peer.Kind == semconv.PeerAddress && a.scope.Services[a.scope.ResolvePeer(peer)] == nil
 	}
-	hasHarm := slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool {
-		return !symptom.IsProvisional
-	})
+	hasHarm := hasDefiniteSymptom(service)
 	return service.HasUnnamedCalls || len(service.Peers) == 0 && (service.HasCalls || hasHarm) ||
 		hasHarm && slices.ContainsFunc(service.Peers, isUnresolved)
 }
 
 func isBroker(peer summary.Peer) bool { return peer.Kind == semconv.PeerMessaging }
+
+func hasDefiniteSymptom(service *detect.Findings) bool {
+	return slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool { return !symptom.IsProvisional })
+}
 
 // hasNamedCalls reports whether any peer attribute in scope names a service with traces.
 func (a *analysis) hasNamedCalls() bool {
@@ -44,6 +46,26 @@ func (a *analysis) hasNamedCalls() bool {
 		}
 	}
 	return false
+}
+
+// hasNamedCallsInTenant is hasNamedCalls for all services of a small tenant, around the end of the current window.
+func (a *analysis) hasNamedCallsInTenant(ctx context.Context) (bool, error) {
+	times := model.TimeRange{Start: a.windows.current.End - minute, End: a.windows.current.End}
+	services, err := a.Rollups.Read(ctx, a.snapshot, rollup.Request{
+		Partitions: rollup.ListPartitions(), Grids: summary.Grids{summary.NewGrid(times, minute)},
+		Tables: summary.Activity | summary.Peers,
+	})
+	var peers []summary.Peer
+	isTraced := map[string]bool{}
+	for _, service := range services {
+		peers = append(peers, service.Peers...)
+		isTraced[service.Service] = slices.ContainsFunc(service.Activity, func(cell summary.ActivityCell) bool {
+			return cell.SpanCount > 0
+		})
+	}
+	return slices.ContainsFunc(peers, func(peer summary.Peer) bool {
+		return semconv.MatchService(peer.Name, peer.Kind, func(name string) bool { return isTraced[name] }) != ""
+	}), err
 }
 
 // isSmallTenant estimates, from a few partitions, whether the tenant has at most about smallScopeSize services.
@@ -90,6 +112,9 @@ func (a *analysis) discoverCalls(ctx context.Context) error {
 		return nil
 	}
 	isSmall, err := a.isSmallTenant(ctx)
+	if err == nil && isSmall && !hasNamedCalls && !a.isFleetWide && !hasDefiniteSymptom(a.scope.Services[a.scope.Root]) {
+		hasNamedCalls, err = a.hasNamedCallsInTenant(ctx) // If so, the healthy root is a leaf.
+	}
 	if isSmall && !hasNamedCalls {
 		names = traced // The fleet may record no client spans between its services.
 	} else if isSmall {
