@@ -97,6 +97,7 @@ func (c *testCluster) startStore(index int, options Options) {
 		cancel()
 		task.Wait()
 		store.journal.close()
+		store.ClearCaches()
 	}
 	c.t.Cleanup(c.stops[index])
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
@@ -39,6 +40,8 @@ type Directory struct {
 	path string
 	// The garbage collector closes the file of an evicted entry, after the last read that uses it.
 	files *cache.Cache[uint64, *openedFile]
+	// descriptorBytes is added to the size of each entry, so that the open files stay below a quarter of RLIMIT_NOFILE.
+	descriptorBytes int64
 }
 
 type openedFile struct {
@@ -48,7 +51,10 @@ type openedFile struct {
 
 // NewDirectory returns a Directory that caches up to cacheBytes of indexes. The first WriteFiles creates path.
 func NewDirectory(path string, cacheBytes int64) *Directory {
-	return &Directory{path, cache.New[uint64, *openedFile](cacheBytes)}
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // A failure leaves the usual default.
+	descriptorBytes := max(8<<10, int64(4*uint64(cacheBytes)/limit.Cur))
+	return &Directory{path, cache.New[uint64, *openedFile](cacheBytes), descriptorBytes}
 }
 
 // ClearCache forgets the indexes of all files.
@@ -144,17 +150,17 @@ func updateMinimum[Key comparable](minima map[Key]int64, key Key, value int64) {
 
 func (s *Segment) openFile(ctx context.Context) (*openedFile, error) {
 	return s.directory.files.GetOrCompute(ctx, s.FileID, func(context.Context) (*openedFile, int64, error) {
-		// descriptorBytes bounds the number of open files.
-		const descriptorBytes = 8 << 10
 		file, err := os.Open(s.directory.getPath(s.FileID))
-		if err != nil {
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+			return nil, 0, model.Errorf(model.CodeUnavailable, "open a rollup file: %v", err)
+		} else if err != nil {
 			return nil, 0, &DamageError{s, err}
 		}
 		index, err := s.readIndex(file)
 		if err != nil {
 			return nil, 0, &DamageError{s, errors.Join(err, file.Close())}
 		}
-		return &openedFile{index, file}, descriptorBytes + s.IndexBytes + index.getSizeBytes(), nil
+		return &openedFile{index, file}, s.directory.descriptorBytes + s.IndexBytes + index.getSizeBytes(), nil
 	})
 }
 
