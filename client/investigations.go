@@ -23,6 +23,9 @@ type Window struct {
 	End   time.Time `json:"end"`
 }
 
+// IsZero reports whether the window is absent.
+func (w Window) IsZero() bool { return w.Start.IsZero() && w.End.IsZero() }
+
 // InvestigationRequest starts an investigation. Every field is optional.
 type InvestigationRequest struct {
 	Service        string `json:"service,omitempty"`         // Where the symptom was seen. Empty searches the tenant.
@@ -41,6 +44,9 @@ type NamedSymptom struct {
 	Filter []Filter `json:"filter,omitempty"`
 	Metric string   `json:"metric,omitempty"`
 }
+
+// IsZero reports whether the symptom is absent.
+func (s NamedSymptom) IsZero() bool { return s.Signal == "" && s.Filter == nil && s.Metric == "" }
 
 // Symptom is the harm that the cause with the rank CauseRank does.
 type Symptom struct {
@@ -61,21 +67,20 @@ type Event struct {
 
 // Investigation is the result of an investigation.
 type Investigation struct {
-	Response `json:"-"`
-	ID       string           `json:"id"`
-	Snapshot string           `json:"snapshot"`
-	Service  string           `json:"service"`
-	Current  Window           `json:"current"`
-	Baseline Window           `json:"baseline"`
-	Verdict  string           `json:"verdict"`
-	Summary  string           `json:"summary"`
-	Coverage []WindowCoverage `json:"coverage"`
-	Causes   []Cause          `json:"causes"`
-	RuledOut []RuledOut       `json:"ruled_out"`
-	Gaps     []string         `json:"gaps"` // What could not be seen.
-
-	Symptoms     []Symptom `json:"symptoms"`
-	Observations []Event   `json:"observations"` // Changes that harm nothing, and harm that has ended.
+	Response     `json:"-"`
+	ID           string           `json:"id"`
+	Snapshot     string           `json:"snapshot"`
+	Service      string           `json:"service,omitempty"`
+	Current      Window           `json:"current"`
+	Baseline     Window           `json:"baseline"`
+	Verdict      string           `json:"verdict"`
+	Summary      string           `json:"summary"`
+	Symptoms     []Symptom        `json:"symptoms"`
+	Coverage     []WindowCoverage `json:"coverage"`
+	Causes       []Cause          `json:"causes"`
+	RuledOut     []RuledOut       `json:"ruled_out"`
+	Observations []Event          `json:"observations"` // Changes that harm nothing, and harm that has ended.
+	Gaps         []string         `json:"gaps"`         // One sentence for each thing that could not be seen.
 
 	ScopeServiceCount int `json:"scope_service_count"` // The number of services that were examined.
 }
@@ -85,29 +90,28 @@ type WindowCoverage struct {
 	Service        string    `json:"service"`
 	Signal         Signal    `json:"signal"`
 	Complete       bool      `json:"complete"`
+	Status         string    `json:"status"`
 	CoveredThrough time.Time `json:"covered_through"`
 	LaggingSources []string  `json:"lagging_sources"`
-	Status         string    `json:"status"`
 	LagSeconds     float64   `json:"lag_seconds"` // From CoveredThrough to the end of the window.
 }
 
 // Cause is one ranked explanation.
 type Cause struct {
-	Rank       int            `json:"rank"`
-	Service    string         `json:"service"`
-	Kind       string         `json:"kind"`
-	Attributes map[string]any `json:"attributes"`
-	Onset      time.Time      `json:"onset"`
-	Score      float64        `json:"score"`
-	Summary    string         `json:"summary"`
-	Path       []string       `json:"path"` // The services from the symptom to the cause.
-	Figures    []Figure       `json:"figures"`
-	Evidence   []Evidence     `json:"evidence"`
-
-	AlreadyPresent bool    `json:"already_present"` // The fault began at an unknown time before Onset.
-	Detail         string  `json:"detail"`          // The error message, log record or slow statement.
-	ExampleTraceID string  `json:"example_trace_id"`
-	Events         []Event `json:"events"`
+	Rank           int            `json:"rank"`
+	Service        string         `json:"service"`
+	Kind           string         `json:"kind"`
+	Attributes     map[string]any `json:"attributes"` // Keys and typed values as sent.
+	Onset          time.Time      `json:"onset"`
+	AlreadyPresent bool           `json:"already_present"` // The fault began at an unknown time before Onset.
+	Score          float64        `json:"score"`           // In (0, 1).
+	Summary        string         `json:"summary"`
+	Detail         string         `json:"detail,omitempty"` // The error message, log record or slow statement.
+	ExampleTraceID string         `json:"example_trace_id,omitempty"`
+	Events         []Event        `json:"events"` // In time order.
+	Path           []string       `json:"path"`   // The services from the symptom to the cause.
+	Figures        []Figure       `json:"figures"`
+	Evidence       []Evidence     `json:"evidence"`
 }
 
 // Figure compares one measurement between the windows.

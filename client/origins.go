@@ -10,15 +10,15 @@ import (
 
 // Origin is the progress of one signal of one instance of a service.
 type Origin struct {
-	Service        string    `json:"service"`
-	Instance       string    `json:"instance"`
-	Host           string    `json:"host"`
-	Signal         Signal    `json:"signal"`
-	State          string    `json:"state"` // "lagging", "silent", "ending", "current", "idle" or "retired".
-	Watermark      time.Time `json:"watermark"`
-	WatermarkKind  string    `json:"watermark_kind"` // "declared" or "estimated".
-	DelaySeconds   float64   `json:"delay_seconds"`
-	CoveredThrough time.Time `json:"covered_through,omitzero"` // Zero for a retired origin.
+	Service        string     `json:"service"`
+	Instance       string     `json:"instance"`
+	Host           string     `json:"host"`
+	Signal         Signal     `json:"signal"`
+	State          string     `json:"state"` // "lagging", "silent", "ending", "current", "idle" or "retired".
+	Watermark      time.Time  `json:"watermark"`
+	WatermarkKind  string     `json:"watermark_kind"` // "declared" or "estimated".
+	DelaySeconds   float64    `json:"delay_seconds"`
+	CoveredThrough *time.Time `json:"covered_through"` // Nil for a retired origin.
 }
 
 // OriginFilter selects origins. An empty field matches all.
@@ -52,6 +52,12 @@ func (c *Client) ListOrigins(ctx context.Context, filter OriginFilter) (page Ori
 	return page, err
 }
 
+// RetireRequest names a source, a host or an instance.
+type RetireRequest struct {
+	Tenant string `json:"tenant,omitempty"` // Default: the tenant of the request.
+	Name   string `json:"name"`
+}
+
 // Retirement counts what Retire has closed.
 type Retirement struct {
 	StreamCount int `json:"stream_count"`
@@ -61,10 +67,7 @@ type Retirement struct {
 // Retire states that a source, host or instance is gone, so that coverage no longer waits for it. An empty tenant
 // selects the client's. It needs an admin key.
 func (c *Client) Retire(ctx context.Context, tenant, name string) (retirement Retirement, err error) {
-	request := struct {
-		Tenant string `json:"tenant,omitempty"`
-		Name   string `json:"name"`
-	}{tenant, name}
+	request := RetireRequest{Tenant: tenant, Name: name}
 	_, err = c.Call(ctx, http.MethodPost, "/api/v1/admin/retire", request, &retirement)
 	return retirement, err
 }

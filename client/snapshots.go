@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -28,6 +29,29 @@ type StreamCoverage struct {
 	NewestRecordTime time.Time `json:"newest_record_time"`
 	State            string    `json:"state"` // "current", "lagging", "stale" or "closed".
 	LateRecords      int64     `json:"late_records"`
+}
+
+// MarshalJSON writes null for a zero Watermark or NewestRecordTime.
+func (s StreamCoverage) MarshalJSON() ([]byte, error) {
+	type plainStream StreamCoverage
+	return json.Marshal(struct {
+		plainStream
+		Watermark        *time.Time `json:"watermark"`
+		NewestRecordTime *time.Time `json:"newest_record_time"`
+	}{plainStream(s), convertZeroToNil(s.Watermark), convertZeroToNil(s.NewestRecordTime)})
+}
+
+func convertZeroToNil(value time.Time) *time.Time {
+	if value.IsZero() {
+		return nil
+	}
+	return &value
+}
+
+// CoveragePage is one page of the streams of a snapshot.
+type CoveragePage struct {
+	Streams    []StreamCoverage `json:"streams"`
+	NextCursor string           `json:"next_cursor"` // Empty on the last page.
 }
 
 // CoverageFilter selects streams. An empty field matches all.
@@ -116,10 +140,7 @@ func (c *Client) ListCoverage(ctx context.Context, snapshotID string, filter Cov
 	}
 	streams := []StreamCoverage{}
 	for {
-		var page struct {
-			Streams    []StreamCoverage `json:"streams"`
-			NextCursor string           `json:"next_cursor"`
-		}
+		var page CoveragePage
 		if _, err := c.Call(ctx, http.MethodGet, formatSnapshotPath(snapshotID)+"/coverage?"+parameters.Encode(),
 			nil, &page); err != nil {
 			return nil, err

@@ -95,8 +95,8 @@ func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.T
 	}
 	baselineEnd := start - int64(size.baselineGap)
 	request := investigate.Request{
-		Baseline: &report.Window{Start: model.Time(baselineEnd - length), End: model.Time(baselineEnd)},
-		Current:  &report.Window{Start: model.Time(start), End: model.Time(start + length)},
+		Baseline: report.NewWindow(model.TimeRange{Start: baselineEnd - length, End: baselineEnd}),
+		Current:  report.NewWindow(model.TimeRange{Start: start, End: start + length}),
 	}
 	const scopedShare = 0.8
 	if random.Float64() < scopedShare {
@@ -109,13 +109,13 @@ func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.T
 
 // load sends the batches that a snapshot just after the current window has, and returns those that lag holds back.
 func (c *generatedCase) load(ctx context.Context, target store, lag loadgen.Lag) (held []loadgen.Batch, err error) {
-	end := int64(c.request.Current.End) + int64(snapshotDelay)
+	end := c.request.Current.End.UnixNano() + int64(snapshotDelay)
 	ranges := []model.TimeRange{
 		{
-			Start: int64(c.request.Baseline.Start) - int64(snapshotDelay+c.history),
-			End:   int64(c.request.Baseline.End) + int64(snapshotDelay),
+			Start: c.request.Baseline.Start.UnixNano() - int64(snapshotDelay+c.history),
+			End:   c.request.Baseline.End.UnixNano() + int64(snapshotDelay),
 		},
-		{Start: int64(c.request.Current.Start) - int64(snapshotDelay), End: end},
+		{Start: c.request.Current.Start.UnixNano() - int64(snapshotDelay), End: end},
 	}
 	if ranges[0].Overlaps(ranges[1]) {
 		ranges = []model.TimeRange{ranges[0].Union(ranges[1])}
@@ -149,7 +149,7 @@ func findRank(result *report.Result, expected loadgen.Cause) int {
 		for key, value := range cause.Attributes {
 			attributes[key] = fmt.Sprint(value)
 		}
-		return expected.Matches(cause.Service, string(cause.Kind), attributes)
+		return expected.Matches(cause.Service, cause.Kind, attributes)
 	})
 }
 
@@ -206,7 +206,7 @@ func (c *generatedCase) runWithoutWindows(ctx context.Context, target store) (ou
 	checks := c.scoreResult(result)
 	checks = append(checks, check{
 		"onset within 60 s", len(result.Causes) > 0 &&
-			time.Duration(result.Causes[0].Onset-c.incident.Onset).Abs() <= time.Minute,
+			result.Causes[0].Onset.Sub(c.incident.Onset.UTC()).Abs() <= time.Minute,
 	})
 	return c.newOutcome(result, checks), nil
 }

@@ -73,7 +73,7 @@ func (c *recordedCase) run(ctx context.Context, target store, rootDirectory stri
 			}
 		}
 	}
-	request := investigate.Request{Baseline: &c.Baseline.Window, Current: &c.Current.Window}
+	request := investigate.Request{Baseline: c.Baseline.Window, Current: c.Current.Window}
 	if isScoped {
 		request.Service = c.EntryService
 	}

@@ -89,7 +89,7 @@ func runReplay(ctx context.Context, path string, endTime time.Time, label replay
 	if err != nil {
 		return outcome{}, err
 	}
-	answer := string(result.Verdict)
+	answer := result.Verdict
 	if len(result.Causes) > 0 {
 		attributes, err := json.Marshal(result.Causes[0].Attributes)
 		if err != nil {

@@ -142,8 +142,10 @@ func replayEvidence(result *report.Result, execute func(json.RawMessage) (*query
 			if err != nil {
 				return fmt.Errorf("replay query=%s: %w", evidence.Query, err)
 			}
-			if rows, err := json.Marshal(replayed.Rows); err != nil || !bytes.Equal(rows, evidence.Rows) {
-				return fmt.Errorf("query=%s returned rows=%s, expected %s", evidence.Query, rows, evidence.Rows)
+			actual, actualErr := json.Marshal(replayed.Rows)
+			expected, expectedErr := json.Marshal(evidence.Rows)
+			if actualErr != nil || expectedErr != nil || !bytes.Equal(actual, expected) {
+				return fmt.Errorf("query=%s returned rows=%s, expected %s", evidence.Query, actual, expected)
 			}
 		}
 	}
@@ -209,9 +211,9 @@ func (c *clusterStore) investigate(ctx context.Context, request investigate.Requ
 		return nil, err
 	}
 	err = replayEvidence(result, func(encoded json.RawMessage) (*query.Result, error) {
-		replayed := &query.Result{}
-		_, err := c.client.Call(ctx, http.MethodPost, "/api/v1/query", encoded, replayed)
-		return replayed, err
+		var page struct{ Rows []query.Row }
+		_, err := c.client.Call(ctx, http.MethodPost, "/api/v1/query", encoded, &page)
+		return &query.Result{Rows: page.Rows}, err
 	})
 	return result, cmp.Or(err, c.client.ReleaseSnapshot(ctx, snapshot.ID))
 }

@@ -41,9 +41,13 @@ func newListOriginsCommand(flags *connectionFlags) *cobra.Command {
 func printOrigins(command *cobra.Command, page client.OriginPage) {
 	rows := [][]string{{"STATE", "DELAY", "SERVICE", "INSTANCE", "SIGNAL", "COVERED THROUGH", "KIND"}}
 	for _, origin := range page.Origins {
+		coveredThrough := "-"
+		if origin.CoveredThrough != nil {
+			coveredThrough = formatTime(*origin.CoveredThrough)
+		}
 		rows = append(rows, []string{
 			origin.State, (time.Duration(origin.DelaySeconds) * time.Second).String(), origin.Service, origin.Instance,
-			string(origin.Signal), formatTime(origin.CoveredThrough), origin.WatermarkKind,
+			string(origin.Signal), coveredThrough, origin.WatermarkKind,
 		})
 	}
 	printTable(command.OutOrStdout(), rows)

@@ -21,17 +21,17 @@ var OriginStates = []string{
 	stateRetired: "retired",
 }
 
-// Origin is the progress of one signal of one instance, in the form of the HTTP API.
+// Origin is the progress of one signal of one instance.
 type Origin struct {
-	Service        string       `json:"service"`
-	Instance       string       `json:"instance"`
-	Host           string       `json:"host"`
-	Signal         model.Signal `json:"signal"`
-	State          string       `json:"state"`
-	Watermark      model.Time   `json:"watermark"`
-	WatermarkKind  string       `json:"watermark_kind"`
-	DelaySeconds   float64      `json:"delay_seconds"`   // From Watermark to the seal of the epoch.
-	CoveredThrough *model.Time  `json:"covered_through"` // Nil for a retired origin.
+	Service        string
+	Instance       string
+	Host           string
+	Signal         model.Signal
+	State          string
+	Watermark      model.Time
+	WatermarkKind  string
+	DelaySeconds   float64     // From Watermark to the seal of the epoch.
+	CoveredThrough *model.Time // Nil for a retired origin.
 }
 
 // OriginFilter selects origins. An empty field selects all.
@@ -47,9 +47,9 @@ type OriginFilter struct {
 
 // OriginPage is some origins, by state and then by descending delay.
 type OriginPage struct {
-	Origins []Origin `json:"origins"`
+	Origins []Origin
 	// Counts has the number of origins in each state, without OriginFilter's States, After and Limit.
-	Counts map[string]int `json:"counts"`
+	Counts map[string]int
 }
 
 func compareOrigins(a, b Origin) int {

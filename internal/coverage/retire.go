@@ -3,35 +3,30 @@ package coverage
 import (
 	"context"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// Retirement is the result of Retire, in the form of the HTTP API.
-type Retirement struct {
-	StreamCount int `json:"stream_count"`
-	OriginCount int `json:"origin_count"`
-}
-
 // Retire closes the streams of the source, and the origins of the instance or host, with the given name. It
 // returns once new snapshots show that. A later record opens them again.
-func (s *Service) Retire(ctx context.Context, tenant, name string) (Retirement, error) {
+func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retirement, error) {
 	snapshot, err := s.options.Catalog.ResolveSnapshot(ctx, tenant, "")
 	if err != nil {
-		return Retirement{}, err
+		return client.Retirement{}, err
 	}
 	streams, err := s.ListStreams(ctx, snapshot, Filter{Source: name})
 	if err != nil {
-		return Retirement{}, err
+		return client.Retirement{}, err
 	}
 	page, err := s.ListOrigins(ctx, snapshot, OriginFilter{Instance: name})
 	if err != nil {
-		return Retirement{}, err
+		return client.Retirement{}, err
 	}
 	shardCount := len(snapshot.Epoch.Cuts)
 	if len(streams)+len(page.Origins) == 0 {
-		return Retirement{}, model.Errorf(
+		return client.Retirement{}, model.Errorf(
 			model.CodeNotFound,
 			"tenant=%q has no source, host or instance with name=%q",
 			tenant,
@@ -58,11 +53,11 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (Retirement, 
 	}
 	position, err := s.options.Shards.Commit(ctx, shard.LocateSource(tenant, name, shardCount), command)
 	if err != nil {
-		return Retirement{}, err
+		return client.Retirement{}, err
 	}
-	return Retirement{
-			len(streams),
-			len(page.Origins),
+	return client.Retirement{
+			StreamCount: len(streams),
+			OriginCount: len(page.Origins),
 		}, s.options.Catalog.WaitForCommits(
 			ctx,
 			[]model.LogPosition{position},

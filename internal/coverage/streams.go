@@ -24,18 +24,18 @@ const (
 	StateCurrent State = "current"
 )
 
-// Stream is the progress of a stream, in the form of the HTTP API.
+// Stream is the progress of a stream.
 type Stream struct {
-	Source           string       `json:"source"`
-	Session          string       `json:"session"`
-	Signal           model.Signal `json:"signal"`
-	Services         []string     `json:"services"`
-	Sequence         uint64       `json:"sequence"`
-	Watermark        *model.Time  `json:"watermark"` // Nil if the stream has neither declared one nor sent a record.
-	WatermarkKind    string       `json:"watermark_kind"`
-	NewestRecordTime *model.Time  `json:"newest_record_time"` // Nil if the stream has no records.
-	State            State        `json:"state"`
-	LateRecords      uint64       `json:"late_records"`
+	Source           string
+	Session          string
+	Signal           model.Signal
+	Services         []string
+	Sequence         uint64
+	Watermark        *model.Time // Nil if the stream has neither declared one nor sent a record.
+	WatermarkKind    string
+	NewestRecordTime *model.Time // Nil if the stream has no records.
+	State            State
+	LateRecords      uint64
 }
 
 // Filter selects streams. An empty field selects all.

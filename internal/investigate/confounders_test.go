@@ -217,7 +217,7 @@ func TestAnalyzeDoesNotTakeCallsBeforeADependencyFailsForAControlGroup(t *testin
 		applyFault: failWhen(isService("rates-api")),
 	}
 	request := fleet.newRequest("storefront")
-	request.Baseline.End -= model.Time(10 * second)
+	request.Baseline.End = request.Baseline.End.Add(-10 * time.Second)
 	request.Current.Start = request.Baseline.End
 	checkCauses(t, fleet.analyze(t, request), "rates-api dependency map[]")
 }
@@ -227,7 +227,7 @@ func TestAnalyzeNamesTheZoneOfAHostThatIsAloneInIt(t *testing.T) {
 	fleet.instrumentation, fleet.window, fleet.zoneCount = peerNames, testWindow, hostsPerService
 	result := fleet.analyze(t, fleet.newRequest("storefront"))
 	checkCauses(t, result, "tax attribute map[cloud.availability_zone:zone-2]; tax host map[host.name:tax-2]")
-	if first := result.Causes[0]; first.Kind != attribution.KindHost || !strings.Contains(first.Summary, "zone-2") {
+	if first := result.Causes[0]; first.Kind != string(attribution.KindHost) || !strings.Contains(first.Summary, "zone-2") {
 		t.Errorf("kind=%s summary=%q, expected a host whose summary names its zone", first.Kind, first.Summary)
 	}
 }

@@ -42,7 +42,7 @@ func (a *analysis) loadProgress(ctx context.Context, services []string) (_ map[s
 
 // addHeldEpochOmission keeps a chosen window that ends long before the request from getting the verdict no_anomaly.
 func (a *analysis) addHeldEpochOmission() {
-	if text := a.snapshot.DescribeDelay(); a.request.Current == nil && text != "" {
+	if text := a.snapshot.DescribeDelay(); a.request.Current.IsZero() && text != "" {
 		a.omissions = append(a.omissions, text)
 	}
 }

@@ -106,7 +106,7 @@ type analysis struct {
 
 // Analyze investigates under snapshot. It ignores the request's Snapshot and MaxWait, and leaves the result's ID empty.
 func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request Request) (*report.Result, error) {
-	if err := request.validate(); err != nil {
+	if err := validateRequest(&request); err != nil {
 		return nil, err
 	}
 	a, timer := &analysis{reader: reader{e, snapshot}, request: request}, e.startSteps()
@@ -142,7 +142,7 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 	windows := a.getReportedWindows(diagnoses)
 	return (&report.Analysis{
 		SnapshotID: snapshot.ID, Scope: a.scope, Current: windows.current, Baseline: windows.baseline,
-		IsCurrentChosen: request.Current == nil, Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained,
+		IsCurrentChosen: request.Current.IsZero(), Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained,
 		Ended: ended,
 		Notes: a.notes, Omissions: a.omissions,
 	}).BuildResult()
@@ -161,7 +161,7 @@ func (a *analysis) detectSymptoms(ctx context.Context) (ended []*detect.Symptom,
 	a.addHeldEpochOmission()
 	a.removeSymptomsOfEmptyWindow()
 	a.scope.RemoveChanceSymptoms()
-	if a.request.Current == nil {
+	if a.request.Current.IsZero() {
 		ended = a.removeEndedSymptoms()
 	}
 	a.scope.ConnectLogMentions()
@@ -245,7 +245,7 @@ func (a *analysis) getReportedWindows(diagnoses []*attribution.Diagnosis) window
 	if len(diagnoses) > 0 && windows.baseline.IsEmpty() {
 		symptom := diagnoses[0].GetSymptom()
 		windows.baseline = a.scope.GetBaselineTimes(symptom)
-		if a.request.Current == nil {
+		if a.request.Current.IsZero() {
 			windows.current.Start = a.scope.Timeline.GetTimes(symptom.Cells).Start
 		}
 	}

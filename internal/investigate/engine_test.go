@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -296,8 +297,8 @@ func TestAnalyzeStatesLaggingSourcesAndBlamesNoHarmlessRelease(t *testing.T) {
 							t.Errorf("verdict=%s causes=%q: %s", result.Verdict, formatCauses(result), result.Summary)
 						}
 						expected := report.Coverage{
-							Service: "inventory", Signal: signal, Status: "lagging",
-							CoveredThrough: model.Time(fleet.getOnset()),
+							Service: "inventory", Signal: client.Signal(signal.String()), Status: "lagging",
+							CoveredThrough: model.Time(fleet.getOnset()).UTC(),
 							LaggingSources: []string{"inventory-0"}, LagSeconds: 40,
 						}
 						if !slices.ContainsFunc(result.Coverage, func(entry report.Coverage) bool {
@@ -319,7 +320,7 @@ func TestAnalyzeDoesNotBlameAReleaseThatRanWellBeforeTheFault(t *testing.T) {
 	}
 	result := fleet.analyze(t, fleet.newRequest("storefront"))
 	checkCauses(t, result, "cart service map[]")
-	if len(result.RuledOut) == 0 || result.RuledOut[0].Kind != attribution.KindRelease ||
+	if len(result.RuledOut) == 0 || result.RuledOut[0].Kind != string(attribution.KindRelease) ||
 		result.RuledOut[0].Attributes["service.version"] != "v2" {
 		t.Errorf("ruled_out=%v, expected release v2 first", result.RuledOut)
 	}
@@ -330,14 +331,14 @@ func TestAnalyzeExplainsWithABaselineThatIsMostlyEmpty(t *testing.T) {
 	fleet := testCase.fleet
 	fleet.instrumentation, fleet.window = peerNames, time.Minute
 	request := fleet.newRequest("storefront")
-	request.Baseline.Start -= model.Time(time.Hour)
+	request.Baseline.Start = request.Baseline.Start.Add(-time.Hour)
 	checkCauses(t, fleet.analyze(t, request), testCase.expected)
 }
 
 func TestAnalyzeIsInconclusiveWithoutData(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: time.Minute}
 	earlier := fleet.newRequest("storefront")
-	earlier.Baseline = &report.Window{Start: model.Time(testStart - 60*minute), End: model.Time(testStart - 50*minute)}
+	earlier.Baseline = report.NewWindow(model.TimeRange{Start: testStart - 60*minute, End: testStart - 50*minute})
 	for name, request := range map[string]Request{
 		"unknown service": fleet.newRequest("absent"), "empty baseline": earlier,
 	} {
@@ -368,8 +369,8 @@ func TestAnalyzeChoosesTheWindows(t *testing.T) {
 	fleet.instrumentation, fleet.window = peerNames, 3*time.Minute
 	result := fleet.analyze(t, Request{Service: "storefront"})
 	checkCauses(t, result, testCase.expected)
-	if distance := time.Duration(int64(result.Causes[0].Onset) - fleet.getOnset()).Abs(); distance > 20*time.Second ||
-		int64(result.Baseline.End) > fleet.getOnset() {
+	if distance := time.Duration(result.Causes[0].Onset.UnixNano() - fleet.getOnset()).Abs(); distance > 20*time.Second ||
+		result.Baseline.End.UnixNano() > fleet.getOnset() {
 		t.Errorf("onset=%s baseline=%v, expected an onset and a baseline end near %s", result.Causes[0].Onset,
 			result.Baseline, model.Time(fleet.getOnset()))
 	}
@@ -405,8 +406,8 @@ func TestAnalyzeIsIndependentOfRowOrderAndItsEvidenceReplays(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if rows, _ := json.Marshal(replayed.Rows); len(replayed.Rows) == 0 ||
-					!bytes.Equal(rows, evidence.Rows) {
+				expectedRows, _ := json.Marshal(evidence.Rows)
+				if rows, _ := json.Marshal(replayed.Rows); len(replayed.Rows) == 0 || !bytes.Equal(rows, expectedRows) {
 					t.Errorf("query=%s returned %s, expected %s", evidence.Query, rows, evidence.Rows)
 				}
 			}
@@ -415,17 +416,18 @@ func TestAnalyzeIsIndependentOfRowOrderAndItsEvidenceReplays(t *testing.T) {
 }
 
 func TestRequestValidation(t *testing.T) {
-	window := &report.Window{Start: 1, End: 2}
+	window := report.NewWindow(model.TimeRange{Start: 1, End: 2})
 	for expectedText, request := range map[string]Request{
-		"current.start":        {Current: &report.Window{Start: 2, End: 2}},
-		"baseline.start":       {Baseline: &report.Window{End: 2}},
+		"current.start":        {Current: report.NewWindow(model.TimeRange{Start: 2, End: 2})},
+		"baseline.start":       {Baseline: report.NewWindow(model.TimeRange{End: 2})},
 		`max_wait="soon"`:      {MaxWait: "soon"},
 		`baseline_offset="-1h`: {BaselineOffset: "-1h"},
+		`signal="log"`:         {Symptom: client.NamedSymptom{Signal: "log", Filter: make([]query.Filter, 1)}},
 		"exclude each other":   {Baseline: window, BaselineOffset: "1h"},
 	} {
-		if err := request.validate(); !model.HasCode(err, model.CodeInvalidArgument) ||
+		if err := validateRequest(&request); !model.HasCode(err, model.CodeInvalidArgument) ||
 			!strings.Contains(err.Error(), expectedText) {
-			t.Errorf("validate(%+v) = %v, expected an invalid argument error with %q", request, err, expectedText)
+			t.Errorf("validateRequest(%+v) = %v, expected an invalid argument error with %q", request, err, expectedText)
 		}
 	}
 }

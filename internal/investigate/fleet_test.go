@@ -105,9 +105,9 @@ func (f *testFleet) getOnset() int64 { return testStart + int64(f.window+f.basel
 func (f *testFleet) getEnd() int64 { return f.getOnset() + int64(f.window) }
 
 func (f *testFleet) newRequest(service string) Request {
-	return Request{Service: service, Baseline: &report.Window{
-		Start: model.Time(testStart), End: model.Time(testStart + int64(f.window)),
-	}, Current: &report.Window{Start: model.Time(f.getOnset()), End: model.Time(f.getEnd())}}
+	return Request{Service: service, Baseline: report.NewWindow(model.TimeRange{
+		Start: testStart, End: testStart + int64(f.window),
+	}), Current: report.NewWindow(model.TimeRange{Start: f.getOnset(), End: f.getEnd()})}
 }
 
 func (f *testFleet) describeHost(service string, hostIndex int, timeNanos int64) testRequest {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -17,7 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-func checkSummary(t *testing.T, result *report.Result, expectedVerdict report.Verdict, expectedText string) {
+func checkSummary(t *testing.T, result *report.Result, expectedVerdict string, expectedText string) {
 	t.Helper()
 	if result.Verdict != expectedVerdict || !strings.Contains(result.Summary, expectedText) {
 		t.Errorf("verdict=%s summary=%q, expected %s with %q", result.Verdict, result.Summary, expectedVerdict,
@@ -212,7 +213,7 @@ func TestANamedFilterOfLogsNamesAHostWithoutWindows(t *testing.T) {
 		}
 	}
 	for value, expected := range map[string]string{"miss": "cart host map[host.name:cart-3]", "stale": ""} {
-		symptom := &NamedSymptom{Signal: new(model.Logs), Filter: []query.Filter{report.FilterEqual("attr.cache", value)}}
+		symptom := client.NamedSymptom{Signal: client.Logs, Filter: []query.Filter{report.FilterEqual("attr.cache", value)}}
 		checkCauses(t, fleet.analyzeRows(t, Request{Service: "storefront", Symptom: symptom}), expected)
 	}
 }

@@ -114,8 +114,8 @@ func TestAHighCardinalityMetricDoesNotHideAnExhaustedResource(t *testing.T) {
 
 func TestFormatMarkdownEscapesTelemetryText(t *testing.T) {
 	result := report.Result{Summary: "<script>|[link](x)\n# heading"}
-	if report, expected := string(result.FormatMarkdown()),
-		`&lt;script&gt;\|\[link\](x) # heading`; !strings.Contains(report, expected) {
-		t.Errorf("report=%q lacks %q", report, expected)
+	markdown, expected := string(report.FormatMarkdown(&result)), `&lt;script&gt;\|\[link\](x) # heading`
+	if !strings.Contains(markdown, expected) {
+		t.Errorf("markdown=%q lacks %q", markdown, expected)
 	}
 }

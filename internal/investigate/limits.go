@@ -46,7 +46,7 @@ func (a *analysis) removeSymptomsOfEmptyWindow() {
 		if symptom.Kind == detect.Throughput {
 			return isScopeEmpty && !symptom.IsProvisional
 		}
-		return isScopeEmpty || a.request.Current != nil && symptom.Signal == model.Metrics &&
+		return isScopeEmpty || !a.request.Current.IsZero() && symptom.Signal == model.Metrics &&
 			symptom.Kind != detect.Unavailable && a.scope.Services[symptom.Service].CurrentRecords[model.Metrics] == 0
 	}
 	for _, symptom := range a.scope.ListSymptoms() {

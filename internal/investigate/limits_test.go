@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -27,7 +28,7 @@ func (f *testFleet) addSeries(service string, buildPoint func(isAfterOnset bool)
 	}
 }
 
-func (f *testFleet) checkVerdict(t *testing.T, request Request, expected report.Verdict, expectedText string) {
+func (f *testFleet) checkVerdict(t *testing.T, request Request, expected string, expectedText string) {
 	t.Helper()
 	result, err := f.newEngine(math.MaxInt32).Analyze(t.Context(), f.getSnapshot(), request)
 	if err != nil {
@@ -39,7 +40,7 @@ func (f *testFleet) checkVerdict(t *testing.T, request Request, expected report.
 }
 
 func TestAnalyzeIsInconclusiveIfALimitRemovesTheOutcomesOfAMetric(t *testing.T) {
-	verdicts := map[int]report.Verdict{2: report.VerdictCauseFound, 150: report.VerdictInconclusive}
+	verdicts := map[int]string{2: report.VerdictCauseFound, 150: report.VerdictInconclusive}
 	for peerCount, expected := range verdicts {
 		fleet := newHealthyFleet()
 		for index := range 2 * peerCount {
@@ -61,7 +62,7 @@ func TestAnalyzeIsInconclusiveIfALimitRemovesTheOutcomesOfAMetric(t *testing.T) 
 }
 
 func TestAnalyzeStatesTheServicesWithANamedMetricThatItOmits(t *testing.T) {
-	for serviceCount, expected := range map[int]report.Verdict{
+	for serviceCount, expected := range map[int]string{
 		smallScopeSize: report.VerdictCauseFound, smallScopeSize + 1: report.VerdictInconclusive,
 	} {
 		fleet := newHealthyFleet()
@@ -74,7 +75,7 @@ func TestAnalyzeStatesTheServicesWithANamedMetricThatItOmits(t *testing.T) {
 			})
 		}
 		request := fleet.newRequest("")
-		request.Symptom = &NamedSymptom{Metric: "basket_size"}
+		request.Symptom = client.NamedSymptom{Metric: "basket_size"}
 		fleet.checkVerdict(t, request, expected, "basket_size")
 	}
 }
@@ -84,8 +85,8 @@ func TestAnalyzeNeverComparesTheCurrentWindowWithItself(t *testing.T) {
 	fleet.instrumentation, fleet.window = peerNames, time.Minute
 	fleet.generateRows()
 	request := fleet.newRequest("")
-	for _, delay := range []model.Time{0, model.Time(20 * second)} {
-		request.Baseline = &report.Window{Start: request.Current.Start + delay, End: request.Current.End}
+	for _, delay := range []time.Duration{0, 20 * time.Second} {
+		request.Baseline = report.Window{Start: request.Current.Start.Add(delay), End: request.Current.End}
 		fleet.checkVerdict(t, request, report.VerdictInconclusive, "baseline")
 	}
 }
@@ -95,10 +96,10 @@ func TestAnalyzeNamesNoCauseInAnEmptyWindowAfterAFault(t *testing.T) {
 	fleet.instrumentation, fleet.window, fleet.signals = peerNames, time.Minute, []model.Signal{model.Metrics}
 	fleet.generateRows()
 	current := report.NewWindow(model.TimeRange{Start: fleet.getEnd() + 15*second, End: fleet.getEnd() + minute})
-	fleet.checkVerdict(t, Request{Current: &current}, report.VerdictInconclusive, "")
+	fleet.checkVerdict(t, Request{Current: current}, report.VerdictInconclusive, "")
 	unrelatedLog := blocktest.Row{"time": fleet.getEnd() + 30*second, "service": "cron", "body": "started"}
 	fleet.rows[model.Logs] = append(fleet.rows[model.Logs], unrelatedLog)
-	fleet.checkVerdict(t, Request{Current: &current}, report.VerdictInconclusive, "")
+	fleet.checkVerdict(t, Request{Current: current}, report.VerdictInconclusive, "")
 }
 
 func TestAnalyzeIsInconclusiveIfOnlyTheCurrentWindowHasTraces(t *testing.T) {

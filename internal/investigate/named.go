@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -20,41 +21,37 @@ import (
 // filter.
 const namedLookbackNanos = hour
 
-func (a *analysis) getNamedFilter() []query.Filter {
-	if a.request.Symptom == nil {
-		return nil
-	}
-	return a.request.Symptom.Filter
-}
+func (a *analysis) getNamedFilter() []query.Filter { return a.request.Symptom.Filter }
 
-func (s *NamedSymptom) getSignal() model.Signal {
+func getNamedSignal(symptom client.NamedSymptom) model.Signal {
 	switch {
-	case s.Metric != "":
+	case symptom.Metric != "":
 		return model.Metrics
-	case s.Signal != nil:
-		return *s.Signal
+	case symptom.Signal == client.Logs:
+		return model.Logs
 	default:
 		return model.Traces
 	}
 }
 
-func (s *NamedSymptom) String() string {
-	conditions := make([]string, len(s.Filter))
-	for index, filter := range s.Filter {
+func formatNamedSymptom(symptom client.NamedSymptom) string {
+	conditions := make([]string, len(symptom.Filter))
+	for index, filter := range symptom.Filter {
 		conditions[index] = strings.TrimSpace(fmt.Sprintln(filter.Field, filter.Op,
 			cmp.Or(fmt.Sprint(filter.Value), `""`)))
 	}
-	return s.Metric + strings.ReplaceAll(strings.Join(conditions, " and "), " <nil>", "")
+	return symptom.Metric + strings.ReplaceAll(strings.Join(conditions, " and "), " <nil>", "")
 }
 
 // findNamedServices finds the services in scope whose current records have the fields or the metric of the symptom.
 func (a *analysis) findNamedServices(ctx context.Context) error {
 	named := a.request.Symptom
-	if named == nil || len(a.scope.Services) == 0 {
+	if named.IsZero() || len(a.scope.Services) == 0 {
 		return nil
 	}
 	request := query.Request{
-		Signal: named.getSignal(), Filter: report.ListPopulationFilters("", named.Filter), GroupBy: []string{"service"},
+		Signal: getNamedSignal(named), Filter: report.ListPopulationFilters("", named.Filter),
+		GroupBy:    []string{"service"},
 		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: named.Filter}}, Limit: query.MaxLimit,
 	}
 	if named.Metric != "" {
@@ -92,7 +89,7 @@ func (a *analysis) examineNamedFilter(ctx context.Context) error {
 		return nil
 	}
 	request := query.Request{
-		Signal: a.request.Symptom.getSignal(), GroupBy: []string{"service"}, Limit: query.MaxLimit,
+		Signal: getNamedSignal(a.request.Symptom), GroupBy: []string{"service"}, Limit: query.MaxLimit,
 		Filter:     append(report.ListPopulationFilters("", filter), filterIn("service", a.namedServices)),
 		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: filter}, {Op: query.OpCount}},
 	}
@@ -121,7 +118,7 @@ func (a *analysis) examineNamedFilter(ctx context.Context) error {
 		if shift := timeline.FindShift(seriesByService[name], detect.NamedShareTest); shift.IsSignificant() {
 			a.scope.Services[name].Symptoms = append(a.scope.Services[name].Symptoms, detect.Symptom{
 				Shift: shift, Service: name, Kind: detect.Named, Signal: request.Signal,
-				Name: a.request.Symptom.String(),
+				Name: formatNamedSymptom(a.request.Symptom),
 				Unit: detect.UnitRatio, Severity: detect.ComputeSeverity(&shift, detect.NamedSeverity),
 			})
 		}

@@ -115,13 +115,13 @@ func (e *Engine) ListServiceNames(
 
 func (r OverviewRequest) selectGrid() (summary.Grid, error) {
 	window, length := report.NewWindow(r.Times), r.Times.End-r.Times.Start
-	if err := validateWindow("range", &window); err != nil {
+	if err := validateWindow("range", window); err != nil {
 		return summary.Grid{}, err
 	}
 	if length > maxWindowNanos || r.StepNanos < 0 || r.StepNanos > day {
 		return summary.Grid{}, model.Errorf(model.CodeInvalidArgument,
 			"start=%s and end=%s must be at most 7 days apart, and step_ns=%d must be in [0, 24h]",
-			window.Start, window.End, r.StepNanos)
+			model.Time(r.Times.Start), model.Time(r.Times.End), r.StepNanos)
 	}
 	if r.Offset < 0 || r.Limit < 0 {
 		return summary.Grid{}, model.Errorf(model.CodeInvalidArgument, "offset=%d and limit=%d must not be negative",

@@ -28,7 +28,7 @@ const (
 func (a *analysis) screenScope(ctx context.Context) error {
 	end := model.FloorTime(a.snapshot.Epoch.SealedAt-exportDelayNanos, summary.BucketNanos)
 	err := a.screenWindow(ctx, model.TimeRange{Start: end - defaultCurrentNanos, End: end})
-	if err != nil || a.request.Current != nil {
+	if err != nil || !a.request.Current.IsZero() {
 		return err
 	}
 	if a.getExtent().End < end {
@@ -205,7 +205,7 @@ func (a *analysis) examineScope(ctx context.Context) error {
 	if len(task.Services) == 0 {
 		return nil
 	}
-	if a.request.Symptom != nil {
+	if !a.request.Symptom.IsZero() {
 		task.Metric = a.request.Symptom.Metric
 	}
 	progress, err := a.loadProgress(ctx, task.Services)

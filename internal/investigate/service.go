@@ -88,7 +88,7 @@ func NewService(options ServiceOptions) *Service {
 func (s *Service) Investigate(
 	ctx context.Context, tenant string, request Request,
 ) (encoded json.RawMessage, err error) {
-	if err := request.validate(); err != nil {
+	if err := validateRequest(&request); err != nil {
 		return nil, err
 	}
 	if err := s.running.Acquire(ctx, tenant, 1); err != nil {
@@ -119,7 +119,7 @@ func (s *Service) Investigate(
 	timer = s.startSteps()
 	encoded, err = s.Results.Put(ctx, tenant, result)
 	timer.endStep("store")
-	s.durations.WithLabelValues(string(result.Verdict)).Observe(time.Since(startTime).Seconds())
+	s.durations.WithLabelValues(result.Verdict).Observe(time.Since(startTime).Seconds())
 	return encoded, err
 }
 
@@ -155,7 +155,7 @@ func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Re
 			!slices.ContainsFunc(a.coverage, func(covered coverage.Coverage) bool {
 				// A chosen window ends where coverage ends, so it needs no records that are not yet due.
 				return covered.Status == coverage.StatusLagging ||
-					request.Current != nil && covered.CoveredWithoutSilent < a.windows.current.End && !covered.Complete
+					!request.Current.IsZero() && covered.CoveredWithoutSilent < a.windows.current.End && !covered.Complete
 			})
 	}
 	var lastEpoch model.EpochNumber

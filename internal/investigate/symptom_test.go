@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -58,7 +59,7 @@ func TestANamedFilterIsASymptom(t *testing.T) {
 	})
 	request := fleet.newRequest("storefront")
 	checkCauses(t, fleet.analyzeRows(t, request), "")
-	request.Symptom = &NamedSymptom{Filter: []query.Filter{report.FilterEqual("attr.payment.outcome", "declined")}}
+	request.Symptom = client.NamedSymptom{Filter: []query.Filter{report.FilterEqual("attr.payment.outcome", "declined")}}
 	checkCauses(t, fleet.analyzeRows(t, request), "cart attribute map[country:DE]")
 	request.Symptom.Filter[0].Field = "attr.misspelled"
 	if result := fleet.analyzeRows(t, request); result.Verdict != report.VerdictInconclusive {
@@ -69,7 +70,7 @@ func TestANamedFilterIsASymptom(t *testing.T) {
 func TestANamedMetricIsASymptom(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: testWindow, getGauges: lowerApprovals}
 	request := fleet.newRequest("")
-	request.Symptom = &NamedSymptom{Metric: "approval_ratio"}
+	request.Symptom = client.NamedSymptom{Metric: "approval_ratio"}
 	checkCauses(t, fleet.analyze(t, request), "tax service map[]")
 }
 
@@ -110,10 +111,10 @@ func TestTheCauseIsFoundAtAnyAgeOfTheIncident(t *testing.T) {
 	fleet.instrumentation, fleet.window, fleet.signals = peerNames, 22*time.Minute, []model.Signal{model.Traces}
 	fleet.generateRows()
 	lastMinutes := report.NewWindow(model.TimeRange{Start: fleet.getEnd() - 2*minute, End: fleet.getEnd()})
-	for _, request := range []Request{{Service: "inventory"}, {Service: "inventory", Current: &lastMinutes}} {
+	for _, request := range []Request{{Service: "inventory"}, {Service: "inventory", Current: lastMinutes}} {
 		result := fleet.analyzeRows(t, request)
 		checkCauses(t, result, testCase.expected)
-		if int64(result.Baseline.End) > fleet.getOnset() {
+		if result.Baseline.End.UnixNano() > fleet.getOnset() {
 			t.Errorf("baseline=%v ends after onset=%s", result.Baseline, model.Time(fleet.getOnset()))
 		}
 	}
@@ -147,7 +148,8 @@ func TestTheImpactFollowsFromItsEvidenceRows(t *testing.T) {
 			Group  struct{ Status string }
 			Values []float64
 		}
-		if !strings.Contains(evidence.Summary, "storefront requests") || json.Unmarshal(evidence.Rows, &rows) != nil {
+		rowsJSON, _ := json.Marshal(evidence.Rows)
+		if !strings.Contains(evidence.Summary, "storefront requests") || json.Unmarshal(rowsJSON, &rows) != nil {
 			continue
 		}
 		counts := map[bool]float64{}

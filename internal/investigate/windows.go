@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -35,8 +36,8 @@ type windowPair struct {
 // resolveWindows returns the windows of a valid request, and a sentence for each that it shortened.
 func resolveWindows(request Request, defaultCurrent model.TimeRange) (windows windowPair, notes []string, _ error) {
 	windows.current = defaultCurrent
-	if request.Current != nil {
-		windows.current = request.Current.GetTimes()
+	if !request.Current.IsZero() {
+		windows.current = report.GetTimes(request.Current)
 	}
 	if offset, _ := parseDuration("", request.BaselineOffset); offset > 0 {
 		if int64(offset) >= windows.current.Start {
@@ -47,8 +48,8 @@ func resolveWindows(request Request, defaultCurrent model.TimeRange) (windows wi
 		windows.baseline = model.TimeRange{
 			Start: windows.current.Start - int64(offset), End: windows.current.End - int64(offset),
 		}
-	} else if request.Baseline != nil {
-		windows.baseline = request.Baseline.GetTimes()
+	} else if !request.Baseline.IsZero() {
+		windows.baseline = report.GetTimes(request.Baseline)
 	}
 	for index, times := range [...]*model.TimeRange{&windows.baseline, &windows.current} {
 		if times.End-times.Start > maxWindowNanos {

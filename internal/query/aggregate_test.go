@@ -43,10 +43,11 @@ func generateGrouping(random *rand.Rand) Request {
 		Signal: model.Logs, Limit: MaxLimit,
 		GroupBy: pickOne(random, nil, []string{"attr.kind"}, []string{"service", "attr.kind", "host"},
 			[]string{"attr.kind", "service"}, []string{"attr.id", "attr.user"}, []string{"attr.*"}),
-		Filter: pickOne(random, nil, []Filter{{"attr.user", OpLess, 20}}, []Filter{{"host", OpNotEqual, "h1"}}),
+		Filter: pickOne(random, nil, []Filter{{Field: "attr.user", Op: OpLess, Value: 20}},
+			[]Filter{{Field: "host", Op: OpNotEqual, Value: "h1"}}),
 		Aggregates: []Aggregate{
 			{Op: OpCount}, {Op: OpCount, Field: "attr.value"}, {Op: OpSum, Field: "attr.value"},
-			{Op: OpAvg, Field: "attr.value", Filter: []Filter{{"host", OpEqual, "h2"}}},
+			{Op: OpAvg, Field: "attr.value", Filter: []Filter{{Field: "host", Op: OpEqual, Value: "h2"}}},
 			{Op: OpMin, Field: "attr.value"}, {Op: OpMax, Field: "attr.value"},
 			{Op: OpQuantile, Field: "attr.value", Q: new(0.1)}, {Op: OpQuantile, Field: "attr.value", Q: new(0.9)},
 		},
@@ -71,7 +72,8 @@ func TestIndexedAggregatesEqualScans(t *testing.T) {
 				request.Start = model.Time(random.Int64N(testSpanNanos/timeUnit) * timeUnit)
 				request.End = request.Start + model.Time((1+random.Int64N(testSpanNanos/timeUnit))*timeUnit)
 				request.Filter = slices.Concat(request.Filter, pickOne(random, nil,
-					[]Filter{{"service", OpIn, []any{"a", "c"}}}, []Filter{{"service", OpNotEqual, "c"}}))
+					[]Filter{{Field: "service", Op: OpIn, Value: []any{"a", "c"}}},
+					[]Filter{{Field: "service", Op: OpNotEqual, Value: "c"}}))
 				if !slices.Contains(request.GroupBy, "attr.*") {
 					request.Step = pickOne(random, "", "7s", "1m")
 				}

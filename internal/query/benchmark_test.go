@@ -31,14 +31,16 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 	}
 	start := time.Date(2027, 1, 7, 10, 0, 0, 0, time.UTC).UnixNano()
 	options := loadgen.GenerateOptions{
-		Times: model.TimeRange{Start: start, End: start + 30*second}, Partition: loadgen.Partition{Count: shardCount}, ConstantRate: true, WorkerCount: 2,
+		Times: model.TimeRange{Start: start, End: start + 30*second}, Partition: loadgen.Partition{Count: shardCount},
+		ConstantRate: true, WorkerCount: 2,
 	}
 	var mutex sync.Mutex
 	var logIndex uint64
 	services := map[string]bool{}
 	builders := map[model.Signal]*block.Builder{}
 	_, err = fleet.Generate(b.Context(), options, func(batch *loadgen.Batch) error {
-		decoded, err := otlp.Decode(batch.Payload, otlp.Options{Signal: batch.Signal, Tenant: "tenant", Source: batch.Source, MaxTime: math.MaxInt64})
+		decoded, err := otlp.Decode(batch.Payload,
+			otlp.Options{Signal: batch.Signal, Tenant: "tenant", Source: batch.Source, MaxTime: math.MaxInt64})
 		if err != nil {
 			return err
 		}
@@ -58,7 +60,9 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 	for _, builder := range builders {
 		blocks = append(blocks, builder.Snapshot())
 	}
-	memtable = &shardStore{Store: scantest.NewStore(blocks), times: options.Times, services: slices.Sorted(maps.Keys(services))}
+	memtable = &shardStore{
+		Store: scantest.NewStore(blocks), times: options.Times, services: slices.Sorted(maps.Keys(services)),
+	}
 	flushed = new(*memtable)
 	flushed.Store = scantest.NewStore(nil)
 	if err := flushed.AddPart(false, blocks...); err != nil {
@@ -67,14 +71,16 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 	return memtable, flushed
 }
 
-// BenchmarkOneService runs the reads of an investigation on one shard, for each of its services in turn, with empty caches.
+// BenchmarkOneService runs the reads of an investigation on one shard, for each of its services in turn, with empty
+// caches.
 func BenchmarkOneService(b *testing.B) {
 	memtable, flushed := generateShard(b)
 	ctx := newSerialContext(b)
 	execute := func(request Request) func(*Engine, model.TimeRange, []Filter) error {
 		return func(engine *Engine, times model.TimeRange, filters []Filter) error {
 			filtered := request
-			filtered.Start, filtered.End, filtered.Filter = model.Time(times.Start), model.Time(times.End), slices.Concat(filters, request.Filter)
+			filtered.Start, filtered.End, filtered.Filter = model.Time(times.Start), model.Time(times.End),
+				slices.Concat(filters, request.Filter)
 			_, err := engine.Execute(ctx, memorySnapshot, filtered)
 			return err
 		}
@@ -89,7 +95,9 @@ func BenchmarkOneService(b *testing.B) {
 			return engine.Scan(ctx, memorySnapshot, request, func(*block.Block) error { return nil })
 		}
 	}
-	meanDuration := Request{Signal: model.Traces, GroupBy: []string{"status"}, Aggregates: []Aggregate{{Op: OpAvg, Field: "duration_ns"}}}
+	meanDuration := Request{
+		Signal: model.Traces, GroupBy: []string{"status"}, Aggregates: []Aggregate{{Op: OpAvg, Field: "duration_ns"}},
+	}
 	reads := []struct {
 		name     string
 		isAbsent bool // The shard has no host of the service, like 85% of the shards.
@@ -98,23 +106,28 @@ func BenchmarkOneService(b *testing.B) {
 		{name: "scan_spans", run: scan(model.Traces)},
 		{name: "scan_logs", run: scan(model.Logs)},
 		{name: "aggregate_spans", run: execute(meanDuration)},
-		{name: "aggregate_logs", run: execute(Request{Signal: model.Logs, GroupBy: []string{"severity"}, Aggregates: []Aggregate{{Op: OpCount}}})},
+		{name: "aggregate_logs", run: execute(Request{
+			Signal: model.Logs, GroupBy: []string{"severity"}, Aggregates: []Aggregate{{Op: OpCount}},
+		})},
 		{name: "aggregate_points", run: execute(Request{
-			Signal: model.Metrics, Filter: []Filter{{"name", OpContains, "cpu"}}, Aggregates: []Aggregate{{Op: OpMax, Field: "value"}},
+			Signal: model.Metrics, Filter: []Filter{{Field: "name", Op: OpContains, Value: "cpu"}},
+			Aggregates: []Aggregate{{Op: OpMax, Field: "value"}},
 		})},
 		{name: "list_logs", run: execute(Request{Signal: model.Logs, Limit: 5})},
 		{name: "absent_service", isAbsent: true, run: execute(meanDuration)},
 	}
 	for _, store := range []*shardStore{memtable, flushed} {
 		for _, read := range reads {
-			b.Run(map[*shardStore]string{memtable: "memtable/", flushed: "flushed/"}[store]+read.name, func(b *testing.B) {
+			b.Run(map[*shardStore]string{memtable: "memtable/", flushed: "flushed/"}[store]+
+				read.name, func(b *testing.B) {
 				engine := NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store, CacheBytes: 1})
 				for index := 0; b.Loop(); index++ {
 					service := store.services[index*7%len(store.services)]
 					if read.isAbsent {
 						service += "-absent"
 					}
-					if err := read.run(engine, store.times, []Filter{{"service", OpEqual, service}}); err != nil {
+					err := read.run(engine, store.times, []Filter{{Field: "service", Op: OpEqual, Value: service}})
+					if err != nil {
 						b.Fatal(err)
 					}
 				}

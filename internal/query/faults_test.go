@@ -26,7 +26,9 @@ const loadedBatchCount = 24
 var countRequest = Request{Signal: model.Logs, End: math.MaxInt64, Aggregates: []Aggregate{{Op: OpCount}}}
 
 // newLoadedCluster returns a cluster with parts and log ranges that hold rowsPerBatch rows of each batch.
-func newLoadedCluster(t *testing.T, options Options, rowsPerBatch int, newRow func(number int) blocktest.Row) (*testCluster, catalog.Snapshot) {
+func newLoadedCluster(
+	t *testing.T, options Options, rowsPerBatch int, newRow func(number int) blocktest.Row,
+) (*testCluster, catalog.Snapshot) {
 	t.Helper()
 	c := newTestCluster(t, rand.New(rand.NewPCG(1, 2)), options)
 	for batch := range loadedBatchCount {
@@ -43,7 +45,9 @@ func newLoadedCluster(t *testing.T, options Options, rowsPerBatch int, newRow fu
 }
 
 func newNumberedRow(number int) blocktest.Row {
-	return blocktest.Row{"time": number, "service": "a", "host": fmt.Sprint("h", number%3), "attr.id": number, "attr.parity": number % 2}
+	return blocktest.Row{
+		"time": number, "service": "a", "host": fmt.Sprint("h", number%3), "attr.id": number, "attr.parity": number % 2,
+	}
 }
 
 func TestStalledNodeIsHedged(t *testing.T) {
@@ -72,7 +76,8 @@ func TestUnreachableRowsFailTheQuery(t *testing.T) {
 	for _, node := range c.nodes[1:] {
 		node.isFailing.Store(true)
 	}
-	if result, err := c.nodes[0].engine.Execute(t.Context(), snapshot, countRequest); !model.HasCode(err, model.CodeUnavailable) {
+	result, err := c.nodes[0].engine.Execute(t.Context(), snapshot, countRequest)
+	if !model.HasCode(err, model.CodeUnavailable) {
 		t.Errorf("result=%+v err=%v, expected code=unavailable", result, err)
 	}
 }
@@ -96,7 +101,8 @@ func TestMemoryBudgets(t *testing.T) {
 	c, snapshot := newLoadedCluster(t, Options{}, 200, newNumberedRow)
 	engine, request := c.nodes[0].engine, countRequest
 	request.GroupBy = []string{"attr.id"}
-	if _, err := engine.Execute(ctx, snapshot, request); err == nil || !strings.Contains(err.Error(), fmt.Sprint("query_memory_bytes=", poolBytes/4)) {
+	if _, err := engine.Execute(ctx, snapshot, request); err == nil ||
+		!strings.Contains(err.Error(), fmt.Sprint("query_memory_bytes=", poolBytes/4)) {
 		t.Errorf("large query: err=%v, expected the limit of one query", err)
 	}
 	if _, err := engine.Execute(ctx, snapshot, countRequest); err != nil {
@@ -112,10 +118,11 @@ func TestMemoryBudgets(t *testing.T) {
 func TestWildcardOmitsFieldsWithManyValues(t *testing.T) {
 	c, snapshot := newLoadedCluster(t, Options{}, 50, newNumberedRow)
 	request := countRequest
-	request.GroupBy, request.Filter = []string{"attr.*"}, []Filter{{"service", OpEqual, "a"}}
+	request.GroupBy, request.Filter = []string{"attr.*"}, []Filter{{Field: "service", Op: OpEqual, Value: "a"}}
 	for end, expectedCount := range map[model.Time]int{1000: 1002, 1001: 2} {
 		request.End, request.Limit = end, MaxLimit
-		if result, err := c.nodes[0].engine.Execute(t.Context(), snapshot, request); err != nil || len(result.Rows) != expectedCount {
+		result, err := c.nodes[0].engine.Execute(t.Context(), snapshot, request)
+		if err != nil || len(result.Rows) != expectedCount {
 			t.Errorf("%d identifiers: err=%v, or row_count is not %d", end, err, expectedCount)
 		}
 	}
@@ -123,14 +130,18 @@ func TestWildcardOmitsFieldsWithManyValues(t *testing.T) {
 
 func TestScanContinuesAfterAFullResponse(t *testing.T) {
 	c, snapshot := newLoadedCluster(t, Options{}, 2, func(number int) blocktest.Row {
-		return blocktest.Row{"time": number, "attr.payload": fmt.Sprint(number, strings.Repeat("x", scan.MaxResponseBytes/4))}
+		return blocktest.Row{
+			"time": number, "attr.payload": fmt.Sprint(number, strings.Repeat("x", scan.MaxResponseBytes/4)),
+		}
 	})
 	var times []int64
-	err := c.nodes[0].engine.Scan(newSerialContext(t), snapshot, ScanRequest{Signal: model.Logs, Times: model.AllTime}, func(scanned *block.Block) error {
-		times = append(times, scanned.GetTimes()...)
-		return nil
-	})
-	if slices.Sort(times); err != nil || len(times) != 2*loadedBatchCount || len(slices.Compact(times)) != 2*loadedBatchCount {
+	err := c.nodes[0].engine.Scan(newSerialContext(t), snapshot, ScanRequest{Signal: model.Logs, Times: model.AllTime},
+		func(scanned *block.Block) error {
+			times = append(times, scanned.GetTimes()...)
+			return nil
+		})
+	if slices.Sort(times); err != nil || len(times) != 2*loadedBatchCount ||
+		len(slices.Compact(times)) != 2*loadedBatchCount {
 		t.Errorf("times=%v err=%v, expected each of %d rows once", times, err, 2*loadedBatchCount)
 	}
 }
@@ -140,11 +151,14 @@ func TestScanAppliesSelectorAndDistinct(t *testing.T) {
 	for _, node := range c.nodes {
 		node.engine.RegisterSelector("host", func(host []byte) (Selector, error) {
 			return Selector{
-				MatchOrigin: func(origin []byte) bool { return bytes.Equal(block.GetOriginIdentity(origin).Host, host) },
+				MatchOrigin: func(origin []byte) bool {
+					return bytes.Equal(block.GetOriginIdentity(origin).Host, host)
+				},
 			}, nil
 		})
 	}
-	request := ScanRequest{Signal: model.Logs, Times: model.AllTime, Columns: []string{}, Selector: "host", SelectorArgument: []byte("h1"), Distinct: true}
+	request := ScanRequest{Signal: model.Logs, Times: model.AllTime, Columns: []string{}, Selector: "host",
+		SelectorArgument: []byte("h1"), Distinct: true}
 	errStop := errors.New("stop")
 	err := c.nodes[0].engine.Scan(t.Context(), snapshot, request, func(scanned *block.Block) error {
 		if scanned.RowCount != 1 || scanned.GetOrigin(0).Host != "h1" || len(scanned.Columns) != 2 {
@@ -166,7 +180,8 @@ func TestPagesOfManyGroupsHaveCompleteCounts(t *testing.T) {
 	request.GroupBy, request.Limit, request.Order = []string{"attr.id"}, 20, OrderDescending
 	rows := readAllPages(t, []*Engine{c.nodes[0].engine}, c.random, snapshot, request)
 	for index, row := range rows {
-		if expected := int64(groupCount - 1 - index); len(rows) != groupCount || row.Group[0] != expected || row.Values[0] != loadedBatchCount*rowsPerBatch/groupCount {
+		if expected := int64(groupCount - 1 - index); len(rows) != groupCount || row.Group[0] != expected ||
+			row.Values[0] != loadedBatchCount*rowsPerBatch/groupCount {
 			t.Fatalf("row %d of %d is %s, expected group=%d with all of its rows", index, len(rows), row.JSON, expected)
 		}
 	}
@@ -180,16 +195,19 @@ func TestPanicInATaskFailsOnlyItsQuery(t *testing.T) {
 		})
 	}
 	engine, request := c.nodes[0].engine, ScanRequest{Signal: model.Logs, Times: model.AllTime, Selector: "faulty"}
-	if err := engine.Scan(t.Context(), snapshot, request, nil); err == nil || !strings.Contains(err.Error(), "injected panic") {
+	if err := engine.Scan(t.Context(), snapshot, request, nil); err == nil ||
+		!strings.Contains(err.Error(), "injected panic") {
 		t.Errorf("err=%v, expected the cause of the panic", err)
 	}
-	if result, err := engine.Execute(t.Context(), snapshot, countRequest); err != nil || result.Rows[0].Values[0] != loadedBatchCount {
+	if result, err := engine.Execute(t.Context(), snapshot, countRequest); err != nil ||
+		result.Rows[0].Values[0] != loadedBatchCount {
 		t.Errorf("result=%+v err=%v, expected count=%d", result, err, loadedBatchCount)
 	}
 }
 
 // newSerialContext returns the context of a read that has one CPU slot.
 func newSerialContext(tb testing.TB) context.Context {
-	ctx, _ := admission.NewController(admission.Options{ProcessorCount: 1}).Start(tb.Context(), admission.Read, "tenant")
+	ctx, _ := admission.NewController(admission.Options{ProcessorCount: 1}).Start(tb.Context(),
+		admission.Read, "tenant")
 	return ctx
 }

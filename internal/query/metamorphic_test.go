@@ -33,7 +33,10 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
-			c := newTestCluster(t, random, Options{CacheBytes: pickOne[int64](random, 1<<16, 1<<28), HedgeDelay: pickOne(random, time.Microsecond, time.Second)})
+			c := newTestCluster(t, random, Options{
+				CacheBytes: pickOne[int64](random, 1<<16, 1<<28),
+				HedgeDelay: pickOne(random, time.Microsecond, time.Second),
+			})
 			var current sealedRows
 			var history []sealedRows
 			for step := range int64(stepCount) {
@@ -48,11 +51,14 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 						t.Fatalf("pins retain %d merged parts", count)
 					}
 				case action < 7:
-					tenant, signal := pickOne(random, "tenant", "tenant", "tenant", "other"), pickOne(random, model.Signals[:]...)
-					rows := generateRows(random, signal, pickOne(random, step, step, step/2)*(testSpanNanos/second)/stepCount*second)
+					tenant, signal := pickOne(random, "tenant", "tenant", "tenant", "other"), pickOne(random,
+						model.Signals[:]...)
+					rows := generateRows(random, signal,
+						pickOne(random, step, step, step/2)*(testSpanNanos/second)/stepCount*second)
 					batch := blocktest.Build(tenant, signal, rows...)
 					if c.appendBatch(shardID, batch); tenant == "tenant" {
-						current.rows[signal], current.blocks = append(current.rows[signal], rows...), append(current.blocks, batch)
+						current.rows[signal], current.blocks = append(current.rows[signal],
+							rows...), append(current.blocks, batch)
 					}
 				case action < 9:
 					c.flush(shardID)
@@ -80,21 +86,25 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 func checkSnapshot(t *testing.T, c *testCluster, sealed sealedRows) {
 	t.Helper()
 	for _, check := range pickOne(c.random, [][]func(*testing.T, *testCluster, sealedRows, Request){
-		{checkQuery, checkScan, checkServices}, {checkServices, checkQuery}, {checkScan, checkQuery}, {checkCounts, checkCounts},
+		{checkQuery, checkScan, checkServices}, {checkServices, checkQuery}, {checkScan, checkQuery},
+		{checkCounts, checkCounts},
 	}...) {
 		check(t, c, sealed, generateRequest(c.random))
 	}
 }
 
 // readAllPages asks a random node for each page.
-func readAllPages(t *testing.T, engines []*Engine, random *rand.Rand, snapshot catalog.Snapshot, request Request) (rows []Row) {
+func readAllPages(
+	t *testing.T, engines []*Engine, random *rand.Rand, snapshot catalog.Snapshot, request Request,
+) (rows []Row) {
 	t.Helper()
 	for {
 		result, err := pickOne(random, engines...).Execute(t.Context(), snapshot, request)
 		if err != nil {
 			t.Fatalf("request=%+v: %v", request, err)
 		}
-		if rows = append(rows, result.Rows...); result.NextCursor == "" {
+		rows = append(rows, result.Rows...)
+		if result.NextCursor == "" {
 			return rows
 		}
 		if len(result.Rows) != request.Limit {
@@ -126,17 +136,25 @@ func checkQuery(t *testing.T, c *testCluster, sealed sealedRows, request Request
 func checkCounts(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
 	t.Helper()
 	request.Limit, request.Step = MaxLimit, pickOne(c.random, "", "20s", "2m")
-	request.Filter = pickOne(c.random, nil, []Filter{{"service", OpEqual, "a"}})
-	request.GroupBy, request.Aggregates = pickOne(c.random, nil, []string{"service"}), []Aggregate{{Op: OpCount}, {Op: OpCount}}
+	request.Filter = pickOne(c.random, nil, []Filter{{Field: "service", Op: OpEqual, Value: "a"}})
+	request.GroupBy, request.Aggregates = pickOne(c.random, nil, []string{"service"}), []Aggregate{
+		{Op: OpCount}, {Op: OpCount},
+	}
 	switch {
 	case request.Signal == model.Traces:
-		request.Aggregates[1].Filter = []Filter{{"status", pickOne(c.random, OpEqual, OpNotEqual), "error"}}
+		request.Aggregates[1].Filter = []Filter{
+			{Field: "status", Op: pickOne(c.random, OpEqual, OpNotEqual), Value: "error"},
+		}
 	case request.Signal == model.Logs && c.random.IntN(2) == 0:
-		request.GroupBy, request.Filter = append(request.GroupBy, "template"), append(request.Filter, Filter{"template", OpContains, "paid"})
+		request.GroupBy, request.Filter = append(request.GroupBy, "template"), append(request.Filter,
+			Filter{Field: "template", Op: OpContains, Value: "paid"})
 	default:
-		request.GroupBy, request.Aggregates[1].Filter = append(request.GroupBy, "host"), []Filter{{"host", OpEqual, "h1"}}
+		request.GroupBy, request.Aggregates[1].Filter = append(request.GroupBy, "host"), []Filter{
+			{Field: "host", Op: OpEqual, Value: "h1"},
+		}
 	}
-	compareWithMemoryEngine(t, c, sealed, request, readAllPages(t, []*Engine{c.nodes[0].engine}, c.random, sealed.snapshot, request))
+	compareWithMemoryEngine(t, c, sealed, request,
+		readAllPages(t, []*Engine{c.nodes[0].engine}, c.random, sealed.snapshot, request))
 }
 
 func compareWithMemoryEngine(t *testing.T, c *testCluster, sealed sealedRows, request Request, actual []Row) {
@@ -144,25 +162,29 @@ func compareWithMemoryEngine(t *testing.T, c *testCluster, sealed sealedRows, re
 	request.Limit = MaxLimit
 	expected := readAllPages(t, []*Engine{newMemoryEngine(sealed.blocks)}, c.random, memorySnapshot, request)
 	if !slices.EqualFunc(actual, expected, func(a, b Row) bool { return bytes.Equal(a.JSON, b.JSON) }) {
-		t.Fatalf("request=%+v differs from one page of the memory engine (-expected +actual):\n%s", request, cmp.Diff(expected, actual))
+		t.Fatalf("request=%+v differs from one page of the memory engine (-expected +actual):\n%s",
+			request, cmp.Diff(expected, actual))
 	}
 }
 
 func checkScan(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
 	t.Helper()
 	scan := ScanRequest{
-		Signal: request.Signal, Times: model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, Filter: request.Filter,
-		Limit: pickOne(c.random, 0, 1, 20), Descending: request.Order == OrderDescending,
+		Signal: request.Signal, Times: model.TimeRange{Start: int64(request.Start), End: int64(request.End)},
+		Filter: request.Filter,
+		Limit:  pickOne(c.random, 0, 1, 20), Descending: request.Order == OrderDescending,
 	}
 	var actual []string
-	err := pickOne(c.random, c.nodes...).engine.Scan(t.Context(), sealed.snapshot, scan, func(scanned *block.Block) error {
-		actual = append(actual, blocktest.FormatRows(scanned)...)
-		return nil
-	})
+	err := pickOne(c.random, c.nodes...).engine.Scan(t.Context(), sealed.snapshot, scan,
+		func(scanned *block.Block) error {
+			actual = append(actual, blocktest.FormatRows(scanned)...)
+			return nil
+		})
 	rows := selectReference(sealed.rows[request.Signal], request)
 	requested := kernel.Page{Descending: scan.Descending}
 	getRank := func(row blocktest.Row) int64 { return requested.ToRank(row["time"].(int64)) }
-	if slices.SortFunc(rows, func(a, b blocktest.Row) int { return int(getRank(a) - getRank(b)) }); scan.Limit > 0 && len(rows) > scan.Limit {
+	if slices.SortFunc(rows, func(a, b blocktest.Row) int { return int(getRank(a) - getRank(b)) }); scan.Limit > 0 &&
+		len(rows) > scan.Limit {
 		lastRank := getRank(rows[scan.Limit-1])
 		rows = slices.DeleteFunc(rows, func(row blocktest.Row) bool { return getRank(row) > lastRank })
 	}

@@ -26,22 +26,27 @@ func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
 		rows := make([]blocktest.Row, 3*firstSliceRows)
 		for index := range rows {
 			timeNanos := pickOne(random, 0, random.Int64N(testSpanNanos), testSpanNanos)
-			rows[index] = blocktest.Row{"time": timeNanos, "service": pickOne(random, "a", "b"), "body": fmt.Sprint("line ", random.IntN(5000))}
+			rows[index] = blocktest.Row{
+				"time": timeNanos, "service": pickOne(random, "a", "b"), "body": fmt.Sprint("line ", random.IntN(5000)),
+			}
 		}
 		c.appendBatch(shardID, blocktest.Build("tenant", model.Logs, rows...))
 	}
 	c.flush(0)
 	snapshot, engine := c.seal(), c.nodes[0].engine
 	for name, request := range map[string]Request{
-		"ascending":                 {},
-		"descending with a filter":  {Order: OrderDescending, Filter: []Filter{{"service", OpEqual, "a"}}},
+		"ascending": {},
+		"descending with a filter": {
+			Order: OrderDescending, Filter: []Filter{{Field: "service", Op: OpEqual, Value: "a"}},
+		},
 		"limit among tied rows":     {Limit: 2 * firstSliceRows},
 		"limit in the second slice": {Limit: 4 * firstSliceRows},
-		"no rows":                   {Filter: []Filter{{"service", OpEqual, "absent"}}},
+		"no rows":                   {Filter: []Filter{{Field: "service", Op: OpEqual, Value: "absent"}}},
 		"groups":                    {GroupBy: []string{"time"}, Aggregates: []Aggregate{{Op: OpCount}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			request.Signal, request.Start, request.End, request.Fields = model.Logs, math.MinInt64, math.MaxInt64, []string{"body"}
+			request.Signal, request.Start, request.End, request.Fields = model.Logs, math.MinInt64,
+				math.MaxInt64, []string{"body"}
 			if request.Aggregates != nil {
 				request.Fields = nil
 			}
@@ -60,13 +65,16 @@ func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
 			if limit > 0 {
 				expected = expected[:limit]
 			}
-			if err != nil || callCount == 0 || !slices.EqualFunc(actual, expected, func(a, b Row) bool { return bytes.Equal(a.JSON, b.JSON) }) {
-				t.Fatalf("err=%v call_count=%d row_count=%d, expected the %d rows of Execute", err, callCount, len(actual), len(expected))
+			if err != nil || callCount == 0 ||
+				!slices.EqualFunc(actual, expected, func(a, b Row) bool { return bytes.Equal(a.JSON, b.JSON) }) {
+				t.Fatalf("err=%v call_count=%d row_count=%d, expected the %d rows of Execute",
+					err, callCount, len(actual), len(expected))
 			}
 		})
 	}
 	errClosed := errors.New("the client has disconnected")
-	err := engine.StreamRows(t.Context(), snapshot, Request{Signal: model.Logs, End: math.MaxInt64}, func([]Row) error { return errClosed })
+	err := engine.StreamRows(t.Context(), snapshot, Request{Signal: model.Logs, End: math.MaxInt64},
+		func([]Row) error { return errClosed })
 	if !errors.Is(err, errClosed) {
 		t.Errorf("err=%v, expected that of visit", err)
 	}
@@ -74,15 +82,19 @@ func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
 
 func TestStreamRowsReadsAnOversizedSliceInPages(t *testing.T) {
 	const rowCount = 2*firstSliceRows + 1
-	rows := slices.Repeat([]blocktest.Row{{"time": int64(1), "attr.padding": strings.Repeat("x", scan.MaxSliceBytes/rowCount)}}, rowCount)
-	engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Logs, append(rows, blocktest.Row{"time": int64(2)})...)})
-	countsByTime := map[model.Time]int{}
-	err := engine.StreamRows(t.Context(), memorySnapshot, Request{Signal: model.Logs, End: math.MaxInt64}, func(rows []Row) error {
-		for _, row := range rows {
-			countsByTime[row.Time]++
-		}
-		return nil
+	rows := slices.Repeat(
+		[]blocktest.Row{{"time": int64(1), "attr.padding": strings.Repeat("x", scan.MaxSliceBytes/rowCount)}}, rowCount)
+	engine := newMemoryEngine([]*block.Block{
+		blocktest.Build("tenant", model.Logs, append(rows, blocktest.Row{"time": int64(2)})...),
 	})
+	countsByTime := map[model.Time]int{}
+	err := engine.StreamRows(t.Context(), memorySnapshot, Request{Signal: model.Logs, End: math.MaxInt64},
+		func(rows []Row) error {
+			for _, row := range rows {
+				countsByTime[row.Time]++
+			}
+			return nil
+		})
 	if expected := (map[model.Time]int{1: rowCount, 2: 1}); err != nil || !maps.Equal(countsByTime, expected) {
 		t.Errorf("err=%v counts_by_time=%v, expected %v", err, countsByTime, expected)
 	}

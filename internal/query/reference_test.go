@@ -38,7 +38,8 @@ func generateRows(random *rand.Rand, signal model.Signal, startNanos int64) []bl
 			"time": startNanos + int64(random.IntN(90))*second, "service": pickOne(random, "a", "b", "c"),
 			"host": pickOne(random, "h1", "h2"), "source": pickOne(random, "s1", "s2"),
 		}
-		if value := pickOne[any](random, nil, random.IntN(5), float64(random.IntN(10))/2, "3", random.NormFloat64()*1e6); value != nil {
+		value := pickOne[any](random, nil, random.IntN(5), float64(random.IntN(10))/2, "3", random.NormFloat64()*1e6)
+		if value != nil {
 			row["attr.n"] = value
 		}
 		switch signal {
@@ -47,7 +48,8 @@ func generateRows(random *rand.Rand, signal model.Signal, startNanos int64) []bl
 			row["trace_id"], row["ordinal"] = generateTraceID(random), random.IntN(2)
 		case model.Traces:
 			row["status"] = random.IntN(3)
-			row["name"], row["duration_ns"], row["trace_id"] = pickOne(random, "GET", "PUT"), random.IntN(1000), generateTraceID(random)
+			row["name"], row["duration_ns"], row["trace_id"] = pickOne(random,
+				"GET", "PUT"), random.IntN(1000), generateTraceID(random)
 		default:
 			row["name"], row["value"] = pickOne(random, "cpu", "memory"), random.Float64()
 		}
@@ -59,24 +61,34 @@ func generateRows(random *rand.Rand, signal model.Signal, startNanos int64) []bl
 func generateRequest(random *rand.Rand) Request {
 	request := Request{
 		Signal: pickOne(random, model.Signals[:]...), Order: pickOne(random, OrderAscending, OrderDescending),
-		Start: model.Time(pickOne(random, math.MinInt64, random.Int64N(testSpanNanos/2/second)*second, 2*int64(time.Minute))),
-		End:   model.Time(pickOne(random, math.MaxInt64, testSpanNanos/2+random.Int64N(testSpanNanos/2), 6*int64(time.Minute))),
+		Start: model.Time(
+			pickOne(random, math.MinInt64, random.Int64N(testSpanNanos/2/second)*second, 2*int64(time.Minute))),
+		End: model.Time(
+			pickOne(random, math.MaxInt64, testSpanNanos/2+random.Int64N(testSpanNanos/2), 6*int64(time.Minute))),
 	}
 	filters := []Filter{
-		{"service", OpEqual, pickOne(random, "a", "b")},
-		{"service", OpIn, []any{"a", "c"}},
-		{"host", OpNotEqual, "h1"},
-		{"attr.n", pickOne(random, OpEqual, OpNotEqual, OpLess, OpGreaterOrEqual), 3},
+		{Field: "service", Op: OpEqual, Value: pickOne(random, "a", "b")},
+		{Field: "service", Op: OpIn, Value: []any{"a", "c"}},
+		{Field: "host", Op: OpNotEqual, Value: "h1"},
+		{Field: "attr.n", Op: pickOne(random, OpEqual, OpNotEqual, OpLess, OpGreaterOrEqual), Value: 3},
 	}
 	if request.Signal != model.Metrics {
-		filters = append(filters, Filter{"trace_id", OpEqual, fmt.Sprintf("%x", generateTraceID(random))},
-			Filter{"trace_id", OpIn, []any{fmt.Sprintf("%x", generateTraceID(random)), fmt.Sprintf("%x", generateTraceID(random))}})
+		filters = append(filters, Filter{
+			Field: "trace_id", Op: OpEqual, Value: fmt.Sprintf("%x", generateTraceID(random)),
+		},
+			Filter{Field: "trace_id", Op: OpIn, Value: []any{
+				fmt.Sprintf("%x", generateTraceID(random)), fmt.Sprintf("%x", generateTraceID(random)),
+			}})
 	}
 	switch request.Signal {
 	case model.Logs:
-		filters = append(filters, Filter{"body", OpContains, pickOne(random, "paid", " 1000000007", "d order 100000001")}, Filter{"body", OpRegex, `^refused order \d+7$`})
+		filters = append(filters,
+			Filter{Field: "body", Op: OpContains, Value: pickOne(random, "paid", " 1000000007", "d order 100000001")},
+			Filter{
+				Field: "body", Op: OpRegex, Value: `^refused order \d+7$`,
+			})
 	case model.Traces:
-		filters = append(filters, Filter{"duration_ns", OpGreaterOrEqual, pickOne(random, 500, 995)})
+		filters = append(filters, Filter{Field: "duration_ns", Op: OpGreaterOrEqual, Value: pickOne(random, 500, 995)})
 	default:
 	}
 	for range random.IntN(3) {
@@ -86,7 +98,8 @@ func generateRequest(random *rand.Rand) Request {
 		request.GroupBy = pickOne(random, nil, []string{"service"}, []string{"host", "service"})
 		request.Step = pickOne(random, "", "45s", "2m")
 		request.Aggregates = []Aggregate{
-			{Op: OpCount}, {Op: OpSum, Field: "attr.n"}, {Op: OpMax, Field: "attr.n"}, {Op: OpCount, Filter: []Filter{pickOne(random, filters...)}},
+			{Op: OpCount}, {Op: OpSum, Field: "attr.n"}, {Op: OpMax, Field: "attr.n"},
+			{Op: OpCount, Filter: []Filter{pickOne(random, filters...)}},
 			{Op: OpQuantile, Field: "attr.n", Q: new(0.9)},
 		}
 	}
@@ -195,7 +208,8 @@ func describeReferenceGroups(rows []blocktest.Row, request Request) []string {
 			}
 		}
 		roundedSum, _ := sum.Float64()
-		lines = append(lines, fmt.Sprintf("%s %v", key, []float64{float64(len(members)), roundedSum, maximum, filteredCount}))
+		lines = append(lines,
+			fmt.Sprintf("%s %v", key, []float64{float64(len(members)), roundedSum, maximum, filteredCount}))
 	}
 	return lines
 }

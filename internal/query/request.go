@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
@@ -49,20 +50,20 @@ const (
 	OrderDescending = "desc"
 )
 
-// Request is the body of POST /api/v1/query.
+// Request is a client.QueryRequest with its signal parsed and its times resolved. It has the same JSON form.
 type Request struct {
-	Snapshot   string       `json:"snapshot,omitempty"` // Resolved by the caller; the Engine ignores it.
-	Signal     model.Signal `json:"signal"`
-	Start      model.Time   `json:"start"`
-	End        model.Time   `json:"end"`
-	Filter     []Filter     `json:"filter,omitempty"`
-	GroupBy    []string     `json:"group_by,omitempty"`
-	Step       string       `json:"step,omitempty"` // In a form of model.ParseDuration.
-	Aggregates []Aggregate  `json:"aggregates,omitempty"`
-	Fields     []string     `json:"fields,omitempty"` // Restricts record rows to time and these fields.
-	Order      string       `json:"order,omitempty"`  // Default OrderAscending.
-	Limit      int          `json:"limit,omitempty"`  // Default DefaultLimit.
-	Cursor     string       `json:"cursor,omitempty"`
+	Snapshot   string // Resolved by the caller; the Engine ignores it.
+	Signal     model.Signal
+	Start      model.Time
+	End        model.Time
+	Filter     []Filter
+	GroupBy    []string
+	Step       string // In a form of model.ParseDuration.
+	Aggregates []Aggregate
+	Fields     []string // Restricts record rows to time and these fields.
+	Order      string   // Default OrderAscending.
+	Limit      int      // Default DefaultLimit.
+	Cursor     string
 }
 
 // ParseRequest decodes a request whose times, in filters too, can be offsets from now.
@@ -77,60 +78,63 @@ func ParseRequest(encoded []byte, now model.Time) (request Request, err error) {
 	return request, err
 }
 
+// MarshalJSON returns the body of POST /api/v1/query.
+func (r Request) MarshalJSON() ([]byte, error) {
+	return json.Marshal(client.QueryRequest{
+		Snapshot: r.Snapshot, Signal: client.Signal(r.Signal.String()), Start: r.Start.UTC(), End: r.End.UTC(),
+		Filter: r.Filter, GroupBy: r.GroupBy, Step: r.Step, Aggregates: r.Aggregates, Fields: r.Fields,
+		Order: r.Order, Limit: r.Limit, Cursor: r.Cursor,
+	})
+}
+
 // UnmarshalJSON requires signal, and makes an absent start or end unbounded.
 func (r *Request) UnmarshalJSON(encoded []byte) error {
 	return r.decodeJSON(encoded, model.Time(time.Now().UnixNano()))
 }
 
 func (r *Request) decodeJSON(encoded []byte, now model.Time) error {
-	type plainRequest Request
-	const absentSignal = model.Signal(math.MaxUint8)
-	decoded := struct {
-		plainRequest
+	var body struct {
+		client.QueryRequest
 		Start model.TimeText `json:"start"`
 		End   model.TimeText `json:"end"`
-	}{plainRequest: plainRequest{Signal: absentSignal}}
+	}
 	encoded = bytes.TrimPrefix(encoded, []byte("\ufeff"))
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.UseNumber()
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&decoded); err != nil {
+	if err := decoder.Decode(&body); err != nil {
 		return model.Errorf(model.CodeInvalidArgument, "the query is not valid JSON of the expected form: %v", err)
 	}
 	if len(bytes.TrimSpace(encoded[decoder.InputOffset():])) > 0 {
-		return model.Errorf(model.CodeInvalidArgument, "the query has data after its JSON object, at offset=%d", decoder.InputOffset())
+		return model.Errorf(model.CodeInvalidArgument, "the query has data after its JSON object, at offset=%d",
+			decoder.InputOffset())
 	}
-	if decoded.Signal == absentSignal {
+	if body.Signal == "" {
 		return model.Errorf(model.CodeInvalidArgument, "signal is required: one of metrics, traces, logs")
 	}
-	start, startErr := decoded.Start.Resolve(now, math.MinInt64)
-	end, endErr := decoded.End.Resolve(now, math.MaxInt64)
-	*r = Request(decoded.plainRequest)
-	r.Start, r.End = start, end
-	return errors.Join(startErr, endErr)
+	signal, signalErr := model.ParseSignal(string(body.Signal))
+	start, startErr := body.Start.Resolve(now, math.MinInt64)
+	end, endErr := body.End.Resolve(now, math.MaxInt64)
+	*r = Request{
+		Snapshot: body.Snapshot, Signal: signal, Start: start, End: end, Filter: body.Filter, GroupBy: body.GroupBy,
+		Step: body.Step, Aggregates: body.Aggregates, Fields: body.Fields, Order: body.Order, Limit: body.Limit,
+		Cursor: body.Cursor,
+	}
+	return errors.Join(signalErr, startErr, endErr)
 }
 
-// Filter is a condition on one field.
-type Filter struct {
-	Field string `json:"field"`
-	Op    string `json:"op"`
-	// Value is a string, bool, json.Number, int, int64, float64 or model.Time. For OpIn it is a []any or []string.
-	Value any `json:"value,omitempty"`
-}
+// Filter is a condition on one field. Its Value is a string, bool, json.Number, int, int64, float64 or model.Time, or
+// for OpIn a []any or []string.
+type Filter = client.Filter
 
 // Aggregate is one number computed for each group.
-type Aggregate struct {
-	Op     string   `json:"op"`
-	Field  string   `json:"field,omitempty"`  // Optional for OpCount, which then counts the rows that have it.
-	Q      *float64 `json:"q,omitempty"`      // OpQuantile only.
-	Filter []Filter `json:"filter,omitempty"` // Restricts the rows of this aggregate alone.
-}
+type Aggregate = client.Aggregate
 
-// Result is the response of POST /api/v1/query.
+// Result is one page of rows.
 type Result struct {
-	Snapshot   string `json:"snapshot"`
-	Rows       []Row  `json:"rows"`
-	NextCursor string `json:"next_cursor"`
+	Snapshot   string
+	Rows       []Row
+	NextCursor string
 }
 
 // Row is one record or group.

@@ -127,7 +127,7 @@ func TestCoveredTimeGainsNoRecord(t *testing.T) {
 		for _, origin := range page.Origins {
 			states[origin.Instance] = slices.Compact(append(states[origin.Instance], origin.State))
 			if origin.State != "retired" && origin.CoveredThrough.Before(coveredThrough) {
-				coveredThrough = origin.CoveredThrough
+				coveredThrough = *origin.CoveredThrough
 			}
 		}
 		sentCount, _ := slices.BinarySearch(sentTimes, coveredThrough.UnixNano())

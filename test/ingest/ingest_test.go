@@ -13,7 +13,6 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/api/coverageapi"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 )
@@ -151,7 +150,7 @@ func TestBatchIDsAndCoverageSurviveFlushAndRestart(t *testing.T) {
 	}
 }
 
-func readCoverage(t *testing.T, connection *client.Client, snapshotID, parameters string) (page coverageapi.Response) {
+func readCoverage(t *testing.T, connection *client.Client, snapshotID, parameters string) (page client.CoveragePage) {
 	t.Helper()
 	if _, err := connection.Call(t.Context(), http.MethodGet, "/api/v1/snapshots/"+snapshotID+"/coverage?"+parameters,
 		nil, &page); err != nil {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/model"
@@ -20,25 +21,6 @@ const (
 	defaultOriginLimit = 100
 	maxLimit           = 100_000
 )
-
-// Response is one page of streams.
-type Response struct {
-	Streams    []coverage.Stream `json:"streams"`
-	NextCursor string            `json:"next_cursor"`
-}
-
-// OriginResponse is one page of origins.
-type OriginResponse struct {
-	Origins    []coverage.Origin `json:"origins"`
-	Counts     map[string]int    `json:"counts"`
-	NextCursor string            `json:"next_cursor"`
-}
-
-// RetireRequest names a source, a host or an instance.
-type RetireRequest struct {
-	Tenant string `json:"tenant,omitempty"` // The default is the tenant of the request.
-	Name   string `json:"name"`
-}
 
 type handlers struct {
 	router  *api.Router
@@ -70,11 +52,30 @@ func (h handlers) listStreams(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	response := Response{Streams: streams}
+	var response client.CoveragePage
 	if len(streams) > page.limit {
-		response = Response{streams[:page.limit], encodeCursor(streams[page.limit-1].GetKey())}
+		streams, response.NextCursor = streams[:page.limit], encodeCursor(streams[page.limit-1].GetKey())
+	}
+	response.Streams = make([]client.StreamCoverage, len(streams))
+	for index := range streams {
+		response.Streams[index] = convertStream(&streams[index])
 	}
 	return api.WriteJSON(writer, http.StatusOK, response)
+}
+
+func convertStream(stream *coverage.Stream) client.StreamCoverage {
+	result := client.StreamCoverage{
+		Source: stream.Source, Session: stream.Session, Signal: client.Signal(stream.Signal.String()),
+		Services: stream.Services, Sequence: stream.Sequence, WatermarkKind: stream.WatermarkKind,
+		State: string(stream.State), LateRecords: int64(stream.LateRecords),
+	}
+	if stream.Watermark != nil {
+		result.Watermark = stream.Watermark.UTC()
+	}
+	if stream.NewestRecordTime != nil {
+		result.NewestRecordTime = stream.NewestRecordTime.UTC()
+	}
+	return result
 }
 
 func (h handlers) listOrigins(writer http.ResponseWriter, request *http.Request) error {
@@ -101,15 +102,31 @@ func (h handlers) listOrigins(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	response := OriginResponse{Origins: listed.Origins, Counts: listed.Counts}
-	if len(listed.Origins) > page.limit {
-		response.Origins, response.NextCursor = listed.Origins[:page.limit], encodeCursor(listed.Origins[page.limit-1])
+	origins, response := listed.Origins, client.OriginPage{Counts: listed.Counts}
+	if len(origins) > page.limit {
+		origins, response.NextCursor = origins[:page.limit], encodeCursor(origins[page.limit-1])
+	}
+	response.Origins = make([]client.Origin, len(origins))
+	for index := range origins {
+		response.Origins[index] = convertOrigin(&origins[index])
 	}
 	return api.WriteJSON(writer, http.StatusOK, response)
 }
 
+func convertOrigin(origin *coverage.Origin) client.Origin {
+	result := client.Origin{
+		Service: origin.Service, Instance: origin.Instance, Host: origin.Host,
+		Signal: client.Signal(origin.Signal.String()), State: origin.State, Watermark: origin.Watermark.UTC(),
+		WatermarkKind: origin.WatermarkKind, DelaySeconds: origin.DelaySeconds,
+	}
+	if origin.CoveredThrough != nil {
+		result.CoveredThrough = new(origin.CoveredThrough.UTC())
+	}
+	return result
+}
+
 func (h handlers) retire(writer http.ResponseWriter, request *http.Request) error {
-	body := RetireRequest{Tenant: api.GetTenant(request)}
+	body := client.RetireRequest{Tenant: api.GetTenant(request)}
 	if err := api.DecodeJSON(request, &body); err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (h handlers) exportMarkdown(writer http.ResponseWriter, request *http.Reque
 		return model.Errorf(model.CodeCorrupt, "decode investigation id=%q: %v", request.PathValue("id"), err)
 	}
 	writer.Header().Set("Content-Type", "text/markdown; charset=utf-8")
-	_, _ = writer.Write(result.FormatMarkdown()) // A failure means that the client is gone.
+	_, _ = writer.Write(report.FormatMarkdown(&result)) // A failure means that the client is gone.
 	return nil
 }
 

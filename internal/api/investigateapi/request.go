@@ -11,19 +11,19 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// windowText is an report.Window as a client writes it.
+// windowText is a report.Window as a client writes it.
 type windowText struct {
 	Start model.TimeText `json:"start"`
 	End   model.TimeText `json:"end"`
 }
 
-func (w *windowText) resolveTimes(now model.Time) (*report.Window, error) {
+func (w *windowText) resolveTimes(now model.Time) (report.Window, error) {
 	if w == nil {
-		return nil, nil
+		return report.Window{}, nil
 	}
 	start, startErr := w.Start.Resolve(now, 0)
 	end, endErr := w.End.Resolve(now, 0)
-	return &report.Window{Start: start, End: end}, errors.Join(startErr, endErr)
+	return report.Window{Start: start.UTC(), End: end.UTC()}, errors.Join(startErr, endErr)
 }
 
 // decodeRequest counts offsets from the seal if the request names a snapshot, so that the result is repeatable.

@@ -15,12 +15,12 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/querytest"
 	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 )
@@ -63,7 +63,7 @@ func postRequest(t *testing.T, router *api.Router, target, body string, expected
 func TestCursorHoldsItsSnapshot(t *testing.T) {
 	router := newTestRouter()
 	response := postRequest(t, router, "/api/v1/query?snapshot=pinned", `{"signal":"metrics","limit":1}`, http.StatusOK)
-	var first, second query.Result
+	var first, second client.QueryResult
 	if err := json.Unmarshal(response.Body.Bytes(), &first); err != nil ||
 		response.Header().Get("X-Rows-Scanned") == "0" {
 		t.Fatalf("err=%v headers=%v, expected JSON and scanned rows", err, response.Header())

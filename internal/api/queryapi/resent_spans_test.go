@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/querytest"
 	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 )
@@ -68,7 +68,7 @@ func TestResentSpanOfANamedTraceAppearsOnce(t *testing.T) {
 	}
 	requireEqualBodies("/api/v1/query", `,"group_by":["kind"],"step":"2s","aggregates":[{"op":"count"}]`)
 	for _, options := range []string{`,"limit":1`, `,"limit":4,"order":"desc"`, `,"limit":5,"fields":["kind"]`, ""} {
-		var page query.Result
+		var page client.QueryResult
 		rowCount := 0
 		for isFirst := true; isFirst || page.NextCursor != ""; isFirst = false {
 			body := requireEqualBodies("/api/v1/query", fmt.Sprintf(`%s,"cursor":%q`, options, page.NextCursor))

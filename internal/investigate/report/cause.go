@@ -131,19 +131,15 @@ func (p *CausePlan) selectImpact() *detect.Symptom {
 func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, err error) {
 	d, symptom := p.diagnosis, p.diagnosis.GetSymptom()
 	cause = Cause{
-		Service: d.Service, Kind: d.Kind, Attributes: listAttributes(d), Score: RoundFigure(d.Score),
+		Service: d.Service, Kind: string(d.Kind), Attributes: listAttributes(d), Score: RoundFigure(d.Score),
 		Path:  p.findPath(),
-		Onset: model.Time(p.scope.Timeline.Cells[symptom.Cells.First].Start), IsAlreadyPresent: !symptom.HasOnset,
+		Onset: model.Time(p.scope.Timeline.Cells[symptom.Cells.First].Start).UTC(), AlreadyPresent: !symptom.HasOnset,
 		Detail: p.findDetail(), Events: p.listEvents(), Figures: []Figure{},
 	}
 	if p.example != nil {
 		cause.ExampleTraceID = p.example.GetTraceID()
 	}
-	since := " since "
-	if cause.IsAlreadyPresent {
-		since = ", already present at "
-	}
-	sentences := []string{p.describeFault() + since + formatClock(int64(cause.Onset)) + "."}
+	sentences := []string{p.describeOnset(&cause)}
 	for index, measured := range slices.Concat(p.fault, []measurement{p.impact}, p.support) {
 		figure, clause := measured.evaluate()
 		if clause == "" || slices.Contains(cause.Figures, figure) {
@@ -154,7 +150,8 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 			sentences = append(sentences, toSentence(clause))
 		}
 	}
-	if measured := p.fault[0].current; 2*measured.getSeconds() < p.scope.Timeline.GetDuration(symptom.Cells).Seconds() &&
+	if measured := p.fault[0].current; 2*measured.getSeconds() <
+		p.scope.Timeline.GetDuration(symptom.Cells).Seconds() &&
 		len(measured.Request.Aggregates) > 0 {
 		sentences = append(sentences, fmt.Sprintf("That is measured from %s to %s.",
 			formatClock(int64(measured.Request.Start)), formatClock(int64(measured.Request.End))))
@@ -163,15 +160,25 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 		sentences = append(sentences, "It is the only host of the service with "+formatSeparator(d.Zone)+".")
 	}
 	cause.Summary = strings.Join(sentences, " ")
-	impact = Symptom{Service: p.impactSymptom.Service, Kind: p.impactSymptom.Kind, IsOngoing: p.impactSymptom.IsOngoing}
+	impact = Symptom{
+		Service: p.impactSymptom.Service, Kind: string(p.impactSymptom.Kind), Ongoing: p.impactSymptom.IsOngoing,
+	}
 	figure, clause := p.impact.evaluate()
 	impact.Figure, impact.Summary = figure, describeSymptom(p.impactSymptom)+"."
 	if clause != "" {
 		impact.Summary = toSentence(clause)
 	}
-	cause.headline = sentences[0]
 	cause.Evidence, err = p.listEvidence(snapshotID)
 	return cause, impact, err
+}
+
+// describeOnset returns the first sentence of cause.Summary.
+func (p *CausePlan) describeOnset(cause *Cause) string {
+	since := " since "
+	if cause.AlreadyPresent {
+		since = ", already present at "
+	}
+	return p.describeFault() + since + formatClock(cause.Onset.UnixNano()) + "."
 }
 
 func (p *CausePlan) listEvidence(snapshotID string) (evidence []Evidence, _ error) {
@@ -185,11 +192,13 @@ func (p *CausePlan) listEvidence(snapshotID string) (evidence []Evidence, _ erro
 		if err != nil {
 			return nil, fmt.Errorf("encode an evidence query: %w", err)
 		}
-		rows, err := json.Marshal(q.Rows)
-		if err != nil {
-			return nil, fmt.Errorf("encode the rows of query=%s: %w", encodedRequest, err)
+		rows := make([]json.RawMessage, len(q.Rows))
+		for index := range q.Rows {
+			rows[index] = q.Rows[index].JSON
 		}
-		evidence = append(evidence, Evidence{request.Signal, q.summary, encodedRequest, rows})
+		evidence = append(evidence, Evidence{
+			Signal: convertSignal(request.Signal), Summary: q.summary, Query: encodedRequest, Rows: rows,
+		})
 	}
 	return evidence, nil
 }
@@ -342,7 +351,7 @@ func newEvent(scope *localize.Scope, symptom *detect.Symptom) Event {
 	if !symptom.IsOngoing {
 		text += ", until " + formatClock(times.End)
 	}
-	return Event{model.Time(times.Start), symptom.Service, text + "."}
+	return Event{Time: model.Time(times.Start).UTC(), Service: symptom.Service, Summary: text + "."}
 }
 
 // listEvents returns the rollouts of the cause, its mechanism, and the worst symptom of each of a few services.
@@ -353,7 +362,9 @@ func (p *CausePlan) listEvents() (events []Event) {
 		for _, rollout := range service.Rollouts {
 			if rollout.HasOnset {
 				text := fmt.Sprintf("Version %s of %s appears.", rollout.Version, service.Service)
-				events = append(events, Event{model.Time(rollout.Times.Start), service.Service, text})
+				events = append(events, Event{
+					Time: model.Time(rollout.Times.Start).UTC(), Service: service.Service, Summary: text,
+				})
 			}
 		}
 	}
@@ -366,6 +377,6 @@ func (p *CausePlan) listEvents() (events []Event) {
 			isListed[link.Service], events = true, append(events, event)
 		}
 	}
-	slices.SortStableFunc(events, func(left, right Event) int { return cmp.Compare(left.Time, right.Time) })
+	slices.SortStableFunc(events, func(left, right Event) int { return left.Time.Compare(right.Time) })
 	return events
 }

@@ -48,7 +48,7 @@ func (m *measurement) evaluate() (figure Figure, clause string) {
 	if math.IsNaN(current) {
 		return figure, ""
 	}
-	return figure, figure.formatChange(!math.IsNaN(baseline))
+	return figure, formatChange(figure, !math.IsNaN(baseline))
 }
 
 // FilterEqual returns the filter field = value.
@@ -71,7 +71,7 @@ func (p *CausePlan) addQuery(text string, times model.TimeRange, request query.R
 // addComparison adds request for both windows. subject says what its rows are.
 func (p *CausePlan) addComparison(subject string, windows callgraph.Windows, request query.Request) measurement {
 	return measurement{
-		figure:   Figure{Signal: request.Signal},
+		figure:   Figure{Signal: convertSignal(request.Signal)},
 		current:  p.addQuery(subject+", during the anomaly.", windows.Current, request),
 		baseline: p.addQuery(subject+", in the baseline.", windows.Baseline, request),
 	}

@@ -58,15 +58,15 @@ func shortenText(text string, maxRunes int) string {
 }
 
 // formatChange returns a clause such as "the rate of web requests rose from 4/s to 9/s".
-func (f Figure) formatChange(hasBaseline bool) string {
-	baseline, current := formatQuantity(f.Baseline, f.Unit), formatQuantity(f.Current, f.Unit)
+func formatChange(figure Figure, hasBaseline bool) string {
+	baseline, current := formatQuantity(figure.Baseline, figure.Unit), formatQuantity(figure.Current, figure.Unit)
 	switch {
-	case !hasBaseline || f.Current == f.Baseline:
-		return fmt.Sprintf("the %s is %s", f.Name, current)
-	case f.Current < f.Baseline:
-		return fmt.Sprintf("the %s fell from %s to %s", f.Name, baseline, current)
+	case !hasBaseline || figure.Current == figure.Baseline:
+		return fmt.Sprintf("the %s is %s", figure.Name, current)
+	case figure.Current < figure.Baseline:
+		return fmt.Sprintf("the %s fell from %s to %s", figure.Name, baseline, current)
 	default:
-		return fmt.Sprintf("the %s rose from %s to %s", f.Name, baseline, current)
+		return fmt.Sprintf("the %s rose from %s to %s", figure.Name, baseline, current)
 	}
 }
 

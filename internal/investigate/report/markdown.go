@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // markdownEscaper neutralizes the telemetry text that a report quotes.
@@ -14,27 +15,31 @@ var markdownEscaper = strings.NewReplacer(
 )
 
 // FormatMarkdown returns the report for a postmortem.
-func (r *Result) FormatMarkdown() []byte {
+func FormatMarkdown(result *Result) []byte {
 	var report bytes.Buffer
-	// writeLine escapes the string arguments.
+	// writeLine escapes string arguments and writes times in RFC 3339.
 	writeLine := func(format string, arguments ...any) {
 		for index, argument := range arguments {
-			if text, isText := argument.(string); isText {
-				arguments[index] = markdownEscaper.Replace(text)
+			switch value := argument.(type) {
+			case string:
+				arguments[index] = markdownEscaper.Replace(value)
+			case time.Time:
+				arguments[index] = value.Format(time.RFC3339Nano)
 			}
 		}
 		fmt.Fprintf(&report, format+"\n", arguments...)
 	}
-	scopeName := r.Service
+	scopeName := result.Service
 	if scopeName == "" {
 		scopeName = "all services"
 	}
-	writeLine("# Investigation of %s\n\n%s\n", scopeName, r.Summary)
-	writeLine("| | |\n|---|---|\n| Verdict | `%s` |", r.Verdict)
-	writeLine("| Current window | %s to %s |\n| Baseline | %s to %s |", r.Current.Start, r.Current.End,
-		r.Baseline.Start, r.Baseline.End)
-	writeLine("| Services examined | %d |\n| Snapshot | %s |\n| ID | %s |", r.ScopeServiceCount, r.Snapshot, r.ID)
-	for _, cause := range r.Causes {
+	writeLine("# Investigation of %s\n\n%s\n", scopeName, result.Summary)
+	fmt.Fprintf(&report, "| | |\n|---|---|\n| Verdict | `%s` |\n", result.Verdict)
+	writeLine("| Current window | %s to %s |\n| Baseline | %s to %s |", result.Current.Start, result.Current.End,
+		result.Baseline.Start, result.Baseline.End)
+	writeLine("| Services examined | %d |\n| Snapshot | %s |\n| ID | %s |",
+		result.ScopeServiceCount, result.Snapshot, result.ID)
+	for _, cause := range result.Causes {
 		writeLine("\n## Cause %d: %s (%s)\n\n%s\n", cause.Rank, cause.Service, cause.Kind, cause.Summary)
 		if cause.Detail != "" {
 			writeLine("> %s\n", cause.Detail)
@@ -54,33 +59,29 @@ func (r *Result) FormatMarkdown() []byte {
 		for _, evidence := range cause.Evidence {
 			writeLine("\n**%s.** %s\n\n```json", evidence.Signal, evidence.Summary)
 			// Compact JSON has no line break, so it cannot close the code block.
-			var rows []json.RawMessage
-			if err := json.Unmarshal(evidence.Rows, &rows); err != nil {
-				rows = nil
-			}
-			for _, line := range append([]json.RawMessage{evidence.Query}, rows...) {
+			for _, line := range append([]json.RawMessage{evidence.Query}, evidence.Rows...) {
 				report.Write(line)
 				report.WriteByte('\n')
 			}
 			writeLine("```")
 		}
 	}
-	if len(r.Observations) > 0 {
+	if len(result.Observations) > 0 {
 		writeLine("\n## Observations\n")
 	}
-	for _, event := range r.Observations {
+	for _, event := range result.Observations {
 		writeLine("- %s: %s", event.Time, event.Summary)
 	}
-	if len(r.RuledOut) > 0 {
+	if len(result.RuledOut) > 0 {
 		writeLine("\n## Ruled out\n")
 	}
-	for _, candidate := range r.RuledOut {
+	for _, candidate := range result.RuledOut {
 		writeLine("- %s (%s): %s", candidate.Service, candidate.Kind, candidate.Reason)
 	}
-	if len(r.Gaps) > 0 {
+	if len(result.Gaps) > 0 {
 		writeLine("\n## What could not be seen\n")
 	}
-	for _, gap := range r.Gaps {
+	for _, gap := range result.Gaps {
 		writeLine("- %s", gap)
 	}
 	return report.Bytes()

@@ -229,7 +229,7 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		return p.addQuery(subject+text, times, request)
 	}
 	compared := measurement{
-		figure:   Figure{Signal: model.Metrics, Unit: symptom.Unit},
+		figure:   Figure{Signal: convertSignal(model.Metrics), Unit: symptom.Unit},
 		current:  addWindow(", during the anomaly.", queries[1].Times),
 		baseline: addWindow(", in the baseline.", queries[0].Times),
 	}

@@ -222,7 +222,7 @@ func (p *CausePlan) planQueueDelay(service string) measurement {
 	p.example = cmp.Or(p.example, deliveries[1].Consumer)
 	return measurement{
 		figure: Figure{
-			Signal: model.Traces, Name: "queue delay of messages to " + service, Unit: detect.UnitMillis,
+			Signal: convertSignal(model.Traces), Name: "queue delay of messages to " + service, Unit: detect.UnitMillis,
 		},
 		current:      addDelivery(", during the anomaly.", deliveries[1]),
 		baseline:     addDelivery(", in the baseline.", deliveries[0]),

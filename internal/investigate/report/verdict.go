@@ -39,6 +39,7 @@ func (a *Analysis) BuildResult() (*Result, error) {
 		Symptoms: []Symptom{}, Causes: []Cause{}, Coverage: a.listIncompleteCoverage(), RuledOut: a.listRuledOut(),
 		Observations: a.listObservations(), ScopeServiceCount: len(a.Scope.Services),
 	}
+	var causeSentence string
 	for _, plan := range a.Plans {
 		cause, impact, err := plan.BuildCause(a.SnapshotID)
 		if err != nil {
@@ -48,18 +49,19 @@ func (a *Analysis) BuildResult() (*Result, error) {
 			a.Unexplained = append(a.Unexplained, plan.impactSymptom)
 			continue
 		}
+		causeSentence = cmp.Or(causeSentence, plan.describeOnset(&cause))
 		cause.Rank, impact.CauseRank = len(result.Causes)+1, len(result.Causes)+1
 		result.Causes, result.Symptoms = append(result.Causes, cause), append(result.Symptoms, impact)
 	}
 	result.Gaps = a.listGaps(result.Coverage)
-	result.Verdict, result.Summary = a.conclude(result)
+	result.Verdict, result.Summary = a.conclude(result, causeSentence)
 	if omittedCount := a.countIncomplete() - min(len(result.Coverage), maxCoverageLength); omittedCount > 0 {
 		slices.SortStableFunc(result.Coverage, func(left, right Coverage) int {
 			getRank := func(entry Coverage) int {
 				return strings.Count(entry.Status, coverage.StatusNotYetDue.String())
 			}
 			return cmp.Or(cmp.Compare(getRank(left), getRank(right)),
-				cmp.Compare(left.CoveredThrough, right.CoveredThrough))
+				left.CoveredThrough.Compare(right.CoveredThrough))
 		})
 		result.Coverage = result.Coverage[:min(len(result.Coverage), maxCoverageLength)]
 		result.Gaps = append(result.Gaps, fmt.Sprintf("%d more signals, which lag less, are incomplete.", omittedCount))
@@ -84,9 +86,9 @@ func (a *Analysis) listIncompleteCoverage() []Coverage {
 			continue
 		}
 		entry := Coverage{
-			Service: covered.Service, Signal: covered.Signal, Status: covered.Status.String(),
+			Service: covered.Service, Signal: convertSignal(covered.Signal), Status: covered.Status.String(),
 			LaggingSources: []string{},
-			CoveredThrough: model.Time(covered.CoveredThrough),
+			CoveredThrough: model.Time(covered.CoveredThrough).UTC(),
 			LagSeconds: RoundFigure(max(0,
 				float64(a.Current.End)-float64(covered.CoveredThrough)) / float64(time.Second)),
 		}
@@ -100,23 +102,25 @@ func (a *Analysis) listIncompleteCoverage() []Coverage {
 
 // listGaps returns a sentence for each thing that the investigation could not see.
 func (a *Analysis) listGaps(incomplete []Coverage) []string {
-	gaps, dueTime := append([]string{}, slices.Concat(a.Omissions, a.Notes)...), model.Time(a.Current.End)
+	gaps, dueTime := append([]string{}, slices.Concat(a.Omissions, a.Notes)...), a.Current.End
 	for _, entry := range incomplete {
 		if entry.Status == coverage.StatusNotYetDue.String() {
-			dueTime = min(dueTime, entry.CoveredThrough)
+			dueTime = min(dueTime, entry.CoveredThrough.UnixNano())
 			continue
 		}
 		reason := "a shard has not reported since"
 		if len(entry.LaggingSources) > 0 {
 			reason = "waiting for " + formatList(entry.LaggingSources)
 		}
-		gaps = append(gaps, fmt.Sprintf("The %s of %s are covered only through %s, %s s before the end of the window (%s).",
-			entry.Signal, entry.Service, formatClock(int64(entry.CoveredThrough)), formatQuantity(entry.LagSeconds, ""),
+		gaps = append(gaps, fmt.Sprintf(
+			"The %s of %s are covered only through %s, %s s before the end of the window (%s).",
+			entry.Signal, entry.Service, formatClock(entry.CoveredThrough.UnixNano()),
+			formatQuantity(entry.LagSeconds, ""),
 			reason))
 	}
-	if int64(dueTime) < a.Current.End {
+	if dueTime < a.Current.End {
 		gaps = append(gaps, fmt.Sprintf("Records after %s were searched, but more of them can still arrive.",
-			formatClock(int64(dueTime))))
+			formatClock(dueTime)))
 	}
 	for _, name := range a.Scope.ListServices() {
 		service := a.Scope.Services[name]
@@ -156,15 +160,17 @@ func (a *Analysis) listRuledOut() []RuledOut {
 		} else if origins[name] != "" {
 			reason = "the service inherits its symptoms from " + origins[name]
 			inherited = append(inherited, RuledOut{
-				Service: name, Kind: attribution.KindService, Reason: toSentence(reason),
+				Service: name, Kind: string(attribution.KindService), Reason: toSentence(reason),
 			})
 		}
 		for _, rollout := range a.Scope.Services[name].Rollouts {
 			isCause := causes[name] != nil && causes[name].Kind == attribution.KindRelease
 			if !isCause && rollout.Times.End > a.Baseline.Start {
 				releases = append(releases, RuledOut{
-					name, attribution.KindRelease, map[string]any{versionKey: rollout.Version},
-					fmt.Sprintf("Version %s appeared by %s, but %s.", rollout.Version, formatClock(rollout.Times.End),
+					Service: name, Kind: string(attribution.KindRelease),
+					Attributes: map[string]any{versionKey: rollout.Version},
+					Reason: fmt.Sprintf("Version %s appeared by %s, but %s.",
+						rollout.Version, formatClock(rollout.Times.End),
 						reason),
 				})
 			}
@@ -188,40 +194,40 @@ func (a *Analysis) listObservations() []Event {
 	}
 	events = events[:min(len(events), maxListLength)]
 	slices.SortFunc(events, func(left, right Event) int {
-		return cmp.Or(cmp.Compare(left.Time, right.Time), cmp.Compare(left.Summary, right.Summary))
+		return cmp.Or(left.Time.Compare(right.Time), cmp.Compare(left.Summary, right.Summary))
 	})
 	return slices.Compact(events)
 }
 
 // conclude returns the verdict and its summary. It ends a chosen window without an anomaly where coverage ends.
-func (a *Analysis) conclude(result *Result) (Verdict, string) {
+func (a *Analysis) conclude(result *Result, causeSentence string) (verdict, summary string) {
 	if len(result.Causes) > 0 {
-		return VerdictCauseFound, result.Symptoms[0].Summary + " " + result.Causes[0].headline
+		return VerdictCauseFound, result.Symptoms[0].Summary + " " + causeSentence
 	}
 	if obstacle := a.findObstacle(); obstacle != "" {
 		return VerdictInconclusive, obstacle
 	}
-	summary := fmt.Sprintf("No harm in the %d services in scope", len(a.Scope.Services))
-	coveredThrough := result.Current.End
+	summary = fmt.Sprintf("No harm in the %d services in scope", len(a.Scope.Services))
+	coveredThrough := a.Current.End
 	for _, entry := range result.Coverage {
 		if !a.IsCurrentChosen || entry.Status != coverage.StatusNotYetDue.String() ||
-			entry.CoveredThrough <= result.Current.Start {
+			entry.CoveredThrough.UnixNano() <= a.Current.Start {
 			return VerdictInconclusive, fmt.Sprintf(
 				"No harm was found, but %d signals in scope have not covered the window. Run again once they have.",
 				a.countIncomplete())
 		}
-		coveredThrough = min(coveredThrough, entry.CoveredThrough)
+		coveredThrough = min(coveredThrough, entry.CoveredThrough.UnixNano())
 	}
-	if coveredThrough < result.Current.End {
+	if coveredThrough < a.Current.End {
 		summary += fmt.Sprintf(" through %s, where coverage ends. The newer data that has arrived shows none either.",
-			formatClock(int64(coveredThrough)))
+			formatClock(coveredThrough))
 	} else {
 		summary += ", whose sources have all covered the window."
 	}
 	if len(a.Ended) > 0 {
 		summary += " Earlier, " + newEvent(a.Scope, a.Ended[0]).Summary
 	}
-	result.Current.End, result.Coverage = coveredThrough, []Coverage{}
+	result.Current.End, result.Coverage = model.Time(coveredThrough).UTC(), []Coverage{}
 	return VerdictNoAnomaly, summary
 }
 
@@ -233,7 +239,7 @@ func (a *Analysis) findObstacle() string {
 		if a.Unexplained[0].IsTooRecent {
 			reason = "That is too recent to tell from a burst. Run again in 30 s."
 		}
-		return fmt.Sprintf("From %s, %s %s", formatClock(int64(event.Time)), event.Summary, reason)
+		return fmt.Sprintf("From %s, %s %s", formatClock(event.Time.UnixNano()), event.Summary, reason)
 	}
 	if root := a.Scope.Services[a.Scope.Root]; a.Scope.Root != "" && (root == nil || root.Extent.IsEmpty()) {
 		return fmt.Sprintf("No record of either window has the service name %q.", a.Scope.Root)
