@@ -37,3 +37,17 @@ The agent cannot know what applications still hold. Deriving the watermark from 
 uncovered, which is the case that the agent exists to fix, so it is the spool time minus a configured delay. That statement
 is false in two foreseeable cases: after the agent was down, and after it refused a request. In both, applications hold old
 records, so the watermark stands still for 30 s, the default maximum backoff of OpenTelemetry exporters.
+
+## Records that the store rejects after the agent's 200
+
+The agent cannot predict every rejection. It does not know the tenant's retention, attribute and series limits, nor the
+store's clock before its first contact. Such records were counted and deleted.
+
+| Option | Result |
+|---|---|
+| Answer 503 until the first contact | Defeats the spool when a host boots during an outage, and covers only the clock |
+| Retry the batch until it is accepted | One record of the year 2099 blocks the signal, and the store deduplicates the retry |
+| Quarantine without a bound | A tenant at its series limit has a rejection in every batch, and fills the disk |
+| Quarantine in the spool's free space (chosen) | Covers every reason. An eviction is logged and counted. |
+
+The file records how many rejections the application was told of, so those do not use the quarantine.

@@ -99,7 +99,7 @@ func (h *harness) requireNoError(err error) {
 
 func (h *harness) reopen() {
 	var err error
-	h.spool, err = openSpool(h.directory, "host", testLimitBytes, time.Second)
+	h.spool, err = openSpool(h.directory, "host", testLimitBytes, time.Second, slog.New(slog.DiscardHandler))
 	h.requireNoError(err)
 }
 
@@ -148,9 +148,11 @@ func TestDeliveryAfterFault(t *testing.T) {
 		expectedBodies string
 	}{
 		{"crash before sending", func(*harness) {}, "abc"},
-		{"crash before recording the acknowledgement", func(h *harness) { h.restoreAfter(func() { h.deliver() }) }, "abc"},
+		{"crash before recording the acknowledgement",
+			func(h *harness) { h.restoreAfter(func() { h.deliver() }) }, "abc"},
 		{"crash while writing", func(h *harness) {
-			h.requireNoError(os.WriteFile(filepath.Join(h.directory, ".00000000000000000002.batch123"), []byte("ESP"), 0o600))
+			h.requireNoError(
+				os.WriteFile(filepath.Join(h.directory, ".00000000000000000002.batch123"), []byte("ESP"), 0o600))
 		}, "abc"},
 		{"application resends after the crash", func(h *harness) { h.reopen(); h.appendBodies("a", "b") }, "abc"},
 		{"permanent refusal", func(h *harness) { h.appendBodies("invalid") }, "abc"},
@@ -193,7 +195,8 @@ func TestSpoolOfVersion1IsDeliveredOnce(t *testing.T) {
 	for name, storedCount := range map[string]int{"replaced cluster": 0, "outage": 1, "lost acknowledgement": 2} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			h.requireNoError(errors.Join(os.RemoveAll(h.directory), os.CopyFS(h.directory, os.DirFS("testdata/spool-1"))))
+			h.requireNoError(
+				errors.Join(os.RemoveAll(h.directory), os.CopyFS(h.directory, os.DirFS("testdata/spool-1"))))
 			var expected []string
 			for index := range uint64(4) {
 				_, body, err := readBatchFile(h.spool.getPath(index))
@@ -236,7 +239,8 @@ func TestFullSpoolRefusesAndHoldsWatermark(t *testing.T) {
 	if err := h.spool.append(batchHeader{}, []byte("refused"), nil); !model.HasCode(err, model.CodeRateLimited) {
 		t.Fatalf("error=%v, expected rate_limited", err)
 	}
-	if err := h.spool.append(batchHeader{}, make([]byte, testLimitBytes), nil); !model.HasCode(err, model.CodeTooLarge) {
+	if err := h.spool.append(batchHeader{}, make([]byte, testLimitBytes), nil); !model.HasCode(err,
+		model.CodeTooLarge) {
 		t.Fatalf("error=%v, expected too_large", err)
 	}
 	h.deliver()
@@ -293,10 +297,16 @@ func TestRetryGetsTheSameBatchID(t *testing.T) {
 func TestApplicationLearnsOfInvalidRequests(t *testing.T) {
 	h := newHarness(t)
 	ingester := h.receiveRequests(newLogRequest(1e18, ""))
-	h.deliver()
-	result, err := ingester.Write(t.Context(), newLogRequest(time.Now().Add(model.Day).UnixNano(), ""))
-	if err != nil || result.RejectedCount != 1 || !strings.Contains(result.RejectedMessage, "clock") {
-		t.Errorf("a record of tomorrow has result=%+v and error=%v, expected a rejection", result, err)
+	for _, phase := range []string{"before the first acknowledgement", "after it"} {
+		result, err := ingester.Write(t.Context(), newLogRequest(time.Now().Add(model.Day).UnixNano(), ""))
+		if err != nil || result.RejectedCount != 1 || !strings.Contains(result.RejectedMessage, "clock") {
+			t.Errorf("%s: a record of tomorrow has result=%+v and error=%v, expected a rejection", phase, result, err)
+		}
+		header, err := readBatchHeader(h.spool.getPath(h.spool.nextIndex - 1))
+		if err != nil || header.reportedRejections != 1 {
+			t.Errorf("%s: header=%+v error=%v, expected one reported rejection", phase, header, err)
+		}
+		h.deliver()
 	}
 	for expectedCode, request := range map[model.Code]ingest.Request{
 		model.CodeInvalidArgument:      {Signal: model.Logs, Body: []byte{0x0a, 0x7f}},
@@ -316,7 +326,8 @@ func FuzzDecodeBatchHeader(f *testing.F) {
 			return
 		}
 		decoded, err := decodeBatchHeader("", encodeBatchFile(header, nil))
-		if header.payloadChecksum = 0; err != nil || decoded != header {
+		header.payloadChecksum = 0
+		if err != nil || decoded != header {
 			t.Errorf("decoded=%+v, error=%v, expected %+v", decoded, err, header)
 		}
 	})

@@ -43,13 +43,13 @@ func (c *storeClock) estimateTime() (timeNanos int64, isKnown bool) {
 	return c.storeTime.Add(time.Since(c.observedAt)).UnixNano(), !c.storeTime.IsZero()
 }
 
-// getMaxRecordTime returns the newest record time that the store accepts, or 0 if that is unknown. A node whose clock
-// is behind both this host's and an earlier answer does not lower it.
+// getMaxRecordTime returns the newest record time that the store accepts. Before the first acknowledgement, it uses
+// this host's clock. A node whose clock is behind both this host's and an earlier response does not lower it.
 func (c *storeClock) getMaxRecordTime() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.storeTime.IsZero() {
-		return 0
+		return time.Now().Add(maxClockSkew).UnixNano()
 	}
 	elapsed := time.Since(c.observedAt)
 	confirmedHostTime := min(time.Now().UnixNano(), c.latestStoreTime.Add(elapsed).UnixNano())

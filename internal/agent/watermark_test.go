@@ -22,7 +22,8 @@ func TestWatermarkFollowsTheSlowestProcess(t *testing.T) {
 		}{
 			{"other processes may not have sent yet", 0, map[string]time.Duration{"a": 0}, coverage.LatenessBound},
 			{"one current process", 5 * time.Minute, map[string]time.Duration{"a": 0}, delay},
-			{"one late process", time.Minute, map[string]time.Duration{"a": 0, "b": 40 * time.Second}, 50 * time.Second},
+			{"one late process", time.Minute, map[string]time.Duration{"a": 0, "b": 40 * time.Second},
+				50 * time.Second},
 			{"an old record", 0, map[string]time.Duration{"b": time.Hour}, 50 * time.Second},
 			{"one idle process", 5 * time.Minute, map[string]time.Duration{"a": 0}, coverage.LatenessBound},
 			{"the idle process is forgotten", processRetention, map[string]time.Duration{"a": 0}, delay},
@@ -52,7 +53,8 @@ func TestOneFastClockDoesNotAdvanceTheWatermark(t *testing.T) {
 			tracker.observeRequest(map[string]int64{"a": time.Now().Add(model.Day).UnixNano()})
 			limit := time.Now().Add(min(storeOffset, 0))
 			if lag := limit.Sub(time.Unix(0, tracker.advanceWatermark())); lag < 0 || lag > time.Second {
-				t.Errorf("store_offset=%s: the watermark is %s behind the slower clock, expected 0 to 1s", storeOffset, lag)
+				t.Errorf("store_offset=%s: the watermark is %s behind the slower clock, expected 0 to 1s",
+					storeOffset, lag)
 			}
 		})
 	}
