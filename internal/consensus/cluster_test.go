@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -122,10 +122,7 @@ func startClusterWithTimeout(t *testing.T, nodeCount int, electionTimeout time.D
 	t.Cleanup(c.network.Close)
 	for index := range nodeCount {
 		node := &testNode{cluster: c, disk: waltest.NewFileSystem()}
-		address, err := c.network.AddProxy(func() string { return node.listenAddress.Load().(string) })
-		if err != nil {
-			t.Fatal(err)
-		}
+		address := c.network.AddProxy(t, func() string { return node.listenAddress.Load().(string) })
 		node.peer = model.Peer{ID: model.NodeID(index + 1), Address: address}
 		c.nodes = append(c.nodes, node)
 		node.start()
@@ -155,10 +152,7 @@ func (n *testNode) getStampPath() string {
 }
 
 func (n *testNode) open() (*Host, error) {
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
+	listener := porttest.Listen(n.cluster.t)
 	n.cluster.witnessedPeers.Store(n.peer, true)
 	n.listenAddress.Store(listener.Addr().String())
 	n.transport = rpc.NewTransport(rpc.Options{

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -48,10 +48,8 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func newProxiedTransport(t *testing.T, network *rpctest.Network, id model.NodeID) *rpc.Transport {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
-	address, err := network.AddProxy(listener.Addr().String)
-	requireSuccess(t, err)
+	listener := porttest.Listen(t)
+	address := network.AddProxy(t, listener.Addr().String)
 	return rpc.NewTransport(rpc.Options{Self: model.Peer{ID: id, Address: address}, Listener: listener})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -33,10 +34,7 @@ func newTestCluster(t testing.TB, nodeCount int, logs []shard.History) *testClus
 		catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: len(logs)}}},
 	)
 	for index := range nodeCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		listener := porttest.Listen(t)
 		transport := rpc.NewTransport(rpc.Options{
 			Self: model.Peer{
 				ID: model.NodeID(index + 1),

@@ -3,10 +3,12 @@ package fileutil
 import (
 	"testing"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/porttest"
 )
 
 func TestListenTCPWaitsForThePredecessor(t *testing.T) {
-	predecessor, err := ListenTCP("127.0.0.1:0")
+	predecessor, err := ListenTCP(porttest.ReserveAddress(t))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,19 +7,11 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/porttest"
 )
 
-func openLoopbackListener(t *testing.T) net.Listener {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener
-}
-
 func TestServerSelectsHighestCommonVersion(t *testing.T) {
-	server := NewTransport(Options{Self: model.Peer{ID: 1}, Listener: openLoopbackListener(t)})
+	server := NewTransport(Options{Self: model.Peer{ID: 1}, Listener: porttest.Listen(t)})
 	defer server.Close()
 	const oldest, newest = model.MinClusterVersion, model.MaxClusterVersion
 	for _, testCase := range []struct {
@@ -48,7 +40,7 @@ func TestServerSelectsHighestCommonVersion(t *testing.T) {
 }
 
 func TestClientRefusesVersionThatItDidNotOffer(t *testing.T) {
-	listener := openLoopbackListener(t)
+	listener := porttest.Listen(t)
 	go func() {
 		if socket, err := listener.Accept(); err == nil {
 			defer socket.Close()
@@ -56,7 +48,7 @@ func TestClientRefusesVersionThatItDidNotOffer(t *testing.T) {
 			_ = writeHello(socket, Hello{MinVersion: model.MaxClusterVersion + 1, Version: model.MaxClusterVersion + 1})
 		}
 	}()
-	client := NewTransport(Options{Self: model.Peer{ID: 1}, Listener: openLoopbackListener(t)})
+	client := NewTransport(Options{Self: model.Peer{ID: 1}, Listener: porttest.Listen(t)})
 	defer client.Close()
 	_, err := client.Call(t.Context(), model.Peer{Address: listener.Addr().String()}, Control, "method", nil)
 	if !model.HasCode(err, model.CodeUnavailable) || !strings.Contains(err.Error(), "supports RPC versions") {

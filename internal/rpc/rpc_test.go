@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http/httptest"
 	"strings"
 	"sync"
@@ -15,22 +14,13 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/porttest"
 )
-
-func createListener(t *testing.T) net.Listener {
-	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener
-}
 
 // startEchoNode returns a transport that serves the method "echo".
 func startEchoNode(t *testing.T, id model.NodeID, options Options) *Transport {
 	t.Helper()
-	options.Self.ID, options.Listener = id, createListener(t)
+	options.Self.ID, options.Listener = id, porttest.Listen(t)
 	transport := NewTransport(options)
 	t.Cleanup(func() { _ = transport.Close() })
 	transport.Handle("echo", func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) { return request, nil })
@@ -114,7 +104,7 @@ func TestCancellationAndDeadlineReachHandler(t *testing.T) {
 func TestSilentPeerTimesOutButSlowHandlerDoesNot(t *testing.T) {
 	options := Options{PeerTimeout: 600 * time.Millisecond}
 	client, server := startEchoNode(t, 1, options), startEchoNode(t, 2, options)
-	silent := model.Peer{ID: 3, Address: createListener(t).Addr().String()}
+	silent := model.Peer{ID: 3, Address: porttest.Listen(t).Addr().String()}
 	if _, err := client.Call(t.Context(), silent, Control, "echo", nil); !model.HasCode(err, model.CodeUnavailable) {
 		t.Errorf("silent peer: error=%v, expected code %s", err, model.CodeUnavailable)
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 const (
@@ -344,11 +345,12 @@ func (c *testCluster) listLiveParts() []*catalog.Part {
 
 func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {
 	c.t.Helper()
-	for start := time.Now(); !isSatisfied(); time.Sleep(testPollInterval / 4) {
-		if time.Since(start) > waitTimeout {
-			c.t.Fatalf("timeout waiting until %s; statistics=%+v", description, c.state.ComputeStatistics())
+	waittest.WaitForSuccess(c.t, waitTimeout, func() error {
+		if !isSatisfied() {
+			return fmt.Errorf("condition=%q is false; statistics=%+v", description, c.state.ComputeStatistics())
 		}
-	}
+		return nil
+	})
 }
 
 // waitForAllParts waits until isSatisfied holds for every live and superseded part.

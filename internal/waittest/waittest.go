@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// The interval between two checks is a twentieth of the elapsedTime time, within these limits.
+// The interval between two checks is a twentieth of the elapsed time, within these limits.
 const minPollInterval, maxPollInterval = 100 * time.Microsecond, 250 * time.Millisecond
 
 // WaitForSuccess calls check until it returns nil. After timeout, it fails t with the last error.

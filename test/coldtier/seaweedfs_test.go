@@ -3,7 +3,7 @@ package coldtier
 import (
 	"flag"
 	"fmt"
-	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,21 +13,11 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 var weedFlag = flag.String("weed", "", "path of the SeaweedFS binary, for TestColdTierOnSeaweedFS")
-
-// findFreePorts returns distinct loopback ports that were free during the call.
-func findFreePorts(t *testing.T, count int) (ports []int) {
-	for range count {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		requireSuccess(t, err)
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
-	}
-	return ports
-}
 
 // startSeaweedFS starts an S3 server that checks signatures, on loopback and without telemetry, and returns its URL.
 func startSeaweedFS(t *testing.T, bucket string) string {
@@ -45,7 +35,10 @@ func startSeaweedFS(t *testing.T, bucket string) string {
 			*weedFlag, "server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
 			"-master.volumeSizeLimitMB=64", "-volume.max=32", "-s3", "-s3.config=" + identityFile, "-s3.port.iceberg=0",
 		}}
-	ports := findFreePorts(t, 8)
+	var ports [8]uint16
+	for index := range ports {
+		ports[index] = netip.MustParseAddrPort(porttest.ReserveAddress(t)).Port()
+	}
 	for index, component := range []string{"s3", "master", "volume", "filer"} {
 		process.Argv = append(process.Argv, fmt.Sprintf("-%s.port=%d", component, ports[2*index]),
 			fmt.Sprintf("-%s.port.grpc=%d", component, ports[2*index+1]))

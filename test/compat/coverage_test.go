@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
@@ -36,7 +37,7 @@ remote_write: [{url: "%s/prometheus/api/v1/write"}]
 func startGateway(t *testing.T, name, nodeURL string) (sendLogs func(recordTime int64) error) {
 	const resource = `{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"ledger"}},
 		{"key":"host.name","value":{"stringValue":"%s"}}]},"scopeLogs":[{"logRecords":[{"timeUnixNano":"%d"}]}]}`
-	address := findFreeAddress(t)
+	address := porttest.ReserveAddress(t)
 	configuration := writeFile(t, fmt.Sprintf(gatewayConfiguration, address, nodeURL))
 	startProgram(t, exec.CommandContext(t.Context(), *collectorPath, "--config="+configuration))
 	post := func(body []byte) error {
@@ -71,7 +72,7 @@ func startDiscovery(t *testing.T, nodeURL string) (address string, removeTarget 
 	}
 	targetsPath := writeFile(t, fmt.Sprintf(`[{targets: [%q, %q]}]`, addresses[0], addresses[1]))
 	startProgram(t, exec.CommandContext(t.Context(), *prometheusPath,
-		"--web.listen-address="+findFreeAddress(t), "--storage.tsdb.path="+t.TempDir(),
+		"--web.listen-address="+porttest.ReserveAddress(t), "--storage.tsdb.path="+t.TempDir(),
 		"--config.file="+writeFile(t, fmt.Sprintf(discoveryConfiguration, targetsPath, nodeURL))))
 	return addresses[1], func() {
 		if err := os.WriteFile(targetsPath, fmt.Appendf(nil, `[{targets: [%q]}]`, addresses[0]), 0o600); err != nil {

@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -26,6 +25,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/waittest"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -78,12 +78,6 @@ var collectorRequests = [model.SignalCount]string{
 	model.Logs: `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":%d,$A}]}]}]}`,
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener := mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 func writeFile(t *testing.T, contents string) string {
 	path := filepath.Join(t.TempDir(), "config.yaml")
 	if err := os.WriteFile(path, []byte(contents), 0o600); err != nil {
@@ -122,7 +116,7 @@ func startPrometheus(t *testing.T, nodeURL string) string {
 		}))
 	target := httptest.NewServer(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	t.Cleanup(target.Close)
-	address := findFreeAddress(t)
+	address := porttest.ReserveAddress(t)
 	startProgram(t, exec.CommandContext(t.Context(), *prometheusPath, "--web.listen-address="+address,
 		"--storage.tsdb.path="+t.TempDir(),
 		"--config.file="+writeFile(t, fmt.Sprintf(prometheusConfiguration, target.Listener.Addr(), nodeURL))))
@@ -179,7 +173,7 @@ func TestStockSendersLoseAndDuplicateNothing(t *testing.T) {
 		fmt.Sprintf("tenants: {default: {ingest_bytes_per_second: %d}}", tenantRate))
 	// The Go SDK does not retry a refused connection, so its own node stays up while the others are killed.
 	ingressNode, sdkNode, otherNode := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
-	collectorAddress := findFreeAddress(t)
+	collectorAddress := porttest.ReserveAddress(t)
 	startProgram(t, exec.CommandContext(t.Context(), *collectorPath, "--config="+
 		writeFile(t, fmt.Sprintf(collectorConfiguration, collectorAddress, ingressNode.URL, ingressNode.GRPCAddress))))
 	sdk := exec.CommandContext(t.Context(), *sdkPath)

@@ -173,9 +173,7 @@ func setFlag(process *devcluster.Process, name, value string) {
 
 func (c *cluster) prepareNode(process *devcluster.Process) *node {
 	member := &node{Process: process}
-	var err error
-	member.proxyAddress, err = c.network.AddProxy(func() string { return process.RPCAddress })
-	c.require(err)
+	member.proxyAddress = c.network.AddProxy(c.t, func() string { return process.RPCAddress })
 	setFlag(process, "--advertise-host", member.proxyAddress)
 	c.superviseProcess(member)
 	return member

@@ -12,7 +12,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -29,6 +28,7 @@ import (
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/porttest"
 )
 
 const (
@@ -66,17 +66,6 @@ func createKeyPair(t *testing.T) config.KeyPair {
 	requireSuccess(t,
 		os.WriteFile(pair.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	return pair
-}
-
-// findFreeAddresses searches below the ephemeral range, from which a connection could take a port before its node does.
-func findFreeAddresses(count int) (addresses []string) {
-	for port := 2000 + mathrand.IntN(2000); len(addresses) < count; port++ {
-		if listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
-			addresses = append(addresses, listener.Addr().String())
-			listener.Close()
-		}
-	}
-	return addresses
 }
 
 type secureCluster struct {
@@ -118,7 +107,10 @@ func (c *secureCluster) start() {
 		Transport: &http.Transport{TLSClientConfig: c.clientTLS.Clone(), ForceAttemptHTTP2: true},
 	}
 
-	addresses := findFreeAddresses(9)
+	var addresses [9]string
+	for index := range addresses {
+		addresses[index] = porttest.ReserveAddress(t)
+	}
 	for index := range 3 {
 		c.nodes = append(c.nodes, node.Options{
 			Name: "node-" + strconv.Itoa(index), DataDirectory: t.TempDir(), Config: configuration,

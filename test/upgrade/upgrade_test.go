@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -25,6 +26,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 var release = flag.String("release", "", "write testdata/RELEASE.tar.gz")
@@ -127,7 +129,20 @@ func TestFixturesOpenWhole(t *testing.T) {
 	}
 }
 
+// lockFixturePorts waits until no other run of this package uses the ports from basePort, and holds them until t ends.
+func lockFixturePorts(t *testing.T) {
+	const lockPort = basePort + 200
+	waittest.WaitForSuccess(t, 10*time.Minute, func() error {
+		lock, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", lockPort))
+		if err == nil {
+			t.Cleanup(func() { _ = lock.Close() })
+		}
+		return err
+	})
+}
+
 func checkFixture(t *testing.T, path string) {
+	lockFixturePorts(t)
 	directory := t.TempDir()
 	runTar(t, "-xzf", path, "-C", directory)
 	data, err := os.ReadFile(filepath.Join(directory, expectationsFileName))
@@ -192,6 +207,7 @@ func TestWriteFixture(t *testing.T) {
 	if *release == "" {
 		t.Skip("needs -release")
 	}
+	lockFixturePorts(t)
 	directory := t.TempDir()
 	cluster, store := devclustertest.Start(t,
 		devcluster.Options{Directory: directory, NodeCount: 3, ShardCount: 2, BasePort: basePort}, configuration)

@@ -6,7 +6,9 @@ import (
 	"io"
 	"net"
 	"sync"
+	"testing"
 
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -31,11 +33,8 @@ func NewNetwork() *Network {
 }
 
 // AddProxy returns the address of a new proxy. It calls getTarget for the node's listening address on each connection.
-func (n *Network) AddProxy(getTarget func() string) (string, error) {
-	listener, err := new(net.ListenConfig).Listen(n.ctx, "tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
+func (n *Network) AddProxy(t testing.TB, getTarget func() string) string {
+	listener := porttest.Listen(t)
 	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
 	n.goroutines.Go(func() {
 		for {
@@ -46,7 +45,7 @@ func (n *Network) AddProxy(getTarget func() string) (string, error) {
 			n.goroutines.Go(func() { n.forwardConnection(caller, listener.Addr().String(), getTarget()) })
 		}
 	})
-	return listener.Addr().String(), nil
+	return listener.Addr().String()
 }
 
 // Cut stalls the connections that one proxy address dials to another, without closing them, as a firewall that drops

@@ -2,21 +2,18 @@
 package rpctest
 
 import (
-	"net"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 // NewTransport returns a Transport on a free loopback port. It closes when the test ends.
 func NewTransport(t testing.TB, id model.NodeID) *rpc.Transport {
 	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := porttest.Listen(t)
 	transport := rpc.NewTransport(rpc.Options{
 		Self: model.Peer{ID: id}, Listener: listener,
 		// A single slot exposes work that blocks while it holds one.

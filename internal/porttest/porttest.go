@@ -1,0 +1,50 @@
+// Package porttest gives a test loopback ports that no concurrent test, in any process, can get.
+//
+// A port from Listen on port 0 is free for reuse once its listener closes. Another test can then take it before a
+// server starts on it, or receive the calls that are meant for a stopped server.
+package porttest
+
+import (
+	"net"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// releaseDelay keeps a port reserved while the test's remaining cleanups stop the clients that still dial it.
+const releaseDelay = 5 * time.Second
+
+// ReserveAddress returns an address on which this process or a child can listen any number of times until t ends.
+// Connections to it are refused while nothing listens.
+//
+// The reservation is a socket that is bound but does not listen. Linux never assigns its port automatically, but lets
+// a listener with SO_REUSEADDR, which Go sets, bind it by number.
+func ReserveAddress(t testing.TB) string {
+	t.Helper()
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	requireSuccess(t, err)
+	t.Cleanup(func() { time.AfterFunc(releaseDelay, func() { _ = unix.Close(socket) }) })
+	requireSuccess(t, unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	requireSuccess(t, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	address, err := unix.Getsockname(socket)
+	requireSuccess(t, err)
+	return "127.0.0.1:" + strconv.Itoa(address.(*unix.SockaddrInet4).Port)
+}
+
+// Listen returns a listener on an address from ReserveAddress. It closes when t ends.
+func Listen(t testing.TB) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", ReserveAddress(t))
+	requireSuccess(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("reserve a loopback port: %v", err)
+	}
+}
