@@ -32,6 +32,7 @@ Shards do not know which origins are retired. Under heavy pod churn they forget 
 
 `X-Source-Closed` reached only the source's own shard, so 12 of 16 recorded controls were inconclusive; now none is. A relayed origin carries a hash of its sender,
 and a closure goes to all partitions. The first version used the sender of the newest record, which closed a pod that a second, slower gateway also carried.
+The second gave no sender to origins without a host, which brought all 12 back.
 
 ## Backfills
 

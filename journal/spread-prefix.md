@@ -30,7 +30,9 @@ say that they lack one.
 
 Such a seal pins the previous epoch for each tenant with a recent spread batch. Pins already survive flushes and merges, so no reader changed.
 
-The price is that a shard without a quorum, which takes two failed nodes, freezes the reads of such a tenant. Its coverage was frozen already. A failover
+The wait for the report raised the median acknowledgement of a sequential sender of small batches from 3.4 / 3.2 / 3.1 to 4.1 / 3.4 / 3.4 ms, on one busy machine.
+
+The larger price is that a shard without a quorum, which takes two failed nodes, freezes the reads of such a tenant. Its coverage was frozen already. A failover
 freezes them for a second or two. The second cut is the way to remove that.
 
 ## Mistakes

@@ -29,13 +29,9 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	b := NewBuilder()
 	var current *Progress
 	var currentOrigin []byte
-	var sender Sender
 	for rows := range records.OriginRows() {
 		if !bytes.Equal(rows.Origin, currentOrigin) {
-			current, currentOrigin, sender = b.findResource(rows.Origin, delivery.Instance), rows.Origin, 0
-			if host := block.GetOriginIdentity(rows.Origin).Host; len(host) > 0 && string(host) != delivery.Instance {
-				sender = delivery.Sender
-			}
+			current, currentOrigin = b.findResource(rows.Origin, delivery.Instance), rows.Origin
 		}
 		for index, recordTime := range rows.Times {
 			if index > 0 && recordTime == rows.Times[index-1] { // The points of one collection have equal times.
@@ -44,7 +40,7 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			recordTime = max(min(recordTime, delivery.MaxTime), 0)
 			if current.IsZero() {
 				*current = New(recordTime, delivery.ReceiveTime, delivery.Tick)
-				current.IsStale, current.IsClosed, current.Sender = rows.IsStale, delivery.IsClosed && sender == 0, sender
+				current.IsStale, current.IsClosed, current.Sender = rows.IsStale, delivery.IsClosed, delivery.Sender
 			}
 			current.AddRecord(recordTime, rows.IsStale)
 		}

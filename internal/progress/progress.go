@@ -30,13 +30,13 @@ func (t Tick) Sub(earlier Tick) time.Duration {
 	return (time.Duration(t) - time.Duration(earlier)) * time.Second
 }
 
-// Sender is a hash of the signal and the named source that relays another host's records.
+// Sender is a hash of the source and the signal of a batch, or zero if the source is unknown.
 type Sender uint64
 
 // Progress summarizes some batches of one origin. The zero value has none.
 type Progress struct {
 	NewestTime int64  // Of any record, in Unix nanoseconds.
-	Sender     Sender // Zero unless one sender has relayed all batches.
+	Sender     Sender // Zero unless one sender has carried all batches.
 	// slots has bit i set if a record lies i slots before that of NewestTime. seconds is the same for seconds.
 	slots, seconds              uint64
 	FirstDelivery, LastDelivery Tick

@@ -139,10 +139,9 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 		Tick:        tick,
 		MaxTime:     header.ReceiveTime,
 		Instance:    header.Stream.Source,
-		IsClosed:    header.IsClosed,
 	}
 	if IsSharedSource(header.Stream.Source) {
-		delivery.Instance = header.Stream.Session
+		delivery.Instance, delivery.IsClosed = header.Stream.Session, header.IsClosed
 	} else {
 		delivery.Sender = GetSender(header.Stream)
 	}

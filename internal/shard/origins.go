@@ -85,7 +85,8 @@ func (s *Stream) closeOrigins(includesRelayed bool) {
 		return
 	}
 	s.Origins = newRunList(s.LastIndex, s.Origins.filter(func(origin *progress.Origin) bool {
-		origin.IsClosed = origin.IsClosed || includesRelayed || origin.Sender == 0
+		host := origin.Instance[:origin.HostLength]
+		origin.IsClosed = origin.IsClosed || includesRelayed || len(host) == 0 || string(host) == s.Key.Source
 		return true
 	}))
 }

@@ -56,7 +56,7 @@ func TestNamedGatewaySpansShards(t *testing.T) {
 	for number := range batchCount {
 		payload := formatLogs(strings.Repeat("x", 20_000), fmt.Sprint("a-", number), fmt.Sprint("b-", number))
 		headers := []string{"X-Source-Id", "gateway"}
-		if number == 0 { // A session keeps the batch in the source's own shard, where release 0.2.0 stored all of them.
+		if number == 0 { // A retry is recognized in another session.
 			headers = append(headers, "X-Source-Session", "s")
 		}
 		sendLogs(t, cluster.Nodes[0], payload, headers...)
@@ -83,6 +83,27 @@ func TestNamedGatewaySpansShards(t *testing.T) {
 			t.Fatalf("a transfer caused error=%v or changed the origins:\n%s", err, difference)
 		}
 	}
+}
+
+func TestClosedGatewayRetiresTheOriginsOfSpreadBatches(t *testing.T) {
+	t.Parallel()
+	const batchCount = 10
+	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	headers := []string{"X-Source-Id", "gateway", "X-Source-Session", "s"}
+	for number := range batchCount {
+		payload := formatLogs(strings.Repeat("x", 20_000), fmt.Sprint("host-", number), "")
+		sendLogs(t, cluster.Nodes[0], payload, headers...)
+	}
+	sendLogs(t, cluster.Nodes[0], formatLogs("small", "host-0", "host-1"), headers...)
+	waitForOrigins(t, connection, "", batchCount+1)
+	waittest.WaitForSuccess(t, time.Minute, func() error {
+		sendLogs(t, cluster.Nodes[0], formatLogs(""), append(headers, "X-Source-Closed", "true")...)
+		page, err := connection.ListOrigins(t.Context(), client.OriginFilter{})
+		if err == nil && page.Counts["retired"] != batchCount+1 {
+			return fmt.Errorf("origins have counts=%v, expected retired_count=%d", page.Counts, batchCount+1)
+		}
+		return err
+	})
 }
 
 func TestOperatorRetiresSourcesAndInstances(t *testing.T) {
