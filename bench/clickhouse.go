@@ -190,7 +190,7 @@ func (c clickHouse) listWindowQueries(scope []string, times model.TimeRange) []c
 		}
 	}
 	return []checkedQuery{
-		c.newQuery("spans", `SELECT service, name, version, sum(n), sum(errors), countResampleMerge(0, 48, 1)(bins)
+		c.newQuery("spans", `SELECT service, name, version, sum(n), sum(errors), sumForEach(bins)
 			FROM epochstore_bench.span_rollup WHERE `+inCells+` GROUP BY ALL`,
 			3, 1, expect(fine, reduceToCount, "spans")),
 		c.newQuery("logs", `SELECT service, class, name, detail, sum(n)

@@ -28,19 +28,20 @@ CREATE TABLE epochstore_bench.logs (
 ) ENGINE = MergeTree ORDER BY (service, intDiv(ts, 300000000000), class, name, detail, ts);
 
 CREATE MATERIALIZED VIEW epochstore_bench.metric_rollup
-ENGINE = SummingMergeTree ORDER BY (service, t, class, name, detail) AS
+ENGINE = SummingMergeTree ORDER BY (service, t, class, name, detail) SETTINGS index_granularity = 256 AS
 SELECT service, intDiv(ts, 60000000000) * 60 AS t, class, name, detail, count() AS n, sum(value) AS total
 FROM epochstore_bench.metrics GROUP BY ALL;
 
+-- An array of counts is twice as fast to read as the state of countResample, and seven times as fast as sumMap.
 CREATE MATERIALIZED VIEW epochstore_bench.span_rollup
-ENGINE = AggregatingMergeTree ORDER BY (step, service, t, name, version) AS
+ENGINE = MergeTree ORDER BY (step, service, t, name, version) SETTINGS index_granularity = 256 AS
 SELECT arrayJoin([10, 60]) AS step, service, intDiv(ts, step * 1000000000) * step AS t, name, version,
-    sumSimpleState(toUInt64(1)) AS n, sumSimpleState(toUInt64(class = 'error')) AS errors,
-    countResampleState(0, 48, 1)(toUInt8(least(47, greatest(0, floor(2 * log2((value + 1) / 16000)))))) AS bins
+    count() AS n, countIf(class = 'error') AS errors,
+    countResample(0, 48, 1)(toUInt8(least(47, greatest(0, floor(2 * log2((value + 1) / 16000))))))::Array(UInt32) AS bins
 FROM epochstore_bench.traces GROUP BY ALL;
 
 CREATE MATERIALIZED VIEW epochstore_bench.log_rollup
-ENGINE = SummingMergeTree ORDER BY (step, service, t, class, name, detail) AS
+ENGINE = SummingMergeTree ORDER BY (step, service, t, class, name, detail) SETTINGS index_granularity = 256 AS
 SELECT arrayJoin([10, 60]) AS step, service, intDiv(ts, step * 1000000000) * step AS t, class, name, detail,
     count() AS n
 FROM epochstore_bench.logs GROUP BY ALL

@@ -8,6 +8,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/logbody"
+	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // findColumns returns the range of info.Columns that has the given name.
@@ -54,11 +56,24 @@ func selectColumns(info *BlockInfo, names []string) []uint32 {
 
 // ReadBlock returns all rows of a block, with the named columns (nil selects all). Absent names are ignored.
 func (r *Reader) ReadBlock(ctx context.Context, blockIndex int, columnNames []string) (*block.Block, error) {
+	return r.ReadBlockInto(ctx, new(BlockMemory), blockIndex, columnNames)
+}
+
+// BlockMemory is reusable memory for decoded columns. The zero value is empty.
+type BlockMemory struct{ arena arena }
+
+// Reset invalidates the blocks that were read into m.
+func (m *BlockMemory) Reset() { m.arena.reset() }
+
+// ReadBlockInto is ReadBlock with the result in memory.
+func (r *Reader) ReadBlockInto(
+	ctx context.Context, memory *BlockMemory, blockIndex int, columnNames []string,
+) (*block.Block, error) {
 	d := rowDecoders.Get().(*rowDecoder)
 	defer rowDecoders.Put(d)
 	info := &r.blocks[blockIndex]
 	columnIndexes := selectColumns(info, columnNames)
-	result, bodies, err := r.withChunkMemory(&d.input, info, columnIndexes).decodeRows(ctx, blockIndex, columnIndexes, block.GetRowSequence(info.RowCount), new(arena))
+	result, bodies, err := r.withChunkMemory(&d.input, info, columnIndexes).decodeRows(ctx, blockIndex, columnIndexes, block.GetRowSequence(info.RowCount), &memory.arena)
 	if err != nil {
 		return nil, err
 	}
@@ -183,9 +198,29 @@ func (r *Reader) FilterBodies(
 	return rows[:keptCount], err
 }
 
+// traceIDBytes is the length of a valid trace ID.
+const traceIDBytes = 16
+
+// findTraceIDs returns the values of a column of layoutDelta, if all have traceIDBytes.
+func findTraceIDs(values wire.Reader, valueCount int) []byte {
+	if !pack.SkipConstantDeltas(&values, valueCount, traceIDBytes) {
+		return nil
+	}
+	return values.ReadFixed(traceIDBytes * valueCount)
+}
+
 // FilterTraceIDs removes from the ascending rows of a block those without a trace ID that match accepts, and returns
 // the shortened slice. It reads the IDs in place, because a copy of them costs more than the comparison.
-func (r *Reader) FilterTraceIDs(ctx context.Context, blockIndex int, rows []uint32, match func(traceID []byte) bool) ([]uint32, error) {
+// candidates, unless it is empty, has every ID that match accepts.
+func (r *Reader) FilterTraceIDs(
+	ctx context.Context, blockIndex int, rows []uint32, candidates [][]byte, match func(traceID []byte) bool,
+) ([]uint32, error) {
+	var isLastByte [256]bool
+	for _, candidate := range candidates {
+		if len(candidate) == traceIDBytes {
+			isLastByte[candidate[traceIDBytes-1]] = true
+		}
+	}
 	info, kept := &r.blocks[blockIndex], rows[:0]
 	err := r.visitChunks(ctx, blockIndex, selectTypedColumn(info, block.ColumnTraceID, block.Bytes), func(d *rowDecoder, stored *ColumnInfo, chunk []byte) error {
 		if stored.layout != layoutDelta {
@@ -194,6 +229,15 @@ func (r *Reader) FilterTraceIDs(ctx context.Context, blockIndex int, rows []uint
 		_, values, err := d.locateValues(stored, chunk, info.RowCount, rows)
 		if err != nil {
 			return err
+		}
+		if traceIDs := findTraceIDs(values, stored.ValueCount); traceIDs != nil {
+			for index, valueIndex := range d.valueIndexes {
+				traceID := traceIDs[traceIDBytes*int(valueIndex):][:traceIDBytes]
+				if (isLastByte[traceID[traceIDBytes-1]] || len(candidates) == 0) && match(traceID) {
+					kept = append(kept, rows[d.positions[index]])
+				}
+			}
+			return nil
 		}
 		d.visitByteStrings(stored, &values, func(index int, traceID []byte) {
 			if match(traceID) {

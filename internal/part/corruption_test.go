@@ -44,7 +44,7 @@ func readEverything(ctx context.Context, reader *Reader) (results []string, err 
 			return nil, readErr
 		}
 		add(decoded.AppendEncoded(nil), nil)
-		add(reader.FilterTraceIDs(ctx, index, lastRow, func([]byte) bool { return true }))
+		add(reader.FilterTraceIDs(ctx, index, lastRow, nil, func([]byte) bool { return true }))
 		add(searchBodies(ctx, reader, index, []byte("1")))
 	}
 	add(reader.MayContainTraceID(ctx, make([]byte, 16)))

@@ -44,6 +44,7 @@ func (c *coordinator) listGroups(
 			}
 		}
 		rows, nextKey = table.ListRows(requested)
+		table.Release()
 		return nil
 	})
 	return rows, nextKey, err
@@ -54,8 +55,7 @@ func (c *coordinator) fetchPartials(ctx context.Context, work dispatch.Task) ([]
 	return getResult(ctx, c, &work, func(ctx context.Context) (partials [][]byte, sizeBytes int64, err error) {
 		responses, err := c.dispatch(ctx, work)
 		for _, received := range responses {
-			// A payload can be half of the buffer that it was appended to.
-			partials, sizeBytes = append(partials, received.Payload), sizeBytes+2*int64(len(received.Payload))
+			partials, sizeBytes = append(partials, received.Payload), sizeBytes+int64(len(received.Payload))
 		}
 		return partials, sizeBytes, err
 	})

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
@@ -85,4 +86,16 @@ func ReadPresenceRanges(reader *wire.Reader, ranges []Range, valueCount, rowCoun
 		reader.Fail()
 	}
 	return ranges
+}
+
+// SkipConstantDeltas passes over the input of ReadDeltas, if that is valueCount times value. Otherwise it returns false
+// and leaves reader at any position.
+func SkipConstantDeltas(reader *wire.Reader, valueCount int, value int64) bool {
+	if reader.ReadUvarint() != deltaBlockSize || reader.ReadUvarint() != miniblocksPerBlock ||
+		reader.ReadUvarint() != uint64(valueCount) || reader.ReadVarint() != value {
+		return false
+	}
+	blockCount := (valueCount + deltaBlockSize - 2) / deltaBlockSize
+	headers := reader.ReadFixed(blockCount * (1 + miniblocksPerBlock)) // The least delta and the widths of each.
+	return reader.Err() == nil && bytes.Count(headers, []byte{0}) == len(headers)
 }

@@ -3,6 +3,7 @@ package kernel
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -18,37 +19,36 @@ type accumulator struct {
 	sums       []exact.Sum
 	extremes   []number // Valid where the count is positive.
 	histograms []exact.Histogram
+	bins       []exact.Bin // A buffer of add.
 }
 
-func newAccumulators(aggregation *Aggregation, groupCount int) []accumulator {
-	accumulators := make([]accumulator, len(aggregation.measures))
+// resetAccumulators returns accumulators of aggregation without groups, in the memory of reused.
+func resetAccumulators(reused []accumulator, aggregation *Aggregation) []accumulator {
+	accumulators := slices.Grow(reused[:0], len(aggregation.measures))[:len(aggregation.measures)]
 	for index := range accumulators {
 		accumulators[index].compiledMeasure = &aggregation.measures[index]
-		accumulators[index].grow(groupCount)
+		accumulators[index].removeGroups()
 	}
 	return accumulators
 }
 
-// grow makes room for groupCount groups.
-func (a *accumulator) grow(groupCount int) {
-	added := groupCount - len(a.counts)
-	a.counts = append(a.counts, make([]uint64, added)...)
-	switch a.Op {
-	case OpSum, OpAvg:
-		a.sums = append(a.sums, make([]exact.Sum, added)...)
-	case OpMin, OpMax:
-		a.extremes = append(a.extremes, make([]number, added)...)
-	case OpQuantile:
-		a.histograms = append(a.histograms, make([]exact.Histogram, added)...)
-	}
+func (a *accumulator) removeGroups() {
+	a.counts, a.sums, a.extremes, a.histograms = a.counts[:0], a.sums[:0], a.extremes[:0], a.histograms[:0]
 }
 
-// reset removes the input of group.
-func (a *accumulator) reset(group uint32) {
+// addGroup appends a group without input.
+func (a *accumulator) addGroup() {
+	group := len(a.counts)
+	a.counts, _ = extend(a.counts, 1)
 	a.counts[group] = 0
-	if a.sums != nil {
+	switch a.Op {
+	case OpSum, OpAvg:
+		a.sums, _ = extend(a.sums, 1)
 		a.sums[group].Reset()
-	} else if a.histograms != nil {
+	case OpMin, OpMax:
+		a.extremes, _ = extend(a.extremes, 1)
+	case OpQuantile:
+		a.histograms, _ = extend(a.histograms, 1)
 		a.histograms[group].Reset()
 	}
 }
@@ -59,19 +59,17 @@ func (a *accumulator) add(group uint32, kind byte, rowCount uint32, values []int
 	case kind == inputAbsent:
 	case len(values) == 0:
 		a.counts[group] += uint64(rowCount)
-	case a.sums != nil && kind == inputInt:
+	case len(a.sums) > 0 && kind == inputInt:
 		a.counts[group] += uint64(rowCount)
 		a.sums[group].AddInts(values)
-	case a.sums != nil:
+	case len(a.sums) > 0:
 		a.counts[group] += uint64(rowCount)
 		a.sums[group].AddFloatBits(values)
-	case a.histograms != nil && kind == inputInt:
-		a.histograms[group].AddInts(values)
-	case a.histograms != nil:
-		for _, value := range values {
-			a.histograms[group].Add(math.Float64frombits(uint64(value)))
-		}
-	case a.extremes != nil:
+	case len(a.histograms) > 0:
+		a.bins = block.Resize(a.bins, len(values))
+		convertToBins(a.bins, kind, values)
+		a.histograms[group].AddBins(a.bins)
+	case len(a.extremes) > 0:
 		for _, value := range values {
 			a.addExtreme(group, number{value, kind == inputFloat})
 		}
@@ -79,6 +77,12 @@ func (a *accumulator) add(group uint32, kind byte, rowCount uint32, values []int
 		for _, weight := range values {
 			a.counts[group] += uint64(weight)
 		}
+	}
+}
+
+func convertToBins(bins []exact.Bin, kind byte, values []int64) {
+	for index, value := range values {
+		bins[index] = exact.GetBin(number{value, kind == inputFloat}.toFloat())
 	}
 }
 
@@ -97,11 +101,11 @@ func (a *accumulator) addExtreme(group uint32, value number) {
 func (a *accumulator) appendEncoded(buffer []byte, group uint32) []byte {
 	buffer = binary.AppendUvarint(buffer, a.counts[group])
 	switch {
-	case a.sums != nil:
+	case len(a.sums) > 0:
 		return a.sums[group].AppendEncoded(buffer)
-	case a.histograms != nil:
+	case len(a.histograms) > 0:
 		return a.histograms[group].AppendEncoded(buffer)
-	case a.extremes != nil && a.counts[group] > 0:
+	case len(a.extremes) > 0 && a.counts[group] > 0:
 		return binary.AppendVarint(append(buffer, byte(a.extremes[group].toValue().Type)), a.extremes[group].bits)
 	default:
 		return buffer
@@ -111,11 +115,11 @@ func (a *accumulator) appendEncoded(buffer []byte, group uint32) []byte {
 func (a *accumulator) mergeEncoded(reader *wire.Reader, group uint32) {
 	count := reader.ReadUvarint()
 	switch {
-	case a.sums != nil:
+	case len(a.sums) > 0:
 		a.sums[group].MergeEncoded(reader)
-	case a.histograms != nil:
+	case len(a.histograms) > 0:
 		a.histograms[group].MergeEncoded(reader)
-	case a.extremes != nil && count > 0:
+	case len(a.extremes) > 0 && count > 0:
 		a.addExtreme(group, number{isFloat: block.Type(reader.ReadUvarint()) == block.Float, bits: reader.ReadVarint()})
 	}
 	a.counts[group] += count
@@ -123,8 +127,8 @@ func (a *accumulator) mergeEncoded(reader *wire.Reader, group uint32) {
 
 func (a *accumulator) getSizeBytes() int64 {
 	const limbBytes = 32
-	sizeBytes := int64(8*cap(a.counts) + 16*cap(a.extremes) + (int(unsafe.Sizeof(exact.Sum{}))+limbBytes)*cap(a.sums) +
-		int(unsafe.Sizeof(exact.Histogram{}))*cap(a.histograms))
+	sizeBytes := int64(8*len(a.counts) + 16*len(a.extremes) + (int(unsafe.Sizeof(exact.Sum{}))+limbBytes)*len(a.sums) +
+		int(unsafe.Sizeof(exact.Histogram{}))*len(a.histograms))
 	// A sample keeps the cost of an estimate independent of the number of groups.
 	const maxSampleCount = 256
 	stride := len(a.histograms)/maxSampleCount + 1

@@ -48,12 +48,14 @@ type Aggregation struct {
 	wildcardPrefixes []string
 	measures         []compiledMeasure // Without those that differ from an earlier one only in their quantile.
 	stateIndexes     []int             // The index in measures of each of Measures.
+	kindCount        int
 }
 
 type compiledMeasure struct {
 	Measure
 	field      *field // Nil for a count of rows.
 	predicates []*Predicate
+	kindIndex  int // The position of the kind of its input after a key, or -1 for a count of all rows.
 }
 
 // CompileAggregation validates grouping.
@@ -86,6 +88,11 @@ func CompileAggregation(signal model.Signal, grouping Grouping) (*Aggregation, e
 			return reflect.DeepEqual(other.Measure, measure)
 		})
 		if index < 0 {
+			compiled.kindIndex = -1
+			if compiled.field != nil || len(compiled.predicates) > 0 {
+				compiled.kindIndex = a.kindCount
+				a.kindCount++
+			}
 			index, a.measures = len(a.measures), append(a.measures, compiled)
 		}
 		a.stateIndexes = append(a.stateIndexes, index)

@@ -21,8 +21,7 @@ type Evaluator struct {
 	valueIndexes  []uint32
 	matches       []bool
 	resultsByCode []uint8
-	times         []int64
-	timeOrder     []uint32
+	indexBuilder  IndexBuilder
 	records       [][]byte
 	members       block.Dictionary
 	keyPrefixes   block.Dictionary

@@ -1,176 +1,112 @@
 package kernel
 
 import (
-	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/exact"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// GroupIndex is the inputs of an Aggregation in one block, sorted by group and then by time. The inputs of a group in
-// any range of time are one slice, which two binary searches find. It does not depend on the step, and is immutable.
-type GroupIndex []sortedGroups // One element, or one for each field of a wildcard.
-
-type sortedGroups struct {
+// GroupIndex is the inputs of an Aggregation in some rows, sorted by group and then by time. Two binary searches find
+// those of a group in any range of time. It does not depend on the step, and is immutable. The zero value is empty.
+//
+// A run is rows of one group with the same time. After its runs, each group has one more without rows.
+type GroupIndex struct {
 	keys      block.Dictionary // As grouping.keys.
-	timeEnds  []uint32         // By group: the end of its elements of times.
-	times     []int64          // Ascending in each group.
-	firstRows []uint32         // The rows of times[i] are [firstRows[i], firstRows[i+1]).
-	values    [][]int64        // By measure, then by row. Nil for a count.
-	sizeBytes int
+	runEnds   []uint32         // By group.
+	times     []int64          // By run.
+	firstRows []uint32         // By run.
+	measures  []indexedMeasure
 }
 
-// CanIndex reports whether IndexRows accepts rowCount rows within times.
-func CanIndex(rowCount int, times model.TimeRange) bool {
-	return bits.Len(uint(rowCount))+bits.Len64(uint64(times.End-times.Start)) <= 64
+// indexedMeasure has the fields that its function needs. A count needs none.
+type indexedMeasure struct {
+	bins   []exact.Bin   // By row, for a quantile.
+	sums   []exact.Fixed // By run: the sum of the earlier runs of its group.
+	values []int64       // For a minimum or maximum, and for the groups whose sums have no exact.Scale.
+	groups []indexedGroup
 }
 
-// IndexRows returns the GroupIndex of rows, which is not empty.
-func (e *Evaluator) IndexRows(a *Aggregation, source *block.Block, rows []uint32) (index GroupIndex) {
-	g := &e.grouping
-	e.resolveInputs(a, source, rows, nil)
-	e.times = gather(block.Resize(e.times, len(rows)), source.GetTimes(), rows)
-	e.timeOrder = g.sortByTime(block.Resize(e.timeOrder, len(rows)), e.times)
-	e.groupRows(a, source, rows, false, func() {
-		g.countRows()
-		g.sortByGroup(e.timeOrder)
-		sorted := sortedGroups{
-			keys:   block.Dictionary{Data: slices.Clone(g.keys.Data), Ends: slices.Clone(g.keys.Ends)},
-			values: make([][]int64, len(g.inputs)), timeEnds: slices.Clone(g.ends),
-		}
-		sorted.sizeBytes = int(unsafe.Sizeof(sorted)) + len(g.keys.Data) + 8*len(g.ends) + 24*len(g.inputs)
-		for measure := range g.inputs {
-			if values := g.inputs[measure].values; len(values) > 0 {
-				sorted.values[measure] = gather(make([]int64, len(rows)), values, g.order)
-				sorted.sizeBytes += 8 * len(rows)
-			}
-		}
-		g.values = gather(block.Resize(g.values, len(rows)), e.times, g.order)
-		sorted.setTimes(g.values)
-		index = append(index, sorted)
-	})
-	return index
-}
-
-// sortByTime fills positions with the indexes of times in ascending order of time. It is a bucket sort.
-func (g *grouping) sortByTime(positions []uint32, times []int64) []uint32 {
-	minTime, positionBits := slices.Min(times), bits.Len(uint(len(times)))
-	span := uint64(slices.Max(times) - minTime)
-	shift := max(bits.Len64(span)-positionBits, 0) & 63
-	g.ends, g.sortKeys = resizeAndClear(g.ends, int(span>>shift)+1), block.Resize(g.sortKeys, len(times))
-	offsets, keys := g.ends, g.sortKeys
-	for _, timeNanos := range times {
-		offsets[uint64(timeNanos-minTime)>>shift]++
-	}
-	var total, maxCount uint32
-	for bucket, count := range offsets {
-		offsets[bucket], total, maxCount = total, total+count, max(maxCount, count)
-	}
-	for position, timeNanos := range times {
-		offset := &offsets[uint64(timeNanos-minTime)>>shift]
-		keys[*offset] = uint64(timeNanos-minTime)<<(positionBits&63) | uint64(position)
-		*offset++
-	}
-	const maxInsertionCount = 16
-	for bucket, first := 0, uint32(0); maxCount > maxInsertionCount && bucket < len(offsets); bucket++ {
-		if members := keys[first:offsets[bucket]]; len(members) > maxInsertionCount && !slices.IsSorted(members) {
-			slices.Sort(members)
-		}
-		first = offsets[bucket]
-	}
-	for index, key := range keys { // An insertion sort of the small buckets.
-		for ; index > 0 && keys[index-1] > key; index-- {
-			keys[index], keys[index-1] = keys[index-1], key
-		}
-	}
-	for index, key := range keys {
-		positions[index] = uint32(key & (1<<(positionBits&63) - 1))
-	}
-	return positions
-}
-
-// setTimes copies the time of each row. It stores equal ones once if that saves memory, as for the series of a host.
-// On entry, s.timeEnds counts rows.
-func (s *sortedGroups) setTimes(times []int64) {
-	maxCount := len(s.timeEnds)
-	for index := 1; index < len(times); index++ {
-		if times[index] != times[index-1] {
-			maxCount++
-		}
-	}
-	if 12*maxCount >= 8*len(times) {
-		s.times, s.firstRows = slices.Clone(times), block.GetRowSequence(len(times)+1)
-		s.sizeBytes += 8 * len(times)
-		return
-	}
-	distinct, firstRows, row := make([]int64, 0, maxCount), make([]uint32, 0, maxCount+1), uint32(0)
-	for group, end := range s.timeEnds {
-		for first := row; row < end; row++ {
-			if row == first || times[row] != times[row-1] {
-				distinct, firstRows = append(distinct, times[row]), append(firstRows, row)
-			}
-		}
-		s.timeEnds[group] = uint32(len(distinct))
-	}
-	firstRows = append(firstRows, row)
-	s.times, s.firstRows, s.sizeBytes = distinct, firstRows, s.sizeBytes+12*maxCount
+type indexedGroup struct {
+	firstValue uint32 // Unless hasSums.
+	scale      exact.Scale
+	hasSums    bool
 }
 
 // GetSizeBytes returns the approximate memory of the index.
-func (x GroupIndex) GetSizeBytes() (sizeBytes int64) {
-	for index := range x {
-		sizeBytes += int64(x[index].sizeBytes)
+func (x *GroupIndex) GetSizeBytes() int64 {
+	const headerBytes = 144
+	sizeBytes := headerBytes + len(x.keys.Data) + 8*len(x.runEnds) + 12*len(x.times)
+	for _, m := range x.measures {
+		sizeBytes += headerBytes + 4*len(m.bins) + 16*len(m.sums) + 8*len(m.values) + 8*len(m.groups)
 	}
-	return sizeBytes
+	return int64(sizeBytes)
 }
 
-// AddIndex aggregates the rows of index that are in times.
-func (t *Table) AddIndex(index GroupIndex, times model.TimeRange) {
-	for position := range index {
-		sorted, first := &index[position], 0
-		for group, end := range sorted.timeEnds {
-			t.addSortedGroup(sorted, uint32(group), first, int(end), times)
-			first = int(end)
-		}
+// AddIndex aggregates the rows of x that are in times.
+func (t *Table) AddIndex(x *GroupIndex, times model.TimeRange) {
+	firstRun := 0
+	for group, end := range x.runEnds {
+		t.addIndexedGroup(x, uint32(group), firstRun, int(end)-1, times)
+		firstRun = int(end)
 	}
 	t.discardLaterGroups()
 }
 
-// findTime returns the first index in [first, end) of s.times with at least timeNanos, or else end.
-func (s *sortedGroups) findTime(first, end int, timeNanos int64) int {
-	if first == end || s.times[first] >= timeNanos {
+// findRun returns the first run in [first, end) with at least timeNanos, or else end. It starts where evenly spread
+// times would have it, because each step of a binary search is a cache miss.
+func (x *GroupIndex) findRun(first, end int, timeNanos int64) int {
+	times := x.times[first:end]
+	if len(times) == 0 || times[0] >= timeNanos {
 		return first
 	}
-	if s.times[end-1] < timeNanos {
+	last := len(times) - 1
+	if times[last] < timeNanos {
 		return end
 	}
-	offset, _ := slices.BinarySearch(s.times[first:end], timeNanos)
-	return first + offset
+	low := int(float64(timeNanos-times[0]) / float64(times[last]-times[0]) * float64(last))
+	high := low
+	for distance := 8; times[low] >= timeNanos; distance *= 2 {
+		low, high = max(low-distance, 0), low
+	}
+	for distance := 8; times[high] < timeNanos; distance *= 2 {
+		low, high = high, min(high+distance, last)
+	}
+	offset, _ := slices.BinarySearch(times[low:high], timeNanos)
+	return first + low + offset
 }
 
-// addSortedGroup is AddIndex for a group with the elements [first, end) of sorted.times.
-func (t *Table) addSortedGroup(sorted *sortedGroups, group uint32, first, end int, times model.TimeRange) {
-	first = sorted.findTime(first, end, times.Start)
-	end = sorted.findTime(first, end, times.End)
-	groupKey, kinds := splitInputKinds(sorted.keys.Get(group), len(t.accumulators))
+// addIndexedGroup is AddIndex for a group with rows in the runs [firstRun, endRun).
+func (t *Table) addIndexedGroup(x *GroupIndex, group uint32, firstRun, endRun int, times model.TimeRange) {
+	first, end := x.findRun(firstRun, endRun, times.Start), x.findRun(firstRun, endRun, times.End)
+	groupKey, kinds := t.aggregation.splitInputKinds(x.keys.Get(group))
 	for first < end {
 		key, next := groupKey, end
 		if stepNanos := t.aggregation.StepNanos; stepNanos > 0 {
-			start := model.FloorTime(sorted.times[first], stepNanos)
-			if uint64(sorted.times[end-1]-start) >= uint64(stepNanos) {
-				next = sorted.findTime(first, end, start+stepNanos)
+			start := model.FloorTime(x.times[first], stepNanos)
+			if uint64(x.times[end-1]-start) >= uint64(stepNanos) {
+				next = x.findRun(first, end, start+stepNanos)
 			}
 			t.key = append(appendKeyStep(t.key[:0], start), groupKey...)
 			key = t.key
 		}
-		destination, firstRow, endRow := t.findOrAddGroup(key), sorted.firstRows[first], sorted.firstRows[next]
-		for measure, values := range sorted.values {
-			if values != nil {
-				values = values[firstRow:endRow]
+		destination, firstRow, endRow := t.findOrAddGroup(key), x.firstRows[first], x.firstRows[next]
+		for index := range x.measures {
+			a, m := &t.accumulators[index], &x.measures[index]
+			switch kind := a.getInputKind(kinds); {
+			case kind == inputAbsent:
+			case a.Op == OpCount:
+				a.counts[destination] += uint64(endRow - firstRow)
+			case a.Op == OpQuantile:
+				a.histograms[destination].AddBins(m.bins[firstRow:endRow])
+			case m.groups[group].hasSums:
+				a.counts[destination] += uint64(endRow - firstRow)
+				a.sums[destination].AddDifference(m.sums[first], m.sums[next], m.groups[group].scale)
+			default:
+				values := m.values[m.groups[group].firstValue+firstRow-x.firstRows[firstRun]:]
+				a.add(destination, kind, endRow-firstRow, values[:endRow-firstRow])
 			}
-			t.accumulators[measure].add(destination, kinds[measure], endRow-firstRow, values)
 		}
 		first = next
 	}

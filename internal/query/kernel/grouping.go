@@ -1,12 +1,12 @@
 package kernel
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // The rows of a block are grouped on dictionary codes, one field at a time, and a key is built once per group. The
@@ -25,9 +25,8 @@ var inputKindSuffixes = block.Dictionary{Data: []byte{inputAbsent, inputInt, inp
 
 // measureInput is the input of one measure, by position in the list of rows.
 type measureInput struct {
-	kinds  []uint32 // Empty if every row has kind.
-	kind   byte
-	values []int64 // Integers or IEEE 754 bits. Empty for a count without weights.
+	kinds  []uint32 // Empty for a count of all rows.
+	values []int64  // Integers or IEEE 754 bits. Empty for a count without weights.
 }
 
 // grouping numbers the groups of a list of rows. It reuses its buffers.
@@ -36,15 +35,15 @@ type grouping struct {
 	keys   block.Dictionary // By group: the key so far and, at the end, the kind of each input.
 	inputs []measureInput
 
-	nextKeys  block.Dictionary
-	suffixes  keySet
-	suffixIDs []uint32
-	idsByPair []uint32 // Plus 1.
-	ends      []uint32
-	order     []uint32
-	values    []int64
-	partial   []byte
-	sortKeys  []uint64
+	nextKeys     block.Dictionary
+	suffixes     keySet
+	suffixIDs    []uint32
+	idsByPair    []uint32 // Plus 1.
+	ends         []uint32
+	order        []uint32
+	values       []int64
+	partial      []byte
+	accumulators []accumulator
 }
 
 // reset puts all of rowCount rows into one group with the key prefix.
@@ -91,16 +90,9 @@ func (g *grouping) addGroup(parent uint32, suffix []byte) uint32 {
 
 func (g *grouping) splitByInputKinds() {
 	for index := range g.inputs {
-		input := &g.inputs[index]
-		if len(input.kinds) > 0 {
-			g.splitGroups(input.kinds, &inputKindSuffixes)
-			continue
+		if kinds := g.inputs[index].kinds; len(kinds) > 0 {
+			g.splitGroups(kinds, &inputKindSuffixes)
 		}
-		g.nextKeys.Data, g.nextKeys.Ends = g.nextKeys.Data[:0], g.nextKeys.Ends[:0]
-		for group := range uint32(g.keys.Len()) {
-			g.addGroup(group, []byte{input.kind})
-		}
-		g.keys, g.nextKeys = g.nextKeys, g.keys
 	}
 }
 
@@ -130,23 +122,40 @@ func (g *grouping) splitByStep(times []int64, rows []uint32, stepNanos int64) {
 	g.splitGroups(g.suffixIDs, suffixes)
 }
 
-// encodeField returns the key encodings of the values of f, and the index of that of each row. They can repeat unless
-// isDistinct is true.
-func (e *Evaluator) encodeField(
-	f *field, source *block.Block, rows []uint32, isDistinct bool,
-) ([]uint32, *block.Dictionary) {
+// encodeTextColumn is encodeField for a result of findTextColumn. It encodes every entry, and some can repeat.
+func (e *Evaluator) encodeTextColumn(column *block.Column, rows []uint32) ([]uint32, *block.Dictionary) {
+	e.grouping.suffixes.reset()
+	suffixes := &e.grouping.suffixes.keys
+	suffixes.Append([]byte{tagNull})
+	data, ends, start := suffixes.Data, suffixes.Ends, uint32(0)
+	needsEscapes := bytes.IndexByte(column.Dictionary.Data, 0) >= 0
+	for _, end := range column.Dictionary.Ends {
+		if text := column.Dictionary.Data[start:end]; needsEscapes {
+			data = appendKeyText(append(data, tagString), text)
+		} else {
+			data = append(append(append(data, tagString), text...), 0, 0)
+		}
+		ends, start = append(ends, uint32(len(data))), end
+	}
+	suffixes.Data, suffixes.Ends = data, ends
+	e.vector.ids = resizeAndClear(e.vector.ids, len(rows))
+	ids := e.vector.ids
+	positions, valueIndexes := e.locate(column, rows)
+	for index, position := range positions {
+		ids[position] = column.Codes[valueIndexes[index]] + 1
+	}
+	return ids, suffixes
+}
+
+// encodeField returns the distinct key encodings of the values of f, and the index of that of each row.
+func (e *Evaluator) encodeField(f *field, source *block.Block, rows []uint32) ([]uint32, *block.Dictionary) {
 	g, resolved := &e.grouping, e.resolve(f, source, rows)
 	g.suffixes.reset()
 	suffixes := &g.suffixes.keys
 	g.suffixIDs = block.Resize(g.suffixIDs, len(resolved.values))
 	for id := range resolved.values {
-		if isDistinct {
-			g.partial = appendKeyValue(g.partial[:0], &resolved.values[id])
-			g.suffixIDs[id] = g.suffixes.findOrInsert(g.partial)
-		} else {
-			suffixes.Data = appendKeyValue(suffixes.Data, &resolved.values[id])
-			suffixes.Append(nil)
-		}
+		g.partial = appendKeyValue(g.partial[:0], &resolved.values[id])
+		g.suffixIDs[id] = g.suffixes.findOrInsert(g.partial)
 	}
 	if distinctIDs := g.suffixIDs; suffixes.Len() < len(resolved.values) {
 		for position, id := range resolved.ids {
@@ -163,7 +172,7 @@ func (e *Evaluator) groupRows(a *Aggregation, source *block.Block, rows []uint32
 	for _, prefix := range a.wildcardPrefixes {
 		for _, dimension := range e.listAttributeFields(source, rows, prefix) {
 			name := appendKeyValue(nil, new(block.NewString(dimension.name)))
-			ids, values := e.encodeField(dimension, source, rows, true)
+			ids, values := e.encodeField(dimension, source, rows)
 			if isFinal && values.Len() > 1+MaxWildcardValues { // The first is null.
 				g.reset(len(rows), append(name, tagOmitted))
 			} else {
@@ -183,8 +192,12 @@ func (e *Evaluator) groupRows(a *Aggregation, source *block.Block, rows []uint32
 	}
 	for index, dimension := range a.dimensions {
 		// Few entries of a text column repeat, and the Table that hashes the keys next combines those.
-		mayRepeat := index == len(a.dimensions)-1 && findTextColumn(dimension, source) != nil
-		g.splitGroups(e.encodeField(dimension, source, rows, !mayRepeat))
+		column := findTextColumn(dimension, source)
+		if column != nil && index == len(a.dimensions)-1 && column.Dictionary.Len() <= len(rows) {
+			g.splitGroups(e.encodeTextColumn(column, rows))
+		} else {
+			g.splitGroups(e.encodeField(dimension, source, rows))
+		}
 	}
 	g.splitByInputKinds()
 	visit()
@@ -203,8 +216,8 @@ func (e *Evaluator) resolveInputs(a *Aggregation, source *block.Block, rows, wei
 }
 
 func (e *Evaluator) resolveInput(measure *compiledMeasure, source *block.Block, rows []uint32, input *measureInput) {
-	input.kinds, input.kind, input.values = input.kinds[:0], inputInt, input.values[:0]
-	if measure.field == nil && len(measure.predicates) == 0 {
+	input.kinds, input.values = input.kinds[:0], input.values[:0]
+	if measure.kindIndex < 0 {
 		return
 	}
 	kinds := resizeAndClear(input.kinds, len(rows))
@@ -235,10 +248,10 @@ func (e *Evaluator) resolveInput(measure *compiledMeasure, source *block.Block, 
 }
 
 // countRows sets g.ends to the number of rows up to and including each group.
-func (g *grouping) countRows() {
-	g.ends = resizeAndClear(g.ends, g.keys.Len())
+func (g *grouping) countRows(ids []uint32, groupCount int) {
+	g.ends = resizeAndClear(g.ends, groupCount)
 	ends := g.ends
-	for _, id := range g.ids {
+	for _, id := range ids {
 		ends[id]++
 	}
 	for group := 1; group < len(ends); group++ {
@@ -246,19 +259,20 @@ func (g *grouping) countRows() {
 	}
 }
 
-// sortByGroup sets g.order to the stable sort of positions by group. It needs g.ends.
-func (g *grouping) sortByGroup(positions []uint32) {
-	g.order, g.idsByPair = block.Resize(g.order, len(positions)), append(append(g.idsByPair[:0], 0), g.ends...)
-	order, offsets, ids := g.order, g.idsByPair, g.ids
-	for _, position := range positions {
-		offset := &offsets[ids[position]]
-		order[*offset] = position
+// sortByGroup sets g.order to the stable sort of the positions of ids by group. It needs g.ends.
+func (g *grouping) sortByGroup(ids []uint32) {
+	g.order, g.idsByPair = block.Resize(g.order, len(ids)), append(append(g.idsByPair[:0], 0), g.ends...)
+	order, offsets := g.order, g.idsByPair
+	for position, id := range ids {
+		offset := &offsets[id]
+		order[*offset] = uint32(position)
 		*offset++
 	}
 }
 
 // gather fills destination with the elements of source at positions.
-func gather(destination, source []int64, positions []uint32) []int64 {
+func gather[Element any](destination, source []Element, positions []uint32) []Element {
+	destination = destination[:len(positions)]
 	for index, position := range positions {
 		destination[index] = source[position]
 	}
@@ -270,24 +284,29 @@ func gather(destination, source []int64, positions []uint32) []int64 {
 func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights []uint32) (partial []byte) {
 	g := &e.grouping
 	e.resolveInputs(a, source, rows, weights)
-	accumulators := newAccumulators(a, 1)
+	g.accumulators = resetAccumulators(g.accumulators, a)
 	e.groupRows(a, source, rows, true, func() {
-		g.countRows()
+		g.countRows(g.ids, g.keys.Len())
 		if slices.ContainsFunc(g.inputs, func(input measureInput) bool { return len(input.values) > 0 }) {
-			g.sortByGroup(block.GetRowSequence(len(rows)))
+			g.sortByGroup(g.ids)
 		}
-		encoded, first := g.partial[:0], uint32(0)
+		encoded, first := appendPartialKeys(g.partial[:0], &g.keys, block.GetRowSequence(len(g.ends)), a.kindCount), uint32(0)
 		for group, end := range g.ends {
-			key, kinds := splitInputKinds(g.keys.Get(uint32(group)), len(accumulators))
-			encoded = wire.AppendBytes(encoded, key)
-			for index, kind := range kinds {
+			for index := range g.accumulators {
+				state := &g.accumulators[index]
+				if state.kindIndex < 0 && weights == nil { // The state of a count of all rows.
+					encoded = binary.AppendUvarint(encoded, uint64(end-first))
+					continue
+				}
 				g.values = g.values[:0]
 				if values := g.inputs[index].values; len(values) > 0 {
 					g.values = gather(block.Resize(g.values, int(end-first)), values, g.order[first:end])
 				}
-				accumulators[index].reset(0)
-				accumulators[index].add(0, kind, end-first, g.values)
-				encoded = accumulators[index].appendEncoded(encoded, 0)
+				_, kinds := a.splitInputKinds(g.keys.Get(uint32(group)))
+				state.removeGroups()
+				state.addGroup()
+				state.add(0, state.getInputKind(kinds), end-first, g.values)
+				encoded = state.appendEncoded(encoded, 0)
 			}
 			first = end
 		}
@@ -297,6 +316,14 @@ func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights
 }
 
 // splitInputKinds divides an entry of grouping.keys.
-func splitInputKinds(entry []byte, measureCount int) (key, kinds []byte) {
-	return entry[:len(entry)-measureCount], entry[len(entry)-measureCount:]
+func (a *Aggregation) splitInputKinds(entry []byte) (key, kinds []byte) {
+	return entry[:len(entry)-a.kindCount], entry[len(entry)-a.kindCount:]
+}
+
+// getInputKind returns the kind of the measure's input in a group with kinds.
+func (m *compiledMeasure) getInputKind(kinds []byte) byte {
+	if m.kindIndex < 0 {
+		return inputInt
+	}
+	return kinds[m.kindIndex]
 }

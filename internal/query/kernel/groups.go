@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -35,48 +36,108 @@ func (t *Table) ListRows(page Page) (rows []Row, nextKey []byte) {
 		// As in SQL, an aggregate without groups has one row even if there are no records.
 		t.findOrAddGroup(nil)
 	}
-	groups := t.selectGroups(&page, page.Limit+1).ListSorted()
+	groups := t.selectGroups(&page, page.Limit+1).List()
+	sortKeys(&t.groups.keys, groups, make([]uint64, len(groups)), 0)
+	if page.Descending {
+		slices.Reverse(groups)
+	}
 	if len(groups) > page.Limit {
-		groups, nextKey = groups[:page.Limit], t.groups.keys.Get(groups[page.Limit-1])
+		groups, nextKey = groups[:page.Limit], bytes.Clone(t.groups.keys.Get(groups[page.Limit-1]))
 	}
-	valueCount := len(t.aggregation.Measures)
-	rows = make([]Row, len(groups))
-	values := make([]float64, len(groups)*valueCount)
-	var buffer []byte
-	for index, group := range groups {
-		rows[index].Values, values = values[:valueCount:valueCount], values[valueCount:]
-		buffer = t.appendGroupJSON(buffer[:0], group, &rows[index])
-		rows[index].JSON = bytes.Clone(buffer)
-	}
-	return rows, nextKey
+	return t.buildRows(groups), nextKey
 }
 
-// appendGroupJSON also sets the typed fields of row.
-func (t *Table) appendGroupJSON(buffer []byte, group uint32, row *Row) []byte {
+// sortKeys sorts numbers by their keys, which are equal before offset. It sorts integers that hold a few bytes of a key
+// and its number, and then each set with equal bytes by the next ones. buffer is as long as numbers.
+func sortKeys(keys *block.Dictionary, numbers []uint32, buffer []uint64, offset int) {
+	const maxComparedCount, maxOffset = 8, 256
+	if len(numbers) <= maxComparedCount || offset > maxOffset {
+		slices.SortFunc(numbers, func(a, b uint32) int { return bytes.Compare(keys.Get(a), keys.Get(b)) })
+		return
+	}
+	for index, number := range numbers {
+		var digits [4]byte
+		if key := keys.Get(number); len(key) >= offset+len(digits) {
+			digits = [4]byte(key[offset:])
+		} else if len(key) > offset {
+			copy(digits[:], key[offset:])
+		}
+		buffer[index] = uint64(binary.BigEndian.Uint32(digits[:]))<<32 | uint64(number)
+	}
+	slices.Sort(buffer)
+	for first, end := 0, 0; first < len(numbers); first = end {
+		for digits := buffer[first] >> 32; end < len(numbers) && buffer[end]>>32 == digits; end++ {
+			numbers[end] = uint32(buffer[end])
+		}
+		if end-first > 1 {
+			sortKeys(keys, numbers[first:end], buffer[first:end], offset+4)
+		}
+	}
+}
+
+// rowMember is one value of a key in its forms. Consecutive rows share those of their first fields.
+type rowMember struct {
+	encoded, json []byte
+	value         any
+}
+
+func (t *Table) buildRows(groups []uint32) []Row {
+	valueCount, memberCount := len(t.aggregation.Measures), len(t.aggregation.dimensions)
+	if t.aggregation.IsWildcard() {
+		memberCount = 2
+	}
+	rows, previous := make([]Row, len(groups)), make([]rowMember, 1+memberCount)
+	values, members := make([]float64, len(groups)*valueCount), make([]any, len(groups)*memberCount)
+	encoded, ends := t.encoded[:0], make([]int, len(groups))
+	for index, group := range groups {
+		row := &rows[index]
+		row.Values, values = values[:valueCount:valueCount], values[valueCount:]
+		row.Group, members = members[:0:memberCount], members[memberCount:]
+		if cap(encoded)-len(encoded) < len(encoded)/(index+1) { // Doubling copies less than append.
+			encoded = slices.Grow(encoded, len(encoded))
+		}
+		encoded = t.appendGroupJSON(encoded, group, row, previous)
+		ends[index] = len(encoded)
+	}
+	t.encoded, encoded = encoded, bytes.Clone(encoded)
+	for index, start := 0, 0; index < len(rows); index++ {
+		rows[index].JSON, start = encoded[start:ends[index]:ends[index]], ends[index]
+	}
+	return rows
+}
+
+// appendGroupJSON also sets the typed fields of row. previous has the step and then the fields of the row before.
+func (t *Table) appendGroupJSON(buffer []byte, group uint32, row *Row, previous []rowMember) []byte {
 	key := t.groups.keys.Get(group)
 	buffer = append(buffer, '{')
-	if t.aggregation.StepNanos > 0 && len(key) >= 8 {
-		row.Time, key = model.Time(binary.BigEndian.Uint64(key)^signBit), key[8:]
-		buffer = append(appendTimeJSON(append(buffer, `"time":`...), int64(row.Time)), ',')
+	if step := &previous[0]; t.aggregation.StepNanos > 0 && len(key) >= 8 {
+		row.Time = model.Time(binary.BigEndian.Uint64(key) ^ signBit)
+		if !bytes.Equal(step.encoded, key[:8]) {
+			step.encoded, step.json = key[:8], appendTimeJSON(append(step.json[:0], `"time":`...), int64(row.Time))
+		}
+		buffer, key = append(append(buffer, step.json...), ','), key[8:]
 	}
 	dimensions := t.aggregation.dimensions
-	row.Group = make([]any, 0, max(len(dimensions), 2*min(len(t.aggregation.wildcardPrefixes), 1)))
 	var encoded []byte
 	if t.aggregation.IsWildcard() {
 		encoded, key = splitKey(key)
-		dimensions = []*field{{name: decodeKeyValue(encoded).String()}}
+		dimensions, previous[1].encoded = []*field{{name: decodeKeyValue(encoded).String()}}, nil
 		row.Group = append(row.Group, dimensions[0].name)
 	}
 	buffer = append(buffer, `"group":{`...)
-	for _, dimension := range dimensions {
+	for index, dimension := range dimensions {
+		member := &previous[1+index]
 		encoded, key = splitKey(key)
-		value := decodeKeyValue(encoded)
-		buffer, row.Group = dimension.appendMember(buffer, value), append(row.Group, convertToGo(value))
+		if !bytes.Equal(member.encoded, encoded) {
+			value := decodeKeyValue(encoded)
+			*member = rowMember{encoded, dimension.appendMember(member.json[:0], value), convertToGo(value)}
+		}
+		buffer, row.Group = append(buffer, member.json...), append(row.Group, member.value)
 	}
 	buffer = append(block.CloseJSONContainer(buffer, '}'), `,"values":[`...)
-	for index, measure := range t.aggregation.Measures {
+	for index := range t.aggregation.Measures {
 		state := &t.accumulators[t.aggregation.stateIndexes[index]]
-		buffer, row.Values[index] = state.appendResult(buffer, group, measure.Quantile)
+		buffer, row.Values[index] = state.appendResult(buffer, group, t.aggregation.Measures[index].Quantile)
 		buffer = append(buffer, ',')
 	}
 	return append(block.CloseJSONContainer(buffer, ']'), '}')

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -119,6 +120,9 @@ func decodeKeyNumber(encoded []byte) block.Value {
 type keySet struct {
 	keys  block.Dictionary
 	slots []uint64 // Open addressing: 32 bits of the hash, then the number plus 1. The length is a power of two.
+
+	spareSlots  []uint64
+	prefetchSum uint64 // Keeps the compiler from removing the loads of prefetch.
 }
 
 const minSlotCount = 64
@@ -144,6 +148,33 @@ func (s *keySet) find(key []byte) (number uint32, slot uint64, found bool) {
 	}
 }
 
+// prefetchCount is the most keys of one prefetch call.
+const prefetchCount = 64
+
+// prefetch loads the memory that find reads for keys, and their elements of byNumber. The cache misses of independent
+// loads overlap, whereas each find has three in a row.
+func (s *keySet) prefetch(keys [][]byte, byNumber []uint64) {
+	const minKeyCount = 4096
+	if s.keys.Len() < minKeyCount {
+		return
+	}
+	var buffer [prefetchCount]uint32
+	offsets, mask, sum := buffer[:len(keys)], uint64(len(s.slots)-1), s.prefetchSum
+	for index, key := range keys {
+		offsets[index] = uint32(xxh3.Hash(key) >> 32 & mask)
+	}
+	for index, slot := range offsets {
+		offsets[index] = max(uint32(s.slots[slot]), 1) - 1
+	}
+	for index, number := range offsets {
+		offsets[index], sum = max(s.keys.Ends[number], 1)-1, sum+byNumber[number]
+	}
+	for _, offset := range offsets {
+		sum += uint64(s.keys.Data[offset])
+	}
+	s.prefetchSum = sum
+}
+
 func (s *keySet) insert(key []byte, slot uint64) uint32 {
 	if cap(s.keys.Data)-len(s.keys.Data) < len(key) { // Doubling copies less than append, which grows by a quarter.
 		s.keys.Data = append(make([]byte, 0, 2*cap(s.keys.Data)+len(key)), s.keys.Data...)
@@ -153,10 +184,11 @@ func (s *keySet) insert(key []byte, slot uint64) uint32 {
 	if 2*s.keys.Len() <= len(s.slots) {
 		return number
 	}
-	grown := make([]uint64, 4*len(s.slots))
-	s.keys.Ends = append(make([]uint32, 0, len(grown)/2+1), s.keys.Ends...)
+	s.spareSlots = append(s.spareSlots[:0], s.slots...)
+	grown := resizeAndClear(s.slots, 4*len(s.slots))
+	s.keys.Ends = slices.Grow(s.keys.Ends, len(grown)/2+1-s.keys.Len())
 	mask := uint64(len(grown) - 1)
-	for _, entry := range s.slots {
+	for _, entry := range s.spareSlots {
 		if entry != 0 {
 			index := entry >> 32 & mask
 			for grown[index] != 0 {

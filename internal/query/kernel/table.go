@@ -2,7 +2,9 @@ package kernel
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -20,7 +22,8 @@ type Table struct {
 	// For wildcards: the key prefixes that end with a field name, and the number of values of each.
 	wildcardFields keySet
 	valueCounts    []int
-	key            []byte
+
+	key, encoded []byte // Buffers.
 
 	page     Page
 	boundKey []byte // If not nil, Page.Limit groups precede this key, so no later group is on the page.
@@ -28,19 +31,42 @@ type Table struct {
 	discardedGroup uint32
 }
 
+// tablePool saves the growth of a table, and the allocations of its sums and histograms.
+var tablePool = sync.Pool{New: func() any { return new(Table) }}
+
+// maxPooledTableBytes bounds the memory of a table that no request accounts for.
+const maxPooledTableBytes = 8 << 20
+
 // NewTable returns an empty Table. It can omit the groups that are not on page, nor the first after it.
 // The page of a wildcard must be zero.
 func NewTable(aggregation *Aggregation, page Page) *Table {
-	return &Table{aggregation: aggregation, page: page, accumulators: newAccumulators(aggregation, 0)}
+	t := tablePool.Get().(*Table)
+	t.aggregation, t.page = aggregation, page
+	t.reset()
+	return t
 }
 
-// GetSizeBytes returns the approximate memory of the table.
+func (t *Table) reset() {
+	t.groups.reset()
+	t.wildcardFields.reset()
+	t.accumulators = resetAccumulators(t.accumulators, t.aggregation)
+	t.valueCounts, t.boundKey, t.discardedGroup = t.valueCounts[:0], nil, 0
+}
+
+// Release invalidates t, whose memory a later table can reuse. It is optional.
+func (t *Table) Release() {
+	if t.GetSizeBytes()+int64(cap(t.encoded)) <= maxPooledTableBytes {
+		tablePool.Put(t)
+	}
+}
+
+// GetSizeBytes returns the approximate memory of the groups, with the spare capacity of a slice that has grown.
 func (t *Table) GetSizeBytes() int64 {
-	sizeBytes := int64(cap(t.groups.keys.Data) + 4*cap(t.groups.keys.Ends) + 8*len(t.groups.slots))
+	sizeBytes := int64(len(t.groups.keys.Data) + 4*t.groups.keys.Len())
 	for index := range t.accumulators {
 		sizeBytes += t.accumulators[index].getSizeBytes()
 	}
-	return sizeBytes
+	return sizeBytes*3/2 + int64(8*len(t.groups.slots))
 }
 
 // findOrAddGroup returns the group of key. The values of a wildcard field beyond the limit share one group, whose
@@ -49,7 +75,7 @@ func (t *Table) findOrAddGroup(key []byte) uint32 {
 	group := t.internKey(key)
 	if int(group) >= len(t.accumulators[0].counts) {
 		for index := range t.accumulators {
-			t.accumulators[index].grow(2*int(group) + 1)
+			t.accumulators[index].addGroup()
 		}
 	}
 	return group
@@ -118,48 +144,75 @@ func (t *Table) discardLaterGroups() {
 		return
 	}
 	first := t.selectGroups(&t.page, t.page.Limit+1)
-	var partial []byte
-	for _, group := range first.List() {
-		partial = t.appendGroup(partial, group)
-	}
+	t.encodeGroups(first.List())
 	lastGroup, _ := first.GetBound()
 	boundKey := bytes.Clone(t.groups.keys.Get(lastGroup))
-	*t = *NewTable(t.aggregation, t.page)
+	t.reset()
 	t.boundKey = boundKey
-	_ = t.MergePartial(partial) // It is well-formed.
+	_ = t.MergePartial(t.encoded) // It is well-formed.
 }
 
-func (t *Table) appendGroup(partial []byte, group uint32) []byte {
-	partial = wire.AppendBytes(partial, t.groups.keys.Get(group))
-	for index := range t.accumulators {
-		partial = t.accumulators[index].appendEncoded(partial, group)
-	}
-	return partial
-}
-
-// EncodePartial returns the groups as a partial result. A concatenation of partial results is a partial result.
-func (t *Table) EncodePartial() []byte {
+// EncodePartial returns the groups as a partial result, with spareBytes more capacity.
+// A concatenation of partial results is a partial result.
+func (t *Table) EncodePartial(spareBytes int) []byte {
 	groups := block.GetRowSequence(t.groups.keys.Len())
 	if t.page.Limit > 0 && len(groups) > t.page.Limit+1 {
 		groups = t.selectGroups(&t.page, t.page.Limit+1).List()
+	} else if t.aggregation.IsWildcard() || t.discardedGroup != 0 {
+		groups = slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool {
+			_, isPartial := t.classifyGroup(t.groups.keys.Get(group))
+			return !isPartial
+		})
 	}
-	const expectedStateBytes = 8
-	partial := make([]byte, 0, len(t.groups.keys.Data)+expectedStateBytes*len(t.accumulators)*len(groups))
+	t.encodeGroups(groups)
+	return append(make([]byte, 0, len(t.encoded)+spareBytes), t.encoded...)
+}
+
+// encodeGroups sets t.encoded to a partial result.
+func (t *Table) encodeGroups(groups []uint32) {
+	encoded := appendPartialKeys(t.encoded[:0], &t.groups.keys, groups, 0)
 	for _, group := range groups {
-		if _, isPartial := t.classifyGroup(t.groups.keys.Get(group)); isPartial {
-			partial = t.appendGroup(partial, group)
+		for index := range t.accumulators {
+			encoded = t.accumulators[index].appendEncoded(encoded, group)
 		}
 	}
-	return partial
+	t.encoded = encoded
+}
+
+// appendPartialKeys appends the start of a partial result: the size of its keys, and those without their last
+// omittedBytes. The states of the groups follow.
+func appendPartialKeys(buffer []byte, keys *block.Dictionary, groups []uint32, omittedBytes int) []byte {
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint64(slices.Grow(buffer, len(keys.Data)+4*len(groups)), 0)
+	for _, group := range groups {
+		key := keys.Get(group)
+		buffer = wire.AppendBytes(buffer, key[:len(key)-omittedBytes])
+	}
+	binary.LittleEndian.PutUint64(buffer[start:], uint64(len(buffer)-start-8))
+	return buffer
 }
 
 // MergePartial adds the groups of a partial result.
 func (t *Table) MergePartial(partial []byte) error {
+	var batch [prefetchCount][]byte
 	reader := wire.NewReader(partial)
 	for len(reader.Remaining()) > 0 {
-		group := t.findOrAddGroup(reader.ReadBytes())
-		for index := range t.accumulators {
-			t.accumulators[index].mergeEncoded(&reader, group)
+		keyReader := wire.NewReader(reader.ReadFixed(int(uint32(reader.ReadUint64()))))
+		for len(keyReader.Remaining()) > 0 {
+			keys := batch[:0]
+			for len(keys) < len(batch) && len(keyReader.Remaining()) > 0 {
+				keys = append(keys, keyReader.ReadBytes())
+			}
+			t.groups.prefetch(keys, t.accumulators[0].counts)
+			for _, key := range keys {
+				group := t.findOrAddGroup(key)
+				for index := range t.accumulators {
+					t.accumulators[index].mergeEncoded(&reader, group)
+				}
+			}
+		}
+		if keyReader.Err() != nil {
+			reader.Fail()
 		}
 	}
 	t.discardLaterGroups()

@@ -3,30 +3,19 @@ package scan
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
 // What an aggregate derives from a block of a part does not depend on the request's range, services or page. A chunk
-// inside the range yields a partial result. One that an end of the range divides yields a kernel.GroupIndex, which
-// answers every range exactly.
-
-// maxIndexedWildcardRows bounds the index of a wildcard, which has a copy of the rows for each attribute.
-const maxIndexedWildcardRows = 4096
-
-// chunkIndex is the index of the selected rows of a chunk, unless it would be too large.
-type chunkIndex struct {
-	kernel.GroupIndex
-	isTooLarge bool
-}
+// inside the range yields a partial result. A batch of those that an end of the range divides yields a
+// kernel.GroupIndex, which answers every range exactly.
 
 // aggregate answers KindAggregate with one partial result.
 func (w *worker) aggregate(ctx context.Context) (payload []byte, err error) {
-	chunks, err := w.listAllChunks(ctx)
+	chunks, err := w.listAggregateChunks(ctx)
 	if err != nil || len(chunks) == 0 {
 		return nil, err
 	}
@@ -58,32 +47,11 @@ func (w *worker) aggregate(ctx context.Context) (payload []byte, err error) {
 		return nil, err
 	}
 	err = admission.Run(ctx, func(context.Context) error {
-		payload = table.EncodePartial()
+		payload = table.EncodePartial(dispatch.TrailerBytes)
+		table.Release()
 		return nil
 	})
 	return payload, err
-}
-
-func (w *worker) getAggregateKey(c *chunk) (key cacheKey, isCacheable bool) {
-	if c.memtable != nil {
-		return key, false
-	}
-	key = cacheKey{
-		kind: entryPartial, tenant: w.Tenant, part: c.id, blockIndex: c.blockIndex, mask: c.mask,
-		computation: w.program.partialHash,
-	}
-	if c.countRows() < c.getInfo().RowCount {
-		var encoded []byte
-		for _, rows := range c.rowRanges {
-			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(rows.first)), uint64(rows.end))
-		}
-		key.variant = string(encoded)
-	}
-	if c.isInOneRange(w.Ranges) {
-		return key, true
-	}
-	key.kind, key.computation = entryGroupIndex, w.program.indexHash
-	return key, kernel.CanIndex(c.countRows(), c.times)
 }
 
 // addCached adds the value of a key of getAggregateKey to table, if that is possible.
@@ -91,22 +59,24 @@ func (w *worker) addCached(table *Table, cached any) (isAdded bool, err error) {
 	switch value := cached.(type) {
 	case []byte:
 		return true, table.MergePartial(value)
-	case chunkIndex:
-		return !value.isTooLarge, table.addIndex(value.GroupIndex, w.Ranges)
-	default:
-		return false, nil
+	case *kernel.GroupIndex:
+		if value != nil {
+			return true, table.addIndex(value, w.Ranges)
+		}
 	}
+	return false, nil
 }
 
 func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, table *Table) error {
 	if key, isCacheable := w.getAggregateKey(c); isCacheable {
 		cached, err := getOrCompute(ctx, w, key, func(ctx context.Context) (any, int64, error) {
 			if key.kind == entryPartial {
-				partial, err := w.computePartial(ctx, evaluator, c)
+				transient, release := c.withTransientColumns()
+				defer release()
+				partial, err := w.computePartial(ctx, evaluator, transient)
 				return partial, int64(cap(partial)), err
 			}
-			index, err := w.computeIndex(ctx, evaluator, c)
-			return index, index.GetSizeBytes(), err
+			return w.computeIndex(ctx, evaluator, c.batch)
 		})
 		if err != nil {
 			return err
@@ -115,11 +85,17 @@ func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator
 			return err
 		}
 	}
-	partial, err := w.computePartial(ctx, evaluator, c)
-	if err != nil {
-		return err
+	members := c.batch
+	if members == nil {
+		members = []chunk{*c}
 	}
-	return table.MergePartial(partial)
+	for index := range members {
+		partial, err := w.computePartial(ctx, evaluator, &members[index])
+		if err := cmp.Or(err, table.MergePartial(partial), admission.Yield(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *worker) computePartial(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
@@ -129,18 +105,4 @@ func (w *worker) computePartial(ctx context.Context, evaluator *kernel.Evaluator
 		return nil, err
 	}
 	return evaluator.Aggregate(aggregation, source, rows, nil), nil
-}
-
-func (w *worker) computeIndex(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) (chunkIndex, error) {
-	aggregation, allTimes := w.program.Aggregation, []model.TimeRange{c.times}
-	columns := append(aggregation.ListColumns(), block.ColumnTime)
-	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, allTimes, columns)
-	switch {
-	case err != nil || len(rows) == 0:
-		return chunkIndex{}, err
-	case aggregation.IsWildcard() && len(rows) > maxIndexedWildcardRows:
-		return chunkIndex{isTooLarge: true}, nil
-	default:
-		return chunkIndex{GroupIndex: evaluator.IndexRows(aggregation, source, rows)}, nil
-	}
 }

@@ -19,7 +19,7 @@ const (
 	entryScanResult                    // []byte: the encoded or reduced rows that a program selects.
 	entryRunSelection                  // *runSelection.
 	entryPartial                       // []byte: the aggregate of a chunk that is wholly in a request's range.
-	entryGroupIndex                    // chunkIndex: of a chunk that is partly in a request's range.
+	entryGroupIndex                    // *kernel.GroupIndex: of a batch of chunks, or nil if it would be too large.
 	entryPayload                       // []byte: the response to a task.
 )
 

@@ -32,6 +32,9 @@ type chunk struct {
 	*openedPart
 	blockIndex int
 	mask       rowMask
+
+	transient *transientColumns // If not nil, columns are decoded into it instead of the cache.
+	batch     []chunk           // If not nil, the chunk is the first of these and stands for all, whose times it has.
 }
 
 type rowRange struct{ first, end int }
@@ -63,9 +66,14 @@ func (c *chunk) getInfo() *part.BlockInfo { return &c.reader.ListBlocks()[c.bloc
 
 // listAllChunks returns the chunks of every unit of the task that can have selected rows, in unit order.
 func (w *worker) listAllChunks(ctx context.Context) ([]chunk, error) {
+	return w.listChunksIn(ctx, func(*dispatch.Unit) []model.TimeRange { return w.Ranges })
+}
+
+// listChunksIn is listAllChunks for other ranges than those of the task.
+func (w *worker) listChunksIn(ctx context.Context, getRanges func(*dispatch.Unit) []model.TimeRange) ([]chunk, error) {
 	chunksByUnit := make([][]chunk, len(w.Units))
 	err := admission.ForEach(ctx, len(w.Units), maxOpenUnits, func(ctx context.Context, unitIndex int) (err error) {
-		chunksByUnit[unitIndex], err = w.listChunks(ctx, &w.Units[unitIndex], w.program, w.Ranges)
+		chunksByUnit[unitIndex], err = w.listChunks(ctx, &w.Units[unitIndex], w.program, getRanges(&w.Units[unitIndex]))
 		for index := range chunksByUnit[unitIndex] {
 			chunksByUnit[unitIndex][index].unitIndex = unitIndex
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/cache"
@@ -35,6 +36,42 @@ func listColumnNames(info *part.BlockInfo, patterns []string) []string {
 	return slices.Compact(names)
 }
 
+func (w *worker) areColumnsCached(c *chunk, names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return !w.executor.cache.Contains(c.getColumnKey(name)) })
+}
+
+// transientColumns holds the columns of a chunk whose result is cached instead. Reusing their memory saves page faults,
+// which cost as much as the decoding.
+type transientColumns struct {
+	memory part.BlockMemory
+	loaded block.Block
+}
+
+var transientColumnPool = sync.Pool{New: func() any { return new(transientColumns) }}
+
+// withTransientColumns returns a copy of c whose columns are valid until release.
+func (c *chunk) withTransientColumns() (_ *chunk, release func()) {
+	copied, t := *c, transientColumnPool.Get().(*transientColumns)
+	copied.transient = t
+	return &copied, func() {
+		t.memory.Reset()
+		t.loaded = block.Block{}
+		transientColumnPool.Put(t)
+	}
+}
+
+func (t *transientColumns) load(ctx context.Context, c *chunk, names []string) (*block.Block, error) {
+	names = slices.DeleteFunc(names, func(name string) bool { return len(t.loaded.FindColumns(name)) > 0 })
+	decoded, err := c.reader.ReadBlockInto(ctx, &t.memory, c.blockIndex, names)
+	if err != nil {
+		return nil, err
+	}
+	decoded.Columns = append(decoded.Columns, t.loaded.Columns...)
+	decoded.SortColumns()
+	t.loaded = *decoded
+	return decoded, nil
+}
+
 // loadColumns returns all rows of the chunk's block, with at least the columns that match patterns.
 func (w *worker) loadColumns(ctx context.Context, c *chunk, patterns []string) (*block.Block, error) {
 	if c.memtable != nil {
@@ -42,6 +79,9 @@ func (w *worker) loadColumns(ctx context.Context, c *chunk, patterns []string) (
 	}
 	info := c.getInfo()
 	names := listColumnNames(info, patterns)
+	if c.transient != nil && !w.areColumnsCached(c, names) {
+		return c.transient.load(ctx, c, names)
+	}
 	keys := make([]cacheKey, len(names))
 	for index, name := range names {
 		keys[index] = c.getColumnKey(name)
@@ -78,13 +118,10 @@ func (w *worker) loadRows(ctx context.Context, c *chunk, patterns []string, rows
 	if c.memtable == nil {
 		info := c.getInfo()
 		names := listColumnNames(info, patterns)
-		isCached := func() bool {
-			return !slices.ContainsFunc(names, func(name string) bool { return !w.executor.cache.Contains(c.getColumnKey(name)) })
-		}
 		isSparse := len(rows) < info.RowCount/sparseRowDivisor || c.countRows() < info.RowCount/sharedBlockDivisor
 		// A scan of spans has many columns, and its result is cached instead.
 		isSparse = isSparse || w.Kind == dispatch.KindScan && info.Signal == model.Traces
-		if slices.Contains(names, block.ColumnBody) || (isSparse && !isCached()) {
+		if slices.Contains(names, block.ColumnBody) || (isSparse && !w.areColumnsCached(c, names)) {
 			selected, err := c.reader.ReadRows(ctx, c.blockIndex, names, rows)
 			return selected, block.GetRowSequence(len(rows)), err
 		}

@@ -49,7 +49,9 @@ func (w *worker) listCandidateRows(ctx context.Context, evaluator *kernel.Evalua
 		return applyPredicates(evaluator, p.traceIDPredicates, c.memtable, applyPredicates(evaluator, p.servicePredicates, c.memtable, rows)), nil
 	}
 	for _, predicate := range p.traceIDPredicates {
-		if rows, err = c.reader.FilterTraceIDs(ctx, c.blockIndex, rows, predicate.MatchBytes); err != nil {
+		candidates, _ := predicate.GetAcceptedStrings() // A sample has none.
+		rows, err = c.reader.FilterTraceIDs(ctx, c.blockIndex, rows, candidates, predicate.MatchBytes)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -31,7 +31,7 @@ func (t *Table) MergePartial(partial []byte) error {
 	return t.growReservationLocked()
 }
 
-func (t *Table) addIndex(index kernel.GroupIndex, ranges []model.TimeRange) error {
+func (t *Table) addIndex(index *kernel.GroupIndex, ranges []model.TimeRange) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, times := range ranges {
@@ -52,5 +52,8 @@ func (t *Table) growReservationLocked() error {
 	return err
 }
 
-// Release ends the reservation.
-func (t *Table) Release() { t.memory.Release(t.reservedBytes) }
+// Release ends the reservation and invalidates the table.
+func (t *Table) Release() {
+	t.memory.Release(t.reservedBytes)
+	t.Table.Release()
+}

@@ -1,0 +1,107 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+const (
+	// maxBatchRows bounds the work of one goroutine. A request searches each group once per batch, so larger is cheaper.
+	maxBatchRows = 1 << 18
+	// maxIndexedMeasures bounds the size of a row of an index.
+	maxIndexedMeasures = 16
+)
+
+// listAggregateChunks is listAllChunks, except that one chunk stands for each batch that is to be indexed.
+func (w *worker) listAggregateChunks(ctx context.Context) (selected []chunk, err error) {
+	chunks, err := w.listChunksIn(ctx, func(u *dispatch.Unit) []model.TimeRange {
+		if u.Part == 0 {
+			return w.Ranges
+		}
+		return []model.TimeRange{model.AllTime} // The batches must not depend on the range.
+	})
+	// A request whose memory limit is small indexes smaller batches.
+	rowLimit := int(min(maxBatchRows, admission.GetRequestLimit(ctx)/(8*indexRowBytes)))
+	for len(chunks) > 0 {
+		whole := takeBatch(chunks, rowLimit)
+		chunks = chunks[len(whole.batch):]
+		isIndexed := whole.memtable == nil && !whole.isInOneRange(w.Ranges) &&
+			len(w.program.Grouping.Measures) <= maxIndexedMeasures && kernel.CanIndex(maxBatchRows, whole.times)
+		members := whole.batch
+		if isIndexed {
+			members = []chunk{whole}
+		}
+		for _, member := range members {
+			if dispatch.OverlapsAny(w.Ranges, member.times) {
+				selected = append(selected, member)
+			}
+		}
+	}
+	return selected, err
+}
+
+// takeBatch returns a chunk for the first of chunks and those after it that probably have the same groups: blocks of
+// the same part and service whose times mostly overlap. Blocks of objects stay apart, so that their reads overlap.
+func takeBatch(chunks []chunk, rowLimit int) chunk {
+	whole, rowCount, count := chunks[0], chunks[0].countRows(), 1
+	getLength := func(times model.TimeRange) float64 { return float64(times.End) - float64(times.Start) }
+	for ; whole.memtable == nil && !whole.isCold && count < len(chunks); count++ {
+		next := &chunks[count]
+		rowCount += next.countRows()
+		if next.openedPart != whole.openedPart || next.mask != whole.mask || rowCount > rowLimit ||
+			len(next.getInfo().Services) > 1 || next.getInfo().Services[0].Service != whole.getInfo().Services[0].Service ||
+			2*getLength(next.times.Intersect(whole.times)) < getLength(next.times.Union(whole.times)) {
+			break
+		}
+		whole.times = whole.times.Union(next.times)
+	}
+	whole.batch = chunks[:count]
+	return whole
+}
+
+func (w *worker) getAggregateKey(c *chunk) (key cacheKey, isCacheable bool) {
+	if c.memtable != nil || (c.batch == nil && !c.isInOneRange(w.Ranges)) {
+		return key, false
+	}
+	key = cacheKey{kind: entryGroupIndex, tenant: w.Tenant, part: c.id, mask: c.mask, computation: w.program.indexHash}
+	members := c.batch
+	if members == nil {
+		key.kind, key.computation, members = entryPartial, w.program.partialHash, []chunk{*c}
+	}
+	var encoded []byte
+	for index := range members {
+		for _, rows := range members[index].rowRanges {
+			for _, number := range [...]int{members[index].blockIndex, rows.first, rows.end} {
+				encoded = binary.AppendUvarint(encoded, uint64(number))
+			}
+		}
+	}
+	key.variant = string(encoded)
+	return key, true
+}
+
+// computeIndex returns nil if the index would be too large, as that of a wildcard can be.
+func (w *worker) computeIndex(
+	ctx context.Context, evaluator *kernel.Evaluator, batch []chunk,
+) (index *kernel.GroupIndex, sizeBytes int64, err error) {
+	aggregation := w.program.Aggregation
+	builder, columns := evaluator.StartIndex(aggregation), append(aggregation.ListColumns(), block.ColumnTime)
+	for position := range batch {
+		c, release := batch[position].withTransientColumns()
+		source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, []model.TimeRange{c.times}, columns)
+		isTooLarge := err == nil && len(rows) > 0 && !builder.AddRows(source, rows, maxBatchRows)
+		release()
+		if err := cmp.Or(err, admission.Yield(ctx)); err != nil || isTooLarge {
+			return nil, 0, err
+		}
+	}
+	index = builder.Finish()
+	return index, index.GetSizeBytes(), nil
+}
