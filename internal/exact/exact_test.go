@@ -3,6 +3,7 @@ package exact
 import (
 	"math"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -35,6 +36,30 @@ func TestSumEqualsRationalSum(t *testing.T) {
 			t.Fatalf("integer sum=%v, expected %v", integer, expected.Num())
 		}
 	})
+}
+
+func TestPrefixSumsEqualRationalSums(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		floats, exponent, spread := make([]int64, 1+random.IntN(8)), random.IntN(2050)-1130, 1+random.IntN(50)
+		first := random.IntN(len(floats))
+		var expected big.Rat
+		for index := range floats {
+			mantissa := (random.Int64N(1<<53) - 1<<50) >> random.IntN(2) * random.Int64N(2)
+			value := math.Ldexp(float64(mantissa), exponent+random.IntN(spread))
+			floats[index] = int64(math.Float64bits(value))
+			if index >= first {
+				expected.Add(&expected, new(big.Rat).SetFloat64(value))
+			}
+		}
+		scale, found := FindScale(floats)
+		start := Fixed{}.Add(floats[:first], scale)
+		var sum Sum
+		sum.AddDifference(start, start.Add(floats[first:], scale), scale)
+		if rounded, _ := expected.Float64(); !found || sum.GetQuotient(1) != rounded {
+			t.Fatalf("floats=%x from %d: found=%t sum=%v, expected %v", floats, first, found, sum.GetQuotient(1), rounded)
+		}
+	}
 }
 
 func TestSumOfExtremeValues(t *testing.T) {

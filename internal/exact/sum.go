@@ -186,6 +186,11 @@ func (s *Sum) GetQuotient(divisor uint64) float64 {
 	if value, ok := s.GetInt(); ok && max(value, -value) <= 1<<53 && value != math.MinInt64 && divisor <= 1<<53 {
 		return float64(value) / float64(divisor)
 	}
+	if divisor == 1 {
+		if rounded, ok := s.roundFloats(); ok {
+			return rounded
+		}
+	}
 	var total, limb big.Int
 	for _, value := range slices.Backward(s.limbs) {
 		total.Lsh(&total, limbBits).Add(&total, limb.SetInt64(value))
@@ -203,6 +208,29 @@ func (s *Sum) GetQuotient(divisor uint64) float64 {
 	dividend.SetInt(&total).SetMantExp(&dividend, exponent)
 	result, _ := quotient.SetPrec(53).Quo(&dividend, new(big.Float).SetUint64(divisor)).Float64()
 	return result
+}
+
+// roundFloats is GetQuotient(1) without an allocation, for a positive sum of floats whose result is not subnormal.
+func (s *Sum) roundFloats() (rounded float64, ok bool) {
+	var buffer [2 + maxLimbCount + 1]uint32
+	digits, carry := buffer[:2], int64(0) // Two zeros, so that there are three digits from any other down.
+	for _, limb := range s.limbs {
+		digits, carry = append(digits, uint32(limb+carry)), (limb+carry)>>limbBits
+	}
+	digits = append(digits, uint32(carry))
+	top := len(digits) - 1
+	for top >= 2 && digits[top] == 0 {
+		top--
+	}
+	if s.integerHigh != 0 || s.integerLow != 0 || carry < 0 || top < 2 || int(s.firstLimb)+top < 4 {
+		return 0, false
+	}
+	shift := bits.LeadingZeros32(digits[top])
+	mantissa := (uint64(digits[top])<<limbBits|uint64(digits[top-1]))<<shift | uint64(digits[top-2])>>(limbBits-shift)
+	if digits[top-2]<<shift != 0 || slices.ContainsFunc(digits[:top-2], func(digit uint32) bool { return digit != 0 }) {
+		mantissa |= 1 // The sticky bit.
+	}
+	return math.Ldexp(float64(mantissa), (int(s.firstLimb)+top-3)*limbBits+minExponent-shift), true
 }
 
 // AppendEncoded appends the form that MergeEncoded reads.

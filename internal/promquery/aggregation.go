@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/epochstore/epochstore/internal/exact"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -26,12 +28,15 @@ type streamedAggregation struct {
 type group struct {
 	labels labels.Labels
 	cells  []cell // By step.
+	// sum, in an evaluation of one step, replaces the value of its cell. It does not depend on the order of the series,
+	// which differs between digests and samples.
+	sum *exact.Sum
 }
 
 // cell is the state of a group at one step. A sum is value plus compensation, as in Prometheus's Kahan summation.
 type cell struct{ value, compensation, count float64 }
 
-const bytesPerCell = 24
+const bytesPerCell, bytesPerGroup = 24, 256
 
 // streamAggregation returns the result of node, sorted by labels.
 func (e *evaluation) streamAggregation(ctx context.Context, node *parser.AggregateExpr, steps Steps) (promql.Matrix, error) {
@@ -47,7 +52,13 @@ func (e *evaluation) streamAggregation(ctx context.Context, node *parser.Aggrega
 	}
 	slices.Sort(a.names)
 	a.names = slices.Compact(a.names)
-	partitions, err := streamSeries(ctx, e, expression, a.aggregatePartition)
+	partitions, err := []map[string]*group(nil), errUnsupported
+	if e.canUseDigests(expression) {
+		partitions, err = e.aggregateDigests(ctx, a, expression)
+	}
+	if errors.Is(err, errUnsupported) {
+		partitions, err = streamSeries(ctx, e, expression, a.aggregatePartition)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +66,7 @@ func (e *evaluation) streamAggregation(ctx context.Context, node *parser.Aggrega
 	for _, partition := range partitions[1:] {
 		for key, added := range partition {
 			if destination := merged[key]; destination != nil {
-				a.mergeCells(destination.cells, added.cells)
+				a.mergeGroups(destination, added)
 			} else {
 				merged[key] = added
 			}
@@ -63,6 +74,9 @@ func (e *evaluation) streamAggregation(ctx context.Context, node *parser.Aggrega
 	}
 	matrix, results := make(promql.Matrix, 0, len(merged)), make([]float64, steps.count())
 	for _, finished := range merged {
+		if finished.sum != nil {
+			finished.cells[0].setSum(finished.sum)
+		}
 		if !a.computeResults(results, finished.cells) {
 			return nil, errUnsupported
 		}
@@ -74,37 +88,59 @@ func (e *evaluation) streamAggregation(ctx context.Context, node *parser.Aggrega
 	return matrix, nil
 }
 
-func (a *streamedAggregation) aggregatePartition(evaluator *seriesEvaluator, inputs []storage.Series) (map[string]*group, error) {
-	groups, builder := map[string]*group{}, labels.NewScratchBuilder(len(a.names))
-	var key []byte
+// groupTable is the groups of one partition.
+type groupTable struct {
+	*streamedAggregation
+	groups    map[string]*group
+	stepCount int
+	key       []byte
+	builder   labels.ScratchBuilder
+}
+
+func (t *groupTable) findOrAddGroup(origin *target, o *output) (*group, error) {
+	t.key = t.key[:0]
+	t.visitGroupLabels(origin, o, func(name, value string) {
+		t.key = wire.AppendBytes(wire.AppendBytes(t.key, name), value)
+	})
+	if found := t.groups[string(t.key)]; found != nil {
+		return found, nil
+	}
+	// The result's points need less than its cells, which are garbage by then.
+	if err := t.reader.reserveBytes(t.stepCount*bytesPerCell + bytesPerGroup); err != nil {
+		return nil, storageError{err}
+	}
+	t.builder.Reset()
+	t.visitGroupLabels(origin, o, t.builder.Add)
+	added := &group{labels: t.builder.Labels(), cells: make([]cell, t.stepCount)}
+	if t.stepCount == 1 && (t.operator == parser.SUM || t.operator == parser.AVG) {
+		added.sum = new(exact.Sum)
+	}
+	t.groups[string(t.key)] = added
+	return added, nil
+}
+
+func (a *streamedAggregation) aggregatePartition(
+	evaluator *seriesEvaluator, inputs []storage.Series,
+) (map[string]*group, error) {
+	table := groupTable{streamedAggregation: a, groups: map[string]*group{}, stepCount: len(evaluator.results)}
 	for _, element := range inputs {
 		series, err := evaluator.evaluateSeries(element)
 		if err != nil {
 			return nil, err
 		}
-		key = key[:0]
-		a.visitGroupLabels(series, func(name, value string) { key = wire.AppendBytes(wire.AppendBytes(key, name), value) })
-		destination := groups[string(key)]
-		if destination == nil {
-			// The result's points need less than its cells, which are garbage by then.
-			if err := a.reader.reserveBytes(len(evaluator.results) * bytesPerCell); err != nil {
-				return nil, storageError{err}
-			}
-			builder.Reset()
-			a.visitGroupLabels(series, builder.Add)
-			destination = &group{labels: builder.Labels(), cells: make([]cell, len(evaluator.results))}
-			groups[string(key)] = destination
+		destination, err := table.findOrAddGroup(series.chunks[0].target, series.chunks[0].output)
+		if err != nil {
+			return nil, err
 		}
-		a.addResults(destination.cells, evaluator.results)
+		a.addResults(destination, evaluator.results)
 	}
-	return groups, nil
+	return table.groups, nil
 }
 
-// visitGroupLabels calls visit with the labels of the group of series, in order.
-func (a *streamedAggregation) visitGroupLabels(series *storedSeries, visit func(name, value string)) {
-	source := series.chunks[0]
+// visitGroupLabels calls visit with the labels of the group of a series, in order.
+func (a *streamedAggregation) visitGroupLabels(origin *target, o *output, visit func(name, value string)) {
 	if a.without {
-		source.output.visitLabels(source.target, func(name, value string) {
+		o.visitLabels(origin, func(name, value string) {
 			if !slices.Contains(a.names, name) {
 				visit(name, value)
 			}
@@ -112,14 +148,19 @@ func (a *streamedAggregation) visitGroupLabels(series *storedSeries, visit func(
 		return
 	}
 	for _, name := range a.names {
-		if value := source.output.getLabel(source.target, name); value != "" {
+		if value := o.getLabel(origin, name); value != "" {
 			visit(name, value)
 		}
 	}
 }
 
-func (a *streamedAggregation) addResults(cells []cell, results []float64) {
-	cells, isSum := cells[:len(results)], a.operator != parser.MIN && a.operator != parser.MAX
+func (a *streamedAggregation) addResults(destination *group, results []float64) {
+	if destination.sum != nil && !isAbsent(results[0]) {
+		destination.sum.AddFloat(results[0])
+		destination.cells[0].count++
+		return
+	}
+	cells, isSum := destination.cells[:len(results)], a.operator != parser.MIN && a.operator != parser.MAX
 	for step, result := range results {
 		switch {
 		case isAbsent(result):
@@ -131,8 +172,12 @@ func (a *streamedAggregation) addResults(cells []cell, results []float64) {
 	}
 }
 
-func (a *streamedAggregation) mergeCells(cells, others []cell) {
-	for step, other := range others {
+func (a *streamedAggregation) mergeGroups(destination, added *group) {
+	if destination.sum != nil {
+		destination.sum.Merge(added.sum)
+	}
+	cells := destination.cells
+	for step, other := range added.cells {
 		switch {
 		case other.count == 0:
 		case a.operator == parser.MIN || a.operator == parser.MAX:
@@ -152,9 +197,21 @@ func (c *cell) addToSum(addend, count float64) {
 	c.value, c.count = sum, c.count+count
 }
 
+// setSum replaces the value and the compensation.
+func (c *cell) setSum(sum *exact.Sum) {
+	c.value, c.compensation = sum.GetQuotient(1), 0
+	if !isFinite(c.value) {
+		c.compensation = math.NaN()
+	}
+}
+
 func (c *cell) addToExtremum(candidate, count float64, operator parser.ItemType) {
-	if c.count == 0 || math.IsNaN(c.value) || (operator == parser.MIN && candidate < c.value) || (operator == parser.MAX && candidate > c.value) {
+	if c.count == 0 || math.IsNaN(c.value) {
 		c.value = candidate
+	} else if operator == parser.MIN && !math.IsNaN(candidate) {
+		c.value = min(c.value, candidate) // Unlike a comparison, it orders -0 and 0.
+	} else if !math.IsNaN(candidate) {
+		c.value = max(c.value, candidate)
 	}
 	c.count += count
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/pack"
@@ -67,8 +68,11 @@ func (w *entryWriter) appendEntry(buffer []byte, code uint32) []byte {
 
 const chunkCountBytes = 4
 
+var chunkWriters = sync.Pool{New: func() any { return new(chunkWriter) }}
+
 func newChunkWriter(table *block.RunTable) *chunkWriter {
-	w := &chunkWriter{encoded: make([]byte, chunkCountBytes, 4096)}
+	w := chunkWriters.Get().(*chunkWriter)
+	w.encoded, w.chunkCount, w.previousTimes = block.Resize(w.encoded, chunkCountBytes), 0, w.previousTimes[:0]
 	w.resources.initialize(&table.Resources, len(table.Runs))
 	w.series.initialize(&table.Series, len(table.Runs))
 	return w
@@ -97,13 +101,15 @@ func (w *chunkWriter) addChunk(run block.SeriesRun, o *output, times []int64, pa
 	w.encoded, w.chunkCount = wire.AppendBytes(encoded, payload), w.chunkCount+1
 }
 
-// finish returns nil if there is no chunk.
+// finish invalidates w. It returns nil if there is no chunk.
 func (w *chunkWriter) finish() []byte {
+	defer chunkWriters.Put(w)
+	w.resources, w.series = entryWriter{}, entryWriter{}
 	if w.chunkCount == 0 {
 		return nil
 	}
 	binary.LittleEndian.PutUint32(w.encoded, w.chunkCount)
-	return w.encoded
+	return slices.Clone(w.encoded)
 }
 
 // countChunks returns the number of chunks in a partial result.

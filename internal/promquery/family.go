@@ -46,6 +46,7 @@ type family struct {
 	outputs []output
 
 	canHaveMetadataLabels bool // Other than the name of an output.
+	hasUnsortedBounds     bool // Several outputs can then be one series.
 }
 
 var (
@@ -103,6 +104,7 @@ func newFamily(series *block.Series) *family {
 		bucketName := result.name + "_bucket"
 		result.outputs = make([]output, 0, len(series.Bounds)+3)
 		for index, bound := range series.Bounds {
+			result.hasUnsortedBounds = result.hasUnsortedBounds || (index > 0 && !(bound > series.Bounds[index-1]))
 			if !math.IsInf(bound, 1) {
 				result.outputs = append(result.outputs, output{
 					family: result, component: componentBucket, name: bucketName, index: len(result.outputs), bucketIndex: index,

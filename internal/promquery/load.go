@@ -54,18 +54,7 @@ func (r *Reader) scanSeries(
 	ctx context.Context, requests []query.ScanRequest, isSortedByLabels bool,
 ) (_ []storage.Series, err error) {
 	defer admission.RecoverPanic(&err)
-	var partials [][]byte
-	offsets := []int{0} // Of the chunks of each partial result.
-	for _, request := range requests {
-		err := r.engine.storage.ScanReduced(ctx, r.snapshot, request, func(partial []byte) error {
-			partials, offsets = append(partials, partial), append(offsets, offsets[len(partials)]+countChunks(partial))
-			return r.reserveBytes(len(partial) + countChunks(partial)*bytesPerChunk)
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	chunks, order, err := r.engine.parsePartials(ctx, partials, offsets)
+	chunks, order, err := r.scanChunks(ctx, requests)
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +66,22 @@ func (r *Reader) scanSeries(
 		series = sortInParallel(ctx, r.engine, series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	}
 	return series, nil
+}
+
+// scanChunks executes requests whose reduction returns chunks.
+func (r *Reader) scanChunks(ctx context.Context, requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
+	var partials [][]byte
+	offsets := []int{0} // Of the chunks of each partial result.
+	for _, request := range requests {
+		err := r.engine.storage.ScanReduced(ctx, r.snapshot, request, func(partial []byte) error {
+			partials, offsets = append(partials, partial), append(offsets, offsets[len(partials)]+countChunks(partial))
+			return r.reserveBytes(len(partial) + countChunks(partial)*bytesPerChunk)
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return r.engine.parsePartials(ctx, partials, offsets)
 }
 
 // hashedChunk is the hashLabels and the index of a chunk.

@@ -95,12 +95,17 @@ func (e *evaluation) loadRange(ctx context.Context, expression parser.Expr, sele
 	if series, isLoaded := e.loaded[selector.LabelMatchers[0]]; isLoaded {
 		return series, nil
 	}
-	startMillis, endMillis := promql.FindMinMaxTime(&parser.EvalStmt{
-		Expr: expression, Start: time.UnixMilli(steps.Start), End: time.UnixMilli(steps.End), LookbackDelta: e.lookbackDelta,
-	})
+	startMillis, endMillis := e.findLoadedRange(expression, steps)
 	series, err := e.reader.loadSeries(ctx, selector.LabelMatchers, startMillis, endMillis, false)
 	e.loaded[selector.LabelMatchers[0]] = series
 	return series, err
+}
+
+// findLoadedRange returns the inclusive range of the samples that expression reads at steps.
+func (e *evaluation) findLoadedRange(expression parser.Expr, steps Steps) (startMillis, endMillis int64) {
+	return promql.FindMinMaxTime(&parser.EvalStmt{
+		Expr: expression, Start: time.UnixMilli(steps.Start), End: time.UnixMilli(steps.End), LookbackDelta: e.lookbackDelta,
+	})
 }
 
 func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parser.Expr, selector *parser.VectorSelector, steps Steps) error {

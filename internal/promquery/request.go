@@ -26,7 +26,10 @@ const (
 	reduceToMetadata                     // Length-prefixed strings; see encodeMetadata.
 	reduceToLabelNames                   // Length-prefixed strings.
 	reduceToLabelValues                  // Length-prefixed strings.
+	reduceToDigests                      // Chunks; see encodeDigests.
 )
+
+func (r reduction) readsSamples() bool { return r == reduceToSamples || r == reduceToDigests }
 
 // selectorArgument is the argument of compileSelector.
 type selectorArgument struct {

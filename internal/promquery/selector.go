@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -15,7 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// selector is what the nodes with the data execute for a series selector. It is immutable.
+// selector is what the nodes with the data execute for a series selector. It is safe for concurrent use.
 type selector struct {
 	reduction    reduction
 	labelName    string // With reduceToLabelValues.
@@ -25,6 +27,9 @@ type selector struct {
 	required *labels.Matcher
 	// isTargetInfo selects target_info, which has a sample wherever a resource has an OTLP point.
 	isTargetInfo bool
+
+	families    sync.Map // Of *family to *selectedFamily.
+	familyCount atomic.Int64
 }
 
 // compileSelector reverses newScanRequests.
@@ -48,6 +53,10 @@ func compileSelector(encoded []byte) (query.Selector, error) {
 	}
 	s.isTargetInfo = findRequiredValue(s.matchers, nameLabel) == targetInfo
 	result := query.Selector{Runs: &query.RunSelector{GetDetail: s.getDetail, FilterRuns: s.filterRuns, ListColumns: s.listColumns, Reduce: s.reduceRuns}}
+	if s.reduction == reduceToDigests {
+		result.Runs.AddColumns = markBucketDecreases
+	}
+	result.Runs.SelectsSeries = s.reduction.readsSamples()
 	if len(s.matchers) == 0 && (s.reduction == reduceToLabelNames || s.reduction == reduceToLabelValues || s.reduction == reduceToMetadata) {
 		result.Runs.ReduceKeys = s.reduceKeys
 	}
@@ -104,6 +113,23 @@ type selectedFamily struct {
 	needsRequiredValue bool              // Only the resource can satisfy selector.required.
 	listsTargetLabel   bool              // The listed label can come from the target.
 	isListed           bool              // A listing has added what does not depend on the target.
+}
+
+// getSelectedFamily is selectFamily, memoized for the blocks of one task that reads samples.
+func (s *selector) getSelectedFamily(encodedSeries []byte) *selectedFamily {
+	if !s.reduction.readsSamples() { // A listing modifies the result.
+		return s.selectFamily(encodedSeries)
+	}
+	const maxMemoizedCount = 4096
+	key := s.getFamily(encodedSeries)
+	if selected, found := s.families.Load(key); found {
+		return selected.(*selectedFamily)
+	}
+	selected := s.selectFamily(encodedSeries)
+	if s.familyCount.Add(1) <= maxMemoizedCount {
+		s.families.Store(key, selected)
+	}
+	return selected
 }
 
 func (s *selector) selectFamily(encodedSeries []byte) *selectedFamily {
@@ -186,9 +212,9 @@ func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 func (s *selector) listColumns(encodedSeries []byte) (names []string, needsPoints bool) {
 	selected := s.selectFamily(encodedSeries)
 	switch {
-	case s.reduction == reduceToExemplars, s.reduction != reduceToSamples && s.needsQuantiles(selected):
+	case s.reduction == reduceToExemplars, !s.reduction.readsSamples() && s.needsQuantiles(selected):
 		return []string{block.ColumnExtra}, true
-	case s.reduction != reduceToSamples:
+	case !s.reduction.readsSamples():
 		return nil, false
 	}
 	for _, o := range selected.matching {
@@ -224,6 +250,8 @@ func (s *selector) reduceRuns(table *block.RunTable, points *block.Block) []byte
 	switch s.reduction {
 	case reduceToSamples:
 		return s.encodeSamples(table, points)
+	case reduceToDigests:
+		return s.encodeDigests(table, points)
 	case reduceToExemplars:
 		return s.encodeExemplars(table, points)
 	case reduceToSeries:
@@ -239,7 +267,7 @@ func (s *selector) reduceRuns(table *block.RunTable, points *block.Block) []byte
 
 // visitRuns calls visit with each run of table and its family.
 func (s *selector) visitRuns(table *block.RunTable, visit func(block.SeriesRun, *selectedFamily)) {
-	families := newCodeCache(&table.Series, len(table.Runs), s.selectFamily)
+	families := newCodeCache(&table.Series, len(table.Runs), s.getSelectedFamily)
 	for _, run := range table.Runs {
 		visit(run, families.get(run.Series))
 	}

@@ -76,12 +76,22 @@ func streamSeries[Result any](
 	if err != nil {
 		return nil, err
 	}
+	return streamPartitions(ctx, e, expression, len(series), e.reader.engine.countPartitions(len(series)),
+		func(evaluator *seriesEvaluator, first, end int) (Result, error) {
+			return evaluate(evaluator, series[first:end])
+		})
+}
+
+// streamPartitions calls evaluate concurrently with partitions of [0, count), and returns its results.
+func streamPartitions[Result any](
+	ctx context.Context, e *evaluation, expression *seriesExpression, count, partitionCount int,
+	evaluate func(evaluator *seriesEvaluator, first, end int) (Result, error),
+) ([]Result, error) {
 	expression.selector.Offset = expression.selector.OriginalOffset // As the engine sets it before it calls a function.
-	partitionCount := e.reader.engine.countPartitions(len(series))
 	evaluators, results, errs := make([]*seriesEvaluator, partitionCount), make([]Result, partitionCount), make([]error, partitionCount)
-	runPartitions(ctx, len(series), partitionCount, func(ctx context.Context, partition, first, end int) {
+	runPartitions(ctx, count, partitionCount, func(ctx context.Context, partition, first, end int) {
 		evaluators[partition] = newSeriesEvaluator(ctx, expression)
-		results[partition], errs[partition] = evaluate(evaluators[partition], series[first:end])
+		results[partition], errs[partition] = evaluate(evaluators[partition], first, end)
 	})
 	if slices.Contains(errs, errUnsupported) {
 		return nil, errUnsupported
@@ -106,6 +116,7 @@ type seriesEvaluator struct {
 
 	yield           func() error
 	readsStartTimes bool
+	rateDivisor     float64 // The range in seconds for rate, and 1 for increase.
 	annotations     annotations.Annotations
 
 	samples floatSamples
@@ -131,11 +142,12 @@ func newSeriesEvaluator(ctx context.Context, expression *seriesExpression) *seri
 	}
 	s.readsStartTimes, s.computeResults = streamedFunctions[s.call.Func.Name], s.newFunctionCaller()
 	if s.call.Func.Name == "rate" || s.call.Func.Name == "increase" {
-		matrix, divisor := s.call.Args[0].(*parser.MatrixSelector), 1.0
+		matrix := s.call.Args[0].(*parser.MatrixSelector)
+		s.rateDivisor = 1
 		if s.call.Func.Name == "rate" {
-			divisor = matrix.Range.Seconds()
+			s.rateDivisor = matrix.Range.Seconds()
 		}
-		s.computeResults = func() { s.windows.computeRates(s.results, s.samples.values, divisor) }
+		s.computeResults = func() { s.windows.computeRates(s.results, s.samples.values, s.rateDivisor) }
 		name := findRequiredValue(s.selector.LabelMatchers, nameLabel)
 		if !slices.Contains([]string{"_total", "_count", "_sum", "_bucket"}, name[max(0, strings.LastIndexByte(name, '_')):]) {
 			s.counterInfo = annotations.NewPossibleNonCounterInfo(name, matrix.PositionRange())
@@ -153,10 +165,16 @@ func (s *seriesEvaluator) evaluateSeries(element storage.Series) (*storedSeries,
 	s.windows.update(s.samples.millis)
 	s.computeResults()
 	if s.counterInfo != nil && slices.ContainsFunc(s.results, func(result float64) bool { return !isAbsent(result) }) {
+		s.addCounterInfo()
+	}
+	return series, s.yield()
+}
+
+func (s *seriesEvaluator) addCounterInfo() {
+	if s.counterInfo != nil {
 		s.annotations.Add(s.counterInfo)
 		s.counterInfo = nil
 	}
-	return series, s.yield()
 }
 
 // selectLastValues evaluates an instant selector. A staleness marker is the absentValue.

@@ -60,22 +60,26 @@ func (w *windowList) computeRates(results []float64, values floatBits, divisor f
 			results[step] = absentValue
 			continue
 		}
-		firstValue := values.get(current.first)
-		increase := values.get(current.end-1) - firstValue
-		for index := current.first + 1; hasReset && index < current.end; index++ {
-			if values.get(index) < values.get(index-1) {
-				increase += values.get(index - 1)
-			}
-		}
-		times := &extrapolations[step]
-		factor := times.factor
-		if increase > 0 && firstValue >= 0 {
-			if durationToZero := times.sampledInterval * (firstValue / increase); durationToZero < times.durationToStart {
-				factor = times.computeFactor(durationToZero, divisor)
-			}
-		}
-		results[step] = increase * factor
+		results[step] = extrapolations[step].computeRate(values[current.first:current.end], hasReset, divisor)
 	}
+}
+
+// computeRate returns the rate of the values of a window, of which only the first, the last and those around a decrease
+// are needed.
+func (e *extrapolation) computeRate(values floatBits, mayHaveReset bool, divisor float64) float64 {
+	firstValue := values.get(0)
+	increase := values.get(len(values)-1) - firstValue
+	for index := 1; mayHaveReset && index < len(values); index++ {
+		if values.get(index) < values.get(index-1) {
+			increase += values.get(index - 1)
+		}
+	}
+	if increase > 0 && firstValue >= 0 {
+		if durationToZero := e.sampledInterval * (firstValue / increase); durationToZero < e.durationToStart {
+			return increase * e.computeFactor(durationToZero, divisor)
+		}
+	}
+	return increase * e.factor
 }
 
 func (w *windowList) computeExtrapolations(divisor float64) {
@@ -84,23 +88,30 @@ func (w *windowList) computeExtrapolations(divisor float64) {
 		if current.end-current.first < 2 {
 			continue
 		}
-		firstMillis, lastMillis, endMillis := w.millis[current.first], w.millis[current.end-1], w.getEndMillis(step)
-		times := extrapolation{
-			sampledInterval: float64(lastMillis-firstMillis) / 1000,
-			durationToStart: float64(firstMillis-(endMillis-w.rangeMillis)) / 1000, durationToEnd: float64(endMillis-lastMillis) / 1000,
-		}
-		// A larger gap means that the series starts or ends within the window.
-		averageInterval := times.sampledInterval / float64(current.end-current.first-1)
-		maxGap := averageInterval * 1.1
-		if times.durationToStart >= maxGap {
-			times.durationToStart = averageInterval / 2
-		}
-		if times.durationToEnd >= maxGap {
-			times.durationToEnd = averageInterval / 2
-		}
-		times.factor = times.computeFactor(times.durationToStart, divisor)
-		w.extrapolations[step] = times
+		firstMillis, lastMillis := w.millis[current.first], w.millis[current.end-1]
+		w.extrapolations[step] = w.extrapolate(step, firstMillis, lastMillis, current.end-current.first, divisor)
 	}
+}
+
+func (w *windowList) extrapolate(
+	step int, firstMillis, lastMillis int64, sampleCount int, divisor float64,
+) extrapolation {
+	endMillis := w.getEndMillis(step)
+	times := extrapolation{
+		sampledInterval: float64(lastMillis-firstMillis) / 1000,
+		durationToStart: float64(firstMillis-(endMillis-w.rangeMillis)) / 1000, durationToEnd: float64(endMillis-lastMillis) / 1000,
+	}
+	// A larger gap means that the series starts or ends within the window.
+	averageInterval := times.sampledInterval / float64(sampleCount-1)
+	maxGap := averageInterval * 1.1
+	if times.durationToStart >= maxGap {
+		times.durationToStart = averageInterval / 2
+	}
+	if times.durationToEnd >= maxGap {
+		times.durationToEnd = averageInterval / 2
+	}
+	times.factor = times.computeFactor(times.durationToStart, divisor)
+	return times
 }
 
 func (e *extrapolation) computeFactor(durationToStart, divisor float64) float64 {

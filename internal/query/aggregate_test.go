@@ -100,10 +100,10 @@ func newPartEngine(t *testing.T, rows *block.Block) *Engine {
 	return NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store})
 }
 
-func TestAnotherRangeAndStepScanNoRows(t *testing.T) {
+func TestSecondRequestBuildsTheIndexForOtherRangesAndSteps(t *testing.T) {
 	rows := generateMeasuredRows(rand.New(rand.NewPCG(1, 0)), 1000)
 	engine := newPartEngine(t, blocktest.Build("tenant", model.Logs, rows...))
-	for index, expectedCount := range []int64{1000, 0} {
+	for index, expectedCount := range []int64{1000, 1000, 0} {
 		request := countRequest
 		request.Start, request.Step = model.Time(int64(61+index)*second), fmt.Sprint(10+index, "s")
 		var statistics dispatch.Statistics

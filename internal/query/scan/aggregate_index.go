@@ -33,7 +33,8 @@ func (w *worker) listAggregateChunks(ctx context.Context) (selected []chunk, err
 		whole := takeBatch(chunks, rowLimit)
 		chunks = chunks[len(whole.batch):]
 		isIndexed := whole.memtable == nil && !whole.isInOneRange(w.Ranges) &&
-			len(w.program.Grouping.Measures) <= maxIndexedMeasures && kernel.CanIndex(maxBatchRows, whole.times)
+			len(w.program.Grouping.Measures) <= maxIndexedMeasures && kernel.CanIndex(maxBatchRows, whole.times) &&
+			w.shouldIndex(&whole)
 		members := whole.batch
 		if isIndexed {
 			members = []chunk{whole}
@@ -47,11 +48,32 @@ func (w *worker) listAggregateChunks(ctx context.Context) (selected []chunk, err
 	return selected, err
 }
 
+// shouldIndex reports whether an index of the batch of c is likely to be worth its cost: an earlier request had the same
+// shape, or a scan would read much of a large batch as well. It records this request.
+func (w *worker) shouldIndex(c *chunk) bool {
+	const minRowCount, maxLengthRatio = 1 << 15, 3
+	rowCount := 0
+	for index := range c.batch {
+		rowCount += c.batch[index].countRows()
+	}
+	if rowCount >= minRowCount && maxLengthRatio*getLength(c.times.Intersect(w.Ranges[0])) >= getLength(c.times) {
+		return true
+	}
+	key, _ := w.getAggregateKey(c)
+	key.kind = entryIndexRequest
+	if w.findCached(key) != nil {
+		return true
+	}
+	w.executor.cache.Put(key, true, cacheKeyBytes)
+	return false
+}
+
+func getLength(times model.TimeRange) float64 { return float64(times.End) - float64(times.Start) }
+
 // takeBatch returns a chunk for the first of chunks and those after it that probably have the same groups: blocks of
 // the same part and service whose times mostly overlap. Blocks of objects stay apart, so that their reads overlap.
 func takeBatch(chunks []chunk, rowLimit int) chunk {
 	whole, rowCount, count := chunks[0], chunks[0].countRows(), 1
-	getLength := func(times model.TimeRange) float64 { return float64(times.End) - float64(times.Start) }
 	for ; whole.memtable == nil && !whole.isCold && count < len(chunks); count++ {
 		next := &chunks[count]
 		rowCount += next.countRows()

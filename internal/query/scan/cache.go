@@ -18,8 +18,10 @@ const (
 	entryColumns      entryKind = iota // []block.Column: the decoded columns with one name, one per type.
 	entryScanResult                    // []byte: the encoded or reduced rows that a program selects.
 	entryRunSelection                  // *runSelection.
+	entryRunPoints                     // *runPoints.
 	entryPartial                       // []byte: the aggregate of a chunk that is wholly in a request's range.
 	entryGroupIndex                    // *kernel.GroupIndex: of a batch of chunks, or nil if it would be too large.
+	entryIndexRequest                  // bool: a request could have used that index.
 	entryPayload                       // []byte: the response to a task.
 )
 

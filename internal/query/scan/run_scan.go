@@ -155,6 +155,17 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 	if !c.mask.selectsAll() {
 		columns = append(slices.Clip(columns), c.mask.getColumnName())
 	}
+	rowCount := 0
+	for _, run := range runs {
+		rowCount += int(run.RowCount)
+	}
+	if s.SelectsSeries && !c.isInOneRange(s.Ranges) && rowCount <= maxCachedPointRows {
+		decoded, err := s.getRunPoints(ctx, c, columns, runs)
+		if err != nil {
+			return nil, err
+		}
+		return s.Reduce(selection.withRuns(decoded.clipRuns(runs, s.Ranges[0])), decoded.points), nil
+	}
 	err = c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
 		s.statistics.Add(dispatch.CounterScannedRows, int64(points.RowCount))
 		rows := block.GetRowSequence(points.RowCount)

@@ -9,15 +9,21 @@ import (
 )
 
 // RunSelector selects and reduces metrics by run instead of by row. A part finds the runs in its series index, and
-// decodes only their values. Each function is safe for concurrent use, and all but ReduceKeys are required.
+// decodes only their values. Each function is safe for concurrent use, and all are required except
+// for AddColumns and ReduceKeys.
 type RunSelector struct {
 	// GetDetail receives one series of a schema, and decides for all of them.
 	GetDetail func(encodedSeries []byte) part.Detail
+	// SelectsSeries states that GetDetail never returns part.DetailSchema, whose runs are not in order of time.
+	SelectsSeries bool
 	// FilterRuns removes the runs that are not selected.
 	FilterRuns func(ctx context.Context, table *block.RunTable)
 	// ListColumns returns the columns that Reduce reads for a series, without ColumnTime.
 	// If needsPoints is false, Reduce only needs to know that a run has a row in the time range.
 	ListColumns func(encodedSeries []byte) (names []string, needsPoints bool)
+	// AddColumns returns points with columns that Reduce would otherwise derive in each call. The result is cached, so
+	// all selectors that have this function must have the same one.
+	AddColumns func(points *block.Block) *block.Block
 	// Reduce converts runs to a partial result, and does not retain its arguments. Each run has a row, and those of a
 	// series that needs points refer to the rows of points, which are in no particular order of time.
 	Reduce func(table *block.RunTable, points *block.Block) []byte

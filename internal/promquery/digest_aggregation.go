@@ -1,0 +1,149 @@
+package promquery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// canUseDigests reports whether s is the rate or the increase of one window, and has not loaded its samples.
+func (e *evaluation) canUseDigests(s *seriesExpression) bool {
+	if _, isLoaded := e.loaded[s.selector.LabelMatchers[0]]; isLoaded {
+		return false
+	}
+	return s.call != nil && s.steps.count() == 1 && (s.call.Func.Name == "rate" || s.call.Func.Name == "increase")
+}
+
+// aggregateDigests returns the groups of streamSeries with a.aggregatePartition, in other partitions. It returns
+// errUnsupported if a run has no digest, or if the segments of a series overlap in time or differ in outputs.
+func (e *evaluation) aggregateDigests(
+	ctx context.Context, a *streamedAggregation, expression *seriesExpression,
+) (_ []map[string]*group, err error) {
+	defer admission.RecoverPanic(&err)
+	startMillis, endMillis := e.findLoadedRange(expression.call, expression.steps)
+	chunks, order, err := e.reader.scanChunks(ctx, newScanRequests([][]*labels.Matcher{expression.selector.LabelMatchers},
+		startMillis, endMillis, selectorArgument{Reduction: reduceToDigests}))
+	if err != nil {
+		return nil, storageError{err}
+	}
+	for index := range chunks { // Histograms that share a bucket must meet.
+		if chunks[index].output.label.Name != chunks[0].output.label.Name {
+			return nil, errUnsupported
+		}
+		order[index].hash -= hashLabels(chunks[index].output.label)
+	}
+	order = sortByHash(order)
+	return streamPartitions(ctx, e, expression, len(order), e.reader.engine.countChunkPartitions(len(order)),
+		func(evaluator *seriesEvaluator, first, end int) (map[string]*group, error) {
+			p := digestPartition{
+				groupTable: groupTable{streamedAggregation: a, groups: map[string]*group{}, stepCount: 1},
+				evaluator:  evaluator, groupsByKey: map[outputsKey][]*group{},
+			}
+			return p.groups, p.addChunks(chunks, order[findNextHash(order, first):findNextHash(order, end)])
+		})
+}
+
+// digestPartition aggregates digests on one goroutine. It reuses its buffers.
+type digestPartition struct {
+	groupTable
+	evaluator   *seriesEvaluator
+	groupsByKey map[outputsKey][]*group // By output.
+	segments    []segment
+	values      floatBits
+}
+
+// outputsKey determines the groups of the outputs of a chunk.
+type outputsKey struct {
+	firstOutput *output
+	firstGroup  *group
+}
+
+func (p *digestPartition) addChunks(chunks []chunk, order []hashedChunk) error {
+	for len(order) > 0 {
+		members, first := order[:findNextHash(order, 1)], &chunks[order[0].index]
+		order, p.segments = order[len(members):], p.segments[:0]
+		outputIndexes, _ := splitDigest(first)
+		groups, err := p.findOutputGroups(first, outputIndexes)
+		for index := 0; index < len(members) && err == nil; index++ {
+			source := &chunks[members[index].index]
+			sourceIndexes, encoded := splitDigest(source)
+			if len(encoded) == 0 || !bytes.Equal(sourceIndexes, outputIndexes) || !haveSameSeries(source, first) {
+				return errUnsupported
+			}
+			p.segments, err = appendDecodedSegments(p.segments, encoded, len(groups))
+		}
+		if err != nil {
+			return storageError{err}
+		}
+		if err := cmp.Or(p.addRates(groups), p.evaluator.yield()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func splitDigest(source *chunk) (outputIndexes, segments []byte) {
+	reader := wire.NewReader(source.payload)
+	return reader.ReadBytes(), reader.ReadBytes()
+}
+
+// haveSameSeries reports whether the outputs of two chunks that have the same index have the same labels.
+func haveSameSeries(a, b *chunk) bool {
+	return a.target == b.target && a.output == b.output || labels.Equal(a.buildLabels(), b.buildLabels()) &&
+		slices.EqualFunc(a.output.family.outputs, b.output.family.outputs, func(a, b output) bool { return a.label == b.label })
+}
+
+// addRates adds the rate of each output of p.segments to its element of groups.
+func (p *digestPartition) addRates(groups []*group) error {
+	segments, sampleCount := p.segments, 0
+	slices.SortFunc(segments, func(a, b segment) int { return cmp.Compare(a.firstMillis, b.firstMillis) })
+	for index := range segments {
+		sampleCount += segments[index].sampleCount
+		if index > 0 && segments[index].firstMillis <= segments[index-1].lastMillis {
+			return errUnsupported
+		}
+	}
+	if sampleCount < 2 {
+		return nil
+	}
+	divisor, lastMillis := p.evaluator.rateDivisor, segments[len(segments)-1].lastMillis
+	times := p.evaluator.windows.extrapolate(0, segments[0].firstMillis, lastMillis, sampleCount, divisor)
+	for position, destination := range groups {
+		values := p.values[:0]
+		for index := range segments {
+			encoded := segments[index].values
+			for offset := 8 * position; offset < len(encoded); offset += 8 * len(groups) {
+				values = append(values, int64(binary.LittleEndian.Uint64(encoded[offset:])))
+			}
+		}
+		p.values = values
+		p.addResults(destination, []float64{times.computeRate(values, true, divisor)})
+	}
+	p.evaluator.addCounterInfo()
+	return nil
+}
+
+func (p *digestPartition) findOutputGroups(source *chunk, outputIndexes []byte) ([]*group, error) {
+	firstGroup, err := p.findOrAddGroup(source.target, source.output)
+	key := outputsKey{source.output, firstGroup}
+	if groups := p.groupsByKey[key]; groups != nil || err != nil {
+		return groups, err
+	}
+	var groups []*group
+	for reader := wire.NewReader(outputIndexes); len(reader.Remaining()) > 0; {
+		added, err := p.findOrAddGroup(source.target, &source.output.family.outputs[reader.ReadUvarint()])
+		if err != nil {
+			return nil, err
+		}
+		groups = append(groups, added)
+	}
+	p.groupsByKey[key] = groups
+	return groups, nil
+}
