@@ -197,13 +197,14 @@ func (h *Histogram) GetQuantile(q float64) float64 {
 	// The factor keeps a product such as 0.07*100 = 7.000000000000001 from selecting the next rank.
 	rank := min(max(uint64(math.Ceil(q*float64(h.totalCount)*(1-1e-15))), 1), h.totalCount)
 	for bin, pairs := Bin(0), h.pairs; len(pairs) > 0; {
-		count, delta, remaining := uint64(pairs[0]), Bin(0), pairs[1:]
-		if len(remaining) > 0 && pairs[0]|remaining[0] < 0x80 && remaining[0]&1 == 0 { // readPair, inlined.
-			delta, remaining = Bin(remaining[0]>>1), remaining[1:]
+		var count uint64
+		var delta Bin
+		if len(pairs) >= 2 && pairs[0]|pairs[1] < 0x80 && pairs[1]&1 == 0 { // readPair, inlined.
+			count, delta, pairs = uint64(pairs[0]), Bin(pairs[1]>>1), pairs[2:]
 		} else {
-			count, delta, remaining = readPair(pairs)
+			count, delta, pairs = readPair(pairs)
 		}
-		bin, pairs = bin+delta, remaining
+		bin += delta
 		if count >= rank {
 			return math.Copysign(math.Float64frombits(uint64(max(bin, -bin))<<binShift), float64(bin))
 		}

@@ -206,11 +206,13 @@ func (c *cell) setSum(sum *exact.Sum) {
 }
 
 func (c *cell) addToExtremum(candidate, count float64, operator parser.ItemType) {
-	if c.count == 0 || math.IsNaN(c.value) {
+	switch {
+	case c.count == 0 || math.IsNaN(c.value):
 		c.value = candidate
-	} else if operator == parser.MIN && !math.IsNaN(candidate) {
+	case math.IsNaN(candidate):
+	case operator == parser.MIN:
 		c.value = min(c.value, candidate) // Unlike a comparison, it orders -0 and 0.
-	} else if !math.IsNaN(candidate) {
+	default:
 		c.value = max(c.value, candidate)
 	}
 	c.count += count

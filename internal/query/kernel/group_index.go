@@ -8,13 +8,14 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// GroupIndex is the inputs of an Aggregation in some rows, sorted by group and then by time. Two binary searches find
+// GroupIndex is the inputs of an Aggregation in some rows, sorted by group and then by time. Two searches find
 // those of a group in any range of time. It does not depend on the step, and is immutable. The zero value is empty.
 //
 // A run is rows of one group with the same time. After its runs, each group has one more without rows.
 type GroupIndex struct {
 	keys      block.Dictionary // As grouping.keys.
 	runEnds   []uint32         // By group.
+	bounds    []timeBounds     // By group.
 	times     []int64          // By run.
 	firstRows []uint32         // By run.
 	measures  []indexedMeasure
@@ -37,56 +38,88 @@ type indexedGroup struct {
 // GetSizeBytes returns the approximate memory of the index.
 func (x *GroupIndex) GetSizeBytes() int64 {
 	const headerBytes = 144
-	sizeBytes := headerBytes + len(x.keys.Data) + 8*len(x.runEnds) + 12*len(x.times)
+	sizeBytes := headerBytes + len(x.keys.Data) + 24*len(x.runEnds) + 12*len(x.times)
 	for _, m := range x.measures {
 		sizeBytes += headerBytes + 4*len(m.bins) + 16*len(m.sums) + 8*len(m.values) + 8*len(m.groups)
 	}
 	return int64(sizeBytes)
 }
 
+// timeBounds is the least and the greatest time of a group.
+type timeBounds struct{ first, last int64 }
+
+// getRuns returns the runs of group that have rows.
+func (x *GroupIndex) getRuns(group int) (first, end int) {
+	if group > 0 {
+		first = int(x.runEnds[group-1])
+	}
+	return first, int(x.runEnds[group]) - 1
+}
+
 // AddIndex aggregates the rows of x that are in times.
 func (t *Table) AddIndex(x *GroupIndex, times model.TimeRange) {
-	firstRun := 0
-	for group, end := range x.runEnds {
-		t.addIndexedGroup(x, uint32(group), firstRun, int(end)-1, times)
-		firstRun = int(end)
+	for first := 0; first < len(x.runEnds); first += prefetchCount {
+		end := min(first+prefetchCount, len(x.runEnds))
+		t.groups.prefetchSum += x.prefetch(first, end, times)
+		for group := first; group < end; group++ {
+			t.addIndexedGroup(x, group, times)
+		}
 	}
 	t.discardLaterGroups()
 }
 
-// findRun returns the first run in [first, end) with at least timeNanos, or else end. It starts where evenly spread
-// times would have it, because each step of a binary search is a cache miss.
-func (x *GroupIndex) findRun(first, end int, timeNanos int64) int {
-	times := x.times[first:end]
-	if len(times) == 0 || times[0] >= timeNanos {
-		return first
+// prefetch is keySet.prefetch for the ends of times in the groups [first, end).
+func (x *GroupIndex) prefetch(first, end int, times model.TimeRange) (sum uint64) {
+	var buffer [2 * prefetchCount]int
+	runs := buffer[:0]
+	for group := first; group < end; group++ {
+		runs = append(runs, x.estimateRun(group, times.Start), x.estimateRun(group, times.End))
 	}
-	last := len(times) - 1
-	if times[last] < timeNanos {
-		return end
+	for _, run := range runs {
+		sum += uint64(x.times[run]) + uint64(x.firstRows[run])
 	}
-	low := int(float64(timeNanos-times[0]) / float64(times[last]-times[0]) * float64(last))
-	high := low
-	for distance := 8; times[low] >= timeNanos; distance *= 2 {
-		low, high = max(low-distance, 0), low
-	}
-	for distance := 8; times[high] < timeNanos; distance *= 2 {
-		low, high = high, min(high+distance, last)
-	}
-	offset, _ := slices.BinarySearch(times[low:high], timeNanos)
-	return first + low + offset
+	return sum
 }
 
-// addIndexedGroup is AddIndex for a group with rows in the runs [firstRun, endRun).
-func (t *Table) addIndexedGroup(x *GroupIndex, group uint32, firstRun, endRun int, times model.TimeRange) {
-	first, end := x.findRun(firstRun, endRun, times.Start), x.findRun(firstRun, endRun, times.End)
-	groupKey, kinds := t.aggregation.splitInputKinds(x.keys.Get(group))
+// estimateRun returns the run of group that would have timeNanos if its times were evenly spread.
+func (x *GroupIndex) estimateRun(group int, timeNanos int64) int {
+	first, end := x.getRuns(group)
+	bounds := x.bounds[group]
+	offsetNanos := min(max(timeNanos, bounds.first), bounds.last) - bounds.first
+	return first + int(float64(offsetNanos)/float64(max(bounds.last-bounds.first, 1))*float64(end-1-first))
+}
+
+// findRun returns the first run of group with at least timeNanos. It searches outward from an estimate, because each
+// step of a binary search is a cache miss.
+func (x *GroupIndex) findRun(group int, timeNanos int64) int {
+	first, end := x.getRuns(group)
+	if x.bounds[group].first >= timeNanos {
+		return first
+	}
+	if x.bounds[group].last < timeNanos {
+		return end
+	}
+	low := x.estimateRun(group, timeNanos)
+	high := low
+	for distance := 8; x.times[low] >= timeNanos; distance *= 2 {
+		low, high = max(low-distance, first), low
+	}
+	for distance := 8; x.times[high] < timeNanos; distance *= 2 {
+		low, high = high, min(high+distance, end-1)
+	}
+	offset, _ := slices.BinarySearch(x.times[low:high], timeNanos)
+	return low + offset
+}
+
+func (t *Table) addIndexedGroup(x *GroupIndex, group int, times model.TimeRange) {
+	first, end := x.findRun(group, times.Start), x.findRun(group, times.End)
+	groupKey, kinds := t.aggregation.splitInputKinds(x.keys.Get(uint32(group)))
 	for first < end {
 		key, next := groupKey, end
 		if stepNanos := t.aggregation.StepNanos; stepNanos > 0 {
 			start := model.FloorTime(x.times[first], stepNanos)
 			if uint64(x.times[end-1]-start) >= uint64(stepNanos) {
-				next = x.findRun(first, end, start+stepNanos)
+				next = x.findRun(group, start+stepNanos)
 			}
 			t.key = append(appendKeyStep(t.key[:0], start), groupKey...)
 			key = t.key
@@ -104,6 +137,7 @@ func (t *Table) addIndexedGroup(x *GroupIndex, group uint32, firstRun, endRun in
 				a.counts[destination] += uint64(endRow - firstRow)
 				a.sums[destination].AddDifference(m.sums[first], m.sums[next], m.groups[group].scale)
 			default:
+				firstRun, _ := x.getRuns(group)
 				values := m.values[m.groups[group].firstValue+firstRow-x.firstRows[firstRun]:]
 				a.add(destination, kind, endRow-firstRow, values[:endRow-firstRow])
 			}

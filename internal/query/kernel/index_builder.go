@@ -85,6 +85,7 @@ func (b *IndexBuilder) AddRows(source *block.Block, rows []uint32, rowLimit int)
 func (b *IndexBuilder) Finish() *GroupIndex {
 	g, x := &b.evaluator.grouping, &b.index
 	x.runEnds, x.times, x.firstRows = x.runEnds[:0], x.times[:0], x.firstRows[:0]
+	x.bounds = x.bounds[:0]
 	x.measures = slices.Grow(x.measures[:0], len(b.values))[:len(b.values)]
 	for index, m := range x.measures {
 		x.measures[index] = indexedMeasure{m.bins[:0], m.sums[:0], m.values[:0], m.groups[:0]}
@@ -107,6 +108,7 @@ func (b *IndexBuilder) Finish() *GroupIndex {
 	finished := &GroupIndex{
 		keys:    block.Dictionary{Data: slices.Clone(b.groups.keys.Data), Ends: slices.Clone(b.groups.keys.Ends)},
 		runEnds: slices.Clone(x.runEnds), times: slices.Clone(x.times), firstRows: slices.Clone(x.firstRows),
+		bounds: slices.Clone(x.bounds),
 	}
 	for _, m := range x.measures {
 		finished.measures = append(finished.measures,
@@ -162,6 +164,7 @@ func (b *IndexBuilder) sortByTime(rows []uint32) []int64 {
 func (x *GroupIndex) appendRuns(times []int64, firstRow uint32) {
 	allTimes, runTimes := extend(x.times, len(times)+1)
 	allRows, firstRows := extend(x.firstRows, len(times)+1)
+	x.bounds = append(x.bounds, timeBounds{times[0], times[len(times)-1]})
 	runCount := 0
 	for index, timeNanos := range times {
 		if index == 0 || timeNanos != times[index-1] {
