@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -61,11 +62,17 @@ func (j *journal) rotateFile() (olderPaths []string, err error) {
 // appendRecord must follow the application of record, so that a checkpoint includes all records of the files that it
 // deletes.
 func (j *journal) appendRecord(record *advance) (err error) {
-	encoded := wire.Marshal(appendChecksum(wire.Marshal(record)))
+	pooled := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(pooled)
+	buffer := bytes.NewBuffer((*pooled)[:0])
+	if err := cbor.MarshalToBuffer(record, buffer); err != nil {
+		return err
+	}
+	*pooled = appendChecksum(buffer.Bytes())
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if j.file != nil {
-		_, err = j.file.Write(encoded)
+		err = cbor.NewEncoder(j.file).Encode(*pooled)
 	}
 	if err != nil {
 		j.closeLocked()
