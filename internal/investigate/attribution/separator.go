@@ -5,7 +5,6 @@ package attribution
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -125,25 +124,41 @@ func (t *Table) getExcess(counts Counts) float64 {
 	return counts.Current.Sum - usual*counts.Current.Weight
 }
 
+// canSeparate is false for the keys that state a failure, or the operation that has it.
+func canSeparate(class semconv.KeyClass) bool {
+	return class != semconv.KeyOutcome && class != semconv.KeyRoute && class != semconv.KeyOperation
+}
+
+// listWorstValues returns up to maxSeparatorValues values by descending excess.
+func (t *Table) listWorstValues(countsByValue map[any]Counts) (values []any) {
+	var excesses []float64
+	for value, counts := range countsByValue {
+		excess, index := t.getExcess(counts), len(values)
+		for index > 0 && (excess > excesses[index-1] ||
+			excess == excesses[index-1] && compareValues(value, values[index-1]) < 0) {
+			index--
+		}
+		if length := min(len(values)+1, maxSeparatorValues); index < length {
+			values, excesses = slices.Insert(values, index, value)[:length], slices.Insert(excesses, index, excess)[:length]
+		}
+	}
+	return values
+}
+
 func compareValues(left, right any) int {
 	return cmp.Compare(fmt.Sprintf("%#v", left), fmt.Sprintf("%#v", right))
 }
 
 func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Separator) {
 	class := semconv.ClassifyKey(key.Name)
-	if class == semconv.KeyOutcome || class == semconv.KeyRoute || class == semconv.KeyOperation {
+	if !canSeparate(class) {
 		return nil
 	}
-	values := slices.SortedFunc(maps.Keys(countsByValue), func(left, right any) int {
-		if order := cmp.Compare(t.getExcess(countsByValue[right]), t.getExcess(countsByValue[left])); order != 0 {
-			return order
-		}
-		return compareValues(left, right)
-	})
+	values := t.listWorstValues(countsByValue)
 	// The best of many values is more extreme by chance.
-	cardinalityPenalty := 2 * math.Log(max(float64(len(values))/usualValueCount, 1))
+	cardinalityPenalty := 2 * math.Log(max(float64(len(countsByValue))/usualValueCount, 1))
 	var affected Counts
-	for index, value := range values[:min(len(values), maxSeparatorValues)] {
+	for index, value := range values {
 		affected = affected.add(countsByValue[value], 1)
 		others := t.Total.add(affected, -1)
 		excess, otherExcess := t.getExcess(affected), t.getExcess(others)

@@ -41,6 +41,9 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		contrast.VersionCounts[origin.Version] = contrast.VersionCounts[origin.Version].add(counts, 1)
 	}
 	for _, key := range selectKeys(current) {
+		if !canSeparate(semconv.ClassifyKey(key.Name)) {
+			continue
+		}
 		if key.IsResource && !key.IsIndirect {
 			for origin, counts := range countsByOrigin {
 				table.AddCounts(key, findResourceValue(origin, key.Name), counts)
@@ -131,10 +134,10 @@ func selectKeys(spans []localize.LabeledSpan) (keys []Key) {
 	return keys
 }
 
-// listRelatedSpans returns span, the request during which it ran, and the requests of other services that led to that.
+// appendRelatedSpans appends span, the request during which it ran, and the requests of other services that led to that.
 // Each request is followed by its inner spans.
-func listRelatedSpans(span *callgraph.Span) []*callgraph.Span {
-	related := append([]*callgraph.Span{span}, span.InnerSpans...)
+func appendRelatedSpans(related []*callgraph.Span, span *callgraph.Span) []*callgraph.Span {
+	related = append(append(related, span), span.InnerSpans...)
 	for entry := span.Parent.GetEntry(); entry != nil; entry = entry.Parent.GetEntry() {
 		related = append(append(related, entry), entry.InnerSpans...)
 	}
@@ -158,7 +161,7 @@ func involvesService(span *callgraph.Span, service string) bool {
 	return false
 }
 
-// visitAttributes calls visit with the attributes of listRelatedSpans(span), and of the resources at both of its ends.
+// visitAttributes calls visit with the attributes of appendRelatedSpans, and of the resources at both of its ends.
 func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 	for _, owner := range [...]*callgraph.Span{span, getCounterpart(span)} {
 		if owner == nil {
@@ -168,7 +171,7 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 			visit(Key{owner.Service, attribute.Key, true, owner != span}, attribute.Value)
 		}
 	}
-	for _, owner := range listRelatedSpans(span) {
+	for _, owner := range appendRelatedSpans(nil, span) {
 		for _, attribute := range owner.Block.ListAttributes(owner.Row) {
 			visit(Key{owner.Service, attribute.Key, false, owner != span}, attribute.Value)
 		}
@@ -184,8 +187,8 @@ const flagPrefix = "feature_flag."
 // newValueFinder returns a function that returns the first value that visitAttributes has for key, or nil.
 func newValueFinder(key Key) func(*callgraph.Span) any {
 	if !key.IsResource {
-		column := block.AttributePrefix + key.Name
-		return func(span *callgraph.Span) any { return findSpanValue(span, key, column) }
+		finder := &spanValueFinder{key, map[*block.Block][]block.Column{}, map[string]any{}}
+		return finder.findValue
 	}
 	values := map[*block.Origin]any{}
 	return func(span *callgraph.Span) any {
@@ -211,27 +214,61 @@ func findResourceValue(origin *block.Origin, name string) any {
 	return nil
 }
 
-func findSpanValue(span *callgraph.Span, key Key, column string) (result any) {
-	owners := []*callgraph.Span{span}
-	if key.IsIndirect {
-		owners = slices.DeleteFunc(listRelatedSpans(span), func(owner *callgraph.Span) bool {
-			return owner.Service != key.Service
+// spanValueFinder reads one attribute of many spans, without a search by name or an allocation for each.
+type spanValueFinder struct {
+	key     Key
+	columns map[*block.Block][]block.Column
+	texts   map[string]any
+}
+
+func (f *spanValueFinder) findValue(span *callgraph.Span) any {
+	if !f.key.IsIndirect {
+		return f.findOwnValue(span)
+	}
+	var storage [16]*callgraph.Span
+	for _, owner := range appendRelatedSpans(storage[:0], span) {
+		if owner.Service != f.key.Service {
+			continue
+		}
+		if value := f.findOwnValue(owner); value != nil {
+			return value
+		}
+	}
+	return nil
+}
+
+func (f *spanValueFinder) findOwnValue(span *callgraph.Span) (result any) {
+	columns, isKnown := f.columns[span.Block]
+	if !isKnown {
+		columns = span.Block.FindColumns(block.AttributePrefix + f.key.Name)
+		f.columns[span.Block] = columns
+	}
+	for index := range columns {
+		if valueIndex, isFound := columns[index].FindValueIndex(span.Row); isFound {
+			return f.internValue(columns[index].GetValue(valueIndex))
+		}
+	}
+	if expectedFlag, isFlag := strings.CutPrefix(f.key.Name, flagPrefix); isFlag {
+		block.VisitFeatureFlags(span.GetExtra(), func(flag, variant string) {
+			if flag == expectedFlag {
+				result = variant
+			}
 		})
 	}
-	expectedFlag, isFlag := strings.CutPrefix(key.Name, flagPrefix)
-	for index := 0; index < len(owners) && result == nil; index++ {
-		if value, isFound := owners[index].Block.FindValue(column, owners[index].Row); isFound {
-			return convertValue(value)
-		}
-		if isFlag {
-			block.VisitFeatureFlags(owners[index].GetExtra(), func(flag, variant string) {
-				if flag == expectedFlag {
-					result = variant
-				}
-			})
-		}
-	}
 	return result
+}
+
+func (f *spanValueFinder) internValue(value block.Value) any {
+	if value.Type != block.String {
+		return convertValue(value)
+	}
+	interned := f.texts[string(value.Bytes)]
+	if interned == nil {
+		text := string(value.Bytes)
+		interned = text
+		f.texts[text] = interned
+	}
+	return interned
 }
 
 // convertValue returns nil for a value that is not a finite scalar.
@@ -268,7 +305,7 @@ func (s *Separator) divideSpans(spans []localize.LabeledSpan) (affected, others 
 func (s *Separator) isOutcome(affected, others []localize.LabeledSpan) bool {
 	if s.IsResource || s.Class == semconv.KeyFlag ||
 		slices.ContainsFunc(affected, func(span localize.LabeledSpan) bool {
-			return !slices.ContainsFunc(listRelatedSpans(span.Span), func(related *callgraph.Span) bool {
+			return !slices.ContainsFunc(appendRelatedSpans(nil, span.Span), func(related *callgraph.Span) bool {
 				return related.Outcome != semconv.OutcomeOK && (related.IsEntry || related == span.Span)
 			})
 		}) {
