@@ -88,7 +88,7 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 	needsPayload := request.IsJSON || request.Source == "" || batch.isCompressible()
 	if !needsPayload && batch.isUnordered() && batch.Encoding == otlp.EncodingGzip {
 		batch.inspectGzip(shardCount)
-	} else if needsPayload || (batch.isUnordered() && batch.Encoding != otlp.EncodingIdentity) {
+	} else if needsPayload || (batch.isUnordered() && batch.canReachSpreadSize()) {
 		if err := s.inspectPayload(ctx, batch, request.IsJSON, shardCount); err != nil {
 			return nil, err
 		}
@@ -109,6 +109,13 @@ func (b *routedBatch) isUnordered() bool {
 func (b *routedBatch) detectRelay(payload []byte) {
 	b.isRelayed = !b.Metadata.IsAnonymous && b.isUnordered() &&
 		otlp.IsRelayed(b.Format, b.Metadata.Stream.Source, payload, len(payload))
+}
+
+// canReachSpreadSize reports whether the body is compressed, and declares no size below minSpreadBytes.
+func (b *routedBatch) canReachSpreadSize() bool {
+	declaredBytes := otlp.EstimateDecompressedSize(b.Encoding, b.Body)
+	isDeclaredSmall := b.Encoding == otlp.EncodingZstd && declaredBytes > len(b.Body) && declaredBytes < minSpreadBytes
+	return b.Encoding != otlp.EncodingIdentity && !isDeclaredSmall
 }
 
 // spreadIfRelayed sends a large batch of a named gateway to the shard that its ID or its first bytes select.
