@@ -74,7 +74,8 @@ func (n *node) createServers() (servers, error) {
 	api.RegisterDescription(router)
 	httpServers := servers{n.listeners.http: api.NewServer(router, serverTLS, n.options.Logger)}
 	if n.listeners.grpc != nil {
-		httpServers[n.listeners.grpc] = otlpapi.NewGRPCServer(router, serverTLS, n.options.Logger)
+		listener := otlpapi.CoalesceWrites(n.listeners.grpc)
+		httpServers[listener] = otlpapi.NewGRPCServer(router, serverTLS, n.options.Logger)
 	}
 	return httpServers, nil
 }

@@ -46,6 +46,7 @@ func NewGRPCServer(router *api.Router, tlsConfig *tls.Config, logger *slog.Logge
 	stopping, stop := context.WithCancel(context.Background())
 	paths := append(registerHealth(stopping, router), grpcPaths[:]...)
 	server := api.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		growStack(0)
 		switch path := request.URL.Path; {
 		case path == "/ready", request.ProtoMajor == 2 && slices.Contains(paths, path):
 			router.ServeHTTP(writer, request)
@@ -63,6 +64,15 @@ func NewGRPCServer(router *api.Router, tlsConfig *tls.Config, logger *slog.Logge
 	server.Protocols.SetUnencryptedHTTP2(true)
 	server.RegisterOnShutdown(stop)
 	return server
+}
+
+// growStack gives the new goroutine of an HTTP/2 stream the stack that decoding needs. Growing it there would take
+// several steps, each of which adjusts every frame.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
 }
 
 func (h *handler) serveGRPC(writer http.ResponseWriter, request *http.Request, signal model.Signal) error {

@@ -135,6 +135,7 @@ func startServers(
 func startGRPCServer(t *testing.T, router *api.Router) (*httptest.Server, *grpc.ClientConn) {
 	server := httptest.NewUnstartedServer(nil)
 	server.Config = NewGRPCServer(router, nil, slog.Default())
+	server.Listener = CoalesceWrites(server.Listener)
 	server.Start()
 	connection := mustSucceed(grpc.NewClient("passthrough:///"+server.Listener.Addr().String(),
 		grpc.WithTransportCredentials(insecure.NewCredentials())))
