@@ -43,8 +43,9 @@ func (s *State) CreateCheckpoint() *Checkpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return &Checkpoint{
-		Version: checkpointVersion, Scalars: s.scalars, Nodes: maps.Clone(s.nodes), RetiredNodes: maps.Clone(s.retiredNodes),
-		Shards: slices.Clone(s.shards), Epochs: slices.Clone(s.epochs), parts: s.parts.byID.Copy(),
+		Version: checkpointVersion, Scalars: s.scalars, Nodes: maps.Clone(s.nodes),
+		RetiredNodes: maps.Clone(s.retiredNodes),
+		Shards:       slices.Clone(s.shards), Epochs: slices.Clone(s.epochs), parts: s.parts.byID.Copy(),
 		TenantPins: clonePins(s.pins), Reservations: maps.Clone(s.reservations), Garbage: maps.Clone(s.garbage),
 		Results: maps.Clone(s.results), ResultOrder: slices.Clone(s.resultOrder),
 	}
@@ -60,42 +61,45 @@ func (c *Checkpoint) Encode() []byte {
 }
 
 // Restore replaces the state by an encoded Checkpoint.
-func (s *State) Restore(encoded []byte) error {
-	restored := newContents()
+func (s *State) Restore(data []byte) error {
+	restoredContents := newContents()
 	checkpoint := Checkpoint{
-		Nodes: restored.nodes, RetiredNodes: restored.retiredNodes, Reservations: restored.reservations,
-		Garbage: restored.garbage, Results: restored.results, TenantPins: restored.pins,
+		Nodes: restoredContents.nodes, RetiredNodes: restoredContents.retiredNodes,
+		Reservations: restoredContents.reservations,
+		Garbage:      restoredContents.garbage, Results: restoredContents.results, TenantPins: restoredContents.pins,
 	}
-	if err := wire.Unmarshal(encoded, &checkpoint); err != nil {
+	if err := wire.Unmarshal(data, &checkpoint); err != nil {
 		return err
 	}
 	if checkpoint.Version < 1 || checkpoint.Version > checkpointVersion {
-		return model.Errorf(model.CodeCorrupt, "catalog checkpoint has version=%d, expected 1 to %d", checkpoint.Version, checkpointVersion)
+		return model.Errorf(model.CodeCorrupt, "catalog checkpoint has version=%d, expected 1 to %d",
+			checkpoint.Version, checkpointVersion)
 	}
-	restored.scalars, restored.shards, restored.epochs, restored.resultOrder = checkpoint.Scalars, checkpoint.Shards, checkpoint.Epochs, checkpoint.ResultOrder
+	restoredContents.scalars, restoredContents.shards = checkpoint.Scalars, checkpoint.Shards
+	restoredContents.epochs, restoredContents.resultOrder = checkpoint.Epochs, checkpoint.ResultOrder
 	for _, part := range checkpoint.Parts {
-		restored.parts.replace(part)
+		restoredContents.parts.replace(part)
 	}
-	if err := unpackParts(checkpoint.PackedParts, checkpoint.Version, restored.parts.replace); err != nil {
+	if err := unpackParts(checkpoint.PackedParts, checkpoint.Version, restoredContents.parts.replace); err != nil {
 		return err
 	}
-	for _, pins := range restored.pins {
+	for _, pins := range restoredContents.pins {
 		for _, group := range pins.Groups {
-			restored.pinGroupCounts[group.Epoch]++
+			restoredContents.pinGroupCounts[group.Epoch]++
 		}
 	}
 	for _, index := range slices.Sorted(maps.Keys(checkpoint.Pins)) {
 		pin := checkpoint.Pins[index]
-		restored.addPins(pin.Tenant, pinGroup{Epoch: pin.Epoch, Lease: pin.Lease, Deadline: pin.Deadline},
+		restoredContents.addPins(pin.Tenant, pinGroup{Epoch: pin.Epoch, Lease: pin.Lease, Deadline: pin.Deadline},
 			pinBatch{Index: index, ExpiresAt: pin.ExpiresAt, Live: 1})
 	}
 	for _, epoch := range checkpoint.Epochs {
-		if restored.pinGroupCounts[epoch.Number] == 0 {
-			restored.unpinnedEpochs[epoch.Number] = epoch
+		if restoredContents.pinGroupCounts[epoch.Number] == 0 {
+			restoredContents.unpinnedEpochs[epoch.Number] = epoch
 		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.contents = restored
+	s.contents = restoredContents
 	return nil
 }

@@ -22,14 +22,16 @@ func TestPackedPartsKeepEveryField(t *testing.T) {
 			parts.Set(part.ID, &part)
 		}
 		var actual []*Part
-		packed := packParts(&parts)
-		if err := unpackParts(packed, checkpointVersion, func(part *Part) { actual = append(actual, part) }); err != nil {
+		packedData := packParts(&parts)
+		err := unpackParts(packedData, checkpointVersion, func(part *Part) { actual = append(actual, part) })
+		if err != nil {
 			t.Fatal(err)
 		}
 		if difference := cmp.Diff(parts.Values(), actual, cmpopts.EquateEmpty()); difference != "" {
 			t.Fatalf("the unpacked parts differ:\n%s", difference)
 		}
-		if len(packed) > 0 && !model.HasCode(unpackParts(packed[:len(packed)-1], checkpointVersion, func(*Part) {}), model.CodeCorrupt) {
+		if len(packedData) > 0 && !model.HasCode(
+			unpackParts(packedData[:len(packedData)-1], checkpointVersion, func(*Part) {}), model.CodeCorrupt) {
 			t.Fatal("truncated input is not reported as corrupt")
 		}
 	})
@@ -37,7 +39,9 @@ func TestPackedPartsKeepEveryField(t *testing.T) {
 
 func newFixtureWithColdPart(t *testing.T) *fixture {
 	f := newFixture(t)
-	part := Part{ID: 1, Kind: Rewritten, Segments: []model.Segment{{Tenant: testTenant}}, Locations: []Location{{Copy: 1, Tier: model.Cold}}}
+	part := Part{ID: 1, Kind: Rewritten, Segments: []model.Segment{{Tenant: testTenant}}, Locations: []Location{
+		{Copy: 1, Tier: model.Cold},
+	}}
 	f.mustApply(Command{Import: &ImportCommand{SourceCluster: 2, Parts: []Part{part}}})
 	return f
 }
@@ -46,12 +50,12 @@ func TestRestoreReadsVersion1(t *testing.T) {
 	f := newFixtureWithColdPart(t)
 	checkpoint := f.state.CreateCheckpoint()
 	checkpoint.Version, checkpoint.Parts = 1, checkpoint.parts.Values()
-	restored := NewState()
-	if err := restored.Restore(wire.Marshal(checkpoint)); err != nil {
+	restoredState := NewState()
+	if err := restoredState.Restore(wire.Marshal(checkpoint)); err != nil {
 		t.Fatal(err)
 	}
-	if !reflect.DeepEqual(restored.GetPart(1), f.state.GetPart(1)) {
-		t.Errorf("the restored part is %+v, expected %+v", restored.GetPart(1), f.state.GetPart(1))
+	if !reflect.DeepEqual(restoredState.GetPart(1), f.state.GetPart(1)) {
+		t.Errorf("the restored part is %+v, expected %+v", restoredState.GetPart(1), f.state.GetPart(1))
 	}
 }
 
@@ -66,21 +70,22 @@ func TestCheckpointIgnoresLaterCommands(t *testing.T) {
 
 func TestEpochExpiresAfterItsLastPin(t *testing.T) {
 	f := newFixture(t)
-	pinned, snapshots := f.state.GetNewestEpoch(), []Snapshot{f.pin(time.Hour), f.pin(time.Hour)}
+	pinnedEpoch, snapshots := f.state.GetNewestEpoch(), []Snapshot{f.pin(time.Hour), f.pin(time.Hour)}
 	f.seal(0)
-	unpinned := f.state.GetNewestEpoch()
+	unpinnedEpoch := f.state.GetNewestEpoch()
 	if err := f.state.Restore(f.state.CreateCheckpoint().Encode()); err != nil {
 		t.Fatal(err)
 	}
 	for _, snapshot := range snapshots {
 		f.seal(RecentEpochLifetime + time.Second)
-		if f.state.GetEpoch(pinned.Number) == nil || f.state.GetEpoch(unpinned.Number) != nil {
-			t.Fatalf("the oldest epoch is %d, expected only the pinned epoch=%d to remain", f.state.GetOldestEpoch().Number, pinned.Number)
+		if f.state.GetEpoch(pinnedEpoch.Number) == nil || f.state.GetEpoch(unpinnedEpoch.Number) != nil {
+			t.Fatalf("the oldest epoch is %d, expected only the pinned epoch=%d to remain",
+				f.state.GetOldestEpoch().Number, pinnedEpoch.Number)
 		}
 		f.mustApply(Command{Release: &ReleaseCommand{Pin: f.parseID(snapshot.ID).CatalogIndex}})
 	}
-	if f.seal(0); f.state.GetEpoch(pinned.Number) != nil {
-		t.Errorf("epoch=%d is readable after the release of its last pin", pinned.Number)
+	if f.seal(0); f.state.GetEpoch(pinnedEpoch.Number) != nil {
+		t.Errorf("epoch=%d is readable after the release of its last pin", pinnedEpoch.Number)
 	}
 }
 

@@ -19,14 +19,14 @@ const (
 )
 
 func (c *contents) sealEpoch(command *SealCommand) {
-	elapsed := max(command.Elapsed, 0)
-	c.LeaseTime += elapsed
-	c.advanceRetention(command.WallTime, elapsed)
+	elapsedTime := max(command.Elapsed, 0)
+	c.LeaseTime += elapsedTime
+	c.advanceRetention(command.WallTime, elapsedTime)
 	for _, status := range command.Nodes {
 		if node := c.nodes[status.ID]; node != nil {
-			updated := *node
-			updated.Up, updated.Lost, updated.Disk = status.Up, status.Lost, status.Disk
-			c.nodes[status.ID] = &updated
+			updatedNode := *node
+			updatedNode.Up, updatedNode.Lost, updatedNode.Disk = status.Up, status.Lost, status.Disk
+			c.nodes[status.ID] = &updatedNode
 		}
 	}
 	if len(c.shards) == 0 {
@@ -35,7 +35,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 	epoch := c.newEpoch(command.WallTime)
 	oldestReportTime := slices.Min(epoch.ReportedAt)
 	for _, report := range command.Shards {
-		// A report below the cut comes from a deposed leader or predates a flush.
+		// An AppliedIndex below epoch.Cuts comes from a deposed leader or predates a flush.
 		if int(report.Shard) < len(c.shards) && report.AppliedIndex >= epoch.Cuts[report.Shard] {
 			c.applyShardReport(epoch, report)
 		}
@@ -72,8 +72,9 @@ func (c *contents) newEpoch(wallTime int64) *Epoch {
 	shardCount := len(c.shards)
 	epoch := &Epoch{
 		Number: c.getNextEpochNumber(), CatalogIndex: c.Index, SealedAt: wallTime, LeaseTime: c.LeaseTime,
-		Cuts: make([]uint64, shardCount), ReportedAt: make([]int64, shardCount), OldestUnflushed: make([]int64, shardCount),
-		ClusterVersion: c.ClusterVersion,
+		Cuts: make([]uint64, shardCount), ReportedAt: make([]int64, shardCount),
+		OldestUnflushed: make([]int64, shardCount),
+		ClusterVersion:  c.ClusterVersion,
 	}
 	if previous := c.getNewestEpoch(); previous != nil {
 		copy(epoch.Cuts, previous.Cuts)
@@ -106,9 +107,9 @@ func (c *contents) applyShardReport(epoch *Epoch, report ShardReport) {
 	epoch.ReportedAt[report.Shard] = report.ReportedAt
 	epoch.OldestUnflushed[report.Shard] = report.OldestUnflushed
 	if shard := c.shards[report.Shard]; shard.Leader != report.Leader || !slices.Equal(shard.Voters, report.Voters) {
-		updated := *shard
-		updated.Leader, updated.Voters = report.Leader, report.Voters
-		c.shards[report.Shard] = &updated
+		updatedShard := *shard
+		updatedShard.Leader, updatedShard.Voters = report.Leader, report.Voters
+		c.shards[report.Shard] = &updatedShard
 	}
 }
 
@@ -133,7 +134,7 @@ func (c *contents) searchEpochs(number model.EpochNumber) (int, bool) {
 }
 
 func (c *contents) getEpoch(number model.EpochNumber) *Epoch {
-	if index, found := c.searchEpochs(number); found {
+	if index, exists := c.searchEpochs(number); exists {
 		return c.epochs[index]
 	}
 	return nil

@@ -8,7 +8,8 @@ import (
 func TestBackwardClockStepKeepsTheAgeOfAnUnreachableShard(t *testing.T) {
 	const offset, outageDuration = -3 * time.Hour, 20 * time.Second
 	f := newFixture(t)
-	f.seal(time.Second, ShardReport{Shard: 0, ReportedAt: testStartTime}, ShardReport{Shard: 1, ReportedAt: testStartTime})
+	f.seal(time.Second, ShardReport{Shard: 0, ReportedAt: testStartTime},
+		ShardReport{Shard: 1, ReportedAt: testStartTime})
 	for range outageDuration / time.Second {
 		wallTime := f.getTrueTime() + int64(time.Second+offset)
 		f.mustApply(Command{Seal: &SealCommand{

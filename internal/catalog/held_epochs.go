@@ -36,7 +36,7 @@ func (c *contents) updateHeldEpochs(command *SealCommand, previous *Epoch) {
 		switch {
 		case command.LacksReports && tenant.HeldEpoch == 0:
 			tenant.HeldEpoch = previous.Number
-			// A batch without a live pin retains the epoch, and has neither an ID nor a share of the quota.
+			// A pinBatch without a live pin retains HeldEpoch, and has neither an ID nor a share of the quota.
 			c.addPins(name, pinGroup{Epoch: tenant.HeldEpoch, Deadline: math.MaxInt64}, pinBatch{Index: c.Index})
 		case !command.LacksReports && tenant.HeldEpoch != 0:
 			groups := c.pins[name].Groups
@@ -83,6 +83,6 @@ func (s *State) GetVisibleEpoch(tenant string) *Epoch {
 func (s *State) HasSpreadSender(tenant string) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	_, found := s.SpreadTenants[tenant]
-	return found
+	_, exists := s.SpreadTenants[tenant]
+	return exists
 }

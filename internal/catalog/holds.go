@@ -26,11 +26,11 @@ func (c *contents) holdLayout(layout Layout) {
 	index, isHeld := slices.BinarySearchFunc(holds, layout, func(entry hold, layout Layout) int {
 		return cmp.Or(cmp.Compare(entry.Layout.Epoch, layout.Epoch), cmp.Compare(entry.Layout.Tenant, layout.Tenant))
 	})
-	renewed := hold{layout, c.LeaseTime + RecentEpochLifetime}
+	renewedHold := hold{layout, c.LeaseTime + RecentEpochLifetime}
 	if isHeld {
-		holds[index] = renewed
+		holds[index] = renewedHold
 	} else if epoch := c.getEpoch(layout.Epoch); epoch != nil && c.isRecent(epoch) {
-		holds = slices.Insert(holds, index, renewed)
+		holds = slices.Insert(holds, index, renewedHold)
 	}
 	c.Holds = holds
 }
@@ -52,7 +52,9 @@ func (c *contents) listHeldEpochs() map[string][]*Epoch {
 // also one without rows of its tenant.
 func isHeld(heldEpochs map[string][]*Epoch, part *Part) bool {
 	for tenant, epochs := range heldEpochs {
-		hasRows := slices.ContainsFunc(part.Segments, func(segment model.Segment) bool { return segment.Tenant == tenant })
+		hasRows := slices.ContainsFunc(part.Segments, func(segment model.Segment) bool {
+			return segment.Tenant == tenant
+		})
 		if (hasRows || (part.Kind == Flushed && part.BeginEpoch > epochs[0].Number)) && listsFile(epochs, part) {
 			return true
 		}

@@ -78,13 +78,13 @@ func (s *State) ListPartsOnNode(id model.NodeID) []*Part {
 	})
 }
 
-func selectParts(parts *partTree, isSelected func(*Part) bool) (selected []*Part) {
+func selectParts(parts *partTree, isSelected func(*Part) bool) (selectedParts []*Part) {
 	for _, part := range parts.Scan {
 		if isSelected(part) {
-			selected = append(selected, part)
+			selectedParts = append(selectedParts, part)
 		}
 	}
-	return selected
+	return selectedParts
 }
 
 // ListGarbage returns the copies that await deletion, sorted by copy ID.

@@ -38,7 +38,8 @@ func (c *contents) registerNode(node Node) error {
 	}
 	if predecessor, err := c.findNodeByName(node.Name); err == nil && predecessor.ID != node.ID {
 		if predecessor.Up && predecessor.Address != node.Address {
-			return model.Errorf(model.CodeUnavailable, "name=%q belongs to a running node at address=%s", node.Name, predecessor.Address)
+			return model.Errorf(model.CodeUnavailable, "name=%q belongs to a running node at address=%s",
+				node.Name, predecessor.Address)
 		}
 		c.retireNode(predecessor.ID, Replaced)
 	}
@@ -58,9 +59,9 @@ func (c *contents) retireNode(id model.NodeID, reason RetirementReason) {
 	isOnNode := func(location Location) bool { return location.Node == id }
 	for _, part := range c.parts.local.Copy().Scan {
 		if slices.ContainsFunc(part.Locations, isOnNode) {
-			updated := *part
-			updated.Locations = slices.DeleteFunc(slices.Clone(part.Locations), isOnNode)
-			c.parts.replace(&updated)
+			updatedPart := *part
+			updatedPart.Locations = slices.DeleteFunc(slices.Clone(part.Locations), isOnNode)
+			c.parts.replace(&updatedPart)
 		}
 	}
 	maps.DeleteFunc(c.reservations, func(_ model.CopyID, entry reservation) bool { return isOnNode(entry.Location) })
@@ -72,9 +73,9 @@ func (c *contents) drainNode(command *DrainNodeCommand) error {
 	if err != nil {
 		return err
 	}
-	updated := *node
-	updated.Draining = command.Draining
-	c.nodes[node.ID] = &updated
+	updatedNode := *node
+	updatedNode.Draining = command.Draining
+	c.nodes[node.ID] = &updatedNode
 	return nil
 }
 
@@ -98,7 +99,8 @@ func (c *contents) removeNode(command *RemoveNodeCommand) error {
 	if shardCount > 0 || partCount > 0 {
 		return model.Errorf(model.CodeConflict,
 			"node name=%q still holds %d shard replicas and %d required part copies; "+
-				"drain it, and see `epochstore admin status` for the progress or the obstacle", node.Name, shardCount, partCount)
+				"drain it, and see `epochstore admin status` for the progress or the obstacle",
+			node.Name, shardCount, partCount)
 	}
 	c.retireNode(node.ID, Removed)
 	return nil
@@ -126,10 +128,12 @@ func (c *contents) declareLost(id model.NodeID) error {
 func (c *contents) placeShards(command *PlaceCommand) error {
 	isCreation := len(c.shards) == 0
 	if isCreation && len(command.DesiredNodes) != c.Cluster.ShardCount {
-		return model.Errorf(model.CodeInvalidArgument, "the first placement has %d shards, expected %d", len(command.DesiredNodes), c.Cluster.ShardCount)
+		return model.Errorf(model.CodeInvalidArgument, "the first placement has %d shards, expected %d",
+			len(command.DesiredNodes), c.Cluster.ShardCount)
 	}
 	for id, nodes := range command.DesiredNodes {
-		if int(id) >= c.Cluster.ShardCount || (isCreation && slices.ContainsFunc(nodes, func(node model.NodeID) bool { return c.nodes[node] == nil })) {
+		if int(id) >= c.Cluster.ShardCount ||
+			(isCreation && slices.ContainsFunc(nodes, func(node model.NodeID) bool { return c.nodes[node] == nil })) {
 			return model.Errorf(model.CodeConflict, "the placement names an unknown shard or node")
 		}
 	}

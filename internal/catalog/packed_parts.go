@@ -11,8 +11,8 @@ import (
 // usualPackedPartBytes is the size of a part with one segment and two copies.
 const usualPackedPartBytes = 128
 
-// packParts returns the encoding of docs/formats/catalog.md. Parts are nearly all of a checkpoint, and CBOR with field names
-// takes three times the space and ten times the CPU time.
+// packParts returns the encoding of docs/formats/catalog.md. Parts are nearly all of a checkpoint, and CBOR with field
+// names takes three times the space and ten times the CPU time.
 func packParts(parts *partTree) []byte {
 	buffer := make([]byte, 0, parts.Len()*usualPackedPartBytes)
 	var previousID model.PartID
@@ -23,8 +23,8 @@ func packParts(parts *partTree) []byte {
 }
 
 // unpackParts calls add for each part, in ID order.
-func unpackParts(packed []byte, version uint32, add func(*Part)) error {
-	reader := wire.NewReader(packed)
+func unpackParts(packedData []byte, version uint32, add func(*Part)) error {
+	reader := wire.NewReader(packedData)
 	names := nameTable{}
 	for id := model.PartID(0); len(reader.Remaining()) > 0; {
 		id += model.PartID(reader.ReadUvarint())
@@ -49,15 +49,18 @@ func readTimes(reader *wire.Reader, baseTime int64) model.TimeRange {
 }
 
 func appendPart(buffer []byte, part *Part) []byte {
-	buffer = wire.AppendUvarints(buffer, uint64(part.Kind), uint64(part.Level), uint64(part.Log.Shard), part.Log.After, part.Log.Through,
+	buffer = wire.AppendUvarints(buffer, uint64(part.Kind), uint64(part.Level), uint64(part.Log.Shard),
+		part.Log.After, part.Log.Through,
 		uint64(part.SizeBytes), uint64(part.TailBytes), uint64(part.Listed.Bytes), uint64(part.Listed.Files),
 		uint64(part.BeginEpoch), uint64(part.EndEpoch), uint64(part.CreatedAt))
 	buffer = appendTimes(binary.LittleEndian.AppendUint64(buffer, part.Checksum), part.Times, 0)
 	buffer = binary.AppendUvarint(buffer, uint64(len(part.Segments)))
 	for index := range part.Segments {
 		segment := &part.Segments[index]
-		buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, segment.Tenant), segment.FirstService), segment.LastService)
-		buffer = wire.AppendUvarints(appendTimes(buffer, segment.Times, part.Times.Start), uint64(segment.Signal), uint64(segment.RowCount), uint64(segment.RawBytes))
+		buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, segment.Tenant), segment.FirstService),
+			segment.LastService)
+		buffer = wire.AppendUvarints(appendTimes(buffer, segment.Times, part.Times.Start), uint64(segment.Signal),
+			uint64(segment.RowCount), uint64(segment.RawBytes))
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(part.Locations)))
 	for _, location := range part.Locations {
@@ -90,11 +93,14 @@ func readVisibility(reader *wire.Reader, part *Part) {
 func readPart(reader *wire.Reader, id model.PartID, names nameTable) *Part {
 	part := &Part{
 		ID: id, Kind: PartKind(reader.ReadUvarint()), Level: uint8(reader.ReadUvarint()),
-		Log:       model.LogRange{Shard: model.ShardID(reader.ReadUvarint()), After: reader.ReadUvarint(), Through: reader.ReadUvarint()},
+		Log: model.LogRange{
+			Shard: model.ShardID(reader.ReadUvarint()), After: reader.ReadUvarint(), Through: reader.ReadUvarint(),
+		},
 		SizeBytes: int64(reader.ReadUvarint()), TailBytes: int64(reader.ReadUvarint()),
 		Listed:     TierUsage{Bytes: int64(reader.ReadUvarint()), Files: int(reader.ReadUvarint())},
-		BeginEpoch: model.EpochNumber(reader.ReadUvarint()), EndEpoch: model.EpochNumber(reader.ReadUvarint()), CreatedAt: time.Duration(reader.ReadUvarint()),
-		Checksum: reader.ReadUint64(), Times: readTimes(reader, 0),
+		BeginEpoch: model.EpochNumber(reader.ReadUvarint()), EndEpoch: model.EpochNumber(reader.ReadUvarint()),
+		CreatedAt: time.Duration(reader.ReadUvarint()),
+		Checksum:  reader.ReadUint64(), Times: readTimes(reader, 0),
 	}
 	for range reader.ReadCount() {
 		part.Segments = append(part.Segments, model.Segment{
@@ -105,7 +111,10 @@ func readPart(reader *wire.Reader, id model.PartID, names nameTable) *Part {
 	}
 	for range reader.ReadCount() {
 		part.Locations = append(part.Locations,
-			Location{Copy: model.CopyID(reader.ReadUvarint()), Tier: model.Tier(reader.ReadUvarint()), Node: model.NodeID(reader.ReadUvarint())})
+			Location{
+				Copy: model.CopyID(reader.ReadUvarint()), Tier: model.Tier(reader.ReadUvarint()),
+				Node: model.NodeID(reader.ReadUvarint()),
+			})
 	}
 	return part
 }
@@ -114,10 +123,10 @@ func readPart(reader *wire.Reader, id model.PartID, names nameTable) *Part {
 type nameTable map[string]string
 
 func (t nameTable) readName(reader *wire.Reader) string {
-	encoded := reader.ReadBytes()
-	name, found := t[string(encoded)]
-	if !found {
-		name = string(encoded)
+	data := reader.ReadBytes()
+	name, exists := t[string(data)]
+	if !exists {
+		name = string(data)
 		t[name] = name
 	}
 	return name

@@ -55,8 +55,8 @@ func (l partList) search(target *Part) (int, bool) {
 }
 
 func (l partList) put(part *Part) partList {
-	index, found := l.search(part)
-	if !found {
+	index, exists := l.search(part)
+	if !exists {
 		return slices.Insert(l, index, part)
 	}
 	l[index] = part
@@ -72,8 +72,9 @@ func newPartIndex() partIndex {
 	return partIndex{
 		byID: &partTree{}, local: &partTree{},
 		ended: map[model.PartID]*Part{}, copies: map[model.CopyID]struct{}{},
-		byDay: map[int64]*dayBucket{}, flushed: map[model.ShardID]partList{}, batchIndexes: map[model.ShardID]partList{},
-		histories: map[model.ShardID]partList{},
+		byDay: map[int64]*dayBucket{}, flushed: map[model.ShardID]partList{},
+		batchIndexes: map[model.ShardID]partList{},
+		histories:    map[model.ShardID]partList{},
 	}
 }
 
@@ -91,7 +92,8 @@ func (x *partIndex) selectByTime(times model.TimeRange) iter.Seq[*Part] {
 				continue
 			}
 			for _, bucket := range day.buckets {
-				if bucket.times.Overlaps(times) && slices.ContainsFunc(bucket.parts, func(part *Part) bool { return !yield(part) }) {
+				if bucket.times.Overlaps(times) &&
+					slices.ContainsFunc(bucket.parts, func(part *Part) bool { return !yield(part) }) {
 					return
 				}
 			}
@@ -101,8 +103,8 @@ func (x *partIndex) selectByTime(times model.TimeRange) iter.Seq[*Part] {
 
 // replace inserts part, or replaces the entry with the same ID, kind and times.
 func (x *partIndex) replace(part *Part) {
-	if previous, found := x.byID.Set(part.ID, part); found {
-		x.forgetCopies(previous)
+	if previous, exists := x.byID.Set(part.ID, part); exists {
+		x.unindexCopies(previous)
 	}
 	if !part.IsLive() {
 		x.ended[part.ID] = part
@@ -117,14 +119,14 @@ func (x *partIndex) replace(part *Part) {
 }
 
 func (x *partIndex) remove(part *Part) {
-	if previous, found := x.byID.Delete(part.ID); found {
-		x.forgetCopies(previous)
+	if previous, exists := x.byID.Delete(part.ID); exists {
+		x.unindexCopies(previous)
 	}
 	delete(x.ended, part.ID)
 	x.updateLists(part, partList.remove)
 }
 
-func (x *partIndex) forgetCopies(part *Part) {
+func (x *partIndex) unindexCopies(part *Part) {
 	x.local.Delete(part.ID)
 	for _, location := range part.Locations {
 		delete(x.copies, location.Copy)
@@ -154,7 +156,8 @@ func (x *partIndex) updateLists(part *Part, update func(partList, *Part) partLis
 		bucket = &timeBucket{}
 		day.buckets[key] = bucket
 	}
-	day.times, bucket.times, bucket.parts = day.times.Union(part.Times), bucket.times.Union(part.Times), update(bucket.parts, part)
+	day.times, bucket.times, bucket.parts = day.times.Union(part.Times), bucket.times.Union(part.Times),
+		update(bucket.parts, part)
 	if len(bucket.parts) == 0 {
 		delete(day.buckets, key)
 	}

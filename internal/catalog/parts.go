@@ -27,17 +27,18 @@ func (c *contents) reserveCopies(command *ReserveCommand) ([]Location, error) {
 }
 
 func (c *contents) abandonCopy(id model.CopyID) {
-	if entry, found := c.reservations[id]; found {
+	if entry, exists := c.reservations[id]; exists {
 		delete(c.reservations, id)
-		c.condemnCopy(entry.Location, nil)
+		c.markCopyObsolete(entry.Location, nil)
 	}
 }
 
 // validateReserved refuses the late commit of a stalled writer, whose copies may already be deleted.
 func (c *contents) validateReserved(locations []Location) error {
 	for _, location := range locations {
-		if entry, found := c.reservations[location.Copy]; !found || entry.Location != location {
-			return model.Errorf(model.CodeConflict, "copy=%d is not reserved on node=%s in tier=%s", location.Copy, location.Node, location.Tier)
+		if entry, exists := c.reservations[location.Copy]; !exists || entry.Location != location {
+			return model.Errorf(model.CodeConflict, "copy=%d is not reserved on node=%s in tier=%s",
+				location.Copy, location.Node, location.Tier)
 		}
 	}
 	return nil
@@ -65,7 +66,8 @@ func (c *contents) isMember(id model.NodeID) bool { return c.nodes[id] != nil }
 func (c *contents) validateOutputs(outputs ...Part) error {
 	for index := range outputs {
 		if !isReplicated(&outputs[index], c.isMember) {
-			return model.Errorf(model.CodeConflict, "a new part needs an object or copies on two nodes, but has locations=%v", outputs[index].Locations)
+			return model.Errorf(model.CodeConflict,
+				"a new part needs an object or copies on two nodes, but has locations=%v", outputs[index].Locations)
 		}
 		if err := c.validateReserved(outputs[index].Locations); err != nil {
 			return err
@@ -103,18 +105,18 @@ func (c *contents) deletePart(part *Part) {
 		manifest = part
 	}
 	for _, location := range part.Locations {
-		c.condemnCopy(location, manifest)
+		c.markCopyObsolete(location, manifest)
 	}
 }
 
-func (c *contents) condemnCopy(location Location, manifest *Part) {
-	c.garbage[location.Copy] = Garbage{Location: location, CondemnedAt: c.LeaseTime, Manifest: manifest}
+func (c *contents) markCopyObsolete(location Location, manifest *Part) {
+	c.garbage[location.Copy] = Garbage{Location: location, ObsoleteAt: c.LeaseTime, Manifest: manifest}
 }
 
 func (c *contents) confirmDeleted(copies []model.CopyID) {
 	for _, id := range copies {
 		if garbage := c.garbage[id]; garbage.Manifest != nil {
-			c.condemnCopy(garbage.Location, nil)
+			c.markCopyObsolete(garbage.Location, nil)
 		} else {
 			delete(c.garbage, id)
 		}
@@ -124,11 +126,13 @@ func (c *contents) confirmDeleted(copies []model.CopyID) {
 func (c *contents) commitFlush(command *FlushCommand) error {
 	log := command.Log
 	if int(log.Shard) >= len(c.shards) || log.Through <= log.After || command.Part == nil {
-		return model.Errorf(model.CodeInvalidArgument, "a flush needs a part and a nonempty range of an existing shard, but has log=%+v", log)
+		return model.Errorf(model.CodeInvalidArgument,
+			"a flush needs a part and a nonempty range of an existing shard, but has log=%+v", log)
 	}
 	shard := *c.shards[log.Shard]
 	if log.After != shard.FlushedIndex {
-		return model.Errorf(model.CodeConflict, "the flush of shard=%d starts after index=%d, but flushed_index=%d", log.Shard, log.After, shard.FlushedIndex)
+		return model.Errorf(model.CodeConflict, "the flush of shard=%d starts after index=%d, but flushed_index=%d",
+			log.Shard, log.After, shard.FlushedIndex)
 	}
 	if err := c.validateOutputs(append([]Part{*command.Part}, command.BatchIndexes...)...); err != nil {
 		return err
@@ -171,25 +175,26 @@ func (c *contents) relocatePart(command *RelocateCommand) error {
 	if err := c.validateReserved(command.Add); err != nil {
 		return err
 	}
-	var kept, removed []Location
+	var keptLocations, removedLocations []Location
 	for _, location := range part.Locations {
 		if slices.Contains(command.Remove, location.Copy) {
-			removed = append(removed, location)
+			removedLocations = append(removedLocations, location)
 		} else {
-			kept = append(kept, location)
+			keptLocations = append(keptLocations, location)
 		}
 	}
-	if len(removed) != len(command.Remove) || len(kept)+len(command.Add) == 0 {
-		return model.Errorf(model.CodeConflict, "cannot remove copies=%v from part=%d with locations=%v", command.Remove, part.ID, part.Locations)
+	if len(removedLocations) != len(command.Remove) || len(keptLocations)+len(command.Add) == 0 {
+		return model.Errorf(model.CodeConflict, "cannot remove copies=%v from part=%d with locations=%v",
+			command.Remove, part.ID, part.Locations)
 	}
-	updated := *part
-	updated.Locations = slices.Concat(kept, command.Add)
-	c.parts.replace(&updated)
+	updatedPart := *part
+	updatedPart.Locations = slices.Concat(keptLocations, command.Add)
+	c.parts.replace(&updatedPart)
 	for _, location := range command.Add {
 		delete(c.reservations, location.Copy)
 	}
-	for _, location := range removed {
-		c.condemnCopy(location, nil)
+	for _, location := range removedLocations {
+		c.markCopyObsolete(location, nil)
 	}
 	return nil
 }
@@ -197,7 +202,8 @@ func (c *contents) relocatePart(command *RelocateCommand) error {
 // IsArchivable reports whether part can move into a manifest file: it is live, has only an object, and every
 // readable epoch includes it, so that the move changes no epoch's rows.
 func IsArchivable(part *Part, oldestEpoch *Epoch) bool {
-	return part.Kind == Rewritten && part.IsLive() && part.GetTier() == model.Cold && oldestEpoch != nil && part.BeginEpoch <= oldestEpoch.Number
+	return part.Kind == Rewritten && part.IsLive() && part.GetTier() == model.Cold && oldestEpoch != nil &&
+		part.BeginEpoch <= oldestEpoch.Number
 }
 
 func (c *contents) archiveParts(command *ArchiveCommand) error {
@@ -210,7 +216,8 @@ func (c *contents) archiveParts(command *ArchiveCommand) error {
 		return err
 	}
 	for index, input := range inputs {
-		if len(c.epochs) == 0 || !IsArchivable(&input, c.epochs[0]) || !slices.Equal(input.Locations, command.Inputs[index].Locations) {
+		if len(c.epochs) == 0 || !IsArchivable(&input, c.epochs[0]) ||
+			!slices.Equal(input.Locations, command.Inputs[index].Locations) {
 			return model.Errorf(model.CodeConflict, "part=%d has changed or cannot be archived", input.ID)
 		}
 	}
@@ -226,12 +233,14 @@ func (c *contents) archiveParts(command *ArchiveCommand) error {
 
 func (c *contents) importParts(command *ImportCommand) error {
 	if command.SourceCluster == c.Cluster.ID || slices.Contains(c.ImportedClusters, command.SourceCluster) {
-		return model.Errorf(model.CodeConflict, "this cluster already has the data of cluster id=%016x", command.SourceCluster)
+		return model.Errorf(model.CodeConflict, "this cluster already has the data of cluster id=%016x",
+			command.SourceCluster)
 	}
 	for _, part := range command.Parts {
 		isAhead := part.ID >= c.NextPartID && c.ClusterVersion < model.Version030
 		if part.GetTier() != model.Cold || (part.Kind != Rewritten && part.Kind != Manifest) || isAhead {
-			return model.Errorf(model.CodeInvalidArgument, "part=%d is not a cold, rewritten part of an earlier cluster", part.ID)
+			return model.Errorf(model.CodeInvalidArgument,
+				"part=%d is not a cold, rewritten part of an earlier cluster", part.ID)
 		}
 	}
 	if c.ClusterVersion >= model.Version030 {
@@ -243,7 +252,8 @@ func (c *contents) importParts(command *ImportCommand) error {
 		if c.parts.get(part.ID) == nil {
 			part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.getNextEpochNumber(), 0, c.LeaseTime
 			// The commit epochs in the file, if any, are those of the source cluster.
-			part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch}, false
+			part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch},
+				false
 			c.insertPart(&part)
 		}
 	}

@@ -40,7 +40,7 @@ type tenantPins struct {
 }
 
 // findPin returns the indexes of the group and the batch of a live pin.
-func (t tenantPins) findPin(index uint64, ordinal uint8) (groupIndex, batchIndex int, found bool) {
+func (t tenantPins) findPin(index uint64, ordinal uint8) (groupIndex, batchIndex int, exists bool) {
 	groupIndex = sort.Search(len(t.Groups), func(i int) bool { return t.Groups[i].Batches[0].Index > index }) - 1
 	if groupIndex < 0 {
 		return 0, 0, false
@@ -99,8 +99,8 @@ func (c *contents) addPins(tenant string, group pinGroup, batch pinBatch) {
 
 func (c *contents) releasePin(command *ReleaseCommand) error {
 	for tenant, pins := range c.pins {
-		groupIndex, batchIndex, found := pins.findPin(command.Pin, command.Ordinal)
-		if !found {
+		groupIndex, batchIndex, exists := pins.findPin(command.Pin, command.Ordinal)
+		if !exists {
 			continue
 		}
 		group := &pins.Groups[groupIndex]
@@ -161,11 +161,11 @@ func (c *contents) predatesUpgrade(number model.EpochNumber) bool {
 }
 
 func clonePins(pinsByTenant map[string]tenantPins) map[string]tenantPins {
-	cloned := make(map[string]tenantPins, len(pinsByTenant))
+	clone := make(map[string]tenantPins, len(pinsByTenant))
 	for tenant, pins := range pinsByTenant {
-		cloned[tenant] = tenantPins{pins.Count, slices.Clone(pins.Groups)}
+		clone[tenant] = tenantPins{pins.Count, slices.Clone(pins.Groups)}
 	}
-	return cloned
+	return clone
 }
 
 // ListPinningTenants returns the sorted tenants that have pins.
@@ -191,9 +191,12 @@ func (s *State) ListSnapshots(tenant string, after SnapshotReference, limit int)
 				if len(snapshots) == limit {
 					return snapshots
 				}
-				reference := SnapshotReference{CatalogIndex: batch.Index, Ordinal: uint8(bits.TrailingZeros64(batch.Live))}
+				reference := SnapshotReference{
+					CatalogIndex: batch.Index, Ordinal: uint8(bits.TrailingZeros64(batch.Live)),
+				}
 				id := formatSnapshotID(s.Cluster.Secret, tenant, reference)
-				snapshots = append(snapshots, Snapshot{id, tenant, s.getEpoch(group.Epoch), batch.ExpiresAt, batch.Delay})
+				snapshots = append(snapshots,
+					Snapshot{id, tenant, s.getEpoch(group.Epoch), batch.ExpiresAt, batch.Delay})
 			}
 		}
 	}

@@ -36,7 +36,8 @@ func TestPinsOfOneBatchAreReleasedIndependently(t *testing.T) {
 	first := f.mustApply(command)
 	f.seal(time.Second)
 	if second := f.mustApply(command); first.PinCount != MaxPinBatchSize || second.PinCount != 100-MaxPinBatchSize {
-		t.Fatalf("pin counts are %d and %d, expected a full batch and the rest of the quota", first.PinCount, second.PinCount)
+		t.Fatalf("pin counts are %d and %d, expected a full batch and the rest of the quota",
+			first.PinCount, second.PinCount)
 	}
 	f.expectError(command, model.CodeRateLimited)
 	var expected, actual []Snapshot
@@ -47,8 +48,8 @@ func TestPinsOfOneBatchAreReleasedIndependently(t *testing.T) {
 			f.mustApply(release)
 			f.expectError(release, model.CodeGone)
 		}
-		if resolved, err := f.state.GetSnapshot(testTenant, reference); err == nil {
-			expected = append(expected, resolved)
+		if resolvedSnapshot, err := f.state.GetSnapshot(testTenant, reference); err == nil {
+			expected = append(expected, resolvedSnapshot)
 		}
 	}
 	for page := f.state.ListSnapshots(testTenant, SnapshotReference{}, 8); len(page) > 0; {
@@ -86,14 +87,15 @@ func TestPinRetainsOnlyTheExpiredPartsOfItsTenant(t *testing.T) {
 		f := newFixture(t)
 		f.mustApply(f.buildMerge(f.flushPart()))
 		f.seal(time.Second)
-		unpinned, _ := f.state.GetNewestSnapshot(testTenant)
+		unpinnedSnapshot, _ := f.state.GetNewestSnapshot(testTenant)
 		f.mustApply(Command{Pin: &PinCommand{Tenant: tenant, Lease: time.Hour, MaxPins: 1}})
 		id := f.state.ListParts((*Part).IsLive)[0].ID
 		f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{id}}})
 		f.expireRecentEpochs()
-		plan, planErr := f.state.BuildPlan(unpinned.Epoch, Selector{Tenant: testTenant, Times: model.AllTime})
-		_, err := f.state.GetSnapshot(testTenant, f.parseID(unpinned.ID))
-		isGone := f.state.GetPart(id) == nil && model.HasCode(planErr, model.CodeGone) && model.HasCode(err, model.CodeGone)
+		plan, planErr := f.state.BuildPlan(unpinnedSnapshot.Epoch, Selector{Tenant: testTenant, Times: model.AllTime})
+		_, err := f.state.GetSnapshot(testTenant, f.parseID(unpinnedSnapshot.ID))
+		isGone := f.state.GetPart(id) == nil && model.HasCode(planErr, model.CodeGone) &&
+			model.HasCode(err, model.CodeGone)
 		if isGone == isRetained || (len(plan.Parts) == 1) != isRetained {
 			t.Errorf("pin of tenant=%s: plan=%+v and errors %v, %v, expected retained=%t",
 				tenant, plan, planErr, err, isRetained)

@@ -11,7 +11,8 @@ import (
 func (s *Selector) Matches(part *Part) bool {
 	for index := range part.Segments {
 		segment := &part.Segments[index]
-		if segment.Tenant != s.Tenant || !segment.Times.Overlaps(s.Times) || (len(s.Signals) > 0 && !slices.Contains(s.Signals, segment.Signal)) {
+		if segment.Tenant != s.Tenant || !segment.Times.Overlaps(s.Times) ||
+			(len(s.Signals) > 0 && !slices.Contains(s.Signals, segment.Signal)) {
 			continue
 		}
 		first, _ := slices.BinarySearch(s.Services, segment.FirstService)
@@ -69,7 +70,8 @@ func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 	plan.SortParts()
 	for index, shard := range s.shards {
 		if shard.FlushedIndex < epoch.Cuts[index] && epoch.OldestUnflushed[index] < selector.Times.End {
-			plan.LogRanges = append(plan.LogRanges, model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts[index]})
+			plan.LogRanges = append(plan.LogRanges,
+				model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts[index]})
 		}
 	}
 	return plan, nil

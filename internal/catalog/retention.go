@@ -36,7 +36,7 @@ func (p RetentionPolicy) Equal(other RetentionPolicy) bool {
 
 // GetPeriod returns the age at which p expires the records of tenant.
 func (p RetentionPolicy) GetPeriod(tenant string) time.Duration {
-	if period, found := p.Tenants[tenant]; found {
+	if period, exists := p.Tenants[tenant]; exists {
 		return period
 	}
 	if p.Default == 0 {
@@ -71,8 +71,8 @@ type Retention struct {
 // GetPeriod returns the age at which the records of tenant are deleted now.
 func (r Retention) GetPeriod(tenant string) time.Duration {
 	period := r.Current.GetPeriod(tenant)
-	for _, replaced := range r.Replaced {
-		period = max(period, replaced.Policy.GetPeriod(tenant))
+	for _, oldPolicy := range r.Replaced {
+		period = max(period, oldPolicy.Policy.GetPeriod(tenant))
 	}
 	return period
 }
@@ -89,8 +89,8 @@ func (e Expiry) Includes(part *Part) bool {
 		return false
 	}
 	period := e.retention.Current.getPartPeriod(part)
-	for _, replaced := range e.retention.Replaced {
-		period = max(period, replaced.Policy.getPartPeriod(part))
+	for _, oldPolicy := range e.retention.Replaced {
+		period = max(period, oldPolicy.Policy.getPartPeriod(part))
 	}
 	return part.Times.End <= max(e.timeNanos, 0)-int64(period)
 }
@@ -104,7 +104,7 @@ func (c *contents) setRetention(policy RetentionPolicy) {
 
 // startGracePeriod keeps the data that policy retains for Retention.Current.Grace.
 func (c *contents) startGracePeriod(policy RetentionPolicy) {
-	c.deleteReplacedPolicies(func(replaced replacedPolicy) bool { return replaced.Policy.Equal(policy) })
+	c.deleteReplacedPolicies(func(oldPolicy replacedPolicy) bool { return oldPolicy.Policy.Equal(policy) })
 	c.Retention.Replaced = append(c.Retention.Replaced, replacedPolicy{Policy: policy, ReplacedAt: c.LeaseTime})
 }
 
@@ -113,22 +113,22 @@ func (c *contents) deleteReplacedPolicies(isDeleted func(replacedPolicy) bool) {
 }
 
 // advanceRetention moves the retention clock toward wallTime, and ends the grace periods that have elapsed.
-func (c *contents) advanceRetention(wallTime int64, elapsed time.Duration) {
-	c.RetentionTime += min(max(wallTime-c.RetentionTime, 0), int64(elapsed+elapsed/retentionGainDivisor))
+func (c *contents) advanceRetention(wallTime int64, elapsedTime time.Duration) {
+	c.RetentionTime += min(max(wallTime-c.RetentionTime, 0), int64(elapsedTime+elapsedTime/retentionGainDivisor))
 	if c.ClusterVersion < model.Version030 {
 		return
 	}
 	if wallTime >= c.RetentionTime-int64(clockTolerance) {
-		c.ClockAgreement = min(c.ClockAgreement+elapsed, maxClockAgreement)
+		c.ClockAgreement = min(c.ClockAgreement+elapsedTime, maxClockAgreement)
 	} else {
-		c.ClockAgreement -= elapsed
+		c.ClockAgreement -= elapsedTime
 	}
-	// Until the first epoch there is no data, and the clock may be that of the one node that created the cluster.
+	// While c.epochs is empty there is no data, and the clock may be that of the one node that created the cluster.
 	if len(c.epochs) == 0 || c.ClockAgreement < -minClockDisagreement {
 		c.RetentionTime, c.ClockAgreement = wallTime, 0
 	}
-	c.deleteReplacedPolicies(func(replaced replacedPolicy) bool {
-		return c.LeaseTime-replaced.ReplacedAt >= c.Retention.Current.Grace
+	c.deleteReplacedPolicies(func(oldPolicy replacedPolicy) bool {
+		return c.LeaseTime-oldPolicy.ReplacedAt >= c.Retention.Current.Grace
 	})
 }
 

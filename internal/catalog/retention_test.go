@@ -11,8 +11,10 @@ const day = 24 * time.Hour
 
 func (f *fixture) getTrueTime() int64 { return testStartTime + int64(f.state.GetLeaseTime()) }
 
-func (f *fixture) sealWithClockOffset(elapsed, offset time.Duration) {
-	f.mustApply(Command{Seal: &SealCommand{WallTime: f.getTrueTime() + int64(elapsed+offset), Elapsed: elapsed}})
+func (f *fixture) sealWithClockOffset(elapsedTime, offset time.Duration) {
+	f.mustApply(Command{
+		Seal: &SealCommand{WallTime: f.getTrueTime() + int64(elapsedTime+offset), Elapsed: elapsedTime},
+	})
 }
 
 // isExpired reports whether a node whose clock is ahead by offset deletes a part of the given age.
@@ -62,8 +64,8 @@ func TestImportStartsAGracePeriodAndSkipsItsIDs(t *testing.T) {
 	if f.isExpired(30*day, 0) {
 		t.Error("a restored part expires without a grace period")
 	}
-	if flushed := f.flushPart(); flushed.ID <= importedID || flushed.Locations[0].Copy <= importedID {
-		t.Errorf("the next part is %+v, expected IDs above %d", flushed, importedID)
+	if flushedPart := f.flushPart(); flushedPart.ID <= importedID || flushedPart.Locations[0].Copy <= importedID {
+		t.Errorf("the next part is %+v, expected IDs above %d", flushedPart, importedID)
 	}
 }
 

@@ -72,13 +72,14 @@ func (c *contents) listPinnableEpochs(log model.LogRange) []*Epoch {
 }
 
 // selectCommitEpochs omits the epochs of other tenants, because each distinct value makes the merged column larger.
-func (c *contents) selectCommitEpochs(flushed *Part, pinnable []*Epoch) (selected model.CommitEpochs) {
+func (c *contents) selectCommitEpochs(flushedPart *Part, pinnable []*Epoch) (selectedEpochs model.CommitEpochs) {
 	for _, epoch := range pinnable {
-		if epoch == c.getNewestEpoch() || hasPinIn(c.pins, flushed, epoch.Number, epoch.Number+1) {
-			selected = append(selected, model.EpochCut{Epoch: epoch.Number, Cut: epoch.Cuts[flushed.Log.Shard]})
+		if epoch == c.getNewestEpoch() || hasPinIn(c.pins, flushedPart, epoch.Number, epoch.Number+1) {
+			selectedEpochs = append(selectedEpochs,
+				model.EpochCut{Epoch: epoch.Number, Cut: epoch.Cuts[flushedPart.Log.Shard]})
 		}
 	}
-	return append(selected, model.EpochCut{Epoch: flushed.AllRowsEpoch, Cut: flushed.Log.Through})
+	return append(selectedEpochs, model.EpochCut{Epoch: flushedPart.AllRowsEpoch, Cut: flushedPart.Log.Through})
 }
 
 // IsMergeable is false for a part that was imported after a pin of its tenant. Without commit epochs, that pin
@@ -110,12 +111,15 @@ func (c *contents) validateRewrite(command *RewriteCommand, inputs []Part) error
 	}
 	for index := 0; command.Horizon != 0 && index < len(inputs); index++ {
 		input := &inputs[index]
-		required := c.planMerge([]*Part{input})
-		hasHistory := slices.ContainsFunc(command.Histories, func(history Part) bool { return history.Log == input.Log })
-		if command.Horizon > required.Horizon || (input.KeepsCommitEpochs(command.Horizon) && !input.HasCommitEpochs) ||
-			(len(required.Histories) > 0 && !hasHistory) {
+		requiredPlan := c.planMerge([]*Part{input})
+		hasHistory := slices.ContainsFunc(command.Histories, func(history Part) bool {
+			return history.Log == input.Log
+		})
+		if command.Horizon > requiredPlan.Horizon ||
+			(input.KeepsCommitEpochs(command.Horizon) && !input.HasCommitEpochs) ||
+			(len(requiredPlan.Histories) > 0 && !hasHistory) {
 			return model.Errorf(model.CodeConflict, "the merge with horizon=%d lacks commit epochs or the history of "+
-				"part=%d, which pinned epochs from epoch=%d read", command.Horizon, input.ID, required.Horizon)
+				"part=%d, which pinned epochs from epoch=%d read", command.Horizon, input.ID, requiredPlan.Horizon)
 		}
 	}
 	return nil
@@ -157,29 +161,29 @@ func (c *contents) commitRewrite(command *RewriteCommand) error {
 }
 
 func mergeVisibility(inputs []Part, horizon model.EpochNumber) Visibility {
-	merged := Visibility{FirstRowEpoch: inputs[0].FirstRowEpoch}
+	mergedVisibility := Visibility{FirstRowEpoch: inputs[0].FirstRowEpoch}
 	for _, input := range inputs {
-		merged.FirstRowEpoch = min(merged.FirstRowEpoch, input.FirstRowEpoch)
-		merged.AllRowsEpoch = max(merged.AllRowsEpoch, input.AllRowsEpoch)
+		mergedVisibility.FirstRowEpoch = min(mergedVisibility.FirstRowEpoch, input.FirstRowEpoch)
+		mergedVisibility.AllRowsEpoch = max(mergedVisibility.AllRowsEpoch, input.AllRowsEpoch)
 	}
-	merged.HasCommitEpochs = merged.AllRowsEpoch > horizon
-	return merged
+	mergedVisibility.HasCommitEpochs = mergedVisibility.AllRowsEpoch > horizon
+	return mergedVisibility
 }
 
 func (c *contents) recordExpiry(part *Part) {
 	for _, segment := range part.Segments {
 		// A checkpoint of version 2 lacks the record, so a replay from it must not start one.
 		if segment.Times.End > c.getExpiredThrough(segment.Tenant) && c.ClusterVersion >= model.Version030 {
-			updated := map[string]int64{}
-			maps.Copy(updated, c.ExpiredThrough)
-			updated[segment.Tenant] = segment.Times.End
-			c.ExpiredThrough = updated
+			updatedTimes := map[string]int64{}
+			maps.Copy(updatedTimes, c.ExpiredThrough)
+			updatedTimes[segment.Tenant] = segment.Times.End
+			c.ExpiredThrough = updatedTimes
 		}
 	}
 }
 
 func (s scalars) getExpiredThrough(tenant string) int64 {
-	if through, found := s.ExpiredThrough[tenant]; found {
+	if through, exists := s.ExpiredThrough[tenant]; exists {
 		return through
 	}
 	return math.MinInt64

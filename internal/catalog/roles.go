@@ -28,7 +28,8 @@ func ParseRoles(names []string) (Roles, error) {
 	for _, name := range names {
 		bit := slices.Index(roleNames, strings.ToLower(strings.TrimSpace(name)))
 		if bit < 0 {
-			return 0, model.Errorf(model.CodeInvalidArgument, "role=%q is not one of %s", name, strings.Join(roleNames, ", "))
+			return 0, model.Errorf(model.CodeInvalidArgument, "role=%q is not one of %s",
+				name, strings.Join(roleNames, ", "))
 		}
 		roles |= 1 << bit
 	}

@@ -39,7 +39,7 @@ func (s *simulation) writePart(rows []storedRow, tier model.Tier) Part {
 
 func (s *simulation) readPart(part *Part) []storedRow {
 	for _, location := range part.Locations {
-		if _, found := s.rowsByCopy[location.Copy]; !found {
+		if _, exists := s.rowsByCopy[location.Copy]; !exists {
 			s.t.Fatalf("copy=%d of part=%d was deleted", location.Copy, part.ID)
 		}
 	}
@@ -73,12 +73,14 @@ func (s *simulation) sealWithStaleReports(t *rapid.T) {
 	var reports []ShardReport
 	for shard, index := range s.appliedIndex {
 		if rapid.Bool().Draw(t, "is_reported") {
-			reports = append(reports, ShardReport{Shard: model.ShardID(shard), AppliedIndex: index - min(index, rapid.Uint64Range(0, 3).Draw(t, "lag"))})
+			reports = append(reports, ShardReport{
+				Shard: model.ShardID(shard), AppliedIndex: index - min(index, rapid.Uint64Range(0, 3).Draw(t, "lag")),
+			})
 		}
 	}
-	elapsed := rapid.SampledFrom([]time.Duration{time.Second, time.Minute, 3 * time.Minute}).Draw(t, "elapsed")
+	elapsedTime := rapid.SampledFrom([]time.Duration{time.Second, time.Minute, 3 * time.Minute}).Draw(t, "elapsed")
 	command := SealCommand{
-		WallTime: s.getTrueTime() + int64(elapsed), Elapsed: elapsed, Shards: reports,
+		WallTime: s.getTrueTime() + int64(elapsedTime), Elapsed: elapsedTime, Shards: reports,
 		LacksReports: rapid.Bool().Draw(t, "lacks_reports"),
 	}
 	if rapid.Bool().Draw(t, "has_spread_batch") {
@@ -100,7 +102,10 @@ func (s *simulation) sealWithStaleReports(t *rapid.T) {
 func (s *simulation) flush(t *rapid.T) {
 	shard := s.drawShard()
 	flushedIndex := s.state.GetShard(shard).FlushedIndex
-	log := model.LogRange{Shard: shard, After: flushedIndex - min(flushedIndex, rapid.Uint64Range(0, 1).Draw(t, "staleness")), Through: s.appliedIndex[shard]}
+	log := model.LogRange{
+		Shard: shard, After: flushedIndex - min(flushedIndex, rapid.Uint64Range(0, 1).Draw(t, "staleness")),
+		Through: s.appliedIndex[shard],
+	}
 	result := s.apply(Command{Flush: &FlushCommand{Log: log, Part: new(s.writePart(listRows(log), model.Hot))}})
 	if isExpected := log.After == flushedIndex && log.Through > log.After; (result.Error == nil) != isExpected {
 		t.Fatalf("flush of %+v at flushed_index=%d returned error=%v", log, flushedIndex, result.Error)
@@ -177,9 +182,9 @@ func (s *simulation) releaseSnapshot(t *rapid.T) {
 }
 
 func (s *simulation) restart(t *rapid.T) {
-	encoded := s.state.CreateCheckpoint().Encode()
+	data := s.state.CreateCheckpoint().Encode()
 	s.state = NewState()
-	if err := s.state.Restore(encoded); err != nil || !bytes.Equal(s.state.CreateCheckpoint().Encode(), encoded) {
+	if err := s.state.Restore(data); err != nil || !bytes.Equal(s.state.CreateCheckpoint().Encode(), data) {
 		t.Fatalf("the restored state differs from its checkpoint, error=%v", err)
 	}
 }
@@ -232,7 +237,8 @@ func (s *simulation) checkPlan(epoch *Epoch, plan Plan) {
 	}
 	for _, log := range plan.LogRanges {
 		for _, row := range listRows(log) {
-			if row.Index <= s.state.GetShard(log.Shard).FlushedIndex && s.state.FindCoveragePart(log.Shard, row.Index-1) == nil {
+			if row.Index <= s.state.GetShard(log.Shard).FlushedIndex &&
+				s.state.FindCoveragePart(log.Shard, row.Index-1) == nil {
 				s.t.Fatalf("epoch=%d has lost the flush of row=%v", epoch.Number, row)
 			}
 			actual[row.LogPosition]++
@@ -262,21 +268,26 @@ func (s *simulation) checkInvariants(t *rapid.T) {
 			s.checkEpoch(epoch)
 		}
 	}
-	s.heldPlans = slices.DeleteFunc(s.heldPlans, func(held heldPlan) bool {
-		return s.state.GetLeaseTime() > held.deadline || !s.state.isPinned(testTenant, held.epoch.Number)
+	s.heldPlans = slices.DeleteFunc(s.heldPlans, func(planHold heldPlan) bool {
+		return s.state.GetLeaseTime() > planHold.deadline || !s.state.isPinned(testTenant, planHold.epoch.Number)
 	})
-	for _, held := range s.heldPlans {
-		s.checkPlan(held.epoch, held.Plan)
+	for _, planHold := range s.heldPlans {
+		s.checkPlan(planHold.epoch, planHold.Plan)
 	}
 }
 
 func TestEveryReadableEpochReadsEachRowOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s := &simulation{fixture: newFixture(t), t: t, rowsByCopy: map[model.CopyID][]storedRow{}, deadlines: map[string]time.Duration{}}
+		s := &simulation{
+			fixture: newFixture(t), t: t, rowsByCopy: map[model.CopyID][]storedRow{},
+			deadlines: map[string]time.Duration{},
+		}
 		for range 4 {
 			t.Repeat(map[string]func(*rapid.T){
-				"": s.checkInvariants, "append": s.appendEntries, "seal": s.sealWithStaleReports, "flush": s.flush, "rewrite": s.rewrite,
-				"relocate": s.relocate, "delete": s.deleteGarbage, "pin": s.createSnapshot, "release": s.releaseSnapshot, "restart": s.restart,
+				"": s.checkInvariants, "append": s.appendEntries, "seal": s.sealWithStaleReports,
+				"flush": s.flush, "rewrite": s.rewrite,
+				"relocate": s.relocate, "delete": s.deleteGarbage, "pin": s.createSnapshot,
+				"release": s.releaseSnapshot, "restart": s.restart,
 				"read": s.startRead, "hold": s.renewHolds,
 			})
 		}

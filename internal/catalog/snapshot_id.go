@@ -50,9 +50,9 @@ func (s *State) ParseSnapshotID(tenant, id string) (SnapshotReference, error) {
 		return SnapshotReference{}, errNoEpoch
 	}
 	id = strings.ToLower(strings.TrimSpace(id))
-	decoded, err := hex.DecodeString(id)
-	payload := decoded[:max(len(decoded)-snapshotIDMACBytes, 0)]
-	if err != nil || !hmac.Equal(decoded[len(payload):], signSnapshotID(secret, tenant, payload)) {
+	idBytes, err := hex.DecodeString(id)
+	payload := idBytes[:max(len(idBytes)-snapshotIDMACBytes, 0)]
+	if err != nil || !hmac.Equal(idBytes[len(payload):], signSnapshotID(secret, tenant, payload)) {
 		return SnapshotReference{}, model.Errorf(model.CodeNotFound, "snapshot=%.80q does not exist", id)
 	}
 	reader := wire.NewReader(payload)
@@ -86,7 +86,7 @@ func (s *State) findSnapshot(tenant string, reference SnapshotReference) Snapsho
 		return Snapshot{Epoch: epoch, ExpiresAt: epoch.SealedAt + int64(RecentEpochLifetime)}
 	}
 	pins := s.pins[tenant]
-	if groupIndex, batchIndex, found := pins.findPin(reference.CatalogIndex, reference.Ordinal); found {
+	if groupIndex, batchIndex, exists := pins.findPin(reference.CatalogIndex, reference.Ordinal); exists {
 		group := &pins.Groups[groupIndex]
 		batch := &group.Batches[batchIndex]
 		return Snapshot{Epoch: s.getEpoch(group.Epoch), ExpiresAt: batch.ExpiresAt, Delay: batch.Delay}

@@ -110,7 +110,7 @@ func (s *State) Apply(index uint64, entry []byte) Result {
 	if err != nil || command.getRequiredVersion() > s.ClusterVersion {
 		return Result{Index: index, Error: model.AsError(errUnsupportedCommand)}
 	}
-	if previous, found := s.results[command.RequestID]; found {
+	if previous, exists := s.results[command.RequestID]; exists {
 		return previous
 	}
 	result := Result{Index: index}

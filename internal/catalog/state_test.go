@@ -32,7 +32,9 @@ func newFixture(reporter failureReporter) *fixture {
 
 func newFixtureWithShards(reporter failureReporter, shardCount int) *fixture {
 	f := &fixture{reporter: reporter, state: NewState()}
-	f.mustApply(Command{Initialize: &InitializeCommand{Cluster: Cluster{ID: 1, Secret: []byte("secret"), ShardCount: shardCount}, WallTime: testStartTime}})
+	f.mustApply(Command{Initialize: &InitializeCommand{
+		Cluster: Cluster{ID: 1, Secret: []byte("secret"), ShardCount: shardCount}, WallTime: testStartTime,
+	}})
 	for id := model.NodeID(1); id <= 3; id++ {
 		f.mustApply(Command{RegisterNode: newTestNode(id, fmt.Sprint("node-", uint64(id)))})
 	}
@@ -67,8 +69,10 @@ func (f *fixture) expectError(command Command, expected model.Code) {
 	}
 }
 
-func (f *fixture) seal(elapsed time.Duration, reports ...ShardReport) {
-	f.mustApply(Command{Seal: &SealCommand{WallTime: testStartTime + int64(f.state.GetLeaseTime()+elapsed), Elapsed: elapsed, Shards: reports}})
+func (f *fixture) seal(elapsedTime time.Duration, reports ...ShardReport) {
+	f.mustApply(Command{Seal: &SealCommand{
+		WallTime: testStartTime + int64(f.state.GetLeaseTime()+elapsedTime), Elapsed: elapsedTime, Shards: reports,
+	}})
 }
 
 func (f *fixture) pin(lease time.Duration) Snapshot {
@@ -95,13 +99,18 @@ func (f *fixture) reservePart(rowCount int, tier model.Tier) Part {
 	}
 	return Part{
 		SizeBytes: 100, Locations: f.mustApply(Command{Reserve: &ReserveCommand{Locations: locations}}).Locations,
-		Segments: []model.Segment{{Tenant: testTenant, Times: model.TimeRange{End: 10}, FirstService: "b", LastService: "d", RowCount: int64(rowCount)}},
+		Segments: []model.Segment{
+			{Tenant: testTenant, Times: model.TimeRange{End: 10}, FirstService: "b", LastService: "d",
+				RowCount: int64(rowCount)},
+		},
 	}
 }
 
 func (f *fixture) flushPart() *Part {
 	after := f.state.GetShard(0).FlushedIndex
-	f.mustApply(Command{Flush: &FlushCommand{Log: model.LogRange{After: after, Through: after + 1}, Part: new(f.reservePart(1, model.Hot))}})
+	f.mustApply(Command{Flush: &FlushCommand{
+		Log: model.LogRange{After: after, Through: after + 1}, Part: new(f.reservePart(1, model.Hot)),
+	}})
 	return f.state.FindCoveragePart(0, after)
 }
 
@@ -118,7 +127,10 @@ func TestRetryReturnsTheFirstResult(t *testing.T) {
 func TestSnapshotIDIsUnknownToOtherTenantsAndGoneAfterExpiry(t *testing.T) {
 	f := newFixture(t)
 	id := f.pin(time.Hour).ID
-	for _, invalid := range [][2]string{{"other", id}, {testTenant, ""}, {testTenant, id[:len(id)-2]}, {testTenant, id + "00"}, {testTenant, "01" + id[2:]}} {
+	for _, invalid := range [][2]string{
+		{"other", id}, {testTenant, ""}, {testTenant, id[:len(id)-2]}, {testTenant, id + "00"},
+		{testTenant, "01" + id[2:]},
+	} {
 		if _, err := f.state.ParseSnapshotID(invalid[0], invalid[1]); !model.HasCode(err, model.CodeNotFound) {
 			t.Errorf("ParseSnapshotID(%q) returned error=%v, expected not_found", invalid, err)
 		}
@@ -139,7 +151,9 @@ func TestWallClockJumpDoesNotExpireLeasesOrData(t *testing.T) {
 	f := newFixture(t)
 	reference := f.parseID(f.pin(time.Hour).ID)
 	for range 10 {
-		f.mustApply(Command{Seal: &SealCommand{WallTime: testStartTime + int64(10_000*time.Hour), Elapsed: time.Second}})
+		f.mustApply(Command{
+			Seal: &SealCommand{WallTime: testStartTime + int64(10_000*time.Hour), Elapsed: time.Second},
+		})
 	}
 	if advance := time.Duration(f.state.GetRetentionTime() - testStartTime); advance != 11*time.Second {
 		t.Errorf("the retention clock advanced by %s, expected 11s", advance)
@@ -159,22 +173,25 @@ func TestInvalidOutputsAreRefused(t *testing.T) {
 	singleCopy := f.reservePart(1, model.Hot)
 	singleCopy.Locations = singleCopy.Locations[:1]
 	f.expectError(rewrite(singleCopy), model.CodeConflict)
-	stalled := f.reservePart(1, model.Hot)
+	stalledPart := f.reservePart(1, model.Hot)
 	for range collectionPeriod {
 		f.seal(ReservationLifetime + time.Second)
 	}
-	f.expectError(rewrite(stalled), model.CodeConflict)
-	f.expectError(Command{Relocate: &RelocateCommand{Part: input.ID, Remove: []model.CopyID{input.Locations[0].Copy, input.Locations[1].Copy}}}, model.CodeConflict)
+	f.expectError(rewrite(stalledPart), model.CodeConflict)
+	f.expectError(Command{Relocate: &RelocateCommand{
+		Part: input.ID, Remove: []model.CopyID{input.Locations[0].Copy, input.Locations[1].Copy},
+	}}, model.CodeConflict)
 }
 
 func TestReplacementTakesOverTheNameAndDropsCopies(t *testing.T) {
 	f := newFixture(t)
 	part := f.flushPart()
-	impostor := newTestNode(9, "node-1")
-	impostor.Address = "elsewhere"
-	f.expectError(Command{RegisterNode: impostor}, model.CodeUnavailable)
+	duplicateNode := newTestNode(9, "node-1")
+	duplicateNode.Address = "elsewhere"
+	f.expectError(Command{RegisterNode: duplicateNode}, model.CodeUnavailable)
 	f.mustApply(Command{RegisterNode: newTestNode(4, "node-1")})
-	if locations := f.state.GetPart(part.ID).Locations; !slices.Equal(locations, part.Locations[1:]) || f.state.GetRetirementReason(1) != Replaced {
+	locations := f.state.GetPart(part.ID).Locations
+	if !slices.Equal(locations, part.Locations[1:]) || f.state.GetRetirementReason(1) != Replaced {
 		t.Errorf("locations=%v, expected only the copy on node 2", locations)
 	}
 	f.expectError(Command{RegisterNode: newTestNode(1, "node-1")}, model.CodeGone)
@@ -190,9 +207,11 @@ func TestSelectorMatches(t *testing.T) {
 		expected bool
 	}{
 		{"last service", Selector{Tenant: testTenant, Times: model.AllTime, Services: []string{"a", "d"}}, true},
-		{"services around the range", Selector{Tenant: testTenant, Times: model.AllTime, Services: []string{"a", "e"}}, false},
+		{"services around the range",
+			Selector{Tenant: testTenant, Times: model.AllTime, Services: []string{"a", "e"}}, false},
 		{"other tenant", Selector{Tenant: "other", Times: model.AllTime}, false},
-		{"other signal", Selector{Tenant: testTenant, Times: model.AllTime, Signals: []model.Signal{model.Logs}}, false},
+		{"other signal", Selector{Tenant: testTenant, Times: model.AllTime, Signals: []model.Signal{model.Logs}},
+			false},
 		{"adjacent time", Selector{Tenant: testTenant, Times: model.TimeRange{Start: 10, End: 20}}, false},
 	}
 	for _, testCase := range testCases {

@@ -33,8 +33,8 @@ func (s *State) ComputeStatistics() Statistics {
 	pins, pinnedEpochs := clonePins(s.pins), s.listPinnedEpochs()
 	parts, nodes, shards := s.parts.byID.Copy(), maps.Clone(s.nodes), slices.Clone(s.shards)
 	s.mutex.Unlock()
-	for _, held := range pins {
-		statistics.PinCount += held.Count
+	for _, pinsOfTenant := range pins {
+		statistics.PinCount += pinsOfTenant.Count
 	}
 	isUp := func(id model.NodeID) bool { return nodes[id] != nil && nodes[id].Up }
 	for _, part := range parts.Scan {
@@ -54,7 +54,8 @@ func (s *State) ComputeStatistics() Statistics {
 		}
 	}
 	for _, shard := range shards {
-		if len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool { return !isUp(id) })) < ReplicaCount {
+		if len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool { return !isUp(id) })) <
+			ReplicaCount {
 			statistics.UnderReplicated++
 		}
 	}

@@ -42,7 +42,8 @@ type DiskUsage struct {
 	Pressure bool
 }
 
-// GetReserveBytes returns the space that flushes and rewrites need to free the log: a twentieth of the disk, at most 512 MiB.
+// GetReserveBytes returns the space that flushes and rewrites need to free the log: a twentieth of the disk, at most
+// 512 MiB.
 func (d DiskUsage) GetReserveBytes() int64 { return min(d.CapacityBytes/20, 512<<20) }
 
 // IsFull reports whether less than the reserve is free. The node then accepts no batches as a leader.
@@ -53,11 +54,12 @@ func (d DiskUsage) IsFull() bool {
 // Shard is the placement and flush progress of one shard.
 type Shard struct {
 	ID             model.ShardID
-	InitialMembers []model.Peer   // The membership with which the Raft group is created.
-	DesiredNodes   []model.NodeID // The membership toward which the leader reconfigures. The first is the preferred leader.
-	Voters         []model.NodeID // As last reported by the leader.
-	Leader         model.NodeID   // As last reported; a hint.
-	FlushedIndex   uint64         // The entries up to this index are in committed parts.
+	InitialMembers []model.Peer // The membership with which the Raft group is created.
+	// The membership toward which the leader reconfigures. The first is the preferred leader.
+	DesiredNodes []model.NodeID
+	Voters       []model.NodeID // As last reported by the leader.
+	Leader       model.NodeID   // As last reported; a hint.
+	FlushedIndex uint64         // The entries up to this index are in committed parts.
 }
 
 // Epoch is a sealed cut of all shard logs. Slices are indexed by shard.
@@ -89,8 +91,8 @@ const (
 	BatchIndex
 	// Manifest lists cold Rewritten parts of one tenant and day, which have no entry of their own in the State.
 	Manifest
-	// StreamHistory holds the coverage section of the merged flush of Part.Log. It ends with the last epoch whose cut is
-	// below Log.Through, so it is never live.
+	// StreamHistory holds the coverage section of the merged flush of Part.Log. It ends with the last epoch whose cut
+	// is below Log.Through, so it is never live.
 	StreamHistory
 )
 
@@ -183,7 +185,7 @@ type Plan struct {
 // Garbage is a copy that no reader can need.
 type Garbage struct {
 	Location
-	CondemnedAt time.Duration // Reading of the lease clock.
+	ObsoleteAt time.Duration `cbor:"CondemnedAt"` // Reading of the lease clock. The key is in released checkpoints.
 	// Manifest is set if the copy is an expired manifest file, whose listed parts must be deleted before it.
 	Manifest *Part
 }

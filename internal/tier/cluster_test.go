@@ -84,9 +84,13 @@ func newTestCluster(t *testing.T, options MoverOptions, nodes ...nodeConfig) *te
 	requireSuccess(t, err)
 	server := httptest.NewServer(c.simulator)
 	t.Cleanup(server.Close)
-	c.objects, err = objstore.New(objstore.Options{URL: server.URL, AccessKeyID: "test", SecretAccessKey: "test", RetryTimeout: 2 * time.Second})
+	c.objects, err = objstore.New(objstore.Options{
+		URL: server.URL, AccessKeyID: "test", SecretAccessKey: "test", RetryTimeout: 2 * time.Second,
+	})
 	requireSuccess(t, err)
-	c.mustCommit(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: testShardCount}, WallTime: testStartTime.UnixNano()}})
+	c.mustCommit(catalog.Command{Initialize: &catalog.InitializeCommand{
+		Cluster: catalog.Cluster{ID: 1, ShardCount: testShardCount}, WallTime: testStartTime.UnixNano(),
+	}})
 	c.setRetention(nil)
 	place := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
 	for shard := range model.ShardID(testShardCount) {
@@ -118,10 +122,12 @@ func repeatNode(count int, config nodeConfig) []nodeConfig {
 func (c *testCluster) getTime() time.Time { return testStartTime.Add(time.Duration(c.elapsed.Load())) }
 
 // advanceTime moves the wall, lease and retention clocks, and seals an epoch.
-func (c *testCluster) advanceTime(elapsed time.Duration) {
+func (c *testCluster) advanceTime(elapsedTime time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	seal := catalog.SealCommand{WallTime: testStartTime.UnixNano() + c.elapsed.Add(int64(elapsed)), Elapsed: elapsed}
+	seal := catalog.SealCommand{
+		WallTime: testStartTime.UnixNano() + c.elapsed.Add(int64(elapsedTime)), Elapsed: elapsedTime,
+	}
 	for _, node := range c.nodes {
 		node.status.Disk = node.store.GetDiskUsage()
 		seal.Nodes = append(seal.Nodes, node.status)
@@ -142,8 +148,9 @@ func (c *testCluster) addNode(config nodeConfig) *testNode {
 func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 	transport := rpctest.NewTransport(c.t, node.status.ID)
 	store, err := OpenStore(Options{
-		Directory: node.directory, Catalog: c, Transport: transport, Objects: c.objects, CapacityBytes: config.capacityBytes,
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", uint64(node.status.ID)),
+		Directory: node.directory, Catalog: c, Transport: transport, Objects: c.objects,
+		CapacityBytes: config.capacityBytes,
+		Logger:        slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", uint64(node.status.ID)),
 	})
 	requireSuccess(c.t, err)
 	mover := NewMover(store, c.moverOptions)
@@ -151,7 +158,8 @@ func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 	node.Mover, node.status.Up, node.status.Lost = mover, true, false
 	c.mutex.Unlock()
 	c.mustCommit(catalog.Command{RegisterNode: &catalog.Node{
-		Peer: transport.Self(), Name: node.status.ID.String(), Zone: config.zone, Roles: config.roles, Disk: store.GetDiskUsage(),
+		Peer: transport.Self(), Name: node.status.ID.String(), Zone: config.zone, Roles: config.roles,
+		Disk:       store.GetDiskUsage(),
 		MaxVersion: model.MaxClusterVersion,
 	}})
 	requireSuccess(c.t, mover.Reconcile(c.t.Context()))
@@ -221,7 +229,9 @@ func (c *testCluster) CommitMerge(_ context.Context, command catalog.RewriteComm
 	return c.commit(catalog.Command{Rewrite: &command})
 }
 
-func (c *testCluster) Relocate(_ context.Context, id model.PartID, add []catalog.Location, remove []model.CopyID) error {
+func (c *testCluster) Relocate(
+	_ context.Context, id model.PartID, add []catalog.Location, remove []model.CopyID,
+) error {
 	return c.commit(catalog.Command{Relocate: &catalog.RelocateCommand{Part: id, Add: add, Remove: remove}})
 }
 
@@ -245,21 +255,25 @@ func (c *testCluster) buildBlock(tenant string, age time.Duration, rowCount int)
 // tryFlush commits blocks as the next flushed part of a shard, and returns its entry.
 func (c *testCluster) tryFlush(store *Store, shard model.ShardID, blocks ...*block.Block) (*catalog.Part, error) {
 	after := c.state.GetShard(shard).FlushedIndex
-	var indexed []*block.Block
+	var indexedBlocks []*block.Block
 	for _, rows := range blocks {
-		indexed = append(indexed, blocktest.AddLogIndex(rows, after+1))
+		indexedBlocks = append(indexedBlocks, blocktest.AddLogIndex(rows, after+1))
 	}
-	file, err := part.Encode(indexed, part.Options{Sections: map[string][]byte{"history": fmt.Append(nil, after)}})
+	file, err := part.Encode(indexedBlocks, part.Options{
+		Sections: map[string][]byte{"history": fmt.Append(nil, after)},
+	})
 	requireSuccess(c.t, err)
 	entry, err := store.PutPart(c.t.Context(), file, model.Hot)
 	if err != nil {
 		return nil, err
 	}
-	c.mustCommit(catalog.Command{Flush: &catalog.FlushCommand{Log: model.LogRange{Shard: shard, After: after, Through: after + 1}, Part: &entry}})
-	committed := c.state.FindCoveragePart(shard, after)
+	c.mustCommit(catalog.Command{
+		Flush: &catalog.FlushCommand{Log: model.LogRange{Shard: shard, After: after, Through: after + 1}, Part: &entry},
+	})
+	committedPart := c.state.FindCoveragePart(shard, after)
 	c.expectedRows = append(c.expectedRows, blocktest.FormatRows(blocks...)...)
 	c.advanceTime(0)
-	return committed, nil
+	return committedPart, nil
 }
 
 func (c *testCluster) flush(shard model.ShardID, blocks ...*block.Block) *catalog.Part {
@@ -292,8 +306,8 @@ func (c *testCluster) readRows(store *Store, epoch *catalog.Epoch) (rows []strin
 		if err != nil {
 			return nil, err
 		}
-		for _, planned := range plan.Parts {
-			reader, err := store.OpenPart(c.t.Context(), planned.Part)
+		for _, plannedPart := range plan.Parts {
+			reader, err := store.OpenPart(c.t.Context(), plannedPart.Part)
 			if err != nil {
 				return nil, err
 			}
@@ -301,22 +315,23 @@ func (c *testCluster) readRows(store *Store, epoch *catalog.Epoch) (rows []strin
 				if info.Tenant != tenant {
 					continue
 				}
-				decoded, err := reader.ReadBlock(c.t.Context(), index, nil)
+				decodedBlock, err := reader.ReadBlock(c.t.Context(), index, nil)
 				if err != nil {
 					return nil, err
 				}
-				var included []uint32
+				var includedRows []uint32
 				name, last := block.ColumnCommitEpoch, uint64(epoch.Number)
-				if planned.Kind == catalog.Flushed {
-					name, last = block.ColumnLogIndex, epoch.Cuts[planned.Log.Shard]
+				if plannedPart.Kind == catalog.Flushed {
+					name, last = block.ColumnLogIndex, epoch.Cuts[plannedPart.Log.Shard]
 				}
-				for row, position := range decoded.FindColumn(name, block.Int).ExpandInts(0, decoded.RowCount) {
-					if !planned.IsPartial || uint64(position) <= last {
-						included = append(included, uint32(row))
+				for row, position := range decodedBlock.FindColumn(name, block.Int).ExpandInts(0,
+					decodedBlock.RowCount) {
+					if !plannedPart.IsPartial || uint64(position) <= last {
+						includedRows = append(includedRows, uint32(row))
 					}
 				}
-				decoded = decoded.Project(func(other string) bool { return other != name })
-				rows = append(rows, blocktest.FormatRows(decoded.Take(included))...)
+				decodedBlock = decodedBlock.Project(func(other string) bool { return other != name })
+				rows = append(rows, blocktest.FormatRows(decodedBlock.Take(includedRows))...)
 			}
 		}
 	}
@@ -404,7 +419,8 @@ func (c *testCluster) corruptCopy(location catalog.Location) {
 // hasIntactCopies reports whether the part now has two copies on disk with the expected contents.
 func (c *testCluster) hasIntactCopies(id model.PartID) bool {
 	entry := c.state.GetPart(id)
-	return len(entry.Locations) == copyCount && !slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
-		return verifyFile(c.getCopyPath(location), identifyCopy(entry, location)) != nil
-	})
+	return len(entry.Locations) == copyCount &&
+		!slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
+			return verifyFile(c.getCopyPath(location), identifyCopy(entry, location)) != nil
+		})
 }

@@ -69,25 +69,25 @@ func (p *planner) compact(ctx context.Context, _ struct{}) (struct{}, error) {
 	if err := p.store.catalog.Sync(ctx); err != nil {
 		return struct{}{}, err
 	}
-	started := &compaction{policy: p.getAgePolicy(), done: make(chan struct{}), progressTime: time.Now()}
+	newCompaction := &compaction{policy: p.getAgePolicy(), done: make(chan struct{}), progressTime: time.Now()}
 	p.mutex.Lock()
-	p.compactions[started] = struct{}{}
+	p.compactions[newCompaction] = struct{}{}
 	p.mutex.Unlock()
 	defer func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		delete(p.compactions, started)
+		delete(p.compactions, newCompaction)
 	}()
 	for {
 		p.wakeUp()
 		select {
-		case <-started.done:
+		case <-newCompaction.done:
 			return struct{}{}, nil
 		case <-ctx.Done():
 			return struct{}{}, ctx.Err()
 		case <-time.After(p.options.PollInterval):
 		}
-		if err := p.checkProgress(started); err != nil {
+		if err := p.checkProgress(newCompaction); err != nil {
 			return struct{}{}, err
 		}
 	}
@@ -101,7 +101,8 @@ func (p *planner) checkProgress(current *compaction) error {
 	defer p.mutex.Unlock()
 	timeout := compactStallPolls * p.options.PollInterval
 	if time.Since(current.progressTime) > timeout {
-		return model.Errorf(model.CodeUnavailable, "the compaction has not progressed for timeout=%s, with pending_parts=%d; last job error: %v",
+		return model.Errorf(model.CodeUnavailable,
+			"the compaction has not progressed for timeout=%s, with pending_parts=%d; last job error: %v",
 			timeout, current.pendingCount, p.lastError)
 	}
 	return nil
@@ -134,7 +135,8 @@ func (p *pass) advanceCompactions() {
 			for _, entry := range p.parts {
 				current.lastPart, current.lastEpoch = entry.ID, max(current.lastEpoch, entry.FirstRowEpoch)
 			}
-			if current.phase++; current.phase == phaseDone {
+			current.phase++
+			if current.phase == phaseDone {
 				close(current.done)
 			}
 			p.wakeUp()

@@ -56,8 +56,10 @@ func (h chunkHeader) appendEncoded(buffer []byte) []byte {
 }
 
 func decodeChunk(request []byte) (header chunkHeader, chunk []byte, err error) {
-	if _, err := binary.Decode(request, binary.LittleEndian, &header); err != nil || header.Offset < 0 || header.SizeBytes < 0 {
-		return header, nil, model.Errorf(model.CodeInvalidArgument, "chunk header=%+v of a request with length=%d is invalid", header, len(request))
+	if _, err := binary.Decode(request, binary.LittleEndian, &header); err != nil || header.Offset < 0 ||
+		header.SizeBytes < 0 {
+		return header, nil, model.Errorf(model.CodeInvalidArgument,
+			"chunk header=%+v of a request with length=%d is invalid", header, len(request))
 	}
 	return header, request[chunkHeaderBytes:], nil
 }
@@ -81,7 +83,8 @@ func (s *Store) registerHandlers() {
 			return nil, err
 		}
 		if header.SizeBytes > chunkBytes {
-			return nil, model.Errorf(model.CodeInvalidArgument, "read length=%d exceeds %d", header.SizeBytes, chunkBytes)
+			return nil, model.Errorf(model.CodeInvalidArgument, "read length=%d exceeds %d",
+				header.SizeBytes, chunkBytes)
 		}
 		return s.readLocalCopy(header.Copy, header.Offset, make([]byte, header.SizeBytes))
 	})
@@ -90,7 +93,8 @@ func (s *Store) registerHandlers() {
 		if err != nil {
 			return nil, err
 		}
-		return nil, s.disk.writeChunk(copyIdentity{header.Copy, header.SizeBytes, header.Checksum}, header.Offset, chunk)
+		return nil, s.disk.writeChunk(copyIdentity{header.Copy, header.SizeBytes, header.Checksum},
+			header.Offset, chunk)
 	})
 	rpc.Register(s.transport, linkMethod, func(_ context.Context, request linkRequest) (struct{}, error) {
 		return struct{}{}, s.disk.link(request.Source, request.Target)
@@ -101,19 +105,24 @@ func (s *Store) registerHandlers() {
 }
 
 // callNode resolves a member of the cluster for call, and adds its name to the error.
-func callNode[Response any](s *Store, id model.NodeID, method string, call func(model.Peer) (Response, error)) (response Response, err error) {
+func callNode[Response any](
+	s *Store, id model.NodeID, method string, call func(model.Peer) (Response, error),
+) (response Response, err error) {
 	node := s.catalog.State().GetNode(id)
 	if node == nil {
 		return response, model.Errorf(model.CodeUnavailable, "node id=%s is not a member", id)
 	}
-	if response, err = call(node.Peer); err != nil {
+	response, err = call(node.Peer)
+	if err != nil {
 		err = fmt.Errorf("%s on node=%s: %w", method, node.Name, err)
 	}
 	return response, err
 }
 
 // invokeNode calls a CBOR method on a member of the cluster.
-func invokeNode[Request, Response any](ctx context.Context, s *Store, id model.NodeID, method string, request Request) (Response, error) {
+func invokeNode[Request, Response any](
+	ctx context.Context, s *Store, id model.NodeID, method string, request Request,
+) (Response, error) {
 	return callNode(s, id, method, func(peer model.Peer) (Response, error) {
 		return rpc.Invoke[Request, Response](ctx, s.transport, peer, rpc.Bulk, method, request)
 	})
@@ -121,7 +130,9 @@ func invokeNode[Request, Response any](ctx context.Context, s *Store, id model.N
 
 // transferChunk calls readMethod or writeMethod on another node.
 func (s *Store) transferChunk(ctx context.Context, id model.NodeID, method string, request []byte) ([]byte, error) {
-	return callNode(s, id, method, func(peer model.Peer) ([]byte, error) { return s.transport.Call(ctx, peer, rpc.Bulk, method, request) })
+	return callNode(s, id, method, func(peer model.Peer) ([]byte, error) {
+		return s.transport.Call(ctx, peer, rpc.Bulk, method, request)
+	})
 }
 
 func (s *Store) isLocal(location catalog.Location) bool { return location.Node == s.nodeID }
@@ -136,7 +147,8 @@ func (s *Store) readCopy(ctx context.Context, location catalog.Location, offset,
 	case s.isLocal(location):
 		return s.readLocalCopy(location.Copy, offset, make([]byte, length))
 	case length <= chunkBytes:
-		return s.transferChunk(ctx, location.Node, readMethod, chunkHeader{Copy: location.Copy, SizeBytes: length, Offset: offset}.appendEncoded(nil))
+		return s.transferChunk(ctx, location.Node, readMethod,
+			chunkHeader{Copy: location.Copy, SizeBytes: length, Offset: offset}.appendEncoded(nil))
 	}
 	data := make([]byte, 0, length)
 	for done := int64(0); done < length; done += chunkBytes {
@@ -178,14 +190,15 @@ func (s *Store) verifyCopy(ctx context.Context, entry *catalog.Part, location ca
 	return err
 }
 
-// readLocalCopy fills and returns buffer. It refuses to read a damaged copy, so that the caller fails over to another one.
+// readLocalCopy fills and returns buffer. It refuses to read a damaged copy, so that the caller fails over to another
+// one.
 func (s *Store) readLocalCopy(id model.CopyID, offset int64, buffer []byte) ([]byte, error) {
 	if _, isDamaged := s.damagedCopies.Load(id); isDamaged {
 		return nil, model.Errorf(model.CodeCorrupt, "copy=%d is damaged and awaits repair", id)
 	}
 	data, err := s.disk.readRange(id, offset, buffer)
 	if err != nil {
-		s.suspectCopies.Store(id, struct{}{})
+		s.copiesToVerify.Store(id, struct{}{})
 	}
 	return data, err
 }
@@ -197,7 +210,7 @@ func (s *Store) verifyLocalCopy(expected copyIdentity) error {
 		if err == nil {
 			s.damagedCopies.Delete(expected.Copy)
 		} else if _, wasDamaged := s.damagedCopies.LoadOrStore(expected.Copy, struct{}{}); !wasDamaged {
-			s.suspectCopies.Store(expected.Copy, struct{}{})
+			s.copiesToVerify.Store(expected.Copy, struct{}{})
 		}
 		return nil, err
 	})

@@ -73,7 +73,8 @@ func (d *disk) getUsage() (usedBytes, capacityBytes int64) {
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(d.directory, &fileSystem) == nil {
 		blockBytes := uint64(fileSystem.Bsize)
-		freeBytes = max(0, int64(fileSystem.Bavail*blockBytes)-min(maxReservedBytes, int64(fileSystem.Blocks*blockBytes/10)))
+		freeBytes = max(0,
+			int64(fileSystem.Bavail*blockBytes)-min(maxReservedBytes, int64(fileSystem.Blocks*blockBytes/10)))
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -91,7 +92,8 @@ func (d *disk) allocate(id model.CopyID, sizeBytes int64) error {
 	defer d.mutex.Unlock()
 	addedBytes := sizeBytes - d.sizes[id]
 	if addedBytes > 0 && float64(d.usedBytes+addedBytes) > fullFraction*float64(capacityBytes) {
-		return model.Errorf(model.CodeUnavailable, "disk is full: size_bytes=%d, used_bytes=%d, capacity_bytes=%d", sizeBytes, d.usedBytes, capacityBytes)
+		return model.Errorf(model.CodeUnavailable, "disk is full: size_bytes=%d, used_bytes=%d, capacity_bytes=%d",
+			sizeBytes, d.usedBytes, capacityBytes)
 	}
 	d.sizes[id] = sizeBytes
 	d.usedBytes += addedBytes
@@ -126,7 +128,8 @@ func (d *disk) writeChunk(target copyIdentity, offset int64, chunk []byte) (err 
 		return err
 	}
 	defer func() {
-		if err = errors.Join(err, file.Close()); err != nil {
+		err = errors.Join(err, file.Close())
+		if err != nil {
 			_ = os.Remove(path)
 		}
 	}()

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A copy is reserved in the catalog before it is written, and committed only once it is durable and verified.
 //   - An intact copy is removed from a part only when all remaining copies have just been verified.
-//   - A file or object is deleted only when the catalog has condemned it or no longer knows it.
+//   - A file or object is deleted only when the catalog has marked it obsolete or no longer knows it.
 //
 // # Reads
 //

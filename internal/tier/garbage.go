@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// garbageDelayPolls is the number of poll intervals for which a condemned copy stays, so that reads in flight
+	// garbageDelayPolls is the number of poll intervals for which an obsolete copy stays, so that reads in flight
 	// finish. A read that is later still fails over to the part's current copies.
 	garbageDelayPolls = 4
 	maxDeleteBatch    = 1024
@@ -20,13 +20,15 @@ const (
 )
 
 // deleteGarbage calls remove for the selected garbage, and confirms the copies for which it succeeds.
-func (m *Mover) deleteGarbage(ctx context.Context, isSelected func(catalog.Garbage) bool, remove func(catalog.Garbage) error) error {
+func (m *Mover) deleteGarbage(
+	ctx context.Context, isSelected func(catalog.Garbage) bool, remove func(catalog.Garbage) error,
+) error {
 	state := m.store.catalog.State()
-	latestCondemnation := state.GetLeaseTime() - garbageDelayPolls*m.options.PollInterval
-	selected := slices.DeleteFunc(state.ListGarbage(), func(garbage catalog.Garbage) bool {
-		return garbage.CondemnedAt > latestCondemnation || !isSelected(garbage)
+	maxObsoleteAt := state.GetLeaseTime() - garbageDelayPolls*m.options.PollInterval
+	selectedGarbage := slices.DeleteFunc(state.ListGarbage(), func(garbage catalog.Garbage) bool {
+		return garbage.ObsoleteAt > maxObsoleteAt || !isSelected(garbage)
 	})
-	for batch := range slices.Chunk(selected, maxDeleteBatch) {
+	for batch := range slices.Chunk(selectedGarbage, maxDeleteBatch) {
 		var mutex sync.Mutex
 		var deletedIDs []model.CopyID
 		group, _ := admission.NewGroup(ctx)
@@ -74,7 +76,7 @@ func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
 		return nil
 	}
 	return m.deleteGarbage(ctx, func(garbage catalog.Garbage) bool {
-		isBackedUp := m.options.WriteBackup == nil || int64(garbage.CondemnedAt) < m.backupLeaseTime.Load()
+		isBackedUp := m.options.WriteBackup == nil || int64(garbage.ObsoleteAt) < m.backupLeaseTime.Load()
 		return garbage.Tier == model.Cold && garbage.Manifest == nil && isBackedUp
 	}, func(garbage catalog.Garbage) error {
 		return m.store.DeleteObject(ctx, garbage.Copy)
@@ -95,7 +97,7 @@ func (m *Mover) writeBackup(ctx context.Context) error {
 }
 
 // deleteOrphanFiles deletes the files that the catalog does not know: those written after their reservation expired,
-// and those condemned while this node was lost.
+// and those marked obsolete while this node was lost.
 func (m *Mover) deleteOrphanFiles(context.Context) error {
 	state := m.store.catalog.State()
 	for _, id := range m.store.disk.listCopies() {

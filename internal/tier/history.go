@@ -9,20 +9,20 @@ import (
 
 const historyMethod = "tier.history"
 
-// requestHistory has a node with a copy of a flushed part, or else this node, run extractHistory.
-func (m *Mover) requestHistory(ctx context.Context, flushed *catalog.Part) (catalog.Part, error) {
+// requestHistory has a node with a copy of flushedPart, or else this node, run extractHistory.
+func (m *Mover) requestHistory(ctx context.Context, flushedPart *catalog.Part) (catalog.Part, error) {
 	executor := m.store.nodeID
-	for _, location := range flushed.Locations {
+	for _, location := range flushedPart.Locations {
 		if node := m.store.catalog.State().GetNode(location.Node); node != nil && node.Up {
 			executor = node.ID
 		}
 	}
-	return invokeNode[*catalog.Part, catalog.Part](ctx, m.store, executor, historyMethod, flushed)
+	return invokeNode[*catalog.Part, catalog.Part](ctx, m.store, executor, historyMethod, flushedPart)
 }
 
-// extractHistory stores the coverage section of a flushed part as a catalog.StreamHistory part.
-func (m *Mover) extractHistory(ctx context.Context, flushed *catalog.Part) (catalog.Part, error) {
-	reader, err := m.store.OpenPart(ctx, flushed)
+// extractHistory stores the coverage section of flushedPart as a catalog.StreamHistory part.
+func (m *Mover) extractHistory(ctx context.Context, flushedPart *catalog.Part) (catalog.Part, error) {
+	reader, err := m.store.OpenPart(ctx, flushedPart)
 	if err != nil {
 		return catalog.Part{}, err
 	}
@@ -31,6 +31,6 @@ func (m *Mover) extractHistory(ctx context.Context, flushed *catalog.Part) (cata
 		return catalog.Part{}, err
 	}
 	history, err := m.store.PutPart(ctx, file, model.Hot)
-	history.Log = flushed.Log
+	history.Log = flushedPart.Log
 	return history, err
 }

@@ -29,8 +29,9 @@ func (m *Mover) listLocalCopies() (copies []localCopy) {
 }
 
 // Reconcile makes the catalog agree with this node's disk, which may be an old image: it removes the locations whose
-// files are missing or corrupt, so that the planner replaces them, and deletes the files that the catalog does not know.
-// It leaves the checksums that exceed StartVerificationTimeout to Run. Call it before the node reports that it is ready.
+// files are missing or corrupt, so that the planner replaces them, and deletes the files that the catalog does not
+// know. It leaves the checksums that exceed StartVerificationTimeout to Run. Call it before the node reports that it is
+// ready.
 func (m *Mover) Reconcile(ctx context.Context) error {
 	if err := m.store.catalog.Sync(ctx); err != nil {
 		return err
@@ -45,14 +46,16 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 	for _, index := range rand.Perm(len(expectedCopies)) {
 		expected := expectedCopies[index]
 		// A missing or truncated file is found without a read.
-		if verificationTime >= m.options.StartVerificationTimeout && m.store.disk.getSize(expected.location.Copy) == expected.entry.SizeBytes {
+		if verificationTime >= m.options.StartVerificationTimeout &&
+			m.store.disk.getSize(expected.location.Copy) == expected.entry.SizeBytes {
 			m.unverifiedCopies = append(m.unverifiedCopies, expected)
 			m.store.metrics.unverifiedBytes.Add(float64(expected.entry.SizeBytes))
 			continue
 		}
 		start := time.Now()
 		damage := m.store.verifyLocalCopy(identifyCopy(expected.entry, expected.location))
-		if verificationTime += time.Since(start); damage != nil {
+		verificationTime += time.Since(start)
+		if damage != nil {
 			if err := m.removeDamagedCopy(ctx, expected, damage); err != nil {
 				return err
 			}
@@ -63,16 +66,18 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 
 // removeDamagedCopy takes a copy out of the catalog, so that under_replicated counts its part and the planner repairs
 // that. It keeps the last copy on a node that is not lost, because nothing could replace the bytes that are intact.
-func (m *Mover) removeDamagedCopy(ctx context.Context, damaged localCopy, damage error) error {
+func (m *Mover) removeDamagedCopy(ctx context.Context, damagedCopy localCopy, damage error) error {
 	state := m.store.catalog.State()
-	entry := state.GetPart(damaged.entry.ID)
-	if entry == nil || !slices.Contains(entry.Locations, damaged.location) {
+	entry := state.GetPart(damagedCopy.entry.ID)
+	if entry == nil || !slices.Contains(entry.Locations, damagedCopy.location) {
 		return nil // The copy has been deleted since it was listed.
 	}
-	if !model.HasCode(damage, model.CodeCorrupt) && !errors.Is(damage, fs.ErrNotExist) && !errors.Is(damage, syscall.EIO) {
-		return nil // The file can be intact, as after EMFILE. restoreSuspectCopies verifies it again.
+	if !model.HasCode(damage, model.CodeCorrupt) && !errors.Is(damage, fs.ErrNotExist) &&
+		!errors.Is(damage, syscall.EIO) {
+		return nil // The file can be intact, as after EMFILE. restoreDamagedCopies verifies it again.
 	}
-	m.store.logger.Warn("a copy is missing or corrupt", "part", entry.ID, "copy", damaged.location.Copy, "damage", damage)
+	m.store.logger.Warn("a copy is missing or corrupt",
+		"part", entry.ID, "copy", damagedCopy.location.Copy, "damage", damage)
 	m.store.metrics.damagedCopies.Inc()
 	m.hasFoundDamage = true
 	if !slices.ContainsFunc(listOtherLocations(entry, m.store.nodeID), func(other catalog.Location) bool {
@@ -81,58 +86,59 @@ func (m *Mover) removeDamagedCopy(ctx context.Context, damaged localCopy, damage
 	}) {
 		return nil
 	}
-	// A conflict means that the part has changed meanwhile.
-	if err := m.store.catalog.Relocate(ctx, entry.ID, nil, []model.CopyID{damaged.location.Copy}); err != nil && !model.HasCode(err, model.CodeConflict) {
-		return fmt.Errorf("remove damaged copy=%d of part=%d: %w", damaged.location.Copy, entry.ID, err)
+	// CodeConflict means that entry has changed since it was read.
+	err := m.store.catalog.Relocate(ctx, entry.ID, nil, []model.CopyID{damagedCopy.location.Copy})
+	if err != nil && !model.HasCode(err, model.CodeConflict) {
+		return fmt.Errorf("remove damaged copy=%d of part=%d: %w", damagedCopy.location.Copy, entry.ID, err)
 	}
 	return nil
 }
 
-// restoreSuspectCopies overwrites each damaged local copy with the verified contents of another copy.
-func (m *Mover) restoreSuspectCopies(ctx context.Context) error {
-	suspects := map[model.CopyID]bool{}
-	for id := range m.store.suspectCopies.Range {
-		suspects[id.(model.CopyID)] = true
+// restoreDamagedCopies overwrites each damaged local copy with the verified contents of another copy.
+func (m *Mover) restoreDamagedCopies(ctx context.Context) error {
+	copyIDs := map[model.CopyID]bool{}
+	for id := range m.store.copiesToVerify.Range {
+		copyIDs[id.(model.CopyID)] = true
 	}
-	if len(suspects) == 0 {
+	if len(copyIDs) == 0 {
 		return nil
 	}
-	// A suspect that the current catalog does not place here was read by a node with an outdated catalog.
+	// A copy in copyIDs that the current catalog does not place here was read by a node with an outdated catalog.
 	if err := m.store.catalog.Sync(ctx); err != nil {
 		return err
 	}
 	var failures error
-	for _, suspect := range m.listLocalCopies() {
-		if suspects[suspect.location.Copy] {
-			if err := m.restoreCopy(ctx, suspect); err != nil {
-				delete(suspects, suspect.location.Copy)
-				failures = errors.Join(failures, fmt.Errorf("part=%d: %w", suspect.entry.ID, err))
+	for _, storedCopy := range m.listLocalCopies() {
+		if copyIDs[storedCopy.location.Copy] {
+			if err := m.restoreCopy(ctx, storedCopy); err != nil {
+				delete(copyIDs, storedCopy.location.Copy)
+				failures = errors.Join(failures, fmt.Errorf("part=%d: %w", storedCopy.entry.ID, err))
 			}
 		}
 	}
-	for id := range suspects {
+	for id := range copyIDs {
 		m.store.damagedCopies.Delete(id)
-		m.store.suspectCopies.Delete(id)
+		m.store.copiesToVerify.Delete(id)
 	}
 	return failures
 }
 
-func (m *Mover) restoreCopy(ctx context.Context, suspect localCopy) error {
-	identity := identifyCopy(suspect.entry, suspect.location)
+func (m *Mover) restoreCopy(ctx context.Context, storedCopy localCopy) error {
+	identity := identifyCopy(storedCopy.entry, storedCopy.location)
 	damage := m.store.verifyLocalCopy(identity)
 	if damage == nil {
 		return nil
 	}
 	m.store.metrics.damagedCopies.Inc()
-	data, err := m.store.ReadFile(ctx, suspect.entry)
+	data, err := m.store.ReadFile(ctx, storedCopy.entry)
 	if err != nil {
 		return errors.Join(damage, err)
 	}
 	if err := m.store.disk.writeChunk(identity, 0, data); err != nil {
-		// This disk cannot hold the copy. Once the damaged one is out of the catalog, the planner replaces it.
-		return m.store.catalog.Relocate(ctx, suspect.entry.ID, nil, []model.CopyID{identity.Copy})
+		// This disk cannot hold the copy. Once identity.Copy is out of the catalog, the planner replaces it.
+		return m.store.catalog.Relocate(ctx, storedCopy.entry.ID, nil, []model.CopyID{identity.Copy})
 	}
 	m.store.metrics.restoredCopies.Inc()
-	m.store.logger.Warn("restored a damaged copy", "part", suspect.entry.ID, "damage", damage)
+	m.store.logger.Warn("restored a damaged copy", "part", storedCopy.entry.ID, "damage", damage)
 	return nil
 }

@@ -30,7 +30,8 @@ type rowKey struct {
 }
 
 func compareRowKeys(left, right rowKey) int {
-	return cmp.Or(cmp.Compare(left.Tenant, right.Tenant), cmp.Compare(left.Signal, right.Signal), cmp.Compare(left.Service, right.Service))
+	return cmp.Or(cmp.Compare(left.Tenant, right.Tenant), cmp.Compare(left.Signal, right.Signal),
+		cmp.Compare(left.Service, right.Service))
 }
 
 // mergeTask asks a node to merge the rows of Inputs with keys in [From, To), and to store the outputs.
@@ -49,13 +50,16 @@ func (t *mergeTask) containsKey(tenant string, signal model.Signal, service stri
 }
 
 // mergeRows runs one merge for each set of tenants that have the same time windows.
-func (t *mergeTask) mergeRows(ctx context.Context, readers []*part.Reader, targetBytes int64, emit func(part.File) error) error {
+func (t *mergeTask) mergeRows(
+	ctx context.Context, readers []*part.Reader, targetBytes int64, emit func(part.File) error,
+) error {
 	shortestAges := map[time.Duration]bool{}
 	inputs := make([]part.MergeInput, len(readers))
 	for index, reader := range readers {
 		entry := t.Inputs[index]
 		inputs[index] = part.MergeInput{
-			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(t.Horizon), CommitEpochs: t.CommitEpochs[entry.ID],
+			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(t.Horizon),
+			CommitEpochs: t.CommitEpochs[entry.ID],
 		}
 		for _, info := range reader.ListBlocks() {
 			shortestAges[t.Policy.getShortestAge(info.Tenant)] = true
@@ -80,14 +84,15 @@ func (t *mergeTask) mergeRows(ctx context.Context, readers []*part.Reader, targe
 func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part, policy agePolicy) ([]*part.Reader, error) {
 	ranges := cache.New[byteRange, []byte](m.getTaskBytes() * 5 / 4)
 	readers := make([]*part.Reader, len(inputs))
-	return readers, admission.ForEach(ctx, len(inputs), openConcurrency, func(ctx context.Context, index int) (err error) {
-		source := &partSource{store: m.store, entry: inputs[index]}
-		if isCachedInMerge(inputs[index], policy) {
-			source.ranges, source.cachesRemoteFiles = ranges, true
-		}
-		readers[index], err = m.store.openSource(ctx, source)
-		return err
-	})
+	return readers, admission.ForEach(ctx, len(inputs), openConcurrency,
+		func(ctx context.Context, index int) (err error) {
+			source := &partSource{store: m.store, entry: inputs[index]}
+			if isCachedInMerge(inputs[index], policy) {
+				source.ranges, source.cachesRemoteFiles = ranges, true
+			}
+			readers[index], err = m.store.openSource(ctx, source)
+			return err
+		})
 }
 
 func isCachedInMerge(entry *catalog.Part, policy agePolicy) bool {
@@ -178,7 +183,7 @@ func (m *Mover) storeOutput(ctx context.Context, file part.File, tier model.Tier
 		m.coldRetryTime.Store(new(time.Now().Add(coldRetryDelay)))
 	}
 	output, err := m.store.PutPart(ctx, file, min(tier, model.Warm))
-	// An HTTP client can read a request body after the response.
+	// The HTTP client of model.Cold can still read a request body after the response.
 	if err == nil && max(tier, output.GetTier()) != model.Cold {
 		file.Release()
 	}

@@ -30,29 +30,44 @@ func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
 	}
 	newGauge := func(name, help string, getValue func() int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 {
+			return float64(getValue())
+		})
 	}
-	newGauge("disk_used_bytes", "Size of the copies on this node.", func() int64 { return store.GetDiskUsage().UsedBytes })
-	newGauge("disk_capacity_bytes", "Size that the copies on this node can reach.", func() int64 { return store.GetDiskUsage().CapacityBytes })
+	newGauge("disk_used_bytes", "Size of the copies on this node.", func() int64 {
+		return store.GetDiskUsage().UsedBytes
+	})
+	newGauge("disk_capacity_bytes", "Size that the copies on this node can reach.", func() int64 {
+		return store.GetDiskUsage().CapacityBytes
+	})
 	result := &metrics{
-		rewrittenBytes:    newCounters("rewritten_bytes_total", "Compressed size of the outputs of committed rewrites.", "input"),
-		rewrittenRawBytes: newCounters("rewritten_raw_bytes_total", "Decoded size of the outputs of committed rewrites.", "input"),
-		movedBytes:        newCounters("moved_bytes_total", "Size of the parts whose copies were relocated.", "reason"),
+		rewrittenBytes: newCounters("rewritten_bytes_total", "Compressed size of the outputs of committed rewrites.",
+			"input"),
+		rewrittenRawBytes: newCounters("rewritten_raw_bytes_total",
+			"Decoded size of the outputs of committed rewrites.", "input"),
+		movedBytes: newCounters("moved_bytes_total", "Size of the parts whose copies were relocated.", "reason"),
 		backlogBytes: factory.NewGaugeVec(prometheus.GaugeOpts{
-			Name: prefix + "backlog_bytes", Help: "Size of the parts that await or undergo a job. Only the planner node reports it.",
+			Name: prefix + "backlog_bytes",
+			Help: "Size of the parts that await or undergo a job. Only the planner node reports it.",
 		}, []string{"reason"}),
-		failedJobs:     newCounters("failed_jobs_total", "Jobs that failed and will be planned again.", "reason"),
-		damagedCopies:  newCounters("damaged_copies_total", "Copies found missing, unreadable or corrupt.").WithLabelValues(),
-		damagedObjects: newCounters("damaged_objects_total", "Objects found missing or corrupt. They have no other copy.").WithLabelValues(),
+		failedJobs: newCounters("failed_jobs_total", "Jobs that failed and will be planned again.", "reason"),
+		damagedCopies: newCounters("damaged_copies_total",
+			"Copies found missing, unreadable or corrupt.").WithLabelValues(),
+		damagedObjects: newCounters("damaged_objects_total",
+			"Objects found missing or corrupt. They have no other copy.").WithLabelValues(),
 		unverifiedBytes: factory.NewGauge(prometheus.GaugeOpts{
-			Name: prefix + "unverified_bytes", Help: "Size of the files that this node has not verified since its start.",
+			Name: prefix + "unverified_bytes",
+			Help: "Size of the files that this node has not verified since its start.",
 		}),
-		restoredCopies: newCounters("restored_copies_total", "Damaged copies rewritten from another copy.").WithLabelValues(),
-		deletedCopies:  newCounters("deleted_copies_total", "Garbage and orphan copies deleted.").WithLabelValues(),
-		backups:        newCounters("backups_total", "Times that the catalog backup was brought up to date.").WithLabelValues(),
-		scrubbedBytes:  newCounters("scrubbed_bytes_total", "Bytes verified by the scrubber.").WithLabelValues(),
+		restoredCopies: newCounters("restored_copies_total",
+			"Damaged copies rewritten from another copy.").WithLabelValues(),
+		deletedCopies: newCounters("deleted_copies_total", "Garbage and orphan copies deleted.").WithLabelValues(),
+		backups: newCounters("backups_total",
+			"Times that the catalog backup was brought up to date.").WithLabelValues(),
+		scrubbedBytes: newCounters("scrubbed_bytes_total", "Bytes verified by the scrubber.").WithLabelValues(),
 	}
-	readBytes := newCounters("read_bytes_total", "Bytes of parts that this node has fetched from disks and objects.", "tier")
+	readBytes := newCounters("read_bytes_total", "Bytes of parts that this node has fetched from disks and objects.",
+		"tier")
 	for tier := range result.readBytes {
 		result.readBytes[tier] = readBytes.WithLabelValues(model.Tier(tier).String())
 	}

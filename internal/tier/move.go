@@ -20,7 +20,9 @@ type move struct {
 }
 
 func (m *move) listRemoved() []catalog.Location {
-	return slices.DeleteFunc(slices.Clone(m.Part.Locations), func(location catalog.Location) bool { return slices.Contains(m.Kept, location) })
+	return slices.DeleteFunc(slices.Clone(m.Part.Locations), func(location catalog.Location) bool {
+		return slices.Contains(m.Kept, location)
+	})
 }
 
 // getClass returns the priority of a move. One to the object store never waits with those between disks.
@@ -50,9 +52,9 @@ func (m *Mover) movePart(ctx context.Context, request move) error {
 		}
 	}
 	readFile := sync.OnceValues(func() ([]byte, error) { return m.store.ReadFile(ctx, entry) })
-	written, _, err := m.store.createCopies(ctx, request.Targets, func(target catalog.Location) error {
-		// A node that keeps a part in its next tier needs only a new name for the file.
-		if existing, found := findLocation(entry.Locations, target.Node); found && target.Tier != model.Cold {
+	writtenCopies, _, err := m.store.createCopies(ctx, request.Targets, func(target catalog.Location) error {
+		// If target.Node already has a copy of entry, it needs only a new name for the file.
+		if existing, exists := findLocation(entry.Locations, target.Node); exists && target.Tier != model.Cold {
 			link := linkRequest{Source: existing.Copy, Target: identifyCopy(entry, target)}
 			if _, err := invokeNode[linkRequest, struct{}](ctx, m.store, target.Node, linkMethod, link); err == nil {
 				return nil
@@ -65,10 +67,10 @@ func (m *Mover) movePart(ctx context.Context, request move) error {
 		return m.store.writeCopy(ctx, target, data, entry.Checksum)
 	})
 	if err == nil {
-		err = m.store.catalog.Relocate(ctx, entry.ID, written, listCopyIDs(request.listRemoved()))
+		err = m.store.catalog.Relocate(ctx, entry.ID, writtenCopies, listCopyIDs(request.listRemoved()))
 	}
 	if err != nil {
-		m.store.Abandon(ctx, written)
+		m.store.Abandon(ctx, writtenCopies)
 	}
 	return err
 }

@@ -32,13 +32,14 @@ var longHotAge = MoverOptions{HotAge: 100 * day, WarmAge: 200 * day}
 
 func isAbsentFrom(node *testNode) func(*catalog.Part) bool {
 	return func(entry *catalog.Part) bool {
-		_, found := findLocation(entry.Locations, node.store.nodeID)
-		return !found && len(entry.Locations) == copyCount
+		_, exists := findLocation(entry.Locations, node.store.nodeID)
+		return !exists && len(entry.Locations) == copyCount
 	}
 }
 
 func TestOpenReaderFollowsPartThroughAllTiers(t *testing.T) {
-	c := newTestCluster(t, MoverOptions{}, append(repeatNode(2, nodeConfig{roles: catalog.RoleHot}), repeatNode(2, nodeConfig{roles: hotAndWarm})...)...)
+	c := newTestCluster(t, MoverOptions{},
+		append(repeatNode(2, nodeConfig{roles: catalog.RoleHot}), repeatNode(2, nodeConfig{roles: hotAndWarm})...)...)
 	c.createRewrittenParts(1)
 	entry := c.listLiveParts()[0]
 	reader, err := c.nodes[1].store.OpenPart(t.Context(), entry)
@@ -55,8 +56,8 @@ func TestOpenReaderFollowsPartThroughAllTiers(t *testing.T) {
 	})
 	defer group.Wait()
 	defer isDone.Store(true)
-	for tier, elapsed := range []time.Duration{0, 6 * time.Hour, 14 * day} {
-		c.advanceTime(elapsed)
+	for tier, elapsedTime := range []time.Duration{0, 6 * time.Hour, 14 * day} {
+		c.advanceTime(elapsedTime)
 		c.waitUntil("the reader reads the next tier", func() bool { return statistics.Bytes[tier].Load() > 0 })
 		c.waitUntilOnlyLiveCopiesRemain()
 		c.verifyNewestRows(c.nodes[0])
@@ -93,20 +94,22 @@ func TestReconcileReportsMissingAndCorruptCopies(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 			c.createRewrittenParts(10)
-			restarted := c.getNode(c.listLiveParts()[0].Locations[0].Node)
-			restarted.stop()
-			damaged := restarted.listLocalCopies()
-			for _, local := range damaged {
+			restartedNode := c.getNode(c.listLiveParts()[0].Locations[0].Node)
+			restartedNode.stop()
+			damagedCopies := restartedNode.listLocalCopies()
+			for _, local := range damagedCopies {
 				damage(c, local.location)
 			}
-			c.startNode(restarted, nodeConfig{roles: hotAndWarm})
-			for _, local := range damaged {
+			c.startNode(restartedNode, nodeConfig{roles: hotAndWarm})
+			for _, local := range damagedCopies {
 				if slices.Contains(c.state.GetPart(local.entry.ID).Locations, local.location) {
 					t.Errorf("the catalog still has the damaged location=%+v", local.location)
 				}
 			}
-			c.waitForAllParts("every part has two intact copies", func(entry *catalog.Part) bool { return c.hasIntactCopies(entry.ID) })
-			c.verifyNewestRows(restarted)
+			c.waitForAllParts("every part has two intact copies", func(entry *catalog.Part) bool {
+				return c.hasIntactCopies(entry.ID)
+			})
+			c.verifyNewestRows(restartedNode)
 		})
 	}
 }
@@ -124,7 +127,8 @@ func TestDamagedCopyIsRestored(t *testing.T) {
 	for name, damage := range damages {
 		for detector, scrubInterval := range map[string]time.Duration{"read": time.Hour, "scrub": testPollInterval} {
 			t.Run(name+" found by "+detector, func(t *testing.T) {
-				c := newTestCluster(t, MoverOptions{ScrubInterval: scrubInterval}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+				c := newTestCluster(t, MoverOptions{ScrubInterval: scrubInterval},
+					repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 				c.createRewrittenParts(1)
 				entry := c.listLiveParts()[0]
 				for _, location := range entry.Locations {
@@ -150,7 +154,9 @@ func TestDrainingKeepsTheOnlyIntactCopyUntilTheOtherIsRestored(t *testing.T) {
 	entry := c.listLiveParts()[0]
 	c.corruptCopy(entry.Locations[0])
 	draining := c.getNode(entry.Locations[1].Node)
-	c.mustCommit(catalog.Command{DrainNode: &catalog.DrainNodeCommand{Name: draining.store.nodeID.String(), Draining: true}})
+	c.mustCommit(catalog.Command{
+		DrainNode: &catalog.DrainNodeCommand{Name: draining.store.nodeID.String(), Draining: true},
+	})
 	c.waitForAllParts("no copy is on the draining node", isAbsentFrom(draining))
 	if !c.hasIntactCopies(entry.ID) {
 		t.Error("the draining node's copy was dropped while the other one was corrupt")
@@ -159,19 +165,24 @@ func TestDrainingKeepsTheOnlyIntactCopyUntilTheOtherIsRestored(t *testing.T) {
 }
 
 func TestRebalancingUsesNewNodesAndZones(t *testing.T) {
-	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: catalog.RoleHot, zone: "first", capacityBytes: 1 << 26})...)
+	c := newTestCluster(t, longHotAge,
+		repeatNode(3, nodeConfig{roles: catalog.RoleHot, zone: "first", capacityBytes: 1 << 26})...)
 	const partCount = 40
 	c.createRewrittenParts(partCount)
 	c.advanceTime(time.Hour)
-	added := c.addNode(nodeConfig{roles: catalog.RoleHot, zone: "first", capacityBytes: 1 << 26})
-	c.waitUntil("the new node has most of its share", func() bool { return len(added.listLocalCopies()) >= partCount*copyCount/4*2/3 })
+	addedNode := c.addNode(nodeConfig{roles: catalog.RoleHot, zone: "first", capacityBytes: 1 << 26})
+	c.waitUntil("the new node has most of its share", func() bool {
+		return len(addedNode.listLocalCopies()) >= partCount*copyCount/4*2/3
+	})
 	remote := c.addNode(nodeConfig{roles: catalog.RoleHot, zone: "second", capacityBytes: 1 << 26})
-	c.waitUntil("every part has a copy in the second zone", func() bool { return len(remote.listLocalCopies()) == partCount })
-	flushed := c.flush(0, c.buildBlock("a", 0, 1))
-	if _, found := findLocation(flushed.Locations, remote.store.nodeID); !found {
-		t.Errorf("a new part has locations=%v, expected one in each zone", flushed.Locations)
+	c.waitUntil("every part has a copy in the second zone", func() bool {
+		return len(remote.listLocalCopies()) == partCount
+	})
+	flushedPart := c.flush(0, c.buildBlock("a", 0, 1))
+	if _, exists := findLocation(flushedPart.Locations, remote.store.nodeID); !exists {
+		t.Errorf("a new part has locations=%v, expected one in each zone", flushedPart.Locations)
 	}
-	c.verifyNewestRows(added)
+	c.verifyNewestRows(addedNode)
 }
 
 // TestPinsRetainNoMergedRows also has a disk under pressure, which must not stop merges.
@@ -215,7 +226,8 @@ func TestPinsRetainNoMergedRows(t *testing.T) {
 }
 
 func TestAbandonedAndUnknownFilesAreDeleted(t *testing.T) {
-	c := newTestCluster(t, MoverOptions{ScrubInterval: testPollInterval}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, MoverOptions{ScrubInterval: testPollInterval},
+		repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	store := c.nodes[0].store
 	data := make([]byte, 2*chunkBytes+1)
 	for _, tier := range []model.Tier{model.Hot, model.Cold} {
@@ -228,13 +240,13 @@ func TestAbandonedAndUnknownFilesAreDeleted(t *testing.T) {
 	c.waitUntilOnlyLiveCopiesRemain()
 
 	// The local catalog can lag behind the reservation of a copy that another node writes here.
-	unissued := copyIdentity{Copy: math.MaxUint64, SizeBytes: 10}
-	requireSuccess(t, store.disk.writeChunk(unissued, 0, []byte("half")))
+	unissuedCopy := copyIdentity{Copy: math.MaxUint64, SizeBytes: 10}
+	requireSuccess(t, store.disk.writeChunk(unissuedCopy, 0, []byte("half")))
 	requireSuccess(t, c.nodes[0].deleteOrphanFiles(t.Context()))
 	if c.countStoredCopies() != 1 {
 		t.Error("a copy whose reservation has not been applied was deleted")
 	}
-	requireSuccess(t, store.disk.remove(unissued.Copy))
+	requireSuccess(t, store.disk.remove(unissuedCopy.Copy))
 	if usage := store.GetDiskUsage(); usage.UsedBytes != 0 {
 		t.Errorf("used_bytes=%d, expected 0", usage.UsedBytes)
 	}

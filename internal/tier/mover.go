@@ -31,7 +31,8 @@ type MoverOptions struct {
 	StartVerificationTimeout time.Duration // Limit on the time that Reconcile spends on checksums. Default 2 s.
 	PollInterval             time.Duration // Period of planning and of garbage deletion. Default 500 ms.
 	// WriteBackup, if set, is called on the planner every BackupInterval (default 30 s). An object is then deleted only
-	// after a successful call that began after its condemnation, so the newest backup never lists a deleted object.
+	// after a successful call that began after its Garbage.ObsoleteAt, so the newest backup never lists a deleted
+	// object.
 	WriteBackup    func(context.Context) error
 	BackupInterval time.Duration
 	// ListManifestParts returns the parts that a manifest file lists. It is optional without such files.
@@ -103,7 +104,7 @@ func (m *Mover) Run(ctx context.Context) {
 	group.Go(func() {
 		ctx, request := admission.Start(ctx, admission.Repair, "")
 		defer request.Finish()
-		m.repeat(ctx, m.options.PollInterval, "restore damaged copies", m.restoreSuspectCopies)
+		m.repeat(ctx, m.options.PollInterval, "restore damaged copies", m.restoreDamagedCopies)
 	})
 	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "delete orphan files", m.deleteOrphanFiles) })
 	group.Go(func() {
@@ -116,7 +117,9 @@ func (m *Mover) Run(ctx context.Context) {
 }
 
 // repeat calls step with a pause of interval in between, or of maxRetryDelay after consecutive failures.
-func (m *Mover) repeat(ctx context.Context, interval time.Duration, description string, step func(context.Context) error) {
+func (m *Mover) repeat(
+	ctx context.Context, interval time.Duration, description string, step func(context.Context) error,
+) {
 	for delay := interval; admission.Sleep(ctx, delay) == nil; {
 		if err := step(ctx); err == nil {
 			delay = interval

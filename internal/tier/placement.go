@@ -62,24 +62,25 @@ func (p *placement) getLoad(node *catalog.Node, addedBytes int64) float64 {
 	return float64(p.usedBytes[node.ID]+addedBytes) / float64(node.Disk.CapacityBytes)
 }
 
-// getTargetLoad is getLoad for a node that is to receive a copy. Its own report also counts uncommitted copies and garbage.
+// getTargetLoad is getLoad for a node that is to receive a copy. Its own report also counts uncommitted copies and
+// garbage.
 func (p *placement) getTargetLoad(node *catalog.Node, sizeBytes int64) float64 {
 	return p.getLoad(node, sizeBytes+max(0, node.Disk.UsedBytes-p.usedBytes[node.ID]))
 }
 
-// getFitness ranks a node for a copy beside others: first by having the tier's role, then by being in another zone.
-func (p *placement) getFitness(node *catalog.Node, tier model.Tier, others []catalog.Location) (fitness int) {
+// scoreNode ranks a node for a copy beside others: first by having the tier's role, then by being in another zone.
+func (p *placement) scoreNode(node *catalog.Node, tier model.Tier, others []catalog.Location) (score int) {
 	if node.Roles&getRole(tier) != 0 {
-		fitness += 2
+		score += 2
 	}
 	sharesZone := slices.ContainsFunc(others, func(other catalog.Location) bool {
 		holder := p.nodesByID[other.Node]
 		return holder != nil && holder.Zone == node.Zone
 	})
 	if !sharesZone {
-		fitness++
+		score++
 	}
-	return fitness
+	return score
 }
 
 // chooseLocations returns the locations that complete request.kept, or nil if too few nodes qualify.
@@ -103,11 +104,12 @@ func (p *placement) chooseNode(request placementRequest, others []catalog.Locati
 	for _, node := range p.nodes {
 		load := p.getTargetLoad(node, request.sizeBytes)
 		_, holdsCopy := findLocation(others, node.ID)
-		if !node.Up || node.Draining || holdsCopy || load > request.maxLoad || slices.Contains(request.excluded, node.ID) ||
+		if !node.Up || node.Draining || holdsCopy || load > request.maxLoad ||
+			slices.Contains(request.excluded, node.ID) ||
 			(request.requiresRole && node.Roles&getRole(request.tier) == 0) {
 			continue
 		}
-		rank := 4 * p.getFitness(node, request.tier, others)
+		rank := 4 * p.scoreNode(node, request.tier, others)
 		if load <= evictionFraction {
 			rank += 2
 		}

@@ -25,7 +25,8 @@ var coldTargets = []catalog.Location{{Tier: model.Cold}}
 // planMoves starts moves in the order of urgency: repair, age and draining, eviction, and then rebalancing.
 func (p *pass) planMoves() {
 	var diskParts []*catalog.Part
-	// The manifest is more current than the nodes' reports, and omits the garbage that is about to be deleted.
+	// The manifest is more current than the usedBytes that nodes report, and omits the garbage that is about to be
+	// deleted.
 	clear(p.placement.usedBytes)
 	for _, entry := range p.parts {
 		if entry.GetTier() == model.Cold {
@@ -59,7 +60,8 @@ func (p *pass) getFutureLocations(entry *catalog.Part) []catalog.Location {
 // getRequiredTier returns the tier for a part's age. Parts never move up, and those that a rewrite will replace or
 // has replaced do not move by age.
 func (p *pass) getRequiredTier(entry *catalog.Part, policy agePolicy) model.Tier {
-	if !entry.IsLive() || entry.Kind == catalog.Flushed || (entry.Kind == catalog.BatchIndex && p.leaseTime-entry.CreatedAt < batchIndexResidency) {
+	if !entry.IsLive() || entry.Kind == catalog.Flushed ||
+		(entry.Kind == catalog.BatchIndex && p.leaseTime-entry.CreatedAt < batchIndexResidency) {
 		return entry.GetTier()
 	}
 	return max(entry.GetTier(), policy.getTier(entry.Times))
@@ -68,12 +70,12 @@ func (p *pass) getRequiredTier(entry *catalog.Part, policy agePolicy) model.Tier
 // planRequiredMove restores the copies of a part that are on lost or draining nodes, or in the wrong tier.
 func (p *pass) planRequiredMove(entry *catalog.Part) {
 	var keptArray [copyCount]catalog.Location
-	kept, durableCount := keptArray[:0], 0
+	keptLocations, durableCount := keptArray[:0], 0
 	for _, location := range entry.Locations {
 		if node := p.placement.nodesByID[location.Node]; node != nil && !node.Lost {
 			durableCount++
 			if !node.Draining {
-				kept = append(kept, location)
+				keptLocations = append(keptLocations, location)
 			}
 		}
 	}
@@ -81,12 +83,12 @@ func (p *pass) planRequiredMove(entry *catalog.Part) {
 	var cause reason
 	switch requiredTier := p.getRequiredTier(entry, p.policy); {
 	case durableCount < copyCount:
-		cause, request.kept = reasonRepair, slices.Clone(kept)
-	case len(kept) < copyCount:
-		cause, request.kept = reasonDrain, slices.Clone(kept)
+		cause, request.kept = reasonRepair, slices.Clone(keptLocations)
+	case len(keptLocations) < copyCount:
+		cause, request.kept = reasonDrain, slices.Clone(keptLocations)
 	case requiredTier != entry.GetTier() && p.running[partKey{id: entry.ID}] == nil:
 		cause, request.tier = reasonAge, requiredTier
-		for _, location := range kept {
+		for _, location := range keptLocations {
 			request.preferred = append(request.preferred, location.Node)
 		}
 	default:
@@ -102,18 +104,22 @@ func (p *pass) planRequiredMove(entry *catalog.Part) {
 		return
 	} else if targets := p.placement.chooseLocations(request); targets != nil {
 		p.startMove(cause, &move{Part: entry, Kept: request.kept, Targets: targets})
-	} else if request.maxLoad = 2; p.policy.LastTier == model.Cold && p.placement.chooseLocations(request) != nil {
-		// Enough nodes are up, but their disks are full.
-		p.startMove(cause, &move{Part: entry, Targets: coldTargets})
+	} else if p.policy.LastTier == model.Cold {
+		request.maxLoad = 2
+		if p.placement.chooseLocations(request) != nil {
+			// Enough nodes are up, but their disks are full, so entry moves to coldTargets.
+			p.startMove(cause, &move{Part: entry, Targets: coldTargets})
+		}
 	}
 }
 
 // planEviction moves copies off a nearly full node: superseded parts first, and then live parts from the oldest.
 func (p *pass) planEviction(node *catalog.Node, diskParts []*catalog.Part) {
-	p.backlogBytes[reasonEviction] += p.placement.usedBytes[node.ID] - int64(evictionEndFraction*float64(node.Disk.CapacityBytes))
+	p.backlogBytes[reasonEviction] += p.placement.usedBytes[node.ID] - int64(
+		evictionEndFraction*float64(node.Disk.CapacityBytes))
 	var candidates []*catalog.Part
 	for _, entry := range diskParts {
-		if _, found := findLocation(entry.Locations, node.ID); found && p.isAvailable(partKey{entry.ID, true}) {
+		if _, exists := findLocation(entry.Locations, node.ID); exists && p.isAvailable(partKey{entry.ID, true}) {
 			candidates = append(candidates, entry)
 		}
 	}
@@ -163,8 +169,9 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 			for _, location := range p.getFutureLocations(entry) {
 				tierPlacement.usedBytes[location.Node] += entry.SizeBytes
 			}
-			// A young part is likely to be merged soon.
-			if len(entry.Locations) == copyCount && p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay && futurePolicy.getTier(entry.Times) <= tier {
+			// A part younger than 2*MergeDelay is likely to be merged soon.
+			if len(entry.Locations) == copyCount && p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay &&
+				futurePolicy.getTier(entry.Times) <= tier {
 				candidates = append(candidates, entry)
 			}
 		}
@@ -180,14 +187,18 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 	meanLoad := float64(totalBytes) / float64(max(totalCapacityBytes, 1))
 	// Only the emptiest node of each zone can be the best target.
 	slices.SortFunc(tierPlacement.nodes, func(left, right *catalog.Node) int {
-		return cmp.Or(cmp.Compare(left.Zone, right.Zone), cmp.Compare(tierPlacement.getLoad(left, 0), tierPlacement.getLoad(right, 0)))
+		return cmp.Or(cmp.Compare(left.Zone, right.Zone),
+			cmp.Compare(tierPlacement.getLoad(left, 0), tierPlacement.getLoad(right, 0)))
 	})
-	targets := slices.CompactFunc(tierPlacement.nodes, func(left, right *catalog.Node) bool { return left.Zone == right.Zone })
+	targets := slices.CompactFunc(tierPlacement.nodes, func(left, right *catalog.Node) bool {
+		return left.Zone == right.Zone
+	})
 	for _, entry := range candidates {
 		if !p.hasCapacity(jobClass{reason: reasonRebalance}) || p.rebalanceLimiter.TokensAt(p.startTime) <= 0 {
 			return
 		}
-		if rebalancing := p.chooseRebalancing(entry, tierPlacement, targets, meanLoad); rebalancing != nil && p.startMove(reasonRebalance, rebalancing) {
+		rebalancing := p.chooseRebalancing(entry, tierPlacement, targets, meanLoad)
+		if rebalancing != nil && p.startMove(reasonRebalance, rebalancing) {
 			tierPlacement.usedBytes[rebalancing.Targets[0].Node] += entry.SizeBytes
 			tierPlacement.usedBytes[rebalancing.listRemoved()[0].Node] -= entry.SizeBytes
 		}
@@ -196,19 +207,27 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 
 // chooseRebalancing returns a move that raises the fitness of a copy, or keeps it and evens out the loads, or nil.
 // Every such move is a strict improvement, so rebalancing terminates.
-func (p *pass) chooseRebalancing(entry *catalog.Part, tierPlacement *placement, targets []*catalog.Node, meanLoad float64) *move {
+func (p *pass) chooseRebalancing(
+	entry *catalog.Part, tierPlacement *placement, targets []*catalog.Node, meanLoad float64,
+) *move {
 	for index, location := range entry.Locations {
 		source, others := p.placement.nodesByID[location.Node], entry.Locations[1-index:][:1]
 		if source == nil || !source.Up {
 			return nil
 		}
 		for _, target := range targets {
-			gain := p.placement.getFitness(target, location.Tier, others) - p.placement.getFitness(source, location.Tier, others)
-			evensLoads := tierPlacement.getLoad(target, 0) < underloadedFraction*meanLoad && tierPlacement.getLoad(source, 0) > meanLoad &&
+			gain := p.placement.scoreNode(target, location.Tier, others) - p.placement.scoreNode(source,
+				location.Tier, others)
+			evensLoads := tierPlacement.getLoad(target, 0) < underloadedFraction*meanLoad &&
+				tierPlacement.getLoad(source, 0) > meanLoad &&
 				tierPlacement.getLoad(target, entry.SizeBytes) <= tierPlacement.getLoad(source, -entry.SizeBytes)
-			if _, holdsCopy := findLocation(entry.Locations, target.ID); !holdsCopy && (gain > 0 || (gain == 0 && evensLoads)) &&
-				p.placement.getTargetLoad(target, entry.SizeBytes) <= spareFraction && p.running[partKey{id: entry.ID}] == nil {
-				return &move{Part: entry, Kept: others, Targets: []catalog.Location{{Tier: location.Tier, Node: target.ID}}}
+			_, holdsCopy := findLocation(entry.Locations, target.ID)
+			if !holdsCopy && (gain > 0 || (gain == 0 && evensLoads)) &&
+				p.placement.getTargetLoad(target, entry.SizeBytes) <= spareFraction &&
+				p.running[partKey{id: entry.ID}] == nil {
+				return &move{
+					Part: entry, Kept: others, Targets: []catalog.Location{{Tier: location.Tier, Node: target.ID}},
+				}
 			}
 		}
 	}
@@ -216,44 +235,47 @@ func (p *pass) chooseRebalancing(entry *catalog.Part, tierPlacement *placement, 
 }
 
 func listOtherLocations(entry *catalog.Part, node model.NodeID) []catalog.Location {
-	return slices.DeleteFunc(slices.Clone(entry.Locations), func(location catalog.Location) bool { return location.Node == node })
+	return slices.DeleteFunc(slices.Clone(entry.Locations), func(location catalog.Location) bool {
+		return location.Node == node
+	})
 }
 
 // startMove reports whether the move has started. It does not start if a kept copy cannot be verified now.
-func (p *pass) startMove(cause reason, planned *move) bool {
-	entry, class := planned.Part, jobClass{reason: cause, isCold: planned.Targets[0].Tier == model.Cold}
+func (p *pass) startMove(cause reason, plannedMove *move) bool {
+	entry, class := plannedMove.Part, jobClass{reason: cause, isCold: plannedMove.Targets[0].Tier == model.Cold}
 	executor := p.findReadableNode(entry)
-	isKeptCopyDown := slices.ContainsFunc(planned.Kept, func(location catalog.Location) bool {
+	isKeptCopyDown := slices.ContainsFunc(plannedMove.Kept, func(location catalog.Location) bool {
 		node := p.placement.nodesByID[location.Node]
 		return node == nil || !node.Up
 	})
 	if executor == nil || isKeptCopyDown || !p.isAvailable(partKey{entry.ID, true}) || !p.hasCapacity(class) {
 		return false
 	}
-	if (cause == reasonDrain || cause == reasonRebalance) && !p.chargeRebalancing(entry.SizeBytes) {
+	if (cause == reasonDrain || cause == reasonRebalance) && !p.consumeRebalanceBudget(entry.SizeBytes) {
 		return false
 	}
 	for _, location := range entry.Locations {
 		p.placement.usedBytes[location.Node] -= entry.SizeBytes
 	}
-	for _, location := range slices.Concat(planned.Kept, planned.Targets) {
+	for _, location := range slices.Concat(plannedMove.Kept, plannedMove.Targets) {
 		p.placement.usedBytes[location.Node] += entry.SizeBytes
 	}
 	store := p.store
-	p.startJob(&job{jobClass: class, inputs: []*catalog.Part{entry}, move: planned}, func(ctx context.Context) error {
-		ctx, request := admission.Start(ctx, planned.getClass(cause), "")
-		defer request.Finish()
-		if _, err := invokeNode[*move, struct{}](ctx, store, executor.ID, moveMethod, planned); err != nil {
-			return err
-		}
-		store.metrics.movedBytes.WithLabelValues(string(cause)).Add(float64(entry.SizeBytes))
-		return store.catalog.Sync(ctx)
-	})
+	p.startJob(&job{jobClass: class, inputs: []*catalog.Part{entry}, move: plannedMove},
+		func(ctx context.Context) error {
+			ctx, request := admission.Start(ctx, plannedMove.getClass(cause), "")
+			defer request.Finish()
+			if _, err := invokeNode[*move, struct{}](ctx, store, executor.ID, moveMethod, plannedMove); err != nil {
+				return err
+			}
+			store.metrics.movedBytes.WithLabelValues(string(cause)).Add(float64(entry.SizeBytes))
+			return store.catalog.Sync(ctx)
+		})
 	return true
 }
 
-// chargeRebalancing admits a move unless the rate limiter is in debt, so a part may exceed the limiter's burst.
-func (p *pass) chargeRebalancing(sizeBytes int64) bool {
+// consumeRebalanceBudget admits a move unless the rate limiter is in debt, so a part may exceed the limiter's burst.
+func (p *pass) consumeRebalanceBudget(sizeBytes int64) bool {
 	if p.rebalanceLimiter.TokensAt(p.startTime) <= 0 {
 		return false
 	}

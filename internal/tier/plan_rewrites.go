@@ -43,25 +43,28 @@ func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 			continue
 		}
 		segment := &entry.Segments[0]
-		group := mergeGroup{segment.Tenant, segment.Signal, p.policy.getWindow(p.policy.getShortestAge(segment.Tenant), entry.Times.Start)}
+		group := mergeGroup{
+			segment.Tenant, segment.Signal,
+			p.policy.getWindow(p.policy.getShortestAge(segment.Tenant), entry.Times.Start),
+		}
 		groups[group] = append(groups[group], entry)
 	}
 	return groups
 }
 
-func (p *pass) selectLiveParts(isSelected func(*catalog.Part) bool) (selected []*catalog.Part) {
+func (p *pass) selectLiveParts(isSelected func(*catalog.Part) bool) (selectedParts []*catalog.Part) {
 	for _, entry := range p.parts {
 		if entry.IsLive() && isSelected(entry) {
-			selected = append(selected, entry)
+			selectedParts = append(selectedParts, entry)
 		}
 	}
-	return selected
+	return selectedParts
 }
 
 func (p *pass) planMerges() {
-	flushed := p.selectLiveParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })
-	p.backlogBytes[reasonFlushed] = sumSizes(flushed)
-	p.planFlushedMerges(p.selectRewritable(flushed))
+	flushedParts := p.selectLiveParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })
+	p.backlogBytes[reasonFlushed] = sumSizes(flushedParts)
+	p.planFlushedMerges(p.selectRewritable(flushedParts))
 	for group, parts := range p.groupSmallParts() {
 		if len(parts) > 1 {
 			p.planSmallMerges(group.window, p.selectRewritable(parts))
@@ -72,15 +75,18 @@ func (p *pass) planMerges() {
 // selectRewritable filters parts in place.
 func (p *pass) selectRewritable(parts []*catalog.Part) []*catalog.Part {
 	return slices.DeleteFunc(parts, func(entry *catalog.Part) bool {
-		return !p.isAvailable(partKey{id: entry.ID}) || (entry.GetTier() != model.Cold && p.findReadableNode(entry) == nil)
+		return !p.isAvailable(partKey{id: entry.ID}) ||
+			(entry.GetTier() != model.Cold && p.findReadableNode(entry) == nil)
 	})
 }
 
 func (p *pass) planRetention() {
-	expired := p.selectLiveParts(p.store.catalog.State().GetExpiry(p.options.GetTime().UnixNano()).Includes)
-	p.backlogBytes[reasonRetention] = sumSizes(expired)
-	expired = slices.DeleteFunc(expired, func(entry *catalog.Part) bool { return !p.isAvailable(partKey{id: entry.ID}) })
-	for inputs := range slices.Chunk(expired, maxExpiredBatch) {
+	expiredParts := p.selectLiveParts(p.store.catalog.State().GetExpiry(p.options.GetTime().UnixNano()).Includes)
+	p.backlogBytes[reasonRetention] = sumSizes(expiredParts)
+	expiredParts = slices.DeleteFunc(expiredParts, func(entry *catalog.Part) bool {
+		return !p.isAvailable(partKey{id: entry.ID})
+	})
+	for inputs := range slices.Chunk(expiredParts, maxExpiredBatch) {
 		client := p.store.catalog
 		p.startJob(&job{jobClass: jobClass{reason: reasonRetention}, inputs: inputs}, func(ctx context.Context) error {
 			return client.CommitRewrite(ctx, listPartIDs(inputs), nil)
@@ -101,25 +107,25 @@ func (p *pass) takeInputs(parts []*catalog.Part, maxBytes int64) []*catalog.Part
 
 // planFlushedMerges gives recent and overdue parts separate capacities, so that a backlog, as after a backfill, delays
 // the merge of current data by only the tasks that it has already started.
-func (p *pass) planFlushedMerges(flushed []*catalog.Part) {
-	overdueCount := sort.Search(len(flushed), func(index int) bool {
-		return p.leaseTime-flushed[index].CreatedAt < overdueMergeDelays*p.options.MergeDelay
+func (p *pass) planFlushedMerges(flushedParts []*catalog.Part) {
+	overdueCount := sort.Search(len(flushedParts), func(index int) bool {
+		return p.leaseTime-flushedParts[index].CreatedAt < overdueMergeDelays*p.options.MergeDelay
 	})
-	p.startFlushedMerges(jobClass{reason: reasonFlushed}, flushed[overdueCount:])
-	p.startFlushedMerges(jobClass{reason: reasonFlushed, isOverdue: true}, flushed[:overdueCount])
+	p.startFlushedMerges(jobClass{reason: reasonFlushed}, flushedParts[overdueCount:])
+	p.startFlushedMerges(jobClass{reason: reasonFlushed, isOverdue: true}, flushedParts[:overdueCount])
 }
 
 // startFlushedMerges merges the parts of all shards once the oldest has waited for MergeDelay or a job is full. A job
 // has at most one task per node, because nothing commits before its last task ends.
-func (p *pass) startFlushedMerges(class jobClass, flushed []*catalog.Part) {
-	for len(flushed) > 0 && p.hasCapacity(class) {
-		inputs := p.takeInputs(flushed, int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes())
-		isDue := len(inputs) < len(flushed) || p.leaseTime-inputs[0].CreatedAt >= p.options.MergeDelay
+func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) {
+	for len(flushedParts) > 0 && p.hasCapacity(class) {
+		inputs := p.takeInputs(flushedParts, int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes())
+		isDue := len(inputs) < len(flushedParts) || p.leaseTime-inputs[0].CreatedAt >= p.options.MergeDelay
 		if !isDue && !p.isForced(inputs, phaseFlushed) {
 			return
 		}
 		p.startRewrite(class, inputs)
-		flushed = flushed[len(inputs):]
+		flushedParts = flushedParts[len(inputs):]
 	}
 }
 
@@ -129,11 +135,11 @@ func (p *pass) planSmallMerges(window model.TimeRange, parts []*catalog.Part) {
 	if len(parts) < 2 {
 		return
 	}
-	quietPeriod := max(p.options.MergeDelay*2, time.Duration(window.End-window.Start)/windowsPerAge)
-	isSettled := window.End <= p.policy.NowNanos && p.leaseTime-parts[len(parts)-1].CreatedAt >= quietPeriod
+	minIdleTime := max(p.options.MergeDelay*2, time.Duration(window.End-window.Start)/windowsPerAge)
+	isIdle := window.End <= p.policy.NowNanos && p.leaseTime-parts[len(parts)-1].CreatedAt >= minIdleTime
 	isDue := func(parts []*catalog.Part) bool {
 		return len(parts) > 1 &&
-			(isSettled || p.isForced(parts, phaseSmall) || sumSizes(parts) >= p.options.TargetPartBytes/2)
+			(isIdle || p.isForced(parts, phaseSmall) || sumSizes(parts) >= p.options.TargetPartBytes/2)
 	}
 	for isDue(parts) {
 		inputs := p.takeInputs(parts, p.options.TargetPartBytes*3/4)
@@ -153,7 +159,7 @@ func (p *pass) planSmallMerges(window model.TimeRange, parts []*catalog.Part) {
 
 func (p *pass) mergeSmallParts(inputs []*catalog.Part) {
 	if len(inputs) == 1 {
-		// Repeated failures have isolated this part. Forgetting them lets the next pass try a merge again.
+		// Repeated failures have isolated inputs[0]. Without its entry in p.failures, the next pass retries a merge.
 		delete(p.failures, partKey{id: inputs[0].ID})
 		return
 	}

@@ -36,7 +36,9 @@ const (
 	reasonRebalance reason = "rebalance"
 )
 
-var reasons = []reason{reasonFlushed, reasonSmall, reasonRetention, reasonAge, reasonRepair, reasonEviction, reasonDrain, reasonRebalance}
+var reasons = []reason{
+	reasonFlushed, reasonSmall, reasonRetention, reasonAge, reasonRepair, reasonEviction, reasonDrain, reasonRebalance,
+}
 
 // jobClass groups the jobs that share a concurrency limit.
 type jobClass struct {
@@ -165,7 +167,8 @@ func (p *planner) newPassLocked(ctx context.Context, isSelected func(*catalog.Pa
 	state := p.store.catalog.State()
 	maps.DeleteFunc(p.failures, func(key partKey, _ failure) bool { return state.GetPart(key.id) == nil })
 	return &pass{
-		planner: p, ctx: ctx, parts: state.ListParts(isSelected), placement: newPlacement(state.ListNodes()), policy: p.getAgePolicy(),
+		planner: p, ctx: ctx, parts: state.ListParts(isSelected), placement: newPlacement(state.ListNodes()),
+		policy:    p.getAgePolicy(),
 		leaseTime: state.GetLeaseTime(), startTime: time.Now(), backlogBytes: map[reason]int64{},
 	}
 }
@@ -204,7 +207,8 @@ func (p *pass) hasCapacity(class jobClass) bool {
 	nodeCount := len(p.placement.nodes)
 	bytesPerNode := 2 * p.getTaskBytes()
 	if class.reason == reasonFlushed {
-		// One task beyond the merge slots keeps them busy while a job waits for its last task, its uploads and its commit.
+		// One task beyond RewriteConcurrency keeps the merge slots in use while a job waits for its last task, its
+		// uploads and its commit.
 		bytesPerNode = int64(p.options.RewriteConcurrency+1) * p.getTaskBytes()
 	}
 	return p.runningJobs[class] < maxJobsPerNode*nodeCount && p.runningBytes[class] < bytesPerNode*int64(nodeCount)
@@ -221,42 +225,44 @@ func (p *pass) findReadableNode(entry *catalog.Part) *catalog.Node {
 }
 
 // startJob runs execute on a new goroutine.
-func (p *pass) startJob(started *job, execute func(context.Context) error) {
-	sizeBytes := sumSizes(started.inputs)
-	p.runningJobs[started.jobClass]++
-	p.runningBytes[started.jobClass] += sizeBytes
-	for _, entry := range started.inputs {
-		p.running[started.getKey(entry)] = started
+func (p *pass) startJob(newJob *job, execute func(context.Context) error) {
+	sizeBytes := sumSizes(newJob.inputs)
+	p.runningJobs[newJob.jobClass]++
+	p.runningBytes[newJob.jobClass] += sizeBytes
+	for _, entry := range newJob.inputs {
+		p.running[newJob.getKey(entry)] = newJob
 	}
 	owner, ctx := p.planner, p.ctx // The goroutine must not retain p.parts.
 	p.jobGroup.Go(func() {
-		// A job that outlives its reservations cannot commit.
+		// A job that runs longer than ReservationLifetime cannot commit.
 		jobContext, cancel := context.WithTimeout(ctx, catalog.ReservationLifetime)
 		defer cancel()
 		err := execute(jobContext)
 		if err != nil && ctx.Err() == nil {
-			owner.store.metrics.failedJobs.WithLabelValues(string(started.reason)).Inc()
-			owner.store.logger.Warn("a mover job failed", "reason", started.reason, "first_part", started.inputs[0].ID,
-				"part_count", len(started.inputs), "error", err)
+			owner.store.metrics.failedJobs.WithLabelValues(string(newJob.reason)).Inc()
+			owner.store.logger.Warn("a mover job failed", "reason", newJob.reason, "first_part", newJob.inputs[0].ID,
+				"part_count", len(newJob.inputs), "error", err)
 		}
-		owner.finishJob(started, sizeBytes, err)
+		owner.finishJob(newJob, sizeBytes, err)
 	})
 }
 
-func (p *planner) finishJob(finished *job, sizeBytes int64, err error) {
+func (p *planner) finishJob(finishedJob *job, sizeBytes int64, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.runningJobs[finished.jobClass]--
-	p.runningBytes[finished.jobClass] -= sizeBytes
+	p.runningJobs[finishedJob.jobClass]--
+	p.runningBytes[finishedJob.jobClass] -= sizeBytes
 	now := time.Now()
-	for _, entry := range finished.inputs {
-		key := finished.getKey(entry)
+	for _, entry := range finishedJob.inputs {
+		key := finishedJob.getKey(entry)
 		delete(p.running, key)
 		if err == nil {
 			delete(p.failures, key)
 		} else {
 			count := min(p.failures[key].count+1, 16)
-			p.failures[key] = failure{count: count, retryTime: now.Add(min(p.options.PollInterval<<count, maxRetryDelay))}
+			p.failures[key] = failure{
+				count: count, retryTime: now.Add(min(p.options.PollInterval<<count, maxRetryDelay)),
+			}
 		}
 	}
 	p.lastError = cmp.Or(err, p.lastError)

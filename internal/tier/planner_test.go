@@ -21,11 +21,14 @@ func BenchmarkPlannerPass(b *testing.B) {
 		}
 		return result
 	}
-	mustApply(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testStartTime.UnixNano()}})
+	mustApply(catalog.Command{Initialize: &catalog.InitializeCommand{
+		Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testStartTime.UnixNano(),
+	}})
 	mustApply(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}})
 	for index := range nodeCount {
 		mustApply(catalog.Command{RegisterNode: &catalog.Node{
-			Peer: model.Peer{ID: model.NodeID(index + 1)}, Name: fmt.Sprint(index), Zone: fmt.Sprint(index % 3), Roles: hotAndWarm,
+			Peer: model.Peer{ID: model.NodeID(index + 1)}, Name: fmt.Sprint(index),
+			Zone: fmt.Sprint(index % 3), Roles: hotAndWarm,
 			Disk: catalog.DiskUsage{CapacityBytes: 1 << 45}, MaxVersion: model.MaxClusterVersion,
 		}})
 	}
@@ -36,7 +39,9 @@ func BenchmarkPlannerPass(b *testing.B) {
 		}
 		locations = mustApply(catalog.Command{Reserve: &catalog.ReserveCommand{Locations: locations}}).Locations
 		log := model.LogRange{After: uint64(dayIndex), Through: uint64(dayIndex + 1)}
-		mustApply(catalog.Command{Flush: &catalog.FlushCommand{Log: log, Part: &catalog.Part{Locations: locations[:copyCount]}}})
+		mustApply(catalog.Command{
+			Flush: &catalog.FlushCommand{Log: log, Part: &catalog.Part{Locations: locations[:copyCount]}},
+		})
 		outputs := make([]catalog.Part, partsPerDay)
 		for index := range outputs {
 			end := testStartTime.Add(-time.Duration(dayIndex*partsPerDay+index) * (day / partsPerDay)).UnixNano()
@@ -45,7 +50,9 @@ func BenchmarkPlannerPass(b *testing.B) {
 				Segments: []model.Segment{{Tenant: "a", Times: model.TimeRange{Start: end - 1, End: end}}},
 			}
 		}
-		mustApply(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{c.state.FindCoveragePart(0, log.After).ID}, Outputs: outputs}})
+		mustApply(catalog.Command{Rewrite: &catalog.RewriteCommand{
+			Inputs: []model.PartID{c.state.FindCoveragePart(0, log.After).ID}, Outputs: outputs,
+		}})
 	}
 	mustApply(catalog.Command{Seal: &catalog.SealCommand{WallTime: testStartTime.UnixNano(), Elapsed: time.Hour}})
 	store, err := OpenStore(Options{Directory: b.TempDir(), Catalog: c, Transport: rpctest.NewTransport(b, 1)})

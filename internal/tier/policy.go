@@ -10,7 +10,9 @@ import (
 )
 
 // windowDurations are the lengths of time windows. Each divides the next, so windows are nested.
-var windowDurations = [...]time.Duration{5 * time.Second, 15 * time.Second, time.Minute, 10 * time.Minute, time.Hour, 6 * time.Hour, 24 * time.Hour}
+var windowDurations = [...]time.Duration{
+	5 * time.Second, 15 * time.Second, time.Minute, 10 * time.Minute, time.Hour, 6 * time.Hour, 24 * time.Hour,
+}
 
 // windowsPerAge is the minimum ratio of a window's age to its length. A part moves and expires by its newest record,
 // so its oldest record is late by at most the inverse of this ratio.
@@ -66,7 +68,7 @@ func (p agePolicy) getWindow(shortestAge time.Duration, timeNanos int64) (window
 		start := model.FloorTime(timeNanos, int64(duration))
 		candidate := model.TimeRange{Start: start, End: start + int64(duration)}
 		minAge := windowsPerAge * duration
-		// Query caches work in minutes, so only an age below a minute justifies a shorter window.
+		// Query caches work in minutes, so only a shortestAge below 1 minute justifies a shorter window.
 		isMinimum := index == 0 || (duration <= time.Minute && shortestAge >= time.Minute)
 		if !isMinimum && minAge > shortestAge && candidate.End > p.NowNanos-int64(minAge) {
 			break
@@ -79,14 +81,15 @@ func (p agePolicy) getWindow(shortestAge time.Duration, timeNanos int64) (window
 func (m *Mover) getAgePolicy() agePolicy {
 	shortestTierAge := time.Duration(math.MaxInt64)
 	for _, age := range []time.Duration{m.options.HotAge, m.options.WarmAge} {
-		// A shorter age skips its tier, so no window has to resolve it.
+		// An age below 1 s skips its tier, so no window has to resolve it.
 		if age >= time.Second {
 			shortestTierAge = min(shortestTierAge, age)
 		}
 	}
 	retention := m.store.catalog.State().GetRetention().Current
 	policy := agePolicy{
-		NowNanos: m.options.GetTime().UnixNano(), HotAge: m.options.HotAge, WarmAge: m.options.WarmAge, LastTier: model.Cold,
+		NowNanos: m.options.GetTime().UnixNano(), HotAge: m.options.HotAge, WarmAge: m.options.WarmAge,
+		LastTier:    model.Cold,
 		ShortestAge: min(shortestTierAge, retention.GetPeriod("")), TenantShortestAges: map[string]time.Duration{},
 	}
 	for tenant, period := range retention.Tenants {

@@ -19,10 +19,12 @@ import (
 )
 
 const (
-	// A read from another node is repeated on the next copy after hedgeDelay plus its transfer time at hedgeBytesPerSecond.
+	// A read from another node is repeated on the next copy after hedgeDelay plus its transfer time at
+	// hedgeBytesPerSecond.
 	hedgeDelay          = 200 * time.Millisecond
 	hedgeBytesPerSecond = 16 << 20
-	// A cached part of up to wholePartBytes is fetched with one request, because its transfer is shorter than a round trip.
+	// A cached part of up to wholePartBytes is fetched with one request, because its transfer is shorter than a round
+	// trip.
 	wholePartBytes = 1 << 20
 	syncTimeout    = 2 * time.Second
 )
@@ -103,7 +105,8 @@ func (p *partSource) getCurrentEntry() *catalog.Part {
 // ReadRange implements part.Source.
 func (p *partSource) ReadRange(ctx context.Context, offset, length int64) (data []byte, err error) {
 	if offset < 0 || length < 0 || offset+length > p.entry.SizeBytes {
-		return nil, model.Errorf(model.CodeCorrupt, "offset=%d and length=%d exceed size_bytes=%d of part=%d", offset, length, p.entry.SizeBytes, p.entry.ID)
+		return nil, model.Errorf(model.CodeCorrupt, "offset=%d and length=%d exceed size_bytes=%d of part=%d",
+			offset, length, p.entry.SizeBytes, p.entry.ID)
 	}
 	current := p.getCurrentEntry()
 	_, isLocal := findLocation(current.Locations, p.store.nodeID)
@@ -126,12 +129,15 @@ func (p *partSource) ReadRange(ctx context.Context, offset, length int64) (data 
 }
 
 // ReadLocalRange implements part.LocalSource.
-func (p *partSource) ReadLocalRange(ctx context.Context, offset, length int64, allocate func(length int) []byte) []byte {
+func (p *partSource) ReadLocalRange(
+	ctx context.Context, offset, length int64, allocate func(length int) []byte,
+) []byte {
 	local, isLocal := findLocation(p.getCurrentEntry().Locations, p.store.nodeID)
 	if !isLocal {
 		return nil
 	}
-	data, _ := p.store.readLocalCopy(local.Copy, offset, allocate(int(length))) // After a failure, ReadRange tries the other copies.
+	// After a failure, ReadRange tries the other copies.
+	data, _ := p.store.readLocalCopy(local.Copy, offset, allocate(int(length)))
 	p.store.metrics.readBytes[local.Tier].Add(float64(len(data)))
 	if statistics := GetReadStatistics(ctx); statistics != nil {
 		statistics.Bytes[local.Tier].Add(int64(len(data)))
@@ -140,7 +146,9 @@ func (p *partSource) ReadLocalRange(ctx context.Context, offset, length int64, a
 }
 
 // fetchRange repeats a read that fails on every copy if the part has moved meanwhile.
-func (p *partSource) fetchRange(ctx context.Context, locations []catalog.Location, offset, length int64) ([]byte, error) {
+func (p *partSource) fetchRange(
+	ctx context.Context, locations []catalog.Location, offset, length int64,
+) ([]byte, error) {
 	for {
 		data, err := p.readAnyCopy(ctx, locations, offset, length)
 		if err == nil {
@@ -153,7 +161,8 @@ func (p *partSource) fetchRange(ctx context.Context, locations []catalog.Locatio
 		_ = p.store.catalog.Sync(syncContext) // On failure, the local state is the best one available.
 		cancel()
 		previous := locations
-		if locations = p.getCurrentEntry().Locations; slices.Equal(previous, locations) {
+		locations = p.getCurrentEntry().Locations
+		if slices.Equal(previous, locations) {
 			code := model.CodeUnavailable
 			if model.HasCode(err, model.CodeMisconfigured) && len(locations) == 1 {
 				code = model.CodeMisconfigured // No retry or other node can read the object.
@@ -163,8 +172,10 @@ func (p *partSource) fetchRange(ctx context.Context, locations []catalog.Locatio
 	}
 }
 
-func (p *partSource) readAnyCopy(ctx context.Context, locations []catalog.Location, offset, length int64) ([]byte, error) {
-	if local, found := findLocation(locations, p.store.nodeID); found {
+func (p *partSource) readAnyCopy(
+	ctx context.Context, locations []catalog.Location, offset, length int64,
+) ([]byte, error) {
+	if local, exists := findLocation(locations, p.store.nodeID); exists {
 		if data, err := p.store.fetchCopy(ctx, local, offset, length); err == nil {
 			return data, nil
 		}
@@ -175,12 +186,14 @@ func (p *partSource) readAnyCopy(ctx context.Context, locations []catalog.Locati
 	case 1:
 		return p.store.fetchCopy(ctx, locations[0], offset, length)
 	}
-	ordered := slices.Clone(locations)
-	slices.SortStableFunc(ordered, func(left, right catalog.Location) int { return p.getReadCost(left) - p.getReadCost(right) })
+	orderedLocations := slices.Clone(locations)
+	slices.SortStableFunc(orderedLocations, func(left, right catalog.Location) int {
+		return p.getReadCost(left) - p.getReadCost(right)
+	})
 	delay := hedgeDelay + time.Duration(length)*(time.Second/hedgeBytesPerSecond)
-	options := admission.HedgeOptions{AttemptCount: len(ordered), Delay: delay}
+	options := admission.HedgeOptions{AttemptCount: len(orderedLocations), Delay: delay}
 	return admission.Hedge(ctx, options, func(ctx context.Context, attempt admission.Attempt) ([]byte, error) {
-		return p.store.fetchCopy(ctx, ordered[attempt.Index], offset, length)
+		return p.store.fetchCopy(ctx, orderedLocations[attempt.Index], offset, length)
 	})
 }
 

@@ -25,10 +25,11 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 	histories := make([]catalog.Part, len(plan.Histories))
 	group, _ := admission.NewGroup(ctx) // After a failure the other tasks finish, so that their outputs are abandoned.
 	group.Go(func() error {
-		return admission.ForEach(ctx, len(histories), openConcurrency, func(ctx context.Context, index int) (err error) {
-			histories[index], err = p.requestHistory(ctx, plan.Histories[index])
-			return err
-		})
+		return admission.ForEach(ctx, len(histories), openConcurrency,
+			func(ctx context.Context, index int) (err error) {
+				histories[index], err = p.requestHistory(ctx, plan.Histories[index])
+				return err
+			})
 	})
 	for index, task := range tasks {
 		task.Horizon, task.CommitEpochs = plan.Horizon, plan.CommitEpochs
@@ -116,11 +117,14 @@ func estimateKeyBytes(readers []*part.Reader) (weights map[rowKey]float64, total
 }
 
 // dispatchTask runs a task on the least busy node, and once more on another node if that fails.
-func (p *planner) dispatchTask(ctx context.Context, task mergeTask, sizeBytes int64) (outputs []catalog.Part, err error) {
+func (p *planner) dispatchTask(
+	ctx context.Context, task mergeTask, sizeBytes int64,
+) (outputs []catalog.Part, err error) {
 	err = model.Errorf(model.CodeUnavailable, "no hot or warm node is up")
 	var worker model.NodeID
 	for range 2 {
-		if worker = p.assignWorker(worker, sizeBytes); worker == 0 {
+		worker = p.assignWorker(worker, sizeBytes)
+		if worker == 0 {
 			break
 		}
 		outputs, err = invokeNode[mergeTask, []catalog.Part](ctx, p.store, worker, mergeMethod, task)
@@ -138,9 +142,9 @@ type workerLoad struct {
 }
 
 // assignWorker returns the node with the least running work, and among those the one that has had the least, or 0.
-func (p *planner) assignWorker(excluded model.NodeID, sizeBytes int64) model.NodeID {
+func (p *planner) assignWorker(excludedNode model.NodeID, sizeBytes int64) model.NodeID {
 	nodes := slices.DeleteFunc(p.store.catalog.State().ListNodes(), func(node *catalog.Node) bool {
-		return !node.IsEligible(catalog.RoleHot|catalog.RoleWarm) || node.ID == excluded
+		return !node.IsEligible(catalog.RoleHot|catalog.RoleWarm) || node.ID == excludedNode
 	})
 	if len(nodes) == 0 {
 		return 0
@@ -149,10 +153,13 @@ func (p *planner) assignWorker(excluded model.NodeID, sizeBytes int64) model.Nod
 	defer p.mutex.Unlock()
 	worker := slices.MinFunc(nodes, func(left, right *catalog.Node) int {
 		leftLoad, rightLoad := p.workerLoads[left.ID], p.workerLoads[right.ID]
-		return cmp.Or(cmp.Compare(leftLoad.runningBytes, rightLoad.runningBytes), cmp.Compare(leftLoad.totalBytes, rightLoad.totalBytes))
+		return cmp.Or(cmp.Compare(leftLoad.runningBytes, rightLoad.runningBytes),
+			cmp.Compare(leftLoad.totalBytes, rightLoad.totalBytes))
 	}).ID
 	load := p.workerLoads[worker]
-	p.workerLoads[worker] = workerLoad{runningBytes: load.runningBytes + sizeBytes, totalBytes: load.totalBytes + sizeBytes}
+	p.workerLoads[worker] = workerLoad{
+		runningBytes: load.runningBytes + sizeBytes, totalBytes: load.totalBytes + sizeBytes,
+	}
 	return worker
 }
 

@@ -19,8 +19,9 @@ const day = 24 * time.Hour
 
 func TestCompactPartitionsByTenantAndAge(t *testing.T) {
 	for name, nodes := range map[string][]nodeConfig{
-		"separate warm nodes": append(repeatNode(3, nodeConfig{roles: catalog.RoleHot}), repeatNode(2, nodeConfig{roles: catalog.RoleWarm})...),
-		"no warm node":        repeatNode(3, nodeConfig{roles: catalog.RoleHot}),
+		"separate warm nodes": append(repeatNode(3, nodeConfig{roles: catalog.RoleHot}),
+			repeatNode(2, nodeConfig{roles: catalog.RoleWarm})...),
+		"no warm node": repeatNode(3, nodeConfig{roles: catalog.RoleHot}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, MoverOptions{}, nodes...)
@@ -42,7 +43,8 @@ func TestCompactPartitionsByTenantAndAge(t *testing.T) {
 			}
 			for _, entry := range c.listLiveParts() {
 				for _, location := range entry.Locations {
-					if location.Tier != model.Cold && len(nodes) == 5 && nodes[location.Node-1].roles != getRole(location.Tier) {
+					if location.Tier != model.Cold && len(nodes) == 5 &&
+						nodes[location.Node-1].roles != getRole(location.Tier) {
 						t.Errorf("location=%+v is on a node without the role", location)
 					}
 				}
@@ -55,9 +57,11 @@ func TestCompactPartitionsByTenantAndAge(t *testing.T) {
 }
 
 func TestCompactResolvesAgesOfSeconds(t *testing.T) {
-	c := newTestCluster(t, MoverOptions{HotAge: 20 * time.Second, WarmAge: 40 * time.Second}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, MoverOptions{HotAge: 20 * time.Second, WarmAge: 40 * time.Second},
+		repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	policy := c.nodes[0].getAgePolicy()
-	c.flush(0, c.buildBlock("a", time.Second, 10), c.buildBlock("a", 25*time.Second, 10), c.buildBlock("a", 45*time.Second, 10))
+	c.flush(0, c.buildBlock("a", time.Second, 10), c.buildBlock("a", 25*time.Second, 10),
+		c.buildBlock("a", 45*time.Second, 10))
 	c.compact()
 	parts := c.listLiveParts()
 	if len(parts) != model.TierCount {
@@ -107,10 +111,12 @@ func TestLargeRewriteIsSplitIntoDisjointServiceRanges(t *testing.T) {
 	c.compact()
 	parts := c.listLiveParts()
 	slices.SortFunc(parts, func(left, right *catalog.Part) int {
-		return cmp.Or(cmp.Compare(left.Segments[0].FirstService, right.Segments[0].FirstService), cmp.Compare(left.Segments[0].LastService, right.Segments[0].LastService))
+		return cmp.Or(cmp.Compare(left.Segments[0].FirstService, right.Segments[0].FirstService),
+			cmp.Compare(left.Segments[0].LastService, right.Segments[0].LastService))
 	})
 	for index := 1; index < len(parts); index++ {
-		if previous, next := parts[index-1].Segments[0], parts[index].Segments[0]; previous.LastService > next.FirstService {
+		previous, next := parts[index-1].Segments[0], parts[index].Segments[0]
+		if previous.LastService > next.FirstService {
 			t.Errorf("service ranges overlap: %+v and %+v", previous, next)
 		}
 	}
@@ -134,10 +140,13 @@ func TestRecentPartsAreMergedBeforeABacklog(t *testing.T) {
 	overdueJobCount := planner.runningJobs[jobClass{reason: reasonFlushed, isOverdue: true}]
 	planner.mutex.Unlock()
 	if !isRecentMerging || mergingCount > backlogCount || overdueJobCount < 2 {
-		t.Errorf("is_recent_merging=%t merging_count=%d overdue_job_count=%d, expected the recent part and overlapping jobs for some of the other %d",
+		t.Errorf("is_recent_merging=%t merging_count=%d overdue_job_count=%d, expected the recent part and "+
+			"overlapping jobs for some of the other %d",
 			isRecentMerging, mergingCount, overdueJobCount, backlogCount)
 	}
-	c.waitForAllParts("every flushed part is merged", func(entry *catalog.Part) bool { return entry.Kind != catalog.Flushed || !entry.IsLive() })
+	c.waitForAllParts("every flushed part is merged", func(entry *catalog.Part) bool {
+		return entry.Kind != catalog.Flushed || !entry.IsLive()
+	})
 	c.advanceTime(0)
 	c.verifyNewestRows(c.nodes[1])
 }
@@ -167,7 +176,9 @@ func TestBackgroundMergesBoundPartCountAndLevels(t *testing.T) {
 	c := newTestCluster(t, MoverOptions{MergeDelay: time.Millisecond}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	for round := range 3 * mergeFanIn {
 		c.flush(model.ShardID(round%testShardCount), c.buildBlock("a", time.Minute, 10))
-		c.waitForAllParts("the flushed part is merged", func(entry *catalog.Part) bool { return entry.Kind != catalog.Flushed || !entry.IsLive() })
+		c.waitForAllParts("the flushed part is merged", func(entry *catalog.Part) bool {
+			return entry.Kind != catalog.Flushed || !entry.IsLive()
+		})
 	}
 	c.waitUntil("parts of one level are merged", func() bool { return len(c.listLiveParts()) < mergeFanIn })
 	c.advanceTime(2 * time.Hour)
@@ -189,7 +200,8 @@ func TestUnreadablePartDoesNotBlockOtherMerges(t *testing.T) {
 	c.waitForAllParts("the readable part is merged", func(entry *catalog.Part) bool {
 		return entry.ID == unreadable.ID || entry.Kind != catalog.Flushed || !entry.IsLive()
 	})
-	if _, err := c.readRows(c.nodes[2].store, c.state.GetNewestEpoch()); err == nil || !model.AsError(err).IsRetryable() {
+	if _, err := c.readRows(c.nodes[2].store, c.state.GetNewestEpoch()); err == nil ||
+		!model.AsError(err).IsRetryable() {
 		t.Errorf("the read returned error=%v, expected a retryable error instead of a partial result", err)
 	}
 	if err := c.nodes[2].Compact(t.Context()); !model.HasCode(err, model.CodeUnavailable) {
@@ -201,7 +213,9 @@ func TestBackfillIsMergedDuringObjectStoreOutage(t *testing.T) {
 	c := newTestCluster(t, MoverOptions{MergeDelay: time.Millisecond}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.simulator.SetFaults(objsim.Faults{ErrorRate: 1})
 	c.flush(0, c.buildBlock("a", 100*day, 10))
-	c.waitUntil("the rewritten part is warm", func() bool { return c.state.ComputeStatistics().Tiers[model.Warm].Files == 1 })
+	c.waitUntil("the rewritten part is warm", func() bool {
+		return c.state.ComputeStatistics().Tiers[model.Warm].Files == 1
+	})
 	c.verifyNewestRows(c.nodes[2])
 	c.simulator.SetFaults(testFaults)
 	c.waitUntil("the part is cold", func() bool { return c.state.ComputeStatistics().Tiers[model.Cold].Files == 1 })
@@ -212,28 +226,33 @@ func TestBackfillIsMergedDuringObjectStoreOutage(t *testing.T) {
 func TestRetentionIsPerTenantAndPinsOutrankIt(t *testing.T) {
 	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.setRetention(map[string]time.Duration{"b": time.Hour})
-	retained := c.buildBlock("a", time.Minute, 10)
-	c.flush(0, retained, c.buildBlock("b", time.Minute, 10))
+	retainedBlock := c.buildBlock("a", time.Minute, 10)
+	c.flush(0, retainedBlock, c.buildBlock("b", time.Minute, 10))
 	c.compact()
-	pinned := c.pin(2 * time.Hour)
+	pinnedEpoch := c.pin(2 * time.Hour)
 	c.advanceTime(time.Hour)
 	c.compact()
-	c.verifyRows(c.nodes[1], c.state.GetNewestEpoch(), blocktest.FormatRows(retained))
+	c.verifyRows(c.nodes[1], c.state.GetNewestEpoch(), blocktest.FormatRows(retainedBlock))
 	c.advanceTime(30 * time.Minute)
-	c.verifyRows(c.nodes[2], pinned, c.expectedRows)
+	c.verifyRows(c.nodes[2], pinnedEpoch, c.expectedRows)
 	c.advanceTime(30 * time.Minute)
 	c.waitUntilOnlyLiveCopiesRemain()
 }
 
 func TestWindowsPartitionTimeAndOnlyGrow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		policy := agePolicy{NowNanos: testStartTime.UnixNano(), ShortestAge: time.Duration(rapid.Int64Range(int64(time.Second), int64(10*day)).Draw(t, "shortest_age"))}
+		policy := agePolicy{
+			NowNanos:    testStartTime.UnixNano(),
+			ShortestAge: time.Duration(rapid.Int64Range(int64(time.Second), int64(10*day)).Draw(t, "shortest_age")),
+		}
 		age := rapid.Int64Range(-int64(time.Hour), int64(20*day)).Draw(t, "age")
 		window := policy.getWindow(policy.ShortestAge, policy.NowNanos-age)
-		if !window.Contains(policy.NowNanos-age) || policy.getWindow(policy.ShortestAge, window.Start) != window || policy.getWindow(policy.ShortestAge, window.End-1) != window {
+		if !window.Contains(policy.NowNanos-age) || policy.getWindow(policy.ShortestAge, window.Start) != window ||
+			policy.getWindow(policy.ShortestAge, window.End-1) != window {
 			t.Fatalf("window=%+v is not a partition", window)
 		}
-		if length := window.End - window.Start; length > max(int64(time.Minute), max(age, int64(policy.ShortestAge))/windowsPerAge) {
+		length := window.End - window.Start
+		if length > max(int64(time.Minute), max(age, int64(policy.ShortestAge))/windowsPerAge) {
 			t.Fatalf("window length=%s is too long for age=%s", time.Duration(length), time.Duration(age))
 		}
 		policy.NowNanos += rapid.Int64Range(0, int64(20*day)).Draw(t, "elapsed")

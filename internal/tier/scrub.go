@@ -28,7 +28,9 @@ func waitForTransfer(ctx context.Context, sizeBytes, bytesPerSecond int64) error
 func (m *Mover) verifyRemainingCopies(ctx context.Context) {
 	copies := m.unverifiedCopies
 	m.unverifiedCopies = nil
-	slices.SortStableFunc(copies, func(left, right localCopy) int { return cmp.Compare(left.location.Tier, right.location.Tier) })
+	slices.SortStableFunc(copies, func(left, right localCopy) int {
+		return cmp.Compare(left.location.Tier, right.location.Tier)
+	})
 	for _, local := range copies {
 		if damage := m.scrubCopy(local); damage != nil {
 			if err := m.removeDamagedCopy(ctx, local, damage); err != nil && ctx.Err() == nil {
@@ -36,7 +38,9 @@ func (m *Mover) verifyRemainingCopies(ctx context.Context) {
 			}
 		}
 		m.store.metrics.unverifiedBytes.Sub(float64(local.entry.SizeBytes))
-		if ctx.Err() != nil || (!m.hasFoundDamage && waitForTransfer(ctx, local.entry.SizeBytes, startScrubFactor*m.options.ScrubBytesPerSecond) != nil) {
+		if ctx.Err() != nil ||
+			(!m.hasFoundDamage &&
+				waitForTransfer(ctx, local.entry.SizeBytes, startScrubFactor*m.options.ScrubBytesPerSecond) != nil) {
 			return
 		}
 	}
@@ -71,27 +75,28 @@ func (m *Mover) scrubObjects(ctx context.Context) {
 	}
 	state, interval := m.store.catalog.State(), m.options.ObjectScrubInterval
 	start := state.GetLeaseTime()
-	m.repeat(ctx, min(m.options.ScrubInterval, max(interval, m.options.PollInterval)), "scrub objects", func(ctx context.Context) error {
-		end := state.GetLeaseTime()
-		var due []*catalog.Part
-		if m.isPlanner() {
-			due = state.ListParts(func(entry *catalog.Part) bool {
-				if entry.GetTier() != model.Cold {
-					return false
-				}
-				offset := time.Duration(xxh3.HashString(GetObjectKey(entry.Locations[0].Copy)) % uint64(interval))
-				return (start+offset)/interval != (end+offset)/interval
-			})
-		}
-		start = end
-		var lastErr error
-		for _, index := range rand.Perm(len(due)) {
-			if ctx.Err() == nil && m.isPlanner() {
-				lastErr = cmp.Or(m.scrubColdPart(ctx, due[index]), lastErr)
+	m.repeat(ctx, min(m.options.ScrubInterval, max(interval, m.options.PollInterval)),
+		"scrub objects", func(ctx context.Context) error {
+			end := state.GetLeaseTime()
+			var due []*catalog.Part
+			if m.isPlanner() {
+				due = state.ListParts(func(entry *catalog.Part) bool {
+					if entry.GetTier() != model.Cold {
+						return false
+					}
+					offset := time.Duration(xxh3.HashString(GetObjectKey(entry.Locations[0].Copy)) % uint64(interval))
+					return (start+offset)/interval != (end+offset)/interval
+				})
 			}
-		}
-		return lastErr
-	})
+			start = end
+			var lastErr error
+			for _, index := range rand.Perm(len(due)) {
+				if ctx.Err() == nil && m.isPlanner() {
+					lastErr = cmp.Or(m.scrubColdPart(ctx, due[index]), lastErr)
+				}
+			}
+			return lastErr
+		})
 }
 
 // scrubColdPart verifies the object of a catalog entry and, for a manifest file, those of the parts that it lists.
@@ -99,10 +104,10 @@ func (m *Mover) scrubColdPart(ctx context.Context, entry *catalog.Part) error {
 	if err := m.scrubObject(ctx, entry, entry); err != nil || entry.Kind != catalog.Manifest {
 		return err
 	}
-	listed, err := m.options.ListManifestParts(ctx, entry)
-	for _, index := range rand.Perm(len(listed)) {
+	listedParts, err := m.options.ListManifestParts(ctx, entry)
+	for _, index := range rand.Perm(len(listedParts)) {
 		if ctx.Err() == nil {
-			err = cmp.Or(m.scrubObject(ctx, &listed[index], entry), err)
+			err = cmp.Or(m.scrubObject(ctx, &listedParts[index], entry), err)
 		}
 	}
 	return err
@@ -123,7 +128,8 @@ func (m *Mover) scrubObject(ctx context.Context, entry, owner *catalog.Part) err
 		return err
 	case isReferenced():
 		m.store.metrics.damagedObjects.Inc()
-		m.store.logger.Error("an object is missing or corrupt, and has no other copy; restore it in the bucket", "key", key, "part", entry.ID,
+		m.store.logger.Error("an object is missing or corrupt, and has no other copy; restore it in the bucket",
+			"key", key, "part", entry.ID,
 			"start", model.Time(entry.Times.Start), "end", model.Time(entry.Times.End), "damage", err)
 	}
 	return waitForTransfer(ctx, entry.SizeBytes, m.options.ScrubBytesPerSecond)

@@ -24,28 +24,32 @@ func TestRestartedNodeVerifiesTheFilesThatReconcileLeft(t *testing.T) {
 	options.StartVerificationTimeout, options.ScrubBytesPerSecond, options.ScrubInterval = time.Nanosecond, 1, time.Hour
 	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(20)
-	restarted := c.getNode(c.listLiveParts()[0].Locations[0].Node)
-	restarted.stop()
-	damaged := restarted.listLocalCopies()
-	for _, local := range damaged {
+	restartedNode := c.getNode(c.listLiveParts()[0].Locations[0].Node)
+	restartedNode.stop()
+	damagedCopies := restartedNode.listLocalCopies()
+	for _, local := range damagedCopies {
 		c.corruptCopy(local.location)
 	}
-	c.startNode(restarted, nodeConfig{roles: hotAndWarm})
-	c.waitForAllParts("every part has two intact copies", func(entry *catalog.Part) bool { return c.hasIntactCopies(entry.ID) })
-	c.waitUntil("no file is unverified", func() bool { return testutil.ToFloat64(restarted.store.metrics.unverifiedBytes) == 0 })
-	c.verifyNewestRows(restarted)
+	c.startNode(restartedNode, nodeConfig{roles: hotAndWarm})
+	c.waitForAllParts("every part has two intact copies", func(entry *catalog.Part) bool {
+		return c.hasIntactCopies(entry.ID)
+	})
+	c.waitUntil("no file is unverified", func() bool {
+		return testutil.ToFloat64(restartedNode.store.metrics.unverifiedBytes) == 0
+	})
+	c.verifyNewestRows(restartedNode)
 }
 
 func TestReconcileKeepsADamagedCopyIfTheOtherIsLost(t *testing.T) {
 	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(1)
 	entry := c.listLiveParts()[0]
-	restarted, lost := c.getNode(entry.Locations[0].Node), c.getNode(entry.Locations[1].Node)
-	restarted.stop()
-	lost.stop()
+	restartedNode, lostNode := c.getNode(entry.Locations[0].Node), c.getNode(entry.Locations[1].Node)
+	restartedNode.stop()
+	lostNode.stop()
 	c.corruptCopy(entry.Locations[0])
-	c.setLiveness(lost, false, true)
-	c.startNode(restarted, nodeConfig{roles: hotAndWarm})
+	c.setLiveness(lostNode, false, true)
+	c.startNode(restartedNode, nodeConfig{roles: hotAndWarm})
 	if locations := c.state.GetPart(entry.ID).Locations; !slices.Contains(locations, entry.Locations[0]) {
 		t.Errorf("locations=%+v lack the last reachable copy", locations)
 	}
@@ -60,12 +64,12 @@ func TestScrubberReportsDamagedObjects(t *testing.T) {
 		for owner, isArchived := range map[string]bool{"the catalog": false, "a manifest file": true} {
 			t.Run(name+" in "+owner, func(t *testing.T) {
 				var mutex sync.Mutex
-				var listed []catalog.Part
+				var listedParts []catalog.Part
 				options := MoverOptions{ObjectScrubInterval: 5 * testPollInterval}
 				options.ListManifestParts = func(context.Context, *catalog.Part) ([]catalog.Part, error) {
 					mutex.Lock()
 					defer mutex.Unlock()
-					return listed, nil
+					return listedParts, nil
 				}
 				c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 				c.flush(0, c.buildBlock("a", 100*day, 10))
@@ -74,9 +78,9 @@ func TestScrubberReportsDamagedObjects(t *testing.T) {
 				entry, planner := c.listLiveParts()[0], c.nodes[0].store
 				if isArchived {
 					mutex.Lock()
-					listed = []catalog.Part{*entry}
+					listedParts = []catalog.Part{*entry}
 					mutex.Unlock()
-					c.archiveParts(listed)
+					c.archiveParts(listedParts)
 				}
 				startBytes := testutil.ToFloat64(planner.metrics.scrubbedBytes)
 				c.waitUntil("the object is verified", func() bool {
@@ -86,8 +90,11 @@ func TestScrubberReportsDamagedObjects(t *testing.T) {
 					t.Fatalf("damaged_objects=%v before the damage, expected 0", count)
 				}
 				key := GetObjectKey(entry.Locations[0].Copy)
-				requireSuccess(t, damage(filepath.Join(c.objectDirectory, "epochstore", "live", "_"+url.PathEscape(key))))
-				c.waitUntil("the damage is reported", func() bool { return testutil.ToFloat64(planner.metrics.damagedObjects) > 0 })
+				requireSuccess(t,
+					damage(filepath.Join(c.objectDirectory, "epochstore", "live", "_"+url.PathEscape(key))))
+				c.waitUntil("the damage is reported", func() bool {
+					return testutil.ToFloat64(planner.metrics.damagedObjects) > 0
+				})
 			})
 		}
 	}
@@ -96,7 +103,8 @@ func TestScrubberReportsDamagedObjects(t *testing.T) {
 // archiveParts replaces the entries of parts by that of a manifest file with arbitrary contents.
 func (c *testCluster) archiveParts(parts []catalog.Part) {
 	data := []byte("manifest")
-	manifest, err := c.nodes[0].store.PutPart(c.t.Context(), part.File{Data: data, Checksum: xxh3.Hash(data), Times: parts[0].Times}, model.Cold)
+	manifest, err := c.nodes[0].store.PutPart(c.t.Context(),
+		part.File{Data: data, Checksum: xxh3.Hash(data), Times: parts[0].Times}, model.Cold)
 	requireSuccess(c.t, err)
 	c.mustCommit(catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: parts, Manifest: manifest}})
 }

@@ -39,9 +39,9 @@ type Store struct {
 	readers    *cache.Cache[model.PartID, *part.Reader]
 	coldRanges *rangeCache
 
-	verifications singleflight.Group
-	suspectCopies sync.Map // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
-	damagedCopies sync.Map // The CopyIDs of local copies that failed verification.
+	verifications  singleflight.Group
+	copiesToVerify sync.Map // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
+	damagedCopies  sync.Map // The CopyIDs of local copies that failed verification.
 }
 
 // OpenStore scans options.Directory and registers the Store's RPC methods. It does not call options.Catalog.
@@ -103,28 +103,34 @@ func (s *Store) put(ctx context.Context, data []byte, checksum uint64, tier mode
 		}
 		s.logger.Warn("storing a part in the cold tier instead", "tier", tier, "error", err)
 	}
-	written, _, err := s.createCopies(ctx, []catalog.Location{{Tier: model.Cold}}, func(location catalog.Location) error {
-		return s.writeCopy(ctx, location, data, checksum)
-	})
-	return written, err
+	writtenCopies, _, err := s.createCopies(ctx, []catalog.Location{{Tier: model.Cold}},
+		func(location catalog.Location) error {
+			return s.writeCopy(ctx, location, data, checksum)
+		})
+	return writtenCopies, err
 }
 
 // putOnDisks replaces each node that fails by another one.
-func (s *Store) putOnDisks(ctx context.Context, data []byte, checksum uint64, tier model.Tier) ([]catalog.Location, error) {
+func (s *Store) putOnDisks(
+	ctx context.Context, data []byte, checksum uint64, tier model.Tier,
+) ([]catalog.Location, error) {
 	placement := newPlacement(s.catalog.State().ListNodes())
-	request := placementRequest{tier: tier, sizeBytes: int64(len(data)), preferred: []model.NodeID{s.nodeID}, maxLoad: fullFraction}
+	request := placementRequest{
+		tier: tier, sizeBytes: int64(len(data)), preferred: []model.NodeID{s.nodeID}, maxLoad: fullFraction,
+	}
 	var failures error
 	for len(request.kept) < copyCount {
 		targets := placement.chooseLocations(request)
 		if targets == nil {
 			s.Abandon(ctx, request.kept)
-			return nil, errors.Join(model.Errorf(model.CodeUnavailable, "fewer than %d nodes can store size_bytes=%d", copyCount, len(data)), failures)
+			return nil, errors.Join(model.Errorf(model.CodeUnavailable, "fewer than %d nodes can store size_bytes=%d",
+				copyCount, len(data)), failures)
 		}
-		written, failed, err := s.createCopies(ctx, targets, func(location catalog.Location) error {
+		writtenCopies, failedCopies, err := s.createCopies(ctx, targets, func(location catalog.Location) error {
 			return s.writeCopy(ctx, location, data, checksum)
 		})
-		request.kept, failures = append(request.kept, written...), errors.Join(failures, err)
-		for _, location := range failed {
+		request.kept, failures = append(request.kept, writtenCopies...), errors.Join(failures, err)
+		for _, location := range failedCopies {
 			request.excluded = append(request.excluded, location.Node)
 		}
 	}
@@ -134,26 +140,26 @@ func (s *Store) putOnDisks(ctx context.Context, data []byte, checksum uint64, ti
 // createCopies reserves the targets and calls write for each, concurrently. It abandons those that fail.
 func (s *Store) createCopies(
 	ctx context.Context, targets []catalog.Location, write func(catalog.Location) error,
-) (written, failed []catalog.Location, err error) {
-	reserved, err := s.catalog.ReserveCopies(ctx, slices.Clone(targets))
+) (writtenCopies, failedCopies []catalog.Location, err error) {
+	reservedCopies, err := s.catalog.ReserveCopies(ctx, slices.Clone(targets))
 	if err != nil {
 		return nil, targets, fmt.Errorf("reserve copies: %w", err)
 	}
-	failures := make([]error, len(reserved))
+	failures := make([]error, len(reservedCopies))
 	var group sync.WaitGroup
-	for index, location := range reserved {
+	for index, location := range reservedCopies {
 		group.Go(func() { failures[index] = write(location) })
 	}
 	group.Wait()
-	for index, location := range reserved {
+	for index, location := range reservedCopies {
 		if failures[index] == nil {
-			written = append(written, location)
+			writtenCopies = append(writtenCopies, location)
 		} else {
-			failed = append(failed, location)
+			failedCopies = append(failedCopies, location)
 		}
 	}
-	s.Abandon(ctx, failed)
-	return written, failed, errors.Join(failures...)
+	s.Abandon(ctx, failedCopies)
+	return writtenCopies, failedCopies, errors.Join(failures...)
 }
 
 // Abandon frees those of the locations that are not committed, so it is safe after a commit with an unknown outcome.
@@ -169,7 +175,7 @@ func (s *Store) Abandon(ctx context.Context, locations []catalog.Location) {
 	}
 }
 
-// DeleteObject deletes a cold copy that the catalog has condemned. Deleting an absent object succeeds.
+// DeleteObject deletes a cold copy that the catalog has marked obsolete. Deleting an absent object succeeds.
 func (s *Store) DeleteObject(ctx context.Context, id model.CopyID) error {
 	if s.objects == nil {
 		return errNoObjectStore
