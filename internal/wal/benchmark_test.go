@@ -20,7 +20,8 @@ func BenchmarkDurableAppend(b *testing.B) {
 			results, record := make(chan error), make([]byte, recordBytes)
 			log, err := wal.Open(wal.Options{
 				FileSystem:     directory,
-				OnBatchDurable: func(int, time.Duration) { results <- nil }, OnFailure: func(err error) { results <- err },
+				OnBatchDurable: func(int, time.Duration) { results <- nil },
+				OnFailure:      func(err error) { results <- err },
 			}, nil)
 			if err != nil {
 				b.Fatal(err)

@@ -54,20 +54,20 @@ func (h batchHeader) encode(destination []byte) {
 	binary.LittleEndian.PutUint32(destination, crc32.Checksum(destination[4:batchHeaderBytes], castagnoliTable))
 }
 
-// decodeBatchHeader reports whether encoded starts with a header that was written at position. That excludes the
+// decodeBatchHeader reports whether data starts with a header that was written at position. That excludes the
 // previous contents of a recycled segment.
-func decodeBatchHeader(encoded []byte, position Position) (batchHeader, bool) {
-	if len(encoded) < batchHeaderBytes || Position(binary.LittleEndian.Uint64(encoded[16:])) != position {
+func decodeBatchHeader(data []byte, position Position) (batchHeader, bool) {
+	if len(data) < batchHeaderBytes || Position(binary.LittleEndian.Uint64(data[16:])) != position {
 		return batchHeader{}, false
 	}
 	return batchHeader{
-		version:      binary.LittleEndian.Uint32(encoded[4:]),
-		logID:        binary.LittleEndian.Uint64(encoded[8:]),
+		version:      binary.LittleEndian.Uint32(data[4:]),
+		logID:        binary.LittleEndian.Uint64(data[8:]),
 		position:     position,
-		oldest:       Position(binary.LittleEndian.Uint64(encoded[24:])),
-		bodyBytes:    binary.LittleEndian.Uint32(encoded[32:]),
-		bodyChecksum: binary.LittleEndian.Uint32(encoded[36:]),
-	}, binary.LittleEndian.Uint32(encoded) == crc32.Checksum(encoded[4:batchHeaderBytes], castagnoliTable)
+		oldest:       Position(binary.LittleEndian.Uint64(data[24:])),
+		bodyBytes:    binary.LittleEndian.Uint32(data[32:]),
+		bodyChecksum: binary.LittleEndian.Uint32(data[36:]),
+	}, binary.LittleEndian.Uint32(data) == crc32.Checksum(data[4:batchHeaderBytes], castagnoliTable)
 }
 
 func (h batchHeader) getSizeBytes() int { return alignBatchSize(batchHeaderBytes + int(h.bodyBytes)) }
@@ -87,14 +87,14 @@ func appendRecord(buffer []byte, segments [][]byte) []byte {
 	return buffer
 }
 
-// getRecordSize returns the size of the record at the start of encoded, or zero if it is invalid.
-func getRecordSize(encoded []byte) int {
-	if len(encoded) < recordHeaderBytes {
+// getRecordSize returns the size of the record at the start of data, or zero if it is invalid.
+func getRecordSize(data []byte) int {
+	if len(data) < recordHeaderBytes {
 		return 0
 	}
-	sizeBytes := int(binary.LittleEndian.Uint32(encoded[4:]))
-	if sizeBytes < recordHeaderBytes || sizeBytes > len(encoded) ||
-		binary.LittleEndian.Uint32(encoded) != crc32.Checksum(encoded[4:sizeBytes], castagnoliTable) {
+	sizeBytes := int(binary.LittleEndian.Uint32(data[4:]))
+	if sizeBytes < recordHeaderBytes || sizeBytes > len(data) ||
+		binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:sizeBytes], castagnoliTable) {
 		return 0
 	}
 	return sizeBytes

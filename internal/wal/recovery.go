@@ -92,7 +92,8 @@ func (l *Log) recoverTail() error {
 		if err != nil {
 			return err
 		}
-		if last, _, err = findLastBatch(previousData, previous.start); err != nil {
+		last, _, err = findLastBatch(previousData, previous.start)
+		if err != nil {
 			return err
 		}
 	}
@@ -124,7 +125,8 @@ func findLastBatch(data []byte, start Position) (last batchHeader, validBytes in
 func decodeBatch(data []byte, position Position) (batchHeader, []Location, error) {
 	header, isValid := decodeBatchHeader(data, position)
 	if isValid && header.version != formatVersion {
-		return header, nil, fmt.Errorf("write-ahead log has format_version=%d, expected %d", header.version, formatVersion)
+		return header, nil, fmt.Errorf("write-ahead log has format_version=%d, expected %d",
+			header.version, formatVersion)
 	}
 	if !isValid || header.getSizeBytes() > len(data) {
 		return header, nil, nil
@@ -156,10 +158,12 @@ func replaySegment(s segment, end Position, replay ReplayFunc) error {
 			return err
 		}
 		if records == nil {
-			return fmt.Errorf("%w: the batch at position=%d of segment=%s is invalid", ErrCorrupt, position, formatSegmentName(s.start))
+			return fmt.Errorf("%w: the batch at position=%d of segment=%s is invalid",
+				ErrCorrupt, position, formatSegmentName(s.start))
 		}
 		for _, location := range records {
-			if err := replay(location, data[location.Position-s.start+recordHeaderBytes:location.End()-s.start]); err != nil {
+			err := replay(location, data[location.Position-s.start+recordHeaderBytes:location.End()-s.start])
+			if err != nil {
 				return err
 			}
 		}

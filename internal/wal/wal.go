@@ -30,7 +30,7 @@ type Options struct {
 	// SegmentBytes is the size after which a new segment starts. Default 64 MiB.
 	SegmentBytes int64
 	// OnBatchDurable is called by the writer after the durable position advances. The next write waits for it.
-	OnBatchDurable func(sizeBytes int, elapsed time.Duration)
+	OnBatchDurable func(sizeBytes int, elapsedTime time.Duration)
 	// OnFailure is called once, after a failed fsync. Nothing becomes durable afterwards.
 	OnFailure func(error)
 	Logger    *slog.Logger
@@ -153,9 +153,9 @@ func (l *Log) Read(location Location) ([]byte, error) {
 func (l *Log) readBuffered(position Position, record []byte) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, buffered := range []*batch{&l.writing, &l.pending} {
-		if buffered.position <= position && position < buffered.getEnd() {
-			copy(record, buffered.data[position-buffered.position:])
+	for _, bufferedBatch := range []*batch{&l.writing, &l.pending} {
+		if bufferedBatch.position <= position && position < bufferedBatch.getEnd() {
+			copy(record, bufferedBatch.data[position-bufferedBatch.position:])
 			return true
 		}
 	}

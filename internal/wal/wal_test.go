@@ -115,8 +115,11 @@ func TestReleasedSegmentsAreRecycledAndNotReplayed(t *testing.T) {
 	if _, err := l.Read(locations[0]); !errors.Is(err, wal.ErrReleased) {
 		t.Errorf("error=%v, expected %v", err, wal.ErrReleased)
 	}
-	firstRetained := slices.IndexFunc(locations, func(location wal.Location) bool { return location.Position >= oldest })
-	expectRecords(t, openLog(t, disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(0, 0)))).records, l.records[firstRetained:])
+	firstRetained := slices.IndexFunc(locations, func(location wal.Location) bool {
+		return location.Position >= oldest
+	})
+	expectRecords(t, openLog(t, disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(0, 0)))).records,
+		l.records[firstRetained:])
 	l.waitUntil(func(wal.Status) bool {
 		names, _ := disk.ListFiles()
 		return len(names) <= 4
@@ -126,17 +129,17 @@ func TestReleasedSegmentsAreRecycledAndNotReplayed(t *testing.T) {
 func TestPowerLossKeepsEveryDurableRecord(t *testing.T) {
 	for seed := range uint64(50) {
 		random, disk := rand.New(rand.NewPCG(seed, 0)), waltest.NewFileSystem()
-		var durable, written [][]byte
+		var durable, writtenRecords [][]byte
 		for range 6 {
 			l := openLog(t, disk)
 			expectRecords(t, l.records[:min(len(l.records), len(durable))], durable)
-			expectRecords(t, l.records, written[:len(l.records)])
+			expectRecords(t, l.records, writtenRecords[:len(l.records)])
 			l.writeBatches(random.IntN(5))
 			durable = l.records
 			for range 3 {
 				l.appendRecord(random.IntN(2000))
 			}
-			written = l.records
+			writtenRecords = l.records
 			disk.SetErrors(syscall.ENOSPC, nil) // Half of the batch is written, and some of its sectors survive.
 			l.waitUntil(func(status wal.Status) bool { return status.WriteError != nil })
 			disk = disk.CloneAfterPowerLoss(random)
@@ -155,12 +158,13 @@ func TestDamageIsTornOnlyInTheLastBatch(t *testing.T) {
 			segmentIndex, _ := slices.BinarySearch(segments, position)
 			file, _ := disk.OpenFile(names[segmentIndex-1])
 			_, _ = file.WriteAt([]byte{0xff}, int64(position-segments[segmentIndex-1]))
-			reopened, err := tryOpenLog(t, disk)
+			reopenedLog, err := tryOpenLog(t, disk)
 			if index < len(locations)-1 && !errors.Is(err, wal.ErrCorrupt) {
 				t.Errorf("damage at position=%d: error=%v, expected %v", position, err, wal.ErrCorrupt)
 			}
-			if index == len(locations)-1 && (err != nil || len(reopened.records) != index) {
-				t.Errorf("damage at position=%d: record_count=%d error=%v, expected %d", position, len(reopened.records), err, index)
+			if index == len(locations)-1 && (err != nil || len(reopenedLog.records) != index) {
+				t.Errorf("damage at position=%d: record_count=%d error=%v, expected %d",
+					position, len(reopenedLog.records), err, index)
 			}
 		}
 	}
@@ -202,7 +206,8 @@ func TestFailedSyncEndsTheLogAndOpenRewritesTheBatch(t *testing.T) {
 	location := l.appendRecord(100)
 	l.Flush()
 	if err := <-l.failures; !errors.Is(err, syscall.EIO) || l.GetStatus().Durable > location.Position {
-		t.Fatalf("error=%v status=%+v, expected %v before position=%d", err, l.GetStatus(), syscall.EIO, location.Position)
+		t.Fatalf("error=%v status=%+v, expected %v before position=%d",
+			err, l.GetStatus(), syscall.EIO, location.Position)
 	}
 	disk.SetErrors(nil, nil)
 	expectRecords(t, openLog(t, disk).records, l.records)
@@ -220,8 +225,8 @@ func FuzzOpen(f *testing.F) {
 		names, _ := disk.ListFiles()
 		file, _ := disk.OpenFile(names[0])
 		_, _ = file.WriteAt(damage, int64(offset%segmentBytes))
-		if reopened, err := tryOpenLog(t, disk); err == nil {
-			expectRecords(t, reopened.records, l.records[:len(reopened.records)])
+		if reopenedLog, err := tryOpenLog(t, disk); err == nil {
+			expectRecords(t, reopenedLog.records, l.records[:len(reopenedLog.records)])
 		}
 	})
 }

@@ -42,17 +42,17 @@ func (l *Log) runWriter() {
 func (l *Log) sealPendingBatch() (batchHeader, bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	sealed := l.pending
-	if len(sealed.data) == 0 {
+	sealedBatch := l.pending
+	if len(sealedBatch.data) == 0 {
 		return batchHeader{}, false
 	}
 	header := batchHeader{
-		version: formatVersion, logID: l.logID, position: sealed.position, oldest: l.oldest,
-		bodyBytes: uint32(len(sealed.data) - batchHeaderBytes), bodyChecksum: sealed.checksum,
+		version: formatVersion, logID: l.logID, position: sealedBatch.position, oldest: l.oldest,
+		bodyBytes: uint32(len(sealedBatch.data) - batchHeaderBytes), bodyChecksum: sealedBatch.checksum,
 	}
-	header.encode(sealed.data)
-	sealed.data = append(sealed.data, make([]byte, header.getSizeBytes()-len(sealed.data))...)
-	l.writing, l.pending = sealed, batch{position: sealed.getEnd(), data: l.writing.data}
+	header.encode(sealedBatch.data)
+	sealedBatch.data = append(sealedBatch.data, make([]byte, header.getSizeBytes()-len(sealedBatch.data))...)
+	l.writing, l.pending = sealedBatch, batch{position: sealedBatch.getEnd(), data: l.writing.data}
 	return header, true
 }
 
@@ -67,7 +67,8 @@ func (l *Log) writePendingBatch() error {
 	}
 	l.mutex.Lock()
 	l.durable, l.writeError = l.writing.getEnd(), nil
-	if l.writing.data = l.writing.data[:0]; cap(l.writing.data) > maxRetainedBufferBytes {
+	l.writing.data = l.writing.data[:0]
+	if cap(l.writing.data) > maxRetainedBufferBytes {
 		l.writing.data = nil
 	}
 	l.mutex.Unlock()
@@ -76,9 +77,9 @@ func (l *Log) writePendingBatch() error {
 	return nil
 }
 
-func (l *Log) writeWithRetry(sealed batch) error {
+func (l *Log) writeWithRetry(sealedBatch batch) error {
 	for isRetry := false; ; isRetry = true {
-		err := l.writeBatch(sealed, isRetry)
+		err := l.writeBatch(sealedBatch, isRetry)
 		if err == nil || errors.Is(err, errSyncFailed) {
 			return err
 		}
@@ -96,20 +97,20 @@ func (l *Log) writeWithRetry(sealed batch) error {
 	}
 }
 
-func (l *Log) writeBatch(sealed batch, isRetry bool) error {
+func (l *Log) writeBatch(sealedBatch batch, isRetry bool) error {
 	current := l.segments[len(l.segments)-1]
-	offset := int64(sealed.position - current.start)
-	// A spare segment needs no allocation, so it accepts writes on a full disk.
+	offset := int64(sealedBatch.position - current.start)
+	// A segment in spareNames needs no allocation, so it accepts writes on a full disk.
 	if offset >= l.options.SegmentBytes || (isRetry && offset > 0 && len(l.spareNames) > 0) {
-		if err := l.startSegment(sealed.position); err != nil {
+		if err := l.startSegment(sealedBatch.position); err != nil {
 			return err
 		}
 		current, offset = l.segments[len(l.segments)-1], 0
 	}
-	if _, err := current.file.WriteAt(sealed.data, offset); err != nil {
+	if _, err := current.file.WriteAt(sealedBatch.data, offset); err != nil {
 		return err
 	}
-	l.preallocate(current.file, offset+int64(len(sealed.data)), len(sealed.data))
+	l.preallocate(current.file, offset+int64(len(sealedBatch.data)), len(sealedBatch.data))
 	return wrapSyncError(current.file.Sync())
 }
 
@@ -120,8 +121,10 @@ func (l *Log) preallocate(file File, endOffset int64, batchBytes int) {
 		return
 	}
 	l.allocatedBytes, _ = file.GetSize()
-	if endOffset >= l.allocatedBytes && endOffset < l.options.SegmentBytes && batchBytes <= len(zeros)/minBatchesPerPreallocation {
-		byteCount, _ := file.WriteAt(zeros[:min(int64(len(zeros)), l.options.SegmentBytes-endOffset)], endOffset) // It is optional.
+	if endOffset >= l.allocatedBytes && endOffset < l.options.SegmentBytes &&
+		batchBytes <= len(zeros)/minBatchesPerPreallocation {
+		// Preallocation is optional, so the error of WriteAt is ignored.
+		byteCount, _ := file.WriteAt(zeros[:min(int64(len(zeros)), l.options.SegmentBytes-endOffset)], endOffset)
 		l.allocatedBytes = endOffset + int64(byteCount)
 	}
 }
@@ -156,12 +159,12 @@ func (l *Log) startSegment(start Position) error {
 
 func (l *Log) retireSegments(oldest Position) {
 	for l.segments[0].start < oldest {
-		retired := l.segments[0]
+		retiredSegment := l.segments[0]
 		l.segmentMutex.Lock()
 		l.segments = slices.Delete(l.segments, 0, 1)
 		l.segmentMutex.Unlock()
-		_ = retired.file.Close() // Its contents are no longer needed.
-		l.spareNames = append(l.spareNames, formatSegmentName(retired.start))
+		_ = retiredSegment.file.Close() // Its contents are no longer needed.
+		l.spareNames = append(l.spareNames, formatSegmentName(retiredSegment.start))
 	}
 	for len(l.spareNames) > min(maxSpareSegments, len(l.segments)) {
 		name := l.spareNames[0]

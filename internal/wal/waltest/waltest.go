@@ -56,7 +56,9 @@ func (f *FileSystem) CloneAfterPowerLoss(random *rand.Rand) *FileSystem {
 				data = original.copySector(data, sector)
 			}
 		}
-		clone.files[name] = &file{fileSystem: clone, data: data, durableData: bytes.Clone(data), dirtySectors: map[int]struct{}{}}
+		clone.files[name] = &file{
+			fileSystem: clone, data: data, durableData: bytes.Clone(data), dirtySectors: map[int]struct{}{},
+		}
 	}
 	clone.durableFiles = maps.Clone(clone.files)
 	return clone
