@@ -57,7 +57,9 @@ type Identity struct {
 // can share a service.instance.id, so no single attribute is sufficient.
 func (i *Identity) AppendProcess(buffer []byte) []byte {
 	buffer = append(buffer, i.Host...)
-	for _, part := range [...][]byte{i.Namespace, i.Environment, i.Service, i.Pod, i.Container, i.InstanceID, i.ProcessID} {
+	for _, part := range [...][]byte{
+		i.Namespace, i.Environment, i.Service, i.Pod, i.Container, i.InstanceID, i.ProcessID,
+	} {
 		if len(part) > 0 && !bytes.Equal(part, i.Host) {
 			buffer = append(append(buffer, '/'), part...)
 		}
@@ -131,7 +133,8 @@ func (r *Resource) FindField(key []byte) *[]byte {
 func (r *Resource) GetIdentity() Identity {
 	service := r.service
 	if len(service) == 0 || bytes.HasPrefix(service, unknownService) {
-		service = selectFirst(r.deployment, trimTemplateHash(r.replicaSet), r.statefulSet, r.daemonSet, r.cronJob, r.job,
+		service = selectFirst(r.deployment, trimTemplateHash(r.replicaSet), r.statefulSet,
+			r.daemonSet, r.cronJob, r.job,
 			GetPodWorkload(r.pod), r.container, service, unknownService)
 	}
 	return Identity{

@@ -33,14 +33,17 @@ var keyPrefixes = []struct {
 	{KeyInstance, strings.Fields(`host_name host_id host_ip host_mac k8s_node k8s_pod_name k8s_pod_uid k8s_pod_ip
 		k8s_pod_start_time service_instance container_id process_pid process_parent_pid faas_instance instance pod`)},
 	{KeyZone, strings.Fields("cloud_availability_zone cloud_region k8s_cluster zone region")},
-	{KeyEnvironment, strings.Fields("deployment_environment service_namespace k8s_namespace environment env namespace")},
-	{KeyRoute, strings.Fields("http_route http_target url_path url_template rpc_method operation endpoint route handler")},
+	{KeyEnvironment,
+		strings.Fields("deployment_environment service_namespace k8s_namespace environment env namespace")},
+	{KeyRoute,
+		strings.Fields("http_route http_target url_path url_template rpc_method operation endpoint route handler")},
 	{KeyOperation, strings.Fields(`http_url http_method http_request_method http_scheme http_host http_flavor url rpc db
 		messaging graphql code peer service_peer server net network_peer network_local network_protocol
 		network_transport network_type client_port source_port component log logger thread event_name otel telemetry`)},
 }
 
-var outcomeWords = strings.Fields(`status error errors err exception outcome result reason success successful fail failed
+var outcomeWords = strings.Fields(
+	`status error errors err exception outcome result reason success successful fail failed
 	failure declined decline retry retries attempt attempts resend timeout response duration latency elapsed severity`)
 
 // ClassifyKey returns the class of an attribute key in OpenTelemetry or Prometheus spelling. It allocates.

@@ -3,12 +3,14 @@ package semconv
 import "bytes"
 
 const (
-	// generatedAlphabet has the characters of the suffixes that Kubernetes generates: no vowels, and none of 0, 1 and 3.
+	// generatedAlphabet has the characters of the suffixes that Kubernetes generates: no vowels, and none of 0, 1 and
+	// 3.
 	generatedAlphabet = "bcdfghjklmnpqrstvwxz2456789"
 	decimalDigits     = "0123456789"
 )
 
-// GetPodWorkload returns the name of the Deployment, DaemonSet, StatefulSet, CronJob or Job that generated the name pod.
+// GetPodWorkload returns the name of the Deployment, DaemonSet, StatefulSet, CronJob or Job that generated the name
+// pod.
 func GetPodWorkload(pod []byte) []byte {
 	owner := trimSuffix(pod, generatedAlphabet, 5, 5)
 	if len(owner) == len(pod) {

@@ -91,37 +91,37 @@ func (m Metric) IsHealth() bool {
 // DescribeMetric returns the meaning of a metric. Known names take precedence, then the instrument and the unit, and
 // then the words of the name. It allocates, so callers cache its result.
 func DescribeMetric(name, unit string, instrument Instrument) Metric {
-	metric, parsed := Metric{Instrument: instrument}, parseName(name)
-	if match := percentilePattern.FindStringSubmatch(string(parsed)); match != nil {
+	metric, nameWords := Metric{Instrument: instrument}, parseName(name)
+	if match := percentilePattern.FindStringSubmatch(string(nameWords)); match != nil {
 		metric.Quantile, _ = strconv.ParseFloat("0."+match[1], 64)
-		parsed = parseName(strings.Replace(string(parsed), match[0], "_", 1))
+		nameWords = parseName(strings.Replace(string(nameWords), match[0], "_", 1))
 	}
-	if isIgnored(parsed, instrument) {
+	if isIgnored(nameWords, instrument) {
 		metric.Class = ClassIgnored
 		return metric
 	}
 	if instrument == Counter && strings.HasSuffix(name, "_sum") {
-		metric.Statistic, parsed = StatisticSum, parsed.trimSuffix("sum")
+		metric.Statistic, nameWords = StatisticSum, nameWords.trimSuffix("sum")
 	} else if instrument == Counter && strings.HasSuffix(name, "_count") {
-		metric.Statistic, parsed = StatisticCount, parsed.trimSuffix("count")
+		metric.Statistic, nameWords = StatisticCount, nameWords.trimSuffix("count")
 	}
-	parsed = parsed.trimSuffix("total")
-	metric.readUnit(parsed, unit)
-	metric.IsHost = parsed.hasPrefix("node", "system", "host", "k8s_node", "kube_node", "windows", "jvm_system")
-	metric.IsClient = parsed.has("client", "upstream", "outbound", "outgoing", "dependency", "dns")
-	metric.IsServer = parsed.has("server") && !metric.IsClient
-	metric.IsRequest = parsed.has(requestWords...)
-	if class, isKnown := knownClasses[parsed.String()]; isKnown {
+	nameWords = nameWords.trimSuffix("total")
+	metric.readUnit(nameWords, unit)
+	metric.IsHost = nameWords.hasPrefix("node", "system", "host", "k8s_node", "kube_node", "windows", "jvm_system")
+	metric.IsClient = nameWords.has("client", "upstream", "outbound", "outgoing", "dependency", "dns")
+	metric.IsServer = nameWords.has("server") && !metric.IsClient
+	metric.IsRequest = nameWords.has(requestWords...)
+	if class, isKnown := knownClasses[nameWords.String()]; isKnown {
 		metric.Class = class
-	} else if !metric.classifyResource(parsed, unit) {
-		metric.Class = metric.classifyByWords(parsed, unit)
+	} else if !metric.classifyResource(nameWords, unit) {
+		metric.Class = metric.classifyByWords(nameWords, unit)
 	}
-	if metric.Class == ClassLatency && parsed.has("median") {
+	if metric.Class == ClassLatency && nameWords.has("median") {
 		metric.Quantile = 0.5
-	} else if metric.Class == ClassLatency && parsed.has("max", "maximum") {
+	} else if metric.Class == ClassLatency && nameWords.has("max", "maximum") {
 		metric.Class = ClassUnknown // One request decides it.
 	}
-	if metric.Class == ClassThroughput && instrument == Gauge && parsed.has("sum", "count") {
+	if metric.Class == ClassThroughput && instrument == Gauge && nameWords.has("sum", "count") {
 		metric.Statistic = StatisticCount
 	}
 	return metric

@@ -74,7 +74,8 @@ func TestOutcomeLabels(t *testing.T) {
 		OutcomeOK: "code=200 exception=None error_type=none status.code=STATUS_CODE_UNSET result=miss status=2",
 		OutcomeRejected: `code=429 error.type=404,http.response.status_code=404 outcome=CLIENT_ERROR grpc_code=NotFound
 			payment.outcome=declined`,
-		OutcomeFailed: "status=5xx error.type=java.net.ConnectException success=false rpc_grpc_status_code=14 result=failed",
+		OutcomeFailed: "status=5xx error.type=java.net.ConnectException success=false rpc_grpc_status_code=14 " +
+			"result=failed",
 	}) {
 		series := Series{Metric: describeText("orders_total")}
 		for label := range strings.SplitSeq(labels, ",") {

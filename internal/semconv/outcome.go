@@ -108,13 +108,13 @@ func foldName(storage *[maxFoldedLength]byte, text []byte) []byte {
 	if len(text) > len(storage) {
 		return nil
 	}
-	folded := storage[:0]
+	foldedText := storage[:0]
 	for _, character := range text {
 		if isLetter(character) {
-			folded = append(folded, character|lowercaseBit)
+			foldedText = append(foldedText, character|lowercaseBit)
 		}
 	}
-	return folded
+	return foldedText
 }
 
 const lowercaseBit = 0x20

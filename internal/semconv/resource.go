@@ -28,14 +28,16 @@ var resourceKinds = [...]struct {
 	words []string
 }{
 	ResourceGarbageCollection: {"garbage collection", strings.Fields("gc")},
-	ResourceCPU:               {"CPU", strings.Fields("cpu eventloop event_loop load1 load5 load15 loadavg schedule sched")},
-	ResourceMemory:            {"memory", strings.Fields("memory mem memstats heap rss swap paging page_faults vmstat")},
-	ResourceDescriptors:       {"file descriptors", strings.Fields("fd fds filefd descriptor descriptors")},
-	ResourceDisk:              {"disk", strings.Fields("disk diskio filesystem fs volume_stats k8s_volume pressure_io")},
-	ResourceNetwork:           {"network", strings.Fields("network netstat sockstat tcp udp icmp packets")},
-	ResourceThreads:           {"threads", strings.Fields("thread threads goroutine goroutines executor workers")},
-	ResourceConnections:       {"connections", strings.Fields("connection connections conns pool pgxpool go_sql")},
-	ResourceLocks:             {"locks", strings.Fields("lock locks mutex")},
+	ResourceCPU: {
+		"CPU", strings.Fields("cpu eventloop event_loop load1 load5 load15 loadavg schedule sched"),
+	},
+	ResourceMemory:      {"memory", strings.Fields("memory mem memstats heap rss swap paging page_faults vmstat")},
+	ResourceDescriptors: {"file descriptors", strings.Fields("fd fds filefd descriptor descriptors")},
+	ResourceDisk:        {"disk", strings.Fields("disk diskio filesystem fs volume_stats k8s_volume pressure_io")},
+	ResourceNetwork:     {"network", strings.Fields("network netstat sockstat tcp udp icmp packets")},
+	ResourceThreads:     {"threads", strings.Fields("thread threads goroutine goroutines executor workers")},
+	ResourceConnections: {"connections", strings.Fields("connection connections conns pool pgxpool go_sql")},
+	ResourceLocks:       {"locks", strings.Fields("lock locks mutex")},
 }
 
 func (k ResourceKind) String() string { return resourceKinds[k].name }
@@ -70,7 +72,9 @@ var knownResources = indexNames(map[resourceMeaning]string{
 	{ResourceDescriptors, MeasureUsage}: "node_filefd_allocated",
 	{ResourceConnections, MeasureUsage}: "redis_connected_clients mysql_global_status_threads_connected",
 	{ResourceConnections, MeasureLimit}: "redis_config_maxclients mysql_global_variables_max_connections",
-	{ResourceConnections, MeasureOther}: "go_sql_open_connections pg_stat_database_numbackends pg_stat_activity pg_stat_activity_count",
+	{
+		ResourceConnections, MeasureOther,
+	}: "go_sql_open_connections pg_stat_database_numbackends pg_stat_activity pg_stat_activity_count",
 })
 
 var (
@@ -80,17 +84,18 @@ var (
 	freeWords     = strings.Fields("free available avail idle remaining")
 	shareWords    = strings.Fields("utilization utilisation util ratio percent percentage pct")
 	// neutralWords can occur in the name of a usage or a limit without restricting it to a part of the resource.
-	neutralWords = slices.Concat(processScopes, limitWords, freeWords, shareWords, strings.Fields(`usage used use in inuse
-		active acquired busy open count bytes seconds time resident working set spec client file unix node recent sql cores
-		volume stats pool kb mb gb`))
+	neutralWords = slices.Concat(processScopes, limitWords, freeWords, shareWords,
+		strings.Fields(`usage used use in inuse
+		active acquired busy open count bytes seconds time resident working set spec client file unix node recent
+		sql cores volume stats pool kb mb gb`))
 	saturationWords = strings.Fields(`throttled throttling cfs pressure pending waiters waiting waits wait queued queue
 		timeouts exhausted rejected`)
 )
 
 // classifyResource reports whether name is that of a resource metric, and if so describes it.
 func (m *Metric) classifyResource(name words, unit string) bool {
-	known, isKnown := knownResources[name.String()]
-	m.Resource, m.Measure = known.kind, known.measure
+	knownMeaning, isKnown := knownResources[name.String()]
+	m.Resource, m.Measure = knownMeaning.kind, knownMeaning.measure
 	for kind := ResourceNone; m.Resource == ResourceNone && int(kind) < len(resourceKinds); kind++ {
 		if name.has(resourceKinds[kind].words...) {
 			m.Resource = kind

@@ -27,14 +27,16 @@ func TestGetIdentity(t *testing.T) {
 		"service.version=1 container.image.tags=v2 k8s.node.name=n":      {"unknown_service", "1", "n"},
 	} {
 		identity := parseIdentity(attributes)
-		if actual := [3]string{string(identity.Service), string(identity.Version), string(identity.Host)}; actual != expected {
+		actual := [3]string{string(identity.Service), string(identity.Version), string(identity.Host)}
+		if actual != expected {
 			t.Errorf("identity of %q = %q, expected %q", attributes, actual, expected)
 		}
 	}
 }
 
 func TestForkedWorkersAreDifferentProcesses(t *testing.T) {
-	first, second := parseIdentity("service.instance.id=i process.pid=1"), parseIdentity("service.instance.id=i process.pid=2")
+	first := parseIdentity("service.instance.id=i process.pid=1")
+	second := parseIdentity("service.instance.id=i process.pid=2")
 	if process := first.AppendProcess(nil); slices.Equal(process, second.AppendProcess(nil)) {
 		t.Errorf("both workers have process=%q", process)
 	}
@@ -42,7 +44,8 @@ func TestForkedWorkersAreDifferentProcesses(t *testing.T) {
 
 func TestGetPodWorkload(t *testing.T) {
 	for pod, expected := range map[string]string{
-		"cart-api-579f59597d-wc2lz": "cart-api", "agent-x7k2p": "agent", "kafka-12": "kafka", "redis-cache": "redis-cache",
+		"cart-api-579f59597d-wc2lz": "cart-api", "agent-x7k2p": "agent", "kafka-12": "kafka",
+		"redis-cache":           "redis-cache",
 		"backup-29031840-x7k2p": "backup", "": "",
 	} {
 		if actual := string(GetPodWorkload([]byte(pod))); actual != expected {
@@ -53,7 +56,8 @@ func TestGetPodWorkload(t *testing.T) {
 
 func TestClassifyKey(t *testing.T) {
 	for key, expected := range map[string]KeyClass{
-		"merchant.id": KeyOther, "payment.method": KeyOther, "container.image.tag": KeyVersion, "k8s_pod_name": KeyInstance,
+		"merchant.id": KeyOther, "payment.method": KeyOther, "container.image.tag": KeyVersion,
+		"k8s_pod_name": KeyInstance,
 		"cloud.region": KeyZone, "deployment.environment.name": KeyEnvironment, "http.route": KeyRoute,
 		"rpc.grpc.status_code": KeyOutcome, "payment.outcome": KeyOutcome, "db.query.text": KeyOperation,
 		"feature_flag.result.variant": KeyFlag,
@@ -70,9 +74,11 @@ func TestGetOutcome(t *testing.T) {
 		httpStatus, grpcCode string
 		expected             Outcome
 	}{
-		{StatusUnset, "200", "", OutcomeOK}, {StatusError, "200", "", OutcomeFailed}, {StatusUnset, "5xx", "", OutcomeFailed},
+		{StatusUnset, "200", "", OutcomeOK}, {StatusError, "200", "", OutcomeFailed},
+		{StatusUnset, "5xx", "", OutcomeFailed},
 		{StatusUnset, "429", "", OutcomeRejected}, {StatusError, "404 Not Found", "", OutcomeRejected},
-		{StatusUnset, "", "OK", OutcomeOK}, {StatusUnset, "200", "14", OutcomeFailed}, {StatusUnset, "4040", "", OutcomeOK},
+		{StatusUnset, "", "OK", OutcomeOK}, {StatusUnset, "200", "14", OutcomeFailed},
+		{StatusUnset, "4040", "", OutcomeOK},
 		{StatusUnset, "", "DeadlineExceeded", OutcomeFailed}, {StatusError, "", "NOT_FOUND", OutcomeRejected},
 	} {
 		httpStatus, grpcCode := ParseHTTPStatus([]byte(testCase.httpStatus)), ParseGRPCCode([]byte(testCase.grpcCode))
@@ -94,7 +100,8 @@ func TestClassifySpan(t *testing.T) {
 		{"GET /", KindServer, fields{FieldPeerAddress: "self"}, RoleEntry, ""},
 		{"GET", KindClient, fields{FieldPeerService: "cards", FieldPeerAddress: "localhost"}, RoleOutbound, "cards"},
 		{"SELECT", KindInternal, fields{FieldDatabaseSystem: "mysql", FieldPeerAddress: "db"}, RoleOutbound, "db"},
-		{"INSERT", KindClient, fields{FieldDatabaseSystem: "mysql", FieldPeerAddress: "127.0.0.1"}, RoleOutbound, "mysql"},
+		{"INSERT", KindClient, fields{FieldDatabaseSystem: "mysql", FieldPeerAddress: "127.0.0.1"},
+			RoleOutbound, "mysql"},
 		{"pool.acquire", KindClient, fields{FieldDatabaseSystem: "postgresql"}, RoleInternal, ""},
 		{"BRPOP jobs", KindClient, fields{FieldDatabaseSystem: "redis"}, RoleReceive, "redis"},
 		{"receive", KindConsumer, fields{FieldMessagingOperation: "receive"}, RoleReceive, ""},
@@ -138,7 +145,9 @@ func TestGetSamplingWeight(t *testing.T) {
 }
 
 func TestGetLevel(t *testing.T) {
-	for text, expected := range map[string]Level{"Warning": LevelWarn, "ERROR2": LevelError, "crit": LevelFatal, "x": 0} {
+	for text, expected := range map[string]Level{
+		"Warning": LevelWarn, "ERROR2": LevelError, "crit": LevelFatal, "x": 0,
+	} {
 		if actual := GetLevel(0, []byte(text)); actual != expected || GetLevel(expected.GetNumber(), nil) != expected {
 			t.Errorf("level of %q = %v, expected %v with number=%d", text, actual, expected, expected.GetNumber())
 		}
