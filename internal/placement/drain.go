@@ -11,7 +11,7 @@ import (
 // ListDrainBlockers returns the conditions that keep a draining node from becoming empty, each with its remedy.
 // parts are those with a copy on the node.
 func ListDrainBlockers(
-	drained *catalog.Node, nodes []*catalog.Node, shards []*catalog.Shard, parts []*catalog.Part,
+	drainingNode *catalog.Node, nodes []*catalog.Node, shards []*catalog.Shard, parts []*catalog.Part,
 ) (blockers []string) {
 	addIf := func(isBlocked bool, format string, arguments ...any) {
 		if isBlocked {
@@ -24,18 +24,20 @@ func ListDrainBlockers(
 	isUp := func(id model.NodeID) bool {
 		return slices.ContainsFunc(nodes, func(node *catalog.Node) bool { return node.ID == id && node.Up })
 	}
-	const tooFewNodes = "%s %d other nodes with the role %s that are up and not draining, but the cluster has %d; add one"
+	const tooFewNodes = "%s %d other nodes with the role %s that are up and not draining, but the cluster has " +
+		"%d; add one"
 	shards = slices.DeleteFunc(slices.Clone(shards), func(shard *catalog.Shard) bool {
-		return !slices.Contains(shard.Voters, drained.ID)
+		return !slices.Contains(shard.Voters, drainingNode.ID)
 	})
 	addIf(len(shards) > 0 && countEligible(catalog.RoleHot) < catalog.ReplicaCount,
 		tooFewNodes, "its shard replicas need", catalog.ReplicaCount, "hot", countEligible(catalog.RoleHot))
-	addIf(drained.Roles&catalog.RoleCatalog != 0 && countEligible(catalog.RoleCatalog) < catalog.ReplicaCount,
+	addIf(drainingNode.Roles&catalog.RoleCatalog != 0 && countEligible(catalog.RoleCatalog) < catalog.ReplicaCount,
 		tooFewNodes, "its catalog replica needs", catalog.ReplicaCount, "catalog", countEligible(catalog.RoleCatalog))
 	stalledCount := countMatches(shards, func(shard *catalog.Shard) bool {
 		return 2*countMatches(shard.Voters, isUp) <= len(shard.Voters)
 	})
-	addIf(stalledCount > 0, "%d of its shards have no majority of voters up; start the nodes that are down", stalledCount)
+	addIf(stalledCount > 0, "%d of its shards have no majority of voters up; start the nodes that are down",
+		stalledCount)
 
 	const copyCount, storageRoles = 2, catalog.RoleHot | catalog.RoleWarm
 	var requiredBytes, freeBytes int64

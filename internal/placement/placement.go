@@ -29,7 +29,8 @@ func PlaceGroups(nodes []*catalog.Node, role catalog.Roles, groups [][]model.Nod
 		}
 	}
 	for _, members := range groups {
-		p.groups = append(p.groups, slices.DeleteFunc(slices.Clone(members), func(id model.NodeID) bool { return p.nodes[id] == nil }))
+		p.groups = append(p.groups,
+			slices.DeleteFunc(slices.Clone(members), func(id model.NodeID) bool { return p.nodes[id] == nil }))
 		for _, id := range members {
 			p.replicaCounts[id]++
 		}
@@ -60,10 +61,10 @@ func (p *planner) countInZone(members []model.NodeID, id model.NodeID) (count in
 	return count
 }
 
-// chooseCandidate returns the best node that is not in excluded to join peers, or zero.
-func (p *planner) chooseCandidate(peers, excluded []model.NodeID) (best model.NodeID) {
+// chooseCandidate returns the best node that is not in excludedNodes to join peers, or zero.
+func (p *planner) chooseCandidate(peers, excludedNodes []model.NodeID) (best model.NodeID) {
 	for _, id := range p.candidates {
-		if !slices.Contains(excluded, id) && (best == 0 || cmp.Or(
+		if !slices.Contains(excludedNodes, id) && (best == 0 || cmp.Or(
 			cmp.Compare(p.countInZone(peers, id), p.countInZone(peers, best)),
 			cmp.Compare(p.replicaCounts[id], p.replicaCounts[best])) < 0) {
 			best = id
@@ -74,22 +75,22 @@ func (p *planner) chooseCandidate(peers, excluded []model.NodeID) (best model.No
 
 func (p *planner) repairGroup(index int) {
 	members := p.groups[index]
-	repaired := slices.DeleteFunc(slices.Clone(members), p.mustLeave)
-	for len(repaired) < catalog.ReplicaCount {
-		candidate := p.chooseCandidate(repaired, repaired)
+	newMembers := slices.DeleteFunc(slices.Clone(members), p.mustLeave)
+	for len(newMembers) < catalog.ReplicaCount {
+		candidate := p.chooseCandidate(newMembers, newMembers)
 		if candidate == 0 {
 			break
 		}
-		repaired = append(repaired, candidate)
+		newMembers = append(newMembers, candidate)
 		p.replicaCounts[candidate]++
 	}
-	// A member without a replacement stays, because it can return.
+	// An element of members without a replacement stays, because its node can restart.
 	for _, id := range members {
-		if len(repaired) < catalog.ReplicaCount && p.mustLeave(id) {
-			repaired = append(repaired, id)
+		if len(newMembers) < catalog.ReplicaCount && p.mustLeave(id) {
+			newMembers = append(newMembers, id)
 		}
 	}
-	p.groups[index] = repaired
+	p.groups[index] = newMembers
 }
 
 func (p *planner) improveGroup(index int) bool {
@@ -123,23 +124,27 @@ func (p *planner) balanceLeaders() {
 			}
 		}
 		for _, id := range p.candidates {
-			if isChanged = p.shiftLeadership(ledGroups, id, len(ledGroups[id])-2, map[model.NodeID]bool{id: true}); isChanged {
+			isChanged = p.shiftLeadership(ledGroups, id, len(ledGroups[id])-2, map[model.NodeID]bool{id: true})
+			if isChanged {
 				break
 			}
 		}
 	}
 }
 
-// shiftLeadership moves one leadership of from, directly or through other nodes, to a node that leads at most maxCount groups.
-func (p *planner) shiftLeadership(ledGroups map[model.NodeID][]int, from model.NodeID, maxCount int, visited map[model.NodeID]bool) bool {
+// shiftLeadership moves one leadership of from, directly or through other nodes, to a node that leads at most maxCount
+// groups.
+func (p *planner) shiftLeadership(
+	ledGroups map[model.NodeID][]int, from model.NodeID, maxCount int, visitedNodes map[model.NodeID]bool,
+) bool {
 	for _, index := range ledGroups[from] {
 		members := p.groups[index]
 		for position, member := range members {
-			if visited[member] || !p.nodes[member].IsEligible(p.role) {
+			if visitedNodes[member] || !p.nodes[member].IsEligible(p.role) {
 				continue
 			}
-			visited[member] = true
-			if len(ledGroups[member]) <= maxCount || p.shiftLeadership(ledGroups, member, maxCount, visited) {
+			visitedNodes[member] = true
+			if len(ledGroups[member]) <= maxCount || p.shiftLeadership(ledGroups, member, maxCount, visitedNodes) {
 				members[0], members[position] = member, members[0]
 				return true
 			}

@@ -16,7 +16,8 @@ import (
 func newNodes(count, zoneCount int) []*catalog.Node {
 	nodes := make([]*catalog.Node, count)
 	for index := range nodes {
-		nodes[index] = &catalog.Node{Peer: model.Peer{ID: model.NodeID(index + 1)}, Zone: fmt.Sprint(index % zoneCount), Roles: catalog.RoleHot, Up: true}
+		nodes[index] = &catalog.Node{Peer: model.Peer{ID: model.NodeID(index + 1)}, Zone: fmt.Sprint(index % zoneCount),
+			Roles: catalog.RoleHot, Up: true}
 	}
 	return nodes
 }
@@ -28,14 +29,16 @@ func computeSpread(counts map[model.NodeID]int) int {
 
 func TestGrowthConvergesToBalanceAcrossZones(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		nodes := newNodes(3*rapid.IntRange(1, 8).Draw(t, "nodes_per_zone"), rapid.SampledFrom([]int{1, 3}).Draw(t, "zone_count"))
+		nodes := newNodes(3*rapid.IntRange(1, 8).Draw(t, "nodes_per_zone"),
+			rapid.SampledFrom([]int{1, 3}).Draw(t, "zone_count"))
 		groups := PlaceGroups(nodes[:3], catalog.RoleHot, make([][]model.NodeID, 4*len(nodes)), 0)
 		for round := 0; ; round++ {
 			next := PlaceGroups(nodes, catalog.RoleHot, groups, 2)
 			if reflect.DeepEqual(next, groups) {
 				break
 			}
-			if groups = next; round > 1000 {
+			groups = next
+			if round > 1000 {
 				t.Fatal("the placement does not converge")
 			}
 		}
@@ -50,7 +53,8 @@ func TestGrowthConvergesToBalanceAcrossZones(t *testing.T) {
 				zones[nodes[id-1].Zone] = true
 			}
 			leaderCounts[members[0]]++
-			if len(slices.Compact(slices.Sorted(slices.Values(members)))) != 3 || (nodes[0].Zone != nodes[1].Zone && len(zones) != 3) {
+			if len(slices.Compact(slices.Sorted(slices.Values(members)))) != 3 ||
+				(nodes[0].Zone != nodes[1].Zone && len(zones) != 3) {
 				t.Fatalf("members=%v repeat a node or a zone", members)
 			}
 		}
