@@ -24,7 +24,8 @@ type reduction struct {
 }
 
 func compareValues(a, b sample) int {
-	return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(int64(math.Float64bits(a.value)), int64(math.Float64bits(b.value))))
+	return cmp.Or(cmp.Compare(a.value, b.value),
+		cmp.Compare(int64(math.Float64bits(a.value)), int64(math.Float64bits(b.value))))
 }
 
 // compareValuesWithNaNLast makes NaN the minimum only if there is no other value, as in PromQL's min.
@@ -74,17 +75,17 @@ func (a *accumulator) selectSample(r *reduction, candidate sample) {
 	}
 }
 
-func (a *accumulator) add(r *reduction, added sample) {
-	a.selectSample(r, added)
+func (a *accumulator) add(r *reduction, newSample sample) {
+	a.selectSample(r, newSample)
 	a.count++
 	if r.hasSum {
-		a.sum.AddFloat(added.value)
+		a.sum.AddFloat(newSample.value)
 	}
 	if r.hasSquares {
-		a.squares.AddFloat(added.value * added.value)
+		a.squares.AddFloat(newSample.value * newSample.value)
 	}
 	if r.hasHistogram {
-		a.histogram.Add(added.value)
+		a.histogram.Add(newSample.value)
 	}
 }
 
@@ -104,7 +105,8 @@ func (a *accumulator) appendEncoded(r *reduction, buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, a.count)
 	switch {
 	case r.compare != nil:
-		return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, a.selected.timeNanos), math.Float64bits(a.selected.value))
+		return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, a.selected.timeNanos),
+			math.Float64bits(a.selected.value))
 	case r.hasSum:
 		return a.squares.AppendEncoded(a.sum.AppendEncoded(buffer))
 	case r.hasHistogram:
@@ -141,7 +143,8 @@ func (a *accumulator) getResult(r *reduction, aggregation *syntax.RangeAggregati
 		return a.histogram.GetQuantile(aggregation.Quantile)
 	case r.hasSquares:
 		mean := a.sum.GetQuotient(a.count)
-		variance := max(0, a.squares.GetQuotient(a.count)-float64(mean*mean)) // The conversion forbids a fused operation.
+		// The float64 conversion forbids a fused multiply-add, whose rounding differs between processors.
+		variance := max(0, a.squares.GetQuotient(a.count)-float64(mean*mean))
 		if function == "stddev_over_time" {
 			return math.Sqrt(variance)
 		}

@@ -10,11 +10,11 @@ import (
 func TestExtremesIgnoreNaN(t *testing.T) {
 	for function, expected := range map[string]float64{"min_over_time": 1, "max_over_time": 2} {
 		aggregation := &syntax.RangeAggregation{Function: function}
-		extreme, reduced := getReduction(aggregation), accumulator{}
+		extreme, result := getReduction(aggregation), accumulator{}
 		for _, value := range []float64{math.NaN(), 2, 1, math.NaN()} {
-			reduced.add(&extreme, sample{value: value})
+			result.add(&extreme, sample{value: value})
 		}
-		if actual := reduced.getResult(&extreme, aggregation); actual != expected {
+		if actual := result.getResult(&extreme, aggregation); actual != expected {
 			t.Errorf("function=%s returned %v, expected %v", function, actual, expected)
 		}
 	}

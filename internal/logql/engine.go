@@ -54,40 +54,45 @@ type program struct {
 func parseTask(work task) (p *program, err error) {
 	p = &program{task: work}
 	if work.Samples != nil {
-		if p.aggregation, err = syntax.ParseRangeAggregation(work.Text); err != nil {
+		p.aggregation, err = syntax.ParseRangeAggregation(work.Text)
+		if err != nil {
 			return nil, err
 		}
 		p.log = &p.aggregation.Log
 		return p, nil
 	}
-	parsed, err := syntax.Parse(work.Text)
+	parsedQuery, err := syntax.Parse(work.Text)
 	if err != nil {
 		return nil, err
 	}
-	if p.log = parsed.Log; p.log == nil {
-		return nil, model.Errorf(model.CodeInvalidArgument, "query=%.200q is a metric query, but this endpoint needs a log query", work.Text)
+	p.log = parsedQuery.Log
+	if p.log == nil {
+		return nil, model.Errorf(model.CodeInvalidArgument,
+			"query=%.200q is a metric query, but this endpoint needs a log query", work.Text)
 	}
 	return p, nil
 }
 
 // newPipeline returns a pipeline for one goroutine.
 func (p *program) newPipeline(ctx context.Context) (*pipeline, error) {
-	compiled, err := compilePipeline(ctx, p.log)
+	logPipeline, err := compilePipeline(ctx, p.log)
 	switch {
 	case err != nil:
 		return nil, err
 	case p.Entries != nil:
-		compiled.demand = demand{needsText: true, needsStream: true, needsMetadata: true, needsParsed: true}
+		logPipeline.demand = demand{needsText: true, needsStream: true, needsMetadata: true, needsParsed: true}
 	case p.Samples != nil:
-		p.addSampleDemand(&compiled.demand)
+		p.addSampleDemand(&logPipeline.demand)
 	default:
-		compiled.demand = demand{}
+		logPipeline.demand = demand{}
 	}
-	return compiled, nil
+	return logPipeline, nil
 }
 
 func matchStream(matchers []*labels.Matcher, stream []Label) bool {
-	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(getLabel(stream, matcher.Name)) })
+	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
+		return !matcher.Matches(getLabel(stream, matcher.Name))
+	})
 }
 
 func compileTask(argument []byte) (query.Selector, error) {
@@ -102,14 +107,14 @@ func compileTask(argument []byte) (query.Selector, error) {
 	return query.Selector{
 		MatchOrigin: func(origin []byte) bool { return matchStream(p.log.Matchers, streamLabels.Get(origin)) },
 		Reduce: func(ctx context.Context, source *block.Block) ([]byte, error) {
-			compiled, err := p.newPipeline(ctx)
+			logPipeline, err := p.newPipeline(ctx)
 			switch {
 			case err != nil:
 				return nil, err
 			case p.Entries != nil:
-				return p.Entries.selectEntries(ctx, compiled, source)
+				return p.Entries.selectEntries(ctx, logPipeline, source)
 			case p.Samples != nil:
-				return p.aggregateSamples(ctx, compiled, source)
+				return p.aggregateSamples(ctx, logPipeline, source)
 			default:
 				return encodeStreams(source), nil
 			}
@@ -121,14 +126,14 @@ func compileTask(argument []byte) (query.Selector, error) {
 func (p *program) buildScan(
 	ctx context.Context, times model.TimeRange,
 ) (request query.ScanRequest, dropsLines bool, err error) {
-	compiled, err := p.newPipeline(ctx)
+	logPipeline, err := p.newPipeline(ctx)
 	if err != nil {
 		return request, false, err
 	}
 	return query.ScanRequest{
-		Signal: model.Logs, Times: times, Filter: compiled.filters, Columns: compiled.demand.listColumns(),
+		Signal: model.Logs, Times: times, Filter: logPipeline.filters, Columns: logPipeline.demand.listColumns(),
 		Selector: selectorName, SelectorArgument: wire.Marshal(p.task),
-	}, compiled.dropsLines, nil
+	}, logPipeline.dropsLines, nil
 }
 
 func appendLabelSet(buffer []byte, set []Label) []byte {
@@ -138,9 +143,9 @@ func appendLabelSet(buffer []byte, set []Label) []byte {
 	return buffer
 }
 
-func parseLabelSet(encoded string) []Label {
+func parseLabelSet(encodedSet string) []Label {
 	var set []Label
-	for reader := wire.NewReader([]byte(encoded)); len(reader.Remaining()) > 0; {
+	for reader := wire.NewReader([]byte(encodedSet)); len(reader.Remaining()) > 0; {
 		set = append(set, Label{Name: reader.ReadString(), Value: reader.ReadString()})
 	}
 	return set
@@ -157,7 +162,9 @@ func encodeStreams(source *block.Block) []byte {
 }
 
 // ListStreams returns the sorted label sets of the streams that match any of selectors and have a line in times.
-func (e *Engine) ListStreams(ctx context.Context, snapshot catalog.Snapshot, selectors []string, times model.TimeRange) ([][]Label, error) {
+func (e *Engine) ListStreams(
+	ctx context.Context, snapshot catalog.Snapshot, selectors []string, times model.TimeRange,
+) ([][]Label, error) {
 	const copyCount = 4 // A label set exists as a key, as labels and in the response.
 	memory := newGrowingReservation(ctx)
 	defer memory.Close()
@@ -187,8 +194,8 @@ func (e *Engine) ListStreams(ctx context.Context, snapshot catalog.Snapshot, sel
 		}
 	}
 	streams := make([][]Label, 0, len(encodedSets))
-	for encoded := range encodedSets {
-		streams = append(streams, parseLabelSet(encoded))
+	for encodedSet := range encodedSets {
+		streams = append(streams, parseLabelSet(encodedSet))
 	}
 	slices.SortFunc(streams, CompareLabelSets)
 	return streams, nil

@@ -31,7 +31,8 @@ func CompareEntries(a, b Entry) int {
 	if a.TimeNanos != b.TimeNanos {
 		return cmp.Compare(a.TimeNanos, b.TimeNanos)
 	}
-	return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Ordinal, b.Ordinal), cmp.Compare(a.Line, b.Line), CompareLabelSets(a.Labels, b.Labels),
+	return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Ordinal, b.Ordinal), cmp.Compare(a.Line, b.Line),
+		CompareLabelSets(a.Labels, b.Labels),
 		slices.CompareFunc(a.Labels, b.Labels, func(x, y Label) int { return cmp.Compare(x.Category, y.Category) }))
 }
 
@@ -47,7 +48,7 @@ type entryPartial struct {
 	Rows    query.ScannedRows
 }
 
-func (t *entryTask) orient(order int) int {
+func (t *entryTask) applyDirection(order int) int {
 	if t.IsBackward {
 		return -order
 	}
@@ -55,15 +56,15 @@ func (t *entryTask) orient(order int) int {
 }
 
 func (t *entryTask) keepFirst(entries []Entry) []Entry {
-	slices.SortFunc(entries, func(a, b Entry) int { return t.orient(CompareEntries(a, b)) })
+	slices.SortFunc(entries, func(a, b Entry) int { return t.applyDirection(CompareEntries(a, b)) })
 	return slices.Delete(entries, min(len(entries), t.Limit), len(entries))
 }
 
-func (t *entryTask) selectEntries(ctx context.Context, compiled *pipeline, source *block.Block) ([]byte, error) {
+func (t *entryTask) selectEntries(ctx context.Context, logPipeline *pipeline, source *block.Block) ([]byte, error) {
 	times, ordinals := source.GetTimes(), source.FindColumn(block.ColumnOrdinal, block.Int)
 	rows := slices.Clone(block.GetRowSequence(source.RowCount))
-	slices.SortFunc(rows, func(a, b uint32) int { return t.orient(cmp.Compare(times[a], times[b])) })
-	reader := newLineReader(source, &compiled.demand)
+	slices.SortFunc(rows, func(a, b uint32) int { return t.applyDirection(cmp.Compare(times[a], times[b])) })
+	reader := newLineReader(source, &logPipeline.demand)
 	var entries []Entry
 	var sizeBytes int64
 	memory := newGrowingReservation(ctx)
@@ -75,9 +76,10 @@ func (t *entryTask) selectEntries(ctx context.Context, compiled *pipeline, sourc
 		if len(entries) >= t.Limit && times[row] != entries[len(entries)-1].TimeNanos {
 			break
 		}
-		if current := reader.readLine(int(row)); compiled.process(current) {
+		if current := reader.readLine(int(row)); logPipeline.process(current) {
 			entries = append(entries, Entry{
-				TimeNanos: current.timeNanos, Line: current.text, Labels: slices.SortedFunc(slices.Values(current.labels), compareLabels),
+				TimeNanos: current.timeNanos, Line: current.text,
+				Labels: slices.SortedFunc(slices.Values(current.labels), compareLabels),
 				Source: source.GetOrigin(int(row)).Source, Ordinal: ordinals.GetRowInt(int(row)),
 			})
 			sizeBytes += measureEntries(entries[len(entries)-1:])
@@ -108,16 +110,17 @@ func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, req
 	if err != nil {
 		return nil, err
 	}
-	if scan.Limit, scan.Descending = request.Limit, request.IsBackward; dropsLines {
+	scan.Limit, scan.Descending = request.Limit, request.IsBackward
+	if dropsLines {
 		scan.Limit = max(minBatchRows, 2*request.Limit)
 	}
 	var entries []Entry
 	var sizeBytes int64
 	memory := newGrowingReservation(ctx)
 	defer memory.Close()
-	err = e.queries.ScanInBatches(ctx, snapshot, scan, func(encoded []byte) (query.ScannedRows, error) {
+	err = e.queries.ScanInBatches(ctx, snapshot, scan, func(data []byte) (query.ScannedRows, error) {
 		var partial entryPartial
-		err := wire.Unmarshal(encoded, &partial)
+		err := wire.Unmarshal(data, &partial)
 		entries, sizeBytes = append(entries, partial.Entries...), sizeBytes+measureEntries(partial.Entries)
 		if len(entries) >= 2*request.Limit || sizeBytes >= admission.GetRequestLimit(ctx)/2 {
 			entries = selection.keepFirst(entries)

@@ -24,7 +24,9 @@ func detectType(value string) string {
 	if _, err := strconv.ParseInt(value, 10, 64); err == nil {
 		return "int"
 	}
-	for unit, name := range [...]string{syntax.UnitNone: "float", syntax.UnitSeconds: "duration", syntax.UnitBytes: "bytes"} {
+	for unit, name := range [...]string{
+		syntax.UnitNone: "float", syntax.UnitSeconds: "duration", syntax.UnitBytes: "bytes",
+	} {
 		if _, err := syntax.Unit(unit).Parse(value); err == nil {
 			return name
 		}
@@ -58,7 +60,8 @@ func DetectFields(entries []Entry) []*Field {
 			if byName[name] == nil {
 				byName[name] = &Field{Name: name}
 			}
-			byName[name].Values, byName[name].Parsers = append(byName[name].Values, value), append(byName[name].Parsers, parsers...)
+			byName[name].Values, byName[name].Parsers = append(byName[name].Values,
+				value), append(byName[name].Parsers, parsers...)
 		}
 		for _, label := range entry.Labels {
 			if label.Category != CategoryStream {
@@ -75,7 +78,8 @@ func DetectFields(entries []Entry) []*Field {
 	for _, field := range fields {
 		slices.Sort(field.Values)
 		slices.Sort(field.Parsers)
-		field.Values, field.Parsers, field.Type = slices.Compact(field.Values), slices.Compact(field.Parsers), detectType(field.Values[0])
+		field.Values, field.Parsers, field.Type = slices.Compact(field.Values), slices.Compact(field.Parsers),
+			detectType(field.Values[0])
 		for _, value := range field.Values {
 			field.Type = combineTypes(field.Type, detectType(value))
 		}

@@ -78,7 +78,8 @@ func normalizeName(key string) string {
 	return name
 }
 
-// visitAttribute calls visit with the label of an attribute, or with one for each field of a map. Empty values are absent.
+// visitAttribute calls visit with the label of an attribute, or with one for each field of a map. Empty values are
+// absent.
 func visitAttribute(name string, value block.Value, visit func(name, value string)) {
 	if !value.IsMap() {
 		if text := value.String(); text != "" {
@@ -122,7 +123,9 @@ var recordFields = []recordField{
 	{labelLevel, []string{block.ColumnSeverityNumber, block.ColumnSeverityText}, bindLevel},
 	newTextField(block.ColumnSeverityText),
 	newIntField(block.ColumnSeverityNumber, func(number int64) string { return strconv.FormatInt(number, 10) }),
-	newIntField(block.ColumnSpanID, func(id int64) string { return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, uint64(id))) }),
+	newIntField(block.ColumnSpanID, func(id int64) string {
+		return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, uint64(id)))
+	}),
 	{labelTraceID, []string{block.ColumnTraceID}, func(source *block.Block) func(int) string {
 		ids := source.FindColumn(block.ColumnTraceID, block.Bytes)
 		return func(row int) string { return hex.EncodeToString(ids.GetRowBytes(row)) }
@@ -150,8 +153,8 @@ func bindLevel(source *block.Block) func(row int) string {
 }
 
 // streamLabels maps an encoded origin to its labels, sorted by name. Of equal names, the first attribute wins.
-var streamLabels = block.NewParseCache(32<<20, func(encoded []byte) []Label {
-	origin := block.ParseOrigin(encoded)
+var streamLabels = block.NewParseCache(32<<20, func(data []byte) []Label {
+	origin := block.ParseOrigin(data)
 	labels := []Label{{Name: labelService, Value: origin.Service}}
 	for _, attribute := range origin.Attributes {
 		visitAttribute(normalizeName(attribute.Key), attribute.Value, func(name, value string) {

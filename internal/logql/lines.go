@@ -42,7 +42,7 @@ func (d *demand) listColumns() []string {
 		}
 	}
 	for name := range d.names {
-		// Any character of a key can have become an underscore.
+		// Any character of a key can have become an underscore in name.
 		if prefix, _, _ := strings.Cut(name, "_"); name != labelError && name != labelErrorDetails {
 			columns = append(columns, block.AttributePrefix+prefix+"*")
 		}
@@ -121,20 +121,20 @@ type lineReader struct {
 	neededStream []Label
 }
 
-func newLineReader(source *block.Block, needed *demand) *lineReader {
+func newLineReader(source *block.Block, fieldDemand *demand) *lineReader {
 	r := &lineReader{
-		line: line{demand: needed}, source: source, times: source.GetTimes(),
+		line: line{demand: fieldDemand}, source: source, times: source.GetTimes(),
 		origins: source.FindColumn(block.ColumnOrigin, block.Bytes), originCode: -1,
 	}
 	for _, field := range recordFields {
-		if needed.needsMetadata || needed.isNamed(field.name) {
+		if fieldDemand.needsMetadata || fieldDemand.isNamed(field.name) {
 			r.fields = append(r.fields, boundField{field.name, field.bind(source)})
 		}
 	}
 	columns := source.GetAttributeColumns()
 	for index := range columns {
 		name := normalizeName(strings.TrimPrefix(columns[index].Name, block.AttributePrefix))
-		if needed.needsMetadata || needed.isNamed(name) || columns[index].Type == block.Nested {
+		if fieldDemand.needsMetadata || fieldDemand.isNamed(name) || columns[index].Type == block.Nested {
 			r.attributes = append(r.attributes, attributeColumn{name, &columns[index]})
 		}
 	}
@@ -151,8 +151,9 @@ func (r *lineReader) readLine(row int) *line {
 	}
 	r.timeNanos, r.labels = r.times[row], append(r.labels[:0], r.neededStream...)
 	if r.demand.needsText {
-		body, found := r.source.FindValue(block.ColumnBody, row)
-		if r.text = ""; found {
+		body, exists := r.source.FindValue(block.ColumnBody, row)
+		r.text = ""
+		if exists {
 			r.text = body.String()
 		}
 	}
@@ -162,7 +163,7 @@ func (r *lineReader) readLine(row int) *line {
 		}
 	}
 	for _, column := range r.attributes {
-		if valueIndex, found := column.FindValueIndex(row); found {
+		if valueIndex, exists := column.FindValueIndex(row); exists {
 			visitAttribute(column.name, column.GetValue(valueIndex), r.addAttribute)
 		}
 	}

@@ -15,9 +15,11 @@ import (
 	"github.com/epochstore/epochstore/internal/promquery"
 )
 
-// distributiveOperators has, for a range function, the vector aggregation that equals the function of all lines of a group.
+// distributiveOperators has, for a range function, the vector aggregation that equals the function of all lines of a
+// group.
 var distributiveOperators = map[string]parser.ItemType{
-	"count_over_time": parser.SUM, "bytes_over_time": parser.SUM, "sum_over_time": parser.SUM, "rate": parser.SUM, "bytes_rate": parser.SUM,
+	"count_over_time": parser.SUM, "bytes_over_time": parser.SUM, "sum_over_time": parser.SUM, "rate": parser.SUM,
+	"bytes_rate":    parser.SUM,
 	"min_over_time": parser.MIN, "max_over_time": parser.MAX,
 }
 
@@ -64,8 +66,11 @@ func invertPresence(present promql.Matrix, matchers []*labels.Matcher, stepCount
 
 // Evaluate calls use with the value of a metric query, which is valid only during that call: a promql.Matrix, or if
 // isInstant a promql.Vector or promql.Scalar. The time of a point is the index of its step.
-func (e *Engine) Evaluate(ctx context.Context, snapshot catalog.Snapshot, parsed *syntax.Query, steps Steps, isInstant bool, use func(parser.Value)) error {
-	expression, err := e.promQL.GetParser().ParseExpr(parsed.PromQL)
+func (e *Engine) Evaluate(
+	ctx context.Context, snapshot catalog.Snapshot, parsedQuery *syntax.Query, steps Steps, isInstant bool,
+	use func(parser.Value),
+) error {
+	expression, err := e.promQL.GetParser().ParseExpr(parsedQuery.PromQL)
 	if err != nil {
 		return model.Errorf(model.CodeInvalidArgument, "parse error in the query: %v", err)
 	}
@@ -78,12 +83,14 @@ func (e *Engine) Evaluate(ctx context.Context, snapshot catalog.Snapshot, parsed
 		if !isSelector {
 			return nil
 		}
-		aggregation := parsed.Ranges[selector.Name]
+		aggregation := parsedQuery.Ranges[selector.Name]
 		if aggregation == nil {
-			err = model.Errorf(model.CodeInvalidArgument, "parse error in the query: %s is not an expression", selector.Name)
+			err = model.Errorf(model.CodeInvalidArgument, "parse error in the query: %s is not an expression",
+				selector.Name)
 			return err
 		}
-		operands[selector.Name], err = e.evaluateRange(ctx, snapshot, aggregation, sampleTask{steps, findGrouping(aggregation, ancestors)})
+		operands[selector.Name], err = e.evaluateRange(ctx, snapshot, aggregation,
+			sampleTask{steps, findGrouping(aggregation, ancestors)})
 		if aggregation.Function == "absent_over_time" {
 			operands[selector.Name] = invertPresence(operands[selector.Name], aggregation.Log.Matchers, steps.Count)
 		}
@@ -101,7 +108,7 @@ func (e *Engine) Evaluate(ctx context.Context, snapshot catalog.Snapshot, parsed
 	if isInstant {
 		indexes.Interval = 0
 	}
-	value, err := reader.EvaluateOver(ctx, parsed.PromQL, indexes, operands)
+	value, err := reader.EvaluateOver(ctx, parsedQuery.PromQL, indexes, operands)
 	if _, isExecutionError := errors.AsType[promquery.ExecutionError](err); isExecutionError {
 		return model.Errorf(model.CodeInvalidArgument, "evaluate the query: %v", err)
 	} else if err != nil {

@@ -41,7 +41,8 @@ func visitJSON(object gjson.Result, visit func(name, value string)) {
 	var visitObject func(object gjson.Result, prefix string, depth int)
 	visitObject = func(object gjson.Result, prefix string, depth int) {
 		for key, value := range object.ForEach {
-			if fieldCount++; fieldCount > maxParsedFields {
+			fieldCount++
+			if fieldCount > maxParsedFields {
 				return
 			}
 			if name := normalizeName(prefix + key.Str); value.IsObject() && depth < maxJSONDepth {
@@ -62,7 +63,8 @@ func convertJSONPath(path string) (string, error) {
 	for remaining := path; remaining != "" || len(elements) == 0; {
 		match := pathElementPattern.FindStringSubmatch(remaining)
 		if match == nil {
-			return "", model.Errorf(model.CodeInvalidArgument, "json path=%q is not of a form such as a.b[0] or [\"a key\"]", path)
+			return "", model.Errorf(model.CodeInvalidArgument,
+				"json path=%q is not of a form such as a.b[0] or [\"a key\"]", path)
 		}
 		elements, remaining = append(elements, gjson.Escape(match[1]+match[2]+match[3])), remaining[len(match[0]):]
 	}
@@ -73,7 +75,8 @@ func compileJSONParser(parser *syntax.JSONParser) (stage, error) {
 	paths := make([]string, len(parser.Paths))
 	for index, extraction := range parser.Paths {
 		var err error
-		if paths[index], err = convertJSONPath(extraction.Value); err != nil {
+		paths[index], err = convertJSONPath(extraction.Value)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -140,7 +143,8 @@ func cutQuoted(text string) (value, remaining string, isValid bool) {
 func visitLogfmt(text string, isStrict bool, visit func(key, value string)) (isValid bool) {
 	isValid = true
 	for fieldCount := 0; fieldCount < maxParsedFields && (isValid || !isStrict); fieldCount++ {
-		if text = strings.TrimLeftFunc(text, isSpace); text == "" {
+		text = strings.TrimLeftFunc(text, isSpace)
+		if text == "" {
 			break
 		}
 		token, remaining := cutAtSpace(text)
@@ -149,7 +153,8 @@ func visitLogfmt(text string, isStrict bool, visit func(key, value string)) (isV
 		if isPairValid && strings.HasPrefix(value, `"`) {
 			value, remaining, isPairValid = cutQuoted(text[len(key)+1:])
 		}
-		if text, isValid = remaining, isValid && isPairValid; isPairValid {
+		text, isValid = remaining, isValid && isPairValid
+		if isPairValid {
 			visit(key, value)
 		}
 	}
@@ -193,17 +198,19 @@ type pattern struct{ literals, captures []string }
 var capturePattern = regexp.MustCompile(`<[a-zA-Z_][a-zA-Z0-9_]*>`)
 
 func parsePattern(text string) (pattern, error) {
-	var parsed pattern
+	var parsedPattern pattern
 	position := 0
 	for _, bounds := range capturePattern.FindAllStringIndex(text, -1) {
 		if position > 0 && position == bounds[0] {
-			return parsed, model.Errorf(model.CodeInvalidArgument, "pattern=%q has two captures without text between them", text)
+			return parsedPattern, model.Errorf(model.CodeInvalidArgument,
+				"pattern=%q has two captures without text between them", text)
 		}
-		parsed.literals, parsed.captures = append(parsed.literals, text[position:bounds[0]]), append(parsed.captures, text[bounds[0]+1:bounds[1]-1])
+		parsedPattern.literals, parsedPattern.captures = append(parsedPattern.literals,
+			text[position:bounds[0]]), append(parsedPattern.captures, text[bounds[0]+1:bounds[1]-1])
 		position = bounds[1]
 	}
-	parsed.literals = append(parsed.literals, text[position:])
-	return parsed, nil
+	parsedPattern.literals = append(parsedPattern.literals, text[position:])
+	return parsedPattern, nil
 }
 
 // extractCaptures gives a capture whose following literal is absent the rest of the line, and then stops.
@@ -223,9 +230,9 @@ func (p pattern) extractCaptures(l *line) bool {
 
 // formatRegexp returns the regular expression that matches the same whole lines, with captures that are not empty.
 func (p pattern) formatRegexp() string {
-	quoted := make([]string, len(p.literals))
+	quotedLiterals := make([]string, len(p.literals))
 	for index, literal := range p.literals {
-		quoted[index] = regexp.QuoteMeta(literal)
+		quotedLiterals[index] = regexp.QuoteMeta(literal)
 	}
-	return `(?s)^` + strings.Join(quoted, `.+`) + `$`
+	return `(?s)^` + strings.Join(quotedLiterals, `.+`) + `$`
 }

@@ -38,24 +38,24 @@ func compilePipeline(ctx context.Context, source *syntax.LogQuery) (*pipeline, e
 		}
 	}
 	hasStoredText, hasStoredLabels := true, true
-	for _, parsed := range source.Stages {
-		switch typed := parsed.(type) {
+	for _, parsedStage := range source.Stages {
+		switch typedStage := parsedStage.(type) {
 		case *syntax.LineFilter:
-			if err := p.addLineFilter(typed, hasStoredText); err != nil {
+			if err := p.addLineFilter(typedStage, hasStoredText); err != nil {
 				return nil, err
 			}
 			continue
 		case *syntax.LabelFilter:
-			p.addLabelFilter(typed, hasStoredLabels)
+			p.addLabelFilter(typedStage, hasStoredLabels)
 			continue
 		case *syntax.LineFormat, *syntax.Decolorize, *syntax.Unpack:
 			hasStoredText = false
 		}
-		compiled, err := p.compileTransformation(parsed)
+		compiledStage, err := p.compileTransformation(parsedStage)
 		if err != nil {
 			return nil, err
 		}
-		p.stages, hasStoredLabels = append(p.stages, compiled), false
+		p.stages, hasStoredLabels = append(p.stages, compiledStage), false
 	}
 	return p, nil
 }
@@ -92,11 +92,11 @@ func formatLineRegexp(filter *syntax.LineFilter) (string, error) {
 		case syntax.LineContains:
 			value = regexp.QuoteMeta(value)
 		case syntax.LinePattern:
-			parsed, err := parsePattern(value)
+			parsedPattern, err := parsePattern(value)
 			if err != nil {
 				return "", err
 			}
-			value = parsed.formatRegexp()
+			value = parsedPattern.formatRegexp()
 		}
 		alternatives[index] = value
 	}
@@ -124,9 +124,12 @@ func (p *pipeline) addLineFilter(filter *syntax.LineFilter, hasStoredText bool) 
 	// The query engine never matches an absent body, which is an empty line here.
 	canPushDown := hasStoredText && !filter.IsNegated && !isMatch("")
 	switch {
-	case !filter.IsNegated && filter.Kind != syntax.LinePattern && slices.Contains(filter.Values, ""): // Grafana's default.
+	// Grafana's default line filter is the empty string, which matches every line.
+	case !filter.IsNegated && filter.Kind != syntax.LinePattern && slices.Contains(filter.Values, ""):
 	case canPushDown && filter.Kind == syntax.LineContains && len(filter.Values) == 1:
-		p.filters = append(p.filters, query.Filter{Field: kernel.FieldBody, Op: query.OpContains, Value: filter.Values[0]})
+		p.filters = append(p.filters, query.Filter{
+			Field: kernel.FieldBody, Op: query.OpContains, Value: filter.Values[0],
+		})
 	case canPushDown && utf8.ValidString(source):
 		p.filters = append(p.filters, query.Filter{Field: kernel.FieldBody, Op: query.OpRegex, Value: source})
 	default:
@@ -138,7 +141,8 @@ func (p *pipeline) addLineFilter(filter *syntax.LineFilter, hasStoredText bool) 
 
 func (p *pipeline) addLabelFilter(filter *syntax.LabelFilter, hasStoredLabels bool) {
 	if matcher := filter.Matcher; hasStoredLabels && matcher != nil && matcher.Name == labelTraceID {
-		if values := listAcceptedValues(matcher); len(values) > 0 { // The stage remains, because the filter ignores case.
+		// The stage remains, because the filter ignores case.
+		if values := listAcceptedValues(matcher); len(values) > 0 {
 			p.filters = append(p.filters, query.Filter{Field: kernel.FieldTraceID, Op: query.OpIn, Value: values})
 		}
 	}
@@ -165,12 +169,14 @@ func (p *pipeline) compileLabelFilter(filter *syntax.LabelFilter) stage {
 			return isPresent && (!isValid || compare(number, filter.Number))
 		}
 	}
-	operands, decisiveResult := make([]stage, len(filter.Operands)), filter.Operator == "or"
+	operands, shortCircuitResult := make([]stage, len(filter.Operands)), filter.Operator == "or"
 	for index, operand := range filter.Operands {
 		operands[index] = p.compileLabelFilter(operand)
 	}
 	return func(l *line) bool {
-		return slices.ContainsFunc(operands, func(operand stage) bool { return operand(l) == decisiveResult }) == decisiveResult
+		return slices.ContainsFunc(operands, func(operand stage) bool {
+			return operand(l) == shortCircuitResult
+		}) == shortCircuitResult
 	}
 }
 
@@ -182,7 +188,8 @@ func parseLabel(l *line, name string, unit syntax.Unit, errorKind string) (numbe
 	}
 	number, err := unit.Parse(text)
 	if err != nil {
-		l.setError(errorKind, fmt.Sprintf("label %s=%.100q is not a %s", name, text, [...]string{"number", "duration", "size"}[unit]))
+		l.setError(errorKind,
+			fmt.Sprintf("label %s=%.100q is not a %s", name, text, [...]string{"number", "duration", "size"}[unit]))
 		return 0, true, false
 	}
 	return number, true, true
@@ -191,43 +198,43 @@ func parseLabel(l *line, name string, unit syntax.Unit, errorKind string) (numbe
 var colorPattern = regexp.MustCompile("\x1b\\[[0-9;]*[a-zA-Z]")
 
 // compileTransformation compiles a stage that is not a filter.
-func (p *pipeline) compileTransformation(parsed syntax.Stage) (stage, error) {
-	switch typed := parsed.(type) {
+func (p *pipeline) compileTransformation(parsedStage syntax.Stage) (stage, error) {
+	switch typedStage := parsedStage.(type) {
 	case *syntax.LineFormat:
-		compiled, err := compileTemplate(typed.Template, &p.demand)
+		compiledTemplate, err := compileTemplate(typedStage.Template, &p.demand)
 		return func(l *line) bool {
-			if text, isValid := compiled.render(l); isValid {
+			if text, isValid := compiledTemplate.render(l); isValid {
 				l.text = text
 			}
 			return true
 		}, err
 	case *syntax.LabelFormat:
-		return p.compileLabelFormat(typed)
+		return p.compileLabelFormat(typedStage)
 	case *syntax.LabelSelection:
-		return p.compileLabelSelection(typed), nil
+		return p.compileLabelSelection(typedStage), nil
 	case *syntax.Unwrap:
-		p.demand.addNames(typed.Name)
+		p.demand.addNames(typedStage.Name)
 		return func(l *line) (isPresent bool) {
-			l.value, isPresent, _ = parseLabel(l, typed.Name, typed.Unit, "SampleExtractionErr")
+			l.value, isPresent, _ = parseLabel(l, typedStage.Name, typedStage.Unit, "SampleExtractionErr")
 			return isPresent
 		}, nil
 	default:
 		p.demand.needsText = true
-		return compileParser(parsed)
+		return compileParser(parsedStage)
 	}
 }
 
-func compileParser(parsed syntax.Stage) (stage, error) {
-	switch typed := parsed.(type) {
+func compileParser(parsedStage syntax.Stage) (stage, error) {
+	switch typedStage := parsedStage.(type) {
 	case *syntax.JSONParser:
-		return compileJSONParser(typed)
+		return compileJSONParser(typedStage)
 	case *syntax.LogfmtParser:
-		return compileLogfmtParser(typed), nil
+		return compileLogfmtParser(typedStage), nil
 	case *syntax.RegexpParser:
-		return compileRegexpParser(typed.Expression), nil
+		return compileRegexpParser(typedStage.Expression), nil
 	case *syntax.PatternParser:
-		compiled, err := parsePattern(typed.Pattern)
-		return compiled.extractCaptures, err
+		compiledPattern, err := parsePattern(typedStage.Pattern)
+		return compiledPattern.extractCaptures, err
 	case *syntax.Unpack:
 		return withObject(unpackLine), nil
 	default:
@@ -241,10 +248,13 @@ func compileParser(parsed syntax.Stage) (stage, error) {
 func (p *pipeline) compileLabelFormat(format *syntax.LabelFormat) (stage, error) {
 	templates := make([]*lineTemplate, len(format.Assignments))
 	for index, assignment := range format.Assignments {
-		var err error
 		if assignment.IsName {
 			p.demand.addNames(assignment.Value)
-		} else if templates[index], err = compileTemplate(assignment.Value, &p.demand); err != nil {
+			continue
+		}
+		var err error
+		templates[index], err = compileTemplate(assignment.Value, &p.demand)
+		if err != nil {
 			return nil, err
 		}
 	}

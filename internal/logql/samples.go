@@ -47,18 +47,21 @@ type stepRange struct{ first, last int64 }
 func (p *program) findSteps(timeNanos int64) stepRange {
 	steps := &p.Samples.Steps
 	findStep := func(timeNanos int64) int64 { // The first step at or after timeNanos.
-		return model.FloorTime(timeNanos-steps.StartNanos+steps.IntervalNanos-1, steps.IntervalNanos) / steps.IntervalNanos
+		return model.FloorTime(timeNanos-steps.StartNanos+steps.IntervalNanos-1,
+			steps.IntervalNanos) / steps.IntervalNanos
 	}
-	return stepRange{max(0, findStep(timeNanos)), min(int64(steps.Count), findStep(timeNanos+int64(p.aggregation.Range))) - 1}
+	return stepRange{
+		max(0, findStep(timeNanos)), min(int64(steps.Count), findStep(timeNanos+int64(p.aggregation.Range))) - 1,
+	}
 }
 
-func (p *program) addSampleDemand(needed *demand) {
-	needed.needsText = needed.needsText || strings.HasPrefix(p.aggregation.Function, "bytes_")
+func (p *program) addSampleDemand(fieldDemand *demand) {
+	fieldDemand.needsText = fieldDemand.needsText || strings.HasPrefix(p.aggregation.Function, "bytes_")
 	if grouping := p.Samples.Grouping; grouping != nil && !grouping.IsWithout {
-		needed.addNames(grouping.Names...)
+		fieldDemand.addNames(grouping.Names...)
 	} else {
-		needed.needsStream, needed.needsParsed = true, true
-		needed.addNames(labelLevel)
+		fieldDemand.needsStream, fieldDemand.needsParsed = true, true
+		fieldDemand.addNames(labelLevel)
 	}
 }
 
@@ -80,12 +83,12 @@ func (t *table) getAccumulator(labelSet []byte, steps stepRange) *accumulator {
 		accumulators = map[stepRange]*accumulator{}
 		t.series[string(labelSet)], t.sizeBytes = accumulators, t.sizeBytes+int64(len(labelSet))+seriesOverheadBytes
 	}
-	found := accumulators[steps]
-	if found == nil {
-		found = &accumulator{}
-		accumulators[steps], t.sizeBytes = found, t.sizeBytes+accumulatorBytes
+	stepAccumulator := accumulators[steps]
+	if stepAccumulator == nil {
+		stepAccumulator = &accumulator{}
+		accumulators[steps], t.sizeBytes = stepAccumulator, t.sizeBytes+accumulatorBytes
 	}
-	return found
+	return stepAccumulator
 }
 
 func (t *table) mergePartial(partial []byte) error {
@@ -93,33 +96,34 @@ func (t *table) mergePartial(partial []byte) error {
 	for len(reader.Remaining()) > 0 {
 		labelSet := reader.ReadBytes()
 		for range reader.ReadCount() {
-			merged := t.getAccumulator(labelSet, stepRange{reader.ReadVarint(), reader.ReadVarint()})
-			t.sizeBytes -= merged.histogram.GetSizeBytes()
-			merged.mergeEncoded(&t.reduction, &reader)
-			t.sizeBytes += merged.histogram.GetSizeBytes()
+			target := t.getAccumulator(labelSet, stepRange{reader.ReadVarint(), reader.ReadVarint()})
+			t.sizeBytes -= target.histogram.GetSizeBytes()
+			target.mergeEncoded(&t.reduction, &reader)
+			t.sizeBytes += target.histogram.GetSizeBytes()
 		}
 	}
 	return reader.Err()
 }
 
 // selectSeriesLabels removes the labels that do not identify the series of l, and sorts the others.
-func (p *program) selectSeriesLabels(l *line, unwrapped string) []Label {
+func (p *program) selectSeriesLabels(l *line, unwrapLabel string) []Label {
 	grouping := p.Samples.Grouping
 	set := slices.DeleteFunc(l.labels, func(label Label) bool {
-		return label.Value == "" || label.Name == unwrapped || grouping != nil && slices.Contains(grouping.Names, label.Name) == grouping.IsWithout
+		return label.Value == "" || label.Name == unwrapLabel ||
+			grouping != nil && slices.Contains(grouping.Names, label.Name) == grouping.IsWithout
 	})
 	slices.SortFunc(set, compareLabels)
 	return set
 }
 
-func (p *program) aggregateSamples(ctx context.Context, compiled *pipeline, source *block.Block) ([]byte, error) {
-	var unwrapped string
-	for _, parsed := range p.log.Stages {
-		if unwrap, isUnwrap := parsed.(*syntax.Unwrap); isUnwrap {
-			unwrapped = unwrap.Name
+func (p *program) aggregateSamples(ctx context.Context, logPipeline *pipeline, source *block.Block) ([]byte, error) {
+	var unwrapLabel string
+	for _, parsedStage := range p.log.Stages {
+		if unwrap, isUnwrap := parsedStage.(*syntax.Unwrap); isUnwrap {
+			unwrapLabel = unwrap.Name
 		}
 	}
-	t, reader := newTable(p.aggregation), newLineReader(source, &compiled.demand)
+	t, reader := newTable(p.aggregation), newLineReader(source, &logPipeline.demand)
 	var labelSet []byte
 	memory := newGrowingReservation(ctx)
 	defer memory.Close()
@@ -132,17 +136,18 @@ func (p *program) aggregateSamples(ctx context.Context, compiled *pipeline, sour
 			continue
 		}
 		current := reader.readLine(row)
-		if !compiled.process(current) {
+		if !logPipeline.process(current) {
 			continue
 		}
 		if kind := current.getLabel(labelError); kind != "" {
-			return nil, model.Errorf(model.CodeInvalidArgument, `pipeline error=%s for a line of service=%s: %s. Add | __error__="" to skip such lines`,
+			return nil, model.Errorf(model.CodeInvalidArgument,
+				`pipeline error=%s for a line of service=%s: %s. Add | __error__="" to skip such lines`,
 				kind, getLabel(current.stream, labelService), current.getLabel(labelErrorDetails))
 		}
-		if unwrapped == "" {
+		if unwrapLabel == "" {
 			current.value = float64(len(current.text))
 		}
-		labelSet = appendLabelSet(labelSet[:0], p.selectSeriesLabels(current, unwrapped))
+		labelSet = appendLabelSet(labelSet[:0], p.selectSeriesLabels(current, unwrapLabel))
 		t.getAccumulator(labelSet, steps).add(&t.reduction, sample{timeNanos, current.value})
 		if err := memory.growTo(tableCopyCount * t.sizeBytes); err != nil {
 			return nil, err
@@ -151,19 +156,23 @@ func (p *program) aggregateSamples(ctx context.Context, compiled *pipeline, sour
 	var partial []byte
 	for labelSet, accumulators := range t.series {
 		partial = binary.AppendUvarint(wire.AppendBytes(partial, labelSet), uint64(len(accumulators)))
-		for steps, accumulated := range accumulators {
-			partial = accumulated.appendEncoded(&t.reduction, binary.AppendVarint(binary.AppendVarint(partial, steps.first), steps.last))
+		for steps, stepAccumulator := range accumulators {
+			partial = stepAccumulator.appendEncoded(&t.reduction,
+				binary.AppendVarint(binary.AppendVarint(partial, steps.first), steps.last))
 		}
 	}
 	return partial, nil
 }
 
 // evaluateRange returns the series of a range aggregation. The time of a point is the index of its step.
-func (e *Engine) evaluateRange(ctx context.Context, snapshot catalog.Snapshot, aggregation *syntax.RangeAggregation, work sampleTask) (promql.Matrix, error) {
+func (e *Engine) evaluateRange(
+	ctx context.Context, snapshot catalog.Snapshot, aggregation *syntax.RangeAggregation, work sampleTask,
+) (promql.Matrix, error) {
 	work.Steps.StartNanos -= int64(aggregation.Offset)
 	p := &program{task: task{Text: aggregation.Text, Samples: &work}, log: &aggregation.Log, aggregation: aggregation}
 	request, _, err := p.buildScan(ctx, model.TimeRange{
-		Start: work.Steps.StartNanos - int64(aggregation.Range) + 1, End: work.Steps.GetTime(int64(work.Steps.Count-1)) + 1,
+		Start: work.Steps.StartNanos - int64(aggregation.Range) + 1,
+		End:   work.Steps.GetTime(int64(work.Steps.Count-1)) + 1,
 	})
 	if err != nil {
 		return nil, err
@@ -208,22 +217,26 @@ func (t *table) buildMatrix(ctx context.Context, aggregation *syntax.RangeAggreg
 }
 
 // computePoints merges the accumulators of each window. Both ends of their step ranges ascend with time.
-func (t *table) computePoints(ctx context.Context, aggregation *syntax.RangeAggregation, accumulators map[stepRange]*accumulator) []promql.FPoint {
-	ranges := slices.SortedFunc(maps.Keys(accumulators), func(a, b stepRange) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last)) })
-	ordered := make([]*accumulator, len(ranges))
+func (t *table) computePoints(
+	ctx context.Context, aggregation *syntax.RangeAggregation, accumulators map[stepRange]*accumulator,
+) []promql.FPoint {
+	ranges := slices.SortedFunc(maps.Keys(accumulators), func(a, b stepRange) int {
+		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last))
+	})
+	orderedAccumulators := make([]*accumulator, len(ranges))
 	for index, steps := range ranges {
-		ordered[index] = accumulators[steps]
+		orderedAccumulators[index] = accumulators[steps]
 	}
 	var points []promql.FPoint
 	for step := int64(0); len(ranges) > 0 && (step%rowsPerYield != 0 || admission.Yield(ctx) == nil); step++ {
 		step = max(step, ranges[0].first)
 		var window accumulator
 		for index := 0; index < len(ranges) && ranges[index].first <= step; index++ {
-			window.merge(&t.reduction, ordered[index])
+			window.merge(&t.reduction, orderedAccumulators[index])
 		}
 		points = append(points, promql.FPoint{T: step, F: window.getResult(&t.reduction, aggregation)})
 		for len(ranges) > 0 && ranges[0].last <= step {
-			ranges, ordered = ranges[1:], ordered[1:]
+			ranges, orderedAccumulators = ranges[1:], orderedAccumulators[1:]
 		}
 	}
 	return points

@@ -41,7 +41,9 @@ func toInt(value any) int64 {
 	return int64(toFloat(value))
 }
 
-func newFold[Number int64 | float64](convert func(any) Number, combine func(a, b Number) Number) func(any, ...any) Number {
+func newFold[Number int64 | float64](
+	convert func(any) Number, combine func(a, b Number) Number,
+) func(any, ...any) Number {
 	return func(first any, others ...any) Number {
 		result := convert(first)
 		for _, other := range others {
@@ -60,7 +62,9 @@ func limitGrowth(maxResultBytes int, compute func() string) (string, error) {
 }
 
 func replaceText(text, old, replacement string, count int) (string, error) {
-	return limitGrowth(len(text)+strings.Count(text, old)*len(replacement), func() string { return strings.Replace(text, old, replacement, count) })
+	return limitGrowth(len(text)+strings.Count(text, old)*len(replacement), func() string {
+		return strings.Replace(text, old, replacement, count)
+	})
 }
 
 func formatValues(format string, values ...any) (string, error) {
@@ -68,7 +72,9 @@ func formatValues(format string, values ...any) (string, error) {
 	if widthPattern.MatchString(format) {
 		return "", errors.New("a width or precision exceeds 999")
 	}
-	return limitGrowth(len(format)+strings.Count(format, "%")*(len(fmt.Sprint(values...))+maxWidth), func() string { return fmt.Sprintf(format, values...) })
+	return limitGrowth(len(format)+strings.Count(format, "%")*(len(fmt.Sprint(values...))+maxWidth), func() string {
+		return fmt.Sprintf(format, values...)
+	})
 }
 
 func sliceText(start, end int, text string) string {
@@ -95,9 +101,12 @@ func alignText(width int, text string, isLeft bool) (string, error) {
 var templateFunctions = template.FuncMap{
 	"lower": strings.ToLower, "upper": strings.ToUpper, "trim": strings.TrimSpace,
 	"ToLower": strings.ToLower, "ToUpper": strings.ToUpper, "TrimSpace": strings.TrimSpace, "Trim": strings.Trim,
-	"TrimLeft": strings.TrimLeft, "TrimRight": strings.TrimRight, "TrimPrefix": strings.TrimPrefix, "TrimSuffix": strings.TrimSuffix,
-	"Replace": replaceText, "printf": formatValues, "substr": sliceText, "urldecode": url.QueryUnescape,
-	"replace":    func(old, replacement, text string) (string, error) { return replaceText(text, old, replacement, -1) },
+	"TrimLeft": strings.TrimLeft, "TrimRight": strings.TrimRight, "TrimPrefix": strings.TrimPrefix,
+	"TrimSuffix": strings.TrimSuffix,
+	"Replace":    replaceText, "printf": formatValues, "substr": sliceText, "urldecode": url.QueryUnescape,
+	"replace": func(old, replacement, text string) (string, error) {
+		return replaceText(text, old, replacement, -1)
+	},
 	"trimAll":    func(characters, text string) string { return strings.Trim(text, characters) },
 	"trimPrefix": func(prefix, text string) string { return strings.TrimPrefix(text, prefix) },
 	"trimSuffix": func(suffix, text string) string { return strings.TrimSuffix(text, suffix) },
@@ -120,17 +129,22 @@ var templateFunctions = template.FuncMap{
 		return limitGrowth(len(text), func() string { return base64.StdEncoding.EncodeToString([]byte(text)) })
 	},
 	"b64dec": func(text string) (string, error) {
-		decoded, err := base64.StdEncoding.DecodeString(text)
-		return string(decoded), err
+		decodedBytes, err := base64.StdEncoding.DecodeString(text)
+		return string(decodedBytes), err
 	},
 
 	"int": toInt, "float64": toFloat,
 	"duration": syntax.UnitSeconds.Parse, "duration_seconds": syntax.UnitSeconds.Parse, "bytes": syntax.UnitBytes.Parse,
-	"add": newFold(toInt, func(a, b int64) int64 { return a + b }), "addf": newFold(toFloat, func(a, b float64) float64 { return a + b }),
-	"sub": newFold(toInt, func(a, b int64) int64 { return a - b }), "subf": newFold(toFloat, func(a, b float64) float64 { return a - b }),
-	"mul": newFold(toInt, func(a, b int64) int64 { return a * b }), "mulf": newFold(toFloat, func(a, b float64) float64 { return a * b }),
-	"div": newFold(toInt, func(a, b int64) int64 { return a / b }), "divf": newFold(toFloat, func(a, b float64) float64 { return a / b }),
-	"mod": newFold(toInt, func(a, b int64) int64 { return a % b }), // text/template turns a division by zero into an error.
+	"add":  newFold(toInt, func(a, b int64) int64 { return a + b }),
+	"addf": newFold(toFloat, func(a, b float64) float64 { return a + b }),
+	"sub":  newFold(toInt, func(a, b int64) int64 { return a - b }),
+	"subf": newFold(toFloat, func(a, b float64) float64 { return a - b }),
+	"mul":  newFold(toInt, func(a, b int64) int64 { return a * b }),
+	"mulf": newFold(toFloat, func(a, b float64) float64 { return a * b }),
+	"div":  newFold(toInt, func(a, b int64) int64 { return a / b }),
+	"divf": newFold(toFloat, func(a, b float64) float64 { return a / b }),
+	// text/template turns a division by zero into an error.
+	"mod": newFold(toInt, func(a, b int64) int64 { return a % b }),
 
 	"unixEpoch":       func(value time.Time) string { return strconv.FormatInt(value.Unix(), 10) },
 	"unixEpochMillis": func(value time.Time) string { return strconv.FormatInt(value.UnixMilli(), 10) },
@@ -154,7 +168,7 @@ type lineTemplate struct {
 	expressions map[string]limitedRegexp
 }
 
-func compileTemplate(text string, needed *demand) (*lineTemplate, error) {
+func compileTemplate(text string, fieldDemand *demand) (*lineTemplate, error) {
 	t := &lineTemplate{values: map[string]string{}, expressions: map[string]limitedRegexp{}}
 	functions := template.FuncMap{
 		"__line__":      func() string { return t.current.text },
@@ -165,53 +179,58 @@ func compileTemplate(text string, needed *demand) (*lineTemplate, error) {
 	}
 	maps.Copy(functions, templateFunctions)
 	var err error
-	if t.template, err = template.New("").Option("missingkey=zero").Funcs(functions).Parse(text); err == nil {
-		err = checkTemplateNode(t.template.Root, functions, needed)
+	t.template, err = template.New("").Option("missingkey=zero").Funcs(functions).Parse(text)
+	if err == nil {
+		err = checkTemplateNode(t.template.Root, functions, fieldDemand)
 	}
 	if err != nil {
-		return nil, model.Errorf(model.CodeInvalidArgument, "template=%.200q is invalid or not supported: %v", text, err)
+		return nil, model.Errorf(model.CodeInvalidArgument, "template=%.200q is invalid or not supported: %v",
+			text, err)
 	}
 	return t, nil
 }
 
-// checkTemplateNode refuses what is unbounded, and adds what node reads to needed.
-func checkTemplateNode(node parse.Node, functions template.FuncMap, needed *demand) error {
+// checkTemplateNode refuses what is unbounded, and adds what node reads to fieldDemand.
+func checkTemplateNode(node parse.Node, functions template.FuncMap, fieldDemand *demand) error {
 	var children []parse.Node
-	switch typed := node.(type) {
+	switch typedNode := node.(type) {
 	case *parse.ListNode:
-		if typed != nil {
-			children = typed.Nodes
+		if typedNode != nil {
+			children = typedNode.Nodes
 		}
 	case *parse.ActionNode:
-		children = append(children, typed.Pipe)
+		children = append(children, typedNode.Pipe)
 	case *parse.IfNode:
-		children = append(children, typed.Pipe, typed.List, typed.ElseList)
+		children = append(children, typedNode.Pipe, typedNode.List, typedNode.ElseList)
 	case *parse.PipeNode:
-		if len(typed.Decl) > 0 {
+		if len(typedNode.Decl) > 0 {
 			return errors.New("variables are not supported")
 		}
-		for _, command := range typed.Cmds {
+		for _, command := range typedNode.Cmds {
 			children = append(children, command.Args...)
 		}
 	case *parse.FieldNode:
-		needed.addNames(typed.Ident[0])
+		fieldDemand.addNames(typedNode.Ident[0])
 	case *parse.IdentifierNode:
-		if needed.needsText = needed.needsText || typed.Ident == "__line__"; functions[typed.Ident] == nil && !slices.Contains(builtinFunctions, typed.Ident) {
-			return fmt.Errorf("function=%s is not supported", typed.Ident)
+		fieldDemand.needsText = fieldDemand.needsText || typedNode.Ident == "__line__"
+		if functions[typedNode.Ident] == nil && !slices.Contains(builtinFunctions, typedNode.Ident) {
+			return fmt.Errorf("function=%s is not supported", typedNode.Ident)
 		}
 	case *parse.TextNode, *parse.StringNode, *parse.NumberNode, *parse.BoolNode, *parse.CommentNode:
 	default:
 		return fmt.Errorf("%.40q is not supported", node)
 	}
 	for _, child := range children {
-		if err := checkTemplateNode(child, functions, needed); err != nil {
+		if err := checkTemplateNode(child, functions, fieldDemand); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *lineTemplate) newReplacer(replace func(*regexp.Regexp, string, string) string) func(string, string, string) (string, error) {
+func (t *lineTemplate) newReplacer(
+	replace func(*regexp.Regexp, string, string) string,
+) func(string, string, string) (string, error) {
 	const maxCachedExpressions = 16
 	return func(source, text, replacement string) (string, error) {
 		expression := t.expressions[source]
@@ -229,7 +248,8 @@ func (t *lineTemplate) newReplacer(replace func(*regexp.Regexp, string, string) 
 			}
 		}
 		expression.checkText(text)
-		maxResultBytes := len(text)*(1+strings.Count(replacement, "$")) + len(expression.FindAllStringIndex(text, maxTemplateBytes))*len(replacement)
+		maxResultBytes := len(text)*(1+strings.Count(replacement, "$")) +
+			len(expression.FindAllStringIndex(text, maxTemplateBytes))*len(replacement)
 		return limitGrowth(maxResultBytes, func() string { return replace(expression.Regexp, text, replacement) })
 	}
 }

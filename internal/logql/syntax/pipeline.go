@@ -9,7 +9,8 @@ import (
 )
 
 var matchTypes = map[string]labels.MatchType{
-	"=": labels.MatchEqual, "==": labels.MatchEqual, "!=": labels.MatchNotEqual, "=~": labels.MatchRegexp, "!~": labels.MatchNotRegexp,
+	"=": labels.MatchEqual, "==": labels.MatchEqual, "!=": labels.MatchNotEqual, "=~": labels.MatchRegexp,
+	"!~": labels.MatchNotRegexp,
 }
 
 // limitPattern returns pattern, or "" after an error, such as regular expressions that are too large.
@@ -63,7 +64,8 @@ func (s *scanner) readLineFilter(operator string) *LineFilter {
 	filter := &LineFilter{Kind: LineFilterKind(strings.IndexByte("=~>", operator[1])), IsNegated: operator[0] == '!'}
 	for hasMore := true; hasMore; hasMore = s.acceptKeyword("or") {
 		value := s.readString()
-		if filter.Values = append(filter.Values, value); filter.Kind == LineRegexp {
+		filter.Values = append(filter.Values, value)
+		if filter.Kind == LineRegexp {
 			_, err := regexp.Compile(s.limitPattern(value))
 			s.check(err)
 		}
@@ -83,7 +85,8 @@ func (s *scanner) readStage() Stage {
 		parser := &LogfmtParser{}
 		for strings.HasPrefix(s.peek(), "--") {
 			flag := s.expect("--strict", "--keep-empty")
-			parser.IsStrict, parser.KeepsEmpty = parser.IsStrict || flag == "--strict", parser.KeepsEmpty || flag == "--keep-empty"
+			parser.IsStrict, parser.KeepsEmpty = parser.IsStrict || flag == "--strict", parser.KeepsEmpty ||
+				flag == "--keep-empty"
 		}
 		parser.Keys = s.readExtractions()
 		return parser
@@ -134,7 +137,9 @@ func (s *scanner) readLabelFormat() *LabelFormat {
 		} else {
 			assignment.Value, assignment.IsName = s.readName(), true
 		}
-		if slices.ContainsFunc(format.Assignments, func(other Assignment) bool { return other.Name == assignment.Name }) {
+		if slices.ContainsFunc(format.Assignments, func(other Assignment) bool {
+			return other.Name == assignment.Name
+		}) {
 			s.fail("label_format sets label=%s twice", assignment.Name)
 		}
 		format.Assignments = append(format.Assignments, assignment)

@@ -30,7 +30,8 @@ var (
 		"stddev_over_time": sampleFunction, "stdvar_over_time": sampleFunction,
 	}
 	// vectorKeywords are the other words that can precede a parenthesis.
-	vectorKeywords = strings.Fields(`sum avg min max count stddev stdvar topk bottomk sort sort_desc vector label_replace
+	vectorKeywords = strings.Fields(
+		`sum avg min max count stddev stdvar topk bottomk sort sort_desc vector label_replace
 		by without on ignoring group_left group_right bool and or unless`)
 )
 
@@ -74,7 +75,8 @@ func Parse(text string) (*Query, error) {
 func (s *scanner) isLogQueryNext() bool {
 	lookahead := *s
 	for symbol := "("; symbol == "("; {
-		if symbol = lookahead.accept("(", "{"); symbol == "{" {
+		symbol = lookahead.accept("(", "{")
+		if symbol == "{" {
 			return true
 		}
 	}
@@ -135,7 +137,8 @@ func (s *scanner) readMetricQuery() *Query {
 }
 
 func isLabelListKeyword(word string) bool {
-	return slices.Contains([]string{"by", "without", "on", "ignoring", "group_left", "group_right"}, strings.ToLower(word))
+	return slices.Contains([]string{"by", "without", "on", "ignoring", "group_left", "group_right"},
+		strings.ToLower(word))
 }
 
 func findUnwrap(stages []Stage) int {
@@ -150,7 +153,8 @@ func (s *scanner) readRangeAggregation() *RangeAggregation {
 	result := &RangeAggregation{Function: s.readName()}
 	if s.expect("("); result.Function == "quantile_over_time" {
 		var unit Unit
-		if result.Quantile, unit = s.readQuantity(); unit != UnitNone || !(result.Quantile >= 0 && result.Quantile <= 1) {
+		result.Quantile, unit = s.readQuantity()
+		if unit != UnitNone || !(result.Quantile >= 0 && result.Quantile <= 1) {
 			s.fail("quantile=%v is outside [0, 1]", result.Quantile)
 		}
 		s.expect(",")
@@ -175,15 +179,15 @@ func (s *scanner) readRangeAggregation() *RangeAggregation {
 }
 
 func (s *scanner) validateRangeAggregation(r *RangeAggregation) {
-	accepted, unwrapIndex := rangeFunctions[r.Function], findUnwrap(r.Log.Stages)
+	functionSignature, unwrapIndex := rangeFunctions[r.Function], findUnwrap(r.Log.Stages)
 	switch {
 	case r.Range <= 0 || r.Range > maxRange || r.Offset.Abs() > maxRange:
 		s.fail("range=%s must be positive, and it and offset=%s at most 10 years", r.Range, r.Offset)
-	case unwrapIndex < 0 && !accepted.acceptsLines:
+	case unwrapIndex < 0 && !functionSignature.acceptsLines:
 		s.fail("function=%s needs an unwrap stage", r.Function)
-	case unwrapIndex >= 0 && !accepted.acceptsUnwrap:
+	case unwrapIndex >= 0 && !functionSignature.acceptsUnwrap:
 		s.fail("function=%s does not take an unwrap stage", r.Function)
-	case r.Grouping != nil && !accepted.acceptsGrouping:
+	case r.Grouping != nil && !functionSignature.acceptsGrouping:
 		s.fail("function=%s does not take by or without; use sum by (...) (%[1]s(...))", r.Function)
 	case unwrapIndex >= 0:
 		for _, stage := range r.Log.Stages[unwrapIndex+1:] {

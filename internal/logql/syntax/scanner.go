@@ -31,7 +31,8 @@ type scanner struct {
 
 func (s *scanner) fail(format string, arguments ...any) {
 	if s.err == nil {
-		s.err = model.Errorf(model.CodeInvalidArgument, "parse error at offset=%d of the query: %s", s.position, fmt.Sprintf(format, arguments...))
+		s.err = model.Errorf(model.CodeInvalidArgument, "parse error at offset=%d of the query: %s",
+			s.position, fmt.Sprintf(format, arguments...))
 	}
 	s.position = len(s.text)
 }
@@ -88,7 +89,8 @@ func (s *scanner) acceptKeyword(keyword string) bool {
 
 func (s *scanner) readToken(pattern *regexp.Regexp, description string) string {
 	token := pattern.FindString(s.peek())
-	if s.position += len(token); token == "" {
+	s.position += len(token)
+	if token == "" {
 		s.failExpecting(description)
 	}
 	return token
