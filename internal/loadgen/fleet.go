@@ -122,7 +122,8 @@ func NewFleet(config Config) (*Fleet, error) {
 	fleet.computeRates()
 	fleet.allocateHosts(r)
 	for _, current := range fleet.services {
-		// A partition or a short run touches few services, so these are built on first use.
+		// A partition or a short run touches few services, so the log catalogs and metric layouts are built on first
+		// use.
 		current.getLogCatalog = sync.OnceValue(func() *logCatalog { return fleet.newLogCatalog(current) })
 		current.getMetricLayout = sync.OnceValue(func() *metricLayout { return fleet.newMetricLayout(current) })
 	}

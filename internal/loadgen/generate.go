@@ -31,7 +31,8 @@ func ParsePartition(text string) (Partition, error) {
 	var partition Partition
 	_, err := fmt.Sscanf(text+"\n", "%d/%d\n", &partition.Index, &partition.Count)
 	if err != nil || partition.Index < 0 || partition.Index >= partition.Count {
-		return Partition{}, model.Errorf(model.CodeInvalidArgument, "partition=%q is not index/count with 0 <= index < count", text)
+		return Partition{}, model.Errorf(model.CodeInvalidArgument,
+			"partition=%q is not index/count with 0 <= index < count", text)
 	}
 	return partition, nil
 }
@@ -106,7 +107,7 @@ func (f *Fleet) Generate(ctx context.Context, options GenerateOptions, emit func
 			restarts[current.host.index] = append(restarts[current.host.index], current)
 		}
 	}
-	// The state of a host is used only by the worker that receives its jobs.
+	// Each element of states is used only by the worker that receives the jobs of its host.
 	states := make([]*hostState, len(f.hosts))
 	group, ctx := errgroup.WithContext(ctx)
 	queues := make([]chan flushJob, cmp.Or(options.WorkerCount, runtime.GOMAXPROCS(0)))
@@ -117,7 +118,9 @@ func (f *Fleet) Generate(ctx context.Context, options GenerateOptions, emit func
 			for job := range queues[index] {
 				hostIndex := job.host.index
 				if states[hostIndex] == nil {
-					slices.SortFunc(restarts[hostIndex], func(a, b restart) int { return cmp.Compare(a.timeNanos, b.timeNanos) })
+					slices.SortFunc(restarts[hostIndex], func(a, b restart) int {
+						return cmp.Compare(a.timeNanos, b.timeNanos)
+					})
 					states[hostIndex] = worker.newHostState(job.host, simulation.faults[hostIndex], restarts[hostIndex])
 				}
 				if err := worker.flushHost(states[hostIndex], job); err != nil {
@@ -153,7 +156,8 @@ func (s *simulator) runTicks(ctx context.Context, options *GenerateOptions, disp
 		}
 	}
 	endNanos := options.Times.End
-	for tickNanos := -model.FloorTime(-options.Times.Start, tickInterval); tickNanos < endNanos; tickNanos += tickInterval {
+	for tickNanos := -model.FloorTime(-options.Times.Start,
+		tickInterval); tickNanos < endNanos; tickNanos += tickInterval {
 		if ctx.Err() != nil || (options.BeforeTick != nil && !options.BeforeTick(tickNanos+tickInterval)) {
 			endNanos = tickNanos
 			break

@@ -115,7 +115,9 @@ func getNumberPoints(metric pmetric.Metric) pmetric.NumberDataPointSlice {
 func TestDefaultFleetHasSpecifiedRatesAndValidStreams(t *testing.T) {
 	const seconds = 20
 	fleet := newTestFleet(t, Config{Seed: 1})
-	streams := collectBatches(t, fleet, GenerateOptions{Times: newTestTimes(seconds * time.Second), CloseStreams: true, ConstantRate: true})
+	streams := collectBatches(t, fleet, GenerateOptions{
+		Times: newTestTimes(seconds * time.Second), CloseStreams: true, ConstantRate: true,
+	})
 	if len(streams) != 600*model.SignalCount || len(fleet.ListServices()) != 40 {
 		t.Fatalf("stream_count=%d, service_count=%d, expected 1800 and 40", len(streams), len(fleet.ListServices()))
 	}
@@ -124,7 +126,8 @@ func TestDefaultFleetHasSpecifiedRatesAndValidStreams(t *testing.T) {
 		previousWatermark := testStart
 		for index, batch := range batches {
 			times := listRecordTimes(t, batch)
-			if batch.Sequence != uint64(index+1) || batch.Closed != (index == len(batches)-1) || len(times) != batch.RecordCount {
+			if batch.Sequence != uint64(index+1) || batch.Closed != (index == len(batches)-1) ||
+				len(times) != batch.RecordCount {
 				t.Fatalf("%s: batch %d has sequence=%d, closed=%t, record_count=%d and %d decoded records",
 					key, index, batch.Sequence, batch.Closed, batch.RecordCount, len(times))
 			}
@@ -144,7 +147,9 @@ func TestDefaultFleetHasSpecifiedRatesAndValidStreams(t *testing.T) {
 
 func TestPartitionsEqualUnpartitionedOutput(t *testing.T) {
 	fleet := newTestFleet(t, Config{Seed: 2, ServiceCount: 8, SeriesPerHost: 60})
-	incident, err := fleet.PlanIncident(IncidentOptions{Scenario: ScenarioTwoFaults, Onset: model.Time(testStart + 5e9)})
+	incident, err := fleet.PlanIncident(IncidentOptions{
+		Scenario: ScenarioTwoFaults, Onset: model.Time(testStart + 5e9),
+	})
 	requireNoError(t, err)
 	options := GenerateOptions{Times: newTestTimes(30 * time.Second), Incidents: []*Incident{incident}, WorkerCount: 1}
 	expected := collectBatches(t, fleet, options)
@@ -194,7 +199,8 @@ func TestLagDelaysSelectedSignalOfSomeSources(t *testing.T) {
 	fleet := newTestFleet(t, Config{Seed: 4, ServiceCount: 8, SeriesPerHost: 1})
 	lag := Lag{Signals: []model.Signal{model.Logs}, Delay: 40 * time.Second, SourceFraction: 0.5}
 	laggingCount := 0
-	for key, batches := range collectBatches(t, fleet, GenerateOptions{Times: newTestTimes(10 * time.Second), Lag: lag}) {
+	for key, batches := range collectBatches(t, fleet,
+		GenerateOptions{Times: newTestTimes(10 * time.Second), Lag: lag}) {
 		delay := time.Duration(batches[0].SendTime - batches[0].Watermark)
 		if delay == lag.Delay && batches[0].Signal == model.Logs {
 			laggingCount++
@@ -227,7 +233,8 @@ func BenchmarkGenerate(b *testing.B) {
 	}{{"default_scale", DefaultScale, Partition{}}, {"full_scale_partition_1_of_16", 1, Partition{0, 16}}} {
 		b.Run(testCase.name, func(b *testing.B) {
 			fleet := newTestFleet(b, Config{Scale: testCase.scale})
-			options := GenerateOptions{Times: newTestTimes(10 * time.Second), Partition: testCase.partition, ConstantRate: true, WorkerCount: 1}
+			options := GenerateOptions{Times: newTestTimes(10 * time.Second), Partition: testCase.partition,
+				ConstantRate: true, WorkerCount: 1}
 			var byteCounts, recordCounts [model.SignalCount]int
 			for b.Loop() {
 				_, err := fleet.Generate(b.Context(), options, func(batch *Batch) error {
@@ -238,7 +245,8 @@ func BenchmarkGenerate(b *testing.B) {
 				requireNoError(b, err)
 			}
 			for _, signal := range model.Signals {
-				b.ReportMetric(float64(byteCounts[signal])/float64(recordCounts[signal]), "B/"+signal.String()+"-record")
+				b.ReportMetric(float64(byteCounts[signal])/float64(recordCounts[signal]),
+					"B/"+signal.String()+"-record")
 			}
 		})
 	}

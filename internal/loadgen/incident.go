@@ -87,12 +87,12 @@ func (c Cause) Matches(service, kind string, attributes map[string]string) bool 
 }
 
 // MatchesReported is Matches for a cause that the HTTP API returned.
-func (c Cause) MatchesReported(reported client.Cause) bool {
+func (c Cause) MatchesReported(reportedCause client.Cause) bool {
 	attributes := map[string]string{}
-	for key, value := range reported.Attributes {
+	for key, value := range reportedCause.Attributes {
 		attributes[key] = fmt.Sprint(value)
 	}
-	return c.Matches(reported.Service, reported.Kind, attributes)
+	return c.Matches(reportedCause.Service, reportedCause.Kind, attributes)
 }
 
 // Release is a rollout that changes no behavior.

@@ -22,7 +22,9 @@ const (
 	requestAttributeLogShare = 0.35
 )
 
-var severityNames = map[int]string{severityDebug: "DEBUG", severityInfo: "INFO", severityWarn: "WARN", severityError: "ERROR"}
+var severityNames = map[int]string{
+	severityDebug: "DEBUG", severityInfo: "INFO", severityWarn: "WARN", severityError: "ERROR",
+}
 
 // In a phrasing, %[1]s is an action, %[2]s an entity and %[3]s an outcome.
 var (
@@ -33,13 +35,16 @@ var (
 	successOutcomes = []string{
 		"completed successfully", "accepted for asynchronous processing", "committed to the primary database",
 		"served from the regional cache", "published to the events topic", "passed all policy checks",
-		"forwarded to the acquiring bank", "written to the outbox", "signed with the active key", "matched a routing rule",
+		"forwarded to the acquiring bank", "written to the outbox", "signed with the active key",
+		"matched a routing rule",
 	}
 	warningOutcomes = []string{
-		"exceeded the latency budget", "will be retried with backoff", "fell back to the secondary provider", "was rate limited",
+		"exceeded the latency budget", "will be retried with backoff", "fell back to the secondary provider",
+		"was rate limited",
 	}
 	errorOutcomes = []string{
-		"failed: context deadline exceeded", "failed: unexpected internal state", "rolled back: could not serialize access",
+		"failed: context deadline exceeded", "failed: unexpected internal state",
+		"rolled back: could not serialize access",
 	}
 	faultOutcomes = []string{
 		"aborted: nil pointer dereference in fee calculation", "rejected: signature does not match the payload",
@@ -47,10 +52,16 @@ var (
 		"aborted: index out of range while mapping the response", "failed: certificate has expired",
 		"dropped: checksum mismatch in journal entry", "failed: required configuration key is absent",
 	}
-	callErrorMessages    = []string{"call to %s failed", "upstream %s returned an error", "no valid response from %s"}
-	poolTimeoutMessages  = []string{"timed out waiting for a connection from the pool", "connection is not available, request timed out"}
-	inheritedMessages    = []string{"request failed because a downstream call failed", "responding with service unavailable"}
-	startupMessages      = []string{"application started and is accepting traffic", "configuration loaded, listener is ready"}
+	callErrorMessages   = []string{"call to %s failed", "upstream %s returned an error", "no valid response from %s"}
+	poolTimeoutMessages = []string{
+		"timed out waiting for a connection from the pool", "connection is not available, request timed out",
+	}
+	inheritedMessages = []string{
+		"request failed because a downstream call failed", "responding with service unavailable",
+	}
+	startupMessages = []string{
+		"application started and is accepting traffic", "configuration loaded, listener is ready",
+	}
 	backgroundActivities = []string{
 		"health check", "configuration refresh", "lease renewal", "metrics export", "certificate rotation check",
 		"outbox poll", "cache eviction pass", "connection keepalive",
@@ -84,15 +95,16 @@ func (f *Fleet) newLogCatalog(owner *service) *logCatalog {
 	catalog := &logCatalog{
 		requestTemplates:  make([][]*logTemplate, len(owner.operations)),
 		inheritedTemplate: f.newLogTemplate(r, owner, severityError, drawElement(r, inheritedMessages)),
-		warningTemplate:   f.newLogTemplate(r, owner, severityWarn, drawMessage(r, owner.operations[0], warningOutcomes)),
-		startupTemplate:   f.newLogTemplate(r, owner, severityInfo, drawElement(r, startupMessages)),
+		warningTemplate: f.newLogTemplate(r, owner, severityWarn,
+			drawMessage(r, owner.operations[0], warningOutcomes)),
+		startupTemplate: f.newLogTemplate(r, owner, severityInfo, drawElement(r, startupMessages)),
 	}
-	for index, served := range owner.operations {
+	for index, endpoint := range owner.operations {
 		for range templatesPerOperation {
-			catalog.requestTemplates[index] = append(catalog.requestTemplates[index], f.newRequestTemplate(r, served))
+			catalog.requestTemplates[index] = append(catalog.requestTemplates[index], f.newRequestTemplate(r, endpoint))
 		}
 		catalog.ownErrorTemplates = append(catalog.ownErrorTemplates,
-			f.newLogTemplate(r, owner, severityError, drawMessage(r, served, errorOutcomes)))
+			f.newLogTemplate(r, owner, severityError, drawMessage(r, endpoint, errorOutcomes)))
 	}
 	callErrorMessage := drawElement(r, callErrorMessages)
 	for _, edge := range owner.peers {
@@ -100,17 +112,18 @@ func (f *Fleet) newLogCatalog(owner *service) *logCatalog {
 			f.newLogTemplate(r, owner, severityWarn, fmt.Sprintf(callErrorMessage, edge.name)))
 	}
 	for _, activity := range drawPermutation(r, backgroundActivities)[:backgroundTemplateCount] {
-		catalog.backgroundTemplates = append(catalog.backgroundTemplates, f.newLogTemplate(r, owner, severityDebug, activity+" finished"))
+		catalog.backgroundTemplates = append(catalog.backgroundTemplates,
+			f.newLogTemplate(r, owner, severityDebug, activity+" finished"))
 	}
 	return catalog
 }
 
-func drawMessage(r *random, served *operation, outcomes []string) string {
-	return fmt.Sprintf(drawElement(r, phrasings), served.action, served.entity, drawElement(r, outcomes))
+func drawMessage(r *random, endpoint *operation, outcomes []string) string {
+	return fmt.Sprintf(drawElement(r, phrasings), endpoint.action, endpoint.entity, drawElement(r, outcomes))
 }
 
-func (f *Fleet) newRequestTemplate(r *random, served *operation) *logTemplate {
-	return f.newLogTemplate(r, served.service, severityInfo, drawMessage(r, served, successOutcomes))
+func (f *Fleet) newRequestTemplate(r *random, endpoint *operation) *logTemplate {
+	return f.newLogTemplate(r, endpoint.service, severityInfo, drawMessage(r, endpoint, successOutcomes))
 }
 
 func (f *Fleet) newFaultTemplate(r *random, owner *service) *logTemplate {
@@ -126,7 +139,8 @@ func (f *Fleet) newLogTemplate(r *random, owner *service, severity int, message 
 	for _, index := range r.Perm(len(logFields))[:meanLogFieldCount-2+r.IntN(5)] {
 		template.fields = append(template.fields, &logFields[index])
 	}
-	logger := fmt.Sprintf("com.%s.%s.%s_handler", f.vocabulary.company, drawElement(r, entityNames), drawElement(r, actionNames))
+	logger := fmt.Sprintf("com.%s.%s.%s_handler", f.vocabulary.company, drawElement(r, entityNames),
+		drawElement(r, actionNames))
 	switch hashKeys(f.config.Seed, purposeLogCatalog, uint64(owner.index)) % 3 {
 	case 0:
 		template.setJSONLiterals(message)
@@ -141,7 +155,8 @@ func (f *Fleet) newLogTemplate(r *random, owner *service, severity int, message 
 		template.setTextLiterals(message+" with ", ", ", " ", suffix)
 	}
 	template.attributes = appendStringAttribute(nil, logAttributesField, "logger.name", logger)
-	template.attributes = appendIntegerAttribute(template.attributes, logAttributesField, "code.line.number", 20+r.IntN(600))
+	template.attributes = appendIntegerAttribute(template.attributes, logAttributesField,
+		"code.line.number", 20+r.IntN(600))
 	for index := range requestAttributeCount {
 		if r.drawBool(requestAttributeLogShare) {
 			template.requestAttributes = append(template.requestAttributes, index)

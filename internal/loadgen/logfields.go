@@ -15,7 +15,9 @@ type logField struct {
 var logFields = []logField{
 	{"request_id", false, appendUUID},
 	{"idempotency_key", false, appendUUID},
-	{"payment_id", false, func(buffer []byte, r *random) []byte { return appendHex(append(buffer, "pay_"...), r.Uint64(), 14) }},
+	{"payment_id", false, func(buffer []byte, r *random) []byte {
+		return appendHex(append(buffer, "pay_"...), r.Uint64(), 14)
+	}},
 	{"client_ip", false, appendPublicAddress},
 	newIntegerField("customer_id", 10_000_000, 40_000_000),
 	newIntegerField("card_last4", 1000, 9000),
@@ -48,12 +50,12 @@ func newIntegerField(name string, first, count int64) logField {
 // newDecimalField returns a lognormal value in steps of 1/scale. scale is a power of ten.
 func newDecimalField(name string, median, sigma float64, scale int64) logField {
 	return logField{name, true, func(buffer []byte, r *random) []byte {
-		scaled := int64(r.drawLognormal(median, sigma) * float64(scale))
-		buffer = strconv.AppendInt(buffer, scaled/scale, 10)
+		scaledValue := int64(r.drawLognormal(median, sigma) * float64(scale))
+		buffer = strconv.AppendInt(buffer, scaledValue/scale, 10)
 		if scale > 1 {
 			// Adding scale pads the fraction with zeros; the decimal point overwrites the leading 1.
 			pointOffset := len(buffer)
-			buffer = strconv.AppendInt(buffer, scale+scaled%scale, 10)
+			buffer = strconv.AppendInt(buffer, scale+scaledValue%scale, 10)
 			buffer[pointOffset] = '.'
 		}
 		return buffer

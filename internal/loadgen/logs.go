@@ -73,19 +73,20 @@ func (e *encoder) addSpanLines(state *hostState, catalog *logCatalog, current *s
 			addLine(template)
 		}
 	}
-	if e.drawBool(warningProbability) || (state.service.isInBurst(current.startNanos) && e.drawBool(burstWarningProbability)) {
+	if e.drawBool(warningProbability) ||
+		(state.service.isInBurst(current.startNanos) && e.drawBool(burstWarningProbability)) {
 		addLine(catalog.warningTemplate)
 	}
 }
 
-func (c *logCatalog) getErrorTemplate(failed *span) *logTemplate {
+func (c *logCatalog) getErrorTemplate(failedSpan *span) *logTemplate {
 	switch {
-	case failed.call != nil:
-		return c.callErrorTemplates[failed.call.peer.index]
-	case failed.outcome == outcomeInheritedError:
+	case failedSpan.call != nil:
+		return c.callErrorTemplates[failedSpan.call.peer.index]
+	case failedSpan.outcome == outcomeInheritedError:
 		return c.inheritedTemplate
 	default:
-		return cmp.Or(failed.errorTemplate, c.ownErrorTemplates[failed.operation.index])
+		return cmp.Or(failedSpan.errorTemplate, c.ownErrorTemplates[failedSpan.operation.index])
 	}
 }
 
@@ -93,7 +94,8 @@ func (e *encoder) appendLogRecord(buffer []byte, line logLine) []byte {
 	template := line.template
 	buffer, recordOffset := wire.BeginDelimitedField(buffer, 2)
 	buffer = wire.AppendFixed64Field(buffer, 1, uint64(line.timeNanos))
-	buffer = wire.AppendDelimitedField(wire.AppendVarintField(buffer, 2, uint64(template.severity)), 3, template.severityText)
+	buffer = wire.AppendDelimitedField(wire.AppendVarintField(buffer, 2, uint64(template.severity)),
+		3, template.severityText)
 
 	body := e.text[:0]
 	for index, field := range template.fields {
@@ -108,7 +110,8 @@ func (e *encoder) appendLogRecord(buffer []byte, line logLine) []byte {
 	if line.span != nil {
 		for _, index := range template.requestAttributes {
 			attribute := &e.fleet.vocabulary.requestAttributes[index]
-			buffer = appendStringAttribute(buffer, logAttributesField, attribute.key, attribute.values[line.span.attributes[index]])
+			buffer = appendStringAttribute(buffer, logAttributesField, attribute.key,
+				attribute.values[line.span.attributes[index]])
 		}
 		if template.hasTraceContext {
 			buffer = appendIDField(appendIDField(buffer, 9, line.span.traceID[:]...), 10, line.span.spanID)

@@ -67,36 +67,57 @@ type metricDefinition struct {
 type metricNames = [metricConventionCount]string
 
 var roleDefinitions = [roleCount]metricDefinition{
-	roleServerDuration: {metricNames{"http.server.request.duration", "request_latency_seconds"}, "s", histogram, 0, "operation"},
+	roleServerDuration: {
+		metricNames{"http.server.request.duration", "request_latency_seconds"}, "s", histogram, 0, "operation",
+	},
 	roleServerRequests: {metricNames{"http.server.requests", "requests_total"}, "", integerCounter, 0, "operation"},
 	roleServerErrors:   {metricNames{"http.server.errors", "request_errors_total"}, "", integerCounter, 0, "operation"},
-	roleClientDuration: {metricNames{"rpc.client.duration", "upstream_latency_seconds"}, "s", histogram, 0, "peer.service"},
-	roleClientErrors:   {metricNames{"rpc.client.errors", "upstream_errors_total"}, "", integerCounter, 0, "peer.service"},
-	roleClientRetries:  {metricNames{"rpc.client.retries", "upstream_retries_total"}, "", integerCounter, 0, "peer.service"},
-	roleCPUUtilization: {metricNames{"process.cpu.utilization", "container_cpu_usage_ratio"}, "1", doubleGauge, 0.22, ""},
-	roleCPUTime:        {metricNames{"process.cpu.time", "process_cpu_seconds_total"}, "s", decimalCounter, 0, ""},
-	roleMemoryUsage:    {metricNames{"process.memory.usage", "process_resident_memory_bytes"}, "By", byteGauge, 1.4e9, ""},
-	roleMemoryLimit:    {metricNames{"process.memory.limit", "container_memory_limit_bytes"}, "By", constantGauge, 1 << 32, ""},
-	roleGCTime:         {metricNames{"runtime.gc.time", "gc_pause_seconds_total"}, "s", decimalCounter, 0.08, ""},
-	rolePoolUsage:      {metricNames{"db.client.connection.count", "pool_connections_active"}, "", integerGauge, 10, ""},
-	rolePoolLimit:      {metricNames{"db.client.connection.max", "pool_connections_max"}, "", constantGauge, 50, ""},
-	rolePoolPending:    {metricNames{"db.client.connection.pending_requests", "pool_waiters"}, "", integerGauge, 0.3, ""},
-	rolePoolTimeouts:   {metricNames{"db.client.connection.timeouts", "pool_timeouts_total"}, "", integerCounter, 0.005, ""},
-	roleProcessed:      {metricNames{"payments.processed", "jobs_processed_total"}, "", integerCounter, 40, ""},
-	roleFailures:       {metricNames{"payments.posting.failures", "jobs_failed_total"}, "", integerCounter, 0.2, ""},
+	roleClientDuration: {
+		metricNames{"rpc.client.duration", "upstream_latency_seconds"}, "s", histogram, 0, "peer.service",
+	},
+	roleClientErrors: {
+		metricNames{"rpc.client.errors", "upstream_errors_total"}, "", integerCounter, 0, "peer.service",
+	},
+	roleClientRetries: {
+		metricNames{"rpc.client.retries", "upstream_retries_total"}, "", integerCounter, 0, "peer.service",
+	},
+	roleCPUUtilization: {
+		metricNames{"process.cpu.utilization", "container_cpu_usage_ratio"}, "1", doubleGauge, 0.22, "",
+	},
+	roleCPUTime: {metricNames{"process.cpu.time", "process_cpu_seconds_total"}, "s", decimalCounter, 0, ""},
+	roleMemoryUsage: {
+		metricNames{"process.memory.usage", "process_resident_memory_bytes"}, "By", byteGauge, 1.4e9, "",
+	},
+	roleMemoryLimit: {
+		metricNames{"process.memory.limit", "container_memory_limit_bytes"}, "By", constantGauge, 1 << 32, "",
+	},
+	roleGCTime:      {metricNames{"runtime.gc.time", "gc_pause_seconds_total"}, "s", decimalCounter, 0.08, ""},
+	rolePoolUsage:   {metricNames{"db.client.connection.count", "pool_connections_active"}, "", integerGauge, 10, ""},
+	rolePoolLimit:   {metricNames{"db.client.connection.max", "pool_connections_max"}, "", constantGauge, 50, ""},
+	rolePoolPending: {metricNames{"db.client.connection.pending_requests", "pool_waiters"}, "", integerGauge, 0.3, ""},
+	rolePoolTimeouts: {
+		metricNames{"db.client.connection.timeouts", "pool_timeouts_total"}, "", integerCounter, 0.005, "",
+	},
+	roleProcessed: {metricNames{"payments.processed", "jobs_processed_total"}, "", integerCounter, 40, ""},
+	roleFailures:  {metricNames{"payments.posting.failures", "jobs_failed_total"}, "", integerCounter, 0.2, ""},
 }
 
 // backgroundDefinitions fill a host up to Config.SeriesPerHost with series that no fault affects.
 var backgroundDefinitions = []metricDefinition{
 	{metricNames{"system.disk.io", "node_disk_written_bytes_total"}, "By", integerCounter, 3e6, "system.device"},
-	{metricNames{"system.network.connections", "node_tcp_connections"}, "", integerGauge, 60, "network.connection.state"},
+	{metricNames{"system.network.connections", "node_tcp_connections"}, "", integerGauge, 60,
+		"network.connection.state"},
 	{metricNames{"runtime.memory.used", "heap_pool_used_bytes"}, "By", byteGauge, 2e8, "memory.pool.name"},
 	{metricNames{"cache.hit_ratio", "cache_hit_ratio"}, "1", doubleGauge, 0.4, "cache.name"},
-	{metricNames{"messaging.consumer.lag", "consumer_lag_messages"}, "", integerGauge, 30, "messaging.destination.partition.id"},
-	{metricNames{"system.network.errors", "node_network_errors_total"}, "", integerCounter, 0.002, "network.interface.name"},
+	{metricNames{"messaging.consumer.lag", "consumer_lag_messages"}, "", integerGauge, 30,
+		"messaging.destination.partition.id"},
+	{metricNames{"system.network.errors", "node_network_errors_total"}, "", integerCounter, 0.002,
+		"network.interface.name"},
 	{metricNames{"system.network.io", "node_network_bytes_total"}, "By", integerCounter, 8e6, "network.interface.name"},
-	{metricNames{"system.network.packets", "node_network_packets_total"}, "", integerCounter, 9000, "network.interface.name"},
-	{metricNames{"system.network.dropped", "node_network_dropped_total"}, "", integerCounter, 0.01, "network.interface.name"},
+	{metricNames{"system.network.packets", "node_network_packets_total"}, "", integerCounter,
+		9000, "network.interface.name"},
+	{metricNames{"system.network.dropped", "node_network_dropped_total"}, "", integerCounter,
+		0.01, "network.interface.name"},
 	{metricNames{"system.disk.operations", "node_disk_operations_total"}, "", integerCounter, 300, "system.device"},
 	{metricNames{"system.disk.io_time", "node_disk_io_time_seconds_total"}, "s", decimalCounter, 0.3, "system.device"},
 	{metricNames{"system.filesystem.usage", "node_filesystem_used_bytes"}, "By", byteGauge, 4e10, "system.device"},
@@ -106,7 +127,8 @@ var backgroundDefinitions = []metricDefinition{
 	{metricNames{"runtime.gc.count", "gc_collections_total"}, "", integerCounter, 1, "gc.name"},
 	{metricNames{"cache.hits", "cache_hits_total"}, "", integerCounter, 300, "cache.name"},
 	{metricNames{"cache.misses", "cache_misses_total"}, "", integerCounter, 20, "cache.name"},
-	{metricNames{"messaging.client.sent.messages", "messages_sent_total"}, "", integerCounter, 50, "messaging.destination.name"},
+	{metricNames{"messaging.client.sent.messages", "messages_sent_total"}, "", integerCounter, 50,
+		"messaging.destination.name"},
 	{metricNames{"rpc.client.circuit_breaker.state", "circuit_breaker_open"}, "", constantGauge, 0, "circuit.name"},
 	{metricNames{"executor.queue.size", "executor_queued_tasks"}, "", integerGauge, 3, "executor.name"},
 	{metricNames{"payments.amount", "payment_amount_total"}, "", decimalCounter, 14000, "payment.corridor"},
@@ -116,8 +138,8 @@ var histogramBounds = [...]float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1,
 
 const bucketCount = len(histogramBounds) + 1
 
-// seriesLayout locates one point in metricLayout.template. The start time, the time and the value (or the count, the sum
-// and the buckets) are consecutive fixed-size fields that start at offset; a gauge has no start time.
+// seriesLayout locates one point in metricLayout.template. The start time, the time and the value (or the count, the
+// sum and the buckets) are consecutive fixed-size fields that start at offset; a gauge has no start time.
 type seriesLayout struct {
 	offset int
 	kind   metricKind
@@ -137,8 +159,8 @@ func (f *Fleet) newMetricLayout(owner *service) *metricLayout {
 	r := newRandom(f.config.Seed, purposeMetricLayout, uint64(owner.index))
 	layout := &metricLayout{}
 	var operationNames, peerNames []string
-	for _, served := range owner.operations {
-		operationNames = append(operationNames, served.name)
+	for _, endpoint := range owner.operations {
+		operationNames = append(operationNames, endpoint.name)
 	}
 	for _, edge := range owner.peers {
 		peerNames = append(peerNames, edge.name)

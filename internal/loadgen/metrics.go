@@ -96,7 +96,7 @@ func (e *encoder) updateResourceSeries(state *hostState, timeNanos int64) {
 	for role := roleCPUUtilization; role < roleCount; role++ {
 		levels[role] = metrics.drawLevel(e.random, metrics.layout.firstSeries[role])
 	}
-	// The prior keeps the ratio stable on a host with few requests.
+	// priorCount keeps the ratio stable on a host with few requests.
 	const priorCount = 10
 	expectedCount := state.service.requestRate * metricSeconds / float64(len(state.service.hosts))
 	load := (float64(metrics.requestCount) + priorCount) / (expectedCount + priorCount)
@@ -112,7 +112,8 @@ func (e *encoder) updateResourceSeries(state *hostState, timeNanos int64) {
 		case resourceCPU:
 			levels[roleCPUUtilization] = e.drawUniform(0.93, 1)
 		case resourceMemory:
-			levels[roleMemoryUsage] += intensity * (e.drawUniform(0.96, 0.98)*levels[roleMemoryLimit] - levels[roleMemoryUsage])
+			levels[roleMemoryUsage] += intensity *
+				(e.drawUniform(0.96, 0.98)*levels[roleMemoryLimit] - levels[roleMemoryUsage])
 			levels[roleGCTime] *= 1 + 12*intensity*intensity
 		case resourcePool:
 			levels[rolePoolUsage] = levels[rolePoolLimit]
@@ -132,7 +133,8 @@ func (e *encoder) updateResourceSeries(state *hostState, timeNanos int64) {
 
 // applySeriesLevel is applyLevel, with a counter's increment reduced if the process started within the interval.
 func (e *encoder) applySeriesLevel(metrics *metricState, seriesIndex int, level float64, timeNanos int64) {
-	if ageNanos := timeNanos - metrics.startNanos; ageNanos < metricInterval && metrics.layout.series[seriesIndex].kind.isCumulative() {
+	ageNanos := timeNanos - metrics.startNanos
+	if ageNanos < metricInterval && metrics.layout.series[seriesIndex].kind.isCumulative() {
 		level *= float64(ageNanos) / float64(metricInterval)
 	}
 	metrics.applyLevel(e.random, seriesIndex, level)

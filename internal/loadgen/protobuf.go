@@ -28,13 +28,15 @@ func appendIDField(buffer []byte, field int, words ...uint64) []byte {
 func appendStringAttribute[T string | []byte](buffer []byte, field int, key string, value T) []byte {
 	buffer, attributeOffset := wire.BeginDelimitedField(buffer, field)
 	buffer, valueOffset := wire.BeginDelimitedField(wire.AppendDelimitedField(buffer, 1, key), 2)
-	return wire.EndDelimitedField(wire.EndDelimitedField(wire.AppendDelimitedField(buffer, 1, value), valueOffset), attributeOffset)
+	return wire.EndDelimitedField(wire.EndDelimitedField(wire.AppendDelimitedField(buffer, 1, value), valueOffset),
+		attributeOffset)
 }
 
 func appendIntegerAttribute(buffer []byte, field int, key string, value int) []byte {
 	buffer, attributeOffset := wire.BeginDelimitedField(buffer, field)
 	buffer, valueOffset := wire.BeginDelimitedField(wire.AppendDelimitedField(buffer, 1, key), 2)
-	return wire.EndDelimitedField(wire.EndDelimitedField(wire.AppendVarintField(buffer, 3, uint64(value)), valueOffset), attributeOffset)
+	return wire.EndDelimitedField(wire.EndDelimitedField(wire.AppendVarintField(buffer, 3, uint64(value)), valueOffset),
+		attributeOffset)
 }
 
 // appendExportRequest appends an export request with one resource and one scope. The three signals use the same field

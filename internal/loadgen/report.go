@@ -44,7 +44,8 @@ type LatencySummary struct {
 }
 
 func (s LatencySummary) String() string {
-	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.1f ms (n=%d)", s.P50Milliseconds, s.P99Milliseconds, s.MaxMilliseconds, s.Count)
+	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.1f ms (n=%d)",
+		s.P50Milliseconds, s.P99Milliseconds, s.MaxMilliseconds, s.Count)
 }
 
 // LatencyRecorder accumulates durations. The zero value is empty. It is safe for concurrent use.
@@ -120,11 +121,11 @@ func (s *statistics) recordEnqueued(batch *Batch) {
 	s.report.BacklogBytes += int64(len(batch.Payload))
 }
 
-func (s *statistics) recordResent(elapsed time.Duration) {
+func (s *statistics) recordResent(elapsedTime time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.report.ResentBatches++
-	s.report.ResendSeconds = max(s.report.ResendSeconds, elapsed.Seconds())
+	s.report.ResendSeconds = max(s.report.ResendSeconds, elapsedTime.Seconds())
 }
 
 func (s *statistics) recordAcknowledged(

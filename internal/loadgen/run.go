@@ -81,7 +81,8 @@ func NewRunner(fleet *Fleet, options RunOptions) (*Runner, error) {
 		gatewayPipelines: newGatewayPipelines(options.GatewayCount),
 	}
 	r.stopped, r.stop = context.WithCancel(context.Background())
-	r.statistics.report.Start, r.statistics.report.End = model.Time(options.Times.Start), model.Time(options.Times.Start)
+	r.statistics.report.Start, r.statistics.report.End = model.Time(options.Times.Start),
+		model.Time(options.Times.Start)
 	r.statistics.commitIndexes = map[model.ShardID]uint64{}
 	options.Client.OnRetry, options.Client.SequenceGapTimeout = r.statistics.recordRetry, math.MaxInt64
 	var err error
@@ -97,7 +98,8 @@ type compressor struct {
 
 var compressorPool = sync.Pool{New: func() any {
 	// NewWriter fails only for invalid options.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithEncoderConcurrency(1))
 	return &compressor{encoder: encoder}
 }}
 
@@ -111,7 +113,8 @@ func compressPayload(payload []byte) []byte {
 // Stop ends the time range at the current simulated time. Run then returns once the backlog is acknowledged.
 func (r *Runner) Stop() { r.stop() }
 
-// Run returns once every batch is acknowledged. It fails on a permanent refusal or a rejected record, and when ctx ends.
+// Run returns once every batch is acknowledged. It fails on a permanent refusal or a rejected record, and when ctx
+// ends.
 func (r *Runner) Run(ctx context.Context) error {
 	defer r.client.Close()
 	senders, ctx := errgroup.WithContext(ctx)
@@ -148,13 +151,13 @@ func (r *Runner) Run(ctx context.Context) error {
 	return senders.Wait()
 }
 
-func (r *Runner) getBacklogCharge(batch *Batch) int64 {
+func (r *Runner) getBacklogCost(batch *Batch) int64 {
 	return min(r.options.MaxBacklogBytes, int64(len(batch.Payload))+batchOverheadBytes)
 }
 
 // reserveBacklog waits for space for batch, which sendRequest releases.
 func (r *Runner) reserveBacklog(ctx context.Context, batch *Batch) error {
-	err := r.backlog.Acquire(ctx, r.getBacklogCharge(batch))
+	err := r.backlog.Acquire(ctx, r.getBacklogCost(batch))
 	if err == nil {
 		r.statistics.recordEnqueued(batch)
 	}
@@ -169,7 +172,8 @@ func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batc
 	}
 	// All streams close at one instant. In a live run that burst would dominate the latency quantiles.
 	if batch.Closed && r.isLive.Load() {
-		batch.SendTime += int64(hashToFraction(uint64(batch.SourceIndex), uint64(batch.Signal)) * float64(flushInterval))
+		batch.SendTime += int64(
+			hashToFraction(uint64(batch.SourceIndex), uint64(batch.Signal)) * float64(flushInterval))
 	}
 	if err := r.reserveBacklog(ctx, &batch); err != nil {
 		return err
@@ -177,7 +181,8 @@ func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batc
 	queue := &r.streams[batch.SourceIndex][batch.Signal]
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.batches = append(queue.batches, &batch); len(queue.batches) == 1 {
+	queue.batches = append(queue.batches, &batch)
+	if len(queue.batches) == 1 {
 		senders.Go(func() error { return r.drainQueue(ctx, senders, queue, &batch) })
 	}
 	return nil
@@ -186,10 +191,12 @@ func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batc
 func (r *Runner) drainQueue(ctx context.Context, senders *errgroup.Group, queue *streamQueue, batch *Batch) error {
 	for batch != nil {
 		if err := r.sendBatch(ctx, senders, batch); err != nil {
-			return fmt.Errorf("send source=%s signal=%s sequence=%d: %w", batch.Source, batch.Signal, batch.Sequence, err)
+			return fmt.Errorf("send source=%s signal=%s sequence=%d: %w",
+				batch.Source, batch.Signal, batch.Sequence, err)
 		}
 		queue.mutex.Lock()
-		if queue.batches, batch = queue.batches[1:], nil; len(queue.batches) > 0 {
+		queue.batches, batch = queue.batches[1:], nil
+		if len(queue.batches) > 0 {
 			batch = queue.batches[0]
 		}
 		queue.mutex.Unlock()
@@ -202,9 +209,11 @@ func (r *Runner) sendBatch(ctx context.Context, senders *errgroup.Group, batch *
 		return err
 	}
 	request := client.Batch{
-		StreamKey: client.StreamKey{Signal: client.Signal(batch.Signal.String()), Source: batch.Source, Session: r.options.Session},
-		Payload:   client.Payload{Body: batch.Payload, Watermark: time.Unix(0, batch.Watermark), Closed: batch.Closed},
-		Sequence:  batch.Sequence,
+		StreamKey: client.StreamKey{
+			Signal: client.Signal(batch.Signal.String()), Source: batch.Source, Session: r.options.Session,
+		},
+		Payload:  client.Payload{Body: batch.Payload, Watermark: time.Unix(0, batch.Watermark), Closed: batch.Closed},
+		Sequence: batch.Sequence,
 	}
 	if !r.options.DisableCompression {
 		request.Encoding = "zstd"
@@ -239,11 +248,12 @@ func (r *Runner) sendRequest(ctx context.Context, batch *Batch, request client.B
 		return err
 	}
 	if acknowledgement.RejectedCount > 0 {
-		return fmt.Errorf("the store rejected record_count=%d: %s", acknowledgement.RejectedCount, acknowledgement.RejectedMessage)
+		return fmt.Errorf("the store rejected record_count=%d: %s",
+			acknowledgement.RejectedCount, acknowledgement.RejectedMessage)
 	}
 	latency := time.Since(startTime)
 	r.statistics.recordAcknowledged(batch, len(request.Body), acknowledgement, latency)
-	r.backlog.Release(r.getBacklogCharge(batch))
+	r.backlog.Release(r.getBacklogCost(batch))
 	request.Body, batch.Payload = nil, nil
 	select {
 	case r.probeRequests <- freshnessProbe{request, acknowledgement.CommitToken, startTime.Add(latency)}:

@@ -26,13 +26,15 @@ func TestRunnerSendsStreamsInOrderThroughRefusalsWithinBacklogLimit(t *testing.T
 		if backlogBytes := runner.GetReport().BacklogBytes; backlogBytes > maxBacklogBytes {
 			t.Errorf("backlog_bytes=%d exceeds the limit", backlogBytes)
 		}
-		if requestCount++; requestCount%7 == 0 {
+		requestCount++
+		if requestCount%7 == 0 {
 			writer.Header().Set("X-Expected-Sequence", "1")
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
 		key := request.Header.Get("X-Source-Id") + request.URL.Path
-		if sequences[key]++; request.Header.Get("X-Batch-Sequence") != strconv.Itoa(sequences[key]) {
+		sequences[key]++
+		if request.Header.Get("X-Batch-Sequence") != strconv.Itoa(sequences[key]) {
 			t.Errorf("%s: sequence=%s, expected %d", key, request.Header.Get("X-Batch-Sequence"), sequences[key])
 		}
 		if request.Header.Get("X-Source-Closed") == "true" {
@@ -41,7 +43,8 @@ func TestRunnerSendsStreamsInOrderThroughRefusalsWithinBacklogLimit(t *testing.T
 	}))
 	defer server.Close()
 	fleet := newTestFleet(t, Config{ServiceCount: 4, SeriesPerHost: 100})
-	options := RunOptions{Client: client.Options{URLs: []string{server.URL}, MaxBackoff: time.Millisecond}, MaxBacklogBytes: maxBacklogBytes}
+	options := RunOptions{Client: client.Options{URLs: []string{server.URL}, MaxBackoff: time.Millisecond},
+		MaxBacklogBytes: maxBacklogBytes}
 	end := time.Now().UnixNano()
 	options.Times, options.CloseStreams = model.TimeRange{Start: end - int64(20*time.Second), End: end}, true
 	mutex.Lock()
@@ -59,7 +62,8 @@ func TestRunnerSendsStreamsInOrderThroughRefusalsWithinBacklogLimit(t *testing.T
 	report := runner.GetReport()
 	for _, signal := range model.Signals {
 		if report.Signals[signal].Records != expectedCounts[signal] {
-			t.Errorf("%s: acknowledged_count=%d, expected %d", signal, report.Signals[signal].Records, expectedCounts[signal])
+			t.Errorf("%s: acknowledged_count=%d, expected %d",
+				signal, report.Signals[signal].Records, expectedCounts[signal])
 		}
 	}
 	if closedCount != 60*model.SignalCount || report.BacklogBatches != 0 || report.Retries != int64(requestCount/7) {

@@ -36,7 +36,9 @@ func (p *incidentPlanner) addFault(scenario Scenario, target *service) {
 		change.attribute = &attributeValue{attributeIndex: p.IntN(requestAttributeCount), valueIndex: uint16(p.IntN(3))}
 		p.applyFault(change, target.hosts...)
 		attribute := p.fleet.vocabulary.requestAttributes[change.attribute.attributeIndex]
-		cause.Kind, cause.Attributes = "attribute", map[string]string{attribute.key: attribute.values[change.attribute.valueIndex]}
+		cause.Kind, cause.Attributes = "attribute", map[string]string{
+			attribute.key: attribute.values[change.attribute.valueIndex],
+		}
 	case ScenarioSlowDependency, ScenarioFailingDependency:
 		cause.Kind, cause.Service = "dependency", p.addDependencyFault(target, scenario == ScenarioSlowDependency)
 	case ScenarioCPUExhaustion, ScenarioPoolExhaustion, ScenarioMemoryLeak:
@@ -106,7 +108,9 @@ func (p *incidentPlanner) drawRequestFault(target *service) *fault {
 
 // drawOverload returns the effect of excess requests. The metrics derive the CPU increase from the request count.
 func (p *incidentPlanner) drawOverload(target *service) *fault {
-	return &fault{addedLatencyNanos: target.meanDurationNanos * p.drawUniform(0.5, 2), errorProbability: p.drawUniform(0, 0.05)}
+	return &fault{
+		addedLatencyNanos: target.meanDurationNanos * p.drawUniform(0.5, 2), errorProbability: p.drawUniform(0, 0.05),
+	}
 }
 
 // addRelease restarts all or a quarter of the hosts of target with a new version, which it returns.
@@ -118,7 +122,8 @@ func (p *incidentPlanner) addRelease(target *service, isFull bool, startNanos in
 	}
 	for index, current := range hosts {
 		earliest := startNanos + int64(index)*(int64(rolloutDuration)-metricInterval)/int64(len(hosts))
-		restartNanos := model.FloorTime(earliest-current.metricOffset-1, metricInterval) + metricInterval + current.metricOffset
+		restartNanos := model.FloorTime(earliest-current.metricOffset-1, metricInterval) +
+			metricInterval + current.metricOffset
 		p.incident.restarts = append(p.incident.restarts, restart{current, restartNanos, version})
 		times := model.TimeRange{Start: restartNanos, End: p.times.End}
 		p.incident.faults = append(p.incident.faults, hostFault{change, current, times})
@@ -129,9 +134,13 @@ func (p *incidentPlanner) addRelease(target *service, isFull bool, startNanos in
 // addHarmlessRelease adds a rollout whose only effect is a new informational log template.
 func (p *incidentPlanner) addHarmlessRelease(target *service) {
 	startNanos := p.times.Start + int64(p.drawUniform(-30, 30)*float64(time.Second))
-	change := &fault{requestTemplate: p.fleet.newRequestTemplate(p.random, target.operations[0]), requestLogShare: p.drawUniform(0, 0.3)}
+	change := &fault{
+		requestTemplate: p.fleet.newRequestTemplate(p.random, target.operations[0]),
+		requestLogShare: p.drawUniform(0, 0.3),
+	}
 	version := p.addRelease(target, p.drawBool(0.5), startNanos, change)
-	p.incident.HarmlessReleases = append(p.incident.HarmlessReleases, Release{target.name, version, model.Time(startNanos)})
+	p.incident.HarmlessReleases = append(p.incident.HarmlessReleases,
+		Release{target.name, version, model.Time(startNanos)})
 }
 
 // addZoneFault affects one zone of target, and with isCrossService also of its callers up to the symptom service.
@@ -151,7 +160,8 @@ func (p *incidentPlanner) addZoneFault(target *service, isCrossService bool) str
 
 // addDependencyFault affects every caller of an uninstrumented dependency of target, whose name it returns.
 func (p *incidentPlanner) addDependencyFault(target *service, isSlow bool) string {
-	name := drawElement(p.random, selectElements(target.peers, func(edge *peer) bool { return edge.callee == nil })).name
+	name := drawElement(p.random,
+		selectElements(target.peers, func(edge *peer) bool { return edge.callee == nil })).name
 	change := &fault{peerName: name, errorProbability: p.drawErrorProbability()}
 	if isSlow {
 		change = &fault{peerName: name, addedLatencyNanos: p.drawAddedLatency(target)}
@@ -170,7 +180,8 @@ func (p *incidentPlanner) addResourceFault(scenario Scenario, target *service) {
 	change := &fault{resource: resourceCPU, addedLatencyNanos: p.drawAddedLatency(target)}
 	if scenario == ScenarioPoolExhaustion {
 		change.resource, change.errorProbability = resourcePool, p.drawUniform(0.02, 0.15)
-		change.errorTemplate = p.fleet.newLogTemplate(p.random, target, severityError, drawElement(p.random, poolTimeoutMessages))
+		change.errorTemplate = p.fleet.newLogTemplate(p.random, target, severityError,
+			drawElement(p.random, poolTimeoutMessages))
 	}
 	if scenario == ScenarioMemoryLeak {
 		change.resource, change.rampNanos = resourceMemory, int64(leakDuration)

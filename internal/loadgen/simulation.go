@@ -86,22 +86,22 @@ func (s *simulator) simulateTrace(entry *service, tickNanos int64) {
 	for index := range s.trace.attributes {
 		s.trace.attributes[index] = uint16(s.fleet.vocabulary.requestAttributes[index].distribution.drawIndex(s.random))
 	}
-	served := entry.operations[entry.operationDistribution.drawIndex(s.random)]
-	s.simulateRequest(served, nil, 0, tickNanos+s.Int64N(tickInterval))
+	endpoint := entry.operations[entry.operationDistribution.drawIndex(s.random)]
+	s.simulateRequest(endpoint, nil, 0, tickNanos+s.Int64N(tickInterval))
 }
 
-func (s *simulator) startSpan(served *operation, parentID uint64, startNanos int64) span {
+func (s *simulator) startSpan(endpoint *operation, parentID uint64, startNanos int64) span {
 	result := s.trace
-	result.spanID, result.parentID, result.startNanos, result.operation = s.Uint64()|1, parentID, startNanos, served
+	result.spanID, result.parentID, result.startNanos, result.operation = s.Uint64()|1, parentID, startNanos, endpoint
 	return result
 }
 
-func (s *simulator) finishSpan(owner *host, finished *span, endNanos int64) (int64, outcome) {
-	finished.endNanos = endNanos
+func (s *simulator) finishSpan(owner *host, finishedSpan *span, endNanos int64) (int64, outcome) {
+	finishedSpan.endNanos = endNanos
 	if s.partition.containsHost(owner) {
-		s.pendingSpans[owner.index] = append(s.pendingSpans[owner.index], *finished)
+		s.pendingSpans[owner.index] = append(s.pendingSpans[owner.index], *finishedSpan)
 	}
-	return endNanos, finished.outcome
+	return endNanos, finishedSpan.outcome
 }
 
 // drawFaultEffects applies the faults of owner that concern current, and returns the added latency.
@@ -110,7 +110,8 @@ func (s *simulator) drawFaultEffects(owner *host, current *span, peerName string
 		active := &s.faults[owner.index][index]
 		intensity := active.getIntensity(current.startNanos)
 		if intensity == 0 || active.peerName != peerName ||
-			(active.attribute != nil && current.attributes[active.attribute.attributeIndex] != active.attribute.valueIndex) {
+			(active.attribute != nil &&
+				current.attributes[active.attribute.attributeIndex] != active.attribute.valueIndex) {
 			continue
 		}
 		if active.isCrash {
@@ -120,7 +121,7 @@ func (s *simulator) drawFaultEffects(owner *host, current *span, peerName string
 		if active.addedLatencyNanos == 0 && active.errorProbability == 0 {
 			continue
 		}
-		// A leak has little effect until the resource is almost exhausted.
+		// intensity is squared, because a leak has little effect until the resource is almost exhausted.
 		addedNanos += int64(s.drawLognormal(active.addedLatencyNanos*intensity*intensity, 0.4))
 		if s.drawBool(active.errorProbability * intensity) {
 			current.outcome, current.errorTemplate = outcomeOwnError, active.errorTemplate
@@ -129,19 +130,21 @@ func (s *simulator) drawFaultEffects(owner *host, current *span, peerName string
 	return addedNanos
 }
 
-func (s *simulator) simulateRequest(served *operation, caller *host, parentID uint64, startNanos int64) (int64, outcome) {
-	owner := drawElement(s.random, served.service.hosts)
-	server := s.startSpan(served, parentID, startNanos)
+func (s *simulator) simulateRequest(
+	endpoint *operation, caller *host, parentID uint64, startNanos int64,
+) (int64, outcome) {
+	owner := drawElement(s.random, endpoint.service.hosts)
+	server := s.startSpan(endpoint, parentID, startNanos)
 	server.callerHost = caller
-	if s.drawBool(served.service.errorProbability) {
+	if s.drawBool(endpoint.service.errorProbability) {
 		server.outcome = outcomeOwnError
 	}
 	addedNanos := s.drawFaultEffects(owner, &server, "")
 	if server.outcome == outcomeConnectionRefused {
 		return startNanos, server.outcome
 	}
-	medianNanos := served.medianSelfNanos * owner.speedFactor * (0.8 + 0.2*s.loadFactor)
-	if served.service.isInBurst(startNanos) {
+	medianNanos := endpoint.medianSelfNanos * owner.speedFactor * (0.8 + 0.2*s.loadFactor)
+	if endpoint.service.isInBurst(startNanos) {
 		medianNanos *= burstSelfTimeFactor
 	}
 	selfNanos := int64(s.drawLognormal(medianNanos, selfTimeSigma)) + addedNanos
@@ -194,14 +197,14 @@ func (s *simulator) simulateCall(owner *host, client *span) (int64, outcome) {
 // takeSpans removes and returns the spans of owner that end before endNanos.
 func (s *simulator) takeSpans(owner *host, endNanos int64) []span {
 	pending := s.pendingSpans[owner.index]
-	finished, remaining := pending[:0], make([]span, 0, len(pending)+len(pending)/4)
+	finishedSpans, remaining := pending[:0], make([]span, 0, len(pending)+len(pending)/4)
 	for index := range pending {
 		if pending[index].endNanos < endNanos {
-			finished = append(finished, pending[index])
+			finishedSpans = append(finishedSpans, pending[index])
 		} else {
 			remaining = append(remaining, pending[index])
 		}
 	}
 	s.pendingSpans[owner.index] = remaining
-	return finished
+	return finishedSpans
 }

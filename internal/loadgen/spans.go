@@ -37,16 +37,20 @@ func (e *encoder) appendSpan(buffer []byte, current *span) []byte {
 	if current.parentID != 0 {
 		buffer = appendIDField(buffer, 4, current.parentID)
 	}
-	name, kind, attributes, served := current.operation.name, spanKindServer, current.operation.attributes, current.operation
+	name := current.operation.name
+	kind := spanKindServer
+	attributes := current.operation.attributes
+	endpoint := current.operation
 	if current.call != nil {
-		name, kind, attributes, served = current.call.name, spanKindClient, current.call.attributes, current.call.target
+		name, kind, attributes, endpoint = current.call.name, spanKindClient,
+			current.call.attributes, current.call.target
 	}
 	buffer = wire.AppendVarintField(wire.AppendDelimitedField(buffer, 5, name), 6, uint64(kind))
 	buffer = wire.AppendFixed64Field(buffer, 7, uint64(current.startNanos))
 	buffer = wire.AppendFixed64Field(buffer, 8, uint64(current.endNanos))
 	buffer = append(buffer, attributes...)
-	if served != nil && current.outcome != outcomeConnectionRefused {
-		buffer = appendStatusCodeAttribute(buffer, served.service.isGRPC, current.outcome)
+	if endpoint != nil && current.outcome != outcomeConnectionRefused {
+		buffer = appendStatusCodeAttribute(buffer, endpoint.service.isGRPC, current.outcome)
 	}
 	if current.call == nil {
 		buffer = e.appendServerAttributes(buffer, current)
@@ -74,7 +78,8 @@ func (e *encoder) appendServerAttributes(buffer []byte, server *span) []byte {
 	} else {
 		e.text = appendPublicAddress(e.text[:0], e.random)
 		buffer = appendStringAttribute(buffer, spanAttributesField, "client.address", e.text)
-		buffer = appendStringAttribute(buffer, spanAttributesField, "user_agent.original", userAgents[e.drawSkewedIndex(len(userAgents))])
+		buffer = appendStringAttribute(buffer, spanAttributesField,
+			"user_agent.original", userAgents[e.drawSkewedIndex(len(userAgents))])
 	}
 	buffer = appendIntegerAttribute(buffer, spanAttributesField, "client.port", 32768+e.IntN(28232))
 	for index, valueIndex := range server.attributes {
@@ -85,26 +90,29 @@ func (e *encoder) appendServerAttributes(buffer []byte, server *span) []byte {
 		e.text = append(appendHex(append(e.text[:0], prefix...), e.Uint64(), 16), suffix...)
 		buffer = appendStringAttribute(buffer, spanAttributesField, "http.route", server.operation.route)
 		buffer = appendStringAttribute(buffer, spanAttributesField, "url.path", e.text)
-		buffer = appendIntegerAttribute(buffer, spanAttributesField, "http.response.body.size", int(e.drawLognormal(700, 0.8)))
+		buffer = appendIntegerAttribute(buffer, spanAttributesField,
+			"http.response.body.size", int(e.drawLognormal(700, 0.8)))
 	}
 	return buffer
 }
 
 // appendSpanError appends the error attribute, the exception event and the status.
-func (e *encoder) appendSpanError(buffer []byte, failed *span) []byte {
+func (e *encoder) appendSpanError(buffer []byte, failedSpan *span) []byte {
 	errorType := errorTypes[e.drawSkewedIndex(len(errorTypes))]
-	if failed.outcome == outcomeConnectionRefused {
+	if failedSpan.outcome == outcomeConnectionRefused {
 		errorType = "ConnectionRefused"
 	}
 	e.text = append(append(e.text[:0], errorType...), " after "...)
-	e.text = append(strconv.AppendInt(e.text, (failed.endNanos-failed.startNanos)/1e6, 10), " ms"...)
+	e.text = append(strconv.AppendInt(e.text, (failedSpan.endNanos-failedSpan.startNanos)/1e6, 10), " ms"...)
 	buffer = appendStringAttribute(buffer, spanAttributesField, "error.type", errorType)
 
 	buffer, offset := wire.BeginDelimitedField(buffer, 11)
-	buffer = wire.AppendDelimitedField(wire.AppendFixed64Field(buffer, 1, uint64(failed.endNanos)), 2, "exception")
+	buffer = wire.AppendDelimitedField(wire.AppendFixed64Field(buffer, 1, uint64(failedSpan.endNanos)), 2, "exception")
 	buffer = appendStringAttribute(buffer, eventAttributesField, "exception.type", errorType)
-	buffer = wire.EndDelimitedField(appendStringAttribute(buffer, eventAttributesField, "exception.message", e.text), offset)
+	buffer = wire.EndDelimitedField(appendStringAttribute(buffer, eventAttributesField, "exception.message", e.text),
+		offset)
 
 	buffer, offset = wire.BeginDelimitedField(buffer, 15)
-	return wire.EndDelimitedField(wire.AppendVarintField(wire.AppendDelimitedField(buffer, 2, e.text), 3, statusCodeError), offset)
+	return wire.EndDelimitedField(
+		wire.AppendVarintField(wire.AppendDelimitedField(buffer, 2, e.text), 3, statusCodeError), offset)
 }

@@ -114,7 +114,9 @@ func (f *Fleet) addDomain(r *random, domainIndex, size int) []*service {
 			}
 		}
 		if r.drawBool(0.7) || index == size-1 {
-			current.addPeer(&peer{name: current.name + "-db.internal", database: drawElement(r, []string{"postgresql", "mysql"})})
+			current.addPeer(&peer{
+				name: current.name + "-db.internal", database: drawElement(r, []string{"postgresql", "mysql"}),
+			})
 		}
 		if r.drawBool(0.3) {
 			current.addPeer(&peer{name: fmt.Sprintf("cache%s-%c.internal", suffix, 'a'+r.IntN(3)), database: "redis"})
@@ -161,7 +163,7 @@ func (f *Fleet) addOperations(r *random, owner *service) {
 		}
 		f.nameOperation(current)
 		for _, edge := range owner.peers {
-			// The busiest operation uses every edge, so that no edge is idle.
+			// The operation with index 0, which has the highest rate, uses every edge, so that no edge is idle.
 			if index == 0 || r.drawBool(0.5) {
 				current.calls = append(current.calls, newCall(r, current, edge))
 			}
@@ -205,7 +207,8 @@ func newCall(r *random, caller *operation, edge *peer) *call {
 		verb, query := "GET", "GET "+caller.entity+":?"
 		result.medianNanos = r.drawLognormal(3e5, 0.3)
 		if edge.database != "redis" {
-			verb, query = "SELECT", "SELECT id, status, amount, currency FROM "+caller.entity+"s WHERE id = $1 AND merchant_id = $2"
+			verb, query = "SELECT", "SELECT id, status, amount, currency FROM "+caller.entity+
+				"s WHERE id = $1 AND merchant_id = $2"
 			if r.drawBool(0.35) {
 				verb, query = "UPDATE", "UPDATE "+caller.entity+"s SET status = $1, version = version + 1 WHERE id = $2"
 			}
@@ -232,11 +235,12 @@ func computeLognormalMean(median, sigma float64) float64 { return median * math.
 func (f *Fleet) computeRates() {
 	var spansPerTrace, requestsPerTrace float64
 	for index, current := range f.services {
-		for _, served := range current.operations {
-			served.requestRate += f.entryDistribution.getProbability(index) * current.operationDistribution.getProbability(served.index)
-			current.requestRate += served.requestRate
-			for _, outbound := range served.calls {
-				callRate := served.requestRate * outbound.probability
+		for _, endpoint := range current.operations {
+			endpoint.requestRate += f.entryDistribution.getProbability(index) *
+				current.operationDistribution.getProbability(endpoint.index)
+			current.requestRate += endpoint.requestRate
+			for _, outbound := range endpoint.calls {
+				callRate := endpoint.requestRate * outbound.probability
 				outbound.peer.callRate += callRate
 				spansPerTrace += callRate
 				if outbound.target != nil {
@@ -249,16 +253,16 @@ func (f *Fleet) computeRates() {
 	f.tracesPerSecond = f.config.SpansPerSecond / (spansPerTrace + requestsPerTrace)
 	f.logsPerRequest = (1 - backgroundLogShare) * f.config.LogsPerSecond / (requestsPerTrace * f.tracesPerSecond)
 	for _, current := range slices.Backward(f.services) {
-		for _, served := range current.operations {
-			served.meanDurationNanos = computeLognormalMean(served.medianSelfNanos, selfTimeSigma)
-			for _, outbound := range served.calls {
+		for _, endpoint := range current.operations {
+			endpoint.meanDurationNanos = computeLognormalMean(endpoint.medianSelfNanos, selfTimeSigma)
+			for _, outbound := range endpoint.calls {
 				callNanos := computeLognormalMean(outbound.medianNanos, externalTimeSigma)
 				if outbound.target != nil {
 					callNanos = outbound.target.meanDurationNanos + 2*networkDelayNanos
 				}
-				served.meanDurationNanos += outbound.probability * callNanos
+				endpoint.meanDurationNanos += outbound.probability * callNanos
 			}
-			current.meanDurationNanos += served.meanDurationNanos * served.requestRate / current.requestRate
+			current.meanDurationNanos += endpoint.meanDurationNanos * endpoint.requestRate / current.requestRate
 		}
 		current.requestRate *= f.tracesPerSecond
 		for _, edge := range current.peers {

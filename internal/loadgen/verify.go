@@ -52,11 +52,13 @@ func (r *Runner) runProbe(ctx context.Context, probe freshnessProbe) error {
 		if batch.Sequence == 0 { // A gateway's batch has no stream of its own.
 			return nil
 		}
-		streams, err := r.client.ListCoverage(ctx, snapshot.ID, client.CoverageFilter{Source: batch.Source, Signal: batch.Signal})
+		streams, err := r.client.ListCoverage(ctx, snapshot.ID,
+			client.CoverageFilter{Source: batch.Source, Signal: batch.Signal})
 		if err == nil && !slices.ContainsFunc(streams, func(stream client.StreamCoverage) bool {
 			return stream.Session == batch.Session && stream.Sequence >= batch.Sequence
 		}) {
-			return fmt.Errorf("snapshot=%s was created with the commit token of source=%s signal=%s sequence=%d, but its coverage is %+v",
+			return fmt.Errorf("snapshot=%s was created with the commit token of source=%s signal=%s sequence=%d, but "+
+				"its coverage is %+v",
 				snapshot.ID, batch.Source, batch.Signal, batch.Sequence, streams)
 		}
 		return err
@@ -81,7 +83,8 @@ func (r *Runner) ListCommitTokens() []string {
 	defer r.statistics.mutex.Unlock()
 	var tokens []string
 	for _, shard := range slices.Sorted(maps.Keys(r.statistics.commitIndexes)) {
-		tokens = append(tokens, model.FormatCommitToken(model.LogPosition{Shard: shard, Index: r.statistics.commitIndexes[shard]}))
+		tokens = append(tokens,
+			model.FormatCommitToken(model.LogPosition{Shard: shard, Index: r.statistics.commitIndexes[shard]}))
 	}
 	return tokens
 }
@@ -101,7 +104,8 @@ func (r *Runner) VerifyCounts(ctx context.Context) error {
 					Filter: []client.Filter{{Field: "host", Op: "in", Value: r.fleet.ListSources(r.options.Partition)}},
 				})
 				if expectedCount := report.Signals[signal].Records; err == nil && storedCount != expectedCount {
-					err = fmt.Errorf("signal=%s has stored_count=%d, but acknowledged_count=%d", signal, storedCount, expectedCount)
+					err = fmt.Errorf("signal=%s has stored_count=%d, but acknowledged_count=%d",
+						signal, storedCount, expectedCount)
 				}
 				errs[signal] = err
 			})

@@ -63,7 +63,8 @@ func newVocabulary(r *random) *vocabulary {
 		metricConvention: r.IntN(metricConventionCount),
 		requestAttributes: [...]requestAttribute{
 			newAttribute("merchant.id seller.id app.merchant", merchants),
-			newAttribute("payment.method payment.instrument", strings.Fields("upi credit_card debit_card netbanking wallet emi")),
+			newAttribute("payment.method payment.instrument",
+				strings.Fields("upi credit_card debit_card netbanking wallet emi")),
 			newAttribute("card.network card.scheme", strings.Fields("rupay visa mastercard amex diners")),
 			newAttribute("client.platform app.channel", strings.Fields("android web ios pos server")),
 		},
