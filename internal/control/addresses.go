@@ -37,9 +37,10 @@ func (b *addressBook) addAnnouncements(announcements ...announcement) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
-	for _, added := range announcements {
-		if added.announcedAt = now.Add(-added.Age); added.announcedAt.After(b.entries[added.Peer.ID].announcedAt) {
-			b.entries[added.Peer.ID] = added
+	for _, newEntry := range announcements {
+		newEntry.announcedAt = now.Add(-newEntry.Age)
+		if newEntry.announcedAt.After(b.entries[newEntry.Peer.ID].announcedAt) {
+			b.entries[newEntry.Peer.ID] = newEntry
 		}
 	}
 	maps.DeleteFunc(b.entries, func(_ model.NodeID, entry announcement) bool {
@@ -61,7 +62,7 @@ func (b *addressBook) listAnnouncements() (announcements []announcement) {
 func (b *addressBook) findAddress(id model.NodeID) string {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
-	if entry, found := b.entries[id]; found && time.Since(entry.announcedAt) <= announcementLifetime {
+	if entry, exists := b.entries[id]; exists && time.Since(entry.announcedAt) <= announcementLifetime {
 		return entry.Peer.Address
 	}
 	return ""
@@ -82,8 +83,8 @@ func (c *Client) createAnnouncement() announcement {
 	return announcement{Peer: c.Self(), Name: c.options.Node.Name}
 }
 
-func (c *Client) receiveAnnouncement(_ context.Context, received announcement) ([]announcement, error) {
-	c.addresses.addAnnouncements(received, c.createAnnouncement())
+func (c *Client) receiveAnnouncement(_ context.Context, peerAnnouncement announcement) ([]announcement, error) {
+	c.addresses.addAnnouncements(peerAnnouncement, c.createAnnouncement())
 	return c.addresses.listAnnouncements(), nil
 }
 
@@ -99,10 +100,11 @@ func (c *Client) announceAddress(ctx context.Context) {
 		defer calls.Wait()
 		for _, address := range c.options.SeedAddresses {
 			calls.Go(func() {
-				// An unreachable seed returns none.
-				received, _ := rpc.Invoke[announcement, []announcement](
-					ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control, methodAnnounce, c.createAnnouncement())
-				c.addresses.addAnnouncements(received...)
+				// An unreachable seed leaves peerAnnouncements empty.
+				peerAnnouncements, _ := rpc.Invoke[announcement, []announcement](
+					ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control, methodAnnounce,
+					c.createAnnouncement())
+				c.addresses.addAnnouncements(peerAnnouncements...)
 			})
 		}
 	})

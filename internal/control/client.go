@@ -62,8 +62,9 @@ type Client struct {
 	clock           model.ClusterClock
 	clockOffset     time.Duration // The error of the wall clock that a test simulates.
 	lease           atomic.Pointer[readLease]
-	feedTime        atomic.Pointer[time.Time] // Of the last answered request of followFeed. Its answer can have waited through a pause.
-	registration    atomic.Uint64             // Catalog index at which this process registered, or zero.
+	// Of the last answered request of followFeed. Its answer can have waited through a pause.
+	feedTime     atomic.Pointer[time.Time]
+	registration atomic.Uint64 // Catalog index at which this process registered, or zero.
 }
 
 // NewClient registers the RPC handlers. The client is idle until Run.
@@ -108,7 +109,9 @@ func (c *Client) getClusterID() uint64 { return cmp.Or(c.options.ClusterID, c.st
 
 // WaitForIndex waits until State has applied index.
 func (c *Client) WaitForIndex(ctx context.Context, index uint64) error {
-	return c.waitUntil(ctx, "this node has not caught up with the catalog", func() bool { return c.state.GetIndex() >= index })
+	return c.waitUntil(ctx, "this node has not caught up with the catalog", func() bool {
+		return c.state.GetIndex() >= index
+	})
 }
 
 func (c *Client) waitUntil(ctx context.Context, failureMessage string, isSatisfied func() bool) error {
@@ -145,13 +148,13 @@ func (c *Client) BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector c
 }
 
 // chooseTarget returns the node to ask for the leader: the local replica's leader, the last hint, or any known node.
-func (c *Client) chooseTarget(failed model.Peer) model.Peer {
+func (c *Client) chooseTarget(failedPeer model.Peer) model.Peer {
 	if local := c.replica.Load(); local != nil {
-		if peer := local.group.Status().Leader; peer.ID != 0 && peer != failed {
+		if peer := local.group.Status().Leader; peer.ID != 0 && peer != failedPeer {
 			return peer
 		}
 	}
-	if hint := *c.leaderHint.Load(); hint.Address != "" && hint != failed {
+	if hint := *c.leaderHint.Load(); hint.Address != "" && hint != failedPeer {
 		return hint
 	}
 	candidates := []model.Peer{c.Self()}
@@ -161,7 +164,8 @@ func (c *Client) chooseTarget(failed model.Peer) model.Peer {
 		}
 	}
 	for _, address := range c.options.SeedAddresses {
-		if !slices.ContainsFunc(candidates, func(peer model.Peer) bool { return peer.Address == address }) || rand.IntN(4) == 0 {
+		if !slices.ContainsFunc(candidates, func(peer model.Peer) bool { return peer.Address == address }) ||
+			rand.IntN(4) == 0 {
 			candidates = append(candidates, model.Peer{Address: address})
 		}
 	}
@@ -169,27 +173,30 @@ func (c *Client) chooseTarget(failed model.Peer) model.Peer {
 }
 
 // invokeLeader calls an idempotent method on the catalog leader, and retries until operationTimeout.
-func invokeLeader[Request, Response any](ctx context.Context, c *Client, lane rpc.Lane, method string, request Request) (Response, error) {
+func invokeLeader[Request, Response any](
+	ctx context.Context, c *Client, lane rpc.Lane, method string, request Request,
+) (Response, error) {
 	deadline := time.Now().Add(operationTimeout)
-	var failed model.Peer
+	var failedPeer model.Peer
 	for isRedirect := false; ; {
-		target := c.chooseTarget(failed)
+		target := c.chooseTarget(failedPeer)
 		response, err := rpc.Invoke[Request, Response](ctx, c.options.Transport, target, lane, method, request)
 		if err == nil {
 			c.leaderHint.Store(&target)
 			return response, nil
 		}
 		if ctx.Err() != nil || time.Now().After(deadline) {
-			// The message alone is kept: a leader hint of the catalog must not reach a caller that routes to shards.
+			// err is not wrapped: a leader hint of the catalog must not reach a caller that routes to shards.
 			return response, errors.New("the catalog is unavailable: " + err.Error())
 		}
-		failed = target
+		failedPeer = target
 		hint := model.AsError(err).Leader
 		if current := c.leaderHint.Load(); hint.ID != 0 || *current == target {
 			c.leaderHint.CompareAndSwap(current, &hint)
 		}
 		// One redirect is followed at once. A second in a row means that an election is in progress.
-		if isRedirect = hint.ID != 0 && !isRedirect; !isRedirect {
+		isRedirect = hint.ID != 0 && !isRedirect
+		if !isRedirect {
 			_ = admission.Sleep(ctx, retryInterval) // The next call reports the end of ctx.
 		}
 	}

@@ -65,7 +65,9 @@ func startConfiguredCatalog(t *testing.T, configure func(index int, client *Clie
 		transport, logger := newProxiedTransport(t, network, model.NodeID(index+1)), slog.New(slog.DiscardHandler)
 		isDiskFull := new(atomic.Bool)
 		client := NewClient(Options{
-			Transport: transport, Node: catalog.Node{Name: fmt.Sprint(index), Roles: catalog.RoleCatalog | catalog.RoleHot}, SeedAddresses: seeds, Logger: logger,
+			Transport:     transport,
+			Node:          catalog.Node{Name: fmt.Sprint(index), Roles: catalog.RoleCatalog | catalog.RoleHot},
+			SeedAddresses: seeds, Logger: logger,
 			// The two states differ by less than the change of usage that a seal records.
 			ReportDisk: func() catalog.DiskUsage {
 				usage := catalog.DiskUsage{CapacityBytes: 1 << 40, UsedBytes: 1<<40 - 1<<30}
@@ -83,7 +85,9 @@ func startConfiguredCatalog(t *testing.T, configure func(index int, client *Clie
 			return emptyMachine{}
 		}
 		seeds = append(seeds, client.Self().Address)
-		host, err := consensus.Open(consensus.Options{Directory: t.TempDir(), Transport: transport, NewStateMachine: newStateMachine, Logger: logger})
+		host, err := consensus.Open(consensus.Options{
+			Directory: t.TempDir(), Transport: transport, NewStateMachine: newStateMachine, Logger: logger,
+		})
 		requireSuccess(t, err)
 		host.Start()
 		ctx, cancel := context.WithCancel(t.Context())
@@ -99,7 +103,9 @@ func startConfiguredCatalog(t *testing.T, configure func(index int, client *Clie
 		nodes = append(nodes, &testNode{client, host, stop, isDiskFull, network})
 	}
 	requireSuccess(t, nodes[0].Initialize(t.Context(), nodes[0].host, 1, len(nodes)))
-	waitUntil(t, "three voters", func() bool { return len(nodes[0].host.GetGroup(CatalogGroup).Status().Voters) == len(nodes) })
+	waitUntil(t, "three voters", func() bool {
+		return len(nodes[0].host.GetGroup(CatalogGroup).Status().Voters) == len(nodes)
+	})
 	return nodes
 }
 
@@ -154,23 +160,25 @@ func TestLeaderHandsOverWhileItsDiskIsFull(t *testing.T) {
 	nodes := startCatalog(t)
 	state := nodes[0].State()
 	waitUntil(t, "the placement of the shard", func() bool { return len(state.ListShards()) > 0 })
-	preferred := nodes[state.GetShard(0).DesiredNodes[0]-1]
+	preferredNode := nodes[state.GetShard(0).DesiredNodes[0]-1]
 	isLeader := func(node *testNode) bool {
 		group := node.host.GetGroup(GetShardGroup(0))
 		return group != nil && group.Status().IsLeader
 	}
-	waitUntil(t, "the preferred leader", func() bool { return isLeader(preferred) })
+	waitUntil(t, "the preferred leader", func() bool { return isLeader(preferredNode) })
 
-	preferred.isDiskFull.Store(true)
+	preferredNode.isDiskFull.Store(true)
 	waitUntil(t, "another leader", func() bool {
-		return slices.ContainsFunc(nodes, func(node *testNode) bool { return node != preferred && isLeader(node) }) &&
-			state.GetNode(preferred.Self().ID).Disk.IsFull()
+		return slices.ContainsFunc(nodes, func(node *testNode) bool {
+			return node != preferredNode && isLeader(node)
+		}) &&
+			state.GetNode(preferredNode.Self().ID).Disk.IsFull()
 	})
 	shard := state.GetShard(0)
 	if successor, _ := chooseSuccessor(state, shard, shard.DesiredNodes[1], shard.DesiredNodes); successor != 0 {
 		t.Errorf("the new leader hands over to node=%s, expected none", successor)
 	}
 
-	preferred.isDiskFull.Store(false)
-	waitUntil(t, "the return of the preferred leader", func() bool { return isLeader(preferred) })
+	preferredNode.isDiskFull.Store(false)
+	waitUntil(t, "the return of the preferred leader", func() bool { return isLeader(preferredNode) })
 }

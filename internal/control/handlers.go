@@ -17,12 +17,12 @@ func (c *Client) registerHandlers() {
 		}
 		return local.replica.propose(ctx, entry)
 	})
-	rpc.Register(transport, methodHeartbeat, func(_ context.Context, received heartbeat) (leaseGrant, error) {
+	rpc.Register(transport, methodHeartbeat, func(_ context.Context, message heartbeat) (leaseGrant, error) {
 		local, err := c.getLocalLeader()
 		if err != nil {
 			return leaseGrant{}, err
 		}
-		return local.receiveHeartbeat(received), nil
+		return local.receiveHeartbeat(message), nil
 	})
 	rpc.Register(transport, methodGetIndex, func(ctx context.Context, _ struct{}) (uint64, error) {
 		local, err := c.getLocalLeader()
@@ -38,7 +38,9 @@ func (c *Client) registerHandlers() {
 	rpc.Register(transport, methodWaitForIndex, func(ctx context.Context, index uint64) (struct{}, error) {
 		return struct{}{}, c.WaitForIndex(ctx, index)
 	})
-	rpc.Register(transport, methodGetClusterID, func(context.Context, struct{}) (uint64, error) { return c.getClusterID(), nil })
+	rpc.Register(transport, methodGetClusterID, func(context.Context, struct{}) (uint64, error) {
+		return c.getClusterID(), nil
+	})
 }
 
 // getLocalLeader returns the leader if it is on this node, and otherwise CodeNotLeader with the best hint.
@@ -64,7 +66,7 @@ func (c *Client) serveFeed(ctx context.Context, after uint64) (feedResponse, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, followTimeout)
 	defer cancel()
-	// The timeout yields an empty response, after which the follower asks again.
+	// A timeout of ctx yields an empty response, after which the follower repeats the request.
 	_ = local.replica.applied.waitUntil(ctx, func() bool {
 		return local.replica.state.GetIndex() > after || local.replica.leader.Load() != local
 	})

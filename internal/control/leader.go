@@ -70,7 +70,8 @@ func (l *leader) run(ctx context.Context) {
 		l.sealEpoch(ctx)
 		l.updateRetention(ctx)
 		nodes := l.replica.state.ListNodes()
-		if catalogVoterCount := l.placeCatalog(nodes); catalogVoterCount >= catalog.ReplicaCount || l.replica.state.GetShardCount() > 0 {
+		catalogVoterCount := l.placeCatalog(nodes)
+		if catalogVoterCount >= catalog.ReplicaCount || l.replica.state.GetShardCount() > 0 {
 			l.placeShards(ctx, nodes)
 		}
 	})
@@ -125,20 +126,22 @@ func (l *leader) confirmIndex(ctx context.Context) (uint64, error) {
 	return l.replica.state.GetIndex(), nil
 }
 
-func (l *leader) receiveHeartbeat(received heartbeat) leaseGrant {
+func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.heartbeats[received.Node] = receivedHeartbeat{receivedAt: time.Now(), wallTime: received.WallTime, disk: received.Disk}
-	for _, report := range received.Shards {
+	l.heartbeats[message.Node] = receivedHeartbeat{
+		receivedAt: time.Now(), wallTime: message.WallTime, disk: message.Disk,
+	}
+	for _, report := range message.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
 			l.reports[report.Shard] = report
 		}
 	}
-	grant := l.grantLeaseLocked(received.Node)
+	grant := l.grantLeaseLocked(message.Node)
 	if l.committedClusterTime != 0 {
 		grant.ClusterTime = l.committedClusterTime + int64(time.Since(l.committedSealTime))
 	}
-	l.fenced.addHeartbeat(&received, time.Now(), grant.ClusterTime)
+	l.fenced.addHeartbeat(&message, time.Now(), grant.ClusterTime)
 	return grant
 }
 
@@ -166,8 +169,10 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 		status := l.computeStatus(node, now)
 		l.isSealedAsDown[node.ID] = !status.Up
 		usageChange := max(status.Disk.UsedBytes-node.Disk.UsedBytes, node.Disk.UsedBytes-status.Disk.UsedBytes)
-		if status.Up != node.Up || status.Lost != node.Lost || status.Disk.Pressure != node.Disk.Pressure || status.Disk.IsFull() != node.Disk.IsFull() ||
-			status.Disk.CapacityBytes != node.Disk.CapacityBytes || usageChange > status.Disk.CapacityBytes/diskReportDivisor {
+		if status.Up != node.Up || status.Lost != node.Lost || status.Disk.Pressure != node.Disk.Pressure ||
+			status.Disk.IsFull() != node.Disk.IsFull() ||
+			status.Disk.CapacityBytes != node.Disk.CapacityBytes ||
+			usageChange > status.Disk.CapacityBytes/diskReportDivisor {
 			seal.Nodes = append(seal.Nodes, status)
 		}
 	}
@@ -176,15 +181,21 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 
 func (l *leader) computeStatus(node *catalog.Node, now time.Time) catalog.NodeStatus {
 	replacementDelay := l.replica.client.options.ReplacementDelay
-	if last, found := l.heartbeats[node.ID]; found {
+	if last, exists := l.heartbeats[node.ID]; exists {
 		silence := now.Sub(last.receivedAt)
-		return catalog.NodeStatus{ID: node.ID, Up: silence < livenessTimeout, Lost: silence > max(replacementDelay, livenessTimeout), Disk: last.disk}
+		return catalog.NodeStatus{
+			ID: node.ID, Up: silence < livenessTimeout, Lost: silence > max(replacementDelay, livenessTimeout),
+			Disk: last.disk,
+		}
 	}
 	if node.Up {
-		// The node has the full timeout to find this leader, or to send its first heartbeat.
+		// With receivedAt=now, the node has the full timeout to find this leader, or to send its first heartbeat.
 		l.heartbeats[node.ID] = receivedHeartbeat{receivedAt: now, disk: node.Disk}
 	}
-	return catalog.NodeStatus{ID: node.ID, Up: node.Up, Lost: node.Lost || (!node.Up && now.Sub(l.electedAt) > replacementDelay), Disk: node.Disk}
+	return catalog.NodeStatus{
+		ID: node.ID, Up: node.Up, Lost: node.Lost || (!node.Up && now.Sub(l.electedAt) > replacementDelay),
+		Disk: node.Disk,
+	}
 }
 
 // placeCatalog reconfigures the catalog's own group and returns its number of voters.
@@ -201,13 +212,15 @@ func (l *leader) placeCatalog(nodes []*catalog.Node) int {
 			return node != nil && node.IsEligible(catalog.RoleCatalog)
 		}
 		eligible := slices.DeleteFunc(slices.Clone(voters), func(id model.NodeID) bool { return !isEligible(id) })
-		l.catalogMembers = slices.Concat(eligible, slices.DeleteFunc(voters, isEligible))[:min(len(voters), catalog.ReplicaCount)]
+		l.catalogMembers = slices.Concat(eligible, slices.DeleteFunc(voters, isEligible))[:min(len(voters),
+			catalog.ReplicaCount)]
 	}
 	moveLimit := 0
 	if haveSameNodes(listPeerIDs(status.Voters), l.catalogMembers) {
 		moveLimit = 1
 	}
-	l.catalogMembers = placement.PlaceGroups(nodes, catalog.RoleCatalog, [][]model.NodeID{l.catalogMembers}, moveLimit)[0]
+	l.catalogMembers = placement.PlaceGroups(nodes, catalog.RoleCatalog,
+		[][]model.NodeID{l.catalogMembers}, moveLimit)[0]
 	l.replica.group.Reconfigure(listPeers(l.replica.state, l.catalogMembers))
 	return len(status.Voters)
 }
@@ -222,12 +235,12 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node) {
 		}
 	}
 	changes := map[model.ShardID][]model.NodeID{}
-	for index, desired := range placement.PlaceGroups(nodes, catalog.RoleHot, current, moveLimit) {
-		if len(shards) == 0 && (len(nodes) < cluster.InitialNodeCount || len(desired) < catalog.ReplicaCount) {
+	for index, desiredNodes := range placement.PlaceGroups(nodes, catalog.RoleHot, current, moveLimit) {
+		if len(shards) == 0 && (len(nodes) < cluster.InitialNodeCount || len(desiredNodes) < catalog.ReplicaCount) {
 			return
 		}
-		if !slices.Equal(desired, current[index]) {
-			changes[model.ShardID(index)] = desired
+		if !slices.Equal(desiredNodes, current[index]) {
+			changes[model.ShardID(index)] = desiredNodes
 		}
 	}
 	if len(changes) > 0 {

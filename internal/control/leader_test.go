@@ -39,26 +39,26 @@ func TestIsolatedNodeAnswersNoReadAfterARelease(t *testing.T) {
 		t.Run(fmt.Sprint("is_leader=", isLeaderIsolated), func(t *testing.T) {
 			t.Parallel()
 			nodes := startCatalog(t)
-			isolated, followers := waitForRoles(t, nodes)
+			isolatedNode, followers := waitForRoles(t, nodes)
 			if !isLeaderIsolated {
-				isolated = followers[1]
+				isolatedNode = followers[1]
 			}
-			snapshot, err := isolated.Pin(t.Context(), "tenant", nil)
+			snapshot, err := isolatedNode.Pin(t.Context(), "tenant", nil)
 			requireSuccess(t, err)
-			waitUntil(t, "a read lease", isolated.HasReadLease)
-			isolateNode(isolated, nodes)
+			waitUntil(t, "a read lease", isolatedNode.HasReadLease)
+			isolateNode(isolatedNode, nodes)
 			waitUntil(t, "the release", func() bool {
 				err := followers[0].Release(t.Context(), "tenant", snapshot.ID)
 				return err == nil || model.HasCode(err, model.CodeGone)
 			})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			if _, err := isolated.ResolveSnapshot(ctx, "tenant", snapshot.ID); err == nil {
+			if _, err := isolatedNode.ResolveSnapshot(ctx, "tenant", snapshot.ID); err == nil {
 				t.Error("the isolated node resolved a released snapshot")
 			}
-			isolated.network.Heal()
+			isolatedNode.network.Heal()
 			waitUntil(t, "code=gone", func() bool {
-				_, err := isolated.ResolveSnapshot(t.Context(), "tenant", snapshot.ID)
+				_, err := isolatedNode.ResolveSnapshot(t.Context(), "tenant", snapshot.ID)
 				if err == nil {
 					t.Fatal("the reconnected node resolved a released snapshot")
 				}
@@ -73,10 +73,10 @@ func TestLeasedReadMakesNoRequest(t *testing.T) {
 	_, followers := waitForRoles(t, startCatalog(t))
 	snapshot, err := followers[0].Pin(t.Context(), "tenant", nil)
 	requireSuccess(t, err)
-	canceled, cancel := context.WithCancel(t.Context())
+	canceledContext, cancel := context.WithCancel(t.Context())
 	cancel()
 	waitUntil(t, "a read under a context that fails every request", func() bool {
-		_, err := followers[0].ResolveSnapshot(canceled, "tenant", snapshot.ID)
+		_, err := followers[0].ResolveSnapshot(canceledContext, "tenant", snapshot.ID)
 		return err == nil
 	})
 }
@@ -103,8 +103,8 @@ func TestNodeBehindTheFeedCatchesUpFromACheckpoint(t *testing.T) {
 	}
 	lagging.network.Heal()
 	waitUntil(t, "the pin on the lagging node", func() bool {
-		resolved, err := lagging.ResolveSnapshot(t.Context(), "tenant", snapshot.ID)
-		return err == nil && resolved.Epoch.Number == snapshot.Epoch.Number
+		resolvedSnapshot, err := lagging.ResolveSnapshot(t.Context(), "tenant", snapshot.ID)
+		return err == nil && resolvedSnapshot.Epoch.Number == snapshot.Epoch.Number
 	})
 }
 
@@ -114,8 +114,8 @@ func TestCommandsApplyOnceAcrossLeaderChanges(t *testing.T) {
 	waitForRoles(t, nodes)
 	var isStopping atomic.Bool
 	var writers sync.WaitGroup
-	reserved := make([][]model.CopyID, 4*len(nodes))
-	for writer := range reserved {
+	reservedIDs := make([][]model.CopyID, 4*len(nodes))
+	for writer := range reservedIDs {
 		writers.Go(func() {
 			for !isStopping.Load() {
 				locations, err := nodes[writer%len(nodes)].ReserveCopies(t.Context(),
@@ -124,7 +124,7 @@ func TestCommandsApplyOnceAcrossLeaderChanges(t *testing.T) {
 					t.Error(err)
 					return
 				}
-				reserved[writer] = append(reserved[writer], locations[0].Copy)
+				reservedIDs[writer] = append(reservedIDs[writer], locations[0].Copy)
 				time.Sleep(10 * time.Millisecond)
 			}
 		})
@@ -140,7 +140,7 @@ func TestCommandsApplyOnceAcrossLeaderChanges(t *testing.T) {
 	}
 	isStopping.Store(true)
 	writers.Wait()
-	ids := slices.Sorted(slices.Values(slices.Concat(reserved...)))
+	ids := slices.Sorted(slices.Values(slices.Concat(reservedIDs...)))
 	for offset, id := range ids {
 		if expected := ids[0] + model.CopyID(offset); id != expected {
 			t.Fatalf("copy=%d, expected %d: a command was applied twice, or two got one result", id, expected)

@@ -45,14 +45,14 @@ func (l *leader) grantLeaseLocked(id model.NodeID) leaseGrant {
 }
 
 func (c *Client) renewLease(grant leaseGrant, requestedAt time.Time) {
-	renewed := &readLease{firstIndex: grant.Index, expiresAt: requestedAt.Add(grant.Duration)}
+	renewedLease := &readLease{firstIndex: grant.Index, expiresAt: requestedAt.Add(grant.Duration)}
 	if current := c.lease.Load(); current.isValid() {
-		if current.expiresAt.After(renewed.expiresAt) {
+		if current.expiresAt.After(renewedLease.expiresAt) {
 			return
 		}
-		renewed.firstIndex = current.firstIndex
+		renewedLease.firstIndex = current.firstIndex
 	}
-	c.lease.Store(renewed)
+	c.lease.Store(renewedLease)
 }
 
 // HasReadLease reports whether this node has recently reached a catalog leader that commits.
@@ -71,17 +71,17 @@ func (c *Client) waitForLeaseHolders(ctx context.Context, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, listed := range c.state.ListNodes() {
+	for _, listedNode := range c.state.ListNodes() {
 		calls.Go(func() {
-			for node := listed; node != nil && node.Up && ctx.Err() == nil; node = c.state.GetNode(node.ID) {
-				changed := c.Changed()
+			for node := listedNode; node != nil && node.Up && ctx.Err() == nil; node = c.state.GetNode(node.ID) {
+				changeSignal := c.Changed()
 				_, err := rpc.Invoke[uint64, struct{}](
 					ctx, c.options.Transport, node.Peer, rpc.Control, methodWaitForIndex, index)
 				if err == nil {
 					return
 				}
 				select {
-				case <-changed:
+				case <-changeSignal:
 				case <-ctx.Done():
 				}
 			}

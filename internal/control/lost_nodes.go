@@ -59,9 +59,10 @@ func (c *Client) IsNodeLost(id model.NodeID) bool {
 	if node == nil {
 		return state.GetRetirementReason(id) != catalog.NotRetired
 	}
-	return slices.ContainsFunc(c.addresses.listAnnouncements(), func(announced announcement) bool {
-		return announced.Name == node.Name && announced.Peer.ID != id && announced.Age <= announcementLifetime &&
-			state.GetRetirementReason(announced.Peer.ID) == catalog.NotRetired
+	return slices.ContainsFunc(c.addresses.listAnnouncements(), func(peerAnnouncement announcement) bool {
+		return peerAnnouncement.Name == node.Name && peerAnnouncement.Peer.ID != id &&
+			peerAnnouncement.Age <= announcementLifetime &&
+			state.GetRetirementReason(peerAnnouncement.Peer.ID) == catalog.NotRetired
 	})
 }
 
@@ -83,14 +84,14 @@ func (c *Client) listLocallyAwaitedNodes(context.Context, struct{}) (nodes []Awa
 	}
 	for _, group := range host.ListGroups() {
 		for _, voter := range group.Status().AwaitedVoters {
-			awaited := AwaitedNode{ID: voter.ID, BlocksCatalog: group.ID() == CatalogGroup}
+			awaitedNode := AwaitedNode{ID: voter.ID, BlocksCatalog: group.ID() == CatalogGroup}
 			if node := c.getNewestState().GetNode(voter.ID); node != nil {
-				awaited.Name = node.Name
+				awaitedNode.Name = node.Name
 			}
-			if !awaited.BlocksCatalog {
-				awaited.BlockedShards = []model.ShardID{model.ShardID(group.ID() - GetShardGroup(0))}
+			if !awaitedNode.BlocksCatalog {
+				awaitedNode.BlockedShards = []model.ShardID{model.ShardID(group.ID() - GetShardGroup(0))}
 			}
-			nodes = append(nodes, awaited)
+			nodes = append(nodes, awaitedNode)
 		}
 	}
 	return nodes, nil
@@ -108,8 +109,8 @@ func invokeAll[Request, Response any](ctx context.Context, c *Client, method str
 	}
 	if !hasLeader {
 		addresses = append(addresses, c.options.SeedAddresses...)
-		for _, announced := range c.addresses.listAnnouncements() {
-			addresses = append(addresses, announced.Peer.Address)
+		for _, peerAnnouncement := range c.addresses.listAnnouncements() {
+			addresses = append(addresses, peerAnnouncement.Peer.Address)
 		}
 	}
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
@@ -127,18 +128,18 @@ func invokeAll[Request, Response any](ctx context.Context, c *Client, method str
 
 // ListAwaitedNodes returns the nodes that the replicas of all reachable nodes wait for, sorted by name.
 func (c *Client) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
-	merged := map[model.NodeID]AwaitedNode{}
+	nodesByID := map[model.NodeID]AwaitedNode{}
 	responses := invokeAll[struct{}, []AwaitedNode](ctx, c, methodListAwaited, struct{}{})
-	for _, awaited := range slices.Concat(responses...) {
-		previous := merged[awaited.ID]
-		shards := append(append([]model.ShardID{}, previous.BlockedShards...), awaited.BlockedShards...)
+	for _, awaitedNode := range slices.Concat(responses...) {
+		previous := nodesByID[awaitedNode.ID]
+		shards := append(append([]model.ShardID{}, previous.BlockedShards...), awaitedNode.BlockedShards...)
 		slices.Sort(shards)
-		merged[awaited.ID] = AwaitedNode{
-			ID: awaited.ID, Name: cmp.Or(previous.Name, awaited.Name),
-			BlocksCatalog: previous.BlocksCatalog || awaited.BlocksCatalog, BlockedShards: slices.Compact(shards),
+		nodesByID[awaitedNode.ID] = AwaitedNode{
+			ID: awaitedNode.ID, Name: cmp.Or(previous.Name, awaitedNode.Name),
+			BlocksCatalog: previous.BlocksCatalog || awaitedNode.BlocksCatalog, BlockedShards: slices.Compact(shards),
 		}
 	}
-	nodes := slices.AppendSeq([]AwaitedNode{}, maps.Values(merged))
+	nodes := slices.AppendSeq([]AwaitedNode{}, maps.Values(nodesByID))
 	for index, node := range nodes {
 		nodes[index].Name = cmp.Or(node.Name, node.ID.String())
 	}
@@ -148,29 +149,29 @@ func (c *Client) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
 
 // DeclareLost retires an unreachable node, so that the replicas that wait for it continue.
 func (c *Client) DeclareLost(ctx context.Context, name string) error {
-	var lost model.Peer
+	var lostPeer model.Peer
 	for _, node := range c.getNewestState().ListNodes() {
 		if node.Name == name {
-			lost = node.Peer
+			lostPeer = node.Peer
 		}
 	}
 	blocksCatalog := false
-	for _, awaited := range c.ListAwaitedNodes(ctx) {
-		if awaited.Name == name {
-			lost.ID, blocksCatalog = awaited.ID, awaited.BlocksCatalog
+	for _, awaitedNode := range c.ListAwaitedNodes(ctx) {
+		if awaitedNode.Name == name {
+			lostPeer.ID, blocksCatalog = awaitedNode.ID, awaitedNode.BlocksCatalog
 		}
 	}
 	switch {
-	case lost.ID == 0 && !c.IsRegistered():
+	case lostPeer.ID == 0 && !c.IsRegistered():
 		return model.Errorf(model.CodeUnavailable, "the catalog is unavailable, and no replica waits for name=%q", name)
-	case lost.ID == 0:
+	case lostPeer.ID == 0:
 		return model.Errorf(model.CodeNotFound, "no node has name=%q", name)
-	case c.isReachable(ctx, lost):
+	case c.isReachable(ctx, lostPeer):
 		return model.Errorf(model.CodeConflict, "node name=%q is running; drain and remove it instead", name)
 	case blocksCatalog:
-		invokeAll[model.NodeID, struct{}](ctx, c, methodDeclareLost, lost.ID)
+		invokeAll[model.NodeID, struct{}](ctx, c, methodDeclareLost, lostPeer.ID)
 	}
-	return c.commit(ctx, catalog.Command{DeclareLost: &catalog.DeclareLostCommand{Node: lost.ID}})
+	return c.commit(ctx, catalog.Command{DeclareLost: &catalog.DeclareLostCommand{Node: lostPeer.ID}})
 }
 
 func (c *Client) isReachable(ctx context.Context, peer model.Peer) bool {

@@ -26,7 +26,8 @@ var (
 	// ErrReplaced means that another data directory has taken this node's name, or that this one was declared lost.
 	ErrReplaced = errors.New("this data directory was declared lost, or replaced by another with the same node name")
 	// ErrRemoved means that an operator removed this node.
-	ErrRemoved = errors.New("this node was removed from the cluster; start it with an empty data directory to add it again")
+	ErrRemoved = errors.New(
+		"this node was removed from the cluster; start it with an empty data directory to add it again")
 )
 
 // Run joins the cluster and keeps this node a member, until ctx ends or the node is retired.
@@ -59,16 +60,20 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 // It fails if this node or a reachable seed already belongs to a cluster.
 func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCount, nodeCount int) error {
 	if shardCount < 1 || shardCount > maxShardCount || nodeCount < catalog.ReplicaCount {
-		return model.Errorf(model.CodeInvalidArgument, "shard_count=%d must be 1 to %d, and node_count=%d must be at least %d",
+		return model.Errorf(model.CodeInvalidArgument,
+			"shard_count=%d must be 1 to %d, and node_count=%d must be at least %d",
 			shardCount, maxShardCount, nodeCount, catalog.ReplicaCount)
 	}
 	if c.options.Node.Roles&catalog.RoleCatalog == 0 {
-		return model.Errorf(model.CodeInvalidArgument, "node name=%q lacks the catalog role, so it cannot create the cluster", c.options.Node.Name)
+		return model.Errorf(model.CodeInvalidArgument,
+			"node name=%q lacks the catalog role, so it cannot create the cluster", c.options.Node.Name)
 	}
 	for _, address := range append([]string{c.Self().Address}, c.options.SeedAddresses...) {
-		id, err := rpc.Invoke[struct{}, uint64](ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control, methodGetClusterID, struct{}{})
+		id, err := rpc.Invoke[struct{}, uint64](ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control,
+			methodGetClusterID, struct{}{})
 		if err == nil && id != 0 {
-			return model.Errorf(model.CodeConflict, "the node at address=%s already belongs to cluster id=%016x", address, id)
+			return model.Errorf(model.CodeConflict, "the node at address=%s already belongs to cluster id=%016x",
+				address, id)
 		}
 	}
 	if err := host.CreateGroup(CatalogGroup, []model.Peer{c.Self()}); err != nil {
@@ -76,7 +81,8 @@ func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCoun
 	}
 	random := make([]byte, 40)
 	_, _ = rand.Read(random) // It never fails.
-	cluster := catalog.Cluster{ID: binary.LittleEndian.Uint64(random) | 1, Secret: random[8:], ShardCount: shardCount, InitialNodeCount: nodeCount}
+	cluster := catalog.Cluster{ID: binary.LittleEndian.Uint64(random) | 1, Secret: random[8:], ShardCount: shardCount,
+		InitialNodeCount: nodeCount}
 	return c.commit(ctx, catalog.Command{Initialize: &catalog.InitializeCommand{
 		Cluster: cluster, WallTime: time.Now().UnixNano(), ClusterVersion: model.MaxClusterVersion,
 		FirstID: cluster.ID>>(64-firstIDBits) | 1,
@@ -92,7 +98,8 @@ func (c *Client) followFeed(ctx context.Context) error {
 		response, err := invokeLeader[uint64, feedResponse](ctx, c, lane, methodFollow, after)
 		if err != nil {
 			if ctx.Err() == nil {
-				c.options.Logger.Warn("waiting for the catalog", "seed_addresses", c.options.SeedAddresses, "error", err)
+				c.options.Logger.Warn("waiting for the catalog", "seed_addresses", c.options.SeedAddresses,
+					"error", err)
 			}
 			continue
 		}
@@ -186,7 +193,7 @@ func (c *Client) saveMembership(addresses []string) error {
 }
 
 func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
-	// The time is read first, so that each report includes every batch acknowledged before it.
+	// reportTime is read first, so that each report includes every batch acknowledged before it.
 	now, reportTime := time.Now(), c.clock.GetLowerBound()
 	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now)}
 	if c.options.ReportDisk != nil {

@@ -28,8 +28,8 @@ type pinQueues struct {
 func (q *pinQueues) enqueue(tenant string, requests ...*pinRequest) (isFirst bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	queued, isActive := q.byTenant[tenant]
-	q.byTenant[tenant] = append(queued, requests...)
+	queuedRequests, isActive := q.byTenant[tenant]
+	q.byTenant[tenant] = append(queuedRequests, requests...)
 	return !isActive
 }
 
@@ -37,7 +37,9 @@ func (q *pinQueues) enqueue(tenant string, requests ...*pinRequest) (isFirst boo
 func (q *pinQueues) dequeueAll(tenant string) []*pinRequest {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	requests := slices.DeleteFunc(q.byTenant[tenant], func(request *pinRequest) bool { return request.ctx.Err() != nil })
+	requests := slices.DeleteFunc(q.byTenant[tenant], func(request *pinRequest) bool {
+		return request.ctx.Err() != nil
+	})
 	q.byTenant[tenant] = nil
 	if len(requests) == 0 {
 		delete(q.byTenant, tenant)
@@ -60,7 +62,8 @@ func (c *Client) Pin(ctx context.Context, tenant string, commitTokens []model.Lo
 	select {
 	case <-request.done:
 	case <-ctx.Done():
-		return catalog.Snapshot{}, model.Errorf(model.CodeUnavailable, "the catalog has not committed the pin: %v", ctx.Err())
+		return catalog.Snapshot{}, model.Errorf(model.CodeUnavailable, "the catalog has not committed the pin: %v",
+			ctx.Err())
 	}
 	if request.err != nil {
 		return catalog.Snapshot{}, request.err
@@ -93,7 +96,8 @@ func (c *Client) submitPins(tenant string, batch []*pinRequest) {
 		batch = batch[:result.PinCount]
 	}
 	for ordinal, request := range batch {
-		request.reference, request.err = catalog.SnapshotReference{CatalogIndex: result.Index, Ordinal: uint8(ordinal)}, err
+		request.reference, request.err = catalog.SnapshotReference{CatalogIndex: result.Index, Ordinal: uint8(ordinal)},
+			err
 		close(request.done)
 	}
 }

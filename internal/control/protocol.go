@@ -86,12 +86,12 @@ func (b *broadcast) notify() {
 // waitUntil returns nil once isSatisfied is true, or the error of ctx.
 func (b *broadcast) waitUntil(ctx context.Context, isSatisfied func() bool) error {
 	for {
-		changed := b.getChannel()
+		changeSignal := b.getChannel()
 		if isSatisfied() {
 			return nil
 		}
 		select {
-		case <-changed:
+		case <-changeSignal:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

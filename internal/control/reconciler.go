@@ -50,9 +50,9 @@ func (r *reconciler) reconcileShard(shard *catalog.Shard) {
 		}
 		return
 	}
-	status, desired := group.Status(), listPeers(state, shard.DesiredNodes)
-	if status.IsLeader && len(desired) == len(shard.DesiredNodes) {
-		group.Reconfigure(desired)
+	status, desiredNodes := group.Status(), listPeers(state, shard.DesiredNodes)
+	if status.IsLeader && len(desiredNodes) == len(shard.DesiredNodes) {
+		group.Reconfigure(desiredNodes)
 	}
 	successor, delay := chooseSuccessor(state, shard, self, status.CaughtUp)
 	since, isWaiting := r.transferableSince[shard.ID]
@@ -68,7 +68,9 @@ func (r *reconciler) reconcileShard(shard *catalog.Shard) {
 }
 
 // chooseSuccessor returns the node to which leader should hand over the shard and after what delay, or zero.
-func chooseSuccessor(state *catalog.State, shard *catalog.Shard, leader model.NodeID, caughtUp []model.NodeID) (model.NodeID, time.Duration) {
+func chooseSuccessor(
+	state *catalog.State, shard *catalog.Shard, leader model.NodeID, caughtUp []model.NodeID,
+) (model.NodeID, time.Duration) {
 	canLead := func(id model.NodeID) bool {
 		node := state.GetNode(id)
 		return id != leader && node != nil && node.Up && !node.Disk.IsFull()
@@ -79,8 +81,8 @@ func chooseSuccessor(state *catalog.State, shard *catalog.Shard, leader model.No
 				return id, fullDiskTransferDelay
 			}
 		}
-	} else if preferred := shard.DesiredNodes[0]; canLead(preferred) {
-		return preferred, leaderTransferDelay
+	} else if preferredNode := shard.DesiredNodes[0]; canLead(preferredNode) {
+		return preferredNode, leaderTransferDelay
 	}
 	return 0, 0
 }

@@ -41,9 +41,9 @@ type replica struct {
 
 // NewStateMachine returns the state machine of the local replica of CatalogGroup.
 func (c *Client) NewStateMachine(group *consensus.Group) consensus.StateMachine {
-	created := &replica{client: c, group: group, state: catalog.NewState()}
-	c.replica.Store(created)
-	return created
+	catalogReplica := &replica{client: c, group: group, state: catalog.NewState()}
+	c.replica.Store(catalogReplica)
+	return catalogReplica
 }
 
 func (r *replica) Apply(index, _ uint64, data []byte, _ any) any {
@@ -73,9 +73,9 @@ func (r *replica) OnLeadershipChange(isLeader bool, _ uint64) {
 	}
 	if isLeader {
 		ctx, stop := context.WithCancel(context.Background())
-		elected := newLeader(r, stop)
-		r.leader.Store(elected)
-		r.tasks.Go(func() { elected.run(ctx) })
+		electedLeader := newLeader(r, stop)
+		r.leader.Store(electedLeader)
+		r.tasks.Go(func() { electedLeader.run(ctx) })
 	}
 	r.applied.notify()
 }
@@ -104,9 +104,9 @@ func (r *replica) readFeed(after uint64) feedResponse {
 	r.feedMutex.Lock()
 	if after == 0 || after < r.feedAfter {
 		r.feedMutex.Unlock()
-		// Followers that start together share one encoding, and receive what it lacks as entries.
-		encoded, _, _ := r.encodings.Do("", func() (any, error) { return r.state.CreateCheckpoint().Encode(), nil })
-		return feedResponse{Checkpoint: encoded.([]byte)}
+		// Followers that start together share one checkpoint, and receive the later commands as log entries.
+		checkpoint, _, _ := r.encodings.Do("", func() (any, error) { return r.state.CreateCheckpoint().Encode(), nil })
+		return feedResponse{Checkpoint: checkpoint.([]byte)}
 	}
 	defer r.feedMutex.Unlock()
 	return feedResponse{Entries: slices.Clone(r.feed[min(after-r.feedAfter, uint64(len(r.feed))):])}

@@ -18,7 +18,8 @@ import (
 // Invariants:
 //   - For fenceDuration after it sends a fenced heartbeat or starts to lead a shard, a node acknowledges a spread batch
 //     only after the catalog's leader has received a report that includes it.
-//   - A seal without catalog.SealCommand.LacksReports has a fenced report of every shard, at most maxFencedReportAge old.
+//   - A seal without catalog.SealCommand.LacksReports has a fenced report of every shard, at most maxFencedReportAge
+//     old.
 //   - Its epoch therefore includes every spread batch that was acknowledged before the seal.
 
 const (
@@ -60,8 +61,8 @@ func (c *Client) StartSpreadBatch(tenant string) (finish func()) {
 func (c *Client) WaitForReport(ctx context.Context, position model.LogPosition) error {
 	f := &c.fence
 	// A later heartbeat includes position, so it does not extend the wait.
-	current, found := f.getShard(position.Shard)
-	if !found {
+	current, exists := f.getShard(position.Shard)
+	if !exists {
 		current.deadline = time.Now().Add(fenceDuration)
 	}
 	waitContext, cancel := context.WithDeadline(ctx, current.deadline)
@@ -82,8 +83,8 @@ func (c *Client) WaitForReport(ctx context.Context, position model.LogPosition) 
 func (f *reportFence) getShard(id model.ShardID) (shardFence, bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	current, found := f.shards[id]
-	return current, found
+	current, exists := f.shards[id]
+	return current, exists
 }
 
 // prepareHeartbeat sets the fields of message that depend on the fence, and its reports to the result of listReports.
@@ -94,8 +95,8 @@ func (f *reportFence) prepareHeartbeat(message *heartbeat, listReports func() []
 	message.SpreadTenants = slices.Collect(maps.Keys(f.spreadCounts))
 	shards := make(map[model.ShardID]shardFence, len(message.Shards))
 	for _, report := range message.Shards {
-		current, found := f.shards[report.Shard]
-		if !found || message.IsFenced {
+		current, exists := f.shards[report.Shard]
+		if !exists || message.IsFenced {
 			current.deadline = time.Now().Add(fenceDuration)
 		}
 		shards[report.Shard] = current
@@ -104,12 +105,12 @@ func (f *reportFence) prepareHeartbeat(message *heartbeat, listReports func() []
 }
 
 // finishHeartbeat must be called before the next prepareHeartbeat.
-func (f *reportFence) finishHeartbeat(message *heartbeat, isAnswered bool) {
+func (f *reportFence) finishHeartbeat(message *heartbeat, hasResponse bool) {
 	defer f.confirmed.notify()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.isReachable = isAnswered
-	if !isAnswered {
+	f.isReachable = hasResponse
+	if !hasResponse {
 		return
 	}
 	for _, report := range message.Shards {
@@ -150,17 +151,18 @@ type fencedReport struct {
 	appliedIndex uint64
 }
 
-// addHeartbeat adds a heartbeat that arrived at now, which is clusterTime in Unix nanoseconds, or zero if that is unknown.
-func (r *fencedReports) addHeartbeat(received *heartbeat, now time.Time, clusterTime int64) {
+// addHeartbeat adds a heartbeat that arrived at now, which is clusterTime in Unix nanoseconds, or zero if that is
+// unknown.
+func (r *fencedReports) addHeartbeat(message *heartbeat, now time.Time, clusterTime int64) {
 	if r.shards == nil {
 		r.shards, r.spreadTenants = map[model.ShardID]fencedReport{}, map[string]bool{}
 	}
-	for _, tenant := range received.SpreadTenants {
+	for _, tenant := range message.SpreadTenants {
 		r.spreadTenants[tenant] = true
 	}
-	for _, report := range received.Shards {
-		// A lower index comes from a deposed leader.
-		if received.IsFenced && clusterTime != 0 && report.AppliedIndex >= r.shards[report.Shard].appliedIndex {
+	for _, report := range message.Shards {
+		// A lower AppliedIndex comes from a deposed leader.
+		if message.IsFenced && clusterTime != 0 && report.AppliedIndex >= r.shards[report.Shard].appliedIndex {
 			age := time.Duration(max(clusterTime-report.ReportedAt, 0))
 			r.shards[report.Shard] = fencedReport{now.Add(-age), report.AppliedIndex}
 		}

@@ -22,13 +22,16 @@ func (c *Client) waitForEpoch(
 	}
 	for _, position := range positions {
 		if shardCount := c.state.GetCluster().ShardCount; int(position.Shard) >= shardCount {
-			return model.Errorf(model.CodeInvalidArgument, "commit token=%s names shard=%d, but the cluster has %d shards",
+			return model.Errorf(model.CodeInvalidArgument,
+				"commit token=%s names shard=%d, but the cluster has %d shards",
 				model.FormatCommitToken(position), position.Shard, shardCount)
 		}
 	}
 	return c.waitUntil(ctx, "no epoch includes the commit tokens yet", func() bool {
 		epoch := getEpoch()
-		return epoch != nil && !slices.ContainsFunc(positions, func(position model.LogPosition) bool { return epoch.Cuts[position.Shard] < position.Index })
+		return epoch != nil && !slices.ContainsFunc(positions, func(position model.LogPosition) bool {
+			return epoch.Cuts[position.Shard] < position.Index
+		})
 	})
 }
 
@@ -43,7 +46,8 @@ func (c *Client) Release(ctx context.Context, tenant, id string) error {
 		return err
 	}
 	if reference.UnpinnedEpoch != 0 {
-		return model.Errorf(model.CodeInvalidArgument, "snapshot=%s is the epoch of a read without a snapshot, and holds no pin", id)
+		return model.Errorf(model.CodeInvalidArgument,
+			"snapshot=%s is the epoch of a read without a snapshot, and holds no pin", id)
 	}
 	command := catalog.ReleaseCommand{Pin: reference.CatalogIndex, Ordinal: reference.Ordinal}
 	result, err := c.submit(ctx, catalog.Command{Release: &command})
