@@ -44,7 +44,8 @@ type applier struct {
 // startApplier creates the state machine after that of the previous replica of the group, if any, has closed.
 func startApplier(group *Group, previous *applier, goroutines *sync.WaitGroup) {
 	a := &applier{
-		group: group, queue: inbox{wakeup: make(chan struct{}, 1)}, started: make(chan struct{}), stopped: make(chan struct{}),
+		group: group, queue: inbox{wakeup: make(chan struct{}, 1)}, started: make(chan struct{}),
+		stopped: make(chan struct{}),
 	}
 	group.applier = a
 	goroutines.Go(func() {
@@ -93,7 +94,7 @@ func (a *applier) queueEntries(message *pb.Message, proposals []*Proposal, leade
 	for _, entry := range message.GetEntries() {
 		a.queuedBytes += len(entry.GetData()) + 1
 	}
-	// No acknowledgement waits for the applies of a follower, so they run once per tick.
+	// No acknowledgement waits for the applies of a follower (leaderTerm=0), so they run once per tick.
 	if leaderTerm != 0 || a.group.id == undeferredGroup || a.queuedBytes >= eagerApplyResponseBytes {
 		a.wakeIfQueued()
 	}

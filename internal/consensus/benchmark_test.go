@@ -64,24 +64,28 @@ func createStampPath(b *testing.B) string {
 
 // BenchmarkVolatileStamp times what the stamp file adds to each durable write.
 func BenchmarkVolatileStamp(b *testing.B) {
-	written := loadVolatileStamp(createStampPath(b), newWitness(hostRecord{}, 0))
+	stampFile := loadVolatileStamp(createStampPath(b), newWitness(hostRecord{}, 0))
 	for position := wal.Position(1); b.Loop(); position++ {
-		if err := written.setPosition(position); err != nil {
+		if err := stampFile.setPosition(position); err != nil {
 			b.Fatal(err)
 		}
 	}
 }
 
-// BenchmarkReplication proposes at a fixed rate over loopback TCP and real files. Its CPU time covers all three replicas.
+// BenchmarkReplication proposes at a fixed rate over loopback TCP and real files. Its CPU time covers all three
+// replicas.
 func BenchmarkReplication(b *testing.B) {
-	var applied sync.WaitGroup
+	var applyGroup sync.WaitGroup
 	var hosts []*Host
 	latencies := make([][]time.Duration, *benchmarkGroupCount)
 	for index := range *benchmarkNodeCount {
 		host, err := Open(Options{
-			Directory: b.TempDir(), Transport: rpctest.NewTransport(b, model.NodeID(index+1)), Logger: slog.New(slog.DiscardHandler),
+			Directory: b.TempDir(), Transport: rpctest.NewTransport(b, model.NodeID(index+1)),
+			Logger:       slog.New(slog.DiscardHandler),
 			SegmentBytes: 16 << 20, StampPath: createStampPath(b),
-			NewStateMachine: func(group *Group) StateMachine { return latencyMachine{group, &latencies[group.ID()], &applied} },
+			NewStateMachine: func(group *Group) StateMachine {
+				return latencyMachine{group, &latencies[group.ID()], &applyGroup}
+			},
 		})
 		if err != nil {
 			b.Fatal(err)
@@ -98,17 +102,18 @@ func BenchmarkReplication(b *testing.B) {
 	for number := range b.N {
 		dueTime := startTime.Add(time.Duration(number) * time.Second / time.Duration(*benchmarkRate))
 		time.Sleep(time.Until(dueTime))
-		applied.Add(1)
+		applyGroup.Add(1)
 		if _, err := leaders[number%len(leaders)].Propose(data, dueTime); err != nil {
 			refusedCount.Add(1)
-			applied.Done()
+			applyGroup.Done()
 		}
 	}
-	applied.Wait()
-	sorted := slices.Sorted(slices.Values(slices.Concat(latencies...)))
-	b.ReportMetric(float64((getProcessCPUTime()-startCPUTime).Microseconds())/float64(len(sorted)), "cpu-µs/entry")
-	b.ReportMetric(sorted[len(sorted)/2].Seconds()*1000, "p50-ms")
-	b.ReportMetric(sorted[len(sorted)*99/100].Seconds()*1000, "p99-ms")
+	applyGroup.Wait()
+	sortedLatencies := slices.Sorted(slices.Values(slices.Concat(latencies...)))
+	b.ReportMetric(float64((getProcessCPUTime()-startCPUTime).Microseconds())/float64(len(sortedLatencies)),
+		"cpu-µs/entry")
+	b.ReportMetric(sortedLatencies[len(sortedLatencies)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(sortedLatencies[len(sortedLatencies)*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(float64(refusedCount.Load()), "refused")
 }
 

@@ -41,11 +41,11 @@ func (m *listMachine) Apply(index, _ uint64, data []byte, local any) any {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.entries = append(m.entries, string(data))
-	agreed, _ := m.cluster.appliedEntries.LoadOrStore([2]uint64{uint64(m.group.ID()), index}, string(data))
-	hasDiverged := agreed != string(data) && !m.cluster.mayDiverge.Load()
+	agreedData, _ := m.cluster.appliedEntries.LoadOrStore([2]uint64{uint64(m.group.ID()), index}, string(data))
+	hasDiverged := agreedData != string(data) && !m.cluster.mayDiverge.Load()
 	if index != uint64(len(m.entries)) || hasDiverged || (local != nil && local != string(data)) {
 		m.cluster.t.Errorf("group=%d applied index=%d data=%.20q local=%.20q, expected index=%d data=%.20q",
-			m.group.ID(), index, data, local, len(m.entries), agreed)
+			m.group.ID(), index, data, local, len(m.entries), agreedData)
 	}
 	return index
 }
@@ -220,8 +220,8 @@ func (n *testNode) getGroup(id GroupID) *Group {
 
 func (n *testNode) getMachine(id GroupID) *listMachine {
 	machine, _ := n.machines.Load(id)
-	typed, _ := machine.(*listMachine)
-	return typed
+	stateMachine, _ := machine.(*listMachine)
+	return stateMachine
 }
 
 func (n *testNode) waitForFatal() error {
@@ -260,7 +260,8 @@ func (c *testCluster) logReplicas() {
 // findLeader returns the leader with the highest term, or nil.
 func (c *testCluster) findLeader(id GroupID) (leaderNode *testNode, leader *Group) {
 	for _, node := range c.nodes {
-		if group := node.getGroup(id); group != nil && group.Status().IsLeader && (leader == nil || group.Status().Term > leader.Status().Term) {
+		group := node.getGroup(id)
+		if group != nil && group.Status().IsLeader && (leader == nil || group.Status().Term > leader.Status().Term) {
 			leaderNode, leader = node, group
 		}
 	}
@@ -328,7 +329,7 @@ func (c *testCluster) reconfigure(id GroupID, nodes ...*testNode) {
 	})
 }
 
-func (c *testCluster) cutBothWays(node *testNode, others ...*testNode) {
+func (c *testCluster) partitionNode(node *testNode, others ...*testNode) {
 	for _, other := range others {
 		c.network.Cut(node.peer.Address, other.peer.Address)
 		c.network.Cut(other.peer.Address, node.peer.Address)
@@ -338,7 +339,8 @@ func (c *testCluster) cutBothWays(node *testNode, others ...*testNode) {
 // expectNoCommit fails if testGroup acknowledges an entry within several election timeouts.
 func (c *testCluster) expectNoCommit() {
 	c.t.Helper()
-	for deadline := time.Now().Add(8 * testElectionTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(8 * testElectionTimeout); time.Now().Before(deadline); time.Sleep(10 *
+		time.Millisecond) {
 		if index := c.tryCommit(testGroup, "unexpected"); index != 0 {
 			c.t.Fatalf("index=%d was acknowledged, expected no commit", index)
 		}

@@ -39,32 +39,35 @@ func (r *replica) sendAppend(message *pb.Message) {
 	if remote == nil {
 		return
 	}
-	deferred := &remote.deferral
-	if previous := deferred.message; previous != nil && previous.GetTerm() == message.GetTerm() && getLastAppendedIndex(previous) == message.GetIndex() {
+	deferralState := &remote.deferral
+	if previous := deferralState.message; previous != nil && previous.GetTerm() == message.GetTerm() &&
+		getLastAppendedIndex(previous) == message.GetIndex() {
 		previous.Entries, previous.Commit = append(previous.Entries, message.GetEntries()...), message.Commit
 	} else {
-		r.sendDeferred(deferred)
-		deferred.message, message.Entries = message, slices.Clip(message.GetEntries()) // Raft's log shares the array.
+		r.sendDeferred(deferralState)
+		// Raft's log shares the array of message.Entries, so an append must copy it.
+		deferralState.message, message.Entries = message, slices.Clip(message.GetEntries())
 	}
 	for _, entry := range message.GetEntries() {
-		deferred.sizeBytes += len(entry.GetData()) + entryOverheadBytes
+		deferralState.sizeBytes += len(entry.GetData()) + entryOverheadBytes
 	}
 	switch {
-	case r.group.id == undeferredGroup || deferred.matchIndex == 0:
-		r.sendDeferred(deferred)
-	case deferred.sizeBytes == 0:
-	case message.GetTo() == r.firstFollower || len(r.membership.Members) != 3 || deferred.sizeBytes > maxDeferredBytes:
-		r.sendDeferred(deferred)
+	case r.group.id == undeferredGroup || deferralState.matchIndex == 0:
+		r.sendDeferred(deferralState)
+	case deferralState.sizeBytes == 0:
+	case message.GetTo() == r.firstFollower || len(r.membership.Members) != 3 ||
+		deferralState.sizeBytes > maxDeferredBytes:
+		r.sendDeferred(deferralState)
 	case len(message.GetEntries()) > 0:
 		r.host.scheduleStallCheck()
 	}
 }
 
-func (r *replica) sendDeferred(deferred *deferral) {
-	if deferred.message != nil {
-		r.sendMessage(deferred.message)
+func (r *replica) sendDeferred(deferralState *deferral) {
+	if deferralState.message != nil {
+		r.sendMessage(deferralState.message)
 	}
-	*deferred = deferral{matchIndex: deferred.matchIndex}
+	*deferralState = deferral{matchIndex: deferralState.matchIndex}
 }
 
 func (r *replica) sendAllDeferred() {
@@ -80,7 +83,8 @@ func (h *Host) scheduleStallCheck() {
 	}
 }
 
-// checkStalledFollowers sends the deferred entries that the first follower has not acknowledged since the previous check.
+// checkStalledFollowers sends the deferred entries that the first follower has not acknowledged since the previous
+// check.
 func (h *Host) checkStalledFollowers() {
 	h.isStallCheckScheduled = false
 	for _, r := range h.replicas {
@@ -89,12 +93,12 @@ func (h *Host) checkStalledFollowers() {
 		}
 		acknowledgedIndex := r.getFirstFollowerMatch()
 		for _, remote := range r.remotes {
-			switch deferred := &remote.deferral; {
-			case deferred.sizeBytes == 0 || getLastAppendedIndex(deferred.message) <= acknowledgedIndex:
-			case deferred.checkedIndex > acknowledgedIndex:
-				r.sendDeferred(deferred)
+			switch deferralState := &remote.deferral; {
+			case deferralState.sizeBytes == 0 || getLastAppendedIndex(deferralState.message) <= acknowledgedIndex:
+			case deferralState.checkedIndex > acknowledgedIndex:
+				r.sendDeferred(deferralState)
 			default:
-				deferred.checkedIndex = getLastAppendedIndex(deferred.message)
+				deferralState.checkedIndex = getLastAppendedIndex(deferralState.message)
 				h.scheduleStallCheck()
 			}
 		}
@@ -110,15 +114,16 @@ func (r *replica) getFirstFollowerMatch() uint64 {
 
 // recordAppendResponse makes a follower the first one when it acknowledges more than the current one.
 func (r *replica) recordAppendResponse(message *pb.Message) {
-	deferred := &r.remotes[message.GetFrom()].deferral
-	if deferred.matchIndex = 0; message.GetReject() || message.GetTerm() != r.leaderTerm {
+	deferralState := &r.remotes[message.GetFrom()].deferral
+	deferralState.matchIndex = 0
+	if message.GetReject() || message.GetTerm() != r.leaderTerm {
 		return
 	}
-	deferred.matchIndex = message.GetIndex()
-	if r.getFirstFollowerMatch() < deferred.matchIndex {
+	deferralState.matchIndex = message.GetIndex()
+	if r.getFirstFollowerMatch() < deferralState.matchIndex {
 		r.firstFollower = message.GetFrom()
-		if deferred.sizeBytes > 0 {
-			r.sendDeferred(deferred)
+		if deferralState.sizeBytes > 0 {
+			r.sendDeferred(deferralState)
 		}
 	}
 }

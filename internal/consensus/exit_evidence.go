@@ -69,17 +69,18 @@ func (s *evidenceStore) deleteObservation(node model.NodeID) {
 func (s *evidenceStore) recordBoot(node model.NodeID, current stamp) (evidence exitEvidence, exitedBoot uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	observed, bootID := s.getObservationLocked(node), current.BootID
-	if observed.isDown() && bootID != observed.bootID {
-		observed.nextBootID = bootID
+	nodeObservation, bootID := s.getObservationLocked(node), current.BootID
+	if nodeObservation.isDown() && bootID != nodeObservation.bootID {
+		nodeObservation.nextBootID = bootID
 	}
-	if observed.nextBootID != bootID {
-		observed.evidence = nil
+	if nodeObservation.nextBootID != bootID {
+		nodeObservation.evidence = nil
 	}
-	if observed.bootID != bootID {
-		observed.bootID, observed.bootNumber, observed.polledAt = bootID, current.BootNumber, time.Time{}
+	if nodeObservation.bootID != bootID {
+		nodeObservation.bootID, nodeObservation.bootNumber, nodeObservation.polledAt = bootID,
+			current.BootNumber, time.Time{}
 	}
-	return maps.Clone(observed.evidence), observed.exitedBoot
+	return maps.Clone(nodeObservation.evidence), nodeObservation.exitedBoot
 }
 
 // recordAnswer stores the response to a poll of node that was sent at polledAt.
@@ -87,8 +88,8 @@ func (s *evidenceStore) recordAnswer(node model.NodeID, polledAt time.Time, resp
 	s.recordBoot(node, response.Stamp)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	observed := s.getObservationLocked(node)
-	observed.polledAt, observed.fencedNodes = polledAt, response.FencedNodes
+	nodeObservation := s.getObservationLocked(node)
+	nodeObservation.polledAt, nodeObservation.fencedNodes = polledAt, response.FencedNodes
 	for _, other := range s.observations {
 		if response.HasReports && other.needsReportsOf(node) && other.exitTime.Before(polledAt) {
 			other.evidence[node] = response.Reports
@@ -104,8 +105,8 @@ func (o *observation) needsReportsOf(voter model.NodeID) bool {
 func (s *evidenceStore) needsReportsOf(voter model.NodeID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for node, observed := range s.observations {
-		if node != voter && observed.needsReportsOf(voter) {
+	for node, nodeObservation := range s.observations {
+		if node != voter && nodeObservation.needsReportsOf(voter) {
 			return true
 		}
 	}
@@ -117,21 +118,21 @@ func (s *evidenceStore) needsReportsOf(voter model.NodeID) bool {
 func (s *evidenceStore) recordExit(node model.NodeID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	observed, now := s.getObservationLocked(node), time.Now()
-	if !observed.isDown() {
-		answerAge := now.Sub(observed.polledAt)
-		if answerAge > maxObservationGap {
+	nodeObservation, now := s.getObservationLocked(node), time.Now()
+	if !nodeObservation.isDown() {
+		responseAge := now.Sub(nodeObservation.polledAt)
+		if responseAge > maxObservationGap {
 			return false
 		}
-		observed.evidence, observed.exitTime, observed.nextBootID = exitEvidence{}, now, 0
-		observed.exitedBoot = observed.bootNumber
-		for _, fenced := range observed.fencedNodes {
-			if answerAge < fenceDuration {
-				observed.evidence[fenced] = nil
+		nodeObservation.evidence, nodeObservation.exitTime, nodeObservation.nextBootID = exitEvidence{}, now, 0
+		nodeObservation.exitedBoot = nodeObservation.bootNumber
+		for _, fencedNode := range nodeObservation.fencedNodes {
+			if responseAge < fenceDuration {
+				nodeObservation.evidence[fencedNode] = nil
 			}
 		}
 	}
-	observed.lastDownTime = now
+	nodeObservation.lastDownTime = now
 	return true
 }
 

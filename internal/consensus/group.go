@@ -102,7 +102,8 @@ func (g *Group) ProposeWithin(data []byte, local any, maxDelay time.Duration) (*
 	case g.host.isDiskStalled.Load():
 		return nil, model.Errorf(model.CodeUnavailable, "the leader of group=%d cannot write to its disk", g.id)
 	case g.proposedBytes.Load() > maxGroupProposedBytes || g.host.proposedBytes.Load() > maxHostProposedBytes:
-		return nil, model.Errorf(model.CodeUnavailable, "replication is behind: group=%d has proposed_bytes=%d and its node has %d",
+		return nil, model.Errorf(model.CodeUnavailable,
+			"replication is behind: group=%d has proposed_bytes=%d and its node has %d",
 			g.id, g.proposedBytes.Load(), g.host.proposedBytes.Load())
 	}
 	g.addProposedBytes(len(data) + proposalOverheadBytes)
@@ -137,7 +138,8 @@ func (g *Group) completeProposal(proposal *Proposal, result any, err error) {
 }
 
 func (g *Group) createNotLeaderErrorLocked() error {
-	err := model.AsError(model.Errorf(model.CodeNotLeader, "node=%s does not lead group=%d", g.host.options.Transport.Self().ID, g.id))
+	err := model.AsError(model.Errorf(model.CodeNotLeader, "node=%s does not lead group=%d",
+		g.host.options.Transport.Self().ID, g.id))
 	err.Leader = g.status.Leader
 	return err
 }
@@ -146,7 +148,8 @@ func (g *Group) createNotLeaderErrorLocked() error {
 // The error is CodeMoved if the range was compacted.
 func (g *Group) ReadEntries(after, through uint64, visit func(index uint64, data []byte) error) error {
 	if commitIndex := g.commitIndex.Load(); through > commitIndex {
-		return model.Errorf(model.CodeUnavailable, "group=%d has commit_index=%d, below through=%d", g.id, commitIndex, through)
+		return model.Errorf(model.CodeUnavailable, "group=%d has commit_index=%d, below through=%d",
+			g.id, commitIndex, through)
 	}
 	for index := after + 1; index <= through; {
 		entry, err := g.store.readEntry(index)
@@ -187,13 +190,13 @@ func (g *Group) updateStatus(update func(*Status)) {
 	update(&g.status)
 }
 
-// Reconfigure makes a leader change the voters to desired, in the background, until its leadership ends.
-// A leader that is not in desired transfers leadership once the new voters are promoted.
-func (g *Group) Reconfigure(desired []model.Peer) {
-	desired = slices.Clone(desired)
+// Reconfigure makes a leader change the voters to desiredVoters, in the background, until its leadership ends.
+// A leader that is not in desiredVoters transfers leadership once the new voters are promoted.
+func (g *Group) Reconfigure(desiredVoters []model.Peer) {
+	desiredVoters = slices.Clone(desiredVoters)
 	g.host.inbox.postLazily(func() {
 		if g.replica.leaderTerm != 0 {
-			g.replica.desiredVoters = desired
+			g.replica.desiredVoters = desiredVoters
 		}
 	})
 }

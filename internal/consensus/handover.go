@@ -22,7 +22,9 @@ func (h *Host) TransferAllLeadership(ctx context.Context) {
 	transferring, _ := callOnLoop(ctx, h, h.startShutdown)
 	for len(transferring) > 0 && admission.Sleep(ctx, h.getTickInterval()/4) == nil {
 		previous := transferring
-		transferring, _ = callOnLoop(ctx, h, func() []*replica { return slices.DeleteFunc(previous, (*replica).isHandoverOver) })
+		transferring, _ = callOnLoop(ctx, h, func() []*replica {
+			return slices.DeleteFunc(previous, (*replica).isHandoverOver)
+		})
 	}
 }
 
@@ -39,7 +41,8 @@ func (h *Host) startShutdown() (transferring []*replica) {
 		}
 	}
 	for peer := range peers {
-		_ = h.options.Transport.Send(peer, rpc.Control, methodStopping) // Without it, a transfer to this node times out.
+		// Without methodStopping, a leadership transfer to this node times out.
+		_ = h.options.Transport.Send(peer, rpc.Control, methodStopping)
 	}
 	return transferring
 }
@@ -75,8 +78,10 @@ func (r *replica) isHandoverOver() bool {
 func (r *replica) yieldLeadership(targets []model.Peer) (isStarted bool) {
 	caughtUp := r.listCaughtUpNodes()
 	candidates := slices.DeleteFunc(slices.Clone(r.membership.Members), func(candidate member) bool {
-		return candidate.IsLearner || candidate.ReplicaID == r.store.state.ReplicaID || r.host.isPeerStopping(candidate.Peer.ID) ||
-			!slices.Contains(caughtUp, candidate.Peer.ID) || (targets != nil && !containsNode(targets, candidate.Peer.ID))
+		return candidate.IsLearner || candidate.ReplicaID == r.store.state.ReplicaID ||
+			r.host.isPeerStopping(candidate.Peer.ID) ||
+			!slices.Contains(caughtUp, candidate.Peer.ID) ||
+			(targets != nil && !containsNode(targets, candidate.Peer.ID))
 	})
 	if len(candidates) > 0 {
 		r.stepProposals()

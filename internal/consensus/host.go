@@ -97,7 +97,8 @@ func Open(options Options) (_ *Host, err error) {
 	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, defaultElectionTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.FileSystem == nil {
-		if options.FileSystem, err = wal.OpenDirectory(options.Directory); err != nil {
+		options.FileSystem, err = wal.OpenDirectory(options.Directory)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -148,7 +149,9 @@ func (h *Host) Start() {
 // member; the first is the preferred leader. CreateGroup does nothing if this node has or ever had a replica of the
 // group, or is not in initialMembers.
 func (h *Host) CreateGroup(id GroupID, initialMembers []model.Peer) error {
-	index := slices.IndexFunc(initialMembers, func(peer model.Peer) bool { return peer.ID == h.options.Transport.Self().ID })
+	index := slices.IndexFunc(initialMembers, func(peer model.Peer) bool {
+		return peer.ID == h.options.Transport.Self().ID
+	})
 	if index < 0 {
 		return nil
 	}

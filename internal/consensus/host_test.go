@@ -67,7 +67,7 @@ func TestIsolatedLeaderFailsItsProposalsAndIsReplaced(t *testing.T) {
 	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
 	leader, follower, otherFollower := c.waitForRoles()
-	c.cutBothWays(leader, follower, otherFollower)
+	c.partitionNode(leader, follower, otherFollower)
 	proposal, err := leader.getGroup(testGroup).Propose([]byte("isolated"), nil)
 	if err == nil {
 		_, err = proposal.Wait(t.Context())
@@ -105,7 +105,9 @@ func TestLaggingFollowerReceivesSnapshot(t *testing.T) {
 	c.waitForEntry(testGroup, "compacted", c.nodes[:2]...)
 	for _, node := range c.nodes[:2] {
 		node.getMachine(testGroup).compact()
-		c.waitUntil("the log is compacted", func() bool { return node.getGroup(testGroup).Status().SnapshotIndex >= index })
+		c.waitUntil("the log is compacted", func() bool {
+			return node.getGroup(testGroup).Status().SnapshotIndex >= index
+		})
 	}
 	if err := c.nodes[0].getGroup(testGroup).ReadEntries(0, index, nil); !model.HasCode(err, model.CodeMoved) {
 		t.Errorf("read of a compacted range: error=%v, expected code %s", err, model.CodeMoved)
@@ -140,7 +142,9 @@ func TestLearnerAcceptsSnapshotThatPredatesIt(t *testing.T) {
 	c.waitForEntry(testGroup, "compacted", c.nodes[:3]...)
 	for _, node := range c.nodes[:3] {
 		node.getMachine(testGroup).compact()
-		c.waitUntil("the log is compacted", func() bool { return node.getGroup(testGroup).Status().SnapshotIndex >= index })
+		c.waitUntil("the log is compacted", func() bool {
+			return node.getGroup(testGroup).Status().SnapshotIndex >= index
+		})
 	}
 	c.reconfigure(testGroup, c.nodes[1:]...)
 	c.waitForEntry(testGroup, "compacted", c.nodes[3])
@@ -269,7 +273,9 @@ func TestStalledGroupDoesNotPinTheLog(t *testing.T) {
 	c.waitForEntry(busyGroup, "last", c.nodes...)
 	for _, node := range c.nodes {
 		node.getMachine(busyGroup).compact()
-		c.waitUntil("the log shrinks", func() bool { return len(node.host.Load().log.ListSegments()) <= minRetainedSegments+1 })
+		c.waitUntil("the log shrinks", func() bool {
+			return len(node.host.Load().log.ListSegments()) <= minRetainedSegments+1
+		})
 	}
 	for _, node := range c.nodes {
 		node.stop()
@@ -289,12 +295,15 @@ func TestCorruptFileIsStaleDisk(t *testing.T) {
 			index := c.commit(testGroup, "compacted")
 			c.waitForEntry(testGroup, "compacted", node)
 			node.getMachine(testGroup).compact()
-			c.waitUntil("the log is compacted", func() bool { return node.getGroup(testGroup).Status().SnapshotIndex >= index })
+			c.waitUntil("the log is compacted", func() bool {
+				return node.getGroup(testGroup).Status().SnapshotIndex >= index
+			})
 			c.commit(testGroup, "after")
 			c.waitForEntry(testGroup, "after", node)
 			node.stop()
 			names, _ := node.disk.ListFiles()
-			file, _ := node.disk.OpenFile(names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })])
+			file, _ := node.disk.OpenFile(
+				names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })])
 			_, _ = file.WriteAt([]byte("damage"), 2)
 			if _, err := node.open(); !errors.Is(err, ErrStaleDisk) {
 				t.Errorf("error=%v, expected %v", err, ErrStaleDisk)

@@ -66,14 +66,15 @@ type loopState struct {
 func newLoopState() loopState {
 	return loopState{
 		stores: map[GroupID]*logStore{}, replicas: map[GroupID]*replica{}, lastAppliers: map[GroupID]*applier{},
-		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{}, stallTimer: time.NewTimer(stallCheckInterval),
+		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{},
+		stallTimer:     time.NewTimer(stallCheckInterval),
 		schedulerProbe: &schedulerProbe{},
 	}
 }
 
 func (h *Host) runLoop() {
 	defer func() {
-		// Raft panics when its storage returns an error, which has then already stopped the host.
+		// Raft panics when its storage returns an error, which has then already canceled h.ctx.
 		if cause := recover(); cause != nil && h.ctx.Err() == nil {
 			panic(cause)
 		}
@@ -159,7 +160,8 @@ func (h *Host) completeWrites() {
 		write := h.pendingWrites[0]
 		h.pendingWrites[0], h.pendingWrites = pendingWrite{}, h.pendingWrites[1:]
 		if err := h.volatileStamp.setPosition(write.position); err != nil {
-			h.options.Logger.Warn("the stamp file could not be created, so the next start will wait for a missing voter",
+			h.options.Logger.Warn(
+				"the stamp file could not be created, so the next start will wait for a missing voter",
 				"error", err)
 		}
 		h.witness.durablePosition.Store(uint64(write.position))
@@ -194,7 +196,8 @@ func (h *Host) routeMessage(from model.Peer, groupID GroupID, message *pb.Messag
 			return
 		}
 		if match := getHeartbeatMatch(message); match > 0 {
-			h.fail(fmt.Errorf("%w: group=%d has no replica=%d, which acknowledged index=%d", ErrStaleDisk, groupID, message.GetTo(), match))
+			h.fail(fmt.Errorf("%w: group=%d has no replica=%d, which acknowledged index=%d",
+				ErrStaleDisk, groupID, message.GetTo(), match))
 			return
 		}
 		if previous := h.replicas[groupID]; previous != nil {

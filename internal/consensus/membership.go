@@ -35,7 +35,8 @@ type membership struct {
 }
 
 func (m membership) hasRemoved(replicaID uint64) bool {
-	return replicaID <= m.LastReplicaID && !slices.ContainsFunc(m.Members, func(other member) bool { return other.ReplicaID == replicaID })
+	return replicaID <= m.LastReplicaID &&
+		!slices.ContainsFunc(m.Members, func(other member) bool { return other.ReplicaID == replicaID })
 }
 
 func (m membership) listReplicaIDs(isLearner bool) (ids []uint64) {
@@ -62,7 +63,9 @@ func (m membership) createConfState() *pb.ConfState {
 
 // createChange returns the change that adds, promotes or removes target, and the resulting membership.
 func (m membership) createChange(changeType pb.ConfChangeType, target member) (*pb.ConfChange, membership) {
-	m.Members = slices.DeleteFunc(slices.Clone(m.Members), func(other member) bool { return other.ReplicaID == target.ReplicaID })
+	m.Members = slices.DeleteFunc(slices.Clone(m.Members), func(other member) bool {
+		return other.ReplicaID == target.ReplicaID
+	})
 	if changeType != pb.ConfChangeRemoveNode {
 		target.IsLearner = changeType == pb.ConfChangeAddLearnerNode
 		m.Members = append(m.Members, target)
@@ -88,37 +91,37 @@ func createBootstrapEntries(peers []model.Peer) []*pb.Entry {
 // mustDecodeMembershipEntry panics on malformed data, which has passed a checksum and so is a bug.
 func mustDecodeMembershipEntry(entry *pb.Entry) (*pb.ConfChange, membership) {
 	var change pb.ConfChange
-	var changed membership
+	var newMembership membership
 	err := proto.Unmarshal(entry.GetData(), &change)
 	if err == nil {
-		err = wire.Unmarshal(change.GetContext(), &changed)
+		err = wire.Unmarshal(change.GetContext(), &newMembership)
 	}
 	if err != nil {
 		panic(fmt.Errorf("decode the membership at index=%d: %w", entry.GetIndex(), err))
 	}
-	changed.Index, changed.Term = entry.GetIndex(), entry.GetTerm()
-	return &change, changed
+	newMembership.Index, newMembership.Term = entry.GetIndex(), entry.GetTerm()
+	return &change, newMembership
 }
 
 func containsNode(peers []model.Peer, id model.NodeID) bool {
 	return slices.ContainsFunc(peers, func(peer model.Peer) bool { return peer.ID == id })
 }
 
-func (r *replica) setMembership(changed membership) {
-	r.membership = changed
-	for _, member := range changed.Members {
+func (r *replica) setMembership(newMembership membership) {
+	r.membership = newMembership
+	for _, member := range newMembership.Members {
 		if remote := r.getRemote(member.ReplicaID); remote.peer.ID == 0 {
 			remote.peer = member.Peer
 		}
 	}
 	r.getRemote(r.store.state.ReplicaID).peer = r.host.options.Transport.Self()
 	for replicaID := range r.remotes {
-		if changed.hasRemoved(replicaID) {
+		if newMembership.hasRemoved(replicaID) {
 			delete(r.remotes, replicaID)
 		}
 	}
 	r.group.updateStatus(func(status *Status) {
-		status.Voters, status.Learners = changed.listPeers(false), changed.listPeers(true)
+		status.Voters, status.Learners = newMembership.listPeers(false), newMembership.listPeers(true)
 	})
 }
 
@@ -127,7 +130,7 @@ func (r *replica) listCaughtUpNodes() (nodes []model.NodeID) {
 	requiredIndex := max(r.recentCommits[0], r.membership.Index)
 	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		remote := r.getRemote(replicaID)
-		isResponding := remote.lastHeardTick > 0 && r.host.tickCount-remote.lastHeardTick < electionTicks/2
+		isResponding := remote.lastContactTick > 0 && r.host.tickCount-remote.lastContactTick < electionTicks/2
 		if replicaID == r.store.state.ReplicaID ||
 			(isResponding && progress.State == tracker.StateReplicate && progress.Match >= requiredIndex) {
 			nodes = append(nodes, remote.peer.ID)
@@ -145,7 +148,7 @@ func (r *replica) tickLeader() {
 		r.recentCommits = [2]uint64{r.recentCommits[1], status.GetCommit()}
 	}
 	caughtUp := r.listCaughtUpNodes()
-	r.group.updateStatus(func(published *Status) { published.CaughtUp = caughtUp })
+	r.group.updateStatus(func(groupStatus *Status) { groupStatus.CaughtUp = caughtUp })
 	if !h.hasDelayedProposals.Load() {
 		r.stepProposals()
 	}
@@ -166,25 +169,29 @@ func (r *replica) advanceMembership(caughtUp []model.NodeID) {
 		r.yieldLeadership(r.desiredVoters)
 	default:
 		change, _ := r.membership.createChange(changeType, target)
-		r.logger.Info("the leader proposes a membership change", "change", changeType, "node", target.Peer.ID, "replica", target.ReplicaID)
+		r.logger.Info("the leader proposes a membership change", "change", changeType, "node", target.Peer.ID,
+			"replica", target.ReplicaID)
 		_ = r.node.ProposeConfChange(change) // The next tick repeats a dropped proposal.
 	}
 }
 
-// planMembershipChange returns the next step from current toward the desired voters. The number of voters never
-// falls below that of desired, and a caught-up voter leaves only when all other voters are caught up.
+// planMembershipChange returns the next step from current toward desiredVoters. The number of voters never
+// falls below that of desiredVoters, and a caught-up voter leaves only when all other voters are caught up.
 func planMembershipChange(
-	current membership, desired []model.Peer, caughtUp []model.NodeID, leaderID uint64,
+	current membership, desiredVoters []model.Peer, caughtUp []model.NodeID, leaderID uint64,
 ) (_ pb.ConfChangeType, target member, exists bool) {
 	voters := current.listPeers(false)
-	hasSurplusVoter := len(voters) > max(len(desired), minVoterCount)
-	areVotersCaughtUp := !slices.ContainsFunc(voters, func(voter model.Peer) bool { return !slices.Contains(caughtUp, voter.ID) })
+	hasSurplusVoter := len(voters) > max(len(desiredVoters), minVoterCount)
+	areVotersCaughtUp := !slices.ContainsFunc(voters, func(voter model.Peer) bool {
+		return !slices.Contains(caughtUp, voter.ID)
+	})
 	for _, member := range current.Members {
-		isDesired, isCaughtUp := containsNode(desired, member.Peer.ID), slices.Contains(caughtUp, member.Peer.ID)
+		isDesired, isCaughtUp := containsNode(desiredVoters, member.Peer.ID), slices.Contains(caughtUp, member.Peer.ID)
 		if isDesired || (!member.IsLearner && (!hasSurplusVoter || (isCaughtUp && !areVotersCaughtUp))) {
 			continue
 		}
-		if target, exists = member, true; member.ReplicaID != leaderID {
+		target, exists = member, true
+		if member.ReplicaID != leaderID {
 			break
 		}
 	}
@@ -196,7 +203,7 @@ func planMembershipChange(
 			return pb.ConfChangeAddNode, member, true
 		}
 	}
-	for _, peer := range desired {
+	for _, peer := range desiredVoters {
 		if !containsNode(voters, peer.ID) && !containsNode(current.listPeers(true), peer.ID) {
 			return pb.ConfChangeAddLearnerNode, member{ReplicaID: current.LastReplicaID + 1, Peer: peer}, true
 		}

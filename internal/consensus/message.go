@@ -99,7 +99,8 @@ func (o *outbox) addMessage(group GroupID, m *pb.Message) {
 		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), reject, m.GetRejectHint())
 	o.headers = binary.AppendUvarint(wire.AppendBytes(o.headers, m.GetContext()), uint64(len(m.GetEntries())))
 	for _, entry := range m.GetEntries() {
-		o.headers = wire.AppendUvarints(o.headers, entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.GetData())))
+		o.headers = wire.AppendUvarints(o.headers, entry.GetTerm(), uint64(entry.GetType()),
+			uint64(len(entry.GetData())))
 		o.segments = append(o.segments, entry.GetData())
 		o.dataBytes += len(entry.GetData())
 	}
@@ -107,7 +108,8 @@ func (o *outbox) addMessage(group GroupID, m *pb.Message) {
 
 // getSegments returns the encoded envelope.
 func (o *outbox) getSegments(sender stamp) [][]byte {
-	o.segments[0] = wire.AppendUvarints(o.segments[0][:0], sender.BootNumber, sender.BootID, uint64(sender.Position), uint64(len(o.headers)))
+	o.segments[0] = wire.AppendUvarints(o.segments[0][:0], sender.BootNumber, sender.BootID, uint64(sender.Position),
+		uint64(len(o.headers)))
 	o.segments[1] = o.headers
 	return o.segments
 }
@@ -122,7 +124,8 @@ func (h *Host) flushOutboxes() {
 func (h *Host) flushOutbox(box *outbox) {
 	sender := h.witness.getStamp()
 	if len(box.headers) > 0 && sender.Position != 0 && h.ctx.Err() == nil &&
-		h.options.Transport.Send(h.resolvePeer(box.key.peer), box.key.lane, methodMessages, box.getSegments(sender)...) != nil {
+		h.options.Transport.Send(h.resolvePeer(box.key.peer), box.key.lane, methodMessages,
+			box.getSegments(sender)...) != nil {
 		for _, target := range box.appends {
 			target.replica.node.ReportUnreachable(target.replicaID)
 		}
@@ -141,10 +144,12 @@ type groupMessage struct {
 	reject                                             bool
 }
 
-// decodeEnvelope returns messages whose entries alias encoded.
-func decodeEnvelope(encoded []byte) (stamp, []*groupMessage, error) {
-	data := wire.NewReader(encoded)
-	sender := stamp{BootNumber: data.ReadUvarint(), BootID: data.ReadUvarint(), Position: wal.Position(data.ReadUvarint())}
+// decodeEnvelope returns messages whose entries alias envelope.
+func decodeEnvelope(envelope []byte) (stamp, []*groupMessage, error) {
+	data := wire.NewReader(envelope)
+	sender := stamp{
+		BootNumber: data.ReadUvarint(), BootID: data.ReadUvarint(), Position: wal.Position(data.ReadUvarint()),
+	}
 	headers := wire.NewReader(data.ReadBytes())
 	var messages []*groupMessage
 	for len(headers.Remaining()) > 0 {
@@ -160,15 +165,16 @@ func decodeEnvelope(encoded []byte) (stamp, []*groupMessage, error) {
 		m.Entries = make([]*pb.Entry, headers.ReadCount())
 		for offset := range m.Entries {
 			id := entryID{Term: headers.ReadUvarint(), Index: f.index + 1 + uint64(offset)}
-			m.Entries[offset] = newEntry(id, pb.EntryType(headers.ReadUvarint()), data.ReadFixed(int(headers.ReadUvarint())))
+			m.Entries[offset] = newEntry(id, pb.EntryType(headers.ReadUvarint()),
+				data.ReadFixed(int(headers.ReadUvarint())))
 		}
 		messages = append(messages, f)
 	}
 	return sender, messages, errors.Join(headers.Err(), data.Err())
 }
 
-func (h *Host) handleEnvelope(from model.Peer, encoded []byte) {
-	sender, messages, err := decodeEnvelope(encoded)
+func (h *Host) handleEnvelope(from model.Peer, envelope []byte) {
+	sender, messages, err := decodeEnvelope(envelope)
 	if err != nil {
 		h.options.Logger.Error("a peer sent malformed Raft messages", "node", from.ID, "error", err)
 		return
@@ -182,9 +188,9 @@ func (h *Host) handleEnvelope(from model.Peer, encoded []byte) {
 	}
 	h.inbox.postMessages(func() {
 		h.recordEnvelope(from.ID, sender.BootID)
-		for _, received := range messages {
-			h.routeMessage(from, received.group, &received.message)
+		for _, inboundMessage := range messages {
+			h.routeMessage(from, inboundMessage.group, &inboundMessage.message)
 		}
-	}, len(encoded))
+	}, len(envelope))
 	h.inbox.wake()
 }

@@ -32,13 +32,15 @@ func TestRandomFaultsLoseNoAcknowledgedEntry(t *testing.T) {
 			c.createGroup(groups[2], c.nodes[2:5]...)
 			ctx, stopWriters := context.WithCancel(t.Context())
 			var writers sync.WaitGroup
-			acknowledged := make([][]acknowledgement, 2*len(groups))
-			for writer := range acknowledged {
+			acknowledgements := make([][]acknowledgement, 2*len(groups))
+			for writer := range acknowledgements {
 				writers.Go(func() {
 					for number := 0; admission.Sleep(ctx, 5*time.Millisecond) == nil; number++ {
-						group, data := groups[writer%len(groups)], fmt.Sprint(writer, "/", number, strings.Repeat(".", number%300))
+						group := groups[writer%len(groups)]
+						data := fmt.Sprint(writer, "/", number, strings.Repeat(".", number%300))
 						if index := c.tryCommit(group, data); index != 0 {
-							acknowledged[writer] = append(acknowledged[writer], acknowledgement{group, index, data})
+							acknowledgements[writer] = append(acknowledgements[writer],
+								acknowledgement{group, index, data})
 						}
 					}
 				})
@@ -54,10 +56,12 @@ func TestRandomFaultsLoseNoAcknowledgedEntry(t *testing.T) {
 				c.commit(group, "last")
 				c.waitForEntry(group, "last", c.nodes[:3]...)
 			}
-			for _, writerAcknowledgements := range acknowledged {
+			for _, writerAcknowledgements := range acknowledgements {
 				for _, expected := range writerAcknowledgements {
-					if entries := c.nodes[0].getMachine(expected.group).entries; entries[expected.index-1] != expected.data {
-						t.Errorf("group=%d index=%d has data=%.20q, expected %.20q", expected.group, expected.index, entries[expected.index-1], expected.data)
+					entries := c.nodes[0].getMachine(expected.group).entries
+					if entries[expected.index-1] != expected.data {
+						t.Errorf("group=%d index=%d has data=%.20q, expected %.20q",
+							expected.group, expected.index, entries[expected.index-1], expected.data)
 					}
 				}
 			}
@@ -88,20 +92,21 @@ func injectRandomFault(c *testCluster, random *rand.Rand, groups []GroupID) {
 	}
 	switch kind := random.IntN(6); kind {
 	case 0:
-		c.cutBothWays(node, c.nodes...)
+		c.partitionNode(node, c.nodes...)
 		runUnderFault()
 	case 1:
 		for range 8 {
-			c.network.Cut(c.nodes[random.IntN(len(c.nodes))].peer.Address, c.nodes[random.IntN(len(c.nodes))].peer.Address)
+			c.network.Cut(c.nodes[random.IntN(len(c.nodes))].peer.Address,
+				c.nodes[random.IntN(len(c.nodes))].peer.Address)
 		}
 		runUnderFault()
 	case 2:
-		stopped := order[:1+random.IntN(len(order))]
-		for _, index := range stopped {
+		stoppedIndexes := order[:1+random.IntN(len(order))]
+		for _, index := range stoppedIndexes {
 			c.nodes[index].stop()
 		}
 		runUnderFault()
-		for _, index := range stopped {
+		for _, index := range stoppedIndexes {
 			c.nodes[index].start()
 		}
 	case 3:
@@ -120,7 +125,8 @@ func injectRandomFault(c *testCluster, random *rand.Rand, groups []GroupID) {
 	c.network.Heal()
 }
 
-// restartAfterRollback returns once every group has left the node's old replicas, so that the next fault is the only one.
+// restartAfterRollback returns once every group has left the node's old replicas, so that the next fault is the only
+// one.
 func restartAfterRollback(c *testCluster, node *testNode, groups []GroupID) {
 	node.start()
 	var others []*testNode

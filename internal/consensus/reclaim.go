@@ -33,7 +33,8 @@ func (h *Host) reclaimSegments() {
 		segments = segments[nextIndex-1:]
 		h.releaseSegments(segments[0])
 	}
-	if len(segments) > minRetainedSegments && segments[len(segments)-minRetainedSegments]-segments[0] > maxSpaceAmplification*liveBytes {
+	if len(segments) > minRetainedSegments &&
+		segments[len(segments)-minRetainedSegments]-segments[0] > maxSpaceAmplification*liveBytes {
 		h.isCopyingForward = true
 		h.copyEntriesForward(segments[1])
 	}
@@ -68,7 +69,8 @@ func (h *Host) copyEntriesForward(before wal.Position) {
 			store.slots[index].location = location
 			store.mutex.Unlock()
 			h.metrics.copiedBytes.Add(float64(len(record)))
-			if copiedBytes += len(record); copiedBytes >= maxCopiedBytesPerTick {
+			copiedBytes += len(record)
+			if copiedBytes >= maxCopiedBytesPerTick {
 				return
 			}
 		}

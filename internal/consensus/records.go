@@ -57,17 +57,19 @@ func newEntry(id entryID, entryType pb.EntryType, data []byte) *pb.Entry {
 func encodeRecord(kind byte, value any) []byte { return append([]byte{kind}, wire.Marshal(value)...) }
 
 func appendEntryRecordHeader(buffer []byte, group GroupID, commitIndex uint64, entry *pb.Entry) []byte {
-	return wire.AppendUvarints(buffer, recordEntry, uint64(group), commitIndex, entry.GetTerm(), entry.GetIndex(), uint64(entry.GetType()))
+	return wire.AppendUvarints(buffer, recordEntry, uint64(group), commitIndex, entry.GetTerm(), entry.GetIndex(),
+		uint64(entry.GetType()))
 }
 
 // decodeEntryRecord returns an entry that aliases record.
 func decodeEntryRecord(record []byte) (entryRecord, error) {
 	reader := wire.NewReader(record)
 	reader.ReadFixed(1)
-	decoded := entryRecord{group: GroupID(reader.ReadUvarint()), commitIndex: reader.ReadUvarint()}
-	id, entryType := entryID{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()}, pb.EntryType(reader.ReadUvarint())
-	decoded.entry = newEntry(id, entryType, reader.Remaining())
-	return decoded, reader.Err()
+	decodedRecord := entryRecord{group: GroupID(reader.ReadUvarint()), commitIndex: reader.ReadUvarint()}
+	id := entryID{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()}
+	entryType := pb.EntryType(reader.ReadUvarint())
+	decodedRecord.entry = newEntry(id, entryType, reader.Remaining())
+	return decodedRecord, reader.Err()
 }
 
 // replayedGroup accumulates the records of one group. Its entries are sparse until the end of the log, because a
@@ -94,17 +96,20 @@ func (r *replay) getGroup(id GroupID) *replayedGroup {
 func (r *replay) addRecord(location wal.Location, record []byte) error {
 	switch kind := record[0]; kind {
 	case recordEntry, recordCopiedEntry:
-		decoded, err := decodeEntryRecord(record)
+		decodedRecord, err := decodeEntryRecord(record)
 		if err != nil {
 			return err
 		}
-		group, entry := r.getGroup(decoded.group), decoded.entry
+		group, entry := r.getGroup(decodedRecord.group), decodedRecord.entry
 		group.slots[entry.GetIndex()] = entrySlot{location: location, term: entry.GetTerm()}
 		if entry.GetType() == pb.EntryConfChange {
-			_, group.memberships[entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}] = mustDecodeMembershipEntry(entry)
+			_, group.memberships[entryID{
+				Term: entry.GetTerm(), Index: entry.GetIndex(),
+			}] = mustDecodeMembershipEntry(entry)
 		}
 		if kind == recordEntry {
-			group.state.LastIndex, group.state.Commit = entry.GetIndex(), max(group.state.Commit, decoded.commitIndex)
+			group.state.LastIndex, group.state.Commit = entry.GetIndex(), max(group.state.Commit,
+				decodedRecord.commitIndex)
 		}
 		return nil
 	case recordReplicaState:
@@ -132,8 +137,8 @@ func (g *replayedGroup) createStore(h *Host, id GroupID) (*logStore, error) {
 			return nil, fmt.Errorf("%w: group=%d has no entry at index=%d", wal.ErrCorrupt, id, index)
 		}
 		store.slots = append(store.slots, slot)
-		if changed, exists := g.memberships[entryID{Term: slot.term, Index: index}]; exists {
-			store.memberships = append(store.memberships, changed)
+		if newMembership, exists := g.memberships[entryID{Term: slot.term, Index: index}]; exists {
+			store.memberships = append(store.memberships, newMembership)
 		}
 	}
 	return store, nil
@@ -141,27 +146,29 @@ func (g *replayedGroup) createStore(h *Host, id GroupID) (*logStore, error) {
 
 // recoverFromDisk opens the log, builds the stores and appends the record of this boot.
 func (h *Host) recoverFromDisk() (err error) {
-	replayed := replay{groups: map[GroupID]*replayedGroup{}}
+	replayState := replay{groups: map[GroupID]*replayedGroup{}}
 	h.log, err = wal.Open(wal.Options{
-		FileSystem: h.options.FileSystem, SegmentBytes: h.options.SegmentBytes, Logger: h.options.Logger, OnFailure: h.fail,
-		OnBatchDurable: func(sizeBytes int, elapsed time.Duration) {
+		FileSystem: h.options.FileSystem, SegmentBytes: h.options.SegmentBytes,
+		Logger: h.options.Logger, OnFailure: h.fail,
+		OnBatchDurable: func(sizeBytes int, elapsedTime time.Duration) {
 			h.metrics.writtenBytes.Add(float64(sizeBytes))
-			h.metrics.syncSeconds.Observe(elapsed.Seconds())
+			h.metrics.syncSeconds.Observe(elapsedTime.Seconds())
 			h.inbox.wake()
 		},
-	}, replayed.addRecord)
+	}, replayState.addRecord)
 	if err != nil {
 		return err
 	}
-	for id, group := range replayed.groups {
-		if h.stores[id], err = group.createStore(h, id); err != nil {
+	for id, group := range replayState.groups {
+		h.stores[id], err = group.createStore(h, id)
+		if err != nil {
 			return errors.Join(err, h.log.Close())
 		}
 	}
 	if err := h.recoverSnapshotFiles(); err != nil {
 		return errors.Join(err, h.log.Close())
 	}
-	h.witness = newWitness(replayed.hostRecord, h.log.GetStatus().Durable)
+	h.witness = newWitness(replayState.hostRecord, h.log.GetStatus().Durable)
 	h.volatileStamp = loadVolatileStamp(h.options.StampPath, h.witness)
 	h.saveHostRecord()
 	h.runWhenDurable(func() {}) // Completion publishes the first durable position of this boot.

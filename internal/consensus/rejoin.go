@@ -64,16 +64,18 @@ func (r *replica) startRejoin() {
 
 // listPossibleMemberships returns the newest committed membership that is known, and then the proposed ones after it.
 func (r *replica) listPossibleMemberships() []membership {
-	committed := r.store.getMembership(r.store.state.Commit)
-	if r.rejoin.newestMembership.Index > committed.Index {
-		committed = r.rejoin.newestMembership
+	committedMembership := r.store.getMembership(r.store.state.Commit)
+	if r.rejoin.newestMembership.Index > committedMembership.Index {
+		committedMembership = r.rejoin.newestMembership
 	}
-	proposed := []membership{r.store.getLatestMembership()}
-	for _, reported := range r.rejoin.reports {
-		proposed = append(proposed, reported.LatestMembership)
+	proposedMemberships := []membership{r.store.getLatestMembership()}
+	for _, peerReport := range r.rejoin.reports {
+		proposedMemberships = append(proposedMemberships, peerReport.LatestMembership)
 	}
-	proposed = slices.DeleteFunc(proposed, func(other membership) bool { return other.Index <= committed.Index })
-	return append([]membership{committed}, proposed...)
+	proposedMemberships = slices.DeleteFunc(proposedMemberships, func(other membership) bool {
+		return other.Index <= committedMembership.Index
+	})
+	return append([]membership{committedMembership}, proposedMemberships...)
 }
 
 // knowsOwnAddition reports whether a known membership is at least as new as the one that added this replica.
@@ -103,8 +105,8 @@ func (r *replica) listOtherVoters() (voters []model.Peer) {
 
 // mayBeAhead reports whether node has no report, or one with an entry after lastEntry.
 func (s *rejoin) mayBeAhead(node model.NodeID, lastEntry entryID) bool {
-	reported, exists := s.reports[node]
-	return !exists || lastEntry.isBehind(reported.LastEntry)
+	peerReport, exists := s.reports[node]
+	return !exists || lastEntry.isBehind(peerReport.LastEntry)
 }
 
 // mayHaveCommittedAfter reports whether this replica and the voters that may be ahead of lastEntry form a quorum.
@@ -143,12 +145,12 @@ func (r *replica) tickRejoin() {
 
 func (r *replica) publishRejoinStatus() {
 	state := &r.rejoin
-	awaited := slices.DeleteFunc(r.listOtherVoters(), func(peer model.Peer) bool {
+	awaitedVoters := slices.DeleteFunc(r.listOtherVoters(), func(peer model.Peer) bool {
 		return state.reports == nil || !state.isUnreachable[peer.ID] ||
 			!state.mayBeAhead(peer.ID, r.store.getLastEntryID())
 	})
 	r.group.updateStatus(func(status *Status) {
-		status.IsRejoining, status.AwaitedVoters = state.reports != nil, awaited
+		status.IsRejoining, status.AwaitedVoters = state.reports != nil, awaitedVoters
 	})
 }
 
@@ -183,8 +185,8 @@ func (r *replica) sendQueries() {
 		}
 		r.rejoin.isQueryInFlight[peer.ID] = true
 		h.goroutines.Go(func() {
-			reported, err := h.fetchReport(peer, r.group.id)
-			h.inbox.post(func() { r.receiveReport(peer.ID, reported, err) })
+			peerReport, err := h.fetchReport(peer, r.group.id)
+			h.inbox.post(func() { r.receiveReport(peer.ID, peerReport, err) })
 		})
 	}
 }
@@ -192,17 +194,17 @@ func (r *replica) sendQueries() {
 // fetchReport returns the report of peer or, if peer is unreachable, one that is as safe to rely on.
 func (h *Host) fetchReport(peer model.Peer, group GroupID) (report, error) {
 	request := queryRequest{From: h.options.Transport.Self(), Stamp: h.witness.getStamp(), Group: group}
-	reported, err := rpc.Invoke[queryRequest, report](
+	peerReport, err := rpc.Invoke[queryRequest, report](
 		h.ctx, h.options.Transport, h.resolvePeer(peer), rpc.Control, methodQuery, request)
 	if err == nil {
 		h.witness.recordContact(peer.ID)
-		return reported, nil
+		return peerReport, nil
 	}
 	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrNodeReplaced) {
 		h.inbox.post(func() { delete(h.peerTimings, peer.ID) }) // The process is gone, not slow.
 	}
-	if relayed, exists := h.evidence.findReport(peer.ID, group); exists {
-		return relayed, nil
+	if relayedReport, exists := h.evidence.findReport(peer.ID, group); exists {
+		return relayedReport, nil
 	}
 	if h.options.IsNodeLost != nil && h.options.IsNodeLost(peer.ID) {
 		return report{}, nil
@@ -215,7 +217,7 @@ func (h *Host) handleQuery(ctx context.Context, request queryRequest) (report, e
 		return report{}, err
 	}
 	return callOnLoop(ctx, h, func() report {
-		// The sender may have just started, and can now answer too.
+		// The caller may have just started, and can now respond to methodQuery too.
 		replica := h.replicas[request.Group]
 		if replica != nil && replica.rejoin.mayBeAhead(request.From.ID, maxEntryID) {
 			replica.advanceRejoin()
@@ -238,26 +240,26 @@ func (h *Host) createReport(group GroupID) report {
 	}
 }
 
-func (r *replica) receiveReport(from model.NodeID, reported report, err error) {
+func (r *replica) receiveReport(from model.NodeID, peerReport report, err error) {
 	state := &r.rejoin
 	delete(state.isQueryInFlight, from)
 	state.isUnreachable[from] = err != nil
 	if r.isStopped || err != nil {
 		return
 	}
-	if reported.Membership.hasRemoved(r.store.state.ReplicaID) {
-		r.remove(reported.Membership)
+	if peerReport.Membership.hasRemoved(r.store.state.ReplicaID) {
+		r.remove(peerReport.Membership)
 		return
 	}
-	if reported.Membership.Index > state.newestMembership.Index {
-		state.newestMembership = reported.Membership
+	if peerReport.Membership.Index > state.newestMembership.Index {
+		state.newestMembership = peerReport.Membership
 	}
 	if state.reports != nil {
 		// The entries that the voter has added since an earlier report were committed without the previous boot.
-		if earlier, exists := state.reports[from]; exists && earlier.LastEntry.isBehind(reported.LastEntry) {
-			reported.LastEntry = earlier.LastEntry
+		if earlier, exists := state.reports[from]; exists && earlier.LastEntry.isBehind(peerReport.LastEntry) {
+			peerReport.LastEntry = earlier.LastEntry
 		}
-		state.reports[from], state.highestTerm = reported, max(state.highestTerm, reported.Term)
+		state.reports[from], state.highestTerm = peerReport, max(state.highestTerm, peerReport.Term)
 	}
 	if state.isWaiting {
 		r.endWaitIfPossible()
@@ -270,12 +272,12 @@ func (r *replica) receiveReport(from model.NodeID, reported report, err error) {
 // remaining voters of a dead leader would wait for the vote of a replica that has already applied its own removal.
 func (r *replica) commitReportedMembership() {
 	r.processReady()
-	reported, status := r.rejoin.newestMembership, r.node.BasicStatus()
-	if term, _ := r.store.Term(reported.Index); !r.isStopped && term == reported.Term &&
-		reported.Index > status.GetCommit() && status.Lead == raft.None {
+	reportedMembership, status := r.rejoin.newestMembership, r.node.BasicStatus()
+	if term, _ := r.store.Term(reportedMembership.Index); !r.isStopped && term == reportedMembership.Term &&
+		reportedMembership.Index > status.GetCommit() && status.Lead == raft.None {
 		r.step(&pb.Message{
 			Type: pb.MsgHeartbeat.Enum(), From: new(uint64(syntheticReplicaID)),
-			Term: status.Term, Commit: &reported.Index,
+			Term: status.Term, Commit: &reportedMembership.Index,
 		})
 		_ = r.node.ForgetLeader() // It cannot fail.
 	}

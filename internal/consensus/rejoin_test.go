@@ -34,7 +34,7 @@ func rollBackWithoutWitness(c *testCluster) (intact, rolledBack *testNode) {
 	lagging.stop()
 	c.network.Heal()
 	lagging.start()
-	forgetStamps(lagging)
+	clearStamps(lagging)
 	rolledBack.start()
 	c.waitUntil("the replica names the voter that it waits for", func() bool {
 		return slices.Equal(rolledBack.getGroup(testGroup).Status().AwaitedVoters, []model.Peer{intact.peer})
@@ -104,34 +104,34 @@ func TestRestartsAfterTheLossOfAVoterNeedNoOperator(t *testing.T) {
 	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
 	c.waitForEntry(testGroup, "before", c.nodes...)
-	lost, first, second := c.waitForRoles()
-	c.cutBothWays(lost, first, second)
+	lostNode, first, second := c.waitForRoles()
+	c.partitionNode(lostNode, first, second)
 	for _, pair := range [][2]*testNode{{first, second}, {second, first}, {first, second}} {
-		restarted, witness := pair[0], pair[1]
-		witness.waitForNextPoll(restarted)
-		witness.waitForObservation(restarted, "the lost voter is fenced", func(o *observation) bool {
-			return slices.Contains(o.fencedNodes, lost.peer.ID)
+		restartedNode, witness := pair[0], pair[1]
+		witness.waitForNextPoll(restartedNode)
+		witness.waitForObservation(restartedNode, "the lost voter is fenced", func(o *observation) bool {
+			return slices.Contains(o.fencedNodes, lostNode.peer.ID)
 		})
-		restarted.stop()
-		witness.waitForObservation(restarted, "the exit is seen", (*observation).isDown)
-		restarted.start()
+		restartedNode.stop()
+		witness.waitForObservation(restartedNode, "the exit is seen", (*observation).isDown)
+		restartedNode.start()
 		c.commit(testGroup, "after")
 	}
 }
 
 func TestLossOfAVoterDuringARestartNeedsNoOperator(t *testing.T) {
 	c := startCluster(t, 3)
-	lost, restarted, witness := c.waitForRoles()
-	witness.waitForNextPoll(restarted)
-	restarted.stop()
-	witness.waitForObservation(restarted, "the witness has the reports", func(o *observation) bool {
-		return o.evidence[lost.peer.ID] != nil
+	lostNode, restartedNode, witness := c.waitForRoles()
+	witness.waitForNextPoll(restartedNode)
+	restartedNode.stop()
+	witness.waitForObservation(restartedNode, "the witness has the reports", func(o *observation) bool {
+		return o.evidence[lostNode.peer.ID] != nil
 	})
 	c.commit(testGroup, "during the restart")
-	lost.stop()
-	restarted.start()
+	lostNode.stop()
+	restartedNode.start()
 	c.commit(testGroup, "after")
-	c.waitForEntry(testGroup, "during the restart", restarted)
+	c.waitForEntry(testGroup, "during the restart", restartedNode)
 }
 
 func TestRestartedNodeReplacesALostVoterWithoutOperator(t *testing.T) {
@@ -139,7 +139,7 @@ func TestRestartedNodeReplacesALostVoterWithoutOperator(t *testing.T) {
 	c.commit(testGroup, "before")
 	c.nodes[3].stop()
 	c.nodes[3].start()
-	c.cutBothWays(c.nodes[0], c.nodes[1:]...)
+	c.partitionNode(c.nodes[0], c.nodes[1:]...)
 	c.nodes[0].stop()
 	c.reconfigure(testGroup, c.nodes[1:]...)
 	c.waitForEntry(testGroup, "before", c.nodes[3])
@@ -201,15 +201,15 @@ func TestEvidenceOfAFalseExitDoesNotAdmitAnOldDisk(t *testing.T) {
 			}
 			lagging.stop() // Its stalled connections would deliver stamps that a reset discards.
 			lagging.start()
-			forgetStamps(lagging)
+			clearStamps(lagging)
 			lagging.host.Load().evidence.addReceived(exitEvidence{intact.peer.ID: nil})
 			c.network.Heal()
 			rolledBack.waitForNextPoll(lagging)
 			store := lagging.host.Load().evidence
 			store.mutex.Lock()
-			observed := store.getObservationLocked(rolledBack.peer.ID)
-			observed.evidence, observed.exitedBoot = exitEvidence{intact.peer.ID: nil}, 1
-			observed.nextBootID = current.BootID
+			nodeObservation := store.getObservationLocked(rolledBack.peer.ID)
+			nodeObservation.evidence, nodeObservation.exitedBoot = exitEvidence{intact.peer.ID: nil}, 1
+			nodeObservation.nextBootID = current.BootID
 			store.mutex.Unlock()
 			rolledBack.waitForNextPoll(lagging)
 			c.expectNoCommit()

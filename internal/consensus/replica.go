@@ -20,9 +20,9 @@ const (
 
 // remoteReplica is what a replica knows about another one of its group.
 type remoteReplica struct {
-	peer          model.Peer
-	deferral      deferral
-	lastHeardTick int // Zero if it has sent nothing.
+	peer            model.Peer
+	deferral        deferral
+	lastContactTick int // Zero if it has sent nothing.
 }
 
 // replica is the Raft state of a Group. Only the loop uses it.
@@ -42,8 +42,9 @@ type replica struct {
 	incomingSnapshot *incomingSnapshot // Set while its MsgSnap is stepped.
 
 	// These are zero unless Raft is the leader.
-	leaderTerm        uint64
-	proposals         []*Proposal // One for each entry of leaderTerm with user data that is not yet given to the applier.
+	leaderTerm uint64
+	// One for each entry of leaderTerm with user data that is not yet given to the applier.
+	proposals         []*Proposal
 	desiredVoters     []model.Peer
 	firstFollower     uint64 // See deferral.
 	transferStartTick int
@@ -53,14 +54,17 @@ type replica struct {
 
 func (h *Host) startReplica(store *logStore) *replica {
 	id, snapshot := store.state.Group, store.state.Snapshot
-	r := &replica{host: h, store: store, remotes: map[uint64]*remoteReplica{}, logger: h.options.Logger.With("group", id)}
+	r := &replica{
+		host: h, store: store, remotes: map[uint64]*remoteReplica{}, logger: h.options.Logger.With("group", id),
+	}
 	r.group = &Group{id: id, host: h, replica: r, store: store, status: Status{SnapshotIndex: snapshot.Index}}
 	r.group.commitIndex.Store(store.state.Commit)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: store.state.ReplicaID, Storage: store, Logger: newRaftLogger(r.logger),
 		ElectionTick: 2 * maxElectionTicks, HeartbeatTick: heartbeatTicks, // The timeouts of timeouts.go expire first.
-		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true,
+		StepDownOnRemoval: true,
+		MaxSizePerMsg:     maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 	})
 	if err != nil {
@@ -106,7 +110,7 @@ func (r *replica) getRemote(replicaID uint64) *remoteReplica {
 func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
 	h := r.host
 	remote := r.getRemote(message.GetFrom())
-	remote.peer, remote.lastHeardTick = from, h.tickCount+1
+	remote.peer, remote.lastContactTick = from, h.tickCount+1
 	switch message.GetType() {
 	case pb.MsgAppResp:
 		if !message.GetReject() && message.GetTerm() == r.leaderTerm && message.GetIndex() > r.store.getLastIndex() {
@@ -206,7 +210,7 @@ func (r *replica) updateRole() {
 	if remote := r.remotes[status.Lead]; remote != nil {
 		leader = r.host.resolvePeer(remote.peer)
 	}
-	r.group.updateStatus(func(published *Status) { published.Leader, published.Term = leader, status.GetTerm() })
+	r.group.updateStatus(func(groupStatus *Status) { groupStatus.Leader, groupStatus.Term = leader, status.GetTerm() })
 	isLeader := status.RaftState == raft.StateLeader
 	if !isLeader || status.GetTerm() != r.leaderTerm {
 		r.endLeadership()
@@ -278,9 +282,9 @@ func (r *replica) applyEntries(message *pb.Message) {
 	entries, proposalCount, previous := message.GetEntries(), 0, r.membership.Index
 	for _, entry := range entries {
 		if entry.GetType() == pb.EntryConfChange {
-			change, changed := mustDecodeMembershipEntry(entry)
+			change, newMembership := mustDecodeMembershipEntry(entry)
 			r.node.ApplyConfChange(change)
-			r.setMembership(changed)
+			r.setMembership(newMembership)
 		} else if entry.GetTerm() == r.leaderTerm && len(entry.GetData()) > 0 {
 			proposalCount++
 		}

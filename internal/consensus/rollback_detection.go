@@ -49,11 +49,11 @@ type witness struct {
 	durablePosition atomic.Uint64 // Zero until the current boot is durable.
 	verifications   singleflight.Group
 
-	mutex          sync.Mutex
-	stamps         map[model.NodeID]stamp
-	lastHeardTimes map[model.NodeID]time.Time
-	fenceEndTimes  map[model.NodeID]time.Time
-	hasChanged     bool
+	mutex            sync.Mutex
+	stamps           map[model.NodeID]stamp
+	lastContactTimes map[model.NodeID]time.Time
+	fenceEndTimes    map[model.NodeID]time.Time
+	hasChanged       bool
 }
 
 func newWitness(record hostRecord, start wal.Position) *witness {
@@ -65,9 +65,9 @@ func newWitness(record hostRecord, start wal.Position) *witness {
 		record.Stamps = map[model.NodeID]stamp{}
 	}
 	return &witness{
-		boots:          append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
-		stamps:         record.Stamps,
-		lastHeardTimes: map[model.NodeID]time.Time{}, fenceEndTimes: map[model.NodeID]time.Time{},
+		boots:            append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
+		stamps:           record.Stamps,
+		lastContactTimes: map[model.NodeID]time.Time{}, fenceEndTimes: map[model.NodeID]time.Time{},
 	}
 }
 
@@ -77,47 +77,47 @@ func (w *witness) getStamp() stamp {
 }
 
 // containsStamp reports whether the history of this disk includes a stamp that a peer remembers.
-func (w *witness) containsStamp(remembered stamp) bool {
-	if remembered.BootNumber < w.boots[0].Number {
+func (w *witness) containsStamp(savedStamp stamp) bool {
+	if savedStamp.BootNumber < w.boots[0].Number {
 		return true
 	}
-	index := remembered.BootNumber - w.boots[0].Number
-	return index < uint64(len(w.boots)) && w.boots[index].ID == remembered.BootID &&
-		(index+1 == uint64(len(w.boots)) || remembered.Position <= w.boots[index+1].Start)
+	index := savedStamp.BootNumber - w.boots[0].Number
+	return index < uint64(len(w.boots)) && w.boots[index].ID == savedStamp.BootID &&
+		(index+1 == uint64(len(w.boots)) || savedStamp.Position <= w.boots[index+1].Start)
 }
 
 // recordStamp reports false if the stamp is from a boot of the peer that is not verified.
-func (w *witness) recordStamp(node model.NodeID, received stamp) bool {
+func (w *witness) recordStamp(node model.NodeID, receivedStamp stamp) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	remembered, exists := w.stamps[node]
-	if exists && remembered.BootID != received.BootID {
+	savedStamp, exists := w.stamps[node]
+	if exists && savedStamp.BootID != receivedStamp.BootID {
 		return false
 	}
-	if received.Position > remembered.Position {
-		w.stamps[node], w.hasChanged = received, true
+	if receivedStamp.Position > savedStamp.Position {
+		w.stamps[node], w.hasChanged = receivedStamp, true
 	}
-	w.lastHeardTimes[node] = time.Now()
+	w.lastContactTimes[node] = time.Now()
 	return true
 }
 
 func (w *witness) recordContact(node model.NodeID) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.lastHeardTimes[node] = time.Now()
+	w.lastContactTimes[node] = time.Now()
 }
 
 // fenceSilentNodes returns those of nodes that are silent, and makes isFenced true for them for fenceDuration.
-func (w *witness) fenceSilentNodes(nodes iter.Seq[model.NodeID]) (fenced []model.NodeID) {
+func (w *witness) fenceSilentNodes(nodes iter.Seq[model.NodeID]) (fencedNodes []model.NodeID) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for node := range nodes {
-		lastHeardTime, wasHeard := w.lastHeardTimes[node]
-		if _, hasStamp := w.stamps[node]; (wasHeard || hasStamp) && time.Since(lastHeardTime) > silenceThreshold {
-			fenced, w.fenceEndTimes[node] = append(fenced, node), time.Now().Add(fenceDuration)
+		lastContactTime, hasContact := w.lastContactTimes[node]
+		if _, hasStamp := w.stamps[node]; (hasContact || hasStamp) && time.Since(lastContactTime) > silenceThreshold {
+			fencedNodes, w.fenceEndTimes[node] = append(fencedNodes, node), time.Now().Add(fenceDuration)
 		}
 	}
-	return fenced
+	return fencedNodes
 }
 
 func (w *witness) isFenced(node model.NodeID) bool {
@@ -146,37 +146,39 @@ func (h *Host) startVerification(peer model.Peer) <-chan singleflight.Result {
 	w := h.witness
 	return w.verifications.DoChan(peer.ID.String(), func() (any, error) {
 		w.mutex.Lock()
-		remembered := w.stamps[peer.ID]
+		savedStamp := w.stamps[peer.ID]
 		w.mutex.Unlock()
-		current, err := rpc.Invoke[stamp, stamp](h.ctx, h.options.Transport, peer, rpc.Control, methodVerify, remembered)
+		current, err := rpc.Invoke[stamp, stamp](h.ctx, h.options.Transport, peer, rpc.Control,
+			methodVerify, savedStamp)
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		if err == nil && current.BootID != remembered.BootID {
+		if err == nil && current.BootID != savedStamp.BootID {
 			w.stamps[peer.ID], w.hasChanged = current, true
 		}
 		return nil, err
 	})
 }
 
-// verifyPeer returns nil once the boot of received is verified.
-func (h *Host) verifyPeer(ctx context.Context, peer model.Peer, received stamp) error {
-	if h.witness.recordStamp(peer.ID, received) {
+// verifyPeer returns nil once the boot of receivedStamp is verified.
+func (h *Host) verifyPeer(ctx context.Context, peer model.Peer, receivedStamp stamp) error {
+	if h.witness.recordStamp(peer.ID, receivedStamp) {
 		return nil
 	}
 	select {
 	case <-h.startVerification(peer):
 	case <-ctx.Done():
 	}
-	if !h.witness.recordStamp(peer.ID, received) {
-		return model.Errorf(model.CodeUnavailable, "boot_number=%d of node=%s is not verified", received.BootNumber, peer.ID)
+	if !h.witness.recordStamp(peer.ID, receivedStamp) {
+		return model.Errorf(model.CodeUnavailable, "boot_number=%d of node=%s is not verified",
+			receivedStamp.BootNumber, peer.ID)
 	}
 	return nil
 }
 
-func (h *Host) handleVerify(_ context.Context, remembered stamp) (stamp, error) {
-	if !h.witness.containsStamp(remembered) {
+func (h *Host) handleVerify(_ context.Context, savedStamp stamp) (stamp, error) {
+	if !h.witness.containsStamp(savedStamp) {
 		h.fail(fmt.Errorf("%w: a peer has seen position=%d of boot_number=%d, which this disk does not have",
-			ErrStaleDisk, remembered.Position, remembered.BootNumber))
+			ErrStaleDisk, savedStamp.Position, savedStamp.BootNumber))
 	}
 	current := h.witness.getStamp()
 	if current.Position == 0 && h.ctx.Err() == nil {

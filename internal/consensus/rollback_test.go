@@ -7,8 +7,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// forgetStamps makes the rollback of every peer unwitnessed by the nodes, as if it were within the last second.
-func forgetStamps(nodes ...*testNode) {
+// clearStamps makes the rollback of every peer unwitnessed by the nodes, as if it were within the last second.
+func clearStamps(nodes ...*testNode) {
 	for _, node := range nodes {
 		witness := node.host.Load().witness
 		witness.mutex.Lock()
@@ -23,7 +23,7 @@ func commitThenRollBack(c *testCluster) (leader, rolledBack, lagging *testNode) 
 	c.commit(testGroup, "before")
 	c.waitForEntry(testGroup, "before", c.nodes...)
 	first, second, lagging := c.waitForRoles()
-	c.cutBothWays(lagging, first, second)
+	c.partitionNode(lagging, first, second)
 	firstDisk, secondDisk := first.disk.CloneAfterPowerLoss(c.random), second.disk.CloneAfterPowerLoss(c.random)
 	c.commit(testGroup, "acknowledged")
 	c.waitForEntry(testGroup, "acknowledged", first, second)
@@ -39,7 +39,9 @@ func commitThenRollBack(c *testCluster) (leader, rolledBack, lagging *testNode) 
 func TestWitnessDetectsRollback(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, rolledBack, _ := commitThenRollBack(c)
-	c.waitUntil("the leader has stepped down and so has no Match", func() bool { return !leader.getGroup(testGroup).Status().IsLeader })
+	c.waitUntil("the leader has stepped down and so has no Match", func() bool {
+		return !leader.getGroup(testGroup).Status().IsLeader
+	})
 	rolledBack.start()
 	if err := rolledBack.waitForFatal(); !errors.Is(err, ErrStaleDisk) {
 		t.Fatalf("fatal error=%v, expected %v", err, ErrStaleDisk)
@@ -60,7 +62,7 @@ func TestLeaderMatchDetectsUnwitnessedRollback(t *testing.T) {
 	c.waitForEntry(testGroup, "acknowledged", follower)
 	follower.stop()
 	follower.disk = oldDisk
-	c.cutBothWays(follower, leader, otherFollower)
+	c.partitionNode(follower, leader, otherFollower)
 	follower.start()
 	host := follower.host.Load()
 	host.inbox.post(func() {
@@ -76,7 +78,7 @@ func TestRolledBackReplicaWaitsForUnreachableMember(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, rolledBack, lagging := commitThenRollBack(c)
 	leader.stop()
-	forgetStamps(lagging)
+	clearStamps(lagging)
 	c.network.Heal()
 	rolledBack.start()
 	c.expectNoCommit()
@@ -89,14 +91,14 @@ func TestRolledBackReplicaSupportsNoCandidateBehindReportedLog(t *testing.T) {
 	leader.stop()
 	lagging.stop()
 	c.network.Heal() // The stalled appends are lost.
-	c.cutBothWays(leader, lagging)
+	c.partitionNode(leader, lagging)
 	leader.start() // It answers queries, and cannot campaign while it waits for the lagging replica.
 	lagging.start()
 	lagging.checkReplica(func(r *replica) bool { // It proceeds without the leader's report.
 		r.receiveReport(leader.peer.ID, report{}, nil)
 		return true
 	})
-	forgetStamps(leader, lagging)
+	clearStamps(leader, lagging)
 	rolledBack.start()
 	host := rolledBack.host.Load()
 	c.waitUntil("every member has answered", func() bool {
@@ -111,16 +113,16 @@ func TestRolledBackReplicaSupportsNoCandidateBehindReportedLog(t *testing.T) {
 func TestRestartedReplicaAdoptsHighestTermAsVoted(t *testing.T) {
 	c := startCluster(t, 3)
 	c.commit(testGroup, "before")
-	restarted := c.nodes[2]
-	c.waitForEntry(testGroup, "before", restarted)
-	restarted.stop()
-	host, err := restarted.open()
+	restartedNode := c.nodes[2]
+	c.waitForEntry(testGroup, "before", restartedNode)
+	restartedNode.stop()
+	host, err := restartedNode.open()
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.cutBothWays(restarted, c.nodes[:2]...)
+	c.partitionNode(restartedNode, c.nodes[:2]...)
 	host.Start()
-	restarted.host.Store(host)
+	restartedNode.host.Store(host)
 	state, _ := callOnLoop(t.Context(), host, func() replicaState {
 		replica := host.replicas[testGroup]
 		replica.receiveReport(c.nodes[0].peer.ID, report{Term: 900}, nil)
@@ -155,5 +157,7 @@ func TestContainsStamp(t *testing.T) {
 }
 
 func createHeartbeat(to replicaState, match uint64) *pb.Message {
-	return &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(to.ReplicaID%3 + 1), To: &to.ReplicaID, Term: &to.Term, Index: &match}
+	return &pb.Message{
+		Type: pb.MsgHeartbeat.Enum(), From: new(to.ReplicaID%3 + 1), To: &to.ReplicaID, Term: &to.Term, Index: &match,
+	}
 }

@@ -24,7 +24,8 @@ const (
 	snapshotSuffix             = ".snapshot"
 	maxConcurrentSnapshotSends = 4
 	snapshotRetryInterval      = time.Second
-	// snapshotSyncBytes bounds the bytes of a snapshot that an fsync of the log can find ahead of it in the disk's queue.
+	// snapshotSyncBytes bounds the bytes of a snapshot that an fsync of the log can find ahead of it in the disk's
+	// queue.
 	snapshotSyncBytes = 4 << 20
 )
 
@@ -38,7 +39,9 @@ type snapshotMetadata struct {
 }
 
 func (m snapshotMetadata) createRaftSnapshot() *pb.Snapshot {
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &m.Index, Term: &m.Term, ConfState: m.Membership.createConfState()}}
+	return &pb.Snapshot{
+		Metadata: &pb.SnapshotMetadata{Index: &m.Index, Term: &m.Term, ConfState: m.Membership.createConfState()},
+	}
 }
 
 // snapshotHeader precedes the data in a methodSnapshot request.
@@ -68,11 +71,13 @@ func (h *Host) writeSnapshotFile(data []byte) (fileID uint64, err error) {
 		return 0, err
 	}
 	for offset := 0; offset < len(data) && err == nil; offset += snapshotSyncBytes {
-		if _, err = file.WriteAt(data[offset:min(offset+snapshotSyncBytes, len(data))], int64(offset)); err == nil {
+		_, err = file.WriteAt(data[offset:min(offset+snapshotSyncBytes, len(data))], int64(offset))
+		if err == nil {
 			err = file.Sync()
 		}
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		err = h.options.FileSystem.SyncDirectory()
 	}
 	if err != nil {
@@ -84,7 +89,8 @@ func (h *Host) writeSnapshotFile(data []byte) (fileID uint64, err error) {
 // readSnapshotFile reads, verifies and closes file.
 func readSnapshotFile(file wal.File, metadata snapshotMetadata) ([]byte, error) {
 	data, err := wal.ReadFile(file)
-	if err = errors.Join(err, file.Close()); err == nil && xxh3.Hash(data) != metadata.Checksum {
+	err = errors.Join(err, file.Close())
+	if err == nil && xxh3.Hash(data) != metadata.Checksum {
 		err = fmt.Errorf("%w: invalid checksum of file=%s", wal.ErrCorrupt, formatSnapshotName(metadata.FileID))
 	}
 	return data, err
@@ -107,7 +113,8 @@ func (h *Host) recoverSnapshotFiles() error {
 			if err != nil {
 				return err
 			}
-			if store.recoveredSnapshot, err = readSnapshotFile(file, snapshot); err != nil {
+			store.recoveredSnapshot, err = readSnapshotFile(file, snapshot)
+			if err != nil {
 				return err
 			}
 		}
@@ -130,7 +137,8 @@ func (g *Group) Compact(index uint64, snapshot []byte) {
 	if index <= g.status.SnapshotIndex || (previous != nil && index <= previous.index) {
 		return
 	}
-	if g.pendingCompaction = (&compaction{index: index, data: snapshot}); previous == nil {
+	g.pendingCompaction = (&compaction{index: index, data: snapshot})
+	if previous == nil {
 		g.host.startTask(g.runCompactions)
 	}
 }
@@ -143,14 +151,16 @@ func (g *Group) runCompactions() {
 		g.mutex.Unlock()
 		fileID, err := h.writeSnapshotFile(request.data)
 		if err != nil {
-			h.options.Logger.Warn("the snapshot could not be written", "group", g.id, "index", request.index, "error", err)
+			h.options.Logger.Warn("the snapshot could not be written",
+				"group", g.id, "index", request.index, "error", err)
 			isDone = admission.Sleep(h.ctx, snapshotRetryInterval) != nil
 			continue
 		}
 		metadata := snapshotMetadata{Index: request.index, FileID: fileID, Checksum: xxh3.Hash(request.data)}
 		h.inbox.post(func() { g.replica.compactLog(metadata) })
 		g.mutex.Lock()
-		if isDone = g.pendingCompaction == request; isDone {
+		isDone = g.pendingCompaction == request
+		if isDone {
 			g.pendingCompaction = nil
 		}
 		g.mutex.Unlock()
@@ -203,7 +213,8 @@ func (h *Host) transferSnapshot(to model.Peer, header snapshotHeader, file wal.F
 		return err
 	}
 	h.metrics.sentSnapshots.Inc()
-	_, err = h.options.Transport.Call(h.ctx, to, rpc.Bulk, methodSnapshot, append(wire.AppendBytes(nil, wire.Marshal(header)), data...))
+	_, err = h.options.Transport.Call(h.ctx, to, rpc.Bulk, methodSnapshot,
+		append(wire.AppendBytes(nil, wire.Marshal(header)), data...))
 	return err
 }
 
@@ -221,12 +232,14 @@ func (h *Host) handleSnapshot(ctx context.Context, from model.Peer, request []by
 		return nil, err
 	}
 	snapshot := &incomingSnapshot{metadata: header.Metadata, data: reader.Remaining()}
-	if snapshot.metadata.FileID, err = h.writeSnapshotFile(snapshot.data); err != nil {
+	snapshot.metadata.FileID, err = h.writeSnapshotFile(snapshot.data)
+	if err != nil {
 		return nil, err
 	}
 	raftSnapshot := snapshot.metadata.createRaftSnapshot()
 	if header.To > snapshot.metadata.Membership.LastReplicaID {
-		// Raft refuses a snapshot that predates the replica. The entry that adds this learner follows and changes nothing.
+		// Raft refuses a snapshot that predates the replica. The entry that adds this learner follows and changes
+		// nothing.
 		raftSnapshot.Metadata.ConfState.Learners = append(raftSnapshot.Metadata.ConfState.Learners, header.To)
 	}
 	_, err = callOnLoop(ctx, h, func() struct{} {

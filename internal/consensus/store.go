@@ -73,7 +73,8 @@ func (s *logStore) conflictsWithCommitted(entries []*pb.Entry) bool {
 		if entry.GetIndex() > s.state.Commit {
 			break
 		}
-		if term, err := s.Term(entry.GetIndex()); entry.GetTerm() > commitTerm || (err == nil && term != entry.GetTerm()) {
+		term, err := s.Term(entry.GetIndex())
+		if entry.GetTerm() > commitTerm || (err == nil && term != entry.GetTerm()) {
 			return true
 		}
 	}
@@ -120,8 +121,8 @@ func (s *logStore) appendEntries(entries []*pb.Entry, commitIndex uint64) {
 		}
 		s.slots = append(s.slots, slot)
 		if entry.GetType() == pb.EntryConfChange {
-			_, changed := mustDecodeMembershipEntry(entry)
-			s.memberships = append(s.memberships, changed)
+			_, newMembership := mustDecodeMembershipEntry(entry)
+			s.memberships = append(s.memberships, newMembership)
 		}
 	}
 	s.lastWritePosition = s.host.appendedPosition
@@ -153,7 +154,9 @@ func (s *logStore) replaceSnapshot(snapshot snapshotMetadata, keepsSuffix bool) 
 	s.uncacheSlots(s.slots[:discardedCount])
 	s.firstIndex, s.slots = snapshot.Index+1, slices.Clone(s.slots[discardedCount:])
 	s.mutex.Unlock()
-	s.memberships = slices.DeleteFunc(s.memberships, func(m membership) bool { return m.Index <= snapshot.Index || !keepsSuffix })
+	s.memberships = slices.DeleteFunc(s.memberships, func(m membership) bool {
+		return m.Index <= snapshot.Index || !keepsSuffix
+	})
 	previousFileID := s.state.Snapshot.FileID
 	s.state.Snapshot, s.state.Commit = snapshot, max(s.state.Commit, snapshot.Index)
 	s.saveState()
@@ -166,25 +169,27 @@ func (s *logStore) readEntry(index uint64) (*pb.Entry, error) {
 	firstIndex, lastIndex := s.firstIndex, s.getLastIndex()
 	if index < firstIndex || index > lastIndex {
 		s.mutex.RUnlock()
-		return nil, model.Errorf(model.CodeMoved, "index=%d is outside the log [%d, %d] of the replica", index, firstIndex, lastIndex)
+		return nil, model.Errorf(model.CodeMoved, "index=%d is outside the log [%d, %d] of the replica",
+			index, firstIndex, lastIndex)
 	}
 	slot := s.slots[index-firstIndex]
 	s.mutex.RUnlock()
 	if slot.cached != nil {
 		return slot.cached, nil
 	}
-	var decoded entryRecord
+	var decodedRecord entryRecord
 	record, err := s.host.log.Read(slot.location)
 	if err == nil {
-		decoded, err = decodeEntryRecord(record)
+		decodedRecord, err = decodeEntryRecord(record)
 	}
-	if err == nil && (decoded.entry.GetIndex() != index || decoded.entry.GetTerm() != slot.term) {
-		err = model.Errorf(model.CodeCorrupt, "the record at position=%d is not the entry at index=%d", slot.location.Position, index)
+	if err == nil && (decodedRecord.entry.GetIndex() != index || decodedRecord.entry.GetTerm() != slot.term) {
+		err = model.Errorf(model.CodeCorrupt, "the record at position=%d is not the entry at index=%d",
+			slot.location.Position, index)
 	}
 	if err != nil && !errors.Is(err, wal.ErrReleased) {
 		s.host.fail(err)
 	}
-	return decoded.entry, err
+	return decodedRecord.entry, err
 }
 
 // InitialState implements raft.Storage.

@@ -19,7 +19,8 @@ type metrics struct {
 
 func newMetrics(h *Host) *metrics {
 	m := &metrics{syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name: "epochstore_wal_sync_seconds", Help: "Time to write and fsync one batch.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		Name: "epochstore_wal_sync_seconds", Help: "Time to write and fsync one batch.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
 	})}
 	m.collectors = append(m.collectors, m.syncSeconds)
 	addCounter := func(name, help string) prometheus.Counter {
@@ -28,13 +29,16 @@ func newMetrics(h *Host) *metrics {
 		return counter
 	}
 	addGauge := func(name, help string, getValue func() float64) {
-		m.collectors = append(m.collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue))
+		m.collectors = append(m.collectors,
+			prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue))
 	}
 	m.appliedEntries = addCounter("epochstore_raft_applied_entries_total", "Committed entries given to state machines.")
-	m.elections = addCounter("epochstore_raft_elections_won_total", "Leaderships that replicas of this node have begun.")
+	m.elections = addCounter("epochstore_raft_elections_won_total",
+		"Leaderships that replicas of this node have begun.")
 	m.sentSnapshots = addCounter("epochstore_raft_sent_snapshots_total", "Snapshots sent to other replicas.")
 	m.writtenBytes = addCounter("epochstore_wal_written_bytes_total", "Bytes written to the write-ahead log.")
-	m.copiedBytes = addCounter("epochstore_wal_copied_bytes_total", "Bytes of entries copied forward to release a segment.")
+	m.copiedBytes = addCounter("epochstore_wal_copied_bytes_total",
+		"Bytes of entries copied forward to release a segment.")
 	addGauge("epochstore_wal_size_bytes", "Size of the segments that are not released.", func() float64 {
 		status := h.log.GetStatus()
 		return float64(status.End - status.Oldest)
@@ -42,7 +46,9 @@ func newMetrics(h *Host) *metrics {
 	addGauge("epochstore_raft_proposed_bytes", "Size of the proposals that are not yet applied.", func() float64 {
 		return float64(h.proposedBytes.Load())
 	})
-	addGauge("epochstore_raft_replicas", "Replicas on this node.", func() float64 { return float64(len(h.ListGroups())) })
+	addGauge("epochstore_raft_replicas", "Replicas on this node.", func() float64 {
+		return float64(len(h.ListGroups()))
+	})
 	addGauge("epochstore_raft_leaders", "Groups that this node leads.", func() (count float64) {
 		for _, group := range h.ListGroups() {
 			if group.Status().IsLeader {

@@ -47,7 +47,7 @@ func TestCommitDoesNotWaitForTickWhenEitherFollowerStalls(t *testing.T) {
 		t.Run(fmt.Sprint("follower ", stalledIndex), func(t *testing.T) {
 			c := startTicklessCluster(t)
 			c.commit(testGroup, "before")
-			c.cutBothWays(c.nodes[0], c.nodes[stalledIndex])
+			c.partitionNode(c.nodes[0], c.nodes[stalledIndex])
 			c.commit(testGroup, "stalled")
 		})
 	}
@@ -61,7 +61,9 @@ func TestDeferredEntriesReachEveryReplicaAfterTicks(t *testing.T) {
 	}
 	c.nodes[0].runTick()
 	for _, node := range c.nodes {
-		c.waitUntil("the replica has every entry after one tick", func() bool { return node.getGroup(testGroup).Status().CommitIndex >= lastIndex })
+		c.waitUntil("the replica has every entry after one tick", func() bool {
+			return node.getGroup(testGroup).Status().CommitIndex >= lastIndex
+		})
 		node.runTick()
 		c.waitForEntry(testGroup, "entry 19", node)
 	}
@@ -94,7 +96,9 @@ func TestHandoverDoesNotWaitForStoppingVoters(t *testing.T) {
 	for _, follower := range c.nodes[1:] {
 		follower.host.Load().TransferAllLeadership(t.Context())
 	}
-	c.waitUntil("the leader knows that no voter can take over", func() bool { return c.nodes[0].checkReplica((*replica).isHandoverOver) })
+	c.waitUntil("the leader knows that no voter can take over", func() bool {
+		return c.nodes[0].checkReplica((*replica).isHandoverOver)
+	})
 	if c.nodes[0].checkReplica(func(r *replica) bool { return r.yieldLeadership(nil) }) {
 		t.Error("the leader started a transfer to a stopping voter")
 	}

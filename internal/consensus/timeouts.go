@@ -12,8 +12,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// This file replaces the fixed timeouts of Raft. An overloaded node sends and receives late, and an election adds to its
-// load, so each timeout follows the delays recently seen from the peer. See journal/election-timeouts.md.
+// This file replaces the fixed timeouts of Raft. An overloaded node sends and receives late, and an election adds to
+// its load, so each timeout follows the delays recently seen from the peer. See journal/election-timeouts.md.
 const (
 	electionTicks    = 20 // The timeout of a peer that is not delayed.
 	maxElectionTicks = 10 * electionTicks
@@ -50,17 +50,17 @@ type envelopeGap struct{ endTick, tickCount int }
 
 // peerTiming measures the silences of one boot of a peer.
 type peerTiming struct {
-	bootID        uint64
-	lastHeardTick int
-	longGaps      []envelopeGap // Those that can raise the timeout, oldest first.
-	timeoutTicks  int
-	isStopping    bool // See methodStopping.
+	bootID          uint64
+	lastContactTick int
+	longGaps        []envelopeGap // Those that can raise the timeout, oldest first.
+	timeoutTicks    int
+	isStopping      bool // See methodStopping.
 }
 
 // recordEnvelope uses the second longest gap, because one partition or pause says nothing about the next minute.
 func (p *peerTiming) recordEnvelope(tick int) {
-	gapTicks, gapCount := min(tick-p.lastHeardTick, p.timeoutTicks), len(p.longGaps)
-	p.lastHeardTick = tick
+	gapTicks, gapCount := min(tick-p.lastContactTick, p.timeoutTicks), len(p.longGaps)
+	p.lastContactTick = tick
 	p.longGaps = slices.DeleteFunc(p.longGaps, func(gap envelopeGap) bool { return tick-gap.endTick > gapMemoryTicks })
 	if gapTicks*timeoutGapFactor > electionTicks {
 		p.longGaps = append(p.longGaps, envelopeGap{endTick: tick, tickCount: gapTicks})
@@ -77,7 +77,7 @@ func (p *peerTiming) recordEnvelope(tick int) {
 func (h *Host) recordEnvelope(from model.NodeID, bootID uint64) {
 	timing := h.peerTimings[from]
 	if timing == nil || timing.bootID != bootID {
-		timing = &peerTiming{bootID: bootID, lastHeardTick: h.tickCount, timeoutTicks: electionTicks}
+		timing = &peerTiming{bootID: bootID, lastContactTick: h.tickCount, timeoutTicks: electionTicks}
 		h.peerTimings[from] = timing
 	}
 	timing.recordEnvelope(h.tickCount)
@@ -103,7 +103,8 @@ type electionTimer struct {
 // order of the membership, to avoid a split vote. A voter that has a leader ignores the pre-vote.
 func (r *replica) scheduleEarlyCampaign() {
 	const ticksPerVoter = 3
-	if rank := slices.Index(r.store.getLatestMembership().listReplicaIDs(false), r.store.state.ReplicaID); rank >= 0 && r.timer.leaderNode == 0 {
+	rank := slices.Index(r.store.getLatestMembership().listReplicaIDs(false), r.store.state.ReplicaID)
+	if rank >= 0 && r.timer.leaderNode == 0 {
 		r.timer.earlyCampaignTick = r.timer.tickCount + 1 + rank*ticksPerVoter
 		r.group.applier.wakeIfQueued() // Raft does not campaign before the membership entries are applied.
 	}
@@ -134,7 +135,8 @@ func (r *replica) tickFollower() {
 	isPreferredFirstLeader := state.Term == bootstrapTerm && state.ReplicaID == 1
 	isSoleVoter := timer.leaderNode == 0 && slices.Equal(r.membership.listReplicaIDs(false), []uint64{state.ReplicaID})
 	isDue := (hasTimedOut && timer.tickCount >= timer.campaignTick) || timer.tickCount == timer.earlyCampaignTick
-	if (isDue || ((isPreferredFirstLeader || isSoleVoter) && r.node.BasicStatus().RaftState != raft.StateCandidate)) && r.canCampaign() {
+	if (isDue || ((isPreferredFirstLeader || isSoleVoter) && r.node.BasicStatus().RaftState != raft.StateCandidate)) &&
+		r.canCampaign() {
 		r.markDirty()
 		r.postponeCampaign()
 		_ = r.node.Campaign() // It cannot fail.
@@ -152,7 +154,8 @@ func (r *replica) checkLeaderTimeouts() {
 	for _, member := range r.membership.Members {
 		switch {
 		case member.IsLearner:
-		case member.ReplicaID == selfID || h.tickCount-r.getRemote(member.ReplicaID).lastHeardTick <= h.getTimeoutTicks(member.Peer.ID)*3/2:
+		case member.ReplicaID == selfID ||
+			h.tickCount-r.getRemote(member.ReplicaID).lastContactTick <= h.getTimeoutTicks(member.Peer.ID)*3/2:
 			activeSurplus++
 		default:
 			activeSurplus--

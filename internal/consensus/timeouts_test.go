@@ -21,7 +21,7 @@ func TestTimeoutFollowsRecentGaps(t *testing.T) {
 	for _, testCase := range testCases {
 		timing := peerTiming{timeoutTicks: electionTicks}
 		for _, gap := range testCase.gapTicks {
-			timing.recordEnvelope(timing.lastHeardTick + gap)
+			timing.recordEnvelope(timing.lastContactTick + gap)
 		}
 		if timing.timeoutTicks != testCase.expectedTicks {
 			t.Errorf("%s: timeout_ticks=%d, expected %d", testCase.name, timing.timeoutTicks, testCase.expectedTicks)

@@ -74,7 +74,7 @@ func (v *volatileStamp) setPosition(position wal.Position) error {
 }
 
 func (v *volatileStamp) replaceFile(path string) error {
-	// The previous record must not outlive a failure: it would vouch for an image from before this boot.
+	// The previous stamp at path must not outlive a failure: it would validate a disk image from before this boot.
 	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
