@@ -103,7 +103,7 @@ func (s *Service) Write(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A listing can omit the newest backup, and this node's last backup is not the newest if another node wrote one
+	// A listing can omit the newest backup, and s.lastWritten is not the newest if another node wrote one
 	// since.
 	newest := s.lastWritten
 	if len(ownFiles) > 0 && ownFiles[len(ownFiles)-1].catalogIndex > newest.catalogIndex {
@@ -115,7 +115,7 @@ func (s *Service) Write(ctx context.Context) error {
 		}
 		s.lastWritten = current
 	}
-	// The newest listed backup stays, so that a restore finds one while the listing omits the new one.
+	// The last of ownFiles stays, so that a restore finds one while the listing omits the new one.
 	return s.deleteFiles(ctx, ownFiles[:max(len(ownFiles)-1, 0)])
 }
 
@@ -148,7 +148,7 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 	if err != nil {
 		return client.RestoreResult{}, err
 	}
-	// After a conflict, the steps below finish an interrupted restore.
+	// If importErr is a conflict, the steps below finish an interrupted restore.
 	importErr := s.catalog.ImportParts(ctx, newest.clusterID, parts)
 	if importErr != nil && !model.HasCode(importErr, model.CodeConflict) {
 		return client.RestoreResult{}, importErr
