@@ -118,10 +118,10 @@ func (h *harness) createSender() *sender {
 }
 
 func (h *harness) deliver() *sender {
-	isDraining, created := make(chan struct{}), h.createSender()
+	isDraining, spoolSender := make(chan struct{}), h.createSender()
 	close(isDraining)
-	created.run(h.Context(), isDraining)
-	return created
+	spoolSender.run(h.Context(), isDraining)
+	return spoolSender
 }
 
 // restoreAfter runs change, and then restores the files that the spool had before.
@@ -320,15 +320,15 @@ func TestApplicationLearnsOfInvalidRequests(t *testing.T) {
 
 func FuzzDecodeBatchHeader(f *testing.F) {
 	f.Add(encodeBatchFile(batchHeader{isClosed: true, watermark: 7}, []byte("payload")))
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		header, err := decodeBatchHeader("", encoded)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		header, err := decodeBatchHeader("", data)
 		if err != nil {
 			return
 		}
-		decoded, err := decodeBatchHeader("", encodeBatchFile(header, nil))
+		decodedHeader, err := decodeBatchHeader("", encodeBatchFile(header, nil))
 		header.payloadChecksum = 0
-		if err != nil || decoded != header {
-			t.Errorf("decoded=%+v, error=%v, expected %+v", decoded, err, header)
+		if err != nil || decodedHeader != header {
+			t.Errorf("decoded=%+v, error=%v, expected %+v", decodedHeader, err, header)
 		}
 	})
 }

@@ -51,9 +51,9 @@ func (c *storeClock) getMaxRecordTime() int64 {
 	if c.storeTime.IsZero() {
 		return time.Now().Add(maxClockSkew).UnixNano()
 	}
-	elapsed := time.Since(c.observedAt)
-	confirmedHostTime := min(time.Now().UnixNano(), c.latestStoreTime.Add(elapsed).UnixNano())
-	return max(c.storeTime.Add(elapsed).UnixNano(), confirmedHostTime) + int64(maxClockSkew)
+	elapsedTime := time.Since(c.observedAt)
+	confirmedHostTime := min(time.Now().UnixNano(), c.latestStoreTime.Add(elapsedTime).UnixNano())
+	return max(c.storeTime.Add(elapsedTime).UnixNano(), confirmedHostTime) + int64(maxClockSkew)
 }
 
 // collectProcessTimes returns the newest record time of each service and process.
@@ -101,7 +101,7 @@ func (w *watermarkTracker) observeRequest(newestTimes map[string]int64) {
 func (w *watermarkTracker) advanceWatermark() int64 {
 	now := time.Now()
 	storeTime, isKnown := w.clock.estimateTime()
-	// The Date header omits the fraction of its second.
+	// storeTime comes from the Date header, which is rounded down by up to 1 s.
 	clockTime := min(now.UnixNano(), storeTime+int64(time.Second))
 	candidate, hasIdleProcess := clockTime-int64(w.delay), false
 	for key, process := range w.processes {
