@@ -62,7 +62,7 @@ func visitRecords(ctx context.Context, input *corpus, signal model.Signal, visit
 }
 
 func getAttributeText(attributes pcommon.Map, key string) string {
-	if value, found := attributes.Get(key); found {
+	if value, exists := attributes.Get(key); exists {
 		return value.AsString()
 	}
 	return ""

@@ -89,19 +89,19 @@ func (r *reference) computeAnswer(
 	table string, services []string, times model.TimeRange, reduce func(key string, points []referencePoint) answer,
 ) answer {
 	result := answer{}
-	var selected []referencePoint
+	var selectedPoints []referencePoint
 	for group, points := range r.tables[table] {
 		if len(services) > 0 && !slices.Contains(services, group.service) {
 			continue
 		}
-		selected = selected[:0]
+		selectedPoints = selectedPoints[:0]
 		for _, point := range points {
 			if times.Contains(point.timeNanos) {
-				selected = append(selected, point)
+				selectedPoints = append(selectedPoints, point)
 			}
 		}
-		if len(selected) > 0 {
-			maps.Copy(result, reduce(group.String(), selected))
+		if len(selectedPoints) > 0 {
+			maps.Copy(result, reduce(group.String(), selectedPoints))
 		}
 	}
 	return result

@@ -91,11 +91,11 @@ func newAggregationsCommand() *cobra.Command {
 
 func (b *aggregationsBenchmark) readManifest() error {
 	if b.corpusDirectory != "" {
-		encoded, err := os.ReadFile(filepath.Join(b.corpusDirectory, "manifest.json"))
+		data, err := os.ReadFile(filepath.Join(b.corpusDirectory, "manifest.json"))
 		if err != nil {
 			return err
 		}
-		return json.Unmarshal(encoded, &b.manifest)
+		return json.Unmarshal(data, &b.manifest)
 	}
 	fleet, err := loadgen.NewFleet(loadgen.Config{Seed: b.seed})
 	if err != nil {
@@ -125,7 +125,9 @@ func (b *aggregationsBenchmark) load(ctx context.Context, cluster *localCluster)
 	return cluster.client.Compact(ctx)
 }
 
-func (b *aggregationsBenchmark) loadSignal(ctx context.Context, cluster *localCluster, signal model.Signal) (err error) {
+func (b *aggregationsBenchmark) loadSignal(
+	ctx context.Context, cluster *localCluster, signal model.Signal,
+) (err error) {
 	log.Printf("loading %s", signal)
 	var input *corpus
 	if b.corpusDirectory != "" {
@@ -163,7 +165,8 @@ func (b *aggregationsBenchmark) drawPlans(random *rand.Rand, count int) []invest
 	for index := range plans {
 		plan := &plans[index]
 		plan.service, plan.traceID = services[random.IntN(len(services))], traceIDs[random.IntN(len(traceIDs))]
-		plan.windows[0], plan.windows[1] = drawWindow(b.manifest.Start, 1), drawWindow(b.manifest.End.Add(-peerWindow), -1)
+		plan.windows[0], plan.windows[1] = drawWindow(b.manifest.Start,
+			1), drawWindow(b.manifest.End.Add(-peerWindow), -1)
 		if index%fleetWideInterval != fleetWideInterval-1 {
 			plan.scope = b.listScope(plan.service)
 		}
@@ -217,7 +220,8 @@ func (b *aggregationsBenchmark) measureCases(ctx context.Context, cluster *local
 		for _, caseName := range slices.Sorted(maps.Keys(cases)) {
 			for _, storeName := range slices.Sorted(maps.Keys(stores)) {
 				store := stores[storeName]
-				if err := b.measureRound(ctx, store, cases[caseName](store), b.getRow(caseName, storeName)); err != nil {
+				err := b.measureRound(ctx, store, cases[caseName](store), b.getRow(caseName, storeName))
+				if err != nil {
 					return fmt.Errorf("%s on %s: %w", caseName, storeName, err)
 				}
 			}
@@ -264,13 +268,13 @@ func (b *aggregationsBenchmark) measureRound(
 		bodies[index], err = current.send(ctx)
 		return err
 	})
-	elapsed := time.Since(startTime)
+	elapsedTime := time.Since(startTime)
 	endCPUSeconds, endErr := store.readCPUSeconds(ctx)
 	if err := cmp.Or(startErr, sendErr, endErr); err != nil {
 		return err
 	}
 	row.CPUSeconds = append(row.CPUSeconds, endCPUSeconds-startCPUSeconds)
-	row.Seconds = append(row.Seconds, elapsed.Seconds())
+	row.Seconds = append(row.Seconds, elapsedTime.Seconds())
 	return forEachQuery(runtime.GOMAXPROCS(0), func(index int, current checkedQuery) error {
 		actual, err := current.parse(bodies[index])
 		return cmp.Or(err, checkGroups(actual, current.computeAnswer(), current.tolerances))

@@ -14,7 +14,9 @@ func newAllCommand() *cobra.Command {
 		Short: "Run investigations, ingest and reads in turn",
 		Args:  cobra.NoArgs,
 		RunE: func(all *cobra.Command, _ []string) (err error) {
-			for _, benchmark := range []*cobra.Command{newInvestigationsCommand(), newIngestCommand(), newReadsCommand()} {
+			for _, benchmark := range []*cobra.Command{
+				newInvestigationsCommand(), newIngestCommand(), newReadsCommand(),
+			} {
 				arguments := []string{} // Nil would select the arguments of the process.
 				all.Flags().Visit(func(flag *pflag.Flag) {
 					if benchmark.Flags().Lookup(flag.Name) != nil {
@@ -30,7 +32,8 @@ func newAllCommand() *cobra.Command {
 		},
 	}
 	new(peerExecutables).register(command.Flags())
-	command.Flags().String("corpus", "", "directory of the corpus for the ingest benchmark (default: the simulated fleet)")
+	command.Flags().String("corpus", "",
+		"directory of the corpus for the ingest benchmark (default: the simulated fleet)")
 	command.Flags().String("executable", "", "epochstore binary to measure (default: built from this checkout)")
 	return command
 }

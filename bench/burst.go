@@ -54,9 +54,11 @@ func newBurstCommand() *cobra.Command {
 	if b.cpuList != "" {
 		b.senderCPUList = fmt.Sprintf("%d-%d", pinnedCoreCount, runtime.NumCPU()-1)
 	}
-	flags.StringVar(&b.senderCPUList, "sender-cpus", b.senderCPUList, "CPU list for taskset, shared by both senders; empty disables pinning")
+	flags.StringVar(&b.senderCPUList, "sender-cpus", b.senderCPUList,
+		"CPU list for taskset, shared by both senders; empty disables pinning")
 	flags.Float64Var(&b.factor, "factor", 20, "rate of the bursting tenant, as a multiple of the 1/100 load")
-	flags.Float64SliceVar(&b.limitFactors, "limits", []float64{0, 2}, "its configured limits to measure, as multiples of the 1/100 load; 0 is none")
+	flags.Float64SliceVar(&b.limitFactors, "limits", []float64{0, 2},
+		"its configured limits to measure, as multiples of the 1/100 load; 0 is none")
 	flags.DurationVar(&b.phaseDuration, "duration", 20*time.Second, "length of the normal phase and of the burst")
 	flags.IntVar(&b.repeatCount, "repeats", 3, "runs per configuration")
 	return command
@@ -64,7 +66,8 @@ func newBurstCommand() *cobra.Command {
 
 func (b *burstBenchmark) measureRuns(ctx context.Context) (err error) {
 	for index := range b.senders {
-		if b.senders[index], err = startSender(ctx, b.senderCPUList); err != nil {
+		b.senders[index], err = startSender(ctx, b.senderCPUList)
+		if err != nil {
 			return err
 		}
 		defer b.senders[index].stop()
@@ -73,14 +76,18 @@ func (b *burstBenchmark) measureRuns(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Println("| Limit | Quiet p50 / p99 before, ms | During, ms | Quiet refused | Burst stored, x normal | Burst 429 | Burst 503 | Not sent | Cores | Peak RSS, MiB |")
+	fmt.Println("| Limit | Quiet p50 / p99 before, ms | During, ms | Quiet refused | Burst stored, x normal | Burst " +
+		"429 | Burst 503 | Not sent | Cores | Peak RSS, MiB |")
 	fmt.Println("|---|---|---|---|---|---|---|---|---|---|")
 	for range b.repeatCount {
 		for _, limitFactor := range b.limitFactors {
 			directory := filepath.Join(b.workDirectory, "cluster")
-			err = b.writeConfiguration(fmt.Sprintf("tenants: {bursting: {ingest_bytes_per_second: %.0f}}", limitFactor*empty[burstingIndex].BytesPerSecond))
+			err = b.writeConfiguration(fmt.Sprintf("tenants: {bursting: {ingest_bytes_per_second: %.0f}}",
+				limitFactor*empty[burstingIndex].BytesPerSecond))
 			if err == nil {
-				err = b.withCluster(ctx, directory, func(cluster *localCluster) error { return b.measureRun(ctx, cluster, limitFactor) })
+				err = b.withCluster(ctx, directory, func(cluster *localCluster) error {
+					return b.measureRun(ctx, cluster, limitFactor)
+				})
 			}
 			if err == nil {
 				err = os.RemoveAll(directory)
@@ -98,7 +105,8 @@ func (b *burstBenchmark) runPhase(job senderJob) (results phaseResults, err erro
 	var group errgroup.Group
 	for index, tenant := range burstTenants {
 		tenantJob := job
-		if tenantJob.Tenant = tenant; index == quietIndex {
+		tenantJob.Tenant = tenant
+		if index == quietIndex {
 			tenantJob.Factor = 1
 		}
 		group.Go(func() (err error) {
@@ -147,7 +155,8 @@ func verifyTenantCounts(ctx context.Context, cluster *localCluster, tenant strin
 	}
 	defer connection.Close()
 	for _, signal := range model.Signals {
-		minCount, maxCount := before.MinRowCounts[signal]+during.MinRowCounts[signal], before.MaxRowCounts[signal]+during.MaxRowCounts[signal]
+		minCount := before.MinRowCounts[signal] + during.MinRowCounts[signal]
+		maxCount := before.MaxRowCounts[signal] + during.MaxRowCounts[signal]
 		if err := verifyRecordCount(ctx, connection, client.Signal(signal.String()), minCount, maxCount); err != nil {
 			return err
 		}

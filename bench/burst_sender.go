@@ -75,7 +75,8 @@ func startSender(ctx context.Context, cpuList string) (*senderProcess, error) {
 }
 
 func (p *senderProcess) runJob(job senderJob) (result senderResult, err error) {
-	if err = json.NewEncoder(p.input).Encode(job); err == nil {
+	err = json.NewEncoder(p.input).Encode(job)
+	if err == nil {
 		err = p.results.Decode(&result)
 	}
 	if err != nil {
@@ -99,7 +100,8 @@ type sender struct {
 
 func newSenderCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: senderCommandName, Short: "Answer each JSON job on the standard input with its result", Hidden: true, Args: cobra.NoArgs,
+		Use: senderCommandName, Short: "Answer each JSON job on the standard input with its result",
+		Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return new(sender).serveJobs(command.Context()) },
 	}
 }
@@ -107,7 +109,8 @@ func newSenderCommand() *cobra.Command {
 func (s *sender) serveJobs(ctx context.Context) (err error) {
 	fileutil.GrowDescriptorTable()
 	for _, signal := range model.Signals {
-		if s.corpora[signal], err = generateCorpus(ctx, 1, overloadCorpusDuration, signal); err != nil {
+		s.corpora[signal], err = generateCorpus(ctx, 1, overloadCorpusDuration, signal)
+		if err != nil {
 			return err
 		}
 		for _, request := range s.corpora[signal].requests {
@@ -140,7 +143,9 @@ func (s *sender) connect(job senderJob) (err error) {
 	if s.connection != nil {
 		s.connection.Close()
 	}
-	s.connection, err = client.New(client.Options{URLs: job.URLs, Tenant: job.Tenant, RetryTimeout: -1, MaxConnectionsPerNode: maxBurstInFlight})
+	s.connection, err = client.New(client.Options{
+		URLs: job.URLs, Tenant: job.Tenant, RetryTimeout: -1, MaxConnectionsPerNode: maxBurstInFlight,
+	})
 	return err
 }
 
@@ -159,9 +164,11 @@ func (s *sender) sendLoad(ctx context.Context, job senderJob) (senderResult, err
 	phase := &senderPhase{startTime: time.Now()}
 	phase.result.SecondMaxMilliseconds = make([]float64, job.Duration/time.Second+1)
 	startCounts, skippedCount := s.sentCounts, int64(0)
-	for elapsed := time.Duration(0); elapsed < job.Duration && admission.Sleep(ctx, pacingInterval) == nil; elapsed = time.Since(phase.startTime) {
+	for elapsedTime := time.Duration(0); elapsedTime < job.Duration &&
+		admission.Sleep(ctx, pacingInterval) == nil; elapsedTime = time.Since(phase.startTime) {
 		for signal, input := range s.corpora {
-			dueCount := startCounts[signal] + int(job.Factor*float64(len(input.requests))*elapsed.Seconds()/overloadCorpusDuration.Seconds())
+			dueCount := startCounts[signal] +
+				int(job.Factor*float64(len(input.requests))*elapsedTime.Seconds()/overloadCorpusDuration.Seconds())
 			for ; s.sentCounts[signal] < dueCount; s.sentCounts[signal]++ {
 				number := s.sentCounts[signal]
 				if !requests.TryGo(func() error { return s.sendBatch(ctx, model.Signal(signal), number, phase) }) {
@@ -171,7 +178,8 @@ func (s *sender) sendLoad(ctx context.Context, job senderJob) (senderResult, err
 		}
 	}
 	err := requests.Wait()
-	phase.result.Latency, phase.result.SkippedCount, phase.result.BytesPerSecond = phase.latencies.Summarize(), skippedCount, s.bytesPerSecond
+	phase.result.Latency, phase.result.SkippedCount, phase.result.BytesPerSecond = phase.latencies.Summarize(),
+		skippedCount, s.bytesPerSecond
 	return phase.result, err
 }
 
@@ -190,7 +198,8 @@ func (s *sender) sendBatch(ctx context.Context, signal model.Signal, number int,
 	switch {
 	case err == nil:
 		phase.latencies.Record(latency)
-		maximum := &result.SecondMaxMilliseconds[min(int(startTime.Sub(phase.startTime)/time.Second), len(result.SecondMaxMilliseconds)-1)]
+		maximum := &result.SecondMaxMilliseconds[min(int(startTime.Sub(phase.startTime)/time.Second),
+			len(result.SecondMaxMilliseconds)-1)]
 		*maximum = max(*maximum, latency.Seconds()*1000)
 		result.StoredBytes += int64(request.payloadBytes)
 		result.MinRowCounts[signal] += int64(request.recordCount)

@@ -20,7 +20,8 @@ import (
 
 const catalogBurstSize = 200
 
-// catalogBenchmark measures a cluster whose catalog has the entries of 13 months at full load and 2 hours of pinned epochs.
+// catalogBenchmark measures a cluster whose catalog has the entries of 13 months at full load and 2 hours of pinned
+// epochs.
 type catalogBenchmark struct {
 	launcher
 	duration time.Duration
@@ -47,9 +48,10 @@ type catalogResult struct {
 func newCatalogCommand() *cobra.Command {
 	b := &catalogBenchmark{content: catalogContent{today: time.Now().Truncate(catalogDay)}}
 	command := &cobra.Command{
-		Use:   "catalog",
-		Short: "Time seals, pins, plans and restarts with the catalog of 13 months at full load and 2 hours of pinned epochs",
-		Args:  cobra.NoArgs,
+		Use: "catalog",
+		Short: "Time seals, pins, plans and restarts with the catalog of 13 months at full load and 2 hours of " +
+			"pinned epochs",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return b.run(func() error { return b.startCluster(command.Context()) })
 		},
@@ -67,7 +69,8 @@ func (b *catalogBenchmark) startCluster(ctx context.Context) error {
 		return err
 	}
 	return b.withCluster(ctx, filepath.Join(b.workDirectory, "cluster"), func(cluster *localCluster) (err error) {
-		if b.proposer, err = newCatalogProposer(cluster.Nodes[0].RPCAddress); err != nil {
+		b.proposer, err = newCatalogProposer(cluster.Nodes[0].RPCAddress)
+		if err != nil {
 			return err
 		}
 		defer b.proposer.transport.Close()
@@ -102,18 +105,22 @@ func (b *catalogBenchmark) measure(ctx context.Context) error {
 	if waitForProfiles(); err != nil {
 		return err
 	}
-	result.CoresPerNode = (b.cluster.getCPUSeconds() - startCPUSeconds) / b.duration.Seconds() / float64(len(b.cluster.Nodes))
+	result.CoresPerNode = (b.cluster.getCPUSeconds() - startCPUSeconds) / b.duration.Seconds() /
+		float64(len(b.cluster.Nodes))
 	result.PeakMemoryBytes = b.cluster.getPeakMemoryBytes()
-	fmt.Printf("%d files, %d pinned epochs; %.2f cores per node, peak memory %.1f GB\n\n| Operation | Count | p50, ms | p99, ms | Worst, ms |\n|---|---|---|---|---|\n",
+	fmt.Printf("%d files, %d pinned epochs; %.2f cores per node, peak memory %.1f GB\n\n"+
+		"| Operation | Count | p50, ms | p99, ms | Worst, ms |\n|---|---|---|---|---|\n",
 		fileCount, catalogPinnedEpochCount, result.CoresPerNode, float64(result.PeakMemoryBytes)/1e9)
 	for _, probe := range probes {
 		summary := result.Latencies[probe.name]
-		fmt.Printf("| %s | %d | %.1f | %.1f | %.1f |\n", probe.name, summary.Count, summary.P50Milliseconds, summary.P99Milliseconds, summary.MaxMilliseconds)
+		fmt.Printf("| %s | %d | %.1f | %.1f | %.1f |\n", probe.name, summary.Count, summary.P50Milliseconds,
+			summary.P99Milliseconds, summary.MaxMilliseconds)
 	}
 	fmt.Print("\n| Restart after SIGKILL | Seconds |\n|---|---|\n")
 	for _, nodeCount := range []int{1, len(b.cluster.Nodes)} {
 		name := fmt.Sprintf("%d of %d nodes", nodeCount, len(b.cluster.Nodes))
-		if result.RestartSeconds[name], err = b.measureRestart(ctx, nodeCount); err != nil {
+		result.RestartSeconds[name], err = b.measureRestart(ctx, nodeCount)
+		if err != nil {
 			return err
 		}
 		fmt.Printf("| %s | %.1f |\n", name, result.RestartSeconds[name])
@@ -126,19 +133,20 @@ func (b *catalogBenchmark) measure(ctx context.Context) error {
 
 // checkContent verifies that every node has all entries and pins.
 func (b *catalogBenchmark) checkContent(ctx context.Context, fileCount int) error {
-	return forEachNode(client.Options{URLs: b.cluster.ListURLs()}, func(nodeIndex int, connection *client.Client) error {
-		status, err := connection.GetStatus(ctx)
-		if err == nil && (status.Tiers["cold"].Files != fileCount || status.Snapshots < catalogPinCount ||
-			status.PinnedOnlyBytes != catalogSupersededCount<<27) {
-			return fmt.Errorf("node=%d has %d cold files, %d snapshots and pinned_only_bytes=%d, expected %d files",
-				nodeIndex+1, status.Tiers["cold"].Files, status.Snapshots, status.PinnedOnlyBytes, fileCount)
-		}
-		return err
-	})
+	return forEachNode(client.Options{URLs: b.cluster.ListURLs()},
+		func(nodeIndex int, connection *client.Client) error {
+			status, err := connection.GetStatus(ctx)
+			if err == nil && (status.Tiers["cold"].Files != fileCount || status.Snapshots < catalogPinCount ||
+				status.PinnedOnlyBytes != catalogSupersededCount<<27) {
+				return fmt.Errorf("node=%d has %d cold files, %d snapshots and pinned_only_bytes=%d, expected %d files",
+					nodeIndex+1, status.Tiers["cold"].Files, status.Snapshots, status.PinnedOnlyBytes, fileCount)
+			}
+			return err
+		})
 }
 
-// measureRestart kills the first nodeCount nodes, and returns the seconds from their start until all nodes are ready and
-// a snapshot is created. The first node has a replica of the catalog.
+// measureRestart kills the first nodeCount nodes, and returns the seconds from their start until all nodes are ready
+// and a snapshot is created. The first node has a replica of the catalog.
 func (b *catalogBenchmark) measureRestart(ctx context.Context, nodeCount int) (float64, error) {
 	for _, node := range b.cluster.Nodes[:nodeCount] {
 		node.Kill()
@@ -151,13 +159,16 @@ func (b *catalogBenchmark) measureRestart(ctx context.Context, nodeCount int) (f
 	return time.Since(startTime).Seconds(), err
 }
 
-func (b *catalogBenchmark) runProbes(ctx context.Context, probes []catalogProbe) (map[string]loadgen.LatencySummary, error) {
+func (b *catalogBenchmark) runProbes(
+	ctx context.Context, probes []catalogProbe,
+) (map[string]loadgen.LatencySummary, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	recorders, deadline := make([]loadgen.LatencyRecorder, len(probes)), time.Now().Add(b.duration)
 	for index, probe := range probes {
 		group.Go(func() (err error) {
 			for err == nil && time.Now().Before(deadline) {
-				if err = probe.run(ctx, &recorders[index]); err != nil {
+				err = probe.run(ctx, &recorders[index])
+				if err != nil {
 					return fmt.Errorf("%s: %w", probe.name, err)
 				}
 				err = admission.Sleep(ctx, probe.interval)
@@ -185,14 +196,16 @@ func (b *catalogBenchmark) listProbes() []catalogProbe {
 		{"Pin", 20 * time.Millisecond, func(ctx context.Context, latencies *loadgen.LatencyRecorder) error {
 			return b.pinSnapshots(ctx, 1, latencies)
 		}},
-		{fmt.Sprintf("Pin, %d at once", catalogBurstSize), 5 * time.Second, func(ctx context.Context, latencies *loadgen.LatencyRecorder) error {
-			return b.pinSnapshots(ctx, catalogBurstSize, latencies)
-		}},
+		{fmt.Sprintf("Pin, %d at once", catalogBurstSize), 5 * time.Second,
+			func(ctx context.Context, latencies *loadgen.LatencyRecorder) error {
+				return b.pinSnapshots(ctx, catalogBurstSize, latencies)
+			}},
 		{"Plan, 15 minutes of the last 15 days", 50 * time.Millisecond, timeOperation(func(ctx context.Context) error {
 			return b.planQuery(ctx, 1+rand.IntN(catalogUnarchivedDays))
 		})},
 		{"Plan, 15 minutes of an archived day", 200 * time.Millisecond, timeOperation(func(ctx context.Context) error {
-			return b.planQuery(ctx, catalogFirstArchivedDay+catalogStoredDayPeriod*rand.IntN((catalogRetentionDays-catalogUnarchivedDays)/catalogStoredDayPeriod))
+			return b.planQuery(ctx, catalogFirstArchivedDay+
+				catalogStoredDayPeriod*rand.IntN((catalogRetentionDays-catalogUnarchivedDays)/catalogStoredDayPeriod))
 		})},
 		{"GET /metrics", 3 * time.Second, timeOperation(func(ctx context.Context) error {
 			_, err := b.cluster.client.Call(ctx, http.MethodGet, "/metrics", nil, nil)
@@ -236,7 +249,8 @@ func (b *catalogBenchmark) planQuery(ctx context.Context, ageDays int) error {
 	const window = 15 * time.Minute
 	start := b.content.getDayStart(ageDays).Add(rand.N(catalogDay - window))
 	count, err := b.cluster.client.CountRecords(ctx, client.QueryRequest{
-		Signal: client.Logs, Start: start, End: start.Add(window), Filter: []client.Filter{{Field: "service", Op: "=", Value: catalogGapService}},
+		Signal: client.Logs, Start: start, End: start.Add(window),
+		Filter: []client.Filter{{Field: "service", Op: "=", Value: catalogGapService}},
 	})
 	if err == nil && count != 0 {
 		return fmt.Errorf("the query at start=%s counts %d records, expected 0", start, count)

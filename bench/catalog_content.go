@@ -27,7 +27,8 @@ const (
 	catalogFirstArchivedDay                     = catalogUnarchivedDays + 1
 	catalogIntervalsPerDay                      = 144
 	catalogPartsPerInterval                     = 429
-	// Manifest files exist in the object store for every catalogStoredDayPeriod-th archived day. Only those days are queried.
+	// Manifest files exist in the object store for every catalogStoredDayPeriod-th archived day. Only those days are
+	// queried.
 	catalogStoredDayPeriod = 20
 	// Two hours of epochs retain one file for each flush of 96 shards, two a minute each.
 	catalogPinnedEpochCount, catalogSupersededCount = 14_400, 23_040
@@ -46,7 +47,11 @@ func newCatalogProposer(address string) (*catalogProposer, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &catalogProposer{transport: rpc.NewTransport(rpc.Options{Self: model.Peer{ID: math.MaxUint64}, Listener: listener, PeerTimeout: retryTimeout})}
+	p := &catalogProposer{
+		transport: rpc.NewTransport(rpc.Options{
+			Self: model.Peer{ID: math.MaxUint64}, Listener: listener, PeerTimeout: retryTimeout,
+		}),
+	}
 	p.leader.Store(&model.Peer{Address: address})
 	return p, nil
 }
@@ -54,7 +59,8 @@ func newCatalogProposer(address string) (*catalogProposer, error) {
 // commit returns the index of command once the leader has applied it.
 func (p *catalogProposer) commit(ctx context.Context, command catalog.Command) (uint64, error) {
 	for {
-		result, err := rpc.Invoke[[]byte, catalog.Result](ctx, p.transport, *p.leader.Load(), rpc.Bulk, "catalog.propose", catalog.EncodeCommand(command))
+		result, err := rpc.Invoke[[]byte, catalog.Result](ctx, p.transport, *p.leader.Load(), rpc.Bulk,
+			"catalog.propose", catalog.EncodeCommand(command))
 		switch {
 		case model.HasCode(err, model.CodeNotLeader) && model.AsError(err).Leader.ID != 0:
 			p.leader.Store(&model.AsError(err).Leader)
@@ -72,7 +78,8 @@ func (p *catalogProposer) sealEpoch(ctx context.Context) (uint64, error) {
 }
 
 func (p *catalogProposer) waitForIndex(ctx context.Context, address string, index uint64) error {
-	_, err := rpc.Invoke[uint64, struct{}](ctx, p.transport, model.Peer{Address: address}, rpc.Control, "catalog.wait_for_index", index)
+	_, err := rpc.Invoke[uint64, struct{}](ctx, p.transport, model.Peer{Address: address}, rpc.Control,
+		"catalog.wait_for_index", index)
 	return err
 }
 
@@ -88,7 +95,9 @@ func (c *catalogContent) getDayStart(ageDays int) time.Time {
 
 func (c *catalogContent) addColdCopy(part *catalog.Part) {
 	c.lastID++
-	part.ID, part.Locations = model.PartID(c.lastID), []catalog.Location{{Copy: model.CopyID(c.lastID), Tier: model.Cold}}
+	part.ID, part.Locations = model.PartID(c.lastID), []catalog.Location{
+		{Copy: model.CopyID(c.lastID), Tier: model.Cold},
+	}
 }
 
 // catalogGapService is within the service range of each manifest file, but in that of no part.
@@ -107,7 +116,8 @@ func (c *catalogContent) listDayParts(ageDays int) []catalog.Part {
 				Kind: catalog.Rewritten, Times: times, SizeBytes: 128 << 20, TailBytes: 1 << 16,
 				Segments: []model.Segment{{
 					Tenant: auth.DefaultTenant, Signal: model.Signal(index % model.SignalCount), Times: times,
-					FirstService: lastService[:len("service-0000")], LastService: lastService, RowCount: 1 << 22, RawBytes: 1 << 30,
+					FirstService: lastService[:len("service-0000")], LastService: lastService,
+					RowCount: 1 << 22, RawBytes: 1 << 30,
 				}},
 			}
 		}
@@ -120,15 +130,18 @@ func (c *catalogContent) listDayParts(ageDays int) []catalog.Part {
 }
 
 // storeDayManifests writes the manifest files of a day to the object store and returns their entries.
-func (c *catalogContent) storeDayManifests(ctx context.Context, objects *objstore.Client, ageDays int) (manifests []catalog.Part, _ error) {
+func (c *catalogContent) storeDayManifests(
+	ctx context.Context, objects *objstore.Client, ageDays int,
+) (manifests []catalog.Part, _ error) {
 	var uploads errgroup.Group
 	for chunk := range slices.Chunk(c.listDayParts(ageDays), archive.MaxListedParts) {
-		listed := make([]*catalog.Part, len(chunk))
+		listedParts := make([]*catalog.Part, len(chunk))
 		for index := range chunk {
-			listed[index] = &chunk[index]
+			listedParts[index] = &chunk[index]
 		}
-		data, manifest := archive.EncodeManifest(listed), archive.DescribeManifest(listed)
-		manifest.Kind, manifest.Times = catalog.Manifest, listed[0].Times.Union(listed[len(listed)-1].Times)
+		data, manifest := archive.EncodeManifest(listedParts), archive.DescribeManifest(listedParts)
+		manifest.Kind, manifest.Times = catalog.Manifest, listedParts[0].Times.Union(
+			listedParts[len(listedParts)-1].Times)
 		manifest.SizeBytes, manifest.Checksum = int64(len(data)), xxh3.Hash(data)
 		c.addColdCopy(&manifest)
 		uploads.Go(func() error { return objects.Put(ctx, tier.GetObjectKey(manifest.Locations[0].Copy), data) })
@@ -153,14 +166,17 @@ func (c *catalogContent) moveToPreviousDay(entries []catalog.Part) {
 }
 
 // importRetention adds the entries of the whole retention period, and returns the number of files that they stand for.
-func (c *catalogContent) importRetention(ctx context.Context, proposer *catalogProposer, objects *objstore.Client) (fileCount int, err error) {
+func (c *catalogContent) importRetention(
+	ctx context.Context, proposer *catalogProposer, objects *objstore.Client,
+) (fileCount int, err error) {
 	var parts []catalog.Part
 	for ageDays := 1; ageDays <= catalogRetentionDays && err == nil; ageDays++ {
 		switch {
 		case ageDays <= catalogUnarchivedDays:
 			parts = c.listDayParts(ageDays)
 		case (ageDays-catalogFirstArchivedDay)%catalogStoredDayPeriod == 0:
-			if parts, err = c.storeDayManifests(ctx, objects, ageDays); err != nil {
+			parts, err = c.storeDayManifests(ctx, objects, ageDays)
+			if err != nil {
 				return 0, err
 			}
 		default:
@@ -169,7 +185,9 @@ func (c *catalogContent) importRetention(ctx context.Context, proposer *catalogP
 		for _, part := range parts {
 			fileCount += 1 + part.Listed.Files
 		}
-		_, err = proposer.commit(ctx, catalog.Command{Import: &catalog.ImportCommand{SourceCluster: uint64(2 * ageDays), Parts: parts}})
+		_, err = proposer.commit(ctx, catalog.Command{
+			Import: &catalog.ImportCommand{SourceCluster: uint64(2 * ageDays), Parts: parts},
+		})
 	}
 	return fileCount, err
 }
@@ -178,14 +196,15 @@ func (c *catalogContent) importRetention(ctx context.Context, proposer *catalogP
 func (c *catalogContent) pinEpochs(ctx context.Context, proposer *catalogProposer) error {
 	const partsPerStep = 8
 	const epochsPerStep = partsPerStep * catalogPinnedEpochCount / catalogSupersededCount
-	superseded := c.listDayParts(1)[:catalogSupersededCount]
-	if _, err := proposer.commit(ctx, catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 1, Parts: superseded}}); err != nil {
+	supersededParts := c.listDayParts(1)[:catalogSupersededCount]
+	if _, err := proposer.commit(ctx,
+		catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 1, Parts: supersededParts}}); err != nil {
 		return err
 	}
 	pin := catalog.PinCommand{
 		Tenant: auth.DefaultTenant, WallTime: time.Now().UnixNano(), Lease: 2 * time.Hour, MaxPins: math.MaxInt,
 	}
-	for parts := range slices.Chunk(superseded, partsPerStep) {
+	for parts := range slices.Chunk(supersededParts, partsPerStep) {
 		for range epochsPerStep {
 			if _, err := proposer.sealEpoch(ctx); err != nil {
 				return err

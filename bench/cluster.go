@@ -47,13 +47,16 @@ func (l *launcher) register(flags *pflag.FlagSet) {
 	}
 	flags.StringVar(&l.workDirectory, "work-dir", os.TempDir(), "parent of the temporary data directory")
 	flags.BoolVar(&l.shouldKeep, "keep", false, "keep the temporary data directory and its logs")
-	flags.StringVar(&l.options.Executable, "executable", "", "epochstore binary to measure (default: build this checkout)")
+	flags.StringVar(&l.options.Executable,
+		"executable", "", "epochstore binary to measure (default: build this checkout)")
 	flags.StringVar(&l.options.ConfigFile, "config", "", "YAML configuration file of the nodes")
 	flags.IntVar(&l.options.NodeCount, "nodes", devcluster.DefaultNodeCount, "number of nodes")
 	flags.IntVar(&l.options.ShardCount, "shards", 0, "number of shards (default: 2 per node)")
 	flags.IntVar(&l.options.BasePort, "base-port", 0, "first HTTP port (default: a free range)")
-	flags.StringVar(&l.cpuList, "cpus", defaultCPUList, "CPU list for taskset, shared by all nodes; empty disables pinning")
-	flags.IntVar(&l.coresPerNode, "cores-per-node", 0, "replaces --cpus: each node gets this many CPUs of its own, from 0")
+	flags.StringVar(&l.cpuList, "cpus", defaultCPUList,
+		"CPU list for taskset, shared by all nodes; empty disables pinning")
+	flags.IntVar(&l.coresPerNode, "cores-per-node", 0,
+		"replaces --cpus: each node gets this many CPUs of its own, from 0")
 	flags.StringVar(&l.profileDirectory, "profile-dir", "", "write a CPU profile of each node here")
 	flags.StringVar(&l.outputFile, "output", "", "also write the results to this JSON file")
 }
@@ -63,7 +66,8 @@ func (l *launcher) run(benchmark func() error) (err error) {
 	if err := os.MkdirAll(l.workDirectory, 0o755); err != nil {
 		return err
 	}
-	if l.workDirectory, err = os.MkdirTemp(l.workDirectory, "epochstore-bench-"); err != nil {
+	l.workDirectory, err = os.MkdirTemp(l.workDirectory, "epochstore-bench-")
+	if err != nil {
 		return err
 	}
 	if l.shouldKeep {
@@ -72,7 +76,8 @@ func (l *launcher) run(benchmark func() error) (err error) {
 		defer os.RemoveAll(l.workDirectory)
 	}
 	if l.options.Executable == "" {
-		if l.options.Executable, err = devcluster.BuildExecutable(l.workDirectory); err != nil {
+		l.options.Executable, err = devcluster.BuildExecutable(l.workDirectory)
+		if err != nil {
 			return err
 		}
 	}
@@ -86,7 +91,8 @@ func (l *launcher) run(benchmark func() error) (err error) {
 	if l.coresPerNode > 0 {
 		l.options.BeforeStart = func(cluster *devcluster.Cluster) error {
 			for index, node := range cluster.Nodes {
-				node.Argv[len(l.options.CommandPrefix)-1] = fmt.Sprintf("%d-%d", index*l.coresPerNode, (index+1)*l.coresPerNode-1)
+				node.Argv[len(l.options.CommandPrefix)-1] = fmt.Sprintf("%d-%d", index*l.coresPerNode,
+					(index+1)*l.coresPerNode-1)
 			}
 			return nil
 		}
@@ -196,16 +202,20 @@ func forEachNode(options client.Options, use func(nodeIndex int, connection *cli
 }
 
 // startProfiles records a CPU profile of each URL if --profile-dir is set. The result waits for the files.
-func (l *launcher) startProfiles(ctx context.Context, options client.Options, name string, duration time.Duration) (wait func()) {
+func (l *launcher) startProfiles(
+	ctx context.Context, options client.Options, name string, duration time.Duration,
+) (wait func()) {
 	saveProfile := func(nodeIndex int, connection *client.Client) error {
-		response, err := connection.Call(ctx, http.MethodGet, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(1, duration.Seconds())), nil, nil)
+		response, err := connection.Call(ctx, http.MethodGet,
+			fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(1, duration.Seconds())), nil, nil)
 		if err != nil {
 			return err
 		}
 		if err := os.MkdirAll(l.profileDirectory, 0o755); err != nil {
 			return err
 		}
-		return os.WriteFile(filepath.Join(l.profileDirectory, fmt.Sprintf("%s-node-%d.pprof", name, nodeIndex+1)), response.Body, 0o644)
+		return os.WriteFile(filepath.Join(l.profileDirectory, fmt.Sprintf("%s-node-%d.pprof", name, nodeIndex+1)),
+			response.Body, 0o644)
 	}
 	var group sync.WaitGroup
 	if l.profileDirectory != "" {
@@ -229,7 +239,8 @@ func cloneDirectory(source, destination string) error {
 			return os.MkdirAll(destinationPath, 0o755)
 		}
 		directories := strings.Split(filepath.Dir(path), "/")
-		if (slices.Contains(directories, "parts") || directories[0] == "object-store") && os.Link(sourcePath, destinationPath) == nil {
+		if (slices.Contains(directories, "parts") || directories[0] == "object-store") &&
+			os.Link(sourcePath, destinationPath) == nil {
 			return nil
 		}
 		content, err := os.ReadFile(sourcePath)
@@ -243,7 +254,8 @@ func cloneDirectory(source, destination string) error {
 func formatTiers(status client.Status) string {
 	var parts []string
 	for _, tier := range []string{"hot", "warm", "cold"} {
-		parts = append(parts, fmt.Sprintf("%s %.0f MB in %d files", tier, float64(status.Tiers[tier].Bytes)/1e6, status.Tiers[tier].Files))
+		parts = append(parts, fmt.Sprintf("%s %.0f MB in %d files", tier, float64(status.Tiers[tier].Bytes)/1e6,
+			status.Tiers[tier].Files))
 	}
 	return strings.Join(parts, ", ")
 }

@@ -40,7 +40,9 @@ type corpusRequest struct {
 }
 
 // buildCorpus calls produce, which passes each request to add, and waits for the compression.
-func buildCorpus(signal model.Signal, produce func(add func(source string, payload []byte, recordCount int)) error) (*corpus, error) {
+func buildCorpus(
+	signal model.Signal, produce func(add func(source string, payload []byte, recordCount int)) error,
+) (*corpus, error) {
 	compressor, err := zstd.NewWriter(nil)
 	if err != nil {
 		return nil, err
@@ -106,7 +108,9 @@ func generateCorpusRange(ctx context.Context, seed uint64, start, end time.Time,
 	if err != nil {
 		return nil, err
 	}
-	options := loadgen.GenerateOptions{Times: model.TimeRange{Start: start.UnixNano(), End: end.UnixNano()}, ConstantRate: true}
+	options := loadgen.GenerateOptions{
+		Times: model.TimeRange{Start: start.UnixNano(), End: end.UnixNano()}, ConstantRate: true,
+	}
 	return buildCorpus(signal, func(add func(string, []byte, int)) error {
 		_, err := fleet.Generate(ctx, options, func(batch *loadgen.Batch) error {
 			if batch.Signal == signal && batch.RecordCount > 0 {

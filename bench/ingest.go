@@ -44,10 +44,12 @@ type ingestRow struct {
 
 type ingestRun struct {
 	RecordCount int64 `json:"record_count"`
-	// CPUSecondsPerMillion is that of all nodes until the end of compaction, or of a peer until its merges have settled.
-	CPUSecondsPerMillion       float64                `json:"cpu_seconds_per_million"`
-	ReplayCPUSecondsPerMillion float64                `json:"replay_cpu_seconds_per_million"` // Until the last acknowledgement.
-	BytesPerRecord             float64                `json:"bytes_per_record"`               // One copy, with the indexes.
+	// CPUSecondsPerMillion is that of all nodes until the end of compaction, or of a peer until its merges have
+	// settled.
+	CPUSecondsPerMillion float64 `json:"cpu_seconds_per_million"`
+	// Until the last acknowledgement.
+	ReplayCPUSecondsPerMillion float64                `json:"replay_cpu_seconds_per_million"`
+	BytesPerRecord             float64                `json:"bytes_per_record"` // One copy, with the indexes.
 	RecordsPerSecond           float64                `json:"records_per_second"`
 	Acknowledgement            loadgen.LatencySummary `json:"acknowledgement"`
 	PeakMemoryBytes            uint64                 `json:"peak_memory_bytes"` // Of the largest process.
@@ -74,9 +76,11 @@ func newIngestCommand() *cobra.Command {
 	flags := command.Flags()
 	b.register(flags)
 	b.peers.register(flags)
-	flags.StringVar(&b.corpusDirectory, "corpus", "", "directory with metrics.otlp, traces.otlp and logs.otlp (default: the simulated fleet)")
+	flags.StringVar(&b.corpusDirectory,
+		"corpus", "", "directory with metrics.otlp, traces.otlp and logs.otlp (default: the simulated fleet)")
 	flags.StringSliceVar(&b.signalNames, "signals", []string{"metrics", "traces", "logs"}, "signals to measure")
-	flags.StringSliceVar(&b.protocolNames, "protocols", []string{string(protocolProtobuf)}, "any of protobuf, json, grpc, remote-write")
+	flags.StringSliceVar(&b.protocolNames, "protocols", []string{string(protocolProtobuf)},
+		"any of protobuf, json, grpc, remote-write")
 	flags.Uint64Var(&b.seed, "seed", 1, "seed of the simulated fleet")
 	flags.DurationVar(&b.duration, "duration", 10*time.Minute, "length of the simulated data")
 	flags.IntVar(&b.connectionCount, "connections", defaultConnectionCount, "requests in flight")
@@ -85,7 +89,8 @@ func newIngestCommand() *cobra.Command {
 }
 
 func (b *ingestBenchmark) printResults() {
-	fmt.Println("| Run | CPU-s per million | Until the last ack | Bytes per record | Thousand records/s | Ack p99, ms | Peak RSS, MiB |")
+	fmt.Println("| Run | CPU-s per million | Until the last ack | Bytes per record | Thousand records/s | Ack p99, " +
+		"ms | Peak RSS, MiB |")
 	fmt.Println("|---|---|---|---|---|---|---|")
 	for _, row := range b.rows {
 		fmt.Printf("| %s | %s | %s | %s | %s | %s | %s |\n", row.Name,
@@ -122,11 +127,15 @@ func (b *ingestBenchmark) measureSignal(ctx context.Context, signalName string) 
 }
 
 // measureProtocol alternates between epochstore and the peer.
-func (b *ingestBenchmark) measureProtocol(ctx context.Context, signal model.Signal, format protocol, input *corpus) error {
+func (b *ingestBenchmark) measureProtocol(
+	ctx context.Context, signal model.Signal, format protocol, input *corpus,
+) error {
 	input, err := convertCorpus(input, format, signal)
-	ownRow, peerRow := &ingestRow{Name: fmt.Sprint(signal, ", ", format)}, &ingestRow{Name: fmt.Sprint(signal, ", ", format, ", peer")}
+	ownRow := &ingestRow{Name: fmt.Sprint(signal, ", ", format)}
+	peerRow := &ingestRow{Name: fmt.Sprint(signal, ", ", format, ", peer")}
 	hasPeer := b.peers[signal] != "" && (format == protocolProtobuf || format == protocolRemoteWrite)
-	if b.rows = append(b.rows, ownRow); hasPeer {
+	b.rows = append(b.rows, ownRow)
+	if hasPeer {
 		b.rows = append(b.rows, peerRow)
 	}
 	for index := 0; index < b.repeatCount && err == nil; index++ {
@@ -138,7 +147,9 @@ func (b *ingestBenchmark) measureProtocol(ctx context.Context, signal model.Sign
 			err = os.RemoveAll(directory)
 		}
 		if err == nil && hasPeer {
-			err = b.withPeer(ctx, b.peers[signal], signal, func(server *peer) error { return peerRow.addRun(b.measurePeer(ctx, server, format, input)) })
+			err = b.withPeer(ctx, b.peers[signal], signal, func(server *peer) error {
+				return peerRow.addRun(b.measurePeer(ctx, server, format, input))
+			})
 		}
 	}
 	return err
@@ -146,14 +157,17 @@ func (b *ingestBenchmark) measureProtocol(ctx context.Context, signal model.Sign
 
 func (r *ingestRow) addRun(run ingestRun, err error) error {
 	if err == nil {
-		log.Printf("%s: %.2f CPU-s per million, %.2f bytes per record", r.Name, run.CPUSecondsPerMillion, run.BytesPerRecord)
+		log.Printf("%s: %.2f CPU-s per million, %.2f bytes per record",
+			r.Name, run.CPUSecondsPerMillion, run.BytesPerRecord)
 		r.Runs = append(r.Runs, run)
 	}
 	return err
 }
 
 // measureReplay sends input to urls, calls settle, and returns every figure but the stored bytes.
-func (b *ingestBenchmark) measureReplay(ctx context.Context, input *corpus, format protocol, urls []string, settle func(context.Context) error,
+func (b *ingestBenchmark) measureReplay(ctx context.Context, input *corpus, format protocol, urls []string, settle func(
+	context.Context,
+) error,
 	processes ...*devcluster.Process,
 ) (run ingestRun, err error) {
 	run.RecordCount = input.recordCount
@@ -161,18 +175,24 @@ func (b *ingestBenchmark) measureReplay(ctx context.Context, input *corpus, form
 	getCPUSecondsPerMillion := func() float64 {
 		return (getCPUSeconds(processes...) - startCPUSeconds) * 1e6 / float64(run.RecordCount)
 	}
-	if run.Acknowledgement, err = replayCorpus(ctx, input, format, urls, b.connectionCount); err != nil {
+	run.Acknowledgement, err = replayCorpus(ctx, input, format, urls, b.connectionCount)
+	if err != nil {
 		return run, err
 	}
-	run.RecordsPerSecond, run.ReplayCPUSecondsPerMillion = float64(run.RecordCount)/time.Since(startTime).Seconds(), getCPUSecondsPerMillion()
+	run.RecordsPerSecond, run.ReplayCPUSecondsPerMillion = float64(run.RecordCount)/time.Since(startTime).Seconds(),
+		getCPUSecondsPerMillion()
 	err = settle(ctx)
 	run.CPUSecondsPerMillion, run.PeakMemoryBytes = getCPUSecondsPerMillion(), getPeakMemoryBytes(processes...)
 	return run, err
 }
 
-func (b *ingestBenchmark) measureCluster(ctx context.Context, cluster *localCluster, signal model.Signal, format protocol, input *corpus) (ingestRun, error) {
-	defer b.startProfiles(ctx, client.Options{URLs: cluster.ListURLs()}, fmt.Sprint("ingest-", signal, "-", format), ingestProfileDuration)()
-	run, err := b.measureReplay(ctx, input, format, cluster.listIngestURLs(format, signal), cluster.client.Compact, cluster.Nodes...)
+func (b *ingestBenchmark) measureCluster(
+	ctx context.Context, cluster *localCluster, signal model.Signal, format protocol, input *corpus,
+) (ingestRun, error) {
+	defer b.startProfiles(ctx, client.Options{URLs: cluster.ListURLs()}, fmt.Sprint("ingest-", signal, "-", format),
+		ingestProfileDuration)()
+	run, err := b.measureReplay(ctx, input, format, cluster.listIngestURLs(format, signal),
+		cluster.client.Compact, cluster.Nodes...)
 	if err != nil {
 		return run, err
 	}
@@ -193,7 +213,9 @@ func (b *ingestBenchmark) measureCluster(ctx context.Context, cluster *localClus
 }
 
 // measurePeer does not count the CPU time of the final merge.
-func (b *ingestBenchmark) measurePeer(ctx context.Context, server *peer, format protocol, input *corpus) (ingestRun, error) {
+func (b *ingestBenchmark) measurePeer(
+	ctx context.Context, server *peer, format protocol, input *corpus,
+) (ingestRun, error) {
 	run, err := b.measureReplay(ctx, input, format, []string{server.getIngestURL(format)}, server.flush, server.Process)
 	if err == nil {
 		err = server.compact(ctx)

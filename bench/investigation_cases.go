@@ -119,7 +119,9 @@ func (b *mainJob) measureLongWindows(ctx context.Context) error {
 	for _, length := range b.load.longWindows {
 		rounds := roundSeries{
 			name: fmt.Sprint("long, ", length), count: b.repeatCount, emptiesCaches: true,
-			drawRequests: func() []client.InvestigationRequest { return b.requests.drawLongRequests(b.requestCount, length) },
+			drawRequests: func() []client.InvestigationRequest {
+				return b.requests.drawLongRequests(b.requestCount, length)
+			},
 		}
 		if err := b.measureRounds(ctx, rounds); err != nil {
 			return err

@@ -27,9 +27,9 @@ func (r *mainJobResults) addRound(name string, current round) round {
 	if r.Rounds[name] == nil {
 		r.rowNames = append(r.rowNames, name)
 	}
-	stored := current
-	stored.requests, stored.results = nil, nil
-	r.Rounds[name] = append(r.Rounds[name], stored)
+	storedRound := current
+	storedRound.requests, storedRound.results = nil, nil
+	r.Rounds[name] = append(r.Rounds[name], storedRound)
 	return current
 }
 
@@ -62,7 +62,9 @@ func (r *mainJobResults) printTable() {
 			formatRuns(rounds, "%.0f", func(r round) float64 { return r.All.P50Milliseconds }),
 			formatRuns(rounds, "%.2f", func(r round) float64 { return r.Usage.CPUSeconds }),
 			formatRuns(rounds, "%.0f", func(r round) float64 { return r.Usage.ElectionCount }),
-			formatRuns(rounds, "%.4g", func(r round) float64 { return 100 * float64(r.CorrectCount) / float64(r.All.Count) }))
+			formatRuns(rounds, "%.4g", func(r round) float64 {
+				return 100 * float64(r.CorrectCount) / float64(r.All.Count)
+			}))
 	}
 	fmt.Printf("\nAcknowledgement without kills: %s\nOnly batches in flight during a round: %s\n",
 		r.Acknowledgement, r.RoundAcknowledgement)

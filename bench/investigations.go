@@ -81,15 +81,18 @@ func newInvestigationsCommand() *cobra.Command {
 	command.MarkFlagsRequiredTogether("victoria-metrics", "victoria-traces", "victoria-logs")
 	command.MarkFlagsMutuallyExclusive("victoria-metrics", "url")
 	command.MarkFlagsMutuallyExclusive("victoria-metrics", "scale")
-	flags.StringVar(&b.preparedDirectory, "prepared-dir", "", "keep the compacted baselines here, and reuse them if they exist")
-	flags.BoolVar(&b.hasExternalLoad, "external-load", false, `with --url and --start: "bench load" processes send the data`)
+	flags.StringVar(&b.preparedDirectory,
+		"prepared-dir", "", "keep the compacted baselines here, and reuse them if they exist")
+	flags.BoolVar(&b.hasExternalLoad, "external-load", false,
+		`with --url and --start: "bench load" processes send the data`)
 	flags.IntVar(&b.requestCount, "requests", 200, "investigations per round")
 	flags.StringSliceVar(&b.cases, "cases", investigationCases, "the cases to run, in this order")
 	flags.IntVar(&b.repeatCount, "repeats", 3, "rounds of each case")
 	flags.DurationVar(&b.roundInterval, "round-interval", 3*time.Second, "pause before each round")
 	flags.DurationVar(&b.usersDuration, "users-duration", time.Minute, "length of the case users")
 	flags.DurationVar(&b.reportPeriod, "users-period", time.Minute, "time that each figure of the case users covers")
-	flags.DurationVar(&b.warmup, "warmup", 2*time.Minute, "live ingest between the compaction of the backfill and the first round")
+	flags.DurationVar(&b.warmup, "warmup", 2*time.Minute,
+		"live ingest between the compaction of the backfill and the first round")
 	return command
 }
 
@@ -129,9 +132,11 @@ func (b *mainJob) prepareBaselines(ctx context.Context, directory string) (time.
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		var actual preparation
-		encoded, err := os.ReadFile(path)
-		if err != nil || json.Unmarshal(encoded, &actual) != nil || actual.Workload != expected.Workload || time.Since(actual.BaselineOrigin) > maxPreparedAge {
-			return time.Time{}, fmt.Errorf("%s is incomplete, older than %s or prepared with other flags; delete it", directory, maxPreparedAge)
+		data, err := os.ReadFile(path)
+		if err != nil || json.Unmarshal(data, &actual) != nil || actual.Workload != expected.Workload ||
+			time.Since(actual.BaselineOrigin) > maxPreparedAge {
+			return time.Time{}, fmt.Errorf("%s is incomplete, older than %s or prepared with other flags; delete it",
+				directory, maxPreparedAge)
 		}
 		return actual.BaselineOrigin, nil
 	}
@@ -168,7 +173,8 @@ func (b *mainJob) runOnLocalCluster(ctx context.Context) error {
 }
 
 func (b *mainJob) measureUnderLoad(ctx context.Context) (err error) {
-	if b.client, err = client.New(b.load.clientOptions); err != nil {
+	b.client, err = client.New(b.load.clientOptions)
+	if err != nil {
 		return err
 	}
 	b.requests = newRequestGenerator(&b.load)
@@ -180,7 +186,8 @@ func (b *mainJob) measureUnderLoad(ctx context.Context) (err error) {
 	if !b.hasExternalLoad {
 		options := b.load.newLiveOptions(loadgen.Partition{})
 		options.OnAcknowledged = b.recordAcknowledgement
-		if b.runner, err = loadgen.NewRunner(b.load.fleet, options); err != nil {
+		b.runner, err = loadgen.NewRunner(b.load.fleet, options)
+		if err != nil {
 			return err
 		}
 		stopLoad = b.runner.Stop
@@ -199,7 +206,8 @@ func (b *mainJob) measureUnderLoad(ctx context.Context) (err error) {
 		return nil
 	})
 	err = group.Wait()
-	b.results.Acknowledgement, b.results.RoundAcknowledgement = b.acknowledgements.Summarize(), b.roundAcknowledgements.Summarize()
+	b.results.Acknowledgement, b.results.RoundAcknowledgement = b.acknowledgements.Summarize(),
+		b.roundAcknowledgements.Summarize()
 	if err == nil && b.runner != nil {
 		err = verifyLoad(ctx, b.runner)
 	}

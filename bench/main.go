@@ -33,11 +33,11 @@ func writeJSONFile(path string, value any) error {
 	if path == "" {
 		return nil
 	}
-	encoded, err := json.MarshalIndent(value, "", "  ")
+	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(encoded, '\n'), 0o644)
+	return os.WriteFile(path, append(data, '\n'), 0o644)
 }
 
 // formatRuns returns one figure per run, as "a / b / c".

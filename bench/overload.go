@@ -212,8 +212,9 @@ func (b *overloadBenchmark) measurePhases(ctx context.Context) (err error) {
 	stopReads := startOpenLoop(ctx, b.factor*readRate, b.sendRead)
 	stopInvestigations := startOpenLoop(ctx, b.factor*investigationRate, b.sendInvestigation)
 	defer b.job.startProfiles(ctx, options, overloadCase, b.calibrationDuration)()
-	for elapsed := time.Duration(0); elapsed < b.duration && ctx.Err() == nil; elapsed += b.calibrationDuration {
-		b.measurePhase(ctx, fmt.Sprintf("both at %gx, from %s", b.factor, elapsed))
+	for elapsedTime := time.Duration(0); elapsedTime < b.duration &&
+		ctx.Err() == nil; elapsedTime += b.calibrationDuration {
+		b.measurePhase(ctx, fmt.Sprintf("both at %gx, from %s", b.factor, elapsedTime))
 	}
 	usage := getUsage()
 	stopReads()

@@ -23,7 +23,8 @@ const (
 	// With peers, both sides get the default fleet of the load generator.
 	peerServiceCount  = 40
 	peerIncidentCount = 2
-	gaugeNamePattern  = `.*(utilization|usage|limit|used|ratio|lag|max|state|open|size|active|waiters|connections|bytes|connection_count|tasks|messages|requests)`
+	gaugeNamePattern  = `.*(utilization|usage|limit|used|ratio|lag|max|state|open|size|active|` +
+		`waiters|connections|bytes|connection_count|tasks|messages|requests)`
 )
 
 // peerJob approximates an investigation on the peers by the aggregations that it needs. It ranks nothing.
@@ -76,7 +77,9 @@ func (j *peerJob) measure(ctx context.Context) error {
 }
 
 func (j *peerJob) runRound(ctx context.Context, requestCount int) (round, error) {
-	processes := []*devcluster.Process{j.servers[model.Metrics].Process, j.servers[model.Traces].Process, j.servers[model.Logs].Process}
+	processes := []*devcluster.Process{
+		j.servers[model.Metrics].Process, j.servers[model.Traces].Process, j.servers[model.Logs].Process,
+	}
 	var recorder roundRecorder
 	var group errgroup.Group
 	requests := j.requests.drawRequests(requestShiftedWindows, requestCount, j.load.baselineAges)
@@ -113,19 +116,24 @@ func (j *peerJob) investigate(ctx context.Context, scope []string) error {
 	newest := j.end.Add(-time.Duration(rand.IntN(peerShiftSeconds)) * time.Second)
 	for _, end := range []time.Time{newest.Add(-peerWindow), newest} {
 		for signal, format := range map[model.Signal]string{
-			model.Traces: `{"resource_attr:service.name"=~%q} | stats by ("resource_attr:service.name", name, "resource_attr:service.version") ` +
+			model.Traces: `{"resource_attr:service.name"=~%q} | stats by ("resource_attr:service.name", name, ` +
+				`"resource_attr:service.version") ` +
 				`count() n, count() if (status_code:=2) errors, histogram(duration) h`,
-			model.Logs: `{service.name=~%q} | stats by (service.name, severity_text, logger.name, code.line.number) count() n`,
+			model.Logs: `{service.name=~%q} | stats by (service.name, severity_text, logger.name, ` +
+				`code.line.number) count() n`,
 		} {
 			send(signal, "/select/logsql/query", url.Values{
-				"query": {fmt.Sprintf(format, services)}, "start": {end.Add(-peerWindow).Format(time.RFC3339)}, "end": {end.Format(time.RFC3339)},
+				"query": {fmt.Sprintf(format, services)}, "start": {end.Add(-peerWindow).Format(time.RFC3339)},
+				"end": {end.Format(time.RFC3339)},
 			})
 		}
 		for _, format := range []string{
 			`avg(avg_over_time({__name__=~%q, service_name=~%q}[5m]) keep_metric_names) by (__name__, service_name)`,
 			`sum(rate({__name__!~%q, service_name=~%q}[5m]) keep_metric_names) by (__name__, service_name, le)`,
 		} {
-			send(model.Metrics, "/api/v1/query", url.Values{"query": {fmt.Sprintf(format, gaugeNamePattern, services)}, "time": {fmt.Sprint(end.Unix())}})
+			send(model.Metrics, "/api/v1/query", url.Values{
+				"query": {fmt.Sprintf(format, gaugeNamePattern, services)}, "time": {fmt.Sprint(end.Unix())},
+			})
 		}
 	}
 	return group.Wait()

@@ -55,15 +55,22 @@ func (l *launcher) withPeer(ctx context.Context, executable string, signal model
 	}
 	if signal == model.Metrics {
 		// The peer's cheapest configuration: it keeps three of the resource attributes, whereas epochstore keeps all.
-		arguments = append(arguments, "-opentelemetry.usePrometheusNaming", "-opentelemetry.promoteAllResourceAttributes=false",
-			"-opentelemetry.promoteScopeMetadata=false", "-opentelemetry.promoteResourceAttributes=service.name,service.version,host.name",
-			"-disablePerDayIndex", "-enableMetadata=false", "-search.maxUniqueTimeseries=1000000", "-search.latencyOffset=1ms")
+		arguments = append(arguments, "-opentelemetry.usePrometheusNaming",
+			"-opentelemetry.promoteAllResourceAttributes=false",
+			"-opentelemetry.promoteScopeMetadata=false",
+			"-opentelemetry.promoteResourceAttributes=service.name,service.version,host.name",
+			"-disablePerDayIndex", "-enableMetadata=false", "-search.maxUniqueTimeseries=1000000",
+			"-search.latencyOffset=1ms")
 	}
 	server := &peer{signal: signal, Process: &devcluster.Process{
-		Name: filepath.Base(executable), URL: "http://" + address, DataDirectory: directory, LogFile: directory + ".log",
-		Argv: slices.Concat(l.options.CommandPrefix, arguments), OnExit: l.options.OnExit,
+		Name: filepath.Base(executable), URL: "http://" + address, DataDirectory: directory,
+		LogFile: directory + ".log",
+		Argv:    slices.Concat(l.options.CommandPrefix, arguments), OnExit: l.options.OnExit,
 	}}
-	if server.client, err = client.New(client.Options{URLs: []string{server.URL}, RetryTimeout: retryTimeout, MaxBackoff: 10 * time.Millisecond}); err != nil {
+	server.client, err = client.New(client.Options{
+		URLs: []string{server.URL}, RetryTimeout: retryTimeout, MaxBackoff: 10 * time.Millisecond,
+	})
+	if err != nil {
 		return err
 	}
 	defer server.client.Close()
@@ -106,7 +113,8 @@ func (p *peer) runUntilIdle(ctx context.Context, path string) error {
 	}
 	for {
 		startSeconds := getCPUSeconds(p.Process)
-		if err := admission.Sleep(ctx, idleInterval); err != nil || getCPUSeconds(p.Process)-startSeconds < idleCPUShare*idleInterval.Seconds() {
+		err := admission.Sleep(ctx, idleInterval)
+		if err != nil || getCPUSeconds(p.Process)-startSeconds < idleCPUShare*idleInterval.Seconds() {
 			return err
 		}
 	}
@@ -116,7 +124,8 @@ func (p *peer) flush(ctx context.Context) error { return p.runUntilIdle(ctx, "/i
 
 // load sends input and compacts it.
 func (p *peer) load(ctx context.Context, input *corpus) error {
-	if _, err := replayCorpus(ctx, input, protocolProtobuf, []string{p.getIngestURL(protocolProtobuf)}, defaultConnectionCount); err != nil {
+	if _, err := replayCorpus(ctx, input, protocolProtobuf, []string{p.getIngestURL(protocolProtobuf)},
+		defaultConnectionCount); err != nil {
 		return err
 	}
 	return p.compact(ctx)

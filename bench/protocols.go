@@ -51,11 +51,14 @@ var protocolHeaders = map[protocol]http.Header{
 
 // listIngestURLs returns the endpoint of each node.
 func (c *localCluster) listIngestURLs(format protocol, signal model.Signal) (urls []string) {
-	grpcServices := [model.SignalCount]string{"metrics.v1.MetricsService", "trace.v1.TraceService", "logs.v1.LogsService"}
+	grpcServices := [model.SignalCount]string{
+		"metrics.v1.MetricsService", "trace.v1.TraceService", "logs.v1.LogsService",
+	}
 	for _, node := range c.Nodes {
 		switch format {
 		case protocolGRPC:
-			urls = append(urls, "http://"+node.GRPCAddress+"/opentelemetry.proto.collector."+grpcServices[signal]+"/Export")
+			urls = append(urls,
+				"http://"+node.GRPCAddress+"/opentelemetry.proto.collector."+grpcServices[signal]+"/Export")
 		case protocolRemoteWrite:
 			urls = append(urls, node.URL+"/prometheus/api/v1/write")
 		default:
@@ -78,11 +81,12 @@ func convertCorpus(input *corpus, format protocol, signal model.Signal) (*corpus
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, request := range input.requests {
-		converted := &corpusRequest{source: request.source}
-		output.requests[index] = converted
+		convertedRequest := &corpusRequest{source: request.source}
+		output.requests[index] = convertedRequest
 		group.Go(func() error {
 			if format == protocolGRPC {
-				converted.body = append(binary.BigEndian.AppendUint32([]byte{1}, uint32(len(request.body))), request.body...)
+				convertedRequest.body = append(binary.BigEndian.AppendUint32([]byte{1}, uint32(len(request.body))),
+					request.body...)
 				return nil
 			}
 			payload, err := otlp.Decompress(nil, otlp.EncodingZstd, request.body, otlp.MaxPayloadBytes)
@@ -91,16 +95,17 @@ func convertCorpus(input *corpus, format protocol, signal model.Signal) (*corpus
 			}
 			if format == protocolJSON {
 				payload, err = convertToJSON(signal, payload)
-				converted.body = bytes.Clone(compressor.EncodeAll(payload, nil))
+				convertedRequest.body = bytes.Clone(compressor.EncodeAll(payload, nil))
 				return err
 			}
 			payload, sampleCount, err := convertToRemoteWrite(payload)
-			converted.body = bytes.Clone(snappy.Encode(nil, payload))
+			convertedRequest.body = bytes.Clone(snappy.Encode(nil, payload))
 			output.rowCount.Add(int64(sampleCount))
 			return err
 		})
 	}
-	if err = group.Wait(); format == protocolRemoteWrite {
+	err = group.Wait()
+	if format == protocolRemoteWrite {
 		output.recordCount = output.rowCount.Load()
 	} else {
 		output.rowCount.Store(input.rowCount.Load())
@@ -108,7 +113,9 @@ func convertCorpus(input *corpus, format protocol, signal model.Signal) (*corpus
 	return output, err
 }
 
-func transcode[Data any](payload []byte, decode func([]byte) (Data, error), encode func(Data) ([]byte, error)) ([]byte, error) {
+func transcode[Data any](
+	payload []byte, decode func([]byte) (Data, error), encode func(Data) ([]byte, error),
+) ([]byte, error) {
 	data, err := decode(payload)
 	if err != nil {
 		return nil, err
@@ -119,7 +126,8 @@ func transcode[Data any](payload []byte, decode func([]byte) (Data, error), enco
 func convertToJSON(signal model.Signal, payload []byte) ([]byte, error) {
 	switch signal {
 	case model.Metrics:
-		return transcode(payload, (&pmetric.ProtoUnmarshaler{}).UnmarshalMetrics, (&pmetric.JSONMarshaler{}).MarshalMetrics)
+		return transcode(payload, (&pmetric.ProtoUnmarshaler{}).UnmarshalMetrics,
+			(&pmetric.JSONMarshaler{}).MarshalMetrics)
 	case model.Traces:
 		return transcode(payload, (&ptrace.ProtoUnmarshaler{}).UnmarshalTraces, (&ptrace.JSONMarshaler{}).MarshalTraces)
 	default:
@@ -128,7 +136,7 @@ func convertToJSON(signal model.Signal, payload []byte) ([]byte, error) {
 }
 
 // convertToRemoteWrite converts a request with one resource and one scope.
-func convertToRemoteWrite(payload []byte) (encoded []byte, sampleCount int, err error) {
+func convertToRemoteWrite(payload []byte) (data []byte, sampleCount int, err error) {
 	metrics, err := (&pmetric.ProtoUnmarshaler{}).UnmarshalMetrics(payload)
 	if err != nil {
 		return nil, 0, err
@@ -148,24 +156,32 @@ func convertToRemoteWrite(payload []byte) (encoded []byte, sampleCount int, err 
 		}
 		for _, point := range points.All() {
 			labels := []prompb.Label{
-				{Name: "__name__", Value: strings.ReplaceAll(metric.Name(), ".", "_")}, {Name: "job", Value: getAttribute("service.name")},
-				{Name: "instance", Value: getAttribute("host.name")}, {Name: "version", Value: getAttribute("service.version")},
+				{Name: "__name__", Value: strings.ReplaceAll(metric.Name(), ".", "_")},
+				{Name: "job", Value: getAttribute("service.name")},
+				{Name: "instance", Value: getAttribute("host.name")},
+				{Name: "version", Value: getAttribute("service.version")},
 			}
 			point.Attributes().Range(func(key string, value pcommon.Value) bool {
 				labels = append(labels, prompb.Label{Name: strings.ReplaceAll(key, ".", "_"), Value: value.AsString()})
 				return true
 			})
 			slices.SortFunc(labels, func(a, b prompb.Label) int { return strings.Compare(a.Name, b.Name) })
-			sample := prompb.Sample{Value: point.DoubleValue() + float64(point.IntValue()), Timestamp: point.Timestamp().AsTime().UnixMilli()}
-			request.Timeseries = append(request.Timeseries, prompb.TimeSeries{Labels: labels, Samples: []prompb.Sample{sample}})
+			sample := prompb.Sample{
+				Value:     point.DoubleValue() + float64(point.IntValue()),
+				Timestamp: point.Timestamp().AsTime().UnixMilli(),
+			}
+			request.Timeseries = append(request.Timeseries,
+				prompb.TimeSeries{Labels: labels, Samples: []prompb.Sample{sample}})
 		}
 	}
-	encoded, err = request.Marshal()
-	return encoded, len(request.Timeseries), err
+	data, err = request.Marshal()
+	return data, len(request.Timeseries), err
 }
 
 // replayCorpus sends each source's requests in order, with X-Source-Id as the only batch header, to urls in rotation.
-func replayCorpus(ctx context.Context, input *corpus, format protocol, urls []string, connectionCount int) (loadgen.LatencySummary, error) {
+func replayCorpus(
+	ctx context.Context, input *corpus, format protocol, urls []string, connectionCount int,
+) (loadgen.LatencySummary, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: connectionCount, WriteBufferSize: 64 << 10}
 	defer transport.CloseIdleConnections()
 	if format == protocolGRPC {
@@ -184,7 +200,8 @@ func replayCorpus(ctx context.Context, input *corpus, format protocol, urls []st
 			for index, request := range queue {
 				startTime := time.Now()
 				err := postBatch(ctx, transport, urls[(queueIndex+index)%len(urls)], format, request)
-				for errors.Is(err, errRefused) && time.Since(startTime) < retryTimeout && admission.Sleep(ctx, refusalDelay) == nil {
+				for errors.Is(err, errRefused) && time.Since(startTime) < retryTimeout &&
+					admission.Sleep(ctx, refusalDelay) == nil {
 					err = postBatch(ctx, transport, urls[(queueIndex+index)%len(urls)], format, request)
 				}
 				if err != nil {
@@ -201,7 +218,9 @@ func replayCorpus(ctx context.Context, input *corpus, format protocol, urls []st
 
 var errRefused = errors.New("retryable refusal")
 
-func postBatch(ctx context.Context, transport *http.Transport, url string, format protocol, batch *corpusRequest) error {
+func postBatch(
+	ctx context.Context, transport *http.Transport, url string, format protocol, batch *corpusRequest,
+) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(batch.body))
 	if err != nil {
 		return err
@@ -217,7 +236,8 @@ func postBatch(ctx context.Context, transport *http.Transport, url string, forma
 	const grpcOK, grpcUnavailable = "0", "14"
 	grpcStatus := cmp.Or(response.Header.Get("Grpc-Status"), response.Trailer.Get("Grpc-Status"), grpcOK)
 	switch {
-	case response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable || grpcStatus == grpcUnavailable:
+	case response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable ||
+		grpcStatus == grpcUnavailable:
 		return fmt.Errorf("%w from %s: %q", errRefused, url, body)
 	case response.StatusCode/100 != 2 || grpcStatus != grpcOK:
 		return fmt.Errorf("%s answered status=%d, grpc_status=%s: %q", url, response.StatusCode, grpcStatus, body)

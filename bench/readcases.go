@@ -20,20 +20,22 @@ import (
 type read struct {
 	method, path string
 	body         any
-	summarize    func(body []byte) (int, error) // If nil, the figure is the number of lines, and the body is not retained.
+	// If nil, the figure is the number of lines, and the body is not retained.
+	summarize func(body []byte) (int, error)
 }
 
-func (r read) execute(ctx context.Context, target *readTarget) (answer int, elapsed time.Duration, err error) {
+func (r read) execute(ctx context.Context, target *readTarget) (answer int, elapsedTime time.Duration, err error) {
 	startTime := time.Now()
 	if r.summarize == nil {
 		answer, err = r.countStreamedLines(ctx, target.url)
 		return answer, time.Since(startTime), err
 	}
 	response, err := target.client.Call(ctx, r.method, r.path, r.body, nil)
-	if elapsed = time.Since(startTime); err == nil {
+	elapsedTime = time.Since(startTime)
+	if err == nil {
 		answer, err = r.summarize(response.Body)
 	}
-	return answer, elapsed, err
+	return answer, elapsedTime, err
 }
 
 // countStreamedLines does not buffer the response, because that takes longer than producing a large one.
@@ -122,7 +124,9 @@ func (b *readCaseBuilder) listCases(ctx context.Context, signal model.Signal) ([
 	if signal == model.Metrics {
 		return b.listMetricCases(ctx)
 	}
-	sample, err := b.client.Query(ctx, client.QueryRequest{Signal: client.Signal(signal.String()), Start: b.start.Add(b.end.Sub(b.start) / 2)})
+	sample, err := b.client.Query(ctx, client.QueryRequest{
+		Signal: client.Signal(signal.String()), Start: b.start.Add(b.end.Sub(b.start) / 2),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -134,24 +138,24 @@ func (b *readCaseBuilder) listCases(ctx context.Context, signal model.Signal) ([
 
 // findSubmatches returns the first group of the first match of each pattern.
 func findSubmatches(text []byte, patterns ...string) ([]string, error) {
-	var found []string
+	var submatches []string
 	for _, pattern := range patterns {
 		match := regexp.MustCompile(pattern).FindSubmatch(text)
 		if match == nil {
 			return nil, fmt.Errorf("the sampled data has no match of pattern=%s", pattern)
 		}
-		found = append(found, string(match[1]))
+		submatches = append(submatches, string(match[1]))
 	}
-	return found, nil
+	return submatches, nil
 }
 
 func (b *readCaseBuilder) listLogCases(sample []byte) ([]readCase, error) {
-	found, err := findSubmatches(sample, `(pay_[0-9a-f]{14})`, `"attr\.([a-z.]+)":"m_[0-9a-f]{8}"`)
+	submatches, err := findSubmatches(sample, `(pay_[0-9a-f]{14})`, `"attr\.([a-z.]+)":"m_[0-9a-f]{8}"`)
 	if err != nil {
 		return nil, err
 	}
 	const substring = "regional cache"
-	token, merchantKey, count := found[0], found[1], []client.Aggregate{{Op: "count"}}
+	token, merchantKey, count := submatches[0], submatches[1], []client.Aggregate{{Op: "count"}}
 	newOwn := func(path string, request client.QueryRequest, summarize func([]byte) (int, error)) read {
 		request.Signal, request.Start, request.End = client.Logs, b.start, b.end
 		return read{http.MethodPost, path, request, summarize}
@@ -160,7 +164,9 @@ func (b *readCaseBuilder) listLogCases(sample []byte) ([]readCase, error) {
 		return newOwn("/api/v1/query", request, summarize)
 	}
 	newPeer := func(query string, summarize func([]byte) (int, error)) read {
-		parameters := url.Values{"query": {query}, "start": {b.start.Format(time.RFC3339)}, "end": {b.end.Format(time.RFC3339)}}
+		parameters := url.Values{
+			"query": {query}, "start": {b.start.Format(time.RFC3339)}, "end": {b.end.Format(time.RFC3339)},
+		}
 		return read{http.MethodGet, "/select/logsql/query?" + parameters.Encode(), nil, summarize}
 	}
 	peerNewest := newPeer("*", countLines)
@@ -168,37 +174,49 @@ func (b *readCaseBuilder) listLogCases(sample []byte) ([]readCase, error) {
 	filterBody := func(operator, value string) []client.Filter {
 		return []client.Filter{{Field: "body", Op: operator, Value: value}}
 	}
-	serviceFilter, peerServiceFilter := []client.Filter{{Field: "service", Op: "=", Value: b.service}}, fmt.Sprintf("{service.name=%q}", b.service)
+	serviceFilter := []client.Filter{{Field: "service", Op: "=", Value: b.service}}
+	peerServiceFilter := fmt.Sprintf("{service.name=%q}", b.service)
 	newRegexCase := func(name, pattern string, filters []client.Filter, peerFilter string) readCase {
-		own := newQuery(client.QueryRequest{Filter: append(filterBody("regex", pattern), filters...), Aggregates: count}, getOwnCount)
-		return readCase{name, own, newPeer(peerFilter+" ~"+strconv.Quote(pattern)+" | stats count() as count", getPeerCount)}
+		own := newQuery(client.QueryRequest{Filter: append(filterBody("regex", pattern), filters...),
+			Aggregates: count}, getOwnCount)
+		return readCase{
+			name, own, newPeer(peerFilter+" ~"+strconv.Quote(pattern)+" | stats count() as count", getPeerCount),
+		}
 	}
 	return []readCase{
-		{"Logs: rare token", newQuery(client.QueryRequest{Filter: filterBody("contains", token)}, countRows), newPeer(strconv.Quote(token), countLines)},
+		{"Logs: rare token", newQuery(client.QueryRequest{Filter: filterBody("contains", token)}, countRows),
+			newPeer(strconv.Quote(token), countLines)},
 		{
-			"Logs: count of a common substring", newQuery(client.QueryRequest{Filter: filterBody("contains", substring), Aggregates: count}, getOwnCount),
+			"Logs: count of a common substring",
+			newQuery(client.QueryRequest{Filter: filterBody("contains", substring), Aggregates: count}, getOwnCount),
 			newPeer(strconv.Quote(substring)+" | stats count() as count", getPeerCount),
 		},
 		newRegexCase("Logs: count of a regular expression", `elapsed_ms\W+[1-9]\d\d\.`, nil, ""),
-		newRegexCase("Logs: regular expression without a literal, one service", `(?i)timeout|refused|\b5\d\d\b`, serviceFilter, peerServiceFilter),
+		newRegexCase("Logs: regular expression without a literal, one service", `(?i)timeout|refused|\b5\d\d\b`,
+			serviceFilter, peerServiceFilter),
 		{"Logs: newest 100", newQuery(client.QueryRequest{Order: "desc", Limit: 100}, countRows), peerNewest},
 		{
-			"Logs: count by merchant", newQuery(client.QueryRequest{GroupBy: []string{"attr." + merchantKey}, Aggregates: count, Limit: 100_000}, countRows),
+			"Logs: count by merchant",
+			newQuery(client.QueryRequest{GroupBy: []string{"attr." + merchantKey}, Aggregates: count, Limit: 100_000},
+				countRows),
 			newPeer(fmt.Sprintf("* | stats by (%q) count()", merchantKey), countLines),
 		},
 		{
-			"Logs: export one service", newOwn("/api/v1/export?format=jsonl", client.QueryRequest{Filter: serviceFilter}, nil),
+			"Logs: export one service",
+			newOwn("/api/v1/export?format=jsonl", client.QueryRequest{Filter: serviceFilter}, nil),
 			newPeer(peerServiceFilter, nil),
 		},
 	}, nil
 }
 
 func newSharedCase(name, ownPrefix, peerPrefix, path string, summarize func([]byte) (int, error)) readCase {
-	return readCase{name, read{http.MethodGet, ownPrefix + path, nil, summarize}, read{http.MethodGet, peerPrefix + path, nil, summarize}}
+	return readCase{name, read{http.MethodGet, ownPrefix + path, nil, summarize}, read{
+		http.MethodGet, peerPrefix + path, nil, summarize,
+	}}
 }
 
 func (b *readCaseBuilder) listTraceCases(sample []byte) ([]readCase, error) {
-	found, err := findSubmatches(sample, `"trace_id":"([0-9a-f]{32})"`)
+	submatches, err := findSubmatches(sample, `"trace_id":"([0-9a-f]{32})"`)
 	if err != nil {
 		return nil, err
 	}
@@ -207,8 +225,9 @@ func (b *readCaseBuilder) listTraceCases(sample []byte) ([]readCase, error) {
 		"start": {fmt.Sprint(b.start.UnixMicro())}, "end": {fmt.Sprint(b.end.UnixMicro())},
 	}
 	return []readCase{
-		newSharedCase("Trace by ID", "", "/select", "/jaeger/api/traces/"+found[0], countSpans),
-		newSharedCase("Trace search, 20 slow traces", "", "/select", "/jaeger/api/traces?"+search.Encode(), countElements),
+		newSharedCase("Trace by ID", "", "/select", "/jaeger/api/traces/"+submatches[0], countSpans),
+		newSharedCase("Trace search, 20 slow traces",
+			"", "/select", "/jaeger/api/traces?"+search.Encode(), countElements),
 	}, nil
 }
 
@@ -218,24 +237,30 @@ func (b *readCaseBuilder) listMetricCases(ctx context.Context) ([]readCase, erro
 	if err != nil {
 		return nil, err
 	}
-	found, err := findSubmatches(names.Body, `"(\w*disk_operations_total)"`, `"(\w*request_\w+_bucket)"`)
+	submatches, err := findSubmatches(names.Body, `"(\w*disk_operations_total)"`, `"(\w*request_\w+_bucket)"`)
 	if err != nil {
 		return nil, err
 	}
 	newRangeCase := func(name, format string, arguments ...any) readCase {
-		path := "/api/v1/query_range?step=15s&" + timeRange + "&query=" + url.QueryEscape(fmt.Sprintf(format, arguments...))
+		path := "/api/v1/query_range?step=15s&" + timeRange + "&query=" +
+			url.QueryEscape(fmt.Sprintf(format, arguments...))
 		return newSharedCase(name, "/prometheus", "", path, countSeries)
 	}
-	counter, buckets := found[0], found[1]
+	counter, buckets := submatches[0], submatches[1]
 	return []readCase{
-		newRangeCase("PromQL rate, one service", `sum by (host_name) (rate(%s{service_name=%q}[1m]))`, counter, b.service),
+		newRangeCase("PromQL rate, one service", `sum by (host_name) (rate(%s{service_name=%q}[1m]))`,
+			counter, b.service),
 		newRangeCase("PromQL rate, all services", `sum by (service_name) (rate(%s[1m]))`, counter),
-		newRangeCase("PromQL quantile, one service", `histogram_quantile(0.99, sum by (le) (rate(%s{service_name=%q}[1m])))`, buckets, b.service),
-		newRangeCase("PromQL quantile, all services", `histogram_quantile(0.99, sum by (service_name, le) (rate(%s[1m])))`, buckets),
+		newRangeCase("PromQL quantile, one service",
+			`histogram_quantile(0.99, sum by (le) (rate(%s{service_name=%q}[1m])))`, buckets, b.service),
+		newRangeCase("PromQL quantile, all services",
+			`histogram_quantile(0.99, sum by (service_name, le) (rate(%s[1m])))`, buckets),
 		newRangeCase("PromQL rate, every series of one service", `rate(%s{service_name=%q}[1m])`, counter, b.service),
 		newRangeCase("PromQL maximum, all services", `max by (service_name) (%s)`, counter),
-		newSharedCase("Label values of a point attribute", "/prometheus", "", "/api/v1/label/system_device/values?"+timeRange, countElements),
-		newSharedCase("Label values of host_name", "/prometheus", "", "/api/v1/label/host_name/values?"+timeRange, countElements),
+		newSharedCase("Label values of a point attribute",
+			"/prometheus", "", "/api/v1/label/system_device/values?"+timeRange, countElements),
+		newSharedCase("Label values of host_name",
+			"/prometheus", "", "/api/v1/label/host_name/values?"+timeRange, countElements),
 	}, nil
 }
 
@@ -245,6 +270,8 @@ func (b *readCaseBuilder) listSnapshotCases(ctx context.Context) ([]readCase, er
 	hasID := newSummarizer(func(r client.Snapshot) int { return min(1, len(r.ID)) })
 	return []readCase{
 		{name: "Snapshot creation", own: read{http.MethodPost, "/api/v1/snapshots", emptyObject{}, hasID}},
-		{name: "Coverage of one service", own: read{http.MethodGet, "/api/v1/snapshots/" + snapshot.ID + "/coverage?service=" + b.service, nil, countStreams}},
+		{name: "Coverage of one service", own: read{
+			http.MethodGet, "/api/v1/snapshots/" + snapshot.ID + "/coverage?service=" + b.service, nil, countStreams,
+		}},
 	}, err
 }

@@ -66,7 +66,8 @@ func newReadsCommand() *cobra.Command {
 		Short: "Time log search, traces, PromQL, export, snapshots and restart, beside the peers if they are given",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if b.casePattern, err = regexp.Compile(b.caseText); err != nil {
+			b.casePattern, err = regexp.Compile(b.caseText)
+			if err != nil {
 				return err
 			}
 			defer b.printResults()
@@ -86,7 +87,8 @@ func newReadsCommand() *cobra.Command {
 	b.register(flags)
 	b.peers.register(flags)
 	flags.Uint64Var(&b.seed, "seed", 1, "seed of the simulated fleet")
-	flags.DurationSliceVar(&b.durations, "durations", []time.Duration{time.Minute, 10 * time.Minute}, "lengths of the simulated data")
+	flags.DurationSliceVar(&b.durations, "durations", []time.Duration{time.Minute, 10 * time.Minute},
+		"lengths of the simulated data")
 	flags.StringSliceVar(&b.signalNames, "signals", []string{"logs", "traces", "metrics"}, "signals to measure")
 	flags.StringVar(&b.caseText, "cases", "", "regular expression that selects cases by name")
 	flags.IntVar(&b.restartCount, "repeats", 3, "runs with empty caches per case")
@@ -103,7 +105,9 @@ func (b *readsBenchmark) measureSignal(ctx context.Context, signalName string, d
 	if err != nil {
 		return err
 	}
-	busiest := slices.MaxFunc(fleet.ListServices(), func(a, b loadgen.ServiceInfo) int { return cmp.Compare(a.RequestRate, b.RequestRate) })
+	busiest := slices.MaxFunc(fleet.ListServices(), func(a, b loadgen.ServiceInfo) int {
+		return cmp.Compare(a.RequestRate, b.RequestRate)
+	})
 	end := time.Now().UTC().Truncate(time.Minute).Add(-time.Minute)
 	builder := &readCaseBuilder{start: end.Add(-duration), end: end, service: busiest.Name}
 	log.Printf("loading %s of %s", duration, signal)
@@ -116,7 +120,8 @@ func (b *readsBenchmark) measureSignal(ctx context.Context, signalName string, d
 		defer os.RemoveAll(directory)
 	}
 	return b.withCluster(ctx, directory, func(cluster *localCluster) error {
-		if _, err := replayCorpus(ctx, input, protocolProtobuf, cluster.listIngestURLs(protocolProtobuf, signal), defaultConnectionCount); err != nil {
+		if _, err := replayCorpus(ctx, input, protocolProtobuf, cluster.listIngestURLs(protocolProtobuf, signal),
+			defaultConnectionCount); err != nil {
 			return err
 		}
 		if err := cluster.client.Compact(ctx); err != nil {
@@ -131,13 +136,16 @@ func (b *readsBenchmark) measureSignal(ctx context.Context, signalName string, d
 			if err := server.load(ctx, input); err != nil {
 				return err
 			}
-			return b.measureCases(ctx, builder, signal, own, &readTarget{server.client, server.URL, []*devcluster.Process{server.Process}, server.restart})
+			return b.measureCases(ctx, builder, signal, own,
+				&readTarget{server.client, server.URL, []*devcluster.Process{server.Process}, server.restart})
 		})
 	})
 }
 
 // measureCases alternates between the stores. other is nil without a peer.
-func (b *readsBenchmark) measureCases(ctx context.Context, builder *readCaseBuilder, signal model.Signal, own, other *readTarget) error {
+func (b *readsBenchmark) measureCases(
+	ctx context.Context, builder *readCaseBuilder, signal model.Signal, own, other *readTarget,
+) error {
 	cases, err := builder.listCases(ctx, signal)
 	if err == nil && signal == model.Logs {
 		var snapshotCases []readCase
@@ -155,7 +163,8 @@ func (b *readsBenchmark) measureCases(ctx context.Context, builder *readCaseBuil
 		}
 		row, hasPeer := &readRow{Name: current.name, Duration: duration}, other != nil && current.peer.path != ""
 		for range b.restartCount {
-			if err = own.measureRead(ctx, current.own, &row.Own, &restarts.Own); err == nil && hasPeer {
+			err = own.measureRead(ctx, current.own, &row.Own, &restarts.Own)
+			if err == nil && hasPeer {
 				err = other.measureRead(ctx, current.peer, &row.Peer, &restarts.Peer)
 			}
 			if err != nil {
@@ -163,7 +172,8 @@ func (b *readsBenchmark) measureCases(ctx context.Context, builder *readCaseBuil
 			}
 		}
 		if row.Own.Answer == 0 || (hasPeer && row.Own.Answer != row.Peer.Answer) {
-			b.mismatches = append(b.mismatches, fmt.Errorf("%s on %s: answer=%d, peer_answer=%d", row.Name, duration, row.Own.Answer, row.Peer.Answer))
+			b.mismatches = append(b.mismatches,
+				fmt.Errorf("%s on %s: answer=%d, peer_answer=%d", row.Name, duration, row.Own.Answer, row.Peer.Answer))
 		}
 		log.Print(row.format())
 		b.rows = append(b.rows, row)
@@ -181,18 +191,19 @@ func (t *readTarget) measureRead(ctx context.Context, request read, times, resta
 	restarts.EmptyMilliseconds = append(restarts.EmptyMilliseconds, 1000*time.Since(startTime).Seconds())
 	startCPUSeconds := getCPUSeconds(t.processes...)
 	for index := range 1 + warmRepeatCount {
-		answer, elapsed, err := request.execute(ctx, t)
+		answer, elapsedTime, err := request.execute(ctx, t)
 		if err != nil {
 			return err
 		}
 		if len(times.EmptyMilliseconds) > 0 && answer != times.Answer {
 			return fmt.Errorf("answer=%d differs from the earlier answer=%d", answer, times.Answer)
 		}
-		if times.Answer = answer; index == 0 {
-			times.EmptyMilliseconds = append(times.EmptyMilliseconds, 1000*elapsed.Seconds())
+		times.Answer = answer
+		if index == 0 {
+			times.EmptyMilliseconds = append(times.EmptyMilliseconds, 1000*elapsedTime.Seconds())
 			times.EmptyCPUSeconds = append(times.EmptyCPUSeconds, getCPUSeconds(t.processes...)-startCPUSeconds)
 		} else {
-			times.WarmMilliseconds = append(times.WarmMilliseconds, 1000*elapsed.Seconds())
+			times.WarmMilliseconds = append(times.WarmMilliseconds, 1000*elapsedTime.Seconds())
 		}
 	}
 	return nil
@@ -219,11 +230,13 @@ func formatComparison(own, other []float64) string {
 
 func (r *readRow) format() string {
 	return fmt.Sprintf("| %s | %.0f | %s | %s |", r.Name, r.Duration.Minutes(),
-		formatComparison(r.Own.EmptyMilliseconds, r.Peer.EmptyMilliseconds), formatComparison(r.Own.WarmMilliseconds, r.Peer.WarmMilliseconds))
+		formatComparison(r.Own.EmptyMilliseconds, r.Peer.EmptyMilliseconds),
+		formatComparison(r.Own.WarmMilliseconds, r.Peer.WarmMilliseconds))
 }
 
 func (b *readsBenchmark) printResults() {
-	fmt.Println("| Case | Minutes | Empty caches, ms: median (max) | Peer | Speedup | Warm, ms | Peer | Speedup |\n|---|---|---|---|---|---|---|---|")
+	fmt.Println("| Case | Minutes | Empty caches, ms: median (max) | Peer | Speedup | Warm, ms | Peer | Speedup |\n" +
+		"|---|---|---|---|---|---|---|---|")
 	for _, row := range b.rows {
 		fmt.Println(row.format())
 	}

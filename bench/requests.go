@@ -138,22 +138,24 @@ func (g *requestGenerator) drawLongRequests(count int, length time.Duration) []c
 	return requests
 }
 
-// checkAnswer requires every injected cause in the request's scope and no other service, or no_anomaly if there is none.
+// checkAnswer requires every injected cause in the request's scope and no other service, or no_anomaly if there is
+// none.
 func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, result client.Investigation) error {
 	expected := g.expectedCauses[request.Service]
 	missing := slices.DeleteFunc(slices.Clone(expected), func(cause loadgen.Cause) bool {
 		return slices.ContainsFunc(result.Causes, cause.MatchesReported)
 	})
-	var unexpected []string
-	for _, reported := range result.Causes {
-		hasService := func(cause loadgen.Cause) bool { return cause.Service == reported.Service }
+	var unexpectedCauses []string
+	for _, reportedCause := range result.Causes {
+		hasService := func(cause loadgen.Cause) bool { return cause.Service == reportedCause.Service }
 		if !slices.ContainsFunc(expected, hasService) || slices.ContainsFunc(missing, hasService) {
-			unexpected = append(unexpected, fmt.Sprintf("%s in %s: %s", reported.Kind, reported.Service, reported.Summary))
+			unexpectedCauses = append(unexpectedCauses,
+				fmt.Sprintf("%s in %s: %s", reportedCause.Kind, reportedCause.Service, reportedCause.Summary))
 		}
 	}
-	if len(missing)+len(unexpected) == 0 && (len(expected) > 0 || result.Verdict == client.VerdictNoAnomaly) {
+	if len(missing)+len(unexpectedCauses) == 0 && (len(expected) > 0 || result.Verdict == client.VerdictNoAnomaly) {
 		return nil
 	}
 	return fmt.Errorf("id=%s service=%q: verdict=%s, missing=%v, unexpected=%.300q, gaps=%.300q",
-		result.ID, request.Service, result.Verdict, missing, unexpected, result.Gaps)
+		result.ID, request.Service, result.Verdict, missing, unexpectedCauses, result.Gaps)
 }

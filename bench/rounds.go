@@ -143,9 +143,11 @@ func (b *mainJob) runUsers(ctx context.Context, name string, duration time.Durat
 }
 
 // compareAnswers requires byte-identical bodies, apart from the ID, in two rounds of the same requests.
-func compareAnswers(earlier, repeated round) error {
-	removeID := func(result client.Investigation) []byte { return bytes.ReplaceAll(result.Body, []byte(result.ID), nil) }
-	for index, result := range repeated.results {
+func compareAnswers(earlier, repeatedRound round) error {
+	removeID := func(result client.Investigation) []byte {
+		return bytes.ReplaceAll(result.Body, []byte(result.ID), nil)
+	}
+	for index, result := range repeatedRound.results {
 		if !bytes.Equal(removeID(result), removeID(earlier.results[index])) {
 			return fmt.Errorf("request=%+v has two different answers under one snapshot:\n%.2000s\n%.2000s",
 				earlier.requests[index], earlier.results[index].Body, result.Body)

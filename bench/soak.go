@@ -42,22 +42,25 @@ type soak struct {
 func newSoakCommand() *cobra.Command {
 	s := &soak{usedTiers: map[string]bool{}}
 	command := &cobra.Command{
-		Use:   "soak",
-		Short: "Run live load through all tiers, kill each node in turn, and check counts, freshness and a pinned snapshot",
-		Args:  cobra.NoArgs,
+		Use: "soak",
+		Short: "Run live load through all tiers, kill each node in turn, and check counts, freshness and a " +
+			"pinned snapshot",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return s.run(func() error {
 				if s.options.ConfigFile == "" {
 					s.options.ConfigFile = filepath.Join(s.workDirectory, "config.yaml")
-					configuration := fmt.Appendf(nil, soakConfigurationText, s.duration/5, 2*s.duration/5, s.duration/20)
+					configuration := fmt.Appendf(nil, soakConfigurationText, s.duration/5,
+						2*s.duration/5, s.duration/20)
 					if err := os.WriteFile(s.options.ConfigFile, configuration, 0o644); err != nil {
 						return err
 					}
 				}
-				return s.withCluster(command.Context(), filepath.Join(s.workDirectory, "cluster"), func(cluster *localCluster) error {
-					s.cluster = cluster
-					return s.runUnderLoad(command.Context())
-				})
+				return s.withCluster(command.Context(), filepath.Join(s.workDirectory, "cluster"),
+					func(cluster *localCluster) error {
+						s.cluster = cluster
+						return s.runUnderLoad(command.Context())
+					})
 			})
 		},
 	}
@@ -65,7 +68,8 @@ func newSoakCommand() *cobra.Command {
 	s.register(flags)
 	flags.Uint64Var(&s.config.Seed, "seed", 1, "seed of the simulated fleet")
 	flags.Float64Var(&s.config.Scale, "scale", loadgen.DefaultScale, "fraction of the full load")
-	flags.DurationVar(&s.duration, "duration", 10*time.Minute, "length of the run; data is hot for a fifth of it and warm for another fifth")
+	flags.DurationVar(&s.duration, "duration", 10*time.Minute,
+		"length of the run; data is hot for a fifth of it and warm for another fifth")
 	flags.DurationVar(&s.downtime, "downtime", 15*time.Second, "time between the kill and the restart of a node")
 	return command
 }
@@ -78,7 +82,8 @@ func (s *soak) runUnderLoad(ctx context.Context) error {
 	start := time.Now()
 	runner, err := loadgen.NewRunner(fleet, loadgen.RunOptions{
 		GenerateOptions: loadgen.GenerateOptions{
-			Times: model.TimeRange{Start: start.UnixNano(), End: start.Add(s.duration).UnixNano()}, CloseStreams: true, ConstantRate: true,
+			Times:        model.TimeRange{Start: start.UnixNano(), End: start.Add(s.duration).UnixNano()},
+			CloseStreams: true, ConstantRate: true,
 		},
 		Client: client.Options{URLs: s.cluster.ListURLs()}, FreshnessInterval: soakProbeInterval,
 	})
@@ -119,7 +124,8 @@ func (s *soak) killEachNode(ctx context.Context, start time.Time) error {
 		}
 		log.Printf("killing %s", node.Name)
 		node.Kill()
-		if err := errors.Join(s.comparePinnedReads(ctx), admission.Sleep(ctx, time.Until(killTime.Add(s.downtime)))); err != nil {
+		if err := errors.Join(s.comparePinnedReads(ctx),
+			admission.Sleep(ctx, time.Until(killTime.Add(s.downtime)))); err != nil {
 			return err
 		}
 		restartTime := time.Now()
@@ -145,7 +151,8 @@ func (s *soak) pinSnapshot(ctx context.Context) error {
 		client.Logs:    {{Op: "count"}},
 	} {
 		s.queries = append(s.queries,
-			client.QueryRequest{Snapshot: snapshot.ID, Signal: signal, GroupBy: []string{"source"}, Step: "10s", Aggregates: aggregates, Limit: 100_000},
+			client.QueryRequest{Snapshot: snapshot.ID, Signal: signal, GroupBy: []string{"source"}, Step: "10s",
+				Aggregates: aggregates, Limit: 100_000},
 			client.QueryRequest{Snapshot: snapshot.ID, Signal: signal, Order: "desc", Limit: 2000})
 	}
 	for _, query := range s.queries {
@@ -178,13 +185,13 @@ func (s *soak) comparePinnedReads(ctx context.Context) error {
 		}
 		s.comparedCount++
 	}
-	elapsed := time.Since(startTime).Round(time.Millisecond)
+	elapsedTime := time.Since(startTime).Round(time.Millisecond)
 	status, err := s.cluster.client.GetStatus(ctx)
 	for tier, usage := range status.Tiers {
 		if usage.Files > 0 {
 			s.usedTiers[tier] = true
 		}
 	}
-	log.Printf("%d pinned reads are unchanged and took %s; %s", len(s.queries), elapsed, formatTiers(status))
+	log.Printf("%d pinned reads are unchanged and took %s; %s", len(s.queries), elapsedTime, formatTiers(status))
 	return err
 }

@@ -52,7 +52,8 @@ func newStormCommand() *cobra.Command {
 	flags := command.Flags()
 	b.register(flags)
 	flags.IntVar(&b.sourceCount, "sources", 60_000, "sources, each with one request in flight")
-	flags.IntVar(&b.connectionCount, "connections", 3000, "connections per node; all nodes together must stay below ulimit -n")
+	flags.IntVar(&b.connectionCount, "connections", 3000,
+		"connections per node; all nodes together must stay below ulimit -n")
 	flags.IntVar(&b.memoryMebibytes, "memory-mib", 1024, "node.memory_bytes in MiB, unless --config is given")
 	return command
 }
@@ -110,18 +111,22 @@ func (b *stormBenchmark) measure(ctx context.Context, cluster *localCluster) err
 	if err := b.runPhase(ctx, cluster, "Both again, then a third", 1, 3); err != nil {
 		return err
 	}
-	if err := verifyRecordCount(ctx, cluster.client, client.Signal(model.Traces.String()), b.storedCount.Load(), b.storedCount.Load()); err != nil {
+	if err := verifyRecordCount(ctx, cluster.client, client.Signal(model.Traces.String()), b.storedCount.Load(),
+		b.storedCount.Load()); err != nil {
 		return err
 	}
 	fmt.Printf("\nAll %d records are stored once.\n", b.storedCount.Load())
-	if peakBytes = max(peakBytes, cluster.getPeakMemoryBytes()); peakBytes>>20 > uint64(b.memoryMebibytes) {
+	peakBytes = max(peakBytes, cluster.getPeakMemoryBytes())
+	if peakBytes>>20 > uint64(b.memoryMebibytes) {
 		return fmt.Errorf("a node had peak_rss_mib=%d, above memory_mib=%d", peakBytes>>20, b.memoryMebibytes)
 	}
 	return nil
 }
 
 // runPhase makes every source send its batches firstNumber to lastNumber. All but the last were acknowledged before.
-func (b *stormBenchmark) runPhase(ctx context.Context, cluster *localCluster, name string, firstNumber, lastNumber int) error {
+func (b *stormBenchmark) runPhase(
+	ctx context.Context, cluster *localCluster, name string, firstNumber, lastNumber int,
+) error {
 	b.latencies = loadgen.LatencyRecorder{}
 	startTime, startRetryCount := time.Now(), b.retryCount.Load()
 	sources, ctx := errgroup.WithContext(ctx)
@@ -138,7 +143,8 @@ func (b *stormBenchmark) runPhase(ctx context.Context, cluster *localCluster, na
 	if err := sources.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("| %s | %d | %.1f | %d | %s | %d |\n", name, b.sourceCount*(lastNumber-firstNumber+1), time.Since(startTime).Seconds(),
+	fmt.Printf("| %s | %d | %.1f | %d | %s | %d |\n", name, b.sourceCount*(lastNumber-firstNumber+1),
+		time.Since(startTime).Seconds(),
 		b.retryCount.Load()-startRetryCount, b.latencies.Summarize(), cluster.getPeakMemoryBytes()>>20)
 	return nil
 }
@@ -173,7 +179,9 @@ func (b *stormBenchmark) sendBatch(ctx context.Context, source, number int, isRe
 }
 
 // verifyRecordCount flushes the cluster and checks the number of records of the client's tenant.
-func verifyRecordCount(ctx context.Context, connection *client.Client, signal client.Signal, minCount, maxCount int64) error {
+func verifyRecordCount(
+	ctx context.Context, connection *client.Client, signal client.Signal, minCount, maxCount int64,
+) error {
 	if err := connection.Compact(ctx); err != nil {
 		return err
 	}

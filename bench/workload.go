@@ -58,7 +58,9 @@ func (w *workload) register(flags *pflag.FlagSet) {
 	flags.Uint64Var(&w.config.Seed, "seed", 1, "selects the fleet, the incidents and the requests")
 	flags.Float64Var(&w.config.Scale, "scale", loadgen.DefaultScale, "fraction of the full load")
 	flags.DurationVar(&w.window, "window", 15*time.Minute, "length of each window")
-	flags.DurationSliceVar(&w.baselineAges, "baseline-ages", []time.Duration{time.Hour, 7 * 24 * time.Hour, 21 * 24 * time.Hour},
+	flags.DurationSliceVar(&w.baselineAges, "baseline-ages", []time.Duration{
+		time.Hour, 7 * 24 * time.Hour, 21 * 24 * time.Hour,
+	},
 		"ages of the baselines; the youngest must be hot and the oldest cold")
 	flags.IntVar(&w.incidentCount, "incidents", 12, "number of simultaneous incidents")
 	flags.IntVar(&w.config.ServiceCount, "services", 0,
@@ -66,9 +68,12 @@ func (w *workload) register(flags *pflag.FlagSet) {
 	flags.IntVar(&w.gatewayCount, "gateways", 0, "send through this many simulated gateway Collectors per process")
 	flags.DurationSliceVar(&w.longWindows, "long-windows", nil,
 		"lengths for the case long, such as 1h,6h; the live range starts twice the longest earlier")
-	flags.StringVar(&w.originText, "baseline-origin", "", "RFC 3339 time from which --baseline-ages count (default: --start)")
-	flags.StringVar(&w.startText, "start", "", "RFC 3339 start of the live range (default: as long ago as the windows need)")
-	flags.StringSliceVar(&w.clientOptions.URLs, "url", nil, "node URLs of an existing cluster; its key is $EPOCHSTORE_API_KEY")
+	flags.StringVar(&w.originText,
+		"baseline-origin", "", "RFC 3339 time from which --baseline-ages count (default: --start)")
+	flags.StringVar(&w.startText,
+		"start", "", "RFC 3339 start of the live range (default: as long ago as the windows need)")
+	flags.StringSliceVar(&w.clientOptions.URLs, "url", nil,
+		"node URLs of an existing cluster; its key is $EPOCHSTORE_API_KEY")
 }
 
 func (w *workload) getRangeLength() time.Duration { return w.window + windowMargin }
@@ -109,11 +114,11 @@ func parseTimeFlag(name, text string, defaultTime time.Time) (time.Time, error) 
 	if text == "" {
 		return defaultTime, nil
 	}
-	parsed, err := time.Parse(time.RFC3339, text)
+	parsedTime, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return parsed, fmt.Errorf("--%s: %w", name, err)
+		return parsedTime, fmt.Errorf("--%s: %w", name, err)
 	}
-	return parsed, nil
+	return parsedTime, nil
 }
 
 // plan builds the fleet and the incidents. They start a third of a window before the first complete window ends.
@@ -122,7 +127,8 @@ func (w *workload) plan() error {
 	slices.Sort(w.baselineAges)
 	var errs [3]error
 	w.fleet, errs[0] = w.newFleet()
-	w.liveStart, errs[1] = parseTimeFlag("start", w.startText, time.Now().Add(-w.getHistoryLength()).Truncate(time.Second))
+	w.liveStart, errs[1] = parseTimeFlag("start", w.startText,
+		time.Now().Add(-w.getHistoryLength()).Truncate(time.Second))
 	w.baselineOrigin, errs[2] = parseTimeFlag("baseline-origin", w.originText, w.liveStart)
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
@@ -161,9 +167,11 @@ func (w *workload) planIncidents(onset time.Time) error {
 		for _, release := range incident.HarmlessReleases {
 			names = append(names, release.Service)
 		}
-		if requestRate >= minIncidentRequestRate && !intersects(names, calledServices) && !intersects(scope, changedServices) {
+		if requestRate >= minIncidentRequestRate && !intersects(names, calledServices) &&
+			!intersects(scope, changedServices) {
 			w.incidents = append(w.incidents, incident)
-			changedServices, calledServices = append(changedServices, names...), slices.Concat(calledServices, scope, names)
+			changedServices, calledServices = append(changedServices,
+				names...), slices.Concat(calledServices, scope, names)
 		}
 	}
 	return nil
@@ -173,7 +181,8 @@ func (w *workload) newRunOptions(start time.Time, endNanos int64, partition load
 	options := loadgen.RunOptions{Client: w.clientOptions, GatewayCount: w.gatewayCount}
 	options.Client.RetryTimeout = 0
 	options.GenerateOptions = loadgen.GenerateOptions{
-		Times: model.TimeRange{Start: start.UnixNano(), End: endNanos}, Partition: partition, CloseStreams: true, ConstantRate: true,
+		Times: model.TimeRange{Start: start.UnixNano(), End: endNanos}, Partition: partition,
+		CloseStreams: true, ConstantRate: true,
 	}
 	return options
 }
@@ -188,7 +197,8 @@ func (w *workload) sendBaselines(ctx context.Context, partition loadgen.Partitio
 	for _, age := range slices.Backward(w.baselineAges) {
 		start := w.baselineOrigin.Add(-age)
 		log.Printf("sending the baseline of age %s", age)
-		runner, err := loadgen.NewRunner(w.fleet, w.newRunOptions(start, start.Add(w.getRangeLength()).UnixNano(), partition))
+		runner, err := loadgen.NewRunner(w.fleet,
+			w.newRunOptions(start, start.Add(w.getRangeLength()).UnixNano(), partition))
 		if err != nil {
 			return err
 		}
@@ -207,7 +217,8 @@ func runWithLog(ctx context.Context, runner *loadgen.Runner) error {
 		var retryCount int64
 		for admission.Sleep(logContext, progressInterval) == nil {
 			report := runner.GetReport()
-			log.Printf("  load: generated %s; backlog %d batches", time.Duration(report.End-report.Start).Round(time.Second), report.BacklogBatches)
+			log.Printf("  load: generated %s; backlog %d batches",
+				time.Duration(report.End-report.Start).Round(time.Second), report.BacklogBatches)
 			if report.Retries > retryCount {
 				log.Printf("  load: %d retries; the last: %s", report.Retries-retryCount, report.LastRetryError)
 			}
@@ -258,7 +269,8 @@ func newLoadCommand() *cobra.Command {
 	}
 	load.register(command.Flags())
 	command.Flags().StringVar(&partitionText, "partition", "0/1", "index/count of the hosts to send")
-	command.Flags().BoolVar(&sendsBaselines, "baselines", false, "backfill the baselines instead of sending the live range")
+	command.Flags().BoolVar(&sendsBaselines, "baselines", false,
+		"backfill the baselines instead of sending the live range")
 	command.Flags().DurationVar(&duration, "duration", 25*time.Minute, "length of the live range")
 	command.Flags().DurationVar(&resendOffset, "resend-after", 0,
 		"time after --start at which every source resends its last 10 s at once")
@@ -271,7 +283,8 @@ func newLoadCommand() *cobra.Command {
 func verifyLoad(ctx context.Context, runner *loadgen.Runner) error {
 	report := runner.GetReport()
 	fmt.Printf("Acknowledged: %d points, %d spans, %d log lines; %d retries, %d recognized duplicates\n",
-		report.Signals[model.Metrics].Records, report.Signals[model.Traces].Records, report.Signals[model.Logs].Records, report.Retries, report.Duplicates)
+		report.Signals[model.Metrics].Records, report.Signals[model.Traces].Records, report.Signals[model.Logs].Records,
+		report.Retries, report.Duplicates)
 	if report.Freshness.Count > 0 {
 		fmt.Printf("Acknowledgement: %s\nFreshness: %s\n", report.AcknowledgementLatency, report.Freshness)
 	}
