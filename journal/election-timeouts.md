@@ -42,3 +42,10 @@ queue. We kept both. Raft's timers cannot vary per peer, so `timeouts.go` replac
 
 **Cost.** A machine that dies silently while it is overloaded is replaced after up to 10 s. A dead process is not affected, because a refused
 connection resets its timeout. One partition does not raise a timeout, since the second longest gap counts.
+
+## Votes before the first fsync
+
+Tests without ticks, which get one campaign, sometimes had no leader. Port reuse between parallel tests was a wrong
+guess: the failure recurred with reserved ports. A trace of every envelope, with 16 threads on 4 cores, showed pre-votes
+dropped because the boot's record was not yet durable. In production that delays an election after a restart on a slow
+disk. The outboxes now keep such messages. Waiting for the fsync in `Open` was rejected, since it would block on a full disk.

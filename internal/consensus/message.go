@@ -114,7 +114,12 @@ func (o *outbox) getSegments(sender stamp) [][]byte {
 	return o.segments
 }
 
+// flushOutboxes keeps the messages until the first fsync of this boot, before which the stamp has Position=0 and cannot
+// be sent. A dropped vote would cost an election timeout. isDiskStalled bounds the wait, and thereby the memory.
 func (h *Host) flushOutboxes() {
+	if h.witness.getStamp().Position == 0 && !h.isDiskStalled.Load() {
+		return
+	}
 	for _, box := range h.filledOutboxes {
 		h.flushOutbox(box)
 	}

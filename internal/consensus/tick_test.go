@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// startTicklessCluster returns a cluster whose first node leads, and in which only the test runs ticks.
-func startTicklessCluster(t *testing.T) *testCluster {
+// startLeaderlessCluster returns a cluster before its first election, in which only the test runs ticks.
+func startLeaderlessCluster(t *testing.T) *testCluster {
 	t.Helper()
 	c := startClusterWithTimeout(t, 3, 100*time.Hour)
 	for _, node := range c.nodes {
@@ -18,6 +18,13 @@ func startTicklessCluster(t *testing.T) *testCluster {
 			})
 		})
 	}
+	return c
+}
+
+// startTicklessCluster is startLeaderlessCluster after the election of its first node.
+func startTicklessCluster(t *testing.T) *testCluster {
+	t.Helper()
+	c := startLeaderlessCluster(t)
 	c.nodes[0].runTick()
 	c.waitForRoles()
 	c.waitUntil("both followers have acknowledged an append", func() bool {
@@ -102,4 +109,19 @@ func TestHandoverDoesNotWaitForStoppingVoters(t *testing.T) {
 	if c.nodes[0].checkReplica(func(r *replica) bool { return r.yieldLeadership(nil) }) {
 		t.Error("the leader started a transfer to a stopping voter")
 	}
+}
+
+func TestCampaignBeforeTheFirstFsyncIsNotLost(t *testing.T) {
+	c := startLeaderlessCluster(t)
+	host := c.nodes[0].host.Load()
+	c.waitUntil("no write is pending", func() bool {
+		return c.nodes[0].checkReplica(func(*replica) bool { return len(host.pendingWrites) == 0 })
+	})
+	durablePosition := host.witness.durablePosition.Swap(0)
+	c.nodes[0].runTick()
+	c.nodes[0].checkReplica(func(*replica) bool { // It runs in a later iteration than the tick.
+		host.witness.durablePosition.Store(durablePosition)
+		return true
+	})
+	c.waitForRoles()
 }
