@@ -79,7 +79,9 @@ func TestNamedGatewaySpansShards(t *testing.T) {
 	for deadline := time.Now().Add(16 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		page, err := connection.ListOrigins(t.Context(), client.OriginFilter{})
 		ignoredFields := cmpopts.IgnoreFields(client.Origin{}, "DelaySeconds", "CoveredThrough", "State")
-		if difference := cmp.Diff(expected, page.Origins, ignoredFields); err != nil || difference != "" {
+		// The order of the listing follows the states, which change with time.
+		byInstance := cmpopts.SortSlices(func(a, b client.Origin) bool { return a.Instance < b.Instance })
+		if difference := cmp.Diff(expected, page.Origins, ignoredFields, byInstance); err != nil || difference != "" {
 			t.Fatalf("a transfer caused error=%v or changed the origins:\n%s", err, difference)
 		}
 	}
