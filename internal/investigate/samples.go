@@ -56,6 +56,9 @@ func (a *analysis) contrastRecords(
 
 // contrastReceivers finds the instances of candidate that lack the requests of its failed calls.
 func (a *analysis) contrastReceivers(ctx context.Context, candidate *localize.Candidate) (attribution.Contrast, error) {
+	if a.scope.FindSymptom(candidate.Service, candidate.GetSymptom(), detect.Throughput) != nil {
+		return attribution.Contrast{}, nil // No control group remains.
+	}
 	request := query.Request{
 		Signal: model.Traces, Filter: report.FilterRequests(candidate.Service), GroupBy: []string{"resource.*"},
 		Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: query.MaxLimit,

@@ -368,7 +368,7 @@ func isMuchSlower(spans, others []localize.LabeledSpan, minRatio int64) bool {
 	duration, ownTime := getMedianTimes(spans)
 	otherDuration, otherOwnTime := getMedianTimes(others)
 	return duration >= minRatio*otherDuration+min(durationMargin, minRatio*otherDuration+durationMargin/5) ||
-		ownTime >= min(minRatio, 3)*otherOwnTime+ownMargin
+		ownTime >= (minRatio/2+1)*otherOwnTime+ownMargin
 }
 
 func getMedianTimes(spans []localize.LabeledSpan) (duration, ownTime int64) {

@@ -157,7 +157,7 @@ func (d *detector) fillLogRatio(getCount, getExposure func(cell int) int64) chan
 // findMissingTemplate adds the clearest informational template that has stopped while the requests that logged it go
 // on. Those requests are counted by the operation, or the remaining template, that the template follows most closely.
 func (d *detector) findMissingTemplate() {
-	const minCandidateStrength, minCorrelation, minRequestShare = 0.4, 0.9, 0.05
+	const minCandidateStrength, minCorrelation, minRequestShare = 0.4, 0.9, 0.02
 	var candidates []Symptom
 	var candidateCounts, references [][]int64
 	for _, template := range d.Summary.Templates {
