@@ -74,8 +74,15 @@ func (a *analysis) selectQueueWindows(isSmallTenant bool) callgraph.Windows {
 		}
 		return model.TimeRange{Start: max(times.Start, times.End-maxLengthNanos), End: times.End}
 	}
+	baseline := changepoint.Interval{End: timeline.CurrentStart}
+	if timeline.IsOpen {
+		// A backlog grows slowly, so the minutes just before the current window can have nearly the same delay.
+		const baselineAge = 45 * minute
+		end := max(a.getExtent().Start+2*maxLengthNanos, a.windows.current.Start-baselineAge)
+		baseline.End = timeline.FindCell(baseline, end)
+	}
 	return callgraph.Windows{
-		Baseline: selectEnd(changepoint.Interval{End: timeline.CurrentStart}, minute),
+		Baseline: selectEnd(baseline, minute),
 		Current:  selectEnd(timeline.GetCurrent(), 30*second),
 	}
 }

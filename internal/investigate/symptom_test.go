@@ -85,7 +85,7 @@ func TestANewInputThatAlwaysFailsIsACause(t *testing.T) {
 }
 
 func TestAConsumerThatFallsBehindIsACause(t *testing.T) {
-	fleet := testFleet{instrumentation: peerNames, window: 2 * testWindow, signals: []model.Signal{model.Traces}}
+	fleet := testFleet{instrumentation: peerNames, window: 15 * testWindow, signals: []model.Signal{model.Traces}}
 	var messages []blocktest.Row
 	fleet.changeRequests("cart", func(row blocktest.Row, _ bool) {
 		sentNanos, producerID := row["time"].(int64), fleet.random.Int64()
@@ -103,6 +103,7 @@ func TestAConsumerThatFallsBehindIsACause(t *testing.T) {
 	})
 	fleet.rows[model.Traces] = append(fleet.rows[model.Traces], messages...)
 	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("mailer")), "mailer service map[]")
+	checkCauses(t, fleet.analyzeRows(t, Request{Service: "mailer"}), "mailer service map[]")
 }
 
 func TestTheCauseIsFoundAtAnyAgeOfTheIncident(t *testing.T) {

@@ -107,6 +107,16 @@ func TestInvestigationsOnACluster(t *testing.T) {
 		t.Errorf("coverage=%v, expected the lagging log sources", skewedResult.Coverage)
 	}
 
+	t.Run("after max_wait the result states what is still missing", func(t *testing.T) {
+		waiting := request
+		waiting.Snapshot, waiting.MaxWait = "", "200ms"
+		result, err := store.Investigate(t.Context(), waiting)
+		requireSuccess(t, err)
+		if requireCause(t, result); len(result.Coverage) != len(skewedResult.Coverage) {
+			t.Errorf("coverage=%v, expected %v", result.Coverage, skewedResult.Coverage)
+		}
+	})
+
 	t.Run("max_wait waits for the late logs", func(t *testing.T) {
 		waiting := request
 		waiting.Snapshot, waiting.MaxWait = "", "60s"

@@ -364,10 +364,10 @@ func isHarmful(affected, others []localize.LabeledSpan) bool {
 // isMuchSlower reports whether the median of spans is minRatio times that of others, plus a margin: a small one in
 // their duration, or a larger one in their own time.
 func isMuchSlower(spans, others []localize.LabeledSpan, minRatio int64) bool {
-	const durationMargin, ownMargin = int64(5 * time.Millisecond), int64(25 * time.Millisecond)
+	const durationMargin, ownMargin = int64(3 * time.Millisecond), int64(25 * time.Millisecond)
 	duration, ownTime := getMedianTimes(spans)
 	otherDuration, otherOwnTime := getMedianTimes(others)
-	return duration >= minRatio*otherDuration+min(durationMargin, minRatio*otherDuration+durationMargin/5) ||
+	return duration >= minRatio*otherDuration+min(durationMargin, minRatio*otherDuration+durationMargin/3) ||
 		ownTime >= (minRatio/2+1)*otherOwnTime+ownMargin
 }
 

@@ -32,14 +32,16 @@ func (d *detector) examineTraffic() {
 		}
 	}
 	d.addObservation(symptom, d.Timeline.FindShift(rates, surgeTest))
-	if !drop.IsSignificant() || d.Timeline.GetDuration(drop.Cells) < minAbsence {
+	if !drop.IsSignificant() || d.Timeline.GetDuration(drop.Cells) < d.Timeline.LimitDuration(minAbsence) {
 		return
 	}
 	// Spans also stop when sampling changes or an exporter fails, so the other signals decide.
 	remainingShare, isKnown := d.measureOtherTraffic(&drop)
-	const minUnchangedShare = 0.7
+	const minUnchangedShare, minMissingZ = 0.7, 7
 	if isKnown && remainingShare >= minUnchangedShare {
-		d.findings.MissingSpans = d.Timeline.GetTimes(drop.Cells)
+		if drop.Z >= minMissingZ {
+			d.findings.MissingSpans = d.Timeline.GetTimes(drop.Cells)
+		}
 		return
 	}
 	symptom.Kind, symptom.IsProvisional = Throughput, !isKnown && d.Summary.Requests[drop.Cells.End-1].Count == 0
