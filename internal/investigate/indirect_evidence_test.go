@@ -217,3 +217,33 @@ func TestANamedFilterOfLogsNamesAHostWithoutWindows(t *testing.T) {
 		checkCauses(t, fleet.analyzeRows(t, Request{Service: "storefront", Symptom: symptom}), expected)
 	}
 }
+
+func TestMissingDataIsNotTheFaultOfTheCallerThatPassesOnThe404(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: testWindow}
+	fleet.generateRows()
+	for _, row := range fleet.rows[model.Traces] {
+		isOnPath := row["attr.peer.service"] == "tax" ||
+			(row["service"] == "tax" || row["service"] == "storefront") && row["kind"] == semconv.KindServer
+		if isOnPath && row["time"].(int64) >= fleet.getOnset() && row["trace_id"].([]byte)[15]%3 == 0 {
+			row["attr.http.response.status_code"] = 404
+		}
+	}
+	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "tax service map[]")
+}
+
+func TestABacklogConfirmsThatASilentConsumerIsDown(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: 2 * testWindow}
+	fleet.generateRows()
+	for timeNanos := testStart; timeNanos < fleet.getEnd(); timeNanos += second / 2 {
+		fleet.rows[model.Metrics] = append(fleet.rows[model.Metrics], blocktest.Row{
+			"time": timeNanos, "service": "kafka", "name": "kafka_consumergroup_lag",
+			"value": 2 * time.Duration(max(timeNanos-fleet.getOnset(), 0)).Seconds(),
+		})
+		if timeNanos < fleet.getOnset() {
+			fleet.rows[model.Traces] = append(fleet.rows[model.Traces], blocktest.Row{
+				"time": timeNanos, "service": "mailer", "kind": semconv.KindConsumer, "name": "process", "duration_ns": 1000,
+			})
+		}
+	}
+	checkSummary(t, fleet.analyzeRows(t, fleet.newRequest("")), report.VerdictCauseFound, "mailer is unavailable")
+}

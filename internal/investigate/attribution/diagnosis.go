@@ -299,7 +299,11 @@ func (d *Diagnosis) applyBadRequests(scope *localize.Scope) {
 	} else if callers := scope.Graph.ListCallers(server); len(callers) == 1 {
 		d.Service = callers[0]
 	}
-	if !d.applyRollout(scope, Contrast{}) && !isAbsent {
+	// A caller that rejects its own requests too only passes them on.
+	isPassedOn := slices.ContainsFunc(d.Links, func(link localize.Link) bool {
+		return link.Service == d.Service && link.Kind == detect.Rejections && !link.IsOutbound
+	})
+	if !d.applyRollout(scope, Contrast{}) && (!isAbsent || isPassedOn) {
 		d.Service = server
 	}
 }

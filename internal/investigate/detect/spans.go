@@ -155,12 +155,21 @@ func (d *detector) addSpanSymptom(
 	symptom Symptom, cells []summary.SpanCell, shift changepoint.Shift, maxSeverity float64,
 ) {
 	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(cells, &shift)
-	if symptom.Kind == Failures && !symptom.IsOutbound {
-		// The totals dilute the failures of one version or host, which only the details show.
-		const maxDilution = 2
-		d.findings.Score = max(d.findings.Score, min(maxDilution*shift.Effect, shift.Z/failureTest.MinZ))
+	if symptom.Kind == Failures && !symptom.IsOutbound && d.Summary.Operations == nil && shift.Z > 0 {
+		d.scoreOwnFailures(&shift)
 	}
 	d.addSymptom(symptom, shift, maxSeverity)
+}
+
+// scoreOwnFailures selects the service for details if the failures of one version or host can be in shift. The totals
+// dilute those, and mix them with the failures that the service inherits.
+func (d *detector) scoreOwnFailures(shift *changepoint.Shift) {
+	const maxDilution = 2
+	requests, calls := d.Summary.Requests, d.Summary.Calls
+	own := d.Timeline.MeasureShift(d.fillSeries(func(cell int) (float64, float64) {
+		return float64(max(0, requests[cell].FailureCount-calls[cell].FailureCount)), float64(requests[cell].Count)
+	}), failureTest, shift)
+	d.findings.Score = max(d.findings.Score, own.Strength, min(maxDilution*shift.Effect, shift.Z/failureTest.MinZ))
 }
 
 func (d *detector) getSpanRate(cells []summary.SpanCell, shift *changepoint.Shift) float64 {

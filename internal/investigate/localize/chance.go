@@ -16,8 +16,8 @@ const (
 	maxWeakServices = 3
 	// maxWeakSpanCount is the size of a service, in current spans, from which a real fault would be significant.
 	maxWeakSpanCount = 5000
-	// rolloutDeviance is the prior of a version's series, of which a scope has far fewer than of the others.
-	rolloutDeviance = 4
+	// rolloutFactor is the prior of a version's series, of which a scope has far fewer than of the others.
+	rolloutFactor = 4.0 / 3
 	// steadyDeviance is the prior of the kinds other than burstyKinds, whose tests overstate the variance.
 	steadyDeviance = 6
 )
@@ -39,7 +39,7 @@ func getDeviance(symptom *detect.Symptom) float64 {
 	case symptom.Kind == detect.Named, symptom.Signal == model.Metrics && symptom.Measure != detect.MeasureShare:
 		return math.Inf(1)
 	case symptom.Version != "":
-		return symptom.Z*symptom.Z + rolloutDeviance
+		return symptom.Z * symptom.Z * rolloutFactor
 	case symptom.IsSignificant() && !slices.Contains(burstyKinds, symptom.Kind):
 		return symptom.Z*symptom.Z + steadyDeviance
 	default:

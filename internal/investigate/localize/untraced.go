@@ -33,9 +33,18 @@ func (l *localizer) assignUntraced(symptoms []*detect.Symptom) {
 
 // confirmSilence takes the end of the metrics of a service for an outage if failures began at that time in a caller or,
 // without known callers, in any service. Several services that end together have more likely lost their collector.
+// A backlog confirms the silence of a consumer.
 func (s *Scope) confirmSilence() {
 	const maxOffset, outageSeverity = 90 * time.Second, 0.7
 	symptoms := s.ListSymptoms()
+	for _, silence := range symptoms {
+		if silence.IsSilence() && s.Services[silence.Service].IsConsumer &&
+			slices.ContainsFunc(symptoms, func(harm *detect.Symptom) bool {
+				return harm.Kind == detect.Lag && Coincide(harm, silence)
+			}) {
+			silence.Kind, silence.IsProvisional, silence.Severity = detect.Unavailable, false, outageSeverity
+		}
+	}
 	silences := slices.DeleteFunc(slices.Clone(symptoms), func(symptom *detect.Symptom) bool {
 		return !symptom.IsSilence() || symptom.Signal != model.Metrics
 	})

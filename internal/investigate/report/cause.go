@@ -181,6 +181,12 @@ func (p *CausePlan) describeOnset(cause *Cause) string {
 	return p.describeFault() + since + formatClock(cause.Onset.UnixNano()) + "."
 }
 
+// isRefuted reports whether only a sample supports the cause, and all records together are no worse than before.
+func (p *CausePlan) isRefuted() bool {
+	figure, clause := p.fault[0].evaluate()
+	return p.diagnosis.IsProvisional() && len(p.diagnosis.Trails) > 0 && clause != "" && figure.Current <= figure.Baseline
+}
+
 func (p *CausePlan) listEvidence(snapshotID string) (evidence []Evidence, _ error) {
 	for _, q := range p.Queries {
 		if len(q.Rows) == 0 {

@@ -45,6 +45,9 @@ func (a *Analysis) BuildResult() (*Result, error) {
 		if err != nil {
 			return nil, err
 		}
+		if plan.isRefuted() {
+			continue
+		}
 		if len(cause.Evidence) == 0 {
 			a.Unexplained = append(a.Unexplained, plan.impactSymptom)
 			continue
@@ -236,7 +239,9 @@ func (a *Analysis) findObstacle() string {
 	if len(a.Unexplained) > 0 {
 		event := newEvent(a.Scope, a.Unexplained[0])
 		reason := "No cause has evidence in the covered data."
-		if a.Unexplained[0].IsTooRecent {
+		if a.Unexplained[0].IsSilence() {
+			reason = "No other service shows whether it is down."
+		} else if a.Unexplained[0].IsTooRecent {
 			reason = "That is too recent to tell from a burst. Run again in 30 s."
 		}
 		return fmt.Sprintf("From %s, %s %s", formatClock(event.Time.UnixNano()), event.Summary, reason)
