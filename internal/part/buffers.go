@@ -54,6 +54,7 @@ var (
 	// Growing a new file buffer costs as much as compressing into it.
 	freeFileBuffers = make(freeList[[]byte], 3)
 	cursorArenas    = sync.Pool{New: func() any { return new(arena) }}
+	mergedBodies    sync.Pool // Of *logbody.Bodies.
 )
 
 const (

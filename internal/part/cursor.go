@@ -48,12 +48,6 @@ func newCursor(reader MergeInput, options *MergeOptions) *cursor {
 	return c
 }
 
-// releaseMemory lets a later merge reuse the memory of c.
-func (c *cursor) releaseMemory() {
-	c.memory.spareBodies = nil // They refer to the bytes of their part.
-	cursorArenas.Put(c.memory)
-}
-
 func (c *cursor) selectServices(info *BlockInfo) []ServiceRows {
 	return slices.DeleteFunc(slices.Clone(info.Services), func(rows ServiceRows) bool {
 		return c.options.Select != nil && !c.options.Select(info.Tenant, info.Signal, rows.Service)
@@ -109,6 +103,9 @@ func (c *cursor) advance(ctx context.Context) error {
 func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	info := &c.reader.blocks[blockIndex]
 	c.memory.reset()
+	if c.memory.spareBodies == nil && info.Signal == model.Logs {
+		c.memory.spareBodies, _ = mergedBodies.Get().(*logbody.Bodies)
+	}
 	rows, err := c.selectRows(ctx, blockIndex)
 	if err != nil || len(rows) == 0 {
 		return err

@@ -72,7 +72,7 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 	}
 	defer func() {
 		for _, current := range cursors {
-			current.releaseMemory()
+			cursorArenas.Put(current.memory)
 		}
 	}()
 	m := merger{targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics), bodies: bodySources{}}
@@ -105,8 +105,7 @@ type merger struct {
 	emit        func(File) error
 	yield       func() error
 	pending     *block.Builder
-	bodies      bodySources       // Of pending.
-	freeBodies  []*logbody.Bodies // Neither pending nor a cursor refers to them.
+	bodies      bodySources // Of pending.
 	cursors     []*cursor
 	bodyBytes   int
 	firstKey    rowKey // Of pending.
@@ -129,9 +128,6 @@ func (m *merger) mergePartition(ctx context.Context, times model.TimeRange) erro
 		current := queue[0]
 		if err := m.addRun(ctx, current); err != nil {
 			return err
-		}
-		if last := len(m.freeBodies) - 1; last >= 0 && current.memory.spareBodies == nil && current.isAtBlockEnd() {
-			current.memory.spareBodies, m.freeBodies = m.freeBodies[last], m.freeBodies[:last]
 		}
 		if err := cmp.Or(current.advance(ctx), m.yield()); err != nil {
 			return err
@@ -206,8 +202,8 @@ func (m *merger) writePending() error {
 	err := m.getOutput().appendRows(&rows, m.bodies)
 	m.pending.Reset()
 	for id, bodies := range m.bodies {
-		if m.cursors[int(id)%len(m.cursors)].bodies != bodies && len(m.freeBodies) < len(m.cursors) {
-			m.freeBodies = append(m.freeBodies, bodies)
+		if m.cursors[int(id)%len(m.cursors)].bodies != bodies {
+			mergedBodies.Put(bodies)
 		}
 	}
 	m.bodies, m.bodyBytes = bodySources{}, 0

@@ -105,6 +105,9 @@ func (s *serverConnection) startCall(header frameHeader, payload []byte, isBorro
 			response, err = t.dispatchCall(ctx, s.peer, header.method, reader.Remaining())
 		}
 		s.writeResult(header.callID, response, err)
+		if _, isPooled := t.poolingMethods.Load(header.method); isPooled && response != nil {
+			releasePayloadBuffer(response)
+		}
 		if isBorrowed {
 			releasePayloadBuffer(payload)
 		}

@@ -91,6 +91,7 @@ type Transport struct {
 	payloadBytes   *prometheus.CounterVec
 
 	borrowingMethods sync.Map // The set of the methods of HandleBorrowed.
+	poolingMethods   sync.Map // The names given to HandlePooled.
 
 	mutex           sync.RWMutex
 	handlers        map[string]Handler
@@ -152,6 +153,15 @@ func (t *Transport) HandleBorrowed(method string, handler Handler) {
 	t.borrowingMethods.Store(method, struct{}{})
 	t.Handle(method, handler)
 }
+
+// HandlePooled is Handle for a handler whose response is nil or a result of AllocateResponse, which it does not retain.
+func (t *Transport) HandlePooled(method string, handler Handler) {
+	t.poolingMethods.Store(method, struct{}{})
+	t.Handle(method, handler)
+}
+
+// AllocateResponse returns a buffer with unspecified contents, for a handler of HandlePooled.
+func AllocateResponse(sizeBytes int) []byte { return getPayloadBuffer(sizeBytes) }
 
 // HandleMessage registers the receiver of Send for method.
 func (t *Transport) HandleMessage(method string, handler MessageHandler) {

@@ -77,7 +77,7 @@ func GetObjectKey(id model.CopyID) string {
 }
 
 func (s *Store) registerHandlers() {
-	s.transport.Handle(readMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
+	s.transport.HandlePooled(readMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
 		header, _, err := decodeChunk(request)
 		if err != nil {
 			return nil, err
@@ -86,7 +86,7 @@ func (s *Store) registerHandlers() {
 			return nil, model.Errorf(model.CodeInvalidArgument, "read length=%d exceeds %d",
 				header.SizeBytes, chunkBytes)
 		}
-		return s.readLocalCopy(header.Copy, header.Offset, make([]byte, header.SizeBytes))
+		return s.readLocalCopy(header.Copy, header.Offset, rpc.AllocateResponse(int(header.SizeBytes)))
 	})
 	s.transport.HandleBorrowed(writeMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
 		header, chunk, err := decodeChunk(request)
