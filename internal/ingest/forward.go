@@ -78,6 +78,7 @@ func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte
 
 func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 	buffer = wire.AppendUvarints(buffer, uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding), uint64(batch.JSONBytes))
+	buffer = append(buffer, wire.EncodeFlags(batch.IsPredicted))
 	return append(batch.Metadata.AppendEncoded(buffer), batch.Body...)
 }
 
@@ -86,8 +87,11 @@ func decodeRoutedBatch(encoded []byte) (*routedBatch, error) {
 	reader := wire.NewReader(encoded)
 	batch := &routedBatch{
 		Shard: model.ShardID(reader.ReadUvarint()), Format: otlp.Format(reader.ReadUvarint()), Encoding: otlp.Encoding(reader.ReadUvarint()),
-		JSONBytes: int64(reader.ReadUvarint()), Metadata: shard.ReadMetadata(&reader), Body: reader.Remaining(),
+		JSONBytes: int64(reader.ReadUvarint()),
 	}
+	reader.ReadFlags(&batch.IsPredicted)
+	batch.Metadata = shard.ReadMetadata(&reader)
+	batch.Body = reader.Remaining()
 	return batch, reader.Err()
 }
 

@@ -92,6 +92,9 @@ func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed 
 	}
 	payload.Options.Reserve = ticket.Reserve
 	err = s.decompress(ctx, ticket, routed, nil, func(decompressed []byte) error {
+		if err := routed.verifySource(decompressed); err != nil {
+			return err
+		}
 		if err := s.rates.consume(stream.Tenant, stream.Signal, cmp.Or(routed.JSONBytes, int64(len(decompressed)))); err != nil {
 			return err
 		}

@@ -35,7 +35,9 @@ type routedBatch struct {
 	// JSONBytes is the decompressed size of the request if that was JSON. It replaces the protobuf size in the rate.
 	JSONBytes int64
 	Body      []byte
-	isRelayed bool // See detectRelay.
+	// IsPredicted reports that the source is from sourceHints, so that the leader must verify it.
+	IsPredicted bool
+	isRelayed   bool // See detectRelay.
 }
 
 func validateRequest(request *Request) error {
@@ -59,7 +61,7 @@ func validateRequest(request *Request) error {
 }
 
 // route validates a request and finds its source and shard. An exact retry gets the same shard in any encoding.
-func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, error) {
+func (s *Service) route(ctx context.Context, request *Request, canPredict bool) (*routedBatch, error) {
 	if err := validateRequest(request); err != nil {
 		return nil, err
 	}
@@ -86,11 +88,18 @@ func (s *Service) route(ctx context.Context, request *Request) (*routedBatch, er
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
 	}
 	needsPayload := request.IsJSON || request.Source == "" || batch.isCompressible()
-	if !needsPayload && batch.isUnordered() && batch.Encoding == otlp.EncodingGzip {
+	isPredictable := request.Source == "" && !request.IsJSON && batch.Encoding != otlp.EncodingIdentity
+	switch {
+	case isPredictable && canPredict && s.sourceHints.predictSource(request, batch):
+		batch.IsPredicted = true
+	case !needsPayload && batch.isUnordered() && batch.Encoding == otlp.EncodingGzip:
 		batch.inspectGzip(shardCount)
-	} else if needsPayload || (batch.isUnordered() && batch.canReachSpreadSize()) {
+	case needsPayload || (batch.isUnordered() && batch.canReachSpreadSize()):
 		if err := s.inspectPayload(ctx, batch, request.IsJSON, shardCount); err != nil {
 			return nil, err
+		}
+		if isPredictable {
+			s.sourceHints.recordSource(request, batch)
 		}
 	}
 	if !batch.Metadata.IsShared || batch.Metadata.IsAnonymous {

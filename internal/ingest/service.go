@@ -41,6 +41,8 @@ type Request struct {
 	Encoding otlp.Encoding
 	Body     []byte // Not retained after Write returns.
 
+	RemoteAddress string // Identifies the connection. It affects only speed.
+
 	Source       string // Empty derives it from the payload.
 	Session      string
 	Sequence     uint64 // Zero if the sender has no counter.
@@ -80,6 +82,7 @@ type Service struct {
 	options       Options
 	windows       sync.Map // Of *congestionWindow by model.ShardID.
 	activeTenants activeTenants
+	sourceHints   sourceHints
 	jitters       retryJitters
 	rates         *rateLimiter
 	series        *seriesLimiter
@@ -91,7 +94,7 @@ func NewService(options Options) *Service {
 	if options.GetTenant == nil {
 		options.GetTenant = new(config.Default()).GetTenant
 	}
-	s := &Service{options: options}
+	s := &Service{options: options, sourceHints: newSourceHints()}
 	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) }, s.broadcastUsage)
 	s.startSeriesLimiter()
 	s.metrics = newMetrics(s)
@@ -145,16 +148,24 @@ func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal,
 // Write stores a batch and returns once it is durable on two nodes.
 func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	startedAt := time.Now()
-	batch, err := s.route(ctx, &request)
-	if err != nil {
-		return Result{}, s.refuse(request.Tenant, request.Signal, err)
-	}
-	result, err := s.deliver(ctx, batch)
+	result, err := s.routeAndDeliver(ctx, &request, true)
 	if err != nil {
 		return Result{}, s.refuse(request.Tenant, request.Signal, err)
 	}
 	s.metrics.observeAcknowledgement(request.Signal, result.Duplicate, startedAt)
 	return result, nil
+}
+
+func (s *Service) routeAndDeliver(ctx context.Context, request *Request, canPredict bool) (Result, error) {
+	batch, err := s.route(ctx, request, canPredict)
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := s.deliver(ctx, batch)
+	if batch.IsPredicted && model.HasCode(err, model.CodeMoved) {
+		return s.routeAndDeliver(ctx, request, false)
+	}
+	return result, err
 }
 
 // refuse counts a refusal and returns it as a *model.Error. Jitter spreads the retries of senders that were refused together.

@@ -79,7 +79,7 @@ var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
 func (h *handler) storeBatch(
 	writer http.ResponseWriter, request *http.Request, batch ingest.Request, bodySize int64,
 ) (ingest.Result, error) {
-	batch.Tenant = api.GetTenant(request)
+	batch.Tenant, batch.RemoteAddress = api.GetTenant(request), request.RemoteAddr
 	if err := parseBatchHeaders(request.Header, &batch); err != nil {
 		return ingest.Result{}, err
 	}

@@ -109,6 +109,7 @@ func (i *decodingIngester) expectLastRequest(t *testing.T, expected ingest.Reque
 	t.Helper()
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	expected.RemoteAddress = i.lastRequest.RemoteAddress
 	if difference := cmp.Diff(expected, i.lastRequest); difference != "" {
 		t.Errorf("request (-expected +actual):\n%s", difference)
 	}
