@@ -60,6 +60,7 @@ type classQueue struct {
 type slot struct {
 	request         *Request
 	sliceStartNanos atomic.Int64 // Also read without the mutex.
+	low             bool
 	hasStarted      bool
 	isHeld          bool
 	isQueued        bool
@@ -74,6 +75,7 @@ func newScheduler(processorCount, threadCount int64) *scheduler {
 	}
 	// Decoding does not yield, so no tenant gets all the slots.
 	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
+	go s.watch()
 	return s
 }
 
