@@ -72,7 +72,7 @@ func (c Class) String() string { return policies[c].name }
 
 // Options configures a Controller.
 type Options struct {
-	ProcessorCount int                   // Default GetProcessorCount.
+	ProcessorCount int                   // Default GOMAXPROCS.
 	MemoryBytes    int64                 // The size of the pool. Default 4 GiB.
 	Registerer     prometheus.Registerer // Optional.
 }
@@ -87,10 +87,8 @@ type Controller struct {
 
 // NewController returns a Controller. It starts no goroutine.
 func NewController(options Options) *Controller {
-	processorCount := cmp.Or(options.ProcessorCount, GetProcessorCount())
-	threadCount := cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0))
 	c := &Controller{
-		scheduler: newScheduler(int64(processorCount), int64(threadCount)),
+		scheduler: newScheduler(int64(cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)))),
 		memory:    newMemoryPool(cmp.Or(options.MemoryBytes, 4<<30)),
 		retries:   tokenBucket{capacity: retryBurstCount, tokensPerSecond: retriesPerSecond},
 		hedges:    tokenBucket{capacity: hedgeBurstCount, tokensPerSecond: hedgesPerSecond},

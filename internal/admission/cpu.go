@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 )
 
@@ -22,13 +23,11 @@ func Run(ctx context.Context, work func(ctx context.Context) error) (err error) 
 		return work(ctx)
 	}
 	slots, running := parent.request.controller.scheduler, *parent
-	running.Context, running.slot = ctx, &slot{request: parent.request, low: expMode.Load() != 0 && policies[parent.request.class].isQuery}
+	running.Context, running.slot = ctx, &slot{request: parent.request}
 	defer slots.release(running.slot, true)
 	if err := slots.acquire(ctx, running.slot); err != nil {
 		return err
 	}
-	running.slot.enter(true)
-	defer running.slot.leave()
 	return work(&running)
 }
 
@@ -56,7 +55,6 @@ func (s *scope) yield(ctx context.Context) error {
 	if slots.getSliceAge(s.slot, slots.getTime()) < sliceDuration {
 		return nil
 	}
-	defer s.slot.enter(s.slot.leave())
 	return slots.acquire(ctx, s.slot)
 }
 
@@ -71,17 +69,16 @@ type Suspension struct {
 // RPC calls, object store requests, waits for a cache's computation and all waits of this package do so themselves.
 func Suspend(ctx context.Context) Suspension {
 	held := getScope(ctx).slot
-	was := held != nil && held.leave()
 	if held != nil {
 		held.request.controller.scheduler.release(held, false)
 	}
-	return Suspension{ctx, held, was}
+	return Suspension{ctx, held, held != nil && setSlotHolder(false)}
 }
 
 // Resume waits for the slot again, or until the context ends. The goroutine that called Suspend calls it.
 func (s Suspension) Resume() {
 	if s.slot != nil {
-		defer s.slot.enter(s.wasHolder)
+		setSlotHolder(s.wasHolder)
 		s.slot.request.controller.scheduler.resume(s.ctx, s.slot)
 	}
 }
@@ -117,5 +114,5 @@ func GetSlotCount(ctx context.Context) int {
 	if controller := getScope(ctx).request.controller; controller != nil {
 		return int(controller.scheduler.sharedSlotCount)
 	}
-	return GetProcessorCount()
+	return runtime.GOMAXPROCS(0)
 }

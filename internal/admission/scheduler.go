@@ -29,12 +29,12 @@ var IngestQueueLimits = QueueLimits{
 	Resource: "committing batches", MaxStandingDelay: 500 * time.Millisecond, Timeout: 2 * time.Second,
 }
 
-// scheduler grants the CPU slots. The classes below Ingest share fewer slots than Go has threads, so that Raft and the
-// network find an idle one. Ingest does not wait for those slots, and displaces them.
+// scheduler grants the CPU slots. Go's scheduler has no priorities, and polls the network only every 10 ms unless a
+// processor is idle. So the classes below Ingest share fewer slots than there are processors, and Ingest, which does
+// not wait for them, also displaces them.
 type scheduler struct {
 	processorCount  int64
 	sharedSlotCount int64
-	hasSpareThreads bool
 	origin          time.Time // Of the monotonic times below.
 
 	rescheduledAtNanos atomic.Int64
@@ -60,7 +60,6 @@ type classQueue struct {
 type slot struct {
 	request         *Request
 	sliceStartNanos atomic.Int64 // Also read without the mutex.
-	low             bool
 	hasStarted      bool
 	isHeld          bool
 	isQueued        bool
@@ -68,14 +67,12 @@ type slot struct {
 	suspendCount    int
 }
 
-func newScheduler(processorCount, threadCount int64) *scheduler {
+func newScheduler(processorCount int64) *scheduler {
 	s := &scheduler{
-		processorCount: max(processorCount, 2), sharedSlotCount: max(min(processorCount, threadCount*3/4), 1),
-		hasSpareThreads: threadCount > processorCount, origin: time.Now(),
+		processorCount: max(processorCount, 2), sharedSlotCount: max(processorCount*3/4, 1), origin: time.Now(),
 	}
 	// Decoding does not yield, so no tenant gets all the slots.
 	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
-	go s.watch()
 	return s
 }
 
@@ -128,10 +125,9 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	if target.request.class == Ingest {
 		limits = IngestQueueLimits
 	}
-	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms
-	// unless a spare thread takes it.
+	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms.
 	now := int64(s.getTime())
-	if !s.hasSpareThreads && target.request.class > Flush && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
+	if target.request.class > Flush && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
 		s.rescheduledAtNanos.Store(now)
 		defer runtime.Gosched()
 	}

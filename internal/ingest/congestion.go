@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"math"
+	"runtime"
 	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
@@ -79,11 +80,9 @@ func (w *congestionWindow) getTenantWindow(tenant string) int64 {
 }
 
 func hasRunnableBacklog() bool {
-	samples := []runtimemetrics.Sample{
-		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"},
-	}
+	samples := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	runtimemetrics.Read(samples)
-	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > 2*uint64(admission.GetProcessorCount())
+	return samples[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
 }
 
 // acquire returns nil once a batch of tenant holds a slot of w.queue.

@@ -8,7 +8,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/fileutil"
@@ -38,9 +37,6 @@ func Run(ctx context.Context, options Options) error {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 		debug.SetMemoryLimit(options.MemoryBytes / 100 * runtimeMemoryPercent)
-	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		admission.AddSpareThreads()
 	}
 	part.LimitSpareBuffers(options.MemoryBytes / 100 * spareBufferPercent)
 	fileutil.GrowDescriptorTable()

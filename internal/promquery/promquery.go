@@ -7,6 +7,7 @@ package promquery
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +70,7 @@ func NewEngine(source *query.Engine, options Options) *Engine {
 		}),
 		slots: admission.NewSemaphore(admission.SemaphoreOptions{
 			QueueLimits: admission.QueueLimits{Resource: "PromQL", MaxStandingDelay: maxQueueDelay},
-			Capacity:    int64(max(8, admission.GetProcessorCount())),
+			Capacity:    int64(max(8, runtime.GOMAXPROCS(0))),
 		}),
 		conflicts: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "epochstore_promql_conflicting_samples_total",

@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
@@ -92,8 +92,7 @@ func NewManager(options Options) *Manager {
 	options.MaxStreamsPerTenant = cmp.Or(options.MaxStreamsPerTenant, 200_000)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	m := &Manager{
-		options: options, gapTimeout: gapTimeout,
-		flushSlots: semaphore.NewWeighted(int64(max(2, admission.GetProcessorCount()/2))),
+		options: options, gapTimeout: gapTimeout, flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		batchIndex: batchIndex{options.Catalog, options.Store, cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20))},
 		replicas:   map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
 	}
