@@ -79,6 +79,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Symptoms in metrics, and ranking without traces](metric-symptoms.md)
 - [One package for the telemetry conventions](conventions.md)
 - [Rollups as a materialized view with owners](rollups.md)
+- [Rollups through restarts, backfills and the loss of a machine](rollup-recovery.md)
 - [Raw reads that follow the incidents](shared-raw-reads.md)
 - [The investigation method](investigation-method.md) ([superseded](symptom-first.md))
 - [False causes in large fleets and short windows](false-causes.md) ([superseded](symptom-first.md))
