@@ -50,7 +50,8 @@ func (a *analysis) selectUndatedTables(service *detect.Findings) (tables summary
 		model.Logs: summary.Templates | summary.Operations,
 	}
 	for _, change := range slices.Concat(service.Symptoms, service.Observations) {
-		if change.HasOnset || hasTracedHarm && change.Signal != model.Traces && change.Kind != detect.Traffic {
+		if change.HasOnset && !a.scope.NeedsEarlierCells(&change) ||
+			hasTracedHarm && change.Signal != model.Traces && change.Kind != detect.Traffic {
 			continue
 		}
 		tables |= tablesBySignal[change.Signal]

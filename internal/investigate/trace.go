@@ -68,7 +68,7 @@ func (a *analysis) traceGroups(ctx context.Context, groups []localize.Group) (tr
 
 // traceGroup returns trails in the order of the symptoms of group.
 func (a *analysis) traceGroup(ctx context.Context, group *localize.Group) (traceResult, error) {
-	if len(group.Services) == 0 {
+	if len(group.Services) == 0 || !a.scope.IsWorthSampling(group) {
 		return traceResult{}, nil
 	}
 	request, symptoms := a.scope.BuildTraceRequest(group)

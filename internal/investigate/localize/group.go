@@ -2,6 +2,7 @@ package localize
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -57,6 +58,25 @@ func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 		s.sizeSample(&groups[index], maxSpanCount/min(float64(index+1), 8))
 	}
 	return groups
+}
+
+// IsWorthSampling is false if each symptom of group is provisional, and is either a burst that has ended, or coincides
+// with clear harm of its kind in a service that it calls.
+func (s *Scope) IsWorthSampling(group *Group) bool {
+	return slices.ContainsFunc(group.Symptoms, func(symptom *detect.Symptom) bool {
+		if !symptom.IsProvisional {
+			return true
+		}
+		if !symptom.IsOngoing && s.Timeline.GetDuration(symptom.Cells) < s.Timeline.LimitDuration(time.Minute) {
+			return false
+		}
+		hasClearHarm := func(callee string) bool {
+			harm := s.FindSymptom(callee, symptom, symptom.Kind)
+			return harm != nil && !harm.IsProvisional
+		}
+		return symptom.Host+symptom.Version != "" ||
+			!slices.ContainsFunc(s.Graph.ListDownstream(symptom.Service)[1:], hasClearHarm)
+	})
 }
 
 // isSameHarm reports whether two symptoms are of one kind in the requests of one service at the same time.

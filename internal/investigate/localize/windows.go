@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
@@ -47,14 +48,27 @@ func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64
 		windows.Baseline.Start += int64(duration % (4 * time.Minute))
 	}
 	if !s.Timeline.IsOpen {
-		windows.Baseline = alignWindow(windows.Baseline, baselineTimes)
+		windows.Baseline = fitWholeMinutes(alignWindow(windows.Baseline, baselineTimes), baselineTimes)
 	}
 	if isUnanchored {
 		// The newest rows are in many small parts, which cost far more to read.
-		currentTimes.End -= int64(2 * time.Minute)
-		windows.Current = alignWindow(windows.Current, currentTimes)
+		older := model.TimeRange{Start: currentTimes.Start, End: currentTimes.End - int64(2*time.Minute)}
+		windows.Current = fitWholeMinutes(alignWindow(windows.Current, older), currentTimes)
+	} else if s.isEstablished(symptom) {
+		windows.Current = fitWholeMinutes(windows.Current, currentTimes)
 	}
 	return windows
+}
+
+// isEstablished reports whether symptom is so clear and so long that its first and last seconds add nothing. Those of
+// a rollout do, because they can be the only ones with both versions.
+func (s *Scope) isEstablished(symptom *detect.Symptom) bool {
+	if !symptom.IsOngoing || symptom.Z < minOnsetZ || s.Timeline.GetDuration(symptom.Cells) < 2*time.Minute {
+		return false
+	}
+	return !slices.ContainsFunc(s.Graph.ListDownstream(symptom.Service), func(name string) bool {
+		return s.Services[name] != nil && len(s.Services[name].Rollouts) > 0
+	})
 }
 
 // SelectSampleWindows is SelectWindows for a sample that locates or attributes symptom, and that no result cites. Its
@@ -88,10 +102,19 @@ func (s *Scope) SelectSampleWindows(
 	return windows
 }
 
+// minOnsetZ is the z-score from which the onset of a symptom is certain enough to sample the time before it.
+const minOnsetZ = 10
+
+// NeedsEarlierCells reports whether the samples of symptom would use the time before its onset, if the Timeline had it.
+func (s *Scope) NeedsEarlierCells(symptom *detect.Symptom) bool {
+	const neededDuration = 140 * time.Second // A whole minute, and a margin before the onset.
+	before := changepoint.Interval{First: s.Timeline.CurrentStart, End: symptom.Cells.First}
+	return symptom.IsTraceable() && symptom.Z >= minOnsetZ && s.Timeline.GetDuration(before) < neededDuration
+}
+
 // findTimeBeforeOnset returns an empty range if the onset is unknown or uncertain. It uses the clearest series with the
 // harm of symptom, because noise can delay the onset of a sparse one.
 func (s *Scope) findTimeBeforeOnset(symptom *detect.Symptom) model.TimeRange {
-	const minZ = 10
 	clearest := symptom
 	for index := range s.Services[symptom.Service].Symptoms {
 		if other := &s.Services[symptom.Service].Symptoms[index]; other.Z > clearest.Z && isSameHarm(other, symptom) {
@@ -99,7 +122,7 @@ func (s *Scope) findTimeBeforeOnset(symptom *detect.Symptom) model.TimeRange {
 		}
 	}
 	switch {
-	case clearest.Z < minZ || s.Timeline.IsOpen:
+	case clearest.Z < minOnsetZ || s.Timeline.IsOpen:
 		return model.TimeRange{}
 	case !clearest.BeforeOnset.IsEmpty() || !clearest.HasOnset:
 		return clearest.BeforeOnset
@@ -159,6 +182,18 @@ func alignWindow(window, limits model.TimeRange) model.TimeRange {
 		}
 	}
 	return window
+}
+
+// fitWholeMinutes returns the whole minutes of limits that are nearest to window, unless they are under half as long.
+func fitWholeMinutes(window, limits model.TimeRange) model.TimeRange {
+	const step = int64(time.Minute)
+	first, end := -model.FloorTime(-limits.Start, step), model.FloorTime(limits.End, step)
+	length := min(model.FloorTime(window.End-window.Start, step), end-first)
+	if length <= 0 || 2*length < window.End-window.Start {
+		return window
+	}
+	start := min(max(model.FloorTime(window.Start, step), first), end-length)
+	return model.TimeRange{Start: start, End: start + length}
 }
 
 // RoundToPowerOfTwo returns the power of two in (0.8, 1.6] times the positive value.
