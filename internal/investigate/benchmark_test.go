@@ -51,6 +51,18 @@ func generatePieces(t testing.TB, times model.TimeRange) map[string][]summary.Pi
 	return pieces
 }
 
+func divideIntoChunks(grids summary.Grids) (divided summary.Grids) {
+	for _, grid := range grids {
+		for first := 0; first < grid.CellCount; first += summary.MaxChunkCells {
+			divided = append(divided, summary.Grid{
+				StartNanos: grid.StartNanos + int64(first)*grid.StepNanos, StepNanos: grid.StepNanos,
+				CellCount: min(grid.CellCount-first, summary.MaxChunkCells),
+			})
+		}
+	}
+	return divided
+}
+
 // BenchmarkExamine measures one healthy service whose cells are cached, with windows of about 10 minutes.
 func BenchmarkExamine(b *testing.B) {
 	start := time.Date(2027, time.January, 5, 10, 0, 0, 0, time.UTC).UnixNano()
@@ -61,6 +73,7 @@ func BenchmarkExamine(b *testing.B) {
 	pieces := generatePieces(b, model.TimeRange{Start: start, End: start + 22*minute})
 	for name, cells := range map[string]precision{"health": healthPrecision, "details": detailPrecision} {
 		task := servicesTask{Layout: cells.layOutCells(windows)}
+		task.Layout.Grids = divideIntoChunks(task.Layout.Grids)
 		timeline, decoder := task.Layout.buildTimeline(), summary.Decoder{Tables: summary.AllTables &^ summary.Metrics}
 		var services [][]*summary.Chunk
 		copyCount := 10 // The chunks exceed the processor's caches, as those of a fleet do.

@@ -7,7 +7,7 @@ import (
 )
 
 // MaxChunkCells is the limit of the cells of a Chunk.
-const MaxChunkCells = 64
+const MaxChunkCells = 32
 
 // Chunk is the decoded cells of one service on one Grid, without the limits that depend on the cells of a read.
 // Decoder.Decode copies from it, which is ten times as fast as decoding pieces. It is immutable.
@@ -17,19 +17,60 @@ type Chunk struct {
 	startNanos  int64
 	series      []chunkSeries // Sorted by table and key.
 	tableStarts [TableCount + 1]int32
-	fields      []int64
+	words       []uint32
 }
 
+// chunkSeries locates the columns of a series. A column is one half of a field, in the cells from the first to the last
+// with a record. Two thirds of them are zero and omitted, which matters because memory bandwidth bounds a read.
 type chunkSeries struct {
-	key      *parsedKey
-	cellMask uint64 // The cells that have a record.
-	offset   int    // Into Chunk.fields, which has the cells from the first to the last of cellMask.
+	key        *parsedKey
+	columnMask uint64 // The stored columns.
+	cellMask   uint32 // The cells that have a record.
+	offset     uint32 // Into Chunk.words.
+}
+
+// getWords returns the halves of fields, which it aliases.
+func getWords(fields []int64) []uint32 { return getCells[uint32](fields) }
+
+// appendColumns appends the columns of cells that are not zero.
+func appendColumns(words []uint32, cells []int64, fieldCount int) (_ []uint32, columnMask uint64) {
+	var union [32]int64
+	for offset := 0; offset < len(cells); offset += fieldCount {
+		for index, field := range cells[offset:][:fieldCount] {
+			union[index] |= field
+		}
+	}
+	source := getWords(cells)
+	for column, word := range getWords(union[:fieldCount]) {
+		if word == 0 {
+			continue
+		}
+		columnMask |= 1 << column
+		for offset := column; offset < len(source); offset += 2 * fieldCount {
+			words = append(words, source[offset])
+		}
+	}
+	return words, columnMask
+}
+
+// copyCells sets cells, which are zero, to those of series from the index firstCell in c.
+func (c *Chunk) copyCells(cells []int64, fieldCount int, series *chunkSeries, firstCell, cellCount int) {
+	firstStored := bits.TrailingZeros32(series.cellMask)
+	start, columnLength := int(series.offset)+firstCell-firstStored, bits.Len32(series.cellMask)-firstStored
+	destination, stride := getWords(cells), 2*fieldCount
+	for mask := series.columnMask; mask != 0; mask, start = mask&(mask-1), start+columnLength {
+		offset := bits.TrailingZeros64(mask)
+		for _, word := range c.words[start : start+cellCount] {
+			destination[offset] = word
+			offset += stride
+		}
+	}
 }
 
 // GetSizeBytes returns the memory of c. It includes the keys, although chunks share those that parsedKeys still has.
 func (c *Chunk) GetSizeBytes() int64 {
 	const keyCopyCount = 3
-	sizeBytes := int(unsafe.Sizeof(*c)) + int(unsafe.Sizeof(chunkSeries{}))*cap(c.series) + 8*cap(c.fields)
+	sizeBytes := int(unsafe.Sizeof(*c)) + int(unsafe.Sizeof(chunkSeries{}))*cap(c.series) + 4*cap(c.words)
 	for _, series := range c.series {
 		sizeBytes += int(unsafe.Sizeof(*series.key)) + keyCopyCount*len(series.key.encoded)
 	}
@@ -38,7 +79,7 @@ func (c *Chunk) GetSizeBytes() int64 {
 
 // DecodeChunk returns the Chunk of pieces. d.Grids must be one grid of at most MaxChunkCells.
 func (d *Decoder) DecodeChunk(service string, pieces []Piece) (Chunk, error) {
-	chunk, series, fields := Chunk{Service: service, startNanos: d.Grids[0].StartNanos}, d.chunk.series, d.chunk.fields
+	chunk, series, words := Chunk{Service: service, startNanos: d.Grids[0].StartNanos}, d.chunk.series, d.chunk.words
 	defer d.set.reset()
 	for tableIndex := range TableCount {
 		table := Tables(1 << tableIndex)
@@ -47,28 +88,34 @@ func (d *Decoder) DecodeChunk(service string, pieces []Piece) (Chunk, error) {
 		}
 		layout := table.getSchema()
 		for index, key := range d.pieceKeys {
-			offset, length := len(fields), d.Grids[0].CellCount*layout.fieldCount
-			if offset+length > cap(fields) {
-				if err := d.reserveFields(2 * (offset + length)); err != nil {
+			cells, extent := d.getEmptyCells(d.Grids[0].CellCount*layout.fieldCount), cellExtent{first: MaxCellCount}
+			if length := len(words) + 2*len(cells); length > cap(words) {
+				if err := d.reserveFields(length); err != nil {
 					return Chunk{}, err
 				}
-				fields = slices.Grow(fields, offset+2*length)
+				words = slices.Grow(words, length)
 			}
-			cells, extent := fields[offset:offset+length], cellExtent{first: MaxCellCount}
-			clear(cells)
 			d.addRows(layout, cells, &extent, d.rows[index])
-			fields = append(fields, cells[extent.first*layout.fieldCount:extent.end*layout.fieldCount]...)
-			series = append(series, chunkSeries{key, extent.mask, offset})
+			added := chunkSeries{key: key, cellMask: extent.mask, offset: uint32(len(words))}
+			cells = cells[extent.first*layout.fieldCount : extent.end*layout.fieldCount]
+			words, added.columnMask = appendColumns(words, cells, layout.fieldCount)
+			series = append(series, added)
 		}
 		chunk.tableStarts[tableIndex+1] = int32(len(series))
 	}
-	d.chunk.series, d.chunk.fields = series[:0], fields[:0]
-	chunk.series, chunk.fields = slices.Clone(series), slices.Clone(fields)
+	d.chunk.series, d.chunk.words = series[:0], words[:0]
+	chunk.series, chunk.words = slices.Clone(series), slices.Clone(words)
 	return chunk, nil
 }
 
+// getEmptyCells returns length zero fields, which are valid until the next call.
+func (d *Decoder) getEmptyCells(length int) []int64 {
+	d.cellBuffer = append(d.cellBuffer[:0], make([]int64, length)...)
+	return d.cellBuffer
+}
+
 // selectSeries returns the series of table, and the index in c and the mask of the cells of grid.
-func (c *Chunk) selectSeries(table Tables, grid Grid) (series []chunkSeries, firstCell int, cellMask uint64) {
+func (c *Chunk) selectSeries(table Tables, grid Grid) (series []chunkSeries, firstCell int, cellMask uint32) {
 	firstCell = int((grid.StartNanos - c.startNanos) / grid.StepNanos)
 	series = c.series[c.tableStarts[table.GetIndex()]:c.tableStarts[table.GetIndex()+1]]
 	return series, firstCell, (1<<grid.CellCount - 1) << firstCell
@@ -105,15 +152,16 @@ func (d *Decoder) addChunkCells(table Tables, fields []int64, chunk *Chunk, grid
 			continue
 		}
 		keyIndex = d.findKey(stored.key, keyIndex+1)
-		seriesIndex, first, end := d.seriesIndexes[keyIndex], bits.TrailingZeros64(selected), bits.Len64(selected)
-		offset := stored.offset + (first-bits.TrailingZeros64(stored.cellMask))*layout.fieldCount
-		source, cell := chunk.fields[offset:][:(end-first)*layout.fieldCount], firstCell+first-firstChunkCell
+		seriesIndex, first, end := d.seriesIndexes[keyIndex], bits.TrailingZeros32(selected), bits.Len32(selected)
+		cell := firstCell + first - firstChunkCell
 		destination, extent := fields[(seriesIndex*cellCount+cell)*layout.fieldCount:], &d.extents[seriesIndex]
 		extent.first, extent.end = min(extent.first, cell), max(extent.end, cell+end-first)
 		if !d.isFolded {
-			copy(destination, source)
+			chunk.copyCells(destination, layout.fieldCount, stored, first, end-first)
 			continue
 		}
+		source := d.getEmptyCells((end - first) * layout.fieldCount)
+		chunk.copyCells(source, layout.fieldCount, stored, first, end-first)
 		for offset := 0; offset < len(source); offset += layout.fieldCount {
 			layout.addFields(destination[offset:], source[offset:])
 		}

@@ -32,14 +32,15 @@ type Decoder struct {
 	extents       []cellExtent // By element of series.
 	// usedCells has the only nonzero parts of the fields of Instances. A short-lived instance uses a
 	// few of its cells, and clearing the others would take most of the time.
-	usedCells [][]InstanceCell
-	chunk     Chunk // The buffers of DecodeChunk.
+	usedCells  [][]InstanceCell
+	chunk      Chunk // The buffers of DecodeChunk.
+	cellBuffer []int64
 }
 
 // cellExtent describes the cells of a series that have records.
 type cellExtent struct {
 	first, end int
-	mask       uint64 // Valid for the pieces of at most MaxChunkCells.
+	mask       uint32 // Valid for the pieces of at most MaxChunkCells.
 }
 
 // placement maps the cells of a piece to those of a series.
