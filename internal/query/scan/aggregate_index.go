@@ -34,7 +34,7 @@ func (w *worker) listAggregateChunks(ctx context.Context) (selected []chunk, err
 		chunks = chunks[len(whole.batch):]
 		isIndexed := whole.memtable == nil && !whole.isInOneRange(w.Ranges) &&
 			len(w.program.Grouping.Measures) <= maxIndexedMeasures && kernel.CanIndex(maxBatchRows, whole.times) &&
-			w.shouldIndex(&whole)
+			w.recordIndexRequest(&whole)
 		members := whole.batch
 		if isIndexed {
 			members = []chunk{whole}
@@ -48,17 +48,9 @@ func (w *worker) listAggregateChunks(ctx context.Context) (selected []chunk, err
 	return selected, err
 }
 
-// shouldIndex reports whether an index of the batch of c is likely to be worth its cost: an earlier request had the same
-// shape, or a scan would read much of a large batch as well. It records this request.
-func (w *worker) shouldIndex(c *chunk) bool {
-	const minRowCount, maxLengthRatio = 1 << 15, 3
-	rowCount := 0
-	for index := range c.batch {
-		rowCount += c.batch[index].countRows()
-	}
-	if rowCount >= minRowCount && maxLengthRatio*getLength(c.times.Intersect(w.Ranges[0])) >= getLength(c.times) {
-		return true
-	}
+// recordIndexRequest reports whether an earlier request could have used the index of the batch of c. The first scans
+// instead, because an index costs half as much again and many shapes never recur.
+func (w *worker) recordIndexRequest(c *chunk) (isRepeated bool) {
 	key, _ := w.getAggregateKey(c)
 	key.kind = entryIndexRequest
 	if w.findCached(key) != nil {
