@@ -70,6 +70,9 @@ func parseTask(work task) (p *program, err error) {
 		return nil, model.Errorf(model.CodeInvalidArgument,
 			"query=%.200q is a metric query, but this endpoint needs a log query", work.Text)
 	}
+	if work.Entries == nil {
+		p.log.Stages = nil // Only the selector applies to a listing of streams.
+	}
 	return p, nil
 }
 
@@ -104,7 +107,13 @@ func compileTask(argument []byte) (query.Selector, error) {
 	if err != nil {
 		return query.Selector{}, err
 	}
+	logPipeline, err := compilePipeline(context.Background(), p.log)
+	if err != nil {
+		return query.Selector{}, err
+	}
+	filterRows, filterColumns := newRowFilter(logPipeline.rowFilters)
 	return query.Selector{
+		FilterRows: filterRows, FilterColumns: filterColumns,
 		MatchOrigin: func(origin []byte) bool { return matchStream(p.log.Matchers, streamLabels.Get(origin)) },
 		Reduce: func(ctx context.Context, source *block.Block) ([]byte, error) {
 			logPipeline, err := p.newPipeline(ctx)
@@ -112,7 +121,7 @@ func compileTask(argument []byte) (query.Selector, error) {
 			case err != nil:
 				return nil, err
 			case p.Entries != nil:
-				return p.Entries.selectEntries(ctx, logPipeline, source)
+				return p.selectEntries(ctx, logPipeline, source)
 			case p.Samples != nil:
 				return p.aggregateSamples(ctx, logPipeline, source)
 			default:
@@ -174,7 +183,6 @@ func (e *Engine) ListStreams(
 		if err != nil {
 			return nil, err
 		}
-		p.log.Stages = nil
 		request, _, err := p.buildScan(ctx, times)
 		if err != nil {
 			return nil, err

@@ -60,7 +60,22 @@ func (t *entryTask) keepFirst(entries []Entry) []Entry {
 	return slices.Delete(entries, min(len(entries), t.Limit), len(entries))
 }
 
-func (t *entryTask) selectEntries(ctx context.Context, logPipeline *pipeline, source *block.Block) ([]byte, error) {
+// newLineTest returns whether the pipeline keeps a row of source. It builds only the labels that the query names.
+func (p *program) newLineTest(ctx context.Context, source *block.Block) (func(row int) bool, error) {
+	logPipeline, err := compilePipeline(ctx, p.log)
+	if err != nil {
+		return nil, err
+	}
+	reader := newLineReader(source, &logPipeline.demand)
+	return func(row int) bool { return !logPipeline.dropsLines || logPipeline.process(reader.readLine(row)) }, nil
+}
+
+func (p *program) selectEntries(ctx context.Context, logPipeline *pipeline, source *block.Block) ([]byte, error) {
+	t := p.Entries
+	isKept, err := p.newLineTest(ctx, source)
+	if err != nil {
+		return nil, err
+	}
 	times, ordinals := source.GetTimes(), source.FindColumn(block.ColumnOrdinal, block.Int)
 	rows := slices.Clone(block.GetRowSequence(source.RowCount))
 	slices.SortFunc(rows, func(a, b uint32) int { return t.applyDirection(cmp.Compare(times[a], times[b])) })
@@ -75,6 +90,9 @@ func (t *entryTask) selectEntries(ctx context.Context, logPipeline *pipeline, so
 		}
 		if len(entries) >= t.Limit && times[row] != entries[len(entries)-1].TimeNanos {
 			break
+		}
+		if !isKept(int(row)) {
+			continue
 		}
 		if current := reader.readLine(int(row)); logPipeline.process(current) {
 			entries = append(entries, Entry{

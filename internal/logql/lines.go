@@ -9,7 +9,7 @@ import (
 
 // demand is the part of each line that a query reads.
 type demand struct {
-	needsText bool
+	needsText, needsTime bool
 	// names has the labels that the query mentions.
 	names map[string]bool
 	// The other labels that it needs, by category.
@@ -149,7 +149,10 @@ func (r *lineReader) readLine(row int) *line {
 			return !r.demand.needsStream && !r.demand.isNamed(label.Name)
 		})
 	}
-	r.timeNanos, r.labels = r.times[row], append(r.labels[:0], r.neededStream...)
+	r.labels = append(r.labels[:0], r.neededStream...)
+	if r.times != nil {
+		r.timeNanos = r.times[row]
+	}
 	if r.demand.needsText {
 		body, exists := r.source.FindValue(block.ColumnBody, row)
 		r.text = ""

@@ -23,9 +23,10 @@ type stage func(*line) bool
 type pipeline struct {
 	ctx context.Context // Of the goroutine that runs it.
 	// filters are what the query engine evaluates, with its indexes and without rebuilding bodies. stages is the rest.
-	filters []query.Filter
-	stages  []stage
-	demand  demand
+	filters    []query.Filter
+	rowFilters []*syntax.LabelFilter // For newRowFilter.
+	stages     []stage
+	demand     demand
 	// dropsLines reports whether any of stages is a filter.
 	dropsLines bool
 }
@@ -46,6 +47,7 @@ func compilePipeline(ctx context.Context, source *syntax.LogQuery) (*pipeline, e
 			}
 			continue
 		case *syntax.LabelFilter:
+			hasStoredLabels = hasStoredLabels && !canSetError(typedStage)
 			p.addLabelFilter(typedStage, hasStoredLabels)
 			continue
 		case *syntax.LineFormat, *syntax.Decolorize, *syntax.Unpack:
@@ -141,10 +143,14 @@ func (p *pipeline) addLineFilter(filter *syntax.LineFilter, hasStoredText bool) 
 
 func (p *pipeline) addLabelFilter(filter *syntax.LabelFilter, hasStoredLabels bool) {
 	if matcher := filter.Matcher; hasStoredLabels && matcher != nil && matcher.Name == labelTraceID {
-		// The stage remains, because the filter ignores case.
-		if values := listAcceptedValues(matcher); len(values) > 0 {
+		if values := listAcceptedValues(matcher); len(values) > 0 { // This one ignores case.
 			p.filters = append(p.filters, query.Filter{Field: kernel.FieldTraceID, Op: query.OpIn, Value: values})
 		}
+	}
+	if hasStoredLabels {
+		p.rowFilters = append(p.rowFilters, filter)
+		p.compileLabelFilter(filter) // A label that the query names belongs to its series.
+		return
 	}
 	p.stages, p.dropsLines = append(p.stages, p.compileLabelFilter(filter)), true
 }

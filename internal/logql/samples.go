@@ -76,13 +76,18 @@ func newTable(aggregation *syntax.RangeAggregation) *table {
 	return &table{reduction: getReduction(aggregation), series: map[string]map[stepRange]*accumulator{}}
 }
 
-func (t *table) getAccumulator(labelSet []byte, steps stepRange) *accumulator {
-	const seriesOverheadBytes, accumulatorBytes = 300, 200
+func (t *table) getSeries(labelSet []byte) map[stepRange]*accumulator {
+	const overheadBytes = 300
 	accumulators := t.series[string(labelSet)]
 	if accumulators == nil {
 		accumulators = map[stepRange]*accumulator{}
-		t.series[string(labelSet)], t.sizeBytes = accumulators, t.sizeBytes+int64(len(labelSet))+seriesOverheadBytes
+		t.series[string(labelSet)], t.sizeBytes = accumulators, t.sizeBytes+int64(len(labelSet))+overheadBytes
 	}
+	return accumulators
+}
+
+func (t *table) getAccumulator(accumulators map[stepRange]*accumulator, steps stepRange) *accumulator {
+	const accumulatorBytes = 200
 	stepAccumulator := accumulators[steps]
 	if stepAccumulator == nil {
 		stepAccumulator = &accumulator{}
@@ -94,9 +99,9 @@ func (t *table) getAccumulator(labelSet []byte, steps stepRange) *accumulator {
 func (t *table) mergePartial(partial []byte) error {
 	reader := wire.NewReader(partial)
 	for len(reader.Remaining()) > 0 {
-		labelSet := reader.ReadBytes()
+		series := t.getSeries(reader.ReadBytes())
 		for range reader.ReadCount() {
-			target := t.getAccumulator(labelSet, stepRange{reader.ReadVarint(), reader.ReadVarint()})
+			target := t.getAccumulator(series, stepRange{reader.ReadVarint(), reader.ReadVarint()})
 			t.sizeBytes -= target.histogram.GetSizeBytes()
 			target.mergeEncoded(&t.reduction, &reader)
 			t.sizeBytes += target.histogram.GetSizeBytes()
@@ -116,6 +121,15 @@ func (p *program) selectSeriesLabels(l *line, unwrapLabel string) []Label {
 	return set
 }
 
+// lineSample is what the pipeline makes of a line, and where the last such line was added.
+type lineSample struct {
+	isKnown     bool
+	series      map[stepRange]*accumulator // Nil if the line is dropped.
+	value       float64
+	steps       stepRange
+	accumulator *accumulator
+}
+
 func (p *program) aggregateSamples(ctx context.Context, logPipeline *pipeline, source *block.Block) ([]byte, error) {
 	var unwrapLabel string
 	for _, parsedStage := range p.log.Stages {
@@ -127,20 +141,18 @@ func (p *program) aggregateSamples(ctx context.Context, logPipeline *pipeline, s
 	var labelSet []byte
 	memory := newGrowingReservation(ctx)
 	defer memory.Close()
-	for row, timeNanos := range source.GetTimes() {
-		if row%rowsPerYield == 0 {
+	evaluatedCount := 0
+	evaluateLine := func(row int) (lineSample, error) {
+		if evaluatedCount%rowsPerYield == 0 {
 			admission.YieldOrAbort(ctx)
 		}
-		steps := p.findSteps(timeNanos)
-		if steps.first > steps.last {
-			continue
-		}
+		evaluatedCount++
 		current := reader.readLine(row)
 		if !logPipeline.process(current) {
-			continue
+			return lineSample{isKnown: true}, nil
 		}
 		if kind := current.getLabel(labelError); kind != "" {
-			return nil, model.Errorf(model.CodeInvalidArgument,
+			return lineSample{}, model.Errorf(model.CodeInvalidArgument,
 				`pipeline error=%s for a line of service=%s: %s. Add | __error__="" to skip such lines`,
 				kind, getLabel(current.stream, labelService), current.getLabel(labelErrorDetails))
 		}
@@ -148,12 +160,41 @@ func (p *program) aggregateSamples(ctx context.Context, logPipeline *pipeline, s
 			current.value = float64(len(current.text))
 		}
 		labelSet = appendLabelSet(labelSet[:0], p.selectSeriesLabels(current, unwrapLabel))
-		t.getAccumulator(labelSet, steps).add(&t.reduction, sample{timeNanos, current.value})
+		return lineSample{isKnown: true, series: t.getSeries(labelSet), value: current.value}, nil
+	}
+	var memo rowMemo[lineSample]
+	isMemoized := !logPipeline.demand.needsText && !logPipeline.demand.needsTime
+	if isMemoized {
+		memo = newRowMemo[lineSample](source)
+		defer memo.release()
+	}
+	for row, timeNanos := range source.GetTimes() {
+		steps, result := p.findSteps(timeNanos), &lineSample{}
+		if isMemoized {
+			result = memo.getValue(row)
+		}
+		if !result.isKnown && steps.first <= steps.last {
+			var err error
+			*result, err = evaluateLine(row)
+			if err != nil {
+				return nil, err
+			}
+		}
+		if result.series == nil || steps.first > steps.last {
+			continue
+		}
+		if result.accumulator == nil || result.steps != steps {
+			result.steps, result.accumulator = steps, t.getAccumulator(result.series, steps)
+		}
+		result.accumulator.add(&t.reduction, sample{timeNanos, result.value})
 		if err := memory.growTo(tableCopyCount * t.sizeBytes); err != nil {
 			return nil, err
 		}
 	}
-	var partial []byte
+	return t.encodePartial(), nil
+}
+
+func (t *table) encodePartial() (partial []byte) {
 	for labelSet, accumulators := range t.series {
 		partial = binary.AppendUvarint(wire.AppendBytes(partial, labelSet), uint64(len(accumulators)))
 		for steps, stepAccumulator := range accumulators {
@@ -161,7 +202,7 @@ func (p *program) aggregateSamples(ctx context.Context, logPipeline *pipeline, s
 				binary.AppendVarint(binary.AppendVarint(partial, steps.first), steps.last))
 		}
 	}
-	return partial, nil
+	return partial
 }
 
 // evaluateRange returns the series of a range aggregation. The time of a point is the index of its step.

@@ -213,6 +213,7 @@ func checkTemplateNode(node parse.Node, functions template.FuncMap, fieldDemand 
 		fieldDemand.addNames(typedNode.Ident[0])
 	case *parse.IdentifierNode:
 		fieldDemand.needsText = fieldDemand.needsText || typedNode.Ident == "__line__"
+		fieldDemand.needsTime = fieldDemand.needsTime || typedNode.Ident == "__timestamp__"
 		if functions[typedNode.Ident] == nil && !slices.Contains(builtinFunctions, typedNode.Ident) {
 			return fmt.Errorf("function=%s is not supported", typedNode.Ident)
 		}

@@ -327,3 +327,18 @@ func (m *compiledMeasure) getInputKind(kinds []byte) byte {
 	}
 	return kinds[m.kindIndex]
 }
+
+// NumberRows returns a number below count for each row of source. Rows with the same number are equal in all columns
+// except time, and few equal rows have different numbers. The result is valid until the next use of e.
+func (e *Evaluator) NumberRows(source *block.Block) (numbers []uint32, count int) {
+	g, rows := &e.grouping, block.GetRowSequence(source.RowCount)
+	g.reset(len(rows), nil)
+	for index := range source.Columns {
+		if name := source.Columns[index].Name; name != block.ColumnTime {
+			resolved := e.resolve(newRawField(name), source, rows)
+			g.suffixIDs = resizeAndClear(g.suffixIDs, len(resolved.values))
+			g.splitGroups(resolved.ids, &block.Dictionary{Ends: g.suffixIDs}) // The keys stay empty.
+		}
+	}
+	return g.ids, g.keys.Len()
+}

@@ -64,6 +64,7 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 			return nil, err
 		}
 	}
+	p.filterColumns = append(p.filterColumns, p.selector.FilterColumns...)
 	if p.selector.MatchOrigin != nil || source.Distinct {
 		p.filterColumns = append(p.filterColumns, block.ColumnOrigin, block.ColumnSeries)
 	}

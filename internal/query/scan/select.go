@@ -30,6 +30,11 @@ func (w *worker) selectRows(
 	if rows = applyPredicates(evaluator, p.columnPredicates, source, rows); p.selector.MatchOrigin != nil {
 		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
 	}
+	if p.selector.FilterRows != nil && len(rows) > 0 {
+		rows = p.selector.FilterRows(ctx, source.Project(func(name string) bool {
+			return matchColumnName(p.selector.FilterColumns, name)
+		}), rows)
+	}
 	if c.memtable != nil || len(p.bodyPredicates) == 0 {
 		return source, applyPredicates(evaluator, p.bodyPredicates, source, rows), nil
 	}

@@ -13,6 +13,10 @@ type Selector struct {
 	MatchOrigin func(encodedOrigin []byte) bool
 	// MatchService prunes the blocks of parts. It must accept the service of each origin that MatchOrigin accepts.
 	MatchService func(service string) bool
+	// FilterRows removes the rows that are not selected. source has the columns that match FilterColumns, which are
+	// patterns as in a scan. Unlike Reduce, it applies before a limit.
+	FilterRows    func(ctx context.Context, source *block.Block, rows []uint32) []uint32
+	FilterColumns []string
 	// Reduce, for ScanReduced, converts some of the selected rows to a partial result, which can be cached.
 	// ctx holds a CPU slot.
 	Reduce func(ctx context.Context, rows *block.Block) ([]byte, error)

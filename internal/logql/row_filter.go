@@ -1,0 +1,67 @@
+package logql
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/logql/syntax"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+// A label filter before the first transformation reads only stored labels. It selects rows in the query engine, so that
+// neither the bodies nor the other columns of the remaining rows are decoded, and a limit counts only what it keeps.
+
+// rowMemo holds one Value for each set of rows of a block that are equal apart from their time.
+type rowMemo[Value any] struct {
+	evaluator *kernel.Evaluator
+	numbers   []uint32
+	values    []Value
+}
+
+// newRowMemo returns a memo of zero values. The caller must release it.
+func newRowMemo[Value any](source *block.Block) rowMemo[Value] {
+	evaluator := kernel.AcquireEvaluator()
+	numbers, count := evaluator.NumberRows(source)
+	return rowMemo[Value]{evaluator, numbers, make([]Value, count)}
+}
+
+func (m *rowMemo[Value]) getValue(row int) *Value { return &m.values[m.numbers[row]] }
+
+func (m *rowMemo[Value]) release() { m.evaluator.Release() }
+
+// newRowFilter returns query.Selector's FilterRows and FilterColumns for filters.
+func newRowFilter(filters []*syntax.LabelFilter) (func(context.Context, *block.Block, []uint32) []uint32, []string) {
+	if len(filters) == 0 {
+		return nil, nil
+	}
+	logPipeline := &pipeline{demand: demand{names: map[string]bool{}}} // Label filters are safe for concurrent use.
+	for _, filter := range filters {
+		logPipeline.stages = append(logPipeline.stages, logPipeline.compileLabelFilter(filter))
+	}
+	return func(ctx context.Context, source *block.Block, rows []uint32) []uint32 {
+		if len(rows) < source.RowCount {
+			source = source.Take(rows)
+		}
+		memo, reader := newRowMemo[struct{ isKnown, isKept bool }](source), newLineReader(source, &logPipeline.demand)
+		defer memo.release()
+		kept := rows[:0]
+		for position, row := range rows {
+			result := memo.getValue(position)
+			if !result.isKnown {
+				admission.YieldOrAbort(ctx)
+				result.isKnown, result.isKept = true, logPipeline.process(reader.readLine(position))
+			}
+			if result.isKept {
+				kept = append(kept, row)
+			}
+		}
+		return kept
+	}, append(logPipeline.demand.listColumns(), block.ColumnOrigin)
+}
+
+// canSetError reports whether filter has a numeric comparison, which sets labels at an invalid number.
+func canSetError(filter *syntax.LabelFilter) bool {
+	return filter.Matcher == nil && (len(filter.Operands) == 0 || slices.ContainsFunc(filter.Operands, canSetError))
+}
