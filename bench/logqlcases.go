@@ -17,7 +17,7 @@ func (b *readCaseBuilder) listLogQLCases() []readCase {
 	const all, volume = `{service_name=~".+"}`, `sum by (level, detected_level) (count_over_time(%s | drop __error__ [5s]))`
 	one := fmt.Sprintf("{service_name=%q}", b.service)
 	return []readCase{
-		newCase("newest 1,000, one service", one+" |= ``"),
+		newCase("newest 1,000, one service", "%s |= ``", one),
 		newCase("newest 1,000 errors, all services", all+` | detected_level="error"`),
 		newCase("volume, one service", volume, one),
 		newCase("volume, all services", volume, all),

@@ -133,7 +133,8 @@ func (b *readCaseBuilder) listCases(ctx context.Context, signal model.Signal) ([
 	if signal == model.Traces {
 		return b.listTraceCases(sample.Body)
 	}
-	return b.listLogCases(sample.Body)
+	cases, err := b.listLogCases(sample.Body)
+	return append(cases, b.listLogQLCases()...), err
 }
 
 // findSubmatches returns the first group of the first match of each pattern.
