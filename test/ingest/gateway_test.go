@@ -125,18 +125,7 @@ func TestOperatorRetiresSourcesAndInstances(t *testing.T) {
 	if _, err := connection.Retire(t.Context(), "other", "c"); !client.HasStatus(err, http.StatusNotFound) {
 		t.Errorf("Retire in another tenant returned error=%v, expected status 404", err)
 	}
-	if err := connection.Compact(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	for _, node := range cluster.Nodes {
-		node.Kill()
-		if err := node.Start(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := cluster.WaitUntilReady(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	compactAndRestart(t, cluster, connection)
 	waitForOrigins(t, connection, "retired", 2)
 	sendLogs(t, cluster.Nodes[0], formatLogs("2", "a"), declaration...)
 	if origins := waitForOrigins(t, connection, "retired", 1); origins[0].Instance != "b" {

@@ -118,18 +118,7 @@ func TestBatchIDsAndCoverageSurviveFlushAndRestart(t *testing.T) {
 	before := readCoverage(t, connection, snapshot.ID, "")
 
 	sendLogs(t, cluster.Nodes[0], formatLogs("after the snapshot", "b"))
-	if err := connection.Compact(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	for _, node := range cluster.Nodes {
-		node.Kill()
-		if err := node.Start(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := cluster.WaitUntilReady(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	compactAndRestart(t, cluster, connection)
 	for index, step := range steps {
 		actual := sendLogs(t, cluster.Nodes[(index+1)%3], step.payload, step.headers...)
 		if actual != step.expectedRetry {
@@ -196,5 +185,21 @@ func TestRateLimitAppliesOnEveryNodeAndToOneTenant(t *testing.T) {
 		if !strings.HasPrefix(actual, "200") {
 			t.Errorf("another tenant got %q on %s, expected 200", actual, node.Name)
 		}
+	}
+}
+
+func compactAndRestart(t *testing.T, cluster *devcluster.Cluster, connection *client.Client) {
+	t.Helper()
+	if err := connection.Compact(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range cluster.Nodes {
+		node.Kill()
+		if err := node.Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := cluster.WaitUntilReady(t.Context()); err != nil {
+		t.Fatal(err)
 	}
 }
