@@ -28,6 +28,8 @@ type Inputs struct {
 
 	Failures    map[string]NodeFailures // By node name.
 	HasColdData bool
+	// InitialNodeCount is the number of nodes that the cluster needs before it creates its shards.
+	InitialNodeCount int
 }
 
 // NodeFailures has the error messages that only a node itself knows. Each is empty if there is no failure.
@@ -49,6 +51,7 @@ func Assess(inputs Inputs) client.Health {
 		nodes:  map[model.NodeID]*catalog.Node{},
 	}
 	a.assessNodes(inputs.Nodes)
+	a.assessInitialization(inputs)
 	a.assessEpochs(inputs)
 	a.assessShards(inputs.Shards, inputs.Epoch)
 	a.assessBacklogs(inputs)
@@ -99,6 +102,17 @@ func (a *assessment) assessNodes(nodes []*catalog.Node) {
 	a.addProblem(client.SeverityCritical, "disk_full", fullNames, "Nodes whose disk is full: %s.", diskAction)
 	a.addProblem(client.SeverityWarning, "disk_pressure", pressureNames,
 		"Nodes whose disk is over 85%% full: %s.", diskAction)
+}
+
+func (a *assessment) assessInitialization(inputs Inputs) {
+	if len(inputs.Shards) == 0 {
+		a.addProblem(client.SeverityCritical, "no_shards",
+			[]string{fmt.Sprint(len(inputs.Nodes), " of ", inputs.InitialNodeCount)},
+			"The cluster has no shards yet. Nodes that have joined: %s.",
+			`Start as many nodes as "admin init --nodes" named, 3 or more with the hot role. To lower that number, `+
+				"initialize a new cluster in other data directories.",
+			&a.Readable, &a.Writable)
+	}
 }
 
 func (a *assessment) assessEpochs(inputs Inputs) {

@@ -36,6 +36,11 @@ func TestAssess(t *testing.T) {
 	}{
 		{"healthy", func(*Inputs) {}, [3]bool{true, true, true}, nil},
 		{
+			"too few nodes have joined",
+			func(inputs *Inputs) { *inputs = Inputs{Nodes: inputs.Nodes, InitialNodeCount: 24} },
+			[3]bool{true, false, false}, []string{"no_shards"},
+		},
+		{
 			"one node down", func(inputs *Inputs) { inputs.Nodes[0].Up = false },
 			[3]bool{false, true, true}, []string{"node_down", "shard_under_replicated", "part_under_replicated"},
 		},

@@ -45,7 +45,7 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 		Nodes: state.ListNodes(), Shards: state.ListShards(), Parts: state.ListLocalParts(),
 		Epoch:    state.GetNewestEpoch(),
 		Failures: h.ListFailures(request.Context()), HasColdData: statistics.Tiers[model.Cold].Files > 0,
-		EpochAge: h.Epochs.GetAge(),
+		EpochAge: h.Epochs.GetAge(), InitialNodeCount: state.GetCluster().InitialNodeCount,
 	})
 	for tier, usage := range statistics.Tiers {
 		response.Tiers[model.Tier(tier).String()] = client.TierUsage(usage)
