@@ -25,7 +25,7 @@ const (
 type Task struct {
 	Kind   Kind              `cbor:"1,keyasint"`
 	Tenant string            `cbor:"2,keyasint"`
-	Units  []Unit            `cbor:"3,keyasint"`
+	Units  UnitList          `cbor:"3,keyasint"`
 	Ranges []model.TimeRange `cbor:"4,keyasint"` // Sorted and disjoint. Only KindAggregate has more than one.
 	Shape  []byte            `cbor:"5,keyasint"`
 	Page   kernel.Page       `cbor:"6,keyasint"`
