@@ -180,7 +180,8 @@ func (c clickHouse) listWindowQueries(scope []string, times model.TimeRange) []c
 		OR step = 10 AND (t >= %[2]d AND t < %[4]d OR t >= %[5]d AND t < %[3]d))`,
 		inScope, start, end, innerStart, innerEnd)
 	inMinutes := fmt.Sprintf("%s AND t >= %d AND t < %d", inScope, coarse.Start/1e9, coarse.End/1e9)
-	expect := func(times model.TimeRange, reduce func(string, []referencePoint) answer, tables ...string) func() answer {
+	expect := func(times model.TimeRange, reduce func(string, []referencePoint) answer,
+		tables ...string) func() answer {
 		return func() answer {
 			result := answer{}
 			for _, table := range tables {
@@ -222,7 +223,9 @@ func (c clickHouse) listQueries(plan investigationPlan) []checkedQuery {
 	parseFacets := facets.parse
 	facets.parse = func(body []byte) (answer, error) {
 		result, err := parseFacets(body)
-		maps.DeleteFunc(result, func(key string, _ []float64) bool { return !strings.HasPrefix(key, plan.service+"\t") })
+		maps.DeleteFunc(result, func(key string, _ []float64) bool {
+			return !strings.HasPrefix(key, plan.service+"\t")
+		})
 		return result, err
 	}
 	return slices.Concat(c.listWindowQueries(plan.scope, plan.windows[0]), c.listWindowQueries(plan.scope, current),

@@ -14,7 +14,8 @@ func (b *readCaseBuilder) listLogQLCases() []readCase {
 			"&query=" + url.QueryEscape(fmt.Sprintf(format, arguments...))
 		return readCase{name: "LogQL " + name, own: read{http.MethodGet, path, nil, countSeries}}
 	}
-	const all, volume = `{service_name=~".+"}`, `sum by (level, detected_level) (count_over_time(%s | drop __error__ [5s]))`
+	const all, volume = `{service_name=~".+"}`,
+		`sum by (level, detected_level) (count_over_time(%s | drop __error__ [5s]))`
 	one := fmt.Sprintf("{service_name=%q}", b.service)
 	return []readCase{
 		newCase("newest 1,000, one service", "%s |= ``", one),

@@ -57,7 +57,8 @@ func TestPrefixSumsEqualRationalSums(t *testing.T) {
 		var sum Sum
 		sum.AddDifference(start, start.Add(floats[first:], scale), scale)
 		if rounded, _ := expected.Float64(); !found || sum.GetQuotient(1) != rounded {
-			t.Fatalf("floats=%x from %d: found=%t sum=%v, expected %v", floats, first, found, sum.GetQuotient(1), rounded)
+			t.Fatalf("floats=%x from %d: found=%t sum=%v, expected %v", floats, first, found, sum.GetQuotient(1),
+				rounded)
 		}
 	}
 }

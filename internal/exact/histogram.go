@@ -47,7 +47,8 @@ func GetBin(value float64) Bin {
 //
 // It is kept in its encoding, so a merge is a copy of about 2 bytes per bin.
 type Histogram struct {
-	pairs          []byte // Each is a positive count, and the difference of its bin from the one before. Bins can repeat.
+	// Each is a positive count, and the difference of its bin from the one before. Bins can repeat.
+	pairs          []byte
 	totalCount     uint64
 	lastBin        Bin
 	compactedBytes int32 // The pairs in this prefix have strictly ascending bins.

@@ -54,7 +54,8 @@ func TestScripts(t *testing.T) {
 							t.Errorf("%s on layout=%s: err=%v, expected %q", query, layout, err, cause)
 						}
 					} else if actual := strings.Join(lines, "\n"); err != nil || actual != expected {
-						t.Errorf("%s on layout=%s: err=%v, result:\n%s\nexpected:\n%s", query, layout, err, actual, expected)
+						t.Errorf("%s on layout=%s: err=%v, result:\n%s\nexpected:\n%s", query, layout, err, actual,
+							expected)
 					}
 				}
 			}
@@ -83,7 +84,8 @@ func storeLines(t *testing.T, paragraph string) map[string]*scantest.Store {
 	if err := errors.Join(append(errs, onePart.AddPart(false, all))...); err != nil {
 		t.Fatal(err)
 	}
-	return map[string]*scantest.Store{"memtable": scantest.NewStore([]*block.Block{all}), "part": onePart, "parts": separate}
+	return map[string]*scantest.Store{"memtable": scantest.NewStore([]*block.Block{all}), "part": onePart,
+		"parts": separate}
 }
 
 // runQuery returns the oldest 3 entries as "SECONDS NAME=VALUE... | LINE" with their parsed labels, or each series as

@@ -39,12 +39,16 @@ type cell struct{ value, compensation, count float64 }
 const bytesPerCell, bytesPerGroup = 24, 256
 
 // streamAggregation returns the result of node, sorted by labels.
-func (e *evaluation) streamAggregation(ctx context.Context, node *parser.AggregateExpr, steps Steps) (promql.Matrix, error) {
+func (e *evaluation) streamAggregation(
+	ctx context.Context, node *parser.AggregateExpr, steps Steps,
+) (promql.Matrix, error) {
 	expression := e.matchSeriesExpression(node.Expr, steps)
-	if expression == nil || !slices.Contains([]parser.ItemType{parser.SUM, parser.AVG, parser.MIN, parser.MAX, parser.COUNT, parser.GROUP}, node.Op) {
+	if expression == nil || !slices.Contains([]parser.ItemType{parser.SUM, parser.AVG, parser.MIN, parser.MAX,
+		parser.COUNT, parser.GROUP}, node.Op) {
 		return nil, errUnsupported
 	}
-	a := &streamedAggregation{operator: node.Op, without: node.Without, names: slices.Clone(node.Grouping), reader: e.reader}
+	a := &streamedAggregation{operator: node.Op, without: node.Without, names: slices.Clone(node.Grouping),
+		reader: e.reader}
 	if a.without {
 		a.names = append(a.names, metadataLabels...)
 	} else if expression.call != nil {
@@ -62,26 +66,26 @@ func (e *evaluation) streamAggregation(ctx context.Context, node *parser.Aggrega
 	if err != nil {
 		return nil, err
 	}
-	merged := partitions[0]
+	allGroups := partitions[0]
 	for _, partition := range partitions[1:] {
-		for key, added := range partition {
-			if destination := merged[key]; destination != nil {
-				a.mergeGroups(destination, added)
+		for key, newGroup := range partition {
+			if destination := allGroups[key]; destination != nil {
+				a.mergeGroups(destination, newGroup)
 			} else {
-				merged[key] = added
+				allGroups[key] = newGroup
 			}
 		}
 	}
-	matrix, results := make(promql.Matrix, 0, len(merged)), make([]float64, steps.count())
-	for _, finished := range merged {
-		if finished.sum != nil {
-			finished.cells[0].setSum(finished.sum)
+	matrix, results := make(promql.Matrix, 0, len(allGroups)), make([]float64, steps.count())
+	for _, resultGroup := range allGroups {
+		if resultGroup.sum != nil {
+			resultGroup.cells[0].setSum(resultGroup.sum)
 		}
-		if !a.computeResults(results, finished.cells) {
+		if !a.computeResults(results, resultGroup.cells) {
 			return nil, errUnsupported
 		}
 		if points := buildPoints(results, steps); len(points) > 0 {
-			matrix = append(matrix, promql.Series{Metric: finished.labels, Floats: points})
+			matrix = append(matrix, promql.Series{Metric: resultGroup.labels, Floats: points})
 		}
 	}
 	slices.SortFunc(matrix, compareSeries)
@@ -111,12 +115,12 @@ func (t *groupTable) findOrAddGroup(origin *target, o *output) (*group, error) {
 	}
 	t.builder.Reset()
 	t.visitGroupLabels(origin, o, t.builder.Add)
-	added := &group{labels: t.builder.Labels(), cells: make([]cell, t.stepCount)}
+	newGroup := &group{labels: t.builder.Labels(), cells: make([]cell, t.stepCount)}
 	if t.stepCount == 1 && (t.operator == parser.SUM || t.operator == parser.AVG) {
-		added.sum = new(exact.Sum)
+		newGroup.sum = new(exact.Sum)
 	}
-	t.groups[string(t.key)] = added
-	return added, nil
+	t.groups[string(t.key)] = newGroup
+	return newGroup, nil
 }
 
 func (a *streamedAggregation) aggregatePartition(
@@ -172,12 +176,12 @@ func (a *streamedAggregation) addResults(destination *group, results []float64) 
 	}
 }
 
-func (a *streamedAggregation) mergeGroups(destination, added *group) {
+func (a *streamedAggregation) mergeGroups(destination, newGroup *group) {
 	if destination.sum != nil {
-		destination.sum.Merge(added.sum)
+		destination.sum.Merge(newGroup.sum)
 	}
 	cells := destination.cells
-	for step, other := range added.cells {
+	for step, other := range newGroup.cells {
 		switch {
 		case other.count == 0:
 		case a.operator == parser.MIN || a.operator == parser.MAX:
@@ -230,7 +234,8 @@ func (a *streamedAggregation) computeResults(results []float64, cells []cell) bo
 			results[step] = current.count
 		case a.operator == parser.GROUP:
 			results[step] = 1
-		case a.operator == parser.MIN || a.operator == parser.MAX || (a.operator == parser.SUM && !isFinite(current.value)):
+		case a.operator == parser.MIN || a.operator == parser.MAX ||
+			(a.operator == parser.SUM && !isFinite(current.value)):
 			results[step] = current.value
 		case !isFinite(current.compensation):
 			return false

@@ -85,7 +85,8 @@ func (w *chunkWriter) addChunk(run block.SeriesRun, o *output, times []int64, pa
 	case componentTargetInfo:
 		encoded = append(encoded, 0)
 	case componentQuantile:
-		encoded = binary.LittleEndian.AppendUint64(binary.AppendUvarint(encoded, uint64(o.index+1)), math.Float64bits(o.quantile))
+		encoded = binary.LittleEndian.AppendUint64(binary.AppendUvarint(encoded, uint64(o.index+1)),
+			math.Float64bits(o.quantile))
 	default:
 		encoded = binary.AppendUvarint(encoded, uint64(o.index+1))
 	}
@@ -96,7 +97,8 @@ func (w *chunkWriter) addChunk(run block.SeriesRun, o *output, times []int64, pa
 		w.frames.Reset()
 		w.frames.AppendInts(times)
 		w.scratch = appendFrames(w.scratch[:0], &w.frames)
-		encoded = wire.AppendBytes(binary.AppendVarint(binary.AppendUvarint(encoded, uint64(len(times))), times[0]), w.scratch)
+		encoded = wire.AppendBytes(binary.AppendVarint(binary.AppendUvarint(encoded, uint64(len(times))), times[0]),
+			w.scratch)
 	}
 	w.encoded, w.chunkCount = wire.AppendBytes(encoded, payload), w.chunkCount+1
 }

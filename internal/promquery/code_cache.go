@@ -19,8 +19,11 @@ type codeSlot[Value any] struct {
 	value       Value
 }
 
-func newCodeCache[Value any](dictionary *block.Dictionary, lookupCount int, compute func(entry []byte) Value) codeCache[Value] {
-	return codeCache[Value]{dictionary, compute, make([]codeSlot[Value], 1<<bits.Len(uint(min(dictionary.Len(), 2*lookupCount))))}
+func newCodeCache[Value any](
+	dictionary *block.Dictionary, lookupCount int, compute func(entry []byte) Value,
+) codeCache[Value] {
+	return codeCache[Value]{dictionary, compute,
+		make([]codeSlot[Value], 1<<bits.Len(uint(min(dictionary.Len(), 2*lookupCount))))}
 }
 
 func (c *codeCache[Value]) get(code uint32) Value {

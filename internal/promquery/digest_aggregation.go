@@ -28,8 +28,9 @@ func (e *evaluation) aggregateDigests(
 ) (_ []map[string]*group, err error) {
 	defer admission.RecoverPanic(&err)
 	startMillis, endMillis := e.findLoadedRange(expression.call, expression.steps)
-	chunks, order, err := e.reader.scanChunks(ctx, newScanRequests([][]*labels.Matcher{expression.selector.LabelMatchers},
-		startMillis, endMillis, selectorArgument{Reduction: reduceToDigests}))
+	chunks, order, err := e.reader.scanChunks(ctx,
+		newScanRequests([][]*labels.Matcher{expression.selector.LabelMatchers},
+			startMillis, endMillis, selectorArgument{Reduction: reduceToDigests}))
 	if err != nil {
 		return nil, storageError{err}
 	}
@@ -97,7 +98,9 @@ func splitDigest(source *chunk) (outputIndexes, segments []byte) {
 // haveSameSeries reports whether the outputs of two chunks that have the same index have the same labels.
 func haveSameSeries(a, b *chunk) bool {
 	return a.target == b.target && a.output == b.output || labels.Equal(a.buildLabels(), b.buildLabels()) &&
-		slices.EqualFunc(a.output.family.outputs, b.output.family.outputs, func(a, b output) bool { return a.label == b.label })
+		slices.EqualFunc(a.output.family.outputs, b.output.family.outputs, func(a, b output) bool {
+			return a.label == b.label
+		})
 }
 
 // addRates adds the rate of each output of p.segments to its element of groups.
@@ -138,11 +141,11 @@ func (p *digestPartition) findOutputGroups(source *chunk, outputIndexes []byte) 
 	}
 	var groups []*group
 	for reader := wire.NewReader(outputIndexes); len(reader.Remaining()) > 0; {
-		added, err := p.findOrAddGroup(source.target, &source.output.family.outputs[reader.ReadUvarint()])
+		outputGroup, err := p.findOrAddGroup(source.target, &source.output.family.outputs[reader.ReadUvarint()])
 		if err != nil {
 			return nil, err
 		}
-		groups = append(groups, added)
+		groups = append(groups, outputGroup)
 	}
 	p.groupsByKey[key] = groups
 	return groups, nil

@@ -47,38 +47,41 @@ func (r *Reader) newEvaluation(lookbackDelta time.Duration) *evaluation {
 	}
 	r.lookbackMillis = lookbackDelta.Milliseconds()
 	return &evaluation{
-		queryable: queryable{reader: r, loaded: map[*labels.Matcher][]storage.Series{}}, lookbackDelta: lookbackDelta, results: map[parser.Expr]promql.Matrix{},
+		queryable: queryable{reader: r, loaded: map[*labels.Matcher][]storage.Series{}}, lookbackDelta: lookbackDelta,
+		results: map[parser.Expr]promql.Matrix{},
 	}
 }
 
 // Evaluate returns the value of a PromQL expression. A zero lookbackDelta selects 5 minutes. An error is a *model.Error
 // or an ExecutionError.
-func (r *Reader) Evaluate(ctx context.Context, text string, steps Steps, lookbackDelta time.Duration) (parser.Value, annotations.Annotations, error) {
+func (r *Reader) Evaluate(
+	ctx context.Context, text string, steps Steps, lookbackDelta time.Duration,
+) (parser.Value, annotations.Annotations, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	e := r.newEvaluation(lookbackDelta)
-	prepared, statement, err := e.prepareQuery(ctx, &e.queryable, text, steps)
+	preparedQuery, statement, err := e.prepareQuery(ctx, &e.queryable, text, steps)
 	if err != nil {
 		return nil, nil, model.Errorf(model.CodeInvalidArgument, "invalid parameter \"query\": %v", err)
 	}
-	value, err := e.finishQuery(ctx, prepared, statement, steps)
+	value, err := e.finishQuery(ctx, preparedQuery, statement, steps)
 	return value, e.annotations, err
 }
 
 // finishQuery rewrites and executes a prepared query in a CPU slot.
 func (e *evaluation) finishQuery(
-	ctx context.Context, prepared promql.Query, statement *parser.EvalStmt, steps Steps,
+	ctx context.Context, preparedQuery promql.Query, statement *parser.EvalStmt, steps Steps,
 ) (value parser.Value, err error) {
 	e.reader.builtLabelBytes = estimateBuiltLabelBytes(statement.Expr)
 	err = admission.Run(ctx, func(ctx context.Context) (err error) {
-		value, err = e.computeValue(ctx, prepared, statement, steps)
+		value, err = e.computeValue(ctx, preparedQuery, statement, steps)
 		return err
 	})
 	return value, err
 }
 
 func (e *evaluation) computeValue(
-	ctx context.Context, prepared promql.Query, statement *parser.EvalStmt, steps Steps,
+	ctx context.Context, preparedQuery promql.Query, statement *parser.EvalStmt, steps Steps,
 ) (parser.Value, error) {
 	hasOrder := hasSpecifiedOrder(statement.Expr)
 	if err := e.rewrite(ctx, &statement.Expr, steps); err != nil {
@@ -87,7 +90,7 @@ func (e *evaluation) computeValue(
 	if matrix, isEvaluated := e.results[statement.Expr]; isEvaluated && steps.Interval > 0 {
 		return promql.Matrix(sortInParallel(ctx, e.reader.engine, matrix, compareSeries)), nil
 	}
-	result := prepared.Exec(ctx)
+	result := preparedQuery.Exec(ctx)
 	if result.Err != nil {
 		return nil, classifyError(ctx, result.Err)
 	}
@@ -110,14 +113,17 @@ func classifyError(ctx context.Context, err error) error {
 	return ExecutionError{err}
 }
 
-func (e *evaluation) prepareQuery(ctx context.Context, source *queryable, text string, steps Steps) (promql.Query, *parser.EvalStmt, error) {
-	var prepared promql.Query
+func (e *evaluation) prepareQuery(
+	ctx context.Context, source *queryable, text string, steps Steps,
+) (promql.Query, *parser.EvalStmt, error) {
+	var preparedQuery promql.Query
 	var err error
 	engine, options := e.reader.engine.promql, promql.NewPrometheusQueryOpts(false, e.lookbackDelta, nil)
 	if steps.Interval == 0 {
-		prepared, err = engine.NewInstantQuery(ctx, source, options, text, time.UnixMilli(steps.Start))
+		preparedQuery, err = engine.NewInstantQuery(ctx, source, options, text, time.UnixMilli(steps.Start))
 	} else {
-		prepared, err = engine.NewRangeQuery(ctx, source, options, text, time.UnixMilli(steps.Start), time.UnixMilli(steps.End),
+		preparedQuery, err = engine.NewRangeQuery(ctx, source, options, text, time.UnixMilli(steps.Start),
+			time.UnixMilli(steps.End),
 			time.Duration(steps.Interval)*time.Millisecond)
 	}
 	if err != nil {
@@ -125,19 +131,21 @@ func (e *evaluation) prepareQuery(ctx context.Context, source *queryable, text s
 	}
 	e.reader.mutex.Lock()
 	defer e.reader.mutex.Unlock()
-	e.reader.queries = append(e.reader.queries, prepared)
-	return prepared, prepared.Statement().(*parser.EvalStmt), nil
+	e.reader.queries = append(e.reader.queries, preparedQuery)
+	return preparedQuery, preparedQuery.Statement().(*parser.EvalStmt), nil
 }
 
 // execute evaluates an expression of type vector. The result is sorted by labels.
-func (e *evaluation) execute(ctx context.Context, source *queryable, expression parser.Expr, steps Steps) *promql.Result {
+func (e *evaluation) execute(
+	ctx context.Context, source *queryable, expression parser.Expr, steps Steps,
+) *promql.Result {
 	steps.Interval = max(steps.Interval, 1)
-	prepared, statement, err := e.prepareQuery(ctx, source, "0", steps)
+	preparedQuery, statement, err := e.prepareQuery(ctx, source, "0", steps)
 	if err != nil {
 		return &promql.Result{Err: err}
 	}
 	statement.Expr = expression
-	return prepared.Exec(ctx)
+	return preparedQuery.Exec(ctx)
 }
 
 // rewrite replaces subexpressions of *expression, which the engine will evaluate at steps, from the leaves upward.
@@ -154,7 +162,8 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 			e.replaceWithMatrix(expression, steps, matrix)
 			return err
 		}
-		if children = append(children, &node.Expr); node.Param != nil {
+		children = append(children, &node.Expr)
+		if node.Param != nil {
 			children = append(children, &node.Param)
 		}
 		if node.Op != parser.COUNT && node.Op != parser.GROUP {
@@ -182,7 +191,8 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 	case *parser.StepInvariantExpr:
 		children, steps.End = append(children, &node.Expr), steps.Start
 	case *parser.SubqueryExpr:
-		if steps = getSubquerySteps(node, steps); steps.Start <= steps.End {
+		steps = getSubquerySteps(node, steps)
+		if steps.Start <= steps.End {
 			children = append(children, &node.Expr)
 		}
 	}
@@ -208,7 +218,8 @@ func (e *evaluation) finishCall(ctx context.Context, expression *parser.Expr, st
 			e.replaceWithMatrix(expression, steps, matrix)
 		}
 	case call.Func.Name == "start_timestamp":
-		if _, isEvaluated := e.results[call.Args[0]]; isEvaluated { // The function has a result only for a bare selector.
+		// The function has a result only for a bare selector.
+		if _, isEvaluated := e.results[call.Args[0]]; isEvaluated {
 			call.Args[0] = &parser.ParenExpr{Expr: call.Args[0], PosRange: call.Args[0].PositionRange()}
 		}
 	}
@@ -225,5 +236,6 @@ func getSubquerySteps(subquery *parser.SubqueryExpr, outer Steps) Steps {
 		interval = defaultSubqueryStep.Milliseconds()
 	}
 	offset := subquery.OriginalOffset.Milliseconds()
-	return Steps{Start: model.FloorTime(start-offset-subquery.Range.Milliseconds(), interval) + interval, End: end - offset, Interval: interval}
+	return Steps{Start: model.FloorTime(start-offset-subquery.Range.Milliseconds(), interval) + interval,
+		End: end - offset, Interval: interval}
 }

@@ -23,12 +23,14 @@ const exemplarDelayMillis = 5 * 60 * 1000
 // ListExemplars returns the exemplars of the selected series in the selection's range, sorted by labels and time.
 func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exemplar.QueryResult, error) {
 	endMillis := min(selection.End, math.MaxInt64-exemplarDelayMillis) + exemplarDelayMillis
-	series, err := r.scanSeries(ctx, newScanRequests(selection.Selectors, selection.Start, endMillis, selectorArgument{Reduction: reduceToExemplars}), true)
+	series, err := r.scanSeries(ctx, newScanRequests(selection.Selectors, selection.Start, endMillis,
+		selectorArgument{Reduction: reduceToExemplars}), true)
 	if err != nil {
 		return nil, err
 	}
 	compareExemplars := func(a, b exemplar.Exemplar) int {
-		return cmp.Or(cmp.Compare(a.Ts, b.Ts), cmp.Compare(math.Float64bits(a.Value), math.Float64bits(b.Value)), labels.Compare(a.Labels, b.Labels))
+		return cmp.Or(cmp.Compare(a.Ts, b.Ts), cmp.Compare(math.Float64bits(a.Value), math.Float64bits(b.Value)),
+			labels.Compare(a.Labels, b.Labels))
 	}
 	var results []exemplar.QueryResult
 	for _, element := range series {
@@ -36,7 +38,8 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 		for _, source := range element.(*storedSeries).chunks {
 			payload := wire.NewReader(source.payload)
 			for range payload.ReadCount() {
-				if found := convertExemplar(payload.ReadBytes(), source.output.family.series.RemoteWrite); found.Ts >= selection.Start && found.Ts <= selection.End {
+				if found := convertExemplar(payload.ReadBytes(),
+					source.output.family.series.RemoteWrite); found.Ts >= selection.Start && found.Ts <= selection.End {
 					exemplars = append(exemplars, found)
 				}
 			}
@@ -45,7 +48,9 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 			}
 		}
 		if slices.SortFunc(exemplars, compareExemplars); len(exemplars) > 0 {
-			exemplars = slices.CompactFunc(exemplars, func(a, b exemplar.Exemplar) bool { return compareExemplars(a, b) == 0 })
+			exemplars = slices.CompactFunc(exemplars, func(a, b exemplar.Exemplar) bool {
+				return compareExemplars(a, b) == 0
+			})
 			results = append(results, exemplar.QueryResult{SeriesLabels: element.Labels(), Exemplars: exemplars})
 		}
 	}
@@ -55,17 +60,17 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 // encodeExemplars returns chunks whose payload is a count and that many Exemplar messages.
 func (s *selector) encodeExemplars(table *block.RunTable, points *block.Block) []byte {
 	writer, extra := newChunkWriter(table), points.FindColumn(block.ColumnExtra, block.Bytes)
-	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
+	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		byOutput := map[*output][][]byte{}
 		for row := run.FirstRow; row < run.FirstRow+run.RowCount; row++ {
 			for point := wire.NewMessage(extra.GetRowBytes(int(row))); point.Next(); {
-				if point.Tag == otlp.GetExemplarTag(selected.series.Kind) {
-					o := selected.findExemplarOutput(convertExemplar(point.Bytes(), true).Value)
+				if point.Tag == otlp.GetExemplarTag(metricFamily.series.Kind) {
+					o := metricFamily.findExemplarOutput(convertExemplar(point.Bytes(), true).Value)
 					byOutput[o] = append(byOutput[o], point.Bytes())
 				}
 			}
 		}
-		for _, o := range selected.matching {
+		for _, o := range metricFamily.matching {
 			if exemplars := byOutput[o]; len(exemplars) > 0 {
 				payload := binary.AppendUvarint(nil, uint64(len(exemplars)))
 				for _, encoded := range exemplars {

@@ -60,13 +60,18 @@ var (
 
 func translateSeries(encoded []byte) *family {
 	result := newFamily(block.ParseSeries(encoded))
-	result.canHaveMetadataLabels = slices.ContainsFunc(result.labels, func(label labels.Label) bool { return slices.Contains(metadataLabels, label.Name) })
-	if slices.ContainsFunc(result.labels, func(label labels.Label) bool { return label.Name == nameLabel || result.canTargetHave(label.Name) }) {
+	result.canHaveMetadataLabels = slices.ContainsFunc(result.labels, func(label labels.Label) bool {
+		return slices.Contains(metadataLabels, label.Name)
+	})
+	if slices.ContainsFunc(result.labels, func(label labels.Label) bool {
+		return label.Name == nameLabel || result.canTargetHave(label.Name)
+	}) {
 		return result
 	}
 	attributesHash := hashLabels(result.labels...)
 	for index := range result.outputs {
-		if o := &result.outputs[index]; o.component != componentQuantile && findLabel(result.labels, o.label.Name) == "" {
+		if o := &result.outputs[index]; o.component != componentQuantile &&
+			findLabel(result.labels, o.label.Name) == "" {
 			o.hash = attributesHash + hashLabels(labels.Label{Name: nameLabel, Value: o.name}, o.label)
 		}
 	}
@@ -86,10 +91,11 @@ func (f *family) canTargetHave(name string) bool {
 }
 
 func newFamily(series *block.Series) *family {
-	result := &family{series: series, name: translateMetricName(series), labels: translateAttributes(series.Attributes, series.RemoteWrite)}
-	addOutput := func(added output, suffix string) {
-		added.family, added.name, added.index = result, result.name+suffix, len(result.outputs)
-		result.outputs = append(result.outputs, added)
+	result := &family{series: series, name: translateMetricName(series),
+		labels: translateAttributes(series.Attributes, series.RemoteWrite)}
+	addOutput := func(newOutput output, suffix string) {
+		newOutput.family, newOutput.name, newOutput.index = result, result.name+suffix, len(result.outputs)
+		result.outputs = append(result.outputs, newOutput)
 	}
 	switch series.Kind {
 	case block.Gauge, block.Sum:
@@ -107,12 +113,14 @@ func newFamily(series *block.Series) *family {
 			result.hasUnsortedBounds = result.hasUnsortedBounds || (index > 0 && !(bound > series.Bounds[index-1]))
 			if !math.IsInf(bound, 1) {
 				result.outputs = append(result.outputs, output{
-					family: result, component: componentBucket, name: bucketName, index: len(result.outputs), bucketIndex: index,
-					label: labels.Label{Name: labels.BucketLabel, Value: formatLabelNumber(bound)},
+					family: result, component: componentBucket, name: bucketName, index: len(result.outputs),
+					bucketIndex: index,
+					label:       labels.Label{Name: labels.BucketLabel, Value: formatLabelNumber(bound)},
 				})
 			}
 		}
-		addOutput(output{component: componentCount, label: labels.Label{Name: labels.BucketLabel, Value: "+Inf"}}, "_bucket")
+		addOutput(output{component: componentCount, label: labels.Label{Name: labels.BucketLabel, Value: "+Inf"}},
+			"_bucket")
 	case block.Summary:
 		addOutput(output{component: componentQuantile, label: labels.Label{Name: quantileLabel}}, "")
 	}
@@ -176,9 +184,9 @@ func (f *family) getSharedLabel(origin *target, name string) string {
 
 // withQuantile returns the series of one quantile of a componentQuantile.
 func (o *output) withQuantile(quantile float64) *output {
-	expanded := *o
-	expanded.quantile, expanded.label.Value = quantile, formatLabelNumber(quantile)
-	return &expanded
+	quantileOutput := *o
+	quantileOutput.quantile, quantileOutput.label.Value = quantile, formatLabelNumber(quantile)
+	return &quantileOutput
 }
 
 // getLabel returns the value of a label of the series of o and origin, or "".

@@ -38,7 +38,8 @@ func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool
 			return false
 		}
 		if f.keepsStaleMarkers || !value.IsStaleNaN(current.value) {
-			f.millis, f.values = append(f.millis, current.time), append(f.values, int64(math.Float64bits(current.value)))
+			f.millis, f.values = append(f.millis, current.time),
+				append(f.values, int64(math.Float64bits(current.value)))
 		}
 	}
 	return f.iterator.err == nil
@@ -49,7 +50,8 @@ func (f *floatSamples) concatenateValues(chunks []*chunk) bool {
 	f.values = f.values[:0]
 	for _, source := range chunks {
 		flags, frames := source.openPayload()
-		if flags != 0 || source.output.component == componentNativeHistogram || source.output.family.series.Temporality == block.Delta {
+		if flags != 0 || source.output.component == componentNativeHistogram ||
+			source.output.family.series.Temporality == block.Delta {
 			return false
 		}
 		start := len(f.values)
@@ -63,7 +65,9 @@ func (f *floatSamples) concatenateValues(chunks []*chunk) bool {
 
 // concatenateTimes reports whether the samples of the chunks are in distinct and ascending milliseconds.
 func (f *floatSamples) concatenateTimes(chunks []*chunk) bool {
-	if slices.EqualFunc(f.timeLists, chunks, func(times *timeList, source *chunk) bool { return times == source.times }) {
+	if slices.EqualFunc(f.timeLists, chunks, func(times *timeList, source *chunk) bool {
+		return times == source.times
+	}) {
 		return true
 	}
 	decoder, previous := &f.iterator.decoder, int64(math.MinInt64)

@@ -26,8 +26,8 @@ type bucketSeries struct {
 	points     []promql.FPoint // Those of the remaining steps.
 }
 
-// computeHistogramQuantile returns the result of a call of histogram_quantile on an evaluated argument, sorted by labels.
-// The engine would parse le and group the buckets again at every step.
+// computeHistogramQuantile returns the result of a call of histogram_quantile on an evaluated argument, sorted by
+// labels. The engine would parse le and group the buckets again at every step.
 func (e *evaluation) computeHistogramQuantile(
 	ctx context.Context, call *parser.Call, steps Steps,
 ) (promql.Matrix, error) {
@@ -44,7 +44,8 @@ func (e *evaluation) computeHistogramQuantile(
 	if err != nil {
 		return nil, err
 	}
-	matrix, notes := make(promql.Matrix, len(histograms)), make([]annotations.Annotations, e.reader.engine.countPartitions(len(input)))
+	matrix, notes := make(promql.Matrix, len(histograms)),
+		make([]annotations.Annotations, e.reader.engine.countPartitions(len(input)))
 	runPartitions(ctx, len(histograms), len(notes), func(ctx context.Context, partition, first, end int) {
 		results := make([]float64, steps.count())
 		var buckets promql.Buckets
@@ -52,11 +53,13 @@ func (e *evaluation) computeHistogramQuantile(
 			admission.YieldOrAbort(ctx)
 			for step := range results {
 				results[step] = absentValue
-				if buckets = histograms[index].takeBuckets(buckets[:0], steps.getTime(step)); len(buckets) == 0 {
+				buckets = histograms[index].takeBuckets(buckets[:0], steps.getTime(step))
+				if len(buckets) == 0 {
 					continue
 				}
 				result, isForced, _, minBucket, maxBucket, maxDifference := promql.BucketQuantile(quantile.Val, buckets)
-				if results[step] = result; isForced {
+				results[step] = result
+				if isForced {
 					notes[partition].Add(annotations.NewHistogramQuantileForcedMonotonicityInfo(
 						"", call.Args[1].PositionRange(), steps.getTime(step), minBucket, maxBucket, maxDifference))
 				}
@@ -78,19 +81,23 @@ func groupBuckets(input promql.Matrix) ([]classicHistogram, error) {
 	indexes := map[string]int{}
 	for _, series := range input {
 		upperBound, err := strconv.ParseFloat(series.Metric.Get(labels.BucketLabel), 64)
-		if err != nil || math.IsNaN(upperBound) || len(series.Histograms) > 0 || slices.ContainsFunc(metadataLabels, series.Metric.Has) {
+		if err != nil || math.IsNaN(upperBound) || len(series.Histograms) > 0 ||
+			slices.ContainsFunc(metadataLabels, series.Metric.Has) {
 			return nil, errUnsupported
 		}
 		key = series.Metric.BytesWithoutLabels(key, labels.BucketLabel)
 		index, found := indexes[string(key)]
 		if !found {
 			index, indexes[string(key)] = len(histograms), len(histograms)
-			histograms = append(histograms, classicHistogram{labels: series.Metric.MatchLabels(false, labels.BucketLabel)})
+			histograms = append(histograms,
+				classicHistogram{labels: series.Metric.MatchLabels(false, labels.BucketLabel)})
 		}
 		histograms[index].buckets = append(histograms[index].buckets, bucketSeries{upperBound, series.Floats})
 	}
-	for _, grouped := range histograms {
-		slices.SortStableFunc(grouped.buckets, func(a, b bucketSeries) int { return cmp.Compare(a.upperBound, b.upperBound) })
+	for _, current := range histograms {
+		slices.SortStableFunc(current.buckets, func(a, b bucketSeries) int {
+			return cmp.Compare(a.upperBound, b.upperBound)
+		})
 	}
 	return histograms, nil
 }
@@ -99,7 +106,8 @@ func groupBuckets(input promql.Matrix) ([]classicHistogram, error) {
 func (h *classicHistogram) takeBuckets(buckets promql.Buckets, timeMillis int64) promql.Buckets {
 	for index := range h.buckets {
 		if series := &h.buckets[index]; len(series.points) > 0 && series.points[0].T == timeMillis {
-			buckets, series.points = append(buckets, promql.Bucket{UpperBound: series.upperBound, Count: series.points[0].F}), series.points[1:]
+			buckets, series.points = append(buckets,
+				promql.Bucket{UpperBound: series.upperBound, Count: series.points[0].F}), series.points[1:]
 		}
 	}
 	return buckets

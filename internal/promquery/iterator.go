@@ -20,13 +20,14 @@ type sample struct {
 }
 
 // Iterator implements storage.Series.
-func (s *storedSeries) Iterator(reused chunkenc.Iterator) chunkenc.Iterator {
-	iterator := resetIterator(reused)
+func (s *storedSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
+	iterator := resetIterator(buffer)
 	samples, isDelta, hasHistograms := iterator.samples, true, false
 	for _, source := range s.chunks {
 		isDelta = isDelta && source.output.family.series.Temporality == block.Delta
 		hasHistograms = hasHistograms || source.output.component == componentNativeHistogram
-		if samples, iterator.err = iterator.decoder.appendSamples(samples, source); iterator.err != nil {
+		samples, iterator.err = iterator.decoder.appendSamples(samples, source)
+		if iterator.err != nil {
 			return iterator
 		}
 	}
@@ -37,7 +38,8 @@ func (s *storedSeries) Iterator(reused chunkenc.Iterator) chunkenc.Iterator {
 		}
 	}
 	var conflictCount int64
-	if iterator.samples, conflictCount = mergeMilliseconds(samples, isDelta); conflictCount > 0 && !s.hasCountedConflicts {
+	iterator.samples, conflictCount = mergeMilliseconds(samples, isDelta)
+	if conflictCount > 0 && !s.hasCountedConflicts {
 		s.hasCountedConflicts = true // An expression that turns out not to be streamed reads a series again.
 		s.reader.conflictCount.Add(conflictCount)
 	}
@@ -82,7 +84,7 @@ func (s *sample) getPrecedence() int {
 
 // mergeMilliseconds converts sorted samples to milliseconds and keeps one per millisecond: the sum of deltas, or else
 // the last. It also returns the number of samples that it replaced with a different value.
-func mergeMilliseconds(samples []sample, isDelta bool) (merged []sample, conflictCount int64) {
+func mergeMilliseconds(samples []sample, isDelta bool) (result []sample, conflictCount int64) {
 	count := 0
 	for _, current := range samples {
 		current.time, current.startTime = floorMillis(current.time), floorMillis(current.startTime)
@@ -101,7 +103,8 @@ func mergeMilliseconds(samples []sample, isDelta bool) (merged []sample, conflic
 			if sum, _, _, err := current.histogram.Add(previous.histogram); err == nil {
 				current.histogram = sum
 			}
-		case math.Float64bits(current.value) != math.Float64bits(previous.value) || (precedence == 2 && !current.histogram.Equals(previous.histogram)):
+		case math.Float64bits(current.value) != math.Float64bits(previous.value) ||
+			(precedence == 2 && !current.histogram.Equals(previous.histogram)):
 			conflictCount++
 		}
 		*previous = current
@@ -126,15 +129,16 @@ func chainStartTimes(samples []sample) {
 	}
 }
 
-// setCounterResetHints derives the hints of counter histograms from the stored samples, as Prometheus's own storage does.
-// A sender's "no reset" refers to its previous sample, which need not be the previous one here.
+// setCounterResetHints derives the hints of counter histograms from the stored samples, as Prometheus's own storage
+// does. A sender's "no reset" refers to its previous sample, which need not be the previous one here.
 func setCounterResetHints(samples []sample) {
 	var previous *histogram.FloatHistogram
 	for _, current := range samples {
 		if counter := current.histogram; counter != nil && counter.CounterResetHint != histogram.GaugeType {
 			isReset := counter.CounterResetHint == histogram.CounterReset
 			counter.CounterResetHint = histogram.UnknownCounterReset
-			if !isReset && previous != nil && previous.CounterResetHint != histogram.GaugeType && !counter.DetectReset(previous) {
+			if !isReset && previous != nil && previous.CounterResetHint != histogram.GaugeType &&
+				!counter.DetectReset(previous) {
 				counter.CounterResetHint = histogram.NotCounterReset
 			}
 		}
@@ -154,8 +158,8 @@ type sampleIterator struct {
 }
 
 // resetIterator returns an iterator without samples, with the buffer of reused if possible.
-func resetIterator(reused chunkenc.Iterator) *sampleIterator {
-	iterator, isReusable := reused.(*sampleIterator)
+func resetIterator(buffer chunkenc.Iterator) *sampleIterator {
+	iterator, isReusable := buffer.(*sampleIterator)
 	if !isReusable {
 		iterator = &sampleIterator{}
 	}
@@ -194,13 +198,13 @@ func (i *sampleIterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Hi
 	panic("AtHistogram was called on an iterator that never returns ValHistogram")
 }
 
-func (i *sampleIterator) AtFloatHistogram(reused *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+func (i *sampleIterator) AtFloatHistogram(buffer *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
 	current := &i.samples[i.index]
-	if reused == nil {
+	if buffer == nil {
 		return current.time, current.histogram.Copy()
 	}
-	current.histogram.CopyTo(reused)
-	return current.time, reused
+	current.histogram.CopyTo(buffer)
+	return current.time, buffer
 }
 
 func (i *sampleIterator) AtT() int64  { return i.samples[i.index].time }

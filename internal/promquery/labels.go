@@ -27,8 +27,8 @@ const (
 var metadataLabels = []string{nameLabel, "__type__", "__unit__"}
 
 // hashLabels returns the sum of the hashes of the labels with a value, so that the hashes of disjoint lists add up.
-// The job decides the highest bits and the instance the next. In hash order, the series of an instance, which share their
-// sample times, are thus adjacent, and a partition has few of the groups of an aggregation by service.
+// The job decides the highest bits and the instance the next. In hash order, the series of an instance, which share
+// their sample times, are thus adjacent, and a partition has few of the groups of an aggregation by service.
 func hashLabels(list ...labels.Label) (sum uint64) {
 	const jobBits, instanceBits = 12, 20
 	for _, label := range list {
@@ -87,23 +87,23 @@ func translateKey(key string) string {
 
 // translateAttributes returns normalized labels, which can alias the values of attributes.
 func translateAttributes(attributes []block.Attribute, keepsKeys bool) []labels.Label {
-	translated := make([]labels.Label, 0, len(attributes))
+	labelList := make([]labels.Label, 0, len(attributes))
 	for _, attribute := range attributes {
 		label := labels.Label{Name: attribute.Key, Value: formatValue(attribute.Value)}
 		if !keepsKeys {
 			label.Name = translateKey(label.Name)
 		}
-		translated = append(translated, label)
+		labelList = append(labelList, label)
 	}
-	return normalizeLabels(translated)
+	return normalizeLabels(labelList)
 }
 
 // normalizeLabels sorts labels, removes the empty ones and joins the values of equal names with ";".
-func normalizeLabels(translated []labels.Label) []labels.Label {
-	translated = slices.DeleteFunc(translated, isEmptyLabel)
-	slices.SortStableFunc(translated, compareLabelNames)
-	result := translated[:0]
-	for _, label := range translated {
+func normalizeLabels(labelList []labels.Label) []labels.Label {
+	labelList = slices.DeleteFunc(labelList, isEmptyLabel)
+	slices.SortStableFunc(labelList, compareLabelNames)
+	result := labelList[:0]
+	for _, label := range labelList {
 		if last := len(result) - 1; last >= 0 && result[last].Name == label.Name {
 			result[last].Value += ";" + label.Value
 		} else {

@@ -19,7 +19,8 @@ import (
 // drawSeriesRows returns the points of a random series during some of 10 minutes. Its attributes can override labels
 // of its resource, be empty, or be absent.
 func drawSeriesRows(random *rand.Rand) (rows []blocktest.Row) {
-	template := blocktest.Row{"service": fmt.Sprint("s", random.IntN(3)), "host": fmt.Sprint("h", random.IntN(6)), "resource.pid": random.IntN(2)}
+	template := blocktest.Row{"service": fmt.Sprint("s", random.IntN(3)), "host": fmt.Sprint("h", random.IntN(6)),
+		"resource.pid": random.IntN(2)}
 	for _, key := range []string{"code", "service.name", "job", "le"} {
 		if random.IntN(4) == 0 {
 			template["attr."+key] = []string{"", "1", "s1"}[random.IntN(3)]
@@ -38,11 +39,15 @@ func drawSeriesRows(random *rand.Rand) (rows []blocktest.Row) {
 		case 1, 4:
 			row["name"], row["value"], row["flags"] = "load", random.Float64(), random.IntN(10)/9
 		case 2:
-			row["name"], row["kind"], row["count"], row["sum"] = "latency", block.Histogram, 3*seconds, float64(seconds)/8
-			row["bounds"], row["buckets"] = []float64{1, 2 + quantile}, []int64{int64(seconds), int64(seconds), int64(seconds)}
+			row["name"], row["kind"], row["count"], row["sum"] = "latency", block.Histogram, 3*seconds,
+				float64(seconds)/8
+			row["bounds"], row["buckets"] = []float64{1, 2 + quantile},
+				[]int64{int64(seconds), int64(seconds), int64(seconds)}
 		default:
-			if row["name"], row["kind"], row["count"] = "pause", block.Summary, seconds; seconds > 300 {
-				row["extra"] = wire.AppendDelimitedField(nil, 6, wire.AppendFixed64Field(nil, 1, math.Float64bits(quantile)))
+			row["name"], row["kind"], row["count"] = "pause", block.Summary, seconds
+			if seconds > 300 {
+				row["extra"] = wire.AppendDelimitedField(nil, 6,
+					wire.AppendFixed64Field(nil, 1, math.Float64bits(quantile)))
 			}
 		}
 		rows = append(rows, row)
@@ -73,7 +78,9 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 		}
 		for _, o := range outputs {
 			set := o.buildLabels(targetCache.Get(source.GetOrigin(row).Resource))
-			if !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(set.Get(matcher.Name)) }) {
+			if !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
+				return !matcher.Matches(set.Get(matcher.Name))
+			}) {
 				result = append(result, set)
 			}
 		}
@@ -86,22 +93,27 @@ func checkListings(t *testing.T, reader *Reader, selection Selection, expectedSe
 	t.Helper()
 	expectedValues := map[string][]string{}
 	for _, set := range expectedSeries {
-		set.Range(func(label labels.Label) { expectedValues[label.Name] = append(expectedValues[label.Name], label.Value) })
+		set.Range(func(label labels.Label) {
+			expectedValues[label.Name] = append(expectedValues[label.Name], label.Value)
+		})
 	}
 	if len(selection.Selectors) == 0 && len(expectedSeries) > 0 {
 		expectedValues[nameLabel] = append(expectedValues[nameLabel], targetInfo)
 	}
 	series, err := reader.ListSeries(t.Context(), selection)
 	if err != nil || !slices.EqualFunc(series, expectedSeries, labels.Equal) {
-		t.Errorf("selection=%v: series_count=%d, error=%v; expected %d", selection, len(series), err, len(expectedSeries))
+		t.Errorf("selection=%v: series_count=%d, error=%v; expected %d", selection, len(series), err,
+			len(expectedSeries))
 	}
 	names, err := reader.ListLabelNames(t.Context(), selection)
 	if expected := slices.Sorted(maps.Keys(expectedValues)); err != nil || !slices.Equal(names, expected) {
 		t.Errorf("selection=%v: names=%q, error=%v; expected %q", selection, names, err, expected)
 	}
-	for _, name := range []string{nameLabel, "code", "service_name", "host_name", "job", "instance", "le", "quantile", "pid"} {
+	for _, name := range []string{nameLabel, "code", "service_name", "host_name", "job", "instance", "le", "quantile",
+		"pid"} {
 		values, err := reader.ListLabelValues(t.Context(), selection, name)
-		if expected := slices.Compact(slices.Sorted(slices.Values(expectedValues[name]))); err != nil || !slices.Equal(values, expected) {
+		if expected := slices.Compact(slices.Sorted(slices.Values(expectedValues[name]))); err != nil ||
+			!slices.Equal(values, expected) {
 			t.Errorf("selection=%v: values of %s=%q, error=%v; expected %q", selection, name, values, err, expected)
 		}
 	}
@@ -123,7 +135,8 @@ func TestMemtablesAndPartsGiveTheSameAnswers(t *testing.T) {
 		}
 		flushed := blocktest.Build(testTenant, model.Metrics, flushedRows...)
 		inMemory, merged, mixed := newTestStore(source), newTestStore(), newTestStore(source.Slice(third, 2*third))
-		for _, err := range []error{merged.AddPart(false, source), mixed.AddPart(true, flushed), mixed.AddPart(false, source.Slice(2*third, len(rows)))} {
+		for _, err := range []error{merged.AddPart(false, source), mixed.AddPart(true, flushed),
+			mixed.AddPart(false, source.Slice(2*third, len(rows)))} {
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -134,11 +147,13 @@ func TestMemtablesAndPartsGiveTheSameAnswers(t *testing.T) {
 
 func compareEngines(t *testing.T, source *block.Block, engines ...*Engine) {
 	for _, text := range []string{
-		"", "sent_total", `{service_name="s1"}`, `load{job="s1",code!="1"}`, `latency_bucket{le=~"2.*",host_name!="h0"}`, `{le="1"}`,
+		"", "sent_total", `{service_name="s1"}`, `load{job="s1",code!="1"}`,
+		`latency_bucket{le=~"2.*",host_name!="h0"}`, `{le="1"}`,
 		`pause{instance="h1"}`, `{quantile="0.5"}`, `target_info{pid="1"}`, `{__name__=~".*_count",code=""}`,
 	} {
 		// The first three ranges are on the grid of listings.
-		for _, selection := range []Selection{{End: 959_999}, {Start: 60_000, End: 239_999}, {Start: 300_000, End: 359_999}, {Start: 123_000, End: 456_000}} {
+		for _, selection := range []Selection{{End: 959_999}, {Start: 60_000, End: 239_999},
+			{Start: 300_000, End: 359_999}, {Start: 123_000, End: 456_000}} {
 			if text != "" {
 				selection.Selectors, _ = engines[0].parser.ParseMetricSelectors([]string{text})
 			}
@@ -152,14 +167,16 @@ func compareEngines(t *testing.T, source *block.Block, engines ...*Engine) {
 					continue
 				}
 				rangeText := fmt.Sprintf("%s[%dms]", text, selection.End-selection.Start+1)
-				samples, _, err := newTestReader(engine).Evaluate(t.Context(), rangeText, Steps{Start: selection.End, End: selection.End}, 0)
+				samples, _, err := newTestReader(engine).Evaluate(t.Context(), rangeText,
+					Steps{Start: selection.End, End: selection.End}, 0)
 				if err != nil {
 					t.Fatal(err)
 				}
 				if index == 0 {
 					expectedSamples = samples.String()
 				} else if samples.String() != expectedSamples {
-					t.Errorf("%s at %d ms differs between engine_index=%d and the memtable", rangeText, selection.End, index)
+					t.Errorf("%s at %d ms differs between engine_index=%d and the memtable", rangeText, selection.End,
+						index)
 				}
 			}
 		}

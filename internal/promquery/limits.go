@@ -120,8 +120,8 @@ type admittedSeries struct {
 	*engineSelector
 }
 
-func (s *admittedSeries) Iterator(reused chunkenc.Iterator) chunkenc.Iterator {
-	iterator := s.Series.Iterator(reused).(*sampleIterator)
+func (s *admittedSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
+	iterator := s.Series.Iterator(buffer).(*sampleIterator)
 	err := admission.Yield(s.ctx)
 	if err == nil && len(iterator.samples) > 0 {
 		err = s.reader.reserveBytes(s.estimateResultBytes(iterator.samples))

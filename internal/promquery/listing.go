@@ -61,14 +61,14 @@ func (r *Reader) ListLabelValues(ctx context.Context, selection Selection, name 
 // scanStrings returns the sorted, distinct strings of a reduction.
 func (r *Reader) scanStrings(ctx context.Context, selection Selection, argument selectorArgument) ([]string, error) {
 	const entryOverheadBytes = 64
-	merged := map[string]struct{}{}
+	union := map[string]struct{}{}
 	for _, request := range selection.newListingRequests(argument) {
 		err := r.engine.storage.ScanReduced(ctx, r.snapshot, request, func(partial []byte) error {
 			reader, addedBytes := wire.NewReader(partial), 0
 			for len(reader.Remaining()) > 0 {
 				text := reader.ReadBytes()
-				if _, found := merged[string(text)]; !found {
-					merged[string(text)], addedBytes = struct{}{}, addedBytes+len(text)+entryOverheadBytes
+				if _, found := union[string(text)]; !found {
+					union[string(text)], addedBytes = struct{}{}, addedBytes+len(text)+entryOverheadBytes
 				}
 			}
 			return cmp.Or(reader.Err(), r.reserveBytes(addedBytes))
@@ -77,7 +77,7 @@ func (r *Reader) scanStrings(ctx context.Context, selection Selection, argument 
 			return nil, err
 		}
 	}
-	return slices.Sorted(maps.Keys(merged)), nil
+	return slices.Sorted(maps.Keys(union)), nil
 }
 
 // stringSet encodes distinct strings that are not empty.
@@ -91,7 +91,8 @@ func (s *stringSet) add(text string) {
 	if text == s.previous || text == "" {
 		return
 	}
-	if s.previous = text; s.isListed == nil {
+	s.previous = text
+	if s.isListed == nil {
 		s.isListed = map[string]bool{}
 	}
 	if !s.isListed[text] {
@@ -109,14 +110,14 @@ func (s *stringSet) addNames(list []labels.Label) {
 func (s *selector) encodeSeries(table *block.RunTable, points *block.Block) []byte {
 	writer, columns := newChunkWriter(table), newPointColumns(points)
 	hasTargetInfo := map[uint32]bool{} // By resource.
-	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
-		if selected.family == targetInfoFamily {
+	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
+		if metricFamily.family == targetInfoFamily {
 			if hasTargetInfo[run.Resource] {
 				return
 			}
 			hasTargetInfo[run.Resource] = true
 		}
-		for _, o := range s.listOutputs(run, selected, columns) {
+		for _, o := range s.listOutputs(run, metricFamily, columns) {
 			writer.addChunk(run, o, nil, nil)
 		}
 	})
@@ -128,8 +129,9 @@ func (s *selector) encodeSeries(table *block.RunTable, points *block.Block) []by
 func (s *selector) reduceKeys(keys query.SeriesKeys) ([]byte, func([]byte) part.Detail, error) {
 	canHide := false
 	series, err := keys.ListSeries(func(first []byte) part.Detail {
-		selected := s.selectFamily(first)
-		if canHide = canHide || (selected.listsTargetLabel && findLabel(selected.labels, s.labelName) != ""); s.needsQuantiles(selected) {
+		metricFamily := s.selectFamily(first)
+		canHide = canHide || (metricFamily.listsTargetLabel && findLabel(metricFamily.labels, s.labelName) != "")
+		if s.needsQuantiles(metricFamily) {
 			return part.DetailNone
 		}
 		return s.getDetail(first)
@@ -140,7 +142,8 @@ func (s *selector) reduceKeys(keys query.SeriesKeys) ([]byte, func([]byte) part.
 	table := block.RunTable{Series: series}
 	var protocols []part.Protocols
 	if s.reduction == reduceToLabelNames || slices.Contains(targetLabels, s.labelName) {
-		if table.Resources, protocols, err = keys.ListResources(); err != nil {
+		table.Resources, protocols, err = keys.ListResources()
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -167,21 +170,25 @@ func (s *selector) reduceKeys(keys query.SeriesKeys) ([]byte, func([]byte) part.
 	}, nil
 }
 
-// visitListedRuns calls visitOutput at least once with each output that a run has, and visitRun with each run that has one.
-func (s *selector) visitListedRuns(table *block.RunTable, points *block.Block, visitOutput func(*output), visitRun func(block.SeriesRun, *selectedFamily)) {
+// visitListedRuns calls visitOutput at least once with each output that a run has, and visitRun with each run that has
+// one.
+func (s *selector) visitListedRuns(
+	table *block.RunTable, points *block.Block, visitOutput func(*output),
+	visitRun func(block.SeriesRun, *selectedFamily),
+) {
 	columns := newPointColumns(points)
-	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
-		outputs := s.listOutputs(run, selected, columns)
+	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
+		outputs := s.listOutputs(run, metricFamily, columns)
 		if len(outputs) == 0 {
 			return
 		}
-		if !selected.isListed {
-			selected.isListed = !s.needsQuantiles(selected)
+		if !metricFamily.isListed {
+			metricFamily.isListed = !s.needsQuantiles(metricFamily)
 			for _, o := range outputs {
 				visitOutput(o)
 			}
 		}
-		visitRun(run, selected)
+		visitRun(run, metricFamily)
 	})
 }
 

@@ -37,8 +37,11 @@ func (s *storedSeries) Labels() labels.Labels {
 func (c *chunk) buildLabels() labels.Labels { return c.output.buildLabels(c.target) }
 
 // loadSeries returns the series that match, with their samples in the inclusive range of milliseconds.
-func (r *Reader) loadSeries(ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, isSorted bool) ([]storage.Series, error) {
-	series, err := r.scanSeries(ctx, newScanRequests([][]*labels.Matcher{matchers}, startMillis, endMillis, selectorArgument{Reduction: reduceToSamples}), isSorted)
+func (r *Reader) loadSeries(
+	ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, isSorted bool,
+) ([]storage.Series, error) {
+	series, err := r.scanSeries(ctx, newScanRequests([][]*labels.Matcher{matchers}, startMillis, endMillis,
+		selectorArgument{Reduction: reduceToSamples}), isSorted)
 	if err != nil {
 		return nil, storageError{err}
 	}
@@ -63,7 +66,9 @@ func (r *Reader) scanSeries(
 		return nil, err
 	}
 	if isSortedByLabels || len(series) <= maxLabelOrderedCount {
-		series = sortInParallel(ctx, r.engine, series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+		series = sortInParallel(ctx, r.engine, series, func(a, b storage.Series) int {
+			return labels.Compare(a.Labels(), b.Labels())
+		})
 	}
 	return series, nil
 }
@@ -90,7 +95,8 @@ type hashedChunk struct {
 	index int
 }
 
-// countChunkPartitions is countPartitions for parsing or grouping, which cost less per chunk than evaluation per series.
+// countChunkPartitions is countPartitions for parsing or grouping, which cost less per chunk than evaluation per
+// series.
 func (e *Engine) countChunkPartitions(chunkCount int) int {
 	const costDivisor = 8
 	return e.countPartitions(chunkCount / costDivisor)
@@ -98,22 +104,23 @@ func (e *Engine) countChunkPartitions(chunkCount int) int {
 
 // parsePartials returns the chunks of partials, which start at offsets.
 func (e *Engine) parsePartials(ctx context.Context, partials [][]byte, offsets []int) ([]chunk, []hashedChunk, error) {
-	chunks, hashed := make([]chunk, offsets[len(partials)]), make([]hashedChunk, offsets[len(partials)])
+	chunks, hashes := make([]chunk, offsets[len(partials)]), make([]hashedChunk, offsets[len(partials)])
 	errs := make([]error, e.countChunkPartitions(len(chunks)))
 	runPartitions(ctx, len(partials), len(errs), func(ctx context.Context, partition, first, end int) {
 		var parser chunkParser
 		for partialIndex := first; partialIndex < end; partialIndex++ {
 			admission.YieldOrAbort(ctx)
 			firstIndex, endIndex := offsets[partialIndex], offsets[partialIndex+1]
-			if errs[partition] = parser.parseChunks(chunks[firstIndex:endIndex], partials[partialIndex]); errs[partition] != nil {
+			errs[partition] = parser.parseChunks(chunks[firstIndex:endIndex], partials[partialIndex])
+			if errs[partition] != nil {
 				return
 			}
 			for index := firstIndex; index < endIndex; index++ {
-				hashed[index] = hashedChunk{chunks[index].output.hashLabels(chunks[index].target), index}
+				hashes[index] = hashedChunk{chunks[index].output.hashLabels(chunks[index].target), index}
 			}
 		}
 	})
-	return chunks, hashed, cmp.Or(errs...)
+	return chunks, hashes, cmp.Or(errs...)
 }
 
 // sortByHash is a radix sort. It overwrites its argument.
@@ -150,13 +157,13 @@ func (r *Reader) groupChunks(ctx context.Context, chunks []chunk, order []hashed
 		partitions[partition] = r.groupPartition(chunks, order[findNextHash(order, first):findNextHash(order, end)])
 	})
 	seriesCount := 0
-	for _, stored := range partitions {
-		seriesCount += len(stored)
+	for _, seriesList := range partitions {
+		seriesCount += len(seriesList)
 	}
 	series := make([]storage.Series, 0, seriesCount)
-	for _, stored := range partitions {
-		for index := range stored {
-			series = append(series, &stored[index])
+	for _, seriesList := range partitions {
+		for index := range seriesList {
+			series = append(series, &seriesList[index])
 		}
 	}
 	return series
@@ -171,27 +178,30 @@ func findNextHash(order []hashedChunk, position int) int {
 }
 
 func (r *Reader) groupPartition(chunks []chunk, order []hashedChunk) []storedSeries {
-	sorted, hashCount := make([]*chunk, len(order)), 0
+	sortedChunks, hashCount := make([]*chunk, len(order)), 0
 	for position, current := range order {
-		if sorted[position] = &chunks[current.index]; position == 0 || current.hash != order[position-1].hash {
+		sortedChunks[position] = &chunks[current.index]
+		if position == 0 || current.hash != order[position-1].hash {
 			hashCount++
 		}
 	}
-	stored := make([]storedSeries, 0, hashCount)
+	seriesList := make([]storedSeries, 0, hashCount)
 	addSeries := func(members []*chunk) {
 		slices.SortFunc(members, compareFirstTimes)
-		stored = append(stored, storedSeries{reader: r, chunks: members})
+		seriesList = append(seriesList, storedSeries{reader: r, chunks: members})
 	}
 	for first := 0; first < len(order); {
-		members := sorted[first:findNextHash(order, first+1)]
-		if slices.ContainsFunc(members[1:], func(other *chunk) bool { return other.target != members[0].target || other.output != members[0].output }) {
+		members := sortedChunks[first:findNextHash(order, first+1)]
+		if slices.ContainsFunc(members[1:], func(other *chunk) bool {
+			return other.target != members[0].target || other.output != members[0].output
+		}) {
 			splitByLabels(members, addSeries)
 		} else {
 			addSeries(members)
 		}
 		first += len(members)
 	}
-	return stored
+	return seriesList
 }
 
 // splitByLabels reorders chunks, and calls visit with those of each label set in ascending order.
@@ -200,14 +210,15 @@ func splitByLabels(chunks []*chunk, visit func(members []*chunk)) {
 		*chunk
 		labels labels.Labels
 	}
-	labeled := make([]labeledChunk, len(chunks))
+	labeledChunks := make([]labeledChunk, len(chunks))
 	for index, source := range chunks {
-		labeled[index] = labeledChunk{source, source.buildLabels()}
+		labeledChunks[index] = labeledChunk{source, source.buildLabels()}
 	}
-	slices.SortFunc(labeled, func(a, b labeledChunk) int { return labels.Compare(a.labels, b.labels) })
+	slices.SortFunc(labeledChunks, func(a, b labeledChunk) int { return labels.Compare(a.labels, b.labels) })
 	first := 0
-	for index, current := range labeled {
-		if chunks[index] = current.chunk; index+1 == len(labeled) || !labels.Equal(current.labels, labeled[index+1].labels) {
+	for index, current := range labeledChunks {
+		chunks[index] = current.chunk
+		if index+1 == len(labeledChunks) || !labels.Equal(current.labels, labeledChunks[index+1].labels) {
 			visit(chunks[first : index+1])
 			first = index + 1
 		}

@@ -61,7 +61,8 @@ func convertHistogram(count uint64, sum float64, extra []byte, series *block.Ser
 
 func decodeSint32(value uint64) int32 { return int32(uint32(value)>>1) ^ -int32(value&1) }
 
-// convertBuckets converts OTLP Buckets to a schema. A bucket that is wider than the schema's widest keeps its upper bound.
+// convertBuckets converts OTLP Buckets to a schema. A bucket that is wider than the schema's widest keeps its upper
+// bound.
 func convertBuckets(encoded []byte, scale, schema int32) (spans []histogram.Span, counts []float64) {
 	var index, previous int64
 	for message := wire.NewMessage(encoded); message.Next(); {
@@ -71,31 +72,31 @@ func convertBuckets(encoded []byte, scale, schema int32) (spans []histogram.Span
 	}
 	addBucket := func(count uint64) {
 		// OTLP's bucket i ends at base^(i+1), and Prometheus's at base^i. The limit exceeds the range of a float64.
-		converted := (index>>max(0, scale-schema) + 1) << max(0, schema-scale)
-		converted = min(max(converted, -1<<20), 1<<20)
+		result := (index>>max(0, scale-schema) + 1) << max(0, schema-scale)
+		result = min(max(result, -1<<20), 1<<20)
 		switch index++; {
 		case count == 0:
 			return
-		case len(spans) > 0 && converted == previous:
+		case len(spans) > 0 && result == previous:
 			counts[len(counts)-1] += float64(count)
 			return
 		case len(spans) == 0:
-			spans = append(spans, histogram.Span{Offset: int32(converted)})
-		case converted > previous+1:
-			spans = append(spans, histogram.Span{Offset: int32(converted - previous - 1)})
+			spans = append(spans, histogram.Span{Offset: int32(result)})
+		case result > previous+1:
+			spans = append(spans, histogram.Span{Offset: int32(result - previous - 1)})
 		}
 		spans[len(spans)-1].Length++
-		counts, previous = append(counts, float64(count)), converted
+		counts, previous = append(counts, float64(count)), result
 	}
 	for message := wire.NewMessage(encoded); message.Next(); {
 		switch message.Tag {
 		case tagUnpackedBucket:
 			addBucket(message.Scalar)
 		case tagBucketCounts:
-			packed := message.Bytes()
-			for count, size := binary.Uvarint(packed); size > 0; count, size = binary.Uvarint(packed) {
+			packedBytes := message.Bytes()
+			for count, size := binary.Uvarint(packedBytes); size > 0; count, size = binary.Uvarint(packedBytes) {
 				addBucket(count)
-				packed = packed[size:]
+				packedBytes = packedBytes[size:]
 			}
 		}
 	}

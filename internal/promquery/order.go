@@ -9,7 +9,8 @@ import (
 func isSortFunction(call *parser.Call) bool { return strings.HasPrefix(call.Func.Name, "sort") }
 
 func isSelectingAggregation(node *parser.AggregateExpr) bool {
-	return node.Op == parser.TOPK || node.Op == parser.BOTTOMK || node.Op == parser.LIMITK || node.Op == parser.LIMIT_RATIO
+	return node.Op == parser.TOPK || node.Op == parser.BOTTOMK || node.Op == parser.LIMITK ||
+		node.Op == parser.LIMIT_RATIO
 }
 
 // hasStableOrder reports whether the engine returns the series of a rewritten expression in a reproducible order.
@@ -24,7 +25,8 @@ func hasStableOrder(expression parser.Expr, steps Steps) bool {
 	case *parser.Call:
 		return findPartitionableSelector(node) != nil || (steps.Interval == 0 && isSortFunction(node))
 	case *parser.AggregateExpr:
-		return node.Op != parser.COUNT_VALUES && (steps.Interval == 0 || !isSelectingAggregation(node)) && hasStableOrder(node.Expr, steps)
+		return node.Op != parser.COUNT_VALUES && (steps.Interval == 0 || !isSelectingAggregation(node)) &&
+			hasStableOrder(node.Expr, steps)
 	default:
 		return false
 	}
@@ -40,15 +42,18 @@ func hasSpecifiedOrder(expression parser.Expr) bool {
 	case *parser.UnaryExpr:
 		return hasSpecifiedOrder(node.Expr)
 	case *parser.AggregateExpr:
-		return node.Op == parser.TOPK || node.Op == parser.BOTTOMK || (node.Op == parser.LIMITK && hasSpecifiedOrder(node.Expr))
+		return node.Op == parser.TOPK || node.Op == parser.BOTTOMK ||
+			(node.Op == parser.LIMITK && hasSpecifiedOrder(node.Expr))
 	case *parser.BinaryExpr:
-		if node.LHS.Type() == parser.ValueTypeScalar || (node.VectorMatching != nil && node.VectorMatching.Card == parser.CardOneToMany) {
+		if node.LHS.Type() == parser.ValueTypeScalar ||
+			(node.VectorMatching != nil && node.VectorMatching.Card == parser.CardOneToMany) {
 			return hasSpecifiedOrder(node.RHS)
 		}
 		return hasSpecifiedOrder(node.LHS) && (node.Op != parser.LOR || hasSpecifiedOrder(node.RHS))
 	case *parser.Call:
 		return isSortFunction(node) ||
-			(len(node.Args) > 0 && !strings.HasPrefix(node.Func.Name, "histogram_") && node.Func.Name != "info" && hasSpecifiedOrder(node.Args[0]))
+			(len(node.Args) > 0 && !strings.HasPrefix(node.Func.Name, "histogram_") && node.Func.Name != "info" &&
+				hasSpecifiedOrder(node.Args[0]))
 	default:
 		return false
 	}

@@ -40,33 +40,34 @@ func runPartitions(
 func sortInParallel[Element any](
 	ctx context.Context, e *Engine, elements []Element, compare func(a, b Element) int,
 ) []Element {
-	sorted := make([][]Element, e.countPartitions(len(elements)))
-	runPartitions(ctx, len(elements), len(sorted), func(_ context.Context, partition, first, end int) {
-		sorted[partition] = elements[first:end]
-		slices.SortFunc(sorted[partition], compare)
+	sortedLists := make([][]Element, e.countPartitions(len(elements)))
+	runPartitions(ctx, len(elements), len(sortedLists), func(_ context.Context, partition, first, end int) {
+		sortedLists[partition] = elements[first:end]
+		slices.SortFunc(sortedLists[partition], compare)
 	})
-	for len(sorted) > 1 {
-		merged := make([][]Element, (len(sorted)+1)/2)
-		runPartitions(ctx, len(merged), len(merged), func(_ context.Context, pair, _, _ int) {
-			if merged[pair] = sorted[2*pair]; 2*pair+1 < len(sorted) {
-				merged[pair] = mergeSorted(sorted[2*pair], sorted[2*pair+1], compare)
+	for len(sortedLists) > 1 {
+		result := make([][]Element, (len(sortedLists)+1)/2)
+		runPartitions(ctx, len(result), len(result), func(_ context.Context, pair, _, _ int) {
+			result[pair] = sortedLists[2*pair]
+			if 2*pair+1 < len(sortedLists) {
+				result[pair] = mergeSorted(sortedLists[2*pair], sortedLists[2*pair+1], compare)
 			}
 		})
-		sorted = merged
+		sortedLists = result
 	}
-	return sorted[0]
+	return sortedLists[0]
 }
 
 func mergeSorted[Element any](left, right []Element, compare func(a, b Element) int) []Element {
-	merged := make([]Element, 0, len(left)+len(right))
+	result := make([]Element, 0, len(left)+len(right))
 	for len(left) > 0 && len(right) > 0 {
 		if compare(left[0], right[0]) <= 0 {
-			merged, left = append(merged, left[0]), left[1:]
+			result, left = append(result, left[0]), left[1:]
 		} else {
-			merged, right = append(merged, right[0]), right[1:]
+			result, right = append(result, right[0]), right[1:]
 		}
 	}
-	return append(append(merged, left...), right...)
+	return append(append(result, left...), right...)
 }
 
 // findPartitionableSelector returns the selector of a call that maps each series of one metric, in a range, to one
@@ -84,14 +85,17 @@ func findPartitionableSelector(call *parser.Call) (selector *parser.VectorSelect
 			return nil
 		}
 	}
-	if selector == nil || call.Func.Name == "absent_over_time" || findRequiredValue(selector.LabelMatchers, nameLabel) == "" {
+	if selector == nil || call.Func.Name == "absent_over_time" ||
+		findRequiredValue(selector.LabelMatchers, nameLabel) == "" {
 		return nil
 	}
 	return selector
 }
 
 // loadRange returns the series of the only selector of expression, and keeps them for the engine.
-func (e *evaluation) loadRange(ctx context.Context, expression parser.Expr, selector *parser.VectorSelector, steps Steps) ([]storage.Series, error) {
+func (e *evaluation) loadRange(
+	ctx context.Context, expression parser.Expr, selector *parser.VectorSelector, steps Steps,
+) ([]storage.Series, error) {
 	if series, isLoaded := e.loaded[selector.LabelMatchers[0]]; isLoaded {
 		return series, nil
 	}
@@ -104,11 +108,14 @@ func (e *evaluation) loadRange(ctx context.Context, expression parser.Expr, sele
 // findLoadedRange returns the inclusive range of the samples that expression reads at steps.
 func (e *evaluation) findLoadedRange(expression parser.Expr, steps Steps) (startMillis, endMillis int64) {
 	return promql.FindMinMaxTime(&parser.EvalStmt{
-		Expr: expression, Start: time.UnixMilli(steps.Start), End: time.UnixMilli(steps.End), LookbackDelta: e.lookbackDelta,
+		Expr: expression, Start: time.UnixMilli(steps.Start), End: time.UnixMilli(steps.End),
+		LookbackDelta: e.lookbackDelta,
 	})
 }
 
-func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parser.Expr, selector *parser.VectorSelector, steps Steps) error {
+func (e *evaluation) evaluateInPartitions(
+	ctx context.Context, expression *parser.Expr, selector *parser.VectorSelector, steps Steps,
+) error {
 	call := (*expression).(*parser.Call)
 	series, err := e.loadRange(ctx, call, selector, steps)
 	if err != nil {
@@ -116,7 +123,8 @@ func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parse
 	}
 	key, partitionCount := selector.LabelMatchers[0], e.reader.engine.countPartitions(len(series))
 	// Only one engine can enforce the limit, or find the series whose results have equal labels.
-	if partitionCount == 1 || int64(len(series))*steps.count() > maxSampleCount || slices.ContainsFunc(series, canHaveMetadataLabels) {
+	if partitionCount == 1 || int64(len(series))*steps.count() > maxSampleCount ||
+		slices.ContainsFunc(series, canHaveMetadataLabels) {
 		return nil
 	}
 	results := make([]*promql.Result, partitionCount)
@@ -127,10 +135,11 @@ func (e *evaluation) evaluateInPartitions(ctx context.Context, expression *parse
 	return e.replaceWithResults(expression, steps, results...)
 }
 
-// canHaveMetadataLabels reports whether series can differ from another of its metric only in labels that a function drops.
+// canHaveMetadataLabels reports whether series can differ from another of its metric only in labels that a function
+// drops.
 func canHaveMetadataLabels(series storage.Series) bool {
-	stored, isStored := series.(*storedSeries)
-	return isStored && stored.chunks[0].output.family.canHaveMetadataLabels
+	source, isStored := series.(*storedSeries)
+	return isStored && source.chunks[0].output.family.canHaveMetadataLabels
 }
 
 // cloneExpression copies the nodes of a partitionable call that the engine modifies.

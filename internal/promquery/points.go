@@ -22,11 +22,15 @@ type pointColumns struct {
 
 func newPointColumns(source *block.Block) *pointColumns {
 	return &pointColumns{
-		times:  source.GetTimes(),
-		floats: source.FindColumn(block.ColumnValue, block.Float), ints: source.FindColumn(block.ColumnValue, block.Int),
-		flags: source.FindColumn(block.ColumnFlags, block.Int), startTimes: source.FindColumn(block.ColumnStartTime, block.Int),
-		counts: source.FindColumn(block.ColumnCount, block.Int), sums: source.FindColumn(block.ColumnSum, block.Float),
-		buckets: source.FindColumn(block.ColumnBuckets, block.IntList), extra: source.FindColumn(block.ColumnExtra, block.Bytes),
+		times:      source.GetTimes(),
+		floats:     source.FindColumn(block.ColumnValue, block.Float),
+		ints:       source.FindColumn(block.ColumnValue, block.Int),
+		flags:      source.FindColumn(block.ColumnFlags, block.Int),
+		startTimes: source.FindColumn(block.ColumnStartTime, block.Int),
+		counts:     source.FindColumn(block.ColumnCount, block.Int),
+		sums:       source.FindColumn(block.ColumnSum, block.Float),
+		buckets:    source.FindColumn(block.ColumnBuckets, block.IntList),
+		extra:      source.FindColumn(block.ColumnExtra, block.Bytes),
 	}
 }
 
@@ -154,7 +158,8 @@ func (e *sampleExtractor) extractSamples(o *output, run block.SeriesRun) {
 			e.startTimes, e.rows = append(e.startTimes, startTimes.getInt(row)), append(e.rows, row)
 		}
 	}
-	if e.timeBuffer, e.valueBuffer = e.times, e.values; !slices.ContainsFunc(e.startTimes, func(startTime int64) bool { return startTime != 0 }) {
+	e.timeBuffer, e.valueBuffer = e.times, e.values
+	if !slices.ContainsFunc(e.startTimes, func(startTime int64) bool { return startTime != 0 }) {
 		e.startTimes = e.startTimes[:0]
 	}
 }

@@ -43,16 +43,19 @@ func (s *remoteWriteStorage) AppenderV2(context.Context) storage.AppenderV2 {
 	return remoteWriteAppender{s}
 }
 
-func (a remoteWriteAppender) Append(_ storage.SeriesRef, set labels.Labels, startMillis, timeMillis int64, value float64,
+func (a remoteWriteAppender) Append(_ storage.SeriesRef, set labels.Labels, startMillis, timeMillis int64,
+	value float64,
 	_ *histogram.Histogram, floatHistogram *histogram.FloatHistogram, _ storage.AppendV2Options,
 ) (storage.SeriesRef, error) {
 	series := writev2.TimeSeries{LabelsRefs: a.symbols.SymbolizeLabels(set, nil)}
 	if floatHistogram != nil {
-		series.Histograms = append(series.Histograms, writev2.FromFloatHistogram(startMillis, timeMillis, floatHistogram))
+		series.Histograms = append(series.Histograms,
+			writev2.FromFloatHistogram(startMillis, timeMillis, floatHistogram))
 	} else {
 		// The generated encoder would omit a value of -0.
 		encodedValue := wire.AppendFixed64Field(nil, 1, math.Float64bits(value))
-		series.Samples = append(series.Samples, writev2.Sample{Timestamp: timeMillis, StartTimestamp: startMillis, XXX_unrecognized: encodedValue})
+		series.Samples = append(series.Samples,
+			writev2.Sample{Timestamp: timeMillis, StartTimestamp: startMillis, XXX_unrecognized: encodedValue})
 	}
 	a.pending = append(a.pending, series)
 	return 0, nil
@@ -65,7 +68,8 @@ func (a remoteWriteAppender) Commit() error {
 	if err != nil {
 		return err
 	}
-	batch, err := otlp.Decode(payload, otlp.Options{Format: otlp.FormatRemoteWrite2, Tenant: testTenant, MinTime: math.MinInt64})
+	batch, err := otlp.Decode(payload, otlp.Options{Format: otlp.FormatRemoteWrite2, Tenant: testTenant,
+		MinTime: math.MinInt64})
 	if err != nil {
 		return err
 	} else if batch.RejectedCount > 0 {
@@ -96,13 +100,15 @@ type comparingEngine struct {
 	queryCount atomic.Int64
 }
 
-func (c *comparingEngine) NewInstantQuery(ctx context.Context, source storage.Queryable, options promql.QueryOpts, text string, at time.Time) (promql.Query, error) {
+func (c *comparingEngine) NewInstantQuery(
+	ctx context.Context, source storage.Queryable, options promql.QueryOpts, text string, at time.Time,
+) (promql.Query, error) {
 	c.compare(source, text, Steps{Start: at.UnixMilli(), End: at.UnixMilli()})
 	return c.reference.NewInstantQuery(ctx, adaptSource(source, text), options, text, at)
 }
 
-// knownDifferences are the 7 cases that our storage fails. Each expects the counter reset hint of the first histogram in
-// the selected range to reflect a sample before the range, which a TSDB chunk has at hand and a scan does not read.
+// knownDifferences are the 7 cases that our storage fails. Each expects the counter reset hint of the first histogram
+// in the selected range to reflect a sample before the range, which a TSDB chunk has at hand and a scan does not read.
 var knownDifferences = []string{
 	"sum(metric)", "avg(metric)", "sum_over_time(mixed[3m])", "avg_over_time(mixed[3m])", "some_metric[2m]",
 	"histogram_count(sum_over_time(mixed[2m]))", "histogram_count(avg_over_time(mixed[2m]))",
@@ -117,14 +123,16 @@ func adaptSource(source storage.Queryable, text string) storage.Queryable {
 		return source
 	}
 	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
-		SelectMockFunction: func(isSorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+		SelectMockFunction: func(isSorted bool, hints *storage.SelectHints,
+			matchers ...*labels.Matcher) storage.SeriesSet {
 			querier := &queryable{reader: source.(*remoteWriteStorage).newReader()}
 			return querier.Select(context.Background(), isSorted, &storage.SelectHints{End: hints.End}, matchers...)
 		},
 	}}
 }
 
-func (c *comparingEngine) NewRangeQuery(ctx context.Context, source storage.Queryable, options promql.QueryOpts, text string,
+func (c *comparingEngine) NewRangeQuery(ctx context.Context, source storage.Queryable, options promql.QueryOpts,
+	text string,
 	start, end time.Time, interval time.Duration,
 ) (promql.Query, error) {
 	c.compare(source, text, Steps{Start: start.UnixMilli(), End: end.UnixMilli(), Interval: interval.Milliseconds()})
@@ -187,7 +195,10 @@ func summarizeResult(result *promql.Result) string {
 }
 
 func TestPrometheusSuite(t *testing.T) {
-	engine := &comparingEngine{t: t, reference: promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)}
-	promqltest.RunBuiltinTestsWithStorage(t, engine, func(testing.TB) storage.Storage { return &remoteWriteStorage{store: newTestStore()} })
+	engine := &comparingEngine{t: t, reference: promqltest.NewTestEngine(t, false, 0,
+		promqltest.DefaultMaxSamplesPerQuery)}
+	promqltest.RunBuiltinTestsWithStorage(t, engine, func(testing.TB) storage.Storage {
+		return &remoteWriteStorage{store: newTestStore()}
+	})
 	t.Logf("compared %d queries", engine.queryCount.Load())
 }

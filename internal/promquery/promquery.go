@@ -64,7 +64,8 @@ func NewEngine(source *query.Engine, options Options) *Engine {
 	return &Engine{
 		storage: source, parser: expressionParser, minPartitionSize: 256,
 		promql: promql.NewEngine(promql.EngineOpts{
-			MaxSamples: sampleLimit, Timeout: queryTimeout, LookbackDelta: defaultLookbackDelta, Parser: expressionParser,
+			MaxSamples: sampleLimit, Timeout: queryTimeout, LookbackDelta: defaultLookbackDelta,
+			Parser:                   expressionParser,
 			NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
 			EnableAtModifier:         true, EnableNegativeOffset: true, UseStartTimestamps: true,
 		}),
@@ -107,8 +108,8 @@ func (e *Engine) NewReader(ctx context.Context, snapshot catalog.Snapshot) (*Rea
 
 // Close releases the reader's memory.
 func (r *Reader) Close() {
-	for _, finished := range r.queries {
-		finished.Close()
+	for _, preparedQuery := range r.queries {
+		preparedQuery.Close()
 	}
 	r.engine.conflicts.Add(float64(r.GetConflictCount()))
 	r.memory.Close()
@@ -131,7 +132,9 @@ func (q *queryable) Querier(_, _ int64) (storage.Querier, error) { return q, nil
 
 func (q *queryable) Close() error { return nil }
 
-func (q *queryable) Select(ctx context.Context, isSorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+func (q *queryable) Select(
+	ctx context.Context, isSorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher,
+) storage.SeriesSet {
 	set := &seriesSet{index: -1, selector: engineSelector{ctx: ctx, reader: q.reader, hints: *hints}}
 	var isLoaded bool
 	if len(matchers) > 0 {

@@ -18,7 +18,8 @@ import (
 type segment struct {
 	sampleCount             int
 	firstMillis, lastMillis int64
-	values                  []byte // A little-endian float for each output at the first time and, if it differs, the last.
+	// A little-endian float for each output at the first time and, if it differs, the last.
+	values []byte
 }
 
 // columnBucketDecrease has a value in each row whose histogram does not continue that of the row before.
@@ -46,11 +47,11 @@ func markBucketDecreases(points *block.Block) *block.Block {
 		}
 		previous, previousTotal = current, total
 	}
-	marked := *points
-	marked.Columns = slices.Concat(points.Columns,
+	result := *points
+	result.Columns = slices.Concat(points.Columns,
 		[]block.Column{{Name: columnBucketDecrease, Type: block.Int, Rows: rows, Ints: make([]int64, len(rows))}})
-	marked.SortColumns()
-	return &marked
+	result.SortColumns()
+	return &result
 }
 
 // digestEncoder computes the digests of the runs of one block. It reuses its buffers.
@@ -67,25 +68,27 @@ func (s *selector) encodeDigests(table *block.RunTable, points *block.Block) []b
 	writer, e := newChunkWriter(table), digestEncoder{extractor: sampleExtractor{points: newPointColumns(points)}}
 	e.decreases = markBucketDecreases(points).FindColumn(columnBucketDecrease, block.Int)
 	var payload, outputIndexes []byte
-	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
-		e.segments, outputIndexes = slices.Grow(e.segments[:0], 32*len(selected.matching)), outputIndexes[:0]
-		if e.appendSegments(run, selected) && len(e.segments) == 0 {
+	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
+		e.segments, outputIndexes = slices.Grow(e.segments[:0], 32*len(metricFamily.matching)), outputIndexes[:0]
+		if e.appendSegments(run, metricFamily) && len(e.segments) == 0 {
 			return
 		}
-		for _, o := range selected.matching {
+		for _, o := range metricFamily.matching {
 			outputIndexes = binary.AppendUvarint(outputIndexes, uint64(o.index))
 		}
-		payload = wire.AppendBytes(wire.AppendBytes(slices.Grow(payload[:0], cap(e.segments)), outputIndexes), e.segments)
-		writer.addChunk(run, selected.matching[0], nil, payload)
+		payload = wire.AppendBytes(wire.AppendBytes(slices.Grow(payload[:0], cap(e.segments)), outputIndexes),
+			e.segments)
+		writer.addChunk(run, metricFamily.matching[0], nil, payload)
 	})
 	return writer.finish()
 }
 
 // appendSegments appends nothing and returns false unless the outputs of run are floats without start times that differ
 // only in le, and have their samples at the same times.
-func (e *digestEncoder) appendSegments(run block.SeriesRun, selected *selectedFamily) bool {
-	outputs := selected.matching
-	if selected.canHaveMetadataLabels || selected.hasUnsortedBounds || selected.series.Temporality == block.Delta ||
+func (e *digestEncoder) appendSegments(run block.SeriesRun, metricFamily *selectedFamily) bool {
+	outputs := metricFamily.matching
+	if metricFamily.canHaveMetadataLabels || metricFamily.hasUnsortedBounds ||
+		metricFamily.series.Temporality == block.Delta ||
 		outputs[0].component == componentQuantile || outputs[0].component == componentNativeHistogram {
 		return false
 	}
@@ -138,7 +141,8 @@ func (e *digestEncoder) continuesSegment(index int) bool {
 // appendTimes starts a segment.
 func (e *digestEncoder) appendTimes(times []int64) {
 	firstMillis, lastMillis := floorMillis(times[0]), floorMillis(times[len(times)-1])
-	e.segments = binary.LittleEndian.AppendUint64(binary.AppendUvarint(e.segments, uint64(len(times))), uint64(firstMillis))
+	e.segments = binary.LittleEndian.AppendUint64(binary.AppendUvarint(e.segments, uint64(len(times))),
+		uint64(firstMillis))
 	e.segments = binary.AppendUvarint(e.segments, uint64(lastMillis-firstMillis))
 }
 
@@ -146,10 +150,10 @@ func (e *digestEncoder) appendTimes(times []int64) {
 func appendDecodedSegments(segments []segment, encoded []byte, outputCount int) ([]segment, error) {
 	reader := wire.NewReader(encoded)
 	for len(reader.Remaining()) > 0 {
-		added := segment{sampleCount: int(uint32(reader.ReadUvarint())), firstMillis: int64(reader.ReadUint64())}
-		added.lastMillis = added.firstMillis + int64(reader.ReadUvarint())
-		added.values = reader.ReadFixed(8 * outputCount * min(added.sampleCount, 2))
-		segments = append(segments, added)
+		next := segment{sampleCount: int(uint32(reader.ReadUvarint())), firstMillis: int64(reader.ReadUint64())}
+		next.lastMillis = next.firstMillis + int64(reader.ReadUvarint())
+		next.values = reader.ReadFixed(8 * outputCount * min(next.sampleCount, 2))
+		segments = append(segments, next)
 	}
 	return segments, reader.Err()
 }

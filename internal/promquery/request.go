@@ -13,7 +13,8 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// selectorName identifies compileSelector to the query engine. Its suffix is the version of the argument and the results.
+// selectorName identifies compileSelector to the query engine. Its suffix is the version of the argument and the
+// results.
 const selectorName = "promql2"
 
 // reduction is what the nodes with the data return. The values are sent between nodes.
@@ -44,7 +45,9 @@ type encodedMatcher struct {
 }
 
 // newScanRequests returns, for each selector, a request for the inclusive range of milliseconds.
-func newScanRequests(selectors [][]*labels.Matcher, startMillis, endMillis int64, argument selectorArgument) []query.ScanRequest {
+func newScanRequests(
+	selectors [][]*labels.Matcher, startMillis, endMillis int64, argument selectorArgument,
+) []query.ScanRequest {
 	requests := make([]query.ScanRequest, len(selectors))
 	for index, matchers := range selectors {
 		argument.Matchers = nil
@@ -52,7 +55,8 @@ func newScanRequests(selectors [][]*labels.Matcher, startMillis, endMillis int64
 			argument.Matchers = append(argument.Matchers, encodedMatcher{matcher.Type, matcher.Name, matcher.Value})
 		}
 		requests[index] = query.ScanRequest{
-			Signal: model.Metrics, Times: convertTimeRange(startMillis, endMillis), Filter: newServiceFilter(findRequiredValue(matchers, jobLabel)),
+			Signal: model.Metrics, Times: convertTimeRange(startMillis, endMillis),
+			Filter:   newServiceFilter(findRequiredValue(matchers, jobLabel)),
 			Selector: selectorName, SelectorArgument: wire.Marshal(argument),
 		}
 	}
@@ -81,7 +85,8 @@ const nanosPerMilli = 1_000_000
 func convertTimeRange(startMillis, endMillis int64) model.TimeRange {
 	const limit = math.MaxInt64/nanosPerMilli - 1
 	return model.TimeRange{
-		Start: min(max(startMillis, -limit), limit) * nanosPerMilli, End: (min(max(endMillis, -limit), limit) + 1) * nanosPerMilli,
+		Start: min(max(startMillis, -limit), limit) * nanosPerMilli,
+		End:   (min(max(endMillis, -limit), limit) + 1) * nanosPerMilli,
 	}
 }
 

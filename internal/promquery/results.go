@@ -10,7 +10,7 @@ import (
 
 // replaceWithResults replaces *expression with a selector of the concatenated results.
 func (e *evaluation) replaceWithResults(expression *parser.Expr, steps Steps, results ...*promql.Result) error {
-	var concatenated promql.Matrix
+	var allSeries promql.Matrix
 	for _, result := range results {
 		matrix, err := result.Matrix()
 		if err != nil {
@@ -20,9 +20,9 @@ func (e *evaluation) replaceWithResults(expression *parser.Expr, steps Steps, re
 			return storageError{err}
 		}
 		e.annotations.Merge(result.Warnings)
-		concatenated = append(concatenated, matrix...)
+		allSeries = append(allSeries, matrix...)
 	}
-	e.replaceWithMatrix(expression, steps, concatenated)
+	e.replaceWithMatrix(expression, steps, allSeries)
 	return nil
 }
 
@@ -35,10 +35,10 @@ func (e *evaluation) replaceWithMatrix(expression *parser.Expr, steps Steps, mat
 
 // wrapMatrix returns the series of a matrix whose points are at steps.
 func wrapMatrix(matrix promql.Matrix, steps Steps) []storage.Series {
-	series, evaluated := make([]storage.Series, len(matrix)), make([]evaluatedSeries, len(matrix))
+	series, wrappers := make([]storage.Series, len(matrix)), make([]evaluatedSeries, len(matrix))
 	for index := range matrix {
-		evaluated[index] = evaluatedSeries{&matrix[index], max(steps.Interval, 1)}
-		series[index] = &evaluated[index]
+		wrappers[index] = evaluatedSeries{&matrix[index], max(steps.Interval, 1)}
+		series[index] = &wrappers[index]
 	}
 	return series
 }
@@ -51,8 +51,8 @@ type evaluatedSeries struct {
 
 func (s *evaluatedSeries) Labels() labels.Labels { return s.series.Metric }
 
-func (s *evaluatedSeries) Iterator(reused chunkenc.Iterator) chunkenc.Iterator {
-	iterator := resetIterator(reused)
+func (s *evaluatedSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
+	iterator := resetIterator(buffer)
 	samples := iterator.samples
 	for floats, histograms := s.series.Floats, s.series.Histograms; len(floats)+len(histograms) > 0; {
 		var next sample

@@ -23,14 +23,15 @@ func (s *selector) encodeSamples(table *block.RunTable, points *block.Block) []b
 	var frames pack.FrameWriter
 	var payload []byte
 	var previous block.SeriesRun
-	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
-		if selected.family == targetInfoFamily {
-			if run.Resource == previous.Resource && slices.Equal(extractor.points.getTimes(run), extractor.points.getTimes(previous)) {
+	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
+		if metricFamily.family == targetInfoFamily {
+			if run.Resource == previous.Resource &&
+				slices.Equal(extractor.points.getTimes(run), extractor.points.getTimes(previous)) {
 				return
 			}
 			previous = run
 		}
-		for _, o := range s.listOutputs(run, selected, extractor.points) {
+		for _, o := range s.listOutputs(run, metricFamily, extractor.points) {
 			if extractor.extractSamples(o, run); len(extractor.times) == 0 {
 				continue
 			}
@@ -94,25 +95,27 @@ func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample
 	}
 	start := len(samples)
 	samples = slices.Grow(samples, len(d.times))[:start+len(d.times)]
-	added := samples[start:]
+	newSamples := samples[start:]
 	for index, timeNanos := range d.times {
-		current := &added[index]
+		current := &newSamples[index]
 		current.time, current.startTime, current.value = timeNanos, 0, math.Float64frombits(uint64(d.values[index]))
 		if current.histogram != nil { // An unconditional store would need a write barrier.
 			current.histogram = nil
 		}
 	}
 	for index, startTime := range d.startTimes {
-		added[index].startTime = startTime
+		newSamples[index].startTime = startTime
 	}
 	if source.output.component != componentNativeHistogram {
 		return samples, nil
 	}
 	samples = samples[:start]
-	for _, current := range added {
+	for _, current := range newSamples {
 		if isHistogram := frames.Bits.ReadUvarint() != 0; isHistogram {
-			current.histogram = convertHistogram(frames.Bits.ReadUvarint(), current.value, frames.Bits.ReadBytes(), source.output.family.series)
-			if current.value = 0; current.histogram == nil {
+			current.histogram = convertHistogram(frames.Bits.ReadUvarint(), current.value, frames.Bits.ReadBytes(),
+				source.output.family.series)
+			current.value = 0
+			if current.histogram == nil {
 				continue
 			}
 		}

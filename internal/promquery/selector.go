@@ -38,13 +38,17 @@ func compileSelector(encoded []byte) (query.Selector, error) {
 	if err := wire.Unmarshal(encoded, &argument); err != nil {
 		return query.Selector{}, err
 	}
-	s := &selector{reduction: argument.Reduction, labelName: argument.LabelName, matchers: make([]*labels.Matcher, len(argument.Matchers))}
+	s := &selector{reduction: argument.Reduction, labelName: argument.LabelName,
+		matchers: make([]*labels.Matcher, len(argument.Matchers))}
 	for index, matcher := range argument.Matchers {
 		var err error
-		if s.matchers[index], err = labels.NewMatcher(matcher.Type, matcher.Name, matcher.Value); err != nil {
-			return query.Selector{}, model.Errorf(model.CodeInvalidArgument, "matcher of label=%q: %v", matcher.Name, err)
+		s.matchers[index], err = labels.NewMatcher(matcher.Type, matcher.Name, matcher.Value)
+		if err != nil {
+			return query.Selector{}, model.Errorf(model.CodeInvalidArgument, "matcher of label=%q: %v", matcher.Name,
+				err)
 		}
-		if matcher.Type == labels.MatchEqual && matcher.Value != "" && !strings.Contains(matcher.Value, ";") && slices.Contains(promotedLabels, matcher.Name) {
+		if matcher.Type == labels.MatchEqual && matcher.Value != "" && !strings.Contains(matcher.Value, ";") &&
+			slices.Contains(promotedLabels, matcher.Name) {
 			s.required = s.matchers[index]
 		}
 		if !slices.Contains(s.matchedNames, matcher.Name) {
@@ -52,12 +56,14 @@ func compileSelector(encoded []byte) (query.Selector, error) {
 		}
 	}
 	s.isTargetInfo = findRequiredValue(s.matchers, nameLabel) == targetInfo
-	result := query.Selector{Runs: &query.RunSelector{GetDetail: s.getDetail, FilterRuns: s.filterRuns, ListColumns: s.listColumns, Reduce: s.reduceRuns}}
+	result := query.Selector{Runs: &query.RunSelector{GetDetail: s.getDetail, FilterRuns: s.filterRuns,
+		ListColumns: s.listColumns, Reduce: s.reduceRuns}}
 	if s.reduction == reduceToDigests {
 		result.Runs.AddColumns = markBucketDecreases
 	}
 	result.Runs.SelectsSeries = s.reduction.readsSamples()
-	if len(s.matchers) == 0 && (s.reduction == reduceToLabelNames || s.reduction == reduceToLabelValues || s.reduction == reduceToMetadata) {
+	if len(s.matchers) == 0 && (s.reduction == reduceToLabelNames || s.reduction == reduceToLabelValues ||
+		s.reduction == reduceToMetadata) {
 		result.Runs.ReduceKeys = s.reduceKeys
 	}
 	return result, nil
@@ -122,31 +128,33 @@ func (s *selector) getSelectedFamily(encodedSeries []byte) *selectedFamily {
 	}
 	const maxMemoizedCount = 4096
 	key := s.getFamily(encodedSeries)
-	if selected, found := s.families.Load(key); found {
-		return selected.(*selectedFamily)
+	if metricFamily, found := s.families.Load(key); found {
+		return metricFamily.(*selectedFamily)
 	}
-	selected := s.selectFamily(encodedSeries)
+	metricFamily := s.selectFamily(encodedSeries)
 	if s.familyCount.Add(1) <= maxMemoizedCount {
-		s.families.Store(key, selected)
+		s.families.Store(key, metricFamily)
 	}
-	return selected
+	return metricFamily
 }
 
 func (s *selector) selectFamily(encodedSeries []byte) *selectedFamily {
-	selected := &selectedFamily{family: s.getFamily(encodedSeries)}
-	selected.matching, selected.listsTargetLabel = make([]*output, 0, len(selected.outputs)), s.labelName != "" && selected.canTargetHave(s.labelName)
-	for index := range selected.outputs {
-		if o := &selected.outputs[index]; s.canMatchOutput(o) {
-			selected.matching = append(selected.matching, o)
+	metricFamily := &selectedFamily{family: s.getFamily(encodedSeries)}
+	metricFamily.matching, metricFamily.listsTargetLabel = make([]*output, 0, len(metricFamily.outputs)),
+		s.labelName != "" && metricFamily.canTargetHave(s.labelName)
+	for index := range metricFamily.outputs {
+		if o := &metricFamily.outputs[index]; s.canMatchOutput(o) {
+			metricFamily.matching = append(metricFamily.matching, o)
 		}
 	}
 	for _, matcher := range s.matchers {
-		if selected.canTargetHave(matcher.Name) {
-			selected.targetMatchers = append(selected.targetMatchers, matcher)
+		if metricFamily.canTargetHave(matcher.Name) {
+			metricFamily.targetMatchers = append(metricFamily.targetMatchers, matcher)
 		}
 	}
-	selected.needsRequiredValue = s.required != nil && selected.family != targetInfoFamily && findLabel(selected.labels, s.required.Name) == ""
-	return selected
+	metricFamily.needsRequiredValue = s.required != nil && metricFamily.family != targetInfoFamily &&
+		findLabel(metricFamily.labels, s.required.Name) == ""
+	return metricFamily
 }
 
 func (f *selectedFamily) matchTarget(origin *target) bool {
@@ -165,7 +173,8 @@ func (s *selector) getDetail(encodedSeries []byte) part.Detail {
 	}
 	example := s.selectFamily(encodedSeries)
 	variesInSchema := func(name string) bool {
-		return findLabel(example.labels, name) != "" || (name == labels.BucketLabel && example.series.Kind == block.Histogram)
+		return findLabel(example.labels, name) != "" ||
+			(name == labels.BucketLabel && example.series.Kind == block.Histogram)
 	}
 	switch {
 	case slices.ContainsFunc(s.matchedNames, variesInSchema):
@@ -174,7 +183,8 @@ func (s *selector) getDetail(encodedSeries []byte) part.Detail {
 		return part.DetailSeries
 	case len(example.matching) == 0, s.reduction == reduceToExemplars && example.family == targetInfoFamily:
 		return part.DetailNone
-	case s.reduction == reduceToLabelNames, s.reduction == reduceToMetadata, s.reduction == reduceToLabelValues && !variesInSchema(s.labelName),
+	case s.reduction == reduceToLabelNames, s.reduction == reduceToMetadata, s.reduction == reduceToLabelValues &&
+		!variesInSchema(s.labelName),
 		s.reduction == reduceToSeries && example.family == targetInfoFamily:
 		return part.DetailSchema
 	default:
@@ -187,52 +197,55 @@ func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 	if len(s.matchers) == 0 {
 		return
 	}
-	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *target { return translateResource(resource, s.matchedNames) })
+	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *target {
+		return translateResource(resource, s.matchedNames)
+	})
 	hasRequiredValue := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) bool {
 		return findFirstValue(resource, s.required.Name) == s.required.Value
 	})
 	const runsPerYield = 128
-	kept, runCount := table.Runs[:0], 0
-	s.visitRuns(table, func(run block.SeriesRun, selected *selectedFamily) {
+	keptRuns, runCount := table.Runs[:0], 0
+	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		runCount++
 		if runCount%runsPerYield == 0 {
 			admission.YieldOrAbort(ctx)
 		}
 		switch {
-		case len(selected.matching) == 0:
-		case selected.needsRequiredValue && !hasRequiredValue.get(run.Resource):
-		case len(selected.targetMatchers) == 0 || selected.matchTarget(targets.get(run.Resource)):
-			kept = append(kept, run)
+		case len(metricFamily.matching) == 0:
+		case metricFamily.needsRequiredValue && !hasRequiredValue.get(run.Resource):
+		case len(metricFamily.targetMatchers) == 0 || metricFamily.matchTarget(targets.get(run.Resource)):
+			keptRuns = append(keptRuns, run)
 		}
 	})
-	table.Runs = kept
+	table.Runs = keptRuns
 }
 
 // listColumns implements query.RunSelector.
 func (s *selector) listColumns(encodedSeries []byte) (names []string, needsPoints bool) {
-	selected := s.selectFamily(encodedSeries)
+	metricFamily := s.selectFamily(encodedSeries)
 	switch {
-	case s.reduction == reduceToExemplars, !s.reduction.readsSamples() && s.needsQuantiles(selected):
+	case s.reduction == reduceToExemplars, !s.reduction.readsSamples() && s.needsQuantiles(metricFamily):
 		return []string{block.ColumnExtra}, true
 	case !s.reduction.readsSamples():
 		return nil, false
 	}
-	for _, o := range selected.matching {
+	for _, o := range metricFamily.matching {
 		names = append(names, componentColumns[o.component]...)
 	}
-	if selected.usesStartTimes() {
+	if metricFamily.usesStartTimes() {
 		names = append(names, block.ColumnStartTime)
 	}
 	return names, true
 }
 
 // needsQuantiles reports whether a listing depends on the quantiles that the points of a summary have.
-func (s *selector) needsQuantiles(selected *selectedFamily) bool {
+func (s *selector) needsQuantiles(metricFamily *selectedFamily) bool {
 	switch {
-	case s.reduction == reduceToMetadata || len(selected.matching) == 0 || selected.matching[0].component != componentQuantile:
+	case s.reduction == reduceToMetadata || len(metricFamily.matching) == 0 ||
+		metricFamily.matching[0].component != componentQuantile:
 		return false
 	case s.reduction == reduceToLabelValues && s.labelName != nameLabel && s.labelName != quantileLabel:
-		return len(selected.matching) == 1 // Otherwise _count or _sum has the same value.
+		return len(metricFamily.matching) == 1 // Otherwise _count or _sum has the same value.
 	default:
 		return true
 	}
@@ -274,17 +287,17 @@ func (s *selector) visitRuns(table *block.RunTable, visit func(block.SeriesRun, 
 }
 
 // listOutputs returns the matching Prometheus series of a run that has passed filterRuns.
-func (s *selector) listOutputs(run block.SeriesRun, selected *selectedFamily, points *pointColumns) []*output {
-	if len(selected.matching) == 0 || selected.matching[0].component != componentQuantile {
-		return selected.matching
+func (s *selector) listOutputs(run block.SeriesRun, metricFamily *selectedFamily, points *pointColumns) []*output {
+	if len(metricFamily.matching) == 0 || metricFamily.matching[0].component != componentQuantile {
+		return metricFamily.matching
 	}
 	var outputs []*output
-	if s.needsQuantiles(selected) {
+	if s.needsQuantiles(metricFamily) {
 		for _, quantile := range points.listQuantiles(run) {
-			if expanded := selected.matching[0].withQuantile(quantile); s.canMatchOutput(expanded) {
-				outputs = append(outputs, expanded)
+			if quantileOutput := metricFamily.matching[0].withQuantile(quantile); s.canMatchOutput(quantileOutput) {
+				outputs = append(outputs, quantileOutput)
 			}
 		}
 	}
-	return append(outputs, selected.matching[1:]...)
+	return append(outputs, metricFamily.matching[1:]...)
 }

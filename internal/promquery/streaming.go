@@ -31,8 +31,10 @@ const maxStreamedStepCount = 1 << 16
 // streamedFunctions have one argument, a range, and drop the metric name. The value is whether they read start times.
 var streamedFunctions = map[string]bool{
 	"rate": true, "increase": true, "irate": true, "resets": true,
-	"delta": false, "idelta": false, "deriv": false, "changes": false, "avg_over_time": false, "count_over_time": false, "max_over_time": false,
-	"min_over_time": false, "present_over_time": false, "stddev_over_time": false, "stdvar_over_time": false, "sum_over_time": false,
+	"delta": false, "idelta": false, "deriv": false, "changes": false, "avg_over_time": false, "count_over_time": false,
+	"max_over_time": false,
+	"min_over_time": false, "present_over_time": false, "stddev_over_time": false, "stdvar_over_time": false,
+	"sum_over_time": false,
 }
 
 // seriesExpression is an expression that maps each stored series to at most one value per step.
@@ -46,27 +48,30 @@ type seriesExpression struct {
 
 // matchSeriesExpression returns nil unless expression has a supported form.
 func (e *evaluation) matchSeriesExpression(expression parser.Expr, steps Steps) *seriesExpression {
-	matched := &seriesExpression{steps: steps, rangeMillis: e.lookbackDelta.Milliseconds()}
+	result := &seriesExpression{steps: steps, rangeMillis: e.lookbackDelta.Milliseconds()}
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
-		matched.selector = node
+		result.selector = node
 	case *parser.Call:
 		if _, isStreamed := streamedFunctions[node.Func.Name]; !isStreamed {
 			return nil
 		}
 		if matrix, isMatrix := node.Args[0].(*parser.MatrixSelector); isMatrix {
-			matched.selector, matched.call, matched.rangeMillis = findPartitionableSelector(node), node, matrix.Range.Milliseconds()
+			result.selector, result.call, result.rangeMillis = findPartitionableSelector(node), node,
+				matrix.Range.Milliseconds()
 		}
 	}
-	if matched.selector == nil || matched.selector.Timestamp != nil || matched.selector.Anchored || matched.selector.Smoothed || steps.count() > maxStreamedStepCount {
+	if result.selector == nil || result.selector.Timestamp != nil || result.selector.Anchored ||
+		result.selector.Smoothed || steps.count() > maxStreamedStepCount {
 		return nil
 	}
-	return matched
+	return result
 }
 
 // streamSeries calls evaluate concurrently with partitions of the series of expression, and returns its results.
 func streamSeries[Result any](
-	ctx context.Context, e *evaluation, expression *seriesExpression, evaluate func(*seriesEvaluator, []storage.Series) (Result, error),
+	ctx context.Context, e *evaluation, expression *seriesExpression,
+	evaluate func(*seriesEvaluator, []storage.Series) (Result, error),
 ) ([]Result, error) {
 	var source parser.Expr = expression.selector
 	if expression.call != nil {
@@ -88,7 +93,8 @@ func streamPartitions[Result any](
 	evaluate func(evaluator *seriesEvaluator, first, end int) (Result, error),
 ) ([]Result, error) {
 	expression.selector.Offset = expression.selector.OriginalOffset // As the engine sets it before it calls a function.
-	evaluators, results, errs := make([]*seriesEvaluator, partitionCount), make([]Result, partitionCount), make([]error, partitionCount)
+	evaluators, results, errs := make([]*seriesEvaluator, partitionCount), make([]Result, partitionCount),
+		make([]error, partitionCount)
 	runPartitions(ctx, count, partitionCount, func(ctx context.Context, partition, first, end int) {
 		evaluators[partition] = newSeriesEvaluator(ctx, expression)
 		results[partition], errs[partition] = evaluate(evaluators[partition], first, end)
@@ -149,7 +155,8 @@ func newSeriesEvaluator(ctx context.Context, expression *seriesExpression) *seri
 		}
 		s.computeResults = func() { s.windows.computeRates(s.results, s.samples.values, s.rateDivisor) }
 		name := findRequiredValue(s.selector.LabelMatchers, nameLabel)
-		if !slices.Contains([]string{"_total", "_count", "_sum", "_bucket"}, name[max(0, strings.LastIndexByte(name, '_')):]) {
+		if !slices.Contains([]string{"_total", "_count", "_sum", "_bucket"},
+			name[max(0, strings.LastIndexByte(name, '_')):]) {
 			s.counterInfo = annotations.NewPossibleNonCounterInfo(name, matrix.PositionRange())
 		}
 	}
@@ -159,7 +166,8 @@ func newSeriesEvaluator(ctx context.Context, expression *seriesExpression) *seri
 // evaluateSeries sets s.results, and returns element as a stored series.
 func (s *seriesEvaluator) evaluateSeries(element storage.Series) (*storedSeries, error) {
 	series, isStored := element.(*storedSeries)
-	if !isStored || (s.call != nil && canHaveMetadataLabels(series)) || !s.samples.decodeSeries(series, s.readsStartTimes) {
+	if !isStored || (s.call != nil && canHaveMetadataLabels(series)) ||
+		!s.samples.decodeSeries(series, s.readsStartTimes) {
 		return nil, errUnsupported
 	}
 	s.windows.update(s.samples.millis)
@@ -180,7 +188,8 @@ func (s *seriesEvaluator) addCounterInfo() {
 // selectLastValues evaluates an instant selector. A staleness marker is the absentValue.
 func (s *seriesEvaluator) selectLastValues() {
 	for step, current := range s.windows.windows {
-		if s.results[step] = absentValue; current.first < current.end {
+		s.results[step] = absentValue
+		if current.first < current.end {
 			s.results[step] = s.samples.values.get(current.end - 1)
 		}
 	}
@@ -188,7 +197,8 @@ func (s *seriesEvaluator) selectLastValues() {
 
 // newFunctionCaller returns a computeResults that passes each window to the engine's own function.
 func (s *seriesEvaluator) newFunctionCaller() func() {
-	function, helper, input := promql.FunctionCalls[s.call.Func.Name], &promql.EvalNodeHelper{Out: make(promql.Vector, 0, 1)}, make(promql.Matrix, 1)
+	function, helper, input := promql.FunctionCalls[s.call.Func.Name],
+		&promql.EvalNodeHelper{Out: make(promql.Vector, 0, 1)}, make(promql.Matrix, 1)
 	var points []promql.FPoint
 	return func() {
 		points = points[:0]
@@ -196,7 +206,8 @@ func (s *seriesEvaluator) newFunctionCaller() func() {
 			points = append(points, promql.FPoint{T: millis, F: s.samples.values.get(index)})
 		}
 		for step, current := range s.windows.windows {
-			if s.results[step] = absentValue; current.first == current.end {
+			s.results[step] = absentValue
+			if current.first == current.end {
 				continue
 			}
 			helper.Ts, input[0].Floats = s.steps.getTime(step), points[current.first:current.end]
@@ -234,22 +245,24 @@ func (e *evaluation) streamFunction(ctx context.Context, call *parser.Call, step
 	if expression == nil {
 		return nil, errUnsupported
 	}
-	partitions, err := streamSeries(ctx, e, expression, func(evaluator *seriesEvaluator, inputs []storage.Series) (promql.Matrix, error) {
-		matrix := make(promql.Matrix, 0, len(inputs))
-		for _, element := range inputs {
-			series, err := evaluator.evaluateSeries(element)
-			if err != nil {
-				return nil, err
-			}
-			if points := buildPoints(evaluator.results, steps); len(points) > 0 {
-				if err := e.reader.reserveBytes(cap(points) * bytesPerPoint); err != nil {
-					return nil, storageError{err}
+	partitions, err := streamSeries(ctx, e, expression,
+		func(evaluator *seriesEvaluator, inputs []storage.Series) (promql.Matrix, error) {
+			matrix := make(promql.Matrix, 0, len(inputs))
+			for _, element := range inputs {
+				series, err := evaluator.evaluateSeries(element)
+				if err != nil {
+					return nil, err
 				}
-				matrix = append(matrix, promql.Series{Metric: series.Labels().DropReserved(schema.IsMetadataLabel), Floats: points})
+				if points := buildPoints(evaluator.results, steps); len(points) > 0 {
+					if err := e.reader.reserveBytes(cap(points) * bytesPerPoint); err != nil {
+						return nil, storageError{err}
+					}
+					matrix = append(matrix, promql.Series{Metric: series.Labels().DropReserved(schema.IsMetadataLabel),
+						Floats: points})
+				}
 			}
-		}
-		return matrix, nil
-	})
+			return matrix, nil
+		})
 	return slices.Concat(partitions...), err
 }
 

@@ -12,7 +12,8 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// promotedKeys are the sorted resource attributes that become labels of every OTLP series. The others are on target_info.
+// promotedKeys are the sorted resource attributes that become labels of every OTLP series. The others are on
+// target_info.
 var promotedKeys = semconv.IdentifyingKeys
 
 // promotedLabels has the label name of each of promotedKeys.

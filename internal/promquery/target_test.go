@@ -13,7 +13,8 @@ func TestWorkersOfOneHostHaveSeparateSeries(t *testing.T) {
 	for worker, initialCount := range []int{50_000, 1000} {
 		for seconds := 3 * worker; seconds < 600; seconds += 15 {
 			rows = append(rows, blocktest.Row{
-				"time": seconds * 1e9, "resource.k8s.deployment.name": "web", "host": "a", "resource.process.pid": 101 + worker,
+				"time": seconds * 1e9, "resource.k8s.deployment.name": "web", "host": "a", "resource.process.pid": 101 +
+					worker,
 				"name": "orders", "kind": block.Sum, "monotonic": true, "temporality": block.Cumulative,
 				"value": initialCount + seconds,
 			})

@@ -10,7 +10,8 @@ type window struct{ first, end int }
 // extrapolation is what the rate of a window needs of the times of its samples, in seconds.
 type extrapolation struct {
 	sampledInterval, durationToStart, durationToEnd float64
-	factor                                          float64 // Of the increase, unless the counter reaches zero within durationToStart.
+	// Of the increase, unless the counter reaches zero within durationToStart.
+	factor float64
 }
 
 // windowList is the window of each step of a series. It is kept for the next series with the same sample times.
@@ -99,7 +100,8 @@ func (w *windowList) extrapolate(
 	endMillis := w.getEndMillis(step)
 	times := extrapolation{
 		sampledInterval: float64(lastMillis-firstMillis) / 1000,
-		durationToStart: float64(firstMillis-(endMillis-w.rangeMillis)) / 1000, durationToEnd: float64(endMillis-lastMillis) / 1000,
+		durationToStart: float64(firstMillis-(endMillis-w.rangeMillis)) / 1000,
+		durationToEnd:   float64(endMillis-lastMillis) / 1000,
 	}
 	// A larger gap means that the series starts or ends within the window.
 	averageInterval := times.sampledInterval / float64(sampleCount-1)

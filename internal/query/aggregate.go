@@ -13,26 +13,26 @@ import (
 // listGroups returns a page of an aggregate query. Each node keeps only its own first groups of the page, which include
 // its share of every group on the page.
 func (c *coordinator) listGroups(
-	ctx context.Context, times model.TimeRange, requested kernel.Page,
+	ctx context.Context, times model.TimeRange, page kernel.Page,
 ) (rows []Row, nextKey []byte, err error) {
 	if c.distinctSpans != nil {
-		return c.listDistinctGroups(ctx, times, requested)
+		return c.listDistinctGroups(ctx, times, page)
 	}
 	units, release, err := c.planUnits(ctx, times)
 	defer release()
 	if err != nil {
 		return nil, nil, err
 	}
-	retained := requested
+	retainedPage := page
 	if c.program.Aggregation.IsWildcard() {
-		retained = kernel.Page{}
+		retainedPage = kernel.Page{}
 	}
-	table, ranges, err := c.aggregateCounts(ctx, units, times, retained)
+	table, ranges, err := c.aggregateCounts(ctx, units, times, retainedPage)
 	if err != nil {
 		return nil, nil, err
 	}
 	partials, err := c.fetchPartials(ctx, dispatch.Task{
-		Kind: dispatch.KindAggregate, Units: dispatch.SelectUnits(units, ranges), Ranges: ranges, Page: retained,
+		Kind: dispatch.KindAggregate, Units: dispatch.SelectUnits(units, ranges), Ranges: ranges, Page: retainedPage,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -43,7 +43,7 @@ func (c *coordinator) listGroups(
 				return err
 			}
 		}
-		rows, nextKey = table.ListRows(requested)
+		rows, nextKey = table.ListRows(page)
 		table.Release()
 		return nil
 	})
@@ -54,8 +54,8 @@ func (c *coordinator) listGroups(
 func (c *coordinator) fetchPartials(ctx context.Context, work dispatch.Task) ([][]byte, error) {
 	return getResult(ctx, c, &work, func(ctx context.Context) (partials [][]byte, sizeBytes int64, err error) {
 		responses, err := c.dispatch(ctx, work)
-		for _, received := range responses {
-			partials, sizeBytes = append(partials, received.Payload), sizeBytes+int64(len(received.Payload))
+		for _, response := range responses {
+			partials, sizeBytes = append(partials, response.Payload), sizeBytes+int64(len(response.Payload))
 		}
 		return partials, sizeBytes, err
 	})

@@ -55,13 +55,15 @@ type testNode struct {
 func newTestCluster(t *testing.T, random *rand.Rand, options Options) *testCluster {
 	t.Helper()
 	c := &testCluster{t: t, random: random, state: catalog.NewState(), files: map[model.CopyID][]byte{}}
-	c.apply(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: testShardCount}}})
+	c.apply(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1,
+		ShardCount: testShardCount}}})
 	for id := model.NodeID(1); id <= testNodeCount; id++ {
 		node := &testNode{testCluster: c, id: id}
 		options.Transport, options.Catalog, options.Logs, options.Parts = rpctest.NewTransport(t, id), c, node, node
 		node.engine, c.nodes = NewEngine(options), append(c.nodes, node)
 		c.apply(catalog.Command{RegisterNode: &catalog.Node{
-			Peer: options.Transport.Self(), Name: id.String(), Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
+			Peer: options.Transport.Self(), Name: id.String(), Roles: catalog.RoleHot,
+			MaxVersion: model.MaxClusterVersion,
 		}})
 	}
 	placed := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
@@ -143,7 +145,8 @@ func (c *testCluster) storeFile(file part.File) catalog.Part {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.files[locations[0].Copy] = file.Data
-	return catalog.Part{Times: file.Times, Segments: file.Segments, SizeBytes: int64(len(file.Data)), TailBytes: file.TailBytes, Locations: locations}
+	return catalog.Part{Times: file.Times, Segments: file.Segments, SizeBytes: int64(len(file.Data)),
+		TailBytes: file.TailBytes, Locations: locations}
 }
 
 // flush writes a random prefix of a shard's unflushed entries to a part.
@@ -178,7 +181,8 @@ func (c *testCluster) rewrite() {
 			c.t.Fatal(err)
 		}
 		input := part.MergeInput{
-			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(plan.Horizon), CommitEpochs: plan.CommitEpochs[entry.ID],
+			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(plan.Horizon),
+			CommitEpochs: plan.CommitEpochs[entry.ID],
 		}
 		inputs, command.Inputs = append(inputs, input), append(command.Inputs, entry.ID)
 	}
@@ -208,7 +212,8 @@ func (c *testCluster) rewrite() {
 // sealAndPin is seal for a snapshot that stays readable after deleteMergedParts.
 func (c *testCluster) sealAndPin() catalog.Snapshot {
 	snapshot := c.seal()
-	c.apply(catalog.Command{Pin: &catalog.PinCommand{Tenant: snapshot.Tenant, Lease: 1000 * time.Hour, MaxPins: 1 << 20}})
+	c.apply(catalog.Command{Pin: &catalog.PinCommand{Tenant: snapshot.Tenant, Lease: 1000 * time.Hour,
+		MaxPins: 1 << 20}})
 	return snapshot
 }
 
@@ -239,7 +244,9 @@ func (c *testCluster) openPart(ctx context.Context, entry *catalog.Part) (*part.
 	return part.Open(ctx, part.MemorySource(data), entry.SizeBytes, entry.TailBytes)
 }
 
-func (c *testCluster) BuildPlan(_ context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error) {
+func (c *testCluster) BuildPlan(
+	_ context.Context, epoch *catalog.Epoch, selector catalog.Selector,
+) (catalog.Plan, error) {
 	plan, err := c.state.BuildPlan(epoch, selector)
 	if afterPlan := c.afterPlan.Swap(nil); afterPlan != nil {
 		(*afterPlan)()
@@ -276,7 +283,9 @@ func (n *testNode) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Rea
 	return n.openPart(ctx, entry)
 }
 
-func (n *testNode) ReadLog(ctx context.Context, logRange model.LogRange, tenant string, signal model.Signal) ([]shard.Rows, error) {
+func (n *testNode) ReadLog(
+	ctx context.Context, logRange model.LogRange, tenant string, signal model.Signal,
+) ([]shard.Rows, error) {
 	if err := n.injectFault(ctx); err != nil {
 		return nil, err
 	}

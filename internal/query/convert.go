@@ -14,36 +14,40 @@ const maxListLength = 256
 
 // convertRequest validates what Compile does not.
 func convertRequest(request *Request) (scan.Shape, error) {
-	converted := scan.Shape{Signal: request.Signal, Fields: request.Fields}
+	result := scan.Shape{Signal: request.Signal, Fields: request.Fields}
 	if err := validateRequest(request); err != nil {
-		return converted, err
+		return result, err
 	}
 	var err error
-	if converted.Conditions, err = convertFilters(request.Filter); err != nil || len(request.Aggregates) == 0 {
-		return converted, err
+	result.Conditions, err = convertFilters(request.Filter)
+	if err != nil || len(request.Aggregates) == 0 {
+		return result, err
 	}
-	converted.Grouping = &kernel.Grouping{GroupBy: request.GroupBy}
+	result.Grouping = &kernel.Grouping{GroupBy: request.GroupBy}
 	if request.Step != "" {
 		step, err := model.ParseDuration(request.Step)
 		if err != nil || step <= 0 {
-			return converted, model.Errorf(model.CodeInvalidArgument, "step=%q is not a positive duration such as 10s", request.Step)
+			return result, model.Errorf(model.CodeInvalidArgument, "step=%q is not a positive duration such as 10s",
+				request.Step)
 		}
-		converted.Grouping.StepNanos = int64(step)
+		result.Grouping.StepNanos = int64(step)
 	}
 	for _, aggregate := range request.Aggregates {
 		measure := kernel.Measure{Op: aggregate.Op, Field: aggregate.Field}
 		if aggregate.Op == OpQuantile {
 			if aggregate.Q == nil {
-				return converted, model.Errorf(model.CodeInvalidArgument, "aggregate op=%q needs q, such as 0.99", aggregate.Op)
+				return result, model.Errorf(model.CodeInvalidArgument, "aggregate op=%q needs q, such as 0.99",
+					aggregate.Op)
 			}
 			measure.Quantile = *aggregate.Q
 		}
-		if measure.Conditions, err = convertFilters(aggregate.Filter); err != nil {
-			return converted, err
+		measure.Conditions, err = convertFilters(aggregate.Filter)
+		if err != nil {
+			return result, err
 		}
-		converted.Grouping.Measures = append(converted.Grouping.Measures, measure)
+		result.Grouping.Measures = append(result.Grouping.Measures, measure)
 	}
-	return converted, nil
+	return result, nil
 }
 
 func validateRequest(request *Request) error {
@@ -53,13 +57,17 @@ func validateRequest(request *Request) error {
 	case request.Limit < 0 || request.Limit > MaxLimit:
 		return model.Errorf(model.CodeInvalidArgument, "limit=%d is outside [1, %d]", request.Limit, MaxLimit)
 	case !slices.Contains([]string{"", OrderAscending, OrderDescending}, request.Order):
-		return model.Errorf(model.CodeInvalidArgument, "order=%q is neither %s nor %s", request.Order, OrderAscending, OrderDescending)
+		return model.Errorf(model.CodeInvalidArgument, "order=%q is neither %s nor %s", request.Order, OrderAscending,
+			OrderDescending)
 	case !isAggregate && (len(request.GroupBy) > 0 || request.Step != ""):
-		return model.Errorf(model.CodeInvalidArgument, "group_by=%q and step=%q need aggregates", request.GroupBy, request.Step)
+		return model.Errorf(model.CodeInvalidArgument, "group_by=%q and step=%q need aggregates", request.GroupBy,
+			request.Step)
 	case isAggregate && len(request.Fields) > 0:
-		return model.Errorf(model.CodeInvalidArgument, "fields=%q applies only to a query without aggregates", request.Fields)
+		return model.Errorf(model.CodeInvalidArgument, "fields=%q applies only to a query without aggregates",
+			request.Fields)
 	case max(len(request.GroupBy), len(request.Aggregates), len(request.Fields)) > maxListLength:
-		return model.Errorf(model.CodeInvalidArgument, "group_by, aggregates and fields have %d, %d and %d entries; the limit is %d each",
+		return model.Errorf(model.CodeInvalidArgument,
+			"group_by, aggregates and fields have %d, %d and %d entries; the limit is %d each",
 			len(request.GroupBy), len(request.Aggregates), len(request.Fields), maxListLength)
 	default:
 		return nil

@@ -26,25 +26,28 @@ type coordinator struct {
 	distinctSpans []*block.Block
 }
 
-func (e *Engine) newCoordinator(ctx context.Context, snapshot catalog.Snapshot, compiled *scan.Program) *coordinator {
+func (e *Engine) newCoordinator(ctx context.Context, snapshot catalog.Snapshot, program *scan.Program) *coordinator {
 	return &coordinator{
-		engine: e, tenant: snapshot.Tenant, epoch: snapshot.Epoch, program: compiled, memory: admission.NewAccount(ctx),
+		engine: e, tenant: snapshot.Tenant, epoch: snapshot.Epoch, program: program, memory: admission.NewAccount(ctx),
 	}
 }
 
 // planUnits is Dispatcher.PlanHeldUnits for the rows of the request in times.
-func (c *coordinator) planUnits(ctx context.Context, times model.TimeRange) (units []dispatch.Unit, release func(), err error) {
+func (c *coordinator) planUnits(
+	ctx context.Context, times model.TimeRange,
+) (units []dispatch.Unit, release func(), err error) {
 	return c.engine.dispatcher.PlanHeldUnits(ctx, c.epoch, c.program.BuildSelector(c.tenant, times))
 }
 
 // dispatch is Dispatcher.Dispatch for the tenant and program of the request, whose memory the responses count against.
 func (c *coordinator) dispatch(ctx context.Context, work dispatch.Task) ([]dispatch.Response, error) {
 	work.Tenant, work.Shape = c.tenant, c.program.Encoded
-	responses, err := c.engine.dispatcher.Dispatch(ctx, work, func(ctx context.Context, work *dispatch.Task) ([]byte, error) {
-		return c.engine.executor.RunTask(ctx, work, c.program)
-	})
-	for _, received := range responses {
-		err = cmp.Or(err, c.memory.Reserve(int64(len(received.Payload))))
+	responses, err := c.engine.dispatcher.Dispatch(ctx, work,
+		func(ctx context.Context, work *dispatch.Task) ([]byte, error) {
+			return c.engine.executor.RunTask(ctx, work, c.program)
+		})
+	for _, response := range responses {
+		err = cmp.Or(err, c.memory.Reserve(int64(len(response.Payload))))
 	}
 	return responses, err
 }
@@ -63,9 +66,9 @@ func getResult[Value any](
 ) (Value, error) {
 	computation := xxh3.Hash128(append(wire.Marshal([]any{work.Ranges, work.Page}), c.program.Encoded...))
 	key := resultKey{work.Kind, c.tenant, computation, dispatch.HashUnits(work.Units)}
-	cached, err := c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) (any, int64, error) {
+	cachedValue, err := c.engine.results.GetOrCompute(ctx, key, func(ctx context.Context) (any, int64, error) {
 		return compute(ctx)
 	})
-	value, _ := cached.(Value)
+	value, _ := cachedValue.(Value)
 	return value, err
 }

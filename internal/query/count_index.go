@@ -22,7 +22,7 @@ type CountIndex interface {
 	VisitCounts(
 		ctx context.Context, snapshot catalog.Snapshot, request CountRequest,
 		visit func(service string, counts []Count) error,
-	) (omitted []model.TimeRange, err error)
+	) (omittedRanges []model.TimeRange, err error)
 }
 
 // ErrNotIndexed states that a CountIndex cannot answer a request.
@@ -110,35 +110,36 @@ func (c *coordinator) countPartRows(units []dispatch.Unit) (rowCount int64) {
 // aggregateCounts returns a table with the rows in times that the CountIndex has counted, which can be none, and the
 // ranges of the others.
 func (c *coordinator) aggregateCounts(
-	ctx context.Context, units []dispatch.Unit, times model.TimeRange, retained kernel.Page,
-) (table *scan.Table, omitted []model.TimeRange, err error) {
+	ctx context.Context, units []dispatch.Unit, times model.TimeRange, retainedPage kernel.Page,
+) (table *scan.Table, omittedRanges []model.TimeRange, err error) {
 	p := c.program
 	request := CountRequest{p.Signal, chooseCountField(&p.Shape), p.Services, times, p.Grouping.StepNanos}
-	table = scan.NewTable(p, retained, c.memory)
+	table = scan.NewTable(p, retainedPage, c.memory)
 	if c.engine.countIndex == nil || request.Field == 0 || c.countPartRows(units) < c.engine.minIndexedRows {
 		return table, []model.TimeRange{times}, nil
 	}
 	snapshot := catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}
-	omitted, err = c.engine.countIndex.VisitCounts(ctx, snapshot, request, func(service string, counts []Count) error {
-		if !p.MatchService(service) {
-			return nil
-		}
-		source, weights := convertCounts(&request, service, counts)
-		evaluator := kernel.AcquireEvaluator()
-		rows := p.FilterColumns(evaluator, source, slices.Clone(block.GetRowSequence(source.RowCount)))
-		var partial []byte
-		if len(rows) > 0 {
-			partial = evaluator.Aggregate(p.Aggregation, source, rows, weights)
-		}
-		evaluator.Release()
-		return table.MergePartial(partial)
-	})
+	omittedRanges, err = c.engine.countIndex.VisitCounts(ctx, snapshot, request,
+		func(service string, counts []Count) error {
+			if !p.MatchService(service) {
+				return nil
+			}
+			source, weights := convertCounts(&request, service, counts)
+			evaluator := kernel.AcquireEvaluator()
+			rows := p.FilterColumns(evaluator, source, slices.Clone(block.GetRowSequence(source.RowCount)))
+			var partial []byte
+			if len(rows) > 0 {
+				partial = evaluator.Aggregate(p.Aggregation, source, rows, weights)
+			}
+			evaluator.Release()
+			return table.MergePartial(partial)
+		})
 	const maxOmittedRanges = 256 // A scan compares each row with each gap between them.
-	if errors.Is(err, ErrNotIndexed) || err == nil && len(omitted) > maxOmittedRanges {
+	if errors.Is(err, ErrNotIndexed) || err == nil && len(omittedRanges) > maxOmittedRanges {
 		table.Release()
-		return scan.NewTable(p, retained, c.memory), []model.TimeRange{times}, nil
+		return scan.NewTable(p, retainedPage, c.memory), []model.TimeRange{times}, nil
 	}
-	return table, omitted, err
+	return table, omittedRanges, err
 }
 
 // convertCounts returns rows for counts, and the number of records that each stands for.

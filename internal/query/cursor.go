@@ -36,13 +36,13 @@ func decodeCursor(text string) (cursor, error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	reader := wire.NewReader(encoded)
 	version := reader.ReadUvarint()
-	decoded := cursor{snapshotID: reader.ReadString(), requestHash: reader.ReadUint64(), afterKey: reader.ReadBytes()}
-	decoded.skipCount = int(min(reader.ReadUvarint(), maxSkipCount))
+	result := cursor{snapshotID: reader.ReadString(), requestHash: reader.ReadUint64(), afterKey: reader.ReadBytes()}
+	result.skipCount = int(min(reader.ReadUvarint(), maxSkipCount))
 	expectedChecksum := xxh3.Hash(encoded[:len(encoded)-len(reader.Remaining())])
 	if err != nil || version != cursorVersion || reader.ReadUint64() != expectedChecksum || reader.Err() != nil {
 		return cursor{}, errInvalidCursor(text)
 	}
-	return decoded, nil
+	return result, nil
 }
 
 func errInvalidCursor(text string) error {
@@ -54,6 +54,6 @@ func (r *Request) GetSnapshotID() (string, error) {
 	if r.Snapshot != "" || r.Cursor == "" {
 		return r.Snapshot, nil
 	}
-	decoded, err := decodeCursor(r.Cursor)
-	return decoded.snapshotID, err
+	result, err := decodeCursor(r.Cursor)
+	return result.snapshotID, err
 }

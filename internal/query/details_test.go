@@ -15,7 +15,8 @@ import (
 )
 
 func TestRecordsShowEventsBucketsAndExemplars(t *testing.T) {
-	attributes := []*commonpb.KeyValue{{Key: "k", Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_IntValue{IntValue: 1 << 60}}}}
+	attributes := []*commonpb.KeyValue{{Key: "k",
+		Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_IntValue{IntValue: 1 << 60}}}}
 	testCases := []struct {
 		name           string
 		signal         model.Signal
@@ -34,14 +35,16 @@ func TestRecordsShowEventsBucketsAndExemplars(t *testing.T) {
 		{
 			"exponential histogram", model.Metrics, block.ExponentialHistogram,
 			&metricspb.ExponentialHistogramDataPoint{
-				Scale: -2, ZeroCount: 3, Positive: &metricspb.ExponentialHistogramDataPoint_Buckets{Offset: -1, BucketCounts: []uint64{4, 0, 5}},
+				Scale: -2, ZeroCount: 3, Positive: &metricspb.ExponentialHistogramDataPoint_Buckets{Offset: -1,
+					BucketCounts: []uint64{4, 0, 5}},
 				Exemplars: []*metricspb.Exemplar{{Value: &metricspb.Exemplar_AsInt{AsInt: -7}}},
 			},
 			`"scale":-2,"zero_count":3,"positive_buckets":{"offset":-1,"counts":[4,0,5]},"exemplars":[{"value":-7}]}`,
 		},
 		{
 			"summary", model.Metrics, block.Summary,
-			&metricspb.SummaryDataPoint{QuantileValues: []*metricspb.SummaryDataPoint_ValueAtQuantile{{Quantile: 0.5, Value: 2}}},
+			&metricspb.SummaryDataPoint{QuantileValues: []*metricspb.SummaryDataPoint_ValueAtQuantile{{Quantile: 0.5,
+				Value: 2}}},
 			`"quantiles":[{"q":0.5,"value":2}]}`,
 		},
 	}
@@ -51,7 +54,8 @@ func TestRecordsShowEventsBucketsAndExemplars(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", testCase.signal, blocktest.Row{"kind": testCase.kind, "extra": extra})})
+			engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", testCase.signal,
+				blocktest.Row{"kind": testCase.kind, "extra": extra})})
 			result, err := executeJSON(t, engine, `{"signal":"`+testCase.signal.String()+`"}`)
 			if err != nil {
 				t.Fatal(err)

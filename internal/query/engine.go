@@ -96,39 +96,41 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := e.executor.Compile(requestShape)
+	program, err := e.executor.Compile(requestShape)
 	if err != nil {
 		return nil, err
 	}
-	times, requested := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, newPage(&request)
-	next := cursor{snapshotID: snapshot.ID, requestHash: hashRequest(compiled, times, requested.Descending)}
+	times, page := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, newPage(&request)
+	next := cursor{snapshotID: snapshot.ID, requestHash: hashRequest(program, times, page.Descending)}
 	if request.Cursor != "" {
 		previous, err := decodeCursor(request.Cursor)
 		switch {
 		case err != nil:
 			return nil, err
 		case previous.snapshotID != next.snapshotID:
-			return nil, model.Errorf(model.CodeInvalidArgument, "cursor belongs to snapshot=%q, not snapshot=%q", previous.snapshotID, snapshot.ID)
+			return nil, model.Errorf(model.CodeInvalidArgument, "cursor belongs to snapshot=%q, not snapshot=%q",
+				previous.snapshotID, snapshot.ID)
 		case previous.requestHash != next.requestHash:
-			return nil, model.Errorf(model.CodeInvalidArgument, "cursor belongs to another request: only limit may change between pages")
-		case compiled.Aggregation == nil && len(previous.afterKey) < kernel.MinRecordKeyBytes:
+			return nil, model.Errorf(model.CodeInvalidArgument,
+				"cursor belongs to another request: only limit may change between pages")
+		case program.Aggregation == nil && len(previous.afterKey) < kernel.MinRecordKeyBytes:
 			return nil, errInvalidCursor(request.Cursor)
 		}
-		requested.AfterKey, requested.SkipCount = previous.afterKey, previous.skipCount
+		page.AfterKey, page.SkipCount = previous.afterKey, previous.skipCount
 	}
-	c := e.newCoordinator(ctx, snapshot, compiled)
+	c := e.newCoordinator(ctx, snapshot, program)
 	defer c.memory.Close()
 	if namesTraces(requestShape.Signal, requestShape.Conditions) {
-		times, err = c.removeResentSpans(ctx, request.Filter, times, requested)
+		times, err = c.removeResentSpans(ctx, request.Filter, times, page)
 		if err != nil {
 			return nil, err
 		}
 	}
 	result := &Result{Snapshot: snapshot.ID}
-	if compiled.Aggregation != nil {
-		result.Rows, next.afterKey, err = c.listGroups(ctx, times, requested)
+	if program.Aggregation != nil {
+		result.Rows, next.afterKey, err = c.listGroups(ctx, times, page)
 	} else {
-		result.Rows, next.afterKey, next.skipCount, err = c.listRecords(ctx, times, requested)
+		result.Rows, next.afterKey, next.skipCount, err = c.listRecords(ctx, times, page)
 	}
 	if err != nil {
 		return nil, err

@@ -45,7 +45,8 @@ func convertFilters(filters []Filter) ([]kernel.Condition, error) {
 			literal, ok := convertLiteral(value)
 			if !ok {
 				return nil, model.Errorf(model.CodeInvalidArgument,
-					"filter on field=%q has value=%v, which is not a string, number, boolean or null", filter.Field, value)
+					"filter on field=%q has value=%v, which is not a string, number, boolean or null", filter.Field,
+					value)
 			}
 			condition.Literals = append(condition.Literals, literal)
 		}
@@ -71,26 +72,26 @@ func appendCondition(conditions []kernel.Condition, condition kernel.Condition) 
 }
 
 func convertLiteral(value any) (literal block.Value, ok bool) {
-	switch typed := value.(type) {
+	switch typedValue := value.(type) {
 	case nil:
 		return block.Value{Type: block.Nested}, true
 	case string:
-		return block.NewString(typed), true
+		return block.NewString(typedValue), true
 	case bool:
-		return block.NewBool(typed), true
+		return block.NewBool(typedValue), true
 	case int:
-		return block.NewInt(int64(typed)), true
+		return block.NewInt(int64(typedValue)), true
 	case int64:
-		return block.NewInt(typed), true
+		return block.NewInt(typedValue), true
 	case model.Time:
-		return block.NewInt(int64(typed)), true
+		return block.NewInt(int64(typedValue)), true
 	case float64:
-		return block.NewFloat(typed), true
+		return block.NewFloat(typedValue), true
 	case json.Number:
-		if integer, err := strconv.ParseInt(string(typed), 10, 64); err == nil {
+		if integer, err := strconv.ParseInt(string(typedValue), 10, 64); err == nil {
 			return block.NewInt(integer), true
 		}
-		float, err := typed.Float64()
+		float, err := typedValue.Float64()
 		return block.NewFloat(float), err == nil
 	default:
 		return literal, false
@@ -104,21 +105,22 @@ func resolveFilterTimes(filters []Filter, now model.Time) error {
 			continue
 		}
 		if err := resolveTimeValue(&filters[index].Value, now); err != nil {
-			return model.Errorf(model.CodeInvalidArgument, "filter on field=%q has an invalid value: %v", filter.Field, err)
+			return model.Errorf(model.CodeInvalidArgument, "filter on field=%q has an invalid value: %v", filter.Field,
+				err)
 		}
 	}
 	return nil
 }
 
 func resolveTimeValue(value *any, now model.Time) (err error) {
-	switch typed := (*value).(type) {
+	switch typedValue := (*value).(type) {
 	case string:
-		*value, err = model.ParseTimeAt(typed, now.UTC())
+		*value, err = model.ParseTimeAt(typedValue, now.UTC())
 	case json.Number:
-		*value, err = model.ParseTime(string(typed))
+		*value, err = model.ParseTime(string(typedValue))
 	case []any:
-		for index := 0; index < len(typed) && err == nil; index++ {
-			err = resolveTimeValue(&typed[index], now)
+		for index := 0; index < len(typedValue) && err == nil; index++ {
+			err = resolveTimeValue(&typedValue[index], now)
 		}
 	}
 	return err

@@ -16,43 +16,48 @@ import (
 // A limited listing first finds the time of its last row from the filter and time columns alone. Only the blocks
 // with a row up to that time are then read in full.
 
-// narrowToFirstRows returns the times and units that hold the first requested.Limit selected rows, and those that tie
-// with the last in time. Rows at the time of requested.AfterKey are included without being counted.
-func (c *coordinator) narrowToFirstRows(ctx context.Context, times model.TimeRange, units []dispatch.Unit, requested kernel.Page) (model.TimeRange, []dispatch.Unit, error) {
+// narrowToFirstRows returns the times and units that hold the first page.Limit selected rows, and those that tie
+// with the last in time. Rows at the time of page.AfterKey are included without being counted.
+func (c *coordinator) narrowToFirstRows(
+	ctx context.Context, times model.TimeRange, units []dispatch.Unit, page kernel.Page,
+) (model.TimeRange, []dispatch.Unit, error) {
 	type firstRows struct {
 		Times model.TimeRange
 		Units []dispatch.Unit
 	}
-	work := dispatch.Task{Kind: dispatch.KindFindFirstTimes, Units: units, Ranges: []model.TimeRange{times}, Page: requested}
+	work := dispatch.Task{Kind: dispatch.KindFindFirstTimes, Units: units, Ranges: []model.TimeRange{times}, Page: page}
 	encoded, err := getResult(ctx, c, &work, func(ctx context.Context) ([]byte, int64, error) {
-		times, units, err := c.findFirstRows(ctx, times, units, requested)
+		times, units, err := c.findFirstRows(ctx, times, units, page)
 		encoded := wire.Marshal(firstRows{times, units})
 		return encoded, int64(cap(encoded)), err
 	})
-	var narrowed firstRows
+	var result firstRows
 	if err == nil {
-		err = wire.Unmarshal(encoded, &narrowed)
+		err = wire.Unmarshal(encoded, &result)
 	}
-	return narrowed.Times, narrowed.Units, err
+	return result.Times, result.Units, err
 }
 
 // findFirstRows examines the units in time order, in batches of growing size, until the rest cannot contribute.
-func (c *coordinator) findFirstRows(ctx context.Context, times model.TimeRange, units []dispatch.Unit, requested kernel.Page) (model.TimeRange, []dispatch.Unit, error) {
+func (c *coordinator) findFirstRows(
+	ctx context.Context, times model.TimeRange, units []dispatch.Unit, page kernel.Page,
+) (model.TimeRange, []dispatch.Unit, error) {
 	const initialBatchSize, batchGrowthFactor = 24, 8
 	slices.SortStableFunc(units, func(a, b dispatch.Unit) int {
-		return cmp.Compare(requested.GetFirstRank(a.Times), requested.GetFirstRank(b.Times))
+		return cmp.Compare(page.GetFirstRank(a.Times), page.GetFirstRank(b.Times))
 	})
-	ranks := scan.NewFirstRanks(requested.Limit)
+	ranks := scan.NewFirstRanks(page.Limit)
 	var matchedUnits []dispatch.Unit
 	var matches []scan.BlockMatch
 	for batchSize := max(initialBatchSize, len(c.epoch.Cuts)); len(units) > 0; batchSize *= batchGrowthFactor {
 		batch := units[:min(batchSize, len(units))]
-		responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindFindFirstTimes, Units: batch, Ranges: []model.TimeRange{times}, Page: requested})
+		responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindFindFirstTimes, Units: batch,
+			Ranges: []model.TimeRange{times}, Page: page})
 		if err != nil {
 			return times, nil, err
 		}
-		for _, received := range responses {
-			reader := wire.NewReader(received.Payload)
+		for _, response := range responses {
+			reader := wire.NewReader(response.Payload)
 			for range reader.ReadCount() {
 				ranks.Add(int64(reader.ReadUint64()))
 			}
@@ -65,10 +70,10 @@ func (c *coordinator) findFirstRows(ctx context.Context, times model.TimeRange, 
 			if err := reader.Err(); err != nil {
 				return times, nil, err
 			}
-			matchedUnits = append(matchedUnits, received.Units...)
+			matchedUnits = append(matchedUnits, response.Units...)
 		}
 		ranks.List()
-		times = requested.RestrictRanks(times, math.MinInt64, ranks.GetLast())
+		times = page.RestrictRanks(times, math.MinInt64, ranks.GetLast())
 		units = dispatch.SelectUnits(units[len(batch):], []model.TimeRange{times})
 	}
 	firstRank := ranks.GetLast()
@@ -84,5 +89,5 @@ func (c *coordinator) findFirstRows(ctx context.Context, times model.TimeRange, 
 			matchedUnits[index].Blocks = nil // The chunks of a log range differ between replicas.
 		}
 	}
-	return requested.RestrictRanks(times, firstRank, ranks.GetLast()), matchedUnits, nil
+	return page.RestrictRanks(times, firstRank, ranks.GetLast()), matchedUnits, nil
 }

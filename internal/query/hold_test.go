@@ -48,7 +48,8 @@ func TestReadInFlightOutlastsMerges(t *testing.T) {
 		pickOne(random, checkQuery, checkScan, checkCounts)(t, c, sealed, generateRequest(random))
 		c.deleteMergedParts(func() {})
 		if holdCount.Load() != 0 || c.countMergedParts() != 0 {
-			t.Errorf("seed=%d: %d holds and %d merged parts outlast the read", seed, holdCount.Load(), c.countMergedParts())
+			t.Errorf("seed=%d: %d holds and %d merged parts outlast the read", seed, holdCount.Load(),
+				c.countMergedParts())
 		}
 	}
 }

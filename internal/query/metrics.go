@@ -12,8 +12,8 @@ func (e *Engine) listCaches() map[string]scan.Cache {
 
 // ClearCaches empties the caches of this node.
 func (e *Engine) ClearCaches() {
-	for _, cleared := range e.listCaches() {
-		cleared.Clear()
+	for _, nodeCache := range e.listCaches() {
+		nodeCache.Clear()
 	}
 }
 
@@ -26,14 +26,17 @@ func newCounter(name, help string) prometheus.Counter {
 }
 
 func (e *Engine) registerCacheMetrics(registerer prometheus.Registerer) {
-	for name, observed := range e.listCaches() {
+	for name, nodeCache := range e.listCaches() {
 		labels := prometheus.Labels{"cache": name}
 		registerer.MustRegister(
-			prometheus.NewGaugeFunc(prometheus.GaugeOpts(newMetricOptions("cache_bytes", "Size of the entries of a cache.", labels)),
-				func() float64 { return float64(observed.GetStatistics().SizeBytes) }),
-			prometheus.NewCounterFunc(prometheus.CounterOpts(newMetricOptions("cache_hits_total", "Lookups that found a value.", labels)),
-				func() float64 { return float64(observed.GetStatistics().HitCount) }),
-			prometheus.NewCounterFunc(prometheus.CounterOpts(newMetricOptions("cache_misses_total", "Lookups that found no value.", labels)),
-				func() float64 { return float64(observed.GetStatistics().MissCount) }))
+			prometheus.NewGaugeFunc(prometheus.GaugeOpts(newMetricOptions("cache_bytes",
+				"Size of the entries of a cache.", labels)),
+				func() float64 { return float64(nodeCache.GetStatistics().SizeBytes) }),
+			prometheus.NewCounterFunc(prometheus.CounterOpts(newMetricOptions("cache_hits_total",
+				"Lookups that found a value.", labels)),
+				func() float64 { return float64(nodeCache.GetStatistics().HitCount) }),
+			prometheus.NewCounterFunc(prometheus.CounterOpts(newMetricOptions("cache_misses_total",
+				"Lookups that found no value.", labels)),
+				func() float64 { return float64(nodeCache.GetStatistics().MissCount) }))
 	}
 }

@@ -16,8 +16,9 @@ import (
 	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
-// A stream of records is divided into slices of time. The end of a slice follows from the filter and time columns alone,
-// so several slices are read at once. Large slices are cheaper, because each decodes every block that spans its times.
+// A stream of records is divided into slices of time. The end of a slice follows from the filter and time columns
+// alone, so several slices are read at once. Large slices are cheaper, because each decodes every block that spans its
+// times.
 const (
 	firstSliceRows    = 10_000
 	targetSliceBytes  = scan.MaxSliceBytes / 2
@@ -52,7 +53,9 @@ type recordStream struct {
 
 // StreamRows calls visit with consecutive pages of the result of request, which are valid only during the call.
 // request.Limit limits the total number of rows, unless it is zero. Without an error, visit is called at least once.
-func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, request Request, visit func([]Row) error) error {
+func (e *Engine) StreamRows(
+	ctx context.Context, snapshot catalog.Snapshot, request Request, visit func([]Row) error,
+) error {
 	remainingCount := cmp.Or(request.Limit, math.MaxInt)
 	if len(request.Aggregates) > 0 || request.Cursor != "" || remainingCount <= firstSliceRows {
 		return e.streamPages(ctx, snapshot, request, remainingCount, visit)
@@ -65,31 +68,37 @@ func (e *Engine) StreamRows(ctx context.Context, snapshot catalog.Snapshot, requ
 	if namesTraces(requestShape.Signal, requestShape.Conditions) {
 		return e.streamPages(ctx, snapshot, request, remainingCount, visit)
 	}
-	s := &recordStream{engine: e, snapshot: snapshot, isDescending: request.Order == OrderDescending, remainingCount: remainingCount, visit: visit}
+	s := &recordStream{engine: e, snapshot: snapshot, isDescending: request.Order == OrderDescending,
+		remainingCount: remainingCount, visit: visit}
 	s.freeBuffers, s.bufferMemory = make(chan []byte, maxSlicesInFlight), admission.NewAccount(ctx)
 	defer s.bufferMemory.Close()
-	if s.program, err = e.executor.Compile(requestShape); err != nil {
+	s.program, err = e.executor.Compile(requestShape)
+	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	started := make(chan *timeSlice, maxSlicesInFlight-1)
+	pendingSlices := make(chan *timeSlice, maxSlicesInFlight-1)
 	group.Go(func() (err error) {
 		defer admission.RecoverPanic(&err)
-		err = s.startSlices(ctx, group, model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, remainingCount, started)
+		err = s.startSlices(ctx, group, model.TimeRange{Start: int64(request.Start), End: int64(request.End)},
+			remainingCount, pendingSlices)
 		if err == nil {
-			close(started)
+			close(pendingSlices)
 		}
 		return err
 	})
 	group.Go(func() (err error) {
 		defer admission.RecoverPanic(&err)
-		return s.visitSlices(ctx, started)
+		return s.visitSlices(ctx, pendingSlices)
 	})
 	return group.Wait()
 }
 
 // startSlices starts to read, in order, the slices of times that have the first remainingCount records.
-func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, times model.TimeRange, remainingCount int, started chan<- *timeSlice) error {
+func (s *recordStream) startSlices(
+	ctx context.Context, group *errgroup.Group, times model.TimeRange, remainingCount int,
+	pendingSlices chan<- *timeSlice,
+) error {
 	for isFirst := true; remainingCount > 0; isFirst = false {
 		rowLimit := min(getSliceRows(ctx, int(s.meanRecordBytes.Load())), remainingCount)
 		first := kernel.Page{Limit: rowLimit, Descending: s.isDescending}
@@ -97,7 +106,7 @@ func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, t
 		var units []dispatch.Unit
 		var release func()
 		err := s.withCoordinator(ctx, func(c *coordinator) error {
-			planned, releasePlanned, err := c.planUnits(ctx, times)
+			plannedUnits, releasePlanned, err := c.planUnits(ctx, times)
 			release = releasePlanned
 			if err != nil {
 				return err
@@ -105,7 +114,7 @@ func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, t
 			return readWithinMemory(ctx, &first.Limit, !isFirst, func() (err error) {
 				c.memory.ReleaseAll()
 				slice.first = first
-				slice.times, units, err = c.findFirstRows(ctx, times, planned, first)
+				slice.times, units, err = c.findFirstRows(ctx, times, plannedUnits, first)
 				return err
 			})
 		})
@@ -114,7 +123,7 @@ func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, t
 			return err
 		}
 		select {
-		case started <- slice:
+		case pendingSlices <- slice:
 		case <-ctx.Done():
 			release()
 			return ctx.Err()
@@ -124,7 +133,8 @@ func (s *recordStream) startSlices(ctx context.Context, group *errgroup.Group, t
 			defer release()
 			return s.readSlice(ctx, slice, units)
 		})
-		if remainingCount -= first.Limit; s.isDescending {
+		remainingCount -= first.Limit
+		if s.isDescending {
 			times.End = slice.times.Start
 		} else {
 			times.Start = slice.times.End
@@ -170,7 +180,8 @@ func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []
 	return nil
 }
 
-// reuseBuffer returns the memory of an earlier slice, or nil. The first touch of new memory costs more than its contents.
+// reuseBuffer returns the memory of an earlier slice, or nil. The first touch of new memory costs more than its
+// contents.
 func (s *recordStream) reuseBuffer(sizeBytes int) []byte {
 	for {
 		select {
@@ -185,10 +196,10 @@ func (s *recordStream) reuseBuffer(sizeBytes int) []byte {
 	}
 }
 
-func (s *recordStream) visitSlices(ctx context.Context, started <-chan *timeSlice) error {
+func (s *recordStream) visitSlices(ctx context.Context, pendingSlices <-chan *timeSlice) error {
 	for isFirst := true; ; isFirst = false {
 		select {
-		case slice, isOpen := <-started:
+		case slice, isOpen := <-pendingSlices:
 			if !isOpen && isFirst {
 				return s.visit(nil)
 			}

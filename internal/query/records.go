@@ -13,15 +13,15 @@ import (
 
 // listRecords returns a page of records. If more follow, nextKey and nextSkipCount locate the next page.
 func (c *coordinator) listRecords(
-	ctx context.Context, times model.TimeRange, requested kernel.Page,
+	ctx context.Context, times model.TimeRange, page kernel.Page,
 ) (rows []Row, nextKey []byte, nextSkipCount int, err error) {
-	if len(requested.AfterKey) > 0 {
-		times = requested.RestrictRanks(times, requested.ToRank(kernel.GetKeyTime(requested.AfterKey)), math.MaxInt64)
+	if len(page.AfterKey) > 0 {
+		times = page.RestrictRanks(times, page.ToRank(kernel.GetKeyTime(page.AfterKey)), math.MaxInt64)
 	}
-	extended := requested
-	extended.Limit++ // One more row shows whether another page follows.
-	records, err := c.fetchRecords(ctx, times, extended)
-	rows, nextKey, nextSkipCount = selectPage(requested, records)
+	longerPage := page
+	longerPage.Limit++ // One more row shows whether another page follows.
+	records, err := c.fetchRecords(ctx, times, longerPage)
+	rows, nextKey, nextSkipCount = selectPage(page, records)
 	return rows, nextKey, nextSkipCount, err
 }
 
@@ -42,27 +42,30 @@ func selectPage(p kernel.Page, records []kernel.Record) (rows []Row, nextKey []b
 	return rows, nil, 0
 }
 
-// fetchRecords returns the first records at or after requested.AfterKey, in order. They are cached by the times that
+// fetchRecords returns the first records at or after page.AfterKey, in order. They are cached by the times that
 // they span, so that windows which start with the same records share them.
-func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, requested kernel.Page) (records []kernel.Record, err error) {
+func (c *coordinator) fetchRecords(
+	ctx context.Context, times model.TimeRange, page kernel.Page,
+) (records []kernel.Record, err error) {
 	if c.distinctSpans != nil {
-		return c.fetchDistinctRecords(ctx, times, requested)
+		return c.fetchDistinctRecords(ctx, times, page)
 	}
 	units, release, err := c.planUnits(ctx, times)
 	defer release()
 	if err != nil {
 		return nil, err
 	}
-	if times, units, err = c.narrowToFirstRows(ctx, times, units, requested); err != nil || len(units) == 0 {
+	times, units, err = c.narrowToFirstRows(ctx, times, units, page)
+	if err != nil || len(units) == 0 {
 		return nil, err
 	}
-	work := dispatch.Task{Kind: dispatch.KindListRecords, Units: units, Ranges: []model.TimeRange{times}, Page: requested}
-	if requested.Limit > scan.MaxCachedRecords {
+	work := dispatch.Task{Kind: dispatch.KindListRecords, Units: units, Ranges: []model.TimeRange{times}, Page: page}
+	if page.Limit > scan.MaxCachedRecords {
 		return c.mergeRecords(ctx, work)
 	}
 	payload, err := getResult(ctx, c, &work, func(ctx context.Context) ([]byte, int64, error) {
-		merged, err := c.mergeRecords(ctx, work)
-		payload := scan.EncodeRecords(merged)
+		firstRecords, err := c.mergeRecords(ctx, work)
+		payload := scan.EncodeRecords(firstRecords)
 		return payload, int64(cap(payload)), err
 	})
 	if err == nil {
@@ -74,9 +77,9 @@ func (c *coordinator) fetchRecords(ctx context.Context, times model.TimeRange, r
 func (c *coordinator) mergeRecords(ctx context.Context, work dispatch.Task) ([]kernel.Record, error) {
 	responses, err := c.dispatch(ctx, work)
 	selection := work.Page.NewRecordSelection()
-	for _, received := range responses {
+	for _, response := range responses {
 		if err == nil {
-			err = scan.DecodeRecords(received.Payload, func(r kernel.Record) { selection.Add(r) })
+			err = scan.DecodeRecords(response.Payload, func(r kernel.Record) { selection.Add(r) })
 		}
 	}
 	return selection.ListSorted(), err

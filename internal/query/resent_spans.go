@@ -23,7 +23,9 @@ import (
 func namesTraces(signal model.Signal, conditions []kernel.Condition) bool {
 	return signal == model.Traces && slices.ContainsFunc(conditions, func(condition kernel.Condition) bool {
 		return condition.Field == kernel.FieldTraceID && (condition.Op == OpEqual || condition.Op == OpIn) &&
-			!slices.ContainsFunc(condition.Literals, func(literal block.Value) bool { return literal.Type == block.Nested })
+			!slices.ContainsFunc(condition.Literals, func(literal block.Value) bool {
+				return literal.Type == block.Nested
+			})
 	})
 }
 
@@ -42,32 +44,32 @@ func (e *Engine) scanSpans(
 	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, memory *admission.Account,
 ) (*scannedSpans, error) {
 	const bytesPerIdentity = 64
-	scanned := &scannedSpans{preferredRows: map[otlp.SpanIdentity]spanRow{}}
-	return scanned, e.Scan(ctx, snapshot, request, func(spans *block.Block) error {
-		scanned.addBlock(spans)
+	spanSet := &scannedSpans{preferredRows: map[otlp.SpanIdentity]spanRow{}}
+	return spanSet, e.Scan(ctx, snapshot, request, func(spans *block.Block) error {
+		spanSet.addBlock(spans)
 		return memory.Reserve(int64(2*spans.SizeBytes() + spans.RowCount*bytesPerIdentity))
 	})
 }
 
 func (s *scannedSpans) addBlock(spans *block.Block) {
 	s.blocks, s.rowCount = append(s.blocks, spans), s.rowCount+spans.RowCount
-	encodeRow := func(located spanRow) otlp.SpanCopy {
-		return otlp.NewSpanCopy(nil, s.blocks[located.blockIndex], located.row)
+	encodeRow := func(location spanRow) otlp.SpanCopy {
+		return otlp.NewSpanCopy(nil, s.blocks[location.blockIndex], location.row)
 	}
 	endTimes := spans.GetTimes()
 	for row, identity := range otlp.IdentifySpans(spans) {
 		s.times = s.times.Union(model.TimeRange{Start: endTimes[row], End: endTimes[row] + 1})
-		added := spanRow{len(s.blocks) - 1, row}
-		if other, exists := s.preferredRows[identity]; !exists || encodeRow(added).Compare(encodeRow(other)) < 0 {
-			s.preferredRows[identity] = added
+		newRow := spanRow{len(s.blocks) - 1, row}
+		if other, exists := s.preferredRows[identity]; !exists || encodeRow(newRow).Compare(encodeRow(other)) < 0 {
+			s.preferredRows[identity] = newRow
 		}
 	}
 }
 
 // countDistinct returns the number of distinct spans that do not end at excludedTime.
 func (s *scannedSpans) countDistinct(excludedTime int64) (count int) {
-	for _, located := range s.preferredRows {
-		if s.blocks[located.blockIndex].GetTimes()[located.row] != excludedTime {
+	for _, location := range s.preferredRows {
+		if s.blocks[location.blockIndex].GetTimes()[location.row] != excludedTime {
 			count++
 		}
 	}
@@ -77,8 +79,8 @@ func (s *scannedSpans) countDistinct(excludedTime int64) (count int) {
 // takeDistinct returns the preferred copy of each span.
 func (s *scannedSpans) takeDistinct() (distinct []*block.Block) {
 	rowsByBlock := make([][]uint32, len(s.blocks))
-	for _, located := range s.preferredRows {
-		rowsByBlock[located.blockIndex] = append(rowsByBlock[located.blockIndex], uint32(located.row))
+	for _, location := range s.preferredRows {
+		rowsByBlock[location.blockIndex] = append(rowsByBlock[location.blockIndex], uint32(location.row))
 	}
 	for index, rows := range rowsByBlock {
 		if slices.Sort(rows); len(rows) > 0 {
@@ -97,8 +99,8 @@ func (e *Engine) ScanRecords(
 	}
 	memory := admission.NewAccount(ctx)
 	defer memory.Close()
-	scanned, err := e.scanSpans(ctx, snapshot, request, memory)
-	blocks := scanned.takeDistinct()
+	spanSet, err := e.scanSpans(ctx, snapshot, request, memory)
+	blocks := spanSet.takeDistinct()
 	for index := 0; index < len(blocks) && err == nil; index++ {
 		err = visit(blocks[index])
 	}
@@ -108,45 +110,45 @@ func (e *Engine) ScanRecords(
 // removeResentSpans returns the part of times that the requested page of a request for named traces depends on. It
 // can set c.distinctSpans.
 func (c *coordinator) removeResentSpans(
-	ctx context.Context, filter []Filter, times model.TimeRange, requested kernel.Page,
+	ctx context.Context, filter []Filter, times model.TimeRange, page kernel.Page,
 ) (model.TimeRange, error) {
 	snapshot := catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}
-	request := ScanRequest{Signal: model.Traces, Times: times, Filter: filter, Descending: requested.Descending}
+	request := ScanRequest{Signal: model.Traces, Times: times, Filter: filter, Descending: page.Descending}
 	isListing, cursorTime := c.program.Aggregation == nil, int64(math.MinInt64)
-	if isListing && len(requested.AfterKey) > 0 {
-		cursorTime = kernel.GetKeyTime(requested.AfterKey)
-		request.Times = requested.RestrictRanks(times, requested.ToRank(cursorTime), math.MaxInt64)
+	if isListing && len(page.AfterKey) > 0 {
+		cursorTime = kernel.GetKeyTime(page.AfterKey)
+		request.Times = page.RestrictRanks(times, page.ToRank(cursorTime), math.MaxInt64)
 	}
 	if isListing {
-		request.Limit = requested.Limit + 2 // With the row at the cursor, and one of the next page.
+		request.Limit = page.Limit + 2 // With the row at the cursor, and one of the next page.
 	}
 	needsAllColumns := isListing && len(c.program.Fields) == 0
 	if !needsAllColumns {
 		request.Columns = otlp.SpanIdentityColumns
 	}
-	scanned, err := c.engine.scanSpans(ctx, snapshot, request, c.memory)
+	spanSet, err := c.engine.scanSpans(ctx, snapshot, request, c.memory)
 	// The distinct spans must fill the page, and show whether another follows.
-	for err == nil && isListing && scanned.rowCount >= request.Limit &&
-		scanned.countDistinct(cursorTime) <= requested.Limit {
+	for err == nil && isListing && spanSet.rowCount >= request.Limit &&
+		spanSet.countDistinct(cursorTime) <= page.Limit {
 		request.Limit *= 2
 		c.memory.ReleaseAll()
-		scanned, err = c.engine.scanSpans(ctx, snapshot, request, c.memory)
+		spanSet, err = c.engine.scanSpans(ctx, snapshot, request, c.memory)
 	}
-	if err != nil || (!needsAllColumns && len(scanned.preferredRows) == scanned.rowCount) {
-		return scanned.times, err
+	if err != nil || (!needsAllColumns && len(spanSet.preferredRows) == spanSet.rowCount) {
+		return spanSet.times, err
 	}
 	if !needsAllColumns {
-		request.Times, request.Columns, request.Limit = scanned.times, nil, 0
+		request.Times, request.Columns, request.Limit = spanSet.times, nil, 0
 		c.memory.ReleaseAll()
-		scanned, err = c.engine.scanSpans(ctx, snapshot, request, c.memory)
+		spanSet, err = c.engine.scanSpans(ctx, snapshot, request, c.memory)
 	}
-	c.distinctSpans = scanned.takeDistinct()
-	return scanned.times, err
+	c.distinctSpans = spanSet.takeDistinct()
+	return spanSet.times, err
 }
 
 // listDistinctGroups is listGroups for c.distinctSpans.
 func (c *coordinator) listDistinctGroups(
-	ctx context.Context, times model.TimeRange, requested kernel.Page,
+	ctx context.Context, times model.TimeRange, page kernel.Page,
 ) (rows []Row, nextKey []byte, err error) {
 	work := dispatch.Task{Kind: dispatch.KindAggregate, Ranges: []model.TimeRange{times}}
 	payload, err := c.engine.executor.RunOnBlocks(ctx, work, c.program, c.distinctSpans)
@@ -157,17 +159,17 @@ func (c *coordinator) listDistinctGroups(
 	if err := table.MergePartial(payload); err != nil {
 		return nil, nil, err
 	}
-	rows, nextKey = table.ListRows(requested)
+	rows, nextKey = table.ListRows(page)
 	return rows, nextKey, nil
 }
 
 // fetchDistinctRecords is fetchRecords for c.distinctSpans.
 func (c *coordinator) fetchDistinctRecords(
-	ctx context.Context, times model.TimeRange, requested kernel.Page,
+	ctx context.Context, times model.TimeRange, page kernel.Page,
 ) ([]kernel.Record, error) {
-	work := dispatch.Task{Kind: dispatch.KindListRecords, Ranges: []model.TimeRange{times}, Page: requested}
+	work := dispatch.Task{Kind: dispatch.KindListRecords, Ranges: []model.TimeRange{times}, Page: page}
 	payload, err := c.engine.executor.RunOnBlocks(ctx, work, c.program, c.distinctSpans)
-	selection := requested.NewRecordSelection()
+	selection := page.NewRecordSelection()
 	if err == nil {
 		err = scan.DecodeRecords(payload, func(r kernel.Record) { selection.Add(r) })
 	}

@@ -22,11 +22,16 @@ import (
 // points is followed by paddingBytes zeros.
 func countRunRows(t *testing.T, c *testCluster, snapshot catalog.Snapshot, paddingBytes int) map[string]int {
 	selector := &RunSelector{
-		GetDetail: func([]byte) part.Detail { return part.DetailSeries }, FilterRuns: func(context.Context, *block.RunTable) {},
-		ListColumns: func(series []byte) ([]string, bool) { return nil, string(block.GetSeriesName(series)) == "points" },
+		GetDetail: func([]byte) part.Detail {
+			return part.DetailSeries
+		}, FilterRuns: func(context.Context, *block.RunTable) {},
+		ListColumns: func(series []byte) ([]string, bool) {
+			return nil, string(block.GetSeriesName(series)) == "points"
+		},
 		Reduce: func(table *block.RunTable, points *block.Block) (encoded []byte) {
 			for _, run := range table.Runs {
-				encoded = append(encoded, strings.Repeat(string(block.GetSeriesName(table.Series.Get(run.Series)))+" ", int(run.RowCount))...)
+				encoded = append(encoded,
+					strings.Repeat(string(block.GetSeriesName(table.Series.Get(run.Series)))+" ", int(run.RowCount))...)
 			}
 			return append(encoded, make([]byte, min(points.RowCount, 1)*paddingBytes)...)
 		},
@@ -35,13 +40,14 @@ func countRunRows(t *testing.T, c *testCluster, snapshot catalog.Snapshot, paddi
 		node.engine.RegisterSelector("names", func([]byte) (Selector, error) { return Selector{Runs: selector}, nil })
 	}
 	counts := map[string]int{}
-	err := c.nodes[0].engine.ScanReduced(newSerialContext(t), snapshot, ScanRequest{Signal: model.Metrics, Times: model.AllTime, Selector: "names"}, func(partial []byte) error {
-		names, _, _ := bytes.Cut(partial, []byte{0})
-		for name := range strings.FieldsSeq(string(names)) {
-			counts[name]++
-		}
-		return nil
-	})
+	err := c.nodes[0].engine.ScanReduced(newSerialContext(t), snapshot,
+		ScanRequest{Signal: model.Metrics, Times: model.AllTime, Selector: "names"}, func(partial []byte) error {
+			names, _, _ := bytes.Cut(partial, []byte{0})
+			for name := range strings.FieldsSeq(string(names)) {
+				counts[name]++
+			}
+			return nil
+		})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,7 +60,8 @@ func TestRunScanReturnsEachRunOnceAcrossFullResponses(t *testing.T) {
 	var rows []blocktest.Row
 	for number := range serviceCount * pointCount {
 		for _, name := range []string{"keys", "points"} {
-			rows = append(rows, blocktest.Row{"time": number, "service": fmt.Sprint(number % serviceCount), "name": name})
+			rows = append(rows, blocktest.Row{"time": number, "service": fmt.Sprint(number % serviceCount),
+				"name": name})
 		}
 	}
 	c.appendBatch(0, blocktest.Build("tenant", model.Metrics, rows...))

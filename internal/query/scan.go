@@ -20,19 +20,23 @@ const scanBatchUnits = 512
 
 // Scan calls visit, from one goroutine at a time and in no particular order, with blocks that together hold each
 // selected row once. visit may retain the blocks. It holds a CPU slot, so it should not block.
-func (e *Engine) Scan(ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(*block.Block) error) error {
+func (e *Engine) Scan(
+	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(*block.Block) error,
+) error {
 	return e.ScanReduced(ctx, snapshot, request, func(encoded []byte) error {
-		decoded, err := block.Decode(encoded)
+		result, err := block.Decode(encoded)
 		if err != nil {
 			return err
 		}
-		return visit(decoded)
+		return visit(result)
 	})
 }
 
 // ScanReduced is Scan, but the nodes that hold the rows pass each block to the Reduce function of request.Selector,
 // and visit receives the results that are not empty. Without that function, it receives encoded blocks.
-func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(partial []byte) error) error {
+func (e *Engine) ScanReduced(
+	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(partial []byte) error,
+) error {
 	conditions, err := convertFilters(request.Filter)
 	if err != nil {
 		return err
@@ -41,20 +45,21 @@ func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, req
 	if request.Columns != nil {
 		columns = slices.Concat(request.Columns, []string{block.ColumnTime, block.ColumnOrigin, block.ColumnSeries})
 	}
-	compiled, err := e.executor.Compile(scan.Shape{
+	program, err := e.executor.Compile(scan.Shape{
 		Signal: request.Signal, Conditions: conditions, Columns: columns, Distinct: request.Distinct,
 		Selector: request.Selector, SelectorArgument: request.SelectorArgument,
 	})
 	if err != nil {
 		return err
 	}
-	c := e.newCoordinator(ctx, snapshot, compiled)
+	c := e.newCoordinator(ctx, snapshot, program)
 	defer c.memory.Close()
 	times := request.Times
 	units, release, err := c.planUnits(ctx, times)
 	defer release()
 	if err == nil && request.Limit > 0 {
-		times, units, err = c.narrowToFirstRows(ctx, times, units, kernel.Page{Limit: request.Limit, Descending: request.Descending})
+		times, units, err = c.narrowToFirstRows(ctx, times, units,
+			kernel.Page{Limit: request.Limit, Descending: request.Descending})
 	}
 	for err == nil && len(units) > 0 {
 		batch := units[:min(len(units), scanBatchUnits)]
@@ -67,8 +72,11 @@ func (e *Engine) ScanReduced(ctx context.Context, snapshot catalog.Snapshot, req
 }
 
 // scanBatch returns what remains to be read of units.
-func (c *coordinator) scanBatch(ctx context.Context, units []dispatch.Unit, times model.TimeRange, visit func([]byte) error) ([]dispatch.Unit, error) {
-	responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindScan, Units: units, Ranges: []model.TimeRange{times}})
+func (c *coordinator) scanBatch(
+	ctx context.Context, units []dispatch.Unit, times model.TimeRange, visit func([]byte) error,
+) ([]dispatch.Unit, error) {
+	responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindScan, Units: units,
+		Ranges: []model.TimeRange{times}})
 	if err != nil {
 		return nil, err
 	}
@@ -81,11 +89,14 @@ func (c *coordinator) scanBatch(ctx context.Context, units []dispatch.Unit, time
 }
 
 // visitPartials returns the units that responses report as unread.
-func visitPartials(ctx context.Context, responses []dispatch.Response, visit func([]byte) error) (unread []dispatch.Unit, err error) {
-	for _, received := range responses {
-		reader := wire.NewReader(received.Payload)
-		for _, remaining := range received.Units {
-			if remaining.Blocks = make([]int, reader.ReadCount()); len(remaining.Blocks) == 0 {
+func visitPartials(
+	ctx context.Context, responses []dispatch.Response, visit func([]byte) error,
+) (unread []dispatch.Unit, err error) {
+	for _, response := range responses {
+		reader := wire.NewReader(response.Payload)
+		for _, remaining := range response.Units {
+			remaining.Blocks = make([]int, reader.ReadCount())
+			if len(remaining.Blocks) == 0 {
 				continue
 			}
 			for index := range remaining.Blocks {

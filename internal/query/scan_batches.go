@@ -25,7 +25,8 @@ func DescribeRows(times []int64) ScannedRows {
 // ScanInBatches finds the first results of a Selector.Reduce that drops rows. It runs ScanReduced on the first
 // request.Limit rows, and then on ever larger batches of the following ones, until isComplete is true after a batch.
 func (e *Engine) ScanInBatches(
-	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(partial []byte) (ScannedRows, error), isComplete func() bool,
+	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest,
+	visit func(partial []byte) (ScannedRows, error), isComplete func() bool,
 ) error {
 	const growthFactor, maxBatchRows = 16, 1 << 19
 	for ; !request.Times.IsEmpty(); request.Limit = min(request.Limit*growthFactor, maxBatchRows) {

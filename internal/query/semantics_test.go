@@ -27,23 +27,31 @@ func newExampleEngine() *Engine {
 	return newMemoryEngine([]*block.Block{
 		blocktest.Build("tenant", model.Logs,
 			row{
-				"time": 1 * second, "service": "a", "host": "h1", "source": "s", "body": "paid 10 <EUR>\n", "severity_text": "ERROR",
-				"attr.n": 1, "attr.big": 1<<53 + 1, "attr.tags": []any{"x", 7}, "trace_id": []byte("0123456789abcdef"), "span_id": 255,
+				"time": 1 * second, "service": "a", "host": "h1", "source": "s", "body": "paid 10 <EUR>\n",
+				"severity_text": "ERROR",
+				"attr.n":        1, "attr.big": 1<<53 + 1, "attr.tags": []any{"x", 7},
+				"trace_id": []byte("0123456789abcdef"),
+				"span_id":  255,
 			},
-			row{"time": 2 * second, "service": "a", "body": "invalid \xff", "severity_number": 13, "attr.n": "1", "attr.big": 1 << 53},
-			row{"time": 11 * second, "service": "b", "body": map[string]any{"user": map[string]any{"id": 5}}, "attr.n": 1.0, "resource.zone": "z"},
-			row{"time": 12 * second, "service": "b", "attr.n": 2.5, "attr.http": map[string]any{"status": 500}, "attr.ok": true},
+			row{"time": 2 * second, "service": "a", "body": "invalid \xff", "severity_number": 13, "attr.n": "1",
+				"attr.big": 1 << 53},
+			row{"time": 11 * second, "service": "b", "body": map[string]any{"user": map[string]any{"id": 5}},
+				"attr.n": 1.0, "resource.zone": "z"},
+			row{"time": 12 * second, "service": "b", "attr.n": 2.5, "attr.http": map[string]any{"status": 500},
+				"attr.ok": true},
 			row{"time": 13 * second, "service": "b", "attr.http.status": 200, "attr.raw": []byte{0xff}},
 		),
 		blocktest.Build("tenant", model.Traces,
-			row{"time": 5 * second, "service": "a", "name": "GET", "kind": 2, "status": 2, "duration_ns": second, "span_id": 1},
+			row{"time": 5 * second, "service": "a", "name": "GET", "kind": 2, "status": 2, "duration_ns": second,
+				"span_id": 1},
 			row{"time": 6 * second, "service": "a", "name": "GET", "parent_span_id": 1},
 		),
 		blocktest.Build("tenant", model.Metrics,
 			row{"time": 1 * second, "service": "a", "name": "cpu", "value": math.Inf(1), "attr.core": 0},
 			row{"time": 2 * second, "service": "a", "name": "bytes", "value": math.MaxInt64},
 			row{"time": 3 * second, "service": "a", "name": "bytes", "value": math.MaxInt64},
-			row{"time": 4 * second, "service": "a", "name": "latency", "kind": block.Histogram, "bounds": []float64{1}, "count": 3, "sum": 4.5, "buckets": []int64{1, 2}},
+			row{"time": 4 * second, "service": "a", "name": "latency", "kind": block.Histogram, "bounds": []float64{1},
+				"count": 3, "sum": 4.5, "buckets": []int64{1, 2}},
 		),
 		blocktest.Build("other", model.Logs, row{"time": 1 * second, "service": "a"}),
 	})
@@ -153,7 +161,8 @@ func TestRowsHaveTheDocumentedJSON(t *testing.T) {
 			`{"group":{},"values":[0,0,null]}`,
 		},
 		{
-			"sums beyond 64 bits and infinite", `"signal":"metrics","end":"1970-01-01T00:00:04Z","group_by":["name","attr.core"],"aggregates":[{"op":"sum","field":"value"}]`,
+			"sums beyond 64 bits and infinite",
+			`"signal":"metrics","end":"1970-01-01T00:00:04Z","group_by":["name","attr.core"],"aggregates":[{"op":"sum","field":"value"}]`,
 			`{"group":{"name":"bytes","attr.core":null},"values":["18446744073709551614"]}{"group":{"name":"cpu","attr.core":0},"values":["Infinity"]}`,
 		},
 		{
@@ -162,7 +171,8 @@ func TestRowsHaveTheDocumentedJSON(t *testing.T) {
 		},
 	}
 	engine := newExampleEngine()
-	template, _ := blocktest.Build("tenant", model.Logs, blocktest.Row{"body": "paid 10 <EUR>\n"}).FindValue(block.ColumnTemplate, 0)
+	template, _ := blocktest.Build("tenant", model.Logs,
+		blocktest.Row{"body": "paid 10 <EUR>\n"}).FindValue(block.ColumnTemplate, 0)
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			result, err := executeJSON(t, engine, "{"+testCase.request+"}")
@@ -173,7 +183,8 @@ func TestRowsHaveTheDocumentedJSON(t *testing.T) {
 			for _, row := range result.Rows {
 				actual += string(row.JSON)
 			}
-			if expected := strings.Replace(testCase.expectedRows, "TEMPLATE", template.String(), 1); actual != expected {
+			if expected := strings.Replace(testCase.expectedRows, "TEMPLATE", template.String(),
+				1); actual != expected {
 				t.Errorf("rows:\n%s\nexpected:\n%s", actual, expected)
 			}
 		})
@@ -213,7 +224,8 @@ func TestInvalidRequestsNameTheProblem(t *testing.T) {
 		`{"signal":"logs","group_by":["attr.*","host"],"aggregates":[{"op":"count"}]}`:   "has a wildcard",
 	}
 	for body, expected := range testCases {
-		if _, err := executeJSON(t, engine, body); !model.HasCode(err, model.CodeInvalidArgument) || !strings.Contains(err.Error(), expected) {
+		if _, err := executeJSON(t, engine, body); !model.HasCode(err, model.CodeInvalidArgument) ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: err=%v, expected invalid_argument with %q", body, err, expected)
 		}
 	}

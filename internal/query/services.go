@@ -16,20 +16,21 @@ import (
 func (e *Engine) ListServices(
 	ctx context.Context, snapshot catalog.Snapshot, times model.TimeRange, signal model.Signal,
 ) (services []string, err error) {
-	compiled, err := e.executor.Compile(scan.Shape{Signal: signal, Columns: []string{block.ColumnOrigin}})
+	program, err := e.executor.Compile(scan.Shape{Signal: signal, Columns: []string{block.ColumnOrigin}})
 	if err != nil {
 		return nil, err
 	}
-	c := e.newCoordinator(ctx, snapshot, compiled)
+	c := e.newCoordinator(ctx, snapshot, program)
 	defer c.memory.Close()
 	units, release, err := c.planUnits(ctx, times)
 	defer release()
 	if err != nil {
 		return nil, err
 	}
-	responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindListServices, Units: units, Ranges: []model.TimeRange{times}})
-	for _, received := range responses {
-		reader := wire.NewReader(received.Payload)
+	responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindListServices, Units: units,
+		Ranges: []model.TimeRange{times}})
+	for _, response := range responses {
+		reader := wire.NewReader(response.Payload)
 		for len(reader.Remaining()) > 0 {
 			services = append(services, reader.ReadString())
 		}

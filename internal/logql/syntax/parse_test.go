@@ -29,10 +29,11 @@ func newCombination(operator string, operands ...*LabelFilter) *LabelFilter {
 func TestParseStages(t *testing.T) {
 	a, b, c := newEquality("a", "1"), newEquality("b", "2"), newEquality("c", "3")
 	for text, expected := range map[string]Stage{
-		`|= "a\n\"b"`:                     &LineFilter{Values: []string{"a\n\"b"}},
-		"!= `a\\n` or \"b\"":              &LineFilter{IsNegated: true, Values: []string{`a\n`, "b"}},
-		"|~ \"a#b\" # a comment\n":        &LineFilter{Kind: LineRegexp, Values: []string{"a#b"}},
-		`!> "<_> GET <_>"`:                &LineFilter{Kind: LinePattern, IsNegated: true, Values: []string{"<_> GET <_>"}},
+		`|= "a\n\"b"`:              &LineFilter{Values: []string{"a\n\"b"}},
+		"!= `a\\n` or \"b\"":       &LineFilter{IsNegated: true, Values: []string{`a\n`, "b"}},
+		"|~ \"a#b\" # a comment\n": &LineFilter{Kind: LineRegexp, Values: []string{"a#b"}},
+		`!> "<_> GET <_>"`: &LineFilter{Kind: LinePattern, IsNegated: true,
+			Values: []string{"<_> GET <_>"}},
 		`|json`:                           &JSONParser{},
 		`| json id="user.ids[0]"`:         &JSONParser{Paths: []Assignment{{Name: "id", Value: "user.ids[0]"}}},
 		`| logfmt --strict --keep-empty`:  &LogfmtParser{IsStrict: true, KeepsEmpty: true},
@@ -42,15 +43,16 @@ func TestParseStages(t *testing.T) {
 		`| decolorize`:                    &Decolorize{},
 		`| line_format "{{.a}} | {{.b}}"`: &LineFormat{"{{.a}} | {{.b}}"},
 		`| label_format a=b, c="{{.d}}"`:  &LabelFormat{[]Assignment{{"a", "b", true}, {"c", "{{.d}}", false}}},
-		`| keep a="1", b="2"`:             &LabelSelection{IsKeep: true, Matchers: []*labels.Matcher{a.Matcher, b.Matcher}},
-		`| status >= 500`:                 &LabelFilter{Operator: ">=", Name: "status", Number: 500},
-		`| change < -1.5`:                 &LabelFilter{Operator: "<", Name: "change", Number: -1.5},
-		`| took > 1m30s`:                  &LabelFilter{Operator: ">", Name: "took", Number: 90, Unit: UnitSeconds},
-		`| size <= 2KiB`:                  &LabelFilter{Operator: "<=", Name: "size", Number: 2048, Unit: UnitBytes},
-		`| json="1"`:                      newEquality("json", "1"),
-		`| a="1", b="2"`:                  newCombination("and", a, b),
-		`| a="1" or b="2" and c="3"`:      newCombination("or", a, newCombination("and", b, c)),
-		`| (a="1" or b="2") c="3"`:        newCombination("and", newCombination("or", a, b), c),
+		`| keep a="1", b="2"`: &LabelSelection{IsKeep: true,
+			Matchers: []*labels.Matcher{a.Matcher, b.Matcher}},
+		`| status >= 500`:            &LabelFilter{Operator: ">=", Name: "status", Number: 500},
+		`| change < -1.5`:            &LabelFilter{Operator: "<", Name: "change", Number: -1.5},
+		`| took > 1m30s`:             &LabelFilter{Operator: ">", Name: "took", Number: 90, Unit: UnitSeconds},
+		`| size <= 2KiB`:             &LabelFilter{Operator: "<=", Name: "size", Number: 2048, Unit: UnitBytes},
+		`| json="1"`:                 newEquality("json", "1"),
+		`| a="1", b="2"`:             newCombination("and", a, b),
+		`| a="1" or b="2" and c="3"`: newCombination("or", a, newCombination("and", b, c)),
+		`| (a="1" or b="2") c="3"`:   newCombination("and", newCombination("or", a, b), c),
 	} {
 		parsedQuery, err := Parse(`{a="1"} ` + text)
 		if err != nil {

@@ -64,22 +64,23 @@ func (d *Dispatcher) Dispatch(ctx context.Context, work Task, runLocal RunFunc) 
 // shouldTryAgain is false for a refusal under overload, which another attempt would make worse, and for one by
 // the object store, which every node would get.
 func shouldTryAgain(ctx context.Context, err error) bool {
-	classified := model.AsError(err)
-	return ctx.Err() == nil && (classified.Code == model.CodeNotFound || classified.IsRetryable()) &&
-		classified.Code != model.CodeRateLimited && classified.Code != model.CodeMisconfigured
+	apiError := model.AsError(err)
+	return ctx.Err() == nil && (apiError.Code == model.CodeNotFound || apiError.IsRetryable()) &&
+		apiError.Code != model.CodeRateLimited && apiError.Code != model.CodeMisconfigured
 }
 
-// callNodes sends each unit to its best node that is not in excluded.
-func (f fanOut) callNodes(ctx context.Context, work Task, excluded []model.NodeID) ([]Response, error) {
+// callNodes sends each unit to its best node that is not in excludedNodes.
+func (f fanOut) callNodes(ctx context.Context, work Task, excludedNodes []model.NodeID) ([]Response, error) {
 	if len(work.Units) == 0 {
 		return nil, nil
 	}
 	// Any node can read an object, but after this many failures the object store is the likely cause.
 	const maxNodesPerAttempt = 3
-	if len(excluded) >= maxNodesPerAttempt {
-		return nil, model.Errorf(model.CodeUnavailable, "node_count=%d could not read %s", len(excluded), &work.Units[0])
+	if len(excludedNodes) >= maxNodesPerAttempt {
+		return nil, model.Errorf(model.CodeUnavailable, "node_count=%d could not read %s", len(excludedNodes),
+			&work.Units[0])
 	}
-	candidates := f.placement.listCandidates(excluded)
+	candidates := f.placement.listCandidates(excludedNodes)
 	unitsByNode := map[model.Peer][]Unit{}
 	for index := range work.Units {
 		u := &work.Units[index]
@@ -93,7 +94,7 @@ func (f fanOut) callNodes(ctx context.Context, work Task, excluded []model.NodeI
 	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
 		share := work
 		share.Units = unitsByNode[nodes[index]]
-		responses[index], err = f.callWithFailover(ctx, nodes[index], share, excluded)
+		responses[index], err = f.callWithFailover(ctx, nodes[index], share, excludedNodes)
 		return err
 	})
 	if err != nil {
@@ -104,7 +105,7 @@ func (f fanOut) callNodes(ctx context.Context, work Task, excluded []model.NodeI
 
 // callWithFailover calls node and, if that fails or is slow, the other copies. It returns the responses of one of them.
 func (f fanOut) callWithFailover(
-	ctx context.Context, node model.Peer, work Task, excluded []model.NodeID,
+	ctx context.Context, node model.Peer, work Task, excludedNodes []model.NodeID,
 ) ([]Response, error) {
 	var errs [2]error // Of node and of the others.
 	options := admission.HedgeOptions{
@@ -116,7 +117,7 @@ func (f fanOut) callWithFailover(
 		if attempt.Index > 0 {
 			GetStatistics(ctx).Add(CounterRetries, 1)
 			f.options.Retries.Inc()
-			return f.callNodes(ctx, work, append(slices.Clip(excluded), node.ID))
+			return f.callNodes(ctx, work, append(slices.Clip(excludedNodes), node.ID))
 		}
 		responses, err = f.callNode(ctx, node, work)
 		// An outage of the object store must not move all other work away from the nodes that report it.

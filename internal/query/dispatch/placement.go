@@ -36,8 +36,8 @@ type candidate struct {
 	isHealthy bool
 }
 
-// listCandidates returns the nodes that store data, except those in excluded.
-func (p *placement) listCandidates(excluded []model.NodeID) []candidate {
+// listCandidates returns the nodes that store data, except those in excludedNodes.
+func (p *placement) listCandidates(excludedNodes []model.NodeID) []candidate {
 	nodes := p.catalog.State().ListNodes()
 	candidates := make([]candidate, 0, len(nodes))
 	p.mutex.Lock()
@@ -48,7 +48,7 @@ func (p *placement) listCandidates(excluded []model.NodeID) []candidate {
 		}
 	}
 	for _, node := range nodes {
-		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !slices.Contains(excluded, node.ID) {
+		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !slices.Contains(excludedNodes, node.ID) {
 			_, hasFailed := p.failures[node.ID]
 			candidates = append(candidates, candidate{node.Peer, node.Up && !hasFailed})
 		}
@@ -98,7 +98,9 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosen model.Pe
 	}
 	hasObject := slices.ContainsFunc(entry.Locations, IsCold)
 	for _, node := range candidates {
-		hasCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool { return location.Node == node.ID })
+		hasCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
+			return location.Node == node.ID
+		})
 		if hasCopy || hasObject {
 			consider(node, uint64(u.Part), hasCopy)
 		}

@@ -33,7 +33,9 @@ func (d *Dispatcher) PlanHeldUnits(
 	return units, func() {}, err
 }
 
-func (d *Dispatcher) PlanLayout(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) ([]Unit, catalog.Layout, error) {
+func (d *Dispatcher) PlanLayout(
+	ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector,
+) ([]Unit, catalog.Layout, error) {
 	if selector.Times.IsEmpty() {
 		return nil, catalog.Layout{}, nil
 	}
@@ -44,26 +46,28 @@ func (d *Dispatcher) PlanLayout(ctx context.Context, epoch *catalog.Epoch, selec
 	state := d.options.Catalog.State()
 	units := make([]Unit, 0, len(plan.Parts)+len(plan.LogRanges))
 	for _, logRange := range plan.LogRanges {
-		units = append(units, Unit{Log: logRange, Times: model.TimeRange{Start: epoch.OldestUnflushed[logRange.Shard], End: math.MaxInt64}})
+		units = append(units, Unit{Log: logRange,
+			Times: model.TimeRange{Start: epoch.OldestUnflushed[logRange.Shard], End: math.MaxInt64}})
 	}
-	for _, planned := range plan.Parts {
-		added := Unit{Part: planned.ID}
-		for _, segment := range planned.Segments {
-			if segment.Tenant == selector.Tenant && (len(selector.Signals) == 0 || slices.Contains(selector.Signals, segment.Signal)) {
-				added.Times = added.Times.Union(segment.Times)
+	for _, plannedPart := range plan.Parts {
+		unit := Unit{Part: plannedPart.ID}
+		for _, segment := range plannedPart.Segments {
+			if segment.Tenant == selector.Tenant &&
+				(len(selector.Signals) == 0 || slices.Contains(selector.Signals, segment.Signal)) {
+				unit.Times = unit.Times.Union(segment.Times)
 			}
 		}
-		if planned.IsPartial && planned.Kind == catalog.Flushed {
-			added.Log = planned.Log
-			added.Log.Through = epoch.Cuts[planned.Log.Shard]
-		} else if planned.IsPartial {
-			added.LastEpoch = epoch.Number
+		if plannedPart.IsPartial && plannedPart.Kind == catalog.Flushed {
+			unit.Log = plannedPart.Log
+			unit.Log.Through = epoch.Cuts[plannedPart.Log.Shard]
+		} else if plannedPart.IsPartial {
+			unit.LastEpoch = epoch.Number
 		}
 		// Any cold part can move to a manifest file while the query runs.
-		if slices.ContainsFunc(planned.Locations, IsCold) || state.GetPart(planned.ID) == nil {
-			added.Archived = planned.Part
+		if slices.ContainsFunc(plannedPart.Locations, IsCold) || state.GetPart(plannedPart.ID) == nil {
+			unit.Archived = plannedPart.Part
 		}
-		units = append(units, added)
+		units = append(units, unit)
 	}
 	return units, plan.Layout, nil
 }

@@ -20,7 +20,8 @@ type Unit struct {
 	// LastEpoch, unless it is zero, excludes the rows of a merged part with a later commit epoch.
 	LastEpoch model.EpochNumber `cbor:"3,keyasint"`
 	Times     model.TimeRange   `cbor:"4,keyasint"` // Contains the time of every selected row.
-	Blocks    []int             `cbor:"5,keyasint"` // If not empty, only these ascending blocks of the part belong to the unit.
+	// If not empty, only these ascending blocks of the part belong to the unit.
+	Blocks []int `cbor:"5,keyasint"`
 	// Archived is the entry of a part that a manifest file lists. The catalog of each node has all other entries.
 	Archived *catalog.Part `cbor:"6,keyasint"`
 }

@@ -31,7 +31,8 @@ type column struct {
 const remainderColumn = "attributes"
 
 var fieldTypes = map[string]columnType{
-	"time": typeTime, "start_time": typeTime, "duration_ns": typeInteger, "severity_number": typeInteger, "count": typeInteger,
+	"time": typeTime, "start_time": typeTime, "duration_ns": typeInteger, "severity_number": typeInteger,
+	"count": typeInteger,
 	"value": typeDouble, "sum": typeDouble, "min": typeDouble, "max": typeDouble,
 }
 
@@ -169,7 +170,8 @@ func iterateMembers(container []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// decodeText returns the contents of a string from kernel.AppendJSONString, nil for null, and any other value unchanged.
+// decodeText returns the contents of a string from kernel.AppendJSONString, nil for null, and any other value
+// unchanged.
 func (s *rowSplitter) decodeText(value []byte) []byte {
 	switch {
 	case len(value) == 0 || string(value) == "null":
@@ -181,18 +183,19 @@ func (s *rowSplitter) decodeText(value []byte) []byte {
 	}
 	start := len(s.text)
 	for remaining := value[1 : len(value)-1]; ; {
-		plain, escaped, found := bytes.Cut(remaining, []byte{'\\'})
-		if s.text = append(s.text, plain...); !found {
+		plain, escapedText, found := bytes.Cut(remaining, []byte{'\\'})
+		s.text = append(s.text, plain...)
+		if !found {
 			return s.text[start:]
 		}
-		switch remaining = escaped[1:]; escaped[0] {
+		switch remaining = escapedText[1:]; escapedText[0] {
 		case 'n':
 			s.text = append(s.text, '\n')
 		case 'u': // A control character, \u00XX.
 			s.text, _ = hex.AppendDecode(s.text, remaining[2:4])
 			remaining = remaining[4:]
 		default:
-			s.text = append(s.text, escaped[0])
+			s.text = append(s.text, escapedText[0])
 		}
 	}
 }

@@ -33,13 +33,17 @@ func ParseFormat(name string) (Format, error) {
 	case "parquet":
 		return Format{name, "application/vnd.apache.parquet", newParquetEncoder}, nil
 	default:
-		return Format{}, model.Errorf(model.CodeInvalidArgument, "format=%q is not one of jsonl, csv, parquet, otlp", name)
+		return Format{}, model.Errorf(model.CodeInvalidArgument, "format=%q is not one of jsonl, csv, parquet, otlp",
+			name)
 	}
 }
 
 // Write writes the result of request. request.Limit limits the total number of rows, unless it is zero.
 // Write calls open, once, only after the first page has succeeded.
-func Write(ctx context.Context, engine *query.Engine, snapshot catalog.Snapshot, request query.Request, format Format, open func() io.Writer) error {
+func Write(
+	ctx context.Context, engine *query.Engine, snapshot catalog.Snapshot, request query.Request, format Format,
+	open func() io.Writer,
+) error {
 	var output encoder
 	err := engine.StreamRows(ctx, snapshot, request, func(rows []query.Row) error {
 		if output == nil {

@@ -17,7 +17,8 @@ import (
 func TestParquetBytesDoNotDependOnPageSizes(t *testing.T) {
 	rows := make([]query.Row, 80_000)
 	for index := range rows {
-		rows[index].JSON = fmt.Appendf(nil, `{"time":"%s","body":"%s"}`, model.Time(index), strings.Repeat("x", index%2000))
+		rows[index].JSON = fmt.Appendf(nil, `{"time":"%s","body":"%s"}`, model.Time(index),
+			strings.Repeat("x", index%2000))
 	}
 	encodePages := func(pageSize int) []byte {
 		var output bytes.Buffer
@@ -44,6 +45,7 @@ func TestParquetBytesDoNotDependOnPageSizes(t *testing.T) {
 		t.Fatal(err)
 	}
 	if file.NumRows() != int64(len(rows)) || len(file.RowGroups()) != 2 {
-		t.Errorf("row_count=%d and row_group_count=%d, expected %d and 2", file.NumRows(), len(file.RowGroups()), len(rows))
+		t.Errorf("row_count=%d and row_group_count=%d, expected %d and 2", file.NumRows(), len(file.RowGroups()),
+			len(rows))
 	}
 }

@@ -107,14 +107,14 @@ func convertToParquet(cell []byte, valueType columnType) (parquet.Value, error) 
 	case cell == nil:
 		return parquet.NullValue(), nil
 	case valueType == typeTime:
-		parsed, err := time.Parse(time.RFC3339Nano, string(cell))
-		return parquet.Int64Value(parsed.UnixNano()), err
+		parsedValue, err := time.Parse(time.RFC3339Nano, string(cell))
+		return parquet.Int64Value(parsedValue.UnixNano()), err
 	case valueType == typeInteger:
-		parsed, err := strconv.ParseInt(string(cell), 10, 64)
-		return parquet.Int64Value(parsed), err
+		parsedValue, err := strconv.ParseInt(string(cell), 10, 64)
+		return parquet.Int64Value(parsedValue), err
 	case valueType == typeDouble:
-		parsed, err := strconv.ParseFloat(string(cell), 64)
-		return parquet.DoubleValue(parsed), err
+		parsedValue, err := strconv.ParseFloat(string(cell), 64)
+		return parquet.DoubleValue(parsedValue), err
 	default:
 		return parquet.ByteArrayValue(cell), nil
 	}

@@ -22,9 +22,9 @@ type accumulator struct {
 	bins       []exact.Bin // A buffer of add.
 }
 
-// resetAccumulators returns accumulators of aggregation without groups, in the memory of reused.
-func resetAccumulators(reused []accumulator, aggregation *Aggregation) []accumulator {
-	accumulators := slices.Grow(reused[:0], len(aggregation.measures))[:len(aggregation.measures)]
+// resetAccumulators returns accumulators of aggregation without groups, in the memory of buffer.
+func resetAccumulators(buffer []accumulator, aggregation *Aggregation) []accumulator {
+	accumulators := slices.Grow(buffer[:0], len(aggregation.measures))[:len(aggregation.measures)]
 	for index := range accumulators {
 		accumulators[index].compiledMeasure = &aggregation.measures[index]
 		accumulators[index].removeGroups()
@@ -147,7 +147,8 @@ func (a *accumulator) appendResult(buffer []byte, group uint32, quantile float64
 		result.bits = int64(count)
 	case a.Op == OpSum:
 		var isInt bool
-		if result.bits, isInt = a.sums[group].GetInt(); isInt {
+		result.bits, isInt = a.sums[group].GetInt()
+		if isInt {
 			break
 		}
 		sum := a.sums[group].GetQuotient(1)
@@ -156,7 +157,8 @@ func (a *accumulator) appendResult(buffer []byte, group uint32, quantile float64
 		}
 		result = newFloatNumber(sum)
 	case a.Op == OpQuantile:
-		if result = newFloatNumber(a.histograms[group].GetQuantile(quantile)); result.isNaN() {
+		result = newFloatNumber(a.histograms[group].GetQuantile(quantile))
+		if result.isNaN() {
 			return append(buffer, "null"...), math.NaN()
 		}
 	case count == 0:

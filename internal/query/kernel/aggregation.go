@@ -76,10 +76,11 @@ func CompileAggregation(signal model.Signal, grouping Grouping) (*Aggregation, e
 		a.dimensions = append(a.dimensions, dimension)
 	}
 	if a.IsWildcard() && (len(a.dimensions) > 0 || grouping.StepNanos > 0) {
-		return nil, model.Errorf(model.CodeInvalidArgument, "group_by=%q has a wildcard, which excludes other fields and step", grouping.GroupBy)
+		return nil, model.Errorf(model.CodeInvalidArgument,
+			"group_by=%q has a wildcard, which excludes other fields and step", grouping.GroupBy)
 	}
 	for _, measure := range grouping.Measures {
-		compiled, err := compileMeasure(signal, measure)
+		result, err := compileMeasure(signal, measure)
 		if err != nil {
 			return nil, err
 		}
@@ -88,35 +89,36 @@ func CompileAggregation(signal model.Signal, grouping Grouping) (*Aggregation, e
 			return reflect.DeepEqual(other.Measure, measure)
 		})
 		if index < 0 {
-			compiled.kindIndex = -1
-			if compiled.field != nil || len(compiled.predicates) > 0 {
-				compiled.kindIndex = a.kindCount
+			result.kindIndex = -1
+			if result.field != nil || len(result.predicates) > 0 {
+				result.kindIndex = a.kindCount
 				a.kindCount++
 			}
-			index, a.measures = len(a.measures), append(a.measures, compiled)
+			index, a.measures = len(a.measures), append(a.measures, result)
 		}
 		a.stateIndexes = append(a.stateIndexes, index)
 	}
 	return a, nil
 }
 
-func compileMeasure(signal model.Signal, measure Measure) (compiled compiledMeasure, err error) {
-	compiled.Measure = measure
+func compileMeasure(signal model.Signal, measure Measure) (result compiledMeasure, err error) {
+	result.Measure = measure
 	switch {
 	case !slices.Contains([]string{OpCount, OpSum, OpMin, OpMax, OpAvg, OpQuantile}, measure.Op):
-		return compiled, model.Errorf(model.CodeInvalidArgument,
+		return result, model.Errorf(model.CodeInvalidArgument,
 			"aggregate op=%q is not supported: expected count, sum, min, max, avg or quantile", measure.Op)
 	case measure.Field == "" && measure.Op != OpCount:
-		return compiled, model.Errorf(model.CodeInvalidArgument, "aggregate op=%q needs a field", measure.Op)
+		return result, model.Errorf(model.CodeInvalidArgument, "aggregate op=%q needs a field", measure.Op)
 	case !(measure.Quantile >= 0 && measure.Quantile <= 1):
-		return compiled, model.Errorf(model.CodeInvalidArgument, "aggregate q=%v is outside [0, 1]", measure.Quantile)
+		return result, model.Errorf(model.CodeInvalidArgument, "aggregate q=%v is outside [0, 1]", measure.Quantile)
 	case measure.Field != "":
-		if compiled.field, err = parseField(signal, measure.Field); err != nil {
-			return compiled, err
+		result.field, err = parseField(signal, measure.Field)
+		if err != nil {
+			return result, err
 		}
 	}
-	compiled.predicates, err = CompilePredicates(signal, measure.Conditions)
-	return compiled, err
+	result.predicates, err = CompilePredicates(signal, measure.Conditions)
+	return result, err
 }
 
 // CompilePredicates calls CompilePredicate for each condition.
@@ -130,7 +132,8 @@ func CompilePredicates(signal model.Signal, conditions []Condition) ([]*Predicat
 			}
 		}
 		var err error
-		if predicates[index], err = CompilePredicate(signal, condition); err != nil {
+		predicates[index], err = CompilePredicate(signal, condition)
+		if err != nil {
 			return nil, err
 		}
 	}

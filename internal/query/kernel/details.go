@@ -21,8 +21,9 @@ type member struct {
 }
 
 var (
-	eventMembers = []member{{"time", 1, appendTimeField, ""}, {"name", 2, appendStringField, ""}, {"attributes", 3, appendKeyValueField, "{}"}}
-	linkMembers  = []member{
+	eventMembers = []member{{"time", 1, appendTimeField, ""}, {"name", 2, appendStringField, ""},
+		{"attributes", 3, appendKeyValueField, "{}"}}
+	linkMembers = []member{
 		{"trace_id", 1, appendIDField, ""},
 		{"span_id", 2, appendIDField, ""},
 		{"trace_state", 3, appendStringField, ""},
@@ -104,7 +105,8 @@ func appendMessageMembers(buffer []byte, members []member, encoded []byte) []byt
 				buffer = buffer[:valueStart] // The last occurrence wins, as in protobuf.
 			}
 			previousLength := len(buffer)
-			if buffer = m.appendValue(buffer, &message); len(buffer) > previousLength {
+			buffer = m.appendValue(buffer, &message)
+			if len(buffer) > previousLength {
 				buffer = append(buffer, ',')
 			}
 		}
@@ -119,7 +121,8 @@ func appendMessageMembers(buffer []byte, members []member, encoded []byte) []byt
 
 func newMessageAppender(members []member) func([]byte, *wire.Message) []byte {
 	return func(buffer []byte, occurrence *wire.Message) []byte {
-		return block.CloseJSONContainer(appendMessageMembers(append(buffer, '{'), members, getDelimited(occurrence)), '}')
+		return block.CloseJSONContainer(appendMessageMembers(append(buffer, '{'), members, getDelimited(occurrence)),
+			'}')
 	}
 }
 
@@ -166,27 +169,27 @@ func appendUnsignedField(buffer []byte, occurrence *wire.Message) []byte {
 		return appendUnsignedJSON(buffer, occurrence.Scalar)
 	}
 	start := len(buffer)
-	for packed := occurrence.Bytes(); len(packed) > 0; {
-		value, size := binary.Uvarint(packed)
+	for packedBytes := occurrence.Bytes(); len(packedBytes) > 0; {
+		value, size := binary.Uvarint(packedBytes)
 		if size <= 0 {
 			break
 		}
 		if len(buffer) > start {
 			buffer = append(buffer, ',')
 		}
-		buffer, packed = appendUnsignedJSON(buffer, value), packed[size:]
+		buffer, packedBytes = appendUnsignedJSON(buffer, value), packedBytes[size:]
 	}
 	return buffer
 }
 
 // appendNativeBuckets appends the buckets of a remote write histogram, which ingest has validated.
 func appendNativeBuckets(buffer []byte, occurrence *wire.Message) []byte {
-	parsed, err := otlp.ParseNativeHistogram(getDelimited(occurrence))
-	if err != nil || parsed.Validate() != nil {
+	parsedValue, err := otlp.ParseNativeHistogram(getDelimited(occurrence))
+	if err != nil || parsedValue.Validate() != nil {
 		return buffer
 	}
 	start := len(buffer)
-	for iterator := parsed.AllBucketIterator(); iterator.Next(); {
+	for iterator := parsedValue.AllBucketIterator(); iterator.Next(); {
 		if len(buffer) > start {
 			buffer = append(buffer, ',')
 		}

@@ -150,10 +150,10 @@ func (e *Evaluator) resolveIntegers(column *block.Column, derive deriveFunc, row
 	}
 	positions, valueIndexes := e.locate(column, rows)
 	for index, valueIndex := range valueIndexes {
-		stored := column.Ints[valueIndex]
-		entry := &recent[uint64(stored)*hashMultiplier>>56]
-		if entry.id == 0 || entry.stored != stored {
-			entry.stored, entry.id = stored, e.addValue(block.Value{Type: column.Type, Int: stored}, derive)
+		rawValue := column.Ints[valueIndex]
+		entry := &recent[uint64(rawValue)*hashMultiplier>>56]
+		if entry.id == 0 || entry.stored != rawValue {
+			entry.stored, entry.id = rawValue, e.addValue(block.Value{Type: column.Type, Int: rawValue}, derive)
 		}
 		if entry.id != nullID {
 			e.vector.ids[positions[index]] = entry.id
@@ -167,7 +167,8 @@ func findNumberColumns(f *field, source *block.Block) (columns []block.Column, o
 		return nil, false
 	}
 	for _, fieldLayer := range f.layers {
-		if columns = source.FindColumns(fieldLayer.column); len(columns) > 0 && fieldLayer.derive != nil {
+		columns = source.FindColumns(fieldLayer.column)
+		if len(columns) > 0 && fieldLayer.derive != nil {
 			return nil, false
 		}
 	}
@@ -190,9 +191,9 @@ func getInputKind(valueType block.Type) uint32 {
 func (e *Evaluator) resolveNumbers(f *field, source *block.Block, rows, kinds []uint32, values []int64) {
 	columns, isDirect := findNumberColumns(f, source)
 	if !isDirect {
-		resolved := e.resolve(f, source, rows)
-		for position, id := range resolved.ids {
-			if value := &resolved.values[id]; isNumber(value.Type) {
+		fieldValues := e.resolve(f, source, rows)
+		for position, id := range fieldValues.ids {
+			if value := &fieldValues.values[id]; isNumber(value.Type) {
 				kinds[position], values[position] = getInputKind(value.Type), value.Int
 			}
 		}
@@ -200,9 +201,9 @@ func (e *Evaluator) resolveNumbers(f *field, source *block.Block, rows, kinds []
 	}
 	for index := range columns {
 		positions, valueIndexes := e.locate(&columns[index], rows)
-		stored, kind := columns[index].Ints, getInputKind(columns[index].Type)
+		rawValue, kind := columns[index].Ints, getInputKind(columns[index].Type)
 		for match, position := range positions {
-			kinds[position], values[position] = kind, stored[valueIndexes[match]]
+			kinds[position], values[position] = kind, rawValue[valueIndexes[match]]
 		}
 	}
 }

@@ -53,7 +53,7 @@ type layer struct {
 }
 
 // deriveFunc can append to arena and return a slice of it.
-type deriveFunc func(stored block.Value, arena *[]byte) block.Value
+type deriveFunc func(storedValue block.Value, arena *[]byte) block.Value
 
 func newField(name string, valueFormat format, layers ...layer) *field {
 	return &field{name: name, format: valueFormat, fallback: null, layers: layers}
@@ -81,18 +81,18 @@ func newEnumField(name, prefix string, names ...string) *field {
 	for index := range names {
 		values[index] = block.NewString(names[index])
 	}
-	return newField(name, formatName, layer{name, func(stored block.Value, _ *[]byte) block.Value {
-		if uint64(stored.Int) < uint64(len(values)) {
-			return values[stored.Int]
+	return newField(name, formatName, layer{name, func(storedValue block.Value, _ *[]byte) block.Value {
+		if uint64(storedValue.Int) < uint64(len(values)) {
+			return values[storedValue.Int]
 		}
-		return newString(stored.AppendText(nil))
+		return newString(storedValue.AppendText(nil))
 	}}).withFallback(values[0]).withNormalizer(newEnumNormalizer(prefix, names...))
 }
 
 // newTextField returns a field whose value is text derived from the entries of a dictionary column. Empty text is null.
 func newTextField(name, column string, getText func(encoded []byte) []byte) *field {
-	return newField(name, formatText, layer{column, func(stored block.Value, _ *[]byte) block.Value {
-		if text := getText(stored.Bytes); len(text) > 0 {
+	return newField(name, formatText, layer{column, func(storedValue block.Value, _ *[]byte) block.Value {
+		if text := getText(storedValue.Bytes); len(text) > 0 {
 			return newString(text)
 		}
 		return null
@@ -101,8 +101,8 @@ func newTextField(name, column string, getText func(encoded []byte) []byte) *fie
 
 // newSeriesNameField returns a field that shows names[getIndex(series)], or null for an index outside names.
 func newSeriesNameField(name, prefix string, getIndex func(*block.Series) int, names ...string) *field {
-	return newField(name, formatName, layer{block.ColumnSeries, func(stored block.Value, _ *[]byte) block.Value {
-		if index := getIndex(block.ParseSeries(stored.Bytes)); index >= 0 && index < len(names) {
+	return newField(name, formatName, layer{block.ColumnSeries, func(storedValue block.Value, _ *[]byte) block.Value {
+		if index := getIndex(block.ParseSeries(storedValue.Bytes)); index >= 0 && index < len(names) {
 			return block.NewString(names[index])
 		}
 		return null
@@ -113,11 +113,11 @@ func newIDField(name string, sizeBytes int) *field {
 	return newField(name, formatID, layer{name, deriveHexadecimal}).withNormalizer(newIDNormalizer(sizeBytes))
 }
 
-func deriveHexadecimal(stored block.Value, arena *[]byte) block.Value {
+func deriveHexadecimal(storedValue block.Value, arena *[]byte) block.Value {
 	var integerBytes [8]byte
-	identifier := stored.Bytes
-	if stored.Type == block.Int && stored.Int != 0 {
-		identifier = binary.BigEndian.AppendUint64(integerBytes[:0], uint64(stored.Int))
+	identifier := storedValue.Bytes
+	if storedValue.Type == block.Int && storedValue.Int != 0 {
+		identifier = binary.BigEndian.AppendUint64(integerBytes[:0], uint64(storedValue.Int))
 	}
 	if len(identifier) == 0 {
 		return null
@@ -127,20 +127,29 @@ func deriveHexadecimal(stored block.Value, arena *[]byte) block.Value {
 	return newString((*arena)[start:])
 }
 
-var sourceField = newTextField("source", block.ColumnOrigin, func(origin []byte) []byte { return []byte(block.ParseOrigin(origin).Source) })
+var sourceField = newTextField("source", block.ColumnOrigin, func(origin []byte) []byte {
+	return []byte(block.ParseOrigin(origin).Source)
+})
 
 // intrinsicFields lists the fields of each signal other than attributes, in the order of a record.
 var intrinsicFields = func() [model.SignalCount][]*field {
 	common := []*field{
 		newColumnField(FieldTime, formatTime),
 		newTextField(FieldService, block.ColumnOrigin, block.GetOriginService),
-		newTextField("version", block.ColumnOrigin, func(origin []byte) []byte { return block.GetOriginIdentity(origin).Version }),
-		newTextField("host", block.ColumnOrigin, func(origin []byte) []byte { return block.GetOriginIdentity(origin).Host }),
+		newTextField("version", block.ColumnOrigin, func(origin []byte) []byte {
+			return block.GetOriginIdentity(origin).Version
+		}),
+		newTextField("host", block.ColumnOrigin, func(origin []byte) []byte {
+			return block.GetOriginIdentity(origin).Host
+		}),
 		sourceField,
-		newTextField("scope", block.ColumnOrigin, func(origin []byte) []byte { return []byte(block.ParseOrigin(origin).ScopeName) }),
+		newTextField("scope", block.ColumnOrigin, func(origin []byte) []byte {
+			return []byte(block.ParseOrigin(origin).ScopeName)
+		}),
 	}
 	traceID, spanID := newIDField(block.ColumnTraceID, 16), newIDField(block.ColumnSpanID, 8)
-	spanStart := newField("start_time", formatTime, layer{column: block.ColumnTime}, layer{column: block.ColumnDuration})
+	spanStart := newField("start_time", formatTime, layer{column: block.ColumnTime},
+		layer{column: block.ColumnDuration})
 	spanStart.isSpanStart = true
 	return [model.SignalCount][]*field{
 		model.Logs: slices.Concat(common, []*field{
@@ -167,7 +176,9 @@ var intrinsicFields = func() [model.SignalCount][]*field {
 				"gauge", "sum", "histogram", "exponential_histogram", "summary"),
 			newSeriesNameField("temporality", "aggregation_temporality",
 				func(series *block.Series) int { return int(series.Temporality) - 1 }, "delta", "cumulative"),
-			newTextField("unit", block.ColumnSeries, func(series []byte) []byte { return []byte(block.ParseSeries(series).Unit) }),
+			newTextField("unit", block.ColumnSeries, func(series []byte) []byte {
+				return []byte(block.ParseSeries(series).Unit)
+			}),
 			newColumnField(block.ColumnStartTime, formatTime),
 			newColumnField(block.ColumnValue, formatNumber), newColumnField(block.ColumnCount, formatNumber),
 			newColumnField(block.ColumnSum, formatNumber), newColumnField(block.ColumnMin, formatNumber),
@@ -186,9 +197,13 @@ type attributeList struct {
 // have none, because each is a column.
 func findAttributeList(signal model.Signal, prefix string) (attributeList, bool) {
 	if prefix == resourcePrefix {
-		return attributeList{block.ColumnOrigin, func(origin []byte) []block.Attribute { return block.ParseOrigin(origin).Attributes }}, true
+		return attributeList{block.ColumnOrigin, func(origin []byte) []block.Attribute {
+			return block.ParseOrigin(origin).Attributes
+		}}, true
 	}
-	return attributeList{block.ColumnSeries, func(series []byte) []block.Attribute { return block.ParseSeries(series).Attributes }},
+	return attributeList{block.ColumnSeries, func(series []byte) []block.Attribute {
+			return block.ParseSeries(series).Attributes
+		}},
 		signal == model.Metrics
 }
 
@@ -196,10 +211,12 @@ func findAttributeList(signal model.Signal, prefix string) (attributeList, bool)
 func newAttributeField(signal model.Signal, prefix, key string, isPath bool) *field {
 	result := newField(prefix+key, formatAny)
 	if list, isEmbedded := findAttributeList(signal, prefix); isEmbedded {
-		result.layers = []layer{{list.column, func(stored block.Value, _ *[]byte) block.Value {
-			attributes := list.parse(stored.Bytes)
+		result.layers = []layer{{list.column, func(storedValue block.Value, _ *[]byte) block.Value {
+			attributes := list.parse(storedValue.Bytes)
 			if value, found := block.FindAttribute(attributes, key); found &&
-				(isPath || slices.ContainsFunc(attributes, func(attribute block.Attribute) bool { return attribute.Key == key })) {
+				(isPath || slices.ContainsFunc(attributes, func(attribute block.Attribute) bool {
+					return attribute.Key == key
+				})) {
 				return value
 			}
 			return null
@@ -216,8 +233,8 @@ func newAttributeField(signal model.Signal, prefix, key string, isPath bool) *fi
 }
 
 func newPathLayer(column, path string) layer {
-	return layer{column, func(stored block.Value, _ *[]byte) block.Value {
-		if value, found := stored.FindPath(path); found {
+	return layer{column, func(storedValue block.Value, _ *[]byte) block.Value {
+		if value, found := storedValue.FindPath(path); found {
 			return value
 		}
 		return null
@@ -256,7 +273,8 @@ func parseField(signal model.Signal, name string) (*field, error) {
 	if path, found := strings.CutPrefix(name, FieldBody+"."); found && signal == model.Logs {
 		return newField(name, formatAny, newPathLayer(block.ColumnBody, path)), nil
 	}
-	return nil, model.Errorf(model.CodeInvalidArgument, "field=%q is not a field of signal=%s: expected %s, resource.<key> or attr.<key>",
+	return nil, model.Errorf(model.CodeInvalidArgument,
+		"field=%q is not a field of signal=%s: expected %s, resource.<key> or attr.<key>",
 		name, signal, strings.Join(ListIntrinsicFields(signal), ", "))
 }
 
@@ -283,7 +301,9 @@ func (e *Evaluator) listAttributeFields(source *block.Block, rows []uint32, pref
 
 // newRawField returns the field of a Bytes column without the conversion to base64.
 func newRawField(column string) *field {
-	return newField(column, formatAny, layer{column, func(stored block.Value, _ *[]byte) block.Value { return newString(stored.Bytes) }})
+	return newField(column, formatAny, layer{column, func(storedValue block.Value, _ *[]byte) block.Value {
+		return newString(storedValue.Bytes)
+	}})
 }
 
 // ListIntrinsicFields returns the names of the fields of signal other than attributes, in the order of a record.

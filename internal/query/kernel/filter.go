@@ -9,13 +9,15 @@ import (
 
 // Filter removes from rows those that p does not match, and returns the shortened slice.
 func (e *Evaluator) Filter(p *Predicate, source *block.Block, rows []uint32) []uint32 {
-	if values, subtrahends := findDenseIntegers(p.field, source); values != nil && len(p.numbers) == 1 && !p.numbers[0].isFloat {
+	if values, subtrahends := findDenseIntegers(p.field, source); values != nil && len(p.numbers) == 1 &&
+		!p.numbers[0].isFloat {
 		return filterIntegers(p, values, subtrahends, rows)
 	}
 	return compact(rows, e.match(p, source, rows))
 }
 
-// findDenseIntegers returns nil unless the value of f in every row is that of values, minus that of subtrahends if there are any.
+// findDenseIntegers returns nil unless the value of f in every row is that of values, minus that of subtrahends if
+// there are any.
 func findDenseIntegers(f *field, source *block.Block) (values, subtrahends []int64) {
 	if f.isSpanStart {
 		if durations := source.FindColumn(block.ColumnDuration, block.Int); durations != nil && durations.Rows == nil {
@@ -23,7 +25,8 @@ func findDenseIntegers(f *field, source *block.Block) (values, subtrahends []int
 		}
 		return nil, nil
 	}
-	if columns, ok := findNumberColumns(f, source); ok && len(columns) == 1 && columns[0].Type == block.Int && columns[0].Rows == nil {
+	if columns, ok := findNumberColumns(f, source); ok && len(columns) == 1 && columns[0].Type == block.Int &&
+		columns[0].Rows == nil {
 		return columns[0].Ints, nil
 	}
 	return nil, nil
@@ -37,7 +40,8 @@ func filterIntegers(p *Predicate, values, subtrahends []int64, rows []uint32) []
 		if subtrahends != nil {
 			value -= subtrahends[row]
 		}
-		if rows[keptCount] = row; p.acceptedOrders[cmp.Compare(value, p.numbers[0].bits)+1] {
+		rows[keptCount] = row
+		if p.acceptedOrders[cmp.Compare(value, p.numbers[0].bits)+1] {
 			keptCount++
 		}
 	}
@@ -65,9 +69,9 @@ func (e *Evaluator) match(p *Predicate, source *block.Block, rows []uint32) []bo
 		e.matches = resizeAndClear(e.matches, len(rows))
 		for index := range columns {
 			positions, valueIndexes := e.locate(&columns[index], rows)
-			stored, isFloat := columns[index].Ints, columns[index].Type == block.Float
+			rawValues, isFloat := columns[index].Ints, columns[index].Type == block.Float
 			for match, position := range positions {
-				e.matches[position] = p.matchNumber(number{stored[valueIndexes[match]], isFloat})
+				e.matches[position] = p.matchNumber(number{rawValues[valueIndexes[match]], isFloat})
 			}
 		}
 		return e.matches
@@ -85,7 +89,8 @@ func findTextColumn(f *field, source *block.Block) *block.Column {
 	}
 	var columns []block.Column
 	for _, fieldLayer := range f.layers {
-		if columns = source.FindColumns(fieldLayer.column); len(columns) > 0 && fieldLayer.derive != nil {
+		columns = source.FindColumns(fieldLayer.column)
+		if len(columns) > 0 && fieldLayer.derive != nil {
 			return nil
 		}
 	}
@@ -96,7 +101,9 @@ func findTextColumn(f *field, source *block.Block) *block.Column {
 }
 
 // matchDictionary is match without a vector, whose values cost more than the comparison if most are distinct.
-func (e *Evaluator) matchDictionary(column *block.Column, rows []uint32, matchesNull bool, match func([]byte) bool) []bool {
+func (e *Evaluator) matchDictionary(
+	column *block.Column, rows []uint32, matchesNull bool, match func([]byte) bool,
+) []bool {
 	const unknown, rejected, accepted = 0, 1, 2
 	e.matches = resizeAndClear(e.matches, len(rows))
 	for position := 0; matchesNull && position < len(rows); position++ {
@@ -114,7 +121,8 @@ func (e *Evaluator) matchDictionary(column *block.Column, rows []uint32, matches
 	for index, valueIndex := range valueIndexes {
 		code := codes[valueIndex]
 		if results[code] == unknown {
-			if results[code] = rejected; match(column.Dictionary.Get(code)) {
+			results[code] = rejected
+			if match(column.Dictionary.Get(code)) {
 				results[code] = accepted
 			}
 		}
@@ -123,20 +131,22 @@ func (e *Evaluator) matchDictionary(column *block.Column, rows []uint32, matches
 	return matches
 }
 
-func (e *Evaluator) matchVector(resolved vector, matchValue func(*block.Value) bool) []bool {
-	e.matches = block.Resize(e.matches, len(resolved.ids)+len(resolved.values))
-	rowMatches, valueMatches := e.matches[:len(resolved.ids)], e.matches[len(resolved.ids):]
-	for id := range resolved.values {
-		valueMatches[id] = matchValue(&resolved.values[id])
+func (e *Evaluator) matchVector(fieldValues vector, matchValue func(*block.Value) bool) []bool {
+	e.matches = block.Resize(e.matches, len(fieldValues.ids)+len(fieldValues.values))
+	rowMatches, valueMatches := e.matches[:len(fieldValues.ids)], e.matches[len(fieldValues.ids):]
+	for id := range fieldValues.values {
+		valueMatches[id] = matchValue(&fieldValues.values[id])
 	}
-	for position, id := range resolved.ids {
+	for position, id := range fieldValues.ids {
 		rowMatches[position] = valueMatches[id]
 	}
 	return rowMatches
 }
 
 // FilterEncoded removes from rows those whose value in a Bytes column, such as the origin, match rejects.
-func (e *Evaluator) FilterEncoded(column string, match func(encoded []byte) bool, source *block.Block, rows []uint32) []uint32 {
+func (e *Evaluator) FilterEncoded(
+	column string, match func(encoded []byte) bool, source *block.Block, rows []uint32,
+) []uint32 {
 	if found := source.FindColumn(column, block.Bytes); found != nil {
 		return compact(rows, e.matchDictionary(found, rows, false, func(encoded []byte) bool {
 			if e.Context != nil {

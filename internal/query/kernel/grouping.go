@@ -149,20 +149,20 @@ func (e *Evaluator) encodeTextColumn(column *block.Column, rows []uint32) ([]uin
 
 // encodeField returns the distinct key encodings of the values of f, and the index of that of each row.
 func (e *Evaluator) encodeField(f *field, source *block.Block, rows []uint32) ([]uint32, *block.Dictionary) {
-	g, resolved := &e.grouping, e.resolve(f, source, rows)
+	g, fieldValues := &e.grouping, e.resolve(f, source, rows)
 	g.suffixes.reset()
 	suffixes := &g.suffixes.keys
-	g.suffixIDs = block.Resize(g.suffixIDs, len(resolved.values))
-	for id := range resolved.values {
-		g.partial = appendKeyValue(g.partial[:0], &resolved.values[id])
+	g.suffixIDs = block.Resize(g.suffixIDs, len(fieldValues.values))
+	for id := range fieldValues.values {
+		g.partial = appendKeyValue(g.partial[:0], &fieldValues.values[id])
 		g.suffixIDs[id] = g.suffixes.findOrInsert(g.partial)
 	}
-	if distinctIDs := g.suffixIDs; suffixes.Len() < len(resolved.values) {
-		for position, id := range resolved.ids {
-			resolved.ids[position] = distinctIDs[id]
+	if distinctIDs := g.suffixIDs; suffixes.Len() < len(fieldValues.values) {
+		for position, id := range fieldValues.ids {
+			fieldValues.ids[position] = distinctIDs[id]
 		}
 	}
-	return resolved.ids, suffixes
+	return fieldValues.ids, suffixes
 }
 
 // groupRows calls visit after it has grouped rows: once, or once for each field of a wildcard. With isFinal, every row
@@ -227,9 +227,9 @@ func (e *Evaluator) resolveInput(measure *compiledMeasure, source *block.Block, 
 			kinds[position] = inputInt
 		}
 	case measure.Op == OpCount:
-		resolved := e.resolve(measure.field, source, rows)
-		for position, id := range resolved.ids {
-			if !isNull(&resolved.values[id]) {
+		fieldValues := e.resolve(measure.field, source, rows)
+		for position, id := range fieldValues.ids {
+			if !isNull(&fieldValues.values[id]) {
 				kinds[position] = inputInt
 			}
 		}
@@ -290,7 +290,8 @@ func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights
 		if slices.ContainsFunc(g.inputs, func(input measureInput) bool { return len(input.values) > 0 }) {
 			g.sortByGroup(g.ids)
 		}
-		encoded, first := appendPartialKeys(g.partial[:0], &g.keys, block.GetRowSequence(len(g.ends)), a.kindCount), uint32(0)
+		encoded, first := appendPartialKeys(g.partial[:0], &g.keys, block.GetRowSequence(len(g.ends)), a.kindCount),
+			uint32(0)
 		for group, end := range g.ends {
 			for index := range g.accumulators {
 				state := &g.accumulators[index]
@@ -335,9 +336,9 @@ func (e *Evaluator) NumberRows(source *block.Block) (numbers []uint32, count int
 	g.reset(len(rows), nil)
 	for index := range source.Columns {
 		if name := source.Columns[index].Name; name != block.ColumnTime {
-			resolved := e.resolve(newRawField(name), source, rows)
-			g.suffixIDs = resizeAndClear(g.suffixIDs, len(resolved.values))
-			g.splitGroups(resolved.ids, &block.Dictionary{Ends: g.suffixIDs}) // The keys stay empty.
+			fieldValues := e.resolve(newRawField(name), source, rows)
+			g.suffixIDs = resizeAndClear(g.suffixIDs, len(fieldValues.values))
+			g.splitGroups(fieldValues.ids, &block.Dictionary{Ends: g.suffixIDs}) // The keys stay empty.
 		}
 	}
 	return g.ids, g.keys.Len()

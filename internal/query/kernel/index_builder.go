@@ -43,12 +43,12 @@ func (e *Evaluator) StartIndex(a *Aggregation) *IndexBuilder {
 }
 
 // extend returns buffer with addedCount more elements. It doubles, which copies less than append does.
-func extend[Element any](buffer []Element, addedCount int) (extended, added []Element) {
+func extend[Element any](buffer []Element, addedCount int) (extendedBuffer, addedElements []Element) {
 	if cap(buffer)-len(buffer) < addedCount {
 		buffer = slices.Grow(buffer, len(buffer)+2*addedCount)
 	}
-	extended = buffer[:len(buffer)+addedCount]
-	return extended, extended[len(buffer):]
+	extendedBuffer = buffer[:len(buffer)+addedCount]
+	return extendedBuffer, extendedBuffer[len(buffer):]
 }
 
 // AddRows adds rows of source. It fails if the builder would exceed rowLimit rows.
@@ -105,16 +105,16 @@ func (b *IndexBuilder) Finish() *GroupIndex {
 		}
 		firstRow = endRow
 	}
-	finished := &GroupIndex{
+	result := &GroupIndex{
 		keys:    block.Dictionary{Data: slices.Clone(b.groups.keys.Data), Ends: slices.Clone(b.groups.keys.Ends)},
 		runEnds: slices.Clone(x.runEnds), times: slices.Clone(x.times), firstRows: slices.Clone(x.firstRows),
 		bounds: slices.Clone(x.bounds),
 	}
 	for _, m := range x.measures {
-		finished.measures = append(finished.measures,
+		result.measures = append(result.measures,
 			indexedMeasure{slices.Clone(m.bins), slices.Clone(m.sums), slices.Clone(m.values), slices.Clone(m.groups)})
 	}
-	return finished
+	return result
 }
 
 // sortByTime is a bucket sort of the rows of one group. It returns their times.

@@ -49,7 +49,8 @@ func appendKeyNumber(key []byte, value number) []byte {
 	} else {
 		sortable |= signBit
 	}
-	key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(key, sortable), uint16(value.getRoundingError()+errorOffset))
+	key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(key, sortable),
+		uint16(value.getRoundingError()+errorOffset))
 	if value.isFloat {
 		return append(key, 1)
 	}
@@ -105,14 +106,15 @@ func decodeKeyNumber(encoded []byte) block.Value {
 	} else {
 		sortable &^= signBit
 	}
-	rounded, roundingError := math.Float64frombits(sortable), int64(binary.BigEndian.Uint16(encoded[8:]))-errorOffset
+	roundedValue, roundingError := math.Float64frombits(sortable),
+		int64(binary.BigEndian.Uint16(encoded[8:]))-errorOffset
 	switch {
 	case encoded[10] == 1:
-		return block.NewFloat(rounded)
-	case rounded >= 1<<63:
+		return block.NewFloat(roundedValue)
+	case roundedValue >= 1<<63:
 		return block.NewInt(roundingError + 1 + math.MaxInt64)
 	default:
-		return block.NewInt(int64(rounded) + roundingError)
+		return block.NewInt(int64(roundedValue) + roundingError)
 	}
 }
 
@@ -142,7 +144,8 @@ func (s *keySet) find(key []byte) (number uint32, slot uint64, found bool) {
 		if s.slots[index] == 0 {
 			return 0, hash<<32 | index, false
 		}
-		if number = uint32(s.slots[index]) - 1; s.slots[index]>>32 == hash && bytes.Equal(s.keys.Get(number), key) {
+		number = uint32(s.slots[index]) - 1
+		if s.slots[index]>>32 == hash && bytes.Equal(s.keys.Get(number), key) {
 			return number, 0, true
 		}
 	}
@@ -185,19 +188,19 @@ func (s *keySet) insert(key []byte, slot uint64) uint32 {
 		return number
 	}
 	s.spareSlots = append(s.spareSlots[:0], s.slots...)
-	grown := resizeAndClear(s.slots, 4*len(s.slots))
-	s.keys.Ends = slices.Grow(s.keys.Ends, len(grown)/2+1-s.keys.Len())
-	mask := uint64(len(grown) - 1)
+	newSlots := resizeAndClear(s.slots, 4*len(s.slots))
+	s.keys.Ends = slices.Grow(s.keys.Ends, len(newSlots)/2+1-s.keys.Len())
+	mask := uint64(len(newSlots) - 1)
 	for _, entry := range s.spareSlots {
 		if entry != 0 {
 			index := entry >> 32 & mask
-			for grown[index] != 0 {
+			for newSlots[index] != 0 {
 				index = (index + 1) & mask
 			}
-			grown[index] = entry
+			newSlots[index] = entry
 		}
 	}
-	s.slots = grown
+	s.slots = newSlots
 	return number
 }
 

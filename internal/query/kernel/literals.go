@@ -30,8 +30,8 @@ func newNameError(text string, names []string) error {
 func newNameNormalizer(prefix string, names ...string) normalizeFunc {
 	foldName := func(name string) string { return strings.ReplaceAll(strings.ToLower(name), "_", "") }
 	return func(text string) (block.Value, error) {
-		folded := strings.TrimPrefix(strings.TrimPrefix(foldName(text), foldName(prefix)), ".")
-		index := slices.IndexFunc(names, func(name string) bool { return foldName(name) == folded })
+		foldedName := strings.TrimPrefix(strings.TrimPrefix(foldName(text), foldName(prefix)), ".")
+		index := slices.IndexFunc(names, func(name string) bool { return foldName(name) == foldedName })
 		if index < 0 {
 			return null, newNameError(text, names)
 		}
@@ -78,8 +78,8 @@ var levelValues = func() []block.Value {
 	return values
 }()
 
-func deriveLevel(stored block.Value, _ *[]byte) block.Value {
-	return levelValues[semconv.GetLevel(stored.Int, stored.Bytes)]
+func deriveLevel(storedValue block.Value, _ *[]byte) block.Value {
+	return levelValues[semconv.GetLevel(storedValue.Int, storedValue.Bytes)]
 }
 
 func normalizeLevel(text string) (block.Value, error) {
@@ -98,11 +98,11 @@ func (p *Predicate) normalizeLiterals() error {
 		switch {
 		case isNull(&literal):
 		case p.field.normalize != nil && (!p.isComparison || p.Field == fieldSeverity):
-			normalized, err := p.field.normalize(strings.TrimSpace(literal.String()))
+			normalValue, err := p.field.normalize(strings.TrimSpace(literal.String()))
 			if err != nil {
 				return p.newError("has an invalid value: " + err.Error())
 			}
-			p.Literals[index] = normalized
+			p.Literals[index] = normalValue
 		case p.field.format == formatName:
 			return p.newError("is not supported, because the values have no order: use =, != or in")
 		case literal.Type != block.String && (p.field.format == formatText || p.field.format == formatID):

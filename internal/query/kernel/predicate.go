@@ -109,7 +109,9 @@ func (p *Predicate) compileTextSearch() error {
 		case formatID:
 			literal.Bytes = []byte(model.NormalizeID(string(literal.Bytes)))
 		}
-		p.matchText, p.requiredStrings = func(text []byte) bool { return bytes.Contains(text, literal.Bytes) }, [][]byte{literal.Bytes}
+		p.matchText, p.requiredStrings = func(text []byte) bool {
+			return bytes.Contains(text, literal.Bytes)
+		}, [][]byte{literal.Bytes}
 		return nil
 	}
 	expression, err := CompileRegex(string(literal.Bytes))
@@ -199,16 +201,17 @@ func (p *Predicate) addStringLiteral(text []byte) error {
 	float, floatErr := strconv.ParseFloat(string(text), 64)
 	switch valueFormat := p.field.format; {
 	case valueFormat == formatTime:
-		parsed, err := model.ParseTime(string(text))
+		parsedValue, err := model.ParseTime(string(text))
 		if err != nil {
 			return p.newError("has an invalid value: " + err.Error())
 		}
-		p.numbers = append(p.numbers, number{bits: int64(parsed)})
+		p.numbers = append(p.numbers, number{bits: int64(parsedValue)})
 	case valueFormat == formatID:
 		text = bytes.ToLower(text)
 	case integerErr == nil && (valueFormat == formatNumber || integer > MaxSafeInteger || integer < -MaxSafeInteger):
 		p.numbers = append(p.numbers, number{bits: integer})
-	case floatErr == nil && (valueFormat == formatNumber || slices.Contains([]string{"NaN", "Infinity", "-Infinity"}, string(text))):
+	case floatErr == nil && (valueFormat == formatNumber ||
+		slices.Contains([]string{"NaN", "Infinity", "-Infinity"}, string(text))):
 		p.numbers = append(p.numbers, number{int64(math.Float64bits(float)), true})
 	case p.Field == block.ColumnDuration:
 		duration, err := model.ParseDuration(string(text))
@@ -227,21 +230,22 @@ var rawTraceIDField = newRawField(block.ColumnTraceID)
 
 // decodeTraceIDs makes the predicate compare stored bytes instead of converting every row to hexadecimal.
 func (p *Predicate) decodeTraceIDs() {
-	decoded := make([][]byte, len(p.texts))
+	result := make([][]byte, len(p.texts))
 	for index, text := range p.texts {
 		var err error
-		if decoded[index], err = hex.AppendDecode(nil, text); err != nil {
+		result[index], err = hex.AppendDecode(nil, text)
+		if err != nil {
 			return
 		}
 	}
-	p.texts, p.field = decoded, rawTraceIDField
+	p.texts, p.field = result, rawTraceIDField
 }
 
 // AppendColumns appends the names of the columns that the predicate reads.
 func (p *Predicate) AppendColumns(columns []string) []string { return p.field.appendColumns(columns) }
 
 // GetAcceptedStrings returns the sorted strings of which a string value must equal one. Trace IDs are 16 bytes.
-func (p *Predicate) GetAcceptedStrings() (accepted [][]byte, ok bool) {
+func (p *Predicate) GetAcceptedStrings() (acceptedTexts [][]byte, ok bool) {
 	isEquality := (p.Op == OpEqual || p.Op == OpIn) && !p.matchesNull
 	return p.texts, isEquality && (p.Field != FieldTraceID || p.field == rawTraceIDField)
 }

@@ -55,12 +55,12 @@ func CompileProjection(signal model.Signal, names []string) (*Projection, error)
 	}
 	p := &Projection{}
 	for _, name := range slices.Concat([]string{FieldTime}, names) {
-		parsed, err := parseField(signal, name)
+		parsedValue, err := parseField(signal, name)
 		if err != nil {
 			return nil, err
 		}
 		if !slices.ContainsFunc(p.fields, func(f *field) bool { return f.name == name }) {
-			p.fields = append(p.fields, parsed)
+			p.fields = append(p.fields, parsedValue)
 		}
 	}
 	return p, nil
@@ -69,8 +69,8 @@ func CompileProjection(signal model.Signal, names []string) (*Projection, error)
 // ListColumns returns the names of the columns that VisitRecords reads. A name that ends in "*" is a prefix.
 func (p *Projection) ListColumns() []string {
 	columns := slices.Clone(KeyColumns)
-	for _, projected := range p.fields {
-		columns = projected.appendColumns(columns)
+	for _, recordField := range p.fields {
+		columns = recordField.appendColumns(columns)
 	}
 	if p.isComplete {
 		columns = append(columns, block.AttributePrefix+"*", block.ColumnBuckets, block.ColumnExtra, block.ColumnFlags)
@@ -99,8 +99,8 @@ func (e *Evaluator) encodeBatch(p *Projection, source *block.Block, rows []uint3
 	for position := range records {
 		records[position] = append(records[position][:0], '{')
 	}
-	for _, projected := range p.fields {
-		e.appendMembers(records, e.resolve(projected, source, rows), projected.appendMember)
+	for _, recordField := range p.fields {
+		e.appendMembers(records, e.resolve(recordField, source, rows), recordField.appendMember)
 	}
 	if p.isComplete {
 		e.appendAttributes(records, source, rows)
@@ -114,16 +114,16 @@ func (e *Evaluator) encodeBatch(p *Projection, source *block.Block, rows []uint3
 }
 
 // appendMembers appends to each record the members of its value, which it encodes once per distinct value.
-func (e *Evaluator) appendMembers(records [][]byte, resolved vector, appendMember func([]byte, block.Value) []byte) {
+func (e *Evaluator) appendMembers(records [][]byte, fieldValues vector, appendMember func([]byte, block.Value) []byte) {
 	members := &e.members
 	members.Data, members.Ends = members.Data[:0], members.Ends[:0]
-	for id := range resolved.values {
-		if !isNull(&resolved.values[id]) {
-			members.Data = appendMember(members.Data, resolved.values[id])
+	for id := range fieldValues.values {
+		if !isNull(&fieldValues.values[id]) {
+			members.Data = appendMember(members.Data, fieldValues.values[id])
 		}
 		members.Append(nil)
 	}
-	for position, id := range resolved.ids {
+	for position, id := range fieldValues.ids {
 		records[position] = append(records[position], members.Get(id)...)
 	}
 }
@@ -131,9 +131,10 @@ func (e *Evaluator) appendMembers(records [][]byte, resolved vector, appendMembe
 func (e *Evaluator) appendAttributes(records [][]byte, source *block.Block, rows []uint32) {
 	for _, prefix := range []string{resourcePrefix, block.AttributePrefix} {
 		if list, isEmbedded := findAttributeList(source.Signal, prefix); isEmbedded {
-			e.appendMembers(records, e.resolve(newRawField(list.column), source, rows), func(buffer []byte, encoded block.Value) []byte {
-				return appendAttributeMembers(buffer, prefix, list.parse(encoded.Bytes))
-			})
+			e.appendMembers(records, e.resolve(newRawField(list.column), source, rows),
+				func(buffer []byte, encoded block.Value) []byte {
+					return appendAttributeMembers(buffer, prefix, list.parse(encoded.Bytes))
+				})
 		}
 	}
 	columns := source.GetAttributeColumns()
@@ -141,7 +142,8 @@ func (e *Evaluator) appendAttributes(records [][]byte, source *block.Block, rows
 		name := append(AppendJSONString(nil, columns[index].Name), ':')
 		positions, valueIndexes := e.locate(&columns[index], rows)
 		for match, position := range positions {
-			records[position] = append(appendJSON(append(records[position], name...), columns[index].GetValue(int(valueIndexes[match]))), ',')
+			records[position] = append(appendJSON(append(records[position], name...),
+				columns[index].GetValue(int(valueIndexes[match]))), ',')
 		}
 	}
 }
@@ -150,7 +152,8 @@ func (e *Evaluator) appendAttributes(records [][]byte, source *block.Block, rows
 func appendAttributeMembers(buffer []byte, prefix string, attributes []block.Attribute) []byte {
 	for index, attribute := range attributes {
 		if index == 0 || attribute.Key != attributes[index-1].Key {
-			buffer = append(appendJSON(append(AppendJSONString(buffer, prefix+attribute.Key), ':'), attribute.Value), ',')
+			buffer = append(appendJSON(append(AppendJSONString(buffer, prefix+attribute.Key), ':'), attribute.Value),
+				',')
 		}
 	}
 	return buffer

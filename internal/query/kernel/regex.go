@@ -27,11 +27,12 @@ func CompileRegex(pattern string) (*Regex, error) {
 	if err := budget.Add(pattern); err != nil {
 		return nil, err
 	}
-	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	parsedValue, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil {
 		return nil, err
 	}
-	r := &Regex{requiredStrings: appendRequiredStrings(nil, parsed), getAutomaton: sync.OnceValue(func() *dfa.Automaton { return dfa.Compile(parsed) })}
+	r := &Regex{requiredStrings: appendRequiredStrings(nil, parsedValue),
+		getAutomaton: sync.OnceValue(func() *dfa.Automaton { return dfa.Compile(parsedValue) })}
 	slices.SortStableFunc(r.requiredStrings, func(a, b []byte) int { return len(b) - len(a) })
 	r.size = budget.GetSize()
 	r.fallback, err = regexp.Compile(pattern)
@@ -40,8 +41,8 @@ func CompileRegex(pattern string) (*Regex, error) {
 
 // Match reports whether text contains a match. Without an automaton, it calls admission.YieldOrAbort.
 func (r *Regex) Match(ctx context.Context, text []byte) bool {
-	for _, required := range r.requiredStrings {
-		if !bytes.Contains(text, required) {
+	for _, requiredText := range r.requiredStrings {
+		if !bytes.Contains(text, requiredText) {
 			return false
 		}
 	}
@@ -67,17 +68,18 @@ func (r yieldingReader) ReadRune() (character rune, size int, err error) {
 	return r.text.ReadRune()
 }
 
-func appendRequiredStrings(required [][]byte, node *syntax.Regexp) [][]byte {
+func appendRequiredStrings(requiredText [][]byte, node *syntax.Regexp) [][]byte {
 	switch {
 	case node.Op == syntax.OpLiteral:
 		// U+FFFD also matches a byte that is not valid UTF-8.
 		if node.Flags&syntax.FoldCase == 0 && !slices.Contains(node.Rune, utf8.RuneError) {
-			required = append(required, []byte(string(node.Rune)))
+			requiredText = append(requiredText, []byte(string(node.Rune)))
 		}
-	case node.Op == syntax.OpConcat, node.Op == syntax.OpCapture, node.Op == syntax.OpPlus, node.Op == syntax.OpRepeat && node.Min > 0:
+	case node.Op == syntax.OpConcat, node.Op == syntax.OpCapture, node.Op == syntax.OpPlus,
+		node.Op == syntax.OpRepeat && node.Min > 0:
 		for _, child := range node.Sub {
-			required = appendRequiredStrings(required, child)
+			requiredText = appendRequiredStrings(requiredText, child)
 		}
 	}
-	return required
+	return requiredText
 }

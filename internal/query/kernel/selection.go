@@ -23,7 +23,8 @@ func (s *Selection[Element]) Add(element Element) bool {
 	if s.isFull && s.compare(element, s.elements[s.limit-1]) >= 0 {
 		return false
 	}
-	if s.elements = append(s.elements, element); len(s.elements) >= 2*s.limit {
+	s.elements = append(s.elements, element)
+	if len(s.elements) >= 2*s.limit {
 		s.List()
 	}
 	return true

@@ -108,7 +108,8 @@ func (t *Table) internKey(key []byte) uint32 {
 
 func (t *Table) findWildcardField(key []byte) (fieldIndex uint32, value []byte) {
 	_, value = splitKey(key)
-	if fieldIndex = t.wildcardFields.findOrInsert(key[:len(key)-len(value)]); int(fieldIndex) == len(t.valueCounts) {
+	fieldIndex = t.wildcardFields.findOrInsert(key[:len(key)-len(value)])
+	if int(fieldIndex) == len(t.valueCounts) {
 		t.valueCounts = append(t.valueCounts, 0)
 	}
 	return fieldIndex, value

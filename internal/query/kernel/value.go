@@ -70,8 +70,8 @@ func (n number) getRoundingError() int64 {
 	if n.isFloat {
 		return 0
 	}
-	if rounded := float64(n.bits); rounded < 1<<63 {
-		return n.bits - int64(rounded)
+	if roundedValue := float64(n.bits); roundedValue < 1<<63 {
+		return n.bits - int64(roundedValue)
 	}
 	return n.bits - math.MaxInt64 - 1
 }
@@ -143,7 +143,8 @@ func appendTimeJSON(buffer []byte, timeNanos int64) []byte {
 	return append(time.Unix(0, timeNanos).UTC().AppendFormat(append(buffer, '"'), time.RFC3339Nano), '"')
 }
 
-// skipPlainBytes returns the first index from index on whose byte is not ASCII that JSON leaves unescaped, or len(text).
+// skipPlainBytes returns the first index from index on whose byte is not ASCII that JSON leaves unescaped, or
+// len(text).
 func skipPlainBytes[Text string | []byte](text Text, index int) int {
 	const ones, highBits = 0x0101010101010101, 0x8080808080808080
 	for ; index+8 <= len(text); index += 8 {
@@ -151,11 +152,13 @@ func skipPlainBytes[Text string | []byte](text Text, index int) int {
 		word := uint64(chunk[0]) | uint64(chunk[1])<<8 | uint64(chunk[2])<<16 | uint64(chunk[3])<<24 |
 			uint64(chunk[4])<<32 | uint64(chunk[5])<<40 | uint64(chunk[6])<<48 | uint64(chunk[7])<<56
 		// A subtraction sets the high bit of each byte that is below its operand. Borrows affect only later bytes.
-		if special := (word | (word - ones*' ') | (word ^ ones*'"' - ones) | (word ^ ones*'\\' - ones)) & highBits; special != 0 {
+		special := (word | (word - ones*' ') | (word ^ ones*'"' - ones) | (word ^ ones*'\\' - ones)) & highBits
+		if special != 0 {
 			return index + bits.TrailingZeros64(special)/8
 		}
 	}
-	for index < len(text) && text[index] >= ' ' && text[index] < utf8.RuneSelf && text[index] != '"' && text[index] != '\\' {
+	for index < len(text) && text[index] >= ' ' && text[index] < utf8.RuneSelf && text[index] != '"' &&
+		text[index] != '\\' {
 		index++
 	}
 	return index

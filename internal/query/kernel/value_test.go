@@ -10,12 +10,14 @@ import (
 )
 
 func TestAppendJSONStringRoundTrips(t *testing.T) {
-	pieces := rapid.SampledFrom([]string{"a", "1234567", " ", "!", "#", "[", "]", `"`, `\`, "\n", "\x00", "\x1f", "\x7f", "é", "€", "\xff", "\xa2", "\xe2\x82"})
+	pieces := rapid.SampledFrom([]string{"a", "1234567", " ", "!", "#", "[", "]", `"`, `\`, "\n", "\x00", "\x1f",
+		"\x7f", "é", "€", "\xff", "\xa2", "\xe2\x82"})
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOf(pieces).Draw(t, "pieces"), "")
 		encoded := AppendJSONString(nil, text)
 		var actual string
-		if err := json.Unmarshal(encoded, &actual); err != nil || !utf8.Valid(encoded) || actual != string([]rune(text)) {
+		if err := json.Unmarshal(encoded, &actual); err != nil || !utf8.Valid(encoded) ||
+			actual != string([]rune(text)) {
 			t.Fatalf("text=%q is encoded as %q: err=%v", text, encoded, err)
 		}
 	})

@@ -19,20 +19,20 @@ func (w *worker) aggregate(ctx context.Context) (payload []byte, err error) {
 	if err != nil || len(chunks) == 0 {
 		return nil, err
 	}
-	table, uncached := NewTable(w.program, w.Page, w.memory), chunks[:0]
+	table, uncachedChunks := NewTable(w.program, w.Page, w.memory), chunks[:0]
 	err = admission.Run(ctx, func(ctx context.Context) error {
 		for index := range chunks { // A cached value costs less than starting a goroutine.
 			c := &chunks[index]
-			var cached any
+			var cachedValue any
 			if key, isCacheable := w.getAggregateKey(c); isCacheable {
-				cached = w.findCached(key)
+				cachedValue = w.findCached(key)
 			}
-			isAdded, err := w.addCached(table, cached)
+			isAdded, err := w.addCached(table, cachedValue)
 			if err := cmp.Or(err, admission.Yield(ctx)); err != nil {
 				return err
 			}
 			if !isAdded {
-				uncached = append(uncached, *c)
+				uncachedChunks = append(uncachedChunks, *c)
 			}
 		}
 		return nil
@@ -40,7 +40,7 @@ func (w *worker) aggregate(ctx context.Context) (payload []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = w.forEachChunk(ctx, uncached, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+	err = w.forEachChunk(ctx, uncachedChunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
 		return w.aggregateChunk(ctx, evaluator, c, table)
 	})
 	if err != nil {
@@ -55,8 +55,8 @@ func (w *worker) aggregate(ctx context.Context) (payload []byte, err error) {
 }
 
 // addCached adds the value of a key of getAggregateKey to table, if that is possible.
-func (w *worker) addCached(table *Table, cached any) (isAdded bool, err error) {
-	switch value := cached.(type) {
+func (w *worker) addCached(table *Table, cachedValue any) (isAdded bool, err error) {
+	switch value := cachedValue.(type) {
 	case []byte:
 		return true, table.MergePartial(value)
 	case *kernel.GroupIndex:
@@ -69,7 +69,7 @@ func (w *worker) addCached(table *Table, cached any) (isAdded bool, err error) {
 
 func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, table *Table) error {
 	if key, isCacheable := w.getAggregateKey(c); isCacheable {
-		cached, err := getOrCompute(ctx, w, key, func(ctx context.Context) (any, int64, error) {
+		cachedValue, err := getOrCompute(ctx, w, key, func(ctx context.Context) (any, int64, error) {
 			if key.kind == entryPartial {
 				transient, release := c.withTransientColumns()
 				defer release()
@@ -81,7 +81,7 @@ func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator
 		if err != nil {
 			return err
 		}
-		if isAdded, err := w.addCached(table, cached); isAdded {
+		if isAdded, err := w.addCached(table, cachedValue); isAdded {
 			return err
 		}
 	}

@@ -13,14 +13,15 @@ import (
 )
 
 const (
-	// maxBatchRows bounds the work of one goroutine. A request searches each group once per batch, so larger is cheaper.
+	// maxBatchRows bounds the work of one goroutine. A request searches each group once per batch, so larger is
+	// cheaper.
 	maxBatchRows = 1 << 18
 	// maxIndexedMeasures bounds the size of a row of an index.
 	maxIndexedMeasures = 16
 )
 
 // listAggregateChunks is listAllChunks, except that one chunk stands for each batch that is to be indexed.
-func (w *worker) listAggregateChunks(ctx context.Context) (selected []chunk, err error) {
+func (w *worker) listAggregateChunks(ctx context.Context) (selectedChunks []chunk, err error) {
 	chunks, err := w.listChunksIn(ctx, func(u *dispatch.Unit) []model.TimeRange {
 		if u.Part == 0 {
 			return w.Ranges
@@ -41,11 +42,11 @@ func (w *worker) listAggregateChunks(ctx context.Context) (selected []chunk, err
 		}
 		for _, member := range members {
 			if dispatch.OverlapsAny(w.Ranges, member.times) {
-				selected = append(selected, member)
+				selectedChunks = append(selectedChunks, member)
 			}
 		}
 	}
-	return selected, err
+	return selectedChunks, err
 }
 
 // recordIndexRequest reports whether an earlier request could have used the index of the batch of c. The first scans
@@ -70,7 +71,8 @@ func takeBatch(chunks []chunk, rowLimit int) chunk {
 		next := &chunks[count]
 		rowCount += next.countRows()
 		if next.openedPart != whole.openedPart || next.mask != whole.mask || rowCount > rowLimit ||
-			len(next.getInfo().Services) > 1 || next.getInfo().Services[0].Service != whole.getInfo().Services[0].Service ||
+			len(next.getInfo().Services) > 1 ||
+			next.getInfo().Services[0].Service != whole.getInfo().Services[0].Service ||
 			2*getLength(next.times.Intersect(whole.times)) < getLength(next.times.Union(whole.times)) {
 			break
 		}

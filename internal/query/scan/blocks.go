@@ -23,11 +23,12 @@ func (l blockLog) ReadLog(context.Context, model.LogRange, string, model.Signal)
 
 // RunOnBlocks returns the payload of work for the rows of blocks instead of its units. It uses no cache.
 func (e *Executor) RunOnBlocks(
-	ctx context.Context, work dispatch.Task, compiled *Program, blocks []*block.Block,
+	ctx context.Context, work dispatch.Task, program *Program, blocks []*block.Block,
 ) ([]byte, error) {
 	work.Units = []dispatch.Unit{{Log: model.LogRange{Through: 1}, Times: model.AllTime}}
-	local := NewExecutor(Options{Catalog: e.options.Catalog, Logs: blockLog(blocks), ScannedRows: e.options.ScannedRows})
-	payload, err := local.RunTask(ctx, &work, compiled)
+	local := NewExecutor(Options{Catalog: e.options.Catalog, Logs: blockLog(blocks),
+		ScannedRows: e.options.ScannedRows})
+	payload, err := local.RunTask(ctx, &work, program)
 	if err != nil {
 		return nil, err
 	}

@@ -53,11 +53,11 @@ func (e *Executor) GetCache() Cache { return e.cache }
 func getOrCompute[Value any](
 	ctx context.Context, w *worker, key cacheKey, compute func(context.Context) (Value, int64, error),
 ) (Value, error) {
-	cached, err := w.executor.cache.GetOrCompute(ctx, key, func(ctx context.Context) (any, int64, error) {
+	cachedValue, err := w.executor.cache.GetOrCompute(ctx, key, func(ctx context.Context) (any, int64, error) {
 		value, sizeBytes, err := compute(ctx)
 		return value, sizeBytes + cacheKeyBytes, err
 	})
-	value, _ := cached.(Value)
+	value, _ := cachedValue.(Value)
 	return value, err
 }
 

@@ -46,11 +46,11 @@ type openedPart struct {
 }
 
 // addRows adds rows that follow those of c.
-func (c *chunk) addRows(added rowRange, times model.TimeRange) {
-	if last := len(c.rowRanges) - 1; last >= 0 && c.rowRanges[last].end == added.first {
-		c.rowRanges[last].end = added.end
+func (c *chunk) addRows(addedRows rowRange, times model.TimeRange) {
+	if last := len(c.rowRanges) - 1; last >= 0 && c.rowRanges[last].end == addedRows.first {
+		c.rowRanges[last].end = addedRows.end
 	} else {
-		c.rowRanges = append(c.rowRanges, added)
+		c.rowRanges = append(c.rowRanges, addedRows)
 	}
 	c.times = c.times.Union(times)
 }
@@ -83,13 +83,15 @@ func (w *worker) listChunksIn(ctx context.Context, getRanges func(*dispatch.Unit
 }
 
 // listChunks returns the chunks of u that can have rows which p selects in ranges.
-func (w *worker) listChunks(ctx context.Context, u *dispatch.Unit, p *Program, ranges []model.TimeRange) ([]chunk, error) {
+func (w *worker) listChunks(
+	ctx context.Context, u *dispatch.Unit, p *Program, ranges []model.TimeRange,
+) ([]chunk, error) {
 	if u.Part != 0 {
-		opened, err := w.openUnit(ctx, u)
+		flushedPart, err := w.openUnit(ctx, u)
 		if err != nil {
 			return nil, err
 		}
-		return w.listPartChunks(ctx, opened, u, p, ranges)
+		return w.listPartChunks(ctx, flushedPart, u, p, ranges)
 	}
 	w.statistics.Add(dispatch.CounterLogRanges, 1)
 	memtables, err := w.executor.options.Logs.ReadLog(ctx, u.Log, w.Tenant, p.Signal)
@@ -109,25 +111,29 @@ func (w *worker) listChunks(ctx context.Context, u *dispatch.Unit, p *Program, r
 
 // appendMemtableChunks groups the runs of rows that have one of services and overlap ranges into chunks of about
 // chunkRows rows. No services select all. Adjacent runs form one row range.
-func appendMemtableChunks(chunks []chunk, rows shard.Rows, services []string, ranges []model.TimeRange, chunkRows int) []chunk {
+func appendMemtableChunks(
+	chunks []chunk, rows shard.Rows, services []string, ranges []model.TimeRange, chunkRows int,
+) []chunk {
 	rowCount := chunkRows
 	for _, run := range rows.Services.ListRuns(rows.Block, services) {
-		added := rowRange{max(int(run.FirstRow), rows.FirstRow), min(int(run.EndRow), rows.EndRow)}
-		if added.first >= added.end || !dispatch.OverlapsAny(ranges, run.Times) {
+		addedRows := rowRange{max(int(run.FirstRow), rows.FirstRow), min(int(run.EndRow), rows.EndRow)}
+		if addedRows.first >= addedRows.end || !dispatch.OverlapsAny(ranges, run.Times) {
 			continue
 		}
 		if rowCount >= chunkRows {
 			chunks, rowCount = append(chunks, chunk{memtable: rows.Block, schemas: rows.Schemas}), 0
 		}
-		chunks[len(chunks)-1].addRows(added, run.Times)
-		rowCount += added.end - added.first
+		chunks[len(chunks)-1].addRows(addedRows, run.Times)
+		rowCount += addedRows.end - addedRows.first
 	}
 	return chunks
 }
 
 // listFlushedChunks reads a log range that ReadLog failed on from the parts that were flushed since the plan.
 // The layout of the plan keeps those parts alive.
-func (w *worker) listFlushedChunks(ctx context.Context, u *dispatch.Unit, p *Program, ranges []model.TimeRange, readErr error) ([]chunk, error) {
+func (w *worker) listFlushedChunks(
+	ctx context.Context, u *dispatch.Unit, p *Program, ranges []model.TimeRange, readErr error,
+) ([]chunk, error) {
 	if model.HasCode(readErr, model.CodeMoved) {
 		if err := w.executor.options.Catalog.Sync(ctx); err != nil {
 			return nil, err
@@ -140,18 +146,18 @@ func (w *worker) listFlushedChunks(ctx context.Context, u *dispatch.Unit, p *Pro
 			return nil, readErr
 		}
 		if entry == nil {
-			unflushed, err := w.listChunks(ctx, &remaining, p, ranges)
-			return append(chunks, unflushed...), err
+			logChunks, err := w.listChunks(ctx, &remaining, p, ranges)
+			return append(chunks, logChunks...), err
 		}
-		opened, err := w.openEntry(ctx, entry)
+		flushedPart, err := w.openEntry(ctx, entry)
 		if err != nil {
 			return nil, err
 		}
-		flushed, err := w.listPartChunks(ctx, opened, &remaining, p, ranges)
+		partChunks, err := w.listPartChunks(ctx, flushedPart, &remaining, p, ranges)
 		if err != nil {
 			return nil, err
 		}
-		chunks, remaining.Log.After = append(chunks, flushed...), entry.Log.Through
+		chunks, remaining.Log.After = append(chunks, partChunks...), entry.Log.Through
 	}
 	return chunks, nil
 }
@@ -164,7 +170,8 @@ func (w *worker) openUnit(ctx context.Context, u *dispatch.Unit) (*openedPart, e
 		if err := source.Sync(ctx); err != nil {
 			return nil, err
 		}
-		if entry = u.FindEntry(source.State()); entry == nil {
+		entry = u.FindEntry(source.State())
+		if entry == nil {
 			return nil, model.Errorf(model.CodeMoved, "%s is no longer in the catalog", u)
 		}
 	}
@@ -174,6 +181,8 @@ func (w *worker) openUnit(ctx context.Context, u *dispatch.Unit) (*openedPart, e
 func (w *worker) openEntry(ctx context.Context, entry *catalog.Part) (*openedPart, error) {
 	w.statistics.Add(dispatch.CounterParts, 1)
 	reader, err := w.executor.options.Parts.OpenPart(ctx, entry)
-	hasDiskCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool { return !dispatch.IsCold(location) })
+	hasDiskCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
+		return !dispatch.IsCold(location)
+	})
 	return &openedPart{id: entry.ID, reader: reader, isCold: !hasDiskCopy}, err
 }

@@ -37,7 +37,9 @@ func listColumnNames(info *part.BlockInfo, patterns []string) []string {
 }
 
 func (w *worker) areColumnsCached(c *chunk, names []string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return !w.executor.cache.Contains(c.getColumnKey(name)) })
+	return !slices.ContainsFunc(names, func(name string) bool {
+		return !w.executor.cache.Contains(c.getColumnKey(name))
+	})
 }
 
 // transientColumns holds the columns of a chunk whose result is cached instead. Reusing their memory saves page faults,
@@ -51,9 +53,9 @@ var transientColumnPool = sync.Pool{New: func() any { return new(transientColumn
 
 // withTransientColumns returns a copy of c whose columns are valid until release.
 func (c *chunk) withTransientColumns() (_ *chunk, release func()) {
-	copied, t := *c, transientColumnPool.Get().(*transientColumns)
-	copied.transient = t
-	return &copied, func() {
+	clone, t := *c, transientColumnPool.Get().(*transientColumns)
+	clone.transient = t
+	return &clone, func() {
 		t.memory.Reset()
 		t.loaded = block.Block{}
 		transientColumnPool.Put(t)
@@ -62,14 +64,14 @@ func (c *chunk) withTransientColumns() (_ *chunk, release func()) {
 
 func (t *transientColumns) load(ctx context.Context, c *chunk, names []string) (*block.Block, error) {
 	names = slices.DeleteFunc(names, func(name string) bool { return len(t.loaded.FindColumns(name)) > 0 })
-	decoded, err := c.reader.ReadBlockInto(ctx, &t.memory, c.blockIndex, names)
+	result, err := c.reader.ReadBlockInto(ctx, &t.memory, c.blockIndex, names)
 	if err != nil {
 		return nil, err
 	}
-	decoded.Columns = append(decoded.Columns, t.loaded.Columns...)
-	decoded.SortColumns()
-	t.loaded = *decoded
-	return decoded, nil
+	result.Columns = append(result.Columns, t.loaded.Columns...)
+	result.SortColumns()
+	t.loaded = *result
+	return result, nil
 }
 
 // loadColumns returns all rows of the chunk's block, with at least the columns that match patterns.
@@ -86,34 +88,38 @@ func (w *worker) loadColumns(ctx context.Context, c *chunk, patterns []string) (
 	for index, name := range names {
 		keys[index] = c.getColumnKey(name)
 	}
-	cached, err := w.executor.cache.GetOrComputeBatch(ctx, keys, func(ctx context.Context, indexes []int) ([]cache.Sized[any], error) {
-		missing := make([]string, len(indexes))
-		for position, index := range indexes {
-			missing[position] = names[index]
-		}
-		decoded, err := c.reader.ReadBlock(ctx, c.blockIndex, missing)
-		if err != nil {
-			return nil, err
-		}
-		results := make([]cache.Sized[any], len(indexes))
-		for position, index := range indexes {
-			// The clone keeps the entry from retaining the block's other columns.
-			named := block.Block{Columns: slices.Clone(decoded.FindColumns(names[index]))}
-			results[position] = cache.Sized[any]{Value: named.Columns, SizeBytes: int64(named.SizeBytes()) + cacheKeyBytes}
-		}
-		return results, nil
-	})
-	loaded := &block.Block{Tenant: info.Tenant, Signal: info.Signal, RowCount: info.RowCount}
-	for _, columns := range cached {
-		loaded.Columns = append(loaded.Columns, columns.([]block.Column)...)
+	entries, err := w.executor.cache.GetOrComputeBatch(ctx, keys,
+		func(ctx context.Context, indexes []int) ([]cache.Sized[any], error) {
+			missing := make([]string, len(indexes))
+			for position, index := range indexes {
+				missing[position] = names[index]
+			}
+			result, err := c.reader.ReadBlock(ctx, c.blockIndex, missing)
+			if err != nil {
+				return nil, err
+			}
+			results := make([]cache.Sized[any], len(indexes))
+			for position, index := range indexes {
+				// The clone keeps the entry from retaining the block's other columns.
+				namedColumns := block.Block{Columns: slices.Clone(result.FindColumns(names[index]))}
+				results[position] = cache.Sized[any]{Value: namedColumns.Columns,
+					SizeBytes: int64(namedColumns.SizeBytes()) + cacheKeyBytes}
+			}
+			return results, nil
+		})
+	source := &block.Block{Tenant: info.Tenant, Signal: info.Signal, RowCount: info.RowCount}
+	for _, columns := range entries {
+		source.Columns = append(source.Columns, columns.([]block.Column)...)
 	}
-	return loaded, err
+	return source, err
 }
 
 // loadRows returns a block with at least the columns that match patterns, and the rows of it that correspond to the
 // given rows of the chunk. It decodes only those rows if they include bodies, are few, or share the block with
 // mostly other services, whose rows would only displace other entries of the cache.
-func (w *worker) loadRows(ctx context.Context, c *chunk, patterns []string, rows []uint32) (*block.Block, []uint32, error) {
+func (w *worker) loadRows(
+	ctx context.Context, c *chunk, patterns []string, rows []uint32,
+) (*block.Block, []uint32, error) {
 	const sparseRowDivisor, sharedBlockDivisor = 64, 2
 	if c.memtable == nil {
 		info := c.getInfo()
@@ -122,10 +128,10 @@ func (w *worker) loadRows(ctx context.Context, c *chunk, patterns []string, rows
 		// A scan of spans has many columns, and its result is cached instead.
 		isSparse = isSparse || w.Kind == dispatch.KindScan && info.Signal == model.Traces
 		if slices.Contains(names, block.ColumnBody) || (isSparse && !w.areColumnsCached(c, names)) {
-			selected, err := c.reader.ReadRows(ctx, c.blockIndex, names, rows)
-			return selected, block.GetRowSequence(len(rows)), err
+			selectedRows, err := c.reader.ReadRows(ctx, c.blockIndex, names, rows)
+			return selectedRows, block.GetRowSequence(len(rows)), err
 		}
 	}
-	loaded, err := w.loadColumns(ctx, c, patterns)
-	return loaded, rows, err
+	source, err := w.loadColumns(ctx, c, patterns)
+	return source, rows, err
 }

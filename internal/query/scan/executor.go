@@ -70,16 +70,16 @@ func (e *Executor) HandleTask(ctx context.Context, _ model.Peer, request []byte)
 	if err := wire.Unmarshal(work.Shape, &source); err != nil {
 		return nil, err
 	}
-	compiled, err := e.Compile(source)
+	program, err := e.Compile(source)
 	if err != nil {
 		return nil, err
 	}
-	return e.RunTask(ctx, &work, compiled)
+	return e.RunTask(ctx, &work, program)
 }
 
 // RunTask returns the task's payload, followed by its statistics.
-func (e *Executor) RunTask(ctx context.Context, work *dispatch.Task, compiled *Program) (payload []byte, err error) {
-	w := &worker{Task: work, program: compiled, executor: e, memory: admission.NewAccount(ctx)}
+func (e *Executor) RunTask(ctx context.Context, work *dispatch.Task, program *Program) (payload []byte, err error) {
+	w := &worker{Task: work, program: program, executor: e, memory: admission.NewAccount(ctx)}
 	defer w.memory.Close()
 	defer admission.RecoverPanic(&err)
 	var reads tier.ReadStatistics

@@ -45,7 +45,9 @@ func (w *worker) computeFirstTimes(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.SortStableFunc(chunks, func(a, b chunk) int { return cmp.Compare(w.Page.GetFirstRank(a.times), w.Page.GetFirstRank(b.times)) })
+	slices.SortStableFunc(chunks, func(a, b chunk) int {
+		return cmp.Compare(w.Page.GetFirstRank(a.times), w.Page.GetFirstRank(b.times))
+	})
 	var mutex sync.Mutex
 	var matches []BlockMatch
 	ranks := NewFirstRanks(w.Page.Limit)
@@ -75,7 +77,8 @@ func (w *worker) computeFirstTimes(ctx context.Context) ([]byte, error) {
 	}
 	for _, match := range matches {
 		if match.FirstRank <= ranks.GetLast() {
-			payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(match.UnitIndex)), uint64(match.BlockIndex))
+			payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(match.UnitIndex)),
+				uint64(match.BlockIndex))
 			payload = binary.AppendVarint(payload, match.FirstRank)
 		}
 	}
@@ -83,7 +86,7 @@ func (w *worker) computeFirstTimes(ctx context.Context) ([]byte, error) {
 }
 
 // selectFirstRanks returns the lowest rank of rows, and the lowest p.Limit ranks that count toward the limit.
-func selectFirstRanks(p *kernel.Page, times []int64, rows []uint32) (firstRank int64, counted []int64) {
+func selectFirstRanks(p *kernel.Page, times []int64, rows []uint32) (firstRank int64, ranks []int64) {
 	selection := NewFirstRanks(p.Limit)
 	firstRank = math.MaxInt64
 	for position := range rows {

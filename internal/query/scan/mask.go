@@ -25,7 +25,7 @@ func (m rowMask) getColumnName() string {
 
 // restrictToBlock returns the zero mask if the column statistics of a block show that m selects all of its rows.
 // maySelect is false if they show that it selects none.
-func (m rowMask) restrictToBlock(info *part.BlockInfo) (restricted rowMask, maySelect bool) {
+func (m rowMask) restrictToBlock(info *part.BlockInfo) (blockMask rowMask, maySelect bool) {
 	if m.lastEpoch == 0 {
 		return m, true
 	}
@@ -41,12 +41,12 @@ func (m rowMask) filterRows(source *block.Block, rows []uint32) []uint32 {
 	if m.selectsAll() {
 		return rows
 	}
-	selected := model.TimeRange{Start: int64(m.log.After) + 1, End: int64(m.log.Through) + 1}
+	positionRange := model.TimeRange{Start: int64(m.log.After) + 1, End: int64(m.log.Through) + 1}
 	if m.lastEpoch != 0 { // A row without a commit epoch expands to 0.
-		selected = model.TimeRange{End: int64(m.lastEpoch) + 1}
+		positionRange = model.TimeRange{End: int64(m.lastEpoch) + 1}
 	}
 	positions := source.FindColumn(m.getColumnName(), block.Int).ExpandInts(0, source.RowCount)
-	return filterRanges(positions, rows, []model.TimeRange{selected})
+	return filterRanges(positions, rows, []model.TimeRange{positionRange})
 }
 
 func getMask(u *dispatch.Unit) rowMask { return rowMask{u.Log, u.LastEpoch} }

@@ -50,7 +50,8 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 	p := &Program{Shape: source, Encoded: wire.Marshal(source)}
 	p.hash = xxh3.Hash128(p.Encoded)
 	if source.Signal >= model.SignalCount {
-		return nil, model.Errorf(model.CodeInvalidArgument, "signal=%d is not one of metrics, traces, logs", source.Signal)
+		return nil, model.Errorf(model.CodeInvalidArgument, "signal=%d is not one of metrics, traces, logs",
+			source.Signal)
 	}
 	predicates, err := kernel.CompilePredicates(source.Signal, source.Conditions)
 	if err != nil {
@@ -60,7 +61,8 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 		p.addPredicate(predicate)
 	}
 	if source.Selector != "" {
-		if p.selector, err = e.compileSelector(source.Selector, source.SelectorArgument); err != nil {
+		p.selector, err = e.compileSelector(source.Selector, source.SelectorArgument)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -82,12 +84,12 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 
 func (p *Program) addPredicate(predicate *kernel.Predicate) {
 	columns := predicate.AppendColumns(nil)
-	accepted, isList := predicate.GetAcceptedStrings()
+	acceptedTexts, isList := predicate.GetAcceptedStrings()
 	switch {
 	case predicate.Field == kernel.FieldService:
 		p.servicePredicates = append(p.servicePredicates, predicate)
 		if isList && len(p.Services) == 0 {
-			for _, service := range accepted {
+			for _, service := range acceptedTexts {
 				p.Services = append(p.Services, string(service))
 			}
 			p.Services = slices.Compact(p.Services)

@@ -14,33 +14,36 @@ import (
 )
 
 // listPartChunks prunes the blocks of a part by its index and filters.
-func (w *worker) listPartChunks(ctx context.Context, opened *openedPart, u *dispatch.Unit, p *Program, ranges []model.TimeRange) ([]chunk, error) {
+func (w *worker) listPartChunks(
+	ctx context.Context, source *openedPart, u *dispatch.Unit, p *Program, ranges []model.TimeRange,
+) ([]chunk, error) {
 	var chunks []chunk
-	blocks := opened.reader.ListBlocks()
+	blocks := source.reader.ListBlocks()
 	first, end := findBlocks(blocks, w.Tenant, p.Signal, p.Services)
 	for blockIndex := first; blockIndex < end; blockIndex++ {
 		info := &blocks[blockIndex]
-		if _, isListed := slices.BinarySearch(u.Blocks, blockIndex); (len(u.Blocks) > 0 && !isListed) || !dispatch.OverlapsAny(ranges, info.Times) || !p.mayMatchBlock(info) {
+		if _, isListed := slices.BinarySearch(u.Blocks, blockIndex); (len(u.Blocks) > 0 && !isListed) ||
+			!dispatch.OverlapsAny(ranges, info.Times) || !p.mayMatchBlock(info) {
 			continue
 		}
 		mask, maySelect := getMask(u).restrictToBlock(info)
 		if !maySelect {
 			continue
 		}
-		added := chunk{openedPart: opened, blockIndex: blockIndex, mask: mask}
+		blockChunk := chunk{openedPart: source, blockIndex: blockIndex, mask: mask}
 		for _, rows := range info.Services {
 			if dispatch.OverlapsAny(ranges, rows.Times) && p.MatchService(rows.Service) {
-				added.addRows(rowRange{rows.FirstRow, rows.EndRow}, rows.Times)
+				blockChunk.addRows(rowRange{rows.FirstRow, rows.EndRow}, rows.Times)
 			}
 		}
-		if len(added.rowRanges) > 0 {
-			chunks = append(chunks, added)
+		if len(blockChunk.rowRanges) > 0 {
+			chunks = append(chunks, blockChunk)
 		}
 	}
 	if len(u.Blocks) > 0 {
 		return chunks, nil
 	}
-	return applyPartFilters(ctx, opened.reader, p, chunks)
+	return applyPartFilters(ctx, source.reader, p, chunks)
 }
 
 // findBlocks returns the range of the blocks of a part that have the tenant, the signal and, unless services is empty,
@@ -50,12 +53,14 @@ func findBlocks(blocks []part.BlockInfo, tenant string, signal model.Signal, ser
 		return cmp.Or(cmp.Compare(info.Tenant, tenant), cmp.Compare(info.Signal, signal))
 	}
 	first = sort.Search(len(blocks), func(index int) bool {
-		order, stored := compareKey(&blocks[index]), blocks[index].Services
-		return order > 0 || order == 0 && (len(services) == 0 || stored[len(stored)-1].Service >= services[0])
+		order, blockServices := compareKey(&blocks[index]), blocks[index].Services
+		return order > 0 || order == 0 &&
+			(len(services) == 0 || blockServices[len(blockServices)-1].Service >= services[0])
 	})
 	end = sort.Search(len(blocks), func(index int) bool {
 		order := compareKey(&blocks[index])
-		return order > 0 || order == 0 && len(services) > 0 && blocks[index].Services[0].Service > services[len(services)-1]
+		return order > 0 || order == 0 && len(services) > 0 &&
+			blocks[index].Services[0].Service > services[len(services)-1]
 	})
 	return first, end
 }
@@ -68,7 +73,9 @@ func (p *Program) MatchService(service string) bool {
 	if p.selector.MatchService != nil && !p.selector.MatchService(service) {
 		return false
 	}
-	return !slices.ContainsFunc(p.servicePredicates, func(predicate *kernel.Predicate) bool { return !predicate.MatchString(service) })
+	return !slices.ContainsFunc(p.servicePredicates, func(predicate *kernel.Predicate) bool {
+		return !predicate.MatchString(service)
+	})
 }
 
 // mayMatchBlock uses the column statistics of a block.
@@ -84,7 +91,9 @@ func (p *Program) mayMatchBlock(info *part.BlockInfo) bool {
 
 // hasOnlyStringBodies reports whether the part's body filter and search cover every body of the block.
 func hasOnlyStringBodies(info *part.BlockInfo) bool {
-	return !slices.ContainsFunc(info.FindColumns(block.ColumnBody), func(column part.ColumnInfo) bool { return column.Type != block.String })
+	return !slices.ContainsFunc(info.FindColumns(block.ColumnBody), func(column part.ColumnInfo) bool {
+		return column.Type != block.String
+	})
 }
 
 // applyPartFilters removes the chunks that the part's trace ID and token filters exclude.
@@ -102,15 +111,17 @@ func applyPartFilters(ctx context.Context, reader *part.Reader, p *Program, chun
 		chunks = slices.DeleteFunc(chunks, func(c chunk) bool { return !isCandidate[c.blockIndex] })
 	}
 	for _, predicate := range p.bodyPredicates {
-		for _, required := range predicate.GetRequiredStrings() {
+		for _, requiredText := range predicate.GetRequiredStrings() {
 			if predicate.Field != kernel.FieldBody || len(chunks) == 0 {
 				break
 			}
-			mayContain, err := reader.MayContainSubstring(ctx, required)
+			mayContain, err := reader.MayContainSubstring(ctx, requiredText)
 			if err != nil {
 				return nil, err
 			}
-			chunks = slices.DeleteFunc(chunks, func(c chunk) bool { return !mayContain[c.blockIndex] && hasOnlyStringBodies(c.getInfo()) })
+			chunks = slices.DeleteFunc(chunks, func(c chunk) bool {
+				return !mayContain[c.blockIndex] && hasOnlyStringBodies(c.getInfo())
+			})
 		}
 	}
 	return chunks, nil

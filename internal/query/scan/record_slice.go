@@ -43,7 +43,8 @@ func (r *sliceResponse) addGroup(buffers *groupBuffers) int64 {
 	group := wire.AppendBytes(nil, buffers.compressed)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.groups, r.uncompressedBytes, buffers.records = append(r.groups, group), r.uncompressedBytes+len(buffers.records), buffers.records[:0]
+	r.groups, r.uncompressedBytes, buffers.records = append(r.groups, group), r.uncompressedBytes+len(buffers.records),
+		buffers.records[:0]
 	return int64(cap(group))
 }
 
@@ -53,12 +54,13 @@ func (w *worker) readSlice(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var collected sliceResponse
+	var response sliceResponse
 	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
-		if collected.isTooLarge() {
+		if response.isTooLarge() {
 			return nil
 		}
-		source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, w.program.projection.ListColumns())
+		source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges,
+			w.program.projection.ListColumns())
 		if err != nil || len(rows) == 0 {
 			return err
 		}
@@ -68,12 +70,12 @@ func (w *worker) readSlice(ctx context.Context) ([]byte, error) {
 		var retainedBytes int64
 		evaluator.VisitRecords(w.program.projection, source, rows, func(key, encoded []byte) {
 			if len(buffers.records) >= groupBytes {
-				retainedBytes += collected.addGroup(buffers)
+				retainedBytes += response.addGroup(buffers)
 			}
 			buffers.records = appendRecord(buffers.records, key, encoded)
 		})
-		return w.memory.Reserve(2 * (retainedBytes + collected.addGroup(buffers)))
+		return w.memory.Reserve(2 * (retainedBytes + response.addGroup(buffers)))
 	})
-	payload := slices.Concat(append(collected.groups, make([]byte, dispatch.TrailerBytes))...)
+	payload := slices.Concat(append(response.groups, make([]byte, dispatch.TrailerBytes))...)
 	return payload[:len(payload)-dispatch.TrailerBytes], err
 }

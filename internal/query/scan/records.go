@@ -97,7 +97,8 @@ func (w *worker) buildRecords(ctx context.Context, evaluator *kernel.Evaluator, 
 		return nil, err
 	}
 	if len(rows) > w.Page.Limit {
-		if rows, err = w.keepFirstKeys(ctx, evaluator, c, rows); err != nil || len(rows) == 0 {
+		rows, err = w.keepFirstKeys(ctx, evaluator, c, rows)
+		if err != nil || len(rows) == 0 {
 			return nil, err
 		}
 	}
@@ -107,16 +108,18 @@ func (w *worker) buildRecords(ctx context.Context, evaluator *kernel.Evaluator, 
 	}
 	records := make([]kernel.Record, 0, len(rows))
 	evaluator.VisitRecords(w.program.projection, source, rows, func(key, encoded []byte) {
-		joined := append(append(make([]byte, 0, len(key)+len(encoded)), key...), encoded...)
+		buffer := append(append(make([]byte, 0, len(key)+len(encoded)), key...), encoded...)
 		records = append(records, kernel.Record{
-			TimeNanos: kernel.GetKeyTime(key), Key: joined[:len(key):len(key)], Encoded: joined[len(key):],
+			TimeNanos: kernel.GetKeyTime(key), Key: buffer[:len(key):len(key)], Encoded: buffer[len(key):],
 		})
 	})
 	return records, nil
 }
 
 // keepFirstKeys removes the rows whose key prefix places them before the cursor or after the page.
-func (w *worker) keepFirstKeys(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, rows []uint32) ([]uint32, error) {
+func (w *worker) keepFirstKeys(
+	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, rows []uint32,
+) ([]uint32, error) {
 	source, err := w.loadColumns(ctx, c, kernel.KeyColumns)
 	if err != nil {
 		return nil, err
@@ -128,16 +131,18 @@ func (w *worker) keepFirstKeys(ctx context.Context, evaluator *kernel.Evaluator,
 	prefixes := evaluator.BuildKeyPrefixes(source, rows)
 	selection := kernel.NewSelection(w.Page.Limit, w.Page.CompareKeys)
 	for position := range uint32(len(rows)) {
-		if prefix := prefixes.Get(position); w.isAtOrAfterCursor(prefix, cursorPrefix) && !bytes.Equal(prefix, cursorPrefix) {
+		if prefix := prefixes.Get(position); w.isAtOrAfterCursor(prefix, cursorPrefix) &&
+			!bytes.Equal(prefix, cursorPrefix) {
 			selection.Add(prefix)
 		}
 	}
-	first, kept := selection.ListSorted(), rows[:0]
+	first, keptRows := selection.ListSorted(), rows[:0]
 	for position, row := range rows {
 		prefix := prefixes.Get(uint32(position))
-		if w.isAtOrAfterCursor(prefix, cursorPrefix) && (len(first) < w.Page.Limit || w.Page.CompareKeys(prefix, first[len(first)-1]) <= 0) {
-			kept = append(kept, row)
+		if w.isAtOrAfterCursor(prefix, cursorPrefix) &&
+			(len(first) < w.Page.Limit || w.Page.CompareKeys(prefix, first[len(first)-1]) <= 0) {
+			keptRows = append(keptRows, row)
 		}
 	}
-	return kept, nil
+	return keptRows, nil
 }

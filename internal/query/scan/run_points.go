@@ -31,14 +31,15 @@ func (s *runScan) getRunPoints(
 ) (*runPoints, error) {
 	identity := make([]byte, 0, 8*len(runs))
 	for _, run := range runs {
-		identity = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(identity, run.FirstRow), run.RowCount)
+		identity = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(identity, run.FirstRow),
+			run.RowCount)
 	}
 	key := cacheKey{
 		kind: entryRunPoints, part: c.id, blockIndex: c.blockIndex, mask: c.mask, computation: xxh3.Hash128(identity),
 		variant: strings.Join(columns, ",") + strconv.FormatBool(s.AddColumns != nil),
 	}
 	return getOrCompute(ctx, s.worker, key, func(ctx context.Context) (*runPoints, int64, error) {
-		decoded := &runPoints{points: new(block.Block), runEnds: make([]uint32, len(runs))}
+		result := &runPoints{points: new(block.Block), runEnds: make([]uint32, len(runs))}
 		err := c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
 			s.statistics.Add(dispatch.CounterScannedRows, int64(points.RowCount))
 			rows, endRow := block.GetRowSequence(points.RowCount), uint32(0)
@@ -49,15 +50,15 @@ func (s *runScan) getRunPoints(
 			for index, run := range runs {
 				endRow += run.RowCount
 				end, _ := slices.BinarySearch(rows, endRow)
-				decoded.runEnds[index] = uint32(end)
+				result.runEnds[index] = uint32(end)
 			}
 			if s.AddColumns != nil {
 				points = s.AddColumns(points)
 			}
-			decoded.points = cloneBlock(points)
+			result.points = cloneBlock(points)
 		})
 		const columnBytes = int(unsafe.Sizeof(block.Column{}))
-		return decoded, int64(decoded.points.SizeBytes() + len(columns)*columnBytes + 4*len(runs)), err
+		return result, int64(result.points.SizeBytes() + len(columns)*columnBytes + 4*len(runs)), err
 	})
 }
 
@@ -75,15 +76,15 @@ func cloneBlock(source *block.Block) *block.Block {
 
 // clipRuns makes the runs of p refer to their rows in times, and removes those without any.
 func (p *runPoints) clipRuns(runs []block.SeriesRun, times model.TimeRange) []block.SeriesRun {
-	kept, allTimes, firstRow := runs[:0], p.points.GetTimes(), uint32(0)
+	keptRuns, allTimes, firstRow := runs[:0], p.points.GetTimes(), uint32(0)
 	for index, run := range runs {
 		first, _ := slices.BinarySearch(allTimes[firstRow:p.runEnds[index]], times.Start)
 		end, _ := slices.BinarySearch(allTimes[firstRow:p.runEnds[index]], times.End)
 		if first < end {
 			run.FirstRow, run.RowCount = firstRow+uint32(first), uint32(end-first)
-			kept = append(kept, run)
+			keptRuns = append(keptRuns, run)
 		}
 		firstRow = p.runEnds[index]
 	}
-	return kept
+	return keptRuns
 }

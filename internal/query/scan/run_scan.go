@@ -33,11 +33,14 @@ type indexedPart struct {
 
 // scanIndexes selects the runs of each part that has a series index. It passes the results that the index alone
 // decides to addResult, and returns the chunks that remain to be read.
-func (s *runScan) scanIndexes(ctx context.Context, chunks []chunk, addResult func([]byte, error) error) (remaining []chunk, err error) {
+func (s *runScan) scanIndexes(
+	ctx context.Context, chunks []chunk, addResult func([]byte, error) error,
+) (remaining []chunk, err error) {
 	s.parts = map[*openedPart]*indexedPart{}
 	var wholeParts []chunk // One for each part, in place of its index.
 	for first, end := 0, 0; first < len(chunks); first = end {
-		whole := chunk{unitIndex: chunks[first].unitIndex, openedPart: chunks[first].openedPart, blockIndex: wholePartIndex}
+		whole := chunk{unitIndex: chunks[first].unitIndex, openedPart: chunks[first].openedPart,
+			blockIndex: wholePartIndex}
 		whole.mask = getMask(&s.Units[whole.unitIndex])
 		for end < len(chunks) && chunks[end].openedPart == whole.openedPart {
 			end++
@@ -63,31 +66,33 @@ func (s *runScan) scanIndexes(ctx context.Context, chunks []chunk, addResult fun
 
 // scanIndex is scanIndexes for one part. It removes the chunks that need not be read from its indexedPart.
 func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]byte, error) error) error {
-	indexed := s.parts[whole.openedPart]
-	selection, err := s.getSelection(ctx, whole.openedPart, s.ReduceKeys != nil && s.selectsAllBlocks(indexed.chunks))
-	if err == nil && len(s.Units[whole.unitIndex].Blocks) == 0 { // Otherwise the response that left the blocks unread had these results.
-		err = cmp.Or(addResult(selection.keysPartial, nil), addResult(s.getScanResult(ctx, whole, func(context.Context) ([]byte, error) {
-			return s.reduceWithoutPoints(indexed.chunks, selection), nil
-		})))
+	partState := s.parts[whole.openedPart]
+	selection, err := s.getSelection(ctx, whole.openedPart, s.ReduceKeys != nil && s.selectsAllBlocks(partState.chunks))
+	// Otherwise the response that left the blocks unread had these results.
+	if err == nil && len(s.Units[whole.unitIndex].Blocks) == 0 {
+		err = cmp.Or(addResult(selection.keysPartial, nil),
+			addResult(s.getScanResult(ctx, whole, func(context.Context) ([]byte, error) {
+				return s.reduceWithoutPoints(partState.chunks, selection), nil
+			})))
 	}
 	if err != nil {
 		return err
 	}
-	indexed.chunks = slices.DeleteFunc(indexed.chunks, func(c chunk) bool {
-		selected := &selection.blocks[c.blockIndex]
-		return len(selected.runs) == 0 || (!selected.needsPoints && s.selectsAllRows(&c))
+	partState.chunks = slices.DeleteFunc(partState.chunks, func(c chunk) bool {
+		blockSelection := &selection.blocks[c.blockIndex]
+		return len(blockSelection.runs) == 0 || (!blockSelection.needsPoints && s.selectsAllRows(&c))
 	})
-	if len(indexed.chunks) == 0 {
+	if len(partState.chunks) == 0 {
 		return nil
 	}
-	indexed.selection = selection
+	partState.selection = selection
 	return s.memory.Reserve(selection.sizeBytes)
 }
 
-func (s *runScan) getSelection(ctx context.Context, opened *openedPart, reducesKeys bool) (*runSelection, error) {
-	reader := opened.reader
+func (s *runScan) getSelection(ctx context.Context, source *openedPart, reducesKeys bool) (*runSelection, error) {
+	reader := source.reader
 	key := cacheKey{
-		kind: entryRunSelection, tenant: s.Tenant, part: opened.id, computation: s.program.hash,
+		kind: entryRunSelection, tenant: s.Tenant, part: source.id, computation: s.program.hash,
 		variant: strconv.FormatBool(reducesKeys),
 	}
 	return getOrCompute(ctx, s.worker, key, func(ctx context.Context) (*runSelection, int64, error) {
@@ -106,8 +111,10 @@ func (s *runScan) getSelection(ctx context.Context, opened *openedPart, reducesK
 		}
 		selection, _ := s.newSelection(ctx, table)
 		blockCount := len(reader.ListBlocks())
-		sizeBytes := len(selection.Runs)*int(unsafe.Sizeof(block.SeriesRun{})) + blockCount*int(unsafe.Sizeof(blockRuns{})) +
-			len(table.Resources.Data) + cap(table.Series.Data) + 5*(table.Resources.Len()+table.Series.Len()) + cap(keysPartial)
+		sizeBytes := len(selection.Runs)*int(unsafe.Sizeof(block.SeriesRun{})) +
+			blockCount*int(unsafe.Sizeof(blockRuns{})) +
+			len(table.Resources.Data) + cap(table.Series.Data) + 5*(table.Resources.Len()+table.Series.Len()) +
+			cap(keysPartial)
 		selection.keysPartial, selection.sizeBytes = keysPartial, int64(sizeBytes)
 		selection.groupByBlock(blockCount)
 		return selection, selection.sizeBytes, nil
@@ -142,11 +149,11 @@ func (s *runScan) reduceWithoutPoints(chunks []chunk, selection *runSelection) [
 
 // scanChunk reduces the runs of a chunk that scanIndexes has left.
 func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) (encoded []byte, err error) {
-	indexed := s.parts[c.openedPart]
-	if indexed == nil {
+	partState := s.parts[c.openedPart]
+	if partState == nil {
 		return s.scanRows(ctx, evaluator, c)
 	}
-	selection, selectsAllRows := indexed.selection, s.selectsAllRows(c)
+	selection, selectsAllRows := partState.selection, s.selectsAllRows(c)
 	runs := slices.DeleteFunc(slices.Clone(selection.blocks[c.blockIndex].runs), func(run block.SeriesRun) bool {
 		return selectsAllRows && !selection.needsPoints[run.Series]
 	})
@@ -160,11 +167,11 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 		rowCount += int(run.RowCount)
 	}
 	if s.SelectsSeries && !c.isInOneRange(s.Ranges) && rowCount <= maxCachedPointRows {
-		decoded, err := s.getRunPoints(ctx, c, columns, runs)
+		result, err := s.getRunPoints(ctx, c, columns, runs)
 		if err != nil {
 			return nil, err
 		}
-		return s.Reduce(selection.withRuns(decoded.clipRuns(runs, s.Ranges[0])), decoded.points), nil
+		return s.Reduce(selection.withRuns(result.clipRuns(runs, s.Ranges[0])), result.points), nil
 	}
 	err = c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
 		s.statistics.Add(dispatch.CounterScannedRows, int64(points.RowCount))
@@ -184,13 +191,14 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 // renumberRuns makes runs refer to positions in rows, which are ascending positions in the concatenation of the
 // runs' rows. It removes the runs that have none of them.
 func renumberRuns(runs []block.SeriesRun, rows []uint32) []block.SeriesRun {
-	kept, firstRow, endRow := runs[:0], 0, uint32(0)
+	keptRuns, firstRow, endRow := runs[:0], 0, uint32(0)
 	for _, run := range runs {
 		endRow += run.RowCount
-		if rowCount, _ := slices.BinarySearch(rows[firstRow:min(len(rows), firstRow+int(run.RowCount))], endRow); rowCount > 0 {
+		if rowCount, _ := slices.BinarySearch(rows[firstRow:min(len(rows), firstRow+int(run.RowCount))],
+			endRow); rowCount > 0 {
 			run.FirstRow, run.RowCount = uint32(firstRow), uint32(rowCount)
-			kept, firstRow = append(kept, run), firstRow+rowCount
+			keptRuns, firstRow = append(keptRuns, run), firstRow+rowCount
 		}
 	}
-	return kept
+	return keptRuns
 }

@@ -14,52 +14,60 @@ import (
 
 // scanRows reduces the runs of a memtable, or of a part without a series index.
 func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) (partial []byte, err error) {
-	source, err := s.loadColumns(ctx, c, append(s.listFilterColumns(c, s.program, s.Ranges), block.ColumnOrigin, block.ColumnSeries))
+	source, err := s.loadColumns(ctx, c, append(s.listFilterColumns(c, s.program, s.Ranges), block.ColumnOrigin,
+		block.ColumnSeries))
 	if err != nil {
 		return nil, err
 	}
-	indexed, getDetail := newIndexedRows(source, c), s.GetDetail
+	rowIndex, getDetail := newIndexedRows(source, c), s.GetDetail
 	if s.ReduceKeys != nil && s.selectsAllRows(c) {
-		if partial, getDetail, err = s.ReduceKeys(indexed); err != nil {
+		partial, getDetail, err = s.ReduceKeys(rowIndex)
+		if err != nil {
 			return nil, err
 		}
 	}
 	rows := evaluator.RowBuffer[:0]
 	defer func() { evaluator.RowBuffer = rows }()
-	for _, schema := range indexed.schemas {
-		detail := getDetail(indexed.series.Dictionary.Get(schema.FirstSeries))
+	for _, schema := range rowIndex.schemas {
+		detail := getDetail(rowIndex.series.Dictionary.Get(schema.FirstSeries))
 		if detail == part.DetailNone {
 			continue
 		}
 		rows = rows[:0]
-		indexed.visitSpans(schema, func(first, end int, _ uint32) { rows = append(rows, block.GetRowSequence(end)[first:]...) })
+		rowIndex.visitSpans(schema, func(first, end int, _ uint32) {
+			rows = append(rows, block.GetRowSequence(end)[first:]...)
+		})
 		if s.statistics.Add(dispatch.CounterScannedRows, int64(len(rows))); !c.isInOneRange(s.Ranges) {
 			rows = filterRanges(source.GetTimes(), rows, s.Ranges)
 		}
-		indexed.addRuns(c.mask.filterRows(source, rows), schema, detail)
+		rowIndex.addRuns(c.mask.filterRows(source, rows), schema, detail)
 	}
-	selection, needsPoints := s.newSelection(ctx, indexed.table)
+	selection, needsPoints := s.newSelection(ctx, rowIndex.table)
 	if !needsPoints {
 		return append(partial, s.Reduce(&selection.RunTable, &block.Block{})...), nil
 	}
-	if source, err = s.loadColumns(ctx, c, selection.columns); err != nil {
+	source, err = s.loadColumns(ctx, c, selection.columns)
+	if err != nil {
 		return nil, err
 	}
 	// In log order, nearly every row is a run of its own.
 	slices.SortFunc(selection.Runs, func(a, b block.SeriesRun) int {
-		return cmp.Or(cmp.Compare(uint64(a.Resource)<<32|uint64(a.Series), uint64(b.Resource)<<32|uint64(b.Series)), cmp.Compare(a.FirstRow, b.FirstRow))
+		return cmp.Or(cmp.Compare(uint64(a.Resource)<<32|uint64(a.Series), uint64(b.Resource)<<32|uint64(b.Series)),
+			cmp.Compare(a.FirstRow, b.FirstRow))
 	})
-	joined := selection.Runs[:0]
+	joinedRuns := selection.Runs[:0]
 	rows = rows[:0]
 	for _, run := range selection.Runs {
-		if last := len(joined) - 1; last < 0 || joined[last].Resource != run.Resource || joined[last].Series != run.Series {
-			joined = append(joined, block.SeriesRun{Resource: run.Resource, Series: run.Series, FirstRow: uint32(len(rows))})
+		if last := len(joinedRuns) - 1; last < 0 || joinedRuns[last].Resource != run.Resource ||
+			joinedRuns[last].Series != run.Series {
+			joinedRuns = append(joinedRuns,
+				block.SeriesRun{Resource: run.Resource, Series: run.Series, FirstRow: uint32(len(rows))})
 		}
-		joined[len(joined)-1].RowCount += run.RowCount
+		joinedRuns[len(joinedRuns)-1].RowCount += run.RowCount
 		rows = append(rows, block.GetRowSequence(int(run.FirstRow + run.RowCount))[run.FirstRow:]...)
 	}
 	points := source.Project(func(name string) bool { return slices.Contains(selection.columns, name) }).Take(rows)
-	return append(partial, s.Reduce(selection.withRuns(joined), points)...), nil
+	return append(partial, s.Reduce(selection.withRuns(joinedRuns), points)...), nil
 }
 
 // indexedRows finds the rows of a chunk by schema. It implements SeriesKeys.
@@ -73,20 +81,25 @@ type indexedRows struct {
 }
 
 func newIndexedRows(source *block.Block, c *chunk) *indexedRows {
-	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
+	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes),
+		source.FindColumn(block.ColumnSeries, block.Bytes)
 	return &indexedRows{
-		origins: origins, series: series, schemas: cmp.Or(c.schemas, new(block.SchemaIndex)).ListSchemas(source), rowRanges: c.rowRanges,
-		table: block.RunTable{Series: series.Dictionary}, resourceCodes: make([]uint32, origins.Dictionary.Len()),
+		origins: origins, series: series, schemas: cmp.Or(c.schemas, new(block.SchemaIndex)).ListSchemas(source),
+		rowRanges: c.rowRanges,
+		table:     block.RunTable{Series: series.Dictionary}, resourceCodes: make([]uint32, origins.Dictionary.Len()),
 	}
 }
 
 // visitSpans calls visit with the rows of each span of schema that are in the chunk.
 func (x *indexedRows) visitSpans(schema block.SchemaRows, visit func(first, end int, origin uint32)) {
 	spans := schema.Spans
-	for _, selected := range x.rowRanges {
-		spans = spans[sort.Search(len(spans), func(index int) bool { return int(spans[index].EndRow) > selected.first }):]
-		for index := 0; index < len(spans) && int(spans[index].FirstRow) < selected.end; index++ {
-			visit(max(int(spans[index].FirstRow), selected.first), min(int(spans[index].EndRow), selected.end), spans[index].Origin)
+	for _, chunkRows := range x.rowRanges {
+		spans = spans[sort.Search(len(spans), func(index int) bool {
+			return int(spans[index].EndRow) > chunkRows.first
+		}):]
+		for index := 0; index < len(spans) && int(spans[index].FirstRow) < chunkRows.end; index++ {
+			visit(max(int(spans[index].FirstRow), chunkRows.first), min(int(spans[index].EndRow), chunkRows.end),
+				spans[index].Origin)
 		}
 	}
 }
@@ -98,7 +111,8 @@ func (x *indexedRows) addRuns(rows []uint32, schema block.SchemaRows, detail par
 		runs = slices.Grow(runs, len(rows))
 	}
 	for position, row := range rows {
-		if position > 0 && rows[position-1] == row-1 && origins[row-1] == origins[row] && (detail == part.DetailSchema || series[row-1] == series[row]) {
+		if position > 0 && rows[position-1] == row-1 && origins[row-1] == origins[row] &&
+			(detail == part.DetailSchema || series[row-1] == series[row]) {
 			runs[len(runs)-1].RowCount++
 			continue
 		}
@@ -106,11 +120,11 @@ func (x *indexedRows) addRuns(rows []uint32, schema block.SchemaRows, detail par
 		if *resource == 0 {
 			*resource = x.table.Resources.Append(block.GetOriginResource(x.origins.GetBytes(int(row)))) + 1
 		}
-		added := block.SeriesRun{Resource: *resource - 1, Series: series[row], FirstRow: row, RowCount: 1}
+		newRun := block.SeriesRun{Resource: *resource - 1, Series: series[row], FirstRow: row, RowCount: 1}
 		if detail == part.DetailSchema {
-			added.Series = schema.FirstSeries
+			newRun.Series = schema.FirstSeries
 		}
-		runs = append(runs, added)
+		runs = append(runs, newRun)
 	}
 	x.table.Runs = runs
 }
@@ -132,7 +146,9 @@ func (x *indexedRows) ListResources() (resources block.Dictionary, protocols []p
 }
 
 // ListSeries implements SeriesKeys.
-func (x *indexedRows) ListSeries(getDetail func(encodedSeries []byte) part.Detail) (series block.Dictionary, err error) {
+func (x *indexedRows) ListSeries(
+	getDetail func(encodedSeries []byte) part.Detail,
+) (series block.Dictionary, err error) {
 	isListed := make([]bool, x.series.Dictionary.Len())
 	for _, schema := range x.schemas {
 		switch getDetail(x.series.Dictionary.Get(schema.FirstSeries)) {

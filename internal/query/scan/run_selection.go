@@ -60,7 +60,8 @@ func (s *RunSelector) newSelection(
 	ctx context.Context, table block.RunTable,
 ) (selection *runSelection, needsPoints bool) {
 	s.FilterRuns(ctx, &table)
-	selection = &runSelection{RunTable: table, columns: []string{block.ColumnTime}, needsPoints: make([]bool, table.Series.Len())}
+	selection = &runSelection{RunTable: table, columns: []string{block.ColumnTime},
+		needsPoints: make([]bool, table.Series.Len())}
 	isVisited := make([]bool, table.Series.Len())
 	for _, run := range table.Runs {
 		if isVisited[run.Series] {
@@ -80,13 +81,13 @@ func (s *RunSelector) newSelection(
 
 // groupByBlock moves s.Runs to s.blocks.
 func (s *runSelection) groupByBlock(blockCount int) {
-	runCounts, grouped := make([]int, blockCount), make([]block.SeriesRun, len(s.Runs))
+	runCounts, groupedRuns := make([]int, blockCount), make([]block.SeriesRun, len(s.Runs))
 	for _, run := range s.Runs {
 		runCounts[run.BlockIndex]++
 	}
 	s.blocks = make([]blockRuns, blockCount)
 	for index, runCount := range runCounts {
-		s.blocks[index].runs, grouped = grouped[:0:runCount], grouped[runCount:]
+		s.blocks[index].runs, groupedRuns = groupedRuns[:0:runCount], groupedRuns[runCount:]
 	}
 	for _, run := range s.Runs {
 		group := &s.blocks[run.BlockIndex]

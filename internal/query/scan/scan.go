@@ -58,32 +58,36 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 	scanChunk := w.scanChunk
 	if w.program.selector.Runs != nil {
 		runs := &runScan{worker: w, RunSelector: w.program.selector.Runs}
-		if chunks, err = runs.scanIndexes(ctx, chunks, addResult); err != nil {
+		chunks, err = runs.scanIndexes(ctx, chunks, addResult)
+		if err != nil {
 			return nil, err
 		}
 		scanChunk = runs.scanChunk
 	}
-	uncached := chunks[:0]
+	uncachedChunks := chunks[:0]
 	for index := range chunks { // A cached result costs less than starting a goroutine.
 		c := &chunks[index]
 		if encoded, isCached := w.findScanResult(c); !isCached {
-			uncached = append(uncached, *c)
+			uncachedChunks = append(uncachedChunks, *c)
 		} else if progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
 			if err := addResult(encoded, nil); err != nil {
 				return nil, err
 			}
 		}
 	}
-	err = w.forEachChunk(ctx, uncached, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
+	err = w.forEachChunk(ctx, uncachedChunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
 		if !progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
 			return nil
 		}
-		return addResult(w.getScanResult(ctx, c, func(ctx context.Context) ([]byte, error) { return scanChunk(ctx, evaluator, c) }))
+		return addResult(w.getScanResult(ctx, c, func(ctx context.Context) ([]byte, error) {
+			return scanChunk(ctx, evaluator, c)
+		}))
 	})
 	if err != nil {
 		return nil, err
 	}
-	payload := make([]byte, 0, progress.sizeBytes+binary.MaxVarintLen32*(len(w.Units)+len(chunks))+dispatch.TrailerBytes)
+	prefixBytes := binary.MaxVarintLen32 * (len(w.Units) + len(chunks))
+	payload := make([]byte, 0, progress.sizeBytes+prefixBytes+dispatch.TrailerBytes)
 	for _, blockIndexes := range progress.unreadBlocks {
 		payload = binary.AppendUvarint(payload, uint64(len(blockIndexes)))
 		for _, blockIndex := range blockIndexes {
@@ -110,8 +114,11 @@ func (w *worker) findScanResult(c *chunk) (encoded []byte, isCached bool) {
 	return encoded, isCached
 }
 
-// getScanResult caches the result of compute for a part, because a few seconds of rows cost as much to decode as their whole block.
-func (w *worker) getScanResult(ctx context.Context, c *chunk, compute func(context.Context) ([]byte, error)) ([]byte, error) {
+// getScanResult caches the result of compute for a part, because a few seconds of rows cost as much to decode as their
+// whole block.
+func (w *worker) getScanResult(
+	ctx context.Context, c *chunk, compute func(context.Context) ([]byte, error),
+) ([]byte, error) {
 	if c.memtable != nil {
 		return compute(ctx)
 	}
@@ -124,7 +131,8 @@ func (w *worker) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *
 		return nil, err
 	}
 	source = source.Project(func(name string) bool {
-		return name != block.ColumnLogIndex && name != block.ColumnCommitEpoch && matchColumnName(w.program.Columns, name)
+		return name != block.ColumnLogIndex && name != block.ColumnCommitEpoch &&
+			matchColumnName(w.program.Columns, name)
 	})
 	if len(rows) < source.RowCount {
 		source = source.Take(rows)

@@ -11,7 +11,8 @@ import (
 )
 
 // selectRows returns the ascending rows of a chunk that p selects in ranges, and the chunk's block with at least
-// the columns of listFilterColumns if there are rows. The rows are in a buffer of evaluator, and valid until its next use here.
+// the columns of listFilterColumns if there are rows. The rows are in a buffer of evaluator, and valid until its next
+// use here.
 func (w *worker) selectRows(
 	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *Program, ranges []model.TimeRange,
 ) (*block.Block, []uint32, error) {
@@ -27,7 +28,8 @@ func (w *worker) selectRows(
 		rows = filterRanges(source.GetTimes(), rows, ranges[first:end])
 	}
 	rows = c.mask.filterRows(source, rows)
-	if rows = applyPredicates(evaluator, p.columnPredicates, source, rows); p.selector.MatchOrigin != nil {
+	rows = applyPredicates(evaluator, p.columnPredicates, source, rows)
+	if p.selector.MatchOrigin != nil {
 		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
 	}
 	if p.selector.FilterRows != nil && len(rows) > 0 {
@@ -42,16 +44,20 @@ func (w *worker) selectRows(
 	return source, rows, err
 }
 
-// listCandidateRows returns the rows of a chunk with the services and trace IDs that p selects, in a buffer of evaluator.
-func (w *worker) listCandidateRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *Program) (rows []uint32, err error) {
+// listCandidateRows returns the rows of a chunk with the services and trace IDs that p selects, in a buffer of
+// evaluator.
+func (w *worker) listCandidateRows(
+	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, p *Program,
+) (rows []uint32, err error) {
 	rows = evaluator.RowBuffer[:0]
-	for _, selected := range c.rowRanges {
-		rows = append(rows, block.GetRowSequence(selected.end)[selected.first:]...)
+	for _, chunkRows := range c.rowRanges {
+		rows = append(rows, block.GetRowSequence(chunkRows.end)[chunkRows.first:]...)
 	}
 	evaluator.RowBuffer = rows
 	w.statistics.Add(dispatch.CounterScannedRows, int64(len(rows)))
 	if c.memtable != nil {
-		return applyPredicates(evaluator, p.traceIDPredicates, c.memtable, applyPredicates(evaluator, p.servicePredicates, c.memtable, rows)), nil
+		return applyPredicates(evaluator, p.traceIDPredicates, c.memtable,
+			applyPredicates(evaluator, p.servicePredicates, c.memtable, rows)), nil
 	}
 	for _, predicate := range p.traceIDPredicates {
 		candidates, _ := predicate.GetAcceptedStrings() // A sample has none.
@@ -102,7 +108,9 @@ func filterRanges(values []int64, rows []uint32, ranges []model.TimeRange) []uin
 	return rows
 }
 
-func applyPredicates(evaluator *kernel.Evaluator, predicates []*kernel.Predicate, source *block.Block, rows []uint32) []uint32 {
+func applyPredicates(
+	evaluator *kernel.Evaluator, predicates []*kernel.Predicate, source *block.Block, rows []uint32,
+) []uint32 {
 	for _, predicate := range predicates {
 		if len(rows) > 0 {
 			rows = evaluator.Filter(predicate, source, rows)
@@ -113,7 +121,8 @@ func applyPredicates(evaluator *kernel.Evaluator, predicates []*kernel.Predicate
 
 // keepFirstOfEachPair keeps the first row of each (origin, series) pair.
 func keepFirstOfEachPair(source *block.Block, rows []uint32) []uint32 {
-	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
+	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes),
+		source.FindColumn(block.ColumnSeries, block.Bytes)
 	isVisited, previousPair := map[uint64]bool{}, ^uint64(0)
 	return slices.DeleteFunc(rows, func(row uint32) bool {
 		pair := uint64(origins.Codes[row]) << 32

@@ -16,9 +16,9 @@ type Table struct {
 	reservedBytes int64
 }
 
-// NewTable returns an empty table of the aggregation of p, which can omit the groups that are not on retained.
-func NewTable(p *Program, retained kernel.Page, memory *admission.Account) *Table {
-	return &Table{Table: kernel.NewTable(p.Aggregation, retained), memory: memory}
+// NewTable returns an empty table of the aggregation of p, which can omit the groups that are not on retainedPage.
+func NewTable(p *Program, retainedPage kernel.Page, memory *admission.Account) *Table {
+	return &Table{Table: kernel.NewTable(p.Aggregation, retainedPage), memory: memory}
 }
 
 // MergePartial adds the groups of a partial result.

@@ -93,13 +93,13 @@ func (s *Store) Sync(context.Context) error { return nil }
 // ReadLog implements scan.LogReader.
 func (s *Store) ReadLog(
 	_ context.Context, _ model.LogRange, tenant string, signal model.Signal,
-) (selected []shard.Rows, err error) {
+) (selectedRows []shard.Rows, err error) {
 	for _, rows := range s.memtables {
 		if rows.Block.Tenant == tenant && rows.Block.Signal == signal {
-			selected = append(selected, rows)
+			selectedRows = append(selectedRows, rows)
 		}
 	}
-	return selected, nil
+	return selectedRows, nil
 }
 
 // OpenPart implements scan.PartOpener.
