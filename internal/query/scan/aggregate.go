@@ -76,7 +76,7 @@ func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator
 				partial, err := w.computePartial(ctx, evaluator, transient)
 				return partial, int64(cap(partial)), err
 			}
-			return w.computeIndex(ctx, evaluator, c.batch)
+			return w.computeIndex(ctx, evaluator, c.batch, c.indexRowLimit)
 		})
 		if err != nil {
 			return err

@@ -16,8 +16,13 @@ const (
 	// maxBatchRows bounds the work of one goroutine. A request searches each group once per batch, so larger is
 	// cheaper.
 	maxBatchRows = 1 << 18
-	// maxIndexedMeasures bounds the size of a row of an index.
-	maxIndexedMeasures = 16
+	// indexBytesPerMeasure is the memory of a row, and of each of its measures, in a kernel.IndexBuilder and its
+	// result.
+	indexBytesPerMeasure = 40
+	// An index may take 1/indexesPerRequest of the memory of a request while it is built.
+	indexesPerRequest = 8
+	// maxWildcardExpansion bounds the rows of the index of a wildcard, which has a copy of each for every field.
+	maxWildcardExpansion = 8
 )
 
 // listAggregateChunks is listAllChunks, except that one chunk stands for each batch that is to be indexed.
@@ -28,16 +33,18 @@ func (w *worker) listAggregateChunks(ctx context.Context) (selectedChunks []chun
 		}
 		return []model.TimeRange{model.AllTime} // The batches must not depend on the range.
 	})
-	// A request whose memory limit is small indexes smaller batches.
-	rowLimit := int(min(maxBatchRows, admission.GetRequestLimit(ctx)/(8*indexRowBytes)))
+	rowBytes := indexBytesPerMeasure * int64(1+len(w.program.Grouping.Measures))
+	rowLimit := int(min(maxBatchRows, admission.GetRequestLimit(ctx)/indexesPerRequest/rowBytes))
 	for len(chunks) > 0 {
 		whole := takeBatch(chunks, rowLimit)
 		chunks = chunks[len(whole.batch):]
-		isIndexed := whole.memtable == nil && !whole.isInOneRange(w.Ranges) &&
-			len(w.program.Grouping.Measures) <= maxIndexedMeasures && kernel.CanIndex(maxBatchRows, whole.times) &&
-			w.recordIndexRequest(&whole)
 		members := whole.batch
-		if isIndexed {
+		if whole.memtable == nil && !whole.isInOneRange(w.Ranges) && whole.indexRowLimit <= rowLimit &&
+			kernel.CanIndex(maxBatchRows, whole.times) && w.recordIndexRequest(&whole) {
+			if w.program.Aggregation.IsWildcard() {
+				whole.indexRowLimit = min(maxWildcardExpansion*whole.indexRowLimit, rowLimit)
+			}
+			whole.indexBytes = rowBytes * int64(whole.indexRowLimit)
 			members = []chunk{whole}
 		}
 		for _, member := range members {
@@ -66,17 +73,18 @@ func getLength(times model.TimeRange) float64 { return float64(times.End) - floa
 // takeBatch returns a chunk for the first of chunks and those after it that probably have the same groups: blocks of
 // the same part and service whose times mostly overlap. Blocks of objects stay apart, so that their reads overlap.
 func takeBatch(chunks []chunk, rowLimit int) chunk {
-	whole, rowCount, count := chunks[0], chunks[0].countRows(), 1
+	whole, count := chunks[0], 1
+	whole.indexRowLimit = whole.countRows()
 	for ; whole.memtable == nil && !whole.isCold && count < len(chunks); count++ {
 		next := &chunks[count]
-		rowCount += next.countRows()
+		rowCount := whole.indexRowLimit + next.countRows()
 		if next.openedPart != whole.openedPart || next.mask != whole.mask || rowCount > rowLimit ||
 			len(next.getInfo().Services) > 1 ||
 			next.getInfo().Services[0].Service != whole.getInfo().Services[0].Service ||
 			2*getLength(next.times.Intersect(whole.times)) < getLength(next.times.Union(whole.times)) {
 			break
 		}
-		whole.times = whole.times.Union(next.times)
+		whole.times, whole.indexRowLimit = whole.times.Union(next.times), rowCount
 	}
 	whole.batch = chunks[:count]
 	return whole
@@ -105,14 +113,14 @@ func (w *worker) getAggregateKey(c *chunk) (key cacheKey, isCacheable bool) {
 
 // computeIndex returns nil if the index would be too large, as that of a wildcard can be.
 func (w *worker) computeIndex(
-	ctx context.Context, evaluator *kernel.Evaluator, batch []chunk,
+	ctx context.Context, evaluator *kernel.Evaluator, batch []chunk, rowLimit int,
 ) (index *kernel.GroupIndex, sizeBytes int64, err error) {
 	aggregation := w.program.Aggregation
 	builder, columns := evaluator.StartIndex(aggregation), append(aggregation.ListColumns(), block.ColumnTime)
 	for position := range batch {
 		c, release := batch[position].withTransientColumns()
 		source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, []model.TimeRange{c.times}, columns)
-		isTooLarge := err == nil && len(rows) > 0 && !builder.AddRows(source, rows, maxBatchRows)
+		isTooLarge := err == nil && len(rows) > 0 && !builder.AddRows(source, rows, rowLimit)
 		release()
 		if err := cmp.Or(err, admission.Yield(ctx)); err != nil || isTooLarge {
 			return nil, 0, err

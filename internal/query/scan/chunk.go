@@ -34,7 +34,11 @@ type chunk struct {
 	mask       rowMask
 
 	transient *transientColumns // If not nil, columns are decoded into it instead of the cache.
-	batch     []chunk           // If not nil, the chunk is the first of these and stands for all, whose times it has.
+
+	batch []chunk // If not nil, the chunk is the first of these and stands for all, whose times it has.
+	// The bounds on the index of batch.
+	indexRowLimit int
+	indexBytes    int64
 }
 
 type rowRange struct{ first, end int }

@@ -16,16 +16,11 @@ const (
 	maxDecodedBlockBytes = 8 << 20
 	// selectionRowBytes is the size of the row lists and group numbers of an evaluator.
 	selectionRowBytes = 16
-	// indexRowBytes is the size of a row in a kernel.IndexBuilder and its result, with one measure that is no count.
-	indexRowBytes = 64
 )
 
 // estimateWorkingBytes returns the memory that visiting c takes, apart from its result.
 func (c *chunk) estimateWorkingBytes() int64 {
-	sizeBytes := selectionRowBytes * int64(c.countRows())
-	for index := range c.batch {
-		sizeBytes += indexRowBytes * int64(c.batch[index].countRows())
-	}
+	sizeBytes := selectionRowBytes*int64(c.countRows()) + c.indexBytes
 	if c.openedPart != nil && c.blockIndex != wholePartIndex {
 		info := c.getInfo()
 		sizeBytes += info.SizeBytes + min(decodedRowBytes*int64(c.countRows()), maxDecodedBlockBytes)
