@@ -79,7 +79,7 @@ func (w *workload) repeatFleetInvestigation() {
 }
 
 // investigateFleet investigates the whole tenant in whole minutes, a window that several epochs share.
-// It then investigates the first cause's service up to the newest data.
+// It then investigates the first cause's service up to the newest data, and the tenant in default windows.
 func (w *workload) investigateFleet(pinned *snapshot) {
 	buildBody := func(end time.Time) object {
 		start := end.Add(-3 * time.Minute)
@@ -91,6 +91,8 @@ func (w *workload) investigateFleet(pinned *snapshot) {
 		body["service"] = result.Causes[0].Service
 	}
 	w.runInvestigation(w.sendWithRetries, pinned, apiFleetInvestigation, body, investigationSummary{})
+	w.runInvestigation(w.sendWithRetries, pinned, apiFleetInvestigation, object{}, investigationSummary{})
+	w.aggregateFleet(pinned)
 }
 
 // runInvestigation records summary with the verdict and the lagging streams added. It replays the evidence, and keeps a request

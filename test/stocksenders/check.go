@@ -22,6 +22,8 @@ const (
 	DuplicateRecords  ViolationKind = "duplicate_records"
 	PartialBatch      ViolationKind = "partial_batch"
 	RegressedSnapshot ViolationKind = "regressed_snapshot"
+	PrefixHole        ViolationKind = "prefix_hole"
+	ChangedRead       ViolationKind = "changed_read"
 	FailedRequest     ViolationKind = "failed_request"
 )
 
@@ -63,10 +65,22 @@ func Check(history *History) Report {
 	for _, failure := range history.Failures {
 		report.addViolation(FailedRequest, "%s", failure)
 	}
+	for _, repeat := range history.Repeats {
+		report.Counts["repeated reads"]++
+		if repeat.FirstBody != repeat.RepeatedBody {
+			report.addViolation(ChangedRead, "request=%s has two bodies, which are in the history", repeat.Request)
+		}
+	}
 	observations := slices.SortedStableFunc(slices.Values(history.Observations), func(a, b Observation) int {
 		return cmp.Compare(a.Epoch, b.Epoch)
 	})
-	report.Counts["snapshots"] = len(observations) / len(signals)
+	for _, observation := range observations {
+		if observation.Snapshot == "" {
+			report.Counts["reads without a snapshot"]++
+		} else if observation.Signal == signals[0] {
+			report.Counts["snapshots"]++
+		}
+	}
 	for _, stream := range history.Streams {
 		report.Counts["batches"] += len(stream.Batches)
 		checker := streamChecker{
@@ -76,6 +90,7 @@ func Check(history *History) Report {
 		for _, observation := range observations {
 			if observation.Signal == stream.Signal {
 				checker.checkBatches(observation)
+				checker.checkPrefix(observation)
 				checker.checkClaims(observation)
 				hasFinal = hasFinal || observation.IsFinal
 			}
@@ -140,7 +155,27 @@ func (c streamChecker) checkBatches(observation Observation) {
 		if kind != "" {
 			c.addViolation(kind, "record_counts=%v for %s", counts, c.describeBatch(observation, batchIndex))
 		}
-		c.wasVisible[batchIndex] = c.wasVisible[batchIndex] || isVisible
+		c.wasVisible[batchIndex] = c.wasVisible[batchIndex] || isVisible && observation.Snapshot != ""
+	}
+}
+
+// checkPrefix reports an absent batch that was acknowledged before a visible one was first sent.
+func (c streamChecker) checkPrefix(observation Observation) {
+	isVisible := func(batchIndex int) bool { return observation.getRecordCount(c.stream.Instances[0], batchIndex) > 0 }
+	var lastSentAt time.Time
+	var lastIndex int
+	for batchIndex, batch := range c.stream.Batches {
+		if isVisible(batchIndex) && batch.SentAt.After(lastSentAt) {
+			lastSentAt, lastIndex = batch.SentAt, batchIndex
+		}
+	}
+	c.Counts["prefixes"]++
+	for batchIndex, batch := range c.stream.Batches {
+		if !isVisible(batchIndex) && !batch.AcknowledgedAt.IsZero() && batch.AcknowledgedAt.Before(lastSentAt) {
+			c.addViolation(PrefixHole, "batch_index=%d with sent_at=%.1fs is visible without %s", lastIndex,
+				lastSentAt.Sub(c.history.Start).Seconds(), c.describeBatch(observation, batchIndex))
+			return
+		}
 	}
 }
 

@@ -12,15 +12,19 @@ func buildHistory() *History {
 	start := time.Unix(1_800_000_000, 0)
 	stream := &Stream{Signal: "logs", Instances: []Instance{{"orders", "a", 0}, {"orders", "b", pipelineLag}}}
 	for range 3 {
-		stream.Batches = append(stream.Batches, &Batch{start, start.Add(ReorderBound)})
+		stream.Batches = append(stream.Batches, &Batch{start, start, start.Add(ReorderBound)})
 	}
 	stream.Batches[0].AcknowledgedAt = start
 	return &History{Start: start, Streams: []*Stream{stream}, Observations: []Observation{
 		{
-			Signal: "logs", Epoch: 1, RecordCounts: map[string][]int{"a": {5, 0, 5}, "b": {5, 0, 5}},
+			Snapshot: "first", Signal: "logs", Epoch: 1, RecordCounts: map[string][]int{"a": {5, 0, 5}, "b": {5, 0, 5}},
 			Claims: []Claim{{Service: "orders", Host: "a", End: start.Add(time.Second)}},
 		},
-		{Signal: "logs", Epoch: 3, RecordCounts: map[string][]int{"a": {5, 5, 5}, "b": {5, 5, 5}}, IsFinal: true},
+		{
+			Snapshot: "final", Signal: "logs", Epoch: 3, RecordCounts: map[string][]int{"a": {5, 5, 5}, "b": {5, 5, 5}},
+			IsFinal: true,
+		},
+		{Signal: "logs", RecordCounts: map[string][]int{"a": {5, 5}, "b": {5, 5}}},
 	}}
 }
 
@@ -57,6 +61,16 @@ func TestCheck(t *testing.T) {
 		{"later epoch lacks a batch", func(_ *History, first, _ *Observation) {
 			first.Epoch = 4
 		}, []ViolationKind{RegressedSnapshot}},
+		{"snapshot skips an acknowledged batch", func(history *History, _, _ *Observation) {
+			history.Streams[0].Batches[2].SentAt = history.Start.Add(ReorderBound + 1)
+		}, []ViolationKind{PrefixHole}},
+		{"read without a snapshot skips an acknowledged batch", func(history *History, _, _ *Observation) {
+			history.Streams[0].Batches[1].SentAt = history.Start.Add(1)
+			history.Observations[2].RecordCounts = map[string][]int{"a": {0, 5}, "b": {0, 5}}
+		}, []ViolationKind{PrefixHole}},
+		{"repeated read differs", func(history *History, _, _ *Observation) {
+			history.Repeats = []Repeat{{}, {FirstBody: "1", RepeatedBody: "2"}}
+		}, []ViolationKind{ChangedRead}},
 		{"no final snapshot", func(_ *History, _, final *Observation) {
 			final.IsFinal = false
 		}, []ViolationKind{FailedRequest}},

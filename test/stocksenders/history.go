@@ -17,6 +17,14 @@ type History struct {
 	Streams      []*Stream
 	Observations []Observation
 	Failures     []string // Valid requests that got a permanent error, or never succeeded.
+	Repeats      []Repeat
+}
+
+// Repeat is a read that was sent again under its snapshot.
+type Repeat struct {
+	Request string
+	// The bodies are empty if they are equal.
+	FirstBody, RepeatedBody string
 }
 
 // Stream is the batches of one sender and signal. Batch i has the records of each instance in second i of the history.
@@ -33,14 +41,14 @@ type Instance struct {
 	Lag time.Duration
 }
 
-// Batch has the times at which a batch was generated and first acknowledged.
+// Batch has the times at which a batch was generated, first sent and first acknowledged.
 type Batch struct {
-	GeneratedAt, AcknowledgedAt time.Time
+	GeneratedAt, SentAt, AcknowledgedAt time.Time
 }
 
 // Observation is the content of one snapshot for one signal.
 type Observation struct {
-	Snapshot, Signal string
+	Snapshot, Signal string // A read without a snapshot has neither Snapshot nor Epoch.
 	Epoch            int64
 	Time             time.Time
 	IsFinal          bool             // Every batch must be in it.

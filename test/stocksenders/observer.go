@@ -43,6 +43,9 @@ func (w *workload) callAPI(ctx context.Context, snapshot, path string, body obje
 	if err != nil {
 		return err
 	}
+	if snapshot != "" {
+		w.addPinnedRead(snapshot, apiRequest, data)
+	}
 	return json.Unmarshal(data, response)
 }
 
@@ -50,7 +53,19 @@ func (w *workload) addObservations(observations []Observation, err error) {
 	if err != nil {
 		w.addFailure(err)
 	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.history.Observations = append(w.history.Observations, observations...)
+}
+
+// observeNewestEpoch reads one signal without a snapshot.
+func (w *workload) observeNewestEpoch(ctx context.Context) ([]Observation, error) {
+	signal := pickRandom(signals)
+	counts, err := w.countRecords(ctx, "", signal)
+	if err != nil {
+		return nil, err
+	}
+	return []Observation{{Signal: signal, Time: time.Now(), RecordCounts: counts}}, nil
 }
 
 // observeSnapshot returns an observation of a new snapshot for each signal.
@@ -63,9 +78,7 @@ func (w *workload) observeSnapshot(ctx context.Context) ([]Observation, error) {
 		return nil, err
 	}
 	now := time.Now()
-	defer func() { // The lease ends a snapshot whose release fails.
-		_, _, _ = w.sendOnce(ctx, request{method: http.MethodDelete, path: "/api/v1/snapshots/" + snapshot.ID})
-	}()
+	defer w.finishSnapshot(ctx, snapshot.ID, now)
 	claims := claimsBySignal{}
 	if err := w.readOrigins(ctx, snapshot.ID, claims); err != nil {
 		return nil, err

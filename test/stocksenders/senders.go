@@ -30,6 +30,8 @@ type sender struct {
 	isNamed         bool
 	usesRemoteWrite bool
 	usesAgent       bool // It then sends in order, as an SDK does.
+	// burstSize, if set, is the number of batches that it queues and then sends in order, without a pause.
+	burstSize int
 }
 
 var senders = []sender{
@@ -39,6 +41,7 @@ var senders = []sender{
 	{name: "named-gateway", isNamed: true, instances: []Instance{
 		{"cards", "cards-1", 0}, {"cards", "cards-2", 0}, {"refunds", "refunds-2", 0},
 	}},
+	{name: "ordered-gateway", burstSize: 8, instances: []Instance{{"loans", "loans-1", 0}, {"loans", "loans-2", 0}}},
 	{name: "host-collector", instances: []Instance{{"wallet", "wallet-1", 0}}},
 	{name: "fast-clock", instances: []Instance{{"wallet", "wallet-2", -10 * time.Minute}}},
 	{name: "prometheus", usesRemoteWrite: true, instances: []Instance{
@@ -71,6 +74,7 @@ func (w *workload) buildWrite(source sender, stream *Stream, batchIndex int) (ap
 		return apiRequest, err
 	case source.usesAgent:
 		apiRequest.url = w.AgentURL
+	case source.burstSize > 0: // It retries at once, so that it goes on during a fault.
 	case source.isNamed:
 		apiRequest.header["X-Source-Id"], content.paddingBytes = source.name, 16<<10
 		fallthrough
@@ -85,15 +89,23 @@ func (w *workload) buildWrite(source sender, stream *Stream, batchIndex int) (ap
 func (w *workload) runStream(ctx context.Context, source sender, stream *Stream) {
 	var deliveries sync.WaitGroup
 	defer deliveries.Wait()
+	isOrdered := source.usesAgent || source.burstSize > 0
 	for index := 0; ; index++ {
 		batch := &Batch{GeneratedAt: w.history.Start.Add(time.Duration(index+1) * time.Second)}
-		if admission.Sleep(w.loadContext, time.Until(batch.GeneratedAt)) != nil {
+		sendTime := batch.GeneratedAt
+		if source.burstSize > 0 && index%source.burstSize == 0 {
+			sendTime = sendTime.Add(time.Duration(source.burstSize-1) * time.Second)
+		}
+		if admission.Sleep(w.loadContext, time.Until(sendTime)) != nil {
 			return
 		}
 		stream.Batches = append(stream.Batches, batch)
 		sendBatch := func(isHeld bool) bool {
 			if isHeld {
 				_ = admission.Sleep(w.loadContext, rand.N(maxHoldTime))
+			}
+			if batch.SentAt.IsZero() {
+				batch.SentAt = time.Now()
 			}
 			apiRequest, err := w.buildWrite(source, stream, index)
 			if err == nil {
@@ -105,14 +117,14 @@ func (w *workload) runStream(ctx context.Context, source sender, stream *Stream)
 			return err == nil
 		}
 		deliverBatch := func() {
-			if sendBatch(!source.usesAgent && rand.IntN(holdRatio) == 0) {
+			if sendBatch(!isOrdered && rand.IntN(holdRatio) == 0) {
 				batch.AcknowledgedAt = time.Now()
 			}
 			if rand.IntN(resendRatio) == 0 {
 				deliveries.Go(func() { sendBatch(true) })
 			}
 		}
-		if source.usesAgent {
+		if isOrdered {
 			deliverBatch()
 		} else {
 			deliveries.Go(deliverBatch)

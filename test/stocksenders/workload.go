@@ -37,8 +37,11 @@ type workload struct {
 	client      http.Client
 	loadContext context.Context // Ends with the load. Requests outlast it.
 
-	mutex   sync.Mutex // Guards history.Failures.
-	history History
+	tasks sync.WaitGroup
+
+	mutex       sync.Mutex // Guards pinnedReads, and the Failures, Observations and Repeats of history.
+	history     History
+	pinnedReads map[string][]pinnedRead // By snapshot, until its release.
 }
 
 // Run sends and reads until ctx ends. It then delivers the pending batches and reads a final snapshot, unless
@@ -46,13 +49,13 @@ type workload struct {
 func Run(ctx, requestContext context.Context, options Options) *History {
 	w := &workload{
 		Options: options, loadContext: ctx, history: History{Start: time.Now().Truncate(time.Second)},
-		client: http.Client{Timeout: attemptTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 32}},
+		pinnedReads: map[string][]pinnedRead{},
+		client:      http.Client{Timeout: attemptTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 32}},
 	}
 	defer w.client.CloseIdleConnections()
 	requestContext, cancel := context.WithCancel(requestContext)
 	defer cancel()
 	context.AfterFunc(ctx, func() { time.AfterFunc(options.SettleTimeout, cancel) })
-	var tasks sync.WaitGroup
 	for _, source := range senders {
 		if source.usesAgent && options.AgentURL == "" {
 			continue
@@ -60,13 +63,18 @@ func Run(ctx, requestContext context.Context, options Options) *History {
 		for _, signal := range source.listSignals() {
 			stream := &Stream{Sender: source.name, Signal: signal, Instances: source.instances}
 			w.history.Streams = append(w.history.Streams, stream)
-			tasks.Go(func() { w.runStream(requestContext, source, stream) })
+			w.tasks.Go(func() { w.runStream(requestContext, source, stream) })
 		}
 	}
+	w.tasks.Go(func() {
+		for admission.Sleep(ctx, rand.N(observationInterval)) == nil {
+			w.addObservations(w.observeNewestEpoch(requestContext))
+		}
+	})
 	for admission.Sleep(ctx, rand.N(2*observationInterval)) == nil {
 		w.addObservations(w.observeSnapshot(requestContext))
 	}
-	tasks.Wait()
+	w.tasks.Wait()
 	w.observeFinalSnapshot(requestContext)
 	return &w.history
 }
