@@ -32,6 +32,51 @@ func TestMedianIsIndependentOfPendingClocks(t *testing.T) {
 	}
 }
 
+func TestClusterTimeIgnoresAMinorityOfWrongClocks(t *testing.T) {
+	const right, fast, slow = 0, 500 * model.Day, -500 * model.Day
+	const down, pending = math.MinInt64, math.MaxInt64 // Offsets that stand for a node without a recent heartbeat.
+	nodes := startCatalog(t)
+	waitUntil(t, "a seal", func() bool { return nodes[0].State().GetNewestEpoch() != nil })
+	source := nodes[0].replica.Load()
+	for _, testCase := range []struct {
+		name         string
+		clockOffsets [3]time.Duration // The first is the leader's.
+		isDecided    bool
+	}{
+		{"fast leader", [3]time.Duration{fast, right, right}, true},
+		{"slow leader", [3]time.Duration{slow, right, right}, true},
+		{"wrong followers", [3]time.Duration{right, fast, slow}, true},
+		{"fast leader of two", [3]time.Duration{fast, right, down}, true},
+		{"slow follower of two", [3]time.Duration{right, slow, down}, true},
+		{"disagreement with a pending clock", [3]time.Duration{fast, right, pending}, false},
+		{"agreement with a pending clock", [3]time.Duration{right, right, pending}, true},
+		{"only the leader", [3]time.Duration{fast, down, down}, false},
+	} {
+		for _, hasClockReading := range []bool{false, true} { // Without one, the newest seal is the reference.
+			client, now := NewClient(nodes[0].options), time.Now()
+			client.clockOffset = testCase.clockOffsets[0]
+			if hasClockReading {
+				client.clock.SetTime(now.UnixNano())
+			}
+			subject := newLeader(&replica{client: client, group: source.group, state: source.state}, nil)
+			for index, offset := range testCase.clockOffsets {
+				last := receivedHeartbeat{receivedAt: now}
+				if offset == down {
+					last.receivedAt = now.Add(-livenessTimeout)
+				} else if offset != pending {
+					last.wallTime = now.Add(offset).UnixNano()
+				}
+				subject.heartbeats[nodes[index].Self().ID] = last
+			}
+			actual, isDecided := subject.computeClusterTimeLocked(now)
+			if isDecided != testCase.isDecided || isDecided && actual != now.UnixNano() {
+				t.Errorf("%s, has_clock_reading=%t: is_decided=%t with error=%s, expected is_decided=%t", testCase.name,
+					hasClockReading, isDecided, time.Duration(actual-now.UnixNano()), testCase.isDecided)
+			}
+		}
+	}
+}
+
 func TestOneWrongClockDatesNoSealReportOrPin(t *testing.T) {
 	for _, offset := range []time.Duration{-3 * time.Hour, 3 * time.Hour} {
 		t.Run(fmt.Sprint("offset=", offset), func(t *testing.T) {
