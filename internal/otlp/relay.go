@@ -34,6 +34,12 @@ func IsRelayed(format Format, source string, prefix []byte, payloadBytes int) bo
 	if lengthBytes <= 0 || groupBytes >= uint64(payloadBytes-1-lengthBytes) {
 		return false
 	}
-	group := wire.NewMessage(prefix[1+lengthBytes:])
-	return !group.Next() || group.Tag != tagHeader || string(block.ParseIdentity(group.Bytes()).Host) != source
+	content := prefix[1+lengthBytes:]
+	// The Collector encodes the resource after the records, so it can lie beyond prefix.
+	for group := wire.NewMessage(content[:min(int(groupBytes), len(content))]); group.Next(); {
+		if group.Tag == tagHeader {
+			return string(block.ParseIdentity(group.Bytes()).Host) != source
+		}
+	}
+	return true
 }
