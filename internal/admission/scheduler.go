@@ -18,8 +18,9 @@ const (
 	slotLease = 250 * time.Millisecond
 	// displacementDelay is the shorter time after which a higher class no longer waits for that slot.
 	displacementDelay = 10 * time.Millisecond
-	// saturationDelay is the time after which a class that uses all shared slots counts as preempting the lower ones.
-	saturationDelay = time.Second
+	// A class preempts the lower ones while its saturatedUntil is minSaturationLead ahead, which takes twice that time
+	// with all shared slots.
+	minSaturationLead, maxSaturationLead = 250 * time.Millisecond, time.Second
 	// maxGuaranteedCredit is the idle time for which a class accumulates its guaranteed share.
 	maxGuaranteedCredit = 50 * time.Millisecond
 )
@@ -51,7 +52,7 @@ type classQueue struct {
 
 	guaranteedAt time.Duration // From when the class has had less than its guaranteed share.
 	busyTime     time.Duration
-	// saturatedUntil lies ahead while the class has recently used more than half of the shared slots.
+	// saturatedUntil lies ahead while the class has recently used more than two thirds of the shared slots.
 	saturatedUntil time.Duration
 	expiredCount   int64
 }
@@ -99,11 +100,11 @@ func (s *scheduler) countSharedSlotsLocked(class Class, now time.Duration) (coun
 	return count
 }
 
-// isPreemptedLocked reports whether a higher class has been using most of the shared slots, and waits for more.
+// isPreemptedLocked reports whether a higher class has been using most of the shared slots.
 func (s *scheduler) isPreemptedLocked(class Class) bool {
-	threshold := s.getTime() + saturationDelay
+	threshold := s.getTime() + minSaturationLead
 	for higher := Flush; higher < class; higher++ {
-		if s.classes[higher].saturatedUntil > threshold && s.classes[higher].waiterCount > 0 {
+		if s.classes[higher].saturatedUntil > threshold {
 			return true
 		}
 	}
@@ -197,8 +198,8 @@ func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
 	queue, elapsed := &s.classes[target.request.class], max(s.getSliceAge(target, now), 0)
 	queue.addHeld(target.request.tenant, -1)
 	queue.busyTime += elapsed
-	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+2*elapsed/time.Duration(s.sharedSlotCount),
-		now+2*saturationDelay)
+	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+3*elapsed/time.Duration(2*s.sharedSlotCount),
+		now+maxSaturationLead)
 	if percent := policies[target.request.class].guaranteedCPUPercent; percent > 0 {
 		// The upper bound keeps time that no other class needed from counting against the guarantee later.
 		repayment := elapsed * 100 / time.Duration(percent*s.sharedSlotCount)
