@@ -19,6 +19,7 @@ const (
 	// changed since from the rows.
 	maxViewLifetime    = 90 * time.Second
 	checkpointInterval = 2 * time.Minute
+	fileSweepInterval  = 3 * time.Second
 	minMergedSegments  = 8
 	maxSegmentBytes    = 16 << 20
 )
@@ -30,6 +31,7 @@ type maintenanceState struct {
 
 	maintenanceMutex sync.Mutex // Held while segments are merged. It guards the following fields.
 	nextCheckpoint   time.Time
+	nextFileSweep    time.Time
 	nextStreamSweep  time.Time
 	obsoleteFiles    map[uint64]time.Time // The files that the manifest no longer lists, and since when.
 }
@@ -89,7 +91,10 @@ func (s *Store) mergeInMemory(ctx context.Context) (isCheckpointDue bool, err er
 	defer s.maintenanceMutex.Unlock()
 	ctx, request := admission.Start(ctx, admission.Flush, "") // Unmerged segments slow every investigation.
 	defer request.Finish()
-	s.deleteObsoleteFiles()
+	if time.Now().After(s.nextFileSweep) {
+		s.nextFileSweep = time.Now().Add(fileSweepInterval)
+		s.deleteObsoleteFiles(2 * fileSweepInterval)
+	}
 	s.limitStreams(ctx)
 	return time.Now().After(s.nextCheckpoint) || s.isCheckpointRequested.Load(), s.mergeDeltas(ctx)
 }

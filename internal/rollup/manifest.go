@@ -106,10 +106,22 @@ func (s *Store) markObsoleteFiles(states []replicaState) error {
 	return err
 }
 
-// deleteObsoleteFiles deletes the files that no view can have any longer. The next checkpoint finds those that remain.
-func (s *Store) deleteObsoleteFiles() {
+// deleteObsoleteFiles deletes the files that neither the manifest nor a view has had for minAge. A read that still has
+// such a view finds the file damaged, and plans again. The next checkpoint finds the files that remain.
+func (s *Store) deleteObsoleteFiles(minAge time.Duration) {
+	if len(s.obsoleteFiles) == 0 {
+		return
+	}
+	now := time.Now()
+	for _, r := range s.listReplicas() {
+		for _, fileID := range r.listViewedFiles() {
+			if _, isObsolete := s.obsoleteFiles[fileID]; isObsolete {
+				s.obsoleteFiles[fileID] = now
+			}
+		}
+	}
 	for fileID, since := range s.obsoleteFiles {
-		if time.Since(since) > 2*maxViewLifetime {
+		if now.Sub(since) > minAge {
 			_ = s.directory.DeleteFile(fileID)
 			delete(s.obsoleteFiles, fileID)
 		}

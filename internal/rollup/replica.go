@@ -206,6 +206,22 @@ func (r *replica) forgetViews(deadline time.Time) (retainedBytes int64) {
 	return retainedBytes
 }
 
+// listViewedFiles returns the IDs of the files of all views, with repetitions.
+func (r *replica) listViewedFiles() (fileIDs []uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var previous segment.List
+	for _, next := range r.views {
+		for index, stored := range next.segments {
+			if (index >= len(previous) || previous[index] != stored) && stored.IsFile() {
+				fileIDs = append(fileIDs, stored.FileID)
+			}
+		}
+		previous = next.segments
+	}
+	return fileIDs
+}
+
 // replaceSegments substitutes outputs for inputs, if the newest view still has those.
 func (r *replica) replaceSegments(inputs segment.List, outputs ...*segment.Segment) {
 	r.mutex.Lock()

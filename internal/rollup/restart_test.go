@@ -3,6 +3,7 @@ package rollup
 import (
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,4 +108,30 @@ func TestLongStoppedNodeCopiesInsteadOfSummarizing(t *testing.T) {
 	// The copied cells have the rows of the epoch after snapshot.
 	grid := summary.NewGrid(model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos}, summary.MinuteNanos)
 	c.verifyRead(c.stores[0], snapshot, Request{Services: testServices, Grids: summary.Grids{grid}, Tables: storedTables})
+}
+
+func TestMergedFilesAreDeletedAfterTheirViews(t *testing.T) {
+	c := newTestCluster(t, 1)
+	store := c.stores[0]
+	for range 4 {
+		c.ingestInOrder(10)
+		c.runOnAll((*Store).writeCheckpoint)
+	}
+	for _, deadline := range []time.Time{{}, time.Now()} {
+		var expected []uint64
+		for _, r := range store.listReplicas() {
+			r.forgetViews(deadline)
+			for _, retained := range r.views {
+				for _, stored := range slices.DeleteFunc(slices.Clone(retained.segments), isInMemory) {
+					expected = append(expected, stored.FileID)
+				}
+			}
+		}
+		store.deleteObsoleteFiles(0)
+		actual, err := store.directory.ListFiles()
+		expected = slices.Compact(slices.Sorted(slices.Values(expected)))
+		if err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("file_count=%d error=%v, expected the %d files of the views", len(actual), err, len(expected))
+		}
+	}
 }
