@@ -247,3 +247,15 @@ func TestABacklogConfirmsThatASilentConsumerIsDown(t *testing.T) {
 	}
 	checkSummary(t, fleet.analyzeRows(t, fleet.newRequest("")), report.VerdictCauseFound, "mailer is unavailable")
 }
+
+func TestAFullReleaseIsNamedInAWindowThatStartsAfterIt(t *testing.T) {
+	fleet := testFleet{
+		instrumentation: peerNames, window: 5 * testWindow, signals: []model.Signal{model.Traces},
+		getVersion: rollOut("tax", hostsPerService, 0), applyFault: failWhen(isService("tax")),
+	}
+	result := fleet.analyze(t, Request{
+		Baseline: report.NewWindow(model.TimeRange{Start: testStart, End: testStart + 2*minute}),
+		Current:  report.NewWindow(model.TimeRange{Start: fleet.getEnd() - 2*minute, End: fleet.getEnd()}),
+	})
+	checkCauses(t, result, "tax release map[service.version:v2]")
+}

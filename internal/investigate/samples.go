@@ -36,7 +36,7 @@ func (a *analysis) contrastRecords(
 		return contrast, nil
 	}
 	trail := candidate.Trails[0]
-	contrast, err := a.contrastSpans(ctx, candidate, trail.ListServices())
+	contrast, err := a.contrastSpans(ctx, candidate, trail.ListServices(), 1)
 	if err != nil || len(contrast.Separators) > 0 || candidate.IsProvisional() {
 		return contrast, err
 	}
@@ -47,8 +47,8 @@ func (a *analysis) contrastRecords(
 	var wider attribution.Contrast
 	if trail.Type == localize.OriginCall && trail.Kind == detect.Failures {
 		wider, err = a.contrastReceivers(ctx, candidate)
-	} else if callers := a.scope.SelectCallers(candidate); trail.Type == localize.OriginOwn && len(callers) > 0 {
-		wider, err = a.contrastSpans(ctx, candidate, append(trail.ListServices(), callers...))
+	} else if callers := a.scope.SelectCallers(candidate); trail.Type == localize.OriginOwn {
+		wider, err = a.contrastSpans(ctx, candidate, append(trail.ListServices(), callers...), 4)
 	}
 	contrast.Separators = wider.Separators
 	return contrast, err
@@ -75,12 +75,12 @@ func (a *analysis) contrastReceivers(ctx context.Context, candidate *localize.Ca
 
 // contrastSpans compares the spans of the origin of candidate, in a sample of the spans of services.
 func (a *analysis) contrastSpans(
-	ctx context.Context, candidate *localize.Candidate, services []string,
+	ctx context.Context, candidate *localize.Candidate, services []string, sizeFactor float64,
 ) (attribution.Contrast, error) {
 	symptom := candidate.GetSymptom()
 	rate := a.scope.SumRates(model.Traces, services...)
 	const neededBadCount, minSpanCount = 80, 1000
-	spanCount := min(max(minSpanCount, rate*neededBadCount/symptom.BadRate), contrastSampleSize)
+	spanCount := sizeFactor * min(max(minSpanCount, rate*neededBadCount/symptom.BadRate), contrastSampleSize)
 	windows, seconds := a.scope.SelectSampleWindows(symptom, rate, spanCount, services...), spanCount/rate
 	task := contrastTask{
 		selectSample(services, windows, [2]float64{seconds, seconds}), localize.DescribeFault(candidate.Trails),

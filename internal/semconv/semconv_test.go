@@ -186,3 +186,14 @@ func TestFunctionsOfRowsDoNotAllocate(t *testing.T) {
 		t.Errorf("allocation_count=%v, expected 0", allocationCount)
 	}
 }
+
+func TestIsSameProduct(t *testing.T) {
+	for names, expected := range map[[2]string]bool{
+		{"postgresql", "postgres"}: true, {"redis", "redis_exporter"}: true, {"redis", "redis"}: false,
+		{"redis", "redis-cache"}: false,
+	} {
+		if actual := IsSameProduct(names[0], names[1]); actual != expected {
+			t.Errorf("IsSameProduct(%q) = %t, expected %t", names, actual, expected)
+		}
+	}
+}

@@ -202,6 +202,15 @@ func MatchService(peer string, kind PeerKind, isService func(name string) bool) 
 	return ""
 }
 
+// IsSameProduct reports whether two different names are the usual ones of one database in spans and as the job of its
+// exporter, such as postgresql and postgres-exporter.
+func IsSameProduct(first, second string) bool {
+	getProduct := func(name string) string {
+		return strings.Replace(parseName(name).trimSuffix("exporter").String(), "postgresql", "postgres", 1)
+	}
+	return parseName(first) != parseName(second) && getProduct(first) == getProduct(second)
+}
+
 // GetSamplingWeight returns the number of spans that a span with the W3C traceState represents, which OpenTelemetry
 // calls its adjusted count. It is 1 unless the entry ot has a valid rejection threshold th, or the older exponent p.
 func GetSamplingWeight(traceState []byte) float64 {

@@ -140,6 +140,9 @@ func (d *Diagnosis) applyRollout(scope *localize.Scope, contrast Contrast) bool 
 	// A fault shows within maxDelay of the first instance that has it, and its onset is known within maxLead.
 	const maxDelay, maxLead = int64(30 * time.Second), int64(20 * time.Second)
 	onset := scope.Timeline.Cells[d.GetSymptom().Cells.First]
+	if healthy := d.GetSymptom().BeforeOnset; !d.GetSymptom().HasOnset && !healthy.IsEmpty() {
+		onset = model.TimeRange{Start: healthy.End, End: healthy.End + maxDelay} // It precedes the current window.
+	}
 	for _, rollout := range listRollouts(scope, d.Service) {
 		// The harm of a gradual rollout grows with it, unless its first instances have shown that the version is
 		// healthy.

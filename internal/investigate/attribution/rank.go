@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // minRelativeScore is the share of a stronger cause's score below which one with the same callers is a side effect.
@@ -51,7 +52,7 @@ func (d *Diagnosis) isDeadlineOf(other *Diagnosis) bool {
 
 // isSameCause reports whether both name one service and kind, or one attribute value in services with a common caller.
 func (d *Diagnosis) isSameCause(scope *localize.Scope, other *Diagnosis) bool {
-	if d.Service == other.Service && d.Kind == other.Kind {
+	if d.Service == other.Service && d.Kind == other.Kind || semconv.IsSameProduct(d.Service, other.Service) {
 		return true
 	}
 	isEqual := func(first, second *Separator) bool {
@@ -70,7 +71,8 @@ func (d *Diagnosis) isRelated(scope *localize.Scope, other *Diagnosis) bool {
 }
 
 func (d *Diagnosis) isSideEffect(scope *localize.Scope, stronger *Diagnosis) bool {
-	return d.Separator == nil && !d.isClear && d.Score < minRelativeScore*stronger.Score && d.isRelated(scope, stronger)
+	isWeak := d.Separator == nil && (!d.isClear || !d.Links[0].IsSignificant())
+	return isWeak && d.Score < minRelativeScore*stronger.Score && d.isRelated(scope, stronger)
 }
 
 // mergeDiagnoses returns the deeper of two diagnoses of one cause, with the symptoms of both and the higher score.

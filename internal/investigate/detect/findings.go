@@ -81,10 +81,13 @@ func (f *Findings) AdoptOnsets(
 ) {
 	for _, changes := range [...][]Symptom{f.Symptoms, f.Observations} {
 		for index, change := range changes {
+			maxZ := 0.0
 			for _, other := range slices.Concat(adjacent.Symptoms, adjacent.Observations) {
 				offset := time.Duration(timeline.GetTimes(change.Cells).Start - adjacentTimeline.GetTimes(other.Cells).Start)
-				if other.Kind == change.Kind && other.HasOnset && offset.Abs() <= minAbsence {
-					changes[index].HasOnset = true
+				// Noise can delay the onset of a sparse series, so the clearest one decides.
+				if other.Kind == change.Kind && other.Z > maxZ {
+					changes[index].HasOnset = change.HasOnset || other.HasOnset && offset.Abs() <= minAbsence
+					maxZ = other.Z
 				}
 				if other.HasOnset && other.hasSameSeries(&change) && offset >= -minAbsence {
 					other.BaselineCells.First = max(other.BaselineCells.First, other.FirstAdjacentCell)

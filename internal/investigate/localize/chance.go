@@ -18,6 +18,8 @@ const (
 	maxWeakSpanCount = 5000
 	// rolloutFactor is the prior of a version's series, of which a scope has far fewer than of the others.
 	rolloutFactor = 4.0 / 3
+	// hostDeviance is what the worst of a dozen hosts has by chance.
+	hostDeviance = 5
 	// steadyDeviance is the prior of the kinds other than burstyKinds, whose tests overstate the variance.
 	steadyDeviance = 6
 )
@@ -28,9 +30,9 @@ var burstyKinds = []detect.Kind{detect.Failures, detect.Rejections, detect.Error
 // logarithm of the number of services and of possible onsets, so that each investigation has about the same probability
 // of a false cause. The slope exceeds the normal distribution's 2, because real failures come in bursts.
 func (s *Scope) computeMinDeviance() float64 {
-	const intercept, slope = 6, 3.5
+	const intercept, slope, minServiceCount = 6, 3.5, 5
 	onsetCount := len(s.Timeline.Cells) - s.Timeline.CurrentStart
-	return intercept + slope*math.Log(float64(len(s.Services)*onsetCount))
+	return intercept + slope*math.Log(float64(max(len(s.Services), minServiceCount)*onsetCount))
 }
 
 // getDeviance returns the evidence for symptom. It is infinite unless symptom counts events that also occur by chance.
@@ -40,6 +42,8 @@ func getDeviance(symptom *detect.Symptom) float64 {
 		return math.Inf(1)
 	case symptom.Version != "":
 		return symptom.Z * symptom.Z * rolloutFactor
+	case symptom.Host != "" && symptom.Kind == detect.Failures:
+		return symptom.Z*symptom.Z - hostDeviance
 	case symptom.IsSignificant() && !slices.Contains(burstyKinds, symptom.Kind):
 		return symptom.Z*symptom.Z + steadyDeviance
 	default:

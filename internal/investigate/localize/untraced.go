@@ -161,7 +161,7 @@ func (l *localizer) findExplanation(symptom *detect.Symptom, callees []string) (
 			case name != symptom.Service:
 			case symptom.Peer != "" && symptom.Peer != other.Peer:
 				continue
-			case other.Signal == model.Traces && symptom.Signal != model.Traces:
+			case other.Signal == model.Traces && (symptom.Signal != model.Traces || symptom.Kind == detect.Lag):
 				rank++
 			case !other.IsOutbound || symptom.IsOutbound:
 				continue
