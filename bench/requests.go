@@ -40,6 +40,8 @@ type requestGenerator struct {
 	services         []string // In descending popularity.
 	affectedServices []string // Those with an injected cause in their scope.
 	expectedCauses   map[string][]loadgen.Cause
+	// optionalCauses are the faulty dependencies that only nearly idle services of a scope call.
+	optionalCauses map[string][]loadgen.Cause
 
 	mutex      sync.Mutex
 	random     *rand.Rand
@@ -48,24 +50,31 @@ type requestGenerator struct {
 
 func newRequestGenerator(load *workload) *requestGenerator {
 	g := &requestGenerator{
-		workload: load, expectedCauses: map[string][]loadgen.Cause{},
+		workload: load, expectedCauses: map[string][]loadgen.Cause{}, optionalCauses: map[string][]loadgen.Cause{},
 		// Successive runs against one cluster must not repeat their requests.
 		random: rand.New(rand.NewPCG(load.config.Seed, uint64(time.Now().UnixNano()))),
 	}
-	dependencies := map[string][]string{}
+	servicesByName := map[string]loadgen.ServiceInfo{}
 	for _, service := range load.fleet.ListServices() {
-		g.services, dependencies[service.Name] = append(g.services, service.Name), service.Dependencies
+		g.services, servicesByName[service.Name] = append(g.services, service.Name), service
 	}
 	g.random.Shuffle(len(g.services), func(a, b int) { g.services[a], g.services[b] = g.services[b], g.services[a] })
 	g.popularity = rand.NewZipf(g.random, zipfExponent, zipfOffset, uint64(len(g.services)-1))
 	for _, service := range append([]string{""}, g.services...) {
 		scope := load.fleet.ListScope(service)
+		var rarelyCalled []string
 		for _, name := range scope {
-			scope = append(scope, dependencies[name]...)
+			if caller := servicesByName[name]; caller.RequestRate >= minIncidentRequestRate {
+				scope = append(scope, caller.Dependencies...)
+			} else {
+				rarelyCalled = append(rarelyCalled, caller.Dependencies...)
+			}
 		}
 		for _, incident := range load.incidents {
 			if cause := incident.Causes[0]; service == "" || slices.Contains(scope, cause.Service) {
 				g.expectedCauses[service] = append(g.expectedCauses[service], cause)
+			} else if slices.Contains(rarelyCalled, cause.Service) {
+				g.optionalCauses[service] = append(g.optionalCauses[service], cause)
 			}
 		}
 		if service != "" && len(g.expectedCauses[service]) > 0 {
@@ -148,7 +157,8 @@ func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, resu
 	var unexpectedCauses []string
 	for _, reportedCause := range result.Causes {
 		hasService := func(cause loadgen.Cause) bool { return cause.Service == reportedCause.Service }
-		if !slices.ContainsFunc(expected, hasService) || slices.ContainsFunc(missing, hasService) {
+		isOptional := slices.ContainsFunc(g.optionalCauses[request.Service], hasService)
+		if !isOptional && !slices.ContainsFunc(expected, hasService) || slices.ContainsFunc(missing, hasService) {
 			unexpectedCauses = append(unexpectedCauses,
 				fmt.Sprintf("%s in %s: %s", reportedCause.Kind, reportedCause.Service, reportedCause.Summary))
 		}
