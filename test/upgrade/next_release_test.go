@@ -31,9 +31,9 @@ var nextReleaseEdits = map[string][][2]string{
 			return append([]byte{0xff}, wire.Marshal(c)...)
 		}
 		return wire.Marshal(c)`},
-		{"restored := newContents()", `if encoded[0] == 0xff { println("` + newFormatMessage + `")
+		{"restoredContents := newContents()", `if encoded[0] == 0xff { println("` + newFormatMessage + `")
 			encoded = encoded[1:] }
-		restored := newContents()`},
+		restoredContents := newContents()`},
 	},
 
 	// A query rule: default limits are higher by 20.
