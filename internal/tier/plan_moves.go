@@ -3,6 +3,7 @@ package tier
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	underloadedFraction = 0.75
 	// A part is not rebalanced if it leaves its tier within minRebalancedResidency.
 	minRebalancedResidency = 10 * time.Minute
+	// maxAgeJitter is about the interval between two merges, whose outputs all reach a tier's age at once.
+	maxAgeJitter = time.Minute
 )
 
 var coldTargets = []catalog.Location{{Tier: model.Cold}}
@@ -67,6 +70,16 @@ func (p *pass) getRequiredTier(entry *catalog.Part, policy agePolicy) model.Tier
 	return max(entry.GetTier(), policy.getTier(entry.Times))
 }
 
+// getAgeJitter returns how much later than its age requires a large part moves, so that moves have a steady rate.
+func (p *pass) getAgeJitter(entry *catalog.Part) time.Duration {
+	if len(p.compactions) > 0 || entry.SizeBytes < p.options.TargetPartBytes/4 {
+		return 0
+	}
+	// Multiples of the golden ratio spread any run of consecutive IDs evenly.
+	_, fraction := math.Modf(float64(uint16(entry.ID)) * math.Phi)
+	return time.Duration(fraction * float64(min(maxAgeJitter, p.policy.ShortestAge/windowsPerAge)))
+}
+
 // planRequiredMove restores the copies of a part that are on lost or draining nodes, or in the wrong tier.
 func (p *pass) planRequiredMove(entry *catalog.Part) {
 	var keptArray [copyCount]catalog.Location
@@ -81,7 +94,9 @@ func (p *pass) planRequiredMove(entry *catalog.Part) {
 	}
 	request := placementRequest{tier: entry.GetTier(), sizeBytes: entry.SizeBytes, maxLoad: fullFraction}
 	var cause reason
-	switch requiredTier := p.getRequiredTier(entry, p.policy); {
+	policy := p.policy
+	policy.NowNanos -= int64(p.getAgeJitter(entry))
+	switch requiredTier := p.getRequiredTier(entry, policy); {
 	case durableCount < copyCount:
 		cause, request.kept = reasonRepair, slices.Clone(keptLocations)
 	case len(keptLocations) < copyCount:

@@ -2,6 +2,7 @@ package tier
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,5 +96,19 @@ func TestCompactionCoversTheOutputOfARunningMerge(t *testing.T) {
 		if actual := current.coversPart(entry); actual != expected {
 			t.Errorf("coversPart is %t for FirstRowEpoch=%d, expected %t", actual, firstRowEpoch, expected)
 		}
+	}
+}
+
+func TestLargePartsOfOneMergeMoveAtASteadyRate(t *testing.T) {
+	const partCount, intervalCount = 60, 6
+	mover := &Mover{options: MoverOptions{TargetPartBytes: 128 << 20}}
+	current := pass{planner: &planner{Mover: mover}, policy: agePolicy{ShortestAge: time.Hour}}
+	var moveCounts [intervalCount]int
+	for index := range model.PartID(partCount) {
+		jitter := current.getAgeJitter(&catalog.Part{ID: 1<<50 + index, SizeBytes: 100 << 20})
+		moveCounts[jitter*intervalCount/maxAgeJitter]++
+	}
+	if slices.Max(moveCounts[:]) > partCount/intervalCount+2 {
+		t.Errorf("moves per interval=%v, expected about %d each", moveCounts, partCount/intervalCount)
 	}
 }
