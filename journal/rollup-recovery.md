@@ -21,6 +21,8 @@ request scanned the cold baseline for itself, and their rebuild, at merge priori
 A read of single services still scans only their rows, now with one scan for adjacent grids. A read also combines its epoch's view with the newest one.
 That broke count queries for five minutes, because they clipped their range to the first view's extent. The random histories found it.
 
+With both, the first round took 15.5 CPU-s and no row scan; the next took 9.4. That build also has a cheaper health screen.
+
 ## Restarts
 
 Even a clean restart forgot the newest point of each counter, so the next point of every service made a gap. A crash also lost up to 2 minutes of cells.
@@ -42,6 +44,9 @@ Five nodes on 6 vCPUs at 1/100 of the load, with ten fleet-wide requests every 3
 
 The builds differ in other changes too; their CPU time before the restart was equal.
 
+The first version synced nothing, on the assumption that a rename orders the data before it. Nine of nine power losses left a damaged manifest, and all
+rollups were rebuilt. A checkpoint now syncs its new files and the manifest, and the journal is synced every 3 s.
+
 A review found a wrong answer that predates this work. A replica that attached to the very next epoch put its gaps on the older epoch's view, and their
 rebuild added the newer rows to that snapshot. I had read the same lines and judged them merely conservative. The random histories now stall sealing.
 
@@ -57,6 +62,10 @@ Five nodes on 6 vCPUs with 30,000 rows a second in each shard. SIGSTOP silences 
 | Balance | The busiest of 24 nodes owned 30.7 of 512 partitions, and of 100 nodes 11.7 (means of 50 draws). | Swapping owners with standbys gives 22 and 6, and moves no data. |
 
 A read of raw unflushed rows still waits until the successor has decoded the memtable on one core, about 1 s here.
+
+At full load (488e7ec), the p99 of successive 20 s after a machine was destroyed was 6.0, 3.1, and then 1.2 to 3.9 s. No read needed rows in place of
+rollups, and the new standbys were complete within 20 s of their assignment. In the first seconds, 237 batches waited for slots ahead of 87 investigation
+tasks. Two of the three later peaks coincide with bursts of moves to the cold tier.
 
 ## Long windows and cold baselines
 
@@ -92,5 +101,4 @@ ingest takes 33 of the 45 cores that the machines leave, and without rollups the
 
 ## Not done
 
-- Nothing is synced. After a power loss of both replicas, the cells of the files that the kernel had not written are rebuilt from rows.
 - A rebuild from rows, as after an upgrade, still scans once for each owner.

@@ -21,8 +21,8 @@ import (
 
 const journalPrefix = "journal-"
 
-// journal stores each advance since the last checkpoint, so that a restart repeats it without reading rows. It does not
-// sync, because a lost record only causes a catch-up or a gap. It is safe for concurrent use.
+// journal stores each advance since the last checkpoint, so that a restart repeats it without reading rows. A lost
+// record only causes a catch-up or a gap. It is safe for concurrent use.
 type journal struct {
 	directory string
 
@@ -79,6 +79,8 @@ func (j *journal) appendRecord(record *advance) (err error) {
 	}
 	return err
 }
+
+func (j *journal) syncFiles(ctx context.Context) error { return syncPaths(ctx, j.listFiles()) }
 
 func (j *journal) close() {
 	j.mutex.Lock()

@@ -33,6 +33,7 @@ type maintenanceState struct {
 	nextCheckpoint   time.Time
 	nextFileSweep    time.Time
 	nextStreamSweep  time.Time
+	isFileSynced     map[uint64]bool      // True for the files of the last manifest that this process wrote.
 	obsoleteFiles    map[uint64]time.Time // The files that the manifest no longer lists, and since when.
 }
 
@@ -190,7 +191,7 @@ func (s *Store) writeCheckpoint(ctx context.Context) error {
 		return nil
 	})
 	if err == nil {
-		err = s.writeManifest(states)
+		err = s.writeManifest(ctx, states)
 	} else if ctx.Err() != nil {
 		return err
 	}

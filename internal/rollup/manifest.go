@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -75,17 +77,45 @@ func (s *Store) captureState(r *replica) (replicaState, segment.List) {
 	return state, segments
 }
 
-// writeManifest does not sync: an older or damaged manifest only causes a rebuild.
-func (s *Store) writeManifest(states []replicaState) error {
+// writeManifest durably replaces the manifest, after the files that it lists. A power loss thus keeps a checkpoint.
+func (s *Store) writeManifest(ctx context.Context, states []replicaState) error {
 	encoded := appendChecksum(wire.Marshal(manifest{formatVersion, s.self.ID, *s.floors.Load(), states}))
 	path := filepath.Join(s.options.Directory, manifestName)
 	if err := os.WriteFile(path+".tmp", encoded, 0o600); err != nil {
 		return err
 	}
+	paths, isListed := []string{s.options.Directory, path + ".tmp"}, map[uint64]bool{}
+	for _, state := range states {
+		for _, file := range state.Files {
+			isListed[file.FileID] = true
+			if !s.isFileSynced[file.FileID] {
+				paths = append(paths, s.directory.GetPath(file.FileID))
+			}
+		}
+	}
+	if err := syncPaths(ctx, paths); err != nil {
+		return err
+	}
 	if err := os.Rename(path+".tmp", path); err != nil {
 		return err
 	}
+	if err := fileutil.SyncDirectory(s.options.Directory); err != nil {
+		return err
+	}
+	s.isFileSynced = isListed
 	return s.markObsoleteFiles(states)
+}
+
+// syncPaths syncs files and directories concurrently, so that they share the commits of the file system. It skips
+// missing ones.
+func syncPaths(ctx context.Context, paths []string) error {
+	const concurrency = 16
+	return admission.ForEach(ctx, len(paths), concurrency, func(_ context.Context, index int) error {
+		if err := fileutil.SyncDirectory(paths[index]); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
 }
 
 func (s *Store) markObsoleteFiles(states []replicaState) error {

@@ -65,6 +65,7 @@ const (
 	followInterval      = time.Second
 	placementInterval   = 500 * time.Millisecond
 	maintenanceInterval = time.Second
+	journalSyncInterval = 3 * time.Second
 	rebuildInterval     = 2 * time.Second
 )
 
@@ -140,6 +141,7 @@ func (s *Store) Run(ctx context.Context) {
 	tasks.Go(func() { s.repeatTask(ctx, "follow", followInterval, s.followRequests, s.followEpochs) })
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
+	tasks.Go(func() { s.repeatTask(ctx, "sync", journalSyncInterval, nil, s.journal.syncFiles) })
 	tasks.Wait()
 	const checkpointTimeout = 3 * time.Second
 	checkpointContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)

@@ -60,7 +60,8 @@ func NewDirectory(path string, cacheBytes int64) *Directory {
 // ClearCache forgets the indexes of all files.
 func (d *Directory) ClearCache() { d.files.Clear() }
 
-func (d *Directory) getPath(fileID uint64) string {
+// GetPath returns the path of a file.
+func (d *Directory) GetPath(fileID uint64) string {
 	return filepath.Join(d.path, fmt.Sprintf("%016x%s", fileID, fileSuffix))
 }
 
@@ -83,11 +84,11 @@ func (d *Directory) ListFiles() (fileIDs []uint64, err error) {
 // DeleteFile deletes a file.
 func (d *Directory) DeleteFile(fileID uint64) error {
 	d.files.Remove(fileID)
-	return os.Remove(d.getPath(fileID))
+	return os.Remove(d.GetPath(fileID))
 }
 
 // WriteFiles stores a result of List.Merge with IsForFile, as one file for each element of FileLayers that it has. It
-// does not sync, because a damaged file is rebuilt.
+// does not sync.
 func (d *Directory) WriteFiles(source *Segment) (files List, err error) {
 	for _, layers := range FileLayers {
 		if selected := source.selectLayers(layers); len(selected.Extents) > 0 {
@@ -136,7 +137,7 @@ func (d *Directory) writeFile(source *Segment) (*Segment, error) {
 	if err := os.MkdirAll(d.path, 0o700); err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(d.getPath(description.FileID), data, 0o600); err != nil {
+	if err := os.WriteFile(d.GetPath(description.FileID), data, 0o600); err != nil {
 		return nil, errors.Join(err, d.DeleteFile(description.FileID))
 	}
 	return d.GetSegment(description), nil
@@ -150,7 +151,7 @@ func updateMinimum[Key comparable](minima map[Key]int64, key Key, value int64) {
 
 func (s *Segment) openFile(ctx context.Context) (*openedFile, error) {
 	return s.directory.files.GetOrCompute(ctx, s.FileID, func(context.Context) (*openedFile, int64, error) {
-		file, err := os.Open(s.directory.getPath(s.FileID))
+		file, err := os.Open(s.directory.GetPath(s.FileID))
 		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
 			return nil, 0, model.Errorf(model.CodeUnavailable, "open a rollup file: %v", err)
 		} else if err != nil {
