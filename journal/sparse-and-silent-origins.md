@@ -11,6 +11,8 @@ Behind gateways, 28 to 89 of 200 answers were inconclusive. The guess was the 15
 | Three minutes without an empty 15 s slot made an origin regular, and a pause of 35 s was then a lag | At a rate that fills 90% of the slots, that happens by chance to about 1 in 300 | A pause lags only if its probability is under 1e-8, by the rule of succession on bitmaps of slots and of seconds |
 | An SDK lost one metric export | A recorded rolling restart, in 2 of 96 answers | One lost collection is not yet due |
 
+A live fleet of 1,000 services on 3,000 hosts behind 50 simulated gateways, with a span and a log line per host every 4 s, then got `no_anomaly` in 189 of 189 default investigations.
+
 Letting a host with only one sparse signal stay idle for four times its longest interval was tried. It covered a host that had been silent for 12 minutes,
 so the limit stays at one interval and 2 minutes.
 
