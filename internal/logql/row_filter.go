@@ -46,7 +46,7 @@ func newRowFilter(filters []*syntax.LabelFilter) (func(context.Context, *block.B
 		}
 		memo, reader := newRowMemo[struct{ isKnown, isKept bool }](source), newLineReader(source, &logPipeline.demand)
 		defer memo.release()
-		kept := rows[:0]
+		keptRows := rows[:0]
 		for position, row := range rows {
 			result := memo.getValue(position)
 			if !result.isKnown {
@@ -54,10 +54,10 @@ func newRowFilter(filters []*syntax.LabelFilter) (func(context.Context, *block.B
 				result.isKnown, result.isKept = true, logPipeline.process(reader.readLine(position))
 			}
 			if result.isKept {
-				kept = append(kept, row)
+				keptRows = append(keptRows, row)
 			}
 		}
-		return kept
+		return keptRows
 	}, append(logPipeline.demand.listColumns(), block.ColumnOrigin)
 }
 
