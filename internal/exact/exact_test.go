@@ -52,13 +52,13 @@ func TestPrefixSumsEqualRationalSums(t *testing.T) {
 				expected.Add(&expected, new(big.Rat).SetFloat64(value))
 			}
 		}
-		scale, found := FindScale(floats)
+		scale, exists := FindScale(floats)
 		start := Fixed{}.Add(floats[:first], scale)
 		var sum Sum
 		sum.AddDifference(start, start.Add(floats[first:], scale), scale)
-		if rounded, _ := expected.Float64(); !found || sum.GetQuotient(1) != rounded {
-			t.Fatalf("floats=%x from %d: found=%t sum=%v, expected %v", floats, first, found, sum.GetQuotient(1),
-				rounded)
+		if roundedValue, _ := expected.Float64(); !exists || sum.GetQuotient(1) != roundedValue {
+			t.Fatalf("floats=%x from %d: found=%t sum=%v, expected %v", floats, first, exists, sum.GetQuotient(1),
+				roundedValue)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func splitFloat(valueBits int64) (position int, mantissa uint64) {
 
 // FindScale returns a Scale in which every sum of floats, which are IEEE 754 bits, is a Fixed. There is none if a value
 // is not finite, or if their magnitudes differ too much.
-func FindScale(floats []int64) (scale Scale, found bool) {
+func FindScale(floats []int64) (scale Scale, exists bool) {
 	var greatest uint64
 	leastMinusOne := uint64(math.MaxUint64) // Zero wraps around, and so does not count.
 	for _, valueBits := range floats {

@@ -187,8 +187,8 @@ func (s *Sum) GetQuotient(divisor uint64) float64 {
 		return float64(value) / float64(divisor)
 	}
 	if divisor == 1 {
-		if rounded, ok := s.roundFloats(); ok {
-			return rounded
+		if roundedValue, ok := s.roundFloats(); ok {
+			return roundedValue
 		}
 	}
 	var total, limb big.Int
@@ -211,7 +211,7 @@ func (s *Sum) GetQuotient(divisor uint64) float64 {
 }
 
 // roundFloats is GetQuotient(1) without an allocation, for a positive sum of floats whose result is not subnormal.
-func (s *Sum) roundFloats() (rounded float64, ok bool) {
+func (s *Sum) roundFloats() (roundedValue float64, ok bool) {
 	var buffer [2 + maxLimbCount + 1]uint32
 	digits, carry := buffer[:2], int64(0) // Two zeros, so that there are three digits from any other down.
 	for _, limb := range s.limbs {
