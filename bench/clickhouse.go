@@ -168,11 +168,11 @@ func roundTimes(times model.TimeRange, step time.Duration) model.TimeRange {
 func (c clickHouse) listWindowQueries(scope []string, times model.TimeRange) []checkedQuery {
 	inScope := "1"
 	if len(scope) > 0 {
-		var quoted []string
+		var quotedValues []string
 		for _, service := range scope {
-			quoted = append(quoted, quoteSQL(service))
+			quotedValues = append(quotedValues, quoteSQL(service))
 		}
-		inScope = "service IN (" + strings.Join(quoted, ", ") + ")"
+		inScope = "service IN (" + strings.Join(quotedValues, ", ") + ")"
 	}
 	fine, coarse := roundTimes(times, 10*time.Second), roundTimes(times, time.Minute)
 	start, end, innerStart, innerEnd := fine.Start/1e9, fine.End/1e9, (fine.Start/1e9+59)/60*60, coarse.End/1e9
