@@ -51,11 +51,7 @@ func (e *columnEncoder) appendChunk(data []byte, info *ColumnInfo, rowCount int)
 	stored := e.pages
 	if !info.layout.isPacked() {
 		for index := firstPage; index < len(e.pages); index++ {
-			compress := pack.Compress
-			if index == 1 && (info.layout == layoutDictionary || info.layout == layoutDelta && !info.Type.HasDictionary()) {
-				compress = pack.CompressCodes
-			}
-			e.stored[index] = compress(e.stored[index][:0], e.pages[index])
+			e.stored[index] = pack.Compress(e.stored[index][:0], e.pages[index])
 		}
 		stored = e.stored
 	}

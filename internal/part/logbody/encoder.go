@@ -108,12 +108,8 @@ func (e *Encoder) appendStreams(buffer []byte) []byte {
 	var totals []byte
 	totals = binary.AppendUvarint(binary.AppendUvarint(totals, uint64(e.templateCount)), uint64(e.textBytes))
 	e.streams[streamControl] = slices.Insert(e.streams[streamControl], 0, totals...)
-	for index, stream := range e.streams[:streamBits] {
-		if index == streamTemplates || index == streamCodes {
-			buffer = pack.AppendCompressedCodes(buffer, stream)
-		} else {
-			buffer = pack.AppendCompressed(buffer, stream)
-		}
+	for _, stream := range e.streams[:streamBits] {
+		buffer = pack.AppendCompressed(buffer, stream)
 	}
 	return pack.AppendUncompressed(buffer, e.streams[streamBits])
 }

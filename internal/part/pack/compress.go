@@ -61,22 +61,14 @@ func Decompress(buffer, frame []byte, sizeBytes int) ([]byte, error) {
 }
 
 // AppendCompressed appends data with its length, compressed if that is worthwhile.
-func AppendCompressed(buffer, data []byte) []byte { return appendWithCompressor(buffer, data, Compress) }
-
-// AppendCompressedCodes is AppendCompressed with CompressCodes.
-func AppendCompressedCodes(buffer, data []byte) []byte {
-	return appendWithCompressor(buffer, data, CompressCodes)
-}
-
-func appendWithCompressor(buffer, data []byte, compress func(buffer, data []byte) []byte) []byte {
+func AppendCompressed(buffer, data []byte) []byte {
 	if len(data) < minCompressedBytes {
 		return AppendUncompressed(buffer, data)
 	}
 	extended := append(binary.AppendUvarint(buffer, uint64(len(data))), 1, 0, 0, 0, 0)
 	start := len(extended)
 	// A gain below 2% does not pay for decompression.
-	extended = compress(extended, data)
-	if len(extended)-start+4 >= len(data)-len(data)/50 {
+	if extended = Compress(extended, data); len(extended)-start+4 >= len(data)-len(data)/50 {
 		return AppendUncompressed(extended[:len(buffer)], data)
 	}
 	binary.LittleEndian.PutUint32(extended[start-4:], uint32(len(extended)-start))
