@@ -40,7 +40,9 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 			return nil, err
 		}
 		hasSlot = true
-		if batch, err = s.decode(ctx, ticket, routed); err == nil {
+		batch, err = s.options.Shards.DecodeInGroup(routed.Shard, *stream, s.options.Clock.GetTime().UnixNano(),
+			func() (*shard.Batch, error) { return s.decode(ctx, ticket, routed) })
+		if err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 		}
 		return batch, err
