@@ -40,9 +40,7 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 			return nil, err
 		}
 		hasSlot = true
-		batch, err = s.options.Shards.DecodeInGroup(routed.Shard, *stream, s.options.Clock.GetTime().UnixNano(),
-			func() (*shard.Batch, error) { return s.decode(ctx, ticket, routed) })
-		if err == nil {
+		if batch, err = s.decode(ctx, ticket, routed); err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 		}
 		return batch, err

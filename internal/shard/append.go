@@ -271,7 +271,12 @@ func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 func (a *attempt) commitLocked() (Receipt, error) {
 	leader := a.leader
 	a.batch.entry.term, a.batch.entry.checkedIndex, a.header.LateCount = leader.term, a.table.Index, a.countLateRecordsLocked()
-	proposedAt, delay := time.Now(), a.batch.proposalDelay
+	proposedAt := time.Now()
+	var delay time.Duration
+	stream := a.table.Streams[a.header.Stream]
+	if stream != nil && a.header.ReceiveTime-stream.ReceiveTime >= int64(minGroupedStreamInterval) {
+		delay = a.manager.groupCommit.computeDelay(proposedAt)
+	}
 	*a.encoded = a.batch.entry.appendTrailer(*a.encoded)
 	proposed, err := a.log.propose(*a.encoded, a.batch, delay)
 	if err != nil {

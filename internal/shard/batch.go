@@ -3,7 +3,6 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -66,8 +65,6 @@ type Batch struct {
 	sizeBytes int64
 	batchID   string
 	entry     entry
-
-	proposalDelay time.Duration // Set by DecodeInGroup.
 }
 
 // DecodeBatch decodes decompressed, which is the content of payload.Body, and derives the header and the

@@ -68,7 +68,6 @@ type Manager struct {
 	batchIndex    batchIndex
 	flushSlots    *semaphore.Weighted // Leaves processors for acknowledgements and queries.
 	groupCommit   groupCommit
-	decodeGroups  decodeGroups
 	spareBuilders spareBuilders
 	backlog       atomic.Pointer[Backlog]
 	clock         deliveryClock
