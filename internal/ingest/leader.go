@@ -42,6 +42,7 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 		hasSlot = true
 		if batch, err = s.decode(ctx, ticket, routed); err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
+			batch.IsUrgent = isInternal(stream.Tenant)
 		}
 		return batch, err
 	})

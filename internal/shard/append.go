@@ -274,7 +274,7 @@ func (a *attempt) commitLocked() (Receipt, error) {
 	proposedAt := time.Now()
 	var delay time.Duration
 	stream := a.table.Streams[a.header.Stream]
-	if stream != nil && a.header.ReceiveTime-stream.ReceiveTime >= int64(minGroupedStreamInterval) {
+	if !a.batch.IsUrgent && stream != nil && a.header.ReceiveTime-stream.ReceiveTime >= int64(minGroupedStreamInterval) {
 		delay = a.manager.groupCommit.computeDelay(proposedAt)
 	}
 	*a.encoded = a.batch.entry.appendTrailer(*a.encoded)

@@ -60,6 +60,7 @@ type Batch struct {
 	Counts Counts
 	// BeforeWait, if set, is called before each wait for another batch or for a file.
 	BeforeWait func()
+	IsUrgent   bool // It does not wait for a group commit.
 
 	records   *otlp.Batch // Belongs to the memtable once the batch applies.
 	sizeBytes int64

@@ -7,15 +7,16 @@ import (
 
 const (
 	// groupCommitInterval divides the wall clock, so that the appends of other nodes can share a follower's fsync.
-	groupCommitInterval = 20 * time.Millisecond
+	// With a commit it stays below TCP's delayed acknowledgement of 40 ms, which would add a packet to each request.
+	groupCommitInterval = 30 * time.Millisecond
 	// minGroupedStreamInterval is the time since a stream's previous batch from which a batch can be delayed.
 	minGroupedStreamInterval = 8 * groupCommitInterval
 
 	// Batches are delayed if the previous arrivalPeriod had minArrivalCount of them.
 	arrivalPeriod   = 10 * groupCommitInterval
-	minArrivalCount = 60
+	minArrivalCount = 90
 	// closedLoopPause is the time without delays after senders were found to wait for acknowledgements.
-	closedLoopPause = 10 * time.Second
+	closedLoopPause = 15 * time.Second
 )
 
 // groupCommit delays the proposals of periodic senders until the next multiple of groupCommitInterval, so that they
