@@ -28,10 +28,10 @@ import (
 // scriptSteps are the times of a metric query in a script: 10, 20 and 30 s.
 var scriptSteps = Steps{StartNanos: 10e9, IntervalNanos: 10e9, Count: 3}
 
-// TestScripts runs testdata/*.test on a memtable, on a part and on one part per line. The first paragraph of a script
+// TestScripts runs testdata/*.txt on a memtable, on a part and on one part per line. The first paragraph of a script
 // has its log lines, as "SECONDS FIELD=VALUE... | BODY". Each other one is a query and the lines of its result.
 func TestScripts(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.test")
+	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("paths=%q err=%v, expected scripts", paths, err)
 	}
