@@ -24,8 +24,8 @@ func (w *worker) aggregate(ctx context.Context) (payload []byte, err error) {
 		for index := range chunks { // A cached value costs less than starting a goroutine.
 			c := &chunks[index]
 			var cachedValue any
-			if key, isCacheable := w.getAggregateKey(c); isCacheable {
-				cachedValue = w.findCached(key)
+			if w.isCacheable(c) {
+				cachedValue = w.findCached(w.getAggregateKey(c))
 			}
 			isAdded, err := w.addCached(table, cachedValue)
 			if err := cmp.Or(err, admission.Yield(ctx)); err != nil {
@@ -68,7 +68,8 @@ func (w *worker) addCached(table *Table, cachedValue any) (isAdded bool, err err
 }
 
 func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, table *Table) error {
-	if key, isCacheable := w.getAggregateKey(c); isCacheable {
+	if w.isCacheable(c) {
+		key := w.getAggregateKey(c)
 		cachedValue, err := getOrCompute(ctx, w, key, func(ctx context.Context) (any, int64, error) {
 			if key.kind == entryPartial {
 				transient, release := c.withTransientColumns()

@@ -40,7 +40,7 @@ func (w *worker) listAggregateChunks(ctx context.Context) (selectedChunks []chun
 		chunks = chunks[len(whole.batch):]
 		members := whole.batch
 		if whole.memtable == nil && !whole.isInOneRange(w.Ranges) && whole.indexRowLimit <= rowLimit &&
-			kernel.CanIndex(maxBatchRows, whole.times) && w.recordIndexRequest(&whole) {
+			kernel.CanIndex(maxBatchRows, whole.times) && w.recordRequest(w.getAggregateKey(&whole)) {
 			if w.program.Aggregation.IsWildcard() {
 				whole.indexRowLimit = min(maxWildcardExpansion*whole.indexRowLimit, rowLimit)
 			}
@@ -54,18 +54,6 @@ func (w *worker) listAggregateChunks(ctx context.Context) (selectedChunks []chun
 		}
 	}
 	return selectedChunks, err
-}
-
-// recordIndexRequest reports whether an earlier request could have used the index of the batch of c. The first scans
-// instead, because an index costs half as much again and many shapes never recur.
-func (w *worker) recordIndexRequest(c *chunk) (isRepeated bool) {
-	key, _ := w.getAggregateKey(c)
-	key.kind = entryIndexRequest
-	if w.findCached(key) != nil {
-		return true
-	}
-	w.executor.cache.Put(key, true, cacheKeyBytes)
-	return false
 }
 
 func getLength(times model.TimeRange) float64 { return float64(times.End) - float64(times.Start) }
@@ -90,11 +78,13 @@ func takeBatch(chunks []chunk, rowLimit int) chunk {
 	return whole
 }
 
-func (w *worker) getAggregateKey(c *chunk) (key cacheKey, isCacheable bool) {
-	if c.memtable != nil || (c.batch == nil && !c.isInOneRange(w.Ranges)) {
-		return key, false
-	}
-	key = cacheKey{kind: entryGroupIndex, tenant: w.Tenant, part: c.id, mask: c.mask, computation: w.program.indexHash}
+// isCacheable reports whether c stands for a batch, or is a chunk of a part that is inside the range.
+func (w *worker) isCacheable(c *chunk) bool {
+	return c.batch != nil || (c.memtable == nil && c.isInOneRange(w.Ranges))
+}
+
+func (w *worker) getAggregateKey(c *chunk) cacheKey {
+	key := cacheKey{kind: entryGroupIndex, tenant: w.Tenant, part: c.id, mask: c.mask, computation: w.program.indexHash}
 	members := c.batch
 	if members == nil {
 		key.kind, key.computation, members = entryPartial, w.program.partialHash, []chunk{*c}
@@ -108,7 +98,7 @@ func (w *worker) getAggregateKey(c *chunk) (key cacheKey, isCacheable bool) {
 		}
 	}
 	key.variant = string(encoded)
-	return key, true
+	return key
 }
 
 // computeIndex returns nil if the index would be too large, as that of a wildcard can be.

@@ -21,7 +21,7 @@ const (
 	entryRunPoints                     // *runPoints.
 	entryPartial                       // []byte: the aggregate of a chunk that is wholly in a request's range.
 	entryGroupIndex                    // *kernel.GroupIndex: of a batch of chunks, or nil if it would be too large.
-	entryIndexRequest                  // bool: a request could have used that index.
+	entryRequest                       // bool: see recordRequest.
 	entryPayload                       // []byte: the response to a task.
 )
 
@@ -78,4 +78,15 @@ func (w *worker) findCached(key cacheKey) any {
 	}
 	value, _ := w.executor.cache.Get(key)
 	return value
+}
+
+// recordRequest reports whether an earlier request could have used the value of key. The first reads only its own range
+// instead, because a value for all ranges costs half as much again, and many requests never recur.
+func (w *worker) recordRequest(key cacheKey) (isRepeated bool) {
+	key.kind = entryRequest
+	if w.findCached(key) != nil {
+		return true
+	}
+	w.executor.cache.Put(key, true, cacheKeyBytes)
+	return false
 }

@@ -24,20 +24,23 @@ type runPoints struct {
 	runEnds []uint32 // By run: the end of its rows in points.
 }
 
-// getRunPoints returns the columns of runs, which are in ascending order. It caches those of a block that an end of the
-// range divides, because the result for that block serves no other range. Selectors of the same runs share the entry.
-func (s *runScan) getRunPoints(
-	ctx context.Context, c *chunk, columns []string, runs []block.SeriesRun,
-) (*runPoints, error) {
+func (s *runScan) getPointsKey(c *chunk, columns []string, runs []block.SeriesRun) cacheKey {
 	identity := make([]byte, 0, 8*len(runs))
 	for _, run := range runs {
 		identity = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(identity, run.FirstRow),
 			run.RowCount)
 	}
-	key := cacheKey{
+	return cacheKey{
 		kind: entryRunPoints, part: c.id, blockIndex: c.blockIndex, mask: c.mask, computation: xxh3.Hash128(identity),
 		variant: strings.Join(columns, ",") + strconv.FormatBool(s.AddColumns != nil),
 	}
+}
+
+// getRunPoints returns the columns of runs, which are in ascending order. It caches those of a block that an end of the
+// range divides, because the result for that block serves no other range. Selectors of the same runs share the entry.
+func (s *runScan) getRunPoints(
+	ctx context.Context, key cacheKey, c *chunk, columns []string, runs []block.SeriesRun,
+) (*runPoints, error) {
 	return getOrCompute(ctx, s.worker, key, func(ctx context.Context) (*runPoints, int64, error) {
 		result := &runPoints{points: new(block.Block), runEnds: make([]uint32, len(runs))}
 		err := c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {

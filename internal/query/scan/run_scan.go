@@ -167,11 +167,13 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 		rowCount += int(run.RowCount)
 	}
 	if s.SelectsSeries && !c.isInOneRange(s.Ranges) && rowCount <= maxCachedPointRows {
-		result, err := s.getRunPoints(ctx, c, columns, runs)
-		if err != nil {
-			return nil, err
+		if key := s.getPointsKey(c, columns, runs); s.recordRequest(key) {
+			result, err := s.getRunPoints(ctx, key, c, columns, runs)
+			if err != nil {
+				return nil, err
+			}
+			return s.Reduce(selection.withRuns(result.clipRuns(runs, s.Ranges[0])), result.points), nil
 		}
-		return s.Reduce(selection.withRuns(result.clipRuns(runs, s.Ranges[0])), result.points), nil
 	}
 	err = c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
 		s.statistics.Add(dispatch.CounterScannedRows, int64(points.RowCount))
