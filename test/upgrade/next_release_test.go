@@ -31,8 +31,8 @@ var nextReleaseEdits = map[string][][2]string{
 			return append([]byte{0xff}, wire.Marshal(c)...)
 		}
 		return wire.Marshal(c)`},
-		{"restoredContents := newContents()", `if encoded[0] == 0xff { println("` + newFormatMessage + `")
-			encoded = encoded[1:] }
+		{"restoredContents := newContents()", `if data[0] == 0xff { println("` + newFormatMessage + `")
+			data = data[1:] }
 		restoredContents := newContents()`},
 	},
 
