@@ -72,9 +72,7 @@ func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator
 		key := w.getAggregateKey(c)
 		cachedValue, err := getOrCompute(ctx, w, key, func(ctx context.Context) (any, int64, error) {
 			if key.kind == entryPartial {
-				transient, release := c.withTransientColumns()
-				defer release()
-				partial, err := w.computePartial(ctx, evaluator, transient)
+				partial, err := w.computePartial(ctx, evaluator, c)
 				return partial, int64(cap(partial)), err
 			}
 			return w.computeIndex(ctx, evaluator, c.batch, c.indexRowLimit)
@@ -100,6 +98,8 @@ func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator
 }
 
 func (w *worker) computePartial(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
+	c, release := c.withTransientColumns()
+	defer release()
 	aggregation := w.program.Aggregation
 	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, aggregation.ListColumns())
 	if err != nil || len(rows) == 0 {

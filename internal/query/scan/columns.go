@@ -42,7 +42,7 @@ func (w *worker) areColumnsCached(c *chunk, names []string) bool {
 	})
 }
 
-// transientColumns holds the columns of a chunk whose result is cached instead. Reusing their memory saves page faults,
+// transientColumns holds the columns of a chunk of an aggregate. Reusing their memory saves page faults,
 // which cost as much as the decoding.
 type transientColumns struct {
 	memory part.BlockMemory

@@ -148,10 +148,12 @@ func (s *runScan) reduceWithoutPoints(chunks []chunk, selection *runSelection) [
 }
 
 // scanChunk reduces the runs of a chunk that scanIndexes has left.
-func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) (encoded []byte, err error) {
+func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
 	partState := s.parts[c.openedPart]
 	if partState == nil {
-		return s.scanRows(ctx, evaluator, c)
+		return s.getScanResult(ctx, c, func(ctx context.Context) ([]byte, error) {
+			return s.scanRows(ctx, evaluator, c)
+		})
 	}
 	selection, selectsAllRows := partState.selection, s.selectsAllRows(c)
 	runs := slices.DeleteFunc(slices.Clone(selection.blocks[c.blockIndex].runs), func(run block.SeriesRun) bool {
@@ -175,19 +177,21 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 			return s.Reduce(selection.withRuns(result.clipRuns(runs, s.Ranges[0])), result.points), nil
 		}
 	}
-	err = c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
-		s.statistics.Add(dispatch.CounterScannedRows, int64(points.RowCount))
-		rows := block.GetRowSequence(points.RowCount)
-		if !selectsAllRows {
-			evaluator.RowBuffer = append(evaluator.RowBuffer[:0], rows...)
-			rows = c.mask.filterRows(points, filterRanges(points.GetTimes(), evaluator.RowBuffer, s.Ranges))
-		}
-		if len(rows) < points.RowCount {
-			points = points.Take(rows)
-		}
-		encoded = s.Reduce(selection.withRuns(renumberRuns(runs, rows)), points)
+	return s.getScanResult(ctx, c, func(ctx context.Context) (encoded []byte, err error) {
+		err = c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
+			s.statistics.Add(dispatch.CounterScannedRows, int64(points.RowCount))
+			rows := block.GetRowSequence(points.RowCount)
+			if !selectsAllRows {
+				evaluator.RowBuffer = append(evaluator.RowBuffer[:0], rows...)
+				rows = c.mask.filterRows(points, filterRanges(points.GetTimes(), evaluator.RowBuffer, s.Ranges))
+			}
+			if len(rows) < points.RowCount {
+				points = points.Take(rows)
+			}
+			encoded = s.Reduce(selection.withRuns(renumberRuns(runs, rows)), points)
+		})
+		return encoded, err
 	})
-	return encoded, err
 }
 
 // renumberRuns makes runs refer to positions in rows, which are ascending positions in the concatenation of the
@@ -196,8 +200,8 @@ func renumberRuns(runs []block.SeriesRun, rows []uint32) []block.SeriesRun {
 	keptRuns, firstRow, endRow := runs[:0], 0, uint32(0)
 	for _, run := range runs {
 		endRow += run.RowCount
-		if rowCount, _ := slices.BinarySearch(rows[firstRow:min(len(rows), firstRow+int(run.RowCount))],
-			endRow); rowCount > 0 {
+		rowCount, _ := slices.BinarySearch(rows[firstRow:min(len(rows), firstRow+int(run.RowCount))], endRow)
+		if rowCount > 0 {
 			run.FirstRow, run.RowCount = uint32(firstRow), uint32(rowCount)
 			keptRuns, firstRow = append(keptRuns, run), firstRow+rowCount
 		}

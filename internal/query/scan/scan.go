@@ -79,9 +79,7 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 		if !progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
 			return nil
 		}
-		return addResult(w.getScanResult(ctx, c, func(ctx context.Context) ([]byte, error) {
-			return scanChunk(ctx, evaluator, c)
-		}))
+		return addResult(scanChunk(ctx, evaluator, c))
 	})
 	if err != nil {
 		return nil, err
@@ -126,6 +124,12 @@ func (w *worker) getScanResult(
 }
 
 func (w *worker) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
+	return w.getScanResult(ctx, c, func(ctx context.Context) ([]byte, error) {
+		return w.reduceChunk(ctx, evaluator, c)
+	})
+}
+
+func (w *worker) reduceChunk(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
 	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, w.program.Columns)
 	if err != nil || len(rows) == 0 {
 		return nil, err
