@@ -168,6 +168,13 @@ func clonePins(pinsByTenant map[string]tenantPins) map[string]tenantPins {
 	return clone
 }
 
+// HasPins reports whether any tenant has pinned epoch.
+func (s *State) HasPins(epoch model.EpochNumber) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.contents.pinGroupCounts[epoch] > 0
+}
+
 // ListPinningTenants returns the sorted tenants that have pins.
 func (s *State) ListPinningTenants() []string {
 	s.mutex.RLock()

@@ -111,6 +111,35 @@ func (s *Store) selectNextPositions(previous model.EpochNumber, newest *position
 	return append(positions, newest)
 }
 
+func (s *Store) requestAdvance() {
+	select {
+	case s.followRequests <- struct{}{}:
+	default:
+	}
+}
+
+// anticipateReads requests an advance to each epoch while snapshots are being pinned, until ctx ends. An investigation
+// would otherwise wait for one advance after another, on each node that it reaches.
+func (s *Store) anticipateReads(ctx context.Context) {
+	const idleTimeout = 30 * time.Second
+	var pinnedAt time.Time
+	var requested model.EpochNumber
+	for ctx.Err() == nil {
+		state := s.options.Catalog.State()
+		index, newest := state.GetIndex(), state.GetNewestEpoch()
+		if newest != nil && state.HasPins(newest.Number) {
+			pinnedAt = time.Now()
+		}
+		if time.Since(pinnedAt) < idleTimeout && newest.Number != requested {
+			requested = newest.Number
+			s.requestAdvance()
+		}
+		if s.options.Catalog.WaitForIndex(ctx, index+1) != nil || state.GetIndex() == index {
+			_ = admission.Sleep(ctx, followInterval)
+		}
+	}
+}
+
 // waitForEpoch waits until the current replicas of scopes have reached epoch, or gives up after maxEpochWait.
 func (s *Store) waitForEpoch(ctx context.Context, scopes []scope, epoch model.EpochNumber) error {
 	return s.waitWhileBehind(ctx, scopes, func(selected scope) bool {
@@ -143,10 +172,7 @@ func (s *Store) waitWhileBehind(ctx context.Context, scopes []scope, isBehind fu
 	waitContext, cancel := context.WithDeadline(ctx, start.Add(maxEpochWait))
 	defer cancel()
 	for ; slices.ContainsFunc(scopes, isBehind); progress = s.progress.Load() {
-		select {
-		case s.followRequests <- struct{}{}:
-		default:
-		}
+		s.requestAdvance()
 		if admission.WaitForClose(waitContext, *progress) != nil {
 			break
 		}

@@ -139,6 +139,7 @@ func (s *Store) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.repeatTask(ctx, "attach", placementInterval, nil, s.updateReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "follow", followInterval, s.followRequests, s.followEpochs) })
+	tasks.Go(func() { s.anticipateReads(ctx) })
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
 	tasks.Go(func() { s.repeatTask(ctx, "sync", journalSyncInterval, nil, s.journal.syncFiles) })
