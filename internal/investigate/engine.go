@@ -40,6 +40,7 @@ type Engine struct {
 	samples       *cache.Cache[readKey, []*callgraph.Span]
 	results       *cache.Cache[readKey, cbor.RawMessage] // Of an ownedRead, or of one of its queries.
 	rowCounts     *cache.Cache[xxh3.Uint128, rowsID]
+	calleeHints   *cache.Cache[hintKey, calleeHint]
 }
 
 // EngineOptions configures an Engine.
@@ -62,9 +63,10 @@ func NewEngine(options EngineOptions) *Engine {
 	cacheBytes := cmp.Or(options.CacheBytes, 128<<20)
 	e := &Engine{
 		EngineOptions: options, stepDurations: newStepDurations(options.Registerer),
-		samples:   cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64),
-		results:   cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
-		rowCounts: cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
+		samples:     cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64 - cacheBytes/32),
+		results:     cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
+		rowCounts:   cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
+		calleeHints: cache.New[hintKey, calleeHint](cacheBytes / 32),
 	}
 	if e.Transport != nil {
 		healthStep.register(e)

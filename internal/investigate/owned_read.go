@@ -113,4 +113,5 @@ func (e *Engine) ClearCaches() {
 	e.samples.Clear()
 	e.results.Clear()
 	e.rowCounts.Clear()
+	e.calleeHints.Clear()
 }

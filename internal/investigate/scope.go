@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
-	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 const (
@@ -132,35 +131,27 @@ func (a *analysis) screenFleet(ctx context.Context) error {
 		a.scope.Services[service.Service] = service
 	}
 	a.isFleetWide = true
+	a.storeFleetHints(services)
 	a.scope.ConnectPeers()
 	return err
 }
 
 // screenDownstream adds those of names that have records, and the services that their peer attributes name.
 func (a *analysis) screenDownstream(ctx context.Context, names []string) error {
-	isRequested := map[string]bool{}
+	known := map[string]*detect.Findings{}
 	for len(names) > 0 {
-		services, err := healthStep.runOnOwners(ctx, a.reader, servicesTask{Services: names, Layout: a.layout})
-		if err != nil {
+		if err := a.readHealth(ctx, names, known); err != nil {
 			return err
 		}
-		for _, service := range services {
-			if !service.Extent.IsEmpty() {
-				a.scope.Services[service.Service] = service
+		var nextNames []string
+		for _, name := range names {
+			if service := known[name]; service != nil && !service.Extent.IsEmpty() && a.scope.Services[name] == nil {
+				callees := listCalleeNames(service)
+				a.storeHint(name, callees)
+				a.scope.Services[name], nextNames = service, append(nextNames, callees...)
 			}
 		}
-		names = nil
-		requestName := func(name string) bool {
-			if name != "" && a.scope.Services[name] == nil && !isRequested[name] {
-				isRequested[name], names = true, append(names, name)
-			}
-			return false
-		}
-		for _, service := range services {
-			for _, peer := range service.Peers {
-				semconv.MatchService(peer.Name, peer.Kind, requestName)
-			}
-		}
+		names = nextNames
 	}
 	a.scope.ConnectPeers()
 	return nil
