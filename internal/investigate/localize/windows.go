@@ -13,6 +13,9 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
+// unmergedNanos is the age up to which rows are in small parts on every node, and so cost far more to read.
+const unmergedNanos = int64(2 * time.Minute)
+
 // SelectWindows returns a time from the onset of symptom, and one near the end of its baseline, in which a source of
 // rate records a second has about recordCount. Each lasts from a minute to about an hour. A sample at the onset does
 // not change as the incident goes on, and a rollout still has the old version there.
@@ -27,6 +30,10 @@ func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64
 	}
 	baselineTimes, currentTimes := s.GetBaselineTimes(symptom), s.Timeline.GetTimes(current)
 	isUnanchored := !s.Timeline.IsOpen && !symptom.HasOnset && symptom.Cells.First == s.Timeline.CurrentStart
+	isEstablished := s.isEstablished(symptom)
+	if isEstablished && symptom.Signal != model.Metrics && currentTimes.End-currentTimes.Start >= 2*unmergedNanos {
+		currentTimes.End -= unmergedNanos
+	}
 	switch {
 	case isUnanchored:
 		currentTimes = roundInward(currentTimes)
@@ -51,10 +58,10 @@ func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64
 		windows.Baseline = fitWholeMinutes(alignWindow(windows.Baseline, baselineTimes), baselineTimes)
 	}
 	if isUnanchored {
-		// The newest rows are in many small parts, which cost far more to read.
-		older := model.TimeRange{Start: currentTimes.Start, End: currentTimes.End - int64(2*time.Minute)}
+		older := currentTimes
+		older.End = min(older.End, s.Timeline.GetTimes(current).End-unmergedNanos)
 		windows.Current = fitWholeMinutes(alignWindow(windows.Current, older), currentTimes)
-	} else if s.isEstablished(symptom) {
+	} else if isEstablished {
 		windows.Current = fitWholeMinutes(windows.Current, currentTimes)
 	}
 	return windows
