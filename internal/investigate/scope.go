@@ -127,12 +127,9 @@ func (a *analysis) widenScope(ctx context.Context) error {
 
 func (a *analysis) screenFleet(ctx context.Context) error {
 	services, err := healthStep.runOnOwners(ctx, a.reader, servicesTask{Layout: a.layout})
-	for _, service := range services {
-		a.scope.Services[service.Service] = service
-	}
 	a.isFleetWide = true
 	a.storeFleetHints(services)
-	a.scope.ConnectPeers()
+	a.scope.SetFleet(services)
 	return err
 }
 

@@ -3,14 +3,19 @@ package callgraph
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // Graph is the calls between services and their dependencies. The zero value is empty. Its lists are sorted.
 type Graph struct {
-	vertices       map[string]*vertex
-	unusedVertices []vertex
+	// ListImpliedEdges, if set, returns further edges of a service. It is called once, when those are first read, because
+	// an investigation of a fleet reads few of them.
+	ListImpliedEdges func(service string) (callees, callers []string)
+
+	mutex    sync.Mutex // Lets reads, which can add vertices, run concurrently.
+	vertices map[string]*vertex
 	// handlers has the services that have handled the calls to each peer name.
 	handlers map[string][]string
 }
@@ -24,50 +29,52 @@ const (
 )
 
 type vertex struct {
-	edges   [2][]string
-	storage [2][2]string // For the first edges.
+	edges           [2][]string
+	hasImpliedEdges bool
 }
 
-// Reserve prepares an empty g for about serviceCount services.
-func (g *Graph) Reserve(serviceCount int) {
-	if g.vertices == nil {
-		g.vertices = make(map[string]*vertex, 2*serviceCount) // Their dependencies are vertices too.
+func (v *vertex) addEdge(selected direction, name string) {
+	if index, isKnown := slices.BinarySearch(v.edges[selected], name); !isKnown {
+		v.edges[selected] = slices.Insert(v.edges[selected], index, name)
 	}
 }
 
 func (g *Graph) addVertex(name string) *vertex {
-	const batchSize = 32
+	if g.vertices == nil {
+		g.vertices = map[string]*vertex{}
+	}
 	added := g.vertices[name]
-	if added != nil {
-		return added
+	if added == nil {
+		added = new(vertex)
+		g.vertices[name] = added
 	}
-	if len(g.unusedVertices) == 0 {
-		g.Reserve(0)
-		g.unusedVertices = make([]vertex, batchSize)
-	}
-	added, g.unusedVertices = &g.unusedVertices[0], g.unusedVertices[1:]
-	added.edges, g.vertices[name] = [...][]string{added.storage[0][:0], added.storage[1][:0]}, added
 	return added
 }
 
 // AddCall adds an edge.
 func (g *Graph) AddCall(caller, callee string) {
-	insertName := func(names *[]string, name string) {
-		if index, isKnown := slices.BinarySearch(*names, name); !isKnown {
-			*names = slices.Insert(*names, index, name)
-		}
-	}
 	if caller != callee {
-		insertName(&g.addVertex(caller).edges[toCallees], callee)
-		insertName(&g.addVertex(callee).edges[toCallers], caller)
+		g.addVertex(caller).addEdge(toCallees, callee)
+		g.addVertex(callee).addEdge(toCallers, caller)
 	}
 }
 
 func (g *Graph) listEdges(service string, selected direction) []string {
-	if found := g.vertices[service]; found != nil {
-		return slices.Clip(found.edges[selected])
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	found := g.addVertex(service)
+	if g.ListImpliedEdges != nil && !found.hasImpliedEdges {
+		found.hasImpliedEdges = true
+		callees, callers := g.ListImpliedEdges(service)
+		for implied, names := range [...][]string{toCallees: callees, toCallers: callers} {
+			for _, name := range names {
+				if name != service {
+					found.addEdge(direction(implied), name)
+				}
+			}
+		}
 	}
-	return nil
+	return slices.Clip(found.edges[selected])
 }
 
 // ListCallees returns what service calls directly. The caller must not modify the result.

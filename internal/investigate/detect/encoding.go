@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"reflect"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -13,6 +14,8 @@ import (
 
 // keyedFindings is Findings without its methods, which CBOR would otherwise call.
 type keyedFindings Findings
+
+var findingsPool = sync.Pool{New: func() any { return new(Findings) }}
 
 func (f *Findings) listFloats() [2 + model.SignalCount]*float64 {
 	return [...]*float64{&f.Score, &f.CurrentSpanRate, &f.Rates[0], &f.Rates[1], &f.Rates[2]}
@@ -35,27 +38,33 @@ func (f *Findings) MarshalBinary() ([]byte, error) {
 		encoded = wire.AppendUvarints(encoded, uint64(f.BaselineRecords[signal]), uint64(f.CurrentRecords[signal]))
 	}
 	encoded = binary.AppendVarint(binary.AppendVarint(encoded, f.Extent.Start), f.Extent.End-f.Extent.Start)
-	others := *f
+	others := findingsPool.Get().(*Findings)
+	defer findingsPool.Put(others)
+	*others = *f
 	for _, field := range others.listFloats() {
 		encoded, *field = binary.LittleEndian.AppendUint64(encoded, math.Float64bits(*field)), 0
 	}
 	others.Service, others.Peers, others.Extent = "", nil, model.TimeRange{}
 	others.BaselineRecords, others.CurrentRecords = RecordCounts{}, RecordCounts{}
-	if reflect.ValueOf(&others).Elem().IsZero() {
+	if reflect.ValueOf(others).Elem().IsZero() {
 		return encoded, nil
 	}
-	return append(encoded, wire.Marshal(keyedFindings(others))...), nil
+	return append(encoded, wire.Marshal((*keyedFindings)(others))...), nil
 }
 
 // UnmarshalBinary reverses MarshalBinary.
 func (f *Findings) UnmarshalBinary(encoded []byte) error {
-	reader := wire.NewReader(encoded)
-	*f = Findings{Service: reader.ReadString()}
+	reader, text := wire.NewReader(encoded), string(encoded)
+	readString := func() string {
+		length := len(reader.ReadBytes())
+		return text[len(text)-len(reader.Remaining())-length:][:length]
+	}
+	*f = Findings{Service: readString()}
 	if peerCount := reader.ReadCount(); peerCount > 0 {
 		f.Peers = make([]summary.Peer, peerCount)
 	}
 	for index := range f.Peers {
-		name, kind, flags := reader.ReadString(), semconv.PeerKind(reader.ReadUvarint()), reader.ReadUvarint()
+		name, kind, flags := readString(), semconv.PeerKind(reader.ReadUvarint()), reader.ReadUvarint()
 		f.Peers[index] = summary.Peer{Name: name, Kind: kind, Field: semconv.SpanField(flags >> 1), IsOverflow: flags&1 != 0}
 	}
 	for signal := range model.SignalCount {

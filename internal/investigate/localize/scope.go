@@ -79,7 +79,6 @@ func (s *Scope) ResolvePeerName(service, name string) string {
 
 // ConnectPeers adds the calls that the peer attributes of Services state.
 func (s *Scope) ConnectPeers() {
-	s.Graph.Reserve(len(s.Services))
 	for name, service := range s.Services {
 		for _, peer := range service.Peers {
 			if peer.Name != "" {

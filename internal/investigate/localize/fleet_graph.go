@@ -1,0 +1,77 @@
+package localize
+
+import (
+	"cmp"
+	"maps"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// peerIndex finds the peers that can stand for a service, without resolving the others.
+type peerIndex struct {
+	services map[string]*detect.Findings
+	buckets  []int32 // By hashFirstLabel: the last entry's index plus 1.
+	entries  []peerEntry
+}
+
+type peerEntry struct {
+	caller    *detect.Findings
+	peerIndex int32
+	previous  int32 // As in peerIndex.buckets.
+}
+
+// hashFirstLabel returns the same value for a peer name as for the service that it stands for.
+func hashFirstLabel(name string) uint64 {
+	name = strings.TrimLeft(name, "[")
+	length := 0
+	for length < len(name) && name[length] != '.' && name[length] != ':' && name[length] != ']' {
+		length++
+	}
+	return xxh3.HashString(name[:length])
+}
+
+// SetFleet makes services those of s, with the calls that ConnectPeers would add.
+func (s *Scope) SetFleet(services []*detect.Findings) {
+	const usualPeerCount = 4
+	index := &peerIndex{
+		services: make(map[string]*detect.Findings, len(services)),
+		buckets:  make([]int32, usualPeerCount*len(services)+1), entries: make([]peerEntry, 0, usualPeerCount*len(services)),
+	}
+	for _, service := range services {
+		index.services[service.Service] = service
+		for position, peer := range service.Peers {
+			bucket := index.getBucket(peer.Name)
+			index.entries = append(index.entries, peerEntry{service, int32(position), *bucket})
+			*bucket = int32(len(index.entries))
+		}
+	}
+	s.Services, s.Graph.ListImpliedEdges = maps.Clone(index.services), index.listEdges
+}
+
+func (x *peerIndex) getBucket(name string) *int32 {
+	return &x.buckets[hashFirstLabel(name)%uint64(len(x.buckets))]
+}
+
+func (x *peerIndex) resolvePeer(peer summary.Peer) string {
+	isService := func(name string) bool { return x.services[name] != nil }
+	return cmp.Or(semconv.MatchService(peer.Name, peer.Kind, isService), peer.Name)
+}
+
+func (x *peerIndex) listEdges(service string) (callees, callers []string) {
+	for _, peer := range cmp.Or(x.services[service], &detect.Findings{}).Peers {
+		if peer.Name != "" {
+			callees = append(callees, x.resolvePeer(peer))
+		}
+	}
+	for next := *x.getBucket(service); next > 0 && service != ""; next = x.entries[next-1].previous {
+		if entry := x.entries[next-1]; x.resolvePeer(entry.caller.Peers[entry.peerIndex]) == service {
+			callers = append(callers, entry.caller.Service)
+		}
+	}
+	return callees, callers
+}
