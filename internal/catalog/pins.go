@@ -172,7 +172,7 @@ func clonePins(pinsByTenant map[string]tenantPins) map[string]tenantPins {
 func (s *State) HasPins(epoch model.EpochNumber) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.contents.pinGroupCounts[epoch] > 0
+	return s.pinGroupCounts[epoch] > 0
 }
 
 // ListPinningTenants returns the sorted tenants that have pins.
