@@ -71,8 +71,7 @@ func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Con
 		d.applyBadRequests(scope)
 	}
 	// Warnings alone are an observation, unless a release or a host has them and the others do not.
-	hasNoControl := d.Kind == KindService || d.Kind == KindRelease && d.Separator == nil
-	if hasNoControl && !slices.ContainsFunc(d.Links, func(link localize.Link) bool {
+	if d.Kind == KindService && !slices.ContainsFunc(d.Links, func(link localize.Link) bool {
 		return !link.IsWarning && (!link.IsProvisional || contrast.IsHarmful)
 	}) {
 		return nil
