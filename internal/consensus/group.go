@@ -33,8 +33,6 @@ type Status struct {
 	Learners      []model.Peer
 	// CaughtUp lists, on the leader only, the members that respond and have nearly all committed entries.
 	CaughtUp []model.NodeID
-	// IsRejoining is true from a restart until the replica has every entry that it may have acknowledged before.
-	IsRejoining bool
 	// AwaitedVoters lists the unreachable voters that keep the replica from rejoining.
 	AwaitedVoters []model.Peer
 	IsDiskStalled bool // See Host.IsDiskStalled.

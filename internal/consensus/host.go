@@ -6,7 +6,8 @@
 // Invariants:
 //   - An entry is applied only when it is committed and durable on this node.
 //   - A vote or an append is acknowledged only when it is durable.
-//   - A restarted replica acknowledges nothing until it has a report from every quorum (rejoin.go).
+//   - A restarted replica acknowledges nothing until it has a report from every quorum, or proof that it has
+//     forgotten nothing (rejoin.go).
 //   - A node whose log is behind what a peer has seen stops with ErrStaleDisk (rollback_detection.go).
 package consensus
 
@@ -49,7 +50,7 @@ var errHostClosed = model.Errorf(model.CodeUnavailable, "the Raft host is closed
 type Options struct {
 	Directory  string
 	FileSystem wal.FileSystem // Replaces Directory if not nil.
-	// StampPath is a file of this node in a file system in memory. Without it, no witness replaces a voter's report.
+	// StampPath is a file of this node in a file system in memory. Without it, a restart needs the voters' reports.
 	StampPath string
 	Transport *rpc.Transport
 	// NewStateMachine is called once for each replica, before its first Restore or Apply.
@@ -72,8 +73,6 @@ type Host struct {
 	log           *wal.Log
 	witness       *witness
 	volatileStamp *volatileStamp
-	evidence      *evidenceStore
-	isStarted     atomic.Bool
 	metrics       *metrics
 	inbox         inbox
 	ctx           context.Context
@@ -107,8 +106,7 @@ func Open(options Options) (_ *Host, err error) {
 		inbox: inbox{wakeup: make(chan struct{}, 1)}, snapshotSlots: make(chan struct{}, maxConcurrentSnapshotSends),
 	}
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
-	h.metrics, h.evidence = newMetrics(h), newEvidenceStore()
-	rpc.Register(options.Transport, methodPoll, h.handlePoll) // Witnesses need answers during a long recovery too.
+	h.metrics = newMetrics(h)
 	if err := h.recoverFromDisk(); err != nil {
 		return nil, classifyDiskError(err)
 	}
@@ -137,7 +135,7 @@ func (h *Host) Start() {
 	transport.Handle(methodSnapshot, h.handleSnapshot)
 	rpc.Register(transport, methodQuery, h.handleQuery)
 	rpc.Register(transport, methodVerify, h.handleVerify)
-	h.isStarted.Store(true)
+	rpc.Register(transport, methodPoll, h.handlePoll)
 	h.goroutines.Go(h.runLoop)
 	h.goroutines.Go(h.runPollers)
 	for _, group := range groups {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -59,6 +60,8 @@ type loopState struct {
 	isCopyingForward bool
 	isShuttingDown   bool
 
+	firstWitnessedBoot uint64 // The minimum of pollResponse.FirstWitnessedBoot over all peers.
+
 	stallTimer            *time.Timer
 	isStallCheckScheduled bool
 }
@@ -68,7 +71,7 @@ func newLoopState() loopState {
 		stores: map[GroupID]*logStore{}, replicas: map[GroupID]*replica{}, lastAppliers: map[GroupID]*applier{},
 		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{},
 		stallTimer:     time.NewTimer(stallCheckInterval),
-		schedulerProbe: &schedulerProbe{},
+		schedulerProbe: &schedulerProbe{}, firstWitnessedBoot: math.MaxUint64,
 	}
 }
 

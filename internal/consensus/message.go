@@ -188,9 +188,6 @@ func (h *Host) handleEnvelope(from model.Peer, envelope []byte) {
 		h.startVerification(from)
 		return
 	}
-	if h.witness.isFenced(from.ID) {
-		return
-	}
 	h.inbox.postMessages(func() {
 		h.recordEnvelope(from.ID, sender.BootID)
 		for _, inboundMessage := range messages {

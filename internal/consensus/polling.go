@@ -2,9 +2,6 @@ package consensus
 
 import (
 	"context"
-	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -12,33 +9,23 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-// Every node polls every other, so that it has their stamps and sees their processes end.
+// Every node polls every other, so that it has their stamps.
 const (
 	methodPoll   = "consensus.poll"
 	pollInterval = time.Second
-	// shortPollInterval applies to a peer that has fenced a node, or whose process has ended.
-	shortPollInterval = 100 * time.Millisecond
-	// A node that names a voter in pollResponse.FencedNodes drops that voter's Raft messages for fenceDuration.
-	// It names those that have been silent for silenceThreshold.
-	fenceDuration    = 500 * time.Millisecond
-	silenceThreshold = 2500 * time.Millisecond
+	// pollRetryInterval applies after a failed poll, and to the discovery of new peers.
+	pollRetryInterval = 200 * time.Millisecond
 )
 
 type pollRequest struct {
-	From         model.Peer `cbor:"1,keyasint"`
-	Stamp        stamp      `cbor:"2,keyasint"`
-	NeedsReports bool       `cbor:"3,keyasint,omitempty"`
-	// FirstIntactBoot requests the evidence about the exit of that boot of the caller, or of a later one.
-	FirstIntactBoot uint64 `cbor:"4,keyasint,omitempty"`
+	From  model.Peer `cbor:"1,keyasint"`
+	Stamp stamp      `cbor:"2,keyasint"`
 }
 
-// pollResponse is zero if the host has not started or has stopped.
 type pollResponse struct {
-	Stamp       stamp              `cbor:"1,keyasint"`
-	FencedNodes []model.NodeID     `cbor:"2,keyasint,omitempty"`
-	HasReports  bool               `cbor:"3,keyasint,omitempty"`
-	Reports     map[GroupID]report `cbor:"4,keyasint,omitempty"`
-	Evidence    exitEvidence       `cbor:"5,keyasint,omitempty"` // About the caller, if it was requested.
+	Stamp stamp `cbor:"1,keyasint"`
+	// FirstWitnessedBoot is the number of the caller's oldest boot that the responding process has had contact with.
+	FirstWitnessedBoot uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // listVoters returns the other voters of the local replicas.
@@ -53,14 +40,10 @@ func (h *Host) listVoters() map[model.NodeID]model.Peer {
 	return voters
 }
 
-func (h *Host) isRejoining() bool {
-	return slices.ContainsFunc(h.ListGroups(), func(group *Group) bool { return group.Status().IsRejoining })
-}
-
 // runPollers keeps one poller running for each peer.
 func (h *Host) runPollers() {
 	pollers := map[model.NodeID]context.CancelFunc{}
-	for admission.Sleep(h.ctx, 2*shortPollInterval) == nil {
+	for admission.Sleep(h.ctx, pollRetryInterval) == nil {
 		peers := h.listVoters()
 		if h.options.ListNodes != nil {
 			for _, peer := range h.options.ListNodes() {
@@ -82,7 +65,6 @@ func (h *Host) runPollers() {
 			if _, exists := peers[id]; !exists {
 				stop()
 				delete(pollers, id)
-				h.evidence.deleteObservation(id)
 			}
 		}
 	}
@@ -90,82 +72,21 @@ func (h *Host) runPollers() {
 
 // pollPeer returns the delay before the next poll.
 func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
-	polledAt := time.Now()
-	request := pollRequest{
-		From: h.options.Transport.Self(), Stamp: h.witness.getStamp(), NeedsReports: h.evidence.needsReportsOf(peer.ID),
-	}
-	if h.isRejoining() {
-		request.FirstIntactBoot = h.volatileStamp.record.FirstIntactBoot
-	}
+	request := pollRequest{From: h.options.Transport.Self(), Stamp: h.witness.getStamp()}
 	response, err := rpc.Invoke[pollRequest, pollResponse](
 		ctx, h.options.Transport, peer, rpc.Control, methodPoll, request)
-	switch {
-	case errors.Is(err, rpc.ErrClosedByPeer), err == nil && response.Stamp.Position == 0:
-		if h.evidence.recordExit(peer.ID) {
-			return shortPollInterval
-		}
-	case err == nil && h.verifyPeer(ctx, peer, response.Stamp) == nil:
-		h.evidence.recordAnswer(peer.ID, polledAt, &response)
-		h.evidence.addReceived(response.Evidence)
-		if len(response.FencedNodes) > 0 {
-			return shortPollInterval
-		}
-	default:
-		return pollInterval / 4 // A starting peer has no handler yet.
+	if err != nil || response.Stamp.Position == 0 || h.verifyPeer(ctx, peer, response.Stamp) != nil {
+		return pollRetryInterval
+	}
+	if response.FirstWitnessedBoot != 0 {
+		h.inbox.postLazily(func() { h.firstWitnessedBoot = min(h.firstWitnessedBoot, response.FirstWitnessedBoot) })
 	}
 	return pollInterval
 }
 
 func (h *Host) handlePoll(ctx context.Context, request pollRequest) (pollResponse, error) {
-	if !h.isStarted.Load() || h.ctx.Err() != nil {
-		return pollResponse{}, nil
-	}
 	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
 		return pollResponse{}, err
 	}
-	response := pollResponse{HasReports: request.NeedsReports}
-	if !h.isRejoining() { // Until then, the stamp may lack what an earlier boot did.
-		response.FencedNodes = h.witness.fenceSilentNodes(maps.Keys(h.listVoters()))
-	}
-	evidence, exitedBoot := h.evidence.recordBoot(request.From.ID, request.Stamp)
-	if request.FirstIntactBoot != 0 && request.FirstIntactBoot <= exitedBoot {
-		response.Evidence = evidence
-	}
-	var err error
-	if request.NeedsReports {
-		response.Reports, err = callOnLoop(ctx, h, h.createReports)
-	}
-	if len(response.FencedNodes) > 0 && err == nil {
-		err = h.waitForPendingWrites(ctx)
-	}
-	response.Stamp = h.witness.getStamp()
-	return response, err
-}
-
-func (h *Host) createReports() map[GroupID]report {
-	reports := map[GroupID]report{}
-	for group := range h.stores {
-		reports[group] = h.createReport(group)
-	}
-	return reports
-}
-
-// waitForPendingWrites returns once the stamp includes the effects of the messages that were admitted before the call.
-func (h *Host) waitForPendingWrites(ctx context.Context) error {
-	done := make(chan struct{})
-	h.inbox.post(func() {
-		if h.processDirtyReplicas(); len(h.pendingWrites) == 0 {
-			close(done)
-		} else {
-			h.runWhenDurable(func() { close(done) })
-		}
-	})
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-h.ctx.Done():
-		return context.Cause(h.ctx)
-	}
+	return pollResponse{Stamp: h.witness.getStamp(), FirstWitnessedBoot: h.witness.getFirstBoot(request.From.ID)}, nil
 }

@@ -34,6 +34,8 @@ type replicaState struct {
 	Snapshot  snapshotMetadata
 	Contact   model.Peer // The leader whose message created the replica, if any.
 	IsRemoved bool
+	// RejoinedBoot is the number of the last boot in which the replica completed its rejoin, or zero.
+	RejoinedBoot uint64
 }
 
 type entryRecord struct {

@@ -42,7 +42,7 @@ type report struct {
 // rejoin protects a group from a replica whose disk was rolled back unnoticed. Such a replica may have forgotten a vote
 // or an acknowledged entry, which the other members of that quorum have. So it collects the reports of enough voters to
 // include one of every quorum, adopts the highest term as already voted, and supports no candidate that may lack a
-// committed entry. No timeout replaces a report: only a witness's exitEvidence does, or the loss of the voter's disk,
+// committed entry. No timeout replaces a report: only isProvenIntact does, or the loss of the voter's disk,
 // which is then the one tolerated disk fault.
 type rejoin struct {
 	isWaiting        bool // The replica neither sends nor steps messages.
@@ -55,11 +55,37 @@ type rejoin struct {
 
 func (r *replica) startRejoin() {
 	r.rejoin = rejoin{isQueryInFlight: map[model.NodeID]bool{}, isUnreachable: map[model.NodeID]bool{}}
-	if r.host.witness.getStamp().BootNumber > 1 { // The first boot has nothing to forget.
-		r.rejoin.isWaiting, r.rejoin.reports = true, map[model.NodeID]report{}
-		r.advanceRejoin()
-		r.publishRejoinStatus()
+	if r.host.witness.getStamp().BootNumber == 1 { // The first boot has nothing to forget.
+		r.completeRejoin()
+		return
 	}
+	// A new replica waits too, because an old disk may have forgotten that it existed.
+	r.rejoin.isWaiting, r.rejoin.reports = true, map[model.NodeID]report{}
+	r.advanceRejoin()
+	r.publishRejoinStatus()
+}
+
+// isProvenIntact reports whether the replica has forgotten nothing since its last completed rejoin. The volatileStamp
+// proves that for the boots on this machine. It does not cover a copy of the directory that ran elsewhere between them,
+// so a peer must also have been running since: it would have the copy's stamp, and would not have verified this boot.
+func (r *replica) isProvenIntact() bool {
+	return r.store.state.RejoinedBoot >= max(r.host.volatileStamp.record.FirstIntactBoot, r.host.firstWitnessedBoot)
+}
+
+func (r *replica) completeRejoinIfPossible() {
+	if r.rejoin.reports == nil || !r.canSupportCandidate(r.store.getLastEntryID()) {
+		return
+	}
+	r.processReady() // The vote of endWaitIfPossible must precede RejoinedBoot in the log.
+	if !r.isStopped {
+		r.completeRejoin()
+	}
+}
+
+func (r *replica) completeRejoin() {
+	r.rejoin.reports, r.store.state.RejoinedBoot = nil, r.host.witness.getStamp().BootNumber
+	r.store.saveState()
+	r.publishRejoinStatus()
 }
 
 // listPossibleMemberships returns the newest committed membership that is known, and then the proposed ones after it.
@@ -135,10 +161,8 @@ func (r *replica) tickRejoin() {
 	if r.timer.tickCount > 0 && r.timer.tickCount%electionTicks == 0 {
 		r.sendQueries()
 	}
+	r.completeRejoinIfPossible()
 	if state.reports != nil {
-		if r.canSupportCandidate(r.store.getLastEntryID()) {
-			state.reports = nil
-		}
 		r.publishRejoinStatus()
 	}
 }
@@ -149,9 +173,7 @@ func (r *replica) publishRejoinStatus() {
 		return state.reports == nil || !state.isUnreachable[peer.ID] ||
 			!state.mayBeAhead(peer.ID, r.store.getLastEntryID())
 	})
-	r.group.updateStatus(func(status *Status) {
-		status.IsRejoining, status.AwaitedVoters = state.reports != nil, awaitedVoters
-	})
+	r.group.updateStatus(func(status *Status) { status.AwaitedVoters = awaitedVoters })
 }
 
 // advanceRejoin ends the wait if the reports suffice, and otherwise queries the voters.
@@ -191,20 +213,16 @@ func (r *replica) sendQueries() {
 	}
 }
 
-// fetchReport returns the report of peer or, if peer is unreachable, one that is as safe to rely on.
+// fetchReport returns the report of peer, or an empty one if its disk is lost.
 func (h *Host) fetchReport(peer model.Peer, group GroupID) (report, error) {
 	request := queryRequest{From: h.options.Transport.Self(), Stamp: h.witness.getStamp(), Group: group}
 	peerReport, err := rpc.Invoke[queryRequest, report](
 		h.ctx, h.options.Transport, h.resolvePeer(peer), rpc.Control, methodQuery, request)
 	if err == nil {
-		h.witness.recordContact(peer.ID)
 		return peerReport, nil
 	}
 	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrNodeReplaced) {
 		h.inbox.post(func() { delete(h.peerTimings, peer.ID) }) // The process is gone, not slow.
-	}
-	if relayedReport, exists := h.evidence.findReport(peer.ID, group); exists {
-		return relayedReport, nil
 	}
 	if h.options.IsNodeLost != nil && h.options.IsNodeLost(peer.ID) {
 		return report{}, nil
@@ -243,6 +261,9 @@ func (h *Host) createReport(group GroupID) report {
 func (r *replica) receiveReport(from model.NodeID, peerReport report, err error) {
 	state := &r.rejoin
 	delete(state.isQueryInFlight, from)
+	if err != nil && r.isProvenIntact() {
+		peerReport, err = report{}, nil
+	}
 	state.isUnreachable[from] = err != nil
 	if r.isStopped || err != nil {
 		return
@@ -266,6 +287,7 @@ func (r *replica) receiveReport(from model.NodeID, peerReport report, err error)
 	} else {
 		r.commitReportedMembership()
 	}
+	r.completeRejoinIfPossible()
 }
 
 // commitReportedMembership commits the entry of a membership that a peer knows to be committed. Without it, the

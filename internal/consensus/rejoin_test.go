@@ -6,24 +6,40 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-func (n *testNode) waitForObservation(of *testNode, description string, isSatisfied func(*observation) bool) {
+// waitForNextPoll returns once n has the current stamp of peer, and its answer about the boots of n.
+func (n *testNode) waitForNextPoll(peer *testNode) {
 	n.cluster.t.Helper()
-	store := n.host.Load().evidence
-	n.cluster.waitUntil(description, func() bool {
-		store.mutex.Lock()
-		defer store.mutex.Unlock()
-		return isSatisfied(store.getObservationLocked(of.peer.ID))
+	n.cluster.waitUntil("a poll is answered", func() bool {
+		return n.host.Load().pollPeer(n.cluster.t.Context(), peer.peer) == pollInterval
 	})
 }
 
-func (n *testNode) waitForNextPoll(of *testNode) {
-	startTime := time.Now()
-	n.waitForObservation(of, "a poll is answered", func(o *observation) bool { return o.polledAt.After(startTime) })
+func (n *testNode) waitForDurableBoot() {
+	n.cluster.t.Helper()
+	n.cluster.waitUntil("the boot is durable", func() bool { return n.host.Load().witness.getStamp().Position != 0 })
+}
+
+func (n *testNode) waitForAwaitedVoter(voter *testNode) {
+	n.cluster.t.Helper()
+	n.cluster.waitUntil("the replica names the voter that it waits for", func() bool {
+		return slices.Equal(n.getGroup(testGroup).Status().AwaitedVoters, []model.Peer{voter.peer})
+	})
+}
+
+// waitForStamp returns once n has received the current stamp of peer, without a poll by the test.
+func (n *testNode) waitForStamp(peer *testNode) {
+	n.cluster.t.Helper()
+	expected, witness := peer.host.Load().witness.getStamp(), n.host.Load().witness
+	n.cluster.waitUntil("the witness has the stamp", func() bool {
+		witness.mutex.Lock()
+		defer witness.mutex.Unlock()
+		actual := witness.stamps[peer.peer.ID]
+		return actual.BootID == expected.BootID && actual.Position >= expected.Position
+	})
 }
 
 // rollBackWithoutWitness leaves the rolled-back and the lagging replica running, and the only one with the entry
@@ -36,9 +52,7 @@ func rollBackWithoutWitness(c *testCluster) (intact, rolledBack *testNode) {
 	lagging.start()
 	clearStamps(lagging)
 	rolledBack.start()
-	c.waitUntil("the replica names the voter that it waits for", func() bool {
-		return slices.Equal(rolledBack.getGroup(testGroup).Status().AwaitedVoters, []model.Peer{intact.peer})
-	})
+	rolledBack.waitForAwaitedVoter(intact)
 	return intact, rolledBack
 }
 
@@ -89,7 +103,7 @@ func TestNodeOutsideTheGroupDetectsRollback(t *testing.T) {
 	oldDisk := rolledBack.disk.CloneAfterPowerLoss(c.random)
 	c.commit(testGroup, "acknowledged")
 	c.waitForEntry(testGroup, "acknowledged", rolledBack)
-	witness.waitForNextPoll(rolledBack)
+	witness.waitForStamp(rolledBack)
 	for _, node := range c.nodes[:3] {
 		node.stop()
 	}
@@ -108,12 +122,8 @@ func TestRestartsAfterTheLossOfAVoterNeedNoOperator(t *testing.T) {
 	c.partitionNode(lostNode, first, second)
 	for _, pair := range [][2]*testNode{{first, second}, {second, first}, {first, second}} {
 		restartedNode, witness := pair[0], pair[1]
-		witness.waitForNextPoll(restartedNode)
-		witness.waitForObservation(restartedNode, "the lost voter is fenced", func(o *observation) bool {
-			return slices.Contains(o.fencedNodes, lostNode.peer.ID)
-		})
+		witness.waitForStamp(restartedNode)
 		restartedNode.stop()
-		witness.waitForObservation(restartedNode, "the exit is seen", (*observation).isDown)
 		restartedNode.start()
 		c.commit(testGroup, "after")
 	}
@@ -121,12 +131,11 @@ func TestRestartsAfterTheLossOfAVoterNeedNoOperator(t *testing.T) {
 
 func TestLossOfAVoterDuringARestartNeedsNoOperator(t *testing.T) {
 	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes...)
 	lostNode, restartedNode, witness := c.waitForRoles()
-	witness.waitForNextPoll(restartedNode)
+	witness.waitForStamp(restartedNode)
 	restartedNode.stop()
-	witness.waitForObservation(restartedNode, "the witness has the reports", func(o *observation) bool {
-		return o.evidence[lostNode.peer.ID] != nil
-	})
 	c.commit(testGroup, "during the restart")
 	lostNode.stop()
 	restartedNode.start()
@@ -145,38 +154,69 @@ func TestRestartedNodeReplacesALostVoterWithoutOperator(t *testing.T) {
 	c.waitForEntry(testGroup, "before", c.nodes[3])
 }
 
-func TestExitEvidenceNeedsUninterruptedObservation(t *testing.T) {
-	const node, fenced, oldBoot, newBoot = 1, 2, 10, 11
-	for _, testCase := range []struct {
-		name               string
-		answerAge, downAge time.Duration
-		laterBoots         []uint64
-		isExpected         bool
-	}{
-		{"restart", 0, 0, []uint64{newBoot}, true},
-		{"exit after the end of the fence", fenceDuration, 0, []uint64{newBoot}, false},
-		{"timeout before the refusal", 2 * maxObservationGap, 0, []uint64{newBoot}, false},
-		{"unreachable while down", 0, 2 * maxObservationGap, []uint64{newBoot}, false},
-		{"closed connection of a running node", 0, 0, []uint64{oldBoot, newBoot}, false},
-		{"second restart", 0, 0, []uint64{newBoot, newBoot + 1}, false},
-	} {
-		store := newEvidenceStore()
-		response := &pollResponse{Stamp: stamp{BootID: oldBoot}, FencedNodes: []model.NodeID{fenced}}
-		store.recordAnswer(node, time.Now().Add(-testCase.answerAge), response)
-		store.recordExit(node)
-		store.observations[node].lastDownTime = time.Now().Add(-testCase.downAge)
-		var evidence exitEvidence
-		for _, bootID := range testCase.laterBoots {
-			evidence, _ = store.recordBoot(node, stamp{BootID: bootID})
-		}
-		if _, exists := evidence[fenced]; exists != testCase.isExpected {
-			t.Errorf("%s: has_evidence=%t, expected %t", testCase.name, exists, testCase.isExpected)
-		}
+// The kernel frees the memory of a killed process before it closes its sockets. Here no peer ever sees them close.
+func TestSlowExitAfterTheLossOfAVoterNeedsNoOperator(t *testing.T) {
+	for _, unfinishedRejoinCount := range []int{0, 2} {
+		t.Run(fmt.Sprint("unfinished_rejoin_count=", unfinishedRejoinCount), func(t *testing.T) {
+			c := startCluster(t, 3)
+			lostNode, restartedNode, witness := c.waitForRoles()
+			c.partitionNode(lostNode, restartedNode, witness)
+			lostNode.stop()
+			c.commit(testGroup, "before")
+			c.partitionNode(restartedNode, witness)
+			c.waitUntil("a poll times out", func() bool {
+				return witness.host.Load().pollPeer(t.Context(), restartedNode.peer) == pollRetryInterval
+			})
+			restartedNode.stop()
+			for range unfinishedRejoinCount {
+				restartedNode.start()
+				restartedNode.waitForDurableBoot()
+				restartedNode.stop()
+			}
+			restartedNode.start()
+			c.network.Heal()
+			c.commit(testGroup, "after")
+			c.waitForEntry(testGroup, "before", restartedNode, witness)
+		})
 	}
 }
 
-// A firewall that resets the connections of the lagging node makes it see an exit, while the other two still commit.
-func TestEvidenceOfAFalseExitDoesNotAdmitAnOldDisk(t *testing.T) {
+// The stamp file of the original machine matches the original directory, whatever a copy has acknowledged elsewhere.
+func TestStaleStampFileDoesNotAdmitAnOldDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes...)
+	intact, rolledBack, lagging := c.waitForRoles()
+	lagging.stop()
+	rolledBack.stop()
+	originalDisk, originalStampDirectory := rolledBack.disk.CloneAfterPowerLoss(c.random), c.stampDirectory
+	c.stampDirectory = t.TempDir()
+	rolledBack.start()
+	rolledBack.checkReplica(func(r *replica) bool { // The copy proceeds without contact with the lagging node.
+		r.receiveReport(lagging.peer.ID, report{}, nil)
+		return true
+	})
+	c.commit(testGroup, "acknowledged")
+	intact.stop()
+	rolledBack.stop()
+	rolledBack.disk, c.stampDirectory = originalDisk, originalStampDirectory
+	lagging.start()
+	for range 2 { // The lagging node has witnessed the boot before the second start.
+		rolledBack.stop()
+		rolledBack.start()
+		rolledBack.waitForNextPoll(lagging)
+		rolledBack.waitForAwaitedVoter(intact)
+		lagging.checkReplica(func(r *replica) bool { // Only the rolled-back replica prevents an election.
+			r.receiveReport(intact.peer.ID, report{}, nil)
+			return true
+		})
+		c.expectNoCommit()
+	}
+	c.requireRecovery(intact, rolledBack)
+}
+
+// The lagging node has run since the first boot of the rolled-back node, but was cut off during the commit.
+func TestWitnessWithAnOldStampDoesNotAdmitAnOldDisk(t *testing.T) {
 	for _, testCase := range []struct {
 		startCount  int
 		hasRebooted bool
@@ -190,27 +230,22 @@ func TestEvidenceOfAFalseExitDoesNotAdmitAnOldDisk(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			var current stamp
 			for range testCase.startCount {
 				rolledBack.stop()
 				rolledBack.start()
-				c.waitUntil("the boot is durable", func() bool {
-					current = rolledBack.host.Load().witness.getStamp()
-					return current.Position != 0
-				})
+				rolledBack.waitForDurableBoot()
 			}
 			lagging.stop() // Its stalled connections would deliver stamps that a reset discards.
 			lagging.start()
 			clearStamps(lagging)
-			lagging.host.Load().evidence.addReceived(exitEvidence{intact.peer.ID: nil})
+			lagging.checkReplica(func(r *replica) bool { // It behaves as if it had not restarted.
+				r.receiveReport(intact.peer.ID, report{}, nil)
+				r.host.witness.mutex.Lock()
+				defer r.host.witness.mutex.Unlock()
+				r.host.witness.firstBoots[rolledBack.peer.ID] = 1
+				return true
+			})
 			c.network.Heal()
-			rolledBack.waitForNextPoll(lagging)
-			store := lagging.host.Load().evidence
-			store.mutex.Lock()
-			nodeObservation := store.getObservationLocked(rolledBack.peer.ID)
-			nodeObservation.evidence, nodeObservation.exitedBoot = exitEvidence{intact.peer.ID: nil}, 1
-			nodeObservation.nextBootID = current.BootID
-			store.mutex.Unlock()
 			rolledBack.waitForNextPoll(lagging)
 			c.expectNoCommit()
 			c.requireRecovery(intact, rolledBack)

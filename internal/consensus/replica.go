@@ -149,6 +149,9 @@ func (r *replica) canCampaign() bool {
 
 func (r *replica) tick() {
 	r.tickRejoin()
+	if r.isStopped {
+		return
+	}
 	if r.leaderTerm == 0 {
 		r.tickFollower()
 		return

@@ -1,13 +1,12 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -49,11 +48,10 @@ type witness struct {
 	durablePosition atomic.Uint64 // Zero until the current boot is durable.
 	verifications   singleflight.Group
 
-	mutex            sync.Mutex
-	stamps           map[model.NodeID]stamp
-	lastContactTimes map[model.NodeID]time.Time
-	fenceEndTimes    map[model.NodeID]time.Time
-	hasChanged       bool
+	mutex      sync.Mutex
+	stamps     map[model.NodeID]stamp
+	firstBoots map[model.NodeID]uint64 // The first boot number that this process has received from each peer.
+	hasChanged bool
 }
 
 func newWitness(record hostRecord, start wal.Position) *witness {
@@ -65,9 +63,9 @@ func newWitness(record hostRecord, start wal.Position) *witness {
 		record.Stamps = map[model.NodeID]stamp{}
 	}
 	return &witness{
-		boots:            append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
-		stamps:           record.Stamps,
-		lastContactTimes: map[model.NodeID]time.Time{}, fenceEndTimes: map[model.NodeID]time.Time{},
+		boots:      append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
+		stamps:     record.Stamps,
+		firstBoots: map[model.NodeID]uint64{},
 	}
 }
 
@@ -97,34 +95,14 @@ func (w *witness) recordStamp(node model.NodeID, receivedStamp stamp) bool {
 	if receivedStamp.Position > savedStamp.Position {
 		w.stamps[node], w.hasChanged = receivedStamp, true
 	}
-	w.lastContactTimes[node] = time.Now()
+	w.firstBoots[node] = cmp.Or(w.firstBoots[node], receivedStamp.BootNumber)
 	return true
 }
 
-func (w *witness) recordContact(node model.NodeID) {
+func (w *witness) getFirstBoot(node model.NodeID) uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.lastContactTimes[node] = time.Now()
-}
-
-// fenceSilentNodes returns those of nodes that are silent, and makes isFenced true for them for fenceDuration.
-func (w *witness) fenceSilentNodes(nodes iter.Seq[model.NodeID]) (fencedNodes []model.NodeID) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for node := range nodes {
-		lastContactTime, hasContact := w.lastContactTimes[node]
-		if _, hasStamp := w.stamps[node]; (hasContact || hasStamp) && time.Since(lastContactTime) > silenceThreshold {
-			fencedNodes, w.fenceEndTimes[node] = append(fencedNodes, node), time.Now().Add(fenceDuration)
-		}
-	}
-	return fencedNodes
-}
-
-func (w *witness) isFenced(node model.NodeID) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	endTime, exists := w.fenceEndTimes[node]
-	return exists && time.Now().Before(endTime)
+	return w.firstBoots[node]
 }
 
 func (w *witness) hasUnsavedChanges() bool {

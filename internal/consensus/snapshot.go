@@ -225,9 +225,6 @@ func (h *Host) handleSnapshot(ctx context.Context, from model.Peer, request []by
 	if err == nil {
 		err = h.verifyPeer(ctx, from, header.Stamp)
 	}
-	if err == nil && h.witness.isFenced(from.ID) {
-		err = model.Errorf(model.CodeUnavailable, "node=%s is fenced for up to %s", from.ID, fenceDuration)
-	}
 	if err != nil {
 		return nil, err
 	}
