@@ -22,6 +22,7 @@ type Command struct {
 	SetRetention   *RetentionPolicy       `cbor:",omitempty"`
 	DeclareLost    *DeclareLostCommand    `cbor:",omitempty"`
 	Initialize     *InitializeCommand     `cbor:",omitempty"`
+	SetInitialSize *SetInitialSizeCommand `cbor:",omitempty"`
 	RegisterNode   *Node                  `cbor:",omitempty"`
 	DrainNode      *DrainNodeCommand      `cbor:",omitempty"`
 	RemoveNode     *RemoveNodeCommand     `cbor:",omitempty"`
@@ -48,7 +49,7 @@ type Result struct {
 	PinCount  int          `cbor:",omitempty"` // Pin: the number of pins created.
 }
 
-// Cluster holds the settings that are fixed at cluster creation.
+// Cluster holds the settings that are fixed once the shards exist.
 type Cluster struct {
 	ID               uint64
 	Secret           []byte // Authenticates snapshot IDs.
@@ -64,6 +65,12 @@ type InitializeCommand struct {
 	// Zero selects WallTime in microseconds.
 	FirstID        uint64               `cbor:",omitempty"`
 	ClusterVersion model.ClusterVersion `cbor:",omitempty"`
+}
+
+// SetInitialSizeCommand replaces the counts of the InitializeCommand. It fails once the shards exist.
+type SetInitialSizeCommand struct {
+	ShardCount int
+	NodeCount  int
 }
 
 // DeclareLostCommand retires a node whose disk an operator has given up.

@@ -130,6 +130,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.initialize(command.Initialize)
 	case c.Cluster.ID == 0:
 		err = model.Errorf(model.CodeUnavailable, "the cluster is not initialized")
+	case command.SetInitialSize != nil:
+		err = c.setInitialSize(command.SetInitialSize)
 	case command.RaiseVersion != nil:
 		err = c.raiseVersion()
 	case command.SetRetention != nil:
@@ -184,6 +186,15 @@ func (c *contents) initialize(command *InitializeCommand) error {
 	c.ClusterVersion = max(c.ClusterVersion, command.ClusterVersion)
 	firstID := cmp.Or(command.FirstID, uint64(max(1, command.WallTime/int64(time.Microsecond))))
 	c.NextPartID, c.NextCopyID = model.PartID(firstID), model.CopyID(firstID)
+	return nil
+}
+
+func (c *contents) setInitialSize(command *SetInitialSizeCommand) error {
+	if len(c.shards) > 0 {
+		return model.Errorf(model.CodeConflict, "cluster id=%016x already has shard_count=%d",
+			c.Cluster.ID, len(c.shards))
+	}
+	c.Cluster.ShardCount, c.Cluster.InitialNodeCount = command.ShardCount, command.NodeCount
 	return nil
 }
 

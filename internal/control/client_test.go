@@ -57,7 +57,17 @@ func newProxiedTransport(t *testing.T, network *rpctest.Network, id model.NodeID
 func startCatalog(t *testing.T) []*testNode { return startConfiguredCatalog(t, func(int, *Client) {}) }
 
 // startConfiguredCatalog is startCatalog with a call of configure before each client runs.
-func startConfiguredCatalog(t *testing.T, configure func(index int, client *Client)) (nodes []*testNode) {
+func startConfiguredCatalog(t *testing.T, configure func(index int, client *Client)) []*testNode {
+	nodes := startNodes(t, configure)
+	requireSuccess(t, nodes[0].Initialize(t.Context(), nodes[0].host, 1, len(nodes)))
+	waitUntil(t, "three voters", func() bool {
+		return len(nodes[0].host.GetGroup(CatalogGroup).Status().Voters) == len(nodes)
+	})
+	return nodes
+}
+
+// startNodes returns three nodes that belong to no cluster.
+func startNodes(t *testing.T, configure func(index int, client *Client)) (nodes []*testNode) {
 	var seeds []string
 	network := rpctest.NewNetwork()
 	t.Cleanup(network.Close)
@@ -102,11 +112,26 @@ func startConfiguredCatalog(t *testing.T, configure func(index int, client *Clie
 		t.Cleanup(stop)
 		nodes = append(nodes, &testNode{client, host, stop, isDiskFull, network})
 	}
-	requireSuccess(t, nodes[0].Initialize(t.Context(), nodes[0].host, 1, len(nodes)))
-	waitUntil(t, "three voters", func() bool {
-		return len(nodes[0].host.GetGroup(CatalogGroup).Status().Voters) == len(nodes)
-	})
 	return nodes
+}
+
+func TestRepeatedInitializeReplacesTheCountsUntilShardsExist(t *testing.T) {
+	nodes := startNodes(t, func(int, *Client) {})
+	requireSuccess(t, nodes[0].Initialize(t.Context(), nodes[0].host, 60, 30))
+	node := nodes[1]
+	waitUntil(t, "all nodes have joined", func() bool { return len(node.State().ListNodes()) == len(nodes) })
+	clusterID := node.State().GetCluster().ID
+	requireSuccess(t, node.Initialize(t.Context(), node.host, 2, len(nodes)))
+	waitUntil(t, "the shards exist", func() bool { return node.State().GetShardCount() == 2 })
+	lateCommand := catalog.Command{SetInitialSize: &catalog.SetInitialSizeCommand{ShardCount: 4, NodeCount: 3}}
+	for _, err := range []error{node.Initialize(t.Context(), node.host, 4, 3), node.commit(t.Context(), lateCommand)} {
+		if !model.HasCode(err, model.CodeConflict) {
+			t.Errorf("error=%v, expected a conflict", err)
+		}
+	}
+	if actual := node.State().GetCluster(); actual.ID != clusterID || actual.ShardCount != 2 {
+		t.Errorf("id=%x shard_count=%d, expected id=%x shard_count=2", actual.ID, actual.ShardCount, clusterID)
+	}
 }
 
 func TestSyncNeedsAQuorum(t *testing.T) {

@@ -56,13 +56,18 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 	return tasks.Wait()
 }
 
-// Initialize creates a new cluster with this node as its first member.
-// It fails if this node or a reachable seed already belongs to a cluster.
+// Initialize creates a new cluster with this node as its first member, or replaces shardCount and nodeCount if its
+// cluster has no shards yet. Otherwise it fails if this node or a reachable seed already belongs to a cluster.
 func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCount, nodeCount int) error {
 	if shardCount < 1 || shardCount > maxShardCount || nodeCount < catalog.ReplicaCount {
 		return model.Errorf(model.CodeInvalidArgument,
 			"shard_count=%d must be 1 to %d, and node_count=%d must be at least %d",
 			shardCount, maxShardCount, nodeCount, catalog.ReplicaCount)
+	}
+	if c.state.GetCluster().ID != 0 && c.state.GetShardCount() == 0 {
+		return c.commit(ctx, catalog.Command{
+			SetInitialSize: &catalog.SetInitialSizeCommand{ShardCount: shardCount, NodeCount: nodeCount},
+		})
 	}
 	if c.options.Node.Roles&catalog.RoleCatalog == 0 {
 		return model.Errorf(model.CodeInvalidArgument,
