@@ -29,3 +29,6 @@ contacted that peer, which would then reject the original. Exit evidence, relaye
 **What remains.** The disk and the stamp file are both old (the copy above, or a VM reverted with its memory), A is down, and a running peer was
 cut off from B for all of the forgotten time. B and that peer then see what they see after a slow exit, unless another witness reaches B first.
 Exit evidence had the same gap, but only while B's original machine refused the peer's connections.
+
+**Result.** Three processes on loopback. One is frozen for good; 15 s later another is frozen for 3 s, killed and restarted. Before, no write
+succeeded in the next 30 s. Now writes resume 1.8 to 2.5 s after the start (6 restarts), and every acknowledged record is read back.
