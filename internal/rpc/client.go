@@ -82,9 +82,6 @@ func (c *clientConnection) close(cause error) {
 	if errors.Is(cause, syscall.ECONNREFUSED) {
 		err = fmt.Errorf("%w: %w", syscall.ECONNREFUSED, err)
 	}
-	if isClosedByPeer(cause) {
-		err = fmt.Errorf("%w: %w", ErrClosedByPeer, err)
-	}
 	c.fail(err)
 }
 

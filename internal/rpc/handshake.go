@@ -2,11 +2,9 @@ package rpc
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -17,14 +15,6 @@ const (
 	handshakeTimeout = 10 * time.Second
 	maxHelloBytes    = 4096
 )
-
-// ErrClosedByPeer accompanies CodeUnavailable when the peer's machine closed or refused the connection.
-var ErrClosedByPeer = errors.New("the peer closed the connection")
-
-func isClosedByPeer(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNREFUSED) ||
-		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-}
 
 // Hello is the first frame of a connection in each direction. The client offers the versions MinVersion to Version,
 // and the server answers with the highest that both support in both fields.
