@@ -185,8 +185,8 @@ paths:
   /api/v1/admin/init:
     post:
       operationId: initializeCluster
-      summary: Create the cluster, once
-      description: A second call gets 409.
+      summary: Create the cluster
+      description: Until the shards are placed, another call replaces both counts. After that it gets 409.
       requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/InitRequest'}}}}
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}

@@ -68,7 +68,7 @@ func newAdminCommand() *cobra.Command {
 func newInitCommand(flags *connectionFlags) *cobra.Command {
 	var shardCount, nodeCount int
 	command := &cobra.Command{
-		Use: "init", Short: "Create a cluster, once, through one of its catalog nodes", Args: cobra.NoArgs,
+		Use: "init", Short: "Create a cluster through one of its catalog nodes", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			err := connection.InitializeCluster(command.Context(), shardCount, nodeCount)
 			return flags.printConfirmation(command, err,

@@ -110,7 +110,7 @@ func (a *assessment) assessInitialization(inputs Inputs) {
 			[]string{fmt.Sprint(len(inputs.Nodes), " of ", inputs.InitialNodeCount)},
 			"The cluster has no shards yet. Nodes that have joined: %s.",
 			`Start as many nodes as "admin init --nodes" named, 3 or more with the hot role. To lower that number, `+
-				"initialize a new cluster in other data directories.",
+				"run the whole command again with the correct one.",
 			&a.Readable, &a.Writable)
 	}
 }
