@@ -210,3 +210,52 @@ one clock 3 hours ahead and another 3 hours behind. The [cluster clock](cluster-
 | 31 reused IDs with another payload were stored, from 6 s after the clock jumped. Every other report that names a stream is in the same 9 streams, whose sequences these batches shifted. | `getRecentTimes` and the ID's index record both use the leader's own clock. | Take the receive time from the seal plus monotonic time. Let the fault suite reuse IDs too. |
 | A pin 1 s after the restart of all nodes had `expires_at` 3 hours late; 4 reads then got 410 before it. | Probably the first seal took the median of too few heartbeats. Since `expires_at` follows the seal, a node with a right clock passed that on. | Seal only with the clocks of a majority. |
 | Two shards looked stalled until their leader's slow clock was corrected. | `convertReportTimeLocked` cannot tell a slow clock from a delayed report. | Date reports by the last heartbeat response. |
+
+## Fourth check, for 0.3.0
+
+A model that had written none of the store repeated the check after the cluster clock, the stamp in memory, held epochs, incremental
+coverage, the rollup journal, and queries from rollups and indexes.
+
+### Promises added
+
+| Promise | What the record must show |
+|---|---|
+| A stock sender is shown only as a prefix | With or without a snapshot, a read that has a batch has every batch of that sender and signal that was acknowledged before it was first sent. A new gateway sends bursts in order, and goes on during faults. |
+| Reads of stock senders repeat | Origin listings, investigations with given and chosen windows, and counts have one body for 2 minutes, on random nodes. |
+| No result depends on rollups | The fleet's counts at a step of 30 s, which rollups can answer, equal those at 15 s, which they cannot. Its quantiles and default investigation repeat. |
+| `expires_at` is a lease after the pin | It is within 30 s of the median lease. |
+
+With held epochs disabled, the first rule reported 13 holes in 16 split partitions of the fault suite. It reported none in
+`TestShardOutageCompletesNoWindowEarly`, whose isolated shard acknowledges nothing.
+
+### Runs
+
+Five machines of 2 cores, with the 1/100 load, and the agent on one of them. The stamp was deleted after each power loss. Each run was made once.
+Both load generators verified their counts.
+
+| Build | Faults | Batches | Of stock senders | Repeated reads | Complete windows | Violations |
+|---|---|---|---|---|---|---|
+| `ae774bd`, 620 s | 6 power losses (2 of all nodes), 3 partitions, a pause, an old and an empty disk, a destroyed machine, a kill; two clocks at a time off by 90 s to 26 hours | 119,311 | 13,915 | 25,430 | 5,544 | **132** |
+| `39535c1`, 430 s | 2 power losses (1 of all nodes), 4 partitions, 2 pauses, a slow link, a slow disk; two catalog voters 3 hours ahead, and later behind | 92,338 | 9,872 | 22,900 | 4,068 | **1** |
+
+### Findings
+
+| Finding | Cause | State at `39535c1` |
+|---|---|---|
+| A process was killed and restarted 15 s after a machine was destroyed. The catalog waited 3 minutes, until `declare-lost`. All 132 violations are reads that failed meanwhile. | A witness needs the connection to close within 0.5 s of its last answered poll. A killed process of 2.9 to 5.1 GB took 0.61 to 0.93 s to close its sockets. The fault suite's processes are small. | Open |
+| Nine restarts after a power loss rebuilt all rollups. | The manifest was renamed without fsync. | Fixed: none in 6 restarts |
+| With two of five clocks 3 hours ahead and two correct nodes cut off, a pin had `expires_at` 3 hours late. | The median is that of the reachable nodes. | Open |
+
+**The checker missed the last finding**, because nothing read that snapshot after its real lease. A table of lease lengths showed it. The new rule
+reports it on the same record. Only one pin fell into that time, because the pinners were waiting for the cut-off nodes: partitions are sampled thinly.
+
+### Changes to fault tests
+
+Each replacement was run against changed copies of the code that it guards.
+
+| Test | Judgement |
+|---|---|
+| `TestExitEvidenceNeedsAVoterThatSeesTheExit` | Its rule is gone. The replacement runs real replicas, and fails for 4 of 4 mutations. |
+| The two clock tests of `control` | Weaker: the package passed without the reference time, and without the count of pending clocks. `TestClusterTimeIgnoresAMinorityOfWrongClocks` is back, and fails for both. |
+| The query reference model | As strict. It fails without deduplication of named traces, and with deduplication of other requests. |
+| The clock of the `tier` tests, `f104c7e` | By reading: it only advances the time under the lock. No assertion or limit changed. |

@@ -29,6 +29,7 @@ func (c *checker) checkSnapshots() {
 			}
 		}
 	}
+	c.checkLeaseLengths(pins)
 	c.counts["snapshots audited"] = len(auditedPins)
 	slices.SortStableFunc(auditedPins, func(a, b *event) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	for index := 1; index < len(auditedPins); index++ {
@@ -38,6 +39,23 @@ func (c *checker) checkSnapshots() {
 			if after.Sequence < before.Sequence || after.Watermark < before.Watermark || earlier.Epoch == later.Epoch && before != after {
 				c.addViolation(violationRegression, later, "stream=%s has coverage=%+v in epoch=%d and coverage=%+v in epoch=%d", name, before, earlier.Epoch, after, later.Epoch)
 			}
+		}
+	}
+}
+
+// checkLeaseLengths compares each expires_at with the median lease, because most snapshots are released before it.
+func (c *checker) checkLeaseLengths(pins []*event) {
+	const tolerance = int64(30 * time.Second)
+	var leases []int64
+	for _, pin := range pins {
+		leases = append(leases, pin.ExpiresAt-pin.End)
+	}
+	slices.Sort(leases)
+	for _, pin := range pins {
+		median := leases[len(leases)/2]
+		if pin.ExpiresAt < pin.Start+median-tolerance || pin.ExpiresAt > pin.End+median+tolerance {
+			c.addViolation(violationLease, pin, "expires_at=%s does not match lease=%v", formatTime(pin.ExpiresAt),
+				time.Duration(median).Round(time.Second))
 		}
 	}
 }

@@ -110,6 +110,7 @@ func TestCheckHistory(t *testing.T) {
 		{"commit token ignored", func(h testHistory) { h["early coverage"].Coverage = nil }, violationCommitToken},
 		{"body changes", func(h testHistory) { h["repeated totals"].Digest = "c" }, violationChangedRead},
 		{"evidence differs", func(h testHistory) { h["evidence"].Digest = "c" }, violationChangedRead},
+		{"late expires_at", func(h testHistory) { h["early pin"].ExpiresAt += 60 * second }, violationLease},
 		{"lease cut short", func(h testHistory) { h["evidence"].Status = 410 }, violationLease},
 		{"readable after release", func(h testHistory) { h["released read"].Status = 200 }, violationLease},
 		{"readable after expiry", func(h testHistory) { h["expired read"].Status = 200 }, violationLease},
