@@ -56,5 +56,47 @@ At `4b2be39`, with a faster engine, 10 minutes at 5x had no election, a p99 of 2
 second against a capacity of 243.
 
 **Wrong guess: garbage collection.** With `GOGC=off` and a limit of 20 GiB, the p99 was still 24 to 47 ms. The nodes used 11 of 12 cores with 9
-slots, so work outside slots, such as RPC, JSON and refusals, fills most of the spare processor. An acknowledgement needs several wakeups on two
-nodes, and each probably waits in Go's run queue; no trace confirms that. A slot count that follows the scheduler's latency is the next thing to try.
+slots, so work outside slots, such as RPC, JSON and refusals, fills most of the spare processor.
+
+### Spare threads, slots for every step and kernel priorities
+
+**The target is still missed: every variant that lowers the p99 also lowers the throughput of investigations, so none is kept.** Three
+separate machines with 4 vCPUs switched variants every 10 s at 5x, which cancels the drift of the workload. Each cell covers four to six
+periods. The idle p99 was 8 to 18 ms. The second engine is faster, so more of its time is outside slots.
+
+| `GOMAXPROCS` | Slots | Other change | First engine: p99, ms; investigations/s | Second engine |
+|---|---|---|---|---|
+| **4** | **3** | | 44 to 61; 170 to 173 | 45 to 62; 274 |
+| 4 | 3 | Every step of an investigation takes a slot | 27 to 30; 150 | |
+| 8 | 3 | The same | 21 to 23; 142 | |
+| 8 | 4 | The same | 21 to 29; 158 to 161 | |
+| 8 | 4 | The same, and short steps go first (`9f940a1`) | 21 to 26; 145 | |
+| 8 | 4 | None (`ed23127`) | 34 to 54; 179 | 34 to 52; 242 |
+| 16 | 4 | None | | 33 to 62; 249 |
+| 8 | 4 | Query slots have a kernel slice of 20 ms (`c62b199`) | | 36 to 43; 233 |
+| 8 | 4 | They have nice 8 and a slice of 10 ms | | 22 to 37; 212 |
+| 8 | 4 | They have `SCHED_IDLE` | | 19 to 24; 205 |
+
+`SCHED_IDLE` restores the idle latency, so the delay is all waiting for a processor. It costs a quarter of the investigations, needs
+`RLIMIT_NICE` to be undone, and would starve queries behind other processes. The likely reason for the loss is that prompt wakeups cost futex
+calls and make smaller batches of messages and fsyncs.
+
+**Wrong conclusion: spare threads are free.** They gained 5% with the first engine and were adopted. With the second they lost 12%. In about 30
+rounds of 200 investigations each, they left the median p99 at 496 ms against 492, and raised the CPU time from 3.44 to 3.70 s.
+
+### Scans that never completed
+
+With investigations at 5x, 1 scan completed in 200 s and about 130 timed out. Most admitted scans waited for another node, so no local queue showed
+them. A node now counts the reads that it is executing, and admits four while a higher class has the slots. In 10 minutes at `cd30796`, about 270
+completed and 2 timed out. The worst 20 s had 335 investigations a second, against 401 at capacity and 412 in the best.
+
+### Nested slots
+
+The search of 32 stack frames missed a deeper callback, and one that had captured the context of a `ForEach` worker. `Run` now uses the
+per-goroutine flag of `debug.SetPanicOnFault`. Not built: a mark in the context, which cannot tell a callback from a parallel goroutine, and
+taking a request's own slot after 10 ms, which would oversubscribe the processors during slow scans.
+
+### The memory table
+
+It omitted the free lists of part writers, which could keep 816 MiB on any node, and about 400 MiB of process-wide parse caches. The lists are now
+limited to 6% of the budget. The caches keep their size and are documented.

@@ -68,6 +68,37 @@ Not built: skipping zstd for hex digits and times, which do not compress. Timed 
 gRPC keeps the [cost of net/http](standard-http-server.md). Its profile is spread over frame writes (7%), the serve loop (6%) and the
 reader (2%), for which net/http has no setting. gzip is a tenth of the profile behind gateways, and no other decompressor was measured.
 
+## Later changes
+
+With the first two, the full load still took 33.1 cores and 2.8 GB/s, against 33.2 and 2.8 on other machines. The profile stays flat.
+
+| Change | Own gain |
+|---|---|
+| A merge copies decimal and hex log variables without formatting them | Merge of logs in process, both variants at once: 1,078 to 873 ns a line, with equal sizes |
+| Any shard of a node reuses a released memtable | Column growth was 27% of the allocation on three nodes, and is 5% at full load. |
+| Reused memory of merge inputs and parsed bodies | A merge in process allocates 165 instead of 266 MB for logs, 34 instead of 97 for metrics, and 35 instead of 85 for spans. |
+| Pooled responses of part reads | They were 4% of the allocation. Not timed alone. |
+| [Group commit](group-commit.md) every 30 ms | About 2%, interpolated |
+| An anonymous batch is routed by the source of its connection's last four, which the leader verifies | 180 per-host senders with gzip, both variants at once: 49.8 / 42.0 / 42.5 to 44.1 / 40.5 / 39.1 CPU-s |
+| A small zstd batch of a named source is routed without decompression | That was 6% of a profile of spans. Not timed alone. |
+| A gRPC handler grows its stack once, at its start | CPU-s per million spans, all variants at once: 32.1 / 33.9 / 33.9 to 29.2 / 31.9 / 33.8 |
+| The gRPC port sends small writes together | No CPU time (29.9 / 32.1 / 32.9), but 433,000 TCP segments instead of 598,000 in the whole cluster |
+
+| No gain | Result |
+|---|---|
+| Decoding the batches of a group commit back to back, to keep the caches warm (`ad48283`) | Serving took 3.23 CPU-s per node in 9 s, against 3.24. Decoding is not limited by cold caches. |
+| Building memtables only when rollups read them | The same share of the profile |
+| Huffman coding without matches for pages of codes (`f3d6639`) | 2% of flush and merge, and merged metrics 5% larger |
+| Parsing short numbers of log bodies in one pass | 2.5% of the flush of logs |
+| Routing a gzip batch by its first resource | Impossible: the Collector writes a resource after its records. |
+
+**Packets.** Three machines with the full load per node each had 5,300 packets and 72 MB a second, in and out. About half of the packets are the senders'
+requests and their responses, one each. The tunnel processes took 0.47 cores per machine, and 0.38 in periods with 55 MB.
+
+Not built, because each needs a new protocol: a third replica that gets only the headers until the second fails would save 237 of the 850 MB/s, and writing
+the second copy of a flush to the nodes that will merge it would save 125. gzip is 19% of the CPU time behind gateways before the first merge; an own inflater
+was rejected as a second parser on a public port.
+
 ## A bug found on the way
 
 A merge keys the parsed bodies of each input block by an ID. If the selected rows of a block had no string body but its other rows did, the ID did not

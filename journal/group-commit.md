@@ -40,4 +40,10 @@ clusters, on an otherwise idle 32-core AMD EPYC. Each figure covers 60 s, some w
 | Mean acknowledgement, ms | 3.8 / 4.8 / 4.0 | 12.7 / 15.4 / 12.3 |
 
 It saves 10 to 14% of all CPU time, for 9 ms of latency. The two higher fsync rates suggest that the third condition sometimes
-stops the delays of an open loop, probably after a stall of the generator. Other intervals were not tried.
+stops the delays of an open loop, probably after a stall of the generator.
+
+## The interval
+
+Three separate machines with 1,250 batches a second each switched the interval every 10 s. At 50 ms instead of 20, the Raft loop, the log writer and the RPC
+reader took about 3% less of all CPU time. But packets rose from 5,300 to 6,200 a second, probably because TCP acknowledges a request separately after 40 ms.
+The interval is now 30 ms, at which they do not rise, for streams that send at most every 240 ms. The stored results of investigations no longer wait for it.
