@@ -240,9 +240,9 @@ Both load generators verified their counts.
 
 ### Findings
 
-| Finding | Cause | State at `39535c1` |
+| Finding | Cause | State |
 |---|---|---|
-| A process was killed and restarted 15 s after a machine was destroyed. The catalog waited 3 minutes, until `declare-lost`. All 132 violations are reads that failed meanwhile. | A witness needs the connection to close within 0.5 s of its last answered poll. A killed process of 2.9 to 5.1 GB took 0.61 to 0.93 s to close its sockets. The fault suite's processes are small. | Open |
+| A process was killed and restarted 15 s after a machine was destroyed. The catalog waited 3 minutes, until `declare-lost`. All 132 violations are reads that failed meanwhile. | A witness needs the connection to close within 0.5 s of its last answered poll. A killed process of 2.9 to 5.1 GB took 0.61 to 0.93 s to close its sockets. The fault suite's processes are small. | [Fixed since](restart-after-a-slow-exit.md); not yet repeated on separate machines |
 | Nine restarts after a power loss rebuilt all rollups. | The manifest was renamed without fsync. | Fixed: none in 6 restarts |
 | With two of five clocks 3 hours ahead and two correct nodes cut off, a pin had `expires_at` 3 hours late. | The median is that of the reachable nodes. | Open |
 
@@ -259,3 +259,4 @@ Each replacement was run against changed copies of the code that it guards.
 | The two clock tests of `control` | Weaker: the package passed without the reference time, and without the count of pending clocks. `TestClusterTimeIgnoresAMinorityOfWrongClocks` is back, and fails for both. |
 | The query reference model | As strict. It fails without deduplication of named traces, and with deduplication of other requests. |
 | The clock of the `tier` tests, `f104c7e` | By reading: it only advances the time under the lock. No assertion or limit changed. |
+| The rejoin tests after the fix for slow exits | As strict: the same assertions, and 5 of 5 mutations of the new rule fail. |
