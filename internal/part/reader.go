@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part/pack"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -141,7 +142,7 @@ func (r *Reader) readExtents(ctx context.Context, extents []extent) ([][]byte, e
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(extents[a].offset, extents[b].offset) })
 	results := make([][]byte, len(extents))
-	var group errgroup.Group
+	var group errgroup.Group // Unlike admission.Group, it keeps the CPU slot during reads of the page cache.
 	group.SetLimit(maxConcurrentReads)
 	for len(order) > 0 {
 		count, start := 0, extents[order[0]].offset
@@ -150,7 +151,10 @@ func (r *Reader) readExtents(ctx context.Context, extents []extent) ([][]byte, e
 			end = max(end, extents[order[count]].offset+extents[order[count]].sizeBytes)
 		}
 		members := order[:count]
-		read := func() error { return r.readRange(ctx, start, end-start, extents, members, results) }
+		read := func() (err error) {
+			defer admission.RecoverPanic(&err)
+			return r.readRange(ctx, start, end-start, extents, members, results)
+		}
 		if order = order[count:]; len(order) == 0 {
 			err := read()
 			return results, cmp.Or(group.Wait(), err)

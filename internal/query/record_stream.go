@@ -6,8 +6,6 @@ import (
 	"math"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -76,19 +74,17 @@ func (e *Engine) StreamRows(
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := admission.NewGroup(ctx)
 	pendingSlices := make(chan *timeSlice, maxSlicesInFlight-1)
-	group.Go(func() (err error) {
-		defer admission.RecoverPanic(&err)
-		err = s.startSlices(ctx, group, model.TimeRange{Start: int64(request.Start), End: int64(request.End)},
+	group.Go(func() error {
+		err := s.startSlices(ctx, group, model.TimeRange{Start: int64(request.Start), End: int64(request.End)},
 			remainingCount, pendingSlices)
 		if err == nil {
 			close(pendingSlices)
 		}
 		return err
 	})
-	group.Go(func() (err error) {
-		defer admission.RecoverPanic(&err)
+	group.Go(func() error {
 		return s.visitSlices(ctx, pendingSlices)
 	})
 	return group.Wait()
@@ -96,7 +92,7 @@ func (e *Engine) StreamRows(
 
 // startSlices starts to read, in order, the slices of times that have the first remainingCount records.
 func (s *recordStream) startSlices(
-	ctx context.Context, group *errgroup.Group, times model.TimeRange, remainingCount int,
+	ctx context.Context, group *admission.Group, times model.TimeRange, remainingCount int,
 	pendingSlices chan<- *timeSlice,
 ) error {
 	for isFirst := true; remainingCount > 0; isFirst = false {
@@ -128,8 +124,7 @@ func (s *recordStream) startSlices(
 			release()
 			return ctx.Err()
 		}
-		group.Go(func() (err error) {
-			defer admission.RecoverPanic(&err)
+		group.Go(func() error {
 			defer release()
 			return s.readSlice(ctx, slice, units)
 		})

@@ -7,8 +7,6 @@ import (
 	"encoding/csv"
 	"io"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/query"
 )
@@ -39,7 +37,7 @@ func divideRows(rows []query.Row) (batches [][]query.Row, remainder []query.Row)
 
 // encodeBatches writes batches in order. Each encoder converts its next batch while the others write theirs.
 func encodeBatches(ctx context.Context, batches [][]query.Row, encoders []batchEncoder) error {
-	var group errgroup.Group
+	group, ctx := admission.NewGroup(ctx)
 	isWritten := make(chan struct{})
 	close(isWritten)
 	group.SetLimit(len(encoders)) // Batches end in order, so the encoder of a new one is free.
