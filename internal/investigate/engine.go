@@ -185,7 +185,7 @@ func (a *analysis) diagnoseCandidates(
 		return isUncertain
 	})
 	// Most provisional candidates are noise, and each costs a sample.
-	provisionalCount, maxProvisionalCount := 0, 3+len(a.scope.Services)/smallScopeSize
+	provisionalCount, maxProvisionalCount := 0, 5+len(a.scope.Services)/smallScopeSize
 	candidates = slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
 		if candidate.IsProvisional() {
 			provisionalCount++

@@ -259,3 +259,18 @@ func TestAFullReleaseIsNamedInAWindowThatStartsAfterIt(t *testing.T) {
 	})
 	checkCauses(t, result, "tax release map[service.version:v2]")
 }
+
+func TestADependencyAndItsExporterAreOneCause(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: testWindow, applyFault: failWhen(isService("redis"))}
+	fleet.generateRows()
+	for timeNanos := testStart; timeNanos < fleet.getEnd(); timeNanos += 5 * second {
+		row := blocktest.Row{"time": timeNanos, "service": "redis-exporter", "name": "redis_up", "value": 1.0}
+		if timeNanos >= fleet.getOnset() {
+			row["value"] = 0.0
+		}
+		fleet.rows[model.Metrics] = append(fleet.rows[model.Metrics], row)
+	}
+	if result := fleet.analyzeRows(t, fleet.newRequest("")); len(result.Causes) != 1 {
+		t.Errorf("causes=%q, expected one", formatCauses(result))
+	}
+}

@@ -16,6 +16,7 @@ import (
 
 const (
 	// traceSampleSize and contrastSampleSize limit the spans of each window that locate and attribute one fault.
+	// A second attempt has up to four times as many.
 	traceSampleSize    = 20_000
 	contrastSampleSize = 6_000
 	// maxSampleCount limits the groups of symptoms that one investigation traces.

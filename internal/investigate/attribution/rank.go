@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -52,7 +53,7 @@ func (d *Diagnosis) isDeadlineOf(other *Diagnosis) bool {
 
 // isSameCause reports whether both name one service and kind, or one attribute value in services with a common caller.
 func (d *Diagnosis) isSameCause(scope *localize.Scope, other *Diagnosis) bool {
-	if d.Service == other.Service && d.Kind == other.Kind || semconv.IsSameProduct(d.Service, other.Service) {
+	if d.Service == other.Service && d.Kind == other.Kind || d.isExporterOf(scope, other) || other.isExporterOf(scope, d) {
 		return true
 	}
 	isEqual := func(first, second *Separator) bool {
@@ -60,6 +61,12 @@ func (d *Diagnosis) isSameCause(scope *localize.Scope, other *Diagnosis) bool {
 	}
 	return d.Kind != KindRelease && d.isRelated(scope, other) && (isEqual(d.Separator, other.Separator) ||
 		isEqual(cmp.Or(d.Zone, d.Separator), cmp.Or(other.Zone, other.Separator)))
+}
+
+// isExporterOf reports whether d is the fault of the dependency other, as the metrics of its exporter show it.
+func (d *Diagnosis) isExporterOf(scope *localize.Scope, other *Diagnosis) bool {
+	return other.Kind == KindDependency && scope.SumRates(model.Traces, d.Service) == 0 &&
+		semconv.IsSameProduct(d.Service, other.Service) && localize.Coincide(d.GetSymptom(), other.GetSymptom())
 }
 
 func (d *Diagnosis) isRelated(scope *localize.Scope, other *Diagnosis) bool {
