@@ -2,12 +2,14 @@ package rollup
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -58,5 +60,30 @@ func TestOlderEpochCountsCellsThatWereRebuiltLater(t *testing.T) {
 	for range 30 {
 		c.verifyCount(random, c.stores[0], snapshot)
 		c.verifyRead(c.stores[0], snapshot, generateRequest(random, c.nowNanos))
+	}
+}
+
+func TestOwnersShareTheSummariesOfBlocks(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.ingestInOrder(30)
+	c.flushAndMerge()
+	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+	times := model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos}
+	for index, store := range c.stores {
+		scan := rowScan{
+			Tables: storedTables, Times: times, MetricStepNanos: summary.BucketNanos,
+			Partitions: []Partition{GetPartition(snapshot.Tenant, testServices[index])},
+		}
+		expected, err := store.scanRows(t.Context(), snapshot, scan)
+		c.requireSuccess(err)
+		scan.IsShared = true
+		statistics := new(dispatch.Statistics)
+		actual, err := store.scanRows(dispatch.WithStatistics(t.Context(), statistics), snapshot, scan)
+		if err != nil || len(actual) == 0 || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the shared scan of node=%d differs from its own, with error=%v", index, err)
+		}
+		if rowCount := statistics.Get(dispatch.CounterScannedRows); (rowCount > 0) != (index == 0) {
+			t.Errorf("node=%d has scanned_rows=%d, expected only the first node to scan rows", index, rowCount)
+		}
 	}
 }

@@ -255,6 +255,8 @@ func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map
 		slices.Sort(scan.Partitions)
 		slices.Sort(scan.Services)
 		scan.Tables, scan.Times, scan.MetricStepNanos = identity.tables, identity.times, identity.metricStepNanos
+		// A gap in half of the owned partitions follows an event that affects all owners, such as an upgrade.
+		scan.IsShared = p.isRebuild && 2*replicaCount*len(scan.Partitions) >= len(p.store.listReplicas())
 		if scan.Tables == summary.Metrics {
 			scan.MetricName = p.metricName
 		} else if p.store != nil && !p.isRebuild {

@@ -31,6 +31,7 @@ type rowScan struct {
 	MetricName      string // Optional.
 	Services        []string
 	Partitions      []Partition // Ascending. If not empty, it replaces Services.
+	IsShared        bool        // See selectorArgument.
 }
 
 // scanResult is pieces by service.
@@ -41,6 +42,9 @@ type selectorArgument struct {
 	Tenant     string         `cbor:"1,keyasint"`
 	Tables     summary.Tables `cbor:"2,keyasint"`
 	Partitions []Partition    `cbor:"3,keyasint"`
+	// IsShared states that the owners of the other partitions scan the same times. A block has the rows of many
+	// partitions, so its node then summarizes it once for all of them.
+	IsShared bool `cbor:"4,keyasint,omitempty"`
 }
 
 func compileSelector(encoded []byte) (selector query.Selector, err error) {
@@ -48,13 +52,24 @@ func compileSelector(encoded []byte) (selector query.Selector, err error) {
 	if err := wire.Unmarshal(encoded, &argument); err != nil {
 		return selector, err
 	}
+	matchService := func(service string) bool {
+		_, found := slices.BinarySearch(argument.Partitions, GetPartition(argument.Tenant, service))
+		return found
+	}
 	if len(argument.Partitions) > 0 {
-		selector.MatchService = func(service string) bool {
-			_, found := slices.BinarySearch(argument.Partitions, GetPartition(argument.Tenant, service))
-			return found
-		}
-		selector.MatchOrigin = func(origin []byte) bool {
-			return selector.MatchService(string(block.GetOriginService(origin)))
+		selector.MatchService = matchService
+		selector.MatchOrigin = func(origin []byte) bool { return matchService(string(block.GetOriginService(origin))) }
+	}
+	if len(argument.Partitions) > 0 && argument.IsShared {
+		selector.MatchService = nil
+		selector.SharedArgument = wire.Marshal(selectorArgument{Tenant: argument.Tenant, Tables: argument.Tables})
+		selector.Narrow = func(encoded []byte) (narrowed []byte) {
+			for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
+				if partial := summary.ReadPartial(&reader); matchService(partial.Service) {
+					narrowed = partial.AppendEncoded(narrowed)
+				}
+			}
+			return narrowed
 		}
 	}
 	selector.Reduce = func(_ context.Context, rows *block.Block) (encoded []byte, _ error) {
@@ -128,7 +143,7 @@ func (r *Reader) scanWithLookback(
 	request := query.ScanRequest{
 		Signal: signal, Times: model.TimeRange{Start: scan.Times.Start - lookbackNanos, End: scan.Times.End},
 		Columns: summary.ListColumns(signal, scan.Tables), Selector: selectorName,
-		SelectorArgument: wire.Marshal(selectorArgument{snapshot.Tenant, scan.Tables, scan.Partitions}),
+		SelectorArgument: wire.Marshal(selectorArgument{snapshot.Tenant, scan.Tables, scan.Partitions, scan.IsShared}),
 	}
 	if len(scan.Partitions) == 0 {
 		request.Filter = []query.Filter{{Field: kernel.FieldService, Op: query.OpIn, Value: scan.Services}}

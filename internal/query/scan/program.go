@@ -66,6 +66,11 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 			return nil, err
 		}
 	}
+	if p.selector.Narrow != nil {
+		shared := source
+		shared.SelectorArgument = p.selector.SharedArgument
+		p.hash = xxh3.Hash128(wire.Marshal(shared))
+	}
 	p.filterColumns = append(p.filterColumns, p.selector.FilterColumns...)
 	if p.selector.MatchOrigin != nil || source.Distinct {
 		p.filterColumns = append(p.filterColumns, block.ColumnOrigin, block.ColumnSeries)

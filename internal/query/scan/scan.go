@@ -52,6 +52,9 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 		if err != nil || len(encoded) == 0 {
 			return err
 		}
+		if narrow := w.program.selector.Narrow; narrow != nil {
+			encoded = narrow(encoded)
+		}
 		progress.addBlock(encoded)
 		return w.memory.Reserve(2 * int64(len(encoded)))
 	}

@@ -29,7 +29,7 @@ func (w *worker) selectRows(
 	}
 	rows = c.mask.filterRows(source, rows)
 	rows = applyPredicates(evaluator, p.columnPredicates, source, rows)
-	if p.selector.MatchOrigin != nil {
+	if p.selector.MatchOrigin != nil && (c.memtable != nil || p.selector.Narrow == nil) {
 		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
 	}
 	if p.selector.FilterRows != nil && len(rows) > 0 {

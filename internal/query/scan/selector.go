@@ -20,7 +20,12 @@ type Selector struct {
 	// Reduce, for ScanReduced, converts some of the selected rows to a partial result, which can be cached.
 	// ctx holds a CPU slot.
 	Reduce func(ctx context.Context, rows *block.Block) ([]byte, error)
-	// Runs replaces both in a scan of metrics. The request's filter then only prunes, and must be on the service.
+	// Narrow lets requests for different origins share the results of Reduce. The blocks of parts are then reduced
+	// without MatchOrigin and cached under SharedArgument, and Narrow returns the share of such a result that
+	// MatchOrigin selects. It must not modify partial, and MatchService must be nil.
+	Narrow         func(partial []byte) []byte
+	SharedArgument []byte
+	// Runs replaces all of these in a scan of metrics. The request's filter then only prunes, and must be on the service.
 	Runs *RunSelector
 }
 
