@@ -15,8 +15,7 @@ import (
 const (
 	// maxEpochWait is how long a read waits for a replica before it uses another one or the rows.
 	maxEpochWait = 10 * time.Second
-	// A replica that is more than twice catchUpStride epochs behind advances only to its multiples, which all replicas
-	// share. The rows are then in flushed parts, which cost as much to read for one epoch as for many.
+	// catchUpStride limits the epochs of one advance.
 	catchUpStride = 16
 	// maxFollowLag is the lag above which a replica is attached again, because its epochs and flushes expire.
 	maxFollowLag = time.Minute
@@ -98,13 +97,12 @@ func (s *Store) catchUp(ctx context.Context, group []*replica, newest *position)
 
 // selectNextPositions returns the positions of the next advance from the epoch previous toward newest.
 func (s *Store) selectNextPositions(previous model.EpochNumber, newest *position) (positions []*position) {
-	isCatchingUp := newest.Epoch-previous > 2*catchUpStride
 	for number := previous + 1; number < newest.Epoch; number++ {
 		switch epoch := s.options.Catalog.State().GetEpoch(number); {
 		case epoch == nil:
 		case number%catchUpStride == 0:
 			return append(positions, newPosition(epoch, newest.ImportCount))
-		case !isCatchingUp:
+		default:
 			positions = append(positions, newPosition(epoch, newest.ImportCount))
 		}
 	}

@@ -39,6 +39,20 @@ type logPartials struct {
 	offsets [PartitionCount + 1]uint32
 }
 
+func (p *logPartials) getSizeBytes() int64 { return int64(cap(p.encoded) + 4*len(p.offsets)) }
+
+// dividedPartials is the logPartials of consecutive log ranges.
+type dividedPartials struct {
+	partials []*logPartials
+	cuts     []uint64 // Of a flush: the bounds of those ranges.
+}
+
+// partialsKey identifies the dividedPartials of a requested range, or of a whole flush.
+type partialsKey struct {
+	entries model.LogRange
+	isFlush bool
+}
+
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest []byte) (_ []byte, err error) {
@@ -47,7 +61,7 @@ func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest
 	if err := wire.Unmarshal(encodedRequest, &request); err != nil {
 		return nil, err
 	}
-	results := make([]*logPartials, len(request.Ranges))
+	results := make([][]*logPartials, len(request.Ranges))
 	err = admission.ForEach(ctx, len(results), admission.GetSlotCount(ctx),
 		func(ctx context.Context, index int) (err error) {
 			results[index], err = s.getLogPartials(ctx, request.Ranges[index])
@@ -59,14 +73,18 @@ func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	payload := (*buffer)[:0]
-	for _, result := range results {
+	for _, partials := range results {
 		var sizeBytes uint32
-		for _, partition := range request.Partitions {
-			sizeBytes += result.offsets[partition+1] - result.offsets[partition]
+		for _, result := range partials {
+			for _, partition := range request.Partitions {
+				sizeBytes += result.offsets[partition+1] - result.offsets[partition]
+			}
 		}
 		payload = binary.AppendUvarint(payload, uint64(sizeBytes))
-		for _, partition := range request.Partitions {
-			payload = append(payload, result.encoded[result.offsets[partition]:result.offsets[partition+1]]...)
+		for _, result := range partials {
+			for _, partition := range request.Partitions {
+				payload = append(payload, result.encoded[result.offsets[partition]:result.offsets[partition+1]]...)
+			}
 		}
 	}
 	*buffer = slices.Grow(payload, s2.MaxEncodedLen(len(payload)))
@@ -74,33 +92,79 @@ func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest
 }
 
 // getLogPartials summarizes entries once for the replicas on all nodes.
-func (s *Store) getLogPartials(ctx context.Context, entries model.LogRange) (*logPartials, error) {
-	return s.logPartials.GetOrCompute(ctx, entries, func(ctx context.Context) (*logPartials, int64, error) {
-		built, err := s.buildLogPartials(ctx, entries)
-		if err != nil {
-			return nil, 0, err
+func (s *Store) getLogPartials(ctx context.Context, entries model.LogRange) (partials []*logPartials, _ error) {
+	readMemtable := func(entries model.LogRange) error {
+		build := func(ctx context.Context) (*dividedPartials, int64, error) {
+			return s.buildMemtablePartials(ctx, entries)
 		}
-		return built, int64(cap(built.encoded) + 4*len(built.offsets)), nil
+		built, err := s.logPartials.GetOrCompute(ctx, partialsKey{entries: entries}, build)
+		if err == nil {
+			partials = append(partials, built.partials...)
+		}
+		return err
+	}
+	err := s.readLogRange(ctx, entries, readMemtable, func(flush *catalog.Part, entries model.LogRange) error {
+		flushed, err := s.listFlushPartials(ctx, flush, entries)
+		partials = append(partials, flushed...)
+		return err
 	})
+	return partials, err
 }
 
-func (s *Store) buildLogPartials(ctx context.Context, entries model.LogRange) (*logPartials, error) {
-	var partials []tenantPartial
-	sizeBytes := 0
-	err := s.visitLogRows(ctx, entries, func(source *block.Block, firstRow, endRow int) error {
-		return admission.Run(ctx, func(ctx context.Context) (err error) {
-			for ; firstRow < endRow && err == nil; firstRow += maxBuildRows {
-				built := summary.Build(source, firstRow, min(firstRow+maxBuildRows, endRow), storedTables)
-				for _, partial := range built {
-					partials = append(partials, tenantPartial{GetPartition(source.Tenant, partial.Service),
-						source.Tenant, partial})
-					sizeBytes += len(source.Tenant) + len(partial.Service) + len(partial.Data) + 2*binary.MaxVarintLen64
-				}
-				err = admission.Yield(ctx)
+// summarizeLedShards builds the partials of the newest epochs while the memtables have their rows. The replicas ask for
+// them late when they wait for another, failed leader.
+func (s *Store) summarizeLedShards(ctx context.Context) error {
+	const epochCount = 4
+	ctx, request := admission.Start(ctx, admission.Flush, "")
+	defer request.Finish()
+	state := s.options.Catalog.State()
+	for _, led := range state.ListShards() {
+		epoch := state.GetNewestEpoch()
+		for index := 0; index < epochCount && epoch != nil && led.Leader == s.self.ID; index++ {
+			previous := state.GetEpoch(epoch.Number - 1)
+			if previous != nil {
+				entries := model.LogRange{Shard: led.ID, After: previous.Cuts[led.ID], Through: epoch.Cuts[led.ID]}
+				_, _ = s.getLogPartials(ctx, entries) // The request of a replica reports an error.
 			}
+			epoch = previous
+		}
+	}
+	return nil
+}
+
+func (s *Store) buildMemtablePartials(ctx context.Context, entries model.LogRange) (*dividedPartials, int64, error) {
+	var partials []tenantPartial
+	err := s.visitMemtableRows(ctx, entries, func(source *block.Block, firstRow, endRow int) error {
+		return admission.Run(ctx, func(ctx context.Context) (err error) {
+			partials, err = appendPartials(ctx, partials, source, firstRow, endRow)
 			return err
 		})
 	})
+	if err != nil {
+		return nil, 0, err
+	}
+	encoded := encodePartials(partials)
+	return &dividedPartials{partials: []*logPartials{encoded}}, encoded.getSizeBytes(), nil
+}
+
+func appendPartials(
+	ctx context.Context, partials []tenantPartial, source *block.Block, firstRow, endRow int,
+) (_ []tenantPartial, err error) {
+	for ; firstRow < endRow && err == nil; firstRow += maxBuildRows {
+		for _, partial := range summary.Build(source, firstRow, min(firstRow+maxBuildRows, endRow), storedTables) {
+			partition := GetPartition(source.Tenant, partial.Service)
+			partials = append(partials, tenantPartial{partition, source.Tenant, partial})
+		}
+		err = admission.Yield(ctx)
+	}
+	return partials, err
+}
+
+func encodePartials(partials []tenantPartial) *logPartials {
+	sizeBytes := 0
+	for _, partial := range partials {
+		sizeBytes += len(partial.tenant) + len(partial.Service) + len(partial.Data) + 2*binary.MaxVarintLen64
+	}
 	slices.SortFunc(partials, func(left, right tenantPartial) int { return int(left.partition) - int(right.partition) })
 	result := &logPartials{encoded: make([]byte, 0, sizeBytes)}
 	for partition := range Partition(PartitionCount) {
@@ -109,7 +173,7 @@ func (s *Store) buildLogPartials(ctx context.Context, entries model.LogRange) (*
 		}
 		result.offsets[partition+1] = uint32(len(result.encoded))
 	}
-	return result, err
+	return result
 }
 
 type tenantPartial struct {
@@ -121,34 +185,44 @@ type tenantPartial struct {
 // handleExtents returns the tenants, signals and times of the rows of ranges.
 func (s *Store) handleExtents(ctx context.Context, ranges []model.LogRange) (extents []model.Segment, err error) {
 	defer admission.RecoverPanic(&err)
-	for index := 0; index < len(ranges) && err == nil; index++ {
-		err = s.visitLogRows(ctx, ranges[index], func(source *block.Block, firstRow, endRow int) error {
-			times := source.GetTimes()[firstRow:endRow]
-			extents = append(extents, model.Segment{
-				Tenant: source.Tenant, Signal: source.Signal,
-				Times: model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1},
-			})
-			return nil
+	addExtent := func(source *block.Block, firstRow, endRow int) error {
+		times := source.GetTimes()[firstRow:endRow]
+		extents = append(extents, model.Segment{
+			Tenant: source.Tenant, Signal: source.Signal,
+			Times: model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1},
 		})
+		return nil
+	}
+	readMemtable := func(entries model.LogRange) error { return s.visitMemtableRows(ctx, entries, addExtent) }
+	readFlush := func(flush *catalog.Part, entries model.LogRange) error {
+		return s.visitFlushedTimes(ctx, flush, entries, addExtent)
+	}
+	for index := 0; index < len(ranges) && err == nil; index++ {
+		err = s.readLogRange(ctx, ranges[index], readMemtable, readFlush)
 	}
 	return extents, err
 }
 
 type rowVisitor = func(source *block.Block, firstRow, endRow int) error
 
-// visitLogRows reads the rows of entries from the memtable, or from their flushes once it has released them. The error
-// is CodeGone if a flush has been deleted.
-func (s *Store) visitLogRows(ctx context.Context, entries model.LogRange, visit rowVisitor) error {
+func (s *Store) visitMemtableRows(ctx context.Context, entries model.LogRange, visit rowVisitor) error {
+	return s.options.Logs.VisitAllRows(ctx, entries, func(memtables []shard.Rows) (err error) {
+		for index := 0; index < len(memtables) && err == nil; index++ {
+			err = visit(memtables[index].Block, memtables[index].FirstRow, memtables[index].EndRow)
+		}
+		return err
+	})
+}
+
+// readLogRange reads entries from the memtable, or from their flushes once it has released them. The error is CodeGone
+// if a flush has been deleted.
+func (s *Store) readLogRange(
+	ctx context.Context, entries model.LogRange, readMemtable func(model.LogRange) error,
+	readFlush func(*catalog.Part, model.LogRange) error,
+) error {
 	for entries.After < entries.Through {
-		isVisited := false
-		err := s.options.Logs.VisitAllRows(ctx, entries, func(memtables []shard.Rows) (err error) {
-			isVisited = true
-			for index := 0; index < len(memtables) && err == nil; index++ {
-				err = visit(memtables[index].Block, memtables[index].FirstRow, memtables[index].EndRow)
-			}
-			return err
-		})
-		if isVisited {
+		err := readMemtable(entries)
+		if err == nil || ctx.Err() != nil {
 			return err
 		}
 		if model.HasCode(err, model.CodeMoved) && !s.isFlushed(entries) {
@@ -162,7 +236,7 @@ func (s *Store) visitLogRows(ctx context.Context, entries model.LogRange, visit 
 			return model.Errorf(model.CodeGone, "the flush of shard=%d after index=%d is deleted", entries.Shard,
 				entries.After)
 		}
-		if err := s.visitFlushedRows(ctx, flush, entries, visit); err != nil {
+		if err := readFlush(flush, entries); err != nil {
 			return err
 		}
 		entries.After = flush.Log.Through
@@ -172,40 +246,6 @@ func (s *Store) visitLogRows(ctx context.Context, entries model.LogRange, visit 
 
 // isFlushed reports whether the first of entries is flushed.
 func (s *Store) isFlushed(entries model.LogRange) bool {
-	return s.options.Catalog.State().GetShard(entries.Shard).FlushedIndex > entries.After
-}
-
-func (s *Store) visitFlushedRows(
-	ctx context.Context, flush *catalog.Part, entries model.LogRange, visit rowVisitor,
-) error {
-	reader, err := s.options.Parts.OpenPart(ctx, flush)
-	if err != nil {
-		return err
-	}
-	for blockIndex, info := range reader.ListBlocks() {
-		err := admission.Run(ctx, func(ctx context.Context) error {
-			source, err := reader.ReadBlock(ctx, blockIndex, []string{block.ColumnLogIndex})
-			if err != nil {
-				return err
-			}
-			var rows []uint32
-			for row, index := range source.FindColumn(block.ColumnLogIndex, block.Int).Ints {
-				if entries.After < uint64(index) && uint64(index) <= entries.Through {
-					rows = append(rows, uint32(row))
-				}
-			}
-			if len(rows) == 0 {
-				return nil
-			}
-			source, err = reader.ReadRows(ctx, blockIndex, summary.ListColumns(info.Signal, storedTables), rows)
-			if err != nil {
-				return err
-			}
-			return visit(source, 0, source.RowCount)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	known := s.options.Catalog.State().GetShard(entries.Shard) // Nil until a starting node has the catalog.
+	return known != nil && known.FlushedIndex > entries.After
 }

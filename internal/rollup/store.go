@@ -52,11 +52,11 @@ type Options struct {
 const (
 	segmentPercent = 16 // The segments that await a checkpoint.
 	viewPercent    = 20 // The deltas of superseded views. Their merges take up to as much again.
-	chunkPercent   = 20
+	chunkPercent   = 12
 	streamPercent  = 12
 	indexPercent   = 6
 	scanPercent    = 3
-	partialPercent = 3
+	partialPercent = 11 // About a minute of the partials of the shards that a node leads.
 )
 
 const (
@@ -77,7 +77,7 @@ type Store struct {
 	metrics     metrics
 	directory   *segment.Directory
 	journal     journal
-	logPartials *cache.Cache[model.LogRange, *logPartials]
+	logPartials *cache.Cache[partialsKey, *dividedPartials]
 	chunks      chunkCache
 	replicas    [PartitionCount]atomic.Pointer[replica]
 	isRunning   atomic.Bool
@@ -98,7 +98,7 @@ func NewStore(options Options) *Store {
 	s.Reader = newReader(options.Queries, listNodes, s.getMemoryShare(scanPercent))
 	s.store, s.journal.directory = s, options.Directory
 	s.directory = segment.NewDirectory(options.Directory, s.getMemoryShare(indexPercent))
-	s.logPartials = cache.New[model.LogRange, *logPartials](s.getMemoryShare(partialPercent))
+	s.logPartials = cache.New[partialsKey, *dividedPartials](s.getMemoryShare(partialPercent))
 	s.chunks = newChunkCache(s.getMemoryShare(chunkPercent))
 	s.floors.Store(newLayerFloors())
 	s.followRequests, s.demands = make(chan struct{}, 1), map[string]segment.TimeSet{}
@@ -139,6 +139,7 @@ func (s *Store) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.repeatTask(ctx, "attach", placementInterval, nil, s.updateReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "follow", followInterval, s.followRequests, s.followEpochs) })
+	tasks.Go(func() { s.repeatTask(ctx, "summarize", followInterval, nil, s.summarizeLedShards) })
 	tasks.Go(func() { s.anticipateReads(ctx) })
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })

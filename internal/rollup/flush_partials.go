@@ -1,0 +1,118 @@
+package rollup
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// listFlushPartials returns the partials of the entries that flush has. A flush is sorted by service, so it costs as
+// much to read for one epoch as for all. It is therefore summarized for all of them at once; otherwise a replica that
+// has fallen behind the memtables would advance more slowly than the epochs.
+func (s *Store) listFlushPartials(
+	ctx context.Context, flush *catalog.Part, entries model.LogRange,
+) ([]*logPartials, error) {
+	bounds := []uint64{max(entries.After, flush.Log.After), min(entries.Through, flush.Log.Through)}
+	build := func(ctx context.Context) (*dividedPartials, int64, error) {
+		return s.buildFlushPartials(ctx, flush, s.listCuts(flush.Log, bounds))
+	}
+	divided, err := s.logPartials.GetOrCompute(ctx, partialsKey{flush.Log, true}, build)
+	if err == nil && (!slices.Contains(divided.cuts, bounds[0]) || !slices.Contains(divided.cuts, bounds[1])) {
+		divided, _, err = build(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return divided.partials[slices.Index(divided.cuts, bounds[0]):slices.Index(divided.cuts, bounds[1])], nil
+}
+
+// listCuts returns bounds, the bounds of entries, and the cuts of readable epochs between those, in ascending order.
+func (s *Store) listCuts(entries model.LogRange, bounds []uint64) []uint64 {
+	cuts, state := append([]uint64{entries.After, entries.Through}, bounds...), s.options.Catalog.State()
+	for epoch := state.GetNewestEpoch(); epoch != nil && epoch.Cuts[entries.Shard] > entries.After; {
+		cuts, epoch = append(cuts, min(epoch.Cuts[entries.Shard], entries.Through)), state.GetEpoch(epoch.Number-1)
+	}
+	slices.Sort(cuts)
+	return slices.Compact(cuts)
+}
+
+func (s *Store) buildFlushPartials(
+	ctx context.Context, flush *catalog.Part, cuts []uint64,
+) (_ *dividedPartials, sizeBytes int64, _ error) {
+	reader, err := s.options.Parts.OpenPart(ctx, flush)
+	if err != nil {
+		return nil, 0, err
+	}
+	var mutex sync.Mutex
+	partials := make([][]tenantPartial, len(cuts)-1)
+	err = admission.RunEach(ctx, len(reader.ListBlocks()), func(ctx context.Context, blockIndex int) error {
+		columns := summary.ListColumns(reader.ListBlocks()[blockIndex].Signal, storedTables)
+		source, err := reader.ReadBlock(ctx, blockIndex, append(columns, block.ColumnLogIndex))
+		if err != nil {
+			return err
+		}
+		rowsByRange := make([][]uint32, len(partials))
+		for row, logIndex := range source.FindColumn(block.ColumnLogIndex, block.Int).Ints {
+			index, _ := slices.BinarySearch(cuts[1:], uint64(logIndex))
+			rowsByRange[index] = append(rowsByRange[index], uint32(row))
+		}
+		for index := 0; index < len(partials) && err == nil; index++ {
+			if rows := rowsByRange[index]; len(rows) > 0 {
+				var built []tenantPartial
+				built, err = appendPartials(ctx, nil, source.Take(rows), 0, len(rows))
+				mutex.Lock()
+				partials[index] = append(partials[index], built...)
+				mutex.Unlock()
+			}
+		}
+		return err
+	})
+	divided := &dividedPartials{cuts: cuts}
+	for index := range partials {
+		divided.partials = append(divided.partials, encodePartials(partials[index]))
+		sizeBytes += divided.partials[index].getSizeBytes()
+	}
+	return divided, sizeBytes, err
+}
+
+// visitFlushedTimes calls visit with the times of the rows that flush has of entries.
+func (s *Store) visitFlushedTimes(
+	ctx context.Context, flush *catalog.Part, entries model.LogRange, visit rowVisitor,
+) error {
+	reader, err := s.options.Parts.OpenPart(ctx, flush)
+	if err != nil {
+		return err
+	}
+	for blockIndex := range reader.ListBlocks() {
+		err := admission.Run(ctx, func(ctx context.Context) error {
+			source, err := reader.ReadBlock(ctx, blockIndex, []string{block.ColumnLogIndex})
+			if err != nil {
+				return err
+			}
+			var rows []uint32
+			for row, index := range source.FindColumn(block.ColumnLogIndex, block.Int).Ints {
+				if entries.After < uint64(index) && uint64(index) <= entries.Through {
+					rows = append(rows, uint32(row))
+				}
+			}
+			if len(rows) == 0 {
+				return nil
+			}
+			source, err = reader.ReadRows(ctx, blockIndex, []string{block.ColumnTime}, rows)
+			if err != nil {
+				return err
+			}
+			return visit(source, 0, source.RowCount)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
