@@ -185,7 +185,7 @@ type tenantPartial struct {
 // handleExtents returns the tenants, signals and times of the rows of ranges.
 func (s *Store) handleExtents(ctx context.Context, ranges []model.LogRange) (extents []model.Segment, err error) {
 	defer admission.RecoverPanic(&err)
-	addExtent := func(source *block.Block, firstRow, endRow int) error {
+	var addExtent rowVisitor = func(source *block.Block, firstRow, endRow int) error {
 		times := source.GetTimes()[firstRow:endRow]
 		extents = append(extents, model.Segment{
 			Tenant: source.Tenant, Signal: source.Signal,
