@@ -3,6 +3,8 @@
 // Each release adds a fixture, and no fixture is ever rewritten:
 //
 //	go test ./test/upgrade -run TestWriteFixture -release 0.1.0
+//
+// 0.2.0-gateway.tar.gz has only the batches of sendGatewayBatches, which 0.2.0.tar.gz lacks.
 package upgrade_test
 
 import (
@@ -155,8 +157,8 @@ func checkFixture(t *testing.T, path string) {
 	for _, batch := range expected.Batches {
 		acknowledgement, err := store.SendBatch(t.Context(), batch)
 		if err != nil || !acknowledgement.IsDuplicate {
-			t.Fatalf("the retry of stream=%+v sequence=%d returned %+v, error=%v",
-				batch.StreamKey, batch.Sequence, acknowledgement, err)
+			t.Errorf("the retry of stream=%+v sequence=%d batch_id=%q returned %+v, error=%v",
+				batch.StreamKey, batch.Sequence, batch.ID, acknowledgement, err)
 		}
 		commitTokens = append(commitTokens, acknowledgement.CommitToken)
 	}
@@ -212,6 +214,7 @@ func TestWriteFixture(t *testing.T) {
 	cluster, store := devclustertest.Start(t,
 		devcluster.Options{Directory: directory, NodeCount: 3, ShardCount: 2, BasePort: basePort}, configuration)
 	var expected expectations
+	expected.sendGatewayBatches(t, store)
 	for _, year := range []int{2001, 2010, 2026} {
 		expected.sendRange(t, store, year, fmt.Sprint(year))
 	}
