@@ -123,3 +123,30 @@ func TestHealthCellsCoverTheWholeCurrentWindow(t *testing.T) {
 		t.Errorf("the cells cover times=%+v, expected %+v", actual, current)
 	}
 }
+
+func TestAnalyzeReportsAHeldEpochIfItChoosesTheWindow(t *testing.T) {
+	fleet := &testFleet{instrumentation: peerNames, window: 10 * time.Minute, sealDelayNanos: second}
+	fleet.generateRows()
+	engine, snapshot := fleet.newEngine(math.MaxInt32), fleet.getSnapshot()
+	for _, testCase := range []struct {
+		name            string
+		request         Request
+		delay           time.Duration
+		expectedVerdict string
+	}{
+		{"within the freshness bound", Request{}, 10 * time.Second, report.VerdictNoAnomaly},
+		{"beyond the freshness bound", Request{}, 40 * time.Second, report.VerdictInconclusive},
+		{"explicit window", fleet.newRequest(""), 40 * time.Second, report.VerdictNoAnomaly},
+	} {
+		snapshot.Delay = testCase.delay
+		result, err := engine.Analyze(t.Context(), snapshot, testCase.request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hasGap := strings.Contains(strings.Join(result.Gaps, " "), "The snapshot lacks the last")
+		if result.Verdict != testCase.expectedVerdict || hasGap != (result.Verdict == report.VerdictInconclusive) {
+			t.Errorf("%s: verdict=%s gaps=%q, expected verdict=%s",
+				testCase.name, result.Verdict, result.Gaps, testCase.expectedVerdict)
+		}
+	}
+}

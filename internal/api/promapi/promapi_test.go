@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 
@@ -32,14 +33,15 @@ func mustSucceed[Value any](value Value, err error) Value {
 	return value
 }
 
-// newRouter serves blocks under a snapshot that was sealed at 140 s.
+// newRouter serves blocks under a snapshot that was sealed at 140 s. An ID that is a duration sets its Delay.
 func newRouter(controller *admission.Controller, blocks ...*block.Block) *api.Router {
 	router := api.NewRouter(api.Options{Admission: controller,
 		ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
 			if id == "expired" {
 				return catalog.Snapshot{}, model.Errorf(model.CodeGone, "expired")
 			}
-			return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{
+			delay, _ := time.ParseDuration(id)
+			return catalog.Snapshot{ID: id, Tenant: tenant, Delay: delay, Epoch: &catalog.Epoch{
 				SealedAt: 140e9, OldestUnflushed: []int64{0},
 			}}, nil
 		}})
@@ -334,6 +336,29 @@ func TestLargeArrayEqualsTheSerialEncoding(t *testing.T) {
 		actual, expected := c.body, appendArray([]byte("x"), elements, appendString)
 		if string(actual) != string(expected) {
 			t.Errorf("element_count=%d: %.100s, expected %.100s", elementCount, actual, expected)
+		}
+	}
+}
+
+func TestHeldEpochIsReported(t *testing.T) {
+	router := newExampleRouter()
+	for _, testCase := range []struct{ delay, expectedHeader, expectedWarning string }{
+		{"0s", "", ""},
+		{"1500ms", "1.5", ""},
+		{"10s", "10.0", ""},
+		{"40s", "40.0", "The snapshot lacks the last 40 s, because a shard has not reported since."},
+	} {
+		for _, path := range []string{"query", "query_range", "labels"} {
+			recorder := sendRequest(router, path,
+				"snapshot", testCase.delay, "query", "up", "start", "130", "end", "140", "step", "10")
+			var envelope struct{ Warnings []string }
+			if err := json.Unmarshal(recorder.Body.Bytes(), &envelope); err != nil || recorder.Code != http.StatusOK {
+				t.Fatalf("path=%s: status=%d body=%s", path, recorder.Code, recorder.Body)
+			}
+			header, warning := recorder.Header().Get("X-Snapshot-Delay-Seconds"), strings.Join(envelope.Warnings, " ")
+			if header != testCase.expectedHeader || warning != testCase.expectedWarning {
+				t.Errorf("path=%s: header=%q warning=%q, expected %+v", path, header, warning, testCase)
+			}
 		}
 	}
 }
