@@ -124,3 +124,21 @@ func TestMergeThatWouldChangeAPinnedEpochIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestUnpinnedSnapshotIDKeepsTheDelayOfAHeldEpoch(t *testing.T) {
+	const expectedDelay = 40 * time.Second
+	f := newFixture(t)
+	seal := Command{Seal: &SealCommand{
+		WallTime: testStartTime + int64(expectedDelay), Elapsed: expectedDelay,
+		LacksReports: true, SpreadTenants: []string{testTenant},
+	}}
+	f.mustApply(seal)
+	newest, err := f.state.GetNewestSnapshot(testTenant)
+	if err != nil || newest.Delay != expectedDelay {
+		t.Fatalf("GetNewestSnapshot: delay=%s error=%v, expected delay=%s", newest.Delay, err, expectedDelay)
+	}
+	f.mustApply(seal)
+	if resolved, err := f.state.GetSnapshot(testTenant, f.parseID(newest.ID)); err != nil || resolved != newest {
+		t.Errorf("GetSnapshot: snapshot=%+v error=%v, expected %+v", resolved, err, newest)
+	}
+}

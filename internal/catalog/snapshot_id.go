@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -27,13 +28,15 @@ type SnapshotReference struct {
 	// UnpinnedEpoch is the epoch of a read without a snapshot. It is zero for a pin.
 	UnpinnedEpoch model.EpochNumber
 	Ordinal       uint8 // Of a pin within its command.
+	// Delay is Snapshot.Delay of an unpinned epoch. The catalog stores that of a pin.
+	Delay time.Duration
 }
 
 // formatSnapshotID signs the ID for one tenant. The signature tells an expired ID from an unknown one
 // without any record of expired pins.
 func formatSnapshotID(secret []byte, tenant string, reference SnapshotReference) string {
 	payload := wire.AppendUvarints([]byte{snapshotIDVersion},
-		reference.CatalogIndex, uint64(reference.UnpinnedEpoch), uint64(reference.Ordinal))
+		reference.CatalogIndex, uint64(reference.UnpinnedEpoch), uint64(reference.Ordinal), uint64(reference.Delay))
 	return hex.EncodeToString(append(payload, signSnapshotID(secret, tenant, payload)...))
 }
 
@@ -61,7 +64,7 @@ func (s *State) ParseSnapshotID(tenant, id string) (SnapshotReference, error) {
 	}
 	return SnapshotReference{
 		CatalogIndex: reader.ReadUvarint(), UnpinnedEpoch: model.EpochNumber(reader.ReadUvarint()),
-		Ordinal: uint8(reader.ReadUvarint()),
+		Ordinal: uint8(reader.ReadUvarint()), Delay: time.Duration(reader.ReadUvarint()),
 	}, nil
 }
 
@@ -83,7 +86,7 @@ func (s *State) findSnapshot(tenant string, reference SnapshotReference) Snapsho
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if epoch := s.getTenantEpoch(tenant, reference.UnpinnedEpoch); epoch != nil {
-		return Snapshot{Epoch: epoch, ExpiresAt: epoch.SealedAt + int64(RecentEpochLifetime)}
+		return Snapshot{Epoch: epoch, ExpiresAt: epoch.SealedAt + int64(RecentEpochLifetime), Delay: reference.Delay}
 	}
 	pins := s.pins[tenant]
 	if groupIndex, batchIndex, exists := pins.findPin(reference.CatalogIndex, reference.Ordinal); exists {
@@ -102,8 +105,7 @@ func (s *State) GetNewestSnapshot(tenant string) (Snapshot, error) {
 	if epoch == nil {
 		return Snapshot{}, errNoEpoch
 	}
-	reference := SnapshotReference{CatalogIndex: epoch.CatalogIndex, UnpinnedEpoch: epoch.Number}
-	snapshot, err := s.GetSnapshot(tenant, reference)
-	snapshot.Delay = epoch.getAge(newest)
-	return snapshot, err
+	return s.GetSnapshot(tenant, SnapshotReference{
+		CatalogIndex: epoch.CatalogIndex, UnpinnedEpoch: epoch.Number, Delay: epoch.getAge(newest),
+	})
 }
