@@ -15,11 +15,15 @@ import (
 type externalAPI struct {
 	medianLatencyNanos atomic.Int64
 	isKeyRevoked       atomic.Bool
+	resetPercent       atomic.Int64
 	declinedRatio      float64
 }
 
 func (api *externalAPI) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 	time.Sleep(time.Duration(float64(api.medianLatencyNanos.Load()) * math.Exp(0.4*rand.NormFloat64())))
+	if rand.Int64N(100) < api.resetPercent.Load() {
+		panic(http.ErrAbortHandler) // The server closes the connection without a response.
+	}
 	if api.isKeyRevoked.Load() {
 		writer.WriteHeader(http.StatusUnauthorized)
 	} else if rand.Float64() < api.declinedRatio {

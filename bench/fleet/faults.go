@@ -4,6 +4,8 @@ import (
 	"context"
 	"syscall"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 var postgresNames = []string{"postgresql", "postgres"}
@@ -39,23 +41,17 @@ var developmentFaults = []scenario{
 	{
 		name:     "expensive-flag",
 		expected: expectCause("catalog", "attribute").withAttribute("search.ranker", "fuzzy"),
-		inject: func(_ context.Context, f *fleet) error {
-			return f.settings.publishChange(func(s *settings) { s.FuzzyRankerPercent = 30 })
-		},
+		inject:   injectSetting(func(s *settings) { s.FuzzyRankerPercent = 30 }),
 	},
 	{
 		name:     "missing-exchange-rate",
 		expected: expectCause("payments", "attribute").withAttribute("payment.currency", "GBP"),
-		inject: func(ctx context.Context, f *fleet) error {
-			return f.executeSQL(ctx, "DELETE FROM exchange_rates WHERE currency = 'GBP'")
-		},
+		inject:   injectSQL("DELETE FROM exchange_rates WHERE currency = 'GBP'"),
 	},
 	{
 		name:     "dropped-index",
 		expected: &expectedCause{services: postgresNames, kinds: []string{"dependency"}},
-		inject: func(ctx context.Context, f *fleet) error {
-			return f.executeSQL(ctx, "DROP INDEX reviews_by_product")
-		},
+		inject:   injectSQL("DROP INDEX reviews_by_product"),
 	},
 	{
 		name:     "redis-crash",
@@ -85,9 +81,7 @@ var developmentFaults = []scenario{
 	{
 		name:     "exhausted-pool",
 		expected: expectCause("orders", "resource"),
-		inject: func(_ context.Context, f *fleet) error {
-			return f.settings.publishChange(func(s *settings) { s.ExportWorkerCount = 8 })
-		},
+		inject:   injectSetting(func(s *settings) { s.ExportWorkerCount = 8 }),
 	},
 	{
 		name:     "traffic-surge",
@@ -97,6 +91,80 @@ var developmentFaults = []scenario{
 			return nil
 		},
 	},
+	{
+		name:     "table-lock",
+		expected: &expectedCause{services: postgresNames, kinds: []string{"dependency", "resource"}},
+		inject:   repeatWithPause(time.Second, injectSQL("BEGIN; LOCK TABLE ledger; SELECT pg_sleep(2); COMMIT")),
+	},
+	{
+		name:     "crash-loop",
+		expected: expectCause("orders", "host").withAttribute("host.name", "orders-2"),
+		inject: repeatWithPause(10*time.Second, func(ctx context.Context, f *fleet) error {
+			process := f.getServer("orders-2")
+			process.Kill()
+			if err := admission.Sleep(ctx, 15*time.Second); err != nil {
+				return err
+			}
+			return process.Start()
+		}),
+	},
+	{
+		name:     "revoked-key",
+		expected: expectCause("api.mail.example", "dependency"),
+		inject: func(_ context.Context, f *fleet) error {
+			f.mail.isKeyRevoked.Store(true)
+			return nil
+		},
+	},
+	{
+		name:     "blocked-event-loop",
+		expected: expectCause("cart", "service", "resource"),
+		inject:   injectSetting(func(s *settings) { s.TokenIterationCount = 400_000 }),
+	},
+	{
+		name:     "client-bug",
+		expected: expectCause(entryService, "attribute").withAttribute("client.platform", "android"),
+		inject: func(_ context.Context, f *fleet) error {
+			f.hasAndroidBug.Store(true)
+			return nil
+		},
+	},
+	{
+		name:     "version-skew",
+		expected: expectCause("orders", "release").withAttribute("service.version", "1.5.0"),
+		inject:   func(ctx context.Context, f *fleet) error { return f.deployVersion(ctx, "1.5.0", "orders") },
+	},
+	{
+		name:     "deleted-products",
+		expected: expectCause("catalog", "service"),
+		inject:   injectSQL("DELETE FROM products WHERE id % 3 = 0"),
+	},
+	{
+		name:     "consumer-crash",
+		expected: expectCause("mailer", "service"),
+		inject:   killServers("mailer-1"),
+	},
+}
+
+func injectSQL(statements string) injector {
+	return func(ctx context.Context, f *fleet) error { return f.executeSQL(ctx, statements) }
+}
+
+func injectSetting(change func(*settings)) injector {
+	return func(_ context.Context, f *fleet) error { return f.settings.publishChange(change) }
+}
+
+func repeatWithPause(pause time.Duration, step injector) injector {
+	return func(ctx context.Context, f *fleet) error {
+		for {
+			if err := step(ctx, f); err != nil {
+				return err
+			}
+			if err := admission.Sleep(ctx, pause); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 func killServers(hosts ...string) injector {

@@ -44,6 +44,8 @@ type settings struct {
 	FuzzyRankerPercent  int              `json:"fuzzyRankerPercent"`
 	ExportWorkerCount   int              `json:"exportWorkerCount"`
 	TokenIterationCount int              `json:"tokenIterationCount"`
+	ChargeTimeoutMillis int              `json:"chargeTimeoutMillis"`
+	AuditPercent        int              `json:"auditPercent"`
 
 	mutex sync.Mutex
 	path  string
@@ -71,7 +73,7 @@ func pickRandom[Value any](values ...Value) Value { return values[rand.IntN(len(
 
 func (f *fleet) startServices(ctx context.Context) error {
 	f.settings.path, f.settings.ExportWorkerCount = filepath.Join(f.directory, "settings.json"), 1
-	f.settings.TokenIterationCount, f.bank.declinedRatio = 100, 0.03
+	f.settings.TokenIterationCount, f.settings.ChargeTimeoutMillis, f.bank.declinedRatio = 100, 4000, 0.03
 	f.settings.Ports = map[string][]int{
 		"api.bank.example": {f.startExternalAPI(&f.bank, 40*time.Millisecond)},
 		"api.mail.example": {f.startExternalAPI(&f.mail, 25*time.Millisecond)},

@@ -42,7 +42,10 @@ func (a *application) createOrder(request *http.Request) (any, error) {
 	if a.version == "1.5.0" { // This release needs a version of payments that is not deployed.
 		chargePath = "/v2/charges"
 	}
-	if err := callService(ctx, "payments", chargePath, pending, &struct{}{}); err != nil {
+	timeout := time.Duration(mustReadSettings().ChargeTimeoutMillis) * time.Millisecond
+	chargeContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := callService(chargeContext, "payments", chargePath, pending, &struct{}{}); err != nil {
 		return nil, fmt.Errorf("charge order: %w", err)
 	}
 	if err := a.publishReceipt(ctx, id); err != nil {

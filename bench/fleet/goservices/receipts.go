@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"strconv"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -44,7 +45,7 @@ func (a *application) consumeReceipts(ctx context.Context) {
 	for ctx.Err() == nil {
 		keyAndValue, err := a.redis.BRPop(ctx, 2*time.Second, receiptQueue).Result()
 		if err == nil {
-			err = sendReceipt(context.WithoutCancel(ctx), keyAndValue[1])
+			err = a.sendReceipt(context.WithoutCancel(ctx), keyAndValue[1])
 		}
 		if err != nil && !errors.Is(err, redis.Nil) && ctx.Err() == nil {
 			slog.ErrorContext(ctx, "receipt not sent", "error", err)
@@ -53,13 +54,18 @@ func (a *application) consumeReceipts(ctx context.Context) {
 	}
 }
 
-func sendReceipt(ctx context.Context, encoded string) error {
+func (a *application) sendReceipt(ctx context.Context, encoded string) error {
 	var message receipt
 	if err := json.Unmarshal([]byte(encoded), &message); err != nil {
 		return err
 	}
 	ctx = otel.GetTextMapPropagator().Extract(ctx, message.Headers)
 	ctx, span := tracer.Start(ctx, "process "+receiptQueue, trace.WithSpanKind(trace.SpanKindConsumer), queueAttributes)
+	if a.version == "1.5.0" { // This release parses the order ID as an octal number.
+		if _, err := strconv.ParseInt("0"+strconv.Itoa(message.OrderID), 0, 64); err != nil {
+			return endSpan(span, err)
+		}
+	}
 	err := callService(ctx, "api.mail.example", "/messages", message.OrderID, &struct{}{})
 	if err == nil {
 		slog.InfoContext(ctx, "receipt sent", "order_id", message.OrderID)

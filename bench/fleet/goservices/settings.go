@@ -8,9 +8,10 @@ import (
 
 // settings is the service registry and the dynamic configuration. The fleet replaces its file atomically.
 type settings struct {
-	Ports              map[string][]int `json:"ports"`
-	FuzzyRankerPercent int              `json:"fuzzyRankerPercent"`
-	ExportWorkerCount  int              `json:"exportWorkerCount"`
+	Ports               map[string][]int `json:"ports"`
+	FuzzyRankerPercent  int              `json:"fuzzyRankerPercent"`
+	ExportWorkerCount   int              `json:"exportWorkerCount"`
+	ChargeTimeoutMillis int              `json:"chargeTimeoutMillis"`
 }
 
 func mustReadSettings() (current settings) {

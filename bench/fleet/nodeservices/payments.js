@@ -1,5 +1,5 @@
 const { Pool } = require("pg");
-const { RejectionError, callService, createHandler, logger, setRequestAttributes } = require("./common");
+const { RejectionError, callService, createHandler, logger, readSettings, setRequestAttributes } = require("./common");
 
 const pool = new Pool({ connectionString: process.env.DATABASE_URL });
 pool.on("error", (error) => logger.error({ err: error.message }, "idle connection failed"));
@@ -24,6 +24,10 @@ async function createCharge(request) {
     throw error;
   }
   await pool.query("INSERT INTO ledger (user_id, amount_cents) VALUES ($1, $2)", [userId, settledCents]);
+  if (Math.random() * 100 < readSettings().auditPercent) {
+    const connection = await pool.connect(); // The audit does not release it.
+    await connection.query("SELECT count(*) FROM ledger WHERE user_id = $1", [userId]);
+  }
   logger.info({ currency, settledCents }, "payment captured");
   return { settledCents };
 }

@@ -10,6 +10,10 @@ const MAX_REQUESTS_PER_SECOND = 20;
 exports.registerRoutes = (app) => {
   app.use((request, _response, next) => {
     setRequestAttributes({ "user.id": request.get("x-user-id"), "client.platform": request.get("x-platform") });
+    // Release 1.5.0 validates a signature with a pattern that backtracks exponentially.
+    if (process.env.VERSION === "1.5.0" && /^(\w+)+$/.test(`${request.get("x-user-id")?.padStart(23, "0")}=`)) {
+      logger.warn("unpadded signature");
+    }
     next();
   });
   app.use(rateLimit({ windowMs: 1000, limit: MAX_REQUESTS_PER_SECOND, keyGenerator: () => "instance" }));
