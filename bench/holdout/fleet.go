@@ -32,13 +32,12 @@ type metricNames struct {
 	requests, duration, cpu, memory, pool, backlog string
 	cpuScale, memoryScale                          float64
 	isCPUCounter                                   bool
-	memoryLimit                                    string
 }
 
 var metricConventions = []metricNames{
-	{"rpc.server.calls", "rpc.server.duration", "system.cpu.utilization", "jvm.memory.used", "db.client.connections.usage", "outbox.backlog", 1, 1 << 20, false, "jvm.memory.limit"},
-	{"handled_total", "handler_seconds", "process_cpu_seconds_total", "process_resident_memory_bytes", "hikaricp_connections_active", "consumer_lag_messages", 1, 1 << 20, true, "container_spec_memory_limit_bytes"},
-	{"app.hits", "app.elapsed", "node.cpu.pct", "runtime.heap_mb", "workers.pool.busy", "jobs.waiting", 100, 1, false, "runtime.heap_max_mb"},
+	{"rpc.server.calls", "rpc.server.duration", "system.cpu.utilization", "jvm.memory.used", "db.client.connections.usage", "outbox.backlog", 1, 1 << 20, false},
+	{"handled_total", "handler_seconds", "process_cpu_seconds_total", "process_resident_memory_bytes", "hikaricp_connections_active", "consumer_lag_messages", 1, 1 << 20, true},
+	{"app.hits", "app.elapsed", "node.cpu.pct", "runtime.heap_mb", "workers.pool.busy", "jobs.waiting", 100, 1, false},
 }
 
 type host struct {

@@ -345,9 +345,6 @@ func (s *simulation) scrapeHost(h *host, spans []record, interval time.Duration)
 				{text: names.duration, value: durationSum, buckets: slices.Clone(buckets)},
 				{text: names.cpu, value: cpu * names.cpuScale, isCounter: names.isCPUCounter},
 				{text: names.memory, value: math.Round(memory * names.memoryScale)},
-				// A resource that harms nothing is a cause only near a known limit. A leak ends at about 95% of it.
-				{text: names.memoryLimit, value: math.Round(3.7 * h.service.memoryMebibytes * h.latencyFactor * names.memoryScale)},
-				{text: "k8s.container.cpu_limit", value: 1},
 				{text: names.pool, value: pool},
 				{text: names.backlog, value: backlog},
 			} {
