@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,23 +15,22 @@ func (c *Client) Clock() *model.ClusterClock { return &c.clock }
 type clockSample struct {
 	timesNanos   []int64
 	pendingCount int // Of the nodes whose first heartbeat the leader still expects.
+	downCount    int
 }
 
-// selectMedian returns the median, and of two middle values the one nearer to referenceNanos. isDecided is false while
-// the pending clocks could change it.
+// selectMedian returns, of the sampled times that can be the median of all members' clocks, the nearest to
+// referenceNanos. isDecided is false while the pending clocks could change it.
 func (s clockSample) selectMedian(referenceNanos int64) (timeNanos int64, isDecided bool) {
 	times := slices.Sorted(slices.Values(s.timesNanos))
-	totalCount := len(times) + s.pendingCount
-	lowerIndex, upperIndex := (totalCount-1)/2-s.pendingCount, totalCount/2
-	if lowerIndex < 0 {
-		return 0, false
-	}
-	lower, upper := times[lowerIndex], times[upperIndex]
-	isDecided = lower == upper || s.pendingCount == 0
-	if referenceNanos-lower > upper-referenceNanos {
-		return upper, isDecided
-	}
-	return lower, isDecided
+	unknownCount := s.pendingCount + s.downCount
+	totalCount := len(times) + unknownCount
+	lowerIndex, upperIndex := (totalCount-1)/2-unknownCount, totalCount/2
+	getDistance := func(timeNanos int64) time.Duration { return time.Duration(timeNanos - referenceNanos).Abs() }
+	timeNanos = slices.MinFunc(times[max(lowerIndex, 0):min(upperIndex+1, len(times))], func(left, right int64) int {
+		return cmp.Compare(getDistance(left), getDistance(right))
+	})
+	hasMajority := lowerIndex >= 0 && times[lowerIndex] == times[upperIndex]
+	return timeNanos, hasMajority || s.pendingCount == 0
 }
 
 func (l *leader) sampleClocksLocked(now time.Time) clockSample {
@@ -38,7 +38,11 @@ func (l *leader) sampleClocksLocked(now time.Time) clockSample {
 	ownNanos := client.readWallClock(now)
 	sample := clockSample{timesNanos: []int64{ownNanos}}
 	for _, node := range l.replica.state.ListNodes() {
-		if node.ID == client.Self().ID || !l.computeStatus(node, now).Up {
+		if node.ID == client.Self().ID {
+			continue
+		}
+		if !l.computeStatus(node, now).Up {
+			sample.downCount++
 			continue
 		}
 		last := l.heartbeats[node.ID]
@@ -58,7 +62,7 @@ func (l *leader) sampleClocksLocked(now time.Time) clockSample {
 	return sample
 }
 
-// computeClusterTimeLocked returns the median wall time, at now, of the nodes that are up, so that a minority of wrong
+// computeClusterTimeLocked returns the median wall time, at now, of the members, so that a minority of wrong
 // clocks, the leader's included, has no effect. isDecided is false until enough nodes have sent a heartbeat.
 func (l *leader) computeClusterTimeLocked(now time.Time) (timeNanos int64, isDecided bool) {
 	sample := l.sampleClocksLocked(now)

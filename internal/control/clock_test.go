@@ -17,13 +17,13 @@ func TestMedianIsIndependentOfPendingClocks(t *testing.T) {
 		sample       clockSample
 		expectedTime int64
 	}{
-		{"one fast", clockSample{[]int64{fast, right, right}, 0}, right},
-		{"one fast and one slow", clockSample{[]int64{fast, slow, right}, 0}, right},
-		{"one fast of two", clockSample{[]int64{fast, right}, 0}, right},
-		{"one slow of two", clockSample{[]int64{slow, right}, 0}, right},
-		{"only the leader", clockSample{[]int64{fast}, 4}, undecided},
-		{"majority that disagrees", clockSample{[]int64{fast, fast, right}, 2}, undecided},
-		{"majority that agrees", clockSample{[]int64{fast, right, right, right}, 1}, right},
+		{"one fast", clockSample{[]int64{fast, right, right}, 0, 0}, right},
+		{"one fast and one slow", clockSample{[]int64{fast, slow, right}, 0, 0}, right},
+		{"one fast of two", clockSample{[]int64{fast, right}, 0, 0}, right},
+		{"one slow of two", clockSample{[]int64{slow, right}, 0, 0}, right},
+		{"only the leader", clockSample{[]int64{fast}, 4, 0}, undecided},
+		{"majority that disagrees", clockSample{[]int64{fast, fast, right}, 2, 0}, undecided},
+		{"majority that agrees", clockSample{[]int64{fast, right, right, right}, 1, 0}, right},
 	} {
 		actual, isDecided := testCase.sample.selectMedian(reference)
 		if isDecided != (testCase.expectedTime != undecided) || (isDecided && actual != testCase.expectedTime) {
@@ -120,5 +120,24 @@ func TestOneWrongClockDatesNoSealReportOrPin(t *testing.T) {
 			requireSuccess(t, err)
 			requireCurrent("expires_at minus the lease", snapshot.ExpiresAt-int64(wrong.options.Lease))
 		})
+	}
+}
+
+func TestWrongClocksOfAMinorityDoNotWinAPartition(t *testing.T) {
+	const right, fast, slow = int64(100 * time.Hour), int64(103 * time.Hour), int64(97 * time.Hour)
+	for _, testCase := range []struct {
+		sample    clockSample
+		expected  int64
+		isDecided bool
+	}{
+		{clockSample{timesNanos: []int64{fast, fast, right}, downCount: 2}, right, true},
+		{clockSample{timesNanos: []int64{slow, right, slow}, downCount: 2}, right, true},
+		{clockSample{timesNanos: []int64{fast, fast}, pendingCount: 1, downCount: 2}, fast, false},
+		{clockSample{timesNanos: []int64{fast, fast, fast, right}, downCount: 1}, fast, true},
+	} {
+		actual, isDecided := testCase.sample.selectMedian(right)
+		if actual != testCase.expected || isDecided != testCase.isDecided {
+			t.Errorf("time=%d and is_decided=%t, expected %+v", actual, isDecided, testCase)
+		}
 	}
 }
