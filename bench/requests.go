@@ -13,12 +13,13 @@ import (
 
 const (
 	// A time is covered once hosts have sent their next metrics, or behind gateways after the lateness bound.
-	hostCoverageDelay    = 13 * time.Second
-	gatewayCoverageDelay = 125 * time.Second
-	maxWindowShift       = 40 * time.Second
-	fleetWideInterval    = 5 // Every fifth request with windows has no service.
-	zipfExponent         = 1.1
-	zipfOffset           = 10
+	hostCoverageDelay      = 13 * time.Second
+	gatewayCoverageDelay   = 125 * time.Second
+	maxWindowShift         = 40 * time.Second
+	fleetWideInterval      = 5   // Every fifth request with windows has no service.
+	minAffectedRequestRate = 0.5 // Per second. A less busy caller can show no symptom of a faulty dependency.
+	zipfExponent           = 1.1
+	zipfOffset             = 10
 )
 
 // requestKind selects how a request's windows are chosen.
@@ -64,7 +65,7 @@ func newRequestGenerator(load *workload) *requestGenerator {
 		scope := load.fleet.ListScope(service)
 		var rarelyCalled []string
 		for _, name := range scope {
-			if caller := servicesByName[name]; caller.RequestRate >= minIncidentRequestRate {
+			if caller := servicesByName[name]; caller.RequestRate >= minAffectedRequestRate {
 				scope = append(scope, caller.Dependencies...)
 			} else {
 				rarelyCalled = append(rarelyCalled, caller.Dependencies...)
@@ -157,13 +158,15 @@ func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, resu
 	var unexpectedCauses []string
 	for _, reportedCause := range result.Causes {
 		hasService := func(cause loadgen.Cause) bool { return cause.Service == reportedCause.Service }
-		isOptional := slices.ContainsFunc(g.optionalCauses[request.Service], hasService)
+		isOptional := slices.ContainsFunc(g.optionalCauses[request.Service], func(cause loadgen.Cause) bool {
+			return cause.MatchesReported(reportedCause)
+		})
 		if !isOptional && !slices.ContainsFunc(expected, hasService) || slices.ContainsFunc(missing, hasService) {
 			unexpectedCauses = append(unexpectedCauses,
 				fmt.Sprintf("%s in %s: %s", reportedCause.Kind, reportedCause.Service, reportedCause.Summary))
 		}
 	}
-	if len(missing)+len(unexpectedCauses) == 0 && (len(expected) > 0 || result.Verdict == client.VerdictNoAnomaly) {
+	if len(missing)+len(unexpectedCauses) == 0 && (len(result.Causes) > 0 || result.Verdict == client.VerdictNoAnomaly) {
 		return nil
 	}
 	return fmt.Errorf("id=%s service=%q: verdict=%s, missing=%v, unexpected=%.300q, gaps=%.300q",
