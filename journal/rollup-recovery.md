@@ -21,7 +21,8 @@ request scanned the cold baseline for itself, and their rebuild, at merge priori
 A read of single services still scans only their rows, now with one scan for adjacent grids. A read also combines its epoch's view with the newest one.
 That broke count queries for five minutes, because they clipped their range to the first view's extent. The random histories found it.
 
-With both, the first round took 15.5 CPU-s and no row scan; the next took 9.4. That build also has a cheaper health screen.
+With both, the first round took 15.5 CPU-s and no row scan; the next took 9.4. That build also has a cheaper health screen. On 16 vCPUs of a
+quieter machine, three runs of 39535c1 had a p99 of 1.34, 1.49 and 0.97 s, with 19, 22 and 13 CPU-s. A third of their answers were inconclusive for coverage.
 
 ## Restarts
 
@@ -49,6 +50,17 @@ rollups were rebuilt. A checkpoint now syncs its new files and the manifest, and
 
 A review found a wrong answer that predates this work. A replica that attached to the very next epoch put its gaps on the older epoch's view, and their
 rebuild added the newer rows to that snapshot. I had read the same lines and judged them merely conservative. The random histories now stall sealing.
+
+## A restart at full load did not recover
+
+One restart of all 24 nodes was clean. After the next, the replicas fell behind the memtables, and the cluster had not recovered when it was wiped
+20 minutes later. The runs at 1/100 of the load had spare cores, and hid all of this.
+
+| Cause | Change | Gain |
+|---|---|---|
+| Each 8 s of catch-up decoded whole 30 s flushes, at 0.65 of real time | A flush is summarized once for all its epochs; leaders summarize each epoch unasked | No figure. Beside the rebuild and a backlog of batches, catch-up still ran at 0.45. |
+| The lag became gaps, and each owner decoded nearly every block to rebuild them | A block is summarized once for all owners | 24 nodes on 6 vCPUs, alternately: 81, 81 and 51 CPU-s became 37, 28 and 30. At full load, 0.25 became 0.8 to 1.4 MB/s. |
+| The rebuild ran as an investigation in 37 slots, and the merge backlog grew by 8 GB a minute | It has the lowest priority, and pauses while a replica lags by 5 s | Not measured at full load |
 
 ## Losing a machine
 
@@ -93,6 +105,18 @@ Three nodes on 8 vCPUs, with 200 requests in flight.
 | Unrelated windows on four days, 12 services | A healthy leaf service joined traces to look for callees, 60% | Not if the tenant's other services name their calls | p99 10.1 to 3.5 s |
 | The same | 500 empty partitions, each with a cache lookup for every chunk, 14% | They are skipped | With the row above |
 
+With the health screen's and coverage's changes too, alternating on a machine that ran three of these workloads at once:
+
+| p99, s | b97d4dc | 39535c1 |
+|---|---|---|
+| 50,000 pods | 8.3 / 7.8 / 7.0 | 1.03 / 1.02 / 1.02 |
+| 20,000 services | 5.7 / 6.0 / 5.2 | **2.55 / 2.37 / 2.39** |
+| A unique metric label | 1.44 / 1.42 / 1.42 | 1.00 / 0.89 / 0.91 |
+| Unique log templates | 1.32 / 1.17 / 1.45 | 0.89 / 0.81 / 0.75 |
+
+20,000 services miss the target of 2 s, because 40 requests each test all of them. Unrelated windows had 0.77 s at 15 minutes, 0.51 s at 1 hour, 0.99 s
+beside scans and, in another run, 0.68 s at 6 hours.
+
 ## Cost at full load
 
 Rollups take 7.5% of the nodes' CPU time, which is 2.5 cores or 0.5 µs a record, and 12% of their allocation. Summarizing at the leader is 52% of that,
@@ -101,4 +125,5 @@ ingest takes 33 of the 45 cores that the machines leave, and without rollups the
 
 ## Not done
 
-- A rebuild from rows, as after an upgrade, still scans once for each owner.
+- A fleet-wide request still rebuilds a gap at the priority of investigations. At full load, a gap of minutes takes it minutes.
+- The journal and the manifest are outside the disk limit.

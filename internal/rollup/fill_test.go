@@ -87,3 +87,19 @@ func TestOwnersShareTheSummariesOfBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestBackgroundRebuildPausesWhileReplicasLag(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.ingestInOrder(10)
+	c.restartAll()
+	c.runOnAll((*Store).updateReplicas)
+	c.sealEpochAfter(2 * maxRebuildLag)
+	store := c.stores[0]
+	c.requireSuccess(store.rebuildGaps(t.Context(), false))
+	if memoryBytes := store.measureSegments().memoryBytes; memoryBytes > 0 {
+		t.Errorf("a lagging node rebuilt memory_bytes=%d, expected 0", memoryBytes)
+	}
+	c.runOnAll((*Store).followEpochs)
+	c.requireSuccess(store.rebuildGaps(t.Context(), false))
+	c.requireNoGaps()
+}

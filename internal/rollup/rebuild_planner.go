@@ -23,6 +23,8 @@ const (
 	eagerRebuildNanos = 8 * 24 * summary.HourNanos
 	// maxStageTime bounds each stage of a round, so that coarse layers and new gaps do not wait for a long history.
 	maxStageTime = 10 * time.Second
+	// maxRebuildLag is the lag above which no background step reads rows, because a growing lag causes further gaps.
+	maxRebuildLag = 5 * time.Second
 	// peerCheckInterval is how often other replicas are asked about gaps that are not due.
 	peerCheckInterval = time.Minute
 )
@@ -34,7 +36,7 @@ type rebuildState struct {
 
 	// rebuildTurn is held during each step, because a replica has only one placeholder.
 	rebuildTurn *admission.Semaphore
-	// cancelSlowStep cancels the last step of the class admission.Merge, for which no read may wait.
+	// cancelSlowStep cancels the last step below admission.Investigation, for which no read may wait.
 	cancelSlowStep atomic.Pointer[context.CancelFunc]
 	fillingCount   atomic.Int64 // Of the reads that hold or await rebuildTurn.
 
@@ -149,6 +151,9 @@ func (p *rebuildPlanner) runStage(ctx context.Context, layers segment.Layers) (e
 	for len(jobs) > 0 && ctx.Err() == nil && (p.isExhaustive || time.Now().Before(deadline)) {
 		job := jobs[0]
 		jobs, p.nextPeerCheck = jobs[1:], time.Time{}
+		if job.usesRows && !p.isExhaustive && p.isLagging() {
+			continue
+		}
 		jobErr := p.runBackgroundStep(ctx, job)
 		if jobErr == nil && len(job.times) > 0 {
 			jobs = append(jobs, job)
@@ -199,8 +204,11 @@ func (s *Store) runNextStep(ctx context.Context, job *rebuildJob, isAwaited bool
 	defer cancel()
 	// As a tenant of its own, an urgent step takes turns with all the investigations that meanwhile scan its rows.
 	class, tenant := admission.Investigation, ""
-	if !isAwaited && !s.isUrgent(job, times) {
-		class, tenant = admission.Merge, job.tenant
+	if !isAwaited {
+		class = s.selectBackgroundClass(job, times)
+	}
+	if class != admission.Investigation {
+		tenant = job.tenant
 		s.cancelSlowStep.Store(&cancel)
 		if s.fillingCount.Load() > 0 {
 			return nil
@@ -216,13 +224,29 @@ func (s *Store) runNextStep(ctx context.Context, job *rebuildJob, isAwaited bool
 	return err
 }
 
-// isUrgent reports whether investigations are likely to need the times of job from this node. Nearly all read the newest
-// cells, but from a standby only if the owner fails.
-func (s *Store) isUrgent(job *rebuildJob, times model.TimeRange) bool {
+// selectBackgroundClass returns the priority of a step for which no read waits. The rows of whole partitions cost as
+// much as their ingest, so they get only idle slots. Other steps are small, and urgent for the newest cells of an owner.
+func (s *Store) selectBackgroundClass(job *rebuildJob, times model.TimeRange) admission.Class {
 	current := s.placement.getAssignment()
 	isOwned := func(selected scope) bool { return current.findOwner(selected.Partition).ID == s.self.ID }
-	return times.End > s.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos &&
-		slices.ContainsFunc(job.scopes, isOwned)
+	isRecent := times.End > s.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos
+	switch {
+	case job.usesRows && job.isPartition:
+		return admission.Read
+	case isRecent && slices.ContainsFunc(job.scopes, isOwned):
+		return admission.Investigation
+	default:
+		return admission.Merge
+	}
+}
+
+// isLagging reports whether a replica is more than maxRebuildLag behind the newest epoch.
+func (s *Store) isLagging() bool {
+	newest := s.options.Catalog.State().GetNewestEpoch()
+	return slices.ContainsFunc(s.listReplicas(), func(r *replica) bool {
+		current, _ := r.getPosition()
+		return newest.LeaseTime-current.LeaseTime > maxRebuildLag
+	})
 }
 
 var rebuildStages = []segment.Layers{
