@@ -50,7 +50,8 @@ type testNode struct {
 }
 
 func startNode(t *testing.T) *testNode {
-	options := devcluster.Options{NodeCount: 3, Environment: []string{"GOMAXPROCS=4"}}
+	// A concurrent collection would count all that is allocated during it as live.
+	options := devcluster.Options{NodeCount: 3, Environment: []string{"GOMAXPROCS=4", "GODEBUG=gcstoptheworld=1"}}
 	cluster, connection := devclustertest.Start(t, options, fmt.Sprintf("node: {memory_bytes: %d}", budgetBytes))
 	urls, end := cluster.ListURLs(), time.Now().Add(-time.Minute)
 	n := &testNode{
@@ -133,7 +134,7 @@ func (n *testNode) repeatRequest(ctx context.Context, request string, isStalled 
 }
 
 func TestReservationsCoverTheLiveHeap(t *testing.T) {
-	// The allowance is for pooled buffers, part indexes, and the garbage that is allocated during a collection.
+	// The allowance is for pooled buffers and part indexes.
 	const maxRatio, allowanceBytes, sampleCount = 1.25, budgetBytes / 16, 12
 	n := startNode(t)
 	omitLastByte := func(request string) string { return request[:len(request)-1] }
@@ -173,8 +174,7 @@ func TestReservationsCoverTheLiveHeap(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 				liveSamples[index], reservedSamples[index] = n.measureMemory(ctx)
 			}
-			// A sample counts all that was allocated during its collection as live, and misses reservations between
-			// scrapes.
+			// A sample misses reservations between scrapes.
 			slices.Sort(liveSamples)
 			medianLiveBytes, peakReservedBytes := liveSamples[sampleCount/2]-idleBytes, slices.Max(reservedSamples)
 			if _, err := n.Investigate(ctx, client.InvestigationRequest{}); err != nil {
