@@ -65,6 +65,7 @@ type Batch struct {
 	records   *otlp.Batch // Belongs to the memtable once the batch applies.
 	sizeBytes int64
 	batchID   string
+	digest    xxh3.Uint128 // Of the payload, if nothing else identifies the batch.
 	entry     entry
 }
 
@@ -187,9 +188,7 @@ func (b *Batch) deriveKeys(digest xxh3.Uint128, metadata *Metadata) {
 		b.entry.idKey = hashRecordKey(binary.AppendUvarint(identity, metadata.DeliveryID))
 		return
 	default:
-		b.entry.contentKey = hashRecordKey(
-			append(appendStreamKey(append(scratch[:0], domainContent), &source), digestBytes[:]...),
-		)
+		b.entry.contentKey, b.digest = hashContentKey(source, digest), digest
 		return
 	}
 	// An exact retry of a heartbeat repeats its watermark, so heartbeats need not accumulate in the untimed files.
@@ -202,6 +201,12 @@ func (b *Batch) deriveKeys(digest xxh3.Uint128, metadata *Metadata) {
 func getSourceKey(stream model.StreamKey) model.StreamKey {
 	stream.Session = ""
 	return stream
+}
+
+func hashContentKey(source model.StreamKey, digest xxh3.Uint128) recordKey {
+	digestBytes := digest.Bytes()
+	var scratch [256]byte
+	return hashRecordKey(append(appendStreamKey(append(scratch[:0], domainContent), &source), digestBytes[:]...))
 }
 
 func hashStreamKey(stream model.StreamKey) recordKey {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -21,10 +23,11 @@ type lookupRequest struct {
 }
 
 // findInSourceShard looks for a spread batch of a named source in that source's own shard, where log entries of version
-// 1 stored it. Such a batch precedes the upgrade. The receipt is zero if it is not there.
+// 1 stored it, and for an anonymous one in the shard that the hash of its whole payload selected.
+// Such a batch precedes the upgrade. The receipt is zero if it is not there.
 func (m *Manager) findInSourceShard(ctx context.Context, batch *Batch) (receipt Receipt, err error) {
-	header, stream := batch.entry.header, &batch.entry.header.Stream
-	if !header.IsShared || IsSharedSource(stream.Source) {
+	header, stream, key := batch.entry.header, batch.entry.header.Stream, batch.entry.contentKey
+	if !header.IsShared || IsSharedSource(stream.Source) && batch.digest == (xxh3.Uint128{}) {
 		return Receipt{}, nil
 	}
 	if err := m.waitForClock(ctx, batch); err != nil { // It also loads the catalog.
@@ -34,8 +37,17 @@ func (m *Manager) findInSourceShard(ctx context.Context, batch *Batch) (receipt 
 	if upgradeTime == 0 || header.IndexTime > upgradeTime+int64(lookupMargin) {
 		return Receipt{}, nil
 	}
-	shard := LocateSource(stream.Tenant, stream.Source, m.options.Catalog.State().GetShardCount())
-	request := lookupRequest{shard, batch.entry.contentKey, header.IndexTime}
+	shardCount := m.options.Catalog.State().GetShardCount()
+	if IsSharedSource(stream.Source) {
+		// Above 240 bytes, the 64-bit XXH3 is the low half of the 128-bit one.
+		stream.Source = SelectSharedSource(batch.digest.Lo, shardCount)
+		if stream.Source == header.Stream.Source {
+			return Receipt{}, nil
+		}
+		key = hashContentKey(getSourceKey(stream), batch.digest)
+	}
+	shard := LocateSource(stream.Tenant, stream.Source, shardCount)
+	request := lookupRequest{shard, key, header.IndexTime}
 	err = m.CallLeader(ctx, shard, func(leader model.Peer) (err error) {
 		receipt, err = rpc.Invoke[lookupRequest, Receipt](
 			ctx,
