@@ -136,6 +136,19 @@ func TestCheckBackpressure(t *testing.T) {
 	}
 }
 
+func TestResultsAreStoredWhileMemtablesAreFull(t *testing.T) {
+	const tenant, otherTenant = InternalTenantPrefix + "a", InternalTenantPrefix + "b"
+	for internalBytes, expected := range map[int64]model.Code{0: "", 30: "", 31: model.CodeUnavailable} {
+		backlog := &shard.Backlog{
+			LimitBytes: 1000, TotalBytes: 1000 + 2*internalBytes,
+			BytesByTenant: map[string]int64{"busy": 1000, tenant: internalBytes, otherTenant: internalBytes},
+		}
+		if actual := getCode(checkBackpressure(tenant, backlog, catalog.DiskUsage{})); actual != expected {
+			t.Errorf("internal_bytes=%d per tenant gives code=%q, expected %q", internalBytes, actual, expected)
+		}
+	}
+}
+
 func TestCongestionWindow(t *testing.T) {
 	const baseLatency = 2 * time.Millisecond
 	testCases := []struct {

@@ -93,14 +93,14 @@ func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed 
 	}
 	payload.Options.Reserve = ticket.Reserve
 	err = s.decompress(ctx, ticket, routed, nil, func(decompressed []byte) error {
-		if err := routed.verifySource(decompressed); err != nil {
+		routed.detectRelay(decompressed)
+		if err := routed.verifyRoute(decompressed); err != nil {
 			return err
 		}
 		if err := s.rates.consume(stream.Tenant, stream.Signal, cmp.Or(routed.JSONBytes, int64(len(decompressed)))); err != nil {
 			return err
 		}
 		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressed)))
-		routed.detectRelay(decompressed)
 		batch, err = s.decodeWithinSeriesLimit(&routed.Metadata, payload, decompressed)
 		return err
 	})
@@ -184,10 +184,10 @@ func checkBackpressure(tenant string, backlog *shard.Backlog, disk catalog.DiskU
 	switch {
 	case disk.IsFull():
 		return model.Errorf(model.CodeUnavailable, "the shard leader's disk has free_bytes=%d, below reserve_bytes=%d", freeDiskBytes, reserveBytes)
-	case backlog.TotalBytes >= backlog.LimitBytes && tenantBytes < backlog.LimitBytes/4:
-		return model.Errorf(model.CodeUnavailable, "the shard leader has unflushed_bytes=%d, above limit_bytes=%d", backlog.TotalBytes, backlog.LimitBytes)
-	case isInternal(tenant):
+	case isInternal(tenant) && !isInternalBacklogFull(backlog):
 		return nil
+	case isInternal(tenant), backlog.TotalBytes >= backlog.LimitBytes && tenantBytes < backlog.LimitBytes/4:
+		return model.Errorf(model.CodeUnavailable, "the shard leader has unflushed_bytes=%d, above limit_bytes=%d", backlog.TotalBytes, backlog.LimitBytes)
 	case backlog.TotalBytes >= backlog.LimitBytes*3/4 && tenantBytes >= backlog.LimitBytes-backlog.TotalBytes:
 		return model.Errorf(model.CodeRateLimited, "tenant=%q writes faster than the shard leader flushes: unflushed_bytes=%d of limit_bytes=%d",
 			tenant, tenantBytes, backlog.LimitBytes)
@@ -197,4 +197,19 @@ func checkBackpressure(tenant string, backlog *shard.Backlog, disk catalog.DiskU
 	default:
 		return nil
 	}
+}
+
+// isInternalBacklogFull lets the internal tenants exceed the limit by a sixteenth, so that investigations can store
+// their results while flushes fail.
+func isInternalBacklogFull(backlog *shard.Backlog) bool {
+	if backlog.TotalBytes < backlog.LimitBytes {
+		return false
+	}
+	var internalBytes int64
+	for tenant, sizeBytes := range backlog.BytesByTenant {
+		if isInternal(tenant) {
+			internalBytes += sizeBytes
+		}
+	}
+	return internalBytes >= backlog.LimitBytes/16
 }

@@ -24,6 +24,8 @@ const (
 	minSpreadBytes = 32 << 10
 )
 
+var errMispredictedRoute = model.Errorf(model.CodeMoved, "the payload does not have the predicted source or size")
+
 var prefixBuffers = sync.Pool{New: func() any { return new([minSpreadBytes]byte) }}
 
 // routedBatch is a protobuf batch whose source and shard are known.
@@ -35,7 +37,7 @@ type routedBatch struct {
 	// JSONBytes is the decompressed size of the request if that was JSON. It replaces the protobuf size in the rate.
 	JSONBytes int64
 	Body      []byte
-	// IsPredicted reports that the source is from sourceHints, so that the leader must verify it.
+	// IsPredicted reports that the route is from sourceHints or a declared size, so that the leader must verify it.
 	IsPredicted bool
 	isRelayed   bool // See detectRelay.
 }
@@ -89,12 +91,16 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 	}
 	needsPayload := request.IsJSON || request.Source == "" || batch.isCompressible()
 	isPredictable := request.Source == "" && !request.IsJSON && batch.Encoding != otlp.EncodingIdentity
+	trustsDeclaredSize := canPredict && !needsPayload && batch.isUnordered()
 	switch {
 	case isPredictable && canPredict && s.sourceHints.predictSource(request, batch):
 		batch.IsPredicted = true
-	case !needsPayload && batch.isUnordered() && batch.Encoding == otlp.EncodingGzip:
+	case trustsDeclaredSize && batch.Encoding == otlp.EncodingGzip:
+		batch.IsPredicted = true
 		batch.inspectGzip(shardCount)
-	case needsPayload || (batch.isUnordered() && batch.canReachSpreadSize()):
+	case trustsDeclaredSize && batch.isDeclaredSmall():
+		batch.IsPredicted = true
+	case needsPayload || (batch.isUnordered() && batch.Encoding != otlp.EncodingIdentity):
 		if err := s.inspectPayload(ctx, batch, request.IsJSON, shardCount); err != nil {
 			return nil, err
 		}
@@ -120,11 +126,22 @@ func (b *routedBatch) detectRelay(payload []byte) {
 		otlp.IsRelayed(b.Format, b.Metadata.Stream.Source, payload, len(payload))
 }
 
-// canReachSpreadSize reports whether the body is compressed, and declares no size below minSpreadBytes.
-func (b *routedBatch) canReachSpreadSize() bool {
+// isDeclaredSmall reports whether the first frame of a zstd body declares a size below minSpreadBytes.
+func (b *routedBatch) isDeclaredSmall() bool {
 	declaredBytes := otlp.EstimateDecompressedSize(b.Encoding, b.Body)
-	isDeclaredSmall := b.Encoding == otlp.EncodingZstd && declaredBytes > len(b.Body) && declaredBytes < minSpreadBytes
-	return b.Encoding != otlp.EncodingIdentity && !isDeclaredSmall
+	return b.Encoding == otlp.EncodingZstd && declaredBytes > len(b.Body) && declaredBytes < minSpreadBytes
+}
+
+// verifyRoute returns errMispredictedRoute if the route is predicted, and payload has another. It follows detectRelay.
+func (b *routedBatch) verifyRoute(payload []byte) error {
+	metadata := &b.Metadata
+	switch {
+	case !b.IsPredicted:
+	case metadata.IsAnonymous && otlp.DeriveSource(b.Format, payload) != metadata.Stream.Source,
+		b.isRelayed && len(payload) >= minSpreadBytes && !metadata.IsShared:
+		return errMispredictedRoute
+	}
+	return nil
 }
 
 // spreadIfRelayed sends a large batch of a named gateway to the shard that its ID or its first bytes select.

@@ -1,18 +1,12 @@
 package ingest
 
-import (
-	"github.com/epochstore/epochstore/internal/cache"
-	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/otlp"
-)
+import "github.com/epochstore/epochstore/internal/cache"
 
 const (
 	sourceHintCacheBytes, sourceHintOverheadBytes = 8 << 20, 200
 	// minSourceRepeatCount keeps a connection that a proxy shares among hosts from having a prediction.
 	minSourceRepeatCount = 4
 )
-
-var errMispredictedSource = model.Errorf(model.CodeMoved, "the batch does not have the predicted source")
 
 // sourceHints predicts that an anonymous batch has the source of the last ones on its connection, so that only the
 // leader decompresses it. A wrong prediction costs a second delivery, and never changes the source. It is safe for
@@ -59,12 +53,4 @@ func (h sourceHints) predictSource(request *Request, batch *routedBatch) bool {
 	}
 	batch.Metadata.Stream.Source = hint.source
 	return true
-}
-
-// verifySource returns errMispredictedSource if the batch has a predicted source that payload does not derive.
-func (b *routedBatch) verifySource(payload []byte) error {
-	if b.IsPredicted && otlp.DeriveSource(b.Format, payload) != b.Metadata.Stream.Source {
-		return errMispredictedSource
-	}
-	return nil
 }

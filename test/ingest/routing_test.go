@@ -1,12 +1,19 @@
 package ingest
 
 import (
+	"bytes"
+	"compress/gzip"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 )
 
 // A retry is a duplicate only if it has the source of the original.
@@ -22,6 +29,34 @@ func TestEarlierGzipBatchesDoNotChangeTheDerivedSource(t *testing.T) {
 			if !strings.HasPrefix(status, "200") || !strings.HasPrefix(retryStatus, "200 duplicate") {
 				t.Errorf("batch=%d on node=%s got status=%q and retry_status=%q, expected 200 and a duplicate",
 					number, node.Name, status, retryStatus)
+			}
+		}
+	}
+}
+
+func TestBodyOfSeveralFramesHasTheShardOfItsPayload(t *testing.T) {
+	t.Parallel()
+	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	for number := range 4 {
+		request := formatLogs(fmt.Sprint(number, strings.Repeat("x", 20_000)), "a", "b")
+		payload, err := otlp.ConvertJSON(model.Logs, []byte(request))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var gzipBody, zstdBody bytes.Buffer
+		for frame := range slices.Chunk(payload, 16<<10) {
+			zstdBody.Write(zstd.EncodeTo(nil, frame))
+			writer := gzip.NewWriter(&gzipBody)
+			_, _ = writer.Write(frame) // A bytes.Buffer returns no error.
+			_ = writer.Close()
+		}
+		node := cluster.Nodes[number%len(cluster.Nodes)]
+		sendLogs(t, node, request, "X-Source-Id", "gateway")
+		for encoding, body := range map[string]string{"gzip": gzipBody.String(), "zstd": zstdBody.String()} {
+			status := sendLogs(t, node, body,
+				"X-Source-Id", "gateway", "Content-Type", "application/x-protobuf", "Content-Encoding", encoding)
+			if !strings.HasPrefix(status, "200 duplicate") {
+				t.Errorf("batch=%d with encoding=%s got status=%q, expected a duplicate", number, encoding, status)
 			}
 		}
 	}
