@@ -90,7 +90,7 @@ func (p *peer) restart(ctx context.Context) error {
 }
 
 func (p *peer) callEndpoint(ctx context.Context, path string) error {
-	_, err := p.client.Call(ctx, http.MethodGet, path, nil, nil)
+	_, err := p.client.Call(ctx, http.MethodPost, path, nil, nil)
 	return err
 }
 
