@@ -100,3 +100,11 @@ taking a request's own slot after 10 ms, which would oversubscribe the processor
 
 It omitted the free lists of part writers, which could keep 816 MiB on any node, and about 400 MiB of process-wide parse caches. The lists are now
 limited to 6% of the budget. The caches keep their size and are documented.
+
+The comparison of the live heap with the reservations failed on busy machines, with up to 289 MiB for 118 reserved. A concurrent collection counts all that is
+allocated during it as live. With stop-the-world collections and the same limits, that case had a median of 4 to 205 MiB, and passed every run.
+
+### Full disks during an outage of the object store
+
+Once flushes had failed for minutes, memtables reached their limit, and investigations got 503 because their results were refused. Results may now exceed the
+limit by a sixteenth.

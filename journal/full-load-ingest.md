@@ -70,7 +70,8 @@ reader (2%), for which net/http has no setting. gzip is a tenth of the profile b
 
 ## Later changes
 
-With the first two, the full load still took 33.1 cores and 2.8 GB/s, against 33.2 and 2.8 on other machines. The profile stays flat.
+**At full load they met the allocation target, and saved no measurable CPU time.** One run with the first two took 33.1 cores and 2.83 GB/s. One with all,
+and with other work of the same period (`5f27bbb`), took 33.3 cores and 2.28 GB/s, before any move to the object store. Fsyncs of the log fell from 3,160 to 2,240 a second.
 
 | Change | Own gain |
 |---|---|
@@ -78,7 +79,7 @@ With the first two, the full load still took 33.1 cores and 2.8 GB/s, against 33
 | Any shard of a node reuses a released memtable | Column growth was 27% of the allocation on three nodes, and is 5% at full load. |
 | Reused memory of merge inputs and parsed bodies | A merge in process allocates 165 instead of 266 MB for logs, 34 instead of 97 for metrics, and 35 instead of 85 for spans. |
 | Pooled responses of part reads | They were 4% of the allocation. Not timed alone. |
-| [Group commit](group-commit.md) every 30 ms | About 2%, interpolated |
+| [Group commit](group-commit.md) every 30 ms | About 2%, interpolated; not visible at full load |
 | An anonymous batch is routed by the source of its connection's last four, which the leader verifies | 180 per-host senders with gzip, both variants at once: 49.8 / 42.0 / 42.5 to 44.1 / 40.5 / 39.1 CPU-s |
 | A small zstd batch of a named source is routed without decompression | That was 6% of a profile of spans. Not timed alone. |
 | A gRPC handler grows its stack once, at its start | CPU-s per million spans, all variants at once: 32.1 / 33.9 / 33.9 to 29.2 / 31.9 / 33.8 |
