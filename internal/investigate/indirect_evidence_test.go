@@ -218,19 +218,6 @@ func TestANamedFilterOfLogsNamesAHostWithoutWindows(t *testing.T) {
 	}
 }
 
-func TestMissingDataIsNotTheFaultOfTheCallerThatPassesOnThe404(t *testing.T) {
-	fleet := testFleet{instrumentation: peerNames, window: testWindow}
-	fleet.generateRows()
-	for _, row := range fleet.rows[model.Traces] {
-		isOnPath := row["attr.peer.service"] == "tax" ||
-			(row["service"] == "tax" || row["service"] == "storefront") && row["kind"] == semconv.KindServer
-		if isOnPath && row["time"].(int64) >= fleet.getOnset() && row["trace_id"].([]byte)[15]%3 == 0 {
-			row["attr.http.response.status_code"] = 404
-		}
-	}
-	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "tax service map[]")
-}
-
 func TestABacklogConfirmsThatASilentConsumerIsDown(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: 2 * testWindow}
 	fleet.generateRows()

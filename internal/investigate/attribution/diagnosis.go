@@ -302,11 +302,7 @@ func (d *Diagnosis) applyBadRequests(scope *localize.Scope) {
 	} else if callers := scope.Graph.ListCallers(server); len(callers) == 1 {
 		d.Service = callers[0]
 	}
-	// A caller that rejects its own requests too only passes them on.
-	isPassedOn := slices.ContainsFunc(d.Links, func(link localize.Link) bool {
-		return link.Service == d.Service && link.Kind == detect.Rejections && !link.IsOutbound
-	})
-	if !d.applyRollout(scope, Contrast{}) && (!isAbsent || isPassedOn) {
+	if !d.applyRollout(scope, Contrast{}) && !isAbsent {
 		d.Service = server
 	}
 }
