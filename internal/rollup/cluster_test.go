@@ -92,7 +92,9 @@ func (c *testCluster) startStore(index int, options Options) {
 	store.loadReplicas(c.t.Context())
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var task sync.WaitGroup
+	firstAttempt := *store.progress.Load()
 	task.Go(func() { store.repeatTask(ctx, "follow", time.Hour, store.followRequests, store.followEpochs) })
+	<-firstAttempt // From now on, only reads make the replicas advance.
 	c.stores[index], c.stops[index] = store, func() {
 		cancel()
 		task.Wait()
