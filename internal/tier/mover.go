@@ -27,6 +27,7 @@ type MoverOptions struct {
 	MemoryBytes              int64         // The memory budget of this node.
 	RebalanceBytesPerSecond  int64         // Cluster-wide limit on draining and rebalancing. Default 64 MiB/s.
 	ScrubBytesPerSecond      int64         // Per node. Default 8 MiB/s.
+	MaxScrubDuration         time.Duration // Of one pass over a node's copies. Default 3 days.
 	ScrubInterval            time.Duration // Pause between passes over a node's copies. Default 1 min.
 	ObjectScrubInterval      time.Duration // Period in which each object is verified once. Default 30 days.
 	StartVerificationTimeout time.Duration // Limit on the time that Reconcile spends on checksums. Default 2 s.
@@ -74,6 +75,7 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	options.RewriteConcurrency = cmp.Or(options.RewriteConcurrency, getMergeSlotCount(runtime.GOMAXPROCS(0), options.MemoryBytes))
 	options.RebalanceBytesPerSecond = cmp.Or(options.RebalanceBytesPerSecond, 64<<20)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 8<<20)
+	options.MaxScrubDuration = cmp.Or(options.MaxScrubDuration, defaultMaxScrubDuration)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, time.Minute)
 	options.ObjectScrubInterval = cmp.Or(options.ObjectScrubInterval, 30*24*time.Hour)
 	options.StartVerificationTimeout = cmp.Or(options.StartVerificationTimeout, 2*time.Second)

@@ -16,8 +16,12 @@ import (
 	"github.com/epochstore/epochstore/internal/objstore"
 )
 
-// startScrubFactor multiplies ScrubBytesPerSecond for the files that a restarted node has not verified yet.
-const startScrubFactor = 32
+const (
+	// startScrubFactor multiplies ScrubBytesPerSecond for the files that a restarted node has not verified yet.
+	startScrubFactor = 32
+	// defaultMaxScrubDuration reads a disk of 20 TB at 77 MB/s.
+	defaultMaxScrubDuration = 72 * time.Hour
+)
 
 func waitForTransfer(ctx context.Context, sizeBytes, bytesPerSecond int64) error {
 	return admission.Sleep(ctx, time.Duration(float64(sizeBytes)/float64(bytesPerSecond)*float64(time.Second)))
@@ -55,12 +59,19 @@ func (m *Mover) scrubCopy(local localCopy) error {
 	return m.store.verifyLocalCopy(identifyCopy(local.entry, local.location))
 }
 
-// scrubCopies verifies each local copy, at a limited rate and in random order, so that restarts do not starve any.
+// scrubCopies verifies each local copy in random order, so that restarts do not starve any. It exceeds
+// ScrubBytesPerSecond if the pass would otherwise take longer than MaxScrubDuration.
 func (m *Mover) scrubCopies(ctx context.Context) error {
-	copies := m.listLocalCopies()
+	copies, totalBytes := m.listLocalCopies(), int64(0)
+	for _, local := range copies {
+		totalBytes += local.entry.SizeBytes
+	}
+	bytesPerSecond := max(float64(m.options.ScrubBytesPerSecond), float64(totalBytes)/m.options.MaxScrubDuration.Seconds())
 	for _, index := range rand.Perm(len(copies)) {
+		duration := time.Duration(float64(copies[index].entry.SizeBytes) / bytesPerSecond * float64(time.Second))
+		deadline := time.Now().Add(duration)
 		_ = m.scrubCopy(copies[index])
-		if err := waitForTransfer(ctx, copies[index].entry.SizeBytes, m.options.ScrubBytesPerSecond); err != nil {
+		if err := admission.Sleep(ctx, time.Until(deadline)); err != nil {
 			return err
 		}
 	}

@@ -40,6 +40,19 @@ func TestRestartedNodeVerifiesTheFilesThatReconcileLeft(t *testing.T) {
 	c.verifyNewestRows(restartedNode)
 }
 
+func TestScrubExceedsItsRateToEndWithinMaxScrubDuration(t *testing.T) {
+	options := longHotAge
+	options.ScrubBytesPerSecond, options.MaxScrubDuration, options.ScrubInterval = 1, testPollInterval, testPollInterval
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(20)
+	for _, entry := range c.listLiveParts() {
+		c.corruptCopy(entry.Locations[0])
+	}
+	c.waitForAllParts("every part has two intact copies", func(entry *catalog.Part) bool {
+		return c.hasIntactCopies(entry.ID)
+	})
+}
+
 func TestReconcileKeepsADamagedCopyIfTheOtherIsLost(t *testing.T) {
 	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(1)
