@@ -72,6 +72,15 @@ func (r *replica) isProvenIntact() bool {
 	return r.store.state.RejoinedBoot >= max(r.host.volatileStamp.record.FirstIntactBoot, r.host.firstWitnessedBoot)
 }
 
+// hasVoterReport reports whether another voter has accepted this boot. A copy of the directory needs the reports of both
+// other voters, which persistPeerBoot precedes, so neither accepts the original afterwards.
+func (r *replica) hasVoterReport() bool {
+	return r.rejoin.reports == nil || slices.ContainsFunc(r.listOtherVoters(), func(voter model.Peer) bool {
+		_, exists := r.rejoin.reports[voter.ID]
+		return exists
+	})
+}
+
 func (r *replica) completeRejoinIfPossible() {
 	if r.rejoin.reports == nil || !r.canSupportCandidate(r.store.getLastEntryID()) {
 		return
@@ -234,6 +243,9 @@ func (h *Host) handleQuery(ctx context.Context, request queryRequest) (report, e
 	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
 		return report{}, err
 	}
+	if err := h.persistPeerBoot(ctx, request.From.ID, request.Stamp); err != nil {
+		return report{}, err
+	}
 	return callOnLoop(ctx, h, func() report {
 		// The caller may have just started, and can now respond to methodQuery too.
 		replica := h.replicas[request.Group]
@@ -261,7 +273,7 @@ func (h *Host) createReport(group GroupID) report {
 func (r *replica) receiveReport(from model.NodeID, peerReport report, err error) {
 	state := &r.rejoin
 	delete(state.isQueryInFlight, from)
-	if err != nil && r.isProvenIntact() {
+	if err != nil && r.isProvenIntact() && r.hasVoterReport() {
 		peerReport, err = report{}, nil
 	}
 	state.isUnreachable[from] = err != nil

@@ -252,3 +252,57 @@ func TestWitnessWithAnOldStampDoesNotAdmitAnOldDisk(t *testing.T) {
 		})
 	}
 }
+
+// A node outside the group has run throughout without contact with the copy, so it verifies the original. The lagging
+// voter crashes right after its report to the copy.
+func TestOriginalDirectoryIsRejectedAfterItsCopyHasRun(t *testing.T) {
+	c := startCluster(t, 4)
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes[:3]...)
+	intact, copied, lagging := c.waitForRoles()
+	nonVoter := c.nodes[3]
+	nonVoter.waitForStamp(copied)
+	copied.stop()
+	originalDisk, originalStampDirectory := copied.disk.CloneAfterPowerLoss(c.random), c.stampDirectory
+	witness := nonVoter.host.Load().witness
+	witness.mutex.Lock()
+	originalStamp := witness.stamps[copied.peer.ID]
+	witness.mutex.Unlock()
+
+	c.stampDirectory = t.TempDir()
+	copied.start()
+	c.waitUntil("the copy has both reports", func() bool {
+		return copied.checkReplica(func(r *replica) bool { return !r.rejoin.isWaiting })
+	})
+	lagging.stop()
+	c.commit(testGroup, "acknowledged")
+	intact.stop()
+	copied.stop()
+
+	c.waitUntil("the copy is unreachable", func() bool {
+		return nonVoter.host.Load().pollPeer(t.Context(), copied.peer) == pollRetryInterval
+	})
+	witness.mutex.Lock()
+	witness.stamps[copied.peer.ID] = originalStamp
+	witness.mutex.Unlock()
+	copied.disk, c.stampDirectory = originalDisk, originalStampDirectory
+	copied.start()
+	c.waitUntil("the original has a valid stamp file and a witness", func() bool {
+		return copied.checkReplica((*replica).isProvenIntact)
+	})
+	isWaiting := copied.checkReplica(func(r *replica) bool {
+		r.receiveReport(intact.peer.ID, report{}, os.ErrDeadlineExceeded)
+		r.receiveReport(lagging.peer.ID, report{}, os.ErrDeadlineExceeded)
+		return r.rejoin.isWaiting
+	})
+	if !isWaiting {
+		t.Error("the original has rejoined without the report of any voter")
+	}
+	lagging.start()
+	if err := copied.waitForFatal(); !errors.Is(err, ErrStaleDisk) {
+		t.Fatalf("fatal error=%v, expected %v", err, ErrStaleDisk)
+	}
+	copied.replaceDisk()
+	intact.start()
+	c.waitForEntry(testGroup, "acknowledged", intact, lagging)
+}

@@ -47,6 +47,7 @@ type witness struct {
 	boots           []boot        // Immutable. The last is the current one.
 	durablePosition atomic.Uint64 // Zero until the current boot is durable.
 	verifications   singleflight.Group
+	durableBootIDs  sync.Map // By model.NodeID, the last boot that persistPeerBoot has made durable.
 
 	mutex      sync.Mutex
 	stamps     map[model.NodeID]stamp
@@ -151,6 +152,36 @@ func (h *Host) verifyPeer(ctx context.Context, peer model.Peer, receivedStamp st
 			receivedStamp.BootNumber, peer.ID)
 	}
 	return nil
+}
+
+// persistPeerBoot returns once the log has a stamp of the verified boot of receivedStamp. Otherwise a crash could make
+// this node forget that a copy of the peer's directory has run, and accept the original.
+func (h *Host) persistPeerBoot(ctx context.Context, node model.NodeID, receivedStamp stamp) error {
+	if bootID, _ := h.witness.durableBootIDs.Load(node); bootID == receivedStamp.BootID {
+		return nil
+	}
+	if receivedStamp.Position == 0 || h.IsDiskStalled() {
+		return model.Errorf(model.CodeUnavailable, "boot_number=%d of node=%s is not durable on both nodes",
+			receivedStamp.BootNumber, node)
+	}
+	ctx, cancel := context.WithTimeout(ctx, diskStallTicks*h.getTickInterval())
+	defer cancel()
+	durable := make(chan struct{})
+	h.inbox.post(func() {
+		h.saveHostRecord()
+		h.runWhenDurable(func() {
+			h.witness.durableBootIDs.Store(node, receivedStamp.BootID)
+			close(durable)
+		})
+	})
+	select {
+	case <-durable:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-h.ctx.Done():
+		return context.Cause(h.ctx)
+	}
 }
 
 func (h *Host) handleVerify(_ context.Context, savedStamp stamp) (stamp, error) {
