@@ -68,6 +68,14 @@ type Coverage struct {
 	// OmittedCount is the number of further incomplete signals, of any services, that the result omits. They have the
 	// same Status, no lagging or silent origin, and cover at least as much.
 	OmittedCount int
+	Assumptions
+}
+
+// Assumptions are the reasons for which covered time can lack records. If any signal has one, so does at least one
+// result of a request for all services.
+type Assumptions struct {
+	HasForgottenOrigins bool // An origin no longer counts because of its silence alone.
+	HasRecentRecording  bool // A backfill within ReorderBound counts as sent in order.
 }
 
 // RetireSilent removes the silent origins from the coverage of window. The caller has evidence that they have ended,

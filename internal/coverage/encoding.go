@@ -12,6 +12,14 @@ import (
 
 // appendEncoded appends all fields but Service. Times are relative to baseTime.
 func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
+	buffer = c.appendProgress(buffer, baseTime)
+	if c.Assumptions != (Assumptions{}) { // The last byte is optional.
+		buffer = append(buffer, wire.EncodeFlags(c.HasForgottenOrigins, c.HasRecentRecording))
+	}
+	return buffer
+}
+
+func (c *Coverage) appendProgress(buffer []byte, baseTime int64) []byte {
 	buffer = append(buffer, byte(c.Signal), byte(c.Status))
 	if c.Status == StatusCovered {
 		return buffer
@@ -46,6 +54,13 @@ func (r *responseReader) readNested() responseReader {
 func (r *responseReader) readSubstring() string { return r.readNested().text }
 
 func (c *Coverage) read(reader *responseReader, baseTime int64) {
+	c.readProgress(reader, baseTime)
+	if len(reader.Remaining()) > 0 {
+		reader.ReadFlags(&c.HasForgottenOrigins, &c.HasRecentRecording)
+	}
+}
+
+func (c *Coverage) readProgress(reader *responseReader, baseTime int64) {
 	c.Signal, c.Status = model.Signal(reader.ReadUvarint()), Status(reader.ReadUvarint())
 	c.Complete = c.Status == StatusCovered
 	if c.Complete {

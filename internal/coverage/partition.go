@@ -44,6 +44,8 @@ type serviceView struct {
 	instances []*instance
 	indexes   sharedMap[string, int] // Into instances, by name.
 	ownsSlice bool                   // No earlier view shares instances.
+	// forgottenSignals has the signals of which a shard has removed an open origin.
+	forgottenSignals signalSet
 
 	brief, detailed serviceSummary
 }
@@ -72,18 +74,23 @@ func (m *sharedMap[Key, Value]) set(key Key, value Value) {
 	m.values[key], m.isOwned = value, true
 }
 
-// getInstance returns a modifiable instance of a view that no reader has yet.
-func (v *partitionView) getInstance(serviceName, name []byte, hostLength int) *instance {
+// getService returns a modifiable service of a view that no reader has yet.
+func (v *partitionView) getService(serviceName []byte) *serviceView {
 	index, found := v.indexes.values[string(serviceName)]
 	if !found {
 		index, v.services = len(v.services), append(v.services, serviceView{name: string(serviceName)})
 		v.indexes.set(v.services[index].name, index)
 	}
-	service := &v.services[index]
+	return &v.services[index]
+}
+
+// getInstance returns a modifiable instance of a view that no reader has yet.
+func (v *partitionView) getInstance(serviceName, name []byte, hostLength int) *instance {
+	service := v.getService(serviceName)
 	if !service.ownsSlice {
 		service.instances, service.ownsSlice = slices.Clone(service.instances), true
 	}
-	index, found = service.indexes.values[string(name)]
+	index, found := service.indexes.values[string(name)]
 	if !found {
 		index = len(service.instances)
 		service.instances = append(service.instances, &instance{name: string(name), epoch: v.epoch})
@@ -129,6 +136,10 @@ func (v *partitionView) applyChanges(encoded []byte) error {
 			v.closures.set(sender, max(tick, v.closures.values[sender]))
 		default:
 			for origin := range progress.Run(reader.ReadBytes()).Origins() {
+				if origin.IsClosed && string(origin.Instance) == progress.ForgottenInstance {
+					v.getService(origin.Service).forgottenSignals |= 1 << (kind % model.SignalCount)
+					continue
+				}
 				member := v.getInstance(origin.Service, origin.Instance, origin.HostLength)
 				if member.origins == nil {
 					member.origins = make([]progress.Progress, model.SignalCount)
@@ -187,6 +198,7 @@ func (s *Service) derivePartition(
 	for index := range view.services {
 		service, shared := &view.services[index], &previous.services[index]
 		service.name, service.instances, service.indexes.values = shared.name, shared.instances, shared.indexes.values
+		service.forgottenSignals = shared.forgottenSignals
 	}
 	for _, changes := range responses {
 		if err := view.applyChanges(changes); err != nil {

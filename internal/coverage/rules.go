@@ -17,6 +17,9 @@ const (
 	ReorderBound = 50 * time.Second
 	// continuousLatenessBound replaces LatenessBound for metrics, and for other origins that have never paused.
 	continuousLatenessBound = 15 * time.Minute
+	// minRecordingAge is the age of a new service's oldest record from which its backfill counts as the replay of a
+	// recording, which is in order. An OpenTelemetry Collector drops a request after retrying it for that long.
+	minRecordingAge = 5 * time.Minute
 	// maxPipelineDelay is the age of arriving records above which an origin lags. Tail sampling holds spans for 30 s.
 	maxPipelineDelay = 35 * time.Second
 	// maxTickSkew bounds the difference between the delivery times that two nodes assign at one moment.
@@ -62,6 +65,8 @@ type judgement struct {
 	isDeclared  bool
 	isIdle      bool // The absence of records means that it has none, if its host is live.
 	isQuiet     bool // It has had no delivery for longer than is timely.
+	// isOrderAssumed means that coveredTime holds only if its backfill was sent in order.
+	isOrderAssumed bool
 }
 
 type originState uint8
@@ -81,6 +86,7 @@ func (j *judgement) getDeliveredTime() int64 { return max(j.newestTime, j.covere
 
 func (j *judgement) retire() {
 	j.state, j.coveredTime, j.isRegular = stateRetired, math.MaxInt64, false
+	j.isOrderAssumed = false
 }
 
 // end records evidence that the origin has ended. It is retired once it has been quiet for LatenessBound.
@@ -130,17 +136,46 @@ func (c clock) getQuietTime(origin *progress.Progress) time.Duration {
 	return quietTime
 }
 
-// judgeOrigin judges an origin without declarations by its own records. firstTime is that of its instance.
-func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, firstTime int64) judgement {
-	// Either time can come from a wrong clock.
-	backfillTime := min(origin.GetFirstReceiveTime(), c.getWallTime(origin.FirstDelivery)) - int64(ReorderBound)
+// getFirstArrivalTime returns the lower of two times, because either can come from a wrong clock.
+func (c clock) getFirstArrivalTime(origin *progress.Progress) int64 {
+	return min(origin.GetFirstReceiveTime(), c.getWallTime(origin.FirstDelivery))
+}
+
+// isRecording reports whether service has only backfills, of which one starts minRecordingAge before its arrival.
+// Any other backfill is the backlog of a sender whose first deliveries failed, and whose retries are out of order.
+func (c clock) isRecording(service *serviceView) bool {
+	hasOldRecord := false
+	for _, member := range service.instances {
+		for signal := range member.origins {
+			origin := &member.origins[signal]
+			if !isBackfill(origin) {
+				return false
+			}
+			hasOldRecord = hasOldRecord ||
+				(!origin.IsZero() && c.getFirstArrivalTime(origin)-origin.GetFirstTime() >= int64(minRecordingAge))
+		}
+	}
+	return hasOldRecord
+}
+
+// judgeOrigin judges an origin without declarations by its own records. firstTime is that of its instance, and
+// isRecording describes its service.
+func (c clock) judgeOrigin(
+	signal model.Signal, origin *progress.Progress, firstTime int64, isRecording bool,
+) judgement {
+	backfillTime := c.getFirstArrivalTime(origin) - int64(ReorderBound)
 	j := judgement{
 		coveredTime: min(origin.GetFirstTime(), backfillTime), newestTime: origin.NewestTime,
 		state: stateCurrent, isRegular: origin.GetContinuousDuration() >= progress.MinRegularDuration,
 	}
-	j.coveredTime = max(j.coveredTime, origin.GetNewestTimeBefore(c.OutageTick-progress.ToTick(ReorderBound)))
-	if j.coveredTime < backfillTime && (!c.IsStalled || origin.LastDelivery < c.OutageTick) {
+	settledTime := origin.GetNewestTimeBefore(c.OutageTick - progress.ToTick(ReorderBound))
+	j.coveredTime = max(j.coveredTime, settledTime)
+	isAwaitingRetries := !isRecording && settledTime == 0 && origin.GetFirstTime() < backfillTime
+	if isAwaitingRetries {
+		j.coveredTime -= int64(LatenessBound) // The requests in backoff are the oldest of the backlog.
+	} else if isRecording && j.coveredTime < backfillTime && (!c.IsStalled || origin.LastDelivery < c.OutageTick) {
 		j.coveredTime = max(j.coveredTime, min(origin.FindGap(LatenessBound), backfillTime))
+		j.isOrderAssumed = true
 	}
 	quietTime, interval := c.getQuietTime(origin), origin.GetLongestInterval()
 	maxPause := progress.Unbounded
@@ -153,6 +188,7 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, first
 	isDelayed := !isBackfill(origin) && c.getWallTime(origin.LastDelivery)-origin.NewestTime > int64(maxPipelineDelay)
 	j.isQuiet = quietTime > shard.MaxTimelyDelay
 	switch {
+	case isAwaitingRetries:
 	case signal == model.Metrics || maxPause <= LatenessBound:
 		j.isIdle = quietTime >= continuousLatenessBound
 	case quietTime >= LatenessBound:

@@ -66,8 +66,9 @@ func (v *partitionView) judgeService(service *serviceView, visit func(model.Sign
 		result[signal] = slices.Grow(result[signal][:0], capacity) // The pointers to its elements stay valid.
 	}
 	buffers.signals, buffers.instances = signals, buffers.instances[:0]
+	isRecording := c.isRecording(service)
 	for _, member := range service.instances {
-		buffers.instances = append(buffers.instances, v.judgeInstance(member, buffers))
+		buffers.instances = append(buffers.instances, v.judgeInstance(member, isRecording, buffers))
 	}
 	judged := buffers.instances
 	c.applyHosts(buffers)
@@ -86,14 +87,14 @@ func (v *partitionView) judgeService(service *serviceView, visit func(model.Sign
 		}
 	}
 	for _, signal := range model.Signals {
-		if signals.contains(signal) {
+		if (signals | service.forgottenSignals).contains(signal) {
 			visit(signal, result[signal])
 		}
 	}
 }
 
 // judgeInstance appends a judgement for each origin of member to buffers.
-func (v *partitionView) judgeInstance(member *instance, buffers *judgementBuffers) judgedInstance {
+func (v *partitionView) judgeInstance(member *instance, isRecording bool, buffers *judgementBuffers) judgedInstance {
 	c, result := v.clock, &buffers.judgements
 	judged := judgedInstance{instance: member, firstTime: math.MaxInt64, quietTime: math.MaxInt64}
 	add := func(signal model.Signal, j judgement, firstTime int64) *judgement {
@@ -125,7 +126,7 @@ func (v *partitionView) judgeInstance(member *instance, buffers *judgementBuffer
 		if origin.IsZero() {
 			continue
 		}
-		j := c.judgeOrigin(signal, origin, firstTime)
+		j := c.judgeOrigin(signal, origin, firstTime, isRecording)
 		if !isLive && v.isSenderClosed(origin) {
 			j.retire()
 		}

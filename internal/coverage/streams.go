@@ -148,7 +148,7 @@ func (s source) judgeStream(stream *shard.Stream, now clock, sealedAt int64) Sta
 			}
 		}
 		joined.IsClosed, joined.IsStale, joined.FirstDelivery = false, false, math.MinInt32 // It is not a backfill.
-		state = now.judgeOrigin(stream.Key.Signal, &joined, joined.GetFirstTime()).state
+		state = now.judgeOrigin(stream.Key.Signal, &joined, joined.GetFirstTime(), true).state
 	}
 	switch {
 	case state == stateRetired || state == stateEnding:

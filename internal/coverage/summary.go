@@ -18,6 +18,7 @@ type signalSummary struct {
 	// coveredTime and deliveredTime are the minima over the other origins.
 	coveredTime, deliveredTime int64
 	timelyCount                int
+	assumptions                Assumptions
 }
 
 // serviceSummary is computed by the first request under an epoch.
@@ -35,9 +36,13 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 	result.once.Do(func() {
 		result.signals = make([]signalSummary, 0, model.SignalCount)
 		v.judgeService(service, func(signal model.Signal, judgements []judgement) {
-			summary := signalSummary{service.name, signal, nil, v.clock.Time, v.clock.Time, 0}
+			summary := signalSummary{
+				service: service.name, signal: signal, coveredTime: v.clock.Time, deliveredTime: v.clock.Time,
+				assumptions: Assumptions{HasForgottenOrigins: service.forgottenSignals.contains(signal)},
+			}
 			for index := range judgements {
 				j := &judgements[index]
+				summary.assumptions.HasRecentRecording = summary.assumptions.HasRecentRecording || j.isOrderAssumed
 				if j.state == stateCurrent || j.state == stateIdle {
 					summary.timelyCount++
 				}
@@ -58,7 +63,7 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 
 // signalIndex lets a request for all services of a partition skip those whose origins are on time.
 type signalIndex struct {
-	overdue []*signalSummary
+	overdue []*signalSummary // Also has the first other one with each kind of assumption.
 	timely  []*signalSummary // By ascending coveredTime.
 }
 
@@ -82,6 +87,15 @@ func (v *partitionView) getSignalIndex() *signalIndex {
 			}
 			return cmp.Or(strings.Compare(a.service, b.service), cmp.Compare(a.signal, b.signal))
 		})
+		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasForgottenOrigins })
+		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasRecentRecording })
 	})
 	return result
+}
+
+func (x *signalIndex) moveFirstToOverdue(isSelected func(*signalSummary) bool) {
+	if index := slices.IndexFunc(x.timely, isSelected); index >= 0 {
+		x.overdue = append(x.overdue, x.timely[index])
+		x.timely = slices.Delete(x.timely, index, index+1)
+	}
 }

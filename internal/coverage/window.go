@@ -50,7 +50,8 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, encoded []byte)
 	appendCoverage := func(summary *signalSummary, omittedCount int) {
 		coverage = Coverage{
 			Signal: summary.signal, TimelyCount: summary.timelyCount, OmittedCount: omittedCount,
-			Lagging: coverage.Lagging[:0], Silent: coverage.Silent[:0], NotYetDue: coverage.NotYetDue[:0],
+			Assumptions: summary.assumptions,
+			Lagging:     coverage.Lagging[:0], Silent: coverage.Silent[:0], NotYetDue: coverage.NotYetDue[:0],
 		}
 		coverage.checkWindow(request.Epoch.Clock, window, summary)
 		buffer = coverage.appendEncoded(buffer[:0], window.End)

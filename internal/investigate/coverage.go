@@ -47,8 +47,23 @@ func (a *analysis) addHeldEpochOmission() {
 	}
 }
 
-// retireSilentOrigins removes from a.coverage the silent origins whose requests are accounted for.
+func (a *analysis) addAssumptionNotes() {
+	hasForgottenOrigins := func(covered coverage.Coverage) bool { return covered.HasForgottenOrigins }
+	if index := slices.IndexFunc(a.coverage, hasForgottenOrigins); index >= 0 {
+		a.notes = append(a.notes, fmt.Sprintf("Instances that went silent without closing, such as of %s, are no "+
+			"longer tracked. If they still run, their records are missing.", a.coverage[index].Service))
+	}
+	hasRecentRecording := func(covered coverage.Coverage) bool { return covered.HasRecentRecording }
+	if index := slices.IndexFunc(a.coverage, hasRecentRecording); index >= 0 {
+		a.notes = append(a.notes, fmt.Sprintf("The history of new services, such as %s, arrived within the last minute. "+
+			"If it was sent out of order, some of it can still be missing.", a.coverage[index].Service))
+	}
+}
+
+// retireSilentOrigins removes from a.coverage the silent origins whose requests are accounted for. It adds a note for
+// each kind of origin that stops counting without such evidence.
 func (a *analysis) retireSilentOrigins(ctx context.Context) error {
+	a.addAssumptionNotes()
 	task, endedServices := servicesTask{Stops: map[string]instanceStops{}}, []string{}
 	for index := range a.coverage {
 		covered := &a.coverage[index]
@@ -62,6 +77,7 @@ func (a *analysis) retireSilentOrigins(ctx context.Context) error {
 			if !found {
 				task.Services, stops.EndTime = append(task.Services, covered.Service), a.windows.current.End
 			}
+			stops.IsStrict = true
 			stops.addOrigins(covered)
 			task.Stops[covered.Service] = stops
 		}
@@ -71,8 +87,35 @@ func (a *analysis) retireSilentOrigins(ctx context.Context) error {
 			"%d services, such as %s, count as ended: they have no callers, and have sent nothing for over an hour.",
 			len(slices.Compact(endedServices)), endedServices[0]))
 	}
+	retiredServices, err := a.retireScaledDownServices(ctx, task)
+	if err != nil {
+		return err
+	}
+	return a.retireLongSilentOrigins(ctx, task, retiredServices)
+}
+
+// retireLongSilentOrigins repeats strictTask without IsStrict for the services with an old stop that it did not retire.
+func (a *analysis) retireLongSilentOrigins(ctx context.Context, strictTask servicesTask, retiredServices []string) error {
+	task := servicesTask{Stops: map[string]instanceStops{}}
+	for _, service := range strictTask.Services {
+		stops := strictTask.Stops[service]
+		if stops.EndTime-stops.Times.Start >= longSilenceNanos && !slices.Contains(retiredServices, service) {
+			stops.IsStrict = false
+			task.Services, task.Stops[service] = append(task.Services, service), stops
+		}
+	}
+	services, err := a.retireScaledDownServices(ctx, task)
+	if len(services) > 0 {
+		a.notes = append(a.notes, fmt.Sprintf("Instances of %d services, such as %s, count as ended after an hour of "+
+			"silence. Their share of the requests was too small to confirm it.", len(services), slices.Min(services)))
+	}
+	return err
+}
+
+// retireScaledDownServices returns the services of task whose silent origins it has removed from a.coverage.
+func (a *analysis) retireScaledDownServices(ctx context.Context, task servicesTask) ([]string, error) {
 	if len(task.Services) == 0 {
-		return nil
+		return nil, nil
 	}
 	services, err := stopStep.runOnOwners(ctx, a.reader, task)
 	for index := range a.coverage {
@@ -80,7 +123,7 @@ func (a *analysis) retireSilentOrigins(ctx context.Context) error {
 			covered.RetireSilent(a.windows.current)
 		}
 	}
-	return err
+	return services, err
 }
 
 // hasServiceEnded reports whether the service of covered is a finished job, or has been removed with its callers.

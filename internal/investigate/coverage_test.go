@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -40,5 +41,22 @@ func TestHasUnseenCallee(t *testing.T) {
 				t.Errorf("hasUnseenCallee() = %t, expected %t", actual, testCase.expected)
 			}
 		})
+	}
+}
+
+func TestRetirementWithoutEvidenceAddsANote(t *testing.T) {
+	for expected, covered := range map[string]coverage.Coverage{
+		"such as of job, are no longer tracked": {
+			Service: "job", Assumptions: coverage.Assumptions{HasForgottenOrigins: true},
+		},
+		"such as job, arrived":        {Service: "job", Assumptions: coverage.Assumptions{HasRecentRecording: true}},
+		"such as job, count as ended": {Service: "job", Status: coverage.StatusSilent, SilentCount: 1},
+	} {
+		a := &analysis{scope: &localize.Scope{}, coverage: []coverage.Coverage{covered}}
+		a.windows.current = model.TimeRange{Start: 2 * hour, End: 3 * hour}
+		if err := a.retireSilentOrigins(t.Context()); err != nil || len(a.notes) != 1 ||
+			!strings.Contains(a.notes[0], expected) {
+			t.Errorf("error=%v notes=%q, expected one note with %q", err, a.notes, expected)
+		}
 	}
 }

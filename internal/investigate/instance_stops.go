@@ -25,6 +25,8 @@ type instanceStops struct {
 	Times   model.TimeRange `cbor:"1,keyasint"` // Of their last records.
 	Hosts   []string        `cbor:"2,keyasint"` // Of the listed ones.
 	EndTime int64           `cbor:"3,keyasint"` // Of the current window.
+	// IsStrict rejects a fall of the rate within its noise, however old the stop is.
+	IsStrict bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (s *instanceStops) addOrigins(covered *coverage.Coverage) {
@@ -99,7 +101,7 @@ func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times mo
 		before, beforeVariance := estimateMean(totals[startCell:stopCell])
 		after, afterVariance := estimateMean(totals[stopCell+1 : min(stopCell+1+comparedCount, cellCount)])
 		tolerance := share / 3
-		if s.EndTime-(times.Start+int64(stopCell)*stepNanos) >= longSilenceNanos {
+		if !s.IsStrict && s.EndTime-(times.Start+int64(stopCell)*stepNanos) >= longSilenceNanos {
 			tolerance = max(tolerance, 3*math.Sqrt(beforeVariance+afterVariance))
 		}
 		if after == 0 || before-after >= tolerance {

@@ -40,6 +40,11 @@ func TestHasShiftedTraffic(t *testing.T) {
 			if actual != testCase.expected {
 				t.Errorf("hasShiftedTraffic() = %t, expected %t", actual, testCase.expected)
 			}
+			stops.IsStrict = true
+			actual = stops.hasShiftedTraffic(instances, model.TimeRange{End: 10 * minute}, minute)
+			if expected := testCase.expected && testCase.endTime < longSilenceNanos; actual != expected {
+				t.Errorf("hasShiftedTraffic() = %t with IsStrict, expected %t", actual, expected)
+			}
 		})
 	}
 }

@@ -11,6 +11,10 @@ import (
 // each. An origin can occur more than once, so a concatenation of runs is a run. docs/formats/coverage.md describes it.
 type Run []byte
 
+// ForgottenInstance names the closed origin that replaces the open origins of a service and signal that a shard has
+// removed.
+const ForgottenInstance = "@forgotten"
+
 // Origin is an element of a Run. Its names alias the run.
 type Origin struct {
 	Service    []byte

@@ -67,12 +67,16 @@ func (t *Table) spillStreams(spills []Spill) (spilled []*Stream) {
 	return spilled
 }
 
+func selectsOrigin(spills []Spill, tenant string, origin *progress.Origin) bool {
+	return slices.ContainsFunc(spills, func(spill Spill) bool {
+		return spill.selects(tenant, origin.NewestTime, origin.LastDelivery)
+	})
+}
+
 func (t *Table) spillOrigins(spills []Spill) {
 	t.replaceOrigins(func(tenant string, _ *Stream, origins *RunList) *RunList {
 		return newRunList(origins.index, origins.filter(func(origin *progress.Origin) bool {
-			return !slices.ContainsFunc(spills, func(spill Spill) bool {
-				return spill.selects(tenant, origin.NewestTime, origin.LastDelivery)
-			})
+			return !selectsOrigin(spills, tenant, origin)
 		}))
 	})
 }
@@ -147,5 +151,6 @@ func planSpill(base *Table, currentTime int64, tick progress.Tick, maxEntryCount
 	if _, count := countRemaining(); count == totalCount {
 		return nil
 	}
+	command.Transfers = base.markForgottenOrigins(command.Spills, currentTime, tick)
 	return command
 }

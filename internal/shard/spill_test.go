@@ -129,3 +129,38 @@ func TestRestartedLeaderDeliversAtTheCatalogsTime(t *testing.T) {
 		t.Errorf("the batch has delivery=%s, expected %s", actual, time.Hour)
 	}
 }
+
+func TestSpillMarksTheServicesOfForgottenOrigins(t *testing.T) {
+	builder := progress.NewBuilder()
+	for _, service := range []string{"silent", "closed", "stale"} {
+		origin := progress.Origin{Service: []byte(service), Instance: []byte("pod"), Progress: progress.New(0, 0, 0)}
+		origin.IsClosed, origin.IsStale = service == "closed", service == "stale"
+		builder.Add(&origin)
+	}
+	table := NewTable().Advance([]*Header{
+		{Index: 1, Stream: model.StreamKey{Source: "gateway"}, Origins: builder.Finish()},
+		{
+			Index: 2, Stream: model.StreamKey{Source: "agent"}, IsDeclared: true,
+			Services: []string{"declaring"}, Times: model.TimeRange{End: 1},
+		},
+	}, 2)
+	markers := []string{"declaring@forgotten", "silent@forgotten"}
+	for _, step := range []struct {
+		age      time.Duration
+		expected []string
+	}{{2 * longIdleTime, markers}, {4 * longIdleTime, markers}, {maxForgottenAge, nil}} {
+		header := &Header{Index: table.Index + 1, Command: planSpill(table, int64(step.age), progress.ToTick(step.age), 4)}
+		table = table.Advance([]*Header{header}, header.Index)
+		var actual []string
+		for run := range table.Transferred[model.StreamKey{}].RunsAfter(0) {
+			for origin := range run.Origins() {
+				actual = append(actual, string(origin.Service)+string(origin.Instance))
+			}
+		}
+		slices.Sort(actual)
+		if !slices.Equal(actual, step.expected) || len(table.Streams) > 0 {
+			t.Errorf("age=%s has origins=%q stream_count=%d, expected %q and 0",
+				step.age, actual, len(table.Streams), step.expected)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
+)
+
+const (
+	// maxForgottenAge is the age of the last record up to which a spill renews a progress.ForgottenInstance.
+	maxForgottenAge = 7 * 24 * time.Hour
+	// maxForgottenServices bounds the markers that one spill adds for a tenant and signal, so that it always frees
+	// memory of a tenant with too many services.
+	maxForgottenServices = largeEntryCount / model.SignalCount
+)
+
+// markForgottenOrigins returns a progress.ForgottenInstance for each service and signal of which spills remove an open
+// origin or an awaited stream.
+func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick progress.Tick) (transfers []Transfer) {
+	newestTimes := map[builderKey]map[string]int64{}
+	addService := func(stream model.StreamKey, service string, newestTime int64) {
+		key := builderKey{stream.Tenant, stream.Signal}
+		if newestTimes[key] == nil {
+			newestTimes[key] = map[string]int64{}
+		}
+		if previous, found := newestTimes[key][service]; found || len(newestTimes[key]) < maxForgottenServices {
+			newestTimes[key][service] = max(previous, newestTime)
+		}
+	}
+	addOrigins := func(stream model.StreamKey, origins *RunList) {
+		for run := range origins.merge().RunsAfter(0) {
+			for origin := range run.Origins() {
+				isRenewed := string(origin.Instance) == progress.ForgottenInstance &&
+					currentTime-origin.NewestTime < int64(maxForgottenAge)
+				if (isRenewed || (!origin.IsClosed && !origin.IsStale)) && selectsOrigin(spills, stream.Tenant, &origin) {
+					addService(stream, string(origin.Service), origin.NewestTime)
+				}
+			}
+		}
+	}
+	for key, stream := range t.Streams {
+		addOrigins(key, stream.Origins)
+	}
+	for key, origins := range t.Transferred {
+		addOrigins(key, origins)
+	}
+	for _, stream := range t.listSpilledAwaitedStreams(spills) {
+		for _, service := range stream.Services {
+			addService(stream.Key, service.Name, stream.Watermark)
+		}
+	}
+	for key, services := range newestTimes {
+		builder := progress.NewBuilder()
+		for service, newestTime := range services {
+			marker := progress.Origin{
+				Service: []byte(service), Instance: []byte(progress.ForgottenInstance),
+				Progress: progress.New(newestTime, newestTime, tick),
+			}
+			marker.IsClosed = true
+			builder.Add(&marker)
+		}
+		transfers = append(transfers, Transfer{key.tenant, key.signal, builder.Finish()})
+	}
+	return transfers
+}
+
+// listSpilledAwaitedStreams returns the streams that spills remove only because of IncludesDeclared.
+func (t *Table) listSpilledAwaitedStreams(spills []Spill) []*Stream {
+	remaining, undeclaredSpills := &Table{Streams: maps.Clone(t.Streams)}, slices.Clone(spills)
+	for index := range undeclaredSpills {
+		undeclaredSpills[index].IncludesDeclared = false
+	}
+	remaining.spillStreams(undeclaredSpills)
+	return remaining.spillStreams(spills)
+}
