@@ -26,7 +26,7 @@ contacted that peer, which would then reject the original. Exit evidence, relaye
 | The first start on a directory of an earlier build | Waits, because no boot is logged |
 | All processes restart together | Waits |
 
-**What remains.** The disk and the stamp file are both old (the copy above, or a VM reverted with its memory), A is down, and a running peer was
+**What remains** ([since narrowed](remaining-limits.md#a-copied-directory)). The disk and the stamp file are both old (the copy above, or a VM reverted with its memory), A is down, and a running peer was
 cut off from B for all of the forgotten time. B and that peer then see what they see after a slow exit, unless another witness reaches B first.
 Exit evidence had the same gap, but only while B's original machine refused the peer's connections.
 
