@@ -12,6 +12,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Lost and old disks](lost-and-old-disks.md) ([partly superseded](restart-without-timeouts.md))
 - [Restart without timeouts](restart-without-timeouts.md) ([partly superseded](restart-after-a-slow-exit.md))
 - [Restart after a slow exit](restart-after-a-slow-exit.md)
+- [Limits that were losses or wrong answers](remaining-limits.md)
 - [Restart time](restart-time.md)
 - [The Raft loop has its own goroutine again](raft-loop-goroutine.md)
 - [Read leases](read-leases.md)
