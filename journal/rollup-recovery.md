@@ -62,6 +62,9 @@ One restart of all 24 nodes was clean. After the next, the replicas fell behind 
 | The lag became gaps, and each owner decoded nearly every block to rebuild them | A block is summarized once for all owners | 24 nodes on 6 vCPUs, alternately: 81, 81 and 51 CPU-s became 37, 28 and 30. At full load, 0.25 became 0.8 to 1.4 MB/s. |
 | The rebuild ran as an investigation in 37 slots, and the merge backlog grew by 8 GB a minute | It has the lowest priority, and pauses while a replica lags by 5 s | Not measured at full load |
 
+With the first two changes, one rolling restart of all 24 nodes at full load rebuilt nothing and scanned no rows. All replicas were current about 50 s
+after it began. A crash of all nodes was not repeated.
+
 ## Losing a machine
 
 Five nodes on 6 vCPUs with 30,000 rows a second in each shard. SIGSTOP silences one, and five fleet-wide requests a second go to the others.
