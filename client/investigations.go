@@ -121,6 +121,8 @@ type Figure struct {
 	Unit     string  `json:"unit"`
 	Baseline float64 `json:"baseline"`
 	Current  float64 `json:"current"`
+	// IsBaselineUnknown means that the baseline has no such records, as for a new version. Baseline is then 0.
+	IsBaselineUnknown bool `json:"baseline_unknown,omitempty"`
 }
 
 // Evidence is a query and the rows that it returns.

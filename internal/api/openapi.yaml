@@ -550,6 +550,7 @@ components:
         unit: {type: string}
         baseline: {type: number}
         current: {type: number}
+        baseline_unknown: {type: boolean, description: The baseline has no such records.}
     Evidence:
       type: object
       additionalProperties: false

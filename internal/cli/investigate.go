@@ -124,7 +124,11 @@ func printInvestigation(output io.Writer, result client.Investigation) {
 			printLine("   Path: %s", strings.Join(cause.Path, " -> "))
 		}
 		for _, figure := range cause.Figures {
-			printLine("   %s: %.4g -> %.4g %s", figure.Name, figure.Baseline, figure.Current, figure.Unit)
+			baseline := fmt.Sprintf("%.4g", figure.Baseline)
+			if figure.IsBaselineUnknown {
+				baseline = "unknown"
+			}
+			printLine("   %s: %s -> %.4g %s", figure.Name, baseline, figure.Current, figure.Unit)
 		}
 		printLine("   Evidence:")
 		for _, evidence := range cause.Evidence {

@@ -37,7 +37,11 @@ func TestACanaryIsFoundAlthoughTheTotalsDiluteItsFailures(t *testing.T) {
 		}
 		row["host"] = fmt.Sprint(row["host"], "-", fleet.random.IntN(10))
 	})
-	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("tax")), "tax release map[service.version:v2]")
+	result := fleet.analyzeRows(t, fleet.newRequest("tax"))
+	checkCauses(t, result, "tax release map[service.version:v2]")
+	if figures := result.Causes[0].Figures; !figures[0].IsBaselineUnknown || figures[1].IsBaselineUnknown {
+		t.Errorf("figures=%+v, expected a baseline only for the old version", figures)
+	}
 }
 
 func TestAnAttributeOfACallerIsACause(t *testing.T) {

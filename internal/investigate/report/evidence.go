@@ -45,10 +45,11 @@ func (m *measurement) evaluate() (figure Figure, clause string) {
 		baseline = m.computeLevel(m.baseline)
 	}
 	figure.Baseline, figure.Current = RoundFigure(baseline), RoundFigure(current)
+	figure.IsBaselineUnknown = math.IsNaN(baseline)
 	if math.IsNaN(current) {
 		return figure, ""
 	}
-	return figure, formatChange(figure, !math.IsNaN(baseline))
+	return figure, formatChange(figure)
 }
 
 // FilterEqual returns the filter field = value.

@@ -58,10 +58,10 @@ func shortenText(text string, maxRunes int) string {
 }
 
 // formatChange returns a clause such as "the rate of web requests rose from 4/s to 9/s".
-func formatChange(figure Figure, hasBaseline bool) string {
+func formatChange(figure Figure) string {
 	baseline, current := formatQuantity(figure.Baseline, figure.Unit), formatQuantity(figure.Current, figure.Unit)
 	switch {
-	case !hasBaseline || figure.Current == figure.Baseline:
+	case figure.IsBaselineUnknown || figure.Current == figure.Baseline:
 		return fmt.Sprintf("the %s is %s", figure.Name, current)
 	case figure.Current < figure.Baseline:
 		return fmt.Sprintf("the %s fell from %s to %s", figure.Name, baseline, current)

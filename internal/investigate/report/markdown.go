@@ -53,8 +53,12 @@ func FormatMarkdown(result *Result) []byte {
 		writeLine("- Score: %g\n- Path: %s\n", cause.Score, strings.Join(cause.Path, " → "))
 		writeLine("| Signal | Measurement | Baseline | Current |\n|---|---|---|---|")
 		for _, figure := range cause.Figures {
-			writeLine("| %s | %s | %s | %s |", figure.Signal, figure.Name,
-				formatQuantity(figure.Baseline, figure.Unit), formatQuantity(figure.Current, figure.Unit))
+			baseline := formatQuantity(figure.Baseline, figure.Unit)
+			if figure.IsBaselineUnknown {
+				baseline = "unknown"
+			}
+			writeLine("| %s | %s | %s | %s |", figure.Signal, figure.Name, baseline,
+				formatQuantity(figure.Current, figure.Unit))
 		}
 		for _, evidence := range cause.Evidence {
 			writeLine("\n**%s.** %s\n\n```json", evidence.Signal, evidence.Summary)
