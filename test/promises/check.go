@@ -80,8 +80,10 @@ type checker struct {
 // checkHistory checks every promise against events.
 func checkHistory(events []*event) *report {
 	c := &checker{
-		report:  report{counts: map[string]int{}},
-		events:  slices.SortedStableFunc(slices.Values(events), func(a, b *event) int { return cmp.Compare(a.End, b.End) }),
+		report: report{counts: map[string]int{}},
+		events: slices.SortedStableFunc(slices.Values(events), func(a, b *event) int {
+			return cmp.Compare(a.End, b.End)
+		}),
 		batches: map[string][]*sentBatch{}, pins: map[string]*event{}, coverage: map[string]*event{},
 	}
 	c.indexEvents()
@@ -97,7 +99,8 @@ func checkHistory(events []*event) *report {
 func (c *checker) addViolation(kind violationKind, cause *event, format string, arguments ...any) {
 	c.violations = append(c.violations, violation{kind, fmt.Sprintf(format, arguments...) + fmt.Sprintf(
 		" [%s %s start=%s duration=%v url=%s status=%d snapshot=%s error=%q]",
-		cause.Kind, cause.API, formatTime(cause.Start), time.Duration(cause.End-cause.Start), cause.URL, cause.Status, cause.Snapshot, cause.Error)})
+		cause.Kind, cause.API, formatTime(cause.Start), time.Duration(cause.End-cause.Start), cause.URL, cause.Status,
+		cause.Snapshot, cause.Error)})
 }
 
 func (c *checker) indexEvents() {
@@ -146,22 +149,26 @@ func (c *checker) isNormalOperation(start, end int64) bool {
 func (c *checker) checkWrites() {
 	for _, write := range c.events {
 		if write.Kind == kindConflict && write.Status != http.StatusConflict && !isRetryable(write.Status) {
-			c.addViolation(violationConflict, write, "stream=%s index=%d with another payload did not get 409", write.Batch.Stream, write.Batch.Index)
+			c.addViolation(violationConflict, write, "stream=%s index=%d with another payload did not get 409",
+				write.Batch.Stream, write.Batch.Index)
 		}
 		if write.Kind != kindWrite {
 			continue
 		}
 		batches := c.batches[write.Batch.Stream]
-		sent := batches[write.Batch.Index]
-		if expected := write.ExpectedSequence; expected > 0 && expected < int64(len(batches)) && batches[expected].isAcknowledgedBefore(write.Start) {
-			c.addViolation(violationLoss, write, "stream=%s expects sequence=%d, which was acknowledged", sent.Stream, expected)
+		streamBatch := batches[write.Batch.Index]
+		expected := write.ExpectedSequence
+		if expected > 0 && expected < int64(len(batches)) && batches[expected].isAcknowledgedBefore(write.Start) {
+			c.addViolation(violationLoss, write, "stream=%s expects sequence=%d, which was acknowledged",
+				streamBatch.Stream, expected)
 		}
 		if write.Status != http.StatusTooManyRequests {
-			sent.unrefusedAt = min(cmp.Or(sent.unrefusedAt, write.Start), write.Start)
+			streamBatch.unrefusedAt = min(cmp.Or(streamBatch.unrefusedAt, write.Start), write.Start)
 		}
 		if write.Status != http.StatusOK {
 			if !isRetryable(write.Status) {
-				c.addViolation(violationStatus, write, "a valid batch of stream=%s index=%d was refused", sent.Stream, sent.Index)
+				c.addViolation(violationStatus, write, "a valid batch of stream=%s index=%d was refused",
+					streamBatch.Stream, streamBatch.Index)
 			}
 			continue
 		}
@@ -170,14 +177,16 @@ func (c *checker) checkWrites() {
 			c.counts["write acknowledged over gRPC"]++
 		}
 		if write.BatchStatus == "stored" {
-			sent.storedCount++
+			streamBatch.storedCount++
 		} else if write.BatchStatus != "duplicate" {
 			c.addViolation(violationMalformed, write, "X-Batch-Status=%q", write.BatchStatus)
 		}
-		if write.Sequence != sent.Index || write.BatchStatus == "stored" && (sent.storedCount > 1 || sent.isAcknowledgedBefore(write.Start)) {
-			c.addViolation(violationDuplicate, write, "stream=%s index=%d got batch_status=%s sequence=%d", sent.Stream, sent.Index, write.BatchStatus, write.Sequence)
+		if write.Sequence != streamBatch.Index || write.BatchStatus == "stored" &&
+			(streamBatch.storedCount > 1 || streamBatch.isAcknowledgedBefore(write.Start)) {
+			c.addViolation(violationDuplicate, write, "stream=%s index=%d got batch_status=%s sequence=%d",
+				streamBatch.Stream, streamBatch.Index, write.BatchStatus, write.Sequence)
 		}
-		sent.acknowledgedAt = cmp.Or(sent.acknowledgedAt, write.End)
+		streamBatch.acknowledgedAt = cmp.Or(streamBatch.acknowledgedAt, write.End)
 	}
 }
 
@@ -205,8 +214,10 @@ func (c *checker) checkReadStatuses() {
 	}
 	for _, current := range c.events {
 		expected, pin := expectedStatuses[current.Kind], c.pins[current.Snapshot]
-		if current.Kind == kindRead && isRetryable(current.Status) && current.RetryingSince != 0 && current.Start-current.RetryingSince > int64(outageLimit) {
-			c.addViolation(violationAvailability, current, "request=%s has failed since %s", current.Request, formatTime(current.RetryingSince))
+		if current.Kind == kindRead && isRetryable(current.Status) && current.RetryingSince != 0 &&
+			current.Start-current.RetryingSince > int64(outageLimit) {
+			c.addViolation(violationAvailability, current, "request=%s has failed since %s",
+				current.Request, formatTime(current.RetryingSince))
 		}
 		if expected == nil || isRetryable(current.Status) {
 			continue
@@ -216,21 +227,26 @@ func (c *checker) checkReadStatuses() {
 		switch {
 		case isPinnedRead && current.Status == http.StatusGone:
 			if (releaseStart == 0 || current.End < releaseStart) && current.End < pin.ExpiresAt-int64(clockTolerance) {
-				c.addViolation(violationLease, current, "the snapshot ended before expires_at=%s", formatTime(pin.ExpiresAt))
+				c.addViolation(violationLease, current, "the snapshot ended before expires_at=%s",
+					formatTime(pin.ExpiresAt))
 			}
 		case !slices.Contains(expected, current.Status) && !current.hasObservation():
 			c.addViolation(violationStatus, current, "expected statuses=%v for request=%s", expected, current.Request)
 		case isPinnedRead && releaseEnd != 0 && current.Start > releaseEnd:
-			c.addViolation(violationLease, current, "the snapshot is readable after its release at %s", formatTime(releaseEnd))
-		case isPinnedRead && current.Start > pin.ExpiresAt+int64(maximumExpiryDelay) && c.isNormalOperation(pin.Start, current.End):
-			c.addViolation(violationLease, current, "the snapshot is readable after expires_at=%s", formatTime(pin.ExpiresAt))
+			c.addViolation(violationLease, current, "the snapshot is readable after its release at %s",
+				formatTime(releaseEnd))
+		case isPinnedRead && current.Start > pin.ExpiresAt+int64(maximumExpiryDelay) &&
+			c.isNormalOperation(pin.Start, current.End):
+			c.addViolation(violationLease, current, "the snapshot is readable after expires_at=%s",
+				formatTime(pin.ExpiresAt))
 		}
 	}
 }
 
 // hasObservation includes Jaeger's 404, which states that the snapshot lacks the trace.
 func (e *event) hasObservation() bool {
-	return e.Observation != nil && (e.Status == http.StatusOK || e.API == apiJaegerTrace && e.Status == http.StatusNotFound)
+	return e.Observation != nil &&
+		(e.Status == http.StatusOK || e.API == apiJaegerTrace && e.Status == http.StatusNotFound)
 }
 
 func (c *checker) checkRepeatedReads() {
@@ -240,7 +256,8 @@ func (c *checker) checkRepeatedReads() {
 			continue
 		}
 		if read.ExpectedDigest != "" && read.Digest != read.ExpectedDigest {
-			c.addViolation(violationChangedRead, read, "request=%s differs from the investigation's response", read.Request)
+			c.addViolation(violationChangedRead, read, "request=%s differs from the investigation's response",
+				read.Request)
 		}
 		if read.Snapshot == "" {
 			continue
@@ -256,7 +273,8 @@ func (c *checker) checkRepeatedReads() {
 			c.counts[read.API+" compared across nodes"]++
 		}
 		if first.Digest != read.Digest {
-			c.addViolation(violationChangedRead, read, "request=%s differs from the response of url=%s at %s", read.Request, first.URL, formatTime(first.End))
+			c.addViolation(violationChangedRead, read, "request=%s differs from the response of url=%s at %s",
+				read.Request, first.URL, formatTime(first.End))
 		}
 	}
 }

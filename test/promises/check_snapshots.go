@@ -17,7 +17,10 @@ func (c *checker) checkSnapshots() {
 		if pin.Kind != kindPin || pin.Status != http.StatusOK {
 			continue
 		}
-		if index := slices.IndexFunc(pins, func(earlier *event) bool { return earlier.End < pin.Start && earlier.Epoch > pin.Epoch }); index >= 0 {
+		index := slices.IndexFunc(pins, func(earlier *event) bool {
+			return earlier.End < pin.Start && earlier.Epoch > pin.Epoch
+		})
+		if index >= 0 {
 			c.addViolation(violationRegression, pin, "epoch=%d follows epoch=%d", pin.Epoch, pins[index].Epoch)
 		}
 		pins = append(pins, pin)
@@ -36,8 +39,11 @@ func (c *checker) checkSnapshots() {
 		earlier, later := auditedPins[index-1], auditedPins[index]
 		for name := range c.batches {
 			before, after := c.coverage[earlier.Snapshot].Coverage[name], c.coverage[later.Snapshot].Coverage[name]
-			if after.Sequence < before.Sequence || after.Watermark < before.Watermark || earlier.Epoch == later.Epoch && before != after {
-				c.addViolation(violationRegression, later, "stream=%s has coverage=%+v in epoch=%d and coverage=%+v in epoch=%d", name, before, earlier.Epoch, after, later.Epoch)
+			if after.Sequence < before.Sequence || after.Watermark < before.Watermark ||
+				earlier.Epoch == later.Epoch && before != after {
+				c.addViolation(violationRegression, later,
+					"stream=%s has coverage=%+v in epoch=%d and coverage=%+v in epoch=%d",
+					name, before, earlier.Epoch, after, later.Epoch)
 			}
 		}
 	}
@@ -61,29 +67,36 @@ func (c *checker) checkLeaseLengths(pins []*event) {
 }
 
 func (c *checker) checkCoverage(pin *event, coverage map[string]streamCoverage) {
-	for name, listed := range coverage {
+	for name, listedCoverage := range coverage {
 		batches := c.batches[name]
-		if listed.Sequence < 1 || listed.Sequence >= int64(len(batches)) || batches[listed.Sequence].generatedAt > pin.End {
-			c.addViolation(violationCoverage, pin, "stream=%s has sequence=%d, which was not yet sent", name, listed.Sequence)
+		if listedCoverage.Sequence < 1 || listedCoverage.Sequence >= int64(len(batches)) ||
+			batches[listedCoverage.Sequence].generatedAt > pin.End {
+			c.addViolation(violationCoverage, pin, "stream=%s has sequence=%d, which was not yet sent",
+				name, listedCoverage.Sequence)
 			continue
 		}
-		last := batches[listed.Sequence]
+		last := batches[listedCoverage.Sequence]
 		if last.unrefusedAt == 0 || last.unrefusedAt > pin.End {
-			c.addViolation(violationRefusal, pin, "stream=%s has sequence=%d, whose every attempt until then got 429", name, listed.Sequence)
+			c.addViolation(violationRefusal, pin, "stream=%s has sequence=%d, whose every attempt until then got 429",
+				name, listedCoverage.Sequence)
 		}
 		lastWithRecords := batches[findBatchOfSerial(batches, last.LastSerial)]
-		expected := streamCoverage{last.Index, last.Watermark, last.IsDeclared, lastWithRecords.getRecordTime(last.LastSerial), 0}
-		if !last.IsDeclared { // An estimate may be lower than the newest record time.
-			expected.Watermark = min(listed.Watermark, expected.NewestRecordTime)
+		expected := streamCoverage{
+			last.Index, last.Watermark, last.IsDeclared, lastWithRecords.getRecordTime(last.LastSerial), 0,
 		}
-		if listed != expected {
-			c.addViolation(violationCoverage, pin, "stream=%s has coverage=%+v, expected %+v", name, listed, expected)
+		if !last.IsDeclared { // An estimate may be lower than the newest record time.
+			expected.Watermark = min(listedCoverage.Watermark, expected.NewestRecordTime)
+		}
+		if listedCoverage != expected {
+			c.addViolation(violationCoverage, pin, "stream=%s has coverage=%+v, expected %+v",
+				name, listedCoverage, expected)
 		}
 	}
-	for _, required := range pin.TokenBatches {
+	for _, requiredBatch := range pin.TokenBatches {
 		c.counts["commit tokens checked"]++
-		if sequence := coverage[required.Stream].Sequence; sequence < required.Index {
-			c.addViolation(violationCommitToken, pin, "stream=%s has sequence=%d, below its token's index=%d", required.Stream, sequence, required.Index)
+		if sequence := coverage[requiredBatch.Stream].Sequence; sequence < requiredBatch.Index {
+			c.addViolation(violationCommitToken, pin, "stream=%s has sequence=%d, below its token's index=%d",
+				requiredBatch.Stream, sequence, requiredBatch.Index)
 		}
 	}
 	for name := range c.batches {
@@ -106,7 +119,8 @@ func (c *checker) checkFreshness(request *event, streamName string, sequence int
 	}
 	c.normalStaleness = max(c.normalStaleness, staleness)
 	if staleness > freshnessLimit {
-		c.addViolation(violationStale, request, "stream=%s lacks index=%d, acknowledged %v earlier", streamName, sequence+1, staleness)
+		c.addViolation(violationStale, request, "stream=%s lacks index=%d, acknowledged %v earlier",
+			streamName, sequence+1, staleness)
 	}
 }
 
@@ -122,15 +136,15 @@ func countRecordsBefore(batches []*sentBatch, unixNanos int64) int64 {
 	}))
 }
 
-// computeTotals returns what observed must have of a stream in a snapshot with its batches 1 to sequence.
-func computeTotals(batches []*sentBatch, sequence int64, observed *observation) totals {
+// computeTotals returns what actual must have of a stream in a snapshot with its batches 1 to sequence.
+func computeTotals(batches []*sentBatch, sequence int64, actual *observation) totals {
 	lastSerial := batches[sequence].LastSerial
-	skippedCount := countRecordsBefore(batches[:sequence+1], observed.From)
-	if observed.BatchIndex > sequence {
+	skippedCount := countRecordsBefore(batches[:sequence+1], actual.From)
+	if actual.BatchIndex > sequence {
 		return totals{}
 	}
-	if observed.BatchIndex > 0 {
-		skippedCount, lastSerial = batches[observed.BatchIndex-1].LastSerial, batches[observed.BatchIndex].LastSerial
+	if actual.BatchIndex > 0 {
+		skippedCount, lastSerial = batches[actual.BatchIndex-1].LastSerial, batches[actual.BatchIndex].LastSerial
 	}
 	return totals{lastSerial - skippedCount, (lastSerial*(lastSerial+1) - skippedCount*(skippedCount+1)) / 2}
 }
@@ -180,14 +194,20 @@ func (c *checker) checkObservations() {
 				c.checkFreshness(read, name, sequence)
 				// A fault may delay an epoch, but does not excuse a node that ignores a sealed one.
 				if earlier := earlierCoverage[name].Sequence; sequence < earlier {
-					c.addViolation(violationOldEpoch, read, "stream=%s has sequence=%d, but a snapshot had sequence=%d over %v earlier", name, sequence, earlier, freshnessLimit)
+					c.addViolation(violationOldEpoch, read,
+						"stream=%s has sequence=%d, but a snapshot had sequence=%d over %v earlier",
+						name, sequence, earlier, freshnessLimit)
 				}
-			} else if sequence = coverageRead.Coverage[name].Sequence; sequence < 0 || sequence >= int64(len(batches)) {
-				continue // checkCoverage reports it.
+			} else {
+				sequence = coverageRead.Coverage[name].Sequence
+				if sequence < 0 || sequence >= int64(len(batches)) {
+					continue // checkCoverage reports it.
+				}
 			}
 			c.counts["stream prefixes compared"]++
 			if expected := computeTotals(batches, sequence, read.Observation); actual != expected {
-				c.addViolation(violationPrefix, read, "stream=%s sequence=%d has totals=%+v, expected %+v", name, sequence, actual, expected)
+				c.addViolation(violationPrefix, read, "stream=%s sequence=%d has totals=%+v, expected %+v",
+					name, sequence, actual, expected)
 			}
 		}
 	}
@@ -201,14 +221,15 @@ func (c *checker) checkOverview(read *event, coverage map[string]streamCoverage)
 	}
 	expected, actual := map[cell]int64{}, map[cell]int64{}
 	start, stepNanos := read.Overview.Start.UnixNano(), read.Overview.StepSeconds*int64(time.Second)
-	for name, listed := range coverage {
+	for name, listedCoverage := range coverage {
 		batches, signal := c.batches[name], path.Base(name)
-		if signal == "metrics" || listed.Sequence < 1 || listed.Sequence >= int64(len(batches)) {
+		if signal == "metrics" || listedCoverage.Sequence < 1 || listedCoverage.Sequence >= int64(len(batches)) {
 			continue
 		}
-		batches = batches[:listed.Sequence+1]
+		batches = batches[:listedCoverage.Sequence+1]
 		for index, from := 0, start; from < read.Overview.End.UnixNano(); index, from = index+1, from+stepNanos {
-			expected[cell{batches[1].Service, signal, index}] += countRecordsBefore(batches, from+stepNanos) - countRecordsBefore(batches, from)
+			expected[cell{batches[1].Service, signal, index}] += countRecordsBefore(batches,
+				from+stepNanos) - countRecordsBefore(batches, from)
 		}
 	}
 	for _, service := range read.Overview.Services {
@@ -223,7 +244,8 @@ func (c *checker) checkOverview(read *event, coverage map[string]streamCoverage)
 	c.counts["summary cells compared"] += len(expected)
 	for key, count := range expected {
 		if actual[key] != count {
-			c.addViolation(violationSummary, read, "cell=%+v has count=%d, expected %d, in request=%s", key, actual[key], count, read.Request)
+			c.addViolation(violationSummary, read, "cell=%+v has count=%d, expected %d, in request=%s",
+				key, actual[key], count, read.Request)
 			return
 		}
 	}
@@ -233,23 +255,26 @@ func (c *checker) checkOverview(read *event, coverage map[string]streamCoverage)
 func (c *checker) checkInvestigation(read *event, coverage map[string]streamCoverage) {
 	result := read.Investigation
 	c.counts["verdict "+result.Verdict]++
-	for name, listed := range coverage {
+	for name, listedCoverage := range coverage {
 		batches := c.batches[name]
-		if batches == nil || batches[1].Service != result.Service || !listed.IsDeclared {
+		if batches == nil || batches[1].Service != result.Service || !listedCoverage.IsDeclared {
 			continue
 		}
-		isLagging := listed.Watermark < result.WindowEnd
+		isLagging := listedCoverage.Watermark < result.WindowEnd
 		if isLagging != slices.Contains(result.LaggingStreams, name) || isLagging && result.Verdict == "no_anomaly" {
-			c.addViolation(violationHiddenLag, read, "stream=%s has watermark=%s, but the result is %+v", name, formatTime(listed.Watermark), *result)
+			c.addViolation(violationHiddenLag, read, "stream=%s has watermark=%s, but the result is %+v",
+				name, formatTime(listedCoverage.Watermark), *result)
 		}
 	}
 }
 
-// checkFinalSnapshot checks that every batch was acknowledged in the end, and that the final snapshot was read and has them all.
+// checkFinalSnapshot checks that every batch was acknowledged in the end, and that the final snapshot was read and has
+// them all.
 func (c *checker) checkFinalSnapshot() {
 	index := slices.IndexFunc(c.events, func(current *event) bool { return current.Kind == kindFinal })
 	if index < 0 || c.coverage[c.events[index].Snapshot] == nil {
-		c.addViolation(violationAvailability, &event{Kind: kindFinal}, "the final snapshot or its coverage was unavailable")
+		c.addViolation(violationAvailability, &event{Kind: kindFinal},
+			"the final snapshot or its coverage was unavailable")
 		return
 	}
 	final := c.events[index]
@@ -258,11 +283,15 @@ func (c *checker) checkFinalSnapshot() {
 		if last.acknowledgedAt == 0 {
 			c.addViolation(violationAvailability, final, "stream=%s index=%d was never acknowledged", name, last.Index)
 		}
-		if slices.ContainsFunc(batches, func(sent *sentBatch) bool { return sent.acknowledgedAt != 0 && sent.Index > sequence }) {
-			c.addViolation(violationLoss, final, "stream=%s ends at sequence=%d, before an acknowledged batch", name, sequence)
+		if slices.ContainsFunc(batches, func(streamBatch *sentBatch) bool {
+			return streamBatch.acknowledgedAt != 0 && streamBatch.Index > sequence
+		}) {
+			c.addViolation(violationLoss, final, "stream=%s ends at sequence=%d, before an acknowledged batch",
+				name, sequence)
 		}
 		if !slices.ContainsFunc(c.events[index:], func(read *event) bool {
-			return read.Snapshot == final.Snapshot && read.API == apiTotals && read.hasObservation() && strings.HasSuffix(name, read.Observation.Suffix)
+			return read.Snapshot == final.Snapshot && read.API == apiTotals && read.hasObservation() &&
+				strings.HasSuffix(name, read.Observation.Suffix)
 		}) {
 			c.addViolation(violationAvailability, final, "the records of stream=%s were unavailable", name)
 		}

@@ -18,34 +18,52 @@ type testHistory map[string]*event
 // buildValidHistory returns a history in which batch 1 has serials 1 to 2 and batch 2 has serials 3 to 5.
 // Snapshot "early" has batch 1, and snapshot "final" has both.
 func buildValidHistory() testHistory {
-	batches := []batch{{}, {testStream, "checkout", 1, 2, 2, 1 * second, true}, {testStream, "checkout", 2, 3, 5, 4 * second, true}}
+	batches := []batch{
+		{}, {testStream, "checkout", 1, 2, 2, 1 * second, true}, {testStream, "checkout", 2, 3, 5, 4 * second, true},
+	}
 	listCoverage := func(sequence int64) map[string]streamCoverage {
 		last := batches[sequence]
-		return map[string]streamCoverage{testStream: {sequence, last.Watermark, true, last.getRecordTime(last.LastSerial), 0}}
+		return map[string]streamCoverage{
+			testStream: {sequence, last.Watermark, true, last.getRecordTime(last.LastSerial), 0},
+		}
 	}
 	buildObservation := func(count, serialSum int64) *observation {
 		return &observation{Suffix: "/logs", Totals: map[string]totals{testStream: {count, serialSum}}}
 	}
 	history := testHistory{}
-	add := func(name string, startSeconds int64, status int, added event) {
-		added.Start, added.End, added.Status = startSeconds*second, startSeconds*second+second/2, status
-		history[name] = &added
+	add := func(name string, startSeconds int64, status int, addedEvent event) {
+		addedEvent.Start, addedEvent.End, addedEvent.Status = startSeconds*second, startSeconds*second+second/2, status
+		history[name] = &addedEvent
 	}
 	add("batch 1", 1, 0, event{Kind: kindBatch, Batch: batches[1]})
 	add("write 1", 2, 200, event{Kind: kindWrite, Batch: batches[1], BatchStatus: "stored", Sequence: 1})
-	add("early pin", 3, 200, event{Kind: kindPin, Snapshot: "early", Epoch: 1, ExpiresAt: 100 * second, TokenBatches: batches[1:2]})
+	add("early pin", 3, 200, event{
+		Kind: kindPin, Snapshot: "early", Epoch: 1, ExpiresAt: 100 * second, TokenBatches: batches[1:2],
+	})
 	add("batch 2", 4, 0, event{Kind: kindBatch, Batch: batches[2]})
 	add("write 2", 5, 200, event{Kind: kindWrite, Batch: batches[2], BatchStatus: "stored", Sequence: 2})
 	add("retry", 6, 200, event{Kind: kindWrite, Batch: batches[1], BatchStatus: "duplicate", Sequence: 1})
 	add("conflict", 7, 409, event{Kind: kindConflict, Batch: batches[1]})
 	add("early coverage", 8, 200, event{Kind: kindRead, API: apiCoverage, Snapshot: "early", Coverage: listCoverage(1)})
-	add("early totals", 9, 200, event{Kind: kindRead, API: apiTotals, Snapshot: "early", Digest: "a", Observation: buildObservation(2, 3)})
-	add("repeated totals", 10, 200, event{Kind: kindRead, API: apiTotals, Snapshot: "early", Digest: "a", Observation: buildObservation(2, 3)})
-	add("absent trace", 11, 404, event{Kind: kindRead, API: apiJaegerTrace, Snapshot: "early", Observation: &observation{Suffix: testStream, BatchIndex: 2}})
-	add("investigation", 12, 200, event{Kind: kindRead, Snapshot: "early", Investigation: &investigationSummary{"checkout", 3 * second, "inconclusive", []string{testStream}}})
-	add("evidence", 13, 200, event{Kind: kindRead, API: "evidence", Snapshot: "early", Digest: "b", ExpectedDigest: "b"})
+	add("early totals", 9, 200, event{
+		Kind: kindRead, API: apiTotals, Snapshot: "early", Digest: "a", Observation: buildObservation(2, 3),
+	})
+	add("repeated totals", 10, 200, event{
+		Kind: kindRead, API: apiTotals, Snapshot: "early", Digest: "a", Observation: buildObservation(2, 3),
+	})
+	add("absent trace", 11, 404, event{
+		Kind: kindRead, API: apiJaegerTrace, Snapshot: "early",
+		Observation: &observation{Suffix: testStream, BatchIndex: 2},
+	})
+	add("investigation", 12, 200, event{Kind: kindRead, Snapshot: "early", Investigation: &investigationSummary{
+		"checkout", 3 * second, "inconclusive", []string{testStream},
+	}})
+	add("evidence", 13, 200, event{
+		Kind: kindRead, API: "evidence", Snapshot: "early", Digest: "b", ExpectedDigest: "b",
+	})
 	add("overview", 13, 200, event{Kind: kindRead, API: "overview", Snapshot: "early", Overview: &overview{
-		Start: time.Unix(0, 0), End: time.Unix(4, 0), StepSeconds: 2, Services: []serviceOverview{{"checkout", []int64{0, 0}, []int64{2, 0}}},
+		Start: time.Unix(0, 0), End: time.Unix(4, 0), StepSeconds: 2,
+		Services: []serviceOverview{{"checkout", []int64{0, 0}, []int64{2, 0}}},
 	}})
 	add("unknown ID", 14, 404, event{Kind: kindUnknown})
 	add("release", 15, 204, event{Kind: kindRelease, Snapshot: "early"})
@@ -53,8 +71,12 @@ func buildValidHistory() testHistory {
 	add("unpinned totals", 30, 200, event{Kind: kindRead, API: apiTotals, Observation: buildObservation(5, 15)})
 	add("final pin", 31, 200, event{Kind: kindPin, Snapshot: "final", Epoch: 2, ExpiresAt: 100 * second})
 	add("final", 32, 0, event{Kind: kindFinal, Snapshot: "final"})
-	add("final coverage", 33, 200, event{Kind: kindRead, API: apiCoverage, Snapshot: "final", Coverage: listCoverage(2)})
-	add("final totals", 34, 200, event{Kind: kindRead, API: apiTotals, Snapshot: "final", Observation: buildObservation(5, 15)})
+	add("final coverage", 33, 200, event{
+		Kind: kindRead, API: apiCoverage, Snapshot: "final", Coverage: listCoverage(2),
+	})
+	add("final totals", 34, 200, event{
+		Kind: kindRead, API: apiTotals, Snapshot: "final", Observation: buildObservation(5, 15),
+	})
 	add("expired read", 110, 410, event{Kind: kindRead, API: "steps", Snapshot: "final"})
 	return history
 }
@@ -64,9 +86,9 @@ func (h testHistory) setTotals(name string, count, serialSum int64) {
 }
 
 func (h testHistory) editCoverage(name string, edit func(*streamCoverage)) {
-	listed := h[name].Coverage[testStream]
-	edit(&listed)
-	h[name].Coverage[testStream] = listed
+	listedCoverage := h[name].Coverage[testStream]
+	edit(&listedCoverage)
+	h[name].Coverage[testStream] = listedCoverage
 }
 
 func TestCheckHistory(t *testing.T) {
@@ -80,7 +102,8 @@ func TestCheckHistory(t *testing.T) {
 		expectedKind violationKind // Empty for a valid history.
 	}{
 		{"valid history", func(testHistory) {}, ""},
-		{"retryable statuses", func(h testHistory) { h["retry"].Status, h["conflict"].Status, h["evidence"].Status = 429, 503, 0 }, ""},
+		{"retryable statuses",
+			func(h testHistory) { h["retry"].Status, h["conflict"].Status, h["evidence"].Status = 429, 503, 0 }, ""},
 		{"500 on a write", func(h testHistory) { h["retry"].Status = 500 }, violationStatus},
 		{"409 on an exact retry", func(h testHistory) { h["retry"].Status = 409 }, violationStatus},
 		{"404 on a pinned read", func(h testHistory) { h["evidence"].Status = 404 }, violationStatus},
@@ -91,20 +114,36 @@ func TestCheckHistory(t *testing.T) {
 		{"changed payload accepted", func(h testHistory) { h["conflict"].Status = 200 }, violationConflict},
 		{"batch stored despite 429", func(h testHistory) { h["write 1"].Status = 429 }, violationRefusal},
 		{"acknowledged batch absent at the end", omitSecondBatch, violationLoss},
-		{"acknowledged batch expected again", func(h testHistory) { h["retry"].Status, h["retry"].ExpectedSequence = 503, 1 }, violationLoss},
+		{"acknowledged batch expected again",
+			func(h testHistory) { h["retry"].Status, h["retry"].ExpectedSequence = 503, 1 }, violationLoss},
 		{"duplicated batch", func(h testHistory) { h.setTotals("final totals", 7, 18) }, violationPrefix},
 		{"partial batch", func(h testHistory) { h.setTotals("final totals", 4, 10) }, violationPrefix},
 		{"record replaced by a duplicate", func(h testHistory) { h.setTotals("final totals", 5, 14) }, violationPrefix},
 		{"records beyond the coverage", func(h testHistory) { h.setTotals("early totals", 5, 15) }, violationPrefix},
-		{"partial batch without a snapshot", func(h testHistory) { h.setTotals("unpinned totals", 3, 6) }, violationPrefix},
-		{"records of another tenant", func(h testHistory) { h["final totals"].Observation.Totals["other/logs"] = totals{1, 1} }, violationPrefix},
-		{"covered trace not found", func(h testHistory) { h["absent trace"].Observation.BatchIndex = 1 }, violationPrefix},
-		{"summary of a later epoch", func(h testHistory) { h["overview"].Overview.Services[0].Logs[1] = 3 }, violationSummary},
-		{"summary of records never sent", func(h testHistory) { h["overview"].Overview.Services[0].Requests[0] = 1 }, violationSummary},
-		{"summary without the service", func(h testHistory) { h["overview"].Overview.Services = nil }, violationSummary},
-		{"wrong watermark", func(h testHistory) { h.editCoverage("early coverage", func(c *streamCoverage) { c.Watermark++ }) }, violationCoverage},
-		{"late records", func(h testHistory) { h.editCoverage("early coverage", func(c *streamCoverage) { c.LateRecords++ }) }, violationCoverage},
-		{"batch sent after the pin", func(h testHistory) { h["early coverage"].Coverage = h["final coverage"].Coverage }, violationCoverage},
+		{"partial batch without a snapshot",
+			func(h testHistory) { h.setTotals("unpinned totals", 3, 6) }, violationPrefix},
+		{"records of another tenant",
+			func(h testHistory) { h["final totals"].Observation.Totals["other/logs"] = totals{1, 1} }, violationPrefix},
+		{"covered trace not found", func(h testHistory) { h["absent trace"].Observation.BatchIndex = 1 },
+			violationPrefix},
+		{"summary of a later epoch",
+			func(h testHistory) { h["overview"].Overview.Services[0].Logs[1] = 3 }, violationSummary},
+		{"summary of records never sent", func(h testHistory) { h["overview"].Overview.Services[0].Requests[0] = 1 },
+			violationSummary},
+		{"summary without the service",
+			func(h testHistory) { h["overview"].Overview.Services = nil }, violationSummary},
+		{"wrong watermark", func(
+			h testHistory,
+		) {
+			h.editCoverage("early coverage", func(c *streamCoverage) { c.Watermark++ })
+		}, violationCoverage},
+		{"late records", func(
+			h testHistory,
+		) {
+			h.editCoverage("early coverage", func(c *streamCoverage) { c.LateRecords++ })
+		}, violationCoverage},
+		{"batch sent after the pin",
+			func(h testHistory) { h["early coverage"].Coverage = h["final coverage"].Coverage }, violationCoverage},
 		{"epoch decreases", func(h testHistory) { h["early pin"].Epoch = 3 }, violationRegression},
 		{"stream disappears", func(h testHistory) { h["final coverage"].Coverage = nil }, violationRegression},
 		{"commit token ignored", func(h testHistory) { h["early coverage"].Coverage = nil }, violationCommitToken},
@@ -118,17 +157,27 @@ func TestCheckHistory(t *testing.T) {
 		{"stale read without a snapshot", func(h testHistory) { h.setTotals("unpinned totals", 2, 3) }, violationStale},
 		{"stale read during a fault", func(h testHistory) {
 			h.setTotals("unpinned totals", 2, 3)
-			h["fault"] = &event{Kind: kindPin, Start: 25 * second, End: 26 * second, Status: http.StatusServiceUnavailable}
+			h["fault"] = &event{
+				Kind: kindPin, Start: 25 * second, End: 26 * second, Status: http.StatusServiceUnavailable,
+			}
 		}, ""},
 		{"read of an old epoch during a fault", func(h testHistory) {
 			h.setTotals("unpinned totals", 0, 0)
-			h["fault"] = &event{Kind: kindPin, Start: 25 * second, End: 26 * second, Status: http.StatusServiceUnavailable}
+			h["fault"] = &event{
+				Kind: kindPin, Start: 25 * second, End: 26 * second, Status: http.StatusServiceUnavailable,
+			}
 		}, violationOldEpoch},
-		{"lagging source omitted", func(h testHistory) { h["investigation"].Investigation.LaggingStreams = nil }, violationHiddenLag},
-		{"no_anomaly despite lag", func(h testHistory) { h["investigation"].Investigation.Verdict = "no_anomaly" }, violationHiddenLag},
+		{"lagging source omitted", func(h testHistory) { h["investigation"].Investigation.LaggingStreams = nil },
+			violationHiddenLag},
+		{"no_anomaly despite lag", func(h testHistory) { h["investigation"].Investigation.Verdict = "no_anomaly" },
+			violationHiddenLag},
 		{"batch never acknowledged", func(h testHistory) { h["write 2"].Status = 503 }, violationAvailability},
 		{"final read fails", func(h testHistory) { h["final totals"].Status = 503 }, violationAvailability},
-		{"pinned read keeps failing", func(h testHistory) { h["expired read"].Status, h["expired read"].RetryingSince = 503, 40*second }, violationAvailability},
+		{"pinned read keeps failing", func(
+			h testHistory,
+		) {
+			h["expired read"].Status, h["expired read"].RetryingSince = 503, 40*second
+		}, violationAvailability},
 		{"no final snapshot", func(h testHistory) { delete(h, "final") }, violationAvailability},
 	}
 	for _, testCase := range testCases {
@@ -139,8 +188,8 @@ func TestCheckHistory(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for _, recorded := range history {
-				file.appendEvent(recorded)
+			for _, historyEvent := range history {
+				file.appendEvent(historyEvent)
 			}
 			if err := file.close(); err != nil {
 				t.Fatal(err)
@@ -150,7 +199,9 @@ func TestCheckHistory(t *testing.T) {
 				t.Fatal(err)
 			}
 			violations := checkHistory(events).violations
-			hasExpectedKind := slices.ContainsFunc(violations, func(found violation) bool { return found.kind == testCase.expectedKind })
+			hasExpectedKind := slices.ContainsFunc(violations, func(foundViolation violation) bool {
+				return foundViolation.kind == testCase.expectedKind
+			})
 			if !hasExpectedKind && (testCase.expectedKind != "" || len(violations) > 0) {
 				t.Errorf("violations=%v, expected kind=%q", violations, testCase.expectedKind)
 			}

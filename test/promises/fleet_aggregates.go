@@ -13,14 +13,14 @@ const (
 )
 
 // aggregateFleet checks that counts from rollups equal those from rows, and repeats an aggregation of values.
-func (w *workload) aggregateFleet(pinned *snapshot) {
+func (w *workload) aggregateFleet(pinnedSnapshot *snapshot) {
 	signal := pickRandom([]string{"logs", "traces"})
 	groupBy := pickRandom([][]string{{"service"}, {"service", "host"}})
 	buildAggregation := func(step time.Duration, aggregates []object) request {
-		return buildQuery(pinned, "fleet_aggregate", object{
+		return buildQuery(pinnedSnapshot, "fleet_aggregate", object{
 			"signal": signal, "group_by": groupBy, "step": step.String(), "aggregates": aggregates, "limit": 100_000,
-			"start": formatTime(pinned.SealedAt.Add(-fleetRange).UnixNano()),
-			"end":   formatTime(pinned.SealedAt.UnixNano()),
+			"start": formatTime(pinnedSnapshot.SealedAt.Add(-fleetRange).UnixNano()),
+			"end":   formatTime(pinnedSnapshot.SealedAt.UnixNano()),
 		})
 	}
 	counts, field := []object{{"op": "count"}}, "severity_number"
@@ -29,14 +29,14 @@ func (w *workload) aggregateFleet(pinned *snapshot) {
 		counts, field = append(counts, object{"op": "count", "filter": []object{isError}}), "duration_ns"
 	}
 	var rollupDigest string
-	w.sendWithRetries(withParser(buildAggregation(rollupStep, counts), func(_ *event, decoded countRows) error {
-		rollupDigest = decoded.computeDigest()
+	w.sendWithRetries(withParser(buildAggregation(rollupStep, counts), func(_ *event, decodedRows countRows) error {
+		rollupDigest = decodedRows.computeDigest()
 		return nil
 	}))
 	fromRows := buildAggregation(rowStep, counts)
 	fromRows.ExpectedDigest = rollupDigest
-	w.sendWithRetries(withParser(fromRows, func(recorded *event, decoded countRows) error {
-		recorded.Digest = decoded.computeDigest()
+	w.sendWithRetries(withParser(fromRows, func(historyEvent *event, decodedRows countRows) error {
+		historyEvent.Digest = decodedRows.computeDigest()
 		return nil
 	}))
 	w.sendWithRetries(buildAggregation(time.Minute, []object{

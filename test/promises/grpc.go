@@ -36,10 +36,16 @@ func (bytesCodec) Unmarshal(data []byte, message any) error {
 
 // createGRPCConnections reconnects within 0.5 s, because the checker takes a failed request for a fault of the cluster.
 func createGRPCConnections(addresses []string) (map[string]*grpc.ClientConn, error) {
-	parameters := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 500 * time.Millisecond, Multiplier: 1, MaxDelay: 500 * time.Millisecond}, MinConnectTimeout: writeTimeout}
+	parameters := grpc.ConnectParams{
+		Backoff: backoff.Config{
+			BaseDelay: 500 * time.Millisecond, Multiplier: 1, MaxDelay: 500 * time.Millisecond,
+		},
+		MinConnectTimeout: writeTimeout,
+	}
 	connections := map[string]*grpc.ClientConn{}
 	for _, address := range addresses {
-		connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(parameters))
+		connection, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(parameters))
 		if err != nil {
 			return nil, fmt.Errorf("create a gRPC client for address=%s: %w", address, err)
 		}
@@ -49,11 +55,13 @@ func createGRPCConnections(addresses []string) (map[string]*grpc.ClientConn, err
 }
 
 // fetchGRPCResponse sends an OTLP/HTTP request over OTLP/gRPC, and returns the equivalent HTTP response.
-func (w *workload) fetchGRPCResponse(sent request) (httpStatus int, header http.Header, body []byte, err error) {
+func (w *workload) fetchGRPCResponse(sentRequest request) (httpStatus int, header http.Header, body []byte, err error) {
 	requestMetadata := metadata.Pairs("X-Scope-OrgID", w.tenant)
 	var responseMetadata, trailer metadata.MD
-	callOptions := []grpc.CallOption{grpc.ForceCodec(bytesCodec{}), grpc.Header(&responseMetadata), grpc.Trailer(&trailer)}
-	for name, value := range sent.header {
+	callOptions := []grpc.CallOption{
+		grpc.ForceCodec(bytesCodec{}), grpc.Header(&responseMetadata), grpc.Trailer(&trailer),
+	}
+	for name, value := range sentRequest.header {
 		if name == "Content-Encoding" {
 			callOptions = append(callOptions, grpc.UseCompressor(gzip.Name))
 		} else if name != "Content-Type" {
@@ -62,7 +70,8 @@ func (w *workload) fetchGRPCResponse(sent request) (httpStatus int, header http.
 	}
 	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(context.Background(), requestMetadata), writeTimeout)
 	defer cancel()
-	err = w.grpcConnections[sent.URL].Invoke(ctx, grpcMethods[sent.path], sent.body, &body, callOptions...)
+	err = w.grpcConnections[sentRequest.URL].Invoke(ctx, grpcMethods[sentRequest.path],
+		sentRequest.body, &body, callOptions...)
 	header = http.Header{}
 	for name, values := range metadata.Join(responseMetadata, trailer) {
 		header.Set(name, values[0])

@@ -137,11 +137,11 @@ func createRecorder(path string) (*recorder, error) {
 	return &recorder{file: file, writer: bufio.NewWriter(file)}, nil
 }
 
-func (r *recorder) appendEvent(recorded *event) {
+func (r *recorder) appendEvent(historyEvent *event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.err == nil {
-		r.err = json.NewEncoder(r.writer).Encode(recorded)
+		r.err = json.NewEncoder(r.writer).Encode(historyEvent)
 	}
 }
 
@@ -157,11 +157,11 @@ func readHistory(path string) ([]*event, error) {
 	defer file.Close()
 	var events []*event
 	for decoder := json.NewDecoder(file); decoder.More(); {
-		decoded := new(event)
-		if err := decoder.Decode(decoded); err != nil {
+		decodedEvent := new(event)
+		if err := decoder.Decode(decodedEvent); err != nil {
 			return nil, fmt.Errorf("decode line=%d of history=%s: %w", len(events)+1, path, err)
 		}
-		events = append(events, decoded)
+		events = append(events, decodedEvent)
 	}
 	return events, nil
 }

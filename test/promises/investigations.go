@@ -30,42 +30,52 @@ func buildWindow(start, end time.Time) object {
 }
 
 // readOverviews reads the counts in the summaries of the live streams and of both backfills.
-func (w *workload) readOverviews(send sender, pinned *snapshot) {
+func (w *workload) readOverviews(send sender, pinnedSnapshot *snapshot) {
 	for _, age := range []time.Duration{0, warmBackfillAge, backfillAge} {
-		start, end := w.startTime.Add(-age-time.Minute).Truncate(overviewStep), pinned.SealedAt.Add(-age+overviewStep).Truncate(overviewStep)
-		parameters := url.Values{"start": {formatTime(start.UnixNano())}, "end": {formatTime(end.UnixNano())}, "step": {overviewStep.String()}}
-		send(withParser(buildRead(pinned, "overview", http.MethodGet, "/api/v1/services?"+parameters.Encode(), nil), func(recorded *event, decoded overview) error {
-			if !decoded.Start.Equal(start) || time.Duration(decoded.StepSeconds)*time.Second != overviewStep {
-				return fmt.Errorf("the overview has start=%v and step_seconds=%d, expected start=%v and step=%v", decoded.Start, decoded.StepSeconds, start, overviewStep)
+		start := w.startTime.Add(-age - time.Minute).Truncate(overviewStep)
+		end := pinnedSnapshot.SealedAt.Add(-age + overviewStep).Truncate(overviewStep)
+		parameters := url.Values{"start": {formatTime(start.UnixNano())}, "end": {formatTime(end.UnixNano())},
+			"step": {overviewStep.String()}}
+		send(withParser(buildRead(pinnedSnapshot, "overview", http.MethodGet, "/api/v1/services?"+parameters.Encode(),
+			nil), func(historyEvent *event, decodedOverview overview) error {
+			if !decodedOverview.Start.Equal(start) ||
+				time.Duration(decodedOverview.StepSeconds)*time.Second != overviewStep {
+				return fmt.Errorf("the overview has start=%v and step_seconds=%d, expected start=%v and step=%v",
+					decodedOverview.Start, decodedOverview.StepSeconds, start, overviewStep)
 			}
-			decoded.End, recorded.Overview = end, &decoded
+			decodedOverview.End, historyEvent.Overview = end, &decodedOverview
 			return nil
 		}))
 	}
 }
 
 // readInvestigation investigates the faulty release.
-func (w *workload) readInvestigation(send sender, pinned *snapshot) {
+func (w *workload) readInvestigation(send sender, pinnedSnapshot *snapshot) {
 	currentStart := w.startTime.Add(releaseDelay - 5*time.Second)
-	currentEnd := time.Unix(0, max(pinned.SealedAt.Add(-time.Second).UnixNano(), currentStart.Add(10*time.Second).UnixNano()))
-	body := object{"service": investigatedService, "baseline": buildWindow(w.startTime, currentStart), "current": buildWindow(currentStart, currentEnd)}
-	w.runInvestigation(send, pinned, apiInvestigation, body, investigationSummary{Service: investigatedService, WindowEnd: currentEnd.UnixNano()})
+	currentEnd := time.Unix(0,
+		max(pinnedSnapshot.SealedAt.Add(-time.Second).UnixNano(), currentStart.Add(10*time.Second).UnixNano()))
+	body := object{
+		"service": investigatedService, "baseline": buildWindow(w.startTime, currentStart),
+		"current": buildWindow(currentStart, currentEnd),
+	}
+	w.runInvestigation(send, pinnedSnapshot, apiInvestigation, body,
+		investigationSummary{Service: investigatedService, WindowEnd: currentEnd.UnixNano()})
 }
 
 // investigateNewFleetSnapshot pins a snapshot of the fleet's tenant, and investigates it twice at once.
 func (w *workload) investigateNewFleetSnapshot() {
-	pinned := pinSnapshot(w.send, event{Kind: kindPin}, w.fleetTenant, []string{})
-	if pinned == nil {
+	pinnedSnapshot := pinSnapshot(w.send, event{Kind: kindPin}, w.fleetTenant, []string{})
+	if pinnedSnapshot == nil {
 		return
 	}
 	var workers sync.WaitGroup
 	for range 2 {
-		workers.Go(func() { w.investigateFleet(pinned) })
+		workers.Go(func() { w.investigateFleet(pinnedSnapshot) })
 	}
 	workers.Wait()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.fleetSnapshots = append(w.fleetSnapshots, pinned)
+	w.fleetSnapshots = append(w.fleetSnapshots, pinnedSnapshot)
 }
 
 // repeatFleetInvestigation uses a snapshot of any age within the lease, when caches hold later epochs or are lost.
@@ -73,40 +83,47 @@ func (w *workload) repeatFleetInvestigation() {
 	w.mutex.Lock()
 	snapshots := w.fleetSnapshots
 	w.mutex.Unlock()
-	if first := slices.IndexFunc(snapshots, func(pinned *snapshot) bool { return time.Now().Before(pinned.ExpiresAt) }); first >= 0 {
+	first := slices.IndexFunc(snapshots, func(pinnedSnapshot *snapshot) bool {
+		return time.Now().Before(pinnedSnapshot.ExpiresAt)
+	})
+	if first >= 0 {
 		w.investigateFleet(pickRandom(snapshots[first:]))
 	}
 }
 
 // investigateFleet investigates the whole tenant in whole minutes, a window that several epochs share.
 // It then investigates the first cause's service up to the newest data, and the tenant in default windows.
-func (w *workload) investigateFleet(pinned *snapshot) {
+func (w *workload) investigateFleet(pinnedSnapshot *snapshot) {
 	buildBody := func(end time.Time) object {
 		start := end.Add(-3 * time.Minute)
 		return object{"baseline": buildWindow(start.Add(-3*time.Minute), start), "current": buildWindow(start, end)}
 	}
-	result := w.runInvestigation(w.sendWithRetries, pinned, apiFleetInvestigation, buildBody(pinned.SealedAt.Truncate(time.Minute)), investigationSummary{})
-	body := buildBody(pinned.SealedAt)
+	result := w.runInvestigation(w.sendWithRetries, pinnedSnapshot, apiFleetInvestigation,
+		buildBody(pinnedSnapshot.SealedAt.Truncate(time.Minute)), investigationSummary{})
+	body := buildBody(pinnedSnapshot.SealedAt)
 	if len(result.Causes) > 0 {
 		body["service"] = result.Causes[0].Service
 	}
-	w.runInvestigation(w.sendWithRetries, pinned, apiFleetInvestigation, body, investigationSummary{})
-	w.runInvestigation(w.sendWithRetries, pinned, apiFleetInvestigation, object{}, investigationSummary{})
-	w.aggregateFleet(pinned)
+	w.runInvestigation(w.sendWithRetries, pinnedSnapshot, apiFleetInvestigation, body, investigationSummary{})
+	w.runInvestigation(w.sendWithRetries, pinnedSnapshot, apiFleetInvestigation, object{}, investigationSummary{})
+	w.aggregateFleet(pinnedSnapshot)
 }
 
-// runInvestigation records summary with the verdict and the lagging streams added. It replays the evidence, and keeps a request
-// for the stored result. The result is empty if the request fails.
-func (w *workload) runInvestigation(send sender, pinned *snapshot, api string, body object, summary investigationSummary) (result investigationResult) {
-	body["snapshot"] = pinned.ID
-	sent := buildRead(pinned, api, http.MethodPost, "/api/v1/investigations", encodeJSON(body))
+// runInvestigation records summary with the verdict and the lagging streams added. It replays the evidence, and keeps a
+// request for the stored result. The result is empty if the request fails.
+func (w *workload) runInvestigation(
+	send sender, pinnedSnapshot *snapshot, api string, body object, summary investigationSummary,
+) (result investigationResult) {
+	body["snapshot"] = pinnedSnapshot.ID
+	sentRequest := buildRead(pinnedSnapshot, api, http.MethodPost, "/api/v1/investigations", encodeJSON(body))
 	var storedDigest string
-	sent.parse = func(recorded *event, _ http.Header, body []byte) error {
+	sentRequest.parse = func(historyEvent *event, _ http.Header, body []byte) error {
 		if err := json.Unmarshal(body, &result); err != nil {
 			return err
 		}
-		storedDigest, recorded.Digest = recorded.Digest, computeDigest(bytes.Replace(body, []byte(result.ID), nil, 1))
-		recorded.Investigation, summary.Verdict = &summary, result.Verdict
+		storedDigest, historyEvent.Digest = historyEvent.Digest,
+			computeDigest(bytes.Replace(body, []byte(result.ID), nil, 1))
+		historyEvent.Investigation, summary.Verdict = &summary, result.Verdict
 		for _, entry := range result.Coverage {
 			for _, source := range entry.LaggingSources {
 				if api == apiInvestigation { // The checker does not know the fleet's streams.
@@ -121,22 +138,25 @@ func (w *workload) runInvestigation(send sender, pinned *snapshot, api string, b
 		}
 		return nil
 	}
-	if send(sent); storedDigest == "" {
+	if send(sentRequest); storedDigest == "" {
 		return result
 	}
-	unpinned := &snapshot{tenant: pinned.tenant}
-	stored := buildRead(unpinned, "stored_result", http.MethodGet, "/api/v1/investigations/"+result.ID, nil)
-	stored.ExpectedDigest = storedDigest
-	send(stored)
+	unpinnedSnapshot := &snapshot{tenant: pinnedSnapshot.tenant}
+	storedRequest := buildRead(unpinnedSnapshot, "stored_result", http.MethodGet,
+		"/api/v1/investigations/"+result.ID, nil)
+	storedRequest.ExpectedDigest = storedDigest
+	send(storedRequest)
 	w.mutex.Lock()
-	w.storedResults = append(w.storedResults, stored)
+	w.storedResults = append(w.storedResults, storedRequest)
 	w.mutex.Unlock()
 	for _, cause := range result.Causes {
 		for _, evidence := range cause.Evidence {
-			replay := buildRead(unpinned, "evidence", http.MethodPost, "/api/v1/query", evidence.Query) // The query must name the snapshot itself.
-			replay.Snapshot, replay.ExpectedDigest = pinned.ID, computeDigest(encodeJSON(evidence.Rows))
-			send(withParser(replay, func(recorded *event, decoded struct{ Rows json.RawMessage }) error {
-				recorded.Digest = computeDigest(encodeJSON(decoded.Rows)) // Encoding normalizes the escapes of <, > and &.
+			// The query must name the snapshot itself.
+			replay := buildRead(unpinnedSnapshot, "evidence", http.MethodPost, "/api/v1/query", evidence.Query)
+			replay.Snapshot, replay.ExpectedDigest = pinnedSnapshot.ID, computeDigest(encodeJSON(evidence.Rows))
+			send(withParser(replay, func(historyEvent *event, decodedResponse struct{ Rows json.RawMessage }) error {
+				// Encoding normalizes the escapes of <, > and &.
+				historyEvent.Digest = computeDigest(encodeJSON(decodedResponse.Rows))
 				return nil
 			}))
 		}

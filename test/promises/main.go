@@ -40,20 +40,25 @@ type options struct {
 func main() {
 	var settings options
 	urls := flag.String("urls", "", "comma-separated node URLs; without it, -history is read and checked")
-	grpcAddresses := flag.String("grpc-addresses", "", "comma-separated OTLP/gRPC addresses, which get a third of the protobuf writes")
+	grpcAddresses := flag.String("grpc-addresses", "",
+		"comma-separated OTLP/gRPC addresses, which get a third of the protobuf writes")
 	flag.DurationVar(&settings.duration, "duration", 5*time.Minute, "duration of the load")
-	flag.DurationVar(&settings.settleTimeout, "settle-timeout", 3*time.Minute, "time after the load within which the final writes and reads must succeed")
+	flag.DurationVar(&settings.settleTimeout, "settle-timeout", 3*time.Minute,
+		"time after the load within which the final writes and reads must succeed")
 	flag.StringVar(&settings.historyPath, "history", "history.jsonl", "history file")
 	flag.StringVar(&settings.tenant, "tenant", fmt.Sprintf("promises-%d", time.Now().UnixMilli()), "an unused tenant")
-	flag.StringVar(&settings.fleetTenant, "fleet-tenant", "", "a tenant that another program loads meanwhile, whose investigations are also repeated")
+	flag.StringVar(&settings.fleetTenant,
+		"fleet-tenant", "", "a tenant that another program loads meanwhile, whose investigations are also repeated")
 	flag.StringVar(&settings.agentURL, "agent-url", "", "URL of an agent that delivers to the tenant TENANT-stock")
 	flag.IntVar(&settings.sourceCount, "sources", 24, "number of sources, each with a stream per signal")
 	flag.IntVar(&settings.readerCount, "readers", 8, "number of concurrent readers")
-	flag.DurationVar(&settings.batchInterval, "interval", 250*time.Millisecond, "mean interval between the batches of a stream")
+	flag.DurationVar(&settings.batchInterval, "interval", 250*time.Millisecond,
+		"mean interval between the batches of a stream")
 	flag.IntVar(&settings.maximumRecords, "records", 40, "maximum number of records in a batch")
 	flag.Parse()
 	isComma := func(character rune) bool { return character == ',' }
-	settings.urls, settings.grpcAddresses = strings.FieldsFunc(*urls, isComma), strings.FieldsFunc(*grpcAddresses, isComma)
+	settings.urls, settings.grpcAddresses = strings.FieldsFunc(*urls,
+		isComma), strings.FieldsFunc(*grpcAddresses, isComma)
 
 	result, err := runCheck(settings)
 	if err != nil {
@@ -73,7 +78,8 @@ func runCheck(settings options) (*report, error) {
 	}
 	// Records are 1 ms apart, so larger batches would run ahead of the clock.
 	if time.Duration(settings.maximumRecords)*time.Millisecond > settings.batchInterval*3/2 {
-		return nil, fmt.Errorf("records=%d exceeds 1.5 per millisecond of interval=%v", settings.maximumRecords, settings.batchInterval)
+		return nil, fmt.Errorf("records=%d exceeds 1.5 per millisecond of interval=%v",
+			settings.maximumRecords, settings.batchInterval)
 	}
 	stockHistoryPath := settings.historyPath + ".stock"
 	if len(settings.urls) > 0 {
@@ -121,9 +127,10 @@ func printReport(result *report) {
 	fmt.Printf("maximum staleness: %v in normal operation, %v overall\n",
 		result.normalStaleness.Round(time.Millisecond), result.overallStaleness.Round(time.Millisecond))
 	countByKind := map[violationKind]int{}
-	for _, found := range result.violations {
-		if countByKind[found.kind]++; countByKind[found.kind] <= maximumPrintedViolations {
-			fmt.Printf("VIOLATION %s: %s\n", found.kind, found.message)
+	for _, foundViolation := range result.violations {
+		countByKind[foundViolation.kind]++
+		if countByKind[foundViolation.kind] <= maximumPrintedViolations {
+			fmt.Printf("VIOLATION %s: %s\n", foundViolation.kind, foundViolation.message)
 		}
 	}
 	fmt.Printf("violations: %d %v\n", len(result.violations), countByKind)

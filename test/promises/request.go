@@ -34,7 +34,7 @@ type request struct {
 	// body is compressed when it is sent, as the Content-Encoding in header says.
 	body []byte
 	// parse adds the content of a 200 response to the event.
-	parse func(recorded *event, header http.Header, body []byte) error
+	parse func(historyEvent *event, header http.Header, body []byte) error
 }
 
 func computeDigest(content []byte) string {
@@ -53,7 +53,8 @@ func pickRandom[T any](values []T) T {
 func (w *workload) pickURL(urls []string) string {
 	url := pickRandom(urls)
 	for range urls {
-		if failedAt, hasFailed := w.failureTimes.Load(url); !hasFailed || time.Since(failedAt.(time.Time)) > failedURLDelay {
+		failedAt, hasFailed := w.failureTimes.Load(url)
+		if !hasFailed || time.Since(failedAt.(time.Time)) > failedURLDelay {
 			break
 		}
 		url = pickRandom(urls)
@@ -66,46 +67,46 @@ func (w *workload) getTime() int64 {
 	return w.startTime.UnixNano() + int64(time.Since(w.startTime))
 }
 
-// send makes one attempt, at sent.URL or else at a random node, and records it.
-func (w *workload) send(sent request) *event {
-	recorded := &sent.event
+// send makes one attempt, at sentRequest.URL or else at a random node, and records it.
+func (w *workload) send(sentRequest request) *event {
+	historyEvent := &sentRequest.event
 	urls, fetch := w.urls, w.fetchResponse
-	if len(w.grpcAddresses) > 0 && sent.header["Content-Type"] == protobufContentType && rand.IntN(3) == 0 {
+	if len(w.grpcAddresses) > 0 && sentRequest.header["Content-Type"] == protobufContentType && rand.IntN(3) == 0 {
 		urls, fetch = w.grpcAddresses, w.fetchGRPCResponse
 	}
-	if recorded.URL == "" {
-		recorded.URL = w.pickURL(urls)
+	if historyEvent.URL == "" {
+		historyEvent.URL = w.pickURL(urls)
 	}
-	recorded.Start = w.getTime()
-	status, header, body, err := fetch(sent)
-	recorded.End, recorded.Status = w.getTime(), status
+	historyEvent.Start = w.getTime()
+	status, header, body, err := fetch(sentRequest)
+	historyEvent.End, historyEvent.Status = w.getTime(), status
 	switch {
 	case err != nil:
-		recorded.Error = err.Error()
-		w.failureTimes.Store(recorded.URL, time.Now())
+		historyEvent.Error = err.Error()
+		w.failureTimes.Store(historyEvent.URL, time.Now())
 	case status >= http.StatusMultipleChoices:
-		recorded.Error = strings.ToValidUTF8(string(body[:min(len(body), 400)]), "")
-		recorded.ExpectedSequence = parseInteger(header.Get("X-Expected-Sequence"))
-		err = validateError(sent.path, status, header, body)
-	case sent.parse != nil:
-		recorded.Digest = computeDigest(body)
-		err = sent.parse(recorded, header, body)
+		historyEvent.Error = strings.ToValidUTF8(string(body[:min(len(body), 400)]), "")
+		historyEvent.ExpectedSequence = parseInteger(header.Get("X-Expected-Sequence"))
+		err = validateError(sentRequest.path, status, header, body)
+	case sentRequest.parse != nil:
+		historyEvent.Digest = computeDigest(body)
+		err = sentRequest.parse(historyEvent, header, body)
 	}
 	if err != nil && status != 0 {
-		recorded.Malformed = err.Error()
+		historyEvent.Malformed = err.Error()
 	}
-	w.history.appendEvent(recorded)
-	return recorded
+	w.history.appendEvent(historyEvent)
+	return historyEvent
 }
 
 // sendWithRetries repeats a request on random nodes until its status is final or the settle timeout ends.
-func (w *workload) sendWithRetries(sent request) *event {
+func (w *workload) sendWithRetries(sentRequest request) *event {
 	for {
-		recorded := w.send(sent)
-		if !isRetryable(recorded.Status) || time.Now().After(w.settleDeadline) {
-			return recorded
+		historyEvent := w.send(sentRequest)
+		if !isRetryable(historyEvent.Status) || time.Now().After(w.settleDeadline) {
+			return historyEvent
 		}
-		sent.RetryingSince = cmp.Or(sent.RetryingSince, recorded.Start)
+		sentRequest.RetryingSince = cmp.Or(sentRequest.RetryingSince, historyEvent.Start)
 		time.Sleep(50*time.Millisecond + rand.N(300*time.Millisecond))
 	}
 }
@@ -118,27 +119,28 @@ func compressBody(body []byte, encoding string) []byte {
 	case "zstd":
 		return zstdEncoder.EncodeAll(body, nil)
 	case "gzip":
-		var compressed bytes.Buffer
-		writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
+		var compressedBuffer bytes.Buffer
+		writer, _ := gzip.NewWriterLevel(&compressedBuffer, gzip.BestSpeed)
 		_, _ = writer.Write(body) // A bytes.Buffer accepts every write.
 		_ = writer.Close()
-		return compressed.Bytes()
+		return compressedBuffer.Bytes()
 	}
 	return body
 }
 
-func (w *workload) fetchResponse(sent request) (status int, header http.Header, body []byte, err error) {
-	httpRequest, err := http.NewRequest(sent.method, sent.URL+sent.path, bytes.NewReader(compressBody(sent.body, sent.header["Content-Encoding"])))
+func (w *workload) fetchResponse(sentRequest request) (status int, header http.Header, body []byte, err error) {
+	httpRequest, err := http.NewRequest(sentRequest.method, sentRequest.URL+sentRequest.path,
+		bytes.NewReader(compressBody(sentRequest.body, sentRequest.header["Content-Encoding"])))
 	if err != nil {
 		return 0, nil, nil, err
 	}
 	httpRequest.Header.Set("X-Scope-OrgID", w.tenant)
 	httpRequest.Header.Set("Content-Type", "application/json")
-	for name, value := range sent.header {
+	for name, value := range sentRequest.header {
 		httpRequest.Header.Set(name, value)
 	}
 	client := http.Client{Transport: w.transport, Timeout: readTimeout}
-	if sent.Kind == kindWrite || sent.Kind == kindConflict {
+	if sentRequest.Kind == kindWrite || sentRequest.Kind == kindConflict {
 		client.Timeout = writeTimeout
 	}
 	response, err := client.Do(httpRequest)
@@ -146,7 +148,8 @@ func (w *workload) fetchResponse(sent request) (status int, header http.Header, 
 		return 0, nil, nil, err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
+	body, err = io.ReadAll(response.Body)
+	if err != nil {
 		return 0, nil, nil, err
 	}
 	return response.StatusCode, response.Header, body, nil

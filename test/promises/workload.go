@@ -53,28 +53,30 @@ type workload struct {
 func newWorkload(settings options, history *recorder, grpcConnections map[string]*grpc.ClientConn) *workload {
 	now := time.Now()
 	w := &workload{
-		options: settings, history: history, grpcConnections: grpcConnections, transport: &http.Transport{MaxIdleConnsPerHost: 256},
-		startTime: now, loadDeadline: now.Add(settings.duration), settleDeadline: now.Add(settings.duration + settings.settleTimeout),
+		options: settings, history: history, grpcConnections: grpcConnections,
+		transport: &http.Transport{MaxIdleConnsPerHost: 256},
+		startTime: now, loadDeadline: now.Add(settings.duration),
+		settleDeadline: now.Add(settings.duration + settings.settleTimeout),
 	}
 	for sourceIndex := range settings.sourceCount {
 		for _, signal := range signals {
 			source := fmt.Sprintf("host-%03d", sourceIndex)
-			created := &stream{
+			createdStream := &stream{
 				name: source + "/" + signal, source: source, signal: signal,
 				service: []string{investigatedService, "ledger", "gateway", "archive"}[sourceIndex%4],
 				form:    batchIDForm(sourceIndex) % formCount, usesJSON: sourceIndex%5 == 0,
 			}
 			switch {
 			case sourceIndex%8 == 3: // Backfill, for the cold tier at its default age.
-				created.lag = backfillAge
+				createdStream.lag = backfillAge
 			case sourceIndex%8 == 7: // Backfill, for the warm tier at its default age.
-				created.lag = warmBackfillAge
+				createdStream.lag = warmBackfillAge
 			case sourceIndex%8 == 0:
-				created.releaseTime = now.Add(releaseDelay).UnixNano()
+				createdStream.releaseTime = now.Add(releaseDelay).UnixNano()
 			case sourceIndex == 4 && signal == "logs":
-				created.lag = 40 * time.Second
+				createdStream.lag = 40 * time.Second
 			}
-			w.streams = append(w.streams, created)
+			w.streams = append(w.streams, createdStream)
 		}
 	}
 	return w
@@ -108,42 +110,45 @@ func (w *workload) run() {
 
 // pinSnapshot records the request as pin. It returns nil if the request fails.
 func pinSnapshot(send sender, pin event, tenant string, commitTokens []string) *snapshot {
-	created := &snapshot{tenant: tenant}
-	recorded := send(request{
+	createdSnapshot := &snapshot{tenant: tenant}
+	historyEvent := send(request{
 		event: pin, method: http.MethodPost, path: "/api/v1/snapshots",
 		header: map[string]string{"X-Scope-OrgID": tenant}, body: encodeJSON(object{"commit_tokens": commitTokens}),
-		parse: func(recorded *event, _ http.Header, body []byte) error {
-			err := json.Unmarshal(body, created)
-			recorded.Snapshot, recorded.Epoch, recorded.ExpiresAt = created.ID, created.Epoch, created.ExpiresAt.UnixNano()
+		parse: func(historyEvent *event, _ http.Header, body []byte) error {
+			err := json.Unmarshal(body, createdSnapshot)
+			historyEvent.Snapshot, historyEvent.Epoch, historyEvent.ExpiresAt = createdSnapshot.ID,
+				createdSnapshot.Epoch, createdSnapshot.ExpiresAt.UnixNano()
 			return err
 		},
 	})
-	if recorded.Snapshot == "" {
+	if historyEvent.Snapshot == "" {
 		return nil
 	}
-	return created
+	return createdSnapshot
 }
 
 // createSnapshot returns nil if the request fails.
 func (w *workload) createSnapshot(send sender, tokenStreams []*stream) *snapshot {
 	commitTokens, pin := []string{}, event{Kind: kindPin}
 	for _, target := range tokenStreams {
-		if acknowledged := target.listAcknowledged(); len(acknowledged) > 0 {
-			newest := acknowledged[len(acknowledged)-1]
+		if acknowledgements := target.listAcknowledged(); len(acknowledgements) > 0 {
+			newest := acknowledgements[len(acknowledgements)-1]
 			commitTokens = append(commitTokens, newest.commitToken)
 			pin.TokenBatches = append(pin.TokenBatches, batch{Stream: target.name, Index: newest.batch.Index})
 		}
 	}
-	created := pinSnapshot(send, pin, w.tenant, commitTokens)
-	if created == nil {
+	createdSnapshot := pinSnapshot(send, pin, w.tenant, commitTokens)
+	if createdSnapshot == nil {
 		return nil
 	}
-	sampled := w.streams[rand.IntN(w.sourceCount)*len(signals)+slices.Index(signals, "traces")]
-	created.sampledSource, created.sampledBatch = sampled.source, batch{Stream: sampled.name, Index: 1}
-	if acknowledged := sampled.listAcknowledged(); len(acknowledged) > 0 {
-		created.sampledBatch.Index = pickRandom(acknowledged[max(0, len(acknowledged)-4):]).batch.Index
+	sampledStream := w.streams[rand.IntN(w.sourceCount)*len(signals)+slices.Index(signals, "traces")]
+	createdSnapshot.sampledSource, createdSnapshot.sampledBatch = sampledStream.source, batch{
+		Stream: sampledStream.name, Index: 1,
 	}
-	return created
+	if acknowledgements := sampledStream.listAcknowledged(); len(acknowledgements) > 0 {
+		createdSnapshot.sampledBatch.Index = pickRandom(acknowledgements[max(0, len(acknowledgements)-4):]).batch.Index
+	}
+	return createdSnapshot
 }
 
 // auditNewSnapshot pins a snapshot and reads its coverage and totals. It then releases the snapshot,
@@ -153,33 +158,34 @@ func (w *workload) auditNewSnapshot() {
 	if rand.IntN(2) == 0 {
 		tokenStreams = []*stream{pickRandom(w.streams), pickRandom(w.streams), pickRandom(w.streams)}
 	}
-	pinned := w.createSnapshot(w.send, tokenStreams)
-	if pinned == nil {
+	pinnedSnapshot := w.createSnapshot(w.send, tokenStreams)
+	if pinnedSnapshot == nil {
 		return
 	}
-	w.auditSnapshot(w.sendWithRetries, pinned)
+	w.auditSnapshot(w.sendWithRetries, pinnedSnapshot)
 	if rand.IntN(4) == 0 {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.snapshots = append(w.snapshots, pinned)
+		w.snapshots = append(w.snapshots, pinnedSnapshot)
 		return
 	}
-	foreign := buildQuery(pinned, "unknown", object{"signal": "logs", "limit": 1})
+	foreign := buildQuery(pinnedSnapshot, "unknown", object{"signal": "logs", "limit": 1})
 	foreign.Kind, foreign.header["X-Scope-OrgID"] = kindUnknown, w.tenant+"-other"
 	if rand.IntN(2) == 0 {
-		foreign.header = map[string]string{"X-Snapshot-Id": computeDigest([]byte(pinned.ID))}
+		foreign.header = map[string]string{"X-Snapshot-Id": computeDigest([]byte(pinnedSnapshot.ID))}
 	}
 	w.send(foreign)
-	w.sendWithRetries(request{event: event{Kind: kindRelease, Snapshot: pinned.ID}, method: http.MethodDelete, path: "/api/v1/snapshots/" + pinned.ID})
-	pickRandom(w.listReads())(w.send, pinned)
+	w.sendWithRetries(request{event: event{Kind: kindRelease, Snapshot: pinnedSnapshot.ID}, method: http.MethodDelete,
+		path: "/api/v1/snapshots/" + pinnedSnapshot.ID})
+	pickRandom(w.listReads())(w.send, pinnedSnapshot)
 }
 
-func (w *workload) auditSnapshot(send sender, pinned *snapshot) {
-	w.readCoverage(send, pinned)
+func (w *workload) auditSnapshot(send sender, pinnedSnapshot *snapshot) {
+	w.readCoverage(send, pinnedSnapshot)
 	for _, signal := range signals {
-		w.readTotals(send, pinned, signal)
+		w.readTotals(send, pinnedSnapshot, signal)
 	}
-	w.readOverviews(send, pinned)
+	w.readOverviews(send, pinnedSnapshot)
 }
 
 // repeatRandomRead prefers every eighth snapshot, so that a request recurs over the snapshot's whole lease.
@@ -194,7 +200,9 @@ func (w *workload) repeatRandomRead() {
 		return
 	}
 	// Snapshots that expired over 20 s ago are left out.
-	first := slices.IndexFunc(snapshots, func(pinned *snapshot) bool { return time.Since(pinned.ExpiresAt) < 20*time.Second })
+	first := slices.IndexFunc(snapshots, func(pinnedSnapshot *snapshot) bool {
+		return time.Since(pinnedSnapshot.ExpiresAt) < 20*time.Second
+	})
 	index := max(first, 0) + rand.IntN(len(snapshots)-max(first, 0))
 	if rand.IntN(3) > 0 {
 		index -= index % 8
@@ -210,28 +218,28 @@ func (w *workload) auditFinalState() {
 	}
 	w.history.appendEvent(&event{Kind: kindFinal, Start: w.getTime(), End: w.getTime(), Snapshot: final.ID})
 	w.auditSnapshot(w.sendWithRetries, final)
-	sampled := []*snapshot{final}
+	sampledSnapshots := []*snapshot{final}
 	for index := range min(finalSnapshotCount, len(w.snapshots)) {
-		sampled = append(sampled, w.snapshots[index*len(w.snapshots)/finalSnapshotCount])
+		sampledSnapshots = append(sampledSnapshots, w.snapshots[index*len(w.snapshots)/finalSnapshotCount])
 	}
 	var workers sync.WaitGroup
-	for _, pinned := range w.snapshots {
-		workers.Go(func() { w.auditSnapshot(w.sendWithRetries, pinned) })
+	for _, pinnedSnapshot := range w.snapshots {
+		workers.Go(func() { w.auditSnapshot(w.sendWithRetries, pinnedSnapshot) })
 	}
 	workers.Wait()
 	for _, url := range w.urls {
-		for _, pinned := range sampled {
+		for _, pinnedSnapshot := range sampledSnapshots {
 			workers.Go(func() {
 				isReachable := true
-				send := func(sent request) *event {
-					sent.URL = url
-					recorded := w.send(sent)
-					isReachable = recorded.Status != 0
-					return recorded
+				send := func(sentRequest request) *event {
+					sentRequest.URL = url
+					historyEvent := w.send(sentRequest)
+					isReachable = historyEvent.Status != 0
+					return historyEvent
 				}
 				for _, read := range w.listReads() {
 					if isReachable {
-						read(send, pinned)
+						read(send, pinnedSnapshot)
 					}
 				}
 			})

@@ -64,7 +64,8 @@ func (w *workload) generateBatch(target *stream) batch {
 	target.lastBatch = batch{
 		Stream: target.name, Service: target.service, Index: previous.Index + 1,
 		RecordCount: recordCount, LastSerial: previous.LastSerial + recordCount,
-		Watermark:  max((now-int64(target.lag))/millisecond*millisecond, previous.Watermark+(recordCount+1)*millisecond),
+		Watermark: max((now-int64(target.lag))/millisecond*millisecond,
+			previous.Watermark+(recordCount+1)*millisecond),
 		IsDeclared: target.form != formPayloadHash,
 	}
 	w.history.appendEvent(&event{Kind: kindBatch, Start: now, End: now, Batch: target.lastBatch})
@@ -72,28 +73,29 @@ func (w *workload) generateBatch(target *stream) batch {
 }
 
 // buildWrite compresses at random, because a batch's identity is that of its decompressed payload.
-func (s *stream) buildWrite(kind string, described batch) request {
+func (s *stream) buildWrite(kind string, describedBatch batch) request {
 	header := map[string]string{"X-Source-Id": s.source}
 	if !s.usesJSON {
 		header["Content-Type"] = protobufContentType
 	}
-	if described.IsDeclared {
-		header["X-Watermark"] = formatTime(described.Watermark)
+	if describedBatch.IsDeclared {
+		header["X-Watermark"] = formatTime(describedBatch.Watermark)
 	}
 	switch s.form {
 	case formSequence:
-		header["X-Source-Session"], header["X-Batch-Sequence"] = "a1", strconv.FormatInt(described.Index, 10)
+		header["X-Source-Session"], header["X-Batch-Sequence"] = "a1", strconv.FormatInt(describedBatch.Index, 10)
 	case formOpaqueID:
-		header["X-Batch-Id"] = getTraceID(described).String()
+		header["X-Batch-Id"] = getTraceID(describedBatch).String()
 	}
 	if rand.IntN(3) == 0 {
 		header["Content-Encoding"] = pickRandom([]string{"gzip", "zstd"})
 	}
 	return request{
-		event:  event{Kind: kind, Batch: batch{Stream: s.name, Index: described.Index}},
-		method: http.MethodPost, path: "/v1/" + s.signal, header: header, body: s.encodePayload(described),
-		parse: func(recorded *event, header http.Header, body []byte) error {
-			recorded.BatchStatus, recorded.Sequence = header.Get("X-Batch-Status"), parseInteger(header.Get("X-Batch-Sequence"))
+		event:  event{Kind: kind, Batch: batch{Stream: s.name, Index: describedBatch.Index}},
+		method: http.MethodPost, path: "/v1/" + s.signal, header: header, body: s.encodePayload(describedBatch),
+		parse: func(historyEvent *event, header http.Header, body []byte) error {
+			historyEvent.BatchStatus, historyEvent.Sequence = header.Get("X-Batch-Status"),
+				parseInteger(header.Get("X-Batch-Sequence"))
 			commitToken := header.Get("X-Commit-Token")
 			if commitToken == "" {
 				return errors.New("the acknowledgement lacks X-Commit-Token")
@@ -104,7 +106,7 @@ func (s *stream) buildWrite(kind string, described batch) request {
 			if kind == kindWrite {
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
-				s.acknowledged = append(s.acknowledged, acknowledgement{described, commitToken})
+				s.acknowledged = append(s.acknowledged, acknowledgement{describedBatch, commitToken})
 			}
 			return nil
 		},
@@ -122,8 +124,8 @@ func (w *workload) runWriter(target *stream) {
 			pending = append(pending, w.generateBatch(target))
 		}
 		var attempts sync.WaitGroup
-		for _, described := range pending {
-			attempts.Go(func() { w.sendWithRetries(target.buildWrite(kindWrite, described)) })
+		for _, describedBatch := range pending {
+			attempts.Go(func() { w.sendWithRetries(target.buildWrite(kindWrite, describedBatch)) })
 		}
 		attempts.Wait()
 		if rand.IntN(8) == 0 {
@@ -131,23 +133,23 @@ func (w *workload) runWriter(target *stream) {
 		}
 		time.Sleep(w.batchInterval/2 + rand.N(w.batchInterval))
 	}
-	if acknowledged := target.listAcknowledged(); len(acknowledged) > 0 {
-		w.sendWithRetries(target.buildWrite(kindWrite, acknowledged[0].batch))
+	if acknowledgements := target.listAcknowledged(); len(acknowledgements) > 0 {
+		w.sendWithRetries(target.buildWrite(kindWrite, acknowledgements[0].batch))
 		w.sendWithRetries(target.buildWrite(kindWrite, target.lastBatch))
 	}
 }
 
 // resendOldBatch repeats an acknowledged batch of any age, exactly or with one more record.
 func (w *workload) resendOldBatch(target *stream) {
-	acknowledged := target.listAcknowledged()
-	if len(acknowledged) == 0 {
+	acknowledgements := target.listAcknowledged()
+	if len(acknowledgements) == 0 {
 		return
 	}
-	described, kind := pickRandom(acknowledged).batch, kindWrite
-	age := time.Duration(w.getTime()-described.Watermark) - target.lag
+	describedBatch, kind := pickRandom(acknowledgements).batch, kindWrite
+	age := time.Duration(w.getTime()-describedBatch.Watermark) - target.lag
 	if rand.IntN(3) == 0 && (target.form == formSequence || target.form == formOpaqueID && age < maximumConflictAge) {
-		described.RecordCount++
+		describedBatch.RecordCount++
 		kind = kindConflict
 	}
-	w.send(target.buildWrite(kind, described))
+	w.send(target.buildWrite(kind, describedBatch))
 }
