@@ -67,7 +67,9 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, options workload.Options) *cluster {
-	c := &cluster{t: t, random: rand.New(rand.NewPCG(options.Seed, 0)), network: rpctest.NewNetwork(), nodeNumber: nodeCount}
+	c := &cluster{
+		t: t, random: rand.New(rand.NewPCG(options.Seed, 0)), network: rpctest.NewNetwork(), nodeNumber: nodeCount,
+	}
 	t.Cleanup(c.network.Close)
 	var err error
 	c.directory, err = os.MkdirTemp("", "epochstore-fault-")
@@ -81,11 +83,12 @@ func startCluster(t *testing.T, options workload.Options) *cluster {
 	})
 	configFile := filepath.Join(c.directory, "config.yaml")
 	c.require(os.WriteFile(configFile, []byte(configuration), 0o600))
-	started, err := devcluster.Start(t.Context(), devcluster.Options{
-		Directory: c.directory, Executable: executable, NodeCount: nodeCount, ShardCount: shardCount, ConfigFile: configFile,
+	startedCluster, err := devcluster.Start(t.Context(), devcluster.Options{
+		Directory: c.directory, Executable: executable, NodeCount: nodeCount, ShardCount: shardCount,
+		ConfigFile:  configFile,
 		Environment: []string{"GOMAXPROCS=4"},
-		BeforeStart: func(defined *devcluster.Cluster) error {
-			for _, process := range defined.Nodes {
+		BeforeStart: func(definedCluster *devcluster.Cluster) error {
+			for _, process := range definedCluster.Nodes {
 				c.nodes = append(c.nodes, c.prepareNode(process))
 			}
 			for _, member := range c.nodes {
@@ -95,12 +98,12 @@ func startCluster(t *testing.T, options workload.Options) *cluster {
 		},
 	})
 	c.require(err)
-	c.objectStore, c.template = started.ObjectStore, started.Nodes[0]
+	c.objectStore, c.template = startedCluster.ObjectStore, startedCluster.Nodes[0]
 	t.Cleanup(func() {
 		for _, member := range c.nodes {
 			member.Kill()
 		}
-		started.Stop()
+		startedCluster.Stop()
 	})
 	c.waitUntilHealthy()
 	c.startLoad(options)
@@ -134,9 +137,14 @@ func (c *cluster) startLoad(options workload.Options) {
 func (c *cluster) startFleet(scale float64) {
 	fleet := &devcluster.Process{
 		Name: "loadgen", LogFile: filepath.Join(c.directory, "loadgen.log"),
-		Argv: []string{executable, "loadgen", "--url", strings.Join(c.listURLs(), ","), "--tenant", "fleet", "--scale", fmt.Sprint(scale)},
+		Argv: []string{
+			executable, "loadgen", "--url", strings.Join(c.listURLs(), ","),
+			"--tenant", "fleet", "--scale", fmt.Sprint(scale),
+		},
 	}
-	fleet.OnExit = func(_ *devcluster.Process, err error) { c.t.Errorf("loadgen exited: %v\n%s", err, fleet.ReadLogTail()) }
+	fleet.OnExit = func(_ *devcluster.Process, err error) {
+		c.t.Errorf("loadgen exited: %v\n%s", err, fleet.ReadLogTail())
+	}
 	c.require(fleet.Start())
 	c.t.Cleanup(fleet.Kill)
 }
@@ -207,8 +215,8 @@ func (c *cluster) setJoinAddresses(member *node) {
 
 // getUnusedAddress returns the next process's counterpart of an address of c.template.
 func (c *cluster) getUnusedAddress(address string) string {
-	parsed := netip.MustParseAddrPort(strings.TrimPrefix(address, "http://"))
-	return netip.AddrPortFrom(parsed.Addr(), parsed.Port()+uint16(portsPerNode*c.nodeNumber)).String()
+	addressPort := netip.MustParseAddrPort(strings.TrimPrefix(address, "http://"))
+	return netip.AddrPortFrom(addressPort.Addr(), addressPort.Port()+uint16(portsPerNode*c.nodeNumber)).String()
 }
 
 // addNode starts a node with a new name and the roles of model.
@@ -221,7 +229,8 @@ func (c *cluster) addNode(model *node) {
 		Argv: slices.Clone(model.Argv), Environment: model.Environment,
 	}
 	for flag, value := range map[string]string{
-		"--name": name, "--http-address": httpAddress, "--grpc-address": "", "--rpc-address": process.RPCAddress, "--data-dir": process.DataDirectory,
+		"--name": name, "--http-address": httpAddress, "--grpc-address": "", "--rpc-address": process.RPCAddress,
+		"--data-dir": process.DataDirectory,
 	} {
 		setFlag(process, flag, value)
 	}
@@ -241,7 +250,8 @@ func (c *cluster) removeNode(member *node) {
 	c.require(c.workload.SetURLs(c.listURLs()))
 	c.waitUntil(member.Name+" is removed", 1, func(ctx context.Context) error {
 		return c.callNode(c.nodes[0], func(connection *client.Client) error {
-			if err := connection.RemoveNode(ctx, member.Name); !client.HasStatus(err, 404) { // An earlier attempt succeeded.
+			// An earlier attempt succeeded.
+			if err := connection.RemoveNode(ctx, member.Name); !client.HasStatus(err, 404) {
 				return err
 			}
 			return nil
@@ -270,7 +280,8 @@ func (c *cluster) callNode(member *node, call func(*client.Client) error) error 
 
 func (c *cluster) getStatus(ctx context.Context, member *node) (status client.Status, err error) {
 	err = c.callNode(member, func(connection *client.Client) (err error) {
-		if err = connection.CheckReady(ctx); err == nil {
+		err = connection.CheckReady(ctx)
+		if err == nil {
 			status, err = connection.GetStatus(ctx)
 		}
 		return err
@@ -285,7 +296,8 @@ func (c *cluster) waitUntil(description string, successCount int, check func(con
 		ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
 		err := check(ctx)
 		cancel()
-		if count++; err != nil {
+		count++
+		if err != nil {
 			count = 0
 		}
 		if count == successCount {
@@ -306,7 +318,8 @@ func (c *cluster) waitUntilHealthy() {
 			if err != nil {
 				return err
 			}
-			if status.UnderReplicated > 0 || slices.ContainsFunc(status.Nodes, func(other client.NodeStatus) bool { return !other.Up }) ||
+			if status.UnderReplicated > 0 ||
+				slices.ContainsFunc(status.Nodes, func(other client.NodeStatus) bool { return !other.Up }) ||
 				slices.ContainsFunc(status.Shards, func(shard client.ShardStatus) bool { return shard.Leader == "" }) {
 				return errors.New(member.Name + " has status " + string(status.Body))
 			}

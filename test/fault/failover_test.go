@@ -34,7 +34,8 @@ func checkFailoverTime(t *testing.T, signal syscall.Signal) {
 	var deathTimes []time.Duration
 	for _, member := range c.nodes {
 		// The clients avoid the node, so that their own timeout is not measured.
-		c.require(c.workload.SetURLs(slices.DeleteFunc(c.listURLs(), func(url string) bool { return url == member.URL })))
+		c.require(
+			c.workload.SetURLs(slices.DeleteFunc(c.listURLs(), func(url string) bool { return url == member.URL })))
 		time.Sleep(2 * time.Second)
 		c.runFault(fault{signal.String(), func(c *cluster, _ []*node) {
 			member.mayExit.Store(true)

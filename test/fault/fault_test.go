@@ -26,8 +26,9 @@ var (
 	seedCount  = flag.Uint64("seeds", seedsPerCycle, "number of seeds of TestRandomFaults")
 	faultCount = flag.Int("faults", (len(faults)+seedsPerCycle-1)/seedsPerCycle, "number of faults in each seed")
 	onlyFaults = flag.String("only", "", "comma-separated names of the faults to use (default: all)")
-	fleetScale = flag.Float64("scale", 0, "scale of an unchecked `epochstore loadgen` beside the workload (default: none, or 0.01 with -failover)")
-	savedPath  = flag.String("save-executable", "", "path for a copy of the binary that obeys "+faultFileVariable)
+	fleetScale = flag.Float64("scale", 0,
+		"scale of an unchecked `epochstore loadgen` beside the workload (default: none, or 0.01 with -failover)")
+	savedPath = flag.String("save-executable", "", "path for a copy of the binary that obeys "+faultFileVariable)
 
 	executable string
 )
@@ -61,10 +62,10 @@ func createSchedule(seed uint64) (schedule []fault) {
 }
 
 // runFault returns when the cluster has recovered from the fault.
-func (c *cluster) runFault(injected fault, nodes []*node) {
-	start, description := c.recorder.GetElapsed(), injected.name+" "+nodes[0].Name
+func (c *cluster) runFault(injectedFault fault, nodes []*node) {
+	start, description := c.recorder.GetElapsed(), injectedFault.name+" "+nodes[0].Name
 	c.t.Logf("%.1fs: %s", start.Seconds(), description)
-	injected.inject(c, nodes)
+	injectedFault.inject(c, nodes)
 	c.waitUntilHealthy()
 	c.recorder.Record(history.Event{Start: start, Fault: &history.Fault{Description: description}})
 }
@@ -78,10 +79,10 @@ func TestRandomFaults(t *testing.T) {
 				c.startFleet(*fleetScale)
 			}
 			time.Sleep(8 * time.Second) // The first fault finds flushed and merged parts.
-			for _, injected := range createSchedule(seed) {
+			for _, injectedFault := range createSchedule(seed) {
 				nodes := slices.Clone(c.nodes)
 				c.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-				c.runFault(injected, nodes)
+				c.runFault(injectedFault, nodes)
 			}
 			c.checkHistory()
 		})

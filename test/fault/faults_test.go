@@ -119,10 +119,11 @@ func (c *cluster) cutLinks(callers, callees []*node, isSymmetric bool) {
 	}
 }
 
-func (c *cluster) holdSystemFaults(injected systemFaults, nodes []*node) {
-	c.t.Logf("clock_offset=%s sync_errno=%d write_errno=%d node_count=%d", injected.clockOffset, injected.syncError, injected.writeError, len(nodes))
+func (c *cluster) holdSystemFaults(injectedFaults systemFaults, nodes []*node) {
+	c.t.Logf("clock_offset=%s sync_errno=%d write_errno=%d node_count=%d",
+		injectedFaults.clockOffset, injectedFaults.syncError, injectedFaults.writeError, len(nodes))
 	for _, member := range nodes {
-		c.setSystemFaults(member, injected)
+		c.setSystemFaults(member, injectedFaults)
 	}
 	c.holdFault()
 	for _, member := range nodes {
@@ -135,7 +136,8 @@ func injectClusterKillWithLoss(c *cluster, nodes []*node) {
 	c.restart(nodes[0].Kill, nodes[1:]...)
 	c.waitUntil(nodes[0].Name+" is declared lost", 1, func(ctx context.Context) error {
 		return c.callNode(nodes[1], func(connection *client.Client) error {
-			if err := connection.DeclareLost(ctx, nodes[0].Name); !client.HasStatus(err, 404) { // An earlier attempt succeeded.
+			// An earlier attempt succeeded.
+			if err := connection.DeclareLost(ctx, nodes[0].Name); !client.HasStatus(err, 404) {
 				return err
 			}
 			return nil
@@ -176,24 +178,25 @@ func injectWipe(c *cluster, nodes []*node) {
 }
 
 // injectRollback restarts the killed nodes with an old disk for target. Killed peers lose the last second of stamps.
-func injectRollback(c *cluster, target *node, killed []*node) {
+func injectRollback(c *cluster, target *node, killedNodes []*node) {
 	oldCopy := target.DataDirectory + ".copy"
 	c.restart(func() { c.require(os.CopyFS(oldCopy, os.DirFS(target.DataDirectory))) }, target)
 	time.Sleep(selectElement(c, []time.Duration{100 * time.Millisecond, time.Second, 6 * time.Second}))
 	c.restart(func() {
 		c.require(os.RemoveAll(target.DataDirectory))
 		c.require(os.Rename(oldCopy, target.DataDirectory))
-	}, killed...)
+	}, killedNodes...)
 }
 
 // listFiles returns the matching files in a directory of a node, in lexical order.
 func (c *cluster) listFiles(member *node, directory, pattern string) (paths []string) {
-	_ = filepath.WalkDir(filepath.Join(member.DataDirectory, directory), func(path string, entry fs.DirEntry, err error) error {
-		if isMatch, _ := filepath.Match(pattern, filepath.Base(path)); err == nil && isMatch && !entry.IsDir() {
-			paths = append(paths, path)
-		}
-		return nil // A running node may delete a file during the walk.
-	})
+	_ = filepath.WalkDir(filepath.Join(member.DataDirectory, directory),
+		func(path string, entry fs.DirEntry, err error) error {
+			if isMatch, _ := filepath.Match(pattern, filepath.Base(path)); err == nil && isMatch && !entry.IsDir() {
+				paths = append(paths, path)
+			}
+			return nil // A running node may delete a file during the walk.
+		})
 	return paths
 }
 
@@ -220,25 +223,27 @@ func (c *cluster) corruptFile(path string) []byte {
 // does not reference it: a crash leaves uncommitted outputs on disk until their reservation expires.
 func injectPartCorruption(c *cluster, nodes []*node) {
 	const repairIdleTime = 20 * time.Second // Four scrub intervals.
-	target, damaged := nodes[0], map[string][]byte{}
+	target, damagedData := nodes[0], map[string][]byte{}
 	for _, path := range c.listFiles(target, "parts", "*") {
-		damaged[path] = c.corruptFile(path)
+		damagedData[path] = c.corruptFile(path)
 	}
-	c.t.Logf("corrupted file_count=%d", len(damaged))
-	for lastRepair := time.Now(); len(damaged) > 0 && time.Since(lastRepair) < repairIdleTime; time.Sleep(pollInterval) {
-		for path, contents := range damaged {
+	c.t.Logf("corrupted file_count=%d", len(damagedData))
+	for lastRepair := time.Now(); len(damagedData) > 0 &&
+		time.Since(lastRepair) < repairIdleTime; time.Sleep(pollInterval) {
+		for path, contents := range damagedData {
 			if current, err := os.ReadFile(path); err != nil || contents == nil || !bytes.Equal(current, contents) {
-				delete(damaged, path)
+				delete(damagedData, path)
 				lastRepair = time.Now()
 			}
 		}
 	}
-	if len(damaged) > 0 {
-		c.checkFilesAreUnreferenced(target, slices.Sorted(maps.Keys(damaged)))
+	if len(damagedData) > 0 {
+		c.checkFilesAreUnreferenced(target, slices.Sorted(maps.Keys(damagedData)))
 	}
 }
 
-// checkFilesAreUnreferenced restarts a node without the files. It counts each referenced one as damaged before it is ready.
+// checkFilesAreUnreferenced restarts a node without the files. It counts each referenced one as damaged before it is
+// ready.
 func (c *cluster) checkFilesAreUnreferenced(target *node, paths []string) {
 	c.t.Logf("unrepaired file_count=%d", len(paths))
 	c.restart(func() {
@@ -263,7 +268,8 @@ func injectTornLog(c *cluster, nodes []*node) {
 		contents, err := os.ReadFile(path)
 		c.require(err)
 		const sectorBytes = 512
-		sectorCount := (len(bytes.TrimRight(contents, "\x00")) + sectorBytes - 1) / sectorBytes // Without preallocated zeros.
+		// Without preallocated zeros.
+		sectorCount := (len(bytes.TrimRight(contents, "\x00")) + sectorBytes - 1) / sectorBytes
 		if c.random.IntN(2) == 0 {
 			contents = append(contents[:sectorCount*sectorBytes], bytes.Repeat([]byte{0xa5}, 700)...)
 		} else {
@@ -292,19 +298,22 @@ var clockOffsets = []time.Duration{time.Minute, 3 * time.Hour, 500 * 24 * time.H
 
 // injectClockJump affects one node or all.
 func injectClockJump(c *cluster, nodes []*node, direction time.Duration) {
-	c.holdSystemFaults(systemFaults{clockOffset: direction * selectElement(c, clockOffsets)}, selectElement(c, [][]*node{nodes[:1], nodes}))
+	c.holdSystemFaults(systemFaults{clockOffset: direction * selectElement(c, clockOffsets)},
+		selectElement(c, [][]*node{nodes[:1], nodes}))
 }
 
 // injectRestartWithWrongClocks leaves no process that has seen the right time.
 func injectRestartWithWrongClocks(c *cluster, nodes []*node) {
-	injected := systemFaults{clockOffset: selectElement(c, []time.Duration{-1, 1}) * selectElement(c, clockOffsets[1:])}
+	injectedFaults := systemFaults{
+		clockOffset: selectElement(c, []time.Duration{-1, 1}) * selectElement(c, clockOffsets[1:]),
+	}
 	c.restart(func() {
 		for _, member := range nodes {
-			c.setSystemFaults(member, injected)
+			c.setSystemFaults(member, injectedFaults)
 		}
 	}, nodes...)
 	c.holdFault()
-	c.holdSystemFaults(injected, nodes)
+	c.holdSystemFaults(injectedFaults, nodes)
 }
 
 // injectCrashLoop kills nodes in the middle of flushes, merges, moves and their own recovery.
@@ -313,7 +322,9 @@ func injectCrashLoop(c *cluster, nodes []*node) {
 	defer cancel()
 	go func() {
 		for index := 0; ctx.Err() == nil; index++ {
-			_ = c.callNode(nodes[index%len(nodes)], func(connection *client.Client) error { return connection.Compact(ctx) })
+			_ = c.callNode(nodes[index%len(nodes)], func(connection *client.Client) error {
+				return connection.Compact(ctx)
+			})
 			time.Sleep(pollInterval)
 		}
 	}()
@@ -333,9 +344,12 @@ func injectReplacement(c *cluster, nodes []*node) {
 			return fmt.Errorf("no status of %s: %w", target.Name, err)
 		}
 		if !status.Nodes[index].Draining {
-			err = c.callNode(nodes[1], func(connection *client.Client) error { return connection.SetDraining(ctx, target.Name, true) })
+			err = c.callNode(nodes[1], func(connection *client.Client) error {
+				return connection.SetDraining(ctx, target.Name, true)
+			})
 		}
-		if current := status.Nodes[index]; err == nil && (!current.Draining || current.Replicas > 0 || current.PartCopies > 0) {
+		current := status.Nodes[index]
+		if err == nil && (!current.Draining || current.Replicas > 0 || current.PartCopies > 0) {
 			err = fmt.Errorf("it has status %+v", current)
 		}
 		return err

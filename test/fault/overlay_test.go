@@ -70,11 +70,11 @@ func buildExecutable(directory string) (string, error) {
 	}
 	replacements := map[string]string{filepath.Join(sourceRoot, "syscall/faults.go"): addedFile}
 	for name, pairs := range insertions {
-		original, patched := filepath.Join(sourceRoot, name), filepath.Join(directory, filepath.Base(name))
-		if err := writePatchedFile(original, patched, pairs); err != nil {
+		originalPath, patchedPath := filepath.Join(sourceRoot, name), filepath.Join(directory, filepath.Base(name))
+		if err := writePatchedFile(originalPath, patchedPath, pairs); err != nil {
 			return "", err
 		}
-		replacements[original] = patched
+		replacements[originalPath] = patchedPath
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replacements})
 	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "epochstore")
@@ -82,7 +82,8 @@ func buildExecutable(directory string) (string, error) {
 		return "", err
 	}
 	// Without -trimpath, the temporary path of goRoot would be part of the keys of the build cache.
-	build := exec.Command(filepath.Join(goRoot, "bin", "go"), "build", "-trimpath", "-overlay", overlayPath, "-o", executable, "../../cmd/epochstore")
+	build := exec.Command(filepath.Join(goRoot, "bin", "go"), "build", "-trimpath", "-overlay", overlayPath,
+		"-o", executable, "../../cmd/epochstore")
 	build.Env = append(os.Environ(), "GOROOT="+goRoot, "GOTOOLCHAIN=local")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build with overlay=%s: %w\n%s", overlayPath, err, output)

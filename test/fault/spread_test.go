@@ -89,11 +89,12 @@ func (g *gatewaySender) checkPrefix(connection *client.Client) (lastNumber int) 
 func TestSnapshotsHoldAPrefixOfASpreadSender(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, workload.Options{SourceCount: 1})
-	isolated, sender := c.selectShardMajority(), &gatewaySender{cluster: c, startTime: time.Now().Truncate(time.Second)}
-	connected := slices.DeleteFunc(slices.Clone(c.nodes), func(member *node) bool {
-		return slices.Contains(isolated, member)
+	isolatedNodes := c.selectShardMajority()
+	sender := &gatewaySender{cluster: c, startTime: time.Now().Truncate(time.Second)}
+	connectedNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(member *node) bool {
+		return slices.Contains(isolatedNodes, member)
 	})
-	majority, minority := sender.connectNode(connected[0]), sender.connectNode(isolated[0])
+	majority, minority := sender.connectNode(connectedNodes[0]), sender.connectNode(isolatedNodes[0])
 	sendAndCheck := func() {
 		for range 100 {
 			sender.sendBatch(majority, minority)
@@ -102,7 +103,7 @@ func TestSnapshotsHoldAPrefixOfASpreadSender(t *testing.T) {
 	}
 	sendAndCheck()
 	c.runFault(fault{t.Name(), func(c *cluster, _ []*node) {
-		c.cutLinks(isolated, connected, true)
+		c.cutLinks(isolatedNodes, connectedNodes, true)
 		sendAndCheck()
 		c.network.Heal()
 		sendAndCheck()

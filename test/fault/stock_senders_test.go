@@ -28,17 +28,17 @@ func (c *cluster) runStockSenders(ctx context.Context, agent *node, seed uint64)
 			c.t.Error(err)
 		}
 	}()
-	recorded := stocksenders.Run(ctx, c.t.Context(), stocksenders.Options{
+	recordedHistory := stocksenders.Run(ctx, c.t.Context(), stocksenders.Options{
 		ListURLs: c.workload.ListURLs, Tenant: stockTenant, AgentURL: agent.URL, SettleTimeout: recoveryTimeout,
 	})
 	<-agentFaultsEnded
-	if err := recorded.WriteFile(filepath.Join(c.directory, "stock-senders.json")); err != nil {
+	if err := recordedHistory.WriteFile(filepath.Join(c.directory, "stock-senders.json")); err != nil {
 		c.t.Error(err)
 	}
 	if c.t.Context().Err() != nil { // The test has stopped early.
 		return
 	}
-	c.stockReport = stocksenders.Check(recorded)
+	c.stockReport = stocksenders.Check(recordedHistory)
 	if c.t.Log(c.stockReport); len(c.stockReport.Violations) > 0 {
 		c.t.Fail()
 	}
@@ -82,15 +82,17 @@ func injectAgentFaults(ctx context.Context, agent *node, random *rand.Rand) (err
 func TestShardOutageCompletesNoWindowEarly(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, workload.Options{SourceCount: 1})
-	isolated := c.selectShardMajority()
+	isolatedNodes := c.selectShardMajority()
 	c.runFault(fault{t.Name(), func(c *cluster, nodes []*node) {
 		time.Sleep(10 * time.Second) // Every origin has delivered.
-		for _, member := range isolated {
+		for _, member := range isolatedNodes {
 			c.cutLinks([]*node{member}, nodes, true)
 		}
 		time.Sleep(stocksenders.ReorderBound + 20*time.Second)
-		connected := slices.IndexFunc(nodes, func(member *node) bool { return !slices.Contains(isolated, member) })
-		_, err := c.getStatus(t.Context(), nodes[connected])
+		connectedIndex := slices.IndexFunc(nodes, func(member *node) bool {
+			return !slices.Contains(isolatedNodes, member)
+		})
+		_, err := c.getStatus(t.Context(), nodes[connectedIndex])
 		c.require(err)
 		c.network.Heal()
 		time.Sleep(stocksenders.ReorderBound + 20*time.Second)

@@ -55,7 +55,9 @@ type checker struct {
 // that was acknowledged maxStaleness before it was requested. A zero maxStaleness disables that check.
 func Check(events []Event, maxStaleness time.Duration) Report {
 	c := &checker{maxStaleness: maxStaleness, streams: map[Stream][]batch{}, sequences: map[string]map[Stream]uint64{}}
-	events = slices.SortedStableFunc(slices.Values(events), func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+	events = slices.SortedStableFunc(slices.Values(events), func(a, b Event) int {
+		return cmp.Compare(a.Start, b.Start)
+	})
 	var snapshots, reads []Event
 	for _, event := range events {
 		switch {
@@ -83,12 +85,14 @@ func Check(events []Event, maxStaleness time.Duration) Report {
 }
 
 func (c *checker) addViolation(kind Kind, event Event, format string, arguments ...any) {
-	c.report.Violations = append(c.report.Violations, Violation{Kind: kind, Time: event.Start, Message: fmt.Sprintf(format, arguments...)})
+	c.report.Violations = append(c.report.Violations,
+		Violation{Kind: kind, Time: event.Start, Message: fmt.Sprintf(format, arguments...)})
 }
 
 func (c *checker) getPrefix(stream Stream, sequence uint64) Totals {
 	batches := c.streams[stream]
-	if sequence = min(sequence, uint64(len(batches))); sequence == 0 {
+	sequence = min(sequence, uint64(len(batches)))
+	if sequence == 0 {
 		return Totals{}
 	}
 	return batches[sequence-1].prefix
@@ -99,23 +103,29 @@ func (c *checker) checkSend(event Event) {
 	if !send.IsRepeat {
 		prefix := c.getPrefix(send.Stream, send.LastSequence)
 		if prefix.LastSequence+1 != send.LastSequence {
-			c.addViolation(IncompleteHistory, event, "stream=%s sends sequence=%d after %d", send.Stream, send.LastSequence, prefix.LastSequence)
+			c.addViolation(IncompleteHistory, event, "stream=%s sends sequence=%d after %d",
+				send.Stream, send.LastSequence, prefix.LastSequence)
 		}
-		prefix = Totals{RecordCount: prefix.RecordCount + send.RecordCount, Checksum: prefix.Checksum + send.Checksum, LastSequence: send.LastSequence}
+		prefix = Totals{RecordCount: prefix.RecordCount + send.RecordCount, Checksum: prefix.Checksum + send.Checksum,
+			LastSequence: send.LastSequence}
 		c.streams[send.Stream] = append(c.streams[send.Stream], batch{Event: event, prefix: prefix})
 	}
 	switch {
 	case !send.IsAcknowledged:
 	case send.IsRepeat && !send.IsDuplicate:
-		c.addViolation(Duplicate, event, "the repeat of stream=%s sequence=%d was stored again", send.Stream, send.LastSequence)
+		c.addViolation(Duplicate, event, "the repeat of stream=%s sequence=%d was stored again",
+			send.Stream, send.LastSequence)
 	case send.IsRepeat:
 		c.report.RepeatCount++
 	case send.AckedSequence > send.LastSequence:
-		c.addViolation(Duplicate, event, "stream=%s sequence=%d was acknowledged as %d", send.Stream, send.LastSequence, send.AckedSequence)
+		c.addViolation(Duplicate, event, "stream=%s sequence=%d was acknowledged as %d",
+			send.Stream, send.LastSequence, send.AckedSequence)
 	case send.AckedSequence < send.LastSequence:
-		c.addViolation(LostBatch, event, "stream=%s sequence=%d was acknowledged as %d", send.Stream, send.LastSequence, send.AckedSequence)
+		c.addViolation(LostBatch, event, "stream=%s sequence=%d was acknowledged as %d",
+			send.Stream, send.LastSequence, send.AckedSequence)
 	case send.RejectedRecords > 0:
-		c.addViolation(PartialBatch, event, "stream=%s sequence=%d had %d valid records rejected", send.Stream, send.LastSequence, send.RejectedRecords)
+		c.addViolation(PartialBatch, event, "stream=%s sequence=%d had %d valid records rejected",
+			send.Stream, send.LastSequence, send.RejectedRecords)
 	default:
 		c.report.Acknowledgements = append(c.report.Acknowledgements, event.End-event.Start)
 	}
@@ -127,24 +137,26 @@ func (c *checker) checkCoverage(event Event) {
 	for _, position := range snapshot.Coverage {
 		sequences[position.Stream] = position.Sequence
 		batches := c.streams[position.Stream]
-		if position.Sequence == 0 || position.Sequence > uint64(len(batches)) || batches[position.Sequence-1].Start > event.End {
-			c.addViolation(WrongCoverage, event, "snapshot=%s has stream=%s sequence=%d, which was not sent", snapshot.ID, position.Stream, position.Sequence)
+		if position.Sequence == 0 || position.Sequence > uint64(len(batches)) ||
+			batches[position.Sequence-1].Start > event.End {
+			c.addViolation(WrongCoverage, event, "snapshot=%s has stream=%s sequence=%d, which was not sent",
+				snapshot.ID, position.Stream, position.Sequence)
 		} else if expected := batches[position.Sequence-1].Send.WatermarkNanos; position.WatermarkNanos != expected {
 			c.addViolation(WrongCoverage, event, "snapshot=%s has stream=%s sequence=%d watermark=%d, expected %d",
 				snapshot.ID, position.Stream, position.Sequence, position.WatermarkNanos, expected)
 		}
 	}
-	required := slices.Clone(snapshot.Required)
+	requiredPositions := slices.Clone(snapshot.Required)
 	if snapshot.IsFinal {
 		for stream, batches := range c.streams {
 			last := batches[len(batches)-1].Send
 			if !last.IsAcknowledged {
 				batches = batches[:len(batches)-1]
 			}
-			required = append(required, Position{Stream: stream, Sequence: uint64(len(batches))})
+			requiredPositions = append(requiredPositions, Position{Stream: stream, Sequence: uint64(len(batches))})
 		}
 	}
-	for _, position := range required {
+	for _, position := range requiredPositions {
 		if sequences[position.Stream] < position.Sequence {
 			c.addViolation(LostBatch, event, "snapshot=%s has stream=%s through sequence=%d, expected %d",
 				snapshot.ID, position.Stream, sequences[position.Stream], position.Sequence)
@@ -169,7 +181,8 @@ func (c *checker) checkFreshness(event Event) {
 		}
 		c.report.NormalStaleness = append(c.report.NormalStaleness, staleness)
 		if c.maxStaleness > 0 && staleness > c.maxStaleness {
-			c.addViolation(StaleSnapshot, event, "snapshot=%s lacks stream=%s sequence=%d, acknowledged %s earlier", event.Snapshot.ID, stream, sequence+1, staleness)
+			c.addViolation(StaleSnapshot, event, "snapshot=%s lacks stream=%s sequence=%d, acknowledged %s earlier",
+				event.Snapshot.ID, stream, sequence+1, staleness)
 		}
 	}
 }
@@ -186,7 +199,8 @@ func (c *checker) checkSnapshotOrder(snapshots []Event) {
 		}
 		for stream, expected := range visible {
 			if actual := c.sequences[event.Snapshot.ID][stream]; actual < expected {
-				c.addViolation(RegressedSnapshot, event, "snapshot=%s has stream=%s through sequence=%d, after a snapshot with %d",
+				c.addViolation(RegressedSnapshot, event,
+					"snapshot=%s has stream=%s through sequence=%d, after a snapshot with %d",
 					event.Snapshot.ID, stream, actual, expected)
 			}
 		}
@@ -222,8 +236,10 @@ func (c *checker) checkRecords(event Event) {
 		}
 	}
 	if read.RecordCount != nil {
-		if actual, expected := (Totals{RecordCount: *read.RecordCount}), (Totals{RecordCount: expectedCount}); actual != expected {
-			c.addViolation(classifyMismatch(actual, expected, nil), event, "snapshot=%s request=%s on node=%s has record_count=%d, expected %d",
+		actual, expected := (Totals{RecordCount: *read.RecordCount}), (Totals{RecordCount: expectedCount})
+		if actual != expected {
+			c.addViolation(classifyMismatch(actual, expected, nil), event,
+				"snapshot=%s request=%s on node=%s has record_count=%d, expected %d",
 				read.Snapshot, read.Request, read.Node, actual.RecordCount, expectedCount)
 		}
 		return
@@ -233,7 +249,8 @@ func (c *checker) checkRecords(event Event) {
 	for source := range sources {
 		stream := Stream{Source: source, Signal: read.Signal}
 		if actual, expected := read.SourceTotals[source], expectedTotals[source]; actual != expected {
-			c.addViolation(classifyMismatch(actual, expected, c.streams[stream]), event, "snapshot=%s on node=%s has stream=%s with %+v, expected %+v",
+			c.addViolation(classifyMismatch(actual, expected, c.streams[stream]), event,
+				"snapshot=%s on node=%s has stream=%s with %+v, expected %+v",
 				read.Snapshot, read.Node, stream, actual, expected)
 		}
 	}
@@ -262,7 +279,8 @@ func (c *checker) checkCompleteness(snapshots, reads []Event) {
 	}
 	for stream := range c.streams {
 		if !slices.ContainsFunc(reads, func(event Event) bool {
-			return event.Read.Snapshot == snapshots[index].Snapshot.ID && event.Read.Signal == stream.Signal && event.Read.RecordCount == nil
+			return event.Read.Snapshot == snapshots[index].Snapshot.ID && event.Read.Signal == stream.Signal &&
+				event.Read.RecordCount == nil
 		}) {
 			c.addViolation(IncompleteHistory, snapshots[index], "the final snapshot has no read of stream=%s", stream)
 		}

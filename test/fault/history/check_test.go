@@ -30,16 +30,25 @@ func createValidHistory() *validHistory {
 		}
 	}
 	createRead := func(snapshot string, totals Totals) *Read {
-		return &Read{Snapshot: snapshot, Request: "totals", Digest: "a", Signal: "logs", SourceTotals: map[string]Totals{"source": totals}}
+		return &Read{
+			Snapshot: snapshot, Request: "totals", Digest: "a", Signal: "logs",
+			SourceTotals: map[string]Totals{"source": totals},
+		}
 	}
 	h := &validHistory{
-		repeat:        createEvent(4, Event{Send: createSend(1)}),
-		snapshot:      createEvent(5, Event{Snapshot: &Snapshot{ID: "first", Coverage: []Position{{testStream, 2, 2}}}}),
-		read:          createEvent(6, Event{Read: createRead("first", Totals{20, 300, 2})}),
-		reread:        createEvent(7, Event{Read: createRead("first", Totals{20, 300, 2})}),
-		count:         createEvent(8, Event{Read: &Read{Snapshot: "first", Request: "count", Signal: "logs", RecordCount: new(int64(20))}}),
-		finalSnapshot: createEvent(60, Event{Snapshot: &Snapshot{ID: "final", IsFinal: true, Coverage: []Position{{testStream, 3, 3}}}}),
-		finalRead:     createEvent(61, Event{Read: createRead("final", Totals{30, 600, 3})}),
+		repeat: createEvent(4, Event{Send: createSend(1)}),
+		snapshot: createEvent(5, Event{
+			Snapshot: &Snapshot{ID: "first", Coverage: []Position{{testStream, 2, 2}}},
+		}),
+		read:   createEvent(6, Event{Read: createRead("first", Totals{20, 300, 2})}),
+		reread: createEvent(7, Event{Read: createRead("first", Totals{20, 300, 2})}),
+		count: createEvent(8, Event{
+			Read: &Read{Snapshot: "first", Request: "count", Signal: "logs", RecordCount: new(int64(20))},
+		}),
+		finalSnapshot: createEvent(60, Event{
+			Snapshot: &Snapshot{ID: "final", IsFinal: true, Coverage: []Position{{testStream, 3, 3}}},
+		}),
+		finalRead: createEvent(61, Event{Read: createRead("final", Totals{30, 600, 3})}),
 	}
 	h.repeat.Send.IsRepeat, h.repeat.Send.IsDuplicate = true, true
 	for index := range h.sends {
@@ -57,7 +66,8 @@ func TestCheck(t *testing.T) {
 		return func(h *validHistory) { h.read.Read.SourceTotals["source"] = totals }
 	}
 	loseLastBatch := func(h *validHistory) {
-		h.finalSnapshot.Snapshot.Coverage[0], h.finalRead.Read.SourceTotals["source"] = Position{testStream, 2, 2}, Totals{20, 300, 2}
+		h.finalSnapshot.Snapshot.Coverage[0], h.finalRead.Read.SourceTotals["source"] = Position{testStream, 2, 2},
+			Totals{20, 300, 2}
 	}
 	testCases := []struct {
 		name     string
@@ -70,7 +80,8 @@ func TestCheck(t *testing.T) {
 			loseLastBatch(h)
 			h.sends[2].Send.IsAcknowledged = false
 		}, ""},
-		{"commit token is ignored", func(h *validHistory) { h.snapshot.Snapshot.Required = []Position{{testStream, 3, 0}} }, LostBatch},
+		{"commit token is ignored",
+			func(h *validHistory) { h.snapshot.Snapshot.Required = []Position{{testStream, 3, 0}} }, LostBatch},
 		{"sequence is assigned twice", func(h *validHistory) { h.sends[2].Send.AckedSequence = 2 }, LostBatch},
 		{"batch is read twice", setTotals(Totals{30, 400, 2}), Duplicate},
 		{"batch is counted twice", func(h *validHistory) { *h.count.Read.RecordCount = 30 }, Duplicate},
@@ -81,10 +92,16 @@ func TestCheck(t *testing.T) {
 		{"duplicate hides a missing batch", setTotals(Totals{20, 400, 2}), PrefixHole},
 		{"stream is missing", func(h *validHistory) { h.read.Read.SourceTotals = nil }, PrefixHole},
 		{"later batch is visible", setTotals(Totals{30, 600, 3}), BeyondCoverage},
-		{"watermark is ahead", func(h *validHistory) { h.snapshot.Snapshot.Coverage[0].WatermarkNanos = 3 }, WrongCoverage},
-		{"batch was never sent", func(h *validHistory) { h.finalSnapshot.Snapshot.Coverage[0].Sequence = 4 }, WrongCoverage},
+		{"watermark is ahead", func(h *validHistory) { h.snapshot.Snapshot.Coverage[0].WatermarkNanos = 3 },
+			WrongCoverage},
+		{"batch was never sent", func(h *validHistory) { h.finalSnapshot.Snapshot.Coverage[0].Sequence = 4 },
+			WrongCoverage},
 		{"later snapshot has less", func(h *validHistory) {
-			h.extra = []Event{{Start: 9 * time.Second, End: 10 * time.Second, Snapshot: &Snapshot{Coverage: []Position{{testStream, 1, 1}}}}}
+			h.extra = []Event{
+				{Start: 9 * time.Second, End: 10 * time.Second, Snapshot: &Snapshot{
+					Coverage: []Position{{testStream, 1, 1}},
+				}},
+			}
 		}, RegressedSnapshot},
 		{"body differs", func(h *validHistory) { h.reread.Read.Digest = "b" }, ChangedRead},
 		{"old batch is not visible", (*validHistory).delaySnapshot, StaleSnapshot},
@@ -103,7 +120,8 @@ func TestCheck(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for _, event := range slices.Concat(h.sends[:], h.extra, []Event{h.repeat, h.snapshot, h.read, h.reread, h.count, h.finalSnapshot, h.finalRead}) {
+			for _, event := range slices.Concat(h.sends[:], h.extra,
+				[]Event{h.repeat, h.snapshot, h.read, h.reread, h.count, h.finalSnapshot, h.finalRead}) {
 				recorder.Record(event)
 			}
 			if err := recorder.Close(); err != nil {

@@ -49,7 +49,8 @@ func (r Report) String() string {
 	}
 	counts := map[Kind]int{}
 	for _, violation := range r.Violations {
-		if counts[violation.Kind]++; counts[violation.Kind] <= maxPrintedViolationsPerKind {
+		counts[violation.Kind]++
+		if counts[violation.Kind] <= maxPrintedViolationsPerKind {
 			lines = append(lines, violation.String())
 		}
 	}

@@ -40,7 +40,9 @@ func (w *Workload) newReader(index int) *reader {
 
 // retry calls attempt on one node after another until it succeeds, and returns that node's URL. After a permanent
 // refusal or the end of ctx it records a failure and returns "".
-func (r *reader) retry(ctx context.Context, operation string, attempt func(context.Context, *client.Client) error) string {
+func (r *reader) retry(
+	ctx context.Context, operation string, attempt func(context.Context, *client.Client) error,
+) string {
 	start := r.workload.recorder.GetElapsed()
 	for index, timeout := r.random.IntN(1<<20), attemptTimeout; ; index++ {
 		current := r.workload.clients.Load()
@@ -61,13 +63,15 @@ func (r *reader) retry(ctx context.Context, operation string, attempt func(conte
 	}
 }
 
-// createSnapshot records a snapshot that includes the last acknowledged batch of each of writers. It returns "" on failure.
+// createSnapshot records a snapshot that includes the last acknowledged batch of each of writers. It returns "" on
+// failure.
 func (r *reader) createSnapshot(ctx context.Context, writers []*writer, isFinal bool) string {
 	event := history.Event{Snapshot: &history.Snapshot{IsFinal: isFinal}}
 	var commitTokens []string
 	for _, writer := range writers {
 		if batch := writer.acknowledged.Load(); batch != nil {
-			commitTokens, event.Snapshot.Required = append(commitTokens, batch.commitToken), append(event.Snapshot.Required, batch.position)
+			commitTokens, event.Snapshot.Required = append(commitTokens,
+				batch.commitToken), append(event.Snapshot.Required, batch.position)
 		}
 	}
 	if r.retry(ctx, "create snapshot", func(ctx context.Context, node *client.Client) error {
@@ -99,14 +103,17 @@ func (r *reader) releaseSnapshot(ctx context.Context, id string) {
 }
 
 // recordRead records the request that attempt makes, which returns the response body and may complete read.
-func (r *reader) recordRead(ctx context.Context, read *history.Read, attempt func(context.Context, *client.Client) ([]byte, error)) bool {
+func (r *reader) recordRead(
+	ctx context.Context, read *history.Read, attempt func(context.Context, *client.Client) ([]byte, error),
+) bool {
 	start := r.workload.recorder.GetElapsed()
-	read.Node = r.retry(ctx, fmt.Sprintf("read snapshot=%s request=%s", read.Snapshot, read.Request), func(ctx context.Context, node *client.Client) error {
-		body, err := attempt(ctx, node)
-		digest := sha256.Sum256(body)
-		read.Digest = hex.EncodeToString(digest[:8])
-		return err
-	})
+	read.Node = r.retry(ctx, fmt.Sprintf("read snapshot=%s request=%s", read.Snapshot, read.Request),
+		func(ctx context.Context, node *client.Client) error {
+			body, err := attempt(ctx, node)
+			digest := sha256.Sum256(body)
+			read.Digest = hex.EncodeToString(digest[:8])
+			return err
+		})
 	if read.Node != "" {
 		r.workload.recorder.Record(history.Event{Start: start, Read: read})
 	}
@@ -114,23 +121,27 @@ func (r *reader) recordRead(ctx context.Context, read *history.Read, attempt fun
 }
 
 func (r *reader) readCoverage(ctx context.Context, id string) (streams []client.StreamCoverage, isRead bool) {
-	isRead = r.recordRead(ctx, &history.Read{Snapshot: id, Request: "coverage"}, func(ctx context.Context, node *client.Client) ([]byte, error) {
-		all, err := node.ListCoverage(ctx, id, client.CoverageFilter{})
-		if streams = nil; err != nil {
-			return nil, err
-		}
-		for _, stream := range all {
-			if strings.HasPrefix(stream.Source, r.workload.runID) {
-				streams = append(streams, stream)
+	isRead = r.recordRead(ctx, &history.Read{Snapshot: id, Request: "coverage"},
+		func(ctx context.Context, node *client.Client) ([]byte, error) {
+			all, err := node.ListCoverage(ctx, id, client.CoverageFilter{})
+			streams = nil
+			if err != nil {
+				return nil, err
 			}
-		}
-		return json.Marshal(streams)
-	})
+			for _, stream := range all {
+				if strings.HasPrefix(stream.Source, r.workload.runID) {
+					streams = append(streams, stream)
+				}
+			}
+			return json.Marshal(streams)
+		})
 	return streams, isRead
 }
 
 // readQuery records a query of the records of this run. summarize, if not nil, completes the event from the rows.
-func (r *reader) readQuery(ctx context.Context, name string, request client.QueryRequest, summarize func(*history.Read, []aggregateRow)) {
+func (r *reader) readQuery(
+	ctx context.Context, name string, request client.QueryRequest, summarize func(*history.Read, []aggregateRow),
+) {
 	var services []string
 	for index := range serviceCount {
 		services = append(services, r.workload.getServiceName(index))
@@ -145,7 +156,9 @@ func (r *reader) readQuery(ctx context.Context, name string, request client.Quer
 		}
 		var result struct{ Rows []aggregateRow }
 		if err := json.Unmarshal(response.Body, &result); err != nil {
-			return nil, &client.Error{StatusCode: http.StatusOK, Message: fmt.Sprintf("malformed body=%.200q: %v", response.Body, err)}
+			return nil, &client.Error{
+				StatusCode: http.StatusOK, Message: fmt.Sprintf("malformed body=%.200q: %v", response.Body, err),
+			}
 		}
 		read.Signal = string(request.Signal)
 		summarize(read, result.Rows)
@@ -166,7 +179,9 @@ func (r *reader) auditSignal(ctx context.Context, id string, signal client.Signa
 	}
 	r.readQuery(ctx, "totals", client.QueryRequest{
 		Snapshot: id, Signal: signal, GroupBy: []string{"source"}, Limit: maxRowCount,
-		Aggregates: []client.Aggregate{{Op: "count"}, {Op: "sum", Field: checksumField}, {Op: "max", Field: "attr.sequence"}},
+		Aggregates: []client.Aggregate{
+			{Op: "count"}, {Op: "sum", Field: checksumField}, {Op: "max", Field: "attr.sequence"},
+		},
 	}, func(read *history.Read, rows []aggregateRow) {
 		read.SourceTotals = map[string]history.Totals{}
 		for _, row := range rows {
@@ -176,7 +191,8 @@ func (r *reader) auditSignal(ctx context.Context, id string, signal client.Signa
 		}
 	})
 	r.readQuery(ctx, "counts", client.QueryRequest{
-		Snapshot: id, Signal: signal, GroupBy: []string{"service"}, Step: "1m", Limit: maxRowCount, Aggregates: []client.Aggregate{{Op: "count"}},
+		Snapshot: id, Signal: signal, GroupBy: []string{"service"}, Step: "1m", Limit: maxRowCount,
+		Aggregates: []client.Aggregate{{Op: "count"}},
 	}, func(read *history.Read, rows []aggregateRow) {
 		read.RecordCount = new(int64)
 		for _, row := range rows {
@@ -194,10 +210,11 @@ func (r *reader) readInvestigation(ctx context.Context, id string) {
 		Baseline: client.Window{Start: start, End: start.Add(20 * time.Second)},
 		Current:  client.Window{Start: start.Add(20 * time.Second), End: start.Add(time.Minute)},
 	}
-	r.recordRead(ctx, &history.Read{Snapshot: id, Request: "investigation"}, func(ctx context.Context, node *client.Client) ([]byte, error) {
-		result, err := node.Investigate(ctx, request)
-		return bytes.ReplaceAll(result.Body, []byte(result.ID), nil), err
-	})
+	r.recordRead(ctx, &history.Read{Snapshot: id, Request: "investigation"},
+		func(ctx context.Context, node *client.Client) ([]byte, error) {
+			result, err := node.Investigate(ctx, request)
+			return bytes.ReplaceAll(result.Body, []byte(result.ID), nil), err
+		})
 }
 
 func (r *reader) auditSnapshot(ctx context.Context, id string) {

@@ -67,18 +67,22 @@ func New(options Options, recorder *history.Recorder) (*Workload, error) {
 
 // SetURLs changes the nodes of later requests.
 func (w *Workload) SetURLs(urls []string) (err error) {
-	options := client.Options{URLs: urls, APIKey: w.options.APIKey, Tenant: w.options.Tenant, IngestTimeout: attemptTimeout}
-	created := &clients{urls: urls, nodes: make([]*client.Client, len(urls))}
-	if created.cluster, err = client.New(options); err != nil {
+	options := client.Options{
+		URLs: urls, APIKey: w.options.APIKey, Tenant: w.options.Tenant, IngestTimeout: attemptTimeout,
+	}
+	createdClients := &clients{urls: urls, nodes: make([]*client.Client, len(urls))}
+	createdClients.cluster, err = client.New(options)
+	if err != nil {
 		return err
 	}
 	for index, url := range urls {
 		options.URLs, options.RetryTimeout = []string{url}, -1
-		if created.nodes[index], err = client.New(options); err != nil {
+		createdClients.nodes[index], err = client.New(options)
+		if err != nil {
 			return err
 		}
 	}
-	w.clients.Store(created)
+	w.clients.Store(createdClients)
 	return nil
 }
 

@@ -36,7 +36,9 @@ const (
 	identifyByPayload
 )
 
-var identityModes = []identityMode{identifyBySequence, identifyByID, identifyBySequence, identifyByPayload, identifyBySequence}
+var identityModes = []identityMode{
+	identifyBySequence, identifyByID, identifyBySequence, identifyByPayload, identifyBySequence,
+}
 
 type acknowledgedBatch struct {
 	position    history.Position
@@ -59,7 +61,9 @@ func newWriter(workload *Workload, index int) *writer {
 	sourceIndex, random := index/len(signals), workload.newRandom(-1-index)
 	return &writer{
 		workload: workload, index: index, random: random, recordCount: 2 + random.IntN(30),
-		stream:  history.Stream{Source: fmt.Sprintf("%s-host-%d", workload.runID, sourceIndex), Signal: string(signals[index%len(signals)])},
+		stream: history.Stream{
+			Source: fmt.Sprintf("%s-host-%d", workload.runID, sourceIndex), Signal: string(signals[index%len(signals)]),
+		},
 		service: workload.getServiceName(sourceIndex % serviceCount),
 	}
 }
@@ -71,7 +75,8 @@ func (w *Workload) getServiceName(index int) string {
 // sendNextBatch reports whether the batch was acknowledged.
 func (w *writer) sendNextBatch(ctx context.Context) bool {
 	watermark := time.Now()
-	if len(w.watermarks) > 0 && watermark.UnixNano() < w.watermarks[len(w.watermarks)-1].UnixNano()+int64(time.Millisecond) {
+	if len(w.watermarks) > 0 &&
+		watermark.UnixNano() < w.watermarks[len(w.watermarks)-1].UnixNano()+int64(time.Millisecond) {
 		watermark = w.watermarks[len(w.watermarks)-1].Add(time.Millisecond)
 	}
 	w.watermarks = append(w.watermarks, watermark)
@@ -81,7 +86,8 @@ func (w *writer) sendNextBatch(ctx context.Context) bool {
 		w.workload.tasks.Go(func() {
 			start := w.workload.recorder.GetElapsed()
 			if _, err := w.workload.clients.Load().cluster.SendBatch(ctx, batch); err != nil {
-				w.workload.recordFailure(start, fmt.Sprintf("send a concurrent copy of stream=%s sequence=%d", w.stream, sequence), err)
+				w.workload.recordFailure(start,
+					fmt.Sprintf("send a concurrent copy of stream=%s sequence=%d", w.stream, sequence), err)
 			}
 		})
 	}
@@ -94,13 +100,18 @@ func (w *writer) sendBatch(ctx context.Context, sequence uint64, isRepeat bool) 
 	start := w.workload.recorder.GetElapsed()
 	acknowledgement, err := w.workload.clients.Load().cluster.SendBatch(ctx, batch)
 	w.workload.recorder.Record(history.Event{Start: start, Send: &history.Send{
-		Stream: w.stream, Totals: totals, WatermarkNanos: batch.Watermark.UnixNano(), IsRepeat: isRepeat, IsAcknowledged: err == nil,
-		IsDuplicate: acknowledgement.IsDuplicate, AckedSequence: acknowledgement.Sequence, RejectedRecords: acknowledgement.RejectedCount,
+		Stream: w.stream, Totals: totals, WatermarkNanos: batch.Watermark.UnixNano(), IsRepeat: isRepeat,
+		IsAcknowledged: err == nil,
+		IsDuplicate:    acknowledgement.IsDuplicate, AckedSequence: acknowledgement.Sequence,
+		RejectedRecords: acknowledgement.RejectedCount,
 	}})
 	if err != nil {
-		w.workload.recordFailure(start, fmt.Sprintf("send stream=%s sequence=%d is_repeat=%t", w.stream, sequence, isRepeat), err)
+		w.workload.recordFailure(start,
+			fmt.Sprintf("send stream=%s sequence=%d is_repeat=%t", w.stream, sequence, isRepeat), err)
 	} else if !isRepeat {
-		w.acknowledged.Store(&acknowledgedBatch{history.Position{Stream: w.stream, Sequence: sequence}, acknowledgement.CommitToken})
+		w.acknowledged.Store(&acknowledgedBatch{
+			history.Position{Stream: w.stream, Sequence: sequence}, acknowledgement.CommitToken,
+		})
 	}
 	return err == nil
 }
@@ -117,11 +128,13 @@ func (w *writer) createBatch(sequence uint64) (client.Batch, history.Totals) {
 		batch.ID = "batch-" + strconv.FormatUint(sequence, 10)
 	case identifyByPayload:
 	}
-	totals, random := history.Totals{RecordCount: int64(w.recordCount), LastSequence: sequence}, rand.New(rand.NewPCG(uint64(w.index), sequence))
+	totals := history.Totals{RecordCount: int64(w.recordCount), LastSequence: sequence}
+	random := rand.New(rand.NewPCG(uint64(w.index), sequence))
 	records := make([]record, w.recordCount)
 	for index := range records {
 		recordTime := batch.Watermark.Add(time.Duration(index-w.recordCount) * time.Microsecond)
-		records[index] = record{time: pcommon.NewTimestampFromTime(recordTime), sequence: int64(sequence), checksum: random.Int64N(checksumLimit)}
+		records[index] = record{time: pcommon.NewTimestampFromTime(recordTime), sequence: int64(sequence),
+			checksum: random.Int64N(checksumLimit)}
 		totals.Checksum += records[index].checksum
 	}
 	batch.Body = w.encodeRecords(records)
@@ -185,7 +198,8 @@ func (w *writer) encodeRecords(records []record) (body []byte) {
 			point := points.AppendEmpty()
 			point.SetTimestamp(r.time)
 			point.SetIntValue(r.checksum)
-			point.Attributes().PutInt("sequence", r.sequence) // The checksum is the value, so that a batch is one series.
+			// The checksum is the value, so that a batch is one series.
+			point.Attributes().PutInt("sequence", r.sequence)
 		}
 		body, _ = new(pmetric.ProtoMarshaler).MarshalMetrics(metrics)
 	}

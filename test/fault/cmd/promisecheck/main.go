@@ -20,13 +20,17 @@ func main() {
 	var options workload.Options
 	urls := flag.String("urls", "", "comma-separated node URLs")
 	path := flag.String("history", "history.jsonl", "history file")
-	duration := flag.Duration("duration", time.Minute, "time to write for, at most 23h; SIGINT and SIGTERM end it early")
-	maxStaleness := flag.Duration("max-staleness", 0, "freshness limit, for a run without faults (default: only report)")
+	duration := flag.Duration("duration", time.Minute,
+		"time to write for, at most 23h; SIGINT and SIGTERM end it early")
+	maxStaleness := flag.Duration("max-staleness", 0,
+		"freshness limit, for a run without faults (default: only report)")
 	flag.StringVar(&options.Tenant, "tenant", "promisecheck", "tenant, on a cluster without API keys")
 	flag.Uint64Var(&options.Seed, "seed", 1, "seed of the workload")
 	flag.IntVar(&options.SourceCount, "sources", 12, "sources, each with three streams")
-	flag.DurationVar(&options.BatchInterval, "batch-interval", 200*time.Millisecond, "pause between the batches of a stream")
-	flag.DurationVar(&options.DrainTimeout, "drain-timeout", 3*time.Minute, "time for the last requests and the final reads")
+	flag.DurationVar(&options.BatchInterval, "batch-interval", 200*time.Millisecond,
+		"pause between the batches of a stream")
+	flag.DurationVar(&options.DrainTimeout, "drain-timeout", 3*time.Minute,
+		"time for the last requests and the final reads")
 	flag.Parse()
 	options.URLs, options.APIKey = strings.Split(*urls, ","), os.Getenv("EPOCHSTORE_API_KEY")
 
