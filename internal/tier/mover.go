@@ -72,7 +72,8 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	options.WarmAge = cmp.Or(options.WarmAge, 14*24*time.Hour)
 	options.MergeDelay = cmp.Or(options.MergeDelay, min(max(options.HotAge/2, 2*time.Second), time.Minute))
 	options.TargetPartBytes = cmp.Or(options.TargetPartBytes, 128<<20)
-	options.RewriteConcurrency = cmp.Or(options.RewriteConcurrency, getMergeSlotCount(runtime.GOMAXPROCS(0), options.MemoryBytes))
+	options.RewriteConcurrency = cmp.Or(options.RewriteConcurrency,
+		getMergeSlotCount(runtime.GOMAXPROCS(0), options.MemoryBytes))
 	options.RebalanceBytesPerSecond = cmp.Or(options.RebalanceBytesPerSecond, 64<<20)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 8<<20)
 	options.MaxScrubDuration = cmp.Or(options.MaxScrubDuration, defaultMaxScrubDuration)

@@ -66,7 +66,8 @@ func (m *Mover) scrubCopies(ctx context.Context) error {
 	for _, local := range copies {
 		totalBytes += local.entry.SizeBytes
 	}
-	bytesPerSecond := max(float64(m.options.ScrubBytesPerSecond), float64(totalBytes)/m.options.MaxScrubDuration.Seconds())
+	bytesPerSecond := max(float64(m.options.ScrubBytesPerSecond),
+		float64(totalBytes)/m.options.MaxScrubDuration.Seconds())
 	for _, index := range rand.Perm(len(copies)) {
 		duration := time.Duration(float64(copies[index].entry.SizeBytes) / bytesPerSecond * float64(time.Second))
 		deadline := time.Now().Add(duration)
