@@ -102,9 +102,9 @@ func (a *attempt) runWait(wait func()) {
 // before the call, which a deposed leader that has not noticed its successor would lack.
 func (r *replica) confirmLeadership(ctx context.Context) error {
 	barrier := entry{header: &Header{}} // No term is zero.
-	proposed, err := r.log.propose(barrier.appendTrailer(barrier.appendBody(nil)), nil, 0)
+	pendingProposal, err := r.log.propose(barrier.appendTrailer(barrier.appendBody(nil)), nil, 0)
 	if err == nil {
-		_, err = proposed.Wait(ctx)
+		_, err = pendingProposal.Wait(ctx)
 	}
 	return err
 }
@@ -112,7 +112,8 @@ func (r *replica) confirmLeadership(ctx context.Context) error {
 func (r *replica) newNotLeaderError() error {
 	status, message := r.log.Status(), fmt.Sprintf("this node does not lead shard=%d", r.shard)
 	if status.IsDiskStalled {
-		message = fmt.Sprintf("the replica of shard=%d at address=%s cannot write to its disk, which is full or failing",
+		message = fmt.Sprintf(
+			"the replica of shard=%d at address=%s cannot write to its disk, which is full or failing",
 			r.shard, r.manager.options.Transport.Self().Address)
 	}
 	return &model.Error{Code: model.CodeNotLeader, Message: message, Leader: status.Leader}
@@ -145,7 +146,8 @@ func (a *attempt) decideLocked() decision {
 	tenant, limit := a.header.Stream.Tenant, a.manager.options.MaxStreamsPerTenant
 	if outcome == (decision{}) && stream == nil && a.leader.streamCounts[tenant] >= limit {
 		outcome.err = model.Errorf(model.CodeRateLimited,
-			"tenant=%q has reached max_streams=%d in shard=%d; reuse the source IDs and sessions of its senders", tenant, limit, a.shard)
+			"tenant=%q has reached max_streams=%d in shard=%d; reuse the source IDs and sessions of its senders",
+			tenant, limit, a.shard)
 	}
 	return outcome
 }
@@ -156,7 +158,8 @@ func (a *attempt) decideBySequenceLocked() decision {
 		if a.findContentLocked() != 0 {
 			return decision{duplicateSequence: header.Sequence}
 		}
-		return decision{err: model.Errorf(model.CodeConflict, "sequence=%d of source=%q session=%q signal=%s was used for a different payload",
+		return decision{err: model.Errorf(model.CodeConflict,
+			"sequence=%d of source=%q session=%q signal=%s was used for a different payload",
 			header.Sequence, header.Stream.Source, header.Stream.Session, header.Stream.Signal)}
 	}
 	expectedSequence := header.BaseSequence + 1
@@ -175,7 +178,8 @@ func (a *attempt) decideByKeyLocked() decision {
 	logEntry := &a.batch.entry
 	hasContentKey, hasID := logEntry.contentKey != recordKey{}, logEntry.idKey != recordKey{}
 	for _, other := range a.leader.listInFlight(a.batch) {
-		if (hasContentKey && other.entry.contentKey == logEntry.contentKey) || (hasID && other.entry.idKey == logEntry.idKey) {
+		if (hasContentKey && other.entry.contentKey == logEntry.contentKey) ||
+			(hasID && other.entry.idKey == logEntry.idKey) {
 			return decision{mustWait: true}
 		}
 	}
@@ -190,7 +194,8 @@ func (a *attempt) decideByKeyLocked() decision {
 		if sequence := a.findContentLocked(); sequence != 0 {
 			return decision{duplicateSequence: sequence}
 		}
-		return decision{err: model.Errorf(model.CodeConflict, "batch_id=%q of source=%q signal=%s was used for a different payload",
+		return decision{err: model.Errorf(model.CodeConflict,
+			"batch_id=%q of source=%q signal=%s was used for a different payload",
 			a.batch.batchID, a.header.Stream.Source, a.header.Stream.Signal)}
 	case a.batch.records.NewestSentTime <= untimed:
 		return decision{duplicateSequence: a.findContentLocked()}
@@ -214,7 +219,7 @@ func (a *attempt) findContentLocked() uint64 {
 
 // findLocked returns the sequence number of key, or zero. If that takes the index files, it adds an unanswered query.
 func (a *attempt) findLocked(key recordKey, times model.TimeRange) uint64 {
-	if sequence, found := a.leader.sequences[key]; found || a.base.Index == 0 {
+	if sequence, exists := a.leader.sequences[key]; exists || a.base.Index == 0 {
 		return sequence
 	}
 	query := indexQuery{key, times}
@@ -230,7 +235,8 @@ func (a *attempt) readAnswers(ctx context.Context) (err error) {
 		a.answers = map[indexQuery]uint64{}
 	}
 	for _, query := range a.unanswered {
-		if a.answers[query], err = a.manager.batchIndex.findSequence(ctx, a.shard, a.answersIndex, query); err != nil {
+		a.answers[query], err = a.manager.batchIndex.findSequence(ctx, a.shard, a.answersIndex, query)
+		if err != nil {
 			return err
 		}
 	}
@@ -240,7 +246,7 @@ func (a *attempt) readAnswers(ctx context.Context) (err error) {
 // waitLocked waits until the in-flight batches of the source change, and for a gap at most until gapTimeout has passed
 // since the first such wait.
 func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
-	var changed <-chan struct{}
+	var changeSignal <-chan struct{}
 	var timeout <-chan time.Time
 	if isGap {
 		if a.gapTimer == nil {
@@ -251,11 +257,11 @@ func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 	leader := a.leader
 	leader.updatePending(a.batch, func(pending *pendingBatches) {
 		pending.waiterCount++
-		changed = getNotification(&pending.changed)
+		changeSignal = getNotification(&pending.changed)
 	})
 	a.runWait(func() {
 		select {
-		case <-changed:
+		case <-changeSignal:
 		case <-timeout:
 			a.isGapFinal, err = true, a.confirmLeadership(ctx)
 		case <-ctx.Done():
@@ -270,21 +276,23 @@ func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 // retry must find the batch in flight until it applies or the term ends.
 func (a *attempt) commitLocked() (Receipt, error) {
 	leader := a.leader
-	a.batch.entry.term, a.batch.entry.checkedIndex, a.header.LateCount = leader.term, a.table.Index, a.countLateRecordsLocked()
+	a.batch.entry.term, a.batch.entry.checkedIndex, a.header.LateCount = leader.term, a.table.Index,
+		a.countLateRecordsLocked()
 	proposedAt := time.Now()
 	var delay time.Duration
 	stream := a.table.Streams[a.header.Stream]
-	if !a.batch.IsUrgent && stream != nil && a.header.ReceiveTime-stream.ReceiveTime >= int64(minGroupedStreamInterval) {
+	if !a.batch.IsUrgent && stream != nil &&
+		a.header.ReceiveTime-stream.ReceiveTime >= int64(minGroupedStreamInterval) {
 		delay = a.manager.groupCommit.computeDelay(proposedAt)
 	}
 	*a.encoded = a.batch.entry.appendTrailer(*a.encoded)
-	proposed, err := a.log.propose(*a.encoded, a.batch, delay)
+	pendingProposal, err := a.log.propose(*a.encoded, a.batch, delay)
 	if err != nil {
 		return Receipt{}, err
 	}
 	leader.addInFlight(a.batch)
 	var result any
-	a.runUnlocked(func() { result, err = proposed.Wait(context.Background()) })
+	a.runUnlocked(func() { result, err = pendingProposal.Wait(context.Background()) })
 	if err != nil {
 		leader.removeInFlight(a.batch)
 		return Receipt{}, err
@@ -302,20 +310,20 @@ func (a *attempt) commitLocked() (Receipt, error) {
 
 // countLateRecordsLocked counts the records before the watermark that the stream has once its in-flight batches apply.
 func (a *attempt) countLateRecordsLocked() (lateCount uint64) {
-	var projected Stream
+	var projectedStream Stream
 	if stream := a.table.Streams[a.header.Stream]; stream != nil {
-		projected.Watermark, projected.IsDeclared = stream.Watermark, stream.IsDeclared
+		projectedStream.Watermark, projectedStream.IsDeclared = stream.Watermark, stream.IsDeclared
 	}
 	for _, other := range a.leader.listInFlight(a.batch) {
 		if other.entry.header.Stream == a.header.Stream {
-			projected.advanceWatermark(other.entry.header)
+			projectedStream.advanceWatermark(other.entry.header)
 		}
 	}
-	if a.header.getOldestRecordTime() >= projected.Watermark {
+	if a.header.getOldestRecordTime() >= projectedStream.Watermark {
 		return 0
 	}
 	for _, recordTime := range a.batch.records.Records.Times {
-		if recordTime < projected.Watermark {
+		if recordTime < projectedStream.Watermark {
 			lateCount++
 		}
 	}

@@ -69,12 +69,12 @@ type Batch struct {
 	entry     entry
 }
 
-// DecodeBatch decodes decompressed, which is the content of payload.Body, and derives the header and the
+// DecodeBatch decodes decompressedData, which is the content of payload.Body, and derives the header and the
 // deduplication keys. It sets the tenant, source and signal of payload.Options from metadata.
-func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Batch, error) {
+func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (*Batch, error) {
 	stream := metadata.Stream
 	payload.Options.Tenant, payload.Options.Source, payload.Options.Signal = stream.Tenant, stream.Source, stream.Signal
-	records, err := otlp.Decode(decompressed, payload.Options)
+	records, err := otlp.Decode(decompressedData, payload.Options)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressed []byte) (*Bat
 		batchID:   metadata.BatchID,
 		entry:     entry{header: header, payload: payload},
 	}
-	batch.deriveKeys(xxh3.Hash128(decompressed), metadata)
+	batch.deriveKeys(xxh3.Hash128(decompressedData), metadata)
 	return batch, nil
 }
 

@@ -72,14 +72,17 @@ func (b *batchIndex) buildFiles(ctx context.Context, records []indexRecord) ([]t
 
 // findSequence returns the highest sequence number of the query's key among the entries up to at least
 // flushedIndex, or zero.
-func (b *batchIndex) findSequence(ctx context.Context, shard model.ShardID, flushedIndex uint64, query indexQuery) (uint64, error) {
+func (b *batchIndex) findSequence(
+	ctx context.Context, shard model.ShardID, flushedIndex uint64, query indexQuery,
+) (uint64, error) {
 	// A replica that was restored from a Raft snapshot can be ahead of this node's copy of the catalog.
 	if getFlushedIndex(b.catalog, shard) < flushedIndex {
 		if err := b.catalog.Sync(ctx); err != nil {
 			return 0, err
 		}
-		if known := getFlushedIndex(b.catalog, shard); known < flushedIndex {
-			return 0, model.Errorf(model.CodeUnavailable, "the catalog has flushed_index=%d for shard=%d, expected %d", known, shard, flushedIndex)
+		if catalogFlushedIndex := getFlushedIndex(b.catalog, shard); catalogFlushedIndex < flushedIndex {
+			return 0, model.Errorf(model.CodeUnavailable, "the catalog has flushed_index=%d for shard=%d, expected %d",
+				catalogFlushedIndex, shard, flushedIndex)
 		}
 	}
 	var sequence uint64
@@ -103,7 +106,7 @@ func (b *batchIndex) readFile(ctx context.Context, entry *catalog.Part) (indexFi
 		return file, getCachedSize(file), err
 	})
 	if err != nil {
-		// No failure of the index is the sender's fault, so every one must be retryable.
+		// No failure of the index is the sender's fault, so each gets the retryable CodeUnavailable.
 		return nil, model.Errorf(model.CodeUnavailable, "read batch index part=%d: %v", entry.ID, err)
 	}
 	return file, nil
@@ -120,7 +123,9 @@ func (b *batchIndex) writeFile(ctx context.Context, file timedIndexFile) (catalo
 	if err != nil {
 		return catalog.Part{}, fmt.Errorf("write batch index: %w", err)
 	}
-	entry := catalog.Part{Times: file.times, SizeBytes: int64(len(file.data)), Checksum: xxh3.Hash(file.data), Locations: locations}
+	entry := catalog.Part{
+		Times: file.times, SizeBytes: int64(len(file.data)), Checksum: xxh3.Hash(file.data), Locations: locations,
+	}
 	b.files.Put(entry.Checksum, file.data, getCachedSize(file.data))
 	return entry, nil
 }
@@ -149,7 +154,8 @@ func (b *batchIndex) mergeGroup(ctx context.Context, inputs []*catalog.Part) err
 		if err != nil {
 			return err
 		}
-		files, ids, times, level = append(files, file), append(ids, input.ID), times.Union(input.Times), max(level, input.Level)
+		files, ids, times, level = append(files, file), append(ids,
+			input.ID), times.Union(input.Times), max(level, input.Level)
 		log.After, log.Through = min(log.After, input.Log.After), max(log.Through, input.Log.Through)
 	}
 	output, err := b.writeFile(ctx, timedIndexFile{data: mergeIndexFiles(files), times: times})
@@ -181,7 +187,9 @@ func planIndexMerges(files []*catalog.Part, leaseTime time.Duration) [][]*catalo
 	}
 	var merges [][]*catalog.Part
 	for _, partition := range partitions {
-		isIdle := !slices.ContainsFunc(partition, func(file *catalog.Part) bool { return leaseTime-file.CreatedAt < partitionIdleTime })
+		isIdle := !slices.ContainsFunc(partition, func(file *catalog.Part) bool {
+			return leaseTime-file.CreatedAt < partitionIdleTime
+		})
 		if isIdle {
 			if inputs := selectSmallestFiles(partition); len(inputs) > 1 {
 				merges = append(merges, inputs)
@@ -206,7 +214,8 @@ func selectSmallestFiles(files []*catalog.Part) []*catalog.Part {
 	slices.SortStableFunc(files, func(a, b *catalog.Part) int { return cmp.Compare(a.SizeBytes, b.SizeBytes) })
 	var sizeBytes int64
 	for index, file := range files {
-		if sizeBytes += file.SizeBytes; sizeBytes > maxMergedIndexBytes {
+		sizeBytes += file.SizeBytes
+		if sizeBytes > maxMergedIndexBytes {
 			return files[:index]
 		}
 	}

@@ -70,14 +70,20 @@ type fakeNode struct {
 }
 
 func newFakeCluster(reporter failureReporter, transport *rpc.Transport) *fakeCluster {
-	c := &fakeCluster{reporter: reporter, transport: transport, catalog: catalog.NewState(), files: map[model.CopyID][]byte{}}
-	c.applyCommand(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testStartTime}})
+	c := &fakeCluster{
+		reporter: reporter, transport: transport, catalog: catalog.NewState(), files: map[model.CopyID][]byte{},
+	}
+	c.applyCommand(catalog.Command{
+		Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testStartTime},
+	})
 	for id := model.NodeID(1); id <= 3; id++ {
 		c.applyCommand(catalog.Command{RegisterNode: &catalog.Node{
 			Peer: model.Peer{ID: id, Address: id.String()}, Name: id.String(), MaxVersion: model.MaxClusterVersion,
 		}})
 	}
-	c.applyCommand(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {1, 2, 3}}}})
+	c.applyCommand(catalog.Command{
+		Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {1, 2, 3}}},
+	})
 	for range 3 {
 		node := &fakeNode{fakeCluster: c, state: catalog.NewState()}
 		node.followCatalog()
@@ -98,11 +104,12 @@ func (c *fakeCluster) elect(node *fakeNode, survivorCount int) {
 	if c.leader != nil {
 		c.leader.replica.OnLeadershipChange(false, c.term)
 	}
-	proposed := c.proposed
+	proposedEntries := c.proposed
 	c.leader, c.proposed = node, nil
 	c.term++
-	for index, proposal := range proposed {
-		proposal.isLocal, proposal.isDone, proposal.err = false, true, model.Errorf(model.CodeNotLeader, "leadership lost")
+	for index, proposal := range proposedEntries {
+		proposal.isLocal, proposal.isDone, proposal.err = false, true, model.Errorf(model.CodeNotLeader,
+			"leadership lost")
 		if index < survivorCount {
 			c.commit(proposal)
 		}
@@ -119,7 +126,8 @@ func (c *fakeCluster) commit(proposal *fakeEntry) {
 		local = proposal.batch
 	}
 	c.leader.appliedIndex++
-	proposal.result, proposal.isDone = c.leader.replica.Apply(c.leader.appliedIndex, proposal.term, proposal.data, local), true
+	proposal.result, proposal.isDone = c.leader.replica.Apply(c.leader.appliedIndex, proposal.term,
+		proposal.data, local), true
 	if receipt, isStored := proposal.result.(Receipt); isStored && c.onCommit != nil {
 		c.onCommit(proposal, receipt)
 	}
@@ -158,8 +166,8 @@ func (n *fakeNode) restore(source *fakeNode) {
 
 func (n *fakeNode) catchUp(index uint64) {
 	for ; n.appliedIndex < index; n.appliedIndex++ {
-		committed := n.log[n.appliedIndex]
-		n.replica.Apply(n.appliedIndex+1, committed.term, committed.data, nil)
+		committedEntry := n.log[n.appliedIndex]
+		n.replica.Apply(n.appliedIndex+1, committedEntry.term, committedEntry.data, nil)
 	}
 }
 
@@ -177,9 +185,11 @@ func (n *fakeNode) releaseFlushed() {
 
 func (n *fakeNode) propose(data []byte, local any, _ time.Duration) (proposal, error) {
 	batch, _ := local.(*Batch)
-	proposed := &fakeEntry{cluster: n.fakeCluster, term: n.term, data: slices.Clone(data), batch: batch, isLocal: true}
-	n.proposed = append(n.proposed, proposed)
-	return proposed, nil
+	proposedEntry := &fakeEntry{
+		cluster: n.fakeCluster, term: n.term, data: slices.Clone(data), batch: batch, isLocal: true,
+	}
+	n.proposed = append(n.proposed, proposedEntry)
+	return proposedEntry, nil
 }
 
 func (n *fakeNode) ReadEntries(after, through uint64, visit func(uint64, []byte) error) error {
@@ -234,7 +244,9 @@ func (n *fakeNode) Put(_ context.Context, data []byte, _ model.Tier) ([]catalog.
 	if n.isStoreDown {
 		return nil, model.Errorf(model.CodeUnavailable, "injected store failure")
 	}
-	locations := n.applyCommand(catalog.Command{Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Node: 1}, {Node: 2}}}}).Locations
+	locations := n.applyCommand(catalog.Command{
+		Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Node: 1}, {Node: 2}}},
+	}).Locations
 	n.files[locations[0].Copy] = data
 	return locations, nil
 }
@@ -278,7 +290,8 @@ func (c *fakeCluster) decodeBatch(source testBatch) *Batch {
 	if err != nil {
 		c.reporter.Fatalf("MarshalLogs: %v", err)
 	}
-	batch, err := DecodeBatch(&source.Metadata, Payload{Body: payload, Options: otlp.Options{ReceiveTime: source.receiveTime}}, payload)
+	batch, err := DecodeBatch(&source.Metadata,
+		Payload{Body: payload, Options: otlp.Options{ReceiveTime: source.receiveTime}}, payload)
 	if err != nil {
 		c.reporter.Fatalf("DecodeBatch: %v", err)
 	}

@@ -21,7 +21,7 @@ type Command struct {
 }
 
 // updateStreams applies the part of a command that concerns streams, and returns those that it spilled.
-func (t *Table) updateStreams(header *Header) (spilled []*Stream) {
+func (t *Table) updateStreams(header *Header) (spilledStreams []*Stream) {
 	command := header.Command
 	if command.RetiredSource != "" {
 		for key, stream := range t.Streams {
@@ -96,11 +96,11 @@ func (r *replica) proposeCommand(command *Command) (proposal, error) {
 
 // commitCommand returns the log index of command.
 func (r *replica) commitCommand(ctx context.Context, command *Command) (uint64, error) {
-	proposed, err := r.proposeCommand(command)
+	pendingProposal, err := r.proposeCommand(command)
 	if err != nil {
 		return 0, err
 	}
-	result, err := proposed.Wait(ctx)
+	result, err := pendingProposal.Wait(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -10,7 +10,9 @@ import (
 )
 
 func TestRemoteWriteMetadataHasNoOrigin(t *testing.T) {
-	body, err := (&prompb.WriteRequest{Metadata: []prompb.MetricMetadata{{MetricFamilyName: "up", Help: "Up."}}}).Marshal()
+	body, err := (&prompb.WriteRequest{
+		Metadata: []prompb.MetricMetadata{{MetricFamilyName: "up", Help: "Up."}},
+	}).Marshal()
 	if err != nil {
 		t.Fatal(err)
 	}

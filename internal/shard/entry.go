@@ -53,22 +53,23 @@ var (
 )
 
 // Decompress calls visit with the decompressed body, which is valid only during the call.
-func (p *Payload) Decompress(decompressor otlp.Decompressor, visit func(decompressed []byte) error) error {
+func (p *Payload) Decompress(decompressor otlp.Decompressor, visit func(decompressedData []byte) error) error {
 	buffer := decompressionBuffers.Get().(*[]byte)
 	defer decompressionBuffers.Put(buffer)
-	decompressed, err := decompressor.Decompress(*buffer, p.Encoding, p.Body)
+	decompressedData, err := decompressor.Decompress(*buffer, p.Encoding, p.Body)
 	if err != nil {
 		return err
 	}
-	if p.Encoding != otlp.EncodingIdentity && len(decompressed) > 0 && cap(decompressed) <= maxPooledBufferBytes {
-		*buffer = decompressed
+	if p.Encoding != otlp.EncodingIdentity && len(decompressedData) > 0 &&
+		cap(decompressedData) <= maxPooledBufferBytes {
+		*buffer = decompressedData
 	}
-	return visit(decompressed)
+	return visit(decompressedData)
 }
 
 func (p *Payload) decode() (batch *otlp.Batch, err error) {
-	err = p.Decompress(otlp.Decompressor{LimitBytes: otlp.MaxPayloadBytes}, func(decompressed []byte) error {
-		batch, err = otlp.Decode(decompressed, p.Options)
+	err = p.Decompress(otlp.Decompressor{LimitBytes: otlp.MaxPayloadBytes}, func(decompressedData []byte) error {
+		batch, err = otlp.Decode(decompressedData, p.Options)
 		return err
 	})
 	return batch, err
@@ -76,55 +77,56 @@ func (p *Payload) decode() (batch *otlp.Batch, err error) {
 
 // appendBody appends the first part of the encoding, with capacity for appendTrailer. The body comes first so that
 // it is copied before the leader takes the lock under which it completes the header.
-func (e *entry) appendBody(encoded []byte) []byte {
+func (e *entry) appendBody(data []byte) []byte {
 	const usualTrailerBytes = 256
-	encoded = slices.Grow(encoded, len(e.payload.Body)+len(e.header.Origins)+usualTrailerBytes)
-	return wire.AppendBytes(append(encoded, entryFormatVersion), e.payload.Body)
+	data = slices.Grow(data, len(e.payload.Body)+len(e.header.Origins)+usualTrailerBytes)
+	return wire.AppendBytes(append(data, entryFormatVersion), e.payload.Body)
 }
 
-func (e *entry) appendTrailer(encoded []byte) []byte {
-	encoded = appendHeader(binary.AppendUvarint(binary.AppendUvarint(encoded, e.term), e.checkedIndex), e.header)
-	encoded = append(append(encoded, e.contentKey[:]...), e.idKey[:]...)
+func (e *entry) appendTrailer(data []byte) []byte {
+	data = appendHeader(binary.AppendUvarint(binary.AppendUvarint(data, e.term), e.checkedIndex), e.header)
+	data = append(append(data, e.contentKey[:]...), e.idKey[:]...)
 	options := &e.payload.Options
 	for _, value := range [...]int64{
 		int64(e.payload.Encoding), int64(options.Format), int64(options.Version), options.MinTime, options.MaxTime,
 		int64(options.Limits.MaxAttributeCount), int64(options.Limits.MaxNestingDepth),
 	} {
-		encoded = binary.AppendVarint(encoded, value)
+		data = binary.AppendVarint(data, value)
 	}
 	for _, row := range options.RefusedRows {
-		encoded = binary.AppendUvarint(encoded, uint64(row))
+		data = binary.AppendUvarint(data, uint64(row))
 	}
-	return encoded
+	return data
 }
 
-// decodeEntry returns an entry whose body aliases encoded.
-func decodeEntry(encoded []byte) (entry, error) {
-	reader := wire.NewReader(encoded)
+// decodeEntry returns an entry whose body aliases data.
+func decodeEntry(data []byte) (entry, error) {
+	reader := wire.NewReader(data)
 	version := reader.ReadUvarint()
 	if version < 1 || version > entryFormatVersion {
 		return entry{}, model.Errorf(model.CodeCorrupt,
 			"log entry has format version=%d, expected 1 to %d", version, entryFormatVersion)
 	}
-	decoded := entry{payload: Payload{Body: reader.ReadBytes()}}
-	decoded.term, decoded.checkedIndex = reader.ReadUvarint(), reader.ReadUvarint()
+	decodedEntry := entry{payload: Payload{Body: reader.ReadBytes()}}
+	decodedEntry.term, decodedEntry.checkedIndex = reader.ReadUvarint(), reader.ReadUvarint()
 	if version == entryFormatVersion {
-		decoded.header = readHeader(&reader)
+		decodedEntry.header = readHeader(&reader)
 	} else {
-		decoded.header = readHeaderWithoutOrigins(&reader)
+		decodedEntry.header = readHeaderWithoutOrigins(&reader)
 	}
-	copy(decoded.contentKey[:], reader.ReadFixed(recordKeyBytes))
-	copy(decoded.idKey[:], reader.ReadFixed(recordKeyBytes))
-	decoded.payload.Encoding = otlp.Encoding(reader.ReadVarint())
-	stream := &decoded.header.Stream
-	decoded.payload.Options = otlp.Options{
-		Tenant: stream.Tenant, Source: stream.Source, Signal: stream.Signal, ReceiveTime: decoded.header.ReceiveTime,
-		Format: otlp.Format(reader.ReadVarint()), Version: int(reader.ReadVarint()),
+	copy(decodedEntry.contentKey[:], reader.ReadFixed(recordKeyBytes))
+	copy(decodedEntry.idKey[:], reader.ReadFixed(recordKeyBytes))
+	decodedEntry.payload.Encoding = otlp.Encoding(reader.ReadVarint())
+	stream := &decodedEntry.header.Stream
+	decodedEntry.payload.Options = otlp.Options{
+		Tenant: stream.Tenant, Source: stream.Source, Signal: stream.Signal,
+		ReceiveTime: decodedEntry.header.ReceiveTime,
+		Format:      otlp.Format(reader.ReadVarint()), Version: int(reader.ReadVarint()),
 		MinTime: reader.ReadVarint(), MaxTime: reader.ReadVarint(),
 		Limits: otlp.Limits{MaxAttributeCount: int(reader.ReadVarint()), MaxNestingDepth: int(reader.ReadVarint())},
 	}
-	for options := &decoded.payload.Options; len(reader.Remaining()) > 0; {
+	for options := &decodedEntry.payload.Options; len(reader.Remaining()) > 0; {
 		options.RefusedRows = append(options.RefusedRows, uint32(reader.ReadUvarint()))
 	}
-	return decoded, reader.Err()
+	return decodedEntry, reader.Err()
 }

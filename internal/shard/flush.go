@@ -37,7 +37,9 @@ func (r *replica) flush(ctx context.Context) error {
 	defer r.manager.flushSlots.Release(1)
 
 	startedAt := time.Now()
-	logRange := model.LogRange{Shard: r.shard, After: getFlushedIndex(r.manager.options.Catalog, r.shard), Through: r.memtable.seal()}
+	logRange := model.LogRange{
+		Shard: r.shard, After: getFlushedIndex(r.manager.options.Catalog, r.shard), Through: r.memtable.seal(),
+	}
 	history, records, err := r.getFlushInput(ctx, logRange)
 	if err != nil || len(history.Headers) == 0 {
 		return err
@@ -61,7 +63,8 @@ func (r *replica) flush(ctx context.Context) error {
 			return err
 		})
 	})
-	if err = group.Wait(); err == nil {
+	err = group.Wait()
+	if err == nil {
 		err = r.manager.options.Catalog.CommitFlush(ctx, command)
 	}
 	if err != nil {
@@ -70,7 +73,8 @@ func (r *replica) flush(ctx context.Context) error {
 			locations = slices.Concat(locations, file.Locations)
 		}
 		r.manager.options.Store.Abandon(ctx, locations)
-		return fmt.Errorf("flush shard=%d after index=%d through index=%d: %w", r.shard, logRange.After, logRange.Through, err)
+		return fmt.Errorf("flush shard=%d after index=%d through index=%d: %w",
+			r.shard, logRange.After, logRange.Through, err)
 	}
 	r.manager.metrics.flushSeconds.Observe(time.Since(startedAt).Seconds())
 	r.manager.metrics.flushedBytes.Add(float64(command.Part.SizeBytes))
@@ -88,8 +92,11 @@ func (r *replica) getFlushInput(ctx context.Context, logRange model.LogRange) (H
 	if logRange.After < base.Index {
 		return History{}, nil, newMovedError(logRange.After, base.Index)
 	}
-	history := History{Base: base.Advance(headers, logRange.After), Headers: selectHeaders(headers, logRange.After, logRange.Through)}
-	return history, records[countRecordsThrough(records, logRange.After):countRecordsThrough(records, logRange.Through)], nil
+	history := History{
+		Base: base.Advance(headers, logRange.After), Headers: selectHeaders(headers, logRange.After, logRange.Through),
+	}
+	return history,
+		records[countRecordsThrough(records, logRange.After):countRecordsThrough(records, logRange.Through)], nil
 }
 
 func (r *replica) writePart(ctx context.Context, ranges []Rows, history History) (catalog.Part, error) {
@@ -99,8 +106,8 @@ func (r *replica) writePart(ctx context.Context, ranges []Rows, history History)
 		blocks[index] = rows.Block.Slice(rows.FirstRow, rows.EndRow)
 		sizeBytes += blocks[index].SizeBytes()
 	}
-	var written catalog.Part
-	// The rows exist once more in sorted order, and then compressed.
+	var writtenPart catalog.Part
+	// The sorted copy of the rows takes sizeBytes, and the compressed part up to half of that.
 	err := admission.UseMemory(ctx, int64(sizeBytes)*3/2, func(ctx context.Context) error {
 		var file part.File
 		err := admission.Run(ctx, func(ctx context.Context) (err error) {
@@ -111,14 +118,15 @@ func (r *replica) writePart(ctx context.Context, ranges []Rows, history History)
 			return err
 		})
 		if err == nil {
-			written, err = r.manager.options.Store.PutPart(ctx, file, model.Hot)
+			writtenPart, err = r.manager.options.Store.PutPart(ctx, file, model.Hot)
 		}
-		if err == nil && written.GetTier() != model.Cold { // An HTTP client can read a request body after the response.
+		// An HTTP client can read a request body after the response.
+		if err == nil && writtenPart.GetTier() != model.Cold {
 			file.Release()
 		}
 		return err
 	})
-	return written, err
+	return writtenPart, err
 }
 
 // FlushAll returns once every batch that the cluster acknowledged before the call is in a committed part.
@@ -127,7 +135,8 @@ func (m *Manager) FlushAll(ctx context.Context) error {
 	err := admission.ForEach(ctx, len(shards), len(shards), func(ctx context.Context, index int) error {
 		id := shards[index].ID
 		return m.CallLeader(ctx, id, func(leader model.Peer) error {
-			_, err := rpc.Invoke[model.ShardID, struct{}](ctx, m.options.Transport, leader, rpc.Control, flushMethod, id)
+			_, err := rpc.Invoke[model.ShardID, struct{}](ctx, m.options.Transport, leader,
+				rpc.Control, flushMethod, id)
 			return AllowRetry(err)
 		})
 	})

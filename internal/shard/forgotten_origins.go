@@ -26,7 +26,7 @@ func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick pro
 		if newestTimes[key] == nil {
 			newestTimes[key] = map[string]int64{}
 		}
-		if previous, found := newestTimes[key][service]; found || len(newestTimes[key]) < maxForgottenServices {
+		if previous, exists := newestTimes[key][service]; exists || len(newestTimes[key]) < maxForgottenServices {
 			newestTimes[key][service] = max(previous, newestTime)
 		}
 	}
@@ -35,7 +35,8 @@ func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick pro
 			for origin := range run.Origins() {
 				isRenewed := string(origin.Instance) == progress.ForgottenInstance &&
 					currentTime-origin.NewestTime < int64(maxForgottenAge)
-				if (isRenewed || (!origin.IsClosed && !origin.IsStale)) && selectsOrigin(spills, stream.Tenant, &origin) {
+				if (isRenewed || (!origin.IsClosed && !origin.IsStale)) &&
+					selectsOrigin(spills, stream.Tenant, &origin) {
 					addService(stream, string(origin.Service), origin.NewestTime)
 				}
 			}

@@ -37,11 +37,11 @@ func (g *groupCommit) computeDelay(now time.Time) time.Duration {
 	delay := now.Truncate(groupCommitInterval).Add(groupCommitInterval).Sub(now)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if elapsed := now.Sub(g.periodStart); elapsed >= arrivalPeriod {
+	if elapsedTime := now.Sub(g.periodStart); elapsedTime >= arrivalPeriod {
 		if g.isActive && 4*g.lateArrivalCount < g.arrivalCount {
 			g.pausedUntil = now.Add(closedLoopPause)
 		}
-		g.isActive = g.arrivalCount >= minArrivalCount && elapsed < 2*arrivalPeriod && now.After(g.pausedUntil)
+		g.isActive = g.arrivalCount >= minArrivalCount && elapsedTime < 2*arrivalPeriod && now.After(g.pausedUntil)
 		g.periodStart, g.arrivalCount, g.lateArrivalCount = now, 0, 0
 	}
 	g.arrivalCount++

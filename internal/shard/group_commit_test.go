@@ -49,8 +49,8 @@ func TestGroupCommitKeepsTheThroughputOfAClosedLoop(t *testing.T) {
 			}
 			now = now.Add(delay + commitLatency)
 		}
-		if elapsed, limit := now.Sub(start), roundCount*commitLatency*103/100; elapsed > limit {
-			t.Errorf("sender_count=%d took elapsed=%s, expected at most %s", senderCount, elapsed, limit)
+		if elapsedTime, limit := now.Sub(start), roundCount*commitLatency*103/100; elapsedTime > limit {
+			t.Errorf("sender_count=%d took elapsed=%s, expected at most %s", senderCount, elapsedTime, limit)
 		}
 	}
 }

@@ -62,23 +62,23 @@ func (h History) Encode() []byte {
 	return append([]byte{historyFormatVersion}, s2.Encode(nil, body)...)
 }
 
-// DecodeHistory is the inverse of History.Encode. The container of encoded supplies the checksum.
-func DecodeHistory(encoded []byte) (History, error) {
-	if len(encoded) == 0 || encoded[0] < 1 || encoded[0] > historyFormatVersion {
+// DecodeHistory is the inverse of History.Encode. The container of data supplies the checksum.
+func DecodeHistory(data []byte) (History, error) {
+	if len(data) == 0 || data[0] < 1 || data[0] > historyFormatVersion {
 		return History{}, model.Errorf(model.CodeCorrupt,
 			"stream history does not have a format version from 1 to %d", historyFormatVersion)
 	}
-	body, err := s2.Decode(nil, encoded[1:])
+	body, err := s2.Decode(nil, data[1:])
 	if err != nil {
 		return History{}, model.Errorf(model.CodeCorrupt, "decompress stream history: %v", err)
 	}
 	var history History
 	reader := wire.NewReader(body)
 	if reader.ReadUvarint() != 0 {
-		history.Base = readTable(&reader, encoded[0])
+		history.Base = readTable(&reader, data[0])
 	}
 	read := readHeader
-	if encoded[0] < historyFormatVersion {
+	if data[0] < historyFormatVersion {
 		read = readHeaderWithoutOrigins
 	}
 	var index uint64

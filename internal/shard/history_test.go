@@ -14,11 +14,11 @@ import (
 
 func decodeHex(t *testing.T, text string) []byte {
 	t.Helper()
-	decoded, err := hex.DecodeString(strings.Join(strings.Fields(text), ""))
+	decodedData, err := hex.DecodeString(strings.Join(strings.Fields(text), ""))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return decoded
+	return decodedData
 }
 
 func formatOrigins(origins *RunList) (words []string) {

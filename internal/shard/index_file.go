@@ -18,7 +18,8 @@ const (
 	// MaxSequence is the highest sequence number that the batch index can store.
 	MaxSequence = 1<<48 - 1
 
-	// untimed is the index time of the records that no retry can locate by time. Their files have Times.Start == untimed.
+	// untimed is the index time of the records that no retry can locate by time. Their files have Times.Start ==
+	// untimed.
 	untimed = 0
 	// A flush splits its records at the widest gaps above minFileGap, so that a backfill does not widen the time
 	// range of the file that live batches consult.
@@ -53,7 +54,8 @@ type timedIndexFile struct {
 
 func parseIndexFile(data []byte) (indexFile, error) {
 	if !bytes.HasPrefix(data, []byte(indexFileMagic)) || (len(data)-len(indexFileMagic))%recordBytes != 0 {
-		return nil, model.Errorf(model.CodeCorrupt, "file of size_bytes=%d is not a batch index of format %q", len(data), indexFileMagic)
+		return nil, model.Errorf(model.CodeCorrupt, "file of size_bytes=%d is not a batch index of format %q",
+			len(data), indexFileMagic)
 	}
 	return data, nil
 }
@@ -66,7 +68,9 @@ func (f indexFile) getRecord(index int) []byte {
 
 // findSequence returns the highest sequence number of key, or zero.
 func (f indexFile) findSequence(key recordKey) uint64 {
-	end := sort.Search(f.countRecords(), func(index int) bool { return bytes.Compare(f.getRecord(index)[:recordKeyBytes], key[:]) > 0 })
+	end := sort.Search(f.countRecords(), func(index int) bool {
+		return bytes.Compare(f.getRecord(index)[:recordKeyBytes], key[:]) > 0
+	})
 	if end == 0 || !bytes.HasPrefix(f.getRecord(end-1), key[:]) {
 		return 0
 	}
@@ -130,13 +134,13 @@ func buildIndexFiles(records []indexRecord) []timedIndexFile {
 
 func buildIndexFile(records []indexRecord) timedIndexFile {
 	var times model.TimeRange
-	encoded := make([][recordBytes]byte, len(records))
+	encodedBytes := make([][recordBytes]byte, len(records))
 	for index, record := range records {
-		binary.BigEndian.PutUint64(encoded[index][recordBytes-8:], record.sequence)
-		copy(encoded[index][:], record.key[:])
+		binary.BigEndian.PutUint64(encodedBytes[index][recordBytes-8:], record.sequence)
+		copy(encodedBytes[index][:], record.key[:])
 		times = times.Union(getInstant(record.time)).Union(getInstant(max(record.time, record.newestRowTime)))
 	}
-	return timedIndexFile{data: encodeIndexFile(encoded), times: times}
+	return timedIndexFile{data: encodeIndexFile(encodedBytes), times: times}
 }
 
 // getInstant returns the range that contains only timeNanos, or only its predecessor for the greatest timestamp.

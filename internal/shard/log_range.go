@@ -25,8 +25,8 @@ func (m *memtable) listSeparateEntries(after, through uint64) (indexes []uint64,
 	for _, s := range m.segments {
 		first, end := s.countQueued(after), s.countQueued(through)
 		if s.after <= after && through <= s.through && first > end-first && s.queued[end-first].records == nil {
-			for _, queued := range s.queued[first:end] {
-				indexes = append(indexes, queued.index)
+			for _, queuedEntry := range s.queued[first:end] {
+				indexes = append(indexes, queuedEntry.index)
 			}
 			return indexes, true
 		}

@@ -78,7 +78,8 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 		r.releaseIfDue(now, flushedIndex, isUnderPressure)
 		backlog.TotalBytes += r.measureHistory()
 		usage, isNeeded := r.memtable.measure(flushedIndex, backlog.BytesByTenant), r.isFlushNeeded(now, flushedIndex)
-		if r.schedule.buildIndex = 0; isNeeded {
+		r.schedule.buildIndex = 0
+		if isNeeded {
 			r.schedule.buildIndex = usage.lastQueued
 		}
 		switch unflushedBytes := usage.unflushedBytes; {
@@ -86,12 +87,13 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 		case unflushedBytes >= m.options.FlushBytes || !now.Before(r.schedule.flushAt):
 			due = append(due, r)
 		default:
-			if idleBytes += unflushedBytes; unflushedBytes > largestBytes {
+			idleBytes += unflushedBytes
+			if unflushedBytes > largestBytes {
 				largest, largestBytes = r, unflushedBytes
 			}
 		}
 	}
-	// The rows that no flush has taken may fill a third of the limit. The rest is for those that are being flushed.
+	// idleBytes may be a third of backlog.LimitBytes. The rest is for the rows that are being flushed.
 	if idleBytes > backlog.LimitBytes/3 {
 		due = append(due, largest)
 	}
@@ -151,7 +153,8 @@ func (r *replica) releaseIfDue(now time.Time, flushedIndex uint64, isUnderPressu
 		schedule.releaseIndex, schedule.releaseAt = flushedIndex, now.Add(releaseDelay)
 		schedule.flushAt = time.Time{}
 	}
-	if baseIndex < schedule.releaseIndex && schedule.releaseIndex <= appliedIndex && (isUnderPressure || !now.Before(schedule.releaseAt)) {
+	if baseIndex < schedule.releaseIndex && schedule.releaseIndex <= appliedIndex &&
+		(isUnderPressure || !now.Before(schedule.releaseAt)) {
 		r.release(schedule.releaseIndex)
 	}
 }

@@ -52,11 +52,12 @@ type Options struct {
 	Catalog   Catalog
 	Store     FileStore
 
-	FlushInterval       time.Duration // Mean age of the oldest batch at a flush. Default 30 s.
-	FlushBytes          int64         // Memtable size at which a shard flushes. Default 64 MiB.
-	MemtableBytes       int64         // Limit on the column data of all memtables. Default 512 MiB, at most maxMemtableBytes.
-	IndexCacheBytes     int64         // Limit on cached batch index files. Default 64 MiB.
-	MaxStreamsPerTenant int           // In the table of one shard. Default 200,000.
+	FlushInterval time.Duration // Mean age of the oldest batch at a flush. Default 30 s.
+	FlushBytes    int64         // Memtable size at which a shard flushes. Default 64 MiB.
+	// Limit on the column data of all memtables. Default 512 MiB, at most maxMemtableBytes.
+	MemtableBytes       int64
+	IndexCacheBytes     int64 // Limit on cached batch index files. Default 64 MiB.
+	MaxStreamsPerTenant int   // In the table of one shard. Default 200,000.
 	Logger              *slog.Logger
 	Registerer          prometheus.Registerer
 }
@@ -80,8 +81,8 @@ type Manager struct {
 	avoidedUntil time.Time
 }
 
-// maxMemtableBytes keeps the unflushed values of one column, whose offsets have 32 bits, below 4 GiB while flushes fail.
-// The remainder is for batches that were admitted before the backlog reached the limit.
+// maxMemtableBytes keeps the unflushed values of one column, whose offsets have 32 bits, below 4 GiB while flushes
+// fail. The remainder is for batches that were admitted before the backlog reached the limit.
 const maxMemtableBytes = 3 << 30
 
 // NewManager registers the RPC handlers. Nothing is flushed until Run.
@@ -92,9 +93,12 @@ func NewManager(options Options) *Manager {
 	options.MaxStreamsPerTenant = cmp.Or(options.MaxStreamsPerTenant, 200_000)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	m := &Manager{
-		options: options, gapTimeout: gapTimeout, flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
-		batchIndex: batchIndex{options.Catalog, options.Store, cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20))},
-		replicas:   map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
+		options: options, gapTimeout: gapTimeout,
+		flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		batchIndex: batchIndex{
+			options.Catalog, options.Store, cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20)),
+		},
+		replicas: map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
 	}
 	m.backlog.Store(&Backlog{LimitBytes: options.MemtableBytes})
 	m.metrics = newMetrics(m)
@@ -157,7 +161,9 @@ func (m *Manager) ReportShards() []catalog.ShardReport {
 	for _, r := range m.listReplicas() {
 		r.mutex.Lock()
 		if r.leader != nil {
-			reports = append(reports, catalog.ShardReport{Shard: r.shard, AppliedIndex: r.table.Index, OldestUnflushed: r.oldestRecordTime})
+			reports = append(reports, catalog.ShardReport{
+				Shard: r.shard, AppliedIndex: r.table.Index, OldestUnflushed: r.oldestRecordTime,
+			})
 		}
 		r.mutex.Unlock()
 	}
@@ -202,7 +208,9 @@ func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func()
 // ReadLog returns the rows of tenant and signal in logRange from the local replica, after waiting for it to apply
 // the range. The error is CodeMoved if the range was flushed and released, and CodeUnavailable if the node has no
 // replica that is caught up.
-func (m *Manager) ReadLog(ctx context.Context, logRange model.LogRange, tenant string, signal model.Signal) ([]Rows, error) {
+func (m *Manager) ReadLog(
+	ctx context.Context, logRange model.LogRange, tenant string, signal model.Signal,
+) ([]Rows, error) {
 	r, err := m.getAppliedReplica(ctx, logRange.Shard, logRange.Through)
 	if err != nil {
 		return nil, err

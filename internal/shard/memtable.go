@@ -70,7 +70,8 @@ type queuedEntry struct {
 
 func newSegment(after uint64) *segment {
 	return &segment{
-		after: after, through: after, builders: map[builderKey]*indexedBuilder{}, builtBytes: map[builderKey]int64{}, building: semaphore.NewWeighted(1),
+		after: after, through: after, builders: map[builderKey]*indexedBuilder{}, builtBytes: map[builderKey]int64{},
+		building: semaphore.NewWeighted(1),
 	}
 }
 
@@ -87,12 +88,13 @@ func (m *memtable) reset(after uint64) {
 }
 
 // add records the next entry. The memtable releases its records.
-func (m *memtable) add(applied queuedEntry, hasRows bool) {
+func (m *memtable) add(appliedEntry queuedEntry, hasRows bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	open := m.segments[len(m.segments)-1]
-	if open.through = applied.index; hasRows {
-		open.queued = append(open.queued, applied)
+	open.through = appliedEntry.index
+	if hasRows {
+		open.queued = append(open.queued, appliedEntry)
 	}
 }
 
@@ -115,7 +117,8 @@ func (m *memtable) sealLocked() uint64 {
 func (m *memtable) release(through uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if open := m.segments[len(m.segments)-1]; open.after < through && (len(open.builders) > 0 || open.through == through) {
+	open := m.segments[len(m.segments)-1]
+	if open.after < through && (len(open.builders) > 0 || open.through == through) {
 		m.sealLocked() // Its rows go with the next release at the latest.
 	}
 	for len(m.segments) > 1 && m.segments[0].through <= through {
@@ -128,9 +131,9 @@ func (m *memtable) release(through uint64) {
 }
 
 // recycleBuildersLocked offers the builders of a released segment for reuse, unless they have readers.
-func (m *memtable) recycleBuildersLocked(released *segment) {
-	for key, builder := range released.builders {
-		if released.userCount == 0 && !builder.isRetained {
+func (m *memtable) recycleBuildersLocked(releasedSegment *segment) {
+	for key, builder := range releasedSegment.builders {
+		if releasedSegment.userCount == 0 && !builder.isRetained {
 			m.spares.addBuilder(key, builder.Builder)
 		}
 	}
@@ -208,7 +211,8 @@ func (m *memtable) listRows(
 }
 
 func newMovedError(index, releasedIndex uint64) error {
-	return model.Errorf(model.CodeMoved, "the log after index=%d is requested, but it is flushed through index=%d", index, releasedIndex)
+	return model.Errorf(model.CodeMoved, "the log after index=%d is requested, but it is flushed through index=%d",
+		index, releasedIndex)
 }
 
 func (m *memtable) listBuilders(s *segment, key *builderKey) []*indexedBuilder {
@@ -237,17 +241,18 @@ func (m *memtable) build(ctx context.Context, after, through uint64) error {
 }
 
 func (m *memtable) buildSegment(ctx context.Context, s *segment, through uint64) error {
-	if _, found := m.peekQueued(s, through); !found {
+	if _, exists := m.peekQueued(s, through); !exists {
 		return nil
 	}
 	if err := s.building.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.building.Release(1)
-	for next, found := m.peekQueued(s, through); found; next, found = m.peekQueued(s, through) {
+	for next, exists := m.peekQueued(s, through); exists; next, exists = m.peekQueued(s, through) {
 		if next.records == nil {
 			var err error
-			if next.records, err = m.decodeLogEntry(ctx, next.index); err != nil {
+			next.records, err = m.decodeLogEntry(ctx, next.index)
+			if err != nil {
 				return err
 			}
 		}
@@ -266,7 +271,7 @@ func (m *memtable) buildSegment(ctx context.Context, s *segment, through uint64)
 	return nil
 }
 
-func (m *memtable) peekQueued(s *segment, through uint64) (next queuedEntry, found bool) {
+func (m *memtable) peekQueued(s *segment, through uint64) (next queuedEntry, exists bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(s.queued) == 0 || s.queued[0].index > through {
@@ -284,7 +289,8 @@ func (m *memtable) decodeLogEntry(ctx context.Context, index uint64) (records *o
 		if err != nil {
 			return fmt.Errorf("read log entry index=%d: %w", index, err)
 		}
-		if records, err = logEntry.payload.decode(); err != nil {
+		records, err = logEntry.payload.decode()
+		if err != nil {
 			return model.Errorf(model.CodeCorrupt, "decode log entry index=%d: %v", index, err)
 		}
 		return nil
@@ -328,10 +334,10 @@ func (m *memtable) measure(flushedIndex uint64, bytesByTenant map[string]int64) 
 	defer m.mutex.Unlock()
 	for _, s := range m.segments {
 		var segmentBytes int64
-		for _, queued := range s.queued {
-			if queued.records != nil {
-				bytesByTenant[queued.tenant] += queued.sizeBytes
-				segmentBytes += queued.sizeBytes
+		for _, queuedEntry := range s.queued {
+			if queuedEntry.records != nil {
+				bytesByTenant[queuedEntry.tenant] += queuedEntry.sizeBytes
+				segmentBytes += queuedEntry.sizeBytes
 			}
 		}
 		for key, sizeBytes := range s.builtBytes {
@@ -341,7 +347,8 @@ func (m *memtable) measure(flushedIndex uint64, bytesByTenant map[string]int64) 
 		if s.through <= flushedIndex {
 			continue
 		}
-		if usage.unflushedBytes += segmentBytes; len(s.queued) > 0 {
+		usage.unflushedBytes += segmentBytes
+		if len(s.queued) > 0 {
 			usage.lastQueued = s.queued[len(s.queued)-1].index
 		}
 	}

@@ -98,8 +98,8 @@ func (t *Table) replaceOrigins(replace func(tenant string, stream *Stream, origi
 			continue
 		}
 		if origins := replace(key.Tenant, stream, stream.Origins); origins != stream.Origins {
-			updated := *stream
-			updated.Origins, t.Streams[key] = origins, &updated
+			updatedStream := *stream
+			updatedStream.Origins, t.Streams[key] = origins, &updatedStream
 		}
 	}
 	for key, origins := range t.Transferred {

@@ -128,14 +128,16 @@ func (r *replica) Close() {
 // Apply implements consensus.StateMachine. The result is an error, the Receipt of a batch, or the index of a command.
 func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	var logEntry entry
-	applied := queuedEntry{index: index}
+	appliedEntry := queuedEntry{index: index}
 	batch, isLocal := local.(*Batch)
 	if isLocal {
 		logEntry = batch.entry
-		applied.records, applied.tenant, applied.sizeBytes = batch.records, logEntry.header.Stream.Tenant, batch.sizeBytes
+		appliedEntry.records, appliedEntry.tenant, appliedEntry.sizeBytes = batch.records,
+			logEntry.header.Stream.Tenant, batch.sizeBytes
 	} else if data != nil {
 		var err error
-		if logEntry, err = decodeEntry(data); err != nil {
+		logEntry, err = decodeEntry(data)
+		if err != nil {
 			panic(fmt.Errorf("apply shard=%d index=%d: %w", r.shard, index, err)) // See Restore.
 		}
 	}
@@ -143,7 +145,7 @@ func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	defer r.mutex.Unlock()
 	header := logEntry.header
 	isEffective := header != nil && logEntry.isEffective(term, r.table)
-	r.memtable.add(applied, isEffective && !header.Times.IsEmpty())
+	r.memtable.add(appliedEntry, isEffective && !header.Times.IsEmpty())
 	r.table.Index = index
 	notifyWaiters(&r.applied)
 	if isLocal && r.leader != nil {
@@ -174,12 +176,15 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 	}
 	r.oldestRecordTime = min(r.oldestRecordTime, header.getOldestRecordTime())
 	record := indexRecord{sequence: stream.Sequence, logIndex: header.Index, time: header.ReceiveTime, isID: true}
-	if record.key = logEntry.idKey; record.key != (recordKey{}) {
+	record.key = logEntry.idKey
+	if record.key != (recordKey{}) {
 		r.addRecordLocked(record)
 	}
-	if record.key = logEntry.contentKey; record.key != (recordKey{}) {
+	record.key = logEntry.contentKey
+	if record.key != (recordKey{}) {
 		record.isID, record.newestRowTime = false, header.Times.End-1
-		if record.isUntimed = header.IndexTime == untimed; !record.isUntimed {
+		record.isUntimed = header.IndexTime == untimed
+		if !record.isUntimed {
 			record.time = header.IndexTime
 		}
 		r.addRecordLocked(record)
@@ -189,18 +194,18 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 
 // applyCommandLocked moves the sequence numbers of spilled streams from the table to the batch index.
 func (r *replica) applyCommandLocked(header *Header) {
-	spilled := r.table.updateStreams(header)
+	spilledStreams := r.table.updateStreams(header)
 	var spillTime int64
 	for _, spill := range header.Command.Spills {
 		spillTime = max(spillTime, spill.BeforeTime)
 	}
-	for _, stream := range spilled {
+	for _, stream := range spilledStreams {
 		r.addRecordLocked(indexRecord{
 			key: hashStreamKey(stream.Key), sequence: stream.Sequence, logIndex: header.Index, time: spillTime,
 			newestRowTime: stream.NewestRecordTime, isUntimed: true,
 		})
 	}
-	if r.leader != nil && len(spilled) > 0 {
+	if r.leader != nil && len(spilledStreams) > 0 {
 		r.leader.indexStreams(r.table)
 	}
 }
@@ -289,17 +294,18 @@ func (r *replica) waitForApply(ctx context.Context, index uint64) error {
 			r.mutex.Unlock()
 			return nil
 		}
-		applied := getNotification(&r.applied)
+		applySignal := getNotification(&r.applied)
 		r.mutex.Unlock()
 		if timeout == nil {
 			timeout = time.After(applyTimeout)
 		}
 		select {
-		case <-applied:
+		case <-applySignal:
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-timeout:
-			return model.Errorf(model.CodeUnavailable, "the replica of shard=%d has applied_index=%d, expected %d", r.shard, appliedIndex, index)
+			return model.Errorf(model.CodeUnavailable, "the replica of shard=%d has applied_index=%d, expected %d",
+				r.shard, appliedIndex, index)
 		}
 	}
 }

@@ -28,28 +28,30 @@ const (
 // call returns CodeNotLeader for every failure that it may repeat. Such failures become one CodeUnavailable.
 func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func(leader model.Peer) error) error {
 	deadline := time.Now().Add(failoverTimeout)
-	var silent, tried []model.NodeID
+	var silentNodeIDs, triedNodeIDs []model.NodeID
 	var reasons []string
 	backoff := admission.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
 	for {
-		tried = append(tried[:0], silent...)
-		for target := m.chooseTarget(shard, model.Peer{}, tried); target.ID != 0 && time.Now().Before(deadline); {
+		triedNodeIDs = append(triedNodeIDs[:0], silentNodeIDs...)
+		for target := m.chooseTarget(shard, model.Peer{}, triedNodeIDs); target.ID != 0 &&
+			time.Now().Before(deadline); {
 			startedAt := time.Now()
 			err := call(target)
 			if !model.HasCode(err, model.CodeNotLeader) {
-				if len(tried) > 0 {
+				if len(triedNodeIDs) > 0 {
 					m.setLeaderHint(shard, target)
 				}
 				return err
 			}
-			if tried = append(tried, target.ID); time.Since(startedAt) > slowFailureTime {
-				silent = append(silent[:0], target.ID)
+			triedNodeIDs = append(triedNodeIDs, target.ID)
+			if time.Since(startedAt) > slowFailureTime {
+				silentNodeIDs = append(silentNodeIDs[:0], target.ID)
 				m.avoidNode(target.ID)
 			}
 			if reason := err.Error(); !slices.Contains(reasons, reason) {
 				reasons = append(reasons, reason)
 			}
-			target = m.chooseTarget(shard, model.AsError(err).Leader, tried)
+			target = m.chooseTarget(shard, model.AsError(err).Leader, triedNodeIDs)
 		}
 		if time.Now().After(deadline) {
 			return model.Errorf(model.CodeUnavailable, "shard=%d has no reachable leader: %s",
@@ -73,16 +75,16 @@ func (m *Manager) avoidNode(id model.NodeID) {
 	m.avoidedNode, m.avoidedUntil = id, time.Now().Add(avoidanceTime)
 }
 
-// chooseTarget returns the likeliest leader of shard that is not in tried, or zero. redirect can be zero.
-func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, tried []model.NodeID) model.Peer {
-	isCandidate := func(id model.NodeID) bool { return id != 0 && !slices.Contains(tried, id) }
+// chooseTarget returns the likeliest leader of shard that is not in triedNodeIDs, or zero. redirect can be zero.
+func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, triedNodeIDs []model.NodeID) model.Peer {
+	isCandidate := func(id model.NodeID) bool { return id != 0 && !slices.Contains(triedNodeIDs, id) }
 	if isCandidate(redirect.ID) {
 		return redirect
 	}
 	m.mutex.RLock()
-	local, hint, avoided := m.replicas[shard], m.leaderHints[shard], m.avoidedNode
+	local, hint, avoidedNodeID := m.replicas[shard], m.leaderHints[shard], m.avoidedNode
 	if time.Now().After(m.avoidedUntil) {
-		avoided = 0
+		avoidedNodeID = 0
 	}
 	m.mutex.RUnlock()
 	if local != nil {
@@ -98,7 +100,7 @@ func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, tried [
 	for _, ids := range [...][]model.NodeID{{hint.ID, entry.Leader}, entry.Voters, entry.DesiredNodes} {
 		for _, id := range ids {
 			// A node that the catalog marks as down is still called if another replica redirects to it.
-			if node := state.GetNode(id); node != nil && node.Up && id != avoided && isCandidate(id) {
+			if node := state.GetNode(id); node != nil && node.Up && id != avoidedNodeID && isCandidate(id) {
 				return node.Peer
 			}
 		}

@@ -14,7 +14,9 @@ import (
 // newRoutingManager returns the Manager of a node without a replica. Its catalog prefers node 1 as the leader.
 func newRoutingManager(t *testing.T) *Manager {
 	cluster := newTestCluster(t)
-	cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{Nodes: []catalog.NodeStatus{{ID: 1, Up: true}, {ID: 2, Up: true}, {ID: 3, Up: true}}}})
+	cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{
+		Nodes: []catalog.NodeStatus{{ID: 1, Up: true}, {ID: 2, Up: true}, {ID: 3, Up: true}},
+	}})
 	cluster.leader.followCatalog()
 	return NewManager(Options{Transport: rpctest.NewTransport(t, 4), Catalog: cluster.leader})
 }
@@ -37,8 +39,10 @@ func TestCallLeaderWaitsOnceForASilentLeader(t *testing.T) {
 			return refusal
 		}
 		expectPromptSuccess := func() {
-			if err := manager.CallLeader(t.Context(), 0, call); err != nil || time.Since(startedAt) > electionTime+2*maxRetryDelay {
-				t.Errorf("CallLeader returned error=%v after %s, expected success soon after %s", err, time.Since(startedAt), electionTime)
+			err := manager.CallLeader(t.Context(), 0, call)
+			if err != nil || time.Since(startedAt) > electionTime+2*maxRetryDelay {
+				t.Errorf("CallLeader returned error=%v after %s, expected success soon after %s",
+					err, time.Since(startedAt), electionTime)
 			}
 		}
 		time.AfterFunc(rpcTimeout+time.Millisecond, expectPromptSuccess)
@@ -57,7 +61,9 @@ func TestCallLeaderWaitsOnceForASilentLeader(t *testing.T) {
 func TestCallLeaderWithoutALeaderIsUnavailable(t *testing.T) {
 	manager := newRoutingManager(t)
 	synctest.Test(t, func(t *testing.T) {
-		err := manager.CallLeader(t.Context(), 0, func(model.Peer) error { return model.Errorf(model.CodeNotLeader, "no leader") })
+		err := manager.CallLeader(t.Context(), 0, func(model.Peer) error {
+			return model.Errorf(model.CodeNotLeader, "no leader")
+		})
 		if !model.HasCode(err, model.CodeUnavailable) {
 			t.Errorf("CallLeader returned error=%v, expected code=%s", err, model.CodeUnavailable)
 		}

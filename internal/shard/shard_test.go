@@ -87,7 +87,8 @@ func TestRetriesAreRecognizedAfterMergesAndFailover(t *testing.T) {
 				retry := getBatch(number)
 				retry.receiveTime += int64(300 * 24 * time.Hour)
 				if receipt := cluster.mustSend(t, retry); !receipt.IsDuplicate || receipt.Sequence != uint64(number+1) {
-					t.Fatalf("retry of batch %d got %+v, expected a duplicate of sequence=%d", number, receipt, number+1)
+					t.Fatalf("retry of batch %d got %+v, expected a duplicate of sequence=%d",
+						number, receipt, number+1)
 				}
 			}
 		})
@@ -130,10 +131,14 @@ func TestWatermarks(t *testing.T) {
 		expectedLateCount  uint64
 	}{
 		{"estimate is the newest record", []testBatch{newTestBatch(Metadata{}, "a", 9, 3)}, 9, false, 0},
-		{"estimate never moves back", []testBatch{newTestBatch(Metadata{}, "a", 9), newTestBatch(Metadata{}, "b", 2, 9)}, 9, false, 1},
-		{"estimate stops at the receive time", []testBatch{newTestBatch(Metadata{}, "a", 2*time.Hour)}, time.Hour - 1, false, 0},
-		{"declaration never moves back", []testBatch{newTestBatch(declare(9), ""), newTestBatch(declare(4), "a", 5, 8, 9)}, 9, true, 2},
-		{"declared stream is not estimated", []testBatch{newTestBatch(declare(4), ""), newTestBatch(Metadata{}, "a", 9)}, 4, true, 0},
+		{"estimate never moves back",
+			[]testBatch{newTestBatch(Metadata{}, "a", 9), newTestBatch(Metadata{}, "b", 2, 9)}, 9, false, 1},
+		{"estimate stops at the receive time", []testBatch{newTestBatch(Metadata{}, "a", 2*time.Hour)},
+			time.Hour - 1, false, 0},
+		{"declaration never moves back",
+			[]testBatch{newTestBatch(declare(9), ""), newTestBatch(declare(4), "a", 5, 8, 9)}, 9, true, 2},
+		{"declared stream is not estimated",
+			[]testBatch{newTestBatch(declare(4), ""), newTestBatch(Metadata{}, "a", 9)}, 4, true, 0},
 		{"own watermark makes no record late", []testBatch{newTestBatch(declare(9), "a", 1, 2)}, 9, true, 0},
 	}
 	for _, testCase := range testCases {
@@ -144,8 +149,10 @@ func TestWatermarks(t *testing.T) {
 			}
 			stream := cluster.leader.replica.table.Streams[testStream]
 			watermark := time.Duration(stream.Watermark - testStartTime - 1)
-			if watermark != testCase.expectedWatermark || stream.IsDeclared != testCase.expectedIsDeclared || stream.LateCount != testCase.expectedLateCount {
-				t.Errorf("stream has watermark=%s is_declared=%t late_count=%d, expected %+v", watermark, stream.IsDeclared, stream.LateCount, testCase)
+			if watermark != testCase.expectedWatermark || stream.IsDeclared != testCase.expectedIsDeclared ||
+				stream.LateCount != testCase.expectedLateCount {
+				t.Errorf("stream has watermark=%s is_declared=%t late_count=%d, expected %+v",
+					watermark, stream.IsDeclared, stream.LateCount, testCase)
 			}
 		})
 	}
@@ -194,7 +201,8 @@ func TestFlushSchedule(t *testing.T) {
 				t.Error("the backlog omits the unflushed rows")
 			}
 			cluster.flushAndRelease(t)
-			if manager.maintainReplicas(now); manager.GetBacklog().TotalBytes != 0 || manager.ReportShards()[0].OldestUnflushed != math.MaxInt64 {
+			if manager.maintainReplicas(now); manager.GetBacklog().TotalBytes != 0 ||
+				manager.ReportShards()[0].OldestUnflushed != math.MaxInt64 {
 				t.Errorf("after the flush, backlog=%+v and reports=%+v", manager.GetBacklog(), manager.ReportShards())
 			}
 		})
@@ -211,13 +219,15 @@ func TestConcurrentFollowerReadsDecodeEachEntryOnce(t *testing.T) {
 	var readers sync.WaitGroup
 	for through := uint64(1); through <= batchCount+1; through += 10 {
 		readers.Go(func() {
-			ranges, err := follower.replica.manager.ReadLog(t.Context(), model.LogRange{Through: through}, testTenant, model.Logs)
+			ranges, err := follower.replica.manager.ReadLog(t.Context(), model.LogRange{Through: through},
+				testTenant, model.Logs)
 			rowCount := 0
 			for _, rows := range ranges {
 				rowCount += rows.EndRow - rows.FirstRow
 			}
 			if err != nil || rowCount != int(through-1) {
-				t.Errorf("ReadLog(through=%d) returned %d rows and error=%v, expected %d rows", through, rowCount, err, through-1)
+				t.Errorf("ReadLog(through=%d) returned %d rows and error=%v, expected %d rows",
+					through, rowCount, err, through-1)
 			}
 		})
 	}
@@ -227,14 +237,19 @@ func TestConcurrentFollowerReadsDecodeEachEntryOnce(t *testing.T) {
 
 func newTestEntry() entry {
 	header := &Header{
-		Stream: model.StreamKey{Tenant: "t", Source: "s", Session: "x", Signal: model.Traces}, Sequence: 7, BaseSequence: 5, ReceiveTime: 900,
-		Watermark: -3, IsDeclared: true, IsShared: true, Times: model.TimeRange{Start: 10, End: 20}, Delivery: 12, IndexTime: math.MaxInt64,
+		Stream: model.StreamKey{Tenant: "t", Source: "s", Session: "x", Signal: model.Traces}, Sequence: 7,
+		BaseSequence: 5, ReceiveTime: 900,
+		Watermark: -3, IsDeclared: true, IsShared: true, Times: model.TimeRange{Start: 10, End: 20}, Delivery: 12,
+		IndexTime: math.MaxInt64,
 		LateCount: 2, Services: []string{"a", "b"}, Origins: []byte("\x01a\x00"),
 	}
-	return entry{term: 3, checkedIndex: 8, header: header, contentKey: recordKey{1}, idKey: recordKey{2}, payload: Payload{
+	return entry{term: 3, checkedIndex: 8, header: header, contentKey: recordKey{
+		1,
+	}, idKey: recordKey{2}, payload: Payload{
 		Body: []byte("body"), Encoding: otlp.EncodingZstd,
 		Options: otlp.Options{
-			Format: otlp.FormatRemoteWrite2, Signal: model.Traces, Tenant: "t", Source: "s", ReceiveTime: 900, MinTime: 1, MaxTime: 1000,
+			Format: otlp.FormatRemoteWrite2, Signal: model.Traces, Tenant: "t", Source: "s", ReceiveTime: 900,
+			MinTime: 1, MaxTime: 1000,
 			Limits: otlp.Limits{MaxAttributeCount: 4, MaxNestingDepth: 6}, Version: 1,
 		},
 	}}
@@ -242,14 +257,15 @@ func newTestEntry() entry {
 
 func TestEntryRecordsEveryDecodeOption(t *testing.T) {
 	expected := newTestEntry()
-	encoded := expected.appendTrailer(expected.appendBody(nil))
-	actual, err := decodeEntry(encoded)
+	data := expected.appendTrailer(expected.appendBody(nil))
+	actual, err := decodeEntry(data)
 	if difference := cmp.Diff(expected, actual, cmp.AllowUnexported(entry{})); err != nil || difference != "" {
 		t.Fatalf("decodeEntry returned error=%v and difference:\n%s", err, difference)
 	}
-	for size := range encoded {
-		if _, err := decodeEntry(encoded[:size]); !model.HasCode(err, model.CodeCorrupt) {
-			t.Errorf("decodeEntry of the first %d bytes returned error=%v, expected code=%s", size, err, model.CodeCorrupt)
+	for size := range data {
+		if _, err := decodeEntry(data[:size]); !model.HasCode(err, model.CodeCorrupt) {
+			t.Errorf("decodeEntry of the first %d bytes returned error=%v, expected code=%s",
+				size, err, model.CodeCorrupt)
 		}
 	}
 }
@@ -258,15 +274,19 @@ func TestEntryRecordsEveryDecodeOption(t *testing.T) {
 func FuzzDecodeHistory(f *testing.F) {
 	header := newTestEntry().header
 	header.Index = 1
-	f.Add(History{Base: NewTable().Advance([]*Header{header}, 1), Headers: []*Header{header, {Index: 2, Command: &Command{TransferredIndex: 1}}}}.Encode())
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		history, err := DecodeHistory(encoded)
+	f.Add(
+		History{Base: NewTable().Advance([]*Header{header}, 1), Headers: []*Header{
+			header, {Index: 2, Command: &Command{TransferredIndex: 1}},
+		}}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		history, err := DecodeHistory(data)
 		if err != nil {
 			return
 		}
 		NewTable().Advance(history.Headers, math.MaxUint64)
-		decoded, err := DecodeHistory(history.Encode())
-		if difference := cmp.Diff(history, decoded, cmp.AllowUnexported(Table{}, Stream{}, RunList{})); err != nil || difference != "" {
+		decodedHistory, err := DecodeHistory(history.Encode())
+		difference := cmp.Diff(history, decodedHistory, cmp.AllowUnexported(Table{}, Stream{}, RunList{}))
+		if err != nil || difference != "" {
 			t.Fatalf("a round trip returned error=%v and difference:\n%s", err, difference)
 		}
 	})

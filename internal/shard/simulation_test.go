@@ -42,7 +42,9 @@ type simulation struct {
 func TestShardMatchesModel(t *testing.T) {
 	transport := rpctest.NewTransport(t, 1)
 	rapid.Check(t, func(t *rapid.T) {
-		s := &simulation{fakeCluster: newFakeCluster(t, transport), t: t, now: testStartTime, attempts: map[*Batch]testBatch{}}
+		s := &simulation{
+			fakeCluster: newFakeCluster(t, transport), t: t, now: testStartTime, attempts: map[*Batch]testBatch{},
+		}
 		s.onCommit, s.beforeCommit = s.recordCommit, s.interleave
 		for range rapid.IntRange(20, 150).Draw(t, "stepCount") {
 			s.step()
@@ -68,7 +70,8 @@ func (s *simulation) step() {
 	s.now += int64(time.Second) + 1
 	node := s.nodes[s.draw(3, "node")]
 	switch action := rapid.SampledFrom([]string{
-		"send", "retry", "flush", "send", "release", "retry", "send", "elect", "restart", "catch up", "restore", "spill", "store fault", "read", "pause",
+		"send", "retry", "flush", "send", "release", "retry", "send", "elect", "restart", "catch up", "restore",
+		"spill", "store fault", "read", "pause",
 	}).Draw(s.t, "action"); action {
 	case "send":
 		s.send(s.drawBatch())
@@ -139,7 +142,8 @@ func (s *simulation) interleave() {
 func (s *simulation) drawBatch() testBatch {
 	batch := testBatch{body: fmt.Sprint("body-", s.draw(3, "body"))}
 	batch.Stream = model.StreamKey{
-		Tenant: testTenant, Source: fmt.Sprint("host-", s.draw(2, "source")), Session: fmt.Sprint(s.draw(2, "session")), Signal: model.Logs,
+		Tenant: testTenant, Source: fmt.Sprint("host-", s.draw(2, "source")), Session: fmt.Sprint(s.draw(2, "session")),
+		Signal: model.Logs,
 	}
 	batch.DeliveryID, batch.IsClosed = uint64(len(s.sent)), s.draw(5, "isClosed") == 4
 	switch s.draw(3, "idForm") {
@@ -151,10 +155,12 @@ func (s *simulation) drawBatch() testBatch {
 	}
 	for range s.draw(4, "recordCount") {
 		batch.recordTimes = append(batch.recordTimes, rapid.SampledFrom([]int64{
-			s.now, testStartTime + 1, testStartTime - int64(50*time.Hour) + 1, testStartTime - int64(3*time.Hour) + 1, testStartTime, 0,
+			s.now, testStartTime + 1, testStartTime - int64(50*time.Hour) + 1, testStartTime - int64(3*time.Hour) + 1,
+			testStartTime, 0,
 		}).Draw(s.t, "recordTime"))
 	}
-	if batch.IsDeclared = batch.Stream.Session == "1"; batch.IsDeclared {
+	batch.IsDeclared = batch.Stream.Session == "1"
+	if batch.IsDeclared {
 		batch.Watermark = s.now - int64(s.draw(10, "watermarkLag"))*int64(time.Second)
 	}
 	s.sent = append(s.sent, batch)
@@ -163,7 +169,9 @@ func (s *simulation) drawBatch() testBatch {
 
 // findStored returns the stored batch that has the ID of batch, as the API defines it.
 func (s *simulation) findStored(batch testBatch) (conflicting *storedBatch) {
-	isDistinguishable := slices.ContainsFunc(batch.recordTimes, func(recordTime int64) bool { return recordTime%int64(time.Second) != 0 })
+	isDistinguishable := slices.ContainsFunc(batch.recordTimes, func(recordTime int64) bool {
+		return recordTime%int64(time.Second) != 0
+	})
 	for index, other := range s.stored {
 		var isMatch bool
 		switch {
@@ -191,10 +199,11 @@ func hasEqualPayload(a, b testBatch) bool {
 	return slices.Equal(a.recordTimes, b.recordTimes) && (len(a.recordTimes) == 0 || a.body == b.body)
 }
 
-func (s *simulation) recordCommit(committed *fakeEntry, receipt Receipt) {
-	batch := s.attempts[committed.batch]
+func (s *simulation) recordCommit(committedEntry *fakeEntry, receipt Receipt) {
+	batch := s.attempts[committedEntry.batch]
 	if previous := s.findStored(batch); previous != nil {
-		s.t.Fatalf("batch %+v was stored at index=%d and again at index=%d", batch, previous.index, receipt.Position.Index)
+		s.t.Fatalf("batch %+v was stored at index=%d and again at index=%d",
+			batch, previous.index, receipt.Position.Index)
 	}
 	expectedSequence := s.getStreams(receipt.Position.Index, false)[batch.Stream].sequence + 1
 	if receipt.Sequence != expectedSequence || (batch.Sequence != 0 && batch.Sequence != expectedSequence) {
@@ -217,20 +226,22 @@ func (s *simulation) send(source testBatch) {
 	faultCount := s.faultCount
 	receipt, err := s.leader.replica.append(ctx, batch)
 	wasProposed := batch.entry.term != 0
-	stored := s.findStored(source)
-	isSameBatch := stored != nil && hasEqualPayload(source, stored.testBatch) && stored.Sequence == source.Sequence
+	storedBatch := s.findStored(source)
+	isSameBatch := storedBatch != nil && hasEqualPayload(source, storedBatch.testBatch) &&
+		storedBatch.Sequence == source.Sequence
 	switch {
-	case err == nil && stored == nil:
+	case err == nil && storedBatch == nil:
 		if !wasProposed || len(source.recordTimes) > 0 || len(s.log) == logLength {
 			s.t.Fatalf("batch %+v was acknowledged but not stored", source)
 		}
 	case err == nil:
-		if !isSameBatch || receipt.Sequence != stored.sequence || receipt.Position.Index < stored.index || (receipt.IsDuplicate && wasProposed) {
-			s.t.Fatalf("batch %+v got receipt=%+v, but the model has %+v", source, receipt, stored)
+		if !isSameBatch || receipt.Sequence != storedBatch.sequence || receipt.Position.Index < storedBatch.index ||
+			(receipt.IsDuplicate && wasProposed) {
+			s.t.Fatalf("batch %+v got receipt=%+v, but the model has %+v", source, receipt, storedBatch)
 		}
 	case model.HasCode(err, model.CodeConflict):
-		if stored == nil || isSameBatch {
-			s.t.Fatalf("batch %+v got error=%v, but the model has %+v", source, err, stored)
+		if storedBatch == nil || isSameBatch {
+			s.t.Fatalf("batch %+v got error=%v, but the model has %+v", source, err, storedBatch)
 		}
 	case !model.AsError(err).IsRetryable():
 		s.t.Fatalf("batch %+v got the permanent error=%v", source, err)
@@ -251,31 +262,38 @@ type streamState struct {
 	isClosed   bool
 }
 
-// getStreams returns the model's streams at index. A spill keeps only the sequence number, which omitsSpilled drops too.
+// getStreams returns the model's streams at index. A spill keeps only the sequence number, which omitsSpilled drops
+// too.
 func (s *simulation) getStreams(index uint64, omitsSpilled bool) map[model.StreamKey]streamState {
 	streams, receiveTimes := map[model.StreamKey]streamState{}, map[model.StreamKey]int64{}
-	stored := s.stored
-	for position, committed := range s.log[:index] {
-		if len(stored) > 0 && stored[0].index == uint64(position+1) {
-			batch, stream := stored[0], streams[stored[0].Stream]
+	storedBatches := s.stored
+	for position, committedEntry := range s.log[:index] {
+		if len(storedBatches) > 0 && storedBatches[0].index == uint64(position+1) {
+			batch, stream := storedBatches[0], streams[storedBatches[0].Stream]
 			for _, recordTime := range batch.getStoredTimes() {
 				stream.newestTime = max(stream.newestTime, recordTime)
 			}
-			stream.sequence, stream.isClosed, stream.watermark = batch.sequence, batch.IsClosed, max(stream.watermark, batch.Watermark)
+			stream.sequence, stream.isClosed, stream.watermark = batch.sequence, batch.IsClosed, max(stream.watermark,
+				batch.Watermark)
 			if !batch.IsDeclared {
 				stream.watermark = stream.newestTime
 			}
-			streams[batch.Stream], receiveTimes[batch.Stream], stored = stream, batch.receiveTime, stored[1:]
-		} else if decoded, err := decodeEntry(committed.data); err == nil && decoded.term == committed.term {
+			streams[batch.Stream], receiveTimes[batch.Stream], storedBatches = stream,
+				batch.receiveTime, storedBatches[1:]
+		} else if decodedEntry, err := decodeEntry(committedEntry.data); err == nil &&
+			decodedEntry.term == committedEntry.term {
 			for key, receiveTime := range receiveTimes {
-				if command := decoded.header.Command; command != nil && receiveTime < command.Spills[0].BeforeTime {
+				command := decodedEntry.header.Command
+				if command != nil && receiveTime < command.Spills[0].BeforeTime {
 					streams[key] = streamState{sequence: streams[key].sequence}
 					delete(receiveTimes, key)
 				}
 			}
 		}
 	}
-	maps.DeleteFunc(streams, func(key model.StreamKey, _ streamState) bool { return omitsSpilled && receiveTimes[key] == 0 })
+	maps.DeleteFunc(streams, func(key model.StreamKey, _ streamState) bool {
+		return omitsSpilled && receiveTimes[key] == 0
+	})
 	return streams
 }
 
@@ -290,12 +308,12 @@ func (b *testBatch) getStoredTimes() []int64 {
 }
 
 func (s *simulation) checkTable(history History, index uint64) {
-	decoded, err := DecodeHistory(history.Encode())
+	decodedHistory, err := DecodeHistory(history.Encode())
 	if err != nil {
 		s.t.Fatalf("DecodeHistory: %v", err)
 	}
 	actual := map[model.StreamKey]streamState{}
-	for key, stream := range decoded.Base.Advance(decoded.Headers, index).Streams {
+	for key, stream := range decodedHistory.Base.Advance(decodedHistory.Headers, index).Streams {
 		actual[key] = streamState{stream.Sequence, stream.Watermark, stream.NewestRecordTime, stream.IsClosed}
 	}
 	if expected := s.getStreams(index, true); !maps.Equal(actual, expected) {
@@ -307,8 +325,9 @@ func (s *simulation) checkRows(blocks []*block.Block, after, through uint64) {
 	var actual, expected []string
 	for _, rows := range blocks {
 		for row, recordTime := range rows.GetTimes() {
-			actual = append(actual, fmt.Sprintln(rows.FindColumn(block.ColumnLogIndex, block.Int).GetRowInt(row), recordTime,
-				string(rows.FindColumn(block.ColumnBody, block.String).GetRowBytes(row))))
+			actual = append(actual,
+				fmt.Sprintln(rows.FindColumn(block.ColumnLogIndex, block.Int).GetRowInt(row), recordTime,
+					string(rows.FindColumn(block.ColumnBody, block.String).GetRowBytes(row))))
 		}
 	}
 	for _, batch := range s.stored {
@@ -340,9 +359,12 @@ func (s *simulation) checkReplica(node *fakeNode) {
 		s.t.Fatalf("ReadHistory(index=%d): %v", through, err)
 	}
 	s.checkTable(history, through)
-	ranges, err := manager.ReadLog(s.t.Context(), model.LogRange{After: after, Through: through}, testTenant, model.Logs)
-	if isReleased := after < node.snapshotIndex; isReleased != model.HasCode(err, model.CodeMoved) || (!isReleased && err != nil) {
-		s.t.Fatalf("ReadLog(after=%d) returned error=%v, with the log released through index=%d", after, err, node.snapshotIndex)
+	ranges, err := manager.ReadLog(s.t.Context(), model.LogRange{After: after, Through: through},
+		testTenant, model.Logs)
+	isReleased := after < node.snapshotIndex
+	if isReleased != model.HasCode(err, model.CodeMoved) || (!isReleased && err != nil) {
+		s.t.Fatalf("ReadLog(after=%d) returned error=%v, with the log released through index=%d",
+			after, err, node.snapshotIndex)
 	} else if isReleased {
 		return
 	}

@@ -26,10 +26,10 @@ type spareBuilder struct {
 
 // addBuilder takes a builder that nothing refers to.
 func (s *spareBuilders) addBuilder(key builderKey, builder *block.Builder) {
-	added := spareBuilder{key, weak.Make(builder), builder.GetCapacityBytes()}
+	addedBuilder := spareBuilder{key, weak.Make(builder), builder.GetCapacityBytes()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.spares = append(s.spares[max(0, len(s.spares)+1-maxSpareBuilderCount):], added)
+	s.spares = append(s.spares[max(0, len(s.spares)+1-maxSpareBuilderCount):], addedBuilder)
 }
 
 // createBuilderLike returns an empty builder for key, with about the capacity that previous needed.

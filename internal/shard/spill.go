@@ -44,7 +44,7 @@ func (s *Stream) Supersedes(other *Stream) bool {
 }
 
 // spillStreams removes and returns the streams that one of spills selects.
-func (t *Table) spillStreams(spills []Spill) (spilled []*Stream) {
+func (t *Table) spillStreams(spills []Spill) (spilledStreams []*Stream) {
 	newestStreams := map[model.StreamKey]*Stream{} // By tenant and source.
 	for key, stream := range t.Streams {
 		source := model.StreamKey{Tenant: key.Tenant, Source: key.Source}
@@ -59,12 +59,12 @@ func (t *Table) spillStreams(spills []Spill) (spilled []*Stream) {
 			return spill.selects(key.Tenant, stream.ReceiveTime, stream.Delivery) &&
 				(spill.IncludesDeclared || !isAwaited)
 		}) {
-			spilled = append(spilled, stream)
+			spilledStreams = append(spilledStreams, stream)
 			t.spilledIndexTime = max(t.spilledIndexTime, stream.maxIndexTime)
 			delete(t.Streams, key)
 		}
 	}
-	return spilled
+	return spilledStreams
 }
 
 func selectsOrigin(spills []Spill, tenant string, origin *progress.Origin) bool {

@@ -149,7 +149,9 @@ func TestSpillMarksTheServicesOfForgottenOrigins(t *testing.T) {
 		age      time.Duration
 		expected []string
 	}{{2 * longIdleTime, markers}, {4 * longIdleTime, markers}, {maxForgottenAge, nil}} {
-		header := &Header{Index: table.Index + 1, Command: planSpill(table, int64(step.age), progress.ToTick(step.age), 4)}
+		header := &Header{
+			Index: table.Index + 1, Command: planSpill(table, int64(step.age), progress.ToTick(step.age), 4),
+		}
 		table = table.Advance([]*Header{header}, header.Index)
 		var actual []string
 		for run := range table.Transferred[model.StreamKey{}].RunsAfter(0) {

@@ -53,7 +53,7 @@ func CompareServices(a, b ServiceProgress) int {
 
 // FindService returns the progress of a service, or nil if the stream never carried it.
 func (s *Stream) FindService(name string) *ServiceProgress {
-	if index, found := SearchService(s.Services, name); found {
+	if index, exists := SearchService(s.Services, name); exists {
 		return &s.Services[index]
 	}
 	return nil
@@ -182,14 +182,14 @@ func (s *Stream) addServices(header *Header) {
 	}
 	isCopied := false
 	addService := func(name string) {
-		index, found := SearchService(s.Services, name)
-		if found && s.Services[index].FirstTime <= header.Times.Start {
+		index, exists := SearchService(s.Services, name)
+		if exists && s.Services[index].FirstTime <= header.Times.Start {
 			return
 		}
 		if !isCopied {
 			s.Services, isCopied = slices.Clone(s.Services), true
 		}
-		if !found {
+		if !exists {
 			s.Services = slices.Insert(s.Services, index, ServiceProgress{Name: strings.Clone(name)})
 		}
 		s.Services[index].FirstTime = header.Times.Start
