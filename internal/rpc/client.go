@@ -29,7 +29,8 @@ type clientConnection struct {
 	failureTime     atomic.Pointer[time.Time]
 	isAwaitingBytes atomic.Bool // A message was sent after the last received bytes.
 	hasTimedOut     atomic.Bool
-	// handshakeDeadline is set if a recent connection to the peer timed out. From then until the handshake, calls fail at once.
+	// handshakeDeadline is set if a recent connection to the peer timed out. From then until the handshake, calls fail
+	// at once.
 	handshakeDeadline time.Time
 	handshakeDone     chan struct{}
 	silentTickCount   int // Owned by checkTimeouts.
@@ -64,7 +65,8 @@ func (c *clientConnection) waitForSilentPeer() error {
 	case <-c.ctx.Done():
 		return context.Cause(c.ctx)
 	case <-time.After(time.Until(c.handshakeDeadline)):
-		return model.Errorf(model.CodeUnavailable, "node=%s address=%s has not responded since its last timeout", c.peer.ID, c.peer.Address)
+		return model.Errorf(model.CodeUnavailable, "node=%s address=%s has not responded since its last timeout",
+			c.peer.ID, c.peer.Address)
 	}
 }
 
@@ -94,7 +96,8 @@ func (c *clientConnection) run() {
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 	stream := socket
 	if config := c.transport.options.TLS; config != nil {
-		if config = config.Clone(); config.ServerName == "" {
+		config = config.Clone()
+		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(c.peer.Address)
 		}
 		stream = tls.Client(socket, config)

@@ -69,7 +69,8 @@ func (c *connection) queueFrame(header frameHeader, segments [][]byte) (<-chan s
 		if c.socket != nil && len(*c.queue) <= maxDirectWriteBytes {
 			c.writeDirectlyLocked()
 		}
-		if c.isWriting = c.queue != nil; c.isWriting {
+		c.isWriting = c.queue != nil
+		if c.isWriting {
 			c.framesQueued <- struct{}{}
 		}
 	}
@@ -109,8 +110,8 @@ func (c *connection) takeQueueLocked() *[]byte {
 
 // tryWriteFrame queues a frame, or fails if the queue is full.
 func (c *connection) tryWriteFrame(header frameHeader, segments ...[]byte) error {
-	drained, err := c.queueFrame(header, segments)
-	if drained != nil {
+	drainSignal, err := c.queueFrame(header, segments)
+	if drainSignal != nil {
 		return model.Errorf(model.CodeUnavailable, "send queue exceeds max_queued_bytes=%d", maxQueuedBytes)
 	}
 	return err
@@ -119,12 +120,12 @@ func (c *connection) tryWriteFrame(header frameHeader, segments ...[]byte) error
 // writeFrame queues a frame, waiting while the queue is full.
 func (c *connection) writeFrame(ctx context.Context, header frameHeader, segments ...[]byte) error {
 	for {
-		drained, err := c.queueFrame(header, segments)
-		if drained == nil {
+		drainSignal, err := c.queueFrame(header, segments)
+		if drainSignal == nil {
 			return err
 		}
 		select {
-		case <-drained:
+		case <-drainSignal:
 		case <-c.ctx.Done():
 		case <-ctx.Done():
 			return ctx.Err()

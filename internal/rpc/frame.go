@@ -47,7 +47,8 @@ func sumLengths(segments [][]byte) (sizeBytes int) {
 func validateFrame(header frameHeader, segments [][]byte) (payloadBytes int, err error) {
 	payloadBytes = sumLengths(segments)
 	if payloadBytes > MaxPayloadBytes || len(header.method) > math.MaxUint8 {
-		return 0, model.Errorf(model.CodeTooLarge, "method=%q with payload_bytes=%d exceeds %d name bytes or %d payload bytes",
+		return 0, model.Errorf(model.CodeTooLarge,
+			"method=%q with payload_bytes=%d exceeds %d name bytes or %d payload bytes",
 			header.method, payloadBytes, math.MaxUint8, MaxPayloadBytes)
 	}
 	return payloadBytes, nil
@@ -115,9 +116,9 @@ func readFrameInto(
 func encodeError(err error) []byte { return wire.Marshal(model.AsError(err)) }
 
 func decodeError(payload []byte) error {
-	var decoded model.Error
-	if err := wire.Unmarshal(payload, &decoded); err != nil {
+	var decodedError model.Error
+	if err := wire.Unmarshal(payload, &decodedError); err != nil {
 		return err
 	}
-	return &decoded
+	return &decodedError
 }

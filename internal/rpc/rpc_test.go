@@ -23,7 +23,8 @@ func startEchoNode(t *testing.T, id model.NodeID, options Options) *Transport {
 	options.Self.ID, options.Listener = id, porttest.Listen(t)
 	transport := NewTransport(options)
 	t.Cleanup(func() { _ = transport.Close() })
-	transport.Handle("echo", func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) { return request, nil })
+	transport.Handle("echo",
+		func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) { return request, nil })
 	return transport
 }
 
@@ -69,13 +70,15 @@ func TestCallIsRefused(t *testing.T) {
 		{"replaced node", Options{}, Options{}, 3, "echo"},
 		{"other cluster", Options{ClusterID: 1}, Options{ClusterID: 2}, 2, "echo"},
 		{"unknown method", Options{}, Options{}, 2, "missing"},
-		{"client without TLS", Options{}, Options{TLS: &tls.Config{Certificates: tlsServer.TLS.Certificates}}, 2, "echo"},
+		{"client without TLS", Options{}, Options{TLS: &tls.Config{Certificates: tlsServer.TLS.Certificates}},
+			2, "echo"},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			client, server := startEchoNode(t, 1, testCase.client), startEchoNode(t, 2, testCase.server)
 			to := model.Peer{ID: testCase.expectedID, Address: server.Self().Address}
-			if _, err := client.Call(t.Context(), to, Control, testCase.method, nil); !model.HasCode(err, model.CodeUnavailable) {
+			_, err := client.Call(t.Context(), to, Control, testCase.method, nil)
+			if !model.HasCode(err, model.CodeUnavailable) {
 				t.Errorf("error=%v, expected code %s", err, model.CodeUnavailable)
 			}
 		})
@@ -108,14 +111,16 @@ func TestSilentPeerTimesOutButSlowHandlerDoesNot(t *testing.T) {
 	if _, err := client.Call(t.Context(), silent, Control, "echo", nil); !model.HasCode(err, model.CodeUnavailable) {
 		t.Errorf("silent peer: error=%v, expected code %s", err, model.CodeUnavailable)
 	}
-	if _, err := client.Call(t.Context(), silent, Bulk, "echo", nil); err == nil || !strings.Contains(err.Error(), "since its last timeout") {
+	if _, err := client.Call(t.Context(), silent, Bulk, "echo", nil); err == nil ||
+		!strings.Contains(err.Error(), "since its last timeout") {
 		t.Errorf("second call to the silent peer: error=%v, expected a failure without a second timeout", err)
 	}
 	Register(server, "sleep", func(_ context.Context, duration time.Duration) (bool, error) {
 		time.Sleep(duration)
 		return true, nil
 	})
-	if _, err := Invoke[time.Duration, bool](t.Context(), client, server.Self(), Control, "sleep", 3*options.PeerTimeout); err != nil {
+	if _, err := Invoke[time.Duration, bool](t.Context(), client, server.Self(), Control,
+		"sleep", 3*options.PeerTimeout); err != nil {
 		t.Errorf("slow handler: %v", err)
 	}
 }
@@ -123,25 +128,28 @@ func TestSilentPeerTimesOutButSlowHandlerDoesNot(t *testing.T) {
 func TestMessagesArriveInOrder(t *testing.T) {
 	client, server := startEchoNode(t, 1, Options{}), startEchoNode(t, 2, Options{})
 	const messageCount = 1000
-	received := make(chan string, messageCount)
-	server.HandleMessage("event", func(from model.Peer, message []byte) { received <- fmt.Sprint(from.ID, string(message)) })
+	receivedMessages := make(chan string, messageCount)
+	server.HandleMessage("event", func(from model.Peer, message []byte) {
+		receivedMessages <- fmt.Sprint(from.ID, string(message))
+	})
 	for index := range messageCount {
 		if err := client.Send(server.Self(), Log, "event", []byte("#"), fmt.Append(nil, index)); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for index := range messageCount {
-		if actual, expected := <-received, fmt.Sprint(client.Self().ID, "#", index); actual != expected {
+		if actual, expected := <-receivedMessages, fmt.Sprint(client.Self().ID, "#", index); actual != expected {
 			t.Fatalf("message=%q, expected %q", actual, expected)
 		}
 	}
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(appendFrame(nil, frameHeader{kind: frameRequest, callID: 1, timeout: time.Second, method: "echo"}, []byte("payload")))
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		header, payload, err := readFrame(bytes.NewReader(encoded), maxHelloBytes)
-		if err == nil && !bytes.HasPrefix(encoded, appendFrame(nil, header, payload)) {
+	f.Add(appendFrame(nil, frameHeader{kind: frameRequest, callID: 1, timeout: time.Second, method: "echo"},
+		[]byte("payload")))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		header, payload, err := readFrame(bytes.NewReader(data), maxHelloBytes)
+		if err == nil && !bytes.HasPrefix(data, appendFrame(nil, header, payload)) {
 			t.Errorf("frame %+v does not encode to its input", header)
 		}
 	})
@@ -151,16 +159,16 @@ func TestFullLaneDoesNotExcludeOtherLanes(t *testing.T) {
 	const callCount = 4
 	client := startEchoNode(t, 1, Options{})
 	server := startEchoNode(t, 2, Options{MaxInFlightBytes: callCount * callOverheadBytes})
-	started := make(chan struct{})
+	startSignal := make(chan struct{})
 	server.Handle("block", func(ctx context.Context, _ model.Peer, _ []byte) ([]byte, error) {
-		started <- struct{}{}
+		startSignal <- struct{}{}
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
 	for _, fullLane := range []Lane{Bulk, Log} {
 		for range callCount {
 			go func() { _, _ = client.Call(t.Context(), server.Self(), fullLane, "block", nil) }()
-			<-started
+			<-startSignal
 		}
 		for lane := range laneCount {
 			if _, err := client.Call(t.Context(), server.Self(), lane, "echo", nil); (err == nil) != (lane < fullLane) {

@@ -97,8 +97,8 @@ func (s *serverConnection) startCall(header frameHeader, payload []byte, isBorro
 	t.handlerWorkers.Go(func() {
 		defer t.inFlightBytes[lane].Add(-chargedBytes)
 		defer s.cancelCall(header.callID)
-		ctx, admitted := t.options.Admission.StartCall(ctx, &reader)
-		defer admitted.Finish()
+		ctx, admittedRequest := t.options.Admission.StartCall(ctx, &reader)
+		defer admittedRequest.Finish()
 		var response []byte
 		err := reader.Err()
 		if err == nil {

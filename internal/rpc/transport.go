@@ -257,7 +257,8 @@ func (t *Transport) getClient(key connectionKey, minFailureAge time.Duration) (*
 	if t.ctx.Err() != nil {
 		return nil, model.Errorf(model.CodeUnavailable, "transport of node=%s is closed", t.Self().ID)
 	}
-	if client = t.clients[key]; client == nil || client.hasFailedFor(minFailureAge) {
+	client = t.clients[key]
+	if client == nil || client.hasFailedFor(minFailureAge) {
 		isPeerSilent := slices.ContainsFunc([]Lane{Control, Log, Bulk}, func(lane Lane) bool {
 			other := t.clients[connectionKey{key.peer, lane}]
 			return other != nil && other.hasTimedOut.Load()

@@ -8,10 +8,12 @@ import (
 )
 
 // Register registers a handler whose request and response are CBOR.
-func Register[Request, Response any](t *Transport, method string, handler func(context.Context, Request) (Response, error)) {
-	t.Handle(method, func(ctx context.Context, _ model.Peer, encoded []byte) ([]byte, error) {
+func Register[Request, Response any](
+	t *Transport, method string, handler func(context.Context, Request) (Response, error),
+) {
+	t.Handle(method, func(ctx context.Context, _ model.Peer, data []byte) ([]byte, error) {
 		var request Request
-		if err := wire.Unmarshal(encoded, &request); err != nil {
+		if err := wire.Unmarshal(data, &request); err != nil {
 			return nil, err
 		}
 		response, err := handler(ctx, request)
@@ -27,9 +29,9 @@ func Invoke[Request, Response any](
 	ctx context.Context, t *Transport, to model.Peer, lane Lane, method string, request Request,
 ) (Response, error) {
 	var response Response
-	encoded, err := t.Call(ctx, to, lane, method, wire.Marshal(request))
+	data, err := t.Call(ctx, to, lane, method, wire.Marshal(request))
 	if err == nil {
-		err = wire.Unmarshal(encoded, &response)
+		err = wire.Unmarshal(data, &response)
 	}
 	return response, err
 }

@@ -62,8 +62,8 @@ func (n *Network) Cut(from, to string) {
 func (n *Network) Heal() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, healed := range n.cutLinks {
-		close(healed)
+	for _, healSignal := range n.cutLinks {
+		close(healSignal)
 	}
 	clear(n.cutLinks)
 }
@@ -76,11 +76,11 @@ func (n *Network) Close() {
 
 func (n *Network) waitForLink(ctx context.Context, path link) {
 	n.mutex.Lock()
-	healed := n.cutLinks[path]
+	healSignal := n.cutLinks[path]
 	n.mutex.Unlock()
-	if healed != nil {
+	if healSignal != nil {
 		select {
-		case <-healed:
+		case <-healSignal:
 		case <-ctx.Done():
 		}
 	}
