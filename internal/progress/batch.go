@@ -50,14 +50,14 @@ func Collect(records *block.Records, delivery Delivery) Run {
 
 // findResource is findProgress for an encoded block.Origin.
 func (b *Builder) findResource(origin []byte, defaultInstance string) *Progress {
-	stored, identity := block.GetOriginIdentity(origin), block.ParseIdentity(block.GetOriginResource(origin))
-	identity.Service, identity.Host = nil, stored.Host
+	storedIdentity, identity := block.GetOriginIdentity(origin), block.ParseIdentity(block.GetOriginResource(origin))
+	identity.Service, identity.Host = nil, storedIdentity.Host
 	b.instance = identity.AppendProcess(b.instance[:0])
-	if len(stored.Host) == 0 {
+	if len(storedIdentity.Host) == 0 {
 		b.instance = append(b.instance, defaultInstance...)
 	}
 	if len(b.instance) > maxInstanceBytes {
 		b.instance = fmt.Appendf(b.instance[:maxInstanceBytes-17], "~%016x", xxh3.Hash(b.instance))
 	}
-	return b.findProgress(stored.Service, b.instance, min(len(stored.Host), len(b.instance)))
+	return b.findProgress(storedIdentity.Service, b.instance, min(len(storedIdentity.Host), len(b.instance)))
 }

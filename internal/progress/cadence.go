@@ -50,8 +50,8 @@ func (p *Progress) IsContinuous(firstTime, lastTime int64) bool {
 	return p.countContinuousSlots(firstTime, lastTime) > 0
 }
 
-// GetMaxPause returns the longest time after NewestTime that can have no record by chance. It is Unbounded if the origin
-// has paused since firstTime.
+// GetMaxPause returns the longest time after NewestTime that can have no record by chance. It is Unbounded if the
+// origin has paused since firstTime.
 func (p *Progress) GetMaxPause(firstTime int64) time.Duration {
 	count := p.countContinuousSlots(firstTime, p.NewestTime)
 	if count == 0 {
@@ -61,8 +61,8 @@ func (p *Progress) GetMaxPause(firstTime int64) time.Duration {
 	return min(time.Duration(getPauseLengths()[count-1][count-1])*slotDuration, p.GetMaxPauseAtRecentRate())
 }
 
-// FindGap returns the start of the last slot with a record before the oldest gap of at most maxDuration that is too long
-// for the origin's recent rate. Without one, it returns NewestTime.
+// FindGap returns the start of the last slot with a record before the oldest gap of at most maxDuration that is too
+// long for the origin's recent rate. Without one, it returns NewestTime.
 func (p *Progress) FindGap(maxDuration time.Duration) int64 {
 	maxPause, result := p.GetMaxPauseAtRecentRate(), p.NewestTime
 	for slot := bits.TrailingZeros64(^p.slots); p.slots>>slot != 0; slot += bits.TrailingZeros64(^(p.slots >> slot)) {

@@ -106,7 +106,7 @@ func (p *Progress) Join(other *Progress) {
 	isNewest, isOtherNewest := p.NewestTime == newestTime, other.NewestTime == newestTime
 	slots, seconds := shiftBitmaps(p.slots, p.seconds, p.NewestTime, newestTime)
 	otherSlots, otherSeconds := shiftBitmaps(other.slots, other.seconds, other.NewestTime, newestTime)
-	joined := Progress{
+	joinedProgress := Progress{
 		NewestTime:         newestTime,
 		slots:              slots | otherSlots,
 		seconds:            seconds | otherSeconds,
@@ -118,13 +118,13 @@ func (p *Progress) Join(other *Progress) {
 		IsClosed:           (p.IsClosed && isNewest) || (other.IsClosed && isOtherNewest),
 	}
 	if p.Sender == other.Sender {
-		joined.Sender = other.Sender
+		joinedProgress.Sender = other.Sender
 	}
-	for index := range joined.earlierSeconds {
-		period := int(joined.LastDelivery/periodTicks) - index
-		joined.earlierSeconds[index] = max(p.getSecondBefore(period), other.getSecondBefore(period))
+	for index := range joinedProgress.earlierSeconds {
+		period := int(joinedProgress.LastDelivery/periodTicks) - index
+		joinedProgress.earlierSeconds[index] = max(p.getSecondBefore(period), other.getSecondBefore(period))
 	}
-	*p = joined
+	*p = joinedProgress
 }
 
 // getSecondBefore returns the Unix time of the newest record that is known to have been delivered before period.
