@@ -10,7 +10,8 @@ type slab[Element any] struct {
 
 // take returns a slice whose contents are unspecified.
 func (s *slab[Element]) take(length int) []Element {
-	if s.usedCount += length; s.usedCount > len(s.buffer) {
+	s.usedCount += length
+	if s.usedCount > len(s.buffer) {
 		return make([]Element, length)
 	}
 	return s.buffer[s.usedCount-length : s.usedCount : s.usedCount]
@@ -27,7 +28,8 @@ func (s *slab[Element]) reset() {
 
 // reserve is reset, after which length elements fit.
 func (s *slab[Element]) reserve(length int) {
-	if s.usedCount = 0; length > len(s.buffer) {
+	s.usedCount = 0
+	if length > len(s.buffer) {
 		s.buffer = make([]Element, 2*length)
 	}
 }

@@ -73,12 +73,14 @@ func (r *Reader) ReadBlockInto(
 	defer rowDecoders.Put(d)
 	info := &r.blocks[blockIndex]
 	columnIndexes := selectColumns(info, columnNames)
-	result, bodies, err := r.withChunkMemory(&d.input, info, columnIndexes).decodeRows(ctx, blockIndex, columnIndexes, block.GetRowSequence(info.RowCount), &memory.arena)
+	result, bodies, err := r.withChunkMemory(&d.input, info, columnIndexes).decodeRows(ctx, blockIndex, columnIndexes,
+		block.GetRowSequence(info.RowCount), &memory.arena)
 	if err != nil {
 		return nil, err
 	}
 	if column := result.FindColumn(block.ColumnBody, block.String); column != nil {
-		if column.Dictionary, column.Codes, err = bodies.Rebuild(column.Codes); err != nil {
+		column.Dictionary, column.Codes, err = bodies.Rebuild(column.Codes)
+		if err != nil {
 			return nil, fmt.Errorf("rebuild the bodies of block=%d: %w", blockIndex, err)
 		}
 	}
@@ -87,7 +89,9 @@ func (r *Reader) ReadBlockInto(
 
 // ReadRows is ReadBlock for the given distinct, ascending rows: row i of the result is rows[i] of the block.
 // It decodes only the values of those rows.
-func (r *Reader) ReadRows(ctx context.Context, blockIndex int, columnNames []string, rows []uint32) (*block.Block, error) {
+func (r *Reader) ReadRows(
+	ctx context.Context, blockIndex int, columnNames []string, rows []uint32,
+) (*block.Block, error) {
 	info := &r.blocks[blockIndex]
 	result := &block.Block{Tenant: info.Tenant, Signal: info.Signal, RowCount: len(rows)}
 	switch len(rows) {
@@ -96,13 +100,14 @@ func (r *Reader) ReadRows(ctx context.Context, blockIndex int, columnNames []str
 	case info.RowCount:
 		return r.ReadBlock(ctx, blockIndex, columnNames)
 	}
-	err := r.visitChunks(ctx, blockIndex, selectColumns(info, columnNames), func(d *rowDecoder, stored *ColumnInfo, chunk []byte) error {
-		column, err := d.takeColumn(stored, chunk, info.RowCount, rows)
-		if column.Len() > 0 {
-			result.Columns = append(result.Columns, column)
-		}
-		return err
-	})
+	err := r.visitChunks(ctx, blockIndex, selectColumns(info, columnNames),
+		func(d *rowDecoder, storedInfo *ColumnInfo, chunk []byte) error {
+			column, err := d.takeColumn(storedInfo, chunk, info.RowCount, rows)
+			if column.Len() > 0 {
+				result.Columns = append(result.Columns, column)
+			}
+			return err
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +115,9 @@ func (r *Reader) ReadRows(ctx context.Context, blockIndex int, columnNames []str
 }
 
 // visitChunks calls visit with the chunk of each of the given columns. Its arguments are valid only during the call.
-func (r *Reader) visitChunks(ctx context.Context, blockIndex int, columnIndexes []uint32, visit func(*rowDecoder, *ColumnInfo, []byte) error) error {
+func (r *Reader) visitChunks(
+	ctx context.Context, blockIndex int, columnIndexes []uint32, visit func(*rowDecoder, *ColumnInfo, []byte) error,
+) error {
 	d := rowDecoders.Get().(*rowDecoder)
 	defer rowDecoders.Put(d)
 	info := &r.blocks[blockIndex]
@@ -126,7 +133,8 @@ func (r *Reader) visitChunks(ctx context.Context, blockIndex int, columnIndexes 
 	return nil
 }
 
-// decodeRows is ReadRows into memory, except that it decodes whole columns, and that the codes of the column of String bodies are indexes into bodies.
+// decodeRows is ReadRows into memory, except that it decodes whole columns, and that the codes of the column of String
+// bodies are indexes into bodies.
 func (r *Reader) decodeRows(
 	ctx context.Context, blockIndex int, columnIndexes, rows []uint32, memory *arena,
 ) (result *block.Block, bodies *logbody.Bodies, err error) {
@@ -144,12 +152,14 @@ func (r *Reader) decodeRows(
 	decoder.memory = memory
 	result.RowCount, result.Columns = info.RowCount, make([]block.Column, len(columnIndexes))
 	for position, index := range columnIndexes {
-		column, decoded := &info.Columns[index], &result.Columns[position]
+		column, decodedColumn := &info.Columns[index], &result.Columns[position]
 		if column.layout == layoutTemplates {
-			*decoded = block.Column{Name: block.ColumnBody, Type: block.String, Codes: block.GetRowSequence(column.ValueCount)}
-			decoded.Rows, bodies, err = decoder.openBodies(column, chunks[position], info.RowCount)
+			*decodedColumn = block.Column{
+				Name: block.ColumnBody, Type: block.String, Codes: block.GetRowSequence(column.ValueCount),
+			}
+			decodedColumn.Rows, bodies, err = decoder.openBodies(column, chunks[position], info.RowCount)
 		} else {
-			*decoded, err = decoder.decodeColumn(column, chunks[position], info.RowCount, rows)
+			*decodedColumn, err = decoder.decodeColumn(column, chunks[position], info.RowCount, rows)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("decode column=%q of block=%d: %w", column.Name, blockIndex, err)
@@ -172,29 +182,31 @@ func (r *Reader) readChunks(ctx context.Context, info *BlockInfo, columnIndexes 
 // FilterBodies removes from the ascending rows of a block those without a String body, and those whose body filter
 // removes from its ascending indexes. It returns the shortened slice.
 func (r *Reader) FilterBodies(
-	ctx context.Context, blockIndex int, rows []uint32, filter func(bodies *logbody.Bodies, indexes []uint32) ([]uint32, error),
+	ctx context.Context, blockIndex int, rows []uint32,
+	filter func(bodies *logbody.Bodies, indexes []uint32) ([]uint32, error),
 ) ([]uint32, error) {
 	info, keptCount := &r.blocks[blockIndex], 0
-	err := r.visitChunks(ctx, blockIndex, selectTypedColumn(info, block.ColumnBody, block.String), func(d *rowDecoder, stored *ColumnInfo, chunk []byte) error {
-		_, values, err := d.locateValues(stored, chunk, info.RowCount, rows)
-		if err == nil {
-			err = d.bodies.Reset(&values, stored.ValueCount)
-		}
-		if err != nil {
-			return err
-		}
-		d.codes = append(d.codes[:0], d.valueIndexes...)
-		indexes, err := filter(&d.bodies, d.codes)
-		located := 0
-		for position, index := range indexes {
-			for d.valueIndexes[located] != index {
-				located++
+	err := r.visitChunks(ctx, blockIndex, selectTypedColumn(info, block.ColumnBody, block.String),
+		func(d *rowDecoder, storedInfo *ColumnInfo, chunk []byte) error {
+			_, values, err := d.locateValues(storedInfo, chunk, info.RowCount, rows)
+			if err == nil {
+				err = d.bodies.Reset(&values, storedInfo.ValueCount)
 			}
-			rows[position], located = rows[d.positions[located]], located+1
-		}
-		keptCount = len(indexes)
-		return err
-	})
+			if err != nil {
+				return err
+			}
+			d.codes = append(d.codes[:0], d.valueIndexes...)
+			indexes, err := filter(&d.bodies, d.codes)
+			locatedCount := 0
+			for position, index := range indexes {
+				for d.valueIndexes[locatedCount] != index {
+					locatedCount++
+				}
+				rows[position], locatedCount = rows[d.positions[locatedCount]], locatedCount+1
+			}
+			keptCount = len(indexes)
+			return err
+		})
 	return rows[:keptCount], err
 }
 
@@ -221,32 +233,33 @@ func (r *Reader) FilterTraceIDs(
 			isLastByte[candidate[traceIDBytes-1]] = true
 		}
 	}
-	info, kept := &r.blocks[blockIndex], rows[:0]
-	err := r.visitChunks(ctx, blockIndex, selectTypedColumn(info, block.ColumnTraceID, block.Bytes), func(d *rowDecoder, stored *ColumnInfo, chunk []byte) error {
-		if stored.layout != layoutDelta {
-			return newLayoutError(stored)
-		}
-		_, values, err := d.locateValues(stored, chunk, info.RowCount, rows)
-		if err != nil {
-			return err
-		}
-		if traceIDs := findTraceIDs(values, stored.ValueCount); traceIDs != nil {
-			for index, valueIndex := range d.valueIndexes {
-				traceID := traceIDs[traceIDBytes*int(valueIndex):][:traceIDBytes]
-				if (isLastByte[traceID[traceIDBytes-1]] || len(candidates) == 0) && match(traceID) {
-					kept = append(kept, rows[d.positions[index]])
+	info, keptRows := &r.blocks[blockIndex], rows[:0]
+	err := r.visitChunks(ctx, blockIndex, selectTypedColumn(info, block.ColumnTraceID, block.Bytes),
+		func(d *rowDecoder, storedInfo *ColumnInfo, chunk []byte) error {
+			if storedInfo.layout != layoutDelta {
+				return newLayoutError(storedInfo)
+			}
+			_, values, err := d.locateValues(storedInfo, chunk, info.RowCount, rows)
+			if err != nil {
+				return err
+			}
+			if traceIDs := findTraceIDs(values, storedInfo.ValueCount); traceIDs != nil {
+				for index, valueIndex := range d.valueIndexes {
+					traceID := traceIDs[traceIDBytes*int(valueIndex):][:traceIDBytes]
+					if (isLastByte[traceID[traceIDBytes-1]] || len(candidates) == 0) && match(traceID) {
+						keptRows = append(keptRows, rows[d.positions[index]])
+					}
 				}
+				return nil
 			}
-			return nil
-		}
-		d.visitByteStrings(stored, &values, func(index int, traceID []byte) {
-			if match(traceID) {
-				kept = append(kept, rows[d.positions[index]])
-			}
+			d.visitByteStrings(storedInfo, &values, func(index int, traceID []byte) {
+				if match(traceID) {
+					keptRows = append(keptRows, rows[d.positions[index]])
+				}
+			})
+			return values.Err()
 		})
-		return values.Err()
-	})
-	return kept, err
+	return keptRows, err
 }
 
 // selectTypedColumn returns the index of the column with the given name and type, if there is one.

@@ -21,26 +21,26 @@ type spare[Element any] struct {
 
 // take returns the zero value if the list is empty.
 func (l freeList[Element]) take() Element {
-	var taken spare[Element]
+	var takenSpare spare[Element]
 	select {
-	case taken = <-l:
-		spareBytes.Add(-taken.sizeBytes)
+	case takenSpare = <-l:
+		spareBytes.Add(-takenSpare.sizeBytes)
 	default:
 	}
-	return taken.element
+	return takenSpare.element
 }
 
 // add drops element if the list is full or the limit of LimitSpareBuffers would be exceeded.
 func (l freeList[Element]) add(element Element, sizeBytes int) {
-	added := spare[Element]{element, int64(sizeBytes)}
-	if limitBytes := maxSpareBytes.Load(); spareBytes.Add(added.sizeBytes) <= limitBytes || limitBytes == 0 {
+	addedSpare := spare[Element]{element, int64(sizeBytes)}
+	if limitBytes := maxSpareBytes.Load(); spareBytes.Add(addedSpare.sizeBytes) <= limitBytes || limitBytes == 0 {
 		select {
-		case l <- added:
+		case l <- addedSpare:
 			return
 		default:
 		}
 	}
-	spareBytes.Add(-added.sizeBytes)
+	spareBytes.Add(-addedSpare.sizeBytes)
 }
 
 // writerBuffers is the memory that a writer passes to the next.

@@ -24,7 +24,9 @@ type columnDecoder struct {
 var columnDecoders = sync.Pool{New: func() any { return new(columnDecoder) }}
 
 // openChunk returns the rows of a column, its dictionary page, and a reader at the start of its values.
-func (d *columnDecoder) openChunk(info *ColumnInfo, chunk []byte, rowCount int) (rows []uint32, entries, values wire.Reader, err error) {
+func (d *columnDecoder) openChunk(
+	info *ColumnInfo, chunk []byte, rowCount int,
+) (rows []uint32, entries, values wire.Reader, err error) {
 	entries, values, err = d.openPages(info, chunk, rowCount, func(presence *wire.Reader) {
 		rows = pack.ReadPresence(presence, info.ValueCount, rowCount, d.memory.indexes.take)
 	})
@@ -32,12 +34,15 @@ func (d *columnDecoder) openChunk(info *ColumnInfo, chunk []byte, rowCount int) 
 }
 
 // openPages is openChunk, except that readPresence consumes the definition levels.
-func (d *columnDecoder) openPages(info *ColumnInfo, chunk []byte, rowCount int, readPresence func(*wire.Reader)) (entries, values wire.Reader, err error) {
+func (d *columnDecoder) openPages(
+	info *ColumnInfo, chunk []byte, rowCount int, readPresence func(*wire.Reader),
+) (entries, values wire.Reader, err error) {
 	var pages [2][]byte
 	for index, sizes := range info.pages {
 		pages[index], chunk = chunk[sizes.headerBytes:][:sizes.storedBytes], chunk[sizes.headerBytes+sizes.storedBytes:]
 		if !info.layout.isPacked() && sizes.headerBytes > 0 {
-			if d.pages[index], err = pack.Decompress(d.pages[index], pages[index], sizes.rawBytes); err != nil {
+			d.pages[index], err = pack.Decompress(d.pages[index], pages[index], sizes.rawBytes)
+			if err != nil {
 				return entries, values, err
 			}
 			pages[index] = d.pages[index]
@@ -56,13 +61,18 @@ func (d *columnDecoder) openPages(info *ColumnInfo, chunk []byte, rowCount int, 
 }
 
 // decodeColumn decodes any column except one of layoutTemplates. It returns no values if none is in selectedRows.
-func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount int, selectedRows []uint32) (block.Column, error) {
+func (d *columnDecoder) decodeColumn(
+	info *ColumnInfo, chunk []byte, rowCount int, selectedRows []uint32,
+) (block.Column, error) {
 	rows, entries, values, err := d.openChunk(info, chunk, rowCount)
 	column := block.Column{Name: info.Name, Type: info.Type, Rows: rows}
 	if err != nil {
 		return column, err
 	}
-	if rows != nil && !slices.ContainsFunc(selectedRows, func(row uint32) bool { _, found := slices.BinarySearch(rows, row); return found }) {
+	if rows != nil && !slices.ContainsFunc(selectedRows, func(row uint32) bool {
+		_, exists := slices.BinarySearch(rows, row)
+		return exists
+	}) {
 		column.Rows = []uint32{}
 		return column, nil
 	}
@@ -73,7 +83,8 @@ func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount in
 		column.Codes = readCodes(&values, d.memory.indexes.take(info.ValueCount), info.entryCount)
 		column.Dictionary = d.readEntries(&entries, info.entryCount)
 	case info.layout == layoutDelta && hasDictionary:
-		column.Codes, column.Dictionary = block.GetRowSequence(info.ValueCount), d.readByteStrings(&values, info.ValueCount)
+		column.Codes, column.Dictionary = block.GetRowSequence(info.ValueCount), d.readByteStrings(&values,
+			info.ValueCount)
 	case !info.layout.isPacked() && !hasDictionary && info.Type != block.IntList:
 		column.Ints = d.readNumbers(info, &entries, &values)
 	default:
@@ -83,13 +94,15 @@ func (d *columnDecoder) decodeColumn(info *ColumnInfo, chunk []byte, rowCount in
 }
 
 // decodeAndTake decodes a whole column, and returns one whose row i is its row rows[i].
-func (d *columnDecoder) decodeAndTake(info *ColumnInfo, chunk []byte, rowCount int, rows []uint32) (block.Column, error) {
-	decoded, err := d.decodeColumn(info, chunk, rowCount, rows)
+func (d *columnDecoder) decodeAndTake(
+	info *ColumnInfo, chunk []byte, rowCount int, rows []uint32,
+) (block.Column, error) {
+	decodedColumn, err := d.decodeColumn(info, chunk, rowCount, rows)
 	if err != nil {
-		return decoded, err
+		return decodedColumn, err
 	}
-	taken := (&block.Block{RowCount: rowCount, Columns: []block.Column{decoded}}).Take(rows)
-	return *cmp.Or(taken.FindColumn(info.Name, info.Type), &block.Column{Name: info.Name, Type: info.Type}), nil
+	takenBlock := (&block.Block{RowCount: rowCount, Columns: []block.Column{decodedColumn}}).Take(rows)
+	return *cmp.Or(takenBlock.FindColumn(info.Name, info.Type), &block.Column{Name: info.Name, Type: info.Type}), nil
 }
 
 func readCodes(reader *wire.Reader, codes []uint32, entryCount int) []uint32 {

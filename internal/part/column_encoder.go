@@ -14,7 +14,8 @@ import (
 
 const (
 	maxNumberEntries = 2048
-	// numberSampleSize is the number of values after which a numeric column of nearly all distinct values gets no dictionary.
+	// numberSampleSize is the number of values after which a numeric column of nearly all distinct values gets no
+	// dictionary.
 	numberSampleSize = 256
 )
 
@@ -48,23 +49,23 @@ func (e *columnEncoder) appendChunk(data []byte, info *ColumnInfo, rowCount int)
 	if info.layout == layoutDictionary {
 		firstPage = 0
 	}
-	stored := e.pages
+	storedData := e.pages
 	if !info.layout.isPacked() {
 		for index := firstPage; index < len(e.pages); index++ {
 			e.stored[index] = pack.Compress(e.stored[index][:0], e.pages[index])
 		}
-		stored = e.stored
+		storedData = e.stored
 	}
 	start := len(data)
-	for index := firstPage; index < len(stored); index++ {
-		sizes, headerStart := page{storedBytes: len(stored[index]), rawBytes: len(e.pages[index])}, len(data)
+	for index := firstPage; index < len(storedData); index++ {
+		sizes, headerStart := page{storedBytes: len(storedData[index]), rawBytes: len(e.pages[index])}, len(data)
 		if index == 0 {
 			data = appendPageHeader(data, format.DictionaryPage, sizes, info.entryCount, format.Plain)
 		} else {
 			data = appendPageHeader(data, format.DataPage, sizes, rowCount, getParquetEncoding(info))
 		}
 		sizes.headerBytes = len(data) - headerStart
-		data, info.pages[index] = append(data, stored[index]...), sizes
+		data, info.pages[index] = append(data, storedData[index]...), sizes
 	}
 	info.chunk = extent{int64(start), int64(len(data) - start), computeChecksum(data[start:])}
 	return data
@@ -192,9 +193,12 @@ func (e *columnEncoder) encodePacked(column *block.Column, rowCount int, appendV
 }
 
 // encodeBodies fills the pages of a String body column, or of a columnBodyReference into sources.
-func (e *columnEncoder) encodeBodies(info *ColumnInfo, source *block.Block, column *block.Column, sources bodySources) (err error) {
+func (e *columnEncoder) encodeBodies(
+	info *ColumnInfo, source *block.Block, column *block.Column, sources bodySources,
+) (err error) {
 	hintCount := 1
-	if templates := source.FindColumn(block.ColumnTemplate, block.String); templates != nil && templates.Len() >= column.Len() {
+	templates := source.FindColumn(block.ColumnTemplate, block.String)
+	if templates != nil && templates.Len() >= column.Len() {
 		e.internValues(templates) // Their codes are the hints.
 		hintCount = e.interner.Dictionary.Len()
 		for index := 0; templates.Len() > column.Len() && index < column.Len(); index++ {
@@ -212,12 +216,15 @@ func (e *columnEncoder) encodeBodies(info *ColumnInfo, source *block.Block, colu
 		}
 		e.references = block.Resize(e.references, column.Len())
 		defer clear(e.references)
-		sources.visitReferences(column, func(valueIndex int, reference logbody.Reference) { e.references[valueIndex] = reference })
-		var extended []byte
-		if extended, err = e.bodies.AppendMerged(data, e.references, e.codes, hintCount); err != nil {
+		sources.visitReferences(column, func(valueIndex int, reference logbody.Reference) {
+			e.references[valueIndex] = reference
+		})
+		var extendedData []byte
+		extendedData, err = e.bodies.AppendMerged(data, e.references, e.codes, hintCount)
+		if err != nil {
 			return data
 		}
-		return extended
+		return extendedData
 	})
 	return err
 }

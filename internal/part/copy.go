@@ -14,13 +14,15 @@ const minCopiedBytes = 1 << 20 // Stored.
 
 // isWorthCopying reports whether a merge keeps a block as it is. Metrics always gain from longer series.
 func isWorthCopying(info *BlockInfo) bool {
-	return info.Signal != model.Metrics && len(info.Services) == 1 && (info.RowCount >= minCopiedRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
+	return info.Signal != model.Metrics && len(info.Services) == 1 &&
+		(info.RowCount >= minCopiedRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
 }
 
 // copyBlock appends the stored columns and filters of the current block of run. It decodes only positions.
 func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	if run.filters == nil {
-		if run.filters, err = run.reader.readFilters(ctx); err != nil {
+		run.filters, err = run.reader.readFilters(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -28,7 +30,9 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	info := run.reader.blocks[blockIndex]
 	info.Columns = slices.DeleteFunc(slices.Clone(info.Columns), isPositionColumn)
 	order := slices.Clone(selectColumns(&info, nil))
-	slices.SortFunc(order, func(a, b uint32) int { return int(info.Columns[a].chunk.offset - info.Columns[b].chunk.offset) })
+	slices.SortFunc(order, func(a, b uint32) int {
+		return int(info.Columns[a].chunk.offset - info.Columns[b].chunk.offset)
+	})
 	chunks, err := run.reader.readChunks(ctx, &info, order)
 	if err != nil {
 		return err
@@ -57,12 +61,12 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 
 // copyCommitEpochs appends the commit epochs of a block of input, if it has any, as a column of info.
 func (w *writer) copyCommitEpochs(ctx context.Context, input *MergeInput, blockIndex int, info *BlockInfo) error {
-	decoded, err := input.ReadBlock(ctx, blockIndex, positionColumns)
-	if err != nil || len(decoded.Columns) == 0 {
+	decodedBlock, err := input.ReadBlock(ctx, blockIndex, positionColumns)
+	if err != nil || len(decodedBlock.Columns) == 0 {
 		return err
 	}
-	input.convertLogIndexes(decoded)
-	column, err := w.appendColumn(decoded, &decoded.Columns[0], nil)
+	input.convertLogIndexes(decodedBlock)
+	column, err := w.appendColumn(decodedBlock, &decodedBlock.Columns[0], nil)
 	info.Columns = append(info.Columns, column)
 	slices.SortFunc(info.Columns, compareColumns)
 	return err

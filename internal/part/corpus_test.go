@@ -26,12 +26,15 @@ import (
 )
 
 var (
-	corpusDirectory = flag.String("corpus", "", "directory with the metrics.otlp, traces.otlp and logs.otlp that the benchmarks read")
-	shardCount      = flag.Int("shards", 8, "number of shards among which the benchmarks divide the sources")
-	flushInterval   = flag.Duration("flush", 30*time.Second, "time that one flushed part covers")
-	pinInterval     = flag.Duration("pin", 500*time.Millisecond, "interval between pinned epochs")
-	scatterCount    = flag.Int("scatter", 1, "number of log entries over which the rows of a batch are spread")
-	churnInterval   = flag.Duration("churn", 0, "if positive, the interval at which a tenth of the series of each host are replaced; it also shuffles each batch")
+	corpusDirectory = flag.String("corpus", "",
+		"directory with the metrics.otlp, traces.otlp and logs.otlp that the benchmarks read")
+	shardCount    = flag.Int("shards", 8, "number of shards among which the benchmarks divide the sources")
+	flushInterval = flag.Duration("flush", 30*time.Second, "time that one flushed part covers")
+	pinInterval   = flag.Duration("pin", 500*time.Millisecond, "interval between pinned epochs")
+	scatterCount  = flag.Int("scatter", 1, "number of log entries over which the rows of a batch are spread")
+	churnInterval = flag.Duration("churn", 0,
+		"if positive, the interval at which a tenth of the series of each host are replaced; it also "+
+			"shuffles each batch")
 )
 
 // corpus is the memtables that a cluster would flush for one signal.
@@ -64,9 +67,11 @@ func loadCorpus(b *testing.B, signal model.Signal) corpus {
 		_, err := io.ReadFull(input, frame)
 		checkNoError(b, err)
 		source := string(frame[:header.SourceBytes])
-		batch, err := otlp.Decode(frame[header.SourceBytes:], otlp.Options{Signal: signal, Tenant: "tenant", Source: source})
+		batch, err := otlp.Decode(frame[header.SourceBytes:],
+			otlp.Options{Signal: signal, Tenant: "tenant", Source: source})
 		checkNoError(b, err)
-		key := model.FloorTime(header.SendTime, int64(*flushInterval)) + int64(xxh3.HashString(source)%uint64(*shardCount))
+		key := model.FloorTime(header.SendTime, int64(*flushInterval)) +
+			int64(xxh3.HashString(source)%uint64(*shardCount))
 		if builders[key] == nil {
 			builders[key] = block.NewBuilder("tenant", signal)
 		}
@@ -100,15 +105,16 @@ func churnSeries(source *block.Block, generation string, seed uint64) *block.Blo
 	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	result := source.Take(order)
 	column := result.FindColumn(block.ColumnSeries, block.Bytes)
-	var churned block.Dictionary
+	var churnedDictionary block.Dictionary
 	for index := range column.Codes {
 		series := slices.Clone(column.GetBytes(index))
 		if xxh3.Hash(series)%10 == 0 {
-			series = block.AppendKeyValue(series, block.SeriesAttributeField, "worker.id", block.NewString(fmt.Sprintf("%016x", xxh3.HashString(generation))))
+			series = block.AppendKeyValue(series, block.SeriesAttributeField,
+				"worker.id", block.NewString(fmt.Sprintf("%016x", xxh3.HashString(generation))))
 		}
-		column.Codes[index] = churned.Append(series)
+		column.Codes[index] = churnedDictionary.Append(series)
 	}
-	column.Dictionary = churned
+	column.Dictionary = churnedDictionary
 	return result
 }
 
@@ -160,8 +166,11 @@ func reportSizes(b *testing.B, files []File, recordCount int) {
 	b.ReportMetric(float64(totalBytes)/float64(recordCount), "bytes/record")
 	if testing.Verbose() {
 		line, footerBytes := "", int64(totalBytes)
-		for _, name := range slices.SortedFunc(maps.Keys(sizes), func(x, y string) int { return cmp.Compare(sizes[y], sizes[x]) }) {
-			line, footerBytes = line+fmt.Sprintf("%s=%.3f ", name, float64(sizes[name])/float64(recordCount)), footerBytes-sizes[name]
+		for _, name := range slices.SortedFunc(maps.Keys(sizes), func(x, y string) int {
+			return cmp.Compare(sizes[y], sizes[x])
+		}) {
+			line, footerBytes = line+fmt.Sprintf("%s=%.3f ", name, float64(sizes[name])/float64(recordCount)),
+				footerBytes-sizes[name]
 		}
 		b.Logf("%s(footer)=%.3f", line, float64(footerBytes)/float64(recordCount))
 	}
@@ -172,25 +181,27 @@ func BenchmarkCorpus(b *testing.B) {
 	for _, signal := range model.Signals {
 		b.Run(signal.String(), func(b *testing.B) {
 			input := loadCorpus(b, signal)
-			flushed := input.flush(b)
-			merged := mergeFiles(b, MergeOptions{}, flushed...)
+			flushedFiles := input.flush(b)
+			mergedFiles := mergeFiles(b, MergeOptions{}, flushedFiles...)
 			b.Run("flush", func(b *testing.B) {
 				measureCPU(b, input.recordCount, func() { input.flush(b) })
-				reportSizes(b, flushed, input.recordCount)
+				reportSizes(b, flushedFiles, input.recordCount)
 			})
 			b.Run("merge", func(b *testing.B) {
-				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, flushed...) })
-				reportSizes(b, merged, input.recordCount)
+				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, flushedFiles...) })
+				reportSizes(b, mergedFiles, input.recordCount)
 			})
-			configure := func(_ int, merged *MergeInput) { merged.KeepsCommitEpochs, merged.CommitEpochs = true, input.epochs }
-			withEpochs := mergeInputs(b, MergeOptions{}, flushed, configure)
+			configure := func(_ int, mergedInput *MergeInput) {
+				mergedInput.KeepsCommitEpochs, mergedInput.CommitEpochs = true, input.epochs
+			}
+			withEpochs := mergeInputs(b, MergeOptions{}, flushedFiles, configure)
 			b.Run("merge_with_epochs", func(b *testing.B) {
-				measureCPU(b, input.recordCount, func() { mergeInputs(b, MergeOptions{}, flushed, configure) })
+				measureCPU(b, input.recordCount, func() { mergeInputs(b, MergeOptions{}, flushedFiles, configure) })
 				reportSizes(b, withEpochs, input.recordCount)
 			})
 			b.Run("second_merge", func(b *testing.B) {
-				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, merged...) })
-				reportSizes(b, mergeFiles(b, MergeOptions{}, merged...), input.recordCount)
+				measureCPU(b, input.recordCount, func() { mergeFiles(b, MergeOptions{}, mergedFiles...) })
+				reportSizes(b, mergeFiles(b, MergeOptions{}, mergedFiles...), input.recordCount)
 			})
 			benchmarkReads(b, signal, withEpochs)
 		})
@@ -226,13 +237,16 @@ func benchmarkReads(b *testing.B, signal model.Signal, files []File) {
 		})
 	}
 	run("read_rows=2", func(reader *Reader, blockIndex int) error {
-		_, err := reader.ReadRows(b.Context(), blockIndex, nil, []uint32{0, uint32(reader.blocks[blockIndex].RowCount - 1)})
+		_, err := reader.ReadRows(b.Context(), blockIndex, nil,
+			[]uint32{0, uint32(reader.blocks[blockIndex].RowCount - 1)})
 		return err
 	})
 	if signal != model.Logs {
 		return
 	}
-	for _, substring := range []string{"connection reset", "8a533bf9-bd12-4608-a8eb-606890982448", "pay_0123456789abcd", "31415926"} {
+	for _, substring := range []string{
+		"connection reset", "8a533bf9-bd12-4608-a8eb-606890982448", "pay_0123456789abcd", "31415926",
+	} {
 		run("search="+substring, func(reader *Reader, blockIndex int) error {
 			_, err := searchBodies(b.Context(), reader, blockIndex, []byte(substring))
 			return err

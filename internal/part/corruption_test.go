@@ -29,21 +29,23 @@ func encodeSmallFile(t failer) File {
 // readEverything calls every read method, and returns their results or the first error.
 func readEverything(ctx context.Context, reader *Reader) (results []string, err error) {
 	add := func(result any, readErr error) {
-		if results = append(results, fmt.Sprint(result)); err == nil {
+		results = append(results, fmt.Sprint(result))
+		if err == nil {
 			err = readErr
 		}
 	}
 	for index := range reader.ListBlocks() {
-		decoded, readErr := reader.ReadBlock(ctx, index, nil)
+		decodedBlock, readErr := reader.ReadBlock(ctx, index, nil)
 		if readErr != nil {
 			return nil, readErr
 		}
-		add(decoded.AppendEncoded(nil), nil)
-		lastRow := []uint32{uint32(decoded.RowCount - 1)}
-		if decoded, readErr = reader.ReadRows(ctx, index, nil, lastRow); readErr != nil {
+		add(decodedBlock.AppendEncoded(nil), nil)
+		lastRow := []uint32{uint32(decodedBlock.RowCount - 1)}
+		decodedBlock, readErr = reader.ReadRows(ctx, index, nil, lastRow)
+		if readErr != nil {
 			return nil, readErr
 		}
-		add(decoded.AppendEncoded(nil), nil)
+		add(decodedBlock.AppendEncoded(nil), nil)
 		add(reader.FilterTraceIDs(ctx, index, lastRow, nil, func([]byte) bool { return true }))
 		add(searchBodies(ctx, reader, index, []byte("1")))
 	}
@@ -69,9 +71,10 @@ func TestDamagedByteIsDetectedOrUnused(t *testing.T) {
 	detectedCount := 0
 	const stride = 7 // Shorter than any checksummed range.
 	for offset := 0; offset < len(file.Data); offset += stride {
-		damaged := slices.Clone(file.Data)
-		damaged[offset] ^= 1 << (offset % 8)
-		actual, err := openAndReadEverything(t.Context(), MemorySource(damaged), len(damaged), file.TailBytes*int64(offset%2))
+		damagedData := slices.Clone(file.Data)
+		damagedData[offset] ^= 1 << (offset % 8)
+		actual, err := openAndReadEverything(t.Context(), MemorySource(damagedData), len(damagedData),
+			file.TailBytes*int64(offset%2))
 		if model.HasCode(err, model.CodeCorrupt) {
 			detectedCount++
 		} else if err != nil || !slices.Equal(expected, actual) {
@@ -87,8 +90,10 @@ func TestTruncatedFileIsCorrupt(t *testing.T) {
 	file := encodeSmallFile(t)
 	for length := range file.Data {
 		for _, sizeBytes := range []int{length, len(file.Data)} {
-			if _, err := Open(t.Context(), MemorySource(file.Data[:length]), int64(sizeBytes), 0); !model.HasCode(err, model.CodeCorrupt) {
-				t.Fatalf("Open of length=%d with size_bytes=%d returned error=%v, expected corrupt", length, sizeBytes, err)
+			_, err := Open(t.Context(), MemorySource(file.Data[:length]), int64(sizeBytes), 0)
+			if !model.HasCode(err, model.CodeCorrupt) {
+				t.Fatalf("Open of length=%d with size_bytes=%d returned error=%v, expected corrupt",
+					length, sizeBytes, err)
 			}
 		}
 	}
@@ -100,7 +105,8 @@ func TestNewerVersionIsNotCorrupt(t *testing.T) {
 	checkedBytes := len(tail) - trailerBytes + checkedTrailerBytes
 	binary.LittleEndian.PutUint32(tail[checkedBytes-4:], formatVersion+1)
 	binary.LittleEndian.PutUint32(tail[checkedBytes:], computeChecksum(tail[:checkedBytes]))
-	if _, err := Open(t.Context(), MemorySource(file.Data), int64(len(file.Data)), 0); !model.HasCode(err, model.CodeUnavailable) {
+	_, err := Open(t.Context(), MemorySource(file.Data), int64(len(file.Data)), 0)
+	if !model.HasCode(err, model.CodeUnavailable) {
 		t.Errorf("Open returned error=%v, expected unavailable", err)
 	}
 }
@@ -126,7 +132,9 @@ func (s *failoverSource) ReportCorruption(context.Context, int64, int64) bool {
 func TestReaderRereadsAfterReportingCorruption(t *testing.T) {
 	file := encodeBlocks(t, blocktest.Build("tenant", model.Logs, blocktest.Row{"body": "text"}))
 	for _, canRepair := range []bool{true, false} {
-		_, err := openFile(t, file).WithSource(&failoverSource{MemorySource: file.Data, canRepair: canRepair}).ReadBlock(t.Context(), 0, nil)
+		_, err := openFile(t, file).WithSource(&failoverSource{
+			MemorySource: file.Data, canRepair: canRepair,
+		}).ReadBlock(t.Context(), 0, nil)
 		if (err == nil) != canRepair || !canRepair && !model.HasCode(err, model.CodeCorrupt) {
 			t.Errorf("can_repair=%t: ReadBlock returned error=%v", canRepair, err)
 		}
@@ -149,21 +157,22 @@ func FuzzReader(f *testing.F) {
 		} else {
 			copy(data[int(offset)%len(data):], damage)
 		}
-		decoded, err := decodeIndex(pack.AppendUncompressed(nil, damagedIndex), int64(len(data)), formatVersion)
+		decodedIndex, err := decodeIndex(pack.AppendUncompressed(nil, damagedIndex), int64(len(data)), formatVersion)
 		if err != nil {
 			return
 		}
-		reader := &Reader{index: decoded, source: MemorySource(data)}
-		for blockIndex := range decoded.blocks {
-			for columnIndex := range decoded.blocks[blockIndex].Columns {
-				chunk := &decoded.blocks[blockIndex].Columns[columnIndex].chunk
+		reader := &Reader{index: decodedIndex, source: MemorySource(data)}
+		for blockIndex := range decodedIndex.blocks {
+			for columnIndex := range decodedIndex.blocks[blockIndex].Columns {
+				chunk := &decodedIndex.blocks[blockIndex].Columns[columnIndex].chunk
 				chunk.checksum = computeChecksum(data[chunk.offset:][:chunk.sizeBytes])
 			}
 			if result, err := reader.ReadBlock(t.Context(), blockIndex, nil); err == nil {
 				checkNoError(t, result.Validate())
 			}
 		}
-		if _, err := readEverything(t.Context(), reader); err != nil && !model.HasCode(err, model.CodeCorrupt) && !model.HasCode(err, model.CodeNotFound) {
+		if _, err := readEverything(t.Context(), reader); err != nil && !model.HasCode(err, model.CodeCorrupt) &&
+			!model.HasCode(err, model.CodeNotFound) {
 			t.Errorf("error=%v is not classified as corrupt", err)
 		}
 	})

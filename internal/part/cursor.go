@@ -73,14 +73,17 @@ func (c *cursor) isAtBlockEnd() bool { return c.block == nil || c.endRow == c.bl
 func (c *cursor) advance(ctx context.Context) error {
 	for c.isCopy = false; c.isAtBlockEnd(); {
 		c.block, c.bodies, c.endRow = nil, nil, 0
-		if c.isFinished = c.nextBlock == len(c.oldestTimes); c.isFinished {
+		c.isFinished = c.nextBlock == len(c.oldestTimes)
+		if c.isFinished {
 			return nil
 		}
 		blockIndex, info := c.nextBlock, &c.reader.blocks[c.nextBlock]
-		if c.nextBlock++; c.oldestTimes[blockIndex] >= c.times.End {
+		c.nextBlock++
+		if c.oldestTimes[blockIndex] >= c.times.End {
 			continue
 		}
-		if c.isCopy = isWorthCopying(info) && info.Times.Intersect(c.times) == info.Times; c.isCopy {
+		c.isCopy = isWorthCopying(info) && info.Times.Intersect(c.times) == info.Times
+		if c.isCopy {
 			c.key, c.origin, c.series = rowKey{info.Tenant, info.Signal, info.Services[0].Service}, nil, nil
 			c.timeNanos, c.oldestTimes[blockIndex] = info.Times.Start, math.MaxInt64
 			return nil
@@ -113,7 +116,8 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	columnIndexes := slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
 		return isPositionColumn(info.Columns[index]) && !c.reader.KeepsCommitEpochs
 	})
-	if c.block, c.bodies, err = c.reader.decodeRows(ctx, blockIndex, columnIndexes, rows, c.memory); err != nil {
+	c.block, c.bodies, err = c.reader.decodeRows(ctx, blockIndex, columnIndexes, rows, c.memory)
+	if err != nil {
 		return err
 	}
 	c.reader.convertLogIndexes(c.block)
@@ -148,17 +152,18 @@ func (c *cursor) selectRows(ctx context.Context, blockIndex int) ([]uint32, erro
 	}
 	times := source.GetTimes()
 	if len(times) != info.RowCount {
-		return nil, model.Errorf(model.CodeCorrupt, "block=%d has %d times for row_count=%d", blockIndex, len(times), info.RowCount)
+		return nil, model.Errorf(model.CodeCorrupt, "block=%d has %d times for row_count=%d",
+			blockIndex, len(times), info.RowCount)
 	}
-	selected := rows[:0]
+	selectedRows := rows[:0]
 	for _, row := range rows {
 		if timeNanos := times[row]; timeNanos >= c.times.End {
 			c.oldestTimes[blockIndex] = min(c.oldestTimes[blockIndex], timeNanos)
 		} else if timeNanos >= c.times.Start {
-			selected = append(selected, row)
+			selectedRows = append(selectedRows, row)
 		}
 	}
-	return selected, nil
+	return selectedRows, nil
 }
 
 // cursorQueue is a heap of cursors by the first row of their runs.

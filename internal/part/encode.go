@@ -57,9 +57,11 @@ func Encode(blocks []*block.Block, options Options) (File, error) {
 func checkKeyColumns(source *block.Block, code model.Code) error {
 	isDense := func(column *block.Column) bool { return column != nil && column.Len() == source.RowCount }
 	series := source.FindColumn(block.ColumnSeries, block.Bytes)
-	if !isDense(source.FindColumn(block.ColumnTime, block.Int)) || !isDense(source.FindColumn(block.ColumnOrigin, block.Bytes)) ||
+	if !isDense(source.FindColumn(block.ColumnTime, block.Int)) ||
+		!isDense(source.FindColumn(block.ColumnOrigin, block.Bytes)) ||
 		(series != nil || source.Signal == model.Metrics) && !isDense(series) {
-		return model.Errorf(code, "block of tenant=%q and signal=%s has rows without time, origin or series", source.Tenant, source.Signal)
+		return model.Errorf(code, "block of tenant=%q and signal=%s has rows without time, origin or series",
+			source.Tenant, source.Signal)
 	}
 	return nil
 }

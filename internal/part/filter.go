@@ -69,7 +69,8 @@ func buildTraceFilter(traceIDs *block.Dictionary) []byte {
 }
 
 func isInLine(filter int, line []byte, hash uint64) bool {
-	for probes, count := mixBits(hash), 0; count < filterSettings[filter].probeCount; probes, count = probes>>9, count+1 {
+	for probes, count := mixBits(hash), 0; count < filterSettings[filter].probeCount; probes, count = probes>>9, count+
+		1 {
 		if line[probes>>3%filterLineBytes]&(1<<(probes&7)) == 0 {
 			return false
 		}
@@ -92,7 +93,8 @@ func (w *writer) appendFilterPages(filters [][]byte) []extent {
 	if totalBytes == 0 {
 		return nil
 	}
-	pages := make([]extent, max(1, totalBytes/max(minFilterPageBytes, filledCount*minPageLinesPerBlock*filterLineBytes)))
+	pages := make([]extent,
+		max(1, totalBytes/max(minFilterPageBytes, filledCount*minPageLinesPerBlock*filterLineBytes)))
 	for pageIndex := range pages {
 		start := len(w.data)
 		for _, lines := range filters {
@@ -111,7 +113,7 @@ func (r *Reader) probeFilter(ctx context.Context, filter int, keys ...uint64) ([
 	if len(pages) == 0 {
 		return mayContain, nil
 	}
-	// Requests for the same page become one.
+	// Elements of keys in the same page share one element of extents.
 	extents, sizeBytes := make([]extent, len(keys)), int64(0)
 	for index, key := range keys {
 		extents[index] = pages[scaleHash(mixBits(key), len(pages))]
@@ -123,18 +125,22 @@ func (r *Reader) probeFilter(ctx context.Context, filter int, keys ...uint64) ([
 	data, err := r.withMemory(&d.input).readExtents(ctx, extents)
 	for index := 0; err == nil && index < len(keys); index++ {
 		hash := mixBits(keys[index])
-		err = r.visitFilterPage(filter, scaleHash(hash, len(pages)), data[index], func(blockIndex, firstLine int, lines []byte) {
-			line := scaleHash(hash, r.blocks[blockIndex].filterLineCounts[filter]) - firstLine
-			mayContain[blockIndex] = mayContain[blockIndex] || isInLine(filter, lines[line*filterLineBytes:], hash)
-		})
+		err = r.visitFilterPage(filter, scaleHash(hash, len(pages)), data[index],
+			func(blockIndex, firstLine int, lines []byte) {
+				line := scaleHash(hash, r.blocks[blockIndex].filterLineCounts[filter]) - firstLine
+				mayContain[blockIndex] = mayContain[blockIndex] || isInLine(filter, lines[line*filterLineBytes:], hash)
+			})
 	}
 	return mayContain, err
 }
 
 // visitFilterPage calls visit with the lines that a page has of each block with a filter.
-func (r *Reader) visitFilterPage(filter, pageIndex int, data []byte, visit func(blockIndex, firstLine int, lines []byte)) error {
+func (r *Reader) visitFilterPage(
+	filter, pageIndex int, data []byte, visit func(blockIndex, firstLine int, lines []byte),
+) error {
 	for blockIndex := range r.blocks {
-		firstLine, endLine := getPageLines(pageIndex, len(r.filterPages[filter]), r.blocks[blockIndex].filterLineCounts[filter])
+		firstLine, endLine := getPageLines(pageIndex, len(r.filterPages[filter]),
+			r.blocks[blockIndex].filterLineCounts[filter])
 		sizeBytes := (endLine - firstLine) * filterLineBytes
 		if sizeBytes > len(data) {
 			return model.Errorf(model.CodeCorrupt, "filter page=%d lacks the lines of block=%d", pageIndex, blockIndex)
@@ -164,8 +170,8 @@ func (r *Reader) readFilters(ctx context.Context) ([][filterCount][]byte, error)
 	return filters, nil
 }
 
-// MayContainTraceID returns, by block index, whether the block can have a row with any of traceIDs. It takes at most one
-// small read for each, concurrently.
+// MayContainTraceID returns, by block index, whether the block can have a row with any of traceIDs. It takes at most
+// one small read for each, concurrently.
 func (r *Reader) MayContainTraceID(ctx context.Context, traceIDs ...[]byte) ([]bool, error) {
 	keys := make([]uint64, len(traceIDs))
 	for index, traceID := range traceIDs {
@@ -192,7 +198,8 @@ func (r *Reader) MayContainSubstring(ctx context.Context, substring []byte) ([]b
 			}
 			if hasKey == nil {
 				var err error
-				if hasKey, err = r.probeFilter(ctx, tokenFilter, key); err != nil {
+				hasKey, err = r.probeFilter(ctx, tokenFilter, key)
+				if err != nil {
 					return err
 				}
 			}

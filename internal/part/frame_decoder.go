@@ -12,31 +12,41 @@ import (
 // ends at maxBlockBytes and one row comes from one request.
 const maxListElements = 1 << 26
 
-// decodeFrames reverses encodeFrames or encodeRepeats for the ascending valueRanges, each of which consists of whole series.
-func (d *columnDecoder) decodeFrames(column *block.Column, stored layout, reader *wire.Reader, valueRanges []pack.Range) error {
-	frames := pack.FrameReader{Control: wire.NewReader(pack.ReadCompressed(reader)), Bits: wire.NewReader(reader.ReadBytes())}
+// decodeFrames reverses encodeFrames or encodeRepeats for the ascending valueRanges, each of which consists of whole
+// series.
+func (d *columnDecoder) decodeFrames(
+	column *block.Column, storedLayout layout, reader *wire.Reader, valueRanges []pack.Range,
+) error {
+	frames := pack.FrameReader{
+		Control: wire.NewReader(pack.ReadCompressed(reader)), Bits: wire.NewReader(reader.ReadBytes()),
+	}
 	valueCount, end := 0, 0
-	for _, selected := range valueRanges {
-		valueCount += selected.End - selected.First
+	for _, selectedRange := range valueRanges {
+		valueCount += selectedRange.End - selectedRange.First
 	}
 	if column.Type != block.IntList {
-		if column.Ints = d.memory.integers.take(valueCount)[:0]; stored == layoutRepeats {
+		column.Ints = d.memory.integers.take(valueCount)[:0]
+		if storedLayout == layoutRepeats {
 			column.Ints = d.appendRepeats(column.Ints, &frames, valueRanges)
 			return frames.Err()
 		}
-		for _, selected := range valueRanges {
-			frames.Skip(selected.First - end)
+		for _, selectedRange := range valueRanges {
+			frames.Skip(selectedRange.First - end)
 			start := len(column.Ints)
-			column.Ints, end = column.Ints[:start+selected.End-selected.First], selected.End
+			column.Ints, end = column.Ints[:start+selectedRange.End-selectedRange.First], selectedRange.End
 			frames.Read(column.Ints[start:])
 		}
 		return frames.Err()
 	}
 	column.ListEnds, d.elements = d.memory.indexes.take(valueCount)[:0], d.elements[:0]
-	for _, selected := range valueRanges {
-		visitListGroups(&frames, selected.First-end, func(listCount, length int) { frames.Skip(listCount * length) })
-		visitListGroups(&frames, selected.End-selected.First, func(listCount, length int) { d.appendListGroup(column, &frames, listCount, length) })
-		end = selected.End
+	for _, selectedRange := range valueRanges {
+		visitListGroups(&frames, selectedRange.First-end, func(listCount, length int) {
+			frames.Skip(listCount * length)
+		})
+		visitListGroups(&frames, selectedRange.End-selectedRange.First, func(listCount, length int) {
+			d.appendListGroup(column, &frames, listCount, length)
+		})
+		end = selectedRange.End
 	}
 	column.Ints = d.memory.integers.take(len(d.elements))
 	copy(column.Ints, d.elements)
@@ -59,7 +69,8 @@ func (d *columnDecoder) appendRepeats(values []int64, frames *pack.FrameReader, 
 			frames.Read(d.numbers)
 		}
 		for ; len(valueRanges) > 0 && valueRanges[0].First < end; valueRanges = valueRanges[1:] {
-			for index, endIndex := max(first, valueRanges[0].First), min(end, valueRanges[0].End); index < endIndex; index += len(d.numbers) {
+			for index, endIndex := max(first, valueRanges[0].First), min(end,
+				valueRanges[0].End); index < endIndex; index += len(d.numbers) {
 				values = append(values, d.numbers[:min(len(d.numbers), endIndex-index)]...)
 			}
 			if valueRanges[0].End > end {
@@ -71,7 +82,8 @@ func (d *columnDecoder) appendRepeats(values []int64, frames *pack.FrameReader, 
 	return values
 }
 
-// visitListGroups calls visit, which consumes their frames, for the groups of equally long lists in the next valueCount lists.
+// visitListGroups calls visit, which consumes their frames, for the groups of equally long lists in the next valueCount
+// lists.
 func visitListGroups(frames *pack.FrameReader, valueCount int, visit func(listCount, length int)) {
 	for valueCount > 0 && frames.Err() == nil {
 		listCount, length := int(uint32(frames.Control.ReadUvarint())), frames.Control.ReadCount()

@@ -36,7 +36,8 @@ func (g *generator) drawInt() int64 {
 }
 
 func (g *generator) drawFloat() float64 {
-	return choose(g, 0, math.Copysign(0, -1), math.Inf(1), math.Float64frombits(0x7ff0000000000002), math.NaN(), 1e300, 5e-324,
+	return choose(g, 0, math.Copysign(0, -1), math.Inf(1), math.Float64frombits(0x7ff0000000000002),
+		math.NaN(), 1e300, 5e-324,
 		g.Float64(), float64(g.IntN(100000))/100)
 }
 
@@ -63,7 +64,8 @@ func (g *generator) drawValue(kind int) any {
 	case 6:
 		return fmt.Appendf(nil, "%x", g.Uint32())
 	default:
-		return choose[any](g, nil, []any{g.drawInt()}, map[string]any{"key": g.drawBody()}, []int64{g.drawInt(), 2}, []int64{})
+		return choose[any](g, nil, []any{g.drawInt()}, map[string]any{"key": g.drawBody()},
+			[]int64{g.drawInt(), 2}, []int64{})
 	}
 }
 
@@ -123,7 +125,8 @@ func drawBlocks(t *rapid.T) []*block.Block {
 	g := newGenerator(rapid.Uint64().Draw(t, "seed"))
 	blocks := make([]*block.Block, rapid.IntRange(0, 5).Draw(t, "block_count"))
 	for index := range blocks {
-		blocks[index] = g.drawBlock(choose(g, "first", "second"), choose(g, model.Signals[:]...), rapid.IntRange(0, 600).Draw(t, "row_count"))
+		blocks[index] = g.drawBlock(choose(g, "first", "second"), choose(g, model.Signals[:]...),
+			rapid.IntRange(0, 600).Draw(t, "row_count"))
 	}
 	return blocks
 }
@@ -162,10 +165,10 @@ func readBlocks(t failer, files ...File) []*block.Block {
 	for _, file := range files {
 		reader := openFile(t, file)
 		for index := range reader.ListBlocks() {
-			decoded, err := reader.ReadBlock(t.Context(), index, nil)
+			decodedBlock, err := reader.ReadBlock(t.Context(), index, nil)
 			checkNoError(t, err)
-			checkNoError(t, decoded.Validate())
-			blocks = append(blocks, decoded)
+			checkNoError(t, decodedBlock.Validate())
+			blocks = append(blocks, decodedBlock)
 		}
 	}
 	return blocks

@@ -67,7 +67,8 @@ const (
 	layoutDictionary               // RLE_DICTIONARY.
 	layoutFrames                   // One Parquet value that holds frames of numbers or lists.
 	layoutTemplates                // One Parquet value that holds log bodies.
-	layoutRepeats                  // One Parquet value that holds frames of integers, once for equal consecutive series.
+	// One Parquet value that holds frames of integers, once for equal consecutive series.
+	layoutRepeats
 )
 
 // hasFrames reports whether decodeFrames reads the column.

@@ -164,7 +164,8 @@ func (d *indexDecoder) readColumn(column *ColumnInfo, rowCount int) {
 	column.Max = column.Min + int64(d.ReadUvarint())
 	column.Type = block.Type(d.readNumber(int(block.IntList)))
 	flags := d.readNumber(invalidTextFlag | int(layoutRepeats))
-	column.layout, column.hasInvalidText = min(layout(flags&^invalidTextFlag), layoutRepeats), flags&invalidTextFlag != 0
+	column.layout, column.hasInvalidText = min(layout(flags&^invalidTextFlag),
+		layoutRepeats), flags&invalidTextFlag != 0
 	column.ValueCount = d.readNumber(rowCount)
 	column.entryCount = d.readNumber(column.ValueCount)
 	pageBytes := 0
@@ -173,14 +174,15 @@ func (d *indexDecoder) readColumn(column *ColumnInfo, rowCount int) {
 		column.pages[index] = sizes
 		pageBytes += sizes.headerBytes + sizes.storedBytes
 	}
-	if column.chunk = d.readExtent(); int64(pageBytes) != column.chunk.sizeBytes || column.ValueCount == 0 ||
+	column.chunk = d.readExtent()
+	if int64(pageBytes) != column.chunk.sizeBytes || column.ValueCount == 0 ||
 		(column.layout == layoutTemplates) != (column.Name == block.ColumnBody && column.Type == block.String) {
 		d.Fail()
 	}
 }
 
-func decodeIndex(encoded []byte, fileBytes int64, version uint32) (*index, error) {
-	outer := wire.NewReader(encoded)
+func decodeIndex(data []byte, fileBytes int64, version uint32) (*index, error) {
+	outer := wire.NewReader(data)
 	d := indexDecoder{Reader: wire.NewReader(pack.ReadCompressed(&outer)), fileBytes: fileBytes}
 	x := &index{blocks: make([]BlockInfo, d.ReadCount())}
 	for index := range x.blocks {

@@ -45,7 +45,8 @@ type rowKey struct {
 }
 
 func (k rowKey) compare(other rowKey) int {
-	return cmp.Or(cmp.Compare(k.tenant, other.tenant), cmp.Compare(k.signal, other.signal), cmp.Compare(k.service, other.service))
+	return cmp.Or(cmp.Compare(k.tenant, other.tenant), cmp.Compare(k.signal, other.signal),
+		cmp.Compare(k.service, other.service))
 }
 
 // MergeOptions configures Merge.
@@ -61,8 +62,8 @@ type MergeOptions struct {
 
 // Merge rewrites the rows of inputs, without sections, as parts of one tenant, signal and time
 // partition each, and passes each to emit, which can retain it. It holds one decoded block per input, 64 MiB of
-// pending rows and one output in memory. It copies large blocks of logs and spans without decoding them, and reads any other
-// block once for each partition in which the block has rows.
+// pending rows and one output in memory. It copies large blocks of logs and spans without decoding them, and reads any
+// other block once for each partition in which the block has rows.
 func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit func(File) error) error {
 	options.TargetBytes = cmp.Or(options.TargetBytes, defaultTargetBytes)
 	cursors := make([]*cursor, len(inputs))
@@ -75,7 +76,10 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 			cursorArenas.Put(current.memory)
 		}
 	}()
-	m := merger{targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics), bodies: bodySources{}}
+	m := merger{
+		targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics),
+		bodies: bodySources{},
+	}
 	m.cursors = cursors
 	m.yield = func() error { return admission.Yield(ctx) }
 	for {
@@ -88,11 +92,13 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 		}
 		partition := model.AllTime
 		if options.GetPartition != nil {
-			if partition = options.GetPartition(start); !partition.Contains(start) {
-				return model.Errorf(model.CodeInvalidArgument, "partition=%v does not contain time=%d", partition, start)
+			partition = options.GetPartition(start)
+			if !partition.Contains(start) {
+				return model.Errorf(model.CodeInvalidArgument, "partition=%v does not contain time=%d",
+					partition, start)
 			}
 		}
-		// Every earlier row has been written, even if the partitions overlap.
+		// Every row before start has been written, even if the partitions overlap.
 		if err := m.mergePartition(ctx, model.TimeRange{Start: start, End: partition.End}); err != nil {
 			return err
 		}
@@ -180,7 +186,8 @@ func (m *merger) addRun(ctx context.Context, run *cursor) error {
 		m.firstKey = run.key
 	}
 	if run.bodies != nil {
-		m.bodies[run.bodiesID], m.bodyBytes = run.bodies, m.bodyBytes+(run.endRow-run.firstRow)*run.bodies.GetMeanBytes()
+		m.bodies[run.bodiesID], m.bodyBytes = run.bodies, m.bodyBytes+
+			(run.endRow-run.firstRow)*run.bodies.GetMeanBytes()
 	}
 	m.pending.AppendRange(run.block, run.firstRow, run.endRow)
 	return nil

@@ -24,8 +24,8 @@ var positionColumns = []string{block.ColumnCommitEpoch, block.ColumnLogIndex}
 func isPositionColumn(column ColumnInfo) bool { return slices.Contains(positionColumns, column.Name) }
 
 // convertLogIndexes replaces the log indexes of decoded rows of the input by commit epochs.
-func (input *MergeInput) convertLogIndexes(decoded *block.Block) {
-	column := decoded.FindColumn(block.ColumnLogIndex, block.Int)
+func (input *MergeInput) convertLogIndexes(decodedBlock *block.Block) {
+	column := decodedBlock.FindColumn(block.ColumnLogIndex, block.Int)
 	if column == nil {
 		return
 	}
@@ -37,7 +37,7 @@ func (input *MergeInput) convertLogIndexes(decoded *block.Block) {
 		column.Ints[row] = epoch
 	}
 	column.Name = block.ColumnCommitEpoch
-	decoded.SortColumns()
+	decodedBlock.SortColumns()
 }
 
 // ExtractSections returns a part without rows that has the Options.Sections of r.

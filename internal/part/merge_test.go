@@ -36,7 +36,8 @@ func mergeInputs(t failer, options MergeOptions, inputs []File, configure func(i
 
 func TestMergeKeepsSelectedRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		partitionNanos := int64(rapid.SampledFrom([]time.Duration{100 * time.Second, 24 * time.Hour}).Draw(t, "partition"))
+		partitionNanos := int64(
+			rapid.SampledFrom([]time.Duration{100 * time.Second, 24 * time.Hour}).Draw(t, "partition"))
 		excludedService := rapid.SampledFrom([]string{"", "b", "ledger"}).Draw(t, "excluded_service")
 		options := MergeOptions{
 			Select: func(_ string, _ model.Signal, service string) bool { return service != excludedService },
@@ -50,9 +51,10 @@ func TestMergeKeepsSelectedRows(t *testing.T) {
 		for range rapid.IntRange(0, 3).Draw(t, "input_count") {
 			blocks := drawBlocks(t)
 			for index, source := range blocks {
-				expected = append(expected, source.Take(slices.DeleteFunc(slices.Clone(block.GetRowSequence(source.RowCount)), func(row uint32) bool {
-					return source.GetOrigin(int(row)).Service == excludedService
-				})))
+				expected = append(expected, source.Take(
+					slices.DeleteFunc(slices.Clone(block.GetRowSequence(source.RowCount)), func(row uint32) bool {
+						return source.GetOrigin(int(row)).Service == excludedService
+					})))
 				blocks[index] = blocktest.AddLogIndex(source, uint64(index+1))
 			}
 			inputs = append(inputs, encodeBlocks(t, blocks...))
@@ -84,7 +86,9 @@ func TestMergeReadsNoExcludedBlock(t *testing.T) {
 	file := encodeBlocks(t, newGenerator(1).drawBlock("tenant", model.Logs, 100))
 	source := &countingSource{MemorySource: file.Data}
 	options := MergeOptions{Select: func(string, model.Signal, string) bool { return false }}
-	err := Merge(t.Context(), []MergeInput{{Reader: openFile(t, file).WithSource(source)}}, options, func(File) error { return errors.New("unexpected output") })
+	err := Merge(t.Context(), []MergeInput{{Reader: openFile(t, file).WithSource(source)}}, options, func(File) error {
+		return errors.New("unexpected output")
+	})
 	if checkNoError(t, err); source.readCount.Load() != 0 {
 		t.Errorf("read_count=%d, expected 0", source.readCount.Load())
 	}
@@ -93,7 +97,8 @@ func TestMergeReadsNoExcludedBlock(t *testing.T) {
 func TestMergeReturnsTheErrorOfEmit(t *testing.T) {
 	expected := errors.New("disk full")
 	reader := openFile(t, encodeBlocks(t, newGenerator(1).drawBlock("tenant", model.Logs, 100)))
-	if err := Merge(t.Context(), []MergeInput{{Reader: reader}}, MergeOptions{}, func(File) error { return expected }); !errors.Is(err, expected) {
+	err := Merge(t.Context(), []MergeInput{{Reader: reader}}, MergeOptions{}, func(File) error { return expected })
+	if !errors.Is(err, expected) {
 		t.Errorf("Merge returned error=%v, expected %v", err, expected)
 	}
 }
@@ -108,8 +113,10 @@ func TestMergeCopiesLargeBlocks(t *testing.T) {
 			large := repeatBlock(g.drawBlock("tenant", signal, 1024), minCopiedRows[signal]/1024)
 			largeFile := encodeBlocks(t, large)
 			for _, targetBytes := range []int64{0, 1} {
-				outputs := mergeFiles(t, MergeOptions{TargetBytes: targetBytes}, largeFile, encodeBlocks(t, small), largeFile)
-				checkEqual(t, "rows", formatRowSet([]*block.Block{large, small, large}), formatRowSet(readBlocks(t, outputs...)))
+				outputs := mergeFiles(t, MergeOptions{TargetBytes: targetBytes}, largeFile,
+					encodeBlocks(t, small), largeFile)
+				checkEqual(t, "rows", formatRowSet([]*block.Block{large, small, large}),
+					formatRowSet(readBlocks(t, outputs...)))
 				copyCount := 0
 				for _, output := range outputs {
 					checkFile(t, output)
@@ -125,9 +132,10 @@ func TestMergeCopiesLargeBlocks(t *testing.T) {
 			}
 			output := mergeFiles(t, MergeOptions{}, largeFile)[0]
 			checkEqual(t, "bytes of a file of copied blocks", largeFile.Data, output.Data)
-			flushed := encodeBlocks(t, blocktest.AddLogIndex(large, 7))
-			output = mergeFiles(t, MergeOptions{}, flushed, flushed)[0]
-			checkEqual(t, "bytes of copied blocks without their log indexes", mergeFiles(t, MergeOptions{}, largeFile, largeFile)[0].Data, output.Data)
+			flushedFile := encodeBlocks(t, blocktest.AddLogIndex(large, 7))
+			output = mergeFiles(t, MergeOptions{}, flushedFile, flushedFile)[0]
+			checkEqual(t, "bytes of copied blocks without their log indexes",
+				mergeFiles(t, MergeOptions{}, largeFile, largeFile)[0].Data, output.Data)
 		})
 	}
 }
@@ -141,7 +149,8 @@ func TestMergeKeepsAndDropsCommitEpochs(t *testing.T) {
 			if rapid.IntRange(0, 19).Draw(t, "copied_block_weight") == 7 {
 				g := newGenerator(shard)
 				g.serviceCount = 1
-				blocks = append(blocks, repeatBlock(g.drawBlock("large", model.Logs, 1024), minCopiedRows[model.Logs]/1024))
+				blocks = append(blocks,
+					repeatBlock(g.drawBlock("large", model.Logs, 1024), minCopiedRows[model.Logs]/1024))
 			}
 			withoutEpochs = append(withoutEpochs, blocks...)
 			for index, source := range blocks {
@@ -156,14 +165,16 @@ func TestMergeKeepsAndDropsCommitEpochs(t *testing.T) {
 			}
 			inputs = append(inputs, encodeBlocks(t, blocks...))
 		}
-		merged := mergeInputs(t, MergeOptions{}, inputs, func(shard int, input *MergeInput) {
+		mergedFiles := mergeInputs(t, MergeOptions{}, inputs, func(shard int, input *MergeInput) {
 			input.KeepsCommitEpochs = shard != 1
 			input.CommitEpochs = model.CommitEpochs{{Epoch: 100, Cut: 10}, {Epoch: 101, Cut: 20}}
 		})
-		merged = mergeInputs(t, MergeOptions{}, merged, func(_ int, input *MergeInput) { input.KeepsCommitEpochs = true })
-		checkEqual(t, "rows with epochs", formatRowSet(withEpochs), formatRowSet(readBlocks(t, merged...)))
-		merged = mergeFiles(t, MergeOptions{}, merged...)
-		checkEqual(t, "rows without epochs", formatRowSet(withoutEpochs), formatRowSet(readBlocks(t, merged...)))
+		mergedFiles = mergeInputs(t, MergeOptions{}, mergedFiles, func(_ int, input *MergeInput) {
+			input.KeepsCommitEpochs = true
+		})
+		checkEqual(t, "rows with epochs", formatRowSet(withEpochs), formatRowSet(readBlocks(t, mergedFiles...)))
+		mergedFiles = mergeFiles(t, MergeOptions{}, mergedFiles...)
+		checkEqual(t, "rows without epochs", formatRowSet(withoutEpochs), formatRowSet(readBlocks(t, mergedFiles...)))
 	})
 }
 
@@ -173,7 +184,9 @@ func TestMergeKeepsPendingBodiesWhenTheNextRowsHaveNone(t *testing.T) {
 		{"service": "b", "time": 101, "body": "text in the second partition"},
 	}
 	for number := range minBlockRows[model.Logs] {
-		rows = append(rows, blocktest.Row{"service": "a", "time": 1 + number%2*100, "body": fmt.Sprint("line ", number)})
+		rows = append(rows, blocktest.Row{
+			"service": "a", "time": 1 + number%2*100, "body": fmt.Sprint("line ", number),
+		})
 	}
 	source := blocktest.Build("tenant", model.Logs, rows...)
 	outputs := mergeFiles(t, MergeOptions{GetPartition: func(timeNanos int64) model.TimeRange {

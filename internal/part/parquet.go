@@ -24,11 +24,11 @@ const (
 )
 
 func appendThrift(buffer []byte, value any) []byte {
-	encoded, err := thrift.Marshal(new(thrift.CompactProtocol), value)
+	data, err := thrift.Marshal(new(thrift.CompactProtocol), value)
 	if err != nil {
 		panic(err) // The types of package format all have an encoding.
 	}
-	return append(buffer, encoded...)
+	return append(buffer, data...)
 }
 
 func getParquetEncoding(column *ColumnInfo) format.Encoding {
@@ -46,7 +46,9 @@ func getParquetEncoding(column *ColumnInfo) format.Encoding {
 
 // appendPageHeader appends the header of a dictionary page or of a version 1 data page, in Thrift's compact protocol.
 // It is written by hand because a part has two per column and block.
-func appendPageHeader(buffer []byte, pageType format.PageType, sizes page, valueCount int, encoding format.Encoding) []byte {
+func appendPageHeader(
+	buffer []byte, pageType format.PageType, sizes page, valueCount int, encoding format.Encoding,
+) []byte {
 	const nextInt32Field, structField, stop = 1<<4 | 5, 12, 0
 	appendFields := func(values ...int) {
 		for _, value := range values {
@@ -114,7 +116,8 @@ var typeNames = [...]string{"int", "float", "bool", "string", "bytes", "nested",
 func (s *parquetSchema) selectColumns() []*schemaColumn {
 	candidates := slices.SortedFunc(maps.Values(s.columns), func(a, b *schemaColumn) int {
 		return cmp.Or(cmp.Compare(b.valueCount, a.valueCount), cmp.Compare(a.name, b.name),
-			cmp.Compare(a.columnType, b.columnType), cmp.Compare(strconv.FormatBool(a.isPacked), strconv.FormatBool(b.isPacked)))
+			cmp.Compare(a.columnType, b.columnType),
+			cmp.Compare(strconv.FormatBool(a.isPacked), strconv.FormatBool(b.isPacked)))
 	})
 	byName := map[string]*schemaColumn{}
 	for _, column := range candidates {
@@ -131,7 +134,9 @@ func (s *parquetSchema) selectColumns() []*schemaColumn {
 	if len(byName) == 0 { // Parquet readers refuse a schema without columns.
 		byName[block.ColumnTime] = &schemaColumn{parquetName: block.ColumnTime}
 	}
-	return slices.SortedFunc(maps.Values(byName), func(a, b *schemaColumn) int { return cmp.Compare(a.parquetName, b.parquetName) })
+	return slices.SortedFunc(maps.Values(byName), func(a, b *schemaColumn) int {
+		return cmp.Compare(a.parquetName, b.parquetName)
+	})
 }
 
 // appendFooter appends a page of nulls for each column that a block lacks, and returns the Parquet FileMetaData.
@@ -144,25 +149,27 @@ func (w *writer) appendFooter() []byte {
 		RowGroups: make([]format.RowGroup, len(w.blocks)),
 	}
 	for _, column := range columns {
-		element := format.SchemaElement{Name: column.parquetName, Type: thrift.New(column.getParquetType()), RepetitionType: thrift.New(format.Optional)}
+		element := format.SchemaElement{Name: column.parquetName, Type: thrift.New(column.getParquetType()),
+			RepetitionType: thrift.New(format.Optional)}
 		if column.columnType == block.String && !column.isPacked && !column.hasInvalidText {
 			element.ConvertedType = thrift.New(deprecated.UTF8)
 		}
 		metadata.Schema = append(metadata.Schema, element)
 	}
-	stored := map[schemaKey]*ColumnInfo{}
+	storedInfos := map[schemaKey]*ColumnInfo{}
 	for blockIndex := range w.blocks {
 		info, group := &w.blocks[blockIndex], &metadata.RowGroups[blockIndex]
-		clear(stored)
+		clear(storedInfos)
 		for _, infos := range [][]ColumnInfo{w.schema.labels[blockIndex], info.Columns} {
 			for index := range infos {
-				stored[getSchemaKey(&infos[index])] = &infos[index]
+				storedInfos[getSchemaKey(&infos[index])] = &infos[index]
 			}
 		}
-		group.NumRows, group.Ordinal, group.Columns = int64(info.RowCount), int16(blockIndex), make([]format.ColumnChunk, len(columns))
+		group.NumRows, group.Ordinal, group.Columns = int64(info.RowCount), int16(blockIndex),
+			make([]format.ColumnChunk, len(columns))
 		metadata.NumRows += group.NumRows
 		for index, column := range columns {
-			chunk := stored[column.schemaKey]
+			chunk := storedInfos[column.schemaKey]
 			if chunk == nil {
 				chunk = w.appendNullChunk(info.RowCount, column.isPacked)
 			}
@@ -186,13 +193,14 @@ func (w *writer) appendNullChunk(rowCount int, isPacked bool) *ColumnInfo {
 func describeChunk(column *schemaColumn, chunk *ColumnInfo, rowCount int) format.ColumnMetaData {
 	dictionaryPage, dataPage := chunk.pages[0], chunk.pages[1]
 	metadata := format.ColumnMetaData{
-		Type:                  column.getParquetType(),
-		Encoding:              []format.Encoding{format.RLE, getParquetEncoding(chunk)},
-		PathInSchema:          []string{column.parquetName},
-		NumValues:             int64(rowCount),
-		TotalUncompressedSize: int64(dictionaryPage.headerBytes + dictionaryPage.rawBytes + dataPage.headerBytes + dataPage.rawBytes),
-		TotalCompressedSize:   chunk.chunk.sizeBytes,
-		DataPageOffset:        chunk.chunk.offset + int64(dictionaryPage.headerBytes+dictionaryPage.storedBytes),
+		Type:         column.getParquetType(),
+		Encoding:     []format.Encoding{format.RLE, getParquetEncoding(chunk)},
+		PathInSchema: []string{column.parquetName},
+		NumValues:    int64(rowCount),
+		TotalUncompressedSize: int64(
+			dictionaryPage.headerBytes + dictionaryPage.rawBytes + dataPage.headerBytes + dataPage.rawBytes),
+		TotalCompressedSize: chunk.chunk.sizeBytes,
+		DataPageOffset:      chunk.chunk.offset + int64(dictionaryPage.headerBytes+dictionaryPage.storedBytes),
 	}
 	if !column.isPacked {
 		metadata.Codec = format.Zstd

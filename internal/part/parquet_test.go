@@ -61,17 +61,18 @@ func formatCells(column *block.Column) []string {
 func TestParquetGoReadsEveryColumn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		file := encodeBlocks(t, drawBlocks(t)...)
-		opened, err := parquet.OpenFile(bytes.NewReader(file.Data), int64(len(file.Data)))
+		openedFile, err := parquet.OpenFile(bytes.NewReader(file.Data), int64(len(file.Data)))
 		checkNoError(t, err)
 		infos, blocks := openFile(t, file).ListBlocks(), readBlocks(t, file)
-		if len(opened.RowGroups()) != len(blocks) {
-			t.Fatalf("row_group_count=%d, expected %d", len(opened.RowGroups()), len(blocks))
+		if len(openedFile.RowGroups()) != len(blocks) {
+			t.Fatalf("row_group_count=%d, expected %d", len(openedFile.RowGroups()), len(blocks))
 		}
 		for blockIndex, source := range blocks {
 			cellsByName := map[string][]string{}
-			for index, chunk := range opened.RowGroups()[blockIndex].ColumnChunks() {
+			for index, chunk := range openedFile.RowGroups()[blockIndex].ColumnChunks() {
 				cells, rowCount := readParquetColumn(t, chunk)
-				if cellsByName[opened.Schema().Columns()[index][0]] = cells; rowCount != source.RowCount {
+				cellsByName[openedFile.Schema().Columns()[index][0]] = cells
+				if rowCount != source.RowCount {
 					t.Fatalf("column=%d has row_count=%d, expected %d", index, rowCount, source.RowCount)
 				}
 			}
@@ -87,7 +88,7 @@ func TestParquetGoReadsEveryColumn(t *testing.T) {
 					}
 					continue
 				}
-				if _, found := cellsByName[name]; !found {
+				if _, exists := cellsByName[name]; !exists {
 					name = column.Name
 				}
 				checkEqual(t, "values of column "+name, formatCells(column), cellsByName[name])
@@ -99,15 +100,19 @@ func TestParquetGoReadsEveryColumn(t *testing.T) {
 func TestThousandsOfAttributeKeys(t *testing.T) {
 	rows := make([]blocktest.Row, 3000)
 	for index := range rows {
-		rows[index] = blocktest.Row{"time": len(rows) - index, "attr.common": index, fmt.Sprint("attr.rare", index): index, "attr.\xff": true}
+		rows[index] = blocktest.Row{
+			"time": len(rows) - index, "attr.common": index, fmt.Sprint("attr.rare", index): index, "attr.\xff": true,
+		}
 	}
 	source := blocktest.Build("tenant", model.Traces, rows...)
 	outputs := mergeFiles(t, MergeOptions{}, encodeBlocks(t, source))
 	checkEqual(t, "rows", formatRowSet([]*block.Block{source}), formatRowSet(readBlocks(t, outputs...)))
-	opened, err := parquet.OpenFile(bytes.NewReader(outputs[0].Data), int64(len(outputs[0].Data)))
+	openedFile, err := parquet.OpenFile(bytes.NewReader(outputs[0].Data), int64(len(outputs[0].Data)))
 	checkNoError(t, err)
-	if _, found := opened.Schema().Lookup("attr.common"); !found || len(opened.Schema().Columns()) != maxSchemaColumns {
-		t.Errorf("the schema has %d columns, expected %d including attr.common", len(opened.Schema().Columns()), maxSchemaColumns)
+	_, exists := openedFile.Schema().Lookup("attr.common")
+	if !exists || len(openedFile.Schema().Columns()) != maxSchemaColumns {
+		t.Errorf("the schema has %d columns, expected %d including attr.common",
+			len(openedFile.Schema().Columns()), maxSchemaColumns)
 	}
 }
 
@@ -118,18 +123,22 @@ func TestDuckDBReadsEveryColumn(t *testing.T) {
 	for seed := range uint64(10) {
 		g := newGenerator(seed)
 		spans := g.drawBlock("tenant", model.Traces, 3000)
-		file := encodeBlocks(t, spans, g.drawBlock("tenant", model.Logs, 3000), g.drawBlock("tenant", model.Metrics, 3000))
+		file := encodeBlocks(t, spans, g.drawBlock("tenant", model.Logs, 3000),
+			g.drawBlock("tenant", model.Metrics, 3000))
 		path := filepath.Join(t.TempDir(), "part.parquet")
 		checkNoError(t, os.WriteFile(path, file.Data, 0o600))
 		output, err := exec.CommandContext(t.Context(), "duckdb", "-csv", "-noheader", "-c", fmt.Sprintf(
-			`CREATE TABLE part AS FROM '%s'; SELECT service, name, duration_ns, decode(trace_id) FROM part WHERE signal = 'traces'`, path)).CombinedOutput()
+			`CREATE TABLE part AS FROM '%s'; SELECT service, name, duration_ns, decode(trace_id) FROM part WHERE `+
+				`signal = 'traces'`, path)).CombinedOutput()
 		if err != nil {
 			t.Fatalf("duckdb failed with error=%v: %s", err, output)
 		}
 		var expected []string
 		for row := range spans.RowCount {
-			expected = append(expected, fmt.Sprintf("%s,%s,%d,%s", spans.GetOrigin(row).Service, spans.FindColumn(block.ColumnName, block.String).GetRowBytes(row),
-				spans.FindColumn(block.ColumnDuration, block.Int).GetRowInt(row), spans.FindColumn(block.ColumnTraceID, block.Bytes).GetRowBytes(row)))
+			expected = append(expected, fmt.Sprintf("%s,%s,%d,%s", spans.GetOrigin(row).Service,
+				spans.FindColumn(block.ColumnName, block.String).GetRowBytes(row),
+				spans.FindColumn(block.ColumnDuration, block.Int).GetRowInt(row),
+				spans.FindColumn(block.ColumnTraceID, block.Bytes).GetRowBytes(row)))
 		}
 		actual := strings.Split(strings.TrimSpace(strings.ReplaceAll(string(output), `"`, "")), "\n")
 		checkEqual(t, "rows", slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(actual)))

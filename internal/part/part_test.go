@@ -27,12 +27,14 @@ func checkFile(t failer, file File) {
 	checkSeriesIndex(t, reader, blocks)
 	var previous rowKey
 	var rowCount int64
-	for index, decoded := range blocks {
+	for index, decodedBlock := range blocks {
 		info := reader.ListBlocks()[index]
-		if decoded.Sort() != decoded {
+		if decodedBlock.Sort() != decodedBlock {
 			t.Fatalf("block=%d is not sorted", index)
 		}
-		segmentIndex := slices.IndexFunc(file.Segments, func(s model.Segment) bool { return s.Tenant == info.Tenant && s.Signal == info.Signal })
+		segmentIndex := slices.IndexFunc(file.Segments, func(s model.Segment) bool {
+			return s.Tenant == info.Tenant && s.Signal == info.Signal
+		})
 		segment := file.Segments[segmentIndex]
 		for _, rows := range info.Services {
 			key := rowKey{info.Tenant, info.Signal, rows.Service}
@@ -40,16 +42,18 @@ func checkFile(t failer, file File) {
 				t.Fatalf("key=%v is before key=%v or outside segment=%v", key, previous, segment)
 			}
 			for row := rows.FirstRow; row < rows.EndRow; row++ {
-				timeNanos := decoded.GetTimes()[row]
-				if decoded.GetOrigin(row).Service != rows.Service || !rows.Times.Intersect(info.Times).Intersect(segment.Times).Intersect(file.Times).Contains(timeNanos) {
+				timeNanos := decodedBlock.GetTimes()[row]
+				if decodedBlock.GetOrigin(row).Service != rows.Service ||
+					!rows.Times.Intersect(info.Times).Intersect(segment.Times).
+						Intersect(file.Times).Contains(timeNanos) {
 					t.Fatalf("row=%d of block=%d is outside %+v", row, index, rows)
 				}
 				rowCount++
 			}
 			previous = key
 		}
-		for row := range min(decoded.RowCount, 100) {
-			if traceID := decoded.FindColumn(block.ColumnTraceID, block.Bytes).GetRowBytes(row); traceID != nil {
+		for row := range min(decodedBlock.RowCount, 100) {
+			if traceID := decodedBlock.FindColumn(block.ColumnTraceID, block.Bytes).GetRowBytes(row); traceID != nil {
 				mayContain, err := reader.MayContainTraceID(t.Context(), traceID)
 				if checkNoError(t, err); !mayContain[index] {
 					t.Fatalf("the filter of block=%d lacks trace_id=%x", index, traceID)
@@ -77,23 +81,26 @@ func TestEncodeRoundTrip(t *testing.T) {
 
 // repeatBlock returns count copies of the rows of source, each copy 1 ns later than the one before.
 func repeatBlock(source *block.Block, count int) *block.Block {
-	repeated := block.Concatenate(slices.Repeat([]*block.Block{source}, count)...)
-	for row := range repeated.GetTimes() {
-		repeated.GetTimes()[row] += int64(row / source.RowCount)
+	repeatedBlock := block.Concatenate(slices.Repeat([]*block.Block{source}, count)...)
+	for row := range repeatedBlock.GetTimes() {
+		repeatedBlock.GetTimes()[row] += int64(row / source.RowCount)
 	}
-	return repeated
+	return repeatedBlock
 }
 
 func TestEncodeDividesLargeInputs(t *testing.T) {
 	largeBodies := make([]blocktest.Row, 5)
 	for index := range largeBodies {
-		largeBodies[index] = blocktest.Row{"body": strings.Repeat(fmt.Sprint("word", index, " "), (1+index*index)*100_000)}
+		largeBodies[index] = blocktest.Row{
+			"body": strings.Repeat(fmt.Sprint("word", index, " "), (1+index*index)*100_000),
+		}
 	}
 	g := newGenerator(1)
 	g.serviceCount = 1
 	for name, source := range map[string]*block.Block{
 		"one service with many rows": repeatBlock(g.drawBlock("tenant", model.Metrics, 1000), 70),
-		"several services":           repeatBlock(blocktest.Build("tenant", model.Traces, blocktest.Row{"service": "a"}, blocktest.Row{"service": "b"}), 5000),
+		"several services": repeatBlock(blocktest.Build("tenant", model.Traces, blocktest.Row{"service": "a"},
+			blocktest.Row{"service": "b"}), 5000),
 		"bodies larger than a block": blocktest.Build("tenant", model.Logs, largeBodies...),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -110,7 +117,9 @@ func TestEncodeDividesLargeInputs(t *testing.T) {
 
 func TestEncodeRefusesRowsWithoutKeyColumns(t *testing.T) {
 	for _, missing := range []string{block.ColumnTime, block.ColumnOrigin, block.ColumnSeries} {
-		source := newGenerator(1).drawBlock("tenant", model.Metrics, 3).Project(func(name string) bool { return name != missing })
+		source := newGenerator(1).drawBlock("tenant", model.Metrics, 3).Project(func(name string) bool {
+			return name != missing
+		})
 		if _, err := Encode([]*block.Block{source}, Options{}); !model.HasCode(err, model.CodeInvalidArgument) {
 			t.Errorf("Encode without column=%s returned error=%v, expected invalid_argument", missing, err)
 		}
@@ -128,7 +137,8 @@ func TestReadRowsEqualsTake(t *testing.T) {
 			}
 		}
 		skipProbability := choose(g, 0, 0.5, 0.99)
-		rows := slices.DeleteFunc(slices.Clone(block.GetRowSequence(source.RowCount)[g.IntN(source.RowCount):]), func(uint32) bool { return g.Float64() < skipProbability })
+		rows := slices.DeleteFunc(slices.Clone(block.GetRowSequence(source.RowCount)[g.IntN(source.RowCount):]),
+			func(uint32) bool { return g.Float64() < skipProbability })
 		actual, err := openFile(t, encodeBlocks(t, source)).ReadRows(t.Context(), 0, names, rows)
 		checkNoError(t, err)
 		expected := source.Take(rows).Project(func(name string) bool { return slices.Contains(names, name) })
@@ -147,7 +157,8 @@ func TestSearchBodiesEqualsScan(t *testing.T) {
 			substring = substring[:g.IntN(len(substring)+1)]
 			var expected []uint32
 			for row := range source.RowCount {
-				if valueIndex, found := bodies.FindValueIndex(row); found && bytes.Contains(bodies.GetBytes(valueIndex), substring) {
+				valueIndex, exists := bodies.FindValueIndex(row)
+				if exists && bytes.Contains(bodies.GetBytes(valueIndex), substring) {
 					expected = append(expected, uint32(row))
 				}
 			}
@@ -179,7 +190,8 @@ func TestFiltersExcludeBlocksWithOneSmallRead(t *testing.T) {
 	getIdentifier := func(row int) string { return fmt.Sprintf("%016x", mixBits(uint64(row))) }
 	rows := make([]blocktest.Row, serviceCount*rowsPerService)
 	for row := range rows {
-		rows[row] = blocktest.Row{"service": fmt.Sprint(row / rowsPerService), "trace_id": []byte(getIdentifier(row)), "body": "paid id=" + getIdentifier(row)}
+		rows[row] = blocktest.Row{"service": fmt.Sprint(row / rowsPerService), "trace_id": []byte(getIdentifier(row)),
+			"body": "paid id=" + getIdentifier(row)}
 	}
 	file := encodeBlocks(t, blocktest.Build("tenant", model.Logs, rows...))
 	testCases := []struct {
@@ -188,7 +200,11 @@ func TestFiltersExcludeBlocksWithOneSmallRead(t *testing.T) {
 		prefix               string
 		maxFalsePositiveRate float64
 	}{
-		{"trace ID", func(r *Reader, ctx context.Context, id []byte) ([]bool, error) { return r.MayContainTraceID(ctx, id) }, "", 0.02},
+		{"trace ID", func(
+			r *Reader, ctx context.Context, id []byte,
+		) ([]bool, error) {
+			return r.MayContainTraceID(ctx, id)
+		}, "", 0.02},
 		{"delimited token", (*Reader).MayContainSubstring, "id=", 0.06},
 		{"whole token", (*Reader).MayContainSubstring, "", 0.06},
 	}
@@ -204,11 +220,13 @@ func TestFiltersExcludeBlocksWithOneSmallRead(t *testing.T) {
 				}
 				falsePositiveCount += len(slices.DeleteFunc(mayContain, func(value bool) bool { return !value })) - 1
 			}
-			if rate := float64(falsePositiveCount) / (probeCount * (serviceCount - 1)); rate > testCase.maxFalsePositiveRate {
+			rate := float64(falsePositiveCount) / (probeCount * (serviceCount - 1))
+			if rate > testCase.maxFalsePositiveRate {
 				t.Errorf("false_positive_rate=%.3f, expected at most %.3f", rate, testCase.maxFalsePositiveRate)
 			}
 			if source.readCount.Load() != probeCount || source.readBytes.Load() > probeCount*20<<10 {
-				t.Errorf("%d probes took read_count=%d and read_bytes=%d", probeCount, source.readCount.Load(), source.readBytes.Load())
+				t.Errorf("%d probes took read_count=%d and read_bytes=%d",
+					probeCount, source.readCount.Load(), source.readBytes.Load())
 			}
 		})
 	}
@@ -231,7 +249,8 @@ func TestEachOperationTakesOneRead(t *testing.T) {
 	}
 	reader, err := Open(t.Context(), source, int64(len(file.Data)), file.TailBytes)
 	checkOneRead("Open", err)
-	_, err = reader.ReadBlock(t.Context(), 1, []string{block.ColumnTime, block.ColumnOrigin, block.ColumnName, block.ColumnDuration})
+	_, err = reader.ReadBlock(t.Context(), 1,
+		[]string{block.ColumnTime, block.ColumnOrigin, block.ColumnName, block.ColumnDuration})
 	checkOneRead("ReadBlock", err)
 	_, err = reader.ReadSection(t.Context(), "coverage")
 	checkOneRead("ReadSection", err)

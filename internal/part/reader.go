@@ -39,7 +39,8 @@ type RepairingSource interface {
 // LocalSource is a Source that can read a file of this machine into the caller's memory.
 type LocalSource interface {
 	Source
-	// ReadLocalRange fills the result of allocate(length) and returns it. If it returns nil, the Reader calls ReadRange.
+	// ReadLocalRange fills the result of allocate(length) and returns it. If it returns nil, the Reader calls
+	// ReadRange.
 	ReadLocalRange(ctx context.Context, offset, length int64, allocate func(length int) []byte) []byte
 }
 
@@ -49,7 +50,8 @@ type MemorySource []byte
 // ReadRange implements Source.
 func (s MemorySource) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
 	if offset < 0 || length < 0 || offset > int64(len(s))-length {
-		return nil, model.Errorf(model.CodeCorrupt, "offset=%d and length=%d exceed size_bytes=%d", offset, length, len(s))
+		return nil, model.Errorf(model.CodeCorrupt, "offset=%d and length=%d exceed size_bytes=%d",
+			offset, length, len(s))
 	}
 	return s[offset : offset+length], ctx.Err()
 }
@@ -62,9 +64,13 @@ func readVerified(ctx context.Context, source Source, offset, length int64, veri
 			return nil, err
 		}
 		if int64(len(data)) != length {
-			err = model.Errorf(model.CodeCorrupt, "read %d bytes of the part at offset=%d, expected %d", len(data), offset, length)
-		} else if err = verify(data); err == nil {
-			return data, nil
+			err = model.Errorf(model.CodeCorrupt, "read %d bytes of the part at offset=%d, expected %d",
+				len(data), offset, length)
+		} else {
+			err = verify(data)
+			if err == nil {
+				return data, nil
+			}
 		}
 		repairing, canRepair := source.(RepairingSource)
 		if !canRepair || !repairing.ReportCorruption(ctx, offset, length) || rereadCount == maxRereadCount {
@@ -89,11 +95,15 @@ func Open(ctx context.Context, source Source, sizeBytes, tailBytes int64) (*Read
 		return readVerified(ctx, source, sizeBytes-length, length, verify)
 	}
 	if tailBytes == 0 {
-		trailer, err := readSuffix(int64(trailerBytes), func(data []byte) error { _, err := getTailBytes(data); return err })
+		trailer, err := readSuffix(int64(trailerBytes), func(data []byte) error {
+			_, err := getTailBytes(data)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
-		if tailBytes, err = getTailBytes(trailer); err != nil {
+		tailBytes, err = getTailBytes(trailer)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -106,13 +116,14 @@ func Open(ctx context.Context, source Source, sizeBytes, tailBytes int64) (*Read
 		return nil, err
 	}
 	if version == 0 || version > formatVersion { // Not CodeCorrupt: the copy is intact, and a newer binary can read it.
-		return nil, model.Errorf(model.CodeUnavailable, "part has format version=%d, expected 1 to %d", version, formatVersion)
+		return nil, model.Errorf(model.CodeUnavailable, "part has format version=%d, expected 1 to %d",
+			version, formatVersion)
 	}
-	decoded, err := decodeIndex(encodedIndex, sizeBytes, version)
+	decodedIndex, err := decodeIndex(encodedIndex, sizeBytes, version)
 	if err != nil {
 		return nil, fmt.Errorf("decode part index: %w", err)
 	}
-	return &Reader{index: decoded, source: source}, nil
+	return &Reader{index: decodedIndex, source: source}, nil
 }
 
 // WithSource returns a Reader that shares the index of r and reads from source.
@@ -155,7 +166,8 @@ func (r *Reader) readExtents(ctx context.Context, extents []extent) ([][]byte, e
 			defer admission.RecoverPanic(&err)
 			return r.readRange(ctx, start, end-start, extents, members, results)
 		}
-		if order = order[count:]; len(order) == 0 {
+		order = order[count:]
+		if len(order) == 0 {
 			err := read()
 			return results, cmp.Or(group.Wait(), err)
 		}
@@ -165,11 +177,15 @@ func (r *Reader) readExtents(ctx context.Context, extents []extent) ([][]byte, e
 }
 
 // readRange reads one range, and sets results[member] to the bytes of extents[member] for each of members.
-func (r *Reader) readRange(ctx context.Context, offset, length int64, extents []extent, members []int, results [][]byte) error {
+func (r *Reader) readRange(
+	ctx context.Context, offset, length int64, extents []extent, members []int, results [][]byte,
+) error {
 	verify := func(data []byte) error {
 		for _, member := range members {
-			if expected := extents[member]; computeChecksum(data[expected.offset-offset:][:expected.sizeBytes]) != expected.checksum {
-				return model.Errorf(model.CodeCorrupt, "part range at offset=%d with length=%d fails its checksum", expected.offset, expected.sizeBytes)
+			expected := extents[member]
+			if computeChecksum(data[expected.offset-offset:][:expected.sizeBytes]) != expected.checksum {
+				return model.Errorf(model.CodeCorrupt, "part range at offset=%d with length=%d fails its checksum",
+					expected.offset, expected.sizeBytes)
 			}
 		}
 		return nil
@@ -180,7 +196,8 @@ func (r *Reader) readRange(ctx context.Context, offset, length int64, extents []
 	}
 	if data == nil || verify(data) != nil {
 		var err error
-		if data, err = readVerified(ctx, r.source, offset, length, verify); err != nil {
+		data, err = readVerified(ctx, r.source, offset, length, verify)
+		if err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,9 @@ func (r *Reader) withChunkMemory(memory *slab[byte], info *BlockInfo, columnInde
 }
 
 // locateValues opens a chunk, and sets valueIndexes and positions for the ascending rows.
-func (d *rowDecoder) locateValues(info *ColumnInfo, chunk []byte, rowCount int, rows []uint32) (entries, values wire.Reader, err error) {
+func (d *rowDecoder) locateValues(
+	info *ColumnInfo, chunk []byte, rowCount int, rows []uint32,
+) (entries, values wire.Reader, err error) {
 	d.memory.reset()
 	return d.openPages(info, chunk, rowCount, func(presence *wire.Reader) {
 		if info.ValueCount == rowCount {
@@ -51,7 +53,8 @@ func (d *rowDecoder) locateValues(info *ColumnInfo, chunk []byte, rowCount int, 
 		for index := range d.indexBuffers {
 			d.indexBuffers[index] = block.Resize(d.indexBuffers[index], min(len(rows), info.ValueCount))[:0]
 		}
-		d.valueIndexes, d.positions = pack.LocatePresence(presence, info.ValueCount, rows, d.indexBuffers[0], d.indexBuffers[1])
+		d.valueIndexes, d.positions = pack.LocatePresence(presence, info.ValueCount, rows,
+			d.indexBuffers[0], d.indexBuffers[1])
 	})
 }
 
@@ -71,7 +74,8 @@ func (d *rowDecoder) takeColumn(info *ColumnInfo, chunk []byte, rowCount int, ro
 	}
 	switch hasDictionary := info.Type.HasDictionary(); {
 	case info.layout == layoutTemplates && info.Type == block.String:
-		if err = d.bodies.Reset(&values, info.ValueCount); err == nil {
+		err = d.bodies.Reset(&values, info.ValueCount)
+		if err == nil {
 			column.Dictionary, column.Codes, err = d.bodies.Rebuild(d.valueIndexes)
 		}
 	case info.layout == layoutDictionary && hasDictionary:
@@ -119,8 +123,8 @@ func (d *rowDecoder) takeEntries(info *ColumnInfo, entries, values *wire.Reader)
 	for _, code := range codes {
 		d.codeMap[code] = 1
 	}
-	for code, mapped := range d.codeMap {
-		if entry := readPlainBytes(entries); mapped != 0 {
+	for code, mappedCode := range d.codeMap {
+		if entry := readPlainBytes(entries); mappedCode != 0 {
 			d.values = append(d.values, entry)
 			d.codeMap[code] = uint32(len(d.values))
 		}
@@ -160,12 +164,12 @@ func (d *rowDecoder) visitByteStrings(info *ColumnInfo, values *wire.Reader, vis
 
 func (d *rowDecoder) takeNumbers(info *ColumnInfo, entries, values *wire.Reader) []int64 {
 	result := make([]int64, len(d.valueIndexes))
-	indexes, stored := d.valueIndexes, []byte(nil)
+	indexes, storedData := d.valueIndexes, []byte(nil)
 	switch info.layout {
 	case layoutPlain:
-		stored = values.ReadFixed(8 * info.ValueCount)
+		storedData = values.ReadFixed(8 * info.ValueCount)
 	case layoutDictionary:
-		indexes, stored = d.gatherCodes(info, values), entries.ReadFixed(8*info.entryCount)
+		indexes, storedData = d.gatherCodes(info, values), entries.ReadFixed(8*info.entryCount)
 	default:
 		d.numbers = block.Resize(d.numbers, info.ValueCount)
 		pack.ReadDeltas(values, d.numbers)
@@ -173,8 +177,8 @@ func (d *rowDecoder) takeNumbers(info *ColumnInfo, entries, values *wire.Reader)
 			result[position] = d.numbers[index]
 		}
 	}
-	for position := 0; len(stored) > 0 && position < len(indexes); position++ {
-		result[position] = int64(binary.LittleEndian.Uint64(stored[8*int(indexes[position]):]))
+	for position := 0; len(storedData) > 0 && position < len(indexes); position++ {
+		result[position] = int64(binary.LittleEndian.Uint64(storedData[8*int(indexes[position]):]))
 	}
 	return result
 }

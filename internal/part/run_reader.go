@@ -12,7 +12,9 @@ import (
 
 // VisitRuns calls visit with the named columns of the rows of runs, which are results of ListRuns for one block in
 // ascending order. It skips the frames of all other series. The block is valid only during the call.
-func (r *Reader) VisitRuns(ctx context.Context, blockIndex int, columnNames []string, runs []block.SeriesRun, visit func(*block.Block)) error {
+func (r *Reader) VisitRuns(
+	ctx context.Context, blockIndex int, columnNames []string, runs []block.SeriesRun, visit func(*block.Block),
+) error {
 	info := &r.blocks[blockIndex]
 	d := runDecoders.Get().(*runDecoder)
 	defer runDecoders.Put(d)
@@ -22,10 +24,13 @@ func (r *Reader) VisitRuns(ctx context.Context, blockIndex int, columnNames []st
 	if err != nil {
 		return err
 	}
-	result := &block.Block{Tenant: info.Tenant, Signal: info.Signal, Columns: make([]block.Column, 0, len(columnIndexes))}
+	result := &block.Block{
+		Tenant: info.Tenant, Signal: info.Signal, Columns: make([]block.Column, 0, len(columnIndexes)),
+	}
 	d.rowRanges = d.rowRanges[:0]
 	for _, run := range runs {
-		d.rowRanges = pack.AppendRange(d.rowRanges, pack.Range{First: int(run.FirstRow), End: int(run.FirstRow + run.RowCount)})
+		d.rowRanges = pack.AppendRange(d.rowRanges,
+			pack.Range{First: int(run.FirstRow), End: int(run.FirstRow + run.RowCount)})
 		result.RowCount += int(run.RowCount)
 	}
 	for position, index := range columnIndexes {
@@ -52,8 +57,11 @@ type runDecoder struct {
 
 var runDecoders = sync.Pool{New: func() any { return &runDecoder{columnDecoder: columnDecoder{memory: new(arena)}} }}
 
-func (d *runDecoder) decodeRunColumn(info *ColumnInfo, chunk []byte, rowCount, selectedRowCount int) (block.Column, error) {
-	if info.Type.HasDictionary() || (!info.layout.hasFrames() && (info.layout != layoutPlain || info.Type == block.IntList)) {
+func (d *runDecoder) decodeRunColumn(
+	info *ColumnInfo, chunk []byte, rowCount, selectedRowCount int,
+) (block.Column, error) {
+	if info.Type.HasDictionary() ||
+		(!info.layout.hasFrames() && (info.layout != layoutPlain || info.Type == block.IntList)) {
 		return d.takeRows(info, chunk, rowCount, selectedRowCount)
 	}
 	column := block.Column{Name: info.Name, Type: info.Type}
@@ -64,7 +72,8 @@ func (d *runDecoder) decodeRunColumn(info *ColumnInfo, chunk []byte, rowCount, s
 		return column, err
 	}
 	rows, valueCount := d.selectValues(selectedRowCount)
-	if column.Rows = rows; valueCount == 0 {
+	column.Rows = rows
+	if valueCount == 0 {
 		return column, nil
 	}
 	if info.layout.hasFrames() {
@@ -72,10 +81,10 @@ func (d *runDecoder) decodeRunColumn(info *ColumnInfo, chunk []byte, rowCount, s
 	}
 	column.Ints = d.memory.integers.take(valueCount)
 	destination, end := column.Ints, 0
-	for _, selected := range d.valueRanges {
-		values.ReadFixed(8 * (selected.First - end))
-		readPlainNumbers(&values, destination[:selected.End-selected.First])
-		destination, end = destination[selected.End-selected.First:], selected.End
+	for _, selectedRange := range d.valueRanges {
+		values.ReadFixed(8 * (selectedRange.First - end))
+		readPlainNumbers(&values, destination[:selectedRange.End-selectedRange.First])
+		destination, end = destination[selectedRange.End-selectedRange.First:], selectedRange.End
 	}
 	return column, values.Err()
 }
@@ -99,14 +108,15 @@ func (d *runDecoder) selectValues(selectedRowCount int) (rows []uint32, valueCou
 // visitSelectedValues calls visit for each intersection of rowRanges and presentRanges, with its value indexes and
 // the position of its first row among the selected rows.
 func (d *runDecoder) visitSelectedValues(visit func(values pack.Range, firstRow int)) {
-	selected, present := d.rowRanges, d.presentRanges
-	for rowOffset, valueOffset := 0, 0; len(selected) > 0 && len(present) > 0; {
-		if first, end := max(selected[0].First, present[0].First), min(selected[0].End, present[0].End); first < end {
+	selectedRanges, present := d.rowRanges, d.presentRanges
+	for rowOffset, valueOffset := 0, 0; len(selectedRanges) > 0 && len(present) > 0; {
+		first, end := max(selectedRanges[0].First, present[0].First), min(selectedRanges[0].End, present[0].End)
+		if first < end {
 			firstValue := valueOffset + first - present[0].First
-			visit(pack.Range{First: firstValue, End: firstValue + end - first}, rowOffset+first-selected[0].First)
+			visit(pack.Range{First: firstValue, End: firstValue + end - first}, rowOffset+first-selectedRanges[0].First)
 		}
-		if selected[0].End < present[0].End {
-			rowOffset, selected = rowOffset+selected[0].End-selected[0].First, selected[1:]
+		if selectedRanges[0].End < present[0].End {
+			rowOffset, selectedRanges = rowOffset+selectedRanges[0].End-selectedRanges[0].First, selectedRanges[1:]
 		} else {
 			valueOffset, present = valueOffset+present[0].End-present[0].First, present[1:]
 		}
@@ -116,8 +126,8 @@ func (d *runDecoder) visitSelectedValues(visit func(values pack.Range, firstRow 
 // takeRows decodes all of a column whose layout permits no skipping.
 func (d *runDecoder) takeRows(info *ColumnInfo, chunk []byte, rowCount, selectedRowCount int) (block.Column, error) {
 	rows := d.memory.indexes.take(selectedRowCount)[:0]
-	for _, selected := range d.rowRanges {
-		rows = append(rows, block.GetRowSequence(selected.End)[selected.First:]...)
+	for _, selectedRange := range d.rowRanges {
+		rows = append(rows, block.GetRowSequence(selectedRange.End)[selectedRange.First:]...)
 	}
 	return d.decodeAndTake(info, chunk, rowCount, rows)
 }

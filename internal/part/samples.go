@@ -11,7 +11,8 @@ import (
 
 // findSeriesEnds returns the row after the last sample of each series of a sorted metrics block.
 func findSeriesEnds(source *block.Block, ends []uint32) []uint32 {
-	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
+	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
+	series := source.FindColumn(block.ColumnSeries, block.Bytes)
 	if series != nil && series.Len() == source.RowCount {
 		for row := 1; row < source.RowCount; row++ {
 			if series.Codes[row] != series.Codes[row-1] || origins.Codes[row] != origins.Codes[row-1] {
@@ -60,7 +61,8 @@ func (e *columnEncoder) encodeFrames(info *ColumnInfo, column *block.Column, ser
 func (e *columnEncoder) encodeRepeats(info *ColumnInfo, column *block.Column, groups []repeatedSeries, rowCount int) {
 	e.frames.Reset()
 	for _, group := range groups {
-		e.frames.Control = binary.AppendUvarint(binary.AppendUvarint(e.frames.Control, uint64(group.seriesCount)), uint64(len(group.values)))
+		e.frames.Control = binary.AppendUvarint(binary.AppendUvarint(e.frames.Control, uint64(group.seriesCount)),
+			uint64(len(group.values)))
 		e.frames.AppendInts(group.values)
 	}
 	info.layout = layoutRepeats
@@ -80,7 +82,8 @@ func (e *columnEncoder) encodeSampleTimes(info *ColumnInfo, column *block.Column
 		if last := len(groups) - 1; last >= 0 && slices.Equal(groups[last].values, column.Ints[first:end]) {
 			groups[last].seriesCount++
 		} else {
-			groups, unrepeatedCount = append(groups, repeatedSeries{column.Ints[first:end], 1}), unrepeatedCount+end-first
+			groups, unrepeatedCount = append(groups, repeatedSeries{column.Ints[first:end], 1}),
+				unrepeatedCount+end-first
 		}
 	})
 	const (
@@ -105,14 +108,16 @@ func (e *columnEncoder) packFrames(column *block.Column, rowCount int) {
 	})
 }
 
-// appendLists stores each run of lists of equal length transposed, so that a sequence is one histogram bucket over time.
+// appendLists stores each run of lists of equal length transposed, so that a sequence is one histogram bucket over
+// time.
 func (e *columnEncoder) appendLists(column *block.Column, first, end int) {
 	for first < end {
 		length, listCount := len(column.GetList(first)), 1
 		for first+listCount < end && len(column.GetList(first+listCount)) == length {
 			listCount++
 		}
-		e.frames.Control = binary.AppendUvarint(binary.AppendUvarint(e.frames.Control, uint64(listCount)), uint64(length))
+		e.frames.Control = binary.AppendUvarint(binary.AppendUvarint(e.frames.Control, uint64(listCount)),
+			uint64(length))
 		elements := column.Ints[int(column.ListEnds[first])-length:]
 		e.numbers = block.Resize(e.numbers, listCount)
 		for position := range length {

@@ -98,8 +98,8 @@ func (x *SeriesIndex) ListResources() (block.Dictionary, []Protocols, error) {
 	reader := openCompressed(&x.origins)
 	resources := readEntries(&reader)
 	protocols := make([]Protocols, resources.Len())
-	for index, stored := range reader.ReadFixed(resources.Len()) {
-		protocols[index] = Protocols(stored)
+	for index, protocolBits := range reader.ReadFixed(resources.Len()) {
+		protocols[index] = Protocols(protocolBits)
 	}
 	return resources, protocols, reader.Err()
 }
@@ -113,14 +113,17 @@ type selectedSchema struct {
 	runs      wire.Reader // With DetailSeries.
 }
 
-func (x *SeriesIndex) selectSchemas(getDetail func(series []byte) Detail) (series block.Dictionary, schemas []selectedSchema, err error) {
+func (x *SeriesIndex) selectSchemas(
+	getDetail func(series []byte) Detail,
+) (series block.Dictionary, schemas []selectedSchema, err error) {
 	for index := range x.schemas {
 		first := x.firstSeries.Get(uint32(index))
 		schema := selectedSchema{storedSchema: &x.schemas[index], detail: getDetail(first)}
 		if schema.detail == DetailNone {
 			continue
 		}
-		if schema.firstCode = series.Append(first); schema.detail == DetailSeries {
+		schema.firstCode = series.Append(first)
+		if schema.detail == DetailSeries {
 			schema.runs = openCompressed(&schema.series)
 			others := readEntries(&schema.runs)
 			series.Data = slices.Grow(series.Data, len(others.Data))
@@ -147,7 +150,8 @@ func (x *SeriesIndex) ListRuns(getDetail func(series []byte) Detail) (block.RunT
 	}
 	decoder, maxRunCount := runListDecoder{RunTable: block.RunTable{Series: series}, blocks: x.blocks}, 0
 	for _, schema := range schemas {
-		maxRunCount += max(min(schema.spans.SizeBytes/minSpanBytes, len(x.blocks)*maxBlockRows), len(schema.runs.Remaining())/minRunBytes)
+		maxRunCount += max(min(schema.spans.SizeBytes/minSpanBytes, len(x.blocks)*maxBlockRows),
+			len(schema.runs.Remaining())/minRunBytes)
 	}
 	decoder.Runs, err = make([]block.SeriesRun, 0, maxRunCount), decoder.readOrigins(openCompressed(&x.origins))
 	for index := 0; err == nil && index < len(schemas); index++ {
@@ -188,7 +192,8 @@ func (d *runListDecoder) readOrigins(reader wire.Reader) error {
 		origin.resource += uint32(reader.ReadVarint())
 		origin.blockIndex += uint32(reader.ReadUvarint())
 		origin.firstRow = uint32(reader.ReadUvarint())
-		if d.origins[index] = origin; int(origin.resource) >= d.Resources.Len() || int(origin.blockIndex) >= len(d.blocks) {
+		d.origins[index] = origin
+		if int(origin.resource) >= d.Resources.Len() || int(origin.blockIndex) >= len(d.blocks) {
 			reader.Fail()
 		}
 	}
@@ -199,12 +204,14 @@ func (d *runListDecoder) appendRuns(schema *selectedSchema) error {
 	spans, runs, firstCode := openCompressed(&schema.spans), schema.runs, schema.firstCode
 	var originIndex uint64
 	for seriesCode := firstCode; len(spans.Remaining()) > 0; {
-		if originIndex += spans.ReadUvarint(); originIndex >= uint64(len(d.origins)) {
+		originIndex += spans.ReadUvarint()
+		if originIndex >= uint64(len(d.origins)) {
 			spans.Fail()
 			break
 		}
 		origin := d.origins[originIndex]
-		span := block.SeriesRun{Resource: origin.resource, Series: firstCode, BlockIndex: origin.blockIndex, FirstRow: origin.firstRow + uint32(spans.ReadUvarint())}
+		span := block.SeriesRun{Resource: origin.resource, Series: firstCode, BlockIndex: origin.blockIndex,
+			FirstRow: origin.firstRow + uint32(spans.ReadUvarint())}
 		span.RowCount = uint32(spans.ReadUvarint())
 		switch {
 		case span.RowCount == 0 || int(span.FirstRow)+int(span.RowCount) > d.blocks[span.BlockIndex].RowCount:
@@ -214,7 +221,8 @@ func (d *runListDecoder) appendRuns(schema *selectedSchema) error {
 			d.Runs = append(d.Runs, span)
 			continue
 		}
-		for run := span; span.RowCount > 0; run.FirstRow, span.RowCount = run.FirstRow+run.RowCount, span.RowCount-run.RowCount {
+		for run := span; span.RowCount > 0; run.FirstRow, span.RowCount = run.FirstRow+
+			run.RowCount, span.RowCount-run.RowCount {
 			seriesCode += uint32(runs.ReadVarint())
 			run.Series, run.RowCount = seriesCode, uint32(runs.ReadUvarint())
 			if run.RowCount == 0 || run.RowCount > span.RowCount || int(seriesCode) >= d.Series.Len() {

@@ -14,48 +14,54 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// checkSeriesIndex compares the runs of each block of metrics, and the values of a random subset of them, with its rows.
+// checkSeriesIndex compares the runs of each block of metrics, and the values of a random subset of them, with its
+// rows.
 func checkSeriesIndex(t failer, reader *Reader, blocks []*block.Block) {
 	t.Helper()
-	for blockIndex, decoded := range blocks {
-		if decoded.Signal != model.Metrics {
+	for blockIndex, decodedBlock := range blocks {
+		if decodedBlock.Signal != model.Metrics {
 			continue
 		}
 		for _, detail := range []Detail{DetailSchema, DetailSeries} {
-			index, err := reader.ReadSeriesIndex(t.Context(), decoded.Tenant)
+			index, err := reader.ReadSeriesIndex(t.Context(), decodedBlock.Tenant)
 			checkNoError(t, err)
 			table, err := index.ListRuns(func([]byte) Detail { return detail })
 			checkNoError(t, err)
-			table.Runs = slices.DeleteFunc(table.Runs, func(run block.SeriesRun) bool { return int(run.BlockIndex) != blockIndex })
+			table.Runs = slices.DeleteFunc(table.Runs, func(run block.SeriesRun) bool {
+				return int(run.BlockIndex) != blockIndex
+			})
 			slices.SortFunc(table.Runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
-			checkRunKeys(t, decoded, &table, detail)
-			checkRunValues(t, reader, decoded, table.Runs)
+			checkRunKeys(t, decodedBlock, &table, detail)
+			checkRunValues(t, reader, decodedBlock, table.Runs)
 		}
 	}
 }
 
-func checkRunKeys(t failer, decoded *block.Block, table *block.RunTable, detail Detail) {
+func checkRunKeys(t failer, decodedBlock *block.Block, table *block.RunTable, detail Detail) {
 	getKey := func(series []byte) []byte {
 		if detail == DetailSchema {
 			return block.AppendSchemaKey(nil, series)
 		}
 		return series
 	}
-	origins, series, row := decoded.FindColumn(block.ColumnOrigin, block.Bytes), decoded.FindColumn(block.ColumnSeries, block.Bytes), 0
+	origins := decodedBlock.FindColumn(block.ColumnOrigin, block.Bytes)
+	series := decodedBlock.FindColumn(block.ColumnSeries, block.Bytes)
+	row := 0
 	for _, run := range table.Runs {
 		for endRow := int(run.FirstRow + run.RowCount); row < endRow; row++ {
-			if row < int(run.FirstRow) || !bytes.Equal(table.Resources.Get(run.Resource), block.GetOriginResource(origins.GetBytes(row))) ||
+			if row < int(run.FirstRow) ||
+				!bytes.Equal(table.Resources.Get(run.Resource), block.GetOriginResource(origins.GetBytes(row))) ||
 				!bytes.Equal(getKey(table.Series.Get(run.Series)), getKey(series.GetBytes(row))) {
 				t.Fatalf("run=%+v with detail=%d does not describe row=%d", run, detail, row)
 			}
 		}
 	}
-	if row != decoded.RowCount {
-		t.Fatalf("the runs end at row=%d, expected %d", row, decoded.RowCount)
+	if row != decodedBlock.RowCount {
+		t.Fatalf("the runs end at row=%d, expected %d", row, decodedBlock.RowCount)
 	}
 }
 
-func checkRunValues(t failer, reader *Reader, decoded *block.Block, runs []block.SeriesRun) {
+func checkRunValues(t failer, reader *Reader, decodedBlock *block.Block, runs []block.SeriesRun) {
 	random, blockIndex := rand.New(rand.NewPCG(uint64(len(runs)), 0)), int(runs[0].BlockIndex)
 	runs = slices.DeleteFunc(runs, func(block.SeriesRun) bool { return random.IntN(3) > 0 })
 	var rows []uint32
@@ -64,7 +70,7 @@ func checkRunValues(t failer, reader *Reader, decoded *block.Block, runs []block
 	}
 	checkNoError(t, reader.VisitRuns(t.Context(), blockIndex, nil, runs, func(actual *block.Block) {
 		checkNoError(t, actual.Validate())
-		if !slices.Equal(blocktest.FormatRows(actual), blocktest.FormatRows(decoded.Take(rows))) {
+		if !slices.Equal(blocktest.FormatRows(actual), blocktest.FormatRows(decodedBlock.Take(rows))) {
 			t.Fatalf("the values of runs=%v of block=%d differ from those of their rows", runs, blockIndex)
 		}
 	}))
@@ -80,12 +86,18 @@ func encodeLongSeries(t testing.TB, hostCount, deviceCount, pointCount int) File
 				rows = append(rows, row)
 			}
 			for device := range deviceCount {
-				add(blocktest.Row{"name": "counter", "attr.device": device, "value": point * point * device, "start_time": startNanos})
+				add(blocktest.Row{
+					"name": "counter", "attr.device": device, "value": point * point * device, "start_time": startNanos,
+				})
 			}
 			add(blocktest.Row{"name": "counter", "attr.device": "", "value": float64(point) / 7})
-			add(blocktest.Row{"name": "histogram", "count": point, "buckets": []int64{int64(point), 1, int64(host)}[:1+point/100%3]})
+			add(blocktest.Row{
+				"name": "histogram", "count": point, "buckets": []int64{int64(point), 1, int64(host)}[:1+point/100%3],
+			})
 			if point%7 == 0 {
-				add(blocktest.Row{"name": "mixed", "value": []any{point, 0.5}[point%2], "flags": 1, "extra": []byte{byte(point)}})
+				add(blocktest.Row{
+					"name": "mixed", "value": []any{point, 0.5}[point%2], "flags": 1, "extra": []byte{byte(point)},
+				})
 			}
 		}
 	}
@@ -97,12 +109,16 @@ func encodeLongSeries(t testing.TB, hostCount, deviceCount, pointCount int) File
 }
 
 func TestSeriesIndexOfLongSeries(t *testing.T) {
-	for expectedLayout, file := range map[layout]File{layoutPlain: encodeLongSeries(t, 31, 5, 300), layoutRepeats: encodeLongSeries(t, 4, 100, 200)} {
+	for expectedLayout, file := range map[layout]File{
+		layoutPlain: encodeLongSeries(t, 31, 5, 300), layoutRepeats: encodeLongSeries(t, 4, 100, 200),
+	} {
 		reader := openFile(t, file)
 		info := &reader.ListBlocks()[0]
 		timeIndex, _ := findColumns(info, block.ColumnTime)
-		if len(reader.ListBlocks()) < 2 || info.Columns[timeIndex].layout != expectedLayout || reader.HasSeriesIndex("other") {
-			t.Fatalf("block_count=%d, time_column=%+v; expected several blocks and layout=%d", len(reader.ListBlocks()), info.Columns[timeIndex], expectedLayout)
+		if len(reader.ListBlocks()) < 2 || info.Columns[timeIndex].layout != expectedLayout ||
+			reader.HasSeriesIndex("other") {
+			t.Fatalf("block_count=%d, time_column=%+v; expected several blocks and layout=%d",
+				len(reader.ListBlocks()), info.Columns[timeIndex], expectedLayout)
 		}
 		checkSeriesIndex(t, reader, readBlocks(t, file))
 	}
@@ -112,13 +128,18 @@ func TestRepeatedTimesAreLossless(t *testing.T) {
 	var rows []blocktest.Row
 	for series := range 200 {
 		for point := range 130 + series/90 {
-			rows = append(rows, blocktest.Row{"attr.series": fmt.Sprint(1000 + series), "time": startNanos + int64(point*point), "start_time": series / 70})
+			rows = append(rows, blocktest.Row{
+				"attr.series": fmt.Sprint(1000 + series), "time": startNanos + int64(point*point),
+				"start_time": series / 70,
+			})
 		}
 	}
 	source := blocktest.Build("tenant", model.Metrics, rows...)
 	file := encodeBlocks(t, source)
 	checkEqual(t, "rows", formatRowSet([]*block.Block{source}), formatRowSet(readBlocks(t, file)))
-	if !slices.ContainsFunc(openFile(t, file).ListBlocks()[0].Columns, func(column ColumnInfo) bool { return column.layout == layoutRepeats }) {
+	if !slices.ContainsFunc(openFile(t, file).ListBlocks()[0].Columns, func(column ColumnInfo) bool {
+		return column.layout == layoutRepeats
+	}) {
 		t.Errorf("no column has layout=%d", layoutRepeats)
 	}
 }
@@ -156,7 +177,8 @@ func FuzzSeriesIndex(f *testing.F) {
 		for ; err == nil && len(table.Runs) > 0; table.Runs = table.Runs[1:] {
 			table.Resources.Get(table.Runs[0].Resource)
 			table.Series.Get(table.Runs[0].Series)
-			err = reader.VisitRuns(t.Context(), int(table.Runs[0].BlockIndex), nil, table.Runs[:1], func(*block.Block) {})
+			err = reader.VisitRuns(t.Context(), int(table.Runs[0].BlockIndex), nil,
+				table.Runs[:1], func(*block.Block) {})
 		}
 		if err != nil && !model.HasCode(err, model.CodeCorrupt) {
 			t.Errorf("error=%v is not classified as corrupt", err)

@@ -25,12 +25,12 @@ func (s seriesIndexWriters) addBlock(source *block.Block, blockIndex int, series
 
 // addSections returns sections together with the encoded indexes.
 func (s seriesIndexWriters) addSections(sections map[string][]byte) map[string][]byte {
-	extended := make(map[string][]byte, len(sections)+len(s))
-	maps.Copy(extended, sections)
+	extendedSections := make(map[string][]byte, len(sections)+len(s))
+	maps.Copy(extendedSections, sections)
 	for tenant, index := range s {
-		extended[seriesIndexPrefix+tenant] = index.encode()
+		extendedSections[seriesIndexPrefix+tenant] = index.encode()
 	}
-	return extended
+	return extendedSections
 }
 
 type seriesIndexWriter struct {
@@ -61,7 +61,8 @@ type schemaWriter struct {
 }
 
 func (w *seriesIndexWriter) addBlock(source *block.Block, blockIndex int, seriesEnds []uint32) {
-	origins, series := source.FindColumn(block.ColumnOrigin, block.Bytes), source.FindColumn(block.ColumnSeries, block.Bytes)
+	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
+	series := source.FindColumn(block.ColumnSeries, block.Bytes)
 	var open *schemaWriter // The schema of the span that lacks its row count.
 	var spanRow, firstRow uint32
 	for _, endRow := range seriesEnds {
@@ -80,31 +81,34 @@ func (w *seriesIndexWriter) addBlock(source *block.Block, blockIndex int, series
 			schema.spans = binary.AppendUvarint(schema.spans, uint64(firstRow-w.lastOrigin.firstRow))
 			open, spanRow, schema.lastOriginIndex = schema, firstRow, w.originCount-1
 		}
-		schema.runs = binary.AppendUvarint(binary.AppendVarint(schema.runs, int64(member.index-schema.lastMemberIndex)), uint64(endRow-firstRow))
+		schema.runs = binary.AppendUvarint(binary.AppendVarint(schema.runs, int64(member.index-schema.lastMemberIndex)),
+			uint64(endRow-firstRow))
 		schema.lastMemberIndex, firstRow = member.index, endRow
 	}
 	open.spans = binary.AppendUvarint(open.spans, uint64(firstRow-spanRow))
 }
 
-func (w *seriesIndexWriter) addOrigin(added originRows) {
-	w.origins = binary.AppendVarint(w.origins, int64(added.resource)-int64(w.lastOrigin.resource))
-	w.origins = binary.AppendUvarint(w.origins, uint64(added.blockIndex-w.lastOrigin.blockIndex))
-	w.origins = binary.AppendUvarint(w.origins, uint64(added.firstRow))
-	if w.originCount, w.lastOrigin = w.originCount+1, added; int(added.resource) == len(w.protocols) {
+func (w *seriesIndexWriter) addOrigin(addedRows originRows) {
+	w.origins = binary.AppendVarint(w.origins, int64(addedRows.resource)-int64(w.lastOrigin.resource))
+	w.origins = binary.AppendUvarint(w.origins, uint64(addedRows.blockIndex-w.lastOrigin.blockIndex))
+	w.origins = binary.AppendUvarint(w.origins, uint64(addedRows.firstRow))
+	w.originCount, w.lastOrigin = w.originCount+1, addedRows
+	if int(addedRows.resource) == len(w.protocols) {
 		w.protocols = append(w.protocols, 0)
 	}
 }
 
-func (w *seriesIndexWriter) internSeries(encoded []byte) schemaMember {
-	code := w.series.Intern(encoded)
+func (w *seriesIndexWriter) internSeries(data []byte) schemaMember {
+	code := w.series.Intern(data)
 	if int(code) == len(w.members) {
-		w.keyBuffer = block.AppendSchemaKey(w.keyBuffer[:0], encoded)
+		w.keyBuffer = block.AppendSchemaKey(w.keyBuffer[:0], data)
 		schemaCode := w.schemaKeys.Intern(w.keyBuffer)
 		if int(schemaCode) == len(w.schemas) {
-			w.schemas = append(w.schemas, &schemaWriter{protocol: GetProtocol(block.ParseSeries(encoded))})
+			w.schemas = append(w.schemas, &schemaWriter{protocol: GetProtocol(block.ParseSeries(data))})
 		}
 		schema := w.schemas[schemaCode]
-		w.members, schema.seriesCodes = append(w.members, schemaMember{schema, len(schema.seriesCodes)}), append(schema.seriesCodes, code)
+		w.members, schema.seriesCodes = append(w.members, schemaMember{schema, len(schema.seriesCodes)}),
+			append(schema.seriesCodes, code)
 	}
 	return w.members[code]
 }
@@ -128,15 +132,15 @@ func (w *seriesIndexWriter) encode() []byte {
 		value = append(value, byte(protocols))
 	}
 	value = append(binary.AppendUvarint(value, uint64(w.originCount)), w.origins...)
-	encoded := pack.AppendCompressed(nil, value)
+	data := pack.AppendCompressed(nil, value)
 	firstCodes := make([]uint32, len(w.schemas))
 	for index, schema := range w.schemas {
 		firstCodes[index] = schema.seriesCodes[0]
 	}
-	encoded = pack.AppendCompressed(encoded, appendEntries(value[:0], series, firstCodes))
+	data = pack.AppendCompressed(data, appendEntries(value[:0], series, firstCodes))
 	for _, schema := range w.schemas {
 		value = append(appendEntries(value[:0], series, schema.seriesCodes[1:]), schema.runs...)
-		encoded = pack.AppendCompressed(pack.AppendCompressed(encoded, schema.spans), value)
+		data = pack.AppendCompressed(pack.AppendCompressed(data, schema.spans), value)
 	}
-	return encoded
+	return data
 }

@@ -71,7 +71,8 @@ func getColumnRank(name string) int {
 		return 3
 	case strings.HasPrefix(name, block.AttributePrefix):
 		return 2
-	case name == block.ColumnTraceID || name == block.ColumnSpanID || name == block.ColumnParentSpanID || name == block.ColumnObservedDelay:
+	case name == block.ColumnTraceID || name == block.ColumnSpanID || name == block.ColumnParentSpanID ||
+		name == block.ColumnObservedDelay:
 		return 1
 	default:
 		return 0
@@ -102,7 +103,8 @@ func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes i
 		if column.Len() == 0 {
 			continue
 		}
-		if info.Columns[index], err = w.appendColumn(source, column, bodies); err != nil {
+		info.Columns[index], err = w.appendColumn(source, column, bodies)
+		if err != nil {
 			return err
 		}
 		switch {
@@ -169,7 +171,8 @@ func (w *writer) appendColumn(source *block.Block, column *block.Column, bodies 
 		e.startPages(column, rowCount)
 		e.encodeByteStrings(&info, column)
 		info.hasInvalidText = column.Type == block.String && e.hasInvalidText()
-	case isSample && column.Type == block.Int && (column.Name == block.ColumnTime || column.Name == block.ColumnStartTime):
+	case isSample && column.Type == block.Int &&
+		(column.Name == block.ColumnTime || column.Name == block.ColumnStartTime):
 		e.encodeSampleTimes(&info, column, w.seriesEnds, rowCount)
 	case isSample || column.Type == block.IntList:
 		e.encodeFrames(&info, column, w.seriesEnds, rowCount)
@@ -187,9 +190,12 @@ func (w *writer) appendLabels(info *BlockInfo) {
 	e := &w.encoder
 	var labels []ColumnInfo
 	appendLabel := func(name string, runs ...ServiceRows) {
-		label := ColumnInfo{Name: name, Type: block.String, ValueCount: info.RowCount, layout: layoutDictionary, entryCount: len(runs)}
+		label := ColumnInfo{
+			Name: name, Type: block.String, ValueCount: info.RowCount, layout: layoutDictionary, entryCount: len(runs),
+		}
 		width := pack.GetCodeWidth(len(runs))
-		e.pages[0], e.pages[1] = e.pages[0][:0], append(pack.AppendPresence(e.pages[1][:0], nil, info.RowCount), byte(width))
+		e.pages[0], e.pages[1] = e.pages[0][:0], append(pack.AppendPresence(e.pages[1][:0], nil, info.RowCount),
+			byte(width))
 		for code, run := range runs {
 			e.pages[0] = appendPlainBytes(e.pages[0], run.Service)
 			e.pages[1] = pack.AppendRun(e.pages[1], uint32(code), run.EndRow-run.FirstRow, width)
@@ -206,8 +212,11 @@ func (w *writer) appendLabels(info *BlockInfo) {
 }
 
 func (w *writer) extendSegments(info *BlockInfo, rawBytes int64) {
-	if count := len(w.segments); count == 0 || w.segments[count-1].Tenant != info.Tenant || w.segments[count-1].Signal != info.Signal {
-		w.segments = append(w.segments, model.Segment{Tenant: info.Tenant, Signal: info.Signal, FirstService: info.Services[0].Service})
+	count := len(w.segments)
+	if count == 0 || w.segments[count-1].Tenant != info.Tenant || w.segments[count-1].Signal != info.Signal {
+		w.segments = append(w.segments, model.Segment{
+			Tenant: info.Tenant, Signal: info.Signal, FirstService: info.Services[0].Service,
+		})
 	}
 	segment := &w.segments[len(w.segments)-1]
 	segment.Times, segment.LastService = segment.Times.Union(info.Times), info.Services[len(info.Services)-1].Service

@@ -22,7 +22,8 @@ type storedTemplate struct {
 // isWholeWord reports whether a slot is adjacent to neither a word byte nor another slot.
 func (t *storedTemplate) isWholeWord(slotIndex int) bool {
 	before, after := t.literals[slotIndex], t.literals[slotIndex+1]
-	return (len(before) == 0 && slotIndex == 0 || len(before) > 0 && byteClasses[before[len(before)-1]]&classWord == 0) &&
+	return (len(before) == 0 && slotIndex == 0 || len(before) > 0 &&
+		byteClasses[before[len(before)-1]]&classWord == 0) &&
 		(len(after) == 0 || byteClasses[after[0]]&classWord == 0)
 }
 
@@ -58,7 +59,9 @@ func (b *Bodies) Reset(reader *wire.Reader, bodyCount int) error {
 			readers[index] = wire.NewReader(data)
 		}
 	}
-	literals, indexes, control := &readers[streamLiterals], readers[streamTemplates].Remaining(), &readers[streamControl]
+	literals := &readers[streamLiterals]
+	indexes := readers[streamTemplates].Remaining()
+	control := &readers[streamControl]
 	b.templates = block.Resize(b.templates, int(min(control.ReadUvarint(), uint64(bodyCount))))
 	clear(b.templates)
 	b.textBytes = int(min(control.ReadUvarint(), math.MaxUint32))
@@ -81,7 +84,8 @@ func (b *Bodies) Reset(reader *wire.Reader, bodyCount int) error {
 			remaining := literals.Remaining()
 			literal := literals.ReadBytes()
 			// With its capacity, for appendShort.
-			current.literals[position] = remaining[len(remaining)-len(literals.Remaining())-len(literal):][:len(literal)]
+			current.literals[position] = remaining[len(remaining)-len(literals.Remaining())-
+				len(literal):][:len(literal)]
 		}
 		for position := range current.slots {
 			parser.readSlot(&current.slots[position], int(current.bodyCount))
@@ -153,7 +157,8 @@ func (b *Bodies) appendBodies(entries *block.Dictionary, t *storedTemplate, ordi
 		for index := range s.words {
 			text = appendShort(appendShort(text, t.literals[index]), s.words[index].get(position))
 		}
-		if text = append(text, t.literals[len(t.slots)]...); len(text) > b.textBytes {
+		text = append(text, t.literals[len(t.slots)]...)
+		if len(text) > b.textBytes {
 			return model.Errorf(model.CodeCorrupt, "bodies exceed text_bytes=%d", b.textBytes)
 		}
 		entries.Ends = append(entries.Ends, uint32(len(text)))

@@ -66,10 +66,10 @@ func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hi
 			e.templateOf[bodyIndexes[position]] = uint32(e.templateCount) + uint32(m.addBody(body))
 		}
 		for index := range m.templates {
-			mined := &m.templates[index]
-			e.appendLiterals(mined, mined.bodyCount)
-			for slotIndex := range mined.slots {
-				e.appendSlot(m.text, mined.words[slotIndex:], len(mined.slots), mined.bodyCount)
+			minedTemplate := &m.templates[index]
+			e.appendLiterals(minedTemplate, minedTemplate.bodyCount)
+			for slotIndex := range minedTemplate.slots {
+				e.appendSlot(m.text, minedTemplate.words[slotIndex:], len(minedTemplate.slots), minedTemplate.bodyCount)
 			}
 		}
 	}
@@ -124,7 +124,8 @@ func (e *Encoder) appendLiterals(t *template, bodyCount int) {
 	appendLiteral := func(literal span) {
 		text := e.miner.getText(literal)
 		e.Tokens.addText(text)
-		e.streams[streamLiterals], e.textBytes = wire.AppendBytes(e.streams[streamLiterals], text), e.textBytes+bodyCount*len(text)
+		e.streams[streamLiterals], e.textBytes = wire.AppendBytes(e.streams[streamLiterals],
+			text), e.textBytes+bodyCount*len(text)
 	}
 	e.appendNumber(streamLiterals, len(t.slots))
 	literalStart := t.first.start
@@ -139,17 +140,19 @@ func (e *Encoder) appendLiterals(t *template, bodyCount int) {
 func hasRepeats(values *block.Dictionary) bool {
 	const maxShortDecimal = 4 // Such numbers are about as short as their codes.
 	count := min(values.Len(), sampleSize)
-	if sample := values.Data[:values.Ends[count-1]]; len(sample) <= maxShortDecimal*count && getWordClasses(sample)&classDigit != 0 {
+	sample := values.Data[:values.Ends[count-1]]
+	if len(sample) <= maxShortDecimal*count && getWordClasses(sample)&classDigit != 0 {
 		return false
 	}
-	// Values that set the same bit are taken to be equal.
-	var seen [64]uint64
+	// Values that set the same bit of seenValues count as equal.
+	var seenValues [64]uint64
 	var start uint32
 	repeatCount := 0
 	for _, end := range values.Ends[:count] {
 		value := values.Data[start:end]
 		hash := uint64(len(value))
-		if start = end; len(value) >= 8 {
+		start = end
+		if len(value) >= 8 {
 			hash += load64(value, 0) + load64(value, len(value)-8)<<1
 		} else {
 			for _, character := range value {
@@ -157,8 +160,8 @@ func hasRepeats(values *block.Dictionary) bool {
 			}
 		}
 		bit := (hash ^ hash>>29) * 0x9e3779b97f4a7c15 >> 52
-		repeatCount += int(seen[bit/64] >> (bit % 64) & 1)
-		seen[bit/64] |= 1 << (bit % 64)
+		repeatCount += int(seenValues[bit/64] >> (bit % 64) & 1)
+		seenValues[bit/64] |= 1 << (bit % 64)
 	}
 	return repeatCount > count/16
 }
@@ -170,7 +173,8 @@ func (e *Encoder) appendDictionary(values *block.Dictionary) {
 	var start, entryCount uint32
 	for _, end := range values.Ends {
 		code := e.interner.Intern(values.Data[start:end]) + 1
-		if start = end; code > entryCount {
+		start = end
+		if code > entryCount {
 			entryCount, code = code, 0
 		}
 		stream = binary.AppendUvarint(stream, uint64(code))
@@ -182,9 +186,9 @@ func (e *Encoder) appendDictionary(values *block.Dictionary) {
 }
 
 // setStream replaces a stream with an extension of it, and stores the size of that piece.
-func (e *Encoder) setStream(stream int, extended []byte) {
-	e.appendNumber(streamControl, len(extended)-len(e.streams[stream]))
-	e.streams[stream] = extended
+func (e *Encoder) setStream(stream int, extendedData []byte) {
+	e.appendNumber(streamControl, len(extendedData)-len(e.streams[stream]))
+	e.streams[stream] = extendedData
 }
 
 // removePrefix removes the longest common prefix of values that does not end in a hex digit, since those can belong to
@@ -193,11 +197,13 @@ func (e *Encoder) removePrefix(values *block.Dictionary) []byte {
 	prefix := values.Get(0)
 	for index := uint32(0); int(index) < values.Len() && len(prefix) > 0; index++ {
 		text := values.Get(index)
-		for len(prefix) > 0 && (byteClasses[prefix[len(prefix)-1]]&(classLowerHex|classUpperHex) != 0 || !bytes.HasPrefix(text, prefix)) {
+		for len(prefix) > 0 &&
+			(byteClasses[prefix[len(prefix)-1]]&(classLowerHex|classUpperHex) != 0 || !bytes.HasPrefix(text, prefix)) {
 			prefix = prefix[:len(prefix)-1]
 		}
 	}
-	if e.prefix = append(e.prefix[:0], prefix...); len(prefix) > 0 {
+	e.prefix = append(e.prefix[:0], prefix...)
+	if len(prefix) > 0 {
 		start, length := 0, 0
 		for index, end := range values.Ends {
 			length += copy(values.Data[length:], values.Data[start+len(prefix):end])
@@ -220,7 +226,8 @@ func (e *Encoder) appendValues(values *block.Dictionary) {
 	prefix := e.removePrefix(values)
 	minLength, maxLength = minLength-len(prefix), maxLength-len(prefix)
 	switch classes := getWordClasses(values.Data); {
-	case classes&classDigit != 0 && minLength > 0 && maxLength <= maxDecimalDigits && e.parseDecimals(values, minLength):
+	case classes&classDigit != 0 && minLength > 0 && maxLength <= maxDecimalDigits &&
+		e.parseDecimals(values, minLength):
 		e.appendSlotHeader(kindDecimal, prefix, minLength, maxLength)
 		e.appendIntegers()
 	case classes&(classLowerHex|classUpperHex) != 0 && minLength == maxLength:
@@ -261,7 +268,8 @@ func (e *Encoder) parseDecimals(values *block.Dictionary, minLength int) bool {
 	var start uint32
 	for index, end := range values.Ends {
 		text := values.Data[start:end]
-		if start = end; text[0] == '0' && len(text) > minLength {
+		start = end
+		if text[0] == '0' && len(text) > minLength {
 			return false
 		}
 		e.integers[index] = parseDigits(text)
@@ -270,7 +278,8 @@ func (e *Encoder) parseDecimals(values *block.Dictionary, minLength int) bool {
 }
 
 func parseDigits(text []byte) int64 {
-	if len(text) <= 8 && cap(text) >= 8 { // Pairs of digits, then of pairs, then of quadruples are combined in parallel.
+	// Pairs of digits, then of pairs, then of quadruples are combined in parallel.
+	if len(text) <= 8 && cap(text) >= 8 {
 		chunk := binary.LittleEndian.Uint64(text[:8]) << uint(64-8*len(text)) & 0x0f0f0f0f0f0f0f0f
 		chunk = chunk * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
 		chunk = chunk * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
@@ -291,14 +300,15 @@ func appendNibbles(buffer, digits []byte) []byte {
 		if count == 8 {
 			chunk = binary.LittleEndian.Uint64(digits)
 		} else {
-			var padded [8]byte
-			copy(padded[:], digits)
-			chunk = binary.LittleEndian.Uint64(padded[:])
+			var paddedData [8]byte
+			copy(paddedData[:], digits)
+			chunk = binary.LittleEndian.Uint64(paddedData[:])
 		}
 		chunk = chunk&0x0f0f0f0f0f0f0f0f + 9*(chunk>>6&0x0101010101010101) // Letters have bit 6.
 		chunk = (chunk<<4 | chunk>>8) & 0x00ff00ff00ff00ff
 		chunk = (chunk | chunk>>8) & 0x0000ffff0000ffff
-		buffer, digits = binary.LittleEndian.AppendUint32(buffer, uint32(chunk|chunk>>16))[:len(buffer)+(count+1)/2], digits[count:]
+		buffer, digits = binary.LittleEndian.AppendUint32(buffer, uint32(chunk|chunk>>16))[:len(buffer)+(count+1)/2],
+			digits[count:]
 	}
 	return buffer
 }

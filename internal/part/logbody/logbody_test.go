@@ -27,20 +27,23 @@ func buildColumn(lines []string) *block.Column {
 	return column
 }
 
-func parseEncoded(encoded []byte, bodyCount int) (*Bodies, error) {
-	reader := wire.NewReader(encoded)
+func parseEncoded(data []byte, bodyCount int) (*Bodies, error) {
+	reader := wire.NewReader(data)
 	return Parse(&reader, bodyCount)
 }
 
 // wordPatterns reach each kind of slot and its boundaries.
 var wordPatterns = []string{
-	`[0-9]{1,3}`, `[1-9][0-9]{0,6}`, `0[0-9]{2}`, `[0-9]{17,20}`, `[0-9a-f]{4}`, `[0-9a-f]{11}`, `[0-9A-F]{12}`, `id_[0-9a-f]{10}`,
+	`[0-9]{1,3}`, `[1-9][0-9]{0,6}`, `0[0-9]{2}`, `[0-9]{17,20}`, `[0-9a-f]{4}`, `[0-9a-f]{11}`,
+	`[0-9A-F]{12}`, `id_[0-9a-f]{10}`,
 	`x[0-9]{0,2}`, `GET|POST|ab`, `[a-c_]{1,3}`, `[a-zA-Z0-9_]{7,40}`, `constant`,
 }
 
 // drawLines returns lines from a few statements, so that templates form, widen and conflict.
 func drawLines(t *rapid.T) []string {
-	delimiters := rapid.SampledFrom([]string{" ", "=", ", ", "-", "", "\x00", "\xe0\xa4", "\n\t", `": "`, " ............... "})
+	delimiters := rapid.SampledFrom([]string{
+		" ", "=", ", ", "-", "", "\x00", "\xe0\xa4", "\n\t", `": "`, " ............... ",
+	})
 	statements := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *rapid.Generator[string] {
 		patterns := rapid.SliceOfN(rapid.SampledFrom(wordPatterns), 0, 5).Draw(t, "patterns")
 		separators := rapid.SliceOfN(delimiters, len(patterns)+1, len(patterns)+1).Draw(t, "separators")
@@ -64,8 +67,8 @@ func TestRebuildAndSearchEqualThePlainText(t *testing.T) {
 	})
 }
 
-func checkEncoding(t *rapid.T, encoded []byte, lines []string, tokens *Tokens) {
-	bodies, err := parseEncoded(encoded, len(lines))
+func checkEncoding(t *rapid.T, data []byte, lines []string, tokens *Tokens) {
+	bodies, err := parseEncoded(data, len(lines))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -75,7 +78,8 @@ func checkEncoding(t *rapid.T, encoded []byte, lines []string, tokens *Tokens) {
 	for range 40 {
 		substring := rapid.SampledFrom(lines).Draw(t, "line")
 		substring = substring[rapid.IntRange(0, len(substring)).Draw(t, "start"):]
-		substring = substring[:rapid.IntRange(0, len(substring)).Draw(t, "end")] + rapid.SampledFrom([]string{"", "", "", "0", " "}).Draw(t, "suffix")
+		substring = substring[:rapid.IntRange(0, len(substring)).Draw(t, "end")] +
+			rapid.SampledFrom([]string{"", "", "", "0", " "}).Draw(t, "suffix")
 		checkSearch(t, bodies, lines, substring, tokens)
 	}
 	rebuilt, codes, err := bodies.Rebuild(block.GetRowSequence(len(lines)))
@@ -129,7 +133,8 @@ func checkMerges(t *testing.T, drawSources func(t *rapid.T) (lines []string, sou
 					references[index].Index, sourceLines = uint32(len(sourceLines)), append(sourceLines, line)
 				}
 			}
-			bodies, err := parseEncoded(encoder.Append(nil, buildColumn(sourceLines), make([]uint32, len(lines)), 1), len(sourceLines))
+			bodies, err := parseEncoded(encoder.Append(nil, buildColumn(sourceLines), make([]uint32, len(lines)), 1),
+				len(sourceLines))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -140,11 +145,11 @@ func checkMerges(t *testing.T, drawSources func(t *rapid.T) (lines []string, sou
 			}
 		}
 		first := rapid.IntRange(0, len(lines)-1).Draw(t, "first_line")
-		encoded, err := encoder.AppendMerged(nil, references[first:], make([]uint32, len(lines)), 1)
+		data, err := encoder.AppendMerged(nil, references[first:], make([]uint32, len(lines)), 1)
 		if err != nil {
 			t.Fatal(err)
 		}
-		checkEncoding(t, encoded, lines[first:], &encoder.Tokens)
+		checkEncoding(t, data, lines[first:], &encoder.Tokens)
 	})
 }
 
@@ -155,7 +160,8 @@ func checkSearch(t *rapid.T, bodies *Bodies, lines []string, substring string, t
 			expected = append(expected, uint32(index))
 		}
 	}
-	if actual, err := bodies.Search([]byte(substring), listIndexes(len(lines))); err != nil || !slices.Equal(actual, expected) {
+	actual, err := bodies.Search([]byte(substring), listIndexes(len(lines)))
+	if err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("Search(%q) = %v, error=%v, expected %v", substring, actual, err, expected)
 	}
 	keys := GetSearchKeys([]byte(substring))
@@ -174,10 +180,11 @@ func TestVariablesTakeTheirBinarySize(t *testing.T) {
 	lines := make([]string, lineCount)
 	for index := range lines {
 		hash := uint64(index+1) * 0x9e3779b97f4a7c15
-		lines[index] = fmt.Sprintf("request id=pay_%016x took %d ms on channel %s", hash, hash>>48, []string{"web", "ios", "api", "android"}[hash>>30&3])
+		lines[index] = fmt.Sprintf("request id=pay_%016x took %d ms on channel %s",
+			hash, hash>>48, []string{"web", "ios", "api", "android"}[hash>>30&3])
 	}
-	encoded := new(Encoder).Append(nil, buildColumn(lines), make([]uint32, lineCount), 1)
-	if lineBytes := float64(len(encoded)) / lineCount; lineBytes > 1.05*entropyBytes {
+	data := new(Encoder).Append(nil, buildColumn(lines), make([]uint32, lineCount), 1)
+	if lineBytes := float64(len(data)) / lineCount; lineBytes > 1.05*entropyBytes {
 		t.Errorf("bytes_per_line=%.2f, expected about %.2f", lineBytes, entropyBytes)
 	}
 }
@@ -185,18 +192,21 @@ func TestVariablesTakeTheirBinarySize(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	lines := []string{"a 1 ff00 x", "a 22 0b1c y", "a 333 0b1c x", "b", "a 4 ABCD x"}
 	f.Add(new(Encoder).Append(nil, buildColumn(lines), make([]uint32, len(lines)), 1), []byte("1 f"))
-	f.Fuzz(func(t *testing.T, encoded, substring []byte) {
-		bodies, err := parseEncoded(encoded, len(lines))
+	f.Fuzz(func(t *testing.T, data, substring []byte) {
+		bodies, err := parseEncoded(data, len(lines))
 		if err != nil {
 			return
 		}
-		if matches, err := bodies.Search(substring, listIndexes(len(lines))); err == nil && len(matches) > 0 && int(slices.Max(matches)) >= len(lines) {
+		if matches, err := bodies.Search(substring, listIndexes(len(lines))); err == nil && len(matches) > 0 &&
+			int(slices.Max(matches)) >= len(lines) {
 			t.Errorf("matches=%v exceed body_count=%d", matches, len(lines))
 		}
-		if merged, err := new(Encoder).AppendMerged(nil, []Reference{{bodies, 0}, {bodies, 2}}, []uint32{0, 0}, 1); err == nil && len(merged) == 0 {
+		if mergedData, err := new(Encoder).AppendMerged(nil, []Reference{{bodies, 0}, {bodies, 2}}, []uint32{0, 0},
+			1); err == nil && len(mergedData) == 0 {
 			t.Error("the merged encoding is empty")
 		}
-		if rebuilt, _, err := bodies.Rebuild(block.GetRowSequence(len(lines))); err == nil && rebuilt.Len() != len(lines) {
+		if rebuilt, _, err := bodies.Rebuild(block.GetRowSequence(len(lines))); err == nil &&
+			rebuilt.Len() != len(lines) {
 			t.Errorf("rebuilt %d bodies, expected %d", rebuilt.Len(), len(lines))
 		}
 	})

@@ -21,7 +21,8 @@ type matcher struct {
 
 	reachable    []dfa.State
 	entryResults []entryResult
-	// By state: the group plus 1 of the bodies that are in it after the current slot, and after the literal that follows.
+	// By state: the group plus 1 of the bodies that are in it after the current slot, and after the literal that
+	// follows.
 	groupsAfterSlot, groupsAfterLiteral []uint32
 }
 
@@ -35,10 +36,13 @@ type entryResult struct {
 func (b *Bodies) Match(automaton *dfa.Automaton, indexes []uint32) ([]uint32, error) {
 	m := &matcher{
 		automaton: automaton, scratch: scratchPool.Get().(*scratch),
-		groupsAfterSlot: make([]uint32, automaton.StateCount()), groupsAfterLiteral: make([]uint32, automaton.StateCount()),
+		groupsAfterSlot:    make([]uint32, automaton.StateCount()),
+		groupsAfterLiteral: make([]uint32, automaton.StateCount()),
 	}
 	defer scratchPool.Put(m.scratch)
-	for kind, class := range [kindDictionary]uint8{kindText: classWord, kindDecimal: classDigit, kindLowerHex: classLowerHex, kindUpperHex: classUpperHex} {
+	for kind, class := range [kindDictionary]uint8{
+		kindText: classWord, kindDecimal: classDigit, kindLowerHex: classLowerHex, kindUpperHex: classUpperHex,
+	} {
 		m.classesByKind[kind] = automaton.ListClasses(listClassMembers(class))
 	}
 	return b.filterByTemplate(indexes, m.matchTemplate)
@@ -56,7 +60,8 @@ func listClassMembers(class uint8) (members []byte) {
 func isDecided(state dfa.State) bool { return state <= dfa.Accepted }
 
 func (m *matcher) matchTemplate(t *storedTemplate, isMatch []bool) error {
-	m.ordinals, m.groups = append(m.ordinals[:0], block.GetRowSequence(len(isMatch))...), block.Resize(m.groups, len(isMatch))
+	m.ordinals, m.groups = append(m.ordinals[:0], block.GetRowSequence(len(isMatch))...), block.Resize(m.groups,
+		len(isMatch))
 	clear(m.groups)
 	m.states = append(m.states[:0], m.advanceLiteral(t, 0, m.automaton.Start))
 	for slotIndex := range t.slots {
@@ -76,21 +81,25 @@ func (m *matcher) matchTemplate(t *storedTemplate, isMatch []bool) error {
 
 // advanceLiteral returns a decided state for the last literal.
 func (m *matcher) advanceLiteral(t *storedTemplate, literalIndex int, state dfa.State) dfa.State {
-	if state = m.automaton.Advance(state, t.literals[literalIndex]); literalIndex == len(t.slots) {
+	state = m.automaton.Advance(state, t.literals[literalIndex])
+	if literalIndex == len(t.slots) {
 		return m.automaton.Finish(state)
 	}
 	return state
 }
 
-// skipSlot advances every group over a slot and the literal after it, if the kind and length of the slot determine the results.
+// skipSlot advances every group over a slot and the literal after it, if the kind and length of the slot determine the
+// results.
 func (m *matcher) skipSlot(t *storedTemplate, slotIndex int) bool {
 	const maxReachableCount = 64 // With more, the test can cost as much as decoding.
-	stored, head := &t.slots[slotIndex], getHead(t.literals[slotIndex+1])
+	storedSlot, head := &t.slots[slotIndex], getHead(t.literals[slotIndex+1])
 	m.nextStates = m.nextStates[:0]
 	for _, state := range m.states {
 		var isComplete bool
-		state = m.automaton.Advance(state, stored.prefix)
-		if m.reachable, isComplete = m.automaton.ListReachable(m.reachable, state, m.classesByKind[stored.kind], stored.maxLength, maxReachableCount); !isComplete {
+		state = m.automaton.Advance(state, storedSlot.prefix)
+		m.reachable, isComplete = m.automaton.ListReachable(m.reachable, state, m.classesByKind[storedSlot.kind],
+			storedSlot.maxLength, maxReachableCount)
+		if !isComplete {
 			return false
 		}
 		afterHead, next := m.automaton.Advance(state, head), m.advanceLiteral(t, slotIndex+1, state)
@@ -137,12 +146,15 @@ func (m *matcher) readSlot(t *storedTemplate, slotIndex int) (err error) {
 	m.words[0].text = m.words[0].text[:0]
 	clear(m.groupsAfterSlot)
 	clear(m.groupsAfterLiteral)
-	stored, values := &t.slots[slotIndex], &m.words[0]
-	if stored.hasDictionary {
+	storedSlot, values := &t.slots[slotIndex], &m.words[0]
+	if storedSlot.hasDictionary {
 		err = m.readDictionarySlot(t, slotIndex)
-	} else if err = stored.decodeEntries(values, m.ordinals, m.scratch); err == nil {
-		for position, group := range m.groups {
-			m.groups[position] = m.findNextGroup(t, slotIndex, m.states[group], values.get(position))
+	} else {
+		err = storedSlot.decodeEntries(values, m.ordinals, m.scratch)
+		if err == nil {
+			for position, group := range m.groups {
+				m.groups[position] = m.findNextGroup(t, slotIndex, m.states[group], values.get(position))
+			}
 		}
 	}
 	m.states, m.nextStates = m.nextStates, m.states
@@ -153,11 +165,11 @@ func (m *matcher) readSlot(t *storedTemplate, slotIndex int) (err error) {
 }
 
 func (m *matcher) readDictionarySlot(t *storedTemplate, slotIndex int) error {
-	stored, entries := &t.slots[slotIndex], &m.words[0]
-	if err := stored.decodeEntries(entries, block.GetRowSequence(stored.entryCount), m.scratch); err != nil {
+	storedSlot, entries := &t.slots[slotIndex], &m.words[0]
+	if err := storedSlot.decodeEntries(entries, block.GetRowSequence(storedSlot.entryCount), m.scratch); err != nil {
 		return err
 	}
-	m.entryResults = block.Resize(m.entryResults, stored.entryCount)
+	m.entryResults = block.Resize(m.entryResults, storedSlot.entryCount)
 	clear(m.entryResults)
 	if from := m.states[0]; !slices.ContainsFunc(m.states, func(state dfa.State) bool { return state != from }) {
 		for entry := range m.entryResults {
@@ -167,7 +179,7 @@ func (m *matcher) readDictionarySlot(t *storedTemplate, slotIndex int) error {
 			return nil // The codes do not matter.
 		}
 	}
-	if err := stored.decodeCodes(m.scratch); err != nil {
+	if err := storedSlot.decodeCodes(m.scratch); err != nil {
 		return err
 	}
 	for position, ordinal := range m.ordinals {

@@ -17,12 +17,14 @@ func listIndexes(count int) []uint32 { return slices.Clone(block.GetRowSequence(
 
 // checkMatch compares Match with package regexp, and returns the automaton.
 func checkMatch(t rapid.TB, bodies *Bodies, lines []string, pattern string, indexes []uint32) *dfa.Automaton {
-	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	parsedRegexp, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil {
 		t.Fatal(err)
 	}
-	expression, automaton := regexp.MustCompile(pattern), dfa.Compile(parsed)
-	expected := slices.DeleteFunc(slices.Clone(indexes), func(index uint32) bool { return !expression.MatchString(lines[index]) })
+	expression, automaton := regexp.MustCompile(pattern), dfa.Compile(parsedRegexp)
+	expected := slices.DeleteFunc(slices.Clone(indexes), func(index uint32) bool {
+		return !expression.MatchString(lines[index])
+	})
 	if actual, err := bodies.Match(automaton, indexes); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("Match(%q) = %v, error=%v, expected %v", pattern, actual, err, expected)
 	}
@@ -30,7 +32,9 @@ func checkMatch(t rapid.TB, bodies *Bodies, lines []string, pattern string, inde
 }
 
 func TestMatchEqualsRegexp(t *testing.T) {
-	pieces := rapid.SampledFrom(strings.Fields(`0 1 a b f x id_ GET constant [1-5] \d \d\d \d+ [a-f]+ [A-F] \w \W \W+ .* . = , \s \x{FFFD} ^ $ \b \B | (?i) (?m)`))
+	pieces := rapid.SampledFrom(
+		strings.Fields(`0 1 a b f x id_ GET constant [1-5] \d \d\d \d+ [a-f]+ [A-F] \w \W \W+ .* . = , \s \x{FFFD} ^ ` +
+			`$ \b \B | (?i) (?m)`))
 	var encoder Encoder
 	rapid.Check(t, func(t *rapid.T) {
 		lines := drawLines(t)
@@ -40,7 +44,8 @@ func TestMatchEqualsRegexp(t *testing.T) {
 		}
 		for range 40 {
 			pattern := strings.Join(rapid.SliceOfN(pieces, 0, 5).Draw(t, "pieces"), "")
-			checkMatch(t, bodies, lines, pattern, listIndexes(len(lines))[rapid.IntRange(0, len(lines)).Draw(t, "first_index"):])
+			checkMatch(t, bodies, lines, pattern,
+				listIndexes(len(lines))[rapid.IntRange(0, len(lines)).Draw(t, "first_index"):])
 		}
 	})
 }
@@ -49,16 +54,18 @@ func TestMatchEqualsRegexp(t *testing.T) {
 func BenchmarkMatch(b *testing.B) {
 	_, lines := readLinesFile(b)
 	column := buildColumn(lines)
-	encoded := new(Encoder).Append(nil, column, make([]uint32, len(lines)), 1)
+	data := new(Encoder).Append(nil, column, make([]uint32, len(lines)), 1)
 	parse := func() *Bodies {
-		bodies, err := parseEncoded(encoded, len(lines))
+		bodies, err := parseEncoded(data, len(lines))
 		if err != nil {
 			b.Fatal(err)
 		}
 		return bodies
 	}
-	for _, pattern := range []string{`(?i)error|exception|failed`, `\b[45]\d\d\b`, `TraceID: a[0-9a-f]+f `, `[0-9a-f]{8}-[0-9a-f]{4}-4`, `[Oo]rder.*(success|complete)`} {
-		automaton, expression := checkMatch(b, parse(), lines, pattern, listIndexes(len(lines))), regexp.MustCompile(pattern)
+	for _, pattern := range []string{`(?i)error|exception|failed`,
+		`\b[45]\d\d\b`, `TraceID: a[0-9a-f]+f `, `[0-9a-f]{8}-[0-9a-f]{4}-4`, `[Oo]rder.*(success|complete)`} {
+		automaton := checkMatch(b, parse(), lines, pattern, listIndexes(len(lines)))
+		expression := regexp.MustCompile(pattern)
 		matchEach := func(match func([]byte) bool) {
 			for code := range uint32(len(lines)) {
 				match(column.Dictionary.Get(code))

@@ -60,25 +60,27 @@ func (m *merger) groupReferences(references []Reference, hints []uint32) {
 	for index, reference := range references {
 		source := reference.Source
 		if index == 0 || source != references[index-1].Source {
-			if sourceGroups = groupsBySource[source]; sourceGroups == nil {
+			sourceGroups = groupsBySource[source]
+			if sourceGroups == nil {
 				sourceGroups = make([]uint32, len(source.templates))
 				groupsBySource[source] = sourceGroups
 			}
 		}
 		templateIndex := source.templateIndexes[reference.Index]
 		if sourceGroups[templateIndex] == 0 {
-			m.groups, m.hints = append(m.groups, group{stored: &source.templates[templateIndex]}), append(m.hints, hints[index])
+			m.groups, m.hints = append(m.groups, group{stored: &source.templates[templateIndex]}), append(m.hints,
+				hints[index])
 			sourceGroups[templateIndex] = uint32(len(m.groups))
 		}
 		m.groupOf[index] = sourceGroups[templateIndex] - 1
 		m.groups[m.groupOf[index]].memberCount++
 	}
 	m.members, m.positions = block.Resize(m.members, 2*len(references)), block.Resize(m.positions, len(references))
-	unused := m.members
+	unusedMembers := m.members
 	for index := range m.groups {
 		current := &m.groups[index]
-		current.ordinals, current.positions = unused[:0], unused[current.memberCount:][:0]
-		unused = unused[2*current.memberCount:]
+		current.ordinals, current.positions = unusedMembers[:0], unusedMembers[current.memberCount:][:0]
+		unusedMembers = unusedMembers[2*current.memberCount:]
 	}
 	for index, reference := range references {
 		current := &m.groups[m.groupOf[index]]
@@ -104,9 +106,10 @@ func (m *merger) mineExamples(target *miner, groupIndexes []uint32) {
 	m.byTemplate = m.byTemplate[:0]
 	for position, index := range groupIndexes {
 		templateIndex := int(target.addBody(target.bodies[2*position]))
-		mined := &target.templates[templateIndex]
-		m.groups[index].example = mined.bodyCount - 1
-		target.widenTemplate(mined, target.bodies[2*position+1]) // The examples have one skeleton, so this succeeds.
+		minedTemplate := &target.templates[templateIndex]
+		m.groups[index].example = minedTemplate.bodyCount - 1
+		// The examples have one skeleton, so widenTemplate succeeds.
+		target.widenTemplate(minedTemplate, target.bodies[2*position+1])
 		if templateIndex == len(m.byTemplate) {
 			m.byTemplate = slices.Grow(m.byTemplate, 1)[:templateIndex+1]
 			m.byTemplate[templateIndex] = m.byTemplate[templateIndex][:0]
@@ -137,14 +140,16 @@ func (m *merger) sortMembers(groupIndexes []uint32) {
 }
 
 // findSources sets m.sources for a merged template.
-func (m *merger) findSources(examples *miner, mined *template, groupIndexes []uint32) {
-	m.sources = block.Resize(m.sources, len(mined.slots)*len(groupIndexes))
+func (m *merger) findSources(examples *miner, minedTemplate *template, groupIndexes []uint32) {
+	m.sources = block.Resize(m.sources, len(minedTemplate.slots)*len(groupIndexes))
 	for position, groupIndex := range groupIndexes {
 		current := &m.groups[groupIndex]
 		storedSlots := current.stored.slots
-		for slotIndex := range mined.slots {
-			source := slotSource{group: current, literal: examples.getText(mined.getWord(current.example, slotIndex))}
-			if source.literal[0] != examples.getText(mined.getWord(current.example+1, slotIndex))[0] {
+		for slotIndex := range minedTemplate.slots {
+			source := slotSource{
+				group: current, literal: examples.getText(minedTemplate.getWord(current.example, slotIndex)),
+			}
+			if source.literal[0] != examples.getText(minedTemplate.getWord(current.example+1, slotIndex))[0] {
 				source.stored, storedSlots = &storedSlots[0], storedSlots[1:]
 				source.kind = source.stored.getStoredKind()
 			}
@@ -155,15 +160,15 @@ func (m *merger) findSources(examples *miner, mined *template, groupIndexes []ui
 
 // decodeWords appends to m.decoded.text, and sets m.decoded.bounds to the word of each member of source.
 func (m *merger) decodeWords(source slotSource) error {
-	decoded := &m.decoded
+	decodedWords := &m.decoded
 	if source.stored != nil {
-		return source.stored.decodeWords(decoded, source.group.ordinals, &m.scratch)
+		return source.stored.decodeWords(decodedWords, source.group.ordinals, &m.scratch)
 	}
-	start := len(decoded.text)
-	decoded.text = append(decoded.text, source.literal...)
-	decoded.bounds = block.Resize(decoded.bounds, source.group.memberCount)
-	for member := range decoded.bounds {
-		decoded.bounds[member] = [2]uint32{uint32(start), uint32(len(decoded.text))}
+	start := len(decodedWords.text)
+	decodedWords.text = append(decodedWords.text, source.literal...)
+	decodedWords.bounds = block.Resize(decodedWords.bounds, source.group.memberCount)
+	for member := range decodedWords.bounds {
+		decodedWords.bounds[member] = [2]uint32{uint32(start), uint32(len(decodedWords.text))}
 	}
 	return nil
 }
@@ -196,13 +201,13 @@ func (e *Encoder) AppendMerged(buffer []byte, references []Reference, hints []ui
 	for groupIndexes := range e.order.listGroups(m.hints, hintCount) {
 		m.mineExamples(&e.miner, groupIndexes)
 		for index, templateGroups := range m.byTemplate {
-			mined := &e.miner.templates[index]
+			minedTemplate := &e.miner.templates[index]
 			m.sortMembers(templateGroups)
-			m.findSources(&e.miner, mined, templateGroups)
+			m.findSources(&e.miner, minedTemplate, templateGroups)
 			for _, bodyIndex := range m.sorted {
 				e.templateOf[bodyIndex] = uint32(e.templateCount)
 			}
-			e.appendLiterals(mined, len(m.sorted))
+			e.appendLiterals(minedTemplate, len(m.sorted))
 			for sources := range slices.Chunk(m.sources, len(templateGroups)) {
 				if err := e.appendMergedSlot(sources); err != nil {
 					return nil, err

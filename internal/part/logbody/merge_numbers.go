@@ -100,9 +100,9 @@ func (e *Encoder) appendMergedDecimals(sources []slotSource, model *slot) bool {
 			return false
 		}
 		minValue, maxValue := uint64(math.MaxUint64), uint64(0)
-		stored, positions := m.scratch.integers, source.group.positions
+		storedValues, positions := m.scratch.integers, source.group.positions
 		for member, ordinal := range source.group.ordinals {
-			value := stored[ordinal]
+			value := storedValues[ordinal]
 			integers[positions[member]] = value
 			minValue, maxValue = min(minValue, uint64(value)), max(maxValue, uint64(value))
 		}
@@ -143,10 +143,10 @@ func (e *Encoder) appendMergedHex(sources []slotSource, model *slot) bool {
 	}
 	wordBytes, start := length/2, len(e.streams[streamHex])
 	stream := slices.Grow(e.streams[streamHex], len(m.sorted)*wordBytes)[:start+len(m.sorted)*wordBytes]
-	merged := stream[start:]
+	mergedData := stream[start:]
 	parseWord := func(position uint32, digits []byte) bool {
 		m.digits = appendNibbles(m.digits[:0], digits)
-		copy(merged[int(position)*wordBytes:], m.digits)
+		copy(mergedData[int(position)*wordBytes:], m.digits)
 		return len(digits) == length
 	}
 	for _, source := range sources {
@@ -156,15 +156,15 @@ func (e *Encoder) appendMergedHex(sources []slotSource, model *slot) bool {
 			}
 			continue
 		}
-		stored, err := source.stored.data.load()
+		storedData, err := source.stored.data.load()
 		if err != nil {
 			return false
 		}
-		copyWords(merged, stored, source.group, wordBytes)
+		copyWords(mergedData, storedData, source.group, wordBytes)
 	}
 	e.Tokens.addText(prefix)
 	for position := 0; length >= keyBytes && position < len(m.sorted); position++ {
-		m.digits = appendHexDigits(m.digits[:0], merged, position*length, length, model.kind == kindUpperHex)
+		m.digits = appendHexDigits(m.digits[:0], mergedData, position*length, length, model.kind == kindUpperHex)
 		e.Tokens.addToken(m.digits)
 	}
 	e.streams[streamHex], e.textBytes = stream, e.textBytes+len(m.sorted)*(len(prefix)+length)
@@ -172,10 +172,12 @@ func (e *Encoder) appendMergedHex(sources []slotSource, model *slot) bool {
 	return true
 }
 
-// copyWords copies the words of members, each of wordBytes, from their ordinals in stored to their positions in merged.
-func copyWords(merged, stored []byte, members *group, wordBytes int) {
+// copyWords copies the words of members, each of wordBytes, from their ordinals in storedData to their positions in
+// mergedData.
+func copyWords(mergedData, storedData []byte, members *group, wordBytes int) {
 	for member, ordinal := range members.ordinals {
-		destination, source := merged[int(members.positions[member])*wordBytes:], stored[int(ordinal)*wordBytes:]
+		destination := mergedData[int(members.positions[member])*wordBytes:]
+		source := storedData[int(ordinal)*wordBytes:]
 		switch wordBytes {
 		case 2: // The groups of a UUID are too short for a call of copy.
 			*(*[2]byte)(destination) = [2]byte(source)

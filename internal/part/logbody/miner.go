@@ -94,8 +94,8 @@ func (m *miner) loadBodies(column *block.Column, valueIndexes []uint32) {
 func (m *miner) trimBuffers() {
 	const spansPerTemplate = 8 // The size of a template itself.
 	spanCount := 0
-	for _, retained := range m.templates[:cap(m.templates)] {
-		spanCount += spansPerTemplate + cap(retained.slots) + cap(retained.words)
+	for _, retainedTemplate := range m.templates[:cap(m.templates)] {
+		spanCount += spansPerTemplate + cap(retainedTemplate.slots) + cap(retainedTemplate.words)
 	}
 	if spanCount > maxRetainedSpans {
 		m.templates = nil
@@ -115,7 +115,9 @@ func (m *miner) addBody(body span) int32 {
 	if index < 0 {
 		index = int32(len(m.templates))
 		m.templates = slices.Grow(m.templates, 1)[:index+1]
-		m.templates[index] = template{first: body, slots: m.templates[index].slots[:0], words: m.templates[index].words[:0], bodyCount: 1}
+		m.templates[index] = template{
+			first: body, slots: m.templates[index].slots[:0], words: m.templates[index].words[:0], bodyCount: 1,
+		}
 	}
 	if !slices.Contains(m.candidates[:], index+1) {
 		copy(m.candidates[1:], m.candidates[:])
@@ -171,7 +173,8 @@ func (m *miner) matchBody(t *template, body span) bool {
 				difference |= load64(text, position+offset) ^ load64(text, literalStart+offset)
 			}
 		}
-		if position = wordStart; difference != 0 {
+		position = wordStart
+		if difference != 0 {
 			return false
 		}
 		for { // This is skipWord, which is not inlined. The zero byte after the body ends the loop.
@@ -242,10 +245,12 @@ func (m *miner) widenTemplate(t *template, body span) bool {
 			}
 		}
 		firstStart, start := firstPosition+count, position+count
-		if firstPosition, position = skipWord(text, firstStart), skipWord(text, start); firstPosition == firstStart || position == start {
+		firstPosition, position = skipWord(text, firstStart), skipWord(text, start)
+		if firstPosition == firstStart || position == start {
 			return false
 		}
-		m.slots, m.words = append(m.slots, newSpan(firstStart, firstPosition)), append(m.words, newSpan(start, position))
+		m.slots, m.words = append(m.slots, newSpan(firstStart, firstPosition)), append(m.words,
+			newSpan(start, position))
 	}
 	if len(m.slots) > len(t.slots) {
 		t.insertSlots(m.slots)

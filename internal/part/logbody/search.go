@@ -30,13 +30,13 @@ func (c *constraint) isSatisfiedBy(value []byte) bool {
 
 // isPossible reports whether the kind and length of the slot permit the word, without decoding any value.
 func (c *constraint) isPossible() bool {
-	stored := c.slot
-	length := len(c.word) - len(stored.prefix)
-	if length > stored.maxLength || length < stored.minLength && !c.isOpenLeft && !c.isOpenEnd {
+	storedSlot := c.slot
+	length := len(c.word) - len(storedSlot.prefix)
+	if length > storedSlot.maxLength || length < storedSlot.minLength && !c.isOpenLeft && !c.isOpenEnd {
 		return false
 	}
 	class := uint8(classDigit)
-	switch stored.kind {
+	switch storedSlot.kind {
 	case kindText:
 		return true
 	case kindLowerHex:
@@ -49,7 +49,7 @@ func (c *constraint) isPossible() bool {
 	for digitsStart > 0 && byteClasses[c.word[digitsStart-1]]&class != 0 {
 		digitsStart--
 	}
-	return bytes.Contains(stored.prefix, c.word[:digitsStart])
+	return bytes.Contains(storedSlot.prefix, c.word[:digitsStart])
 }
 
 // searcher finds one substring.
@@ -72,7 +72,9 @@ func (b *Bodies) Search(substring []byte, indexes []uint32) ([]uint32, error) {
 }
 
 // filterByTemplate calls match for each template of the given bodies, and keeps those whose ordinal it sets in isMatch.
-func (b *Bodies) filterByTemplate(indexes []uint32, match func(t *storedTemplate, isMatch []bool) error) ([]uint32, error) {
+func (b *Bodies) filterByTemplate(
+	indexes []uint32, match func(t *storedTemplate, isMatch []bool) error,
+) ([]uint32, error) {
 	isSelected := slices.Repeat([]bool{len(indexes) == len(b.ordinals)}, len(b.templates))
 	if len(indexes) < len(b.ordinals) {
 		for _, index := range indexes {
@@ -84,7 +86,8 @@ func (b *Bodies) filterByTemplate(indexes []uint32, match func(t *storedTemplate
 	var offset uint32
 	for index := range b.templates {
 		current := &b.templates[index]
-		if offsets[index] = offset; isSelected[index] {
+		offsets[index] = offset
+		if isSelected[index] {
 			if err := match(current, isMatch[offset:offset+current.bodyCount]); err != nil {
 				return nil, err
 			}
@@ -96,7 +99,8 @@ func (b *Bodies) filterByTemplate(indexes []uint32, match func(t *storedTemplate
 	}
 	keptCount := 0
 	for _, index := range indexes {
-		if indexes[keptCount] = index; isMatch[offsets[b.templateIndexes[index]]+b.ordinals[index]] {
+		indexes[keptCount] = index
+		if isMatch[offsets[b.templateIndexes[index]]+b.ordinals[index]] {
 			keptCount++
 		}
 	}
@@ -133,11 +137,11 @@ func (s *searcher) alignSubstring(t *storedTemplate, slotIndex, start int) bool 
 	s.constraints = s.constraints[:0]
 	for ; slotIndex < len(t.slots); slotIndex++ {
 		end := skipWord(s.substring, start)
-		added := constraint{&t.slots[slotIndex], s.substring[start:end], start == 0, end == len(s.substring)}
-		if end == start || !added.isPossible() {
+		addedConstraint := constraint{&t.slots[slotIndex], s.substring[start:end], start == 0, end == len(s.substring)}
+		if end == start || !addedConstraint.isPossible() {
 			return false
 		}
-		s.constraints = append(s.constraints, added)
+		s.constraints = append(s.constraints, addedConstraint)
 		remaining, literal := s.substring[end:], t.literals[slotIndex+1]
 		if len(remaining) <= len(literal) {
 			return bytes.HasPrefix(literal, remaining)
@@ -168,16 +172,17 @@ func (s *searcher) evaluateConstraints(isMatch []bool) error {
 // filterOrdinals removes the bodies that do not satisfy c from s.ordinals.
 func (s *searcher) filterOrdinals(c *constraint) error {
 	s.words = slices.Grow(s.words[:0], 1)[:1]
-	words, selected := &s.words[0], s.ordinals
-	if words.text = words.text[:0]; c.slot.hasDictionary {
-		selected = block.GetRowSequence(c.slot.entryCount)
+	words, selectedRows := &s.words[0], s.ordinals
+	words.text = words.text[:0]
+	if c.slot.hasDictionary {
+		selectedRows = block.GetRowSequence(c.slot.entryCount)
 	}
-	if err := c.slot.decodeEntries(words, selected, s.scratch); err != nil || !bytes.Contains(words.text, c.word) {
+	if err := c.slot.decodeEntries(words, selectedRows, s.scratch); err != nil || !bytes.Contains(words.text, c.word) {
 		s.ordinals = s.ordinals[:0]
 		return err
 	}
 	isSatisfied := make([]bool, c.slot.entryCount)
-	for position, entry := range selected {
+	for position, entry := range selectedRows {
 		isSatisfied[entry] = c.isSatisfiedBy(words.get(position))
 	}
 	codes := block.GetRowSequence(c.slot.valueCount)

@@ -65,7 +65,8 @@ func (p *slotParser) takePiece(stream, sizeBytes int) piece {
 
 func (p *slotParser) readSlot(s *slot, valueCount int) {
 	s.valueCount, s.entryCount, s.kind = valueCount, valueCount, p.readNumber()
-	if s.hasDictionary = s.kind == kindDictionary; s.hasDictionary {
+	s.hasDictionary = s.kind == kindDictionary
+	if s.hasDictionary {
 		s.codes = p.takePiece(streamCodes, p.readNumber())
 		s.entryCount, s.kind = min(p.readNumber(), valueCount), p.readNumber()
 	}
@@ -103,7 +104,8 @@ type scratch struct {
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
-// decodeWords appends to result.text, and sets result.bounds to the words of the bodies with the given ascending ordinals.
+// decodeWords appends to result.text, and sets result.bounds to the words of the bodies with the given ascending
+// ordinals.
 func (s *slot) decodeWords(result *words, ordinals []uint32, buffers *scratch) error {
 	if !s.hasDictionary {
 		return s.decodeEntries(result, ordinals, buffers)
@@ -143,7 +145,8 @@ func (s *slot) decodeCodes(buffers *scratch) error {
 			code = seenCount
 		}
 		if size <= 0 || code > uint64(s.entryCount) {
-			return model.Errorf(model.CodeCorrupt, "slot code=%d is truncated or exceeds entry_count=%d", code, s.entryCount)
+			return model.Errorf(model.CodeCorrupt, "slot code=%d is truncated or exceeds entry_count=%d",
+				code, s.entryCount)
 		}
 		buffers.codes[index], data = uint32(code-1), data[size:]
 	}
@@ -218,7 +221,8 @@ func appendDecimal(buffer []byte, integer uint64, minLength int) []byte {
 	quotients = chunk * 103 >> 10 & 0x000f000f000f000f
 	chunk = quotients | (chunk-10*quotients)<<8
 	zeroCount := min(bits.TrailingZeros64(chunk)/8, 8-minLength)
-	return binary.LittleEndian.AppendUint64(buffer, (chunk|0x3030303030303030)>>(8*zeroCount&63))[:len(buffer)+8-zeroCount]
+	return binary.LittleEndian.AppendUint64(buffer,
+		(chunk|0x3030303030303030)>>(8*zeroCount&63))[:len(buffer)+8-zeroCount]
 }
 
 // appendHexDigits appends count of the digits that appendNibbles stored in data, from the one at index first.
@@ -233,9 +237,9 @@ func appendHexDigits(buffer, data []byte, first, count int, isUpper bool) []byte
 		if remaining := data[first/2:]; cap(remaining) >= 8 {
 			chunk = binary.BigEndian.Uint64(remaining[:8])
 		} else {
-			var padded [8]byte
-			copy(padded[:], remaining)
-			chunk = binary.BigEndian.Uint64(padded[:])
+			var paddedData [8]byte
+			copy(paddedData[:], remaining)
+			chunk = binary.BigEndian.Uint64(paddedData[:])
 		}
 		chunk = chunk << (first & 1 * 4) >> 32
 		chunk = (chunk | chunk<<16) & 0x0000ffff0000ffff

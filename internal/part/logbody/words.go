@@ -38,7 +38,8 @@ var byteClasses = func() (classes [256]uint8) {
 
 const ones, highBits = 0x0101010101010101, 0x8080808080808080
 
-// getWordClasses returns which of classDigit, classLowerHex and classUpperHex all bytes of text have. They must be word bytes.
+// getWordClasses returns which of classDigit, classLowerHex and classUpperHex all bytes of text have. They must be word
+// bytes.
 func getWordClasses(text []byte) uint8 {
 	classes := uint8(classDigit | classLowerHex | classUpperHex)
 	var nonDigits, nonLowerHex, nonUpperHex uint64

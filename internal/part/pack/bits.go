@@ -39,33 +39,33 @@ func appendBits[Value Integer](buffer []byte, values []Value, width int) []byte 
 	return buffer[:end]
 }
 
-// unpackBits fills values from packed, which must have at least len(values)*width bits. It is faster if the capacity of
-// packed extends 8 bytes beyond them.
-func unpackBits[Value Integer](values []Value, packed []byte, width int) {
+// unpackBits fills values from packedData, which must have at least len(values)*width bits. It is faster if the
+// capacity of packedData extends 8 bytes beyond them.
+func unpackBits[Value Integer](values []Value, packedData []byte, width int) {
 	if width == 0 {
 		clear(values)
 		return
 	}
 	if width == 8 {
-		for index, value := range packed[:len(values)] {
+		for index, value := range packedData[:len(values)] {
 			values[index] = Value(value)
 		}
 		return
 	}
 	mask := ^uint64(0) >> (64 - width)
 	wordCount := 0 // The number of values that one unaligned 8-byte load can read.
-	if width <= 57 && cap(packed) >= 8 {
-		wordCount = min(len(values), (cap(packed)-8)*8/width+1)
+	if width <= 57 && cap(packedData) >= 8 {
+		wordCount = min(len(values), (cap(packedData)-8)*8/width+1)
 	}
 	var bit uint
 	for index := range values[:wordCount] {
 		offset := bit >> 3
-		values[index] = Value(binary.LittleEndian.Uint64(packed[offset:offset+8:offset+8]) >> (bit & 7) & mask)
+		values[index] = Value(binary.LittleEndian.Uint64(packedData[offset:offset+8:offset+8]) >> (bit & 7) & mask)
 		bit += uint(width)
 	}
 	for index := wordCount; index < len(values); index++ {
 		var window [9]byte
-		copy(window[:], packed[bit>>3:])
+		copy(window[:], packedData[bit>>3:])
 		value := binary.LittleEndian.Uint64(window[:])>>(bit&7) | uint64(window[8])<<(64-bit&7)
 		values[index] = Value(value & mask)
 		bit += uint(width)

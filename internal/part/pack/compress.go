@@ -24,7 +24,8 @@ const (
 var (
 	zstdEncoders = sync.Pool{New: func() any {
 		return mustCreate(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true)))
+			zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithZeroFrames(true)))
 	}}
 	zstdDecoders = sync.Pool{New: func() any {
 		return mustCreate(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)))
@@ -48,14 +49,16 @@ func Compress(buffer, data []byte) []byte {
 // Decompress returns the sizeBytes bytes of a zstd frame, reusing the capacity of buffer.
 func Decompress(buffer, frame []byte, sizeBytes int) ([]byte, error) {
 	if sizeBytes < 0 || sizeBytes > len(frame)*maxCompressionRatio {
-		return nil, model.Errorf(model.CodeCorrupt, "size_bytes=%d is impossible for frame_bytes=%d", sizeBytes, len(frame))
+		return nil, model.Errorf(model.CodeCorrupt, "size_bytes=%d is impossible for frame_bytes=%d",
+			sizeBytes, len(frame))
 	}
 	decoder := zstdDecoders.Get().(*zstd.Decoder)
 	defer zstdDecoders.Put(decoder)
 	const overwriteBytes = 32 // With this spare capacity, the decoder can copy whole vectors.
 	data, err := decoder.DecodeAll(frame, block.Resize(buffer, sizeBytes+overwriteBytes)[:0])
 	if err != nil || len(data) != sizeBytes {
-		return nil, model.Errorf(model.CodeCorrupt, "decompressed %d of size_bytes=%d: error=%v", len(data), sizeBytes, err)
+		return nil, model.Errorf(model.CodeCorrupt, "decompressed %d of size_bytes=%d: error=%v",
+			len(data), sizeBytes, err)
 	}
 	return data, nil
 }
@@ -65,14 +68,15 @@ func AppendCompressed(buffer, data []byte) []byte {
 	if len(data) < minCompressedBytes {
 		return AppendUncompressed(buffer, data)
 	}
-	extended := append(binary.AppendUvarint(buffer, uint64(len(data))), 1, 0, 0, 0, 0)
-	start := len(extended)
+	extendedData := append(binary.AppendUvarint(buffer, uint64(len(data))), 1, 0, 0, 0, 0)
+	start := len(extendedData)
 	// A gain below 2% does not pay for decompression.
-	if extended = Compress(extended, data); len(extended)-start+4 >= len(data)-len(data)/50 {
-		return AppendUncompressed(extended[:len(buffer)], data)
+	extendedData = Compress(extendedData, data)
+	if len(extendedData)-start+4 >= len(data)-len(data)/50 {
+		return AppendUncompressed(extendedData[:len(buffer)], data)
 	}
-	binary.LittleEndian.PutUint32(extended[start-4:], uint32(len(extended)-start))
-	return extended
+	binary.LittleEndian.PutUint32(extendedData[start-4:], uint32(len(extendedData)-start))
+	return extendedData
 }
 
 // AppendUncompressed is AppendCompressed for data that is known not to compress.
@@ -97,7 +101,8 @@ func ParseCompressed(reader *wire.Reader) Compressed {
 		copy(prefix[:], reader.ReadFixed(4))
 		storedBytes = int(binary.LittleEndian.Uint32(prefix[:]))
 	}
-	if result.stored = reader.ReadFixed(storedBytes); reader.Err() != nil {
+	result.stored = reader.ReadFixed(storedBytes)
+	if reader.Err() != nil {
 		return Compressed{}
 	}
 	return result
@@ -124,8 +129,8 @@ func (c *Compressed) Load() ([]byte, error) {
 
 // ReadCompressed reverses AppendCompressed. The result can alias the input.
 func ReadCompressed(reader *wire.Reader) []byte {
-	compressed := ParseCompressed(reader)
-	data, err := compressed.Load()
+	section := ParseCompressed(reader)
+	data, err := section.Load()
 	if err != nil {
 		reader.Fail()
 	}

@@ -68,12 +68,12 @@ func ReadDeltas(reader *wire.Reader, values []int64) {
 			return
 		}
 		for start := 0; start < len(blockValues); start += miniblockSize {
-			width, packed := int(widths[start/miniblockSize]), reader.Remaining()
+			width, packedData := int(widths[start/miniblockSize]), reader.Remaining()
 			if width > 64 || reader.ReadFixed(width*miniblockSize/8) == nil {
 				reader.Fail()
 				return
 			}
-			unpackBits(blockValues[start:min(start+miniblockSize, len(blockValues))], packed, width)
+			unpackBits(blockValues[start:min(start+miniblockSize, len(blockValues))], packedData, width)
 		}
 		for index, delta := range blockValues {
 			previous += delta + minDelta

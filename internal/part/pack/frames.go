@@ -51,22 +51,27 @@ func (w *FrameWriter) AppendFloats(values []int64) {
 	}
 }
 
-func unscaleFloat(scaled int64, power float64) int64 {
-	return int64(math.Float64bits(float64(scaled) / power))
+func unscaleFloat(scaledValue int64, power float64) int64 {
+	return int64(math.Float64bits(float64(scaledValue) / power))
 }
 
-// scaleFloats fills scaled with the floats times the least power of ten from which unscaleFloat restores all bits.
-func scaleFloats(scaled, floats []int64) (digitCount int, isExact bool) {
+// scaleFloats fills scaledValues with the floats times the least power of ten from which unscaleFloat restores all
+// bits.
+func scaleFloats(scaledValues, floats []int64) (digitCount int, isExact bool) {
 	for index := 0; index < len(floats); {
 		power := powersOfTen[digitCount]
-		rounded := math.RoundToEven(math.Float64frombits(uint64(floats[index])) * power)
-		if !(math.Abs(rounded) < 1<<53) {
+		roundedValue := math.RoundToEven(math.Float64frombits(uint64(floats[index])) * power)
+		if !(math.Abs(roundedValue) < 1<<53) {
 			return 0, false
 		}
-		if scaled[index] = int64(rounded); unscaleFloat(scaled[index], power) == floats[index] {
+		scaledValues[index] = int64(roundedValue)
+		if unscaleFloat(scaledValues[index], power) == floats[index] {
 			index++
-		} else if digitCount, index = digitCount+1, 0; digitCount == len(powersOfTen) {
-			return 0, false
+		} else {
+			digitCount, index = digitCount+1, 0
+			if digitCount == len(powersOfTen) {
+				return 0, false
+			}
 		}
 	}
 	return digitCount, true
@@ -158,13 +163,13 @@ func (r *FrameReader) Read(values []int64) {
 		switch scale := header[3]; scale {
 		case unscaled:
 		case 1: // Whole numbers, such as most counters, need no division.
-			for index, scaled := range frame {
-				frame[index] = int64(math.Float64bits(float64(scaled)))
+			for index, scaledValue := range frame {
+				frame[index] = int64(math.Float64bits(float64(scaledValue)))
 			}
 		default:
 			power := powersOfTen[scale-1]
-			for index, scaled := range frame {
-				frame[index] = unscaleFloat(scaled, power)
+			for index, scaledValue := range frame {
+				frame[index] = unscaleFloat(scaledValue, power)
 			}
 		}
 		values = values[len(frame):]
@@ -172,7 +177,7 @@ func (r *FrameReader) Read(values []int64) {
 }
 
 func (r *FrameReader) readOffsets(offsets []int64, width int) {
-	if packed := r.Bits.Remaining(); r.Bits.ReadFixed(getPackedBytes(len(offsets), width)) != nil {
-		unpackBits(offsets, packed, width)
+	if packedData := r.Bits.Remaining(); r.Bits.ReadFixed(getPackedBytes(len(offsets), width)) != nil {
+		unpackBits(offsets, packedData, width)
 	}
 }

@@ -25,10 +25,12 @@ func LocatePresence(reader *wire.Reader, valueCount int, rows, valueIndexes, pos
 			isPresent := level != nil && level[0] == 1
 			for ; position < len(rows) && uint64(rows[position]) < firstRow+count; position++ {
 				if isPresent {
-					valueIndexes, positions = append(valueIndexes, uint32(earlierCount+uint64(rows[position])-firstRow)), append(positions, uint32(position))
+					valueIndexes, positions = append(valueIndexes,
+						uint32(earlierCount+uint64(rows[position])-firstRow)), append(positions, uint32(position))
 				}
 			}
-			if firstRow += count; isPresent {
+			firstRow += count
+			if isPresent {
 				earlierCount += count
 			}
 			continue
@@ -36,7 +38,8 @@ func LocatePresence(reader *wire.Reader, valueCount int, rows, valueIndexes, pos
 		for _, group := range levels.ReadFixed(int(count)) {
 			for ; position < len(rows) && uint64(rows[position]) < firstRow+8; position++ {
 				if bit := byte(1) << ((uint64(rows[position]) - firstRow) & 7); group&bit != 0 {
-					valueIndexes, positions = append(valueIndexes, uint32(earlierCount)+uint32(bits.OnesCount8(group&(bit-1)))), append(positions, uint32(position))
+					valueIndexes, positions = append(valueIndexes, uint32(earlierCount)+
+						uint32(bits.OnesCount8(group&(bit-1)))), append(positions, uint32(position))
 				}
 			}
 			firstRow, earlierCount = firstRow+8, earlierCount+uint64(bits.OnesCount8(group))
@@ -59,14 +62,14 @@ func GatherHybrid(reader *wire.Reader, values, indexes []uint32, width, limit in
 		if header&1 == 1 {
 			count, stride, sizeBytes = 8*count, uint64(width), int(count)*width
 		}
-		packed := reader.Remaining()
+		packedData := reader.Remaining()
 		if reader.ReadFixed(sizeBytes) == nil || count == 0 || width > 32 {
 			reader.Fail()
 			break
 		}
 		for ; position < len(indexes) && uint64(indexes[position]) < firstIndex+count; position++ {
 			bit := (uint64(indexes[position]) - firstIndex) * stride
-			values[position] = uint32(loadWord(packed[bit/8:]) >> (bit % 8) & (1<<width - 1))
+			values[position] = uint32(loadWord(packedData[bit/8:]) >> (bit % 8) & (1<<width - 1))
 			highest = max(highest, values[position])
 		}
 		firstIndex += count
@@ -82,7 +85,7 @@ func loadWord(data []byte) uint64 {
 	if len(data) >= 8 {
 		return binary.LittleEndian.Uint64(data)
 	}
-	var padded [8]byte
-	copy(padded[:], data)
-	return binary.LittleEndian.Uint64(padded[:])
+	var paddedData [8]byte
+	copy(paddedData[:], data)
+	return binary.LittleEndian.Uint64(paddedData[:])
 }

@@ -37,15 +37,17 @@ func TestGatherHybridReturnsTheSelectedValues(t *testing.T) {
 func TestLocatePresenceFindsTheSelectedRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rowCount := rapid.IntRange(1, 2000).Draw(t, "row_count")
-		present, selected := append([]uint32{}, drawIndexes(t, rowCount)...), drawIndexes(t, rowCount)
+		present, selectedRows := append([]uint32{}, drawIndexes(t, rowCount)...), drawIndexes(t, rowCount)
 		var expectedIndexes, expectedPositions []uint32
-		for position, row := range selected {
-			if valueIndex, found := slices.BinarySearch(present, row); found {
-				expectedIndexes, expectedPositions = append(expectedIndexes, uint32(valueIndex)), append(expectedPositions, uint32(position))
+		for position, row := range selectedRows {
+			if valueIndex, exists := slices.BinarySearch(present, row); exists {
+				expectedIndexes, expectedPositions = append(expectedIndexes,
+					uint32(valueIndex)), append(expectedPositions, uint32(position))
 			}
 		}
 		reader := wire.NewReader(AppendPresence(nil, present, rowCount))
-		valueIndexes, positions := LocatePresence(&reader, len(present), selected, nil, nil)
-		checkDecoded(t, "LocatePresence", slices.Concat(expectedIndexes, expectedPositions), slices.Concat(valueIndexes, positions), reader.Err())
+		valueIndexes, positions := LocatePresence(&reader, len(present), selectedRows, nil, nil)
+		checkDecoded(t, "LocatePresence", slices.Concat(expectedIndexes, expectedPositions),
+			slices.Concat(valueIndexes, positions), reader.Err())
 	})
 }

@@ -69,13 +69,13 @@ func ReadHybrid(reader *wire.Reader, values []uint32, width, limit int) {
 		count := int(min(header>>1, uint64(len(values))))
 		var highest uint32
 		if header&1 == 0 {
-			var encoded [4]byte
-			copy(encoded[:], reader.ReadFixed((width+7)/8))
-			highest = binary.LittleEndian.Uint32(encoded[:])
+			var encodedBytes [4]byte
+			copy(encodedBytes[:], reader.ReadFixed((width+7)/8))
+			highest = binary.LittleEndian.Uint32(encodedBytes[:])
 			fill(values[:count], highest)
-		} else if packed := reader.Remaining(); width <= 32 && reader.ReadFixed(count*width) != nil {
+		} else if packedData := reader.Remaining(); width <= 32 && reader.ReadFixed(count*width) != nil {
 			count = min(count*8, len(values))
-			unpackBits(values[:count], packed, width)
+			unpackBits(values[:count], packedData, width)
 			for _, value := range values[:count] {
 				highest = max(highest, value)
 			}

@@ -33,11 +33,11 @@ func checkDecoded[Value comparable](t *rapid.T, decoder string, expected, actual
 func TestDeltasAgreeWithParquetGo(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		values := drawRuns(t, rapid.Int64())
-		encoded := AppendDeltas(nil, values)
-		reader, actual := wire.NewReader(encoded), make([]int64, len(values))
+		data := AppendDeltas(nil, values)
+		reader, actual := wire.NewReader(data), make([]int64, len(values))
 		ReadDeltas(&reader, actual)
 		checkDecoded(t, "ReadDeltas", values, actual, reader.Err())
-		actual, err := new(delta.BinaryPackedEncoding).DecodeInt64(nil, encoded)
+		actual, err := new(delta.BinaryPackedEncoding).DecodeInt64(nil, data)
 		checkDecoded(t, "parquet-go", values, actual, err)
 	})
 }
@@ -46,12 +46,12 @@ func TestHybridAgreesWithParquetGo(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		codeCount := rapid.IntRange(1, 1<<17).Draw(t, "code_count")
 		values, width := drawRuns(t, rapid.Uint32Max(uint32(codeCount-1))), GetCodeWidth(codeCount)
-		encoded := AppendHybrid(nil, values, width)
-		reader, actual := wire.NewReader(encoded), make([]uint32, len(values))
+		data := AppendHybrid(nil, values, width)
+		reader, actual := wire.NewReader(data), make([]uint32, len(values))
 		ReadHybrid(&reader, actual, width, codeCount)
 		checkDecoded(t, "ReadHybrid", values, actual, reader.Err())
-		signed, err := (&rle.Encoding{BitWidth: width}).DecodeInt32(nil, encoded)
-		for index, value := range signed[:len(values)] {
+		signedValues, err := (&rle.Encoding{BitWidth: width}).DecodeInt32(nil, data)
+		for index, value := range signedValues[:len(values)] {
 			actual[index] = uint32(value)
 		}
 		checkDecoded(t, "parquet-go", values, actual, err)
@@ -67,11 +67,13 @@ func TestPresenceAgreesWithParquetGo(t *testing.T) {
 				rows = append(rows, uint32(row))
 			}
 		}
-		encoded := AppendPresence(nil, rows, len(levels))
-		reader := wire.NewReader(encoded)
-		actualRows := ReadPresence(&reader, len(rows), len(levels), func(length int) []uint32 { return make([]uint32, length) })
+		data := AppendPresence(nil, rows, len(levels))
+		reader := wire.NewReader(data)
+		actualRows := ReadPresence(&reader, len(rows), len(levels), func(length int) []uint32 {
+			return make([]uint32, length)
+		})
 		checkDecoded(t, "ReadPresence", rows, actualRows, reader.Err())
-		actualLevels, err := (&rle.Encoding{BitWidth: 1}).DecodeLevels(nil, encoded[4:])
+		actualLevels, err := (&rle.Encoding{BitWidth: 1}).DecodeLevels(nil, data[4:])
 		checkDecoded(t, "parquet-go", levels, actualLevels[:len(levels)], err)
 	})
 }
@@ -83,7 +85,8 @@ func TestFramesRoundTrip(t *testing.T) {
 		rapid.Map(rapid.Int64Range(-9, 9), func(value int64) int64 { return value << 60 }),
 		rapid.Map(rapid.Float64(), getBits),
 		rapid.Map(rapid.Int64Range(-1e12, 1e12), func(value int64) int64 { return getBits(float64(value) / 1000) }),
-		rapid.Map(rapid.SampledFrom([]float64{0, math.Copysign(0, -1), 1.5, math.NaN(), math.Inf(-1), 1 << 53}), getBits),
+		rapid.Map(rapid.SampledFrom([]float64{0, math.Copysign(0, -1), 1.5, math.NaN(), math.Inf(-1), 1 << 53}),
+			getBits),
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		values := drawRuns(t, rapid.SampledFrom(generators).Draw(t, "generator"))
@@ -95,7 +98,8 @@ func TestFramesRoundTrip(t *testing.T) {
 		var writer FrameWriter
 		writer.AppendInts(values)
 		writer.AppendFloats(values)
-		reader, actual := FrameReader{wire.NewReader(writer.Control), wire.NewReader(writer.Bits)}, make([]int64, 2*len(values))
+		reader := FrameReader{wire.NewReader(writer.Control), wire.NewReader(writer.Bits)}
+		actual := make([]int64, 2*len(values))
 		reader.Read(actual)
 		checkDecoded(t, "FrameReader", slices.Repeat(values, 2), actual, reader.Err())
 	})
@@ -120,7 +124,8 @@ func TestFramesRemoveScaleAndTrend(t *testing.T) {
 			}
 			var writer FrameWriter
 			writer.AppendFloats(samples)
-			if actual := 8 * (len(writer.Control) + len(writer.Bits)) / sampleCount; actual != testCase.expectedBitsPerSample {
+			actual := 8 * (len(writer.Control) + len(writer.Bits)) / sampleCount
+			if actual != testCase.expectedBitsPerSample {
 				t.Errorf("bits_per_sample=%d, expected %d", actual, testCase.expectedBitsPerSample)
 			}
 		})

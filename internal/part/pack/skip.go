@@ -40,13 +40,13 @@ func skipVarints(reader *wire.Reader, varintCount, trailingBytes int) {
 // Range is the indexes [First, End).
 type Range struct{ First, End int }
 
-// AppendRange appends added, which must not precede the last of ranges, and joins the two if they are adjacent.
-func AppendRange(ranges []Range, added Range) []Range {
-	if last := len(ranges) - 1; last >= 0 && ranges[last].End == added.First {
-		ranges[last].End = added.End
+// AppendRange appends addedRange, which must not precede the last of ranges, and joins the two if they are adjacent.
+func AppendRange(ranges []Range, addedRange Range) []Range {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].End == addedRange.First {
+		ranges[last].End = addedRange.End
 		return ranges
 	}
-	return append(ranges, added)
+	return append(ranges, addedRange)
 }
 
 // ReadPresenceRanges is ReadPresence in time and memory that follow the number of ranges of rows with values, which it
@@ -58,7 +58,8 @@ func ReadPresenceRanges(reader *wire.Reader, ranges []Range, valueCount, rowCoun
 	}
 	levels := wire.NewReader(reader.ReadFixed(int(binary.LittleEndian.Uint32(prefix))))
 	addRows := func(first, count int) {
-		if ranges, valueCount = AppendRange(ranges, Range{first, first + count}), valueCount-count; first+count > rowCount {
+		ranges, valueCount = AppendRange(ranges, Range{first, first + count}), valueCount-count
+		if first+count > rowCount {
 			levels.Fail()
 		}
 	}
