@@ -47,7 +47,8 @@ func TestUnambiguousJSONValueIsStored(t *testing.T) {
 func TestLogWithInvalidTraceIDBelongsToNoTrace(t *testing.T) {
 	for _, id := range []string{`"req-17"`, `"sixteen letters."`, `7`, `{}`} {
 		batch := decodeRecords(model.Logs, `{"traceId":`+id+`}`)
-		if batch.Records.RowCount() != 1 || batch.Records.ToBlock().FindColumn(block.ColumnTraceID, block.Bytes) != nil {
+		if batch.Records.RowCount() != 1 ||
+			batch.Records.ToBlock().FindColumn(block.ColumnTraceID, block.Bytes) != nil {
 			t.Errorf("traceId=%s gives batch=%+v, expected one row without a trace ID", id, batch)
 		}
 	}
@@ -79,7 +80,8 @@ func TestInvalidJSONValueRejectsOnlyItsRecord(t *testing.T) {
 		{model.Logs, `{"attributes":{"a":1}}`, "is not an array"},
 		{model.Logs, `"line"`, `logRecords="line" is not an object`},
 		{model.Logs, `{"body":` + deepValue + `}`, "nesting depth"},
-		{model.Metrics, `{"name":"m","histogram":{"dataPoints":[{"explicitBounds":[1,null]}]}}`, `explicitBounds="null"`},
+		{model.Metrics, `{"name":"m","histogram":{"dataPoints":[{"explicitBounds":[1,null]}]}}`,
+			`explicitBounds="null"`},
 		{model.Metrics, `{"name":"m","sum":{"isMonotonic":"yes","dataPoints":[{"timeUnixNano":$T,"asInt":1}]}}`, "yes"},
 		{model.Metrics, `{"name":"m","gauge":7}`, `gauge="7" is not an object`},
 	} {
@@ -107,18 +109,21 @@ func TestMalformedProtobufRejectsOnlyItsRecord(t *testing.T) {
 	}
 	labels := mustSucceed((&prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "m"}}}).Marshal())
 	valid := encodeField(1, labels, encodeField(2, wire.AppendVarintField(nil, 2, 1)))
-	for _, malformed := range [][]byte{
+	for _, malformedData := range [][]byte{
 		encodeField(1, truncatedMessage), encodeField(3, truncatedMessage),
-		encodeField(1, labels, encodeField(2, truncatedMessage)), encodeField(1, labels, encodeField(4, truncatedMessage)),
+		encodeField(1, labels, encodeField(2, truncatedMessage)),
+		encodeField(1, labels, encodeField(4, truncatedMessage)),
 	} {
 		options := otlp.Options{Format: otlp.FormatRemoteWrite1}
-		expectOneRejection(t, mustSucceed(otlp.Decode(slices.Concat(valid, malformed, valid), options)), "malformed")
+		expectOneRejection(t, mustSucceed(otlp.Decode(slices.Concat(valid, malformedData, valid), options)),
+			"malformed")
 	}
 }
 
 func TestSpansSentAsLogsAreRefused(t *testing.T) {
 	payload := mustSucceed(convertRecords(model.Traces, `{"traceId":"ab","name":"GET"}`, `{"traceId":"ab"}`))
-	if _, err := otlp.Decode(payload, otlp.Options{Signal: model.Logs}); !model.HasCode(err, model.CodeInvalidArgument) {
+	_, err := otlp.Decode(payload, otlp.Options{Signal: model.Logs})
+	if !model.HasCode(err, model.CodeInvalidArgument) {
 		t.Errorf("error=%v, expected invalid_argument", err)
 	}
 }
@@ -133,10 +138,10 @@ func TestCollectorEncodings(t *testing.T) {
 		body.Reset()
 		mustSucceed(writer.Write(payload))
 		mustSucceed(0, writer.Close())
-		encoding, compressed := mustSucceed(otlp.ParseEncoding(header)), body.Bytes()
-		actual, err := otlp.Decompress(nil, encoding, compressed, len(payload))
-		_, limitErr := otlp.Decompress(nil, encoding, compressed, len(payload)-1)
-		_, truncationErr := otlp.Decompress(nil, encoding, compressed[:len(compressed)-20], len(payload))
+		encoding, compressedData := mustSucceed(otlp.ParseEncoding(header)), body.Bytes()
+		actual, err := otlp.Decompress(nil, encoding, compressedData, len(payload))
+		_, limitErr := otlp.Decompress(nil, encoding, compressedData, len(payload)-1)
+		_, truncationErr := otlp.Decompress(nil, encoding, compressedData[:len(compressedData)-20], len(payload))
 		if !bytes.Equal(actual, payload) || !model.HasCode(limitErr, model.CodeTooLarge) ||
 			!model.HasCode(truncationErr, model.CodeInvalidArgument) {
 			t.Errorf("%s: error=%v; above the limit %v; truncated %v", header, err, limitErr, truncationErr)

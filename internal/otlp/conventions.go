@@ -21,14 +21,15 @@ func (d *decoder) setOriginResource(resource, schemaURL []byte) {
 }
 
 // selectVersion1Identity returns, as text, the attributes of resource that determine its identity in version 1.
-func selectVersion1Identity(resource []byte) (selected []byte) {
+func selectVersion1Identity(resource []byte) (identityFields []byte) {
 	for _, attribute := range block.ParseAttributes(resource, 1) {
 		switch attribute.Key {
 		case "service.name", "service.version", "service.instance.id", "host.name", "host.id", "k8s.pod.name":
-			selected = block.AppendKeyValue(selected, 1, attribute.Key, block.NewString(attribute.Value.String()))
+			identityFields = block.AppendKeyValue(identityFields, 1, attribute.Key,
+				block.NewString(attribute.Value.String()))
 		}
 	}
-	return selected
+	return identityFields
 }
 
 // hasSubject reports whether the points of the current metric of job describe other workloads.
@@ -68,7 +69,8 @@ func (d *decoder) beginMetricRow(timeNanos int64) bool {
 func (d *decoder) deriveSeverityNumber(body *scalar) int64 {
 	level := d.findLevel(body)
 	if level != semconv.LevelUnknown {
-		d.extra = wire.AppendVarintField(d.extra, logSeverityNumber, 0) // Overrides the column when the record is encoded.
+		// This logSeverityNumber of 0 overrides the column when the record is encoded.
+		d.extra = wire.AppendVarintField(d.extra, logSeverityNumber, 0)
 	}
 	return level.GetNumber()
 }

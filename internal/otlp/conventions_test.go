@@ -47,10 +47,12 @@ func TestRemoteWriteOfClusterJobBelongsToWorkloads(t *testing.T) {
 func TestKubernetesResourcesBelongToWorkloads(t *testing.T) {
 	newGroup := func(key, value string) string {
 		return `{"resource":{"attributes":[{"key":"` + key + `","value":{"stringValue":"` + value + `"}}]},
-			"scopeMetrics":[{"metrics":[{"name":"container_threads","gauge":{"dataPoints":[{"timeUnixNano":` + validTime + `,
+			"scopeMetrics":[{"metrics":[{"name":"container_threads","gauge":{"dataPoints":[{"timeUnixNano":` +
+			validTime + `,
 			"asInt":1,"attributes":[{"key":"pod","value":{"stringValue":"db-1"}}]}]}}]}]}`
 	}
-	text := `{"resourceMetrics":[` + newGroup("k8s.deployment.name", "web") + "," + newGroup("service.name", "kubelet") + `]}`
+	text := `{"resourceMetrics":[` + newGroup("k8s.deployment.name", "web") + "," +
+		newGroup("service.name", "kubelet") + `]}`
 	expectInstances(t, mustSucceed(otlp.ConvertJSON(model.Metrics, []byte(text))), otlp.Options{}, map[int]string{
 		1: "unknown_service@ kubelet@", 2: "web@ db@db-1",
 	})
@@ -69,9 +71,10 @@ func TestDerivedSeverityIsStoredButNotExported(t *testing.T) {
 		if !slices.Equal(actual, expected) {
 			t.Errorf("version=%d: severity_numbers=%v, expected %v", version, actual, expected)
 		}
-		exported := mustSucceed(otlptest.ListRecords(model.Logs, otlp.AppendRows(nil, rows, 0, rows.RowCount)))
-		if sent := mustSucceed(otlptest.ListRecords(model.Logs, payload)); !slices.Equal(exported, sent) {
-			t.Errorf("version=%d: exported records=%q, expected %q", version, exported, sent)
+		exportedRecords := mustSucceed(otlptest.ListRecords(model.Logs, otlp.AppendRows(nil, rows, 0, rows.RowCount)))
+		sentRecords := mustSucceed(otlptest.ListRecords(model.Logs, payload))
+		if !slices.Equal(exportedRecords, sentRecords) {
+			t.Errorf("version=%d: exported records=%q, expected %q", version, exportedRecords, sentRecords)
 		}
 	}
 }

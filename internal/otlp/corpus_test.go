@@ -59,7 +59,8 @@ func benchmarkDecode(b *testing.B, signal model.Signal, payloads [][]byte, isApp
 			if err != nil || batch.RejectedCount > 0 {
 				b.Fatalf("Decode() = %+v, %v", batch, err)
 			}
-			if rowCount += batch.Records.RowCount(); isAppended {
+			rowCount += batch.Records.RowCount()
+			if isAppended {
 				builders[index%len(builders)].AppendRecords(batch.Records, uint64(index))
 			}
 			batch.Release()
@@ -71,7 +72,9 @@ func benchmarkDecode(b *testing.B, signal model.Signal, payloads [][]byte, isApp
 
 func BenchmarkCorpus(b *testing.B) {
 	for _, signal := range model.Signals {
-		b.Run(signal.String()+"/decode", func(b *testing.B) { benchmarkDecode(b, signal, readCorpus(b, signal), false) })
+		b.Run(signal.String()+"/decode", func(b *testing.B) {
+			benchmarkDecode(b, signal, readCorpus(b, signal), false)
+		})
 		b.Run(signal.String()+"/append", func(b *testing.B) { benchmarkDecode(b, signal, readCorpus(b, signal), true) })
 	}
 	// Each request has its metrics and points in a new order, and a tenth of its number points in a new series.
@@ -90,7 +93,9 @@ func BenchmarkCorpus(b *testing.B) {
 				random.Shuffle(len(points), func(i, j int) { points[i], points[j] = points[j], points[i] })
 				for _, point := range points {
 					if random.IntN(10) == 0 {
-						value := &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: strconv.Itoa(random.Int())}}
+						value := &commonpb.AnyValue{
+							Value: &commonpb.AnyValue_StringValue{StringValue: strconv.Itoa(random.Int())},
+						}
 						point.Attributes = append(point.Attributes, &commonpb.KeyValue{Key: "pod", Value: value})
 					}
 				}
@@ -106,8 +111,10 @@ func BenchmarkRemoteWrite(b *testing.B) {
 	for index := range 500 {
 		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
 			Labels: []prompb.Label{
-				{Name: "__name__", Value: "queue_" + strconv.Itoa(index/10) + "_requests_total"}, {Name: "instance", Value: "checkout-7f9c-0001"},
-				{Name: "job", Value: "checkout"}, {Name: "partition", Value: strconv.Itoa(index % 10)}, {Name: "version", Value: "1.42.0"},
+				{Name: "__name__", Value: "queue_" + strconv.Itoa(index/10) + "_requests_total"},
+				{Name: "instance", Value: "checkout-7f9c-0001"},
+				{Name: "job", Value: "checkout"}, {Name: "partition", Value: strconv.Itoa(index % 10)},
+				{Name: "version", Value: "1.42.0"},
 			},
 			Samples: []prompb.Sample{{Value: float64(index), Timestamp: 1.8e12}},
 		})

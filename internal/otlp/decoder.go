@@ -81,7 +81,8 @@ var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 // concurrent use.
 func Decode(payload []byte, options Options) (*Batch, error) {
 	if options.Version > Version {
-		return nil, model.Errorf(model.CodeUnavailable, "decoder version=%d exceeds supported_version=%d", options.Version, Version)
+		return nil, model.Errorf(model.CodeUnavailable, "decoder version=%d exceeds supported_version=%d",
+			options.Version, Version)
 	}
 	options.MaxTime = min(cmp.Or(options.MaxTime, math.MaxInt64), math.MaxInt64-1)
 	options.Limits.MaxAttributeCount = cmp.Or(options.Limits.MaxAttributeCount, DefaultMaxAttributeCount)
@@ -121,7 +122,8 @@ func (d *decoder) finishBatch() *Batch {
 	batch := d.batch
 	batch.Records, d.batch, d.records = d.records, Batch{}, nil
 	batch.RejectedCount += int64(d.refusedCount)
-	batch.SampleCount, batch.HistogramCount, batch.ExemplarCount = d.counts.sampleCount, d.counts.histogramCount, d.counts.exemplarCount
+	batch.SampleCount, batch.HistogramCount, batch.ExemplarCount = d.counts.sampleCount, d.counts.histogramCount,
+		d.counts.exemplarCount
 	if times := batch.Records.Times; len(times) > 0 {
 		batch.Times = model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1}
 	}
@@ -196,7 +198,8 @@ func (d *decoder) chargeBytes(sizeBytes int) {
 
 func (d *decoder) extendReservation() {
 	if d.remainingBytes < 0 {
-		d.fail(model.CodeTooLarge, "the decoded batch exceeds %d times its payload size or %d bytes; send smaller batches",
+		d.fail(model.CodeTooLarge,
+			"the decoded batch exceeds %d times its payload size or %d bytes; send smaller batches",
 			maxExpansionRatio, maxDecodedBytes)
 	}
 	next := max(d.remainingBytes-reservationStepBytes, 0)
@@ -208,7 +211,8 @@ func (d *decoder) extendReservation() {
 
 func (d *decoder) checkAttributeCount(messageName string, count int) {
 	if count > d.options.Limits.MaxAttributeCount {
-		d.reject("a %s has more attributes than max_attribute_count=%d", messageName, d.options.Limits.MaxAttributeCount)
+		d.reject("a %s has more attributes than max_attribute_count=%d",
+			messageName, d.options.Limits.MaxAttributeCount)
 	}
 }
 
@@ -288,7 +292,8 @@ func (d *decoder) decodeResourceGroup(group []byte) {
 	}
 	d.isRejected = false
 	d.validateMessage(resourceSchema, resource, 0)
-	if d.origin = d.origin[:0]; !d.isRejected {
+	d.origin = d.origin[:0]
+	if !d.isRejected {
 		d.setOriginResource(resource, schemaURL)
 	}
 	isRejected, resourceSize, recordCount := d.isRejected, len(d.origin), d.countRecords()
@@ -336,30 +341,30 @@ func (d *decoder) parseAttribute(pair []byte) {
 		return // The caller's checkAttributeCount rejects the record.
 	}
 	d.attributes = slices.Grow(d.attributes, 1)[:len(d.attributes)+1]
-	parsed := &d.attributes[len(d.attributes)-1]
+	parsedAttribute := &d.attributes[len(d.attributes)-1]
 	if isStringPair(pair) {
 		keyEnd := 2 + int(pair[1])
-		parsed.key, parsed.canonical = pair[2:keyEnd], pair
-		parsed.value.valueType, parsed.value.bytes = block.String, pair[keyEnd+4:]
+		parsedAttribute.key, parsedAttribute.canonical = pair[2:keyEnd], pair
+		parsedAttribute.value.valueType, parsedAttribute.value.bytes = block.String, pair[keyEnd+4:]
 		return
 	}
-	parsed.key, parsed.value, parsed.canonical = nil, scalar{valueType: block.Nested}, nil
+	parsedAttribute.key, parsedAttribute.value, parsedAttribute.canonical = nil, scalar{valueType: block.Nested}, nil
 	message := wire.NewMessage(pair)
 	for message.Next() {
 		switch message.Tag {
 		case 1<<3 | wire.Delimited:
-			parsed.key = message.Bytes()
+			parsedAttribute.key = message.Bytes()
 		case 2<<3 | wire.Delimited:
-			d.parseValue(message.Bytes(), &parsed.value)
+			d.parseValue(message.Bytes(), &parsedAttribute.value)
 		}
 	}
 	d.checkSyntax(&message, "KeyValue")
 }
 
 // parseValue validates an AnyValue message and stores it in destination.
-func (d *decoder) parseValue(encoded []byte, destination *scalar) {
-	message := wire.NewMessage(encoded)
-	if message.Next() && len(message.Raw()) == len(encoded) {
+func (d *decoder) parseValue(data []byte, destination *scalar) {
+	message := wire.NewMessage(data)
+	if message.Next() && len(message.Raw()) == len(data) {
 		switch message.Tag {
 		case block.TagStringValue:
 			destination.valueType, destination.bytes = block.String, message.Bytes()
@@ -369,7 +374,7 @@ func (d *decoder) parseValue(encoded []byte, destination *scalar) {
 			return
 		}
 	}
-	d.validateMessage(anyValueSchema, encoded, 0)
-	value := block.ParseAnyValue(encoded)
+	d.validateMessage(anyValueSchema, data, 0)
+	value := block.ParseAnyValue(data)
 	*destination = scalar{valueType: value.Type, bits: value.Int, bytes: value.Bytes}
 }

@@ -108,27 +108,27 @@ func (d Decompressor) Decompress(buffer []byte, encoding Encoding, body []byte) 
 // EstimateDecompressedSize returns the decompressed size that body declares, or a guess if it declares none.
 // The sender controls the result, so it is a hint and not a bound.
 func EstimateDecompressedSize(encoding Encoding, body []byte) int {
-	var declared uint64
+	var declaredBytes uint64
 	switch encoding {
 	case EncodingGzip:
 		if len(body) >= 4 {
-			declared = uint64(binary.LittleEndian.Uint32(body[len(body)-4:]))
+			declaredBytes = uint64(binary.LittleEndian.Uint32(body[len(body)-4:]))
 		}
 	case EncodingZstd:
 		var header zstd.Header
 		if header.Decode(body) == nil {
-			declared = header.FrameContentSize
+			declaredBytes = header.FrameContentSize
 		}
 	case EncodingSnappy:
-		declared, _ = binary.Uvarint(body)
+		declaredBytes, _ = binary.Uvarint(body)
 		if bytes.HasPrefix(body, snappyFrameMagic) {
-			declared = uint64(usualCompressionRatio * len(body))
+			declaredBytes = uint64(usualCompressionRatio * len(body))
 		}
 	case EncodingDeflate, EncodingLZ4:
-		declared = uint64(usualCompressionRatio * len(body))
+		declaredBytes = uint64(usualCompressionRatio * len(body))
 	case EncodingIdentity:
 	}
-	return max(len(body), int(min(declared, MaxPayloadBytes+1)))
+	return max(len(body), int(min(declaredBytes, MaxPayloadBytes+1)))
 }
 
 // maxPreallocationRatio bounds the buffer that a declared size can allocate before any data has been decompressed.
@@ -213,7 +213,8 @@ func (d Decompressor) decompressZstd(buffer, body []byte) ([]byte, error) {
 	if result, err := decoder.DecodeAll(body, buffer); err == nil {
 		return result, nil
 	}
-	// A stream allocates the window that a frame declares, so the larger limit applies only if one needs it.
+	// A stream allocates the window that a frame declares, so a limit above usualWindowBytes applies only if a frame
+	// needs it.
 	const usualWindowBytes = 8 << 20
 	for _, windowBytes := range []int{usualWindowBytes, maxZstdWindowBytes} {
 		result, err := d.streamZstd(buffer, body, windowBytes)

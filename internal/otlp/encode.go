@@ -10,8 +10,9 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// AppendRows appends rows [firstRow, endRow) of source, in their order, as an OTLP export request. Consecutive rows with
-// one origin share a resource and a scope, and each point gets its own Metric. Concatenated requests form one request.
+// AppendRows appends rows [firstRow, endRow) of source, in their order, as an OTLP export request. Consecutive rows
+// with one origin share a resource and a scope, and each point gets its own Metric. Concatenated requests form one
+// request.
 func AppendRows(buffer []byte, source *block.Block, firstRow, endRow int) []byte {
 	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 	for row := firstRow; row < endRow; {
@@ -19,7 +20,8 @@ func AppendRows(buffer []byte, source *block.Block, firstRow, endRow int) []byte
 		origin := block.ParseOrigin(encodedOrigin)
 		var resourceStart, scopeStart int
 		buffer, resourceStart = wire.BeginDelimitedField(buffer, tagGroup>>3)
-		buffer, scopeStart = wire.BeginDelimitedField(wire.AppendDelimitedField(buffer, tagHeader>>3, origin.Resource), tagChild>>3)
+		buffer, scopeStart = wire.BeginDelimitedField(wire.AppendDelimitedField(buffer, tagHeader>>3, origin.Resource),
+			tagChild>>3)
 		buffer = wire.AppendDelimitedField(buffer, tagHeader>>3, origin.Scope)
 		for ; row < endRow && bytes.Equal(origins.GetRowBytes(row), encodedOrigin); row++ {
 			encoder := rowEncoder{source: source, row: row}
@@ -35,8 +37,10 @@ func AppendRows(buffer []byte, source *block.Block, firstRow, endRow int) []byte
 			}
 			buffer = wire.EndDelimitedField(encoder.buffer, recordStart)
 		}
-		buffer = wire.EndDelimitedField(wire.AppendDelimitedField(buffer, tagSchemaURL>>3, origin.ScopeSchemaURL), scopeStart)
-		buffer = wire.EndDelimitedField(wire.AppendDelimitedField(buffer, tagSchemaURL>>3, origin.ResourceSchemaURL), resourceStart)
+		buffer = wire.EndDelimitedField(wire.AppendDelimitedField(buffer, tagSchemaURL>>3, origin.ScopeSchemaURL),
+			scopeStart)
+		buffer = wire.EndDelimitedField(wire.AppendDelimitedField(buffer, tagSchemaURL>>3, origin.ResourceSchemaURL),
+			resourceStart)
 	}
 	return buffer
 }
@@ -53,9 +57,9 @@ func (e *rowEncoder) getInt(columnName string) int64 {
 
 // appendColumn appends the row's value in a column, if it has one, as a field of the given wire type.
 func (e *rowEncoder) appendColumn(columnName string, number, wireType int) {
-	value, found := e.source.FindValue(columnName, e.row)
+	value, exists := e.source.FindValue(columnName, e.row)
 	switch {
-	case !found:
+	case !exists:
 	case wireType == wire.Varint:
 		e.buffer = wire.AppendVarintField(e.buffer, number, uint64(value.Int))
 	case wireType == wire.Fixed32:
@@ -82,7 +86,8 @@ func (e *rowEncoder) appendSpan() {
 	e.appendColumn(block.ColumnParentSpanID, spanParentSpanID, wire.Delimited)
 	e.appendColumn(block.ColumnName, spanName, wire.Delimited)
 	e.appendColumn(block.ColumnKind, spanKind, wire.Varint)
-	e.buffer = wire.AppendFixed64Field(e.buffer, spanStartTime, uint64(e.getInt(block.ColumnTime)-e.getInt(block.ColumnDuration)))
+	e.buffer = wire.AppendFixed64Field(e.buffer, spanStartTime,
+		uint64(e.getInt(block.ColumnTime)-e.getInt(block.ColumnDuration)))
 	e.appendColumn(block.ColumnTime, spanEndTime, wire.Fixed64)
 	e.appendColumn(block.ColumnFlags, spanFlags, wire.Fixed32)
 	var statusStart int
@@ -95,12 +100,12 @@ func (e *rowEncoder) appendSpan() {
 
 func (e *rowEncoder) appendLogRecord() {
 	e.appendColumn(block.ColumnTime, logTime, wire.Fixed64)
-	if delay, found := e.source.FindValue(block.ColumnObservedDelay, e.row); found {
+	if delay, exists := e.source.FindValue(block.ColumnObservedDelay, e.row); exists {
 		e.buffer = wire.AppendFixed64Field(e.buffer, logObservedTime, uint64(e.getInt(block.ColumnTime)+delay.Int))
 	}
 	e.appendColumn(block.ColumnSeverityNumber, logSeverityNumber, wire.Varint)
 	e.appendColumn(block.ColumnSeverityText, logSeverityText, wire.Delimited)
-	if body, found := e.source.FindValue(block.ColumnBody, e.row); found {
+	if body, exists := e.source.FindValue(block.ColumnBody, e.row); exists {
 		e.buffer = wire.AppendDelimitedField(e.buffer, logBody, body.AppendAnyValue(nil))
 	}
 	e.appendColumn(block.ColumnFlags, logFlags, wire.Fixed32)

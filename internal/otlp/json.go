@@ -140,7 +140,8 @@ func (c *jsonConverter) consumeUsualKey(schema *messageSchema) *fieldSchema {
 	}
 	word := binary.LittleEndian.Uint64(rest)
 	for _, field := range schema.fields {
-		if length := len(field.keyText); word&field.keyMask == field.keyWord && (length <= 8 || len(rest) >= length && string(rest[:length]) == field.keyText) {
+		if length := len(field.keyText); word&field.keyMask == field.keyWord &&
+			(length <= 8 || len(rest) >= length && string(rest[:length]) == field.keyText) {
 			c.offset += length
 			return field
 		}
@@ -158,12 +159,15 @@ func (c *jsonConverter) convertStringPair(fieldNumber int) (isConverted bool) {
 	}
 	rest = rest[len(beforeKey):]
 	key := rest[:findQuoteOrBackslash(rest)]
-	if rest = rest[len(key):]; len(key) == 0 || len(rest) < len(beforeValue) || string(rest[:len(beforeValue)]) != beforeValue {
+	rest = rest[len(key):]
+	if len(key) == 0 || len(rest) < len(beforeValue) || string(rest[:len(beforeValue)]) != beforeValue {
 		return false
 	}
 	rest = rest[len(beforeValue):]
 	text := rest[:findQuoteOrBackslash(rest)]
-	if rest = rest[len(text):]; len(rest) < len(afterValue) || string(rest[:len(afterValue)]) != afterValue || len(key)+len(text) > maxShortPairTextBytes {
+	rest = rest[len(text):]
+	if len(rest) < len(afterValue) || string(rest[:len(afterValue)]) != afterValue ||
+		len(key)+len(text) > maxShortPairTextBytes {
 		return false
 	}
 	c.offset = len(c.input) - len(rest) + len(afterValue)

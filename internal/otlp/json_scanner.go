@@ -15,7 +15,8 @@ import (
 // maxJSONDepth bounds the recursion of the converter. It admits values nested beyond DefaultMaxNestingDepth.
 const maxJSONDepth = 400
 
-// jsonScanner reads JSON tokens. Unlike encoding/json, it keeps invalid UTF-8. After an error it is at the end of input.
+// jsonScanner reads JSON tokens. Unlike encoding/json, it keeps invalid UTF-8. After an error it is at the end of
+// input.
 type jsonScanner struct {
 	input     []byte
 	offset    int
@@ -26,7 +27,8 @@ type jsonScanner struct {
 
 func (s *jsonScanner) fail(format string, arguments ...any) {
 	if s.err == nil {
-		s.err = model.Errorf(model.CodeInvalidArgument, "invalid OTLP JSON at offset=%d: %s", s.offset, fmt.Sprintf(format, arguments...))
+		s.err = model.Errorf(model.CodeInvalidArgument, "invalid OTLP JSON at offset=%d: %s",
+			s.offset, fmt.Sprintf(format, arguments...))
 	}
 	s.offset = len(s.input)
 }
@@ -72,7 +74,8 @@ func (s *jsonScanner) continueContainer(closer byte) bool {
 	if s.consume(',') {
 		return true
 	}
-	if s.depth--; !s.consume(closer) {
+	s.depth--
+	if !s.consume(closer) {
 		s.failExpecting(`"," or "` + string(rune(closer)) + `"`)
 	}
 	return false
@@ -141,8 +144,8 @@ func (s *jsonScanner) readEscape() {
 		s.offset = len(s.input)
 		return
 	}
-	if unescaped := unescapedBytes[rest[1]]; unescaped != 0 {
-		s.unescaped, s.offset = append(s.unescaped, unescaped), s.offset+2
+	if unescapedByte := unescapedBytes[rest[1]]; unescapedByte != 0 {
+		s.unescaped, s.offset = append(s.unescaped, unescapedByte), s.offset+2
 		return
 	}
 	const escapeSize = len(`\u0000`)

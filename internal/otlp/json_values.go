@@ -170,7 +170,8 @@ func parseInteger(text []byte, minimum int64, maximum uint64) (bits uint64, isVa
 	digits, isNegative := bytes.CutPrefix(text, []byte("-"))
 	magnitude, isPlain := uint64(0), len(digits) > 0 && len(digits) < 20
 	rest := digits
-	for ; isPlain && len(rest) >= 8; rest = rest[8:] { // Pairs of digits, then of pairs, then of quadruples are combined in parallel.
+	// Pairs of digits, then of pairs, then of quadruples are combined in parallel.
+	for ; isPlain && len(rest) >= 8; rest = rest[8:] {
 		chunk := binary.LittleEndian.Uint64(rest) ^ ones*'0'
 		isPlain = (chunk|(chunk+ones*(0x7f-9)))&highBits == 0
 		chunk = chunk * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
@@ -183,7 +184,8 @@ func parseInteger(text []byte, minimum int64, maximum uint64) (bits uint64, isVa
 	if !isPlain {
 		// The checks of length and magnitude keep big.Rat from computing a huge power of ten.
 		approximate, err := strconv.ParseFloat(string(digits), 64)
-		if err != nil || len(digits) > 64 || digits[0]-'0' > 9 || approximate > 1e20 || bytes.ContainsAny(digits, "xX_") {
+		if err != nil || len(digits) > 64 || digits[0]-'0' > 9 || approximate > 1e20 ||
+			bytes.ContainsAny(digits, "xX_") {
 			return 0, false
 		}
 		if approximate < 1 {

@@ -42,7 +42,8 @@ func expectRecords(t *rapid.T, stage string, signal model.Signal, expected []str
 }
 
 func openPart(file part.File) *part.Reader {
-	return mustSucceed(part.Open(context.Background(), part.MemorySource(file.Data), int64(len(file.Data)), file.TailBytes))
+	return mustSucceed(
+		part.Open(context.Background(), part.MemorySource(file.Data), int64(len(file.Data)), file.TailBytes))
 }
 
 func readBlocks(readers []*part.Reader) (blocks []*block.Block) {
@@ -58,34 +59,37 @@ func TestEveryFieldSurvivesMemtableFlushAndMerge(t *testing.T) {
 	for _, signal := range model.Signals {
 		t.Run(signal.String(), rapid.MakeCheck(func(t *rapid.T) {
 			var payloads [][]byte
-			var flushed, merged []*part.Reader
+			var flushedReaders, mergedReaders []*part.Reader
 			memtable := block.NewBuilder("tenant", signal)
-			for index, request := range rapid.SliceOfN(otlptest.GenerateRequest(signal, recordTimes), 1, 3).Draw(t, "requests") {
+			for index, request := range rapid.SliceOfN(otlptest.GenerateRequest(signal, recordTimes), 1, 3).Draw(t,
+				"requests") {
 				payloads = append(payloads, otlptest.Marshal(request))
 				batch := mustSucceed(otlp.Decode(payloads[index], otlp.Options{Signal: signal, Tenant: "tenant"}))
 				if batch.RejectedCount > 0 {
 					t.Fatalf("rejected a valid record: %s", batch.RejectedMessage)
 				}
 				memtable.AppendRecords(batch.Records, uint64(index))
-				flushed = append(flushed, openPart(mustSucceed(part.Encode([]*block.Block{batch.Records.ToBlock()}, part.Options{}))))
+				flushedReaders = append(flushedReaders,
+					openPart(mustSucceed(part.Encode([]*block.Block{batch.Records.ToBlock()}, part.Options{}))))
 				batch.Release()
 			}
 			expected := mustSucceed(otlptest.ListRecords(signal, payloads...))
 			expectRecords(t, "the memtable", signal, expected, memtable.Snapshot())
-			expectRecords(t, "the RPC encoding", signal, expected, mustSucceed(block.Decode(memtable.Snapshot().AppendEncoded(nil))))
-			expectRecords(t, "flushed parts", signal, expected, readBlocks(flushed)...)
+			expectRecords(t, "the RPC encoding", signal, expected,
+				mustSucceed(block.Decode(memtable.Snapshot().AppendEncoded(nil))))
+			expectRecords(t, "flushed parts", signal, expected, readBlocks(flushedReaders)...)
 			var inputs []part.MergeInput
-			for _, reader := range flushed {
+			for _, reader := range flushedReaders {
 				inputs = append(inputs, part.MergeInput{Reader: reader})
 			}
 			err := part.Merge(context.Background(), inputs, part.MergeOptions{}, func(file part.File) error {
-				merged = append(merged, openPart(file))
+				mergedReaders = append(mergedReaders, openPart(file))
 				return nil
 			})
 			if err != nil {
 				t.Fatal(err)
 			}
-			expectRecords(t, "merged parts", signal, expected, readBlocks(merged)...)
+			expectRecords(t, "merged parts", signal, expected, readBlocks(mergedReaders)...)
 		}))
 	}
 }
@@ -94,25 +98,34 @@ func TestEveryFieldSurvivesMemtableFlushAndMerge(t *testing.T) {
 func convertWithCollector(signal model.Signal, payload []byte) (json, protobuf []byte) {
 	switch signal {
 	case model.Metrics:
-		json = mustSucceed(new(pmetric.JSONMarshaler).MarshalMetrics(mustSucceed(new(pmetric.ProtoUnmarshaler).UnmarshalMetrics(payload))))
-		return json, mustSucceed(new(pmetric.ProtoMarshaler).MarshalMetrics(mustSucceed(new(pmetric.JSONUnmarshaler).UnmarshalMetrics(json))))
+		json = mustSucceed(new(pmetric.JSONMarshaler).MarshalMetrics(
+			mustSucceed(new(pmetric.ProtoUnmarshaler).UnmarshalMetrics(payload))))
+		return json, mustSucceed(new(pmetric.ProtoMarshaler).MarshalMetrics(
+			mustSucceed(new(pmetric.JSONUnmarshaler).UnmarshalMetrics(json))))
 	case model.Traces:
-		json = mustSucceed(new(ptrace.JSONMarshaler).MarshalTraces(mustSucceed(new(ptrace.ProtoUnmarshaler).UnmarshalTraces(payload))))
-		return json, mustSucceed(new(ptrace.ProtoMarshaler).MarshalTraces(mustSucceed(new(ptrace.JSONUnmarshaler).UnmarshalTraces(json))))
+		json = mustSucceed(
+			new(ptrace.JSONMarshaler).MarshalTraces(mustSucceed(new(ptrace.ProtoUnmarshaler).UnmarshalTraces(payload))))
+		return json, mustSucceed(
+			new(ptrace.ProtoMarshaler).MarshalTraces(mustSucceed(new(ptrace.JSONUnmarshaler).UnmarshalTraces(json))))
 	default:
-		json = mustSucceed(new(plog.JSONMarshaler).MarshalLogs(mustSucceed(new(plog.ProtoUnmarshaler).UnmarshalLogs(payload))))
-		return json, mustSucceed(new(plog.ProtoMarshaler).MarshalLogs(mustSucceed(new(plog.JSONUnmarshaler).UnmarshalLogs(json))))
+		json = mustSucceed(
+			new(plog.JSONMarshaler).MarshalLogs(mustSucceed(new(plog.ProtoUnmarshaler).UnmarshalLogs(payload))))
+		return json, mustSucceed(
+			new(plog.ProtoMarshaler).MarshalLogs(mustSucceed(new(plog.JSONUnmarshaler).UnmarshalLogs(json))))
 	}
 }
 
 func TestJSONStoresTheSameRecordsAsProtobuf(t *testing.T) {
 	for _, signal := range model.Signals {
 		t.Run(signal.String(), rapid.MakeCheck(func(t *rapid.T) {
-			json, protobuf := convertWithCollector(signal, otlptest.Marshal(otlptest.GenerateRequest(signal, recordTimes).Draw(t, "request")))
+			json, protobuf := convertWithCollector(signal,
+				otlptest.Marshal(otlptest.GenerateRequest(signal, recordTimes).Draw(t, "request")))
 			expected := mustSucceed(otlptest.ListRecords(signal, protobuf))
 			options := otlp.Options{Signal: signal}
-			expectRecords(t, "the Collector's protobuf", signal, expected, mustSucceed(otlp.Decode(protobuf, options)).Records.ToBlock())
-			expectRecords(t, "JSON", signal, expected, mustSucceed(otlp.Decode(mustSucceed(otlp.ConvertJSON(signal, json)), options)).Records.ToBlock())
+			expectRecords(t, "the Collector's protobuf",
+				signal, expected, mustSucceed(otlp.Decode(protobuf, options)).Records.ToBlock())
+			expectRecords(t, "JSON", signal, expected,
+				mustSucceed(otlp.Decode(mustSucceed(otlp.ConvertJSON(signal, json)), options)).Records.ToBlock())
 		}))
 	}
 }
@@ -121,13 +134,16 @@ func TestJSONStoresTheSameRecordsAsProtobuf(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	for _, signal := range model.Signals {
 		for seed := range 8 {
-			f.Add(otlptest.Marshal(otlptest.GenerateRequest(signal, recordTimes).Example(seed)), uint8(otlp.FormatOTLP), uint8(signal))
+			f.Add(otlptest.Marshal(otlptest.GenerateRequest(signal, recordTimes).Example(seed)),
+				uint8(otlp.FormatOTLP), uint8(signal))
 		}
 	}
 	f.Add(newRemoteWrite1(), uint8(otlp.FormatRemoteWrite1), uint8(model.Metrics))
 	f.Add(newRemoteWrite2(), uint8(otlp.FormatRemoteWrite2), uint8(model.Metrics))
 	f.Fuzz(func(t *testing.T, payload []byte, format, signal uint8) {
-		options := otlp.Options{Format: otlp.Format(format % 3), Signal: model.Signal(signal % 3), ReceiveTime: recordTimes.Start}
+		options := otlp.Options{
+			Format: otlp.Format(format % 3), Signal: model.Signal(signal % 3), ReceiveTime: recordTimes.Start,
+		}
 		otlp.DeriveSource(options.Format, payload)
 		batch, err := otlp.Decode(payload, options)
 		if err != nil {
@@ -140,8 +156,10 @@ func FuzzDecode(f *testing.F) {
 		if err := batch.Records.ToBlock().Validate(); err != nil {
 			t.Fatal(err)
 		}
-		if encoded := otlp.AppendRows(nil, batch.Records.ToBlock(), 0, batch.Records.RowCount()); options.Format == otlp.FormatOTLP && batch.RejectedCount == 0 {
-			expected, actual := blocktest.FormatRows(batch.Records.ToBlock()), blocktest.FormatRows(mustSucceed(otlp.Decode(encoded, options)).Records.ToBlock())
+		data := otlp.AppendRows(nil, batch.Records.ToBlock(), 0, batch.Records.RowCount())
+		if options.Format == otlp.FormatOTLP && batch.RejectedCount == 0 {
+			expected := blocktest.FormatRows(batch.Records.ToBlock())
+			actual := blocktest.FormatRows(mustSucceed(otlp.Decode(data, options)).Records.ToBlock())
 			if !slices.Equal(expected, actual) {
 				t.Fatalf("rows after AppendRows (-expected +actual):\n%s", cmp.Diff(expected, actual))
 			}
@@ -152,7 +170,8 @@ func FuzzDecode(f *testing.F) {
 func FuzzConvertJSON(f *testing.F) {
 	for _, signal := range model.Signals {
 		for seed := range 4 {
-			json, _ := convertWithCollector(signal, otlptest.Marshal(otlptest.GenerateRequest(signal, recordTimes).Example(seed)))
+			json, _ := convertWithCollector(signal,
+				otlptest.Marshal(otlptest.GenerateRequest(signal, recordTimes).Example(seed)))
 			f.Add(json, uint8(signal))
 		}
 	}

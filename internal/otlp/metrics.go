@@ -45,11 +45,15 @@ type pointLayout struct {
 }
 
 var pointLayouts = [...]pointLayout{
-	block.Gauge:                {schema: numberPointSchema, data: 5, attributes: 7, flags: 8, exemplars: 5},
-	block.Sum:                  {schema: numberPointSchema, data: 7, attributes: 7, flags: 8, exemplars: 5},
-	block.Histogram:            {schema: histogramPointSchema, data: 9, attributes: 9, flags: 10, exemplars: 8, min: 11, max: 12},
-	block.ExponentialHistogram: {schema: exponentialPointSchema, data: 10, attributes: 1, flags: 10, exemplars: 11, min: 12, max: 13},
-	block.Summary:              {schema: summaryPointSchema, data: 11, attributes: 7, flags: 8},
+	block.Gauge: {schema: numberPointSchema, data: 5, attributes: 7, flags: 8, exemplars: 5},
+	block.Sum:   {schema: numberPointSchema, data: 7, attributes: 7, flags: 8, exemplars: 5},
+	block.Histogram: {
+		schema: histogramPointSchema, data: 9, attributes: 9, flags: 10, exemplars: 8, min: 11, max: 12,
+	},
+	block.ExponentialHistogram: {
+		schema: exponentialPointSchema, data: 10, attributes: 1, flags: 10, exemplars: 11, min: 12, max: 13,
+	},
+	block.Summary: {schema: summaryPointSchema, data: 11, attributes: 7, flags: 8},
 }
 
 // GetExemplarTag returns the tag of the exemplars in the block.ColumnExtra of a point. No field has that of a summary.
@@ -80,7 +84,9 @@ func (d *decoder) decodeMetric(metric []byte) {
 		case metricUnit<<3 | wire.Delimited:
 			state.descriptor.Unit = message.Bytes()
 		default:
-			kind := slices.IndexFunc(pointLayouts[:], func(layout pointLayout) bool { return message.Tag == layout.data<<3|wire.Delimited })
+			kind := slices.IndexFunc(pointLayouts[:], func(layout pointLayout) bool {
+				return message.Tag == layout.data<<3|wire.Delimited
+			})
 			switch {
 			case kind < 0:
 				d.validateField(metricSchema, &message, 0)
@@ -121,14 +127,16 @@ func (d *decoder) parseMetricData(data []byte) {
 	message := wire.NewMessage(data)
 	for message.Next() {
 		switch {
-		case message.Tag == dataTemporality<<3|wire.Varint && descriptor.Kind != block.Gauge && descriptor.Kind != block.Summary:
+		case message.Tag == dataTemporality<<3|wire.Varint && descriptor.Kind != block.Gauge &&
+			descriptor.Kind != block.Summary:
 			temporality = message.Scalar
 		case message.Tag == dataMonotonic<<3|wire.Varint && descriptor.Kind == block.Sum:
 			descriptor.Monotonic = message.Scalar != 0
 		}
 	}
 	d.checkSyntax(&message, "Metric data")
-	if descriptor.Temporality = block.Temporality(temporality); temporality > uint64(block.Cumulative) {
+	descriptor.Temporality = block.Temporality(temporality)
+	if temporality > uint64(block.Cumulative) {
 		d.reject("metric=%.200q has unknown aggregation_temporality=%d", descriptor.Name, int32(temporality))
 	}
 }
@@ -251,7 +259,8 @@ func (d *decoder) checkScale(scale int64) {
 func (d *decoder) checkBuckets() {
 	state := &d.metric
 	if len(state.buckets) != 0 && len(state.buckets) != len(state.bounds)+8 {
-		d.reject("a point of metric=%.200q has %d bucket_counts for %d explicit_bounds, expected one more count than bounds",
+		d.reject(
+			"a point of metric=%.200q has %d bucket_counts for %d explicit_bounds, expected one more count than bounds",
 			state.descriptor.Name, len(state.buckets)/8, len(state.bounds)/8)
 	}
 	var previous float64
@@ -302,13 +311,15 @@ func (d *decoder) addSeries(bounds []byte) block.Range {
 	data = wire.AppendBytes(append(data, d.metric.encoded...), bounds)
 	for index := range d.attributes {
 		const tag = block.SeriesAttributeField<<3 | wire.Delimited
-		switch parsed := &d.attributes[index]; {
-		case parsed.canonical != nil:
-			data = append(append(data, tag, byte(len(parsed.canonical))), parsed.canonical...)
-		case parsed.value.valueType == block.String && len(parsed.key)+len(parsed.value.bytes) <= maxShortPairTextBytes:
-			data = appendShortPair(append(data, tag), parsed.key, parsed.value.bytes)
+		switch parsedAttribute := &d.attributes[index]; {
+		case parsedAttribute.canonical != nil:
+			data = append(append(data, tag, byte(len(parsedAttribute.canonical))), parsedAttribute.canonical...)
+		case parsedAttribute.value.valueType == block.String &&
+			len(parsedAttribute.key)+len(parsedAttribute.value.bytes) <= maxShortPairTextBytes:
+			data = appendShortPair(append(data, tag), parsedAttribute.key, parsedAttribute.value.bytes)
 		default:
-			data = block.AppendKeyValue(data, block.SeriesAttributeField, parsed.key, parsed.value.toValue())
+			data = block.AppendKeyValue(data, block.SeriesAttributeField, parsedAttribute.key,
+				parsedAttribute.value.toValue())
 		}
 	}
 	d.records.Data = data

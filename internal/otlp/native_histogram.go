@@ -11,7 +11,8 @@ import (
 )
 
 // NativeHistogramField is the number of a private field in the block.ColumnExtra of a remote write histogram. It holds
-// the prompb.Histogram without its timestamps, because OTLP has no form for float counts, custom buckets or reset hints.
+// the prompb.Histogram without its timestamps, because OTLP has no form for float counts, custom buckets or reset
+// hints.
 const NativeHistogramField = 1000
 
 // The field numbers of the timestamps of a remote write Histogram. The other fields are equal in both versions.
@@ -20,11 +21,11 @@ const (
 	nativeHistogramStartTime = 17
 )
 
-func (d *decoder) decodeNativeHistogram(encoded []byte) {
+func (d *decoder) decodeNativeHistogram(data []byte) {
 	var timeMillis, startMillis int64
 	var fieldStart int
 	d.extra, fieldStart = wire.BeginDelimitedField(d.extra, NativeHistogramField)
-	message := wire.NewMessage(encoded)
+	message := wire.NewMessage(data)
 	for message.Next() {
 		switch message.Tag {
 		case nativeHistogramTime<<3 | wire.Varint:
@@ -36,36 +37,36 @@ func (d *decoder) decodeNativeHistogram(encoded []byte) {
 		}
 	}
 	// Unmarshal expands each byte of a packed varint to at most 8 bytes, and the conversion copies them.
-	if d.chargeBytes(16 * len(encoded)); d.err != nil {
+	if d.chargeBytes(16 * len(data)); d.err != nil {
 		return
 	}
-	parsed, err := ParseNativeHistogram(d.extra[fieldStart:])
+	parsedHistogram, err := ParseNativeHistogram(d.extra[fieldStart:])
 	if err != nil || message.IsMalformed() {
 		d.rejectMalformed("Histogram")
 		d.countRejection()
 		return
 	}
 	d.extra = wire.EndDelimitedField(d.extra, fieldStart)
-	isStale := math.Float64bits(parsed.Sum) == StaleNaN
-	if err := parsed.Validate(); err != nil && !isStale {
+	isStale := math.Float64bits(parsedHistogram.Sum) == StaleNaN
+	if err := parsedHistogram.Validate(); err != nil && !isStale {
 		d.reject("metric=%.200q has an invalid native histogram: %v", d.metric.descriptor.Name, err)
 	}
 	if d.beginSample(block.ExponentialHistogram, convertMillis(timeMillis), convertMillis(startMillis), isStale) {
 		count := int64(0)
-		if parsed.Count > 0 { // False for NaN, whose conversion to an integer depends on the processor.
-			count = int64(min(math.Round(parsed.Count), 1<<62))
+		if parsedHistogram.Count > 0 { // False for NaN, whose conversion to an integer depends on the processor.
+			count = int64(min(math.Round(parsedHistogram.Count), 1<<62))
 		}
 		d.writeInt(block.FieldCount, count)
-		d.records.AppendNumber(block.FieldSum, block.Float, int64(math.Float64bits(parsed.Sum)))
+		d.records.AppendNumber(block.FieldSum, block.Float, int64(math.Float64bits(parsedHistogram.Sum)))
 		d.counts.histogramCount++
 		d.endRow()
 	}
 }
 
 // ParseNativeHistogram returns the histogram in the contents of a NativeHistogramField.
-func ParseNativeHistogram(encoded []byte) (*histogram.FloatHistogram, error) {
+func ParseNativeHistogram(data []byte) (*histogram.FloatHistogram, error) {
 	var message prompb.Histogram
-	if err := message.Unmarshal(encoded); err != nil {
+	if err := message.Unmarshal(data); err != nil {
 		return nil, err
 	}
 	return message.ToFloatHistogram(), nil

@@ -23,7 +23,9 @@ const PrometheusTypeKey = "prometheus.type"
 const StaleNaN = 0x7ff0000000000002
 
 // The values of remote write's MetricType.
-var prometheusTypeNames = []string{"unknown", "counter", "gauge", "histogram", "gaugehistogram", "summary", "info", "stateset"}
+var prometheusTypeNames = []string{
+	"unknown", "counter", "gauge", "histogram", "gaugehistogram", "summary", "info", "stateset",
+}
 
 const (
 	typeUnknown   = 0
@@ -125,7 +127,8 @@ func (d *decoder) decodeRemoteWrite2(payload []byte) {
 	for d.err == nil && request.Next() {
 		switch request.Tag {
 		case tagSymbol2:
-			if state.symbols = append(state.symbols, request.Bytes()); len(state.symbols) > maxSymbolCount {
+			state.symbols = append(state.symbols, request.Bytes())
+			if len(state.symbols) > maxSymbolCount {
 				d.chargeBytes(maxDecodedBytes + 1)
 			}
 		case tagTimeSeries1, tagMetadata1:
@@ -140,12 +143,12 @@ func (d *decoder) decodeRemoteWrite2(payload []byte) {
 	}
 }
 
-func (d *decoder) failRemoteWriteVersion(declared, actual string) {
-	d.failSyntax("remote write " + declared + " (it has fields of version " + actual + ")")
+func (d *decoder) failRemoteWriteVersion(declaredVersion, actual string) {
+	d.failSyntax("remote write " + declaredVersion + " (it has fields of version " + actual + ")")
 }
 
-func (d *decoder) parseMetadata1(encoded []byte) (familyName []byte, metadata familyMetadata) {
-	message := wire.NewMessage(encoded)
+func (d *decoder) parseMetadata1(data []byte) (familyName []byte, metadata familyMetadata) {
+	message := wire.NewMessage(data)
 	for message.Next() {
 		switch message.Tag {
 		case 1<<3 | wire.Varint:
@@ -162,8 +165,8 @@ func (d *decoder) parseMetadata1(encoded []byte) (familyName []byte, metadata fa
 	return familyName, metadata
 }
 
-func (d *decoder) parseMetadata2(encoded []byte) (metadata familyMetadata) {
-	message := wire.NewMessage(encoded)
+func (d *decoder) parseMetadata2(data []byte) (metadata familyMetadata) {
+	message := wire.NewMessage(data)
 	for message.Next() {
 		switch message.Tag {
 		case 1<<3 | wire.Varint:
@@ -223,8 +226,10 @@ func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint
 	state.exemplars = nil
 	for _, exemplar := range exemplars {
 		d.isRejected, d.extra = isRejected, d.extra[:0]
-		if d.err == nil && d.beginSample(selectSampleKind(name, state.metadata.metricType), exemplar.timeNanos, 0, false) {
-			d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[block.Gauge].exemplars), data[start:exemplar.end])
+		if d.err == nil &&
+			d.beginSample(selectSampleKind(name, state.metadata.metricType), exemplar.timeNanos, 0, false) {
+			d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[block.Gauge].exemplars),
+				data[start:exemplar.end])
 			d.counts.exemplarCount++
 			d.endRow()
 		}
@@ -236,7 +241,7 @@ func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint
 
 func (s *remoteWriteState) findFamily(name []byte) familyMetadata {
 	for _, suffix := range []string{"", "_total", "_bucket", "_count", "_sum"} {
-		if metadata, found := s.families[string(bytes.TrimSuffix(name, []byte(suffix)))]; found {
+		if metadata, exists := s.families[string(bytes.TrimSuffix(name, []byte(suffix)))]; exists {
 			return metadata
 		}
 	}
@@ -252,7 +257,8 @@ func (d *decoder) selectOrigin(job, instance []byte) {
 	}
 	state.job, state.instance = job, instance
 	state.originKey = append(wire.AppendBytes(state.originKey[:0], job), instance...)
-	if d.originRange, d.hasOrigin = state.originRanges[string(state.originKey)]; d.hasOrigin {
+	d.originRange, d.hasOrigin = state.originRanges[string(state.originKey)]
+	if d.hasOrigin {
 		return
 	}
 	resource := d.scratch[:0]
@@ -260,9 +266,11 @@ func (d *decoder) selectOrigin(job, instance []byte) {
 		resource = block.AppendKeyValue(resource, 1, semconv.ServiceName, block.Value{Type: block.String, Bytes: job})
 	}
 	if len(instance) > 0 {
-		resource = block.AppendKeyValue(resource, 1, semconv.ServiceInstanceID, block.Value{Type: block.String, Bytes: instance})
+		resource = block.AppendKeyValue(resource, 1, semconv.ServiceInstanceID,
+			block.Value{Type: block.String, Bytes: instance})
 	}
-	d.origin = block.AppendOriginScope(block.AppendOriginResource(d.origin[:0], d.options.Source, resource, nil), nil, nil)
+	d.origin = block.AppendOriginScope(block.AppendOriginResource(d.origin[:0], d.options.Source, resource, nil),
+		nil, nil)
 	d.scratch = resource
 }
 
@@ -322,7 +330,8 @@ func (d *decoder) beginSample(kind block.MetricKind, timeNanos, startNanos int64
 	}
 	start := 0
 	for _, exemplar := range state.exemplars {
-		d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[kind].exemplars), state.exemplarData[start:exemplar.end])
+		d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[kind].exemplars),
+			state.exemplarData[start:exemplar.end])
 		start = exemplar.end
 		d.counts.exemplarCount++
 	}
@@ -352,7 +361,8 @@ func (d *decoder) beginSeriesRow(kind block.MetricKind, timeNanos int64) bool {
 		if kind != block.Gauge {
 			descriptor.Temporality = block.Cumulative
 		}
-		if metricType := state.metadata.metricType; metricType != typeUnknown && metricType < uint64(len(prometheusTypeNames)) {
+		metricType := state.metadata.metricType
+		if metricType != typeUnknown && metricType < uint64(len(prometheusTypeNames)) {
 			descriptor.Extra = prometheusTypeFields[metricType]
 		}
 		d.metric.encoded = descriptor.AppendEncoded(d.metric.encoded[:0])
@@ -399,11 +409,11 @@ const (
 )
 
 // parseExemplar converts a remote write Exemplar to OTLP. Its labels, trace_id included, become attributes.
-func (d *decoder) parseExemplar(encoded []byte) {
+func (d *decoder) parseExemplar(exemplarMessage []byte) {
 	state := &d.remoteWrite
 	var timeNanos int64
 	var valueBits uint64
-	message := wire.NewMessage(encoded)
+	message := wire.NewMessage(exemplarMessage)
 	for message.Next() {
 		switch message.Tag {
 		case 2<<3 | wire.Fixed64:
@@ -413,8 +423,9 @@ func (d *decoder) parseExemplar(encoded []byte) {
 		}
 	}
 	d.checkSyntax(&message, "Exemplar")
-	d.parseLabels(encoded)
-	data := wire.AppendFixed64Field(wire.AppendFixed64Field(state.exemplarData, exemplarTime, uint64(timeNanos)), exemplarDouble, valueBits)
+	d.parseLabels(exemplarMessage)
+	data := wire.AppendFixed64Field(wire.AppendFixed64Field(state.exemplarData, exemplarTime, uint64(timeNanos)),
+		exemplarDouble, valueBits)
 	for index := 0; index < len(d.attributes) && d.err == nil; index++ {
 		label := &d.attributes[index]
 		d.chargeBytes(len(label.key) + len(label.value.bytes))

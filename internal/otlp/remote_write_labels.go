@@ -20,15 +20,15 @@ func (d *decoder) getSymbol(reference uint64) []byte {
 }
 
 // parseLabels sets d.attributes to the sorted labels of a TimeSeries or an Exemplar, without empty ones. It returns a
-// suffix of encoded that has all other fields.
-func (d *decoder) parseLabels(encoded []byte) (otherFields []byte) {
+// suffix of data that has all other fields.
+func (d *decoder) parseLabels(data []byte) (otherFields []byte) {
 	d.attributes = d.attributes[:0]
 	if d.options.Format == FormatRemoteWrite1 {
-		encoded = d.parseShortLabels(encoded)
+		data = d.parseShortLabels(data)
 	}
 	references := d.remoteWrite.references[:0]
 	maxReferenceCount := 2*d.options.Limits.MaxAttributeCount + 2
-	for message := wire.NewMessage(encoded); message.Next(); {
+	for message := wire.NewMessage(data); message.Next(); {
 		switch {
 		case message.Tag == tagLabels && d.options.Format == FormatRemoteWrite1:
 			d.parseLabel1(message.Bytes())
@@ -53,32 +53,33 @@ func (d *decoder) parseLabels(encoded []byte) (otherFields []byte) {
 	}
 	d.checkAttributeCount("time series", len(d.attributes))
 	if d.sortAttributes() {
-		return encoded
+		return data
 	}
 	for index := 1; index < len(d.attributes); index++ {
 		if bytes.Equal(d.attributes[index-1].key, d.attributes[index].key) {
 			d.reject("label name=%.200q is repeated", d.attributes[index].key)
 		}
 	}
-	return encoded
+	return data
 }
 
 // parseShortLabels adds the leading Label fields that have the canonical encoding with one-byte lengths, and returns
 // the remaining fields.
-func (d *decoder) parseShortLabels(encoded []byte) []byte {
-	rest := encoded
+func (d *decoder) parseShortLabels(data []byte) []byte {
+	rest := data
 	for len(rest) > 6 && rest[0] == tagLabels && rest[1] < 0x80 && rest[2] == 1<<3|wire.Delimited {
 		nameEnd, end := 4+int(rest[3]), 2+int(rest[1])
-		if rest[3] == 0 || nameEnd+2 > end || end > len(rest) || rest[nameEnd] != 2<<3|wire.Delimited || nameEnd+2+int(rest[nameEnd+1]) != end {
+		if rest[3] == 0 || nameEnd+2 > end || end > len(rest) || rest[nameEnd] != 2<<3|wire.Delimited ||
+			nameEnd+2+int(rest[nameEnd+1]) != end {
 			break
 		}
 		d.addValidLabel(rest[4:nameEnd], rest[nameEnd+2:end])
 		rest = rest[end:]
 	}
 	// The tags and lengths are ASCII, so one check covers all names and values.
-	if !utf8.Valid(encoded[:len(encoded)-len(rest)]) {
+	if !utf8.Valid(data[:len(data)-len(rest)]) {
 		d.attributes = d.attributes[:0]
-		return encoded
+		return data
 	}
 	return rest
 }
@@ -125,8 +126,8 @@ func (d *decoder) takeIdentityLabels() (name, job, instance []byte) {
 		case "instance":
 			instance = label.value.bytes
 		default:
-			kept := &d.attributes[keptCount]
-			kept.key, kept.value.bytes = label.key, label.value.bytes
+			keptAttribute := &d.attributes[keptCount]
+			keptAttribute.key, keptAttribute.value.bytes = label.key, label.value.bytes
 			keptCount++
 		}
 	}

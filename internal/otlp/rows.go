@@ -66,7 +66,8 @@ func (d *decoder) beginRow(timeNanos int64) bool {
 // endRow writes the extra fields of the record, and applies Options.RefusedRows.
 func (d *decoder) endRow() {
 	d.writeNonemptyBytes(block.FieldExtra, block.Bytes, d.extra)
-	if refused := d.options.RefusedRows; d.refusedCount < len(refused) && refused[d.refusedCount] == d.validCount-1 {
+	refusedRows := d.options.RefusedRows
+	if d.refusedCount < len(refusedRows) && refusedRows[d.refusedCount] == d.validCount-1 {
 		d.refusedCount++
 		d.counts = d.countsBefore
 		d.records.RemoveLastRow()
@@ -107,17 +108,17 @@ func (d *decoder) writeValue(field block.Field, value *scalar) {
 // writeAttributes writes d.attributes to their columns. A repeated key goes to the extra fields, as fieldNumber.
 func (d *decoder) writeAttributes(fieldNumber int) {
 	for index := range d.attributes {
-		parsed := &d.attributes[index]
-		keyIndex, field := d.records.InternAttributeKey(&d.keys, parsed.key)
+		parsedAttribute := &d.attributes[index]
+		keyIndex, field := d.records.InternAttributeKey(&d.keys, parsedAttribute.key)
 		if keyIndex == len(d.keyRows) {
 			d.keyRows = append(d.keyRows, 0)
 		}
 		if d.keyRows[keyIndex] == d.validCount {
-			d.extra = block.AppendKeyValue(d.extra, fieldNumber, parsed.key, parsed.value.toValue())
+			d.extra = block.AppendKeyValue(d.extra, fieldNumber, parsedAttribute.key, parsedAttribute.value.toValue())
 			continue
 		}
 		d.keyRows[keyIndex] = d.validCount
-		d.writeValue(field, &parsed.value)
+		d.writeValue(field, &parsedAttribute.value)
 	}
 	if len(d.keyRows) > maxAttributeKeyCount {
 		d.fail(model.CodeTooLarge, "the batch has more than %d distinct attribute keys", maxAttributeKeyCount)

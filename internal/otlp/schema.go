@@ -85,11 +85,13 @@ func buildSchema(descriptor protoreflect.MessageDescriptor) *messageSchema {
 		source := descriptor.Fields().Get(index)
 		field := &fieldSchema{
 			name: string(source.Name()), jsonName: source.JSONName(), number: int(source.Number()), kind: source.Kind(),
-			isRepeated: source.IsList(), keepsZero: source.HasPresence(), wireType: getWireType(source.Kind()), parent: schema,
+			isRepeated: source.IsList(), keepsZero: source.HasPresence(),
+			wireType: getWireType(source.Kind()), parent: schema,
 		}
 		field.keyText = `"` + field.jsonName + `":`
 		for position, character := range []byte(field.keyText[:min(len(field.keyText), 8)]) {
-			field.keyWord, field.keyMask = field.keyWord|uint64(character)<<(8*position), field.keyMask|0xff<<(8*position)
+			field.keyWord, field.keyMask = field.keyWord|uint64(character)<<(8*position),
+				field.keyMask|0xff<<(8*position)
 		}
 		if source.Message() != nil {
 			field.message = buildSchema(source.Message())
@@ -127,17 +129,18 @@ func (s *messageSchema) findRecordField() *fieldSchema {
 	return nil
 }
 
-// validateMessage checks the syntax of encoded and all messages in it, and applies the limits.
+// validateMessage checks the syntax of data and all messages in it, and applies the limits.
 // depth is the number of arrays and maps that contain it.
-func (d *decoder) validateMessage(schema *messageSchema, encoded []byte, depth int) {
+func (d *decoder) validateMessage(schema *messageSchema, data []byte, depth int) {
 	if schema == mapSchema || schema == arraySchema {
-		if depth++; depth > d.options.Limits.MaxNestingDepth {
+		depth++
+		if depth > d.options.Limits.MaxNestingDepth {
 			d.reject("a value's nesting depth exceeds max_nesting_depth=%d", d.options.Limits.MaxNestingDepth)
 			return
 		}
 	}
 	attributeCount := 0
-	message := wire.NewMessage(encoded)
+	message := wire.NewMessage(data)
 	for message.Next() {
 		if d.validateField(schema, &message, depth) == keyValueSchema && depth == 0 {
 			attributeCount++
@@ -153,7 +156,8 @@ func (d *decoder) validateField(schema *messageSchema, message *wire.Message, de
 		d.reject("%.400s", cmp.Or(string(message.Bytes()), "a JSON value is invalid"))
 	}
 	number := message.Tag >> 3
-	if message.Tag&7 != wire.Delimited || number >= uint64(len(schema.fieldsByNumber)) || schema.fieldsByNumber[number] == nil {
+	if message.Tag&7 != wire.Delimited || number >= uint64(len(schema.fieldsByNumber)) ||
+		schema.fieldsByNumber[number] == nil {
 		return nil
 	}
 	field := schema.fieldsByNumber[number]
@@ -191,6 +195,7 @@ const (
 
 // appendShortPair appends the length and the encoding of a KeyValue with a string value, within maxShortPairTextBytes.
 func appendShortPair(buffer, key, text []byte) []byte {
-	buffer = append(append(buffer, byte(len(key)+len(text)+shortPairOverheadBytes), 1<<3|wire.Delimited, byte(len(key))), key...)
+	buffer = append(
+		append(buffer, byte(len(key)+len(text)+shortPairOverheadBytes), 1<<3|wire.Delimited, byte(len(key))), key...)
 	return append(append(buffer, 2<<3|wire.Delimited, byte(len(text)+2), 1<<3|wire.Delimited, byte(len(text))), text...)
 }

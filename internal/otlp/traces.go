@@ -72,7 +72,8 @@ func (d *decoder) decodeSpan(span []byte) {
 	d.recordSentTime(endTime)
 	d.checkTime("end_time_unix_nano", endTime)
 	if endTime >= minPlausibleTime && startTime < minPlausibleTime {
-		d.reject("start_time_unix_nano=%d is not in Unix nanoseconds like end_time_unix_nano=%d", uint64(startTime), endTime)
+		d.reject("start_time_unix_nano=%d is not in Unix nanoseconds like end_time_unix_nano=%d",
+			uint64(startTime), endTime)
 	}
 	d.checkIDSize("trace_id", traceID, traceIDSize)
 	d.checkIDSize("span_id", spanID, spanIDSize)

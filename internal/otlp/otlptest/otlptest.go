@@ -29,11 +29,11 @@ func NewRequest(signal model.Signal) proto.Message {
 
 // Marshal returns the protobuf encoding of message, whose strings must be valid UTF-8.
 func Marshal(message proto.Message) []byte {
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	if err != nil {
 		panic(err)
 	}
-	return encoded
+	return data
 }
 
 // GenerateRequest returns a generator of valid requests with record times in times. It draws fields from the protobuf
@@ -53,10 +53,14 @@ type generator struct {
 
 var (
 	// Few keys, so that records share and repeat them with different types.
-	keyGenerator   = rapid.SampledFrom([]string{"service.name", "host.name", "a", "a.b", "A", "", "ключ", strings.Repeat("k", 130)})
-	textGenerator  = rapid.OneOf(rapid.SampledFrom([]string{"", "x", "paid 007 of 1.50 to 0xFF", strings.Repeat("long ", 40)}), rapid.StringN(0, 20, -1))
+	keyGenerator = rapid.SampledFrom([]string{
+		"service.name", "host.name", "a", "a.b", "A", "", "ключ", strings.Repeat("k", 130),
+	})
+	textGenerator = rapid.OneOf(rapid.SampledFrom(
+		[]string{"", "x", "paid 007 of 1.50 to 0xFF", strings.Repeat("long ", 40)}), rapid.StringN(0, 20, -1))
 	floatGenerator = rapid.OneOf(rapid.Float64(), rapid.SampledFrom([]float64{
-		math.Copysign(0, -1), 0.1, 12.5, math.Inf(1), math.Inf(-1), math.NaN(), math.Float64frombits(0x7ff0000000000002),
+		math.Copysign(0, -1), 0.1, 12.5, math.Inf(1), math.Inf(-1), math.NaN(),
+		math.Float64frombits(0x7ff0000000000002),
 	}))
 )
 
@@ -68,7 +72,8 @@ func (g generator) fillMessage(message protoreflect.Message, depth int) {
 		name := string(field.Name())
 		isGroup := strings.HasPrefix(name, "resource_") || strings.HasPrefix(name, "scope_")
 		switch {
-		case strings.HasSuffix(name, "_strindex"), field.Message() != nil && depth >= maxDepth: // The former is for profiles only.
+		// Only profiles use the fields with the suffix _strindex.
+		case strings.HasSuffix(name, "_strindex"), field.Message() != nil && depth >= maxDepth:
 		case field.IsList():
 			list := message.Mutable(field).List()
 			count := rapid.IntRange(0, 3).Draw(g.t, name)
@@ -93,7 +98,9 @@ func makeIndexes(count int) []int {
 	return indexes
 }
 
-func (g generator) drawValue(field protoreflect.FieldDescriptor, empty protoreflect.Value, depth int) protoreflect.Value {
+func (g generator) drawValue(
+	field protoreflect.FieldDescriptor, empty protoreflect.Value, depth int,
+) protoreflect.Value {
 	name := string(field.Name())
 	switch field.Kind() {
 	case protoreflect.MessageKind:
@@ -113,7 +120,8 @@ func (g generator) drawValue(field protoreflect.FieldDescriptor, empty protorefl
 		id[size-1] |= 1
 		return protoreflect.ValueOf(id)
 	case protoreflect.EnumKind:
-		return protoreflect.ValueOf(protoreflect.EnumNumber(rapid.IntRange(0, field.Enum().Values().Len()-1).Draw(g.t, name)))
+		return protoreflect.ValueOf(
+			protoreflect.EnumNumber(rapid.IntRange(0, field.Enum().Values().Len()-1).Draw(g.t, name)))
 	case protoreflect.BoolKind:
 		return protoreflect.ValueOf(rapid.Bool().Draw(g.t, name))
 	case protoreflect.DoubleKind:
@@ -134,31 +142,33 @@ func (g generator) drawTime() uint64 {
 }
 
 func (g generator) makeValid(message proto.Message) {
-	switch typed := message.(type) {
+	switch typedValue := message.(type) {
 	case *tracepb.Span:
-		typed.StartTimeUnixNano, typed.EndTimeUnixNano = g.drawTime(), g.drawTime()
+		typedValue.StartTimeUnixNano, typedValue.EndTimeUnixNano = g.drawTime(), g.drawTime()
 	case *logspb.LogRecord:
-		if typed.TimeUnixNano != 0 {
-			typed.TimeUnixNano = g.drawTime()
+		if typedValue.TimeUnixNano != 0 {
+			typedValue.TimeUnixNano = g.drawTime()
 		} else {
-			typed.ObservedTimeUnixNano = g.drawTime()
+			typedValue.ObservedTimeUnixNano = g.drawTime()
 		}
 	case *metricspb.Metric:
-		typed.Name += "m"
+		typedValue.Name += "m"
 	case *metricspb.NumberDataPoint:
-		if typed.TimeUnixNano = g.drawTime(); typed.Value == nil {
-			typed.Flags |= uint32(metricspb.DataPointFlags_DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK)
+		typedValue.TimeUnixNano = g.drawTime()
+		if typedValue.Value == nil {
+			typedValue.Flags |= uint32(metricspb.DataPointFlags_DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK)
 		}
 	case *metricspb.HistogramDataPoint:
-		typed.TimeUnixNano = g.drawTime()
-		typed.ExplicitBounds = slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(typed.ExplicitBounds, math.IsNaN))))
-		if len(typed.BucketCounts) > 0 {
-			typed.BucketCounts = append(typed.BucketCounts, 1, 0, 2)[:len(typed.ExplicitBounds)+1]
+		typedValue.TimeUnixNano = g.drawTime()
+		typedValue.ExplicitBounds = slices.Compact(
+			slices.Sorted(slices.Values(slices.DeleteFunc(typedValue.ExplicitBounds, math.IsNaN))))
+		if len(typedValue.BucketCounts) > 0 {
+			typedValue.BucketCounts = append(typedValue.BucketCounts, 1, 0, 2)[:len(typedValue.ExplicitBounds)+1]
 		}
 	case *metricspb.ExponentialHistogramDataPoint:
-		typed.TimeUnixNano, typed.Scale = g.drawTime(), rapid.Int32Range(-10, 20).Draw(g.t, "scale")
+		typedValue.TimeUnixNano, typedValue.Scale = g.drawTime(), rapid.Int32Range(-10, 20).Draw(g.t, "scale")
 	case *metricspb.SummaryDataPoint:
-		typed.TimeUnixNano = g.drawTime()
+		typedValue.TimeUnixNano = g.drawTime()
 	}
 }
 
@@ -191,7 +201,8 @@ func appendRecords(records []string, parents string, message protoreflect.Messag
 		if field == nil || field.Message() == nil {
 			continue
 		}
-		if isRecord = false; field.IsList() {
+		isRecord = false
+		if field.IsList() {
 			for index := range message.Get(field).List().Len() {
 				children = append(children, message.Get(field).List().Get(index).Message())
 			}
@@ -200,7 +211,8 @@ func appendRecords(records []string, parents string, message protoreflect.Messag
 		}
 		message.Clear(field)
 	}
-	parents += fmt.Sprintf("%s{%s}%x ", message.Descriptor().Name(), prototext.MarshalOptions{}.Format(message.Interface()), Marshal(message.Interface()))
+	parents += fmt.Sprintf("%s{%s}%x ", message.Descriptor().Name(),
+		prototext.MarshalOptions{}.Format(message.Interface()), Marshal(message.Interface()))
 	if isRecord {
 		return append(records, parents)
 	}
@@ -212,7 +224,9 @@ func appendRecords(records []string, parents string, message protoreflect.Messag
 
 func normalize(message protoreflect.Message) {
 	if record, hasAttributes := message.Interface().(interface{ GetAttributes() []*commonpb.KeyValue }); hasAttributes {
-		slices.SortStableFunc(record.GetAttributes(), func(a, b *commonpb.KeyValue) int { return strings.Compare(a.GetKey(), b.GetKey()) })
+		slices.SortStableFunc(record.GetAttributes(), func(a, b *commonpb.KeyValue) int {
+			return strings.Compare(a.GetKey(), b.GetKey())
+		})
 	}
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
@@ -222,7 +236,8 @@ func normalize(message protoreflect.Message) {
 				normalize(value.List().Get(index).Message())
 			}
 		default:
-			if normalize(value.Message()); field.ContainingOneof() == nil && proto.Size(value.Message().Interface()) == 0 {
+			if normalize(value.Message()); field.ContainingOneof() == nil &&
+				proto.Size(value.Message().Interface()) == 0 {
 				message.Clear(field)
 			}
 		}
