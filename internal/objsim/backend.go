@@ -174,8 +174,11 @@ func (b *diskBackend) DeleteObject(bucket, key string) (result gofakes3.ObjectDe
 	livePath, deletedPath := b.getPath(bucket, liveDirectory, key), b.getPath(bucket, deletedDirectory, key)
 	if b.getVisibilityDelay() <= 0 {
 		err = os.Remove(livePath)
-	} else if err = os.Rename(livePath, deletedPath); err == nil {
-		err = os.Chtimes(deletedPath, time.Time{}, time.Now())
+	} else {
+		err = os.Rename(livePath, deletedPath)
+		if err == nil {
+			err = os.Chtimes(deletedPath, time.Time{}, time.Now())
+		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return result, nil
