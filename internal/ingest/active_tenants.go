@@ -18,7 +18,8 @@ type activeTenants struct {
 	}
 }
 
-// add records a batch of tenant. It reports whether that is news to the other nodes, and whether another tenant is active.
+// add records a batch of tenant. It reports whether that is news to the other nodes, and whether another tenant is
+// active.
 func (a *activeTenants) add(tenant string) (isNews, isShared bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -27,7 +28,8 @@ func (a *activeTenants) add(tenant string) (isNews, isShared bool) {
 		entry, other = other, entry
 	}
 	now := time.Now()
-	if isNews = now.Sub(entry.seenAt) > activityTimeout/2; isNews {
+	isNews = now.Sub(entry.seenAt) > activityTimeout/2
+	if isNews {
 		entry.name, entry.seenAt = tenant, now
 	}
 	return isNews, now.Sub(other.seenAt) < activityTimeout

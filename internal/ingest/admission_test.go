@@ -49,7 +49,8 @@ func TestRateIsClusterWide(t *testing.T) {
 					time.Sleep(time.Second / 2000)
 				}
 				time.Sleep(time.Second)
-				if expected := (seconds + burstSeconds) * testRate; acceptedBytes < expected*99/100 || acceptedBytes > expected*101/100 {
+				expected := (seconds + burstSeconds) * testRate
+				if acceptedBytes < expected*99/100 || acceptedBytes > expected*101/100 {
 					t.Errorf("accepted_bytes=%d, expected %d within 1%%", acceptedBytes, expected)
 				}
 			})
@@ -106,8 +107,10 @@ func TestSmallBatchesDoNotStarveABatchAboveTheBurst(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		time.Sleep(time.Second)
-		if limit := int64((seconds+burstSeconds)*testRate + largeBytes); largeCount < 20 || acceptedBytes > limit || acceptedBytes < seconds*testRate {
-			t.Errorf("large_count=%d and accepted_bytes=%d, expected at least 20 and %d to %d", largeCount, acceptedBytes, seconds*testRate, limit)
+		limit := int64((seconds+burstSeconds)*testRate + largeBytes)
+		if largeCount < 20 || acceptedBytes > limit || acceptedBytes < seconds*testRate {
+			t.Errorf("large_count=%d and accepted_bytes=%d, expected at least 20 and %d to %d",
+				largeCount, acceptedBytes, seconds*testRate, limit)
 		}
 	})
 }
@@ -126,11 +129,16 @@ func TestCheckBackpressure(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			backlog := &shard.Backlog{LimitBytes: 1000, TotalBytes: testCase.busyBytes + 10, BytesByTenant: map[string]int64{"busy": testCase.busyBytes, "quiet": 10}}
+			backlog := &shard.Backlog{
+				LimitBytes: 1000, TotalBytes: testCase.busyBytes + 10,
+				BytesByTenant: map[string]int64{"busy": testCase.busyBytes, "quiet": 10},
+			}
 			disk := catalog.DiskUsage{CapacityBytes: 20_000, UsedBytes: 20_000 - testCase.freeDiskBytes}
-			busy, quiet := getCode(checkBackpressure("busy", backlog, disk)), getCode(checkBackpressure("quiet", backlog, disk))
+			busy := getCode(checkBackpressure("busy", backlog, disk))
+			quiet := getCode(checkBackpressure("quiet", backlog, disk))
 			if busy != testCase.expectedBusy || quiet != testCase.expectedQuiet {
-				t.Errorf("codes are busy=%q quiet=%q, expected %q and %q", busy, quiet, testCase.expectedBusy, testCase.expectedQuiet)
+				t.Errorf("codes are busy=%q quiet=%q, expected %q and %q",
+					busy, quiet, testCase.expectedBusy, testCase.expectedQuiet)
 			}
 		})
 	}
@@ -171,15 +179,19 @@ func TestCongestionWindow(t *testing.T) {
 				window.isProcessorBound = func() bool { return testCase.isProcessorBound }
 				run := func(duration time.Duration, rateFactor int, latency time.Duration) {
 					for range duration / (10 * time.Millisecond) {
-						window.observeCommit("heavy", int64(rateFactor)*50_000, shard.Receipt{CommitLatency: latency, Term: 1}, testCase.isShared)
-						window.observeCommit("light", 10_000, shard.Receipt{CommitLatency: latency, Term: 1}, testCase.isShared)
+						window.observeCommit("heavy", int64(rateFactor)*50_000,
+							shard.Receipt{CommitLatency: latency, Term: 1}, testCase.isShared)
+						window.observeCommit("light", 10_000, shard.Receipt{CommitLatency: latency, Term: 1},
+							testCase.isShared)
 						time.Sleep(10 * time.Millisecond)
 					}
 				}
 				run(time.Minute, 1, baseLatency)
 				run(2*time.Second, testCase.rateFactor, testCase.latency)
-				if heavy, light := window.tenants["heavy"].window, window.tenants["light"].window; heavy != testCase.expectedWindow || light != maxWindow {
-					t.Errorf("windows are heavy=%d light=%d, expected %d and %d", heavy, light, testCase.expectedWindow, maxWindow)
+				heavy, light := window.tenants["heavy"].window, window.tenants["light"].window
+				if heavy != testCase.expectedWindow || light != maxWindow {
+					t.Errorf("windows are heavy=%d light=%d, expected %d and %d",
+						heavy, light, testCase.expectedWindow, maxWindow)
 				}
 				if run(2*time.Second, 1, baseLatency); window.tenants["heavy"].window < maxWindow/8 {
 					t.Errorf("after the congestion, window=%d", window.tenants["heavy"].window)
@@ -196,9 +208,11 @@ func TestActiveTenants(t *testing.T) {
 			delay                            time.Duration
 			tenant                           string
 			expectedIsNews, expectedIsShared bool
-		}{{0, "a", true, false}, {0, "a", false, false}, {0, "b", true, true}, {0, "c", false, true}, {0, "a", false, true}, {activityTimeout, "a", true, false}} {
+		}{{0, "a", true, false}, {0, "a", false, false}, {0, "b", true, true}, {0, "c", false, true},
+			{0, "a", false, true}, {activityTimeout, "a", true, false}} {
 			time.Sleep(step.delay)
-			if isNews, isShared := active.add(step.tenant); isNews != step.expectedIsNews || isShared != step.expectedIsShared {
+			isNews, isShared := active.add(step.tenant)
+			if isNews != step.expectedIsNews || isShared != step.expectedIsShared {
 				t.Fatalf("step %+v returned is_news=%t is_shared=%t", step, isNews, isShared)
 			}
 		}

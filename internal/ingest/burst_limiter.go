@@ -88,12 +88,14 @@ func (l *burstLimiter) check(tenant string) error {
 	}
 	now := time.Now()
 	rate.tokens = min(rate.tokens+now.Sub(rate.refilledAt).Seconds()*rate.limit, limitBucketSeconds*rate.limit)
-	if rate.refilledAt = now; rate.tokens >= 0 {
+	rate.refilledAt = now
+	if rate.tokens >= 0 {
 		return nil
 	}
 	rate.refusedAt = now
 	refusal := model.AsError(model.Errorf(model.CodeRateLimited,
-		"tenant=%q sends over %d times its usual rate, which delays other tenants; its limit rises as the load allows", tenant, guaranteedRateFactor))
+		"tenant=%q sends over %d times its usual rate, which delays other tenants; its limit rises as the load allows",
+		tenant, guaranteedRateFactor))
 	refusal.RetryAfter = time.Duration(-rate.tokens / rate.limit * float64(time.Second))
 	return refusal
 }
@@ -102,11 +104,12 @@ func (l *burstLimiter) observeCommit(tenant string, commit commitSample) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	if elapsed := now.Sub(l.intervalStart); commit.term != l.term {
+	if elapsedTime := now.Sub(l.intervalStart); commit.term != l.term {
 		// The time in which another node led the shard would make the normal load look like a burst.
 		l.term, l.termStart, l.intervalStart, l.tenants = commit.term, now, now, map[string]*tenantRate{}
 		l.interval, l.baselines = latencySamples{}, [2]latencySamples{}
-	} else if elapsed >= maxSampleInterval || (elapsed >= minSampleInterval && l.interval.count >= minIntervalSamples) {
+	} else if elapsedTime >= maxSampleInterval ||
+		(elapsedTime >= minSampleInterval && l.interval.count >= minIntervalSamples) {
 		l.endIntervalLocked(now, commit.isShared)
 	}
 	rate := l.tenants[tenant]
@@ -143,7 +146,8 @@ func (l *burstLimiter) endIntervalLocked(now time.Time, isShared bool) {
 		switch {
 		case rate.limit != 0:
 			hasLimit = true
-		case isBursting && (largestBurst == nil || rate.recent-rate.established > largestBurst.recent-largestBurst.established):
+		case isBursting &&
+			(largestBurst == nil || rate.recent-rate.established > largestBurst.recent-largestBurst.established):
 			largestBurst = rate
 		case rate.established < minEstablishedRate:
 			delete(l.tenants, name)
@@ -164,7 +168,8 @@ func (l *burstLimiter) adjustLimitsLocked(now time.Time, largestBurst *tenantRat
 	var baseline latencySamples
 	baseline.merge(&l.baselines[0])
 	baseline.merge(&l.baselines[1])
-	isContended := l.interval.count > 0 && l.interval.seconds.GetQuantile(0.9) > contentionFactor*baseline.seconds.GetQuantile(0.95)
+	isContended := l.interval.count > 0 &&
+		l.interval.seconds.GetQuantile(0.9) > contentionFactor*baseline.seconds.GetQuantile(0.95)
 	factor := 1 + limitGrowthPerSecond*min(now.Sub(l.intervalStart), maxSampleInterval).Seconds()
 	if isContended {
 		factor = 0.5

@@ -71,8 +71,10 @@ func TestBurstLimiter(t *testing.T) {
 				shard := &simulatedShard{t: t, isShared: testCase.isShared, capacityFactor: 30}
 				shard.sendLoad(10, 1)
 				shard.capacityFactor = testCase.capacityFactor
-				if actual := shard.sendLoad(20, testCase.factor); actual < testCase.minExpected || actual > testCase.maxExpected {
-					t.Errorf("admitted_factor=%.1f, expected %.1f to %.1f", actual, testCase.minExpected, testCase.maxExpected)
+				if actual := shard.sendLoad(20, testCase.factor); actual < testCase.minExpected ||
+					actual > testCase.maxExpected {
+					t.Errorf("admitted_factor=%.1f, expected %.1f to %.1f",
+						actual, testCase.minExpected, testCase.maxExpected)
 				}
 				shard.sendLoad(6*60, testCase.factor)
 				if actual := shard.sendLoad(10, testCase.factor); actual != float64(testCase.factor) {
@@ -88,7 +90,9 @@ func TestBurstLimitAdmitsABatchOfAnySize(t *testing.T) {
 		shard := &simulatedShard{t: t, isShared: true, capacityFactor: 2}
 		shard.sendLoad(10, 1)
 		shard.sendLoad(2, 20)
-		shard.observeCommit("bursting", commitSample{sizeBytes: 100 << 20, latency: time.Second, term: 1, isShared: true})
+		shard.observeCommit("bursting", commitSample{
+			sizeBytes: 100 << 20, latency: time.Second, term: 1, isShared: true,
+		})
 		refusal := shard.check("bursting")
 		if getCode(refusal) != model.CodeRateLimited {
 			t.Fatalf("check after a large batch returned error=%v, expected code=%s", refusal, model.CodeRateLimited)

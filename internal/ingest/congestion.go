@@ -95,7 +95,9 @@ func (w *congestionWindow) acquire(ctx context.Context, tenant string) error {
 
 // observeCommit records a committed batch of sizeBytes. isShared reports whether another tenant is active.
 func (w *congestionWindow) observeCommit(tenant string, sizeBytes int64, receipt shard.Receipt, isShared bool) {
-	w.bursts.observeCommit(tenant, commitSample{sizeBytes: sizeBytes, latency: receipt.CommitLatency, term: receipt.Term, isShared: isShared})
+	w.bursts.observeCommit(tenant, commitSample{
+		sizeBytes: sizeBytes, latency: receipt.CommitLatency, term: receipt.Term, isShared: isShared,
+	})
 	runningCount := int(w.queue.GetHeldWeight(tenant))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -136,7 +138,8 @@ func (w *congestionWindow) adjustLocked(now time.Time, isShared bool) {
 			usage.window = min(usage.window+1+usage.window/4, maxWindow)
 		}
 		usage.peakRunningCount = 0
-		if usage.recentBytes *= decay; usage.recentBytes < minRecentBytes {
+		usage.recentBytes *= decay
+		if usage.recentBytes < minRecentBytes {
 			delete(w.tenants, name)
 		}
 	}
@@ -147,8 +150,8 @@ func (w *congestionWindow) adjustLocked(now time.Time, isShared bool) {
 }
 
 func (s *Service) getWindow(id model.ShardID) *congestionWindow {
-	window, found := s.windows.Load(id)
-	if !found {
+	window, exists := s.windows.Load(id)
+	if !exists {
 		window, _ = s.windows.LoadOrStore(id, newCongestionWindow())
 	}
 	return window.(*congestionWindow)

@@ -77,16 +77,18 @@ func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte
 }
 
 func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
-	buffer = wire.AppendUvarints(buffer, uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding), uint64(batch.JSONBytes))
+	buffer = wire.AppendUvarints(buffer, uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding),
+		uint64(batch.JSONBytes))
 	buffer = append(buffer, wire.EncodeFlags(batch.IsPredicted))
 	return append(batch.Metadata.AppendEncoded(buffer), batch.Body...)
 }
 
-// decodeRoutedBatch returns a batch whose body aliases encoded.
-func decodeRoutedBatch(encoded []byte) (*routedBatch, error) {
-	reader := wire.NewReader(encoded)
+// decodeRoutedBatch returns a batch whose body aliases data.
+func decodeRoutedBatch(data []byte) (*routedBatch, error) {
+	reader := wire.NewReader(data)
 	batch := &routedBatch{
-		Shard: model.ShardID(reader.ReadUvarint()), Format: otlp.Format(reader.ReadUvarint()), Encoding: otlp.Encoding(reader.ReadUvarint()),
+		Shard: model.ShardID(reader.ReadUvarint()), Format: otlp.Format(reader.ReadUvarint()),
+		Encoding:  otlp.Encoding(reader.ReadUvarint()),
 		JSONBytes: int64(reader.ReadUvarint()),
 	}
 	reader.ReadFlags(&batch.IsPredicted)
@@ -99,21 +101,22 @@ func encodeResponse(result Result, err error) []byte {
 	if err != nil {
 		return append([]byte{statusRefused}, wire.Marshal(model.AsError(err))...)
 	}
-	encoded := append(make([]byte, 0, 32), statusStored)
+	data := append(make([]byte, 0, 32), statusStored)
 	if result.Duplicate {
-		encoded[0] = statusDuplicate
+		data[0] = statusDuplicate
 	}
 	for _, value := range [...]uint64{
 		result.Sequence, uint64(result.Position.Shard), result.Position.Index,
-		uint64(result.RejectedCount), uint64(result.SampleCount), uint64(result.HistogramCount), uint64(result.ExemplarCount),
+		uint64(result.RejectedCount), uint64(result.SampleCount), uint64(result.HistogramCount),
+		uint64(result.ExemplarCount),
 	} {
-		encoded = binary.AppendUvarint(encoded, value)
+		data = binary.AppendUvarint(data, value)
 	}
-	return wire.AppendBytes(encoded, result.RejectedMessage)
+	return wire.AppendBytes(data, result.RejectedMessage)
 }
 
-func decodeResponse(encoded []byte) (Result, error) {
-	reader := wire.NewReader(encoded)
+func decodeResponse(data []byte) (Result, error) {
+	reader := wire.NewReader(data)
 	status := reader.ReadUvarint()
 	if status == statusRefused {
 		refusal := &model.Error{}
@@ -126,7 +129,8 @@ func decodeResponse(encoded []byte) (Result, error) {
 		Duplicate: status == statusDuplicate, Sequence: reader.ReadUvarint(),
 		Position:      model.LogPosition{Shard: model.ShardID(reader.ReadUvarint()), Index: reader.ReadUvarint()},
 		RejectedCount: int64(reader.ReadUvarint()), SampleCount: int64(reader.ReadUvarint()),
-		HistogramCount: int64(reader.ReadUvarint()), ExemplarCount: int64(reader.ReadUvarint()), RejectedMessage: reader.ReadString(),
+		HistogramCount: int64(reader.ReadUvarint()), ExemplarCount: int64(reader.ReadUvarint()),
+		RejectedMessage: reader.ReadString(),
 	}
 	return result, reader.Err()
 }

@@ -19,11 +19,11 @@ const maxClockSkew = time.Hour
 var errNoReplicatedClock = model.Errorf(model.CodeUnavailable, "the shard leader has no reliable cluster time yet")
 
 // append decodes and commits a batch, if this node leads its shard.
-func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, error) {
-	stream := &routed.Metadata.Stream
+func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Result, error) {
+	stream := &incomingBatch.Metadata.Stream
 	ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, stream.Tenant, stream.Signal)
 	defer ticket.Finish()
-	window, hasSlot := s.getWindow(routed.Shard), false
+	window, hasSlot := s.getWindow(incomingBatch.Shard), false
 	releaseSlot := func() {
 		if hasSlot {
 			hasSlot = false
@@ -32,15 +32,16 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 	}
 	defer releaseSlot()
 	var batch *shard.Batch
-	receipt, err := s.options.Shards.Append(ctx, routed.Shard, func() (_ *shard.Batch, err error) {
-		if err := s.waitForClock(ctx, &routed.Metadata); err != nil {
+	receipt, err := s.options.Shards.Append(ctx, incomingBatch.Shard, func() (_ *shard.Batch, err error) {
+		if err := s.waitForClock(ctx, &incomingBatch.Metadata); err != nil {
 			return nil, err
 		}
-		if err := s.admitOnLeader(ctx, ticket, window, routed); err != nil {
+		if err := s.admitOnLeader(ctx, ticket, window, incomingBatch); err != nil {
 			return nil, err
 		}
 		hasSlot = true
-		if batch, err = s.decode(ctx, ticket, routed); err == nil {
+		batch, err = s.decode(ctx, ticket, incomingBatch)
+		if err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 			batch.IsUrgent = isInternal(stream.Tenant)
 		}
@@ -68,40 +69,49 @@ func (s *Service) append(ctx context.Context, routed *routedBatch) (Result, erro
 }
 
 // admitOnLeader returns nil once the batch holds a slot of window.
-func (s *Service) admitOnLeader(ctx context.Context, ticket *admission.Request, window *congestionWindow, routed *routedBatch) error {
-	stream := &routed.Metadata.Stream
+func (s *Service) admitOnLeader(
+	ctx context.Context, ticket *admission.Request, window *congestionWindow, incomingBatch *routedBatch,
+) error {
+	stream := &incomingBatch.Metadata.Stream
 	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), s.getDiskUsage()); err != nil {
 		return err
 	}
-	// The body exists as received and as a log entry.
-	if err := ticket.Reserve(2*int64(len(routed.Body)) + requestOverheadBytes); err != nil {
+	// incomingBatch.Body is held twice: as received and as a log entry.
+	if err := ticket.Reserve(2*int64(len(incomingBatch.Body)) + requestOverheadBytes); err != nil {
 		return err
 	}
 	return window.acquire(ctx, stream.Tenant)
 }
 
-func (s *Service) decode(ctx context.Context, ticket *admission.Request, routed *routedBatch) (batch *shard.Batch, err error) {
-	stream := &routed.Metadata.Stream
+func (s *Service) decode(
+	ctx context.Context, ticket *admission.Request, incomingBatch *routedBatch,
+) (batch *shard.Batch, err error) {
+	stream := &incomingBatch.Metadata.Stream
 	replicatedTime, isClockKnown := s.options.Catalog.GetRetentionTime(), s.options.Clock.IsKnown()
-	payload := shard.Payload{Body: routed.Body, Encoding: routed.Encoding, Options: s.getDecodeOptions(stream.Tenant, routed.Format, replicatedTime)}
-	if routed.Metadata.IsDeclared && routed.Metadata.Watermark > payload.Options.MaxTime {
+	payload := shard.Payload{
+		Body: incomingBatch.Body, Encoding: incomingBatch.Encoding,
+		Options: s.getDecodeOptions(stream.Tenant, incomingBatch.Format, replicatedTime),
+	}
+	if incomingBatch.Metadata.IsDeclared && incomingBatch.Metadata.Watermark > payload.Options.MaxTime {
 		if replicatedTime == 0 {
 			return nil, errNoReplicatedClock
 		}
-		return nil, model.Errorf(model.CodeInvalidArgument, "X-Watermark=%s is more than %s after the server time %s; check the sender's clock",
-			model.Time(routed.Metadata.Watermark), maxClockSkew, model.Time(payload.Options.ReceiveTime))
+		return nil, model.Errorf(model.CodeInvalidArgument,
+			"X-Watermark=%s is more than %s after the server time %s; check the sender's clock",
+			model.Time(incomingBatch.Metadata.Watermark), maxClockSkew, model.Time(payload.Options.ReceiveTime))
 	}
 	payload.Options.Reserve = ticket.Reserve
-	err = s.decompress(ctx, ticket, routed, nil, func(decompressed []byte) error {
-		routed.detectRelay(decompressed)
-		if err := routed.verifyRoute(decompressed); err != nil {
+	err = s.decompress(ctx, ticket, incomingBatch, nil, func(decompressedData []byte) error {
+		incomingBatch.detectRelay(decompressedData)
+		if err := incomingBatch.verifyRoute(decompressedData); err != nil {
 			return err
 		}
-		if err := s.rates.consume(stream.Tenant, stream.Signal, cmp.Or(routed.JSONBytes, int64(len(decompressed)))); err != nil {
+		if err := s.rates.consume(stream.Tenant, stream.Signal,
+			cmp.Or(incomingBatch.JSONBytes, int64(len(decompressedData)))); err != nil {
 			return err
 		}
-		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressed)))
-		batch, err = s.decodeWithinSeriesLimit(&routed.Metadata, payload, decompressed)
+		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressedData)))
+		batch, err = s.decodeWithinSeriesLimit(&incomingBatch.Metadata, payload, decompressedData)
 		return err
 	})
 	if err == nil && replicatedTime == 0 && batch.Counts.RejectedCount > 0 {
@@ -138,7 +148,7 @@ func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replic
 // isSufficient is the optional otlp.Decompressor.IsSufficient.
 func (s *Service) decompress(
 	ctx context.Context, ticket *admission.Request, batch *routedBatch,
-	isSufficient func(prefix []byte) bool, visit func(decompressed []byte) error,
+	isSufficient func(prefix []byte) bool, visit func(decompressedData []byte) error,
 ) error {
 	const copyCount = 2 // The payload, and its rows or its conversion from JSON.
 	estimatedBytes := int64(otlp.EstimateDecompressedSize(batch.Encoding, batch.Body))
@@ -150,11 +160,11 @@ func (s *Service) decompress(
 		LimitBytes: otlp.MaxPayloadBytes, Reserve: ticket.Reserve, IsSufficient: isSufficient,
 	}
 	return admission.Run(ctx, func(context.Context) error {
-		return payload.Decompress(decompressor, func(decompressed []byte) error {
-			if err := ticket.Reserve(copyCount * max(int64(len(decompressed))-estimatedBytes, 0)); err != nil {
+		return payload.Decompress(decompressor, func(decompressedData []byte) error {
+			if err := ticket.Reserve(copyCount * max(int64(len(decompressedData))-estimatedBytes, 0)); err != nil {
 				return err
 			}
-			return visit(decompressed)
+			return visit(decompressedData)
 		})
 	})
 }
@@ -183,16 +193,21 @@ func checkBackpressure(tenant string, backlog *shard.Backlog, disk catalog.DiskU
 	freeDiskBytes, reserveBytes := disk.CapacityBytes-disk.UsedBytes, disk.GetReserveBytes()
 	switch {
 	case disk.IsFull():
-		return model.Errorf(model.CodeUnavailable, "the shard leader's disk has free_bytes=%d, below reserve_bytes=%d", freeDiskBytes, reserveBytes)
+		return model.Errorf(model.CodeUnavailable, "the shard leader's disk has free_bytes=%d, below reserve_bytes=%d",
+			freeDiskBytes, reserveBytes)
 	case isInternal(tenant) && !isInternalBacklogFull(backlog):
 		return nil
 	case isInternal(tenant), backlog.TotalBytes >= backlog.LimitBytes && tenantBytes < backlog.LimitBytes/4:
-		return model.Errorf(model.CodeUnavailable, "the shard leader has unflushed_bytes=%d, above limit_bytes=%d", backlog.TotalBytes, backlog.LimitBytes)
+		return model.Errorf(model.CodeUnavailable, "the shard leader has unflushed_bytes=%d, above limit_bytes=%d",
+			backlog.TotalBytes, backlog.LimitBytes)
 	case backlog.TotalBytes >= backlog.LimitBytes*3/4 && tenantBytes >= backlog.LimitBytes-backlog.TotalBytes:
-		return model.Errorf(model.CodeRateLimited, "tenant=%q writes faster than the shard leader flushes: unflushed_bytes=%d of limit_bytes=%d",
+		return model.Errorf(model.CodeRateLimited,
+			"tenant=%q writes faster than the shard leader flushes: unflushed_bytes=%d of limit_bytes=%d",
 			tenant, tenantBytes, backlog.LimitBytes)
-	case disk.CapacityBytes > 0 && freeDiskBytes < 2*reserveBytes && tenantBytes > max(backlog.TotalBytes/2, freeDiskBytes-reserveBytes):
-		return model.Errorf(model.CodeRateLimited, "tenant=%q has unflushed_bytes=%d, and the shard leader's disk has only free_bytes=%d",
+	case disk.CapacityBytes > 0 && freeDiskBytes < 2*reserveBytes &&
+		tenantBytes > max(backlog.TotalBytes/2, freeDiskBytes-reserveBytes):
+		return model.Errorf(model.CodeRateLimited,
+			"tenant=%q has unflushed_bytes=%d, and the shard leader's disk has only free_bytes=%d",
 			tenant, tenantBytes, freeDiskBytes)
 	default:
 		return nil

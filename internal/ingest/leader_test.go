@@ -34,7 +34,8 @@ func TestLeaderWithoutCatalogRejectsNothingPermanently(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			logs := plog.NewLogs()
-			logs.ResourceLogs().AppendEmpty().ScopeLogs().AppendEmpty().LogRecords().AppendEmpty().SetTimestamp(pcommon.NewTimestampFromTime(testCase.recordTime))
+			logs.ResourceLogs().AppendEmpty().ScopeLogs().AppendEmpty().LogRecords().AppendEmpty().SetTimestamp(
+				pcommon.NewTimestampFromTime(testCase.recordTime))
 			body, err := new(plog.ProtoMarshaler).MarshalLogs(logs)
 			if err != nil {
 				t.Fatal(err)
@@ -43,7 +44,8 @@ func TestLeaderWithoutCatalogRejectsNothingPermanently(t *testing.T) {
 			_, ticket := admission.Start(t.Context(), admission.Ingest, stream.Tenant)
 			defer ticket.Finish()
 			_, err = service.decode(t.Context(), ticket, &routedBatch{
-				Metadata: shard.Metadata{Stream: stream, Watermark: testCase.watermark.UnixNano(), IsDeclared: true}, Format: otlp.FormatOTLP, Body: body,
+				Metadata: shard.Metadata{Stream: stream, Watermark: testCase.watermark.UnixNano(), IsDeclared: true},
+				Format:   otlp.FormatOTLP, Body: body,
 			})
 			if getCode(err) != testCase.expectedCode {
 				t.Errorf("error=%v, expected code=%q", err, testCase.expectedCode)
@@ -56,7 +58,8 @@ func TestSmallBodyReservesWhatItExpandsTo(t *testing.T) {
 	wrap := func(field protowire.Number, contents []byte) []byte {
 		return protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), contents)
 	}
-	const zstdHeader, zstdBlock = "\x28\xb5\x2f\xfd\x00\x88", "\x02\x00\x10\x00" // A window of 128 MiB; 128 KiB of zeros.
+	// A window of 128 MiB; 128 KiB of zeros.
+	const zstdHeader, zstdBlock = "\x28\xb5\x2f\xfd\x00\x88", "\x02\x00\x10\x00"
 	for name, batch := range map[string]*routedBatch{
 		"empty records": {Body: wrap(1, wrap(2, bytes.Repeat(wrap(2, nil), 1_000_000)))},
 		"large window":  {Body: []byte(zstdHeader + strings.Repeat(zstdBlock, 1000)), Encoding: otlp.EncodingZstd},

@@ -28,8 +28,10 @@ func newMetrics(s *Service) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: "epochstore_ingest_" + name, Help: help}, labels)
 	}
 	batches := newCounters("batches_total", "Batches acknowledged by this node.", "signal", "status")
-	records := newCounters("records_total", "Records of the new batches in the shards that this node leads.", "signal", "status")
-	bytes := newCounters("decompressed_bytes_total", "Payload bytes decoded for the shards that this node leads.", "signal")
+	records := newCounters("records_total", "Records of the new batches in the shards that this node leads.",
+		"signal", "status")
+	bytes := newCounters("decompressed_bytes_total", "Payload bytes decoded for the shards that this node leads.",
+		"signal")
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "epochstore_ingest_acknowledgement_seconds", Help: "Time from a received body to its acknowledgement.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
@@ -39,9 +41,11 @@ func newMetrics(s *Service) *metrics {
 	for _, signal := range model.Signals {
 		name := signal.String()
 		m.bySignal[signal] = signalMetrics{
-			storedBatches: batches.WithLabelValues(name, "stored"), duplicateBatches: batches.WithLabelValues(name, "duplicate"),
-			storedRecords: records.WithLabelValues(name, "stored"), rejectedRecords: records.WithLabelValues(name, "rejected"),
-			bytes: bytes.WithLabelValues(name), acknowledgementSeconds: durations.WithLabelValues(name),
+			storedBatches:    batches.WithLabelValues(name, "stored"),
+			duplicateBatches: batches.WithLabelValues(name, "duplicate"),
+			storedRecords:    records.WithLabelValues(name, "stored"),
+			rejectedRecords:  records.WithLabelValues(name, "rejected"),
+			bytes:            bytes.WithLabelValues(name), acknowledgementSeconds: durations.WithLabelValues(name),
 		}
 	}
 	return m

@@ -60,7 +60,9 @@ type tokenBucket struct {
 }
 
 func newRateLimiter(getRate func(tenant string) int64, broadcast func(usageReport)) *rateLimiter {
-	return &rateLimiter{getRate: getRate, broadcast: broadcast, buckets: map[string]*tokenBucket{}, pruneCount: minPruneCount}
+	return &rateLimiter{
+		getRate: getRate, broadcast: broadcast, buckets: map[string]*tokenBucket{}, pruneCount: minPruneCount,
+	}
 }
 
 // update calls visit with the refilled bucket of tenant, unless the tenant has no limit.
@@ -162,15 +164,18 @@ func (b *tokenBucket) check(tenant string, signal model.Signal) error {
 		return nil
 	}
 	return &model.Error{
-		Code: model.CodeRateLimited, RetryAfter: time.Duration(min((neededTokens-b.tokens)/b.rate, time.Hour.Seconds()) * float64(time.Second)),
-		Message: fmt.Sprintf("tenant=%q exceeds ingest_bytes_per_second=%.0f with a batch of signal=%s", tenant, b.rate, signal),
+		Code:       model.CodeRateLimited,
+		RetryAfter: time.Duration(min((neededTokens-b.tokens)/b.rate, time.Hour.Seconds()) * float64(time.Second)),
+		Message: fmt.Sprintf("tenant=%q exceeds ingest_bytes_per_second=%.0f with a batch of signal=%s",
+			tenant, b.rate, signal),
 	}
 }
 
 func (s *Service) broadcastUsage(report usageReport) {
-	encoded := wire.Marshal(report)
+	data := wire.Marshal(report)
 	for _, peer := range s.listPeers() {
-		_ = s.options.Transport.Send(peer, rpc.Control, usageMethod, encoded) // A lost report only raises the rate briefly.
+		// A lost usageMethod message only raises the rate that peer admits briefly.
+		_ = s.options.Transport.Send(peer, rpc.Control, usageMethod, data)
 	}
 }
 

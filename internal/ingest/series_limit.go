@@ -28,9 +28,9 @@ const (
 	seriesFetchMethod  = "ingest.series.fetch"
 )
 
-// seriesLimiter bounds the active series of the tenants that have a limit. Every node has a replica of each such tenant's
-// set of series hashes and reports what it adds, because any shard can receive any series. No request waits for a
-// report, so concurrent requests on different nodes can exceed the limit by what they admit in one round trip.
+// seriesLimiter bounds the active series of the tenants that have a limit. Every node has a replica of each such
+// tenant's set of series hashes and reports what it adds, because any shard can receive any series. No request waits
+// for a report, so concurrent requests on different nodes can exceed the limit by what they admit in one round trip.
 type seriesLimiter struct {
 	getLimit  func(tenant string) int
 	broadcast func(report []byte)
@@ -48,7 +48,9 @@ type seriesSet struct {
 }
 
 func newSeriesLimiter(getLimit func(string) int, broadcast func([]byte), fetch func(string) []byte) *seriesLimiter {
-	return &seriesLimiter{getLimit: getLimit, broadcast: broadcast, fetch: fetch, tenants: map[string]*seriesSet{}, createdAt: time.Now()}
+	return &seriesLimiter{
+		getLimit: getLimit, broadcast: broadcast, fetch: fetch, tenants: map[string]*seriesSet{}, createdAt: time.Now(),
+	}
 }
 
 // update calls visit with the active series of tenant.
@@ -101,7 +103,9 @@ func (l *seriesLimiter) listHashes(tenant string) (hashes []byte) {
 
 // admit activates the series of a batch that fit the limit, and returns the rows of the others with the reason.
 // It calls getPoints only if the tenant has a limit.
-func (l *seriesLimiter) admit(stream model.StreamKey, getPoints func() *block.Block) (refusedRows []uint32, reason string) {
+func (l *seriesLimiter) admit(
+	stream model.StreamKey, getPoints func() *block.Block,
+) (refusedRows []uint32, reason string) {
 	if stream.Signal != model.Metrics {
 		return nil, ""
 	}
@@ -141,10 +145,11 @@ func (l *seriesLimiter) admit(stream model.StreamKey, getPoints func() *block.Bl
 	return refusedRows, reason
 }
 
-// hashSeries returns a hash of the resource, scope and series of each row. It omits the source, which varies between the
-// batches of a relay.
+// hashSeries returns a hash of the resource, scope and series of each row. It omits the source, which varies between
+// the batches of a relay.
 func hashSeries(points *block.Block) []uint64 {
-	origins, series := points.FindColumn(block.ColumnOrigin, block.Bytes), points.FindColumn(block.ColumnSeries, block.Bytes)
+	origins := points.FindColumn(block.ColumnOrigin, block.Bytes)
+	series := points.FindColumn(block.ColumnSeries, block.Bytes)
 	originHashes := make([]uint64, origins.Dictionary.Len())
 	for code := range originHashes {
 		origin := block.ParseOrigin(origins.Dictionary.Get(uint32(code)))
@@ -168,7 +173,8 @@ func (s *Service) startSeriesLimiter() {
 		ctx, cancel := context.WithTimeout(context.Background(), seriesFetchTimeout)
 		defer cancel()
 		for _, peer := range s.listPeers() {
-			if hashes, err := transport.Call(ctx, peer, rpc.Bulk, seriesFetchMethod, []byte(tenant)); err == nil && len(hashes) > 0 {
+			hashes, err := transport.Call(ctx, peer, rpc.Bulk, seriesFetchMethod, []byte(tenant))
+			if err == nil && len(hashes) > 0 {
 				return hashes
 			}
 		}
@@ -183,17 +189,21 @@ func (s *Service) startSeriesLimiter() {
 
 // decodeWithinSeriesLimit is shard.DecodeBatch without the points of the series that exceed the tenant's limit.
 // The log entry lists those rows, so that every replica removes the same ones.
-func (s *Service) decodeWithinSeriesLimit(metadata *shard.Metadata, payload shard.Payload, decompressed []byte) (*shard.Batch, error) {
-	batch, err := shard.DecodeBatch(metadata, payload, decompressed)
+func (s *Service) decodeWithinSeriesLimit(
+	metadata *shard.Metadata, payload shard.Payload, decompressedData []byte,
+) (*shard.Batch, error) {
+	batch, err := shard.DecodeBatch(metadata, payload, decompressedData)
 	if err != nil {
 		return nil, err
 	}
 	var reason string
-	if payload.Options.RefusedRows, reason = s.series.admit(metadata.Stream, batch.GetBlock); len(payload.Options.RefusedRows) == 0 {
+	payload.Options.RefusedRows, reason = s.series.admit(metadata.Stream, batch.GetBlock)
+	if len(payload.Options.RefusedRows) == 0 {
 		return batch, nil
 	}
 	batch.Discard()
-	if batch, err = shard.DecodeBatch(metadata, payload, decompressed); err == nil {
+	batch, err = shard.DecodeBatch(metadata, payload, decompressedData)
+	if err == nil {
 		batch.Counts.RejectedMessage = reason
 	}
 	return batch, err

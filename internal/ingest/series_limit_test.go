@@ -17,7 +17,9 @@ func TestSeriesLimitIsClusterWideAndSparesActiveSeries(t *testing.T) {
 		limiters := make([]*seriesLimiter, 2)
 		startNode := func(index int) {
 			limiters[index] = newSeriesLimiter(func(tenant string) int { return map[string]int{"limited": 3}[tenant] },
-				func(report []byte) { limiters[1-index].addReport(report) }, func(tenant string) []byte { return limiters[1-index].listHashes(tenant) })
+				func(report []byte) { limiters[1-index].addReport(report) }, func(tenant string) []byte {
+					return limiters[1-index].listHashes(tenant)
+				})
 		}
 		startNode(0)
 		startNode(1)
@@ -26,11 +28,14 @@ func TestSeriesLimitIsClusterWideAndSparesActiveSeries(t *testing.T) {
 			t.Helper()
 			var rows []blocktest.Row
 			for _, name := range names {
-				rows = append(rows, blocktest.Row{"name": string(name), "host": "host", "source": string(rune('0' + node))})
+				rows = append(rows, blocktest.Row{
+					"name": string(name), "host": "host", "source": string(rune('0' + node)),
+				})
 			}
 			actual, reason := limiters[node].admit(model.StreamKey{Tenant: tenant, Signal: model.Metrics},
 				func() *block.Block { return blocktest.Build(tenant, model.Metrics, rows...) })
-			if !slices.Equal(actual, expected) || strings.Contains(reason, "active_series=3 with max_series=3") != (len(expected) > 0) {
+			if !slices.Equal(actual, expected) ||
+				strings.Contains(reason, "active_series=3 with max_series=3") != (len(expected) > 0) {
 				t.Errorf("admit(%q) on node %d = %v, %q, expected %v", names, node, actual, reason, expected)
 			}
 		}

@@ -95,7 +95,8 @@ func NewService(options Options) *Service {
 		options.GetTenant = new(config.Default()).GetTenant
 	}
 	s := &Service{options: options, sourceHints: newSourceHints()}
-	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) }, s.broadcastUsage)
+	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) },
+		s.broadcastUsage)
 	s.startSeriesLimiter()
 	s.metrics = newMetrics(s)
 	options.Transport.HandleBorrowed(appendMethod, s.handleAppend)
@@ -168,7 +169,8 @@ func (s *Service) routeAndDeliver(ctx context.Context, request *Request, canPred
 	return result, err
 }
 
-// refuse counts a refusal and returns it as a *model.Error. Jitter spreads the retries of senders that were refused together.
+// refuse counts a refusal and returns it as a *model.Error. Jitter spreads the retries of senders that were refused
+// together.
 func (s *Service) refuse(tenant string, signal model.Signal, err error) error {
 	refusal := model.AsError(err)
 	if refusal.IsRetryable() {

@@ -12,9 +12,9 @@ func TestOnlyARepeatedSourceIsPredicted(t *testing.T) {
 	} {
 		hints, request := newSourceHints(), &Request{Tenant: "tenant", RemoteAddress: "192.0.2.1:1000"}
 		for source := range strings.FieldsSeq(history) {
-			var derived routedBatch
-			derived.Metadata.Stream.Source = source
-			hints.recordSource(request, &derived)
+			var derivedBatch routedBatch
+			derivedBatch.Metadata.Stream.Source = source
+			hints.recordSource(request, &derivedBatch)
 		}
 		var batch routedBatch
 		if hints.predictSource(&Request{Tenant: "tenant", RemoteAddress: "192.0.2.2:1000"}, &batch) {
