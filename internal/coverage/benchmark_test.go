@@ -164,15 +164,15 @@ func BenchmarkCoverageRound(b *testing.B) {
 	}
 }
 
-func (f fleet) measureRounds(b *testing.B, cluster *testCluster, cached, snapshots []catalog.Snapshot) {
+func (f fleet) measureRounds(b *testing.B, cluster *testCluster, cachedSnapshots, snapshots []catalog.Snapshot) {
 	var cpuTime, latency time.Duration
 	var byteCount int64
 	for b.Loop() {
 		for _, service := range cluster.services {
 			service.ClearCaches()
 		}
-		if cached != nil {
-			f.runRound(b, cluster, cached)
+		if cachedSnapshots != nil {
+			f.runRound(b, cluster, cachedSnapshots)
 		}
 		cluster.transferredBytes.Store(0)
 		startCPUTime, startedAt := getProcessCPUTime(b), time.Now()

@@ -31,7 +31,8 @@ type declaration struct {
 
 func (s source) getDeclaration(stream *shard.Stream) declaration {
 	return declaration{
-		firstIndex: stream.FirstIndex, watermark: stream.Watermark, delivery: stream.Delivery, signal: stream.Key.Signal,
+		firstIndex: stream.FirstIndex, watermark: stream.Watermark, delivery: stream.Delivery,
+		signal:   stream.Key.Signal,
 		isClosed: stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
 	}
 }
@@ -108,7 +109,9 @@ func newChangeLog(tenant string, table *shard.Table) *changeLog {
 	}
 	for key, origins := range table.Transferred {
 		if key.Tenant == tenant {
-			entries = append(entries, entry{index: origins.GetIndex(), stream: &shard.Stream{Key: key, Origins: origins}})
+			entries = append(entries, entry{
+				index: origins.GetIndex(), stream: &shard.Stream{Key: key, Origins: origins},
+			})
 		}
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.index, b.index) })
@@ -136,8 +139,8 @@ func (l *changeLog) addToSource(stream *shard.Stream) *declaringSource {
 		l.sources[stream.Key.Source] = owner
 	case stream.IsDeclared:
 		for _, service := range stream.Services {
-			index, found := shard.SearchService(owner.services, service.Name)
-			if !found {
+			index, exists := shard.SearchService(owner.services, service.Name)
+			if !exists {
 				owner.services = slices.Insert(owner.services, index, service)
 			}
 			owner.services[index].FirstTime = min(owner.services[index].FirstTime, service.FirstTime)
@@ -159,7 +162,8 @@ func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 	}
 	sender := uint64(shard.GetSender(stream.Key))
 	for partition, changes := range l.changes {
-		l.changes[partition] = wire.AppendUvarints(append(changes, changeClosure), sender, uint64(stream.ClosedDelivery))
+		l.changes[partition] = wire.AppendUvarints(append(changes, changeClosure), sender,
+			uint64(stream.ClosedDelivery))
 	}
 }
 

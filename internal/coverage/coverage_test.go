@@ -137,19 +137,19 @@ func TestRequestForAllServicesOmitsOnlyTimelySignals(t *testing.T) {
 	}
 	cluster := newSenderCluster(t, senders)
 	snapshot := cluster.sealEpoch(getTime(2010))
-	listed, incompleteCount := map[string]Coverage{}, 0
+	listedCoverages, incompleteCount := map[string]Coverage{}, 0
 	minTimelyTime := testWindow.End
 	for _, coverage := range getWindowCoverage(t, cluster.services[0], snapshot) {
-		listed[coverage.Service], incompleteCount = coverage, incompleteCount+1+coverage.OmittedCount
+		listedCoverages[coverage.Service], incompleteCount = coverage, incompleteCount+1+coverage.OmittedCount
 		if coverage.OmittedCount > 0 {
 			minTimelyTime = min(minTimelyTime, coverage.CoveredThrough)
 		}
 	}
-	if incompleteCount != serviceCount || len(listed) > 1+shard.PartitionCount*maxTimelySignals {
-		t.Errorf("incomplete_count=%d in %d entries, expected %d", incompleteCount, len(listed), serviceCount)
+	if incompleteCount != serviceCount || len(listedCoverages) > 1+shard.PartitionCount*maxTimelySignals {
+		t.Errorf("incomplete_count=%d in %d entries, expected %d", incompleteCount, len(listedCoverages), serviceCount)
 	}
 	for _, expected := range getWindowCoverage(t, cluster.services[0], snapshot, services...) {
-		actual, isListed := listed[expected.Service]
+		actual, isListed := listedCoverages[expected.Service]
 		actual.OmittedCount = 0
 		if isListed && !gocmp.Equal(actual, expected) {
 			t.Errorf("coverage=%+v, expected %+v", actual, expected)

@@ -33,8 +33,8 @@ func callReplicas[Item, Result any](
 		results[index] = []Result{result}
 		// This node has already tried every copy of a table.
 		if err != nil && ctx.Err() == nil && peer.ID != self.ID {
-			excluded := append(slices.Clip(failedPeers), peer)
-			results[index], err = callReplicas(ctx, s, itemsByPeer[peer], getShard, excluded, call)
+			excludedPeers := append(slices.Clip(failedPeers), peer)
+			results[index], err = callReplicas(ctx, s, itemsByPeer[peer], getShard, excludedPeers, call)
 		}
 		return err
 	})
@@ -71,14 +71,16 @@ func callPartitions[Parameters any](
 	}
 	if len(services) > 0 {
 		for _, service := range slices.Compact(slices.Sorted(slices.Values(services))) {
-			selected := &selections[shard.GetPartition(service)]
-			selected.Services = append(selected.Services, service)
+			partitionSelection := &selections[shard.GetPartition(service)]
+			partitionSelection.Services = append(partitionSelection.Services, service)
 		}
-		selections = slices.DeleteFunc(selections, func(selected selection) bool { return len(selected.Services) == 0 })
+		selections = slices.DeleteFunc(selections, func(partitionSelection selection) bool {
+			return len(partitionSelection.Services) == 0
+		})
 	}
 	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot.Epoch)}
-	getShard := func(selected selection) model.ShardID {
-		return shard.LocatePartition(epoch.Tenant, selected.Partition, len(epoch.Cuts))
+	getShard := func(partitionSelection selection) model.ShardID {
+		return shard.LocatePartition(epoch.Tenant, partitionSelection.Partition, len(epoch.Cuts))
 	}
 	return callReplicas(ctx, s, selections, getShard, nil,
 		func(ctx context.Context, peer model.Peer, selections []selection) ([]byte, error) {

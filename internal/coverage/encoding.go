@@ -46,9 +46,9 @@ type responseReader struct {
 }
 
 func (r *responseReader) readNested() responseReader {
-	encoded := r.ReadBytes()
+	data := r.ReadBytes()
 	end := len(r.text) - len(r.Remaining())
-	return responseReader{wire.NewReader(encoded), r.text[end-len(encoded) : end]}
+	return responseReader{wire.NewReader(data), r.text[end-len(data) : end]}
 }
 
 func (r *responseReader) readSubstring() string { return r.readNested().text }

@@ -51,14 +51,15 @@ func (s *Service) fetchChanges(ctx context.Context, key partitionKey, knownCuts,
 	getShard := func(logRange model.LogRange) model.ShardID { return logRange.Shard }
 	return callReplicas(ctx, s, ranges, getShard, nil,
 		func(ctx context.Context, peer model.Peer, ranges []model.LogRange) ([]byte, error) {
-			return s.options.Transport.Call(ctx, peer, rpc.Bulk, changesMethod, wire.Marshal(changesRequest{key, ranges}))
+			return s.options.Transport.Call(ctx, peer, rpc.Bulk, changesMethod,
+				wire.Marshal(changesRequest{key, ranges}))
 		})
 }
 
 // handleChanges returns the concatenated changes of the ranges.
-func (s *Service) handleChanges(ctx context.Context, _ model.Peer, encoded []byte) ([]byte, error) {
+func (s *Service) handleChanges(ctx context.Context, _ model.Peer, data []byte) ([]byte, error) {
 	var request changesRequest
-	if err := wire.Unmarshal(encoded, &request); err != nil {
+	if err := wire.Unmarshal(data, &request); err != nil {
 		return nil, err
 	}
 	key, changes := request.Partition, make([][]byte, len(request.Ranges))
@@ -86,15 +87,15 @@ func (s *Service) getChangeLogLocked(
 	ctx context.Context, partition partitionKey, position model.LogPosition, isOld bool,
 ) (*changeLog, error) {
 	key := changeLogKey{partition.Tenant, model.LogPosition{Shard: position.Shard}}
-	log, found := s.changeLogs.Get(key)
-	if isOld || (found && position.Index < log.tableIndex) {
+	log, exists := s.changeLogs.Get(key)
+	if isOld || (exists && position.Index < log.tableIndex) {
 		key.position = position
-		log, found = s.changeLogs.Get(key)
+		log, exists = s.changeLogs.Get(key)
 	}
-	if found && position.Index <= log.lastIndex {
+	if exists && position.Index <= log.lastIndex {
 		return log, nil
 	}
-	if found && log.getSizeBytes() <= maxChangeLogGrowth*log.tableBytes {
+	if exists && log.getSizeBytes() <= maxChangeLogGrowth*log.tableBytes {
 		history, err := s.readHistory(ctx, partition.Epoch, position, &shard.Table{Index: log.lastIndex})
 		if err != nil {
 			return nil, err

@@ -18,19 +18,20 @@ const (
 )
 
 // readHistory returns a history with a base that reaches position, from the flushed part that contains it or else from
-// a replica. known is the table at the same or an earlier index.
+// a replica. knownTable is the table at the same or an earlier index.
 func (s *Service) readHistory(
-	ctx context.Context, epoch model.EpochNumber, position model.LogPosition, known *shard.Table,
+	ctx context.Context, epoch model.EpochNumber, position model.LogPosition, knownTable *shard.Table,
 ) (history shard.History, err error) {
-	if position.Index == known.Index {
-		return shard.History{Base: known}, nil
+	if position.Index == knownTable.Index {
+		return shard.History{Base: knownTable}, nil
 	}
 	state := s.options.Catalog.State()
 	for range maxReadAttempts {
 		if entry := state.FindHistoryPart(position.Shard, position.Index); entry != nil {
 			history, err = s.readFlushedHistory(ctx, entry)
 		} else {
-			history, err = s.readReplicatedHistory(ctx, historyRequest{Position: position, KnownIndex: known.Index})
+			history, err = s.readReplicatedHistory(ctx,
+				historyRequest{Position: position, KnownIndex: knownTable.Index})
 		}
 		if !model.HasCode(err, model.CodeMoved) {
 			break
@@ -41,8 +42,8 @@ func (s *Service) readHistory(
 	}
 	switch {
 	case err == nil:
-		if history.Base == nil || history.Base.Index < known.Index {
-			history.Base = known
+		if history.Base == nil || history.Base.Index < knownTable.Index {
+			history.Base = knownTable
 		}
 		return history, nil
 	case state.GetEpoch(epoch) == nil:
@@ -89,7 +90,8 @@ func (s *Service) readReplicatedHistory(
 ) (history shard.History, err error) {
 	err = model.Errorf(model.CodeUnavailable, "no replica is known")
 	for _, peer := range s.listReplicas(request.Position.Shard) {
-		if history, err = s.readPeerHistory(ctx, peer, request); err == nil || model.HasCode(err, model.CodeMoved) {
+		history, err = s.readPeerHistory(ctx, peer, request)
+		if err == nil || model.HasCode(err, model.CodeMoved) {
 			break
 		}
 	}
@@ -136,9 +138,9 @@ func (s *Service) listReplicas(id model.ShardID) []model.Peer {
 	return append(up, down...)
 }
 
-func (s *Service) handleHistory(ctx context.Context, _ model.Peer, encoded []byte) ([]byte, error) {
+func (s *Service) handleHistory(ctx context.Context, _ model.Peer, data []byte) ([]byte, error) {
 	var request historyRequest
-	if err := wire.Unmarshal(encoded, &request); err != nil {
+	if err := wire.Unmarshal(data, &request); err != nil {
 		return nil, err
 	}
 	history, err := s.readLocalHistory(ctx, request)

@@ -76,8 +76,8 @@ func (m *sharedMap[Key, Value]) set(key Key, value Value) {
 
 // getService returns a modifiable service of a view that no reader has yet.
 func (v *partitionView) getService(serviceName []byte) *serviceView {
-	index, found := v.indexes.values[string(serviceName)]
-	if !found {
+	index, exists := v.indexes.values[string(serviceName)]
+	if !exists {
 		index, v.services = len(v.services), append(v.services, serviceView{name: string(serviceName)})
 		v.indexes.set(v.services[index].name, index)
 	}
@@ -90,8 +90,8 @@ func (v *partitionView) getInstance(serviceName, name []byte, hostLength int) *i
 	if !service.ownsSlice {
 		service.instances, service.ownsSlice = slices.Clone(service.instances), true
 	}
-	index, found := service.indexes.values[string(name)]
-	if !found {
+	index, exists := service.indexes.values[string(name)]
+	if !exists {
 		index = len(service.instances)
 		service.instances = append(service.instances, &instance{name: string(name), epoch: v.epoch})
 		service.indexes.set(service.instances[index].name, index)
@@ -107,30 +107,31 @@ func (v *partitionView) getInstance(serviceName, name []byte, hostLength int) *i
 	return result
 }
 
-func (i *instance) setDeclaration(added declaration) {
-	index, found := slices.BinarySearchFunc(i.declarations, added.firstIndex, func(d declaration, index uint64) int {
-		return cmp.Compare(d.firstIndex, index)
-	})
+func (i *instance) setDeclaration(addedDeclaration declaration) {
+	index, exists := slices.BinarySearchFunc(i.declarations, addedDeclaration.firstIndex,
+		func(d declaration, index uint64) int {
+			return cmp.Compare(d.firstIndex, index)
+		})
 	if i.declarations == nil {
 		i.declarations = make([]declaration, 0, model.SignalCount)
 	}
-	if !found {
-		i.declarations = slices.Insert(i.declarations, index, added)
+	if !exists {
+		i.declarations = slices.Insert(i.declarations, index, addedDeclaration)
 	}
-	i.declarations[index] = added
+	i.declarations[index] = addedDeclaration
 }
 
-func (v *partitionView) applyChanges(encoded []byte) error {
-	reader := wire.NewReader(encoded)
+func (v *partitionView) applyChanges(data []byte) error {
+	reader := wire.NewReader(data)
 	for len(reader.Remaining()) > 0 {
 		switch kind := reader.ReadUvarint(); kind {
 		case changeSpill:
 			return errSpilled
 		case changeDeclaration:
-			var added declaration
+			var addedDeclaration declaration
 			service, name := reader.ReadBytes(), reader.ReadBytes()
-			added.read(&reader)
-			v.getInstance(service, name, len(name)).setDeclaration(added)
+			addedDeclaration.read(&reader)
+			v.getInstance(service, name, len(name)).setDeclaration(addedDeclaration)
 		case changeClosure:
 			sender, tick := progress.Sender(reader.ReadUvarint()), progress.Tick(reader.ReadUvarint())
 			v.closures.set(sender, max(tick, v.closures.values[sender]))
@@ -159,7 +160,7 @@ func (v *partitionView) visitServices(names []string, visit func(*serviceView)) 
 		}
 	}
 	for _, name := range names {
-		if index, found := v.indexes.values[name]; found {
+		if index, exists := v.indexes.values[name]; exists {
 			visit(&v.services[index])
 		}
 	}
@@ -196,9 +197,10 @@ func (s *Service) derivePartition(
 	}
 	view.indexes.values, view.closures.values = previous.indexes.values, previous.closures.values
 	for index := range view.services {
-		service, shared := &view.services[index], &previous.services[index]
-		service.name, service.instances, service.indexes.values = shared.name, shared.instances, shared.indexes.values
-		service.forgottenSignals = shared.forgottenSignals
+		service, sharedView := &view.services[index], &previous.services[index]
+		service.name, service.instances, service.indexes.values = sharedView.name, sharedView.instances,
+			sharedView.indexes.values
+		service.forgottenSignals = sharedView.forgottenSignals
 	}
 	for _, changes := range responses {
 		if err := view.applyChanges(changes); err != nil {
@@ -213,7 +215,7 @@ func (s *Service) findPrecedingPartition(key partitionKey) *partitionView {
 	const maxEpochDistance = 600 // About the interval between two spills.
 	for range min(key.Epoch, maxEpochDistance) {
 		key.Epoch--
-		if view, found := s.partitions.Get(key); found {
+		if view, exists := s.partitions.Get(key); exists {
 			return view
 		}
 	}

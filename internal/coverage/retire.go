@@ -39,13 +39,13 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retir
 		if origin.WatermarkKind == getWatermarkKind(true) {
 			continue
 		}
-		closed := progress.Origin{
+		closedOrigin := progress.Origin{
 			Service: []byte(origin.Service), Instance: []byte(origin.Instance), HostLength: len(origin.Host),
 			Progress: progress.New(int64(origin.Watermark), snapshot.Epoch.SealedAt, tick),
 		}
-		closed.IsClosed = true
+		closedOrigin.IsClosed = true
 		builder := progress.NewBuilder()
-		builder.Add(&closed)
+		builder.Add(&closedOrigin)
 		command.Transfers = append(
 			command.Transfers,
 			shard.Transfer{Tenant: tenant, Signal: origin.Signal, Origins: builder.Finish()},

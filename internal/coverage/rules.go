@@ -204,7 +204,7 @@ func (c clock) judgeOrigin(
 	isSparse := signal != model.Metrics && j.isIdle && !isDelayed && !c.IsStalled &&
 		quietTime < interval+LatenessBound && interval > shard.MaxTimelyDelay
 	if isSparse {
-		// Either time can come from a wrong clock.
+		// c.Time or origin.NewestTime can come from a wrong clock.
 		now := min(c.Time, origin.NewestTime+int64(quietTime+maxPipelineDelay))
 		j.coveredTime = max(j.coveredTime, now-int64(LatenessBound))
 	}

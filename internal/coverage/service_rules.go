@@ -51,8 +51,8 @@ func (v *partitionView) judgeService(service *serviceView, visit func(model.Sign
 	for _, member := range service.instances {
 		capacity += len(member.declarations)
 		for index := range member.declarations {
-			if declared := &member.declarations[index]; declared.carriesService {
-				signals |= 1 << declared.signal
+			if streamDeclaration := &member.declarations[index]; streamDeclaration.carriesService {
+				signals |= 1 << streamDeclaration.signal
 			}
 		}
 		for signal := range member.origins {
@@ -70,10 +70,10 @@ func (v *partitionView) judgeService(service *serviceView, visit func(model.Sign
 	for _, member := range service.instances {
 		buffers.instances = append(buffers.instances, v.judgeInstance(member, isRecording, buffers))
 	}
-	judged := buffers.instances
+	judgedInstances := buffers.instances
 	c.applyHosts(buffers)
-	applySuccessors(judged)
-	for _, member := range judged {
+	applySuccessors(judgedInstances)
+	for _, member := range judgedInstances {
 		if !member.isOpen || c.getAge(member.firstTime) >= LatenessBound {
 			continue
 		}
@@ -96,25 +96,26 @@ func (v *partitionView) judgeService(service *serviceView, visit func(model.Sign
 // judgeInstance appends a judgement for each origin of member to buffers.
 func (v *partitionView) judgeInstance(member *instance, isRecording bool, buffers *judgementBuffers) judgedInstance {
 	c, result := v.clock, &buffers.judgements
-	judged := judgedInstance{instance: member, firstTime: math.MaxInt64, quietTime: math.MaxInt64}
+	instanceJudgement := judgedInstance{instance: member, firstTime: math.MaxInt64, quietTime: math.MaxInt64}
 	add := func(signal model.Signal, j judgement, firstTime int64) *judgement {
-		judged.signals |= 1 << signal
-		judged.firstTime, judged.newestTime = min(judged.firstTime, firstTime), max(judged.newestTime, j.newestTime)
-		judged.isOpen = judged.isOpen || (j.state != stateRetired && j.state != stateEnding)
+		instanceJudgement.signals |= 1 << signal
+		instanceJudgement.firstTime, instanceJudgement.newestTime = min(instanceJudgement.firstTime,
+			firstTime), max(instanceJudgement.newestTime, j.newestTime)
+		instanceJudgement.isOpen = instanceJudgement.isOpen || (j.state != stateRetired && j.state != stateEnding)
 		j.instance = member
 		result[signal] = append(result[signal], j)
 		return &result[signal][len(result[signal])-1]
 	}
 	for index := range member.declarations {
-		declared := &member.declarations[index]
-		j := c.judgeDeclaration(declared)
+		streamDeclaration := &member.declarations[index]
+		j := c.judgeDeclaration(streamDeclaration)
 		// A source has not ended with its old session, or with a stream that never had the service.
-		if buffers.signals.contains(declared.signal) &&
-			(j.state != stateRetired || (declared.carriesService && !declared.isSuperseded)) {
-			add(declared.signal, j, declared.firstTime)
+		if buffers.signals.contains(streamDeclaration.signal) &&
+			(j.state != stateRetired || (streamDeclaration.carriesService && !streamDeclaration.isSuperseded)) {
+			add(streamDeclaration.signal, j, streamDeclaration.firstTime)
 		}
 	}
-	firstTime, isLive := judged.firstTime, judged.isOpen
+	firstTime, isLive := instanceJudgement.firstTime, instanceJudgement.isOpen
 	for signal := range member.origins {
 		if origin := &member.origins[signal]; !origin.IsZero() {
 			firstTime = min(firstTime, origin.GetFirstTime())
@@ -130,16 +131,16 @@ func (v *partitionView) judgeInstance(member *instance, isRecording bool, buffer
 		if !isLive && v.isSenderClosed(origin) {
 			j.retire()
 		}
-		judged.judgements[signal] = add(signal, j, origin.GetFirstTime())
-		judged.quietTime = min(judged.quietTime, c.getQuietTime(origin))
+		instanceJudgement.judgements[signal] = add(signal, j, origin.GetFirstTime())
+		instanceJudgement.quietTime = min(instanceJudgement.quietTime, c.getQuietTime(origin))
 	}
-	return judged
+	return instanceJudgement
 }
 
 // isSenderClosed reports whether the only sender of origin has closed its stream since the last delivery.
 func (v *partitionView) isSenderClosed(origin *progress.Progress) bool {
-	tick, found := v.closures.values[origin.Sender]
-	return found && origin.LastDelivery.Sub(tick) <= maxTickSkew
+	tick, exists := v.closures.values[origin.Sender]
+	return exists && origin.LastDelivery.Sub(tick) <= maxTickSkew
 }
 
 // getHost returns the name under which the instances of a service share their liveness.
@@ -173,17 +174,17 @@ func (c clock) dependsOnHost(member *judgedInstance) bool {
 
 // applyHosts lets an idle origin follow its host, and end with it.
 func (c clock) applyHosts(buffers *judgementBuffers) {
-	judged, hosts := buffers.instances, buffers.hosts
-	for index := range judged {
-		if member := &judged[index]; c.dependsOnHost(member) {
+	judgedInstances, hosts := buffers.instances, buffers.hosts
+	for index := range judgedInstances {
+		if member := &judgedInstances[index]; c.dependsOnHost(member) {
 			hosts[member.getHost()] = &member.hostStorage
 		}
 	}
 	if len(hosts) == 0 {
 		return
 	}
-	for index := range judged {
-		member := &judged[index]
+	for index := range judgedInstances {
+		member := &judgedInstances[index]
 		member.host = hosts[member.getHost()]
 		if member.host == nil {
 			continue
@@ -198,8 +199,8 @@ func (c clock) applyHosts(buffers *judgementBuffers) {
 			}
 		}
 	}
-	for index := range judged {
-		if member := &judged[index]; member.host != nil {
+	for index := range judgedInstances {
+		if member := &judgedInstances[index]; member.host != nil {
 			c.applyHost(member, member.host)
 			delete(hosts, member.getHost()) // The time of clear follows the capacity, which a larger service has set.
 		}
@@ -252,13 +253,13 @@ func (i *judgedInstance) hasStopped() bool {
 
 // applySuccessors ends each stopped instance that has a successor of its own: one with a common signal that started
 // toward the end of the instance or later, and has outlived it.
-func applySuccessors(judged []judgedInstance) {
-	if !slices.ContainsFunc(judged, func(member judgedInstance) bool { return member.hasStopped() }) {
+func applySuccessors(judgedInstances []judgedInstance) {
+	if !slices.ContainsFunc(judgedInstances, func(member judgedInstance) bool { return member.hasStopped() }) {
 		return
 	}
-	members := make([]*judgedInstance, len(judged))
-	for index := range judged {
-		members[index] = &judged[index]
+	members := make([]*judgedInstance, len(judgedInstances))
+	for index := range judgedInstances {
+		members[index] = &judgedInstances[index]
 	}
 	slices.SortFunc(members, func(a, b *judgedInstance) int {
 		if a.newestTime != b.newestTime {

@@ -91,14 +91,14 @@ func (s *Stream) GetKey() model.StreamKey {
 
 func (f *Filter) selectStreams(table *shard.Table, snapshot catalog.Snapshot, reportedAt int64) (page []Stream) {
 	shardClock, commonClock := newClockAt(snapshot.Epoch, reportedAt), newClock(snapshot.Epoch)
-	var selected []*shard.Stream
+	var selectedStreams []*shard.Stream
 	for key, stream := range table.Streams {
 		if key.Tenant == snapshot.Tenant && (f.Source == "" || key.Source == f.Source) {
-			selected = append(selected, stream)
+			selectedStreams = append(selectedStreams, stream)
 		}
 	}
-	slices.SortFunc(selected, shard.CompareStreams)
-	for streams := range groupBySource(selected) {
+	slices.SortFunc(selectedStreams, shard.CompareStreams)
+	for streams := range groupBySource(selectedStreams) {
 		for _, stream := range streams {
 			if !f.matches(stream) {
 				continue
@@ -138,17 +138,18 @@ func describeStream(stream *shard.Stream) Stream {
 
 // judgeStream measures silence only up to now, the shard's last report, because later batches can exist unreported.
 func (s source) judgeStream(stream *shard.Stream, now clock, sealedAt int64) State {
-	declared := s.getDeclaration(stream)
-	state := now.judgeDeclaration(&declared).state
+	streamDeclaration := s.getDeclaration(stream)
+	state := now.judgeDeclaration(&streamDeclaration).state
 	if !stream.IsDeclared && state != stateRetired && state != stateEnding {
-		joined := progress.New(stream.Watermark, stream.ReceiveTime, stream.Delivery)
+		joinedProgress := progress.New(stream.Watermark, stream.ReceiveTime, stream.Delivery)
 		for run := range stream.Origins.RunsAfter(0) {
 			for origin := range run.Origins() {
-				joined.Join(&origin.Progress)
+				joinedProgress.Join(&origin.Progress)
 			}
 		}
-		joined.IsClosed, joined.IsStale, joined.FirstDelivery = false, false, math.MinInt32 // It is not a backfill.
-		state = now.judgeOrigin(stream.Key.Signal, &joined, joined.GetFirstTime(), true).state
+		// This FirstDelivery keeps joinedProgress from counting as a backfill.
+		joinedProgress.IsClosed, joinedProgress.IsStale, joinedProgress.FirstDelivery = false, false, math.MinInt32
+		state = now.judgeOrigin(stream.Key.Signal, &joinedProgress, joinedProgress.GetFirstTime(), true).state
 	}
 	switch {
 	case state == stateRetired || state == stateEnding:

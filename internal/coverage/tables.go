@@ -34,7 +34,7 @@ func (s *Service) addRecentCut(id model.ShardID, cut uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	cuts := s.recentCuts[id]
-	if index, found := slices.BinarySearch(cuts, cut); !found {
+	if index, exists := slices.BinarySearch(cuts, cut); !exists {
 		cuts = slices.Insert(cuts, index, cut)
 		s.recentCuts[id] = cuts[max(len(cuts)-maxRecentCuts, 0):]
 	}
@@ -48,7 +48,7 @@ func (s *Service) findPrecedingTable(position model.LogPosition) *shard.Table {
 		if cut > position.Index {
 			continue
 		}
-		if table, found := s.tables.Get(model.LogPosition{Shard: position.Shard, Index: cut}); found {
+		if table, exists := s.tables.Get(model.LogPosition{Shard: position.Shard, Index: cut}); exists {
 			return table
 		}
 	}

@@ -39,9 +39,9 @@ func (s *Service) GetWindowCoverage(
 }
 
 // handleCheck returns a sequence of a service and an encoded Coverage, both as byte strings.
-func (s *Service) handleCheck(ctx context.Context, _ model.Peer, encoded []byte) ([]byte, error) {
+func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([]byte, error) {
 	var request partitionRequest[checkParameters]
-	if err := wire.Unmarshal(encoded, &request); err != nil {
+	if err := wire.Unmarshal(data, &request); err != nil {
 		return nil, err
 	}
 	var response, buffer []byte
