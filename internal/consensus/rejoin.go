@@ -72,8 +72,8 @@ func (r *replica) isProvenIntact() bool {
 	return r.store.state.RejoinedBoot >= max(r.host.volatileStamp.record.FirstIntactBoot, r.host.firstWitnessedBoot)
 }
 
-// hasVoterReport reports whether another voter has accepted this boot. A copy of the directory needs the reports of both
-// other voters, which persistPeerBoot precedes, so neither accepts the original afterwards.
+// hasVoterReport reports whether another voter has accepted this boot. A copy of the directory needs the reports of
+// both other voters, which persistPeerBoot precedes, so neither accepts the original afterwards.
 func (r *replica) hasVoterReport() bool {
 	return r.rejoin.reports == nil || slices.ContainsFunc(r.listOtherVoters(), func(voter model.Peer) bool {
 		_, exists := r.rejoin.reports[voter.ID]
